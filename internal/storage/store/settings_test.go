@@ -70,6 +70,24 @@ func TestRepeatAfterAClockStepBack(t *testing.T) {
 	knownbug.ExpectFailure(t, "first-attempt-after-clock-step", "applied 2 times", violation)
 }
 
+// In the second history the clock is right, and the first attempt of the order was lost five minutes ago, so it must
+// apply. The group's state and the request are those of TestRepeatAfterAClockStepBack.
+func TestRepeatAfterAClockStepBackEqualsAValidRetry(t *testing.T) {
+	var states [][]byte
+	for _, earlierOrder := range []string{"order", "other"} {
+		r := newReplicaWithRetention(t, 1, wire.DefaultIdempotencyRetention)
+		r.write(newIdempotentIncrement(1, earlierOrder, time.Millisecond))
+		r.advanceTime(20 * time.Minute)
+		r.writeCheckpoint()
+		require.Zero(t, r.countStoredKeys(namespaceIdempotency))
+		states = append(states, r.state.encode())
+		if earlierOrder == "other" {
+			require.Equal(t, "2", string(r.write(newIdempotentIncrement(1, "order", 5*time.Minute)).Value))
+		}
+	}
+	require.Equal(t, states[0], states[1])
+}
+
 // A client sends a refused chain again in a new session, where nothing would deduplicate a part that had applied.
 func TestSessionThatIsTooOldForOneOperationRefusesItsWholeChain(t *testing.T) {
 	for index := range 3 {

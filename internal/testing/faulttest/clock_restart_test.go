@@ -4,6 +4,7 @@ package faulttest
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -204,4 +205,26 @@ func TestKeysExpireDuringAPauseOfAllVirtualMachines(t *testing.T) {
 		violation = errors.New("a key outlived its TTL")
 	}
 	knownbug.ExpectFailure(t, "paused-machines-expire-late", "outlived its TTL", violation)
+}
+
+// One group is down while the others reboot under fast clocks, and returns after the cluster time has been corrected.
+func TestTransactionSpansGroupsWhoseLogTimesDiffer(t *testing.T) {
+	c, client := startWithHolds(t)
+	forEach(c.machines, (*machine).kill)
+	rebooted := slices.Concat(c.groups[keyspace.CatalogGroup], c.groups[sourceGroup])
+	c.setClockOffsets(rebooted, day)
+	forEach(rebooted, (*machine).start)
+	c.waitForLeader(sourceGroup)
+	require.False(t, client.isFound(heldKeys[0]))
+	c.setClockOffsets(rebooted, 0)
+	c.runFor(time.Second)
+	c.operator.acceptClock()
+	c.runFor(time.Second)
+	forEach(c.groups[targetGroup], (*machine).start)
+	c.waitUntilSettled()
+	require.True(t, client.isFound(heldKeys[1]))
+
+	submitted := c.newTransactionClient("").startTransaction(newPut("a/key", "value"), newPut("t/key", "value"))
+	c.waitUntil("the transaction", func() bool { return submitted.isDone })
+	knownbug.ExpectFailure(t, "log-time-ahead-fails-transactions", "conflict", submitted.err)
 }
