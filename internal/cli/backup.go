@@ -28,10 +28,28 @@ func newRestoreCommand() *cobra.Command {
 		Example: "  hollowbrook restore /backups/monday --credentials admin.pem",
 	}
 	resume := command.Flags().Bool("resume", false, "continue this cluster's interrupted restore of the same backup")
-	return completeCopyCommand(command, "Restored", 0,
+	abandon := command.Flags().Bool("abandon", false,
+		"end this cluster's unfinished restore without a DIRECTORY; the keys that it has not written stay absent")
+	command.MarkFlagsMutuallyExclusive("resume", "abandon")
+	restore := newCopyAction(command, "Restored", 0,
 		func(cluster *backup.Cluster, ctx context.Context, directory string) (backup.Totals, error) {
 			return cluster.Restore(ctx, directory, *resume)
 		})
+	command.Args = func(command *cobra.Command, arguments []string) error {
+		if *abandon {
+			return cobra.ExactArgs(0)(command, arguments)
+		}
+		return cobra.ExactArgs(1)(command, arguments)
+	}
+	return setAdminAction(command, func(ctx context.Context, call adminCall) error {
+		if !*abandon {
+			return restore(ctx, call)
+		}
+		if err := backup.AbandonRestore(ctx, call.client); err != nil {
+			return err
+		}
+		return call.printLine(struct{}{}, "Abandoned the restore")
+	})
 }
 
 func newImportCommand() *cobra.Command {
@@ -52,15 +70,21 @@ func newImportCommand() *cobra.Command {
 		})
 }
 
+type copyFunc func(cluster *backup.Cluster, ctx context.Context, path string) (backup.Totals, error)
+
 // completeCopyCommand makes command run copyData on its one argument.
-func completeCopyCommand(
-	command *cobra.Command, verb string, defaultRate float64,
-	copyData func(cluster *backup.Cluster, ctx context.Context, path string) (backup.Totals, error),
-) *cobra.Command {
+func completeCopyCommand(command *cobra.Command, verb string, defaultRate float64, copyData copyFunc) *cobra.Command {
+	command.Args = cobra.ExactArgs(1)
+	return setAdminAction(command, newCopyAction(command, verb, defaultRate, copyData))
+}
+
+// newCopyAction also adds --rate-mib to command.
+func newCopyAction(
+	command *cobra.Command, verb string, defaultRate float64, copyData copyFunc,
+) func(context.Context, adminCall) error {
 	mibPerSecond := command.Flags().Float64("rate-mib", defaultRate,
 		"limit in MiB of keys and values per second; 0 is none")
-	command.Args = cobra.ExactArgs(1)
-	return setAdminAction(command, func(ctx context.Context, call adminCall) error {
+	return func(ctx context.Context, call adminCall) error {
 		if !(*mibPerSecond >= 0) {
 			return fmt.Errorf("--rate-mib %g must not be negative", *mibPerSecond)
 		}
@@ -77,5 +101,5 @@ func completeCopyCommand(
 			return err
 		}
 		return call.printLine(totals, "%s %s", verb, totals)
-	})
+	}
 }

@@ -58,6 +58,18 @@ func TestSuspendedRestoreWritesNothingAfterItsResumption(t *testing.T) {
 	require.Equal(t, expected, readAll(t, target))
 }
 
+func TestAbandonedRestoreAllowsBackupsAndWritesNothing(t *testing.T) {
+	target := startCluster(t, clustertest.BuildExecutable(t), 2)
+	require.ErrorContains(t, AbandonRestore(t.Context(), target.Admin), "no unfinished restore")
+	_, err := target.withPause(func() {
+		require.NoError(t, AbandonRestore(t.Context(), target.Admin))
+	}).Restore(t.Context(), writeSeatBackup(t), false)
+	require.ErrorIs(t, err, wire.ErrFenced)
+	totals, err := target.CreateBackup(t.Context(), t.TempDir())
+	require.NoError(t, err)
+	require.Zero(t, totals.KeyCount)
+}
+
 func TestRestoreRefusesAClusterWithIdempotencyRecords(t *testing.T) {
 	target := startCluster(t, clustertest.BuildExecutable(t), 1)
 	_, err := target.Data.Increment(t.Context(), "stock", 1, client.WithIdempotencyKey("order"))

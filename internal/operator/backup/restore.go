@@ -12,6 +12,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
+	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
@@ -67,7 +68,7 @@ func (c *Cluster) Restore(ctx context.Context, directory string, resume bool) (T
 		return Totals{}, err
 	}
 	// Without retention, a repeat whose record has expired would count as a first attempt, and apply again.
-	err = c.Admin.SetRestoreBounds(ctx, contents.MaxRevision+revisionGap+rand.Uint64N(revisionGap), retention)
+	err = c.Admin.SetRestoreBounds(ctx, contents.MaxRevision+revisionGap+rand.Uint64N(revisionGap), retention, token.Epoch)
 	if err == nil {
 		err = c.presplit(ctx, sample, status)
 	}
@@ -84,6 +85,25 @@ func (c *Cluster) Restore(ctx context.Context, directory string, resume bool) (T
 		return Totals{}, fmt.Errorf("the restore is incomplete; run it again with --resume: %w", err)
 	}
 	return contents.Totals, nil
+}
+
+// AbandonRestore ends the cluster's unfinished restore without its backup, and fences its runs. The keys stay.
+func AbandonRestore(ctx context.Context, client *admin.Client) error {
+	status, err := client.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	if status.RestoringBackup == "" {
+		return errors.New("the cluster has no unfinished restore")
+	}
+	epoch, err := client.BeginRestore(ctx, status.RestoringBackup, status.RestoreEpoch, 0)
+	if err != nil {
+		return err
+	}
+	if err := client.SetRestoreBounds(ctx, 0, 0, epoch); err != nil {
+		return err
+	}
+	return client.FinishRestore(ctx, status.RestoringBackup, epoch)
 }
 
 func (c *Cluster) checkRestorable(ctx context.Context, contents manifest, status documents.Status, resume bool) error {

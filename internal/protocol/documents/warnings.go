@@ -56,8 +56,13 @@ func (s Status) ListWarnings(now time.Time) []string {
 			warnings = append(warnings, s.listReplicaWarnings(replica)...)
 		}
 	}
+	for _, name := range s.VersionBlockers {
+		warnings = append(warnings, fmt.Sprintf("the cluster stays at version %d until %s has stored the next one; "+
+			"check that its disk is writable and has space", s.ClusterVersion, name))
+	}
 	if s.RestoringBackup != "" {
-		warnings = append(warnings, `a restore has not finished; if it was interrupted, run it again with --resume`)
+		warnings = append(warnings,
+			"a restore has not finished; if it was interrupted, run it again with --resume, or end it with --abandon")
 	}
 	warnings = append(warnings, s.listClockWarnings()...)
 	if len(s.DrainedHosts) > 0 {

@@ -60,12 +60,13 @@ func (n *Node) raiseRevision(request *pb.RaiseRevisionRequest, reply func(*pb.Ra
 			uint64(store.MaxRaisedRevision))
 	}
 	entry := store.EncodeRaiseRevision(request.GetRevision())
-	if retention := time.Duration(request.GetMaxIdempotencyRetentionMs()) * time.Millisecond; err == nil && retention > 0 {
+	retention := time.Duration(request.GetMaxIdempotencyRetentionMs()) * time.Millisecond
+	if epoch := request.GetRestoreEpoch(); err == nil && (retention > 0 || epoch > 0) {
 		if settings := r.store.Settings(); settings.ClusterVersion >= version.Cluster3 {
-			entry = store.EncodeRestoreBounds(request.GetRevision(), retention)
-		} else if settings.IdempotencyRetention > retention {
-			err = rpc.Errorf(rpc.CodeUnavailable, "group %d needs cluster version %d for a backup with a retention of %s",
-				r.group, version.Cluster3, retention)
+			entry = store.EncodeRestoreBounds(request.GetRevision(), retention, epoch)
+		} else if epoch > 0 || settings.IdempotencyRetention > retention {
+			err = rpc.Errorf(rpc.CodeUnavailable, "group %d needs cluster version %d for this restore",
+				r.group, version.Cluster3)
 		}
 	}
 	if err != nil {

@@ -122,7 +122,8 @@ func EncodeRaiseRevision(revision uint64) []byte {
 }
 
 // EncodeRestoreBounds is [EncodeRaiseRevision], and also notes that the idempotency records of all earlier writes
-// had only retention. It needs cluster version 3.
-func EncodeRestoreBounds(revision uint64, retention time.Duration) []byte {
-	return binary.AppendVarint(EncodeRaiseRevision(revision), int64(retention))
+// had only retention, unless that is 0 or a run of a restore after epoch has written. It fences the runs before epoch,
+// and needs cluster version 3.
+func EncodeRestoreBounds(revision uint64, retention time.Duration, epoch uint64) []byte {
+	return binary.AppendUvarint(binary.AppendVarint(EncodeRaiseRevision(revision), int64(retention)), epoch)
 }

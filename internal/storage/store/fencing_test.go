@@ -38,3 +38,12 @@ func TestFenceSurvivesMovesRestartsAndManyImports(t *testing.T) {
 	target.requireStatus(wire.StatusOK, newFencedPut(2000, 2010))
 	require.Less(t, len(target.state.fences.Append(nil)), 1100*4)
 }
+
+func TestRestoreBoundsOfAnEarlierRunShortenNoRetention(t *testing.T) {
+	r := newReplicaWithRetention(t, 1, time.Hour)
+	r.commit(EncodeRestoreBounds(1, time.Minute, 2))
+	r.advanceTime(30 * time.Minute)
+	r.commit(EncodeRestoreBounds(1, time.Minute, 1))
+	r.requireStatus(wire.StatusOK, newIdempotentIncrement(1, "order", 20*time.Minute))
+	r.requireStatus(wire.StatusFenced, newFencedPut(wire.RestoreJob, 1))
+}

@@ -164,7 +164,7 @@ func TestExpiryOfARestoredRecordRefusesNoLaterWrite(t *testing.T) {
 	source.commitMarker(1)
 	source.runBackground()
 	target.advanceTime(wire.DefaultIdempotencyRetention + maxAttemptDelay - time.Second)
-	target.commit(EncodeRestoreBounds(1, wire.DefaultIdempotencyRetention))
+	target.commit(EncodeRestoreBounds(1, wire.DefaultIdempotencyRetention, 1))
 	records := source.readPinned(1, pb.Section_SECTION_IDEMPOTENCY)
 	require.NoError(t, target.commit(EncodeRestoreIdempotency(records)).rejection)
 	for index := range 100 {

@@ -85,7 +85,12 @@ func (s *state) applyRestoreBounds(body []byte) error {
 	reader := wire.NewReader(body)
 	s.revision = max(s.revision, min(reader.Uvarint(), MaxRaisedRevision))
 	if len(reader.Rest()) > 0 {
-		s.idempotency.endRetention(limitRetention(time.Duration(reader.Varint())), s.logTime)
+		retention := time.Duration(reader.Varint())
+		token := wire.FencingToken{Job: wire.RestoreJob, Epoch: reader.Uvarint()}
+		// The command of release 0.1.0 has no epoch.
+		if isLatest := token.Epoch == 0 || s.fences.Admit(token); isLatest && retention > 0 {
+			s.idempotency.endRetention(limitRetention(retention), s.logTime)
+		}
 	}
 	return reader.Err()
 }

@@ -42,7 +42,8 @@ const (
 )
 
 // ErrRestoring reports a cluster that holds only a part of a backup.
-var ErrRestoring = errors.New("the cluster holds an unfinished restore; finish that first")
+var ErrRestoring = errors.New(
+	"the cluster holds an unfinished restore; finish that first with restore --resume, or end it with restore --abandon")
 
 // Config describes one capture.
 type Config struct {
