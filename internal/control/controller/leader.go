@@ -51,6 +51,8 @@ type leader struct {
 	// hostLeaderCounts holds the number of storage leaders on each host.
 	hostLeaderCounts map[string]uint32
 	timeline         loadTimeline
+	// recentLoads holds the load of all groups at each maintenance, newest first.
+	recentLoads [minLowLoadDuration / maintenanceInterval]float64
 	// pendingProposals holds the keys of the proposeOnce calls that have no outcome yet.
 	pendingProposals map[proposalKey]bool
 
@@ -189,6 +191,7 @@ func (l *leader) runRound() {
 		l.maintainer.expireHistory()
 		l.maintainer.balanceLeaders()
 		l.countHostLeaders()
+		l.recordTotalLoad()
 	}
 	l.maintainer.drainGroups()
 }

@@ -1,6 +1,9 @@
 package controller
 
 import (
+	"slices"
+	"time"
+
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
 	"github.com/hollowbrook/hollowbrook/internal/control/planning"
@@ -11,6 +14,9 @@ import (
 
 // maxPlacedPieceCount bounds the work of one request: 32 TiB in pieces of 128 MiB.
 const maxPlacedPieceCount = 1 << 18
+
+// minLowLoadDuration is below the timeout of an operator's call, so that a drain after the end of a load only waits.
+const minLowLoadDuration = 5 * time.Second
 
 // placePieces selects the groups for an operator's pieces. It changes nothing.
 func (s *operatorService) placePieces(request *pb.PlacePiecesRequest) (*pb.PlacePiecesResponse, error) {
@@ -61,6 +67,34 @@ func (s *operatorService) checkDrainHeadroom(id keyspace.GroupID) error {
 	}
 	if err := s.scheduler.NewPlacement(nil, s.schedulerView, s.readClock()).CheckDrain(id); err != nil {
 		return catalog.Errorf(catalog.ErrConflict, "%v; add a group first, or drain at a lower load", err)
+	}
+	return s.checkRecentLoads(id)
+}
+
+// recordTotalLoad adds the present load of all groups to recentLoads.
+func (l *leader) recordTotalLoad() {
+	var total float64
+	for _, record := range l.view.ListGroups() {
+		load, _ := l.scheduler.GetGroupLoad(keyspace.GroupID(record.Id), l.readClock())
+		total += load.Load
+	}
+	copy(l.recentLoads[1:], l.recentLoads[:])
+	l.recentLoads[0] = total
+}
+
+// checkRecentLoads returns an error that the caller retries until the load has fitted on the groups other than id
+// for minLowLoadDuration. A pause of the clients is no reason to remove a group.
+func (s *operatorService) checkRecentLoads(id keyspace.GroupID) error {
+	var capacity float64
+	for _, record := range s.view.ListGroups() {
+		if other := keyspace.GroupID(record.Id); other != id && !isDraining(record) {
+			load, _ := s.scheduler.GetGroupLoad(other, s.readClock())
+			capacity += load.Capacity
+		}
+	}
+	if peak := slices.Max(s.recentLoads[:]); capacity > 0 && peak > s.scheduler.HighWatermark*capacity {
+		return rpc.Errorf(rpc.CodeUnavailable, "without group %d the others would have been at %.0f%% of their capacity "+
+			"within the last %s", id, 100*peak/capacity, minLowLoadDuration)
 	}
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
@@ -35,6 +36,44 @@ func TestDrainIsRefusedWithoutHeadroom(t *testing.T) {
 	}
 	_, err := callGroup(c, c.catalog, api.DrainGroup, &pb.DrainGroupRequest{Group: 3})
 	require.ErrorContains(t, err, "the others would be at 10")
+}
+
+func TestDrainWaitsUntilALowLoadHasLasted(t *testing.T) {
+	c := newCluster(t, 3, &pb.ClusterSettings{SchedulerPaused: true})
+	l := c.processes[c.getLeader(keyspace.CatalogGroup)].controller.leader
+	var sequence uint64
+	runWithLoad := func(load float64, duration time.Duration) {
+		const windowLength = 100 * time.Millisecond
+		for range duration / windowLength {
+			sequence++
+			for id := range uint32(3) {
+				l.scheduler.Observe(&pb.LoadWindow{
+					Group: id + 1, SchedulerTerm: l.term, GroupTerm: 1000, Nonce: l.scheduler.Nonce(l.readClock()),
+					Sequence: sequence, DurationNanos: int64(windowLength), Capacity: 1000,
+					OfferedLoad: load, ServedLoad: load, UnlistedLoad: load,
+				}, l.schedulerView, l.readClock())
+			}
+			c.RunFor(windowLength)
+		}
+	}
+	runWithLoad(690, 2*time.Second)
+	runWithLoad(10, 2*time.Second)
+	var results []error
+	requestDrain := func() {
+		rpc.CallGroup(c.catalog, api.DrainGroup, &pb.DrainGroupRequest{Group: 3}, 10*time.Second,
+			func(_ *pb.CommandResult, err error) { results = append(results, err) })
+	}
+	requestDrain()
+	runWithLoad(10, time.Second)
+	runWithLoad(690, 3*time.Second)
+	require.Len(t, results, 1)
+	require.ErrorContains(t, results[0], "the others would be at")
+
+	runWithLoad(10, 2*time.Second)
+	requestDrain()
+	runWithLoad(10, minLowLoadDuration)
+	require.Len(t, results, 2)
+	require.NoError(t, results[1])
 }
 
 func TestDirectivesCountTheLeadersOfAHost(t *testing.T) {
