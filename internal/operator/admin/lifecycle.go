@@ -238,14 +238,16 @@ func (c *Client) TransferLeadership(ctx context.Context, id keyspace.GroupID, na
 	ctx, cancel := context.WithTimeout(ctx, c.config.CallTimeout)
 	defer cancel()
 	var requestedAt time.Time
+	var successors []string
 	noSuccessor := fmt.Sprintf("group %d has no leader, or no healthy voter to take over", id)
 	err := c.waitUntil(ctx, func() (string, error) {
 		if name == "" { // The request names its target, so that a resent one causes no second change.
 			var err error
-			name, err = c.selectSuccessor(ctx, id)
-			if err != nil || name == "" {
+			successors, err = c.listSuccessors(ctx, id)
+			if len(successors) == 0 {
 				return noSuccessor, err
 			}
+			name = successors[0]
 		}
 		if time.Since(requestedAt) > attemptTimeout {
 			response, err := callCatalog(ctx, c, api.TransferLeadership, &pb.TransferLeadershipRequest{
@@ -255,6 +257,9 @@ func (c *Client) TransferLeadership(ctx context.Context, id keyspace.GroupID, na
 				return "", err
 			}
 			if response.Name == "" {
+				if len(successors) > 0 && requestedAt.IsZero() { // Only the catalog knows which voters keep up.
+					name = successors[(slices.Index(successors, name)+1)%len(successors)]
+				}
 				return noSuccessor, nil
 			}
 			requestedAt = time.Now()
@@ -268,19 +273,25 @@ func (c *Client) TransferLeadership(ctx context.Context, id keyspace.GroupID, na
 	return name, err
 }
 
-// selectSuccessor returns the first voter after the leader, so that repeated transfers visit every member, or "".
-func (c *Client) selectSuccessor(ctx context.Context, id keyspace.GroupID) (string, error) {
+// listSuccessors returns the voters after the leader, so that repeated transfers visit every member. Those with a
+// low disk are last, because they may hand over again at once.
+func (c *Client) listSuccessors(ctx context.Context, id keyspace.GroupID) ([]string, error) {
 	group, err := c.getGroupStatus(ctx, id)
 	index := slices.IndexFunc(group.Replicas, func(replica documents.ReplicaStatus) bool {
 		return replica.Name == group.Leader
 	})
 	if index < 0 {
-		return "", err
+		return nil, err
 	}
+	var names, lowDiskNames []string
 	for _, replica := range slices.Concat(group.Replicas[index+1:], group.Replicas[:index]) {
-		if replica.State == documents.ReplicaVoter && !replica.Departing {
-			return replica.Name, nil
+		switch {
+		case replica.State != documents.ReplicaVoter || replica.Departing:
+		case replica.IsDiskLow():
+			lowDiskNames = append(lowDiskNames, replica.Name)
+		default:
+			names = append(names, replica.Name)
 		}
 	}
-	return "", nil
+	return append(names, lowDiskNames...), nil
 }

@@ -166,3 +166,31 @@ func TestResentTransferChangesTheLeaderOnce(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, names[1], leader)
 }
+
+func TestTransferSkipsAnUnhealthyVoter(t *testing.T) {
+	for _, isLagging := range []bool{true, false} {
+		c := newFakeCluster(t)
+		c.status.Catalog.Leader = "a"
+		for _, name := range []string{"a", "b", "c"} {
+			c.status.Catalog.Replicas = append(c.status.Catalog.Replicas,
+				documents.ReplicaStatus{Node: documents.Node{Name: name}, State: documents.ReplicaVoter})
+		}
+		if !isLagging {
+			c.status.Catalog.Replicas[1].DiskTotalBytes = 1 << 30 // None of it is free.
+		}
+		server, endpoint := c.startProcess(&pb.ProcessDescription{})
+		rpc.Handle(server, api.TransferLeadership, c.executor,
+			func(request *pb.TransferLeadershipRequest, reply func(*pb.TransferLeadershipResponse, error)) {
+				if isLagging && request.Name == "b" {
+					reply(&pb.TransferLeadershipResponse{}, nil)
+					return
+				}
+				c.status.Catalog.Leader = request.Name
+				reply(&pb.TransferLeadershipResponse{Name: request.Name}, nil)
+			})
+		client, ctx := c.newClient(endpoint)
+		leader, err := client.TransferLeadership(ctx, keyspace.CatalogGroup, "")
+		require.NoError(t, err)
+		require.Equal(t, "c", leader)
+	}
+}

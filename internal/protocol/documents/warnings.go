@@ -15,6 +15,11 @@ const (
 	minFreeDiskBytes = 4 << 30
 )
 
+// IsDiskLow reports whether the node's disk gets a warning.
+func (n Node) IsDiskLow() bool {
+	return n.DiskFreeBytes < minFreeDiskBytes && float64(n.DiskFreeBytes) < minFreeDiskRatio*float64(n.DiskTotalBytes)
+}
+
 // maxClockSkew is the difference between the cluster time and the wall time from which status warns.
 const maxClockSkew = 10 * time.Second
 
@@ -77,8 +82,7 @@ func (s Status) listReplicaWarnings(replica ReplicaStatus) []string {
 	case isDown && s.ReplacementDelaySeconds == 0 && !replica.Departing:
 		return []string{fmt.Sprintf("%s is down, and automatic replacement is off; start it, or run \"hollowbrook node "+
 			"replace\"", replica.Name)}
-	case !isDown && replica.DiskFreeBytes < minFreeDiskBytes &&
-		float64(replica.DiskFreeBytes) < minFreeDiskRatio*float64(replica.DiskTotalBytes):
+	case !isDown && replica.IsDiskLow():
 		return []string{fmt.Sprintf("the disk of %s has %d MiB free; free or add space", replica.Name,
 			replica.DiskFreeBytes>>20)}
 	}
