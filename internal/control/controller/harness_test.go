@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
 	"github.com/hollowbrook/hollowbrook/internal/process/serverconfig"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
@@ -83,7 +84,9 @@ func newCluster(t testing.TB, groupCount int, settings *pb.ClusterSettings) *tes
 }
 
 func (c *testCluster) newBootstrap(settings *pb.ClusterSettings) *pb.CatalogBootstrap {
-	bootstrap := &pb.CatalogBootstrap{Initialize: &pb.InitializeCatalog{ClusterId: 42, Settings: settings}}
+	initial := &pb.ClusterSettings{ClusterVersion: version.MaxCluster}
+	proto.Merge(initial, settings)
+	bootstrap := &pb.CatalogBootstrap{Initialize: &pb.InitializeCatalog{ClusterId: 42, Settings: initial}}
 	for _, name := range catalogNames {
 		process := c.describe(name)
 		bootstrap.Initialize.Nodes = append(bootstrap.Initialize.Nodes, process.Node)

@@ -44,6 +44,7 @@ type leader struct {
 	timeRecordedAt   time.Duration
 	// announcedClusterVersion is the version that nodes store before the cluster's rises to it.
 	announcedClusterVersion uint32
+	announcedAt             time.Duration
 
 	groups   map[keyspace.GroupID]*groupState
 	nodes    map[string]nodeState
@@ -109,7 +110,7 @@ func (l *leader) initializeCatalog() {
 			command.Nodes = append(command.Nodes, &pb.NodeRecord{Name: member.Name, Address: member.Address, Catalog: true})
 		}
 	}
-	command.Settings = l.newInitialSettings(command.GetSettings())
+	command.Settings = newInitialSettings(command.GetSettings())
 	l.proposeOnce(proposalKey{purpose: "initialize"}, &pb.CatalogCommand{
 		Action: &pb.CatalogCommand_Initialize{Initialize: command},
 	})

@@ -38,6 +38,7 @@ func (s *operatorService) getStatus(*pb.AdminQuery) documents.Status {
 		ClusterSettings:         documents.NewClusterSettings(s.view.Settings()),
 		RemovedNodes:            s.view.ListRemovedNodes(), DrainedHosts: s.view.ListDrainedHosts(),
 	}
+	status.VersionBlockers = s.listVersionBlockers()
 	status.ClockSkewSeconds = float64(s.clock.Now()-s.getWallTime()) / 1000
 	status.Catalog.PlacementViolation = s.placementViolations[uint32(keyspace.CatalogGroup)]
 	for _, record := range s.view.ListGroups() {

@@ -8,6 +8,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
@@ -25,9 +26,10 @@ func newSettingsCommand(update *pb.SettingsUpdate) *pb.CatalogCommand {
 	return &pb.CatalogCommand{Action: &pb.CatalogCommand_UpdateSettings{UpdateSettings: update}}
 }
 
-// newInitialSettings returns requested with this build's cluster version, and a revision that groups accept.
-func (l *leader) newInitialSettings(requested *pb.ClusterSettings) *pb.ClusterSettings {
-	settings := &pb.ClusterSettings{ClusterVersion: l.config.MaxClusterVersion, Revision: 1}
+// newInitialSettings returns requested with a revision that groups accept. Unless it names a cluster version that
+// every catalog node supports, the cluster starts at the lowest, and rises as after an upgrade.
+func newInitialSettings(requested *pb.ClusterSettings) *pb.ClusterSettings {
+	settings := &pb.ClusterSettings{ClusterVersion: version.MinCluster, Revision: 1}
 	proto.Merge(settings, requested)
 	return settings
 }
@@ -87,11 +89,29 @@ func (m *maintainer) raiseClusterVersion() {
 			return
 		}
 	}
-	m.announcedClusterVersion = max(m.announcedClusterVersion, supported)
+	if supported > m.announcedClusterVersion {
+		m.announcedClusterVersion = supported
+		m.announcedAt = m.now()
+	}
 	if stored > m.view.Settings().GetClusterVersion() {
 		command := newSettingsCommand(&pb.SettingsUpdate{ClusterVersion: &stored})
 		m.proposeOnce(proposalKey{purpose: "raise the cluster version"}, command)
 	}
+}
+
+// listVersionBlockers returns the running nodes that have had the time to store the announced version, but have not.
+func (l *leader) listVersionBlockers() (names []string) {
+	if l.announcedClusterVersion <= l.view.Settings().GetClusterVersion() {
+		return nil
+	}
+	for _, node := range l.view.ListNodes() {
+		state := l.nodes[node.Name]
+		if l.isNodeUp(node.Name) && state.receivedAt-l.announcedAt > timing.MaxHeartbeatAge &&
+			state.heartbeat.GetStoredClusterVersion() < l.announcedClusterVersion {
+			names = append(names, node.Name)
+		}
+	}
+	return names
 }
 
 // expireHistory deletes the decisions and old route versions that have outlived their retention, because

@@ -48,7 +48,10 @@ func (c *Client) Init(ctx context.Context, options InitOptions) error {
 	endpoints := slices.SortedFunc(slices.Values(c.config.Endpoints), func(a, b string) int {
 		return cmp.Compare(processes[a].Node.Name, processes[b].Node.Name)
 	})
+	settings := bootstrap.Initialize.Settings
+	settings.ClusterVersion = math.MaxUint32
 	for _, endpoint := range endpoints {
+		settings.ClusterVersion = min(settings.ClusterVersion, processes[endpoint].MaxClusterVersion)
 		bootstrap.Initialize.Nodes = append(bootstrap.Initialize.Nodes, processes[endpoint].Node)
 		bootstrap.Incarnations = append(bootstrap.Incarnations, processes[endpoint].Incarnation)
 	}

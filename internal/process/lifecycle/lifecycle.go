@@ -171,7 +171,7 @@ func (p *Process[Replica]) Describe() *pb.ProcessDescription {
 	description := &pb.ProcessDescription{
 		Node: p.config.NewNodeRecord(stored.Kind), ClusterId: stored.ClusterID, ReplicaId: stored.ReplicaID,
 		Group: uint32(stored.Group), Suspect: stored.ReplicaID != 0, Endpoints: p.config.Endpoints,
-		ClusterVersion: stored.ClusterVersion,
+		ClusterVersion: stored.ClusterVersion, MaxClusterVersion: p.config.MaxClusterVersion,
 	}
 	log := p.GetLog()
 	if log == nil {

@@ -187,6 +187,8 @@ type Status struct {
 	// RemovedNodes may not register, and DrainedHosts receive no replica.
 	RemovedNodes []string `json:"removed_nodes,omitempty"`
 	DrainedHosts []string `json:"drained_hosts,omitempty"`
+	// VersionBlockers run and support the next cluster version, but have failed to store it.
+	VersionBlockers []string `json:"version_blockers,omitempty"`
 }
 
 // Balance compares the sizes of the active groups.

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
@@ -53,9 +54,8 @@ func invoke[Request, Response proto.Message](
 
 func (o *operator) initialize() {
 	c := o.cluster
-	bootstrap := &pb.CatalogBootstrap{
-		Initialize: &pb.InitializeCatalog{ClusterId: 1, Settings: &pb.ClusterSettings{SchedulerPaused: c.capacityLimit == 0}},
-	}
+	settings := &pb.ClusterSettings{SchedulerPaused: c.capacityLimit == 0, ClusterVersion: version.MaxCluster}
+	bootstrap := &pb.CatalogBootstrap{Initialize: &pb.InitializeCatalog{ClusterId: 1, Settings: settings}}
 	for _, endpoint := range c.endpoints {
 		process := invoke(c, o.newProcessCaller(endpoint), api.DescribeProcess, &pb.DescribeProcessRequest{})
 		bootstrap.Initialize.Nodes = append(bootstrap.Initialize.Nodes, process.GetNode())

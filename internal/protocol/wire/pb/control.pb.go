@@ -1234,8 +1234,10 @@ type ProcessDescription struct {
 	Endpoints []string `protobuf:"bytes,41,rep,name=endpoints,proto3" json:"endpoints,omitempty"`
 	// The cluster version in the process's directory.
 	ClusterVersion uint32 `protobuf:"varint,42,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The highest cluster version that the process supports. Release 0.1.0 leaves it zero.
+	MaxClusterVersion uint32 `protobuf:"varint,46,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ProcessDescription) Reset() {
@@ -1369,6 +1371,13 @@ func (x *ProcessDescription) GetEndpoints() []string {
 func (x *ProcessDescription) GetClusterVersion() uint32 {
 	if x != nil {
 		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *ProcessDescription) GetMaxClusterVersion() uint32 {
+	if x != nil {
+		return x.MaxClusterVersion
 	}
 	return 0
 }
@@ -1713,7 +1722,7 @@ const file_control_proto_rawDesc = "" +
 	"\bprogress\x18\x03 \x03(\v2\x1a.hollowbrook.HandoffReportR\bprogress\"\x15\n" +
 	"\x13DirectGroupResponse\"?\n" +
 	"\x16DescribeProcessRequest\x12%\n" +
-	"\x0emember_address\x18\x01 \x01(\tR\rmemberAddress\"\xa1\x04\n" +
+	"\x0emember_address\x18\x01 \x01(\tR\rmemberAddress\"\xd1\x04\n" +
 	"\x12ProcessDescription\x12+\n" +
 	"\x04node\x18\x01 \x01(\v2\x17.hollowbrook.NodeRecordR\x04node\x12\x1d\n" +
 	"\n" +
@@ -1734,7 +1743,8 @@ const file_control_proto_rawDesc = "" +
 	"\vvoter_count\x18( \x01(\rR\n" +
 	"voterCount\x12\x1c\n" +
 	"\tendpoints\x18) \x03(\tR\tendpoints\x12'\n" +
-	"\x0fcluster_version\x18* \x01(\rR\x0eclusterVersion\"v\n" +
+	"\x0fcluster_version\x18* \x01(\rR\x0eclusterVersion\x12.\n" +
+	"\x13max_cluster_version\x18. \x01(\rR\x11maxClusterVersion\"v\n" +
 	"\x10CatalogBootstrap\x12>\n" +
 	"\n" +
 	"initialize\x18\x01 \x01(\v2\x1e.hollowbrook.InitializeCatalogR\n" +

@@ -1,0 +1,63 @@
+package controller
+
+import (
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
+	"github.com/hollowbrook/hollowbrook/internal/process/serverconfig"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
+)
+
+func TestClusterOfMixedBuildsStartsAtTheLowerVersion(t *testing.T) {
+	c := newEmptyCluster(t, replication.Limits{})
+	oldName := catalogNames[2]
+	c.configure = func(config *serverconfig.Config) { config.MaxClusterVersion = version.MinCluster }
+	c.restart(oldName)
+	bootstrap := c.newBootstrap(nil)
+	bootstrap.Initialize.Settings.ClusterVersion = 0 // Release 0.1.0 states none, as a node and as the command.
+	require.NoError(t, c.bootstrap(catalogNames[0], bootstrap))
+	require.Equal(t, version.MinCluster, c.waitUntilHealthy().ClusterVersion)
+	require.NotEqual(t, oldName, c.getLeader(keyspace.CatalogGroup))
+
+	c.configure = nil
+	c.restart(oldName)
+	c.waitForStatus(func(status documents.Status) bool { return status.ClusterVersion == version.MaxCluster })
+}
+
+func TestStatusNamesANodeThatCannotStoreTheClusterVersion(t *testing.T) {
+	c := newCluster(t, 1, nil)
+	next := version.MaxCluster + 1
+	isDiskFull := false
+	c.configure = func(config *serverconfig.Config) {
+		config.MaxClusterVersion = next
+		if config.Name == "n1a" {
+			config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if isDiskFull && operation.Kind == errorfs.OpFileWrite && strings.Contains(operation.Path, "identity") {
+					return syscall.ENOSPC
+				}
+				return nil
+			}))
+		}
+	}
+	c.restart("n1a", "n1b", "n1c")
+	c.waitUntilHealthy()
+	isDiskFull = true
+	c.restart(catalogNames...)
+	c.RunFor(4 * timing.MaxHeartbeatAge)
+	warnings := c.getStatus().ListWarnings(time.Now())
+	require.Len(t, warnings, 1)
+	require.Contains(t, warnings[0], "until n1a has stored the next one")
+
+	isDiskFull = false
+	status := c.waitForStatus(func(status documents.Status) bool { return status.ClusterVersion == next })
+	require.Empty(t, status.ListWarnings(time.Now()))
+}
