@@ -271,3 +271,9 @@ func TestDeposedLeaderDoesNotTellANodeToCreateItsGroup(t *testing.T) {
 	c.RunFor(6 * time.Second)
 	require.Error(t, err)
 }
+
+func TestRestoreBoundsOfAnotherGroupAreRefused(t *testing.T) {
+	c := newCluster(t, 1, nil)
+	_, err := callGroup(c, c.dial(c.getLeader(1)), api.RaiseRevision, &pb.RaiseRevisionRequest{Group: 2, Revision: 9})
+	require.ErrorContains(t, err, "not to group 2")
+}

@@ -34,7 +34,7 @@ type Recovery struct {
 // replicas that do not answer. Acknowledged writes may be lost. Unless apply is set, it only reports.
 // For [keyspace.CatalogGroup] it needs no catalog leader.
 func (c *Client) ForceRecover(ctx context.Context, id keyspace.GroupID, apply bool) (Recovery, error) {
-	addresses, err := c.listReplicaAddresses(ctx, id)
+	addresses, clusterID, err := c.listReplicaAddresses(ctx, id)
 	if err != nil {
 		return Recovery{}, err
 	}
@@ -42,7 +42,7 @@ func (c *Client) ForceRecover(ctx context.Context, id keyspace.GroupID, apply bo
 	var refusals []error
 	for _, address := range addresses {
 		var report *pb.ForceReplicaResponse
-		_, err := callProcess(ctx, c, address, api.DescribeProcess, &pb.DescribeProcessRequest{}, attemptTimeout)
+		err := c.checkReplica(ctx, address, clusterID, id)
 		if err == nil {
 			report, err = callProcess(ctx, c, address, api.ForceReplica, &pb.ForceReplicaRequest{DryRun: true}, forceTimeout)
 		}
@@ -51,6 +51,9 @@ func (c *Client) ForceRecover(ctx context.Context, id keyspace.GroupID, apply bo
 			continue
 		}
 		if apply {
+			if err := c.checkReplica(ctx, address, clusterID, id); err != nil { // The dry run has taken seconds.
+				return Recovery{}, fmt.Errorf("recover group %d from %s: %w", id, address, err)
+			}
 			report, err = callProcess(ctx, c, address, api.ForceReplica, &pb.ForceReplicaRequest{}, forceTimeout)
 			if err != nil {
 				return Recovery{}, fmt.Errorf("recover group %d from %s: %w", id, address, err)
@@ -64,21 +67,41 @@ func (c *Client) ForceRecover(ctx context.Context, id keyspace.GroupID, apply bo
 	return Recovery{}, fmt.Errorf("no replica of group %d can be forced:\n%w", id, errors.Join(refusals...))
 }
 
-func (c *Client) listReplicaAddresses(ctx context.Context, id keyspace.GroupID) ([]string, error) {
-	if id == keyspace.CatalogGroup {
-		return c.config.Endpoints, nil
+// checkReplica returns an error unless the process at address runs a replica of group id, and of clusterID if that
+// is not empty. Another node may have taken over the address of a lost one.
+func (c *Client) checkReplica(ctx context.Context, address, clusterID string, id keyspace.GroupID) error {
+	process, err := callProcess(ctx, c, address, api.DescribeProcess, &pb.DescribeProcessRequest{}, attemptTimeout)
+	switch name := process.GetNode().GetName(); {
+	case err != nil:
+		return err
+	case process.ReplicaId == 0:
+		return fmt.Errorf("node %s runs no replica", name)
+	case keyspace.GroupID(process.Group) != id || clusterID != "" && fmt.Sprintf("%016x", process.ClusterId) != clusterID:
+		return fmt.Errorf("node %s belongs to group %d of cluster %016x", name, process.Group, process.ClusterId)
 	}
-	group, err := c.getGroupStatus(ctx, id)
-	return group.ListAddresses(), err
+	return nil
 }
 
-func (c *Client) getGroupStatus(ctx context.Context, id keyspace.GroupID) (documents.GroupStatus, error) {
+// listReplicaAddresses returns no clusterID for the catalog, whose endpoints identify the cluster.
+func (c *Client) listReplicaAddresses(
+	ctx context.Context, id keyspace.GroupID,
+) (addresses []string, clusterID string, err error) {
+	if id == keyspace.CatalogGroup {
+		return c.config.Endpoints, "", nil
+	}
+	group, clusterID, err := c.getGroupStatus(ctx, id)
+	return group.ListAddresses(), clusterID, err
+}
+
+func (c *Client) getGroupStatus(
+	ctx context.Context, id keyspace.GroupID,
+) (group documents.GroupStatus, clusterID string, err error) {
 	status, err := c.GetStatus(ctx)
 	group, found := status.FindGroup(id)
 	if err == nil && !found {
 		err = fmt.Errorf("group %d does not exist; \"hollowbrook status\" lists the groups", id)
 	}
-	return group, err
+	return group, status.ClusterID, err
 }
 
 func listNames(members []*pb.Member) []string {

@@ -279,7 +279,7 @@ func (c *Client) TransferLeadership(ctx context.Context, id keyspace.GroupID, na
 // listSuccessors returns the voters after the leader, so that repeated transfers visit every member. Those with a
 // low disk are last, because they may hand over again at once.
 func (c *Client) listSuccessors(ctx context.Context, id keyspace.GroupID) ([]string, error) {
-	group, err := c.getGroupStatus(ctx, id)
+	group, _, err := c.getGroupStatus(ctx, id)
 	index := slices.IndexFunc(group.Replicas, func(replica documents.ReplicaStatus) bool {
 		return replica.Name == group.Leader
 	})

@@ -194,3 +194,30 @@ func TestTransferSkipsAnUnhealthyVoter(t *testing.T) {
 		require.Equal(t, "c", leader)
 	}
 }
+
+func TestForceRecoverSkipsOtherReplicasAtReusedAddresses(t *testing.T) {
+	c := newFakeCluster(t)
+	var addresses []string
+	group := documents.GroupStatus{ID: 1}
+	for _, description := range []*pb.ProcessDescription{
+		{ClusterId: 7, Group: 2, ReplicaId: 1}, {ClusterId: 8, Group: 1, ReplicaId: 2},
+		{ClusterId: 7, Group: 1, ReplicaId: 3}, {ClusterId: 7, ReplicaId: 4},
+	} {
+		server, address := c.startProcess(description)
+		rpc.Handle(server, api.ForceReplica, c.executor,
+			func(_ *pb.ForceReplicaRequest, reply func(*pb.ForceReplicaResponse, error)) {
+				reply(&pb.ForceReplicaResponse{}, nil)
+			})
+		addresses = append(addresses, address)
+		group.Replicas = append(group.Replicas, documents.ReplicaStatus{Node: documents.Node{Address: address}})
+	}
+	c.runTask(func() {
+		c.status = documents.Status{ClusterID: "0000000000000007", Groups: []documents.GroupStatus{group}}
+	})
+	client, ctx := c.newClient(addresses...)
+	for id, expected := range map[keyspace.GroupID]string{1: addresses[2], keyspace.CatalogGroup: addresses[3]} {
+		recovery, err := client.ForceRecover(ctx, id, true)
+		require.NoError(t, err)
+		require.Equal(t, expected, recovery.Source)
+	}
+}

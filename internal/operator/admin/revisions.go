@@ -15,9 +15,6 @@ import (
 // restore before epoch. It also tells the groups that the idempotency records of all earlier writes had only
 // retention, unless that is 0. A group that is added later inherits all three with its first handoff.
 func (c *Client) SetRestoreBounds(ctx context.Context, revision uint64, retention time.Duration, epoch uint64) error {
-	request := &pb.RaiseRevisionRequest{
-		Revision: revision, MaxIdempotencyRetentionMs: retention.Milliseconds(), RestoreEpoch: epoch,
-	}
 	hasBounds := map[keyspace.GroupID]bool{}
 	// A group that is added meanwhile may receive keys from one that lacks the bounds.
 	for previousCount := -1; len(hasBounds) > previousCount; {
@@ -29,6 +26,10 @@ func (c *Client) SetRestoreBounds(ctx context.Context, revision uint64, retentio
 		for _, group := range status.Groups {
 			if hasBounds[group.ID] {
 				continue
+			}
+			request := &pb.RaiseRevisionRequest{
+				Group: uint32(group.ID), Revision: revision, RestoreEpoch: epoch,
+				MaxIdempotencyRetentionMs: retention.Milliseconds(),
 			}
 			if _, err := rpc.Invoke(ctx, rpc.NewGroup(c.calls, group.ListAddresses(), attemptTimeout), api.RaiseRevision,
 				request, c.config.CallTimeout); err != nil {

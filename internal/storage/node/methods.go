@@ -55,6 +55,9 @@ func (n *Node) directGroup(directive *pb.GroupDirective, reply func(*pb.DirectGr
 
 func (n *Node) raiseRevision(request *pb.RaiseRevisionRequest, reply func(*pb.RaiseRevisionResponse, error)) {
 	r, err := n.getLeadingReplica()
+	if group := request.GetGroup(); err == nil && group != 0 && group != uint32(r.group) {
+		err = rpc.Errorf(rpc.CodeUnavailable, "this replica belongs to group %d, not to group %d", r.group, group)
+	}
 	if err == nil && request.GetRevision() > store.MaxRaisedRevision {
 		err = rpc.Errorf(rpc.CodeInvalidArgument, "revision %d exceeds the limit of %d", request.GetRevision(),
 			uint64(store.MaxRaisedRevision))

@@ -27,7 +27,9 @@ type RaiseRevisionRequest struct {
 	// Unless it is 0, the idempotency records of all earlier writes had only this retention.
 	MaxIdempotencyRetentionMs int64 `protobuf:"varint,2,opt,name=max_idempotency_retention_ms,json=maxIdempotencyRetentionMs,proto3" json:"max_idempotency_retention_ms,omitempty"`
 	// From cluster version 3. Unless it is 0, the group fences the runs of a restore with lower epochs.
-	RestoreEpoch  uint64 `protobuf:"varint,3,opt,name=restore_epoch,json=restoreEpoch,proto3" json:"restore_epoch,omitempty"`
+	RestoreEpoch uint64 `protobuf:"varint,3,opt,name=restore_epoch,json=restoreEpoch,proto3" json:"restore_epoch,omitempty"`
+	// Unless it is 0, a replica of another group is unavailable for this call.
+	Group         uint32 `protobuf:"varint,4,opt,name=group,proto3" json:"group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -83,6 +85,13 @@ func (x *RaiseRevisionRequest) GetRestoreEpoch() uint64 {
 	return 0
 }
 
+func (x *RaiseRevisionRequest) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
 type RaiseRevisionResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -123,11 +132,12 @@ var File_restore_proto protoreflect.FileDescriptor
 
 const file_restore_proto_rawDesc = "" +
 	"\n" +
-	"\rrestore.proto\x12\vhollowbrook\"\x98\x01\n" +
+	"\rrestore.proto\x12\vhollowbrook\"\xae\x01\n" +
 	"\x14RaiseRevisionRequest\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12?\n" +
 	"\x1cmax_idempotency_retention_ms\x18\x02 \x01(\x03R\x19maxIdempotencyRetentionMs\x12#\n" +
-	"\rrestore_epoch\x18\x03 \x01(\x04R\frestoreEpoch\"\x17\n" +
+	"\rrestore_epoch\x18\x03 \x01(\x04R\frestoreEpoch\x12\x14\n" +
+	"\x05group\x18\x04 \x01(\rR\x05group\"\x17\n" +
 	"\x15RaiseRevisionResponseB>Z<github.com/hollowbrook/hollowbrook/internal/protocol/wire/pbb\x06proto3"
 
 var (
