@@ -7,6 +7,4 @@
 - **Fix:** It tries each gap, with backtracking. An optional step with an unknown outcome may have failed alone.
 - **Test:** `TestMonitorsAgreeWithAnExhaustiveSearchOnAStoreWithoutIsolation` now requires equal verdicts.
   `TestOptionalStepsUnderRandomFaults` checks optional steps on a simulated cluster, and found no violation in its 16 seeds.
-- **Cost:** The search visits up to two million nodes and edges for each check.
-- **Open:** Beyond that bound the rest is accepted (`check-search-is-bounded`): 100 ambiguous reads before a violation are decided, 2,000
-  are not. Dividing the graph by time would lift it, and was not tried. `TestReadThatFitsNeitherAbsenceOfItsKeyIsReported` expects that failure.
+- **Cost:** The search visited up to two million nodes and edges for each check, and [accepted the rest](bug-check-search-is-bounded.md).

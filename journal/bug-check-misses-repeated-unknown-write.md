@@ -1,9 +1,16 @@
 # Bug: check-misses-repeated-unknown-write
 
 - **Found by:** the model that wrote the monitor, as [a limit](history-checking.md#limits).
-- **Symptom:** `--check` accepts two effects of one write with an unknown outcome: an increment of a counter that also has an unknown put,
-  or a delete that fits two gaps between versions.
-- **Cause:** Where several unknown writes could explain a result, the monitor consumes none of them.
-- **Fix:** Open, and not tried. It needs a search over the explanations of each key. Porcupine does that, for the first 48 operations of a
-  key in a workload and for all of them in the simulated fault tests.
-- **Test:** `TestMonitorReportsAnUnknownWriteThatAppliedTwice`, which is expected to fail.
+- **Symptom:** `--check` accepted two effects of one write with an unknown outcome: an increment of a counter that also had an unknown put,
+  or a delete that fitted two gaps between versions. A comparison with Porcupine found a third case: one put explained any number of
+  versions that only deletes had seen.
+- **Cause:** Where several unknown writes could explain a result, the monitor consumed none of them.
+- **Fix:** It lists the sequences of unknown writes that give a value: from the previous value, from an absent key, and from each put.
+  It consumes what all of them need. A version without a known value consumes one put or increment of any value. A read that fits two gaps
+  is checked once later results have decided between them.
+- **Test:** `TestMonitorReportsAnUnknownWriteThatAppliedTwice`. Of 10,719 generated histories that lack an unknown write and that Porcupine
+  refuses, the monitor accepts 155. All but one of those are from mixes with deletes and conditional or bounded writes. It refused no legal one.
+- **Open** (`check-approximates-unknown-writes`): The monitor does not evaluate the condition or bound of an unknown write. Where explanations
+  differ, as for a counter with unknown deletes and increments, it does not check that one choice fits all results together.
+  `TestMonitorCombinesTheExplanationsOfUnknownWrites` expects both failures. An exact check keeps every combination, whose number grows with
+  each ambiguous result. Checking one combination would fail correct runs. Beyond 524,288 unknown puts of one key, any value is still accepted.

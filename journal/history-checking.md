@@ -39,9 +39,8 @@ monitor's tests. Without unknown outcomes and TTLs, the two agree on 4,000 corru
 
 ## Limits
 
-- When several unknown writes could explain a result (a counter that also has unknown puts, or an
-  unknown delete that fits two gaps), the monitor accepts it without choosing. It could miss that one
-  unknown write is used twice there.
+- When several sequences of unknown writes could explain a value, the monitor
+  [consumes only what they share](bug-check-misses-repeated-unknown-write.md).
 - A key remembers up to 524,288 unknown puts. Beyond that it accepts values that it cannot attribute,
   and still checks their order.
 - Across generator processes there is no common clock. We considered bounding the clock error, which

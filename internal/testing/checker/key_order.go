@@ -45,7 +45,12 @@ type unversionedAccess struct {
 	first, last int
 	// exclusiveUntil is the time before which the edges so far make other values precede this write.
 	exclusiveUntil time.Duration
+	// firstReplacer is the node of the write that limits exclusiveUntil, or noNode.
+	firstReplacer nodeID
 }
+
+// isUnseenPut reports whether a is a put that has applied although nobody has seen its revision.
+func (a *unversionedAccess) isUnseenPut() bool { return a.isUnknown() && a.Opcode == wire.OpPut }
 
 // versionRole is the relation of an access to a version.
 type versionRole uint8
@@ -122,7 +127,8 @@ func (k *keyOrder) listVersionAccesses() (list []versionAccess) {
 		case access.revision != 0:
 			list = append(list, versionAccess{access, roleReader})
 		case required.revision == 0 && (access.findsAbsent() || writesRecord || removesRecord):
-			k.unversioned = append(k.unversioned, unversionedAccess{nodeAccess: access, exclusiveUntil: beginning})
+			k.unversioned = append(k.unversioned,
+				unversionedAccess{nodeAccess: access, exclusiveUntil: beginning, firstReplacer: noNode})
 		}
 	}
 	slices.SortFunc(list, func(a, b versionAccess) int {
@@ -194,25 +200,29 @@ func (k *keyOrder) orderAccessesWithoutRevision() {
 	for index := range k.unversioned {
 		access := &k.unversioned[index]
 		k.confineToIntervals(access)
-		if access.isUnknown() && access.Opcode == wire.OpPut {
+		if access.isUnseenPut() {
 			k.orderBeforeUnseenPut(access)
 		}
 	}
 }
 
+// findIntervals returns the first and the last interval that the bounds of access overlap.
+func (k *keyOrder) findIntervals(access *unversionedAccess) (first, last int) {
+	nodes := k.graph.nodes
+	bounds := nodes[access.node]
+	first = sort.Search(len(k.versions), func(index int) bool {
+		return nodes[k.versions[index].begin].latest >= bounds.earliest
+	})
+	last = sort.Search(len(k.versions), func(index int) bool {
+		return nodes[k.versions[index].end].earliest > bounds.latest
+	})
+	return max(first, access.first), min(last, access.last)
+}
+
 // confineToIntervals places access between the first and the last interval in which it can lie. If there is none, it
 // places it in an interval that it cannot lie in, so that the graph describes the contradiction.
 func (k *keyOrder) confineToIntervals(access *unversionedAccess) {
-	nodes := k.graph.nodes
-	bounds := nodes[access.node]
-	first := sort.Search(len(k.versions), func(index int) bool {
-		return nodes[k.versions[index].begin].latest >= bounds.earliest
-	})
-	last := sort.Search(len(k.versions), func(index int) bool {
-		return nodes[k.versions[index].end].earliest > bounds.latest
-	})
-	first = max(first, access.first)
-	last = min(last, access.last)
+	first, last := k.findIntervals(access)
 	for first <= last && !k.canLieInInterval(access, first) {
 		first++
 	}
@@ -270,8 +280,10 @@ func (k *keyOrder) orderBeforeUnseenPut(put *unversionedAccess) {
 	nodes := k.graph.nodes
 	until := min(k.watermark, k.getEarliestExpiry(put.Event))
 	for _, other := range k.accesses {
-		if other.node != put.node && other.canReplace() && nodes[other.node].latest >= nodes[put.node].earliest {
-			until = min(until, nodes[other.node].earliest)
+		canFollow := other.node != put.node && nodes[other.node].latest >= nodes[put.node].earliest
+		if canFollow && nodes[other.node].earliest < until && other.canReplace() {
+			until = nodes[other.node].earliest
+			put.firstReplacer = other.node
 		}
 	}
 	if until <= put.exclusiveUntil {

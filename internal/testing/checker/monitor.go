@@ -23,7 +23,8 @@ const (
 // order of the writes, so no search is needed.
 //
 // It reports no violation in a linearizable history. Where writes with unknown outcomes leave
-// several explanations, it may accept a result without deciding which write explains it.
+// several explanations of a value, it consumes only the writes that all of them need. It does not
+// evaluate the conditions and bounds of such writes.
 //
 // A Monitor is not safe for concurrent use.
 type Monitor struct {

@@ -20,7 +20,7 @@ const beginning = time.Duration(math.MinInt64)
 // return. A transaction with an unknown outcome takes part once a read has returned one of its values.
 //
 // It reports no violation in a correct history. Where several orders of one key's accesses remain possible, as for a
-// read of an absent key, it tries them within maxSearchWork. Beyond that it uses only the constraints that they share.
+// read of an absent key, it searches them. A search that exceeds its work limit is reported as [CheckIncomplete].
 //
 // A SerialMonitor is not safe for concurrent use.
 type SerialMonitor struct {
@@ -28,7 +28,8 @@ type SerialMonitor struct {
 	report  *Report
 	keys    []string
 	// overlap is how long a transaction is retained after its check, so that a violation across two checks is found.
-	overlap time.Duration
+	overlap       time.Duration
+	minSearchWork int
 
 	// transactions holds every added transaction that was called at or after cutoff, and some older ones.
 	transactions []*Transaction
@@ -68,6 +69,7 @@ func NewSerialMonitor(keys []string, options Options, overlap time.Duration) *Se
 	return &SerialMonitor{
 		options: options, report: NewReport(), keys: keys, overlap: overlap, cutoff: beginning, lastCheck: beginning,
 		discardedWrites: map[int]writeEffects{}, discardedUnknown: map[keyValue]*Transaction{},
+		minSearchWork: minSearchWork,
 	}
 }
 
@@ -174,14 +176,19 @@ func (m *SerialMonitor) check(watermark time.Duration) bool {
 	for _, key := range keys {
 		key.orderVersions()
 	}
-	search := &intervalSearch{graph: graph, keys: keys, remainingWork: maxSearchWork}
-	if contradiction := search.propagateEdges(); contradiction != nil {
+	if contradiction := propagateEdges(graph, keys); contradiction != nil {
 		m.report.AddViolation(CheckSerializable, "%s", m.describeContradiction(contradiction))
 		return false
 	}
-	if contradiction := search.refuteAllIntervals(); contradiction != nil {
-		m.report.AddViolation(CheckSerializable, "every order of the accesses without a revision fails, and in one %s",
-			m.describeContradiction(contradiction))
+	switch hasOrder, refuted := searchIntervals(graph, keys, m.minSearchWork); {
+	case refuted != nil:
+		m.report.AddViolation(CheckSerializable,
+			"every order of the accesses without a revision fails; in one, %s fits between no two versions of key %q",
+			m.transactions[refuted.node].describe(m.keys), m.keys[refuted.key.index])
+		return false
+	case !hasOrder:
+		m.report.AddViolation(CheckIncomplete, "the search for an order of %d transactions did not finish",
+			len(m.transactions))
 		return false
 	}
 	for index, t := range m.transactions {

@@ -367,32 +367,82 @@ func TestReadThatFitsNeitherAbsenceOfItsKeyIsReported(t *testing.T) {
 		for _, text := range []string{"put a x@1, put b x@1", "get a, get b x@1", "delete a @1, put b y@2"} {
 			recorded = append(recorded, parseTransaction(t, "100000-100009: "+text))
 		}
-		if checkWithMonitors(recorded, Options{}, 100*time.Hour).Passed {
+		report := checkWithMonitors(recorded, Options{}, 100*time.Hour)
+		if report.Passed {
 			return errors.New("the illegal history was accepted")
 		}
+		require.Equal(t, CheckSerializable, report.Violations[0].Check)
 		return nil
 	}
 	require.NoError(t, checkAfterReads(0))
 	require.NoError(t, checkAfterReads(100))
-	knownbug.ExpectFailure(t, "check-search-is-bounded", "accepted", checkAfterReads(2000))
+	require.NoError(t, checkAfterReads(2000))
 }
 
-// Porcupine reports both, but a workload gives it only the start of each key's history.
+func TestUnfinishedSearchOfIntervalsIsNotAPass(t *testing.T) {
+	history := History{}
+	for _, text := range newAmbiguousReads(1) {
+		parsed := parseTransaction(t, text)
+		history.AddTransaction(parsed.operations, parsed.call, parsed.returned, parsed.outcome)
+	}
+	require.NoError(t, history.Check().Err())
+	monitor := NewSerialMonitor(history.keys, Options{}, 0)
+	monitor.minSearchWork = -searchWorkPerAccess
+	for _, transaction := range history.listTransactions(monitor.report) {
+		monitor.Add(transaction)
+	}
+	require.ErrorContains(t, monitor.Finish().Err(), "incomplete: the search")
+}
+
+// About 200 transactions are in flight, and thousands of their reads fit several absences of a key.
+func TestSearchFindsAnOrderOfManyConcurrentAmbiguousReads(t *testing.T) {
+	for _, kinds := range [][]string{{"get", "hold"}, {"get", "put", "delete"}, {"get", "get", "hold", "delete"}} {
+		shape := historyShape{length: 6000, maxLatency: 200 * time.Millisecond, unknownShare: 0.02, kinds: kinds}
+		recorded := generateTransactions(rand.New(rand.NewPCG(1, 11)), shape, 4)
+		require.NoError(t, checkWithMonitors(recorded, Options{ExpiryTolerance: 1}, time.Hour).Err(), kinds)
+	}
+}
+
+// checkIllegalHistory returns an error if the monitors accept history, which Porcupine must refuse.
+func checkIllegalHistory(t *testing.T, history []string) error {
+	var recorded []recordedTransaction
+	for _, text := range history {
+		recorded = append(recorded, parseTransaction(t, text))
+	}
+	require.False(t, checkWithHistory(recorded).Passed, history)
+	require.NoError(t, checkWithMonitors(recorded[:len(recorded)-1], Options{}, time.Hour).Err(), history)
+	if checkWithMonitors(recorded, Options{}, time.Hour).Passed {
+		return errors.New("the illegal history was accepted")
+	}
+	return nil
+}
+
+// Porcupine reports these, but a workload gives it only the start of each key's history.
 func TestMonitorReportsAnUnknownWriteThatAppliedTwice(t *testing.T) {
 	for _, history := range [][]string{
 		{"0-1: put a 5@1", "2-?: put a 100", "2-?: increment a", "3-4: get a 7@3"},
 		{"0-1: put a x@1", "2-?: delete a", "3-9: get a", "4-8: put a y@2", "5-7: get a", "10-11: get a y@2", "12-13: get a"},
+		{"0-1: put a 5@1", "2-?: put a 100", "2-?: increment a", "3-4: get a 101@3", "5-6: get a 102@4"},
+		{"2-?: put a 100", "2-?: increment a", "3-4: get a 100@1", "5-6: put a 5@2", "7-8: get a 100@3"},
+		{"0-1: put a 5@1", "2-?: delete a", "2-?: increment a", "3-4: get a 1@3", "5-6: get a"},
+		{"2-?: put a x", "3-4: delete a @1", "5-6: delete a @2"},
+		{"2-?: put a x", "3-4: delete a @1", "5-6: get a x@2"},
 	} {
-		var recorded []recordedTransaction
-		for _, text := range history {
-			recorded = append(recorded, parseTransaction(t, text))
-		}
-		require.False(t, checkWithHistory(recorded).Passed, history)
-		var violation error
-		if checkWithMonitors(recorded, Options{}, time.Hour).Passed {
-			violation = errors.New("the illegal history was accepted")
-		}
-		knownbug.ExpectFailure(t, "check-misses-repeated-unknown-write", "accepted", violation)
+		require.NoError(t, checkIllegalHistory(t, history), history)
+	}
+}
+
+// The first history needs three increments, of which each explanation of the value 2 shares only one. In the second,
+// the condition of the hold is false.
+func TestMonitorCombinesTheExplanationsOfUnknownWrites(t *testing.T) {
+	for _, history := range [][]string{
+		{
+			"0-1: put a 1@1", "2-?: delete a", "2-?: increment a", "2-?: increment a", "5-8: get a", "6-7: get a 2@5",
+			"9-10: get a 2@5", "11-12: get a 3@6",
+		},
+		{"0-1: put a x@1", "2-?: hold a y", "3-4: get a y@2"},
+	} {
+		knownbug.ExpectFailure(t, "check-approximates-unknown-writes", "accepted", checkIllegalHistory(t, history))
 	}
 }
 

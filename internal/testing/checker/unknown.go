@@ -8,8 +8,12 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
-// maxUnknownPuts bounds the values that one key remembers in each of two generations.
-const maxUnknownPuts = 1 << 18
+const (
+	// maxUnknownPuts bounds the values that one key remembers in each of two generations.
+	maxUnknownPuts = 1 << 18
+	// numberBucketShift gives the bucket of a number in [unknownWrites.putNumbers].
+	numberBucketShift = 16
+)
 
 // unknownWrites holds one key's writes with unknown outcomes. Each can explain one effect, at any
 // time after its call.
@@ -17,19 +21,38 @@ type unknownWrites struct {
 	puts, olderPuts map[Value]unknownPut
 	// removals holds deletes, and puts with a TTL.
 	removals, increments, decrements callPool
-	// hasReplacement is set by any write other than a unit increment or decrement.
-	hasReplacement bool
+	// creations holds the puts, increments and decrements again. A version whose value nobody has read can be due to any.
+	creations callPool
+	// putNumbers lists the numbers among the values of puts and olderPuts, by bucket.
+	putNumbers map[int64][]int64
 	// hasForgotten is set once puts were dropped. From then on any value is accepted.
 	hasForgotten     bool
 	hasOtherRemovers bool
 }
 
 type unknownPut struct {
-	firstCall time.Duration
-	count     int
+	firstCall, lastCall time.Duration
+	count               int
+	// isRemoval says that this is a single put that is in removals too.
+	isRemoval bool
+}
+
+// explanation describes the sequences of unknown writes that can turn one version into a record with some value.
+type explanation struct {
+	sequenceCount int
+	// Every sequence has at least these writes. put is the zero Value if they share none.
+	incrementCount, decrementCount, creationCount int64
+	hasRemoval                                    bool
+	put                                           Value
+	// allowsAbsence is false if the key is present throughout every sequence.
+	allowsAbsence bool
 }
 
 func (u *unknownWrites) add(event *Event) {
+	isRemoval := event.Opcode == wire.OpDelete || event.TTL != 0 && event.Condition != wire.ConditionAbsent
+	if event.Opcode == wire.OpPut || event.Opcode == wire.OpIncrement {
+		u.creations.add(event.Call)
+	}
 	switch {
 	case event.Opcode == wire.OpIncrement && event.Input.Number == 1:
 		u.increments.add(event.Call)
@@ -39,10 +62,9 @@ func (u *unknownWrites) add(event *Event) {
 		return
 	case event.Opcode == wire.OpIncrement:
 		u.hasForgotten = true
-	case event.Opcode == wire.OpDelete, event.TTL != 0 && event.Condition != wire.ConditionAbsent:
+	case isRemoval:
 		u.removals.add(event.Call)
 	}
-	u.hasReplacement = true
 	if event.Opcode != wire.OpPut {
 		return
 	}
@@ -54,65 +76,131 @@ func (u *unknownWrites) add(event *Event) {
 	if !exists || event.Call < put.firstCall {
 		put.firstCall = event.Call
 	}
+	put.lastCall = max(put.lastCall, event.Call)
 	put.count++
+	put.isRemoval = isRemoval && !exists
 	u.puts[event.Input] = put
+	if event.Input.IsNumber && !exists && !u.hasForgotten {
+		if u.putNumbers == nil {
+			u.putNumbers = map[int64][]int64{}
+		}
+		bucket := event.Input.Number >> numberBucketShift
+		u.putNumbers[bucket] = append(u.putNumbers[bucket], event.Input.Number)
+	}
 }
 
-// isAmbiguous reports whether a counter may have been replaced without anybody seeing it.
-func (u *unknownWrites) isAmbiguous() bool { return u.hasReplacement }
-
-// explainValue reports whether at least one write that was called by deadline can turn previous into
-// a record with value, and consumes the writes if they are the only explanation.
-func (u *unknownWrites) explainValue(previous version, value Value, deadline time.Duration) bool {
-	hasIncrements := u.increments.has(deadline) || u.decrements.has(deadline)
-	hasUnknownBase := u.hasReplacement || previous.expires || !previous.value.IsKnown && !previous.isGone
+// explainValue finds the sequences of writes, called by deadline, that turn previous into a record with value. The
+// empty sequence counts only if allowsNoWrite.
+func (u *unknownWrites) explainValue(
+	previous version, value Value, deadline time.Duration, allowsNoWrite bool,
+) (found explanation) {
+	incrementCount := u.increments.countWrites(deadline)
+	decrementCount := u.decrements.countWrites(deadline)
+	hasIncrements := incrementCount+decrementCount > 0
+	hasUnknownBase := !previous.value.IsKnown && !previous.isGone
 	switch {
-	case u.hasForgotten:
-		return true
-	case !value.IsKnown:
-		return hasIncrements || len(u.puts)+len(u.olderPuts) > 0
-	case value.IsNumber && hasIncrements && hasUnknownBase:
-		return true
-	case takePut(u.puts, value, deadline), takePut(u.olderPuts, value, deadline):
-		return true
-	case !value.IsNumber || !previous.isGone && !previous.value.IsNumber:
-		return false
+	case u.hasForgotten, hasUnknownBase && allowsNoWrite:
+		return explanation{sequenceCount: 1, allowsAbsence: true}
+	case !value.IsKnown, value.IsNumber && hasUnknownBase && hasIncrements:
+		return explanation{sequenceCount: 1, creationCount: 1, allowsAbsence: true}
+	case !value.IsNumber && u.findPut(value, deadline) == nil:
+		return explanation{}
+	case !value.IsNumber:
+		return explanation{sequenceCount: 1, creationCount: 1, put: value, allowsAbsence: true}
 	}
-	difference := value.Number
-	if !previous.isGone {
-		difference -= previous.value.Number
+	// addSequence adds the writes of start, which leave base, and the fewest increments from there.
+	addSequence := func(start explanation, base int64, needsIncrement bool) {
+		start.incrementCount = max(value.Number-base, 0)
+		start.decrementCount = max(base-value.Number, 0)
+		if needsIncrement && base == value.Number {
+			start.incrementCount = 1
+			start.decrementCount = 1
+		}
+		start.creationCount += start.incrementCount + start.decrementCount
+		if start.incrementCount <= incrementCount && start.decrementCount <= decrementCount {
+			found.addSequence(start)
+		}
 	}
-	if difference == 0 {
-		return u.increments.takeOldest(1, deadline) && u.decrements.takeOldest(1, deadline)
+	if !previous.isGone && previous.value.IsNumber {
+		addSequence(explanation{}, previous.value.Number, !allowsNoWrite)
 	}
-	return u.increments.takeOldest(max(difference, 0), deadline) && u.decrements.takeOldest(max(-difference, 0), deadline)
+	if needsRemoval := previous.getAbsenceTime() > deadline; !needsRemoval || u.hasRemoval(deadline) {
+		addSequence(explanation{hasRemoval: needsRemoval, allowsAbsence: true}, 0, true)
+	}
+	lastBucket := value.Number>>numberBucketShift + decrementCount>>numberBucketShift + 1
+	for bucket := value.Number>>numberBucketShift - incrementCount>>numberBucketShift - 1; bucket <= lastBucket; bucket++ {
+		for _, number := range u.putNumbers[bucket] {
+			if u.findPut(newNumber(number), deadline) != nil {
+				addSequence(explanation{creationCount: 1, put: newNumber(number), allowsAbsence: true}, number, false)
+			}
+		}
+	}
+	return found
 }
 
-func takePut(puts map[Value]unknownPut, value Value, deadline time.Duration) bool {
-	put, exists := puts[value]
-	if !exists || put.firstCall > deadline {
-		return false
+// addSequence keeps the writes that e shares with one more sequence.
+func (e *explanation) addSequence(added explanation) {
+	if e.sequenceCount == 0 {
+		*e = added
 	}
+	e.sequenceCount++
+	e.incrementCount = min(e.incrementCount, added.incrementCount)
+	e.decrementCount = min(e.decrementCount, added.decrementCount)
+	e.creationCount = min(e.creationCount, added.creationCount)
+	e.hasRemoval = e.hasRemoval && added.hasRemoval
+	e.allowsAbsence = e.allowsAbsence || added.allowsAbsence
+	if e.put != added.put {
+		e.put = Value{}
+	}
+}
+
+// takeWrites consumes the writes of found, which explainValue has returned for deadline.
+func (u *unknownWrites) takeWrites(found explanation, deadline time.Duration) bool {
+	if found.put.IsKnown {
+		if !u.takePut(found.put, deadline) {
+			return false
+		}
+		found.creationCount--
+	}
+	return found.sequenceCount > 0 && u.increments.takeOldest(found.incrementCount, deadline) &&
+		u.decrements.takeOldest(found.decrementCount, deadline) && (!found.hasRemoval || u.takeRemoval(deadline)) &&
+		u.creations.takeNewest(found.creationCount, deadline)
+}
+
+// findPut returns the generation that has a put of value with a call by deadline, or nil.
+func (u *unknownWrites) findPut(value Value, deadline time.Duration) map[Value]unknownPut {
+	for _, puts := range [...]map[Value]unknownPut{u.puts, u.olderPuts} {
+		if put, exists := puts[value]; exists && put.firstCall <= deadline {
+			return puts
+		}
+	}
+	return nil
+}
+
+// takePut consumes a put that findPut has found. It fails if an earlier result has needed that put.
+func (u *unknownWrites) takePut(value Value, deadline time.Duration) bool {
+	puts := u.findPut(value, deadline)
+	put := puts[value]
 	put.count--
 	if put.count == 0 {
 		delete(puts, value)
 	} else {
 		puts[value] = put
 	}
-	return true
+	return u.creations.takeNewest(1, put.lastCall) && (!put.isRemoval || u.takeRemoval(put.lastCall))
 }
 
 func (u *unknownWrites) hasRemoval(deadline time.Duration) bool {
-	return u.hasOtherRemovers || u.removals.has(deadline)
+	return u.hasOtherRemovers || u.removals.countWrites(deadline) > 0
 }
 
 func (u *unknownWrites) takeRemoval(deadline time.Duration) bool {
-	return u.hasOtherRemovers || u.removals.takeNewest(deadline)
+	return u.hasOtherRemovers || u.removals.takeNewest(1, deadline)
 }
 
 // compact forgets the call times before oldestDeadline, which no future deadline precedes.
 func (u *unknownWrites) compact(oldestDeadline time.Duration) {
-	for _, pool := range []*callPool{&u.removals, &u.increments, &u.decrements} {
+	for _, pool := range []*callPool{&u.removals, &u.increments, &u.decrements, &u.creations} {
 		count := pool.countCalls(oldestDeadline)
 		pool.oldCount += int64(count)
 		pool.calls = pool.calls[count:]
@@ -141,8 +229,9 @@ func (p *callPool) countCalls(deadline time.Duration) int {
 	return sort.Search(len(p.calls), func(index int) bool { return p.calls[index] > deadline })
 }
 
-func (p *callPool) has(deadline time.Duration) bool {
-	return p.oldCount > 0 || p.countCalls(deadline) > 0
+// countWrites returns the number of writes with a call up to deadline.
+func (p *callPool) countWrites(deadline time.Duration) int64 {
+	return p.oldCount + int64(p.countCalls(deadline))
 }
 
 // takeOldest removes count writes. It loses no explanation if deadlines never decrease.
@@ -156,11 +245,10 @@ func (p *callPool) takeOldest(count int64, deadline time.Duration) bool {
 	return true
 }
 
-// takeNewest removes one write. It loses no explanation in any order of deadlines.
-func (p *callPool) takeNewest(deadline time.Duration) bool {
-	if count := p.countCalls(deadline); count > 0 {
-		p.calls = slices.Delete(p.calls, count-1, count)
-		return true
-	}
-	return p.takeOldest(1, deadline)
+// takeNewest removes count writes. It loses no explanation in any order of deadlines.
+func (p *callPool) takeNewest(count int64, deadline time.Duration) bool {
+	end := p.countCalls(deadline)
+	recentCount := min(count, int64(end))
+	p.calls = slices.Delete(p.calls, end-int(recentCount), end)
+	return p.takeOldest(count-recentCount, deadline)
 }

@@ -131,7 +131,10 @@ func (w *witness) advance(watermark time.Duration) {
 	w.pending = remaining
 	slices.SortFunc(absences, func(a, b Event) int { return cmp.Compare(a.Return, b.Return) })
 	for index := range absences {
-		w.checkAbsence(&absences[index])
+		if event := &absences[index]; !w.checkAbsence(event, watermark != forever) {
+			oldestCall = min(oldestCall, event.Call)
+			w.pending = append(w.pending, *event)
+		}
 	}
 	w.gaps = slices.Delete(w.gaps, 0, w.findGap(oldestCall))
 	w.unknown.compact(oldestCall)
@@ -175,7 +178,6 @@ func getObservedLifetime(event *Event) lifetime {
 // beginVersion checks the transition to the version of event, which is the first to name it.
 func (w *witness) beginVersion(event *Event, deadline time.Duration) {
 	previous := w.current
-	hasOtherWriters := w.monitor.options.HasOtherWriters
 	between := gap{from: w.latest.Call, to: deadline, absentFrom: previous.getAbsenceTime()}
 	w.current = version{revision: event.Revision, value: event.Output, lifetime: getObservedLifetime(event)}
 	isIncrement := event.Opcode == wire.OpIncrement
@@ -184,9 +186,21 @@ func (w *witness) beginVersion(event *Event, deadline time.Duration) {
 		w.current.value = event.Input
 		w.current.lifetime = w.monitor.options.computeLifetime(event)
 	}
+	allowsAbsence := true
+	explainValue := func(value Value, allowsNoWrite bool) bool {
+		if w.monitor.options.HasOtherWriters {
+			return true
+		}
+		found := w.unknown.explainValue(previous, value, deadline, allowsNoWrite)
+		allowsAbsence = found.allowsAbsence
+		if found.hasRemoval {
+			between.absentFrom = between.from
+		}
+		return w.unknown.takeWrites(found, deadline)
+	}
 	switch base := newNumber(event.Output.Number - event.Input.Number); {
 	case !event.createsRecord():
-		if !hasOtherWriters && !w.unknown.explainValue(previous, event.Output, deadline) {
+		if !explainValue(event.Output, false) {
 			w.fail("no write explains %v; the previous revision, %d, has the value %s", *event, previous.revision,
 				previous.value)
 		}
@@ -197,24 +211,22 @@ func (w *witness) beginVersion(event *Event, deadline time.Duration) {
 		}
 		between.absentFrom = between.from
 	case isIncrement:
-		if previous.isGone || base.contradicts(previous.value) {
-			if !hasOtherWriters && !w.unknown.explainValue(previous, base, deadline) {
-				w.fail("%v does not follow from revision %d with the value %s (removed: %t)", *event, previous.revision,
-					previous.value, previous.isGone)
-			}
-		} else if !hasOtherWriters && !w.unknown.isAmbiguous() {
-			return // The key was present throughout.
+		if !explainValue(base, true) {
+			w.fail("%v does not follow from revision %d with the value %s (removed: %t)", *event, previous.revision,
+				previous.value, previous.isGone)
 		}
 	case event.Condition == wire.ConditionRevision:
 		if expected == previous.revision && !previous.isGone && (!previous.expires || event.Call <= previous.latest) {
 			return
 		}
 		isBetween := expected > previous.revision && expected < event.Revision
-		if !isBetween || !hasOtherWriters && !w.unknown.explainValue(previous, Value{}, deadline) {
+		if !isBetween || !explainValue(Value{}, false) {
 			w.fail("%v succeeded, but follows revision %d (removed: %t)", *event, previous.revision, previous.isGone)
 		}
 	}
-	w.gaps = append(w.gaps, between)
+	if allowsAbsence {
+		w.gaps = append(w.gaps, between)
+	}
 }
 
 // getAbsenceTime returns the earliest time at which v can have ended without a further removal.
@@ -233,20 +245,21 @@ func (w *witness) findGap(call time.Duration) int {
 	return sort.Search(len(w.gaps), func(index int) bool { return w.gaps[index].to >= call })
 }
 
-// checkAbsence checks an event that found no record. Calls are in the order of Return.
-func (w *witness) checkAbsence(event *Event) {
+// checkAbsence checks an event that found no record. Calls are in the order of Return. If mayDefer is set, it
+// returns false for an event that the caller must pass again later.
+func (w *witness) checkAbsence(event *Event, mayDefer bool) (isChecked bool) {
 	var last *gap
 	for index := w.findGap(event.Call); index < len(w.gaps) && w.gaps[index].from <= event.Return; index++ {
 		last = &w.gaps[index]
 		if last.absentFrom <= min(event.Return, last.to) {
-			return
+			return true
 		}
 	}
 	canFollowCurrent := w.latest.Call <= event.Return
 	switch {
 	case canFollowCurrent && w.current.isGone:
-	case canFollowCurrent && last != nil && w.unknown.hasRemoval(min(event.Return, last.to)):
-		// Only later events can tell which of the two gaps had the removal.
+	case canFollowCurrent && mayDefer && last != nil && w.unknown.hasRemoval(min(event.Return, last.to)):
+		return false // Only later events can tell which of the two gaps had the removal.
 	case canFollowCurrent && (w.current.getAbsenceTime() <= event.Return || w.unknown.takeRemoval(event.Return)):
 		w.current.isGone = true
 	case last != nil && w.unknown.takeRemoval(min(event.Return, last.to)):
@@ -255,4 +268,5 @@ func (w *witness) checkAbsence(event *Event) {
 		w.fail("%v found no record, but none was deleted or due to expire; the latest revision is %d", *event,
 			w.current.revision)
 	}
+	return true
 }
