@@ -97,18 +97,44 @@ func (s *Service) requestReportIfChanged(state *ownership.State) {
 	s.reported = current
 }
 
+// listFinalSteps returns Abort or Finish for the incoming handoffs that the catalog has ended, because their source may
+// be drained before it answers. Only a later route proves the end: a deposed catalog leader omits a new handoff too.
+// The steps must precede the update, after which no directive repeats that route.
+func (s *Service) listFinalSteps(state *ownership.State, directive *pb.GroupDirective) (steps []*pb.OwnershipCommand) {
+	for _, current := range pb.DecodeRoutes(directive.GetRoutes().GetRoutes()) {
+		for _, spanState := range state.FindOverlapping(current.Span) {
+			isSameHandoff := func(route keyspace.Route) bool {
+				return route.Generation == spanState.Generation && route.Overlaps(spanState.Span)
+			}
+			isReplaced := current.Generation > spanState.Generation
+			isFinished := current.Generation == spanState.Generation && !current.IsMoving()
+			if !isIncoming(state, spanState) || !isReplaced && !isFinished || slices.ContainsFunc(s.unfinished, isSameHandoff) {
+				continue
+			}
+			switch route := pb.NewRoute(spanState.Route); {
+			case spanState.Phase == ownership.Owned:
+				steps = append(steps, &pb.OwnershipCommand{Step: &pb.OwnershipCommand_Finish{Finish: route}})
+			case spanState.Phase == ownership.Prepared && isReplaced:
+				steps = append(steps, &pb.OwnershipCommand{Step: &pb.OwnershipCommand_Abort{Abort: route}})
+			}
+		}
+	}
+	return steps
+}
+
 // proposeDirective proposes those commands of the latest directive that would change state.
 func (s *Service) proposeDirective(state *ownership.State) {
 	directive := s.directive.Load()
 	if s.directiveProposalCount > 0 || directive == s.appliedDirective {
 		return
 	}
-	commands := []*pb.OwnershipCommand{{Step: &pb.OwnershipCommand_Update{Update: &pb.RouteUpdate{
+	commands := s.listFinalSteps(state, directive)
+	commands = append(commands, &pb.OwnershipCommand{Step: &pb.OwnershipCommand_Update{Update: &pb.RouteUpdate{
 		BaseVersion: directive.GetBaseRouteVersion(),
 		Version:     cmp.Or(directive.GetStepRouteVersion(), directive.GetRouteVersion()),
 		Routes:      directive.GetRoutes().GetRoutes(),
 		Groups:      slices.Concat(directive.GetRoutes().GetGroups(), directive.GetHandoffs().GetGroups()),
-	}}}}
+	}}})
 	for _, route := range directive.GetCancels() {
 		commands = append(commands, &pb.OwnershipCommand{Step: &pb.OwnershipCommand_Cancel{Cancel: route}})
 	}
