@@ -12,6 +12,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 )
 
 // startOverload offers about twice capacityLimit, in increments of 200 keys.
@@ -62,8 +63,25 @@ func TestGroupWithAStalledDiskIsNoTargetBesideOneHealthyGroup(t *testing.T) {
 	requireStalledGroupIsNoTarget(t, 3, func(c *cluster) { c.startLoad(1.5) })
 }
 
-func requireStalledGroupIsNoTarget(t *testing.T, groupCount int, startLoad func(*cluster)) {
-	const healthyGroup = 3
+// The healthy groups can carry only half of the load.
+func TestGroupWithAStalledDiskCarriesWhatTheOthersCannot(t *testing.T) {
+	t.Parallel()
+	c, stalled := startWithStalledFollower(t, 3)
+	c.startOverload()
+	c.startOverload()
+	c.runFor(3 * time.Second)
+	countSuccesses := func() int { return c.clients[1].successCount + c.clients[2].successCount }
+	earlierCount := countSuccesses()
+	c.runFor(time.Second)
+	require.Greater(t, countSuccesses()-earlierCount, 3*c.capacityLimit) // An increment costs about 0.76.
+	require.Positive(t, c.findView().CountGroupRoutes(3))
+	require.Greater(t, c.findView().CountGroupRoutes(targetGroup), 1)
+	stalled.SetStalled("log", false)
+	c.verify()
+}
+
+// startWithStalledFollower stalls the log of a follower of targetGroup, which has one route and a few writes.
+func startWithStalledFollower(t *testing.T, groupCount int) (*cluster, *simworld.Process) {
 	c := startCluster(t, clusterOptions{seed: 1, groupCount: groupCount, capacityLimit: 200})
 	c.operator.finishChange(newSplit(newCut(formatKey(1000), targetGroup)))
 	stalled := c.getFollowers(targetGroup)[0].process
@@ -72,6 +90,12 @@ func requireStalledGroupIsNoTarget(t *testing.T, groupCount int, startLoad func(
 		return newIncrement(formatKey(1000))
 	})
 	c.runFor(2 * time.Second)
+	return c, stalled
+}
+
+func requireStalledGroupIsNoTarget(t *testing.T, groupCount int, startLoad func(*cluster)) {
+	const healthyGroup = 3
+	c, stalled := startWithStalledFollower(t, groupCount)
 	startLoad(c)
 	c.runFor(3 * time.Second)
 	require.Positive(t, c.findView().CountGroupRoutes(healthyGroup))
