@@ -10,5 +10,6 @@
   The final version passes all 1,500.
 - **Test.** That test now always runs those seeds.
 - **Not restored.** Until 78f67f5 the test allowed no change at all, because the policy waited 520 ms for any overload. The first 30 ms of a
-  burst are those of a sale, so no policy can both ignore the one and relieve the other at once. A burst may therefore cause a split.
+  burst are those of a sale, so no policy can both ignore the one and relieve the other at once. A burst may therefore cause a split,
+  and [some cause more](bug-bursts-cause-repeated-changes.md).
 - **Cost.** An uneven sale that takes every group above 50% at once is levelled 600 ms later.

@@ -16,3 +16,4 @@ groups have no leader, and two of them no longer raise the idempotency retention
 
 **Cost.** After a reboot of all of a group's machines, it serves only once the catalog has a leader. Before, clients with cached routes could use it. A group whose log
 time is already ahead, from release 0.1.0 or after `clock accept` has stepped back, still fails those transactions until that time.
+`TestTransactionSpansAGroupWhoseLogTimeIsAhead` expects that failure.

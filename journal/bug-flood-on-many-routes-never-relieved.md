@@ -9,3 +9,5 @@
 - **Test.** `TestFloodOnManyRoutesOfOneGroupIsRelieved`. The case above now fails nothing (simulated).
 - **Remaining.** Smaller routes still move in batches. Forty to sixty routes of 10 to 19% each took 1.5 to 2.6 s, and failed up to 280,000
   operations (simulated). With full routes, the limit of 32 handoffs for each source holds back the rest, and logs `handoff_limit`.
+  `TestFloodOnSixtySmallRoutesFailsNoOperation` expects that failure (`many-small-hot-routes-relieved-late`). No fix was tried: a larger first
+  batch would give up the bound on what handoffs cost an overloaded source.

@@ -9,3 +9,4 @@
 - **Test.** `TestReadRolePausesWritesForAHundredthOfTheTime`.
 - **Cost.** After about 24 failed attempts, a backup with the read role gets one attempt every 10 s. One pause still
   delays writes by up to 100 ms.
+- **Open.** `TestReadRolesBackupDelaysNoWrite` expects that delay.

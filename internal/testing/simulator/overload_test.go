@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/control/scheduler"
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 	"github.com/hollowbrook/hollowbrook/internal/testing/result"
 	"github.com/hollowbrook/hollowbrook/internal/testing/scenario"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simulator"
@@ -73,4 +74,24 @@ func TestFloodOnManyRoutesOfOneGroupIsRelieved(t *testing.T) {
 		GroupCapacity: capacity, Settings: scheduler.DefaultSettings(),
 	})
 	require.Zero(t, countFailures(document), "%v", document.Describe())
+}
+
+// Each hot route has 15% of the capacity, too little to be cut, so they move in batches.
+func TestFloodOnSixtySmallRoutesFailsNoOperation(t *testing.T) {
+	t.Parallel()
+	const groupCount = 100
+	played, err := scenario.Parse("flood.yaml", fmt.Appendf(nil, `{duration: 6s, timeout: 1s,
+  datasets: [{name: seats, key: "event/{n:04}/seat/{i:04}", instances: %d, count: 1000, presplit: true}],
+  streams: [{name: sale, dataset: seats, instances: [0, 59], operations: {put: 1}, rate: [[2s, 0], [2s, 0.15]]}]}`,
+		60*groupCount), scenario.Scale{Rate: capacity})
+	require.NoError(t, err)
+	document := run(t, simulator.Config{
+		Scenario: played, GroupCount: groupCount, RouteCount: 60 * groupCount, HasNoColdBytes: true,
+		GroupCapacity: capacity, Settings: scheduler.DefaultSettings(),
+	})
+	var violation error
+	if count := countFailures(document); count > 0 {
+		violation = fmt.Errorf("%d operations failed before the relief", count)
+	}
+	knownbug.ExpectFailure(t, "many-small-hot-routes-relieved-late", "failed before the relief", violation)
 }

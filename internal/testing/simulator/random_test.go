@@ -4,12 +4,16 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/control/scheduler"
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
+	"github.com/hollowbrook/hollowbrook/internal/testing/result"
 	"github.com/hollowbrook/hollowbrook/internal/testing/scenario"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simulator"
 )
@@ -109,6 +113,42 @@ func generateBursts(seed uint64) string {
 		distribution, &points)
 }
 
+func runBursts(t *testing.T, text string) *result.Document {
+	played, err := scenario.Parse("bursts.yaml", []byte(text), scenario.Scale{Rate: capacity})
+	require.NoError(t, err, text)
+	return run(t, simulator.Config{
+		Scenario: played, GroupCount: 3, GroupCapacity: capacity, Settings: scheduler.DefaultSettings(),
+	})
+}
+
+// Bursts begin at least 600 ms after the previous one has ended.
+func TestBurstCausesAtMostOneSplit(t *testing.T) {
+	t.Parallel()
+	var violation error
+	splits := slices.DeleteFunc(listChanges(runBursts(t, generateBursts(204))), func(change result.Decision) bool {
+		return change.Action != "split"
+	})
+	for index := 1; index < len(splits); index++ {
+		if splits[index].AtS-splits[index-1].AtS < 0.1 {
+			violation = fmt.Errorf("one burst caused a further split: %s", splits[index])
+		}
+	}
+	knownbug.ExpectFailure(t, "bursts-cause-repeated-changes", "a further split", violation)
+}
+
+func TestBurstsMoveNoRouteBack(t *testing.T) {
+	t.Parallel()
+	var violation error
+	formerGroups := map[keyspace.RouteID]keyspace.GroupID{}
+	for _, change := range listChanges(runBursts(t, generateBursts(67))) {
+		if slices.Contains(change.TargetGroups, uint32(formerGroups[change.RouteID])) {
+			violation = fmt.Errorf("a route returned to its former group: %s", change)
+		}
+		formerGroups[change.RouteID] = change.Group
+	}
+	knownbug.ExpectFailure(t, "bursts-cause-repeated-changes", "returned to its former group", violation)
+}
+
 func TestRandomBurstsCauseFewChangesAndNoReversal(t *testing.T) {
 	// In these, a burst rises on the source and on all its targets.
 	seeds := []uint64{101, 154, 420, 473, 596, 927, 1348}
@@ -119,11 +159,7 @@ func TestRandomBurstsCauseFewChangesAndNoReversal(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			text := generateBursts(seed)
-			played, err := scenario.Parse("bursts.yaml", []byte(text), scenario.Scale{Rate: capacity})
-			require.NoError(t, err, text)
-			document := run(t, simulator.Config{
-				Scenario: played, GroupCount: 3, GroupCapacity: capacity, Settings: scheduler.DefaultSettings(),
-			})
+			document := runBursts(t, text)
 			require.LessOrEqual(t, len(listChanges(document)), 4, text)
 			require.Equal(t, document.ControlPlane.RoutesPeak, document.ControlPlane.RoutesEnd, text)
 		})

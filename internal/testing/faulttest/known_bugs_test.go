@@ -1,0 +1,190 @@
+//go:build !race
+
+package faulttest
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/access/relay"
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/control/scheduler"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
+	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
+)
+
+// Only one group commits an entry before the cluster time steps back.
+func TestTransactionSpansAGroupWhoseLogTimeIsAhead(t *testing.T) {
+	c, client := startWithHolds(t)
+	transact := func() error {
+		submitted := c.newTransactionClient("").startTransaction(newWrites(heldKeys, "value")...)
+		c.waitUntil("the transaction", func() bool { return submitted.isDone })
+		if submitted.err == nil && submitted.Status != wire.StatusOK {
+			return fmt.Errorf("the status is %s", submitted.Status)
+		}
+		return submitted.err
+	}
+	require.NoError(t, transact())
+	c.runFor(time.Second)
+	forEach(c.groups[targetGroup], (*machine).kill)
+	for _, offset := range []time.Duration{30 * time.Minute, 0} {
+		forEach(c.machines, func(m *machine) { m.setClockOffset(offset) })
+		c.runFor(time.Second)
+		c.operator.acceptClock()
+		c.runFor(time.Second)
+		client.execute(newPut(heldKeys[0], "advances the log time"))
+	}
+	forEach(c.groups[targetGroup], (*machine).start)
+	c.waitUntilSettled()
+	for _, key := range heldKeys {
+		client.execute(newPut(key, "single keys work"))
+	}
+	knownbug.ExpectFailure(t, "core-one-groups-time-blocks-transactions", "not applied: timed out", transact())
+}
+
+func TestReadRolesBackupDelaysNoWrite(t *testing.T) {
+	c, client := startWithValue(t, "0")
+	measureWrite := func() time.Duration {
+		startTime := c.world.Now()
+		client.execute(newIncrement(movedKey))
+		return c.world.Now() - startTime
+	}
+	const maxLatency = api.MaxLogPause / 2
+	require.Less(t, measureWrite(), maxLatency)
+
+	process := c.world.NewProcess("reader", transport.RoleRead)
+	calls := rpc.NewClient(process, process, process.NewExecutor("reader"))
+	invoke(c, rpc.NewGroup(calls, getNames(c.groups[sourceGroup]), time.Second), api.PauseLog, &pb.PauseLogRequest{
+		Pin: &pb.PinName{Group: uint32(sourceGroup), Id: 1}, TimeoutNanos: int64(api.MaxLogPause),
+	})
+	var violation error
+	if latency := measureWrite(); latency >= maxLatency {
+		violation = fmt.Errorf("a write waited %s for the read role's pause", latency)
+	}
+	knownbug.ExpectFailure(t, "read-role-pauses-writes", "for the read role's pause", violation)
+}
+
+// The follower's disk reports 1 MiB of free space throughout.
+func TestFollowerWithoutFreeSpaceStoresNoMoreValues(t *testing.T) {
+	c, client := startWithValue(t, "0")
+	follower := c.getFollowers(sourceGroup)[0]
+	follower.isShortOfSpace = true
+	c.runFor(10 * time.Second)
+	bytesBefore := follower.countFileBytes("/data")
+	value := make([]byte, 256<<10)
+	for index := range 16 {
+		for offset := range value {
+			value[offset] = byte(c.random.Uint32())
+		}
+		client.submit(newPut(formatKey(index), string(value)), time.Second, nil)
+		c.runFor(100 * time.Millisecond)
+	}
+	c.runFor(time.Second)
+	var violation error
+	if growth := follower.countFileBytes("/data") - bytesBefore; growth > 1<<20 {
+		violation = fmt.Errorf("the follower stored %d bytes, more than its free space", growth)
+	}
+	knownbug.ExpectFailure(t, "follower-with-smaller-disk-fills", "more than its free space", violation)
+}
+
+func (m *machine) countFileBytes(path string) (byteCount int64) {
+	info, err := m.disk.Stat(path)
+	require.NoError(m.cluster.t, err)
+	if !info.IsDir() {
+		return info.Size()
+	}
+	names, err := m.disk.List(path)
+	require.NoError(m.cluster.t, err)
+	for _, name := range names {
+		byteCount += m.countFileBytes(m.disk.PathJoin(path, name))
+	}
+	return byteCount
+}
+
+func TestFirstReplacementAfterAForcedRecoveryEndsAlone(t *testing.T) {
+	c, _ := startWithValue(t, "0")
+	survivor := c.getFollowers(sourceGroup)[0]
+	missing := c.listPeers(survivor)
+	c.runFor(time.Second)
+	forEach(missing, (*machine).kill)
+	c.runFor(2 * time.Second)
+	invoke(c, rpc.NewGroup(c.operator.calls, []string{survivor.name}, 5*time.Second), api.ForceReplica,
+		&pb.ForceReplicaRequest{})
+	c.runFor(2 * time.Second)
+
+	c.operator.startReplacement(missing[0])
+	hasEnded := func() bool { return len(c.findView().GetGroup(sourceGroup).GetDeparting()) == 0 }
+	var violation error
+	if !c.runUntil(hasEnded, 20*time.Second) {
+		violation = errors.New("the first replacement waits for the second")
+	}
+	c.operator.finishReplacement(missing[1], c.operator.startReplacement(missing[1]))
+	knownbug.ExpectFailure(t, "forced-replacements-wait-for-each-other", "waits for the second", violation)
+}
+
+// The overload ends at the frame that replicates its first skip, so a later leader has no evidence of it.
+func TestSkipSurvivesACrashOfTheCatalogsLeader(t *testing.T) {
+	t.Parallel()
+	checkSkipIsLogged := func(crashes bool) error {
+		c := startCluster(t, clusterOptions{seed: 1, capacityLimit: 200})
+		c.operator.pauseScheduler()
+		leader := c.waitForLeader(keyspace.CatalogGroup)
+		isProposed := false
+		c.world.Intercept = func(frame simworld.Frame) simworld.Fate {
+			isReplication := frame.From == leader.name && c.isMember(frame.To, keyspace.CatalogGroup)
+			isProposed = isProposed || isReplication && bytes.Contains(frame.Payload, []byte(scheduler.SkipPaused))
+			return simworld.Fate{Drop: crashes && isProposed && isReplication}
+		}
+		c.startOverload()
+		c.waitUntil("the proposal of a skip", func() bool { return isProposed })
+		if crashes {
+			leader.powerOff()
+		}
+		c.clients[0].process.Kill()
+		forEach(c.groups[sourceGroup], (*machine).kill)
+		c.runFor(3 * time.Second)
+		c.endFaults()
+		c.runFor(3 * time.Second)
+		isSkip := func(record *pb.DecisionRecord) bool { return record.GetReason() == string(scheduler.SkipPaused) }
+		if !slices.ContainsFunc(c.operator.listDecisions(), isSkip) {
+			return errors.New("the decision log lacks the skip")
+		}
+		return nil
+	}
+	require.NoError(t, checkSkipIsLogged(false))
+	knownbug.ExpectFailure(t, "catalog-crash-loses-uncommitted-skips", "lacks the skip", checkSkipIsLogged(true))
+}
+
+// The simulation charges nothing for a connection, so this shows the cause of the overload only.
+func TestManyClientsOfALargeClusterDoNotAllGoDirect(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterOptions{seed: 1, groupCount: 32})
+	only := c.startGateways(1)[0]
+	var users []*relay.Client
+	for range 210 {
+		user := c.newRelayClient(relay.ClientConfig{Endpoints: c.endpoints}, 0)
+		user.startWorkers(1, 200*time.Millisecond, time.Second, func() wire.Operation { return newIncrement(user.name) })
+		users = append(users, user.submitter.(*relay.Client))
+	}
+	c.waitUntil("all clients on the gateway", func() bool {
+		return only.server.CountConnections() == len(users) && !slices.ContainsFunc(users, (*relay.Client).IsDirect)
+	})
+	only.process.Kill()
+	c.runFor(2 * time.Second)
+	var violation error
+	if len(slices.DeleteFunc(users, (*relay.Client).IsDirect)) == 0 {
+		violation = errors.New("every client has gone direct")
+	}
+	knownbug.ExpectFailure(t, "clients-without-gateways-go-direct", "gone direct", violation)
+}

@@ -1,0 +1,16 @@
+# slow-recoveries
+
+Models that ran chaos tests recorded four delays without their causes.
+
+| Observation | Explanation |
+| --- | --- |
+| [A third of the operations failed for 200 s](release-run.md#chaos) after a port conflict of 40 s | Reproduced; see below |
+| [Recoveries of 18 to 39 s](promise-check.md) after damaged tables | Pebble's search for a flipped bit, shown for the longest. The store now verifies large reads before Pebble does |
+| Other recoveries of 16 to 30 s, and one write of 12 s | Not shown. They ran on shared cores or under the race detector. [Rebuilds that each leader change restarted](bug-stress-leader-changes-restart-rebuild.md), [a crash loop that kept its vote](bug-control-crash-loop-keeps-vote.md) and [repeated transfers](bug-stress-catalog-transfer-repeats.md) would fit, and are fixed |
+| [Three sources of handoffs stalled for 45 s](fan-in.md#what-the-runs-found) | Not shown. It did not recur after the two fixes named there |
+
+**The port conflict.** `scenarios/chaos.yaml` ran on three groups, while another program held one group's ports, each from its node's next
+exit, until second 75. Operations failed until second 150. `workload run` starts a killed node once, and a node whose port is in use exits. So the three nodes stayed
+down until later faults selected them, at 93, 136 and 149 s. The failures ended about two seconds after the last, and the check passed.
+
+The cause is the test's lack of a supervisor, not the store. The fault injector is unchanged, because restarting every node that exits would hide crashes.
