@@ -50,7 +50,7 @@ func TestTransactionSpansAGroupWhoseLogTimeIsAhead(t *testing.T) {
 	for _, key := range heldKeys {
 		client.execute(newPut(key, "single keys work"))
 	}
-	knownbug.ExpectFailure(t, "core-one-groups-time-blocks-transactions", "not applied: timed out", transact())
+	knownbug.ExpectFailure(t, "log-time-ahead-fails-transactions", "not applied: timed out", transact())
 }
 
 func TestReadRolesBackupDelaysNoWrite(t *testing.T) {
