@@ -1,6 +1,7 @@
 package handoff
 
 import (
+	"errors"
 	"maps"
 	"time"
 
@@ -153,9 +154,12 @@ func (s *Service) cancelOversizedHandoff(
 	s.config.Logger.Warn("handoff cancelled, because the target is short of disk space", "route", route.ID,
 		"target_group", route.Group, "route_bytes", size, "target_free_bytes", offeredBytes)
 	s.propose(&pb.OwnershipCommand{Step: &pb.OwnershipCommand_Cancel{Cancel: pb.NewRoute(route)}}, func(err error) {
-		if err != nil {
+		switch {
+		case err != nil:
 			fail(err)
-		} else {
+		case s.isNewRelease(route): // An importing span ignores Cancel until its route update, which could precede Release.
+			fail(errors.New("the cancellation has preceded the route"))
+		default:
 			done()
 		}
 	})

@@ -31,7 +31,8 @@ type Replica interface {
 	IsDiskExhausted() bool
 	// GetMaxDataBytes returns an upper bound of the size of all spans.
 	GetMaxDataBytes() uint64
-	// EstimateSize returns the approximate size of span. It runs on a worker pool and may block on the disk.
+	// EstimateSize returns the approximate size of span, in which an overwritten key may count repeatedly. It runs on
+	// a worker pool and may block on the disk.
 	EstimateSize(span keyspace.Span) (uint64, error)
 	CountOperations() OperationCounts
 	// Propose appends command to the log, ahead of queued client operations or, for an import, with

@@ -130,3 +130,26 @@ func TestPullsLeaveTheLastReserveToTheLog(t *testing.T) {
 	m.target.diskBytes = 1 << 30
 	m.waitForSourceReport(t, pb.HandoffReport_DELETED)
 }
+
+func TestImportingRouteThatDoesNotFitStaysIfItsUpdateFollowsTheCancellation(t *testing.T) {
+	const keyCount = 2048 // 32 MiB.
+	m := newMove(t, 1, keyCount)
+	m.sendDirective()
+	m.world.RunFor(100 * time.Millisecond)
+	m.target.commitDelay = 100 * time.Millisecond
+	third := newFakeGroup(t, m.world, 3)
+	third.diskBytes = 10 << 20
+	routes := &pb.RouteSet{
+		Routes: []*pb.Route{{Id: 8, Generation: 3, Group: 3, SourceGroup: 2}},
+		Groups: append(m.directive.Routes.Groups, &pb.GroupAddresses{Group: 3, Addresses: third.addresses}),
+	}
+	directive := &pb.GroupDirective{RouteVersion: 3, Routes: routes, Handoffs: routes}
+	third.services[0].HandleDirective(directive)
+	m.world.RunFor(m.target.commitDelay / 2)
+	require.Equal(t, ownership.Importing, m.target.state.Find(nil).Phase)
+	m.target.services[0].HandleDirective(directive)
+	m.world.RunFor(time.Minute)
+	require.Empty(t, third.importedSizes)
+	require.Equal(t, ownership.Absent, third.state.Find(nil).Phase)
+	require.Len(t, m.target.parts, keyCount)
+}

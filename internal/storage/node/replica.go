@@ -201,7 +201,9 @@ func (r *replica) IsDiskExhausted() bool { return r.store.IsDiskExhausted() }
 func (r *replica) GetMaxDataBytes() uint64 { return r.store.GetMaxDataBytes() }
 
 // EstimateSize implements [handoff.Replica].
-func (r *replica) EstimateSize(span keyspace.Span) (uint64, error) { return r.store.EstimateSize(span) }
+func (r *replica) EstimateSize(span keyspace.Span) (uint64, error) {
+	return r.store.EstimateMaxSize(span)
+}
 
 // CountOperations implements [handoff.Replica].
 func (r *replica) CountOperations() handoff.OperationCounts {

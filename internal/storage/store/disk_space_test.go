@@ -46,6 +46,17 @@ func TestSpaceOfLargeValuesBetweenSmallRecordsReturns(t *testing.T) {
 	}
 }
 
+func TestMaxSizeCountsNewKeysInTheCacheBesideThoseOnTheDisk(t *testing.T) {
+	const keyCount, valueSize = 1000, 1000
+	r := newTestReplica(t, 1)
+	r.putInOrder(0, keyCount, newPut("", strings.Repeat("v", valueSize)))
+	r.writeCheckpoint()
+	r.putInOrder(keyCount, keyCount, newPut("", strings.Repeat("v", valueSize)))
+	size, err := r.EstimateMaxSize(newSpan("", ""))
+	require.NoError(t, err)
+	require.InEpsilon(t, 2*keyCount*valueSize, size, 0.2)
+}
+
 const scatteredBatchSize = 100
 
 // commitScattered applies template to scatteredBatchSize keys from number first on, which lie all over one range.

@@ -29,6 +29,11 @@ func (s *Store) EstimateSize(span keyspace.Span) (size uint64, err error) {
 	return s.engine.estimateSize(span)
 }
 
+// EstimateMaxSize is [Store.EstimateSize], except that it takes every cached change for a new key.
+func (s *Store) EstimateMaxSize(span keyspace.Span) (size uint64, err error) {
+	return s.engine.estimateMaxSize(span)
+}
+
 // FindMidpoint returns a key inside span, other than its start, that divides its bytes about
 // evenly, or nil if there is none. It may block on the disk.
 func (s *Store) FindMidpoint(span keyspace.Span) ([]byte, error) {

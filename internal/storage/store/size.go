@@ -35,6 +35,27 @@ func (e *engine) estimateSize(span keyspace.Span) (size uint64, err error) {
 	return size, nil
 }
 
+// estimateMaxSize is [Store.EstimateMaxSize]. It samples the cache first, so that a checkpoint hides no record.
+func (e *engine) estimateMaxSize(span keyspace.Span) (size uint64, err error) {
+	if err := e.beginUse(); err != nil {
+		return 0, err
+	}
+	defer e.endUse()
+	for _, storageSpan := range [...]keyspace.Span{getDataSpan(span), getIdempotencySpan(span)} {
+		e.mutex.RLock()
+		for _, layer := range e.cache.GetDirtyLayers() {
+			layer.SampleKeys(storageSpan, func(_ []byte, sampleSize uint64) { size += sampleSize })
+		}
+		e.mutex.RUnlock()
+		diskSize, err := e.estimateDiskSize(storageSpan)
+		if err != nil {
+			return 0, e.checkCorruption(err)
+		}
+		size += diskSize
+	}
+	return size, nil
+}
+
 func (e *engine) estimateDiskSize(storageSpan keyspace.Span) (uint64, error) {
 	if storageSpan.IsEmpty() {
 		return 0, nil
