@@ -19,16 +19,19 @@ func (r *replica) requestRebuild(cause error) {
 	}
 	r.node.config.Logger.Error("the replica stops serving, and is rebuilt once its peers are healthy", "error", cause)
 	r.log.Disqualify()
-	r.node.process.Executor.After(rebuildPollInterval, func() { r.advanceRebuild(cause) })
+	r.node.process.Executor.After(rebuildPollInterval, func() { r.advanceRebuild(cause, r.log.Status().AppliedIndex) })
 }
 
-func (r *replica) advanceRebuild(cause error) {
+// advanceRebuild waits for a checkpoint at or after keptIndex, because the store keeps only its files.
+func (r *replica) advanceRebuild(cause error, keptIndex uint64) {
 	switch {
 	case r.node.process.GetRunningReplica() != r:
-	case r.log.Status().CanRebuild:
+		return
+	case r.store.DurablePosition().Index < keptIndex:
+		r.store.RequestCheckpoint()
+	case r.log.Status().CanRebuild && r.store.Discard(cause) == nil:
 		r.node.metrics.rebuilds.Inc()
-		r.store.Discard(cause)
-	default:
-		r.node.process.Executor.After(rebuildPollInterval, func() { r.advanceRebuild(cause) })
+		return
 	}
+	r.node.process.Executor.After(rebuildPollInterval, func() { r.advanceRebuild(cause, keptIndex) })
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"log/slog"
 	"slices"
 	"strings"
 	"testing"
@@ -141,16 +142,54 @@ func TestMismatchWithoutAMajorityErasesNothing(t *testing.T) {
 	}
 }
 
+// outvoteThirdReplica gives two replicas the same wrong record, and returns the third once it has been rebuilt.
+func (c *scrubCluster) outvoteThirdReplica() *machine {
+	c.plantDivergence(map[*machine]string{c.machines[0]: "wrong", c.machines[1]: "wrong"})
+	c.increment(1)
+	for _, m := range c.machines[:2] { // The log lacks the planted record, so the rebuild needs a later snapshot.
+		m.node.process.GetRunningReplica().store.RequestCheckpoint()
+	}
+	c.waitUntil(func() bool { return len(c.failures) > 0 })
+	c.world.RunFor(2 * time.Second)
+	c.waitUntilReady(c.machines[2])
+	return c.machines[2]
+}
+
 // The digests decide by majority, and say nothing about which data is right.
 func TestTwoReplicasWithTheSameWrongDataOutvoteTheThird(t *testing.T) {
-	c := startScrubCluster(t, replication.Limits{})
-	c.plantDivergence(map[*machine]string{c.machines[0]: "wrong", c.machines[1]: "wrong"})
-	c.waitUntil(func() bool { return len(c.failures) > 0 })
+	c := startScrubCluster(t, replication.Limits{RetainedBytes: 256})
+	c.outvoteThirdReplica()
 	var violation error
-	if c.getMetric(c.machines[2], "scrub_divergences_total") > 0 {
-		violation = fmt.Errorf("the correct replica is erased: %w", c.failures[0])
+	if value := c.execute(&wire.Operation{Opcode: wire.OpGet, Key: []byte("key050+")}); value != "right" {
+		violation = fmt.Errorf("the group serves the %s value", value)
 	}
-	knownbug.ExpectFailure(t, "scrub-majority-of-wrong-replicas", "the correct replica is erased", violation)
+	knownbug.ExpectFailure(t, "scrub-majority-of-wrong-replicas", "the group serves the wrong value", violation)
+}
+
+func TestOutvotedReplicaKeepsItsDataBeyondTheRebuild(t *testing.T) {
+	c := startScrubCluster(t, replication.Limits{RetainedBytes: 256})
+	outvoted := c.outvoteThirdReplica()
+	c.world.RunFor(15 * time.Second) // The first checkpoint removes damaged files.
+	directory := outvoted.node.process.Directory.Join(storeDirectory)
+	group := outvoted.node.process.GetRunningReplica().group
+	c.kill(outvoted)
+
+	require.NoError(t, outvoted.disk.MkdirAll("/copy", 0o700))
+	require.NoError(t, outvoted.disk.Rename(directory+"/outvoted", "/copy/pebble"))
+	require.NoError(t, outvoted.disk.Remove("/copy/pebble/CORRUPT"))
+	kept, err := store.Open(store.Config{
+		Platform: c.clientProcess, FS: outvoted.disk, Directory: "/copy", Group: group, MemoryBudget: 16 << 20,
+		Logger: slog.New(slog.DiscardHandler),
+	})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, kept.Close()) }()
+	var outcome store.Outcome
+	_, err = kept.Read((&wire.Operation{Opcode: wire.OpGet, Key: []byte("key050+")}).Append(nil), 0, &outcome)
+	require.NoError(t, err)
+	var result wire.Result
+	_, err = result.Decode(outcome.Results)
+	require.NoError(t, err)
+	require.Equal(t, "right", string(result.Value))
 }
 
 func TestScrubPassEndsWhileAscendingKeysAreWritten(t *testing.T) {

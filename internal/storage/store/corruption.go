@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -15,6 +16,34 @@ func getMarkerPath(config Config) string {
 
 func getQuarantineDirectory(config Config) string {
 	return config.FS.PathJoin(config.Directory, "corrupt")
+}
+
+// getOutvotedMarkerPath names the marker of intact files that the other replicas contradict.
+func getOutvotedMarkerPath(config Config) string {
+	return config.FS.PathJoin(config.getDatabaseDirectory(), "OUTVOTED")
+}
+
+// getOutvotedDirectory names the copy of such files, which only an operator removes.
+func getOutvotedDirectory(config Config) string {
+	return config.FS.PathJoin(config.Directory, "outvoted")
+}
+
+// writeMarker durably creates the empty file at path, in the database's directory.
+func writeMarker(config Config, path string) error {
+	marker, err := config.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(marker.Close(), durable.SyncDirectory(config.FS, config.getDatabaseDirectory()))
+}
+
+// discardOutvoted is [Store.Discard].
+func (e *engine) discardOutvoted(cause error) error {
+	if err := writeMarker(e.config, getOutvotedMarkerPath(e.config)); err != nil {
+		return err
+	}
+	e.reportCorruption(cause)
+	return nil
 }
 
 // checkCorruption reports err if it means corruption, and returns it.
@@ -34,10 +63,7 @@ func (e *engine) reportCorruption(err error) {
 	if !e.failure.CompareAndSwap(nil, &err) {
 		return
 	}
-	marker, markerErr := e.config.FS.Create(getMarkerPath(e.config), vfs.WriteCategoryUnspecified)
-	if markerErr == nil {
-		markerErr = errors.Join(marker.Close(), durable.SyncDirectory(e.config.FS, e.config.getDatabaseDirectory()))
-	}
+	markerErr := writeMarker(e.config, getMarkerPath(e.config))
 	e.config.Logger.Error("store is corrupt and is rebuilt at the next start", "error", errors.Join(err, markerErr))
 	if e.config.OnCorruption != nil && e.isOpen.Load() {
 		e.config.OnCorruption(err)
@@ -54,15 +80,31 @@ func checkCorruptionMarker(config Config) error {
 // quarantineDatabase renames the database's directory. The files may be the last copy of some data,
 // so they stay until a snapshot, or a checkpoint of the replayed log, has replaced them.
 func quarantineDatabase(config Config, cause error) error {
-	quarantine := getQuarantineDirectory(config)
+	quarantine, err := selectQuarantineDirectory(config)
+	if err != nil {
+		return errors.Join(cause, err)
+	}
 	config.Logger.Error("store starts empty", "error", cause, "damaged_files", quarantine)
-	if err := config.FS.RemoveAll(quarantine); err != nil {
+	if err := config.FS.RemoveAll(getQuarantineDirectory(config)); err != nil {
 		return err
 	}
 	if err := config.FS.Rename(config.getDatabaseDirectory(), quarantine); err != nil {
 		return errors.Join(cause, err)
 	}
 	return durable.SyncDirectory(config.FS, config.Directory)
+}
+
+// selectQuarantineDirectory keeps outvoted files beyond the rebuild, because the other replicas may be the wrong ones.
+// It keeps only the first such copy, so that a repeated divergence cannot fill the disk.
+func selectQuarantineDirectory(config Config) (string, error) {
+	if _, err := config.FS.Stat(getOutvotedMarkerPath(config)); errors.Is(err, fs.ErrNotExist) {
+		return getQuarantineDirectory(config), nil
+	}
+	_, err := config.FS.Stat(getOutvotedDirectory(config))
+	if errors.Is(err, fs.ErrNotExist) {
+		return getOutvotedDirectory(config), nil
+	}
+	return getQuarantineDirectory(config), err
 }
 
 // removeQuarantine removes the damaged files of an earlier run, once the database holds the group's state.

@@ -162,6 +162,26 @@ func TestDamagedFilesStayUntilTheLogHasReplacedThem(t *testing.T) {
 	require.ErrorIs(t, err, fs.ErrNotExist)
 }
 
+func TestOnlyTheFirstOutvotedFilesAreKept(t *testing.T) {
+	r := newTestReplica(t, 1)
+	var keptNames [2][]string
+	for index := range keptNames {
+		r.write(newPut(strings.Repeat("k", index+1), "v"))
+		r.writeCheckpoint()
+		require.NoError(t, writeMarker(r.config, fmt.Sprintf("%s/copy%d", r.config.getDatabaseDirectory(), index)))
+		require.NoError(t, r.Discard(errors.New("outvoted")))
+		r.crash(0)
+		r.replayLog()
+		r.writeCheckpoint()
+		_, err := r.disk.Stat(getQuarantineDirectory(r.config))
+		require.ErrorIs(t, err, fs.ErrNotExist)
+		keptNames[index], err = r.disk.List(getOutvotedDirectory(r.config))
+		require.NoError(t, err)
+	}
+	require.Contains(t, keptNames[0], "copy0")
+	require.ElementsMatch(t, keptNames[0], keptNames[1])
+}
+
 // A compaction that starts within an ingestion does not know of a snapshot that begins after it, although
 // that snapshot is older than the ingested tables. It would give the snapshot their values.
 func TestNoSnapshotBeginsDuringAnIngestion(t *testing.T) {

@@ -57,8 +57,9 @@ func (s *Store) KeepWarm(spans []keyspace.Span) {
 }
 
 // Discard treats the store as corrupt: it refuses all further work, calls Config.OnCorruption, and is
-// empty after the next [Open].
-func (s *Store) Discard(cause error) { s.engine.reportCorruption(cause) }
+// empty after the next [Open]. That keeps the last checkpoint in the subdirectory "outvoted", unless it exists.
+// After an error, the store continues unchanged.
+func (s *Store) Discard(cause error) error { return s.engine.discardOutvoted(cause) }
 
 // IsOverloaded reports whether write-back, compaction or the reclamation of disk space is behind.
 // The caller then sheds writes. It never blocks.
