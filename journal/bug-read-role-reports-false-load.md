@@ -10,5 +10,14 @@
   of what is offered, and a sale of reads would be relieved late.
 - **Test.** `TestReadRoleReportsOnlyAMultipleOfItsOwnLoad`.
 - **Cost.** A direct reader's overload shows as at most 17 times what it sends. Gateways have the write role and are believed.
-- **Still open.** A scan counts by its limit, so a reader's empty scans with a limit of 10,000 count as 1,000 puts each. Admission charges
-  the same cost before the result is known, so a refund needs another cost model; it was not tried. `TestEmptyScanCountsAsLittleLoad` shows it.
+- **Still open.** A reader can overstate its backlog up to that bound. `TestReaderOverstatesItsBacklog` is marked as expected to fail.
+
+## Empty scans
+
+- **Symptom.** A scan counted by its limit, so an empty one with a limit of 10,000 counted as 1,000 puts.
+- **Fix.** At most 100 keys of the limit count on arrival, which is 11.5 puts. The surcharge for large results counts the rest once it has been read.
+  Admission still reserves the whole limit, because a burst of long scans would otherwise queue a hundred times the usual work. The reported shed
+  load now includes the surcharge, as the offered load does, so that their ratio stays.
+- **Rejected.** A refund after the scan: samples would need negative weights, and the charge could start a surge first.
+- **Tests.** `TestEmptyScanCountsAsLittleLoad`, `TestLongScansCountByTheirResultsAndAreAdmittedByTheirLimits`.
+- **Cost.** The load of long scans that are shed is extrapolated from all served operations, so it is too low while many of those are gets.

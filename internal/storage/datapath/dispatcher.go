@@ -233,7 +233,7 @@ func (d *dispatcher) countOffered(chain *operationChain) {
 		chain.cost = 0
 		chain.visitOperations(func(operation *wire.Operation) { chain.cost += d.countOperation(operation) })
 	}
-	chain.cost = chain.addMemoryCost(chain.cost)
+	chain.cost = chain.addMemoryCost(chain.cost) + sampler.GetScanReserve(&chain.first)
 }
 
 func (d *dispatcher) countOperation(operation *wire.Operation) admission.Cost {
@@ -271,6 +271,7 @@ func (d *dispatcher) admitChain(chain *operationChain, span *ownership.SpanState
 	}
 	run := operationRun{span: span, class: class, count: chain.count, cost: chain.cost}
 	run.hasScan = chain.first.Opcode == wire.OpScan
+	run.scanReserve = sampler.GetScanReserve(&chain.first)
 	d.enqueueRun(&run, chain.encoded)
 	queue := d.server.parked.claimQueues[string(chain.first.Key)]
 	if queue != nil && chain.first.Opcode == wire.OpPrepare {
@@ -295,7 +296,7 @@ func (d *dispatcher) enqueueRun(run *operationRun, encoded []byte) {
 
 // shedChain refuses a chain that countOffered has counted, and reports the overload to the sampler.
 func (d *dispatcher) shedChain(chain *operationChain) {
-	d.recorder.RecordShed(chain.cost)
+	d.recorder.RecordShed(chain.cost - sampler.GetScanReserve(&chain.first))
 	d.refuseChain(chain, wire.StatusOverloaded)
 }
 

@@ -47,6 +47,8 @@ type operationRun struct {
 	hasScan, hasFence bool
 	// cost is the sum of the chains' costs for admission, and sampledCost that for the sampler.
 	cost, sampledCost admission.Cost
+	// scanReserve is the part of cost that is from [sampler.GetScanReserve].
+	scanReserve admission.Cost
 }
 
 // decodedRequest is one request of a frame. runs cover a prefix of operations.
@@ -124,8 +126,9 @@ func (f *decodedFrame) appendRuns(operations []byte) []operationRun {
 		last.count++
 		last.hasScan = last.hasScan || first.Opcode == wire.OpScan
 		last.hasFence = last.hasFence || first.Fence.Job != 0
-		last.cost += chain.addMemoryCost(cost)
+		last.cost += chain.addMemoryCost(cost) + sampler.GetScanReserve(first)
 		last.sampledCost += cost
+		last.scanReserve += sampler.GetScanReserve(first)
 	}
 	return f.runs[startIndex:]
 }

@@ -63,10 +63,17 @@ func TestReadRoleReportsOnlyAMultipleOfItsOwnLoad(t *testing.T) {
 func TestEmptyScanCountsAsLittleLoad(t *testing.T) {
 	scan := wire.Operation{Opcode: wire.OpScan, Key: []byte("a"), Value: []byte("b")}
 	scan.Limit = wire.MaxScanLimit
-	var violation error
 	cost := measureOfferedCost(t, transport.RoleRead, []wire.Operation{scan}, wire.HeldBack{Opcode: wire.OpGet})
-	if cost > 100*getCost {
-		violation = fmt.Errorf("a scan that returned nothing counted as %.0f gets", cost/getCost)
+	require.LessOrEqual(t, cost, 100*getCost)
+}
+
+// A leader cannot verify what a client holds back.
+func TestReaderOverstatesItsBacklog(t *testing.T) {
+	gets := slices.Repeat([]wire.Operation{newGet("a")}, 100)
+	unsent := wire.HeldBack{Opcode: wire.OpGet, Key: []byte("a"), Count: math.MaxUint32}
+	var violation error
+	if cost := measureOfferedCost(t, transport.RoleRead, gets, unsent); cost > 200*getCost {
+		violation = fmt.Errorf("100 gets and a false backlog counted as %.0f gets", cost/getCost)
 	}
-	knownbug.ExpectFailure(t, "read-role-reports-false-load", "returned nothing counted as", violation)
+	knownbug.ExpectFailure(t, "read-role-reports-false-load", "a false backlog counted as", violation)
 }

@@ -1,8 +1,11 @@
 package datapath
 
 import (
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -26,4 +29,25 @@ func TestReadsArePricedByTheirResults(t *testing.T) {
 	require.Greater(t, measureCost(2, newGet("large")), 20.0)
 	scan := wire.Operation{Opcode: wire.OpScan, Key: []byte("a"), Options: wire.Options{Limit: 1}}
 	require.Greater(t, measureCost(3, scan), 20.0)
+}
+
+func TestLongScansCountByTheirResultsAndAreAdmittedByTheirLimits(t *testing.T) {
+	const keyCount, scanCount = 500, 100
+	l := newOwner(t)
+	c := l.connect("client", transport.RoleWrite)
+	for index := range keyCount {
+		c.run(newPut("k"+strconv.Itoa(index), "v"))
+	}
+	loadSampler := l.server.config.Sampler
+	loadSampler.SetFence(sampler.Fence{SchedulerTerm: 1, GroupTerm: 1}, 0)
+	scan := wire.Operation{Opcode: wire.OpScan, Key: []byte("a"), Options: wire.Options{Limit: wire.MaxScanLimit}}
+	c.queue(1, slices.Repeat([]wire.Operation{scan}, scanCount)...)
+	l.serve()
+	shedCount := float64(l.server.GetStats().Refused[wire.StatusOverloaded])
+	require.Greater(t, shedCount, scanCount/2.0)
+	window := loadSampler.Tick(time.Second)
+	cost := sampler.MeasureReadCost(0, keyCount)
+	require.InEpsilon(t, scanCount*cost, window.OfferedLoad, 0.01)
+	require.InEpsilon(t, (scanCount-shedCount)*cost, window.ServedLoad, 0.01)
+	require.InEpsilon(t, shedCount*cost, window.ShedLoad, 0.01)
 }

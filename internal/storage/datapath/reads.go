@@ -47,9 +47,9 @@ type readQueue struct {
 	tasks         []*readTask
 	pendingRounds int
 	sharing       sharingPolicy
-	// open has a batch for the request that is being dispatched, with openCost so far.
-	open     *readTask
-	openCost admission.Cost
+	// open has a batch for the request that is being dispatched, with openCost so far, which includes openScanReserve.
+	open                      *readTask
+	openCost, openScanReserve admission.Cost
 }
 
 func (s *Server) appendReads(from *origin, operations []byte, run *operationRun, now time.Duration) {
@@ -69,6 +69,7 @@ func (s *Server) appendReads(from *origin, operations []byte, run *operationRun,
 		wait.claim = nil
 	}
 	q.openCost += run.cost
+	q.openScanReserve += run.scanReserve
 	if q.openCost >= maxTaskCost {
 		s.closeReadBatch(now)
 	}
@@ -81,10 +82,12 @@ func (s *Server) closeReadBatch(now time.Duration) {
 	}
 	last := &q.open.batches[len(q.open.batches)-1]
 	last.end = len(q.open.operations)
-	last.cost = q.openCost
+	last.cost = q.openCost - q.openScanReserve
+	q.open.unservedCost += q.openScanReserve
 	q.open.addBatch(q.openCost, s.admission.InFlight(admission.Reads), now)
 	q.open = nil
 	q.openCost = 0
+	q.openScanReserve = 0
 }
 
 // takeTasks removes all queued tasks, whose confirmation starts at now.

@@ -266,7 +266,8 @@ func (s *Server) Close() {
 type batch struct {
 	origin
 	start, end int
-	cost       admission.Cost
+	// cost omits the reserves of scans.
+	cost admission.Cost
 }
 
 // getCostOf returns the part of the batch's cost that some of its operations stand for.
@@ -277,7 +278,8 @@ func (b *batch) getCostOf(operations []byte) admission.Cost {
 // admissionRecord is the accounting of the batches of one entry or read task.
 type admissionRecord struct {
 	cost admission.Cost
-	// unservedCost is the part of cost that was parked, dispatched again or refused instead of being run.
+	// unservedCost is the part of cost that was parked, dispatched again or refused instead of being run, or that
+	// only reserves room for long scans.
 	unservedCost admission.Cost
 	// backlog is the cost in flight after the last admission, and firstArrival the time of the first.
 	backlog                   admission.Cost

@@ -13,6 +13,8 @@ const (
 	scanCost       = 1.5
 	scannedKeyCost = 0.1
 	costPerByte    = 0.25 / 152
+	// maxEstimatedScanKeys is the part of a scan's limit that counts before its result is known.
+	maxEstimatedScanKeys = 100
 
 	// lookupWork and writeBackWork are what a record adds when the store reads it from its tables, and when
 	// it writes it to them. They lower the capacity, because no request shows whether it will cause them.
@@ -26,10 +28,19 @@ func EstimateCost(opcode wire.Opcode, keySize, size int) float64 {
 	case wire.OpGet:
 		return readCost + costPerByte*float64(keySize)
 	case wire.OpScan:
-		return scanCost + scannedKeyCost*float64(size)
+		return scanCost + scannedKeyCost*float64(min(size, maxEstimatedScanKeys))
 	default:
 		return writeCost + costPerByte*float64(keySize+size)
 	}
+}
+
+// GetScanReserve returns what operation costs beyond its estimate if it is a scan that reaches its limit. Admission
+// reserves that cost, but it is no load.
+func GetScanReserve(operation *wire.Operation) float64 {
+	if operation.Opcode != wire.OpScan {
+		return 0
+	}
+	return scannedKeyCost * float64(max(int(operation.Limit)-maxEstimatedScanKeys, 0))
 }
 
 // MeasureReadCost returns the least cost of a read with the given result. A returned byte crosses one link and

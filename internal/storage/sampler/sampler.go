@@ -112,6 +112,14 @@ func (c *counters) getOffered() float64 { return c.offered + c.surcharge*c.getSu
 
 func (c *counters) getServed() float64 { return c.served + c.surcharge }
 
+// getShed keeps the share of the offered load that was shed.
+func (c *counters) getShed() float64 {
+	if c.offered == 0 {
+		return c.shed
+	}
+	return c.shed * (c.getOffered() / c.offered)
+}
+
 // Sampler measures one group's load on its leader.
 type Sampler struct {
 	config      Config

@@ -53,7 +53,7 @@ func (s *Sampler) closeWindow(now, length time.Duration) *pb.LoadWindow {
 		Group: uint32(s.config.Group), SchedulerTerm: s.fence.SchedulerTerm, GroupTerm: s.fence.GroupTerm,
 		Sequence: s.sequence, Nonce: s.fence.Nonce, DurationNanos: int64(now - s.openedAt),
 		OfferedLoad: s.window.getOffered() / seconds, ServedLoad: s.window.getServed() / seconds,
-		ShedLoad: s.window.shed / seconds, Capacity: s.Capacity(), NominalCapacity: s.capacity.getNominal(),
+		ShedLoad: s.window.getShed() / seconds, Capacity: s.Capacity(), NominalCapacity: s.capacity.getNominal(),
 	}
 	for index := range samples {
 		if samples[index].isSurcharge {
