@@ -19,8 +19,7 @@ bug below is of that kind. `internal/storage/ownership` has such a model for the
   of the retry, so a client that resent in a new session went unnoticed; now 15 of 16 seeds catch that.
 - After every event, an observer checks the order of the handoff phases that any replica has applied.
 
-Limits: a power loss drops all unsynced writes, because Pebble's partial loss depends on map order and would not
-reproduce; `internal/consensus/wal` tests torn writes. At most one disk of a group is lost at a time.
+Limits: a power loss drops all unsynced writes, except in [one test](bug-power-loss-never-partial.md). At most one disk of a group is lost at a time.
 
 ## Results (simulated)
 

@@ -38,6 +38,7 @@ type machine struct {
 	group        keyspace.GroupID
 	disk         *vfs.MemFS
 	readFaults   readFaults
+	syncTrigger  syncTrigger
 	clockOffset  time.Duration
 	uptimeOffset time.Duration
 	// bootID, if set, makes a restart of the process differ from a reboot.
@@ -63,7 +64,7 @@ func (m *machine) start() {
 	m.process.SuspendedTime = m.uptimeOffset
 	config := serverconfig.Config{
 		Platform: m.process, Network: m.process, Directory: "/data",
-		FS:   lowSpaceFS{m.readFaults.wrap(m.disk), &m.isShortOfSpace},
+		FS:   lowSpaceFS{m.readFaults.wrap(m.syncTrigger.wrapDisk(m.disk)), &m.isShortOfSpace},
 		Name: cmp.Or(m.nodeName, m.name), ListenAddress: m.name,
 		Host: m.name, Endpoints: c.endpoints, Logger: m.newLogger(), LogLimits: c.logLimits, OnFailure: m.reportFailure,
 	}
