@@ -13,5 +13,20 @@
 
 - **What the profiles show.** Both runs failed operations before any record had expired. In the second, the reclaimer stayed below 11% of a core after
   the expiry. The search for a new idempotency key in the tables' filters and blocks rose from about 22% of a core in minute 9 to about 39% in minute 12.
-- **Cause.** Not shown. The likeliest is that this search leaves a group with too little spare capacity, and not the expiry itself.
-- **Fix and test.** None. The failures depend on the machine's speed, and no deterministic test shows them.
+- **A third run** had the nodes' cores nearly to themselves, and sampled the leader every 10 s. None of 100.8 million operations failed, but the leader shed
+  thousands of attempts from about second 600 on, before any record had expired. At the end it still reported 51% of its capacity.
+
+  | Second, about | Leader's core | Read calls a second | Tables | Index |
+  | --- | --- | --- | --- | --- |
+  | 40 | 65% | 1,100 | 41 | 16 MiB |
+  | 320 | 75% | 3,000 | 428 | 70 MiB |
+  | 650 | 87% | 7,300 | 964 | 132 MiB |
+  | 800 | 86% | 6,200 | 1,135 | 135 MiB |
+
+- **Cause.** A new idempotency key is looked up in each live bucket of its key, and a bucket is added every 63 s until the first of eleven expires. Each costs
+  a probe of a filter that misses the CPU's cache, and sometimes a block. That search took 44% of the leader's time just before the first expiry, after
+  which the reclaimer rose from 10 to 16%. So the cost of a write peaks when the first records expire, and a rate that fits at first need not fit then.
+- **Status.** Open. The refusals are a true overload of one key, which no split relieves. Fewer buckets, or one filter for several, would lower the
+  cost; neither was tried.
+- **Test.** `TestCostOfAnIdempotentWriteGrowsDuringTheFirstRetention`, marked as expected to fail. It shows the growing search, not the refusals,
+  which depend on the machine's speed.
