@@ -9,4 +9,8 @@
 - **What narrows it.** The log's current file is allocated in advance and old ones are reused. Writes,
   [deletes](bug-store-deletes-exhaust-disk-reserve.md) and [sweeps](bug-handoff-import-fills-disk.md) stop short of the log's
   reserve, so it mostly takes another program that fills two disks of a group.
+  The leader now [refuses writes then](bug-followers-fill-their-disks.md), so the rest of that file is left for an election. On real processes,
+  two followers with 0 bytes free then elected a leader and served a read; before that change they did not (one run each).
+- **Not built: a reserved allocation for the vote.** A vote alone serves no read. The new leader must also store an entry of its term on a majority,
+  behind every entry that the other voter lacks, and no reserve bounds those.
 - **Test.** `TestUnwritableLogsElectNoLeaderForReads`, marked as expected to fail.

@@ -20,5 +20,4 @@
 - **Tests.** `TestDeletesOfScatteredKeysFreeALowDisk`, `TestExpiryOfScatteredKeysFreesALowDisk`,
   `TestCriticalDiskAdmitsDeletesInPortions`, `TestDeletesAreShedWhileTheStoreDelaysThem`.
 - **Cost.** Writes are refused earlier, by up to a fifth of the disk while many tables overlap. Deletes on a nearly full disk are slower.
-  Only the leader's disk decides about admission, so a follower with a much smaller disk can still fill completely.
-- **Open** (`follower-with-smaller-disk-fills`). `TestFollowerWithoutFreeSpaceStoresNoMoreValues` expects that such a follower keeps storing values.
+  [Followers with smaller disks](bug-followers-fill-their-disks.md) needed another fix.

@@ -33,6 +33,11 @@ const (
 	flagReceiverRedundant
 	// flagUnsyncedMembership is set while a restart could forget that the active configuration is committed.
 	flagUnsyncedMembership
+	// These are the results of IsDiskImpaired, DelaysDeletes and IsDiskExhausted of [Config]. A
+	// [senderState] would come too late for a small disk.
+	flagLowDisk
+	flagDelaysDeletes
+	flagExhaustedDisk // The last free bit.
 	// flagSenderState announces a [senderState]. It occurs only in the encoding.
 	flagSenderState = 1 << 7
 )

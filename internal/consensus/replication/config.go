@@ -59,6 +59,10 @@ type Config struct {
 	// IsDiskImpaired reports whether the state machine's disk is full or failing, so that another
 	// replica should lead. It must not block. The default reports false.
 	IsDiskImpaired func() bool
+	// DelaysDeletes reports whether even the entries that free disk space must wait. It may be nil, and must not block.
+	DelaysDeletes func() bool
+	// IsDiskExhausted reports whether only the log's reserve is free. It may be nil, and must not block.
+	IsDiskExhausted func() bool
 	// CountClientFrames returns the number of frames that the process has had from clients, which shows a
 	// leader that is cut off from them. It must not block. The default reports none.
 	CountClientFrames func() uint64

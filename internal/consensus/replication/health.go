@@ -111,6 +111,15 @@ func (h *health) describeSender(f *frame) {
 	if h.writer.unsyncedMembership != 0 {
 		f.flags |= flagUnsyncedMembership
 	}
+	if h.config.IsDiskImpaired != nil && h.config.IsDiskImpaired() {
+		f.flags |= flagLowDisk
+	}
+	if h.config.DelaysDeletes != nil && h.config.DelaysDeletes() {
+		f.flags |= flagDelaysDeletes
+	}
+	if h.config.IsDiskExhausted != nil && h.config.IsDiskExhausted() {
+		f.flags |= flagExhaustedDisk
+	}
 	f.sender.impairment = h.impairment
 	f.sender.quorumRoundTrip = h.reach.quorumRoundTrip
 	f.sender.hasSlowLinks = h.isLeader() && h.reach.quorumRoundTrip >= slowRoundTrip

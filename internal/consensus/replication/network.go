@@ -170,6 +170,7 @@ func (n *network) recordFrame(conn transport.Conn, peer *peer, f *frame) {
 	peer.wasHeard = true
 	peer.lastHeardTick = n.tickCount
 	peer.isRefusing = false
+	n.statusChanged = n.statusChanged || (peer.flags^f.flags)&(flagLowDisk|flagDelaysDeletes|flagExhaustedDisk) != 0
 	peer.flags = f.flags
 	peer.appliedIndex = f.appliedIndex
 	if f.hasSenderState() {

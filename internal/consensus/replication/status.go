@@ -36,6 +36,10 @@ type Status struct {
 	Stalled bool
 	// Impairment says why the replica should not lead.
 	Impairment Impairment
+	// QuorumLacksDiskSpace is true on a leader that cannot commit without a follower whose disk is impaired.
+	// QuorumDelaysDeletes is true if it then needs one that delays deletes or is stalled, and IsQuorumDiskExhausted
+	// likewise for an exhausted disk.
+	QuorumLacksDiskSpace, QuorumDelaysDeletes, IsQuorumDiskExhausted bool
 	// CanRebuild is true if the other voters are healthy and a quorum, so that erasing this replica
 	// neither stops its group nor loses the only copy of an entry.
 	CanRebuild bool
@@ -165,6 +169,9 @@ func (s *statusReporter) publishStatus() {
 		LogError:        s.writer.err,
 		Counters:        s.counters,
 	}
+	status.QuorumLacksDiskSpace = s.needsFollowerWith(flagLowDisk)
+	status.QuorumDelaysDeletes = status.QuorumLacksDiskSpace && s.needsFollowerWith(flagDelaysDeletes|flagStalled)
+	status.IsQuorumDiskExhausted = status.QuorumLacksDiskSpace && s.needsFollowerWith(flagExhaustedDisk|flagStalled)
 	isStored := membership.IsQuorum(s.newestMembership, s.hasStoredMembership)
 	status.NeedsFormerMembers = status.ChangingMembers || !isStored
 	if isStored {
@@ -172,6 +179,14 @@ func (s *statusReporter) publishStatus() {
 	}
 	s.status.Store(status)
 	s.statusChanged = false
+}
+
+// needsFollowerWith reports whether this replica leads, and every quorum has a follower with one of flags.
+func (s *statusReporter) needsFollowerWith(flags uint8) bool {
+	return s.leadership.IsLeader && !membership.IsQuorum(s.newestMembership, func(id uint64) bool {
+		peer := s.peers.find(id)
+		return peer == nil || peer.flags&flags == 0
+	})
 }
 
 // hasStoredMembership reports whether the member id knows, also after a restart, that the newest configuration

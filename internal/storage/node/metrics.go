@@ -96,8 +96,8 @@ func (r *replica) collectReplication(out metricWriter) {
 	out.writeFlag("is_leader", "The replica leads its group.", status.IsLeader)
 	out.writeFlag("has_leader", "The replica knows its group's leader.", status.LeaderID != 0)
 	out.writeFlag("is_suspect", "The replica has not caught up since its start.", status.Suspect)
-	out.writeFlag("writes_refused_for_disk", "The disk is full or the log cannot be written.",
-		r.store.IsDiskFull() || status.LogError != nil)
+	out.writeFlag("writes_refused_for_disk", "The disk, or a needed follower's, is full, or the log cannot be written.",
+		r.store.IsDiskFull() || status.QuorumLacksDiskSpace || status.LogError != nil)
 	out.writeFlag("is_impaired", "The replica avoids leading because of its disk, clock or network.",
 		status.Impairment != replication.ImpairmentNone)
 	out.writeGauge("log_time_skew_seconds", "The time that expires keys minus this machine's wall time.",

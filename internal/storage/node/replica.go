@@ -74,7 +74,8 @@ func openReplica(n *Node, stored identity.Identity) (*replica, error) {
 		Group:     uint32(r.group), ReplicaID: r.id, Address: config.AdvertiseAddress, Members: stored.Members,
 		StateMachine: timedStore{r.store}, ApplyExecutor: r.applier, Observer: r, Source: r.data,
 		Logger: config.Logger, Limits: config.LogLimits, Holders: n.process.NewHolderStore(),
-		Clock: n.clock, IsDiskImpaired: r.store.IsDiskFull, CountClientFrames: r.data.CountFrames,
+		Clock: n.clock, IsDiskImpaired: r.store.IsDiskFull, DelaysDeletes: r.store.DelaysDeletes,
+		IsDiskExhausted: r.store.IsDiskExhausted, CountClientFrames: r.data.CountFrames,
 		GetStateSize: func() int64 { return int64(r.store.GetStats().LiveTableBytes) },
 	})
 	if err != nil {
@@ -153,7 +154,12 @@ type servingStore struct {
 
 // IsDiskFull keeps the clients' writes from the space that running imports need.
 func (s servingStore) IsDiskFull() bool {
-	return s.GetWritableBytes() < s.replica.handoff.GetIncomingBytes()
+	return s.replica.GetWritableBytes() < s.replica.handoff.GetIncomingBytes()
+}
+
+// DelaysDeletes also waits for the followers that a commit needs.
+func (s servingStore) DelaysDeletes() bool {
+	return s.Store.DelaysDeletes() || s.replica.log.Status().QuorumDelaysDeletes
 }
 
 // timedStore tells an entry of client operations when its application begins.
@@ -191,11 +197,18 @@ func (r *replica) GetLeader() (isLeader bool, address string) {
 // IsOverloaded implements [handoff.Replica].
 func (r *replica) IsOverloaded() bool { return r.store.IsOverloaded() }
 
-// GetWritableBytes implements [handoff.Replica].
-func (r *replica) GetWritableBytes() int64 { return r.store.GetWritableBytes() }
+// GetWritableBytes implements [handoff.Replica]. A group whose majority has filled its disks could not even delete.
+func (r *replica) GetWritableBytes() int64 {
+	if r.log.Status().QuorumLacksDiskSpace {
+		return -1
+	}
+	return r.store.GetWritableBytes()
+}
 
 // IsDiskExhausted implements [handoff.Replica].
-func (r *replica) IsDiskExhausted() bool { return r.store.IsDiskExhausted() }
+func (r *replica) IsDiskExhausted() bool {
+	return r.store.IsDiskExhausted() || r.log.Status().IsQuorumDiskExhausted
+}
 
 // GetMaxDataBytes implements [handoff.Replica].
 func (r *replica) GetMaxDataBytes() uint64 { return r.store.GetMaxDataBytes() }
