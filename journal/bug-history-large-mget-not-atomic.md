@@ -9,7 +9,7 @@
   are absent together.
 - **Tried.** [Locks on all absent keys](bug-clients-large-mget-of-absent-keys-fails.md). On paper: two plain reads miss a key that
   is renamed back and forth, and never agree under steady writes; watches on the absent keys would evict those of `WATCH`.
-- **Open.** [More keys than can be locked](bug-redis-mget-beyond-locks-not-atomic.md), and [a large
+- **Fixed later.** [More keys than can be locked](bug-redis-mget-beyond-locks-not-atomic.md), and [a large
   `DEL`](bug-redis-large-del-not-atomic.md).
 - **Test.** `TestLargeRead`. One case runs beside `MSET`, and the others place a write, an expiry or the end of a lock between two
   steps.

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"crypto/sha256"
 	"math"
 	"slices"
 	"unsafe"
@@ -33,8 +32,8 @@ func (c *scope) checkKeys(keys [][]byte) bool {
 	return true
 }
 
-// queueKeys calls queue with keys, or a copy of them, for operations with opcode. Those apply at one instant, except
-// for more deletes than a transaction has room for.
+// queueKeys calls queue with keys, or a copy of them, for operations with opcode. Those apply at one instant. More
+// deletes than a transaction has room for run as a [largeDelete] instead.
 func (c *scope) queueKeys(opcode wire.Opcode, keys [][]byte, queue func(keys [][]byte)) {
 	switch {
 	case len(keys) == 1 || c.isAtomic():
@@ -43,10 +42,8 @@ func (c *scope) queueKeys(opcode wire.Opcode, keys [][]byte, queue func(keys [][
 		c.queueAtomically(keys, 1, queue)
 	case opcode == wire.OpGet:
 		c.queueLargeRead(keys, queue)
-	case c.idempotencyKey != nil:
-		c.deleteKeysIdempotently(keys)
 	default:
-		queue(keys)
+		c.runLargeDelete(keys)
 	}
 }
 
@@ -109,41 +106,6 @@ func (c *scope) queueKeyCount(opcode wire.Opcode, keys [][]byte) {
 			reply = replyKeyCount
 		}
 		c.queueOperation(&wire.Operation{Opcode: opcode, Flags: wire.FlagOmitValues, Key: key}, reply)
-	}
-}
-
-// deleteKeysIdempotently runs an IDEMPOTENT DEL that exceeds a transaction. The record of the first key covers a
-// digest of all keys, so a repeat with other arguments fails there, before it deletes any.
-func (c *scope) deleteKeysIdempotently(keys [][]byte) {
-	hash := sha256.New()
-	hash.Write(wire.AppendBytes(nil, c.idempotencyKey))
-	var distinctKeys [][]byte
-	isListed := map[string]bool{}
-	for _, key := range keys {
-		hash.Write(wire.AppendBytes(nil, key))
-		if !isListed[string(key)] {
-			isListed[string(key)] = true
-			distinctKeys = append(distinctKeys, key)
-		}
-	}
-	digest := hash.Sum(nil)
-	isAccepted := false
-	c.queueTransaction(keys[:1], 0, false, func() {
-		check := getMetadata
-		check.Key = keys[0]
-		check.Condition = wire.ConditionValue
-		check.ExpectedValue = digest
-		c.queueOperation(&check, func(*output, *batchOperation) { isAccepted = true })
-		reply := addToKeyCount
-		if len(distinctKeys) == 1 {
-			reply = replyKeyCount
-		}
-		c.queueOperation(&wire.Operation{Opcode: wire.OpDelete, Flags: wire.FlagOmitValues, Key: keys[0]}, reply)
-	})
-	c.connection.finishBatches()
-	if isAccepted {
-		c.idempotencyKey = digest // The client's ID belongs to the first key alone.
-		c.queueKeyCount(wire.OpDelete, distinctKeys[1:])
 	}
 }
 

@@ -2,12 +2,10 @@ package gateway
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/budget"
@@ -17,20 +15,15 @@ import (
 )
 
 const (
-	// readWindowLength is the number of operations that a large read runs at a time.
-	readWindowLength = 1024
 	// firstValueLimit is the size above which the first get of a key returns only the size of its value.
-	firstValueLimit = targetValueBytes / readWindowLength
+	firstValueLimit = targetValueBytes / windowLength
 	// After maxChangeCount attempts in which a key has changed, a read locks all keys, if it can.
 	maxChangeCount = 2
+	// It does so earlier if it lacks the time for lockCostFactor more attempts, about the cost of those locks.
+	lockCostFactor = 8
 )
 
 var errKeysKeepChanging = fmt.Errorf("%w: others kept writing the keys", dispatch.ErrTimeout)
-
-// operationSender is the part of a [dispatch.Caller] that a large read uses.
-type operationSender interface {
-	Submit(operation *wire.Operation, deadline time.Duration, callback dispatch.Callback, token uint64) error
-}
 
 // largeRead runs the gets of a batch that exceeds a transaction, on a goroutine of its own, at one instant.
 //
@@ -40,17 +33,14 @@ type operationSender interface {
 // has no revision, and may have existed between two reads. Its [wire.Absence] rules that out, and without one it is
 // locked.
 //
-// Only a read whose keys exceed maxLockBytes can lack the locks that it needs. It then has no single instant.
+// If the keys that need a lock exceed maxLockBytes, it reads them again instead. Without an instant, it fails.
 type largeRead struct {
+	largeCommand
 	batch   *batch
-	server  *Server
-	sender  operationSender
 	role    transport.Role
 	records []*readRecord
-	// The first read of the keys extends deadline up to maxDeadline, by the time in which the cluster answers promptly.
-	deadline, maxDeadline time.Duration
-	// birth is that of the locks. Later attempts keep it, and so gain priority.
-	birth int64
+	// maxLockBytes bounds the size of the locks of one attempt.
+	maxLockBytes int
 }
 
 // readRecord is a distinct key of a large read. Its operation has the latest result.
@@ -67,9 +57,9 @@ type readRecord struct {
 // newLargeRead returns the read of b, which has only gets and owns their keys.
 func newLargeRead(b *batch, deadline time.Duration) *largeRead {
 	c := b.connection
-	r := &largeRead{
-		batch: b, server: c.server, sender: c.getCaller(c.role), role: c.role, birth: max(c.engine.GetClusterTime(), 1),
-		deadline: deadline, maxDeadline: max(deadline, c.getMaxDeadline()),
+	r := &largeRead{largeCommand: newLargeCommand(c, deadline), batch: b, role: c.role, maxLockBytes: wire.MaxBulkSize}
+	if c.role < transport.RoleWrite {
+		r.maxLockBytes = maxLockBytes
 	}
 	for index := range b.operations {
 		if s := &b.operations[index]; s.source == index {
@@ -82,10 +72,7 @@ func newLargeRead(b *batch, deadline time.Duration) *largeRead {
 // finishBatch publishes the results, or err.
 func (r *largeRead) finishBatch(err error) {
 	if err != nil {
-		if failure, isFailure := errors.AsType[*dispatch.Error](err); isFailure {
-			err = failure.Cause // A lock changes no record, so it has no unknown outcome.
-		}
-		r.batch.transaction.err = &dispatch.Error{Cause: err}
+		r.batch.transaction.err = newNotAppliedError(err)
 	}
 	for _, record := range r.records {
 		record.isFinished.Store(true)
@@ -98,9 +85,16 @@ func (r *largeRead) readSnapshot() error {
 		return err
 	}
 	r.maxDeadline = r.deadline
+	prefersAll := false
 	for changeCount := 0; r.server.platform.Monotonic() < r.deadline; {
 		startTime := r.server.platform.Monotonic()
-		locked, unlocked := r.selectLockedRecords(changeCount >= maxChangeCount)
+		locked, unlocked := r.selectLockedRecords(prefersAll)
+		if measureLocks(locked) > r.maxLockBytes {
+			if err := r.refetchRecords(locked); err != nil {
+				return err
+			}
+			continue
+		}
 		instant := int64(0)
 		for _, record := range unlocked {
 			instant = max(instant, record.absence.Time)
@@ -118,34 +112,38 @@ func (r *largeRead) readSnapshot() error {
 		}
 		changeCount++
 		now := r.server.platform.Monotonic()
-		isLastAttempt := changeCount > maxChangeCount || r.deadline-now < 2*(now-startTime)
-		if isLastAttempt && measureLocks(r.records) > maxLockBytes {
-			return nil
-		}
+		prefersAll = changeCount >= maxChangeCount || r.deadline-now < lockCostFactor*(now-startTime)
 	}
 	return errKeysKeepChanging
 }
 
-// selectLockedRecords selects the first that fits in maxLockBytes of: all records if prefersAll is set, those that need
-// a lock, the changed ones, and none.
+// selectLockedRecords selects all records if prefersAll is set and they can be locked, or else those that need a lock.
 func (r *largeRead) selectLockedRecords(prefersAll bool) (locked, unlocked []*readRecord) {
-	for _, isSelected := range []func(*readRecord) bool{
-		func(record *readRecord) bool { return prefersAll || record.needsLock() },
-		(*readRecord).needsLock,
-		func(record *readRecord) bool { return record.hasChanged },
-	} {
-		locked = slices.DeleteFunc(slices.Clone(r.records), func(record *readRecord) bool { return !isSelected(record) })
-		if measureLocks(locked) <= maxLockBytes {
-			return locked, slices.DeleteFunc(slices.Clone(r.records), isSelected)
+	if prefersAll && measureLocks(r.records) <= r.maxLockBytes {
+		return slices.Clone(r.records), nil
+	}
+	for _, record := range r.records {
+		if record.needsLock() {
+			locked = append(locked, record)
+		} else {
+			unlocked = append(unlocked, record)
 		}
 	}
-	return nil, r.records
+	return locked, unlocked
+}
+
+// refetchRecords reads records as if for the first time.
+func (r *largeRead) refetchRecords(records []*readRecord) error {
+	for _, record := range records {
+		record.hasChanged = false
+	}
+	return r.fetchRecords(records)
 }
 
 // checkRevisions reports whether records are unchanged, and had not expired at instant. It marks the others.
 func (r *largeRead) checkRevisions(records []*readRecord, instant int64) (isUnchanged bool, err error) {
 	isUnchanged = true
-	err = r.runOperations(records, newMetadataGet, func(record *readRecord, result *wire.Result) error {
+	err = runWindows(&r.largeCommand, records, newMetadataGet, func(record *readRecord, result *wire.Result) error {
 		absence := wire.DecodeAbsence(result)
 		mayHaveExisted := record.absence.Sequence != 0 && !absence.Continues(record.absence)
 		if result.Revision != record.result.Revision || mayHaveExisted || record.hasExpired(instant) {
@@ -180,7 +178,7 @@ func (r *largeRead) fetchRecords(records []*readRecord) error {
 	}
 	var withheld []*readRecord
 	withheldBytes := 0
-	for window := range slices.Chunk(records, readWindowLength) {
+	for window := range slices.Chunk(records, windowLength) {
 		size := len(window) * limit * int(countIf(returnsValue(&window[0].request)))
 		if err := r.reserveMemory(size); err != nil {
 			return err
@@ -239,7 +237,7 @@ func (r *largeRead) fetchValues(records []*readRecord, limit int) error {
 		get.RequestAbsence()
 		return get
 	}
-	return r.runOperations(records, newGet, func(record *readRecord, result *wire.Result) error {
+	return runWindows(&r.largeCommand, records, newGet, func(record *readRecord, result *wire.Result) error {
 		record.withheldSize = 0
 		if result.Status == wire.StatusValueTooLarge {
 			size, _ := binary.Uvarint(result.Value)
@@ -262,53 +260,4 @@ func (r *largeRead) setResult(record *readRecord, result *wire.Result) {
 	r.batch.addValueBytes(growth)
 	record.result = *result
 	record.result.Value = bytes.Clone(result.Value)
-}
-
-// runOperations runs an operation for each of records, and returns the first error, after which it starts no more.
-// handleResult runs on the engine's executor, while the caller waits.
-func (r *largeRead) runOperations(
-	records []*readRecord, newOperation func(*readRecord) wire.Operation,
-	handleResult func(*readRecord, *wire.Result) error,
-) error {
-	clock := r.server.platform
-	for window := range slices.Chunk(records, readWindowLength) {
-		startTime := clock.Monotonic()
-		var pending sync.WaitGroup
-		var failure, refusal error
-		callback := func(index uint64, result *wire.Result, err error) {
-			if err == nil {
-				err = handleResult(window[index], result)
-			}
-			failure = cmp.Or(failure, err)
-			pending.Done()
-		}
-		for index := 0; index < len(window) && refusal == nil; index++ {
-			operation := newOperation(window[index])
-			pending.Add(1)
-			refusal = r.submitOperation(&operation, r.deadline, callback, uint64(index))
-			if refusal != nil {
-				pending.Done()
-			}
-		}
-		pending.Wait()
-		if err := cmp.Or(failure, refusal); err != nil {
-			return err
-		}
-		if elapsed := clock.Monotonic() - startTime; elapsed < r.server.getSlowAge() {
-			r.deadline = min(r.deadline+elapsed, r.maxDeadline)
-		}
-	}
-	return nil
-}
-
-func (r *largeRead) submitOperation(
-	operation *wire.Operation, deadline time.Duration, callback dispatch.Callback, token uint64,
-) error {
-	for {
-		err := r.sender.Submit(operation, deadline, callback, token)
-		if err == nil || !r.server.canRetrySubmission(err, deadline) {
-			return err
-		}
-		time.Sleep(pollInterval)
-	}
 }

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -15,7 +14,6 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
-	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
 )
@@ -36,7 +34,8 @@ func listKeys(prefix string, count int) (keys []string) {
 }
 
 // serialSender runs each operation to its end, after beforeOperation. The get of a key that ends with "!" returns no
-// absence, as on a node of release 0.1.0, so such a key is locked if it is absent.
+// absence, as on a node of release 0.1.0, so such a key is locked if it is absent. It passes on the operations on
+// [listUnlockableKeys], which no test writes.
 type serialSender struct {
 	operationSender
 	beforeOperation func(operation *wire.Operation)
@@ -45,6 +44,9 @@ type serialSender struct {
 func (s serialSender) Submit(
 	operation *wire.Operation, deadline time.Duration, callback dispatch.Callback, token uint64,
 ) error {
+	if len(operation.Key) >= unlockableKeySize {
+		return s.operationSender.Submit(operation, deadline, callback, token)
+	}
 	s.beforeOperation(operation)
 	if operation.Opcode == wire.OpGet && strings.HasSuffix(string(operation.Key), "!") {
 		operation.Delta = 0
@@ -58,6 +60,13 @@ func (s serialSender) Submit(
 		<-done
 	}
 	return err
+}
+
+// closedSender refuses every operation.
+type closedSender struct{}
+
+func (closedSender) Submit(*wire.Operation, time.Duration, dispatch.Callback, uint64) error {
+	return &dispatch.Error{Cause: dispatch.ErrClosed}
 }
 
 // newSerialRead returns a large read of keys that has a serialSender.
@@ -100,6 +109,7 @@ func TestLargeRead(t *testing.T) {
 		"more keys than locks":                testMoreKeysThanLocks,
 		"absent keys":                         testAbsentKeysNeedNoLock,
 		"writes among too many":               testWritesAmongTooManyKeys,
+		"no instant":                          testReadWithoutInstantFails,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, server) })
 	}
@@ -164,10 +174,11 @@ func readMovingKey(t *testing.T, server *Server, key string, absentKeys []string
 	})
 }
 
+const unlockableKeySize = 4000
+
 // listUnlockableKeys returns absent keys whose locks exceed maxLockBytes.
 func listUnlockableKeys() []string {
-	const keySize = 4000
-	return listKeys(strings.Repeat("k", keySize), maxLockBytes/keySize/2)
+	return listKeys(strings.Repeat("k", unlockableKeySize), maxLockBytes/unlockableKeySize/2)
 }
 
 func testKeyThatMoves(t *testing.T, server *Server) {
@@ -190,36 +201,55 @@ func testAbsentKeysNeedNoLock(t *testing.T, server *Server) {
 	require.False(t, hasLocked)
 }
 
-// Before each lock of the key "j", a write changes it together with a key that has not changed so far.
+// Before each lock of the key "j", a write changes it together with a key that has not changed so far. A read that
+// cannot lock all keys needs an attempt after the last write.
 func testWritesAmongTooManyKeys(t *testing.T, server *Server) {
 	writer := dial(t, server.Address())
-	partners := listKeys("partner", 100)
-	writeCount := 0
-	values := readSerially(t, server, slices.Concat([]string{"j"}, partners, listUnlockableKeys()),
-		func(operation *wire.Operation) {
-			isFirstRead := writeCount == 0 && string(operation.Key) == partners[1]
-			if isFirstRead || operation.Opcode == wire.OpPrepare && string(operation.Key) == "j" {
-				writer.requireReplies(fmt.Sprintf("MSET j %d %s %[1]d", writeCount, partners[writeCount]), ok)
-				writeCount++
-			}
-		})
-	var violation error
-	if !slices.Contains(values[1:], values[0]) {
-		violation = errors.New("the reply has half of an MSET")
+	for limit, maxWriteCount := range map[int]int{wire.MaxBulkSize: 100, maxLockBytes: 3 * maxChangeCount} {
+		partners := listKeys(fmt.Sprint("partner", limit, "/"), maxWriteCount)
+		writeCount := 0
+		read := newSerialRead(server, slices.Concat([]string{"j"}, partners, listUnlockableKeys()),
+			func(operation *wire.Operation) {
+				isFirstRead := writeCount == 0 && string(operation.Key) == partners[1]
+				isLock := operation.Opcode == wire.OpPrepare && string(operation.Key) == "j"
+				if isFirstRead || isLock && writeCount < maxWriteCount {
+					writer.requireReplies(fmt.Sprintf("MSET j %d %s %[1]d", writeCount, partners[writeCount]), ok)
+					writeCount++
+				}
+			})
+		read.maxLockBytes = limit
+		values := readValues(t, read)
+		require.Contains(t, values[1:], values[0], "the reply has half of an MSET")
 	}
-	knownbug.ExpectFailure(t, "redis-mget-beyond-locks-not-atomic", "half of an MSET", violation)
+}
+
+// The absent keys have no absence and cannot be locked, so nothing shows that they were absent together.
+func testReadWithoutInstantFails(t *testing.T, server *Server) {
+	getCount := 0
+	var read *largeRead
+	read = newSerialRead(server, []string{"l!", "zl!"}, func(*wire.Operation) {
+		getCount++
+		if getCount == 20 {
+			read.deadline = server.platform.Monotonic()
+			read.maxDeadline = read.deadline
+		}
+	})
+	read.maxLockBytes = 0
+	require.ErrorIs(t, read.readSnapshot(), dispatch.ErrTimeout)
+	read.batch.reset()
 }
 
 // The write waits until the leader has ended the lock of the first key.
 func testLostLocks(t *testing.T, server *Server) {
 	writer := dial(t, server.Address())
 	write := sync.OnceFunc(func() { writer.requireReplies("MSET f! 1 zf! 1", ok) })
-	values := readSerially(t, server, []string{"f!", "zf!"}, func(operation *wire.Operation) {
+	read := newSerialRead(server, []string{"f!", "zf!"}, func(operation *wire.Operation) {
 		if operation.Opcode == wire.OpPrepare && string(operation.Key) == "zf!" {
 			write()
 		}
 	})
-	require.Equal(t, []string{"1", "1"}, values)
+	read.renewalSender = closedSender{}
+	require.Equal(t, []string{"1", "1"}, readValues(t, read))
 }
 
 // The keys expire between their locks, unless the machine is so slow that they do before.
@@ -282,25 +312,4 @@ func testMoreKeysThanLocks(t *testing.T, server *Server) {
 	c.requireReplies("SET many0 1", ok)
 	expected := fmt.Sprintf("*%d\r\n$1\r\n1\r\n%s", len(keys), strings.Repeat("$-1\r\n", len(keys)-1))
 	requireLargeReply(t, expected, c.runCommand(append([]string{"MGET"}, keys...)...))
-}
-
-func TestLargeDeleteIsAtomic(t *testing.T) {
-	t.Parallel()
-	cluster := startTwoGroups(t)
-	observerServer, _ := startServer(t, Config{Endpoints: cluster.Endpoints, Timeout: testTimeout})
-	observer := dial(t, observerServer.Address())
-	observer.requireReplies("MSET a0 1 z 1", ok, "MGET a0 z", `\*2 .*`, "GET z", `\$1 1`)
-	applyToGroup(t, cluster, cluster.Kill)
-	server, _ := startServer(t, Config{Endpoints: cluster.Endpoints})
-	command := slices.Concat([]string{"DEL", "z"}, listKeys("a", wire.MaxTransactionKeyCount))
-	c := dial(t, server.Address())
-	for attempt := 0; attempt < 10 && observer.runCommand("EXISTS", "a0") == ":1\r\n"; attempt++ {
-		c.runCommand(command...)
-	}
-	applyToGroup(t, cluster, cluster.Restart)
-	var violation error
-	if observer.runCommand("EXISTS", "a0", "z") == ":1\r\n" {
-		violation = errors.New("DEL removed one of two keys")
-	}
-	knownbug.ExpectFailure(t, "redis-large-del-not-atomic", "removed one of two keys", violation)
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
@@ -147,32 +148,23 @@ func newExpiryReply(format expiryFormat) replyFunc {
 	})
 }
 
-// keyCounter combines the results of DEL or EXISTS, whose keys may be in several batches.
+// keyCounter combines the results of DEL or EXISTS.
 type keyCounter struct {
 	foundCount int64
 	err        error
 }
 
 func addToKeyCount(o *output, s *batchOperation) {
-	total := &o.keyCounter
-	if s.err == nil {
-		total.foundCount += countIf(s.result.Found)
-	} else if total.err == nil || errors.Is(s.err, dispatch.ErrUnknownOutcome) {
-		total.err = s.err
-	}
+	o.keyCounter.foundCount += countIf(s.result.Found)
+	o.keyCounter.err = cmp.Or(o.keyCounter.err, s.err)
 }
-
-var errPartialDelete = errors.New("some keys were deleted, and the others may remain")
 
 // replyKeyCount is the reply of the command's last key.
 func replyKeyCount(o *output, s *batchOperation) {
 	addToKeyCount(o, s)
-	switch total := o.keyCounter; {
-	case total.err == nil:
+	if total := o.keyCounter; total.err == nil {
 		o.WriteInteger(total.foundCount)
-	case total.foundCount > 0 && s.request.Opcode.IsWrite():
-		o.writeFailure(&dispatch.Error{Cause: errPartialDelete, Unknown: true})
-	default:
+	} else {
 		o.writeFailure(total.err)
 	}
 	o.keyCounter = keyCounter{}

@@ -105,6 +105,9 @@ type Server struct {
 	scripts, readerScripts *scriptPool
 	// lockCapacity and readerLockCapacity admit the locks of large reads, likewise by role.
 	lockCapacity, readerLockCapacity *semaphore.Weighted
+	deleteGate                       deleteGate
+	// bulkAttemptCount counts the attempts of large commands that may hold locks.
+	bulkAttemptCount atomic.Int32
 
 	hub        *fanin.Hub
 	budget     *budget.Budget
@@ -166,6 +169,7 @@ func Start(config Config) (*Server, error) {
 	s.readerScripts = s.newScriptPool(max(s.platform.CoreCount()/2, 2))
 	s.lockCapacity = semaphore.NewWeighted(maxLockBytes)
 	s.readerLockCapacity = semaphore.NewWeighted(maxLockBytes)
+	s.deleteGate.slots = semaphore.NewWeighted(maxDeleteCount)
 	s.passwordRefusals.Interval = refusalLogInterval
 	s.commandRefusals.Interval = refusalLogInterval
 	s.startEngines(network)

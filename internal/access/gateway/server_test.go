@@ -14,8 +14,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
-	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
-	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
 const notApplied = "-ERR not applied: .*"
@@ -96,23 +94,6 @@ func TestOversizedCommandKeepsTheConnection(t *testing.T) {
 	require.Regexp(t, "^-ERR not applied: the command is too large", c.readReply())
 	require.Regexp(t, "^-ERR not applied: the command has too many arguments", c.readReply())
 	c.requireReplies("PING", `\+PONG`)
-}
-
-func TestPartialDeleteHasAnUnknownOutcome(t *testing.T) {
-	server, _ := startWithoutCluster(t, Config{})
-	deleted := batchOperation{
-		request: wire.Operation{Opcode: wire.OpDelete}, result: wire.Result{Status: wire.StatusOK, Found: true},
-	}
-	refused := batchOperation{request: deleted.request, err: &dispatch.Error{Cause: dispatch.ErrTimeout}}
-	unknown := batchOperation{request: deleted.request, err: &dispatch.Error{Cause: dispatch.ErrTimeout, Unknown: true}}
-	for _, operations := range [][2]*batchOperation{
-		{&deleted, &refused}, {&refused, &deleted}, {&refused, &unknown}, {&unknown, &refused},
-	} {
-		o := &output{metrics: server.metrics}
-		addToKeyCount(o, operations[0])
-		replyKeyCount(o, operations[1])
-		require.Regexp(t, "^-UNKNOWN ", string(o.Buffer))
-	}
 }
 
 func TestProtocolErrorAndHTTPRequestCloseTheConnection(t *testing.T) {

@@ -28,7 +28,11 @@ func (o *Operation) validateTransaction() error {
 	case transaction.CommitTime < 0:
 		return newInvalidError("commit time %d is negative", transaction.CommitTime)
 	}
-	if err := validateParticipants(transaction.Participants); err != nil {
+	maxKeyCount := MaxTransactionKeyCount
+	if o.IsBulkCommit() {
+		maxKeyCount = MaxBulkKeyCount
+	}
+	if err := validateParticipants(transaction.Participants, maxKeyCount); err != nil {
 		return err
 	}
 	if err := transaction.validatePreparedResults(); err != nil {
@@ -37,13 +41,13 @@ func (o *Operation) validateTransaction() error {
 	return validateSteps(transaction.Steps, o.Opcode, o.Key)
 }
 
-func validateParticipants(encoded []byte) error {
+func validateParticipants(encoded []byte, maxKeyCount int) error {
 	reader := NewReader(encoded)
 	for count := 1; len(reader.Rest()) > 0; count++ {
 		key := reader.Bytes()
-		if reader.Err() != nil || len(key) > MaxKeySize || count > MaxTransactionKeyCount {
+		if reader.Err() != nil || len(key) > MaxKeySize || count > maxKeyCount {
 			return newInvalidError("participant %d is truncated, exceeds %d bytes or is beyond the limit of %d keys",
-				int64(count), MaxKeySize, MaxTransactionKeyCount)
+				int64(count), MaxKeySize, int64(maxKeyCount))
 		}
 	}
 	return nil

@@ -63,7 +63,14 @@ func (c *operationChain) needsWriteRole() bool { return c.count > 1 || c.first.N
 // needsDiskSpace reports whether a full disk refuses the chain. A delete is how users free space, and the locks and
 // watches of reads store no record.
 func (c *operationChain) needsDiskSpace() bool {
-	return c.count > 1 || c.first.Opcode != wire.OpDelete && !c.first.Opcode.IsCleanup() && c.first.NeedsWriteRole()
+	if c.first.IsBulkCommit() {
+		return len(c.first.GetTransaction().Steps) > 0
+	}
+	return c.count > 1 || !c.isDelete() && !c.first.Opcode.IsCleanup() && c.first.NeedsWriteRole()
+}
+
+func (c *operationChain) isDelete() bool {
+	return c.first.Opcode == wire.OpDelete || c.first.IsBulkDelete()
 }
 
 // needsLog reports whether the chain runs in the log, as every chain of several operations does.

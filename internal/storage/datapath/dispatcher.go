@@ -180,7 +180,7 @@ func (d *dispatcher) admitRun(run *operationRun, encoded []byte) bool {
 	return isRecorded
 }
 
-// canLogFences reports whether every replica can decode a [wire.FencingToken].
+// canLogFences reports whether every replica can decode a [wire.FencingToken], and so a bulk commit.
 func (d *dispatcher) canLogFences() bool {
 	return d.server.config.Store.Settings().ClusterVersion >= version.Cluster3
 }
@@ -203,7 +203,7 @@ func (d *dispatcher) dispatchChain(chain *operationChain) {
 		return
 	}
 	first := &chain.first
-	if first.Fence.Job != 0 && !d.canLogFences() {
+	if (first.Fence.Job != 0 || first.IsBulkCommit()) && !d.canLogFences() {
 		d.refuseChain(chain, wire.StatusRetry)
 		return
 	}
@@ -258,7 +258,7 @@ func (d *dispatcher) admitChain(chain *operationChain, span *ownership.SpanState
 	case d.isDiskFull && chain.needsDiskSpace():
 		d.refuseChain(chain, wire.StatusDiskFull)
 		return
-	case d.isDiskFull && chain.first.Opcode == wire.OpDelete && d.server.config.Store.DelaysDeletes():
+	case d.isDiskFull && chain.isDelete() && d.server.config.Store.DelaysDeletes():
 		d.refuseChain(chain, wire.StatusOverloaded) // The client repeats it. No split would help, so it is not sampled.
 		return
 	case d.context.isRepeated, isCleanup && d.server.hasRoomForCleanup():

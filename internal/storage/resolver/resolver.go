@@ -8,6 +8,8 @@ package resolver
 
 import (
 	"log/slog"
+	"maps"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -26,6 +28,8 @@ const (
 	// maxStartCount is the number of operations from which a poll starts no further work. Config.Submit bounds the
 	// unanswered ones for each destination: those of an unavailable group would exhaust a common limit.
 	maxStartCount = 4096
+	// finishWindowLength is the number of finishes of one transaction that run at a time.
+	finishWindowLength = 2048
 )
 
 // Config is the environment of a [Resolver].
@@ -47,10 +51,12 @@ type Resolver struct {
 	timer  platform.Timer
 	// serials has the last serial of each recent poll, oldest first.
 	serials [pollsPerDelay]transactions.Serial
-	// active has the intents and commit records that have unanswered operations.
+	// active has the intents, commit records and bulk transactions that have unanswered operations.
 	active map[any]struct{}
 	// attempted has those of the last poll's backlog for which work has ever started.
 	attempted map[any]bool
+	// finishedCounts has, for a commit record of the backlog, the number of its first participants that are finished.
+	finishedCounts map[*transactions.CommitRecord]int
 	// startCount counts the operations since the start of the last poll.
 	startCount int
 	// nextWarningTime limits the log to one message for each operationTimeout.
@@ -61,7 +67,7 @@ type Resolver struct {
 
 // Start returns a resolver that polls until Close. It may be called from any goroutine.
 func Start(config Config) *Resolver {
-	r := &Resolver{config: config, active: map[any]struct{}{}}
+	r := &Resolver{config: config, active: map[any]struct{}{}, finishedCounts: map[*transactions.CommitRecord]int{}}
 	config.Executor.Submit(r.poll)
 	return r
 }
@@ -86,8 +92,13 @@ func (r *Resolver) poll() {
 	backlog, lastSerial := r.config.ListBacklog(r.serials[0])
 	copy(r.serials[:], r.serials[1:])
 	r.serials[pollsPerDelay-1] = lastSerial
+	maps.DeleteFunc(r.finishedCounts, func(record *transactions.CommitRecord, _ int) bool {
+		return !slices.Contains(backlog.Commits, record)
+	})
+	overdueCount := r.resolveSecondaries(backlog.Intents)
+	backlog.Intents = slices.DeleteFunc(backlog.Intents, (*transactions.Intent).IsSecondary)
 	count := len(backlog.Intents) + len(backlog.Commits)
-	r.abandonedCount.Store(int64(count))
+	r.abandonedCount.Store(int64(count + overdueCount))
 	attempted := r.attempted
 	r.attempted = nil
 	if count == 0 || !r.config.IsLeader() {
@@ -127,6 +138,53 @@ func (r *Resolver) beginWork(item any) (endWork func(), isNew bool) {
 	return func() { delete(r.active, item) }, true
 }
 
+// bulkTransaction identifies the intents that one resolve decides.
+type bulkTransaction struct {
+	id     wire.TransactionID
+	anchor string
+}
+
+// resolveSecondaries asks once about each bulk transaction that has a secondary among intents. Its coordinator may be
+// alive, so overdueCount has only the intents for which the work of an earlier poll has not ended.
+func (r *Resolver) resolveSecondaries(intents []*transactions.Intent) (overdueCount int) {
+	if len(intents) == 0 || !r.config.IsLeader() {
+		return 0
+	}
+	var order []bulkTransaction
+	keys := map[bulkTransaction][][]byte{}
+	for _, intent := range intents {
+		if intent.IsSecondary() {
+			transaction := bulkTransaction{intent.ID, string(intent.Anchor)}
+			if keys[transaction] == nil {
+				order = append(order, transaction)
+			}
+			keys[transaction] = append(keys[transaction], intent.Key)
+		}
+	}
+	for _, transaction := range order {
+		if _, isActive := r.active[transaction]; isActive {
+			overdueCount += len(keys[transaction])
+		} else {
+			r.resolveBulkTransaction(transaction, keys[transaction])
+		}
+	}
+	return overdueCount
+}
+
+func (r *Resolver) resolveBulkTransaction(transaction bulkTransaction, keys [][]byte) {
+	r.active[transaction] = struct{}{}
+	resolve := newOperation(wire.OpResolve, []byte(transaction.anchor), transaction.id, 0)
+	resolve.MarkBulk()
+	r.submit(resolve, func(result *wire.Result) {
+		var decision wire.TransactionResult
+		if result == nil || decision.Decode(result.Value) != nil {
+			delete(r.active, transaction)
+			return
+		}
+		r.finishKeys(keys, transaction.id, decision.Time, func(int) { delete(r.active, transaction) })
+	})
+}
+
 func (r *Resolver) resolveIntent(intent *transactions.Intent) {
 	endWork, isNew := r.beginWork(intent)
 	if !isNew {
@@ -151,22 +209,42 @@ func (r *Resolver) completeCommit(record *transactions.CommitRecord) {
 	if !isNew {
 		return
 	}
-	unansweredCount := 0
+	keys := slices.Collect(wire.DecodeKeys(record.Participants))
+	r.finishKeys(keys[r.finishedCounts[record]:], record.ID, record.Time, func(remainingCount int) {
+		if remainingCount == 0 { // Without the record, a remaining intent would be discarded.
+			r.submit(newOperation(wire.OpForget, record.Anchor, record.ID, 0), func(*wire.Result) { endWork() })
+			return
+		}
+		if remainingCount < len(keys) {
+			r.finishedCounts[record] = len(keys) - remainingCount
+		}
+		endWork()
+	})
+}
+
+// finishKeys finishes keys, one window at a time, until a window has a failure. It calls done with the number of keys
+// from that window on, or with 0.
+func (r *Resolver) finishKeys(keys [][]byte, id wire.TransactionID, commitTime int64, done func(remainingCount int)) {
+	if len(keys) == 0 {
+		done(0)
+		return
+	}
+	window := keys[:min(len(keys), finishWindowLength)]
+	unansweredCount := len(window)
 	hasFailure := false
 	handleFinish := func(result *wire.Result) {
 		unansweredCount--
 		hasFailure = hasFailure || result == nil
 		switch {
 		case unansweredCount > 0:
-		case hasFailure: // Without the record, a remaining intent would be discarded.
-			endWork()
+		case hasFailure:
+			done(len(keys))
 		default:
-			r.submit(newOperation(wire.OpForget, record.Anchor, record.ID, 0), func(*wire.Result) { endWork() })
+			r.finishKeys(keys[len(window):], id, commitTime, done)
 		}
 	}
-	for key := range wire.DecodeKeys(record.Participants) {
-		unansweredCount++
-		r.submit(newOperation(wire.OpFinish, key, record.ID, record.Time), handleFinish)
+	for _, key := range window {
+		r.submit(newOperation(wire.OpFinish, key, id, commitTime), handleFinish)
 	}
 }
 
@@ -183,6 +261,8 @@ func (r *Resolver) submit(operation *wire.Operation, done func(*wire.Result)) {
 		case r.isClosed:
 		case err == nil && result.Status == wire.StatusOK:
 			done(result)
+		case err == nil && result.Status == wire.StatusConflict: // The primary intent exists.
+			done(nil)
 		default:
 			if now >= r.nextWarningTime {
 				r.nextWarningTime = now + operationTimeout

@@ -48,6 +48,8 @@ func newHarness(t *testing.T) *harness {
 			description := fmt.Sprintf("%s %s %d", operation.Opcode, operation.Key, operation.GetTransaction().CommitTime)
 			if operation.HasReadRole() {
 				description += " as a reader"
+			} else if operation.IsBulkResolve() {
+				description += " for secondaries"
 			}
 			require.Nil(t, h.pending[description], description)
 			h.pending[description] = done
@@ -130,4 +132,53 @@ func TestIntentOfAReaderIsFinishedWithItsRole(t *testing.T) {
 	h.world.RunFor(time.Second)
 	h.answer("resolve anchor 0", &wire.Result{Status: wire.StatusOK, Value: (&wire.TransactionResult{}).Append(nil)}, nil)
 	require.NotNil(t, h.pending["finish key 0 as a reader"])
+}
+
+func TestSecondariesShareOneResolveThatThePrimaryDefers(t *testing.T) {
+	h := newHarness(t)
+	for _, key := range []string{"anchor", "a", "b"} {
+		h.table.AddIntent(transactions.Intent{ID: testID, Key: []byte(key), Anchor: []byte("anchor"), BulkSize: 1000})
+	}
+	for range 2 * pollsPerDelay {
+		h.table.CheckPrimary([]byte("anchor"), testID, true)
+		h.world.RunFor(pollInterval)
+	}
+	h.answer("resolve anchor 0 for secondaries", &wire.Result{Status: wire.StatusConflict}, nil)
+	require.Empty(t, h.pending)
+	require.Empty(t, h.log.String())
+	h.world.RunFor(pollInterval)
+	require.Zero(t, h.resolver.CountAbandoned())
+
+	h.world.RunFor(timing.ResolveDelay)
+	require.Equal(t, 3, h.resolver.CountAbandoned())
+	decision := &wire.Result{Status: wire.StatusOK, Value: (&wire.TransactionResult{Time: 7}).Append(nil)}
+	h.answer("resolve anchor 0", decision, nil)
+	h.answer("resolve anchor 0 for secondaries", decision, nil)
+	for _, key := range []string{"anchor", "a", "b"} {
+		h.answer("finish "+key+" 7", &wire.Result{Status: wire.StatusOK}, nil)
+	}
+}
+
+func TestLongCommitRecordResumesAtItsFailedWindow(t *testing.T) {
+	h := newHarness(t)
+	record := transactions.CommitRecord{ID: testID, Anchor: []byte("anchor"), Time: 7}
+	for index := range 3 * finishWindowLength {
+		record.Participants = wire.AppendBytes(record.Participants, fmt.Append(nil, index))
+	}
+	h.table.AddCommit(record)
+	success := &wire.Result{Status: wire.StatusOK}
+	answerWindow := func(number int, firstErr error) {
+		h.world.RunFor(time.Second)
+		require.Len(t, h.pending, finishWindowLength)
+		for index := range finishWindowLength {
+			h.answer(fmt.Sprintf("finish %d 7", number*finishWindowLength+index), success, firstErr)
+			firstErr = nil
+		}
+	}
+	answerWindow(0, nil)
+	answerWindow(1, errors.New("timed out"))
+	answerWindow(1, nil)
+	answerWindow(2, errors.New("timed out"))
+	answerWindow(2, nil)
+	h.answer("forget anchor 0", success, nil)
 }

@@ -35,7 +35,7 @@ func (t *transactionApplier) runOperation() (isFinal bool, err error) {
 	case opcode == wire.OpPrepare && !transactions.IsBirthAccepted(transaction.ID, s.logTime):
 		return t.refuse(wire.StatusAborted), nil
 	case opcode == wire.OpPrepare && (t.operation.Flags&wire.FlagYields != 0 || t.hasIntentOfOtherRole()):
-		return t.refuse(wire.StatusConflict), nil
+		return t.refuseConflict(false), nil
 	case opcode == wire.OpPrepare || transaction.ID.IsZero() || transaction.HasFailed:
 	case s.transactions.FindCommit(transaction.ID) != nil:
 		return t.refuse(wire.StatusUnknown), nil // Only a coordinator that reuses an ID gets here.
@@ -54,7 +54,7 @@ func (t *transactionApplier) runOperation() (isFinal bool, err error) {
 		t.responses.addLocked(blocker.Key, t.operation)
 		return false, nil
 	case blocker != nil:
-		return t.refuse(wire.StatusConflict), nil
+		return t.refuseConflict(false), nil
 	case t.runner.HasFailed():
 		if s.transactions.HasVersion3 && t.runner.GetResult().Status.IsStepFailure() {
 			s.revision = t.runner.Revision // The result may have the revision that an earlier step has used.
@@ -62,6 +62,10 @@ func (t *transactionApplier) runOperation() (isFinal bool, err error) {
 	case t.refuseWithoutInstant():
 		return true, nil
 	case !t.storeEffects():
+		// A final status, because a client that is told of an overload slows down all its operations on the route.
+		if t.isBulkPrepare() {
+			return t.refuseConflict(true), nil
+		}
 		return t.refuse(wire.StatusOverloaded), nil
 	}
 	result := t.runner.GetResult()
@@ -107,6 +111,23 @@ func (t *transactionApplier) refuse(status wire.Status) (isFinal bool) {
 	t.counters.add(t.operation.Opcode, status)
 	t.appendStatus(status)
 	return status.IsFinal()
+}
+
+func (t *transactionApplier) isBulkPrepare() bool {
+	return t.store.state.transactions.HasVersion3 && t.operation.GetBulkSize() > 0
+}
+
+// refuseConflict is refuse for StatusConflict. It sets Found as [wire.Operation.SetBulkSize] describes.
+func (t *transactionApplier) refuseConflict(isFull bool) (isFinal bool) {
+	if !t.isBulkPrepare() {
+		return t.refuse(wire.StatusConflict)
+	}
+	holder := t.store.state.transactions.GetOldestIntent(t.operation.Key)
+	result := wire.Result{Sequence: t.operation.Sequence, Status: wire.StatusConflict}
+	result.Found = isFull || holder != nil && holder.BulkSize > 0
+	t.counters.add(wire.OpPrepare, result.Status)
+	t.responses.outcome.Results = result.Append(t.responses.outcome.Results)
+	return true
 }
 
 // runSteps runs the steps until one fails, cannot run in this group, or meets the intent that it returns.
@@ -243,6 +264,11 @@ func (t *transactionApplier) applyCleanup() {
 	case wire.OpForget:
 		s.transactions.Forget(transaction.ID)
 	default:
+		operation := t.operation
+		if operation.IsBulkResolve() && s.transactions.CheckPrimary(operation.Key, transaction.ID, operation.IsRenewal()) {
+			result.Status = wire.StatusConflict
+			break
+		}
 		commitTime, isDecided := s.transactions.Resolve(transaction.ID, s.logTime)
 		if !isDecided {
 			t.appendStatus(wire.StatusRetry)

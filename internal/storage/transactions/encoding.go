@@ -21,6 +21,9 @@ const (
 	tagReadRoleWatch
 )
 
+// tagBulk is added to the tag of an intent that ends with its BulkSize. It exists from cluster version 3.
+const tagBulk = 0x40
+
 // AppendSpan appends a table with the intents, commit records and watches of span, and all refused IDs. Equal
 // tables have equal encodings. The enclosing format carries the version.
 func (t *Table) AppendSpan(buffer []byte, span keyspace.Span) []byte {
@@ -70,9 +73,16 @@ func (i *Intent) append(buffer []byte) []byte {
 	case i.HasReadRole:
 		tag = tagReadRoleIntent
 	}
+	if i.BulkSize > 0 {
+		tag |= tagBulk
+	}
 	buffer = i.ID.Append(append(buffer, tag))
 	buffer = wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(buffer, i.Key), i.Anchor), i.Record.Value)
-	return binary.AppendVarint(binary.AppendUvarint(buffer, i.Record.Revision), i.Record.ExpiresAt)
+	buffer = binary.AppendVarint(binary.AppendUvarint(buffer, i.Record.Revision), i.Record.ExpiresAt)
+	if i.BulkSize > 0 {
+		buffer = binary.AppendUvarint(buffer, uint64(i.BulkSize))
+	}
+	return buffer
 }
 
 // Decode returns the table that [Table.AppendSpan] encoded. It does not alias encoded.
@@ -104,15 +114,21 @@ func (t *Table) decodeEntry(reader *wire.Reader) (isValid bool) {
 		key := reader.Bytes()
 		isValid = len(key) <= wire.MaxKeySize
 		t.insertWatch(watch{key: key, revision: id.Random, time: id.Birth, hasReadRole: tag == tagReadRoleWatch})
-	case tagReadIntent, tagReadRoleIntent, tagPutIntent, tagDeleteIntent:
+	case tagReadIntent, tagReadRoleIntent, tagPutIntent, tagDeleteIntent,
+		tagBulk | tagReadIntent, tagBulk | tagPutIntent, tagBulk | tagDeleteIntent:
+		isBulk := tag&tagBulk != 0
+		tag &^= tagBulk
 		intent := Intent{ID: id, Key: reader.Bytes(), Anchor: reader.Bytes(), HasReadRole: tag == tagReadRoleIntent}
 		intent.IsWrite = tag == tagPutIntent || tag == tagDeleteIntent
 		intent.Record.Present = tag == tagPutIntent
 		intent.Record.Value = reader.Bytes()
 		intent.Record.Revision = reader.Uvarint()
 		intent.Record.ExpiresAt = reader.Varint()
+		if isBulk {
+			intent.BulkSize = int(reader.Uint32())
+		}
 		isWithinLimits := max(len(intent.Key), len(intent.Anchor)) <= wire.MaxKeySize &&
-			len(intent.Record.Value) <= wire.MaxValueSize
+			len(intent.Record.Value) <= wire.MaxValueSize && intent.BulkSize <= wire.MaxBulkSize
 		isValid = isWithinLimits && t.FindBlocker(intent.Key, intent.IsWrite, 0) == nil
 		t.insertIntent(intent)
 	}

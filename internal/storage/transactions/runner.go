@@ -212,14 +212,24 @@ func (r *Runner) GetResult() wire.Result {
 	if r.HasVersion3 && r.operation.Opcode == wire.OpPrepare && result.Status == wire.StatusOK {
 		result.ExpiresAt = r.TimeBounds.End
 		result.Revision = uint64(len(r.copies))
+		result.Found = r.getBulkSize() > 0
 	}
 	return result
+}
+
+// getBulkSize returns [Intent.BulkSize] for a prepare.
+func (r *Runner) getBulkSize() int {
+	if !r.HasVersion3 || r.operation.HasReadRole() {
+		return 0
+	}
+	return r.operation.GetBulkSize()
 }
 
 // GetIntent returns the intent of a prepare whose steps have succeeded. storedExpiry is that of the key's record.
 func (r *Runner) GetIntent(transaction *wire.Transaction, storedExpiry int64) Intent {
 	intent := Intent{ID: transaction.ID, Key: r.operation.Key, Anchor: transaction.Anchor, IsWrite: len(r.Writes) > 0}
 	intent.Record.ExpiresAt = storedExpiry
+	intent.BulkSize = r.getBulkSize()
 	intent.HasReadRole = r.HasVersion3 && !intent.IsWrite && r.operation.HasReadRole()
 	if intent.IsWrite {
 		intent.Record = r.Writes[0].Record

@@ -31,7 +31,7 @@ const (
 	// abortSize is the most that an aborted ID adds to an encoding.
 	abortSize = 19
 	// entryOverhead is about the memory of an intent or commit record apart from its byte strings.
-	entryOverhead = 192
+	entryOverhead = wire.IntentOverhead
 	// maxAbortCount bounds the aborted IDs. The oldest of more raises the floor.
 	maxAbortCount = 16 << 10
 	// From cluster version 3, the floor stays minFloorAge behind the log time, so that it refuses no new transaction.
@@ -40,7 +40,7 @@ const (
 	maxYoungAbortCount = 128 << 10
 )
 
-// Intent is the lock of one transaction on one key. It is immutable.
+// Intent is the lock of one transaction on one key. Its exported fields are immutable.
 type Intent struct {
 	ID          wire.TransactionID
 	Key, Anchor []byte
@@ -50,6 +50,8 @@ type Intent struct {
 	Record  semantics.Record
 	// HasReadRole is [wire.Operation.HasReadRole] of the prepare.
 	HasReadRole bool
+	// BulkSize is [wire.Operation.GetBulkSize] of the prepare, or 0 with HasReadRole.
+	BulkSize int
 
 	serial Serial
 }
@@ -69,7 +71,8 @@ func (i *Intent) GetCommittedRecord(commitTime int64) semantics.Record {
 // blocks once its key is due, because a transaction that has seen the key may still commit.
 func (i *Intent) BlocksReads(logTime int64) bool { return i.IsWrite || i.Record.IsExpired(logTime) }
 
-// CommitRecord shows that a transaction has committed, until all its intents are written. It is immutable.
+// CommitRecord shows that a transaction has committed, until all its intents are written. Its exported fields are
+// immutable.
 type CommitRecord struct {
 	ID     wire.TransactionID
 	Anchor []byte
@@ -82,8 +85,8 @@ type CommitRecord struct {
 
 func (c *CommitRecord) getSize() int { return entryOverhead + len(c.Anchor) + len(c.Participants) }
 
-// Serial numbers the intents and commit records in the order in which one table has received them. It gives
-// their age without a clock, and is not replicated.
+// Serial numbers the intents and commit records in the order in which one table has received or renewed them. It
+// gives their age without a clock, and is not replicated.
 type Serial uint64
 
 // lock is the intents of one key: one write, or any number of reads, ordered by ID. It is never empty.
@@ -120,6 +123,9 @@ type Table struct {
 	readRoleIntentBytes                   int
 	intentCount, intentBytes, commitBytes int
 	lastSerial                            Serial
+	// bulk.intentBytes is a part of intentBytes, and bulkCommitBytes of commitBytes.
+	bulk            bulkRoom
+	bulkCommitBytes int
 }
 
 // NewTable returns an empty table.
@@ -129,6 +135,7 @@ func NewTable() *Table {
 		locks:        map[string]*lock{},
 		orderedLocks: btree.NewBTreeGOptions(func(a, b *lock) bool { return bytes.Compare(a.key, b.key) < 0 }, options),
 		commits:      map[wire.TransactionID]*CommitRecord{},
+		bulk:         bulkRoom{usedBytes: map[reservationKey]int{}},
 		watches:      map[string]*watch{}, writeRoleWatches: newWatchQueue(), readRoleWatches: newWatchQueue(),
 		aborts: btree.NewBTreeGOptions(func(a, b wire.TransactionID) bool { return a.Compare(b) < 0 }, options),
 	}
@@ -182,9 +189,11 @@ func (t *Table) GetOldestIntent(key []byte) *Intent {
 
 // AddIntent stores a copy of intent, which has no blocker. It returns false if the table is full.
 func (t *Table) AddIntent(intent Intent) bool {
-	freeBytes := maxIntentBytes - (t.intentBytes - t.readRoleIntentBytes)
+	freeBytes := maxIntentBytes - (t.intentBytes - t.readRoleIntentBytes - t.bulk.intentBytes)
 	if intent.HasReadRole {
 		freeBytes = maxReadRoleIntentBytes - t.readRoleIntentBytes
+	} else if intent.BulkSize > 0 {
+		freeBytes = t.bulk.getFreeBytes(&intent)
 	}
 	if intent.getSize() > freeBytes {
 		return false
@@ -217,6 +226,8 @@ func (t *Table) countIntent(intent *Intent, sign int) {
 	t.intentBytes += sign * intent.getSize()
 	if intent.HasReadRole {
 		t.readRoleIntentBytes += sign * intent.getSize()
+	} else if intent.BulkSize > 0 {
+		t.bulk.countIntent(intent, sign)
 	}
 }
 
@@ -289,7 +300,11 @@ func (t *Table) FindCommit(id wire.TransactionID) *CommitRecord { return t.commi
 
 // AddCommit stores a copy of record. It returns false if the table is full.
 func (t *Table) AddCommit(record CommitRecord) bool {
-	if t.commitBytes+record.getSize() > maxCommitBytes {
+	freeBytes := maxCommitBytes - (t.commitBytes - t.bulkCommitBytes)
+	if record.isBulk() {
+		freeBytes = maxBulkCommitBytes - t.bulkCommitBytes
+	}
+	if record.getSize() > freeBytes {
 		return false
 	}
 	t.insertCommit(record)
@@ -302,14 +317,22 @@ func (t *Table) insertCommit(record CommitRecord) {
 	t.lastSerial++
 	record.serial = t.lastSerial
 	t.commits[record.ID] = &record
-	t.commitBytes += record.getSize()
+	t.countCommit(&record, 1)
+}
+
+// countCommit is like countIntent.
+func (t *Table) countCommit(record *CommitRecord, sign int) {
+	t.commitBytes += sign * record.getSize()
+	if record.isBulk() {
+		t.bulkCommitBytes += sign * record.getSize()
+	}
 }
 
 // Forget removes the commit record of id, if there is one.
 func (t *Table) Forget(id wire.TransactionID) {
 	if record := t.commits[id]; record != nil {
 		delete(t.commits, id)
-		t.commitBytes -= record.getSize()
+		t.countCommit(record, -1)
 	}
 }
 

@@ -1,0 +1,288 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/hollowbrook/hollowbrook/internal/access/coordinator"
+	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+)
+
+const (
+	// deleteOverhead is about the memory of a large delete for each key, without two copies of its bytes.
+	deleteOverhead = 64
+	// The wait before another attempt is uniform up to a bound that doubles between these limits.
+	minDeleteBackoff, maxDeleteBackoff = 8 * time.Millisecond, 128 * time.Millisecond
+	// The wait for other large commands does not count towards the timeout. It may take one timeout for each
+	// keysPerTimeout keys, and maxTimeoutCount at most.
+	keysPerTimeout, maxTimeoutCount = 512, 20
+	// maxDeleteCount is the number of attempts that a gateway runs at a time.
+	maxDeleteCount = 16
+)
+
+var (
+	errPartialDelete  = errors.New("some keys may have been deleted, and the others may remain")
+	errDeleteConflict = fmt.Errorf("%w: %w", dispatch.ErrTimeout, coordinator.ErrConflict)
+)
+
+// deleteGate keeps a backlog of large deletes where it holds no lock. In the queue of an overloaded group, they would
+// lose their locks and start again.
+type deleteGate struct {
+	slots *semaphore.Weighted
+	// progressTime is the monotonic time of the last prepare that has succeeded.
+	progressTime atomic.Int64
+}
+
+// largeDelete runs a DEL that exceeds a transaction as a bulk transaction. Its instant is the time at which it holds
+// all locks. Before cluster version 3, it deletes each key by itself.
+//
+// With IDEMPOTENT, a record under firstKey covers a digest of the arguments, so a repeat with others fails there. The
+// commit has that digest as its idempotency key, because the anchor may be another key.
+type largeDelete struct {
+	largeCommand
+	// keys depends only on the arguments, and is as for [bulkAttempt].
+	keys                             [][]byte
+	firstKey, idempotencyKey, digest []byte
+}
+
+// runLargeDelete deletes keys after all earlier commands of the connection, and before all later ones.
+func (c *scope) runLargeDelete(keys [][]byte) {
+	origin := c.connection
+	clock := c.server.platform
+	origin.finishBatches()
+	origin.writeOutput()
+	size := 0
+	for _, key := range keys {
+		size += deleteOverhead + 2*len(key)
+	}
+	if !origin.waitForMemory(size, getLevel(size)) {
+		c.replyNotApplied(errNoMemory)
+		return
+	}
+	defer c.server.budget.Add(-size)
+	startTime := clock.Monotonic()
+	d := newLargeDelete(origin, keys, c.idempotencyKey, origin.getDeadline(startTime))
+	deletedCount, err := d.deleteKeys()
+	now := clock.Monotonic()
+	stallTime := d.stallTime // Only that counts towards the timeout of the later commands.
+	if err != nil {
+		stallTime = min(now-startTime, c.server.config.Timeout)
+	}
+	origin.arrivals.advance(now-stallTime, false)
+	origin.arrivals.advance(now, true)
+	if err != nil {
+		c.replyError(c.server.metrics.recordFailure(err))
+	} else {
+		c.reply().WriteInteger(deletedCount)
+	}
+}
+
+func newLargeDelete(c *connection, keys [][]byte, idempotencyKey []byte, deadline time.Duration) *largeDelete {
+	keys, _ = cloneArguments(keys) // The release of the locks may outlast the command.
+	d := &largeDelete{largeCommand: newLargeCommand(c, deadline), firstKey: keys[0], idempotencyKey: idempotencyKey}
+	d.promptLatency = c.server.config.Timeout / 2
+	if idempotencyKey != nil {
+		hash := sha256.New()
+		hash.Write(wire.AppendBytes(nil, idempotencyKey))
+		for _, key := range keys {
+			hash.Write(wire.AppendBytes(nil, key))
+		}
+		d.digest = hash.Sum(nil)
+	}
+	slices.SortFunc(keys, bytes.Compare)
+	d.keys = slices.CompactFunc(keys, bytes.Equal)
+	moveShortestToFront(d.keys, func(key []byte) []byte { return key })
+	return d
+}
+
+// hasTime reports whether a write that starts now would probably get its result.
+func (d *largeDelete) hasTime() bool {
+	return d.deadline-d.server.platform.Monotonic() >= d.server.config.Timeout/16
+}
+
+// deleteKeys returns the number of keys that existed, or a [dispatch.Error].
+func (d *largeDelete) deleteKeys() (deletedCount int64, err error) {
+	clock := d.server.platform
+	waitTimeout := d.server.config.Timeout * time.Duration(min(len(d.keys)/keysPerTimeout, maxTimeoutCount))
+	waitDeadline := min(d.deadline+waitTimeout, d.maxDeadline)
+	var lastErr error = errExpired
+	for backoff := minDeleteBackoff; d.hasTime(); backoff = min(2*backoff, maxDeleteBackoff) {
+		hasSlot, waitTime := d.acquireSlot()
+		d.deadline = min(d.deadline+waitTime, d.maxDeadline)
+		waitDeadline = min(waitDeadline+waitTime, d.maxDeadline)
+		startTime := clock.Monotonic()
+		startDeadline := d.deadline
+		deletedCount, err = d.runAttempt()
+		if hasSlot {
+			d.server.deleteGate.slots.Release(1)
+		}
+		switch {
+		case errors.Is(err, errBulkUnsupported):
+			return d.deleteEachKey()
+		case !errors.Is(err, errLockLost):
+			return deletedCount, err
+		}
+		time.Sleep(min(time.Duration(clock.Random()%uint64(backoff)), d.deadline-clock.Monotonic()))
+		lastErr = errDeleteConflict
+		if errors.Is(err, errBulkConflict) {
+			lastErr = errBulkConflict
+			d.deadline = max(startDeadline, min(startDeadline+clock.Monotonic()-startTime, waitDeadline))
+		} else if backoff > minDeleteBackoff { // Only the first failed attempt keeps its extension, so that they end.
+			d.deadline = startDeadline
+		}
+	}
+	return 0, newNotAppliedError(lastErr)
+}
+
+// acquireSlot waits at the gate for as long as the running attempts make progress. Otherwise they are waiting for a
+// stalled group, and d runs without a slot. waitTime excludes that stall.
+func (d *largeDelete) acquireSlot() (hasSlot bool, waitTime time.Duration) {
+	gate := &d.server.deleteGate
+	clock := d.server.platform
+	startTime := clock.Monotonic()
+	getProgressTime := func() time.Duration { return max(startTime, time.Duration(gate.progressTime.Load())) }
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	go func() {
+		defer cancel()
+		for ctx.Err() == nil && clock.Monotonic() < min(getProgressTime()+d.server.getSlowAge(), d.maxDeadline) {
+			time.Sleep(firstPollInterval)
+		}
+	}()
+	return gate.slots.Acquire(ctx, 1) == nil, getProgressTime() - startTime
+}
+
+func (d *largeDelete) runAttempt() (deletedCount int64, err error) {
+	if !d.hasTime() {
+		return 0, newNotAppliedError(dispatch.ErrTimeout)
+	}
+	attempt := startBulkAttempt(&d.largeCommand, d.keys)
+	commit, err := d.prepareCommit(attempt)
+	if errors.Is(err, dispatch.ErrResultExpired) {
+		err = errLockLost
+	}
+	if err != nil {
+		attempt.release(0, func() {})
+		return 0, newNotAppliedError(err)
+	}
+	var header wire.TransactionResult
+	var summary wire.Result
+	switch result, commitErr := d.runOperation(commit); {
+	case commitErr != nil:
+		err = commitErr
+	case result.Status != wire.StatusOK:
+		err = newNotAppliedError(attempt.checkStatus(&result))
+	default:
+		header, summary, err = decodeSingleStep(&result)
+		if err != nil || header.Time <= 0 {
+			err = &dispatch.Error{Cause: wire.ErrMalformed, Unknown: true}
+		}
+	}
+	if err != nil && !errors.Is(err, dispatch.ErrNotApplied) {
+		attempt.abandon()
+		return 0, err
+	}
+	commitTime := header.Time
+	if header.IsRepeat {
+		commitTime = 0
+	}
+	attempt.release(commitTime, func() {})
+	return int64(summary.Revision), err
+}
+
+// prepareCommit locks the keys and returns the commit. The Revision of its one prepared result is the number of keys
+// that exist, so that a repeat gets the first reply.
+func (d *largeDelete) prepareCommit(attempt *bulkAttempt) (commit wire.Operation, err error) {
+	var expiries []int64
+	instant, err := attempt.prepareKeys(wire.OpDelete, true, func(_ int, step *wire.Result, expiresAt int64) {
+		d.server.deleteGate.progressTime.Store(int64(d.server.platform.Monotonic()))
+		if step.Found {
+			expiries = append(expiries, expiresAt)
+		}
+	})
+	if err != nil {
+		return commit, err
+	}
+	switch isAtomic, err := d.recordArguments(true); {
+	case err != nil:
+		return commit, err
+	case !isAtomic:
+		return commit, errBulkUnsupported
+	case !d.hasTime():
+		return commit, dispatch.ErrTimeout
+	}
+	// A key that has expired under its lock is deleted all the same. So the commit needs no time bounds, which would
+	// fail it whenever one of many keys expires.
+	expiries = slices.DeleteFunc(expiries, func(expiresAt int64) bool { return expiresAt != 0 && expiresAt <= instant })
+	summary := wire.Result{Status: wire.StatusOK, Revision: uint64(len(expiries))}
+	body := wire.Transaction{PreparedResults: summary.Append(nil), Fingerprint: d.getFingerprint()}
+	for _, key := range d.keys {
+		body.Participants = wire.AppendBytes(body.Participants, key)
+	}
+	commit = attempt.newOperation(wire.OpCommit, d.keys[0], body)
+	commit.IdempotencyKey = d.digest
+	commit.MarkBulk()
+	return commit, nil
+}
+
+func (d *largeDelete) getFingerprint() uint64 {
+	if d.digest == nil {
+		return 0
+	}
+	return binary.LittleEndian.Uint64(d.digest) | 1
+}
+
+// recordArguments stores or checks the record under the first key, if the command has IDEMPOTENT. It returns the
+// isAtomic of the first call, which a repeat must follow to find that call's other records.
+func (d *largeDelete) recordArguments(isAtomic bool) (bool, error) {
+	if d.digest == nil {
+		return isAtomic, nil
+	}
+	mode := wire.Result{Status: wire.StatusOK, Found: isAtomic}
+	body := wire.Transaction{PreparedResults: mode.Append(nil), Fingerprint: d.getFingerprint()}
+	commit := wire.Operation{Opcode: wire.OpCommit, Key: d.firstKey, Value: body.Append(nil)}
+	commit.IdempotencyKey = d.idempotencyKey
+	result, err := d.runOperation(commit)
+	switch {
+	case err != nil:
+		return false, err
+	case result.Status == wire.StatusIdempotencyMismatch:
+		return false, errIdempotencyMismatch
+	case result.Status != wire.StatusOK:
+		return false, fmt.Errorf("the idempotency record has status %s", result.Status)
+	}
+	_, mode, err = decodeSingleStep(&result)
+	return mode.Found, err
+}
+
+// deleteEachKey is deleteKeys without atomicity.
+func (d *largeDelete) deleteEachKey() (deletedCount int64, err error) {
+	if isAtomic, err := d.recordArguments(false); err != nil {
+		return 0, newNotAppliedError(err)
+	} else if isAtomic {
+		return 0, newNotAppliedError(errBulkUnsupported)
+	}
+	newDelete := func(key []byte) wire.Operation {
+		operation := wire.Operation{Opcode: wire.OpDelete, Flags: wire.FlagOmitValues, Key: key}
+		operation.IdempotencyKey = d.digest
+		return operation
+	}
+	err = runWindows(&d.largeCommand, d.keys, newDelete, func(_ []byte, result *wire.Result) error {
+		deletedCount += countIf(result.Found)
+		return nil
+	})
+	if err != nil {
+		return 0, &dispatch.Error{Cause: errPartialDelete, Unknown: true}
+	}
+	return deletedCount, nil
+}

@@ -1,0 +1,198 @@
+package gateway
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+)
+
+func TestLargeDeleteIsAtomic(t *testing.T) {
+	t.Parallel()
+	cluster := startTwoGroups(t)
+	observerServer, _ := startServer(t, Config{Endpoints: cluster.Endpoints, Timeout: testTimeout})
+	observer := dial(t, observerServer.Address())
+	observer.requireReplies("MSET a0 1 z 1", ok, "MGET a0 z", `\*2 .*`, "GET z", `\$1 1`)
+	applyToGroup(t, cluster, cluster.Kill)
+	server, _ := startServer(t, Config{Endpoints: cluster.Endpoints})
+	command := slices.Concat([]string{"DEL", "z"}, listKeys("a", wire.MaxTransactionKeyCount))
+	c := dial(t, server.Address())
+	for range 3 {
+		require.Regexp(t, notApplied, c.runCommand(command...))
+		observer.requireReplies("EXISTS a0", ":1")
+	}
+	applyToGroup(t, cluster, cluster.Restart)
+	observer.requireReplies("EXISTS a0 z", ":2")
+}
+
+type senderFunc func(*wire.Operation, time.Duration, dispatch.Callback, uint64) error
+
+func (f senderFunc) Submit(
+	operation *wire.Operation, deadline time.Duration, callback dispatch.Callback, token uint64,
+) error {
+	return f(operation, deadline, callback, token)
+}
+
+// deleteFixture is keys on both groups, of which the first two and the last exist.
+type deleteFixture struct {
+	*rawClient
+	server *Server
+	keys   []string
+}
+
+// newDelete returns a delete of the keys. Each operation passes filter, and is refused if that returns false.
+func (f deleteFixture) newDelete(idempotencyKey []byte, filter func(*wire.Operation) bool) *largeDelete {
+	var keys [][]byte
+	for _, key := range f.keys {
+		keys = append(keys, []byte(key))
+	}
+	d := newLargeDelete(newConnection(f.server, nil, nil, 0), keys, idempotencyKey,
+		f.server.platform.Monotonic()+testTimeout)
+	sender := d.sender
+	d.sender = senderFunc(func(operation *wire.Operation, deadline time.Duration, done dispatch.Callback, n uint64) error {
+		if !filter(operation) {
+			return closedSender{}.Submit(operation, deadline, done, n)
+		}
+		return sender.Submit(operation, deadline, done, n)
+	})
+	return d
+}
+
+func (f deleteFixture) requireCount(expected int) {
+	f.t.Helper()
+	require.Equal(f.t, fmt.Sprintf(":%d\r\n", expected), f.runCommand(append([]string{"EXISTS"}, f.keys...)...))
+}
+
+func (f deleteFixture) requireDeleted(expected int64, d *largeDelete) {
+	f.t.Helper()
+	deletedCount, err := d.deleteKeys()
+	require.NoError(f.t, err)
+	require.Equal(f.t, expected, deletedCount)
+}
+
+func TestLargeDelete(t *testing.T) {
+	t.Parallel()
+	cluster := startTwoGroups(t)
+	server, _ := startServer(t, Config{Endpoints: cluster.Endpoints, Timeout: testTimeout})
+	for name, test := range map[string]func(*testing.T, deleteFixture){
+		"concurrent": testConcurrentDeletes, "crash": testCrashDuringDelete, "lost-locks": testDeleteAfterLostLocks,
+		"renewal": testDeleteRenewsItsLocks, "expiry": testExpiryDuringDelete, "version-2": testDeleteBeforeVersion3,
+		"long-keys": testDeleteOfLongKeys, "stalled-gate": testDeletePassesStalledOnes,
+		"partial": testPartialDeleteHasAnUnknownOutcome,
+	} {
+		t.Run(name, func(t *testing.T) {
+			keys := slices.Concat(listKeys(name, windowLength), listKeys("z"+name, 10))
+			f := deleteFixture{dial(t, server.Address()), server, keys}
+			f.requireReplies(fmt.Sprintf("MSET %s 1 %s 1 %s 1", keys[0], keys[1], keys[len(keys)-1]), ok)
+			test(t, f)
+		})
+	}
+	require.Eventually(t, func() bool { return server.budget.Used() == 0 }, testTimeout, time.Millisecond)
+}
+
+func testConcurrentDeletes(t *testing.T, f deleteFixture) {
+	clients := []*rawClient{f.rawClient, dial(t, f.server.Address()), dial(t, f.server.Address())}
+	for _, c := range clients {
+		c.writeText(encodeCommands(append([]string{"UNLINK"}, f.keys...), []string{"EXISTS", f.keys[1]}))
+	}
+	var replies []string
+	for _, c := range clients {
+		replies = append(replies, c.readReply())
+		require.Equal(t, ":0\r\n", c.readReply())
+	}
+	require.ElementsMatch(t, []string{":3\r\n", ":0\r\n", ":0\r\n"}, replies)
+}
+
+// The gateway sends no finish, first without a commit, and then after one.
+func testCrashDuringDelete(t *testing.T, f deleteFixture) {
+	_, err := f.newDelete(nil, func(o *wire.Operation) bool { return o.Opcode == wire.OpPrepare }).deleteKeys()
+	require.ErrorIs(t, err, dispatch.ErrNotApplied)
+	f.requireCount(3)
+	f.requireDeleted(3, f.newDelete(nil, func(o *wire.Operation) bool { return o.Opcode != wire.OpFinish }))
+	f.requireCount(0)
+}
+
+// The write waits until the leader has ended the lock of its key.
+func testDeleteAfterLostLocks(_ *testing.T, f deleteFixture) {
+	write := sync.OnceFunc(func() { f.requireReplies("SET "+f.keys[2]+" 1", ok) })
+	d := f.newDelete(nil, func(operation *wire.Operation) bool {
+		if operation.Opcode == wire.OpCommit {
+			write()
+		}
+		return true
+	})
+	d.renewalSender = closedSender{}
+	f.requireDeleted(4, d)
+	f.requireCount(0)
+}
+
+// Every attempt takes longer than locks last without a renewal.
+func testDeleteRenewsItsLocks(_ *testing.T, f deleteFixture) {
+	f.requireDeleted(3, f.newDelete(nil, func(operation *wire.Operation) bool {
+		if operation.Opcode == wire.OpCommit {
+			time.Sleep(2 * timing.ResolveDelay)
+		}
+		return true
+	}))
+	f.requireCount(0)
+}
+
+// A key is due by the time of the other group, but not by that of its own.
+func testExpiryDuringDelete(_ *testing.T, f deleteFixture) {
+	f.requireReplies("EXPIRE "+f.keys[0]+" 1800", ":1", "EXPIRE "+f.keys[1]+" 7200", ":1")
+	d := f.newDelete(nil, func(*wire.Operation) bool { return true })
+	d.sender = aheadSender{d.sender, f.keys[len(f.keys)-1]}
+	f.requireDeleted(2, d)
+	f.requireCount(0)
+}
+
+// Such a group ignores the annotation. The repeat comes after the upgrade.
+func testDeleteBeforeVersion3(t *testing.T, f deleteFixture) {
+	var hasBulkCommit atomic.Bool
+	f.requireDeleted(3, f.newDelete([]byte("id"), func(operation *wire.Operation) bool {
+		if operation.Opcode == wire.OpPrepare {
+			operation.SetBulkSize(0)
+		}
+		hasBulkCommit.CompareAndSwap(false, operation.IsBulkCommit())
+		return true
+	}))
+	require.False(t, hasBulkCommit.Load())
+	f.requireCount(0)
+	f.requireReplies("SET "+f.keys[1]+" 1", ok)
+	f.requireDeleted(3, f.newDelete([]byte("id"), func(*wire.Operation) bool { return true }))
+	f.requireCount(1)
+}
+
+// Before cluster version 3, the last delete is refused.
+func testPartialDeleteHasAnUnknownOutcome(t *testing.T, f deleteFixture) {
+	_, err := f.newDelete(nil, func(operation *wire.Operation) bool {
+		if operation.Opcode == wire.OpPrepare {
+			operation.SetBulkSize(0)
+		}
+		return operation.Opcode != wire.OpDelete || string(operation.Key) != f.keys[len(f.keys)-1]
+	}).deleteKeys()
+	require.Regexp(t, "^UNKNOWN ", f.server.metrics.recordFailure(err))
+	f.requireCount(1)
+}
+
+func testDeleteOfLongKeys(t *testing.T, f deleteFixture) {
+	keys := listKeys(strings.Repeat("k", wire.MaxKeySize-4), 1020)
+	f.requireReplies("SET "+keys[1000]+" 1", ok)
+	require.Equal(t, ":1\r\n", f.runCommand(append([]string{"DEL"}, keys...)...))
+	f.requireReplies("EXISTS "+keys[1000], ":0")
+}
+
+func testDeletePassesStalledOnes(t *testing.T, f deleteFixture) {
+	require.NoError(t, f.server.deleteGate.slots.Acquire(t.Context(), maxDeleteCount))
+	defer f.server.deleteGate.slots.Release(maxDeleteCount)
+	f.requireDeleted(3, f.newDelete(nil, func(*wire.Operation) bool { return true }))
+}

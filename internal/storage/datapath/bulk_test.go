@@ -1,0 +1,44 @@
+package datapath
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store"
+)
+
+func TestBulkDeleteNeedsVersion3AndNoDiskSpace(t *testing.T) {
+	critical := &criticalDiskStore{delaysDeletes: true}
+	l := newOwner(t, func(config *Config) {
+		critical.Store = config.Store
+		config.Store = critical
+	})
+	c := l.connect("client", transport.RoleWrite)
+	id := wire.TransactionID{Birth: l.server.log.Now()}
+	key := []byte("a")
+	newPrepare := func(opcode wire.Opcode) wire.Operation {
+		body := wire.Transaction{ID: id, Anchor: key, Steps: (&wire.Operation{Opcode: opcode, Key: key}).Append(nil)}
+		prepare := wire.Operation{Opcode: wire.OpPrepare, Key: key, Value: body.Append(nil)}
+		prepare.SetBulkSize(1000)
+		return prepare
+	}
+	body := wire.Transaction{ID: id, Participants: make([]byte, wire.MaxBulkKeyCount)}
+	commit := wire.Operation{Opcode: wire.OpCommit, Key: key, Value: body.Append(nil)}
+	require.ErrorIs(t, commit.Validate(), wire.ErrInvalidOperation)
+	commit.MarkBulk()
+	require.Equal(t, wire.StatusRetry, c.run(commit).Status)
+
+	settings := store.Settings{Revision: 1, ClusterVersion: version.Cluster3, IdempotencyRetention: time.Hour}
+	l.apply(replication.Proposal{Data: store.EncodeSettings(settings)})
+	require.Equal(t, wire.StatusOverloaded, c.run(newPrepare(wire.OpDelete)).Status)
+	critical.delaysDeletes = false
+	require.Equal(t, wire.StatusDiskFull, c.run(newPrepare(wire.OpPut)).Status)
+	require.Equal(t, wire.StatusOK, c.run(newPrepare(wire.OpDelete)).Status)
+	require.Equal(t, wire.StatusOK, c.run(commit).Status)
+}
