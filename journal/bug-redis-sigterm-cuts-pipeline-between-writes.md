@@ -17,4 +17,4 @@
 - **Test.** `TestShutdownClosesOnlyBetweenPipelines`, `TestShutdownWaitsForAPausedPipelineWithAWrite` and
   `TestShutdownWaitsForTransactions`.
 - **Cost.** A shutdown takes up to 6 s if a connection has written recently, and has no limit while one holds a `WATCH`. In that
-  time each round trip of go-redis, redis-py or Jedis takes up to 0.85 s.
+  time each round trip of go-redis, redis-py or Jedis takes up to 1.1 s.

@@ -300,3 +300,19 @@ func TestEvictionWaitsForAPipelineWithAWrite(t *testing.T) {
 	require.Eventually(t, hasEvicted, testTimeout, 100*time.Millisecond)
 	require.GreaterOrEqual(t, time.Since(startTime), maxPipelinePause)
 }
+
+// The input after a reply may continue a pipeline that has only paused, so no pause below lineFeedDelay may end in one.
+func TestShutdownCutsNoPipelineAtAShortPause(t *testing.T) {
+	t.Parallel()
+	server, shutDown := startWithoutCluster(t, Config{})
+	c := dial(t, server.Address())
+	c.writeText("INCR a\r\nPI")
+	require.Regexp(t, notApplied, c.readReply())
+	startShutdown(t, server, shutDown)
+	for _, text := range []string{"NG\r\n", "PING\r\n"} {
+		startTime := time.Now()
+		c.writeText(text)
+		require.Equal(t, "+PONG\r\n", c.readReply())
+		require.GreaterOrEqual(t, time.Since(startTime), lineFeedDelay)
+	}
+}

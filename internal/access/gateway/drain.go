@@ -91,8 +91,8 @@ func (c *connection) recordInputPause() {
 		s.config.Logger.Warn("the shutdown waits for a connection within WATCH or MULTI; a second signal ends it",
 			"peer", c.socket.RemoteAddr().String())
 	}
-	// The pause differs from release to release, so that a client's regular pauses cannot match each.
-	pause := s.getPipelinePause() >> d.promptInputCount
+	// The pause grows from release to release, so that a client's regular pauses cannot match each.
+	pause := s.getPipelinePause() + s.getPipelinePause()/3*time.Duration(d.promptInputCount)
 	if !c.isBetweenCommands() || len(c.queue) > 0 || s.platform.Monotonic()-c.rawSocket.readTime < pause {
 		return
 	}

@@ -53,3 +53,18 @@ func TestFailedWatchDiscardsNoLaterTransaction(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "clients-failed-watch-fails-next-exec", "EXEC returned *-1", violation)
 }
+
+// The pipeline has begun at once after a reply. Its pause ends just as the gateway releases the next one.
+func TestShutdownCutsNoPipelineThatResumesAtAReply(t *testing.T) {
+	server, _ := startWithoutCluster(t, Config{})
+	c := &connection{server: server, hasPipelineWrite: true}
+	var violation error
+	for range maxPromptInputCount {
+		c.drain.isPaused = true
+		c.drain.releaseTime = server.platform.Monotonic() + time.Hour
+		if c.recordInput() {
+			violation = errors.New("the shutdown cuts the pipeline")
+		}
+	}
+	knownbug.ExpectFailure(t, "clients-sigterm-short-delay-applies-twice", "cuts the pipeline", violation)
+}
