@@ -41,6 +41,11 @@ func (a *arrivalClock) advance(now time.Duration, wasStalled bool) {
 // refundStall takes back a time that advance has counted as a stall.
 func (a *arrivalClock) refundStall(duration time.Duration) { a.delay = max(a.delay-duration, 0) }
 
+// addStall counts a time that advance has not counted as a stall, as far as the backlog has existed at now.
+func (a *arrivalClock) addStall(duration, now time.Duration) {
+	a.delay = max(a.delay, min(a.delay+duration, now-a.backlogStart))
+}
+
 // getDeadline returns the deadline of the commands that are parsed at now.
 func (a *arrivalClock) getDeadline(now, timeout time.Duration) time.Duration {
 	a.advance(now, false)

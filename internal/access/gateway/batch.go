@@ -95,6 +95,9 @@ type batch struct {
 	// stallTime is what the arrival clock has counted while the batch was the first of the queue.
 	stallTime  time.Duration
 	hasFailure bool
+	// uncountedTime is what the clock would have added if every wait had been a stall. It counts if the batch fails at
+	// its deadline.
+	uncountedTime, deadline time.Duration
 	// queuedBytes is the batch's part of that of the connection.
 	queuedBytes int
 	// replyIndex and literalStart are the first operation and the first literal that are not in the output.

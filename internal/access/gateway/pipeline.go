@@ -148,6 +148,7 @@ func (b *batch) submit() {
 	c := b.connection
 	b.submitTime = c.server.platform.Monotonic()
 	deadline := c.getDeadline(b.submitTime)
+	b.deadline = deadline
 	// A write with so little time would probably end with an unknown outcome.
 	startLimit := deadline - c.server.config.Timeout/16
 	b.indexByToken = slices.Grow(b.indexByToken[:0], len(b.operations))[:len(b.operations)]
@@ -290,7 +291,9 @@ func (c *connection) waitForProgress(timeout time.Duration) (isSignalled bool) {
 	c.timer.Stop()
 	now := c.server.platform.Monotonic()
 	isStalled := now-c.queue[0].submitTime >= stallAge
+	stalledDelay := c.arrivals.delay + now - startTime
 	c.arrivals.advance(now, isStalled)
+	c.queue[0].uncountedTime += stalledDelay - c.arrivals.delay
 	if isStalled {
 		c.queue[0].stallTime += now - startTime
 	}
@@ -420,6 +423,8 @@ func (c *connection) retireBatch(b *batch) {
 	c.queuedPayloadSize -= b.payloadSize
 	if !b.hasFailure && b.getAge() < c.server.config.Timeout/2 {
 		c.arrivals.refundStall(b.stallTime) // The cluster was only busy, as it is during a bulk load.
+	} else if now := c.server.platform.Monotonic(); b.hasFailure && now >= b.deadline {
+		c.arrivals.addStall(b.uncountedTime, now)
 	}
 	for index := 0; b.isDetached && index < len(b.operations); index++ {
 		if s := &b.operations[index]; c.busyKeys[s.keyHash].operation == s {

@@ -97,3 +97,17 @@ func TestBusyClusterGetsFewKeysAndExpiresNoBacklog(t *testing.T) {
 	c.drainQueue()
 	require.Zero(t, c.arrivals.delay)
 }
+
+// Each command times out before it is old enough to count as stalled.
+func TestCommandsThatTimeOutEarlyShareTheirTimeout(t *testing.T) {
+	t.Parallel()
+	server, _ := startWithoutCluster(t, Config{Timeout: stallAge / 2})
+	c := dial(t, server.Address())
+	const commandCount = 40
+	c.writeText(strings.Repeat("APPEND k 1\r\nGET k\r\n", commandCount/2))
+	expiredCount := 0
+	for range commandCount {
+		expiredCount += strings.Count(c.readReply(), "waited behind")
+	}
+	require.GreaterOrEqual(t, expiredCount, commandCount/2)
+}
