@@ -112,7 +112,9 @@ func runGetExpiring(c *scope, arguments [][]byte) {
 		operation.Flags = wire.FlagReturnPrevious
 		options = options[size:]
 	}
-	if expiry.isKeyword {
+	// An idempotency record covers the condition, and those of release 0.1.0 lack it.
+	isIdempotent := c.idempotencyKey != nil || c.isInTransaction && c.connection.batch.transaction.isIdempotent
+	if expiry.isKeyword && !isIdempotent {
 		operation.ExpiryCondition = wire.ExpiryIfSet
 	}
 	if expiry.format.unit == 0 || c.setPositiveExpiry(&operation, arguments[0], expiry.format, expiry.amount) {

@@ -132,6 +132,7 @@ func runExec(c *connection, _ [][]byte) {
 	default:
 		isJoinable := len(m.watched) == 0 && m.flags&hasIdempotencyKey == 0
 		c.scope.queueTransaction(m.listKeys(), m.size, isJoinable, func() {
+			c.batch.transaction.isIdempotent = m.flags&hasIdempotencyKey != 0
 			m.queueChecks(c.batch)
 			m.runCommands(&c.scope)
 		})

@@ -40,6 +40,8 @@ type transaction struct {
 	idempotencyKey []byte
 	keyCount       int
 	hasWatch       bool
+	// isIdempotent is set for an EXEC with IDEMPOTENT, also before that command has set idempotencyKey.
+	isIdempotent bool
 	// firstKey is the first key that the commands name, or the empty key.
 	firstKey []byte
 	// isReserved is set once the budget counts the largest possible results.
