@@ -316,3 +316,19 @@ func TestShutdownCutsNoPipelineAtAShortPause(t *testing.T) {
 		require.GreaterOrEqual(t, time.Since(startTime), lineFeedDelay)
 	}
 }
+
+// A connection may notice the shutdown, and wait for its client's close, before Shutdown interrupts its reads.
+func TestShutdownInterruptsNoWaitForAClose(t *testing.T) {
+	runOnTransports(t, func(t *testing.T, network testTransport) {
+		server, shutDown := startWithoutCluster(t, network.addCredentials(t, Config{}))
+		c := network.dialAsWriter(t, server.Address())
+		c.requireReplies("CLIENT SETINFO LIB-NAME ioredis", ok)
+		startShutdown(t, server, shutDown)
+		c.requireClosed()
+		for range 5 {
+			server.visitConnections(func(c *connection) { _ = c.rawSocket.SetReadDeadline(time.Now()) })
+			time.Sleep(retentionTime)
+			c.writeText("PING\r\n")
+		}
+	})
+}

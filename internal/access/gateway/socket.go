@@ -92,7 +92,10 @@ func (c *connection) closeSocket() {
 		deadline := time.Now().Add(c.getLingerTime())
 		for isSending, limit := true, deadline.Add(drainWriteTimeout); isSending && time.Now().Before(limit); {
 			_ = socket.SetReadDeadline(deadline)
-			size, _ := io.Copy(io.Discard, socket)
+			size, err := io.Copy(io.Discard, socket)
+			if errors.Is(err, os.ErrDeadlineExceeded) && time.Now().Before(deadline) {
+				continue // Shutdown has interrupted the read.
+			}
 			isSending = size > 0 && c.server.draining.Load()
 			deadline = time.Now().Add(lingerTimeout)
 		}
