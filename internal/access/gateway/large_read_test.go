@@ -110,6 +110,7 @@ func TestLargeRead(t *testing.T) {
 		"absent keys":                         testAbsentKeysNeedNoLock,
 		"writes among too many":               testWritesAmongTooManyKeys,
 		"no instant":                          testReadWithoutInstantFails,
+		"too many changes at once":            testChangedKeysAreReadAgain,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, server) })
 	}
@@ -221,6 +222,19 @@ func testWritesAmongTooManyKeys(t *testing.T, server *Server) {
 		values := readValues(t, read)
 		require.Contains(t, values[1:], values[0], "the reply has half of an MSET")
 	}
+}
+
+// Both keys change once, between their first reads, and cannot be locked.
+func testChangedKeysAreReadAgain(t *testing.T, server *Server) {
+	writer := dial(t, server.Address())
+	write := sync.OnceFunc(func() { writer.requireReplies("MSET m 1 zm 1", ok) })
+	read := newSerialRead(server, []string{"m", "zm"}, func(operation *wire.Operation) {
+		if string(operation.Key) == "zm" {
+			write()
+		}
+	})
+	read.maxLockBytes = 0
+	require.Equal(t, []string{"1", "1"}, readValues(t, read))
 }
 
 // The absent keys have no absence and cannot be locked, so nothing shows that they were absent together.
