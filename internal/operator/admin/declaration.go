@@ -45,7 +45,6 @@ func (c *Client) DeclareLost(ctx context.Context, names []string, host string) (
 	}
 
 	declaration := Declaration{Nodes: []string{}, Groups: []keyspace.GroupID{}}
-	var survivors [][]string
 	var refusals []error
 	for _, group := range status.ListAllGroups() {
 		lostNames, addresses := divideReplicas(group, isLost)
@@ -58,10 +57,9 @@ func (c *Client) DeclareLost(ctx context.Context, names []string, host string) (
 		default:
 			declaration.Nodes = append(declaration.Nodes, lostNames...)
 			declaration.Groups = append(declaration.Groups, group.ID)
-			survivors = append(survivors, addresses)
 		}
 	}
-	err = c.waitUntilSettled(ctx, &pb.DeclareLostRequest{Names: declaration.Nodes}, declaration.Groups, survivors)
+	err = c.waitUntilSettled(ctx, declaration, status, isLost)
 	return declaration, errors.Join(append(refusals, err)...)
 }
 
@@ -132,24 +130,28 @@ func mapConcurrently[Input, Output any](inputs []Input, convert func(Input) Outp
 type declarationRound struct {
 	responses []*pb.DeclareLostResponse
 	err       error
+	// unansweredError is the cause for one of the survivors that have not answered.
+	unansweredError error
 }
 
-// sendDeclaration leaves out the replicas that do not answer.
+// sendDeclaration leaves out the addresses at which no replica of group answers.
 func (c *Client) sendDeclaration(
-	ctx context.Context, addresses []string, request *pb.DeclareLostRequest,
+	ctx context.Context, group keyspace.GroupID, addresses []string, request *pb.DeclareLostRequest,
 ) (round declarationRound) {
 	for _, result := range mapConcurrently(addresses, func(address string) declarationRound {
-		response, err := callProcess(ctx, c, address, api.DeclareLost, request, probeTimeout)
+		replica := replicaAddress{address: address, group: group}
+		response, err := callReplica(ctx, c, replica, api.DeclareLost, request, probeTimeout)
 		if err == nil {
 			return declarationRound{responses: []*pb.DeclareLostResponse{response}}
 		}
 		if isTemporary(err) {
-			return declarationRound{}
+			return declarationRound{unansweredError: err}
 		}
 		return declarationRound{err: err}
 	}) {
 		round.responses = append(round.responses, result.responses...)
 		round.err = cmp.Or(round.err, result.err)
+		round.unansweredError = cmp.Or(round.unansweredError, result.unansweredError)
 	}
 	return round
 }
@@ -161,10 +163,13 @@ func (r declarationRound) describeWait() string {
 			return cmp.Or(response.WaitReason, "changing its voters")
 		}
 	}
-	if !slices.ContainsFunc(r.responses, (*pb.DeclareLostResponse).GetHasLeader) {
-		return "no surviving replica answers"
+	if slices.ContainsFunc(r.responses, (*pb.DeclareLostResponse).GetHasLeader) {
+		return ""
 	}
-	return ""
+	if r.unansweredError != nil {
+		return "no surviving replica answers: " + r.unansweredError.Error()
+	}
+	return "no surviving replica answers"
 }
 
 // restoreCatalog returns once the catalog has a leader. It fails if that takes the call timeout.
@@ -172,6 +177,9 @@ func (c *Client) restoreCatalog(ctx context.Context, request *pb.DeclareLostRequ
 	addresses := slices.Clone(c.config.Endpoints)
 	descriptions := mapConcurrently(c.config.Endpoints, func(address string) *pb.ProcessDescription {
 		process, _ := callProcess(ctx, c, address, api.DescribeProcess, &pb.DescribeProcessRequest{}, probeTimeout)
+		if keyspace.GroupID(process.GetGroup()) != keyspace.CatalogGroup {
+			return nil
+		}
 		return process
 	})
 	for _, process := range descriptions {
@@ -189,7 +197,7 @@ func (c *Client) restoreCatalog(ctx context.Context, request *pb.DeclareLostRequ
 	addresses = slices.Compact(addresses)
 	deadline := time.Now().Add(c.config.CallTimeout)
 	return c.waitUntil(ctx, func() (string, error) {
-		round := c.sendDeclaration(ctx, addresses, request)
+		round := c.sendDeclaration(ctx, keyspace.CatalogGroup, addresses, request)
 		if round.err != nil || slices.ContainsFunc(round.responses, (*pb.DeclareLostResponse).GetHasLeader) {
 			return "", round.err
 		}
@@ -201,17 +209,29 @@ func (c *Client) restoreCatalog(ctx context.Context, request *pb.DeclareLostRequ
 	})
 }
 
-// waitUntilSettled repeats request to the survivors of each of groups. A survivor forgets it at a restart.
+// waitUntilSettled repeats declaration to the survivors of each of its groups. A survivor forgets it at a restart.
 // A group fails if it refuses, or has no leader for the call timeout. The others continue.
 func (c *Client) waitUntilSettled(
-	ctx context.Context, request *pb.DeclareLostRequest, groups []keyspace.GroupID, survivors [][]string,
+	ctx context.Context, declaration Declaration, status documents.Status, isLost func(documents.Node) bool,
 ) error {
+	request := &pb.DeclareLostRequest{Names: declaration.Nodes}
+	groups := declaration.Groups
+	mayHaveMoved := false
 	failures := make([]error, len(groups))
 	deadlines := slices.Repeat([]time.Time{time.Now().Add(c.config.CallTimeout)}, len(groups))
 	err := c.waitUntil(ctx, func() (pending string, _ error) {
-		rounds := mapConcurrently(survivors, func(addresses []string) declarationRound {
-			return c.sendDeclaration(ctx, addresses, request)
+		if mayHaveMoved { // A catalog that has just been restored learns new addresses only some seconds later.
+			status = c.refreshStatus(ctx, status)
+		}
+		rounds := mapConcurrently(groups, func(id keyspace.GroupID) declarationRound {
+			if failures[slices.Index(groups, id)] != nil {
+				return declarationRound{}
+			}
+			group, _ := status.FindGroup(id)
+			_, addresses := divideReplicas(group, isLost)
+			return c.sendDeclaration(ctx, id, addresses, request)
 		})
+		mayHaveMoved = slices.ContainsFunc(rounds, func(round declarationRound) bool { return round.unansweredError != nil })
 		for index, round := range rounds {
 			if slices.ContainsFunc(round.responses, (*pb.DeclareLostResponse).GetHasLeader) {
 				deadlines[index] = time.Now().Add(c.config.CallTimeout)
@@ -220,7 +240,6 @@ func (c *Client) waitUntilSettled(
 			case failures[index] != nil, round.err == nil && reason == "":
 			case round.err != nil, time.Now().After(deadlines[index]):
 				failures[index] = cmp.Or(round.err, fmt.Errorf("group %d has no leader: %s", groups[index], reason))
-				survivors[index] = nil
 			default:
 				pending = cmp.Or(pending, fmt.Sprintf("group %d: %s", groups[index], reason))
 			}
@@ -228,4 +247,14 @@ func (c *Client) waitUntilSettled(
 		return pending, nil
 	})
 	return errors.Join(append(failures, err)...)
+}
+
+// refreshStatus returns the cluster's status, or previous unless the catalog answers within attemptTimeout.
+func (c *Client) refreshStatus(ctx context.Context, previous documents.Status) documents.Status {
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	if status, err := c.GetStatus(ctx); err == nil {
+		return status
+	}
+	return previous
 }

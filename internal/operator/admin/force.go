@@ -41,20 +41,14 @@ func (c *Client) ForceRecover(ctx context.Context, id keyspace.GroupID, apply bo
 	// Each replica refuses unless its log is the newest, so at most the right one proceeds.
 	var refusals []error
 	for _, address := range addresses {
-		var report *pb.ForceReplicaResponse
-		err := c.checkReplica(ctx, address, clusterID, id)
-		if err == nil {
-			report, err = callProcess(ctx, c, address, api.ForceReplica, &pb.ForceReplicaRequest{DryRun: true}, forceTimeout)
-		}
+		replica := replicaAddress{address: address, clusterID: clusterID, group: id}
+		report, err := callReplica(ctx, c, replica, api.ForceReplica, &pb.ForceReplicaRequest{DryRun: true}, forceTimeout)
 		if err != nil {
 			refusals = append(refusals, fmt.Errorf("%s: %w", address, err))
 			continue
 		}
 		if apply {
-			if err := c.checkReplica(ctx, address, clusterID, id); err != nil { // The dry run has taken seconds.
-				return Recovery{}, fmt.Errorf("recover group %d from %s: %w", id, address, err)
-			}
-			report, err = callProcess(ctx, c, address, api.ForceReplica, &pb.ForceReplicaRequest{}, forceTimeout)
+			report, err = callReplica(ctx, c, replica, api.ForceReplica, &pb.ForceReplicaRequest{}, forceTimeout)
 			if err != nil {
 				return Recovery{}, fmt.Errorf("recover group %d from %s: %w", id, address, err)
 			}
@@ -65,21 +59,6 @@ func (c *Client) ForceRecover(ctx context.Context, id keyspace.GroupID, apply bo
 		}, nil
 	}
 	return Recovery{}, fmt.Errorf("no replica of group %d can be forced:\n%w", id, errors.Join(refusals...))
-}
-
-// checkReplica returns an error unless the process at address runs a replica of group id, and of clusterID if that
-// is not empty. Another node may have taken over the address of a lost one.
-func (c *Client) checkReplica(ctx context.Context, address, clusterID string, id keyspace.GroupID) error {
-	process, err := callProcess(ctx, c, address, api.DescribeProcess, &pb.DescribeProcessRequest{}, attemptTimeout)
-	switch name := process.GetNode().GetName(); {
-	case err != nil:
-		return err
-	case process.ReplicaId == 0:
-		return fmt.Errorf("node %s runs no replica", name)
-	case keyspace.GroupID(process.Group) != id || clusterID != "" && fmt.Sprintf("%016x", process.ClusterId) != clusterID:
-		return fmt.Errorf("node %s belongs to group %d of cluster %016x", name, process.Group, process.ClusterId)
-	}
-	return nil
 }
 
 // listReplicaAddresses returns no clusterID for the catalog, whose endpoints identify the cluster.

@@ -24,6 +24,8 @@ type fakeCluster struct {
 	t        *testing.T
 	executor platform.Executor
 	status   documents.Status
+	// afterStatus, if set, runs after each answer to GetStatus.
+	afterStatus func()
 }
 
 func newFakeCluster(t *testing.T) *fakeCluster {
@@ -35,17 +37,31 @@ func newFakeCluster(t *testing.T) *fakeCluster {
 // startProcess returns a server that answers with description and with the cluster's status.
 func (c *fakeCluster) startProcess(description *pb.ProcessDescription) (server *rpc.Server, address string) {
 	mux := &transport.Mux{}
-	server = rpc.NewServer(mux)
+	server = c.newServer(mux, description)
+	network := transport.NewTCP(transport.RoleNode, nil)
+	network.SetName(description.GetNode().GetName())
+	return server, c.startListener(network, mux)
+}
+
+func (c *fakeCluster) newServer(mux *transport.Mux, description *pb.ProcessDescription) *rpc.Server {
+	server := rpc.NewServer(mux)
 	rpc.Handle(server, api.DescribeProcess, c.executor,
 		func(_ *pb.DescribeProcessRequest, reply func(*pb.ProcessDescription, error)) { reply(description, nil) })
 	rpc.Handle(server, api.GetStatus, c.executor, func(_ *pb.AdminQuery, reply func(*pb.AdminDocument, error)) {
 		encoded, err := json.Marshal(c.status)
 		reply(&pb.AdminDocument{Json: encoded}, err)
+		if c.afterStatus != nil {
+			c.afterStatus()
+		}
 	})
-	listener, err := transport.NewTCP(transport.RoleNode, nil).Listen("127.0.0.1:0", mux)
+	return server
+}
+
+func (c *fakeCluster) startListener(network transport.Network, handler transport.Handler) (address string) {
+	listener, err := network.Listen("127.0.0.1:0", handler)
 	require.NoError(c.t, err)
 	c.t.Cleanup(func() { require.NoError(c.t, listener.Close()) })
-	return server, listener.(interface{ Addr() net.Addr }).Addr().String()
+	return listener.(interface{ Addr() net.Addr }).Addr().String()
 }
 
 // runTask runs task on the executor, and waits for it.
@@ -105,7 +121,7 @@ func testDeclarationDuringAReplacement(t *testing.T, lostNames, voters []string)
 	group := documents.GroupStatus{ID: 1}
 	isDeclared := map[string]bool{}
 	for _, name := range []string{"first", "second", "spare", "replaced"} {
-		server, address := c.startProcess(&pb.ProcessDescription{})
+		server, address := c.startProcess(&pb.ProcessDescription{Group: 1, ReplicaId: 1})
 		rpc.Handle(server, api.DeclareLost, c.executor,
 			func(_ *pb.DeclareLostRequest, reply func(*pb.DeclareLostResponse, error)) {
 				isDeclared[name] = true

@@ -31,7 +31,7 @@ var (
 var (
 	// DescribeProcess returns the process's local state.
 	DescribeProcess = rpc.Method[*pb.DescribeProcessRequest, *pb.ProcessDescription]{
-		Name: "DescribeProcess", Role: transport.RoleAdmin,
+		Name: "DescribeProcess", Role: transport.RoleAdmin, SucceedsAnywhere: true,
 	}
 	// ForceReplica is the operator's override for a group that cannot recover by itself.
 	ForceReplica = newOperatorMethod[*pb.ForceReplicaRequest, *pb.ForceReplicaResponse]("ForceReplica")

@@ -17,4 +17,6 @@ var (
 )
 
 // FindCursor returns the position of a SCAN cursor that the called gateway has issued.
-var FindCursor = rpc.Method[*pb.FindCursorRequest, *pb.ScanPosition]{Name: "FindCursor", Role: transport.RoleWrite}
+var FindCursor = rpc.Method[*pb.FindCursorRequest, *pb.ScanPosition]{
+	Name: "FindCursor", Role: transport.RoleWrite, SucceedsAnywhere: true,
+}

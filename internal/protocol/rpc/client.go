@@ -17,7 +17,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
-// Client makes calls over one connection per address. It is safe for concurrent use. Bulk
+// Client makes calls over one connection per address and expected node name. It is safe for concurrent use. Bulk
 // transfers use a Client of their own, so that they do not delay small calls.
 type Client struct {
 	platform platform.Platform
@@ -42,8 +42,8 @@ func (c *Client) Close() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.closed = true
-	for _, address := range slices.Sorted(maps.Keys(c.peers)) {
-		c.peers[address].conn.Close()
+	for _, key := range slices.Sorted(maps.Keys(c.peers)) {
+		c.peers[key].conn.Close()
 	}
 	for _, detached := range c.detachedPeers {
 		detached.conn.Close()
@@ -56,7 +56,7 @@ func Call[Request, Response proto.Message](
 	client *Client, address string, method Method[Request, Response], request Request,
 	timeout time.Duration, done func(Response, error),
 ) {
-	encoded, err := encodeRequest(method.Name, request)
+	encoded, err := encodeRequest(method, "", request)
 	complete := newCompletion(client, done)
 	if err != nil {
 		complete(nil, err)
@@ -78,11 +78,23 @@ func newCompletion[Response proto.Message](client *Client, done func(Response, e
 	}
 }
 
-func encodeRequest(name string, request proto.Message) ([]byte, error) {
-	return proto.MarshalOptions{Deterministic: true}.MarshalAppend(wire.AppendBytes(nil, []byte(name)), request)
+// encodedRequest is what all attempts of a call have in common.
+type encodedRequest struct {
+	payload []byte
+	// nodeName, unless it is empty, is the only node that may receive payload.
+	nodeName         string
+	succeedsAnywhere bool
 }
 
-func (c *Client) send(address string, encoded []byte, timeout time.Duration, complete completion) {
+func encodeRequest[Request, Response proto.Message](
+	method Method[Request, Response], nodeName string, request Request,
+) (encodedRequest, error) {
+	header := wire.AppendBytes(nil, []byte(method.Name))
+	payload, err := proto.MarshalOptions{Deterministic: true}.MarshalAppend(header, request)
+	return encodedRequest{payload: payload, nodeName: nodeName, succeedsAnywhere: method.SucceedsAnywhere}, err
+}
+
+func (c *Client) send(address string, encoded encodedRequest, timeout time.Duration, complete completion) {
 	c.mutex.Lock()
 	if c.closed {
 		c.mutex.Unlock()
@@ -90,11 +102,12 @@ func (c *Client) send(address string, encoded []byte, timeout time.Duration, com
 		return
 	}
 	defer c.mutex.Unlock()
-	target := c.getPeer(address)
+	target := c.getPeer(address, encoded.nodeName)
 	c.lastCallID++
 	callID := c.lastCallID
-	target.calls[callID] = pendingCall{complete, c.executor.After(timeout, func() { target.expireCall(callID, timeout) })}
-	target.conn.Send(transport.KindCall, append(binary.AppendUvarint(nil, callID), encoded...))
+	timer := c.executor.After(timeout, func() { target.expireCall(callID, timeout) })
+	target.calls[callID] = pendingCall{complete, timer, encoded.succeedsAnywhere}
+	target.conn.Send(transport.KindCall, append(binary.AppendUvarint(nil, callID), encoded.payload...))
 }
 
 // Connect opens the connection to address, unless it is open, so that a later call waits for no handshake.
@@ -102,46 +115,58 @@ func (c *Client) Connect(address string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if !c.closed {
-		c.getPeer(address)
+		c.getPeer(address, "")
 	}
 }
 
 // getPeer dials address if necessary. The caller holds the mutex.
-func (c *Client) getPeer(address string) *peer {
-	target := c.peers[address]
-	if target == nil {
-		target = &peer{client: c, address: address, calls: map[uint64]pendingCall{}, lastSuccess: c.platform.Monotonic()}
-		target.conn = c.network.Dial(address, target)
-		c.peers[address] = target
+func (c *Client) getPeer(address, nodeName string) *peer {
+	key := address
+	if nodeName != "" {
+		key += " " + nodeName
 	}
+	if target := c.peers[key]; target != nil {
+		return target
+	}
+	target := &peer{
+		client: c, key: key, address: address, calls: map[uint64]pendingCall{}, lastSuccess: c.platform.Monotonic(),
+	}
+	if nodeName == "" {
+		target.conn = c.network.Dial(address, target)
+	} else {
+		target.conn = c.network.DialNode(address, nodeName, target)
+	}
+	c.peers[key] = target
 	return target
 }
 
 // peer is the connection to one address. client.mutex guards its fields.
 type peer struct {
 	client  *Client
+	key     string // In client.peers.
 	address string
 	conn    transport.Conn
 	calls   map[uint64]pendingCall
-	// lastSuccess is the time of the last successful call, or of the dial.
+	// lastSuccess is the time of the last successful call without [Method.SucceedsAnywhere], or of the dial.
 	lastSuccess time.Duration
 }
 
 type pendingCall struct {
-	complete completion
-	timer    platform.Timer
+	complete         completion
+	timer            platform.Timer
+	succeedsAnywhere bool
 }
 
 func (p *peer) finishCall(callID uint64, encoded []byte, err error) {
 	p.client.mutex.Lock()
 	call, found := p.calls[callID]
 	delete(p.calls, callID)
-	if now := p.client.platform.Monotonic(); err == nil {
+	if now := p.client.platform.Monotonic(); err == nil && !call.succeedsAnywhere {
 		p.lastSuccess = now
 	} else if now-p.lastSuccess > timing.ConnectionTimeout {
 		p.detach()
 	}
-	if isDetached := p.client.peers[p.address] != p; isDetached && len(p.calls) == 0 {
+	if isDetached := p.client.peers[p.key] != p; isDetached && len(p.calls) == 0 {
 		p.conn.Close()
 	}
 	p.client.mutex.Unlock()
@@ -161,8 +186,8 @@ func newTimeoutError(address string, timeout time.Duration) error {
 
 // detach makes later calls use a new connection. The caller holds client.mutex.
 func (p *peer) detach() {
-	if p.client.peers[p.address] == p {
-		delete(p.client.peers, p.address)
+	if p.client.peers[p.key] == p {
+		delete(p.client.peers, p.key)
 		p.client.detachedPeers = append(p.client.detachedPeers, p)
 	}
 }

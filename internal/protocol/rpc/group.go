@@ -19,6 +19,8 @@ const (
 // is unavailable, and remembers the one that answered. It is safe for concurrent use.
 type Group struct {
 	client *Client
+	// nodeName is empty, or the argument of [NewNodeGroup].
+	nodeName string
 
 	mutex          sync.Mutex
 	addresses      []string
@@ -33,6 +35,14 @@ type Group struct {
 func NewGroup(client *Client, addresses []string, attemptTimeout time.Duration) *Group {
 	group := &Group{client: client, attemptTimeout: attemptTimeout}
 	group.SetAddresses(addresses)
+	return group
+}
+
+// NewNodeGroup returns a caller of one node. While the process at address is not called nodeName, it receives
+// nothing, and attempts fail with [CodeUnavailable].
+func NewNodeGroup(client *Client, address, nodeName string, attemptTimeout time.Duration) *Group {
+	group := NewGroup(client, []string{address}, attemptTimeout)
+	group.nodeName = nodeName
 	return group
 }
 
@@ -73,7 +83,7 @@ func (g *Group) Preferred() string {
 func CallGroup[Request, Response proto.Message](
 	group *Group, method Method[Request, Response], request Request, timeout time.Duration, done func(Response, error),
 ) {
-	encoded, err := encodeRequest(method.Name, request)
+	encoded, err := encodeRequest(method, group.nodeName, request)
 	complete := newCompletion(group.client, done)
 	if err != nil {
 		complete(nil, err)
@@ -104,9 +114,9 @@ func Invoke[Request, Response proto.Message](
 
 type groupCall struct {
 	group        *Group
-	encoded      []byte
+	encoded      encodedRequest
 	deadline     time.Duration
-	send         func(address string, encoded []byte, timeout time.Duration, complete completion)
+	send         func(address string, encoded encodedRequest, timeout time.Duration, complete completion)
 	complete     completion
 	attemptCount int
 	// lastError is the error of the latest attempt that the call's deadline did not cut short.

@@ -18,7 +18,7 @@ import (
 func CallGroupHedged[Request, Response proto.Message](
 	group *Group, method Method[Request, Response], request Request, timeout time.Duration, done func(Response, error),
 ) {
-	encoded, err := encodeRequest(method.Name, request)
+	encoded, err := encodeRequest(method, group.nodeName, request)
 	if err != nil {
 		newCompletion(group.client, done)(nil, err)
 		return
@@ -52,7 +52,9 @@ type hedgedCall struct {
 	timer       platform.Timer
 }
 
-func (h *hedgedCall) sendRequest(address string, encoded []byte, timeout time.Duration, failAttempt completion) {
+func (h *hedgedCall) sendRequest(
+	address string, encoded encodedRequest, timeout time.Duration, failAttempt completion,
+) {
 	if h.isDone {
 		return
 	}

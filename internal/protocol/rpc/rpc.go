@@ -2,6 +2,9 @@
 //
 // Calls complete through callbacks, so they run in the deterministic simulation. A call may be
 // delivered late or more than once, also after it has timed out: every method must be idempotent.
+//
+// Another process may have taken over an address. So a request names its group or replica, and the handler checks
+// that, or else the caller uses [NewNodeGroup].
 package rpc
 
 import (
@@ -21,6 +24,9 @@ type Method[Request, Response proto.Message] struct {
 	Role transport.Role
 	// IsAudited makes the server log each call with its caller. An operator's changes have it.
 	IsAudited bool
+	// SucceedsAnywhere is set if the method also succeeds on another process than the intended one. Its replies do not
+	// keep a connection in use, so that a host name that was resolved to that process is resolved again.
+	SucceedsAnywhere bool
 }
 
 // Code classifies an [Error].
@@ -71,6 +77,9 @@ func GetCode(err error) Code {
 	}
 	return convertError(err).Code
 }
+
+// IsRejection reports whether err is the failure of a handshake, for example with a gateway or another cluster.
+func IsRejection(err error) bool { return err != nil && convertError(err).isRejection }
 
 // convertError returns err as an Error, keeping the text of the errors that wrap it.
 func convertError(err error) *Error {

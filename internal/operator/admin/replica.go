@@ -1,0 +1,46 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+)
+
+// replicaAddress is where a replica of group is expected. Another process may have taken over address.
+type replicaAddress struct {
+	address string
+	// clusterID is empty if the catalog has not been asked.
+	clusterID string
+	group     keyspace.GroupID
+}
+
+// callReplica is callProcess for a method whose request names no group. It calls only a node that has just described
+// itself as a replica of the expected group. Any other process counts as unavailable.
+func callReplica[Request, Response proto.Message](
+	ctx context.Context, c *Client, replica replicaAddress, method rpc.Method[Request, Response], request Request,
+	timeout time.Duration,
+) (none Response, _ error) {
+	process, err := callProcess(ctx, c, replica.address, api.DescribeProcess, &pb.DescribeProcessRequest{},
+		min(timeout, attemptTimeout))
+	name := process.GetNode().GetName()
+	clusterID := fmt.Sprintf("%016x", process.GetClusterId())
+	switch {
+	case rpc.IsRejection(err):
+		return none, rpc.Errorf(rpc.CodeUnavailable, "%v", err)
+	case err != nil:
+		return none, err
+	case process.ReplicaId == 0:
+		return none, rpc.Errorf(rpc.CodeUnavailable, "node %s runs no replica", name)
+	case keyspace.GroupID(process.Group) != replica.group || replica.clusterID != "" && clusterID != replica.clusterID:
+		return none, rpc.Errorf(rpc.CodeUnavailable, "node %s belongs to group %d of cluster %s",
+			name, process.Group, clusterID)
+	}
+	return rpc.Invoke(ctx, rpc.NewNodeGroup(c.calls, replica.address, name, timeout), method, request, timeout)
+}
