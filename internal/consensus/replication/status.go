@@ -61,7 +61,9 @@ type Status struct {
 	RemovedIDs []uint64
 
 	FirstIndex, LastIndex, CommitIndex, AppliedIndex uint64
-	LogBytes                                         int64
+	// IsEmpty is true if the replica has neither log entries nor applied state.
+	IsEmpty  bool
+	LogBytes int64
 	// AppendLatency and ApplyLatency are moving averages of the time to sync and to apply a batch,
 	// or the age of the batch in progress if that is greater.
 	AppendLatency, ApplyLatency time.Duration
@@ -163,6 +165,7 @@ func (s *statusReporter) publishStatus() {
 		LastIndex:       s.raft.Last.Index,
 		CommitIndex:     s.raft.CommitIndex,
 		AppliedIndex:    s.applied.Index,
+		IsEmpty:         max(s.storage.LastIndex(), s.raft.Last.Index, s.applied.Index) == 0,
 		LogBytes:        s.storage.getBytesAfter(0),
 		AppendLatency:   s.writer.getLatency(now),
 		ApplyLatency:    s.applier.getLatency(now),

@@ -63,6 +63,19 @@ func (l *leader) isReplicaRetired(replicaID uint64) bool {
 	return false
 }
 
+// isReplicaAbandoned reports whether the replica of request is empty, and stems from a replacement that a forced
+// recovery has lost before any group added it. No group would ever remove it.
+func (l *leader) isReplicaAbandoned(request *pb.RegisterNodeRequest) bool {
+	mayListReplica := func(record *pb.GroupRecord) bool {
+		report := l.getRecentReport(keyspace.GroupID(record.Id))
+		return report == nil || slices.ContainsFunc(report.Replicas, func(replica *pb.ReplicaReport) bool {
+			return replica.ReplicaId == request.ReplicaId
+		})
+	}
+	return request.IsEmpty && l.view.IsReplicaSkipped(request.ReplicaId) &&
+		!slices.ContainsFunc(l.view.ListGroups(), mayListReplica)
+}
+
 // hasUnlistedReplica reports whether a node runs a replica whose record a forced recovery has lost.
 func (l *leader) hasUnlistedReplica(name string) bool {
 	return l.view.IsReplicaSkipped(l.nodes[name].heartbeat.GetReplicaId())

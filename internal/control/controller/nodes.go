@@ -147,7 +147,7 @@ func (l *leader) newAssignment(request *pb.RegisterNodeRequest) (*pb.NodeAssignm
 	member, record := l.view.FindReplica(request.Node.Name)
 	switch {
 	case request.ReplicaId != 0 && request.ReplicaId != member.GetReplicaId():
-		if !l.isReplicaRetired(request.ReplicaId) {
+		if !l.isReplicaRetired(request.ReplicaId) && !l.isReplicaAbandoned(request) {
 			return nil, rpc.Errorf(rpc.CodeConflict, "the catalog does not list replica %d on node %q", request.ReplicaId,
 				request.Node.Name)
 		}

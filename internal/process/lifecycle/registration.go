@@ -43,6 +43,9 @@ func (p *Process[Replica]) register() {
 			return
 		}
 		isCurrent := !p.isStopping() && p.Directory.Identity().ReplicaID == request.GetReplicaId()
+		if log := p.GetLog(); assignment.GetDiscard() && request.GetIsEmpty() { // The catalog may have relied on that.
+			isCurrent = isCurrent && log != nil && log.Status().IsEmpty
+		}
 		if err == nil && isCurrent {
 			err = p.applyAssignment(assignment)
 		}

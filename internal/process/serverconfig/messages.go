@@ -31,6 +31,7 @@ func (c *Config) NewRegistration(stored identity.Identity, replica *replication.
 		status := replica.Status()
 		request.Recovered = !status.Suspect
 		request.Superseded = status.Superseded
+		request.IsEmpty = status.IsEmpty
 		request.AppliedIndex = status.AppliedIndex
 		if status.Wait.NeedsOperator() {
 			request.WaitReason = status.Wait.Reason
