@@ -5,6 +5,7 @@ import (
 	"math"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/script/lua"
@@ -132,8 +133,6 @@ func formatArguments(s *sandbox, state *lua.LState) int {
 	return pushResults(state, formatted.getValue())
 }
 
-var signFlagRemover = strings.NewReplacer("+", "", " ", "")
-
 // formatNonFinite formats an infinity or a NaN, which has a sign and a width, but no zeros.
 func formatNonFinite(number float64, flagsAndWidth, conversion string) string {
 	text := lua.FormatNumber(number)
@@ -147,11 +146,47 @@ func formatNonFinite(number float64, flagsAndWidth, conversion string) string {
 	case strings.Contains(flagsAndWidth, " "):
 		text = " " + text
 	}
-	width := strings.TrimLeft(flagsAndWidth, "-+ #0")
-	if strings.Contains(flagsAndWidth, "-") {
-		width = "-" + width
+	return padText(text, flagsAndWidth)
+}
+
+func splitWidth(flagsAndWidth string) (flags string, width int) {
+	digits := strings.TrimLeft(flagsAndWidth, "-+ #0")
+	width, _ = strconv.Atoi(digits) // Without digits, the width is 0.
+	return strings.TrimSuffix(flagsAndWidth, digits), width
+}
+
+// padText adds spaces up to a width in bytes. Package fmt would count code points.
+func padText(text, flagsAndWidth string) string {
+	flags, width := splitWidth(flagsAndWidth)
+	padding := strings.Repeat(" ", max(width-len(text), 0))
+	if strings.Contains(flags, "-") {
+		return text + padding
 	}
-	return fmt.Sprintf("%"+width+"s", text)
+	return padding + text
+}
+
+// cutAtNUL returns text as a C string, through which Lua 5.1 passes each conversion.
+func cutAtNUL(text string) string {
+	text, _, _ = strings.Cut(text, "\x00")
+	return text
+}
+
+// formatUnsigned follows C where package fmt differs: 0 has no prefix, and a prefix counts towards the width.
+func formatUnsigned(number uint64, flagsAndWidth, precision, verb string) string {
+	flags, width := splitWidth(flagsAndWidth)
+	isAlternate := strings.Contains(flags, "#")
+	prefix := ""
+	if isAlternate && number != 0 && strings.EqualFold(verb, "x") {
+		prefix = "0" + verb
+	}
+	if precision == "" && strings.Contains(flags, "0") && !strings.Contains(flags, "-") {
+		precision = "." + strconv.Itoa(max(width-len(prefix), 1))
+	}
+	digits := fmt.Sprintf("%"+precision+verb, number)
+	if isAlternate && verb == "o" && !strings.HasPrefix(digits, "0") {
+		prefix = "0"
+	}
+	return padText(prefix+digits, flagsAndWidth)
 }
 
 // formatArgument gives the conversions of C's printf to package fmt.
@@ -165,10 +200,10 @@ func formatArgument(s *sandbox, state *lua.LState, index int, flags, precision, 
 		if number >= 1<<63 {
 			number -= 1 << 64
 		}
-		return fmt.Sprintf("%"+signFlagRemover.Replace(flags)+precision+verb, uint64(truncateNumber(number)))
+		return formatUnsigned(uint64(truncateNumber(number)), flags, precision, verb)
 	case "c":
 		character := string([]byte{byte(checkInteger(state, index))})
-		return strings.Replace(fmt.Sprintf("%"+strings.TrimLeft(flags, "0")+"s", "x"), "x", character, 1)
+		return cutAtNUL(padText(character, flags))
 	case "e", "E", "f", "g", "G":
 		number := checkNumber(state, index)
 		if math.IsInf(number, 0) || math.IsNaN(number) {
@@ -182,14 +217,15 @@ func formatArgument(s *sandbox, state *lua.LState, index int, flags, precision, 
 		s.Charge(len(`\000`) * len(checkString(state, index)))
 		return `"` + quoteReplacer.Replace(checkString(state, index)) + `"`
 	case "s":
-		// Package fmt counts code points, so it lays out a placeholder for each byte.
 		text := checkString(state, index)
 		if precision == "" && len(text) >= 100 {
 			return text
 		}
-		layout := fmt.Sprintf("%"+strings.TrimLeft(flags, "0")+precision+"s", strings.Repeat("x", min(len(text), 100)))
-		size := strings.Count(layout, "x")
-		return strings.Replace(layout, strings.Repeat("x", size), text[:size], 1)
+		if precision != "" {
+			size, _ := strconv.Atoi(precision[1:]) // Without digits, the precision is 0.
+			text = text[:min(size, len(text))]
+		}
+		return padText(cutAtNUL(text), flags)
 	}
 	state.RaiseError("invalid option '%%%s' to 'format'", conversion)
 	return ""

@@ -7,6 +7,7 @@ package lua
 import (
 	"fmt"
 	"math"
+	"regexp"
 	"strconv"
 	"strings"
 )
@@ -102,6 +103,9 @@ func LVCanConvToString(value LValue) bool {
 // thousands of arguments.
 const maxNumberSize = 400
 
+// nanPattern matches the forms of C's strtod, of which strconv accepts only "nan".
+var nanPattern = regexp.MustCompile(`^[-+]?(?i:nan)(\(\w*\))?$`)
+
 // ParseNumber accepts what Lua 5.1 does: a decimal or hexadecimal number between spaces.
 func ParseNumber(text string) (number float64, isValid bool) {
 	if len(text) > maxNumberSize {
@@ -109,6 +113,12 @@ func ParseNumber(text string) (number float64, isValid bool) {
 	}
 	text, _, _ = strings.Cut(text, "\x00")
 	text = strings.Trim(text, " \t\n\v\f\r")
+	if strings.ContainsAny(text, "nN") && nanPattern.MatchString(text) {
+		if text[0] == '-' {
+			return math.Copysign(math.NaN(), -1), true
+		}
+		return math.NaN(), true
+	}
 	if strings.ContainsAny(text, "xX") && !strings.ContainsAny(text, "pP") {
 		text += "p0"
 	}
