@@ -12,7 +12,7 @@ where the target's progress proves them. The entry names the route version and c
 **What the simulation added.** The real programs had shown two cases, both after the end of the move. Losing each step in turn also showed three handoffs that never ended, because the source had lost its Release.
 
 **Tests.** `TestForcedGroupOwnsTheCatalogsRoutesWhicheverStepOfAMoveItHasLost` failed in 6 of its 12 cases before the fix. `TestLateRestoreHasNoEffect` and
-`TestRestoreHasNoEffectOnAGroupThatHasLostNothing` cover the guards. The exhaustive model of handoffs has no forced recovery. The original reproduction passes in both directions.
+`TestRestoreHasNoEffectOnAGroupThatHasLostNothing` cover the guards. The original reproduction passes in both directions.
 
 **Cost and limits.** Until the group has reached the catalog, normally within a second, it may still serve a range that has left it. A range that it takes is empty, or as old as its last copy.
-By reading, a target that has lost its Acquire of a handoff that a later cut has superseded is not repaired; no test covers that.
+Handoffs that were superseded, or that returned a range, needed [a second fix](bug-forced-group-handoff-never-ends.md).

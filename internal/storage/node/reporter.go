@@ -9,6 +9,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/process/lifecycle"
@@ -239,11 +240,28 @@ func (p *reporter) sendReport() {
 
 // restoreOwnership repairs what a forced recovery has lost. The reply to the next report repeats a lost proposal.
 func (p *reporter) restoreOwnership(directive *pb.GroupDirective, term uint64) {
-	r := p.replica
-	commands, isComplete := r.store.Ownership().PlanRestore(directive)
+	commands, isComplete := p.replica.store.Ownership().PlanRestore(directive)
 	if isComplete {
 		p.restoredTerm = term
 	}
+	p.proposeRestore(commands)
+}
+
+// repeatLostHandoffs resumes the handoffs whose start a forced recovery has lost. It reports whether the
+// routes of directive must wait for one of them. The reply to the next report repeats those.
+func (p *reporter) repeatLostHandoffs(directive *pb.GroupDirective) (mustWait bool) {
+	term := max(p.fence.GroupTerm, p.replica.log.Status().Term)
+	if term < statemachine.ForcedTermGap || term == p.restoredTerm ||
+		directive.GetSettings().GetClusterVersion() < version.Cluster3 {
+		return false
+	}
+	commands, mustWait := p.replica.store.Ownership().PlanLostHandoffs(directive)
+	p.proposeRestore(commands)
+	return mustWait
+}
+
+func (p *reporter) proposeRestore(commands []*pb.OwnershipCommand) {
+	r := p.replica
 	if len(commands) > 0 {
 		r.node.config.Logger.Warn("adjusting the ownership to the catalog after a forced recovery", "steps", len(commands))
 	}
@@ -255,7 +273,9 @@ func (p *reporter) restoreOwnership(directive *pb.GroupDirective, term uint64) {
 // applyDirective obeys a directive, which may be late or repeated.
 func (p *reporter) applyDirective(directive *pb.GroupDirective) {
 	r := p.replica
-	r.runAfterSettings(directive.GetSettings(), func() { r.handoff.HandleDirective(directive) })
+	if mustWait := p.repeatLostHandoffs(directive); !mustWait {
+		r.runAfterSettings(directive.GetSettings(), func() { r.handoff.HandleDirective(directive) })
+	}
 	p.sampler.SetHostLeaderCount(int(directive.GetHostLeaderCount()))
 	term := directive.GetSchedulerTerm()
 	nonce := directive.GetSchedulerNonce()

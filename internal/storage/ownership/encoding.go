@@ -31,7 +31,9 @@ func (s *State) Encode() *pb.OwnershipState {
 			Route: pb.NewRoute(spanState.Route), Phase: uint32(spanState.Phase), Cancelled: spanState.Cancelled,
 		}
 		message.LacksResults = spanState.LacksResults
-		if spanState.HasOrigin() && spanState.Origin.Generation != spanState.Generation {
+		// Only after a forced recovery can an importing span shrink without a new generation.
+		if origin := spanState.Origin; spanState.HasOrigin() &&
+			(origin.Generation != spanState.Generation || !origin.Equal(spanState.Span)) {
 			message.Origin = pb.NewRoute(spanState.Origin)
 		}
 		for _, interval := range spanState.Imported {

@@ -36,6 +36,8 @@ type model struct {
 	messages   []func()
 	// maxStepBytes is the size of a step of a route update. At 0, each step has one generation.
 	maxStepBytes int
+	// hasLostEntries suspends the checks of each command after a forced recovery.
+	hasLostEntries bool
 }
 
 func newModel(t *rapid.T) *model {
@@ -70,7 +72,7 @@ func (m *model) apply(group keyspace.GroupID, command *pb.OwnershipCommand) owne
 	require.True(m.t, proto.Equal(decoded.Encode(), compact.Encode()), "the two encodings differ")
 	for _, spanState := range next.SpanStates() {
 		earlier := m.states[group].Find(spanState.Start)
-		if spanState.Phase == ownership.Importing && spanState.Generation == earlier.Generation {
+		if spanState.Phase == ownership.Importing && spanState.Generation == earlier.Generation && !m.hasLostEntries {
 			require.True(m.t, spanState.Equal(earlier.Span), "%s has shrunk during its import", spanState.Route)
 		}
 	}
@@ -85,7 +87,9 @@ func (m *model) apply(group keyspace.GroupID, command *pb.OwnershipCommand) owne
 	case ownership.ActionDelete:
 		maps.DeleteFunc(m.data[group], func(key, _ byte) bool { return effect.Span.Contains([]byte{key}) })
 	}
-	m.checkOwners()
+	if !m.hasLostEntries {
+		m.checkOwners()
+	}
 	return effect
 }
 
@@ -261,6 +265,9 @@ func (m *model) export(group keyspace.GroupID, spanState *ownership.SpanState, i
 		if !interval.Contains([]byte{key}) {
 			continue
 		}
+		if m.hasLostEntries && !m.canReadValue(origin.SourceGroup, key) {
+			return
+		}
 		if value, found := m.readValue(origin.SourceGroup, key); found {
 			command.Data = append(command.Data, key, value)
 		}
@@ -366,11 +373,16 @@ func (m *model) requireConvergence() {
 
 // Under any delivery order, with any repetition, each key has at most one owner, which has its
 // latest value; and every handoff ends once messages are delivered.
-func TestHandoffsSurviveAnyDeliveryOrder(t *testing.T) { checkRandomDeliveries(t, math.MaxInt) }
+func TestHandoffsSurviveAnyDeliveryOrder(t *testing.T) { checkRandomDeliveries(t, math.MaxInt, false) }
 
-func TestHandoffsSurviveDividedRouteUpdates(t *testing.T) { checkRandomDeliveries(t, 0) }
+func TestHandoffsSurviveDividedRouteUpdates(t *testing.T) { checkRandomDeliveries(t, 0, false) }
 
-func checkRandomDeliveries(t *testing.T, maxStepBytes int) {
+// A group compares itself with the catalog in every term after a forced recovery, also once it has caught up.
+func TestHandoffsSurviveRestoresOfGroupsThatHaveLostNothing(t *testing.T) {
+	checkRandomDeliveries(t, math.MaxInt, true)
+}
+
+func checkRandomDeliveries(t *testing.T, maxStepBytes int, sendsRestores bool) {
 	rapid.Check(t, func(t *rapid.T) {
 		m := newModel(t)
 		m.maxStepBytes = maxStepBytes
@@ -392,6 +404,9 @@ func checkRandomDeliveries(t *testing.T, maxStepBytes int) {
 				m.messages[rapid.IntRange(0, len(m.messages)-1).Draw(t, "message")]()
 			}
 			m.writeKeys()
+			if sendsRestores {
+				m.sendRestores(m.drawGroup())
+			}
 			if rapid.IntRange(0, 30).Draw(t, "replay") == 30 {
 				for _, message := range slices.Clone(m.messages) {
 					message()

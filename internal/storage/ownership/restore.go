@@ -19,13 +19,13 @@ func (s *State) PlanRestore(directive *pb.GroupDirective) (commands []*pb.Owners
 	if all == nil || uint64(s.routeVersion) < directive.GetRouteVersion() || s.routeVersion > version {
 		return nil, false
 	}
-	addRestore := func(route keyspace.Route) {
-		restore := &pb.RestoreCommand{RouteVersion: uint64(s.routeVersion), Route: pb.NewRoute(route)}
-		commands = append(commands, &pb.OwnershipCommand{Step: &pb.OwnershipCommand_Restore{Restore: restore}})
-	}
+	addRestore := func(route keyspace.Route) { commands = append(commands, s.newRestore(route)) }
 	handoffs := pb.DecodeRoutes(directive.GetHandoffs().GetRoutes())
+	// A handoff to the group is one of its routes, or is superseded, and then some of its keys may have left again.
+	isIncoming := func(handoff keyspace.Route) bool { return handoff.Group == s.group }
+	outgoing := slices.DeleteFunc(slices.Clone(handoffs), isIncoming)
 	var named keyspace.Intervals
-	for _, route := range slices.Concat(pb.DecodeRoutes(all.GetRoutes()), handoffs) {
+	for _, route := range slices.Concat(pb.DecodeRoutes(all.GetRoutes()), outgoing) {
 		named = named.Add(route.Span)
 		// The source of such a handoff may still have the data.
 		isArriving := slices.ContainsFunc(handoffs, func(handoff keyspace.Route) bool {
@@ -36,6 +36,12 @@ func (s *State) PlanRestore(directive *pb.GroupDirective) (commands []*pb.Owners
 		}
 	}
 	for _, spanState := range s.spanStates {
+		isOrigin := func(handoff keyspace.Route) bool { return isSameHandoff(handoff, spanState.Origin) }
+		if spanState.HasOrigin() && spanState.Origin.Generation <= version && !slices.ContainsFunc(handoffs, isOrigin) {
+			command := s.newRestore(spanState.Route)
+			command.GetRestore().EndsImport = true
+			commands = append(commands, command)
+		}
 		if spanState.Phase != Absent && spanState.Generation <= version {
 			for _, gap := range named.FindGaps(spanState.Span) {
 				addRestore(keyspace.Route{Span: gap, Generation: spanState.Generation})
@@ -46,6 +52,78 @@ func (s *State) PlanRestore(directive *pb.GroupDirective) (commands []*pb.Owners
 		commands = append(commands, s.planLostSourceSteps(progress, handoffs)...)
 	}
 	return commands, len(commands) == 0 && len(handoffs) == 0
+}
+
+func (s *State) newRestore(route keyspace.Route) *pb.OwnershipCommand {
+	restore := &pb.RestoreCommand{RouteVersion: uint64(s.routeVersion), Route: pb.NewRoute(route)}
+	return &pb.OwnershipCommand{Step: &pb.OwnershipCommand_Restore{Restore: restore}}
+}
+
+// PlanLostHandoffs returns the commands that resume the unfinished handoffs which the group lacks, and which no route
+// update brings. If mustWait is true, the caller must not apply the routes of directive, because they would supersede
+// such a handoff. The group would count it as ended, and the source's copy would be deleted before its import.
+func (s *State) PlanLostHandoffs(directive *pb.GroupDirective) (commands []*pb.OwnershipCommand, mustWait bool) {
+	if directive.GetBaseRouteVersion() > uint64(s.routeVersion) { // Its routes are incomplete, and have no effect.
+		return nil, false
+	}
+	routes := pb.DecodeRoutes(directive.GetRoutes().GetRoutes())
+	handoffs := pb.DecodeRoutes(directive.GetHandoffs().GetRoutes())
+	var unacquired []keyspace.Span
+	for _, handoff := range handoffs { // Those that overlap are oldest first.
+		if slices.ContainsFunc(unacquired, handoff.Overlaps) {
+			continue
+		}
+		isSame := func(route keyspace.Route) bool { return isSameHandoff(route, handoff) }
+		if handoff.Generation > s.routeVersion && s.lacksRoute(handoff) &&
+			(!s.isImporting(handoff.Span) || !slices.ContainsFunc(routes, isSame)) { // Else the update has all pieces.
+			commands = append(commands, s.newRestore(handoff))
+			mustWait = true
+		}
+		isLost := s.lacksPrepare(handoff)
+		if !isLost && s.findActive(handoff, Prepared) == nil {
+			continue
+		}
+		isLater := func(route keyspace.Route) bool {
+			return route.Generation > handoff.Generation && route.Overlaps(handoff.Span)
+		}
+		isSuperseded := slices.ContainsFunc(routes, isLater) || slices.ContainsFunc(handoffs, isLater)
+		if isLost && (isSuperseded || handoff.Generation <= s.routeVersion) {
+			addresses := &pb.RouteUpdate{Version: uint64(s.routeVersion), Groups: directive.GetHandoffs().GetGroups()}
+			commands = append(commands, &pb.OwnershipCommand{Step: &pb.OwnershipCommand_Update{Update: addresses}},
+				s.newRestore(handoff))
+		}
+		if isSuperseded { // Its pieces need its Acquire.
+			unacquired = append(unacquired, handoff.Span)
+			mustWait = true
+		}
+	}
+	return commands, mustWait
+}
+
+func isSameHandoff(a, b keyspace.Route) bool {
+	return a.Generation == b.Generation && a.Overlaps(b.Span)
+}
+
+// isImporting reports whether one importing span state covers span.
+func (s *State) isImporting(span keyspace.Span) bool {
+	spanState := s.Find(span.Start)
+	return spanState.Phase == Importing && spanState.Covers(span)
+}
+
+// lacksPrepare reports whether the group is the target of handoff, and has not applied it.
+func (s *State) lacksPrepare(handoff keyspace.Route) bool {
+	return handoff.IsMoving() && handoff.Group == s.group && s.lacksHandoff(handoff)
+}
+
+// lacksHandoff reports whether the group has only earlier routes for the keys of handoff.
+func (s *State) lacksHandoff(handoff keyspace.Route) (isLacking bool) {
+	for _, spanState := range s.FindOverlapping(handoff.Span) {
+		if spanState.Generation >= handoff.Generation {
+			return false
+		}
+		isLacking = isLacking || !s.hasForgotten(spanState, handoff)
+	}
+	return isLacking
 }
 
 // planLostSourceSteps repeats the steps of the source that the target's progress proves.
@@ -67,32 +145,54 @@ func (s *State) planLostSourceSteps(progress *pb.HandoffReport, handoffs []keysp
 	return nil
 }
 
-// lacksRoute reports whether the group must serve route, but does not own all of it and has applied nothing later.
+// lacksRoute reports whether the group must serve route, but does not own all of it at that generation, and has
+// applied nothing later.
 func (s *State) lacksRoute(route keyspace.Route) bool {
 	isLacking := false
 	for _, spanState := range s.FindOverlapping(route.Span) {
-		isApplied := spanState.Generation == route.Generation || s.hasForgotten(spanState, route)
-		if spanState.Generation > route.Generation || route.IsMoving() && isApplied {
+		if spanState.Generation > route.Generation {
 			return false
 		}
-		isLacking = isLacking || spanState.Phase != Owned
+		isLacking = isLacking || spanState.Phase != Owned || !route.IsMoving() && spanState.Generation < route.Generation
 	}
-	return isLacking && route.ServingGroup() == s.group
+	return isLacking && route.ServingGroup() == s.group && (!route.IsMoving() || s.lacksHandoff(route))
 }
 
 // applyRestore takes a route with whatever data the group has for it, or deletes a span if the route names no group.
+// For a handoff to the group, it deletes the group's older copy and prepares.
 // Every route that could outdate the command changes the route version or a generation.
 func (s *State) applyRestore(command *pb.RestoreCommand) (*State, Effect) {
 	route := command.GetRoute().Decode()
 	current := s.Find(route.Start)
 	switch {
 	case uint64(s.routeVersion) != command.GetRouteVersion() || route.IsEmpty():
+	case command.GetEndsImport():
+		return s.withoutOrigin(route), Effect{}
+	case s.lacksRoute(route) && route.IsMoving() && s.isImporting(route.Span):
+		next := s.clone()
+		next.applyRoute(route)
+		return next, Effect{}
 	case s.lacksRoute(route):
 		return s.withReplacement(SpanState{Route: route, Phase: Owned}), Effect{}
+	case s.lacksPrepare(route):
+		return s.withReplacement(SpanState{Route: route, Phase: Prepared}), Effect{Action: ActionDelete, Span: route.Span}
 	case route.Group == 0 && current.Phase != Absent && current.Generation == route.Generation &&
 		current.Covers(route.Span):
 		next := s.withReplacement(SpanState{Route: keyspace.Route{Span: route.Span}})
 		return next, Effect{Action: ActionDelete, Span: route.Span}
 	}
 	return s, Effect{}
+}
+
+// withoutOrigin returns the state in which the span state of route needs nothing from another group.
+func (s *State) withoutOrigin(route keyspace.Route) *State {
+	current := s.Find(route.Start)
+	if !current.HasOrigin() || s.findActive(route, current.Phase) == nil {
+		return s
+	}
+	complete := SpanState{Route: current.Route, Phase: Owned, Cancelled: current.Cancelled}
+	if current.Phase == Released {
+		complete.Phase = Released
+	}
+	return s.withReplacement(complete)
 }

@@ -13,6 +13,8 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
+	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 )
 
 // loseLogEntries runs change while one replica of group is down, and then forces a recovery from that replica.
@@ -68,4 +70,67 @@ func TestForcedGroupOwnsTheCatalogsRoutesWhicheverStepOfAMoveItHasLost(t *testin
 			})
 		}
 	}
+}
+
+// dropExports keeps every import unfinished until the faults end.
+func (c *cluster) dropExports() {
+	c.world.Intercept = func(frame simworld.Frame) simworld.Fate {
+		return simworld.Fate{Drop: matchCall(api.ExportSpan.Name)(c, frame)}
+	}
+}
+
+func (c *cluster) waitForAcquire(group keyspace.GroupID) {
+	c.waitUntil("the Acquire", func() bool {
+		leader := c.findLeader(group)
+		return leader != nil && leader.getOwnership().Find([]byte(movedKey)).Phase == ownership.Importing
+	})
+	c.runFor(2 * time.Second) // The catalog learns of it.
+}
+
+func TestForcedTargetImportsAgainFromItsSource(t *testing.T) {
+	t.Parallel()
+	for _, history := range []string{"never owned", "owned earlier", "still owns"} {
+		for _, isCut := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, cut %t", history, isCut), func(t *testing.T) {
+				c, writer := startWithValue(t, "free")
+				c.operator.finishChange(newSplit(newCut(movedKey, sourceGroup)))
+				if history != "never owned" {
+					c.operator.finishChange(newMove(movedKey, targetGroup))
+				}
+				if history == "owned earlier" {
+					c.operator.finishChange(newMove(movedKey, sourceGroup))
+				}
+				c.loseLogEntries(targetGroup, func() {
+					c.operator.finishChange(newMove(movedKey, sourceGroup))
+					writer.execute(newPut(movedKey, "sold"))
+					c.dropExports()
+					c.operator.commitChange(newMove(movedKey, targetGroup))
+					c.waitForAcquire(targetGroup)
+					if isCut {
+						c.operator.commitChange(newSplit(newCut(movedKey+"/piece", targetGroup)))
+					}
+				})
+				c.runFor(3 * time.Second)
+				c.endFaults()
+				c.waitUntilSettled()
+				c.newClient().requireValue(movedKey, "sold")
+			})
+		}
+	}
+}
+
+func TestImportFromAForcedSourceEndsAfterACut(t *testing.T) {
+	c, writer := startWithValue(t, "free")
+	c.loseLogEntries(targetGroup, func() {
+		c.operator.finishChange(newSplit(newCut(movedKey, targetGroup)))
+		c.dropExports()
+		c.operator.commitChange(newMove(movedKey, sourceGroup))
+		c.waitForAcquire(sourceGroup)
+		c.operator.commitChange(newSplit(newCut(movedKey+"/piece", sourceGroup)))
+	})
+	c.endFaults()
+	c.waitUntilSettled()
+	writer.execute(newPut(movedKey, "sold"))
+	c.operator.finishChange(newMove(movedKey, targetGroup))
+	c.newClient().requireValue(movedKey, "sold")
 }

@@ -295,7 +295,10 @@ type RestoreCommand struct {
 	// The command has no effect at another route version.
 	RouteVersion uint64 `protobuf:"varint,1,opt,name=route_version,json=routeVersion,proto3" json:"route_version,omitempty"`
 	// A route that the group must serve. Without a group, a span that it must delete, with its generation there.
-	Route         *Route `protobuf:"bytes,2,opt,name=route,proto3" json:"route,omitempty"`
+	// Or a handoff to the group, which it must prepare.
+	Route *Route `protobuf:"bytes,2,opt,name=route,proto3" json:"route,omitempty"`
+	// If set, route is that of a span state whose origin has deleted its copy.
+	EndsImport    bool `protobuf:"varint,3,opt,name=ends_import,json=endsImport,proto3" json:"ends_import,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -342,6 +345,13 @@ func (x *RestoreCommand) GetRoute() *Route {
 		return x.Route
 	}
 	return nil
+}
+
+func (x *RestoreCommand) GetEndsImport() bool {
+	if x != nil {
+		return x.EndsImport
+	}
+	return false
 }
 
 type ReleaseRequest struct {
@@ -974,10 +984,12 @@ const file_handoff_proto_rawDesc = "" +
 	"\x06finish\x18\a \x01(\v2\x12.hollowbrook.RouteH\x00R\x06finish\x12*\n" +
 	"\x05abort\x18\b \x01(\v2\x12.hollowbrook.RouteH\x00R\x05abort\x127\n" +
 	"\arestore\x18\t \x01(\v2\x1b.hollowbrook.RestoreCommandH\x00R\arestoreB\x06\n" +
-	"\x04step\"_\n" +
+	"\x04step\"\x80\x01\n" +
 	"\x0eRestoreCommand\x12#\n" +
 	"\rroute_version\x18\x01 \x01(\x04R\frouteVersion\x12(\n" +
-	"\x05route\x18\x02 \x01(\v2\x12.hollowbrook.RouteR\x05route\"\xc1\x01\n" +
+	"\x05route\x18\x02 \x01(\v2\x12.hollowbrook.RouteR\x05route\x12\x1f\n" +
+	"\vends_import\x18\x03 \x01(\bR\n" +
+	"endsImport\"\xc1\x01\n" +
 	"\x0eReleaseRequest\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.hollowbrook.RouteR\x05route\x123\n" +
 	"\x06target\x18\x02 \x01(\v2\x1b.hollowbrook.GroupAddressesR\x06target\x12$\n" +
