@@ -39,6 +39,7 @@ func (s *State) skipLostIDs(entryTerm uint64) {
 	s.settings = proto.CloneOf(s.settings)
 	s.settings.Revision = max(s.settings.Revision+1, timeMs<<revisionTimeShift)
 	s.settings.RestoreEpoch = max(s.settings.RestoreEpoch, timeMs)
+	s.settings.RestoringBackup = "" // It may have finished, and a resumption would then bring back deleted keys.
 	s.settings.ShortestIdempotencyRetentionMs = wire.MinIdempotencyRetention.Milliseconds()
 	for _, record := range s.ListAllGroups() {
 		record = proto.CloneOf(record)

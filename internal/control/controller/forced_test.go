@@ -137,3 +137,11 @@ func TestGroupsTakeTheSettingsOfAForcedCatalog(t *testing.T) {
 	mustCall(c, api.UpdateSettings, &pb.UpdateSettingsRequest{IdempotencyRetentionMs: new(int64(5000))})
 	require.Greater(t, c.processes["catalog-a"].controller.View().Settings().GetRevision(), settings.GetRevision())
 }
+
+func TestForcedCatalogHasNoRestoreToResume(t *testing.T) {
+	c := newCluster(t, 1, nil)
+	mustCall(c, api.UpdateSettings, &pb.UpdateSettingsRequest{BeginRestore: "hash"})
+	c.RunFor(time.Second)
+	c.loseCatalogChanges(func() { mustCall(c, api.UpdateSettings, &pb.UpdateSettingsRequest{FinishRestore: "hash"}) })
+	require.Empty(t, c.getStatus().RestoringBackup)
+}

@@ -1,0 +1,9 @@
+# A force-recovered catalog reopened a finished restore
+
+- **Found by** a model that tested the operator's tools.
+- **Symptom.** The survivor had missed the end of a restore. Backups were refused, and the `--resume` that `status` advised brought back a deleted key.
+- **Cause.** The catalog trusted its record of an unfinished restore, although the lost entries could have ended it.
+- **Fix.** A forced recovery clears that record, so `--resume` is refused for a cluster with keys.
+- **Test.** `TestForcedCatalogHasNoRestoreToResume`.
+- **Cost.** A restore that really was unfinished must be repeated into a new cluster, and only the failure of its command says so. The same
+  already held if the survivor had missed its start.
