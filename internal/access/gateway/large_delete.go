@@ -53,6 +53,7 @@ type largeDelete struct {
 	// keys depends only on the arguments, and is as for [bulkAttempt].
 	keys                             [][]byte
 	firstKey, idempotencyKey, digest []byte
+	initialDeadline                  time.Duration
 }
 
 // runLargeDelete deletes keys after all earlier commands of the connection, and before all later ones.
@@ -90,6 +91,7 @@ func (c *scope) runLargeDelete(keys [][]byte) {
 func newLargeDelete(c *connection, keys [][]byte, idempotencyKey []byte, deadline time.Duration) *largeDelete {
 	keys, _ = cloneArguments(keys) // The release of the locks may outlast the command.
 	d := &largeDelete{largeCommand: newLargeCommand(c, deadline), firstKey: keys[0], idempotencyKey: idempotencyKey}
+	d.initialDeadline = deadline
 	d.promptLatency = c.server.config.Timeout / 2
 	if idempotencyKey != nil {
 		hash := sha256.New()
@@ -105,9 +107,15 @@ func newLargeDelete(c *connection, keys [][]byte, idempotencyKey []byte, deadlin
 	return d
 }
 
-// hasTime reports whether a write that starts now would probably get its result.
+// hasTime reports whether a write that starts now would probably get its result. A shutdown ends the extensions
+// of the deadline, as for a backlog.
 func (d *largeDelete) hasTime() bool {
-	return d.deadline-d.server.platform.Monotonic() >= d.server.config.Timeout/16
+	s := d.server
+	deadline := d.deadline
+	if s.draining.Load() {
+		deadline = min(deadline, max(d.initialDeadline, time.Duration(s.drainStart.Load())+drainRunTimeout))
+	}
+	return deadline-s.platform.Monotonic() >= s.config.Timeout/16
 }
 
 // deleteKeys returns the number of keys that existed, or a [dispatch.Error].

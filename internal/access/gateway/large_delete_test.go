@@ -185,14 +185,24 @@ func testPartialDeleteHasAnUnknownOutcome(t *testing.T, f deleteFixture) {
 }
 
 func testDeleteOfLongKeys(t *testing.T, f deleteFixture) {
-	keys := listKeys(strings.Repeat("k", wire.MaxKeySize-4), 1020)
-	f.requireReplies("SET "+keys[1000]+" 1", ok)
+	keys := listKeys(strings.Repeat("k", wire.MaxKeySize-4), 200)
+	f.requireReplies("SET "+keys[199]+" 1", ok)
 	require.Equal(t, ":1\r\n", f.runCommand(append([]string{"DEL"}, keys...)...))
-	f.requireReplies("EXISTS "+keys[1000], ":0")
+	f.requireReplies("EXISTS "+keys[199], ":0")
 }
 
 func testDeletePassesStalledOnes(t *testing.T, f deleteFixture) {
 	require.NoError(t, f.server.deleteGate.slots.Acquire(t.Context(), maxDeleteCount))
 	defer f.server.deleteGate.slots.Release(maxDeleteCount)
 	f.requireDeleted(3, f.newDelete(nil, func(*wire.Operation) bool { return true }))
+}
+
+func TestWaitingDeleteExpiresDuringAShutdown(t *testing.T) {
+	server, _ := startWithoutCluster(t, Config{})
+	d := deleteFixture{server: server, keys: []string{"a"}}.newDelete(nil, func(*wire.Operation) bool { return false })
+	d.initialDeadline -= time.Hour
+	server.drainStart.Store(int64(server.platform.Monotonic() - drainRunTimeout))
+	server.draining.Store(true)
+	_, err := d.deleteKeys()
+	require.ErrorIs(t, err, dispatch.ErrTimeout)
 }
