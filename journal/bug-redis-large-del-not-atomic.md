@@ -26,11 +26,11 @@
   | | Before | After |
   | --- | --- | --- |
   | 200 keys | 2–5 ms | 4–6 ms |
-  | 65,535 keys | 340–430 ms | 540–750 ms |
+  | 65,535 keys | 340–430 ms | 540–1,030 ms |
   | 1,000 keys of 4 KiB | 30–45 ms | 130–340 ms |
-  | Eight commands of 65,535 keys at once | 1.0 s | 5.3–6.0 s |
+  | Eight commands of 65,535 keys at once | 1.0 s | 5.3–7.4 s |
   | A pipeline of 1,000 commands of 200 keys | 0.8 s | 4.6 s |
-  | Longest wait of another command on one of 65,535 keys | 46 ms | 0.9 s |
+  | Longest wait of another command on one of 65,535 keys | 46 ms | 0.9 s; 1.5 s and a timeout beside one `DEL` of 2.9 s |
 
   With all processes on one core, 3 to 78% of 32 concurrent `DEL`s of 10,000 keys were refused; before, 69 to 94% applied in part.
   On a slower cluster the wait of other commands can exceed the timeout. A pipeline of go-redis reaches its limit of 4 s sooner. The command waits for

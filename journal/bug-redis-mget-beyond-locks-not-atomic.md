@@ -9,7 +9,7 @@
   again if they are too many, and goes on until its timeout.
 - **Tried.** Locking only the keys that have changed. That makes a read of 65,000 keys atomic beside a few busy ones, but not when
   each attempt finds others changed.
-- **Tests.** `TestLargeRead/writes_among_too_many` and `/no_instant`. On real processes, all of 24 such `MGET`s of 20,000 and 65,535
-  keys succeeded, and none had half of an `MSET`.
+- **Tests.** `TestLargeRead/writes_among_too_many` and `/no_instant`. On real processes, 45 of 48 such `MGET`s of 20,000 and 65,535
+  keys succeeded, three timed out, and none had half of an `MSET`.
 - **Cost.** Beside writers, 65,535 keys take 1.0 s instead of 0.75 s, and a writer waits up to 0.9 s instead of 20 ms (four cores of a
-  busy host). Such a read fails where locking takes over 875 ms, and for the read role.
+  busy host). Such a read fails where locking takes over 875 ms, and for the read role. In the slowest of four runs, one write timed out.
