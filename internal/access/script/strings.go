@@ -139,14 +139,20 @@ func formatNonFinite(number float64, flagsAndWidth, conversion string) string {
 	if conversion == strings.ToUpper(conversion) {
 		text = strings.ToUpper(text)
 	}
-	switch {
-	case text[0] == '-':
-	case strings.Contains(flagsAndWidth, "+"):
-		text = "+" + text
-	case strings.Contains(flagsAndWidth, " "):
-		text = " " + text
+	if text[0] != '-' {
+		text = getPositiveSign(flagsAndWidth) + text
 	}
 	return padText(text, flagsAndWidth)
+}
+
+func getPositiveSign(flags string) string {
+	switch {
+	case strings.Contains(flags, "+"):
+		return "+"
+	case strings.Contains(flags, " "):
+		return " "
+	}
+	return ""
 }
 
 func splitWidth(flagsAndWidth string) (flags string, width int) {
@@ -193,7 +199,11 @@ func formatUnsigned(number uint64, flagsAndWidth, precision, verb string) string
 func formatArgument(s *sandbox, state *lua.LState, index int, flags, precision, conversion string) string {
 	switch conversion {
 	case "d", "i":
-		return fmt.Sprintf("%"+flags+precision+"d", truncateNumber(checkNumber(state, index)))
+		text := fmt.Sprintf("%"+flags+precision+"d", truncateNumber(checkNumber(state, index)))
+		if strings.TrimSpace(text) == "" { // Package fmt omits the sign of a 0 that has no digits.
+			return padText(getPositiveSign(flags), flags)
+		}
+		return text
 	case "o", "u", "x", "X":
 		verb := strings.Replace(conversion, "u", "d", 1)
 		number := checkNumber(state, index)
