@@ -139,8 +139,12 @@ func (q *queue) runRound() {
 		reader = reservation
 		clear(q.view.entries)
 	}
-	q.view.beginRound()
-	jobCount := q.runJobs(reader)
+	q.view.beginRound(false)
+	jobCount := q.runJobs(reader, len(q.jobs))
+	if jobCount > 0 && q.view.isTimeOutdated() { // Only once, because a key may be computed from the time.
+		q.view.beginRound(true)
+		jobCount = q.runJobs(reader, jobCount)
+	}
 	deadline, startLimit := getEarliestLimits(q.jobs[:jobCount])
 	if jobCount == 0 || q.combiner.platform.Monotonic() >= startLimit {
 		return
@@ -164,11 +168,11 @@ func (q *queue) runRound() {
 	}
 }
 
-// runJobs returns the number of jobs, at the front of the queue, whose effects the view has.
-func (q *queue) runJobs(store Transactor) (jobCount int) {
+// runJobs returns the number of jobs, at the front of the queue, whose effects the view has: maxCount at most.
+func (q *queue) runJobs(store Transactor, maxCount int) (jobCount int) {
 	clock := q.combiner.platform
 	startTime := clock.Monotonic()
-	for jobCount < len(q.jobs) {
+	for jobCount < min(len(q.jobs), maxCount) {
 		if jobCount > 0 && (len(q.view.used) > q.view.targetKeyCount || clock.Monotonic()-startTime >= maxRunTime) {
 			break
 		}

@@ -1,6 +1,7 @@
 package combiner
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/semantics"
@@ -32,6 +33,11 @@ func (v *View) Time() int64 {
 	}
 	v.isTimeUsed = true
 	return v.time
+}
+
+// isTimeOutdated reports whether the round has used its instant, and a record that may have been written after it.
+func (v *View) isTimeOutdated() bool {
+	return v.isTimeUsed && slices.ContainsFunc(v.used, func(e *entry) bool { return e.isRead && e.isLate })
 }
 
 // GetExpiryOrigin returns the time from which the remaining TTL of key counts, or 0 if isAbsolute is set. It must

@@ -1,11 +1,14 @@
 package combiner
 
 import (
+	"errors"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 )
 
 const stallTime = 1000
@@ -87,4 +90,35 @@ func TestObservedExpiryIsStoredByACommitWithinItsBounds(t *testing.T) {
 		view.GetExpiryOrigin([]byte("k"), true)
 	}))
 	require.EqualValues(t, startTime+800, store.getRecord("k").ExpiresAt)
+}
+
+// readTimestamp returns the time of a job, and the timestamp that it reads from an undeclared key. Before every second
+// transaction up to lastNumber, the time advances, and another client stores it in the job's latest key.
+func readTimestamp(t *testing.T, lastNumber int, getKey func(now int64) string) (now, stored int64) {
+	store := &memoryStore{}
+	store.beforeTransaction = func(number int) error {
+		if number <= lastNumber && number%2 == 0 {
+			store.elapsedTime++
+			store.applyOperations(*newPut(getKey(now), strconv.FormatInt(startTime+store.elapsedTime, 10)))
+		}
+		return nil
+	}
+	require.NoError(t, <-newFixture(t, store).submitJob(func(view *View) {
+		now = view.Time()
+		stored, _ = strconv.ParseInt(string(view.GetRecord([]byte(getKey(now))).Value), 10, 64)
+	}))
+	return now, stored
+}
+
+func TestTimeFollowsTheWritesOfUndeclaredKeys(t *testing.T) {
+	now, stored := readTimestamp(t, 2, func(int64) string { return "last" })
+	require.Equal(t, stored, now)
+}
+
+func TestTimeFollowsTheWritesOfKeysComputedFromIt(t *testing.T) {
+	var violation error
+	if now, stored := readTimestamp(t, 20, func(now int64) string { return strconv.FormatInt(now, 10) }); now < stored {
+		violation = errors.New("the time precedes a write that the job has read")
+	}
+	knownbug.ExpectFailure(t, "script-time-precedes-read", "precedes a write", violation)
 }

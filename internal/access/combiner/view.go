@@ -38,8 +38,8 @@ type entry struct {
 	isLoaded bool
 	// absenceRevision is 0, or the revision that a watch has given the absent key.
 	absenceRevision uint64
-	// isFresh is set if stored is from the first load of this round.
-	isFresh bool
+	// isFresh is set if stored is from the first load of this round, and isLate if it is from a later one.
+	isFresh, isLate bool
 	// undoRun is the last run that has saved the entry's change in the undo log.
 	undoRun uint64
 	change
@@ -220,20 +220,21 @@ func (v *View) recordWrite(e *entry, operation *wire.Operation, previous *semant
 }
 
 // beginRound keeps only the records that the last round used, which the commit of this one will verify. It
-// keeps no absence, which a watch may have given a revision since.
-func (v *View) beginRound() {
+// keeps no absence, which a watch may have given a revision since, unless isRepeat says that the jobs are the same.
+func (v *View) beginRound(isRepeat bool) {
 	v.time = pastExpiry
 	v.isTimeUsed = false
 	v.hasLoaded = false
 	v.commitBytes = 0
 	v.storedBytes = 0
 	for key, e := range v.entries {
-		if !e.isUsed() || !e.isLoaded || !e.stored.Present {
+		if !e.isUsed() || !e.isLoaded || !e.stored.Present && !isRepeat {
 			delete(v.entries, key)
 			continue
 		}
 		e.change = change{}
 		e.isFresh = false
+		e.isLate = false
 		v.storedBytes += entryBytes + 2*len(key) + len(e.stored.Value)
 	}
 	clear(v.used)
@@ -336,6 +337,7 @@ func (v *View) loadRecords(store Transactor, deadline time.Duration, jobs []queu
 		e := v.getEntry(gets[index].Key)
 		e.setStored(&outcome.Results[index])
 		e.isFresh = !v.hasLoaded
+		e.isLate = v.hasLoaded
 		v.storedBytes += len(e.stored.Value)
 	}
 	v.hasLoaded = true
