@@ -23,8 +23,8 @@ add the extension to the stored expiry. The time up to which records are forgott
 Real processes were stopped for 60 s under a retention of 5 s, which is the same step to the store. Release 0.1.0 applied the repeat again, and this build did not.
 
 **Cost.** After a real outage, records live longer by its length, so an idempotency key that is reused after the retention may still get its first result. A step of up
-to 15 s still ages records, which outlive the retention by 30 s. A group keeps 256 extensions, one for each outage and for each span that it has acquired with one,
-and drops those that end first. A restore still ages records by the difference between the two clusters' times.
+to 15 s still ages records, which outlive the retention by 30 s. The first form of the extensions
+[revived and lost records in moves](bug-move-revives-expired-record.md). A restore still ages records by the difference between the two clusters' times.
 
 ## Keys with a TTL: no fix exists
 

@@ -110,10 +110,10 @@ func (s *Store) ReadPin(
 			if namespace == namespaceIdempotency {
 				suffix := disk.Key()[findUserKeyEnd(disk.Key()):]
 				value = wire.AppendBytes(value[:0], suffix)
-				if delay := pinned.idempotency.extensions.getDelay(disk.Key(), record.ExpiresAt); delay > 0 {
+				if endTime := pinned.idempotency.extensions.getEndTime(disk.Key(), record.ExpiresAt); endTime > record.ExpiresAt {
 					// A backup has no extensions, so the record moves to the first bucket that outlives it.
 					width := getBucketWidth(pinned.settings.IdempotencyRetention)
-					record.ExpiresAt = ((record.ExpiresAt+delay)/width + 1) * width
+					record.ExpiresAt = (endTime/width + 1) * width
 					if !isRequestKey(disk.Key()) {
 						bucketKey(value).selectBucket(record.ExpiresAt)
 					}

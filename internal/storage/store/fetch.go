@@ -117,7 +117,7 @@ func (s *Store) ListMissingKeys(operations ...[]byte) (encodedKeys []byte) {
 	list := keyListPool.Get().(*keyList)
 	defer keyListPool.Put(list)
 	s.engine.mutex.RLock()
-	hasRequestKeys := s.state.logTime < s.state.idempotency.requestKeyExpiry
+	hasRequestKeys := s.state.idempotency.mayHaveRequestKeys(s.state.logTime)
 	s.engine.mutex.RUnlock()
 	list.collect(operations, s.Ownership(), hasRequestKeys)
 	list.hashKeys()

@@ -36,7 +36,12 @@ func (a *applier) applyOwnership(body []byte, isProposer bool) error {
 		isFence := next != s.ownership
 		if isFence && !s.transactions.HasVersion3 && !s.transactions.CanMove(effect.Span) {
 			a.rejection = errTooManyIntents
-		} else if isProposer {
+			break
+		}
+		if isFence && s.canExtendRecords() {
+			s.idempotency.beginMove(effect.Span, s.logTime)
+		}
+		if isProposer {
 			a.releaseRecord = s.encodeReleaseRecord(effect.Span)
 		}
 	case ownership.ActionAcquire:
@@ -65,6 +70,7 @@ func (a *applier) applyOwnership(body []byte, isProposer bool) error {
 	}
 	if a.rejection == nil {
 		s.ownership = next
+		s.idempotency.updateMoves(next, &effect, s.logTime)
 	}
 	return nil
 }
@@ -99,6 +105,9 @@ func (h *transferableState) mergeReleaseRecord(
 	if source.settings != nil { // The span must not return to the rules of an earlier cluster version.
 		h.updateSettings(source.settings, true)
 	}
+	if h.canExtendRecords() {
+		source.prepareRecordsForTarget(*h.settings)
+	}
 	h.idempotency.merge(&source.idempotency, span)
 	h.fences.Merge(&source.fences)
 	switch {
@@ -110,6 +119,16 @@ func (h *transferableState) mergeReleaseRecord(
 	}
 	h.trim()
 	return lacksResults, nil
+}
+
+// prepareRecordsForTarget applies the target's settings to the idempotency records of h, a release record.
+func (h *transferableState) prepareRecordsForTarget(settings Settings) {
+	if h.canExtendRecords() {
+		h.idempotency.trim(h.logTime)
+		h.updateSettings(&settings, true)
+	} else {
+		h.idempotency.untrackedTime = h.logTime
+	}
 }
 
 // visitExport calls visit for each record of exported data: a version byte, then encoded

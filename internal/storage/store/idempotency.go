@@ -159,7 +159,7 @@ func (a *applier) loadIdempotencyRecord() error {
 	if a.operation.bucketKey.Bytes == nil {
 		a.prefetched.prepareBucketKeys(a.engine.cache)
 	}
-	if a.version == 1 || s.logTime < s.idempotency.requestKeyExpiry {
+	if a.version == 1 || s.idempotency.mayHaveRequestKeys(s.logTime) {
 		a.idempotencyKey = appendIdempotencyKey(a.idempotencyKey[:0], a.operation.Key, a.operation.IdempotencyKey)
 		if _, err := a.loadRecord(cache.NewKey(a.idempotencyKey)); err != nil || a.current.Present {
 			return err
@@ -220,7 +220,12 @@ func (a *applier) storeIdempotencyRecord(result []byte) {
 	a.recordValue = append(a.recordValue[:0], hashedRecordTag)
 	a.recordValue = binary.LittleEndian.AppendUint64(a.recordValue, hashArguments(&a.operation.Operation))
 	a.recordValue = append(a.recordValue, result...)
-	bucketKey(a.operation.bucketKey.Bytes).selectBucket(expiresAt)
+	storageKey := bucketKey(a.operation.bucketKey.Bytes).selectBucket(expiresAt)
+	// Until its key is imported, the repeat of this write also needs the source.
+	if owner := s.ownership.Find(a.operation.Key); !owner.CanServe(a.operation.Key) && s.canExtendRecords() &&
+		s.idempotency.extensions.getEndTime(storageKey, expiresAt) == 0 {
+		s.idempotency.beginMove(owner.Span, s.logTime)
+	}
 	a.engine.cache.Put(a.operation.bucketKey, &cache.Record{Present: true, ExpiresAt: expiresAt, Value: a.recordValue})
 }
 

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -19,7 +20,7 @@ const (
 	maxAttemptDelay = 30 * time.Second
 	// version1Retention is the lifetime of the records that version 1 entries write.
 	version1Retention = 10 * time.Minute
-	// extensionsMarker follows the last bucket of an encoded directory that has extensions.
+	// extensionsMarker follows the last bucket of an encoded directory that has extensions or an untrackedTime.
 	extensionsMarker = -1
 )
 
@@ -29,16 +30,29 @@ type idempotencyDirectory struct {
 	// A bucket is the records that expire at one time. expiries has those times in ascending order.
 	// Invariant: it has the bucket of every record that has not expired.
 	expiries []int64
-	// lastWriteTimes has, for each bucket, at least the time at which any of its records was written.
+	// lastWriteTimes has, for each bucket, at least the time at which any of its records was written, except for
+	// the writes that an extension accounts for.
 	lastWriteTimes []int64
 	// forgottenTime is the last time at which a record that has expired was written.
 	forgottenTime int64
-	// requestKeyExpiry is a time at which all records under request keys have expired: those of version 1,
+	// requestKeyExpiry is at least the stored expiry of all live records under request keys: those of version 1,
 	// and fetched ones. It depends on the checkpoint from which a replica started, so it may only
 	// save lookups.
 	requestKeyExpiry int64
+	// untrackedTime is the last time at which a record may have been written that lastWriteTimes omits: that of the
+	// upgrade to cluster version 3, or of a restore. It is 0 before that version.
+	untrackedTime int64
 	// extensions is empty before cluster version 3.
 	extensions extensions
+	// extendedExpiries is the buckets of extensions in ascending order. nextEndTime is their earliest endTime outside
+	// moves, or 0.
+	extendedExpiries []int64
+	nextEndTime      int64
+}
+
+// mayHaveRequestKeys reports whether a record under a request key may be live at logTime.
+func (d *idempotencyDirectory) mayHaveRequestKeys(logTime int64) bool {
+	return logTime < d.requestKeyExpiry || len(d.extendedExpiries) > 0 && d.extendedExpiries[0] <= d.requestKeyExpiry
 }
 
 // getBucketWidth returns the milliseconds between two buckets.
@@ -65,12 +79,12 @@ func (d *idempotencyDirectory) addBucket(expiresAt, writeTime int64) {
 // noteRecord makes lookups find a record that is stored under storageKey at logTime, and that neither
 // an operation nor a release record has announced.
 func (d *idempotencyDirectory) noteRecord(storageKey []byte, expiresAt, logTime int64) {
-	endTime := expiresAt + d.extensions.getDelay(storageKey, expiresAt)
-	if storageKey[0] != namespaceIdempotency || endTime <= logTime {
+	isLive := expiresAt > logTime || d.extensions.getEndTime(storageKey, expiresAt) != 0
+	if storageKey[0] != namespaceIdempotency || !isLive {
 		return
 	}
 	if isRequestKey(storageKey) {
-		d.requestKeyExpiry = max(d.requestKeyExpiry, endTime)
+		d.requestKeyExpiry = max(d.requestKeyExpiry, expiresAt)
 	} else {
 		d.addBucket(expiresAt, logTime)
 	}
@@ -96,39 +110,29 @@ func (d *idempotencyDirectory) isComplete(age, logTime int64, retention time.Dur
 
 // trim removes the buckets that have expired for every key at logTime.
 func (d *idempotencyDirectory) trim(logTime int64) {
+	if d.nextEndTime != 0 && d.nextEndTime <= logTime {
+		d.updateExtensions(keyspace.Span{}, func(e *extension) {
+			if e.moveTime == 0 {
+				d.removeEndedBuckets(e, logTime)
+			}
+		})
+	}
 	for index := 0; index < len(d.expiries) && d.expiries[index] <= logTime; {
 		d.forgottenTime = max(d.forgottenTime, d.lastWriteTimes[index])
-		isExtended := false
-		for _, e := range d.extensions {
-			switch {
-			case !e.hasBucket(d.expiries[index]):
-			case d.expiries[index]+e.delay > logTime:
-				isExtended = true
-			default:
-				d.forgottenTime = max(d.forgottenTime, d.lastWriteTimes[index]+e.delay)
-			}
-		}
-		if isExtended {
+		if _, isExtended := slices.BinarySearch(d.extendedExpiries, d.expiries[index]); isExtended {
 			index++
 			continue
 		}
 		d.expiries = slices.Delete(d.expiries, index, index+1)
 		d.lastWriteTimes = slices.Delete(d.lastWriteTimes, index, index+1)
 	}
-	for len(d.extensions) > 0 && d.extensions[0].getEndTime() <= logTime {
-		d.extensions = d.extensions[1:]
-	}
 }
 
 // merge adds the directory of the group that span comes from.
 func (d *idempotencyDirectory) merge(other *idempotencyDirectory, span keyspace.Span) {
 	span = keyspace.Span{Start: bytes.Clone(span.Start), End: bytes.Clone(span.End)}
-	for _, e := range other.extensions {
-		e.span = e.span.Intersect(span)
-		if !e.span.IsEmpty() {
-			d.extensions = d.extensions.withAdded(e)
-		}
-	}
+	d.setExtensions(d.extensions.replaceSpan(other.extensions.selectSpan(span)))
+	d.untrackedTime = max(d.untrackedTime, other.untrackedTime)
 	d.forgottenTime = max(d.forgottenTime, other.forgottenTime)
 	d.requestKeyExpiry = max(d.requestKeyExpiry, other.requestKeyExpiry)
 	for index, expiresAt := range other.expiries {
@@ -141,21 +145,23 @@ func (d *idempotencyDirectory) append(buffer []byte) []byte {
 	for index, expiresAt := range d.expiries {
 		buffer = binary.AppendVarint(binary.AppendVarint(buffer, expiresAt), d.lastWriteTimes[index])
 	}
-	if len(d.extensions) == 0 {
+	if len(d.extensions) == 0 && d.untrackedTime == 0 {
 		return buffer
 	}
-	return d.extensions.append(binary.AppendVarint(buffer, extensionsMarker))
+	return d.extensions.append(binary.AppendVarint(binary.AppendVarint(buffer, extensionsMarker), d.untrackedTime))
 }
 
-func (d *idempotencyDirectory) decode(encoded []byte) (err error) {
+func (d *idempotencyDirectory) decode(encoded []byte) error {
 	reader := wire.NewReader(encoded)
 	d.forgottenTime = reader.Varint()
 	d.requestKeyExpiry = reader.Varint()
 	for len(reader.Rest()) > 0 {
 		expiresAt := reader.Varint()
 		if expiresAt == extensionsMarker {
-			d.extensions, err = decodeExtensions(reader.Rest())
-			return err
+			d.untrackedTime = reader.Varint()
+			decoded, err := decodeExtensions(reader.Rest())
+			d.setExtensions(decoded)
+			return errors.Join(reader.Err(), err)
 		}
 		if count := len(d.expiries); count > 0 && expiresAt <= d.expiries[count-1] {
 			return fmt.Errorf("idempotency bucket %d is out of order: %w", expiresAt, wire.ErrMalformed)

@@ -6,82 +6,107 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
 )
 
-// Both constants are part of the log format.
-const (
-	// maxObservedStep is the longest step of log time that ages idempotency records. It exceeds the time between the
-	// entries of an idle leader. A longer step may be an outage, but also a reboot under clocks that are ahead.
-	maxObservedStep = 15 * time.Second
-	// maxExtensionCount bounds the extensions of a group. Of more, those that end first are dropped.
-	maxExtensionCount = 256
-)
+// maxObservedStep is the longest step of log time, and the longest time between two steps of a move, that ages
+// idempotency records. It exceeds the time between the entries of an idle leader. A longer step may be an outage, but
+// also a reboot under clocks that are ahead. It is part of the log format.
+const maxObservedStep = 15 * time.Second
 
-// extension postpones the expiry of the idempotency records that were live before an unobserved step of log time.
-// It is immutable.
+// extendedBucket overrides the stored expiry of the records of one bucket.
+type extendedBucket struct {
+	expiresAt int64
+	// endTime is the effective expiry, which is at least expiresAt.
+	endTime int64
+	// lastWriteTime includes the unobserved steps of log time since the write.
+	lastWriteTime int64
+}
+
+// extension lists the buckets whose records in span are live, whatever their stored expiry.
 //
-// It must never apply to a record that has expired, because only some replicas may have removed that record. So an
-// extension that comes with a move is limited to the moved span.
+// Invariant: a record that has expired never becomes live again. Only some replicas may have removed it, and its
+// idempotency key may have a newer record. So a bucket is added only before its stored expiry, and the extensions of a
+// span that moves replace those of the target.
 type extension struct {
 	span keyspace.Span
-	// expiries has the buckets of the records in ascending order, and is not empty.
-	expiries []int64
-	// delay is the sum of that step and all later unobserved ones, in milliseconds.
-	delay int64
+	// buckets is ordered by expiresAt.
+	buckets []extendedBucket
+	// moveTime is the log time of the last step of span's move, or 0 if it does not move. During a move, buckets end only
+	// at such a step and only at the target, so the source supplies every record that is live at the target.
+	moveTime int64
 }
 
-func (e extension) getEndTime() int64 { return e.expiries[len(e.expiries)-1] + e.delay }
-
-func (e extension) hasBucket(expiresAt int64) bool {
-	_, found := slices.BinarySearch(e.expiries, expiresAt)
-	return found
+func (e *extension) findBucket(expiresAt int64) (index int, found bool) {
+	return slices.BinarySearchFunc(e.buckets, expiresAt, func(b extendedBucket, expiresAt int64) int {
+		return cmp.Compare(b.expiresAt, expiresAt)
+	})
 }
 
-// covers reports whether e keeps every record for at least as long as other does.
-func (e extension) covers(other extension) bool {
-	return e.delay >= other.delay && e.span.Covers(other.span) &&
-		!slices.ContainsFunc(other.expiries, func(expiresAt int64) bool { return !e.hasBucket(expiresAt) })
-}
-
-// extensions is ordered by end time. It is immutable, because checkpoints and fetches read it without the mutex.
+// extensions has disjoint spans in ascending order. It is immutable, because checkpoints and fetches read it without
+// the mutex.
 type extensions []extension
 
-// getDelay returns the milliseconds for which the record under storageKey outlives expiresAt, its stored expiry.
-func (x extensions) getDelay(storageKey []byte, expiresAt int64) (delay int64) {
+// getEndTime returns the effective expiry of the record under storageKey, or 0 if that is expiresAt, its stored expiry.
+func (x extensions) getEndTime(storageKey []byte, expiresAt int64) int64 {
 	if len(x) == 0 || storageKey[0] != namespaceIdempotency {
 		return 0
 	}
 	key := getUserKey(storageKey)
-	for _, e := range x {
-		if e.delay > delay && e.hasBucket(expiresAt) && e.span.Contains(key) {
-			delay = e.delay
+	index := sort.Search(len(x), func(index int) bool { return bytes.Compare(x[index].span.Start, key) > 0 }) - 1
+	if index >= 0 && x[index].span.Contains(key) {
+		if bucketIndex, found := x[index].findBucket(expiresAt); found {
+			return x[index].buckets[bucketIndex].endTime
 		}
 	}
-	return delay
+	return 0
 }
 
-// withAdded returns x with added, and without the extensions that it covers.
-func (x extensions) withAdded(added extension) extensions {
-	if slices.ContainsFunc(x, func(e extension) bool { return e.covers(added) }) {
-		return x
+// selectSpan returns extensions that cover exactly span. Those for the gaps of x have no buckets.
+func (x extensions) selectSpan(span keyspace.Span) (selected extensions) {
+	for _, e := range x {
+		e.span = e.span.Intersect(span)
+		if e.span.IsEmpty() {
+			continue
+		}
+		if !bytes.Equal(span.Start, e.span.Start) {
+			selected = append(selected, extension{span: keyspace.Span{Start: span.Start, End: e.span.Start}})
+		}
+		selected = append(selected, e)
+		if bytes.Equal(span.End, e.span.End) {
+			return selected
+		}
+		span.Start = e.span.End
 	}
-	x = append(slices.DeleteFunc(slices.Clone(x), added.covers), added)
-	slices.SortStableFunc(x, func(a, b extension) int { return cmp.Compare(a.getEndTime(), b.getEndTime()) })
-	return x[max(len(x)-maxExtensionCount, 0):]
+	return append(selected, extension{span: span})
+}
+
+// replaceSpan returns x with replacement, a result of selectSpan, instead of its own extensions of that span.
+func (x extensions) replaceSpan(replacement extensions) (result extensions) {
+	if start := replacement[0].span.Start; len(start) > 0 {
+		result = x.selectSpan(keyspace.Span{End: start})
+	}
+	result = append(result, replacement...)
+	if end := replacement[len(replacement)-1].span.End; len(end) > 0 {
+		result = append(result, x.selectSpan(keyspace.Span{Start: end})...)
+	}
+	return result
 }
 
 func (x extensions) append(buffer []byte) []byte {
 	for _, e := range x {
 		buffer = wire.AppendBytes(wire.AppendBytes(buffer, e.span.Start), e.span.End)
-		buffer = binary.AppendUvarint(binary.AppendVarint(buffer, e.delay), uint64(len(e.expiries)))
-		for _, expiresAt := range e.expiries {
-			buffer = binary.AppendVarint(buffer, expiresAt)
+		buffer = binary.AppendUvarint(binary.AppendVarint(buffer, e.moveTime), uint64(len(e.buckets)))
+		for _, b := range e.buckets {
+			buffer = binary.AppendVarint(binary.AppendVarint(buffer, b.expiresAt), b.endTime)
+			buffer = binary.AppendVarint(buffer, b.lastWriteTime)
 		}
 	}
 	return buffer
@@ -90,12 +115,12 @@ func (x extensions) append(buffer []byte) []byte {
 // decodeExtensions returns extensions that do not alias encoded.
 func decodeExtensions(encoded []byte) (decoded extensions, err error) {
 	for reader := wire.NewReader(bytes.Clone(encoded)); len(reader.Rest()) > 0; {
-		e := extension{span: keyspace.Span{Start: reader.Bytes(), End: reader.Bytes()}, delay: reader.Varint()}
+		e := extension{span: keyspace.Span{Start: reader.Bytes(), End: reader.Bytes()}, moveTime: reader.Varint()}
 		for count := reader.Uvarint(); count > 0 && reader.Err() == nil; count-- {
-			e.expiries = append(e.expiries, reader.Varint())
+			e.buckets = append(e.buckets, extendedBucket{reader.Varint(), reader.Varint(), reader.Varint()})
 		}
-		if reader.Err() != nil || len(e.expiries) == 0 {
-			return nil, fmt.Errorf("extension %d is truncated or has no bucket: %w", len(decoded), wire.ErrMalformed)
+		if reader.Err() != nil {
+			return nil, fmt.Errorf("extension %d is truncated: %w", len(decoded), wire.ErrMalformed)
 		}
 		decoded = append(decoded, e)
 	}
@@ -109,35 +134,178 @@ type expiryRule struct {
 }
 
 func (r expiryRule) hasExpired(storageKey []byte, record *cache.Record) bool {
-	return isExpired(record, r.logTime) && isExpired(record, r.logTime-r.extensions.getDelay(storageKey, record.ExpiresAt))
+	return isExpired(record, r.logTime) && r.extensions.getEndTime(storageKey, record.ExpiresAt) == 0
 }
 
 func (h *transferableState) getExpiryRule() expiryRule {
 	return expiryRule{logTime: h.logTime, extensions: h.idempotency.extensions}
 }
 
+func (h *transferableState) canExtendRecords() bool {
+	return h.settings != nil && h.settings.ClusterVersion >= version.Cluster3
+}
+
 // advanceLogTime raises the log time to now, unless it is higher.
 func (h *transferableState) advanceLogTime(now int64) {
-	step := now - h.logTime
-	if step > maxObservedStep.Milliseconds() && h.settings != nil && h.settings.ClusterVersion >= version.Cluster3 {
+	if step := now - h.logTime; step > maxObservedStep.Milliseconds() && h.canExtendRecords() {
 		h.idempotency.extendRecords(h.logTime, step)
 	}
 	h.logTime = max(h.logTime, now)
 }
 
+// setExtensions stores x without its empty extensions, and joins adjacent ones that are otherwise equal.
+func (d *idempotencyDirectory) setExtensions(x extensions) {
+	d.extensions = nil
+	d.extendedExpiries = nil
+	d.nextEndTime = 0
+	for _, e := range x {
+		if len(e.buckets) == 0 {
+			continue
+		}
+		if count := len(d.extensions); count > 0 {
+			last := &d.extensions[count-1]
+			if bytes.Equal(last.span.End, e.span.Start) && last.moveTime == e.moveTime && slices.Equal(last.buckets, e.buckets) {
+				last.span.End = e.span.End
+				continue
+			}
+		}
+		d.extensions = append(d.extensions, e)
+		for _, b := range e.buckets {
+			if index, found := slices.BinarySearch(d.extendedExpiries, b.expiresAt); !found {
+				d.extendedExpiries = slices.Insert(d.extendedExpiries, index, b.expiresAt)
+			}
+			if e.moveTime == 0 && (d.nextEndTime == 0 || b.endTime < d.nextEndTime) {
+				d.nextEndTime = b.endTime
+			}
+		}
+	}
+}
+
+// updateExtensions calls update with a copy of each extension and each gap in span, and stores the results.
+func (d *idempotencyDirectory) updateExtensions(span keyspace.Span, update func(*extension)) {
+	selected := d.extensions.selectSpan(keyspace.Span{Start: bytes.Clone(span.Start), End: bytes.Clone(span.End)})
+	for index := range selected {
+		selected[index].buckets = slices.Clone(selected[index].buckets)
+		update(&selected[index])
+	}
+	d.setExtensions(d.extensions.replaceSpan(selected))
+}
+
+// addLiveBuckets adds to e the buckets whose stored expiry is after logTime.
+func (d *idempotencyDirectory) addLiveBuckets(e *extension, logTime int64) {
+	for index, expiresAt := range d.expiries {
+		if expiresAt <= logTime {
+			continue
+		}
+		bucketIndex, found := e.findBucket(expiresAt)
+		if !found {
+			e.buckets = slices.Insert(e.buckets, bucketIndex, extendedBucket{expiresAt: expiresAt, endTime: expiresAt})
+		}
+		e.buckets[bucketIndex].lastWriteTime = max(e.buckets[bucketIndex].lastWriteTime, d.lastWriteTimes[index])
+	}
+}
+
+func (d *idempotencyDirectory) removeEndedBuckets(e *extension, logTime int64) {
+	e.buckets = slices.DeleteFunc(e.buckets, func(b extendedBucket) bool {
+		if b.endTime <= logTime {
+			d.forgottenTime = max(d.forgottenTime, b.lastWriteTime)
+		}
+		return b.endTime <= logTime
+	})
+}
+
 // extendRecords keeps a step of log time from logTime on from aging any record.
 func (d *idempotencyDirectory) extendRecords(logTime, step int64) {
-	if d.forgottenTime > 0 {
-		d.forgottenTime += step
+	addStep := func(time *int64) {
+		if *time > 0 {
+			*time += step
+		}
 	}
-	if d.requestKeyExpiry > logTime {
-		d.requestKeyExpiry += step
+	addStep(&d.forgottenTime)
+	addStep(&d.untrackedTime)
+	d.updateExtensions(keyspace.Span{}, func(e *extension) {
+		d.addLiveBuckets(e, logTime)
+		addStep(&e.moveTime)
+		for index := range e.buckets {
+			addStep(&e.buckets[index].endTime)
+			addStep(&e.buckets[index].lastWriteTime)
+		}
+	})
+}
+
+// raiseRetention gives the records that are live at logTime the retention next instead of previous.
+func (d *idempotencyDirectory) raiseRetention(previous, next time.Duration, logTime int64) {
+	if logTime-d.untrackedTime <= (previous + maxAttemptDelay).Milliseconds() {
+		d.endRetention(previous, logTime)
+		return
 	}
-	d.extensions = slices.Clone(d.extensions)
-	for index := range d.extensions {
-		d.extensions[index].delay += step
+	d.forgottenTime = max(d.forgottenTime, d.untrackedTime)
+	d.updateExtensions(keyspace.Span{}, func(e *extension) {
+		d.addLiveBuckets(e, logTime)
+		for index, b := range e.buckets {
+			e.buckets[index].endTime = max(b.endTime, b.lastWriteTime+(next+maxAttemptDelay).Milliseconds()+1)
+		}
+	})
+	clear(d.lastWriteTimes) // They are in the extensions, or in forgottenTime.
+}
+
+// beginMove keeps the records of span that are live at logTime until [idempotencyDirectory.updateMoves] ends them.
+func (d *idempotencyDirectory) beginMove(span keyspace.Span, logTime int64) {
+	d.updateExtensions(span, func(e *extension) {
+		d.addLiveBuckets(e, logTime)
+		e.moveTime = cmp.Or(e.moveTime, logTime)
+	})
+}
+
+// updateMoves ages the records of the spans whose moves have ended in owners, or have received an import by effect.
+// After a deletion it removes the extensions that contain no stored key.
+func (d *idempotencyDirectory) updateMoves(owners *ownership.State, effect *ownership.Effect, logTime int64) {
+	isStored := func(state *ownership.SpanState) bool { return state.Phase != ownership.Absent }
+	var updated extensions
+	for _, whole := range d.extensions {
+		if whole.moveTime == 0 {
+			if effect.Action != ownership.ActionDelete || slices.ContainsFunc(owners.FindOverlapping(whole.span), isStored) {
+				updated = append(updated, whole)
+			}
+			continue
+		}
+		for _, state := range owners.FindOverlapping(whole.span) {
+			e := whole
+			e.span = e.span.Intersect(state.Span)
+			switch {
+			case !isStored(state):
+				continue
+			case state.Phase == ownership.Owned:
+				d.advanceMove(&e, logTime)
+				d.endMove(&e)
+			case state.Phase == ownership.Importing && effect.Action == ownership.ActionImport && state.Overlaps(effect.Span):
+				d.advanceMove(&e, logTime)
+			}
+			updated = append(updated, e)
+		}
 	}
-	if firstLive, _ := slices.BinarySearch(d.expiries, logTime+1); firstLive < len(d.expiries) {
-		d.extensions = d.extensions.withAdded(extension{expiries: slices.Clone(d.expiries[firstLive:]), delay: step})
+	d.setExtensions(updated)
+}
+
+// advanceMove ages the records of e by the time since the last step of its move, unless that exceeds maxObservedStep.
+func (d *idempotencyDirectory) advanceMove(e *extension, logTime int64) {
+	e.buckets = slices.Clone(e.buckets)
+	if step := logTime - e.moveTime; step > maxObservedStep.Milliseconds() {
+		for index := range e.buckets {
+			e.buckets[index].endTime += step
+		}
 	}
+	e.moveTime = logTime
+	d.removeEndedBuckets(e, logTime)
+}
+
+// endMove removes the buckets of e that end at their stored expiry, so that a move without a stall leaves no extension.
+func (d *idempotencyDirectory) endMove(e *extension) {
+	e.moveTime = 0
+	e.buckets = slices.DeleteFunc(e.buckets, func(b extendedBucket) bool {
+		if b.endTime == b.expiresAt {
+			d.addBucket(b.expiresAt, b.lastWriteTime)
+		}
+		return b.endTime == b.expiresAt
+	})
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"strconv"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 )
 
 func TestStepOfLogTimeAgesNoIdempotencyRecord(t *testing.T) {
@@ -52,14 +54,89 @@ func TestStepOfLogTimeExpiresRecordsBeforeClusterVersion3(t *testing.T) {
 	require.Equal(t, "2", string(r.write(newIdempotentIncrement(1, "order", 0)).Value))
 }
 
-func TestNumberOfExtensionsIsBounded(t *testing.T) {
+func TestRecordSurvivesAnyNumberOfSteps(t *testing.T) {
 	r := newReplicaWithRetention(t, 1, time.Minute)
-	for index := range maxExtensionCount + 1 {
+	for index := range 300 {
 		r.write(newIdempotentIncrement(1, strconv.Itoa(index), 0))
 		r.stepTime(time.Hour)
 	}
-	require.Len(t, r.state.idempotency.extensions, maxExtensionCount)
-	require.Equal(t, "2", string(r.write(newIdempotentIncrement(1, "1", 0)).Value))
+	require.Equal(t, "1", string(r.write(newIdempotentIncrement(1, "0", 0)).Value))
+	require.Len(t, r.state.idempotency.extensions, 1)
+}
+
+func TestRecordsSurviveManyMovesAfterAnOutage(t *testing.T) {
+	source := newReplicaWithRetention(t, 1, time.Minute)
+	target := newReplicaWithRetention(t, 2, time.Minute)
+	orders := make([]wire.Operation, 400)
+	for index := range orders {
+		orders[index] = newIdempotentIncrement(1, "order", 0)
+		orders[index].Key = []byte(strconv.Itoa(index))
+		source.write(orders[index])
+	}
+	source.stepTime(time.Hour)
+	target.stepTime(time.Hour)
+	for index, order := range orders {
+		moveSpan(source, target, keyspace.KeySpan(order.Key), keyspace.Generation(index+2))
+	}
+	for _, order := range orders {
+		require.Equal(t, "1", string(target.write(order).Value))
+	}
+}
+
+// newReplicaCreatedAtVersion3 returns the owner of all keys, which has had cluster version 3 before its first route.
+func newReplicaCreatedAtVersion3(t *testing.T, retention time.Duration) *testReplica {
+	r := newReplicaWithRetention(t, 2, retention)
+	r.applyRoute(keyspace.Route{Generation: 1, Group: 2})
+	return r
+}
+
+func TestRaisedRetentionAppliesToLiveRecords(t *testing.T) {
+	r := newReplicaCreatedAtVersion3(t, 10*time.Second)
+	for index := range 60 {
+		r.advanceTime(time.Second)
+		r.write(newIdempotentIncrement(1, strconv.Itoa(index), 0))
+	}
+	r.commit(EncodeSettings(Settings{Revision: 2, IdempotencyRetention: time.Hour}))
+	for age := 9 * time.Second; age < time.Hour; age += 10 * time.Second {
+		r.requireStatus(wire.StatusOK, newIdempotentIncrement(1, age.String(), age))
+		require.Equal(t, "60", string(r.write(newIdempotentIncrement(1, "59", age)).Value))
+		r.requireStatus(wire.StatusRetentionExceeded, newIdempotentIncrement(1, "0", age+50*time.Second))
+		r.advanceTime(10 * time.Second)
+	}
+}
+
+func TestOutageAfterARaisedRetentionRefusesNothingIfNoRecordHasExpired(t *testing.T) {
+	r := newReplicaCreatedAtVersion3(t, 5*time.Second)
+	r.write(newIdempotentIncrement(1, "other", 0))
+	r.commit(EncodeSettings(Settings{Revision: 2, IdempotencyRetention: 24 * time.Hour}))
+	r.advanceTime(70 * time.Second)
+	r.stepTime(time.Hour)
+	r.requireStatus(wire.StatusOK, newIdempotentIncrement(1, "order", time.Hour))
+}
+
+// The step is a reboot under fast clocks in the first history, where "order" has applied and must be refused. It is an
+// outage in the second, at whose start the first attempt of "order" was lost. The states and the requests are equal.
+func TestOutageAfterARaisedRetentionRefusesNoLaterFirstAttempt(t *testing.T) {
+	var states [][]byte
+	var statuses []wire.Status
+	for _, earlierOrder := range []string{"order", "other"} {
+		r := newReplicaCreatedAtVersion3(t, 5*time.Second)
+		r.write(newIdempotentIncrement(1, earlierOrder, 0))
+		r.advanceTime(20 * time.Minute)
+		r.commit(EncodeSettings(Settings{Revision: 2, IdempotencyRetention: 24 * time.Hour}))
+		r.stepTime(20 * time.Minute)
+		r.writeCheckpoint()
+		require.Zero(t, r.countStoredKeys(namespaceIdempotency))
+		states = append(states, r.state.encode())
+		statuses = append(statuses, r.write(newIdempotentIncrement(1, "order", 20*time.Minute)).Status)
+	}
+	require.Equal(t, states[0], states[1])
+	require.Equal(t, wire.StatusRetentionExceeded, statuses[0])
+	var violation error
+	if statuses[1] != wire.StatusOK {
+		violation = fmt.Errorf("the write has status %s", statuses[1])
+	}
+	knownbug.ExpectFailure(t, "outage-refuses-within-retention", "retention_exceeded", violation)
 }
 
 func TestBackupHoldsExtendedIdempotencyRecords(t *testing.T) {

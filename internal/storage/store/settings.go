@@ -74,16 +74,30 @@ func (h *transferableState) updateSettings(next *Settings, mayHaveRecords bool) 
 		return
 	}
 	next.ClusterVersion = max(next.ClusterVersion, h.settings.ClusterVersion)
-	if mayHaveRecords && next.IdempotencyRetention > h.settings.IdempotencyRetention {
-		h.idempotency.endRetention(h.settings.IdempotencyRetention, h.logTime)
-	}
+	previous := h.settings
 	h.settings = next
+	if !mayHaveRecords {
+		return
+	}
+	if h.canExtendRecords() && previous.ClusterVersion < version.Cluster3 {
+		h.idempotency.untrackedTime = h.logTime
+	}
+	switch {
+	case next.IdempotencyRetention <= previous.IdempotencyRetention:
+	case h.canExtendRecords():
+		h.idempotency.raiseRetention(previous.IdempotencyRetention, next.IdempotencyRetention, h.logTime)
+	default:
+		h.idempotency.endRetention(previous.IdempotencyRetention, h.logTime)
+	}
 }
 
 // applyRestoreBounds applies the body of an entry of [EncodeRestoreBounds].
 func (s *state) applyRestoreBounds(body []byte) error {
 	reader := wire.NewReader(body)
 	s.revision = max(s.revision, min(reader.Uvarint(), MaxRaisedRevision))
+	if s.canExtendRecords() {
+		s.idempotency.untrackedTime = s.logTime
+	}
 	if len(reader.Rest()) > 0 {
 		retention := time.Duration(reader.Varint())
 		token := wire.FencingToken{Job: wire.RestoreJob, Epoch: reader.Uvarint()}

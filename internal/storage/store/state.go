@@ -129,7 +129,9 @@ func (h *transferableState) encodeReleaseRecord(span keyspace.Span) []byte {
 	if h.settings.ClusterVersion >= version.Cluster3 {
 		record = appendSection(record, sectionSettings, h.settings.append(nil))
 	}
-	record = h.appendSections(record, h.sessions.AppendSpan(nil, span))
+	released := *h
+	released.idempotency.setExtensions(h.idempotency.extensions.selectSpan(span))
+	record = released.appendSections(record, h.sessions.AppendSpan(nil, span))
 	if !h.transactions.HasVersion3 || h.transactions.CanMove(span) {
 		return h.appendLastSections(record, h.transactions.AppendSpan(nil, span))
 	}
