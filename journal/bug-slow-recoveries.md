@@ -10,7 +10,10 @@ Models that ran chaos tests recorded four delays without their causes.
 | [Three sources of handoffs stalled for 45 s](fan-in.md#what-the-runs-found) | Not shown. It did not recur after the two fixes named there |
 
 **The port conflict.** `scenarios/chaos.yaml` ran on three groups, while another program held one group's ports, each from its node's next
-exit, until second 75. Operations failed until second 150. `workload run` starts a killed node once, and a node whose port is in use exits. So the three nodes stayed
+exit, until second 75. Operations failed until second 150. `workload run` started a killed node once, and a node whose port is in use exits. So the three nodes stayed
 down until later faults selected them, at 93, 136 and 149 s. The failures ended about two seconds after the last, and the check passed.
 
-The cause is the test's lack of a supervisor, not the store. The fault injector is unchanged, because restarting every node that exits would hide crashes.
+**Fix.** The fault injector waits until a node's ports are free, and notes a long wait. It restarts no node that exits by itself, which would hide crashes,
+but notes one that is down at the end. That includes a node whose port is taken between the probe and its bind.
+
+**Test.** `TestKilledNodeRestartsAfterAPortConflict`.

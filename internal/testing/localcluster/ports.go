@@ -96,10 +96,8 @@ func listReservedPorts(directories []string) (existing []string, reserved map[in
 		}
 		existing = append(existing, directory)
 		for _, process := range cluster.Processes {
-			for _, address := range []string{process.Address, process.HTTPAddress, process.RelayAddress} {
-				if parsed, err := netip.ParseAddrPort(address); err == nil {
-					reserved[int(parsed.Port())] = true
-				}
+			for _, port := range process.listPorts() {
+				reserved[port] = true
 			}
 		}
 	}
@@ -143,6 +141,32 @@ func checkRequestedPorts(basePort, portCount int) error {
 		}
 	}
 	return nil
+}
+
+// CheckPorts returns an error if the named process has exited, and could not bind one of its ports.
+func (c *Cluster) CheckPorts(name string) error {
+	process, err := c.FindProcess(name)
+	if err != nil {
+		return err
+	}
+	if pid, err := c.getRunningPID(process); err != nil || pid != 0 {
+		return err
+	}
+	for _, port := range process.listPorts() {
+		if err := probePort(port); err != nil {
+			return fmt.Errorf("bind %s: %w", formatAddress(port), err)
+		}
+	}
+	return nil
+}
+
+func (p *Process) listPorts() (ports []int) {
+	for _, address := range []string{p.Address, p.HTTPAddress, p.RelayAddress} {
+		if parsed, err := netip.ParseAddrPort(address); err == nil {
+			ports = append(ports, int(parsed.Port()))
+		}
+	}
+	return ports
 }
 
 // probePort binds port as a listener would. It excludes forks, because a child would hold the socket

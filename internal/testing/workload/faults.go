@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -24,6 +26,8 @@ const (
 	targetPollInterval = 5 * time.Millisecond
 	// wipeReportDelay is how long the status may still show a wiped replica as a voter.
 	wipeReportDelay = 3 * time.Second
+	// portGracePeriod is how long a port may be in use without a note: an exiting process still closes its sockets.
+	portGracePeriod = time.Second
 )
 
 // injector fires a scenario's faults. A process has one fault at a time, and a group never loses a
@@ -34,7 +38,10 @@ type injector struct {
 
 	mutex   sync.Mutex
 	fired   []result.Fault
+	notes   []string
 	faulted map[string]bool
+	// restarted holds the processes that must be running at the end, because the injector has started them.
+	restarted map[string]bool
 	// wipedUntil holds, in run time, until when each group counts as having a wiped replica.
 	wipedUntil map[keyspace.GroupID]time.Duration
 }
@@ -45,17 +52,53 @@ type affectedProcess struct {
 	group keyspace.GroupID
 }
 
-// injectFaults returns the fired faults once ctx has ended and all of them are undone.
-func injectFaults(ctx context.Context, r *run) []result.Fault {
+// injectFaults returns the fired faults, and notes on processes that stayed down, once ctx has ended and all
+// faults are undone.
+func injectFaults(ctx context.Context, r *run) (faults []result.Fault, notes []string) {
 	in := &injector{
 		run: r, fired: []result.Fault{}, faulted: map[string]bool{}, wipedUntil: map[keyspace.GroupID]time.Duration{},
+		restarted: map[string]bool{},
 	}
 	for index, fault := range r.scenario.Faults {
 		random := r.scenario.NewRandom(purposeFaults - uint64(index))
 		in.working.Go(func() { r.repeat(ctx, fault.Period, func() { in.fire(ctx, fault, random) }) })
 	}
 	in.working.Wait()
-	return in.fired
+	for _, name := range slices.Sorted(maps.Keys(in.restarted)) {
+		if isRunning, err := r.target.Local.IsRunning(name); err == nil && !isRunning {
+			in.addNote(name + " has exited since its last restart; see its log.")
+		}
+	}
+	return in.fired, in.notes
+}
+
+func (in *injector) addNote(note string) {
+	in.mutex.Lock()
+	defer in.mutex.Unlock()
+	in.notes = append(in.notes, note)
+}
+
+// restartProcess starts the named process once its ports are free. It would otherwise exit, and stay down.
+func (in *injector) restartProcess(ctx context.Context, name string) error {
+	local := in.run.target.Local
+	dueAt := in.run.getElapsed()
+	isLate := false
+	for err := local.CheckPorts(name); errors.Is(err, syscall.EADDRINUSE); err = local.CheckPorts(name) {
+		if !isLate && in.run.getElapsed() > dueAt+portGracePeriod {
+			isLate = true
+			note := fmt.Sprintf("The restart of %s at %.0f s had to wait for a port: %v.", name, dueAt.Seconds(), err)
+			in.addNote(note)
+			in.run.options.Progress(note)
+		}
+		if isLate && ctx.Err() != nil {
+			return fmt.Errorf("restart %s: %w", name, err)
+		}
+		time.Sleep(targetPollInterval)
+	}
+	in.mutex.Lock()
+	in.restarted[name] = true
+	in.mutex.Unlock()
+	return local.Restart(name)
 }
 
 // repeat calls action at each time of period. It omits a time that action overran by a whole period.
@@ -123,9 +166,10 @@ func (in *injector) injectAndUndo(
 		return nil
 	}
 	local := in.run.target.Local
+	restart := func(name string) error { return in.restartProcess(ctx, name) }
 	steps := map[scenario.FaultAction][2]func(string) error{
-		scenario.Kill: {local.Kill, local.Restart}, scenario.Terminate: {local.Terminate, local.Restart},
-		scenario.Wipe:  {local.Wipe, local.Restart},
+		scenario.Kill: {local.Kill, restart}, scenario.Terminate: {local.Terminate, restart},
+		scenario.Wipe:  {local.Wipe, restart},
 		scenario.Pause: {local.Pause, local.Resume}, scenario.Isolate: {local.Isolate, local.Heal},
 	}[fault.Action]
 	err := applyToAll(steps[0], processes)

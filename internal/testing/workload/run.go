@@ -272,11 +272,12 @@ func (r *run) play(ctx context.Context) *Output {
 		generator.thread.executor.Submit(generator.pump)
 	}
 	var background sync.WaitGroup
+	var faultNotes []string
 	running, stop := context.WithCancel(ctx)
 	background.Go(func() { r.followSeconds(running) })
 	if r.observer != nil {
 		background.Go(func() { r.observer.follow(running) })
-		background.Go(func() { output.Faults = injectFaults(running, r) })
+		background.Go(func() { output.Faults, faultNotes = injectFaults(running, r) })
 		for index, changes := range r.scenario.RouteChanges {
 			background.Go(func() { r.changeRoutes(running, changes, r.scenario.NewRandom(purposeRouteChanges-uint64(index))) })
 		}
@@ -286,6 +287,7 @@ func (r *run) play(ctx context.Context) *Output {
 	coresUsed := float64(r.pool.platform.CPUTime()-cpuBefore) / float64(r.getElapsed())
 	stop()
 	background.Wait()
+	output.Notes = append(output.Notes, faultNotes...)
 	if r.observer != nil {
 		r.observer.summarize(ctx, output.Document)
 	}

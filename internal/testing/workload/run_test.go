@@ -312,6 +312,36 @@ func testInterruption(t *testing.T, target Target) {
 	}
 }
 
+// The node is down and its port is taken before the run, so the fault's restart always meets the conflict.
+func TestKilledNodeRestartsAfterAPortConflict(t *testing.T) {
+	t.Parallel()
+	target := startTarget(t, localcluster.Options{Groups: 1, NoAutoSplit: true})
+	node, err := target.Local.FindProcess("node-1-1")
+	require.NoError(t, err)
+	require.NoError(t, target.Local.Kill(node.Name))
+	var listener net.Listener
+	require.Eventually(t, func() bool {
+		listener, err = net.Listen("tcp", node.HTTPAddress)
+		return err == nil
+	}, time.Minute, time.Millisecond)
+	defer func() { _ = listener.Close() }()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	played := parseScenario(t, mixedScenario+"faults: [{at: 0s, action: kill, target: all_nodes}]", time.Minute)
+	output, err := Run(ctx, target, played, Options{SkipSetUp: true, Progress: func(line string) {
+		if strings.Contains(line, node.HTTPAddress) {
+			_ = listener.Close()
+		}
+		if isRunning, _ := target.Local.IsRunning(node.Name); isRunning {
+			cancel()
+		}
+	}})
+	require.ErrorIs(t, err, context.Canceled, "the node was not started")
+	require.Empty(t, output.Faults[0].Error)
+	require.Contains(t, strings.Join(output.Notes, "\n"), node.HTTPAddress)
+	require.NotContains(t, strings.Join(output.Notes, "\n"), "has exited")
+}
+
 func testFullCrash(t *testing.T, target Target) {
 	// The final reads of the check verify the writes that were acknowledged just before the crash.
 	content := strings.Replace(mixedScenario, "ttl: 100ms", "ttl: 1h", 1) +
