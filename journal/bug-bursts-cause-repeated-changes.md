@@ -1,13 +1,24 @@
 # bursts-cause-repeated-changes
 
 - **Found by** a model that reviewed the two tests that 78f67f5 had loosened.
-- **Symptom.** Of 300 simulated series of bursts, 281 caused one change. In six, a single burst caused two or three, where the manual says one.
-  In seed 67, a route moved from group 2 to 1 and back. `TestRandomBurstsCauseFewChangesAndNoReversal` accepts both: it allows four changes, and
-  takes only a merge for a reversal.
-- **Cause.** A steep ramp is sized when it passes the watermark, and then outgrows its targets. Nothing remembers a route's former group.
-- **Failed attempt.** The throughput of a source can exceed its load after a change, and raises the assumed capacity of the targets. Limiting it
-  to the load changed neither the number of changes nor the large moves in 1,000 seeds.
-- **Tests.** `TestBurstCausesAtMostOneSplit` and `TestBurstsMoveNoRouteBack` are expected to fail.
+- **Symptom.** In 1,500 simulated series of bursts, six moved a route back to its former group. In others a group gave load away and received
+  some 10 ms later. In 20, one burst caused changes in several rounds.
+- **Causes.** A moved route's load is reserved on its target for 1.5 s. If its next burst was lower, the rest of the reservation looked like other load,
+  so a hot key that was alone on its group moved beside other routes, and later back. And a relief removes the rise from its source's
+  history, so that group no longer seemed to share the burst.
+- **Fix.** A route's own reservation moves with it. During an overload's first 600 ms, a group that needed relief within 600 ms is no target.
+- **Result.** No series has a reversal. One change suffices in 1,452 instead of 1,408, with no more slow intervals.
+- **Tests.** `TestBurstsMoveNoRouteBack`. `TestRandomBurstsCauseFewChangesAndNoReversal` has the same assertion for every seed.
+- **Cost.** A relieved group's room is unused for up to 600 ms.
+
+## Still open
+
+In 13 series one burst still causes changes in several rounds: it overloads two groups, or outgrows its first relief. `TestBurstCausesAtMostOneSplit` expects both.
+
+| Attempt | Result (simulated) |
+| --- | --- |
+| A group that has received load within 600 ms is no target either | Four series remain. But of two groups under one step, the second is relieved after 620 ms (`TestStepOnTwoGroupsRelievesBothWithin100Ms`), and the storm's test fails. That step begins like a burst, so no policy satisfies both |
+| The source's throughput counts only up to its load | No difference in 1,000 seeds |
 
 ## The loosened tests
 

@@ -48,11 +48,14 @@ func (r *round) findLimit(source *groupState) Reason {
 	switch {
 	case r.view.IsPaused():
 		return SkipPaused
-	case source.outgoingCount >= 4*r.MaxHandoffs: // Any of three replicas exports, and cheaply.
+	case source.outgoingCount >= r.getMaxSourceHandoffs():
 		return SkipHandoffLimit
 	}
 	return ""
 }
+
+// getMaxSourceHandoffs exceeds the limit of a target, because any of three replicas exports, and cheaply.
+func (s *Settings) getMaxSourceHandoffs() int { return 4 * s.MaxHandoffs }
 
 // getAge returns the time since the route's last change. A change time in the far future, from a wrong
 // clock, counts as long ago.

@@ -136,8 +136,10 @@ func (p *reliefPlanner) skipOrMoveRoute(route routeLoad, skipReason Reason) {
 	if skipReason == SkipIncompleteEvidence || canAwaitBudget || !p.canMoveWhole(route) {
 		return
 	}
-	if group := p.selectGroup(route.load); group != p.source.id {
-		p.commit(route, []Piece{{Span: route.Span, Group: group, Load: route.load}}, p.reason)
+	// The route's own reservation is no other load on the source, from which a move would separate it.
+	load := route.load + p.source.getUnreportedLoad(route.Span)
+	if group := p.selectGroup(load); group != p.source.id {
+		p.commit(route, []Piece{{Span: route.Span, Group: group, Load: load}}, p.reason)
 	}
 }
 

@@ -111,8 +111,15 @@ func (g *groupEvidence) release(span keyspace.Span) {
 // getProjectedLoad returns the load that the group will have once the handoffs in flight have ended.
 func (g *groupEvidence) getProjectedLoad(now time.Duration) float64 {
 	g.reservations = slices.DeleteFunc(g.reservations, func(r reservation) bool { return r.expiresAt <= now })
-	load := g.forecast.level
+	return g.forecast.level + g.getUnreportedLoad(keyspace.Span{})
+}
+
+// getUnreportedLoad returns the load of the reservations that overlap span, less what the group reports of it.
+func (g *groupEvidence) getUnreportedLoad(span keyspace.Span) (load float64) {
 	for _, reserved := range g.reservations {
+		if !reserved.span.Overlaps(span) {
+			continue
+		}
 		reported := g.forecast.current.average(func(window *loadWindow) (sum float64) {
 			for _, part := range window.parts {
 				if part.route.Overlaps(reserved.span) {

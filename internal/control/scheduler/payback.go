@@ -52,7 +52,7 @@ func (r *round) settleAccount(source *groupState) {
 
 // canAffordMove reports whether the source's account permits a move of route.
 func (p *reliefPlanner) canAffordMove(route routeLoad) bool {
-	if !p.isMinor(route) {
+	if !p.isMinor(route) || p.outweighsThroughput(route) {
 		return true
 	}
 	// Without congestion a move only gains a margin, so it must gain the work that triggers a relief soon.
@@ -60,6 +60,15 @@ func (p *reliefPlanner) canAffordMove(route routeLoad) bool {
 	account := &p.source.account
 	isBatchOpen := account.debt == 0 && account.batchSize < max(p.MaxHandoffs/2, 2*account.cheapBatchSize)
 	return isBatchOpen && (gainsSoon || p.isCongested(p.source))
+}
+
+// outweighsThroughput reports whether moves of routes like route gain more than the most that they can cost, which is
+// all that the source serves. That holds if the source's excess, and the handoffs that it may run at once, both exceed
+// its capacity. Only new load counts: after a collapse of the estimate, every background route would qualify.
+func (p *reliefPlanner) outweighsThroughput(route routeLoad) bool {
+	f := &p.source.forecast
+	gain := min(f.level-p.source.capacity, route.getRise()*float64(p.getMaxSourceHandoffs()))
+	return f.isRising && gain >= p.source.capacity
 }
 
 // chargeMove adds the move of route to the source's account.

@@ -128,6 +128,7 @@ func (p *reliefPlanner) moveIfFitting(route routeLoad, sourceLoad, limit float64
 	if !found || !p.canMoveWhole(route) || !p.canAffordMove(route) {
 		return false
 	}
+	sourceLoad -= p.source.getUnreportedLoad(route.Span) // It would follow the route.
 	after := p.getOccupancy(best) + (route.load+route.extra)/p.capacity/best.speed
 	if after > min(limit, sourceLoad/p.capacity-p.MinUtilization) || route.load > p.getRoom(best, 1-p.MinUtilization) {
 		return false

@@ -44,7 +44,7 @@ func (p *reliefPlanner) selectTargets(movable float64, isRising bool) {
 			groupState: state, speed: min(1, state.nominalCapacity/p.source.nominalCapacity),
 			hasSimilarLoad: (sharesRise || !isRising) && !isFaster && p.isCongested(p.source),
 		}
-		if p.hasRoom(next) && (!sharesRise || !p.isFilledByBurst(next)) {
+		if p.hasRoom(next) && !p.isFilledByBurst(next, sharesRise) {
 			p.targets = append(p.targets, next)
 		}
 	}
@@ -56,12 +56,14 @@ func (p *reliefPlanner) selectTargets(movable float64, isRising bool) {
 	}
 }
 
-// isFilledByBurst reports whether a rise has taken next above the target utilization, and may still be a short burst.
-// Cuts for the little room that is left would follow every such burst, and serve none.
-func (p *reliefPlanner) isFilledByBurst(next target) bool {
+// isFilledByBurst reports whether a rise has overloaded next or taken it above the target utilization, and may still be
+// a short burst. Cuts for the little room that is left would follow every such burst, and serve none.
+func (p *reliefPlanner) isFilledByBurst(next target, sharesRise bool) bool {
 	isYoung := p.now.Monotonic-p.source.overloadedSince < p.TrendLength/2
-	hasRisen := next.forecast.getRise() > p.getTolerance()*next.capacity
-	return isYoung && hasRisen && p.getOccupancy(next) > p.TargetUtilization
+	// A relief removes the rise from the history, together with the replaced routes.
+	wasOverloaded := p.now.Monotonic-next.overloadedAt < p.TrendLength/2
+	hasRisen := sharesRise && next.forecast.getRise() > p.getTolerance()*next.capacity
+	return isYoung && (wasOverloaded || hasRisen && p.getOccupancy(next) > p.TargetUtilization)
 }
 
 func (p *reliefPlanner) compareTargets(a, b target) int {

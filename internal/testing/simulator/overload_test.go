@@ -76,9 +76,20 @@ func TestFloodOnManyRoutesOfOneGroupIsRelieved(t *testing.T) {
 	require.Zero(t, countFailures(document), "%v", document.Describe())
 }
 
-// Each hot route has 15% of the capacity, too little to be cut, so they move in batches.
+// Each hot route has 15% of the capacity, too little to be cut. Batches that start at four would take too long.
 func TestFloodOnSixtySmallRoutesFailsNoOperation(t *testing.T) {
 	t.Parallel()
+	require.NoError(t, checkFloodOnSixtyRoutes(t, true))
+}
+
+// The copies of the first routes keep the source at its limit of handoffs.
+func TestFloodOnSixtyFullRoutesFailsNoOperation(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "many-small-hot-routes-relieved-late", string(scheduler.SkipHandoffLimit),
+		checkFloodOnSixtyRoutes(t, false))
+}
+
+func checkFloodOnSixtyRoutes(t *testing.T, hasNoColdBytes bool) error {
 	const groupCount = 100
 	played, err := scenario.Parse("flood.yaml", fmt.Appendf(nil, `{duration: 6s, timeout: 1s,
   datasets: [{name: seats, key: "event/{n:04}/seat/{i:04}", instances: %d, count: 1000, presplit: true}],
@@ -86,12 +97,27 @@ func TestFloodOnSixtySmallRoutesFailsNoOperation(t *testing.T) {
 		60*groupCount), scenario.Scale{Rate: capacity})
 	require.NoError(t, err)
 	document := run(t, simulator.Config{
-		Scenario: played, GroupCount: groupCount, RouteCount: 60 * groupCount, HasNoColdBytes: true,
+		Scenario: played, GroupCount: groupCount, RouteCount: 60 * groupCount, HasNoColdBytes: hasNoColdBytes,
 		GroupCapacity: capacity, Settings: scheduler.DefaultSettings(),
 	})
-	var violation error
 	if count := countFailures(document); count > 0 {
-		violation = fmt.Errorf("%d operations failed before the relief", count)
+		return fmt.Errorf("%d operations failed before the relief; skips: %v", count, document.ControlPlane.Skips)
 	}
-	knownbug.ExpectFailure(t, "many-small-hot-routes-relieved-late", "failed before the relief", violation)
+	return nil
+}
+
+// For its first 100 ms this step equals a burst, so a burst on two groups must cause two changes.
+func TestStepOnTwoGroupsRelievesBothWithin100Ms(t *testing.T) {
+	t.Parallel()
+	played, err := scenario.Parse("step.yaml", []byte(`{duration: 5s, timeout: 1s,
+  datasets: [{name: seats, key: "event/{n:04}/seat/{i:05}", instances: 3, count: 50000, presplit: true}],
+  streams: [{name: sale, dataset: seats, instances: [0, 1], operations: {put: 1}, rate: [[3s, 0], [3s, 1.3]]}]}`),
+		scenario.Scale{Rate: capacity})
+	require.NoError(t, err)
+	changes := listChanges(run(t, simulator.Config{
+		Scenario: played, GroupCount: 3, GroupCapacity: capacity, Settings: scheduler.DefaultSettings(),
+	}))
+	require.GreaterOrEqual(t, len(changes), 2)
+	require.NotEqual(t, changes[0].Group, changes[1].Group)
+	require.LessOrEqual(t, changes[1].AtS, 3.1)
 }

@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/control/scheduler"
 	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 	"github.com/hollowbrook/hollowbrook/internal/testing/result"
@@ -121,32 +120,50 @@ func runBursts(t *testing.T, text string) *result.Document {
 	})
 }
 
-// Bursts begin at least 600 ms after the previous one has ended.
-func TestBurstCausesAtMostOneSplit(t *testing.T) {
-	t.Parallel()
-	var violation error
-	splits := slices.DeleteFunc(listChanges(runBursts(t, generateBursts(204))), func(change result.Decision) bool {
+// maxBurstSeconds is above the length of a burst of generateBursts, and below the gap between two.
+const maxBurstSeconds = 0.5
+
+func checkOneSplitPerBurst(t *testing.T, seed uint64) error {
+	splits := slices.DeleteFunc(listChanges(runBursts(t, generateBursts(seed))), func(change result.Decision) bool {
 		return change.Action != "split"
 	})
 	for index := 1; index < len(splits); index++ {
-		if splits[index].AtS-splits[index-1].AtS < 0.1 {
-			violation = fmt.Errorf("one burst caused a further split: %s", splits[index])
+		if splits[index].AtS-splits[index-1].AtS < maxBurstSeconds {
+			return fmt.Errorf("one burst caused a further split: %s", splits[index])
 		}
 	}
-	knownbug.ExpectFailure(t, "bursts-cause-repeated-changes", "a further split", violation)
+	return nil
+}
+
+func TestBurstCausesAtMostOneSplit(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, checkOneSplitPerBurst(t, 204))
+	// The first burst outgrows its relief. The second overloads two groups.
+	for _, seed := range []uint64{476, 858} {
+		knownbug.ExpectFailure(t, "bursts-cause-repeated-changes", "a further split", checkOneSplitPerBurst(t, seed))
+	}
+}
+
+// requireNoReversal fails if a route returns to a former group, or if a group receives load in the burst in which
+// it was relieved.
+func requireNoReversal(t *testing.T, changes []result.Decision) {
+	for index, change := range changes {
+		for _, earlier := range changes[:index] {
+			if earlier.RouteID == change.RouteID || change.AtS-earlier.AtS < maxBurstSeconds {
+				require.NotContains(t, change.TargetGroups, uint32(earlier.Group), "%s\nreverses %s", change, earlier)
+			}
+		}
+	}
 }
 
 func TestBurstsMoveNoRouteBack(t *testing.T) {
-	t.Parallel()
-	var violation error
-	formerGroups := map[keyspace.RouteID]keyspace.GroupID{}
-	for _, change := range listChanges(runBursts(t, generateBursts(67))) {
-		if slices.Contains(change.TargetGroups, uint32(formerGroups[change.RouteID])) {
-			violation = fmt.Errorf("a route returned to its former group: %s", change)
-		}
-		formerGroups[change.RouteID] = change.Group
+	// The first three have a hot key, whose second burst begins within the lifetime of its reservation.
+	for _, seed := range []uint64{67, 168, 281, 204, 571, 858} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			requireNoReversal(t, listChanges(runBursts(t, generateBursts(seed))))
+		})
 	}
-	knownbug.ExpectFailure(t, "bursts-cause-repeated-changes", "returned to its former group", violation)
 }
 
 func TestRandomBurstsCauseFewChangesAndNoReversal(t *testing.T) {
@@ -162,6 +179,7 @@ func TestRandomBurstsCauseFewChangesAndNoReversal(t *testing.T) {
 			document := runBursts(t, text)
 			require.LessOrEqual(t, len(listChanges(document)), 4, text)
 			require.Equal(t, document.ControlPlane.RoutesPeak, document.ControlPlane.RoutesEnd, text)
+			requireNoReversal(t, listChanges(document))
 		})
 	}
 }
