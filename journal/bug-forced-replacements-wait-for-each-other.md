@@ -1,10 +1,15 @@
 # forced-replacements-wait-for-each-other
 
 - **Found by** the model that documented `force-recover`.
-- **Symptom.** After a forced recovery from one replica, the first `node replace` ends only once the second has begun. Simultaneous ones
-  could select the same spare, and one failed.
-- **Cause.** A leader adds all new voters in one change, and the catalog ends all replacements of a group together. Each request was planned
+- **Symptom.** After a forced recovery from one replica, the first `node replace` ended only once the second had begun. Until then, writes were
+  acknowledged from one disk. Simultaneous replacements could select the same spare, and one failed.
+- **Cause.** A leader added all new voters in one change, and the catalog ended all replacements of a group together. Each request was planned
   before the other had committed.
-- **Fix.** A request that loses its spare is planned again. The wait is open, and no fix was tried: it changes which sets of voters
-  a leader may select, for a wait that loses nothing and that the command explains.
-- **Tests.** `TestSimultaneousReplacementsGetDifferentSpares`. `TestFirstReplacementAfterAForcedRecoveryEndsAlone` is expected to fail.
+- **Fix.** A change that removes no voter leaves silent learners out. That is no new kind of configuration: a forced recovery with two survivors
+  also plans two voters. From cluster version 3, the catalog ends the replacements once each departing member has a new voter, and
+  unreachable learners stay learners. A request that loses its spare is planned again.
+- **Rejected.** Adding the silent learner as the demoted member needs no change to the catalog, but would give it a vote as soon as it answers, without data.
+- **Tests.** `TestFirstReplacementAfterAForcedRecoveryEndsAlone` also gives the two voters a power loss, an empty disk, a rollback and a second loss.
+  `TestQuorumsIntersectWhileAForcedGroupGrows` enumerates the configurations. `TestSimultaneousReplacementsGetDifferentSpares`.
+- **Cost.** Until the third member votes, the loss of the spare stops the group too, and needs another forced recovery. The catalog does not record
+  which spare replaces which member. So if the spare is down and the other missing replica has rejoined, the replacement ends with the spare still a learner.

@@ -104,6 +104,12 @@ func (s Situation) planReplacement() *pb.Membership {
 	if isStale {
 		voters = mergeIDs(voters, fullMembers)
 	}
+	// A group that grows after a forced recovery does not wait for a silent learner.
+	if !isStale && slices.Equal(voters, mergeIDs(voters, fullMembers)) {
+		voters = slices.DeleteFunc(voters, func(id uint64) bool {
+			return !slices.Contains(fullMembers, id) && slices.Contains(s.SilentIDs, id)
+		})
+	}
 	isCatchingUp := func(id uint64) bool { return !slices.Contains(fullMembers, id) && !s.isReady(id) }
 	areReady := IsMajority(voters, s.isReady) && !slices.ContainsFunc(voters, isCatchingUp)
 	if slices.Equal(voters, fullMembers) || !areReady {

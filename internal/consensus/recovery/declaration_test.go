@@ -54,7 +54,15 @@ func listNextConfigurations(current *pb.Membership) map[string]*pb.Membership {
 // Raft is safe if any two quorums of one configuration, or of two consecutive ones, intersect. Each replica may or may
 // not have been told of the declaration, and the declared member may still vote.
 func TestQuorumsIntersectUnderEveryDeclaration(t *testing.T) {
-	first := membership.New(1, replicaSet(0b111).listMembers())
+	checkConfigurations(t, membership.New(1, replicaSet(0b111).listMembers()))
+}
+
+func TestQuorumsIntersectWhileAForcedGroupGrows(t *testing.T) {
+	checkConfigurations(t, membership.New(1, replicaSet(0b1).listMembers()))
+}
+
+// checkConfigurations visits the successors of first. If first has three voters, each must tolerate a declared loss.
+func checkConfigurations(t *testing.T, first *pb.Membership) {
 	visited := map[string]bool{}
 	for queue := []*pb.Membership{first}; len(queue) > 0; queue = queue[1:] {
 		for key, next := range listNextConfigurations(queue[0]) {
@@ -63,7 +71,9 @@ func TestQuorumsIntersectUnderEveryDeclaration(t *testing.T) {
 				declared.DeclareLost(lost.ReplicaId)
 				acting := declared.GetActingMembership(next)
 				isSurvivor := func(id uint64) bool { return id != lost.ReplicaId }
-				require.True(t, membership.IsQuorum(acting, isSurvivor), "%v needs replica %d", next, lost.ReplicaId)
+				if len(first.Voters) == membership.DemotingVoterCount {
+					require.True(t, membership.IsQuorum(acting, isSurvivor), "%v needs replica %d", next, lost.ReplicaId)
+				}
 				requireQuorumsIntersect(t, queue[0], declared.GetActingMembership(queue[0]), next, acting)
 			}
 			if !visited[key] {

@@ -292,7 +292,7 @@ func (s *State) finishReplacement(command *pb.FinishReplacement) error {
 	record = proto.CloneOf(record)
 	record.Departing = nil
 	for _, member := range record.Members {
-		member.Learner = false
+		member.Learner = slices.Contains(command.GetLearnerIds(), member.ReplicaId)
 	}
 	record.MembershipVersion++
 	s.storeGroup(record)

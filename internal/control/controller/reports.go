@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
 	"github.com/hollowbrook/hollowbrook/internal/control/planning"
 	"github.com/hollowbrook/hollowbrook/internal/process/serverconfig"
@@ -158,8 +159,8 @@ func (l *leader) storeReport(record *pb.GroupRecord, report *pb.GroupReport) {
 				planning.NewReplaceCommand(member.Name, member.Name))
 		}
 	}
-	if isReplacing(record) && hasOnlyDesiredVoters(record, report) {
-		finish := &pb.FinishReplacement{Group: record.Id, MembershipVersion: record.MembershipVersion}
+	if downIDs := l.listDownLearners(record); isReplacing(record) && hasOnlyDesiredVoters(record, report, downIDs) {
+		finish := &pb.FinishReplacement{Group: record.Id, MembershipVersion: record.MembershipVersion, LearnerIds: downIDs}
 		l.proposeOnce(proposalKey{purpose: "finish replacement", group: id}, &pb.CatalogCommand{
 			Action: &pb.CatalogCommand_FinishReplacement{FinishReplacement: finish},
 		})
@@ -170,11 +171,31 @@ func isReplacing(record *pb.GroupRecord) bool {
 	return slices.ContainsFunc(record.Members, (*pb.Member).GetLearner)
 }
 
-// hasOnlyDesiredVoters reports whether the departing replicas may be erased.
-func hasOnlyDesiredVoters(record *pb.GroupRecord, report *pb.GroupReport) bool {
+// listDownLearners returns the learners that are down, if record has another new member for each departing one.
+func (l *leader) listDownLearners(record *pb.GroupRecord) (ids []uint64) {
+	if len(record.Departing) == 0 || l.view.Settings().GetClusterVersion() < version.Cluster3 {
+		return nil
+	}
+	otherCount := 0
+	for _, member := range record.Members {
+		if report := l.findReplicaReport(record, member); member.Learner && report.GetLearner() && !report.Reachable {
+			ids = append(ids, member.ReplicaId)
+		} else if member.Learner {
+			otherCount++
+		}
+	}
+	if otherCount < len(record.Departing) {
+		return nil
+	}
+	return ids
+}
+
+// hasOnlyDesiredVoters reports whether the departing replicas may be erased. Only learnerIDs may lack a vote.
+func hasOnlyDesiredVoters(record *pb.GroupRecord, report *pb.GroupReport, learnerIDs []uint64) bool {
 	return !report.NeedsFormerMembers && len(report.Replicas) == len(record.Members) &&
 		!slices.ContainsFunc(report.Replicas, func(replica *pb.ReplicaReport) bool {
-			return replica.Learner || findReplicaID(record.Members, replica.ReplicaId) < 0
+			awaitsVote := replica.Learner && !slices.Contains(learnerIDs, replica.ReplicaId)
+			return awaitsVote || findReplicaID(record.Members, replica.ReplicaId) < 0
 		})
 }
 

@@ -198,8 +198,8 @@ func (c *Client) ReplaceNode(ctx context.Context, name, spare string) error {
 	})
 }
 
-// describeReplacement says what the replacement of name waits for. New voters join together, so
-// after a forced recovery it also waits for every other missing replica.
+// describeReplacement says what the replacement of name waits for. A voter leaves only once all learners
+// are ready, so after a forced recovery its replacement also waits for every missing replica.
 func describeReplacement(name string, group documents.GroupStatus) string {
 	if group.WaitReason != "" {
 		return fmt.Sprintf("the replacement of %s needs a leader of group %d: %s", name, group.ID, group.WaitReason)

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
@@ -133,4 +134,56 @@ func TestImportFromAForcedSourceEndsAfterACut(t *testing.T) {
 	writer.execute(newPut(movedKey, "sold"))
 	c.operator.finishChange(newMove(movedKey, targetGroup))
 	c.newClient().requireValue(movedKey, "sold")
+}
+
+// Each fault meets the group while only the survivor and the first spare vote.
+func TestFirstReplacementAfterAForcedRecoveryEndsAlone(t *testing.T) {
+	t.Parallel()
+	forceRecovery := func(survivor *machine) {
+		c := survivor.cluster
+		c.runFor(2 * time.Second)
+		invoke(c, rpc.NewGroup(c.operator.calls, []string{survivor.name}, 5*time.Second), api.ForceReplica,
+			&pb.ForceReplicaRequest{})
+		c.runFor(2 * time.Second)
+	}
+	for _, group := range []keyspace.GroupID{sourceGroup, keyspace.CatalogGroup} {
+		for _, fault := range []string{"none", "power loss", "empty disk", "rollback", "lost spare"} {
+			t.Run(fmt.Sprintf("group %d, %s", group, fault), func(t *testing.T) {
+				c, client := startWithValue(t, "old")
+				survivor := c.getFollowers(group)[0]
+				missing := c.listPeers(survivor)
+				c.runFor(time.Second)
+				forEach(missing, (*machine).kill)
+				forceRecovery(survivor)
+				spare := c.operator.startReplacement(missing[0])
+				c.operator.finishReplacement(missing[0], spare)
+				oldDisk := survivor.copyDisk(true)
+				client.execute(newPut(movedKey, "new"))
+				c.operator.finishChange(newSplit(newCut(movedKey+"0", targetGroup)))
+
+				switch fault {
+				case "power loss":
+					forEach([]*machine{survivor, spare}, (*machine).powerOff)
+					forEach([]*machine{survivor, spare}, (*machine).start)
+				case "empty disk":
+					survivor.replaceDisk(vfs.NewCrashableMem())
+					survivor.start()
+				case "rollback":
+					survivor.replaceDisk(oldDisk)
+					survivor.start()
+				case "lost spare":
+					spare.kill()
+					forceRecovery(survivor)
+					c.operator.finishReplacement(spare, c.operator.startReplacement(spare))
+				}
+				client.requireValue(movedKey, "new")
+				c.operator.finishReplacement(missing[1], c.operator.startReplacement(missing[1]))
+				c.operator.requireOwner(movedKey+"0", targetGroup)
+				c.waitUntilSettled()
+				if group != keyspace.CatalogGroup { // verify reads the route versions that a forced catalog discards.
+					c.verify()
+				}
+			})
+		}
+	}
 }

@@ -112,27 +112,6 @@ func (m *machine) countFileBytes(path string) (byteCount int64) {
 	return byteCount
 }
 
-func TestFirstReplacementAfterAForcedRecoveryEndsAlone(t *testing.T) {
-	c, _ := startWithValue(t, "0")
-	survivor := c.getFollowers(sourceGroup)[0]
-	missing := c.listPeers(survivor)
-	c.runFor(time.Second)
-	forEach(missing, (*machine).kill)
-	c.runFor(2 * time.Second)
-	invoke(c, rpc.NewGroup(c.operator.calls, []string{survivor.name}, 5*time.Second), api.ForceReplica,
-		&pb.ForceReplicaRequest{})
-	c.runFor(2 * time.Second)
-
-	c.operator.startReplacement(missing[0])
-	hasEnded := func() bool { return len(c.findView().GetGroup(sourceGroup).GetDeparting()) == 0 }
-	var violation error
-	if !c.runUntil(hasEnded, 20*time.Second) {
-		violation = errors.New("the first replacement waits for the second")
-	}
-	c.operator.finishReplacement(missing[1], c.operator.startReplacement(missing[1]))
-	knownbug.ExpectFailure(t, "forced-replacements-wait-for-each-other", "waits for the second", violation)
-}
-
 // The overload ends at the frame that replicates its first skip, so a later leader has no evidence of it.
 func TestSkipSurvivesACrashOfTheCatalogsLeader(t *testing.T) {
 	t.Parallel()

@@ -2030,8 +2030,10 @@ type FinishReplacement struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	Group             uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	MembershipVersion uint64                 `protobuf:"varint,2,opt,name=membership_version,json=membershipVersion,proto3" json:"membership_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The members that are exempt, and stay learners. It needs cluster version 3.
+	LearnerIds    []uint64 `protobuf:"varint,3,rep,packed,name=learner_ids,json=learnerIds,proto3" json:"learner_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FinishReplacement) Reset() {
@@ -2076,6 +2078,13 @@ func (x *FinishReplacement) GetMembershipVersion() uint64 {
 		return x.MembershipVersion
 	}
 	return 0
+}
+
+func (x *FinishReplacement) GetLearnerIds() []uint64 {
+	if x != nil {
+		return x.LearnerIds
+	}
+	return nil
 }
 
 // Makes a group's actual voters its members, after a forced recovery of the catalog has lost their
@@ -2910,10 +2919,12 @@ const file_catalog_proto_rawDesc = "" +
 	"\x05state\x18\x02 \x01(\x0e2\x1e.hollowbrook.GroupRecord.StateR\x05state\"9\n" +
 	"\rReplaceMember\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05spare\x18\x02 \x01(\tR\x05spare\"X\n" +
+	"\x05spare\x18\x02 \x01(\tR\x05spare\"y\n" +
 	"\x11FinishReplacement\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12-\n" +
-	"\x12membership_version\x18\x02 \x01(\x04R\x11membershipVersion\"S\n" +
+	"\x12membership_version\x18\x02 \x01(\x04R\x11membershipVersion\x12\x1f\n" +
+	"\vlearner_ids\x18\x03 \x03(\x04R\n" +
+	"learnerIds\"S\n" +
 	"\fAdoptMembers\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12-\n" +
 	"\amembers\x18\x02 \x03(\v2\x13.hollowbrook.MemberR\amembers\":\n" +
