@@ -7,13 +7,16 @@
   so a hot key that was alone on its group moved beside other routes, and later back. And a relief removes the rise from its source's
   history, so that group no longer seemed to share the burst.
 - **Fix.** A route's own reservation moves with it. During an overload's first 600 ms, a group that needed relief within 600 ms is no target.
-- **Result.** No series has a reversal. One change suffices in 1,452 instead of 1,408, with no more slow intervals.
+- **Result.** None of those series has a reversal. One change suffices in 1,452 instead of 1,408, with no more slow intervals.
 - **Tests.** `TestBurstsMoveNoRouteBack`. `TestRandomBurstsCauseFewChangesAndNoReversal` has the same assertion for every seed.
 - **Cost.** A relieved group's room is unused for up to 600 ms.
 
 ## Still open
 
 In 13 series one burst still causes changes in several rounds: it overloads two groups, or outgrows its first relief. `TestBurstCausesAtMostOneSplit` expects both.
+
+In 1,500 further series, reversals of a route fell from eight to one. In that one, seed 2026, a burst above the whole cluster's capacity returns a piece 4 s after its move.
+Seed 2421 has six changes. Both are as before the fix, and fail `TestRandomBurstsCauseFewChangesAndNoReversal`.
 
 | Attempt | Result (simulated) |
 | --- | --- |

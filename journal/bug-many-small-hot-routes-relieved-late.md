@@ -5,7 +5,7 @@
 - **Cause.** Minor routes move in batches, because a handoff may cost its source more than it gains. But the source can lose at most its
   capacity. At nine times that load, the batches protected a ninth of the operations and failed the others.
 - **Fix.** A route needs no batch if the load above the capacity, and the rise of 32 such routes (the source's limit of handoffs), both reach the capacity.
-- **Rejected.** The route's load in place of its rise was up to 400 ms faster. But once a congestion has lowered the estimate, background routes would
+- **Rejected.** The route's load in place of its rise mostly ended the relief 400 ms sooner. But once a congestion has lowered the estimate, background routes would
   qualify, which is the loop of [move-cost.md](move-cost.md). The nominal capacity is no guard, because it falls too.
 - **Test.** `TestFloodOnSixtySmallRoutesFailsNoOperation`.
 - **Cost.** The source runs 32 handoffs before it has measured one, as it does for larger routes.
