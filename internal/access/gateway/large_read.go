@@ -50,6 +50,8 @@ type readRecord struct {
 	absence    wire.Absence
 	// isValueMissing is set while the result is that of a lock. hasChanged is then set too.
 	isValueMissing bool
+	// lockedRevision is the revision that its last lock has seen.
+	lockedRevision uint64
 	// withheldSize is the size of a value that has to be read again, or 0.
 	withheldSize int
 }
@@ -81,7 +83,7 @@ func (r *largeRead) finishBatch(err error) {
 }
 
 func (r *largeRead) readSnapshot() error {
-	if err := r.fetchRecords(r.records); err != nil {
+	if err := r.fetchRecords(r.records, false); err != nil {
 		return err
 	}
 	r.maxDeadline = r.deadline
@@ -137,7 +139,7 @@ func (r *largeRead) refetchRecords(records []*readRecord) error {
 	for _, record := range records {
 		record.hasChanged = false
 	}
-	return r.fetchRecords(records)
+	return r.fetchRecords(records, false)
 }
 
 // checkRevisions reports whether records are unchanged, and had not expired at instant. It marks the others.
@@ -171,7 +173,7 @@ func (r *readRecord) hasExpired(instant int64) bool {
 }
 
 // fetchRecords reads records. It first learns the sizes of the large values, and reserves memory for all of them.
-func (r *largeRead) fetchRecords(records []*readRecord) error {
+func (r *largeRead) fetchRecords(records []*readRecord, holdsLocks bool) error {
 	limit := firstValueLimit
 	if r.server.budget.IsShort() {
 		limit = smallValueSize
@@ -183,7 +185,7 @@ func (r *largeRead) fetchRecords(records []*readRecord) error {
 		if err := r.reserveMemory(size); err != nil {
 			return err
 		}
-		err := r.fetchValues(window, limit)
+		err := r.fetchValues(window, limit, holdsLocks)
 		r.server.budget.Add(-size)
 		if err != nil {
 			return err
@@ -204,7 +206,7 @@ func (r *largeRead) fetchRecords(records []*readRecord) error {
 		for ; count < len(withheld) && size < targetValueBytes; count++ {
 			size += withheld[count].withheldSize
 		}
-		if err := r.fetchValues(withheld[:count], 0); err != nil {
+		if err := r.fetchValues(withheld[:count], 0, holdsLocks); err != nil {
 			return err
 		}
 		r.server.budget.Add(-size)
@@ -230,11 +232,15 @@ func (r *largeRead) reserveMemory(size int) error {
 }
 
 // fetchValues reads records. limit is 0, or the size above which a value is withheld.
-func (r *largeRead) fetchValues(records []*readRecord, limit int) error {
+func (r *largeRead) fetchValues(records []*readRecord, limit int, holdsLocks bool) error {
 	newGet := func(record *readRecord) wire.Operation {
 		get := wire.Operation{Opcode: wire.OpGet, Flags: record.request.Flags & wire.FlagOmitValues, Key: record.request.Key}
 		get.Limit = uint32(limit)
-		get.RequestAbsence()
+		if holdsLocks {
+			get.MarkLockHolder()
+		} else {
+			get.RequestAbsence()
+		}
 		return get
 	}
 	return runWindows(&r.largeCommand, records, newGet, func(record *readRecord, result *wire.Result) error {
@@ -242,6 +248,8 @@ func (r *largeRead) fetchValues(records []*readRecord, limit int) error {
 		if result.Status == wire.StatusValueTooLarge {
 			size, _ := binary.Uvarint(result.Value)
 			record.withheldSize = max(int(size), 1)
+			result = &wire.Result{}
+		} else if holdsLocks && result.Revision != record.lockedRevision {
 			result = &wire.Result{}
 		}
 		r.setResult(record, result)

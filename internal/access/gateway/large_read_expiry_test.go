@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -31,5 +32,32 @@ func TestLargeReadOfKeysThatExpireBetweenTheirGets(t *testing.T) {
 		})
 		require.True(t, isWritten, key)
 		require.Equal(t, []string{"-", "-"}, values, key)
+	}
+}
+
+// The key expires between its lock and the get of its value. The TTL grows until the lock precedes the expiry.
+func TestLargeReadDoesNotWaitForItsOwnLock(t *testing.T) {
+	t.Parallel()
+	cluster := startTwoGroups(t)
+	server, _ := startServer(t, Config{Endpoints: cluster.Endpoints, Timeout: testTimeout})
+	writer := dial(t, server.Address())
+	for ttl, hasFetched := 100, false; !hasFetched; ttl *= 2 {
+		read := newSerialRead(server, []string{"key"}, func(operation *wire.Operation) {
+			if operation.Opcode == wire.OpGet && operation.Flags&wire.FlagOmitValues == 0 {
+				hasFetched = true
+				for writer.runCommand("EXISTS", "timer") != ":0\r\n" {
+					time.Sleep(time.Millisecond)
+				}
+			}
+		})
+		writer.requireReplies(fmt.Sprint("SET key 1 PX ", ttl), ok)
+		writer.requireReplies(fmt.Sprint("SET timer 1 PX ", ttl), ok)
+		if _, err := read.readUnderLocks(read.records, 0); err != nil {
+			require.ErrorIs(t, err, errLockLost) // A slow machine can miss the renewals.
+		}
+		if hasFetched {
+			require.Equal(t, "1", string(read.records[0].result.Value))
+		}
+		read.batch.reset()
 	}
 }

@@ -64,6 +64,7 @@ func (r *largeRead) readRecords(locks *bulkAttempt, records []*readRecord, minIn
 	needsBulk := measureLocks(records) > maxLockBytes
 	instant, err := locks.prepareKeys(wire.OpGet, needsBulk, func(index int, step *wire.Result, _ int64) {
 		record := records[index]
+		record.lockedRevision = step.Revision
 		if step.Revision != record.result.Revision {
 			r.setResult(record, step)
 			record.hasChanged = true
@@ -80,13 +81,12 @@ func (r *largeRead) readRecords(locks *bulkAttempt, records []*readRecord, minIn
 		return 0, err
 	}
 	instant = max(instant, minInstant)
-	// The get of an expired key would wait for its lock.
 	outdated = slices.DeleteFunc(outdated, func(record *readRecord) bool { return record.hasExpired(instant) })
-	if err := r.fetchRecords(outdated); err != nil {
+	if err := r.fetchRecords(outdated, true); err != nil {
 		return 0, err
 	}
 	for _, record := range outdated {
-		if !record.result.Found { // Its lock has ended, or release 0.1.0 has let it expire.
+		if !record.result.Found { // Its lock has ended, or it has expired and the replica does not return it.
 			return 0, errLockLost
 		}
 	}

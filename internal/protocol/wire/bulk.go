@@ -19,7 +19,7 @@ const (
 	MaxBulkSize = MaxBulkKeyCount*IntentOverhead + 2*MaxTransactionSize
 )
 
-const bulkDelta, renewalDelta = 3, 4
+const bulkDelta, renewalDelta, lockHolderDelta = 3, 4, 5
 
 // SetBulkSize annotates an OpPrepare as that of a bulk transaction whose intents have at most size bytes in all. A
 // group reserves that much with the first one. If it cannot, or if the conflict is with another bulk transaction, it
@@ -69,3 +69,11 @@ func (o *Operation) IsBulkDelete() bool {
 	}
 	return true
 }
+
+// MarkLockHolder annotates an OpGet whose sender holds a shared lock on its key, and needs the value that the lock
+// has seen. Unless it runs in the log, it waits for no shared lock, and returns an expired record that the replica
+// still has. The sender must judge ExpiresAt itself.
+func (o *Operation) MarkLockHolder() { o.Delta = lockHolderDelta }
+
+// IsFromLockHolder reports whether [Operation.MarkLockHolder] has annotated the get o.
+func (o *Operation) IsFromLockHolder() bool { return o.Delta == lockHolderDelta }

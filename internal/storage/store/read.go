@@ -130,7 +130,9 @@ func (r *reader) answerGet(get *wire.Operation, encoded []byte, record *cache.Re
 		return
 	}
 	result := wire.Result{Sequence: get.Sequence, Status: wire.StatusOK}
-	if !isExpired(record, r.logTime) {
+	if get.IsFromLockHolder() {
+		semantics.DescribeRecord(&result, record, get.Flags)
+	} else if !isExpired(record, r.logTime) {
 		if isExpired(record, r.now) {
 			r.outcome.Deferred = append(r.outcome.Deferred, encoded...)
 			return
