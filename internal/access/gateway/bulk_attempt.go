@@ -40,6 +40,8 @@ type bulkAttempt struct {
 	renewalDeadline atomic.Int64
 	// isDecided is set once a renewal has found that a leader has ended the primary intent.
 	isDecided atomic.Bool
+	// canContinue may be nil. Otherwise prepareKeys times out after a window if it returns false.
+	canContinue func() bool
 	// stopRenewals is closed by release.
 	stopRenewals chan struct{}
 }
@@ -140,6 +142,8 @@ func (a *bulkAttempt) prepareKeys(
 			return errBulkUnsupported
 		case a.isDecided.Load():
 			return errLockLost
+		case a.canContinue != nil && !a.canContinue():
+			return dispatch.ErrTimeout
 		case opcode.IsWrite():
 			a.extendRenewals()
 		case overdueTime > timing.ResolveDelay:

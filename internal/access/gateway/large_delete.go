@@ -175,6 +175,7 @@ func (d *largeDelete) runAttempt() (deletedCount int64, err error) {
 		return 0, newNotAppliedError(dispatch.ErrTimeout)
 	}
 	attempt := startBulkAttempt(&d.largeCommand, d.keys)
+	attempt.canContinue = d.hasTime
 	commit, err := d.prepareCommit(attempt)
 	if errors.Is(err, dispatch.ErrResultExpired) {
 		err = errLockLost

@@ -87,7 +87,7 @@ func TestLargeDelete(t *testing.T) {
 		"concurrent": testConcurrentDeletes, "crash": testCrashDuringDelete, "lost-locks": testDeleteAfterLostLocks,
 		"renewal": testDeleteRenewsItsLocks, "expiry": testExpiryDuringDelete, "version-2": testDeleteBeforeVersion3,
 		"long-keys": testDeleteOfLongKeys, "stalled-gate": testDeletePassesStalledOnes,
-		"partial": testPartialDeleteHasAnUnknownOutcome,
+		"partial": testPartialDeleteHasAnUnknownOutcome, "deadline": testDeleteStopsPreparingWithoutTime,
 	} {
 		t.Run(name, func(t *testing.T) {
 			keys := slices.Concat(listKeys(name, windowLength), listKeys("z"+name, 10))
@@ -205,4 +205,20 @@ func TestWaitingDeleteExpiresDuringAShutdown(t *testing.T) {
 	server.draining.Store(true)
 	_, err := d.deleteKeys()
 	require.ErrorIs(t, err, dispatch.ErrTimeout)
+}
+
+// The time for a commit ends after the first window, as it does in a shutdown.
+func testDeleteStopsPreparingWithoutTime(t *testing.T, f deleteFixture) {
+	prepareCount := 0
+	d := f.newDelete(nil, func(operation *wire.Operation) bool {
+		if operation.Opcode == wire.OpPrepare {
+			prepareCount++
+		}
+		return true
+	})
+	d.maxDeadline = 0
+	_, err := d.runAttempt()
+	require.ErrorIs(t, err, dispatch.ErrNotApplied)
+	require.LessOrEqual(t, prepareCount, windowLength)
+	f.requireCount(3)
 }
