@@ -71,6 +71,8 @@ type batchOperation struct {
 	view *combiner.View
 	// deferredSize, unless 0, is the size of a value that the get must fetch again, with memory reserved.
 	deferredSize atomic.Int32
+	// remainingTimeout accompanies deferredSize. It is the part of the timeout that the first attempt has left.
+	remainingTimeout time.Duration
 }
 
 // batch is the commands of a connection that run together. Its bounds are those of one chain.
@@ -286,6 +288,9 @@ func (b *batch) storeOperationResult(s *batchOperation, result *wire.Result, err
 		default:
 			s.err = &dispatch.Error{Cause: errNoMemory}
 		}
+	}
+	if deferredSize > 0 {
+		s.remainingTimeout = b.getRemainingTimeout()
 	}
 	s.isFinished.Store(deferredSize == 0)
 	s.deferredSize.Store(int32(deferredSize))

@@ -94,7 +94,8 @@ func (c *connection) repeatEarly(keyHash uint64) {
 		b.reservedBytes += size // The engine's executor owns it.
 		b.storeOperationResult(s, result, err)
 	}
-	if c.getCaller(c.role).Submit(&s.request, c.getDeadline(busy.repeatTime), storeResult, 0) != nil {
+	deadline := c.getRepeatDeadline(busy.repeatTime, s.remainingTimeout)
+	if c.getCaller(c.role).Submit(&s.request, deadline, storeResult, 0) != nil {
 		s.deferredSize.Store(int32(size))
 		b.releaseValueBytes(size)
 		b.pendingCount.Add(-1)

@@ -227,7 +227,7 @@ func (c *connection) releaseBuffers() {
 // the commands that are waiting.
 func (c *connection) waitForMemory(size int, level budget.Level) bool {
 	clock := c.server.platform
-	deadline := c.getDeadline(clock.Monotonic())
+	deadline := c.getBacklogDeadline(clock.Monotonic())
 	for !c.server.budget.Reserve(size, level) {
 		if c.isBroken || clock.Monotonic() >= deadline {
 			return false

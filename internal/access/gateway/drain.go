@@ -123,6 +123,16 @@ func (c *connection) recordInput() (isRefused bool) {
 
 // getDeadline returns the deadline of the commands that the connection parses at now.
 func (c *connection) getDeadline(now time.Duration) time.Duration {
+	deadline := c.getBacklogDeadline(now)
+	if c.input.isShortPipeline {
+		return min(deadline, c.input.readTime+c.server.config.Timeout)
+	}
+	return deadline
+}
+
+// getBacklogDeadline returns now plus the timeout that stalls have left. Repeats and waits for memory use it in a
+// short pipeline too, because they may have had to wait until the client read the earlier replies.
+func (c *connection) getBacklogDeadline(now time.Duration) time.Duration {
 	return min(c.arrivals.getDeadline(now, c.server.config.Timeout), c.getMaxDeadline())
 }
 

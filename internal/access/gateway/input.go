@@ -12,6 +12,8 @@ import (
 
 const (
 	initialInputSize = 2 << 10
+	// maxShortPipelineSize is the size up to which one read gets a whole pipeline, so that its arrival time is known.
+	maxShortPipelineSize = initialInputSize
 	// pipelineInputSize is the size to which the input buffer grows while reads fill it.
 	pipelineInputSize = 256 << 10
 	// retentionTime is how long an idle connection keeps its buffers.
@@ -38,6 +40,9 @@ type input struct {
 	wasDrained bool
 	// isCaughtUp is set if no command was waiting when the last replies were written.
 	isCaughtUp bool
+	// isShortPipeline is set if the last read got at most maxShortPipelineSize bytes, no backlog precedes or
+	// follows them, and no write of replies has reached outputFlushSize.
+	isShortPipeline bool
 }
 
 func (i *input) getRest() []byte { return i.buffer[i.offset:] }
@@ -173,6 +178,7 @@ func (c *connection) readSocket(idleLimit time.Time) (size int, err error) {
 	in.buffer = in.buffer[:len(in.buffer)+size]
 	in.readTime = c.server.platform.Monotonic()
 	in.wasDrained = size < len(free) || len(in.overflow) == 0 && !c.probeInput()
+	in.isShortPipeline = in.isCaughtUp && in.wasDrained && size <= maxShortPipelineSize
 	if in.isCaughtUp {
 		c.arrivals.restart(in.readTime, in.readTime)
 	}

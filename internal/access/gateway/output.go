@@ -77,8 +77,12 @@ func (c *connection) limitOutput() {
 // writeOutput writes the replies that are ready.
 func (c *connection) writeOutput() {
 	o := &c.output
-	if len(o.Buffer)+o.chunkBytes == 0 {
+	size := len(o.Buffer) + o.chunkBytes
+	if size == 0 {
 		return
+	}
+	if size >= outputFlushSize {
+		c.input.isShortPipeline = false // Its later commands wait for the transfer of these replies.
 	}
 	c.settleMemory()
 	if !c.isBroken {

@@ -148,6 +148,9 @@ func (b *batch) submit() {
 	c := b.connection
 	b.submitTime = c.server.platform.Monotonic()
 	deadline := c.getDeadline(b.submitTime)
+	if b.isRepeated {
+		deadline = c.getRepeatDeadline(b.submitTime, b.transaction.remainingTimeout)
+	}
 	b.deadline = deadline
 	// A write with so little time would probably end with an unknown outcome.
 	startLimit := deadline - c.server.config.Timeout/16
@@ -222,6 +225,15 @@ func (b *batch) getValueSizeLimit() uint32 {
 
 func (b *batch) getAge() time.Duration {
 	return b.connection.server.platform.Monotonic() - b.submitTime
+}
+
+func (b *batch) getRemainingTimeout() time.Duration {
+	return b.deadline - b.connection.server.platform.Monotonic()
+}
+
+// getRepeatDeadline returns the deadline of a command that is submitted again at now, with memory for its values.
+func (c *connection) getRepeatDeadline(now, remainingTimeout time.Duration) time.Duration {
+	return min(c.getBacklogDeadline(now), now+remainingTimeout)
 }
 
 // waitForCapacity waits until another batch may start. newest is the last batch of the queue. With mustWait, the
@@ -405,14 +417,13 @@ func (b *batch) repeatDeferredGets() {
 		refusal = &dispatch.Error{Cause: errNoMemory}
 	}
 	b.submitTime = c.server.platform.Monotonic()
-	deadline := c.getDeadline(b.submitTime)
 	b.pendingCount.Store(1)
 	for token, index := range indexes {
 		s := &b.operations[index]
 		s.deferredSize.Store(0)
 		s.isDeferrable = false
 		s.request.Limit = 0
-		b.submitChain(index, deadline, refusal, token)
+		b.submitChain(index, c.getRepeatDeadline(b.submitTime, s.remainingTimeout), refusal, token)
 	}
 	b.pendingCount.Add(-1)
 }

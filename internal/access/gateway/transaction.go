@@ -55,6 +55,8 @@ type transaction struct {
 	// still busy.
 	err        error
 	isTooLarge bool
+	// remainingTimeout accompanies isTooLarge. It is the part of the timeout that the earlier attempts have left.
+	remainingTimeout time.Duration
 	// instant is the time of the results, in Unix milliseconds.
 	instant int64
 }
@@ -117,6 +119,7 @@ func (b *batch) splitParts() {
 			added.transaction.err = &dispatch.Error{Cause: failure.Cause} // A read has no unknown outcome.
 		}
 		added.transaction.isPart = true
+		added.transaction.remainingTimeout = t.remainingTimeout
 		added.isDetached = true
 		c.recordBusyKeys(added)
 		batches = append(batches, added)
@@ -216,6 +219,7 @@ func (b *batch) storeOutcome(_ uint64, outcome *coordinator.Outcome, err error) 
 			return
 		case wire.StatusValueTooLarge:
 			b.transaction.isTooLarge = true
+			b.transaction.remainingTimeout = b.getRemainingTimeout()
 			b.pendingCount.Add(int32(1 - stepCount))
 			b.finishOperation()
 			return
