@@ -32,9 +32,10 @@ var (
 type bulkAttempt struct {
 	*largeCommand
 	id wire.TransactionID
-	// keys is distinct, and begins with the anchor. The first requestedCount may have a lock.
-	keys           [][]byte
-	requestedCount int
+	// keys is distinct, and begins with the anchor. The first requestedCount may have a lock, and preparedCount
+	// of them are known to have got one.
+	keys                          [][]byte
+	requestedCount, preparedCount int
 	// hasPrimary is set once the anchor has a primary intent. That is renewed until renewalDeadline.
 	hasPrimary      atomic.Bool
 	renewalDeadline atomic.Int64
@@ -121,6 +122,7 @@ func (a *bulkAttempt) prepareKeys(
 		if err := a.checkStatus(result); err != nil {
 			return err
 		}
+		a.preparedCount++
 		prepared, step, err := decodeSingleStep(result)
 		if err != nil {
 			return err
@@ -152,6 +154,9 @@ func (a *bulkAttempt) prepareKeys(
 		offset += len(window)
 		return nil
 	})
+	if errors.Is(err, dispatch.ErrDiskFull) && a.preparedCount == 0 {
+		a.requestedCount = 0 // Finishes would only fill the log. The leaders end a lock whose result was lost.
+	}
 	return instant, err
 }
 

@@ -33,6 +33,7 @@ const (
 var (
 	errPartialDelete  = errors.New("some keys may have been deleted, and the others may remain")
 	errDeleteConflict = fmt.Errorf("%w: %w", dispatch.ErrTimeout, coordinator.ErrConflict)
+	errNoDeleteSpace  = errors.New("a group lacks the disk space for a DEL of this size; delete fewer keys, or one")
 )
 
 // deleteGate keeps a backlog of large deletes where it holds no lock. In the queue of an overloaded group, they would
@@ -179,6 +180,8 @@ func (d *largeDelete) runAttempt() (deletedCount int64, err error) {
 	commit, err := d.prepareCommit(attempt)
 	if errors.Is(err, dispatch.ErrResultExpired) {
 		err = errLockLost
+	} else if errors.Is(err, dispatch.ErrDiskFull) && attempt.preparedCount < len(d.keys) {
+		err = errNoDeleteSpace
 	}
 	if err != nil {
 		attempt.release(0, func() {})

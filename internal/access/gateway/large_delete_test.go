@@ -86,7 +86,7 @@ func TestLargeDelete(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, deleteFixture){
 		"concurrent": testConcurrentDeletes, "crash": testCrashDuringDelete, "lost-locks": testDeleteAfterLostLocks,
 		"renewal": testDeleteRenewsItsLocks, "expiry": testExpiryDuringDelete, "version-2": testDeleteBeforeVersion3,
-		"long-keys": testDeleteOfLongKeys, "stalled-gate": testDeletePassesStalledOnes,
+		"long-keys": testDeleteOfLongKeys, "stalled-gate": testDeletePassesStalledOnes, "disk": testDeleteWithoutDiskSpace,
 		"partial": testPartialDeleteHasAnUnknownOutcome, "deadline": testDeleteStopsPreparingWithoutTime,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -221,4 +221,17 @@ func testDeleteStopsPreparingWithoutTime(t *testing.T, f deleteFixture) {
 	require.ErrorIs(t, err, dispatch.ErrNotApplied)
 	require.LessOrEqual(t, prepareCount, windowLength)
 	f.requireCount(3)
+}
+
+func testDeleteWithoutDiskSpace(t *testing.T, f deleteFixture) {
+	d := f.newDelete(nil, nil)
+	var hasFinish atomic.Bool
+	d.sender = senderFunc(func(operation *wire.Operation, _ time.Duration, done dispatch.Callback, token uint64) error {
+		hasFinish.CompareAndSwap(false, operation.Opcode == wire.OpFinish)
+		done(token, nil, &dispatch.Error{Cause: dispatch.ErrDiskFull})
+		return nil
+	})
+	_, err := d.deleteKeys()
+	require.Regexp(t, "^ERR not applied: .* delete fewer keys", f.server.metrics.recordFailure(err))
+	require.False(t, hasFinish.Load())
 }

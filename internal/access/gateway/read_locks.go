@@ -14,7 +14,7 @@ import (
 const (
 	// maxLockBytes bounds the locks that the large reads of one role hold through a gateway. A larger read holds its locks
 	// alone. That needs a bulk transaction, and so the write role and cluster version 3.
-	maxLockBytes = 2560 << 10
+	maxLockBytes = wire.MaxSmallReadSize
 	lockOverhead = wire.IntentOverhead
 )
 
@@ -74,7 +74,7 @@ func (r *largeRead) readRecords(locks *bulkAttempt, records []*readRecord, minIn
 			outdated = append(outdated, record)
 		}
 	})
-	if errors.Is(err, errBulkUnsupported) {
+	if errors.Is(err, errBulkUnsupported) || needsBulk && errors.Is(err, dispatch.ErrDiskFull) {
 		r.maxLockBytes = maxLockBytes
 		return 0, errLockLost
 	} else if err != nil {

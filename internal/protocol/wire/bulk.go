@@ -17,6 +17,8 @@ const (
 	// MaxBulkSize bounds the size of the intents. It suffices for MaxTransactionSize of keys, if the anchor is the
 	// shortest.
 	MaxBulkSize = MaxBulkKeyCount*IntentOverhead + 2*MaxTransactionSize
+	// MaxSmallReadSize is the size of shared locks up to which a read needs no bulk transaction, and no disk space.
+	MaxSmallReadSize = 2560 << 10
 )
 
 const bulkDelta, renewalDelta, lockHolderDelta = 3, 4, 5

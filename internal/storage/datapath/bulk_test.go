@@ -1,6 +1,7 @@
 package datapath
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -41,4 +42,37 @@ func TestBulkDeleteNeedsVersion3AndNoDiskSpace(t *testing.T) {
 	require.Equal(t, wire.StatusDiskFull, c.run(newPrepare(wire.OpPut)).Status)
 	require.Equal(t, wire.StatusOK, c.run(newPrepare(wire.OpDelete)).Status)
 	require.Equal(t, wire.StatusOK, c.run(commit).Status)
+}
+
+type bulkSpaceStore struct{ Store }
+
+func (bulkSpaceStore) GetBulkDiskBytes() int64 { return 4000 }
+
+func TestBulkPrepareIsRefusedUnlessItsTransactionFitsOnTheDisk(t *testing.T) {
+	l := newOwner(t, func(config *Config) { config.Store = bulkSpaceStore{config.Store} })
+	settings := store.Settings{Revision: 1, ClusterVersion: version.Cluster3, IdempotencyRetention: time.Hour}
+	l.apply(replication.Proposal{Data: store.EncodeSettings(settings)})
+	c := l.connect("client", transport.RoleWrite)
+	birth := l.server.log.Now()
+	for index, test := range []struct {
+		opcode        wire.Opcode
+		id            uint64
+		size, keySize int
+		expected      wire.Status
+	}{
+		{wire.OpDelete, 1, 1001, 1, wire.StatusDiskFull},
+		{wire.OpDelete, 2, 1000, 1, wire.StatusOK},
+		{wire.OpDelete, 3, 500, 1, wire.StatusDiskFull},
+		{wire.OpDelete, 2, 1000, 1, wire.StatusOK},
+		{wire.OpGet, 4, wire.MaxSmallReadSize + 1, 1, wire.StatusDiskFull},
+		{wire.OpGet, 5, wire.MaxSmallReadSize, 500, wire.StatusOK},
+		{wire.OpDelete, 2, 1000, 1, wire.StatusDiskFull},
+	} {
+		step := wire.Operation{Opcode: test.opcode, Key: bytes.Repeat([]byte{'a' + byte(index)}, test.keySize)}
+		id := wire.TransactionID{Birth: birth, Random: test.id}
+		body := wire.Transaction{ID: id, Anchor: step.Key, Steps: step.Append(nil)}
+		prepare := wire.Operation{Opcode: wire.OpPrepare, Key: step.Key, Value: body.Append(nil)}
+		prepare.SetBulkSize(test.size)
+		require.Equal(t, test.expected, c.run(prepare).Status, "prepare %d", index)
+	}
 }

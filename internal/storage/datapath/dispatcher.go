@@ -255,7 +255,7 @@ func (d *dispatcher) admitChain(chain *operationChain, span *ownership.SpanState
 	}
 	isCleanup := chain.first.Opcode.IsCleanup()
 	switch {
-	case d.isDiskFull && chain.needsDiskSpace():
+	case d.isDiskFull && chain.needsDiskSpace(), d.lacksBulkDiskSpace(chain):
 		d.refuseChain(chain, wire.StatusDiskFull)
 		return
 	case d.isDiskFull && chain.isDelete() && d.server.config.Store.DelaysDeletes():
@@ -277,6 +277,20 @@ func (d *dispatcher) admitChain(chain *operationChain, span *ownership.SpanState
 	if queue != nil && chain.first.Opcode == wire.OpPrepare {
 		queue.prepareEntry = d.server.writes.lastNumber
 	}
+}
+
+// lacksBulkDiskSpace reports whether chain is a prepare of a bulk transaction that might not fit on the disk, alone or
+// with the intents of the others. Their commits and finishes cannot be refused.
+func (d *dispatcher) lacksBulkDiskSpace(chain *operationChain) bool {
+	// An intent counts its key twice. The log has it five times, and a checkpoint three times.
+	const diskBytesPerIntentByte = 4
+	size := chain.first.GetBulkSize()
+	if size == 0 || !d.canLogFences() {
+		return false
+	}
+	store := d.server.config.Store
+	requiredBytes := diskBytesPerIntentByte * int64(store.EstimateBulkBytes(chain.first.GetTransaction().ID, size))
+	return requiredBytes > store.GetBulkDiskBytes() && (size > wire.MaxSmallReadSize || chain.needsWriteRole())
 }
 
 // enqueueRun copies the admitted operations of run into the open entry or read task.

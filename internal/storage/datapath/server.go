@@ -53,6 +53,8 @@ type Store interface {
 	IsOverloaded() bool
 	IsDiskFull() bool
 	DelaysDeletes() bool
+	EstimateBulkBytes(id wire.TransactionID, size int) int
+	GetBulkDiskBytes() int64
 	Settings() store.Settings
 }
 

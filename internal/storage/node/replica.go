@@ -162,6 +162,15 @@ func (s servingStore) DelaysDeletes() bool {
 	return s.Store.DelaysDeletes() || s.replica.log.Status().QuorumDelaysDeletes
 }
 
+// GetBulkDiskBytes assumes a small reserve on followers that lack space, unless this disk is low too.
+func (s servingStore) GetBulkDiskBytes() int64 {
+	const followerBytes = 1 << 20
+	if s.replica.log.Status().QuorumLacksDiskSpace && !s.Store.IsDiskFull() {
+		return followerBytes
+	}
+	return s.Store.GetBulkDiskBytes()
+}
+
 // timedStore tells an entry of client operations when its application begins.
 type timedStore struct{ *store.Store }
 

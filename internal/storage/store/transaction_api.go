@@ -24,6 +24,19 @@ func (s *Store) GetOldestIntent(key []byte) *transactions.Intent {
 	return s.transactions.Load().GetOldestIntent(key)
 }
 
+// EstimateBulkBytes is [transactions.Table.EstimateBulkBytes]. It waits neither for an entry nor for the disk.
+func (s *Store) EstimateBulkBytes(id wire.TransactionID, size int) int {
+	return s.transactions.Load().EstimateBulkBytes(id, size)
+}
+
+// GetBulkDiskBytes returns the disk space that bulk transactions may use. It includes half of the reserve for deletes,
+// as far as that is free beside the log's next file. It never blocks.
+func (s *Store) GetBulkDiskBytes() int64 {
+	const logSegmentBytes = 16 << 20
+	space := s.engine.diskSpace.Load()
+	return max(s.GetWritableBytes(), min(space.deleteReserve, space.rewritableBytes-logSegmentBytes)/2)
+}
+
 // ListBacklog returns the intents and commit records of acquired keys that the replica already had at an earlier
 // call, whose second result is last.
 func (s *Store) ListBacklog(last transactions.Serial) (transactions.Backlog, transactions.Serial) {

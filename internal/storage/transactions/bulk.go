@@ -79,3 +79,14 @@ func (t *Table) CheckPrimary(anchor []byte, id wire.TransactionID, isRenewal boo
 	}
 	return true
 }
+
+// EstimateBulkBytes returns the size of bulk intents that a prepare of id, whose BulkSize is size, must expect. A new
+// transaction expects more than a running one, so that it is the first to be refused.
+func (t *Table) EstimateBulkBytes(id wire.TransactionID, size int) int {
+	t.lockMutex.Lock()
+	defer t.lockMutex.Unlock()
+	if _, isReserved := t.bulk.usedBytes[reservationKey{id, size}]; isReserved {
+		return max(size, t.bulk.intentBytes)
+	}
+	return t.bulk.reservedBytes + size
+}

@@ -101,13 +101,13 @@ func (l *lock) findIntent(id wire.TransactionID) (index int, found bool) {
 	})
 }
 
-// Table is the intents, commit records and aborted IDs of one group. Only GetOldestIntent may run concurrently
-// with a change.
+// Table is the intents, commit records and aborted IDs of one group. Only GetOldestIntent and EstimateBulkBytes
+// may run concurrently with a change.
 type Table struct {
 	// HasVersion3 selects the rules of cluster version 3. It is not encoded: the store sets it for each entry.
 	HasVersion3 bool
 
-	// lockMutex is held for changes of locks and of their intents, and by GetOldestIntent.
+	// lockMutex is held for changes of locks and of their intents, and by those two methods.
 	lockMutex    sync.Mutex
 	locks        map[string]*lock
 	orderedLocks *btree.BTreeG[*lock]
