@@ -350,5 +350,7 @@ func TestReadsBesideApplyAndWriteBack(t *testing.T) {
 	for _, record := range records {
 		require.Equal(t, strconv.Itoa(roundCount), string(record.Value))
 	}
+	r.engine.mutex.RLock() // Maintenance trims the cache.
+	defer r.engine.mutex.RUnlock()
 	require.NotZero(t, r.engine.cache.EvictionCount())
 }
