@@ -158,7 +158,10 @@ func (b *backupService) readPin(request *pb.ReadPinRequest, reply func(*pb.PinPa
 	}
 	id := store.PinID(request.GetPin().GetId())
 	maxBytes := int(min(request.GetMaxBytes(), maxBackupPageBytes))
-	page, err := r.store.ReadPin(id, request.GetSection(), request.GetSpan().Decode(), request.GetCursor(), maxBytes)
+	page, err := r.store.ReadPin(
+		id, request.GetSection(), request.GetSpan().Decode(), request.GetCursor(), maxBytes,
+		request.GetIdempotencyExtensions(),
+	)
 	reply(page, b.convertStoreError(err))
 }
 

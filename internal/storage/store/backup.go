@@ -31,19 +31,24 @@ func (s *Store) DescribePin(id PinID) (*pb.PinDescription, error) {
 		description.Revision = pinned.revision
 		description.Peers = pinned.ownership.Encode().GetGroups()
 		describeTransactions(pinned.transactions, description)
+		pinned.idempotency.extendStalledMoves(pinned.logTime)
 		for _, spanState := range pinned.ownership.SpanStates() {
-			description.Spans = append(description.Spans, describeSpanState(spanState)...)
+			description.Spans = append(description.Spans, describeSpanState(spanState, pinned.idempotency.extensions)...)
 		}
 		return nil
 	})
 	return description, err
 }
 
-func describeSpanState(spanState *ownership.SpanState) (spans []*pb.PinnedSpan) {
+func describeSpanState(spanState *ownership.SpanState, x extensions) (spans []*pb.PinnedSpan) {
 	addSpan := func(span keyspace.Span, state pb.PinnedSpan_State, origin *pb.Route) {
 		route := spanState.Route
 		route.Span = span
-		spans = append(spans, &pb.PinnedSpan{Route: pb.NewRoute(route), State: state, Origin: origin})
+		pinned := &pb.PinnedSpan{Route: pb.NewRoute(route), State: state, Origin: origin}
+		if origin != nil {
+			pinned.IdempotencyExtensions = x.selectSpan(span).append(nil)
+		}
+		spans = append(spans, pinned)
 	}
 	completeState := pb.PinnedSpan_COMPLETE
 	partialState := pb.PinnedSpan_PARTIAL
@@ -70,9 +75,9 @@ func describeSpanState(spanState *ownership.SpanState) (spans []*pb.PinnedSpan) 
 }
 
 // ReadPin returns about maxBytes of the records of span at a marker, or [ErrNoPin]. cursor is that of
-// the previous page, or empty. It may block on the disk.
+// the previous page, or empty. ownerExtensions is [pb.ReadPinRequest.IdempotencyExtensions]. It may block on the disk.
 func (s *Store) ReadPin(
-	id PinID, section pb.Section, span keyspace.Span, cursor []byte, maxBytes int,
+	id PinID, section pb.Section, span keyspace.Span, cursor []byte, maxBytes int, ownerExtensions []byte,
 ) (*pb.PinPage, error) {
 	var storageSpan keyspace.Span
 	switch section {
@@ -89,10 +94,18 @@ func (s *Store) ReadPin(
 	if storageSpan.IsEmpty() {
 		return page, nil
 	}
-	err := s.engine.readPin(id, func(p *pin, disk diskReader) error {
+	decodedExtensions, err := decodeExtensions(ownerExtensions)
+	if err != nil {
+		return nil, err
+	}
+	err = s.engine.readPin(id, func(p *pin, disk diskReader) error {
 		pinned, err := p.getExtensionState(disk)
 		if err != nil {
 			return err
+		}
+		effective := pinned.idempotency.extensions
+		if len(ownerExtensions) > 0 {
+			effective = decodedExtensions
 		}
 		pacer := s.engine.newPacer(func() float64 { return pinReadShare })
 		var record cache.Record
@@ -110,7 +123,7 @@ func (s *Store) ReadPin(
 			if namespace == namespaceIdempotency {
 				suffix := disk.Key()[findUserKeyEnd(disk.Key()):]
 				value = wire.AppendBytes(value[:0], suffix)
-				if endTime := pinned.idempotency.extensions.getEndTime(disk.Key(), record.ExpiresAt); endTime > record.ExpiresAt {
+				if endTime := effective.getEndTime(disk.Key(), record.ExpiresAt); endTime > record.ExpiresAt {
 					// A backup has no extensions, so the record moves to the first bucket that outlives it.
 					width := getBucketWidth(pinned.settings.IdempotencyRetention)
 					record.ExpiresAt = (endTime/width + 1) * width
@@ -137,6 +150,7 @@ func (p *pin) getExtensionState(disk diskReader) (*transferableState, error) {
 		if err != nil {
 			return nil, err
 		}
+		pinned.idempotency.extendStalledMoves(pinned.logTime)
 		p.extensionState = &transferableState{idempotency: pinned.idempotency, settings: pinned.settings}
 	}
 	return p.extensionState, nil

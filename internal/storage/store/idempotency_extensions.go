@@ -289,6 +289,21 @@ func (d *idempotencyDirectory) updateMoves(owners *ownership.State, effect *owne
 
 // advanceMove ages the records of e by the time since the last step of its move, unless that exceeds maxObservedStep.
 func (d *idempotencyDirectory) advanceMove(e *extension, logTime int64) {
+	e.addStall(logTime)
+	d.removeEndedBuckets(e, logTime)
+}
+
+// extendStalledMoves adds the stalls until logTime, which no import has ended yet, to d, the directory of a pin.
+func (d *idempotencyDirectory) extendStalledMoves(logTime int64) {
+	d.updateExtensions(keyspace.Span{}, func(e *extension) {
+		if e.moveTime != 0 {
+			e.addStall(logTime)
+		}
+	})
+}
+
+// addStall advances e.moveTime to logTime, and extends the buckets by that step if it exceeds maxObservedStep.
+func (e *extension) addStall(logTime int64) {
 	e.buckets = slices.Clone(e.buckets)
 	if step := logTime - e.moveTime; step > maxObservedStep.Milliseconds() {
 		for index := range e.buckets {
@@ -296,7 +311,6 @@ func (d *idempotencyDirectory) advanceMove(e *extension, logTime int64) {
 		}
 	}
 	e.moveTime = logTime
-	d.removeEndedBuckets(e, logTime)
 }
 
 // endMove removes the buckets of e that end at their stored expiry, so that a move without a stall leaves no extension.

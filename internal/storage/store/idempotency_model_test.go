@@ -11,6 +11,8 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
 )
 
 // modelWrite is the last write that applied with one idempotency key.
@@ -47,6 +49,7 @@ type idempotencyModel struct {
 	routes     []*modelRoute
 	settings   Settings
 	generation keyspace.Generation
+	pinID      PinID
 }
 
 // advanceTime lets duration of real time pass, during which stopped, unless it is nil, appends no entry.
@@ -132,6 +135,54 @@ func (m *idempotencyModel) checkWrite(route *modelRoute, index int, hasAge bool)
 	route.records[index] = &modelWrite{result: string(result.Value), retention: owner.Settings().IdempotencyRetention}
 }
 
+// checkBackup requires that the pins of route's copies hold each record within its retention, and no replaced one.
+func (m *idempotencyModel) checkBackup(route *modelRoute) {
+	holders := []*testReplica{route.owner}
+	for handoff := route.handoff; handoff != nil; handoff = handoff.origin {
+		if handoff.source != route.owner {
+			holders = append(holders, handoff.source)
+		}
+	}
+	m.pinID++
+	for _, holder := range holders {
+		holder.commitMarker(m.pinID)
+		holder.writeCheckpoint()
+	}
+	description, err := route.owner.DescribePin(m.pinID)
+	require.NoError(m.t, err)
+	var ownerExtensions []byte
+	for _, span := range description.GetSpans() {
+		if span.GetRoute().Decode().Contains(route.span.Start) {
+			ownerExtensions = span.GetIdempotencyExtensions()
+		}
+	}
+	var results []string
+	for _, holder := range holders {
+		page, err := holder.ReadPin(m.pinID, pb.Section_SECTION_IDEMPOTENCY, route.span, nil, 1<<20, ownerExtensions)
+		require.NoError(m.t, err)
+		require.NoError(m.t, visitIdempotencyRecords(page.GetRecords(), func(_ []byte, stored *cache.Record) error {
+			if isExpired(stored, description.GetLogTimeMs()) {
+				return nil
+			}
+			var result wire.Result
+			_, err := result.Decode(stored.Value[hashedHeaderSize:])
+			results = append(results, string(result.Value))
+			return err
+		}))
+	}
+	var lastResults []string
+	for _, record := range route.records {
+		if record == nil {
+			continue
+		}
+		lastResults = append(lastResults, record.result)
+		if record.observedAge < record.retention {
+			require.Contains(m.t, results, record.result)
+		}
+	}
+	require.Subset(m.t, lastResults, results)
+}
+
 func (m *idempotencyModel) runRandomStep() {
 	group := m.groups[m.random.IntN(len(m.groups))]
 	route := m.routes[m.random.IntN(len(m.routes))]
@@ -161,7 +212,7 @@ func (m *idempotencyModel) runRandomStep() {
 	}
 }
 
-// Routes move between three groups, with outages, steps of the clocks and changes of the retention between any two
+// Routes move between three groups, with backups, outages, clock steps and changes of the retention between any two
 // steps of a move. Idempotency keys are reused after their records expire. Each group has a second replica that
 // removes no expired record, and must agree.
 func TestIdempotencyRecordsMatchModel(t *testing.T) {
@@ -176,8 +227,11 @@ func TestIdempotencyRecordsMatchModel(t *testing.T) {
 				span := keyspace.Span{Start: []byte{'a' + index}, End: []byte{'b' + index}}
 				m.routes = append(m.routes, &modelRoute{span: span, owner: m.groups[0]})
 			}
-			for range 1000 {
+			for step := range 1000 {
 				m.runRandomStep()
+				if step%50 == 49 {
+					m.checkBackup(m.routes[step/50%len(m.routes)])
+				}
 			}
 			for _, route := range m.routes {
 				for route.handoff != nil {

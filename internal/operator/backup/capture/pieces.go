@@ -16,6 +16,8 @@ type piece struct {
 	// sources have the state of the keys of which owner has no record, the newest copy first. The list ends at the
 	// first complete copy: an imported interval keeps no tombstones, so an older one would bring deleted keys back.
 	sources []*group
+	// extensions decide the expiry of the idempotency records in all copies. They are empty if there is only one.
+	extensions []byte
 }
 
 // listHolders returns the groups with a copy of p, the newest first.
@@ -33,6 +35,8 @@ type pinnedCopy struct {
 	holder *group
 	// origin is the handoff whose source has the keys without a record. It does not move if the copy is complete.
 	origin keyspace.Route
+	// extensions is [pb.PinnedSpan.IdempotencyExtensions].
+	extensions []byte
 }
 
 type releasedCopies map[releaseID][]pinnedCopy
@@ -46,7 +50,9 @@ func selectCopies(groups []*group) ([]piece, error) {
 	for _, g := range groups {
 		for _, span := range g.description.GetSpans() {
 			route := span.GetRoute().Decode()
-			pinned := pinnedCopy{Span: route.Span, holder: g, origin: span.GetOrigin().Decode()}
+			pinned := pinnedCopy{
+				Span: route.Span, holder: g, origin: span.GetOrigin().Decode(), extensions: span.GetIdempotencyExtensions(),
+			}
 			switch span.GetState() {
 			case pb.PinnedSpan_COMPLETE, pb.PinnedSpan_PARTIAL:
 				owned = append(owned, pinned)
@@ -66,7 +72,8 @@ func selectCopies(groups []*group) ([]piece, error) {
 	}
 	var pieces []piece
 	for _, newest := range owned {
-		pieces = released.appendPieces(pieces, piece{Span: newest.Span, owner: newest.holder}, newest.origin)
+		whole := piece{Span: newest.Span, owner: newest.holder, extensions: newest.extensions}
+		pieces = released.appendPieces(pieces, whole, newest.origin)
 	}
 	slices.SortFunc(pieces, func(a, b piece) int { return bytes.Compare(a.Start, b.Start) })
 	routes := make([]keyspace.Route, len(pieces))
@@ -96,7 +103,9 @@ func (r releasedCopies) appendPieces(pieces []piece, p piece, origin keyspace.Ro
 		return append(pieces, p)
 	}
 	for _, older := range r.listCopies(origin, p.Span) {
-		part := piece{Span: older.Span, owner: p.owner, sources: append(slices.Clip(p.sources), older.holder)}
+		part := p
+		part.Span = older.Span
+		part.sources = append(slices.Clip(p.sources), older.holder)
 		pieces = r.appendPieces(pieces, part, older.origin)
 	}
 	return pieces

@@ -30,7 +30,7 @@ func listStreams(pieces []piece) (streams []stream) {
 		logTime := p.owner.description.GetLogTimeMs()
 		streams = append(streams, stream{piece: p, section: pb.Section_SECTION_DATA, logTime: logTime})
 		for _, holder := range p.listHolders() {
-			copied := piece{Span: p.Span, owner: holder}
+			copied := piece{Span: p.Span, owner: holder, extensions: p.extensions}
 			streams = append(streams, stream{piece: copied, section: pb.Section_SECTION_IDEMPOTENCY, logTime: logTime})
 		}
 	}
@@ -91,6 +91,7 @@ func (a *attempt) readPage(holder *group, s stream, fail func(error), done func(
 	config := a.capture.config
 	request := &pb.ReadPinRequest{
 		Pin: holder.pin, Section: s.section, Span: pb.NewSpan(s.Span), Cursor: s.cursor, MaxBytes: uint32(config.PageBytes),
+		IdempotencyExtensions: s.extensions,
 	}
 	holder.pendingReadCount++
 	rpc.CallGroup(holder.replicas, api.ReadPin, request, config.Timeout, func(page *pb.PinPage, err error) {

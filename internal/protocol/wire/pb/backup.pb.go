@@ -617,9 +617,11 @@ type PinnedSpan struct {
 	Route *Route                 `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
 	State PinnedSpan_State       `protobuf:"varint,2,opt,name=state,proto3,enum=hollowbrook.PinnedSpan_State" json:"state,omitempty"`
 	// If set, a key without a record has its state in the copy that origin.source_group released for this handoff.
-	Origin        *Route `protobuf:"bytes,3,opt,name=origin,proto3" json:"origin,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Origin *Route `protobuf:"bytes,3,opt,name=origin,proto3" json:"origin,omitempty"`
+	// Set with origin: the effective expiries of the span's idempotency records, which the origin does not know.
+	IdempotencyExtensions []byte `protobuf:"bytes,4,opt,name=idempotency_extensions,json=idempotencyExtensions,proto3" json:"idempotency_extensions,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *PinnedSpan) Reset() {
@@ -673,16 +675,25 @@ func (x *PinnedSpan) GetOrigin() *Route {
 	return nil
 }
 
+func (x *PinnedSpan) GetIdempotencyExtensions() []byte {
+	if x != nil {
+		return x.IdempotencyExtensions
+	}
+	return nil
+}
+
 type ReadPinRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Pin     *PinName               `protobuf:"bytes,1,opt,name=pin,proto3" json:"pin,omitempty"`
 	Section Section                `protobuf:"varint,2,opt,name=section,proto3,enum=hollowbrook.Section" json:"section,omitempty"`
 	Span    *Span                  `protobuf:"bytes,3,opt,name=span,proto3" json:"span,omitempty"`
 	// The cursor of the previous page of span. It is valid on every replica.
-	Cursor        []byte `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	MaxBytes      uint32 `protobuf:"varint,5,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Cursor   []byte `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	MaxBytes uint32 `protobuf:"varint,5,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	// If set, the owner's PinnedSpan.idempotency_extensions, which replace those of the pin.
+	IdempotencyExtensions []byte `protobuf:"bytes,6,opt,name=idempotency_extensions,json=idempotencyExtensions,proto3" json:"idempotency_extensions,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ReadPinRequest) Reset() {
@@ -748,6 +759,13 @@ func (x *ReadPinRequest) GetMaxBytes() uint32 {
 		return x.MaxBytes
 	}
 	return 0
+}
+
+func (x *ReadPinRequest) GetIdempotencyExtensions() []byte {
+	if x != nil {
+		return x.IdempotencyExtensions
+	}
+	return nil
 }
 
 type PinPage struct {
@@ -924,24 +942,26 @@ const file_backup_proto_rawDesc = "" +
 	"\x06record\x18\x02 \x01(\fR\x06record\"U\n" +
 	"\fPinnedCommit\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\fR\rtransactionId\x12\x1e\n" +
-	"\vlog_time_ms\x18\x02 \x01(\x03R\tlogTimeMs\"\xee\x01\n" +
+	"\vlog_time_ms\x18\x02 \x01(\x03R\tlogTimeMs\"\xa5\x02\n" +
 	"\n" +
 	"PinnedSpan\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.hollowbrook.RouteR\x05route\x123\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1d.hollowbrook.PinnedSpan.StateR\x05state\x12*\n" +
-	"\x06origin\x18\x03 \x01(\v2\x12.hollowbrook.RouteR\x06origin\"U\n" +
+	"\x06origin\x18\x03 \x01(\v2\x12.hollowbrook.RouteR\x06origin\x125\n" +
+	"\x16idempotency_extensions\x18\x04 \x01(\fR\x15idempotencyExtensions\"U\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bCOMPLETE\x10\x01\x12\v\n" +
 	"\aPARTIAL\x10\x02\x12\f\n" +
 	"\bRELEASED\x10\x03\x12\f\n" +
-	"\bPREPARED\x10\x04\"\xc4\x01\n" +
+	"\bPREPARED\x10\x04\"\xfb\x01\n" +
 	"\x0eReadPinRequest\x12&\n" +
 	"\x03pin\x18\x01 \x01(\v2\x14.hollowbrook.PinNameR\x03pin\x12.\n" +
 	"\asection\x18\x02 \x01(\x0e2\x14.hollowbrook.SectionR\asection\x12%\n" +
 	"\x04span\x18\x03 \x01(\v2\x11.hollowbrook.SpanR\x04span\x12\x16\n" +
 	"\x06cursor\x18\x04 \x01(\fR\x06cursor\x12\x1b\n" +
-	"\tmax_bytes\x18\x05 \x01(\rR\bmaxBytes\";\n" +
+	"\tmax_bytes\x18\x05 \x01(\rR\bmaxBytes\x125\n" +
+	"\x16idempotency_extensions\x18\x06 \x01(\fR\x15idempotencyExtensions\";\n" +
 	"\aPinPage\x12\x18\n" +
 	"\arecords\x18\x01 \x01(\fR\arecords\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"K\n" +
