@@ -26,7 +26,7 @@ type extendedBucket struct {
 	expiresAt int64
 	// endTime is the effective expiry, which is at least expiresAt.
 	endTime int64
-	// lastWriteTime includes the unobserved steps of log time since the write.
+	// lastWriteTime includes the unobserved steps of log time and the stalls of moves since the write.
 	lastWriteTime int64
 }
 
@@ -257,10 +257,12 @@ func (d *idempotencyDirectory) beginMove(span keyspace.Span, logTime int64) {
 	})
 }
 
-// updateMoves ages the records of the spans whose moves have ended in owners, or have received an import by effect.
+// updateMoves ages the records of the spans whose moves have ended in owners, or have received a chunk by effect.
 // After a deletion it removes the extensions that contain no stored key.
 func (d *idempotencyDirectory) updateMoves(owners *ownership.State, effect *ownership.Effect, logTime int64) {
 	isStored := func(state *ownership.SpanState) bool { return state.Phase != ownership.Absent }
+	// A sparse import is no step: the source of a superseded move answers some fetches while its origin is down.
+	isChunk := effect.Action == ownership.ActionImport && !effect.IsSparse
 	var updated extensions
 	for _, whole := range d.extensions {
 		if whole.moveTime == 0 {
@@ -278,7 +280,7 @@ func (d *idempotencyDirectory) updateMoves(owners *ownership.State, effect *owne
 			case state.Phase == ownership.Owned:
 				d.advanceMove(&e, logTime)
 				d.endMove(&e)
-			case state.Phase == ownership.Importing && effect.Action == ownership.ActionImport && state.Overlaps(effect.Span):
+			case state.Phase == ownership.Importing && isChunk && state.Overlaps(effect.Span):
 				d.advanceMove(&e, logTime)
 			}
 			updated = append(updated, e)
@@ -308,6 +310,9 @@ func (e *extension) addStall(logTime int64) {
 	if step := logTime - e.moveTime; step > maxObservedStep.Milliseconds() {
 		for index := range e.buckets {
 			e.buckets[index].endTime += step
+			if e.buckets[index].lastWriteTime > 0 {
+				e.buckets[index].lastWriteTime += step
+			}
 		}
 	}
 	e.moveTime = logTime

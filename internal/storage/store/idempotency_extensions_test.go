@@ -139,6 +139,74 @@ func TestOutageAfterARaisedRetentionRefusesNoLaterFirstAttempt(t *testing.T) {
 	knownbug.ExpectFailure(t, "outage-refuses-within-retention", "retention_exceeded", violation)
 }
 
+// importKey imports a chunk that covers only key.
+func (h *testHandoff) importKey(key string) {
+	chunk, err := h.exportChunk(keyspace.KeySpan([]byte(key)), nil, 1<<20)
+	require.NoError(h.target.t, err)
+	require.NoError(h.target.t, h.importChunk([]byte(key), chunk))
+}
+
+// repeatAfterOriginOutage returns the result of a repeat of the first increment after an outage of a superseded move's
+// source. Every 10 s of the outage it calls transferKey with a key that the second source has imported.
+func repeatAfterOriginOutage(t *testing.T, transferKey func(handoff *testHandoff, key string)) string {
+	origin := newReplicaWithRetention(t, 1, 30*time.Second)
+	source := newReplicaWithRetention(t, 2, 30*time.Second)
+	target := newReplicaWithRetention(t, 3, 30*time.Second)
+	keys := []string{"b", "c", "d", "e", "f", "g", "h", "i"}
+	for _, key := range keys {
+		origin.write(newPut(key, "value"))
+	}
+	order := newIdempotentIncrement(1, "order", 0)
+	origin.write(order)
+	first := prepareHandoff(origin, source, newSpan("a", "z"), 2)
+	first.transferOwnership()
+	first.importResults(1 << 20)
+	for _, key := range keys {
+		first.importKey(key)
+	}
+	second := prepareHandoff(source, target, first.route.Span, 3)
+	second.origin = first
+	source.applyRoute(second.route)
+	second.transferOwnership()
+	for _, key := range keys {
+		source.advanceTime(10 * time.Second)
+		target.advanceTime(10 * time.Second)
+		transferKey(second, key)
+	}
+	origin.stepTime(80 * time.Second)
+	second.importAll(1 << 20)
+	return string(target.write(order).Value)
+}
+
+func TestFetchesFromASecondSourceAgeNoRecord(t *testing.T) {
+	require.Equal(t, "1", repeatAfterOriginOutage(t, func(handoff *testHandoff, key string) {
+		handoff.fetch(1<<20, wire.Operation{Opcode: wire.OpGet, Key: []byte(key)})
+	}))
+}
+
+func TestChunksFromASecondSourceAgeNoRecord(t *testing.T) {
+	var violation error
+	if result := repeatAfterOriginOutage(t, (*testHandoff).importKey); result != "1" {
+		violation = fmt.Errorf("the repeat has the result %q", result)
+	}
+	knownbug.ExpectFailure(t, "superseded-move-ages-records", `the result "2"`, violation)
+}
+
+func TestRaisedRetentionOmitsTheStallOfAMove(t *testing.T) {
+	source := newReplicaCreatedAtVersion3(t, 10*time.Second)
+	target := newReplicaWithRetention(t, 3, 10*time.Second)
+	order := newIdempotentIncrement(1, "order", 0)
+	source.write(order)
+	handoff := prepareHandoff(source, target, keyspace.KeySpan(order.Key), 2)
+	handoff.transferOwnership()
+	source.stepTime(70 * time.Second)
+	target.advanceTime(70 * time.Second)
+	handoff.importAll(1 << 20)
+	target.commit(EncodeSettings(Settings{Revision: 2, IdempotencyRetention: 80 * time.Second}))
+	target.advanceTime(79 * time.Second)
+	require.Equal(t, "1", string(target.write(order).Value))
+}
+
 func TestBackupHoldsExtendedIdempotencyRecords(t *testing.T) {
 	r := newReplicaWithRetention(t, 1, time.Minute)
 	order := newIdempotentIncrement(1, "order", 0)

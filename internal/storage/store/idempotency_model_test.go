@@ -102,6 +102,13 @@ func (m *idempotencyModel) advanceMove(route *modelRoute, target *testReplica) {
 	}
 }
 
+// importEmptyChunk lets route's move, if any, age its records at every third step.
+func (m *idempotencyModel) importEmptyChunk(route *modelRoute, step int) {
+	if route.handoff != nil && route.releaseRecord == nil && step%3 == 0 {
+		route.handoff.importKey(string(route.span.Start) + strconv.Itoa(step))
+	}
+}
+
 // checkWrite sends the write with the idempotency key index, and requires its last result or a permitted new one.
 func (m *idempotencyModel) checkWrite(route *modelRoute, index int, hasAge bool) {
 	record := route.records[index]
@@ -229,6 +236,7 @@ func TestIdempotencyRecordsMatchModel(t *testing.T) {
 			}
 			for step := range 1000 {
 				m.runRandomStep()
+				m.importEmptyChunk(m.routes[step%len(m.routes)], step)
 				if step%50 == 49 {
 					m.checkBackup(m.routes[step/50%len(m.routes)])
 				}
