@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -21,6 +22,9 @@ const (
 	minFreeDiskRatio = 0.1
 	minFreeDiskBytes = 16 << 30
 )
+
+// errRetiredCopy is the refusal of a node whose name is in use, and whose replica must not vote meanwhile.
+var errRetiredCopy = errors.New("the node has a retired replica")
 
 // nodeState is a node's latest heartbeat in this term.
 type nodeState struct {
@@ -64,8 +68,9 @@ func (l *leader) isAwaitingHeartbeats() bool {
 
 func (l *leader) registerNode(request *pb.RegisterNodeRequest, reply func(*pb.NodeAssignment, error)) {
 	err := l.checkRegistration(request)
-	if err == nil && l.view.CheckNotRemoved(request.Node.Name) != nil && request.ReplicaId != 0 {
-		reply(l.newAssignment(request)) // A removed node erases its replica before it is refused.
+	isRemoved := err == nil && l.view.CheckNotRemoved(request.Node.Name) != nil
+	if isRemoved && request.ReplicaId != 0 || errors.Is(err, errRetiredCopy) {
+		reply(l.newAssignment(request)) // The node erases its replica before it is refused.
 		return
 	}
 	if err == nil {
@@ -115,6 +120,9 @@ func (l *leader) checkRegistration(request *pb.RegisterNodeRequest) error {
 	isAdmitted := hasReplica && request.Recovered && !l.nodes[name].heartbeat.GetRecovered()
 	if known := l.view.GetNode(name); known != nil && known.Address != request.Node.Address &&
 		!l.isNodeUnresponsive(name) && !isAdmitted {
+		if member == nil && request.ReplicaId != 0 && l.isReplicaRetired(request.ReplicaId) {
+			return errRetiredCopy
+		}
 		if hasReplica {
 			l.recordMove(name)
 		}

@@ -253,6 +253,29 @@ func TestRegistrationRefusesAnImpostor(t *testing.T) {
 	require.False(t, assignment.Create, "a wiped member of an active group must not create it again")
 }
 
+// The erased node still runs as a spare, and an old copy of its directory starts elsewhere.
+func TestCopyOfAReplacedNodeIsErasedAtAnotherAddress(t *testing.T) {
+	c := newCluster(t, 1, nil)
+	c.start("spare")
+	c.waitForStatus(func(status documents.Status) bool { return len(status.Spares) == 1 })
+	mustCall(c, api.ReplaceNode, &pb.ReplaceNodeRequest{RequestId: 1000, Name: "n1a"})
+	c.RunFor(5 * time.Second)
+	require.NotContains(t, listMemberNames(c.waitUntilHealthy(), 1), "n1a")
+	request := &pb.RegisterNodeRequest{
+		Node: &pb.NodeRecord{Name: "n1a", Address: "elsewhere"}, ReplicaId: 4, MaxClusterVersion: version.MaxCluster,
+	}
+	require.True(t, mustCall(c, api.RegisterNode, request).Discard)
+
+	request.ClusterId = 7
+	_, err := callGroup(c, c.catalog, api.RegisterNode, request)
+	require.ErrorContains(t, err, "but this is cluster")
+
+	request.ClusterId = 0
+	request.ReplicaId = 0
+	_, err = callGroup(c, c.catalog, api.RegisterNode, request)
+	require.ErrorContains(t, err, "may still run at n1a")
+}
+
 func TestDeposedLeaderDoesNotTellANodeToCreateItsGroup(t *testing.T) {
 	c := newCluster(t, 1, nil)
 	c.start("n2a", "n2b", "n2c")
