@@ -7,6 +7,6 @@
   a connection without a pause.
 - **Fix.** The extensions end 4 s after the signal. The command checks that before each attempt, after each window of prepares, and before
   its commit.
-- **Tests.** `TestWaitingDeleteExpiresDuringAShutdown` and `TestLargeDelete/deadline`. With those pipelines, the shutdown takes 9 to 10 s
+- **Tests.** `TestWaitingDeleteExpiresDuringAShutdown` and `TestLargeDelete/deadline`. With those pipelines, the shutdown takes about 7 s
   and cuts none.
 - **Cost.** Such a `DEL` gets `ERR not applied`.

@@ -105,14 +105,15 @@ func startShutdown(t *testing.T, server *Server, shutDown func()) {
 	server.drainStart.Add(int64(time.Hour))
 }
 
-// The client writes a pipeline in parts, each of which ends with a whole command.
+// The client writes a pipeline in parts, each of which ends with a whole command. The timeout is the default,
+// because half of it must exceed the gaps between the parts, or they would count as pauses.
 func TestShutdownClosesOnlyBetweenPipelines(t *testing.T) {
 	runOnTransports(t, func(t *testing.T, network testTransport) {
-		server, shutDown := startWithoutCluster(t, network.addCredentials(t, Config{Timeout: 10 * time.Millisecond}))
+		server, shutDown := startWithoutCluster(t, network.addCredentials(t, Config{}))
 		c := network.dialAsWriter(t, server.Address())
-		commandCount := testutil.ToFloat64(server.metrics.commands)
-		c.writeText("INCR a\r\n")
-		waitForCommands(t, server, commandCount+1)
+		c.writeText("INCR a\r\nPI")
+		require.Regexp(t, notApplied, c.readReply())
+		c.writeText("NG\r\n")
 		const partCount = 20
 		for index := range partCount {
 			c.writeText("PING\r\n")
@@ -121,8 +122,7 @@ func TestShutdownClosesOnlyBetweenPipelines(t *testing.T) {
 			}
 			time.Sleep(5 * time.Millisecond)
 		}
-		require.Regexp(t, notApplied, c.readReply())
-		for range partCount {
+		for range 1 + partCount {
 			require.Equal(t, "+PONG\r\n", c.readReply())
 		}
 	})
