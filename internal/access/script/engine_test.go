@@ -13,6 +13,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/access/budget"
 	"github.com/hollowbrook/hollowbrook/internal/access/resp"
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 )
 
 const testTimeout = time.Minute
@@ -65,6 +66,31 @@ func requireReplies(t *testing.T, replies map[string]string) {
 		actual, err := runSource(t, engine, testTimeout, source, "010")
 		require.NoError(t, err, source)
 		require.Regexp(t, "^"+expected+"$", actual, source)
+	}
+}
+
+// The replies are those of Valkey 9.1 on amd64.
+func TestConversionsOfNumbersThatAreOutOfRange(t *testing.T) {
+	requireReplies(t, map[string]string{
+		`return #string.format('%c', 2^31 + 65)`:                            ":0",
+		`return string.format('%x,%u,%x', 2^64 + 2^20, 2^64 * 1.25, 1 / 0)`: `\$5 0,0,0`,
+		`return bit.tobit('nan')`:                                           ":0",
+	})
+}
+
+// Each script returns true in Valkey 9.1.
+func TestUnusualNumeralsAreParsedAsInValkey(t *testing.T) {
+	for _, source := range []string{
+		`return tonumber(string.rep('0', 400) .. '1') == 1`, `return not pcall(cjson.decode, '.5')`,
+		`return (pcall(cjson.decode, 'nan'))`, `return not pcall(string.format, '%-+ #005d', 1)`,
+	} {
+		reply, err := runSource(t, newTestEngine(1<<30), testTimeout, source)
+		require.NoError(t, err)
+		var violation error
+		if reply != ":1" {
+			violation = fmt.Errorf("%s differs from Valkey", source)
+		}
+		knownbug.ExpectFailure(t, "lua-unusual-numerals-differ", "differs from Valkey", violation)
 	}
 }
 

@@ -207,13 +207,18 @@ func formatArgument(s *sandbox, state *lua.LState, index int, flags, precision, 
 	case "o", "u", "x", "X":
 		verb := strings.Replace(conversion, "u", "d", 1)
 		number := checkNumber(state, index)
-		if number >= 1<<63 {
+		if number >= 1<<64 { // C's conversions of numbers that are out of range follow amd64.
+			number = 0
+		} else if number >= 1<<63 {
 			number -= 1 << 64
 		}
 		return formatUnsigned(uint64(truncateNumber(number)), flags, precision, verb)
 	case "c":
-		character := string([]byte{byte(checkInteger(state, index))})
-		return cutAtNUL(padText(character, flags))
+		code := truncateNumber(checkNumber(state, index))
+		if code < math.MinInt32 || code > math.MaxInt32 {
+			code = 0
+		}
+		return cutAtNUL(padText(string([]byte{byte(code)}), flags))
 	case "e", "E", "f", "g", "G":
 		number := checkNumber(state, index)
 		if math.IsInf(number, 0) || math.IsNaN(number) {

@@ -114,10 +114,11 @@ func ParseNumber(text string) (number float64, isValid bool) {
 	text, _, _ = strings.Cut(text, "\x00")
 	text = strings.Trim(text, " \t\n\v\f\r")
 	if strings.ContainsAny(text, "nN") && nanPattern.MatchString(text) {
+		number = math.Float64frombits(0x7ff8 << 48) // math.NaN has a payload, which the bit library would show.
 		if text[0] == '-' {
-			return math.Copysign(math.NaN(), -1), true
+			return math.Copysign(number, -1), true
 		}
-		return math.NaN(), true
+		return number, true
 	}
 	if strings.ContainsAny(text, "xX") && !strings.ContainsAny(text, "pP") {
 		text += "p0"
