@@ -39,9 +39,9 @@ func (a *applier) applyOwnership(body []byte, isProposer bool) error {
 			break
 		}
 		if isFence && s.canExtendRecords() {
-			s.idempotency.beginMove(effect.Span, s.logTime)
+			a.rejection = s.idempotency.releaseSpan(effect.Span, s.logTime)
 		}
-		if isProposer {
+		if isProposer && a.rejection == nil {
 			a.releaseRecord = s.encodeReleaseRecord(effect.Span)
 		}
 	case ownership.ActionAcquire:

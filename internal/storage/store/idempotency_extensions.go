@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"sort"
@@ -20,6 +21,13 @@ import (
 // idempotency records. It exceeds the time between the entries of an idle leader. A longer step may be an outage, but
 // also a reboot under clocks that are ahead. It is part of the log format.
 const maxObservedStep = 15 * time.Second
+
+// maxMovedExtensionBytes bounds the encoded extensions of a release record, which must fit into one log entry. It is
+// part of the log format.
+const maxMovedExtensionBytes = 4 << 20
+
+// errTooManyExtensions rejects a release. The span stays with its source, where its extensions end in time.
+var errTooManyExtensions = errors.New("the span cannot move until the idempotency records of its earlier moves expire")
 
 // extendedBucket overrides the stored expiry of the records of one bucket.
 type extendedBucket struct {
@@ -255,6 +263,17 @@ func (d *idempotencyDirectory) beginMove(span keyspace.Span, logTime int64) {
 		d.addLiveBuckets(e, logTime)
 		e.moveTime = cmp.Or(e.moveTime, logTime)
 	})
+}
+
+// releaseSpan is beginMove for the source of span. It has no effect if it returns errTooManyExtensions.
+func (d *idempotencyDirectory) releaseSpan(span keyspace.Span, logTime int64) error {
+	released := *d
+	released.beginMove(span, logTime)
+	if len(released.extensions.selectSpan(span).append(nil)) > maxMovedExtensionBytes {
+		return errTooManyExtensions
+	}
+	*d = released
+	return nil
 }
 
 // updateMoves ages the records of the spans whose moves have ended in owners, or have received a chunk by effect.

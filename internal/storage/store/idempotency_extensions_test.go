@@ -315,3 +315,37 @@ func TestRecordsSurviveStepsOfLogTimeDuringMoves(t *testing.T) {
 		}
 	})
 }
+
+// Each move from a group after its outage leaves an extension with its bounds. The target could not acquire a span
+// whose release record exceeds a log entry, so the source keeps the span until they have ended.
+func TestReleaseWaitsForOversizedExtensions(t *testing.T) {
+	first := newReplicaWithRetention(t, 1, time.Minute)
+	second := newReplicaWithRetention(t, 2, time.Minute)
+	whole := newSpan("a", "z")
+	moveSpan(first, second, whole, 2)
+	generation := keyspace.Generation(3)
+	moveKeys := func(source, target *testReplica) {
+		for index := range 300 {
+			moveSpan(source, target, keyspace.KeySpan(fmt.Appendf(nil, "k%04000d", index)), generation)
+			generation++
+		}
+	}
+	moveKeys(second, first)
+	order := newIdempotentIncrement(1, "order", 0)
+	second.write(order)
+	otherOrder := order
+	otherOrder.Key = whole.End
+	first.write(otherOrder)
+	first.stepTime(17 * time.Second)
+	second.advanceTime(17 * time.Second)
+	moveKeys(first, second)
+
+	handoff := prepareHandoff(second, first, whole, generation)
+	recordSize := len(handoff.release())
+	require.Zero(t, recordSize)
+	require.Equal(t, "1", string(second.write(order).Value))
+	second.advanceTime(2 * time.Minute)
+	handoff.transferOwnership()
+	handoff.importAll(1 << 20)
+	require.Equal(t, "1", first.getValue("stock"))
+}
