@@ -1,0 +1,53 @@
+package datapath
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store"
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
+)
+
+// The disk has no space for the log entry of a delete, so it has none for that of a shared lock.
+func TestSharedLocksLeaveTheDiskReserveToDeletes(t *testing.T) {
+	critical := &criticalDiskStore{delaysDeletes: true}
+	l := newOwner(t, func(config *Config) {
+		critical.Store = config.Store
+		config.Store = critical
+	})
+	settings := store.Settings{Revision: 1, ClusterVersion: version.Cluster3, IdempotencyRetention: time.Hour}
+	l.apply(replication.Proposal{Data: store.EncodeSettings(settings)})
+	deletion := wire.Operation{Opcode: wire.OpDelete, Key: []byte("a")}
+	require.Equal(t, wire.StatusOverloaded, l.connect("client", transport.RoleWrite).run(deletion).Status)
+	var violation error
+	for index, test := range []struct {
+		name     string
+		role     transport.Role
+		bulkSize int
+	}{
+		{"writer", transport.RoleWrite, 0},
+		{"reader", transport.RoleRead, 0},
+		{"bulk-writer", transport.RoleWrite, wire.MaxSmallReadSize},
+		{"bulk-reader", transport.RoleRead, wire.MaxSmallReadSize},
+	} {
+		get := newGet(test.name)
+		id := wire.TransactionID{Birth: l.server.log.Now(), Random: uint64(index)}
+		body := wire.Transaction{ID: id, Anchor: get.Key, Steps: get.Append(nil)}
+		prepare := wire.Operation{Opcode: wire.OpPrepare, Key: get.Key, Value: body.Append(nil)}
+		if test.bulkSize > 0 {
+			prepare.SetBulkSize(test.bulkSize)
+		}
+		if l.connect(test.name, test.role).run(prepare).Status == wire.StatusOK {
+			violation = errors.Join(violation, fmt.Errorf("the shared lock of %s uses the disk reserve", test.name))
+		}
+	}
+	knownbug.ExpectFailure(t, "strict-mget-exhausts-low-disk", "uses the disk reserve", violation)
+}
