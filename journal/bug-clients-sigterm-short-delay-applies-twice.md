@@ -12,3 +12,4 @@
 - **Cost.** One round trip of a shutdown takes up to 1.1 s instead of 0.5 s.
 - **A test met the open case by chance.** `TestShutdownClosesOnlyBetweenPipelines` had a timeout of 10 ms, so its gaps of 5 ms were
   pauses, and it failed once on a busy machine. It now has the default timeout and the same gaps.
+  A short timeout still shortens the pause, which `TestShortTimeoutKeepsTheShutdownPause` shows as an expected failure.

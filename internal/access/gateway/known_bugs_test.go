@@ -68,3 +68,13 @@ func TestShutdownCutsNoPipelineThatResumesAtAReply(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "clients-sigterm-short-delay-applies-twice", "cuts the pipeline", violation)
 }
+
+// Two gaps that exceed the pause can cut a pipeline with a write, so Config.Timeout must not shorten the pause.
+func TestShortTimeoutKeepsTheShutdownPause(t *testing.T) {
+	server, _ := startWithoutCluster(t, Config{Timeout: 10 * time.Millisecond})
+	var violation error
+	if server.getPipelinePause() < lineFeedDelay {
+		violation = errors.New("a gap below lineFeedDelay counts as a pause")
+	}
+	knownbug.ExpectFailure(t, "clients-sigterm-short-delay-applies-twice", "counts as a pause", violation)
+}
