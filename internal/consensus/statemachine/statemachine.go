@@ -4,6 +4,8 @@ package statemachine
 import (
 	"errors"
 	"io"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
 // ErrBusy is returned by a [StateMachine] that cannot make progress until background work ends.
@@ -12,7 +14,7 @@ var ErrBusy = errors.New("state machine is busy")
 
 // ForcedTermGap is the least by which a forced recovery raises the term. It puts the group above any term
 // that its missing members can have, and shows a state machine that committed entries may have been lost.
-const ForcedTermGap = 1 << 16
+const ForcedTermGap = wire.ForcedTermGap
 
 // EntryID identifies an entry, and the log that ends with it.
 type EntryID struct{ Index, Term uint64 }

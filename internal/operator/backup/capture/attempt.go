@@ -10,6 +10,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
@@ -151,13 +152,31 @@ func (a *attempt) readRetention() {
 		case status.RestoreEpoch != a.restoreEpoch:
 			c.retry(errors.New("a restore has begun meanwhile"))
 		default:
-			a.readPins(status.ShortestIdempotencyRetentionSeconds)
+			a.readPins(status)
 		}
 	})
 }
 
-func (a *attempt) readPins(shortestRetentionSeconds float64) {
+// checkOmittedGroups requires a pin of every group in status if both the catalog and a pinned group have had a forced
+// recovery. Both can have lost the same move, so that only the target's pin shows that the source's copy is stale.
+func (a *attempt) checkOmittedGroups(status documents.Status) error {
+	isForced := func(g *group) bool { return g.last.GetTerm() >= wire.ForcedTermGap }
+	if status.Catalog.Term < wire.ForcedTermGap || !slices.ContainsFunc(a.groups, isForced) {
+		return nil
+	}
+	for _, described := range status.Groups {
+		if !slices.ContainsFunc(a.groups, func(g *group) bool { return g.id == described.ID }) {
+			return fmt.Errorf("group %d has no pin, and may own keys whose move the forced recoveries have lost", described.ID)
+		}
+	}
+	return nil
+}
+
+func (a *attempt) readPins(status documents.Status) {
 	pieces, err := selectCopies(a.groups)
+	if err == nil {
+		err = a.checkOmittedGroups(status)
+	}
 	if err == nil {
 		err = decideIntents(a.groups)
 	}
@@ -169,7 +188,7 @@ func (a *attempt) readPins(shortestRetentionSeconds float64) {
 		a.capture.retry(err)
 		return
 	}
-	result := Result{ClusterID: a.clusterID, ShortestRetentionSeconds: shortestRetentionSeconds}
+	result := Result{ClusterID: a.clusterID, ShortestRetentionSeconds: status.ShortestIdempotencyRetentionSeconds}
 	var logTime int64
 	for _, g := range a.groups {
 		logTime = max(logTime, g.description.GetLogTimeMs())

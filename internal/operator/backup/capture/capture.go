@@ -84,7 +84,7 @@ type Capture struct {
 
 	deadline     time.Duration
 	pauseTimeout time.Duration
-	// peers is nil until an attempt has found no owner of some key. It then has the groups that pins have named.
+	// peers is nil until an attempt has left some key's owner in doubt. It then has the groups that pins have named.
 	peers map[keyspace.GroupID][]string
 	// leaderless holds the groups with keys for which an attempt has found no leader, and incompleteCount the
 	// attempts that have found no owner of some key since.

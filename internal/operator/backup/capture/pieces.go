@@ -78,6 +78,10 @@ func selectCopies(groups []*group) ([]piece, error) {
 	slices.SortFunc(pieces, func(a, b piece) int { return bytes.Compare(a.Start, b.Start) })
 	routes := make([]keyspace.Route, len(pieces))
 	for index, p := range pieces {
+		if index > 0 && p.Overlaps(pieces[index-1].Span) {
+			return nil, fmt.Errorf("the spans that groups %d and %d own overlap from key %q on; either may have later writes",
+				pieces[index-1].owner.id, p.owner.id, p.Start)
+		}
 		routes[index] = keyspace.Route{Span: p.Span, Group: p.owner.id}
 	}
 	if err := keyspace.CheckCoverage(slices.Values(routes)); err != nil {

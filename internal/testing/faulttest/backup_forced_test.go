@@ -1,0 +1,98 @@
+//go:build !race
+
+package faulttest
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
+)
+
+// loseCatalogAndGroupEntries runs change while one replica each of the catalog and of group is down, and then forces
+// a recovery from both replicas.
+func (c *cluster) loseCatalogAndGroupEntries(group keyspace.GroupID, change func()) {
+	survivors := []*machine{c.getFollowers(keyspace.CatalogGroup)[0], c.getFollowers(group)[0]}
+	c.runFor(time.Second)
+	forEach(survivors, (*machine).kill)
+	change()
+	forEach(c.groups[keyspace.CatalogGroup], (*machine).kill)
+	forEach(c.groups[group], (*machine).kill)
+	forEach(survivors, (*machine).start)
+	c.runFor(4 * time.Second)
+	for _, survivor := range survivors {
+		caller := rpc.NewGroup(c.operator.calls, []string{survivor.name}, waitTimeout/4)
+		invoke(c, caller, api.ForceReplica, &pb.ForceReplicaRequest{})
+	}
+	c.runFor(time.Second)
+	forEach(c.groups[group], (*machine).start)
+	c.runFor(15 * time.Second) // Only followers have pins, so they must rejoin.
+}
+
+func (c *cluster) runBackup() *backup {
+	b := c.startBackup(nil)
+	c.waitUntil("the backup", func() bool { return b.isDone })
+	return b
+}
+
+func TestBackupFailsIfTheCatalogAndTheSourceHaveLostAMove(t *testing.T) {
+	for name, isTargetDown := range map[string]bool{"target up": false, "target down": true} {
+		t.Run(name, func(t *testing.T) {
+			c, writer := startWithValue(t, "free")
+			c.loseCatalogAndGroupEntries(sourceGroup, func() {
+				c.operator.finishChange(newSplit(newCut(movedKey, targetGroup)))
+				writer.execute(newPut(movedKey, "sold"))
+			})
+			expectedError := "overlap"
+			if isTargetDown {
+				forEach(c.groups[targetGroup], (*machine).kill)
+				expectedError = "group 2 has no pin"
+			}
+			b := c.runBackup()
+			require.ErrorContains(t, b.err, expectedError, "the backup has %v", b.values)
+		})
+	}
+}
+
+func TestBackupSucceedsIfTheCatalogAndAGroupHaveLostNoMove(t *testing.T) {
+	c, _ := startWithValue(t, "free")
+	c.loseCatalogAndGroupEntries(sourceGroup, func() {})
+	require.Equal(t, map[string]string{movedKey: "free"}, c.waitForBackup(c.startBackup(nil)).values)
+}
+
+func TestBackupAfterTheCatalogAndTheTargetHaveLostAMove(t *testing.T) {
+	c, _ := startWithValue(t, "free")
+	c.loseCatalogAndGroupEntries(targetGroup, func() {
+		c.operator.finishChange(newSplit(newCut(movedKey, targetGroup)))
+	})
+	b := c.runBackup()
+	knownbug.ExpectFailure(t, "recovery-forced-catalog-and-group-no-backup", "no route contains the keys", b.err)
+}
+
+func TestBackupAfterTheCatalogAndTheSourceHaveLostAMoveToANewGroup(t *testing.T) {
+	c, writer := startWithValue(t, "free")
+	c.loseCatalogAndGroupEntries(sourceGroup, func() {
+		newGroup := targetGroup + 1
+		c.groups = append(c.groups, nil)
+		for _, name := range []string{"g3-0", "g3-1", "g3-2"} {
+			c.addMachine(name, newGroup).start()
+		}
+		c.runFor(2 * time.Second)
+		c.operator.addGroups(c.groups[newGroup:])
+		c.runFor(2 * time.Second)
+		c.operator.finishChange(newSplit(newCut(movedKey, newGroup)))
+		writer.execute(newPut(movedKey, "sold"))
+	})
+	var violation error
+	if b := c.runBackup(); b.err == nil && b.values[movedKey] != "sold" {
+		violation = fmt.Errorf("the backup has the value %q", b.values[movedKey])
+	}
+	knownbug.ExpectFailure(t, "backup-omits-unlisted-group", `the backup has the value "free"`, violation)
+}

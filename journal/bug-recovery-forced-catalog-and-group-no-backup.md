@@ -1,0 +1,8 @@
+# A backup is stale or fails after the catalog and a group have lost the same move
+- **Found by** a model that tested forced recoveries.
+- **Symptom.** If the forced group was the source, the backup succeeded with its old copy, although the target had later writes. If it was the target, the backup fails with `no route contains the keys`.
+- **Cause.** A capture omits groups without routes unless some key has no owner. The forced source owned every key again, so the target was never pinned. With a forced target, no group owns the range.
+- **Fix (source).** If the terms show forced recoveries of the catalog and of a pinned group, `checkOmittedGroups` requires a pin of every listed group. The backup then fails on the overlap. The higher generation is not preferred, because the source accepts writes again: either copy can lack acknowledged ones.
+- **Cost.** Terms never fall, so such a cluster needs its empty groups for every later backup, and repeats one attempt if it has any. A listed group that was erased makes the backup fail.
+- **Open (target).** Not attempted: a backup that skips a range without an owner would also skip one whose owner is only unreachable.
+- **Tests.** `TestBackupFailsIfTheCatalogAndTheSourceHaveLostAMove`, `TestBackupSucceedsIfTheCatalogAndAGroupHaveLostNoMove`, and the expected failure `TestBackupAfterTheCatalogAndTheTargetHaveLostAMove`.
