@@ -126,8 +126,6 @@ func (h *transferableState) prepareRecordsForTarget(settings Settings) {
 	if h.canExtendRecords() {
 		h.idempotency.trim(h.logTime)
 		h.updateSettings(&settings, true)
-	} else {
-		h.idempotency.untrackedTime = h.logTime
 	}
 }
 

@@ -20,7 +20,7 @@ const (
 	maxAttemptDelay = 30 * time.Second
 	// version1Retention is the lifetime of the records that version 1 entries write.
 	version1Retention = 10 * time.Minute
-	// extensionsMarker follows the last bucket of an encoded directory that has extensions or an untrackedTime.
+	// extensionsMarker follows the last bucket of an encoded directory that has extensions.
 	extensionsMarker = -1
 )
 
@@ -39,9 +39,6 @@ type idempotencyDirectory struct {
 	// and fetched ones. It depends on the checkpoint from which a replica started, so it may only
 	// save lookups.
 	requestKeyExpiry int64
-	// untrackedTime is the last time at which a record may have been written that lastWriteTimes omits: that of the
-	// upgrade to cluster version 3, or of a restore. It is 0 before that version.
-	untrackedTime int64
 	// extensions is empty before cluster version 3.
 	extensions extensions
 	// extendedExpiries is the buckets of extensions in ascending order. nextEndTime is their earliest endTime outside
@@ -132,7 +129,6 @@ func (d *idempotencyDirectory) trim(logTime int64) {
 func (d *idempotencyDirectory) merge(other *idempotencyDirectory, span keyspace.Span) {
 	span = keyspace.Span{Start: bytes.Clone(span.Start), End: bytes.Clone(span.End)}
 	d.setExtensions(d.extensions.replaceSpan(other.extensions.selectSpan(span)))
-	d.untrackedTime = max(d.untrackedTime, other.untrackedTime)
 	d.forgottenTime = max(d.forgottenTime, other.forgottenTime)
 	d.requestKeyExpiry = max(d.requestKeyExpiry, other.requestKeyExpiry)
 	for index, expiresAt := range other.expiries {
@@ -145,10 +141,10 @@ func (d *idempotencyDirectory) append(buffer []byte) []byte {
 	for index, expiresAt := range d.expiries {
 		buffer = binary.AppendVarint(binary.AppendVarint(buffer, expiresAt), d.lastWriteTimes[index])
 	}
-	if len(d.extensions) == 0 && d.untrackedTime == 0 {
+	if len(d.extensions) == 0 {
 		return buffer
 	}
-	return d.extensions.append(binary.AppendVarint(binary.AppendVarint(buffer, extensionsMarker), d.untrackedTime))
+	return d.extensions.append(binary.AppendVarint(buffer, extensionsMarker))
 }
 
 func (d *idempotencyDirectory) decode(encoded []byte) error {
@@ -158,7 +154,6 @@ func (d *idempotencyDirectory) decode(encoded []byte) error {
 	for len(reader.Rest()) > 0 {
 		expiresAt := reader.Varint()
 		if expiresAt == extensionsMarker {
-			d.untrackedTime = reader.Varint()
 			decoded, err := decodeExtensions(reader.Rest())
 			d.setExtensions(decoded)
 			return errors.Join(reader.Err(), err)

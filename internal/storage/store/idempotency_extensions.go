@@ -230,7 +230,6 @@ func (d *idempotencyDirectory) extendRecords(logTime, step int64) {
 		}
 	}
 	addStep(&d.forgottenTime)
-	addStep(&d.untrackedTime)
 	d.updateExtensions(keyspace.Span{}, func(e *extension) {
 		d.addLiveBuckets(e, logTime)
 		addStep(&e.moveTime)
@@ -239,22 +238,6 @@ func (d *idempotencyDirectory) extendRecords(logTime, step int64) {
 			addStep(&e.buckets[index].lastWriteTime)
 		}
 	})
-}
-
-// raiseRetention gives the records that are live at logTime the retention next instead of previous.
-func (d *idempotencyDirectory) raiseRetention(previous, next time.Duration, logTime int64) {
-	if logTime-d.untrackedTime <= (previous + maxAttemptDelay).Milliseconds() {
-		d.endRetention(previous, logTime)
-		return
-	}
-	d.forgottenTime = max(d.forgottenTime, d.untrackedTime)
-	d.updateExtensions(keyspace.Span{}, func(e *extension) {
-		d.addLiveBuckets(e, logTime)
-		for index, b := range e.buckets {
-			e.buckets[index].endTime = max(b.endTime, b.lastWriteTime+(next+maxAttemptDelay).Milliseconds()+1)
-		}
-	})
-	clear(d.lastWriteTimes) // They are in the extensions, or in forgottenTime.
 }
 
 // beginMove keeps the records of span that are live at logTime until [idempotencyDirectory.updateMoves] ends them.

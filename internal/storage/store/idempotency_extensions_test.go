@@ -90,28 +90,24 @@ func newReplicaCreatedAtVersion3(t *testing.T, retention time.Duration) *testRep
 	return r
 }
 
-func TestRaisedRetentionAppliesToLiveRecords(t *testing.T) {
-	r := newReplicaCreatedAtVersion3(t, 10*time.Second)
-	for index := range 60 {
-		r.advanceTime(time.Second)
-		r.write(newIdempotentIncrement(1, strconv.Itoa(index), 0))
-	}
+func TestRecordKeepsTheRetentionOfItsWrite(t *testing.T) {
+	r := newReplicaCreatedAtVersion3(t, time.Second)
+	order := newIdempotentIncrement(1, "order", 0)
+	r.write(order)
 	r.commit(EncodeSettings(Settings{Revision: 2, IdempotencyRetention: time.Hour}))
-	for age := 9 * time.Second; age < time.Hour; age += 10 * time.Second {
-		r.requireStatus(wire.StatusOK, newIdempotentIncrement(1, age.String(), age))
-		require.Equal(t, "60", string(r.write(newIdempotentIncrement(1, "59", age)).Value))
-		r.requireStatus(wire.StatusRetentionExceeded, newIdempotentIncrement(1, "0", age+50*time.Second))
-		r.advanceTime(10 * time.Second)
-	}
+	r.advanceTime(36 * time.Second)
+	require.Equal(t, "2", string(r.write(order).Value))
 }
 
-func TestOutageAfterARaisedRetentionRefusesNothingIfNoRecordHasExpired(t *testing.T) {
-	r := newReplicaCreatedAtVersion3(t, 5*time.Second)
-	r.write(newIdempotentIncrement(1, "other", 0))
-	r.commit(EncodeSettings(Settings{Revision: 2, IdempotencyRetention: 24 * time.Hour}))
-	r.advanceTime(70 * time.Second)
-	r.stepTime(time.Hour)
-	r.requireStatus(wire.StatusOK, newIdempotentIncrement(1, "order", time.Hour))
+func TestRaisedRetentionRefusesNoLaterFirstAttempt(t *testing.T) {
+	r := newReplicaCreatedAtVersion3(t, 10*time.Second)
+	r.commit(EncodeSettings(Settings{Revision: 2, IdempotencyRetention: time.Hour}))
+	r.advanceTime(50 * time.Second)
+	var violation error
+	if status := r.write(newIdempotentIncrement(1, "order", 40*time.Second)).Status; status != wire.StatusOK {
+		violation = fmt.Errorf("the write has status %s", status)
+	}
+	knownbug.ExpectFailure(t, "raised-retention-refuses-early", "retention_exceeded", violation)
 }
 
 // The step is a reboot under fast clocks in the first history, where "order" has applied and must be refused. It is an
@@ -190,21 +186,6 @@ func TestChunksFromASecondSourceAgeNoRecord(t *testing.T) {
 		violation = fmt.Errorf("the repeat has the result %q", result)
 	}
 	knownbug.ExpectFailure(t, "superseded-move-ages-records", `the result "2"`, violation)
-}
-
-func TestRaisedRetentionOmitsTheStallOfAMove(t *testing.T) {
-	source := newReplicaCreatedAtVersion3(t, 10*time.Second)
-	target := newReplicaWithRetention(t, 3, 10*time.Second)
-	order := newIdempotentIncrement(1, "order", 0)
-	source.write(order)
-	handoff := prepareHandoff(source, target, keyspace.KeySpan(order.Key), 2)
-	handoff.transferOwnership()
-	source.stepTime(70 * time.Second)
-	target.advanceTime(70 * time.Second)
-	handoff.importAll(1 << 20)
-	target.commit(EncodeSettings(Settings{Revision: 2, IdempotencyRetention: 80 * time.Second}))
-	target.advanceTime(79 * time.Second)
-	require.Equal(t, "1", string(target.write(order).Value))
 }
 
 func TestBackupHoldsExtendedIdempotencyRecords(t *testing.T) {

@@ -79,14 +79,7 @@ func (h *transferableState) updateSettings(next *Settings, mayHaveRecords bool) 
 	if !mayHaveRecords {
 		return
 	}
-	if h.canExtendRecords() && previous.ClusterVersion < version.Cluster3 {
-		h.idempotency.untrackedTime = h.logTime
-	}
-	switch {
-	case next.IdempotencyRetention <= previous.IdempotencyRetention:
-	case h.canExtendRecords():
-		h.idempotency.raiseRetention(previous.IdempotencyRetention, next.IdempotencyRetention, h.logTime)
-	default:
+	if next.IdempotencyRetention > previous.IdempotencyRetention {
 		h.idempotency.endRetention(previous.IdempotencyRetention, h.logTime)
 	}
 }
@@ -95,9 +88,6 @@ func (h *transferableState) updateSettings(next *Settings, mayHaveRecords bool) 
 func (s *state) applyRestoreBounds(body []byte) error {
 	reader := wire.NewReader(body)
 	s.revision = max(s.revision, min(reader.Uvarint(), MaxRaisedRevision))
-	if s.canExtendRecords() {
-		s.idempotency.untrackedTime = s.logTime
-	}
 	if len(reader.Rest()) > 0 {
 		retention := time.Duration(reader.Varint())
 		token := wire.FencingToken{Job: wire.RestoreJob, Epoch: reader.Uvarint()}
