@@ -5,6 +5,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
@@ -102,6 +103,20 @@ func (l *leader) checkRoutesAreCurrent(command *pb.CatalogCommand) error {
 		}
 	}
 	return nil
+}
+
+// mayHaveLostRelease reports whether a forced recovery of the source of route may have lost a Release on which the
+// target has acted. The source would then accept a Cancel, which discards the target's writes.
+func (l *leader) mayHaveLostRelease(route keyspace.Route) bool {
+	source := l.getGroup(route.SourceGroup)
+	if source.report.GetGroupTerm() < statemachine.ForcedTermGap || uint64(route.Generation) > source.lastEarlierVersion {
+		return false
+	}
+	// A leader's first reports precede its first directive, so they list no handoffs.
+	target := l.getGroup(route.Group)
+	isTargetObserved := l.getRecentReport(route.Group) != nil &&
+		target.reportedAt-max(target.ledSince, source.ledSince) >= minObservation
+	return !isTargetObserved || l.isAcquired(route)
 }
 
 // listAllRoutes returns nil before cluster version 3, which introduces the log entries that follow from the result.

@@ -42,6 +42,8 @@ type groupState struct {
 	shortOfDiskUntil time.Duration
 	// lastEarlierReplicaID is the last replica ID that was issued before the first report of the group's term.
 	lastEarlierReplicaID uint64
+	// lastEarlierVersion is the catalog's route version at the first report of the group's term.
+	lastEarlierVersion uint64
 
 	pushedRouteVersion, pushedMembershipVersion uint64
 	// pushedRouteCount is the size of the pushes since the latest report.
@@ -135,6 +137,7 @@ func (l *leader) storeReport(record *pb.GroupRecord, report *pb.GroupReport) {
 	isNewLeader := l.getRecentReport(id).GetLeaderReplicaId() != report.LeaderReplicaId
 	if report.GroupTerm != group.report.GetGroupTerm() {
 		group.lastEarlierReplicaID = l.view.LastReplicaID()
+		group.lastEarlierVersion = l.view.Version()
 	}
 	group.report = report
 	group.reportedAt = l.now()
@@ -247,7 +250,7 @@ func (l *leader) newDirective(record *pb.GroupRecord, routeVersion uint64) *pb.G
 		if route.Urgent {
 			directive.UrgentRouteIds = append(directive.UrgentRouteIds, uint64(route.ID))
 		}
-		if route.Cancelling && route.SourceGroup == id {
+		if route.Cancelling && route.SourceGroup == id && !l.mayHaveLostRelease(route.Route) {
 			directive.Cancels = append(directive.Cancels, pb.NewRoute(route.Route))
 		}
 	}
@@ -287,6 +290,7 @@ func (l *leader) pushDirective(record *pb.GroupRecord) {
 		routeVersion = l.getGroup(id).report.RouteVersion
 	}
 	directive := l.newDirective(record, routeVersion)
+	directive.Cancels = nil // The recipient may have had a forced recovery since the group's latest report.
 	l.getGroup(id).pushedRouteCount += len(directive.Routes.Routes) + len(directive.Handoffs.Routes)
 	for _, member := range recipients {
 		rpc.Call(l.calls, member.Address, api.DirectGroup, directive, callTimeout, func(*pb.DirectGroupResponse, error) {})

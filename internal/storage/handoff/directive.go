@@ -11,7 +11,8 @@ import (
 )
 
 // HandleDirective applies the routes and cancels of directive, which it retains. The directive's
-// term does not matter: its routes are committed, and a cancel is always safe.
+// term does not matter: its routes are committed, and a cancel is safe unless a forced recovery has lost the Release,
+// in which case the catalog withholds it.
 func (s *Service) HandleDirective(directive *pb.GroupDirective) {
 	s.executor.Submit(func() {
 		if directive.GetRouteVersion() >= s.directive.Load().GetRouteVersion() {

@@ -1,0 +1,90 @@
+package controller
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/control/planning"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+)
+
+func (c *testCluster) hasKey(key string) (found bool) {
+	process := c.NewProcess("reader", transport.RoleWrite)
+	client := dispatch.New(dispatch.Config{Platform: process, Network: process, Endpoints: catalogNames})
+	isDone := false
+	get := &wire.Operation{Opcode: wire.OpGet, Key: []byte(key)}
+	handleResult := func(_ uint64, result *wire.Result, err error) {
+		require.NoError(c.t, err)
+		found = result.Found
+		isDone = true
+	}
+	require.NoError(c.t, client.Submit(get, process.Monotonic()+5*time.Second, handleResult, 0))
+	require.True(c.t, c.RunUntil(func() bool { return isDone }, waitTimeout))
+	return found
+}
+
+func TestForcedSourceCancelsNoHandoffThatItsTargetHasAcquired(t *testing.T) {
+	for _, isCancelling := range []bool{false, true} {
+		t.Run(fmt.Sprint("isCancelling=", isCancelling), func(t *testing.T) {
+			c := newCluster(t, 2, &pb.ClusterSettings{SchedulerPaused: true})
+			put := c.newWriter()
+			for _, key := range formatKeys(10) {
+				require.NoError(t, put("m"+key))
+			}
+			c.kill("n1c")
+			c.RunFor(5 * time.Second)
+			c.split(2, "m")
+			c.RunFor(100 * time.Millisecond)
+			c.blockGroups("1", "2")
+			require.NoError(t, put("y"))
+			if isCancelling { // The request has lost the race with the source's Release.
+				controller := c.processes[c.getLeader(keyspace.CatalogGroup)].controller
+				command := &pb.UpdateHandoffs{Updates: []*pb.HandoffUpdate{{
+					Kind: pb.HandoffUpdate_REQUEST_CANCEL, Route: controller.View().ListHandoffs()[0].Reference(),
+				}}}
+				controller.leader.propose(&pb.CatalogCommand{Action: &pb.CatalogCommand_UpdateHandoffs{UpdateHandoffs: command}},
+					func(_ *pb.CommandResult, err error) { require.NoError(t, err) })
+			}
+			c.RunFor(time.Second)
+			require.EqualValues(t, 1, c.getStatus().PendingHandoffs)
+
+			c.kill("n1a", "n1b", "n2a", "n2b", "n2c")
+			c.kill(catalogNames...)
+			c.Heal()
+			c.start(catalogNames...)
+			c.start("n1c")
+			c.forceRecovery("n1c")
+			c.start("n1a", "n1b")
+			c.RunFor(2 * planning.StallTimeout)
+			c.start("n2a", "n2b", "n2c")
+			c.waitUntilHealthy()
+			require.True(t, c.hasKey("y"), "the write that group 2 acknowledged is lost")
+		})
+	}
+}
+
+func TestForcedSourceCancelsAHandoffThatItsTargetHasNotAcquired(t *testing.T) {
+	c := newCluster(t, 2, &pb.ClusterSettings{SchedulerPaused: true})
+	requireCancellation := func(version uint64) {
+		t.Helper()
+		c.RunFor(2 * planning.StallTimeout)
+		require.Len(t, mustCall(c, api.GetChangeProgress, &pb.GetChangeProgressRequest{Version: version}).Cancelled, 1)
+	}
+	c.blockGroups("2", "1")
+	version := c.split(2, "m")
+	c.kill("n1a", "n1b")
+	c.forceRecovery("n1c")
+	requireCancellation(version)
+
+	version = c.split(2, "t") // A handoff that follows the recovery needs no report of its target.
+	c.kill("n2a", "n2b", "n2c")
+	requireCancellation(version)
+}
