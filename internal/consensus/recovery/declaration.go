@@ -65,6 +65,23 @@ func (s *State) GetActingMembership(applied *pb.Membership) *pb.Membership {
 	return acting
 }
 
+// OverridesQuorum reports whether the survivors of a declaration are no quorum of m, so that they could commit only
+// under [State.GetActingMembership].
+func (s *State) OverridesQuorum(m *pb.Membership) bool {
+	return s.HasDeclaration() && !membership.IsQuorum(m, func(id uint64) bool { return !s.IsLost(id) })
+}
+
+// RevokeDeclaration ends the declaration of each member that meets condition, and reports whether there was one. An
+// incomplete replica that has joined keeps it until it has recovered: its start term may ignore that member's term.
+func (s *State) RevokeDeclaration(condition func(id uint64) bool) bool {
+	if s.isIncomplete && s.startTerm != 0 {
+		return false
+	}
+	lostCount := len(s.lostIDs)
+	s.lostIDs = slices.DeleteFunc(s.lostIDs, condition)
+	return len(s.lostIDs) < lostCount
+}
+
 // EndDeclaration ends the declaration if the group no longer needs it, and reports whether it did. The
 // caller must have applied an entry of its leader's term, and every configuration in its log.
 func (s *State) EndDeclaration(applied *pb.Membership) bool {

@@ -44,6 +44,8 @@ type core struct {
 	// membership is the configuration that Raft uses. newestMembership is the newest one that is known to be
 	// committed, which may be ahead of the log.
 	membership, newestMembership *pb.Membership
+	// overridesQuorum is true while the survivors of a declaration are no quorum of the logged configuration.
+	overridesQuorum bool
 
 	tickCount int64
 	// leaderChangeTick is when the current leader became known.

@@ -5,13 +5,24 @@ import (
 	"slices"
 	"strings"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/hollowbrook/hollowbrook/internal/consensus/membership"
+)
+
+// The flags of a Raft request. They describe its sender. The frame's header has no free bit, so they are sent in
+// RejectHint, which Raft reads only in responses.
+const (
+	requestFlagHasDeclaration = 1 << iota
+	// requestFlagOverridesQuorum is set while the survivors are no quorum of the sender's logged configuration.
+	requestFlagOverridesQuorum
 )
 
 // DeclareLost states that the disks of the members called names are gone for good, so that this replica
 // does not wait for them. It loses no write, unless another disk of the group has lost data too. Each
 // surviving member must be told, and again after a restart. Repeat the call until done reports that the
-// group has a leader and no longer depends on the declaration.
+// group has a leader and no longer depends on the declaration. The declaration also ends when the member
+// answers, or when a leader has none.
 //
 // It fails, without an effect, if one of those members answers or they are no minority.
 // done is not called if the replica stops first.
@@ -83,4 +94,43 @@ func (r *recoverer) tryEndDeclaration() {
 		r.logger.Info("the group no longer depends on the declaration")
 		r.reconfigurer.updateActingMembership()
 	}
+}
+
+// setRequestFlags describes this replica's declaration in request.
+func (c *core) setRequestFlags(request *raftpb.Message) {
+	if !c.recovery.HasDeclaration() {
+		return
+	}
+	flags := uint64(requestFlagHasDeclaration)
+	if c.overridesQuorum {
+		flags |= requestFlagOverridesQuorum
+	}
+	request.RejectHint = &flags
+}
+
+// acceptsQuorumOf reports whether this replica may vote for the sender of request. A candidate that overrides its
+// quorum needs a voter that does too: alone, it may have missed that the declared member is a voter again.
+func (r *recoverer) acceptsQuorumOf(request *raftpb.Message) bool {
+	return request.GetRejectHint()&requestFlagOverridesQuorum == 0 || r.overridesQuorum ||
+		r.recovery.OverridesQuorum(r.newestMembership)
+}
+
+// revokeStaleDeclaration ends a declaration that f shows to be obsolete, before Raft sees f. Once the declared member
+// is a voter again another disk may fail, and the member would then not ask for the entries that the survivors have
+// committed without it. See journal/bug-voting-stale-declaration-loses-writes.md.
+func (r *recoverer) revokeStaleDeclaration(f *frame) {
+	if !r.recovery.HasDeclaration() {
+		return
+	}
+	isFromLeader := f.message.GetTerm() >= r.raft.Term &&
+		(f.message.GetType() == raftpb.MsgApp || f.message.GetType() == raftpb.MsgHeartbeat)
+	isUnneeded := isFromLeader && f.message.GetRejectHint()&requestFlagHasDeclaration == 0
+	if !r.recovery.RevokeDeclaration(func(id uint64) bool { return isUnneeded || id == f.from && r.isRunning(id) }) {
+		return
+	}
+	r.logger.Info("revoked a declaration: the declared replica runs, or the leader has no declaration", "peer", f.from)
+	if r.isLeader() && r.overridesQuorum {
+		r.leader.stepDown() // A leader's configuration must not change by two voters.
+	}
+	r.reconfigurer.updateActingMembership()
 }

@@ -5,8 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/hollowbrook/hollowbrook/internal/consensus/membership"
-	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 )
 
 // declarationSearch is one run in which a declaration reaches some replicas, the declared one becomes a voter again,
@@ -139,17 +140,19 @@ func (s *declarationSearch) loseOneDisk() {
 	s.isolateOnly(intact)
 	faulty.restartWith(replacement)
 	s.tryWrite()
+	s.connectAll()
+	require.Empty(s.t, s.checker.violations)
+	s.waitUntilConverged()
 }
 
 func TestOneDiskFaultAfterADeclaredVoterReturnsLosesNoWrite(t *testing.T) {
-	s := startDeclarationSearch(t, 11)
-	s.declareToSubset()
-	s.reconnectDeclared()
-	s.loseOneDisk()
-	var violation error
-	if len(s.checker.violations) > 0 {
-		violation = fmt.Errorf("%q", s.checker.violations)
+	for seed := range 4 * *seedCount {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := startDeclarationSearch(t, seed)
+			s.declareToSubset()
+			s.reconnectDeclared()
+			s.loseOneDisk()
+		})
 	}
-	s.checker.violations = nil
-	knownbug.ExpectFailure(t, "voting-stale-declaration-loses-writes", "misses the acknowledged", violation)
 }

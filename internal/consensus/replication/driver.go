@@ -115,6 +115,7 @@ func (r *Replica) handleFrame(conn transport.Conn, f *frame) {
 		return
 	}
 	r.network.recordFrame(conn, peer, f)
+	r.recoverer.revokeStaleDeclaration(f)
 	if f.hasSenderState() {
 		r.clock.observePeer(peer)
 	}
@@ -193,7 +194,7 @@ func (r *Replica) admitMessage(peer *peer, message *raftpb.Message) bool {
 			peer.lastResponseTick = r.tickCount
 		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:
-		return r.campaigner.admitVoteRequest(peer, message)
+		return r.recoverer.acceptsQuorumOf(message) && r.campaigner.admitVoteRequest(peer, message)
 	case raftpb.MsgTimeoutNow:
 		return r.campaigner.canCampaign()
 	}

@@ -117,6 +117,7 @@ func (r *reconfigurer) activate(logged *pb.Membership) {
 // updateActingMembership follows each change of logged or of a declaration.
 func (r *reconfigurer) updateActingMembership() {
 	r.membership = r.recovery.GetActingMembership(r.logged)
+	r.overridesQuorum = r.recovery.OverridesQuorum(r.logged)
 	r.statusChanged = true
 	if r.raft.IsStarted() {
 		r.raft.SetConfiguration(r.membership)
