@@ -1,12 +1,32 @@
-# A stale declaration lost writes
+# A declaration outlived the declared voter's return
 
-- **Found by** a model that tested replacements.
-- **Symptom.** C was down and demoted, and voter B went down. `node declare-lost B` failed, and B returned intact. Later A and C acknowledged writes
-  without B. After A's disk was emptied, A and B elected a leader that lacked them. In other runs the group elected no leader, or changed no member.
-- **Cause.** A kept the declaration, which ended only once the survivors were a quorum of the logged configuration. So A acted on the voters A and C,
-  and B on A and B. C needed no declaration to vote for A.
-- **Fix.** A replica revokes its declaration when the declared member answers, or when a leader has none. A candidate whose declaration overrides
-  its quorum gets only the votes of replicas whose declaration does too.
-- **Test.** `TestOneDiskFaultAfterADeclaredVoterReturnsLosesNoWrite` is a seeded search: the declaration reaches any survivors, the declared node returns, and another
-  disk is emptied or rolled back. It fails without the fix.
-- **Cost.** The Raft requests of a replica with a declaration carry two flags, which release 0.1.0 ignores.
+**Found by** a model that tested voting on real processes.
+
+**Symptom.** C was demoted, `node declare-lost B` failed, and B returned as a voter. A kept the declaration, and later
+committed with C alone. After A's disk was emptied, A and B elected a leader without those writes. The same declaration
+could keep A from being elected with B's vote, or stop all membership changes in a group of two voters.
+
+**Cause.** A declaration ended only once its survivors were a quorum, which they never are while B is one of two voters.
+
+**Fix.** The catalog runs the same code.
+
+- A replica revokes a declaration when the declared member answers. A leader that depends on it steps down first.
+- A follower revokes it when its leader has none.
+- A candidate whose survivors are no quorum gets a vote only from a replica with such a declaration too.
+
+Two flags in the unused `RejectHint` of Raft requests carry this. The log is unchanged. A replica of b066fc9 neither
+sends nor reads them, so a group is protected only once all its replicas are upgraded.
+
+**Test.** `TestOneDiskFaultAfterADeclaredVoterReturnsLosesNoWrite` stops a group of three during a demotion or promotion,
+tells any subset of the survivors, lets the declared replica return, and then empties or rolls back one disk. Without the
+fix 61 of 600 seeds failed, and with it none of 2,000 (simulated). The condition for being a voter again was tightened
+between those runs; the present test also fails without the fix.
+
+**Cost.** If the lost member is one of two voters, the command must reach the other one.
+
+**Not covered.** These come from reading the code, and were not reproduced.
+
+- An empty replica that has joined under a declaration keeps it until it recovers or restarts, so its group may wait.
+- A declared replica that never restarted is shown as `voter` while it lacks a few entries. If those include the
+  survivors' configuration entries, it cannot yet make up for another disk.
+- In a group of five, a rolled-back replica that hears neither the declared member nor a leader keeps its declaration.
