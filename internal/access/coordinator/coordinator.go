@@ -13,6 +13,7 @@
 //   - Nothing depends on the coordinator's survival: leaders finish what it abandons.
 //
 // A transaction has no lock. One event at a time continues it: a result, the last of several results, or a timer.
+// Only a [delayedLookup] runs beside those.
 package coordinator
 
 import (

@@ -172,6 +172,7 @@ func TestAConflictKeepsTheBirthAndAnAbortRenewsIt(t *testing.T) {
 	first := s.expect("prepare b: b")[0]
 	first.answer(wire.StatusConflict)
 	s.world.RunFor(maxBackoff)
+	s.answerLookup()
 	second := s.accept("prepare b: b")[0]
 	require.Equal(t, first.body.ID.Birth, second.body.ID.Birth)
 	require.NotEqual(t, first.body.ID, second.body.ID)
@@ -191,7 +192,10 @@ func TestConflictsEndAtTheDeadline(t *testing.T) {
 	s.start(newIdempotentPuts("a b"))
 	attemptCount := 0
 	for ; s.callbackCount == 0; attemptCount++ {
-		hasEvent := func() bool { return len(s.requests)+s.callbackCount > 0 }
+		hasEvent := func() bool {
+			s.answerLookup()
+			return len(s.requests)+s.callbackCount > 0
+		}
 		require.True(t, s.world.RunUntil(hasEvent, maxBackoff+time.Millisecond))
 		if s.callbackCount == 0 {
 			s.expect("prepare b: b")[0].answer(wire.StatusConflict)
@@ -231,6 +235,7 @@ func TestAnIdempotentTransactionHasOneAnchorAndFingerprint(t *testing.T) {
 	s := newScript(t)
 	s.start(transaction)
 	s.world.RunFor(time.Second)
+	s.answerLookup()
 	s.accept("prepare b1: b1", "prepare b2: b2")
 	commit := s.accept("commit a: a")[0]
 	require.Equal(t, wire.HashSteps(whole.body.Steps), whole.body.Fingerprint)
@@ -265,6 +270,52 @@ func TestTheIdempotencyKeyIsLookedUpAfterAFailedPrepare(t *testing.T) {
 	require.True(t, commit.body.HasFailed)
 	answerAsRepeat(commit)
 	s.requireValues("first call")
+}
+
+// The record may have expired by the time of the vote, so no commit may follow that.
+func TestARepeatIsAnsweredWhileItsPrepareIsSlow(t *testing.T) {
+	for _, status := range []wire.Status{wire.StatusOK, wire.StatusConditionFailed, wire.StatusConflict} {
+		s := newScript(t)
+		s.start(newIdempotentPuts("a b"))
+		prepare := s.expect("prepare b: b")[0]
+		s.world.RunFor(time.Second)
+		answerAsRepeat(s.expect("commit a")[0])
+		s.requireValues("first call")
+		prepare.answer(status, wire.Result{Sequence: 1})
+		if status == wire.StatusOK {
+			s.accept("discard b")
+		}
+		s.world.RunFor(testTimeout)
+	}
+}
+
+func TestALookupIsIgnoredOnceTheCommitIsSent(t *testing.T) {
+	s := newScript(t)
+	s.start(newIdempotentPuts("a b"))
+	s.world.RunFor(time.Second)
+	requests := s.expect("prepare b: b", "commit a")
+	requests[0].succeed()
+	answerAsRepeat(requests[1])
+	s.accept("commit a: a")
+	s.requireValues("a b")
+	s.accept("finish b")
+	s.accept("forget a")
+}
+
+func TestTheIdempotencyKeyIsLookedUpAfterARefusedPrepare(t *testing.T) {
+	for _, hasRecord := range []bool{true, false} {
+		s := newScript(t)
+		s.start(newIdempotentPuts("a b"))
+		s.expect("prepare b: b")[0].fail(dispatch.ErrOverloaded, false)
+		if lookup := s.expect("commit a")[0]; hasRecord {
+			answerAsRepeat(lookup)
+			s.requireValues("first call")
+		} else {
+			lookup.fail(dispatch.ErrTimeout, true)
+			s.requireErrors(dispatch.ErrNotApplied, dispatch.ErrOverloaded)
+		}
+		s.world.RunFor(testTimeout)
+	}
 }
 
 func TestTheIdempotencyKeyIsLookedUpIfTheValuesAreTooLarge(t *testing.T) {

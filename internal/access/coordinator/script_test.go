@@ -137,6 +137,16 @@ func (s *script) accept(descriptions ...string) []*request {
 	return requests
 }
 
+// answerLookup answers the lookup of an idempotency record, if one is submitted, as a group without that record.
+func (s *script) answerLookup() {
+	lookup := wire.NewRecordLookup(nil, nil, 0)
+	isLookup := func(r *request) bool { return r.body.ID == lookup.GetTransaction().ID }
+	if index := slices.IndexFunc(s.requests, isLookup); index >= 0 {
+		s.requests[index].answer(wire.StatusAborted)
+		s.requests = slices.Delete(s.requests, index, index+1)
+	}
+}
+
 func (r *request) listSteps() (steps []wire.Operation) {
 	body := r.body
 	for step := (wire.Operation{}); body.NextStep(&step); {

@@ -37,6 +37,8 @@ type twoPhaseCommit struct {
 	preparedResults []byte
 	// isRewriteTooLarge is set if the intents may exceed a group's table, so that another attempt would fail too.
 	isRewriteTooLarge bool
+	// lookup is nil without an idempotency key, and before the first attempt.
+	lookup *delayedLookup
 }
 
 func startTwoPhaseCommit(c *call, steps []step) {
@@ -67,6 +69,9 @@ func (t *twoPhaseCommit) startAttempt() {
 		t.id.Birth = max(c.config.Submitter.GetClusterTime(), 1)
 	}
 	t.id.Random = c.config.Platform.Random()
+	if t.isIdempotent() && t.lookup == nil {
+		t.scheduleLookup()
+	}
 	t.prepareParticipants()
 }
 
@@ -80,6 +85,14 @@ func (t *twoPhaseCommit) prepareParticipants() {
 
 func (t *twoPhaseCommit) handleVotes() {
 	found, hasObjection := t.prepares.findObjection()
+	if found.err == nil && found.retryStatus == 0 { // A commit follows, which reads the record itself.
+		t.lookup.cancelReport()
+	}
+	if t.lookup != nil && t.lookup.state.Load() == lookupReported {
+		t.endAttempt(0)
+		t.releaseMemory()
+		return
+	}
 	t.isRewriteTooLarge = t.prepares.rewrittenSize.Load() > wire.MaxRewrittenSize
 	if !hasObjection {
 		t.commit()
@@ -102,11 +115,21 @@ func (t *twoPhaseCommit) handleVotes() {
 }
 
 // reportFailure ends t with found, which has kept it from sending its commit. An earlier call with the same
-// idempotency key may be the cause of a failed step or a large value. So the anchor's group answers in that case:
-// with the result of that call, or else with this failure.
+// idempotency key may have applied, and even be the cause. So the anchor's group answers with the result of that call.
+// Without one, it stores a failed step or a large value as the result.
 func (t *twoPhaseCommit) reportFailure(found objection) {
-	if found.err != nil || !t.isIdempotent() {
+	if !t.isIdempotent() {
 		t.reportObjection(found)
+		return
+	}
+	if found.err != nil {
+		t.lookUpRecord(func(recorded *wire.Result) {
+			if recorded == nil {
+				t.reportObjection(found)
+			} else {
+				t.reportResult(recorded, nil)
+			}
+		})
 		return
 	}
 	body := wire.Transaction{Fingerprint: t.fingerprint, HasFailed: true}
