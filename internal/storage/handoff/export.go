@@ -134,7 +134,7 @@ func (e *export) finish(chunk Chunk, err error) {
 	}
 	e.sendReply(&pb.ImportCommand{
 		Interval: pb.NewSpan(chunk.Covered), Data: chunk.Data, Cursor: chunk.Cursor, IsResults: e.request.GetIsResults(),
-		IsTransactions: e.request.GetIsTransactions(),
+		IsTransactions: e.request.GetIsTransactions(), HasUnconfirmedOrigin: e.spanState.HasOrigin(),
 	}, err)
 }
 

@@ -30,6 +30,7 @@ type transfer struct {
 	pullState
 	fetchState
 	resultState
+	originProbe originProbe
 }
 
 // updateSpanState finds the transfer's span in state. It returns false if the group has nothing left
@@ -141,6 +142,7 @@ func (t *transfer) newExportRequest(interval keyspace.Span, maxBytes int) *pb.Ex
 func (t *transfer) proposeImport(command *pb.ImportCommand, done func(error)) {
 	service := t.service
 	command.Generation = uint64(t.route.Generation)
+	command.HasUnconfirmedOrigin = command.GetHasUnconfirmedOrigin() && !t.confirmOrigins()
 	t.remainingBytes = max(t.remainingBytes-int64(len(command.GetData())), 0)
 	service.mutex.Lock()
 	service.importedBytes[t.origin.ID] += uint64(len(command.GetData()))

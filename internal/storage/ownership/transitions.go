@@ -40,6 +40,8 @@ type Effect struct {
 	Missing keyspace.Intervals
 	// IsSparse is set if Data holds single keys of Missing, which stays uncovered.
 	IsSparse bool
+	// HasUnconfirmedOrigin is set if a group that has a part of Span may be down.
+	HasUnconfirmedOrigin bool
 	// Data aliases the command.
 	Data []byte
 }
@@ -202,7 +204,7 @@ func (s *State) applyImport(command *pb.ImportCommand) (*State, Effect) {
 	}
 	effect := Effect{
 		Action: ActionImport, Span: spanState.Span, Missing: missing, IsSparse: command.GetIsSparse(),
-		Data: command.GetData(),
+		HasUnconfirmedOrigin: command.GetHasUnconfirmedOrigin(), Data: command.GetData(),
 	}
 	if effect.IsSparse || len(command.GetCursor()) > 0 {
 		return s, effect

@@ -263,8 +263,8 @@ func (d *idempotencyDirectory) releaseSpan(span keyspace.Span, logTime int64) er
 // After a deletion it removes the extensions that contain no stored key.
 func (d *idempotencyDirectory) updateMoves(owners *ownership.State, effect *ownership.Effect, logTime int64) {
 	isStored := func(state *ownership.SpanState) bool { return state.Phase != ownership.Absent }
-	// A sparse import is no step: the source of a superseded move answers some fetches while its origin is down.
-	isChunk := effect.Action == ownership.ActionImport && !effect.IsSparse
+	// The source of a superseded move answers some fetches and exports while its origin is down. Those are no steps.
+	isChunk := effect.Action == ownership.ActionImport && !effect.IsSparse && !effect.HasUnconfirmedOrigin
 	var updated extensions
 	for _, whole := range d.extensions {
 		if whole.moveTime == 0 {

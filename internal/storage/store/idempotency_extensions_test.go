@@ -136,10 +136,15 @@ func TestOutageAfterARaisedRetentionRefusesNoLaterFirstAttempt(t *testing.T) {
 }
 
 // importKey imports a chunk that covers only key.
-func (h *testHandoff) importKey(key string) {
+func (h *testHandoff) importKey(key string, hasUnconfirmedOrigin bool) {
 	chunk, err := h.exportChunk(keyspace.KeySpan([]byte(key)), nil, 1<<20)
 	require.NoError(h.target.t, err)
-	require.NoError(h.target.t, h.importChunk([]byte(key), chunk))
+	command := &pb.ImportCommand{
+		Generation: uint64(h.route.Generation), Interval: pb.NewSpan(chunk.Covered), Data: chunk.Data,
+		HasUnconfirmedOrigin: hasUnconfirmedOrigin,
+	}
+	tag := h.target.commitOwnership(&pb.OwnershipCommand{Step: &pb.OwnershipCommand_Import{Import: command}})
+	require.NoError(h.target.t, tag.rejection)
 }
 
 // repeatAfterOriginOutage returns the result of a repeat of the first increment after an outage of a superseded move's
@@ -158,7 +163,7 @@ func repeatAfterOriginOutage(t *testing.T, transferKey func(handoff *testHandoff
 	first.transferOwnership()
 	first.importResults(1 << 20)
 	for _, key := range keys {
-		first.importKey(key)
+		first.importKey(key, false)
 	}
 	second := prepareHandoff(source, target, first.route.Span, 3)
 	second.origin = first
@@ -181,11 +186,9 @@ func TestFetchesFromASecondSourceAgeNoRecord(t *testing.T) {
 }
 
 func TestChunksFromASecondSourceAgeNoRecord(t *testing.T) {
-	var violation error
-	if result := repeatAfterOriginOutage(t, (*testHandoff).importKey); result != "1" {
-		violation = fmt.Errorf("the repeat has the result %q", result)
-	}
-	knownbug.ExpectFailure(t, "superseded-move-ages-records", `the result "2"`, violation)
+	require.Equal(t, "1", repeatAfterOriginOutage(t, func(handoff *testHandoff, key string) {
+		handoff.importKey(key, true)
+	}))
 }
 
 func TestBackupHoldsExtendedIdempotencyRecords(t *testing.T) {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -61,6 +62,10 @@ func (m *idempotencyModel) advanceTime(duration time.Duration, stopped *testRepl
 			group.advanceTime(duration)
 		}
 	}
+	m.ageRecords(duration, stopped)
+}
+
+func (m *idempotencyModel) ageRecords(duration time.Duration, stopped *testReplica) {
 	for _, route := range m.routes {
 		for _, record := range route.records {
 			if record == nil {
@@ -105,8 +110,27 @@ func (m *idempotencyModel) advanceMove(route *modelRoute, target *testReplica) {
 // importEmptyChunk lets route's move, if any, age its records at every third step.
 func (m *idempotencyModel) importEmptyChunk(route *modelRoute, step int) {
 	if route.handoff != nil && route.releaseRecord == nil && step%3 == 0 {
-		route.handoff.importKey(string(route.span.Start) + strconv.Itoa(step))
+		route.handoff.importKey(string(route.span.Start)+strconv.Itoa(step), false)
 	}
+}
+
+// runOriginOutage stops the first source of route's superseded move, if any, while the second source sends chunks.
+func (m *idempotencyModel) runOriginOutage(route *modelRoute, step int) {
+	if route.handoff == nil || route.handoff.origin == nil || route.releaseRecord != nil {
+		return
+	}
+	const chunkCount, interval = 8, 10 * time.Second
+	stopped := route.handoff.origin.source
+	for index := range chunkCount {
+		for _, group := range m.groups {
+			if group != stopped {
+				group.advanceTime(interval)
+			}
+		}
+		route.handoff.importKey(fmt.Sprint(string(route.span.Start), step, "/", index), true)
+	}
+	stopped.stepTime(chunkCount * interval)
+	m.ageRecords(chunkCount*interval, stopped)
 }
 
 // checkWrite sends the write with the idempotency key index, and requires its last result or a permitted new one.
@@ -237,6 +261,9 @@ func TestIdempotencyRecordsMatchModel(t *testing.T) {
 			for step := range 1000 {
 				m.runRandomStep()
 				m.importEmptyChunk(m.routes[step%len(m.routes)], step)
+				if step%100 == 99 {
+					m.runOriginOutage(m.routes[step/50%len(m.routes)], step)
+				}
 				if step%50 == 49 {
 					m.checkBackup(m.routes[step/50%len(m.routes)])
 				}

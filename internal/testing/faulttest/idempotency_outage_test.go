@@ -13,7 +13,6 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
-	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 )
 
 // The stall exceeds the stored expiry of every record.
@@ -42,6 +41,52 @@ func TestBackupHoldsIdempotencyRecordsOfAStalledMove(t *testing.T) {
 	}
 }
 
+// The second source has imported the large values, which the target copies while the first source is down.
+func TestOutageOfAFirstSourceAgesNoIdempotencyRecord(t *testing.T) {
+	const keyCount = 40
+	for _, hasOutage := range []bool{true, false} {
+		t.Run(fmt.Sprint("outage ", hasOutage), func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, clusterOptions{seed: 1, groupCount: 3})
+			c.operator.setRetention(20 * time.Second)
+			c.loadBulkData(keyCount, 512<<10)
+			writer := c.newClient()
+			lastKey := formatKey(keyCount - 1)
+			order := newIncrement(lastKey)
+			order.IdempotencyKey = []byte("order")
+			writer.execute(order)
+			c.operator.commitChange(newSplit(newCut(formatKey(0), targetGroup)))
+			c.waitUntil("the first import", func() bool {
+				state := c.waitForLeader(targetGroup).getOwnership().Find([]byte(lastKey))
+				return state.Imported.Contains([]byte(formatKey(keyCount / 2)))
+			})
+			c.setSweepsStalled(true)
+			c.operator.commitChange(newSplit(newCut(formatKey(1), thirdGroup)))
+			c.waitUntil("the second move", func() bool { return c.countOrigins(thirdGroup, lastKey) == 2 })
+			if hasOutage {
+				forEach(c.groups[sourceGroup], (*machine).kill)
+			}
+			describeImport := func() string {
+				return fmt.Sprint(c.waitForLeader(thirdGroup).getOwnership().Find([]byte(lastKey)).Imported)
+			}
+			for range 7 {
+				c.runFor(10 * time.Second)
+				previous := describeImport()
+				c.setSweepsStalled(false)
+				c.waitUntil("a chunk", func() bool { return describeImport() != previous })
+				c.setSweepsStalled(true)
+			}
+			c.setSweepsStalled(false)
+			expected := "2"
+			if hasOutage {
+				forEach(c.groups[sourceGroup], (*machine).start)
+				expected = "1"
+			}
+			require.Equal(t, expected, string(writer.execute(order).Value))
+		})
+	}
+}
+
 // The anchor's group has the record and stays up. The client repeats the transaction until it gets a result.
 func TestOutageOfAParticipantAgesNoIdempotencyRecord(t *testing.T) {
 	c, k := startTransactionTest(t)
@@ -66,9 +111,14 @@ func TestOutageOfAParticipantAgesNoIdempotencyRecord(t *testing.T) {
 	if !hasResult {
 		k.waitForOutcome(submitOrder(waitTimeout/2), wire.StatusOK)
 	}
-	var violation error
-	if count := k.readValues("z/count")[0]; count != "1" {
-		violation = fmt.Errorf("the transaction applied %s times", count)
-	}
-	knownbug.ExpectFailure(t, "participant-outage-ages-record", "applied 2 times", violation)
+	require.Equal(t, []string{"1", "1"}, k.readValues("z/count", formatKey(9)))
+
+	// The lookup of a first call stores no record.
+	order.IdempotencyKey = []byte("2")
+	forEach(c.groups[sourceGroup], (*machine).kill)
+	second := submitOrder(waitTimeout / 2)
+	c.runFor(2 * time.Second)
+	forEach(c.groups[sourceGroup], (*machine).start)
+	k.waitForOutcome(second, wire.StatusOK)
+	require.Equal(t, []string{"2", "2"}, k.readValues("z/count", formatKey(9)))
 }

@@ -563,8 +563,11 @@ type ImportCommand struct {
 	IsTransactions bool `protobuf:"varint,9,opt,name=is_transactions,json=isTransactions,proto3" json:"is_transactions,omitempty"`
 	// The answer to a request with is_size. It is never in the log.
 	IntervalBytes uint64 `protobuf:"varint,10,opt,name=interval_bytes,json=intervalBytes,proto3" json:"interval_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Set by a source that has released the span before its own import ended. The target clears it while the span's
+	// origins answer. From cluster version 3, such an import ages no idempotency record.
+	HasUnconfirmedOrigin bool `protobuf:"varint,11,opt,name=has_unconfirmed_origin,json=hasUnconfirmedOrigin,proto3" json:"has_unconfirmed_origin,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ImportCommand) Reset() {
@@ -658,6 +661,13 @@ func (x *ImportCommand) GetIntervalBytes() uint64 {
 		return x.IntervalBytes
 	}
 	return 0
+}
+
+func (x *ImportCommand) GetHasUnconfirmedOrigin() bool {
+	if x != nil {
+		return x.HasUnconfirmedOrigin
+	}
+	return false
 }
 
 type ExportRequest struct {
@@ -1002,7 +1012,7 @@ const file_handoff_proto_rawDesc = "" +
 	"span_bytes\x18\x03 \x01(\x04R\tspanBytes\"a\n" +
 	"\x0eAcquireCommand\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.hollowbrook.RouteR\x05route\x12%\n" +
-	"\x0erelease_record\x18\x02 \x01(\fR\rreleaseRecord\"\xbf\x02\n" +
+	"\x0erelease_record\x18\x02 \x01(\fR\rreleaseRecord\"\xf5\x02\n" +
 	"\rImportCommand\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1016,7 +1026,8 @@ const file_handoff_proto_rawDesc = "" +
 	"\fis_truncated\x18\b \x01(\bR\visTruncated\x12'\n" +
 	"\x0fis_transactions\x18\t \x01(\bR\x0eisTransactions\x12%\n" +
 	"\x0einterval_bytes\x18\n" +
-	" \x01(\x04R\rintervalBytesJ\x04\b\x06\x10\a\"\x92\x02\n" +
+	" \x01(\x04R\rintervalBytes\x124\n" +
+	"\x16has_unconfirmed_origin\x18\v \x01(\bR\x14hasUnconfirmedOriginJ\x04\b\x06\x10\a\"\x92\x02\n" +
 	"\rExportRequest\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.hollowbrook.RouteR\x05route\x12-\n" +
 	"\binterval\x18\x02 \x01(\v2\x11.hollowbrook.SpanR\binterval\x12\x1b\n" +
