@@ -258,8 +258,13 @@ func TestIdempotencyRecordsMatchModel(t *testing.T) {
 				span := keyspace.Span{Start: []byte{'a' + index}, End: []byte{'b' + index}}
 				m.routes = append(m.routes, &modelRoute{span: span, owner: m.groups[0]})
 			}
+			hashes := map[*testReplica][]uint64{}
 			for step := range 1000 {
 				m.runRandomStep()
+				if scrubbed := m.groups[step%len(m.groups)]; step%10 == 0 {
+					scrubbed.commit(EncodeScrubRound(1, keyspace.Span{}))
+					hashes[scrubbed] = append(hashes[scrubbed], scrubbed.computeDigest().GetHash())
+				}
 				m.importEmptyChunk(m.routes[step%len(m.routes)], step)
 				if step%100 == 99 {
 					m.runOriginOutage(m.routes[step/50%len(m.routes)], step)
@@ -275,9 +280,14 @@ func TestIdempotencyRecordsMatchModel(t *testing.T) {
 			}
 			for _, group := range m.groups {
 				follower := newTestReplica(t, group.config.Group)
+				var followerHashes []uint64
 				for _, entry := range group.log[len(follower.log):] {
 					follower.applyEntry(entry)
+					if follower.pendingCapture.Load() != nil {
+						followerHashes = append(followerHashes, follower.computeDigest().GetHash())
+					}
 				}
+				require.Equal(t, hashes[group], followerHashes)
 				require.Equal(t, group.state.encode(), follower.state.encode()) // The sessions hold the results.
 				group.advanceTime(time.Hour)
 				require.Empty(t, group.state.idempotency.extensions)

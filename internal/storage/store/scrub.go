@@ -40,7 +40,7 @@ type capture struct {
 	maxBytes int
 	// view is nil from the metadata on. Those keys are not records, and differ between replicas.
 	view      *view
-	logTime   int64
+	expiry    expiryRule
 	ownership *ownership.State
 	// counters encodes the replicated state that is not in records, or a summary of it.
 	counters []byte
@@ -50,7 +50,8 @@ type capture struct {
 func (a *applier) applyScrubRound(body []byte) error {
 	s := a.store
 	reader := wire.NewReader(body)
-	c := &capture{roundID: reader.Fixed64(), maxBytes: ScrubBytes, logTime: s.state.logTime, ownership: s.state.ownership}
+	c := &capture{roundID: reader.Fixed64(), maxBytes: ScrubBytes, ownership: s.state.ownership}
+	c.expiry = s.state.getExpiryRule()
 	c.span = keyspace.Span{Start: bytes.Clone(reader.Bytes()), End: bytes.Clone(reader.Bytes())}
 	if err := reader.Err(); err != nil {
 		return fmt.Errorf("decode scrub round: %w", err)
@@ -59,11 +60,16 @@ func (a *applier) applyScrubRound(body []byte) error {
 	if len(c.span.End) > 0 {
 		c.maxBytes *= 2 // The span was one replica's whole read, and may have grown since.
 	}
-	c.counters = binary.AppendUvarint(binary.AppendVarint(nil, c.logTime), s.state.revision)
+	c.counters = binary.AppendUvarint(binary.AppendVarint(nil, s.state.logTime), s.state.revision)
 	c.counters = s.state.settings.append(c.counters)
 	c.counters = s.state.sessions.AppendCounters(c.counters)
 	c.counters = s.state.transactions.AppendSpan(c.counters, keyspace.Span{})
 	c.counters = s.state.fences.Append(c.counters)
+	if s.state.canExtendRecords() { // Before that, a replica of release 0.1.0 must get the same hash.
+		directory := s.state.idempotency
+		directory.requestKeyExpiry = 0 // It differs between replicas.
+		c.counters = directory.append(c.counters)
+	}
 	c.span = c.span.Intersect(allStorageKeys)
 	if bytes.Compare(c.span.Start, metadataKey) < 0 {
 		c.span = c.span.Intersect(keyspace.Span{End: metadataKey})
@@ -135,7 +141,7 @@ func (c *capture) hashRecords(hash *xxhash.Digest, digest *pb.Digest) error {
 	var encoded []byte
 	resumeKey, err := c.view.visitRecords(func(key []byte, record *cache.Record) bool {
 		digest.ReadBytes += uint64(len(key) + len(record.Value))
-		if !isExpired(record, c.logTime) {
+		if !c.expiry.hasExpired(key, record) {
 			encoded = appendExportedRecord(encoded[:0], key, record)
 			_, _ = hash.Write(encoded) // Never fails.
 		}

@@ -74,6 +74,27 @@ func TestDigestCoversEveryFieldOfARecord(t *testing.T) {
 	require.Len(t, hashes, len(histories))
 }
 
+func TestDigestCoversExtendedIdempotencyRecords(t *testing.T) {
+	hashes := map[uint64]string{}
+	for _, difference := range []string{"none", "record", "end time", "bucket", "forgotten time"} {
+		r := newReplicaWithRetention(t, 1, time.Minute)
+		r.write(newIdempotentIncrement(1, fmt.Sprint(difference == "record"), 0))
+		r.stepTime(time.Hour)
+		switch directory := &r.state.idempotency; difference {
+		case "end time":
+			directory.extensions[0].buckets[0].endTime++
+		case "bucket":
+			directory.expiries[0]--
+		case "forgotten time":
+			directory.forgottenTime = r.now
+		}
+		r.commit(EncodeScrubRound(7, keyspace.Span{}))
+		hash := r.computeDigest().GetHash()
+		require.NotContains(t, hashes, hash, "difference: %s", difference)
+		hashes[hash] = difference
+	}
+}
+
 func TestScrubPassReadsEverythingInBoundedRounds(t *testing.T) {
 	const keyCount, valueSize = 200, 10_000
 	r := newTestReplica(t, 1)
