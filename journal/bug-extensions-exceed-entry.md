@@ -5,4 +5,5 @@
 - **Cause.** A merge keeps the extensions of its routes. Their bounds made a release record of 34 MB, which the target could not propose.
 - **Fix.** The source rejects a Release with over 4 MiB of extensions, and keeps serving the span. They end with their records, and a repeated Release succeeds.
 - **Test.** `TestReleaseWaitsForOversizedExtensions`.
-- **Cost.** For up to about the idempotency retention, such a move times out and is cancelled. Its message names the target, not this cause.
+- **Cost.** For up to about the idempotency retention, such a move times out and is cancelled. The source logs the cause. The
+  cancellation used to blame the target, and now names both groups.

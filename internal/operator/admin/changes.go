@@ -104,9 +104,9 @@ func (c *Client) applyChange(
 	})
 	if err == nil && len(cancelled) > 0 {
 		route := cancelled[0].Decode()
-		err = fmt.Errorf("the handoff was cancelled: group %d did not take over %s in time, so it stays on group %d; "+
-			"check the group and its free disk space with \"hollowbrook status\"",
-			route.Group, route.Span, route.SourceGroup)
+		err = fmt.Errorf("the handoff was cancelled: %s did not move to group %d in time, so it stays on group %d; "+
+			"check both groups and the target's free disk space with \"hollowbrook status\", and the source's log",
+			route.Span, route.Group, route.SourceGroup)
 	}
 	return change, err
 }

@@ -12,6 +12,9 @@ import (
 // maxTimeDifference is how far the times of the two groups of a handoff may be apart.
 const maxTimeDifference = time.Minute
 
+// failureLogInterval is the least time between two messages of [Service.logReleaseFailure].
+const failureLogInterval = 2 * time.Second
+
 func (s *Service) registerMethods() {
 	rpc.Handle(s.config.Server, api.ReleaseSpan, s.executor, s.handleRelease)
 	rpc.Handle(s.config.Server, api.DeleteSpan, s.executor, s.handleDelete)
@@ -75,6 +78,7 @@ type releaseReply func(*pb.ReleaseResponse, error)
 func (s *Service) handleRelease(request *pb.ReleaseRequest, reply func(*pb.ReleaseResponse, error)) {
 	route := request.GetRoute().Decode()
 	if err := s.checkTargetTime(route, request.GetTargetTimeMs()); err != nil {
+		s.logReleaseFailure(route, err)
 		reply(nil, err)
 		return
 	}
@@ -90,6 +94,7 @@ func (s *Service) handleRelease(request *pb.ReleaseRequest, reply func(*pb.Relea
 		s.executor.Submit(func() {
 			newestReply := s.pendingReleases[id]
 			delete(s.pendingReleases, id)
+			s.logReleaseFailure(route, err)
 			if response.GetReleased() {
 				response.SpanBytes = s.outgoingSpans[id].size
 			}
@@ -100,6 +105,14 @@ func (s *Service) handleRelease(request *pb.ReleaseRequest, reply func(*pb.Relea
 	s.checkTargetSpace(request, func() { s.proposeAsSource(route, command, finish) }, func(err error) {
 		finish(nil, rpc.Errorf(rpc.CodeUnavailable, "compare the size of %s with the target's disk: %v", route, err))
 	})
+}
+
+// logReleaseFailure logs err, unless it is nil, while this leader keeps the span. The catalog sees only a timeout.
+func (s *Service) logReleaseFailure(route keyspace.Route, err error) {
+	if now := s.config.Platform.Monotonic(); err != nil && now >= s.nextFailureLogTime && s.isNewRelease(route) {
+		s.nextFailureLogTime = now + failureLogInterval
+		s.config.Logger.Info("the source cannot release a route yet", "route", route.ID, "error", err)
+	}
 }
 
 func (s *Service) getReleaseOutcome(

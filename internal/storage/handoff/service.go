@@ -64,6 +64,8 @@ type Service struct {
 	// pendingReleases has the reply of each Release that this replica has proposed as the source.
 	pendingReleases map[releaseID]releaseReply
 	outgoingSpans   map[releaseID]outgoingSpan
+	// nextFailureLogTime limits the messages of [Service.logReleaseFailure].
+	nextFailureLogTime time.Duration
 }
 
 // Start registers the source's methods and resumes the group's handoffs whenever the replica leads.
