@@ -53,6 +53,8 @@ type callState struct {
 	isReadOnly   bool
 	// loadWeight is the number of transactions that the current operations count as; see [gate].
 	loadWeight int
+	// resolveTime is 0, or the argument of [wire.Operation.SetResolveTime] for the prepares of the current attempt.
+	resolveTime int64
 	// reservation may be nil. A write releases it with its commit, and a read only after a conflict.
 	reservation *Reservation
 	// size is what the call has added to Coordinator.pendingBytes.
@@ -196,6 +198,9 @@ func (c *call) newOperation(opcode wire.Opcode, key, value []byte, limit uint32)
 	}
 	if opcode.HasSteps() {
 		c.operation.SetLoadWeight(c.loadWeight)
+	}
+	if opcode == wire.OpPrepare {
+		c.operation.SetResolveTime(c.resolveTime)
 	}
 	isSameKey := func(reserved []byte) bool { return slices.Equal(reserved, key) }
 	switch {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
@@ -24,6 +25,8 @@ type twoPhaseCommit struct {
 	// id is that of the current attempt.
 	id           wire.TransactionID
 	failureCount int
+	// startTime is that of the current attempt. abortedDuration is that of the last one that leaders have aborted, or 0.
+	startTime, abortedDuration time.Duration
 	// The current attempt waits at its gate until lastStartTime at most, and then has a slot from slotPeriod on.
 	lastStartTime time.Duration
 	slotPeriod    int64
@@ -69,6 +72,12 @@ func (t *twoPhaseCommit) startAttempt() {
 		t.id.Birth = max(c.config.Submitter.GetClusterTime(), 1)
 	}
 	t.id.Random = c.config.Platform.Random()
+	t.startTime = c.config.Platform.Monotonic()
+	t.resolveTime = 0
+	// On a slow link or machine, leaders would abort every attempt of a large transaction as abandoned.
+	if delay := min(2*t.abortedDuration, t.deadline-t.startTime, timing.MaxResolveDelay); delay > timing.ResolveDelay {
+		t.resolveTime = max(c.config.Submitter.GetClusterTime()+delay.Milliseconds(), 0)
+	}
 	if t.isIdempotent() && t.lookup == nil {
 		t.scheduleLookup()
 	}
@@ -264,6 +273,7 @@ func (t *twoPhaseCommit) retry(status wire.Status) {
 		return
 	} else if status == wire.StatusAborted {
 		t.id.Birth = 0 // The groups may have refused it. Otherwise it keeps the transaction's priority.
+		t.abortedDuration = c.config.Platform.Monotonic() - t.startTime
 	}
 	timeLeft := t.deadline - c.config.Platform.Monotonic()
 	delay := max(timeLeft, 0)

@@ -56,6 +56,9 @@ const (
 // ResolveDelay is the age from which a leader treats an intent or a commit record as abandoned by its coordinator.
 const ResolveDelay = 500 * time.Millisecond
 
+// MaxResolveDelay bounds the longer delay that a transaction asks for once leaders have aborted an attempt of it.
+const MaxResolveDelay = 30 * time.Second
+
 // Liveness as the catalog sees it.
 const (
 	// HeartbeatInterval is the period at which a node registers with the catalog.

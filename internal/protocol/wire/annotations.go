@@ -42,6 +42,14 @@ func (o *Operation) GetTimeBounds() TimeBounds {
 	return TimeBounds{Min: o.LowerBound, End: o.UpperBound}
 }
 
+// SetResolveTime annotates the OpPrepare of a slow transaction. Leaders do not treat its intent as abandoned before
+// clusterTime, in Unix milliseconds, unless that is over timing.MaxResolveDelay ahead. [Operation.MarkReadRole]
+// removes the annotation.
+func (o *Operation) SetResolveTime(clusterTime int64) { o.Delta = -clusterTime }
+
+// GetResolveTime returns the argument of [Operation.SetResolveTime], or 0.
+func (o *Operation) GetResolveTime() int64 { return max(-o.Delta, 0) }
+
 const readRoleDelta = 1
 
 // MarkReadRole annotates an OpPrepare, OpFinish or watch as that of a client which may only read. Such an OpFinish

@@ -39,6 +39,8 @@ type Config struct {
 	Executor platform.Executor
 	Logger   *slog.Logger
 	IsLeader func() bool
+	// GetClusterTime returns Unix milliseconds.
+	GetClusterTime func() int64
 	// ListBacklog is [store.Store.ListBacklog].
 	ListBacklog func(last transactions.Serial) (transactions.Backlog, transactions.Serial)
 	// Submit sends a copy of operation to the owner of its key. It calls done once, in a later task of Executor.
@@ -95,6 +97,7 @@ func (r *Resolver) poll() {
 	maps.DeleteFunc(r.finishedCounts, func(record *transactions.CommitRecord, _ int) bool {
 		return !slices.Contains(backlog.Commits, record)
 	})
+	backlog.Intents = slices.DeleteFunc(backlog.Intents, r.isBeforeResolveTime)
 	overdueCount := r.resolveSecondaries(backlog.Intents)
 	backlog.Intents = slices.DeleteFunc(backlog.Intents, (*transactions.Intent).IsSecondary)
 	count := len(backlog.Intents) + len(backlog.Commits)
@@ -126,6 +129,16 @@ func (r *Resolver) poll() {
 			}
 		}
 	}
+}
+
+// isBeforeResolveTime reports whether the coordinator of intent has asked for more time. The upper bound also covers a
+// cluster time that has stepped back.
+func (r *Resolver) isBeforeResolveTime(intent *transactions.Intent) bool {
+	if intent.ResolveTime == 0 {
+		return false
+	}
+	timeLeft := intent.ResolveTime - r.config.GetClusterTime()
+	return timeLeft > 0 && timeLeft <= timing.MaxResolveDelay.Milliseconds()
 }
 
 // beginWork returns false if item is active already, and otherwise a function that ends the work.

@@ -39,7 +39,8 @@ func newHarness(t *testing.T) *harness {
 	process := h.world.NewProcess("node", transport.RoleNode)
 	h.resolver = Start(Config{
 		Platform: process, Executor: process.NewExecutor("resolver"), Logger: slog.New(slog.NewTextHandler(&h.log, nil)),
-		IsLeader: func() bool { return h.isLeader },
+		IsLeader:       func() bool { return h.isLeader },
+		GetClusterTime: func() int64 { return h.world.Now().Milliseconds() },
 		ListBacklog: func(last transactions.Serial) (transactions.Backlog, transactions.Serial) {
 			return h.table.ListBacklog(last, func([]byte) bool { return true }), h.table.LastSerial()
 		},
@@ -79,6 +80,17 @@ func TestIntentIsFinishedAsItsAnchorDecides(t *testing.T) {
 		decision := (&wire.TransactionResult{Time: commitTime}).Append(nil)
 		h.answer("resolve anchor 0", &wire.Result{Status: wire.StatusOK, Value: decision}, nil)
 		h.answer(fmt.Sprint("finish key ", commitTime), &wire.Result{Status: wire.StatusOK}, nil)
+	}
+}
+
+func TestResolveTimeDelaysAResolveWithinItsLimit(t *testing.T) {
+	for resolveTime, expected := range map[time.Duration]time.Duration{
+		time.Millisecond: timing.ResolveDelay, timing.MaxResolveDelay: timing.MaxResolveDelay, time.Hour: timing.ResolveDelay,
+	} {
+		h := newHarness(t)
+		h.table.AddIntent(transactions.Intent{ID: testID, Key: []byte("key"), ResolveTime: resolveTime.Milliseconds()})
+		h.world.RunUntil(func() bool { return len(h.pending) > 0 }, time.Minute)
+		require.InDelta(t, expected, h.world.Now(), float64(2*pollInterval))
 	}
 }
 

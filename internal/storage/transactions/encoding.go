@@ -21,8 +21,9 @@ const (
 	tagReadRoleWatch
 )
 
-// tagBulk is added to the tag of an intent that ends with its BulkSize. It exists from cluster version 3.
-const tagBulk = 0x40
+// These are added to the tag of an intent that ends with its BulkSize, and then with its ResolveTime. They exist from
+// cluster version 3.
+const tagBulk, tagResolveTime = 0x40, 0x20
 
 // AppendSpan appends a table with the intents, commit records and watches of span, and all refused IDs. Equal
 // tables have equal encodings. The enclosing format carries the version.
@@ -76,11 +77,17 @@ func (i *Intent) append(buffer []byte) []byte {
 	if i.BulkSize > 0 {
 		tag |= tagBulk
 	}
+	if i.ResolveTime > 0 {
+		tag |= tagResolveTime
+	}
 	buffer = i.ID.Append(append(buffer, tag))
 	buffer = wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(buffer, i.Key), i.Anchor), i.Record.Value)
 	buffer = binary.AppendVarint(binary.AppendUvarint(buffer, i.Record.Revision), i.Record.ExpiresAt)
 	if i.BulkSize > 0 {
 		buffer = binary.AppendUvarint(buffer, uint64(i.BulkSize))
+	}
+	if i.ResolveTime > 0 {
+		buffer = binary.AppendVarint(buffer, i.ResolveTime)
 	}
 	return buffer
 }
@@ -101,6 +108,8 @@ func Decode(encoded []byte) (*Table, error) {
 
 func (t *Table) decodeEntry(reader *wire.Reader) (isValid bool) {
 	tag := reader.Byte()
+	hasResolveTime := tag&tagResolveTime != 0
+	tag &^= tagResolveTime
 	id := reader.TransactionID()
 	switch tag {
 	case tagAbort:
@@ -126,6 +135,9 @@ func (t *Table) decodeEntry(reader *wire.Reader) (isValid bool) {
 		intent.Record.ExpiresAt = reader.Varint()
 		if isBulk {
 			intent.BulkSize = int(reader.Uint32())
+		}
+		if hasResolveTime {
+			intent.ResolveTime = reader.Varint()
 		}
 		isWithinLimits := max(len(intent.Key), len(intent.Anchor)) <= wire.MaxKeySize &&
 			len(intent.Record.Value) <= wire.MaxValueSize && intent.BulkSize <= wire.MaxBulkSize

@@ -230,6 +230,9 @@ func (r *Runner) GetIntent(transaction *wire.Transaction, storedExpiry int64) In
 	intent := Intent{ID: transaction.ID, Key: r.operation.Key, Anchor: transaction.Anchor, IsWrite: len(r.Writes) > 0}
 	intent.Record.ExpiresAt = storedExpiry
 	intent.BulkSize = r.getBulkSize()
+	if r.HasVersion3 {
+		intent.ResolveTime = r.operation.GetResolveTime()
+	}
 	intent.HasReadRole = r.HasVersion3 && !intent.IsWrite && r.operation.HasReadRole()
 	if intent.IsWrite {
 		intent.Record = r.Writes[0].Record

@@ -52,6 +52,8 @@ type Intent struct {
 	HasReadRole bool
 	// BulkSize is [wire.Operation.GetBulkSize] of the prepare, or 0 with HasReadRole.
 	BulkSize int
+	// ResolveTime is [wire.Operation.GetResolveTime] of the prepare, or 0 before cluster version 3.
+	ResolveTime int64
 
 	serial Serial
 }

@@ -19,7 +19,7 @@ func newFullTable() *Table {
 	anchor := []byte("anchor")
 	record := semantics.Record{Present: true, Value: []byte("v"), Revision: 3, ExpiresAt: -4}
 	table.AddIntent(Intent{ID: id, Key: []byte("put"), Anchor: anchor, IsWrite: true, Record: record})
-	table.AddIntent(Intent{ID: id, Key: []byte("delete"), Anchor: anchor, IsWrite: true})
+	table.AddIntent(Intent{ID: id, Key: []byte("delete"), Anchor: anchor, IsWrite: true, ResolveTime: logTime})
 	table.AddIntent(Intent{ID: id, Key: []byte("read"), Anchor: anchor, Record: semantics.Record{ExpiresAt: logTime}})
 	table.AddCommit(CommitRecord{ID: id, Anchor: anchor, Participants: wire.AppendBytes(nil, []byte("put")), Time: 5})
 	table.Resolve(wire.TransactionID{Birth: logTime, Random: 2}, logTime)

@@ -37,6 +37,39 @@ func TestIdleTransactionTakesOneCommitRoundOnOneGroupAndTwoOnSeveral(t *testing.
 	}
 }
 
+// delayCommits makes each commit of k arrive long after its prepares, as a large one does on a slow link.
+func (k *transactionClient) delayCommits(delay time.Duration) {
+	k.cluster.world.Intercept = func(frame simworld.Frame) simworld.Fate {
+		if frame.From != k.name || !hasOpcode(frame, wire.OpCommit) {
+			return simworld.Fate{}
+		}
+		return simworld.Fate{Delay: delay}
+	}
+}
+
+func TestTransactionCommitsAlthoughEveryAttemptIsSlow(t *testing.T) {
+	c, k := startTransactionTest(t)
+	k.delayCommits(time.Second)
+	k.waitForOutcome(k.startTransaction(newPut(anchorKey, "new"), newPut(lockedKey, "new")), wire.StatusOK)
+	c.requireBothValues("new")
+	c.verifyTransactions()
+}
+
+// The lock moves before its resolve time.
+func TestLocksOfASlowAttemptEndAfterACrash(t *testing.T) {
+	c, k := startTransactionTest(t)
+	k.delayCommits(time.Second)
+	leader := c.waitForLeader(sourceGroup)
+	k.startTransaction(newPut(anchorKey, "new"), newPut(lockedKey, "new"))
+	c.waitUntil("the second attempt", func() bool { return leader.getTransactionStats().Prepares[wire.StatusOK] == 2 })
+	k.crash((*simworld.Process).Kill)
+	crashTime := c.world.Now()
+	c.operator.finishChange(newSplit(newCut(lockedKey, targetGroup)))
+	c.requireBothValues("old")
+	require.InDelta(t, 2*time.Second, c.world.Now()-crashTime, float64(time.Second/2))
+	c.verifyTransactions()
+}
+
 // Each key is the anchor of half of the transactions and locked by the others.
 func TestOpposedTransactionsAndSingleKeyOperationsAllProgress(t *testing.T) {
 	c, _ := startTransactionTest(t)
