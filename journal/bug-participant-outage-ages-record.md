@@ -8,9 +8,11 @@
 - **Attempt, not kept.** The filter passed each transaction with a `Fingerprint` to the anchor's group first. That adds a log round to every idempotent
   transaction on several groups, and `TestFullTableOfIntentsMovesAndIsResolved` no longer filled its table.
 - **Fix.** If the prepares fail, or take 500 ms or half of the time left, the coordinator asks the anchor's group for the record. The request is a commit
-  whose ID no group accepts, so the log has no new rule. Once the record is reported, the attempt sends no commit.
+  whose ID no group accepts, so the log has no new rule. Once the record is reported, the attempt sends no commit. An `IDEMPOTENT` `DEL`
+  of over 128 keys had the same mistake, and now asks before it locks, which costs it one log round.
 - **Rejected.** One rule would cover every outage: no record ages while any group is down. But one lost group would then make the records of all others grow
   without bound. So a participant's outage counts towards the retention, and a repeat within the retention needs only the first key's group.
-- **Tests.** `TestOutageOfAParticipantAgesNoIdempotencyRecord`, `TestARepeatIsAnsweredWhileItsPrepareIsSlow`, `TestTheIdempotencyKeyIsLookedUpAfterARefusedPrepare`.
+- **Tests.** `TestOutageOfAParticipantAgesNoIdempotencyRecord`, `TestARepeatIsAnsweredWhileItsPrepareIsSlow`, `TestTheIdempotencyKeyIsLookedUpAfterARefusedPrepare`,
+  `TestLargeDelete/repeat`.
 - **Cost.** A timer for each idempotent transaction on several groups, and a log operation for one that is slow or refused. The refusal waits for that operation.
   A program that is built with release 0.1.0 keeps the bug.

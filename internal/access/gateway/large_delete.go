@@ -124,6 +124,9 @@ func (d *largeDelete) deleteKeys() (deletedCount int64, err error) {
 	clock := d.server.platform
 	waitTimeout := d.server.config.Timeout * time.Duration(min(len(d.keys)/keysPerTimeout, maxTimeoutCount))
 	waitDeadline := min(d.deadline+waitTimeout, d.maxDeadline)
+	if deletedCount, found := d.findRecordedCount(); found {
+		return deletedCount, nil
+	}
 	var lastErr error = errExpired
 	for backoff := minDeleteBackoff; d.hasTime(); backoff = min(2*backoff, maxDeleteBackoff) {
 		hasSlot, waitTime := d.acquireSlot()
@@ -151,6 +154,20 @@ func (d *largeDelete) deleteKeys() (deletedCount int64, err error) {
 		}
 	}
 	return 0, newNotAppliedError(lastErr)
+}
+
+// findRecordedCount returns the result of an earlier atomic call with the same IDEMPOTENT ID and keys. A repeat that
+// first took its locks would wait for the outage of any of its groups, during which the record can expire.
+func (d *largeDelete) findRecordedCount() (deletedCount int64, found bool) {
+	if d.digest == nil || !d.hasTime() {
+		return 0, false
+	}
+	result, err := d.runOperation(wire.NewRecordLookup(d.keys[0], d.digest, d.getFingerprint()))
+	if err != nil || result.Status != wire.StatusOK {
+		return 0, false
+	}
+	_, summary, err := decodeSingleStep(&result)
+	return int64(summary.Revision), err == nil
 }
 
 // acquireSlot waits at the gate for as long as the running attempts make progress. Otherwise they are waiting for a

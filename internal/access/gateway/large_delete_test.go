@@ -88,6 +88,7 @@ func TestLargeDelete(t *testing.T) {
 		"renewal": testDeleteRenewsItsLocks, "expiry": testExpiryDuringDelete, "version-2": testDeleteBeforeVersion3,
 		"long-keys": testDeleteOfLongKeys, "stalled-gate": testDeletePassesStalledOnes, "disk": testDeleteWithoutDiskSpace,
 		"partial": testPartialDeleteHasAnUnknownOutcome, "deadline": testDeleteStopsPreparingWithoutTime,
+		"repeat": testRepeatedDeleteNeedsOnlyItsAnchor,
 	} {
 		t.Run(name, func(t *testing.T) {
 			keys := slices.Concat(listKeys(name, windowLength), listKeys("z"+name, 10))
@@ -169,6 +170,13 @@ func testDeleteBeforeVersion3(t *testing.T, f deleteFixture) {
 	f.requireCount(0)
 	f.requireReplies("SET "+f.keys[1]+" 1", ok)
 	f.requireDeleted(3, f.newDelete([]byte("id"), func(*wire.Operation) bool { return true }))
+	f.requireCount(1)
+}
+
+func testRepeatedDeleteNeedsOnlyItsAnchor(_ *testing.T, f deleteFixture) {
+	f.requireDeleted(3, f.newDelete([]byte("id"), func(*wire.Operation) bool { return true }))
+	f.requireReplies("SET "+f.keys[1]+" 1", ok)
+	f.requireDeleted(3, f.newDelete([]byte("id"), func(o *wire.Operation) bool { return o.Key[0] != 'z' }))
 	f.requireCount(1)
 }
 
