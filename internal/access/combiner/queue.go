@@ -141,10 +141,7 @@ func (q *queue) runRound() {
 	}
 	q.view.beginRound(false)
 	jobCount := q.runJobs(reader, len(q.jobs))
-	if jobCount > 0 && q.view.isTimeOutdated() { // Only once, because a key may be computed from the time.
-		q.view.beginRound(true)
-		jobCount = q.runJobs(reader, jobCount)
-	}
+	jobCount = q.repeatOutdatedJobs(reader, jobCount)
 	deadline, startLimit := getEarliestLimits(q.jobs[:jobCount])
 	if jobCount == 0 || q.combiner.platform.Monotonic() >= startLimit {
 		return
@@ -166,6 +163,28 @@ func (q *queue) runRound() {
 		}
 		q.conflictCount++
 	}
+}
+
+// repeatOutdatedJobs runs the first jobCount jobs again until their instant follows all their loads, or one of them
+// expires. Its result is that of [queue.runJobs]. The first repeat has the records of the earlier run, which suffices
+// unless a key is computed from the time. Later ones take an instant in the future, for which it then waits.
+func (q *queue) repeatOutdatedJobs(store Transactor, jobCount int) int {
+	clock := q.combiner.platform
+	getTimeLeft := func() time.Duration {
+		_, startLimit := getEarliestLimits(q.jobs[:jobCount])
+		return startLimit - clock.Monotonic()
+	}
+	for lead := time.Duration(0); jobCount > 0 && q.view.isTimeOutdated() && getTimeLeft() > 0; {
+		startTime := clock.Monotonic()
+		q.view.beginRound(true)
+		q.view.timeLead = lead
+		jobCount = q.runJobs(store, jobCount)
+		lead = (2 * (q.view.lastLoadTime - startTime)).Truncate(time.Millisecond) + time.Millisecond
+	}
+	if jobCount > 0 && q.view.timeLead > 0 {
+		time.Sleep(min(q.view.loadTime+q.view.timeLead-clock.Monotonic(), getTimeLeft()))
+	}
+	return jobCount
 }
 
 // runJobs returns the number of jobs, at the front of the queue, whose effects the view has: maxCount at most.

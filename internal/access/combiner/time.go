@@ -10,7 +10,8 @@ import (
 
 // Most rounds do not depend on the time: their TTLs stay durations, which the store counts from the commit. A round
 // that does takes the time of its first load as its instant. All of its TTLs then count from that, and the store
-// refuses a commit that comes much later. The gateway's clock has no part in either.
+// refuses a commit that comes much later. The gateway's wall clock has no part in either. For a round with later
+// loads, see [queue.repeatOutdatedJobs].
 
 // initialCommitDelay is how much later than its instant and its run time a round may commit. Each refusal doubles
 // that, so that a slow network still commits.

@@ -1,14 +1,13 @@
 package combiner
 
 import (
-	"errors"
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
-	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 )
 
 const stallTime = 1000
@@ -92,33 +91,44 @@ func TestObservedExpiryIsStoredByACommitWithinItsBounds(t *testing.T) {
 	require.EqualValues(t, startTime+800, store.getRecord("k").ExpiresAt)
 }
 
-// readTimestamp returns the time of a job, and the timestamp that it reads from an undeclared key. Before every second
-// transaction up to lastNumber, the time advances, and another client stores it in the job's latest key.
-func readTimestamp(t *testing.T, lastNumber int, getKey func(now int64) string) (now, stored int64) {
+// Another client stores the time between the job's first load and that of the key.
+func TestTimeFollowsTheWritesOfUndeclaredKeys(t *testing.T) {
 	store := &memoryStore{}
 	store.beforeTransaction = func(number int) error {
-		if number <= lastNumber && number%2 == 0 {
+		if number == 2 {
 			store.elapsedTime++
-			store.applyOperations(*newPut(getKey(now), strconv.FormatInt(startTime+store.elapsedTime, 10)))
+			store.applyOperations(*newPut("last", strconv.FormatInt(startTime+store.elapsedTime, 10)))
+		}
+		return nil
+	}
+	var now, stored int64
+	require.NoError(t, <-newFixture(t, store).submitJob(func(view *View) {
+		now = view.Time()
+		stored, _ = strconv.ParseInt(string(view.GetRecord([]byte("last")).Value), 10, 64)
+	}))
+	require.Equal(t, stored, now)
+}
+
+// The store's time is the real one, and differs between any two transactions. Another client stores it in each key
+// of the job just before the job first reads that key.
+func TestTimeFollowsTheWritesOfKeysComputedFromIt(t *testing.T) {
+	var now, stored int64
+	getKey := func() string { return strconv.FormatInt(now, 10) }
+	store := &memoryStore{}
+	creationTime := time.Now()
+	store.beforeTransaction = func(int) error {
+		time.Sleep(2 * time.Millisecond)
+		store.elapsedTime = time.Since(creationTime).Milliseconds()
+		if !store.getRecord(getKey()).Present {
+			store.applyOperations(*newPut(getKey(), strconv.FormatInt(startTime+store.elapsedTime, 10)))
 		}
 		return nil
 	}
 	require.NoError(t, <-newFixture(t, store).submitJob(func(view *View) {
 		now = view.Time()
-		stored, _ = strconv.ParseInt(string(view.GetRecord([]byte(getKey(now))).Value), 10, 64)
+		stored, _ = strconv.ParseInt(string(view.GetRecord([]byte(getKey())).Value), 10, 64)
 	}))
-	return now, stored
-}
-
-func TestTimeFollowsTheWritesOfUndeclaredKeys(t *testing.T) {
-	now, stored := readTimestamp(t, 2, func(int64) string { return "last" })
-	require.Equal(t, stored, now)
-}
-
-func TestTimeFollowsTheWritesOfKeysComputedFromIt(t *testing.T) {
-	var violation error
-	if now, stored := readTimestamp(t, 20, func(now int64) string { return strconv.FormatInt(now, 10) }); now < stored {
-		violation = errors.New("the time precedes a write that the job has read")
-	}
-	knownbug.ExpectFailure(t, "script-time-precedes-read", "precedes a write", violation)
+	require.Positive(t, stored)
+	require.LessOrEqual(t, stored, now, "the time precedes a write that the job has read")
+	require.LessOrEqual(t, now, startTime+store.elapsedTime, "the time follows the commit")
 }

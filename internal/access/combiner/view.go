@@ -38,7 +38,7 @@ type entry struct {
 	isLoaded bool
 	// absenceRevision is 0, or the revision that a watch has given the absent key.
 	absenceRevision uint64
-	// isFresh is set if stored is from the first load of this round, and isLate if it is from a later one.
+	// isFresh is set if stored is from the round's instant, and isLate if it may be from a later time.
 	isFresh, isLate bool
 	// undoRun is the last run that has saved the entry's change in the undo log.
 	undoRun uint64
@@ -70,11 +70,13 @@ type View struct {
 	entries map[string]*entry
 	// used has the entries that the commit names, in the order of their first use.
 	used []*entry
-	// time is the instant of the round's first load in Unix milliseconds, and pastExpiry until hasLoaded is set.
-	// loadTime is the monotonic time of that load.
+	// time is the round's instant in Unix milliseconds, and pastExpiry until hasLoaded is set. It follows the first
+	// load by timeLead, which is whole milliseconds.
 	time                  int64
-	loadTime              time.Duration
+	timeLead              time.Duration
 	hasLoaded, isTimeUsed bool
+	// The first load ran from loadStartTime to loadTime, and the latest ended at lastLoadTime. All are monotonic times.
+	loadStartTime, loadTime, lastLoadTime time.Duration
 	// lateCommitCount counts the commits that the store has refused for their time.
 	lateCommitCount int
 	// contendedKeys has the keys of the conflicts since the last commit, in ascending order.
@@ -223,6 +225,7 @@ func (v *View) recordWrite(e *entry, operation *wire.Operation, previous *semant
 // keeps no absence, which a watch may have given a revision since, unless isRepeat says that the jobs are the same.
 func (v *View) beginRound(isRepeat bool) {
 	v.time = pastExpiry
+	v.timeLead = 0
 	v.isTimeUsed = false
 	v.hasLoaded = false
 	v.commitBytes = 0
@@ -309,6 +312,7 @@ func (v *View) loadRecords(store Transactor, deadline time.Duration, jobs []queu
 	if isTimeOnly {
 		gets = append(gets, wire.Operation{Opcode: wire.OpGet, Flags: wire.FlagOmitValues, Key: v.selectClockKey(jobs[0])})
 	}
+	startTime := v.clock.Monotonic()
 	outcome, err := store.Transact(gets, wire.TimeBounds{}, deadline)
 	if err == nil && outcome.Status == wire.StatusValueTooLarge {
 		gets = gets[:1]
@@ -329,15 +333,17 @@ func (v *View) loadRecords(store Transactor, deadline time.Duration, jobs []queu
 	if err := v.settleMemory(addedBytes); err != nil {
 		return err
 	}
+	v.lastLoadTime = v.clock.Monotonic()
 	if !v.hasLoaded {
-		v.time = outcome.Time
-		v.loadTime = v.clock.Monotonic()
+		v.time = outcome.Time + v.timeLead.Milliseconds()
+		v.loadStartTime = startTime
+		v.loadTime = v.lastLoadTime
 	}
 	for index := range gets {
 		e := v.getEntry(gets[index].Key)
 		e.setStored(&outcome.Results[index])
-		e.isFresh = !v.hasLoaded
-		e.isLate = v.hasLoaded
+		e.isFresh = !v.hasLoaded && v.timeLead == 0
+		e.isLate = v.hasLoaded && v.lastLoadTime >= v.loadStartTime+v.timeLead
 		v.storedBytes += len(e.stored.Value)
 	}
 	v.hasLoaded = true
