@@ -77,14 +77,18 @@ type Config struct {
 	Limits Limits
 }
 
+func (c *Config) isDiskImpaired() bool  { return c.IsDiskImpaired != nil && c.IsDiskImpaired() }
+func (c *Config) delaysDeletes() bool   { return c.DelaysDeletes != nil && c.DelaysDeletes() }
+func (c *Config) isDiskExhausted() bool { return c.IsDiskExhausted != nil && c.IsDiskExhausted() }
+
 // Limits bounds the log and snapshots. A zero field selects its default.
 type Limits struct {
-	// SegmentBytes is the size of a log file. The default is 16 MiB.
+	// SegmentBytes is the size of a log file. The default is 16 MiB. A small disk lowers it; see smallDiskDivisor.
 	SegmentBytes int64
 	// CheckpointBytes is the log size past the last checkpoint at which the replica requests the
 	// next one. The default is 256 MiB.
 	CheckpointBytes int64
-	// RetainedBytes is the log size that truncation always leaves. It also scales what a leader keeps
+	// RetainedBytes is the log size that truncation leaves, except on a small disk. It also scales what a leader keeps
 	// for a follower; see logRetention. The default is 64 MiB.
 	RetainedBytes int64
 	// CacheBytes is the size of the applied entries kept in memory. The default is 8 MiB.

@@ -27,6 +27,8 @@ type core struct {
 	executor         platform.Executor
 	snapshotExecutor platform.Executor
 	stopped          atomic.Bool
+	// maxSegmentBytes is the result of measureMaxSegmentBytes at the start.
+	maxSegmentBytes int64
 	// runTask runs a task on the Raft executor, and then all the work that it has enabled.
 	runTask func(task func())
 	// processReady hands Raft's output to the parts. A task calls it to see the effect of its own step.

@@ -56,6 +56,7 @@ type testNode struct {
 	// The values that the replica measures. The default of freeBytes is unlimited.
 	stateBytes  int64
 	freeBytes   uint64
+	totalBytes  uint64
 	syncLatency time.Duration
 	source      ProposalSource
 
@@ -165,7 +166,7 @@ type usageReportingFS struct {
 }
 
 func (f usageReportingFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	return vfs.DiskUsage{AvailBytes: cmp.Or(f.node.freeBytes, math.MaxUint64)}, nil
+	return vfs.DiskUsage{AvailBytes: cmp.Or(f.node.freeBytes, math.MaxUint64), TotalBytes: f.node.totalBytes}, nil
 }
 
 func (g *testGroup) newLogger() *slog.Logger {

@@ -74,7 +74,7 @@ func (h *health) tick() {
 	}
 	impairment := ImpairmentNone
 	switch {
-	case h.config.IsDiskImpaired != nil && h.config.IsDiskImpaired():
+	case h.config.isDiskImpaired():
 		impairment = ImpairmentDisk
 	case h.config.Clock.GetSkew().Abs() > clusterclock.MaxSkew:
 		impairment = ImpairmentClock
@@ -111,13 +111,13 @@ func (h *health) describeSender(f *frame) {
 	if h.writer.unsyncedMembership != 0 {
 		f.flags |= flagUnsyncedMembership
 	}
-	if h.config.IsDiskImpaired != nil && h.config.IsDiskImpaired() {
+	if h.config.isDiskImpaired() {
 		f.flags |= flagLowDisk
 	}
-	if h.config.DelaysDeletes != nil && h.config.DelaysDeletes() {
+	if h.config.delaysDeletes() {
 		f.flags |= flagDelaysDeletes
 	}
-	if h.config.IsDiskExhausted != nil && h.config.IsDiskExhausted() {
+	if h.config.isDiskExhausted() {
 		f.flags |= flagExhaustedDisk
 	}
 	f.sender.impairment = h.impairment

@@ -64,6 +64,7 @@ func Open(config Config) (*Replica, error) {
 		With("group", config.Group, "replica", config.ReplicaID)
 	c := &core{config: config, id: config.ReplicaID, logger: logger, applied: config.StateMachine.DurablePosition()}
 	c.newestMembership = &pb.Membership{Group: config.Group}
+	c.maxSegmentBytes = measureMaxSegmentBytes(&config)
 	stored, err := c.decodeStoredMembership()
 	if err != nil {
 		return nil, err
@@ -153,7 +154,7 @@ func (c *core) decodeStoredMembership() (*pb.Membership, error) {
 func (c *core) openLog() (wal.State, error) {
 	options := wal.Options{
 		FS: c.config.FS, Directory: c.config.Directory, Owner: wal.Owner{Group: c.config.Group, ReplicaID: c.id},
-		SegmentBytes: c.config.Limits.SegmentBytes, Random: c.config.Platform.Random,
+		SegmentBytes: min(c.config.Limits.SegmentBytes, c.maxSegmentBytes), Random: c.config.Platform.Random,
 	}
 	log, err := wal.Open(options)
 	if errors.Is(err, wal.ErrDamaged) {

@@ -1,6 +1,9 @@
 package replication
 
-import "sort"
+import (
+	"math"
+	"sort"
+)
 
 const (
 	// The multiples of Limits.RetainedBytes that a leader may always keep for a responsive follower,
@@ -20,7 +23,20 @@ const (
 	diskMeasurementTicks = 10
 	// rebuildReportTicks is how long the position that a rebuilt replica has reported stays valid.
 	rebuildReportTicks = 4 * periodicQueryTicks
+	// smallDiskDivisor is the inverse of the largest part of a disk that one log file takes. The store reserves
+	// a fortieth of a small disk for the log, which is reservedSegmentCount such files.
+	smallDiskDivisor     = 160
+	reservedSegmentCount = 4
 )
+
+// measureMaxSegmentBytes returns the size of the largest log file that the disk of config permits.
+func measureMaxSegmentBytes(config *Config) int64 {
+	usage, err := config.FS.GetDiskUsage(config.FS.PathDir(config.Directory)) // Directory may not exist yet.
+	if err != nil || usage.TotalBytes == 0 {
+		return math.MaxInt32
+	}
+	return int64(usage.TotalBytes / smallDiskDivisor)
+}
 
 // diskState is the latest measurement of the disk.
 type diskState struct {
@@ -35,6 +51,7 @@ type logRetention struct {
 	writer         *logWriter
 	disk           diskState
 	isFillingSpare bool
+	isTrimming     bool
 }
 
 func (l *logRetention) measureDisk() {
@@ -63,6 +80,15 @@ func (l *logRetention) fillSpareSegment() {
 	}
 }
 
+// trimFreeSegments leaves the space of truncated entries to the state machine if that lacks it. The next tick repeats
+// a removal that fails.
+func (l *logRetention) trimFreeSegments() {
+	if !l.isTrimming && l.config.isDiskImpaired() {
+		l.isTrimming = true
+		l.offload(l.writer.logExecutor, l.storage.log.TrimFreeSegments, func(error) { l.isTrimming = false })
+	}
+}
+
 // tick drops the entries that the state machine has checkpointed and no follower needs, and requests a
 // checkpoint if the log is too long. isRenewing is true while a leader moves to a new term.
 func (l *logRetention) tick(isRenewing bool) {
@@ -75,6 +101,7 @@ func (l *logRetention) tick(isRenewing bool) {
 	if l.tickCount%diskMeasurementTicks == 0 {
 		l.measureDisk()
 	}
+	l.trimFreeSegments()
 	l.fillSpareSegment()
 	if isRenewing && !l.isLeader() {
 		return // The followers' progress is unknown until this replica leads again.
@@ -90,9 +117,10 @@ func (l *logRetention) tick(isRenewing bool) {
 			target = min(target, index)
 		}
 	}
+	minBytes := min(limits.RetainedBytes, reservedSegmentCount*l.maxSegmentBytes)
 	count := sort.Search(len(storage.endBytes), func(offset int) bool {
 		index := storage.base.Index + uint64(offset) + 1
-		return index > target || storage.getBytesAfter(index) < limits.RetainedBytes
+		return index > target || storage.getBytesAfter(index) < minBytes
 	})
 	if count > 0 {
 		storage.truncate(storage.base.Index + uint64(count))
@@ -131,6 +159,8 @@ func (l *logRetention) canRetain(index uint64, isResponsive, isRebuilding bool) 
 	count := l.storage.LastIndex() - min(index, l.storage.LastIndex())
 	switch {
 	case index < l.storage.base.Index:
+		return false
+	case l.config.isDiskExhausted(): // The state machine cannot free space until the log does.
 		return false
 	case isResponsive && size <= laggingRetentionFactor*retainedBytes:
 		return true

@@ -134,3 +134,14 @@ func (l *Log) releaseSegments() {
 		_ = oldest.file.Close() // Its contents are no longer needed.
 	}
 }
+
+// TrimFreeSegments removes the files that are kept for reuse, except that of the next segment.
+func (l *Log) TrimFreeSegments() error {
+	for last := len(l.freeNames) - 1; last > 0; last-- {
+		if err := l.options.FS.Remove(l.getPath(l.freeNames[last])); err != nil {
+			return err
+		}
+		l.freeNames = l.freeNames[:last]
+	}
+	return nil
+}

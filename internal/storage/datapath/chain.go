@@ -73,6 +73,13 @@ func (c *operationChain) isDelete() bool {
 	return c.first.Opcode == wire.OpDelete || c.first.IsBulkDelete()
 }
 
+// usesDeleteReserve reports whether the chain waits while the store delays deletes. That includes the locks and watches
+// of reads, but no operation that only ends a transaction.
+func (c *operationChain) usesDeleteReserve() bool {
+	isEmptyCommit := c.first.Opcode == wire.OpCommit && len(c.first.GetTransaction().Steps) == 0
+	return c.needsLog() && !c.first.Opcode.IsCleanup() && !isEmptyCommit
+}
+
 // needsLog reports whether the chain runs in the log, as every chain of several operations does.
 func (c *operationChain) needsLog() bool { return c.hasWrite || c.count > 1 }
 

@@ -258,7 +258,7 @@ func (d *dispatcher) admitChain(chain *operationChain, span *ownership.SpanState
 	case d.isDiskFull && chain.needsDiskSpace(), d.lacksBulkDiskSpace(chain):
 		d.refuseChain(chain, wire.StatusDiskFull)
 		return
-	case d.isDiskFull && chain.isDelete() && d.server.config.Store.DelaysDeletes():
+	case d.isDiskFull && chain.usesDeleteReserve() && d.server.config.Store.DelaysDeletes():
 		d.refuseChain(chain, wire.StatusOverloaded) // The client repeats it. No split would help, so it is not sampled.
 		return
 	case d.context.isRepeated, isCleanup && d.server.hasRoomForCleanup():

@@ -1,8 +1,6 @@
 package datapath
 
 import (
-	"errors"
-	"fmt"
 	"testing"
 	"time"
 
@@ -13,7 +11,6 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store"
-	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 )
 
 // The disk has no space for the log entry of a delete, so it has none for that of a shared lock.
@@ -27,7 +24,6 @@ func TestSharedLocksLeaveTheDiskReserveToDeletes(t *testing.T) {
 	l.apply(replication.Proposal{Data: store.EncodeSettings(settings)})
 	deletion := wire.Operation{Opcode: wire.OpDelete, Key: []byte("a")}
 	require.Equal(t, wire.StatusOverloaded, l.connect("client", transport.RoleWrite).run(deletion).Status)
-	var violation error
 	for index, test := range []struct {
 		name     string
 		role     transport.Role
@@ -45,9 +41,14 @@ func TestSharedLocksLeaveTheDiskReserveToDeletes(t *testing.T) {
 		if test.bulkSize > 0 {
 			prepare.SetBulkSize(test.bulkSize)
 		}
-		if l.connect(test.name, test.role).run(prepare).Status == wire.StatusOK {
-			violation = errors.Join(violation, fmt.Errorf("the shared lock of %s uses the disk reserve", test.name))
-		}
+		client := l.connect(test.name, test.role)
+		critical.delaysDeletes = true
+		require.Equal(t, wire.StatusOverloaded, client.run(prepare).Status, test.name)
+		critical.delaysDeletes = false
+		require.Equal(t, wire.StatusOK, client.run(prepare).Status, test.name)
+		critical.delaysDeletes = true
+		finish := wire.Operation{Opcode: wire.OpFinish, Key: get.Key, Value: (&wire.Transaction{ID: id}).Append(nil)}
+		require.Equal(t, wire.StatusOK, client.run(finish).Status, test.name)
+		require.Equal(t, wire.StatusOK, client.run(get).Status, test.name)
 	}
-	knownbug.ExpectFailure(t, "strict-mget-exhausts-low-disk", "uses the disk reserve", violation)
 }
