@@ -78,11 +78,30 @@ func TestConversionsOfNumbersThatAreOutOfRange(t *testing.T) {
 	})
 }
 
-// Each script returns true in Valkey 9.1.
+// Each expression is true in Valkey 9.1 on amd64.
 func TestUnusualNumeralsAreParsedAsInValkey(t *testing.T) {
+	for _, expression := range []string{
+		`tonumber(zeros .. '1') == 1`, `tonumber('1' .. zeros .. 'e-' .. #zeros) == 1`,
+		`tonumber('-0x.' .. zeros .. '1p' .. 4 * #zeros) == -1 / 16`, `tonumber('1e1' .. zeros) == 1 / 0`,
+		`tonumber('9007199254740993.' .. zeros .. '1') == 2^53 + 2`, `cjson.decode('1.' .. zeros) == 1`,
+		`not pcall(cjson.decode, '.5')`, `table.concat(cjson.decode('[nan,-Infinity,0x10]'), ' ') == 'nan -inf 16'`,
+		`not pcall(string.format, '%-+ #005d', 1)`, `0x1p4 == 16`, `0x1p9999 == 1 / 0`, `tonumber('f\0z', 16) == 15`,
+		`bit.tobit('nan(010)') == 8`, `bit.tobit(math.log(-1)) == 0`, `math.sin(1 / 0) .. math.acos(2) == '-nannan'`,
+		`math.fmod(1, 0) .. (-1)^0.5 .. (0 / 0)^1 == '-nan-nannan'`,
+	} {
+		t.Run(expression, func(t *testing.T) {
+			requireReplies(t, map[string]string{`local zeros = ('0'):rep(2e5) return ` + expression: ":1"})
+		})
+	}
+	_, err := newTestEngine(1 << 30).Load([]byte(`if 1then return 1 end`))
+	require.ErrorContains(t, err, "malformed number near '1then'")
+}
+
+// Each script returns true in Valkey 9.1 with glibc on amd64.
+func TestPlatformDependentNumbersMatchValkey(t *testing.T) {
 	for _, source := range []string{
-		`return tonumber(string.rep('0', 400) .. '1') == 1`, `return not pcall(cjson.decode, '.5')`,
-		`return (pcall(cjson.decode, 'nan'))`, `return not pcall(string.format, '%-+ #005d', 1)`,
+		`return math.sin(0.9478274870593494) == 0.81214987216066847`, `return tostring(0) == tostring(-0)`,
+		`return tostring(math.fmod('nan', '-nan')) == 'nan'`,
 	} {
 		reply, err := runSource(t, newTestEngine(1<<30), testTimeout, source)
 		require.NoError(t, err)
@@ -217,15 +236,14 @@ func TestMemoryLimit(t *testing.T) {
 	require.ErrorIs(t, err, ErrNoMemory)
 }
 
-// A library function that converts its arguments is not interrupted, so each conversion must be short.
-func TestLongStringsAreNoNumbers(t *testing.T) {
-	const long = `local long = ("0"):rep(1e6) `
-	requireReplies(t, map[string]string{
-		long + `return tonumber(long)`:       `\$-1`,
-		long + `return bit.bor(long, long)`:  "-ERR .*number expected.*",
-		long + `return math.max(long, long)`: "-ERR .*number expected.*",
-		long + `return string.char(long)`:    "-ERR .*number expected.*",
-	})
+// One call of a library function converts 8 GB, and so must check the limits between its arguments.
+func TestConversionsOfLongStringsAreLimited(t *testing.T) {
+	engine := newTestEngine(1 << 30)
+	const prefix = `local long, t = ("0"):rep(1e6), {} for i = 1, 8000 do t[i] = long end return `
+	for _, name := range []string{"bit.bor", "math.max", "string.char"} {
+		_, err := runSource(t, engine, testTimeout, prefix+name+"(unpack(t))")
+		require.ErrorIs(t, err, ErrMemoryLimit, name)
+	}
 }
 
 func TestDepthLimits(t *testing.T) {

@@ -178,9 +178,8 @@ func (d *jsonDecoder) readValue(depth int) lua.LValue {
 	case d.skipToken("null"):
 		return d.s.jsonNull
 	}
-	rest := strings.TrimLeft(d.rest, "+-.0123456789eE")
-	number, isValid := lua.ParseNumber(d.rest[:len(d.rest)-len(rest)])
-	if !isValid {
+	number, rest, isFound := lua.CutNumber(d.rest)
+	if !isFound || d.rest[0] == '.' {
 		d.raiseError("value")
 	}
 	d.rest = rest

@@ -104,7 +104,7 @@ func checkString(state *lua.LState, index int) string {
 
 // checkNumber returns argument index, which may also be a string.
 func checkNumber(state *lua.LState, index int) float64 {
-	number, isValid := lua.ConvertNumber(state.Get(index))
+	number, isValid := state.ConvertNumber(state.Get(index))
 	if !isValid {
 		state.TypeError(index, lua.LTNumber)
 	}
@@ -218,12 +218,12 @@ func callToString(s *sandbox, state *lua.LState) int {
 }
 
 func callToNumber(_ *sandbox, state *lua.LState) int {
-	number, isValid := lua.ConvertNumber(state.CheckAny(1))
+	number, isValid := state.ConvertNumber(state.CheckAny(1))
 	if base := getOptionalInteger(state, 2, 10); base != 10 {
 		if base < 2 || base > 36 {
 			state.ArgError(2, "base out of range")
 		}
-		number, isValid = parseUnsigned(checkString(state, 1), base)
+		number, isValid = parseUnsigned(cutAtNUL(checkString(state, 1)), base)
 	}
 	if !isValid {
 		return pushResults(state, lua.LNil)

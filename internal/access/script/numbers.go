@@ -11,17 +11,18 @@ import (
 
 var (
 	mathLibrary = library{map[string]function{
-		"abs": newUnaryFunction(math.Abs), "ceil": newUnaryFunction(math.Ceil), "floor": newUnaryFunction(math.Floor),
+		"abs": getAbsoluteValue, "ceil": newUnaryFunction(math.Ceil), "floor": newUnaryFunction(math.Floor),
 		"sin": newUnaryFunction(math.Sin), "cos": newUnaryFunction(math.Cos), "tan": newUnaryFunction(math.Tan),
-		"asin": newUnaryFunction(math.Asin), "acos": newUnaryFunction(math.Acos), "atan": newUnaryFunction(math.Atan),
+		"asin": newPartialFunction(math.Asin, 1), "acos": newPartialFunction(math.Acos, 1),
+		"atan": newUnaryFunction(math.Atan),
 		"sinh": newUnaryFunction(math.Sinh), "cosh": newUnaryFunction(math.Cosh), "tanh": newUnaryFunction(math.Tanh),
-		"exp": newUnaryFunction(lua.ComputeExponential), "log": newUnaryFunction(lua.ComputeLogarithm),
-		"log10": newUnaryFunction(lua.ComputeDecimalLogarithm),
+		"exp": newUnaryFunction(lua.ComputeExponential), "log": newPartialFunction(lua.ComputeLogarithm, 1),
+		"log10": newPartialFunction(lua.ComputeDecimalLogarithm, 1),
 		"sqrt":  newUnaryFunction(math.Sqrt), "modf": splitFraction, "frexp": splitExponent,
 		"deg":   newUnaryFunction(func(x float64) float64 { return x / (math.Pi / 180) }),
 		"rad":   newUnaryFunction(func(x float64) float64 { return x * (math.Pi / 180) }),
 		"atan2": newBinaryFunction(math.Atan2), "fmod": newBinaryFunction(math.Mod),
-		"pow": newBinaryFunction(lua.ComputePower), "mod": newBinaryFunction(math.Mod),
+		"pow": computePower, "mod": newBinaryFunction(math.Mod),
 		"max":    newSelection(func(x, y float64) bool { return x > y }),
 		"min":    newSelection(func(x, y float64) bool { return x < y }),
 		"random": drawRandomNumber, "randomseed": seedRandomNumbers, "ldexp": scaleByPowerOfTwo,
@@ -43,15 +44,39 @@ var (
 )
 
 func newUnaryFunction(compute func(x float64) float64) function {
+	return newPartialFunction(compute, -1)
+}
+
+// newPartialFunction returns a function whose result outside the domain of compute is a NaN with nanSign.
+func newPartialFunction(compute func(x float64) float64, nanSign float64) function {
 	return func(_ *sandbox, state *lua.LState) int {
-		return pushResults(state, lua.LNumber(compute(checkNumber(state, 1))))
+		x := checkNumber(state, 1)
+		result := compute(x)
+		if math.IsNaN(result) {
+			result = lua.SelectNaN(nanSign, x)
+		}
+		return pushResults(state, lua.LNumber(result))
 	}
 }
 
 func newBinaryFunction(compute func(x, y float64) float64) function {
 	return func(_ *sandbox, state *lua.LState) int {
-		return pushResults(state, lua.LNumber(compute(checkNumber(state, 1), checkNumber(state, 2))))
+		x := checkNumber(state, 1)
+		y := checkNumber(state, 2)
+		result := compute(x, y)
+		if math.IsNaN(result) {
+			result = lua.SelectNaN(-1, y, x)
+		}
+		return pushResults(state, lua.LNumber(result))
 	}
+}
+
+func getAbsoluteValue(_ *sandbox, state *lua.LState) int {
+	return pushResults(state, lua.LNumber(math.Abs(checkNumber(state, 1))))
+}
+
+func computePower(_ *sandbox, state *lua.LState) int {
+	return pushResults(state, lua.LNumber(lua.ComputePower(checkNumber(state, 1), checkNumber(state, 2))))
 }
 
 // newSelection returns a function that selects one of its arguments.

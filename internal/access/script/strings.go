@@ -108,7 +108,7 @@ func newCaseMapping(from, to byte) function {
 }
 
 // conversionPattern matches what follows "%" in a format: flags and width, precision, and conversion.
-var conversionPattern = regexp.MustCompile(`(?s)^([-+ #0]{0,5}\d{0,2})(\.\d{0,2})?(.?)`)
+var conversionPattern = regexp.MustCompile(`(?s)^([-+ #0]{0,5}(?:[1-9]\d?)?)(\.\d{0,2})?(.?)`)
 
 var quoteReplacer = strings.NewReplacer(`"`, `\"`, `\`, `\\`, "\n", "\\\n", "\r", `\r`, "\x00", `\000`)
 

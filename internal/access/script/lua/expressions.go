@@ -32,7 +32,7 @@ func (c *compiler) compileExpression(node ast.Expr) expression {
 	case *ast.StringExpr:
 		return newConstant(c.restoreName(node.Value))
 	case *ast.NumberExpr:
-		number, isValid := ParseNumber(node.Value)
+		number, isValid := parseNumber(node.Value)
 		if !isValid {
 			refuseNode(node, "malformed number near '%s'", node.Value)
 		}

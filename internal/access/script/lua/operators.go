@@ -116,8 +116,8 @@ func (s *LState) findBinaryMetamethod(x, y LValue, name string) LValue {
 }
 
 func (s *LState) applyArithmetic(operator arithmeticOperator, x, y LValue) LValue {
-	left, isLeftValid := ConvertNumber(x)
-	right, isRightValid := ConvertNumber(y)
+	left, isLeftValid := s.ConvertNumber(x)
+	right, isRightValid := s.ConvertNumber(y)
 	if isLeftValid && isRightValid {
 		return LNumber(operator.compute(left, right))
 	}

@@ -81,9 +81,25 @@ func ComputeDecimalLogarithm(x float64) float64 {
 // ComputePower is C's pow.
 func ComputePower(x, y float64) float64 {
 	estimate := math.Pow(x, y)
-	if y == 0 || y == 2 || math.Abs(x) == 1 || estimate == 0 || math.IsNaN(estimate) || math.IsInf(estimate, 0) {
+	if math.IsNaN(x) && math.Abs(math.Mod(y, 2)) == 1 {
+		return math.Abs(x)
+	}
+	if math.IsNaN(estimate) {
+		return SelectNaN(-1, x, y)
+	}
+	if y == 0 || y == 2 || math.Abs(x) == 1 || estimate == 0 || math.IsInf(estimate, 0) {
 		return estimate
 	}
 	fraction, exponent := computeExtendedExponential(computeExtendedLogarithm(math.Abs(x)).multiply(extended{high: y}))
 	return math.Copysign(math.Ldexp(fraction.high, exponent), estimate)
+}
+
+// SelectNaN returns the NaN that the C library returns on amd64: the first among operands, or else one with sign.
+func SelectNaN(sign float64, operands ...float64) float64 {
+	for _, operand := range operands {
+		if math.IsNaN(operand) {
+			return operand
+		}
+	}
+	return math.Copysign(math.Float64frombits(quietNaNBits), sign)
 }

@@ -264,7 +264,7 @@ func (c *compiler) compileNumericFor(node *ast.NumberForStmt) statement {
 }
 
 func (s *LState) checkLoopOperand(value LValue, name string) float64 {
-	number, isValid := ConvertNumber(value)
+	number, isValid := s.ConvertNumber(value)
 	if !isValid {
 		s.RaiseError("'for' %s must be a number", name)
 	}

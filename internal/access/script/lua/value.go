@@ -7,9 +7,7 @@ package lua
 import (
 	"fmt"
 	"math"
-	"regexp"
 	"strconv"
-	"strings"
 )
 
 // LValueType is the result of Lua's function type.
@@ -97,45 +95,6 @@ func LVIsFalse(value LValue) bool { return value == LNilType{} || value == LBool
 // LVCanConvToString reports whether value is a string or a number.
 func LVCanConvToString(value LValue) bool {
 	return value.Type() == LTString || value.Type() == LTNumber
-}
-
-// maxNumberSize exceeds the 309 digits of the largest number. It bounds the time of a function that converts
-// thousands of arguments.
-const maxNumberSize = 400
-
-// nanPattern matches the forms of C's strtod, of which strconv accepts only "nan".
-var nanPattern = regexp.MustCompile(`^[-+]?(?i:nan)(\(\w*\))?$`)
-
-// ParseNumber accepts what Lua 5.1 does: a decimal or hexadecimal number between spaces.
-func ParseNumber(text string) (number float64, isValid bool) {
-	if len(text) > maxNumberSize {
-		return 0, false
-	}
-	text, _, _ = strings.Cut(text, "\x00")
-	text = strings.Trim(text, " \t\n\v\f\r")
-	if strings.ContainsAny(text, "nN") && nanPattern.MatchString(text) {
-		number = math.Float64frombits(0x7ff8 << 48) // math.NaN has a payload, which the bit library would show.
-		if text[0] == '-' {
-			return math.Copysign(number, -1), true
-		}
-		return number, true
-	}
-	if strings.ContainsAny(text, "xX") && !strings.ContainsAny(text, "pP") {
-		text += "p0"
-	}
-	number, err := strconv.ParseFloat(text, 64)
-	return number, (err == nil || math.IsInf(number, 0)) && !strings.Contains(text, "_")
-}
-
-// ConvertNumber returns value if it is a number, or a string that holds one.
-func ConvertNumber(value LValue) (number float64, isValid bool) {
-	switch value := value.(type) {
-	case LNumber:
-		return float64(value), true
-	case LString:
-		return ParseNumber(string(value))
-	}
-	return 0, false
 }
 
 // FormatNumber is C's "%.14g", which Lua uses.
