@@ -205,7 +205,13 @@ func TestBlockedPipelineWithAWriteIsNotClosed(t *testing.T) {
 		server.budget.Add(occupiedBytes)
 		const commandCount = 20_000
 		echo := encodeCommands([]string{"ECHO", strings.Repeat("x", 4000)})
-		c.writeText("INCR a\r\n" + strings.Repeat(echo, commandCount) + "MULTI\r\n" + strings.Repeat(echo, commandCount/2))
+		// A copy of the whole pipeline could not be preempted, so a garbage collection would stall the parallel tests.
+		const partLength = 100
+		part := []string{strings.Repeat(echo, partLength)}
+		for _, text := range slices.Concat([]string{"INCR a\r\n"}, slices.Repeat(part, commandCount/partLength),
+			[]string{"MULTI\r\n"}, slices.Repeat(part, commandCount/2/partLength)) {
+			c.writeText(text)
+		}
 		skippedCount := 0
 		for range 2 + commandCount + commandCount/2 {
 			skippedCount += strings.Count(c.readReply(), "until the client reads its replies")

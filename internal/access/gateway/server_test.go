@@ -109,12 +109,21 @@ func TestProtocolErrorAndHTTPRequestCloseTheConnection(t *testing.T) {
 	c.requireClosed()
 }
 
+// blockEngines keeps the operations of server from finishing, even by a timeout, until the test ends.
+func blockEngines(t *testing.T, server *Server) {
+	for _, backend := range server.backends {
+		backend.Executor.Submit(func() { <-t.Context().Done() })
+	}
+}
+
 func TestConnectionAndIdleLimits(t *testing.T) {
 	t.Parallel()
 	server, _ := startWithoutCluster(t, Config{MaxConnections: 2, Timeout: 6 * time.Second})
+	blockEngines(t, server)
 	busy := dial(t, server.Address())
 	idle := dial(t, server.Address())
 	busy.writeText("GET a\r\n")
+	waitForCommands(t, server, 1)
 	idle.requireReplies("PING", `\+PONG`)
 	var added *rawClient
 	require.Eventually(t, func() bool {
