@@ -187,6 +187,10 @@ func getName(word []byte) string { return string(new(keyword).fold(word)) }
 
 // runCommand handles a command that the client has sent.
 func runCommand(c *connection, arguments [][]byte) {
+	if c.drain.isRefusing {
+		c.replyError(errorShutdown)
+		return
+	}
 	entry := findCommand(arguments[0])
 	if entry != nil && (entry.role == transport.RoleWrite || c.multi.isOpen) && c.role >= transport.RoleWrite {
 		c.hasPipelineWrite = true

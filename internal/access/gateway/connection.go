@@ -85,6 +85,8 @@ type connection struct {
 	isMultiplexed bool
 	// raisesErrors is set for a client library whose application cannot overlook the error reply of a WATCH.
 	raisesErrors bool
+	// resendsByFirstReply is set for a client library that errorShutdown applies to.
+	resendsByFirstReply bool
 	// hasPipelineWrite is set if the current pipeline has a write, which the client would resend after a close.
 	hasPipelineWrite bool
 	// closeReason, once set, ends the connection after the pending replies.

@@ -15,21 +15,26 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 )
 
-// receivePipeline returns a connection that has read pipeline, as far as it fits the input buffer, and has run nothing.
-// Its timeout is an hour, and its cluster never answers.
-func receivePipeline(t *testing.T, pipeline string, hasBacklog bool) *connection {
-	server, _ := startWithoutCluster(t, Config{Timeout: time.Hour})
+// newUnservedConnection returns a connection of server that has no goroutine, and its client.
+func newUnservedConnection(t *testing.T, server *Server) (*connection, *rawClient) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer func() { _ = listener.Close() }()
 	peer := dial(t, listener.Addr().String())
-	go func() { _, _ = io.Copy(io.Discard, peer.socket) }()
 	socket, err := listener.Accept()
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = socket.Close() })
 	slot := server.limiter.Admit(func() {})
 	t.Cleanup(slot.Release)
-	c := newConnection(server, socket, slot, 0)
+	return newConnection(server, socket, slot, 0), peer
+}
+
+// receivePipeline returns a connection that has read pipeline, as far as it fits the input buffer, and has run nothing.
+// Its timeout is an hour, and its cluster never answers.
+func receivePipeline(t *testing.T, pipeline string, hasBacklog bool) *connection {
+	server, _ := startWithoutCluster(t, Config{Timeout: time.Hour})
+	c, peer := newUnservedConnection(t, server)
+	go func() { _, _ = io.Copy(io.Discard, peer.socket) }()
 	c.input.overflow = []byte(pipeline)
 	c.input.isCaughtUp = !hasBacklog
 	require.True(t, c.readInput())

@@ -13,7 +13,8 @@ import (
 // The protocol does not mark the end of a pipeline. So the gateway withholds the last byte of its replies, which keeps
 // the client from starting the next pipeline, until the input pauses. If the pipeline has no write, it then closes.
 // Otherwise it releases the byte. Input that follows at once, twice in a row, is from a client that was waiting for it,
-// and so begins a pipeline. Other input may continue one, and runs.
+// and so begins a pipeline. Other input may continue one, and runs. A pause within a pipeline can imitate the second
+// time, so go-redis gets errorShutdown instead of that close.
 const (
 	// lineFeedDelay is the pause that ends a pipeline without a write, and maxPipelinePause one with a write.
 	lineFeedDelay    = 750 * time.Millisecond
@@ -29,6 +30,9 @@ const (
 	drainWriteTimeout = 2 * time.Second
 )
 
+// errorShutdown makes go-redis close the connection and resend its pipeline, but only as the pipeline's first reply.
+const errorShutdown = "READONLY not applied: the gateway is shutting down"
+
 // drainState is what a connection has observed during a shutdown.
 type drainState struct {
 	// releaseTime is when the withheld byte was released, or 0 if input has followed.
@@ -39,6 +43,8 @@ type drainState struct {
 	isPaused  bool
 	readLimit time.Duration
 	hasWarned bool
+	// isRefusing is set once all further commands get errorShutdown.
+	isRefusing bool
 }
 
 // getPipelinePause returns how long the last byte is withheld after the last input.
@@ -46,7 +52,7 @@ func (s *Server) getPipelinePause() time.Duration { return min(lineFeedDelay, s.
 
 // mustWithholdLineFeed reports whether the last byte of the output waits for the next write or the close.
 func (c *connection) mustWithholdLineFeed() bool {
-	return c.server.draining.Load() && !c.isMultiplexed && !c.multi.isActive()
+	return c.server.draining.Load() && !c.isMultiplexed && !c.multi.isActive() && !c.drain.isRefusing
 }
 
 // holdsWriteTransaction reports whether a close could make the client commit a write without its conditions.
@@ -96,14 +102,17 @@ func (c *connection) recordInputPause() {
 	if !c.isBetweenCommands() || len(c.queue) > 0 || s.platform.Monotonic()-c.rawSocket.readTime < pause {
 		return
 	}
+	if c.probeInput() { // After a stall of the gateway, a read times out although input is waiting.
+		return
+	}
 	d.isPaused = true
 	if c.output.isLineFeedWithheld {
-		c.writeChunks()
 		d.releaseTime = s.platform.Monotonic()
+		c.writeChunks()
 	}
 }
 
-// recordInput reports whether the input that has just arrived begins a pipeline that a shutdown does not run.
+// recordInput reports whether a shutdown closes the connection instead of running the input that has just arrived.
 func (c *connection) recordInput() (isRefused bool) {
 	d := &c.drain
 	if !d.isPaused {
@@ -118,7 +127,11 @@ func (c *connection) recordInput() (isRefused bool) {
 	d.isPaused = false
 	d.releaseTime = 0
 	d.readLimit = now + drainReadTimeout
-	return d.promptInputCount == maxPromptInputCount
+	if d.promptInputCount < maxPromptInputCount {
+		return false
+	}
+	d.isRefusing = c.resendsByFirstReply
+	return !d.isRefusing
 }
 
 // getDeadline returns the deadline of the commands that the connection parses at now.

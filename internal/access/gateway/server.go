@@ -13,8 +13,8 @@
 // callbacks never write to a socket, so a connection that does not read delays no other.
 //
 // The gateway's own retries apply a write at most once. Redis clients also resend by themselves: after
-// certain error codes, after their own timeout and after a closed connection. The gateway causes none
-// of these. It answers within its timeout, and at a limit it stops reading or replies with an error.
+// certain error codes, after their own timeout and after a closed connection. Outside a shutdown, the gateway
+// causes none of these. It answers within its timeout, and at a limit it stops reading or replies with an error.
 package gateway
 
 import (

@@ -219,6 +219,7 @@ func setClientInfo(c *connection, attribute, value []byte) {
 		c.arrivals.hasPipelineTimeout = bytes.HasPrefix(value, []byte("go-redis"))
 		library, _, _ := bytes.Cut(value, []byte("("))
 		c.isMultiplexed = slices.Contains([]string{"ioredis", "node-redis", "lettuce"}, getName(library))
+		c.resendsByFirstReply = getName(library) == "go-redis"
 		c.raisesErrors = getName(library) == "redis-py"
 	case "lib-ver":
 	default:

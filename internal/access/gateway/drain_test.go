@@ -1,0 +1,90 @@
+package gateway
+
+import (
+	"context"
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
+	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
+)
+
+// The gateway's process was stalled, so its read has timed out although the rest of the pipeline is waiting.
+func TestWaitingInputIsNoPause(t *testing.T) {
+	server, _ := startWithoutCluster(t, Config{})
+	c, peer := newUnservedConnection(t, server)
+	server.draining.Store(true)
+	c.output.isLineFeedWithheld = true
+	peer.writeText("\nINCR a\r\n")
+	_, err := c.socket.Read(make([]byte, 1))
+	require.NoError(t, err)
+	c.rawSocket.readTime -= time.Hour
+	c.recordInputPause()
+	require.False(t, c.drain.isPaused)
+	require.True(t, c.output.isLineFeedWithheld)
+}
+
+// promptSocket is the gateway's socket. The command with promptKey seems to follow a second release at once.
+type promptSocket struct {
+	net.Conn
+	connection *connection
+	client     *rawClient
+}
+
+const promptKey = "prompt"
+
+// Read returns one command.
+func (s *promptSocket) Read(buffer []byte) (size int, err error) {
+	if s.connection.rawSocket.isNonblocking {
+		return 0, net.ErrClosed
+	}
+	command, err := readReply(s.client.reader)
+	if strings.Contains(command, promptKey) {
+		d := &s.connection.drain
+		d.isPaused = true
+		d.promptInputCount = maxPromptInputCount - 1
+		d.releaseTime = s.connection.server.platform.Monotonic() + time.Hour
+	}
+	return copy(buffer, command), err
+}
+
+func TestShutdownMakesGoRedisResendNothingThatApplied(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{Groups: 1, GatewayTimeout: testTimeout})
+	server, _ := startServer(t, Config{Endpoints: cluster.Endpoints, Timeout: testTimeout})
+	// Only the first connection goes to the gateway that shuts down.
+	incrementKeys := func(keys ...string) error {
+		c, peer := newUnservedConnection(t, server)
+		c.socket = &promptSocket{c.socket, c, newRawClient(t, c.socket)}
+		server.goroutines.Go(c.serve)
+		sockets := make(chan net.Conn, 1)
+		sockets <- peer.socket
+		close(sockets)
+		dialGateway := func(context.Context, string, string) (net.Conn, error) {
+			if socket := <-sockets; socket != nil {
+				return socket, nil
+			}
+			return net.Dial("tcp", cluster.RedisAddress)
+		}
+		store := redis.NewClient(&redis.Options{Dialer: dialGateway, ReadTimeout: testTimeout})
+		defer func() { require.NoError(t, store.Close()) }()
+		pipeline := store.Pipeline()
+		for _, key := range keys {
+			pipeline.Incr(t.Context(), key)
+		}
+		_, err := pipeline.Exec(t.Context())
+		return err
+	}
+	observer := dial(t, cluster.RedisAddress)
+	require.NoError(t, incrementKeys(promptKey, "later"))
+	observer.requireReplies("GET "+promptKey, `\$1 1`, "GET later", `\$1 1`)
+
+	err := incrementKeys("earlier", promptKey, "later")
+	observer.requireReplies("GET earlier", `\$1 1`, "GET "+promptKey, `\$1 1`, "GET later", `\$1 1`)
+	require.ErrorContains(t, err, "READONLY not applied")
+}
