@@ -62,7 +62,20 @@ func TestShortPipelineHasOneDeadline(t *testing.T) {
 }
 
 func TestPipelineOfFewLargeCommandsHasOneDeadline(t *testing.T) {
-	c := receivePipeline(t, "APPEND a 1\r\nGET z\r\nSET b "+strings.Repeat("x", initialInputSize)+"\r\n", false)
+	for _, command := range []string{
+		"SET b '" + strings.Repeat("x", initialInputSize) + "'\r\n", encodeCommands(listKeys("MGET", 200)),
+	} {
+		pipeline := strings.Repeat(command, maxFewCommandCount)
+		c := receivePipeline(t, pipeline, false)
+		require.Equal(t, time.Hour, getTotalTimeout(c, time.Hour/4))
+		require.Equal(t, pipeline, string(c.input.getRest()))
+		c = receivePipeline(t, pipeline+command, false)
+		require.Equal(t, time.Hour+time.Hour/4, getTotalTimeout(c, time.Hour/4), "in a bulk load")
+	}
+}
+
+func TestLongPipelineHasOneDeadline(t *testing.T) {
+	c := receivePipeline(t, "APPEND a 1\r\nGET z\r\n"+strings.Repeat("PING\r\n", initialInputSize), false)
 	var violation error
 	if timeout := getTotalTimeout(c, time.Hour/4); timeout > time.Hour {
 		violation = fmt.Errorf("the deadline is %v after the arrival", timeout)

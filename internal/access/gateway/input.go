@@ -8,12 +8,15 @@ import (
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/budget"
+	"github.com/hollowbrook/hollowbrook/internal/access/resp"
 )
 
 const (
 	initialInputSize = 2 << 10
 	// maxShortPipelineSize is the size up to which one read gets a whole pipeline, so that its arrival time is known.
 	maxShortPipelineSize = initialInputSize
+	// A pipeline of up to maxFewCommandCount commands is short up to pipelineInputSize.
+	maxFewCommandCount = 16
 	// pipelineInputSize is the size to which the input buffer grows while reads fill it.
 	pipelineInputSize = 256 << 10
 	// retentionTime is how long an idle connection keeps its buffers.
@@ -40,8 +43,8 @@ type input struct {
 	wasDrained bool
 	// isCaughtUp is set if no command was waiting when the last replies were written.
 	isCaughtUp bool
-	// isShortPipeline is set if the last read got at most maxShortPipelineSize bytes, no backlog precedes or
-	// follows them, and no write of replies has reached outputFlushSize.
+	// isShortPipeline is set if the last read got few commands or at most maxShortPipelineSize bytes, no backlog
+	// precedes or follows them, and no write of replies has reached outputFlushSize.
 	isShortPipeline bool
 }
 
@@ -157,11 +160,7 @@ func (c *connection) readSocket(idleLimit time.Time) (size int, err error) {
 	free := in.buffer[len(in.buffer):cap(in.buffer)]
 	mayHaveMore := true
 	if len(in.overflow) > 0 {
-		size = copy(free, in.overflow)
-		in.overflow = in.overflow[size:]
-		if len(in.overflow) == 0 {
-			in.overflow = nil
-		}
+		size = in.takeOverflow(free)
 	} else {
 		size, err = c.waitForInput(free, idleLimit)
 		if size == 0 {
@@ -178,11 +177,40 @@ func (c *connection) readSocket(idleLimit time.Time) (size int, err error) {
 	in.buffer = in.buffer[:len(in.buffer)+size]
 	in.readTime = c.server.platform.Monotonic()
 	in.wasDrained = size < len(free) || len(in.overflow) == 0 && !c.probeInput()
-	in.isShortPipeline = in.isCaughtUp && in.wasDrained && size <= maxShortPipelineSize
+	in.isShortPipeline = in.isCaughtUp && (in.wasDrained && size <= maxShortPipelineSize || c.readFewCommands())
 	if in.isCaughtUp {
 		c.arrivals.restart(in.readTime, in.readTime)
 	}
 	return size, nil
+}
+
+// readFewCommands adds the input that has arrived while the buffer has at most maxFewCommandCount commands. It reports
+// whether those are all.
+func (c *connection) readFewCommands() bool {
+	in := &c.input
+	for resp.CountCommands(in.getRest(), maxFewCommandCount+1) <= maxFewCommandCount {
+		if in.wasDrained || c.role == 0 || cap(in.buffer) >= pipelineInputSize || c.server.budget.IsShort() {
+			return in.wasDrained
+		}
+		in.resize(min(2*cap(in.buffer), pipelineInputSize))
+		free := in.buffer[len(in.buffer):cap(in.buffer)]
+		size := in.takeOverflow(free)
+		size += c.readAvailable(free[size:])
+		in.buffer = in.buffer[:len(in.buffer)+size]
+		in.wasDrained = size < len(free) || len(in.overflow) == 0 && !c.probeInput()
+		c.settleMemory()
+	}
+	return false
+}
+
+// takeOverflow moves the start of the overflow to buffer.
+func (i *input) takeOverflow(buffer []byte) (size int) {
+	size = copy(buffer, i.overflow)
+	i.overflow = i.overflow[size:]
+	if len(i.overflow) == 0 {
+		i.overflow = nil
+	}
+	return size
 }
 
 // waitForInput reads once into buffer.

@@ -159,6 +159,28 @@ func (p *Parser) Parse(input []byte) (arguments [][]byte, size int, err error) {
 	return p.arguments, size, nil
 }
 
+// CountCommands returns the number of commands that begin in input, up to maxCount. It stops at a protocol error.
+func CountCommands(input []byte, maxCount int) (count int) {
+	for ; len(input) > 0 && count < maxCount; count++ {
+		if input[0] != '*' {
+			_, input, _ = bytes.Cut(input, []byte{'\n'})
+			continue
+		}
+		argumentCount, lineSize, isValid := parseLength(input)
+		if !isValid || lineSize == 0 {
+			return count + 1
+		}
+		for input = input[lineSize:]; argumentCount > 0; argumentCount-- {
+			length, lineSize, err := parseBulkHeader(input)
+			if err != nil || lineSize == 0 {
+				return count + 1
+			}
+			input = input[min(lineSize+length+2, len(input)):]
+		}
+	}
+	return count
+}
+
 // parseBulkHeader parses the line before an argument. lineSize is 0 if the line is incomplete.
 func parseBulkHeader(input []byte) (length, lineSize int, err error) {
 	if len(input) == 0 {

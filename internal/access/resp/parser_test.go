@@ -113,6 +113,8 @@ func FuzzParser(f *testing.F) {
 			encoded.WriteArrayHeader(len(command))
 			encoded.WriteStrings(command...)
 		}
+		require.GreaterOrEqual(t, CountCommands([]byte(stream), len(stream)), len(expected))
+		require.Equal(t, len(expected), CountCommands(encoded.Buffer, len(stream)))
 		actual, err = parseStream(string(encoded.Buffer), 1+int(readSize))
 		require.NoError(t, err)
 		require.Equal(t, expected, actual)
