@@ -9,6 +9,5 @@
 - **Rejected.** Refusing writes for any one low follower: another program on one machine could then stop the group.
 - **Tests.** `TestWritesAreRefusedUnlessAQuorumHasDiskSpace`, `TestDeletesWaitForTheReclaimersOfAQuorum`.
 - **Cost.** Writes stop at two low disks instead of three, and at one while another replica has no vote, as during its restart.
-- **What remains.** A single small follower still fills up, and stays `down` after the others have deleted their data, until it is emptied or
-  replaced. A move's size is compared only with the disk of the target's leader, so its import can pause for the followers.
-  `TestFollowerWithoutFreeSpaceStoresNoMoreValues` (`follower-with-smaller-disk-fills`) is marked as expected to fail.
+- **What remains.** A move's size is compared only with the disk of the target's leader, so its import can pause for the followers.
+  [A single small follower](bug-follower-with-smaller-disk-fills.md) needed another fix.

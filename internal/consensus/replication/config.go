@@ -56,6 +56,9 @@ type Config struct {
 	// GetStateSize returns the approximate bytes of a snapshot, which bound the log that a leader
 	// keeps for a follower. It may block on disk. The default reports 0.
 	GetStateSize func() int64
+	// GetMaxStateSize returns the bytes of the largest state that the disk could hold in place of the current one. It
+	// may block on disk. If it is nil, [ErrStateFillsDisk] never occurs.
+	GetMaxStateSize func() int64
 	// IsDiskImpaired reports whether the state machine's disk is full or failing, so that another
 	// replica should lead. It must not block. The default reports false.
 	IsDiskImpaired func() bool

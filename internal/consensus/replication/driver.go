@@ -76,6 +76,7 @@ func (r *Replica) tick() {
 	} else {
 		r.clock.tickFollower()
 		r.campaigner.tickFollower()
+		r.space.tick()
 	}
 }
 
@@ -188,7 +189,7 @@ func (r *Replica) admitMessage(peer *peer, message *raftpb.Message) bool {
 			r.campaigner.lastContactTick = r.tickCount
 			r.leaderCommitIndex = message.GetCommit()
 		}
-		return !r.writer.isFull()
+		return !r.writer.isFull() && r.health.admitEntries(message.GetEntries())
 	case raftpb.MsgHeartbeatResp:
 		if message.GetTerm() == r.raft.Term {
 			peer.lastResponseTick = r.tickCount

@@ -46,19 +46,21 @@ func (d disk) clone() disk { return disk{d.fs.CrashClone(vfs.CrashCloneCfg{}), d
 // testNode is one replica across its restarts.
 type testNode struct {
 	disk
-	group          *testGroup
-	id             uint64
-	address        string
-	isDiskFull     bool
-	readCount      int // Of the log files.
-	isDiskImpaired bool
-	clockOffset    time.Duration
+	group           *testGroup
+	id              uint64
+	address         string
+	isDiskFull      bool
+	readCount       int // Of the log files.
+	isDiskImpaired  bool
+	isDiskExhausted bool
+	clockOffset     time.Duration
 	// The values that the replica measures. The default of freeBytes is unlimited.
-	stateBytes  int64
-	freeBytes   uint64
-	totalBytes  uint64
-	syncLatency time.Duration
-	source      ProposalSource
+	stateBytes    int64
+	maxStateBytes int64
+	freeBytes     uint64
+	totalBytes    uint64
+	syncLatency   time.Duration
+	source        ProposalSource
 
 	process    *simworld.Process
 	replica    *Replica
@@ -157,6 +159,7 @@ func (n *testNode) newConfig() Config {
 		StateMachine: n.machine, Observer: n.machine, ApplyExecutor: n.process.NewExecutor("apply"),
 		Source: n.source, Limits: n.group.limits, Logger: n.group.newLogger(),
 		GetStateSize: func() int64 { return n.stateBytes }, IsDiskImpaired: func() bool { return n.isDiskImpaired },
+		GetMaxStateSize: func() int64 { return n.maxStateBytes }, IsDiskExhausted: func() bool { return n.isDiskExhausted },
 	}
 }
 

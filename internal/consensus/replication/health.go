@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/hollowbrook/hollowbrook/internal/consensus/clusterclock"
 )
 
@@ -9,6 +11,10 @@ const (
 	writeStallTicks = 10
 	applyStallTicks = 50
 )
+
+// maxExhaustedBytes is the size of the entries that a redundant follower still stores on an exhausted disk. In a quiet
+// group it then keeps up, and recovers from a restart.
+const maxExhaustedBytes = 64 << 10
 
 // probeTicks is the interval of the probes of the apply executor.
 const probeTicks = 5
@@ -43,6 +49,7 @@ func (i Impairment) String() string {
 // health judges whether this replica can lead, and whether it should.
 type health struct {
 	*core
+	peers   *peerSet
 	writer  *logWriter
 	applier *applier
 	reach   *reachMonitor
@@ -53,6 +60,8 @@ type health struct {
 	// isDisqualified is true once the state machine is known to be wrong.
 	isDisqualified bool
 	probe          latencyMeter
+	// exhaustedBytes is the size of the entries that were admitted since the disk became exhausted.
+	exhaustedBytes int
 }
 
 // probeApplyExecutor shows an executor that one of the caller's own tasks blocks while no entry waits for it.
@@ -68,6 +77,9 @@ func (h *health) probeApplyExecutor() {
 func (h *health) tick() {
 	h.probeApplyExecutor()
 	h.reach.tick()
+	if !h.config.isDiskExhausted() {
+		h.exhaustedBytes = 0
+	}
 	if h.tickCount >= h.avoidanceEndTick && h.reach.isPoorlyConnected() {
 		h.avoidanceTicks = min(max(2*h.avoidanceTicks, minAvoidanceTicks), maxAvoidanceTicks)
 		h.avoidanceEndTick = h.tickCount + h.avoidanceTicks
@@ -97,7 +109,26 @@ func (h *health) isLogStalled() bool {
 // isStalled reports whether this replica cannot lead.
 func (h *health) isStalled() bool {
 	return h.isDisqualified || h.isLogStalled() || h.applier.isBusyFor(applyStallTicks, h.tickCount) ||
-		h.probe.isBusyFor(applyStallTicks, h.tickCount)
+		h.probe.isBusyFor(applyStallTicks, h.tickCount) || h.config.isDiskExhausted() && h.refusesEntries()
+}
+
+// refusesEntries reports whether this follower leaves the rest of its disk to the work that frees space. Its leader
+// admits writes by the disks of a quorum, so nothing else would keep its log from taking that space.
+func (h *health) refusesEntries() bool {
+	return (h.config.delaysDeletes() || h.exhaustedBytes >= maxExhaustedBytes) && h.peers.isSelfRedundant()
+}
+
+// admitEntries reports whether this follower may store entries, and counts them.
+func (h *health) admitEntries(entries []*raftpb.Entry) bool {
+	if h.refusesEntries() {
+		return len(entries) == 0
+	}
+	if h.config.isDiskExhausted() {
+		for _, entry := range entries {
+			h.exhaustedBytes += len(entry.GetData())
+		}
+	}
+	return true
 }
 
 // describeSender fills the parts of a frame's header that tell a peer about this replica.

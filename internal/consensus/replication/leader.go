@@ -155,9 +155,20 @@ func (l *leader) measureFollowers() {
 	}
 }
 
-// isRedundant reports whether the healthy voters other than id are a quorum.
+// isRedundant reports whether the healthy voters other than id are a quorum. If the disk of id is low, theirs must
+// not be: the group then refuses writes, and each replica needs its deletes.
 func (l *leader) isRedundant(id uint64) bool {
+	hasLowDisk := func(member uint64) bool {
+		if member == l.id {
+			return l.config.isDiskImpaired()
+		}
+		peer := l.peers.find(member)
+		return peer != nil && peer.flags&flagLowDisk != 0
+	}
 	return l.isEstablishedLeader() && membership.IsQuorum(l.membership, func(voter uint64) bool {
+		if hasLowDisk(id) && hasLowDisk(voter) {
+			return false
+		}
 		if voter == l.id {
 			return !l.health.isStalled()
 		}

@@ -109,7 +109,7 @@ func newReplica(c *core, state wal.State, nonce uint64) *Replica {
 		sendMessage: r.sendMessage, setApplied: r.setApplied, durable: state,
 	}
 	r.retention = &logRetention{core: c, peers: r.peers, writer: r.writer}
-	r.health = &health{core: c, writer: r.writer, applier: r.applier, reach: r.reach}
+	r.health = &health{core: c, peers: r.peers, writer: r.writer, applier: r.applier, reach: r.reach}
 	r.reconfigurer = &reconfigurer{core: c, peers: r.peers, reads: r.reads, writer: r.writer, sender: r.sender}
 	r.campaigner = &campaigner{
 		core: c, election: election.New(c.id, c.config.Platform.Random), health: r.health, writer: r.writer,
@@ -121,7 +121,11 @@ func newReplica(c *core, state wal.State, nonce uint64) *Replica {
 	}
 	r.recoverer = &recoverer{
 		core: c, peers: r.peers, network: r.network, health: r.health, writer: r.writer, reconfigurer: r.reconfigurer,
-		campaigner: r.campaigner, leader: r.leader, receiver: r.receiver, nonce: nonce,
+		campaigner: r.campaigner, leader: r.leader, receiver: r.receiver, retention: r.retention, nonce: nonce,
+	}
+	r.space = &spaceMonitor{
+		core: c, peers: r.peers, writer: r.writer, receiver: r.receiver, retention: r.retention, health: r.health,
+		recoverer: r.recoverer,
 	}
 	r.reporter = &statusReporter{
 		core: c, peers: r.peers, clock: r.clock, applier: r.applier, writer: r.writer, health: r.health,

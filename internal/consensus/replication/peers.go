@@ -185,6 +185,11 @@ func (s *peerSet) isHealthy(id uint64) bool {
 	return s.isConnected(id) && s.find(id).flags&(flagSuspect|flagStalled) == 0
 }
 
+// isSelfRedundant reports whether this replica follows a leader that does not need it; see flagReceiverRedundant.
+func (s *peerSet) isSelfRedundant() bool {
+	return s.isReachable(s.raft.LeaderID) && s.find(s.raft.LeaderID).flags&flagReceiverRedundant != 0
+}
+
 // listHeardIDs returns senderState.heardIDs.
 func (s *peerSet) listHeardIDs() (ids [membership.DemotingVoterCount - 1]uint64) {
 	count := 0

@@ -23,6 +23,7 @@ type recoverer struct {
 	reconfigurer *reconfigurer
 	campaigner   *campaigner
 	leader       *leader
+	retention    *logRetention
 
 	// nonce distinguishes the replies to this start from those to an earlier one.
 	nonce uint64
@@ -38,6 +39,7 @@ func (r *recoverer) newReport(nonce uint64) *pb.PeerReport {
 		LastTerm: r.raft.Last.Term, DirectoryId: r.config.Holders.DirectoryID,
 		Incomplete: r.recovery.IsIncomplete(), Joined: r.raft.IsStarted(), Leader: r.isLeader(),
 		RebuildIndex: r.receiver.getRebuildIndex(), ReceivesSnapshot: r.receiver.isReceiving(),
+		StateBytes: uint64(r.retention.disk.stateBytes),
 	}
 }
 

@@ -44,6 +44,7 @@ type Replica struct {
 	campaigner   *campaigner
 	leader       *leader
 	recoverer    *recoverer
+	space        *spaceMonitor
 	reporter     *statusReporter
 }
 

@@ -38,10 +38,15 @@ func measureMaxSegmentBytes(config *Config) int64 {
 	return int64(usage.TotalBytes / smallDiskDivisor)
 }
 
+// getMinLogBytes returns the log size that truncation leaves.
+func (c *core) getMinLogBytes() int64 {
+	return min(c.config.Limits.RetainedBytes, reservedSegmentCount*c.maxSegmentBytes)
+}
+
 // diskState is the latest measurement of the disk.
 type diskState struct {
-	stateBytes         int64
-	isLow, isMeasuring bool
+	stateBytes, maxStateBytes int64
+	isLow, isMeasuring        bool
 }
 
 // logRetention decides how much of the log is kept.
@@ -63,6 +68,9 @@ func (l *logRetention) measureDisk() {
 	l.offload(l.snapshotExecutor, func() error {
 		if l.config.GetStateSize != nil {
 			measured.stateBytes = l.config.GetStateSize()
+		}
+		if l.config.GetMaxStateSize != nil {
+			measured.maxStateBytes = l.config.GetMaxStateSize()
 		}
 		// A file system that reports no usage is found full only by a failed write.
 		if usage, err := l.config.FS.GetDiskUsage(l.config.Directory); err == nil {
@@ -117,10 +125,9 @@ func (l *logRetention) tick(isRenewing bool) {
 			target = min(target, index)
 		}
 	}
-	minBytes := min(limits.RetainedBytes, reservedSegmentCount*l.maxSegmentBytes)
 	count := sort.Search(len(storage.endBytes), func(offset int) bool {
 		index := storage.base.Index + uint64(offset) + 1
-		return index > target || storage.getBytesAfter(index) < minBytes
+		return index > target || storage.getBytesAfter(index) < l.getMinLogBytes()
 	})
 	if count > 0 {
 		storage.truncate(storage.base.Index + uint64(count))

@@ -35,6 +35,8 @@ type snapshotReceiver struct {
 	incoming *incomingSnapshot
 	// lacksLog is true from the installation of a snapshot until the log has reached a leader's commit index.
 	lacksLog bool
+	// hasLackedSpace is true from a snapshot that did not fit on the disk until the log advances.
+	hasLackedSpace bool
 }
 
 // isReceiving reports whether a snapshot is making progress.
@@ -105,6 +107,7 @@ func (r *snapshotReceiver) stage(s *incomingSnapshot, isLast bool, work func() e
 		}
 		if err != nil {
 			r.logger.Warn("receiving a snapshot failed", "error", err)
+			r.hasLackedSpace = isOutOfSpace(err)
 			r.abort()
 			return
 		}

@@ -146,14 +146,13 @@ func (s *statusReporter) notifyObserver(leadership Leadership) {
 
 func (s *statusReporter) publishStatus() {
 	now := s.now()
-	leaderID := s.raft.LeaderID
 	status := &Status{
 		Leadership:      s.leadership,
 		Group:           s.config.Group,
 		Suspect:         s.isCatchingUp() || membership.AwaitsVote(s.newestMembership, s.id),
 		Wait:            s.waits.describeWait(),
 		Impairment:      s.health.impairment,
-		CanRebuild:      s.peers.isReachable(leaderID) && s.peers.find(leaderID).flags&flagReceiverRedundant != 0,
+		CanRebuild:      s.peers.isSelfRedundant(),
 		WallOffset:      time.Duration(s.clock.getMedianWallTime())*time.Millisecond - now,
 		Members:         s.describeMembers(),
 		ChangingMembers: membership.IsJoint(s.newestMembership),

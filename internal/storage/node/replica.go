@@ -38,6 +38,8 @@ type replica struct {
 	leadership atomic.Pointer[replication.Leadership]
 	// awaitsRebuild is true once the replica is known to hold wrong data.
 	awaitsRebuild atomic.Bool
+	// erasesStore is true once the log has stopped with [replication.ErrStateFillsDisk].
+	erasesStore atomic.Bool
 }
 
 // openReplica opens the files. Nothing runs until start.
@@ -76,7 +78,8 @@ func openReplica(n *Node, stored identity.Identity) (*replica, error) {
 		Logger: config.Logger, Limits: config.LogLimits, Holders: n.process.NewHolderStore(),
 		Clock: n.clock, IsDiskImpaired: r.store.IsDiskFull, DelaysDeletes: r.store.DelaysDeletes,
 		IsDiskExhausted: r.store.IsDiskExhausted, CountClientFrames: r.data.CountFrames,
-		GetStateSize: func() int64 { return int64(r.store.GetStats().LiveTableBytes) },
+		GetStateSize:    func() int64 { return int64(r.store.GetStats().LiveTableBytes) },
+		GetMaxStateSize: r.store.GetMaxStateSize,
 	})
 	if err != nil {
 		return nil, errors.Join(err, r.closeParts())
@@ -121,7 +124,10 @@ func (r *replica) closeParts() error {
 	r.data.Close()
 	r.reporter.close()
 	r.applier.Close()
-	return r.store.Close()
+	if err := r.store.Close(); err != nil || !r.erasesStore.Load() {
+		return err
+	}
+	return store.Erase(r.node.config.FS, r.node.process.Directory.Join(storeDirectory))
 }
 
 func (r *replica) handleAssignment(assignment *pb.NodeAssignment) {
@@ -183,7 +189,12 @@ func (s timedStore) Apply(entry statemachine.Entry) error {
 }
 
 // HandleFailure implements [replication.Observer].
-func (r *replica) HandleFailure(err error) { r.node.process.HandleFailure(r, err) }
+func (r *replica) HandleFailure(err error) {
+	if errors.Is(err, replication.ErrStateFillsDisk) {
+		r.erasesStore.Store(true)
+	}
+	r.node.process.HandleFailure(r, err)
+}
 
 // completion is the tag of a proposal that holds no client operations.
 type completion func(releaseRecord []byte, err error)

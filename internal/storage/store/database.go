@@ -109,13 +109,19 @@ func (e *engine) newPebbleOptions(reportCorruption func(error)) *pebble.Options 
 	return options
 }
 
+func (c Config) getStagingDirectory() string { return c.FS.PathJoin(c.Directory, "staging") }
+
 func (e *engine) openDatabase() (*database, error) {
 	config := e.config
+	// The tables of an interrupted snapshot or checkpoint may hold the space that the start needs.
+	if err := config.FS.RemoveAll(config.getStagingDirectory()); err != nil {
+		return nil, err
+	}
 	if err := e.manifests.checkStart(); err != nil {
 		return nil, err
 	}
 	d := &database{fs: config.FS, manifests: &e.manifests}
-	d.stagingDirectory = config.FS.PathJoin(config.Directory, "staging")
+	d.stagingDirectory = config.getStagingDirectory()
 	options := e.newPebbleOptions(e.reportCorruption)
 	d.lookupIndex = lookup.New(lookup.Config{
 		FS:             verifiedFS{FS: config.FS, reportCorruption: e.reportCorruption},
@@ -137,7 +143,7 @@ func (e *engine) openDatabase() (*database, error) {
 	}
 	d.lookupIndex.Refresh(d.DB)
 	d.tableOptions = options.MakeWriterOptions(0, d.TableFormat())
-	if err := errors.Join(d.fs.RemoveAll(d.stagingDirectory), d.fs.MkdirAll(d.stagingDirectory, 0o700)); err != nil {
+	if err := d.fs.MkdirAll(d.stagingDirectory, 0o700); err != nil {
 		return nil, errors.Join(err, d.Close())
 	}
 	return d, nil

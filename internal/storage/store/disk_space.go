@@ -1,6 +1,12 @@
 package store
 
-import "math"
+import (
+	"math"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/durable"
+)
 
 // The free space of a disk has these parts, from the last to be used to the first:
 //
@@ -110,4 +116,30 @@ func (e *engine) renewDeleteAllowance() {
 		e.unreclaimedBytes = min(e.unreclaimedBytes, int64(e.logBytes))
 		e.publishDiskState()
 	}
+}
+
+// GetMaxStateSize returns the space beyond the base reserve that the disk would have after [Erase]. It is 0 for a file
+// system that reports no usage.
+func (s *Store) GetMaxStateSize() int64 {
+	space := s.engine.diskSpace.Load()
+	if space == &unmeasuredDisk {
+		return 0
+	}
+	return space.freeBytes + int64(s.GetStats().DiskBytes) - 2*space.deleteReserve
+}
+
+// Erase removes the records of the closed store in directory, so that the next [Open] starts empty. If it is
+// interrupted, the store has all of its records or none, and Open removes the remaining files.
+func Erase(fs vfs.FS, directory string) error {
+	config := Config{FS: fs, Directory: directory}
+	if err := fs.RemoveAll(config.getStagingDirectory()); err != nil {
+		return err
+	}
+	if err := fs.Rename(config.getDatabaseDirectory(), config.getStagingDirectory()); err != nil {
+		return err
+	}
+	if err := durable.SyncDirectory(fs, directory); err != nil {
+		return err
+	}
+	return fs.RemoveAll(config.getStagingDirectory())
 }

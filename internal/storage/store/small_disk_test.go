@@ -78,6 +78,14 @@ func (d *smallDisk) Rename(oldName, newName string) error {
 
 func (d *smallDisk) Remove(name string) error { return d.setLink(d.FS.Remove(name), name, "") }
 
+func (d *smallDisk) RemoveAll(directory string) error {
+	names, _ := d.List(directory) // It may not exist.
+	for _, name := range names {
+		_ = d.Remove(d.PathJoin(directory, name)) // It may be a directory.
+	}
+	return d.FS.RemoveAll(directory)
+}
+
 // setLink makes name refer to the inode of target, or to none, unless err is set. It returns err.
 func (d *smallDisk) setLink(err error, name, target string) error {
 	if err != nil {

@@ -91,11 +91,7 @@ func TestFollowerWithoutFreeSpaceStoresNoMoreValues(t *testing.T) {
 		c.runFor(100 * time.Millisecond)
 	}
 	c.runFor(time.Second)
-	var violation error
-	if growth := follower.countFileBytes("/data") - bytesBefore; growth > 1<<20 {
-		violation = fmt.Errorf("the follower stored %d bytes, more than its free space", growth)
-	}
-	knownbug.ExpectFailure(t, "follower-with-smaller-disk-fills", "more than its free space", violation)
+	require.LessOrEqual(t, follower.countFileBytes("/data")-bytesBefore, int64(1<<20))
 }
 
 func (m *machine) countFileBytes(path string) (byteCount int64) {

@@ -214,8 +214,10 @@ type PeerReport struct {
 	// If not zero, the sender is being rebuilt, and needs the entries after this index from any later leader.
 	RebuildIndex     uint64 `protobuf:"varint,12,opt,name=rebuild_index,json=rebuildIndex,proto3" json:"rebuild_index,omitempty"`
 	ReceivesSnapshot bool   `protobuf:"varint,13,opt,name=receives_snapshot,json=receivesSnapshot,proto3" json:"receives_snapshot,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The approximate size of a snapshot of the sender. Release 0.1.0 sends 0.
+	StateBytes    uint64 `protobuf:"varint,14,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PeerReport) Reset() {
@@ -339,6 +341,13 @@ func (x *PeerReport) GetReceivesSnapshot() bool {
 	return false
 }
 
+func (x *PeerReport) GetStateBytes() uint64 {
+	if x != nil {
+		return x.StateBytes
+	}
+	return 0
+}
+
 // One frame of a snapshot connection. The receiver acknowledges each.
 type SnapshotChunk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -443,7 +452,7 @@ const file_replication_proto_rawDesc = "" +
 	"removedIds\x12\x16\n" +
 	"\x06forced\x18\b \x01(\bR\x06forced\x12\x1d\n" +
 	"\n" +
-	"demoted_id\x18\t \x01(\x04R\tdemotedId\"\x8e\x04\n" +
+	"demoted_id\x18\t \x01(\x04R\tdemotedId\"\xaf\x04\n" +
 	"\n" +
 	"PeerReport\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x18\n" +
@@ -464,7 +473,9 @@ const file_replication_proto_rawDesc = "" +
 	" \x01(\x06R\vdirectoryId\x12?\n" +
 	"\tadmission\x18\v \x01(\x0e2!.hollowbrook.PeerReport.AdmissionR\tadmission\x12#\n" +
 	"\rrebuild_index\x18\f \x01(\x04R\frebuildIndex\x12+\n" +
-	"\x11receives_snapshot\x18\r \x01(\bR\x10receivesSnapshot\"A\n" +
+	"\x11receives_snapshot\x18\r \x01(\bR\x10receivesSnapshot\x12\x1f\n" +
+	"\vstate_bytes\x18\x0e \x01(\x04R\n" +
+	"stateBytes\"A\n" +
 	"\tAdmission\x12\f\n" +
 	"\bADMITTED\x10\x00\x12\v\n" +
 	"\aPENDING\x10\x01\x12\v\n" +

@@ -1,0 +1,32 @@
+package store
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+func TestErasedStoreStartsEmptyAfterAPowerLoss(t *testing.T) {
+	r := newTestReplica(t, 1)
+	r.write(newPut("k", "v"))
+	r.writeCheckpoint()
+	require.NoError(t, r.Close())
+	require.NoError(t, Erase(r.Store.config.FS, r.Store.config.Directory))
+	r.disk = cloneCrashed(r.disk, 1)
+	r.open()
+	require.Zero(t, r.DurablePosition().Index)
+	require.Zero(t, r.countStoredKeys(namespaceData))
+}
+
+func TestStartUsesTheSpaceOfAnInterruptedSnapshot(t *testing.T) {
+	disk := newSmallDisk(1 << 30)
+	r := newTestReplica(t, 1, disk.mount)
+	require.NoError(t, r.Close())
+	table, err := disk.Create(disk.PathJoin(r.Store.config.getStagingDirectory(), "1.sst"), vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	require.NoError(t, table.Preallocate(0, 2*minStartBytes))
+	require.NoError(t, table.Close())
+	disk.setFreeBytes(0)
+	r.open()
+}
