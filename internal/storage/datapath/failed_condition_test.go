@@ -1,13 +1,13 @@
 package datapath
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
-	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 )
 
 // Both return the value, and admission and the scheduler go by the cost.
@@ -20,9 +20,5 @@ func TestFailedConditionCostsAsMuchAsAGet(t *testing.T) {
 	}
 	holdCost := measureCost(large, hold) - measureCost(large)
 	readCost := measureCost(large, newGet("a")) - measureCost(large)
-	var violation error
-	if holdCost < readCost/2 {
-		violation = fmt.Errorf("a failed condition costs only %.1f, and a get of its value %.0f", holdCost, readCost)
-	}
-	knownbug.ExpectFailure(t, "writer-slows-its-group", "a failed condition costs only", violation)
+	require.GreaterOrEqual(t, holdCost, readCost/2)
 }

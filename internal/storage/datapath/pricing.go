@@ -10,6 +10,10 @@ import (
 // their estimate: about 400 bytes for a get of a 24-byte key.
 const maxUnpricedRatio = 12
 
+// maxPricedWriteRunSize bounds the runSize of a batch of writes, whose results may arrive in many parts. A failed
+// condition and a transaction return values too.
+const maxPricedWriteRunSize = 16 << 10
+
 // priceReads tells the sampler what operations have cost, given the outcome of runSize bytes of them.
 func (s *Server) priceReads(operations []byte, runSize int, outcome *store.Outcome) {
 	results := outcome.Results

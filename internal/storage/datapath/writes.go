@@ -167,6 +167,8 @@ func (e *Entry) Respond(batchIndex int, outcome *store.Outcome) {
 		e.responses = s.newOutbox()
 		e.applyTime = s.config.Platform.Monotonic()
 	}
+	operations := e.builder.Bytes()[e.batches[batchIndex].start:e.batches[batchIndex].end]
+	s.priceReads(operations, min(len(operations), maxPricedWriteRunSize), outcome)
 	e.responses.addResponse(to, &wire.Response{Stages: e.getStages(to, e.applyTime), Results: outcome.Results})
 	e.unserved.addOperations(&e.batches[batchIndex], outcome.Unserved, causeNotOwned)
 	e.unserved.addLocked(&e.batches[batchIndex], outcome.Locked)

@@ -166,7 +166,7 @@ func (s *Sampler) RecordServed(cost float64) {
 	s.mutex.Unlock()
 }
 
-// RecordRead counts what a get or scan has cost beyond its estimate, as offered and as served load.
+// RecordRead counts what the result of operation has cost beyond its estimate, as offered and as served load.
 // visitedCount is the number of records that a scan has passed, including deleted and expired ones.
 // The caller may omit reads that returned a few hundred bytes and passed no dead record.
 func (s *Sampler) RecordRead(operation *wire.Operation, returnedBytes, visitedCount int) {
