@@ -1,6 +1,8 @@
 package recovery
 
 import (
+	"encoding/binary"
+	"hash/crc32"
 	"slices"
 
 	"github.com/hollowbrook/hollowbrook/internal/consensus/membership"
@@ -27,6 +29,14 @@ func (s *State) IsLost(id uint64) bool { return slices.Contains(s.lostIDs, id) }
 
 // HasDeclaration reports whether a declaration is in effect.
 func (s *State) HasDeclaration() bool { return len(s.lostIDs) > 0 }
+
+// GetDeclarationDigest identifies the set of members that are declared lost. It is 0 only if there is none.
+func (s *State) GetDeclarationDigest() (digest uint32) {
+	for _, id := range slices.Sorted(slices.Values(s.lostIDs)) {
+		digest = max(crc32.Update(digest, crc32.IEEETable, binary.LittleEndian.AppendUint64(nil, id)), 1)
+	}
+	return digest
+}
 
 // listSurvivors returns the two other members if m is a group of three that has lost one, or nil.
 func (s *State) listSurvivors(m *pb.Membership) []uint64 {

@@ -16,7 +16,12 @@ const (
 	requestFlagHasDeclaration = 1 << iota
 	// requestFlagOverridesQuorum is set while the survivors are no quorum of the sender's logged configuration.
 	requestFlagOverridesQuorum
+	// requestFlagHasDigest is set in the vote requests of a group with over three voters. The bits from
+	// requestDigestShift on are then the digest of the declaration on which the election relies, or 0.
+	requestFlagHasDigest
 )
+
+const requestDigestShift = 8
 
 // DeclareLost states that the disks of the members called names are gone for good, so that this replica
 // does not wait for them. It loses no write, unless another disk of the group has lost data too. Each
@@ -97,15 +102,40 @@ func (r *recoverer) tryEndDeclaration() {
 }
 
 // setRequestFlags describes this replica's declaration in request.
-func (c *core) setRequestFlags(request *raftpb.Message) {
-	if !c.recovery.HasDeclaration() {
-		return
+func (s *peerSet) setRequestFlags(request *raftpb.Message) {
+	var flags uint64
+	if s.recovery.HasDeclaration() {
+		flags |= requestFlagHasDeclaration
 	}
-	flags := uint64(requestFlagHasDeclaration)
-	if c.overridesQuorum {
+	if s.overridesQuorum {
 		flags |= requestFlagOverridesQuorum
 	}
-	request.RejectHint = &flags
+	isVoteRequest := request.GetType() == raftpb.MsgPreVote || request.GetType() == raftpb.MsgVote
+	newest := s.newestMembership
+	if isVoteRequest && max(len(newest.Voters), len(newest.OutgoingVoters)) > membership.DemotingVoterCount {
+		flags |= requestFlagHasDigest
+		if s.needsVoteOfSuspect() {
+			flags |= uint64(s.recovery.GetDeclarationDigest()) << requestDigestShift
+		}
+	}
+	if flags != 0 {
+		request.RejectHint = new(flags)
+	}
+}
+
+// needsVoteOfSuspect reports whether this replica is suspect, or reaches no quorum of voters that are not.
+func (s *peerSet) needsVoteOfSuspect() bool {
+	return s.recovery.IsSuspect() ||
+		!membership.IsQuorum(s.membership, func(id uint64) bool { return id == s.id || s.isHealthy(id) })
+}
+
+// acceptsDeclarationOf reports whether this replica may vote for the sender of request. If a suspect's vote relies on
+// a declaration, every vote of that election must come from a replica with the same one. A quorum has revoked it
+// once the declared member is a voter again, but a minority may have missed that.
+func (r *recoverer) acceptsDeclarationOf(request *raftpb.Message) bool {
+	digest := uint32(request.GetRejectHint() >> requestDigestShift)
+	return request.GetRejectHint()&requestFlagHasDigest == 0 || digest == r.recovery.GetDeclarationDigest() ||
+		digest == 0 && !r.recovery.IsSuspect()
 }
 
 // acceptsQuorumOf reports whether this replica may vote for the sender of request. A candidate that overrides its

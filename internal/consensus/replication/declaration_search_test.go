@@ -115,13 +115,13 @@ func (s *declarationSearch) reconnectDeclared() {
 }
 
 // tryWrite proposes on each leader that the current partition yields.
-func (s *declarationSearch) tryWrite() {
-	s.world.RunFor(3 * time.Second)
-	for _, node := range s.nodes {
+func (g *testGroup) tryWrite() {
+	g.world.RunFor(3 * time.Second)
+	for _, node := range g.nodes {
 		node.read()
 		node.propose(1)
 	}
-	s.world.RunFor(time.Second)
+	g.world.RunFor(time.Second)
 }
 
 func (s *declarationSearch) loseOneDisk() {

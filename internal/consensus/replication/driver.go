@@ -195,7 +195,8 @@ func (r *Replica) admitMessage(peer *peer, message *raftpb.Message) bool {
 			peer.lastResponseTick = r.tickCount
 		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:
-		return r.recoverer.acceptsQuorumOf(message) && r.campaigner.admitVoteRequest(peer, message)
+		return r.recoverer.acceptsQuorumOf(message) && r.recoverer.acceptsDeclarationOf(message) &&
+			r.campaigner.admitVoteRequest(peer, message)
 	case raftpb.MsgTimeoutNow:
 		return r.campaigner.canCampaign()
 	}

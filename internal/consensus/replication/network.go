@@ -159,7 +159,7 @@ func (n *network) transmitMessage(peer *peer, message *raftpb.Message) {
 		n.sendFrame(cmp.Or(peer.links[lane].accepted, peer.links[laneControl].accepted), peer.id, f)
 		return
 	}
-	n.setRequestFlags(message)
+	n.peers.setRequestFlags(message)
 	isSent := n.sendRequest(peer, lane, f)
 	if !isSent && lane == laneAppend {
 		n.raft.ReportUnreachable(peer.id)

@@ -214,6 +214,10 @@ func (s *statusReporter) describeMembers() (members []MemberStatus) {
 				isNewLeader := s.tickCount-s.leaderChangeTick <= 1
 				described.Reachable = described.Reachable && (isNewLeader || s.peers.hasAnsweredWithin(peer.id, reachableTicks))
 				described.Lag = s.raft.CommitIndex - min(progress[peer.id].Match, s.raft.CommitIndex)
+				// The survivors of a declaration change the voters without it. Until it has stored that change, it
+				// would not ask the new voter for the entries that another disk has lost.
+				lacksMembership := max(progress[peer.id].Match, peer.appliedIndex) < s.newestMembership.Index
+				described.Suspect = described.Suspect || described.Reachable && lacksMembership
 			}
 		}
 		described.Suspect = described.Suspect || membership.AwaitsVote(s.newestMembership, member.ReplicaId)
