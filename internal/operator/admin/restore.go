@@ -49,8 +49,9 @@ func (c *Client) FinishRestore(ctx context.Context, manifestHash string, epoch u
 }
 
 // RestoreIdempotency stores a page of a backup's idempotency records in the groups that own their keys.
-// It waits for handoffs, and for groups that are unavailable.
-func (c *Client) RestoreIdempotency(ctx context.Context, records []wire.Record) error {
+// It waits for handoffs, and for groups that are unavailable. It fails with [wire.ErrFenced] once a run after epoch has
+// begun.
+func (c *Client) RestoreIdempotency(ctx context.Context, records []wire.Record, epoch uint64) error {
 	if len(records) == 0 {
 		return nil
 	}
@@ -61,12 +62,15 @@ func (c *Client) RestoreIdempotency(ctx context.Context, records []wire.Record) 
 		}
 		records = nil
 		for _, group := range slices.Sorted(maps.Keys(recordsByGroup)) {
-			request := &pb.RestoreIdempotencyRequest{Group: uint32(group)}
+			request := &pb.RestoreIdempotencyRequest{Group: uint32(group), RestoreEpoch: epoch}
 			for _, record := range recordsByGroup[group] {
 				request.Records = record.Append(request.Records)
 			}
 			leader := rpc.NewGroup(c.calls, addresses[group], c.config.CallTimeout/2)
-			_, err := rpc.Invoke(ctx, leader, api.RestoreIdempotency, request, c.config.CallTimeout)
+			response, err := rpc.Invoke(ctx, leader, api.RestoreIdempotency, request, c.config.CallTimeout)
+			if response.GetIsFenced() {
+				return "", wire.ErrFenced
+			}
 			if isTemporary(err) || rpc.GetCode(err) == rpc.CodeConflict {
 				records = append(records, recordsByGroup[group]...)
 				pending = fmt.Sprintf("group %d has not stored its idempotency records: %v", group, err)

@@ -70,6 +70,46 @@ func TestAbandonedRestoreAllowsBackupsAndWritesNothing(t *testing.T) {
 	require.Zero(t, totals.KeyCount)
 }
 
+func TestAbandonedRestoreStoresNoIdempotencyRecord(t *testing.T) {
+	executable := clustertest.BuildExecutable(t)
+	source := startCluster(t, executable, 1)
+	sendOrder := func(cluster *Cluster) {
+		_, err := cluster.Data.Increment(t.Context(), "sold", 1, client.WithIdempotencyKey("order"))
+		require.NoError(t, err)
+	}
+	sendOrder(source)
+	_, err := source.Data.Delete(t.Context(), "sold") // No refused put ends the run.
+	require.NoError(t, err)
+	directory := t.TempDir()
+	_, err = source.CreateBackup(t.Context(), directory)
+	require.NoError(t, err)
+	contents, err := readManifest(directory)
+	require.NoError(t, err)
+
+	target := startCluster(t, executable, 1)
+	token := wire.FencingToken{Job: wire.RestoreJob}
+	token.Epoch, err = target.Admin.BeginRestore(t.Context(), contents.Hash, 0, 0)
+	require.NoError(t, err)
+	require.NoError(t, AbandonRestore(t.Context(), target.Admin))
+	err = target.restoreFiles(t.Context(), directory, contents, token, false)
+	sendOrder(target)
+	require.Equal(t, map[string]string{"sold": "1"}, readAll(t, target))
+	require.ErrorIs(t, err, wire.ErrFenced)
+}
+
+func TestImportKeepsItsJobInAReplacedDirectory(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "input")
+	var jobs []uint64
+	for _, suffix := range []string{".first", ".second"} {
+		require.NoError(t, os.Mkdir(directory, 0o700))
+		progress, _, err := beginRun(filepath.Join(directory, "seats.progress"), importIdentity{})
+		require.NoError(t, err)
+		jobs = append(jobs, progress.Job)
+		require.NoError(t, os.Rename(directory, directory+suffix))
+	}
+	require.Equal(t, jobs[0], jobs[1])
+}
+
 func TestRestoreRefusesAClusterWithIdempotencyRecords(t *testing.T) {
 	target := startCluster(t, clustertest.BuildExecutable(t), 1)
 	_, err := target.Data.Increment(t.Context(), "stock", 1, client.WithIdempotencyKey("order"))

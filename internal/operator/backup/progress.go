@@ -70,11 +70,11 @@ func deriveJob(path string) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	var directory syscall.Stat_t
-	if err := syscall.Stat(filepath.Dir(path), &directory); err != nil {
-		return 0, &fs.PathError{Op: "stat", Path: filepath.Dir(path), Err: err}
+	absolutePath, err := filepath.Abs(path)
+	if err != nil {
+		return 0, err
 	}
-	location := fmt.Sprintf("%q %d %d %q", host, directory.Dev, directory.Ino, filepath.Base(path))
+	location := fmt.Sprintf("%q %q", host, absolutePath)
 	return max(xxhash.Sum64String(location), wire.RestoreJob+1), nil
 }
 

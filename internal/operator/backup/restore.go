@@ -221,5 +221,5 @@ func (c *Cluster) restoreSection(ctx context.Context, writer *recordWriter, rest
 		}
 		keyCount++
 	}
-	return keyCount, c.Admin.RestoreIdempotency(ctx, idempotencyRecords)
+	return keyCount, c.Admin.RestoreIdempotency(ctx, idempotencyRecords, writer.token.Epoch)
 }

@@ -98,6 +98,8 @@ func (a *applier) applyEntry(entry []byte, tag statemachine.Tag) (err error) {
 	case kindMarker: // See [Store.getRequestedPin].
 	case kindRestoreIdempotency:
 		err = a.restoreIdempotency(body)
+	case kindFencedIdempotency:
+		err = a.restoreFencedIdempotency(body)
 	default:
 		err = fmt.Errorf("log entry has unknown kind %d", kind)
 	}

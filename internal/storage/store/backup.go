@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 
@@ -168,6 +169,28 @@ func readPinnedState(disk diskReader) (state, error) {
 // Its [Completer] receives [ErrNotServed] or [wire.ErrMalformed] if it stored none.
 func EncodeRestoreIdempotency(records []byte) []byte {
 	return append(appendEntryHeader(nil, kindRestoreIdempotency), records...)
+}
+
+// EncodeFencedIdempotency is [EncodeRestoreIdempotency] for the run epoch of a restore. Unless epoch is 0, the entry
+// needs cluster version 3, and is rejected with [wire.ErrFenced] once the group knows a later run.
+func EncodeFencedIdempotency(records []byte, epoch uint64) []byte {
+	if epoch == 0 {
+		return EncodeRestoreIdempotency(records)
+	}
+	return append(binary.AppendUvarint(appendEntryHeader(nil, kindFencedIdempotency), epoch), records...)
+}
+
+func (a *applier) restoreFencedIdempotency(body []byte) error {
+	reader := wire.NewReader(body)
+	token := wire.FencingToken{Job: wire.RestoreJob, Epoch: reader.Uvarint()}
+	if err := reader.Err(); err != nil {
+		return err
+	}
+	if !a.store.state.fences.Admit(token) {
+		a.rejection = wire.ErrFenced
+		return nil
+	}
+	return a.restoreIdempotency(reader.Rest())
 }
 
 // visitIdempotencyRecords calls visit with the storage key and the stored form of each of records. The

@@ -22,6 +22,7 @@ const (
 	kindMarker             entryKind = 5 // An encoded [Marker].
 	kindScrub              entryKind = 6 // See [EncodeScrubRound].
 	kindRestoreIdempotency entryKind = 7 // Idempotency records of a backup.
+	kindFencedIdempotency  entryKind = 8 // See [EncodeFencedIdempotency].
 )
 
 const batchSizeFieldSize = 4

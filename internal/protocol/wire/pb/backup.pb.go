@@ -826,7 +826,9 @@ type RestoreIdempotencyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	// As in PinPage. The group stores all of them, or none if it does not serve one of their keys.
-	Records       []byte `protobuf:"bytes,2,opt,name=records,proto3" json:"records,omitempty"`
+	Records []byte `protobuf:"bytes,2,opt,name=records,proto3" json:"records,omitempty"`
+	// The run of the restore. The command of release 0.1.0 has none.
+	RestoreEpoch  uint64 `protobuf:"varint,3,opt,name=restore_epoch,json=restoreEpoch,proto3" json:"restore_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -875,8 +877,17 @@ func (x *RestoreIdempotencyRequest) GetRecords() []byte {
 	return nil
 }
 
+func (x *RestoreIdempotencyRequest) GetRestoreEpoch() uint64 {
+	if x != nil {
+		return x.RestoreEpoch
+	}
+	return 0
+}
+
 type RestoreIdempotencyResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The group has stored no record, because it knows a later restore_epoch.
+	IsFenced      bool `protobuf:"varint,1,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -909,6 +920,13 @@ func (x *RestoreIdempotencyResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use RestoreIdempotencyResponse.ProtoReflect.Descriptor instead.
 func (*RestoreIdempotencyResponse) Descriptor() ([]byte, []int) {
 	return file_backup_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *RestoreIdempotencyResponse) GetIsFenced() bool {
+	if x != nil {
+		return x.IsFenced
+	}
+	return false
 }
 
 var File_backup_proto protoreflect.FileDescriptor
@@ -964,11 +982,13 @@ const file_backup_proto_rawDesc = "" +
 	"\x16idempotency_extensions\x18\x06 \x01(\fR\x15idempotencyExtensions\";\n" +
 	"\aPinPage\x12\x18\n" +
 	"\arecords\x18\x01 \x01(\fR\arecords\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"K\n" +
+	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"p\n" +
 	"\x19RestoreIdempotencyRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
-	"\arecords\x18\x02 \x01(\fR\arecords\"\x1c\n" +
-	"\x1aRestoreIdempotencyResponse*M\n" +
+	"\arecords\x18\x02 \x01(\fR\arecords\x12#\n" +
+	"\rrestore_epoch\x18\x03 \x01(\x04R\frestoreEpoch\"9\n" +
+	"\x1aRestoreIdempotencyResponse\x12\x1b\n" +
+	"\tis_fenced\x18\x01 \x01(\bR\bisFenced*M\n" +
 	"\aSection\x12\x17\n" +
 	"\x13SECTION_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fSECTION_DATA\x10\x01\x12\x17\n" +
