@@ -106,8 +106,12 @@ func (l *leader) checkRoutesAreCurrent(command *pb.CatalogCommand) error {
 }
 
 // mayHaveLostRelease reports whether a forced recovery of the source of route may have lost a Release on which the
-// target has acted. The source would then accept a Cancel, which discards the target's writes.
+// target has acted. The source would then accept a Cancel, which discards the target's writes. The result is an
+// estimate. From cluster version 3 on, the source waits for the target's decision instead.
 func (l *leader) mayHaveLostRelease(route keyspace.Route) bool {
+	if l.view.Settings().GetClusterVersion() >= version.Cluster3 {
+		return false
+	}
 	source := l.getGroup(route.SourceGroup)
 	if source.report.GetGroupTerm() < statemachine.ForcedTermGap || uint64(route.Generation) > source.lastEarlierVersion {
 		return false
@@ -130,8 +134,10 @@ func (l *leader) listAllRoutes(id keyspace.GroupID) *pb.AllRoutes {
 	}
 	for route := range l.view.GroupHandoffs(id) {
 		if route.SourceGroup == id {
+			progress := l.getProgress(route.Route)
 			all.Progress = append(all.Progress, &pb.HandoffReport{
-				Generation: uint64(route.Generation), Span: pb.NewSpan(route.Span), Phase: l.getProgress(route.Route).phase,
+				Generation: uint64(route.Generation), Span: pb.NewSpan(route.Span), Phase: progress.phase,
+				IsAborted: progress.isAborted,
 			})
 		}
 	}

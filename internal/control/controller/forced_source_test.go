@@ -82,6 +82,9 @@ func TestForcedSourceCancelsAHandoffThatItsTargetHasNotAcquired(t *testing.T) {
 	version := c.split(2, "m")
 	c.kill("n1a", "n1b")
 	c.forceRecovery("n1c")
+	c.RunFor(2 * planning.StallTimeout)
+	require.EqualValues(t, 1, c.getStatus().PendingHandoffs, "the target may yet commit an Acquire")
+	c.Heal()
 	requireCancellation(version)
 
 	version = c.split(2, "t") // A handoff that follows the recovery needs no report of its target.

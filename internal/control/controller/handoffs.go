@@ -39,6 +39,7 @@ type handoffProgress struct {
 	firstSeen     time.Duration
 	importedBytes uint64
 	isCountFinal  bool
+	isAborted     bool // By the target.
 }
 
 func (l *leader) getProgress(route keyspace.Route) *handoffProgress {
@@ -89,6 +90,7 @@ func (l *leader) observeHandoffs(id keyspace.GroupID, reports []*pb.HandoffRepor
 		}
 		progress.importedBytes = max(progress.importedBytes, report.ImportedBytes)
 		progress.isCountFinal = progress.isCountFinal || id == route.Group && report.Phase >= pb.HandoffReport_IMPORTED
+		progress.isAborted = progress.isAborted || report.IsAborted
 		hasEnded = hasEnded || progress.phase >= pb.HandoffReport_DELETED
 	}
 	if hasEnded {

@@ -112,6 +112,9 @@ func (l *leader) reportGroup(report *pb.GroupReport, reply func(*pb.GroupDirecti
 		if proto.Size(directive) > maxDirectiveBytes {
 			directive.AllRoutes = nil // They fit once the group has applied its routes and its handoffs have ended.
 		}
+		// A deposed leader could confirm a route that has left the group.
+		l.confirmTerm(func(err error) { reply(directive, err) })
+		return
 	}
 	reply(directive, nil)
 }

@@ -6,13 +6,14 @@ import (
 	"slices"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
 )
 
 // HandleDirective applies the routes and cancels of directive, which it retains. The directive's
-// term does not matter: its routes are committed, and a cancel is safe unless a forced recovery has lost the Release,
-// in which case the catalog withholds it.
+// term does not matter: its routes are committed, and a cancel is not reported while a forced recovery may have lost
+// the Release.
 func (s *Service) HandleDirective(directive *pb.GroupDirective) {
 	s.executor.Submit(func() {
 		if directive.GetRouteVersion() >= s.directive.Load().GetRouteVersion() {
@@ -66,11 +67,18 @@ func (s *Service) FillReport(report *pb.GroupReport) {
 	state := s.config.Replica.Ownership()
 	report.RouteVersion = uint64(state.RouteVersion())
 	report.Handoffs = nil
-	for _, route := range pb.DecodeRoutes(s.directive.Load().GetHandoffs().GetRoutes()) {
-		if phase := state.GetProgress(route); phase != pb.HandoffReport_PHASE_UNSPECIFIED {
+	directive := s.directive.Load()
+	needsConfirmation := state.NeedsConfirmation(report.GetGroupTerm()) &&
+		directive.GetSettings().GetClusterVersion() >= version.Cluster3
+	for _, route := range pb.DecodeRoutes(directive.GetHandoffs().GetRoutes()) {
+		phase := state.GetProgress(route)
+		if phase == pb.HandoffReport_CANCELLED && needsConfirmation {
+			continue
+		}
+		if isAborted := state.HasAborted(route); isAborted || phase != pb.HandoffReport_PHASE_UNSPECIFIED {
 			report.Handoffs = append(report.Handoffs, &pb.HandoffReport{
 				Generation: uint64(route.Generation), Span: pb.NewSpan(route.Span), Phase: phase,
-				ImportedBytes: s.importedBytes[route.ID],
+				ImportedBytes: s.importedBytes[route.ID], IsAborted: isAborted,
 			})
 		}
 	}

@@ -240,11 +240,12 @@ func (p *reporter) sendReport() {
 
 // restoreOwnership repairs what a forced recovery has lost. The reply to the next report repeats a lost proposal.
 func (p *reporter) restoreOwnership(directive *pb.GroupDirective, term uint64) {
-	commands, isComplete := p.replica.store.Ownership().PlanRestore(directive)
-	if isComplete {
+	state := p.replica.store.Ownership()
+	commands, isComplete := state.PlanRestore(directive)
+	if isComplete && !state.NeedsConfirmation(term) {
 		p.restoredTerm = term
 	}
-	p.proposeRestore(commands)
+	p.proposeRestore(append(commands, state.PlanConfirmation(directive, term)...))
 }
 
 // repeatLostHandoffs resumes the handoffs whose start a forced recovery has lost. It reports whether the

@@ -24,13 +24,14 @@ const (
 func (s *State) Encode() *pb.OwnershipState {
 	encoded := &pb.OwnershipState{
 		FormatVersion: formatVersion, Group: uint32(s.group), RouteVersion: uint64(s.routeVersion),
-		Groups: s.encodeAddresses(slices.Sorted(maps.Keys(s.addresses))),
+		Groups: s.encodeAddresses(slices.Sorted(maps.Keys(s.addresses))), ConfirmedTerm: s.confirmedTerm,
 	}
 	for _, spanState := range s.spanStates {
 		message := &pb.OwnershipSpanState{
 			Route: pb.NewRoute(spanState.Route), Phase: uint32(spanState.Phase), Cancelled: spanState.Cancelled,
 		}
 		message.LacksResults = spanState.LacksResults
+		message.MayBeReleased = spanState.MayBeReleased
 		// Only after a forced recovery can an importing span shrink without a new generation.
 		if origin := spanState.Origin; spanState.HasOrigin() &&
 			(origin.Generation != spanState.Generation || !origin.Equal(spanState.Span)) {
@@ -69,7 +70,7 @@ func (s *State) WriteHash(hash hash.Hash) (err error) {
 	for spanStates := range slices.Chunk(whole.SpanStates, 1) {
 		writePart(&pb.OwnershipState{SpanStates: spanStates})
 	}
-	writePart(&pb.OwnershipState{Groups: whole.Groups})
+	writePart(&pb.OwnershipState{Groups: whole.Groups, ConfirmedTerm: whole.ConfirmedTerm})
 	return err
 }
 
@@ -103,6 +104,7 @@ func Decode(encoded *pb.OwnershipState) (*State, error) {
 			}
 		}
 		spanState.LacksResults = message.GetLacksResults()
+		spanState.MayBeReleased = message.GetMayBeReleased()
 		if message.GetOrigin() != nil {
 			spanState.Origin = message.GetOrigin().Decode()
 		} else if spanState.Phase == Importing {
@@ -122,6 +124,7 @@ func Decode(encoded *pb.OwnershipState) (*State, error) {
 	}
 	state := &State{
 		group: keyspace.GroupID(encoded.GetGroup()), routeVersion: keyspace.Generation(encoded.GetRouteVersion()),
+		confirmedTerm: encoded.GetConfirmedTerm(),
 	}
 	return state.withSpanStates(spanStates).withAddresses(encoded.GetGroups()), nil
 }

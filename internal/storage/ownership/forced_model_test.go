@@ -12,6 +12,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/invariants"
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
 )
@@ -47,6 +48,7 @@ func (m *model) newDirective(group keyspace.GroupID) *pb.GroupDirective {
 			directive.Handoffs.Routes = append(directive.Handoffs.Routes, pb.NewRoute(route))
 			all.Progress = append(all.Progress, &pb.HandoffReport{
 				Generation: uint64(route.Generation), Span: pb.NewSpan(route.Span), Phase: m.states[route.Group].GetProgress(route),
+				IsAborted: m.states[route.Group].HasAborted(route),
 			})
 		}
 	}
@@ -67,13 +69,39 @@ func (m *model) sendRestores(group keyspace.GroupID) {
 	m.send(planRepairs)
 }
 
-// runRestoringRound is [model.runRound] after a forced recovery of forced.
-func (m *model) runRestoringRound(forced keyspace.GroupID) {
+// requireExclusiveService requires that forced serves no key that another group has acquired.
+func (m *model) requireExclusiveService(forced keyspace.GroupID) {
+	for _, key := range []byte(modelKeys) {
+		spanState := m.states[forced].Find([]byte{key})
+		if !spanState.IsAcquired() || spanState.MayBeReleased || m.needsConfirmation(forced) {
+			continue
+		}
+		for _, state := range m.states {
+			require.False(m.t, state.Group() != forced && state.Find([]byte{key}).IsAcquired(),
+				"groups %d and %d serve key %c", forced, state.Group(), key)
+		}
+	}
+}
+
+func (m *model) needsConfirmation(group keyspace.GroupID) bool {
+	return group == m.forced && m.states[group].NeedsConfirmation(wire.ForcedTermGap)
+}
+
+// runRestoringRound is [model.runRound] after a forced recovery of forced. Unless knowsProgress, the catalog has no
+// report of any target, and may cancel any handoff.
+func (m *model) runRestoringRound(forced keyspace.GroupID, knowsProgress bool) {
+	defer m.requireExclusiveService(forced)
 	directive := m.newDirective(forced)
+	if !knowsProgress {
+		directive.AllRoutes.Progress = nil
+		m.deliverNew(m.sendCancel)
+	}
 	prepares, mustWait := m.states[forced].PlanLostHandoffs(directive)
 	restores, _ := m.states[forced].PlanRestore(directive)
-	for _, command := range append(prepares, restores...) {
+	confirmation := m.states[forced].PlanConfirmation(directive, wire.ForcedTermGap)
+	for _, command := range slices.Concat(prepares, restores, confirmation) {
 		m.deliverNew(func() { m.sendCommand(forced, command) })
+		m.requireExclusiveService(forced)
 	}
 	for group := keyspace.GroupID(1); group <= groupCount; group++ {
 		if group != forced || !mustWait {
@@ -141,7 +169,7 @@ func (m *model) listSurvivingValues(forced keyspace.GroupID) map[byte]byte {
 }
 
 // After one group has returned to an earlier state, every handoff ends, each key has one owner, and its value is no
-// older than the other groups had.
+// older than the other groups had. Meanwhile it serves no key that another group has acquired.
 func TestForcedRecoveryLosesNothingThatAnotherGroupStores(t *testing.T) {
 	if seed := flag.Lookup("rapid.seed").Value; seed.String() == "0" { // -rapid.seed selects other histories.
 		require.NoError(t, seed.Set("1"))
@@ -164,8 +192,9 @@ func TestForcedRecoveryLosesNothingThatAnotherGroupStores(t *testing.T) {
 		m.messages = nil
 		m.logState(forced)
 		defer m.logState(forced)
-		for range 20 {
-			m.runRestoringRound(forced)
+		m.forced = forced
+		for round := -rapid.IntRange(0, 5).Draw(t, "rounds without progress"); round < 20; round++ {
+			m.runRestoringRound(forced, round >= 0)
 			if len(m.messages) > 0 {
 				m.messages[rapid.IntRange(0, len(m.messages)-1).Draw(t, "message")]()
 			}
@@ -173,6 +202,7 @@ func TestForcedRecoveryLosesNothingThatAnotherGroupStores(t *testing.T) {
 		for _, key := range []byte(modelKeys) {
 			route, _ := m.routes.Find([]byte{key})
 			require.False(t, route.IsMoving(), "unfinished %s", route)
+			require.False(t, m.needsConfirmation(forced) || m.states[forced].Find([]byte{key}).MayBeReleased)
 			m.expected[key] = m.data[route.Group][key]
 			require.GreaterOrEqual(t, m.expected[key], minValues[key], "value of key %c", key)
 		}

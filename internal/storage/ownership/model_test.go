@@ -38,6 +38,7 @@ type model struct {
 	maxStepBytes int
 	// hasLostEntries suspends the checks of each command after a forced recovery.
 	hasLostEntries bool
+	forced         keyspace.GroupID
 }
 
 func newModel(t *rapid.T) *model {
@@ -288,6 +289,9 @@ func (m *model) sendReports() {
 			continue
 		}
 		phase := m.states[route.SourceGroup].GetProgress(route)
+		if phase == pb.HandoffReport_CANCELLED && m.needsConfirmation(route.SourceGroup) {
+			continue
+		}
 		m.send(func() {
 			current, _ := m.routes.Find(route.Start)
 			switch {

@@ -19,8 +19,18 @@ func (s *State) PlanRestore(directive *pb.GroupDirective) (commands []*pb.Owners
 	if all == nil || uint64(s.routeVersion) < directive.GetRouteVersion() || s.routeVersion > version {
 		return nil, false
 	}
-	addRestore := func(route keyspace.Route) { commands = append(commands, s.newRestore(route)) }
 	handoffs := pb.DecodeRoutes(directive.GetHandoffs().GetRoutes())
+	commands = s.planLostRoutes(all, handoffs)
+	for _, progress := range all.GetProgress() {
+		commands = append(commands, s.planLostSourceSteps(progress, handoffs)...)
+	}
+	return commands, len(commands) == 0 && len(handoffs) == 0
+}
+
+// planLostRoutes returns the commands after which the group stores exactly the spans that the catalog gives it.
+func (s *State) planLostRoutes(all *pb.AllRoutes, handoffs []keyspace.Route) (commands []*pb.OwnershipCommand) {
+	version := keyspace.Generation(all.GetVersion())
+	addRestore := func(route keyspace.Route) { commands = append(commands, s.newRestore(route)) }
 	// A handoff to the group is one of its routes, or is superseded, and then some of its keys may have left again.
 	isIncoming := func(handoff keyspace.Route) bool { return handoff.Group == s.group }
 	outgoing := slices.DeleteFunc(slices.Clone(handoffs), isIncoming)
@@ -48,10 +58,7 @@ func (s *State) PlanRestore(directive *pb.GroupDirective) (commands []*pb.Owners
 			}
 		}
 	}
-	for _, progress := range all.GetProgress() {
-		commands = append(commands, s.planLostSourceSteps(progress, handoffs)...)
-	}
-	return commands, len(commands) == 0 && len(handoffs) == 0
+	return commands
 }
 
 func (s *State) newRestore(route keyspace.Route) *pb.OwnershipCommand {
@@ -136,8 +143,14 @@ func (s *State) planLostSourceSteps(progress *pb.HandoffReport, handoffs []keysp
 	}
 	route := pb.NewRoute(handoffs[index])
 	isImported := progress.GetPhase() == pb.HandoffReport_IMPORTED
+	isAcquired := isImported || progress.GetPhase() == pb.HandoffReport_ACQUIRED
 	switch {
-	case s.isUndecided(handoffs[index]) && (isImported || progress.GetPhase() == pb.HandoffReport_ACQUIRED):
+	case s.awaitsTarget(handoffs[index]) && (isAcquired || progress.GetIsAborted()):
+		command := s.newRestore(handoffs[index])
+		command.GetRestore().IsAcquired = isAcquired
+		command.GetRestore().IsAborted = !isAcquired
+		return []*pb.OwnershipCommand{command}
+	case s.isUndecided(handoffs[index]) && isAcquired:
 		return []*pb.OwnershipCommand{{Step: &pb.OwnershipCommand_Release{Release: &pb.ReleaseRequest{Route: route}}}}
 	case s.IsReleased(handoffs[index]) && isImported:
 		return []*pb.OwnershipCommand{{Step: &pb.OwnershipCommand_Delete{Delete: route}}}
@@ -165,7 +178,12 @@ func (s *State) applyRestore(command *pb.RestoreCommand) (*State, Effect) {
 	route := command.GetRoute().Decode()
 	current := s.Find(route.Start)
 	switch {
-	case uint64(s.routeVersion) != command.GetRouteVersion() || route.IsEmpty():
+	case uint64(s.routeVersion) != command.GetRouteVersion():
+	case command.GetConfirmedTerm() != 0:
+		return s.applyConfirmation(command.GetConfirmedTerm(), route), Effect{}
+	case route.IsEmpty():
+	case command.GetIsAcquired() || command.GetIsAborted():
+		return s.applyTargetOutcome(route, command.GetIsAcquired())
 	case command.GetEndsImport():
 		return s.withoutOrigin(route), Effect{}
 	case s.lacksRoute(route) && route.IsMoving() && s.isImporting(route.Span):
@@ -194,5 +212,6 @@ func (s *State) withoutOrigin(route keyspace.Route) *State {
 	if current.Phase == Released {
 		complete.Phase = Released
 	}
+	complete.MayBeReleased = current.MayBeReleased
 	return s.withReplacement(complete)
 }

@@ -35,6 +35,8 @@ type State struct {
 	// prefixes[i] abbreviates spanStates[i].Start.
 	prefixes  []keyPrefix
 	addresses map[keyspace.GroupID][]string
+	// confirmedTerm is the term in which the group first agreed with the catalog after its last forced recovery, or 0.
+	confirmedTerm uint64
 }
 
 // New returns the state of a group that owns nothing.

@@ -261,7 +261,7 @@ func (s *State) GetProgress(route keyspace.Route) pb.HandoffReport_Phase {
 		return pb.HandoffReport_IMPORTED
 	case spanState.Phase == Absent && isSource:
 		return pb.HandoffReport_DELETED
-	case spanState.Cancelled:
+	case spanState.Cancelled && !spanState.MayBeReleased:
 		return pb.HandoffReport_CANCELLED
 	default:
 		return pb.HandoffReport_PHASE_UNSPECIFIED

@@ -52,6 +52,7 @@ func (s *State) applyRoute(route keyspace.Route) {
 			piece := current.limitTo(route.Span)
 			piece.Route = route
 			piece.Cancelled = false
+			piece.MayBeReleased = false
 			s.replace(*piece)
 		}
 		return

@@ -710,6 +710,8 @@ type HandoffReport struct {
 	Phase      HandoffReport_Phase    `protobuf:"varint,3,opt,name=phase,proto3,enum=hollowbrook.HandoffReport_Phase" json:"phase,omitempty"`
 	// The bytes that the target has imported so far.
 	ImportedBytes uint64 `protobuf:"varint,4,opt,name=imported_bytes,json=importedBytes,proto3" json:"imported_bytes,omitempty"`
+	// The target has committed Abort, so it never acquires the span.
+	IsAborted     bool `protobuf:"varint,5,opt,name=is_aborted,json=isAborted,proto3" json:"is_aborted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -770,6 +772,13 @@ func (x *HandoffReport) GetImportedBytes() uint64 {
 		return x.ImportedBytes
 	}
 	return 0
+}
+
+func (x *HandoffReport) GetIsAborted() bool {
+	if x != nil {
+		return x.IsAborted
+	}
+	return false
 }
 
 type ReplicaReport struct {
@@ -1677,14 +1686,16 @@ const file_control_proto_rawDesc = "" +
 	"\x11settings_revision\x18= \x01(\x04R\x10settingsRevision\x12\x16\n" +
 	"\x06forced\x18( \x01(\bR\x06forced\x120\n" +
 	"\x14needs_former_members\x18) \x01(\bR\x12needsFormerMembers\x12.\n" +
-	"\x13requests_all_routes\x18* \x01(\bR\x11requestsAllRoutes\"\xa9\x02\n" +
+	"\x13requests_all_routes\x18* \x01(\bR\x11requestsAllRoutes\"\xc8\x02\n" +
 	"\rHandoffReport\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12%\n" +
 	"\x04span\x18\x02 \x01(\v2\x11.hollowbrook.SpanR\x04span\x126\n" +
 	"\x05phase\x18\x03 \x01(\x0e2 .hollowbrook.HandoffReport.PhaseR\x05phase\x12%\n" +
-	"\x0eimported_bytes\x18\x04 \x01(\x04R\rimportedBytes\"r\n" +
+	"\x0eimported_bytes\x18\x04 \x01(\x04R\rimportedBytes\x12\x1d\n" +
+	"\n" +
+	"is_aborted\x18\x05 \x01(\bR\tisAborted\"r\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bPREPARED\x10\x01\x12\f\n" +

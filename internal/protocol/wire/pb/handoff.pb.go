@@ -298,7 +298,13 @@ type RestoreCommand struct {
 	// Or a handoff to the group, which it must prepare.
 	Route *Route `protobuf:"bytes,2,opt,name=route,proto3" json:"route,omitempty"`
 	// If set, route is that of a span state whose origin has deleted its copy.
-	EndsImport    bool `protobuf:"varint,3,opt,name=ends_import,json=endsImport,proto3" json:"ends_import,omitempty"`
+	EndsImport bool `protobuf:"varint,3,opt,name=ends_import,json=endsImport,proto3" json:"ends_import,omitempty"`
+	// If set, the ownership agrees with the catalog's reply to a report of this term. If route moves, the group
+	// is its source, and only applies it.
+	ConfirmedTerm uint64 `protobuf:"varint,4,opt,name=confirmed_term,json=confirmedTerm,proto3" json:"confirmed_term,omitempty"`
+	// If either is set, route is a handoff from the group, and its target has committed Acquire or Abort.
+	IsAcquired    bool `protobuf:"varint,5,opt,name=is_acquired,json=isAcquired,proto3" json:"is_acquired,omitempty"`
+	IsAborted     bool `protobuf:"varint,6,opt,name=is_aborted,json=isAborted,proto3" json:"is_aborted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -350,6 +356,27 @@ func (x *RestoreCommand) GetRoute() *Route {
 func (x *RestoreCommand) GetEndsImport() bool {
 	if x != nil {
 		return x.EndsImport
+	}
+	return false
+}
+
+func (x *RestoreCommand) GetConfirmedTerm() uint64 {
+	if x != nil {
+		return x.ConfirmedTerm
+	}
+	return 0
+}
+
+func (x *RestoreCommand) GetIsAcquired() bool {
+	if x != nil {
+		return x.IsAcquired
+	}
+	return false
+}
+
+func (x *RestoreCommand) GetIsAborted() bool {
+	if x != nil {
+		return x.IsAborted
 	}
 	return false
 }
@@ -820,6 +847,8 @@ type OwnershipState struct {
 	RouteVersion  uint64                 `protobuf:"varint,3,opt,name=route_version,json=routeVersion,proto3" json:"route_version,omitempty"`
 	SpanStates    []*OwnershipSpanState  `protobuf:"bytes,4,rep,name=span_states,json=spanStates,proto3" json:"span_states,omitempty"`
 	Groups        []*GroupAddresses      `protobuf:"bytes,5,rep,name=groups,proto3" json:"groups,omitempty"`
+	// The highest RestoreCommand.confirmed_term that has applied.
+	ConfirmedTerm uint64 `protobuf:"varint,6,opt,name=confirmed_term,json=confirmedTerm,proto3" json:"confirmed_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -889,6 +918,13 @@ func (x *OwnershipState) GetGroups() []*GroupAddresses {
 	return nil
 }
 
+func (x *OwnershipState) GetConfirmedTerm() uint64 {
+	if x != nil {
+		return x.ConfirmedTerm
+	}
+	return 0
+}
+
 type OwnershipSpanState struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Route        *Route                 `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
@@ -898,6 +934,7 @@ type OwnershipSpanState struct {
 	LacksResults bool                   `protobuf:"varint,5,opt,name=lacks_results,json=lacksResults,proto3" json:"lacks_results,omitempty"`
 	// Omitted in phase Importing if it equals route.
 	Origin        *Route `protobuf:"bytes,6,opt,name=origin,proto3" json:"origin,omitempty"`
+	MayBeReleased bool   `protobuf:"varint,7,opt,name=may_be_released,json=mayBeReleased,proto3" json:"may_be_released,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -974,6 +1011,13 @@ func (x *OwnershipSpanState) GetOrigin() *Route {
 	return nil
 }
 
+func (x *OwnershipSpanState) GetMayBeReleased() bool {
+	if x != nil {
+		return x.MayBeReleased
+	}
+	return false
+}
+
 var File_handoff_proto protoreflect.FileDescriptor
 
 const file_handoff_proto_rawDesc = "" +
@@ -994,12 +1038,17 @@ const file_handoff_proto_rawDesc = "" +
 	"\x06finish\x18\a \x01(\v2\x12.hollowbrook.RouteH\x00R\x06finish\x12*\n" +
 	"\x05abort\x18\b \x01(\v2\x12.hollowbrook.RouteH\x00R\x05abort\x127\n" +
 	"\arestore\x18\t \x01(\v2\x1b.hollowbrook.RestoreCommandH\x00R\arestoreB\x06\n" +
-	"\x04step\"\x80\x01\n" +
+	"\x04step\"\xe7\x01\n" +
 	"\x0eRestoreCommand\x12#\n" +
 	"\rroute_version\x18\x01 \x01(\x04R\frouteVersion\x12(\n" +
 	"\x05route\x18\x02 \x01(\v2\x12.hollowbrook.RouteR\x05route\x12\x1f\n" +
 	"\vends_import\x18\x03 \x01(\bR\n" +
-	"endsImport\"\xc1\x01\n" +
+	"endsImport\x12%\n" +
+	"\x0econfirmed_term\x18\x04 \x01(\x04R\rconfirmedTerm\x12\x1f\n" +
+	"\vis_acquired\x18\x05 \x01(\bR\n" +
+	"isAcquired\x12\x1d\n" +
+	"\n" +
+	"is_aborted\x18\x06 \x01(\bR\tisAborted\"\xc1\x01\n" +
 	"\x0eReleaseRequest\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.hollowbrook.RouteR\x05route\x123\n" +
 	"\x06target\x18\x02 \x01(\v2\x1b.hollowbrook.GroupAddressesR\x06target\x12$\n" +
@@ -1038,21 +1087,23 @@ const file_handoff_proto_rawDesc = "" +
 	"is_results\x18\x06 \x01(\bR\tisResults\x12'\n" +
 	"\x0fis_transactions\x18\a \x01(\bR\x0eisTransactions\x12\x17\n" +
 	"\ais_size\x18\b \x01(\bR\x06isSize\"\x10\n" +
-	"\x0eDeleteResponse\"\xe9\x01\n" +
+	"\x0eDeleteResponse\"\x90\x02\n" +
 	"\x0eOwnershipState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12#\n" +
 	"\rroute_version\x18\x03 \x01(\x04R\frouteVersion\x12@\n" +
 	"\vspan_states\x18\x04 \x03(\v2\x1f.hollowbrook.OwnershipSpanStateR\n" +
 	"spanStates\x123\n" +
-	"\x06groups\x18\x05 \x03(\v2\x1b.hollowbrook.GroupAddressesR\x06groups\"\xf2\x01\n" +
+	"\x06groups\x18\x05 \x03(\v2\x1b.hollowbrook.GroupAddressesR\x06groups\x12%\n" +
+	"\x0econfirmed_term\x18\x06 \x01(\x04R\rconfirmedTerm\"\x9a\x02\n" +
 	"\x12OwnershipSpanState\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.hollowbrook.RouteR\x05route\x12\x14\n" +
 	"\x05phase\x18\x02 \x01(\rR\x05phase\x12\x1c\n" +
 	"\tcancelled\x18\x03 \x01(\bR\tcancelled\x12-\n" +
 	"\bimported\x18\x04 \x03(\v2\x11.hollowbrook.SpanR\bimported\x12#\n" +
 	"\rlacks_results\x18\x05 \x01(\bR\flacksResults\x12*\n" +
-	"\x06origin\x18\x06 \x01(\v2\x12.hollowbrook.RouteR\x06originB>Z<github.com/hollowbrook/hollowbrook/internal/protocol/wire/pbb\x06proto3"
+	"\x06origin\x18\x06 \x01(\v2\x12.hollowbrook.RouteR\x06origin\x12&\n" +
+	"\x0fmay_be_released\x18\a \x01(\bR\rmayBeReleasedB>Z<github.com/hollowbrook/hollowbrook/internal/protocol/wire/pbb\x06proto3"
 
 var (
 	file_handoff_proto_rawDescOnce sync.Once

@@ -1,0 +1,108 @@
+//go:build !race
+
+package faulttest
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/control/planning"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
+	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
+)
+
+// loseRelease forces a recovery of the source of a move whose target has written "sold". fault precedes the recovery.
+func (c *cluster) loseRelease(fault func()) {
+	c.loseLogEntries(sourceGroup, func() {
+		c.dropExports()
+		c.operator.commitChange(newSplit(newCut(movedKey, targetGroup)))
+		c.waitForAcquire(targetGroup)
+		c.newClient().execute(newPut(movedKey, "sold"))
+		fault()
+	})
+}
+
+func TestForcedSourceServesNoKeyThatItMayHaveReleased(t *testing.T) {
+	t.Parallel()
+	for name, down := range map[string]keyspace.GroupID{"catalog": keyspace.CatalogGroup, "target": targetGroup} {
+		t.Run(name+" down", func(t *testing.T) {
+			c, staleClient := startWithValue(t, "free")
+			c.loseRelease(func() {
+				forEach(c.groups[down], (*machine).kill)
+				if down == targetGroup { // The next leader has no report of the target.
+					forEach(c.groups[keyspace.CatalogGroup], (*machine).kill)
+					forEach(c.groups[keyspace.CatalogGroup], (*machine).start)
+				}
+			})
+			for range 2 {
+				read := staleClient.submit(newGet(movedKey), 5*time.Second, nil)
+				c.runFor(2 * planning.StallTimeout)
+				require.Error(t, read.err, "the source has answered %q", read.result.Value)
+				if down == targetGroup {
+					staleClient.execute(newPut("a", "unmoved"))
+					forEach(c.groups[sourceGroup], (*machine).kill)
+					forEach(c.groups[sourceGroup], (*machine).start)
+				}
+			}
+			c.endFaults()
+			c.waitUntilSettled()
+			staleClient.requireValue(movedKey, "sold")
+		})
+	}
+}
+
+func TestForcedSourceKeepsAMoveWhoseTargetGetsNoDirective(t *testing.T) {
+	c, staleClient := startWithValue(t, "free")
+	c.loseRelease(func() {
+		for _, group := range []keyspace.GroupID{keyspace.CatalogGroup, targetGroup} {
+			forEach(c.groups[group], (*machine).kill)
+			forEach(c.groups[group], (*machine).start)
+		}
+		c.world.Intercept = func(frame simworld.Frame) simworld.Fate {
+			isDirective := c.isMember(frame.From, keyspace.CatalogGroup) && c.isMember(frame.To, targetGroup)
+			return simworld.Fate{Drop: isDirective || matchCall(api.ExportSpan.Name)(c, frame)}
+		}
+	})
+	c.runFor(2 * planning.StallTimeout)
+	c.endFaults()
+	c.waitUntilSettled()
+	staleClient.requireValue(movedKey, "sold")
+}
+
+func TestForcedSourceServesAgainIfItsTargetHasAborted(t *testing.T) {
+	c, client := startWithValue(t, "free")
+	findSpanState := func(group keyspace.GroupID) *ownership.SpanState {
+		return c.findLeader(group).getOwnership().Find([]byte(movedKey))
+	}
+	c.loseLogEntries(sourceGroup, func() {
+		c.world.Intercept = func(frame simworld.Frame) simworld.Fate {
+			if findSpanState(sourceGroup).Cancelled {
+				return simworld.Fate{Drop: matchCall(api.ReportGroup.Name)(c, frame)}
+			}
+			return simworld.Fate{Drop: matchCall(api.ReleaseSpan.Name)(c, frame)}
+		}
+		c.operator.commitChange(newSplit(newCut(movedKey, targetGroup)))
+		c.waitForPhase(pb.HandoffReport_PREPARED)
+		c.waitUntil("the Abort", func() bool { return findSpanState(targetGroup).Phase == ownership.Absent })
+		c.world.Intercept = nil
+	})
+	c.waitUntilSettled()
+	c.operator.requireOwner(movedKey, sourceGroup)
+	client.requireValue(movedKey, "free")
+}
+
+func TestForcedGroupNeedsTheCatalogOnlyOnce(t *testing.T) {
+	c, client := startWithValue(t, "free")
+	c.loseLogEntries(sourceGroup, func() {})
+	c.waitUntilSettled()
+	c.runFor(30 * time.Second) // A checkpoint has the confirmation.
+	forEach(c.groups[keyspace.CatalogGroup], (*machine).kill)
+	forEach(c.groups[sourceGroup], (*machine).kill)
+	forEach(c.groups[sourceGroup], (*machine).start)
+	client.requireValue(movedKey, "free")
+}
