@@ -2,5 +2,7 @@
 - **Found by** a model that fixed `recovery-forced-catalog-and-group-no-backup`, in the simulation.
 - **Symptom.** The backup succeeds with the source's old copy, although the new group has later writes.
 - **Cause.** The forced catalog has lost the group's creation, and the forced source its Release. Neither the status nor any pin names the group.
-- **Attempt.** Requiring a pin of every listed group does not reach it. The catalog would have to report the nodes that it refuses, and even that misses a group that is down.
-- **Test.** `TestBackupAfterTheCatalogAndTheSourceHaveLostAMoveToANewGroup`, an expected failure.
+- **Fix, while a node of that group runs.** A registration names its group, and the status names the groups that the catalog lacks. After both recoveries a backup needs their pins too, and fails on the overlap.
+- **No fix is possible while all its nodes are down.** Every running process then has the state that it has if the recoveries lost nothing. To fail here, every backup would have to fail for ever after both recoveries.
+- **Cost.** One field in the registration. Such a group without a leader fails every backup until its directories are emptied.
+- **Tests.** `TestBackupFailsIfTheCatalogAndTheSourceHaveLostAMoveToANewGroup`, and the expected failure `TestBackupAfterTheCatalogAndTheSourceHaveLostAMoveToANewGroupThatIsDown`.

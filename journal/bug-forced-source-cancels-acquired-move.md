@@ -11,3 +11,4 @@
   if the leader of the source or of the catalog changes during it.
 - **Limits.** Until the target reports, the source serves its old copy. The 1.5 s are no proof: a target that reports
   but applies no directive for that long lists no handoffs.
+  From cluster version 3, [a rule without a timeout](bug-forced-source-serves-old-copy.md) replaces this one.

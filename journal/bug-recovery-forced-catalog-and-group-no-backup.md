@@ -4,5 +4,6 @@
 - **Cause.** A capture omits groups without routes unless some key has no owner. The forced source owned every key again, so the target was never pinned. With a forced target, no group owns the range.
 - **Fix (source).** If the terms show forced recoveries of the catalog and of a pinned group, `checkOmittedGroups` requires a pin of every listed group. The backup then fails on the overlap. The higher generation is not preferred, because the source accepts writes again: either copy can lack acknowledged ones.
 - **Cost.** Terms never fall, so such a cluster needs its empty groups for every later backup, and repeats one attempt if it has any. A listed group that was erased makes the backup fail.
-- **Open (target).** Not attempted: a backup that skips a range without an owner would also skip one whose owner is only unreachable.
+- **Open (target).** No backup can succeed safely. The lost entries may also have created a group and moved the range there. While that group is down, every running process has the same state in both histories, so taking the range as empty would omit acknowledged writes of an intact group. `TestBackupFailsIfALostMoveHasContinuedToANewGroupThatIsDown` runs that history.
+- **Open (the source serves old values).** A forced group [waits for the catalog](bug-forced-source-serves-old-copy.md), which here confirms the old route. It could wait for the ownership of every listed group too. That was not built: any group that is down would stop a forced one, and an unlisted target would still be missed.
 - **Tests.** `TestBackupFailsIfTheCatalogAndTheSourceHaveLostAMove`, `TestBackupSucceedsIfTheCatalogAndAGroupHaveLostNoMove`, and the expected failure `TestBackupAfterTheCatalogAndTheTargetHaveLostAMove`.

@@ -24,9 +24,6 @@ between those runs; the present test also fails without the fix.
 
 **Cost.** If the lost member is one of two voters, the command must reach the other one.
 
-**Not covered.** These come from reading the code, and were not reproduced.
-
-- An empty replica that has joined under a declaration keeps it until it recovers or restarts, so its group may wait.
-- A declared replica that never restarted is shown as `voter` while it lacks a few entries. If those include the
-  survivors' configuration entries, it cannot yet make up for another disk.
-- In a group of five, a rolled-back replica that hears neither the declared member nor a leader keeps its declaration.
+**Not covered.** By the code, an empty replica that has joined under a declaration keeps it until it recovers or restarts, so its
+group may wait. Two losses needed their own fixes: [a declared replica that never restarted](bug-declared-voter-lacks-configuration.md), and
+[a group of five](bug-one-of-five-keeps-declaration.md).

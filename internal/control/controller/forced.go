@@ -82,6 +82,18 @@ func (l *leader) hasUnlistedReplica(name string) bool {
 	return l.view.IsReplicaSkipped(l.nodes[name].heartbeat.GetReplicaId())
 }
 
+// findUnlistedGroups returns the registered addresses of each group that a forced recovery has lost.
+func (l *leader) findUnlistedGroups() map[keyspace.GroupID][]string {
+	addresses := map[keyspace.GroupID][]string{}
+	for _, node := range l.view.ListNodes() {
+		id := keyspace.GroupID(l.nodes[node.Name].heartbeat.GetGroup())
+		if l.hasUnlistedReplica(node.Name) && l.view.GetGroup(id) == nil {
+			addresses[id] = append(addresses[id], node.Address)
+		}
+	}
+	return addresses
+}
+
 // checkRoutesAreCurrent refuses a command that depends on the routes, if a forced recovery may have lost a version
 // that a group has applied. A drain would otherwise erase a group whose routes the catalog does not know.
 func (l *leader) checkRoutesAreCurrent(command *pb.CatalogCommand) error {

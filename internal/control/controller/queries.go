@@ -39,6 +39,7 @@ func (s *operatorService) getStatus(*pb.AdminQuery) documents.Status {
 		RemovedNodes:            s.view.ListRemovedNodes(), DrainedHosts: s.view.ListDrainedHosts(),
 	}
 	status.VersionBlockers = s.listVersionBlockers()
+	status.UnlistedGroups = s.findUnlistedGroups()
 	status.ClockSkewSeconds = float64(s.clock.Now()-s.getWallTime()) / 1000
 	status.Catalog.PlacementViolation = s.placementViolations[uint32(keyspace.CatalogGroup)]
 	for _, record := range s.view.ListGroups() {

@@ -189,6 +189,8 @@ type Status struct {
 	DrainedHosts []string `json:"drained_hosts,omitempty"`
 	// VersionBlockers run and support the next cluster version, but have failed to store it.
 	VersionBlockers []string `json:"version_blockers,omitempty"`
+	// UnlistedGroups has the registered addresses of each group whose creation a forced recovery of the catalog has lost.
+	UnlistedGroups map[keyspace.GroupID][]string `json:"unlisted_groups,omitempty"`
 }
 
 // Balance compares the sizes of the active groups.

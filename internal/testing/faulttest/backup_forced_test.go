@@ -76,23 +76,54 @@ func TestBackupAfterTheCatalogAndTheTargetHaveLostAMove(t *testing.T) {
 	knownbug.ExpectFailure(t, "recovery-forced-catalog-and-group-no-backup", "no route contains the keys", b.err)
 }
 
-func TestBackupAfterTheCatalogAndTheSourceHaveLostAMoveToANewGroup(t *testing.T) {
+const unlistedGroup = targetGroup + 1
+
+// moveToNewGroup creates unlistedGroup, moves movedKey there and writes "sold".
+func (c *cluster) moveToNewGroup(writer *client) {
+	c.groups = append(c.groups, nil)
+	for _, name := range []string{"g3-0", "g3-1", "g3-2"} {
+		c.addMachine(name, unlistedGroup).start()
+	}
+	c.runFor(2 * time.Second)
+	c.operator.addGroups(c.groups[unlistedGroup:])
+	c.runFor(2 * time.Second)
+	if c.hasCutAtMovedKey() {
+		c.operator.finishChange(newMove(movedKey, unlistedGroup))
+	} else {
+		c.operator.finishChange(newSplit(newCut(movedKey, unlistedGroup)))
+	}
+	writer.execute(newPut(movedKey, "sold"))
+}
+
+func TestBackupFailsIfTheCatalogAndTheSourceHaveLostAMoveToANewGroup(t *testing.T) {
+	c, writer := startWithValue(t, "free")
+	c.loseCatalogAndGroupEntries(sourceGroup, func() { c.moveToNewGroup(writer) })
+	b := c.runBackup()
+	require.ErrorContains(t, b.err, "overlap", "the backup has %v", b.values)
+}
+
+// Every running process has the state that it has in TestBackupSucceedsIfTheCatalogAndAGroupHaveLostNoMove.
+func TestBackupAfterTheCatalogAndTheSourceHaveLostAMoveToANewGroupThatIsDown(t *testing.T) {
 	c, writer := startWithValue(t, "free")
 	c.loseCatalogAndGroupEntries(sourceGroup, func() {
-		newGroup := targetGroup + 1
-		c.groups = append(c.groups, nil)
-		for _, name := range []string{"g3-0", "g3-1", "g3-2"} {
-			c.addMachine(name, newGroup).start()
-		}
-		c.runFor(2 * time.Second)
-		c.operator.addGroups(c.groups[newGroup:])
-		c.runFor(2 * time.Second)
-		c.operator.finishChange(newSplit(newCut(movedKey, newGroup)))
-		writer.execute(newPut(movedKey, "sold"))
+		c.moveToNewGroup(writer)
+		forEach(c.groups[unlistedGroup], (*machine).kill)
 	})
 	var violation error
 	if b := c.runBackup(); b.err == nil && b.values[movedKey] != "sold" {
 		violation = fmt.Errorf("the backup has the value %q", b.values[movedKey])
 	}
 	knownbug.ExpectFailure(t, "backup-omits-unlisted-group", `the backup has the value "free"`, violation)
+}
+
+// Every running process has the state that it has in TestBackupAfterTheCatalogAndTheTargetHaveLostAMove. So a backup
+// must not take a range without an owner as empty.
+func TestBackupFailsIfALostMoveHasContinuedToANewGroupThatIsDown(t *testing.T) {
+	c, writer := startWithValue(t, "free")
+	c.loseCatalogAndGroupEntries(targetGroup, func() {
+		c.operator.finishChange(newSplit(newCut(movedKey, targetGroup)))
+		c.moveToNewGroup(writer)
+		forEach(c.groups[unlistedGroup], (*machine).kill)
+	})
+	require.ErrorContains(t, c.runBackup().err, "no route contains the keys")
 }

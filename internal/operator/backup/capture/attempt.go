@@ -164,9 +164,13 @@ func (a *attempt) checkOmittedGroups(status documents.Status) error {
 	if status.Catalog.Term < wire.ForcedTermGap || !slices.ContainsFunc(a.groups, isForced) {
 		return nil
 	}
+	ids := slices.Sorted(maps.Keys(status.UnlistedGroups))
 	for _, described := range status.Groups {
-		if !slices.ContainsFunc(a.groups, func(g *group) bool { return g.id == described.ID }) {
-			return fmt.Errorf("group %d has no pin, and may own keys whose move the forced recoveries have lost", described.ID)
+		ids = append(ids, described.ID)
+	}
+	for _, id := range ids {
+		if !slices.ContainsFunc(a.groups, func(g *group) bool { return g.id == id }) {
+			return fmt.Errorf("group %d has no pin, and may own keys whose move the forced recoveries have lost", id)
 		}
 	}
 	return nil
@@ -185,6 +189,7 @@ func (a *attempt) readPins(status documents.Status) {
 			a.capture.incompleteCount++
 		}
 		a.widenSearch()
+		maps.Copy(a.capture.peers, status.UnlistedGroups)
 		a.capture.retry(err)
 		return
 	}

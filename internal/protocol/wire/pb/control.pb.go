@@ -283,7 +283,9 @@ type RegisterNodeRequest struct {
 	// The cluster version in the node's directory. The node refuses the builds that lack it.
 	StoredClusterVersion uint32 `protobuf:"varint,43,opt,name=stored_cluster_version,json=storedClusterVersion,proto3" json:"stored_cluster_version,omitempty"`
 	// The replica runs, and has neither log entries nor applied state.
-	IsEmpty       bool `protobuf:"varint,44,opt,name=is_empty,json=isEmpty,proto3" json:"is_empty,omitempty"`
+	IsEmpty bool `protobuf:"varint,44,opt,name=is_empty,json=isEmpty,proto3" json:"is_empty,omitempty"`
+	// The group of replica_id. Release 0.1.0 omits it.
+	Group         uint32 `protobuf:"varint,45,opt,name=group,proto3" json:"group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -421,6 +423,13 @@ func (x *RegisterNodeRequest) GetIsEmpty() bool {
 		return x.IsEmpty
 	}
 	return false
+}
+
+func (x *RegisterNodeRequest) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
 }
 
 // The reply to RegisterNodeRequest.
@@ -1633,7 +1642,7 @@ const file_control_proto_rawDesc = "" +
 	"cluster_id\x18\x04 \x01(\x06R\tclusterId\x125\n" +
 	"\fextra_routes\x18\x05 \x03(\v2\x12.hollowbrook.RouteR\vextraRoutes\x12+\n" +
 	"\x11gateway_addresses\x182 \x03(\tR\x10gatewayAddresses\x12&\n" +
-	"\x0fcluster_time_ms\x18< \x01(\x03R\rclusterTimeMs\"\xd2\x04\n" +
+	"\x0fcluster_time_ms\x18< \x01(\x03R\rclusterTimeMs\"\xe8\x04\n" +
 	"\x13RegisterNodeRequest\x12+\n" +
 	"\x04node\x18\x01 \x01(\v2\x17.hollowbrook.NodeRecordR\x04node\x12\x1d\n" +
 	"\n" +
@@ -1654,7 +1663,8 @@ const file_control_proto_rawDesc = "" +
 	"superseded\x18* \x01(\bR\n" +
 	"superseded\x124\n" +
 	"\x16stored_cluster_version\x18+ \x01(\rR\x14storedClusterVersion\x12\x19\n" +
-	"\bis_empty\x18, \x01(\bR\aisEmpty\"\xde\x03\n" +
+	"\bis_empty\x18, \x01(\bR\aisEmpty\x12\x14\n" +
+	"\x05group\x18- \x01(\rR\x05group\"\xde\x03\n" +
 	"\x0eNodeAssignment\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1d\n" +
