@@ -189,7 +189,9 @@ func (a *attempt) readPins(status documents.Status) {
 			a.capture.incompleteCount++
 		}
 		a.widenSearch()
-		maps.Copy(a.capture.peers, status.UnlistedGroups)
+		for id, addresses := range status.UnlistedGroups {
+			a.capture.addPeer(id, addresses)
+		}
 		a.capture.retry(err)
 		return
 	}

@@ -73,10 +73,13 @@ func (a *attempt) widenSearch() {
 	}
 	for _, g := range a.groups {
 		for _, peer := range g.description.GetPeers() {
-			id := keyspace.GroupID(peer.GetGroup())
-			c.peers[id] = slices.Compact(slices.Sorted(slices.Values(append(c.peers[id], peer.GetAddresses()...))))
+			c.addPeer(keyspace.GroupID(peer.GetGroup()), peer.GetAddresses())
 		}
 	}
+}
+
+func (c *Capture) addPeer(id keyspace.GroupID, addresses []string) {
+	c.peers[id] = slices.Compact(slices.Sorted(slices.Values(append(c.peers[id], addresses...))))
 }
 
 // refreshGroups follows the replicas to new addresses, and ends the capture if a pin that it needs is gone.
