@@ -13,7 +13,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 )
 
-// isReportedAsVoter reports whether the leader's status shows node as a voter. Its disk then no longer counts as faulty.
+// isReportedAsVoter reports whether the leader's status shows node as a voter. Its disk then counts as intact.
 func (g *testGroup) isReportedAsVoter(node *testNode) bool {
 	leader := g.findLeader()
 	return leader != nil && slices.ContainsFunc(leader.replica.Status().Members, func(status MemberStatus) bool {

@@ -48,7 +48,7 @@ func (s *State) PlanConfirmation(directive *pb.GroupDirective, term uint64) (com
 	return commands
 }
 
-// applyConfirmation applies handoff, if that is a move from the group. If it is no move, the group is confirmed, and the
+// applyConfirmation applies handoff if it is a move from the group. If it is no move, the group is confirmed, and the
 // spans that move from it wait for the decisions of their targets.
 func (s *State) applyConfirmation(term uint64, handoff keyspace.Route) *State {
 	if !s.NeedsConfirmation(term) {
