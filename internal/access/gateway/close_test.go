@@ -2,15 +2,19 @@ package gateway
 
 import (
 	"io"
+	"net"
 	"os"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 )
 
@@ -20,10 +24,10 @@ func waitForCommands(t *testing.T, server *Server, commandCount float64) {
 }
 
 // openTransactions returns a function that requires that a connection within WATCH and one within MULTI are intact.
-func openTransactions(t *testing.T, network testTransport, server *Server) (requireIntact func()) {
-	watching := network.dialAsWriter(t, server.Address())
+func openTransactions(dialClient func() *rawClient) (requireIntact func()) {
+	watching := dialClient()
 	watching.requireReplies("WATCH seat", notApplied)
-	queueing := network.dialAsWriter(t, server.Address())
+	queueing := dialClient()
 	queueing.requireReplies("MULTI", `\+OK`)
 	return func() {
 		watching.requireReplies("MULTI", `\+OK`, "SET seat 1", `\+QUEUED`, "EXEC", `\*-1`)
@@ -34,7 +38,7 @@ func openTransactions(t *testing.T, network testTransport, server *Server) (requ
 func TestEvictionSparesTransactions(t *testing.T) {
 	runOnTransports(t, func(t *testing.T, network testTransport) {
 		server, _ := startWithoutCluster(t, network.addCredentials(t, Config{MaxConnections: 2, Timeout: time.Millisecond}))
-		requireIntact := openTransactions(t, network, server)
+		requireIntact := openTransactions(func() *rawClient { return network.dialAsWriter(t, server.Address()) })
 		time.Sleep(1500 * time.Millisecond)
 		_ = dial(t, server.Address()).socket.Close()
 		isDecided := func() bool {
@@ -46,11 +50,40 @@ func TestEvictionSparesTransactions(t *testing.T) {
 	})
 }
 
+// observedSocket calls afterWrite after each write.
+type observedSocket struct {
+	net.Conn
+	afterWrite func()
+}
+
+func (s observedSocket) Write(buffer []byte) (size int, err error) {
+	defer s.afterWrite()
+	return s.Conn.Write(buffer)
+}
+
+// The read times out at once, as it does after a stall of the gateway.
+func TestIdleTimeoutSparesWaitingInput(t *testing.T) {
+	server, _ := startWithoutCluster(t, Config{IdleTimeout: time.Nanosecond})
+	c, peer := newUnservedConnection(t, server)
+	peer.writeText("\nPING\r\n")
+	_, err := c.socket.Read(make([]byte, 1))
+	require.NoError(t, err)
+	server.goroutines.Go(c.serve)
+	require.Equal(t, "+PONG\r\n", peer.readReply())
+	peer.requireClosed()
+}
+
 func TestIdleTimeoutSparesTransactions(t *testing.T) {
 	t.Parallel()
 	server, _ := startWithoutCluster(t, Config{IdleTimeout: 2 * time.Second, Timeout: time.Millisecond})
-	requireIntact := openTransactions(t, testTransport{}, server)
-	large := dial(t, server.Address())
+	// The idle time of these connections starts only once their first commands have been sent.
+	dialClient := func() *rawClient {
+		c, peer := newUnservedConnection(t, server)
+		peer.socket = observedSocket{peer.socket, sync.OnceFunc(func() { server.goroutines.Go(c.serve) })}
+		return peer
+	}
+	requireIntact := openTransactions(dialClient)
+	large := dialClient()
 	large.requireReplies("MULTI", `\+OK`, "SET a "+strings.Repeat("x", largeValueSize), `\+QUEUED`)
 	for range 2 {
 		dial(t, server.Address()).requireClosed()
@@ -62,7 +95,7 @@ func TestIdleTimeoutSparesTransactions(t *testing.T) {
 func TestShutdownWaitsForTransactions(t *testing.T) {
 	runOnTransports(t, func(t *testing.T, network testTransport) {
 		server, shutDown := startWithoutCluster(t, network.addCredentials(t, Config{Timeout: time.Millisecond}))
-		requireIntact := openTransactions(t, network, server)
+		requireIntact := openTransactions(func() *rawClient { return network.dialAsWriter(t, server.Address()) })
 		idle := network.dialAsWriter(t, server.Address())
 		idle.requireReplies("PING", `\+PONG`)
 		go shutDown()
@@ -98,6 +131,31 @@ func TestSmallIncompleteCommandIsNotDiscarded(t *testing.T) {
 	}
 }
 
+// tickingPlatform has a monotonic time that omits the stalls of the process, which would count as a client's pauses.
+type tickingPlatform struct {
+	platform.Platform
+	tickCount atomic.Int64
+}
+
+const tickInterval = 5 * time.Millisecond
+
+func newTickingPlatform(t *testing.T) *tickingPlatform {
+	p := &tickingPlatform{Platform: platform.New()}
+	var isStopped atomic.Bool
+	t.Cleanup(func() { isStopped.Store(true) })
+	go func() {
+		for ticks := time.Tick(tickInterval); !isStopped.Load(); {
+			<-ticks
+			p.tickCount.Add(1)
+		}
+	}()
+	return p
+}
+
+func (p *tickingPlatform) Monotonic() time.Duration {
+	return time.Duration(1+p.tickCount.Load()) * tickInterval
+}
+
 // startShutdown starts a shutdown whose limits do not depend on the machine's speed.
 func startShutdown(t *testing.T, server *Server, shutDown func()) {
 	go shutDown()
@@ -109,7 +167,8 @@ func startShutdown(t *testing.T, server *Server, shutDown func()) {
 // because half of it must exceed the gaps between the parts, or they would count as pauses.
 func TestShutdownClosesOnlyBetweenPipelines(t *testing.T) {
 	runOnTransports(t, func(t *testing.T, network testTransport) {
-		server, shutDown := startWithoutCluster(t, network.addCredentials(t, Config{}))
+		config := Config{platform: newTickingPlatform(t)}
+		server, shutDown := startWithoutCluster(t, network.addCredentials(t, config))
 		c := network.dialAsWriter(t, server.Address())
 		c.writeText("INCR a\r\nPI")
 		require.Regexp(t, notApplied, c.readReply())
@@ -237,7 +296,8 @@ func TestUnusedReadAheadBufferIsReleased(t *testing.T) {
 
 func TestShutdownWaitsForAPausedPipelineWithAWrite(t *testing.T) {
 	runOnTransports(t, func(t *testing.T, network testTransport) {
-		server, shutDown := startWithoutCluster(t, network.addCredentials(t, Config{Timeout: 10 * time.Millisecond}))
+		config := Config{Timeout: 10 * time.Millisecond, platform: newTickingPlatform(t)}
+		server, shutDown := startWithoutCluster(t, network.addCredentials(t, config))
 		c := network.dialAsWriter(t, server.Address())
 		c.requireReplies("INCR a", notApplied)
 		startShutdown(t, server, shutDown)
@@ -310,16 +370,16 @@ func TestEvictionWaitsForAPipelineWithAWrite(t *testing.T) {
 // The input after a reply may continue a pipeline that has only paused, so no pause below lineFeedDelay may end in one.
 func TestShutdownCutsNoPipelineAtAShortPause(t *testing.T) {
 	t.Parallel()
-	server, shutDown := startWithoutCluster(t, Config{})
+	server, shutDown := startWithoutCluster(t, Config{platform: newTickingPlatform(t)})
 	c := dial(t, server.Address())
 	c.writeText("INCR a\r\nPI")
 	require.Regexp(t, notApplied, c.readReply())
 	startShutdown(t, server, shutDown)
 	for _, text := range []string{"NG\r\n", "PING\r\n"} {
-		startTime := time.Now()
+		startTime := server.platform.Monotonic()
 		c.writeText(text)
 		require.Equal(t, "+PONG\r\n", c.readReply())
-		require.GreaterOrEqual(t, time.Since(startTime), lineFeedDelay)
+		require.GreaterOrEqual(t, server.platform.Monotonic()-startTime, lineFeedDelay)
 	}
 }
 

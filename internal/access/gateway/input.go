@@ -120,6 +120,7 @@ func (c *connection) readInput() bool {
 		case !errors.Is(err, os.ErrDeadlineExceeded) || c.isDrained():
 			return false
 		case time.Now().Before(idleLimit):
+		case c.role != 0 && (len(in.overflow) > 0 || c.probeInput()): // The gateway has stalled, not the client.
 		case !c.multi.isActive():
 			c.closeReason = reasonIdle
 			return false

@@ -89,6 +89,8 @@ type Config struct {
 	MemoryBytes int
 	Logger      *slog.Logger
 	Registerer  prometheus.Registerer
+	// platform, unless nil, replaces the real one.
+	platform platform.Platform
 }
 
 // Server is a running gateway.
@@ -159,7 +161,8 @@ func Start(config Config) (*Server, error) {
 		return nil, err
 	}
 	s := &Server{
-		config: config, platform: platform.New(), listener: listener, limiter: limiter,
+		config: config, platform: cmp.Or[platform.Platform](config.platform, platform.New()),
+		listener: listener, limiter: limiter,
 		tlsConfig: config.Credentials.NewServerTLS(), connections: map[*connection]struct{}{},
 	}
 	network := config.Credentials.NewNetwork(transport.RoleWrite)

@@ -56,13 +56,12 @@ func TestUnreachableClusterGivesNotApplied(t *testing.T) {
 func TestBatchesGrowBehindAStall(t *testing.T) {
 	registry := prometheus.NewRegistry()
 	server, _ := startWithoutCluster(t, Config{Timeout: time.Second, Registerer: registry})
-	var script []string
+	// The first command grows the input buffer. After a separate one, a stall of retentionTime would shrink it again.
+	script := []string{"ECHO " + strings.Repeat("x", largeValueSize), `\$\d+ x+`}
 	for index := range 4 * maxValueLimit {
 		script = append(script, "GET "+strconv.Itoa(index), notApplied)
 	}
-	c := dial(t, server.Address())
-	c.requireReplies("ECHO "+strings.Repeat("x", largeValueSize), `\$\d+ x+`) // The input buffer grows.
-	c.requireReplies(script...)
+	dial(t, server.Address()).requireReplies(script...)
 
 	families, err := registry.Gather()
 	require.NoError(t, err)
