@@ -134,6 +134,15 @@ func (c *connection) recordInput() (isRefused bool) {
 	return !d.isRefusing
 }
 
+// recordBacklogEnd runs before the last replies of a backlog that has lasted for backlogAge. If their withheld byte
+// could exceed the timeout of go-redis, a shutdown refuses the following commands instead.
+func (c *connection) recordBacklogEnd(backlogAge time.Duration) {
+	isLong := backlogAge >= maxPipelineTime-lineFeedDelay
+	if isLong && c.resendsByFirstReply && c.mustWithholdLineFeed() {
+		c.drain.isRefusing = true
+	}
+}
+
 // getDeadline returns the deadline of the commands that the connection parses at now.
 func (c *connection) getDeadline(now time.Duration) time.Duration {
 	deadline := c.getBacklogDeadline(now)

@@ -29,6 +29,31 @@ func TestWaitingInputIsNoPause(t *testing.T) {
 	require.True(t, c.output.isLineFeedWithheld)
 }
 
+// go-redis resends a pipeline unless it has the last byte of its replies a second after maxPipelineTime.
+func TestShutdownWithholdsNothingFromALongPipelineOfGoRedis(t *testing.T) {
+	server, _ := startWithoutCluster(t, Config{})
+	server.draining.Store(true)
+	for backlogAge, isLong := range map[time.Duration]bool{-time.Hour: false, maxPipelineTime - lineFeedDelay: true} {
+		c, peer := newUnservedConnection(t, server)
+		setClientInfo(c, []byte("lib-name"), []byte("go-redis(,go1.26)"))
+		c.finishBatches()
+		c.input.wasDrained = true
+		c.input.readTime = server.platform.Monotonic()
+		c.arrivals.backlogStart = c.input.readTime - backlogAge
+		c.checkBacklog()
+		c.writeOutput()
+		require.Equal(t, !isLong, c.output.isLineFeedWithheld)
+
+		// Without a pause, the gateway cannot tell where the next pipeline begins.
+		runCommand(c, [][]byte{[]byte("PING")})
+		runCommand(c, [][]byte{[]byte("PING")})
+		c.finishBatches()
+		c.writeOutput()
+		require.Equal(t, "+OK\r\n", peer.readReply())
+		require.Equal(t, isLong, strings.Contains(peer.readReply(), errorShutdown))
+	}
+}
+
 // promptSocket is the gateway's socket. The command with promptKey seems to follow a second release at once.
 type promptSocket struct {
 	net.Conn

@@ -94,11 +94,15 @@ func (c *connection) checkBacklog() {
 		return
 	}
 	now := c.server.platform.Monotonic()
+	backlogAge := now - c.arrivals.backlogStart
 	if in.wasDrained {
 		c.arrivals.restart(in.readTime, now)
 	}
 	wasDrainedRecently := in.wasDrained && now-in.readTime < firstPollInterval
 	in.isCaughtUp = wasDrainedRecently || !c.probeInput()
+	if in.isCaughtUp {
+		c.recordBacklogEnd(backlogAge)
+	}
 }
 
 // readInput adds to the input, which no pending operation may alias, unless a batch finishes first.
