@@ -11,5 +11,5 @@
 - **Rejected.** Adding the silent learner as the demoted member needs no change to the catalog, but would give it a vote as soon as it answers, without data.
 - **Tests.** `TestFirstReplacementAfterAForcedRecoveryEndsAlone` also gives the two voters a power loss, an empty disk, a rollback and a second loss.
   `TestQuorumsIntersectWhileAForcedGroupGrows` enumerates the configurations. `TestSimultaneousReplacementsGetDifferentSpares`.
-- **Cost.** Until the third member votes, the loss of the spare stops the group too, and needs another forced recovery. The catalog does not record
-  which spare replaces which member. So if the spare is down and the other missing replica has rejoined, the replacement ends with the spare still a learner.
+- **Cost.** Until the third member votes, the loss of the spare stops the group too, and needs another forced recovery.
+  Counting the new voters [was wrong for a dead spare](bug-forced-replacement-miscounts-dead-spare.md).

@@ -8,5 +8,7 @@
 - **Rejected.** The absence from the list alone. A deposed leader of the catalog, or a forcibly recovered catalog, omits a handoff that
   the source has released, and Abort would then leave its keys without an owner.
 - **Test.** `TestHandoffEndsAfterItsSourceIsDrained`.
-- **Cost.** A second Finish entry, without effect, if the directive and the answer arrive together. A target that also misses that route
-  until the history has expired still repeats its Release.
+- **Cost.** A second Finish entry, without effect, if the directive and the answer arrive together.
+- **After the history has expired,** no directive has that route. From cluster version 3, the target then aborts if a list of all its routes, at a
+  later version than its own, omits the handoff (`TestHandoffEndsAfterItsSourceIsDrainedAndItsHistoryHasExpired`). By the code, a target with
+  over 4 MiB of routes gets no such list.

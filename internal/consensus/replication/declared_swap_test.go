@@ -43,3 +43,23 @@ func TestDeclarationEndsTheWaitDuringASwapOfTwoVoters(t *testing.T) {
 		g.waitUntilConverged()
 	}
 }
+
+// The two members that stay are only half of the joint configuration, but a majority of both of its parts.
+func TestDeclarationIsAdvisedIfBothNodesOfASwapAreLost(t *testing.T) {
+	g := newGroup(t, 1, 3, Limits{})
+	leader, followers := g.getRoles()
+	voter := followers[0]
+	spare := g.addNode()
+	spare.start()
+	leader.replica.SetDesiredMembers(listMembers(leader, voter, spare))
+	g.waitUntil("the swap starts", settleTimeout, func() bool { return membership.IsJoint(voter.replica.membership) })
+	followers[1].kill()
+	spare.kill()
+	leader.restart()
+	g.requireNoLeader()
+	require.Equal(t, "hollowbrook node declare-lost "+followers[1].getName()+" "+spare.getName(),
+		leader.replica.Status().Wait.Command)
+	g.declareLostOnce(followers[1], leader, voter)
+	g.declareLostOnce(spare, leader, voter)
+	g.waitUntilConverged()
+}

@@ -16,6 +16,9 @@ const (
 	waitLogTicks      = 300
 )
 
+// DeclareLostCommand is the start of a [Wait.Command] that loses no write.
+const DeclareLostCommand = "hollowbrook node declare-lost"
+
 // Wait says why a replica does not serve. It is the zero value for one that has caught up with a leader.
 type Wait struct {
 	// Reason is for operators. It includes Names and Command.
@@ -137,7 +140,7 @@ func (w *waitReporter) describeMissing(ids []uint64) Wait {
 	if len(names) > 1 {
 		reason = strings.TrimSuffix(reason, "it") + "them"
 	}
-	// A declaration needs a majority of the members to be present with their data.
+	// A declaration needs a majority of the members, or a quorum, to be present with their data.
 	isIntact := func(id uint64) bool {
 		if id == w.id {
 			return !w.recovery.IsIncomplete()
@@ -145,8 +148,10 @@ func (w *waitReporter) describeMissing(ids []uint64) Wait {
 		return w.peers.isReachable(id) && !w.peers.find(id).lastReply.GetIncomplete()
 	}
 	wait := w.requireForce(reason)
-	if !newest.Forced && membership.IsMajority(membership.ListFullMembers(newest), isIntact) {
-		wait.Command = "hollowbrook node declare-lost " + strings.Join(names, " ")
+	hasSurvivors := membership.IsMajority(membership.ListFullMembers(newest), isIntact) ||
+		membership.IsQuorum(newest, isIntact) && w.recovery.CanDeclareLost(newest, ids)
+	if !newest.Forced && hasSurvivors {
+		wait.Command = DeclareLostCommand + " " + strings.Join(names, " ")
 		wait.Reason = fmt.Sprintf(`%s, or if the data there is gone for good, run "%s"`, reason, wait.Command)
 	}
 	wait.Names = names

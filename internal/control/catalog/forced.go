@@ -90,6 +90,7 @@ func (s *State) adoptMembers(command *pb.AdoptMembers) error {
 	record := proto.CloneOf(s.GetGroup(keyspace.GroupID(command.Group)))
 	record.Members = command.Members
 	record.Departing = nil
+	record.SpareNames = nil
 	record.MembershipVersion++
 	for _, member := range record.Members {
 		if s.nodes[member.Name] == nil {

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
@@ -275,6 +276,9 @@ func (s *State) replaceMember(name, spare string) error {
 			return err
 		}
 		record.Departing = append(record.Departing, member)
+		if s.settings.GetClusterVersion() >= version.Cluster3 {
+			record.SpareNames = append(record.SpareNames, spare)
+		}
 	}
 	record.Members[index] = s.newMember(spare)
 	record.Members[index].Learner = true
@@ -291,6 +295,7 @@ func (s *State) finishReplacement(command *pb.FinishReplacement) error {
 	}
 	record = proto.CloneOf(record)
 	record.Departing = nil
+	record.SpareNames = nil
 	for _, member := range record.Members {
 		member.Learner = slices.Contains(command.GetLearnerIds(), member.ReplicaId)
 	}

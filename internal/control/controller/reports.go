@@ -7,7 +7,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
-	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
 	"github.com/hollowbrook/hollowbrook/internal/control/planning"
 	"github.com/hollowbrook/hollowbrook/internal/process/serverconfig"
@@ -177,21 +176,17 @@ func isReplacing(record *pb.GroupRecord) bool {
 	return slices.ContainsFunc(record.Members, (*pb.Member).GetLearner)
 }
 
-// listDownLearners returns the learners that are down, if record has another new member for each departing one.
+// listDownLearners returns the learners that are down and replace no departing member. A forced recovery has left them
+// out.
 func (l *leader) listDownLearners(record *pb.GroupRecord) (ids []uint64) {
-	if len(record.Departing) == 0 || l.view.Settings().GetClusterVersion() < version.Cluster3 {
+	if len(record.Departing) == 0 || len(record.SpareNames) < len(record.Departing) {
 		return nil
 	}
-	otherCount := 0
 	for _, member := range record.Members {
-		if report := l.findReplicaReport(record, member); member.Learner && report.GetLearner() && !report.Reachable {
+		report := l.findReplicaReport(record, member)
+		if member.Learner && report.GetLearner() && !report.Reachable && !slices.Contains(record.SpareNames, member.Name) {
 			ids = append(ids, member.ReplicaId)
-		} else if member.Learner {
-			otherCount++
 		}
-	}
-	if otherCount < len(record.Departing) {
-		return nil
 	}
 	return ids
 }

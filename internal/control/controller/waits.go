@@ -1,10 +1,13 @@
 package controller
 
 import (
+	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
@@ -81,17 +84,23 @@ func (l *leader) isNodeDown(name string) bool {
 	return l.isNodeUnresponsive(name) || l.isRestarting(name) || l.hasFailed(name)
 }
 
-// findWaitReason returns what a group without a leader waits for, according to one of its replicas, or "".
-func (l *leader) findWaitReason(record *pb.GroupRecord) string {
+// findWaitReason returns what a group without a leader waits for, according to one of its replicas, or "". It
+// prefers one that a declaration would help, because a replica that is cut off advises a forced recovery.
+func (l *leader) findWaitReason(record *pb.GroupRecord) (firstReason string) {
 	if l.findLeader(record) != nil {
 		return ""
 	}
 	for _, member := range catalog.ListReplicas(record) {
-		if reason := l.nodes[member.Name].heartbeat.GetWaitReason(); reason != "" && l.isNodeUp(member.Name) {
+		if !l.isNodeUp(member.Name) {
+			continue
+		}
+		reason := l.nodes[member.Name].heartbeat.GetWaitReason()
+		if strings.Contains(reason, replication.DeclareLostCommand) {
 			return reason
 		}
+		firstReason = cmp.Or(firstReason, reason)
 	}
-	return ""
+	return firstReason
 }
 
 // listMemberHosts returns the hosts of a group's members by name.

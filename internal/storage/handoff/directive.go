@@ -131,13 +131,33 @@ func (s *Service) listFinalSteps(state *ownership.State, directive *pb.GroupDire
 	return steps
 }
 
+// listExpiredAborts returns Abort for the prepared handoffs whose later routes have left the catalog's history. A list
+// of all of the group's routes, at a version after the group's own, proves their end by omitting them.
+func (s *Service) listExpiredAborts(
+	state *ownership.State, directive *pb.GroupDirective,
+) (steps []*pb.OwnershipCommand) {
+	if directive.GetBaseRouteVersion() != 0 || directive.GetRouteVersion() <= uint64(state.RouteVersion()) ||
+		directive.GetSettings().GetClusterVersion() < version.Cluster3 { // A forced catalog could repeat versions.
+		return nil
+	}
+	routes := slices.Concat(pb.DecodeRoutes(directive.GetRoutes().GetRoutes()), s.unfinished)
+	for _, spanState := range state.SpanStates() {
+		if spanState.Phase == ownership.Prepared && !slices.ContainsFunc(routes, func(route keyspace.Route) bool {
+			return route.Overlaps(spanState.Span)
+		}) {
+			steps = append(steps, &pb.OwnershipCommand{Step: &pb.OwnershipCommand_Abort{Abort: pb.NewRoute(spanState.Route)}})
+		}
+	}
+	return steps
+}
+
 // proposeDirective proposes those commands of the latest directive that would change state.
 func (s *Service) proposeDirective(state *ownership.State) {
 	directive := s.directive.Load()
 	if s.directiveProposalCount > 0 || directive == s.appliedDirective {
 		return
 	}
-	commands := s.listFinalSteps(state, directive)
+	commands := append(s.listFinalSteps(state, directive), s.listExpiredAborts(state, directive)...)
 	commands = append(commands, &pb.OwnershipCommand{Step: &pb.OwnershipCommand_Update{Update: &pb.RouteUpdate{
 		BaseVersion: directive.GetBaseRouteVersion(),
 		Version:     cmp.Or(directive.GetStepRouteVersion(), directive.GetRouteVersion()),

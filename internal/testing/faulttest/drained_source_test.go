@@ -11,6 +11,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 )
 
@@ -59,4 +60,26 @@ func TestHandoffEndsAfterItsSourceIsDrained(t *testing.T) {
 			client.requireValue(movedKey, "value")
 		})
 	}
+}
+
+// The target is down from its Prepare until the catalog has forgotten that it ever had the route.
+func TestHandoffEndsAfterItsSourceIsDrainedAndItsHistoryHasExpired(t *testing.T) {
+	t.Parallel()
+	const thirdGroup keyspace.GroupID = 3
+	c := startCluster(t, clusterOptions{seed: 1, groupCount: 3})
+	getPhase := func() ownership.Phase {
+		return c.waitForLeader(targetGroup).getOwnership().Find([]byte(movedKey)).Phase
+	}
+	invoke(c, c.operator.catalog, api.UpdateSettings, &pb.UpdateSettingsRequest{HistoryRetentionMs: new(int64(10_000))})
+	c.block(getNames(c.groups[targetGroup]), getNames(c.groups[sourceGroup]))
+	c.operator.commitChange(newMove(movedKey, targetGroup))
+	c.waitForPhase(pb.HandoffReport_PREPARED)
+	forEach(c.groups[targetGroup], (*machine).kill)
+	c.waitUntil("the catalog's end of the handoff", func() bool { return len(c.findView().ListHandoffs()) == 0 })
+	c.operator.finishChange(newMove(movedKey, thirdGroup))
+	invoke(c, c.operator.catalog, api.DrainGroup, &pb.DrainGroupRequest{Group: uint32(sourceGroup)})
+	c.runFor(3 * time.Minute)
+	c.endFaults()
+	c.runFor(20 * time.Second)
+	require.Equal(t, ownership.Absent, getPhase())
 }

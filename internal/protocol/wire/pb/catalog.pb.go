@@ -1761,8 +1761,10 @@ type GroupRecord struct {
 	Departing []*Member `protobuf:"bytes,4,rep,name=departing,proto3" json:"departing,omitempty"`
 	// Increases with every change of members.
 	MembershipVersion uint64 `protobuf:"varint,5,opt,name=membership_version,json=membershipVersion,proto3" json:"membership_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The node that has replaced each departing member, from cluster version 3.
+	SpareNames    []string `protobuf:"bytes,6,rep,name=spare_names,json=spareNames,proto3" json:"spare_names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupRecord) Reset() {
@@ -1828,6 +1830,13 @@ func (x *GroupRecord) GetMembershipVersion() uint64 {
 		return x.MembershipVersion
 	}
 	return 0
+}
+
+func (x *GroupRecord) GetSpareNames() []string {
+	if x != nil {
+		return x.SpareNames
+	}
+	return nil
 }
 
 // Creates one group for each list of spare storage nodes.
@@ -2896,13 +2905,15 @@ const file_catalog_proto_rawDesc = "" +
 	"\x04host\x18\x03 \x01(\tR\x04host\x12\x12\n" +
 	"\x04zone\x18\x04 \x01(\tR\x04zone\x12\x18\n" +
 	"\acatalog\x18\x05 \x01(\bR\acatalog\x12\"\n" +
-	"\rdown_since_ms\x18\x06 \x01(\x03R\vdownSinceMs\"\xb9\x02\n" +
+	"\rdown_since_ms\x18\x06 \x01(\x03R\vdownSinceMs\"\xda\x02\n" +
 	"\vGroupRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x124\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1e.hollowbrook.GroupRecord.StateR\x05state\x12-\n" +
 	"\amembers\x18\x03 \x03(\v2\x13.hollowbrook.MemberR\amembers\x121\n" +
 	"\tdeparting\x18\x04 \x03(\v2\x13.hollowbrook.MemberR\tdeparting\x12-\n" +
-	"\x12membership_version\x18\x05 \x01(\x04R\x11membershipVersion\"S\n" +
+	"\x12membership_version\x18\x05 \x01(\x04R\x11membershipVersion\x12\x1f\n" +
+	"\vspare_names\x18\x06 \x03(\tR\n" +
+	"spareNames\"S\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bCREATING\x10\x01\x12\n" +
