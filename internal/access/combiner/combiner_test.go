@@ -70,6 +70,25 @@ func (s *memoryStore) Reserve(keys [][]byte, conflictTime, _ time.Duration) Rese
 	return memoryReservation{s}
 }
 
+// WatchKeys stores the revision of an absent key in its record.
+func (s *memoryStore) WatchKeys(keys [][]byte, deadline time.Duration) (results []wire.Result, err error) {
+	if _, err := s.Transact(nil, wire.TimeBounds{}, deadline); err != nil {
+		return nil, err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, key := range keys {
+		record := s.records[string(key)]
+		if record.Revision == 0 {
+			s.revision++
+			record.Revision = s.revision
+			s.records[string(key)] = record
+		}
+		results = append(results, wire.Result{Found: record.Present, Revision: record.Revision})
+	}
+	return results, nil
+}
+
 type memoryReservation struct{ *memoryStore }
 
 func (r memoryReservation) Transact(

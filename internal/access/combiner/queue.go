@@ -86,12 +86,12 @@ func (q *queue) takeRequests() bool {
 	return len(q.jobs) > 0
 }
 
-// finishJobs ends the jobs from index start up to end, and removes them.
-func (q *queue) finishJobs(start, end int, err error) {
-	for _, job := range q.jobs[start:end] {
+// finishJobs ends the first jobCount jobs, and removes them.
+func (q *queue) finishJobs(jobCount int, err error) {
+	for _, job := range q.jobs[:jobCount] {
 		q.finishJob(job, err)
 	}
-	q.jobs = slices.Delete(q.jobs, start, end)
+	q.jobs = slices.Delete(q.jobs, 0, jobCount)
 }
 
 func (q *queue) finishJob(job queuedJob, err error) {
@@ -140,7 +140,7 @@ func (q *queue) runRound() {
 		clear(q.view.entries)
 	}
 	q.view.beginRound(false)
-	jobCount := q.runJobs(reader, len(q.jobs))
+	jobCount := q.runGuardedJobs(reader, len(q.jobs))
 	jobCount = q.repeatOutdatedJobs(reader, jobCount)
 	deadline, startLimit := getEarliestLimits(q.jobs[:jobCount])
 	if jobCount == 0 || q.combiner.platform.Monotonic() >= startLimit {
@@ -150,11 +150,11 @@ func (q *queue) runRound() {
 	counters := &q.combiner.Counters
 	switch {
 	case err != nil:
-		q.finishJobs(0, jobCount, err)
+		q.finishJobs(jobCount, err)
 	case isCommitted:
 		counters.Rounds.Add(1)
 		counters.Jobs.Add(uint64(jobCount))
-		q.finishJobs(0, jobCount, nil)
+		q.finishJobs(jobCount, nil)
 		q.conflictCount = 0
 	default:
 		counters.Conflicts.Add(1)
@@ -178,11 +178,33 @@ func (q *queue) repeatOutdatedJobs(store Transactor, jobCount int) int {
 		startTime := clock.Monotonic()
 		q.view.beginRound(true)
 		q.view.timeLead = lead
-		jobCount = q.runJobs(store, jobCount)
+		jobCount = q.runGuardedJobs(store, jobCount)
 		lead = (2 * (q.view.lastLoadTime - startTime)).Truncate(time.Millisecond) + time.Millisecond
 	}
 	if jobCount > 0 && q.view.timeLead > 0 {
 		time.Sleep(min(q.view.loadTime+q.view.timeLead-clock.Monotonic(), getTimeLeft()))
+	}
+	return jobCount
+}
+
+// runGuardedJobs is [queue.runJobs], followed by [View.guardWrites].
+func (q *queue) runGuardedJobs(reader Transactor, maxCount int) (jobCount int) {
+	jobCount = q.runJobs(reader, maxCount)
+	if jobCount == 0 {
+		return 0
+	}
+	if jobCount == 1 && q.view.isTimeUsed { // With their guards, the writes of one key in two queues would conflict.
+		for _, e := range q.view.used {
+			q.view.missingKey = e.key
+			if !e.isLoaded && !e.hasGuard && q.followMissingKey(0) {
+				return 0
+			}
+		}
+	}
+	deadline, _ := getEarliestLimits(q.jobs[:jobCount])
+	if err := q.view.guardWrites(q.jobs[0].request.Store, reader, deadline); err != nil {
+		q.finishJobs(jobCount, getRefusal(err))
+		return 0
 	}
 	return jobCount
 }
@@ -226,7 +248,7 @@ func (q *queue) runJobs(store Transactor, maxCount int) (jobCount int) {
 		case jobCount > 0:
 			return jobCount // The job may succeed as the first of a round, with all of its limits.
 		default:
-			q.finishJobs(0, 1, getRefusal(err))
+			q.finishJobs(1, getRefusal(err))
 			return 0 // The others may have expired meanwhile.
 		}
 	}

@@ -38,8 +38,11 @@ func (v *View) Time() int64 {
 
 // isTimeOutdated reports whether the round has used its instant, and a record that may have been written after it.
 func (v *View) isTimeOutdated() bool {
-	return v.isTimeUsed && slices.ContainsFunc(v.used, func(e *entry) bool { return e.isRead && e.isLate })
+	return v.isTimeUsed && slices.ContainsFunc(v.used, func(e *entry) bool { return e.isLate })
 }
+
+// isLastLoadLate reports whether the latest load, unless it is the first, may have run after the round's instant.
+func (v *View) isLastLoadLate() bool { return v.lastLoadTime >= v.loadStartTime+v.timeLead }
 
 // GetExpiryOrigin returns the time from which the remaining TTL of key counts, or 0 if isAbsolute is set. It must
 // follow an operation on key whose ExpiresAt becomes a part of a reply, and may end the run like [View.Time].

@@ -1,6 +1,7 @@
 package combiner
 
 import (
+	"errors"
 	"strconv"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 )
 
 const stallTime = 1000
@@ -84,10 +86,12 @@ func TestObservedExpiryIsStoredByACommitWithinItsBounds(t *testing.T) {
 		store.elapsedTime = int64(number-1) * initialCommitDelay.Milliseconds() / 2
 		return nil
 	}
-	require.NoError(t, <-newFixture(t, store).submitJob(func(view *View) {
+	f := newFixture(t, store)
+	store.applyOperations(*newPut("k", "0"))
+	require.NoError(t, <-f.submitJob(func(view *View) {
 		view.Apply(newExpiringPut("k", 800, 0))
 		view.GetExpiryOrigin([]byte("k"), true)
-	}))
+	}, "k"))
 	require.EqualValues(t, startTime+800, store.getRecord("k").ExpiresAt)
 }
 
@@ -131,4 +135,62 @@ func TestTimeFollowsTheWritesOfKeysComputedFromIt(t *testing.T) {
 	require.Positive(t, stored)
 	require.LessOrEqual(t, stored, now, "the time precedes a write that the job has read")
 	require.LessOrEqual(t, now, startTime+store.elapsedTime, "the time follows the commit")
+}
+
+// Another client writes the key at a later time, before any one of the job's calls to the store.
+func TestTimeFollowsTheWritesThatAJobOverwrites(t *testing.T) {
+	for _, declaredKeys := range [][]string{{"k"}, nil} {
+		for _, access := range []string{"blind, present", "blind, absent", "read, absent"} {
+			for writeNumber := 2; writeNumber <= 5; writeNumber++ {
+				store := &memoryStore{}
+				f := newFixture(t, store)
+				writeKey := func() {
+					store.applyOperations(*newPut("k", "other"))
+					if access != "blind, present" {
+						store.applyOperations(wire.Operation{Opcode: wire.OpDelete, Key: []byte("k")})
+					}
+				}
+				writeKey()
+				store.beforeTransaction = func(number int) error {
+					if number == writeNumber {
+						store.elapsedTime++
+						writeKey()
+					}
+					return nil
+				}
+				require.NoError(t, <-f.submitJob(func(view *View) {
+					if access == "read, absent" {
+						view.GetRecord([]byte("k"))
+					}
+					view.Apply(newPut("k", strconv.FormatInt(view.Time(), 10)))
+				}, declaredKeys...))
+				require.Equal(t, strconv.FormatInt(startTime+store.elapsedTime, 10), string(store.getRecord("k").Value),
+					"%s, declared keys %v, write before call %d", access, declaredKeys, writeNumber)
+			}
+		}
+	}
+}
+
+// Another client reads the former value, and its own time, just before the job's commit.
+func TestTimeFollowsTheReadsOfAWrittenKey(t *testing.T) {
+	store := &memoryStore{}
+	f := newFixture(t, store)
+	store.applyOperations(*newPut("k", "old"))
+	var readTime, writeTime int64
+	store.beforeTransaction = func(number int) error {
+		if number == 2 {
+			store.elapsedTime++
+			readTime = store.applyOperations(wire.Operation{Opcode: wire.OpGet, Key: []byte("k")}).Time
+		}
+		return nil
+	}
+	require.NoError(t, <-f.submitJob(func(view *View) {
+		writeTime = view.Time()
+		view.Apply(newPut("k", "new"))
+	}, "k"))
+	var violation error
+	if writeTime < readTime {
+		violation = errors.New("the time precedes a read of the former value")
+	}
+	knownbug.ExpectFailure(t, "history-script-time-goes-back", "precedes a read", violation)
 }

@@ -38,8 +38,11 @@ type entry struct {
 	isLoaded bool
 	// absenceRevision is 0, or the revision that a watch has given the absent key.
 	absenceRevision uint64
-	// isFresh is set if stored is from the round's instant, and isLate if it may be from a later time.
+	// isFresh is set if stored is from the round's instant, and isLate if it or the guard may be from a later time.
 	isFresh, isLate bool
+	// guardRevision is the condition of a write, if hasGuard is set; see [View.guardWrites].
+	hasGuard      bool
+	guardRevision uint64
 	// undoRun is the last run that has saved the entry's change in the undo log.
 	undoRun uint64
 	change
@@ -77,6 +80,9 @@ type View struct {
 	hasLoaded, isTimeUsed bool
 	// The first load ran from loadStartTime to loadTime, and the latest ended at lastLoadTime. All are monotonic times.
 	loadStartTime, loadTime, lastLoadTime time.Duration
+	// lacksWatches is set if a group below cluster version 3 has ignored a watch since the last commit. Such a group
+	// would make the next watch wait for the round's own reservation.
+	lacksWatches bool
 	// lateCommitCount counts the commits that the store has refused for their time.
 	lateCommitCount int
 	// contendedKeys has the keys of the conflicts since the last commit, in ascending order.
@@ -231,7 +237,8 @@ func (v *View) beginRound(isRepeat bool) {
 	v.commitBytes = 0
 	v.storedBytes = 0
 	for key, e := range v.entries {
-		if !e.isUsed() || !e.isLoaded || !e.stored.Present && !isRepeat {
+		e.hasGuard = e.hasGuard && isRepeat
+		if !e.isUsed() || !isRepeat && (!e.isLoaded || !e.stored.Present) {
 			delete(v.entries, key)
 			continue
 		}
@@ -343,7 +350,7 @@ func (v *View) loadRecords(store Transactor, deadline time.Duration, jobs []queu
 		e := v.getEntry(gets[index].Key)
 		e.setStored(&outcome.Results[index])
 		e.isFresh = !v.hasLoaded && v.timeLead == 0
-		e.isLate = v.hasLoaded && v.lastLoadTime >= v.loadStartTime+v.timeLead
+		e.isLate = v.hasLoaded && v.isLastLoadLate()
 		v.storedBytes += len(e.stored.Value)
 	}
 	v.hasLoaded = true
@@ -362,6 +369,7 @@ func (v *View) selectClockKey(job Job) []byte {
 
 func (e *entry) setStored(result *wire.Result) {
 	e.isLoaded = true
+	e.hasGuard = false
 	if !result.Found {
 		e.stored = semantics.Record{}
 		e.absenceRevision = result.Revision
@@ -402,6 +410,7 @@ func (v *View) commit(store Store, reservation Reservation, deadline time.Durati
 			e.recordCommit(&outcome.Results[index])
 		}
 		v.contendedKeys = nil
+		v.lacksWatches = false
 		v.targetKeyCount = min(v.targetKeyCount+v.targetKeyCount/2+1, wire.MaxTransactionKeyCount)
 		return true, nil
 	}
@@ -409,7 +418,8 @@ func (v *View) commit(store Store, reservation Reservation, deadline time.Durati
 		v.recordConflict(v.used[outcome.FailedIndex].key)
 	}
 	// A conflict on the only key returns its record. With more keys, any of the others may have changed too.
-	if err == nil && outcome.Status == wire.StatusConditionFailed && len(v.used) == 1 && v.used[0].isWritten {
+	hasRecord := len(v.used) == 1 && v.used[0].isWritten && v.used[0].isRead
+	if err == nil && outcome.Status == wire.StatusConditionFailed && hasRecord {
 		v.used[0].setStored(&outcome.Results[0])
 		return false, nil
 	}
@@ -466,6 +476,10 @@ func (v *View) getOperation(e *entry) wire.Operation {
 		}
 	} else {
 		operation.Flags |= wire.FlagOmitValues
+	}
+	if e.isWritten && e.hasGuard {
+		operation.Condition = wire.ConditionRevision
+		operation.ExpectedRevision = e.guardRevision
 	}
 	return operation
 }

@@ -168,6 +168,16 @@ func (s clusterStore) Reserve(keys [][]byte, conflictTime, deadline time.Duratio
 	return s
 }
 
+func (s clusterStore) WatchKeys(keys [][]byte, deadline time.Duration) ([]wire.Result, error) {
+	command := largeCommand{server: s.connection.server, sender: s.caller, deadline: deadline}
+	results := make([]wire.Result, len(keys))
+	newWatch := func(index int) wire.Operation { return wire.NewWatch(keys[index]) }
+	return results, command.runWindow(len(keys), newWatch, func(index int, result *wire.Result) error {
+		results[index] = wire.Result{Found: result.Found, Revision: result.Revision}
+		return nil
+	})
+}
+
 func (s clusterStore) Release() { s.reservation.Release() }
 
 // Transact reserves memory before it accepts large results.

@@ -156,7 +156,9 @@ func (a *applier) applyBatch(batch batch, batchIndex int) error {
 				a.needsNewerSession = hasVersion3 && a.mayRepeatForgottenWrite(batch.session, rest)
 				blocker = nil
 				if s.transactions.HasIntents() && !a.operation.Opcode.IsTransactional() {
-					blocker = s.transactions.FindBlocker(a.operation.Key, true, s.logTime)
+					// A watch changes no record, and its sender may hold the shared lock.
+					isRead := hasVersion3 && a.operation.IsWatch() && !wire.IsChained(rest[len(a.operation.encoded):])
+					blocker = s.transactions.FindBlocker(a.operation.Key, !isRead, s.logTime)
 				}
 			}
 			rest = rest[len(a.operation.encoded):]

@@ -113,6 +113,15 @@ func TestWatchOfAnAbsentKeyEndsWithAWriteAndSurvivesMovesAndRestarts(t *testing.
 	target.requireStatus(wire.StatusOK, newWatchedCommit("k", 0))
 }
 
+func TestWatchPassesOnlySharedLocks(t *testing.T) {
+	r := newTransactionReplica(t, 1)
+	r.requireStatus(wire.StatusOK, newPrepare(newID(1), newGet("shared")))
+	r.requireStatus(wire.StatusOK, newPrepare(newID(1), newPut("exclusive", "1")))
+	require.NotZero(t, r.write(wire.NewWatch([]byte("shared"))).Revision)
+	r.requireLocked("shared", newChain(wire.NewWatch([]byte("shared")), newPut("shared", "1"))...)
+	r.requireLocked("exclusive", wire.NewWatch([]byte("exclusive")))
+}
+
 func TestReadRoleTakesNoRoomFromWriters(t *testing.T) {
 	r := newTransactionReplica(t, 1)
 	commit := newWatchedCommit("0", r.write(wire.NewWatch([]byte("0"))).Revision)
