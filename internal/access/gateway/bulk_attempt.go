@@ -106,10 +106,7 @@ func (a *bulkAttempt) newOperation(opcode wire.Opcode, key []byte, body wire.Tra
 func (a *bulkAttempt) prepareKeys(
 	opcode wire.Opcode, needsBulk bool, handleStep func(index int, step *wire.Result, expiresAt int64),
 ) (instant int64, err error) {
-	size := 0
-	for _, key := range a.keys {
-		size += wire.IntentOverhead + len(key) + len(a.keys[0])
-	}
+	size := getBulkSize(a.keys, a.keys[0])
 	offset := 0
 	newPrepare := func(index int) wire.Operation {
 		a.requestedCount++

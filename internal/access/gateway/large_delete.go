@@ -33,6 +33,7 @@ const (
 var (
 	errPartialDelete  = errors.New("some keys may have been deleted, and the others may remain")
 	errDeleteConflict = fmt.Errorf("%w: %w", dispatch.ErrTimeout, coordinator.ErrConflict)
+	errDeleteTooOld   = errors.New("an earlier call with this IDEMPOTENT ID may have applied, and its result has expired")
 	errNoDeleteSpace  = errors.New("a group lacks the disk space for a DEL of this size; delete fewer keys, or one")
 )
 
@@ -48,13 +49,15 @@ type deleteGate struct {
 // all locks. Before cluster version 3, it deletes each key by itself.
 //
 // With IDEMPOTENT, a record under firstKey covers a digest of the arguments, so a repeat with others fails there. The
-// commit has that digest as its idempotency key, because the anchor may be another key.
+// commit has that digest as its idempotency key, because the anchor is another key if firstKey is too long for one.
 type largeDelete struct {
 	largeCommand
 	// keys depends only on the arguments, and is as for [bulkAttempt].
 	keys                             [][]byte
 	firstKey, idempotencyKey, digest []byte
 	initialDeadline                  time.Duration
+	// firstCallTime is the log time at which an earlier attempt has stored the record under firstKey, or 0.
+	firstCallTime int64
 }
 
 // runLargeDelete deletes keys after all earlier commands of the connection, and before all later ones.
@@ -104,8 +107,21 @@ func newLargeDelete(c *connection, keys [][]byte, idempotencyKey []byte, deadlin
 	}
 	slices.SortFunc(keys, bytes.Compare)
 	d.keys = slices.CompactFunc(keys, bytes.Equal)
-	moveShortestToFront(d.keys, func(key []byte) []byte { return key })
+	if idempotencyKey != nil && getBulkSize(d.keys, d.firstKey) <= wire.MaxBulkSize {
+		index, _ := slices.BinarySearchFunc(d.keys, d.firstKey, bytes.Compare)
+		d.keys[0], d.keys[index] = d.keys[index], d.keys[0]
+	} else {
+		moveShortestToFront(d.keys, func(key []byte) []byte { return key })
+	}
 	return d
+}
+
+// getBulkSize returns the size of the intents of keys, without values.
+func getBulkSize(keys [][]byte, anchor []byte) (size int) {
+	for _, key := range keys {
+		size += wire.IntentOverhead + len(key) + len(anchor)
+	}
+	return size
 }
 
 // hasTime reports whether a write that starts now would probably get its result. A shutdown ends the extensions
@@ -209,6 +225,9 @@ func (d *largeDelete) runAttempt() (deletedCount int64, err error) {
 	switch result, commitErr := d.runOperation(commit); {
 	case commitErr != nil:
 		err = commitErr
+	case result.Status == wire.StatusRetentionExceeded:
+		attempt.release(0, func() {})
+		return 0, &dispatch.Error{Cause: errDeleteTooOld, Unknown: true}
 	case result.Status != wire.StatusOK:
 		err = newNotAppliedError(attempt.checkStatus(&result))
 	default:
@@ -260,6 +279,10 @@ func (d *largeDelete) prepareCommit(attempt *bulkAttempt) (commit wire.Operation
 	}
 	commit = attempt.newOperation(wire.OpCommit, d.keys[0], body)
 	commit.IdempotencyKey = d.digest
+	// An outage may have prolonged only the record under firstKey.
+	if d.firstCallTime != 0 && !bytes.Equal(d.keys[0], d.firstKey) {
+		commit.SetAttemptAge(time.Duration(d.engine.GetClusterTime()-d.firstCallTime) * time.Millisecond)
+	}
 	commit.MarkBulk()
 	return commit, nil
 }
@@ -290,7 +313,10 @@ func (d *largeDelete) recordArguments(isAtomic bool) (bool, error) {
 	case result.Status != wire.StatusOK:
 		return false, fmt.Errorf("the idempotency record has status %s", result.Status)
 	}
-	_, mode, err = decodeSingleStep(&result)
+	header, mode, err := decodeSingleStep(&result)
+	if header.IsRepeat {
+		d.firstCallTime = header.Time
+	}
 	return mode.Found, err
 }
 

@@ -88,7 +88,8 @@ func TestLargeDelete(t *testing.T) {
 		"renewal": testDeleteRenewsItsLocks, "expiry": testExpiryDuringDelete, "version-2": testDeleteBeforeVersion3,
 		"long-keys": testDeleteOfLongKeys, "stalled-gate": testDeletePassesStalledOnes, "disk": testDeleteWithoutDiskSpace,
 		"partial": testPartialDeleteHasAnUnknownOutcome, "deadline": testDeleteStopsPreparingWithoutTime,
-		"repeat": testRepeatedDeleteNeedsOnlyItsAnchor,
+		"repeat": testRepeatedDeleteNeedsOnlyItsAnchor, "first-key": testDeleteStoresItsRecordsUnderItsFirstKey,
+		"lost-record": testRepeatedDeleteStatesItsAgeToAnotherAnchor,
 	} {
 		t.Run(name, func(t *testing.T) {
 			keys := slices.Concat(listKeys(name, windowLength), listKeys("z"+name, 10))
@@ -178,6 +179,32 @@ func testRepeatedDeleteNeedsOnlyItsAnchor(_ *testing.T, f deleteFixture) {
 	f.requireReplies("SET "+f.keys[1]+" 1", ok)
 	f.requireDeleted(3, f.newDelete([]byte("id"), func(o *wire.Operation) bool { return o.Key[0] != 'z' }))
 	f.requireCount(1)
+}
+
+// Only a record in the first key's group outlives an outage of that group.
+func testDeleteStoresItsRecordsUnderItsFirstKey(_ *testing.T, f deleteFixture) {
+	slices.Reverse(f.keys)
+	f.requireDeleted(3, f.newDelete([]byte("id"), func(o *wire.Operation) bool {
+		return len(o.IdempotencyKey) == 0 || string(o.Key) == f.keys[0]
+	}))
+}
+
+// The first key is too long for an anchor. The repeat finds no record at the anchor, and the retention has passed.
+func testRepeatedDeleteStatesItsAgeToAnotherAnchor(t *testing.T, f deleteFixture) {
+	f.keys = slices.Concat([]string{strings.Repeat("z", wire.MaxKeySize)}, f.keys, listKeys("lost-record/", 4096))
+	f.requireDeleted(3, f.newDelete([]byte("id"), func(*wire.Operation) bool { return true }))
+	f.requireReplies("SET "+f.keys[1]+" 1", ok)
+	_, err := f.newDelete([]byte("id"), func(o *wire.Operation) bool {
+		if len(o.IdempotencyKey) > 0 && string(o.Key) != f.keys[0] {
+			o.IdempotencyKey = []byte("expired")
+		}
+		if o.AttemptAge != 0 {
+			o.SetAttemptAge(time.Hour)
+		}
+		return true
+	}).deleteKeys()
+	require.ErrorIs(t, err, dispatch.ErrUnknownOutcome)
+	f.requireReplies("EXISTS "+f.keys[1], ":1")
 }
 
 // Before cluster version 3, the last delete is refused.
