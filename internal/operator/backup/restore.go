@@ -48,7 +48,8 @@ func (c *Cluster) Restore(ctx context.Context, directory string, resume bool) (T
 	if err != nil {
 		return Totals{}, err
 	}
-	// The verification may have taken hours.
+	// The verification may have taken hours. An abandon or another run during that time takes precedence.
+	initialEpoch := status.RestoreEpoch
 	status, err = c.Admin.GetStatus(ctx)
 	if err != nil {
 		return Totals{}, err
@@ -63,7 +64,7 @@ func (c *Cluster) Restore(ctx context.Context, directory string, resume bool) (T
 	}
 	retention := time.Duration(contents.IdempotencyRetentionSeconds * float64(time.Second)).Round(time.Millisecond)
 	token := wire.FencingToken{Job: wire.RestoreJob}
-	token.Epoch, err = c.Admin.BeginRestore(ctx, contents.Hash, status.RestoreEpoch, retention)
+	token.Epoch, err = c.Admin.BeginRestore(ctx, contents.Hash, initialEpoch, retention)
 	if err != nil {
 		return Totals{}, err
 	}
@@ -100,7 +101,8 @@ func AbandonRestore(ctx context.Context, client *admin.Client) error {
 	if err != nil {
 		return err
 	}
-	if err := client.SetRestoreBounds(ctx, 0, 0, epoch); err != nil {
+	// A restored key may lack its idempotency records, so a missing one does not show that a write has not applied.
+	if err := client.SetRestoreBounds(ctx, 0, wire.MinIdempotencyRetention, epoch); err != nil {
 		return err
 	}
 	return client.FinishRestore(ctx, status.RestoringBackup, epoch)
@@ -169,57 +171,98 @@ func (c *Cluster) verifyBackup(ctx context.Context, directory string, contents m
 	return sample, nil
 }
 
+// restoreFiles stores the idempotency records after all keys. After an abandon, a record would otherwise answer a write
+// whose effect is absent, and that of a transaction covers keys of any file.
 func (c *Cluster) restoreFiles(
 	ctx context.Context, directory string, contents manifest, token wire.FencingToken, onlyIfAbsent bool,
 ) error {
-	writes, writeContext := errgroup.WithContext(ctx)
-	writes.SetLimit(restoredFileCount)
 	var writtenCount atomic.Int64
-	// Neighboring files may go to one group, so a random order keeps all groups busy.
-	for _, index := range rand.Perm(len(contents.FileHashes)) {
-		if writeContext.Err() != nil {
-			break
+	hasRecords := make([]bool, len(contents.FileHashes))
+	err := visitFiles(ctx, len(hasRecords), func(ctx context.Context, index int) error {
+		sections, err := contents.readDataFile(directory, index)
+		if err != nil {
+			return err
 		}
-		writes.Go(func() error {
-			sections, err := contents.readDataFile(directory, index)
+		writer := c.newRecordWriter(token, onlyIfAbsent)
+		for _, restored := range sections {
+			if restored.tag == pb.Section_SECTION_IDEMPOTENCY {
+				hasRecords[index] = true
+				continue
+			}
+			keyCount, err := restoreKeys(ctx, writer, restored.records)
 			if err != nil {
 				return err
 			}
-			writer := c.newRecordWriter(token, onlyIfAbsent)
-			for _, restored := range sections {
-				keyCount, err := c.restoreSection(writeContext, writer, restored)
-				if err != nil {
-					return err
-				}
-				c.reportProgress("Restored %d of %d keys", writtenCount.Add(keyCount), contents.KeyCount)
-			}
-			return writer.flush(writeContext)
-		})
+			c.reportProgress("Restored %d of %d keys", writtenCount.Add(keyCount), contents.KeyCount)
+		}
+		return writer.flush(ctx)
+	})
+	if err != nil {
+		return err
 	}
-	if err := writes.Wait(); err != nil {
+	writtenCount.Store(0)
+	return visitFiles(ctx, len(hasRecords), func(ctx context.Context, index int) error {
+		if !hasRecords[index] {
+			return nil
+		}
+		sections, err := contents.readDataFile(directory, index)
+		if err != nil {
+			return err
+		}
+		for _, restored := range sections {
+			if restored.tag != pb.Section_SECTION_IDEMPOTENCY {
+				continue
+			}
+			recordCount, err := c.restoreIdempotencyRecords(ctx, restored.records, token.Epoch)
+			if err != nil {
+				return err
+			}
+			c.reportProgress("Restored %d idempotency records", writtenCount.Add(recordCount))
+		}
+		return nil
+	})
+}
+
+// visitFiles calls visit concurrently with each index below fileCount, until a call fails.
+func visitFiles(ctx context.Context, fileCount int, visit func(ctx context.Context, index int) error) error {
+	calls, callContext := errgroup.WithContext(ctx)
+	calls.SetLimit(restoredFileCount)
+	// Neighboring files may go to one group, so a random order keeps all groups busy.
+	for _, index := range rand.Perm(fileCount) {
+		if callContext.Err() != nil {
+			break
+		}
+		calls.Go(func() error { return visit(callContext, index) })
+	}
+	if err := calls.Wait(); err != nil {
 		return err
 	}
 	return context.Cause(ctx)
 }
 
-func (c *Cluster) restoreSection(ctx context.Context, writer *recordWriter, restored section) (int64, error) {
-	var keyCount int64
-	var idempotencyRecords []wire.Record
-	for record, err := range wire.DecodeRecords(restored.records) {
+func restoreKeys(ctx context.Context, writer *recordWriter, encoded []byte) (keyCount int64, err error) {
+	for record, err := range wire.DecodeRecords(encoded) {
+		if err == nil {
+			err = writer.put(ctx, record)
+		}
 		if err != nil {
-			return 0, err
-		}
-		if restored.tag == pb.Section_SECTION_IDEMPOTENCY {
-			if err := c.waitForLimiter(ctx, len(record.Key)+len(record.Value)); err != nil {
-				return 0, err
-			}
-			idempotencyRecords = append(idempotencyRecords, record)
-			continue
-		}
-		if err := writer.put(ctx, record); err != nil {
 			return 0, err
 		}
 		keyCount++
 	}
-	return keyCount, c.Admin.RestoreIdempotency(ctx, idempotencyRecords, writer.token.Epoch)
+	return keyCount, nil
+}
+
+func (c *Cluster) restoreIdempotencyRecords(ctx context.Context, encoded []byte, epoch uint64) (int64, error) {
+	var records []wire.Record
+	for record, err := range wire.DecodeRecords(encoded) {
+		if err == nil {
+			err = c.waitForLimiter(ctx, len(record.Key)+len(record.Value))
+		}
+		if err != nil {
+			return 0, err
+		}
+		records = append(records, record)
+	}
+	return int64(len(records)), c.Admin.RestoreIdempotency(ctx, records, epoch)
 }

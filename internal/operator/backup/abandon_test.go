@@ -1,0 +1,101 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
+
+	"github.com/hollowbrook/hollowbrook/client"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
+	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
+)
+
+func incrementOnce(t *testing.T, cluster *Cluster, options ...client.Option) error {
+	_, err := cluster.Data.Increment(t.Context(), "sold", 1, append(options, client.WithIdempotencyKey("order"))...)
+	return err
+}
+
+// abandonPartialRestore backs up the effects of [incrementOnce]. It returns a cluster whose restore was abandoned at a
+// key that follows the sections with firstTag in the backup, and precedes the others.
+func abandonPartialRestore(t *testing.T, firstTag pb.Section) *Cluster {
+	executable := clustertest.BuildExecutable(t)
+	source := startCluster(t, executable, 1)
+	require.NoError(t, incrementOnce(t, source))
+	directory := t.TempDir()
+	_, err := source.CreateBackup(t.Context(), directory)
+	require.NoError(t, err)
+	contents, err := readManifest(directory)
+	require.NoError(t, err)
+	sections, err := contents.readDataFile(directory, 0)
+	require.NoError(t, err)
+	const burstBytes = 1 << 10
+	largeRecord := wire.Record{Key: []byte("large"), Value: make([]byte, 2*burstBytes)}
+	file := section{pb.Section_SECTION_DATA, largeRecord.Append(nil)}.append(nil)
+	for _, copied := range sections {
+		if copied.tag == firstTag {
+			file = append(copied.append(nil), file...)
+		} else {
+			file = copied.append(file)
+		}
+	}
+
+	// The limiter refuses largeRecord at once, because its wait would exceed the deadline.
+	target := startCluster(t, executable, 1)
+	target.Limiter = rate.NewLimiter(rate.Every(time.Hour), burstBytes)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+	t.Cleanup(cancel)
+	_, err = target.Restore(ctx, writeBackup(t, file, 2), false)
+	require.ErrorContains(t, err, "the restore is incomplete")
+	if firstTag == pb.Section_SECTION_DATA {
+		require.Eventually(t, func() bool {
+			_, err := target.Data.Get(t.Context(), "sold")
+			return err == nil
+		}, time.Minute, time.Millisecond)
+	}
+	require.NoError(t, AbandonRestore(t.Context(), target.Admin))
+	return target
+}
+
+func TestAbandonedRestoreKeepsNoRecordOfAnUnrestoredKey(t *testing.T) {
+	target := abandonPartialRestore(t, pb.Section_SECTION_IDEMPOTENCY)
+	require.NoError(t, incrementOnce(t, target))
+	require.Equal(t, map[string]string{"sold": "1"}, readAll(t, target))
+}
+
+func TestRepeatAfterAnAbandonedRestoreAppliesOnce(t *testing.T) {
+	firstAttempt := time.Now().Add(-time.Minute)
+	target := abandonPartialRestore(t, pb.Section_SECTION_DATA)
+	require.ErrorIs(t, incrementOnce(t, target, client.WithFirstAttempt(firstAttempt)), client.ErrRetentionExceeded)
+	require.Equal(t, map[string]string{"sold": "1"}, readAll(t, target))
+
+	violation := incrementOnce(t, target)
+	if value := readAll(t, target)["sold"]; value != "1" {
+		violation = errors.Join(violation, fmt.Errorf("one increment has raised the counter to %s", value))
+	}
+	knownbug.ExpectFailure(t, "abandoned-restore-lacks-records", "raised the counter to 2", violation)
+}
+
+func TestResumeStartsNoRestoreAfterAnAbandonDuringItsVerification(t *testing.T) {
+	target := startCluster(t, clustertest.BuildExecutable(t), 1)
+	directory := writeSeatBackup(t)
+	contents, err := readManifest(directory)
+	require.NoError(t, err)
+	_, err = target.Admin.BeginRestore(t.Context(), contents.Hash, 0, 0)
+	require.NoError(t, err)
+	target.Progress = func(line string) {
+		if strings.HasPrefix(line, "Verified") {
+			require.NoError(t, AbandonRestore(t.Context(), target.Admin))
+		}
+	}
+	_, err = target.Restore(t.Context(), directory, true)
+	require.ErrorContains(t, err, "has begun or finished meanwhile")
+	require.Empty(t, readAll(t, target))
+}
