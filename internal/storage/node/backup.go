@@ -63,6 +63,15 @@ func (b *backupService) getReplica(group uint32) (*replica, error) {
 	return r, nil
 }
 
+// getPinReplica is getReplica for a read of a pin, which holds any wrong data of its replica.
+func (b *backupService) getPinReplica(group uint32) (*replica, error) {
+	r, err := b.getReplica(group)
+	if err == nil && r.awaitsRebuild.Load() {
+		return nil, b.convertStoreError(errAwaitsRebuild)
+	}
+	return r, err
+}
+
 func (b *backupService) getLeader(group uint32) (*replica, error) {
 	r, err := b.getReplica(group)
 	if err != nil {
@@ -142,7 +151,7 @@ func (b *backupService) releasePin(name *pb.PinName, reply func(*pb.ReleasePinRe
 }
 
 func (b *backupService) describePin(name *pb.PinName, reply func(*pb.PinDescription, error)) {
-	r, err := b.getReplica(name.GetGroup())
+	r, err := b.getPinReplica(name.GetGroup())
 	if err != nil {
 		reply(nil, err)
 		return
@@ -152,7 +161,7 @@ func (b *backupService) describePin(name *pb.PinName, reply func(*pb.PinDescript
 }
 
 func (b *backupService) readPin(request *pb.ReadPinRequest, reply func(*pb.PinPage, error)) {
-	r, err := b.getReplica(request.GetPin().GetGroup())
+	r, err := b.getPinReplica(request.GetPin().GetGroup())
 	if err != nil {
 		reply(nil, err)
 		return

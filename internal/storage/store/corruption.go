@@ -81,6 +81,9 @@ func checkCorruptionMarker(config Config) error {
 // so they stay until a snapshot, or a checkpoint of the replayed log, has replaced them.
 func quarantineDatabase(config Config, cause error) error {
 	quarantine, err := selectQuarantineDirectory(config)
+	if err == nil {
+		err = removeOutvotedPins(config)
+	}
 	if err != nil {
 		return errors.Join(cause, err)
 	}
@@ -92,6 +95,14 @@ func quarantineDatabase(config Config, cause error) error {
 		return errors.Join(cause, err)
 	}
 	return durable.SyncDirectory(config.FS, config.Directory)
+}
+
+// removeOutvotedPins removes the pins of an outvoted database, which hold its wrong records with valid checksums.
+func removeOutvotedPins(config Config) error {
+	if _, err := config.FS.Stat(getOutvotedMarkerPath(config)); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return errors.Join(config.FS.RemoveAll(getPinRoot(config)), durable.SyncDirectory(config.FS, config.Directory))
 }
 
 // selectQuarantineDirectory keeps outvoted files beyond the rebuild, because the other replicas may be the wrong ones.

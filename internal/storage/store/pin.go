@@ -71,9 +71,9 @@ func (p *pinSet) newPin(directory string) *pin {
 	}
 }
 
-func (p *pinSet) getRoot() string {
-	return p.engine.config.FS.PathJoin(p.engine.config.Directory, "pins")
-}
+func getPinRoot(config Config) string { return config.FS.PathJoin(config.Directory, "pins") }
+
+func (p *pinSet) getRoot() string { return getPinRoot(p.engine.config) }
 
 // load finds the pins of earlier runs, and removes the directories that they left unfinished.
 func (p *pinSet) load(e *engine) error {
