@@ -10,7 +10,4 @@
   is checked once later results have decided between them.
 - **Test:** `TestMonitorReportsAnUnknownWriteThatAppliedTwice`. Of 10,719 generated histories that lack an unknown write and that Porcupine
   refuses, the monitor accepts 155. All but one of those are from mixes with deletes and conditional or bounded writes. It refused no legal one.
-- **Open** (`check-approximates-unknown-writes`): The monitor does not evaluate the condition or bound of an unknown write. Where explanations
-  differ, as for a counter with unknown deletes and increments, it does not check that one choice fits all results together.
-  `TestMonitorCombinesTheExplanationsOfUnknownWrites` expects both failures. An exact check keeps every combination, whose number grows with
-  each ambiguous result. Checking one combination would fail correct runs. Beyond 524,288 unknown puts of one key, any value is still accepted.
+- **Open** (`check-approximates-unknown-writes`): see [its journal](bug-check-approximates-unknown-writes.md).

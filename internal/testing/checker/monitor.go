@@ -23,8 +23,7 @@ const (
 // order of the writes, so no search is needed.
 //
 // It reports no violation in a linearizable history. Where writes with unknown outcomes leave
-// several explanations of a value, it consumes only the writes that all of them need. It does not
-// evaluate the conditions and bounds of such writes.
+// several explanations of a value, it consumes only the writes that all of them need.
 //
 // A Monitor is not safe for concurrent use.
 type Monitor struct {
@@ -72,7 +71,7 @@ func (m *Monitor) Add(keyIndex int, event *Event) {
 			revision: event.Revision, value: event.Output, lifetime: getObservedLifetime(event), isGone: !event.Found,
 		}
 	case event.isUnknown():
-		key.unknown.add(event)
+		key.unknown.add(event, m.options.computeLifetime(event).earliest)
 	case !m.isConsistent(event):
 		key.fail("the result of %v contradicts the operation", *event)
 	default:

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
@@ -28,7 +29,7 @@ type recordedTransaction struct {
 
 // parseTransaction reads "CALL-RETURN: OPERATION, ..." with times in seconds. RETURN is "?" for an unknown outcome and
 // "!" for one that was not applied. An operation is "KIND KEY [VALUE@REVISION]"; revision 0 is an absent key.
-// The prefix "try-" makes KIND optional.
+// The prefix "try-" makes KIND optional. A "cas" ends with the revision that it requires.
 func parseTransaction(t *testing.T, text string) (parsed recordedTransaction) {
 	times, operations, _ := strings.Cut(text, ": ")
 	call, returned, _ := strings.Cut(times, "-")
@@ -53,6 +54,15 @@ func parseTransaction(t *testing.T, text string) (parsed recordedTransaction) {
 				operation.Condition = wire.ConditionAbsent
 				operation.Expiry = 100_000
 			}
+		case "cas":
+			operation.Opcode = wire.OpPut
+			operation.Value = []byte(value)
+			operation.Condition = wire.ConditionRevision
+			operation.ExpectedRevision, _ = strconv.ParseUint(fields[3], 10, 64)
+		case "take":
+			operation.Opcode = wire.OpIncrement
+			operation.Delta = -1
+			operation.HasLowerBound = true
 		case "delete":
 			operation.Opcode = wire.OpDelete
 		case "increment":
@@ -432,18 +442,62 @@ func TestMonitorReportsAnUnknownWriteThatAppliedTwice(t *testing.T) {
 	}
 }
 
-// The first history needs three increments, of which each explanation of the value 2 shares only one. In the second,
-// the condition of the hold is false.
-func TestMonitorCombinesTheExplanationsOfUnknownWrites(t *testing.T) {
-	for _, history := range [][]string{
-		{
-			"0-1: put a 1@1", "2-?: delete a", "2-?: increment a", "2-?: increment a", "5-8: get a", "6-7: get a 2@5",
-			"9-10: get a 2@5", "11-12: get a 3@6",
-		},
-		{"0-1: put a x@1", "2-?: hold a y", "3-4: get a y@2"},
-	} {
-		knownbug.ExpectFailure(t, "check-approximates-unknown-writes", "accepted", checkIllegalHistory(t, history))
+// parseEvents reads operations on one key; see [parseTransaction]. Each record counts as having a TTL if hasExpiry.
+func parseEvents(t *testing.T, history []string, hasExpiry bool) []Event {
+	var events []Event
+	for _, text := range history {
+		parsed := parseTransaction(t, text)
+		event := NewEvent(&parsed.operations[0], parsed.call)
+		if parsed.outcome.Err == nil {
+			event.Complete(&parsed.outcome.Results[0], parsed.returned)
+			event.HasExpiry = hasExpiry && event.Revision != 0
+		}
+		events = append(events, event)
 	}
+	return events
+}
+
+func TestMonitorEvaluatesTheConditionsAndBoundsOfUnknownWrites(t *testing.T) {
+	for _, history := range [][]string{
+		{"0-1: put a x@1", "2-?: hold a y", "3-4: get a y@2"},
+		{"0-1: put a 5@1", "2-?: hold a 100", "2-?: increment a", "3-4: get a 101@3"},
+		{"0-1: put a x@1", "2-?: hold a y", "3-4: delete a @2"},
+		{"0-1: put a x@1", "2-?: cas a y 1", "3-4: put a z@2", "5-6: get a y@3"},
+		{"0-1: put a x@1", "2-?: cas a y 1", "3-4: delete a @1", "5-6: get a y@2"},
+		{"0-1: put a x@1", "2-?: cas a y 1", "3-4: delete a @1", "5-6: delete a @2"},
+		{"0-1: put a 0@1", "2-?: take a", "3-4: get a -1@2"},
+	} {
+		assert.NoError(t, checkIllegalHistory(t, history), history)
+		assert.False(t, monitorHistory(parseEvents(t, history, false), Options{}, 1).Finish(0).Passed, history)
+	}
+}
+
+// Each hold has a TTL of 100 s. The monitor checks all events at once, as it does those of one flush.
+func TestMonitorReportsAnAbsenceBeforeTheExpiry(t *testing.T) {
+	for _, history := range [][]string{
+		{"0-?: hold a x", "2-3: get a x@1", "4-5: get a"},
+		{"0-1: hold a x@1", "4-5: get a", "110-111: hold a y@2"},
+	} {
+		events := parseEvents(t, history, true)
+		assert.False(t, monitorHistory(events, Options{ExpiryTolerance: 1}, len(events)).Finish(0).Passed, history)
+		assert.NoError(t, monitorHistory(events, Options{}, len(events)).Finish(0).Err(), history)
+	}
+}
+
+// The value 2 follows from one increment, or from the delete and two. The absence selects the latter.
+func TestMonitorCombinesTheExplanationsOfUnknownWrites(t *testing.T) {
+	require.NoError(t, checkIllegalHistory(t, []string{
+		"0-1: put a 1@1", "2-?: delete a", "2-?: increment a", "2-?: increment a", "5-8: get a", "6-7: get a 2@5",
+		"9-10: get a 2@5", "11-12: get a 3@6",
+	}))
+}
+
+// Each fall from 2 to 1 needs the take, or the delete and the increment. So they explain only two.
+func TestMonitorConsumesOneOfTwoDisjointExplanations(t *testing.T) {
+	knownbug.ExpectFailure(t, "check-approximates-unknown-writes", "accepted", checkIllegalHistory(t, []string{
+		"0-?: take a", "0-?: delete a", "0-?: increment a", "0-?: put a 100", "1-2: put a 2@10", "3-4: get a 1@15",
+		"5-6: put a 2@20", "7-8: get a 1@25", "9-10: put a 2@30", "11-12: get a 1@35",
+	}))
 }
 
 func TestSerialMonitorChecksALongHistoryInBoundedMemory(t *testing.T) {

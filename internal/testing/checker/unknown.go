@@ -21,8 +21,16 @@ type unknownWrites struct {
 	puts, olderPuts map[Value]unknownPut
 	// removals holds deletes, and puts with a TTL.
 	removals, increments, decrements callPool
-	// creations holds the puts, increments and decrements again. A version whose value nobody has read can be due to any.
+	// creations holds the increments, the decrements and the puts that require no record again. A version whose value
+	// nobody has read can be due to any.
 	creations callPool
+	// overwrites holds those of creations that have no condition.
+	overwrites callPool
+	// expectedRevisions holds the first call of the puts that require each revision.
+	expectedRevisions map[uint64]time.Duration
+	// No increment or decrement has a result outside these bounds. They are valid if hasBounds.
+	lowerBound, upperBound int64
+	hasBounds              bool
 	// putNumbers lists the numbers among the values of puts and olderPuts, by bucket.
 	putNumbers map[int64][]int64
 	// hasForgotten is set once puts were dropped. From then on any value is accepted.
@@ -32,26 +40,42 @@ type unknownWrites struct {
 
 type unknownPut struct {
 	firstCall, lastCall time.Duration
+	earliestExpiry      time.Duration
 	count               int
 	// isRemoval says that this is a single put that is in removals too.
 	isRemoval bool
+	// isCreation and isOverwrite say that all of these puts are in creations, or in overwrites, too.
+	isCreation, isOverwrite bool
+	// isConditional says that this is a single put that requires expectedRevision, which is 0 for an absent key.
+	isConditional    bool
+	expectedRevision uint64
 }
 
 // explanation describes the sequences of unknown writes that can turn one version into a record with some value.
 type explanation struct {
 	sequenceCount int
-	// Every sequence has at least these writes. put is the zero Value if they share none.
-	incrementCount, decrementCount, creationCount int64
-	hasRemoval                                    bool
-	put                                           Value
+	// Every sequence has at least these writes. put is the zero Value if they share none; the counts exclude it.
+	incrementCount, decrementCount, creationCount, overwriteCount int64
+	hasRemoval                                                    bool
+	put                                                           Value
 	// allowsAbsence is false if the key is present throughout every sequence.
 	allowsAbsence bool
+	// incrementCountWithAbsence is the fewest increments of the sequences in which the key can be absent.
+	incrementCountWithAbsence int64
 }
 
-func (u *unknownWrites) add(event *Event) {
-	isRemoval := event.Opcode == wire.OpDelete || event.TTL != 0 && event.Condition != wire.ConditionAbsent
-	if event.Opcode == wire.OpPut || event.Opcode == wire.OpIncrement {
+func (u *unknownWrites) add(event *Event, earliestExpiry time.Duration) {
+	isRemoval := event.Opcode == wire.OpDelete || event.TTL != 0 && !event.requiresAbsent()
+	isConditional := event.Condition != wire.ConditionNone
+	isCreation := event.Opcode == wire.OpIncrement || event.Opcode == wire.OpPut && event.Expected.Number == 0
+	if isCreation {
 		u.creations.add(event.Call)
+		if !isConditional {
+			u.overwrites.add(event.Call)
+		}
+	}
+	if event.Opcode == wire.OpIncrement {
+		u.widenBounds(event)
 	}
 	switch {
 	case event.Opcode == wire.OpIncrement && event.Input.Number == 1:
@@ -73,13 +97,30 @@ func (u *unknownWrites) add(event *Event) {
 		u.puts, u.olderPuts = map[Value]unknownPut{}, u.puts
 	}
 	put, exists := u.puts[event.Input]
+	if !exists {
+		put, exists = u.olderPuts[event.Input]
+		delete(u.olderPuts, event.Input)
+	}
 	if !exists || event.Call < put.firstCall {
 		put.firstCall = event.Call
+	}
+	if !exists || earliestExpiry < put.earliestExpiry {
+		put.earliestExpiry = earliestExpiry
 	}
 	put.lastCall = max(put.lastCall, event.Call)
 	put.count++
 	put.isRemoval = isRemoval && !exists
+	put.isCreation = isCreation && (put.isCreation || !exists)
+	put.isOverwrite = !isConditional && (put.isOverwrite || !exists)
+	put.isConditional = isConditional && !exists
+	put.expectedRevision = uint64(event.Expected.Number)
 	u.puts[event.Input] = put
+	if put.expectedRevision != 0 && !u.hasForgotten && !u.canReplaceRevision(put.expectedRevision, event.Call) {
+		if u.expectedRevisions == nil {
+			u.expectedRevisions = map[uint64]time.Duration{}
+		}
+		u.expectedRevisions[put.expectedRevision] = event.Call
+	}
 	if event.Input.IsNumber && !exists && !u.hasForgotten {
 		if u.putNumbers == nil {
 			u.putNumbers = map[int64][]int64{}
@@ -89,11 +130,28 @@ func (u *unknownWrites) add(event *Event) {
 	}
 }
 
-// explainValue finds the sequences of writes, called by deadline, that turn previous into a record with value. The
-// empty sequence counts only if allowsNoWrite.
-func (u *unknownWrites) explainValue(
-	previous version, value Value, deadline time.Duration, allowsNoWrite bool,
+func (u *unknownWrites) widenBounds(increment *Event) {
+	if !u.hasBounds || increment.LowerBound < u.lowerBound {
+		u.lowerBound = increment.LowerBound
+	}
+	if !u.hasBounds || increment.UpperBound > u.upperBound {
+		u.upperBound = increment.UpperBound
+	}
+	u.hasBounds = true
+}
+
+// canReplaceRevision reports whether a put with a call by deadline requires revision.
+func (u *unknownWrites) canReplaceRevision(revision uint64, deadline time.Duration) bool {
+	call, exists := u.expectedRevisions[revision]
+	return exists && call <= deadline
+}
+
+// explainVersion finds the sequences of writes, called by deadline, that turn previous into a record with the value of
+// next and at most its revision. The empty sequence counts only if allowsNoWrite.
+func (u *unknownWrites) explainVersion(
+	previous, next version, deadline time.Duration, allowsNoWrite bool,
 ) (found explanation) {
+	value := next.value
 	incrementCount := u.increments.countWrites(deadline)
 	decrementCount := u.decrements.countWrites(deadline)
 	hasIncrements := incrementCount+decrementCount > 0
@@ -102,11 +160,9 @@ func (u *unknownWrites) explainValue(
 	case u.hasForgotten, hasUnknownBase && allowsNoWrite:
 		return explanation{sequenceCount: 1, allowsAbsence: true}
 	case !value.IsKnown, value.IsNumber && hasUnknownBase && hasIncrements:
-		return explanation{sequenceCount: 1, creationCount: 1, allowsAbsence: true}
-	case !value.IsNumber && u.findPut(value, deadline) == nil:
-		return explanation{}
+		return u.explainAnyValue(previous, deadline)
 	case !value.IsNumber:
-		return explanation{sequenceCount: 1, creationCount: 1, put: value, allowsAbsence: true}
+		return u.explainPut(previous, value, next.revision, deadline)
 	}
 	// addSequence adds the writes of start, which leave base, and the fewest increments from there.
 	addSequence := func(start explanation, base int64, needsIncrement bool) {
@@ -116,37 +172,88 @@ func (u *unknownWrites) explainValue(
 			start.incrementCount = 1
 			start.decrementCount = 1
 		}
-		start.creationCount += start.incrementCount + start.decrementCount
-		if start.incrementCount <= incrementCount && start.decrementCount <= decrementCount {
+		stepCount := start.incrementCount + start.decrementCount
+		start.creationCount += stepCount
+		start.overwriteCount += stepCount
+		isInBounds := stepCount == 0 || value.Number >= u.lowerBound && value.Number <= u.upperBound
+		if isInBounds && start.incrementCount <= incrementCount && start.decrementCount <= decrementCount {
 			found.addSequence(start)
 		}
 	}
 	if !previous.isGone && previous.value.IsNumber {
-		addSequence(explanation{}, previous.value.Number, !allowsNoWrite)
+		addSequence(explanation{sequenceCount: 1}, previous.value.Number, !allowsNoWrite)
 	}
-	if needsRemoval := previous.getAbsenceTime() > deadline; !needsRemoval || u.hasRemoval(deadline) {
-		addSequence(explanation{hasRemoval: needsRemoval, allowsAbsence: true}, 0, true)
-	}
+	addSequence(u.explainAbsence(previous, deadline), 0, true)
 	lastBucket := value.Number>>numberBucketShift + decrementCount>>numberBucketShift + 1
 	for bucket := value.Number>>numberBucketShift - incrementCount>>numberBucketShift - 1; bucket <= lastBucket; bucket++ {
 		for _, number := range u.putNumbers[bucket] {
-			if u.findPut(newNumber(number), deadline) != nil {
-				addSequence(explanation{creationCount: 1, put: newNumber(number), allowsAbsence: true}, number, false)
-			}
+			addSequence(u.explainPut(previous, newNumber(number), next.revision, deadline), number, false)
 		}
 	}
 	return found
 }
 
-// addSequence keeps the writes that e shares with one more sequence.
+// explainAbsence finds the sequence that ends previous by deadline, and creates no record.
+func (u *unknownWrites) explainAbsence(previous version, deadline time.Duration) explanation {
+	needsRemoval := previous.getAbsenceTime() > deadline
+	if needsRemoval && !u.hasRemoval(deadline) {
+		return explanation{}
+	}
+	return explanation{sequenceCount: 1, hasRemoval: needsRemoval, allowsAbsence: true}
+}
+
+// explainPut finds the sequence that follows previous, and ends with a put of value that creates at most revision.
+func (u *unknownWrites) explainPut(
+	previous version, value Value, revision uint64, deadline time.Duration,
+) (found explanation) {
+	switch put, exists := u.findPut(value, deadline)[value]; {
+	case !exists:
+	case !put.isConditional:
+		found = explanation{sequenceCount: 1, allowsAbsence: true}
+	case put.expectedRevision == 0:
+		found = u.explainAbsence(previous, deadline)
+	case put.expectedRevision == previous.revision && !previous.isGone:
+		found = explanation{sequenceCount: 1}
+	case put.expectedRevision > previous.revision && put.expectedRevision < revision:
+		found = u.explainAnyValue(previous, deadline)
+	}
+	found.put = value
+	return found
+}
+
+// explainAnyValue finds the sequences that turn previous into a record whose value nobody has read.
+func (u *unknownWrites) explainAnyValue(previous version, deadline time.Duration) (found explanation) {
+	if u.creations.countWrites(deadline) > 0 {
+		afterAbsence := u.explainAbsence(previous, deadline)
+		afterAbsence.creationCount = 1
+		found.addSequence(afterAbsence)
+	}
+	if u.overwrites.countWrites(deadline) > 0 {
+		found.addSequence(explanation{sequenceCount: 1, creationCount: 1, overwriteCount: 1, allowsAbsence: true})
+	}
+	if !previous.isGone && u.canReplaceRevision(previous.revision, deadline) {
+		found.addSequence(explanation{sequenceCount: 1, allowsAbsence: true})
+	}
+	return found
+}
+
+// addSequence keeps the writes that e shares with the sequence of added, if that has one.
 func (e *explanation) addSequence(added explanation) {
+	if added.sequenceCount == 0 {
+		return
+	}
 	if e.sequenceCount == 0 {
 		*e = added
+		e.incrementCountWithAbsence = added.incrementCount
+	}
+	if added.allowsAbsence && (!e.allowsAbsence || added.incrementCount < e.incrementCountWithAbsence) {
+		e.incrementCountWithAbsence = added.incrementCount
 	}
 	e.sequenceCount++
 	e.incrementCount = min(e.incrementCount, added.incrementCount)
 	e.decrementCount = min(e.decrementCount, added.decrementCount)
 	e.creationCount = min(e.creationCount, added.creationCount)
+	e.overwriteCount = min(e.overwriteCount, added.overwriteCount)
 	e.hasRemoval = e.hasRemoval && added.hasRemoval
 	e.allowsAbsence = e.allowsAbsence || added.allowsAbsence
 	if e.put != added.put {
@@ -154,17 +261,14 @@ func (e *explanation) addSequence(added explanation) {
 	}
 }
 
-// takeWrites consumes the writes of found, which explainValue has returned for deadline.
+// takeWrites consumes the writes of found, which explainVersion has returned for deadline.
 func (u *unknownWrites) takeWrites(found explanation, deadline time.Duration) bool {
-	if found.put.IsKnown {
-		if !u.takePut(found.put, deadline) {
-			return false
-		}
-		found.creationCount--
+	if found.sequenceCount == 0 || found.put.IsKnown && !u.takePut(found.put, deadline) {
+		return false
 	}
-	return found.sequenceCount > 0 && u.increments.takeOldest(found.incrementCount, deadline) &&
+	return u.increments.takeOldest(found.incrementCount, deadline) &&
 		u.decrements.takeOldest(found.decrementCount, deadline) && (!found.hasRemoval || u.takeRemoval(deadline)) &&
-		u.creations.takeNewest(found.creationCount, deadline)
+		u.creations.takeNewest(found.creationCount, deadline) && u.overwrites.takeNewest(found.overwriteCount, deadline)
 }
 
 // findPut returns the generation that has a put of value with a call by deadline, or nil.
@@ -187,7 +291,9 @@ func (u *unknownWrites) takePut(value Value, deadline time.Duration) bool {
 	} else {
 		puts[value] = put
 	}
-	return u.creations.takeNewest(1, put.lastCall) && (!put.isRemoval || u.takeRemoval(put.lastCall))
+	return (!put.isCreation || u.creations.takeNewest(1, put.lastCall)) &&
+		(!put.isRemoval || u.takeRemoval(put.lastCall)) &&
+		(!put.isOverwrite || u.overwrites.takeNewest(1, put.lastCall))
 }
 
 func (u *unknownWrites) hasRemoval(deadline time.Duration) bool {
@@ -200,7 +306,7 @@ func (u *unknownWrites) takeRemoval(deadline time.Duration) bool {
 
 // compact forgets the call times before oldestDeadline, which no future deadline precedes.
 func (u *unknownWrites) compact(oldestDeadline time.Duration) {
-	for _, pool := range []*callPool{&u.removals, &u.increments, &u.decrements, &u.creations} {
+	for _, pool := range []*callPool{&u.removals, &u.increments, &u.decrements, &u.creations, &u.overwrites} {
 		count := pool.countCalls(oldestDeadline)
 		pool.oldCount += int64(count)
 		pool.calls = pool.calls[count:]

@@ -47,6 +47,8 @@ type gap struct {
 	from, to time.Duration
 	// absentFrom is when the key can be absent without a further removal, or forever.
 	absentFrom time.Duration
+	// absenceIncrementCount is the further unknown increments that the next version needs if the key was absent.
+	absenceIncrementCount int64
 }
 
 type orderEntry struct {
@@ -191,10 +193,14 @@ func (w *witness) beginVersion(event *Event, deadline time.Duration) {
 		if w.monitor.options.HasOtherWriters {
 			return true
 		}
-		found := w.unknown.explainValue(previous, value, deadline, allowsNoWrite)
+		found := w.unknown.explainVersion(previous, version{revision: event.Revision, value: value}, deadline, allowsNoWrite)
 		allowsAbsence = found.allowsAbsence
+		between.absenceIncrementCount = found.incrementCountWithAbsence - found.incrementCount
 		if found.hasRemoval {
 			between.absentFrom = between.from
+		}
+		if put, exists := w.unknown.findPut(found.put, deadline)[found.put]; exists && !event.createsRecord() {
+			w.current.earliest = put.earliestExpiry
 		}
 		return w.unknown.takeWrites(found, deadline)
 	}
@@ -209,7 +215,9 @@ func (w *witness) beginVersion(event *Event, deadline time.Duration) {
 		if isIncrement && base.Number != 0 || between.absentFrom > deadline && !w.unknown.takeRemoval(deadline) {
 			w.fail("%v needs an absent key, but revision %d was neither deleted nor due to expire", *event, previous.revision)
 		}
-		between.absentFrom = between.from
+		if between.absentFrom > deadline {
+			between.absentFrom = between.from
+		}
 	case isIncrement:
 		if !explainValue(base, true) {
 			w.fail("%v does not follow from revision %d with the value %s (removed: %t)", *event, previous.revision,
@@ -264,6 +272,10 @@ func (w *witness) checkAbsence(event *Event, mayDefer bool) (isChecked bool) {
 		w.current.isGone = true
 	case last != nil && w.unknown.takeRemoval(min(event.Return, last.to)):
 		last.absentFrom = last.from
+		isOnlyGap := !canFollowCurrent && last == &w.gaps[w.findGap(event.Call)]
+		if isOnlyGap && !w.unknown.increments.takeOldest(last.absenceIncrementCount, forever) {
+			w.fail("%v found no record, but too few increments lead from there to the next value", *event)
+		}
 	default:
 		w.fail("%v found no record, but none was deleted or due to expire; the latest revision is %d", *event,
 			w.current.revision)
