@@ -40,8 +40,8 @@ type injector struct {
 	fired   []result.Fault
 	notes   []string
 	faulted map[string]bool
-	// restarted holds the processes that must be running at the end, because the injector has started them.
-	restarted map[string]bool
+	// restartErrors holds the outcome of each process's latest restart. All of them must be running at the end.
+	restartErrors map[string]error
 	// wipedUntil holds, in run time, until when each group counts as having a wiped replica.
 	wipedUntil map[keyspace.GroupID]time.Duration
 }
@@ -57,15 +57,20 @@ type affectedProcess struct {
 func injectFaults(ctx context.Context, r *run) (faults []result.Fault, notes []string) {
 	in := &injector{
 		run: r, fired: []result.Fault{}, faulted: map[string]bool{}, wipedUntil: map[keyspace.GroupID]time.Duration{},
-		restarted: map[string]bool{},
+		restartErrors: map[string]error{},
 	}
 	for index, fault := range r.scenario.Faults {
 		random := r.scenario.NewRandom(purposeFaults - uint64(index))
 		in.working.Go(func() { r.repeat(ctx, fault.Period, func() { in.fire(ctx, fault, random) }) })
 	}
 	in.working.Wait()
-	for _, name := range slices.Sorted(maps.Keys(in.restarted)) {
-		if isRunning, err := r.target.Local.IsRunning(name); err == nil && !isRunning {
+	for _, name := range slices.Sorted(maps.Keys(in.restartErrors)) {
+		switch isRunning, err := r.target.Local.IsRunning(name); {
+		case err != nil || isRunning:
+		case in.restartErrors[name] != nil:
+			in.addNote(fmt.Sprintf("%s was not restarted and stays down: %v. Remove the cause, and run cluster start.", name,
+				in.restartErrors[name]))
+		default:
 			in.addNote(name + " has exited since its last restart; see its log.")
 		}
 	}
@@ -95,9 +100,6 @@ func (in *injector) restartProcess(ctx context.Context, name string) error {
 		}
 		time.Sleep(targetPollInterval)
 	}
-	in.mutex.Lock()
-	in.restarted[name] = true
-	in.mutex.Unlock()
 	return local.Restart(name)
 }
 
@@ -166,7 +168,13 @@ func (in *injector) injectAndUndo(
 		return nil
 	}
 	local := in.run.target.Local
-	restart := func(name string) error { return in.restartProcess(ctx, name) }
+	restart := func(name string) error {
+		err := in.restartProcess(ctx, name)
+		in.mutex.Lock()
+		defer in.mutex.Unlock()
+		in.restartErrors[name] = err
+		return err
+	}
 	steps := map[scenario.FaultAction][2]func(string) error{
 		scenario.Kill: {local.Kill, restart}, scenario.Terminate: {local.Terminate, restart},
 		scenario.Wipe:  {local.Wipe, restart},

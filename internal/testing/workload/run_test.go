@@ -312,6 +312,37 @@ func testInterruption(t *testing.T, target Target) {
 	}
 }
 
+// bindAddress listens on address, which an exiting process may still use, until the end of the test.
+func bindAddress(t *testing.T, address string) (listener net.Listener) {
+	require.Eventually(t, func() bool {
+		var err error
+		listener, err = net.Listen("tcp", address)
+		return err == nil
+	}, time.Minute, time.Millisecond)
+	t.Cleanup(func() { _ = listener.Close() })
+	return listener
+}
+
+func TestPortConflictThatOutlastsTheRunIsReported(t *testing.T) {
+	t.Parallel()
+	target := startTarget(t, localcluster.Options{Groups: 1, NoAutoSplit: true})
+	node, err := target.Local.FindProcess("node-1-1")
+	require.NoError(t, err)
+	require.NoError(t, target.Local.Kill(node.Name))
+	bindAddress(t, node.HTTPAddress)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	content := strings.Replace(mixedScenario, "timeout: 30s", "timeout: 1s", 1)
+	played := parseScenario(t, content+"faults: [{at: 0s, action: kill, target: all_nodes}]", time.Minute)
+	output, err := Run(ctx, target, played, Options{SkipSetUp: true, Progress: func(line string) {
+		if strings.Contains(line, node.HTTPAddress) {
+			cancel()
+		}
+	}})
+	require.ErrorIs(t, err, context.Canceled)
+	require.Contains(t, strings.Join(output.Describe(), "\n"), "node-1-1 was not restarted and stays down")
+}
+
 // The node is down and its port is taken before the run, so the fault's restart always meets the conflict.
 func TestKilledNodeRestartsAfterAPortConflict(t *testing.T) {
 	t.Parallel()
@@ -319,12 +350,7 @@ func TestKilledNodeRestartsAfterAPortConflict(t *testing.T) {
 	node, err := target.Local.FindProcess("node-1-1")
 	require.NoError(t, err)
 	require.NoError(t, target.Local.Kill(node.Name))
-	var listener net.Listener
-	require.Eventually(t, func() bool {
-		listener, err = net.Listen("tcp", node.HTTPAddress)
-		return err == nil
-	}, time.Minute, time.Millisecond)
-	defer func() { _ = listener.Close() }()
+	listener := bindAddress(t, node.HTTPAddress)
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	played := parseScenario(t, mixedScenario+"faults: [{at: 0s, action: kill, target: all_nodes}]", time.Minute)
