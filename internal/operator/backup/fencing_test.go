@@ -6,8 +6,10 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -152,6 +154,41 @@ func TestLatePutOfAnInterruptedImportIsRefused(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, entries, 1, "only the input remains")
 	}
+}
+
+// The first run's epoch is an hour ahead, as if the clock had stepped back since.
+func TestImportFencesEarlierRunsAfterAFencingError(t *testing.T) {
+	target := startCluster(t, clustertest.BuildExecutable(t), 1)
+	path := filepath.Join(t.TempDir(), "data.jsonl")
+	require.NoError(t, os.WriteFile(path, []byte(`{"key": "seat", "value": "free"}`), 0o600))
+	options := ImportOptions{ProgressFile: path + ".progress"}
+	putSeat := func(run importProgress) error {
+		writer := target.newRecordWriter(wire.FencingToken{Job: run.Job, Epoch: run.Epoch}, false)
+		require.NoError(t, writer.put(t.Context(), wire.Record{Key: []byte("seat"), Value: []byte("stale")}))
+		return writer.flush(t.Context())
+	}
+	var runs []importProgress
+	var identity importIdentity
+	for _, clockOffset := range []time.Duration{time.Hour, 0} {
+		run, _, err := beginRun(options.ProgressFile, identity)
+		require.NoError(t, err)
+		run.Epoch += uint64(clockOffset.Microseconds())
+		require.NoError(t, putSeat(run))
+		runs = append(runs, run)
+		require.NoError(t, os.Remove(options.ProgressFile))
+
+		_, err = target.Import(t.Context(), path, options)
+		require.ErrorIs(t, err, wire.ErrFenced)
+		contents, err := os.ReadFile(options.ProgressFile)
+		require.NoError(t, err)
+		require.NoError(t, json.Unmarshal(contents, &identity))
+	}
+	_, err := target.Import(t.Context(), path, options)
+	require.NoError(t, err)
+	for index, run := range slices.Backward(runs) {
+		require.ErrorIs(t, putSeat(run), wire.ErrFenced, "run %d", index)
+	}
+	require.Equal(t, map[string]string{"seat": "free"}, readAll(t, target))
 }
 
 func TestImportStopsAtAChangeOfItsFile(t *testing.T) {

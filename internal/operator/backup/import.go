@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"os"
 
 	"golang.org/x/sync/errgroup"
@@ -124,8 +123,8 @@ func (i *importer) reportFailure(cause error) error {
 	case errors.Is(cause, errInputChanged):
 		advice = fmt.Sprintf("remove %s to import the new contents of %s", i.options.ProgressFile, i.path)
 	case errors.Is(cause, wire.ErrFenced):
-		// The epoch follows the local clock, which may have stepped back. The next run then needs another job.
-		i.progress.Job = max(rand.Uint64(), wire.RestoreJob+1)
+		// The epoch follows the local clock, which may have stepped back. The next run must exceed the group's.
+		i.progress.Epoch = max(i.progress.Epoch, i.writer.fencingEpoch)
 		cause = errors.Join(cause, writeJSON(i.options.ProgressFile, i.progress))
 		advice = "unless it has been resumed elsewhere, " + advice
 	}

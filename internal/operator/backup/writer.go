@@ -24,6 +24,8 @@ type recordWriter struct {
 	pendingBytes int
 	// skippedCount is the records whose key existed, if onlyIfAbsent is set.
 	skippedCount int64
+	// fencingEpoch is the epoch of the later run, once a put has failed with [wire.ErrFenced].
+	fencingEpoch uint64
 }
 
 type pendingPut struct {
@@ -76,7 +78,10 @@ func (w *recordWriter) startPut(ctx context.Context, record wire.Record) *client
 func (w *recordWriter) finishOldest(ctx context.Context) error {
 	oldest := w.pending[0]
 	w.pending = w.pending[1:]
-	_, err := oldest.future.Wait()
+	result, err := oldest.future.Wait()
+	if errors.Is(err, wire.ErrFenced) {
+		w.fencingEpoch = result.Revision
+	}
 	switch {
 	case errors.Is(err, client.ErrOverloaded) && errors.Is(err, client.ErrNotApplied):
 		w.pending = append(w.pending, pendingPut{oldest.record, w.startPut(ctx, oldest.record)})

@@ -56,7 +56,8 @@ const (
 	// StatusLocked: the operation has waited in vain for a transaction's lock. The route is healthy, and the next
 	// attempt needs no delay.
 	StatusLocked
-	// StatusFenced: nothing changed, because a later run of the [FencingToken]'s job has written.
+	// StatusFenced: nothing changed, because a later run of the [FencingToken]'s job has written. The result's
+	// Revision is the epoch of that run.
 	StatusFenced
 
 	// StatusCount exceeds every status. A result's encoding has room for 32.

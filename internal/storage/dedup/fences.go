@@ -16,11 +16,23 @@ type Fences struct {
 	tokens []wire.FencingToken
 }
 
-// Admit records token, and returns false if a later run of its job has written.
-func (f *Fences) Admit(token wire.FencingToken) bool {
-	index, found := slices.BinarySearchFunc(f.tokens, token.Job, func(known wire.FencingToken, job uint64) int {
+func (f *Fences) findJob(job uint64) (index int, found bool) {
+	return slices.BinarySearchFunc(f.tokens, job, func(known wire.FencingToken, job uint64) int {
 		return cmp.Compare(known.Job, job)
 	})
+}
+
+// GetEpoch returns the epoch of the latest run of job, or 0.
+func (f *Fences) GetEpoch(job uint64) uint64 {
+	if index, found := f.findJob(job); found {
+		return f.tokens[index].Epoch
+	}
+	return 0
+}
+
+// Admit records token, and returns false if a later run of its job has written.
+func (f *Fences) Admit(token wire.FencingToken) bool {
+	index, found := f.findJob(token.Job)
 	if found {
 		f.tokens[index].Epoch = max(f.tokens[index].Epoch, token.Epoch)
 		return f.tokens[index].Epoch == token.Epoch

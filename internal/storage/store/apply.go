@@ -224,7 +224,8 @@ func (a *applier) applyOnce(clientSession *dedup.Session) (err error) {
 		a.appendStatus(wire.StatusUnknown)
 		return nil
 	case operation.Fence.Job != 0 && !a.store.state.fences.Admit(operation.Fence):
-		a.appendStatus(wire.StatusFenced)
+		epoch := a.store.state.fences.GetEpoch(operation.Fence.Job)
+		a.appendResult(&wire.Result{Sequence: operation.Sequence, Status: wire.StatusFenced, Revision: epoch})
 	case len(operation.IdempotencyKey) > 0 && operation.Opcode.IsWrite():
 		isFinal, err = a.applyIdempotent()
 	case operation.Opcode.IsTransactional():
