@@ -327,3 +327,22 @@ func testMoreKeysThanLocks(t *testing.T, server *Server) {
 	expected := fmt.Sprintf("*%d\r\n$1\r\n1\r\n%s", len(keys), strings.Repeat("$-1\r\n", len(keys)-1))
 	requireLargeReply(t, expected, c.runCommand(append([]string{"MGET"}, keys...)...))
 }
+
+// The locks of all keys cost several times as much as the read, so they would overload a group that is slow already.
+func TestSlowLargeReadLocksAllKeysOnlyIfThatHelps(t *testing.T) {
+	const attemptTime = 200 * time.Millisecond
+	for name, test := range map[string]struct {
+		changeCount, changedKeyCount int
+		remainingTime                time.Duration
+		expected                     bool
+	}{
+		"a few hot keys":            {1, 3, 6 * attemptTime, false},
+		"many changes":              {1, 100, 6 * attemptTime, true},
+		"time for another attempt":  {1, 100, 20 * attemptTime, false},
+		"repeated changes":          {2, 1, 20 * attemptTime, true},
+		"too little time for locks": {2, 100, 3 * attemptTime, false},
+	} {
+		actual := shouldLockAll(test.changeCount, test.changedKeyCount, attemptTime, test.remainingTime)
+		require.Equal(t, test.expected, actual, name)
+	}
+}
