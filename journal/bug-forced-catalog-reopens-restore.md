@@ -7,3 +7,5 @@
 - **Test.** `TestForcedCatalogHasNoRestoreToResume`.
 - **Cost.** A restore that really was unfinished must be repeated into a new cluster, and only the failure of its command says so. The same
   already held if the survivor had missed its start.
+- **A bug of the fix.** `restore --abandon` was refused too, so nothing could fence a suspended run. After a forced recovery it now passes the raised epoch to the
+  groups (`TestRestoreThatAForcedCatalogHasClearedCanBeAbandoned`). On such a cluster it also succeeds if no restore was running.

@@ -2,6 +2,8 @@ package controller
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,7 +11,10 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
 	"github.com/hollowbrook/hollowbrook/internal/control/planning"
+	"github.com/hollowbrook/hollowbrook/internal/process/serverconfig"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
@@ -32,9 +37,15 @@ func (c *testCluster) hasKey(key string) (found bool) {
 }
 
 func TestForcedSourceCancelsNoHandoffThatItsTargetHasAcquired(t *testing.T) {
-	for _, isCancelling := range []bool{false, true} {
-		t.Run(fmt.Sprint("isCancelling=", isCancelling), func(t *testing.T) {
-			c := newCluster(t, 2, &pb.ClusterSettings{SchedulerPaused: true})
+	for index := range uint32(4) {
+		isCancelling := index%2 == 1
+		clusterVersion := version.MinCluster + index/2
+		t.Run(fmt.Sprintf("isCancelling=%t, version %d", isCancelling, clusterVersion), func(t *testing.T) {
+			c := newEmptyCluster(t, replication.Limits{})
+			c.configure = func(config *serverconfig.Config) { config.MaxClusterVersion = clusterVersion }
+			c.restart(catalogNames[0])
+			c.initializeGroups(2, &pb.ClusterSettings{SchedulerPaused: true, ClusterVersion: clusterVersion})
+			require.Equal(t, clusterVersion, c.getStatus().ClusterVersion)
 			put := c.newWriter()
 			for _, key := range formatKeys(10) {
 				require.NoError(t, put("m"+key))
@@ -65,6 +76,13 @@ func TestForcedSourceCancelsNoHandoffThatItsTargetHasAcquired(t *testing.T) {
 			c.start("n1a", "n1b")
 			c.RunFor(2 * planning.StallTimeout)
 			c.start("n2a", "n2b", "n2c")
+			if clusterVersion < version.Cluster3 { // Only that version repeats the lost Release.
+				c.RunFor(2 * planning.StallTimeout)
+				c.configure = nil
+				for _, name := range slices.Sorted(maps.Keys(c.processes)) {
+					c.restart(name)
+				}
+			}
 			c.waitUntilHealthy()
 			require.True(t, c.hasKey("y"), "the write that group 2 acknowledged is lost")
 		})

@@ -70,7 +70,11 @@ func newEmptyCluster(t testing.TB, logLimits replication.Limits) *testCluster {
 // newCluster returns a serving cluster. Group 1 consists of n1a, n1b and n1c.
 func newCluster(t testing.TB, groupCount int, settings *pb.ClusterSettings) *testCluster {
 	c := newEmptyCluster(t, replication.Limits{SegmentBytes: 16 << 10, CheckpointBytes: 4 << 10, RetainedBytes: 1})
-	require.NoError(t, c.bootstrap(catalogNames[0], c.newBootstrap(settings)))
+	return c.initializeGroups(groupCount, settings)
+}
+
+func (c *testCluster) initializeGroups(groupCount int, settings *pb.ClusterSettings) *testCluster {
+	require.NoError(c.t, c.bootstrap(catalogNames[0], c.newBootstrap(settings)))
 	request := &pb.AddGroupsRequest{}
 	for group := 1; group <= groupCount; group++ {
 		names := []string{fmt.Sprint("n", group, "a"), fmt.Sprint("n", group, "b"), fmt.Sprint("n", group, "c")}

@@ -94,6 +94,10 @@ func AbandonRestore(ctx context.Context, client *admin.Client) error {
 	if err != nil {
 		return err
 	}
+	// A forced recovery of the catalog clears the record of a restore and raises the epoch, but tells no group.
+	if status.RestoringBackup == "" && status.Catalog.Term >= wire.ForcedTermGap && status.RestoreEpoch > 0 {
+		return client.SetRestoreBounds(ctx, 0, wire.MinIdempotencyRetention, status.RestoreEpoch)
+	}
 	if status.RestoringBackup == "" {
 		return errors.New("the cluster has no unfinished restore")
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/control/planning"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
@@ -32,6 +33,8 @@ func TestForcedSourceServesNoKeyThatItMayHaveReleased(t *testing.T) {
 	for name, down := range map[string]keyspace.GroupID{"catalog": keyspace.CatalogGroup, "target": targetGroup} {
 		t.Run(name+" down", func(t *testing.T) {
 			c, staleClient := startWithValue(t, "free")
+			staleReader := c.newTransactionClient("")
+			staleReader.requireValue(movedKey, "free")
 			c.loseRelease(func() {
 				forEach(c.groups[down], (*machine).kill)
 				if down == targetGroup { // The next leader has no report of the target.
@@ -45,6 +48,9 @@ func TestForcedSourceServesNoKeyThatItMayHaveReleased(t *testing.T) {
 				require.Error(t, read.err, "the source has answered %q", read.result.Value)
 				if down == targetGroup {
 					staleClient.execute(newPut("a", "unmoved"))
+					transaction := staleReader.submitTransaction([]wire.Operation{newGet("a"), newGet(movedKey)}, time.Second, nil)
+					c.runFor(2 * time.Second)
+					require.Error(t, transaction.err)
 					forEach(c.groups[sourceGroup], (*machine).kill)
 					forEach(c.groups[sourceGroup], (*machine).start)
 				}
@@ -105,4 +111,13 @@ func TestForcedGroupNeedsTheCatalogOnlyOnce(t *testing.T) {
 	forEach(c.groups[sourceGroup], (*machine).kill)
 	forEach(c.groups[sourceGroup], (*machine).start)
 	client.requireValue(movedKey, "free")
+}
+
+func TestForcedGroupServesAlthoughItIsAheadOfAForcedCatalog(t *testing.T) {
+	c, client := startWithValue(t, "free")
+	client.execute(newPut("a", "unmoved"))
+	c.loseLogEntries(keyspace.CatalogGroup, func() { c.operator.finishChange(newSplit(newCut(movedKey, targetGroup))) })
+	c.runFor(15 * time.Second)
+	c.loseLogEntries(sourceGroup, func() {})
+	client.requireValue("a", "unmoved")
 }

@@ -1,0 +1,41 @@
+package backup
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/client"
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
+	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
+)
+
+func TestRestoreThatAForcedCatalogHasClearedCanBeAbandoned(t *testing.T) {
+	local := clustertest.Start(t, localcluster.Options{
+		Executable: clustertest.BuildExecutable(t), Groups: 2, NoAutoSplit: true,
+	})
+	target := connectCluster(t, local, client.Config{})
+	_, err := target.withPause(func() {
+		status, err := target.Admin.GetStatus(t.Context())
+		require.NoError(t, err)
+		for _, replica := range status.Catalog.Replicas {
+			if replica.Name != status.Catalog.Leader {
+				require.NoError(t, local.Kill(replica.Name))
+			}
+		}
+		require.Eventually(t, func() bool { // The survivor refuses until it has stepped down.
+			_, err := target.Admin.ForceRecover(t.Context(), keyspace.CatalogGroup, true)
+			return err == nil
+		}, time.Minute, 100*time.Millisecond)
+		require.Eventually(t, func() bool { // The catalog's first command of the new term clears the record.
+			status, err := target.Admin.GetStatus(t.Context())
+			return err == nil && status.RestoringBackup == ""
+		}, time.Minute, 100*time.Millisecond)
+		require.NoError(t, AbandonRestore(t.Context(), target.Admin))
+	}).Restore(t.Context(), writeSeatBackup(t), false)
+	require.ErrorIs(t, err, wire.ErrFenced)
+	require.Empty(t, readAll(t, target))
+}
