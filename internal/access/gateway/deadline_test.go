@@ -65,7 +65,7 @@ func TestPipelineOfFewLargeCommandsHasOneDeadline(t *testing.T) {
 	for _, command := range []string{
 		"SET b '" + strings.Repeat("x", initialInputSize) + "'\r\n", encodeCommands(listKeys("MGET", 200)),
 	} {
-		pipeline := strings.Repeat(command, maxFewCommandCount)
+		pipeline := "APPEND a 1\r\n" + strings.Repeat(command, maxFewCommandCount-1)
 		c := receivePipeline(t, pipeline, false)
 		require.Equal(t, time.Hour, getTotalTimeout(c, time.Hour/4))
 		require.Equal(t, pipeline, string(c.input.getRest()))
@@ -74,13 +74,23 @@ func TestPipelineOfFewLargeCommandsHasOneDeadline(t *testing.T) {
 	}
 }
 
+// Only prepareInput may grow the buffer for it, because that reserves the memory.
+func TestIncompleteFirstCommandIsNotReadAhead(t *testing.T) {
+	c := receivePipeline(t, encodeCommands([]string{"SET", "a", strings.Repeat("x", 2*largeValueSize)}), false)
+	require.Equal(t, initialInputSize, cap(c.input.buffer))
+}
+
 func TestLongPipelineHasOneDeadline(t *testing.T) {
-	c := receivePipeline(t, "APPEND a 1\r\nGET z\r\n"+strings.Repeat("PING\r\n", initialInputSize), false)
-	var violation error
-	if timeout := getTotalTimeout(c, time.Hour/4); timeout > time.Hour {
-		violation = fmt.Errorf("the deadline is %v after the arrival", timeout)
+	for _, pipeline := range []string{
+		"APPEND a 1\r\nGET z\r\n" + strings.Repeat("PING\r\n", initialInputSize),
+		"SET a " + strings.Repeat("x", initialInputSize) + "\r\nGET z\r\n",
+	} {
+		var violation error
+		if timeout := getTotalTimeout(receivePipeline(t, pipeline, false), time.Hour/4); timeout > time.Hour {
+			violation = fmt.Errorf("the deadline is %v after the arrival", timeout)
+		}
+		knownbug.ExpectFailure(t, "redis-large-pipeline-exceeds-timeout", "1h15m0s after the arrival", violation)
 	}
-	knownbug.ExpectFailure(t, "redis-large-pipeline-exceeds-timeout", "1h15m0s after the arrival", violation)
 }
 
 // The first attempt reports at its deadline that the value exceeds its limit.

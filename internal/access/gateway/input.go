@@ -190,9 +190,12 @@ func (c *connection) readSocket(idleLimit time.Time) (size int, err error) {
 }
 
 // readFewCommands adds the input that has arrived while the buffer has at most maxFewCommandCount commands. It reports
-// whether those are all.
+// whether those are all. An incomplete first command is left to prepareInput, which reserves its memory.
 func (c *connection) readFewCommands() bool {
 	in := &c.input
+	if !in.wasDrained && resp.CountCommands(in.getRest(), 2) < 2 {
+		return false
+	}
 	for resp.CountCommands(in.getRest(), maxFewCommandCount+1) <= maxFewCommandCount {
 		if in.wasDrained || c.role == 0 || cap(in.buffer) >= pipelineInputSize || c.server.budget.IsShort() {
 			return in.wasDrained
