@@ -17,7 +17,7 @@
 - **Tried.** Ignoring every entry on an exhausted disk. `TestLeaderThatIsShortOfSpaceHandsOver` failed, because a replica of a quiet group was then down needlessly.
 - **Rejected.** Erasing without the leader's size: if another program has filled the disk, that gains nothing and destroys a copy that `force-recover` could use.
 - **Result.** On real processes with 1,500, 1,500 and 200 MiB, and with 450, 450 and 200, the small follower kept its data while the group's did not fit. It was a voter
-  again 4 and 30 s after the deletes.
+  again 4 and 30 s after the deletes. The reproduction of the manifest panic passed 6 of 6 runs.
 - **Tests.** `TestFollowerWithoutFreeSpaceStoresNoMoreValues`, `TestExhaustedFollowerStoresEntriesOnlyIfItsGroupNeedsThat`,
   `TestFullFollowerErasesOnlyAnObsoleteStateForOneThatFits`, `TestErasureUnderRandomFaultsLosesNoEntry`, `TestErasedStoreStartsEmptyAfterAPowerLoss`,
   `TestStartUsesTheSpaceOfAnInterruptedSnapshot`.

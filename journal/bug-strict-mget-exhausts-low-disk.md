@@ -17,6 +17,7 @@
   3. Every operation that needs the log waits with the deletes, unless it only ends a transaction.
 - **Result.** The case above, on real processes: before, two disks reached 0 bytes within 15 s and no key could be deleted. Afterwards no disk fell below
   23 MiB, no read failed, and all keys were deleted. The disks also held 115,000 values of 1,000 bytes instead of 66,000.
+  In four runs with 16 clients that sent large `DEL`s, two of them beside eight readers, no disk fell below 21 MiB.
 - **Cost.** On a critical disk, a read that needs locks can be shed as overloaded. On a small disk, a new leader has less log for a lagging follower, which
   then needs a snapshot sooner.
 - **Tests.** `TestCheckpointedLogTakesLittleOfASmallDisk`, `TestLowDiskKeepsOneFreeLogFile` and `TestSharedLocksLeaveTheDiskReserveToDeletes`. Each fails without its part.
