@@ -19,5 +19,14 @@
 | 60, 15% | 400 ms | 5,043,000 | 4,200,000 |
 | 60, 15%, of 160 MiB each | 0 | 3,411,000 | 3,279,000 |
 
-**Remaining.** In the last row, 32 copies are still running after ten seconds, and the other routes log `handoff_limit`. Not tried: that limit
-bounds the source's exports. `TestFloodOnSixtyFullRoutesFailsNoOperation` expects this failure.
+## Large routes
+
+- **Cause.** In the last row, 32 copies were still running after ten seconds, and the other routes logged `handoff_limit`.
+- **Fix.** A route that needs no batch may move until its source has 128 handoffs, which one cut could already start.
+- **Result (simulated, 40 groups, 60 routes of 15%).** Failures fell from 3,287,000 to none; with a fixed cost of 400 ms for each handoff, from 4,200,000 to 301,000.
+  It was not run on real processes.
+- **Test.** `TestFloodOnSixtyFullRoutesFailsNoOperation`.
+- **Cost.** A flooded source can have four times as many exports and release records at once.
+
+**Remaining.** With 200 routes of 4% each, only some move at once, and the others log `handoff_limit`. Removing the limit during a rise did not
+fix that: 89 routes moved, and 3,534,000 operations failed instead of 5,745,000. `TestFloodOnHundredsOfFullRoutesFailsNoOperation` expects this failure.

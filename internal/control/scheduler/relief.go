@@ -108,7 +108,7 @@ func (p *reliefPlanner) findReliefSkipReason(route routeLoad) Reason {
 	if !p.canRelieveDuringImport(route.ID) {
 		return SkipHandoffInProgress
 	}
-	if skipReason := p.findLimit(p.source); skipReason != "" {
+	if skipReason := p.findMoveLimit(route); skipReason != "" {
 		return skipReason
 	}
 	if p.reason != ReasonOverload && p.getCooldown(route.ID) > 0 {
@@ -144,7 +144,17 @@ func (p *reliefPlanner) moveIfFitting(route routeLoad, sourceLoad, limit float64
 
 // canMoveWhole is false for a route that has just moved: if it overloads this group too, moves do not help.
 func (p *reliefPlanner) canMoveWhole(route routeLoad) bool {
-	return !p.recentReliefs[string(route.Start)].isWholeMove && p.findLimit(p.source) == ""
+	return !p.recentReliefs[string(route.Start)].isWholeMove && p.findMoveLimit(route) == ""
+}
+
+// findMoveLimit is findLimit for a move of route. Moves that gain more than all that the source serves may start as
+// many handoffs as one cut may: the flood's operations would otherwise fail until the first copies end.
+func (p *reliefPlanner) findMoveLimit(route routeLoad) Reason {
+	limit := p.findLimit(p.source)
+	if limit == SkipHandoffLimit && p.source.outgoingCount < maxTargetCount && p.outweighsThroughput(route) {
+		return ""
+	}
+	return limit
 }
 
 // isSaturated reports whether the source is, or is about to be, unable to serve its load.

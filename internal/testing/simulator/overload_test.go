@@ -79,25 +79,31 @@ func TestFloodOnManyRoutesOfOneGroupIsRelieved(t *testing.T) {
 // Each hot route has 15% of the capacity, too little to be cut. Batches that start at four would take too long.
 func TestFloodOnSixtySmallRoutesFailsNoOperation(t *testing.T) {
 	t.Parallel()
-	require.NoError(t, checkFloodOnSixtyRoutes(t, true))
+	require.NoError(t, checkFlood(t, 60, 0.15, true))
 }
 
-// The copies of the first routes keep the source at its limit of handoffs.
+// The copies outlast the run, and exceed the source's ordinary limit of handoffs.
 func TestFloodOnSixtyFullRoutesFailsNoOperation(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "many-small-hot-routes-relieved-late", string(scheduler.SkipHandoffLimit),
-		checkFloodOnSixtyRoutes(t, false))
+	require.NoError(t, checkFlood(t, 60, 0.15, false))
 }
 
-func checkFloodOnSixtyRoutes(t *testing.T, hasNoColdBytes bool) error {
+func TestFloodOnHundredsOfFullRoutesFailsNoOperation(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "many-small-hot-routes-relieved-late", string(scheduler.SkipHandoffLimit),
+		checkFlood(t, 200, 0.04, false))
+}
+
+// checkFlood raises each of the routeCount routes of one group to routeUtilization of its capacity.
+func checkFlood(t *testing.T, routeCount int, routeUtilization float64, hasNoColdBytes bool) error {
 	const groupCount = 100
 	played, err := scenario.Parse("flood.yaml", fmt.Appendf(nil, `{duration: 6s, timeout: 1s,
   datasets: [{name: seats, key: "event/{n:04}/seat/{i:04}", instances: %d, count: 1000, presplit: true}],
-  streams: [{name: sale, dataset: seats, instances: [0, 59], operations: {put: 1}, rate: [[2s, 0], [2s, 0.15]]}]}`,
-		60*groupCount), scenario.Scale{Rate: capacity})
+  streams: [{name: sale, dataset: seats, instances: [0, %d], operations: {put: 1}, rate: [[2s, 0], [2s, %g]]}]}`,
+		routeCount*groupCount, routeCount-1, routeUtilization), scenario.Scale{Rate: capacity})
 	require.NoError(t, err)
 	document := run(t, simulator.Config{
-		Scenario: played, GroupCount: groupCount, RouteCount: 60 * groupCount, HasNoColdBytes: hasNoColdBytes,
+		Scenario: played, GroupCount: groupCount, RouteCount: routeCount * groupCount, HasNoColdBytes: hasNoColdBytes,
 		GroupCapacity: capacity, Settings: scheduler.DefaultSettings(),
 	})
 	if count := countFailures(document); count > 0 {

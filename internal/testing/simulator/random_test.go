@@ -144,16 +144,39 @@ func TestBurstCausesAtMostOneSplit(t *testing.T) {
 	}
 }
 
-// requireNoReversal fails if a route returns to a former group, or if a group receives load in the burst in which
+// Each of three bursts levels the groups anew, and the later ones must cut several routes for that.
+func TestBurstsAboveTheClusterCapacityCauseFewChanges(t *testing.T) {
+	t.Parallel()
+	var violation error
+	if count := len(listChanges(runBursts(t, generateBursts(2421)))); count > 4 {
+		violation = fmt.Errorf("the bursts caused %d changes", count)
+	}
+	knownbug.ExpectFailure(t, "bursts-cause-repeated-changes", "the bursts caused", violation)
+}
+
+// findReversal returns an error if a route returns to a former group, or if a group receives load in the burst in which
 // it was relieved.
-func requireNoReversal(t *testing.T, changes []result.Decision) {
+func findReversal(changes []result.Decision) error {
 	for index, change := range changes {
 		for _, earlier := range changes[:index] {
-			if earlier.RouteID == change.RouteID || change.AtS-earlier.AtS < maxBurstSeconds {
-				require.NotContains(t, change.TargetGroups, uint32(earlier.Group), "%s\nreverses %s", change, earlier)
+			isRelated := earlier.RouteID == change.RouteID || change.AtS-earlier.AtS < maxBurstSeconds
+			if isRelated && slices.Contains(change.TargetGroups, uint32(earlier.Group)) {
+				return fmt.Errorf("%s\nreverses %s", change, earlier)
 			}
 		}
 	}
+	return nil
+}
+
+func requireNoReversal(t *testing.T, changes []result.Decision) {
+	require.NoError(t, findReversal(changes))
+}
+
+// The source reports the end of a burst later than its targets do, so it still seems overloaded.
+func TestEndOfABurstCausesNoReversal(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "bursts-cause-repeated-changes", "reverses",
+		findReversal(listChanges(runBursts(t, generateBursts(2026)))))
 }
 
 func TestBurstsMoveNoRouteBack(t *testing.T) {
