@@ -19,12 +19,8 @@ const (
 	firstValueLimit = targetValueBytes / windowLength
 	// After maxChangeCount attempts in which a key has changed, a read locks all keys, if it can.
 	maxChangeCount = 2
-	// It does so earlier if it lacks the time for lockCostFactor more attempts, about the cost of those locks, and over
-	// maxHotKeyCount keys have changed. The locks of so few usually suffice.
+	// It does so earlier if it lacks the time for lockCostFactor more attempts, about the cost of those locks.
 	lockCostFactor = 8
-	maxHotKeyCount = 8
-	// Without the time for minLockCostFactor attempts it never does so. Those locks would only overload a slow group.
-	minLockCostFactor = lockCostFactor / 2
 )
 
 var errKeysKeepChanging = fmt.Errorf("%w: others kept writing the keys", dispatch.ErrTimeout)
@@ -112,21 +108,15 @@ func (r *largeRead) readSnapshot() error {
 		} else if err != nil {
 			return err
 		}
-		changedKeyCount, err := r.checkRevisions(unlocked, instant)
-		if err != nil || changedKeyCount == 0 {
+		isUnchanged, err := r.checkRevisions(unlocked, instant)
+		if err != nil || isUnchanged {
 			return err
 		}
 		changeCount++
 		now := r.server.platform.Monotonic()
-		prefersAll = shouldLockAll(changeCount, changedKeyCount, now-startTime, r.deadline-now)
+		prefersAll = changeCount >= maxChangeCount || r.deadline-now < lockCostFactor*(now-startTime)
 	}
 	return errKeysKeepChanging
-}
-
-// shouldLockAll decides after changeCount attempts with changes. The last took attemptTime and found changedKeyCount.
-func shouldLockAll(changeCount, changedKeyCount int, attemptTime, remainingTime time.Duration) bool {
-	isUrgent := changedKeyCount > maxHotKeyCount && remainingTime < lockCostFactor*attemptTime
-	return (changeCount >= maxChangeCount || isUrgent) && remainingTime >= minLockCostFactor*attemptTime
 }
 
 // selectLockedRecords selects all records if prefersAll is set and they can be locked, or else those that need a lock.
@@ -152,18 +142,19 @@ func (r *largeRead) refetchRecords(records []*readRecord) error {
 	return r.fetchRecords(records, false)
 }
 
-// checkRevisions marks and counts the records that have changed, or had expired at instant.
-func (r *largeRead) checkRevisions(records []*readRecord, instant int64) (changedCount int, err error) {
+// checkRevisions reports whether records are unchanged, and had not expired at instant. It marks the others.
+func (r *largeRead) checkRevisions(records []*readRecord, instant int64) (isUnchanged bool, err error) {
+	isUnchanged = true
 	err = runWindows(&r.largeCommand, records, newMetadataGet, func(record *readRecord, result *wire.Result) error {
 		absence := wire.DecodeAbsence(result)
 		mayHaveExisted := record.absence.Sequence != 0 && !absence.Continues(record.absence)
 		if result.Revision != record.result.Revision || mayHaveExisted || record.hasExpired(instant) {
 			record.hasChanged = true
-			changedCount++
+			isUnchanged = false
 		}
 		return nil
 	})
-	return changedCount, err
+	return isUnchanged, err
 }
 
 func newMetadataGet(record *readRecord) wire.Operation {

@@ -14,6 +14,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
 )
@@ -111,6 +112,7 @@ func TestLargeRead(t *testing.T) {
 		"writes among too many":               testWritesAmongTooManyKeys,
 		"no instant":                          testReadWithoutInstantFails,
 		"too many changes at once":            testChangedKeysAreReadAgain,
+		"a slow group":                        testSlowGroupGetsNoNeedlessLocks,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, server) })
 	}
@@ -328,21 +330,26 @@ func testMoreKeysThanLocks(t *testing.T, server *Server) {
 	requireLargeReply(t, expected, c.runCommand(append([]string{"MGET"}, keys...)...))
 }
 
-// The locks of all keys cost several times as much as the read, so they would overload a group that is slow already.
-func TestSlowLargeReadLocksAllKeysOnlyIfThatHelps(t *testing.T) {
-	const attemptTime = 200 * time.Millisecond
-	for name, test := range map[string]struct {
-		changeCount, changedKeyCount int
-		remainingTime                time.Duration
-		expected                     bool
-	}{
-		"a few hot keys":            {1, 3, 6 * attemptTime, false},
-		"many changes":              {1, 100, 6 * attemptTime, true},
-		"time for another attempt":  {1, 100, 20 * attemptTime, false},
-		"repeated changes":          {2, 1, 20 * attemptTime, true},
-		"too little time for locks": {2, 100, 3 * attemptTime, false},
-	} {
-		actual := shouldLockAll(test.changeCount, test.changedKeyCount, attemptTime, test.remainingTime)
-		require.Equal(t, test.expected, actual, name)
-	}
+// One key changes, and the check takes over an eighth of the remaining time, as it does on an overloaded group.
+func testSlowGroupGetsNoNeedlessLocks(t *testing.T, server *Server) {
+	const checkTime = 2 * time.Second
+	writer := dial(t, server.Address())
+	keys := listKeys("slow/", 4)
+	operationCount := 0
+	var violation error
+	var read *largeRead
+	read = newSerialRead(server, keys, func(operation *wire.Operation) {
+		if operation.Opcode == wire.OpPrepare && string(operation.Key) != keys[0] {
+			violation = fmt.Errorf("the read locked the unchanged key %q", operation.Key)
+		} else if operation.Opcode == wire.OpGet {
+			operationCount++
+			if operationCount == len(keys)+1 {
+				writer.requireReplies("SET "+keys[0]+" 1", ok)
+				time.Sleep(checkTime)
+				read.deadline = server.platform.Monotonic() + (lockCostFactor-1)*checkTime
+			}
+		}
+	})
+	require.Equal(t, []string{"1", "-", "-", "-"}, readValues(t, read))
+	knownbug.ExpectFailure(t, "large-reads-overload-slow-group", "locked the unchanged key", violation)
 }
