@@ -107,6 +107,8 @@ type Coordinator struct {
 	pendingBytes  atomic.Int64
 	isClosed      atomic.Bool
 	contendedKeys contendedKeys
+	// stalledRepeatCount counts the transactions that a [delayedLookup] has answered, and whose attempts have not ended.
+	stalledRepeatCount atomic.Int64
 
 	mutex sync.Mutex
 	// lockHolderCount counts the attempts that may hold locks or a commit record, and waitingCount the

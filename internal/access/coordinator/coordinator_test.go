@@ -289,6 +289,31 @@ func TestARepeatIsAnsweredWhileItsPrepareIsSlow(t *testing.T) {
 	}
 }
 
+// A gateway runs the transactions of a pipeline that share a key one at a time, so their delays would add up.
+func TestOnlyTheFirstRepeatOfAnOutageDelaysItsLookup(t *testing.T) {
+	s := newScript(t)
+	var prepares []*request
+	for _, delay := range []time.Duration{time.Second, time.Millisecond, time.Millisecond} {
+		s.callbackCount = 0
+		s.start(newIdempotentPuts("a b"))
+		s.world.RunFor(delay)
+		requests := s.expect("prepare b: b", "commit a")
+		prepares = append(prepares, requests[0])
+		answerAsRepeat(requests[1])
+		s.requireValues("first call")
+	}
+	for _, prepare := range prepares {
+		prepare.fail(dispatch.ErrTimeout, false)
+	}
+
+	s.callbackCount = 0
+	s.start(newIdempotentPuts("a b"))
+	s.world.RunFor(100 * time.Millisecond)
+	s.accept("prepare b: b")
+	answerAsRepeat(s.expect("commit a: a")[0])
+	s.accept("discard b")
+}
+
 func TestALookupIsIgnoredOnceTheCommitIsSent(t *testing.T) {
 	s := newScript(t)
 	s.start(newIdempotentPuts("a b"))

@@ -40,14 +40,20 @@ func (t *twoPhaseCommit) scheduleLookup() {
 	t.callback = func(token uint64, outcome *Outcome, err error) {
 		if lookup.cancelReport() {
 			callback(token, outcome, err)
+		} else {
+			t.coordinator.stalledRepeatCount.Add(-1)
 		}
 	}
 	delay := min(timing.ResolveDelay, (t.deadline-t.coordinator.config.Platform.Monotonic())/2)
+	if t.coordinator.stalledRepeatCount.Load() > 0 { // The delays of consecutive repeats would add up.
+		delay = 0
+	}
 	lookup.timer = t.coordinator.executor.After(delay, func() {
 		t.lookUpRecord(func(recorded *wire.Result) {
 			if recorded == nil || !lookup.state.CompareAndSwap(lookupPending, lookupReported) {
 				return
 			}
+			t.coordinator.stalledRepeatCount.Add(1)
 			reporter := call{results: make([]wire.Result, len(t.results))}
 			reporter.callState = callState{coordinator: t.coordinator, callback: callback, token: t.token}
 			reporter.reportResult(recorded, nil)

@@ -58,6 +58,7 @@ func newScript(t *testing.T) *script {
 		require.Empty(t, s.requests, "operations that the test did not expect")
 		require.Zero(t, s.coordinator.GetPendingBytes())
 		require.Zero(t, s.coordinator.lockHolderCount+s.coordinator.waitingCount)
+		require.Zero(t, s.coordinator.stalledRepeatCount.Load())
 		require.LessOrEqual(t, s.callbackCount, 1)
 	})
 	return s

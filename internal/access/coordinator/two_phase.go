@@ -98,6 +98,7 @@ func (t *twoPhaseCommit) handleVotes() {
 		t.lookup.cancelReport()
 	}
 	if t.lookup != nil && t.lookup.state.Load() == lookupReported {
+		t.coordinator.stalledRepeatCount.Add(-1)
 		t.endAttempt(0)
 		t.releaseMemory()
 		return
