@@ -28,6 +28,12 @@ var (
 // NoLeaderMessage is part of an ErrTimeout if the engine reached no leader. The clients of a gateway match it.
 const NoLeaderMessage = "the key's group has no reachable leader"
 
+// FinalRefusalMessage is part of an ErrSessionExpired if no attempt with the operation's sequence has applied or will,
+// whichever path it took. The clients of a gateway match it.
+const FinalRefusalMessage = "every attempt is refused"
+
+var errFinalRefusal = fmt.Errorf("%w: %s", ErrSessionExpired, FinalRefusalMessage)
+
 // Error is the failure of an operation.
 type Error struct {
 	Cause error

@@ -100,7 +100,7 @@ func (p *peer) handleResponse(response *wire.Response, summary *frameSummary) er
 				summary.hasLostLeadership = true
 				summary.leaderHint = response.Leader
 			}
-			p.handleRefusal(c, result.Status, response.RetryAfter)
+			p.handleRefusal(c, result, response.RetryAfter)
 		}
 	}
 	return nil
@@ -145,8 +145,9 @@ func (e *Engine) handleOutcome(c *call, result *wire.Result) {
 }
 
 // handleRefusal processes the answer of p that one attempt of c did not and will not apply.
-func (p *peer) handleRefusal(c *call, status wire.Status, retryAfter time.Duration) {
+func (p *peer) handleRefusal(c *call, refusal *wire.Result, retryAfter time.Duration) {
 	e := p.engine
+	status := refusal.Status
 	c.openAttempts--
 	if c.peer != p {
 		if c.peer == nil && c.openAttempts == 0 {
@@ -154,7 +155,7 @@ func (p *peer) handleRefusal(c *call, status wire.Status, retryAfter time.Durati
 		}
 		return
 	}
-	if cause := e.applyFinalRefusal(c, status); cause != nil {
+	if cause := e.applyFinalRefusal(c, refusal); cause != nil {
 		e.failCall(c, cause)
 		return
 	}
@@ -177,21 +178,24 @@ func (p *peer) handleRefusal(c *call, status wire.Status, retryAfter time.Durati
 	e.requeueCall(c)
 }
 
-// applyFinalRefusal returns the error with which status ends c, or nil if c gets another attempt. It also
+// applyFinalRefusal returns the error with which refusal ends c, or nil if c gets another attempt. It also
 // ends a session that the group does not accept.
-func (e *Engine) applyFinalRefusal(c *call, status wire.Status) error {
-	switch {
+func (e *Engine) applyFinalRefusal(c *call, refusal *wire.Result) error {
+	switch status := refusal.Status; {
 	case status == wire.StatusDiskFull:
 		return ErrDiskFull
 	case status == wire.StatusPermissionDenied:
 		return ErrPermissionDenied
 	case status != wire.StatusSessionExpired:
 		return nil
+	case c.isForwarded() && refusal.Found:
+		return errFinalRefusal
 	case c.isForwarded():
 		return ErrSessionExpired
 	}
 	c.session.rotationTime = e.now
-	if c.openAttempts > 0 && c.hasWrite() {
+	canRenew := refusal.Found && e.now-c.submitTime < timing.MaxRenewalAge
+	if c.openAttempts > 0 && c.hasWrite() && !canRenew {
 		return ErrResultExpired
 	}
 	c.openAttempts = 0

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -318,6 +319,9 @@ func (c *Client) handleFailure(pending *call, cause error, now time.Duration) {
 		return
 	}
 	pending.session.rotationTime = min(pending.session.rotationTime, now)
+	if strings.Contains(cause.Error(), dispatch.FinalRefusalMessage) && now-pending.submitTime < timing.MaxRenewalAge {
+		pending.mayHaveApplied = false
+	}
 	if pending.mayHaveApplied {
 		c.failCall(pending, dispatch.ErrResultExpired)
 		return
@@ -419,6 +423,7 @@ func (r directReceiver) HandleOutcome(_ wire.SessionID, sequence uint64, result 
 			c.finishCall(pending, result)
 		default:
 			c.handleFailure(pending, getCause(err), now)
+			c.sender.scheduleFlush(now)
 		}
 	})
 }

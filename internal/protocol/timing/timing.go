@@ -51,6 +51,9 @@ const (
 	MaxBirthLead = time.Minute
 	// SessionRetention is how long after its birth a group accepts a session.
 	SessionRetention = 5 * SessionLifetime
+	// MaxRenewalAge is how long after its submission a write with an unanswered attempt may move to a new session.
+	// An idempotency record that existed at the submission, within its retention, lives for twice as long.
+	MaxRenewalAge = 15 * time.Second
 )
 
 // ResolveDelay is the age from which a leader treats an intent or a commit record as abandoned by its coordinator.

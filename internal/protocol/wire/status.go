@@ -31,7 +31,8 @@ const (
 	// StatusOverloaded: the route's load was shed; hold it back for Response.RetryAfter.
 	StatusOverloaded
 	// StatusSessionExpired: the session's birth is outside the accepted interval. A new session
-	// can use Response.Time.
+	// can use Response.Time. With Result.Found, the session has recorded the refusal, so no attempt with that
+	// sequence has applied or will.
 	StatusSessionExpired
 	// StatusDiskFull: the group refuses writes until it has disk space.
 	StatusDiskFull

@@ -217,12 +217,14 @@ func (a *applier) applyOnce(clientSession *dedup.Session) (err error) {
 		!clientSession.IsAnswered(operation.Sequence) && a.store.state.ownership.Find(operation.Key).LacksResults:
 		a.appendStatus(wire.StatusRetry) // The result or the session is on its way from the source of a handoff.
 		return nil
-	case !isDuplicate && (a.needsNewerSession || clientSession.IsForgotten(operation.Key)):
+	case !isDuplicate && clientSession.IsForgotten(operation.Key):
 		a.appendStatus(wire.StatusSessionExpired)
 		return nil
 	case isDuplicate || operation.Opcode == wire.OpScan || operation.Opcode == wire.OpMultiGet: // Never in the log.
 		a.appendStatus(wire.StatusUnknown)
 		return nil
+	case a.needsNewerSession:
+		a.appendResult(&wire.Result{Sequence: operation.Sequence, Status: wire.StatusSessionExpired, Found: true})
 	case operation.Fence.Job != 0 && !a.store.state.fences.Admit(operation.Fence):
 		epoch := a.store.state.fences.GetEpoch(operation.Fence.Job)
 		a.appendResult(&wire.Result{Sequence: operation.Sequence, Status: wire.StatusFenced, Revision: epoch})

@@ -44,6 +44,25 @@ func TestDelayedRepeatDoesNotApplyAfterItsRecordExpires(t *testing.T) {
 	}
 }
 
+// The client of a final refusal sends the write again in a new session, so no attempt in the old one may apply.
+func TestFinalRefusalHoldsForAnEarlierAttemptWithALowerAge(t *testing.T) {
+	r := newReplicaWithRetention(t, 1, 10*time.Second)
+	r.write(newIdempotentIncrement(1, "first order", 0))
+	r.advanceTime(3 * time.Second)
+	session := wire.SessionID{Birth: r.now, Random: 77}
+	r.advanceTime(47 * time.Second)
+	for _, age := range []time.Duration{5 * time.Second, time.Millisecond} {
+		attempt := newIdempotentIncrement(1, "second order", age)
+		attempt.Sequence = 1
+		result := decodeResults(t, r.commit(encodeFetchedEntry(session, 0, attempt)).Results)[0]
+		require.Equal(t, wire.StatusSessionExpired, result.Status)
+		require.True(t, result.Found)
+		r.writeCheckpoint()
+		r.crash(0)
+	}
+	require.Equal(t, "1", r.getValue("stock"))
+}
+
 func TestSessionsWithFutureBirthsDoNotRaiseTheFloorAboveCurrentOnes(t *testing.T) {
 	r := newReplicaWithRetention(t, 1, time.Hour)
 	var builder EntryBuilder
