@@ -82,12 +82,19 @@ func (l *leader) hasUnlistedReplica(name string) bool {
 	return l.view.IsReplicaSkipped(l.nodes[name].heartbeat.GetReplicaId())
 }
 
+// getUnlistedGroup returns [pb.NodeRecord.UnlistedGroup]. It is 0 below cluster version 3, which skips no replica ID.
+func (l *leader) getUnlistedGroup(request *pb.RegisterNodeRequest) uint32 {
+	if l.view.IsReplicaSkipped(request.ReplicaId) && l.view.GetGroup(keyspace.GroupID(request.Group)) == nil {
+		return request.Group
+	}
+	return 0
+}
+
 // findUnlistedGroups returns the registered addresses of each group that a forced recovery has lost.
 func (l *leader) findUnlistedGroups() map[keyspace.GroupID][]string {
 	addresses := map[keyspace.GroupID][]string{}
 	for _, node := range l.view.ListNodes() {
-		id := keyspace.GroupID(l.nodes[node.Name].heartbeat.GetGroup())
-		if l.hasUnlistedReplica(node.Name) && l.view.GetGroup(id) == nil {
+		if id := keyspace.GroupID(node.UnlistedGroup); id != 0 {
 			addresses[id] = append(addresses[id], node.Address)
 		}
 	}
@@ -147,9 +154,12 @@ func (l *leader) listAllRoutes(id keyspace.GroupID) *pb.AllRoutes {
 	for route := range l.view.GroupHandoffs(id) {
 		if route.SourceGroup == id {
 			progress := l.getProgress(route.Route)
+			phase := progress.phase
+			if route.IsSuperseded {
+				phase = max(phase, pb.HandoffReport_ACQUIRED)
+			}
 			all.Progress = append(all.Progress, &pb.HandoffReport{
-				Generation: uint64(route.Generation), Span: pb.NewSpan(route.Span), Phase: progress.phase,
-				IsAborted: progress.isAborted,
+				Generation: uint64(route.Generation), Span: pb.NewSpan(route.Span), Phase: phase, IsAborted: progress.isAborted,
 			})
 		}
 	}

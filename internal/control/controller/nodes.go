@@ -89,6 +89,7 @@ func (l *leader) registerNode(request *pb.RegisterNodeRequest, reply func(*pb.No
 		reply(l.newAssignment(request))
 	}
 	request.Node.DownSinceMs = l.view.GetNode(request.Node.Name).GetDownSinceMs() // updateLiveness clears it.
+	request.Node.UnlistedGroup = l.getUnlistedGroup(request)
 	switch member, record := l.view.FindReplica(request.Node.Name); {
 	case !proto.Equal(l.view.GetNode(request.Node.Name), request.Node):
 		command := &pb.CatalogCommand{Action: &pb.CatalogCommand_RegisterNode{RegisterNode: request.Node}}

@@ -35,6 +35,11 @@ func (s *Service) proposeAsSource(
 		done(nil, rpc.NewNotLeaderError(leader))
 		return
 	}
+	mayBeCancelled := replica.NeedsConfirmation() || replica.Ownership().Find(route.Start).MayBeReleased
+	if command.GetRelease() != nil && mayBeCancelled && s.isNewRelease(route) {
+		done(nil, rpc.Errorf(rpc.CodeConflict, "a forced recovery of the source may have lost the Cancel of %s", route))
+		return
+	}
 	replica.Propose(command, func(releaseRecord []byte, err error) {
 		if err != nil {
 			err = rpc.Errorf(rpc.CodeUnavailable, "commit a step of %s: %v", route, err)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/process/identity"
@@ -212,6 +213,12 @@ func (r *replica) Ownership() *ownership.State { return r.store.Ownership() }
 func (r *replica) GetLeader() (isLeader bool, address string) {
 	leadership := r.leadership.Load()
 	return leadership.IsLeader, leadership.LeaderAddress
+}
+
+// NeedsConfirmation implements [handoff.Replica].
+func (r *replica) NeedsConfirmation() bool {
+	return r.store.Ownership().NeedsConfirmation(r.leadership.Load().Term) &&
+		r.store.Settings().ClusterVersion >= version.Cluster3
 }
 
 // IsOverloaded implements [handoff.Replica].

@@ -8,6 +8,7 @@ import (
 
 // A forced recovery may have lost the Release of any span. So the group serves no key, and reports no Cancel, until
 // another log confirms that it has released nothing: the catalog's, or for a span that moves, the target's.
+// It may also have lost a Cancel, so until then no request of a target makes it release a span.
 
 // NeedsConfirmation reports whether the group, which is in term, has had a forced recovery since it last agreed with
 // the catalog.

@@ -93,7 +93,10 @@ func (m *model) runRestoringRound(forced keyspace.GroupID, knowsProgress bool) {
 	defer m.requireExclusiveService(forced)
 	directive := m.newDirective(forced)
 	if !knowsProgress {
-		directive.AllRoutes.Progress = nil
+		for _, progress := range directive.AllRoutes.Progress {
+			progress.Phase = pb.HandoffReport_PHASE_UNSPECIFIED
+			progress.IsAborted = false
+		}
 		m.deliverNew(m.sendCancel)
 	}
 	prepares, mustWait := m.states[forced].PlanLostHandoffs(directive)
@@ -193,7 +196,13 @@ func TestForcedRecoveryLosesNothingThatAnotherGroupStores(t *testing.T) {
 		m.logState(forced)
 		defer m.logState(forced)
 		m.forced = forced
+		lateRequests := slices.DeleteFunc(slices.Clone(m.releaseRequests), func(route keyspace.Route) bool {
+			return route.SourceGroup != forced
+		})
 		for round := -rapid.IntRange(0, 5).Draw(t, "rounds without progress"); round < 20; round++ {
+			if len(lateRequests) > 0 && rapid.Bool().Draw(t, "delivers a late request") {
+				m.deliverNew(func() { m.release(rapid.SampledFrom(lateRequests).Draw(t, "late request")) })
+			}
 			m.runRestoringRound(forced, round >= 0)
 			if len(m.messages) > 0 {
 				m.messages[rapid.IntRange(0, len(m.messages)-1).Draw(t, "message")]()

@@ -39,6 +39,8 @@ type model struct {
 	// hasLostEntries suspends the checks of each command after a forced recovery.
 	hasLostEntries bool
 	forced         keyspace.GroupID
+	// releaseRequests holds every handoff whose target has requested its Release.
+	releaseRequests []keyspace.Route
 }
 
 func newModel(t *rapid.T) *model {
@@ -242,6 +244,12 @@ func (m *model) sendTargetSteps(group keyspace.GroupID, exportSpan keyspace.Span
 }
 
 func (m *model) release(route keyspace.Route) {
+	m.releaseRequests = append(m.releaseRequests, route)
+	source := m.states[route.SourceGroup]
+	mayBeCancelled := m.needsConfirmation(route.SourceGroup) || source.Find(route.Start).MayBeReleased
+	if mayBeCancelled && !source.IsReleased(route) && !source.HasRefused(route) {
+		return
+	}
 	encoded := pb.NewRoute(route)
 	effect := m.apply(route.SourceGroup, &pb.OwnershipCommand{
 		Step: &pb.OwnershipCommand_Release{Release: &pb.ReleaseRequest{Route: encoded}},

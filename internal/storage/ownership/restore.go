@@ -16,15 +16,21 @@ func (s *State) PlanRestore(directive *pb.GroupDirective) (commands []*pb.Owners
 	all := directive.GetAllRoutes()
 	version := keyspace.Generation(all.GetVersion())
 	// A group that is ahead of the catalog has either a late directive or a catalog that has lost versions itself.
-	if all == nil || uint64(s.routeVersion) < directive.GetRouteVersion() || s.routeVersion > version {
+	if all == nil || s.routeVersion > version {
 		return nil, false
 	}
 	handoffs := pb.DecodeRoutes(directive.GetHandoffs().GetRoutes())
-	commands = s.planLostRoutes(all, handoffs)
+	hasAllRoutes := uint64(s.routeVersion) >= directive.GetRouteVersion()
+	if hasAllRoutes {
+		commands = s.planLostRoutes(all, handoffs)
+	} else if resumptions, mustWait := s.PlanLostHandoffs(directive); !mustWait || len(resumptions) > 0 {
+		return nil, false
+	}
+	// These do not wait with the routes for an Acquire, because its source may wait for this group in the same way.
 	for _, progress := range all.GetProgress() {
 		commands = append(commands, s.planLostSourceSteps(progress, handoffs)...)
 	}
-	return commands, len(commands) == 0 && len(handoffs) == 0
+	return commands, hasAllRoutes && len(commands) == 0 && len(handoffs) == 0
 }
 
 // planLostRoutes returns the commands after which the group stores exactly the spans that the catalog gives it.
@@ -133,27 +139,37 @@ func (s *State) lacksHandoff(handoff keyspace.Route) (isLacking bool) {
 	return isLacking
 }
 
-// planLostSourceSteps repeats the steps of the source that the target's progress proves.
-func (s *State) planLostSourceSteps(progress *pb.HandoffReport, handoffs []keyspace.Route) []*pb.OwnershipCommand {
-	index := slices.IndexFunc(handoffs, func(handoff keyspace.Route) bool {
+// findHandoff returns the index of the handoff that progress describes, or -1.
+func findHandoff(handoffs []keyspace.Route, progress *pb.HandoffReport) int {
+	return slices.IndexFunc(handoffs, func(handoff keyspace.Route) bool {
 		return uint64(handoff.Generation) == progress.GetGeneration() && handoff.Equal(progress.GetSpan().Decode())
 	})
+}
+
+// planLostSourceSteps repeats the steps of the source that progress proves, or else makes the target decide.
+func (s *State) planLostSourceSteps(progress *pb.HandoffReport, handoffs []keyspace.Route) []*pb.OwnershipCommand {
+	index := findHandoff(handoffs, progress)
 	if index < 0 {
 		return nil
 	}
-	route := pb.NewRoute(handoffs[index])
+	handoff := handoffs[index]
+	route := pb.NewRoute(handoff)
 	isImported := progress.GetPhase() == pb.HandoffReport_IMPORTED
 	isAcquired := isImported || progress.GetPhase() == pb.HandoffReport_ACQUIRED
+	isReleased := progress.GetPhase() == pb.HandoffReport_RELEASED && !progress.GetIsAborted()
 	switch {
-	case s.awaitsTarget(handoffs[index]) && (isAcquired || progress.GetIsAborted()):
-		command := s.newRestore(handoffs[index])
+	case s.awaitsTarget(handoff) && (isAcquired || progress.GetIsAborted()):
+		command := s.newRestore(handoff)
 		command.GetRestore().IsAcquired = isAcquired
 		command.GetRestore().IsAborted = !isAcquired
 		return []*pb.OwnershipCommand{command}
-	case s.isUndecided(handoffs[index]) && isAcquired:
+	case s.isUndecided(handoff) && (isAcquired || isReleased):
 		return []*pb.OwnershipCommand{{Step: &pb.OwnershipCommand_Release{Release: &pb.ReleaseRequest{Route: route}}}}
-	case s.IsReleased(handoffs[index]) && isImported:
+	case s.IsReleased(handoff) && isImported:
 		return []*pb.OwnershipCommand{{Step: &pb.OwnershipCommand_Delete{Delete: route}}}
+	case s.awaitsTarget(handoff) && s.isUndecided(handoff) && progress.GetPhase() != pb.HandoffReport_DELETED:
+		// A target that is still prepared then aborts.
+		return []*pb.OwnershipCommand{{Step: &pb.OwnershipCommand_Cancel{Cancel: route}}}
 	}
 	return nil
 }

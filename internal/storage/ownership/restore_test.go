@@ -57,3 +57,26 @@ func TestLateRestoreHasNoEffect(t *testing.T) {
 	require.True(t, released.IsReleased(moving))
 	require.Same(t, released, applyAll(released, append(additions, deletions...)...))
 }
+
+// Group 2 may be in the same state, and then neither gets its Acquire unless the other repeats its Release.
+func TestLostReleaseIsRepeatedWhileTheRoutesWaitForAnAcquire(t *testing.T) {
+	routes := cutRoutes(2, "m")
+	state := applyAll(ownership.New(1), newUpdate(2, routes[0]))
+	outgoing := keyspace.Route{Span: routes[0].Span, ID: 30, Generation: 3, Group: 2, SourceGroup: 1}
+	incoming := keyspace.Route{Span: routes[1].Span, ID: 31, Generation: 3, Group: 1, SourceGroup: 2}
+	superseding := keyspace.Route{Span: incoming.Span, ID: 40, Generation: 4, Group: 1}
+	directive := newAllRoutesDirective(4, superseding)
+	directive.Routes = &pb.RouteSet{Routes: directive.AllRoutes.Routes}
+	directive.Handoffs = &pb.RouteSet{Routes: pb.NewRoutes([]keyspace.Route{outgoing, incoming})}
+	directive.AllRoutes.Progress = []*pb.HandoffReport{
+		{Generation: 3, Span: pb.NewSpan(outgoing.Span), Phase: pb.HandoffReport_ACQUIRED},
+	}
+	commands, _ := state.PlanRestore(directive)
+	require.Empty(t, commands, "the lost Prepare comes first")
+	resumptions, mustWait := state.PlanLostHandoffs(directive)
+	require.True(t, mustWait)
+	state = applyAll(state, resumptions...)
+	commands, isComplete := state.PlanRestore(directive)
+	require.False(t, isComplete)
+	require.True(t, applyAll(state, commands...).IsReleased(outgoing))
+}

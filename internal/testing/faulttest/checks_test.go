@@ -25,6 +25,8 @@ type handoffID struct {
 type handoffRecord struct {
 	route  keyspace.Route
 	phases map[pb.HandoffReport_Phase]bool
+	// awaitedTarget is set if the source had a forced recovery that left the handoff without a Release.
+	awaitedTarget bool
 }
 
 // observer follows the applied ownership state of every replica, and requires that the steps of
@@ -93,6 +95,7 @@ func (o *observer) observeSpanState(m *machine, state *ownership.State, spanStat
 		o.handoffs[id] = record
 		o.latest = record
 	}
+	record.awaitedTarget = record.awaitedTarget || spanState.MayBeReleased
 	o.recordPhase(m, record, state.GetProgress(record.route))
 }
 
@@ -103,6 +106,10 @@ func (o *observer) recordPhase(m *machine, record *handoffRecord, phase pb.Hando
 	c := o.cluster
 	c.trace("%s: %s is %s", m.name, record.route, phase)
 	record.phases[phase] = true
+	// A forced recovery can lose a Release on which the target has not acted. A later Acquire or Release fails below.
+	if phase == pb.HandoffReport_CANCELLED && record.awaitedTarget && !record.phases[pb.HandoffReport_ACQUIRED] {
+		delete(record.phases, pb.HandoffReport_RELEASED)
+	}
 	if phase == pb.HandoffReport_ACQUIRED {
 		o.acquired = append(o.acquired, record)
 	}

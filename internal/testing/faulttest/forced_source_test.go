@@ -121,3 +121,25 @@ func TestForcedGroupServesAlthoughItIsAheadOfAForcedCatalog(t *testing.T) {
 	c.loseLogEntries(sourceGroup, func() {})
 	client.requireValue("a", "unmoved")
 }
+
+func TestForcedSourceReleasesNoMoveThatTheCatalogHasCancelled(t *testing.T) {
+	c, client := startWithValue(t, "free")
+	c.loseLogEntries(sourceGroup, func() {
+		c.world.Intercept = func(frame simworld.Frame) simworld.Fate {
+			return simworld.Fate{Drop: matchCall(api.ReleaseSpan.Name)(c, frame)}
+		}
+		c.operator.commitChange(newSplit(newCut(movedKey, targetGroup)))
+		c.waitForPhase(pb.HandoffReport_PREPARED)
+		forEach(c.groups[targetGroup], (*machine).kill)
+		c.runFor(2 * planning.StallTimeout)
+		c.operator.requireOwner(movedKey, sourceGroup)
+		forEach(c.groups[keyspace.CatalogGroup], (*machine).kill)
+		c.world.Intercept = nil
+	})
+	forEach(c.groups[targetGroup], (*machine).start)
+	c.runFor(15 * time.Second)
+	require.False(t, c.findLeader(targetGroup).getOwnership().Find([]byte(movedKey)).IsAcquired())
+	c.endFaults()
+	c.waitUntilSettled()
+	client.requireValue(movedKey, "free")
+}

@@ -1673,7 +1673,9 @@ type NodeRecord struct {
 	// The process is a catalog node, not a storage node.
 	Catalog bool `protobuf:"varint,5,opt,name=catalog,proto3" json:"catalog,omitempty"`
 	// Set by the catalog while the node is silent, so that a new leader knows for how long.
-	DownSinceMs   int64 `protobuf:"varint,6,opt,name=down_since_ms,json=downSinceMs,proto3" json:"down_since_ms,omitempty"`
+	DownSinceMs int64 `protobuf:"varint,6,opt,name=down_since_ms,json=downSinceMs,proto3" json:"down_since_ms,omitempty"`
+	// Set by the catalog while the node has a replica of this group, whose creation a forced recovery has lost.
+	UnlistedGroup uint32 `protobuf:"varint,7,opt,name=unlisted_group,json=unlistedGroup,proto3" json:"unlisted_group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1746,6 +1748,13 @@ func (x *NodeRecord) GetCatalog() bool {
 func (x *NodeRecord) GetDownSinceMs() int64 {
 	if x != nil {
 		return x.DownSinceMs
+	}
+	return 0
+}
+
+func (x *NodeRecord) GetUnlistedGroup() uint32 {
+	if x != nil {
+		return x.UnlistedGroup
 	}
 	return 0
 }
@@ -2897,7 +2906,7 @@ const file_catalog_proto_rawDesc = "" +
 	"group_term\x18\x02 \x01(\x04R\tgroupTerm\x12%\n" +
 	"\x0escheduler_term\x18\x03 \x01(\x04R\rschedulerTerm\x12)\n" +
 	"\x10route_generation\x18\x04 \x01(\x04R\x0frouteGeneration\x12'\n" +
-	"\x0fwindow_sequence\x18\x05 \x01(\x04R\x0ewindowSequence\"\xa0\x01\n" +
+	"\x0fwindow_sequence\x18\x05 \x01(\x04R\x0ewindowSequence\"\xc7\x01\n" +
 	"\n" +
 	"NodeRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -2905,7 +2914,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\x04host\x18\x03 \x01(\tR\x04host\x12\x12\n" +
 	"\x04zone\x18\x04 \x01(\tR\x04zone\x12\x18\n" +
 	"\acatalog\x18\x05 \x01(\bR\acatalog\x12\"\n" +
-	"\rdown_since_ms\x18\x06 \x01(\x03R\vdownSinceMs\"\xda\x02\n" +
+	"\rdown_since_ms\x18\x06 \x01(\x03R\vdownSinceMs\x12%\n" +
+	"\x0eunlisted_group\x18\a \x01(\rR\runlistedGroup\"\xda\x02\n" +
 	"\vGroupRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x124\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1e.hollowbrook.GroupRecord.StateR\x05state\x12-\n" +
