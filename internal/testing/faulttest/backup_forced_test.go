@@ -127,3 +127,30 @@ func TestBackupFailsIfALostMoveHasContinuedToANewGroupThatIsDown(t *testing.T) {
 	})
 	require.ErrorContains(t, c.runBackup().err, "no route contains the keys")
 }
+
+func TestBackupNeedsAnUnlistedGroupAfterTheCatalogRestarts(t *testing.T) {
+	c, writer := startWithValue(t, "free")
+	c.loseCatalogAndGroupEntries(sourceGroup, func() { c.moveToNewGroup(writer) })
+	forEach(c.groups[keyspace.CatalogGroup], (*machine).start)
+	c.runFor(15 * time.Second)
+	forEach(c.groups[unlistedGroup], (*machine).kill)
+	forEach(c.groups[keyspace.CatalogGroup], (*machine).kill)
+	forEach(c.groups[keyspace.CatalogGroup], (*machine).start)
+	c.runFor(5 * time.Second)
+	b := c.runBackup()
+	require.ErrorContains(t, b.err, "group 3 has no pin", "the backup has %v", b.values)
+}
+
+func TestBackupNeedsTheTargetOfAForcedSource(t *testing.T) {
+	c, _ := startWithValue(t, "free")
+	c.loseRelease(func() {
+		forEach(c.groups[targetGroup], (*machine).kill)
+		forEach(c.groups[keyspace.CatalogGroup], (*machine).kill) // The next leader has no report of the target.
+		forEach(c.groups[keyspace.CatalogGroup], (*machine).start)
+	})
+	c.runFor(15 * time.Second)
+	b := c.runBackup()
+	require.ErrorContains(t, b.err, "group 2", "the backup has %v", b.values)
+	c.endFaults()
+	require.Equal(t, "sold", c.waitForBackup(c.startBackup(nil)).values[movedKey])
+}

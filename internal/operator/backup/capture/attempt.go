@@ -157,20 +157,23 @@ func (a *attempt) readRetention() {
 	})
 }
 
-// checkOmittedGroups requires a pin of every group in status if both the catalog and a pinned group have had a forced
-// recovery. Both can have lost the same move, so that only the target's pin shows that the source's copy is stale.
+// checkOmittedGroups requires a pin of every group that may store keys if a pinned group has had a forced recovery.
+// That group can have lost a Release, so that only the target's pin shows that its copy is stale. If the catalog has
+// had a forced recovery too, it can have lost the same move, and any group may store keys.
 func (a *attempt) checkOmittedGroups(status documents.Status) error {
 	isForced := func(g *group) bool { return g.last.GetTerm() >= wire.ForcedTermGap }
-	if status.Catalog.Term < wire.ForcedTermGap || !slices.ContainsFunc(a.groups, isForced) {
+	if !slices.ContainsFunc(a.groups, isForced) {
 		return nil
 	}
 	ids := slices.Sorted(maps.Keys(status.UnlistedGroups))
 	for _, described := range status.Groups {
-		ids = append(ids, described.ID)
+		if status.MayStoreKeys(described) || status.Catalog.Term >= wire.ForcedTermGap {
+			ids = append(ids, described.ID)
+		}
 	}
 	for _, id := range ids {
 		if !slices.ContainsFunc(a.groups, func(g *group) bool { return g.id == id }) {
-			return fmt.Errorf("group %d has no pin, and may own keys whose move the forced recoveries have lost", id)
+			return fmt.Errorf("group %d has no pin, and may own keys whose move a forced recovery has lost", id)
 		}
 	}
 	return nil

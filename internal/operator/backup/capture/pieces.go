@@ -71,17 +71,19 @@ func selectCopies(groups []*group) ([]piece, error) {
 		owned = append(owned, released.listCopies(route, route.Span)...)
 	}
 	var pieces []piece
-	for _, newest := range owned {
+	slices.SortFunc(owned, func(a, b pinnedCopy) int { return bytes.Compare(a.Start, b.Start) })
+	for index, newest := range owned {
+		// The pieces would not show the overlap with a source that has lost its Release: they omit the target's copy.
+		if index > 0 && newest.Overlaps(owned[index-1].Span) {
+			return nil, fmt.Errorf("the spans that groups %d and %d own overlap from key %q on; either may have later writes",
+				owned[index-1].holder.id, newest.holder.id, newest.Start)
+		}
 		whole := piece{Span: newest.Span, owner: newest.holder, extensions: newest.extensions}
 		pieces = released.appendPieces(pieces, whole, newest.origin)
 	}
 	slices.SortFunc(pieces, func(a, b piece) int { return bytes.Compare(a.Start, b.Start) })
 	routes := make([]keyspace.Route, len(pieces))
 	for index, p := range pieces {
-		if index > 0 && p.Overlaps(pieces[index-1].Span) {
-			return nil, fmt.Errorf("the spans that groups %d and %d own overlap from key %q on; either may have later writes",
-				pieces[index-1].owner.id, p.owner.id, p.Start)
-		}
 		routes[index] = keyspace.Route{Span: p.Span, Group: p.owner.id}
 	}
 	if err := keyspace.CheckCoverage(slices.Values(routes)); err != nil {
