@@ -53,3 +53,18 @@ func TestOutvotedReplicaServesNoPin(t *testing.T) {
 	c.waitUntilReady(diverged)
 	assertRefusal("after the rebuild")
 }
+
+func TestOutvotedReplicaStaysOutOfServiceAfterARestart(t *testing.T) {
+	c := startScrubCluster(t, replication.Limits{RetainedBytes: 256})
+	diverged := c.getFollower()
+	c.plantDivergence(map[*machine]string{diverged: "wrong"})
+	c.waitUntil(diverged.node.process.GetRunningReplica().awaitsRebuild.Load)
+	c.kill(diverged)
+	c.start(diverged)
+	c.waitUntil(func() bool { return diverged.node.process.GetRunningReplica() != nil })
+	require.True(t, diverged.node.process.GetRunningReplica().awaitsRebuild.Load())
+	c.waitUntil(func() bool { return len(c.failures) > 0 })
+	c.world.RunFor(2 * time.Second)
+	c.waitUntilReady(diverged)
+	require.False(t, diverged.node.process.GetRunningReplica().awaitsRebuild.Load())
+}

@@ -17,6 +17,13 @@ func (r *replica) requestRebuild(cause error) {
 	if r.awaitsRebuild.Swap(true) {
 		return
 	}
+	if err := r.store.MarkOutvoted(); err != nil {
+		r.node.config.Logger.Warn("marking the store as outvoted failed; it would serve after a restart", "error", err)
+	}
+	r.startRebuild(cause)
+}
+
+func (r *replica) startRebuild(cause error) {
 	r.node.config.Logger.Error("the replica stops serving, and is rebuilt once its peers are healthy", "error", cause)
 	r.log.Disqualify()
 	r.node.process.Executor.After(rebuildPollInterval, func() { r.advanceRebuild(cause, r.log.Status().AppliedIndex) })

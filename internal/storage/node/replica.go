@@ -60,6 +60,7 @@ func openReplica(n *Node, stored identity.Identity) (*replica, error) {
 	if err != nil {
 		return nil, err
 	}
+	r.awaitsRebuild.Store(r.store.IsOutvoted())
 	r.applier = config.Platform.NewExecutor("apply")
 	r.reporter = newReporter(r, n.process.ListCatalogAddresses())
 	r.data = datapath.New(datapath.Config{
@@ -104,6 +105,9 @@ func (r *replica) start() {
 	r.reporter.start()
 	r.node.process.Mux.Register(transport.KindData, transport.RoleRead, r.data)
 	r.log.Start()
+	if r.awaitsRebuild.Load() {
+		r.startRebuild(errAwaitsRebuild)
+	}
 }
 
 // stop hands over leadership, closes the files and runs done on the node's executor.

@@ -37,6 +37,15 @@ func writeMarker(config Config, path string) error {
 	return errors.Join(marker.Close(), durable.SyncDirectory(config.FS, config.getDatabaseDirectory()))
 }
 
+// MarkOutvoted makes [Store.IsOutvoted] true across restarts, until the records are discarded. It blocks on the disk.
+func (s *Store) MarkOutvoted() error { return writeMarker(s.config, getOutvotedMarkerPath(s.config)) }
+
+// IsOutvoted reports whether the other replicas have contradicted the store's records. It blocks on the disk.
+func (s *Store) IsOutvoted() bool {
+	_, err := s.config.FS.Stat(getOutvotedMarkerPath(s.config))
+	return err == nil
+}
+
 // discardOutvoted is [Store.Discard].
 func (e *engine) discardOutvoted(cause error) error {
 	if err := writeMarker(e.config, getOutvotedMarkerPath(e.config)); err != nil {
