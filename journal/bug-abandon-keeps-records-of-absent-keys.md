@@ -13,7 +13,7 @@
 ## Open: `abandoned-restore-lacks-records`
 
 A repeat that states no first attempt applies again to a key that was restored without its record. The second test expects that failure.
-Such a repeat equals a new write, and only the backup, which may be lost, tells them apart. A later backup does not record the abandon's bound either.
+Such a repeat equals a new write, and only the backup, which may be lost, tells them apart.
 
 | Considered | Why not |
 | --- | --- |

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
 
@@ -98,4 +99,20 @@ func TestResumeStartsNoRestoreAfterAnAbandonDuringItsVerification(t *testing.T) 
 	_, err = target.Restore(t.Context(), directory, true)
 	require.ErrorContains(t, err, "has begun or finished meanwhile")
 	require.Empty(t, readAll(t, target))
+}
+
+func TestAbandonBoundsRecentFirstAttemptsAndLaterBackups(t *testing.T) {
+	target := startCluster(t, clustertest.BuildExecutable(t), 1)
+	_, err := target.Admin.BeginRestore(t.Context(), "hash", 0, 0)
+	require.NoError(t, err)
+	firstAttempt := time.Now()
+	require.NoError(t, AbandonRestore(t.Context(), target.Admin))
+	assert.ErrorIs(t, incrementOnce(t, target, client.WithFirstAttempt(firstAttempt)), client.ErrRetentionExceeded)
+
+	directory := t.TempDir()
+	_, err = target.CreateBackup(t.Context(), directory)
+	require.NoError(t, err)
+	contents, err := readManifest(directory)
+	require.NoError(t, err)
+	require.InDelta(t, wire.MinIdempotencyRetention.Seconds(), contents.IdempotencyRetentionSeconds, 0)
 }

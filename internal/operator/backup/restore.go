@@ -25,6 +25,9 @@ const (
 	revisionGap = 1 << 48
 	// restoredFileCount is the number of files that a restore holds in memory and writes at once.
 	restoredFileCount = 8
+	// abandonDelay exceeds the 3.6 s until a group enforces [wire.MinIdempotencyRetention] for all earlier writes: the
+	// width of a bucket of records, and half of that retention.
+	abandonDelay = 4 * time.Second
 )
 
 var errNotEmpty = errors.New("the cluster is not empty, and has no interrupted restore; restore into a new cluster")
@@ -96,20 +99,33 @@ func AbandonRestore(ctx context.Context, client *admin.Client) error {
 	}
 	// A forced recovery of the catalog clears the record of a restore and raises the epoch, but tells no group.
 	if status.RestoringBackup == "" && status.Catalog.Term >= wire.ForcedTermGap && status.RestoreEpoch > 0 {
-		return client.SetRestoreBounds(ctx, 0, wire.MinIdempotencyRetention, status.RestoreEpoch)
+		return fenceAbandonedRestore(ctx, client, status.RestoreEpoch)
 	}
 	if status.RestoringBackup == "" {
 		return errors.New("the cluster has no unfinished restore")
 	}
-	epoch, err := client.BeginRestore(ctx, status.RestoringBackup, status.RestoreEpoch, 0)
+	epoch, err := client.BeginRestore(ctx, status.RestoringBackup, status.RestoreEpoch, wire.MinIdempotencyRetention)
 	if err != nil {
 		return err
 	}
-	// A restored key may lack its idempotency records, so a missing one does not show that a write has not applied.
-	if err := client.SetRestoreBounds(ctx, 0, wire.MinIdempotencyRetention, epoch); err != nil {
+	if err := fenceAbandonedRestore(ctx, client, epoch); err != nil {
 		return err
 	}
 	return client.FinishRestore(ctx, status.RestoringBackup, epoch)
+}
+
+// fenceAbandonedRestore returns once the groups refuse the runs before epoch, and each earlier first attempt without a
+// record. A restored key may lack its idempotency records, so a missing one does not show that a write has not applied.
+func fenceAbandonedRestore(ctx context.Context, client *admin.Client, epoch uint64) error {
+	if err := client.SetRestoreBounds(ctx, 0, wire.MinIdempotencyRetention, epoch); err != nil {
+		return err
+	}
+	select {
+	case <-time.After(abandonDelay):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
 }
 
 func (c *Cluster) checkRestorable(ctx context.Context, contents manifest, status documents.Status, resume bool) error {
