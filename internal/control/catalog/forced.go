@@ -19,11 +19,17 @@ func (v *View) detectsForcedRecovery() bool {
 	return v.settings.GetClusterVersion() >= version.Cluster3
 }
 
+// HasUnrecordedRecovery reports whether a forced recovery lies between the last command and term. The next command
+// records it.
+func (s *State) HasUnrecordedRecovery(term uint64) bool {
+	return s.detectsForcedRecovery() && s.term != 0 && term >= s.term+statemachine.ForcedTermGap
+}
+
 // skipLostIDs raises every counter, if entryTerm shows a forced recovery, above all that the lost entries can have
 // issued. The bounds follow the time, which grows faster than any counter. A fixed step would give two recoveries
 // from equally old disks the same IDs.
 func (s *State) skipLostIDs(entryTerm uint64) {
-	if !s.detectsForcedRecovery() || s.term == 0 || entryTerm < s.term+statemachine.ForcedTermGap {
+	if !s.HasUnrecordedRecovery(entryTerm) {
 		return
 	}
 	timeMs := uint64(s.timeMs)

@@ -168,7 +168,7 @@ func (c *Controller) registerMethods(server *rpc.Server) {
 }
 
 func (c *Controller) tick() {
-	if c.leader != nil && c.View().ClusterID() != 0 {
+	if c.leader != nil && c.leader.isInitialized() {
 		c.leader.runRound()
 	} else if c.leader != nil {
 		c.leader.initializeCatalog()

@@ -145,3 +145,29 @@ func TestForcedCatalogHasNoRestoreToResume(t *testing.T) {
 	c.loseCatalogChanges(func() { mustCall(c, api.UpdateSettings, &pb.UpdateSettingsRequest{FinishRestore: "hash"}) })
 	require.Empty(t, c.getStatus().RestoringBackup)
 }
+
+func TestForcedCatalogNoticesItsRecoveryBeforeItsFirstCall(t *testing.T) {
+	c := newCluster(t, 2, &pb.ClusterSettings{SchedulerPaused: true})
+	c.kill("catalog-a")
+	c.split(2, "m")
+	c.RunFor(3 * time.Second)
+	formerLeader := c.processes[c.getStatus().Catalog.Leader].controller.leader
+	reports := []*pb.GroupReport{formerLeader.getGroup(1).report, formerLeader.getGroup(2).report}
+	c.kill("catalog-b", "catalog-c")
+	c.start("catalog-a")
+	c.RunFor(3 * time.Second)
+	survivor := c.dial("catalog-a")
+	_, err := callGroup(c, survivor, api.ForceReplica, &pb.ForceReplicaRequest{})
+	require.NoError(t, err)
+	require.True(t, c.RunUntil(func() bool { return c.processes["catalog-a"].controller.leader != nil }, waitTimeout))
+	for _, report := range reports { // They arrive before the leader's first tick.
+		_, err = callGroup(c, survivor, api.ReportGroup, report)
+		require.NoError(t, err)
+	}
+	c.catalog = survivor
+	status := c.getStatus()
+	split := &pb.ManualChangeRequest_Split{Split: &pb.SplitRoutes{Cuts: []*pb.RouteCut{{Key: []byte("t"), Group: 1}}}}
+	_, err = callGroup(c, survivor, api.ChangeManually, &pb.ManualChangeRequest{Action: split})
+	require.ErrorContains(t, err, "has applied route version")
+	require.NotZero(t, status.RestoreEpoch)
+}

@@ -44,7 +44,7 @@ func handleOnLeader[Request, Response proto.Message](
 	handler func(*leader, Request, func(Response, error)),
 ) {
 	rpc.Handle(server, method, c.executor, func(request Request, reply func(Response, error)) {
-		if c.leader == nil || c.View().ClusterID() == 0 {
+		if c.leader == nil || !c.leader.isInitialized() {
 			var none Response
 			reply(none, c.describeMissingLeader())
 			return

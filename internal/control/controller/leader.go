@@ -93,9 +93,18 @@ func (l *leader) readClock() scheduler.Clock {
 	return scheduler.Clock{Monotonic: l.now(), Wall: time.UnixMilli(l.replica.Now())}
 }
 
-// initializeCatalog commits the first command. If the process restarted since init, the options of
-// init are lost and the defaults apply.
+// isInitialized reports whether the command of initializeCatalog has applied. Nothing is decided before then.
+func (l *leader) isInitialized() bool {
+	return l.view.ClusterID() != 0 && !l.machine.state.HasUnrecordedRecovery(l.term)
+}
+
+// initializeCatalog commits the first command of the cluster, or the first after a forced recovery. If the process
+// restarted since init, the options of init are lost and the defaults apply.
 func (l *leader) initializeCatalog() {
+	if l.machine.state.HasUnrecordedRecovery(l.term) {
+		empty := &pb.CatalogCommand_UpdateLiveness{UpdateLiveness: &pb.UpdateLiveness{}}
+		l.proposeOnce(proposalKey{purpose: "record the forced recovery"}, &pb.CatalogCommand{Action: empty})
+	}
 	if l.view.ClusterID() != 0 {
 		return
 	}

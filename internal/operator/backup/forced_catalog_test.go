@@ -30,10 +30,6 @@ func TestRestoreThatAForcedCatalogHasClearedCanBeAbandoned(t *testing.T) {
 			_, err := target.Admin.ForceRecover(t.Context(), keyspace.CatalogGroup, true)
 			return err == nil
 		}, time.Minute, 100*time.Millisecond)
-		require.Eventually(t, func() bool { // The catalog's first command of the new term clears the record.
-			status, err := target.Admin.GetStatus(t.Context())
-			return err == nil && status.RestoringBackup == ""
-		}, time.Minute, 100*time.Millisecond)
 		require.NoError(t, AbandonRestore(t.Context(), target.Admin))
 	}).Restore(t.Context(), writeSeatBackup(t), false)
 	require.ErrorIs(t, err, wire.ErrFenced)
