@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"encoding/binary"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -191,9 +192,13 @@ func TestConflictsEndAtTheDeadline(t *testing.T) {
 	s := newScript(t)
 	s.start(newIdempotentPuts("a b"))
 	attemptCount := 0
+	lookupCount := 0
 	for ; s.callbackCount == 0; attemptCount++ {
 		hasEvent := func() bool {
-			s.answerLookup()
+			if slices.ContainsFunc(s.requests, (*request).isLookup) {
+				s.answerLookup()
+				lookupCount++
+			}
 			return len(s.requests)+s.callbackCount > 0
 		}
 		require.True(t, s.world.RunUntil(hasEvent, maxBackoff+time.Millisecond))
@@ -204,6 +209,7 @@ func TestConflictsEndAtTheDeadline(t *testing.T) {
 	s.requireErrors(dispatch.ErrNotApplied, dispatch.ErrTimeout, ErrConflict)
 	require.InDelta(t, testTimeout, s.process.Monotonic(), float64(minBackoff))
 	require.Less(t, attemptCount, 100)
+	require.Equal(t, 1, lookupCount)
 }
 
 func TestAContendedKeyBecomesTheAnchor(t *testing.T) {

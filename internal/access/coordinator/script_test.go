@@ -138,14 +138,18 @@ func (s *script) accept(descriptions ...string) []*request {
 	return requests
 }
 
-// answerLookup answers the lookup of an idempotency record, if one is submitted, as a group without that record.
+// answerLookup requires the lookup of an idempotency record, and answers it as a group without that record.
 func (s *script) answerLookup() {
+	s.t.Helper()
+	index := slices.IndexFunc(s.requests, (*request).isLookup)
+	require.NotEqual(s.t, -1, index, "no lookup is submitted")
+	s.requests[index].answer(wire.StatusAborted)
+	s.requests = slices.Delete(s.requests, index, index+1)
+}
+
+func (r *request) isLookup() bool {
 	lookup := wire.NewRecordLookup(nil, nil, 0)
-	isLookup := func(r *request) bool { return r.body.ID == lookup.GetTransaction().ID }
-	if index := slices.IndexFunc(s.requests, isLookup); index >= 0 {
-		s.requests[index].answer(wire.StatusAborted)
-		s.requests = slices.Delete(s.requests, index, index+1)
-	}
+	return r.body.ID == lookup.GetTransaction().ID
 }
 
 func (r *request) listSteps() (steps []wire.Operation) {
