@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -17,6 +18,9 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
+
+var errScriptExpired = fmt.Errorf("%w: the script waited too long for the cluster or for other commands",
+	dispatch.ErrTimeout)
 
 // job is a command, or an EXEC, that runs on a view. It implements [combiner.Job].
 type job struct {
@@ -126,6 +130,9 @@ func (j *job) Run(view *combiner.View) error {
 	run.timeLimit = min(server.platform.Monotonic()+view.LimitRunTime(server.config.Timeout/2), j.startLimit)
 	j.command(&run.scope)
 	if !run.canContinue() {
+		if run.timeLimit == j.startLimit && errors.Is(view.Err(), script.ErrTimeLimit) {
+			return errScriptExpired
+		}
 		return view.Err()
 	}
 	// The reply gets its memory before the commit, after which the job could not be refused.
