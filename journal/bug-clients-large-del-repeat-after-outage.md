@@ -6,5 +6,7 @@
 - **Cause.** The result was stored under the shortest key, the anchor of a bulk transaction. That key's group was up, and expired it.
 - **Fix.** With `IDEMPOTENT`, the first key is the anchor. Each intent holds the anchor, so a long first key among thousands may exceed the room for them.
   The shortest key then stays the anchor, and the commit states the age of the record under the first key. A repeat whose result may have expired gets `UNKNOWN`.
-- **Tests.** `TestLargeDelete/first-key`, `TestLargeDelete/lost-record`.
+- **Regression,** found by a model that tested transactions. The limit on a window's bytes counted only its keys, so prepares with an anchor of 4 KB went out 4 MiB
+  at a time, which stalled a slow link. A key now counts as at least its anchor.
+- **Tests.** `TestLargeDelete/first-key`, `TestLargeDelete/lost-record`, `TestWindowsOfPreparesAreLimitedByTheirAnchor`.
 - **Cost.** The intents of such a `DEL` are larger by the difference between the two keys' lengths.

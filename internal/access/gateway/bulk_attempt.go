@@ -131,7 +131,7 @@ func (a *bulkAttempt) prepareKeys(
 		handleStep(offset+index, &step, result.ExpiresAt)
 		return nil
 	}
-	err = a.visitWindows(a.keys, a.wasRefused, func(window [][]byte) error {
+	err = a.visitWindows(a.keys, len(a.keys[0]), a.wasRefused, func(window [][]byte) error {
 		err := a.runWindow(len(window), newPrepare, handleResult)
 		overdueTime := a.server.platform.Monotonic() - time.Duration(a.renewalDeadline.Load())
 		switch {
@@ -159,8 +159,10 @@ func (a *bulkAttempt) prepareKeys(
 
 // visitWindows calls visit for consecutive parts of keys, until it fails. The parts grow while they take little time,
 // because each round trip prolongs the locks. With startsWithProbe, the first has one key, so that a command that waits
-// for others costs its group little.
-func (a *bulkAttempt) visitWindows(keys [][]byte, startsWithProbe bool, visit func(window [][]byte) error) error {
+// for others costs its group little. A key counts as at least anchorSize, the size of the anchor in its operation.
+func (a *bulkAttempt) visitWindows(
+	keys [][]byte, anchorSize int, startsWithProbe bool, visit func(window [][]byte) error,
+) error {
 	length := windowLength
 	if startsWithProbe {
 		length = 1
@@ -169,7 +171,7 @@ func (a *bulkAttempt) visitWindows(keys [][]byte, startsWithProbe bool, visit fu
 		length = min(length, max(maxWindowLength/max(int(a.server.bulkAttemptCount.Load()), 1), minWindowLength))
 		var count, size int
 		for ; count < min(length, len(keys)) && size < maxWindowKeyBytes; count++ {
-			size += len(keys[count])
+			size += max(len(keys[count]), anchorSize)
 		}
 		startTime := a.server.platform.Monotonic()
 		if err := visit(keys[:count]); err != nil {
@@ -249,7 +251,7 @@ func (a *bulkAttempt) finishKeys(cleanup *largeCommand, commitTime int64) error 
 	if commitTime != 0 {
 		keys = slices.Concat(keys[1:], keys[:1])
 	}
-	return a.visitWindows(keys, false, func(window [][]byte) error {
+	return a.visitWindows(keys, 0, false, func(window [][]byte) error {
 		a.extendRenewals()
 		cleanup.deadline = a.server.platform.Monotonic() + max(timing.ResolveDelay, a.server.config.Timeout/2)
 		return cleanup.runWindow(len(window), func(index int) wire.Operation {

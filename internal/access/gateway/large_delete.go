@@ -49,7 +49,8 @@ type deleteGate struct {
 // all locks. Before cluster version 3, it deletes each key by itself.
 //
 // With IDEMPOTENT, a record under firstKey covers a digest of the arguments, so a repeat with others fails there. The
-// commit has that digest as its idempotency key, because the anchor is another key if firstKey is too long for one.
+// commit stores that record. If firstKey is too long for an anchor, the record precedes the commit, which then has the
+// digest as its idempotency key. The Found of a record's result is set if its call was atomic.
 type largeDelete struct {
 	largeCommand
 	// keys depends only on the arguments, and is as for [bulkAttempt].
@@ -178,12 +179,12 @@ func (d *largeDelete) findRecordedCount() (deletedCount int64, found bool) {
 	if d.digest == nil || !d.hasTime() {
 		return 0, false
 	}
-	result, err := d.runOperation(wire.NewRecordLookup(d.keys[0], d.digest, d.getFingerprint()))
+	result, err := d.runOperation(wire.NewRecordLookup(d.keys[0], d.getCommitIdempotencyKey(), d.getFingerprint()))
 	if err != nil || result.Status != wire.StatusOK {
 		return 0, false
 	}
 	_, summary, err := decodeSingleStep(&result)
-	return int64(summary.Revision), err == nil
+	return int64(summary.Revision), err == nil && summary.Found
 }
 
 // acquireSlot waits at the gate for as long as the running attempts make progress. Otherwise they are waiting for a
@@ -228,12 +229,16 @@ func (d *largeDelete) runAttempt() (deletedCount int64, err error) {
 	case result.Status == wire.StatusRetentionExceeded:
 		attempt.release(0, func() {})
 		return 0, &dispatch.Error{Cause: errDeleteTooOld, Unknown: true}
+	case result.Status == wire.StatusIdempotencyMismatch:
+		err = errIdempotencyMismatch
 	case result.Status != wire.StatusOK:
 		err = newNotAppliedError(attempt.checkStatus(&result))
 	default:
 		header, summary, err = decodeSingleStep(&result)
 		if err != nil || header.Time <= 0 {
 			err = &dispatch.Error{Cause: wire.ErrMalformed, Unknown: true}
+		} else if !summary.Found {
+			err = newNotAppliedError(errBulkUnsupported)
 		}
 	}
 	if err != nil && !errors.Is(err, dispatch.ErrNotApplied) {
@@ -261,7 +266,11 @@ func (d *largeDelete) prepareCommit(attempt *bulkAttempt) (commit wire.Operation
 	if err != nil {
 		return commit, err
 	}
-	switch isAtomic, err := d.recordArguments(true); {
+	isAtomic := true
+	if !d.isAnchorFirstKey() {
+		isAtomic, err = d.recordArguments(true)
+	}
+	switch {
 	case err != nil:
 		return commit, err
 	case !isAtomic:
@@ -272,19 +281,28 @@ func (d *largeDelete) prepareCommit(attempt *bulkAttempt) (commit wire.Operation
 	// A key that has expired under its lock is deleted all the same. So the commit needs no time bounds, which would
 	// fail it whenever one of many keys expires.
 	expiries = slices.DeleteFunc(expiries, func(expiresAt int64) bool { return expiresAt != 0 && expiresAt <= instant })
-	summary := wire.Result{Status: wire.StatusOK, Revision: uint64(len(expiries))}
+	summary := wire.Result{Status: wire.StatusOK, Found: true, Revision: uint64(len(expiries))}
 	body := wire.Transaction{PreparedResults: summary.Append(nil), Fingerprint: d.getFingerprint()}
 	for _, key := range d.keys {
 		body.Participants = wire.AppendBytes(body.Participants, key)
 	}
 	commit = attempt.newOperation(wire.OpCommit, d.keys[0], body)
-	commit.IdempotencyKey = d.digest
+	commit.IdempotencyKey = d.getCommitIdempotencyKey()
 	// An outage may have prolonged only the record under firstKey.
-	if d.firstCallTime != 0 && !bytes.Equal(d.keys[0], d.firstKey) {
+	if d.firstCallTime != 0 {
 		commit.SetAttemptAge(time.Duration(d.engine.GetClusterTime()-d.firstCallTime) * time.Millisecond)
 	}
 	commit.MarkBulk()
 	return commit, nil
+}
+
+func (d *largeDelete) isAnchorFirstKey() bool { return bytes.Equal(d.keys[0], d.firstKey) }
+
+func (d *largeDelete) getCommitIdempotencyKey() []byte {
+	if d.isAnchorFirstKey() {
+		return d.idempotencyKey
+	}
+	return d.digest
 }
 
 func (d *largeDelete) getFingerprint() uint64 {

@@ -89,7 +89,7 @@ func TestLargeDelete(t *testing.T) {
 		"long-keys": testDeleteOfLongKeys, "stalled-gate": testDeletePassesStalledOnes, "disk": testDeleteWithoutDiskSpace,
 		"partial": testPartialDeleteHasAnUnknownOutcome, "deadline": testDeleteStopsPreparingWithoutTime,
 		"repeat": testRepeatedDeleteNeedsOnlyItsAnchor, "first-key": testDeleteStoresItsRecordsUnderItsFirstKey,
-		"lost-record": testRepeatedDeleteStatesItsAgeToAnotherAnchor,
+		"lost-record": testRepeatedDeleteStatesItsAgeToAnotherAnchor, "refused": testRefusedDeleteStoresNoRecord,
 	} {
 		t.Run(name, func(t *testing.T) {
 			keys := slices.Concat(listKeys(name, windowLength), listKeys("z"+name, 10))
@@ -187,6 +187,36 @@ func testDeleteStoresItsRecordsUnderItsFirstKey(_ *testing.T, f deleteFixture) {
 	f.requireDeleted(3, f.newDelete([]byte("id"), func(o *wire.Operation) bool {
 		return len(o.IdempotencyKey) == 0 || string(o.Key) == f.keys[0]
 	}))
+}
+
+func testRefusedDeleteStoresNoRecord(t *testing.T, f deleteFixture) {
+	other := f
+	other.keys = f.keys[:len(f.keys)-1]
+	_, err := other.newDelete([]byte("id"), func(o *wire.Operation) bool { return !o.IsBulkCommit() }).deleteKeys()
+	require.ErrorIs(t, err, dispatch.ErrNotApplied)
+	f.requireDeleted(3, f.newDelete([]byte("id"), func(*wire.Operation) bool { return true }))
+
+	f.requireReplies("SET "+f.keys[1]+" 1", ok)
+	_, err = other.newDelete([]byte("id"), func(*wire.Operation) bool { return true }).deleteKeys()
+	require.ErrorIs(t, err, errIdempotencyMismatch)
+	f.requireCount(1)
+}
+
+func TestWindowsOfPreparesAreLimitedByTheirAnchor(t *testing.T) {
+	server, _ := startWithoutCluster(t, Config{})
+	keys := slices.Concat([]string{strings.Repeat("k", wire.MaxKeySize)}, listKeys("k", windowLength))
+	windowSize := 0
+	d := deleteFixture{server: server, keys: keys}.newDelete([]byte("id"), nil)
+	d.sender = senderFunc(func(operation *wire.Operation, _ time.Duration, done dispatch.Callback, token uint64) error {
+		if operation.Opcode == wire.OpPrepare {
+			windowSize += len(operation.Value)
+		}
+		done(token, nil, &dispatch.Error{Cause: dispatch.ErrDiskFull})
+		return nil
+	})
+	_, err := d.deleteKeys()
+	require.ErrorIs(t, err, errNoDeleteSpace)
+	require.Less(t, windowSize, 2*maxWindowKeyBytes)
 }
 
 // The first key is too long for an anchor. The repeat finds no record at the anchor, and the retention has passed.
