@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"os"
 	"os/exec"
@@ -122,6 +123,38 @@ func TestNumberArgumentsHaveValkeysForm(t *testing.T) {
 			1e15, -1.5), " ")`: `\$\d+ 1.2345678e-5 1e\+19 0.000001 1e-7 1.2345678e-4 0.0012345678 18446744073709552000 ` +
 			`1.23451234567e\+4 1000000000000000 -1.5`,
 	})
+}
+
+// strconv prints other digits for each.
+func TestNumberArgumentsHaveValkeysDigits(t *testing.T) {
+	for _, expected := range []string{
+		"5.4291090150273416", "0.0048844161380001494", "9.133401212173241e-4", "4.5245877511179283e-287",
+		"27155255372832.063", "805797384494552.7", "-8209999999999999000000", "5590000000000001000000",
+	} {
+		requireReplies(t, map[string]string{"return redis.call(" + expected + ")[1]": `\$\d+ ` + regexp.QuoteMeta(expected)})
+	}
+}
+
+func TestNumberArgumentsRoundTripAtEveryExponent(t *testing.T) {
+	for power := math.SmallestNonzeroFloat64; !math.IsInf(power, 0); power *= 2 {
+		for _, number := range []float64{power, power * 1.1, math.Nextafter(2*power, 0)} {
+			parsed, err := strconv.ParseFloat(string(appendDouble(nil, number)), 64)
+			require.NoError(t, err)
+			require.Equal(t, math.Float64bits(number), math.Float64bits(parsed))
+		}
+	}
+}
+
+func TestSemicolonMustFollowAStatementOrAField(t *testing.T) {
+	for source, isValid := range map[string]bool{
+		`local a = 1;; return a`: false, `; return 1`: false, `do ; end`: false, `if x then ; end`: false,
+		`if x then else --[[ c ]] ; end`: false, `repeat ; until 1`: false, `local function f(a, ...) ; end`: false,
+		`local a = 1; return a;`: true, `do end;`: true, `local function f() f(); end;`: true, `return {{}; {}; ';;';}`: true,
+		"local a = [[;;]] -- ;;\n;": true, `local function f() (f)(); end`: true,
+	} {
+		_, err := newTestEngine(1 << 30).Load([]byte(source))
+		assert.Equal(t, isValid, err == nil, "%s: %v", source, err)
+	}
 }
 
 func TestStackOverflowInATailCallIsAnError(t *testing.T) {

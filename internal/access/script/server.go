@@ -90,22 +90,28 @@ func runCommand(s *sandbox, state *lua.LState) lua.LValue {
 	return value
 }
 
-// appendDouble appends the shortest digits that identify number. It uses an exponent where Valkey does.
+// appendDouble appends number with Valkey's digits. It uses an exponent where Valkey does.
 func appendDouble(buffer []byte, number float64) []byte {
 	switch {
 	case math.IsNaN(number) || math.IsInf(number, 0):
 		return append(buffer, lua.FormatNumber(number)...)
 	case number == math.Trunc(number) && math.Abs(number) <= 1<<62:
 		return strconv.AppendInt(buffer, int64(number), 10)
+	case number < 0:
+		return appendDouble(append(buffer, '-'), -number)
 	}
-	mantissa, exponentText, _ := strings.Cut(strconv.FormatFloat(number, 'e', -1, 64), "e")
-	exponent, _ := strconv.Atoi(exponentText)
-	_, fraction, _ := strings.Cut(mantissa, ".")
-	if lastDigitExponent := exponent - len(fraction); lastDigitExponent > -7 && lastDigitExponent < 8 ||
-		max(exponent, -exponent) < 4 {
-		return strconv.AppendFloat(buffer, number, 'f', -1, 64)
+	significand, lastDigitExponent := computeDigits(number)
+	digits := strconv.FormatUint(significand, 10)
+	exponent := lastDigitExponent + len(digits) - 1
+	switch isPlain := lastDigitExponent > -7 && lastDigitExponent < 8 || max(exponent, -exponent) < 4; {
+	case !isPlain:
+		return fmt.Appendf(buffer, "%se%+d", strings.TrimSuffix(digits[:1]+"."+digits[1:], "."), exponent)
+	case lastDigitExponent >= 0:
+		return append(buffer, digits+strings.Repeat("0", lastDigitExponent)...)
+	case exponent < 0:
+		return append(buffer, "0."+strings.Repeat("0", -exponent-1)+digits...)
 	}
-	return fmt.Appendf(buffer, "%se%+d", mantissa, exponent)
+	return append(buffer, digits[:exponent+1]+"."+digits[exponent+1:]...)
 }
 
 // parseReply converts the first reply of encoded, which the host wrote.
