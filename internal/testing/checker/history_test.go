@@ -61,26 +61,31 @@ func TestBothCheckersClassifyHistories(t *testing.T) {
 		wire.Operation{Opcode: wire.OpIncrement, Options: wire.Options{Delta: -1, HasLowerBound: true}},
 		&wire.Result{Status: wire.StatusOutOfBounds, Found: true, Revision: 1, Value: []byte("5")},
 	}
+	renewal := step{operation: wire.Operation{Opcode: wire.OpExpire, Options: wire.Options{Expiry: 60_000}}}
 	ifFirst := wire.Options{Condition: wire.ConditionRevision, ExpectedRevision: 1}
 	for name, test := range map[string]struct {
 		steps   []step
 		isLegal bool
 	}{
-		"read of the last write":        {[]step{first, second, newGet("b", 2)}, true},
-		"stale read":                    {[]step{first, second, newGet("a", 1)}, false},
-		"lost write":                    {[]step{first, absent}, false},
-		"corrupt value":                 {[]step{first, newGet("x", 1)}, false},
-		"value that nobody wrote":       {[]step{first, newGet("x", 2)}, false},
-		"write applied again":           {[]step{first, second, newGet("a", 3)}, false},
-		"repeated revision":             {[]step{first, remove, newPut("b", 1, none)}, false},
-		"read of a deleted record":      {[]step{first, remove, newGet("a", 1)}, false},
-		"late unknown write":            {[]step{newPut("x", 0, none), first, newGet("x", 2)}, true},
-		"unknown write applied twice":   {[]step{newPut("x", 0, none), newGet("x", 1), second, newGet("x", 3)}, false},
-		"read before the unknown write": {[]step{newGet("x", 1), newPut("x", 0, none)}, false},
-		"two swaps of one revision":     {[]step{first, newPut("b", 2, ifFirst), newPut("c", 3, ifFirst)}, false},
-		"two holds of one seat":         {[]step{held, newPut("b", 2, hold)}, false},
-		"hold after expiry":             {[]step{held, newGet("a", 1), newGet("a", 1), newPut("b", 2, hold)}, true},
-		"early expiry":                  {[]step{held, absent}, false},
+		"read of the last write":               {[]step{first, second, newGet("b", 2)}, true},
+		"stale read":                           {[]step{first, second, newGet("a", 1)}, false},
+		"lost write":                           {[]step{first, absent}, false},
+		"corrupt value":                        {[]step{first, newGet("x", 1)}, false},
+		"value that nobody wrote":              {[]step{first, newGet("x", 2)}, false},
+		"write applied again":                  {[]step{first, second, newGet("a", 3)}, false},
+		"repeated revision":                    {[]step{first, remove, newPut("b", 1, none)}, false},
+		"read of a deleted record":             {[]step{first, remove, newGet("a", 1)}, false},
+		"late unknown write":                   {[]step{newPut("x", 0, none), first, newGet("x", 2)}, true},
+		"unknown write applied twice":          {[]step{newPut("x", 0, none), newGet("x", 1), second, newGet("x", 3)}, false},
+		"read before the unknown write":        {[]step{newGet("x", 1), newPut("x", 0, none)}, false},
+		"two swaps of one revision":            {[]step{first, newPut("b", 2, ifFirst), newPut("c", 3, ifFirst)}, false},
+		"two holds of one seat":                {[]step{held, newPut("b", 2, hold)}, false},
+		"hold after expiry":                    {[]step{held, newGet("a", 1), newGet("a", 1), newPut("b", 2, hold)}, true},
+		"early expiry":                         {[]step{held, absent}, false},
+		"early expiry by an unknown hold":      {[]step{held, newPut("b", 0, hold), newGet("b", 2)}, false},
+		"early expiry by an unknown increment": {[]step{held, newIncrement("", 0), newGet("1", 2)}, false},
+		"early expiry by an unknown renewal":   {[]step{held, renewal, absent}, false},
+		"unknown hold after expiry":            {[]step{held, newPut("b", 0, hold), newGet("a", 1), newGet("b", 2)}, true},
 		"late expiry": {
 			[]step{held, newGet("a", 1), newGet("a", 1), newGet("a", 1), newGet("a", 1)}, false,
 		},

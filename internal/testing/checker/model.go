@@ -48,6 +48,8 @@ type state struct {
 	// floor is the highest revision that the key is known to have had.
 	floor uint64
 	lifetime
+	// minTime is the earliest time of the last expiry, which no later event may precede. It is 0 once a Call implies it.
+	minTime time.Duration
 }
 
 // step returns every state that event can leave when it runs in before. None means that its result
@@ -60,14 +62,28 @@ func (o Options) step(before state, event *Event) (after []state) {
 		}
 		return []state{initial}
 	}
+	if before.minTime > 0 && event.Return < before.minTime {
+		return nil
+	}
 	if event.isUnknown() && !event.isApplied {
 		after = append(after, before)
 	}
 	if !before.expires || event.Call <= before.latest || event.isUnknown() {
 		after = o.appendOutcomes(after, before, event)
 	}
+	unexpiredCount := len(after)
 	if before.expires && event.Return >= before.earliest {
 		after = o.appendOutcomes(after, state{floor: before.floor}, event)
+	}
+	for index := range after {
+		minTime := before.minTime
+		if index >= unexpiredCount {
+			minTime = max(minTime, before.earliest)
+		}
+		if minTime <= event.Call {
+			minTime = 0
+		}
+		after[index].minTime = minTime
 	}
 	return after
 }
