@@ -44,7 +44,9 @@ func adaptSource(source, gotoAlias string) string {
 			token = " "
 		}
 		semicolons.addToken(source[:match[0]])
-		semicolons.addToken(token)
+		if !strings.HasPrefix(token, "--") {
+			semicolons.addToken(token)
+		}
 		adapted.WriteString(source[:match[0]])
 		adapted.WriteString(token)
 		source = source[end:]
