@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"net"
 	"strings"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
 
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
 )
@@ -52,6 +54,37 @@ func TestShutdownWithholdsNothingFromALongPipelineOfGoRedis(t *testing.T) {
 		require.Equal(t, "+OK\r\n", peer.readReply())
 		require.Equal(t, isLong, strings.Contains(peer.readReply(), errorShutdown))
 	}
+}
+
+// receiveSlowPipeline reports whether the last byte is withheld after a pipeline of go-redis whose three commands
+// arrive separately within maxPipelineTime. The shutdown begins before the command with signalIndex.
+func receiveSlowPipeline(t *testing.T, signalIndex int) (isLineFeedWithheld bool) {
+	server, _ := startWithoutCluster(t, Config{})
+	c, _ := newUnservedConnection(t, server)
+	setClientInfo(c, []byte("lib-name"), []byte("go-redis(,go1.26)"))
+	for index := range 3 {
+		server.draining.Store(index >= signalIndex)
+		c.arrivals.backlogStart -= maxPipelineTime / 2
+		c.input.overflow = []byte("PING\r\n")
+		require.True(t, c.readInput())
+		c.runCommands()
+		c.finishBatches()
+		c.checkBacklog()
+		c.writeOutput()
+	}
+	return c.output.isLineFeedWithheld
+}
+
+func TestShutdownWithholdsNothingFromASlowPipelineOfGoRedis(t *testing.T) {
+	require.False(t, receiveSlowPipeline(t, 0))
+}
+
+func TestLateShutdownWithholdsNothingFromASlowPipelineOfGoRedis(t *testing.T) {
+	var violation error
+	if receiveSlowPipeline(t, 2) {
+		violation = errors.New("the last byte is withheld beyond the timeout of go-redis")
+	}
+	knownbug.ExpectFailure(t, "sigterm-delays-slow-pipeline", "the last byte is withheld", violation)
 }
 
 // promptSocket is the gateway's socket. The command with promptKey seems to follow a second release at once.

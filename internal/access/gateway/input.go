@@ -96,12 +96,22 @@ func (c *connection) checkBacklog() {
 	now := c.server.platform.Monotonic()
 	backlogAge := now - c.arrivals.backlogStart
 	if in.wasDrained {
-		c.arrivals.restart(in.readTime, now)
+		c.restartArrivals(in.readTime, now)
 	}
 	wasDrainedRecently := in.wasDrained && now-in.readTime < firstPollInterval
 	in.isCaughtUp = wasDrainedRecently || !c.probeInput()
 	if in.isCaughtUp {
 		c.recordBacklogEnd(backlogAge)
+	}
+}
+
+// restartArrivals records that the next commands arrived at arrivalTime or later. go-redis starts no pipeline while a
+// byte is withheld, so its backlog then keeps its start, although the input has paused.
+func (c *connection) restartArrivals(arrivalTime, now time.Duration) {
+	backlogStart := c.arrivals.backlogStart
+	c.arrivals.restart(arrivalTime, now)
+	if c.resendsByFirstReply && c.output.isLineFeedWithheld {
+		c.arrivals.backlogStart = backlogStart
 	}
 }
 
@@ -184,7 +194,7 @@ func (c *connection) readSocket(idleLimit time.Time) (size int, err error) {
 	in.wasDrained = size < len(free) || len(in.overflow) == 0 && !c.probeInput()
 	in.isShortPipeline = in.isCaughtUp && (in.wasDrained && size <= maxShortPipelineSize || c.readFewCommands())
 	if in.isCaughtUp {
-		c.arrivals.restart(in.readTime, in.readTime)
+		c.restartArrivals(in.readTime, in.readTime)
 	}
 	return size, nil
 }
