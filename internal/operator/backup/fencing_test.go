@@ -104,7 +104,7 @@ func TestImportKeepsItsJobInAReplacedDirectory(t *testing.T) {
 	var jobs []uint64
 	for _, suffix := range []string{".first", ".second"} {
 		require.NoError(t, os.Mkdir(directory, 0o700))
-		progress, _, err := beginRun(filepath.Join(directory, "seats.progress"), importIdentity{})
+		progress, _, err := beginRun(filepath.Join(directory, "seats.progress"), importIdentity{}, 0)
 		require.NoError(t, err)
 		jobs = append(jobs, progress.Job)
 		require.NoError(t, os.Rename(directory, directory+suffix))
@@ -170,7 +170,7 @@ func TestImportFencesEarlierRunsAfterAFencingError(t *testing.T) {
 	var runs []importProgress
 	var identity importIdentity
 	for _, clockOffset := range []time.Duration{time.Hour, 0} {
-		run, _, err := beginRun(options.ProgressFile, identity)
+		run, _, err := beginRun(options.ProgressFile, identity, uint64(time.Now().UnixMicro()))
 		require.NoError(t, err)
 		run.Epoch += uint64(clockOffset.Microseconds())
 		require.NoError(t, putSeat(run))

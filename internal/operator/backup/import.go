@@ -7,7 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -52,7 +54,7 @@ func (c *Cluster) Import(ctx context.Context, path string, options ImportOptions
 		return Totals{}, err
 	}
 	defer unlock()
-	if err := importer.loadProgress(status, fileHash); err != nil {
+	if err := importer.loadProgress(ctx, status, fileHash); err != nil {
 		return Totals{}, err
 	}
 	if err := c.presplit(ctx, sample, status); err != nil {
@@ -94,10 +96,19 @@ func (i *importer) validateFile(ctx context.Context) (sample *keySample, fileHas
 }
 
 // loadProgress begins a run. That repeats every put that an earlier one may have left unfinished, and so fences it.
-func (i *importer) loadProgress(status documents.Status, fileHash string) error {
+func (i *importer) loadProgress(ctx context.Context, status documents.Status, fileHash string) error {
+	var minEpoch uint64
+	if status.ClusterVersion >= version.Cluster3 {
+		// An empty page still has the cluster time, which does not step back with a wall clock.
+		page, err := i.cluster.Admin.ListLoadSamples(ctx, math.MaxInt64)
+		if err != nil {
+			return err
+		}
+		minEpoch = uint64(time.UnixMilli(page.GetNowMs()).UnixMicro())
+	}
 	progress, isResumed, err := beginRun(i.options.ProgressFile, importIdentity{
 		FormatVersion: progressVersion, ClusterID: status.ClusterID, FileHash: fileHash, IfAbsent: i.options.IfAbsent,
-	})
+	}, minEpoch)
 	if err != nil {
 		return err
 	}
@@ -123,7 +134,7 @@ func (i *importer) reportFailure(cause error) error {
 	case errors.Is(cause, errInputChanged):
 		advice = fmt.Sprintf("remove %s to import the new contents of %s", i.options.ProgressFile, i.path)
 	case errors.Is(cause, wire.ErrFenced):
-		// The epoch follows the local clock, which may have stepped back. The next run must exceed the group's.
+		// The epoch follows the cluster time, which may have been set back. The next run must exceed the group's.
 		i.progress.Epoch = max(i.progress.Epoch, i.writer.fencingEpoch)
 		cause = errors.Join(cause, writeJSON(i.options.ProgressFile, i.progress))
 		advice = "unless it has been resumed elsewhere, " + advice

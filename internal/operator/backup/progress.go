@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -41,7 +40,9 @@ type importProgress struct {
 }
 
 // beginRun returns the progress at path, or that of a new import, after it has stored a later epoch there.
-func beginRun(path string, identity importIdentity) (progress importProgress, isResumed bool, err error) {
+func beginRun(
+	path string, identity importIdentity, minEpoch uint64,
+) (progress importProgress, isResumed bool, err error) {
 	contents, err := inputfile.Read(path, maxProgressSize)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
@@ -59,7 +60,7 @@ func beginRun(path string, identity importIdentity) (progress importProgress, is
 		return progress, false, err
 	}
 	progress.Job = cmp.Or(progress.Job, job)
-	progress.Epoch = max(progress.Epoch+1, uint64(time.Now().UnixMicro()))
+	progress.Epoch = max(progress.Epoch+1, minEpoch)
 	return progress, isResumed, writeJSON(path, progress)
 }
 
