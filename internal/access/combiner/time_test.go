@@ -95,6 +95,25 @@ func TestObservedExpiryIsStoredByACommitWithinItsBounds(t *testing.T) {
 	require.EqualValues(t, startTime+800, store.getRecord("k").ExpiresAt)
 }
 
+// The job's time follows its load of the key, so it is later than startTime.
+func TestObservedExpiryOfAnAbsentUndeclaredKeyIsStored(t *testing.T) {
+	store := &memoryStore{}
+	store.beforeTransaction = func(number int) error {
+		store.elapsedTime = int64(number-1) * initialCommitDelay.Milliseconds() / 2
+		return nil
+	}
+	var observed int64
+	require.NoError(t, <-newFixture(t, store).submitJob(func(view *View) {
+		view.Apply(newExpiringPut("k", 800, 0))
+		view.GetExpiryOrigin([]byte("k"), true)
+		observed = view.GetRecord([]byte("k")).ExpiresAt
+	}))
+	require.Equal(t, observed, store.getRecord("k").ExpiresAt)
+	commitDelay := startTime + store.elapsedTime - (observed - 800)
+	require.GreaterOrEqual(t, commitDelay, int64(0))
+	require.LessOrEqual(t, commitDelay, initialCommitDelay.Milliseconds())
+}
+
 // Another client stores the time between the job's first load and that of the key.
 func TestTimeFollowsTheWritesOfUndeclaredKeys(t *testing.T) {
 	store := &memoryStore{}

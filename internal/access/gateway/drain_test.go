@@ -87,6 +87,15 @@ func TestLateShutdownWithholdsNothingFromASlowPipelineOfGoRedis(t *testing.T) {
 	knownbug.ExpectFailure(t, "sigterm-delays-slow-pipeline", "the last byte is withheld", violation)
 }
 
+// The client would resend the pipeline, whose write has applied.
+func TestIdleTimeoutSparesAPausedPipelineWithAWrite(t *testing.T) {
+	server, _ := startWithoutCluster(t, Config{IdleTimeout: time.Nanosecond})
+	c, peer := newUnservedConnection(t, server)
+	c.hasPipelineWrite = true
+	defer time.AfterFunc(50*time.Millisecond, func() { _, _ = peer.socket.Write([]byte("PING\r\n")) }).Stop()
+	require.True(t, c.readInput())
+}
+
 // promptSocket is the gateway's socket. The command with promptKey seems to follow a second release at once.
 type promptSocket struct {
 	net.Conn

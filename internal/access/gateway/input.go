@@ -123,7 +123,9 @@ func (c *connection) readInput() bool {
 		return true
 	}
 	idleLimit := c.authenticationLimit
-	if c.role != 0 {
+	if c.role != 0 && c.hasPipelineWrite && !c.multi.isActive() { // A close would make the client resend that write.
+		idleLimit = time.Now().Add(max(c.server.config.IdleTimeout, maxPipelinePause))
+	} else if c.role != 0 {
 		idleLimit = time.Now().Add(c.server.config.IdleTimeout)
 	}
 	for isIdle := false; ; {

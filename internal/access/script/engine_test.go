@@ -13,6 +13,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/access/budget"
 	"github.com/hollowbrook/hollowbrook/internal/access/resp"
+	"github.com/hollowbrook/hollowbrook/internal/access/script/lua"
 	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 )
 
@@ -244,6 +245,14 @@ func TestConversionsOfLongStringsAreLimited(t *testing.T) {
 		_, err := runSource(t, engine, testTimeout, prefix+name+"(unpack(t))")
 		require.ErrorIs(t, err, ErrMemoryLimit, name)
 	}
+}
+
+// The conversion of a string that is no number allocates nothing, so only the time limit stops it.
+func TestConversionOfALongStringChecksTheTimeLimit(t *testing.T) {
+	s := newSandbox(newTestEngine(1 << 30).config.Budget)
+	s.isExpired.Store(true)
+	require.NotPanics(t, func() { s.state.ConvertNumber(lua.LString("x")) })
+	require.Panics(t, func() { s.state.ConvertNumber(lua.LString(strings.Repeat("0", 1e6) + "x")) })
 }
 
 func TestDepthLimits(t *testing.T) {
