@@ -71,7 +71,8 @@ func computeDigits(number float64) (digits uint64, exponent int) {
 			minDigits++
 		}
 		if maxDigits, _ := divideByUnit(upper); minDigits <= maxDigits {
-			if digits, remainder = divideByUnit(middle); remainder >= divisor/2 {
+			digits, remainder = divideByUnit(middle)
+			if remainder >= divisor/2 {
 				digits++
 			}
 			return min(max(digits, minDigits), maxDigits), exponent
