@@ -6,5 +6,5 @@
 - **Fix.** If the first key is the anchor, the commit stores the only record. That also saves a log round.
 - **What remains.** A first key that is [too long for an anchor](bug-clients-large-del-repeat-after-outage.md) may be in another group than the commit, so its
   record still precedes that. No key changes, and a repeat with the same arguments runs within the retention.
-- **Test.** `TestLargeDelete/refused`.
+- **Tests.** `TestLargeDelete/refused`, and the expected failure `TestLargeDelete/long-refused`.
 - **Cost.** None.

@@ -14,6 +14,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 )
 
 func TestLargeDeleteIsAtomic(t *testing.T) {
@@ -90,6 +91,7 @@ func TestLargeDelete(t *testing.T) {
 		"partial": testPartialDeleteHasAnUnknownOutcome, "deadline": testDeleteStopsPreparingWithoutTime,
 		"repeat": testRepeatedDeleteNeedsOnlyItsAnchor, "first-key": testDeleteStoresItsRecordsUnderItsFirstKey,
 		"lost-record": testRepeatedDeleteStatesItsAgeToAnotherAnchor, "refused": testRefusedDeleteStoresNoRecord,
+		"long-refused": testRefusedDeleteWithAnotherAnchorStoresNoRecord,
 	} {
 		t.Run(name, func(t *testing.T) {
 			keys := slices.Concat(listKeys(name, windowLength), listKeys("z"+name, 10))
@@ -200,6 +202,15 @@ func testRefusedDeleteStoresNoRecord(t *testing.T, f deleteFixture) {
 	_, err = other.newDelete([]byte("id"), func(*wire.Operation) bool { return true }).deleteKeys()
 	require.ErrorIs(t, err, errIdempotencyMismatch)
 	f.requireCount(1)
+}
+
+func testRefusedDeleteWithAnotherAnchorStoresNoRecord(t *testing.T, f deleteFixture) {
+	f.keys = slices.Concat([]string{strings.Repeat("y", wire.MaxKeySize)}, f.keys, listKeys("long-refused/", 4096))
+	_, err := f.newDelete([]byte("id"), func(o *wire.Operation) bool { return !o.IsBulkCommit() }).deleteKeys()
+	require.ErrorIs(t, err, dispatch.ErrNotApplied)
+	f.keys = f.keys[:wire.MaxTransactionKeyCount+1]
+	_, err = f.newDelete([]byte("id"), func(*wire.Operation) bool { return true }).deleteKeys()
+	knownbug.ExpectFailure(t, "refused-large-del-keeps-its-record", "used with other arguments", err)
 }
 
 func TestWindowsOfPreparesAreLimitedByTheirAnchor(t *testing.T) {
