@@ -6,6 +6,9 @@ import "time"
 // client sends the whole pipeline again unless it has read all replies within 5 s.
 const maxPipelineTime = 4 * time.Second
 
+// legacyMaxPipelineTime replaces maxPipelineTime for go-redis before 9.22, whose default timeout is 3 s.
+const legacyMaxPipelineTime = 2 * time.Second
+
 // arrivalClock estimates when the commands that a connection is parsing arrived. A pipeline waits in
 // the buffers of both sockets, where nothing records a time. So a backlog counts as having arrived at
 // its start, except that the time in which the cluster serves the connection promptly is not counted:
@@ -17,6 +20,15 @@ type arrivalClock struct {
 	delay, updateTime time.Duration
 	// hasPipelineTimeout is set for a client that maxPipelineTime applies to.
 	hasPipelineTimeout bool
+	// hasLegacyVersion is set if the client's version, taken as one of go-redis, needs legacyMaxPipelineTime.
+	hasLegacyVersion bool
+}
+
+func (a *arrivalClock) getMaxPipelineTime() time.Duration {
+	if a.hasLegacyVersion {
+		return legacyMaxPipelineTime
+	}
+	return maxPipelineTime
 }
 
 // restart records that the next commands arrived at arrivalTime or later.
@@ -55,7 +67,7 @@ func (a *arrivalClock) getDeadline(now, timeout time.Duration) time.Duration {
 // limitDeadline applies maxPipelineTime to deadline.
 func (a *arrivalClock) limitDeadline(deadline, timeout time.Duration) time.Duration {
 	if a.hasPipelineTimeout && timeout <= maxPipelineTime {
-		return min(deadline, a.backlogStart+maxPipelineTime)
+		return min(deadline, a.backlogStart+max(a.getMaxPipelineTime(), timeout))
 	}
 	return deadline
 }

@@ -137,7 +137,7 @@ func (c *connection) recordInput() (isRefused bool) {
 // recordBacklogEnd runs before the last replies of a backlog that has lasted for backlogAge. If their withheld byte
 // could exceed the timeout of go-redis, a shutdown refuses the following commands instead.
 func (c *connection) recordBacklogEnd(backlogAge time.Duration) {
-	isLong := backlogAge >= maxPipelineTime-lineFeedDelay
+	isLong := backlogAge >= c.arrivals.getMaxPipelineTime()-lineFeedDelay
 	if isLong && c.resendsByFirstReply && c.mustWithholdLineFeed() {
 		c.drain.isRefusing = true
 	}

@@ -96,6 +96,25 @@ func TestIdleTimeoutSparesAPausedPipelineWithAWrite(t *testing.T) {
 	require.True(t, c.readInput())
 }
 
+// The default timeout of go-redis is 3 s before 9.22, and 5 s from then on.
+func TestPipelineLimitFollowsTheVersionOfGoRedis(t *testing.T) {
+	server, _ := startWithoutCluster(t, Config{Timeout: DefaultTimeout})
+	for version, expected := range map[string]time.Duration{
+		"9.7.3": 2 * time.Second, "9.21.0": 2 * time.Second, "9.22.0": 4 * time.Second, "10.0.0": 4 * time.Second,
+		"unknown": 4 * time.Second,
+	} {
+		server.draining.Store(false)
+		c, _ := newUnservedConnection(t, server)
+		setClientInfo(c, []byte("lib-ver"), []byte(version))
+		require.Greater(t, c.getMaxDeadline(), time.Hour, "another library has no limit")
+		setClientInfo(c, []byte("lib-name"), []byte("go-redis(,go1.26)"))
+		require.Equal(t, expected, c.getMaxDeadline()-c.arrivals.backlogStart, version)
+		server.draining.Store(true)
+		c.recordBacklogEnd(expected - lineFeedDelay)
+		require.False(t, c.mustWithholdLineFeed(), version)
+	}
+}
+
 // promptSocket is the gateway's socket. The command with promptKey seems to follow a second release at once.
 type promptSocket struct {
 	net.Conn

@@ -222,6 +222,9 @@ func setClientInfo(c *connection, attribute, value []byte) {
 		c.resendsByFirstReply = getName(library) == "go-redis"
 		c.raisesErrors = getName(library) == "redis-py"
 	case "lib-ver":
+		var minorVersion int
+		_, err := fmt.Sscanf(truncateArgument(value), "9.%d", &minorVersion)
+		c.arrivals.hasLegacyVersion = err == nil && minorVersion < 22
 	default:
 		c.replyError("ERR Unrecognized option '" + truncateArgument(attribute) + "'")
 		return
