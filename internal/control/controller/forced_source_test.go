@@ -12,7 +12,6 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
-	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
 	"github.com/hollowbrook/hollowbrook/internal/control/planning"
 	"github.com/hollowbrook/hollowbrook/internal/process/serverconfig"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
@@ -41,7 +40,7 @@ func TestForcedSourceCancelsNoHandoffThatItsTargetHasAcquired(t *testing.T) {
 		isCancelling := index%2 == 1
 		clusterVersion := version.MinCluster + index/2
 		t.Run(fmt.Sprintf("isCancelling=%t, version %d", isCancelling, clusterVersion), func(t *testing.T) {
-			c := newEmptyCluster(t, replication.Limits{})
+			c := newEmptyCluster(t, smallLogLimits)
 			c.configure = func(config *serverconfig.Config) { config.MaxClusterVersion = clusterVersion }
 			c.restart(catalogNames[0])
 			c.initializeGroups(2, &pb.ClusterSettings{SchedulerPaused: true, ClusterVersion: clusterVersion})

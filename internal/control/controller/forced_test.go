@@ -166,7 +166,7 @@ func TestForcedCatalogNoticesItsRecoveryBeforeItsFirstCall(t *testing.T) {
 	}
 	c.catalog = survivor
 	status := c.getStatus()
-	split := &pb.ManualChangeRequest_Split{Split: &pb.SplitRoutes{Cuts: []*pb.RouteCut{{Key: []byte("t"), Group: 1}}}}
+	split := &pb.ManualChangeRequest_Split{Split: &pb.SplitRoutes{Cuts: []*pb.RouteCut{{Key: []byte("t")}}}}
 	_, err = callGroup(c, survivor, api.ChangeManually, &pb.ManualChangeRequest{Action: split})
 	require.ErrorContains(t, err, "has applied route version")
 	require.NotZero(t, status.RestoreEpoch)

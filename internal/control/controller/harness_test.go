@@ -34,6 +34,8 @@ const (
 
 var seed = flag.Uint64("seed", 1, "seed of the simulation")
 
+var smallLogLimits = replication.Limits{SegmentBytes: 16 << 10, CheckpointBytes: 4 << 10, RetainedBytes: 1}
+
 var catalogNames = []string{"catalog-a", "catalog-b", "catalog-c"}
 
 // testCluster runs catalog and storage processes on virtual time. A process's name is also its
@@ -69,7 +71,7 @@ func newEmptyCluster(t testing.TB, logLimits replication.Limits) *testCluster {
 
 // newCluster returns a serving cluster. Group 1 consists of n1a, n1b and n1c.
 func newCluster(t testing.TB, groupCount int, settings *pb.ClusterSettings) *testCluster {
-	c := newEmptyCluster(t, replication.Limits{SegmentBytes: 16 << 10, CheckpointBytes: 4 << 10, RetainedBytes: 1})
+	c := newEmptyCluster(t, smallLogLimits)
 	return c.initializeGroups(groupCount, settings)
 }
 
