@@ -11,7 +11,7 @@
      quorum of other voters with space. If all disks are low, each still gets the deletes.
   2. After 30 s without space and without a new entry, it erases its store and restarts, if that quorum has also committed beyond its log and the leader's
      state would fit. Replies to queries carry that size; a leader of release 0.1.0 sends none, so nothing is erased under it.
-  3. A start removes staged tables before it checks for 8 MiB of free space. An interrupted snapshot could otherwise prevent every start.
+  3. A start removes staged tables before it checks the free space. An interrupted snapshot could otherwise prevent every start.
 - **Why the erasure loses nothing.** A quorum without the follower has committed a later entry, so it holds every committed entry of the follower's log.
   The follower keeps its term and vote, and starts as incomplete, like a replica with a damaged store. No rule of voting or recovery changes.
 - **Tried.** Ignoring every entry on an exhausted disk. `TestLeaderThatIsShortOfSpaceHandsOver` failed, because a replica of a quiet group was then down needlessly.

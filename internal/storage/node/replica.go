@@ -129,10 +129,10 @@ func (r *replica) closeParts() error {
 	r.data.Close()
 	r.reporter.close()
 	r.applier.Close()
-	if err := r.store.Close(); err != nil || !r.erasesStore.Load() {
-		return err
+	if r.erasesStore.Load() {
+		return r.store.CloseAndErase()
 	}
-	return store.Erase(r.node.config.FS, r.node.process.Directory.Join(storeDirectory))
+	return r.store.Close()
 }
 
 func (r *replica) handleAssignment(assignment *pb.NodeAssignment) {

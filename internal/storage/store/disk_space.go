@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"math"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -126,6 +127,12 @@ func (s *Store) GetMaxStateSize() int64 {
 		return 0
 	}
 	return space.freeBytes + int64(s.GetStats().DiskBytes) - 2*space.deleteReserve
+}
+
+// CloseAndErase is [Store.Close] and then [Erase]. It erases also if the former returns an error, as it does on a full
+// disk. The files are closed in any case.
+func (s *Store) CloseAndErase() error {
+	return errors.Join(s.Close(), Erase(s.config.FS, s.config.Directory))
 }
 
 // Erase removes the records of the closed store in directory, so that the next [Open] starts empty. If it is

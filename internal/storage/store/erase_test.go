@@ -1,6 +1,7 @@
 package store
 
 import (
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -29,4 +30,16 @@ func TestStartUsesTheSpaceOfAnInterruptedSnapshot(t *testing.T) {
 	require.NoError(t, table.Close())
 	disk.setFreeBytes(0)
 	r.open()
+}
+
+func TestStoreIsErasedWithoutFreeSpace(t *testing.T) {
+	disk := newSmallDisk(1 << 30)
+	r := newTestReplica(t, 1, disk.mount)
+	r.write(newPut("k", "v"))
+	r.writeCheckpoint()
+	disk.setFreeBytes(0)
+	require.ErrorIs(t, r.CloseAndErase(), syscall.ENOSPC)
+	disk.setFreeBytes(1 << 30)
+	r.open()
+	require.Zero(t, r.DurablePosition().Index)
 }

@@ -3,11 +3,13 @@ package store
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/durable"
@@ -56,10 +58,64 @@ func (m *manifestSpace) checkStart() error {
 	if err := durable.SyncDirectory(config.FS, config.FS.PathDir(config.Directory)); err != nil {
 		return err
 	}
-	if usage, err := config.FS.GetDiskUsage(config.Directory); err == nil && usage.AvailBytes < minStartBytes {
-		return fmt.Errorf("the disk has %d bytes free, and a start needs %d", usage.AvailBytes, minStartBytes)
+	if checkFreeBytes(config, manifestReservation+minStartBytes) != nil {
+		// An error means that there is no database, or a damaged one, which Pebble reports.
+		if manifestBytes, err := removeObsoleteManifests(config); err == nil {
+			return m.reserveForStart(manifestBytes + minStartBytes)
+		}
+	}
+	if err := checkFreeBytes(config, minStartBytes); err != nil {
+		return err
 	}
 	return m.reserve(0)
+}
+
+func checkFreeBytes(config Config, size uint64) error {
+	if usage, err := config.FS.GetDiskUsage(config.Directory); err == nil && usage.AvailBytes < size {
+		return fmt.Errorf("the disk has %d bytes free, and a start needs %d", usage.AvailBytes, size)
+	}
+	return nil
+}
+
+// reserveForStart allocates only size bytes for the first manifest, and frees the rest of the spare file if the
+// start needs that. A follower can then erase the store. The database does not change until reserve succeeds.
+func (m *manifestSpace) reserveForStart(size int64) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	config := m.engine.config
+	if checkFreeBytes(config, minStartBytes) != nil {
+		_ = config.FS.Remove(m.getSparePath()) // It may not exist.
+		m.spareBytes = 0
+	}
+	if err := m.allocateSpare(size); err != nil {
+		return err
+	}
+	return checkFreeBytes(config, minStartBytes)
+}
+
+// removeObsoleteManifests frees the allocation of the previous manifest, which Pebble keeps but never reads. It
+// returns the size of the current one.
+func removeObsoleteManifests(config Config) (manifestBytes int64, err error) {
+	directory := config.getDatabaseDirectory()
+	// After a crash, the marker of the current manifest may not be durable yet.
+	if err := durable.SyncDirectory(config.FS, directory); err != nil {
+		return 0, err
+	}
+	current, err := pebble.Peek(directory, config.FS)
+	if err != nil || !current.Exists {
+		return 0, errors.Join(err, pebble.ErrDBDoesNotExist)
+	}
+	info, err := config.FS.Stat(current.ManifestFilename)
+	if err != nil {
+		return 0, err
+	}
+	names, err := config.FS.List(directory)
+	for _, name := range names {
+		if strings.HasPrefix(name, "MANIFEST-") && name != config.FS.PathBase(current.ManifestFilename) {
+			err = errors.Join(err, config.FS.Remove(config.FS.PathJoin(directory, name)))
+		}
+	}
+	return info.Size(), err
 }
 
 // reserve allocates the space for a change that adds tableCount tables.
@@ -78,6 +134,11 @@ func (m *manifestSpace) reserve(tableCount int) (err error) {
 		}
 		m.current.allocatedBytes = size
 	}
+	return m.allocateSpare(size)
+}
+
+// allocateSpare gives the spare file at least size bytes. The caller holds the mutex.
+func (m *manifestSpace) allocateSpare(size int64) error {
 	if m.spareBytes >= size {
 		return nil
 	}

@@ -81,3 +81,35 @@ func TestRestartUsesTheSpaceOfTheSpareManifest(t *testing.T) {
 	r.open()
 	require.Equal(t, "v", r.getValue("k"))
 }
+
+func TestRepeatedRestartsNeedNoMoreSpaceThanTheFirst(t *testing.T) {
+	disk := newSmallDisk(1 << 30)
+	r := newTestReplica(t, 1, disk.mount)
+	r.write(newPut("k", "v"))
+	r.writeCheckpoint()
+	for range 4 {
+		require.NoError(t, r.Close())
+		disk.setFreeBytes(minStartBytes)
+		r.open()
+		require.Equal(t, "v", r.getValue("k"))
+	}
+}
+
+func TestStoreStartsWithoutFreeSpace(t *testing.T) {
+	disk := newSmallDisk(1 << 30)
+	r := newTestReplica(t, 1, disk.mount)
+	r.write(newPut("k", "v"))
+	r.writeCheckpoint()
+	for range 2 {
+		require.NoError(t, r.Close())
+		disk.setFreeBytes(0)
+		r.open()
+		require.Equal(t, "v", r.getValue("k"))
+		require.False(t, r.engine.canStartCompaction(), "the next manifest has no space")
+	}
+	disk.setFreeBytes(1 << 30)
+	r.write(newPut("k", "w"))
+	r.writeCheckpoint()
+	r.crash(0)
+	require.Equal(t, "w", r.getValue("k"))
+}
