@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -141,10 +142,14 @@ func (d *largeDelete) deleteKeys() (deletedCount int64, err error) {
 	clock := d.server.platform
 	waitTimeout := d.server.config.Timeout * time.Duration(min(len(d.keys)/keysPerTimeout, maxTimeoutCount))
 	waitDeadline := min(d.deadline+waitTimeout, d.maxDeadline)
-	if deletedCount, found := d.findRecordedCount(); found {
+	if !d.hasTime() {
+		return 0, errExpired
+	}
+	deletedCount, found, err := d.findRecordedCount()
+	if found {
 		return deletedCount, nil
 	}
-	var lastErr error = errExpired
+	lastErr := cmp.Or(err, dispatch.ErrTimeout)
 	for backoff := minDeleteBackoff; d.hasTime(); backoff = min(2*backoff, maxDeleteBackoff) {
 		hasSlot, waitTime := d.acquireSlot()
 		d.deadline = min(d.deadline+waitTime, d.maxDeadline)
@@ -175,16 +180,16 @@ func (d *largeDelete) deleteKeys() (deletedCount int64, err error) {
 
 // findRecordedCount returns the result of an earlier atomic call with the same IDEMPOTENT ID and keys. A repeat that
 // first took its locks would wait for the outage of any of its groups, during which the record can expire.
-func (d *largeDelete) findRecordedCount() (deletedCount int64, found bool) {
-	if d.digest == nil || !d.hasTime() {
-		return 0, false
+func (d *largeDelete) findRecordedCount() (deletedCount int64, found bool, err error) {
+	if d.digest == nil {
+		return 0, false, nil
 	}
 	result, err := d.runOperation(wire.NewRecordLookup(d.keys[0], d.getCommitIdempotencyKey(), d.getFingerprint()))
 	if err != nil || result.Status != wire.StatusOK {
-		return 0, false
+		return 0, false, err
 	}
 	_, summary, err := decodeSingleStep(&result)
-	return int64(summary.Revision), err == nil && summary.Found
+	return int64(summary.Revision), err == nil && summary.Found, err
 }
 
 // acquireSlot waits at the gate for as long as the running attempts make progress. Otherwise they are waiting for a

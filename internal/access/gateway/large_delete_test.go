@@ -230,6 +230,23 @@ func TestWindowsOfPreparesAreLimitedByTheirAnchor(t *testing.T) {
 	require.Less(t, windowSize, 2*maxWindowKeyBytes)
 }
 
+func TestDeleteReportsTheLookupThatUsedItsTimeout(t *testing.T) {
+	server, _ := startWithoutCluster(t, Config{})
+	for expected, lookupErr := range map[string]error{
+		"timed out":            nil,
+		"timed out: no leader": &dispatch.Error{Cause: fmt.Errorf("%w: no leader", dispatch.ErrTimeout), Unknown: true},
+	} {
+		d := deleteFixture{server: server, keys: []string{"a"}}.newDelete([]byte("id"), nil)
+		d.sender = senderFunc(func(_ *wire.Operation, _ time.Duration, done dispatch.Callback, token uint64) error {
+			d.deadline -= time.Hour
+			done(token, &wire.Result{Status: wire.StatusAborted}, lookupErr)
+			return nil
+		})
+		_, err := d.deleteKeys()
+		require.Equal(t, "ERR not applied: "+expected, server.metrics.recordFailure(err))
+	}
+}
+
 // The first key is too long for an anchor. The repeat finds no record at the anchor, and the retention has passed.
 func testRepeatedDeleteStatesItsAgeToAnotherAnchor(t *testing.T, f deleteFixture) {
 	f.keys = slices.Concat([]string{strings.Repeat("z", wire.MaxKeySize)}, f.keys, listKeys("lost-record/", 4096))
