@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 )
 
 const (
@@ -280,4 +281,35 @@ func TestRepeatedHealthyKeyIsAwaitedBehindAStall(t *testing.T) {
 		c.waitForKeys(b)
 		require.Equal(t, expected, b.findRefusal(&b.operations[0], false), key)
 	}
+}
+
+// The group of the second keys is down, so the new transaction keeps the shared first key busy until its deadline.
+func TestRepeatIsAnsweredBehindAStalledTransaction(t *testing.T) {
+	t.Parallel()
+	cluster := startTwoGroups(t)
+	runOrders := func(c *rawClient, ids ...string) (lastReply string) {
+		var commands [][]string
+		for _, id := range ids {
+			commands = append(commands,
+				[]string{"MULTI"}, []string{"IDEMPOTENT", id, "INCR", "a"}, []string{"SET", "z" + id, "1"}, []string{"EXEC"})
+		}
+		c.writeText(encodeCommands(commands...))
+		for range commands {
+			lastReply = c.readReply()
+		}
+		return lastReply
+	}
+	setupServer, _ := startServer(t, Config{Endpoints: cluster.Endpoints, Timeout: testTimeout})
+	setupClient := dial(t, setupServer.Address())
+	expected := runOrders(setupClient, "1")
+	require.Equal(t, "*2\r\n:1\r\n+OK\r\n", expected)
+	applyToGroup(t, cluster, cluster.Kill)
+	require.Equal(t, expected, runOrders(setupClient, "1"))
+
+	server, _ := startServer(t, Config{Endpoints: cluster.Endpoints})
+	var violation error
+	if reply := runOrders(dial(t, server.Address()), "2", "1"); reply != expected {
+		violation = fmt.Errorf("the repeat returned %q", reply)
+	}
+	knownbug.ExpectFailure(t, "repeat-behind-stalled-command", "ERR not applied: timed out", violation)
 }
