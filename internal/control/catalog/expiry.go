@@ -25,6 +25,22 @@ func (v *View) PlanHistoryExpiry(beforeMs int64) *pb.ExpireHistory {
 	return command
 }
 
+// PlanHistoryTruncation returns the command that deletes the oldest deltas beyond maxBytes, or nil if there are none.
+func (v *View) PlanHistoryTruncation(maxBytes int) *pb.ExpireHistory {
+	size := 0
+	for _, delta := range slices.Backward(v.history) {
+		for _, routes := range [][]*pb.Route{delta.Before, delta.After} {
+			for _, route := range routes {
+				size += measureRoute(route.Decode())
+			}
+		}
+		if size > maxBytes {
+			return &pb.ExpireHistory{ThroughVersion: delta.Version}
+		}
+	}
+	return nil
+}
+
 // startsBefore reports whether the oldest of records last occurred before timeMs.
 func startsBefore(records *btree.Map[uint64, *pb.DecisionRecord], timeMs int64) bool {
 	_, oldest, found := records.Min()

@@ -13,6 +13,9 @@ import (
 // RetainedVersionCount is the number of latest versions that stay readable.
 const RetainedVersionCount = 16_384
 
+// RetainedHistoryBytes bounds the routes of those versions, because a checkpoint of 2 GiB cannot be loaded.
+const RetainedHistoryBytes = 512 << 20
+
 // OldestVersion returns the oldest version whose delta is retained, or the next version if none is.
 func (v *View) OldestVersion() uint64 { return v.version + 1 - uint64(len(v.history)) }
 

@@ -42,6 +42,9 @@ type leader struct {
 	commits          planning.CommitLimiter
 	lastMaintenance  time.Duration
 	timeRecordedAt   time.Duration
+	maxHistoryBytes  int
+	// measuredVersion is the last route version at which the history was within maxHistoryBytes.
+	measuredVersion uint64
 	// announcedClusterVersion is the version that nodes store before the cluster's rises to it.
 	announcedClusterVersion uint32
 	announcedAt             time.Duration
@@ -79,6 +82,7 @@ func (c *Controller) startTerm(term uint64) {
 	}
 	l.operator = &operatorService{leader: l}
 	l.maintainer = &maintainer{leader: l}
+	l.maxHistoryBytes = catalog.RetainedHistoryBytes
 	l.commits = planning.NewCommitLimiter()
 	l.scheduler = scheduler.New(scheduler.DefaultSettings(), term, l.readClock())
 	l.schedulerView = planning.SchedulerView{Catalog: l.view, CheckHealth: l.checkTargetHealth, IsAcquired: l.isAcquired}
@@ -199,6 +203,7 @@ func (l *leader) runRound() {
 		l.maintainer.replaceReplicas()
 		l.maintainer.raiseClusterVersion()
 		l.maintainer.expireHistory()
+		l.maintainer.truncateHistory()
 		l.maintainer.balanceLeaders()
 		l.countHostLeaders()
 		l.recordTotalLoad()

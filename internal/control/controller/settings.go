@@ -125,3 +125,16 @@ func (m *maintainer) expireHistory() {
 	expiry := &pb.CatalogCommand_ExpireHistory{ExpireHistory: m.view.PlanHistoryExpiry(beforeMs)}
 	m.proposeOnce(proposalKey{purpose: "expire history"}, &pb.CatalogCommand{Action: expiry})
 }
+
+func (m *maintainer) truncateHistory() {
+	if m.measuredVersion == m.view.Version() {
+		return
+	}
+	truncation := m.view.PlanHistoryTruncation(m.maxHistoryBytes)
+	if truncation == nil {
+		m.measuredVersion = m.view.Version()
+		return
+	}
+	expiry := &pb.CatalogCommand_ExpireHistory{ExpireHistory: truncation}
+	m.proposeOnce(proposalKey{purpose: "truncate history"}, &pb.CatalogCommand{Action: expiry})
+}
