@@ -54,6 +54,10 @@ func (c *Cluster) Import(ctx context.Context, path string, options ImportOptions
 		return Totals{}, err
 	}
 	defer unlock()
+	importer.lockInfo, err = os.Stat(options.ProgressFile + lockSuffix)
+	if err != nil {
+		return Totals{}, err
+	}
 	if err := importer.loadProgress(ctx, status, fileHash); err != nil {
 		return Totals{}, err
 	}
@@ -75,6 +79,7 @@ type importer struct {
 	input    *verifiedInput
 	writer   *recordWriter
 	progress importProgress
+	lockInfo os.FileInfo
 }
 
 // validateFile parses and hashes the input, and leaves it at its start.
@@ -127,6 +132,15 @@ func (i *importer) loadProgress(ctx context.Context, status documents.Status, fi
 	return nil
 }
 
+// saveProgress fails if the run's lock no longer covers the path of the progress file, which another run may then use.
+func (i *importer) saveProgress() error {
+	lockPath := i.options.ProgressFile + lockSuffix
+	if !isFileAtPath(i.lockInfo, lockPath) {
+		return fmt.Errorf("the lock file %s has been removed or replaced", lockPath)
+	}
+	return writeJSON(i.options.ProgressFile, i.progress)
+}
+
 // reportFailure adds to cause, which has stopped the writes, how to continue.
 func (i *importer) reportFailure(cause error) error {
 	advice := "run it again to resume"
@@ -136,7 +150,7 @@ func (i *importer) reportFailure(cause error) error {
 	case errors.Is(cause, wire.ErrFenced):
 		// The epoch follows the cluster time, which may have been set back. The next run must exceed the group's.
 		i.progress.Epoch = max(i.progress.Epoch, i.writer.fencingEpoch)
-		cause = errors.Join(cause, writeJSON(i.options.ProgressFile, i.progress))
+		cause = errors.Join(cause, i.saveProgress())
 		advice = "unless it has been resumed elsewhere, " + advice
 	}
 	return fmt.Errorf("the import stopped after line %d; %s: %w", i.progress.LineCount, advice, cause)
@@ -223,5 +237,5 @@ func (i *importer) writeBatch(ctx context.Context, batch importBatch) error {
 	i.writer.skippedCount += batch.repeatCount
 	i.progress.LineCount = batch.lastLine
 	i.cluster.reportProgress("Stored up to line %d", batch.lastLine)
-	return writeJSON(i.options.ProgressFile, i.progress)
+	return i.saveProgress()
 }

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"net"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
 )
 
 // The host's clock is an hour ahead of the cluster's, and then an hour behind. No run has a progress file.
@@ -43,4 +45,21 @@ func TestImportEpochIgnoresTheHostClock(t *testing.T) {
 		}}, ""))
 		require.EqualValues(t, clusterTime.UnixMicro(), run.writer.token.Epoch)
 	}
+}
+
+// A later import would resume from that progress, and so skip lines.
+func TestImportSavesNoProgressInAReplacedDirectory(t *testing.T) {
+	target := startCluster(t, clustertest.BuildExecutable(t), 2)
+	path, _ := writeImportFile(t)
+	options := ImportOptions{ProgressFile: path + ".progress"}
+	formerDirectory := filepath.Join(t.TempDir(), "former")
+	_, err := target.withPause(func() {
+		require.NoError(t, os.Rename(filepath.Dir(path), formerDirectory))
+		require.NoError(t, os.Mkdir(filepath.Dir(path), 0o700))
+		require.NoError(t, os.Link(filepath.Join(formerDirectory, filepath.Base(path)), path))
+		_, err := target.Import(t.Context(), path, options)
+		require.NoError(t, err)
+	}).Import(t.Context(), path, options)
+	require.ErrorContains(t, err, "resumed elsewhere")
+	require.NoFileExists(t, options.ProgressFile)
 }

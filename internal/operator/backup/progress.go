@@ -79,9 +79,16 @@ func deriveJob(path string) (uint64, error) {
 	return max(xxhash.Sum64String(location), wire.RestoreJob+1), nil
 }
 
+const lockSuffix = ".lock"
+
+func isFileAtPath(info os.FileInfo, path string) bool {
+	current, err := os.Stat(path)
+	return err == nil && os.SameFile(info, current)
+}
+
 // lockProgress makes the caller the only user of the progress file at path, until unlock or the end of the process.
 func lockProgress(path string) (unlock func(), err error) {
-	lockPath := path + ".lock"
+	lockPath := path + lockSuffix
 	for {
 		file, err := os.OpenFile(lockPath, os.O_RDWR|os.O_CREATE, 0o600)
 		if err != nil {
@@ -95,9 +102,11 @@ func lockProgress(path string) (unlock func(), err error) {
 		if err != nil || statErr != nil {
 			return nil, errors.Join(err, statErr, file.Close())
 		}
-		if current, err := os.Stat(lockPath); err == nil && os.SameFile(locked, current) {
+		if isFileAtPath(locked, lockPath) {
 			return func() {
-				_ = os.Remove(lockPath) // A file without a lock blocks nothing.
+				if isFileAtPath(locked, lockPath) {
+					_ = os.Remove(lockPath) // A file without a lock blocks nothing.
+				}
 				_ = file.Close()        // Nothing was written.
 			}, nil
 		}
