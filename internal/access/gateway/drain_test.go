@@ -109,6 +109,7 @@ func TestPipelineLimitFollowsTheVersionOfGoRedis(t *testing.T) {
 		require.Greater(t, c.getMaxDeadline(), time.Hour, "another library has no limit")
 		setClientInfo(c, []byte("lib-name"), []byte("go-redis(,go1.26)"))
 		require.Equal(t, expected, c.getMaxDeadline()-c.arrivals.backlogStart, version)
+		require.Less(t, c.getSkipDelay(), expected, version)
 		server.draining.Store(true)
 		c.recordBacklogEnd(expected - lineFeedDelay)
 		require.False(t, c.mustWithholdLineFeed(), version)

@@ -27,6 +27,8 @@ const (
 	// skipDelay is how long both directions may be blocked before commands are skipped. It is below the 5 s after which
 	// go-redis resends.
 	skipDelay = 3 * time.Second
+	// legacySkipDelay is below the 3 s of go-redis before 9.22.
+	legacySkipDelay = time.Second
 )
 
 var errPipelineTooLong = fmt.Errorf(
@@ -59,7 +61,7 @@ func (c *connection) readAhead() {
 			canRead = c.skipCommands()
 		}
 		if !canRead || !c.growOverflow() {
-			isSkipping = blockedTime >= skipDelay && !c.canInterruptPipeline()
+			isSkipping = blockedTime >= c.getSkipDelay() && !c.canInterruptPipeline()
 			time.Sleep(stallDelay)
 			continue
 		}
@@ -68,6 +70,13 @@ func (c *connection) readAhead() {
 		c.input.overflow = overflow[:len(overflow)+size]
 		canRead = err == nil || errors.Is(err, os.ErrDeadlineExceeded)
 	}
+}
+
+func (c *connection) getSkipDelay() time.Duration {
+	if c.arrivals.hasPipelineTimeout && c.arrivals.hasLegacyVersion {
+		return legacySkipDelay
+	}
+	return skipDelay
 }
 
 // isWriteOverdue reports whether to close a connection whose write has blocked for blockedTime, and whose client has
