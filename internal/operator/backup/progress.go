@@ -107,7 +107,7 @@ func lockProgress(path string) (unlock func(), err error) {
 				if isFileAtPath(locked, lockPath) {
 					_ = os.Remove(lockPath) // A file without a lock blocks nothing.
 				}
-				_ = file.Close()        // Nothing was written.
+				_ = file.Close() // Nothing was written.
 			}, nil
 		}
 		_ = file.Close() // The previous holder has removed it meanwhile.
