@@ -14,6 +14,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
+	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 )
 
 // loseCatalogAndGroupEntries runs change while one replica each of the catalog and of group is down, and then forces
@@ -152,5 +153,24 @@ func TestBackupNeedsTheTargetOfAForcedSource(t *testing.T) {
 	b := c.runBackup()
 	require.ErrorContains(t, b.err, "group 2", "the backup has %v", b.values)
 	c.endFaults()
+	require.Equal(t, "sold", c.waitForBackup(c.startBackup(nil)).values[movedKey])
+}
+
+func TestBackupTakesNoOldCopyOfARangeThatReturnsToAForcedGroup(t *testing.T) {
+	c, writer := startWithValue(t, "free")
+	c.loseLogEntries(sourceGroup, func() {
+		c.operator.finishChange(newSplit(newCut(movedKey, targetGroup)))
+		writer.execute(newPut(movedKey, "sold"))
+		c.dropExports()
+		c.operator.commitChange(newMove(movedKey, sourceGroup))
+		c.waitForAcquire(sourceGroup)
+		c.world.Intercept = func(frame simworld.Frame) simworld.Fate {
+			return simworld.Fate{Drop: c.isMember(frame.From, keyspace.CatalogGroup) && c.isMember(frame.To, sourceGroup)}
+		}
+	})
+	b := c.runBackup()
+	require.ErrorContains(t, b.err, "has released a later copy", "the backup has %v", b.values)
+	c.endFaults()
+	c.waitUntilSettled()
 	require.Equal(t, "sold", c.waitForBackup(c.startBackup(nil)).values[movedKey])
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"sort"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
@@ -32,7 +33,8 @@ type releaseID struct {
 // pinnedCopy is a span that one group stores.
 type pinnedCopy struct {
 	keyspace.Span
-	holder *group
+	holder     *group
+	generation keyspace.Generation
 	// origin is the handoff whose source has the keys without a record. It does not move if the copy is complete.
 	origin keyspace.Route
 	// extensions is [pb.PinnedSpan.IdempotencyExtensions].
@@ -44,7 +46,7 @@ type releasedCopies map[releaseID][]pinnedCopy
 // selectCopies returns pieces that contain every key exactly once, in key order. It fails if a group
 // that took no part in the barrier has the state of some key.
 func selectCopies(groups []*group) ([]piece, error) {
-	var owned []pinnedCopy
+	var owned, allReleased []pinnedCopy
 	var prepared []keyspace.Route
 	released := releasedCopies{}
 	for _, g := range groups {
@@ -52,6 +54,7 @@ func selectCopies(groups []*group) ([]piece, error) {
 			route := span.GetRoute().Decode()
 			pinned := pinnedCopy{
 				Span: route.Span, holder: g, origin: span.GetOrigin().Decode(), extensions: span.GetIdempotencyExtensions(),
+				generation: route.Generation,
 			}
 			switch span.GetState() {
 			case pb.PinnedSpan_COMPLETE, pb.PinnedSpan_PARTIAL:
@@ -59,6 +62,7 @@ func selectCopies(groups []*group) ([]piece, error) {
 			case pb.PinnedSpan_RELEASED:
 				id := releaseID{g.id, route.Generation}
 				released[id] = append(released[id], pinned)
+				allReleased = append(allReleased, pinned)
 			case pb.PinnedSpan_PREPARED:
 				prepared = append(prepared, route)
 			default:
@@ -81,6 +85,9 @@ func selectCopies(groups []*group) ([]piece, error) {
 		whole := piece{Span: newest.Span, owner: newest.holder, extensions: newest.extensions}
 		pieces = released.appendPieces(pieces, whole, newest.origin)
 	}
+	if err := checkOwnedAreNewest(owned, allReleased); err != nil {
+		return nil, err
+	}
 	slices.SortFunc(pieces, func(a, b piece) int { return bytes.Compare(a.Start, b.Start) })
 	routes := make([]keyspace.Route, len(pieces))
 	for index, p := range pieces {
@@ -90,6 +97,23 @@ func selectCopies(groups []*group) ([]piece, error) {
 		return nil, fmt.Errorf("the ownership at the markers is incomplete: %w", err)
 	}
 	return pieces, nil
+}
+
+// checkOwnedAreNewest fails if a forced recovery has lost both the departure of an owned span and the start of its
+// return. owned is in key order, without overlaps.
+func checkOwnedAreNewest(owned, released []pinnedCopy) error {
+	for _, other := range released {
+		index := sort.Search(len(owned), func(index int) bool {
+			return len(owned[index].End) == 0 || bytes.Compare(owned[index].End, other.Start) > 0
+		})
+		for ; index < len(owned) && owned[index].Overlaps(other.Span); index++ {
+			if other.generation > owned[index].generation {
+				return fmt.Errorf("group %d has released a later copy of %s than group %d owns",
+					other.holder.id, other.Span, owned[index].holder.id)
+			}
+		}
+	}
+	return nil
 }
 
 // listCopies returns the parts of span that the source of handoff has released for it.
