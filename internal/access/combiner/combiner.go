@@ -132,6 +132,12 @@ const maxLateness = 100 * time.Millisecond
 
 // Submit queues a request that has at least one job. The combiner owns it from then on.
 func (c *Combiner) Submit(request *Request) {
+	if c.platform.Monotonic() >= request.StartLimit { // A queue for each command of an expired backlog takes too long.
+		for _, job := range request.Jobs {
+			job.Finish(&dispatch.Error{Cause: errExpired})
+		}
+		return
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	q := c.findQueue(request)
