@@ -296,21 +296,59 @@ func TestARepeatIsAnsweredWhileItsPrepareIsSlow(t *testing.T) {
 }
 
 // A gateway runs the transactions of a pipeline that share a key one at a time, so their delays would add up.
-func TestOnlyTheFirstRepeatOfAnOutageDelaysItsLookup(t *testing.T) {
-	s := newScript(t)
-	var prepares []*request
-	for _, delay := range []time.Duration{time.Second, time.Millisecond, time.Millisecond} {
-		s.callbackCount = 0
-		s.start(newIdempotentPuts("a b"))
-		s.world.RunFor(delay)
-		requests := s.expect("prepare b: b", "commit a")
-		prepares = append(prepares, requests[0])
-		answerAsRepeat(requests[1])
-		s.requireValues("first call")
-	}
-	for _, prepare := range prepares {
+// startStalledRepeat returns the unanswered prepare of a repeat that its record has answered.
+func startStalledRepeat(s *script) *request {
+	s.start(newIdempotentPuts("a b"))
+	s.world.RunFor(time.Second)
+	requests := s.expect("prepare b: b", "commit a")
+	answerAsRepeat(requests[1])
+	s.requireValues("first call")
+	s.callbackCount = 0
+	return requests[0]
+}
+
+func TestANewTransactionFollowsItsLookupDuringAnOutage(t *testing.T) {
+	for _, endLookup := range []func(*request){
+		func(lookup *request) { lookup.answer(wire.StatusAborted) },
+		func(lookup *request) { lookup.fail(dispatch.ErrResultExpired, true) },
+	} {
+		s := newScript(t)
+		prepare := startStalledRepeat(s)
+		s.start(newIdempotentPuts("a c"))
+		endLookup(s.expect("commit a")[0])
+		s.accept("prepare c: c")
+		s.accept("commit a: a")
+		s.requireValues("a c")
+		s.accept("finish c")
+		s.accept("forget a")
 		prepare.fail(dispatch.ErrTimeout, false)
 	}
+}
+
+func TestALookupThatUsesTheTimeoutEndsItsTransaction(t *testing.T) {
+	s := newScript(t)
+	prepare := startStalledRepeat(s)
+	s.start(newIdempotentPuts("b c"))
+	lookup := s.expect("commit b")[0]
+	s.world.RunFor(testTimeout)
+	prepare.fail(dispatch.ErrTimeout, false)
+	lookup.fail(dispatch.ErrTimeout, true)
+	s.requireErrors(dispatch.ErrNotApplied, dispatch.ErrTimeout)
+}
+
+func TestOnlyTheFirstRepeatOfAnOutageDelaysItsLookup(t *testing.T) {
+	s := newScript(t)
+	prepare := startStalledRepeat(s)
+	pendingBytes := s.coordinator.GetPendingBytes()
+	for range 2 {
+		s.callbackCount = 0
+		s.start(newIdempotentPuts("a b"))
+		s.world.RunFor(time.Millisecond)
+		answerAsRepeat(s.expect("commit a")[0])
+		s.requireValues("first call")
+		require.Equal(t, pendingBytes, s.coordinator.GetPendingBytes())
+	}
+	prepare.fail(dispatch.ErrTimeout, false)
 
 	s.callbackCount = 0
 	s.start(newIdempotentPuts("a b"))

@@ -45,11 +45,8 @@ func (t *twoPhaseCommit) scheduleLookup() {
 		}
 	}
 	delay := min(timing.ResolveDelay, (t.deadline-t.coordinator.config.Platform.Monotonic())/2)
-	if t.coordinator.stalledRepeatCount.Load() > 0 { // The delays of consecutive repeats would add up.
-		delay = 0
-	}
 	lookup.timer = t.coordinator.executor.After(delay, func() {
-		t.lookUpRecord(func(recorded *wire.Result) {
+		t.lookUpRecord(func(recorded *wire.Result, _ error) {
 			if recorded == nil || !lookup.state.CompareAndSwap(lookupPending, lookupReported) {
 				return
 			}
@@ -61,9 +58,26 @@ func (t *twoPhaseCommit) scheduleLookup() {
 	})
 }
 
+// lookUpBeforePreparing starts the first attempt of t during an outage. Otherwise each repeat would wait for its
+// [delayedLookup], and keep the memory of its prepares until its deadline.
+func (t *twoPhaseCommit) lookUpBeforePreparing() {
+	t.lookUpRecord(func(recorded *wire.Result, err error) {
+		switch {
+		case recorded != nil:
+			t.endAttempt(0)
+			t.reportResult(recorded, nil)
+		case err != nil && t.deadline-t.coordinator.config.Platform.Monotonic() < minAttemptTime:
+			t.endAttempt(0)
+			t.reportNotApplied(err)
+		default:
+			t.prepareAttempt()
+		}
+	})
+}
+
 // lookUpRecord calls done with the answer from the idempotency record of c, or with nil if there is none or the lookup
-// has failed. It reads only the fields of c that never change.
-func (c *call) lookUpRecord(done func(recorded *wire.Result)) {
+// has failed with err. It reads only the fields of c that never change.
+func (c *call) lookUpRecord(done func(recorded *wire.Result, err error)) {
 	var first wire.Operation
 	(&wire.Transaction{Steps: c.encodedSteps}).NextStep(&first)
 	lookup := wire.NewRecordLookup(first.Key, c.idempotencyKey, c.fingerprint)
@@ -71,9 +85,9 @@ func (c *call) lookUpRecord(done func(recorded *wire.Result)) {
 		if err != nil || !result.Status.IsRecorded() {
 			result = nil
 		}
-		done(result)
+		done(result, err)
 	}
-	if c.sender.Submit(&lookup, c.deadline, handleResult, 0) != nil {
-		done(nil)
+	if err := c.sender.Submit(&lookup, c.deadline, handleResult, 0); err != nil {
+		done(nil, err)
 	}
 }

@@ -65,6 +65,14 @@ func (t *twoPhaseCommit) planAttempt() {
 
 // startAttempt runs once the gate has admitted t.
 func (t *twoPhaseCommit) startAttempt() {
+	if t.isIdempotent() && t.lookup == nil && t.coordinator.stalledRepeatCount.Load() > 0 {
+		t.lookUpBeforePreparing()
+	} else {
+		t.prepareAttempt()
+	}
+}
+
+func (t *twoPhaseCommit) prepareAttempt() {
 	c := t.coordinator
 	t.hasSentCommit = false
 	t.isAborted = false
@@ -133,7 +141,7 @@ func (t *twoPhaseCommit) reportFailure(found objection) {
 		return
 	}
 	if found.err != nil {
-		t.lookUpRecord(func(recorded *wire.Result) {
+		t.lookUpRecord(func(recorded *wire.Result, _ error) {
 			if recorded == nil {
 				t.reportObjection(found)
 			} else {
