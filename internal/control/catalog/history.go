@@ -13,7 +13,7 @@ import (
 // RetainedVersionCount is the number of latest versions that stay readable.
 const RetainedVersionCount = 16_384
 
-// RetainedHistoryBytes bounds the routes of those versions, because a checkpoint of 2 GiB cannot be loaded.
+// RetainedHistoryBytes bounds the routes of those versions, because no replica accepts a snapshot of 2 GiB.
 const RetainedHistoryBytes = 512 << 20
 
 // OldestVersion returns the oldest version whose delta is retained, or the next version if none is.

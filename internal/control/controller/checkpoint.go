@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"math"
 	"sync"
 	"sync/atomic"
 
@@ -104,7 +105,8 @@ func (m *stateMachine) loadCheckpoint() error {
 	if err != nil {
 		return err
 	}
-	encoded, err := io.ReadAll(io.NewSectionReader(wal.NewDamageReader(file), 0, maxCheckpointSize))
+	// A limit would make a larger, intact file count as damaged.
+	encoded, err := io.ReadAll(io.NewSectionReader(wal.NewDamageReader(file), 0, math.MaxInt64))
 	err = errors.Join(err, file.Close())
 	if err != nil {
 		return err
