@@ -175,3 +175,22 @@ func TestShutdownMakesGoRedisResendNothingThatApplied(t *testing.T) {
 	observer.requireReplies("GET earlier", `\$1 1`, "GET "+promptKey, `\$1 1`, "GET later", `\$1 1`)
 	require.ErrorContains(t, err, "READONLY not applied")
 }
+
+// A read ends between two commands of one pipeline, and leaves the socket empty.
+func TestPauseWithinAPipelineOfGoRedisKeepsItsLimit(t *testing.T) {
+	server, _ := startWithoutCluster(t, Config{Timeout: DefaultTimeout})
+	c, _ := newUnservedConnection(t, server)
+	setClientInfo(c, []byte("lib-name"), []byte("go-redis(,go1.26)"))
+	c.input.overflow = []byte("PING\r\n")
+	require.True(t, c.readInput())
+	c.arrivals.backlogStart -= maxPipelineTime / 2
+	deadline := c.getMaxDeadline()
+	c.runCommands()
+	c.finishBatches()
+	c.checkBacklog()
+	var violation error
+	if c.getMaxDeadline() > deadline {
+		violation = errors.New("the limit of the pipeline has restarted")
+	}
+	knownbug.ExpectFailure(t, "backlog-restarts-within-pipeline", "has restarted", violation)
+}
