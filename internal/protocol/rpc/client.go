@@ -95,6 +95,13 @@ func encodeRequest[Request, Response proto.Message](
 }
 
 func (c *Client) send(address string, encoded encodedRequest, timeout time.Duration, complete completion) {
+	c.sendWatched(address, encoded, timeout, nil, complete)
+}
+
+// sendWatched is send with a timeout that transfer may extend, unless it is nil.
+func (c *Client) sendWatched(
+	address string, encoded encodedRequest, timeout time.Duration, transfer *transferWatch, complete completion,
+) {
 	c.mutex.Lock()
 	if c.closed {
 		c.mutex.Unlock()
@@ -105,7 +112,8 @@ func (c *Client) send(address string, encoded encodedRequest, timeout time.Durat
 	target := c.getPeer(address, encoded.nodeName)
 	c.lastCallID++
 	callID := c.lastCallID
-	timer := c.executor.After(timeout, func() { target.expireCall(callID, timeout) })
+	transfer.watchConn(target.conn)
+	timer := c.executor.After(timeout, func() { target.expireCall(callID, timeout, transfer) })
 	target.calls[callID] = pendingCall{complete, timer, encoded.succeedsAnywhere}
 	target.conn.Send(transport.KindCall, append(binary.AppendUvarint(nil, callID), encoded.payload...))
 }
@@ -176,8 +184,18 @@ func (p *peer) finishCall(callID uint64, encoded []byte, err error) {
 	}
 }
 
-func (p *peer) expireCall(callID uint64, timeout time.Duration) {
-	p.finishCall(callID, nil, newTimeoutError(p.address, timeout))
+func (p *peer) expireCall(callID uint64, timeout time.Duration, transfer *transferWatch) {
+	p.client.mutex.Lock()
+	call, isPending := p.calls[callID]
+	isExtended := isPending && transfer.isAdvancing(p.client.platform.Monotonic())
+	if isExtended {
+		call.timer = p.client.executor.After(progressTimeout, func() { p.expireCall(callID, timeout, transfer) })
+		p.calls[callID] = call
+	}
+	p.client.mutex.Unlock()
+	if !isExtended {
+		p.finishCall(callID, nil, newTimeoutError(p.address, timeout))
+	}
 }
 
 func newTimeoutError(address string, timeout time.Duration) error {

@@ -29,6 +29,8 @@ type Group struct {
 	// cursor indexes the last address tried without a hint, so that neither a stale hint nor a call's
 	// short timeout confines the attempts to some of the replicas.
 	cursor int
+	// transferTimeout is the argument of [Group.SetTransferTimeout].
+	transferTimeout time.Duration
 }
 
 // NewGroup returns a caller of addresses that waits attemptTimeout for each attempt.
@@ -61,6 +63,12 @@ func (g *Group) SetAttemptTimeout(attemptTimeout time.Duration) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.attemptTimeout = attemptTimeout
+}
+
+// SetTransferTimeout lets [CallGroupHedged] exceed its timeout while a slow frame is advancing on the connection of
+// an unanswered request, until that request is transferTimeout old. It must precede the first call.
+func (g *Group) SetTransferTimeout(transferTimeout time.Duration) {
+	g.transferTimeout = transferTimeout
 }
 
 // Prefer makes address the target of the next attempt.

@@ -2,6 +2,8 @@ package rpc
 
 import (
 	"bytes"
+	"maps"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -31,9 +33,9 @@ func CallGroupHedged[Request, Response proto.Message](
 		done(response, err)
 	}
 	deadline := group.client.platform.Monotonic() + timeout
-	hedge := &hedgedCall{group: group, deadline: deadline, complete: complete, isOpen: map[string]bool{}}
+	hedge := &hedgedCall{group: group, deadline: deadline, complete: complete, openRequests: map[string]*transferWatch{}}
 	call := &groupCall{group: group, encoded: encoded, deadline: deadline, send: hedge.sendRequest}
-	call.complete = hedge.finishCall
+	call.complete = hedge.endAttempts
 	call.sendAttempt()
 }
 
@@ -43,8 +45,10 @@ type hedgedCall struct {
 	deadline time.Duration
 	complete completion
 	isDone   bool
-	// isOpen holds the addresses that have the request and have not answered.
-	isOpen map[string]bool
+	// openRequests holds the addresses that have the request and have not answered.
+	openRequests map[string]*transferWatch
+	// failure is the groupCall's error, once it has ended.
+	failure error
 
 	// failAttempt ends the groupCall's current attempt, which is to address. It is nil between attempts.
 	failAttempt completion
@@ -62,24 +66,28 @@ func (h *hedgedCall) sendRequest(
 	h.failAttempt = failAttempt
 	h.address = address
 	h.timer = client.executor.After(timeout, func() { h.endAttempt(newTimeoutError(address, timeout)) })
-	if h.isOpen[address] {
+	if h.openRequests[address] != nil {
 		return
 	}
-	h.isOpen[address] = true
-	client.send(address, encoded, max(timeout, h.deadline-client.platform.Monotonic()), func(reply []byte, err error) {
+	now := client.platform.Monotonic()
+	transfer := &transferWatch{deadline: now + h.group.transferTimeout}
+	h.openRequests[address] = transfer
+	client.sendWatched(address, encoded, max(timeout, h.deadline-now), transfer, func(reply []byte, err error) {
 		reply = bytes.Clone(reply)
 		client.executor.Submit(func() { h.handleReply(address, reply, err) })
 	})
 }
 
 func (h *hedgedCall) handleReply(address string, reply []byte, err error) {
-	delete(h.isOpen, address)
+	delete(h.openRequests, address)
 	switch {
 	case h.isDone:
 	case err == nil:
 		h.timer.Stop()
 		h.group.Prefer(address)
 		h.finishCall(reply, nil)
+	case h.failure != nil:
+		h.endAttempts(nil, h.failure)
 	case address == h.address:
 		h.endAttempt(err)
 	}
@@ -92,6 +100,18 @@ func (h *hedgedCall) endAttempt(err error) {
 	if failAttempt != nil && !h.isDone {
 		failAttempt(nil, err)
 	}
+}
+
+// endAttempts fails the call with err, unless a reply may still be arriving. The end of that request calls it again.
+func (h *hedgedCall) endAttempts(_ []byte, err error) {
+	h.failure = err
+	now := h.group.client.platform.Monotonic()
+	for _, address := range slices.Sorted(maps.Keys(h.openRequests)) {
+		if h.openRequests[address].isAdvancing(now) {
+			return
+		}
+	}
+	h.finishCall(nil, err)
 }
 
 func (h *hedgedCall) finishCall(reply []byte, err error) {

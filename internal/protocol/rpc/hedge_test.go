@@ -87,3 +87,49 @@ func TestHedgedCallCompletesOnce(t *testing.T) {
 		})
 	}
 }
+
+func TestHedgedCallWaitsOnlyForAnAdvancingReply(t *testing.T) {
+	const transferTimeout = 5 * time.Second
+	slowReply := simworld.Fate{Delay: 3 * time.Second, ReportsProgress: true}
+	interruptedReply := simworld.Fate{Delay: 2 * time.Second, ReportsProgress: true, Drop: true}
+	for name, test := range map[string]struct {
+		fate                              simworld.Fate
+		transferTimeout, expectedDuration time.Duration
+		expectsSuccess                    bool
+	}{
+		"slow":                {slowReply, transferTimeout, slowReply.Delay, true},
+		"no transfer timeout": {slowReply, 0, time.Second, false},
+		"too slow":            {slowReply, 2 * time.Second, 2 * time.Second, false},
+		"silent":              {simworld.Fate{Delay: 3 * time.Second}, transferTimeout, time.Second, false},
+		"interrupted":         {interruptedReply, transferTimeout, interruptedReply.Delay + progressTimeout, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			world := simworld.NewWorld(1)
+			startServer(t, world, "leader", "leader")
+			startServer(t, world, "follower", "leader")
+			var replyCount, callbackCount int
+			world.Intercept = func(frame simworld.Frame) simworld.Fate {
+				if frame.From != "leader" {
+					return simworld.Fate{}
+				}
+				replyCount++
+				return test.fate
+			}
+			process := world.NewProcess("caller", transport.RoleNode)
+			executor := process.NewExecutor("main")
+			group := NewGroup(NewClient(process, process, executor), []string{"leader", "follower"}, 250*time.Millisecond)
+			group.SetTransferTimeout(test.transferTimeout)
+			executor.Submit(func() {
+				start := world.Now()
+				CallGroupHedged(group, getName, wrapperspb.String(""), time.Second, func(_ text, err error) {
+					callbackCount++
+					require.Equal(t, test.expectsSuccess, err == nil, "error: %v", err)
+					require.InDelta(t, test.expectedDuration.Seconds(), (world.Now() - start).Seconds(), 0.1)
+				})
+			})
+			world.RunFor(10 * time.Second)
+			require.Equal(t, 1, callbackCount)
+			require.Equal(t, 1, replyCount)
+		})
+	}
+}

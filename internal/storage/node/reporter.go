@@ -25,6 +25,9 @@ import (
 
 const (
 	reportTimeout = time.Second
+	// directiveTransferTimeout replaces reportTimeout while a reply is arriving. The largest frame takes 5.4 s at
+	// 100 Mbit/s, and the source and the target of a handoff share the catalog's link.
+	directiveTransferTimeout = 15 * time.Second
 	// maxReportInterval is the longest time between a leader's reports, with or without windows.
 	maxReportInterval = timing.ColdWindow + sampler.TickInterval
 	// maxQueuedWindows holds the windows of two surges.
@@ -69,6 +72,7 @@ func newReporter(r *replica, catalogAddresses []string) *reporter {
 	p := &reporter{replica: r, platform: config.Platform, executor: config.Platform.NewExecutor("report")}
 	p.client = rpc.NewClient(config.Platform, config.Network, p.executor)
 	p.catalog = rpc.NewGroup(p.client, catalogAddresses, lifecycle.CatalogAttemptTimeout)
+	p.catalog.SetTransferTimeout(directiveTransferTimeout)
 	// A size that cannot be measured only delays a split by size; the store reports its own failures.
 	p.sampler = sampler.New(sampler.Config{
 		Group: r.group, Seed: config.Platform.Random(), CoreCount: config.Platform.CoreCount(),

@@ -12,7 +12,6 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
-	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 )
 
@@ -25,7 +24,7 @@ func TestHandoffEndsIfItsDirectivesTakeOverASecond(t *testing.T) {
 			if !isToStorage || !c.isMember(frame.From, keyspace.CatalogGroup) || len(frame.Payload) < 4000 {
 				return simworld.Fate{}
 			}
-			return simworld.Fate{Drop: matchCall(api.DirectGroup.Name)(c, frame), Delay: transferTime}
+			return simworld.Fate{Drop: matchCall(api.DirectGroup.Name)(c, frame), Delay: transferTime, ReportsProgress: true}
 		}
 		c.operator.commitChange(newSplit(newCut(strings.Repeat("x", 4000), targetGroup)))
 		c.runFor(time.Minute)
@@ -35,7 +34,5 @@ func TestHandoffEndsIfItsDirectivesTakeOverASecond(t *testing.T) {
 		return nil
 	}
 	t.Run("fast link", func(t *testing.T) { require.NoError(t, runHandoff(t, 200*time.Millisecond)) })
-	t.Run("slow link", func(t *testing.T) {
-		knownbug.ExpectFailure(t, "large-directive-never-arrives", "handoffs are pending", runHandoff(t, 2*time.Second))
-	})
+	t.Run("slow link", func(t *testing.T) { require.NoError(t, runHandoff(t, 2*time.Second)) })
 }

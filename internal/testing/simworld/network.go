@@ -16,6 +16,7 @@ const (
 	// retransmitInterval is how often a blocked link is tried again.
 	retransmitInterval = 20 * time.Millisecond
 	dialTimeout        = 2 * time.Second
+	progressInterval   = 40 * time.Millisecond
 )
 
 var errReset = errors.New("connection reset by peer")
@@ -31,6 +32,8 @@ type Frame struct {
 type Fate struct {
 	// Delay holds back the frame and those behind it.
 	Delay time.Duration
+	// ReportsProgress makes the receiver count progress during Delay, as on a slow link.
+	ReportsProgress bool
 	// Reset loses the frame and closes its connection.
 	Reset bool
 	// Drop loses only this frame, and Copies delivers further copies after these delays, out of
@@ -113,7 +116,12 @@ type conn struct {
 	delivering   bool // An event for inbox[0] is scheduled.
 	notReceiving bool
 	closed       bool
+
+	progressCount uint64
 }
+
+// CountProgress implements [transport.ProgressCounter].
+func (c *conn) CountProgress() uint64 { return c.progressCount }
 
 // packet is a frame, or the end of the stream if kind is 0.
 type packet struct {
@@ -185,6 +193,9 @@ func (c *conn) Send(kind transport.Kind, payload []byte) bool {
 	}
 	for _, delay := range fate.Copies {
 		world.After(delay, func() { c.peer.enqueue(packet{kind: kind, payload: bytes.Clone(frame.payload)}, 0) })
+	}
+	for elapsed := progressInterval; fate.ReportsProgress && elapsed < fate.Delay; elapsed += progressInterval {
+		world.After(elapsed, func() { c.peer.progressCount++ })
 	}
 	if fate.Reset {
 		c.closeWithCause(errReset)
