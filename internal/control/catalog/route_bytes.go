@@ -12,6 +12,9 @@ const (
 	// MaxGroupRouteBytes bounds the routes that name one group. After a forced recovery the group needs them in one
 	// frame of 64 MiB. Each checkpoint and snapshot holds an encoded copy in memory.
 	MaxGroupRouteBytes = 56 << 20
+	// maxClusterRouteBytes bounds all routes and superseded handoffs. They share a snapshot of 2 GiB with 512 MiB of
+	// history and 30,000 decisions, whose spans take up to 235 MiB.
+	maxClusterRouteBytes = 768 << 20
 	// A step of a route update cannot divide the routes of one version, nor the pieces of superseded handoffs. Both
 	// must fit in one log entry of 32 MiB. Its directive also lists the handoffs, twice if they are being cancelled.
 	maxVersionRouteBytes, maxHandoffRouteBytes = 16 << 20, 15 << 20
@@ -44,6 +47,47 @@ func (v *View) listGroupRoutes(id keyspace.GroupID) (routes []keyspace.Route) {
 // GetGroupRouteBytes returns the size of the routes that name the group, as [MaxGroupRouteBytes] counts it.
 func (v *View) GetGroupRouteBytes(id keyspace.GroupID) int { return v.getGroup(id).routeBytes }
 
+// measureCluster returns the size that maxClusterRouteBytes limits.
+func (v *View) measureCluster() int {
+	size := v.routeBytes
+	for _, handoff := range v.superseded {
+		size += measureRoute(handoff.Route)
+	}
+	return size
+}
+
+// commandRouteBytes has the sizes that the accepted changes of one command lead to.
+type commandRouteBytes struct {
+	cluster int
+	groups  groupRouteBytes
+}
+
+// addChange is [groupRouteBytes.addChange] with the cluster's limit, which refuses no merge and no move of a settled
+// route.
+func (b *commandRouteBytes) addChange(s *State, replaced, pieces []*RouteInfo) error {
+	if s.Settings().GetClusterVersion() < version.Cluster3 {
+		return nil
+	}
+	next := b.cluster
+	for _, route := range replaced {
+		if !route.IsMoving() { // A moving route stays as a superseded handoff.
+			next -= measureRoute(route.Route)
+		}
+	}
+	for _, piece := range pieces {
+		next += measureRoute(piece.Route)
+	}
+	if next > max(b.cluster, maxClusterRouteBytes) {
+		return Errorf(ErrConflict, "the routes of all groups would take %d bytes, the limit is %d; "+
+			"use fewer or shorter cuts, or merge some routes first", next, maxClusterRouteBytes)
+	}
+	if err := b.groups.addChange(s, replaced, pieces); err != nil {
+		return err
+	}
+	b.cluster = next
+	return nil
+}
+
 // routeBytes holds the three limited sizes of one group.
 type routeBytes struct{ total, version, handoffs int }
 
@@ -65,9 +109,6 @@ type groupRouteBytes map[keyspace.GroupID]routeBytes
 // addChange counts the replacement of routes by pieces, unless that takes a size of a group beyond its limit. A size
 // that does not grow refuses nothing, so a group above [MaxGroupRouteBytes] can merge its routes or give them away.
 func (b groupRouteBytes) addChange(s *State, replaced, pieces []*RouteInfo) error {
-	if s.Settings().GetClusterVersion() < version.Cluster3 {
-		return nil
-	}
 	growths := s.measureGrowth(replaced, pieces)
 	for _, id := range slices.Sorted(maps.Keys(growths)) {
 		if _, isMeasured := b[id]; !isMeasured {

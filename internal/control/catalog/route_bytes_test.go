@@ -161,5 +161,32 @@ func TestGroupRouteBytesEqualThoseOfARestoredCatalog(t *testing.T) {
 	for _, id := range []keyspace.GroupID{1, 2} {
 		require.Equal(t, restored.GetGroupRouteBytes(id), f.GetGroupRouteBytes(id))
 	}
+	require.Equal(t, catalog.MeasureCluster(&restored.View), catalog.MeasureCluster(&f.View))
 	require.Equal(t, 2*64+len("a2"+"b"+"c2"), f.GetGroupRouteBytes(2))
+}
+
+func TestRoutesOfAllGroupsAreLimitedFromClusterVersion3(t *testing.T) {
+	const cutCount, cutBytes = 10, 2*wire.MaxKeySize + 64
+	f := newPrefixFixture(t, "abcde")
+	f.change("b", newPiece("b", 2))
+	f.updateHandoff("b", pb.HandoffUpdate_FINISH)
+	newCuts := func(prefix string) *pb.RouteChange { return f.newLongMoves(prefix, 0, cutCount) }
+	mergeFirstCut := func(start string) {
+		f.mustApply(newChanges(true, f.newChange([]string{start, string(f.findRoute(start).End)}, newPiece(start, 0))))
+	}
+	f.SetFreeRouteBytes(cutCount * cutBytes * 3 / 2)
+	f.mustApply(newChanges(true, newCuts("c"), newCuts("d")))
+	f.enableCluster3(t)
+	_, err := f.apply(newChanges(true, newCuts("b")))
+	require.ErrorIs(t, err, catalog.ErrConflict)
+
+	f.change("e", newPiece("e", 2))
+	for range cutCount {
+		mergeFirstCut("c")
+		mergeFirstCut("d")
+	}
+	_, err = f.apply(newChanges(true, newCuts("a"), newCuts("b")))
+	require.ErrorContains(t, err, "the routes of all groups would take")
+	f.mustApply(newChanges(false, newCuts("a"), newCuts("b")))
+	require.Equal(t, 6+cutCount, f.Routes().Len(), "only the second change is rejected")
 }

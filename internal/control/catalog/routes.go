@@ -26,7 +26,7 @@ func (s *State) changeRoutes(command *pb.ChangeRoutes) error {
 	var next draft
 	var records []*pb.DecisionRecord
 	claimed := map[keyspace.RouteID]bool{}
-	routeBytes := groupRouteBytes{}
+	routeBytes := commandRouteBytes{cluster: s.measureCluster(), groups: groupRouteBytes{}}
 	// An entry of an earlier cluster version supersedes a handoff even if a later change refuses the command.
 	supersedesEarly := s.Settings().GetClusterVersion() < version.Cluster3
 	for _, change := range command.GetChanges() {
@@ -349,8 +349,9 @@ func (s *State) markGroupsChanged(route *RouteInfo) {
 	s.groups[route.ServingGroup()].routeVersion = s.version
 }
 
-// addRouteBytes adds size to each group that route names.
+// addRouteBytes adds size to the cluster and to each group that route names.
 func (s *State) addRouteBytes(route *RouteInfo, size int) {
+	s.routeBytes += size
 	s.groups[route.Group].routeBytes += size
 	if route.IsMoving() {
 		s.groups[route.SourceGroup].routeBytes += size

@@ -76,6 +76,7 @@ type View struct {
 	bytesMoved uint64
 	table      keyspace.Table
 	routes     map[keyspace.RouteID]*RouteInfo
+	routeBytes int // The sum of measureRoute over routes.
 	// superseded is oldest first. The limits of a group's handoffs count it, so it stays short.
 	superseded []*RouteInfo
 	groups     map[keyspace.GroupID]*group
