@@ -1,8 +1,15 @@
-# Open: a directive that takes over a second never arrives
+# A directive that took over a second never arrived
 
 - **Found by** a model that tested the catalog on real processes.
 - **Symptom.** With the catalog's egress at 100 Mbit/s, none of 1,500 moves with bounds of 4 KiB had ended after 120 s, and the link stayed saturated. The keys stayed readable.
 - **Cause.** Each reply to a report lists all of the group's handoffs. The group discards a reply after one second, and its next report queues another.
-- **Not attempted.** A timeout that grows after failures also grows during every outage of the catalog, and then delays the recovery from a lost frame. Reports would also be
-  too rare to show that the group has a leader. The directives need a bound instead, but groups take a handoff's absence from one as its end.
-- **Test.** The expected failure `TestHandoffEndsIfItsDirectivesTakeOverASecond`.
+- **Rejected.** A timeout that grows after failures also grows during every outage of the catalog, and then delays the recovery from a lost frame. Reports would also be
+  too rare to show that the group has a leader. A bound on the directives is a large change, because groups take a handoff's absence from one as its end.
+- **Fix.** A report outlasts its timeout while the transport counts progress of a slow frame on its connection, for up to 15 s. Progress is checked every 500 ms.
+  A silent catalog node costs as much time as before. Registrations keep their timeout, because they share their connection.
+- **Result.** In one run of the same case, all moves had ended after 30 s and 228 MiB of directives, against none after 1.8 GiB.
+- **Cost.** A group sends no report while it waits. After 1.5 s the catalog counts it as having no leader: it is not scheduled, and its stalled handoffs are not
+  cancelled, until its directives are smaller. A slow reply of a deposed catalog leader delays the first report to the new one.
+- **Limit.** A directive that takes over 15 s still never arrives: 12 MiB need about 7 Mbit/s for each group that receives them.
+- **Tests.** `TestHedgedCallWaitsOnlyForAnAdvancingReply` and `TestHandoffEndsIfItsDirectivesTakeOverASecond`. The simulated slow link of the latter now reports
+  progress, as TCP connections do. It still fails without the fix.
