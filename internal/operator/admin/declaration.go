@@ -74,12 +74,14 @@ func countMembers(group documents.GroupStatus) (count int) {
 
 // divideReplicas returns the names of a group's lost replicas, and the addresses of the others. Only the replicas
 // know which of them vote: the catalog may not have recorded the end of a replacement.
-func divideReplicas(group documents.GroupStatus, isLost func(documents.Node) bool) (lostNames, addresses []string) {
+func divideReplicas(
+	group documents.GroupStatus, isLost func(documents.Node) bool,
+) (lostNames []string, addresses []replicaAddress) {
 	for _, replica := range group.Replicas {
 		if isLost(replica.Node) {
 			lostNames = append(lostNames, replica.Name)
 		} else {
-			addresses = append(addresses, replica.Address)
+			addresses = append(addresses, replicaAddress{address: replica.Address, nodeName: replica.Name, group: group.ID})
 		}
 	}
 	return lostNames, addresses
@@ -134,12 +136,11 @@ type declarationRound struct {
 	unansweredError error
 }
 
-// sendDeclaration leaves out the addresses at which no replica of group answers.
+// sendDeclaration leaves out the addresses at which the expected replica does not answer.
 func (c *Client) sendDeclaration(
-	ctx context.Context, group keyspace.GroupID, addresses []string, request *pb.DeclareLostRequest,
+	ctx context.Context, addresses []replicaAddress, request *pb.DeclareLostRequest,
 ) (round declarationRound) {
-	for _, result := range mapConcurrently(addresses, func(address string) declarationRound {
-		replica := replicaAddress{address: address, group: group}
+	for _, result := range mapConcurrently(addresses, func(replica replicaAddress) declarationRound {
 		response, err := callReplica(ctx, c, replica, api.DeclareLost, request, probeTimeout)
 		if err == nil {
 			return declarationRound{responses: []*pb.DeclareLostResponse{response}}
@@ -194,10 +195,13 @@ func (c *Client) restoreCatalog(ctx context.Context, request *pb.DeclareLostRequ
 		return nil // The next call to the catalog reports the cause.
 	}
 	slices.Sort(addresses)
-	addresses = slices.Compact(addresses)
+	var replicas []replicaAddress
+	for _, address := range slices.Compact(addresses) {
+		replicas = append(replicas, replicaAddress{address: address, group: keyspace.CatalogGroup})
+	}
 	deadline := time.Now().Add(c.config.CallTimeout)
 	return c.waitUntil(ctx, func() (string, error) {
-		round := c.sendDeclaration(ctx, keyspace.CatalogGroup, addresses, request)
+		round := c.sendDeclaration(ctx, replicas, request)
 		if round.err != nil || slices.ContainsFunc(round.responses, (*pb.DeclareLostResponse).GetHasLeader) {
 			return "", round.err
 		}
@@ -229,7 +233,7 @@ func (c *Client) waitUntilSettled(
 			}
 			group, _ := status.FindGroup(id)
 			_, addresses := divideReplicas(group, isLost)
-			return c.sendDeclaration(ctx, id, addresses, request)
+			return c.sendDeclaration(ctx, addresses, request)
 		})
 		mayHaveMoved = slices.ContainsFunc(rounds, func(round declarationRound) bool { return round.unansweredError != nil })
 		for index, round := range rounds {

@@ -121,7 +121,11 @@ func testDeclarationDuringAReplacement(t *testing.T, lostNames, voters []string)
 	group := documents.GroupStatus{ID: 1}
 	isDeclared := map[string]bool{}
 	for _, name := range []string{"first", "second", "spare", "replaced"} {
-		server, address := c.startProcess(&pb.ProcessDescription{Group: 1, ReplicaId: 1})
+		description := &pb.ProcessDescription{Group: 1, ReplicaId: 1}
+		if !slices.Contains(lostNames, name) { // A lost node must not answer with its name.
+			description.Node = &pb.NodeRecord{Name: name}
+		}
+		server, address := c.startProcess(description)
 		rpc.Handle(server, api.DeclareLost, c.executor,
 			func(_ *pb.DeclareLostRequest, reply func(*pb.DeclareLostResponse, error)) {
 				isDeclared[name] = true

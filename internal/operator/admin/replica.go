@@ -16,6 +16,8 @@ import (
 // replicaAddress is where a replica of group is expected. Another process may have taken over address.
 type replicaAddress struct {
 	address string
+	// nodeName is empty if any replica of group may answer.
+	nodeName string
 	// clusterID is empty if the catalog has not been asked.
 	clusterID string
 	group     keyspace.GroupID
@@ -41,6 +43,8 @@ func callReplica[Request, Response proto.Message](
 	case keyspace.GroupID(process.Group) != replica.group || replica.clusterID != "" && clusterID != replica.clusterID:
 		return none, rpc.Errorf(rpc.CodeUnavailable, "node %s belongs to group %d of cluster %s",
 			name, process.Group, clusterID)
+	case replica.nodeName != "" && name != replica.nodeName:
+		return none, rpc.Errorf(rpc.CodeUnavailable, "node %s has the address of %s", name, replica.nodeName)
 	}
 	return rpc.Invoke(ctx, rpc.NewNodeGroup(c.calls, replica.address, name, timeout), method, request, timeout)
 }

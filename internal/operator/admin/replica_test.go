@@ -137,3 +137,31 @@ func TestRepeatedCallForcesOnlyTheNodeThatWasChecked(t *testing.T) {
 	}, time.Minute, minPollInterval)
 	require.Equal(t, []string{"catalog"}, recovery.Kept)
 }
+
+func TestDeclarationFollowsASurvivorWhoseAddressTheOtherHas(t *testing.T) {
+	c := newFakeCluster(t)
+	_, spareAddress := c.startProcess(&pb.ProcessDescription{})
+	newAddress, isDeclared := c.startReplica("first", 1, 0)
+	server, reusedAddress := c.startProcess(&pb.ProcessDescription{
+		Node: &pb.NodeRecord{Name: "second"}, Group: 1, ReplicaId: 2,
+	})
+	rpc.Handle(server, api.DeclareLost, c.executor,
+		func(_ *pb.DeclareLostRequest, reply func(*pb.DeclareLostResponse, error)) {
+			reply(&pb.DeclareLostResponse{HasLeader: isDeclared.Load(), Settled: isDeclared.Load()}, nil)
+		})
+	former := []documents.ReplicaStatus{
+		{Node: documents.Node{Name: "first", Address: reusedAddress}},
+		{Node: documents.Node{Name: "second", Address: reusedAddress}},
+		{Node: documents.Node{Name: "lost", Address: spareAddress}},
+	}
+	current := slices.Clone(former)
+	current[0].Address = newAddress
+	_, endpoint := c.startProcess(&pb.ProcessDescription{LeaderReplicaId: 1})
+	c.runTask(func() {
+		c.status.Groups = []documents.GroupStatus{{ID: 1, Replicas: former}}
+		c.afterStatus = func() { c.status.Groups[0].Replicas = current }
+	})
+	client, ctx := c.newClient(endpoint)
+	_, err := client.DeclareLost(ctx, []string{"lost"}, "")
+	require.NoError(t, err)
+}
