@@ -6,3 +6,5 @@
 - **Fix.** The file `OUTVOTED` is written at the vote, and a start that finds it continues to wait for the rebuild.
 - **Test.** `TestOutvotedReplicaStaysOutOfServiceAfterARestart`.
 - **Cost.** A restart no longer lets such a replica lead. For a forced recovery from it, the operator removes that file. If the file cannot be created, a restart still forgets the vote.
+- **A remaining race,** found by reading the code. The start joined the group before it disqualified the replica, which could lead if the log message
+  between the two blocked. The order is now reversed. The test is `TestOutvotedReplicaDoesNotLeadDuringASlowStart`.

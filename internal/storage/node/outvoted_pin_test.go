@@ -2,6 +2,8 @@ package node
 
 import (
 	"errors"
+	"io"
+	"log/slog"
 	"testing"
 	"time"
 
@@ -67,4 +69,33 @@ func TestOutvotedReplicaStaysOutOfServiceAfterARestart(t *testing.T) {
 	c.world.RunFor(2 * time.Second)
 	c.waitUntilReady(diverged)
 	require.False(t, diverged.node.process.GetRunningReplica().awaitsRebuild.Load())
+}
+
+func TestOutvotedReplicaDoesNotLeadDuringASlowStart(t *testing.T) {
+	c := startScrubCluster(t, replication.Limits{})
+	leader := c.getLeader().node.process.GetRunningReplica()
+	follower := c.getFollower()
+	outvoted := follower.node.process.GetRunningReplica()
+	require.NoError(t, outvoted.store.MarkOutvoted())
+	c.kill(follower)
+	var leadership *replication.Leadership
+	// The other executors run while the start is blocked in its log message.
+	blockLogger := func(_ []string, attribute slog.Attr) slog.Attr {
+		if attribute.Value.String() == errAwaitsRebuild.Error() && leadership == nil {
+			leadership = &replication.Leadership{}
+			c.world.RunFor(3 * time.Second)
+			leader.log.TransferLeadership(outvoted.id)
+			c.world.RunFor(time.Second)
+			leadership = leader.leadership.Load()
+		}
+		return attribute
+	}
+	configure := c.configure
+	c.configure = func(config *Config) {
+		configure(config)
+		config.Logger = slog.New(slog.NewTextHandler(io.Discard, &slog.HandlerOptions{ReplaceAttr: blockLogger}))
+	}
+	c.start(follower)
+	c.waitUntil(func() bool { return leadership != nil })
+	require.Equal(t, leader.id, leadership.LeaderID)
 }

@@ -104,10 +104,10 @@ func (r *replica) start() {
 	r.resolver = startTransactionResolver(r)
 	r.reporter.start()
 	r.node.process.Mux.Register(transport.KindData, transport.RoleRead, r.data)
-	r.log.Start()
-	if r.awaitsRebuild.Load() {
+	if r.awaitsRebuild.Load() { // The log must be disqualified before it can campaign.
 		r.startRebuild(errAwaitsRebuild)
 	}
+	r.log.Start()
 }
 
 // stop hands over leadership, closes the files and runs done on the node's executor.
