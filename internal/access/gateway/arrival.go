@@ -16,6 +16,8 @@ const legacyMaxPipelineTime = 2 * time.Second
 type arrivalClock struct {
 	// backlogStart is the last time at which no command was waiting.
 	backlogStart time.Duration
+	// restartTime is the arrivalTime of the last restart, even if the backlog has kept an earlier start.
+	restartTime time.Duration
 	// delay is the part of the timeout that the backlog has used, as of updateTime.
 	delay, updateTime time.Duration
 	// hasPipelineTimeout is set for a client that maxPipelineTime applies to.
@@ -34,6 +36,7 @@ func (a *arrivalClock) getMaxPipelineTime() time.Duration {
 // restart records that the next commands arrived at arrivalTime or later.
 func (a *arrivalClock) restart(arrivalTime, now time.Duration) {
 	a.backlogStart = arrivalTime
+	a.restartTime = arrivalTime
 	a.advance(now, false)
 	a.delay = min(a.delay, now-arrivalTime)
 }

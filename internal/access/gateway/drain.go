@@ -164,7 +164,7 @@ func (c *connection) getMaxDeadline() time.Duration {
 	deadline := c.arrivals.limitDeadline(math.MaxInt64, s.config.Timeout)
 	if s.draining.Load() {
 		runLimit := time.Duration(s.drainStart.Load()) + drainRunTimeout
-		return min(deadline, max(runLimit, c.arrivals.backlogStart+s.config.Timeout))
+		return min(deadline, max(runLimit, c.arrivals.restartTime+s.config.Timeout))
 	}
 	return deadline
 }

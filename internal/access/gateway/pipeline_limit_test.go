@@ -48,3 +48,17 @@ func TestPipelineOfOldGoRedisExpiresBeforeItsResend(t *testing.T) {
 		knownbug.ExpectFailure(t, "old-go-redis-resends-long-pipeline", "expires too late", violation)
 	}
 }
+
+// The pipeline has begun after the shutdown, and is too young for errorShutdown.
+func TestNewCommandOfGoRedisKeepsItsTimeoutDuringAShutdown(t *testing.T) {
+	server, _ := startWithoutCluster(t, Config{Timeout: DefaultTimeout})
+	c, _ := newUnservedConnection(t, server)
+	setClientInfo(c, []byte("lib-name"), []byte("go-redis(,go1.26)"))
+	now := server.platform.Monotonic()
+	server.drainStart.Store(int64(now - drainRunTimeout))
+	server.draining.Store(true)
+	c.arrivals.restart(now-2*time.Second, now)
+	c.output.isLineFeedWithheld = true
+	c.restartArrivals(now, now)
+	require.Equal(t, now+DefaultTimeout, c.getMaxDeadline())
+}
