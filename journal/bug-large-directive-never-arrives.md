@@ -10,6 +10,6 @@
 - **Result.** In one run of the same case, all moves had ended after 30 s and 228 MiB of directives, against none after 1.8 GiB.
 - **Cost.** A group sends no report while it waits. After 1.5 s the catalog counts it as having no leader: it is not scheduled, and its stalled handoffs are not
   cancelled, until its directives are smaller. A slow reply of a deposed catalog leader delays the first report to the new one.
-- **Limit.** A directive that takes over 15 s still never arrives: 12 MiB need about 7 Mbit/s for each group that receives them.
+- **Open.** A directive that takes over 15 s still never arrives: 12 MiB need about 7 Mbit/s for each group that receives them.
 - **Tests.** `TestHedgedCallWaitsOnlyForAnAdvancingReply` and `TestHandoffEndsIfItsDirectivesTakeOverASecond`. The simulated slow link of the latter now reports
-  progress, as TCP connections do. It still fails without the fix.
+  progress, as TCP connections do. It still fails without the fix. Its case of 16 s is an expected failure.

@@ -109,9 +109,8 @@ func TestObservedExpiryOfAnAbsentUndeclaredKeyIsStored(t *testing.T) {
 		observed = view.GetRecord([]byte("k")).ExpiresAt
 	}))
 	require.Equal(t, observed, store.getRecord("k").ExpiresAt)
-	commitDelay := startTime + store.elapsedTime - (observed - 800)
-	require.GreaterOrEqual(t, commitDelay, int64(0))
-	require.LessOrEqual(t, commitDelay, initialCommitDelay.Milliseconds())
+	lastLoadTime := startTime + store.elapsedTime - initialCommitDelay.Milliseconds()/2
+	require.Equal(t, lastLoadTime+800, observed)
 }
 
 // Another client stores the time between the job's first load and that of the key.

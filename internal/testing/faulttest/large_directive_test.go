@@ -12,6 +12,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 )
 
@@ -27,7 +28,7 @@ func TestHandoffEndsIfItsDirectivesTakeOverASecond(t *testing.T) {
 			return simworld.Fate{Drop: matchCall(api.DirectGroup.Name)(c, frame), Delay: transferTime, ReportsProgress: true}
 		}
 		c.operator.commitChange(newSplit(newCut(strings.Repeat("x", 4000), targetGroup)))
-		c.runFor(time.Minute)
+		c.runFor(max(time.Minute, 10*transferTime))
 		if count := len(c.findView().ListHandoffs()); count > 0 {
 			return fmt.Errorf("%d handoffs are pending", count)
 		}
@@ -35,4 +36,7 @@ func TestHandoffEndsIfItsDirectivesTakeOverASecond(t *testing.T) {
 	}
 	t.Run("fast link", func(t *testing.T) { require.NoError(t, runHandoff(t, 200*time.Millisecond)) })
 	t.Run("slow link", func(t *testing.T) { require.NoError(t, runHandoff(t, 2*time.Second)) })
+	t.Run("beyond the transfer timeout", func(t *testing.T) {
+		knownbug.ExpectFailure(t, "large-directive-never-arrives", "handoffs are pending", runHandoff(t, 16*time.Second))
+	})
 }
