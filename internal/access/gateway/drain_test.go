@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -193,4 +194,118 @@ func TestPauseWithinAPipelineOfGoRedisKeepsItsLimit(t *testing.T) {
 		violation = errors.New("the limit of the pipeline has restarted")
 	}
 	knownbug.ExpectFailure(t, "backlog-restarts-within-pipeline", "has restarted", violation)
+}
+
+// receiveBacklog returns a connection of library that has run all input of a backlog with backlogAge, and has not
+// written its last replies.
+func receiveBacklog(t *testing.T, library string, backlogAge time.Duration) *connection {
+	server, _ := startWithoutCluster(t, Config{Timeout: DefaultTimeout})
+	c, _ := newUnservedConnection(t, server)
+	setClientInfo(c, []byte("lib-name"), []byte(library))
+	c.input.overflow = []byte("PING\r\n")
+	require.True(t, c.readInput())
+	c.runCommands()
+	c.finishBatches()
+	c.arrivals.backlogStart -= backlogAge
+	return c
+}
+
+// bufferedSocket is a socket whose input has already arrived.
+type bufferedSocket struct {
+	net.Conn
+	input *strings.Reader
+}
+
+func (s bufferedSocket) Read(buffer []byte) (size int, err error) { return s.input.Read(buffer) }
+
+func TestExpiredPipelineOfGoRedisEndsWithItsLastReply(t *testing.T) {
+	const goRedis = "go-redis(,go1.26)"
+	for name, test := range map[string]struct {
+		library                         string
+		backlogAge                      time.Duration
+		isInputEarly, isRestartExpected bool
+	}{
+		"rest of an expired pipeline":   {goRedis, maxPipelineTime, true, false},
+		"rest after the first refusals": {goRedis, maxPipelineTime - DefaultTimeout/16, true, false},
+		"next pipeline":                 {goRedis, maxPipelineTime, false, true},
+		"full-duplex stream":            {goRedis, 0, true, true},
+		"another library":               {"ioredis", maxPipelineTime, true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := receiveBacklog(t, test.library, test.backlogAge)
+			c.arrivals.backlogStart -= time.Millisecond
+			backlogStart := c.arrivals.backlogStart
+			socket := bufferedSocket{c.socket, strings.NewReader("PING\r\n")}
+			if test.isInputEarly {
+				c.socket = socket
+			}
+			c.checkBacklog()
+			c.writeOutput()
+			c.socket = socket
+			require.True(t, c.readInput())
+			require.Equal(t, test.isRestartExpected, c.arrivals.backlogStart > backlogStart)
+
+			c.runCommands()
+			c.finishBatches()
+			c.checkBacklog()
+			c.writeOutput()
+			socket.input.Reset("PING\r\n")
+			require.True(t, c.readInput())
+			require.Equal(t, c.input.readTime, c.arrivals.backlogStart, "after the last reply")
+		})
+	}
+}
+
+func TestUnfinishedBatchKeepsAPipelineOfGoRedisExpired(t *testing.T) {
+	c := receiveBacklog(t, "go-redis(,go1.26)", maxPipelineTime)
+	deadline := c.getMaxDeadline()
+	c.queue = append(c.queue, newBatch(c))
+	c.queue[0].pendingCount.Store(1)
+	c.checkBacklog()
+	c.writeOutput()
+	c.input.overflow = []byte("PING\r\n")
+	require.True(t, c.readInput())
+	require.Equal(t, deadline, c.getMaxDeadline())
+}
+
+// delayedSocket is a socket whose input arrives only during a blocking read.
+type delayedSocket struct{ *rawSocket }
+
+func (s delayedSocket) Read(buffer []byte) (size int, err error) {
+	if s.isNonblocking {
+		return 0, os.ErrDeadlineExceeded
+	}
+	return copy(buffer, "PING\r\n"), nil
+}
+
+func TestOnlyALargeExpiredPipelineWaitsForItsRest(t *testing.T) {
+	for _, backlogAge := range []time.Duration{-time.Hour, maxPipelineTime} {
+		for _, size := range []int{goRedisWriteSize - 1, goRedisWriteSize} {
+			c := receiveBacklog(t, "go-redis(,go1.26)", backlogAge)
+			c.input.buffer = make([]byte, size)
+			c.input.offset = size
+			c.socket = delayedSocket{c.rawSocket}
+			c.checkBacklog()
+			require.Equal(t, backlogAge < maxPipelineTime || size < goRedisWriteSize, c.input.isCaughtUp)
+		}
+	}
+}
+
+// In full-duplex mode, go-redis sends new commands while it reads replies, so that no read may empty the socket.
+func TestSaturatedFullDuplexStreamDoesNotExpire(t *testing.T) {
+	c := receiveBacklog(t, "go-redis(,go1.26)", 0)
+	for range 4 {
+		c.arrivals.backlogStart -= maxPipelineTime / 4
+		c.input.overflow = append(c.input.overflow, strings.Repeat("PING\r\n", cap(c.input.buffer))...)
+		c.checkBacklog()
+		c.writeOutput()
+		require.True(t, c.readInput())
+		c.runCommands()
+		c.finishBatches()
+	}
+	var violation error
+	if c.getMaxDeadline() <= c.input.readTime {
+		violation = errors.New("the stream has expired")
+	}
+	knownbug.ExpectFailure(t, "full-duplex-stream-expires", "has expired", violation)
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"errors"
+	"math"
 	"net"
 	"os"
 	"time"
@@ -24,6 +25,9 @@ const (
 	// maxCommandPause is how long a connection may be silent within a command before it counts as idle.
 	// Its client would resend the pipeline if it were evicted, so this exceeds the clients' own timeouts.
 	maxCommandPause = 10 * time.Second
+	// go-redis writes a pipeline in parts of goRedisWriteSize bytes. nextPartTimeout bounds the wait for the next part.
+	goRedisWriteSize = 32 << 10
+	nextPartTimeout  = 100 * time.Millisecond
 )
 
 // input is what a connection has received.
@@ -80,6 +84,20 @@ func (c *connection) probeInput() bool {
 	return true
 }
 
+// waitForNextPart is a blocking probeInput, for a last read that is large enough to be a part of a pipeline.
+func (c *connection) waitForNextPart() bool {
+	if len(c.input.buffer) < goRedisWriteSize {
+		return false
+	}
+	probe := make([]byte, 1)
+	_ = c.socket.SetReadDeadline(time.Now().Add(nextPartTimeout)) // It fails only for a closed socket.
+	if size, _ := c.socket.Read(probe); size == 0 {
+		return false
+	}
+	c.input.overflow = probe
+	return true
+}
+
 func (c *connection) isBetweenCommands() bool {
 	in := &c.input
 	return len(in.getRest()) == 0 && len(in.overflow) == 0 && in.skippedCount == 0 && !c.parser.IsDiscarding()
@@ -98,21 +116,35 @@ func (c *connection) checkBacklog() {
 	if in.wasDrained {
 		c.restartArrivals(in.readTime, now)
 	}
-	wasDrainedRecently := in.wasDrained && now-in.readTime < firstPollInterval
-	in.isCaughtUp = wasDrainedRecently || !c.probeInput()
+	if c.isAnsweringExpiredPipeline(now) {
+		in.isCaughtUp = !c.probeInput() && !c.waitForNextPart()
+	} else {
+		wasDrainedRecently := in.wasDrained && now-in.readTime < firstPollInterval
+		in.isCaughtUp = wasDrainedRecently || !c.probeInput()
+	}
 	if in.isCaughtUp {
 		c.recordBacklogEnd(backlogAge)
 	}
 }
 
 // restartArrivals records that the next commands arrived at arrivalTime or later. go-redis starts no pipeline while a
-// byte is withheld, so its backlog then keeps its start, although the input has paused.
+// byte is withheld, so its backlog then keeps its start, although the input has paused. So does an expired one.
 func (c *connection) restartArrivals(arrivalTime, now time.Duration) {
 	backlogStart := c.arrivals.backlogStart
+	isSamePipeline := c.resendsByFirstReply && c.output.isLineFeedWithheld || c.isAnsweringExpiredPipeline(now)
 	c.arrivals.restart(arrivalTime, now)
-	if c.resendsByFirstReply && c.output.isLineFeedWithheld {
+	if isSamePipeline {
 		c.arrivals.backlogStart = backlogStart
 	}
+}
+
+// isAnsweringExpiredPipeline reports whether a backlog has reached maxPipelineTime at now, and has unwritten replies.
+// Refusals are so fast that they empty the socket within a pipeline, so further input counts as its rest. A younger
+// backlog must restart, because go-redis in full-duplex mode always sends before it has all replies.
+func (c *connection) isAnsweringExpiredPipeline(now time.Duration) bool {
+	deadline := c.arrivals.limitDeadline(math.MaxInt64, c.server.config.Timeout)
+	hasUnwrittenReplies := len(c.queue) > 0 || len(c.output.Buffer) > 0 || len(c.output.chunks) > 0
+	return hasUnwrittenReplies && now > c.server.getStartLimit(deadline)
 }
 
 // readInput adds to the input, which no pending operation may alias, unless a batch finishes first.

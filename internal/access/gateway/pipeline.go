@@ -48,6 +48,12 @@ var (
 // getSlowAge returns the age up to which an operation may only be slow, because its group is busy.
 func (s *Server) getSlowAge() time.Duration { return min(s.config.Timeout, DefaultTimeout) / 4 }
 
+// getStartLimit returns the last time at which a command with deadline starts. A write with less time would probably
+// end with an unknown outcome.
+func (s *Server) getStartLimit(deadline time.Duration) time.Duration {
+	return deadline - s.config.Timeout/16
+}
+
 // reply returns the writer of replies that depend on no operation.
 func (c *connection) reply() *resp.Writer {
 	c.batch.literals.IsRESP3 = c.output.IsRESP3
@@ -152,8 +158,7 @@ func (b *batch) submit() {
 		deadline = c.getRepeatDeadline(b.submitTime, b.transaction.remainingTimeout)
 	}
 	b.deadline = deadline
-	// A write with so little time would probably end with an unknown outcome.
-	startLimit := deadline - c.server.config.Timeout/16
+	startLimit := c.server.getStartLimit(deadline)
 	b.indexByToken = slices.Grow(b.indexByToken[:0], len(b.operations))[:len(b.operations)]
 	b.pendingCount.Store(1)
 	switch isExpired := b.submitTime > startLimit; {
