@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"fmt"
+	"os"
+	"os/exec"
 	"runtime"
 	"strings"
 	"sync"
@@ -26,6 +28,16 @@ func measureLiveHeap() uint64 {
 
 // The values are larger in total than the budget, and follow small ones, which lengthen the batches.
 func TestLargeValuesStayWithinTheBudget(t *testing.T) {
+	// The test runs in its own process, because this one's heap still holds the servers of earlier tests.
+	const isolationVariable = "GATEWAY_TEST_IS_ISOLATED"
+	if os.Getenv(isolationVariable) == "" {
+		child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$", "-test.v", "-test.timeout=10m")
+		child.Env = append(os.Environ(), isolationVariable+"=1")
+		output, err := child.CombinedOutput()
+		require.NoError(t, err, "%s", output)
+		require.Contains(t, string(output), "--- PASS: "+t.Name())
+		return
+	}
 	cluster := clustertest.Start(t, localcluster.Options{Groups: 1})
 	server, _ := startServer(t, Config{Endpoints: cluster.Endpoints, MemoryBytes: MinMemoryBytes, Timeout: testTimeout})
 	c := dial(t, server.Address())
