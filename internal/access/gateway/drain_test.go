@@ -229,6 +229,7 @@ func TestExpiredPipelineOfGoRedisEndsWithItsLastReply(t *testing.T) {
 		"rest after the first refusals": {goRedis, maxPipelineTime - DefaultTimeout/16, true, false},
 		"next pipeline":                 {goRedis, maxPipelineTime, false, true},
 		"full-duplex stream":            {goRedis, 0, true, true},
+		"stream long after its expiry":  {goRedis, 2 * maxPipelineTime, true, true},
 		"another library":               {"ioredis", maxPipelineTime, true, true},
 	} {
 		t.Run(name, func(t *testing.T) {

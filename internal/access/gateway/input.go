@@ -143,6 +143,9 @@ func (c *connection) restartArrivals(arrivalTime, now time.Duration) {
 // backlog must restart, because go-redis in full-duplex mode always sends before it has all replies.
 func (c *connection) isAnsweringExpiredPipeline(now time.Duration) bool {
 	deadline := c.arrivals.limitDeadline(math.MaxInt64, c.server.config.Timeout)
+	if now-maxPipelineTime >= deadline { // A pipeline's client has timed out by now, so this is a full-duplex stream.
+		return false
+	}
 	hasUnwrittenReplies := len(c.queue) > 0 || len(c.output.Buffer) > 0 || len(c.output.chunks) > 0
 	return hasUnwrittenReplies && now > c.server.getStartLimit(deadline)
 }
