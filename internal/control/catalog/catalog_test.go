@@ -336,3 +336,18 @@ func FuzzApply(f *testing.F) {
 		require.NoError(t, err)
 	})
 }
+
+// The decision log is replicated, so replicas of release 0.1.0 must store the same text.
+func TestCancellationKeepsItsDetailBeforeClusterVersion3(t *testing.T) {
+	f := newFixture(t, 2)
+	cancelMove := func() (detail string) {
+		f.change("", newPiece("", 2))
+		f.updateHandoff("", pb.HandoffUpdate_REQUEST_CANCEL)
+		f.updateHandoff("", pb.HandoffUpdate_GIVE_BACK)
+		decisions := f.listDecisions()
+		return decisions[len(decisions)-1].Detail
+	}
+	require.Equal(t, "the target did not take over in time, so the route stays on its source", cancelMove())
+	f.enableCluster3(t)
+	require.Contains(t, cancelMove(), "the two groups did not transfer the ownership in time")
+}

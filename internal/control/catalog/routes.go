@@ -291,7 +291,9 @@ func (s *State) updateHandoffs(updates []*pb.HandoffUpdate) {
 
 func (s *State) describeCancellation(route *RouteInfo) *pb.DecisionRecord {
 	detail := "the two groups did not transfer the ownership in time, so the route stays on its source"
-	if !route.Cancelling && s.Settings().GetClusterVersion() >= version.Cluster3 {
+	if s.Settings().GetClusterVersion() < version.Cluster3 {
+		detail = "the target did not take over in time, so the route stays on its source"
+	} else if !route.Cancelling {
 		detail = "the route does not fit on the target's disk, so it stays on its source"
 	}
 	return &pb.DecisionRecord{
