@@ -29,6 +29,8 @@ const (
 	ActionImportTransactions
 	// ActionDelete: remove everything in Span.
 	ActionDelete
+	// ActionDiscardTransactions: remove what ActionImportTransactions has merged into Span.
+	ActionDiscardTransactions
 )
 
 // Effect is the change of data that must be atomic with a transition.
@@ -94,7 +96,7 @@ func (s *State) applyStep(command *pb.OwnershipCommand) (*State, Effect) {
 	case *pb.OwnershipCommand_Finish:
 		return s.applyFinish(step.Finish.Decode()), Effect{}
 	case *pb.OwnershipCommand_Abort:
-		return s.applyAbort(step.Abort.Decode()), Effect{}
+		return s.applyAbort(step.Abort.Decode())
 	case *pb.OwnershipCommand_Restore:
 		return s.applyRestore(step.Restore)
 	default:
@@ -230,12 +232,13 @@ func (s *State) applyFinish(route keyspace.Route) *State {
 	return s.withReplacement(SpanState{Route: spanState.getClientRoute(s.group), Phase: Owned})
 }
 
-func (s *State) applyAbort(route keyspace.Route) *State {
+func (s *State) applyAbort(route keyspace.Route) (*State, Effect) {
 	spanState := s.findActive(route, Prepared)
 	if spanState == nil {
-		return s
+		return s, Effect{}
 	}
-	return s.withReplacement(SpanState{Route: spanState.Route, Phase: Absent})
+	next := s.withReplacement(SpanState{Route: spanState.Route, Phase: Absent})
+	return next, Effect{Action: ActionDiscardTransactions, Span: spanState.Span}
 }
 
 // GetProgress returns what the group has committed for the handoff of route, a moving or

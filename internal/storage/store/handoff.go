@@ -55,6 +55,8 @@ func (a *applier) applyOwnership(body []byte, isProposer bool) error {
 		s.sessions.Trim(s.logTime)
 	case ownership.ActionImportTransactions:
 		a.rejection = s.transactions.MergePart(effect.Data, effect.Span)
+	case ownership.ActionDiscardTransactions: // The span has none unless its source has cluster version 3.
+		s.transactions.DeleteSpan(effect.Span)
 	case ownership.ActionImport:
 		a.rejection = visitExport(effect.Data, func(*wire.Record) error { return nil })
 		if a.rejection == nil {

@@ -70,3 +70,41 @@ func TestIntentsOfTwoFullTablesMoveInParts(t *testing.T) {
 	require.Equal(t, 2*intentCount-1, target.GetTransactionStats().IntentCount)
 	require.Equal(t, value, target.getValue("a0"))
 }
+
+// A forced recovery of the source can lose the Release, after which the source cancels the handoff.
+func TestAbortDiscardsImportedTransactions(t *testing.T) {
+	t.Parallel()
+	const intentCount = 15
+	source := newTestReplica(t, 1)
+	target := newTestReplica(t, 2)
+	source.commit(EncodeSettings(Settings{Revision: 1, ClusterVersion: version.Cluster3, IdempotencyRetention: time.Hour}))
+	moveSpan(source, target, newSpan("m", ""), 2)
+	value := strings.Repeat("v", wire.MaxValueSize)
+	for index := range intentCount {
+		source.requireStatus(wire.StatusOK, newPrepare(newID(1), newPut("a"+strconv.Itoa(index), value)))
+	}
+	source.requireStatus(wire.StatusOK, newDecision(newID(1), "a0", newPut(anchorKey, "v")))
+	target.requireStatus(wire.StatusOK, newPrepare(newID(2), newPut("y", "v")))
+	handoff := prepareHandoff(source, target, newSpan("", "m"), 3)
+	handoff.release()
+	parts := handoff.listTransactionParts()
+	abort := &pb.OwnershipCommand{Step: &pb.OwnershipCommand_Abort{Abort: pb.NewRoute(handoff.route)}}
+	for _, command := range append(parts, abort, parts[0]) { // The last part is late.
+		require.NoError(t, target.commitOwnership(command).rejection)
+	}
+
+	target.requireStatus(wire.StatusOK, newPrepare(newID(2), newPut("z", value)))
+	require.Equal(t, 2, target.GetTransactionStats().IntentCount)
+	require.Zero(t, target.GetTransactionStats().CommitCount)
+}
+
+func TestAbortAfterAcquireDiscardsNoTransaction(t *testing.T) {
+	t.Parallel()
+	source := newTestReplica(t, 1)
+	target := newTestReplica(t, 2)
+	source.requireStatus(wire.StatusOK, newPrepare(newID(1), newPut("z", "v")))
+	handoff := prepareHandoff(source, target, newSpan("m", ""), 2)
+	handoff.transferOwnership()
+	target.commitOwnership(&pb.OwnershipCommand{Step: &pb.OwnershipCommand_Abort{Abort: pb.NewRoute(handoff.route)}})
+	require.Equal(t, 1, target.GetTransactionStats().IntentCount)
+}
