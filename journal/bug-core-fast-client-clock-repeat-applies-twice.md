@@ -10,5 +10,4 @@
 - **Test.** `TestNoSessionIsBornAfterItsFirstAttempt`.
 - **Cost.** No further round trip. The fix is in the client, so a program that is built with release 0.1.0 keeps the bug
   in its first minute.
-- **Mixed builds,** found by a model that tested sessions. A catalog of release 0.1.0 sends no cluster time. If a gateway is upgraded
-  before it, against the documented order, the first write through it can get an unknown outcome at a crash of the leader or that gateway.
+- **Regression.** [A crash failed the first write](bug-gateway-without-time-fails-resend.md) through a gateway that had no cluster time.

@@ -77,7 +77,9 @@ type Client struct {
 	// clockOffset is the cluster's time minus monotonic time. It follows the wall clock until hasReply is set.
 	clockOffset time.Duration
 	hasReply    bool
-	due         dueWork
+	// lacksClusterTime is set if the last reply had unknownClusterTime.
+	lacksClusterTime bool
+	due              dueWork
 	// expiryTime is when expireCalls runs next.
 	expiryTime  time.Duration
 	expiryTimer platform.Timer
@@ -269,8 +271,18 @@ func (c *Client) getSession(now time.Duration) *session {
 	if s := c.calls.getCurrentSession(now); s != nil {
 		return s
 	}
-	id := wire.SessionID{Birth: (now + c.clockOffset).Milliseconds(), Random: c.config.Platform.Random()}
+	id := wire.SessionID{Birth: c.getSessionBirth(now + c.clockOffset), Random: c.config.Platform.Random()}
 	return c.calls.startSession(id, now)
+}
+
+// refusedBirth is a birth that no group accepts at any log time, because the floor of its sessions starts there.
+const refusedBirth = 0
+
+func (c *Client) getSessionBirth(clusterTime time.Duration) int64 {
+	if c.lacksClusterTime {
+		return refusedBirth
+	}
+	return clusterTime.Milliseconds()
 }
 
 // setClockOffset takes the time of a gateway's reply. A group takes the birth of a session as a time before all its
@@ -281,7 +293,7 @@ func (c *Client) setClockOffset(offset, now time.Duration) {
 			if c.hasReply { // The groups refuse the session, but it may have been sent.
 				s.rotationTime = now
 			} else {
-				s.id.Birth = (now + offset).Milliseconds()
+				s.id.Birth = c.getSessionBirth(now + offset)
 			}
 		}
 	}
@@ -319,7 +331,8 @@ func (c *Client) handleFailure(pending *call, cause error, now time.Duration) {
 		return
 	}
 	pending.session.rotationTime = min(pending.session.rotationTime, now)
-	if strings.Contains(cause.Error(), dispatch.FinalRefusalMessage) && now-pending.submitTime < timing.MaxRenewalAge {
+	isFinal := pending.session.id.Birth == refusedBirth || strings.Contains(cause.Error(), dispatch.FinalRefusalMessage)
+	if isFinal && now-pending.submitTime < timing.MaxRenewalAge {
 		pending.mayHaveApplied = false
 	}
 	if pending.mayHaveApplied {

@@ -79,6 +79,7 @@ func (l *link) handleReply(frame []byte, receiveTime, now time.Duration) error {
 	if err != nil {
 		return err
 	}
+	c.lacksClusterTime = decoded.clusterTime == unknownClusterTime
 	c.setClockOffset(time.Duration(decoded.clusterTime)*time.Millisecond-receiveTime, now)
 	for reader := wire.NewReader(decoded.notices); len(reader.Rest()) > 0; {
 		received := readNotice(&reader)

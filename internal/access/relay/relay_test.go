@@ -23,6 +23,8 @@ import (
 
 const testTimeout = time.Minute
 
+const scriptedClusterTime = 1_000_000
+
 // scriptedGateway answers empty frames, and leaves each operation to the test.
 type scriptedGateway struct {
 	world      *simworld.World
@@ -47,7 +49,7 @@ func newScriptedGateway(t testing.TB) *scriptedGateway {
 func (g *scriptedGateway) HandleFrame(conn transport.Conn, _ transport.Kind, frame []byte) error {
 	g.conn = conn
 	if len(frame) == 0 {
-		conn.Send(transport.KindRelay, (&reply{clusterTime: 1}).appendTo(nil))
+		conn.Send(transport.KindRelay, (&reply{clusterTime: scriptedClusterTime}).appendTo(nil))
 	}
 	for len(frame) > 0 {
 		var request wire.Request
@@ -72,7 +74,7 @@ func (g *scriptedGateway) HandleFrame(conn transport.Conn, _ transport.Kind, fra
 func (*scriptedGateway) HandleClose(transport.Conn, error) {}
 
 func (g *scriptedGateway) sendReply(sent reply) {
-	sent.clusterTime = 1
+	sent.clusterTime = scriptedClusterTime
 	g.conn.Send(transport.KindRelay, sent.appendTo(nil))
 	g.world.RunFor(10 * time.Millisecond)
 }

@@ -219,7 +219,7 @@ func (c *connection) forwardRequest(request *wire.Request) (isAccepted bool, err
 // Until engine knows that, it is one that every group refuses.
 func getSessionTime(engine *dispatch.Engine) int64 {
 	if !engine.HasClusterTime() {
-		return 1
+		return unknownClusterTime
 	}
 	return engine.GetClusterTime()
 }

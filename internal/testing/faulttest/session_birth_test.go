@@ -48,3 +48,31 @@ func TestNoSessionIsBornAfterItsFirstAttempt(t *testing.T) {
 		})
 	}
 }
+
+// The gateway knows its cluster, but no catalog node has sent it the cluster time. It ends while it holds the client's
+// first write.
+func TestFirstWriteSurvivesAGatewayWithoutClusterTime(t *testing.T) {
+	for name, canGoDirect := range map[string]bool{"restart": false, "direct": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, clusterOptions{seed: 1})
+			only := &gateway{cluster: c, name: "gateway"}
+			c.disconnect([]string{only.name}, c.endpoints)
+			only.start()
+			only.process.SetClusterID(c.machines[0].process.ClusterID())
+			config := relay.ClientConfig{Gateway: only.name}
+			if canGoDirect {
+				config.Endpoints = c.endpoints
+			}
+			user := c.newRelayClient(config, 0)
+			submitted := user.start(newIncrement("counter"))
+			c.waitUntil("the first attempt", func() bool { return only.server.CountOperations() > 0 })
+			only.process.Kill()
+			c.world.Heal()
+			if !canGoDirect {
+				only.start()
+			}
+			require.Equal(t, "1", string(user.wait(submitted).Value))
+		})
+	}
+}
