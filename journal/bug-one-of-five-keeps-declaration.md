@@ -10,4 +10,4 @@
   intact majorities that disagree about a declaration which they do not need.
 - **Tests.** `TestDeclarationThatOneOfFiveHasKeptLosesNoWrite`: 43 of 48 seeds lost writes without the fix, and none of 600 with it (simulated).
   It runs the replicas that the catalog uses, without its controller. `TestDeclarationOfTwoOfFiveEndsTheWaitInEitherOrder`.
-- **Cost.** `declare-lost` must reach three of five. A replica of release 0.1.0 neither sends nor checks the digest.
+- **Cost.** `declare-lost` must reach three of five. A replica of release 0.1.0 neither sends nor checks the digest, so it [takes no part](bug-previous-release-keeps-declaration.md).

@@ -15,7 +15,7 @@ could keep A from being elected with B's vote, or stop all membership changes in
 - A candidate whose survivors are no quorum gets a vote only from a replica with such a declaration too.
 
 Two flags in the unused `RejectHint` of Raft requests carry this. The log is unchanged. A replica of b066fc9 neither
-sends nor reads them, so a group is protected only once all its replicas are upgraded.
+sends nor reads them, so [mixed builds needed their own fix](bug-previous-release-keeps-declaration.md).
 
 **Test.** `TestOneDiskFaultAfterADeclaredVoterReturnsLosesNoWrite` stops a group of three during a demotion or promotion,
 tells any subset of the survivors, lets the declared replica return, and then empties or rolls back one disk. Without the

@@ -195,8 +195,10 @@ func (r *Replica) admitMessage(peer *peer, message *raftpb.Message) bool {
 			peer.lastResponseTick = r.tickCount
 		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:
-		return r.recoverer.acceptsQuorumOf(message) && r.recoverer.acceptsDeclarationOf(message) &&
-			r.campaigner.admitVoteRequest(peer, message)
+		return r.recoverer.exchangesVotesWith(peer) && r.recoverer.acceptsQuorumOf(message) &&
+			r.recoverer.acceptsDeclarationOf(message) && r.campaigner.admitVoteRequest(peer, message)
+	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
+		return r.recoverer.exchangesVotesWith(peer)
 	case raftpb.MsgTimeoutNow:
 		return r.campaigner.canCampaign()
 	}

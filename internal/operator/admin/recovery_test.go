@@ -12,6 +12,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
@@ -44,6 +45,7 @@ func (c *fakeCluster) startProcess(description *pb.ProcessDescription) (server *
 }
 
 func (c *fakeCluster) newServer(mux *transport.Mux, description *pb.ProcessDescription) *rpc.Server {
+	description.MaxClusterVersion = version.MaxCluster
 	server := rpc.NewServer(mux)
 	rpc.Handle(server, api.DescribeProcess, c.executor,
 		func(_ *pb.DescribeProcessRequest, reply func(*pb.ProcessDescription, error)) { reply(description, nil) })

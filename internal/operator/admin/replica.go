@@ -29,22 +29,34 @@ func callReplica[Request, Response proto.Message](
 	ctx context.Context, c *Client, replica replicaAddress, method rpc.Method[Request, Response], request Request,
 	timeout time.Duration,
 ) (none Response, _ error) {
+	process, err := describeReplica(ctx, c, replica, timeout)
+	if err != nil {
+		return none, err
+	}
+	node := rpc.NewNodeGroup(c.calls, replica.address, process.GetNode().GetName(), timeout)
+	return rpc.Invoke(ctx, node, method, request, timeout)
+}
+
+// describeReplica fails with [rpc.CodeUnavailable] if another process has the address of replica.
+func describeReplica(
+	ctx context.Context, c *Client, replica replicaAddress, timeout time.Duration,
+) (*pb.ProcessDescription, error) {
 	process, err := callProcess(ctx, c, replica.address, api.DescribeProcess, &pb.DescribeProcessRequest{},
 		min(timeout, attemptTimeout))
 	name := process.GetNode().GetName()
 	clusterID := fmt.Sprintf("%016x", process.GetClusterId())
 	switch {
 	case rpc.IsRejection(err):
-		return none, rpc.Errorf(rpc.CodeUnavailable, "%v", err)
+		return nil, rpc.Errorf(rpc.CodeUnavailable, "%v", err)
 	case err != nil:
-		return none, err
+		return nil, err
 	case process.ReplicaId == 0:
-		return none, rpc.Errorf(rpc.CodeUnavailable, "node %s runs no replica", name)
+		return nil, rpc.Errorf(rpc.CodeUnavailable, "node %s runs no replica", name)
 	case keyspace.GroupID(process.Group) != replica.group || replica.clusterID != "" && clusterID != replica.clusterID:
-		return none, rpc.Errorf(rpc.CodeUnavailable, "node %s belongs to group %d of cluster %s",
+		return nil, rpc.Errorf(rpc.CodeUnavailable, "node %s belongs to group %d of cluster %s",
 			name, process.Group, clusterID)
 	case replica.nodeName != "" && name != replica.nodeName:
-		return none, rpc.Errorf(rpc.CodeUnavailable, "node %s has the address of %s", name, replica.nodeName)
+		return nil, rpc.Errorf(rpc.CodeUnavailable, "node %s has the address of %s", name, replica.nodeName)
 	}
-	return rpc.Invoke(ctx, rpc.NewNodeGroup(c.calls, replica.address, name, timeout), method, request, timeout)
+	return process, nil
 }
