@@ -114,8 +114,7 @@ func (s *peerSet) setRequestFlags(request *raftpb.Message) {
 		flags |= requestFlagOverridesQuorum
 	}
 	isVoteRequest := request.GetType() == raftpb.MsgPreVote || request.GetType() == raftpb.MsgVote
-	newest := s.newestMembership
-	if isVoteRequest && max(len(newest.Voters), len(newest.OutgoingVoters)) > membership.DemotingVoterCount {
+	if isVoteRequest && s.comparesDeclarations() {
 		flags |= requestFlagHasDigest
 		if s.needsVoteOfSuspect() {
 			flags |= uint64(s.recovery.GetDeclarationDigest()) << requestDigestShift
@@ -124,6 +123,11 @@ func (s *peerSet) setRequestFlags(request *raftpb.Message) {
 	if flags != 0 {
 		request.RejectHint = new(flags)
 	}
+}
+
+// comparesDeclarations reports whether vote requests have requestFlagHasDigest.
+func (c *core) comparesDeclarations() bool {
+	return max(len(c.newestMembership.Voters), len(c.newestMembership.OutgoingVoters)) > membership.DemotingVoterCount
 }
 
 // needsVoteOfSuspect reports whether this replica is suspect, or reaches no quorum of voters that are not.

@@ -80,7 +80,21 @@ func (w *waitReporter) describeWait() Wait {
 	if w.clock.awaitsSource() {
 		return Wait{Reason: "waiting for the cluster time from the catalog or a running node"}
 	}
+	if absentIDs := w.listIDsToDeclareAgain(); len(absentIDs) > 0 {
+		return w.describeMissing(absentIDs)
+	}
 	return Wait{Reason: "waiting for a leader"}
+}
+
+// listIDsToDeclareAgain returns the unreachable voters if this replica has a declaration, and an election may need
+// other replicas with the same one. A command that names all of those voters makes the declarations equal.
+func (w *waitReporter) listIDsToDeclareAgain() []uint64 {
+	if !w.recovery.HasDeclaration() || !w.comparesDeclarations() {
+		return nil
+	}
+	return slices.DeleteFunc(membership.ListVoters(w.newestMembership), func(id uint64) bool {
+		return id == w.id || w.peers.isReachable(id)
+	})
 }
 
 func (c *core) formatForceCommand() string {
