@@ -6,7 +6,8 @@
   so a stale declaration of an upgraded replica sufficed too, in groups of three and [of five](bug-one-of-five-keeps-declaration.md).
 - **Fix.** That release takes no part in a declaration. The command sends it none. A replica accepts none while it hears a member of that release, and one that
   has a declaration exchanges no votes with it. The command and the reason of the wait name a node to upgrade. An upgrade is a restart, which ends any earlier declaration.
-- **Rejected.** Revoking the declaration at a frame of that release: a pre-vote that relied on the declaration would still become an election.
+- **Failed attempt.** With those rules alone, 1 of 1,000 seeds still lost a write. A suspect began a pre-vote under a declaration, revoked that when the declared node answered,
+  and then counted the responses. A candidate now counts a vote only while it may still vote for itself. Half of the seeds of the test of five force that order.
 - **Cost.** If a machine is lost during the upgrade and its group waits, the operator must upgrade the survivors first. For a group that has a leader, the command
   does not wait until the replicas of release 0.1.0 have demoted the lost voter.
 - **Open.** The command of release 0.1.0 still gives a replica of that release a declaration, which lasts until its restart. If the other survivor runs

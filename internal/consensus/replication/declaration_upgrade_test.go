@@ -7,9 +7,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
+	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 )
 
 // mixedNetwork makes the nodes with runsPreviousRelease communicate like release 0.1.0: they negotiate protocol
@@ -136,6 +138,18 @@ func TestDeclarationBesideTwoReplicasOfThePreviousReleaseLosesNoWrite(t *testing
 
 		g.partition(declared)
 		leader.restartWith(newDisk())
+		if seed%2 == 1 { // The declaration is revoked between a pre-vote request and its responses.
+			g.world.RunFor(3 * time.Second)
+			g.interceptFrames(func(f *frame) simworld.Fate {
+				if f.to == rolledBack.id && f.message.GetType() == raftpb.MsgPreVoteResp {
+					return simworld.Fate{Delay: 500 * time.Millisecond}
+				}
+				return simworld.Fate{}
+			})
+			g.world.RunFor(time.Second)
+			rolledBack.setDisconnected(declared, false)
+			g.tryWrite()
+		}
 		g.requireNoLoss()
 	})
 }

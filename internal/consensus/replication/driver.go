@@ -198,7 +198,9 @@ func (r *Replica) admitMessage(peer *peer, message *raftpb.Message) bool {
 		return r.recoverer.exchangesVotesWith(peer) && r.recoverer.acceptsQuorumOf(message) &&
 			r.recoverer.acceptsDeclarationOf(message) && r.campaigner.admitVoteRequest(peer, message)
 	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
-		return r.recoverer.exchangesVotesWith(peer)
+		// The candidate's own vote may have relied on a declaration that it has revoked since.
+		hasOwnVote := r.recovery.CanVoteFor(r.newestMembership, r.raft.Last)
+		return message.GetReject() || hasOwnVote && r.recoverer.exchangesVotesWith(peer)
 	case raftpb.MsgTimeoutNow:
 		return r.campaigner.canCampaign()
 	}
