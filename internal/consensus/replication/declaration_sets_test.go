@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// Two of five are cut off, one after the other, and survivors restart before, between and after. Each survivor is told of
-// any subset of the two. The operator then declares only what the replicas advise.
+// Two of five are cut off, one after the other, and survivors restart before, between and after. Each survivor is
+// told of any subset of the two. The operator then declares only what the replicas advise.
 func TestSurvivorsWithDifferentDeclarationsLoseNoWriteAndNameTheRemedy(t *testing.T) {
 	searchSeeds(t, func(t *testing.T, seed uint64) {
 		g := newGroup(t, seed, 5, Limits{})
@@ -43,7 +43,7 @@ func TestSurvivorsWithDifferentDeclarationsLoseNoWriteAndNameTheRemedy(t *testin
 			g.requireNoLoss() // Both return.
 			return
 		}
-		for range len(lost) {
+		for range lost {
 			for _, node := range lost {
 				if slices.ContainsFunc(survivors, func(survivor *testNode) bool {
 					return slices.Contains(survivor.replica.Status().Wait.Names, node.getName())
