@@ -157,6 +157,24 @@ func TestSemicolonMustFollowAStatementOrAField(t *testing.T) {
 	}
 }
 
+// Valkey 9.1 compiles exactly the valid ones.
+func TestSyntaxErrorsOfLua51AreRefused(t *testing.T) {
+	for source, isValid := range map[string]bool{
+		`return '\256'`: false, `return "a\\\999"`: false, `return '\\256', '\2550', '\0256', [[\256]] -- '\256'`: true,
+		`return {1,,2}`: false, `return {1;,2}`: false, `return {1,;}`: false, `return {1,}, {',,';}`: true,
+		`(f())`: false, `(f())()`: true, `return (f())`: true,
+		"f\n(1)": false, "t:m -- c\n(1)": false, "f(1)\r(2)": false, "t[1] --[[\n]] (2)": false,
+		"f 's'\n(1)": false, "f {{}}\n(1)": false, "local a = f\n(g)()": false, "local a f\n(1)": false,
+		"local a, b\n(f)()": true, "local s = 's'\n(f)()": true, "local t = {f {}}\n(f)()": true, "f();\n(f)()": true,
+		"function t.f\n(a)\n(f)() end": true, "return\n(1) +\n(2) and\n(3), f(\n(4))": true, "f [[\n]] (1)": true,
+		"local n = 0x1p4\n(f)()": true, "local a = ...\n(f)()": true, "local a = nil\n(f)()": true,
+		"return {f\n(1), g\n(2)}": true, "return {a = f\n(1)}": false,
+	} {
+		_, err := newTestEngine(1 << 30).Load([]byte(source))
+		assert.Equal(t, isValid, err == nil, "%q: %v", source, err)
+	}
+}
+
 func TestStackOverflowInATailCallIsAnError(t *testing.T) {
 	requireReplies(t, map[string]string{
 		`local function f(...) return f(` + strings.Repeat("1, ", 20) + `...) end return f()`: "-ERR .*overflow.*",

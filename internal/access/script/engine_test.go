@@ -114,6 +114,15 @@ func TestPlatformDependentNumbersMatchValkey(t *testing.T) {
 	}
 }
 
+func TestLineBreakBeforeANestedCallIsRefused(t *testing.T) {
+	source := "return {g(a, f\n(1))}"
+	var violation error
+	if _, err := newTestEngine(1 << 30).Load([]byte(source)); err == nil {
+		violation = fmt.Errorf("%q compiles", source)
+	}
+	knownbug.ExpectFailure(t, "lua-syntax-errors-compile", "compiles", violation)
+}
+
 // The differential tests compare many more with a real server.
 func TestLanguage(t *testing.T) {
 	requireReplies(t, map[string]string{

@@ -9,10 +9,10 @@ import (
 )
 
 // tokenPattern matches what adaptSource has to tell apart: a quoted string, the start of a comment or of a long string
-// with its level as a group, two or three dots, a numeral, a word, ";", ")", or white space that the parser does not
-// know.
+// with its level as a group, two or three dots, a numeral, a word, a separator, a bracket, or white space that the
+// parser does not know.
 var tokenPattern = regexp.MustCompile(`(?s)"(?:\\.|[^"\\])*"?|'(?:\\.|[^'\\])*'?|(?:--)?\[(=*)\[|--[^\r\n]*|` +
-	`\.{2,3}|(\.?\d[\d.]*(?:[eE][-+]?)?\w*)|\w+|[;)\f\v]`)
+	`\.{2,3}|(\.?\d[\d.]*(?:[eE][-+]?)?\w*)|\w+|[,;(){}\]\f\v]`)
 
 // getGotoAlias returns a name that source cannot contain.
 func getGotoAlias(source string) string {
@@ -23,7 +23,7 @@ func getGotoAlias(source string) string {
 // comment that starts with "[=", form feeds, vertical tabs and binary exponents. It keeps the line numbers.
 func adaptSource(source, gotoAlias string) string {
 	var adapted strings.Builder
-	var semicolons semicolonValidator
+	var validator tokenValidator
 	for {
 		match := tokenPattern.FindStringSubmatchIndex(source)
 		if match == nil {
@@ -43,39 +43,11 @@ func adaptSource(source, gotoAlias string) string {
 		case strings.HasPrefix(token, "--"), token == "\f", token == "\v":
 			token = " "
 		}
-		semicolons.addToken(source[:match[0]])
-		if !strings.HasPrefix(token, "--") {
-			semicolons.addToken(token)
-		}
+		validator.addToken(source[:match[0]])
+		validator.addToken(token)
 		adapted.WriteString(source[:match[0]])
 		adapted.WriteString(token)
 		source = source[end:]
-	}
-}
-
-// semicolonValidator refuses empty statements, which the parser accepts and Lua 5.1 does not.
-type semicolonValidator struct {
-	allowsSemicolon, isInFunctionHeader bool
-}
-
-// addToken panics if token is a semicolon that follows another, or starts a block.
-func (v *semicolonValidator) addToken(token string) {
-	switch strings.TrimSpace(token) {
-	case "":
-	case ";":
-		if !v.allowsSemicolon {
-			panic("unexpected symbol near ';'")
-		}
-		v.allowsSemicolon = false
-	case "do", "then", "else", "repeat":
-		v.allowsSemicolon = false
-	case "function":
-		v.isInFunctionHeader = true
-	case ")":
-		v.allowsSemicolon = !v.isInFunctionHeader
-		v.isInFunctionHeader = false
-	default:
-		v.allowsSemicolon = true
 	}
 }
 

@@ -65,6 +65,9 @@ func (c *compiler) compileStatement(node ast.Stmt) statement {
 		}
 		return c.compileAssignment([]ast.Expr{target}, []ast.Expr{node.Func})
 	case *ast.FuncCallStmt:
+		if call, isCall := node.Expr.(*ast.FuncCallExpr); isCall && call.AdjustRet {
+			refuseNode(node, "a call in parentheses is no statement")
+		}
 		pushResults := c.compileAllValues(node.Expr)
 		return func(s *LState) controlFlow {
 			s.pushAdjusted(pushResults, 0)
