@@ -212,24 +212,3 @@ func TestTimeFollowsTheReadsOfAWrittenKey(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "history-script-time-goes-back", "precedes a read", violation)
 }
-
-// Each run of the job creates another key. A watch of a key that is never written takes the room of a client's WATCH.
-func TestKeysComputedFromTheTimeLeaveNoWatch(t *testing.T) {
-	store := &memoryStore{}
-	creationTime := time.Now()
-	store.beforeTransaction = func(int) error {
-		time.Sleep(2 * time.Millisecond)
-		store.elapsedTime = time.Since(creationTime).Milliseconds()
-		return nil
-	}
-	require.NoError(t, <-newFixture(t, store).submitJob(func(view *View) {
-		view.Apply(newPut(strconv.FormatInt(view.Time(), 10), "event"))
-	}))
-	var violation error
-	for _, record := range store.records {
-		if !record.Present && record.Revision != 0 {
-			violation = errors.New("an absent key is still watched")
-		}
-	}
-	knownbug.ExpectFailure(t, "time-scripts-evict-watches", "still watched", violation)
-}

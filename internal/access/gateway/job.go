@@ -178,7 +178,11 @@ func (s clusterStore) Reserve(keys [][]byte, conflictTime, deadline time.Duratio
 func (s clusterStore) WatchKeys(keys [][]byte, deadline time.Duration) ([]wire.Result, error) {
 	command := largeCommand{server: s.connection.server, sender: s.caller, deadline: deadline}
 	results := make([]wire.Result, len(keys))
-	newWatch := func(index int) wire.Operation { return wire.NewWatch(keys[index]) }
+	newWatch := func(index int) wire.Operation {
+		watch := wire.NewWatch(keys[index])
+		watch.MarkGuard()
+		return watch
+	}
 	return results, command.runWindow(len(keys), newWatch, func(index int, result *wire.Result) error {
 		results[index] = wire.Result{Found: result.Found, Revision: result.Revision}
 		return nil

@@ -11,15 +11,34 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
 )
 
-func TestWatchNoticesAnAbsentKeyThatIsCreatedAndRemoved(t *testing.T) {
+// dialWatcherAndWriter starts a cluster, and returns two connections to it.
+func dialWatcherAndWriter(t *testing.T) (watcher, writer *rawClient) {
 	cluster := clustertest.Start(t, localcluster.Options{Groups: 1, NoAutoSplit: true, GatewayTimeout: testTimeout})
-	watcher := dial(t, cluster.RedisAddress)
-	writer := dial(t, cluster.RedisAddress)
+	watcher = dial(t, cluster.RedisAddress)
+	writer = dial(t, cluster.RedisAddress)
 	// A group gives absent keys a revision once its log has cluster version 3.
 	require.Eventually(t, func() bool {
 		watcher.requireReplies("WATCH probe", `\+OK`, "SET probe 1", `\+OK`, "DEL probe", ":1", "MULTI", `\+OK`)
 		return strings.HasPrefix(watcher.runCommand("EXEC"), "*-1")
 	}, testTimeout, 50*time.Millisecond)
+	return watcher, writer
+}
+
+// The keys of a script that runs again are watched, but never written. Those of 12 scripts exceed the room for WATCH.
+func TestScriptsWithTimeInTheirKeysEvictNoWatch(t *testing.T) {
+	const script = `local now = table.concat(redis.call('TIME'), ':') .. ARGV[1]
+		for index = 1, 100 do redis.call('SET', now .. index, 1) end
+		return 1`
+	watcher, writer := dialWatcherAndWriter(t)
+	watcher.requireReplies("WATCH seat", `\+OK`)
+	for range 12 {
+		require.Equal(t, ":1\r\n", writer.runCommand("EVAL", script, "0", strings.Repeat("k", 4000)))
+	}
+	watcher.requireReplies("MULTI", `\+OK`, "SET seat 1", `\+QUEUED`, "EXEC", `\*1 .*`)
+}
+
+func TestWatchNoticesAnAbsentKeyThatIsCreatedAndRemoved(t *testing.T) {
+	watcher, writer := dialWatcherAndWriter(t)
 	for _, command := range []string{"SET result 1", "APPEND result 1"} {
 		for _, test := range []struct {
 			writes   []string

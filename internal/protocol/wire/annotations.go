@@ -84,6 +84,15 @@ func (o *Operation) IsWatch() bool {
 	return o.Opcode == OpExpire && o.Flags&FlagWatch != 0 && o.Condition == ConditionAbsent && len(o.IdempotencyKey) == 0
 }
 
+const guardDelta = 6
+
+// MarkGuard annotates a watch that only guards its sender's next commit. Such watches have their own room in a group.
+// [Operation.MarkReadRole] removes the annotation.
+func (o *Operation) MarkGuard() { o.Delta = guardDelta }
+
+// IsGuard reports whether [Operation.MarkGuard] has annotated the watch o.
+func (o *Operation) IsGuard() bool { return o.Delta == guardDelta }
+
 // MarkReserved annotates an OpPrepare whose sender holds a reservation, or has released it by the preceding
 // OpFinish. It does not queue behind other operations, because they may wait for that reservation.
 func (o *Operation) MarkReserved() { o.HasLowerBound = true }

@@ -272,7 +272,7 @@ func (a *applier) applyOperation() (err error) {
 	}
 	isChanged := a.evaluation.Evaluate(&operation.Operation, &a.current, s.logTime, s.revision+1)
 	if operation.IsWatch() && !a.current.Present && s.transactions.HasVersion3 {
-		a.evaluation.Result.Revision = s.transactions.Watch(operation.Key, operation.HasReadRole(), s.revision+1, s.logTime)
+		a.evaluation.Result.Revision = s.transactions.Watch(&operation.Operation, s.revision+1, s.logTime)
 		s.revision = max(s.revision, a.evaluation.Result.Revision)
 	}
 	// The result may alias the value that the put overwrites.

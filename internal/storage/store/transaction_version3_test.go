@@ -137,6 +137,33 @@ func TestReadRoleTakesNoRoomFromWriters(t *testing.T) {
 	r.requireStatus(wire.StatusOK, newPrepare(newID(2), newPut(padding, padding)))
 }
 
+func TestGuardsEvictOnlyGuards(t *testing.T) {
+	source := newTransactionReplica(t, 1)
+	target := newTransactionReplica(t, 2)
+	newGuard := func(key string) wire.Operation {
+		guard := wire.NewWatch([]byte(key))
+		guard.MarkGuard()
+		return guard
+	}
+	guarded := newWatchedCommit("guarded", source.write(newGuard("guarded")).Revision)
+	watchedFirst := newWatchedCommit("a", source.write(wire.NewWatch([]byte("a"))).Revision)
+	watchedLast := newWatchedCommit("b", source.write(newGuard("b")).Revision)
+	source.write(newGuard("a"))
+	source.write(wire.NewWatch([]byte("b")))
+	moveSpan(source, target, keyspace.Span{}, 2)
+	target.writeCheckpoint()
+	target.crash(0)
+	target.requireStatus(wire.StatusOK, guarded)
+
+	padding := strings.Repeat("k", wire.MaxKeySize-8)
+	for index := range 1100 {
+		target.write(newGuard(padding + strconv.Itoa(index)))
+	}
+	target.requireStatus(wire.StatusConditionFailed, guarded)
+	target.requireStatus(wire.StatusOK, watchedFirst)
+	target.requireStatus(wire.StatusOK, watchedLast)
+}
+
 func TestReadRoleOpensNoSession(t *testing.T) {
 	r := newTransactionReplica(t, 1)
 	r.write(newPut("k", "1"))

@@ -19,6 +19,7 @@ const (
 	tagReadRoleIntent
 	tagWatch
 	tagReadRoleWatch
+	tagGuardWatch
 )
 
 // These are added to the tag of an intent that ends with its BulkSize, and then with its ResolveTime. They exist from
@@ -52,6 +53,8 @@ func (t *Table) appendTable(buffer []byte, span keyspace.Span, commits []*Commit
 		tag := byte(tagWatch)
 		if w.hasReadRole {
 			tag = tagReadRoleWatch
+		} else if w.isGuard {
+			tag = tagGuardWatch
 		}
 		buffer = wire.AppendBytes(wire.TransactionID{Birth: w.time, Random: w.revision}.Append(append(buffer, tag)), w.key)
 	}
@@ -119,10 +122,12 @@ func (t *Table) decodeEntry(reader *wire.Reader) (isValid bool) {
 		record := CommitRecord{ID: id, Anchor: reader.Bytes(), Participants: reader.Bytes(), Time: reader.Varint()}
 		isValid = len(record.Anchor) <= wire.MaxKeySize && record.Time > 0
 		t.insertCommit(record)
-	case tagWatch, tagReadRoleWatch:
+	case tagWatch, tagReadRoleWatch, tagGuardWatch:
 		key := reader.Bytes()
 		isValid = len(key) <= wire.MaxKeySize
-		t.insertWatch(watch{key: key, revision: id.Random, time: id.Birth, hasReadRole: tag == tagReadRoleWatch})
+		t.insertWatch(watch{
+			key: key, revision: id.Random, time: id.Birth, hasReadRole: tag == tagReadRoleWatch, isGuard: tag == tagGuardWatch,
+		})
 	case tagReadIntent, tagReadRoleIntent, tagPutIntent, tagDeleteIntent,
 		tagBulk | tagReadIntent, tagBulk | tagPutIntent, tagBulk | tagDeleteIntent:
 		isBulk := tag&tagBulk != 0

@@ -118,8 +118,8 @@ type Table struct {
 	aborts *btree.BTreeG[wire.TransactionID]
 	floor  int64
 
-	watches                           map[string]*watch
-	writeRoleWatches, readRoleWatches watchQueue
+	watches                                         map[string]*watch
+	writeRoleWatches, readRoleWatches, guardWatches watchQueue
 
 	// readRoleIntentBytes is a part of intentBytes.
 	readRoleIntentBytes                   int
@@ -139,7 +139,8 @@ func NewTable() *Table {
 		commits:      map[wire.TransactionID]*CommitRecord{},
 		bulk:         bulkRoom{usedBytes: map[reservationKey]int{}},
 		watches:      map[string]*watch{}, writeRoleWatches: newWatchQueue(), readRoleWatches: newWatchQueue(),
-		aborts: btree.NewBTreeGOptions(func(a, b wire.TransactionID) bool { return a.Compare(b) < 0 }, options),
+		guardWatches: newWatchQueue(),
+		aborts:       btree.NewBTreeGOptions(func(a, b wire.TransactionID) bool { return a.Compare(b) < 0 }, options),
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 const (
 	maxWatchBytes         = 4 << 20
 	maxReadRoleWatchBytes = 512 << 10
+	maxGuardWatchBytes    = 4 << 20
 	watchOverhead         = 64
 	watchRetention        = time.Hour
 )
@@ -24,13 +25,14 @@ type watch struct {
 	key      []byte
 	revision uint64
 	// time is the log time of the last Watch.
-	time        int64
-	hasReadRole bool
+	time int64
+	// Each of these is set if every Watch of the revision has had that annotation, so at most one is.
+	hasReadRole, isGuard bool
 }
 
 func (w *watch) getSize() int { return watchOverhead + len(w.key) }
 
-// watchQueue is the watches of one role, oldest first.
+// watchQueue is the watches that share one limit, oldest first.
 type watchQueue struct {
 	watches *btree.BTreeG[*watch]
 	size    int
@@ -45,15 +47,22 @@ func (t *Table) getWatchQueue(w *watch) *watchQueue {
 	if w.hasReadRole {
 		return &t.readRoleWatches
 	}
+	if w.isGuard {
+		return &t.guardWatches
+	}
 	return &t.writeRoleWatches
 }
 
-// Watch returns the revision of the absent key. That is unusedRevision unless the key is watched already.
-func (t *Table) Watch(key []byte, hasReadRole bool, unusedRevision uint64, logTime int64) uint64 {
-	added := watch{key: key, revision: unusedRevision, time: logTime, hasReadRole: hasReadRole}
-	if previous := t.watches[string(key)]; previous != nil {
+// Watch returns the revision of the absent key of operation. That is unusedRevision unless the key is watched already.
+func (t *Table) Watch(operation *wire.Operation, unusedRevision uint64, logTime int64) uint64 {
+	added := watch{
+		key: operation.Key, revision: unusedRevision, time: logTime,
+		hasReadRole: operation.HasReadRole(), isGuard: operation.IsGuard(),
+	}
+	if previous := t.watches[string(added.key)]; previous != nil {
 		added.revision = previous.revision
-		added.hasReadRole = hasReadRole && previous.hasReadRole
+		added.hasReadRole = added.hasReadRole && previous.hasReadRole
+		added.isGuard = added.isGuard && previous.isGuard
 	}
 	t.insertWatch(added)
 	t.TrimWatches(logTime)
@@ -91,6 +100,7 @@ func (t *Table) TrimWatches(logTime int64) {
 	}
 	trimQueue(&t.writeRoleWatches, maxWatchBytes)
 	trimQueue(&t.readRoleWatches, maxReadRoleWatchBytes)
+	trimQueue(&t.guardWatches, maxGuardWatchBytes)
 }
 
 // GetAbsenceRevision returns the revision that step sees if its key is absent.
@@ -106,7 +116,7 @@ func (t *Table) GetAbsenceRevision(step *wire.Operation) uint64 {
 }
 
 func (t *Table) listWatches(span keyspace.Span) (watches []*watch) {
-	for _, queue := range [...]*watchQueue{&t.writeRoleWatches, &t.readRoleWatches} {
+	for _, queue := range [...]*watchQueue{&t.writeRoleWatches, &t.readRoleWatches, &t.guardWatches} {
 		queue.watches.Scan(func(w *watch) bool {
 			if span.Contains(w.key) {
 				watches = append(watches, w)
