@@ -41,6 +41,8 @@ type Controller struct {
 	clock   *clusterclock.Clock
 
 	incarnation uint64
+	// lastImportEpoch is the last epoch that this process has issued to an import.
+	lastImportEpoch uint64
 	// bootstrap is set if this incarnation created the catalog group.
 	bootstrap *pb.CatalogBootstrap
 	// callerAddress is the address of the last catalog member that has looked for its peers here.
@@ -148,6 +150,7 @@ func (c *Controller) registerMethods(server *rpc.Server) {
 	handleDocument(c, server, api.GetStatus, (*operatorService).getStatus)
 	handleDocument(c, server, api.ExplainKey, (*operatorService).explainKey)
 	handleDocument(c, server, api.ListHandoffs, (*operatorService).listHandoffs)
+	handleDocument(c, server, api.IssueImportEpoch, (*operatorService).issueImportEpoch)
 	handleConfirmed(c, server, api.CheckSafeToStop, (*operatorService).checkSafeToStop)
 	handleQuery(c, server, api.AcceptClock, (*operatorService).acceptClock)
 	handleQuery(c, server, api.ListLoadSamples, (*operatorService).listLoadSamples)

@@ -74,6 +74,13 @@ type operatorService struct {
 	listedVersion uint64
 }
 
+// issueImportEpoch needs no log entry and no clock: a term has one leading process, and later terms are higher.
+func (s *operatorService) issueImportEpoch(*pb.AdminQuery) uint64 {
+	const termShift = 32
+	s.lastImportEpoch = max(s.lastImportEpoch+1, s.term<<termShift)
+	return s.lastImportEpoch
+}
+
 // handleConfirmed serves method once a quorum has confirmed the term, so the handler sees every
 // earlier commit.
 func handleConfirmed[Request, Response proto.Message](

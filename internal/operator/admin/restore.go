@@ -20,6 +20,11 @@ func (c *Client) GetConnection() (network transport.Network, endpoints []string)
 	return c.config.Network, c.config.Endpoints
 }
 
+// IssueImportEpoch returns an epoch above that of every earlier run of an import. It needs cluster version 3.
+func (c *Client) IssueImportEpoch(ctx context.Context) (uint64, error) {
+	return queryDocument[uint64](ctx, c, api.IssueImportEpoch, &pb.AdminQuery{})
+}
+
 // BeginRestore records a run of the restore of the backup with manifestHash, and returns its epoch. It fails unless
 // previousEpoch is still the cluster's. The cluster inherits shortestRetention, unless that is 0, as an idempotency
 // retention that it has had.

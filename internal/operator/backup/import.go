@@ -7,9 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"os"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -69,6 +67,9 @@ func (c *Cluster) Import(ctx context.Context, path string, options ImportOptions
 	}
 	totals := sample.Totals
 	totals.SkippedCount = importer.writer.skippedCount
+	if !isFileAtPath(importer.lockInfo, options.ProgressFile+lockSuffix) {
+		return totals, nil // The progress file may belong to another run by now.
+	}
 	return totals, os.Remove(options.ProgressFile)
 }
 
@@ -104,12 +105,11 @@ func (i *importer) validateFile(ctx context.Context) (sample *keySample, fileHas
 func (i *importer) loadProgress(ctx context.Context, status documents.Status, fileHash string) error {
 	var minEpoch uint64
 	if status.ClusterVersion >= version.Cluster3 {
-		// An empty page still has the cluster time, which does not step back with a wall clock.
-		page, err := i.cluster.Admin.ListLoadSamples(ctx, math.MaxInt64)
+		epoch, err := i.cluster.Admin.IssueImportEpoch(ctx)
 		if err != nil {
 			return err
 		}
-		minEpoch = uint64(time.UnixMilli(page.GetNowMs()).UnixMicro())
+		minEpoch = epoch
 	}
 	progress, isResumed, err := beginRun(i.options.ProgressFile, importIdentity{
 		FormatVersion: progressVersion, ClusterID: status.ClusterID, FileHash: fileHash, IfAbsent: i.options.IfAbsent,
@@ -148,7 +148,7 @@ func (i *importer) reportFailure(cause error) error {
 	case errors.Is(cause, errInputChanged):
 		advice = fmt.Sprintf("remove %s to import the new contents of %s", i.options.ProgressFile, i.path)
 	case errors.Is(cause, wire.ErrFenced):
-		// The epoch follows the cluster time, which may have been set back. The next run must exceed the group's.
+		// Forced recoveries of the catalog can repeat a term. The epoch of the next run must exceed the group's.
 		i.progress.Epoch = max(i.progress.Epoch, i.writer.fencingEpoch)
 		cause = errors.Join(cause, i.saveProgress())
 		advice = "unless it has been resumed elsewhere, " + advice

@@ -42,7 +42,7 @@ func (f *Fences) Admit(token wire.FencingToken) bool {
 	if imports[0].Job == wire.RestoreJob {
 		imports = imports[1:]
 	}
-	if len(imports) > maxImportFenceCount { // The epoch of an import is its start time.
+	if len(imports) > maxImportFenceCount { // The epochs of all imports are in the order of their starts.
 		oldest := slices.MinFunc(imports, func(a, b wire.FencingToken) int { return cmp.Compare(a.Epoch, b.Epoch) })
 		f.tokens = slices.DeleteFunc(f.tokens, func(known wire.FencingToken) bool { return known == oldest })
 	}
