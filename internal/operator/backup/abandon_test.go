@@ -2,8 +2,6 @@ package backup
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -15,7 +13,6 @@ import (
 	"github.com/hollowbrook/hollowbrook/client"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
-	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
 )
 
@@ -65,10 +62,11 @@ func abandonPartialRestore(t *testing.T, firstTag pb.Section) *Cluster {
 	return target
 }
 
+// The repeat must not apply either: its group has the same state if the key was restored and then deleted.
 func TestAbandonedRestoreKeepsNoRecordOfAnUnrestoredKey(t *testing.T) {
 	target := abandonPartialRestore(t, pb.Section_SECTION_IDEMPOTENCY)
-	require.NoError(t, incrementOnce(t, target))
-	require.Equal(t, map[string]string{"sold": "1"}, readAll(t, target))
+	require.ErrorIs(t, incrementOnce(t, target), client.ErrUnknownOutcome)
+	require.Empty(t, readAll(t, target))
 }
 
 func TestRepeatAfterAnAbandonedRestoreAppliesOnce(t *testing.T) {
@@ -77,11 +75,21 @@ func TestRepeatAfterAnAbandonedRestoreAppliesOnce(t *testing.T) {
 	require.ErrorIs(t, incrementOnce(t, target, client.WithFirstAttempt(firstAttempt)), client.ErrRetentionExceeded)
 	require.Equal(t, map[string]string{"sold": "1"}, readAll(t, target))
 
-	violation := incrementOnce(t, target)
-	if value := readAll(t, target)["sold"]; value != "1" {
-		violation = errors.Join(violation, fmt.Errorf("one increment has raised the counter to %s", value))
+	assert.ErrorIs(t, incrementOnce(t, target), client.ErrUnknownOutcome)
+	require.Equal(t, map[string]string{"sold": "1"}, readAll(t, target))
+
+	directory := t.TempDir()
+	_, err := target.CreateBackup(t.Context(), directory)
+	require.NoError(t, err)
+	successor := startCluster(t, clustertest.BuildExecutable(t), 1)
+	_, err = successor.Restore(t.Context(), directory, false)
+	require.NoError(t, err)
+	for _, cluster := range []*Cluster{target, successor} {
+		require.ErrorIs(t, incrementOnce(t, cluster), client.ErrUnknownOutcome)
+		_, err = cluster.Data.Increment(t.Context(), "sold", 10, client.WithIdempotencyKey("new order"))
+		require.NoError(t, err)
+		require.Equal(t, map[string]string{"sold": "11"}, readAll(t, cluster))
 	}
-	knownbug.ExpectFailure(t, "abandoned-restore-lacks-records", "raised the counter to 2", violation)
 }
 
 func TestResumeStartsNoRestoreAfterAnAbandonDuringItsVerification(t *testing.T) {

@@ -45,6 +45,6 @@ func TestBackupStartsAgainAfterADrainHasErasedItsPins(t *testing.T) {
 	require.EqualValues(t, pageCount+1, totals.KeyCount)
 	contents, err := readManifest(directory)
 	require.NoError(t, err)
-	_, err = source.verifyBackup(t.Context(), directory, contents)
+	_, _, err = source.verifyBackup(t.Context(), directory, contents)
 	require.NoError(t, err)
 }

@@ -93,7 +93,7 @@ func TestAbandonedRestoreStoresNoIdempotencyRecord(t *testing.T) {
 	token.Epoch, err = target.Admin.BeginRestore(t.Context(), contents.Hash, 0, 0)
 	require.NoError(t, err)
 	require.NoError(t, AbandonRestore(t.Context(), target.Admin))
-	err = target.restoreFiles(t.Context(), directory, contents, token, false)
+	err = target.restoreFiles(t.Context(), directory, contents, []bool{true}, token, false)
 	sendOrder(target)
 	require.Equal(t, map[string]string{"sold": "1"}, readAll(t, target))
 	require.ErrorIs(t, err, wire.ErrFenced)

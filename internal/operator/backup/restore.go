@@ -47,7 +47,7 @@ func (c *Cluster) Restore(ctx context.Context, directory string, resume bool) (T
 	if err := c.checkRestorable(ctx, contents, status, resume); err != nil {
 		return Totals{}, err
 	}
-	sample, err := c.verifyBackup(ctx, directory, contents)
+	sample, hasRecords, err := c.verifyBackup(ctx, directory, contents)
 	if err != nil {
 		return Totals{}, err
 	}
@@ -77,7 +77,7 @@ func (c *Cluster) Restore(ctx context.Context, directory string, resume bool) (T
 		err = c.presplit(ctx, sample, status)
 	}
 	if err == nil {
-		err = c.restoreFiles(ctx, directory, contents, token, resume)
+		err = c.restoreFiles(ctx, directory, contents, hasRecords, token, resume)
 	}
 	if err == nil {
 		err = c.Admin.FinishRestore(ctx, contents.Hash, token.Epoch)
@@ -115,7 +115,7 @@ func AbandonRestore(ctx context.Context, client *admin.Client) error {
 }
 
 // fenceAbandonedRestore returns once the groups refuse the runs before epoch, and each earlier first attempt without a
-// record. A restored key may lack its idempotency records, so a missing one does not show that a write has not applied.
+// record. The command of release 0.1.0 stores no placeholders, so a key that it has restored may lack its records.
 func fenceAbandonedRestore(ctx context.Context, client *admin.Client, epoch uint64) error {
 	if err := client.SetRestoreBounds(ctx, 0, wire.MinIdempotencyRetention, epoch); err != nil {
 		return err
@@ -164,18 +164,21 @@ func (c *Cluster) checkHasNoRecords(ctx context.Context) error {
 	return err
 }
 
-func (c *Cluster) verifyBackup(ctx context.Context, directory string, contents manifest) (*keySample, error) {
+// verifyBackup also returns, for each file, whether it has idempotency records.
+func (c *Cluster) verifyBackup(ctx context.Context, directory string, contents manifest) (*keySample, []bool, error) {
 	sample := &keySample{}
+	hasRecords := make([]bool, len(contents.FileHashes))
 	for index := range contents.FileHashes {
 		sections, err := contents.readDataFile(directory, index)
 		err = errors.Join(err, ctx.Err())
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		for _, verified := range sections {
+			hasRecords[index] = hasRecords[index] || verified.tag == pb.Section_SECTION_IDEMPOTENCY
 			for record, err := range wire.DecodeRecords(verified.records) {
 				if err != nil {
-					return nil, fmt.Errorf("%s is damaged: %w", getDataPath(directory, index), err)
+					return nil, nil, fmt.Errorf("%s is damaged: %w", getDataPath(directory, index), err)
 				}
 				if verified.tag == pb.Section_SECTION_DATA {
 					sample.addRecord(&record)
@@ -185,19 +188,46 @@ func (c *Cluster) verifyBackup(ctx context.Context, directory string, contents m
 		c.reportProgress("Verified %d of %d files", index+1, len(contents.FileHashes))
 	}
 	if sample.KeyCount != contents.KeyCount {
-		return nil, fmt.Errorf("the backup is damaged: it has %d keys, and its manifest states %d",
+		return nil, nil, fmt.Errorf("the backup is damaged: it has %d keys, and its manifest states %d",
 			sample.KeyCount, contents.KeyCount)
 	}
-	return sample, nil
+	return sample, hasRecords, nil
 }
 
-// restoreFiles stores the idempotency records after all keys. After an abandon, a record would otherwise answer a write
-// whose effect is absent, and that of a transaction covers keys of any file.
+// restoreFiles stores a placeholder for each idempotency record, then the keys, and then the records. Wherever it
+// stops, no repeat applies again to a restored key, and no record acknowledges a write whose effect is absent. Each
+// pass covers all files, because the record of a transaction covers keys of any file.
 func (c *Cluster) restoreFiles(
-	ctx context.Context, directory string, contents manifest, token wire.FencingToken, onlyIfAbsent bool,
+	ctx context.Context, directory string, contents manifest, hasRecords []bool, token wire.FencingToken,
+	onlyIfAbsent bool,
 ) error {
+	restoreRecords := func(asPlaceholders bool, progressFormat string) error {
+		var writtenCount atomic.Int64
+		return visitFiles(ctx, len(hasRecords), func(ctx context.Context, index int) error {
+			if !hasRecords[index] {
+				return nil
+			}
+			sections, err := contents.readDataFile(directory, index)
+			if err != nil {
+				return err
+			}
+			for _, restored := range sections {
+				if restored.tag != pb.Section_SECTION_IDEMPOTENCY {
+					continue
+				}
+				recordCount, err := c.restoreIdempotencyRecords(ctx, restored.records, token.Epoch, asPlaceholders)
+				if err != nil {
+					return err
+				}
+				c.reportProgress(progressFormat, writtenCount.Add(recordCount))
+			}
+			return nil
+		})
+	}
+	if err := restoreRecords(true, "Stored placeholders for %d idempotency records"); err != nil {
+		return err
+	}
 	var writtenCount atomic.Int64
-	hasRecords := make([]bool, len(contents.FileHashes))
 	err := visitFiles(ctx, len(hasRecords), func(ctx context.Context, index int) error {
 		sections, err := contents.readDataFile(directory, index)
 		if err != nil {
@@ -206,7 +236,6 @@ func (c *Cluster) restoreFiles(
 		writer := c.newRecordWriter(token, onlyIfAbsent)
 		for _, restored := range sections {
 			if restored.tag == pb.Section_SECTION_IDEMPOTENCY {
-				hasRecords[index] = true
 				continue
 			}
 			keyCount, err := restoreKeys(ctx, writer, restored.records)
@@ -220,27 +249,7 @@ func (c *Cluster) restoreFiles(
 	if err != nil {
 		return err
 	}
-	writtenCount.Store(0)
-	return visitFiles(ctx, len(hasRecords), func(ctx context.Context, index int) error {
-		if !hasRecords[index] {
-			return nil
-		}
-		sections, err := contents.readDataFile(directory, index)
-		if err != nil {
-			return err
-		}
-		for _, restored := range sections {
-			if restored.tag != pb.Section_SECTION_IDEMPOTENCY {
-				continue
-			}
-			recordCount, err := c.restoreIdempotencyRecords(ctx, restored.records, token.Epoch)
-			if err != nil {
-				return err
-			}
-			c.reportProgress("Restored %d idempotency records", writtenCount.Add(recordCount))
-		}
-		return nil
-	})
+	return restoreRecords(false, "Restored %d idempotency records")
 }
 
 // visitFiles calls visit concurrently with each index below fileCount, until a call fails.
@@ -273,9 +282,14 @@ func restoreKeys(ctx context.Context, writer *recordWriter, encoded []byte) (key
 	return keyCount, nil
 }
 
-func (c *Cluster) restoreIdempotencyRecords(ctx context.Context, encoded []byte, epoch uint64) (int64, error) {
+func (c *Cluster) restoreIdempotencyRecords(
+	ctx context.Context, encoded []byte, epoch uint64, asPlaceholders bool,
+) (int64, error) {
 	var records []wire.Record
 	for record, err := range wire.DecodeRecords(encoded) {
+		if err == nil && asPlaceholders {
+			record, err = wire.NewPlaceholder(record)
+		}
 		if err == nil {
 			err = c.waitForLimiter(ctx, len(record.Key)+len(record.Value))
 		}

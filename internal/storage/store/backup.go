@@ -217,7 +217,8 @@ func visitIdempotencyRecords(records []byte, visit func(storageKey []byte, store
 	return nil
 }
 
-// restoreIdempotency stores all of records or none. A live record stays, so a repeat has no effect.
+// restoreIdempotency stores all of records or none. A live record stays, unless it is a placeholder, so a repeat has no
+// effect.
 func (a *applier) restoreIdempotency(records []byte) error {
 	state := &a.store.state
 	a.rejection = visitIdempotencyRecords(records, func(storageKey []byte, _ *cache.Record) error {
@@ -232,7 +233,8 @@ func (a *applier) restoreIdempotency(records []byte) error {
 	return visitIdempotencyRecords(records, func(storageKey []byte, stored *cache.Record) error {
 		key := cache.NewKey(storageKey)
 		_, err := a.loadRecord(key)
-		if err == nil && !a.current.Present && !isExpired(stored, state.logTime) {
+		// An extension may keep a placeholder live beyond its stored expiry.
+		if err == nil && (state.isPlaceholder(&a.current) || !a.current.Present && !isExpired(stored, state.logTime)) {
 			a.engine.cache.Put(key, stored)
 			writeTime := state.logTime
 			if state.settings.ClusterVersion >= version.Cluster3 {

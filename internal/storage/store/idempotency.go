@@ -8,6 +8,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
@@ -22,7 +23,7 @@ import (
 //     holds the fetched copy. Version 1 entries store their records under it.
 //
 // The value is hashedRecordTag, a hash of the operation's arguments and the encoded result. A version 1
-// value is the result alone, whose first byte is never hashedRecordTag.
+// value is the result alone, whose first byte is never hashedRecordTag. A restore first stores [wire.PlaceholderValue].
 const (
 	digestSize       = layout.DigestSize
 	bucketSize       = layout.BucketSize
@@ -125,18 +126,24 @@ func (s *state) exceedsRetention(operation *wire.Operation) bool {
 	return age > 0 && !s.idempotency.isComplete(age, s.logTime, s.settings.IdempotencyRetention)
 }
 
+// isPlaceholder reports whether record, an idempotency record, has [wire.PlaceholderValue].
+func (s *state) isPlaceholder(record *cache.Record) bool {
+	return record.Present && string(record.Value) == wire.PlaceholderValue && s.settings.ClusterVersion >= version.Cluster3
+}
+
 // applyIdempotent applies a.operation, unless a record has the result of an earlier write with its
 // idempotency key, or such a record may have expired. It reports whether it has appended a final result.
 func (a *applier) applyIdempotent() (isFinal bool, err error) {
 	if err := a.loadIdempotencyRecord(); err != nil {
 		return false, err
 	}
-	if a.current.Present {
-		a.appendRecordedResult()
+	hasResult := a.current.Present && !a.store.state.isPlaceholder(&a.current)
+	if !hasResult && a.store.state.exceedsRetention(&a.operation.Operation) {
+		a.appendStatus(wire.StatusRetentionExceeded)
 		return true, nil
 	}
-	if a.store.state.exceedsRetention(&a.operation.Operation) {
-		a.appendStatus(wire.StatusRetentionExceeded)
+	if a.current.Present {
+		a.appendRecordedResult()
 		return true, nil
 	}
 	start := len(a.responses.outcome.Results)
@@ -196,7 +203,7 @@ func (a *applier) appendRecordedResult() {
 	}
 	result := &a.evaluation.Result
 	if _, err := result.Decode(encoded); err != nil {
-		a.appendStatus(wire.StatusUnknown) // The write applied once, and only its result is unreadable.
+		a.appendStatus(wire.StatusUnknown) // The write applied once, but its result is unreadable or was not restored.
 		return
 	}
 	if a.operation.Opcode == wire.OpCommit {
@@ -252,8 +259,8 @@ func (v *view) isLive(storageKey []byte, record *cache.Record) bool {
 	return record.Present && !v.expiry.hasExpired(storageKey, record)
 }
 
-// readFetch overwrites record with the disk's answer to a fetch of key. An idempotency record never
-// changes while it lives, so a live one on the disk is valid whatever the cache holds.
+// readFetch overwrites record with the disk's answer to a fetch of key. Only a placeholder changes while it lives, and
+// [view.getCachedFetch] finds its replacement. So a live idempotency record on the disk is valid.
 func (v *view) readFetch(key []byte, record *cache.Record) error {
 	if isRequestKey(key) {
 		v.bucketKey.resetToRequest(key)
