@@ -18,6 +18,9 @@ import (
 // confirmationTimeout is how long a catalog that has supplied the cluster time may take to confirm a member.
 const confirmationTimeout = time.Second
 
+// logTransferDelayTicks is how long a disqualified replica leaves an election to the others.
+const logTransferDelayTicks = 20
+
 // campaigner runs the decisions of package election.
 type campaigner struct {
 	*core
@@ -30,6 +33,8 @@ type campaigner struct {
 	// isConfirmed is set by [Replica.ConfirmMembership].
 	isConfirmed     bool
 	lastContactTick int64 // Of the last message from a leader.
+	// leaderlessTickCount is the number of ticks since a leader was last known.
+	leaderlessTickCount int64
 	// timer starts the campaign that is due at timerDeadline.
 	timer         platform.Timer
 	timerDeadline time.Duration
@@ -58,6 +63,7 @@ func (c *campaigner) handleRoleChange() {
 	if c.raft.LeaderID != 0 {
 		c.election.RecordLeader(c.raft.LeaderID)
 		c.lastContactTick = c.tickCount
+		c.leaderlessTickCount = 0
 	} else {
 		isPoorCandidate := election.IsFarBehind(c.applied.Index, c.raft.CommitIndex) || c.health.isImpaired()
 		c.election.RecordNoLeader(c.now(), membership.ListVoters(c.membership), isPoorCandidate)
@@ -94,8 +100,18 @@ func (c *campaigner) commitNewestMembership() {
 
 func (c *campaigner) canCampaign() bool {
 	isEligible := membership.IsVoter(c.membership, c.id) && !c.isRemoved(c.id)
-	canLead := !c.shuttingDown && !c.health.isStalled() && !c.clock.awaitsSource()
-	return isEligible && canLead && c.canVoteFor(c.raft.Last)
+	canLead := !c.shuttingDown && !c.health.isStorageStalled() && !c.clock.awaitsSource()
+	return isEligible && canLead && (!c.isDisqualified || c.needsLogTransfer()) && c.canVoteFor(c.raft.Last)
+}
+
+// needsLogTransfer reports whether a voter may be unelectable because it lacks entries that this replica's log can
+// supply. A disqualified replica then leads, only to send those.
+func (c *campaigner) needsLogTransfer() bool {
+	return c.leaderlessTickCount >= logTransferDelayTicks && slices.ContainsFunc(c.peers.all, func(peer *peer) bool {
+		log := getReportedLog(peer.lastReply)
+		canLead := membership.IsVoter(c.membership, peer.id) && c.peers.isConnected(peer.id) && peer.flags&flagStalled == 0
+		return canLead && log.IsBefore(c.raft.Last) && log.Index >= c.storage.base.Index
+	})
 }
 
 func (c *campaigner) canVoteFor(log statemachine.EntryID) bool {
@@ -151,7 +167,9 @@ func (c *campaigner) admitVoteRequest(candidate *peer, request *raftpb.Message) 
 }
 
 func (c *campaigner) tickFollower() {
-	if c.raft.LeaderID != 0 && c.tickCount-c.lastContactTick >= timing.LeaderContactTicks {
+	if c.raft.LeaderID == 0 {
+		c.leaderlessTickCount++
+	} else if c.tickCount-c.lastContactTick >= timing.LeaderContactTicks {
 		c.forgetLeader("it is unresponsive")
 	}
 }

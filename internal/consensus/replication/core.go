@@ -48,6 +48,8 @@ type core struct {
 	membership, newestMembership *pb.Membership
 	// overridesQuorum is true while the survivors of a declaration are no quorum of the logged configuration.
 	overridesQuorum bool
+	// isDisqualified is true once the state machine is known to be wrong.
+	isDisqualified bool
 
 	tickCount int64
 	// leaderChangeTick is when the current leader became known.

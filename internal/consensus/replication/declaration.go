@@ -62,7 +62,12 @@ func (r *recoverer) declareLost(names []string) (isSettled bool, err error) {
 			len(membership.ListVoters(r.newestMembership)) == membership.DemotingVoterCount
 		isFullMember := slices.Contains(membership.ListFullMembers(r.newestMembership), r.id)
 		awaitsRecovery := isFullMember && r.recovery.IsSuspect()
-		return !r.recovery.HasDeclaration() && !awaitsRecovery && !awaitsDemotion, nil
+		hasRecovered := !r.recovery.HasDeclaration() && !awaitsRecovery
+		if hasRecovered && awaitsDemotion && r.isDisqualified && !r.isLeader() { // A demotion needs two healthy voters.
+			return false, fmt.Errorf("group %d serves, but has an outvoted replica, and so needs this command after each "+
+				"restart until \"hollowbrook node replace %s\" has finished", r.config.Group, r.listMemberNames(lostIDs)[0])
+		}
+		return hasRecovered && !awaitsDemotion, nil
 	}
 	lostIDs = slices.DeleteFunc(lostIDs, r.recovery.IsLost)
 	if len(lostIDs) == 0 {

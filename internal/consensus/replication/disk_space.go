@@ -45,7 +45,7 @@ func (m *spaceMonitor) tick() {
 		m.receiver.hasLackedSpace = false
 		return
 	}
-	if m.config.GetMaxStateSize == nil || m.applied.Index == 0 || m.health.isDisqualified || !m.peers.isSelfRedundant() {
+	if m.config.GetMaxStateSize == nil || m.applied.Index == 0 || m.isDisqualified || !m.peers.isSelfRedundant() {
 		return
 	}
 	leader := m.peers.find(m.raft.LeaderID)

@@ -58,7 +58,7 @@ func (r *recoverer) planForcedRecovery(previous map[uint64]*pb.PeerReport) (Reco
 		return report, fmt.Errorf("group %d has a leader, replica %d, and needs no recovery", group, r.raft.LeaderID)
 	case r.peers.isSuperseded():
 		return report, fmt.Errorf("another data directory runs replica %d of group %d", r.id, group)
-	case r.health.isDisqualified:
+	case r.isDisqualified:
 		return report, errors.New("the other replicas have outvoted this one's data; stop it to recover from an older log")
 	case r.health.isStalled():
 		return report, errors.New("the disk of this replica is full or stalled")

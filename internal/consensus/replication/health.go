@@ -57,9 +57,7 @@ type health struct {
 	impairment Impairment
 	// The replica has ImpairmentNetwork until avoidanceEndTick, which was avoidanceTicks after its cause.
 	avoidanceEndTick, avoidanceTicks int64
-	// isDisqualified is true once the state machine is known to be wrong.
-	isDisqualified bool
-	probe          latencyMeter
+	probe                            latencyMeter
 	// exhaustedBytes is the size of the entries that were admitted since the disk became exhausted.
 	exhaustedBytes int
 }
@@ -107,8 +105,11 @@ func (h *health) isLogStalled() bool {
 }
 
 // isStalled reports whether this replica cannot lead.
-func (h *health) isStalled() bool {
-	return h.isDisqualified || h.isLogStalled() || h.applier.isBusyFor(applyStallTicks, h.tickCount) ||
+func (h *health) isStalled() bool { return h.isDisqualified || h.isStorageStalled() }
+
+// isStorageStalled reports whether this replica stores or applies no entries.
+func (h *health) isStorageStalled() bool {
+	return h.isLogStalled() || h.applier.isBusyFor(applyStallTicks, h.tickCount) ||
 		h.probe.isBusyFor(applyStallTicks, h.tickCount) || h.config.isDiskExhausted() && h.refusesEntries()
 }
 

@@ -21,6 +21,8 @@ const (
 	moderateDiskTicks   = 30
 	// firstCommitTicks is how long a new leader tries to commit in its term before it renews the term.
 	firstCommitTicks = 3
+	// logTransferTicks bounds the term of a replica that is elected although it is disqualified.
+	logTransferTicks = 100
 	// minRenewalInterval keeps a crash-looping replica from starving its group.
 	minRenewalInterval = 200 * time.Millisecond
 )
@@ -51,12 +53,16 @@ type leader struct {
 	slowDiskTickCount int
 	// moderateDiskTickCount is the number of consecutive ticks for moderateDiskTicks.
 	moderateDiskTickCount int
+	// logTransferEndTick is 0 unless this replica has been elected while it was disqualified.
+	logTransferEndTick int64
 }
 
 func (l *leader) isTransferring() bool { return l.transfer.target != 0 }
 
 // holdsRequests reports whether this replica leads, or will soon know who does. Otherwise requests fail.
-func (l *leader) holdsRequests() bool { return l.isLeader() || l.isRenewing || l.isTransferring() }
+func (l *leader) holdsRequests() bool {
+	return !l.isDisqualified && (l.isLeader() || l.isRenewing || l.isTransferring())
+}
 
 // canPropose reports whether proposals may enter the log. A leader that renews its term has proposed
 // every earlier entry itself, so it need not wait for an entry of the new term.
@@ -75,6 +81,9 @@ func (l *leader) handleNewLeader() {
 		return
 	}
 	l.counters.ElectionCount++
+	if l.isDisqualified {
+		l.logTransferEndTick = l.tickCount + logTransferTicks
+	}
 	l.clock.startLeading()
 	for _, peer := range l.peers.all {
 		// These were measured in an earlier term.
@@ -90,7 +99,7 @@ func (l *leader) tick() {
 		l.stepDown()
 		return
 	}
-	if l.health.isDisqualified && !l.isTransferring() {
+	if l.isDisqualified && !l.isTransferring() && l.tickCount >= l.logTransferEndTick {
 		l.stepDown()
 		return
 	}
@@ -106,7 +115,7 @@ func (l *leader) tick() {
 			l.startTransfer(0)
 		}
 	}
-	if l.isEstablishedLeader() && !l.isTransferring() {
+	if l.isEstablishedLeader() && !l.isTransferring() && !l.isDisqualified {
 		if l.isOutgoingVoter() {
 			l.startTransfer(0) // The next leader leaves the joint configuration.
 		} else {

@@ -88,11 +88,15 @@ func (r *Replica) TransferLeadership(replicaID uint64) {
 	r.submit(func() { r.leader.startTransfer(replicaID) })
 }
 
-// Disqualify makes the replica give up its leadership and never campaign again, because its state
-// machine is wrong. It still stores entries and votes. [Status.CanRebuild] says when it may be erased.
+// Disqualify makes the replica give up its leadership, serve no request and send no snapshot, because its state
+// machine is wrong. It still stores entries and votes, and sends its log if no other replica can be elected without
+// that. [Status.CanRebuild] says when it may be erased.
 func (r *Replica) Disqualify() {
 	r.submit(func() {
-		r.health.isDisqualified = true
+		r.isDisqualified = true
+		for _, peer := range r.peers.all {
+			r.sender.close(peer)
+		}
 		r.leader.startTransfer(0)
 	})
 }

@@ -63,6 +63,10 @@ func (n *snapshotSender) start(peer *peer) {
 	if peer.snapshot != nil {
 		return
 	}
+	if n.isDisqualified {
+		n.reportResult(peer, raft.SnapshotFailure)
+		return
+	}
 	if peer.lastQuery.GetReceivesSnapshot() && n.tickCount-peer.lastQueryTick <= reachableTicks {
 		n.reportResult(peer, raft.SnapshotFailure) // An earlier leader is still sending one.
 		return

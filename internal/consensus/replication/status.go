@@ -109,7 +109,7 @@ type statusReporter struct {
 
 func (s *statusReporter) describeLeadership() Leadership {
 	leadership := Leadership{Term: s.raft.Term, Removed: s.isRemoved(s.id)}
-	if s.isEstablishedLeader() && !s.health.isDisqualified {
+	if s.isEstablishedLeader() && !s.isDisqualified {
 		leadership.IsLeader = true
 		leadership.LeaderID = s.id
 		leadership.LeaderAddress = s.config.Address
@@ -125,7 +125,7 @@ func (s *statusReporter) publishChanges() {
 	next := s.describeLeadership()
 	// Requests wait through a renewal or a transfer, so callers are notified only of its result.
 	awaitsResult := s.leader.isRenewing || (s.leader.isTransferring() && !s.isLeader())
-	isChanged := next != s.leadership && (!awaitsResult || s.health.isDisqualified)
+	isChanged := next != s.leadership && (!awaitsResult || s.isDisqualified)
 	if isChanged {
 		s.leadership = next
 	}
