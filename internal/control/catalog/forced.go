@@ -25,13 +25,35 @@ func (s *State) HasUnrecordedRecovery(term uint64) bool {
 	return s.detectsForcedRecovery() && s.term != 0 && term >= s.term+statemachine.ForcedTermGap
 }
 
-// skipLostIDs raises every counter, if entryTerm shows a forced recovery, above all that the lost entries can have
+// recordEarlierRecovery records, at the step to cluster version 3, the forced recovery that the term shows.
+func (s *State) recordEarlierRecovery() {
+	if s.term >= statemachine.ForcedTermGap {
+		s.skipLostIDs()
+		s.settings.MayHaveReissuedVersions = true // skipLostIDs has cloned the settings.
+	}
+}
+
+// ListRecentMoves returns the handoffs from or to a group that the history has, newest first, up to 1 MiB.
+func (v *View) ListRecentMoves(id keyspace.GroupID) (moves []*pb.Route) {
+	remainingBytes := 1 << 20
+	for _, delta := range slices.Backward(v.history) {
+		for _, encoded := range delta.After {
+			if route := encoded.Decode(); route.IsMoving() && (route.Group == id || route.SourceGroup == id) {
+				remainingBytes -= measureRoute(route)
+				if remainingBytes < 0 {
+					return moves
+				}
+				moves = append(moves, encoded)
+			}
+		}
+	}
+	return moves
+}
+
+// skipLostIDs raises every counter above all that the entries which a forced recovery has lost can have
 // issued. The bounds follow the time, which grows faster than any counter. A fixed step would give two recoveries
 // from equally old disks the same IDs.
-func (s *State) skipLostIDs(entryTerm uint64) {
-	if !s.HasUnrecordedRecovery(entryTerm) {
-		return
-	}
+func (s *State) skipLostIDs() {
 	timeMs := uint64(s.timeMs)
 	skipped := &pb.ReplicaIDRange{First: s.lastReplicaID + 1, Last: max(s.lastReplicaID, timeMs)}
 	s.skippedReplicaIDs = append(slices.Clone(s.skippedReplicaIDs), skipped)

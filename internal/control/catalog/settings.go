@@ -64,6 +64,10 @@ func (s *State) updateSettings(update *pb.SettingsUpdate) error {
 	if settings.ClusterVersion >= version.Cluster3 && update.GetBeginRestore()+update.GetFinishRestore() != "" {
 		settings.RestoreEpoch++
 	}
+	isStepToVersion3 := !s.detectsForcedRecovery() && settings.ClusterVersion >= version.Cluster3
 	s.settings = settings
+	if isStepToVersion3 {
+		s.recordEarlierRecovery()
+	}
 	return nil
 }

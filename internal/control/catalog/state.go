@@ -61,7 +61,9 @@ func NewState() *State {
 // which the caller must not modify afterwards.
 func (s *State) Apply(command *pb.CatalogCommand, entryTerm uint64, timeMs int64) (*pb.CommandResult, error) {
 	s.timeMs = max(s.timeMs, timeMs)
-	s.skipLostIDs(entryTerm)
+	if s.HasUnrecordedRecovery(entryTerm) {
+		s.skipLostIDs()
+	}
 	s.term = entryTerm
 	if command.Term != entryTerm {
 		return nil, fmt.Errorf("command of term %d in an entry of term %d: %w", command.Term, entryTerm, ErrStaleTerm)

@@ -148,6 +148,9 @@ func (l *leader) listAllRoutes(id keyspace.GroupID) *pb.AllRoutes {
 		return nil
 	}
 	all := &pb.AllRoutes{Version: l.view.Version()}
+	if l.view.Settings().GetMayHaveReissuedVersions() {
+		all.Moves = l.view.ListRecentMoves(id)
+	}
 	for route := range l.view.GroupRoutes(id) {
 		all.Routes = append(all.Routes, pb.NewRoute(route.Route))
 	}

@@ -57,6 +57,7 @@ type testProcess struct {
 	*simworld.Process
 	disk       *vfs.MemFS
 	controller *Controller
+	node       *node.Node
 }
 
 // newEmptyCluster starts the catalog processes without initializing them.
@@ -147,7 +148,7 @@ func (c *testCluster) startProcess(name string) (err error) {
 		process.controller, err = Start(config)
 		return err
 	}
-	_, err = node.Start(node.Config{MemoryBudget: node.MinMemoryBudget, Config: config})
+	process.node, err = node.Start(node.Config{MemoryBudget: node.MinMemoryBudget, Config: config})
 	return err
 }
 

@@ -28,7 +28,7 @@ func (s *State) PlanConfirmation(directive *pb.GroupDirective, term uint64) (com
 	isRepaired := directive.GetSchedulerTerm() >= wire.ForcedTermGap
 	if uint64(s.routeVersion) <= all.GetVersion() {
 		lostHandoffs, _ := s.PlanLostHandoffs(directive)
-		isRepaired = len(lostHandoffs)+len(s.planLostRoutes(all, handoffs)) == 0
+		isRepaired = len(lostHandoffs)+len(s.planLostRoutes(directive, handoffs)) == 0
 	}
 	if !isRepaired {
 		return nil

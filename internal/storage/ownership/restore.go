@@ -22,7 +22,7 @@ func (s *State) PlanRestore(directive *pb.GroupDirective) (commands []*pb.Owners
 	handoffs := pb.DecodeRoutes(directive.GetHandoffs().GetRoutes())
 	hasAllRoutes := uint64(s.routeVersion) >= directive.GetRouteVersion()
 	if hasAllRoutes {
-		commands = s.planLostRoutes(all, handoffs)
+		commands = s.planLostRoutes(directive, handoffs)
 	} else if resumptions, mustWait := s.PlanLostHandoffs(directive); !mustWait || len(resumptions) > 0 {
 		return nil, false
 	}
@@ -34,7 +34,10 @@ func (s *State) PlanRestore(directive *pb.GroupDirective) (commands []*pb.Owners
 }
 
 // planLostRoutes returns the commands after which the group stores exactly the spans that the catalog gives it.
-func (s *State) planLostRoutes(all *pb.AllRoutes, handoffs []keyspace.Route) (commands []*pb.OwnershipCommand) {
+func (s *State) planLostRoutes(
+	directive *pb.GroupDirective, handoffs []keyspace.Route,
+) (commands []*pb.OwnershipCommand) {
+	all := directive.GetAllRoutes()
 	version := keyspace.Generation(all.GetVersion())
 	addRestore := func(route keyspace.Route) { commands = append(commands, s.newRestore(route)) }
 	// A handoff to the group is one of its routes, or is superseded, and then some of its keys may have left again.
@@ -47,7 +50,7 @@ func (s *State) planLostRoutes(all *pb.AllRoutes, handoffs []keyspace.Route) (co
 		isArriving := slices.ContainsFunc(handoffs, func(handoff keyspace.Route) bool {
 			return handoff.Group == s.group && handoff.Overlaps(route.Span)
 		})
-		if !isArriving && s.lacksRoute(route) {
+		if !isArriving && s.lacksRoute(route) && s.isArrivalProven(directive, route) {
 			addRestore(route)
 		}
 	}
@@ -60,11 +63,53 @@ func (s *State) planLostRoutes(all *pb.AllRoutes, handoffs []keyspace.Route) (co
 		}
 		if spanState.Phase != Absent && spanState.Generation <= version {
 			for _, gap := range named.FindGaps(spanState.Span) {
-				addRestore(keyspace.Route{Span: gap, Generation: spanState.Generation})
+				for _, span := range s.listProvenDepartures(directive, gap, spanState.Generation) {
+					addRestore(keyspace.Route{Span: span, Generation: spanState.Generation})
+				}
 			}
 		}
 	}
 	return commands
+}
+
+// isArrivalProven reports whether the group may take route. It may not if the catalog can have lost the move by which
+// some of those keys have left the group.
+func (s *State) isArrivalProven(directive *pb.GroupDirective, route keyspace.Route) bool {
+	mayHaveLeft := func(spanState *SpanState) bool {
+		isReturn := func(encoded *pb.Route) bool {
+			move := encoded.Decode()
+			return move.Group == s.group && move.Generation >= spanState.Generation &&
+				move.Overlaps(spanState.Intersect(route.Span))
+		}
+		hasLeft := spanState.Phase == Released || spanState.Phase == Absent && spanState.Generation != 0
+		return hasLeft && !slices.ContainsFunc(directive.GetAllRoutes().GetMoves(), isReturn)
+	}
+	return !directive.GetSettings().GetMayHaveReissuedVersions() ||
+		!slices.ContainsFunc(s.FindOverlapping(route.Span), mayHaveLeft)
+}
+
+// listProvenDepartures returns the parts of gap that the group may delete. It stores gap at generation, and the
+// catalog gives it to other groups.
+func (s *State) listProvenDepartures(
+	directive *pb.GroupDirective, gap keyspace.Span, generation keyspace.Generation,
+) (departed keyspace.Intervals) {
+	if !directive.GetSettings().GetMayHaveReissuedVersions() {
+		return keyspace.Intervals{gap}
+	}
+	for _, encoded := range directive.GetAllRoutes().GetMoves() {
+		if move := encoded.Decode(); move.SourceGroup == s.group && move.Generation >= generation && move.Overlaps(gap) {
+			departed = departed.Add(move.Intersect(gap))
+		}
+	}
+	return departed
+}
+
+// canDeleteCopy reports whether every key of span that the group owns is proven to have left it.
+func (s *State) canDeleteCopy(directive *pb.GroupDirective, span keyspace.Span) bool {
+	return !slices.ContainsFunc(s.FindOverlapping(span), func(spanState *SpanState) bool {
+		part := spanState.Intersect(span)
+		return spanState.IsAcquired() && len(s.listProvenDepartures(directive, part, spanState.Generation).FindGaps(part)) > 0
+	})
 }
 
 func (s *State) newRestore(route keyspace.Route) *pb.OwnershipCommand {
@@ -100,7 +145,7 @@ func (s *State) PlanLostHandoffs(directive *pb.GroupDirective) (commands []*pb.O
 			return route.Generation > handoff.Generation && route.Overlaps(handoff.Span)
 		}
 		isSuperseded := slices.ContainsFunc(routes, isLater) || slices.ContainsFunc(handoffs, isLater)
-		if isLost && (isSuperseded || handoff.Generation <= s.routeVersion) {
+		if isLost && (isSuperseded || handoff.Generation <= s.routeVersion) && s.canDeleteCopy(directive, handoff.Span) {
 			addresses := &pb.RouteUpdate{Version: uint64(s.routeVersion), Groups: directive.GetHandoffs().GetGroups()}
 			commands = append(commands, &pb.OwnershipCommand{Step: &pb.OwnershipCommand_Update{Update: addresses}},
 				s.newRestore(handoff))

@@ -34,6 +34,24 @@ func TestRestoreHasNoEffectOnAGroupThatHasLostNothing(t *testing.T) {
 	require.Empty(t, commands, "the release is later than the directive")
 }
 
+// The catalog moves a span to the group that owns it. Either has lost a move.
+func TestRepeatedMoveDeletesNoSpanThatTheCatalogMayHaveLost(t *testing.T) {
+	routes := cutRoutes(2, "m")
+	state := applyAll(ownership.New(1), newUpdate(2, routes...), newUpdate(4))
+	directive := newAllRoutesDirective(4, routes[0])
+	directive.Settings = &pb.ClusterSettings{MayHaveReissuedVersions: true}
+	arrival := pb.NewRoute(keyspace.Route{Span: routes[1].Span, Generation: 4, SourceGroup: 2, Group: 1})
+	directive.Handoffs = &pb.RouteSet{Routes: []*pb.Route{arrival}}
+	directive.AllRoutes.Moves = []*pb.Route{arrival}
+	commands, _ := state.PlanLostHandoffs(directive)
+	require.Empty(t, commands)
+
+	departure := pb.NewRoute(keyspace.Route{Span: routes[1].Span, Generation: 3, SourceGroup: 1, Group: 2})
+	directive.AllRoutes.Moves = []*pb.Route{arrival, departure}
+	commands, _ = state.PlanLostHandoffs(directive)
+	require.Equal(t, ownership.Prepared, applyAll(state, commands...).Find([]byte("m")).Phase)
+}
+
 func TestLateRestoreHasNoEffect(t *testing.T) {
 	routes := cutRoutes(2, "m")
 	state := applyAll(ownership.New(1), newUpdate(2, routes...))

@@ -747,9 +747,12 @@ type ClusterSettings struct {
 	// The manifest hash of the backup whose restore has begun and not finished, or empty.
 	RestoringBackup string `protobuf:"bytes,60,opt,name=restoring_backup,json=restoringBackup,proto3" json:"restoring_backup,omitempty"`
 	// Increases when a restore begins, resumes or finishes.
-	RestoreEpoch  uint64 `protobuf:"varint,61,opt,name=restore_epoch,json=restoreEpoch,proto3" json:"restore_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RestoreEpoch uint64 `protobuf:"varint,61,opt,name=restore_epoch,json=restoreEpoch,proto3" json:"restore_epoch,omitempty"`
+	// From cluster version 3: the catalog has had a forced recovery below that version. It may then lack a move that a
+	// group has applied, although its route version is no lower.
+	MayHaveReissuedVersions bool `protobuf:"varint,70,opt,name=may_have_reissued_versions,json=mayHaveReissuedVersions,proto3" json:"may_have_reissued_versions,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *ClusterSettings) Reset() {
@@ -850,6 +853,13 @@ func (x *ClusterSettings) GetRestoreEpoch() uint64 {
 		return x.RestoreEpoch
 	}
 	return 0
+}
+
+func (x *ClusterSettings) GetMayHaveReissuedVersions() bool {
+	if x != nil {
+		return x.MayHaveReissuedVersions
+	}
+	return false
 }
 
 // Changes the settings that are present.
@@ -2811,7 +2821,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x128\n" +
 	"\bsettings\x18\x02 \x01(\v2\x1c.hollowbrook.ClusterSettingsR\bsettings\x12-\n" +
-	"\x05nodes\x18\x03 \x03(\v2\x17.hollowbrook.NodeRecordR\x05nodes\"\xe8\x03\n" +
+	"\x05nodes\x18\x03 \x03(\v2\x17.hollowbrook.NodeRecordR\x05nodes\"\xa5\x04\n" +
 	"\x0fClusterSettings\x12)\n" +
 	"\x10scheduler_paused\x18\x01 \x01(\bR\x0fschedulerPaused\x12,\n" +
 	"\x12allow_shared_hosts\x18\x02 \x01(\bR\x10allowSharedHosts\x120\n" +
@@ -2822,7 +2832,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\brevision\x18\a \x01(\x04R\brevision\x12I\n" +
 	"!shortest_idempotency_retention_ms\x18\b \x01(\x03R\x1eshortestIdempotencyRetentionMs\x12)\n" +
 	"\x10restoring_backup\x18< \x01(\tR\x0frestoringBackup\x12#\n" +
-	"\rrestore_epoch\x18= \x01(\x04R\frestoreEpoch\"\xb5\x04\n" +
+	"\rrestore_epoch\x18= \x01(\x04R\frestoreEpoch\x12;\n" +
+	"\x1amay_have_reissued_versions\x18F \x01(\bR\x17mayHaveReissuedVersions\"\xb5\x04\n" +
 	"\x0eSettingsUpdate\x12.\n" +
 	"\x10scheduler_paused\x18\x01 \x01(\bH\x00R\x0fschedulerPaused\x88\x01\x01\x125\n" +
 	"\x14replacement_delay_ms\x18\x02 \x01(\x03H\x01R\x12replacementDelayMs\x88\x01\x01\x12,\n" +

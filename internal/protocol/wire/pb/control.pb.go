@@ -1099,7 +1099,10 @@ type AllRoutes struct {
 	// Every route whose group is this one.
 	Routes []*Route `protobuf:"bytes,2,rep,name=routes,proto3" json:"routes,omitempty"`
 	// The furthest reported phase of each unfinished handoff from this group.
-	Progress      []*HandoffReport `protobuf:"bytes,3,rep,name=progress,proto3" json:"progress,omitempty"`
+	Progress []*HandoffReport `protobuf:"bytes,3,rep,name=progress,proto3" json:"progress,omitempty"`
+	// With ClusterSettings.may_have_reissued_versions, the newest handoffs from or to this group in the catalog's history.
+	// The group then deletes or takes a span only if one of them has moved it.
+	Moves         []*Route `protobuf:"bytes,4,rep,name=moves,proto3" json:"moves,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1151,6 +1154,13 @@ func (x *AllRoutes) GetRoutes() []*Route {
 func (x *AllRoutes) GetProgress() []*HandoffReport {
 	if x != nil {
 		return x.Progress
+	}
+	return nil
+}
+
+func (x *AllRoutes) GetMoves() []*Route {
+	if x != nil {
+		return x.Moves
 	}
 	return nil
 }
@@ -1746,11 +1756,12 @@ const file_control_proto_rawDesc = "" +
 	"\x11host_leader_count\x18P \x01(\rR\x0fhostLeaderCount\x125\n" +
 	"\n" +
 	"all_routes\x18( \x01(\v2\x16.hollowbrook.AllRoutesR\tallRoutes\x12,\n" +
-	"\x12step_route_version\x18) \x01(\x04R\x10stepRouteVersion\"\x89\x01\n" +
+	"\x12step_route_version\x18) \x01(\x04R\x10stepRouteVersion\"\xb3\x01\n" +
 	"\tAllRoutes\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12*\n" +
 	"\x06routes\x18\x02 \x03(\v2\x12.hollowbrook.RouteR\x06routes\x126\n" +
-	"\bprogress\x18\x03 \x03(\v2\x1a.hollowbrook.HandoffReportR\bprogress\"\x15\n" +
+	"\bprogress\x18\x03 \x03(\v2\x1a.hollowbrook.HandoffReportR\bprogress\x12(\n" +
+	"\x05moves\x18\x04 \x03(\v2\x12.hollowbrook.RouteR\x05moves\"\x15\n" +
 	"\x13DirectGroupResponse\"?\n" +
 	"\x16DescribeProcessRequest\x12%\n" +
 	"\x0emember_address\x18\x01 \x01(\tR\rmemberAddress\"\xd1\x04\n" +
@@ -1854,17 +1865,18 @@ var file_control_proto_depIdxs = []int32{
 	9,  // 16: hollowbrook.GroupDirective.all_routes:type_name -> hollowbrook.AllRoutes
 	19, // 17: hollowbrook.AllRoutes.routes:type_name -> hollowbrook.Route
 	6,  // 18: hollowbrook.AllRoutes.progress:type_name -> hollowbrook.HandoffReport
-	20, // 19: hollowbrook.ProcessDescription.node:type_name -> hollowbrook.NodeRecord
-	21, // 20: hollowbrook.ProcessDescription.members:type_name -> hollowbrook.Member
-	13, // 21: hollowbrook.ProcessDescription.bootstrap:type_name -> hollowbrook.CatalogBootstrap
-	25, // 22: hollowbrook.CatalogBootstrap.initialize:type_name -> hollowbrook.InitializeCatalog
-	21, // 23: hollowbrook.ForceReplicaResponse.kept:type_name -> hollowbrook.Member
-	21, // 24: hollowbrook.ForceReplicaResponse.removed:type_name -> hollowbrook.Member
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	19, // 19: hollowbrook.AllRoutes.moves:type_name -> hollowbrook.Route
+	20, // 20: hollowbrook.ProcessDescription.node:type_name -> hollowbrook.NodeRecord
+	21, // 21: hollowbrook.ProcessDescription.members:type_name -> hollowbrook.Member
+	13, // 22: hollowbrook.ProcessDescription.bootstrap:type_name -> hollowbrook.CatalogBootstrap
+	25, // 23: hollowbrook.CatalogBootstrap.initialize:type_name -> hollowbrook.InitializeCatalog
+	21, // 24: hollowbrook.ForceReplicaResponse.kept:type_name -> hollowbrook.Member
+	21, // 25: hollowbrook.ForceReplicaResponse.removed:type_name -> hollowbrook.Member
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }

@@ -1,0 +1,92 @@
+package controller
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
+	"github.com/hollowbrook/hollowbrook/internal/process/serverconfig"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
+)
+
+func newClusterBelowVersion3(t *testing.T, groupCount int) *testCluster {
+	c := newEmptyCluster(t, smallLogLimits)
+	c.configure = func(config *serverconfig.Config) { config.MaxClusterVersion = version.MinCluster }
+	c.restart(catalogNames[0])
+	c.initializeGroups(groupCount, &pb.ClusterSettings{SchedulerPaused: true, ClusterVersion: version.MinCluster})
+	return c
+}
+
+func (c *testCluster) upgradeToVersion3() {
+	require.Less(c.t, c.getStatus().ClusterVersion, version.Cluster3)
+	c.configure = nil
+	for _, name := range slices.Sorted(maps.Keys(c.processes)) {
+		c.restart(name)
+	}
+	c.waitForStatus(func(status documents.Status) bool { return status.ClusterVersion == version.Cluster3 })
+	c.RunFor(5 * time.Second)
+}
+
+// loseGroupEntries runs change while the third replica of the group with prefix is down, and then forces a recovery
+// from its log.
+func (c *testCluster) loseGroupEntries(prefix string, change func()) {
+	c.kill(prefix + "c")
+	change()
+	c.kill(prefix+"a", prefix+"b")
+	c.start(prefix + "c")
+	c.forceRecovery(prefix + "c")
+	c.start(prefix+"a", prefix+"b")
+	c.RunFor(15 * time.Second)
+}
+
+func (c *testCluster) moveRange(group uint32, start string) {
+	c.split(group, start)
+	c.waitForStatus(func(status documents.Status) bool { return status.PendingHandoffs == 0 })
+}
+
+func (c *testCluster) getPhase(name, key string) ownership.Phase {
+	return c.processes[name].node.Ownership().Find([]byte(key)).Phase
+}
+
+func TestCatalogThatWasForcedBeforeTheUpgradeDrainsNoGroupThatIsAhead(t *testing.T) {
+	c := newClusterBelowVersion3(t, 2)
+	c.loseGroupEntries("catalog-", func() { c.moveRange(2, "m") })
+	c.upgradeToVersion3()
+	_, err := callGroup(c, c.catalog, api.DrainGroup, &pb.DrainGroupRequest{Group: 2})
+	require.ErrorContains(t, err, "has applied route version")
+}
+
+// Both groups of the move have had forced recoveries that lost nothing. The cuts issue the lost version again.
+func TestUpgradeUndoesNoMoveThatAForcedCatalogHasLost(t *testing.T) {
+	c := newClusterBelowVersion3(t, 3)
+	c.moveRange(3, "x")
+	c.loseGroupEntries("n1", func() {})
+	c.loseGroupEntries("n2", func() {})
+	c.loseGroupEntries("catalog-", func() { c.moveRange(2, "m") })
+	for _, key := range []string{"y", "z", "b"} {
+		c.split(0, key)
+	}
+	c.upgradeToVersion3()
+	require.Equal(t, ownership.Owned, c.getPhase("n2c", "m"))
+	require.Equal(t, ownership.Absent, c.getPhase("n1c", "m"))
+}
+
+func TestForcedGroupFollowsAMoveOfACatalogThatWasForcedBeforeTheUpgrade(t *testing.T) {
+	for _, prefix := range []string{"n1", "n2"} {
+		c := newClusterBelowVersion3(t, 2)
+		c.moveRange(2, "m")
+		c.loseGroupEntries("catalog-", func() {})
+		c.upgradeToVersion3()
+		c.loseGroupEntries(prefix, func() { c.moveRange(1, "t") })
+		require.Equal(t, ownership.Owned, c.getPhase("n1c", "t"))
+		require.Equal(t, ownership.Absent, c.getPhase("n2c", "t"))
+		require.Equal(t, ownership.Owned, c.getPhase("n2c", "m"))
+	}
+}
