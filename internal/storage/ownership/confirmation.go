@@ -73,9 +73,10 @@ func (s *State) applyConfirmation(term uint64, handoff keyspace.Route) *State {
 	return next
 }
 
-// HasAborted reports whether the group is the target of handoff, and has applied its Abort.
+// HasAborted reports whether the group is the target of handoff, and has applied its Abort. The result for a
+// superseded handoff is arbitrary: the catalog counts that as acquired.
 func (s *State) HasAborted(handoff keyspace.Route) bool {
-	return handoff.Group == s.group && s.findActive(handoff, Absent) != nil
+	return handoff.Group == s.group && s.findActive(handoff, Absent) != nil || s.hasForgottenHandoff(handoff)
 }
 
 func (s *State) awaitsTarget(handoff keyspace.Route) bool {

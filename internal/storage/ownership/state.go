@@ -133,6 +133,13 @@ func (s *State) hasForgotten(spanState *SpanState, route keyspace.Route) bool {
 	return spanState.Generation == 0 && route.Generation <= s.routeVersion
 }
 
+// hasForgottenHandoff reports whether the group is the target of handoff, and has forgotten all of its keys. It has
+// then aborted the handoff, unless later routes have superseded that, which only the catalog knows.
+func (s *State) hasForgottenHandoff(handoff keyspace.Route) bool {
+	return handoff.Group == s.group && !slices.ContainsFunc(s.FindOverlapping(handoff.Span),
+		func(spanState *SpanState) bool { return !s.hasForgotten(spanState, handoff) })
+}
+
 // findActive returns the span state of the handoff of route if it is in phase, or else nil.
 func (s *State) findActive(route keyspace.Route, phase Phase) *SpanState {
 	spanState := s.Find(route.Start)

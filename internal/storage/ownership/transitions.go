@@ -248,6 +248,8 @@ func (s *State) GetProgress(route keyspace.Route) pb.HandoffReport_Phase {
 	isSource := route.SourceGroup == s.group
 	isForgotten := s.hasForgotten(spanState, route)
 	switch {
+	case s.hasForgottenHandoff(route):
+		return pb.HandoffReport_PHASE_UNSPECIFIED
 	case s.IsIndependentOf(route):
 		return pb.HandoffReport_IMPORTED
 	case !isSource && spanState.Generation > route.Generation:
