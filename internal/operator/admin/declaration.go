@@ -198,13 +198,10 @@ func (r declarationRound) describeWait() string {
 // restoreCatalog returns once the catalog has a leader. It fails if that takes the call timeout.
 func (c *Client) restoreCatalog(ctx context.Context, request *pb.DeclareLostRequest) error {
 	addresses := slices.Clone(c.config.Endpoints)
-	descriptions := mapConcurrently(c.config.Endpoints, func(address string) *pb.ProcessDescription {
-		process, _ := callProcess(ctx, c, address, api.DescribeProcess, &pb.DescribeProcessRequest{}, probeTimeout)
-		if keyspace.GroupID(process.GetGroup()) != keyspace.CatalogGroup {
-			return nil
-		}
-		return process
-	})
+	descriptions, _, err := c.describeEndpoints(ctx, probeTimeout)
+	if err != nil {
+		return err
+	}
 	for _, process := range descriptions {
 		if process.GetLeaderReplicaId() != 0 {
 			return nil

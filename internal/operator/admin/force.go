@@ -61,12 +61,13 @@ func (c *Client) ForceRecover(ctx context.Context, id keyspace.GroupID, apply bo
 	return Recovery{}, fmt.Errorf("no replica of group %d can be forced:\n%w", id, errors.Join(refusals...))
 }
 
-// listReplicaAddresses returns no clusterID for the catalog, whose endpoints identify the cluster.
+// listReplicaAddresses takes the clusterID of the catalog from its endpoints, which must agree.
 func (c *Client) listReplicaAddresses(
 	ctx context.Context, id keyspace.GroupID,
 ) (addresses []string, clusterID string, err error) {
 	if id == keyspace.CatalogGroup {
-		return c.config.Endpoints, "", nil
+		_, clusterID, err = c.describeEndpoints(ctx, attemptTimeout)
+		return c.config.Endpoints, clusterID, err
 	}
 	group, clusterID, err := c.getGroupStatus(ctx, id)
 	return group.ListAddresses(), clusterID, err

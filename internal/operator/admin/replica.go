@@ -37,6 +37,34 @@ func callReplica[Request, Response proto.Message](
 	return rpc.Invoke(ctx, node, method, request, timeout)
 }
 
+// describeEndpoints returns the description of each endpoint, or nil if it is a storage node or does not answer within
+// timeout. It fails if the others belong to different clusters. clusterID is empty if none belongs to any.
+func (c *Client) describeEndpoints(
+	ctx context.Context, timeout time.Duration,
+) (descriptions []*pb.ProcessDescription, clusterID string, err error) {
+	descriptions = mapConcurrently(c.config.Endpoints, func(address string) *pb.ProcessDescription {
+		process, _ := callProcess(ctx, c, address, api.DescribeProcess, &pb.DescribeProcessRequest{}, timeout)
+		if keyspace.GroupID(process.GetGroup()) != keyspace.CatalogGroup {
+			return nil
+		}
+		return process
+	})
+	var previousAddress string
+	for index, process := range descriptions {
+		if process.GetClusterId() == 0 || process.GetReplicaId() == 0 {
+			continue
+		}
+		id := fmt.Sprintf("%016x", process.GetClusterId())
+		if clusterID != "" && id != clusterID {
+			return nil, "", fmt.Errorf("the endpoints belong to different clusters: %s to %s, and %s to %s; "+
+				"pass only the intended cluster's to --endpoints", previousAddress, clusterID, c.config.Endpoints[index], id)
+		}
+		clusterID = id
+		previousAddress = c.config.Endpoints[index]
+	}
+	return descriptions, clusterID, nil
+}
+
 // describeReplica fails with [rpc.CodeUnavailable] if another process has the address of replica.
 func describeReplica(
 	ctx context.Context, c *Client, replica replicaAddress, timeout time.Duration,

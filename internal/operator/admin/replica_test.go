@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
@@ -164,4 +165,35 @@ func TestDeclarationFollowsASurvivorWhoseAddressTheOtherHas(t *testing.T) {
 	client, ctx := c.newClient(endpoint)
 	_, err := client.DeclareLost(ctx, []string{"lost"}, "")
 	require.NoError(t, err)
+}
+
+func TestCatalogRecoveryRefusesEndpointsOfTwoClusters(t *testing.T) {
+	c := newFakeCluster(t)
+	var endpoints []string
+	var callCount atomic.Int64
+	for index, name := range []string{"foreign", "survivor"} {
+		server, address := c.startProcess(&pb.ProcessDescription{
+			Node: &pb.NodeRecord{Name: name}, ClusterId: uint64(index + 1), ReplicaId: 1,
+		})
+		rpc.Handle(server, api.ForceReplica, c.executor,
+			func(_ *pb.ForceReplicaRequest, reply func(*pb.ForceReplicaResponse, error)) {
+				callCount.Add(1)
+				reply(&pb.ForceReplicaResponse{}, nil)
+			})
+		rpc.Handle(server, api.DeclareLost, c.executor,
+			func(_ *pb.DeclareLostRequest, reply func(*pb.DeclareLostResponse, error)) {
+				callCount.Add(1)
+				reply(&pb.DeclareLostResponse{HasLeader: true, Settled: true}, nil)
+			})
+		endpoints = append(endpoints, address)
+	}
+	client, _ := c.newClient(endpoints...)
+	require.EventuallyWithT(t, func(attempt *assert.CollectT) { // An endpoint may not answer within probeTimeout.
+		callCount.Store(0)
+		_, err := client.ForceRecover(t.Context(), keyspace.CatalogGroup, true)
+		assert.ErrorContains(attempt, err, "different clusters")
+		err = client.restoreCatalog(t.Context(), &pb.DeclareLostRequest{Host: "lost"})
+		assert.ErrorContains(attempt, err, "different clusters")
+		assert.Zero(attempt, callCount.Load())
+	}, time.Minute, minPollInterval)
 }
