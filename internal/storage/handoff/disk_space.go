@@ -64,7 +64,7 @@ func (t *transfer) awaitsOtherOffer() bool {
 	return true
 }
 
-// outgoingSpan is a span that this leader has found to fit on the disk of its target.
+// outgoingSpan is a span that is released, or that this leader has found to fit on the disk of its target.
 type outgoingSpan struct {
 	route keyspace.Route
 	size  uint64
@@ -88,7 +88,7 @@ func (s *Service) checkTargetSpace(request *pb.ReleaseRequest, done func(), fail
 	if asksOrigin {
 		estimate = s.estimateWithOrigins
 	}
-	estimate(route.Span, func(size uint64, err error) {
+	checkSize := func(size uint64, err error) {
 		switch {
 		case err != nil:
 			fail(err)
@@ -97,6 +97,47 @@ func (s *Service) checkTargetSpace(request *pb.ReleaseRequest, done func(), fail
 		default:
 			s.cancelOversizedHandoff(route, size, offeredBytes, done, fail)
 		}
+	}
+	s.countReleasedSpans(s.listUncountedReleases(route.Group), func() { estimate(route.Span, checkSize) }, fail)
+}
+
+// listUncountedReleases returns the routes that are released to target and are no outgoingSpans, such as those that an
+// earlier leader has released.
+func (s *Service) listUncountedReleases(target keyspace.GroupID) (routes []keyspace.Route) {
+	for _, spanState := range s.config.Replica.Ownership().SpanStates() {
+		if spanState.Phase == ownership.Released && spanState.Group == target && !s.isCounted(spanState.Route) {
+			routes = append(routes, spanState.Route)
+		}
+	}
+	return routes
+}
+
+func (s *Service) isCounted(route keyspace.Route) bool {
+	_, found := s.outgoingSpans[newReleaseID(route)]
+	return found
+}
+
+// countReleasedSpans adds routes to outgoingSpans, with the size of this replica's records. It runs done on the
+// executor, unless it has passed an error to fail.
+func (s *Service) countReleasedSpans(routes []keyspace.Route, done func(), fail func(error)) {
+	if len(routes) == 0 {
+		done()
+		return
+	}
+	s.fetchPool.Submit(func() {
+		spans := make(map[releaseID]outgoingSpan, len(routes))
+		for _, route := range routes {
+			size, err := s.config.Replica.EstimateSize(route.Span)
+			if err != nil {
+				s.executor.Submit(func() { fail(err) })
+				return
+			}
+			spans[newReleaseID(route)] = outgoingSpan{route, size}
+		}
+		s.executor.Submit(func() {
+			maps.Copy(s.outgoingSpans, spans)
+			done()
+		})
 	})
 }
 

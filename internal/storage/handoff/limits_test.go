@@ -62,6 +62,24 @@ func TestPiecesThatDoNotFitOnTheTargetStayOnTheSource(t *testing.T) {
 	}
 }
 
+func TestNewLeaderCountsThePiecesThatItsGroupHasReleased(t *testing.T) {
+	const pieceCount, keysPerPiece = 4, 128 // 2 MiB each.
+	m := newMove(t, 1, pieceCount*keysPerPiece)
+	m.cutIntoPieces(pieceCount, keysPerPiece)
+	m.target.diskBytes = 10 << 20
+	m.source.services[0].HandleDirective(m.directive)
+	m.world.RunFor(time.Second)
+	for _, route := range m.directive.GetHandoffs().GetRoutes()[:2] {
+		release := &pb.OwnershipCommand_Release{Release: &pb.ReleaseRequest{Route: route}}
+		m.source.state, _ = m.source.state.Apply(&pb.OwnershipCommand{Step: release})
+	}
+	m.sendDirective()
+	m.world.RunFor(10 * time.Second)
+	importedCount := len(m.target.parts)
+	require.Equal(t, 2*keysPerPiece, importedCount)
+	require.Len(t, m.source.parts, 2*keysPerPiece)
+}
+
 func TestSweepPausesAtTheDiskReserve(t *testing.T) {
 	const keyCount = 1024 // 16 MiB.
 	m := newMove(t, 1, keyCount)
