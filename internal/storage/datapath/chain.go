@@ -66,7 +66,14 @@ func (c *operationChain) needsDiskSpace() bool {
 	if c.first.IsBulkCommit() {
 		return len(c.first.GetTransaction().Steps) > 0
 	}
-	return c.count > 1 || !c.isDelete() && !c.first.Opcode.IsCleanup() && c.first.NeedsWriteRole()
+	if c.count > 1 {
+		storesRecord := false
+		c.visitOperations(func(operation *wire.Operation) {
+			storesRecord = storesRecord || operation.Opcode != wire.OpGet && operation.Opcode != wire.OpDelete
+		})
+		return storesRecord
+	}
+	return !c.isDelete() && !c.first.Opcode.IsCleanup() && c.first.NeedsWriteRole()
 }
 
 func (c *operationChain) isDelete() bool {

@@ -18,6 +18,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/admission"
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 )
 
 func TestRequestsShareOneEntry(t *testing.T) {
@@ -242,6 +243,33 @@ func TestDeletesAreShedWhileTheStoreDelaysThem(t *testing.T) {
 	require.Equal(t, wire.StatusOK, c.run(newGet("a")).Status)
 	critical.delaysDeletes = false
 	require.Equal(t, wire.StatusOK, c.run(deletion).Status)
+}
+
+func TestLowDiskAcceptsAChainOfGetsAndDeletes(t *testing.T) {
+	critical := &criticalDiskStore{delaysDeletes: true}
+	l := newOwner(t, func(config *Config) {
+		critical.Store = config.Store
+		config.Store = critical
+	})
+	c := l.connect("client", transport.RoleWrite)
+	runChain := func(operations ...wire.Operation) wire.Status {
+		sequence := c.send(1, operations...)
+		l.serve()
+		return c.getStatuses(sequence)[0]
+	}
+	deletion := newGet("a")
+	deletion.Opcode = wire.OpDelete
+	require.Equal(t, wire.StatusOverloaded, runChain(newGet("a"), chain(deletion)))
+	critical.delaysDeletes = false
+	require.Equal(t, wire.StatusOK, runChain(newGet("a"), chain(deletion)))
+	require.Equal(t, wire.StatusOK, runChain(deletion, chain(deletion), chain(newGet("a"))))
+	require.Equal(t, wire.StatusDiskFull, runChain(deletion, chain(newPut("a", "1")), chain(deletion)))
+
+	var violation error
+	if runChain(newGet("a"), chain(newPut("a", "1"))) == wire.StatusDiskFull {
+		violation = errors.New("the get is refused with the put")
+	}
+	knownbug.ExpectFailure(t, "low-disk-refuses-pipelined-reads", "refused with the put", violation)
 }
 
 func TestOverloadShedsOnlyTheHotRoute(t *testing.T) {
