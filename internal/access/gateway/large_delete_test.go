@@ -92,6 +92,7 @@ func TestLargeDelete(t *testing.T) {
 		"repeat": testRepeatedDeleteNeedsOnlyItsAnchor, "first-key": testDeleteStoresItsRecordsUnderItsFirstKey,
 		"lost-record": testRepeatedDeleteStatesItsAgeToAnotherAnchor, "refused": testRefusedDeleteStoresNoRecord,
 		"long-refused": testRefusedDeleteWithAnotherAnchorStoresNoRecord,
+		"long-repeat":  testRepeatedDeleteNeedsOnlyItsLongFirstKey,
 	} {
 		t.Run(name, func(t *testing.T) {
 			keys := slices.Concat(listKeys(name, windowLength), listKeys("z"+name, 10))
@@ -211,6 +212,16 @@ func testRefusedDeleteWithAnotherAnchorStoresNoRecord(t *testing.T, f deleteFixt
 	f.keys = f.keys[:wire.MaxTransactionKeyCount+1]
 	_, err = f.newDelete([]byte("id"), func(*wire.Operation) bool { return true }).deleteKeys()
 	knownbug.ExpectFailure(t, "refused-large-del-keeps-its-record", "used with other arguments", err)
+}
+
+// The repeat reaches only the group of the first key.
+func testRepeatedDeleteNeedsOnlyItsLongFirstKey(t *testing.T, f deleteFixture) {
+	f.keys = slices.Concat([]string{strings.Repeat("z", wire.MaxKeySize-1)}, f.keys, listKeys("long-repeat/", 4096))
+	f.requireDeleted(3, f.newDelete([]byte("id"), func(*wire.Operation) bool { return true }))
+	f.requireReplies("SET "+f.keys[1]+" 1", ok)
+	_, err := f.newDelete([]byte("id"), func(o *wire.Operation) bool { return o.Key[0] == 'z' }).deleteKeys()
+	f.requireReplies("EXISTS "+f.keys[1], ":1")
+	knownbug.ExpectFailure(t, "large-del-repeat-needs-two-groups", "not applied", err)
 }
 
 func TestWindowsOfPreparesAreLimitedByTheirAnchor(t *testing.T) {
