@@ -198,7 +198,7 @@ func (r declarationRound) describeWait() string {
 // restoreCatalog returns once the catalog has a leader. It fails if that takes the call timeout.
 func (c *Client) restoreCatalog(ctx context.Context, request *pb.DeclareLostRequest) error {
 	addresses := slices.Clone(c.config.Endpoints)
-	descriptions, _, err := c.describeEndpoints(ctx, probeTimeout)
+	descriptions, err := c.describeEndpoints(ctx, probeTimeout)
 	if err != nil {
 		return err
 	}

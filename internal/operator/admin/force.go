@@ -61,13 +61,13 @@ func (c *Client) ForceRecover(ctx context.Context, id keyspace.GroupID, apply bo
 	return Recovery{}, fmt.Errorf("no replica of group %d can be forced:\n%w", id, errors.Join(refusals...))
 }
 
-// listReplicaAddresses takes the clusterID of the catalog from its endpoints, which must agree.
+// listReplicaAddresses returns no clusterID for the catalog, whose endpoints must agree on the cluster.
 func (c *Client) listReplicaAddresses(
 	ctx context.Context, id keyspace.GroupID,
 ) (addresses []string, clusterID string, err error) {
 	if id == keyspace.CatalogGroup {
-		_, clusterID, err = c.describeEndpoints(ctx, attemptTimeout)
-		return c.config.Endpoints, clusterID, err
+		_, err = c.describeEndpoints(ctx, attemptTimeout)
+		return c.config.Endpoints, "", err
 	}
 	group, clusterID, err := c.getGroupStatus(ctx, id)
 	return group.ListAddresses(), clusterID, err

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -38,31 +39,25 @@ func callReplica[Request, Response proto.Message](
 }
 
 // describeEndpoints returns the description of each endpoint, or nil if it is a storage node or does not answer within
-// timeout. It fails if the others belong to different clusters. clusterID is empty if none belongs to any.
-func (c *Client) describeEndpoints(
-	ctx context.Context, timeout time.Duration,
-) (descriptions []*pb.ProcessDescription, clusterID string, err error) {
-	descriptions = mapConcurrently(c.config.Endpoints, func(address string) *pb.ProcessDescription {
-		process, _ := callProcess(ctx, c, address, api.DescribeProcess, &pb.DescribeProcessRequest{}, timeout)
+// timeout. A network without a cluster ID takes that of the first endpoint that answers, so all must then agree.
+func (c *Client) describeEndpoints(ctx context.Context, timeout time.Duration) ([]*pb.ProcessDescription, error) {
+	hasClusterID := c.config.Network.ClusterID() != 0
+	var mismatch atomic.Pointer[error]
+	descriptions := mapConcurrently(c.config.Endpoints, func(address string) *pb.ProcessDescription {
+		process, err := callProcess(ctx, c, address, api.DescribeProcess, &pb.DescribeProcessRequest{}, timeout)
+		if rpc.IsOtherCluster(err) && !hasClusterID {
+			mismatch.Store(&err)
+		}
 		if keyspace.GroupID(process.GetGroup()) != keyspace.CatalogGroup {
 			return nil
 		}
 		return process
 	})
-	var previousAddress string
-	for index, process := range descriptions {
-		if process.GetClusterId() == 0 || process.GetReplicaId() == 0 {
-			continue
-		}
-		id := fmt.Sprintf("%016x", process.GetClusterId())
-		if clusterID != "" && id != clusterID {
-			return nil, "", fmt.Errorf("the endpoints belong to different clusters: %s to %s, and %s to %s; "+
-				"pass only the intended cluster's to --endpoints", previousAddress, clusterID, c.config.Endpoints[index], id)
-		}
-		clusterID = id
-		previousAddress = c.config.Endpoints[index]
+	if err := mismatch.Load(); err != nil {
+		return nil, fmt.Errorf("the endpoints belong to different clusters; pass only the intended one's to --endpoints: %w",
+			*err)
 	}
-	return descriptions, clusterID, nil
+	return descriptions, nil
 }
 
 // describeReplica fails with [rpc.CodeUnavailable] if another process has the address of replica.

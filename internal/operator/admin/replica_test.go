@@ -172,7 +172,8 @@ func TestCatalogRecoveryRefusesEndpointsOfTwoClusters(t *testing.T) {
 	var endpoints []string
 	var callCount atomic.Int64
 	for index, name := range []string{"foreign", "survivor"} {
-		server, address := c.startProcess(&pb.ProcessDescription{
+		mux := &transport.Mux{}
+		server := c.newServer(mux, &pb.ProcessDescription{
 			Node: &pb.NodeRecord{Name: name}, ClusterId: uint64(index + 1), ReplicaId: 1,
 		})
 		rpc.Handle(server, api.ForceReplica, c.executor,
@@ -185,15 +186,25 @@ func TestCatalogRecoveryRefusesEndpointsOfTwoClusters(t *testing.T) {
 				callCount.Add(1)
 				reply(&pb.DeclareLostResponse{HasLeader: true, Settled: true}, nil)
 			})
-		endpoints = append(endpoints, address)
+		network := transport.NewTCP(transport.RoleNode, nil)
+		network.SetName(name)
+		network.SetClusterID(uint64(index + 1))
+		endpoints = append(endpoints, c.startListener(network, mux))
 	}
-	client, _ := c.newClient(endpoints...)
 	require.EventuallyWithT(t, func(attempt *assert.CollectT) { // An endpoint may not answer within probeTimeout.
 		callCount.Store(0)
-		_, err := client.ForceRecover(t.Context(), keyspace.CatalogGroup, true)
+		client, ctx := c.newClient(endpoints...)
+		_, err := client.ForceRecover(ctx, keyspace.CatalogGroup, true)
 		assert.ErrorContains(attempt, err, "different clusters")
-		err = client.restoreCatalog(t.Context(), &pb.DeclareLostRequest{Host: "lost"})
+		client, ctx = c.newClient(endpoints...)
+		err = client.restoreCatalog(ctx, &pb.DeclareLostRequest{Host: "lost"})
 		assert.ErrorContains(attempt, err, "different clusters")
 		assert.Zero(attempt, callCount.Load())
+
+		client, ctx = c.newClient(endpoints...)
+		client.config.Network.SetClusterID(2) // As --dir does.
+		recovery, err := client.ForceRecover(ctx, keyspace.CatalogGroup, true)
+		assert.NoError(attempt, err)
+		assert.Equal(attempt, endpoints[1], recovery.Source)
 	}, time.Minute, minPollInterval)
 }

@@ -235,6 +235,7 @@ func (p *peer) HandleClose(_ transport.Conn, cause error) {
 	if errors.Is(cause, transport.ErrRejected) {
 		failure.Code = CodePermissionDenied
 		failure.isRejection = true
+		failure.isOtherCluster = errors.Is(cause, transport.ErrOtherCluster)
 	}
 	for _, callID := range callIDs {
 		p.finishCall(callID, nil, failure)

@@ -56,6 +56,8 @@ type Error struct {
 	Leader string
 	// isRejection is set if the handshake failed, which may be the fault of either side.
 	isRejection bool
+	// isOtherCluster is set if the cause of that rejection is the peer's cluster ID.
+	isOtherCluster bool
 }
 
 func (e *Error) Error() string { return e.Message }
@@ -81,10 +83,15 @@ func GetCode(err error) Code {
 // IsRejection reports whether err is the failure of a handshake, for example with a gateway or another cluster.
 func IsRejection(err error) bool { return err != nil && convertError(err).isRejection }
 
+// IsOtherCluster reports whether err is the failure of a handshake with a process of another cluster.
+func IsOtherCluster(err error) bool { return err != nil && convertError(err).isOtherCluster }
+
 // convertError returns err as an Error, keeping the text of the errors that wrap it.
 func convertError(err error) *Error {
 	if typed, ok := errors.AsType[*Error](err); ok {
-		return &Error{Code: typed.Code, Message: err.Error(), Leader: typed.Leader, isRejection: typed.isRejection}
+		converted := *typed
+		converted.Message = err.Error()
+		return &converted
 	}
 	return &Error{Code: CodeFailed, Message: err.Error()}
 }

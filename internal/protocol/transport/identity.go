@@ -167,10 +167,12 @@ func (i *Identity) negotiate(local, peer Hello) (Peer, error) {
 	return Peer{Hello: peer, Version: version, IsServer: true, isClusterUnchecked: isClusterUnchecked}, nil
 }
 
+// ErrOtherCluster is the [ErrRejected] of a peer with another cluster ID. That ID follows its text.
+var ErrOtherCluster = fmt.Errorf("%w: the peer belongs to cluster", ErrRejected)
+
 func compareClusters(localID, peerID uint64) error {
 	if localID != 0 && peerID != 0 && localID != peerID {
-		return fmt.Errorf("%w: the peer belongs to cluster %016x, but this process to cluster %016x",
-			ErrRejected, peerID, localID)
+		return fmt.Errorf("%w %016x, but this process to cluster %016x", ErrOtherCluster, peerID, localID)
 	}
 	return nil
 }
