@@ -10,7 +10,27 @@
   No command expired wrongly in 2 minutes each with and without TLS of single commands, pipelines, large replies, auto-pipelining, full-duplex mode with 200 callers,
   and commands that follow an expired pipeline.
 - **Tests.** `TestExpiredPipelineOfGoRedisEndsWithItsLastReply`, `TestUnfinishedBatchKeepsAPipelineOfGoRedisExpired` and `TestOnlyALargeExpiredPipelineWaitsForItsRest`.
-- **Open.** A pause still restarts the limit before the expiry, after a smaller read, or if it exceeds 100 ms. The two remaining failures were not traced.
-  `TestPauseWithinAPipelineOfGoRedisKeepsItsLimit` is expected to fail.
-- **Not adopted.** Keeping the start of every backlog with unwritten replies. A full-duplex stream would then [expire](bug-full-duplex-stream-expires.md)
-  whenever its input overlapped its replies for 4 s. Runs of 15 s with 200 and 3,000 callers did not show that.
+
+## A full receive buffer looked like the end
+
+- **Symptom.** On loopback the sender refills the socket at once, which hides most cases. Behind a proxy that takes 2 ms to react to an opened TCP window,
+  15 of 24 pipelines of 40,000 to 300,000 commands applied again.
+- **Cause.** In traces, the gateway emptied a receive buffer of about 128 KB while the rest of the pipeline waited in the sender.
+- **Fix.** 32 KiB of input without an empty socket is a burst. For 100 ms after one, an empty socket ends a backlog of go-redis only if it is still empty once the commands have run.
+  An expired backlog waits for input after any burst. None of 40 pipelines applied again with 2 ms, and none of 40 with 30 ms.
+- **Test.** `TestFullReceiveBufferKeepsThePipelineLimit`.
+- **Cost.** One more read after a large pipeline. A [full-duplex stream](bug-full-duplex-stream-expires.md) also expires if it has a burst every 100 ms and no gap for 4 s.
+
+| Attempt that failed | Applied again, of 24 | Reason |
+| --- | --- | --- |
+| No read that empties the socket ends a backlog | 9 | Not traced. An expired backlog did not wait after a small read |
+| Only a read below a quarter of `SO_RCVBUF` does | 8 | Not traced |
+| Only a read below 32 KiB does, and an expired backlog waits after any large one | 6 | The read that empties a full buffer can be small |
+
+## Open
+
+The limit still restarts if the network itself pauses between two commands: outside a burst, or until the gateway has answered all that it has.
+`TestPauseWithinAPipelineOfGoRedisKeepsItsLimit` is expected to fail.
+
+No server can fix that completely. The rest of a pipeline that arrives after the earlier replies has the same bytes and times as the next pipeline of a busy client.
+A gateway that keeps the limit for the first fails the second after 4 s. Input that arrives before those replies can likewise be a full-duplex stream.

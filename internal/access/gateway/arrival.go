@@ -1,6 +1,9 @@
 package gateway
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // maxPipelineTime is how long after its arrival a pipeline of go-redis is answered. By default that
 // client sends the whole pipeline again unless it has read all replies within 5 s.
@@ -64,13 +67,22 @@ func (a *arrivalClock) addStall(duration, now time.Duration) {
 // getDeadline returns the deadline of the commands that are parsed at now.
 func (a *arrivalClock) getDeadline(now, timeout time.Duration) time.Duration {
 	a.advance(now, false)
-	return a.limitDeadline(now+timeout-a.delay, timeout)
+	deadline := now + timeout - a.delay
+	if expiryTime := a.getExpiryTime(timeout); now > expiryTime {
+		return min(deadline, expiryTime)
+	}
+	return a.limitDeadline(deadline, timeout)
 }
 
-// limitDeadline applies maxPipelineTime to deadline.
-func (a *arrivalClock) limitDeadline(deadline, timeout time.Duration) time.Duration {
+// getExpiryTime returns the time after which no command of the backlog starts, or math.MaxInt64.
+func (a *arrivalClock) getExpiryTime(timeout time.Duration) time.Duration {
 	if a.hasPipelineTimeout && timeout <= maxPipelineTime {
-		return min(deadline, a.backlogStart+max(a.getMaxPipelineTime(), timeout))
+		return a.backlogStart + a.getMaxPipelineTime()
 	}
-	return deadline
+	return math.MaxInt64
+}
+
+// limitDeadline applies maxPipelineTime to deadline. The first command of a backlog keeps its whole timeout.
+func (a *arrivalClock) limitDeadline(deadline, timeout time.Duration) time.Duration {
+	return min(deadline, max(a.getExpiryTime(timeout), a.backlogStart+timeout))
 }

@@ -191,6 +191,10 @@ func runCommand(c *connection, arguments [][]byte) {
 		c.replyError(errorShutdown)
 		return
 	}
+	if !c.isLibraryDecided {
+		c.inferLibrary(arguments[0])
+	}
+	c.isPreparingScripts = c.waitsForReplies && string(arguments[0]) == "SCRIPT"
 	entry := findCommand(arguments[0])
 	if entry != nil && (entry.role == transport.RoleWrite || c.multi.isOpen) && c.role >= transport.RoleWrite {
 		c.hasPipelineWrite = true

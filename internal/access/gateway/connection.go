@@ -81,10 +81,17 @@ type connection struct {
 	name                string
 	multi               multiState
 	scope               scope
+	// isLibraryDecided is set once the client has named its library or ended its handshake.
+	isLibraryDecided bool
 	// isMultiplexed is set for a client library that sends without waiting, and resends no answered command.
 	isMultiplexed bool
 	// raisesErrors is set for a client library whose application cannot overlook the error reply of a WATCH.
 	raisesErrors bool
+	// waitsForReplies is set for a client library that starts no pipeline before it has all replies, and has no timeout.
+	waitsForReplies bool
+	// isPreparingScripts is set if the last command of such a client was SCRIPT. Its next pipeline relies on this
+	// gateway's cache.
+	isPreparingScripts bool
 	// resendsByFirstReply is set for a client library that errorShutdown applies to.
 	resendsByFirstReply bool
 	// hasPipelineWrite is set if the current pipeline has a write, which the client would resend after a close.

@@ -52,7 +52,10 @@ func (s *Server) getPipelinePause() time.Duration { return min(lineFeedDelay, s.
 
 // mustWithholdLineFeed reports whether the last byte of the output waits for the next write or the close.
 func (c *connection) mustWithholdLineFeed() bool {
-	return c.server.draining.Load() && !c.isMultiplexed && !c.multi.isActive() && !c.drain.isRefusing
+	if !c.server.draining.Load() || c.isPreparingScripts && !c.isPastReadLimit() {
+		return false
+	}
+	return !c.isMultiplexed && !c.multi.isActive() && !c.drain.isRefusing
 }
 
 // holdsWriteTransaction reports whether a close could make the client commit a write without its conditions.
@@ -63,8 +66,21 @@ func (c *connection) holdsWriteTransaction() bool {
 // isPastReadLimit reports whether a shutdown has waited long enough for a pause of the input.
 func (c *connection) isPastReadLimit() bool {
 	s := c.server
-	limit := max(time.Duration(s.drainStart.Load())+drainReadTimeout, c.drain.readLimit)
+	readTimeout := drainReadTimeout
+	if c.hasPipelineWrite && !c.isMultiplexed { // The rest of the pipeline may wait for a command's whole timeout.
+		readTimeout += max(s.config.Timeout-drainRunTimeout, 0)
+	}
+	limit := max(time.Duration(s.drainStart.Load())+readTimeout, c.drain.readLimit)
 	return s.draining.Load() && s.platform.Monotonic() >= limit
+}
+
+// mustReadWholePipeline reports whether only silence counts towards drainReadTimeout. The input ends by itself, and may
+// only have waited for the gateway.
+func (c *connection) mustReadWholePipeline() bool { return c.waitsForReplies && c.hasPipelineWrite }
+
+// hasStoppedSending reports whether no input has arrived for drainReadTimeout before now.
+func (c *connection) hasStoppedSending(now time.Duration) bool {
+	return now-c.rawSocket.readTime >= drainReadTimeout && len(c.input.overflow) == 0 && !c.probeInput()
 }
 
 // isDrained reports whether a shutdown closes the connection now.
@@ -73,10 +89,10 @@ func (c *connection) isDrained() bool {
 	if !s.draining.Load() || c.holdsWriteTransaction() {
 		return false
 	}
-	if c.input.readTime == 0 || c.isPastReadLimit() {
+	now := s.platform.Monotonic()
+	if c.input.readTime == 0 || c.isPastReadLimit() && (!c.mustReadWholePipeline() || c.hasStoppedSending(now)) {
 		return true
 	}
-	now := s.platform.Monotonic()
 	pause := s.getPipelinePause()
 	if c.hasPipelineWrite && now < time.Duration(s.drainStart.Load())+maxPipelinePause {
 		pause = maxPipelinePause

@@ -12,6 +12,7 @@ import (
 	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
@@ -283,8 +284,7 @@ func TestOnlyALargeExpiredPipelineWaitsForItsRest(t *testing.T) {
 	for _, backlogAge := range []time.Duration{-time.Hour, maxPipelineTime} {
 		for _, size := range []int{goRedisWriteSize - 1, goRedisWriteSize} {
 			c := receiveBacklog(t, "go-redis(,go1.26)", backlogAge)
-			c.input.buffer = make([]byte, size)
-			c.input.offset = size
+			c.input.recordBurst(size)
 			c.socket = delayedSocket{c.rawSocket}
 			c.checkBacklog()
 			require.Equal(t, backlogAge < maxPipelineTime || size < goRedisWriteSize, c.input.isCaughtUp)
@@ -309,4 +309,53 @@ func TestSaturatedFullDuplexStreamDoesNotExpire(t *testing.T) {
 		violation = errors.New("the stream has expired")
 	}
 	knownbug.ExpectFailure(t, "full-duplex-stream-expires", "has expired", violation)
+}
+
+// The shutdown began long ago, and the input ends within a command.
+func TestShutdownReadsAPipelineOfRedisPyToItsEnd(t *testing.T) {
+	for library, isCutExpected := range map[string]bool{"redis-py": false, "ioredis": true} {
+		server, _ := startWithoutCluster(t, Config{platform: &tickingPlatform{Platform: platform.New()}})
+		c, _ := newUnservedConnection(t, server)
+		setClientInfo(c, []byte("lib-name"), []byte(library))
+		c.hasPipelineWrite = true
+		c.input.overflow = []byte("INCR")
+		require.True(t, c.readInput())
+		server.drainStart.Store(int64(-time.Hour))
+		server.draining.Store(true)
+		require.Equal(t, isCutExpected, c.isDrained(), "the client is sending")
+		require.Equal(t, isCutExpected, c.isWriteOverdue(time.Hour, skipDelay), "the client reads only at the end")
+		require.True(t, c.isWriteOverdue(shortSilenceTimeout, shortSilenceTimeout))
+
+		c.rawSocket.readTime -= drainReadTimeout
+		require.True(t, c.isDrained(), "the client is silent")
+		c.socket = bufferedSocket{c.socket, strings.NewReader(" a\r\n")}
+		for range 2 {
+			require.Equal(t, isCutExpected, c.isDrained(), "the gateway has stalled")
+		}
+	}
+}
+
+// redis-py sends its transaction after this reply, also if it must connect to a gateway that lacks the script.
+func TestShutdownWithholdsNoScriptReplyFromRedisPy(t *testing.T) {
+	server, _ := startWithoutCluster(t, Config{platform: &tickingPlatform{Platform: platform.New()}})
+	c, _ := newUnservedConnection(t, server)
+	server.draining.Store(true)
+	runInput(t, c, "CLIENT SETINFO LIB-NAME redis-py\r\nSCRIPT EXISTS a\r\n")
+	require.False(t, c.mustWithholdLineFeed())
+	runInput(t, c, "MULTI\r\nEXEC\r\n")
+	require.True(t, c.mustWithholdLineFeed())
+	runInput(t, c, "SCRIPT EXISTS a\r\n")
+	server.drainStart.Add(-int64(drainReadTimeout))
+	require.True(t, c.mustWithholdLineFeed(), "a loop of SCRIPT commands must pause too")
+}
+
+// The connection is not read while a script waits for its group.
+func TestShutdownReadsAPipelineAfterALongTimeout(t *testing.T) {
+	server, _ := startWithoutCluster(t, Config{Timeout: time.Minute, platform: &tickingPlatform{Platform: platform.New()}})
+	c := &connection{server: server, hasPipelineWrite: true, drain: drainState{readLimit: -time.Hour}}
+	server.draining.Store(true)
+	server.drainStart.Store(int64(-time.Minute))
+	require.False(t, c.isPastReadLimit())
+	server.drainStart.Add(-int64(drainReadTimeout - drainRunTimeout))
+	require.True(t, c.isPastReadLimit())
 }

@@ -36,15 +36,20 @@ func loadScript(c *scope, source []byte) *script.Script {
 
 func findScript(c *scope, digest []byte) *script.Script {
 	compiled := c.server.findScript(digest)
-	if compiled == nil {
-		c.replyError("NOSCRIPT No matching script.")
+	if compiled != nil {
+		return compiled
 	}
-	return compiled
+	if source := c.server.getScriptPool(c.getRole()).FindSource(digest); source != nil {
+		return loadScript(c, source)
+	}
+	c.replyError("NOSCRIPT No matching script.")
+	return nil
 }
 
 func newEvalHandler(getScript func(c *scope, argument []byte) *script.Script, isReadOnly bool) handler {
 	return func(c *scope, arguments [][]byte) {
-		keys, values, problem := splitScriptArguments(slices.Clone(arguments))
+		arguments = slices.Clone(arguments)
+		keys, values, problem := splitScriptArguments(arguments)
 		if problem != "" {
 			c.replyError(problem)
 			return
@@ -72,7 +77,7 @@ func newEvalHandler(getScript func(c *scope, argument []byte) *script.Script, is
 				Seed:    rand.NewPCG(outer.job.seed, c.scriptCount).Uint64(),
 				Timeout: outer.timeLimit - c.server.platform.Monotonic(),
 			}, c.reply()))
-		})
+		}, queuedCommand{arguments: arguments})
 	}
 }
 

@@ -45,6 +45,10 @@ type input struct {
 	readTime, commandStart time.Duration
 	// wasDrained is set if the last read left nothing in the socket.
 	wasDrained bool
+	// burstSize counts the bytes that were read since the socket was last empty. burstTime is the last readTime at which
+	// they were at least goRedisWriteSize, or 0.
+	burstSize int
+	burstTime time.Duration
 	// isCaughtUp is set if no command was waiting when the last replies were written.
 	isCaughtUp bool
 	// isShortPipeline is set if the last read got few commands or at most maxShortPipelineSize bytes, no backlog
@@ -53,6 +57,21 @@ type input struct {
 }
 
 func (i *input) getRest() []byte { return i.buffer[i.offset:] }
+
+// recordBurst runs after a read of size bytes has set readTime and wasDrained.
+func (i *input) recordBurst(size int) {
+	i.burstSize += size
+	if i.burstSize >= goRedisWriteSize {
+		i.burstTime = i.readTime
+	}
+	if i.wasDrained {
+		i.burstSize = 0
+	}
+}
+
+func (i *input) hasBurstSince(startTime time.Duration) bool {
+	return i.burstTime != 0 && i.burstTime >= startTime
+}
 
 // getRetainedBytes counts a large command twice, because the engine will copy it.
 func (i *input) getRetainedBytes() int { return getInputCost(cap(i.buffer)) + cap(i.overflow) }
@@ -84,9 +103,9 @@ func (c *connection) probeInput() bool {
 	return true
 }
 
-// waitForNextPart is a blocking probeInput, for a last read that is large enough to be a part of a pipeline.
+// waitForNextPart is a blocking probeInput, for a backlog that is large enough to arrive in parts.
 func (c *connection) waitForNextPart() bool {
-	if len(c.input.buffer) < goRedisWriteSize {
+	if !c.input.hasBurstSince(c.arrivals.backlogStart) {
 		return false
 	}
 	probe := make([]byte, 1)
@@ -113,13 +132,16 @@ func (c *connection) checkBacklog() {
 	}
 	now := c.server.platform.Monotonic()
 	backlogAge := now - c.arrivals.backlogStart
-	if in.wasDrained {
+	// The read may have emptied a full receive buffer, behind which the rest of the pipeline waits in the sender.
+	wasSenderBlocked := c.arrivals.hasPipelineTimeout && in.hasBurstSince(in.readTime-nextPartTimeout)
+	wasDrained := in.wasDrained && !wasSenderBlocked
+	if wasDrained {
 		c.restartArrivals(in.readTime, now)
 	}
 	if c.isAnsweringExpiredPipeline(now) {
 		in.isCaughtUp = !c.probeInput() && !c.waitForNextPart()
 	} else {
-		wasDrainedRecently := in.wasDrained && now-in.readTime < firstPollInterval
+		wasDrainedRecently := wasDrained && now-in.readTime < firstPollInterval
 		in.isCaughtUp = wasDrainedRecently || !c.probeInput()
 	}
 	if in.isCaughtUp {
@@ -142,12 +164,13 @@ func (c *connection) restartArrivals(arrivalTime, now time.Duration) {
 // Refusals are so fast that they empty the socket within a pipeline, so further input counts as its rest. A younger
 // backlog must restart, because go-redis in full-duplex mode always sends before it has all replies.
 func (c *connection) isAnsweringExpiredPipeline(now time.Duration) bool {
-	deadline := c.arrivals.limitDeadline(math.MaxInt64, c.server.config.Timeout)
+	timeout := c.server.config.Timeout
+	deadline := c.arrivals.limitDeadline(math.MaxInt64, timeout)
 	if now-maxPipelineTime >= deadline { // A pipeline's client has timed out by now, so this is a full-duplex stream.
 		return false
 	}
 	hasUnwrittenReplies := len(c.queue) > 0 || len(c.output.Buffer) > 0 || len(c.output.chunks) > 0
-	return hasUnwrittenReplies && now > c.server.getStartLimit(deadline)
+	return hasUnwrittenReplies && now > min(c.server.getStartLimit(deadline), c.arrivals.getExpiryTime(timeout))
 }
 
 // readInput adds to the input, which no pending operation may alias, unless a batch finishes first.
@@ -210,6 +233,7 @@ func (c *connection) canInterruptPipeline() bool { return !c.hasPipelineWrite &&
 func (c *connection) readSocket(idleLimit time.Time) (size int, err error) {
 	in := &c.input
 	free := in.buffer[len(in.buffer):cap(in.buffer)]
+	previousSize := len(in.getRest())
 	mayHaveMore := true
 	if len(in.overflow) > 0 {
 		size = in.takeOverflow(free)
@@ -230,6 +254,7 @@ func (c *connection) readSocket(idleLimit time.Time) (size int, err error) {
 	in.readTime = c.server.platform.Monotonic()
 	in.wasDrained = size < len(free) || len(in.overflow) == 0 && !c.probeInput()
 	in.isShortPipeline = in.isCaughtUp && (in.wasDrained && size <= maxShortPipelineSize || c.readFewCommands())
+	in.recordBurst(len(in.getRest()) - previousSize)
 	if in.isCaughtUp {
 		c.restartArrivals(in.readTime, in.readTime)
 	}

@@ -34,6 +34,8 @@ type job struct {
 	// seed makes math.random repeat its numbers in each run.
 	seed       uint64
 	startLimit time.Duration
+	// commands includes each EVAL of the job.
+	commands []queuedCommand
 }
 
 // jobRun is the state of one run of a job, or of the commands of one script within it.
@@ -88,11 +90,12 @@ func (r *jobRun) applyOperation(operation *wire.Operation, reply replyFunc) {
 	}
 }
 
-func (b *batch) addJob(keys [][]byte, command func(c *scope)) {
+func (b *batch) addJob(keys [][]byte, command func(c *scope), commands ...queuedCommand) {
 	c := b.connection
 	index := len(b.operations)
 	b.jobs = append(b.jobs, &job{
 		batch: b, index: index, keys: keys, command: command, role: c.role, isRESP3: c.output.IsRESP3, seed: rand.Uint64(),
+		commands: commands,
 	})
 	b.operations = append(b.operations, batchOperation{reply: replyJob, literalEnd: len(b.literals.Buffer), source: index})
 	b.valueCount++
@@ -156,8 +159,21 @@ func (j *job) Finish(err error) {
 	if errors.Is(err, combiner.ErrNoMemory) || errors.Is(err, script.ErrNoMemory) {
 		err = &dispatch.Error{Cause: errNoMemory}
 	}
+	if err != nil {
+		j.storeScriptSources()
+	}
 	s.err = err
 	j.batch.finishOperation()
+}
+
+// storeScriptSources lets EVALSHA find the scripts of a job that has failed. ioredis sends a source once for each
+// connection, and ignores NOSCRIPT within EXEC.
+func (j *job) storeScriptSources() {
+	for _, queued := range j.commands {
+		if name := getName(queued.arguments[0]); name == "eval" || name == "eval_ro" {
+			j.batch.connection.server.getScriptPool(j.role).StoreSource(queued.arguments[1])
+		}
+	}
 }
 
 // clusterStore is the [combiner.Store] of a connection. It uses only those of its fields that never change.

@@ -25,7 +25,7 @@ const (
 	// maxReadAhead bounds the commands that a client can send before it reads any reply.
 	maxReadAhead = 64 << 20
 	// skipDelay is how long both directions may be blocked before commands are skipped. It is below the 5 s after which
-	// go-redis resends.
+	// go-redis resends. An expired backlog has no such delay, because its commands would be refused anyway.
 	skipDelay = 3 * time.Second
 	// legacySkipDelay is below the 3 s of go-redis before 9.22.
 	legacySkipDelay = time.Second
@@ -61,7 +61,8 @@ func (c *connection) readAhead() {
 			canRead = c.skipCommands()
 		}
 		if !canRead || !c.growOverflow() {
-			isSkipping = blockedTime >= c.getSkipDelay() && !c.canInterruptPipeline()
+			isExpired := now > min(c.getMaxDeadline(), c.arrivals.getExpiryTime(c.server.config.Timeout))
+			isSkipping = (isExpired || blockedTime >= c.getSkipDelay()) && !c.canInterruptPipeline()
 			time.Sleep(stallDelay)
 			continue
 		}
@@ -86,6 +87,8 @@ func (c *connection) isWriteOverdue(blockedTime, silentTime time.Duration) bool 
 	switch {
 	case c.holdsWriteTransaction():
 		return silentTime >= max(c.server.config.IdleTimeout, silenceTimeout)
+	case c.isPastReadLimit() && c.mustReadWholePipeline():
+		return silentTime >= shortSilenceTimeout
 	case c.isPastReadLimit():
 		return blockedTime >= drainWriteTimeout
 	case c.canInterruptPipeline():

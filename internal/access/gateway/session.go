@@ -213,13 +213,32 @@ func runClient(c *connection, arguments [][]byte) {
 	}
 }
 
+// inferLibrary recognizes a go-redis that sends no CLIENT SETINFO by the names of its first commands. Its version is
+// unknown, so it gets the shorter limit. Of the common libraries, only ioredis also writes "hello" in lowercase, and it
+// ends its handshake with "info".
+func (c *connection) inferLibrary(commandName []byte) {
+	switch string(commandName) {
+	case "hello":
+		c.arrivals.hasPipelineTimeout = true
+		c.arrivals.hasLegacyVersion = true
+	case "auth", "select", "client", "readonly":
+	case "info":
+		c.arrivals.hasPipelineTimeout = false
+		c.isLibraryDecided = true
+	default:
+		c.isLibraryDecided = true
+	}
+}
+
 func setClientInfo(c *connection, attribute, value []byte) {
 	switch getName(attribute) {
 	case "lib-name":
+		c.isLibraryDecided = true
 		c.arrivals.hasPipelineTimeout = bytes.HasPrefix(value, []byte("go-redis"))
 		library, _, _ := bytes.Cut(value, []byte("("))
 		c.isMultiplexed = slices.Contains([]string{"ioredis", "node-redis", "lettuce"}, getName(library))
 		c.resendsByFirstReply = getName(library) == "go-redis"
+		c.waitsForReplies = getName(library) == "redis-py"
 		c.raisesErrors = getName(library) == "redis-py"
 	case "lib-ver":
 		var minorVersion int

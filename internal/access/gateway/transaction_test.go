@@ -313,3 +313,18 @@ func TestRepeatIsAnsweredBehindAStalledTransaction(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "repeat-behind-stalled-command", "ERR not applied: timed out", violation)
 }
+
+// ioredis sends a source once for each connection, and ignores NOSCRIPT within EXEC.
+func TestScriptOfARefusedCommandRunsByItsDigest(t *testing.T) {
+	t.Parallel()
+	server, _ := startWithoutCluster(t, Config{Timeout: testTimeout})
+	const evalByDigest = "EVALSHA e0e1f9fabfc9d4800c877a703b823ac0578ff8db 0"
+	for _, commands := range []string{"MULTI,INCR a,EVAL 'return 1' 0,EXEC,", "EVAL_RO 'return 1' 0,"} {
+		c, _ := newUnservedConnection(t, server)
+		c.input.isCaughtUp = false
+		c.arrivals.delay = time.Hour
+		runInput(t, c, strings.ReplaceAll(commands, ",", "\r\n"))
+		require.Contains(t, string(c.output.Buffer), "ERR not applied")
+		dial(t, server.Address()).requireReplies(evalByDigest, ":1", "SCRIPT FLUSH", ok, evalByDigest, "-NOSCRIPT .*")
+	}
+}

@@ -28,6 +28,8 @@ const (
 
 	// cacheEntryBytes is the memory of a cached script, besides its code and its strings.
 	cacheEntryBytes = 1 << 10
+	// sourcePrefix precedes the digest of an entry that has only a source. Such a key is too long for [Engine.Find].
+	sourcePrefix = "source:"
 )
 
 // The errors with which [Engine.Run] stops a script. The script cannot catch them.
@@ -52,6 +54,8 @@ type Script struct {
 	IsReadOnly bool
 	prototype  *lua.FunctionProto
 	size       int
+	// source replaces prototype in an entry of [Engine.StoreSource].
+	source []byte
 }
 
 // Size returns the memory of the script in bytes.
@@ -98,11 +102,32 @@ func NewEngine(config Config) *Engine {
 }
 
 // Find returns the cached script with digest, in either case, or nil.
-func (e *Engine) Find(digest []byte) *Script {
+func (e *Engine) Find(digest []byte) *Script { return e.findEntry("", digest) }
+
+// StoreSource caches a copy of source for [Engine.FindSource], unless its script is cached. It compiles nothing.
+func (e *Engine) StoreSource(source []byte) {
+	size := len(source) + cacheEntryBytes
+	if len(source) > MaxSourceSize || size > e.config.CacheBytes {
+		return
+	}
+	if digest := computeDigest(source); e.Find(digest) == nil && e.FindSource(digest) == nil {
+		e.addEntry(&Script{Digest: sourcePrefix + string(digest), size: size, source: bytes.Clone(source)})
+	}
+}
+
+// FindSource returns what [Engine.StoreSource] has cached for digest, or nil. The caller must not modify it.
+func (e *Engine) FindSource(digest []byte) []byte {
+	if entry := e.findEntry(sourcePrefix, digest); entry != nil {
+		return entry.source
+	}
+	return nil
+}
+
+func (e *Engine) findEntry(prefix string, digest []byte) *Script {
 	digest = bytes.ToLower(digest[:min(len(digest), 2*sha1.Size+1)])
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	element := e.byDigest[string(digest)]
+	element := e.byDigest[prefix+string(digest)]
 	if element == nil {
 		return nil
 	}
@@ -129,15 +154,19 @@ func (e *Engine) Load(source []byte) (*Script, error) {
 		return nil, fmt.Errorf("the compiled script has %d bytes, the cache has %d", compiled.size, e.config.CacheBytes)
 	}
 	compiled.Digest = string(digest)
+	e.addEntry(compiled)
+	return compiled, nil
+}
+
+func (e *Engine) addEntry(entry *Script) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if e.byDigest[compiled.Digest] == nil {
-		e.evictScripts(e.config.CacheBytes - compiled.size)
-		e.byDigest[compiled.Digest] = e.recentlyRun.PushFront(compiled)
-		e.cachedBytes += compiled.size
-		e.config.Budget.Add(compiled.size)
+	if e.byDigest[entry.Digest] == nil {
+		e.evictScripts(e.config.CacheBytes - entry.size)
+		e.byDigest[entry.Digest] = e.recentlyRun.PushFront(entry)
+		e.cachedBytes += entry.size
+		e.config.Budget.Add(entry.size)
 	}
-	return compiled, nil
 }
 
 // Flush empties the cache.

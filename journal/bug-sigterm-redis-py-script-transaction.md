@@ -1,0 +1,9 @@
+# A shutdown separated a transaction of redis-py from its script
+
+- **Found by** a model that tested the clients.
+- **Symptom.** On 4 of 40 connections that a shutdown closed, a transaction applied its `INCR` on the next gateway, and got `NOSCRIPT` for its script.
+- **Cause.** redis-py sends `SCRIPT EXISTS`, waits for the reply, and then sends the transaction. The shutdown withheld the last byte of that reply, took the
+  resulting pause for the end of the client's work, and closed.
+- **Fix.** The reply to a `SCRIPT` command of redis-py is not withheld, so the transaction follows at once. None of 40 connections then failed.
+- **Test.** `TestShutdownWithholdsNoScriptReplyFromRedisPy`.
+- **Cost.** None.
