@@ -34,7 +34,7 @@ type job struct {
 	// seed makes math.random repeat its numbers in each run.
 	seed       uint64
 	startLimit time.Duration
-	// commands includes each EVAL of the job.
+	// commands includes each EVAL whose source is stored if the job fails.
 	commands []queuedCommand
 }
 
@@ -92,6 +92,9 @@ func (r *jobRun) applyOperation(operation *wire.Operation, reply replyFunc) {
 
 func (b *batch) addJob(keys [][]byte, command func(c *scope), commands ...queuedCommand) {
 	c := b.connection
+	if c.arrivals.hasPipelineTimeout {
+		commands = nil // go-redis needs no stored sources, and resends a backlog whose refusal is slow.
+	}
 	index := len(b.operations)
 	b.jobs = append(b.jobs, &job{
 		batch: b, index: index, keys: keys, command: command, role: c.role, isRESP3: c.output.IsRESP3, seed: rand.Uint64(),

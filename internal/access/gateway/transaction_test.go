@@ -326,5 +326,9 @@ func TestScriptOfARefusedCommandRunsByItsDigest(t *testing.T) {
 		runInput(t, c, strings.ReplaceAll(commands, ",", "\r\n"))
 		require.Contains(t, string(c.output.Buffer), "ERR not applied")
 		dial(t, server.Address()).requireReplies(evalByDigest, ":1", "SCRIPT FLUSH", ok, evalByDigest, "-NOSCRIPT .*")
+
+		setClientInfo(c, []byte("lib-name"), []byte("go-redis"))
+		runInput(t, c, strings.ReplaceAll(commands, ",", "\r\n"))
+		dial(t, server.Address()).requireReplies(evalByDigest, "-NOSCRIPT .*")
 	}
 }
