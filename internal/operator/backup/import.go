@@ -43,16 +43,16 @@ func (c *Cluster) Import(ctx context.Context, path string, options ImportOptions
 	}
 	defer func() { _ = file.Close() }()
 	importer := &importer{cluster: c, options: options, path: path, input: newVerifiedInput(file)}
-	sample, fileHash, err := importer.validateFile(ctx)
-	if err != nil {
-		return Totals{}, err
-	}
 	unlock, err := lockProgress(options.ProgressFile)
 	if err != nil {
 		return Totals{}, err
 	}
 	defer unlock()
 	importer.lockInfo, err = os.Stat(options.ProgressFile + lockSuffix)
+	if err != nil {
+		return Totals{}, err
+	}
+	sample, fileHash, err := importer.validateFile(ctx)
 	if err != nil {
 		return Totals{}, err
 	}
@@ -111,6 +111,10 @@ func (i *importer) loadProgress(ctx context.Context, status documents.Status, fi
 		}
 		minEpoch = epoch
 	}
+	// A run that still has its lock has received its epoch before any later run.
+	if err := i.checkLock(); err != nil {
+		return err
+	}
 	progress, isResumed, err := beginRun(i.options.ProgressFile, importIdentity{
 		FormatVersion: progressVersion, ClusterID: status.ClusterID, FileHash: fileHash, IfAbsent: i.options.IfAbsent,
 	}, minEpoch)
@@ -132,11 +136,18 @@ func (i *importer) loadProgress(ctx context.Context, status documents.Status, fi
 	return nil
 }
 
-// saveProgress fails if the run's lock no longer covers the path of the progress file, which another run may then use.
-func (i *importer) saveProgress() error {
+// checkLock fails if the run's lock no longer covers the path of the progress file, which another run may then use.
+func (i *importer) checkLock() error {
 	lockPath := i.options.ProgressFile + lockSuffix
 	if !isFileAtPath(i.lockInfo, lockPath) {
 		return fmt.Errorf("the lock file %s has been removed or replaced", lockPath)
+	}
+	return nil
+}
+
+func (i *importer) saveProgress() error {
+	if err := i.checkLock(); err != nil {
+		return err
 	}
 	return writeJSON(i.options.ProgressFile, i.progress)
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -131,4 +132,27 @@ func TestImportRemovesNoProgressOfAnotherRun(t *testing.T) {
 	_, err = target.Import(t.Context(), path, options)
 	require.NoError(t, err)
 	require.FileExists(t, options.ProgressFile)
+}
+
+func TestImportSuspendedDuringItsValidationOverwritesNoLaterRun(t *testing.T) {
+	target := startCluster(t, clustertest.BuildExecutable(t), 1)
+	path, expected := writeImportFile(t)
+	options := ImportOptions{ProgressFile: path + ".progress"}
+	suspended := &Cluster{Data: target.Data, Admin: target.Admin, Limiter: target.Limiter, Progress: func(line string) {
+		if !strings.HasPrefix(line, "Validated") {
+			return
+		}
+		_, err := target.Import(t.Context(), path, options)
+		assert.ErrorContains(t, err, "a running or suspended import uses")
+		require.NoError(t, os.RemoveAll(options.ProgressFile+lockSuffix))
+		_, err = target.Import(t.Context(), path, options)
+		require.NoError(t, err)
+		_, err = target.Data.Put(t.Context(), formatKey(0), []byte("sold"))
+		require.NoError(t, err)
+	}}
+	_, err := suspended.Import(t.Context(), path, options)
+	require.ErrorContains(t, err, "has been removed or replaced")
+	expected[formatKey(0)] = "sold"
+	require.Equal(t, expected, readAll(t, target))
+	require.NoFileExists(t, options.ProgressFile)
 }
