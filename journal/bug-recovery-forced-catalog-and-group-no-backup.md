@@ -5,5 +5,7 @@
 - **Fix (source).** If the terms show forced recoveries of the catalog and of a pinned group, `checkOmittedGroups` requires a pin of every listed group. The backup then fails on the overlap. The higher generation is not preferred, because the source accepts writes again: either copy can lack acknowledged ones.
 - **Cost.** Terms never fall, so such a cluster needs its empty groups for every later backup, and repeats one attempt if it has any. A listed group that was erased makes the backup fail.
 - **Open (target).** No backup can succeed safely. The lost entries may also have created a group and moved the range there. While that group is down, every running process has the same state in both histories, so taking the range as empty would omit acknowledged writes of an intact group. `TestBackupFailsIfALostMoveHasContinuedToANewGroupThatIsDown` runs that history.
-- **Open (the source serves old values).** A forced group [waits for the catalog](bug-forced-source-serves-old-copy.md), which here confirms the old route. It could wait for the ownership of every listed group too. That was not built: any group that is down would stop a forced one, and an unlisted target would still be missed.
+- **Open (the source serves old values).** A forced group [waits for the catalog](bug-forced-source-serves-old-copy.md), which here confirms the old route.
+- **Tried, and undone.** The catalog confirmed no forced group until every listed group had reported, and none had a route version that it lacked. That ended the stale read of the expected failure `TestReadAfterTheCatalogAndTheSourceHaveLostAMove`. But the source then served none of its keys, for ever, while no backup succeeds, so its unmoved keys could not be saved. It also served nothing while an empty group was down. `TestForcedSourceServesUnmovedKeysUnderAForcedCatalog` failed in both cases.
+- **Not tried.** Groups could report the spans of their lost versions, so that the source stops serving only those. That needs a new report and a new ownership entry, and still misses a target that is down.
 - **Tests.** `TestBackupFailsIfTheCatalogAndTheSourceHaveLostAMove`, `TestBackupSucceedsIfTheCatalogAndAGroupHaveLostNoMove`, and the expected failure `TestBackupAfterTheCatalogAndTheTargetHaveLostAMove`.
