@@ -18,7 +18,8 @@
 - **Tests.** `TestRepeatAfterAnAbandonedRestoreAppliesOnce` fails without the fix. `TestRecordsReplacePlaceholdersAcrossMovesRestartsAndOutages` covers the store.
   `TestAbandonedRestoreKeepsNoRecordOfAnUnrestoredKey` now expects an unknown outcome and no effect, where the repeat used to apply.
   On real processes, 40,000 Redis writes, 30 transactions and a large `DEL` changed nothing when they were repeated after an abandon in the second or third pass.
-- **Cost.** A restore reads the files with records once more, and writes each record twice. After an abandon, the repeat of a write whose key was not restored no longer
+- **Cost.** A restore reads the files with records once more, and writes each record twice. A million records and 100,000 keys took 4.4 to 5.1 s
+  on three shared cores, and 1.9 to 2.4 s with release 0.1.0. After an abandon, the repeat of a write whose key was not restored no longer
   applies until its placeholder expires. A repeat that arrives during the restore, while its key moves, leaves a fetched copy of the placeholder, so its outcome stays unknown.
-- **Limit.** The command of release 0.1.0 stores no placeholders. Only its backup can tell the repeats from new writes, so such a restore needs `--resume`.
-  The abandon keeps its retention bound for that case.
+- **Open.** The command of release 0.1.0 stores no placeholders. Only its backup can tell the repeats from new writes, so such a restore needs `--resume`.
+  The abandon keeps its retention bound for that case. `TestRepeatAfterAnAbandonedRestoreWithoutPlaceholders` is expected to fail.

@@ -149,6 +149,9 @@ func (d *largeDelete) deleteKeys() (deletedCount int64, err error) {
 	if found {
 		return deletedCount, nil
 	}
+	if errors.Is(err, dispatch.ErrResultExpired) { // Every attempt would find the same placeholder of a restore.
+		return 0, &dispatch.Error{Cause: dispatch.ErrResultExpired, Unknown: true}
+	}
 	lastErr := cmp.Or(err, dispatch.ErrTimeout)
 	for backoff := minDeleteBackoff; d.hasTime(); backoff = min(2*backoff, maxDeleteBackoff) {
 		hasSlot, waitTime := d.acquireSlot()

@@ -2,10 +2,12 @@ package backup
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
@@ -13,6 +15,8 @@ import (
 	"github.com/hollowbrook/hollowbrook/client"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
+	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
 )
 
@@ -123,4 +127,45 @@ func TestAbandonBoundsRecentFirstAttemptsAndLaterBackups(t *testing.T) {
 	contents, err := readManifest(directory)
 	require.NoError(t, err)
 	require.InDelta(t, wire.MinIdempotencyRetention.Seconds(), contents.IdempotencyRetentionSeconds, 0)
+}
+
+// The first key is too long to be the anchor, so the command has two idempotency records.
+func TestRepeatOfALargeDeleteEndsAtItsPlaceholder(t *testing.T) {
+	command := []any{"IDEMPOTENT", "order", "DEL", strings.Repeat("k", 4000)}
+	for index := range 8000 {
+		command = append(command, formatKey(index))
+	}
+	startWithGateway := func() (*Cluster, *redis.Client) {
+		local := clustertest.Start(t, localcluster.Options{
+			Executable: clustertest.BuildExecutable(t), Groups: 1, NoAutoSplit: true, GatewayTimeout: 20 * time.Second,
+		})
+		gateway := redis.NewClient(&redis.Options{Addr: local.RedisAddress, ReadTimeout: time.Minute, DisableIdentity: true})
+		t.Cleanup(func() { require.NoError(t, gateway.Close()) })
+		return connectCluster(t, local, client.Config{}), gateway
+	}
+	source, sourceGateway := startWithGateway()
+	require.NoError(t, sourceGateway.Do(t.Context(), command...).Err())
+	target, targetGateway := startWithGateway()
+	_, err := source.captureInstant(t.Context(), func(ctx context.Context, copied section) error {
+		_, err := target.restoreIdempotencyRecords(ctx, copied.records, 1, true)
+		return err
+	})
+	require.NoError(t, err)
+	require.ErrorContains(t, targetGateway.Do(t.Context(), command...).Err(), "UNKNOWN")
+}
+
+// The command of release 0.1.0 has stored the effect of [incrementOnce], but not its record. The cluster has the same
+// state if another order had that effect, and the increment must then apply.
+func TestRepeatAfterAnAbandonedRestoreWithoutPlaceholders(t *testing.T) {
+	target := startCluster(t, clustertest.BuildExecutable(t), 1)
+	_, err := target.Admin.BeginRestore(t.Context(), "hash", 0, 0)
+	require.NoError(t, err)
+	_, err = target.Data.Put(t.Context(), "sold", []byte("1"))
+	require.NoError(t, err)
+	require.NoError(t, AbandonRestore(t.Context(), target.Admin))
+	violation := incrementOnce(t, target)
+	if value := readAll(t, target)["sold"]; value != "1" {
+		violation = fmt.Errorf("one increment has raised the counter to %s", value)
+	}
+	knownbug.ExpectFailure(t, "abandoned-restore-lacks-records", "raised the counter to 2", violation)
 }
