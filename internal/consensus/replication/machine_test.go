@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"slices"
+	"syscall"
 
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 )
@@ -22,6 +23,9 @@ type testMachine struct {
 	state     ledger
 	isBusy    bool
 	openCount int // Of snapshot readers and writers.
+
+	lacksSnapshotSpace  bool
+	failedSnapshotCount int
 }
 
 func (m *testMachine) DurablePosition() statemachine.Position { return m.node.checkpoint.Position }
@@ -79,8 +83,15 @@ func (m *testMachine) BeginRestore(statemachine.Position) (statemachine.Snapshot
 	return &testSnapshotWriter{machine: m}, nil
 }
 
-func (s *testSnapshotWriter) Finish() error { return json.Unmarshal(s.Bytes(), &s.staged) }
-func (s *testSnapshotWriter) Abort()        { s.machine.openCount-- }
+func (s *testSnapshotWriter) Finish() error {
+	if s.machine.lacksSnapshotSpace {
+		s.machine.failedSnapshotCount++
+		return syscall.ENOSPC
+	}
+	return json.Unmarshal(s.Bytes(), &s.staged)
+}
+
+func (s *testSnapshotWriter) Abort() { s.machine.openCount-- }
 
 func (s *testSnapshotWriter) Install() error {
 	if s.machine.isBusy {

@@ -71,6 +71,8 @@ type peer struct {
 
 	// snapshotSender and logRetention write these.
 	snapshot *outgoingSnapshot
+	// failedTransferCount is the number of snapshots since the last success that have sent data and failed.
+	failedTransferCount int
 	// catchUpIndex is the index of the last snapshot sent, until the peer has caught up from there.
 	catchUpIndex uint64
 	// needsSnapshot is true once this replica, as leader, has stopped keeping its log for the peer.

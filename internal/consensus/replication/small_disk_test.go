@@ -175,3 +175,18 @@ func TestErasureUnderRandomFaultsLosesNoEntry(t *testing.T) {
 	}
 	require.GreaterOrEqual(t, erasureCount, 5)
 }
+
+func TestSnapshotThatDoesNotFitIsRetriedWithBackoff(t *testing.T) {
+	g := newGroup(t, 1, 3, smallLimits)
+	g.commitMany(300)
+	g.world.RunFor(time.Second)
+	_, followers := g.getRoles()
+	full := followers[0]
+	full.restartWith(newDisk())
+	full.machine.lacksSnapshotSpace = true
+	g.world.RunFor(time.Minute)
+	require.Positive(t, full.machine.failedSnapshotCount)
+	require.Less(t, full.machine.failedSnapshotCount, 20)
+	full.machine.lacksSnapshotSpace = false
+	g.waitUntil("it has caught up", 8*time.Second, func() bool { return !full.replica.Status().Suspect })
+}

@@ -29,6 +29,8 @@ const (
 	maxSnapshotPause      = 100 * time.Millisecond
 	// snapshotTimeoutTicks is when either side aborts a snapshot that makes no progress.
 	snapshotTimeoutTicks = 600
+	// maxSnapshotBackoffShift bounds the doublings of the wait after a failed transfer, which starts at one tick.
+	maxSnapshotBackoffShift = 6
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -64,11 +66,11 @@ func (n *snapshotSender) start(peer *peer) {
 		return
 	}
 	if n.isDisqualified {
-		n.reportResult(peer, raft.SnapshotFailure)
+		n.reportResult(peer, raft.SnapshotFailure, timing.RaftTick)
 		return
 	}
 	if peer.lastQuery.GetReceivesSnapshot() && n.tickCount-peer.lastQueryTick <= reachableTicks {
-		n.reportResult(peer, raft.SnapshotFailure) // An earlier leader is still sending one.
+		n.reportResult(peer, raft.SnapshotFailure, timing.RaftTick) // An earlier leader is still sending one.
 		return
 	}
 	s := &outgoingSnapshot{index: n.storage.base.Index, announcedIndex: n.applied.Index, lastProgressTick: n.tickCount}
@@ -197,17 +199,24 @@ func (n *snapshotSender) finish(peer *peer, err error) {
 	if err == nil {
 		result = raft.SnapshotFinish
 		peer.catchUpIndex = peer.snapshot.index
+		peer.failedTransferCount = 0
 	} else if !errors.Is(err, statemachine.ErrBusy) {
 		n.logger.Warn("sending a snapshot failed", "peer", peer.id, "error", err)
 	}
+	delay := timing.RaftTick
+	if err != nil && peer.snapshot.sentBytes > 0 { // The state may not fit on the peer's disk.
+		delay <<= min(peer.failedTransferCount, maxSnapshotBackoffShift)
+		peer.failedTransferCount++
+	}
 	n.close(peer)
-	n.reportResult(peer, result)
+	n.reportResult(peer, result, delay)
 }
 
-// reportResult waits a tick: Raft retries after the next heartbeat response, and read rounds make those frequent.
-func (n *snapshotSender) reportResult(peer *peer, result raft.SnapshotStatus) {
-	n.schedule(timing.RaftTick, func() {
-		if peer.snapshot == nil {
+// reportResult waits first: Raft retries after the next heartbeat response, and read rounds make those frequent.
+func (n *snapshotSender) reportResult(peer *peer, result raft.SnapshotStatus, delay time.Duration) {
+	failedCount := peer.failedTransferCount
+	n.schedule(delay, func() {
+		if peer.snapshot == nil && peer.failedTransferCount == failedCount { // Else a later transfer reports.
 			n.raft.ReportSnapshot(peer.id, result)
 		}
 	})
