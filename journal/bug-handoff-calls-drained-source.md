@@ -10,5 +10,5 @@
 - **Test.** `TestHandoffEndsAfterItsSourceIsDrained`.
 - **Cost.** A second Finish entry, without effect, if the directive and the answer arrive together.
 - **After the history has expired,** no directive has that route. From cluster version 3, the target then aborts if a list of all its routes, at a
-  later version than its own, omits the handoff (`TestHandoffEndsAfterItsSourceIsDrainedAndItsHistoryHasExpired`). By the code, a target with
-  over 4 MiB of routes gets no such list.
+  later version than its own, omits the handoff (`TestHandoffEndsAfterItsSourceIsDrainedAndItsHistoryHasExpired`). A target with
+  over 4 MiB of routes [gets no such list](bug-divided-update-keeps-expired-handoff.md).

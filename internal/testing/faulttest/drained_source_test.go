@@ -3,6 +3,8 @@
 package faulttest
 
 import (
+	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -12,6 +14,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 )
 
@@ -65,8 +68,32 @@ func TestHandoffEndsAfterItsSourceIsDrained(t *testing.T) {
 // The target is down from its Prepare until the catalog has forgotten that it ever had the route.
 func TestHandoffEndsAfterItsSourceIsDrainedAndItsHistoryHasExpired(t *testing.T) {
 	t.Parallel()
+	require.Equal(t, ownership.Absent, runExpiredHandoff(t, 0))
+}
+
+// The target's routes exceed one step of an update, so it gets no list of all of them.
+func TestExpiredHandoffEndsOnATargetWithDividedRouteUpdates(t *testing.T) {
+	t.Parallel()
+	var violation error
+	if runExpiredHandoff(t, 540) == ownership.Prepared {
+		violation = errors.New("the target is still prepared")
+	}
+	knownbug.ExpectFailure(t, "divided-update-keeps-expired-handoff", "still prepared", violation)
+}
+
+// runExpiredHandoff returns the final phase of the target, which also has longRouteCount routes with bounds of 4 kB.
+func runExpiredHandoff(t *testing.T, longRouteCount int) ownership.Phase {
 	const thirdGroup keyspace.GroupID = 3
 	c := startCluster(t, clusterOptions{seed: 1, groupCount: 3})
+	if longRouteCount > 0 {
+		c.operator.finishChange(newSplit(newCut("zz", targetGroup)))
+		var cuts []*pb.RouteCut
+		for index := range longRouteCount {
+			cuts = append(cuts, newCut(fmt.Sprintf("zz%03d%04000d", index, 0), 0))
+		}
+		c.operator.finishChange(newSplit(cuts...))
+		c.observer.latest = nil
+	}
 	getPhase := func() ownership.Phase {
 		return c.waitForLeader(targetGroup).getOwnership().Find([]byte(movedKey)).Phase
 	}
@@ -81,5 +108,5 @@ func TestHandoffEndsAfterItsSourceIsDrainedAndItsHistoryHasExpired(t *testing.T)
 	c.runFor(3 * time.Minute)
 	c.endFaults()
 	c.runFor(20 * time.Second)
-	require.Equal(t, ownership.Absent, getPhase())
+	return getPhase()
 }
