@@ -10,6 +10,7 @@
 - **Result.** In one run of the same case, all moves had ended after 30 s and 228 MiB of directives, against none after 1.8 GiB.
 - **Cost.** A group sends no report while it waits. After 1.5 s the catalog counts it as having no leader: it is not scheduled, and its stalled handoffs are not
   cancelled, until its directives are smaller. A slow reply of a deposed catalog leader delays the first report to the new one.
-- **Open.** A directive that takes over 15 s still never arrives: 12 MiB need about 7 Mbit/s for each group that receives them.
+- **Beyond 15 s.** That fixed limit left the bug for slower links. A report may now also take twice as long as the previous one. Only an advancing reply makes a report long, so an
+  outage does not raise the limit. Without any limit, a deposed catalog leader on a failing link could hold back a group's reports for the whole transfer.
 - **Tests.** `TestHedgedCallWaitsOnlyForAnAdvancingReply` and `TestHandoffEndsIfItsDirectivesTakeOverASecond`. The simulated slow link of the latter now reports
-  progress, as TCP connections do. It still fails without the fix. Its case of 16 s is an expected failure.
+  progress, as TCP connections do. It still fails without the fix. Its cases of 16 and 35 s fail with the fixed limit.

@@ -66,7 +66,8 @@ func (g *Group) SetAttemptTimeout(attemptTimeout time.Duration) {
 }
 
 // SetTransferTimeout lets [CallGroupHedged] exceed its timeout while a slow frame is advancing on the connection of
-// an unanswered request, until that request is transferTimeout old. It must precede the first call.
+// an unanswered request, until that request is transferTimeout old. It must precede the first call, or run on
+// the client's executor.
 func (g *Group) SetTransferTimeout(transferTimeout time.Duration) {
 	g.transferTimeout = transferTimeout
 }

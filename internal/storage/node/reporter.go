@@ -27,6 +27,7 @@ const (
 	reportTimeout = time.Second
 	// directiveTransferTimeout replaces reportTimeout while a reply is arriving. The largest frame takes 5.4 s at
 	// 100 Mbit/s, and the source and the target of a handoff share the catalog's link.
+	// A report may also take twice as long as the previous one, so that a directive crosses any link eventually.
 	directiveTransferTimeout = 15 * time.Second
 	// maxReportInterval is the longest time between a leader's reports, with or without windows.
 	maxReportInterval = timing.ColdWindow + sampler.TickInterval
@@ -231,6 +232,8 @@ func (p *reporter) sendReport() {
 	p.lastReport = p.platform.Monotonic()
 	handleReply := func(directive *pb.GroupDirective, err error) {
 		p.isSending = false
+		// Only an advancing reply makes a report last long, so an outage of the catalog does not raise the timeout.
+		p.catalog.SetTransferTimeout(max(directiveTransferTimeout, 2*(p.platform.Monotonic()-p.lastReport)))
 		if err == nil {
 			p.applyDirective(directive)
 			p.restoreOwnership(directive, report.GroupTerm)

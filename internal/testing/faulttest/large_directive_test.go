@@ -12,7 +12,6 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
-	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 )
 
@@ -36,7 +35,7 @@ func TestHandoffEndsIfItsDirectivesTakeOverASecond(t *testing.T) {
 	}
 	t.Run("fast link", func(t *testing.T) { require.NoError(t, runHandoff(t, 200*time.Millisecond)) })
 	t.Run("slow link", func(t *testing.T) { require.NoError(t, runHandoff(t, 2*time.Second)) })
-	t.Run("beyond the transfer timeout", func(t *testing.T) {
-		knownbug.ExpectFailure(t, "large-directive-never-arrives", "handoffs are pending", runHandoff(t, 16*time.Second))
-	})
+	t.Run("just within the first timeout", func(t *testing.T) { require.NoError(t, runHandoff(t, 14*time.Second)) })
+	t.Run("beyond the first timeout", func(t *testing.T) { require.NoError(t, runHandoff(t, 16*time.Second)) })
+	t.Run("beyond the second timeout", func(t *testing.T) { require.NoError(t, runHandoff(t, 35*time.Second)) })
 }
