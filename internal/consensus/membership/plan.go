@@ -109,6 +109,10 @@ func (s Situation) planReplacement() *pb.Membership {
 		voters = slices.DeleteFunc(voters, func(id uint64) bool {
 			return !slices.Contains(fullMembers, id) && slices.Contains(s.SilentIDs, id)
 		})
+		// As a fourth voter, the demoted member would make every quorum need the other three. It becomes a learner.
+		if len(voters) == DemotingVoterCount+1 {
+			voters = slices.DeleteFunc(voters, func(id uint64) bool { return id == current.DemotedId })
+		}
 	}
 	isCatchingUp := func(id uint64) bool { return !slices.Contains(fullMembers, id) && !s.isReady(id) }
 	areReady := IsMajority(voters, s.isReady) && !slices.ContainsFunc(voters, isCatchingUp)
@@ -116,7 +120,7 @@ func (s Situation) planReplacement() *pb.Membership {
 		return nil
 	}
 	members = slices.DeleteFunc(members, func(member *pb.Member) bool {
-		return member.ReplicaId == current.DemotedId && !slices.Contains(voters, member.ReplicaId)
+		return member.ReplicaId == current.DemotedId && !isStale && FindMember(desired, member.ReplicaId) == nil
 	})
 	return Derive(current, members, Roles{Voters: voters, OutgoingVoters: current.Voters})
 }

@@ -31,16 +31,16 @@ func (s replicaSet) listMembers() (members []*pb.Member) {
 }
 
 // listNextConfigurations returns what a leader may propose after current, with five replica IDs.
-func listNextConfigurations(current *pb.Membership) map[string]*pb.Membership {
+func listNextConfigurations(current *pb.Membership, desiredCount int) map[string]*pb.Membership {
 	const all = replicaSet(0b11111)
 	configurations := map[string]*pb.Membership{}
-	for desired := range all {
+	for desired := range all + 1 {
 		for silent := range all {
 			situation := membership.Situation{
 				Current: current, Desired: desired.listMembers(), SilentIDs: silent.listIDs(),
 				HeardIDs: (all &^ silent).listIDs(), ReadyIDs: (all &^ silent).listIDs(),
 			}
-			if len(situation.Desired) != membership.DemotingVoterCount || len(situation.SilentIDs) > 1 {
+			if len(situation.Desired) != desiredCount || len(situation.SilentIDs) > desiredCount/2 {
 				continue
 			}
 			if next := situation.PlanNext(); next != nil {
@@ -54,18 +54,19 @@ func listNextConfigurations(current *pb.Membership) map[string]*pb.Membership {
 // Raft is safe if any two quorums of one configuration, or of two consecutive ones, intersect. Each replica may or may
 // not have been told of the declaration, and the declared member may still vote.
 func TestQuorumsIntersectUnderEveryDeclaration(t *testing.T) {
-	checkConfigurations(t, membership.New(1, replicaSet(0b111).listMembers()))
+	checkConfigurations(t, membership.New(1, replicaSet(0b111).listMembers()), 3)
 }
 
 func TestQuorumsIntersectWhileAForcedGroupGrows(t *testing.T) {
-	checkConfigurations(t, membership.New(1, replicaSet(0b1).listMembers()))
+	checkConfigurations(t, membership.New(1, replicaSet(0b1).listMembers()), 3)
+	checkConfigurations(t, membership.New(1, replicaSet(0b1).listMembers()), 5)
 }
 
 // checkConfigurations visits the successors of first. If first has three voters, each must tolerate a declared loss.
-func checkConfigurations(t *testing.T, first *pb.Membership) {
+func checkConfigurations(t *testing.T, first *pb.Membership, desiredCount int) {
 	visited := map[string]bool{}
 	for queue := []*pb.Membership{first}; len(queue) > 0; queue = queue[1:] {
-		for key, next := range listNextConfigurations(queue[0]) {
+		for key, next := range listNextConfigurations(queue[0], desiredCount) {
 			for _, lost := range queue[0].Members {
 				declared := New(0, false)
 				declared.DeclareLost(lost.ReplicaId)

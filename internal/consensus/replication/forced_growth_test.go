@@ -1,31 +1,52 @@
 package replication
 
 import (
-	"errors"
 	"testing"
+	"time"
 
-	"github.com/stretchr/testify/require"
-
-	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/membership"
 )
 
-// A catalog of five has three members with a vote while it grows after a forced recovery. One stops and is demoted,
-// and then a fourth joins.
-func TestVoterRestartsAfterAGroupHasGrownBesideADeadMember(t *testing.T) {
-	g, leader, voter, demoted := startDemotedGroup(t, 1)
+// startGrowthBesideADeadMember returns a catalog of five that has three members with a vote while it grows after a
+// forced recovery. One has stopped and been demoted, and a fourth is joining.
+func startGrowthBesideADeadMember(t *testing.T, seed uint64) (g *testGroup, running []*testNode, demoted *testNode) {
+	g, leader, voter, demoted := startDemotedGroup(t, seed)
 	added := g.addNode()
 	added.start()
 	g.addNode()
 	leader.replica.SetDesiredMembers(listMembers(g.nodes...))
+	return g, []*testNode{leader, voter, added}, demoted
+}
+
+func TestVoterRestartsAfterAGroupHasGrownBesideADeadMember(t *testing.T) {
+	g, running, demoted := startGrowthBesideADeadMember(t, 1)
 	g.world.RunFor(settleTimeout)
-	voter.restart()
-	g.world.RunFor(settleTimeout)
-	var violation error
-	if g.findLeader() == nil {
-		violation = errors.New(voter.replica.Status().Wait.Reason)
+	for _, voter := range running {
+		voter.restart()
+		g.waitUntilConverged()
 	}
-	g.declareLostUntilSettled(demoted, leader, voter, added)
+	demoted.start()
+	g.nodes[4].start()
+	g.replaceMembers(g.nodes...)
 	g.waitUntilConverged()
-	require.Empty(t, g.checker.violations)
-	knownbug.ExpectFailure(t, "growing-catalog-promotes-dead-member", "waiting for "+demoted.getName(), violation)
+}
+
+// The dead member returns with its old configuration, at any point of the change in which it becomes a learner.
+func TestFaultWhileAGroupGrowsBesideADeadMemberLosesNoWrite(t *testing.T) {
+	searchSeeds(t, func(t *testing.T, seed uint64) {
+		g, running, demoted := startGrowthBesideADeadMember(t, seed)
+		random := g.world.Rand()
+		faulty := running[random.IntN(2)]
+		oldDisk := faulty.clone()
+		g.waitUntil("the voters change", settleTimeout, func() bool {
+			return membership.IsJoint(running[0].replica.membership)
+		})
+		g.world.RunFor(time.Duration(random.IntN(2)*random.IntN(200)) * time.Millisecond)
+		g.commit()
+		g.partition(faulty, demoted, g.nodes[4])
+		demoted.start()
+		g.nodes[4].start()
+		faulty.restartWith([]disk{oldDisk, newDisk()}[random.IntN(2)])
+		g.requireNoLoss()
+	})
 }

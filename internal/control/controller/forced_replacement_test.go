@@ -52,3 +52,27 @@ func TestStatusPrefersADeclarationToAForcedRecovery(t *testing.T) {
 	group, _ := c.getStatus().FindGroup(1)
 	require.Contains(t, group.WaitReason, "declare-lost n1a")
 }
+
+// After a forced recovery, three of five vote. One of them stops before the first of the other two is replaced.
+func TestCatalogGrowsWithoutItsDeadMember(t *testing.T) {
+	defaultNames := catalogNames
+	t.Cleanup(func() { catalogNames = defaultNames }) // So this test must not be parallel.
+	catalogNames = []string{"catalog-a", "catalog-b", "catalog-c", "catalog-d", "catalog-e"}
+	c := newCluster(t, 1, nil)
+	c.kill("catalog-c", "catalog-d", "catalog-e")
+	c.start("catalog-c")
+	c.forceRecovery("catalog-a")
+	c.RunFor(10 * time.Second)
+	require.EqualValues(t, 3, c.describe("catalog-a").VoterCount)
+	c.kill("catalog-c")
+	c.RunFor(10 * time.Second)
+	require.EqualValues(t, 2, c.describe("catalog-a").VoterCount)
+
+	c.replaceNode("catalog-d", "catalog-spare-d")
+	c.restart("catalog-b")
+	c.RunFor(5 * time.Second)
+	require.NotZero(t, c.describe("catalog-b").LeaderReplicaId)
+	c.start("catalog-c", "catalog-e")
+	c.waitUntilHealthy()
+	require.EqualValues(t, 5, c.describe("catalog-a").VoterCount)
+}

@@ -177,14 +177,14 @@ func isReplacing(record *pb.GroupRecord) bool {
 }
 
 // listDownLearners returns the learners that are down and replace no departing member. A forced recovery has left them
-// out.
+// out. The record still has one as a voter if the group has grown while it was demoted.
 func (l *leader) listDownLearners(record *pb.GroupRecord) (ids []uint64) {
 	if len(record.Departing) == 0 || len(record.SpareNames) < len(record.Departing) {
 		return nil
 	}
 	for _, member := range record.Members {
 		report := l.findReplicaReport(record, member)
-		if member.Learner && report.GetLearner() && !report.Reachable && !slices.Contains(record.SpareNames, member.Name) {
+		if report.GetLearner() && !report.Reachable && !slices.Contains(record.SpareNames, member.Name) {
 			ids = append(ids, member.ReplicaId)
 		}
 	}
