@@ -12,5 +12,7 @@
   cancelled, until its directives are smaller. A slow reply of a deposed catalog leader delays the first report to the new one.
 - **Beyond 15 s.** That fixed limit left the bug for slower links. A report may now also take twice as long as the previous one. Only an advancing reply makes a report long, so an
   outage does not raise the limit. Without any limit, a deposed catalog leader on a failing link could hold back a group's reports for the whole transfer.
+  At 10 Mbit/s on real processes, the 1,500 moves ended within 180 s, against none in 400 s (one run each). With 500 moves at 3 Mbit/s both builds took about 120 s, and
+  only the old one then finished a replacement within 20 s; that was not examined. A slow reply can now delay a group's next report for longer.
 - **Tests.** `TestHedgedCallWaitsOnlyForAnAdvancingReply` and `TestHandoffEndsIfItsDirectivesTakeOverASecond`. The simulated slow link of the latter now reports
   progress, as TCP connections do. It still fails without the fix. Its cases of 16 and 35 s fail with the fixed limit.

@@ -16,4 +16,7 @@ down until later faults selected them, at 93, 136 and 149 s. The failures ended 
 **Fix.** The fault injector waits until a node's ports are free, and notes a long wait. It restarts no node that exits by itself, which would hide crashes,
 but notes one that is down at the end. That includes a node whose port is taken between the probe and its bind.
 
+**A search in the simulation** showed no slow recovery. `TestRandomFaults` was changed to end its faults after one step in six, and to load values of 16 to 256 KiB.
+In 305 seeds, every replica was ready within 1.2 s of the last fault's end (simulated). That run had no large reads, and the simulation models no shortage of CPU.
+
 **Test.** `TestKilledNodeRestartsAfterAPortConflict`.
