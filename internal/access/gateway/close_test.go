@@ -398,3 +398,31 @@ func TestShutdownInterruptsNoWaitForAClose(t *testing.T) {
 		}
 	})
 }
+
+// executorPlatform counts the executors that are not closed.
+type executorPlatform struct {
+	platform.Platform
+	openCount atomic.Int32
+}
+
+type countedExecutor struct {
+	platform.Executor
+	onClose func()
+}
+
+func (p *executorPlatform) NewExecutor(name string) platform.Executor {
+	p.openCount.Add(1)
+	return countedExecutor{p.Platform.NewExecutor(name), sync.OnceFunc(func() { p.openCount.Add(-1) })}
+}
+
+func (e countedExecutor) Close() {
+	e.Executor.Close()
+	e.onClose()
+}
+
+func TestShutdownClosesEveryExecutor(t *testing.T) {
+	counter := &executorPlatform{Platform: platform.New()}
+	_, shutDown := startWithoutCluster(t, Config{platform: counter})
+	shutDown()
+	require.Eventually(t, func() bool { return counter.openCount.Load() == 0 }, testTimeout, time.Millisecond)
+}

@@ -269,9 +269,12 @@ func (s *Server) closeEngines() {
 	for index, backend := range s.backends {
 		closing.Add(1)
 		s.coordinators[index].Close(func() {
-			backend.Engine.Close(backend.Executor.Close)
-			closing.Done()
+			backend.Engine.Close(func() {
+				backend.Executor.Close()
+				closing.Done()
+			})
 		})
 	}
 	closing.Wait()
+	s.hub.Close()
 }
