@@ -129,6 +129,10 @@ func (c *Coordinator) startCall(
 	started.deadline = deadline
 	started.loadWeight = 1
 	started.copyTransaction(transaction, payloadSize)
+	if transaction.IsLookup {
+		started.lookUpRecord(started.reportRecord)
+		return nil
+	}
 	opcode := wire.OpCommit
 	if started.isReadOnly {
 		opcode = wire.OpMultiGet

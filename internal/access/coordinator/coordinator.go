@@ -70,6 +70,8 @@ type Transaction struct {
 	// Reservation, unless nil, includes the first key of a transaction that writes. The commit releases it.
 	// A read passes the writers that wait for it, and releases it only if it meets the lock of an older transaction.
 	Reservation *Reservation
+	// IsLookup makes the call only read the record of IdempotencyKey. Without one, it fails as not applied.
+	IsLookup bool
 }
 
 // IsReadOnly reports whether t can change nothing.

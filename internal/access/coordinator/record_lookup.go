@@ -1,12 +1,16 @@
 package coordinator
 
 import (
+	"cmp"
+	"errors"
 	"sync/atomic"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
+
+var errNoRecord = errors.New("the idempotency key has no record")
 
 // The states of a [delayedLookup]. Only lookupPending changes.
 const (
@@ -89,5 +93,14 @@ func (c *call) lookUpRecord(done func(recorded *wire.Result, err error)) {
 	}
 	if err := c.sender.Submit(&lookup, c.deadline, handleResult, 0); err != nil {
 		done(nil, err)
+	}
+}
+
+// reportRecord ends a call with Transaction.IsLookup.
+func (c *call) reportRecord(recorded *wire.Result, err error) {
+	if recorded != nil {
+		c.reportResult(recorded, nil)
+	} else {
+		c.reportNotApplied(cmp.Or(err, errNoRecord))
 	}
 }

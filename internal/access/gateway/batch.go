@@ -61,6 +61,8 @@ type batchOperation struct {
 	isDeferrable bool
 	// sharedCount is the number of other operations that still need this operation's result for their replies.
 	sharedCount int
+	// lookupRefusal, unless nil, makes the operation a lookup of its idempotency record. It is the error without one.
+	lookupRefusal error
 
 	// isFinished publishes the result, after which a later batch may use the key.
 	isFinished  atomic.Bool
@@ -242,14 +244,14 @@ func (b *batch) submitChain(first int, deadline time.Duration, refusal error, to
 	}
 	nextToken = token + len(c.chain)
 	b.pendingCount.Add(int32(len(c.chain)))
-	if refusal == nil {
-		refusal = c.submitWithBackpressure(deadline, func() error {
-			return c.getCaller(c.role).SubmitChain(c.chain, deadline, b.callback, uint64(token))
-		})
-	}
+	submit := func() error { return c.getCaller(c.role).SubmitChain(c.chain, deadline, b.callback, uint64(token)) }
 	if refusal != nil {
 		for ; token < nextToken; token++ {
-			b.storeResult(uint64(token), nil, refusal)
+			b.refuseOperation(token, deadline, refusal)
+		}
+	} else if err := c.submitWithBackpressure(deadline, submit); err != nil {
+		for ; token < nextToken; token++ {
+			b.storeResult(uint64(token), nil, err)
 		}
 	}
 	clear(c.chain)
@@ -262,6 +264,9 @@ func (b *batch) storeResult(token uint64, result *wire.Result, err error) {
 }
 
 func (b *batch) storeOperationResult(s *batchOperation, result *wire.Result, err error) {
+	if s.lookupRefusal != nil && (err != nil || result.Status == wire.StatusRetentionExceeded) {
+		err = s.lookupRefusal
+	}
 	if err == nil && result.Status == wire.StatusIdempotencyMismatch {
 		err = errIdempotencyMismatch
 	}

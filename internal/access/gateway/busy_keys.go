@@ -18,9 +18,12 @@ type busyKey struct {
 
 // findBlocker returns the earlier batch that has an unfinished operation on the key of s, or nil.
 func (b *batch) findBlocker(s *batchOperation) *batch {
-	earlier := b.connection.busyKeys[s.keyHash]
-	if earlier.batch == nil || b.isRepeated || earlier.operation.isFinished.Load() {
+	if b.isRepeated {
 		return nil
+	}
+	earlier := b.connection.busyKeys[s.keyHash]
+	if earlier.batch == nil || earlier.operation.isFinished.Load() {
+		return b.connection.findLookup(s.keyHash)
 	}
 	return earlier.batch
 }
@@ -28,9 +31,14 @@ func (b *batch) findBlocker(s *batchOperation) *batch {
 func (c *connection) recordBusyKeys(b *batch) {
 	if c.busyKeys == nil {
 		c.busyKeys = map[uint64]busyKey{}
+		c.lookupsByKey = map[uint64][]busyKey{}
 	}
 	for index := range b.operations {
-		if s := &b.operations[index]; s.source == index && !s.isFinished.Load() {
+		switch s := &b.operations[index]; {
+		case s.source != index || s.isFinished.Load():
+		case s.lookupRefusal != nil:
+			c.lookupsByKey[s.keyHash] = append(c.lookupsByKey[s.keyHash], busyKey{batch: b, operation: s})
+		default:
 			c.busyKeys[s.keyHash] = busyKey{batch: b, operation: s}
 		}
 	}
@@ -48,9 +56,13 @@ func (c *connection) waitForKeys(b *batch) {
 			continue
 		}
 		keyHash := b.operations[index].keyHash
-		c.repeatEarly(keyHash)
+		startTime := blocker.submitTime
+		if blocker == c.busyKeys[keyHash].batch {
+			c.repeatEarly(keyHash)
+			startTime = cmp.Or(c.busyKeys[keyHash].repeatTime, blocker.submitTime)
+		}
 		now := c.server.platform.Monotonic()
-		age := now - cmp.Or(c.busyKeys[keyHash].repeatTime, blocker.submitTime)
+		age := now - startTime
 		switch {
 		case age < timeout/4 && c.getDeadline(now)-now > timeout/4:
 			// Nothing signals the end of one operation in a batch that has a stalled one.

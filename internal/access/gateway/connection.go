@@ -60,8 +60,10 @@ type connection struct {
 	queuedBytes, queuedPayloadSize int
 	valueBytes                     atomic.Int64
 	// busyKeys has the last operation on each key that was unfinished when its batch stalled, by key hash.
-	busyKeys   map[uint64]busyKey
-	valueLimit int
+	busyKeys map[uint64]busyKey
+	// lookupsByKey likewise has all lookups of idempotency records, oldest first.
+	lookupsByKey map[uint64][]busyKey
+	valueLimit   int
 	// largestValueSize is that of the last batch that returned values.
 	largestValueSize int
 	chain            []wire.Operation

@@ -57,7 +57,7 @@ type largeDelete struct {
 	// keys depends only on the arguments, and is as for [bulkAttempt].
 	keys                             [][]byte
 	firstKey, idempotencyKey, digest []byte
-	initialDeadline                  time.Duration
+	initialDeadline, lookupDeadline  time.Duration
 	// firstCallTime is the log time at which an earlier attempt has stored the record under firstKey, or 0.
 	firstCallTime int64
 }
@@ -98,6 +98,7 @@ func newLargeDelete(c *connection, keys [][]byte, idempotencyKey []byte, deadlin
 	keys, _ = cloneArguments(keys) // The release of the locks may outlast the command.
 	d := &largeDelete{largeCommand: newLargeCommand(c, deadline), firstKey: keys[0], idempotencyKey: idempotencyKey}
 	d.initialDeadline = deadline
+	d.lookupDeadline, _ = c.getLookupDeadline(deadline)
 	d.promptLatency = c.server.config.Timeout / 2
 	if idempotencyKey != nil {
 		hash := sha256.New()
@@ -143,7 +144,7 @@ func (d *largeDelete) deleteKeys() (deletedCount int64, err error) {
 	waitTimeout := d.server.config.Timeout * time.Duration(min(len(d.keys)/keysPerTimeout, maxTimeoutCount))
 	waitDeadline := min(d.deadline+waitTimeout, d.maxDeadline)
 	if !d.hasTime() {
-		return 0, errExpired
+		return d.refuseUnlessRecorded()
 	}
 	deletedCount, found, err := d.findRecordedCount()
 	if found {
@@ -179,6 +180,17 @@ func (d *largeDelete) deleteKeys() (deletedCount int64, err error) {
 		}
 	}
 	return 0, newNotAppliedError(lastErr)
+}
+
+// refuseUnlessRecorded is deleteKeys for a command that has expired.
+func (d *largeDelete) refuseUnlessRecorded() (deletedCount int64, err error) {
+	d.deadline = d.lookupDeadline
+	if d.server.platform.Monotonic() < d.deadline {
+		if recordedCount, found, _ := d.findRecordedCount(); found {
+			return recordedCount, nil
+		}
+	}
+	return 0, errExpired
 }
 
 // findRecordedCount returns the result of an earlier atomic call with the same IDEMPOTENT ID and keys. A repeat that

@@ -445,10 +445,13 @@ func (c *connection) retireBatch(b *batch) {
 	for index := 0; b.isDetached && index < len(b.operations); index++ {
 		if s := &b.operations[index]; c.busyKeys[s.keyHash].operation == s {
 			delete(c.busyKeys, s.keyHash)
+		} else if s.lookupRefusal != nil {
+			c.findLookup(s.keyHash) // It removes s, which is the oldest.
 		}
 	}
 	if len(c.queue) == 0 {
 		c.busyKeys = nil
+		c.lookupsByKey = nil
 	}
 	if b.valueCount > 0 {
 		c.largestValueSize = b.largestValueSize

@@ -172,6 +172,9 @@ func (b *batch) submitTransaction(deadline time.Duration, isExpired bool) {
 	b.indexByToken = b.indexByToken[:len(c.chain)]
 	b.pendingCount.Add(int32(len(c.chain)))
 	request := coordinator.Transaction{Operations: c.chain, IdempotencyKey: t.idempotencyKey}
+	if refusal != nil && t.err == nil && t.idempotencyKey != nil && !b.isRepeated {
+		deadline, request.IsLookup = c.getLookupDeadline(deadline)
+	}
 	// Without a reservation of memory, the values of all running transactions of a connection stay within a few MiB.
 	switch {
 	case t.isReserved || b.valueCount == 0:
@@ -180,7 +183,12 @@ func (b *batch) submitTransaction(deadline time.Duration, isExpired bool) {
 	default:
 		request.Limit = uint32(max(wire.MaxValueSize/(len(c.queue)+4), largeValueSize))
 	}
-	if refusal == nil {
+	if request.IsLookup {
+		for index := range b.operations {
+			b.operations[index].lookupRefusal = refusal
+		}
+		refusal = c.coordinator.SubmitAs(c.getCaller(c.role), &request, deadline, b.storeOutcome, 0)
+	} else if refusal == nil {
 		refusal = c.submitWithBackpressure(deadline, func() error {
 			return c.coordinator.SubmitAs(c.getCaller(c.role), &request, deadline, b.storeOutcome, 0)
 		})
@@ -205,6 +213,10 @@ func (b *batch) startLargeRead(deadline time.Duration, refusal error) {
 // storeOutcome is the coordinator's callback.
 func (b *batch) storeOutcome(_ uint64, outcome *coordinator.Outcome, err error) {
 	stepCount := len(b.indexByToken)
+	refusal := b.operations[0].lookupRefusal
+	if refusal != nil && (err != nil || outcome.Status == wire.StatusValueTooLarge) { // A lookup is never run again.
+		err = refusal
+	}
 	if err == nil {
 		switch outcome.Status {
 		case wire.StatusOK:

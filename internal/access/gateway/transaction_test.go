@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
-	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 )
 
 const (
@@ -307,11 +306,7 @@ func TestRepeatIsAnsweredBehindAStalledTransaction(t *testing.T) {
 	require.Equal(t, expected, runOrders(setupClient, "1"))
 
 	server, _ := startServer(t, Config{Endpoints: cluster.Endpoints})
-	var violation error
-	if reply := runOrders(dial(t, server.Address()), "2", "1"); reply != expected {
-		violation = fmt.Errorf("the repeat returned %q", reply)
-	}
-	knownbug.ExpectFailure(t, "repeat-behind-stalled-command", "ERR not applied: timed out", violation)
+	require.Equal(t, expected, runOrders(dial(t, server.Address()), "2", "1"))
 }
 
 // ioredis sends a source once for each connection, and ignores NOSCRIPT within EXEC.

@@ -1,0 +1,57 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+)
+
+// A command with IDEMPOTENT that may not run, because its key is busy or it has expired, still looks up its record.
+// Otherwise a repeat that always follows a stalled command would be refused until its record has expired, and then
+// apply again. A lookup changes nothing, so it may overtake earlier commands. Later commands on its keys wait for it,
+// because they must see the write that it reports.
+
+// getLookupDeadline returns the deadline of the lookup for a command with deadline, and whether it is in the future.
+// A script or a WATCH can use up the whole timeout of the commands behind it, so an expired one gets a little more.
+func (c *connection) getLookupDeadline(deadline time.Duration) (lookupDeadline time.Duration, hasTime bool) {
+	s := c.server
+	now := s.platform.Monotonic()
+	if now > s.getStartLimit(deadline) {
+		deadline = min(deadline+s.getSlowAge()/2, c.getMaxDeadline())
+	}
+	return deadline, now < deadline
+}
+
+// refuseOperation fails the operation of token with refusal, unless its idempotency record answers it.
+func (b *batch) refuseOperation(token int, deadline time.Duration, refusal error) {
+	c := b.connection
+	s := &b.operations[b.indexByToken[token]]
+	if len(s.request.IdempotencyKey) > 0 {
+		s.lookupRefusal = refusal
+		lookup := s.request
+		lookup.SetAttemptAge(wire.MaxAttemptAge) // It exceeds every retention, so no group applies the write.
+		lookupDeadline, hasTime := c.getLookupDeadline(deadline)
+		if hasTime && c.getCaller(c.role).Submit(&lookup, lookupDeadline, b.callback, uint64(token)) == nil {
+			return
+		}
+	}
+	b.storeResult(uint64(token), nil, refusal)
+}
+
+// findLookup returns the oldest batch with an unfinished lookup on the key with keyHash, or nil.
+func (c *connection) findLookup(keyHash uint64) *batch {
+	lookups, found := c.lookupsByKey[keyHash]
+	if !found {
+		return nil
+	}
+	for len(lookups) > 0 && lookups[0].operation.isFinished.Load() {
+		lookups[0] = busyKey{}
+		lookups = lookups[1:]
+	}
+	if len(lookups) == 0 {
+		delete(c.lookupsByKey, keyHash)
+		return nil
+	}
+	c.lookupsByKey[keyHash] = lookups
+	return lookups[0].batch
+}

@@ -1,0 +1,108 @@
+package gateway
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
+	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
+)
+
+// addBusyKey makes key busy with an operation that has stalled for an hour, and that is in no queue.
+func addBusyKey(c *connection, key string) *batchOperation {
+	b := newBatch(c)
+	b.addOperation(&wire.Operation{Opcode: wire.OpGet, Key: []byte(key)}, replyValue)
+	b.submitTime = -time.Hour
+	c.recordBusyKeys(b)
+	return &b.operations[0]
+}
+
+// limitedPlatform has a monotonic time that stops at limit, unless that is 0.
+type limitedPlatform struct {
+	platform.Platform
+	limit atomic.Int64
+}
+
+func (p *limitedPlatform) Monotonic() time.Duration {
+	return min(p.Platform.Monotonic(), time.Duration(cmp.Or(p.limit.Load(), math.MaxInt64)))
+}
+
+// Each command is a repeat with the ID "old", and a first call with "new".
+func TestRefusedRepeatIsAnsweredFromItsRecord(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{Groups: 1})
+	clock := &limitedPlatform{Platform: platform.New()}
+	server, _ := startServer(t, Config{Endpoints: cluster.Endpoints, Timeout: testTimeout, platform: clock})
+	defer clock.limit.Store(0)
+	observer := dial(t, server.Address())
+	for name, commands := range map[string]string{
+		"one key":     "IDEMPOTENT old1 INCR a\r\nIDEMPOTENT old2 GETSET a 5\r\n",
+		"transaction": "MULTI\r\nIDEMPOTENT old3 INCR a\r\nSET b 1\r\nEXEC\r\n",
+		"large DEL":   "IDEMPOTENT old4 DEL a " + strings.Join(listKeys("k", 200), " ") + "\r\n",
+	} {
+		runCommands := func(text, refusal string) (replies string) {
+			c, _ := newUnservedConnection(t, server)
+			switch refusal {
+			case "busy key":
+				addBusyKey(c, "a")
+			case "expired":
+				now := clock.Monotonic()
+				clock.limit.Store(int64(now + server.getSlowAge()/4))
+				defer clock.limit.Store(0)
+				defer time.AfterFunc(testTimeout, func() { clock.limit.Store(0) }).Stop()
+				c.input.isCaughtUp = false
+				c.arrivals = arrivalClock{delay: testTimeout, updateTime: now}
+			}
+			runInput(t, c, text)
+			return string(c.output.Buffer)
+		}
+		expected := runCommands(commands, "")
+		require.NotContains(t, expected, "ERR")
+		observer.requireReplies("SET a 100", ok)
+		for _, refusal := range []string{"busy key", "expired"} {
+			if name == "large DEL" && refusal == "busy key" { // It waits for all earlier commands.
+				continue
+			}
+			assert.Equal(t, expected, runCommands(commands, refusal), "%s, %s", name, refusal)
+			require.Contains(t, runCommands(strings.ReplaceAll(commands, "old", "new"), refusal), "ERR not applied: timed out")
+			observer.requireReplies("GET a", `\$3 100`)
+		}
+		require.NotContains(t, runCommands(strings.ReplaceAll(commands, "old", "new"), ""), "ERR")
+		require.NotContains(t, observer.runCommand("GET", "a"), "100", "the lookups have stored no record")
+	}
+}
+
+// The cluster never answers, so the test finishes the stalled operation and the two lookups, in each order.
+func TestKeyIsBusyUntilItsOperationAndLookupsHaveFinished(t *testing.T) {
+	server, _ := startWithoutCluster(t, Config{Timeout: time.Hour})
+	for lastIndex := range 3 {
+		c, _ := newUnservedConnection(t, server)
+		operations := []*batchOperation{addBusyKey(c, "a")}
+		for range 2 {
+			c.batch = newBatch(c)
+			runCommand(c, bytes.Fields([]byte("IDEMPOTENT id INCR a")))
+			c.batch.submit()
+			c.recordBusyKeys(c.batch)
+			operations = append(operations, &c.batch.operations[0])
+		}
+		for offset := range operations {
+			require.Equal(t, errKeyBusy, newBatch(c).findRefusal(operations[0], false))
+			operations[(lastIndex+1+offset)%len(operations)].isFinished.Store(true)
+		}
+		require.NoError(t, newBatch(c).findRefusal(operations[0], false))
+	}
+}
+
+func TestAgeOfALookupExceedsEveryRetention(t *testing.T) {
+	require.Greater(t, wire.MaxAttemptAge, wire.MaxIdempotencyRetention)
+}
