@@ -3,4 +3,11 @@
 - **Found by** a model that checked [another fix](bug-backlog-restarts-within-pipeline.md). The build before that fix has it too.
 - **Symptom.** With `FullDuplex` in go-redis 9.24 and 20,000 concurrent callers, 0.4 to 1.2% of the commands got `ERR not applied: timed out`. With 3,000 callers, none did.
 - **Cause**, from the code. No read empties the socket between two commands for 4 s, so the stream counts as one pipeline.
-- **Open.** `TestSaturatedFullDuplexStreamDoesNotExpire` is expected to fail. No fix was tried. The gateway does not know the client's mode, and without the limit a long pipeline would apply twice.
+- **Attempt, not kept.** Each command got at least `--timeout` from its arrival in the socket, which `SIOCINQ` gave. No command failed in four runs with 20,000 or 50,000 callers,
+  against errors in two of four. But the rest of a long pipeline waits in the sender, and so also seems to be new: 23 of 24 pipelines behind a proxy applied again.
+- **Why the errors stay.** A stream and a pipeline on a slow link can deliver the same bytes at the same times. After 4 s, the first needs its commands to run,
+  and the second needs them refused, or it applies twice. A refusal is safe for both.
+- **Not tried.** Reading the whole backlog into memory would show the true arrival times on a fast link, but not on a slow one.
+- **Exposure.** Since the fix for [full receive buffers](bug-backlog-restarts-within-pipeline.md), a stream of bursts needs a gap to restart its limit. One run of 11 s each had no error
+  with 200 to 20,000 callers, with 100,000 small commands a second, and with 1,500 of 40 KB.
+- **Open.** `TestSaturatedFullDuplexStreamDoesNotExpire` is expected to fail.

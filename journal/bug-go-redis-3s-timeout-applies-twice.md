@@ -7,4 +7,4 @@
   A pipeline that is blocked in both directions is skipped after 1 s instead of 3 s; that was not run with a real client.
 - **Test.** `TestPipelineLimitFollowsTheVersionOfGoRedis`.
 - **Cost.** With those versions, the rest of a pipeline fails after 2 s, also if the application has raised `ReadTimeout`. A `--timeout` above 4 s removes the limit.
-  A client that does not name its library still has no such limit.
+  A client that does not name its library needed [another fix](bug-old-go-redis-resends-long-pipeline.md).

@@ -7,7 +7,14 @@
 - **Fix.** go-redis starts no pipeline while a byte is withheld, so its backlog then keeps its start. None of 3 runs applied twice.
 - **Test.** `TestShutdownWithholdsNothingFromASlowPipelineOfGoRedis`.
 - **Cost.** From 3.25 s on, the rest of such a pipeline may get `READONLY not applied`: 1,168 commands in those runs.
-- **Open.** Before the signal nothing is withheld, so the gateway cannot tell one slow pipeline from a series of short ones. A pipeline that takes
-  about 4.2 to 5 s still applies twice if the signal comes in its last 3.25 s, as it did with a SIGTERM after 3.5 s.
-  `TestLateShutdownWithholdsNothingFromASlowPipelineOfGoRedis` expects that.
-- **Rejected on paper.** Counting from the last long pause of the input. Every busy client would then be refused at once, also in the middle of a short pipeline.
+
+## A signal late in the pipeline
+
+- **Symptom.** Before the signal nothing is withheld, so the gateway cannot tell one slow pipeline from a series of short ones. With a SIGTERM after 3.5 of 4.5 s, or
+  after 1.8 of 2.5 s for go-redis 9.21, the pipeline still applied twice in 6 of 6 runs.
+- **Fix.** The gateway assumes the slow pipeline: it counts from the last pause of 750 ms. None of 6 runs applied twice.
+- **Wrong guess.** That was first rejected on paper, because every busy client is then refused at once. Such a client gets the same refusal 2 s later anyway. Over
+  11 restarts under nine kinds of go-redis calls, 73 transactions got `READONLY` with the fix and 74 without it. No other call failed.
+- **Test.** `TestLateShutdownWithholdsNothingFromASlowPipelineOfGoRedis`.
+- **Cost.** If a pipeline of a busy client pauses between two commands just after the signal, its rest gets `READONLY not applied`.
+- **Limit.** A pipeline that itself pauses for 750 ms still [looks like two](bug-backlog-restarts-within-pipeline.md).

@@ -44,6 +44,7 @@ func TestShutdownWithholdsNothingFromALongPipelineOfGoRedis(t *testing.T) {
 		c.input.wasDrained = true
 		c.input.readTime = server.platform.Monotonic()
 		c.arrivals.backlogStart = c.input.readTime - backlogAge
+		c.input.streamStart = c.arrivals.backlogStart
 		c.checkBacklog()
 		c.writeOutput()
 		require.Equal(t, !isLong, c.output.isLineFeedWithheld)
@@ -58,19 +59,19 @@ func TestShutdownWithholdsNothingFromALongPipelineOfGoRedis(t *testing.T) {
 	}
 }
 
-// receiveSlowPipeline reports whether the last byte is withheld after a pipeline of go-redis whose three commands
-// arrive separately within maxPipelineTime. The shutdown begins before the command with signalIndex.
-func receiveSlowPipeline(t *testing.T, signalIndex int) (isLineFeedWithheld bool) {
-	server, _ := startWithoutCluster(t, Config{})
+const slowPipeline = "PING PING PING PING PING PING PING PING"
+
+// receiveSlowPipeline reports whether the last byte is withheld after a pipeline of go-redis whose commands arrive
+// separately, one in each interval. The shutdown begins before the command with signalIndex.
+func receiveSlowPipeline(t *testing.T, commands string, signalIndex int, interval time.Duration) bool {
+	clock := &tickingPlatform{Platform: platform.New()}
+	server, _ := startWithoutCluster(t, Config{platform: clock})
 	c, _ := newUnservedConnection(t, server)
 	setClientInfo(c, []byte("lib-name"), []byte("go-redis(,go1.26)"))
-	for index := range 3 {
+	for index, command := range strings.Fields(commands) {
 		server.draining.Store(index >= signalIndex)
-		c.arrivals.backlogStart -= maxPipelineTime / 2
-		c.input.overflow = []byte("PING\r\n")
-		require.True(t, c.readInput())
-		c.runCommands()
-		c.finishBatches()
+		clock.tickCount.Add(int64(interval / tickInterval))
+		runInput(t, c, command+"\r\n")
 		c.checkBacklog()
 		c.writeOutput()
 	}
@@ -78,15 +79,12 @@ func receiveSlowPipeline(t *testing.T, signalIndex int) (isLineFeedWithheld bool
 }
 
 func TestShutdownWithholdsNothingFromASlowPipelineOfGoRedis(t *testing.T) {
-	require.False(t, receiveSlowPipeline(t, 0))
+	require.False(t, receiveSlowPipeline(t, slowPipeline, 0, maxPipelineTime/8))
 }
 
 func TestLateShutdownWithholdsNothingFromASlowPipelineOfGoRedis(t *testing.T) {
-	var violation error
-	if receiveSlowPipeline(t, 2) {
-		violation = errors.New("the last byte is withheld beyond the timeout of go-redis")
-	}
-	knownbug.ExpectFailure(t, "sigterm-delays-slow-pipeline", "the last byte is withheld", violation)
+	require.False(t, receiveSlowPipeline(t, slowPipeline, 7, maxPipelineTime/8))
+	require.True(t, receiveSlowPipeline(t, slowPipeline, 7, lineFeedDelay), "each pause ends a pipeline")
 }
 
 // The client would resend the pipeline, whose write has applied.

@@ -43,6 +43,9 @@ type input struct {
 	// readTime is when the last read returned data, and commandStart when the incomplete command was
 	// first seen, or 0.
 	readTime, commandStart time.Duration
+	// streamStart is the readTime of the first input after the last pause of lineFeedDelay. The current pipeline may
+	// have begun then, and have arrived slowly.
+	streamStart time.Duration
 	// wasDrained is set if the last read left nothing in the socket.
 	wasDrained bool
 	// burstSize counts the bytes that were read since the socket was last empty. burstTime is the last readTime at which
@@ -131,7 +134,7 @@ func (c *connection) checkBacklog() {
 		return
 	}
 	now := c.server.platform.Monotonic()
-	backlogAge := now - c.arrivals.backlogStart
+	backlogAge := now - min(c.arrivals.backlogStart, in.streamStart)
 	// The read may have emptied a full receive buffer, behind which the rest of the pipeline waits in the sender.
 	wasSenderBlocked := c.arrivals.hasPipelineTimeout && in.hasBurstSince(in.readTime-nextPartTimeout)
 	wasDrained := in.wasDrained && !wasSenderBlocked
@@ -251,7 +254,11 @@ func (c *connection) readSocket(idleLimit time.Time) (size int, err error) {
 		size += c.readAvailable(free[size:])
 	}
 	in.buffer = in.buffer[:len(in.buffer)+size]
-	in.readTime = c.server.platform.Monotonic()
+	now := c.server.platform.Monotonic()
+	if in.readTime == 0 || in.isCaughtUp && now-in.readTime >= lineFeedDelay {
+		in.streamStart = now
+	}
+	in.readTime = now
 	in.wasDrained = size < len(free) || len(in.overflow) == 0 && !c.probeInput()
 	in.isShortPipeline = in.isCaughtUp && (in.wasDrained && size <= maxShortPipelineSize || c.readFewCommands())
 	in.recordBurst(len(in.getRest()) - previousSize)

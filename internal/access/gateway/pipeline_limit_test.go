@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"errors"
 	"math"
 	"net"
 	"slices"
@@ -12,29 +11,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
-	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 )
 
 // The commands arrive separately, and no byte is withheld within MULTI.
 func TestShutdownWithholdsNothingFromASlowTransactionOfGoRedis(t *testing.T) {
-	server, _ := startWithoutCluster(t, Config{})
-	c, _ := newUnservedConnection(t, server)
-	setClientInfo(c, []byte("lib-name"), []byte("go-redis(,go1.26)"))
-	server.draining.Store(true)
-	for _, command := range []string{"MULTI", "PING", "EXEC"} {
-		c.arrivals.backlogStart -= maxPipelineTime / 2
-		c.input.overflow = []byte(command + "\r\n")
-		require.True(t, c.readInput())
-		c.runCommands()
-		c.finishBatches()
-		c.checkBacklog()
-		c.writeOutput()
-	}
-	var violation error
-	if c.output.isLineFeedWithheld {
-		violation = errors.New("the last byte is withheld beyond the timeout of go-redis")
-	}
-	knownbug.ExpectFailure(t, "sigterm-delays-slow-transaction", "the last byte is withheld", violation)
+	require.False(t, receiveSlowPipeline(t, "MULTI PING PING PING PING PING PING EXEC", 0, maxPipelineTime/8))
 }
 
 // runInput runs text, which has arrived at once, and does not check the backlog after its last read.
