@@ -38,6 +38,8 @@ ever closes the first also closes the second. One that closes neither never exit
 
 - **Tried: pauses that do not shrink with `--timeout`.** The withheld reply then exceeds a client's own short timeout. With `--timeout 200ms` and a
   `ReadTimeout` of 300 ms, 24 clients of go-redis that never paused applied 432 more `INCR`s than were confirmed. With the shorter pauses they applied none.
+- **Tried: no release of the withheld byte for redis-py,** which has no default timeout, until the close 6 s after the signal. With `socket_timeout=5`, each of 8 clients
+  that never paused then applied an `INCR` twice. With the releases, none did.
 - **Rejected on paper: no close at prompt input.** A busy client would be closed at its first pause from 6 s after the signal, which cuts more pipelines.
 - **Rejected on paper: refusing all commands for 6 s before the close.** That tolerates pauses of up to 6 s. But each restart would fail the commands of
   each busy client of redis-py for that time, and a restart is promised to fail none.

@@ -2,10 +2,8 @@ package gateway
 
 import (
 	"bytes"
-	"cmp"
-	"math"
 	"strings"
-	"sync/atomic"
+	"sync"
 	"testing"
 	"time"
 
@@ -27,23 +25,37 @@ func addBusyKey(c *connection, key string) *batchOperation {
 	return &b.operations[0]
 }
 
-// limitedPlatform has a monotonic time that stops at limit, unless that is 0.
-type limitedPlatform struct {
+// slowPlatform has a monotonic time that runs 100 times slower from slowStart on, unless that is 0.
+type slowPlatform struct {
 	platform.Platform
-	limit atomic.Int64
+	mutex     sync.Mutex
+	slowStart time.Duration
 }
 
-func (p *limitedPlatform) Monotonic() time.Duration {
-	return min(p.Platform.Monotonic(), time.Duration(cmp.Or(p.limit.Load(), math.MaxInt64)))
+func (p *slowPlatform) setSlow(isSlow bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.slowStart = 0
+	if isSlow {
+		p.slowStart = p.Platform.Monotonic()
+	}
+}
+
+func (p *slowPlatform) Monotonic() time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.slowStart == 0 {
+		return p.Platform.Monotonic()
+	}
+	return p.slowStart + (p.Platform.Monotonic()-p.slowStart)/100
 }
 
 // Each command is a repeat with the ID "old", and a first call with "new".
 func TestRefusedRepeatIsAnsweredFromItsRecord(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, localcluster.Options{Groups: 1})
-	clock := &limitedPlatform{Platform: platform.New()}
+	clock := &slowPlatform{Platform: platform.New()}
 	server, _ := startServer(t, Config{Endpoints: cluster.Endpoints, Timeout: testTimeout, platform: clock})
-	defer clock.limit.Store(0)
 	observer := dial(t, server.Address())
 	for name, commands := range map[string]string{
 		"one key":     "IDEMPOTENT old1 INCR a\r\nIDEMPOTENT old2 GETSET a 5\r\n",
@@ -56,12 +68,10 @@ func TestRefusedRepeatIsAnsweredFromItsRecord(t *testing.T) {
 			case "busy key":
 				addBusyKey(c, "a")
 			case "expired":
-				now := clock.Monotonic()
-				clock.limit.Store(int64(now + server.getSlowAge()/4))
-				defer clock.limit.Store(0)
-				defer time.AfterFunc(testTimeout, func() { clock.limit.Store(0) }).Stop()
+				clock.setSlow(true) // The extra time of a lookup does not grow with the timeout.
+				defer clock.setSlow(false)
 				c.input.isCaughtUp = false
-				c.arrivals = arrivalClock{delay: testTimeout, updateTime: now}
+				c.arrivals = arrivalClock{delay: testTimeout, updateTime: clock.Monotonic()}
 			}
 			runInput(t, c, text)
 			return string(c.output.Buffer)
