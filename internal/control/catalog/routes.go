@@ -294,7 +294,7 @@ func (s *State) describeCancellation(route *RouteInfo) *pb.DecisionRecord {
 	if s.Settings().GetClusterVersion() < version.Cluster3 {
 		detail = "the target did not take over in time, so the route stays on its source"
 	} else if !route.Cancelling {
-		detail = "the route does not fit on the target's disk, so it stays on its source"
+		detail = "the route stays on its source: it does not fit on the target's disk, or the source had a forced recovery"
 	}
 	return &pb.DecisionRecord{
 		Action: ActionCancel, Reason: ReasonHandoffStalled, RouteId: uint64(route.ID), Span: pb.NewSpan(route.Span),

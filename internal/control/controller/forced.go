@@ -124,6 +124,13 @@ func (l *leader) checkRoutesAreCurrent(command *pb.CatalogCommand) error {
 	return nil
 }
 
+// mayPrecedeSourceRecovery reports whether the source of route may have had a forced recovery since its creation.
+func (l *leader) mayPrecedeSourceRecovery(route keyspace.Route) bool {
+	source := l.getGroup(route.SourceGroup)
+	return source.report.GetGroupTerm() >= statemachine.ForcedTermGap &&
+		uint64(route.Generation) <= source.lastEarlierVersion
+}
+
 // mayHaveLostRelease reports whether a forced recovery of the source of route may have lost a Release on which the
 // target has acted. The source would then accept a Cancel, which discards the target's writes. The result is an
 // estimate. From cluster version 3 on, the source waits for the target's decision instead.
@@ -131,10 +138,10 @@ func (l *leader) mayHaveLostRelease(route keyspace.Route) bool {
 	if l.view.Settings().GetClusterVersion() >= version.Cluster3 {
 		return false
 	}
-	source := l.getGroup(route.SourceGroup)
-	if source.report.GetGroupTerm() < statemachine.ForcedTermGap || uint64(route.Generation) > source.lastEarlierVersion {
+	if !l.mayPrecedeSourceRecovery(route) {
 		return false
 	}
+	source := l.getGroup(route.SourceGroup)
 	// A leader's first reports precede its first directive, so they list no handoffs.
 	target := l.getGroup(route.Group)
 	isTargetObserved := l.getRecentReport(route.Group) != nil &&

@@ -7,14 +7,17 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
+	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
 	"github.com/hollowbrook/hollowbrook/internal/control/planning"
 	"github.com/hollowbrook/hollowbrook/internal/process/serverconfig"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
@@ -107,4 +110,20 @@ func TestForcedSourceCancelsAHandoffThatItsTargetHasNotAcquired(t *testing.T) {
 	version = c.split(2, "t") // A handoff that follows the recovery needs no report of its target.
 	c.kill("n2a", "n2b", "n2c")
 	requireCancellation(version)
+}
+
+func TestCancellationByAForcedSourceIsNoLackOfDiskSpace(t *testing.T) {
+	c := newCluster(t, 2, &pb.ClusterSettings{SchedulerPaused: true})
+	c.kill("n1a", "n1b")
+	c.split(2, "m")
+	c.forceRecovery("n1c")
+	c.waitForStatus(func(status documents.Status) bool { return status.PendingHandoffs == 0 })
+	decisions := mustCall(c, api.ListDecisions, &pb.ListDecisionsRequest{}).Decisions
+	index := slices.IndexFunc(decisions, func(record *pb.DecisionRecord) bool {
+		return record.Action == catalog.ActionCancel
+	})
+	require.GreaterOrEqual(t, index, 0, "the move is cancelled")
+	assert.Contains(t, decisions[index].Detail, "forced recovery")
+	leader := c.processes[c.getLeader(keyspace.CatalogGroup)].controller.leader
+	assert.Zero(t, leader.getGroup(2).shortOfDiskUntil)
 }

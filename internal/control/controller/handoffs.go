@@ -78,7 +78,7 @@ func (l *leader) observeHandoffs(id keyspace.GroupID, reports []*pb.HandoffRepor
 			report.Phase != pb.HandoffReport_CANCELLED {
 			l.getGroup(route.Group).releasedAt[route.SourceGroup] = l.now()
 		}
-		if report.Phase == pb.HandoffReport_CANCELLED && !route.Cancelling {
+		if report.Phase == pb.HandoffReport_CANCELLED && !route.Cancelling && !l.mayPrecedeSourceRecovery(route.Route) {
 			l.getGroup(route.Group).shortOfDiskUntil = l.now() + refusedTargetDelay
 		}
 		if report.Phase == pb.HandoffReport_CANCELLED && progress.phase != report.Phase {

@@ -121,7 +121,9 @@ func TestDrainPassesOverATargetOnWhichItsRouteDoesNotFit(t *testing.T) {
 			cancellations = append(cancellations, decision.Detail)
 		}
 	}
-	require.Equal(t, []string{"the route does not fit on the target's disk, so it stays on its source"}, cancellations)
+	require.Equal(t, []string{
+		"the route stays on its source: it does not fit on the target's disk, or the source had a forced recovery",
+	}, cancellations)
 }
 
 func TestDrainAvoidsTheTargetOfACancelledHandoff(t *testing.T) {

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"testing"
@@ -16,6 +17,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 )
 
 func (c *testCluster) restart(names ...string) {
@@ -169,6 +171,29 @@ func TestClusterVersionRisesOnlyOnceEveryRunningNodeHasStoredIt(t *testing.T) {
 			require.ErrorContains(t, c.startProcess(name), "supports cluster version", name)
 		}
 	}
+}
+
+func TestPartitionedSpareOfThePreviousBuildDelaysTheClusterVersion(t *testing.T) {
+	c := newCluster(t, 1, nil)
+	members := slices.Sorted(maps.Keys(c.processes))
+	c.start("spare-a")
+	c.configure = func(config *serverconfig.Config) { config.MaxClusterVersion = version.MaxCluster + 1 }
+	for _, name := range members {
+		c.restart(name)
+		c.waitUntilHealthy()
+	}
+	c.RunFor(2 * timing.MaxHeartbeatAge)
+	require.Equal(t, version.MaxCluster, c.getStatus().ClusterVersion)
+	for _, name := range members {
+		c.SetBlocked("spare-a", name, true)
+		c.SetBlocked(name, "spare-a", true)
+	}
+	c.RunFor(15 * time.Second)
+	var violation error
+	if c.getStatus().ClusterVersion != version.MaxCluster {
+		violation = errors.New("the cluster version rose beside a running spare of the previous build")
+	}
+	knownbug.ExpectFailure(t, "silent-spare-ends-rollback", "the cluster version rose", violation)
 }
 
 func TestCutKeysLeaveTheHistoryAfterItsRetention(t *testing.T) {
