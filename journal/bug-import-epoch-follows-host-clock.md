@@ -5,5 +5,5 @@
 - **Cause.** The epoch was the host's wall time.
 - **Fix.** It is the cluster time, which ignores the jumps of every wall clock.
 - **Rejected on paper.** Asking the groups for the epoch to exceed. If all puts of the earlier run are delayed, no group knows it.
-- **Test.** `TestImportFencesEarlierRunsAfterTheClusterTimeStepsBack` has replaced one that compared the epoch with the cluster time.
+- **Test.** `TestImportEpochIgnoresTheHostClock`. For a while `TestImportFencesEarlierRunsAfterTheClusterTimeStepsBack` replaced it, but that one also passes with the host's time as the epoch.
 - **Cost.** One request to the catalog for each run. The cluster time could still step back, so the epoch [no longer follows it](bug-import-epoch-follows-cluster-time.md).

@@ -3,8 +3,10 @@ package backup
 import (
 	"context"
 	"encoding/json"
+	"net"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -16,12 +18,50 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/client"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/clusterclock"
+	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
 	"github.com/hollowbrook/hollowbrook/internal/process/identity"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
 )
+
+// The catalog's epochs are below and above the host's time in every unit. No run has a progress file.
+func TestImportEpochIgnoresTheHostClock(t *testing.T) {
+	executor := platform.New().NewExecutor("catalog")
+	t.Cleanup(executor.Close)
+	network := transport.NewTCP(transport.RoleNode, nil)
+	for _, issuedEpoch := range []uint64{7, 1<<63 + 1} {
+		mux := &transport.Mux{}
+		rpc.Handle(rpc.NewServer(mux), api.IssueImportEpoch, executor,
+			func(_ *pb.AdminQuery, reply func(*pb.AdminDocument, error)) {
+				reply(&pb.AdminDocument{Json: strconv.AppendUint(nil, issuedEpoch, 10)}, nil)
+			})
+		listener, err := network.Listen("127.0.0.1:0", mux)
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, listener.Close()) })
+		address := listener.(interface{ Addr() net.Addr }).Addr().String()
+		cluster := &Cluster{Admin: admin.New(admin.Config{Endpoints: []string{address}, Network: network})}
+		t.Cleanup(cluster.Admin.Close)
+
+		run := importer{cluster: cluster, options: ImportOptions{ProgressFile: filepath.Join(t.TempDir(), "progress")}}
+		unlock, err := lockProgress(run.options.ProgressFile)
+		require.NoError(t, err)
+		t.Cleanup(unlock)
+		run.lockInfo, err = os.Stat(run.options.ProgressFile + lockSuffix)
+		require.NoError(t, err)
+		require.NoError(t, run.loadProgress(t.Context(), documents.Status{ClusterSettings: documents.ClusterSettings{
+			ClusterVersion: version.Cluster3,
+		}}, ""))
+		require.Equal(t, issuedEpoch, run.writer.token.Epoch)
+	}
+}
 
 // restartWithClockStep restarts every process of local, with clock anchors that are step ahead of the wall clock.
 func restartWithClockStep(t *testing.T, local *localcluster.Cluster, step time.Duration) {
