@@ -155,7 +155,8 @@ func (l *leader) listAllRoutes(id keyspace.GroupID) *pb.AllRoutes {
 		return nil
 	}
 	all := &pb.AllRoutes{Version: l.view.Version()}
-	if l.view.Settings().GetMayHaveReissuedVersions() {
+	// The first version after the upgrade ends the earlier history, whose moves may share generations with lost ones.
+	if l.view.Settings().GetMayHaveReissuedVersions() && !l.view.MayLackVersions() {
 		all.Moves = l.view.ListRecentMoves(id)
 	}
 	for route := range l.view.GroupRoutes(id) {

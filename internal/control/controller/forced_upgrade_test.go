@@ -90,3 +90,14 @@ func TestForcedGroupFollowsAMoveOfACatalogThatWasForcedBeforeTheUpgrade(t *testi
 		require.Equal(t, ownership.Owned, c.getPhase("n2c", "m"))
 	}
 }
+
+// The source reports the second move as finished, because it has the generation of the lost one.
+func TestMoveWithAReissuedVersionProvesNoArrival(t *testing.T) {
+	c := newClusterBelowVersion3(t, 3)
+	c.loseGroupEntries("n3", func() {})
+	c.loseGroupEntries("catalog-", func() { c.moveRange(2, "m") })
+	c.moveRange(3, "m")
+	c.upgradeToVersion3()
+	require.Equal(t, ownership.Owned, c.getPhase("n2c", "m"))
+	require.Equal(t, ownership.Absent, c.getPhase("n3c", "m"))
+}

@@ -33,6 +33,10 @@ func (m *model) newDirective(group keyspace.GroupID) *pb.GroupDirective {
 	directive := &pb.GroupDirective{
 		RouteVersion: uint64(m.version), Routes: &pb.RouteSet{}, Handoffs: &pb.RouteSet{}, AllRoutes: all,
 	}
+	if m.mayHaveReissuedVersions {
+		directive.Settings = &pb.ClusterSettings{MayHaveReissuedVersions: true}
+		all.Moves = m.moves
+	}
 	for index, route := range slices.AppendSeq(slices.Clone(m.superseded), m.routes.All()) {
 		isCurrent := index >= len(m.superseded)
 		if route.Group != group && route.SourceGroup != group {
@@ -174,6 +178,12 @@ func (m *model) listSurvivingValues(forced keyspace.GroupID) map[byte]byte {
 // After one group has returned to an earlier state, every handoff ends, each key has one owner, and its value is no
 // older than the other groups had. Meanwhile it serves no key that another group has acquired.
 func TestForcedRecoveryLosesNothingThatAnotherGroupStores(t *testing.T) {
+	checkForcedRecoveries(t, false)
+}
+
+func TestHistoryProvesEveryMoveThatAForcedGroupHasLost(t *testing.T) { checkForcedRecoveries(t, true) }
+
+func checkForcedRecoveries(t *testing.T, mayHaveReissuedVersions bool) {
 	if seed := flag.Lookup("rapid.seed").Value; seed.String() == "0" { // -rapid.seed selects other histories.
 		require.NoError(t, seed.Set("1"))
 		t.Cleanup(func() { require.NoError(t, seed.Set("0")) })
@@ -183,6 +193,7 @@ func TestForcedRecoveryLosesNothingThatAnotherGroupStores(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		m := newModel(t)
 		m.maxStepBytes = math.MaxInt
+		m.mayHaveReissuedVersions = mayHaveReissuedVersions
 		m.runRandomChanges()
 		forced := m.drawGroup()
 		state := m.states[forced]

@@ -41,6 +41,9 @@ type model struct {
 	forced         keyspace.GroupID
 	// releaseRequests holds every handoff whose target has requested its Release.
 	releaseRequests []keyspace.Route
+	// moves is the catalog's history of handoffs. Directives have it if mayHaveReissuedVersions.
+	moves                   []*pb.Route
+	mayHaveReissuedVersions bool
 }
 
 func newModel(t *rapid.T) *model {
@@ -58,6 +61,9 @@ func (m *model) commitRoutes(routes ...keyspace.Route) {
 	for index := range routes {
 		routes[index].Generation = m.version
 		routes[index].ID = keyspace.RouteID(int(m.version)*10 + index)
+		if routes[index].IsMoving() {
+			m.moves = append(m.moves, pb.NewRoute(routes[index]))
+		}
 	}
 	m.routes = m.routes.Replace(routes...)
 }

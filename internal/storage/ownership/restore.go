@@ -56,7 +56,8 @@ func (s *State) planLostRoutes(
 	}
 	for _, spanState := range s.spanStates {
 		isOrigin := func(handoff keyspace.Route) bool { return isSameHandoff(handoff, spanState.Origin) }
-		if spanState.HasOrigin() && spanState.Origin.Generation <= version && !slices.ContainsFunc(handoffs, isOrigin) {
+		if spanState.HasOrigin() && spanState.Origin.Generation <= version && !slices.ContainsFunc(handoffs, isOrigin) &&
+			isKnownToCatalog(directive, spanState.Origin) {
 			command := s.newRestore(spanState.Route)
 			command.GetRestore().EndsImport = true
 			commands = append(commands, command)
@@ -72,20 +73,32 @@ func (s *State) planLostRoutes(
 	return commands
 }
 
-// isArrivalProven reports whether the group may take route. It may not if the catalog can have lost the move by which
-// some of those keys have left the group.
-func (s *State) isArrivalProven(directive *pb.GroupDirective, route keyspace.Route) bool {
-	mayHaveLeft := func(spanState *SpanState) bool {
-		isReturn := func(encoded *pb.Route) bool {
-			move := encoded.Decode()
-			return move.Group == s.group && move.Generation >= spanState.Generation &&
-				move.Overlaps(spanState.Intersect(route.Span))
-		}
-		hasLeft := spanState.Phase == Released || spanState.Phase == Absent && spanState.Generation != 0
-		return hasLeft && !slices.ContainsFunc(directive.GetAllRoutes().GetMoves(), isReturn)
+// isKnownToCatalog reports whether the catalog cannot have lost handoff. It has then ended it, unless it lists it.
+func isKnownToCatalog(directive *pb.GroupDirective, handoff keyspace.Route) bool {
+	isSame := func(encoded *pb.Route) bool {
+		move := encoded.Decode()
+		return move.Generation == handoff.Generation && move.Group == handoff.Group && move.Equal(handoff.Span)
 	}
 	return !directive.GetSettings().GetMayHaveReissuedVersions() ||
-		!slices.ContainsFunc(s.FindOverlapping(route.Span), mayHaveLeft)
+		slices.ContainsFunc(directive.GetAllRoutes().GetMoves(), isSame)
+}
+
+// isArrivalProven reports whether the group may take route. If the catalog can have lost a move, another group may have
+// the keys that this one does not own, so each needs a move to this one.
+func (s *State) isArrivalProven(directive *pb.GroupDirective, route keyspace.Route) bool {
+	lacksProof := func(spanState *SpanState) bool {
+		isArrival := func(encoded *pb.Route) bool {
+			move := encoded.Decode()
+			isImported := spanState.Phase == Importing && move.Generation == spanState.Origin.Generation
+			return move.Group == s.group && (move.Generation >= spanState.Generation || isImported) &&
+				move.Overlaps(spanState.Intersect(route.Span))
+		}
+		mayBeFirstRoute := spanState.Generation == 0 && !s.hasForgotten(spanState, route)
+		return spanState.Phase != Owned && !mayBeFirstRoute &&
+			!slices.ContainsFunc(directive.GetAllRoutes().GetMoves(), isArrival)
+	}
+	return !directive.GetSettings().GetMayHaveReissuedVersions() ||
+		!slices.ContainsFunc(s.FindOverlapping(route.Span), lacksProof)
 }
 
 // listProvenDepartures returns the parts of gap that the group may delete. It stores gap at generation, and the
@@ -104,11 +117,12 @@ func (s *State) listProvenDepartures(
 	return departed
 }
 
-// canDeleteCopy reports whether every key of span that the group owns is proven to have left it.
+// canDeleteCopy reports whether every key of span that the group stores is proven to have left it.
 func (s *State) canDeleteCopy(directive *pb.GroupDirective, span keyspace.Span) bool {
 	return !slices.ContainsFunc(s.FindOverlapping(span), func(spanState *SpanState) bool {
 		part := spanState.Intersect(span)
-		return spanState.IsAcquired() && len(s.listProvenDepartures(directive, part, spanState.Generation).FindGaps(part)) > 0
+		isStored := spanState.IsAcquired() || spanState.Phase == Released
+		return isStored && len(s.listProvenDepartures(directive, part, spanState.Generation).FindGaps(part)) > 0
 	})
 }
 
@@ -134,8 +148,11 @@ func (s *State) PlanLostHandoffs(directive *pb.GroupDirective) (commands []*pb.O
 		isSame := func(route keyspace.Route) bool { return isSameHandoff(route, handoff) }
 		if handoff.Generation > s.routeVersion && s.lacksRoute(handoff) &&
 			(!s.isImporting(handoff.Span) || !slices.ContainsFunc(routes, isSame)) { // Else the update has all pieces.
-			commands = append(commands, s.newRestore(handoff))
-			mustWait = true
+			isProven := s.isArrivalProven(directive, handoff)
+			if isProven {
+				commands = append(commands, s.newRestore(handoff))
+			}
+			mustWait = mustWait || isProven || directive.GetAllRoutes() == nil // The reply to a report may have the proof.
 		}
 		isLost := s.lacksPrepare(handoff)
 		if !isLost && s.findActive(handoff, Prepared) == nil {
