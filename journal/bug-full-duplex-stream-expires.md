@@ -9,5 +9,6 @@
   and the second needs them refused, or it applies twice. A refusal is safe for both.
 - **Not tried.** Reading the whole backlog into memory would show the true arrival times on a fast link, but not on a slow one.
 - **Exposure.** Since the fix for [full receive buffers](bug-backlog-restarts-within-pipeline.md), a stream of bursts needs a gap to restart its limit. One run of 11 s each had no error
-  with 200 to 20,000 callers, with 100,000 small commands a second, and with 1,500 of 40 KB.
+  with 200 to 20,000 callers, with 100,000 small commands a second, and with 1,500 of 40 KB. But after the gateway has paused for 4 s, a stream
+  of 20 KB values now stays expired too, as one of 40 KB did before: for 4 s with a `FullDuplexMaxHold` of a minute.
 - **Open.** `TestSaturatedFullDuplexStreamDoesNotExpire` is expected to fail.
