@@ -216,7 +216,7 @@ func (p *peer) HandleFrame(_ transport.Conn, _ transport.Kind, payload []byte) e
 	code := Code(reader.Byte())
 	var failure error
 	if code != 0 {
-		failure = &Error{Code: code, Message: string(reader.Bytes()), Leader: string(reader.Bytes())}
+		failure = &Error{Code: code, Message: string(reader.Bytes()), Leader: string(reader.Bytes()), isReply: true}
 	}
 	if err := reader.Err(); err != nil {
 		return err

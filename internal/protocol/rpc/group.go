@@ -129,7 +129,9 @@ type groupCall struct {
 	complete     completion
 	attemptCount int
 	// lastError is the error of the latest attempt that the call's deadline did not cut short.
-	lastError error
+	lastError *Error
+	// lastExplanation is the latest reply in which a replica said why it is unavailable.
+	lastExplanation *Error
 	// rejectedAddresses have rejected a handshake, the last one with lastRejection.
 	rejectedAddresses []string
 	lastRejection     error
@@ -170,6 +172,9 @@ func (c *groupCall) handleFailure(address string, failure *Error, isCutShort boo
 	if !failure.isRejection && (c.lastError == nil || !isCutShort) {
 		c.lastError = failure
 	}
+	if failure.isReply && failure.Code == CodeUnavailable {
+		c.lastExplanation = failure
+	}
 	delay := c.prepareRetry(address, failure.Leader)
 	switch {
 	case client.platform.Monotonic()+delay < c.deadline:
@@ -178,6 +183,8 @@ func (c *groupCall) handleFailure(address string, failure *Error, isCutShort boo
 		c.complete(nil, Errorf(CodeUnavailable, "%v", failure))
 	case c.lastRejection != nil:
 		c.complete(nil, fmt.Errorf("%w; %s", c.lastError, c.lastRejection.Error()))
+	case c.lastExplanation != nil && c.lastExplanation != c.lastError:
+		c.complete(nil, fmt.Errorf("%w; %s", c.lastError, c.lastExplanation.Message))
 	default:
 		c.complete(nil, c.lastError)
 	}

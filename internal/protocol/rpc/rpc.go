@@ -54,6 +54,8 @@ type Error struct {
 	Message string
 	// Leader is the leader's address, if Code is CodeNotLeader and it is known.
 	Leader string
+	// isReply is set if the peer has sent this error.
+	isReply bool
 	// isRejection is set if the handshake failed, which may be the fault of either side.
 	isRejection bool
 	// isOtherCluster is set if the cause of that rejection is the peer's cluster ID.

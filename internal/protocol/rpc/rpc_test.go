@@ -64,6 +64,23 @@ func TestGroupCallEndsAtItsTimeout(t *testing.T) {
 	require.ErrorContains(t, err, "connection refused")
 }
 
+func TestGroupCallReportsWhyARunningReplicaIsUnavailable(t *testing.T) {
+	for seed := range uint64(20) {
+		world := simworld.NewWorld(seed)
+		process := world.NewProcess("recovering", transport.RoleNode)
+		mux := &transport.Mux{}
+		Handle(NewServer(mux), getName, process.NewExecutor("main"), func(_ text, reply func(text, error)) {
+			reply(nil, Errorf(CodeUnavailable, "waiting for a declaration"))
+		})
+		_, err := process.Listen("recovering", mux)
+		require.NoError(t, err)
+		startServer(t, world, "paused", "paused").Pause()
+		startServer(t, world, "follower", "")
+		_, err = callGroup(t, world, transport.RoleAdmin, "recovering", "follower", "crashed", "paused")
+		require.ErrorContains(t, err, "waiting for a declaration", "seed %d", seed)
+	}
+}
+
 func TestOnlyARejectionByEveryReplicaIsFinal(t *testing.T) {
 	for _, test := range []struct {
 		addresses    []string
