@@ -54,6 +54,11 @@ func (v *View) IsReplicaRetired(replicaID uint64) bool {
 	return replicaID != 0 && replicaID <= v.lastReplicaID && !v.IsReplicaSkipped(replicaID)
 }
 
+// PrecedesSkippedIDs reports whether replicaID is set, and below every ID that a forced recovery has skipped.
+func (v *View) PrecedesSkippedIDs(replicaID uint64) bool {
+	return replicaID != 0 && (len(v.skippedReplicaIDs) == 0 || replicaID < v.skippedReplicaIDs[0].First)
+}
+
 func findMember(members []*pb.Member, name string) int {
 	return slices.IndexFunc(members, func(member *pb.Member) bool { return member.Name == name })
 }

@@ -51,10 +51,41 @@ func (l *leader) adoptVoters(record *pb.GroupRecord, report *pb.GroupReport) {
 	}
 }
 
-// isReplicaRetired reports whether the catalog or the replica's group has removed replicaID.
-func (l *leader) isReplicaRetired(replicaID uint64) bool {
+// mayBeReissued reports whether two replicas can have replicaID, because a forced recovery below cluster version 3 has
+// skipped no ID.
+func (l *leader) mayBeReissued(replicaID uint64) bool {
+	settings := l.view.Settings()
+	isUnrecorded := settings.GetClusterVersion() < version.Cluster3 && l.term >= statemachine.ForcedTermGap
+	return (isUnrecorded || settings.GetMayHaveReissuedVersions()) && l.view.PrecedesSkippedIDs(replicaID)
+}
+
+// hasLeftGroup reports whether the storage group of the replica of request has reported without it, or this leader has
+// removed that group. A node of release 0.1.0 names no group, so every listed group must have reported without it.
+func (l *leader) hasLeftGroup(request *pb.RegisterNodeRequest) bool {
+	isSame := func(replica *pb.ReplicaReport) bool {
+		return replica.ReplicaId == request.ReplicaId && (replica.Name == "" || replica.Name == request.Node.Name)
+	}
+	mayListReplica := func(record *pb.GroupRecord) bool {
+		report := l.getGroup(keyspace.GroupID(record.Id)).report
+		return report == nil || slices.ContainsFunc(report.Replicas, isSame)
+	}
+	if request.Group == 0 {
+		return !slices.ContainsFunc(l.view.ListGroups(), mayListReplica)
+	}
+	id := keyspace.GroupID(request.Group)
+	if record := l.view.GetGroup(id); record != nil {
+		return !mayListReplica(record)
+	}
+	removed := l.groups[id] // The reports of a group that the catalog has lost are not stored.
+	return removed != nil && slices.ContainsFunc(removed.report.GetReplicas(), isSame)
+}
+
+// isReplicaRetired reports whether the catalog or its group has removed the replica of request.
+func (l *leader) isReplicaRetired(request *pb.RegisterNodeRequest) bool {
+	replicaID := request.ReplicaId
 	if !l.view.IsReplicaSkipped(replicaID) {
-		return l.view.IsReplicaRetired(replicaID)
+		isAmbiguous := !request.Node.Catalog && l.mayBeReissued(replicaID)
+		return l.view.IsReplicaRetired(replicaID) && (!isAmbiguous || l.hasLeftGroup(request))
 	}
 	for _, group := range l.groups {
 		if slices.Contains(group.report.GetRemovedReplicaIds(), replicaID) {
@@ -77,9 +108,10 @@ func (l *leader) isReplicaAbandoned(request *pb.RegisterNodeRequest) bool {
 		!slices.ContainsFunc(l.view.ListGroups(), mayListReplica)
 }
 
-// hasUnlistedReplica reports whether a node runs a replica whose record a forced recovery has lost.
+// hasUnlistedReplica reports whether a node of no group runs a replica whose record a forced recovery may have lost.
 func (l *leader) hasUnlistedReplica(name string) bool {
-	return l.view.IsReplicaSkipped(l.nodes[name].heartbeat.GetReplicaId())
+	replicaID := l.nodes[name].heartbeat.GetReplicaId()
+	return l.view.IsReplicaSkipped(replicaID) || l.mayBeReissued(replicaID)
 }
 
 // getUnlistedGroup returns [pb.NodeRecord.UnlistedGroup]. It is 0 below cluster version 3, which skips no replica ID.

@@ -121,7 +121,7 @@ func (l *leader) checkRegistration(request *pb.RegisterNodeRequest) error {
 	isAdmitted := hasReplica && request.Recovered && !l.nodes[name].heartbeat.GetRecovered()
 	if known := l.view.GetNode(name); known != nil && known.Address != request.Node.Address &&
 		!l.isNodeUnresponsive(name) && !isAdmitted {
-		if member == nil && request.ReplicaId != 0 && l.isReplicaRetired(request.ReplicaId) {
+		if member == nil && request.ReplicaId != 0 && l.isReplicaRetired(request) {
 			return errRetiredCopy
 		}
 		if hasReplica {
@@ -134,7 +134,7 @@ func (l *leader) checkRegistration(request *pb.RegisterNodeRequest) error {
 		return rpc.Errorf(rpc.CodeConflict, "node %q runs with its data at another address; stop this process", name)
 	}
 	// A timeout does not prove that the member has stopped. A retired replica shows that the node has moved.
-	if member != nil && member.Address != request.Node.Address && !hasReplica && !l.isReplicaRetired(request.ReplicaId) {
+	if member != nil && member.Address != request.Node.Address && !hasReplica && !l.isReplicaRetired(request) {
 		return rpc.Errorf(rpc.CodeConflict,
 			"%q is a member of %s at %s, and this node lacks its data; give this node another --name, then run "+
 				"\"hollowbrook node replace\"",
@@ -156,7 +156,7 @@ func (l *leader) newAssignment(request *pb.RegisterNodeRequest) (*pb.NodeAssignm
 	member, record := l.view.FindReplica(request.Node.Name)
 	switch {
 	case request.ReplicaId != 0 && request.ReplicaId != member.GetReplicaId():
-		if !l.isReplicaRetired(request.ReplicaId) && !l.isReplicaAbandoned(request) {
+		if !l.isReplicaRetired(request) && !l.isReplicaAbandoned(request) {
 			return nil, rpc.Errorf(rpc.CodeConflict, "the catalog does not list replica %d on node %q", request.ReplicaId,
 				request.Node.Name)
 		}
