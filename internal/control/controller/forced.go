@@ -139,6 +139,9 @@ func (l *leader) checkRoutesAreCurrent(command *pb.CatalogCommand) error {
 	state := command.GetSetGroupState().GetState()
 	dependsOnRoutes := len(command.GetChangeRoutes().GetChanges()) > 0 || command.GetUpdateHandoffs() != nil ||
 		state == pb.GroupRecord_DRAINING || state == pb.GroupRecord_REMOVED
+	if err := l.checkDrainedGroup(command.GetSetGroupState()); err != nil {
+		return err
+	}
 	if !dependsOnRoutes || !l.view.MayLackVersions() {
 		return nil
 	}
@@ -161,6 +164,29 @@ func (l *leader) mayPrecedeSourceRecovery(route keyspace.Route) bool {
 	source := l.getGroup(route.SourceGroup)
 	return source.report.GetGroupTerm() >= statemachine.ForcedTermGap &&
 		uint64(route.Generation) <= source.lastEarlierVersion
+}
+
+// checkDrainedGroup refuses to drain or remove a group without routes until it reports that it stores no span. A
+// catalog that has issued lost versions again cannot tell from the group's route version that it has lost a move.
+func (l *leader) checkDrainedGroup(command *pb.SetGroupState) error {
+	id := keyspace.GroupID(command.GetGroup())
+	isLeaving := command.GetState() == pb.GroupRecord_DRAINING || command.GetState() == pb.GroupRecord_REMOVED
+	record := l.view.GetGroup(id)
+	if !isLeaving || !l.view.Settings().GetMayHaveReissuedVersions() || record == nil ||
+		record.State == pb.GroupRecord_CREATING || l.view.CountGroupHandoffs(id) > 0 {
+		return nil
+	}
+	for range l.view.GroupRoutes(id) {
+		return nil
+	}
+	switch report := l.getGroup(id).report; {
+	case report == nil:
+		return rpc.Errorf(rpc.CodeUnavailable, "group %d has not reported whether it stores a range", id)
+	case report.StoresSpans && report.RouteVersion <= l.view.Version(): // The caller refuses a later version.
+		return catalog.Errorf(catalog.ErrConflict, "group %d stores a range whose move a forced recovery of the catalog "+
+			"may have lost; back up, and restore into a new cluster", id)
+	}
+	return nil
 }
 
 // mayHaveLostRelease reports whether a forced recovery of the source of route may have lost a Release on which the

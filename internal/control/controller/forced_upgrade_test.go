@@ -101,3 +101,27 @@ func TestMoveWithAReissuedVersionProvesNoArrival(t *testing.T) {
 	require.Equal(t, ownership.Owned, c.getPhase("n2c", "m"))
 	require.Equal(t, ownership.Absent, c.getPhase("n3c", "m"))
 }
+
+// The cuts issue the lost version again, so group 2 is not ahead of the catalog, which knows none of its routes.
+func TestDrainErasesNoRangeWhoseVersionWasIssuedAgain(t *testing.T) {
+	c := newClusterBelowVersion3(t, 3)
+	c.moveRange(3, "x")
+	c.loseGroupEntries("catalog-", func() { c.moveRange(2, "m") })
+	for _, key := range []string{"y", "z", "b"} {
+		c.split(0, key)
+	}
+	c.upgradeToVersion3()
+	_, err := callGroup(c, c.catalog, api.DrainGroup, &pb.DrainGroupRequest{Group: 2})
+	require.ErrorContains(t, err, "stores a range")
+
+	// With a known route the drain starts, but does not end. That of a group without a lost range does.
+	c.moveRange(2, "zz")
+	mustCall(c, api.DrainGroup, &pb.DrainGroupRequest{Group: 2})
+	mustCall(c, api.DrainGroup, &pb.DrainGroupRequest{Group: 3})
+	c.RunFor(time.Minute)
+	_, isListed := c.getStatus().FindGroup(2)
+	require.True(t, isListed)
+	require.Equal(t, ownership.Owned, c.getPhase("n2c", "m"))
+	_, isListed = c.getStatus().FindGroup(3)
+	require.False(t, isListed)
+}

@@ -66,6 +66,9 @@ func (s *Service) FillReport(report *pb.GroupReport) {
 	defer s.mutex.Unlock()
 	state := s.config.Replica.Ownership()
 	report.RouteVersion = uint64(state.RouteVersion())
+	report.StoresSpans = slices.ContainsFunc(state.SpanStates(), func(spanState *ownership.SpanState) bool {
+		return spanState.IsAcquired() || spanState.Phase == ownership.Released
+	})
 	report.Handoffs = nil
 	directive := s.directive.Load()
 	needsConfirmation := state.NeedsConfirmation(report.GetGroupTerm()) &&

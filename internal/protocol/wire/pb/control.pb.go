@@ -587,8 +587,10 @@ type GroupReport struct {
 	NeedsFormerMembers bool `protobuf:"varint,41,opt,name=needs_former_members,json=needsFormerMembers,proto3" json:"needs_former_members,omitempty"`
 	// The group's log may have lost steps of handoffs, so the reply should have all_routes.
 	RequestsAllRoutes bool `protobuf:"varint,42,opt,name=requests_all_routes,json=requestsAllRoutes,proto3" json:"requests_all_routes,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The group owns a span, or keeps the copy of one that it has released. Release 0.1.0 omits it.
+	StoresSpans   bool `protobuf:"varint,43,opt,name=stores_spans,json=storesSpans,proto3" json:"stores_spans,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupReport) Reset() {
@@ -708,6 +710,13 @@ func (x *GroupReport) GetNeedsFormerMembers() bool {
 func (x *GroupReport) GetRequestsAllRoutes() bool {
 	if x != nil {
 		return x.RequestsAllRoutes
+	}
+	return false
+}
+
+func (x *GroupReport) GetStoresSpans() bool {
+	if x != nil {
+		return x.StoresSpans
 	}
 	return false
 }
@@ -1691,7 +1700,7 @@ const file_control_proto_rawDesc = "" +
 	"\fmember_hosts\x18( \x03(\v2,.hollowbrook.NodeAssignment.MemberHostsEntryR\vmemberHosts\x1a>\n" +
 	"\x10MemberHostsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb9\x04\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xdc\x04\n" +
 	"\vGroupReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
@@ -1706,7 +1715,8 @@ const file_control_proto_rawDesc = "" +
 	"\x11settings_revision\x18= \x01(\x04R\x10settingsRevision\x12\x16\n" +
 	"\x06forced\x18( \x01(\bR\x06forced\x120\n" +
 	"\x14needs_former_members\x18) \x01(\bR\x12needsFormerMembers\x12.\n" +
-	"\x13requests_all_routes\x18* \x01(\bR\x11requestsAllRoutes\"\xc8\x02\n" +
+	"\x13requests_all_routes\x18* \x01(\bR\x11requestsAllRoutes\x12!\n" +
+	"\fstores_spans\x18+ \x01(\bR\vstoresSpans\"\xc8\x02\n" +
 	"\rHandoffReport\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
