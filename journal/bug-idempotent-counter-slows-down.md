@@ -26,7 +26,8 @@
 - **Cause.** A new idempotency key is looked up in each live bucket of its key, and a bucket is added every 63 s until the first of eleven expires. Each costs
   a probe of a filter that misses the CPU's cache, and sometimes a block. That search took 44% of the leader's time just before the first expiry, after
   which the reclaimer rose from 10 to 16%. So the cost of a write peaks when the first records expire, and a rate that fits at first need not fit then.
-- **Status.** Open. The refusals are a true overload of one key, which no split relieves. Fewer buckets, or one filter for several, would lower the
-  cost; neither was tried.
+- **Status.** Open. The refusals are a true overload of one key, which no split relieves. One filter for several buckets would lower the cost, and was not tried.
+- **Tried, not kept.** With 3 buckets for each retention instead of 10, the test's last 4,000 writes searched 63 blocks instead of 189, so the cost still grew from 19.
+  Records also lived longer, and a reused idempotency key got the old result in `TestRecordKeepsTheRetentionOfItsWrite`.
 - **Test.** `TestCostOfAnIdempotentWriteGrowsDuringTheFirstRetention`, marked as expected to fail. It shows the growing search, not the refusals,
   which depend on the machine's speed.

@@ -11,8 +11,7 @@
 
 - **Cause.** Each intent holds the anchor, and all must fit in 20 MiB. So the shortest key is the anchor, and its group has the result. The record under the first key is
   a separate write, which also causes [refused-large-del-keeps-its-record](bug-refused-large-del-keeps-its-record.md).
-- **Read, not run.** That record counts from the first call that has reached its commit, even a refused one. If a later call applies, the record can expire before the result.
-  An outage of the first key's group then extends nothing, and a repeat after the result's own retention is a new command.
+- **Related.** That record counts from the first call that has reached its commit, even a refused one. So a repeat [could apply again](bug-large-del-record-expires-first.md), which is fixed.
 - **Attempt, not kept.** The first key was always the anchor, with room for that. 6,000 keys took 0.66 s instead of 0.09 s. 60,000 keys failed after 6.7 s instead of succeeding
   in 0.8 s, and a node's peak memory was 557 MiB instead of 85 MiB. Those are single runs on four busy cores.
 - **Rejected on paper.** Refusing the command breaks programs that release 0.1.0 served. A short prefix of the first key as the anchor fails at a split between the two.

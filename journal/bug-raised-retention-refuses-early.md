@@ -5,6 +5,8 @@
 - **Cause.** Records from before the change kept the short retention. An age omits up to 30 s, so an attempt from the 30 s after the change could be one of theirs.
 - **Tried, and undone.** The change extended the live records to the new retention, which ended the refusals. But an idempotency key that was
   reused after the retention of its write then got the old result, where release 0.1.0 applies the new write. That is worse than a refusal.
+- **Tried, not kept.** Without the margin of 30 s in `isComplete`, the first attempts of this bug's test and of the restore's were accepted. But a repeat then applied twice
+  in `TestRaisedRetentionDoesNotCoverEarlierWrites` and `TestLongerRetentionOfATargetDoesNotCoverMovedWrites`. The [refusal after an outage](bug-outage-refuses-within-retention.md) remained.
 - **Open.** Three more fixes were considered, and none was written. The last two would also apply [after a restore](bug-restore-refuses-early-first-attempts.md).
 
   | Fix | Why not |

@@ -12,7 +12,7 @@
   into a duplicate, so neither was written.
 - **Why no narrower margin is safe.** In one history an attempt applies in the old cluster 5 s before the restore starts, and its repeat waits 20 s in a
   socket. In another it is lost 15 s after the start, and its repeat does not wait. Once the record has expired, the group has the same state
-  and receives the same age in both. The first must be refused.
+  and receives the same age in both. The first must be refused. A [trial without the margin](bug-raised-retention-refuses-early.md) ended the refusal, and applied repeats twice in two other tests.
 - **What would fix it.** The new cluster would keep every record of the backup for its own retention, as a
   [raised retention](bug-raised-retention-refuses-early.md) does. It cannot select the live ones, because that compares the clocks of two clusters.
   But an expired record of an old backup would then answer a new write that reuses its key. That needs a second kind of record, which

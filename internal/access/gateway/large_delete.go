@@ -29,6 +29,9 @@ const (
 	keysPerTimeout, maxTimeoutCount = 512, 20
 	// maxDeleteCount is the number of attempts that a gateway runs at a time.
 	maxDeleteCount = 16
+	// maxRecordAge is the highest age of the record under firstKey at which a commit at another anchor may apply. That
+	// record must last for the commit's retention, and outlives its own by 30 s, of which the rest is for the commit.
+	maxRecordAge = 20 * time.Second
 )
 
 var (
@@ -310,7 +313,11 @@ func (d *largeDelete) prepareCommit(attempt *bulkAttempt) (commit wire.Operation
 	commit.IdempotencyKey = d.getCommitIdempotencyKey()
 	// An outage may have prolonged only the record under firstKey.
 	if d.firstCallTime != 0 {
-		commit.SetAttemptAge(time.Duration(d.engine.GetClusterTime()-d.firstCallTime) * time.Millisecond)
+		age := time.Duration(d.engine.GetClusterTime()-d.firstCallTime) * time.Millisecond
+		if age > maxRecordAge {
+			age = wire.MaxAttemptAge // The anchor returns a recorded result, or refuses the commit.
+		}
+		commit.SetAttemptAge(age)
 	}
 	commit.MarkBulk()
 	return commit, nil

@@ -93,6 +93,7 @@ func TestLargeDelete(t *testing.T) {
 		"lost-record": testRepeatedDeleteStatesItsAgeToAnotherAnchor, "refused": testRefusedDeleteStoresNoRecord,
 		"long-refused": testRefusedDeleteWithAnotherAnchorStoresNoRecord,
 		"long-repeat":  testRepeatedDeleteNeedsOnlyItsLongFirstKey,
+		"old-record":   testDeleteAppliesOnlyWithARecentRecord,
 	} {
 		t.Run(name, func(t *testing.T) {
 			keys := slices.Concat(listKeys(name, windowLength), listKeys("z"+name, 10))
@@ -212,6 +213,37 @@ func testRefusedDeleteWithAnotherAnchorStoresNoRecord(t *testing.T, f deleteFixt
 	f.keys = f.keys[:wire.MaxTransactionKeyCount+1]
 	_, err = f.newDelete([]byte("id"), func(*wire.Operation) bool { return true }).deleteKeys()
 	knownbug.ExpectFailure(t, "refused-large-del-keeps-its-record", "used with other arguments", err)
+}
+
+// The first key is too long for an anchor, and a refused call has stored its record. If a much later call applied, that
+// record would expire within the later call's retention, and an outage of the first key's group would extend nothing.
+func testDeleteAppliesOnlyWithARecentRecord(t *testing.T, f deleteFixture) {
+	f.keys = slices.Concat([]string{strings.Repeat("z", wire.MaxKeySize-2)}, f.keys, listKeys("old-record/", 4096))
+	newDeleteWithOldRecord := func() *largeDelete {
+		d := f.newDelete([]byte("id"), func(*wire.Operation) bool { return true })
+		sender := d.sender
+		d.sender = senderFunc(func(o *wire.Operation, deadline time.Duration, done dispatch.Callback, token uint64) error {
+			isRecord := o.Opcode == wire.OpCommit && string(o.Key) == f.keys[0]
+			return sender.Submit(o, deadline, func(token uint64, result *wire.Result, err error) {
+				var header wire.TransactionResult
+				if isRecord && err == nil && result.Status == wire.StatusOK && header.Decode(result.Value) == nil {
+					header.Time -= (30 * time.Second).Milliseconds()
+					result = &wire.Result{Status: result.Status, Value: header.Append(nil)}
+				}
+				done(token, result, err)
+			}, token)
+		})
+		return d
+	}
+	_, err := f.newDelete([]byte("id"), func(o *wire.Operation) bool { return !o.IsBulkCommit() }).deleteKeys()
+	require.ErrorIs(t, err, dispatch.ErrNotApplied)
+	_, err = newDeleteWithOldRecord().deleteKeys()
+	require.ErrorIs(t, err, errDeleteTooOld)
+
+	f.requireDeleted(3, f.newDelete([]byte("id"), func(*wire.Operation) bool { return true }))
+	f.requireReplies("SET "+f.keys[1]+" 1", ok)
+	f.requireDeleted(3, newDeleteWithOldRecord())
+	f.requireReplies("EXISTS "+f.keys[1], ":1")
 }
 
 // The repeat reaches only the group of the first key.
