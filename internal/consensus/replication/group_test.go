@@ -53,6 +53,7 @@ type testNode struct {
 	readCount       int // Of the log files.
 	isDiskImpaired  bool
 	isDiskExhausted bool
+	delaysDeletes   bool
 	clockOffset     time.Duration
 	// The values that the replica measures. The default of freeBytes is unlimited.
 	stateBytes    int64
@@ -162,6 +163,7 @@ func (n *testNode) newConfig() Config {
 		Source: n.source, Limits: n.group.limits, Logger: n.group.newLogger(),
 		GetStateSize: func() int64 { return n.stateBytes }, IsDiskImpaired: func() bool { return n.isDiskImpaired },
 		GetMaxStateSize: func() int64 { return n.maxStateBytes }, IsDiskExhausted: func() bool { return n.isDiskExhausted },
+		DelaysDeletes: func() bool { return n.delaysDeletes },
 	}
 }
 

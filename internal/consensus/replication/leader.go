@@ -108,7 +108,7 @@ func (l *leader) tick() {
 	l.measureFollowers()
 	isSlow := l.hasApplyBacklog() || l.slowDiskTickCount == slowDiskTicks || l.moderateDiskTickCount >= moderateDiskTicks
 	switch {
-	case l.health.isStalled() || isSlow:
+	case l.health.isStalled() || isSlow || l.blocksDeletes():
 		l.startTransfer(0)
 	case l.health.isImpaired():
 		if successor := l.selectSuccessor(0); successor != nil && successor.state.impairment < l.health.impairment {
@@ -123,6 +123,14 @@ func (l *leader) tick() {
 		}
 	}
 	l.reconfigurer.caughtUpIndex = l.raft.CommitIndex
+}
+
+// blocksDeletes reports whether this leader has no space to reclaim its deletes, while a quorum of others accepts more.
+func (l *leader) blocksDeletes() bool {
+	acceptsDeletes := func(id uint64) bool {
+		return id != l.id && l.peers.isHealthy(id) && l.peers.find(id).flags&(flagDelaysDeletes|flagExhaustedDisk) == 0
+	}
+	return l.config.isDiskExhausted() && l.config.delaysDeletes() && membership.IsQuorum(l.membership, acceptsDeletes)
 }
 
 // advancePromotion takes the next step of a promotion without waiting for a tick. Until its end the group cannot

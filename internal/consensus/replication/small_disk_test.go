@@ -190,3 +190,22 @@ func TestSnapshotThatDoesNotFitIsRetriedWithBackoff(t *testing.T) {
 	full.machine.lacksSnapshotSpace = false
 	g.waitUntil("it has caught up", 8*time.Second, func() bool { return !full.replica.Status().Suspect })
 }
+
+func TestLeaderThatCannotDeleteHandsOverOnlyIfAQuorumCan(t *testing.T) {
+	g := newGroup(t, 1, 3, Limits{})
+	leader, followers := g.getRoles()
+	for _, node := range []*testNode{followers[0], followers[1], leader} {
+		node.setDiskExhausted(true)
+		node.delaysDeletes = true
+		g.world.RunFor(3 * time.Second)
+	}
+	current, _ := g.getRoles()
+	require.Equal(t, leader.id, current.id)
+	for index, follower := range followers {
+		follower.isDiskExhausted = false // Its disk stays low.
+		follower.delaysDeletes = false
+		g.world.RunFor(3 * time.Second)
+		current, _ = g.getRoles()
+		require.Equal(t, index == 1, current != leader, "%d followers accept deletes", index+1)
+	}
+}
