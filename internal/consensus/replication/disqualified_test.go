@@ -103,3 +103,18 @@ func TestForcedRecoveryNamesTheWayAroundADisqualifiedReplica(t *testing.T) {
 	_, err = intact.forceRecovery(true)
 	require.NoError(t, err)
 }
+
+func TestDisqualifiedReplicaReportsOnlyAWaitThatItsLogCannotEnd(t *testing.T) {
+	g := newGroup(t, 1, 3, smallLimits)
+	lost, disqualified, _ := g.loseLeaderOfDisqualifiedReplica(300)
+	g.world.RunFor(10 * time.Second)
+	wait := disqualified.replica.Status().Wait
+	require.True(t, wait.NeedsOperator(), wait.Reason)
+	require.Equal(t, []string{lost.getName()}, wait.Names)
+
+	g = newGroup(t, 1, 3, smallLimits)
+	g.commitMany(300)
+	_, disqualified, _ = g.loseLeaderOfDisqualifiedReplica(1)
+	needsOperator := func() bool { return disqualified.replica.Status().Wait.NeedsOperator() }
+	require.False(t, g.world.RunUntil(needsOperator, 10*time.Second))
+}

@@ -83,7 +83,23 @@ func (w *waitReporter) describeWait() Wait {
 	if absentIDs := w.listIDsToDeclareAgain(); len(absentIDs) > 0 {
 		return w.describeMissing(absentIDs)
 	}
+	if absentIDs := w.listAbsentIDs(); len(absentIDs) > 0 && w.isDisqualified && w.doVotersNeedSnapshots() {
+		names := w.listMemberNames(absentIDs)
+		wait := w.requireForce(fmt.Sprintf("only %s has the newest writes, and the scrub has outvoted its data; start %s",
+			membership.FindMember(newest.Members, w.id).GetName(), strings.Join(names, " and ")))
+		wait.Names = names
+		return wait
+	}
 	return Wait{Reason: "waiting for a leader"}
+}
+
+// doVotersNeedSnapshots reports whether the log of every other reachable voter ends before this replica's log begins.
+func (w *waitReporter) doVotersNeedSnapshots() bool {
+	return !slices.ContainsFunc(w.peers.all, func(peer *peer) bool {
+		lastIndex := max(getReportedLog(peer.lastReply).Index, peer.appliedIndex)
+		isCandidate := w.peers.isReachable(peer.id) && membership.IsVoter(w.newestMembership, peer.id)
+		return isCandidate && lastIndex >= w.storage.base.Index
+	})
 }
 
 // listIDsToDeclareAgain returns the unreachable voters if this replica has a declaration, and an election may need
@@ -92,6 +108,10 @@ func (w *waitReporter) listIDsToDeclareAgain() []uint64 {
 	if !w.recovery.HasDeclaration() || !w.comparesDeclarations() {
 		return nil
 	}
+	return w.listAbsentIDs()
+}
+
+func (w *waitReporter) listAbsentIDs() []uint64 {
 	return slices.DeleteFunc(membership.ListVoters(w.newestMembership), func(id uint64) bool {
 		return id == w.id || w.peers.isReachable(id)
 	})
