@@ -90,3 +90,12 @@ func TestCatalogAdoptsVotersWhoseIDsItHasReissued(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "reissued-ids-prevent-adoption", "former members", violation)
 }
+
+func TestVersionsAreListedAcrossAForcedRecovery(t *testing.T) {
+	c := newCluster(t, 1, nil)
+	c.loseGroupEntries("catalog-", func() {})
+	request := &pb.ListVersionsRequest{AfterVersion: c.getStatus().Catalog.Version}
+	c.split(0, "m")
+	_, err := callGroup(c, c.catalog, api.ListVersions, request)
+	knownbug.ExpectFailure(t, "check-fails-across-version-gap", "is not available", err)
+}
