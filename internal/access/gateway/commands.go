@@ -195,6 +195,7 @@ func runCommand(c *connection, arguments [][]byte) {
 		c.inferLibrary(arguments[0])
 	}
 	c.isPreparingScripts = c.waitsForReplies && string(arguments[0]) == "SCRIPT"
+	c.storeScriptSource(arguments, c.multi.isOpen)
 	entry := findCommand(arguments[0])
 	if entry != nil && (entry.role == transport.RoleWrite || c.multi.isOpen) && c.role >= transport.RoleWrite {
 		c.hasPipelineWrite = true

@@ -186,7 +186,9 @@ func (c *connection) runCommands() {
 		c.input.commandStart = 0
 		if err != nil {
 			commandCount++
-			c.multi.recordDiscarded(getName([]byte(c.parser.GetDiscardedName())))
+			arguments = c.parser.TakeDiscardedArguments()
+			c.storeScriptSource(arguments, c.multi.isOpen)
+			c.multi.recordDiscarded(getName(arguments[0]))
 			c.scope.replyNotApplied(err)
 		} else if len(arguments) > 0 {
 			commandCount++

@@ -94,7 +94,7 @@ func (c *connection) isDrained() bool {
 		return true
 	}
 	pause := s.getPipelinePause()
-	if c.hasPipelineWrite && now < time.Duration(s.drainStart.Load())+maxPipelinePause {
+	if (c.hasPipelineWrite || c.isPreparingScripts) && now < time.Duration(s.drainStart.Load())+maxPipelinePause {
 		pause = maxPipelinePause
 	}
 	hasPipelineEnded := c.isMultiplexed || now-c.rawSocket.readTime >= pause

@@ -347,6 +347,18 @@ func TestShutdownWithholdsNoScriptReplyFromRedisPy(t *testing.T) {
 	require.True(t, c.mustWithholdLineFeed(), "a loop of SCRIPT commands must pause too")
 }
 
+// redis-py encodes its pipeline after it has loaded the scripts.
+func TestShutdownWaitsForThePipelineAfterAScriptReply(t *testing.T) {
+	server, _ := startWithoutCluster(t, Config{platform: &tickingPlatform{Platform: platform.New()}})
+	c, _ := newUnservedConnection(t, server)
+	server.draining.Store(true)
+	runInput(t, c, "CLIENT SETINFO LIB-NAME redis-py\r\nSCRIPT EXISTS a\r\n")
+	c.rawSocket.readTime -= 2 * lineFeedDelay
+	require.False(t, c.isDrained())
+	server.drainStart.Add(-int64(maxPipelinePause))
+	require.True(t, c.isDrained())
+}
+
 // The connection is not read while a script waits for its group.
 func TestShutdownReadsAPipelineAfterALongTimeout(t *testing.T) {
 	server, _ := startWithoutCluster(t, Config{Timeout: time.Minute, platform: &tickingPlatform{Platform: platform.New()}})

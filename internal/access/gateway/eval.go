@@ -25,6 +25,16 @@ func splitScriptArguments(arguments [][]byte) (keys, values [][]byte, problem st
 	return rest[:keyCount], rest[keyCount:], ""
 }
 
+// storeScriptSource lets EVALSHA find the script of a received command, whether or not that runs. ioredis sends a
+// source once for each connection, and ignores NOSCRIPT within EXEC. go-redis needs no stored sources, and resends a
+// backlog whose refusal is slow. An unnamed ioredis can resemble it, so within MULTI only its name counts.
+func (c *connection) storeScriptSource(arguments [][]byte, isInMulti bool) {
+	isGoRedis := c.arrivals.hasPipelineTimeout && (c.resendsByFirstReply || !isInMulti)
+	if !isGoRedis && c.role != 0 && len(arguments) > 1 && resp.HasScriptSource(arguments[0]) {
+		c.server.getScriptPool(c.role).StoreSource(arguments[1])
+	}
+}
+
 // loadScript and findScript return nil if they have replied with an error.
 func loadScript(c *scope, source []byte) *script.Script {
 	compiled, err := c.server.getScriptPool(c.getRole()).Load(source)
@@ -35,11 +45,13 @@ func loadScript(c *scope, source []byte) *script.Script {
 }
 
 func findScript(c *scope, digest []byte) *script.Script {
+	// A concurrent Load replaces the source by the compiled script, so in this order one of the two is found.
+	source := c.server.getScriptPool(c.getRole()).FindSource(digest)
 	compiled := c.server.findScript(digest)
 	if compiled != nil {
 		return compiled
 	}
-	if source := c.server.getScriptPool(c.getRole()).FindSource(digest); source != nil {
+	if source != nil {
 		return loadScript(c, source)
 	}
 	c.replyError("NOSCRIPT No matching script.")
@@ -77,7 +89,7 @@ func newEvalHandler(getScript func(c *scope, argument []byte) *script.Script, is
 				Seed:    rand.NewPCG(outer.job.seed, c.scriptCount).Uint64(),
 				Timeout: outer.timeLimit - c.server.platform.Monotonic(),
 			}, c.reply()))
-		}, queuedCommand{arguments: arguments})
+		})
 	}
 }
 

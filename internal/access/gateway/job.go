@@ -34,8 +34,6 @@ type job struct {
 	// seed makes math.random repeat its numbers in each run.
 	seed       uint64
 	startLimit time.Duration
-	// commands includes each EVAL whose source is stored if the job fails.
-	commands []queuedCommand
 }
 
 // jobRun is the state of one run of a job, or of the commands of one script within it.
@@ -90,15 +88,11 @@ func (r *jobRun) applyOperation(operation *wire.Operation, reply replyFunc) {
 	}
 }
 
-func (b *batch) addJob(keys [][]byte, command func(c *scope), commands ...queuedCommand) {
+func (b *batch) addJob(keys [][]byte, command func(c *scope)) {
 	c := b.connection
-	if c.arrivals.hasPipelineTimeout {
-		commands = nil // go-redis needs no stored sources, and resends a backlog whose refusal is slow.
-	}
 	index := len(b.operations)
 	b.jobs = append(b.jobs, &job{
 		batch: b, index: index, keys: keys, command: command, role: c.role, isRESP3: c.output.IsRESP3, seed: rand.Uint64(),
-		commands: commands,
 	})
 	b.operations = append(b.operations, batchOperation{reply: replyJob, literalEnd: len(b.literals.Buffer), source: index})
 	b.valueCount++
@@ -162,21 +156,8 @@ func (j *job) Finish(err error) {
 	if errors.Is(err, combiner.ErrNoMemory) || errors.Is(err, script.ErrNoMemory) {
 		err = &dispatch.Error{Cause: errNoMemory}
 	}
-	if err != nil {
-		j.storeScriptSources()
-	}
 	s.err = err
 	j.batch.finishOperation()
-}
-
-// storeScriptSources lets EVALSHA find the scripts of a job that has failed. ioredis sends a source once for each
-// connection, and ignores NOSCRIPT within EXEC.
-func (j *job) storeScriptSources() {
-	for _, queued := range j.commands {
-		if name := getName(queued.arguments[0]); name == "eval" || name == "eval_ro" {
-			j.batch.connection.server.getScriptPool(j.role).StoreSource(queued.arguments[1])
-		}
-	}
 }
 
 // clusterStore is the [combiner.Store] of a connection. It uses only those of its fields that never change.

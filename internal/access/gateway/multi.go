@@ -127,7 +127,7 @@ func runExec(c *connection, _ [][]byte) {
 	case m.hasFailedWatch:
 		c.reply().WriteNullArray()
 	case m.flags&needsView != 0:
-		c.scope.queueJob(m.listKeys(), m.runOnView, m.commands...)
+		c.scope.queueJob(m.listKeys(), m.runOnView)
 		c.batch.ownedBytes += m.size
 	default:
 		isJoinable := len(m.watched) == 0 && m.flags&hasIdempotencyKey == 0

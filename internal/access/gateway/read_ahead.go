@@ -139,10 +139,11 @@ func (c *connection) skipCommands() (isValid bool) {
 		}
 		pending = pending[size:]
 		if err != nil {
-			arguments = [][]byte{[]byte(c.parser.GetDiscardedName())}
+			arguments = c.parser.TakeDiscardedArguments()
 		}
 		if len(arguments) > 0 {
 			in.skippedCount++
+			c.storeScriptSource(arguments, in.skippedState.isOpen)
 			in.skippedState.recordDiscarded(getName(arguments[0]))
 		}
 	}

@@ -151,8 +151,7 @@ func (c *scope) queueAtomically(operands [][]byte, step int, queue func(operands
 
 // queueJob makes run an atomic job, which probably uses keys. run may be called several times, on another
 // goroutine, and writes one reply. What it refers to must stay valid until the batch has finished.
-// commands has those of its commands that may be scripts.
-func (c *scope) queueJob(keys [][]byte, run func(c *scope), commands ...queuedCommand) {
+func (c *scope) queueJob(keys [][]byte, run func(c *scope)) {
 	if c.run != nil {
 		run(c)
 		return
@@ -162,7 +161,7 @@ func (c *scope) queueJob(keys [][]byte, run func(c *scope), commands ...queuedCo
 	if isOtherKind || b.isFull(&wire.Operation{}) {
 		c.connection.runBatch()
 	}
-	c.connection.batch.addJob(keys, run, commands...)
+	c.connection.batch.addJob(keys, run)
 }
 
 // runIdempotent runs the command in its arguments with an idempotency key. After MULTI, that is the key of the

@@ -327,3 +327,41 @@ func TestScriptOfARefusedCommandRunsByItsDigest(t *testing.T) {
 		dial(t, server.Address()).requireReplies(evalByDigest, "-NOSCRIPT .*")
 	}
 }
+
+func TestScriptOfEveryReceivedEvalRunsByItsDigest(t *testing.T) {
+	t.Parallel()
+	eval := encodeCommands([]string{"eval", "return 1", "0"})
+	runCase := func(name string, sendInput func(t *testing.T, c *connection)) {
+		t.Run(name, func(t *testing.T) {
+			server, _ := startWithoutCluster(t, Config{Timeout: testTimeout})
+			c, _ := newUnservedConnection(t, server)
+			sendInput(t, c)
+			dial(t, server.Address()).requireReplies("EVALSHA e0e1f9fabfc9d4800c877a703b823ac0578ff8db 0", ":1")
+		})
+	}
+	for name, text := range map[string]string{
+		"failed WATCH":       encodeCommands([]string{"WATCH", strings.Repeat("k", 1<<20)}) + "MULTI\r\n" + eval + "EXEC\r\n",
+		"earlier error":      "MULTI\r\nGET\r\n" + eval + "EXEC\r\n",
+		"later error":        "MULTI\r\n" + eval + "GET\r\nEXEC\r\n",
+		"DISCARD":            "MULTI\r\n" + eval + "DISCARD\r\n",
+		"invalid key count":  "EVAL 'return 1' 1\r\n",
+		"too large":          encodeCommands([]string{"EVAL_RO", "return 1", "0", strings.Repeat("v", 5<<20)}),
+		"too many arguments": encodeCommands(append([]string{"EVAL", "return 1", "0"}, make([]string, 1<<16)...)),
+	} {
+		runCase(name, func(t *testing.T, c *connection) { runInput(t, c, text) })
+	}
+	for name, size := range map[string]int{
+		"skipped":                   len(eval),
+		"skipped before its source": strings.Index(eval, "$8"),
+		"skipped within its source": strings.Index(eval, "urn"),
+		"skipped after its source":  len(eval) - 1,
+	} {
+		runCase(name, func(t *testing.T, c *connection) {
+			for _, part := range []string{eval[:size], eval[size:]} {
+				c.input.overflow = append(c.input.overflow, part...)
+				require.True(t, c.skipCommands())
+			}
+			require.Equal(t, 1, c.input.skippedCount)
+		})
+	}
+}

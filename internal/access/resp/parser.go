@@ -20,6 +20,8 @@ const (
 	maxLengthLine    = len("$-9223372036854775808\r\n")
 	// maxNameSize exceeds the size of every command name.
 	maxNameSize = 32
+	// maxSourceSize is at least the size of every valid script.
+	maxSourceSize = 64 << 10
 	// maxBulkSize is the limit of Redis, beyond which it too closes the connection.
 	maxBulkSize = 512 << 20
 )
@@ -51,13 +53,17 @@ type Parser struct {
 	discardSize  int
 	// discardedName is the name of the last discarded command.
 	discardedName string
+	// discardedSource is its script, or nil.
+	discardedSource []byte
 }
 
 // GetRequiredSize returns a lower bound of the incomplete command's size.
 func (p *Parser) GetRequiredSize() int { return p.requiredSize }
 
 // GetRetainedBytes returns the memory that the parser keeps between commands.
-func (p *Parser) GetRetainedBytes() int { return 8*cap(p.bounds) + 24*cap(p.arguments) }
+func (p *Parser) GetRetainedBytes() int {
+	return 8*cap(p.bounds) + 24*cap(p.arguments) + cap(p.discardedSource)
+}
 
 // IsBetweenCommands reports whether the parser has seen no part of the next command.
 func (p *Parser) IsBetweenCommands() bool { return p.offset == 0 && p.discardCause == nil }
@@ -65,14 +71,28 @@ func (p *Parser) IsBetweenCommands() bool { return p.offset == 0 && p.discardCau
 // IsDiscarding reports whether a command is being discarded.
 func (p *Parser) IsDiscarding() bool { return p.discardCause != nil }
 
-// GetDiscardedName returns the name of the last discarded command, or "" if it was too long to be valid.
-func (p *Parser) GetDiscardedName() string { return p.discardedName }
+// TakeDiscardedArguments returns the name of the last discarded command, which is empty if it was too long to be valid.
+// The source of its script follows, if it has one. The parser then releases that source.
+func (p *Parser) TakeDiscardedArguments() [][]byte {
+	arguments := [][]byte{[]byte(p.discardedName)}
+	if p.discardedSource != nil {
+		arguments = append(arguments, p.discardedSource)
+		p.discardedSource = nil
+	}
+	return arguments
+}
+
+// HasScriptSource reports whether the source of a script follows the command name.
+func HasScriptSource(name []byte) bool {
+	return bytes.EqualFold(name, []byte("eval")) || bytes.EqualFold(name, []byte("eval_ro"))
+}
 
 // DetachArguments keeps the next call of Parse from reusing the slice that the last one returned.
 func (p *Parser) DetachArguments() { p.arguments = nil }
 
 // Discard makes Parse consume the incomplete command at the start of input without keeping it, and then return
 // cause. It returns false, and has no effect, unless the command is an array whose name is known or invalid.
+// The same holds for the source of its script.
 func (p *Parser) Discard(input []byte, cause error) bool {
 	isNamePending := len(p.bounds) == 0 && p.requiredSize <= p.offset+maxLengthLine+maxNameSize
 	if p.argumentCount == 0 || p.discardCause != nil || isNamePending {
@@ -82,8 +102,18 @@ func (p *Parser) Discard(input []byte, cause error) bool {
 	if len(p.bounds) > 0 && p.bounds[0][1]-p.bounds[0][0] <= maxNameSize {
 		name = string(input[p.bounds[0][0]:p.bounds[0][1]])
 	}
+	var source []byte
+	if HasScriptSource([]byte(name)) {
+		if len(p.bounds) == 1 && p.requiredSize <= p.offset+maxLengthLine+maxSourceSize {
+			return false
+		}
+		if len(p.bounds) > 1 && p.bounds[1][1]-p.bounds[1][0] <= maxSourceSize {
+			source = bytes.Clone(input[p.bounds[1][0]:p.bounds[1][1]])
+		}
+	}
 	*p = Parser{
 		discardCause: cause, discardSize: p.offset, argumentCount: p.argumentCount - len(p.bounds), discardedName: name,
+		discardedSource: source,
 	}
 	return true
 }

@@ -161,6 +161,9 @@ func (e *Engine) Load(source []byte) (*Script, error) {
 func (e *Engine) addEntry(entry *Script) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	if element := e.byDigest[sourcePrefix+entry.Digest]; element != nil {
+		e.removeEntry(element)
+	}
 	if e.byDigest[entry.Digest] == nil {
 		e.evictScripts(e.config.CacheBytes - entry.size)
 		e.byDigest[entry.Digest] = e.recentlyRun.PushFront(entry)
@@ -178,11 +181,15 @@ func (e *Engine) Flush() {
 
 func (e *Engine) evictScripts(maxBytes int) {
 	for e.cachedBytes > maxBytes {
-		oldest := e.recentlyRun.Remove(e.recentlyRun.Back()).(*Script)
-		delete(e.byDigest, oldest.Digest)
-		e.cachedBytes -= oldest.size
-		e.config.Budget.Add(-oldest.size)
+		e.removeEntry(e.recentlyRun.Back())
 	}
+}
+
+func (e *Engine) removeEntry(element *list.Element) {
+	entry := e.recentlyRun.Remove(element).(*Script)
+	delete(e.byDigest, entry.Digest)
+	e.cachedBytes -= entry.size
+	e.config.Budget.Add(-entry.size)
 }
 
 // Run runs a script, and writes its reply, which may be an error that it raised, to output. If the host or a limit
