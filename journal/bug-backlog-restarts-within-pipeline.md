@@ -19,7 +19,7 @@
 - **Fix.** 32 KiB of input without an empty socket is a burst. For 100 ms after one, an empty socket ends a backlog of go-redis only if it is still empty once the commands have run.
   An expired backlog waits for input after any burst. None of 40 pipelines applied again with 2 ms, and none of 40 with 30 ms.
 - **Test.** `TestFullReceiveBufferKeepsThePipelineLimit`.
-- **Cost.** One more read after a large pipeline. A [full-duplex stream](bug-full-duplex-stream-expires.md) also expires if it has a burst every 100 ms and no gap for 4 s.
+- **Cost.** One more read after a large pipeline. It caused [refused streams](bug-full-duplex-stream-fails.md) and a [late reply](bug-late-reply-applies-twice.md), whose fixes narrow both rules.
 
 | Attempt that failed | Applied again, of 24 | Reason |
 | --- | --- | --- |

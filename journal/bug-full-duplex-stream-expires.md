@@ -8,7 +8,7 @@
 - **Why the errors stay.** A stream and a pipeline on a slow link can deliver the same bytes at the same times. After 4 s, the first needs its commands to run,
   and the second needs them refused, or it applies twice. A refusal is safe for both.
 - **Not tried.** Reading the whole backlog into memory would show the true arrival times on a fast link, but not on a slow one.
-- **Exposure.** Since the fix for [full receive buffers](bug-backlog-restarts-within-pipeline.md), a stream of bursts needs a gap to restart its limit. One run of 11 s each had no error
-  with 200 to 20,000 callers, with 100,000 small commands a second, and with 1,500 of 40 KB. But after the gateway has paused for 4 s, a stream
-  of 20 KB values now stays expired too, as one of 40 KB did before: for 4 s with a `FullDuplexMaxHold` of a minute.
+- **Exposure**, after the fix for [unsaturated streams](bug-full-duplex-stream-fails.md). 200 callers of 10 KB without a delay had 2% errors. 30 callers of 40 KB had 81% before
+  any of these fixes, and were not run again. An ioredis that [counts as go-redis](bug-old-go-redis-resends-long-pipeline.md) expires after 2 s: 74% errors on overloaded cores,
+  with only the first half of that fix. Fast refusals inflate these shares.
 - **Open.** `TestSaturatedFullDuplexStreamDoesNotExpire` is expected to fail.

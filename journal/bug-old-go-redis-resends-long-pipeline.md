@@ -9,7 +9,9 @@
   No command starts after the limit, and those that have started keep `--timeout`. Both cases then ended after 2.2 to 2.3 s and applied once, in 3 of 3 runs each.
 - **Rejected on paper.** A limit for every unnamed client would fail their bulk loads, such as that of `redis-cli --pipe`. A deadline below `--timeout` would shorten
   the timeout of every single command.
-- **Tests.** `TestUnnamedGoRedisIsRecognizedByItsHandshake` and `TestPipelineOfOldGoRedisExpiresBeforeItsResend`.
+- **Tests.** `TestUnnamedGoRedisIsRecognizedByItsHandshake` and `TestExpiredPipelineOfOldGoRedisStartsNoCommand`.
 - **Cost.** The rest of a pipeline fails after 2 s for any go-redis 9 with `DisableIdentity`, and for ioredis with RESP3 if both its client information and its ready check are off.
   A `--timeout` above 4 s removes the limit.
-- **Limit.** go-redis 8 sends no handshake, so nothing tells its pipeline from a bulk load. An unnamed connection whose first command is `info` counts as ioredis.
+- **Open.** go-redis 8 sends no handshake, so nothing tells its pipeline from a bulk load. An unnamed connection whose first command is `info` counts as ioredis.
+  With a `--timeout` above 2 s, a stalled command still delays the refusal of the rest until that timeout, which can leave too little time.
+  `TestPipelineOfOldGoRedisExpiresBeforeItsResend` is expected to fail without a handshake, and with `--timeout 2.9s`.

@@ -16,5 +16,5 @@
 - **Wrong guess.** That was first rejected on paper, because every busy client is then refused at once. Such a client gets the same refusal 2 s later anyway. Over
   11 restarts under nine kinds of go-redis calls, 73 transactions got `READONLY` with the fix and 74 without it. No other call failed.
 - **Test.** `TestLateShutdownWithholdsNothingFromASlowPipelineOfGoRedis`.
-- **Cost.** If a pipeline of a busy client pauses between two commands just after the signal, its rest gets `READONLY not applied`.
+- **Cost.** If a pipeline of a busy client pauses for 100 ms between two commands just after the signal, its rest gets `READONLY not applied`.
 - **Limit.** A pipeline that itself pauses for 750 ms still [looks like two](bug-backlog-restarts-within-pipeline.md).

@@ -66,12 +66,17 @@ func (a *arrivalClock) addStall(duration, now time.Duration) {
 
 // getDeadline returns the deadline of the commands that are parsed at now.
 func (a *arrivalClock) getDeadline(now, timeout time.Duration) time.Duration {
-	a.advance(now, false)
-	deadline := now + timeout - a.delay
+	deadline := a.getStartedDeadline(now, timeout)
 	if expiryTime := a.getExpiryTime(timeout); now > expiryTime {
 		return min(deadline, expiryTime)
 	}
-	return a.limitDeadline(deadline, timeout)
+	return deadline
+}
+
+// getStartedDeadline is getDeadline for a command that has started, and so may run beyond getExpiryTime.
+func (a *arrivalClock) getStartedDeadline(now, timeout time.Duration) time.Duration {
+	a.advance(now, false)
+	return a.limitDeadline(now+timeout-a.delay, timeout)
 }
 
 // getExpiryTime returns the time after which no command of the backlog starts, or math.MaxInt64.

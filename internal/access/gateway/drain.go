@@ -153,10 +153,16 @@ func (c *connection) recordInput() (isRefused bool) {
 // recordBacklogEnd runs before the last replies of a backlog that has lasted for backlogAge. If their withheld byte
 // could exceed the timeout of go-redis, a shutdown refuses the following commands instead.
 func (c *connection) recordBacklogEnd(backlogAge time.Duration) {
-	isLong := backlogAge >= c.arrivals.getMaxPipelineTime()-lineFeedDelay
-	if isLong && c.resendsByFirstReply && c.mustWithholdLineFeed() {
-		c.drain.isRefusing = true
+	maxAge := c.arrivals.getMaxPipelineTime() - lineFeedDelay
+	if backlogAge < maxAge || !c.resendsByFirstReply || !c.mustWithholdLineFeed() {
+		return
 	}
+	// backlogAge may include earlier pipelines, and the rest of a short one may be in transit.
+	if c.server.platform.Monotonic()-c.arrivals.backlogStart < maxAge && c.waitForNextPart() {
+		c.input.isCaughtUp = false
+		return
+	}
+	c.drain.isRefusing = true
 }
 
 // getDeadline returns the deadline of the commands that the connection parses at now.
@@ -168,8 +174,8 @@ func (c *connection) getDeadline(now time.Duration) time.Duration {
 	return deadline
 }
 
-// getBacklogDeadline returns now plus the timeout that stalls have left. Repeats and waits for memory use it in a
-// short pipeline too, because they may have had to wait until the client read the earlier replies.
+// getBacklogDeadline returns now plus the timeout that stalls have left. Waits for memory use it in a short
+// pipeline too, because they may have had to wait until the client read the earlier replies.
 func (c *connection) getBacklogDeadline(now time.Duration) time.Duration {
 	return min(c.arrivals.getDeadline(now, c.server.config.Timeout), c.getMaxDeadline())
 }

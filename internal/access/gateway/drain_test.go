@@ -80,6 +80,7 @@ func receiveSlowPipeline(t *testing.T, commands string, signalIndex int, interva
 
 func TestShutdownWithholdsNothingFromASlowPipelineOfGoRedis(t *testing.T) {
 	require.False(t, receiveSlowPipeline(t, slowPipeline, 0, maxPipelineTime/8))
+	require.False(t, receiveSlowPipeline(t, "PING PING PING", 0, maxPipelineTime/2), "pauses while a byte is withheld")
 }
 
 func TestLateShutdownWithholdsNothingFromASlowPipelineOfGoRedis(t *testing.T) {

@@ -28,6 +28,10 @@ const (
 	// go-redis writes a pipeline in parts of goRedisWriteSize bytes. nextPartTimeout bounds the wait for the next part.
 	goRedisWriteSize = 32 << 10
 	nextPartTimeout  = 100 * time.Millisecond
+	// minStreamBoundaryCount is the boundaryCount from which input counts as a full-duplex stream.
+	minStreamBoundaryCount = 4
+	// maxBurstTailReadCount is how many small reads after a burst may still belong to an expired pipeline.
+	maxBurstTailReadCount = 3
 )
 
 // input is what a connection has received.
@@ -52,6 +56,12 @@ type input struct {
 	// they were at least goRedisWriteSize, or 0.
 	burstSize int
 	burstTime time.Duration
+	// readCountSinceBurst counts the reads after burstTime.
+	readCountSinceBurst int
+	// A boundary is a read that empties the socket and ends between two commands. boundaryCount counts the consecutive
+	// ones that are less than nextPartTimeout apart, and boundaryTime is the readTime of the last.
+	boundaryCount int
+	boundaryTime  time.Duration
 	// isCaughtUp is set if no command was waiting when the last replies were written.
 	isCaughtUp bool
 	// isShortPipeline is set if the last read got few commands or at most maxShortPipelineSize bytes, no backlog
@@ -64,7 +74,9 @@ func (i *input) getRest() []byte { return i.buffer[i.offset:] }
 // recordBurst runs after a read of size bytes has set readTime and wasDrained.
 func (i *input) recordBurst(size int) {
 	i.burstSize += size
+	i.readCountSinceBurst++
 	if i.burstSize >= goRedisWriteSize {
+		i.readCountSinceBurst = 0
 		i.burstTime = i.readTime
 	}
 	if i.wasDrained {
@@ -74,6 +86,21 @@ func (i *input) recordBurst(size int) {
 
 func (i *input) hasBurstSince(startTime time.Duration) bool {
 	return i.burstTime != 0 && i.burstTime >= startTime
+}
+
+// recordBoundary runs after the commands of a read are parsed. A full receive buffer ends between two commands only by
+// chance, whereas a full-duplex client writes whole commands.
+func (i *input) recordBoundary(isBetweenCommands bool) {
+	if !i.wasDrained || i.readTime == i.boundaryTime {
+		return
+	}
+	if !isBetweenCommands || i.readTime-i.boundaryTime >= nextPartTimeout {
+		i.boundaryCount = 0
+	}
+	if isBetweenCommands {
+		i.boundaryCount++
+		i.boundaryTime = i.readTime
+	}
 }
 
 // getRetainedBytes counts a large command twice, because the engine will copy it.
@@ -106,13 +133,11 @@ func (c *connection) probeInput() bool {
 	return true
 }
 
-// waitForNextPart is a blocking probeInput, for a backlog that is large enough to arrive in parts.
+// waitForNextPart is a blocking probeInput, which waits until nextPartTimeout after the last read.
 func (c *connection) waitForNextPart() bool {
-	if !c.input.hasBurstSince(c.arrivals.backlogStart) {
-		return false
-	}
+	timeout := c.input.readTime + nextPartTimeout - c.server.platform.Monotonic()
 	probe := make([]byte, 1)
-	_ = c.socket.SetReadDeadline(time.Now().Add(nextPartTimeout)) // It fails only for a closed socket.
+	_ = c.socket.SetReadDeadline(time.Now().Add(timeout)) // It fails only for a closed socket.
 	if size, _ := c.socket.Read(probe); size == 0 {
 		return false
 	}
@@ -130,19 +155,22 @@ func (c *connection) isBetweenCommands() bool {
 func (c *connection) checkBacklog() {
 	in := &c.input
 	in.isCaughtUp = false
+	in.recordBoundary(c.isBetweenCommands())
 	if !c.isBetweenCommands() {
 		return
 	}
 	now := c.server.platform.Monotonic()
 	backlogAge := now - min(c.arrivals.backlogStart, in.streamStart)
 	// The read may have emptied a full receive buffer, behind which the rest of the pipeline waits in the sender.
-	wasSenderBlocked := c.arrivals.hasPipelineTimeout && in.hasBurstSince(in.readTime-nextPartTimeout)
+	wasSenderBlocked := c.arrivals.hasPipelineTimeout && in.hasBurstSince(in.readTime-nextPartTimeout) &&
+		in.boundaryCount < minStreamBoundaryCount
 	wasDrained := in.wasDrained && !wasSenderBlocked
 	if wasDrained {
 		c.restartArrivals(in.readTime, now)
 	}
 	if c.isAnsweringExpiredPipeline(now) {
-		in.isCaughtUp = !c.probeInput() && !c.waitForNextPart()
+		mayHaveNextPart := in.hasBurstSince(c.arrivals.backlogStart) && in.readCountSinceBurst <= maxBurstTailReadCount
+		in.isCaughtUp = !c.probeInput() && (!mayHaveNextPart || !c.waitForNextPart())
 	} else {
 		wasDrainedRecently := wasDrained && now-in.readTime < firstPollInterval
 		in.isCaughtUp = wasDrainedRecently || !c.probeInput()

@@ -238,7 +238,7 @@ func (b *batch) getRemainingTimeout() time.Duration {
 
 // getRepeatDeadline returns the deadline of a command that is submitted again at now, with memory for its values.
 func (c *connection) getRepeatDeadline(now, remainingTimeout time.Duration) time.Duration {
-	return min(c.getBacklogDeadline(now), now+remainingTimeout)
+	return min(c.arrivals.getStartedDeadline(now, c.server.config.Timeout), c.getMaxDeadline(), now+remainingTimeout)
 }
 
 // waitForCapacity waits until another batch may start. newest is the last batch of the queue. With mustWait, the

@@ -1,16 +1,20 @@
 package gateway
 
 import (
+	"errors"
 	"math"
 	"net"
+	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 )
 
 // The commands arrive separately, and no byte is withheld within MULTI.
@@ -85,6 +89,22 @@ func TestUnnamedGoRedisIsRecognizedByItsHandshake(t *testing.T) {
 
 // go-redis before 9.22 resends after 3 s, and the refusal of a long backlog can take a second.
 func TestPipelineOfOldGoRedisExpiresBeforeItsResend(t *testing.T) {
+	for name, timeout := range map[string]time.Duration{"": DefaultTimeout, "go-redis": 2900 * time.Millisecond} {
+		server, _ := startWithoutCluster(t, Config{Timeout: timeout})
+		c, _ := newUnservedConnection(t, server)
+		if name != "" {
+			setClientInfo(c, []byte("lib-name"), []byte(name))
+			setClientInfo(c, []byte("lib-ver"), []byte("9.21.0"))
+		}
+		var violation error
+		if c.getMaxDeadline() > c.arrivals.backlogStart+legacyMaxPipelineTime {
+			violation = errors.New("the pipeline expires too late")
+		}
+		knownbug.ExpectFailure(t, "old-go-redis-resends-long-pipeline", "expires too late", violation)
+	}
+}
+
+func TestExpiredPipelineOfOldGoRedisStartsNoCommand(t *testing.T) {
 	const timeout = 2900 * time.Millisecond
 	server, _ := startWithoutCluster(t, Config{Timeout: timeout})
 	c, _ := newUnservedConnection(t, server)
@@ -94,6 +114,90 @@ func TestPipelineOfOldGoRedisExpiresBeforeItsResend(t *testing.T) {
 	now := startTime + legacyMaxPipelineTime + time.Millisecond
 	require.Less(t, c.getDeadline(now), now)
 	require.True(t, c.isAnsweringExpiredPipeline(now))
+	require.Equal(t, startTime+timeout, c.getRepeatDeadline(now, timeout), "a started command keeps its timeout")
+}
+
+// deadlineSocket has no input, and records its last read deadline.
+type deadlineSocket struct {
+	net.Conn
+	deadline time.Time
+}
+
+func (s *deadlineSocket) Read([]byte) (size int, err error) { return 0, os.ErrDeadlineExceeded }
+
+func (s *deadlineSocket) SetReadDeadline(deadline time.Time) error {
+	s.deadline = deadline
+	return nil
+}
+
+func TestExpiredPipelineDoesNotWaitForASilentClient(t *testing.T) {
+	c := receiveBacklog(t, "go-redis", maxPipelineTime)
+	c.input.recordBurst(goRedisWriteSize)
+	c.input.readTime -= nextPartTimeout
+	socket := &deadlineSocket{Conn: c.socket}
+	c.socket = socket
+	c.checkBacklog()
+	require.True(t, c.input.isCaughtUp)
+	require.LessOrEqual(t, time.Until(socket.deadline), time.Duration(0))
+}
+
+// manualClock is a platform whose monotonic time only the test advances.
+type manualClock struct {
+	platform.Platform
+	now atomic.Int64
+}
+
+func (c *manualClock) Monotonic() time.Duration { return time.Duration(c.now.Load()) }
+
+// Each read is a burst and empties the socket. More input arrives while its commands run.
+func TestFullDuplexStreamOfBurstsDoesNotExpire(t *testing.T) {
+	burst := strings.Repeat("ECHO "+strings.Repeat("a", 1<<10)+"\r\n", goRedisWriteSize>>10)
+	for name, test := range map[string]struct {
+		handshake        string
+		parts            []string
+		readInterval     time.Duration
+		isExpiryExpected bool
+	}{
+		"go-redis":        {"client setinfo LIB-NAME go-redis", []string{burst}, nextPartTimeout / 2, false},
+		"unnamed ioredis": {"hello 3", []string{burst}, nextPartTimeout / 2, false},
+		"slow commands":   {"hello 3", []string{burst}, nextPartTimeout, true},
+		"split commands":  {"hello 3", []string{burst, burst + "PI", "NG\r\n" + burst}, nextPartTimeout / 4, true},
+	} {
+		clock := &manualClock{Platform: platform.New()}
+		clock.now.Store(int64(time.Hour))
+		server, _ := startWithoutCluster(t, Config{Timeout: DefaultTimeout, platform: clock})
+		c, _ := newUnservedConnection(t, server)
+		runInput(t, c, test.handshake+"\r\n")
+		c.input.resize(pipelineInputSize)
+		socket := bufferedSocket{c.socket, strings.NewReader("")}
+		c.socket = socket
+		for index := range int(maxPipelineTime / test.readInterval) {
+			socket.input.Reset(test.parts[index%len(test.parts)])
+			clock.now.Add(int64(test.readInterval))
+			c.checkBacklog()
+			c.output.Buffer = nil
+			require.True(t, c.readInput())
+			c.runCommands()
+			c.finishBatches()
+		}
+		require.Equal(t, test.isExpiryExpected, c.getMaxDeadline() <= clock.Monotonic(), name)
+	}
+}
+
+// The connection has been busy for long, and a segment of its current pipeline ends between two commands.
+func TestShutdownWaitsForTheRestOfAShortPipelineOfGoRedis(t *testing.T) {
+	c := receiveBacklog(t, "go-redis", 0)
+	c.input.streamStart -= maxPipelineTime
+	c.server.drainStart.Store(int64(c.server.platform.Monotonic()))
+	c.server.draining.Store(true)
+	c.socket = delayedSocket{c.rawSocket}
+	c.checkBacklog()
+	require.False(t, c.drain.isRefusing)
+
+	c.socket = &deadlineSocket{Conn: c.socket}
+	runInput(t, c, "PING\r\n")
+	c.checkBacklog()
+	require.True(t, c.drain.isRefusing, "after the end of the pipeline")
 }
 
 // The pipeline has begun after the shutdown, and is too young for errorShutdown.
