@@ -160,6 +160,12 @@ func (a *applier) applyBatch(batch batch, batchIndex int) error {
 					isRead := hasVersion3 && a.operation.IsWatch() && !wire.IsChained(rest[len(a.operation.encoded):])
 					blocker = s.transactions.FindBlocker(a.operation.Key, !isRead, s.logTime)
 				}
+				if blocker != nil && hasVersion3 && canApply {
+					blocker, err = a.confirmBlocker(blocker, rest)
+					if err != nil {
+						return err
+					}
+				}
 			}
 			rest = rest[len(a.operation.encoded):]
 			needsSession := !hasVersion3 || a.operation.NeedsSession()
@@ -196,6 +202,37 @@ func (a *applier) applyBatch(batch batch, batchIndex int) error {
 	a.responses.endPart(batchIndex)
 	s.sessions.Trim(s.logTime)
 	return nil
+}
+
+// confirmBlocker returns blocker, or nil if [applier.applyIdempotent] answers the whole first chain of operations
+// without access to its key. A lock can last for another group's outage, during which a repeat's record would expire.
+func (a *applier) confirmBlocker(blocker *transactions.Intent, operations []byte) (*transactions.Intent, error) {
+	first := a.operation
+	if len(first.IdempotencyKey) == 0 {
+		return blocker, nil
+	}
+	defer func() { a.operation = first }()
+	var key bucketKey
+	a.operation = &decodedOperation{} // The chain may extend beyond a.prefetched.
+	for {
+		*a.operation = decodedOperation{}
+		size, err := a.operation.Decode(operations)
+		opcode := a.operation.Opcode
+		if err != nil || len(a.operation.IdempotencyKey) == 0 || !opcode.IsWrite() || opcode.IsTransactional() {
+			return blocker, err
+		}
+		a.idempotencyKey = appendIdempotencyKey(a.idempotencyKey[:0], a.operation.Key, a.operation.IdempotencyKey)
+		key.resetToRequest(a.idempotencyKey)
+		a.operation.bucketKey = cache.NewKey(key)
+		err = a.loadIdempotencyRecord()
+		if err != nil || !a.current.Present && !a.store.state.exceedsRetention(&a.operation.Operation) {
+			return blocker, err
+		}
+		operations = operations[size:]
+		if !wire.IsChained(operations) {
+			return nil, nil
+		}
+	}
 }
 
 func (a *applier) appendStatus(status wire.Status) {
