@@ -67,11 +67,14 @@ func TestRefusedRepeatIsAnsweredFromItsRecord(t *testing.T) {
 			switch refusal {
 			case "busy key":
 				addBusyKey(c, "a")
-			case "expired":
+			case "expired", "expired behind lookups":
 				clock.setSlow(true) // The extra time of a lookup does not grow with the timeout.
 				defer clock.setSlow(false)
 				c.input.isCaughtUp = false
 				c.arrivals = arrivalClock{delay: testTimeout, updateTime: clock.Monotonic()}
+				if refusal == "expired behind lookups" {
+					c.arrivals.delay += server.getSlowAge()
+				}
 			}
 			runInput(t, c, text)
 			return string(c.output.Buffer)
@@ -79,7 +82,7 @@ func TestRefusedRepeatIsAnsweredFromItsRecord(t *testing.T) {
 		expected := runCommands(commands, "")
 		require.NotContains(t, expected, "ERR")
 		observer.requireReplies("SET a 100", ok)
-		for _, refusal := range []string{"busy key", "expired"} {
+		for _, refusal := range []string{"busy key", "expired", "expired behind lookups"} {
 			if name == "large DEL" && refusal == "busy key" { // It waits for all earlier commands.
 				continue
 			}
