@@ -7,3 +7,4 @@
 - **Test.** `TestLeaderThatCannotDeleteHandsOverOnlyIfAQuorumCan`, which fails without the fix.
 - **Cost.** One leadership transfer.
 - **What remains.** If two of three checkpoints do not fit, no quorum can reclaim a delete, so deletes wait until an operator frees space. The script of the lead had that state in one run.
+  That is the open bug [failed-checkpoints-block-deletes](bug-failed-checkpoints-block-deletes.md).

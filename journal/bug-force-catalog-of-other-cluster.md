@@ -9,3 +9,4 @@
 - **Test.** `TestCatalogRecoveryRefusesEndpointsOfTwoClusters`.
 - **Cost.** The forced recovery takes up to a second longer.
 - **Limit.** If only the other cluster's node answers, the endpoints name that cluster. Only TLS tells the two apart then.
+- **Open.** That includes a survivor that is silent for over a second. `TestCatalogRecoveryForcesNoOtherClusterWhileTheSurvivorIsPaused` is expected to fail.

@@ -16,3 +16,6 @@
   only the old one then finished a replacement within 20 s; that was not examined. A slow reply can now delay a group's next report for longer.
 - **Tests.** `TestHedgedCallWaitsOnlyForAnAdvancingReply` and `TestHandoffEndsIfItsDirectivesTakeOverASecond`. The simulated slow link of the latter now reports
   progress, as TCP connections do. It still fails without the fix. Its cases of 16 and 35 s fail with the fixed limit.
+- **Open.** A model that tested the fix limited the catalog's egress to 5 Mbit/s with a proxy. In 4 of 4 runs of 192 to 352 s, the 1,500 moves did not end. No client operation failed.
+  The cause is not confirmed, nor the proxy's queue ruled out. By reading: pushes continue after their timeout and share the link, a gap of over 500 ms discards a
+  partial reply, and one short report resets the timeout to 15 s. The expected failure `TestHandoffEndsIfItsDirectivesWaitInAQueue` shows that such gaps alone suffice.

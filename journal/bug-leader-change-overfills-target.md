@@ -8,3 +8,4 @@
 - **Cost.** One estimate for each such span and leader.
 - **What remains.** For a span that was released during its own import, that estimate omits what is still at the origin. Asking the origin would let its outage
   cancel unrelated moves.
+  `TestNewLeaderCountsAPieceThatWasReleasedDuringItsImport` is expected to fail.

@@ -6,3 +6,4 @@
 - **Fix.** It also compares the terms. A log that ends in an earlier term lacks the last truncated entry.
 - **Cost.** None. A conflicting tail of a later term can still cause such elections, until the third replica returns or the outvoted one is stopped.
 - **Test.** `TestDisqualifiedReplicaDoesNotCampaignForADivergedLog`.
+- **Open.** The tail of a later term has the expected failure `TestDisqualifiedReplicaDoesNotCampaignForADivergedLogOfALaterTerm`.

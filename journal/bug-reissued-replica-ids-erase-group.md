@@ -12,3 +12,4 @@
 - **Cost.** In such a cluster, a former member from before the upgrade keeps its data until its group reports to the catalog's leader. A node that misses the removal of its
   group, and returns under another catalog leader, is refused until an operator empties its directory.
 - **What remains.** A node that still runs release 0.1.0 does not name its group, so it is not protected if the catalog has lost that whole group.
+  The expected failure `TestRetirementOfAReissuedIDErasesNoVoterOfThePreviousRelease` sends such a node's registration.

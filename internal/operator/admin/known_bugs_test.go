@@ -1,0 +1,48 @@
+package admin
+
+import (
+	"errors"
+	"net"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
+)
+
+func TestCatalogRecoveryForcesNoOtherClusterWhileTheSurvivorIsPaused(t *testing.T) {
+	t.Parallel()
+	c := newFakeCluster(t)
+	mux := &transport.Mux{}
+	server := c.newServer(mux, &pb.ProcessDescription{Node: &pb.NodeRecord{Name: "foreign"}, ClusterId: 1, ReplicaId: 1})
+	var isForced atomic.Bool
+	rpc.Handle(server, api.ForceReplica, c.executor,
+		func(request *pb.ForceReplicaRequest, reply func(*pb.ForceReplicaResponse, error)) {
+			if !request.DryRun {
+				isForced.Store(true)
+			}
+			reply(&pb.ForceReplicaResponse{}, nil)
+		})
+	network := transport.NewTCP(transport.RoleNode, nil)
+	network.SetName("foreign")
+	network.SetClusterID(1)
+	// As for a paused process, the kernel accepts connections, and nothing answers.
+	survivor, err := (&net.ListenConfig{}).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, survivor.Close()) })
+
+	client, ctx := c.newClient(c.startListener(network, mux), survivor.Addr().String())
+	_, err = client.ForceRecover(ctx, keyspace.CatalogGroup, true)
+	t.Log("ForceRecover returned", err)
+	var violation error
+	if isForced.Load() {
+		violation = errors.New("the command has forced the other cluster")
+	}
+	knownbug.ExpectFailure(t, "force-catalog-of-other-cluster", "forced the other cluster", violation)
+}

@@ -1,0 +1,50 @@
+package node
+
+import (
+	"fmt"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
+)
+
+// tableRejectingFS has space for the log, but for no table, while its disk is critical.
+type tableRejectingFS struct{ measuredFS }
+
+func (f tableRejectingFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if _, isFull := f.fullDisks.Load(f.name); isFull && strings.HasSuffix(path, ".sst") {
+		return nil, syscall.ENOSPC
+	}
+	return f.FS.Create(path, category)
+}
+
+func TestDeletesContinueIfTwoCheckpointsDoNotFit(t *testing.T) {
+	fullDisks := &sync.Map{}
+	c := startCluster(t, func(config *Config) {
+		config.FS = tableRejectingFS{measuredFS{config.FS, config.Name, fullDisks}}
+	})
+	deleteKeys := func() (err error) {
+		for index := 0; index < 200 && err == nil; index++ {
+			err = c.runOperation(&wire.Operation{Opcode: wire.OpDelete, Key: fmt.Appendf(nil, "%01000d", index)})
+		}
+		return err
+	}
+	for _, m := range c.machines[:2] {
+		fullDisks.Store(m.name, true)
+	}
+	c.world.RunFor(3 * time.Second)
+	_ = deleteKeys() // Uses up the allowance for deletes.
+	c.world.RunFor(time.Minute)
+	knownbug.ExpectFailure(t, "failed-checkpoints-block-deletes", "overloaded", deleteKeys())
+
+	fullDisks.Delete(c.machines[0].name)
+	c.world.RunFor(5 * time.Second)
+	require.NoError(t, deleteKeys())
+}
