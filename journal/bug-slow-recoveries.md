@@ -19,4 +19,9 @@ but notes one that is down at the end. That includes a node whose port is taken 
 **A search in the simulation** showed no slow recovery. `TestRandomFaults` was changed to end its faults after one step in six, and to load values of 16 to 256 KiB.
 In 305 seeds, every replica was ready within 1.2 s of the last fault's end (simulated). That run had no large reads, and the simulation models no shortage of CPU.
 
+**A second search added large reads:** four readers ran scans and transactions over values of 16 to 256 KiB. Each of 400 seeds had three rounds of two to five overlapping
+faults and route changes. After each of the 1,200 rounds, all 24 probed keys accepted a write within 1.5 s (simulated). The last handoff took up to 7.3 s.
+In the two slowest rounds, [an import waited for a silent replica](bug-export-waits-for-silent-replica.md). That may be a part of the observed delays, but none reached 12 s.
+The search's code was not kept.
+
 **Test.** `TestKilledNodeRestartsAfterAPortConflict`.

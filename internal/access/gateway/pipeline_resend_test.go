@@ -54,3 +54,19 @@ func TestShutdownOfAPausedGatewayCutsNoPipeline(t *testing.T) {
 	require.NoError(t, checkShutdown("redis-py"))
 	knownbug.ExpectFailure(t, "sigterm-read-limit-counts-gateway-time", "cuts the pipeline", checkShutdown(""))
 }
+
+// redis-py still encodes its pipeline. After a close, it sends that to the next gateway without loading the script.
+func TestLateShutdownSeparatesNoPipelineFromItsScript(t *testing.T) {
+	server, _ := startWithoutCluster(t, Config{platform: &tickingPlatform{Platform: platform.New()}})
+	c, _ := newUnservedConnection(t, server)
+	server.draining.Store(true)
+	server.drainStart.Add(-int64(maxPipelinePause))
+	runInput(t, c, "CLIENT SETINFO LIB-NAME redis-py\r\nSCRIPT EXISTS a\r\n")
+	require.False(t, c.isDrained())
+	c.rawSocket.readTime -= lineFeedDelay
+	var violation error
+	if c.isDrained() {
+		violation = errors.New("the shutdown closes between SCRIPT EXISTS and its pipeline")
+	}
+	knownbug.ExpectFailure(t, "sigterm-redis-py-script-transaction", "closes between SCRIPT EXISTS", violation)
+}
