@@ -8,5 +8,4 @@
 - **Test.** `TestCatalogThatWasForcedBeforeTheUpgradeDrainsNoGroupThatIsAhead`. The case on real processes passes too.
 - **Cost.** A catalog that was forced under release 0.1.0, however long ago, pays for a recovery at its upgrade: IDs and versions continue from large values, the first route
   change waits for every group and ends the readable history, an unfinished restore no longer counts as one, and backups state the shortest possible retention.
-  The guards still do not hold before the step.
-- **Open.** Below version 3, that drain still erases the only copy. `TestForcedCatalogBelowVersion3DrainsNoGroupThatIsAhead` is expected to fail.
+  Before the step, it [drains no group](bug-drain-before-step-erases-range.md).

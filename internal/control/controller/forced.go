@@ -54,9 +54,27 @@ func (l *leader) adoptVoters(record *pb.GroupRecord, report *pb.GroupReport) {
 // mayBeReissued reports whether two replicas can have replicaID, because a forced recovery below cluster version 3 has
 // skipped no ID.
 func (l *leader) mayBeReissued(replicaID uint64) bool {
-	settings := l.view.Settings()
-	isUnrecorded := settings.GetClusterVersion() < version.Cluster3 && l.term >= statemachine.ForcedTermGap
-	return (isUnrecorded || settings.GetMayHaveReissuedVersions()) && l.view.PrecedesSkippedIDs(replicaID)
+	return (l.hasUnrecordedRecovery() || l.view.Settings().GetMayHaveReissuedVersions()) &&
+		l.view.PrecedesSkippedIDs(replicaID)
+}
+
+// hasUnrecordedRecovery reports whether the catalog has had a forced recovery, and is still below cluster version 3.
+func (l *leader) hasUnrecordedRecovery() bool {
+	return l.view.Settings().GetClusterVersion() < version.Cluster3 && l.term >= statemachine.ForcedTermGap
+}
+
+// checkGroupChange refuses to add, drain or remove a group until the step to cluster version 3 has recorded a forced
+// recovery. A new group could get the ID of a lost one, and a drained group could store a lost range. A group that has
+// never served may leave, because its dead members would delay that step.
+func (l *leader) checkGroupChange(command *pb.CatalogCommand) error {
+	change := command.GetSetGroupState()
+	isLeaving := (change.GetState() == pb.GroupRecord_DRAINING || change.GetState() == pb.GroupRecord_REMOVED) &&
+		l.view.GetGroup(keyspace.GroupID(change.GetGroup())).GetState() != pb.GroupRecord_CREATING
+	if (isLeaving || command.GetCreateGroups() != nil) && l.hasUnrecordedRecovery() {
+		return catalog.Errorf(catalog.ErrConflict, "a catalog that has had a forced recovery adds and drains groups only "+
+			"from cluster version %d; finish the upgrade", version.Cluster3)
+	}
+	return nil
 }
 
 // hasLeftGroup reports whether the storage group of the replica of request has reported without it, or this leader has
@@ -139,6 +157,9 @@ func (l *leader) checkRoutesAreCurrent(command *pb.CatalogCommand) error {
 	state := command.GetSetGroupState().GetState()
 	dependsOnRoutes := len(command.GetChangeRoutes().GetChanges()) > 0 || command.GetUpdateHandoffs() != nil ||
 		state == pb.GroupRecord_DRAINING || state == pb.GroupRecord_REMOVED
+	if err := l.checkGroupChange(command); err != nil {
+		return err
+	}
 	if err := l.checkDrainedGroup(command.GetSetGroupState()); err != nil {
 		return err
 	}

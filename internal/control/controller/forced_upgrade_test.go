@@ -125,3 +125,24 @@ func TestDrainErasesNoRangeWhoseVersionWasIssuedAgain(t *testing.T) {
 	_, isListed = c.getStatus().FindGroup(3)
 	require.False(t, isListed)
 }
+
+func TestForcedCatalogBelowVersion3DrainsNoGroup(t *testing.T) {
+	c := newClusterBelowVersion3(t, 2)
+	c.loseGroupEntries("catalog-", func() { c.moveRange(2, "m") })
+	_, err := callGroup(c, c.catalog, api.DrainGroup, &pb.DrainGroupRequest{Group: 2})
+	require.ErrorContains(t, err, "finish the upgrade")
+	c.RunFor(time.Minute)
+	require.Equal(t, ownership.Owned, c.getPhase("n2c", "m"))
+}
+
+// The new group could get the ID of one that the recovery has lost.
+func TestForcedCatalogAddsGroupsOnlyFromVersion3(t *testing.T) {
+	c := newClusterBelowVersion3(t, 1)
+	c.loseGroupEntries("catalog-", func() {})
+	c.start("spare-a", "spare-b", "spare-c")
+	c.RunFor(5 * time.Second)
+	_, err := callGroup(c, c.catalog, api.AddGroups, &pb.AddGroupsRequest{Count: 1})
+	require.ErrorContains(t, err, "finish the upgrade")
+	c.upgradeToVersion3()
+	require.Greater(t, mustCall(c, api.AddGroups, &pb.AddGroupsRequest{Count: 1}).Groups[0], uint32(2))
+}

@@ -77,22 +77,6 @@ func TestUnlistedVotersDoNotDelayTheClusterVersion(t *testing.T) {
 	c.waitForStatus(func(status documents.Status) bool { return status.ClusterVersion == version.Cluster3 })
 }
 
-func TestForcedCatalogBelowVersion3DrainsNoGroupThatIsAhead(t *testing.T) {
-	c := newClusterBelowVersion3(t, 2)
-	c.loseGroupEntries("catalog-", func() { c.moveRange(2, "m") })
-	require.Equal(t, ownership.Absent, c.getPhase("n1c", "m"))
-	require.Equal(t, ownership.Owned, c.getPhase("n2c", "m"))
-	_, err := callGroup(c, c.catalog, api.DrainGroup, &pb.DrainGroupRequest{Group: 2})
-	c.RunFor(time.Minute)
-	hasReplica := func(name string) bool { return c.describe(name).ReplicaId != 0 }
-	var violation error
-	if err == nil && !slices.ContainsFunc([]string{"n2a", "n2b", "n2c"}, hasReplica) &&
-		c.getPhase("n1c", "m") == ownership.Absent {
-		violation = errors.New("the drain has erased the only copy of the range")
-	}
-	knownbug.ExpectFailure(t, "forced-catalog-before-step", "erased the only copy", violation)
-}
-
 // Group 2 loses its release of "t" after the move has left the route history.
 func TestForcedGroupFollowsAnExpiredMoveOfACatalogThatWasForcedBeforeTheUpgrade(t *testing.T) {
 	checkRepair := func(isCatalogForced bool) error {

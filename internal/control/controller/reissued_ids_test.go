@@ -71,6 +71,11 @@ func TestCatalogThatMayHaveReissuedIDsErasesFormerMembers(t *testing.T) {
 			c.upgradeToVersion3()
 		}
 		c.replaceNode("n1a", "spare-a")
+		if !isUpgraded { // Such a catalog drains groups only from version 3.
+			c.RunFor(time.Minute)
+			require.Zero(t, c.describe("n1a").ReplicaId)
+			c.upgradeToVersion3()
+		}
 		mustCall(c, api.DrainGroup, &pb.DrainGroupRequest{Group: 2})
 		c.RunFor(time.Minute)
 		require.Zero(t, c.describe("n1a").ReplicaId)
