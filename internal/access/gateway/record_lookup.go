@@ -13,12 +13,11 @@ import (
 
 // getLookupDeadline returns the deadline of the lookup for a command with deadline, and whether it is in the future.
 // A script or a WATCH can use up the whole timeout of the commands behind it, so an expired one gets a little more.
-// A lookup on a stalled group can use that up too, so each lookup also has a minimum timeout of its own.
 func (c *connection) getLookupDeadline(deadline time.Duration) (lookupDeadline time.Duration, hasTime bool) {
 	s := c.server
 	now := s.platform.Monotonic()
 	if now > s.getStartLimit(deadline) {
-		deadline = min(max(deadline+s.getSlowAge()/2, now+s.getSlowAge()/8), c.getMaxDeadline())
+		deadline = min(deadline+s.getSlowAge()/2, c.getMaxDeadline())
 	}
 	return deadline, now < deadline
 }

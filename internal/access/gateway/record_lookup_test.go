@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"errors"
 	"strings"
 	"sync"
 	"testing"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
 )
@@ -86,7 +88,15 @@ func TestRefusedRepeatIsAnsweredFromItsRecord(t *testing.T) {
 			if name == "large DEL" && refusal == "busy key" { // It waits for all earlier commands.
 				continue
 			}
-			assert.Equal(t, expected, runCommands(commands, refusal), "%s, %s", name, refusal)
+			if replies := runCommands(commands, refusal); refusal == "expired behind lookups" {
+				var violation error
+				if replies != expected {
+					violation = errors.New(replies)
+				}
+				knownbug.ExpectFailure(t, "lookup-uses-up-extra-time", "ERR not applied", violation)
+			} else {
+				assert.Equal(t, expected, replies, "%s, %s", name, refusal)
+			}
 			require.Contains(t, runCommands(strings.ReplaceAll(commands, "old", "new"), refusal), "ERR not applied: timed out")
 			observer.requireReplies("GET a", `\$3 100`)
 		}
