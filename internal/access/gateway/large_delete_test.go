@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -68,6 +69,24 @@ func (f deleteFixture) newDelete(idempotencyKey []byte, filter func(*wire.Operat
 	return d
 }
 
+// newDeleteWithOldRecord returns a delete to which the record under the first key appears older by recordAge.
+func (f deleteFixture) newDeleteWithOldRecord(recordAge time.Duration) *largeDelete {
+	d := f.newDelete([]byte("id"), func(*wire.Operation) bool { return true })
+	sender := d.sender
+	d.sender = senderFunc(func(o *wire.Operation, deadline time.Duration, done dispatch.Callback, token uint64) error {
+		isRecord := o.Opcode == wire.OpCommit && string(o.Key) == f.keys[0]
+		return sender.Submit(o, deadline, func(token uint64, result *wire.Result, err error) {
+			var header wire.TransactionResult
+			if isRecord && err == nil && result.Status == wire.StatusOK && header.Decode(result.Value) == nil {
+				header.Time -= recordAge.Milliseconds()
+				result = &wire.Result{Status: result.Status, Value: header.Append(nil)}
+			}
+			done(token, result, err)
+		}, token)
+	})
+	return d
+}
+
 func (f deleteFixture) requireCount(expected int) {
 	f.t.Helper()
 	require.Equal(f.t, fmt.Sprintf(":%d\r\n", expected), f.runCommand(append([]string{"EXISTS"}, f.keys...)...))
@@ -94,6 +113,7 @@ func TestLargeDelete(t *testing.T) {
 		"long-refused": testRefusedDeleteWithAnotherAnchorStoresNoRecord,
 		"long-repeat":  testRepeatedDeleteNeedsOnlyItsLongFirstKey,
 		"old-record":   testDeleteAppliesOnlyWithARecentRecord,
+		"late-commit":  testLateCommitOfAFirstDeleteIsRefused,
 	} {
 		t.Run(name, func(t *testing.T) {
 			keys := slices.Concat(listKeys(name, windowLength), listKeys("z"+name, 10))
@@ -219,31 +239,27 @@ func testRefusedDeleteWithAnotherAnchorStoresNoRecord(t *testing.T, f deleteFixt
 // record would expire within the later call's retention, and an outage of the first key's group would extend nothing.
 func testDeleteAppliesOnlyWithARecentRecord(t *testing.T, f deleteFixture) {
 	f.keys = slices.Concat([]string{strings.Repeat("z", wire.MaxKeySize-2)}, f.keys, listKeys("old-record/", 4096))
-	newDeleteWithOldRecord := func() *largeDelete {
-		d := f.newDelete([]byte("id"), func(*wire.Operation) bool { return true })
-		sender := d.sender
-		d.sender = senderFunc(func(o *wire.Operation, deadline time.Duration, done dispatch.Callback, token uint64) error {
-			isRecord := o.Opcode == wire.OpCommit && string(o.Key) == f.keys[0]
-			return sender.Submit(o, deadline, func(token uint64, result *wire.Result, err error) {
-				var header wire.TransactionResult
-				if isRecord && err == nil && result.Status == wire.StatusOK && header.Decode(result.Value) == nil {
-					header.Time -= (30 * time.Second).Milliseconds()
-					result = &wire.Result{Status: result.Status, Value: header.Append(nil)}
-				}
-				done(token, result, err)
-			}, token)
-		})
-		return d
-	}
 	_, err := f.newDelete([]byte("id"), func(o *wire.Operation) bool { return !o.IsBulkCommit() }).deleteKeys()
 	require.ErrorIs(t, err, dispatch.ErrNotApplied)
-	_, err = newDeleteWithOldRecord().deleteKeys()
+	_, err = f.newDeleteWithOldRecord(30 * time.Second).deleteKeys()
 	require.ErrorIs(t, err, errDeleteTooOld)
 
 	f.requireDeleted(3, f.newDelete([]byte("id"), func(*wire.Operation) bool { return true }))
 	f.requireReplies("SET "+f.keys[1]+" 1", ok)
-	f.requireDeleted(3, newDeleteWithOldRecord())
+	f.requireDeleted(3, f.newDeleteWithOldRecord(30*time.Second))
 	f.requireReplies("EXISTS "+f.keys[1], ":1")
+}
+
+// The commit of a first call applies 52 s after the time of its record, as it does after a pause of the anchor's group.
+func testLateCommitOfAFirstDeleteIsRefused(t *testing.T, f deleteFixture) {
+	f.keys = slices.Concat([]string{strings.Repeat("z", wire.MaxKeySize-3)}, f.keys, listKeys("late-commit/", 4096))
+	_, err := f.newDeleteWithOldRecord(52 * time.Second).deleteKeys()
+	var violation error
+	if err == nil {
+		f.requireCount(0)
+		violation = errors.New("the commit has applied with a record that expires within its retention")
+	}
+	knownbug.ExpectFailure(t, "large-del-late-commit-applies-twice", "expires within its retention", violation)
 }
 
 // The repeat reaches only the group of the first key.

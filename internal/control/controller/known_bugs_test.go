@@ -1,8 +1,10 @@
 package controller
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"slices"
 	"strings"
@@ -12,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
+	"github.com/hollowbrook/hollowbrook/internal/process/serverconfig"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
@@ -99,4 +102,84 @@ func TestForcedGroupFollowsAnExpiredMoveOfACatalogThatWasForcedBeforeTheUpgrade(
 	}
 	require.NoError(t, checkRepair(false))
 	knownbug.ExpectFailure(t, "unproven-move-stays-unrepaired", "two groups own", checkRepair(true))
+}
+
+// Group 2 has no routes, and has lost all its machines. Every other node is upgraded.
+func TestDeadGroupWithoutRoutesDoesNotBlockTheUpgrade(t *testing.T) {
+	checkUpgrade := func(isCatalogForced bool) error {
+		c := newClusterBelowVersion3(t, 2)
+		if isCatalogForced {
+			c.loseGroupEntries("catalog-", func() {})
+		}
+		c.kill("n2a", "n2b", "n2c")
+		c.configure = nil
+		c.restart(catalogNames...)
+		c.restart("n1a", "n1b", "n1c")
+		c.RunFor(15 * time.Second)
+		_, err := callGroup(c, c.catalog, api.DrainGroup, &pb.DrainGroupRequest{Group: 2})
+		c.RunFor(time.Minute)
+		if status := c.getStatus(); status.ClusterVersion < version.Cluster3 {
+			return errors.Join(fmt.Errorf("the cluster version stays at %d", status.ClusterVersion), err)
+		}
+		return nil
+	}
+	require.NoError(t, checkUpgrade(false))
+	knownbug.ExpectFailure(t, "dead-empty-group-blocks-upgrade", "finish the upgrade", checkUpgrade(true))
+}
+
+// newClusterWithWaitingDrain returns a cluster below version 3 whose group 2 has a route, and is draining but down.
+func newClusterWithWaitingDrain(t *testing.T) *testCluster {
+	c := newClusterBelowVersion3(t, 2)
+	c.moveRange(2, "x")
+	c.kill("n2a", "n2b", "n2c")
+	c.RunFor(15 * time.Second)
+	mustCall(c, api.DrainGroup, &pb.DrainGroupRequest{Group: 2})
+	c.RunFor(time.Second)
+	return c
+}
+
+// The forced recovery of the catalog loses splits of group 1.
+func TestForcedCatalogBelowVersion3SuspendsADrainInProgress(t *testing.T) {
+	c := newClusterWithWaitingDrain(t)
+	var lastLostVersion uint64
+	c.loseGroupEntries("catalog-", func() {
+		for _, key := range []string{"b", "c", "d", "e", "f", "g"} {
+			lastLostVersion = c.split(0, key)
+		}
+		c.RunFor(3 * time.Second)
+	})
+	recoveredVersion := c.getStatus().Catalog.Version
+	require.Less(t, recoveredVersion, lastLostVersion)
+	c.start("n2a", "n2b", "n2c")
+	c.RunFor(15 * time.Second)
+	var violation error
+	if current := c.getStatus().Catalog.Version; current > recoveredVersion && current <= lastLostVersion {
+		violation = fmt.Errorf("the drain has issued the lost route version %d again", current)
+	}
+	knownbug.ExpectFailure(t, "drain-in-progress-continues", "issued the lost route version", violation)
+}
+
+// The forced recovery of the catalog loses nothing, so the drain empties group 2.
+func TestRefusedRemovalOfADrainedGroupIsNotLoggedRepeatedly(t *testing.T) {
+	c := newClusterWithWaitingDrain(t)
+	var logOutput bytes.Buffer
+	logger := slog.New(slog.NewTextHandler(&logOutput, &slog.HandlerOptions{Level: slog.LevelWarn}))
+	c.configure = func(config *serverconfig.Config) {
+		config.MaxClusterVersion = version.MinCluster
+		config.Logger = logger
+	}
+	c.loseGroupEntries("catalog-", func() {})
+	c.start("n2a", "n2b", "n2c")
+	c.RunFor(30 * time.Second)
+	var violation error
+	if warningCount := strings.Count(logOutput.String(), "finish the upgrade"); warningCount > 30 {
+		violation = fmt.Errorf("the leader has logged %d refusals in 30 s", warningCount)
+	}
+	knownbug.ExpectFailure(t, "drain-in-progress-continues", "refusals in 30 s", violation)
+
+	c.upgradeToVersion3()
+	c.waitForStatus(func(status documents.Status) bool {
+		_, isListed := status.FindGroup(2)
+		return !isListed
+	})
 }
