@@ -59,6 +59,11 @@ func (v *View) PrecedesSkippedIDs(replicaID uint64) bool {
 	return replicaID != 0 && (len(v.skippedReplicaIDs) == 0 || replicaID < v.skippedReplicaIDs[0].First)
 }
 
+// PrecedesLatestRecovery reports whether replicaID is below the IDs that the latest forced recovery has skipped.
+func (v *View) PrecedesLatestRecovery(replicaID uint64) bool {
+	return len(v.skippedReplicaIDs) > 0 && replicaID < v.skippedReplicaIDs[len(v.skippedReplicaIDs)-1].First
+}
+
 func findMember(members []*pb.Member, name string) int {
 	return slices.IndexFunc(members, func(member *pb.Member) bool { return member.Name == name })
 }

@@ -64,15 +64,20 @@ func (l *leader) hasUnrecordedRecovery() bool {
 }
 
 // checkGroupChange refuses to add, drain or remove a group until the step to cluster version 3 has recorded a forced
-// recovery. A new group could get the ID of a lost one, and a drained group could store a lost range. A group that has
-// never served may leave, because its dead members would delay that step.
+// recovery. A new group could get the ID of a lost one, and a drained group could store a lost range. At any version,
+// it refuses to remove a group whose activation a forced recovery may have lost.
 func (l *leader) checkGroupChange(command *pb.CatalogCommand) error {
 	change := command.GetSetGroupState()
-	isLeaving := (change.GetState() == pb.GroupRecord_DRAINING || change.GetState() == pb.GroupRecord_REMOVED) &&
-		l.view.GetGroup(keyspace.GroupID(change.GetGroup())).GetState() != pb.GroupRecord_CREATING
-	if (isLeaving || command.GetCreateGroups() != nil) && l.hasUnrecordedRecovery() {
+	isLeaving := change.GetState() == pb.GroupRecord_DRAINING || change.GetState() == pb.GroupRecord_REMOVED
+	if (isLeaving || len(command.GetCreateGroups().GetGroups()) > 0) && l.hasUnrecordedRecovery() {
 		return catalog.Errorf(catalog.ErrConflict, "a catalog that has had a forced recovery adds and drains groups only "+
 			"from cluster version %d; finish the upgrade", version.Cluster3)
+	}
+	record := l.view.GetGroup(keyspace.GroupID(change.GetGroup()))
+	precedesRecovery := func(member *pb.Member) bool { return l.view.PrecedesLatestRecovery(member.ReplicaId) }
+	if isLeaving && record.GetState() == pb.GroupRecord_CREATING && slices.ContainsFunc(record.Members, precedesRecovery) {
+		return catalog.Errorf(catalog.ErrConflict, "a forced recovery of the catalog may have lost the activation of "+
+			"group %d, so it may store keys; start its nodes", record.Id)
 	}
 	return nil
 }

@@ -146,3 +146,38 @@ func TestForcedCatalogAddsGroupsOnlyFromVersion3(t *testing.T) {
 	c.upgradeToVersion3()
 	require.Greater(t, mustCall(c, api.AddGroups, &pb.AddGroupsRequest{Count: 1}).Groups[0], uint32(2))
 }
+
+// The recovery may have lost the activation of group 2. Group 2 is down, so it cannot report.
+func TestForcedCatalogRemovesNoGroupWhoseActivationItMayHaveLost(t *testing.T) {
+	addDeadGroup := func(c *testCluster, names ...string) *pb.DrainGroupRequest {
+		c.start(names...)
+		c.RunFor(5 * time.Second)
+		c.kill(names...)
+		return &pb.DrainGroupRequest{Group: mustCall(c, api.AddGroups, &pb.AddGroupsRequest{Count: 1}).Groups[0]}
+	}
+	for _, isUpgraded := range []bool{false, true} {
+		c := newClusterBelowVersion3(t, 1)
+		if isUpgraded {
+			c.upgradeToVersion3()
+		}
+		request := addDeadGroup(c, "n2a", "n2b", "n2c")
+		c.loseGroupEntries("catalog-", func() {})
+		_, err := callGroup(c, c.catalog, api.DrainGroup, request)
+		require.ErrorContains(t, err, "forced recovery", "isUpgraded=%t", isUpgraded)
+		if isUpgraded {
+			mustCall(c, api.DrainGroup, addDeadGroup(c, "n3a", "n3b", "n3c"))
+		}
+	}
+}
+
+func TestForcedCatalogBelowVersion3EndsNoEarlierDrain(t *testing.T) {
+	c := newClusterBelowVersion3(t, 2)
+	mustCall(c, api.DrainGroup, &pb.DrainGroupRequest{Group: 2})
+	c.RunFor(100 * time.Millisecond)
+	c.loseGroupEntries("catalog-", func() {})
+	c.RunFor(time.Minute)
+	require.Len(t, c.getStatus().Groups, 2)
+	require.Empty(t, mustCall(c, api.AddGroups, &pb.AddGroupsRequest{Count: 1, IsTotal: true}).Groups)
+	c.upgradeToVersion3()
+	c.waitForStatus(func(status documents.Status) bool { return len(status.Groups) == 1 })
+}
