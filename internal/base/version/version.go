@@ -1,8 +1,8 @@
-// Package version identifies this build.
+// Package version identifies this build, and the cluster version from which each feature may be used.
 package version
 
 // Number is the release that this source tree is, or leads to.
-const Number = "0.2.0"
+const Number = "0.3.0"
 
 // The cluster versions that this build supports. A cluster version names a set of log entries and
 // stored formats. The catalog raises it once every member supports the next one, and only then may a
@@ -13,6 +13,8 @@ const (
 	MinCluster uint32 = 2
 	// Cluster3 is the version of release 0.2.0. A state machine applies an entry by the rules of
 	// release 0.1.0 until its own log has recorded this version.
-	Cluster3   uint32 = 3
-	MaxCluster uint32 = 3
+	Cluster3 uint32 = 3
+	// Cluster4 is the version of release 0.3.0.
+	Cluster4   uint32 = 4
+	MaxCluster uint32 = 4
 )

@@ -30,7 +30,7 @@ func (c *testCluster) upgradeToVersion3() {
 	for _, name := range slices.Sorted(maps.Keys(c.processes)) {
 		c.restart(name)
 	}
-	c.waitForStatus(func(status documents.Status) bool { return status.ClusterVersion == version.Cluster3 })
+	c.waitForStatus(func(status documents.Status) bool { return status.ClusterVersion >= version.Cluster3 })
 	c.RunFor(5 * time.Second)
 }
 

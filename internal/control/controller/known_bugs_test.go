@@ -77,7 +77,7 @@ func TestUnlistedVotersDoNotDelayTheClusterVersion(t *testing.T) {
 	knownbug.ExpectFailure(t, "unlisted-voters-block-upgrade", "stored the next one; check that its disk", violation)
 
 	c.kill("spare-a", "spare-b", "spare-c")
-	c.waitForStatus(func(status documents.Status) bool { return status.ClusterVersion == version.Cluster3 })
+	c.waitForStatus(func(status documents.Status) bool { return status.ClusterVersion >= version.Cluster3 })
 }
 
 // Group 2 loses its release of "t" after the move has left the route history.

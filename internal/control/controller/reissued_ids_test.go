@@ -37,7 +37,7 @@ func (c *testCluster) upgradeWithoutSpares() {
 		c.restart(name)
 	}
 	c.kill("spare-a", "spare-b", "spare-c") // The catalog refuses them, so they would delay the step.
-	c.waitForStatus(func(status documents.Status) bool { return status.ClusterVersion == version.Cluster3 })
+	c.waitForStatus(func(status documents.Status) bool { return status.ClusterVersion >= version.Cluster3 })
 	c.start("spare-a", "spare-b", "spare-c")
 }
 
