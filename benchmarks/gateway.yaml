@@ -1,5 +1,6 @@
 # A gateway's target rate, two steps towards its capacity, an overload, and the recovery. Rates are multiples of the
-# target: 400,000 for each of its cores. For "--gateway ADDRESS --clients 100"; docs/client.md has the commands.
+# target: 400,000 for each of its cores. For "--gateway ADDRESS --clients 100"; docs/reference/performance.md has the
+# commands.
 name: gateway
 seed: 1
 duration: 14s

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs one trial of each closed-loop workload, including those of docs/performance.md, with the
+# Runs one trial of each closed-loop workload, including those of docs/reference/performance.md, with the
 # operations in flight at which the system is fastest within the latency bound. It needs bin/bench.
 #
 # Usage: compare.sh hollowbrook|etcd BINARY

@@ -66,7 +66,7 @@ play_phases() {
 }
 
 # A nearly idle process spends most of its CPU time on wake-ups. A timer slack of 2 ms and no
-# preemption on wake-up halve that; see journal/fleet.md. All processes inherit both.
+# preemption on wake-up halve that; see journal/measurements/fleet.md. All processes inherit both.
 echo 2000000 >/proc/$$/timerslack_ns && chrt --batch --pid 0 $$
 
 case $2 in

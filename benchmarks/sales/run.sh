@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# Plays one case of docs/performance.md on a new local cluster with TLS, and prints its summary. It needs 32 cores.
+# Plays one case of docs/reference/performance.md on a new local cluster with TLS, and prints its summary. It needs 32
+# cores.
 #
 #   run.sh CASE SCALE [FLAGS OF "workload run"]
 #

@@ -18,7 +18,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
 )
 
-// deployment follows docs/operations.md on loopback, with the files in deploy.
+// deployment follows docs/operate/install.md on loopback, with the files in deploy.
 type deployment struct {
 	t                                *testing.T
 	executable, directory, endpoints string

@@ -15,7 +15,7 @@ const (
 	// maxRunTime is how long a round may start further jobs, and how long each of those may run.
 	maxRunTime = 20 * time.Millisecond
 	// maxConflictCount is the number of conflicts in a row after which a queue reserves the key. A reservation
-	// costs all writers of the key a round trip; see journal/scripts.md.
+	// costs all writers of the key a round trip; see journal/design/scripts.md.
 	maxConflictCount = 3
 )
 

@@ -2,7 +2,7 @@
 // machine. It affects only how soon a group has a leader, and which: Raft keeps each election safe.
 //
 // The caller reports each change of leader, each campaign and each vote, asks [State.JudgePreVote] before
-// it passes on a pre-vote request, and campaigns at [State.Deadline]. See journal/failover.md.
+// it passes on a pre-vote request, and campaigns at [State.Deadline]. See journal/design/failover.md.
 package election
 
 import (

@@ -1,7 +1,7 @@
 package recovery
 
 // Holder identifies the process that runs a replica ID. No two running processes share an address or a
-// data directory. See journal/bug-consensus-empty-node-at-former-address.md.
+// data directory. See journal/bugs/replication/consensus-empty-node-at-former-address.md.
 type Holder struct {
 	Address string `json:"address"`
 	// DirectoryID is random, and lasts as long as the directory's replica. It is 0 if it is unknown.

@@ -13,7 +13,7 @@
 // The caller queries its peers with a nonce, passes each reply to [State.RecordReply], starts Raft in
 // the term of [State.Join] once [State.CanJoin], asks [State.CanVoteFor] before each vote and campaign,
 // and reports applied entries to [State.RecordApplied]. The parameter newest is always the newest
-// configuration that it knows to be committed, from its log or from a reply. See journal/recovery.md.
+// configuration that it knows to be committed, from its log or from a reply. See journal/design/recovery.md.
 package recovery
 
 import (

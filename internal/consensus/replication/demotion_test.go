@@ -50,7 +50,7 @@ func (n *testNode) shutDown() {
 	n.kill()
 }
 
-// The log of this test has the figures of journal/demotion.md.
+// The log of this test has the figures of journal/design/demotion.md.
 func TestEitherVoterRestartsBesideADeadReplica(t *testing.T) {
 	for name, stop := range map[string]func(*testNode){
 		"kill": (*testNode).kill, "shutdown": (*testNode).shutDown, "power loss": (*testNode).cutPower,

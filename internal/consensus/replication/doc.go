@@ -15,6 +15,6 @@
 // A replica runs on four serial executors: one steps Raft and never writes to disk, one syncs the
 // log, one streams snapshots, and the caller's applies entries. [Replica] only connects its parts: open.go
 // builds them, and driver.go passes each event to them. The rules without I/O are in the packages
-// election, membership and recovery, and only raftadapter steps Raft. See journal/recovery.md,
-// journal/demotion.md and journal/failover.md for the reasoning.
+// election, membership and recovery, and only raftadapter steps Raft. See journal/design/recovery.md,
+// journal/design/demotion.md and journal/design/failover.md for the reasoning.
 package replication

@@ -21,7 +21,7 @@ func TestVoterRestartsASecondAfterAnotherProcessHasEnded(t *testing.T) {
 	}
 }
 
-// journal/bug-history-live-majority-waits.md pairs each case with one in which serving would lose a write.
+// journal/bugs/replication/history-live-majority-waits.md pairs each case with one in which serving would lose a write.
 func TestTwoIntactReplicasServe(t *testing.T) {
 	for name, injectFaults := range map[string]func(g *testGroup, first, second, third *testNode){
 		"a voter restarts before the third is demoted": func(g *testGroup, _, second, third *testNode) {

@@ -61,7 +61,7 @@ func (g *testGroup) runUnderLoad(duration time.Duration, home *testNode) (firstM
 	return firstMove, moveCount
 }
 
-// The log of this test has the figures of journal/failover.md.
+// The log of this test has the figures of journal/design/failover.md.
 func TestOnlyALeaderWithWorseLinksThanItsFollowersHandsOver(t *testing.T) {
 	isAny := func(uint64) bool { return true }
 	constant := func(delay time.Duration) func() time.Duration { return func() time.Duration { return delay } }

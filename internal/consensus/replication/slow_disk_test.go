@@ -32,7 +32,7 @@ func (g *testGroup) measureSlowWrites(
 	return slowCount
 }
 
-// The log of this test has the figures of journal/failover.md.
+// The log of this test has the figures of journal/design/failover.md.
 func TestOnlyAPersistentlySlowDiskCausesATransfer(t *testing.T) {
 	const slowSync = 150 * time.Millisecond
 	selectLeader := func(isFirstLeader bool, _ uint64, _ time.Duration) bool { return isFirstLeader }

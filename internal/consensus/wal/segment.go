@@ -46,7 +46,7 @@ func (r damageReader) ReadAt(buffer []byte, offset int64) (size int, err error) 
 }
 
 // getPaddingSize returns how many zeros to write after a batch that ends at end. Small batches that
-// follow then overwrite existing blocks, as in a recycled file (journal/log-format.md).
+// follow then overwrite existing blocks, as in a recycled file (journal/design/log-format.md).
 func (l *Log) getPaddingSize(current *segment, end int64) int64 {
 	const paddingSize, smallBatchSize = 512 << 10, 64 << 10
 	if end <= current.fileSize || end-l.writeEnd > smallBatchSize {

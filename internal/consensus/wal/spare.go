@@ -22,7 +22,7 @@ const (
 )
 
 // spareFiller writes free segments ahead of a surge. A quiet log has none to recycle, and appending to a new
-// file takes several times as long as overwriting one. See journal/relief.md.
+// file takes several times as long as overwriting one. See journal/design/relief.md.
 type spareFiller struct {
 	// The writer publishes writtenBytes and freeCount, and takes filledName.
 	writtenBytes atomic.Int64

@@ -97,7 +97,7 @@ const (
 	ActionMerge Action = "merge" // Two adjacent routes of one group become one piece.
 )
 
-// Reason is the stable code of a change or a skip. docs/scheduler.md explains each.
+// Reason is the stable code of a change or a skip. docs/internals/scheduler.md explains each.
 type Reason string
 
 // The reasons for changes.

@@ -14,7 +14,7 @@ import (
 )
 
 // cutsPerRequest keeps a request with keys of the largest size below the frame limit, and bounds the
-// concurrent handoffs of a bulk split. See journal/catalog.md.
+// concurrent handoffs of a bulk split. See journal/design/catalog.md.
 const cutsPerRequest = 512
 
 // Cut is a route boundary.

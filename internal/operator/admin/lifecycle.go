@@ -24,7 +24,7 @@ type InitOptions struct {
 	SchedulerPaused bool
 	// AllowSharedHosts permits replicas of one group on one host or in one zone. It lets a cluster run
 	// on one machine. It is off by default because one failure can then stop a group; turn it on only
-	// for development and tests. See journal/placement.md.
+	// for development and tests. See journal/design/placement.md.
 	AllowSharedHosts bool
 	// ReplacementDelay is how long a replica stays down before a spare replaces it. Zero means
 	// [documents.DefaultReplacementDelay], and a negative value disables automatic replacement.

@@ -4,7 +4,7 @@
 // either remembers that it applied, or knows from the session's watermark that the client no
 // longer sends it, or has forgotten the session and refuses all of it. Memory is bounded in two
 // steps that preserve this: results are dropped first, which leaves one bit per operation, and then
-// the floor rises. A table is deterministic and not safe for concurrent use. See journal/sessions.md.
+// the floor rises. A table is deterministic and not safe for concurrent use. See journal/design/sessions.md.
 package dedup
 
 import (

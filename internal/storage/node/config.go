@@ -22,7 +22,7 @@ type Config struct {
 	MemoryBudget int64
 	// CapacityLimit is an artificial limit in 128-byte puts per second; 0 is none. It lets functional
 	// tests and the demo overload a group on a small machine. It is off because it only lowers
-	// throughput, and it must stay off for any measurement. See journal/admission.md.
+	// throughput, and it must stay off for any measurement. See journal/design/admission.md.
 	CapacityLimit int
 	// ReadsShareWrites is [datapath.Config.ReadsShareWrites].
 	ReadsShareWrites bool

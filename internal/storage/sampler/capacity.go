@@ -47,7 +47,7 @@ type bound struct {
 
 // capacityEstimator estimates the load that a group can serve at a low latency. A prior for the machine is
 // divided by the work that the current operations cause. What the group has served, and failed to serve,
-// bounds the result, which covers every other bottleneck. See journal/capacity.md.
+// bounds the result, which covers every other bottleneck. See journal/design/capacity.md.
 type capacityEstimator struct {
 	config Config
 	// hostLeaderCount is the number of leaders that share the machine, including this one.

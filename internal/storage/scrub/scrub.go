@@ -4,7 +4,7 @@
 // of its store at the entry, reads it without delaying the log, and keeps a digest. The read verifies
 // the checksums of data that no client uses. The leader then collects the digests. A replica whose
 // digest alone differs, beside at least two healthy voters, stops serving and is rebuilt. Any other
-// difference erases nothing, and is reported until it ends. See journal/scrub.md.
+// difference erases nothing, and is reported until it ends. See journal/design/scrub.md.
 package scrub
 
 import (

@@ -6,14 +6,14 @@ import (
 	"testing"
 )
 
-// ExpectFailure requires the symptom of the open bug called name, which README.md lists under "Known
-// issues". violation is the result of the test's check of the promise: nil if the promise held. The
+// ExpectFailure requires the symptom of the open bug called name, which the page of known
+// issues lists. violation is the result of the test's check of the promise: nil if the promise held. The
 // test fails if violation is nil, or if its text does not contain symptom.
 func ExpectFailure(t testing.TB, name, symptom string, violation error) {
 	t.Helper()
 	switch {
 	case violation == nil:
-		t.Fatalf("known bug %q did not occur; assert the promise, and remove the bug from README.md", name)
+		t.Fatalf("known bug %q did not occur; assert the promise, and remove it from the known issues", name)
 	case symptom == "" || !strings.Contains(violation.Error(), symptom):
 		t.Fatalf("known bug %q: expected the symptom %q, but got: %v", name, symptom, violation)
 	default:

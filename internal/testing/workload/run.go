@@ -139,7 +139,7 @@ func Run(ctx context.Context, target Target, played *scenario.Scenario, options 
 	r.pool = newClientPool(target, options.Threads, options.Clients)
 	defer r.pool.close()
 	// The ballast is never accessed. It postpones garbage collection until the heap has grown by a backlog
-	// of half the timeout, because collections of a growing backlog stall the threads (journal/step.md).
+	// of half the timeout, because collections of a growing backlog stall the threads (journal/measurements/step.md).
 	ballast := make([]byte,
 		int(min(options.getPeakRate(played)*played.Timeout.Seconds()/2*bytesPerOperation, maxBallastSize)))
 	defer runtime.KeepAlive(ballast)

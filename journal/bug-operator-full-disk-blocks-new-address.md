@@ -1,17 +1,0 @@
-# operator-full-disk-blocks-new-address
-
-A model that tested the operator's tools found it. With one voter's disk full, another that restarted at a new address, or empty,
-never joined, and the group accepted no write. The fix of [the empty node at a former address](bug-consensus-empty-node-at-former-address.md) had caused it.
-
-**Cause.** A voter admitted a new holder of a replica ID only once it had stored it, and a starting replica needs every other voter.
-
-**Fix.** After a second, a voter whose disk is full, failing or stuck answers that it admits the process but cannot store that. The process
-counts this answer if the voters that have stored it are a quorum with it, and were in at least that voter's term.
-
-**Failed attempt.** My first rule had no condition on the term. The exhaustive model, extended by a voter that forgets each holder at a restart,
-found two holders: a restarted voter with an old term defers to its peer on an earlier directory's claim, and that peer was the one that had forgotten.
-With the condition it finds none in 486,888 states. The unwritable disk is the only faulty voter's disk in that search.
-
-**Tests.** `TestReplicaMovesBesideAVoterThatCannotStoreItsAddress`, which fails without the fix, and `TestNoTwoDirectoriesJoinUnderOneID`. The original reproduction passes.
-
-**Cost.** Such a join takes a second longer. If that voter later restarts and the third voter's disk is also rolled back, an empty node at the former address is admitted.

@@ -1,10 +1,0 @@
-# `status` did not say why a group with an outvoted replica had no leader
-
-- **Found by** a model that tested voting.
-- **Symptom.** The leader was lost, and the intact survivor was behind the start of the outvoted replica's log. `status` only advised a replacement, which needs a leader.
-- **Cause.** `describeWait` had no case for [that state](bug-outvoted-log-blocks-election.md).
-- **Fix.** The outvoted replica reports it, names the voter to start, and names `force-recover`. It does not while its log can still end the wait.
-- **Test.** `TestDisqualifiedReplicaReportsOnlyAWaitThatItsLogCannotEnd`, which fails without the fix.
-- **Cost.** None.
-- **Open.** The report compares only indexes, so it misses a survivor whose log is long enough but [has diverged](bug-outvoted-replica-leads-without-progress.md).
-  `TestDisqualifiedReplicaReportsTheWaitForADivergedLog` is expected to fail. No fix was tried.

@@ -1,0 +1,29 @@
+# A declaration outlived the declared voter's return
+
+**Found by** a model that tested voting on real processes.
+
+**Symptom.** C was demoted, `node declare-lost B` failed, and B returned as a voter. A kept the declaration, and later
+committed with C alone. After A's disk was emptied, A and B elected a leader without those writes. The same declaration
+could keep A from being elected with B's vote, or stop all membership changes in a group of two voters.
+
+**Cause.** A declaration ended only once its survivors were a quorum, which they never are while B is one of two voters.
+
+**Fix.** The catalog runs the same code.
+
+- A replica revokes a declaration when the declared member answers. A leader that depends on it steps down first.
+- A follower revokes it when its leader has none.
+- A candidate whose survivors are no quorum gets a vote only from a replica with such a declaration too.
+
+Two flags in the unused `RejectHint` of Raft requests carry this. The log is unchanged. A replica of b066fc9 neither
+sends nor reads them, so [mixed builds needed their own fix](../upgrades/previous-release-keeps-declaration.md).
+
+**Test.** `TestOneDiskFaultAfterADeclaredVoterReturnsLosesNoWrite` stops a group of three during a demotion or promotion,
+tells any subset of the survivors, lets the declared replica return, and then empties or rolls back one disk. Without the
+fix 61 of 600 seeds failed, and with it none of 2,000 (simulated). The condition for being a voter again was tightened
+between those runs; the present test also fails without the fix.
+
+**Cost.** If the lost member is one of two voters, the command must reach the other one.
+
+**Not covered.** By the code, an empty replica that has joined under a declaration keeps it until it recovers or restarts, so its
+group may wait. Two losses needed their own fixes: [a declared replica that never restarted](declared-voter-lacks-configuration.md), and
+[a group of five](one-of-five-keeps-declaration.md).
