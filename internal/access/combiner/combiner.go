@@ -57,7 +57,7 @@ type Store interface {
 	// Reserve asks that other writers of keys wait, which may have no effect. keys ascend. A longer conflictTime,
 	// the time since the first of the failed commits, gives it precedence over more transactions.
 	Reserve(keys [][]byte, conflictTime, deadline time.Duration) Reservation
-	// WatchKeys returns the result of a [wire.NewWatch] for each of keys, with [wire.Operation.MarkGuard]. A job that
+	// WatchKeys returns the result of a [wire.NewWatch] for each of keys, with [wire.FlagGuard]. A job that
 	// runs again may never write them.
 	WatchKeys(keys [][]byte, deadline time.Duration) ([]wire.Result, error)
 }

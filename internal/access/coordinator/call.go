@@ -53,7 +53,7 @@ type callState struct {
 	isReadOnly   bool
 	// loadWeight is the number of transactions that the current operations count as; see [gate].
 	loadWeight int
-	// resolveTime is 0, or the argument of [wire.Operation.SetResolveTime] for the prepares of the current attempt.
+	// resolveTime is 0, or [wire.Options.ResolveTime] of the prepares of the current attempt.
 	resolveTime int64
 	// reservation may be nil. A write releases it with its commit, and a read only after a conflict.
 	reservation *Reservation
@@ -204,13 +204,13 @@ func (c *call) newOperation(opcode wire.Opcode, key, value []byte, limit uint32)
 		c.operation.SetLoadWeight(c.loadWeight)
 	}
 	if opcode == wire.OpPrepare {
-		c.operation.SetResolveTime(c.resolveTime)
+		c.operation.ResolveTime = c.resolveTime
 	}
 	isSameKey := func(reserved []byte) bool { return slices.Equal(reserved, key) }
 	switch {
 	case c.reservation == nil:
 	case opcode == wire.OpPrepare && (c.isReadOnly || c.reservation.releaseKeys(isSameKey)):
-		c.operation.MarkReserved()
+		c.operation.Flags |= wire.FlagReserved
 	case opcode == wire.OpMultiGet:
 		body := c.operation.GetTransaction()
 		body.ID = c.reservation.id
@@ -220,7 +220,7 @@ func (c *call) newOperation(opcode wire.Opcode, key, value []byte, limit uint32)
 		return &c.operation
 	}
 	c.operation.IdempotencyKey = c.idempotencyKey
-	c.operation.SetTimeBounds(c.timeBounds)
+	c.operation.TimeBounds = c.timeBounds
 	if c.attemptAge != 0 {
 		waitTime := c.coordinator.config.Platform.Monotonic() - c.submitTime
 		c.operation.SetAttemptAge(time.Duration(c.attemptAge)*time.Millisecond + waitTime)

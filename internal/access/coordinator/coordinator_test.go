@@ -285,7 +285,7 @@ func TestARepeatIsAnsweredWhileItsPrepareIsSlow(t *testing.T) {
 		s.start(newIdempotentPuts("a b"))
 		prepare := s.expect("prepare b: b")[0]
 		s.world.RunFor(time.Second)
-		answerAsRepeat(s.expect("commit a")[0])
+		answerAsRepeat(s.expect("look_up_record a")[0])
 		s.requireValues("first call")
 		prepare.answer(status, wire.Result{Sequence: 1})
 		if status == wire.StatusOK {
@@ -300,7 +300,7 @@ func TestARepeatIsAnsweredWhileItsPrepareIsSlow(t *testing.T) {
 func startStalledRepeat(s *script) *request {
 	s.start(newIdempotentPuts("a b"))
 	s.world.RunFor(time.Second)
-	requests := s.expect("prepare b: b", "commit a")
+	requests := s.expect("prepare b: b", "look_up_record a")
 	answerAsRepeat(requests[1])
 	s.requireValues("first call")
 	s.callbackCount = 0
@@ -315,7 +315,7 @@ func TestANewTransactionFollowsItsLookupDuringAnOutage(t *testing.T) {
 		s := newScript(t)
 		prepare := startStalledRepeat(s)
 		s.start(newIdempotentPuts("a c"))
-		endLookup(s.expect("commit a")[0])
+		endLookup(s.expect("look_up_record a")[0])
 		s.accept("prepare c: c")
 		s.accept("commit a: a")
 		s.requireValues("a c")
@@ -329,7 +329,7 @@ func TestALookupThatUsesTheTimeoutEndsItsTransaction(t *testing.T) {
 	s := newScript(t)
 	prepare := startStalledRepeat(s)
 	s.start(newIdempotentPuts("b c"))
-	lookup := s.expect("commit b")[0]
+	lookup := s.expect("look_up_record b")[0]
 	s.world.RunFor(testTimeout)
 	prepare.fail(dispatch.ErrTimeout, false)
 	lookup.fail(dispatch.ErrTimeout, true)
@@ -344,7 +344,7 @@ func TestOnlyTheFirstRepeatOfAnOutageDelaysItsLookup(t *testing.T) {
 		s.callbackCount = 0
 		s.start(newIdempotentPuts("a b"))
 		s.world.RunFor(time.Millisecond)
-		answerAsRepeat(s.expect("commit a")[0])
+		answerAsRepeat(s.expect("look_up_record a")[0])
 		s.requireValues("first call")
 		require.Equal(t, pendingBytes, s.coordinator.GetPendingBytes())
 	}
@@ -362,7 +362,7 @@ func TestALookupIsIgnoredOnceTheCommitIsSent(t *testing.T) {
 	s := newScript(t)
 	s.start(newIdempotentPuts("a b"))
 	s.world.RunFor(time.Second)
-	requests := s.expect("prepare b: b", "commit a")
+	requests := s.expect("prepare b: b", "look_up_record a")
 	requests[0].succeed()
 	answerAsRepeat(requests[1])
 	s.accept("commit a: a")
@@ -376,7 +376,7 @@ func TestTheIdempotencyKeyIsLookedUpAfterARefusedPrepare(t *testing.T) {
 		s := newScript(t)
 		s.start(newIdempotentPuts("a b"))
 		s.expect("prepare b: b")[0].fail(dispatch.ErrOverloaded, false)
-		if lookup := s.expect("commit a")[0]; hasRecord {
+		if lookup := s.expect("look_up_record a")[0]; hasRecord {
 			answerAsRepeat(lookup)
 			s.requireValues("first call")
 		} else {
@@ -497,14 +497,14 @@ func TestCommitCarriesTheTimeBoundsOfItsCaller(t *testing.T) {
 	bounded.TimeBounds = wire.TimeBounds{Min: 1, End: commitTime + 5}
 	s := newScript(t)
 	require.NoError(t, s.submit(bounded))
-	require.Equal(t, bounded.TimeBounds, s.accept("commit a1: a1 a2")[0].GetTimeBounds())
+	require.Equal(t, bounded.TimeBounds, s.accept("commit a1: a1 a2")[0].TimeBounds)
 
 	s = newScript(t)
 	bounded.Operations = newPuts("a b").Operations
 	s.start(bounded)
 	s.accept("prepare b: b")
 	commit := s.expect("commit a: a")[0]
-	require.Equal(t, wire.TimeBounds{Min: commitTime, End: commitTime + 5}, commit.GetTimeBounds())
+	require.Equal(t, wire.TimeBounds{Min: commitTime, End: commitTime + 5}, commit.TimeBounds)
 	commit.answerWith(wire.StatusConflict, wire.TransactionResult{Time: commitTime + 5})
 	s.accept("discard b")
 	require.Equal(t, wire.StatusConflict, s.outcome.Status, "no further attempt is within the bounds")

@@ -60,7 +60,7 @@ func (r *Reservation) lockKeys(keys []reservedKey, deadline time.Duration, done 
 	body := wire.Transaction{ID: r.id, Anchor: key, HoldsNoLock: isFirst, Steps: appendKeyStep(nil, 0, key)}
 	prepare := wire.Operation{Opcode: wire.OpPrepare, Key: key, Value: body.Append(nil)}
 	if !isFirst {
-		prepare.MarkReserved() // The operations that wait for this key may also wait for an earlier one.
+		prepare.Flags |= wire.FlagReserved // The operations that wait for this key may also wait for an earlier one.
 	}
 	lockNext := func(_ uint64, result *wire.Result, err error) {
 		if err == nil && result.Status == wire.StatusConflict {

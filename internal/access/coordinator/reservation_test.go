@@ -16,7 +16,7 @@ func TestReadPassesTheWaitersOfItsReservationAndKeepsIt(t *testing.T) {
 	require.NoError(t, s.submit(read))
 	// Without the key's group, the read takes two phases at once.
 	s.expect("multi_get a: a b")[0].answer(wire.StatusNotOwned, wire.Result{Sequence: 1, Status: wire.StatusNotOwned})
-	require.True(t, s.accept("prepare b: b")[0].IsReserved())
+	require.True(t, s.accept("prepare b: b")[0].Flags.Has(wire.FlagReserved))
 	s.accept("commit a: a")
 	s.accept("discard b")
 	require.NoError(t, s.err)

@@ -147,10 +147,7 @@ func (s *script) answerLookup() {
 	s.requests = slices.Delete(s.requests, index, index+1)
 }
 
-func (r *request) isLookup() bool {
-	lookup := wire.NewRecordLookup(nil, nil, 0)
-	return r.body.ID == lookup.GetTransaction().ID
-}
+func (r *request) isLookup() bool { return r.Opcode == wire.OpLookUpRecord }
 
 func (r *request) listSteps() (steps []wire.Operation) {
 	body := r.body

@@ -87,7 +87,7 @@ func TestAKeyThatHasExpiredByTheTimeOfAnotherGroupIsReadAgain(t *testing.T) {
 	prepare := s.expect("prepare b: b")[0]
 	prepare.callback(0, &wire.Result{Status: wire.StatusOK, ExpiresAt: commitTime, Value: earlier.Append(nil)}, nil)
 	commit := s.expect("commit a?: a?")[0]
-	require.Equal(t, wire.TimeBounds{Min: commitTime - 1, End: commitTime}, commit.GetTimeBounds())
+	require.Equal(t, wire.TimeBounds{Min: commitTime - 1, End: commitTime}, commit.TimeBounds)
 	commit.answer(wire.StatusConflict)
 	s.accept("discard b")
 	s.world.RunFor(maxBackoff)

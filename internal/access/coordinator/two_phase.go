@@ -194,7 +194,7 @@ func (t *twoPhaseCommit) submitCommit(value []byte, limit uint32, bounds wire.Ti
 		t.reservation.Release()
 	}
 	commit := t.newOperation(wire.OpCommit, t.anchor, value, limit)
-	commit.SetTimeBounds(bounds)
+	commit.TimeBounds = bounds
 	if err := t.sender.Submit(commit, t.deadline, callback, 0); err != nil {
 		callback(0, nil, err)
 	}

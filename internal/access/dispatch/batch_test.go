@@ -19,6 +19,6 @@ func TestForwardedFinishOfAReaderIsMarked(t *testing.T) {
 		var forwarded wire.Operation
 		_, err = forwarded.Decode(batch.encoded[:batch.operations[0].end])
 		require.NoError(t, err)
-		require.Equal(t, !canWrite, forwarded.HasReadRole())
+		require.Equal(t, !canWrite, forwarded.Flags.Has(wire.FlagReadRole))
 	}
 }

@@ -109,7 +109,7 @@ func validateChain(operations []wire.Operation) (payloadSize int, err error) {
 		if err := operation.Validate(); err != nil {
 			return 0, err
 		}
-		hasSeveralKeys := operation.Opcode == wire.OpScan || operation.Opcode.IsTransactional()
+		hasSeveralKeys := !operation.Opcode.IsSingleKey()
 		if len(operations) > 1 && (hasSeveralKeys || !bytes.Equal(operation.Key, operations[0].Key)) {
 			return 0, fmt.Errorf("%w: operation %d of the chain has several keys or another one",
 				wire.ErrInvalidOperation, index)

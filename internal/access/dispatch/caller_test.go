@@ -256,7 +256,7 @@ func TestReadRoleCallerMarksItsLocksAndWatches(t *testing.T) {
 	c := f.newConnectedClient()
 	var marks []bool
 	f.refuse = func(_ keyspace.GroupID, operation *wire.Operation) wire.Status {
-		marks = append(marks, operation.HasReadRole())
+		marks = append(marks, operation.Flags.Has(wire.FlagReadRole))
 		return wire.StatusPermissionDenied
 	}
 	watch := wire.NewWatch([]byte("a"))

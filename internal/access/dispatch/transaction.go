@@ -2,7 +2,7 @@ package dispatch
 
 import "github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 
-func (c *call) getOpcode() wire.Opcode { return wire.Opcode(c.encoded[0]) }
+func (c *call) getOpcode() wire.Opcode { return wire.GetOpcode(c.encoded) }
 
 // isExemptFromBacklog reports whether c passes the backlog of its route. The first attempt of a cleanup does,
 // because the calls in the backlog may be waiting for the lock that it releases.
@@ -23,7 +23,7 @@ type crossGroupFilter struct{ value []byte }
 func (f *crossGroupFilter) refuseCall(e *Engine, c *call) bool {
 	opcode := c.getOpcode()
 	// The status is final, so it must also hold for the attempts that a client has made through other engines.
-	isResent := wire.GetFlags(c.encoded)&wire.FlagCounted != 0
+	isResent := wire.IsCounted(c.encoded)
 	if opcode != wire.OpCommit && opcode != wire.OpMultiGet || c.route == nil || isResent {
 		return false
 	}

@@ -88,8 +88,7 @@ func (a *bulkAttempt) renewPrimary() {
 		case <-ticker.C:
 		}
 		if now := a.server.platform.Monotonic(); a.hasPrimary.Load() && int64(now) < a.renewalDeadline.Load() {
-			renewal := a.newOperation(wire.OpResolve, a.keys[0], wire.Transaction{})
-			renewal.MarkRenewal()
+			renewal := a.newOperation(wire.OpRenew, a.keys[0], wire.Transaction{})
 			_ = a.renewalSender.Submit(&renewal, now+timing.ResolveDelay, handleResult, 0) // The next tick repeats it.
 		}
 	}
@@ -112,7 +111,7 @@ func (a *bulkAttempt) prepareKeys(
 		a.requestedCount++
 		step := wire.Operation{Opcode: opcode, Flags: wire.FlagOmitValues, Key: a.keys[offset+index]}
 		prepare := a.newOperation(wire.OpPrepare, step.Key, wire.Transaction{Anchor: a.keys[0], Steps: step.Append(nil)})
-		prepare.SetBulkSize(size)
+		prepare.BulkSize = size
 		return prepare
 	}
 	handleResult := func(index int, result *wire.Result) error {

@@ -180,7 +180,7 @@ func (s clusterStore) WatchKeys(keys [][]byte, deadline time.Duration) ([]wire.R
 	results := make([]wire.Result, len(keys))
 	newWatch := func(index int) wire.Operation {
 		watch := wire.NewWatch(keys[index])
-		watch.MarkGuard()
+		watch.Flags |= wire.FlagGuard
 		return watch
 	}
 	return results, command.runWindow(len(keys), newWatch, func(index int, result *wire.Result) error {

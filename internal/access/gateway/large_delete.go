@@ -319,7 +319,7 @@ func (d *largeDelete) prepareCommit(attempt *bulkAttempt) (commit wire.Operation
 		}
 		commit.SetAttemptAge(age)
 	}
-	commit.MarkBulk()
+	commit.Flags |= wire.FlagBulk
 	return commit, nil
 }
 

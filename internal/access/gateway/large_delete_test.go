@@ -186,7 +186,7 @@ func testDeleteBeforeVersion3(t *testing.T, f deleteFixture) {
 	var hasBulkCommit atomic.Bool
 	f.requireDeleted(3, f.newDelete([]byte("id"), func(operation *wire.Operation) bool {
 		if operation.Opcode == wire.OpPrepare {
-			operation.SetBulkSize(0)
+			operation.BulkSize = 0
 		}
 		hasBulkCommit.CompareAndSwap(false, operation.IsBulkCommit())
 		return true
@@ -328,7 +328,7 @@ func testRepeatedDeleteStatesItsAgeToAnotherAnchor(t *testing.T, f deleteFixture
 func testPartialDeleteHasAnUnknownOutcome(t *testing.T, f deleteFixture) {
 	_, err := f.newDelete(nil, func(operation *wire.Operation) bool {
 		if operation.Opcode == wire.OpPrepare {
-			operation.SetBulkSize(0)
+			operation.BulkSize = 0
 		}
 		return operation.Opcode != wire.OpDelete || string(operation.Key) != f.keys[len(f.keys)-1]
 	}).deleteKeys()

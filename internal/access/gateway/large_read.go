@@ -160,7 +160,7 @@ func (r *largeRead) checkRevisions(records []*readRecord, instant int64) (isUnch
 func newMetadataGet(record *readRecord) wire.Operation {
 	get := getMetadata
 	get.Key = record.request.Key
-	get.RequestAbsence()
+	get.Flags |= wire.FlagReturnAbsence
 	return get
 }
 
@@ -237,9 +237,9 @@ func (r *largeRead) fetchValues(records []*readRecord, limit int, holdsLocks boo
 		get := wire.Operation{Opcode: wire.OpGet, Flags: record.request.Flags & wire.FlagOmitValues, Key: record.request.Key}
 		get.Limit = uint32(limit)
 		if holdsLocks {
-			get.MarkLockHolder()
+			get.Flags |= wire.FlagLockHolder
 		} else {
-			get.RequestAbsence()
+			get.Flags |= wire.FlagReturnAbsence
 		}
 		return get
 	}

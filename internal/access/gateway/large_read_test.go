@@ -50,7 +50,7 @@ func (s serialSender) Submit(
 	}
 	s.beforeOperation(operation)
 	if operation.Opcode == wire.OpGet && strings.HasSuffix(string(operation.Key), "!") {
-		operation.Delta = 0
+		operation.Flags &^= wire.FlagReturnAbsence | wire.FlagLockHolder
 	}
 	done := make(chan struct{})
 	err := s.operationSender.Submit(operation, deadline, func(token uint64, result *wire.Result, err error) {

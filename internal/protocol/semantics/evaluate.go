@@ -68,6 +68,10 @@ func (e *Evaluation) Evaluate(
 		isChanged = current.Present
 	case wire.OpIncrement:
 		isChanged = e.evaluateIncrement(operation, current)
+	case wire.OpWatch:
+		if current.Present {
+			e.Result.Status = wire.StatusConditionFailed
+		}
 	case wire.OpExpire:
 		isChanged = current.Present
 		if isChanged && !SetsExpiry(operation, current, logTime) {

@@ -2,15 +2,6 @@ package wire
 
 import "encoding/binary"
 
-const absenceDelta = 2
-
-// RequestAbsence annotates an OpGet. If its key is absent, the Value of its result is an [Absence], or empty: release
-// 0.1.0 and gets that run in the log return none.
-func (o *Operation) RequestAbsence() { o.Delta = absenceDelta }
-
-// RequestsAbsence reports whether [Operation.RequestAbsence] has annotated the get o.
-func (o *Operation) RequestsAbsence() bool { return o.Delta == absenceDelta }
-
 // Absence is what one replica knows about an absent key. Two of them can show that the key has not existed in between.
 type Absence struct {
 	// Sequence numbers the replica's writes that can make a key absent. It starts at a random number.
@@ -29,7 +20,7 @@ func (a *Absence) Append(buffer []byte) []byte {
 	return binary.AppendVarint(binary.AppendUvarint(buffer, a.ExpiredRevision), a.Time)
 }
 
-// DecodeAbsence returns the absence in the result of an annotated get, or the zero value if it has none.
+// DecodeAbsence returns the absence in the result of a get with FlagReturnAbsence, or the zero value if it has none.
 func DecodeAbsence(result *Result) Absence {
 	if result.Status != StatusOK || result.Found {
 		return Absence{}

@@ -36,15 +36,15 @@ func IsTwoPhase(operation []byte) bool {
 	return Opcode(operation[0]).IsTransactional() && GetValue(operation)[0]&transactionHasID != 0
 }
 
-// GetFlags returns the flags of a valid encoded operation.
-func GetFlags(operation []byte) Flags { return Flags(operation[1]) &^ flagExtended }
+// IsCounted reports whether a valid encoded operation has [FlagCounted].
+func IsCounted(operation []byte) bool { return Flags(operation[1]).Has(FlagCounted) }
 
 // AppendAttempt appends a copy of a valid encoded operation with the fields that differ between attempts
-// replaced. attemptFlags holds only FlagCounted and FlagChained.
+// replaced. flags holds only FlagCounted and FlagChained.
 func AppendAttempt(
-	buffer, operation []byte, attemptFlags Flags, sequence uint64, generation keyspace.Generation,
+	buffer, operation []byte, flags Flags, sequence uint64, generation keyspace.Generation,
 ) []byte {
-	flags := Flags(operation[1])&^(FlagCounted|FlagChained) | attemptFlags
+	flags |= Flags(operation[1]) &^ attemptFlags
 	buffer = append(buffer, operation[0], byte(flags), operation[2])
 	buffer = binary.AppendUvarint(buffer, sequence)
 	buffer = binary.AppendUvarint(buffer, uint64(generation))
@@ -61,6 +61,3 @@ func AddAttemptAge(operation []byte, waitTime time.Duration) []byte {
 	decoded.SetAttemptAge(time.Duration(decoded.AttemptAge)*time.Millisecond + waitTime)
 	return decoded.Append(nil)
 }
-
-// AddFlags sets flags in a valid encoded operation.
-func AddFlags(operation []byte, flags Flags) { operation[1] |= byte(flags) }

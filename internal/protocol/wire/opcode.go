@@ -24,51 +24,132 @@ const (
 	OpForget   // Deletes the commit record under the anchor Key.
 )
 
+// The values of these opcodes occur in no encoding: see shared_encodings.go. A new opcode belongs in the list above.
+const (
+	// OpWatch returns the revision of Key. See [NewWatch].
+	OpWatch Opcode = firstSharedOpcode + iota
+	// OpRenew is an OpResolve with FlagBulk that also resets the age of the primary intent, if that exists, and then
+	// that of the commit record.
+	OpRenew
+	// OpLookUpRecord reads the idempotency record of a transaction. See [NewRecordLookup].
+	OpLookUpRecord
+)
+
+// CostClass selects the formula by which a node estimates the cost of an operation.
+type CostClass uint8
+
+// The cost classes.
+const (
+	CostWrite CostClass = iota
+	CostRead
+	CostScan
+)
+
+type opcodeTraits uint16
+
+const (
+	// traitWrite: the operation can change state, so it runs in the log.
+	traitWrite opcodeTraits = 1 << iota
+	// traitSingleKey: the operation works on the record of Key alone, so it may be in a chain or a transaction.
+	traitSingleKey
+	// traitTransactional: Value is an encoded [Transaction].
+	traitTransactional
+	// traitHasSteps: that transaction may have steps.
+	traitHasSteps
+	// traitNeedsID: that transaction must have an ID.
+	traitNeedsID
+	// traitTransactionRecord: IdempotencyKey names the record of a whole transaction, whose Fingerprint is its hash.
+	traitTransactionRecord
+	// traitCleanup: see [Opcode.IsCleanup].
+	traitCleanup
+)
+
 type opcodeProperties struct {
-	name                     string
-	isWrite, isTransactional bool
-	maxKeySize, maxValueSize int
+	name   string
+	traits opcodeTraits
+	// flags has those that the opcode permits.
+	flags        Flags
+	costClass    CostClass
+	maxKeySize   int
+	maxValueSize int
 }
+
+const (
+	attemptFlags = FlagCounted | FlagChained
+	recordFlags  = attemptFlags | FlagKeepExpiry | FlagAbsoluteExpiry | FlagReturnPrevious | FlagOmitValues | FlagOptional
+	getFlags     = recordFlags&^FlagKeepExpiry | FlagWatch | FlagReturnAbsence | FlagLockHolder
+	watchFlags   = recordFlags&^FlagKeepExpiry | FlagReadRole | FlagGuard
+	prepareFlags = FlagReadRole | FlagYields | FlagReserved
+
+	writeTraits   = traitWrite | traitSingleKey
+	cleanupTraits = traitWrite | traitNeedsID | traitCleanup
+)
 
 // opcodeTable has a row for every byte, so a lookup needs no bounds check. An unknown opcode has no name.
 var opcodeTable = [256]opcodeProperties{
-	OpGet: {name: "get", maxKeySize: MaxKeySize, maxValueSize: MaxValueSize},
+	OpGet:       describeOpcode("get", traitSingleKey, getFlags, CostRead),
+	OpPut:       describeOpcode("put", writeTraits, recordFlags, CostWrite),
+	OpDelete:    describeOpcode("delete", writeTraits, recordFlags, CostWrite),
+	OpIncrement: describeOpcode("increment", writeTraits, recordFlags, CostWrite),
+	OpExpire:    describeOpcode("expire", writeTraits, recordFlags, CostWrite),
+	OpWatch:     describeOpcode("watch", writeTraits, watchFlags, CostWrite),
 	// A scan's bound may be the successor of a key of the maximum size.
-	OpScan:      {name: "scan", maxKeySize: MaxKeySize + 1, maxValueSize: MaxKeySize + 1},
-	OpPut:       {name: "put", isWrite: true, maxKeySize: MaxKeySize, maxValueSize: MaxValueSize},
-	OpDelete:    {name: "delete", isWrite: true, maxKeySize: MaxKeySize, maxValueSize: MaxValueSize},
-	OpIncrement: {name: "increment", isWrite: true, maxKeySize: MaxKeySize, maxValueSize: MaxValueSize},
-	OpExpire:    {name: "expire", isWrite: true, maxKeySize: MaxKeySize, maxValueSize: MaxValueSize},
-	OpCommit:    describeTransactional("commit", true),
-	OpMultiGet:  describeTransactional("multi_get", false),
-	OpPrepare:   describeTransactional("prepare", true),
-	OpFinish:    describeTransactional("finish", true),
-	OpResolve:   describeTransactional("resolve", true),
-	OpForget:    describeTransactional("forget", true),
+	OpScan: {name: "scan", flags: recordFlags, costClass: CostScan, maxKeySize: MaxKeySize + 1, maxValueSize: MaxKeySize + 1},
+
+	OpCommit:       describeTransactional("commit", traitWrite|traitHasSteps|traitTransactionRecord, FlagBulk),
+	OpMultiGet:     describeTransactional("multi_get", traitHasSteps, 0),
+	OpPrepare:      describeTransactional("prepare", traitWrite|traitHasSteps|traitNeedsID, prepareFlags),
+	OpFinish:       describeTransactional("finish", cleanupTraits, FlagReadRole),
+	OpResolve:      describeTransactional("resolve", cleanupTraits, FlagBulk),
+	OpRenew:        describeTransactional("renew", cleanupTraits, 0),
+	OpForget:       describeTransactional("forget", cleanupTraits, 0),
+	OpLookUpRecord: describeTransactional("look_up_record", traitWrite|traitNeedsID|traitTransactionRecord, 0),
 }
 
-func describeTransactional(name string, isWrite bool) opcodeProperties {
+func describeOpcode(name string, traits opcodeTraits, flags Flags, costClass CostClass) opcodeProperties {
 	return opcodeProperties{
-		name: name, isWrite: isWrite, isTransactional: true,
-		maxKeySize: MaxKeySize, maxValueSize: MaxEncodedTransactionSize,
+		name:         name,
+		traits:       traits,
+		flags:        flags,
+		costClass:    costClass,
+		maxKeySize:   MaxKeySize,
+		maxValueSize: MaxValueSize,
 	}
 }
+
+func describeTransactional(name string, traits opcodeTraits, flags Flags) opcodeProperties {
+	properties := describeOpcode(name, traits|traitTransactional, flags|FlagCounted, CostWrite)
+	properties.maxValueSize = MaxEncodedTransactionSize
+	return properties
+}
+
+func (o Opcode) hasTrait(trait opcodeTraits) bool { return opcodeTable[o].traits&trait != 0 }
 
 // IsKnown reports whether this build implements the opcode.
 func (o Opcode) IsKnown() bool { return opcodeTable[o].name != "" }
 
-// IsWrite reports whether the operation can change state.
-func (o Opcode) IsWrite() bool { return opcodeTable[o].isWrite }
+// IsWrite reports whether the operation runs in the log, as all that can change state do.
+func (o Opcode) IsWrite() bool { return o.hasTrait(traitWrite) }
+
+// IsSingleKey reports whether the operation works on the record of its key alone. Only such an operation may be part
+// of a chain, or a step of a transaction.
+func (o Opcode) IsSingleKey() bool { return o.hasTrait(traitSingleKey) }
 
 // IsTransactional reports whether the operation's Value is an encoded [Transaction].
-func (o Opcode) IsTransactional() bool { return opcodeTable[o].isTransactional }
+func (o Opcode) IsTransactional() bool { return o.hasTrait(traitTransactional) }
 
 // HasSteps reports whether that transaction may have steps.
-func (o Opcode) HasSteps() bool { return o == OpCommit || o == OpMultiGet || o == OpPrepare }
+func (o Opcode) HasSteps() bool { return o.hasTrait(traitHasSteps) }
+
+// UsesTransactionRecord reports whether the operation's idempotency key names the record of a whole transaction.
+func (o Opcode) UsesTransactionRecord() bool { return o.hasTrait(traitTransactionRecord) }
 
 // IsCleanup reports whether the operation only ends a two-phase commit. It is then harmless to repeat, and is
 // neither deduplicated nor shed: the locks and records that it removes would otherwise sustain an overload.
-func (o Opcode) IsCleanup() bool { return o == OpFinish || o == OpResolve || o == OpForget }
+func (o Opcode) IsCleanup() bool { return o.hasTrait(traitCleanup) }
+
+// CostClass returns the class of an operation without steps.
+func (o Opcode) CostClass() CostClass { return opcodeTable[o].costClass }
 
 func (o Opcode) String() string {
 	if !o.IsKnown() {

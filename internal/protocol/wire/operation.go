@@ -36,38 +36,6 @@ const MaxChainLength = 1024
 // MaxChainValueCount is how many stored values of the maximum size one chain's results may hold.
 const MaxChainValueCount = 8
 
-// Flags modify an operation.
-type Flags uint8
-
-// The flags.
-const (
-	// FlagCounted marks an operation that already counted as offered load: it is a retry, or the
-	// client reported it as held back.
-	FlagCounted Flags = 1 << iota
-	// FlagChained marks an operation with the same key as the one before it in the request. A chain
-	// goes through the log as a whole, reads included, in order, or is refused as a whole.
-	FlagChained
-	// FlagKeepExpiry makes a put keep the key's expiry.
-	FlagKeepExpiry
-	// FlagAbsoluteExpiry makes Expiry a Unix time instead of a duration from the log time.
-	FlagAbsoluteExpiry
-	// FlagReturnPrevious makes a write that applies return the previous value.
-	FlagReturnPrevious
-	// FlagOmitValues makes a scan, or a failed condition, return no values.
-	FlagOmitValues
-	// FlagOptional marks a step of a [Transaction] whose failure is only its own result. The other steps still apply.
-	FlagOptional
-	// FlagYields is set by a leader on an OpPrepare that must give way to waiting operations. Unless an earlier
-	// attempt has applied, the log answers it with StatusConflict.
-	FlagYields = FlagOptional
-	// FlagWatch marks a watch: see [NewWatch]. It makes a get step return the revision of a watched absent key.
-	FlagWatch = FlagKeepExpiry
-
-	allFlags = FlagOptional<<1 - 1
-	// flagExtended exists only in the encoding. It announces the extended mask after the other options.
-	flagExtended Flags = 1 << 7
-)
-
 // Condition is what must hold for a write to apply.
 type Condition uint8
 
@@ -110,14 +78,18 @@ type Operation struct {
 
 // Options are the fields that plain gets, puts and deletes leave zero.
 type Options struct {
-	Condition        Condition
-	ExpiryCondition  ExpiryCondition
-	HasLowerBound    bool
-	HasUpperBound    bool
+	Condition       Condition
+	ExpiryCondition ExpiryCondition
+	HasLowerBound   bool
+	HasUpperBound   bool
+	// hasLoadWeight and loadWeight belong to [Operation.SetLoadWeight].
+	hasLoadWeight    bool
+	loadWeight       uint16
 	ExpectedRevision uint64
 	ExpectedValue    []byte
 	// Expiry is in milliseconds; 0 is none. See FlagAbsoluteExpiry.
-	Expiry     int64
+	Expiry int64
+	// Delta and the bounds, with HasLowerBound and HasUpperBound, are the arguments of an increment.
 	Delta      int64
 	LowerBound int64
 	UpperBound int64
@@ -130,6 +102,16 @@ type Options struct {
 	IdempotencyKey []byte
 	// Fence is only for a put without an idempotency key, outside chains and transactions.
 	Fence FencingToken
+	// TimeBounds is only for an OpCommit. If no instant is left, it gets StatusConflict with a [TransactionResult]
+	// whose Time is the earliest possible one.
+	TimeBounds TimeBounds
+	// ResolveTime is 0, or a cluster time in Unix milliseconds for the OpPrepare of a slow transaction. Leaders do not
+	// treat its intent as abandoned before then, unless that is over timing.MaxResolveDelay ahead.
+	ResolveTime int64
+	// BulkSize is 0, or makes an OpPrepare that of a bulk transaction whose intents have at most so many bytes in all.
+	// It counts up to MaxBulkSize. A group reserves that much with the first intent. If it cannot, or if the conflict
+	// is with another bulk transaction, it answers StatusConflict with Found set.
+	BulkSize int
 }
 
 // MaxAttemptAge is the largest age that [Options.AttemptAge] represents, about 49 days.
@@ -153,19 +135,14 @@ const (
 	hasIdempotencyKey
 )
 
-// The bits of the extended mask, a variable-length integer. The options that it selects follow it in this order.
-const (
-	hasAttemptAge = 1 << iota
-	hasFence
-
-	allExtendedOptions = hasFence<<1 - 1
-)
-
 // IsBlindPut reports whether the operation's effect and result are independent of the key's state.
 func (o *Operation) IsBlindPut() bool {
 	return o.Opcode == OpPut && o.Condition == ConditionNone && len(o.IdempotencyKey) == 0 &&
 		o.Flags&(FlagKeepExpiry|FlagReturnPrevious) == 0
 }
+
+// NeedsRecord reports whether the operation reads the record of its Key. A transaction reads those of its steps instead.
+func (o *Operation) NeedsRecord() bool { return o.Opcode.IsSingleKey() && !o.IsBlindPut() }
 
 // ErrInvalidOperation wraps the errors of [Operation.Validate].
 var ErrInvalidOperation = errors.New("invalid operation")
@@ -177,9 +154,11 @@ func (o *Operation) Validate() error {
 	switch {
 	case !o.Opcode.IsKnown():
 		return newInvalidError("opcode %d is unknown", int64(o.Opcode))
-	case o.Flags > allFlags || o.Condition > ConditionValue || o.ExpiryCondition > allExpiryConditions:
-		return newInvalidError("flags %d, condition %d or expiry condition %d is unknown",
-			int64(o.Flags), int64(o.Condition), int64(o.ExpiryCondition))
+	case o.Flags&^properties.flags != 0:
+		return newInvalidError("opcode %d does not permit flags %d", int64(o.Opcode), int64(o.Flags&^properties.flags))
+	case o.Condition > ConditionValue || o.ExpiryCondition > allExpiryConditions:
+		return newInvalidError("condition %d or expiry condition %d is unknown",
+			int64(o.Condition), int64(o.ExpiryCondition))
 	case len(o.Key) > properties.maxKeySize:
 		return newInvalidError("key has %d bytes, the limit is %d", int64(len(o.Key)), MaxKeySize)
 	case valueSize > properties.maxValueSize:
@@ -194,8 +173,10 @@ func (o *Operation) Validate() error {
 			int64(o.Opcode))
 	case o.Opcode == OpScan && (o.Limit == 0 || o.Limit > MaxScanLimit):
 		return newInvalidError("scan limit %d is outside [1, %d]", int64(o.Limit), MaxScanLimit)
-	case properties.isTransactional:
+	case properties.traits&traitTransactional != 0:
 		return o.validateTransaction()
+	case o.Opcode == OpWatch || o.Flags > flagExtended:
+		return o.validateSharedEncoding()
 	}
 	return nil
 }
@@ -208,8 +189,16 @@ func newInvalidError(format string, values ...int64) error {
 	return fmt.Errorf("%w: "+format, arguments...)
 }
 
-// Append appends the encoded operation to buffer.
+// Append appends the encoded operation to buffer. It omits the options that the opcode does not use, if their encoding
+// has another meaning there.
 func (o *Operation) Append(buffer []byte) []byte {
+	if o.hasSharedEncoding() {
+		return o.appendShared(buffer)
+	}
+	return o.appendFields(buffer)
+}
+
+func (o *Operation) appendFields(buffer []byte) []byte {
 	mask := o.getMask()
 	extendedMask := o.getExtendedMask()
 	buffer = append(buffer, byte(o.Opcode), byte(o.Flags)|bitIf(extendedMask != 0, byte(flagExtended)), mask)
@@ -223,32 +212,6 @@ func (o *Operation) Append(buffer []byte) []byte {
 		buffer = o.appendExtendedOptions(buffer, extendedMask)
 	}
 	return buffer
-}
-
-func (o *Options) getExtendedMask() uint64 {
-	return uint64(bitIf(o.AttemptAge != 0, hasAttemptAge) | bitIf(o.Fence.Job != 0, hasFence))
-}
-
-func (o *Options) appendExtendedOptions(buffer []byte, mask uint64) []byte {
-	buffer = binary.AppendUvarint(buffer, mask)
-	if mask&hasAttemptAge != 0 {
-		buffer = binary.AppendUvarint(buffer, uint64(o.AttemptAge))
-	}
-	if mask&hasFence != 0 {
-		buffer = o.Fence.Append(buffer)
-	}
-	return buffer
-}
-
-func (o *Options) decodeExtendedOptions(reader *Reader) {
-	mask := reader.readMask(allExtendedOptions)
-	if mask&hasAttemptAge != 0 {
-		o.AttemptAge = reader.Uint32()
-	}
-	if mask&hasFence != 0 {
-		o.Fence = reader.FencingToken()
-		reader.failed = reader.failed || o.Fence.Job == 0
-	}
 }
 
 func (o *Options) getMask() byte {
@@ -328,6 +291,11 @@ func (o *Operation) Decode(encoded []byte) (size int, err error) {
 			return 0, o.failDecode()
 		}
 		size = reader.offset
+	}
+	if mayHaveSharedEncoding(o.Opcode, flags, mask) {
+		if err := o.decodeShared(); err != nil {
+			return 0, err
+		}
 	}
 	return size, o.Validate()
 }

@@ -1,10 +1,10 @@
 package wire
 
-// NewRecordLookup returns an OpCommit that only reads the idempotency record of a transaction. No group accepts the
-// birth of its ID, so without a record it gets [StatusAborted] and stores none, also from release 0.1.0.
+// NewRecordLookup returns an operation that reads the idempotency record of a transaction. Without a record it gets
+// [StatusAborted], and stores none.
 func NewRecordLookup(anchor, idempotencyKey []byte, fingerprint uint64) Operation {
-	body := Transaction{ID: TransactionID{Birth: maxExpiry}, Fingerprint: fingerprint}
-	lookup := Operation{Opcode: OpCommit, Key: anchor, Value: body.Append(nil)}
+	body := Transaction{ID: recordLookupID, Fingerprint: fingerprint}
+	lookup := Operation{Opcode: OpLookUpRecord, Key: anchor, Value: body.Append(nil)}
 	lookup.IdempotencyKey = idempotencyKey
 	return lookup
 }

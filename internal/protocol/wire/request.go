@@ -114,7 +114,7 @@ type HeldBack struct {
 
 // Append appends the encoded record to buffer.
 func (h *HeldBack) Append(buffer []byte) []byte {
-	buffer = AppendBytes(append(buffer, byte(h.Opcode)), h.Key)
+	buffer = AppendBytes(append(buffer, byte(getEncodedOpcode(h.Opcode))), h.Key)
 	return binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(h.Size)), uint64(h.Count))
 }
 
@@ -125,7 +125,8 @@ func (h *HeldBack) Decode(encoded []byte) (size int, err error) {
 	h.Key = reader.Bytes()
 	h.Size = reader.Uint32()
 	h.Count = reader.Uint32()
-	if !h.Opcode.IsKnown() || len(h.Key) > MaxKeySize+1 || h.Size > MaxEncodedTransactionSize {
+	isKnown := h.Opcode.IsKnown() && h.Opcode < firstSharedOpcode
+	if !isKnown || len(h.Key) > MaxKeySize+1 || h.Size > MaxEncodedTransactionSize {
 		return 0, ErrMalformed
 	}
 	return reader.Offset(), reader.Err()

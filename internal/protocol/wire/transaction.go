@@ -85,7 +85,7 @@ func (r *Reader) TransactionID() TransactionID { return TransactionID(r.SessionI
 // # Expiry
 //
 // The ExpiresAt of the result of an OpPrepare is 0, or the first time at which its steps would have other results.
-// Pass the earliest of those, and the latest Time, to [Operation.SetTimeBounds] of the OpCommit.
+// Pass the earliest of those, and the latest Time, as the TimeBounds of the OpCommit.
 //
 // # Idempotency
 //
@@ -220,18 +220,6 @@ func DecodeKeys(encoded []byte) iter.Seq[[]byte] {
 			}
 		}
 	}
-}
-
-// NeedsWriteRole reports whether a valid operation is denied to a client that may only read. Such a client may
-// run transactions whose steps are all gets.
-func (o *Operation) NeedsWriteRole() bool {
-	if !o.Opcode.IsTransactional() {
-		return o.Opcode.IsWrite() && !o.IsWatch()
-	}
-	transaction := o.GetTransaction()
-	isDecision := len(transaction.Participants) > 0 || transaction.CommitTime != 0
-	changesTable := isDecision || o.Opcode == OpResolve || o.Opcode == OpForget
-	return changesTable || len(o.IdempotencyKey) > 0 || transaction.HasWriteStep()
 }
 
 // GetTransaction decodes the Value of a valid operation whose opcode is transactional.

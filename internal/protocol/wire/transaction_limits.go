@@ -11,15 +11,14 @@ func (o *Operation) validateTransaction() error {
 	if err := transaction.Decode(o.Value); err != nil {
 		return fmt.Errorf("%w: transaction: %w", ErrInvalidOperation, err)
 	}
-	needsID := o.Opcode != OpMultiGet && (o.Opcode != OpCommit || len(transaction.Participants) > 0)
+	needsID := o.Opcode.hasTrait(traitNeedsID) || (o.Opcode == OpCommit && len(transaction.Participants) > 0)
 	hasSteps := len(transaction.Steps) > 0
 	switch {
-	case o.Flags&^(FlagCounted|FlagYields) != 0 || o.Condition != ConditionNone:
-		return newInvalidError("a transaction has flags %d or condition %d, which belong to its steps",
-			int64(o.Flags), int64(o.Condition))
+	case o.Condition != ConditionNone:
+		return newInvalidError("a transaction has condition %d, which belongs to its steps", int64(o.Condition))
 	case transaction.ID.Birth <= 0 && (needsID || !transaction.ID.IsZero()):
 		return newInvalidError("transaction ID has birth %d, expected a positive time", transaction.ID.Birth)
-	case o.Opcode != OpCommit && len(o.IdempotencyKey) > 0:
+	case !o.Opcode.UsesTransactionRecord() && len(o.IdempotencyKey) > 0:
 		return newInvalidError("opcode %d takes no idempotency key", int64(o.Opcode))
 	case hasSteps && !o.Opcode.HasSteps(), !hasSteps && o.Opcode == OpPrepare:
 		return newInvalidError("opcode %d has %d bytes of steps", int64(o.Opcode), int64(len(transaction.Steps)))
@@ -27,6 +26,9 @@ func (o *Operation) validateTransaction() error {
 		return newInvalidError("anchor has %d bytes, the limit is %d", int64(len(transaction.Anchor)), MaxKeySize)
 	case transaction.CommitTime < 0:
 		return newInvalidError("commit time %d is negative", transaction.CommitTime)
+	}
+	if err := o.validateSharedEncoding(); err != nil {
+		return err
 	}
 	maxKeyCount := MaxTransactionKeyCount
 	if o.IsBulkCommit() {
@@ -84,7 +86,7 @@ func validateSteps(steps []byte, opcode Opcode, key []byte) error {
 	for rest := steps; len(rest) > 0; count++ {
 		// The opcode is checked first, because decoding a nested transaction would recurse.
 		stepOpcode := Opcode(rest[0])
-		if stepOpcode == OpScan || stepOpcode.IsTransactional() || opcode == OpMultiGet && stepOpcode != OpGet {
+		if !stepOpcode.IsSingleKey() || (opcode == OpMultiGet && stepOpcode != OpGet) {
 			return newInvalidError("step %d has opcode %d, which opcode %d does not permit",
 				int64(count), int64(stepOpcode), int64(opcode))
 		}
@@ -97,7 +99,7 @@ func validateSteps(steps []byte, opcode Opcode, key []byte) error {
 		case step.Sequence < minSequence || step.Sequence >= MaxTransactionStepCount:
 			return newInvalidError("step %d has index %d, expected an ascending one below %d",
 				int64(count), int64(step.Sequence), MaxTransactionStepCount)
-		case step.Flags&(FlagCounted|FlagChained) != 0 || len(step.IdempotencyKey) > 0 || step.Limit != 0:
+		case step.Flags.Has(attemptFlags) || len(step.IdempotencyKey) > 0 || step.Limit != 0:
 			return newInvalidError("step %d has an idempotency key, a limit or a flag of an attempt", int64(count))
 		case step.Fence.Job != 0:
 			return newInvalidError("step %d has a fencing token", int64(count))

@@ -26,13 +26,13 @@ func TestBulkDeleteNeedsVersion3AndNoDiskSpace(t *testing.T) {
 	newPrepare := func(opcode wire.Opcode) wire.Operation {
 		body := wire.Transaction{ID: id, Anchor: key, Steps: (&wire.Operation{Opcode: opcode, Key: key}).Append(nil)}
 		prepare := wire.Operation{Opcode: wire.OpPrepare, Key: key, Value: body.Append(nil)}
-		prepare.SetBulkSize(1000)
+		prepare.BulkSize = 1000
 		return prepare
 	}
 	body := wire.Transaction{ID: id, Participants: make([]byte, wire.MaxBulkKeyCount)}
 	commit := wire.Operation{Opcode: wire.OpCommit, Key: key, Value: body.Append(nil)}
 	require.ErrorIs(t, commit.Validate(), wire.ErrInvalidOperation)
-	commit.MarkBulk()
+	commit.Flags |= wire.FlagBulk
 	require.Equal(t, wire.StatusRetry, c.run(commit).Status)
 
 	settings := store.Settings{Revision: 1, ClusterVersion: version.Cluster3, IdempotencyRetention: time.Hour}
@@ -72,7 +72,7 @@ func TestBulkPrepareIsRefusedUnlessItsTransactionFitsOnTheDisk(t *testing.T) {
 		id := wire.TransactionID{Birth: birth, Random: test.id}
 		body := wire.Transaction{ID: id, Anchor: step.Key, Steps: step.Append(nil)}
 		prepare := wire.Operation{Opcode: wire.OpPrepare, Key: step.Key, Value: body.Append(nil)}
-		prepare.SetBulkSize(test.size)
+		prepare.BulkSize = test.size
 		require.Equal(t, test.expected, c.run(prepare).Status, "prepare %d", index)
 	}
 }

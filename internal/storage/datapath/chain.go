@@ -21,7 +21,9 @@ type operationChain struct {
 	encoded  []byte
 	count    int
 	hasWrite bool
-	cost     admission.Cost
+	// minClusterVersion is the highest [wire.Operation.GetMinClusterVersion] of the operations.
+	minClusterVersion uint32
+	cost              admission.Cost
 }
 
 // decode overwrites c, except for its cost, with the first chain of operations.
@@ -35,13 +37,14 @@ func (c *operationChain) decode(operations []byte) error {
 	}
 	c.count = 1
 	c.hasWrite = c.first.Opcode.IsWrite()
+	c.minClusterVersion = c.first.GetMinClusterVersion()
 	for wire.IsChained(operations[size:]) {
 		var next wire.Operation
 		nextSize, err := next.Decode(operations[size:])
 		if err != nil {
 			return err
 		}
-		if !bytes.Equal(next.Key, c.first.Key) || !isChainable(next.Opcode) || !isChainable(c.first.Opcode) {
+		if !bytes.Equal(next.Key, c.first.Key) || !next.Opcode.IsSingleKey() || !c.first.Opcode.IsSingleKey() {
 			return errInvalidChain
 		}
 		if c.count == wire.MaxChainLength {
@@ -50,12 +53,11 @@ func (c *operationChain) decode(operations []byte) error {
 		size += nextSize
 		c.count++
 		c.hasWrite = c.hasWrite || next.Opcode.IsWrite()
+		c.minClusterVersion = max(c.minClusterVersion, next.GetMinClusterVersion())
 	}
 	c.encoded = operations[:size]
 	return nil
 }
-
-func isChainable(opcode wire.Opcode) bool { return opcode != wire.OpScan && !opcode.IsTransactional() }
 
 // needsWriteRole reports whether a client that may only read is denied the chain.
 func (c *operationChain) needsWriteRole() bool { return c.count > 1 || c.first.NeedsWriteRole() }
@@ -83,7 +85,7 @@ func (c *operationChain) isDelete() bool {
 // usesDeleteReserve reports whether the chain waits while the store delays deletes. That includes the locks and watches
 // of reads, but no operation that only ends a transaction.
 func (c *operationChain) usesDeleteReserve() bool {
-	isEmptyCommit := c.first.Opcode == wire.OpCommit && len(c.first.GetTransaction().Steps) == 0
+	isEmptyCommit := c.first.Opcode.UsesTransactionRecord() && len(c.first.GetTransaction().Steps) == 0
 	return c.needsLog() && !c.first.Opcode.IsCleanup() && !isEmptyCommit
 }
 

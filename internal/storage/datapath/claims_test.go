@@ -45,7 +45,7 @@ func TestPrepareWaitsBehindAClaimOnlyForYoungerHolders(t *testing.T) {
 
 func newReservedPrepare(number uint64, step wire.Operation) wire.Operation {
 	prepare := newPrepare(number, step)
-	prepare.MarkReserved()
+	prepare.Flags |= wire.FlagReserved
 	return prepare
 }
 

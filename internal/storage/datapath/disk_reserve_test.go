@@ -39,7 +39,7 @@ func TestSharedLocksLeaveTheDiskReserveToDeletes(t *testing.T) {
 		body := wire.Transaction{ID: id, Anchor: get.Key, Steps: get.Append(nil)}
 		prepare := wire.Operation{Opcode: wire.OpPrepare, Key: get.Key, Value: body.Append(nil)}
 		if test.bulkSize > 0 {
-			prepare.SetBulkSize(test.bulkSize)
+			prepare.BulkSize = test.bulkSize
 		}
 		client := l.connect(test.name, test.role)
 		critical.delaysDeletes = true

@@ -166,7 +166,7 @@ func (d *dispatcher) getRoute(span *ownership.SpanState) *admission.Route {
 // admitRun has the effect of admitting each chain of run. It returns false, and has no effect, if one
 // might be sampled, parked or refused.
 func (d *dispatcher) admitRun(run *operationRun, encoded []byte) bool {
-	mayRefuseWrites := !d.canWrite || d.isDiskFull || run.hasFence && !d.canLogFences()
+	mayRefuseWrites := !d.canWrite || d.isDiskFull || !d.hasClusterVersion(run.minClusterVersion)
 	if run.span == nil || run.class == admission.Writes && mayRefuseWrites ||
 		run.span.MayBeReleased || d.needsConfirmation {
 		return false
@@ -185,9 +185,9 @@ func (d *dispatcher) admitRun(run *operationRun, encoded []byte) bool {
 	return isRecorded
 }
 
-// canLogFences reports whether every replica can decode a [wire.FencingToken], and so a bulk commit.
-func (d *dispatcher) canLogFences() bool {
-	return d.server.config.Store.Settings().ClusterVersion >= version.Cluster3
+// hasClusterVersion reports whether every replica supports minVersion, which is 0 for most operations.
+func (d *dispatcher) hasClusterVersion(minVersion uint32) bool {
+	return minVersion == 0 || d.server.config.Store.Settings().ClusterVersion >= minVersion
 }
 
 func (d *dispatcher) dispatchChains(operations []byte) error {
@@ -208,7 +208,7 @@ func (d *dispatcher) dispatchChain(chain *operationChain) {
 		return
 	}
 	first := &chain.first
-	if (first.Fence.Job != 0 || first.IsBulkCommit()) && !d.canLogFences() {
+	if !d.hasClusterVersion(chain.minClusterVersion) {
 		d.refuseChain(chain, wire.StatusRetry)
 		return
 	}
@@ -307,8 +307,8 @@ func (d *dispatcher) admitChain(chain *operationChain, span *ownership.SpanState
 func (d *dispatcher) lacksBulkDiskSpace(chain *operationChain) bool {
 	// An intent counts its key twice. The log has it five times, and a checkpoint three times.
 	const diskBytesPerIntentByte = 4
-	size := chain.first.GetBulkSize()
-	if size == 0 || !d.canLogFences() {
+	size := chain.first.BulkSize
+	if size == 0 || !d.hasClusterVersion(version.Cluster3) {
 		return false
 	}
 	store := d.server.config.Store

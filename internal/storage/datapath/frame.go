@@ -41,10 +41,12 @@ type origin struct {
 // all of them, and each is a single operation that was not counted before, so the dispatcher may admit
 // them without decoding them.
 type operationRun struct {
-	span              *ownership.SpanState
-	class             admission.Class
-	size, count       int
-	hasScan, hasFence bool
+	span        *ownership.SpanState
+	class       admission.Class
+	size, count int
+	hasScan     bool
+	// minClusterVersion is the highest [wire.Operation.GetMinClusterVersion] of the operations.
+	minClusterVersion uint32
 	// cost is the sum of the chains' costs for admission, and sampledCost that for the sampler.
 	cost, sampledCost admission.Cost
 	// scanReserve is the part of cost that is from [sampler.GetScanReserve].
@@ -104,7 +106,7 @@ func (f *decodedFrame) appendRuns(operations []byte) []operationRun {
 	var last *operationRun
 	for len(operations) > 0 && len(f.runs) < maxRunCount {
 		// A transaction costs as much as a run, so its own dispatch is cheaper than decoding it twice.
-		if wire.Opcode(operations[0]).IsTransactional() || chain.decode(operations) != nil {
+		if wire.BeginsWithTransaction(operations) || chain.decode(operations) != nil {
 			break
 		}
 		operations = operations[len(chain.encoded):]
@@ -125,7 +127,7 @@ func (f *decodedFrame) appendRuns(operations []byte) []operationRun {
 		last.size += len(chain.encoded)
 		last.count++
 		last.hasScan = last.hasScan || first.Opcode == wire.OpScan
-		last.hasFence = last.hasFence || first.Fence.Job != 0
+		last.minClusterVersion = max(last.minClusterVersion, chain.minClusterVersion)
 		last.cost += chain.addMemoryCost(cost) + sampler.GetScanReserve(first)
 		last.sampledCost += cost
 		last.scanReserve += sampler.GetScanReserve(first)

@@ -118,7 +118,7 @@ func (s *Server) parkBehindLock(from *origin, chain *operationChain, key []byte)
 func (d *dispatcher) queuePrepare(chain *operationChain) bool {
 	s := d.server
 	key := chain.first.Key
-	if d.context.isRepeated || chain.first.IsReserved() || len(s.parked.lockQueues)+len(s.parked.claimQueues) == 0 {
+	if d.context.isRepeated || chain.first.Flags.Has(wire.FlagReserved) || len(s.parked.lockQueues)+len(s.parked.claimQueues) == 0 {
 		return false
 	}
 	transaction := chain.first.GetTransaction()
@@ -127,7 +127,7 @@ func (d *dispatcher) queuePrepare(chain *operationChain) bool {
 	}
 	if holder := s.getOldestHolder(key); !holder.IsZero() && !transaction.MayWaitFor(holder) {
 		chain.encoded = bytes.Clone(chain.encoded)
-		wire.AddFlags(chain.encoded, wire.FlagYields)
+		wire.SetYields(chain.encoded)
 		return false
 	}
 	if !s.parkBehindLock(&d.context.origin, chain, key) {
@@ -154,7 +154,7 @@ func (s *Server) hasLockWaitEnded(batch *parkedBatch, state *ownership.State, no
 	case !queue.holder.IsZero() && (queue.blocksReads || !wait.passesSharedLocks):
 		mustYield := !wait.transaction.MayWaitFor(queue.holder)
 		if mustYield && wait.opcode == wire.OpPrepare {
-			wire.AddFlags(batch.operations, wire.FlagYields)
+			wire.SetYields(batch.operations)
 		}
 		return mustYield
 	case s.writes.appliedNumber < queue.prepareEntry:
@@ -166,7 +166,7 @@ func (s *Server) hasLockWaitEnded(batch *parkedBatch, state *ownership.State, no
 	}
 	canResume, mustYield := s.checkClaims(wait)
 	if mustYield {
-		wire.AddFlags(batch.operations, wire.FlagYields)
+		wire.SetYields(batch.operations)
 		wait.hasYielded = true
 	}
 	return canResume

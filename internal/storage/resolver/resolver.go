@@ -187,7 +187,7 @@ func (r *Resolver) resolveSecondaries(intents []*transactions.Intent) (overdueCo
 func (r *Resolver) resolveBulkTransaction(transaction bulkTransaction, keys [][]byte) {
 	r.active[transaction] = struct{}{}
 	resolve := newOperation(wire.OpResolve, []byte(transaction.anchor), transaction.id, 0)
-	resolve.MarkBulk()
+	resolve.Flags |= wire.FlagBulk
 	r.submit(resolve, func(result *wire.Result) {
 		var decision wire.TransactionResult
 		if result == nil || decision.Decode(result.Value) != nil {

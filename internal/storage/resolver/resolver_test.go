@@ -47,9 +47,9 @@ func newHarness(t *testing.T) *harness {
 		Submit: func(operation *wire.Operation, _ time.Duration, done func(*wire.Result, error)) {
 			require.NoError(t, operation.Validate())
 			description := fmt.Sprintf("%s %s %d", operation.Opcode, operation.Key, operation.GetTransaction().CommitTime)
-			if operation.HasReadRole() {
+			if operation.Flags.Has(wire.FlagReadRole) {
 				description += " as a reader"
-			} else if operation.IsBulkResolve() {
+			} else if operation.Flags.Has(wire.FlagBulk) {
 				description += " for secondaries"
 			}
 			require.Nil(t, h.pending[description], description)

@@ -24,10 +24,10 @@ const (
 
 // EstimateCost returns the cost of an operation. size is the value size of a write, or the limit of a scan.
 func EstimateCost(opcode wire.Opcode, keySize, size int) float64 {
-	switch opcode {
-	case wire.OpGet:
+	switch opcode.CostClass() {
+	case wire.CostRead:
 		return readCost + costPerByte*float64(keySize)
-	case wire.OpScan:
+	case wire.CostScan:
 		return scanCost + scannedKeyCost*float64(min(size, maxEstimatedScanKeys))
 	default:
 		return writeCost + costPerByte*float64(keySize+size)

@@ -157,7 +157,7 @@ func (a *applier) applyBatch(batch batch, batchIndex int) error {
 				blocker = nil
 				if s.transactions.HasIntents() && !a.operation.Opcode.IsTransactional() {
 					// A watch changes no record, and its sender may hold the shared lock.
-					isRead := hasVersion3 && a.operation.IsWatch() && !wire.IsChained(rest[len(a.operation.encoded):])
+					isRead := hasVersion3 && a.operation.Opcode == wire.OpWatch && !wire.IsChained(rest[len(a.operation.encoded):])
 					blocker = s.transactions.FindBlocker(a.operation.Key, !isRead, s.logTime)
 				}
 				if blocker != nil && hasVersion3 && canApply {
@@ -308,7 +308,7 @@ func (a *applier) applyOperation() (err error) {
 		}
 	}
 	isChanged := a.evaluation.Evaluate(&operation.Operation, &a.current, s.logTime, s.revision+1)
-	if operation.IsWatch() && !a.current.Present && s.transactions.HasVersion3 {
+	if operation.Opcode == wire.OpWatch && !a.current.Present && s.transactions.HasVersion3 {
 		a.evaluation.Result.Revision = s.transactions.Watch(&operation.Operation, s.revision+1, s.logTime)
 		s.revision = max(s.revision, a.evaluation.Result.Revision)
 	}

@@ -11,7 +11,7 @@ import (
 
 func newBulkPrepare(number uint64, size int, step wire.Operation) wire.Operation {
 	prepare := newPrepare(newID(number), step)
-	prepare.SetBulkSize(size)
+	prepare.BulkSize = size
 	return prepare
 }
 
@@ -21,7 +21,7 @@ func TestPrimaryIntentDefersOnlyBulkResolvesFromVersion3(t *testing.T) {
 		require.Equal(t, hasVersion3, r.requireStatus(wire.StatusOK, newBulkPrepare(1, 1000, deletion)).Found)
 		require.Equal(t, hasVersion3, r.requireStatus(wire.StatusConflict, newBulkPrepare(2, 1000, deletion)).Found)
 		resolve := newResolve(newID(1))
-		resolve.MarkBulk()
+		resolve.Flags |= wire.FlagBulk
 		require.Equal(t, hasVersion3, r.write(resolve).Status == wire.StatusConflict)
 		require.Zero(t, r.resolve(newID(1)))
 		r.requireStatus(wire.StatusAborted, newDecision(newID(1), anchorKey))

@@ -202,7 +202,8 @@ func (l *keyList) collect(operations [][]byte, state *ownership.State, hasReques
 	}
 	for _, rest := range operations {
 		for len(rest) > 0 {
-			isGet = wire.Opcode(rest[0]) == wire.OpGet || wire.Opcode(rest[0]) == wire.OpMultiGet
+			opcode := wire.GetOpcode(rest)
+			isGet = opcode == wire.OpGet || opcode == wire.OpMultiGet
 			rest, _ = visitRequiredKeys(rest, state, &l.buffer, addKey)
 		}
 	}

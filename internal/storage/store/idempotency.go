@@ -72,7 +72,7 @@ func isBucketKey(storageKey []byte, expiresAt int64) bool {
 // hashArguments returns a hash of everything that decides the effect and the result of operation, other
 // than its key. It is stored, so it does not depend on the operation's wire encoding.
 func hashArguments(operation *wire.Operation) uint64 {
-	if operation.Opcode == wire.OpCommit { // Its own steps depend on the routes.
+	if operation.Opcode.UsesTransactionRecord() { // Its own steps depend on the routes.
 		return operation.GetTransaction().Fingerprint
 	}
 	const semanticFlags = wire.FlagKeepExpiry | wire.FlagAbsoluteExpiry | wire.FlagReturnPrevious | wire.FlagOmitValues
@@ -146,6 +146,10 @@ func (a *applier) applyIdempotent() (isFinal bool, err error) {
 		a.appendRecordedResult()
 		return true, nil
 	}
+	if a.operation.Opcode == wire.OpLookUpRecord {
+		a.appendStatus(wire.StatusAborted)
+		return true, nil
+	}
 	start := len(a.responses.outcome.Results)
 	if a.operation.Opcode == wire.OpCommit {
 		isFinal, err = a.transactions.runOperation()
@@ -206,7 +210,7 @@ func (a *applier) appendRecordedResult() {
 		a.appendStatus(wire.StatusUnknown) // The write applied once, but its result is unreadable or was not restored.
 		return
 	}
-	if a.operation.Opcode == wire.OpCommit {
+	if a.operation.Opcode.UsesTransactionRecord() {
 		a.transactions.markAsRepeat(result)
 	}
 	result.Sequence = a.operation.Sequence

@@ -98,8 +98,7 @@ func (b *prefetchBuffer) prefetchDisk(c *cache.Cache, lookups *lookup.Reader, bu
 		if operation.bucketKey.Bytes != nil {
 			b.diskKeys = append(b.diskKeys, operation.bucketKey.Bytes)
 		}
-		readsRecord := !operation.IsBlindPut() && !operation.Opcode.IsTransactional()
-		if readsRecord && c.Get(operation.dataKey, &record) == cache.Miss {
+		if operation.NeedsRecord() && c.Get(operation.dataKey, &record) == cache.Miss {
 			b.diskKeys = append(b.diskKeys, operation.dataKey.Bytes)
 		}
 	}

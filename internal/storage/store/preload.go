@@ -42,7 +42,7 @@ func (a *applier) findMisses(body []byte, version byte) {
 				rest = rest[len(operation.encoded):]
 				if operation.Opcode.IsTransactional() {
 					a.transactions.preloadSteps(operations[index:])
-				} else if !operation.IsBlindPut() {
+				} else if operation.NeedsRecord() {
 					a.loader.lookUp(operation)
 				}
 			}

@@ -60,7 +60,7 @@ func (s *Store) Read(operations []byte, now int64, outcome *Outcome) (remaining 
 	r.outcome = outcome
 	r.now = now
 	for err == nil && len(operations) > 0 && !r.isFull() {
-		switch wire.Opcode(operations[0]) {
+		switch wire.GetOpcode(operations) {
 		case wire.OpScan:
 			operations, err = r.runScan(operations)
 		case wire.OpMultiGet:
@@ -130,7 +130,7 @@ func (r *reader) answerGet(get *wire.Operation, encoded []byte, record *cache.Re
 		return
 	}
 	result := wire.Result{Sequence: get.Sequence, Status: wire.StatusOK}
-	if get.IsFromLockHolder() {
+	if get.Flags.Has(wire.FlagLockHolder) {
 		semantics.DescribeRecord(&result, record, get.Flags)
 	} else if !isExpired(record, r.logTime) {
 		if isExpired(record, r.now) {
@@ -142,7 +142,7 @@ func (r *reader) answerGet(get *wire.Operation, encoded []byte, record *cache.Re
 	if size := len(result.Value); get.Limit != 0 && size > int(get.Limit) {
 		result.Status = wire.StatusValueTooLarge
 		result.Value = binary.AppendUvarint(nil, uint64(size))
-	} else if !result.Found && get.RequestsAbsence() {
+	} else if !result.Found && get.Flags.Has(wire.FlagReturnAbsence) {
 		removals := &r.store.removals
 		origin := removals.getOrigin()
 		absence := wire.Absence{

@@ -15,7 +15,7 @@ import (
 // readAbsence reads the key "seat".
 func (r *testReplica) readAbsence() wire.Absence {
 	get := newGet("seat")
-	get.RequestAbsence()
+	get.Flags |= wire.FlagReturnAbsence
 	result := r.read(get)
 	return wire.DecodeAbsence(&result)
 }

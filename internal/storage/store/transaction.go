@@ -83,18 +83,18 @@ func (t *transactionApplier) getInstant() int64 {
 	if t.operation.Opcode != wire.OpCommit || !s.transactions.HasVersion3 {
 		return s.logTime
 	}
-	return max(s.logTime, t.operation.GetTimeBounds().Min)
+	return max(s.logTime, t.operation.TimeBounds.Min)
 }
 
 // hasIntentOfOtherRole reports whether the read role has used the ID of a writer's prepare on its key.
 func (t *transactionApplier) hasIntentOfOtherRole() bool {
 	intent := t.store.state.transactions.FindIntent(t.operation.Key, t.transaction.ID)
-	return intent != nil && intent.HasReadRole && !t.operation.HasReadRole()
+	return intent != nil && intent.HasReadRole && !t.operation.Flags.Has(wire.FlagReadRole)
 }
 
 // refuseWithoutInstant answers a commit whose steps and [wire.TimeBounds] share no instant, and reports whether it did.
 func (t *transactionApplier) refuseWithoutInstant() bool {
-	bounds := t.operation.GetTimeBounds()
+	bounds := t.operation.TimeBounds
 	bounds.Intersect(t.runner.TimeBounds)
 	if !bounds.IsEmpty() || t.operation.Opcode != wire.OpCommit || !t.runner.HasVersion3 {
 		return false
@@ -114,10 +114,10 @@ func (t *transactionApplier) refuse(status wire.Status) (isFinal bool) {
 }
 
 func (t *transactionApplier) isBulkPrepare() bool {
-	return t.store.state.transactions.HasVersion3 && t.operation.GetBulkSize() > 0
+	return t.store.state.transactions.HasVersion3 && t.operation.BulkSize > 0
 }
 
-// refuseConflict is refuse for StatusConflict. It sets Found as [wire.Operation.SetBulkSize] describes.
+// refuseConflict is refuse for StatusConflict. It sets Found as [wire.Options.BulkSize] describes.
 func (t *transactionApplier) refuseConflict(isFull bool) (isFinal bool) {
 	if !t.isBulkPrepare() {
 		return t.refuse(wire.StatusConflict)
@@ -253,7 +253,7 @@ func (t *transactionApplier) applyCleanup() {
 	switch t.operation.Opcode {
 	case wire.OpFinish:
 		intent := s.transactions.FindIntent(t.operation.Key, transaction.ID)
-		if intent == nil || s.transactions.HasVersion3 && t.operation.HasReadRole() && !intent.HasReadRole {
+		if intent == nil || s.transactions.HasVersion3 && t.operation.Flags.Has(wire.FlagReadRole) && !intent.HasReadRole {
 			break
 		}
 		s.transactions.RemoveIntent(t.operation.Key, transaction.ID)
@@ -265,7 +265,9 @@ func (t *transactionApplier) applyCleanup() {
 		s.transactions.Forget(transaction.ID)
 	default:
 		operation := t.operation
-		if operation.IsBulkResolve() && s.transactions.CheckPrimary(operation.Key, transaction.ID, operation.IsRenewal()) {
+		isRenewal := operation.Opcode == wire.OpRenew
+		isBulk := isRenewal || operation.Flags.Has(wire.FlagBulk)
+		if isBulk && s.transactions.CheckPrimary(operation.Key, transaction.ID, isRenewal) {
 			result.Status = wire.StatusConflict
 			break
 		}

@@ -142,7 +142,7 @@ func (r *reader) endAtLock(span keyspace.Span) (prefix keyspace.Span, canServe b
 // deferIfLocked adds get to [Outcome.Locked] if it must wait, and reports whether it did. The caller holds the mutex.
 func (r *reader) deferIfLocked(get *decodedOperation) bool {
 	blocker := r.store.state.transactions.FindBlocker(get.Key, false, r.logTime)
-	if blocker == nil || !blocker.IsWrite && get.IsFromLockHolder() {
+	if blocker == nil || !blocker.IsWrite && get.Flags.Has(wire.FlagLockHolder) {
 		return false
 	}
 	r.outcome.Locked = append(r.outcome.Locked, LockedOperations{Key: blocker.Key, Operations: get.encoded})

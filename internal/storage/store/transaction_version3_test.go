@@ -63,11 +63,11 @@ func TestCommitNeedsAnInstantAtWhichNoKeyThatItSawHasExpired(t *testing.T) {
 	require.Equal(t, expiresAt, r.write(newPrepare(newID(1), newGet("z"))).ExpiresAt)
 	commit := newCommit(newGet("a"), newPut("b", "1"))
 	for _, bounds := range []wire.TimeBounds{{Min: expiresAt}, {End: r.now}} {
-		commit.SetTimeBounds(bounds)
+		commit.TimeBounds = bounds
 		r.requireStatus(wire.StatusConflict, commit)
 		require.Empty(t, r.getValue("b"))
 	}
-	commit.SetTimeBounds(wire.TimeBounds{Min: expiresAt - 1, End: expiresAt})
+	commit.TimeBounds = wire.TimeBounds{Min: expiresAt - 1, End: expiresAt}
 	r.requireStatus(wire.StatusOK, commit)
 
 	extend := wire.Operation{Opcode: wire.OpExpire, Key: []byte("a")}
@@ -142,7 +142,7 @@ func TestGuardsEvictOnlyGuards(t *testing.T) {
 	target := newTransactionReplica(t, 2)
 	newGuard := func(key string) wire.Operation {
 		guard := wire.NewWatch([]byte(key))
-		guard.MarkGuard()
+		guard.Flags |= wire.FlagGuard
 		return guard
 	}
 	guarded := newWatchedCommit("guarded", source.write(newGuard("guarded")).Revision)

@@ -219,10 +219,10 @@ func (r *Runner) GetResult() wire.Result {
 
 // getBulkSize returns [Intent.BulkSize] for a prepare.
 func (r *Runner) getBulkSize() int {
-	if !r.HasVersion3 || r.operation.HasReadRole() {
+	if !r.HasVersion3 || r.operation.Flags.Has(wire.FlagReadRole) {
 		return 0
 	}
-	return r.operation.GetBulkSize()
+	return r.operation.BulkSize
 }
 
 // GetIntent returns the intent of a prepare whose steps have succeeded. storedExpiry is that of the key's record.
@@ -231,9 +231,9 @@ func (r *Runner) GetIntent(transaction *wire.Transaction, storedExpiry int64) In
 	intent.Record.ExpiresAt = storedExpiry
 	intent.BulkSize = r.getBulkSize()
 	if r.HasVersion3 {
-		intent.ResolveTime = r.operation.GetResolveTime()
+		intent.ResolveTime = r.operation.ResolveTime
 	}
-	intent.HasReadRole = r.HasVersion3 && !intent.IsWrite && r.operation.HasReadRole()
+	intent.HasReadRole = r.HasVersion3 && !intent.IsWrite && r.operation.Flags.Has(wire.FlagReadRole)
 	if intent.IsWrite {
 		intent.Record = r.Writes[0].Record
 		intent.Record.ExpiresAt = r.getPublishedExpiry(&r.Writes[0])

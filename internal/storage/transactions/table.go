@@ -48,11 +48,11 @@ type Intent struct {
 	// [wire.ResolveExpiry]. Otherwise Record has only the ExpiresAt that the transaction has read.
 	IsWrite bool
 	Record  semantics.Record
-	// HasReadRole is [wire.Operation.HasReadRole] of the prepare.
+	// HasReadRole is [wire.FlagReadRole] of the prepare.
 	HasReadRole bool
-	// BulkSize is [wire.Operation.GetBulkSize] of the prepare, or 0 with HasReadRole.
+	// BulkSize is [wire.Options.BulkSize] of the prepare, or 0 with HasReadRole.
 	BulkSize int
-	// ResolveTime is [wire.Operation.GetResolveTime] of the prepare, or 0 before cluster version 3.
+	// ResolveTime is [wire.Options.ResolveTime] of the prepare, or 0 before cluster version 3.
 	ResolveTime int64
 
 	serial Serial

@@ -57,7 +57,7 @@ func (t *Table) getWatchQueue(w *watch) *watchQueue {
 func (t *Table) Watch(operation *wire.Operation, unusedRevision uint64, logTime int64) uint64 {
 	added := watch{
 		key: operation.Key, revision: unusedRevision, time: logTime,
-		hasReadRole: operation.HasReadRole(), isGuard: operation.IsGuard(),
+		hasReadRole: operation.Flags.Has(wire.FlagReadRole), isGuard: operation.Flags.Has(wire.FlagGuard),
 	}
 	if previous := t.watches[string(added.key)]; previous != nil {
 		added.revision = previous.revision

@@ -1,0 +1,53 @@
+package wire
+
+import (
+	"encoding/binary"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
+)
+
+// The bits of the extended mask, a variable-length integer. The options that it selects follow it in this order.
+//
+// A new option needs a field in [Options], a bit here, and a case in each function of this file. An older build cannot
+// decode it, so a sender may set it only on a connection whose protocol version has it.
+const (
+	hasAttemptAge = 1 << iota
+	hasFence
+
+	allExtendedOptions = hasFence<<1 - 1
+)
+
+// GetMinClusterVersion returns the cluster version from which every replica can decode o, or 0 if all can. Below that
+// version, a leader refuses o with StatusRetry.
+func (o *Operation) GetMinClusterVersion() uint32 {
+	if o.Fence.Job != 0 || o.IsBulkCommit() {
+		return version.Cluster3
+	}
+	return 0
+}
+
+func (o *Options) getExtendedMask() uint64 {
+	return uint64(bitIf(o.AttemptAge != 0, hasAttemptAge) | bitIf(o.Fence.Job != 0, hasFence))
+}
+
+func (o *Options) appendExtendedOptions(buffer []byte, mask uint64) []byte {
+	buffer = binary.AppendUvarint(buffer, mask)
+	if mask&hasAttemptAge != 0 {
+		buffer = binary.AppendUvarint(buffer, uint64(o.AttemptAge))
+	}
+	if mask&hasFence != 0 {
+		buffer = o.Fence.Append(buffer)
+	}
+	return buffer
+}
+
+func (o *Options) decodeExtendedOptions(reader *Reader) {
+	mask := reader.readMask(allExtendedOptions)
+	if mask&hasAttemptAge != 0 {
+		o.AttemptAge = reader.Uint32()
+	}
+	if mask&hasFence != 0 {
+		o.Fence = reader.FencingToken()
+		reader.failed = reader.failed || o.Fence.Job == 0
+	}
+}
