@@ -588,7 +588,13 @@ type GroupReport struct {
 	// The group's log may have lost steps of handoffs, so the reply should have all_routes.
 	RequestsAllRoutes bool `protobuf:"varint,42,opt,name=requests_all_routes,json=requestsAllRoutes,proto3" json:"requests_all_routes,omitempty"`
 	// The group owns a span, or keeps the copy of one that it has released. Release 0.1.0 omits it.
-	StoresSpans   bool `protobuf:"varint,43,opt,name=stores_spans,json=storesSpans,proto3" json:"stores_spans,omitempty"`
+	StoresSpans bool `protobuf:"varint,43,opt,name=stores_spans,json=storesSpans,proto3" json:"stores_spans,omitempty"`
+	// The incarnation of the last plan that the group has installed. It is 0 in a group that was created since.
+	Incarnation uint64 `protobuf:"varint,44,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The group is forced or sealed, so it ignores every directive until it installs a plan.
+	AwaitsPlan bool `protobuf:"varint,45,opt,name=awaits_plan,json=awaitsPlan,proto3" json:"awaits_plan,omitempty"`
+	// The group is forced, so it also serves nothing until then.
+	NeedsRecovery bool `protobuf:"varint,46,opt,name=needs_recovery,json=needsRecovery,proto3" json:"needs_recovery,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -717,6 +723,27 @@ func (x *GroupReport) GetRequestsAllRoutes() bool {
 func (x *GroupReport) GetStoresSpans() bool {
 	if x != nil {
 		return x.StoresSpans
+	}
+	return false
+}
+
+func (x *GroupReport) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *GroupReport) GetAwaitsPlan() bool {
+	if x != nil {
+		return x.AwaitsPlan
+	}
+	return false
+}
+
+func (x *GroupReport) GetNeedsRecovery() bool {
+	if x != nil {
+		return x.NeedsRecovery
 	}
 	return false
 }
@@ -940,8 +967,10 @@ type GroupDirective struct {
 	// From cluster version 3. If not zero, routes is one step of a divided update, and brings the group only to this
 	// version. The reply to the report of that version has the next step.
 	StepRouteVersion uint64 `protobuf:"varint,41,opt,name=step_route_version,json=stepRouteVersion,proto3" json:"step_route_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The incarnation of the catalog's last plan. A group that has installed a later one ignores the directive.
+	Incarnation   uint64 `protobuf:"varint,42,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupDirective) Reset() {
@@ -1096,6 +1125,13 @@ func (x *GroupDirective) GetAllRoutes() *AllRoutes {
 func (x *GroupDirective) GetStepRouteVersion() uint64 {
 	if x != nil {
 		return x.StepRouteVersion
+	}
+	return 0
+}
+
+func (x *GroupDirective) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
 	}
 	return 0
 }
@@ -1700,7 +1736,7 @@ const file_control_proto_rawDesc = "" +
 	"\fmember_hosts\x18( \x03(\v2,.hollowbrook.NodeAssignment.MemberHostsEntryR\vmemberHosts\x1a>\n" +
 	"\x10MemberHostsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xdc\x04\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc6\x05\n" +
 	"\vGroupReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
@@ -1716,7 +1752,11 @@ const file_control_proto_rawDesc = "" +
 	"\x06forced\x18( \x01(\bR\x06forced\x120\n" +
 	"\x14needs_former_members\x18) \x01(\bR\x12needsFormerMembers\x12.\n" +
 	"\x13requests_all_routes\x18* \x01(\bR\x11requestsAllRoutes\x12!\n" +
-	"\fstores_spans\x18+ \x01(\bR\vstoresSpans\"\xc8\x02\n" +
+	"\fstores_spans\x18+ \x01(\bR\vstoresSpans\x12 \n" +
+	"\vincarnation\x18, \x01(\x04R\vincarnation\x12\x1f\n" +
+	"\vawaits_plan\x18- \x01(\bR\n" +
+	"awaitsPlan\x12%\n" +
+	"\x0eneeds_recovery\x18. \x01(\bR\rneedsRecovery\"\xc8\x02\n" +
 	"\rHandoffReport\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1744,7 +1784,7 @@ const file_control_proto_rawDesc = "" +
 	"lagEntries\x12\x18\n" +
 	"\astalled\x18\x06 \x01(\bR\astalled\x12\x12\n" +
 	"\x04name\x18\a \x01(\tR\x04name\x12\x18\n" +
-	"\aaddress\x18\b \x01(\tR\aaddress\"\xac\x06\n" +
+	"\aaddress\x18\b \x01(\tR\aaddress\"\xce\x06\n" +
 	"\x0eGroupDirective\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12%\n" +
 	"\x0escheduler_term\x18\x02 \x01(\x04R\rschedulerTerm\x12'\n" +
@@ -1766,7 +1806,8 @@ const file_control_proto_rawDesc = "" +
 	"\x11host_leader_count\x18P \x01(\rR\x0fhostLeaderCount\x125\n" +
 	"\n" +
 	"all_routes\x18( \x01(\v2\x16.hollowbrook.AllRoutesR\tallRoutes\x12,\n" +
-	"\x12step_route_version\x18) \x01(\x04R\x10stepRouteVersion\"\xb3\x01\n" +
+	"\x12step_route_version\x18) \x01(\x04R\x10stepRouteVersion\x12 \n" +
+	"\vincarnation\x18* \x01(\x04R\vincarnation\"\xb3\x01\n" +
 	"\tAllRoutes\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12*\n" +
 	"\x06routes\x18\x02 \x03(\v2\x12.hollowbrook.RouteR\x06routes\x126\n" +

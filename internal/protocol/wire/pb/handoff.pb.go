@@ -849,8 +849,11 @@ type OwnershipState struct {
 	Groups        []*GroupAddresses      `protobuf:"bytes,5,rep,name=groups,proto3" json:"groups,omitempty"`
 	// The highest RestoreCommand.confirmed_term that has applied.
 	ConfirmedTerm uint64 `protobuf:"varint,6,opt,name=confirmed_term,json=confirmedTerm,proto3" json:"confirmed_term,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// As in GroupInventory.
+	SealedIncarnation uint64          `protobuf:"varint,7,opt,name=sealed_incarnation,json=sealedIncarnation,proto3" json:"sealed_incarnation,omitempty"`
+	Installed         *RecoveryRecord `protobuf:"bytes,8,opt,name=installed,proto3" json:"installed,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *OwnershipState) Reset() {
@@ -925,6 +928,20 @@ func (x *OwnershipState) GetConfirmedTerm() uint64 {
 	return 0
 }
 
+func (x *OwnershipState) GetSealedIncarnation() uint64 {
+	if x != nil {
+		return x.SealedIncarnation
+	}
+	return 0
+}
+
+func (x *OwnershipState) GetInstalled() *RecoveryRecord {
+	if x != nil {
+		return x.Installed
+	}
+	return nil
+}
+
 type OwnershipSpanState struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Route        *Route                 `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
@@ -935,6 +952,8 @@ type OwnershipSpanState struct {
 	// Omitted in phase Importing if it equals route.
 	Origin        *Route `protobuf:"bytes,6,opt,name=origin,proto3" json:"origin,omitempty"`
 	MayBeReleased bool   `protobuf:"varint,7,opt,name=may_be_released,json=mayBeReleased,proto3" json:"may_be_released,omitempty"`
+	// As in InventorySpan.
+	Rank          uint64 `protobuf:"varint,8,opt,name=rank,proto3" json:"rank,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1018,11 +1037,18 @@ func (x *OwnershipSpanState) GetMayBeReleased() bool {
 	return false
 }
 
+func (x *OwnershipSpanState) GetRank() uint64 {
+	if x != nil {
+		return x.Rank
+	}
+	return 0
+}
+
 var File_handoff_proto protoreflect.FileDescriptor
 
 const file_handoff_proto_rawDesc = "" +
 	"\n" +
-	"\rhandoff.proto\x12\vhollowbrook\x1a\froutes.proto\"\xab\x01\n" +
+	"\rhandoff.proto\x12\vhollowbrook\x1a\x0erecovery.proto\x1a\froutes.proto\"\xab\x01\n" +
 	"\vRouteUpdate\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12*\n" +
@@ -1087,7 +1113,7 @@ const file_handoff_proto_rawDesc = "" +
 	"is_results\x18\x06 \x01(\bR\tisResults\x12'\n" +
 	"\x0fis_transactions\x18\a \x01(\bR\x0eisTransactions\x12\x17\n" +
 	"\ais_size\x18\b \x01(\bR\x06isSize\"\x10\n" +
-	"\x0eDeleteResponse\"\x90\x02\n" +
+	"\x0eDeleteResponse\"\xfa\x02\n" +
 	"\x0eOwnershipState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12#\n" +
@@ -1095,7 +1121,9 @@ const file_handoff_proto_rawDesc = "" +
 	"\vspan_states\x18\x04 \x03(\v2\x1f.hollowbrook.OwnershipSpanStateR\n" +
 	"spanStates\x123\n" +
 	"\x06groups\x18\x05 \x03(\v2\x1b.hollowbrook.GroupAddressesR\x06groups\x12%\n" +
-	"\x0econfirmed_term\x18\x06 \x01(\x04R\rconfirmedTerm\"\x9a\x02\n" +
+	"\x0econfirmed_term\x18\x06 \x01(\x04R\rconfirmedTerm\x12-\n" +
+	"\x12sealed_incarnation\x18\a \x01(\x04R\x11sealedIncarnation\x129\n" +
+	"\tinstalled\x18\b \x01(\v2\x1b.hollowbrook.RecoveryRecordR\tinstalled\"\xae\x02\n" +
 	"\x12OwnershipSpanState\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.hollowbrook.RouteR\x05route\x12\x14\n" +
 	"\x05phase\x18\x02 \x01(\rR\x05phase\x12\x1c\n" +
@@ -1103,7 +1131,8 @@ const file_handoff_proto_rawDesc = "" +
 	"\bimported\x18\x04 \x03(\v2\x11.hollowbrook.SpanR\bimported\x12#\n" +
 	"\rlacks_results\x18\x05 \x01(\bR\flacksResults\x12*\n" +
 	"\x06origin\x18\x06 \x01(\v2\x12.hollowbrook.RouteR\x06origin\x12&\n" +
-	"\x0fmay_be_released\x18\a \x01(\bR\rmayBeReleasedB>Z<github.com/hollowbrook/hollowbrook/internal/protocol/wire/pbb\x06proto3"
+	"\x0fmay_be_released\x18\a \x01(\bR\rmayBeReleased\x12\x12\n" +
+	"\x04rank\x18\b \x01(\x04R\x04rankB>Z<github.com/hollowbrook/hollowbrook/internal/protocol/wire/pbb\x06proto3"
 
 var (
 	file_handoff_proto_rawDescOnce sync.Once
@@ -1133,6 +1162,7 @@ var file_handoff_proto_goTypes = []any{
 	(*Route)(nil),              // 11: hollowbrook.Route
 	(*GroupAddresses)(nil),     // 12: hollowbrook.GroupAddresses
 	(*Span)(nil),               // 13: hollowbrook.Span
+	(*RecoveryRecord)(nil),     // 14: hollowbrook.RecoveryRecord
 }
 var file_handoff_proto_depIdxs = []int32{
 	11, // 0: hollowbrook.RouteUpdate.routes:type_name -> hollowbrook.Route
@@ -1155,14 +1185,15 @@ var file_handoff_proto_depIdxs = []int32{
 	13, // 17: hollowbrook.ExportRequest.interval:type_name -> hollowbrook.Span
 	10, // 18: hollowbrook.OwnershipState.span_states:type_name -> hollowbrook.OwnershipSpanState
 	12, // 19: hollowbrook.OwnershipState.groups:type_name -> hollowbrook.GroupAddresses
-	11, // 20: hollowbrook.OwnershipSpanState.route:type_name -> hollowbrook.Route
-	13, // 21: hollowbrook.OwnershipSpanState.imported:type_name -> hollowbrook.Span
-	11, // 22: hollowbrook.OwnershipSpanState.origin:type_name -> hollowbrook.Route
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	14, // 20: hollowbrook.OwnershipState.installed:type_name -> hollowbrook.RecoveryRecord
+	11, // 21: hollowbrook.OwnershipSpanState.route:type_name -> hollowbrook.Route
+	13, // 22: hollowbrook.OwnershipSpanState.imported:type_name -> hollowbrook.Span
+	11, // 23: hollowbrook.OwnershipSpanState.origin:type_name -> hollowbrook.Route
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_handoff_proto_init() }
@@ -1170,6 +1201,7 @@ func file_handoff_proto_init() {
 	if File_handoff_proto != nil {
 		return
 	}
+	file_recovery_proto_init()
 	file_routes_proto_init()
 	file_handoff_proto_msgTypes[1].OneofWrappers = []any{
 		(*OwnershipCommand_Update)(nil),
