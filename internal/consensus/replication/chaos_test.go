@@ -11,9 +11,10 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/consensus/membership"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
-var seedCount = flag.Uint64("seeds", 24, "number of seeds of TestRandomFaults")
+var seedCount = flag.Uint64("seeds", suite.Select[uint64](2, 24), "number of seeds of TestRandomFaults")
 
 // chaos injects random faults under load. It keeps the replicas that have lost data and not caught
 // up a minority, which is the limit of the guarantee.

@@ -20,15 +20,16 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 var (
 	firstSeed = flag.Uint64("first-seed", 1, "the first seed of the random tests")
-	seedCount = flag.Uint64("seeds", quickSeedCount, "the number of seeds of the random tests")
+	seedCount = flag.Uint64("seeds", suite.Select[uint64](1, fullSeedCount), "the number of seeds of the random tests")
 )
 
 const (
-	quickSeedCount = 16
+	fullSeedCount  = 16
 	randomKeyCount = 24
 	faultCount     = 14
 	// shortScrubInterval compares the replicas throughout a run. Any mismatch fails it.
@@ -150,7 +151,7 @@ func runSeeds(t *testing.T, run func(t *testing.T, seed uint64) (counts map[stri
 	})
 	t.Log(counts)
 	for event, count := range counts {
-		require.True(t, count > 0 || *seedCount < quickSeedCount, "no seed had %s", event)
+		require.True(t, count > 0 || *seedCount < fullSeedCount, "no seed had %s", event)
 	}
 }
 

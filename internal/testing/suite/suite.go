@@ -37,6 +37,9 @@ func RequireFull(t testing.TB) {
 func RequireProgram(t testing.TB, names ...string) string {
 	t.Helper()
 	RequireFull(t)
+	if _, err := SuperviseChildren(); err != nil {
+		t.Fatal(err)
+	}
 	for _, name := range names {
 		if path, err := exec.LookPath(name); err == nil {
 			return path

@@ -11,26 +11,39 @@ import (
 	"runtime/debug"
 	"slices"
 	"strconv"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 const maxLoggedBytes = 3000
 
-// BuildExecutable builds the hollowbrook binary from this source tree and returns its path. The
-// binary has the race detector if the test has.
+var buildSharedExecutable = sync.OnceValues(func() (string, error) {
+	directory, err := suite.SuperviseChildren()
+	if err != nil {
+		return "", err
+	}
+	return BuildExecutableIn(directory)
+})
+
+// BuildExecutable builds the hollowbrook binary from this source tree, once for all tests of the process, and
+// returns its path. The binary has the race detector if the test has.
 func BuildExecutable(t testing.TB) string {
 	t.Helper()
-	path, err := BuildExecutableIn(t.TempDir())
+	path, err := buildSharedExecutable()
 	require.NoError(t, err)
 	return path
 }
 
 // BuildExecutableIn is [BuildExecutable] for TestMain. It writes the binary to directory.
 func BuildExecutableIn(directory string, buildFlags ...string) (path string, err error) {
+	if _, err := suite.SuperviseChildren(); err != nil {
+		return "", err
+	}
 	info, _ := debug.ReadBuildInfo()
 	race := slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 	path = filepath.Join(directory, "hollowbrook")
