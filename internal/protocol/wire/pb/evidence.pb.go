@@ -47,8 +47,13 @@ type LoadWindow struct {
 	ShedLoad float64      `protobuf:"fixed64,15,opt,name=shed_load,json=shedLoad,proto3" json:"shed_load,omitempty"`
 	// The capacity whatever the operations are. It is equal on equal machines, and so compares their speeds.
 	NominalCapacity float64 `protobuf:"fixed64,16,opt,name=nominal_capacity,json=nominalCapacity,proto3" json:"nominal_capacity,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// A sample of the transactions, scripts and reads that have several keys.
+	KeySets []*KeySet `protobuf:"bytes,17,rep,name=key_sets,json=keySets,proto3" json:"key_sets,omitempty"`
+	// The served load without the cost of dividing key sets among groups. A transaction counts at its anchor, by its
+	// written keys, so the sum over all groups does not depend on the routes. Release 0.2.0 omits it.
+	Goodput       *float64 `protobuf:"fixed64,18,opt,name=goodput,proto3,oneof" json:"goodput,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LoadWindow) Reset() {
@@ -179,6 +184,109 @@ func (x *LoadWindow) GetNominalCapacity() float64 {
 	return 0
 }
 
+func (x *LoadWindow) GetKeySets() []*KeySet {
+	if x != nil {
+		return x.KeySets
+	}
+	return nil
+}
+
+func (x *LoadWindow) GetGoodput() float64 {
+	if x != nil && x.Goodput != nil {
+		return *x.Goodput
+	}
+	return 0
+}
+
+// The keys of one sampled operation, which is cheapest while one group has them all.
+type KeySet struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Distinct keys, the anchor first. Some may be on other groups. Of a very large set, only a part is listed.
+	Keys [][]byte `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	// The load that the sample stands for, and the cost of one operation, both as if one group had all keys.
+	Load       float32 `protobuf:"fixed32,2,opt,name=load,proto3" json:"load,omitempty"`
+	Cost       float32 `protobuf:"fixed32,3,opt,name=cost,proto3" json:"cost,omitempty"`
+	IsReadOnly bool    `protobuf:"varint,4,opt,name=is_read_only,json=isReadOnly,proto3" json:"is_read_only,omitempty"`
+	// The coordinator cannot select another anchor, because the operation has an idempotency key.
+	HasFixedAnchor bool `protobuf:"varint,5,opt,name=has_fixed_anchor,json=hasFixedAnchor,proto3" json:"has_fixed_anchor,omitempty"`
+	// The operation commits only if keys have not changed since an earlier read, as a script does.
+	ChecksRevisions bool `protobuf:"varint,6,opt,name=checks_revisions,json=checksRevisions,proto3" json:"checks_revisions,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *KeySet) Reset() {
+	*x = KeySet{}
+	mi := &file_evidence_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeySet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeySet) ProtoMessage() {}
+
+func (x *KeySet) ProtoReflect() protoreflect.Message {
+	mi := &file_evidence_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeySet.ProtoReflect.Descriptor instead.
+func (*KeySet) Descriptor() ([]byte, []int) {
+	return file_evidence_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *KeySet) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *KeySet) GetLoad() float32 {
+	if x != nil {
+		return x.Load
+	}
+	return 0
+}
+
+func (x *KeySet) GetCost() float32 {
+	if x != nil {
+		return x.Cost
+	}
+	return 0
+}
+
+func (x *KeySet) GetIsReadOnly() bool {
+	if x != nil {
+		return x.IsReadOnly
+	}
+	return false
+}
+
+func (x *KeySet) GetHasFixedAnchor() bool {
+	if x != nil {
+		return x.HasFixedAnchor
+	}
+	return false
+}
+
+func (x *KeySet) GetChecksRevisions() bool {
+	if x != nil {
+		return x.ChecksRevisions
+	}
+	return false
+}
+
 // One route's part of a window.
 type RouteLoad struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -193,7 +301,7 @@ type RouteLoad struct {
 
 func (x *RouteLoad) Reset() {
 	*x = RouteLoad{}
-	mi := &file_evidence_proto_msgTypes[1]
+	mi := &file_evidence_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -205,7 +313,7 @@ func (x *RouteLoad) String() string {
 func (*RouteLoad) ProtoMessage() {}
 
 func (x *RouteLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_evidence_proto_msgTypes[1]
+	mi := &file_evidence_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -218,7 +326,7 @@ func (x *RouteLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteLoad.ProtoReflect.Descriptor instead.
 func (*RouteLoad) Descriptor() ([]byte, []int) {
-	return file_evidence_proto_rawDescGZIP(), []int{1}
+	return file_evidence_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *RouteLoad) GetRouteId() uint64 {
@@ -264,7 +372,8 @@ type RouteDetail struct {
 	// An estimate of the number of keys that have load. It is 0 if no key was sampled twice.
 	ActiveKeyCount float32 `protobuf:"fixed32,7,opt,name=active_key_count,json=activeKeyCount,proto3" json:"active_key_count,omitempty"`
 	// The lowest and the highest key of each quantile that is a transaction on several keys, without key_prefix.
-	// A key without that prefix is replaced by one beyond the quantiles.
+	// A key without that prefix is replaced by one beyond the quantiles. Only release 0.2.0, which has no key_sets,
+	// sends them.
 	TransactionSuffixes []*Span `protobuf:"bytes,8,rep,name=transaction_suffixes,json=transactionSuffixes,proto3" json:"transaction_suffixes,omitempty"`
 	// The mean share of the load whose keys a served scan has passed after its start. It is also the share of the
 	// scans that one cut would divide. Absent if no served scan was sampled.
@@ -275,7 +384,7 @@ type RouteDetail struct {
 
 func (x *RouteDetail) Reset() {
 	*x = RouteDetail{}
-	mi := &file_evidence_proto_msgTypes[2]
+	mi := &file_evidence_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -287,7 +396,7 @@ func (x *RouteDetail) String() string {
 func (*RouteDetail) ProtoMessage() {}
 
 func (x *RouteDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_evidence_proto_msgTypes[2]
+	mi := &file_evidence_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -300,7 +409,7 @@ func (x *RouteDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteDetail.ProtoReflect.Descriptor instead.
 func (*RouteDetail) Descriptor() ([]byte, []int) {
-	return file_evidence_proto_rawDescGZIP(), []int{2}
+	return file_evidence_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RouteDetail) GetSampleCount() float32 {
@@ -378,7 +487,7 @@ type KeyLoad struct {
 
 func (x *KeyLoad) Reset() {
 	*x = KeyLoad{}
-	mi := &file_evidence_proto_msgTypes[3]
+	mi := &file_evidence_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -390,7 +499,7 @@ func (x *KeyLoad) String() string {
 func (*KeyLoad) ProtoMessage() {}
 
 func (x *KeyLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_evidence_proto_msgTypes[3]
+	mi := &file_evidence_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -403,7 +512,7 @@ func (x *KeyLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyLoad.ProtoReflect.Descriptor instead.
 func (*KeyLoad) Descriptor() ([]byte, []int) {
-	return file_evidence_proto_rawDescGZIP(), []int{3}
+	return file_evidence_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *KeyLoad) GetKey() []byte {
@@ -441,7 +550,7 @@ type RouteSize struct {
 
 func (x *RouteSize) Reset() {
 	*x = RouteSize{}
-	mi := &file_evidence_proto_msgTypes[4]
+	mi := &file_evidence_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -453,7 +562,7 @@ func (x *RouteSize) String() string {
 func (*RouteSize) ProtoMessage() {}
 
 func (x *RouteSize) ProtoReflect() protoreflect.Message {
-	mi := &file_evidence_proto_msgTypes[4]
+	mi := &file_evidence_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -466,7 +575,7 @@ func (x *RouteSize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteSize.ProtoReflect.Descriptor instead.
 func (*RouteSize) Descriptor() ([]byte, []int) {
-	return file_evidence_proto_rawDescGZIP(), []int{4}
+	return file_evidence_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RouteSize) GetRouteId() uint64 {
@@ -501,7 +610,7 @@ var File_evidence_proto protoreflect.FileDescriptor
 
 const file_evidence_proto_rawDesc = "" +
 	"\n" +
-	"\x0eevidence.proto\x12\vhollowbrook\x1a\froutes.proto\"\xf8\x03\n" +
+	"\x0eevidence.proto\x12\vhollowbrook\x1a\froutes.proto\"\xd3\x04\n" +
 	"\n" +
 	"LoadWindow\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12%\n" +
@@ -519,8 +628,20 @@ const file_evidence_proto_rawDesc = "" +
 	"\x06routes\x18\r \x03(\v2\x16.hollowbrook.RouteLoadR\x06routes\x12,\n" +
 	"\x05sizes\x18\x0e \x03(\v2\x16.hollowbrook.RouteSizeR\x05sizes\x12\x1b\n" +
 	"\tshed_load\x18\x0f \x01(\x01R\bshedLoad\x12)\n" +
-	"\x10nominal_capacity\x18\x10 \x01(\x01R\x0fnominalCapacityJ\x04\b\n" +
-	"\x10\vJ\x04\b\v\x10\f\"\x8c\x01\n" +
+	"\x10nominal_capacity\x18\x10 \x01(\x01R\x0fnominalCapacity\x12.\n" +
+	"\bkey_sets\x18\x11 \x03(\v2\x13.hollowbrook.KeySetR\akeySets\x12\x1d\n" +
+	"\agoodput\x18\x12 \x01(\x01H\x00R\agoodput\x88\x01\x01B\n" +
+	"\n" +
+	"\b_goodputJ\x04\b\n" +
+	"\x10\vJ\x04\b\v\x10\f\"\xbb\x01\n" +
+	"\x06KeySet\x12\x12\n" +
+	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x12\n" +
+	"\x04load\x18\x02 \x01(\x02R\x04load\x12\x12\n" +
+	"\x04cost\x18\x03 \x01(\x02R\x04cost\x12 \n" +
+	"\fis_read_only\x18\x04 \x01(\bR\n" +
+	"isReadOnly\x12(\n" +
+	"\x10has_fixed_anchor\x18\x05 \x01(\bR\x0ehasFixedAnchor\x12)\n" +
+	"\x10checks_revisions\x18\x06 \x01(\bR\x0fchecksRevisions\"\x8c\x01\n" +
 	"\tRouteLoad\x12\x19\n" +
 	"\broute_id\x18\x01 \x01(\x04R\arouteId\x12\x1e\n" +
 	"\n" +
@@ -567,26 +688,28 @@ func file_evidence_proto_rawDescGZIP() []byte {
 	return file_evidence_proto_rawDescData
 }
 
-var file_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_evidence_proto_goTypes = []any{
 	(*LoadWindow)(nil),  // 0: hollowbrook.LoadWindow
-	(*RouteLoad)(nil),   // 1: hollowbrook.RouteLoad
-	(*RouteDetail)(nil), // 2: hollowbrook.RouteDetail
-	(*KeyLoad)(nil),     // 3: hollowbrook.KeyLoad
-	(*RouteSize)(nil),   // 4: hollowbrook.RouteSize
-	(*Span)(nil),        // 5: hollowbrook.Span
+	(*KeySet)(nil),      // 1: hollowbrook.KeySet
+	(*RouteLoad)(nil),   // 2: hollowbrook.RouteLoad
+	(*RouteDetail)(nil), // 3: hollowbrook.RouteDetail
+	(*KeyLoad)(nil),     // 4: hollowbrook.KeyLoad
+	(*RouteSize)(nil),   // 5: hollowbrook.RouteSize
+	(*Span)(nil),        // 6: hollowbrook.Span
 }
 var file_evidence_proto_depIdxs = []int32{
-	1, // 0: hollowbrook.LoadWindow.routes:type_name -> hollowbrook.RouteLoad
-	4, // 1: hollowbrook.LoadWindow.sizes:type_name -> hollowbrook.RouteSize
-	2, // 2: hollowbrook.RouteLoad.detail:type_name -> hollowbrook.RouteDetail
-	3, // 3: hollowbrook.RouteDetail.frequent_keys:type_name -> hollowbrook.KeyLoad
-	5, // 4: hollowbrook.RouteDetail.transaction_suffixes:type_name -> hollowbrook.Span
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	2, // 0: hollowbrook.LoadWindow.routes:type_name -> hollowbrook.RouteLoad
+	5, // 1: hollowbrook.LoadWindow.sizes:type_name -> hollowbrook.RouteSize
+	1, // 2: hollowbrook.LoadWindow.key_sets:type_name -> hollowbrook.KeySet
+	3, // 3: hollowbrook.RouteLoad.detail:type_name -> hollowbrook.RouteDetail
+	4, // 4: hollowbrook.RouteDetail.frequent_keys:type_name -> hollowbrook.KeyLoad
+	6, // 5: hollowbrook.RouteDetail.transaction_suffixes:type_name -> hollowbrook.Span
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_evidence_proto_init() }
@@ -595,14 +718,15 @@ func file_evidence_proto_init() {
 		return
 	}
 	file_routes_proto_init()
-	file_evidence_proto_msgTypes[2].OneofWrappers = []any{}
+	file_evidence_proto_msgTypes[0].OneofWrappers = []any{}
+	file_evidence_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_evidence_proto_rawDesc), len(file_evidence_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
