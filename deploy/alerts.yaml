@@ -15,12 +15,19 @@ groups:
         annotations:
           summary: "Group {{ $labels.group }} reports no leader, so its keys may be unavailable."
       - alert: HollowbrookGroupWaitsForOperator
-        expr: max by (group, members, command) (hollowbrook_replica_waits_for_operator) == 1
+        expr: max by (group, members, command) (hollowbrook_replica_waits_for_operator{command!="hollowbrook clock accept"}) == 1
         for: 30s
         labels: {severity: page}
         annotations:
           summary: "Group {{ $labels.group }} (0 is the catalog) waits for {{ or $labels.members \"its data\" }}."
           description: Start what is missing. If it is gone for good, run "{{ $labels.command }}".
+      - alert: HollowbrookClockUnconfirmed
+        expr: max(hollowbrook_replica_waits_for_operator{command="hollowbrook clock accept"}) == 1
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: After a reboot of all machines, the wall clocks show a long outage. The cluster serves nothing.
+          description: Correct the clocks. If they are right, run "hollowbrook clock accept".
       - alert: HollowbrookProcessDown
         expr: up{job="hollowbrook"} == 0
         for: 2m

@@ -59,8 +59,8 @@ func TestDataOfVersion010Opens(t *testing.T) {
 	require.NoError(t, exec.Command("tar", "-xzf", storedCluster, "-C", directory).Run())
 	require.NoError(t, localcluster.ReassignPorts(directory))
 	index := 0
-	for entry, err := range connect(t, clustertest.Start(t, localcluster.Options{Directory: directory})).Scan(t.Context(),
-		"", "") {
+	cluster := clustertest.Start(t, localcluster.Options{Directory: directory, AcceptClock: true})
+	for entry, err := range connect(t, cluster).Scan(t.Context(), "", "") {
 		require.NoError(t, err)
 		require.Equal(t, getStoredKey(index), entry.Key)
 		require.Equal(t, fmt.Sprint(index), string(entry.Value))

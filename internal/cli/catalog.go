@@ -1,12 +1,14 @@
 package cli
 
 import (
+	"fmt"
 	"net/http"
 	"path/filepath"
 	"slices"
 
 	"github.com/spf13/cobra"
 
+	"github.com/hollowbrook/hollowbrook/internal/consensus/clusterclock"
 	"github.com/hollowbrook/hollowbrook/internal/control/controller"
 	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
 	"github.com/hollowbrook/hollowbrook/internal/operator/dashboard"
@@ -23,11 +25,17 @@ func newCatalogCommand() *cobra.Command {
 			"    --http 0.0.0.0:8000 --zone a --endpoints catalog-1:7000,catalog-2:7000,catalog-3:7000 --credentials node.pem",
 	}
 	flags := addReplicaFlags(command, "127.0.0.1:7000")
+	maxOutage := command.Flags().Duration("max-unattended-outage", clusterclock.DefaultMaxUnattendedOutage,
+		"longest outage of all machines after which the cluster serves without \"hollowbrook clock accept\"")
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		if *maxOutage <= 0 {
+			return fmt.Errorf("--max-unattended-outage %s is not positive; with 1ms every outage needs the command", *maxOutage)
+		}
 		prepared, config, err := flags.prepareReplica(command, func() int { return transport.MaxClientCount })
 		if err != nil {
 			return err
 		}
+		config.MaxUnattendedOutage = *maxOutage
 		ctx := command.Context()
 		running, err := controller.Start(config)
 		if err != nil {

@@ -37,6 +37,8 @@ func newClusterStartCommand() *cobra.Command {
 	flags.IntVar(&options.Spares, "spares", 0, "number of spare nodes of a new cluster")
 	flags.IntVar(&options.BasePort, "base-port", 7000, "first port of a new cluster; 0 selects free ports")
 	flags.BoolVar(&options.NoAutoSplit, "no-auto-split", false, "pause the scheduler")
+	flags.BoolVar(&options.AcceptClock, "accept-clock", false,
+		"after a reboot, expire keys by this machine's clock however long the cluster was stopped")
 	flags.BoolVar(&options.Secure, "secure", false, "give a new cluster credentials and TLS")
 	flags.IntVar(&options.CapacityLimit, "capacity-limit", 0,
 		"artificial limit of each group of a new cluster, in operations per second")

@@ -1,7 +1,7 @@
 // Package clusterclock keeps the time that expires keys: a machine's uptime plus an offset.
 //
 // The wall clocks matter only when a timeline starts, which happens if no running process has one, and then
-// only on the machines that have rebooted.
+// only on the machines that have rebooted. A long step that rests on them alone waits for an operator.
 // Every other process takes its offset from a reading of that timeline, so a wall clock that jumps
 // changes nothing. Afterwards each process slews towards its source: a follower towards its leader, a
 // group's leader towards the catalog, and the catalog's leader towards its voters' median wall clock.
@@ -106,6 +106,8 @@ type Clock struct {
 	anchorOffset atomic.Int64
 	hasRebooted  atomic.Bool
 	bootID       string
+	// maxUnattendedOutage is the longest step after its last entry that a catalog node takes from wall clocks alone.
+	maxUnattendedOutage time.Duration
 
 	mutex    sync.Mutex
 	rank     uint64
@@ -114,11 +116,19 @@ type Clock struct {
 	slewTime time.Duration
 	// estimates holds those of the storage nodes by name, until the clock is set.
 	estimates map[string]estimate
+	// confirmedOffset is the offset of the last time for which ConfirmStart has returned true, or 0.
+	confirmedOffset time.Duration
 }
 
 // New returns a clock that is not set.
 func New(host platform.Platform, role Role) *Clock {
-	return &Clock{platform: host, role: role, bootID: host.BootID(), estimates: map[string]estimate{}}
+	return &Clock{
+		platform:            host,
+		role:                role,
+		bootID:              host.BootID(),
+		maxUnattendedOutage: DefaultMaxUnattendedOutage,
+		estimates:           map[string]estimate{},
+	}
 }
 
 // IsSet reports whether the clock is on a timeline.
@@ -150,6 +160,9 @@ func (c *Clock) HasJoinedCatalogWithin(duration time.Duration) bool {
 	defer c.mutex.Unlock()
 	return !c.IsRoot() && c.rank >= rankCatalog && c.platform.Uptime()-c.setTime < duration
 }
+
+// IsCatalog reports whether the process is a catalog node.
+func (c *Clock) IsCatalog() bool { return c.role == Catalog }
 
 // IsRoot reports whether the process follows the wall clocks while it leads.
 func (c *Clock) IsRoot() bool { return c.role != Storage }

@@ -21,6 +21,9 @@ const (
 // tolerate twice as much between two groups.
 const maxUnconfirmedStep = MaxSkew / 2
 
+// DefaultMaxUnattendedOutage covers a power loss and the boot of a server. See journal/design/clock-after-reboot.md.
+const DefaultMaxUnattendedOutage = 15 * time.Minute
+
 // Anchor ties the cluster time to a machine's uptime, which continues while no process runs.
 type Anchor struct {
 	BootID string `json:"boot_id"`
@@ -38,6 +41,9 @@ func (c *Clock) RestoreAnchor(stored Anchor) {
 		c.hasRebooted.Store(true)
 	}
 }
+
+// HasRebooted reports whether [Clock.RestoreAnchor] has had an anchor of another boot.
+func (c *Clock) HasRebooted() bool { return c.hasRebooted.Load() }
 
 // HasAnchor reports whether [Clock.RestoreAnchor] has had an anchor of this boot.
 func (c *Clock) HasAnchor() bool { return c.anchorOffset.Load() != 0 }
@@ -68,35 +74,83 @@ type estimate struct {
 	offset time.Duration
 	// isOfGroup is true if the node is on a timeline, which began at the median of several clocks.
 	isOfGroup bool
+	hasAnchor bool
 }
 
-// RecordEstimate records the result of [Clock.Now] on the storage node called name, whose clock had reading.
-func (c *Clock) RecordEstimate(name string, now int64, reading Reading) {
+// RecordEstimate records the results of [Clock.Now], [Clock.Read] and [Clock.HasAnchor] on the storage node called name.
+func (c *Clock) RecordEstimate(name string, now int64, reading Reading, hasAnchor bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.rank == rankUnset && name != "" {
-		c.estimates[name] = estimate{offset: c.getOffset(min(now, MaxTime)), isOfGroup: reading.Rank != rankUnset}
+		c.estimates[name] = estimate{
+			offset:    c.getOffset(min(now, MaxTime)),
+			isOfGroup: reading.Rank != rankUnset,
+			hasAnchor: hasAnchor,
+		}
 	}
 }
 
-// CanStartAt reports whether the process may start a timeline at medianTime. A storage node requires that its
-// anchor confirms that time, so after a reboot it needs the catalog. One that cannot tell a reboot from a restart
-// uses the time of its last entry.
-func (c *Clock) CanStartAt(medianTime, lastEntryTime int64) bool {
-	reference := lastEntryTime
-	if c.HasAnchor() {
-		reference = c.EstimateWallTime()
-	}
-	isConfirmed := max(medianTime-reference, reference-medianTime) <= maxUnconfirmedStep.Milliseconds()
-	return c.IsRoot() || isConfirmed && !c.hasRebooted.Load()
-}
+// SetMaxUnattendedOutage replaces [DefaultMaxUnattendedOutage]. It must precede every other call.
+func (c *Clock) SetMaxUnattendedOutage(duration time.Duration) { c.maxUnattendedOutage = duration }
 
-// SelectStartTime returns the first time of a timeline: medianTime, or the time of most storage nodes if that is
-// clearly earlier, because a late expiry loses nothing. No time before lastEntryTime can be right. That is 0 for a new
-// cluster, which has nothing to expire.
-func (c *Clock) SelectStartTime(medianTime, lastEntryTime int64) int64 {
+// ConfirmStart reports whether the process may start a timeline, given its voters' medianTime and the time of its last
+// entry, which is 0 if it is unknown. If so, it records the first time for [Clock.StartConfirmed].
+//
+// A storage node requires that its anchor confirms medianTime, so after a reboot it needs the catalog. One that cannot
+// tell a reboot from a restart uses lastEntryTime. A catalog node requires that any anchor confirms the first time, or
+// that it follows lastEntryTime by at most the maximum unattended outage.
+func (c *Clock) ConfirmStart(medianTime, lastEntryTime int64) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	startTime := c.selectStartTimeLocked(medianTime, lastEntryTime)
+	isConfirmed := true
+	switch {
+	case c.role == Catalog:
+		isShortOutage := lastEntryTime != 0 && startTime-lastEntryTime <= c.maxUnattendedOutage.Milliseconds()
+		isConfirmed = isShortOutage || c.matchesAnchor(startTime) || c.matchesEstimateLocked(startTime)
+	case c.role == Storage && c.HasAnchor():
+		isConfirmed = c.matchesAnchor(medianTime)
+	case c.role == Storage:
+		isConfirmed = !c.HasRebooted() && (c.getOffset(medianTime)-c.getOffset(lastEntryTime)).Abs() <= maxUnconfirmedStep
+	}
+	if isConfirmed {
+		c.confirmedOffset = c.getOffset(startTime)
+	}
+	return isConfirmed
+}
+
+func (c *Clock) matchesAnchor(now int64) bool {
+	return c.HasAnchor() && (c.getOffset(now)-time.Duration(c.anchorOffset.Load())).Abs() <= maxUnconfirmedStep
+}
+
+// matchesEstimateLocked ignores the storage nodes that have only a wall clock: those share the catalog's time servers.
+func (c *Clock) matchesEstimateLocked(now int64) bool {
+	offset := c.getOffset(now)
+	for _, estimate := range c.estimates {
+		if (estimate.hasAnchor || estimate.isOfGroup) && (offset-estimate.offset).Abs() <= maxUnconfirmedStep {
+			return true
+		}
+	}
+	return false
+}
+
+// StartConfirmed begins a timeline, unless the clock is set. If medianTime has ceased to be confirmed, as by a jump
+// during an election, the timeline continues the last confirmed time. Only a new group has none.
+func (c *Clock) StartConfirmed(medianTime, lastEntryTime int64) {
+	c.ConfirmStart(medianTime, lastEntryTime)
+	c.mutex.Lock()
+	startTime := c.selectStartTimeLocked(medianTime, lastEntryTime)
+	if c.confirmedOffset != 0 {
+		startTime = max((c.platform.Uptime() + c.confirmedOffset).Milliseconds(), lastEntryTime)
+	}
+	c.mutex.Unlock()
+	c.Start(startTime)
+}
+
+// selectStartTimeLocked returns the first time of a timeline: medianTime, or the time of most storage nodes if that is
+// clearly earlier, because a late expiry loses nothing. No time before lastEntryTime can be right. That is 0 for a new
+// cluster, which has nothing to expire.
+func (c *Clock) selectStartTimeLocked(medianTime, lastEntryTime int64) int64 {
 	uptime := c.platform.Uptime()
 	var times []int64
 	for _, estimate := range c.estimates {

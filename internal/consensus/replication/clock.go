@@ -2,6 +2,7 @@ package replication
 
 import (
 	"encoding/binary"
+	"fmt"
 	"slices"
 	"time"
 
@@ -9,6 +10,9 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/consensus/membership"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 )
+
+// AcceptClockCommand is the [Wait.Command] of a catalog that has no confirmation of its wall clocks.
+const AcceptClockCommand = "hollowbrook clock accept"
 
 // groupClock connects the process's cluster clock to those of its peers.
 type groupClock struct {
@@ -47,18 +51,43 @@ func (c groupClock) awaitsSource() bool {
 	if isNewCluster := clock.IsRoot() && c.raft.Last.Index <= 1; isNewCluster || clock.IsSet() {
 		return false
 	}
-	if time.Duration(c.tickCount)*timing.RaftTick < clock.GetSourceTimeout() {
+	if !c.hasRunFor(clock.GetSourceTimeout()) {
 		return true
 	}
 	lastEntryTime := c.findLastEntryTime()
-	isNewGroup := lastEntryTime == 0 && c.storage.base.Index == 0
-	return !isNewGroup && !clock.CanStartAt(c.getMedianWallTime(), lastEntryTime)
+	hasNoTime := lastEntryTime == 0 && c.storage.base.Index == 0
+	// The time of a new storage group would confirm the catalog's, so after a reboot it waits like any other.
+	isNewGroup := hasNoTime && (clock.IsRoot() || !clock.HasRebooted())
+	return !isNewGroup && !clock.ConfirmStart(c.getMedianWallTime(), lastEntryTime)
+}
+
+// awaitsAcceptance reports whether the catalog has only wall clocks as evidence of a long outage.
+func (c groupClock) awaitsAcceptance() bool {
+	clock := c.config.Clock
+	return clock.IsCatalog() && c.hasRunFor(clock.GetSourceTimeout()) && c.awaitsSource()
+}
+
+// describeUnconfirmedStep returns the wait of a replica for which awaitsAcceptance is true.
+func (c groupClock) describeUnconfirmedStep() Wait {
+	wallTime := time.UnixMilli(c.getMedianWallTime())
+	step := "an unknown time"
+	if lastEntryTime := c.findLastEntryTime(); lastEntryTime != 0 {
+		step = wallTime.Sub(time.UnixMilli(lastEntryTime)).Round(time.Second).String()
+	}
+	reason := fmt.Sprintf("waiting for a confirmation of the time after a reboot: the wall clocks read %s, which is %s "+
+		`after the catalog's last entry; correct them, or if they are right, run "%s", which expires the keys that are due`,
+		wallTime.UTC().Format(time.RFC3339), step, AcceptClockCommand)
+	return Wait{Reason: reason, Command: AcceptClockCommand}
+}
+
+func (c groupClock) hasRunFor(duration time.Duration) bool {
+	return time.Duration(c.tickCount)*timing.RaftTick >= duration
 }
 
 // startLeading sets the clock. It runs at the latest before a leader's first proposal.
 func (c groupClock) startLeading() {
 	if clock := c.config.Clock; !clock.IsSet() {
-		clock.Start(clock.SelectStartTime(c.getMedianWallTime(), c.findLastEntryTime()))
+		clock.StartConfirmed(c.getMedianWallTime(), c.findLastEntryTime())
 		c.logger.Info("took the cluster time from the voters' wall clocks", "skew", clock.GetSkew())
 	}
 }
@@ -66,12 +95,12 @@ func (c groupClock) startLeading() {
 // tickFollower passes on the time of an anchor, because only a peer that has rebooted may be electable.
 func (c groupClock) tickFollower() {
 	clock := c.config.Clock
-	if clock.IsSet() || clock.IsRoot() || !clock.HasAnchor() {
+	if clock.IsSet() || !clock.HasAnchor() || !c.hasRunFor(2*clock.GetSourceTimeout()) {
 		return
 	}
 	isPresent := func(id uint64) bool { return id == c.id || c.peers.isReachable(id) }
-	isOverdue := time.Duration(c.tickCount)*timing.RaftTick >= 2*clock.GetSourceTimeout()
-	if isOverdue && membership.IsQuorum(c.membership, isPresent) && !c.awaitsSource() {
+	const unknownLastEntryTime = 0 // This log may be old, so only an anchor confirms.
+	if membership.IsQuorum(c.membership, isPresent) && clock.ConfirmStart(c.getMedianWallTime(), unknownLastEntryTime) {
 		c.startLeading()
 	}
 }

@@ -45,6 +45,9 @@ type Status struct {
 	CanRebuild bool
 	// WallOffset is the median of the reachable voters' wall clocks minus Platform.Monotonic.
 	WallOffset time.Duration
+	// LastEntryTime is the time of the last entry in Unix milliseconds. It is set only during a wait for
+	// [AcceptClockCommand].
+	LastEntryTime int64
 	// Members is ordered by replica ID. It is empty until an empty replica has a message from a member.
 	Members []MemberStatus
 	// ChangingMembers is true while the voters are being swapped.
@@ -170,6 +173,9 @@ func (s *statusReporter) publishStatus() {
 		ApplyLatency:    s.applier.getLatency(now),
 		LogError:        s.writer.err,
 		Counters:        s.counters,
+	}
+	if status.Wait.Command == AcceptClockCommand {
+		status.LastEntryTime = s.clock.findLastEntryTime()
 	}
 	status.QuorumLacksDiskSpace = s.needsFollowerWith(flagLowDisk)
 	status.QuorumDelaysDeletes = status.QuorumLacksDiskSpace && s.needsFollowerWith(flagDelaysDeletes|flagStalled)

@@ -77,6 +77,9 @@ func (w *waitReporter) describeWait() Wait {
 	if missingIDs := w.listMissingIDs(); len(missingIDs) > 0 {
 		return w.describeMissing(missingIDs)
 	}
+	if w.clock.awaitsAcceptance() {
+		return w.clock.describeUnconfirmedStep()
+	}
 	if w.clock.awaitsSource() {
 		return Wait{Reason: "waiting for the cluster time from the catalog or a running node"}
 	}

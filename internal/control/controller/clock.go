@@ -1,9 +1,12 @@
 package controller
 
 import (
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/clusterclock"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
 	"github.com/hollowbrook/hollowbrook/internal/process/serverconfig"
@@ -15,8 +18,13 @@ import (
 // restarts under slow wall clocks continues from the last one, which is this close to every group's log time.
 const timeRecordInterval = clusterclock.MaxSkew / 3
 
+// maxGroupLag is how far a step back may leave a group's log time behind the others'. Transactions and moves tolerate
+// twice as much.
+const maxGroupLag = clusterclock.MaxSkew / 2
+
+// recordTime also appends an entry at the start of a term, so that a reboot does not count an earlier outage again.
 func (l *leader) recordTime() {
-	if now := l.now(); now-max(l.timeRecordedAt, l.startedAt) >= timeRecordInterval {
+	if now := l.now(); l.timeRecordedAt == 0 || now-l.timeRecordedAt >= timeRecordInterval {
 		l.timeRecordedAt = now
 		l.replica.Propose(replication.Proposal{Term: l.term})
 	}
@@ -25,6 +33,7 @@ func (l *leader) recordTime() {
 // newClock returns the process's cluster clock, and registers its metric.
 func newClock(config serverconfig.Config) *clusterclock.Clock {
 	clock := clusterclock.New(config.Platform, clusterclock.Catalog)
+	clock.SetMaxUnattendedOutage(config.MaxUnattendedOutage)
 	promauto.With(config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: metricPrefix + "log_time_skew_seconds", Help: "The cluster time minus this machine's wall time.",
 	}, func() float64 { return clock.GetSkew().Seconds() })
@@ -37,7 +46,7 @@ func (c *Controller) exchangeClock(request *pb.ClockReading, reply func(*pb.Cloc
 	if isMember {
 		reading := serverconfig.DecodeClockReading(request)
 		c.clock.Observe(reading)
-		c.clock.RecordEstimate(request.NodeName, request.EstimateMs, reading)
+		c.clock.RecordEstimate(request.NodeName, request.EstimateMs, reading, request.HasAnchor)
 	}
 	if !isMember || !c.clock.IsSet() {
 		reply(nil, rpc.Errorf(rpc.CodeUnavailable, "%s does not know the cluster time", c.config.Name))
@@ -49,12 +58,66 @@ func (c *Controller) exchangeClock(request *pb.ClockReading, reply func(*pb.Cloc
 // getWallTime returns the median wall time of the catalog's voters in Unix milliseconds.
 func (l *leader) getWallTime() int64 { return (l.now() + l.replica.Status().WallOffset).Milliseconds() }
 
-func (s *operatorService) acceptClock(request *pb.AcceptClockRequest) (*pb.AcceptClockResponse, error) {
-	now := s.clock.Now()
-	wallTime := s.getWallTime()
-	if !request.DryRun {
-		s.config.Logger.Warn("setting the cluster time to the wall time", "step_ms", wallTime-now)
-		s.clock.Accept(wallTime)
+// acceptClock needs a leader, unless the catalog cannot elect one until its wall clocks are accepted.
+func (c *Controller) acceptClock(request *pb.AcceptClockRequest, reply func(*pb.AcceptClockResponse, error)) {
+	if log := c.process.GetLog(); log != nil && !c.clock.IsSet() {
+		if status := log.Status(); status.Wait.Command == replication.AcceptClockCommand {
+			reply(c.acceptOutage(request, status), nil)
+			return
+		}
 	}
-	return &pb.AcceptClockResponse{ClusterTimeMs: now, WallTimeMs: wallTime}, nil
+	if c.leader == nil || !c.leader.isInitialized() {
+		reply(nil, c.describeMissingLeader())
+		return
+	}
+	l := c.leader
+	l.runAfterGroupReports(func() {
+		l.confirmTerm(func(err error) {
+			if err != nil {
+				reply(nil, convertError(err))
+				return
+			}
+			reply(l.acceptJump(request))
+		})
+	})
+}
+
+// acceptOutage starts an ordinary timeline, so that an older one of processes that are cut off still supersedes it.
+func (c *Controller) acceptOutage(request *pb.AcceptClockRequest, status *replication.Status) *pb.AcceptClockResponse {
+	wallTime := (c.config.Platform.Monotonic() + status.WallOffset).Milliseconds()
+	if !request.DryRun {
+		c.config.Logger.Warn("accepting the wall time after an outage", "step_ms", wallTime-status.LastEntryTime)
+		c.clock.Start(wallTime)
+	}
+	return &pb.AcceptClockResponse{ClusterTimeMs: status.LastEntryTime, WallTimeMs: wallTime, AwaitsAcceptance: true}
+}
+
+func (l *leader) acceptJump(request *pb.AcceptClockRequest) (*pb.AcceptClockResponse, error) {
+	now := l.clock.Now()
+	wallTime := l.getWallTime()
+	response := &pb.AcceptClockResponse{ClusterTimeMs: now, WallTimeMs: wallTime}
+	if request.DryRun {
+		return response, nil
+	}
+	if ids := l.listLaggingGroups(now, wallTime); len(ids) > 0 && !request.AllowLaggingGroups {
+		return nil, rpc.Errorf(rpc.CodeConflict, "the groups %v have not reached the cluster time, so after a step back "+
+			"they would share no transaction or move with the others for %s; start them, which expires their keys by the "+
+			"cluster time, and repeat the command, or keep those keys with --allow-lagging-groups",
+			ids, (time.Duration(now-wallTime) * time.Millisecond).Round(time.Second))
+	}
+	l.config.Logger.Warn("setting the cluster time to the wall time", "step_ms", wallTime-now)
+	l.clock.Accept(wallTime)
+	return response, nil
+}
+
+// listLaggingGroups returns the groups whose log time a step from now to wallTime may leave over maxGroupLag behind
+// another group's. Log time never decreases.
+func (l *leader) listLaggingGroups(now, wallTime int64) (ids []uint32) {
+	for _, record := range l.view.ListGroups() {
+		logTime := l.getRecentReport(keyspace.GroupID(record.Id)).GetLogTimeMs()
+		if now-max(logTime, wallTime) > maxGroupLag.Milliseconds() {
+			ids = append(ids, record.Id)
+		}
+	}
+	return ids
 }

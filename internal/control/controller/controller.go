@@ -143,6 +143,7 @@ func (c *Controller) registerMethods(server *rpc.Server) {
 	c.registerGatewayMethods(server)
 	rpc.Handle(server, api.DescribeProcess, c.executor, c.describeProcess)
 	rpc.Handle(server, api.BootstrapCatalog, c.executor, c.bootstrapCatalog)
+	rpc.Handle(server, api.AcceptClock, c.executor, c.acceptClock)
 
 	handleOnLeader(c, server, api.RegisterNode, (*leader).registerNode)
 	handleOnLeader(c, server, api.ReportGroup, (*leader).reportGroup)
@@ -152,7 +153,6 @@ func (c *Controller) registerMethods(server *rpc.Server) {
 	handleDocument(c, server, api.ListHandoffs, (*operatorService).listHandoffs)
 	handleDocument(c, server, api.IssueImportEpoch, (*operatorService).issueImportEpoch)
 	handleConfirmed(c, server, api.CheckSafeToStop, (*operatorService).checkSafeToStop)
-	handleQuery(c, server, api.AcceptClock, (*operatorService).acceptClock)
 	handleQuery(c, server, api.ListLoadSamples, (*operatorService).listLoadSamples)
 	handleQuery(c, server, api.ListRoutes, (*operatorService).listRoutes)
 	handleQuery(c, server, api.ListVersions, (*operatorService).listVersions)

@@ -13,20 +13,32 @@ type ClockChange struct {
 	// ClusterTime expires keys. WallTime is the median of the catalog nodes' wall clocks.
 	ClusterTime time.Time `json:"cluster_time"`
 	WallTime    time.Time `json:"wall_time"`
+	// AwaitsAcceptance is true if the cluster serves nothing until the wall time is accepted. ClusterTime is then the
+	// time of the catalog's last entry.
+	AwaitsAcceptance bool `json:"awaits_acceptance"`
 	// Applied is false for a dry run.
 	Applied bool `json:"applied"`
 }
 
-// AcceptClock sets the cluster time to the catalog nodes' median wall time. Unless apply is set, it
-// only reports both.
-func (c *Client) AcceptClock(ctx context.Context, apply bool) (ClockChange, error) {
-	response, err := callCatalog(ctx, c, api.AcceptClock, &pb.AcceptClockRequest{DryRun: !apply})
+// ClockOptions configures [Client.AcceptClock].
+type ClockOptions struct {
+	// DryRun only reports the times.
+	DryRun bool
+	// AllowLaggingGroups permits a step back although some groups have not reached the cluster time.
+	AllowLaggingGroups bool
+}
+
+// AcceptClock sets the cluster time to the catalog nodes' median wall time.
+func (c *Client) AcceptClock(ctx context.Context, options ClockOptions) (ClockChange, error) {
+	request := &pb.AcceptClockRequest{DryRun: options.DryRun, AllowLaggingGroups: options.AllowLaggingGroups}
+	response, err := callCatalog(ctx, c, api.AcceptClock, request)
 	if err != nil {
 		return ClockChange{}, err
 	}
 	return ClockChange{
-		ClusterTime: time.UnixMilli(response.ClusterTimeMs).UTC(),
-		WallTime:    time.UnixMilli(response.WallTimeMs).UTC(),
-		Applied:     apply,
+		ClusterTime:      time.UnixMilli(response.ClusterTimeMs).UTC(),
+		WallTime:         time.UnixMilli(response.WallTimeMs).UTC(),
+		AwaitsAcceptance: response.AwaitsAcceptance,
+		Applied:          !options.DryRun,
 	}, nil
 }

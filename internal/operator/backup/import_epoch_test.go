@@ -115,12 +115,12 @@ func TestImportFencesEarlierRunsAfterTheClusterTimeStepsBack(t *testing.T) {
 	first := interruptRun()
 	restartWithClockStep(t, local, time.Hour)
 	require.Eventually(t, func() bool {
-		change, err := target.Admin.AcceptClock(t.Context(), false)
+		change, err := target.Admin.AcceptClock(t.Context(), admin.ClockOptions{DryRun: true})
 		return err == nil && change.ClusterTime.Sub(change.WallTime) > 50*time.Minute
 	}, time.Minute, 100*time.Millisecond)
 	second := interruptRun()
 	require.Greater(t, second.Epoch, first.Epoch)
-	_, err := target.Admin.AcceptClock(t.Context(), true)
+	_, err := target.Admin.AcceptClock(t.Context(), admin.ClockOptions{AllowLaggingGroups: true})
 	require.NoError(t, err)
 
 	target = connectCluster(t, local, client.Config{})

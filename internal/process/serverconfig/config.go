@@ -13,6 +13,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/clusterclock"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 )
@@ -37,6 +38,9 @@ type Config struct {
 	Version string
 	// MaxClusterVersion is the highest cluster version that the node offers. The default is [version.MaxCluster].
 	MaxClusterVersion uint32
+	// MaxUnattendedOutage is the longest step of time that a catalog node accepts from wall clocks alone, after a
+	// reboot of all machines. The default is [clusterclock.DefaultMaxUnattendedOutage].
+	MaxUnattendedOutage time.Duration
 	// GetCertificateExpiry returns when the node's certificate expires. It is nil without credentials.
 	GetCertificateExpiry func() time.Time
 	// Logger and Registerer may be nil.
@@ -52,6 +56,7 @@ type Config struct {
 func (c *Config) ApplyDefaults() error {
 	c.AdvertiseAddress = cmp.Or(c.AdvertiseAddress, c.ListenAddress)
 	c.MaxClusterVersion = cmp.Or(c.MaxClusterVersion, version.MaxCluster)
+	c.MaxUnattendedOutage = cmp.Or(c.MaxUnattendedOutage, clusterclock.DefaultMaxUnattendedOutage)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	if c.Registerer == nil {
 		c.Registerer = prometheus.NewRegistry()

@@ -10,5 +10,6 @@ import (
 // member of the catalog that knows that time answers.
 var ExchangeClock = rpc.Method[*pb.ClockReading, *pb.ClockReading]{Name: "ExchangeClock", Role: transport.RoleNode}
 
-// AcceptClock makes the catalog's leader set the cluster time to its voters' median wall time.
+// AcceptClock makes the catalog's leader set the cluster time to its voters' median wall time. A member
+// of a catalog that waits for that answers without a leader.
 var AcceptClock = newOperatorMethod[*pb.AcceptClockRequest, *pb.AcceptClockResponse]("AcceptClock")

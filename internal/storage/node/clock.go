@@ -21,6 +21,7 @@ func (n *Node) exchangeClock() {
 	request := serverconfig.EncodeClockReading(n.clock.Read())
 	request.NodeName = n.config.Name
 	request.EstimateMs = n.clock.Now()
+	request.HasAnchor = n.clock.HasAnchor()
 	handleReply := func(reading *pb.ClockReading, err error) {
 		delay := lifecycle.WaitingInterval
 		if err == nil {

@@ -223,6 +223,7 @@ func (p *reporter) sendReport() {
 		NeedsFormerMembers: status.NeedsFormerMembers,
 	}
 	report.MaxLatencyNanos = r.node.metrics.maxLatency.takeNanos()
+	report.LogTimeMs = r.store.LogTime()
 	report.SettingsRevision = r.store.Settings().Revision
 	report.RequestsAllRoutes = report.GroupTerm >= statemachine.ForcedTermGap && report.GroupTerm != p.restoredTerm
 	r.handoff.FillReport(report)

@@ -3,8 +3,6 @@
 package faulttest
 
 import (
-	"errors"
-	"slices"
 	"testing"
 	"time"
 
@@ -13,7 +11,6 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
-	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 )
 
 // enableBootIDs makes later restarts those of a process on a machine that keeps running.
@@ -176,55 +173,24 @@ func TestKeysExpireDuringASuspensionOfEverything(t *testing.T) {
 func TestRepeatAppliesOnceAfterARebootUnderFastClocks(t *testing.T) {
 	c, client := startWithHolds(t)
 	require.Equal(t, "1", client.incrementOnce())
-	c.restartUnderClockOffset(c.machines, day)
+	forEach(c.machines, (*machine).kill)
+	c.rebootUnderClockOffset(c.machines, day)
+	c.operator.acceptClock()
+	c.waitUntilSettled()
 	require.Equal(t, "1", client.incrementOnce())
 	c.operator.finishChange(newSplit(newCut("a", targetGroup)))
 	c.operator.requireOwner("a/counter", targetGroup)
 	require.Equal(t, "1", client.incrementOnce())
 }
 
-// The processes have the same inputs as in TestOutageOfADayExpiresKeys, which requires the opposite.
-func TestRebootOfEverythingUnderFastClocksExpiresNothingEarly(t *testing.T) {
-	c, client := startWithHolds(t)
-	c.restartUnderClockOffset(c.machines, day)
-	var violation error
-	if !client.isFound(heldKeys[0]) {
-		violation = errors.New("a key expired early")
-	}
-	knownbug.ExpectFailure(t, "reboot-under-fast-clocks", "expired early", violation)
-}
-
 // A hypervisor's pause stops the uptime too. The processes have the same inputs as in the case "all jump" of
-// TestWrongClocksExpireNothingEarlyAndDoNotStopExpiry, which requires the opposite.
-func TestKeysExpireDuringAPauseOfAllVirtualMachines(t *testing.T) {
+// TestWrongClocksExpireNothingEarlyAndDoNotStopExpiry, in which no key may expire.
+func TestKeysExpireAfterAPauseOfAllVirtualMachinesOnlyAtClockAccept(t *testing.T) {
 	c, client := startWithHolds(t)
 	c.setClockOffsets(c.machines, day)
 	c.runFor(time.Second)
-	var violation error
-	if client.isFound(heldKeys[0]) {
-		violation = errors.New("a key outlived its TTL")
-	}
-	knownbug.ExpectFailure(t, "paused-machines-expire-late", "outlived its TTL", violation)
-}
-
-// One group is down while the others reboot under fast clocks, and returns after the cluster time has been corrected.
-func TestTransactionSpansGroupsWhoseLogTimesDiffer(t *testing.T) {
-	c, client := startWithHolds(t)
-	forEach(c.machines, (*machine).kill)
-	rebooted := slices.Concat(c.groups[keyspace.CatalogGroup], c.groups[sourceGroup])
-	c.setClockOffsets(rebooted, day)
-	forEach(rebooted, (*machine).start)
-	c.waitForLeader(sourceGroup)
-	require.False(t, client.isFound(heldKeys[0]))
-	c.setClockOffsets(rebooted, 0)
-	c.runFor(time.Second)
+	require.True(t, client.isFound(heldKeys[0]))
 	c.operator.acceptClock()
 	c.runFor(time.Second)
-	forEach(c.groups[targetGroup], (*machine).start)
-	c.waitUntilSettled()
-	require.True(t, client.isFound(heldKeys[1]))
-
-	submitted := c.newTransactionClient("").startTransaction(newPut("a/key", "value"), newPut("t/key", "value"))
-	c.waitUntil("the transaction", func() bool { return submitted.isDone })
-	knownbug.ExpectFailure(t, "log-time-ahead-fails-transactions", "conflict", submitted.err)
+	require.False(t, client.isFound(heldKeys[0]))
 }

@@ -146,16 +146,6 @@ func TestWrongClocksExpireNothingEarlyAndDoNotStopExpiry(t *testing.T) {
 	}
 }
 
-// Processes cannot tell an outage of a day from a restart of everything under clocks that are a day ahead.
-func TestOutageOfADayExpiresKeys(t *testing.T) {
-	c, client := startWithHolds(t)
-	c.restartUnderClockOffset(c.machines, day)
-	for _, key := range heldKeys {
-		require.False(t, client.execute(newGet(key)).Found, key)
-	}
-	c.verify()
-}
-
 // The catalog has been idle, while the groups' log times have advanced.
 func TestRestartOfEverythingUnderSlowClocksDoesNotStopExpiry(t *testing.T) {
 	c, client := startWithHolds(t)
@@ -211,7 +201,7 @@ func TestRefusedMoveIsCancelledAfterTheTimeStepsBack(t *testing.T) {
 	client.execute(newPut(movedKey, "advances the log time"))
 	c.setClockOffsets(c.machines, -day)
 	c.runFor(time.Second)
-	c.operator.acceptClock()
+	invoke(c, c.operator.catalog, api.AcceptClock, &pb.AcceptClockRequest{AllowLaggingGroups: true})
 	c.runFor(time.Second)
 	forEach(c.groups[targetGroup], (*machine).start)
 	c.waitUntilSettled()

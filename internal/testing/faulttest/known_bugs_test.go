@@ -24,35 +24,6 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 )
 
-// Only one group commits an entry before the cluster time steps back.
-func TestTransactionSpansAGroupWhoseLogTimeIsAhead(t *testing.T) {
-	c, client := startWithHolds(t)
-	transact := func() error {
-		submitted := c.newTransactionClient("").startTransaction(newWrites(heldKeys, "value")...)
-		c.waitUntil("the transaction", func() bool { return submitted.isDone })
-		if submitted.err == nil && submitted.Status != wire.StatusOK {
-			return fmt.Errorf("the status is %s", submitted.Status)
-		}
-		return submitted.err
-	}
-	require.NoError(t, transact())
-	c.runFor(time.Second)
-	forEach(c.groups[targetGroup], (*machine).kill)
-	for _, offset := range []time.Duration{30 * time.Minute, 0} {
-		forEach(c.machines, func(m *machine) { m.setClockOffset(offset) })
-		c.runFor(time.Second)
-		c.operator.acceptClock()
-		c.runFor(time.Second)
-		client.execute(newPut(heldKeys[0], "advances the log time"))
-	}
-	forEach(c.groups[targetGroup], (*machine).start)
-	c.waitUntilSettled()
-	for _, key := range heldKeys {
-		client.execute(newPut(key, "single keys work"))
-	}
-	knownbug.ExpectFailure(t, "log-time-ahead-fails-transactions", "not applied: timed out", transact())
-}
-
 func TestReadRolesBackupDelaysNoWrite(t *testing.T) {
 	c, client := startWithValue(t, "0")
 	measureWrite := func() time.Duration {

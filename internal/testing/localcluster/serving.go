@@ -32,7 +32,7 @@ func (c *Cluster) NewAdminClient() (*admin.Client, error) {
 }
 
 // waitUntilServing initializes a new cluster, and waits until every group has a leader.
-func (c *Cluster) waitUntilServing(ctx context.Context, started launch, pauseScheduler bool) error {
+func (c *Cluster) waitUntilServing(ctx context.Context, started launch, options Options) error {
 	ctx, cancelOnTimeout := context.WithTimeoutCause(ctx, servingTimeout,
 		fmt.Errorf("the cluster did not serve within %s; see \"hollowbrook status\" and the logs in %s", servingTimeout,
 			c.directory))
@@ -47,11 +47,13 @@ func (c *Cluster) waitUntilServing(ctx context.Context, started launch, pauseSch
 	defer client.Close()
 	isNew := !c.Initialized
 	if !isNew {
+		stopWatching := c.watchClock(ctx, client, options.AcceptClock, cancel)
+		defer stopWatching()
 		err = c.checkGroupsHaveData(ctx, client, started.emptied)
 	} else {
 		err = c.initialize(ctx, client)
 	}
-	if err == nil && pauseScheduler {
+	if err == nil && options.NoAutoSplit {
 		err = client.SetSchedulerPaused(ctx, true)
 	}
 	if err == nil {

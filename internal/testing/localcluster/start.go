@@ -9,7 +9,7 @@ import (
 )
 
 // Options describe a cluster to [Start]. An existing cluster uses only Directory, Executable, CPUs,
-// CoresPerNode and NoAutoSplit.
+// CoresPerNode, NoAutoSplit and AcceptClock.
 type Options struct {
 	Directory string
 	// Executable is the hollowbrook binary. The default is the running program.
@@ -24,6 +24,8 @@ type Options struct {
 	CoresPerNode int
 	// NoAutoSplit pauses the scheduler.
 	NoAutoSplit bool
+	// AcceptClock accepts the wall clock if the catalog waits for that after a reboot. Otherwise [Start] then fails.
+	AcceptClock bool
 	// Secure creates credentials and turns on TLS.
 	Secure bool
 	// CapacityLimit and MemoryMiB are passed to each storage node unless they are 0.
@@ -64,7 +66,7 @@ func startLocked(ctx context.Context, options Options) (*Cluster, error) {
 	started, err := cluster.startProcesses()
 	err = errors.Join(err, cluster.saveManifest())
 	if err == nil {
-		err = cluster.waitUntilServing(ctx, started, options.NoAutoSplit)
+		err = cluster.waitUntilServing(ctx, started, options)
 	}
 	if err != nil && !cluster.Initialized {
 		err = errors.Join(err, cluster.Stop())

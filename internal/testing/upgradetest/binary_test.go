@@ -60,6 +60,7 @@ func TestVersion1(t *testing.T) {
 	t.Run("data directories", func(t *testing.T) {
 		options := localcluster.Options{Executable: executable, Directory: filepath.Join(archive, "cluster")}
 		options.NoAutoSplit = true
+		options.AcceptClock = true
 		require.NoError(t, localcluster.ReassignPorts(options.Directory))
 		cluster := clustertest.Start(t, options)
 		expected := readJSON[scanDocument](t, archive, "scan.json")

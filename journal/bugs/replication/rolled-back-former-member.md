@@ -13,9 +13,12 @@ registration is answered, or for a second.
 
 **Cost.** A whole group's restart waits for one registration, or for a second if the catalog has the time but no leader. It takes no longer if the catalog is down.
 
-## Open, where it does not answer: no fix exists
+## Where it does not answer: first judged unfixable
 
 Let A and B be the voters at time T. In one history both stop at T, and restart while they reach nobody else. They must serve: a group restarts without the catalog, and two good
 replicas of three serve. In the other history their disks are copied at T, the group continues and replaces A, and A and B start from the copies while they reach nobody else. Their
 disks, clocks and messages are the same, so they serve there too. Only a wait for an outside witness without a timeout would differ, and that breaks the first promise at every
 restart, to guard against two restored disks. `TestRolledBackFormerMemberFormsNoGroupWithARolledBackOne` is the expected failure. The catalog's own group has no such witness.
+
+**Fixed since.** The demoted member is a witness too, and the wait is needed only if both voters have restarted, not at every restart:
+see [Old copies of a replaced member](../../design/old-copies.md). That test passes.

@@ -9,11 +9,13 @@
   Only the first copy is kept, because a repeated divergence would otherwise fill the disk.
 - **Rejected.** Waiting for an operator before the rebuild. The replica would keep all later writes too, but in the common case, one wrong replica,
   its group would have only two that can lead for as long as nobody answers.
-- **Open: the group serves the wrong data.** No fix exists within the fault model, in which no process lies.
+- **A limit: the group serves the wrong data.** No fix exists within the fault model, in which no process lies.
   - Two replicas with the same wrong record and a correct third are indistinguishable from two correct ones and a wrong third. The
     log that could decide has been truncated.
   - To serve no wrong answer before a comparison, each read and each write's result would have to be compared between
     replicas. That is Byzantine replication, and it still fails if a defect acts alike on two of them.
+  - A digest that is kept up to date at each write would tell which replica's files have changed since. It does not help if the defect
+    precedes the digest, and a blind put would have to read the former record. It was not built.
 - **Related fixes.** A pass now [ends under ascending writes](store-scrub-stalls-at-ascending-keys.md), so the window is bounded.
 - **Tests.** `TestOutvotedReplicaKeepsItsDataBeyondTheRebuild`, `TestOnlyTheFirstOutvotedFilesAreKept`.
-  `TestTwoReplicasWithTheSameWrongDataOutvoteTheThird` is marked as expected to fail.
+  `TestTwoReplicasWithTheSameWrongDataOutvoteTheThird` shows the limit.

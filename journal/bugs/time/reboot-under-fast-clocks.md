@@ -26,7 +26,7 @@ Real processes were stopped for 60 s under a retention of 5 s, which is the same
 to 15 s still ages records, which outlive the retention by 30 s. The first form of the extensions
 [revived and lost records in moves](../idempotency/move-revives-expired-record.md). A restore still ages records by the difference between the two clusters' times.
 
-## Keys with a TTL: no fix exists
+## Keys with a TTL: first judged unfixable
 
 Take two histories in which all machines lose power at time T, while a key has an hour left. In the first they return after a day. In the second they return after a
 minute, with clocks that are a day less a minute ahead. Every disk, boot clock and wall clock reads the same, so every rule gives one answer to the first `GET`.
@@ -35,3 +35,6 @@ The key must be absent in the first history and present in the second. `TestOuta
 
 An idempotency record has only a least lifetime, so keeping it is right in both histories. A TTL has both bounds: keeping the key revives expired leases and sessions after
 every real outage. Refusing to answer is never wrong, but then no cluster would recover from a power loss without an operator.
+
+**Fixed since.** The catalog [refuses only steps of over 15 minutes](../../design/clock-after-reboot.md), and both tests pass. The argument remains
+for shorter steps, and is a limit in the guarantees.

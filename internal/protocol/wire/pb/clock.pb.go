@@ -28,8 +28,10 @@ type ClockReading struct {
 	OriginMs uint64                 `protobuf:"varint,2,opt,name=origin_ms,json=originMs,proto3" json:"origin_ms,omitempty"`
 	TimeMs   uint64                 `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	// In a request, the sender and its best estimate of the cluster time, also if its clock is not set.
-	NodeName      string `protobuf:"bytes,4,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
-	EstimateMs    int64  `protobuf:"varint,5,opt,name=estimate_ms,json=estimateMs,proto3" json:"estimate_ms,omitempty"`
+	NodeName   string `protobuf:"bytes,4,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
+	EstimateMs int64  `protobuf:"varint,5,opt,name=estimate_ms,json=estimateMs,proto3" json:"estimate_ms,omitempty"`
+	// The sender has not rebooted since it last had the cluster time.
+	HasAnchor     bool `protobuf:"varint,6,opt,name=has_anchor,json=hasAnchor,proto3" json:"has_anchor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -99,12 +101,21 @@ func (x *ClockReading) GetEstimateMs() int64 {
 	return 0
 }
 
+func (x *ClockReading) GetHasAnchor() bool {
+	if x != nil {
+		return x.HasAnchor
+	}
+	return false
+}
+
 type AcceptClockRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only report the times.
-	DryRun        bool `protobuf:"varint,1,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DryRun bool `protobuf:"varint,1,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// Step back although the log time of some groups is far behind the cluster time.
+	AllowLaggingGroups bool `protobuf:"varint,2,opt,name=allow_lagging_groups,json=allowLaggingGroups,proto3" json:"allow_lagging_groups,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *AcceptClockRequest) Reset() {
@@ -144,14 +155,23 @@ func (x *AcceptClockRequest) GetDryRun() bool {
 	return false
 }
 
+func (x *AcceptClockRequest) GetAllowLaggingGroups() bool {
+	if x != nil {
+		return x.AllowLaggingGroups
+	}
+	return false
+}
+
 // The times before the change, in Unix milliseconds.
 type AcceptClockResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ClusterTimeMs int64                  `protobuf:"varint,1,opt,name=cluster_time_ms,json=clusterTimeMs,proto3" json:"cluster_time_ms,omitempty"`
 	// The median of the wall clocks of the catalog's reachable voters.
-	WallTimeMs    int64 `protobuf:"varint,2,opt,name=wall_time_ms,json=wallTimeMs,proto3" json:"wall_time_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WallTimeMs int64 `protobuf:"varint,2,opt,name=wall_time_ms,json=wallTimeMs,proto3" json:"wall_time_ms,omitempty"`
+	// The catalog has no leader until its wall clocks are accepted. cluster_time_ms is then the time of its last entry.
+	AwaitsAcceptance bool `protobuf:"varint,3,opt,name=awaits_acceptance,json=awaitsAcceptance,proto3" json:"awaits_acceptance,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *AcceptClockResponse) Reset() {
@@ -198,24 +218,35 @@ func (x *AcceptClockResponse) GetWallTimeMs() int64 {
 	return 0
 }
 
+func (x *AcceptClockResponse) GetAwaitsAcceptance() bool {
+	if x != nil {
+		return x.AwaitsAcceptance
+	}
+	return false
+}
+
 var File_clock_proto protoreflect.FileDescriptor
 
 const file_clock_proto_rawDesc = "" +
 	"\n" +
-	"\vclock.proto\x12\vhollowbrook\"\x96\x01\n" +
+	"\vclock.proto\x12\vhollowbrook\"\xb5\x01\n" +
 	"\fClockReading\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\x04R\x04rank\x12\x1b\n" +
 	"\torigin_ms\x18\x02 \x01(\x04R\boriginMs\x12\x17\n" +
 	"\atime_ms\x18\x03 \x01(\x04R\x06timeMs\x12\x1b\n" +
 	"\tnode_name\x18\x04 \x01(\tR\bnodeName\x12\x1f\n" +
 	"\vestimate_ms\x18\x05 \x01(\x03R\n" +
-	"estimateMs\"-\n" +
+	"estimateMs\x12\x1d\n" +
+	"\n" +
+	"has_anchor\x18\x06 \x01(\bR\thasAnchor\"_\n" +
 	"\x12AcceptClockRequest\x12\x17\n" +
-	"\adry_run\x18\x01 \x01(\bR\x06dryRun\"_\n" +
+	"\adry_run\x18\x01 \x01(\bR\x06dryRun\x120\n" +
+	"\x14allow_lagging_groups\x18\x02 \x01(\bR\x12allowLaggingGroups\"\x8c\x01\n" +
 	"\x13AcceptClockResponse\x12&\n" +
 	"\x0fcluster_time_ms\x18\x01 \x01(\x03R\rclusterTimeMs\x12 \n" +
 	"\fwall_time_ms\x18\x02 \x01(\x03R\n" +
-	"wallTimeMsB>Z<github.com/hollowbrook/hollowbrook/internal/protocol/wire/pbb\x06proto3"
+	"wallTimeMs\x12+\n" +
+	"\x11awaits_acceptance\x18\x03 \x01(\bR\x10awaitsAcceptanceB>Z<github.com/hollowbrook/hollowbrook/internal/protocol/wire/pbb\x06proto3"
 
 var (
 	file_clock_proto_rawDescOnce sync.Once

@@ -454,7 +454,9 @@ type NodeAssignment struct {
 	WarmSpans []*Span `protobuf:"bytes,70,rep,name=warm_spans,json=warmSpans,proto3" json:"warm_spans,omitempty"`
 	// For a catalog node, the host of each of members by name. The catalog may have no leader when an
 	// operator declares a host lost.
-	MemberHosts   map[string]string `protobuf:"bytes,40,rep,name=member_hosts,json=memberHosts,proto3" json:"member_hosts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	MemberHosts map[string]string `protobuf:"bytes,40,rep,name=member_hosts,json=memberHosts,proto3" json:"member_hosts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The replica IDs among members that are being replaced. The group may have removed them already.
+	DepartingIds  []uint64 `protobuf:"varint,80,rep,packed,name=departing_ids,json=departingIds,proto3" json:"departing_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -559,6 +561,13 @@ func (x *NodeAssignment) GetMemberHosts() map[string]string {
 	return nil
 }
 
+func (x *NodeAssignment) GetDepartingIds() []uint64 {
+	if x != nil {
+		return x.DepartingIds
+	}
+	return nil
+}
+
 // Sent by a group's leader to the catalog's leader. The reply is a GroupDirective.
 type GroupReport struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -576,6 +585,8 @@ type GroupReport struct {
 	Windows []*LoadWindow `protobuf:"bytes,7,rep,name=windows,proto3" json:"windows,omitempty"`
 	// The replica IDs that can never be members again.
 	RemovedReplicaIds []uint64 `protobuf:"varint,8,rep,packed,name=removed_replica_ids,json=removedReplicaIds,proto3" json:"removed_replica_ids,omitempty"`
+	// The group's log time in Unix milliseconds.
+	LogTimeMs int64 `protobuf:"varint,80,opt,name=log_time_ms,json=logTimeMs,proto3" json:"log_time_ms,omitempty"`
 	// The longest time that an operation took since the last report.
 	MaxLatencyNanos int64 `protobuf:"varint,60,opt,name=max_latency_nanos,json=maxLatencyNanos,proto3" json:"max_latency_nanos,omitempty"`
 	// The ClusterSettings.revision that the group has applied. A leader that lacks cluster version 3 omits it.
@@ -683,6 +694,13 @@ func (x *GroupReport) GetRemovedReplicaIds() []uint64 {
 		return x.RemovedReplicaIds
 	}
 	return nil
+}
+
+func (x *GroupReport) GetLogTimeMs() int64 {
+	if x != nil {
+		return x.LogTimeMs
+	}
+	return 0
 }
 
 func (x *GroupReport) GetMaxLatencyNanos() int64 {
@@ -1719,7 +1737,7 @@ const file_control_proto_rawDesc = "" +
 	"superseded\x124\n" +
 	"\x16stored_cluster_version\x18+ \x01(\rR\x14storedClusterVersion\x12\x19\n" +
 	"\bis_empty\x18, \x01(\bR\aisEmpty\x12\x14\n" +
-	"\x05group\x18- \x01(\rR\x05group\"\xde\x03\n" +
+	"\x05group\x18- \x01(\rR\x05group\"\x83\x04\n" +
 	"\x0eNodeAssignment\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1d\n" +
@@ -1733,10 +1751,11 @@ const file_control_proto_rawDesc = "" +
 	"\x0fcluster_version\x18\x1e \x01(\rR\x0eclusterVersion\x120\n" +
 	"\n" +
 	"warm_spans\x18F \x03(\v2\x11.hollowbrook.SpanR\twarmSpans\x12O\n" +
-	"\fmember_hosts\x18( \x03(\v2,.hollowbrook.NodeAssignment.MemberHostsEntryR\vmemberHosts\x1a>\n" +
+	"\fmember_hosts\x18( \x03(\v2,.hollowbrook.NodeAssignment.MemberHostsEntryR\vmemberHosts\x12#\n" +
+	"\rdeparting_ids\x18P \x03(\x04R\fdepartingIds\x1a>\n" +
 	"\x10MemberHostsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc6\x05\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe6\x05\n" +
 	"\vGroupReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
@@ -1746,7 +1765,8 @@ const file_control_proto_rawDesc = "" +
 	"\bhandoffs\x18\x05 \x03(\v2\x1a.hollowbrook.HandoffReportR\bhandoffs\x126\n" +
 	"\breplicas\x18\x06 \x03(\v2\x1a.hollowbrook.ReplicaReportR\breplicas\x121\n" +
 	"\awindows\x18\a \x03(\v2\x17.hollowbrook.LoadWindowR\awindows\x12.\n" +
-	"\x13removed_replica_ids\x18\b \x03(\x04R\x11removedReplicaIds\x12*\n" +
+	"\x13removed_replica_ids\x18\b \x03(\x04R\x11removedReplicaIds\x12\x1e\n" +
+	"\vlog_time_ms\x18P \x01(\x03R\tlogTimeMs\x12*\n" +
 	"\x11max_latency_nanos\x18< \x01(\x03R\x0fmaxLatencyNanos\x12+\n" +
 	"\x11settings_revision\x18= \x01(\x04R\x10settingsRevision\x12\x16\n" +
 	"\x06forced\x18( \x01(\bR\x06forced\x120\n" +

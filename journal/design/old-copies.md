@@ -1,0 +1,43 @@
+# Old copies of a replaced member
+
+## Problem
+
+Two voters beside a demoted third need only each other. If both start from copies, and one has since been replaced, they
+[elect a leader without the later writes](../bugs/replication/rolled-back-former-member.md). Only one current member's disk is faulty then, which
+the fault model permits. Their inputs equal those of a power loss of both, so the only fix is to wait in that case too.
+
+## The rule
+
+Two suspect voters vote only once the demoted member has answered, or a catalog leader has listed both as staying, or an operator has declared
+that member lost. The rule only adds a condition to a vote, so the [searches of the demotion](demotion.md) still cover every behaviour.
+
+[The model](../../internal/consensus/recovery/former_member_model_test.go) runs the production rule on four replicas, with one replacement, a
+catalog that answers late or never, one restored member, and a restored former member. It commits an entry in one step, and has no terms.
+With four entries (simulated, exhaustive):
+
+| What the catalog confirms | States | Losses by a part of a configuration | By all its members |
+| --- | --- | --- | --- |
+| Each voter's own ID, to that voter | 1,578,798 | 324 | 47,736 |
+| Both IDs, also one that it is replacing | 4,603,947 | 22,032 | 222,768 |
+| **Both IDs, unless it has begun to replace one** | 2,953,782 | 0 | 127,296 |
+
+The first row was the original design. A confirmation ages: one voter gets it, is then replaced, and the other is restored. The voter that
+starts last has a fresh one, so it must check both. That also covers a former member whose registration is refused. In the second row the
+group has finished the swap before the catalog knows. The catalog confirms its term before it answers, so that a deposed leader confirms nothing.
+
+## The limit
+
+In each remaining loss, all three members of an old configuration run, and two of its voters are copies. The third may be intact, if it has been
+down since. Those are the inputs of a power loss at that time, after which a group must serve without the catalog. Such replicas still wait a
+second for a catalog that they reach.
+
+## What failed
+
+`node declare-lost` ignored a member without a vote, so it did not end the new wait. An ordinary declaration counts as an empty disk, so with one
+empty voter it would have demanded a forced recovery. For the demoted member it only waives this wait.
+
+## Cost
+
+A storage group waits if both voters restart while the third and the catalog are down. The catalog has no other witness, so after a power loss
+beside a dead member it needs `node declare-lost`, as it already did if that member died in the power loss. `TestTwoVotersSurviveAPowerLoss` now
+supplies the confirmation. Each registration of a recovering replica takes a quorum round of the catalog. Requests are unaffected.
