@@ -8,10 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/hollowbrook/hollowbrook/internal/consensus/clusterclock"
 	"github.com/hollowbrook/hollowbrook/internal/control/controller"
 	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
 	"github.com/hollowbrook/hollowbrook/internal/operator/dashboard"
+	"github.com/hollowbrook/hollowbrook/internal/process/serverconfig"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 )
 
@@ -25,7 +25,7 @@ func newCatalogCommand() *cobra.Command {
 			"    --http 0.0.0.0:8000 --zone a --endpoints catalog-1:7000,catalog-2:7000,catalog-3:7000 --credentials node.pem",
 	}
 	flags := addReplicaFlags(command, "127.0.0.1:7000")
-	maxOutage := command.Flags().Duration("max-unattended-outage", clusterclock.DefaultMaxUnattendedOutage,
+	maxOutage := command.Flags().Duration("max-unattended-outage", serverconfig.DefaultMaxUnattendedOutage,
 		"longest outage of all machines after which the cluster serves without \"hollowbrook clock accept\"")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if *maxOutage <= 0 {

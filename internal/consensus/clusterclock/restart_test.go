@@ -13,7 +13,7 @@ import (
 const lastEntryTime = 1_800_000_000_000
 
 func newCatalogClock() *Clock {
-	return New(simworld.New(1).NewProcess("catalog", transport.RoleNode), Catalog)
+	return New(simworld.NewWorld(1).NewProcess("catalog", transport.RoleNode), Catalog)
 }
 
 func TestCatalogConfirmsOnlyAShortOrAnchoredStep(t *testing.T) {

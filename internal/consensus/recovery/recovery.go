@@ -7,6 +7,8 @@
 //     term as voted in. Earlier votes and acknowledgements are then void.
 //   - It votes only for a log at least as new as those that all other voters have reported since the
 //     start. Every entry that it can have helped to commit is in one of those.
+//   - If both voters beside a demoted member have restarted, it also needs that member's reply, or the catalog's
+//     word that neither voter has been replaced. See journal/design/old-copies.md.
 //
 // Once it has applied an entry of its start term or later, its own log is such a bound again.
 //
@@ -49,6 +51,10 @@ type State struct {
 	replies      map[uint64]peerReplies
 	// lostIDs holds the members whose disks an operator has declared lost.
 	lostIDs []uint64
+	// confirmedIDs is the last argument of RecordConfirmedIDs.
+	confirmedIDs []uint64
+	// waivedID is the argument of WaiveDemotedMember, or 0.
+	waivedID uint64
 }
 
 // New returns the state of the replica id at its start. isIncomplete is true if it knows of a loss of data.
@@ -71,6 +77,31 @@ func (s *State) RecordReply(id uint64, reply Reply) {
 	}
 	replies.latest = reply
 	s.replies[id] = replies
+}
+
+// RecordConfirmedIDs records the members that, at some time since this start, the catalog had not begun to replace.
+func (s *State) RecordConfirmedIDs(ids []uint64) { s.confirmedIDs = ids }
+
+// WaiveDemotedMember records an operator's statement that the disk of the demoted member id is gone. Every commit is on
+// both voters, so unlike [State.DeclareLost] it changes no other rule, and one voter may still be empty.
+func (s *State) WaiveDemotedMember(id uint64) { s.waivedID = id }
+
+// AwaitsDemotedMember reports whether the two voters of newest may both be old copies, of which one has since been
+// replaced. That is only one faulty disk among the current members, so the two must not elect a leader by themselves.
+func (s *State) AwaitsDemotedMember(newest *pb.Membership) bool {
+	voters := membership.ListVoters(newest)
+	_, hasAnswered := s.getReplies(newest.DemotedId)
+	if newest.DemotedId == 0 || newest.DemotedId == s.waivedID || len(voters) != 2 || hasAnswered {
+		return false
+	}
+	areSuspect := s.isSuspect
+	areConfirmed := true
+	for _, id := range voters {
+		replies, _ := s.getReplies(id)
+		areSuspect = areSuspect && replies.latest.IsSuspect
+		areConfirmed = areConfirmed && slices.Contains(s.confirmedIDs, id)
+	}
+	return areSuspect && !areConfirmed
 }
 
 // getReplies returns what counts as the replies of the member id. A lost member counts as an empty
@@ -168,7 +199,7 @@ func (s *State) CanVoteFor(newest *pb.Membership, log statemachine.EntryID) bool
 	if !s.isSuspect {
 		return true
 	}
-	if s.HasLostQuorum(newest) || LacksWitness(newest) {
+	if s.HasLostQuorum(newest) || LacksWitness(newest) || s.AwaitsDemotedMember(newest) {
 		return false
 	}
 	for _, id := range s.listWitnesses(newest) {

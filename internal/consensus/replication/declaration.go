@@ -52,7 +52,10 @@ func (r *recoverer) declareLost(names []string) (isSettled bool, err error) {
 		}
 		lostIDs = append(lostIDs, member.ReplicaId)
 	}
-	// A member that is no voter blocks nothing, and neither does any while there is a leader.
+	if demotedID := r.newestMembership.DemotedId; slices.Contains(lostIDs, demotedID) {
+		r.recovery.WaiveDemotedMember(demotedID)
+	}
+	// A member that is no voter blocks nothing else, and neither does any while there is a leader.
 	lostIDs = slices.DeleteFunc(lostIDs, func(id uint64) bool {
 		return !membership.IsVoter(r.newestMembership, id) && !membership.IsVoter(r.reconfigurer.logged, id)
 	})

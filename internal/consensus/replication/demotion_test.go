@@ -70,11 +70,17 @@ func TestEitherVoterRestartsBesideADeadReplica(t *testing.T) {
 	}
 }
 
+// Without the catalog they wait; see TestBothVotersRestartBesideADemotedMember.
 func TestTwoVotersSurviveAPowerLoss(t *testing.T) {
 	g, leader, follower, _ := startDemotedGroup(t, 1)
 	leader.cutPower()
 	follower.cutPower()
-	require.Less(t, g.measureOutage(func() { leader.start(); follower.start() }), time.Second)
+	require.Less(t, g.measureOutage(func() {
+		for _, voter := range []*testNode{leader, follower} {
+			voter.start()
+			voter.replica.ConfirmMembership([]uint64{leader.id, follower.id})
+		}
+	}), time.Second)
 	g.world.RunFor(2 * demotionDelay)
 	require.Len(t, g.findLeader().replica.membership.Voters, 2, "a restart does not promote the dead replica")
 }

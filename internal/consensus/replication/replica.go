@@ -106,8 +106,14 @@ func (r *Replica) UpdateAddresses(members []*pb.Member) {
 	r.submit(func() { r.peers.addAddressHints(members) })
 }
 
-// ConfirmMembership states that the catalog still lists this replica.
-func (r *Replica) ConfirmMembership() { r.submit(func() { r.campaigner.isConfirmed = true }) }
+// ConfirmMembership states that, since this replica's start, the catalog has listed it, and had not begun to replace
+// any of stayingIDs.
+func (r *Replica) ConfirmMembership(stayingIDs []uint64) {
+	r.submit(func() {
+		r.campaigner.isConfirmed = true
+		r.recovery.RecordConfirmedIDs(stayingIDs)
+	})
+}
 
 // SetDesiredMembers makes a leader move the group towards the voters members: it updates addresses,
 // adds learners, waits until they have caught up, and swaps the voters atomically. Other replicas

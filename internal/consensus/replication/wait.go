@@ -77,6 +77,9 @@ func (w *waitReporter) describeWait() Wait {
 	if missingIDs := w.listMissingIDs(); len(missingIDs) > 0 {
 		return w.describeMissing(missingIDs)
 	}
+	if w.recovery.AwaitsDemotedMember(newest) {
+		return w.describeDemotedMember()
+	}
 	if w.clock.awaitsAcceptance() {
 		return w.clock.describeUnconfirmedStep()
 	}
@@ -94,6 +97,18 @@ func (w *waitReporter) describeWait() Wait {
 		return wait
 	}
 	return Wait{Reason: "waiting for a leader"}
+}
+
+func (w *waitReporter) describeDemotedMember() Wait {
+	names := w.listMemberNames([]uint64{w.newestMembership.DemotedId})
+	witnesses := names[0]
+	if w.config.Group != 0 {
+		witnesses += " or the catalog"
+	}
+	command := DeclareLostCommand + " " + names[0]
+	reason := fmt.Sprintf("both voters have restarted, and wait for %s to confirm that neither has been replaced; "+
+		`start it, or if the data there is gone for good, run "%s"`, witnesses, command)
+	return Wait{Reason: reason, Names: names, Command: command}
 }
 
 // doVotersNeedSnapshots reports whether the log of every other reachable voter ends before this replica's log begins.

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/membership"
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
@@ -94,8 +95,9 @@ func (l *leader) registerNode(request *pb.RegisterNodeRequest, reply func(*pb.No
 	case !proto.Equal(l.view.GetNode(request.Node.Name), request.Node):
 		command := &pb.CatalogCommand{Action: &pb.CatalogCommand_RegisterNode{RegisterNode: request.Node}}
 		l.propose(command, func(_ *pb.CommandResult, err error) { finish(err) })
-	case record.GetState() == pb.GroupRecord_CREATING, member != nil && request.ReplicaId == 0:
-		// A deposed leader must not give a wiped node a retired ID, or tell it to create a group that is active.
+	case record.GetState() == pb.GroupRecord_CREATING, member != nil && !request.Recovered:
+		// A deposed leader must not give a wiped node a retired ID, confirm a replaced voter to a restarted one, or tell
+		// a node to create a group that is active.
 		l.confirmTerm(finish)
 	default:
 		finish(nil)
@@ -165,6 +167,7 @@ func (l *leader) newAssignment(request *pb.RegisterNodeRequest) (*pb.NodeAssignm
 		assignment.ReplicaId = member.ReplicaId
 		assignment.Group = record.Id
 		assignment.Members = catalog.ListReplicas(record)
+		assignment.DepartingIds = membership.ListIDs(record.Departing)
 		if request.Node.Catalog {
 			assignment.MemberHosts = l.listMemberHosts(record)
 		}

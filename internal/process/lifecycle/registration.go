@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/membership"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
 	"github.com/hollowbrook/hollowbrook/internal/process/identity"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
@@ -36,7 +37,8 @@ func (p *Process[Replica]) ListCatalogAddresses() []string {
 
 // register reports the process's health, applies the reply, and repeats.
 func (p *Process[Replica]) register() {
-	request := p.config.NewRegistration(p.Directory.Identity(), p.GetLog())
+	registeredLog := p.GetLog()
+	request := p.config.NewRegistration(p.Directory.Identity(), registeredLog)
 	request.StartId = p.firstStartID + p.failureCount.Load()
 	handleReply := func(assignment *pb.NodeAssignment, err error) {
 		if p.isShuttingDown.Load() {
@@ -49,6 +51,9 @@ func (p *Process[Replica]) register() {
 		if err == nil && isCurrent {
 			err = p.applyAssignment(assignment)
 		}
+		if err == nil && isCurrent && registeredLog != nil && !assignment.GetDiscard() {
+			registeredLog.ConfirmMembership(listStayingIDs(assignment))
+		}
 		p.logRegistration(err)
 		p.saveClockAnchor()
 		interval := WaitingInterval
@@ -58,6 +63,12 @@ func (p *Process[Replica]) register() {
 		p.Executor.After(interval, p.register)
 	}
 	rpc.CallGroupHedged(p.Catalog, api.RegisterNode, request, registrationTimeout, handleReply)
+}
+
+func listStayingIDs(assignment *pb.NodeAssignment) []uint64 {
+	return slices.DeleteFunc(membership.ListIDs(assignment.GetMembers()), func(id uint64) bool {
+		return slices.Contains(assignment.GetDepartingIds(), id)
+	})
 }
 
 // saveClockAnchor writes only if the anchor has changed. The next call repeats a failed write.
@@ -113,7 +124,6 @@ func (p *Process[Replica]) applyAssignment(assignment *pb.NodeAssignment) error 
 	}
 	if replica := p.running.Load(); replica != nil {
 		p.role.GetLog(replica).UpdateAddresses(stored.Members)
-		p.role.GetLog(replica).ConfirmMembership()
 		if p.role.HandleAssignment != nil {
 			p.role.HandleAssignment(replica, assignment)
 		}

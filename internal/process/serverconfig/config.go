@@ -18,6 +18,9 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 )
 
+// DefaultMaxUnattendedOutage is the default of Config.MaxUnattendedOutage.
+const DefaultMaxUnattendedOutage = clusterclock.DefaultMaxUnattendedOutage
+
 // Config describes one process that runs a replica.
 type Config struct {
 	Platform platform.Platform
@@ -39,7 +42,7 @@ type Config struct {
 	// MaxClusterVersion is the highest cluster version that the node offers. The default is [version.MaxCluster].
 	MaxClusterVersion uint32
 	// MaxUnattendedOutage is the longest step of time that a catalog node accepts from wall clocks alone, after a
-	// reboot of all machines. The default is [clusterclock.DefaultMaxUnattendedOutage].
+	// reboot of all machines. The default is [DefaultMaxUnattendedOutage].
 	MaxUnattendedOutage time.Duration
 	// GetCertificateExpiry returns when the node's certificate expires. It is nil without credentials.
 	GetCertificateExpiry func() time.Time
@@ -56,7 +59,7 @@ type Config struct {
 func (c *Config) ApplyDefaults() error {
 	c.AdvertiseAddress = cmp.Or(c.AdvertiseAddress, c.ListenAddress)
 	c.MaxClusterVersion = cmp.Or(c.MaxClusterVersion, version.MaxCluster)
-	c.MaxUnattendedOutage = cmp.Or(c.MaxUnattendedOutage, clusterclock.DefaultMaxUnattendedOutage)
+	c.MaxUnattendedOutage = cmp.Or(c.MaxUnattendedOutage, DefaultMaxUnattendedOutage)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	if c.Registerer == nil {
 		c.Registerer = prometheus.NewRegistry()

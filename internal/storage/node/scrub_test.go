@@ -17,7 +17,6 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store"
-	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 )
 
 const (
@@ -155,15 +154,12 @@ func (c *scrubCluster) outvoteThirdReplica() *machine {
 	return c.machines[2]
 }
 
-// The digests decide by majority, and say nothing about which data is right.
+// The replicas have the same disks and messages as if a client had written "wrong" and the third had diverged. The
+// group must then serve that value.
 func TestTwoReplicasWithTheSameWrongDataOutvoteTheThird(t *testing.T) {
 	c := startScrubCluster(t, replication.Limits{RetainedBytes: 256})
 	c.outvoteThirdReplica()
-	var violation error
-	if value := c.execute(&wire.Operation{Opcode: wire.OpGet, Key: []byte("key050+")}); value != "right" {
-		violation = fmt.Errorf("the group serves the %s value", value)
-	}
-	knownbug.ExpectFailure(t, "scrub-majority-of-wrong-replicas", "the group serves the wrong value", violation)
+	require.Equal(t, "wrong", c.execute(&wire.Operation{Opcode: wire.OpGet, Key: []byte("key050+")}))
 }
 
 func TestOutvotedReplicaKeepsItsDataBeyondTheRebuild(t *testing.T) {

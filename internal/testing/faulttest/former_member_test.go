@@ -56,3 +56,47 @@ func TestRolledBackFormerMemberAsksTheCatalogBeforeItVotes(t *testing.T) {
 		})
 	}
 }
+
+func TestRolledBackFormerMemberElectsNobodyWithoutTheCatalog(t *testing.T) {
+	c, client := startWithValue(t, "old")
+	c.enableBootIDs()
+	members := c.groups[sourceGroup]
+	replaced := members[0]
+	kept := members[1]
+	demoted := members[2]
+	demoted.kill()
+	c.runFor(demotionTime)
+	replacedDisk := replaced.copyDisk(true)
+	keptDisk := kept.copyDisk(true)
+	demoted.start()
+	spare := c.operator.startReplacement(replaced)
+	c.operator.finishReplacement(replaced, spare)
+	client.execute(newPut(movedKey, "new"))
+
+	forEach([]*machine{demoted, spare}, (*machine).kill)
+	forEach(c.groups[keyspace.CatalogGroup], (*machine).kill)
+	replaced.replaceDisk(replacedDisk)
+	kept.replaceDisk(keptDisk)
+	forEach([]*machine{replaced, kept}, (*machine).start)
+	hasLeader := func() bool { return replaced.server.IsLeader() || kept.server.IsLeader() }
+	require.False(t, c.world.RunUntil(hasLeader, 10*time.Second), "two old disks elected a leader")
+
+	// The catalog answers only the current member.
+	c.disconnect([]string{replaced.name}, c.endpoints)
+	forEach(c.groups[keyspace.CatalogGroup], (*machine).start)
+	require.False(t, c.world.RunUntil(hasLeader, 10*time.Second), "two old disks elected a leader")
+
+	forEach([]*machine{demoted, spare}, (*machine).start)
+	client.requireValue(movedKey, "new")
+}
+
+func TestCatalogConfirmsTwoVotersAfterTheirPowerLoss(t *testing.T) {
+	c, client := startWithValue(t, "value")
+	members := c.groups[sourceGroup]
+	members[2].kill()
+	c.runFor(demotionTime)
+	forEach(members[:2], (*machine).powerOff)
+	forEach(members[:2], (*machine).start)
+	require.True(t, c.world.RunUntil(func() bool { return c.findLeader(sourceGroup) != nil }, time.Second))
+	client.requireValue(movedKey, "value")
+}
