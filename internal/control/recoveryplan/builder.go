@@ -90,7 +90,8 @@ func (b *builder) assignInterval(interval keyspace.Span, copies []*spanState) er
 	isImported := true // By the owner, directly or through the copies before it.
 	isRetained := false
 	for depth := 1; depth < len(copies); depth++ {
-		upper, state := copies[depth-1], copies[depth]
+		upper := copies[depth-1]
+		state := copies[depth]
 		// An old copy keeps its origin too. A later plan would otherwise take it for a complete one.
 		isOrigin := upper.isIncomplete(interval)
 		isImported = isImported && isOrigin

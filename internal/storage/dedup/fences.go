@@ -30,6 +30,16 @@ func (f *Fences) GetEpoch(job uint64) uint64 {
 	return 0
 }
 
+// GetMaxImportEpoch returns the highest epoch of any job but the restore, or 0.
+func (f *Fences) GetMaxImportEpoch() (epoch uint64) {
+	for _, token := range f.tokens {
+		if token.Job != wire.RestoreJob {
+			epoch = max(epoch, token.Epoch)
+		}
+	}
+	return epoch
+}
+
 // Admit records token, and returns false if a later run of its job has written.
 func (f *Fences) Admit(token wire.FencingToken) bool {
 	index, found := f.findJob(token.Job)

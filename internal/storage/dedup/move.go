@@ -142,6 +142,18 @@ func (t *Table) mergeSpanTable(encoded []byte, span keyspace.Span) error {
 	if err != nil {
 		return err
 	}
+	t.raiseSpanFloor(span, floor)
+	t.mergeSessions(encoded, getSpanPrefix(span))
+	return nil
+}
+
+// ForgetDeferredSessions refuses, for the keys of span, the sessions that a release record may have left out by
+// logTime. It replaces the [Table.MergeResults] of a source that may have lost them.
+func (t *Table) ForgetDeferredSessions(span keyspace.Span, logTime int64) {
+	t.raiseSpanFloor(span, logTime-deferredAge.Milliseconds())
+}
+
+func (t *Table) raiseSpanFloor(span keyspace.Span, floor int64) {
 	index := slices.IndexFunc(t.spanFloors, func(acquired spanFloor) bool { return acquired.span.Equal(span) })
 	if index >= 0 {
 		t.spanFloors[index].floor = max(t.spanFloors[index].floor, floor)
@@ -152,8 +164,6 @@ func (t *Table) mergeSpanTable(encoded []byte, span keyspace.Span) error {
 	if len(t.spanFloors) > maxSpanFloorCount {
 		t.raiseFloor(slices.MinFunc(t.spanFloors, func(a, b spanFloor) int { return cmp.Compare(a.floor, b.floor) }).floor)
 	}
-	t.mergeSessions(encoded, getSpanPrefix(span))
-	return nil
 }
 
 // Merge adds everything that other remembers, and forgets everything that other has forgotten. Release

@@ -50,6 +50,7 @@ func Start(config Config) (*Node, error) {
 		return nil, fmt.Errorf("start node %s: %w", config.Name, err)
 	}
 	n.registerMethods()
+	n.registerRecoveryMethods()
 	n.backups = startBackupService(n)
 	n.process.Executor.Submit(n.exchangeClock)
 	return n, nil

@@ -25,6 +25,7 @@ func (s *State) Encode() *pb.OwnershipState {
 	encoded := &pb.OwnershipState{
 		FormatVersion: formatVersion, Group: uint32(s.group), RouteVersion: uint64(s.routeVersion),
 		Groups: s.encodeAddresses(slices.Sorted(maps.Keys(s.addresses))), ConfirmedTerm: s.confirmedTerm,
+		SealedIncarnation: s.sealedIncarnation, Installed: s.installed,
 	}
 	for _, spanState := range s.spanStates {
 		message := &pb.OwnershipSpanState{
@@ -32,6 +33,7 @@ func (s *State) Encode() *pb.OwnershipState {
 		}
 		message.LacksResults = spanState.LacksResults
 		message.MayBeReleased = spanState.MayBeReleased
+		message.Rank = spanState.Rank
 		// Only after a forced recovery can an importing span shrink without a new generation.
 		if origin := spanState.Origin; spanState.HasOrigin() &&
 			(origin.Generation != spanState.Generation || !origin.Equal(spanState.Span)) {
@@ -70,7 +72,12 @@ func (s *State) WriteHash(hash hash.Hash) (err error) {
 	for spanStates := range slices.Chunk(whole.SpanStates, 1) {
 		writePart(&pb.OwnershipState{SpanStates: spanStates})
 	}
-	writePart(&pb.OwnershipState{Groups: whole.Groups, ConfirmedTerm: whole.ConfirmedTerm})
+	writePart(&pb.OwnershipState{
+		Groups:            whole.Groups,
+		ConfirmedTerm:     whole.ConfirmedTerm,
+		SealedIncarnation: whole.SealedIncarnation,
+		Installed:         whole.Installed,
+	})
 	return err
 }
 
@@ -105,6 +112,7 @@ func Decode(encoded *pb.OwnershipState) (*State, error) {
 		}
 		spanState.LacksResults = message.GetLacksResults()
 		spanState.MayBeReleased = message.GetMayBeReleased()
+		spanState.Rank = message.GetRank()
 		if message.GetOrigin() != nil {
 			spanState.Origin = message.GetOrigin().Decode()
 		} else if spanState.Phase == Importing {
@@ -123,8 +131,11 @@ func Decode(encoded *pb.OwnershipState) (*State, error) {
 		return nil, fmt.Errorf("ownership state: %w", err)
 	}
 	state := &State{
-		group: keyspace.GroupID(encoded.GetGroup()), routeVersion: keyspace.Generation(encoded.GetRouteVersion()),
-		confirmedTerm: encoded.GetConfirmedTerm(),
+		group:             keyspace.GroupID(encoded.GetGroup()),
+		routeVersion:      keyspace.Generation(encoded.GetRouteVersion()),
+		confirmedTerm:     encoded.GetConfirmedTerm(),
+		sealedIncarnation: encoded.GetSealedIncarnation(),
+		installed:         encoded.GetInstalled(),
 	}
 	return state.withSpanStates(spanStates).withAddresses(encoded.GetGroups()), nil
 }

@@ -49,6 +49,9 @@ type SpanState struct {
 	Imported keyspace.Intervals
 	// LacksResults is set in phase Importing until the source's results and older sessions have been imported.
 	LacksResults bool
+	// Rank is set in phase Released if a plan has released the copy. It is the copy's age for later plans, which its
+	// new generation no longer shows.
+	Rank uint64
 }
 
 // IsAcquired reports whether the group owns the span's keys, imported or not.

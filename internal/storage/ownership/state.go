@@ -22,6 +22,7 @@ import (
 	"slices"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
 // State is one group's view of the whole key space.
@@ -35,8 +36,11 @@ type State struct {
 	// prefixes[i] abbreviates spanStates[i].Start.
 	prefixes  []keyPrefix
 	addresses map[keyspace.GroupID][]string
-	// confirmedTerm is the term in which the group first agreed with the catalog after its last forced recovery, or 0.
+	// confirmedTerm is a term up to which the log has lost no entry that the span states do not account for.
 	confirmedTerm uint64
+	// sealedIncarnation is that of the last Seal, and installed the last plan, or nil. See [State.IsSealed].
+	sealedIncarnation uint64
+	installed         *pb.RecoveryRecord
 }
 
 // New returns the state of a group that owns nothing.

@@ -51,13 +51,21 @@ type Effect struct {
 // Apply returns the state after command, which is s itself if the state does not change; there may
 // be an effect even then. It retains the keys of command.
 //
-// A command that is malformed or fails its guard has no effect.
+// A command that is malformed or fails its guard has no effect. A sealed group applies only sparse imports, which
+// change no span state: if it ended an import, an unsealed source could delete the copy that the inventory names.
 func (s *State) Apply(command *pb.OwnershipCommand) (*State, Effect) {
+	if s.IsSealed() && !isSparseImport(command.GetImport()) {
+		return s, Effect{}
+	}
 	next, effect := s.applyStep(command)
 	if invariants.Enabled && next != s {
 		next.checkInvariants(s)
 	}
 	return next, effect
+}
+
+func isSparseImport(command *pb.ImportCommand) bool {
+	return command.GetIsSparse() && !command.GetIsResults() && !command.GetIsTransactions()
 }
 
 // checkInvariants checks s, which follows previous. Only a route that the group has forgotten loses its generation.

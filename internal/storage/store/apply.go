@@ -43,6 +43,8 @@ type applier struct {
 	recordValue     []byte
 	// operationIndex is the index of operation in prefetched.
 	operationIndex int
+	// term is that of the entry.
+	term uint64
 	// version is the format version of the entry, and fetchedGeneration is that of the batch.
 	version           byte
 	fetchedGeneration keyspace.Generation
@@ -100,6 +102,10 @@ func (a *applier) applyEntry(entry []byte, tag statemachine.Tag) (err error) {
 		err = a.restoreIdempotency(body)
 	case kindFencedIdempotency:
 		err = a.restoreFencedIdempotency(body)
+	case kindSeal:
+		err = a.applySeal(body)
+	case kindInstall:
+		err = a.applyInstall(body)
 	default:
 		err = fmt.Errorf("log entry has unknown kind %d", kind)
 	}

@@ -15,14 +15,16 @@ type entryKind byte
 
 // The kinds are part of the log format.
 const (
-	kindOperations         entryKind = 1 // A sequence of batches.
-	kindOwnership          entryKind = 2 // An encoded ownership command.
-	kindRaiseRevision      entryKind = 3 // See [EncodeRestoreBounds].
-	kindSettings           entryKind = 4 // Encoded [Settings].
-	kindMarker             entryKind = 5 // An encoded [Marker].
-	kindScrub              entryKind = 6 // See [EncodeScrubRound].
-	kindRestoreIdempotency entryKind = 7 // Idempotency records of a backup.
-	kindFencedIdempotency  entryKind = 8 // See [EncodeFencedIdempotency].
+	kindOperations         entryKind = 1  // A sequence of batches.
+	kindOwnership          entryKind = 2  // An encoded ownership command.
+	kindRaiseRevision      entryKind = 3  // See [EncodeRestoreBounds].
+	kindSettings           entryKind = 4  // Encoded [Settings].
+	kindMarker             entryKind = 5  // An encoded [Marker].
+	kindScrub              entryKind = 6  // See [EncodeScrubRound].
+	kindRestoreIdempotency entryKind = 7  // Idempotency records of a backup.
+	kindFencedIdempotency  entryKind = 8  // See [EncodeFencedIdempotency].
+	kindSeal               entryKind = 9  // See [EncodeSeal].
+	kindInstall            entryKind = 10 // See [EncodeInstall].
 )
 
 const batchSizeFieldSize = 4

@@ -214,6 +214,7 @@ func (s *Store) applyLocked(entry statemachine.Entry) error {
 		return err
 	}
 	s.state.advanceLogTime(entry.Time)
+	s.applier.observeTerm(entry.Term)
 	if err := s.applier.applyEntry(entry.Data, entry.Tag); err != nil {
 		return e.fail(fmt.Errorf("apply entry %d: %w", entry.Index, err))
 	}
