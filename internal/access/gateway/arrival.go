@@ -5,13 +5,6 @@ import (
 	"time"
 )
 
-// maxPipelineTime is how long after its arrival a pipeline of go-redis is answered. By default that
-// client sends the whole pipeline again unless it has read all replies within 5 s.
-const maxPipelineTime = 4 * time.Second
-
-// legacyMaxPipelineTime replaces maxPipelineTime for go-redis before 9.22, whose default timeout is 3 s.
-const legacyMaxPipelineTime = 2 * time.Second
-
 // arrivalClock estimates when the commands that a connection is parsing arrived. A pipeline waits in
 // the buffers of both sockets, where nothing records a time. So a backlog counts as having arrived at
 // its start, except that the time in which the cluster serves the connection promptly is not counted:
@@ -23,17 +16,8 @@ type arrivalClock struct {
 	restartTime time.Duration
 	// delay is the part of the timeout that the backlog has used, as of updateTime.
 	delay, updateTime time.Duration
-	// hasPipelineTimeout is set for a client that maxPipelineTime applies to.
-	hasPipelineTimeout bool
-	// hasLegacyVersion is set if the client's version, taken as one of go-redis, needs legacyMaxPipelineTime.
-	hasLegacyVersion bool
-}
-
-func (a *arrivalClock) getMaxPipelineTime() time.Duration {
-	if a.hasLegacyVersion {
-		return legacyMaxPipelineTime
-	}
-	return maxPipelineTime
+	// client has the time limit of a backlog.
+	client *clientProfile
 }
 
 // restart records that the next commands arrived at arrivalTime or later.
@@ -81,13 +65,13 @@ func (a *arrivalClock) getStartedDeadline(now, timeout time.Duration) time.Durat
 
 // getExpiryTime returns the time after which no command of the backlog starts, or math.MaxInt64.
 func (a *arrivalClock) getExpiryTime(timeout time.Duration) time.Duration {
-	if a.hasPipelineTimeout && timeout <= maxPipelineTime {
-		return a.backlogStart + a.getMaxPipelineTime()
+	if limit := a.client.pipelineLimit; limit != 0 && timeout <= maxPipelineLimit {
+		return a.backlogStart + limit
 	}
 	return math.MaxInt64
 }
 
-// limitDeadline applies maxPipelineTime to deadline. The first command of a backlog keeps its whole timeout.
+// limitDeadline applies the pipelineLimit to deadline. The first command of a backlog keeps its whole timeout.
 func (a *arrivalClock) limitDeadline(deadline, timeout time.Duration) time.Duration {
 	return min(deadline, max(a.getExpiryTime(timeout), a.backlogStart+timeout))
 }

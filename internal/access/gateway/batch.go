@@ -137,7 +137,7 @@ func (b *batch) getRetainedBytes() int {
 // addValueBytes records size bytes of values that the budget counts.
 func (b *batch) addValueBytes(size int) {
 	b.valueBytes.Add(int64(size))
-	b.connection.valueBytes.Add(int64(size))
+	b.connection.pipeline.valueBytes.Add(int64(size))
 }
 
 func (b *batch) releaseValueBytes(size int) {
@@ -237,24 +237,26 @@ func (b *batch) addOperation(operation *wire.Operation, reply replyFunc) (isAdde
 // submitChain submits the chain that starts at operation first. Unless it is nil, refusal fails it instead.
 func (b *batch) submitChain(first int, deadline time.Duration, refusal error, token int) (nextToken int) {
 	c := b.connection
-	c.chain = c.chain[:0]
-	for index := first; index != 0 || len(c.chain) == 0; index = b.operations[index].next {
-		b.indexByToken[token+len(c.chain)] = int32(index)
-		c.chain = append(c.chain, b.operations[index].request)
+	c.pipeline.chain = c.pipeline.chain[:0]
+	for index := first; index != 0 || len(c.pipeline.chain) == 0; index = b.operations[index].next {
+		b.indexByToken[token+len(c.pipeline.chain)] = int32(index)
+		c.pipeline.chain = append(c.pipeline.chain, b.operations[index].request)
 	}
-	nextToken = token + len(c.chain)
-	b.pendingCount.Add(int32(len(c.chain)))
-	submit := func() error { return c.getCaller(c.role).SubmitChain(c.chain, deadline, b.callback, uint64(token)) }
+	nextToken = token + len(c.pipeline.chain)
+	b.pendingCount.Add(int32(len(c.pipeline.chain)))
+	submit := func() error {
+		return c.getCaller(c.role).SubmitChain(c.pipeline.chain, deadline, b.callback, uint64(token))
+	}
 	if refusal != nil {
 		for ; token < nextToken; token++ {
 			b.refuseOperation(token, deadline, refusal)
 		}
-	} else if err := c.submitWithBackpressure(deadline, submit); err != nil {
+	} else if err := c.pipeline.submitWithBackpressure(deadline, submit); err != nil {
 		for ; token < nextToken; token++ {
 			b.storeResult(uint64(token), nil, err)
 		}
 	}
-	clear(c.chain)
+	clear(c.pipeline.chain)
 	return nextToken
 }
 
@@ -305,7 +307,7 @@ func (b *batch) storeOperationResult(s *batchOperation, result *wire.Result, err
 func (b *batch) finishOperation() {
 	c := b.connection // The batch may be reused once the count is 0.
 	if b.pendingCount.Add(-1) == 0 {
-		c.signalProgress()
+		c.pipeline.signalProgress()
 	}
 }
 

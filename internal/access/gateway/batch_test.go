@@ -25,12 +25,12 @@ func TestReadsOfOneKeyFormNoChain(t *testing.T) {
 
 func TestArrivalClockCountsOnlyStalls(t *testing.T) {
 	const timeout = time.Second
-	var clock arrivalClock
+	clock := arrivalClock{client: new(clientProfile)}
 	require.Equal(t, time.Minute+timeout, clock.getDeadline(time.Minute, timeout), "a healthy backlog does not expire")
 	clock.advance(time.Minute+timeout, true)
 	require.Equal(t, time.Minute+timeout, clock.getDeadline(time.Minute+timeout, timeout))
 	clock.restart(time.Minute+timeout, time.Minute+timeout)
 	require.Equal(t, time.Minute+2*timeout, clock.getDeadline(time.Minute+timeout, timeout))
-	clock.hasPipelineTimeout = true
-	require.Equal(t, clock.backlogStart+maxPipelineTime, clock.getDeadline(time.Hour, timeout))
+	clock.client.pipelineLimit = maxPipelineLimit
+	require.Equal(t, clock.backlogStart+maxPipelineLimit, clock.getDeadline(time.Hour, timeout))
 }

@@ -21,25 +21,25 @@ func (b *batch) findBlocker(s *batchOperation) *batch {
 	if b.isRepeated {
 		return nil
 	}
-	earlier := b.connection.busyKeys[s.keyHash]
+	earlier := b.connection.pipeline.busyKeys[s.keyHash]
 	if earlier.batch == nil || earlier.operation.isFinished.Load() {
-		return b.connection.findLookup(s.keyHash)
+		return b.connection.pipeline.findLookup(s.keyHash)
 	}
 	return earlier.batch
 }
 
-func (c *connection) recordBusyKeys(b *batch) {
-	if c.busyKeys == nil {
-		c.busyKeys = map[uint64]busyKey{}
-		c.lookupsByKey = map[uint64][]busyKey{}
+func (p *pipeline) recordBusyKeys(b *batch) {
+	if p.busyKeys == nil {
+		p.busyKeys = map[uint64]busyKey{}
+		p.lookupsByKey = map[uint64][]busyKey{}
 	}
 	for index := range b.operations {
 		switch s := &b.operations[index]; {
 		case s.source != index || s.isFinished.Load():
 		case s.lookupRefusal != nil:
-			c.lookupsByKey[s.keyHash] = append(c.lookupsByKey[s.keyHash], busyKey{batch: b, operation: s})
+			p.lookupsByKey[s.keyHash] = append(p.lookupsByKey[s.keyHash], busyKey{batch: b, operation: s})
 		default:
-			c.busyKeys[s.keyHash] = busyKey{batch: b, operation: s}
+			p.busyKeys[s.keyHash] = busyKey{batch: b, operation: s}
 		}
 	}
 }
@@ -47,9 +47,9 @@ func (c *connection) recordBusyKeys(b *batch) {
 // waitForKeys waits for the earlier operations on the keys of b, until the oldest batch has used half of its
 // timeout. The other half is left to the operations of b on other keys. An operation that began only recently is
 // probably on a healthy group, so it is awaited for longer, while b has a quarter of its timeout left.
-func (c *connection) waitForKeys(b *batch) {
-	timeout := c.server.config.Timeout
-	for index := 0; index < len(b.operations) && len(c.queue) > 0; {
+func (p *pipeline) waitForKeys(b *batch) {
+	timeout := p.server.config.Timeout
+	for index := 0; index < len(b.operations) && len(p.queue) > 0; {
 		blocker := b.findBlocker(&b.operations[index])
 		if blocker == nil {
 			index++
@@ -57,18 +57,18 @@ func (c *connection) waitForKeys(b *batch) {
 		}
 		keyHash := b.operations[index].keyHash
 		startTime := blocker.submitTime
-		if blocker == c.busyKeys[keyHash].batch {
-			c.repeatEarly(keyHash)
-			startTime = cmp.Or(c.busyKeys[keyHash].repeatTime, blocker.submitTime)
+		if blocker == p.busyKeys[keyHash].batch {
+			p.repeatEarly(keyHash)
+			startTime = cmp.Or(p.busyKeys[keyHash].repeatTime, blocker.submitTime)
 		}
-		now := c.server.platform.Monotonic()
+		now := p.server.platform.Monotonic()
 		age := now - startTime
 		switch {
-		case age < timeout/4 && c.getDeadline(now)-now > timeout/4:
+		case age < timeout/4 && p.connection.backlog.getDeadline(now)-now > timeout/4:
 			// Nothing signals the end of one operation in a batch that has a stalled one.
-			c.waitForProgress(min(age+time.Millisecond, pollInterval))
-		case c.queue[0].getAge() < timeout/2:
-			c.waitForProgress(pollInterval)
+			p.waitForProgress(min(age+time.Millisecond, pollInterval))
+		case p.queue[0].getAge() < timeout/2:
+			p.waitForProgress(pollInterval)
 		default:
 			index++
 		}
@@ -77,26 +77,27 @@ func (c *connection) waitForKeys(b *batch) {
 
 // repeatEarly submits the operation on a busy key again if it only lacks the memory for its values. It would get that
 // at the front of the queue, and so keep its key busy for as long as an earlier batch stalls.
-func (c *connection) repeatEarly(keyHash uint64) {
-	busy := c.busyKeys[keyHash]
+func (p *pipeline) repeatEarly(keyHash uint64) {
+	c := p.connection
+	busy := p.busyKeys[keyHash]
 	b := busy.batch
 	if t := b.transaction; t != nil {
 		// A part of a joined transaction runs after the earlier parts, and only the front of the queue divides one.
 		isRepeatable := b.pendingCount.Load() == 0 && t.isTooLarge && !t.isPart &&
 			(!t.isReserved || len(t.earlierParts) == 0)
-		if isRepeatable && c.hasQueueRoom(wire.MaxTransactionSize) &&
-			c.server.budget.HasRoom(wire.MaxTransactionSize, budget.Optional) {
+		if isRepeatable && p.hasQueueRoom(wire.MaxTransactionSize) &&
+			p.server.budget.HasRoom(wire.MaxTransactionSize, budget.Optional) {
 			b.repeatTransaction()
 		}
 		return
 	}
 	s := busy.operation
 	size := int(s.deferredSize.Load())
-	if size == 0 || !c.hasQueueRoom(size) || !c.server.budget.Reserve(size, getLevel(size)) {
+	if size == 0 || !p.hasQueueRoom(size) || !p.server.budget.Reserve(size, getLevel(size)) {
 		return
 	}
-	busy.repeatTime = c.server.platform.Monotonic()
-	c.busyKeys[keyHash] = busy
+	busy.repeatTime = p.server.platform.Monotonic()
+	p.busyKeys[keyHash] = busy
 	s.deferredSize.Store(0)
 	s.isDeferrable = false
 	s.request.Limit = 0
@@ -106,7 +107,7 @@ func (c *connection) repeatEarly(keyHash uint64) {
 		b.reservedBytes += size // The engine's executor owns it.
 		b.storeOperationResult(s, result, err)
 	}
-	deadline := c.getRepeatDeadline(busy.repeatTime, s.remainingTimeout)
+	deadline := c.backlog.getRepeatDeadline(busy.repeatTime, s.remainingTimeout)
 	if c.getCaller(c.role).Submit(&s.request, deadline, storeResult, 0) != nil {
 		s.deferredSize.Store(int32(size))
 		b.releaseValueBytes(size)

@@ -124,10 +124,12 @@ func TestSmallIncompleteCommandIsNotDiscarded(t *testing.T) {
 	server, _ := startWithoutCluster(t, Config{Timeout: time.Nanosecond})
 	server.budget.Add(server.budget.Limit())
 	for _, prefix := range []string{"*1\r\n$5\r\nMU", "*2\r\n$3\r\nGET\r\n"} {
-		c := &connection{server: server, input: input{buffer: append(make([]byte, 0, 1<<20), prefix...), commandStart: 1}}
-		_, _, err := c.parser.Parse(c.input.getRest())
+		c := newConnection(server, nil, nil, 0)
+		c.input.buffer = append(make([]byte, 0, 1<<20), prefix...)
+		c.input.commandStart = 1
+		_, _, err := c.input.parser.Parse(c.input.getRest())
 		require.NoError(t, err)
-		require.False(t, c.discardOverdueCommand(), prefix)
+		require.False(t, c.input.discardOverdueCommand(), prefix)
 	}
 }
 
@@ -288,7 +290,8 @@ func TestBlockedPipelineWithAWriteIsNotClosed(t *testing.T) {
 // The blocked write leaves a buffer for input, which no later read consumes because it is empty.
 func TestUnusedReadAheadBufferIsReleased(t *testing.T) {
 	server, _ := startWithoutCluster(t, Config{})
-	c := &connection{server: server, input: input{overflow: make([]byte, 0, largeValueSize)}}
+	c := newConnection(server, nil, nil, 0)
+	c.input.overflow = make([]byte, 0, largeValueSize)
 	c.releaseBuffers()
 	require.Equal(t, initialInputSize, c.input.getRetainedBytes())
 	require.Zero(t, server.budget.Used())
@@ -320,18 +323,19 @@ func TestShutdownWaitsForAPausedPipelineWithAWrite(t *testing.T) {
 
 func TestBlockedWriteEndsOnEveryConnection(t *testing.T) {
 	server, _ := startWithoutCluster(t, Config{})
-	c := &connection{server: server, role: transport.RoleWrite, hasPipelineWrite: true}
-	require.False(t, c.isWriteOverdue(time.Hour, time.Second), "the client is still sending its pipeline")
-	require.False(t, c.isWriteOverdue(shortSilenceTimeout, shortSilenceTimeout))
-	require.True(t, c.isWriteOverdue(silenceTimeout, silenceTimeout))
+	c := newConnection(server, nil, nil, 0)
+	c.hasPipelineWrite = true
+	require.False(t, c.writer.isWriteOverdue(time.Hour, time.Second), "the client is still sending its pipeline")
+	require.False(t, c.writer.isWriteOverdue(shortSilenceTimeout, shortSilenceTimeout))
+	require.True(t, c.writer.isWriteOverdue(silenceTimeout, silenceTimeout))
 	server.budget.Add(server.budget.Limit())
-	require.False(t, c.isWriteOverdue(shortWriteTimeout, shortWriteTimeout))
-	require.True(t, c.isWriteOverdue(shortSilenceTimeout, shortSilenceTimeout))
+	require.False(t, c.writer.isWriteOverdue(shortWriteTimeout, shortWriteTimeout))
+	require.True(t, c.writer.isWriteOverdue(shortSilenceTimeout, shortSilenceTimeout))
 	c.multi.isOpen = true
-	require.False(t, c.isWriteOverdue(silenceTimeout, silenceTimeout))
-	require.True(t, c.isWriteOverdue(DefaultIdleTimeout, DefaultIdleTimeout))
+	require.False(t, c.writer.isWriteOverdue(silenceTimeout, silenceTimeout))
+	require.True(t, c.writer.isWriteOverdue(DefaultIdleTimeout, DefaultIdleTimeout))
 	c.role = transport.RoleRead
-	require.True(t, c.isWriteOverdue(shortSilenceTimeout, shortSilenceTimeout))
+	require.True(t, c.writer.isWriteOverdue(shortSilenceTimeout, shortSilenceTimeout))
 }
 
 func TestFailedWatchOfRedisPyWatchesNothing(t *testing.T) {
@@ -345,11 +349,13 @@ func TestFailedWatchOfRedisPyWatchesNothing(t *testing.T) {
 func TestPooledConnectionDelaysNoExitBeyondTheDrainTimeouts(t *testing.T) {
 	server, _ := startWithoutCluster(t, Config{})
 	now := server.platform.Monotonic()
-	c := &connection{server: server, hasPipelineWrite: true, drain: drainState{readLimit: now + time.Hour}}
-	c.output.writeTime.Store(int64(now))
+	c := newConnection(server, nil, nil, 0)
+	c.hasPipelineWrite = true
+	c.drain.readLimit = now + time.Hour
+	c.writer.writeTime.Store(int64(now))
 	server.drainStart.Store(int64(now - maxPipelinePause))
 	server.draining.Store(true)
-	require.LessOrEqual(t, maxPipelinePause+c.getLingerTime(), drainReadTimeout+drainWriteTimeout)
+	require.LessOrEqual(t, maxPipelinePause+c.drain.getLingerTime(), drainReadTimeout+drainWriteTimeout)
 }
 
 // The client may only have paused, and would resend its pipeline on a new connection.

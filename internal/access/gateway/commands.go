@@ -52,63 +52,80 @@ func init() {
 	getValue := wire.Operation{Opcode: wire.OpGet}
 	getAndDelete := wire.Operation{Opcode: wire.OpDelete, Flags: wire.FlagReturnPrevious}
 	commands = map[string]*command{
-		"hello": newConnectionCommand(-1, 0, notInMulti, runHello), "auth": newConnectionCommand(-2, 0, notInMulti, runAuth),
-		"quit": newConnectionCommand(-1, 0, notQueued, runQuit), "reset": newConnectionCommand(1, 0, notQueued, runReset),
+		"hello":  newConnectionCommand(-1, 0, notInMulti, runHello),
+		"auth":   newConnectionCommand(-2, 0, notInMulti, runAuth),
+		"quit":   newConnectionCommand(-1, 0, notQueued, runQuit),
+		"reset":  newConnectionCommand(1, 0, notQueued, runReset),
 		"client": newConnectionCommand(-2, read, notInMulti, runClient),
 		"scan":   newConnectionCommand(-2, read, notInMulti, runScan),
 
-		"ping": {-1, read, 0, 0, runPing}, "echo": {2, read, 0, 0, runPing}, "select": {2, read, 0, 0, runSelect},
-		"info": {-1, read, 0, 0, runInfo}, "time": {1, read, 0, 0, runTime}, "role": {1, read, 0, notInScript, runRole},
-		"command": {-1, read, 0, hasSubcommands, runCommandInfo},
-		"config":  {-2, read, 0, notInScript | hasSubcommands, runConfig},
+		"ping":    {arity: -1, role: read, run: runPing},
+		"echo":    {arity: 2, role: read, run: runPing},
+		"select":  {arity: 2, role: read, run: runSelect},
+		"info":    {arity: -1, role: read, run: runInfo},
+		"time":    {arity: 1, role: read, run: runTime},
+		"role":    {arity: 1, role: read, flags: notInScript, run: runRole},
+		"command": {arity: -1, role: read, flags: hasSubcommands, run: runCommandInfo},
+		"config":  {arity: -2, role: read, flags: notInScript | hasSubcommands, run: runConfig},
 
 		"multi":   newConnectionCommand(1, read, notInMulti, runMulti),
 		"exec":    newConnectionCommand(1, read, notQueued, runExec),
 		"discard": newConnectionCommand(1, read, notQueued, runDiscard),
 		"watch":   newConnectionCommand(-2, read, notInMulti, runWatch),
-		"unwatch": {1, read, 0, notInScript, runUnwatch},
+		"unwatch": {arity: 1, role: read, flags: notInScript, run: runUnwatch},
 
-		"idempotent": {-4, write, 0, notInScript | hasIdempotencyKey, runIdempotent},
+		"idempotent": {arity: -4, role: write, flags: notInScript | hasIdempotencyKey, run: runIdempotent},
 
-		"eval":       {-3, write, 0, scriptFlags, newEvalHandler(loadScript, false)},
-		"eval_ro":    {-3, read, 0, scriptFlags, newEvalHandler(loadScript, true)},
-		"evalsha":    {-3, write, 0, scriptFlags, newEvalHandler(findScript, false)},
-		"evalsha_ro": {-3, read, 0, scriptFlags, newEvalHandler(findScript, true)},
-		"script":     {-2, read, 0, notInScript | hasSubcommands, runScriptAdministration},
+		"eval":       {arity: -3, role: write, flags: scriptFlags, run: newEvalHandler(loadScript, false)},
+		"eval_ro":    {arity: -3, role: read, flags: scriptFlags, run: newEvalHandler(loadScript, true)},
+		"evalsha":    {arity: -3, role: write, flags: scriptFlags, run: newEvalHandler(findScript, false)},
+		"evalsha_ro": {arity: -3, role: read, flags: scriptFlags, run: newEvalHandler(findScript, true)},
+		"script":     {arity: -2, role: read, flags: notInScript | hasSubcommands, run: runScriptAdministration},
 
-		"get": {2, read, 1, 0, newKeyHandler(getValue, replyValue)}, "mget": {-2, read, -1, 0, runMultiGet},
-		"strlen": {2, read, 1, 0, newKeyHandler(getValue, replyLength)}, "getrange": {4, read, 1, 0, runGetRange},
-		"type":   {2, read, 1, 0, newKeyHandler(getMetadata, replyType)},
-		"exists": {-2, read, -1, 0, newKeyCountHandler(wire.OpGet)},
-		"touch":  {-2, read, -1, 0, newKeyCountHandler(wire.OpGet)},
+		"get":      {arity: 2, role: read, lastKey: 1, run: newKeyHandler(getValue, replyValue)},
+		"mget":     {arity: -2, role: read, lastKey: -1, run: runMultiGet},
+		"strlen":   {arity: 2, role: read, lastKey: 1, run: newKeyHandler(getValue, replyLength)},
+		"getrange": {arity: 4, role: read, lastKey: 1, run: runGetRange},
+		"type":     {arity: 2, role: read, lastKey: 1, run: newKeyHandler(getMetadata, replyType)},
+		"exists":   {arity: -2, role: read, lastKey: -1, run: newKeyCountHandler(wire.OpGet)},
+		"touch":    {arity: -2, role: read, lastKey: -1, run: newKeyCountHandler(wire.OpGet)},
 
-		"set": {-3, write, 1, 0, runSet}, "setnx": {3, write, 1, 0, runSetIfAbsent}, "getset": {3, write, 1, 0, runGetSet},
-		"setex":  {4, write, 1, 0, newSetExpiringHandler(seconds)},
-		"psetex": {4, write, 1, 0, newSetExpiringHandler(milliseconds)},
-		"getex":  {-2, write, 1, 0, runGetExpiring}, "mset": {-3, write, -1, hasPairs, runMultiSet},
+		"set":    {arity: -3, role: write, lastKey: 1, run: runSet},
+		"setnx":  {arity: 3, role: write, lastKey: 1, run: runSetIfAbsent},
+		"getset": {arity: 3, role: write, lastKey: 1, run: runGetSet},
+		"setex":  {arity: 4, role: write, lastKey: 1, run: newSetExpiringHandler(seconds)},
+		"psetex": {arity: 4, role: write, lastKey: 1, run: newSetExpiringHandler(milliseconds)},
+		"getex":  {arity: -2, role: write, lastKey: 1, run: runGetExpiring},
+		"mset":   {arity: -3, role: write, lastKey: -1, flags: hasPairs, run: runMultiSet},
 
-		"msetnx": newViewCommand(-3, -1, hasPairs, runMultiSetIfAbsent), "append": newViewCommand(3, 1, 0, runAppend),
-		"setrange": newViewCommand(4, 1, 0, runSetRange), "incrbyfloat": newViewCommand(3, 1, 0, runIncrementByFloat),
-		"rename": newViewCommand(3, 2, 0, runRename), "renamenx": newViewCommand(3, 2, 0, runRenameIfAbsent),
+		"msetnx":      newViewCommand(-3, -1, hasPairs, runMultiSetIfAbsent),
+		"append":      newViewCommand(3, 1, 0, runAppend),
+		"setrange":    newViewCommand(4, 1, 0, runSetRange),
+		"incrbyfloat": newViewCommand(3, 1, 0, runIncrementByFloat),
+		"rename":      newViewCommand(3, 2, 0, runRename),
+		"renamenx":    newViewCommand(3, 2, 0, runRenameIfAbsent),
 
-		"del":    {-2, write, -1, 0, newKeyCountHandler(wire.OpDelete)},
-		"unlink": {-2, write, -1, 0, newKeyCountHandler(wire.OpDelete)},
-		"getdel": {2, write, 1, 0, newKeyHandler(getAndDelete, replyValue)},
-		"delex":  {-2, write, 1, 0, runDeleteExtended}, "delifeq": {3, write, 1, 0, runDeleteIfEqual},
+		"del":     {arity: -2, role: write, lastKey: -1, run: newKeyCountHandler(wire.OpDelete)},
+		"unlink":  {arity: -2, role: write, lastKey: -1, run: newKeyCountHandler(wire.OpDelete)},
+		"getdel":  {arity: 2, role: write, lastKey: 1, run: newKeyHandler(getAndDelete, replyValue)},
+		"delex":   {arity: -2, role: write, lastKey: 1, run: runDeleteExtended},
+		"delifeq": {arity: 3, role: write, lastKey: 1, run: runDeleteIfEqual},
 
-		"incr": {2, write, 1, 0, newIncrementHandler(1)}, "incrby": {3, write, 1, 0, newIncrementHandler(1)},
-		"decr": {2, write, 1, 0, newIncrementHandler(-1)}, "decrby": {3, write, 1, 0, newIncrementHandler(-1)},
-		"increx": {-2, write, 1, 0, runBoundedIncrement},
+		"incr":   {arity: 2, role: write, lastKey: 1, run: newIncrementHandler(1)},
+		"incrby": {arity: 3, role: write, lastKey: 1, run: newIncrementHandler(1)},
+		"decr":   {arity: 2, role: write, lastKey: 1, run: newIncrementHandler(-1)},
+		"decrby": {arity: 3, role: write, lastKey: 1, run: newIncrementHandler(-1)},
+		"increx": {arity: -2, role: write, lastKey: 1, run: runBoundedIncrement},
 
-		"expire":      {-3, write, 1, 0, newExpireHandler(seconds)},
-		"expireat":    {-3, write, 1, 0, newExpireHandler(unixSeconds)},
-		"pexpire":     {-3, write, 1, 0, newExpireHandler(milliseconds)},
-		"pexpireat":   {-3, write, 1, 0, newExpireHandler(unixMilliseconds)},
-		"persist":     {2, write, 1, 0, newKeyHandler(clearExpiry, replyApplied)},
-		"ttl":         {2, read, 1, 0, newKeyHandler(getMetadata, newExpiryReply(seconds))},
-		"pttl":        {2, read, 1, 0, newKeyHandler(getMetadata, newExpiryReply(milliseconds))},
-		"expiretime":  {2, read, 1, 0, newKeyHandler(getMetadata, newExpiryReply(unixSeconds))},
-		"pexpiretime": {2, read, 1, 0, newKeyHandler(getMetadata, newExpiryReply(unixMilliseconds))},
+		"expire":      {arity: -3, role: write, lastKey: 1, run: newExpireHandler(seconds)},
+		"expireat":    {arity: -3, role: write, lastKey: 1, run: newExpireHandler(unixSeconds)},
+		"pexpire":     {arity: -3, role: write, lastKey: 1, run: newExpireHandler(milliseconds)},
+		"pexpireat":   {arity: -3, role: write, lastKey: 1, run: newExpireHandler(unixMilliseconds)},
+		"persist":     {arity: 2, role: write, lastKey: 1, run: newKeyHandler(clearExpiry, replyApplied)},
+		"ttl":         {arity: 2, role: read, lastKey: 1, run: newKeyHandler(getMetadata, newExpiryReply(seconds))},
+		"pttl":        {arity: 2, role: read, lastKey: 1, run: newKeyHandler(getMetadata, newExpiryReply(milliseconds))},
+		"expiretime":  {arity: 2, role: read, lastKey: 1, run: newKeyHandler(getMetadata, newExpiryReply(unixSeconds))},
+		"pexpiretime": {arity: 2, role: read, lastKey: 1, run: newKeyHandler(getMetadata, newExpiryReply(unixMilliseconds))},
 	}
 }
 
@@ -191,10 +208,8 @@ func runCommand(c *connection, arguments [][]byte) {
 		c.replyError(errorShutdown)
 		return
 	}
-	if !c.isLibraryDecided {
-		c.inferLibrary(arguments[0])
-	}
-	c.isPreparingScripts = c.waitsForReplies && string(arguments[0]) == "SCRIPT"
+	c.library.recordCommand(arguments[0])
+	c.isPreparingScripts = c.library.loadsScriptsFirst && string(arguments[0]) == "SCRIPT"
 	c.storeScriptSource(arguments, c.multi.isOpen)
 	entry := findCommand(arguments[0])
 	if entry != nil && (entry.role == transport.RoleWrite || c.multi.isOpen) && c.role >= transport.RoleWrite {
@@ -227,9 +242,15 @@ func runCommand(c *connection, arguments [][]byte) {
 
 // subcommands has the arities of the subcommands of the commands with hasSubcommands.
 var subcommands = map[string]*command{
-	"script|load": {arity: 3}, "script|exists": {arity: -3}, "script|flush": {arity: -2}, "script|kill": {arity: 2},
-	"command|count": {arity: 2}, "command|list": {arity: -2}, "command|docs": {arity: -2}, "command|info": {arity: -2},
-	"config|get": {arity: -3},
+	"script|load":   {arity: 3},
+	"script|exists": {arity: -3},
+	"script|flush":  {arity: -2},
+	"script|kill":   {arity: 2},
+	"command|count": {arity: 2},
+	"command|list":  {arity: -2},
+	"command|docs":  {arity: -2},
+	"command|info":  {arity: -2},
+	"config|get":    {arity: -3},
 }
 
 // checkSubcommand returns false if it has replied with an error.

@@ -86,7 +86,7 @@ func (c *connection) findScanPosition(cursor uint64) (position scanPosition, pro
 	if position.resumeKey == "" && !slices.ContainsFunc(s.ListGateways(), isIssuer) {
 		// The issuer may have registered since the last heartbeat.
 		now := s.platform.Monotonic()
-		s.registration.refreshGateways(min((c.getDeadline(now)-now)/2, timing.GatewayHeartbeatInterval))
+		s.registration.refreshGateways(min((c.backlog.getDeadline(now)-now)/2, timing.GatewayHeartbeatInterval))
 		c.arrivals.advance(s.platform.Monotonic(), true)
 	}
 	for _, address := range s.ListGateways() {
@@ -94,7 +94,7 @@ func (c *connection) findScanPosition(cursor uint64) (position scanPosition, pro
 			continue
 		}
 		now := s.platform.Monotonic()
-		timeout := (c.getDeadline(now) - now) / 2
+		timeout := (c.backlog.getDeadline(now) - now) / 2
 		done := make(chan error, 1)
 		rpc.Call(s.peerCalls, address, api.FindCursor, &pb.FindCursorRequest{Cursor: cursor}, timeout,
 			func(found *pb.ScanPosition, err error) {

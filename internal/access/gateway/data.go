@@ -58,7 +58,7 @@ func (c *scope) queueLargeRead(keys [][]byte, queue func(keys [][]byte)) {
 	}
 	defer c.server.budget.Add(-size)
 	c.queueTransaction(keys, ownedBytes+recordBytes, false, func() {
-		b := c.connection.batch
+		b := c.connection.pipeline.batch
 		b.transaction.isLargeRead = true
 		b.operations = slices.Grow(b.operations, len(keys))
 		queue(keys)
@@ -78,7 +78,7 @@ func runMultiGet(c *scope, arguments [][]byte) {
 	}
 	c.queueKeys(wire.OpGet, keys, func(keys [][]byte) {
 		if isWholeScope {
-			c.connection.batch.transaction.isDivisible = true
+			c.connection.pipeline.batch.transaction.isDivisible = true
 		}
 		c.reply().WriteArrayHeader(len(keys))
 		for _, key := range keys {

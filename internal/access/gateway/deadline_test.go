@@ -36,14 +36,14 @@ func receivePipeline(t *testing.T, pipeline string, hasBacklog bool) *connection
 	c, peer := newUnservedConnection(t, server)
 	go func() { _, _ = io.Copy(io.Discard, peer.socket) }()
 	c.input.overflow = []byte(pipeline)
-	c.input.isCaughtUp = !hasBacklog
-	require.True(t, c.readInput())
+	c.backlog.isCaughtUp = !hasBacklog
+	require.True(t, c.input.readInput())
 	return c
 }
 
 // getTotalTimeout returns the time from the last read to the deadline of a command that starts after elapsed.
 func getTotalTimeout(c *connection, elapsed time.Duration) time.Duration {
-	return c.getDeadline(c.input.readTime+elapsed) - c.input.readTime
+	return c.backlog.getDeadline(c.input.readTime+elapsed) - c.input.readTime
 }
 
 // The earlier commands have succeeded after a third of the timeout.
@@ -53,7 +53,7 @@ func TestShortPipelineHasOneDeadline(t *testing.T) {
 	require.Equal(t, time.Hour, getTotalTimeout(c, elapsed))
 
 	c.output.WriteBulk(make([]byte, outputFlushSize))
-	c.writeOutput()
+	c.writer.writeOutput()
 	require.Equal(t, time.Hour+elapsed, getTotalTimeout(c, elapsed), "after a large reply")
 	c = receivePipeline(t, strings.Repeat(pipeline, initialInputSize), false)
 	require.Equal(t, time.Hour+elapsed, getTotalTimeout(c, elapsed), "at the start of a bulk load")
@@ -104,7 +104,7 @@ func TestRepeatForLargeValueGetsNoNewTimeout(t *testing.T) {
 			b.indexByToken = []int32{0}
 			b.deadline = c.server.platform.Monotonic()
 			b.pendingCount.Store(1)
-			c.queue = append(c.queue, b)
+			c.pipeline.queue = append(c.pipeline.queue, b)
 			if name == "transaction" {
 				b.transaction = &transaction{}
 				b.storeOutcome(0, &coordinator.Outcome{Status: wire.StatusValueTooLarge}, nil)
@@ -112,11 +112,11 @@ func TestRepeatForLargeValueGetsNoNewTimeout(t *testing.T) {
 				b.storeResult(0, &wire.Result{Status: wire.StatusValueTooLarge}, nil)
 			}
 			if name == "get before a write" {
-				c.recordBusyKeys(b)
-				c.repeatEarly(b.operations[0].keyHash)
+				c.pipeline.recordBusyKeys(b)
+				c.pipeline.repeatEarly(b.operations[0].keyHash)
 			}
-			for limit := time.Now().Add(testTimeout); len(c.queue) > 0 && time.Now().Before(limit); {
-				c.waitForProgress(pollInterval)
+			for limit := time.Now().Add(testTimeout); len(c.pipeline.queue) > 0 && time.Now().Before(limit); {
+				c.pipeline.waitForProgress(pollInterval)
 			}
 			require.Contains(t, string(c.output.Buffer), "ERR not applied: timed out")
 		})

@@ -1,10 +1,7 @@
 package gateway
 
 import (
-	"math"
 	"time"
-
-	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 )
 
 // A shutdown closes a connection only between two pipelines, and outside WATCH and MULTI. Otherwise its client would
@@ -33,8 +30,10 @@ const (
 // errorShutdown makes go-redis close the connection and resend its pipeline, but only as the pipeline's first reply.
 const errorShutdown = "READONLY not applied: the gateway is shutting down"
 
-// drainState is what a connection has observed during a shutdown.
-type drainState struct {
+// drain decides when a shutdown closes a connection.
+type drain struct {
+	server     *Server
+	connection *connection
 	// releaseTime is when the withheld byte was released, or 0 if input has followed.
 	releaseTime time.Duration
 	// promptInputCount counts the releases in a row that input has followed at once.
@@ -51,90 +50,91 @@ type drainState struct {
 func (s *Server) getPipelinePause() time.Duration { return min(lineFeedDelay, s.config.Timeout/2) }
 
 // mustWithholdLineFeed reports whether the last byte of the output waits for the next write or the close.
-func (c *connection) mustWithholdLineFeed() bool {
-	if !c.server.draining.Load() || c.isPreparingScripts && !c.isPastReadLimit() {
+func (d *drain) mustWithholdLineFeed() bool {
+	c := d.connection
+	if !d.server.draining.Load() || c.isPreparingScripts && !d.isPastReadLimit() {
 		return false
 	}
-	return !c.isMultiplexed && !c.multi.isActive() && !c.drain.isRefusing
-}
-
-// holdsWriteTransaction reports whether a close could make the client commit a write without its conditions.
-func (c *connection) holdsWriteTransaction() bool {
-	return c.multi.isActive() && c.role >= transport.RoleWrite
+	return !c.library.isMultiplexed && !c.multi.isActive() && !d.isRefusing
 }
 
 // isPastReadLimit reports whether a shutdown has waited long enough for a pause of the input.
-func (c *connection) isPastReadLimit() bool {
-	s := c.server
+func (d *drain) isPastReadLimit() bool {
+	c := d.connection
+	s := d.server
 	readTimeout := drainReadTimeout
-	if c.hasPipelineWrite && !c.isMultiplexed { // The rest of the pipeline may wait for a command's whole timeout.
+	// The rest of the pipeline may wait for a command's whole timeout.
+	if c.hasPipelineWrite && !c.library.isMultiplexed {
 		readTimeout += max(s.config.Timeout-drainRunTimeout, 0)
 	}
-	limit := max(time.Duration(s.drainStart.Load())+readTimeout, c.drain.readLimit)
+	limit := max(time.Duration(s.drainStart.Load())+readTimeout, d.readLimit)
 	return s.draining.Load() && s.platform.Monotonic() >= limit
 }
 
 // mustReadWholePipeline reports whether only silence counts towards drainReadTimeout. The input ends by itself, and may
 // only have waited for the gateway.
-func (c *connection) mustReadWholePipeline() bool { return c.waitsForReplies && c.hasPipelineWrite }
+func (d *drain) mustReadWholePipeline() bool {
+	return d.connection.library.waitsForReplies && d.connection.hasPipelineWrite
+}
 
 // hasStoppedSending reports whether no input has arrived for drainReadTimeout before now.
-func (c *connection) hasStoppedSending(now time.Duration) bool {
-	return now-c.rawSocket.readTime >= drainReadTimeout && len(c.input.overflow) == 0 && !c.probeInput()
+func (d *drain) hasStoppedSending(now time.Duration) bool {
+	c := d.connection
+	return now-c.rawSocket.readTime >= drainReadTimeout && len(c.input.overflow) == 0 && !c.input.probeInput()
 }
 
 // isDrained reports whether a shutdown closes the connection now.
-func (c *connection) isDrained() bool {
-	s := c.server
+func (d *drain) isDrained() bool {
+	c := d.connection
+	s := d.server
 	if !s.draining.Load() || c.holdsWriteTransaction() {
 		return false
 	}
 	now := s.platform.Monotonic()
-	if c.input.readTime == 0 || c.isPastReadLimit() && (!c.mustReadWholePipeline() || c.hasStoppedSending(now)) {
+	if c.input.readTime == 0 || d.isPastReadLimit() && (!d.mustReadWholePipeline() || d.hasStoppedSending(now)) {
 		return true
 	}
 	pause := s.getPipelinePause()
 	if (c.hasPipelineWrite || c.isPreparingScripts) && now < time.Duration(s.drainStart.Load())+maxPipelinePause {
 		pause = maxPipelinePause
 	}
-	hasPipelineEnded := c.isMultiplexed || now-c.rawSocket.readTime >= pause
-	return hasPipelineEnded && !c.multi.isActive() && c.isBetweenCommands() && !c.probeInput()
+	hasPipelineEnded := c.library.isMultiplexed || now-c.rawSocket.readTime >= pause
+	return hasPipelineEnded && !c.multi.isActive() && c.input.isBetweenCommands() && !c.input.probeInput()
 }
 
 // recordInputPause runs while a connection that is not drained waits for input. Its output must be empty.
-func (c *connection) recordInputPause() {
-	s := c.server
-	d := &c.drain
+func (d *drain) recordInputPause() {
+	c := d.connection
+	s := d.server
 	if !s.draining.Load() {
 		return
 	}
-	if c.isPastReadLimit() && !d.hasWarned {
+	if d.isPastReadLimit() && !d.hasWarned {
 		d.hasWarned = true
 		s.config.Logger.Warn("the shutdown waits for a connection within WATCH or MULTI; a second signal ends it",
 			"peer", c.socket.RemoteAddr().String())
 	}
 	// The pause grows from release to release, so that a client's regular pauses cannot match each.
 	pause := s.getPipelinePause() + s.getPipelinePause()/3*time.Duration(d.promptInputCount)
-	if !c.isBetweenCommands() || len(c.queue) > 0 || s.platform.Monotonic()-c.rawSocket.readTime < pause {
+	if !c.input.isBetweenCommands() || len(c.pipeline.queue) > 0 || s.platform.Monotonic()-c.rawSocket.readTime < pause {
 		return
 	}
-	if c.probeInput() { // After a stall of the gateway, a read times out although input is waiting.
+	if c.input.probeInput() { // After a stall of the gateway, a read times out although input is waiting.
 		return
 	}
 	d.isPaused = true
-	if c.output.isLineFeedWithheld {
+	if c.writer.isLineFeedWithheld {
 		d.releaseTime = s.platform.Monotonic()
-		c.writeChunks()
+		c.writer.writeChunks()
 	}
 }
 
 // recordInput reports whether a shutdown closes the connection instead of running the input that has just arrived.
-func (c *connection) recordInput() (isRefused bool) {
-	d := &c.drain
+func (d *drain) recordInput() (isRefused bool) {
 	if !d.isPaused {
 		return false
 	}
-	now := c.server.platform.Monotonic()
+	now := d.server.platform.Monotonic()
 	if d.releaseTime != 0 && now-d.releaseTime < promptInputDelay {
 		d.promptInputCount++
 	} else {
@@ -146,47 +146,42 @@ func (c *connection) recordInput() (isRefused bool) {
 	if d.promptInputCount < maxPromptInputCount {
 		return false
 	}
-	d.isRefusing = c.resendsByFirstReply
+	d.isRefusing = d.connection.library.resendsByFirstReply
 	return !d.isRefusing
 }
 
 // recordBacklogEnd runs before the last replies of a backlog that has lasted for backlogAge. If their withheld byte
 // could exceed the timeout of go-redis, a shutdown refuses the following commands instead.
-func (c *connection) recordBacklogEnd(backlogAge time.Duration) {
-	maxAge := c.arrivals.getMaxPipelineTime() - lineFeedDelay
-	if backlogAge < maxAge || !c.resendsByFirstReply || !c.mustWithholdLineFeed() {
+func (d *drain) recordBacklogEnd(backlogAge time.Duration) {
+	c := d.connection
+	maxAge := c.library.pipelineLimit - lineFeedDelay
+	if backlogAge < maxAge || !c.library.resendsByFirstReply || !d.mustWithholdLineFeed() {
 		return
 	}
 	// backlogAge may include earlier pipelines, and the rest of a short one may be in transit.
-	if c.server.platform.Monotonic()-c.arrivals.backlogStart < maxAge && c.waitForNextPart() {
-		c.input.isCaughtUp = false
+	if d.server.platform.Monotonic()-c.arrivals.backlogStart < maxAge && c.input.waitForNextPart() {
+		c.backlog.isCaughtUp = false
 		return
 	}
-	c.drain.isRefusing = true
+	d.isRefusing = true
 }
 
-// getDeadline returns the deadline of the commands that the connection parses at now.
-func (c *connection) getDeadline(now time.Duration) time.Duration {
-	deadline := c.getBacklogDeadline(now)
-	if c.input.isShortPipeline {
-		return min(deadline, c.input.readTime+c.server.config.Timeout)
+// getLingerTime returns how long to wait for the client's close. Input on a closed socket causes a reset, with which a
+// client loses the replies that it has not read, and then resends their commands.
+func (d *drain) getLingerTime() time.Duration {
+	c := d.connection
+	replyAge := c.writer.getReplyAge()
+	switch isDraining := d.server.draining.Load(); {
+	case isDraining && c.library.isMultiplexed:
+		return max(multiplexedLingerTimeout-replyAge, lingerTimeout)
+	case isDraining && c.hasPipelineWrite:
+		lingerTime := maxPipelinePause - replyAge
+		if !d.isPastReadLimit() { // The client has paused, and so has probably read its replies.
+			drainTime := d.server.platform.Monotonic() - time.Duration(d.server.drainStart.Load())
+			lingerTime = min(lingerTime, drainReadTimeout+drainWriteTimeout-drainTime)
+		}
+		return max(lingerTime, lingerTimeout)
+	default:
+		return lingerTimeout
 	}
-	return deadline
-}
-
-// getBacklogDeadline returns now plus the timeout that stalls have left. Waits for memory use it in a short
-// pipeline too, because they may have had to wait until the client read the earlier replies.
-func (c *connection) getBacklogDeadline(now time.Duration) time.Duration {
-	return min(c.arrivals.getDeadline(now, c.server.config.Timeout), c.getMaxDeadline())
-}
-
-// getMaxDeadline returns the time at which the connection's backlog expires even on a healthy cluster.
-func (c *connection) getMaxDeadline() time.Duration {
-	s := c.server
-	deadline := c.arrivals.limitDeadline(math.MaxInt64, s.config.Timeout)
-	if s.draining.Load() {
-		runLimit := time.Duration(s.drainStart.Load()) + drainRunTimeout
-		return min(deadline, max(runLimit, c.arrivals.restartTime+s.config.Timeout))
-	}
-	return deadline
 }

@@ -23,37 +23,37 @@ func TestWaitingInputIsNoPause(t *testing.T) {
 	server, _ := startWithoutCluster(t, Config{})
 	c, peer := newUnservedConnection(t, server)
 	server.draining.Store(true)
-	c.output.isLineFeedWithheld = true
+	c.writer.isLineFeedWithheld = true
 	peer.writeText("\nINCR a\r\n")
 	_, err := c.socket.Read(make([]byte, 1))
 	require.NoError(t, err)
 	c.rawSocket.readTime -= time.Hour
-	c.recordInputPause()
+	c.drain.recordInputPause()
 	require.False(t, c.drain.isPaused)
-	require.True(t, c.output.isLineFeedWithheld)
+	require.True(t, c.writer.isLineFeedWithheld)
 }
 
-// go-redis resends a pipeline unless it has the last byte of its replies a second after maxPipelineTime.
+// go-redis resends a pipeline unless it has the last byte of its replies a second after maxPipelineLimit.
 func TestShutdownWithholdsNothingFromALongPipelineOfGoRedis(t *testing.T) {
 	server, _ := startWithoutCluster(t, Config{})
 	server.draining.Store(true)
-	for backlogAge, isLong := range map[time.Duration]bool{-time.Hour: false, maxPipelineTime - lineFeedDelay: true} {
+	for backlogAge, isLong := range map[time.Duration]bool{-time.Hour: false, maxPipelineLimit - lineFeedDelay: true} {
 		c, peer := newUnservedConnection(t, server)
 		setClientInfo(c, []byte("lib-name"), []byte("go-redis(,go1.26)"))
-		c.finishBatches()
+		c.pipeline.finishBatches()
 		c.input.wasDrained = true
 		c.input.readTime = server.platform.Monotonic()
 		c.arrivals.backlogStart = c.input.readTime - backlogAge
-		c.input.streamStart = c.arrivals.backlogStart
-		c.checkBacklog()
-		c.writeOutput()
-		require.Equal(t, !isLong, c.output.isLineFeedWithheld)
+		c.backlog.streamStart = c.arrivals.backlogStart
+		c.backlog.checkBacklog()
+		c.writer.writeOutput()
+		require.Equal(t, !isLong, c.writer.isLineFeedWithheld)
 
 		// Without a pause, the gateway cannot tell where the next pipeline begins.
 		runCommand(c, [][]byte{[]byte("PING")})
 		runCommand(c, [][]byte{[]byte("PING")})
-		c.finishBatches()
-		c.writeOutput()
+		c.pipeline.finishBatches()
+		c.writer.writeOutput()
 		require.Equal(t, "+OK\r\n", peer.readReply())
 		require.Equal(t, isLong, strings.Contains(peer.readReply(), errorShutdown))
 	}
@@ -72,19 +72,19 @@ func receiveSlowPipeline(t *testing.T, commands string, signalIndex int, interva
 		server.draining.Store(index >= signalIndex)
 		clock.tickCount.Add(int64(interval / tickInterval))
 		runInput(t, c, command+"\r\n")
-		c.checkBacklog()
-		c.writeOutput()
+		c.backlog.checkBacklog()
+		c.writer.writeOutput()
 	}
-	return c.output.isLineFeedWithheld
+	return c.writer.isLineFeedWithheld
 }
 
 func TestShutdownWithholdsNothingFromASlowPipelineOfGoRedis(t *testing.T) {
-	require.False(t, receiveSlowPipeline(t, slowPipeline, 0, maxPipelineTime/8))
-	require.False(t, receiveSlowPipeline(t, "PING PING PING", 0, maxPipelineTime/2), "pauses while a byte is withheld")
+	require.False(t, receiveSlowPipeline(t, slowPipeline, 0, maxPipelineLimit/8))
+	require.False(t, receiveSlowPipeline(t, "PING PING PING", 0, maxPipelineLimit/2), "pauses while a byte is withheld")
 }
 
 func TestLateShutdownWithholdsNothingFromASlowPipelineOfGoRedis(t *testing.T) {
-	require.False(t, receiveSlowPipeline(t, slowPipeline, 7, maxPipelineTime/8))
+	require.False(t, receiveSlowPipeline(t, slowPipeline, 7, maxPipelineLimit/8))
 	require.True(t, receiveSlowPipeline(t, slowPipeline, 7, lineFeedDelay), "each pause ends a pipeline")
 }
 
@@ -94,7 +94,7 @@ func TestIdleTimeoutSparesAPausedPipelineWithAWrite(t *testing.T) {
 	c, peer := newUnservedConnection(t, server)
 	c.hasPipelineWrite = true
 	defer time.AfterFunc(50*time.Millisecond, func() { _, _ = peer.socket.Write([]byte("PING\r\n")) }).Stop()
-	require.True(t, c.readInput())
+	require.True(t, c.input.readInput())
 }
 
 // The default timeout of go-redis is 3 s before 9.22, and 5 s from then on.
@@ -107,13 +107,13 @@ func TestPipelineLimitFollowsTheVersionOfGoRedis(t *testing.T) {
 		server.draining.Store(false)
 		c, _ := newUnservedConnection(t, server)
 		setClientInfo(c, []byte("lib-ver"), []byte(version))
-		require.Greater(t, c.getMaxDeadline(), time.Hour, "another library has no limit")
+		require.Greater(t, c.backlog.getMaxDeadline(), time.Hour, "another library has no limit")
 		setClientInfo(c, []byte("lib-name"), []byte("go-redis(,go1.26)"))
-		require.Equal(t, expected, c.getMaxDeadline()-c.arrivals.backlogStart, version)
-		require.Less(t, c.getSkipDelay(), expected, version)
+		require.Equal(t, expected, c.backlog.getMaxDeadline()-c.arrivals.backlogStart, version)
+		require.Less(t, c.library.getSkipDelay(), expected, version)
 		server.draining.Store(true)
-		c.recordBacklogEnd(expected - lineFeedDelay)
-		require.False(t, c.mustWithholdLineFeed(), version)
+		c.drain.recordBacklogEnd(expected - lineFeedDelay)
+		require.False(t, c.drain.mustWithholdLineFeed(), version)
 	}
 }
 
@@ -183,14 +183,14 @@ func TestPauseWithinAPipelineOfGoRedisKeepsItsLimit(t *testing.T) {
 	c, _ := newUnservedConnection(t, server)
 	setClientInfo(c, []byte("lib-name"), []byte("go-redis(,go1.26)"))
 	c.input.overflow = []byte("PING\r\n")
-	require.True(t, c.readInput())
-	c.arrivals.backlogStart -= maxPipelineTime / 2
-	deadline := c.getMaxDeadline()
+	require.True(t, c.input.readInput())
+	c.arrivals.backlogStart -= maxPipelineLimit / 2
+	deadline := c.backlog.getMaxDeadline()
 	c.runCommands()
-	c.finishBatches()
-	c.checkBacklog()
+	c.pipeline.finishBatches()
+	c.backlog.checkBacklog()
 	var violation error
-	if c.getMaxDeadline() > deadline {
+	if c.backlog.getMaxDeadline() > deadline {
 		violation = errors.New("the limit of the pipeline has restarted")
 	}
 	knownbug.ExpectFailure(t, "backlog-restarts-within-pipeline", "has restarted", violation)
@@ -203,9 +203,9 @@ func receiveBacklog(t *testing.T, library string, backlogAge time.Duration) *con
 	c, _ := newUnservedConnection(t, server)
 	setClientInfo(c, []byte("lib-name"), []byte(library))
 	c.input.overflow = []byte("PING\r\n")
-	require.True(t, c.readInput())
+	require.True(t, c.input.readInput())
 	c.runCommands()
-	c.finishBatches()
+	c.pipeline.finishBatches()
 	c.arrivals.backlogStart -= backlogAge
 	return c
 }
@@ -225,12 +225,12 @@ func TestExpiredPipelineOfGoRedisEndsWithItsLastReply(t *testing.T) {
 		backlogAge                      time.Duration
 		isInputEarly, isRestartExpected bool
 	}{
-		"rest of an expired pipeline":   {goRedis, maxPipelineTime, true, false},
-		"rest after the first refusals": {goRedis, maxPipelineTime - DefaultTimeout/16, true, false},
-		"next pipeline":                 {goRedis, maxPipelineTime, false, true},
+		"rest of an expired pipeline":   {goRedis, maxPipelineLimit, true, false},
+		"rest after the first refusals": {goRedis, maxPipelineLimit - DefaultTimeout/16, true, false},
+		"next pipeline":                 {goRedis, maxPipelineLimit, false, true},
 		"full-duplex stream":            {goRedis, 0, true, true},
-		"stream long after its expiry":  {goRedis, 2 * maxPipelineTime, true, true},
-		"another library":               {"ioredis", maxPipelineTime, true, true},
+		"stream long after its expiry":  {goRedis, 2 * maxPipelineLimit, true, true},
+		"another library":               {"ioredis", maxPipelineLimit, true, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := receiveBacklog(t, test.library, test.backlogAge)
@@ -240,33 +240,33 @@ func TestExpiredPipelineOfGoRedisEndsWithItsLastReply(t *testing.T) {
 			if test.isInputEarly {
 				c.socket = socket
 			}
-			c.checkBacklog()
-			c.writeOutput()
+			c.backlog.checkBacklog()
+			c.writer.writeOutput()
 			c.socket = socket
-			require.True(t, c.readInput())
+			require.True(t, c.input.readInput())
 			require.Equal(t, test.isRestartExpected, c.arrivals.backlogStart > backlogStart)
 
 			c.runCommands()
-			c.finishBatches()
-			c.checkBacklog()
-			c.writeOutput()
+			c.pipeline.finishBatches()
+			c.backlog.checkBacklog()
+			c.writer.writeOutput()
 			socket.input.Reset("PING\r\n")
-			require.True(t, c.readInput())
+			require.True(t, c.input.readInput())
 			require.Equal(t, c.input.readTime, c.arrivals.backlogStart, "after the last reply")
 		})
 	}
 }
 
 func TestUnfinishedBatchKeepsAPipelineOfGoRedisExpired(t *testing.T) {
-	c := receiveBacklog(t, "go-redis(,go1.26)", maxPipelineTime)
-	deadline := c.getMaxDeadline()
-	c.queue = append(c.queue, newBatch(c))
-	c.queue[0].pendingCount.Store(1)
-	c.checkBacklog()
-	c.writeOutput()
+	c := receiveBacklog(t, "go-redis(,go1.26)", maxPipelineLimit)
+	deadline := c.backlog.getMaxDeadline()
+	c.pipeline.queue = append(c.pipeline.queue, newBatch(c))
+	c.pipeline.queue[0].pendingCount.Store(1)
+	c.backlog.checkBacklog()
+	c.writer.writeOutput()
 	c.input.overflow = []byte("PING\r\n")
-	require.True(t, c.readInput())
-	require.Equal(t, deadline, c.getMaxDeadline())
+	require.True(t, c.input.readInput())
+	require.Equal(t, deadline, c.backlog.getMaxDeadline())
 }
 
 // delayedSocket is a socket whose input arrives only during a blocking read.
@@ -280,13 +280,13 @@ func (s delayedSocket) Read(buffer []byte) (size int, err error) {
 }
 
 func TestOnlyALargeExpiredPipelineWaitsForItsRest(t *testing.T) {
-	for _, backlogAge := range []time.Duration{-time.Hour, maxPipelineTime} {
-		for _, size := range []int{goRedisWriteSize - 1, goRedisWriteSize} {
+	for _, backlogAge := range []time.Duration{-time.Hour, maxPipelineLimit} {
+		for _, size := range []int{maxBurstSize - 1, maxBurstSize} {
 			c := receiveBacklog(t, "go-redis(,go1.26)", backlogAge)
-			c.input.recordBurst(size)
+			c.backlog.recordBurst(size)
 			c.socket = delayedSocket{c.rawSocket}
-			c.checkBacklog()
-			require.Equal(t, backlogAge < maxPipelineTime || size < goRedisWriteSize, c.input.isCaughtUp)
+			c.backlog.checkBacklog()
+			require.Equal(t, backlogAge < maxPipelineLimit || size < maxBurstSize, c.backlog.isCaughtUp)
 		}
 	}
 }
@@ -295,16 +295,16 @@ func TestOnlyALargeExpiredPipelineWaitsForItsRest(t *testing.T) {
 func TestSaturatedFullDuplexStreamDoesNotExpire(t *testing.T) {
 	c := receiveBacklog(t, "go-redis(,go1.26)", 0)
 	for range 4 {
-		c.arrivals.backlogStart -= maxPipelineTime / 4
+		c.arrivals.backlogStart -= maxPipelineLimit / 4
 		c.input.overflow = append(c.input.overflow, strings.Repeat("PING\r\n", cap(c.input.buffer))...)
-		c.checkBacklog()
-		c.writeOutput()
-		require.True(t, c.readInput())
+		c.backlog.checkBacklog()
+		c.writer.writeOutput()
+		require.True(t, c.input.readInput())
 		c.runCommands()
-		c.finishBatches()
+		c.pipeline.finishBatches()
 	}
 	var violation error
-	if c.getMaxDeadline() <= c.input.readTime {
+	if c.backlog.getMaxDeadline() <= c.input.readTime {
 		violation = errors.New("the stream has expired")
 	}
 	knownbug.ExpectFailure(t, "full-duplex-stream-expires", "has expired", violation)
@@ -318,18 +318,18 @@ func TestShutdownReadsAPipelineOfRedisPyToItsEnd(t *testing.T) {
 		setClientInfo(c, []byte("lib-name"), []byte(library))
 		c.hasPipelineWrite = true
 		c.input.overflow = []byte("INCR")
-		require.True(t, c.readInput())
+		require.True(t, c.input.readInput())
 		server.drainStart.Store(int64(-time.Hour))
 		server.draining.Store(true)
-		require.Equal(t, isCutExpected, c.isDrained(), "the client is sending")
-		require.Equal(t, isCutExpected, c.isWriteOverdue(time.Hour, skipDelay), "the client reads only at the end")
-		require.True(t, c.isWriteOverdue(shortSilenceTimeout, shortSilenceTimeout))
+		require.Equal(t, isCutExpected, c.drain.isDrained(), "the client is sending")
+		require.Equal(t, isCutExpected, c.writer.isWriteOverdue(time.Hour, maxSkipDelay), "the client reads only at the end")
+		require.True(t, c.writer.isWriteOverdue(shortSilenceTimeout, shortSilenceTimeout))
 
 		c.rawSocket.readTime -= drainReadTimeout
-		require.True(t, c.isDrained(), "the client is silent")
+		require.True(t, c.drain.isDrained(), "the client is silent")
 		c.socket = bufferedSocket{c.socket, strings.NewReader(" a\r\n")}
 		for range 2 {
-			require.Equal(t, isCutExpected, c.isDrained(), "the gateway has stalled")
+			require.Equal(t, isCutExpected, c.drain.isDrained(), "the gateway has stalled")
 		}
 	}
 }
@@ -340,12 +340,12 @@ func TestShutdownWithholdsNoScriptReplyFromRedisPy(t *testing.T) {
 	c, _ := newUnservedConnection(t, server)
 	server.draining.Store(true)
 	runInput(t, c, "CLIENT SETINFO LIB-NAME redis-py\r\nSCRIPT EXISTS a\r\n")
-	require.False(t, c.mustWithholdLineFeed())
+	require.False(t, c.drain.mustWithholdLineFeed())
 	runInput(t, c, "MULTI\r\nEXEC\r\n")
-	require.True(t, c.mustWithholdLineFeed())
+	require.True(t, c.drain.mustWithholdLineFeed())
 	runInput(t, c, "SCRIPT EXISTS a\r\n")
 	server.drainStart.Add(-int64(drainReadTimeout))
-	require.True(t, c.mustWithholdLineFeed(), "a loop of SCRIPT commands must pause too")
+	require.True(t, c.drain.mustWithholdLineFeed(), "a loop of SCRIPT commands must pause too")
 }
 
 // redis-py encodes its pipeline after it has loaded the scripts.
@@ -355,18 +355,20 @@ func TestShutdownWaitsForThePipelineAfterAScriptReply(t *testing.T) {
 	server.draining.Store(true)
 	runInput(t, c, "CLIENT SETINFO LIB-NAME redis-py\r\nSCRIPT EXISTS a\r\n")
 	c.rawSocket.readTime -= 2 * lineFeedDelay
-	require.False(t, c.isDrained())
+	require.False(t, c.drain.isDrained())
 	server.drainStart.Add(-int64(maxPipelinePause))
-	require.True(t, c.isDrained())
+	require.True(t, c.drain.isDrained())
 }
 
 // The connection is not read while a script waits for its group.
 func TestShutdownReadsAPipelineAfterALongTimeout(t *testing.T) {
 	server, _ := startWithoutCluster(t, Config{Timeout: time.Minute, platform: &tickingPlatform{Platform: platform.New()}})
-	c := &connection{server: server, hasPipelineWrite: true, drain: drainState{readLimit: -time.Hour}}
+	c := newConnection(server, nil, nil, 0)
+	c.hasPipelineWrite = true
+	c.drain.readLimit = -time.Hour
 	server.draining.Store(true)
 	server.drainStart.Store(int64(-time.Minute))
-	require.False(t, c.isPastReadLimit())
+	require.False(t, c.drain.isPastReadLimit())
 	server.drainStart.Add(-int64(drainReadTimeout - drainRunTimeout))
-	require.True(t, c.isPastReadLimit())
+	require.True(t, c.drain.isPastReadLimit())
 }

@@ -26,11 +26,10 @@ func splitScriptArguments(arguments [][]byte) (keys, values [][]byte, problem st
 }
 
 // storeScriptSource lets EVALSHA find the script of a received command, whether or not that runs. ioredis sends a
-// source once for each connection, and ignores NOSCRIPT within EXEC. go-redis needs no stored sources, and resends a
-// backlog whose refusal is slow. An unnamed ioredis can resemble it, so within MULTI only its name counts.
+// source once for each connection, and ignores NOSCRIPT within EXEC.
 func (c *connection) storeScriptSource(arguments [][]byte, isInMulti bool) {
-	isGoRedis := c.arrivals.hasPipelineTimeout && (c.resendsByFirstReply || !isInMulti)
-	if !isGoRedis && c.role != 0 && len(arguments) > 1 && resp.HasScriptSource(arguments[0]) {
+	hasSource := len(arguments) > 1 && resp.HasScriptSource(arguments[0])
+	if hasSource && c.role != 0 && c.library.needsStoredSources(isInMulti) {
 		c.server.getScriptPool(c.role).StoreSource(arguments[1])
 	}
 }
@@ -101,7 +100,7 @@ func (c *scope) acquireScriptSlot() *scriptPool {
 	if c.run != nil {
 		deadline = c.run.timeLimit
 	} else {
-		deadline = c.connection.getDeadline(now)
+		deadline = c.connection.backlog.getDeadline(now)
 	}
 	if !pool.acquireSlot(deadline - now) {
 		c.replyNotApplied(script.ErrTimeLimit)
@@ -129,8 +128,8 @@ func (r *jobRun) RunCommand(arguments [][]byte) (reply []byte, err error) {
 }
 
 func runScriptAdministration(c *scope, arguments [][]byte) {
-	if c.run == nil && len(c.connection.batch.jobs) > 0 {
-		c.connection.runBatch() // The earlier scripts use the cache first.
+	if c.run == nil && len(c.connection.pipeline.batch.jobs) > 0 {
+		c.connection.pipeline.runBatch() // The earlier scripts use the cache first.
 	}
 	operands := arguments[2:]
 	switch getName(arguments[1]) {

@@ -113,7 +113,7 @@ func runGetExpiring(c *scope, arguments [][]byte) {
 		options = options[size:]
 	}
 	// An idempotency record covers the condition, and those of release 0.1.0 lack it.
-	isIdempotent := c.idempotencyKey != nil || c.isInTransaction && c.connection.batch.transaction.isIdempotent
+	isIdempotent := c.idempotencyKey != nil || c.isInTransaction && c.connection.pipeline.batch.transaction.isIdempotent
 	if expiry.isKeyword && !isIdempotent {
 		operation.ExpiryCondition = wire.ExpiryIfSet
 	}

@@ -22,6 +22,6 @@ func TestIdempotentGetExpiringKeepsItsReleasedOperation(t *testing.T) {
 		for command := range strings.SplitSeq(commands, ",") {
 			runCommand(c, bytes.Fields([]byte(command)))
 		}
-		require.Equal(t, expected, c.batch.operations[0].request.ExpiryCondition, commands)
+		require.Equal(t, expected, c.pipeline.batch.operations[0].request.ExpiryCondition, commands)
 	}
 }

@@ -133,7 +133,7 @@ func runTime(c *scope, _ [][]byte) {
 		writeTime(c.reply(), c.getView().Time())
 		return
 	case c.isInTransaction:
-		get.Key = c.connection.batch.transaction.firstKey // Another key would change the anchor and the key count.
+		get.Key = c.connection.pipeline.batch.transaction.firstKey // Another key would change the anchor and the key count.
 	}
 	c.queueOperation(&get, newReply(func(output *resp.Writer, s *batchOperation) { writeTime(output, s.clusterTime) }))
 }

@@ -57,12 +57,13 @@ func TestFailedWatchDiscardsNoLaterTransaction(t *testing.T) {
 // The pipeline has begun at once after a reply. Its pause ends just as the gateway releases the next one.
 func TestShutdownCutsNoPipelineThatResumesAtAReply(t *testing.T) {
 	server, _ := startWithoutCluster(t, Config{})
-	c := &connection{server: server, hasPipelineWrite: true}
+	c := newConnection(server, nil, nil, 0)
+	c.hasPipelineWrite = true
 	var violation error
 	for range maxPromptInputCount {
 		c.drain.isPaused = true
 		c.drain.releaseTime = server.platform.Monotonic() + time.Hour
-		if c.recordInput() {
+		if c.drain.recordInput() {
 			violation = errors.New("the shutdown cuts the pipeline")
 		}
 	}

@@ -43,7 +43,7 @@ func newLargeCommand(c *connection, deadline time.Duration) largeCommand {
 	caller := c.getCaller(c.role)
 	return largeCommand{
 		server: c.server, engine: c.engine, sender: caller, renewalSender: caller,
-		deadline: deadline, maxDeadline: max(deadline, c.getMaxDeadline()), promptLatency: c.server.getSlowAge(),
+		deadline: deadline, maxDeadline: max(deadline, c.backlog.getMaxDeadline()), promptLatency: c.server.getSlowAge(),
 		renewalTimeout: c.server.config.Timeout / 4, birth: max(c.engine.GetClusterTime(), 1),
 	}
 }

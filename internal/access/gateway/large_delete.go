@@ -69,8 +69,8 @@ type largeDelete struct {
 func (c *scope) runLargeDelete(keys [][]byte) {
 	origin := c.connection
 	clock := c.server.platform
-	origin.finishBatches()
-	origin.writeOutput()
+	origin.pipeline.finishBatches()
+	origin.writer.writeOutput()
 	size := 0
 	for _, key := range keys {
 		size += deleteOverhead + 2*len(key)
@@ -81,7 +81,7 @@ func (c *scope) runLargeDelete(keys [][]byte) {
 	}
 	defer c.server.budget.Add(-size)
 	startTime := clock.Monotonic()
-	d := newLargeDelete(origin, keys, c.idempotencyKey, origin.getDeadline(startTime))
+	d := newLargeDelete(origin, keys, c.idempotencyKey, origin.backlog.getDeadline(startTime))
 	deletedCount, err := d.deleteKeys()
 	now := clock.Monotonic()
 	stallTime := d.stallTime // Only that counts towards the timeout of the later commands.

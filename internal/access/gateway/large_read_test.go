@@ -72,7 +72,7 @@ func (closedSender) Submit(*wire.Operation, time.Duration, dispatch.Callback, ui
 
 // newSerialRead returns a large read of keys that has a serialSender.
 func newSerialRead(server *Server, keys []string, beforeOperation func(*wire.Operation)) *largeRead {
-	b := newConnection(server, nil, nil, 0).batch
+	b := newConnection(server, nil, nil, 0).pipeline.batch
 	b.transaction = &transaction{isLargeRead: true}
 	for _, key := range keys {
 		b.addStep(&wire.Operation{Opcode: wire.OpGet, Key: []byte(key)}, replyValue)

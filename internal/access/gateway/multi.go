@@ -128,12 +128,12 @@ func runExec(c *connection, _ [][]byte) {
 		c.reply().WriteNullArray()
 	case m.flags&needsView != 0:
 		c.scope.queueJob(m.listKeys(), m.runOnView)
-		c.batch.ownedBytes += m.size
+		c.pipeline.batch.ownedBytes += m.size
 	default:
 		isJoinable := len(m.watched) == 0 && m.flags&hasIdempotencyKey == 0
 		c.scope.queueTransaction(m.listKeys(), m.size, isJoinable, func() {
-			c.batch.transaction.isIdempotent = m.flags&hasIdempotencyKey != 0
-			m.queueChecks(c.batch)
+			c.pipeline.batch.transaction.isIdempotent = m.flags&hasIdempotencyKey != 0
+			m.queueChecks(c.pipeline.batch)
 			m.runCommands(&c.scope)
 		})
 	}
@@ -187,7 +187,7 @@ func runWatch(c *connection, arguments [][]byte) {
 	switch {
 	case c.watchKeys(arguments[1:]):
 		c.reply().WriteStatus("OK")
-	case c.raisesErrors: // It sends no UNWATCH, and returns the connection to its pool.
+	case c.library.raisesErrors: // It sends no UNWATCH, and returns the connection to its pool.
 		c.multi = previous
 	default:
 		c.multi.hasFailedWatch = true
@@ -209,21 +209,21 @@ func (c *connection) watchKeys(keys [][]byte) bool {
 		index := len(m.watched)
 		if index == wire.MaxTransactionKeyCount {
 			c.scope.replyNotApplied(combiner.ErrTooLarge)
-			c.finishBatches()
+			c.pipeline.finishBatches()
 			return false
 		}
 		m.watched = append(m.watched, watchedKey{key: bytes.Clone(key)})
 		m.size += len(key) + int(unsafe.Sizeof(watchedKey{}))
 		get := getMetadata
 		get.Key = key
-		c.queueOperation(&get, func(_ *output, s *batchOperation) {
+		c.pipeline.queueOperation(&get, func(_ *output, s *batchOperation) {
 			m.watched[index].revision = s.result.Revision
 			if s.err != nil {
 				failure = s.err
 			}
 		})
 	}
-	c.finishBatches()
+	c.pipeline.finishBatches()
 	if failure == nil {
 		failure = c.watchAbsentKeys(m.watched[firstIndex:])
 	}

@@ -4,11 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/budget"
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
-	"github.com/hollowbrook/hollowbrook/internal/access/resp"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
@@ -45,6 +46,61 @@ var (
 	}
 )
 
+// pipeline runs the commands of a connection in batches, and moves their replies to the output in order.
+type pipeline struct {
+	server     *Server
+	connection *connection
+	// batch collects commands.
+	batch      *batch
+	spareBatch *batch
+	// queue has the submitted batches whose replies are not in the output.
+	queue []*batch
+	// running has the batches of queue that may be unfinished, and are not known to be stalled.
+	running []*batch
+	// These are sums over the batches.
+	queuedBytes       int
+	queuedPayloadSize int
+	valueBytes        atomic.Int64
+	// busyKeys has the last operation on each key that was unfinished when its batch stalled, by key hash.
+	busyKeys map[uint64]busyKey
+	// lookupsByKey likewise has all lookups of idempotency records, oldest first.
+	lookupsByKey map[uint64][]busyKey
+	valueLimit   int
+	// largestValueSize is that of the last batch that returned values.
+	largestValueSize int
+	chain            []wire.Operation
+	// progress is signalled when a batch finishes.
+	progress chan struct{}
+	timer    *time.Timer
+}
+
+func (p *pipeline) initialize(c *connection) {
+	p.server = c.server
+	p.connection = c
+	p.batch = newBatch(c)
+	p.valueLimit = initialValueLimit
+	p.progress = make(chan struct{}, 1)
+	p.timer = time.NewTimer(time.Hour)
+	p.timer.Stop()
+}
+
+// getRetainedBytes returns the memory of the batches, without their values.
+func (p *pipeline) getRetainedBytes() int {
+	size := cap(p.chain)*int(unsafe.Sizeof(wire.Operation{})) + p.batch.getRetainedBytes() + p.queuedBytes
+	if p.spareBatch != nil {
+		size += p.spareBatch.getRetainedBytes()
+	}
+	return size
+}
+
+// releaseBuffers frees what p keeps for its next commands. The batch must be empty.
+func (p *pipeline) releaseBuffers() {
+	p.batch = newBatch(p.connection)
+	p.spareBatch = nil
+	p.chain = nil
+	p.valueLimit = min(p.valueLimit, initialValueLimit)
+}
+
 // getSlowAge returns the age up to which an operation may only be slow, because its group is busy.
 func (s *Server) getSlowAge() time.Duration { return min(s.config.Timeout, DefaultTimeout) / 4 }
 
@@ -54,30 +110,22 @@ func (s *Server) getStartLimit(deadline time.Duration) time.Duration {
 	return deadline - s.config.Timeout/16
 }
 
-// reply returns the writer of replies that depend on no operation.
-func (c *connection) reply() *resp.Writer {
-	c.batch.literals.IsRESP3 = c.output.IsRESP3
-	return &c.batch.literals
-}
-
-func (c *connection) replyError(message string) { c.reply().WriteError(message) }
-
 // queueOperation adds a valid operation to the batch, after running the batch if it is full. The byte slices
 // of operation must stay valid until runBatch returns.
-func (c *connection) queueOperation(operation *wire.Operation, reply replyFunc) {
-	if !c.batch.isPlain() {
-		c.startBatch()
-	} else if c.batch.isFull(operation) {
-		c.runBatch()
+func (p *pipeline) queueOperation(operation *wire.Operation, reply replyFunc) {
+	if !p.batch.isPlain() {
+		p.startBatch()
+	} else if p.batch.isFull(operation) {
+		p.runBatch()
 	}
-	for !c.isBroken && !c.batch.addOperation(operation, reply) {
-		c.runBatch()
+	for !p.connection.writer.isBroken && !p.batch.addOperation(operation, reply) {
+		p.runBatch()
 	}
 }
 
 func (b *batch) isFull(next *wire.Operation) bool {
 	c := b.connection
-	if len(b.operations) == dispatch.MaxChainLength || b.valueCount >= c.valueLimit {
+	if len(b.operations) == dispatch.MaxChainLength || b.valueCount >= c.pipeline.valueLimit {
 		return true
 	}
 	if b.payloadSize+dispatch.GetPayloadSize(next) > dispatch.MaxChainBytes {
@@ -88,62 +136,63 @@ func (b *batch) isFull(next *wire.Operation) bool {
 
 // runBatch submits the queued operations, and moves their replies to the output. If some of them
 // stall, it returns early, so that later commands on healthy groups run within their own timeouts.
-func (c *connection) runBatch() { c.enqueueBatch(true) }
+func (p *pipeline) runBatch() { p.enqueueBatch(true) }
 
 // startBatch submits the queued operations. Unless many are running, it does not wait for them, so that the
 // transactions of a pipeline run side by side.
-func (c *connection) startBatch() { c.enqueueBatch(false) }
+func (p *pipeline) startBatch() { p.enqueueBatch(false) }
 
-func (c *connection) enqueueBatch(mustWait bool) {
-	b := c.batch
+func (p *pipeline) enqueueBatch(mustWait bool) {
+	c := p.connection
+	b := p.batch
 	if b.isEmpty() {
 		return
 	}
 	// A job may use any key, so it runs after all earlier commands and before all later ones.
 	hasJobs := len(b.jobs) > 0
 	if hasJobs {
-		c.drainQueue()
+		p.drainQueue()
 	}
-	c.waitForKeys(b)
+	p.waitForKeys(b)
 	b.submit()
-	c.queue = append(c.queue, b)
-	c.running = append(c.running, b)
-	c.countQueued(b)
-	c.batch = c.spareBatch
-	c.spareBatch = nil
-	if c.batch == nil {
-		c.batch = newBatch(c)
+	p.queue = append(p.queue, b)
+	p.running = append(p.running, b)
+	p.countQueued(b)
+	p.batch = p.spareBatch
+	p.spareBatch = nil
+	if p.batch == nil {
+		p.batch = newBatch(c)
 	}
 	c.settleMemory()
 	if hasJobs {
-		c.drainQueue()
+		p.drainQueue()
 	} else {
-		c.waitForCapacity(b, mustWait)
+		p.waitForCapacity(b, mustWait)
 	}
-	if len(c.queue) > 0 {
+	if len(p.queue) > 0 {
 		b.detachInput()
-		c.recordBusyKeys(b)
+		p.recordBusyKeys(b)
 		// Behind a stall, each batch costs the later commands a poll interval of their timeout.
-		if b.valueCount >= c.valueLimit {
-			c.adaptValueLimit()
+		if b.valueCount >= p.valueLimit {
+			p.adaptValueLimit()
 		}
 	}
 }
 
-func (c *connection) adaptValueLimit() {
-	c.valueLimit = min(2*c.valueLimit, maxValueLimit, max(targetValueBytes/max(c.largestValueSize, 1), 1))
+func (p *pipeline) adaptValueLimit() {
+	p.valueLimit = min(2*p.valueLimit, maxValueLimit, max(targetValueBytes/max(p.largestValueSize, 1), 1))
 }
 
 // finishBatches runs the queued operations, and moves all pending replies to the output.
-func (c *connection) finishBatches() {
-	c.runBatch()
-	c.drainQueue()
+func (p *pipeline) finishBatches() {
+	p.runBatch()
+	p.drainQueue()
 }
 
 // drainQueue waits for the submitted batches, and moves their replies to the output.
-func (c *connection) drainQueue() {
-	for c.collectReplies(); len(c.queue) > 0; {
-		c.waitForProgress(c.server.config.Timeout)
+func (p *pipeline) drainQueue() {
+	for p.collectReplies(); len(p.queue) > 0; {
+		p.waitForProgress(p.server.config.Timeout)
 	}
 }
 
@@ -153,9 +202,9 @@ func (b *batch) submit() {
 	}
 	c := b.connection
 	b.submitTime = c.server.platform.Monotonic()
-	deadline := c.getDeadline(b.submitTime)
+	deadline := c.backlog.getDeadline(b.submitTime)
 	if b.isRepeated {
-		deadline = c.getRepeatDeadline(b.submitTime, b.transaction.remainingTimeout)
+		deadline = c.backlog.getRepeatDeadline(b.submitTime, b.transaction.remainingTimeout)
 	}
 	b.deadline = deadline
 	startLimit := c.server.getStartLimit(deadline)
@@ -200,11 +249,12 @@ func (b *batch) findRefusal(s *batchOperation, isExpired bool) error {
 
 // submitWithBackpressure calls submit. While the engine refuses it, the connection waits and reads
 // nothing, which slows its client down. An error reply would only make the client send more.
-func (c *connection) submitWithBackpressure(deadline time.Duration, submit func() error) error {
-	clock := c.server.platform
+func (p *pipeline) submitWithBackpressure(deadline time.Duration, submit func() error) error {
+	c := p.connection
+	clock := p.server.platform
 	for {
 		err := submit()
-		if err == nil || !c.server.canRetrySubmission(err, deadline) {
+		if err == nil || !p.server.canRetrySubmission(err, deadline) {
 			return err
 		}
 		c.arrivals.advance(clock.Monotonic(), false)
@@ -225,7 +275,7 @@ func (b *batch) getValueSizeLimit() uint32 {
 	if c.server.budget.IsShort() {
 		return smallValueSize
 	}
-	return uint32(max(wire.MaxValueSize/max(b.valueCount, 1), 2*c.largestValueSize))
+	return uint32(max(wire.MaxValueSize/max(b.valueCount, 1), 2*c.pipeline.largestValueSize))
 }
 
 func (b *batch) getAge() time.Duration {
@@ -236,43 +286,38 @@ func (b *batch) getRemainingTimeout() time.Duration {
 	return b.deadline - b.connection.server.platform.Monotonic()
 }
 
-// getRepeatDeadline returns the deadline of a command that is submitted again at now, with memory for its values.
-func (c *connection) getRepeatDeadline(now, remainingTimeout time.Duration) time.Duration {
-	return min(c.arrivals.getStartedDeadline(now, c.server.config.Timeout), c.getMaxDeadline(), now+remainingTimeout)
-}
-
 // waitForCapacity waits until another batch may start. newest is the last batch of the queue. With mustWait, the
 // results that will come soon must have come too.
 //
 // Only silence behind a batch that is more than slow shows a stall. Otherwise a busy cluster would get more batches,
 // become slower, and get more still.
-func (c *connection) waitForCapacity(newest *batch, mustWait bool) {
+func (p *pipeline) waitForCapacity(newest *batch, mustWait bool) {
 	isTransaction := newest.transaction != nil
 	isSilent := newest.pendingCount.Load() == 0
-	for c.collectReplies(); len(c.queue) > 0; {
-		hasStall := c.queue[0].getAge() >= c.server.getSlowAge()
-		runningCount := c.countRunning()
+	for p.collectReplies(); len(p.queue) > 0; {
+		hasStall := p.queue[0].getAge() >= p.server.getSlowAge()
+		runningCount := p.countRunning()
 		isFull := runningCount >= maxRunningCount && (isTransaction || hasStall)
-		if !isFull && (!mustWait || isSilent || hasStall) && c.hasQueueRoom(0) && !c.server.budget.IsShort() {
+		if !isFull && (!mustWait || isSilent || hasStall) && p.hasQueueRoom(0) && !p.server.budget.IsShort() {
 			return
 		}
 		interval := firstPollInterval
-		if c.queue[0].getAge() >= stallAge {
+		if p.queue[0].getAge() >= stallAge {
 			interval = pollInterval
 		}
-		if isSignalled := c.waitForProgress(interval); !isSignalled && len(c.queue) > 0 {
-			isSilent = c.countRunning() == runningCount || newest.getAge() >= c.server.config.Timeout/4
+		if isSignalled := p.waitForProgress(interval); !isSignalled && len(p.queue) > 0 {
+			isSilent = p.countRunning() == runningCount || newest.getAge() >= p.server.config.Timeout/4
 			if isSilent && hasStall {
-				c.running = nil
+				p.running = nil
 			}
 		}
 	}
 }
 
 // countRunning returns the number of unfinished operations that are not known to be stalled.
-func (c *connection) countRunning() (operationCount int) {
-	c.running = slices.DeleteFunc(c.running, func(b *batch) bool { return b.pendingCount.Load() == 0 })
-	for _, b := range c.running {
+func (p *pipeline) countRunning() (operationCount int) {
+	p.running = slices.DeleteFunc(p.running, func(b *batch) bool { return b.pendingCount.Load() == 0 })
+	for _, b := range p.running {
 		if b.transaction != nil {
 			operationCount += len(b.operations)
 		} else {
@@ -283,60 +328,62 @@ func (c *connection) countRunning() (operationCount int) {
 }
 
 // countQueued adds b, which has entered the queue, to the queue's totals.
-func (c *connection) countQueued(b *batch) {
+func (p *pipeline) countQueued(b *batch) {
 	b.queuedBytes = b.getRetainedBytes()
-	c.queuedBytes += b.queuedBytes
-	c.queuedPayloadSize += b.payloadSize
+	p.queuedBytes += b.queuedBytes
+	p.queuedPayloadSize += b.payloadSize
 }
 
 // hasQueueRoom reports whether the queue may grow by size bytes.
-func (c *connection) hasQueueRoom(size int) bool {
-	return c.queuedBytes+c.queuedPayloadSize+int(c.valueBytes.Load())+size < maxQueuedBytes
+func (p *pipeline) hasQueueRoom(size int) bool {
+	return p.queuedBytes+p.queuedPayloadSize+int(p.valueBytes.Load())+size < maxQueuedBytes
 }
 
 // waitForProgress waits until a batch finishes or timeout elapses, and then collects replies. The queue
 // must not be empty.
-func (c *connection) waitForProgress(timeout time.Duration) (isSignalled bool) {
-	startTime := c.server.platform.Monotonic()
+func (p *pipeline) waitForProgress(timeout time.Duration) (isSignalled bool) {
+	c := p.connection
+	startTime := p.server.platform.Monotonic()
 	c.arrivals.advance(startTime, false)
-	c.timer.Reset(timeout)
+	p.timer.Reset(timeout)
 	select {
-	case <-c.progress:
+	case <-p.progress:
 		isSignalled = true
-	case <-c.timer.C:
+	case <-p.timer.C:
 	}
-	c.timer.Stop()
-	now := c.server.platform.Monotonic()
-	isStalled := now-c.queue[0].submitTime >= stallAge
+	p.timer.Stop()
+	now := p.server.platform.Monotonic()
+	isStalled := now-p.queue[0].submitTime >= stallAge
 	stalledDelay := c.arrivals.delay + now - startTime
 	c.arrivals.advance(now, isStalled)
-	c.queue[0].uncountedTime += stalledDelay - c.arrivals.delay
+	p.queue[0].uncountedTime += stalledDelay - c.arrivals.delay
 	if isStalled {
-		c.queue[0].stallTime += now - startTime
+		p.queue[0].stallTime += now - startTime
 	}
-	c.collectReplies()
+	p.collectReplies()
 	return isSignalled
 }
 
 // signalProgress wakes the connection's goroutine. Any goroutine may call it.
-func (c *connection) signalProgress() {
+func (p *pipeline) signalProgress() {
+	c := p.connection
 	select {
-	case c.progress <- struct{}{}:
+	case p.progress <- struct{}{}:
 	default:
 	}
-	if c.isReadInterruptible.Load() {
+	if c.input.isReadInterruptible.Load() {
 		_ = c.socket.SetReadDeadline(time.Now()) // It fails only for a closed socket.
 	}
 }
 
-func (c *connection) hasFinishedBatch() bool {
-	return len(c.queue) > 0 && c.queue[0].pendingCount.Load() == 0
+func (p *pipeline) hasFinishedBatch() bool {
+	return len(p.queue) > 0 && p.queue[0].pendingCount.Load() == 0
 }
 
 // collectReplies moves the replies of the finished batches at the front of the queue to the output.
-func (c *connection) collectReplies() {
-	for c.hasFinishedBatch() {
-		b := c.queue[0]
+func (p *pipeline) collectReplies() {
+	for p.hasFinishedBatch() {
+		b := p.queue[0]
 		switch t := b.transaction; {
 		case t != nil && len(t.earlierParts) > 0 && (t.isTooLarge || t.err != nil):
 			b.splitParts()
@@ -345,13 +392,13 @@ func (c *connection) collectReplies() {
 		case !b.writeReplies():
 			b.repeatDeferredGets()
 		default:
-			c.queue[0] = nil
-			if len(c.queue) == 1 {
-				c.queue = c.queue[:0]
+			p.queue[0] = nil
+			if len(p.queue) == 1 {
+				p.queue = p.queue[:0]
 			} else {
-				c.queue = c.queue[1:]
+				p.queue = p.queue[1:]
 			}
-			c.retireBatch(b)
+			p.retireBatch(b)
 		}
 	}
 }
@@ -362,21 +409,21 @@ func (b *batch) writeReplies() (isComplete bool) {
 	if b.transaction != nil && b.transaction.err != nil {
 		b.writeTransactionFailure()
 	}
-	for ; b.replyIndex < len(b.operations) && !c.isBroken; b.replyIndex++ {
+	for ; b.replyIndex < len(b.operations) && !c.writer.isBroken; b.replyIndex++ {
 		s := &b.operations[b.replyIndex]
 		source := &b.operations[s.source]
 		if source.deferredSize.Load() > 0 {
 			return false
 		}
 		b.hasFailure = b.hasFailure || source.err != nil
-		c.limitOutput()
+		c.writer.limitOutput()
 		c.output.Buffer = append(c.output.Buffer, b.literals.Buffer[b.literalStart:s.literalEnd]...)
 		b.literalStart = s.literalEnd
 		s.reply(&c.output, source)
 		b.releaseValue(source)
 	}
 	if literals := b.literals.Buffer[b.literalStart:]; len(literals) > 0 {
-		c.limitOutput()
+		c.writer.limitOutput()
 		c.output.Buffer = append(c.output.Buffer, literals...)
 	}
 	return true
@@ -400,7 +447,7 @@ func (b *batch) releaseValue(s *batchOperation) {
 // for their values.
 func (b *batch) repeatDeferredGets() {
 	c := b.connection
-	c.writeOutput()
+	c.writer.writeOutput()
 	first := b.operations[b.replyIndex].source
 	indexes := []int{first}
 	var refusal error
@@ -428,42 +475,43 @@ func (b *batch) repeatDeferredGets() {
 		s.deferredSize.Store(0)
 		s.isDeferrable = false
 		s.request.Limit = 0
-		b.submitChain(index, c.getRepeatDeadline(b.submitTime, s.remainingTimeout), refusal, token)
+		b.submitChain(index, c.backlog.getRepeatDeadline(b.submitTime, s.remainingTimeout), refusal, token)
 	}
 	b.pendingCount.Add(-1)
 }
 
-func (c *connection) retireBatch(b *batch) {
-	c.running = slices.DeleteFunc(c.running, func(other *batch) bool { return other == b })
-	c.queuedBytes -= b.queuedBytes
-	c.queuedPayloadSize -= b.payloadSize
-	if !b.hasFailure && b.getAge() < c.server.config.Timeout/2 {
+func (p *pipeline) retireBatch(b *batch) {
+	c := p.connection
+	p.running = slices.DeleteFunc(p.running, func(other *batch) bool { return other == b })
+	p.queuedBytes -= b.queuedBytes
+	p.queuedPayloadSize -= b.payloadSize
+	if !b.hasFailure && b.getAge() < p.server.config.Timeout/2 {
 		c.arrivals.refundStall(b.stallTime) // The cluster was only busy, as it is during a bulk load.
-	} else if now := c.server.platform.Monotonic(); b.hasFailure && now >= b.deadline {
+	} else if now := p.server.platform.Monotonic(); b.hasFailure && now >= b.deadline {
 		c.arrivals.addStall(b.uncountedTime, now)
 	}
 	for index := 0; b.isDetached && index < len(b.operations); index++ {
-		if s := &b.operations[index]; c.busyKeys[s.keyHash].operation == s {
-			delete(c.busyKeys, s.keyHash)
+		if s := &b.operations[index]; p.busyKeys[s.keyHash].operation == s {
+			delete(p.busyKeys, s.keyHash)
 		} else if s.lookupRefusal != nil {
-			c.findLookup(s.keyHash) // It removes s, which is the oldest.
+			p.findLookup(s.keyHash) // It removes s, which is the oldest.
 		}
 	}
-	if len(c.queue) == 0 {
-		c.busyKeys = nil
-		c.lookupsByKey = nil
+	if len(p.queue) == 0 {
+		p.busyKeys = nil
+		p.lookupsByKey = nil
 	}
 	if b.valueCount > 0 {
-		c.largestValueSize = b.largestValueSize
-		c.adaptValueLimit()
+		p.largestValueSize = b.largestValueSize
+		p.adaptValueLimit()
 	}
 	if len(b.operations) > 0 {
-		c.server.metrics.batchSeconds.Observe(b.getAge().Seconds())
+		p.server.metrics.batchSeconds.Observe(b.getAge().Seconds())
 	}
 	b.reset()
 	// b is the next batch if possible, so that a connection without stalls grows only one.
-	c.spareBatch = b
-	if c.batch.isEmpty() {
-		c.batch, c.spareBatch = c.spareBatch, c.batch
+	p.spareBatch = b
+	if p.batch.isEmpty() {
+		p.batch, p.spareBatch = p.spareBatch, p.batch
 	}
 }

@@ -20,7 +20,7 @@ func TestPipelineOfGoRedis8ExpiresBeforeItsResend(t *testing.T) {
 		})
 		c, _ := newUnservedConnection(t, server)
 		runInput(t, c, firstCommand+"\r\nping\r\n")
-		if c.getMaxDeadline() >= c.arrivals.backlogStart+3*time.Second {
+		if c.backlog.getMaxDeadline() >= c.arrivals.backlogStart+3*time.Second {
 			return errors.New("the pipeline still runs when the client resends it")
 		}
 		return nil
@@ -41,12 +41,12 @@ func TestShutdownOfAPausedGatewayCutsNoPipeline(t *testing.T) {
 		}
 		c.hasPipelineWrite = true
 		c.input.overflow = []byte("INCR")
-		require.True(t, c.readInput())
+		require.True(t, c.input.readInput())
 		server.drainStart.Store(int64(server.platform.Monotonic() - drainReadTimeout))
 		server.draining.Store(true)
 		c.rawSocket.readTime -= drainReadTimeout
 		c.socket = bufferedSocket{c.socket, strings.NewReader(" a\r\n")}
-		if c.isDrained() {
+		if c.drain.isDrained() {
 			return errors.New("the shutdown cuts the pipeline")
 		}
 		return nil
@@ -62,10 +62,10 @@ func TestLateShutdownSeparatesNoPipelineFromItsScript(t *testing.T) {
 	server.draining.Store(true)
 	server.drainStart.Add(-int64(maxPipelinePause))
 	runInput(t, c, "CLIENT SETINFO LIB-NAME redis-py\r\nSCRIPT EXISTS a\r\n")
-	require.False(t, c.isDrained())
+	require.False(t, c.drain.isDrained())
 	c.rawSocket.readTime -= lineFeedDelay
 	var violation error
-	if c.isDrained() {
+	if c.drain.isDrained() {
 		violation = errors.New("the shutdown closes between SCRIPT EXISTS and its pipeline")
 	}
 	knownbug.ExpectFailure(t, "sigterm-redis-py-script-transaction", "closes between SCRIPT EXISTS", violation)

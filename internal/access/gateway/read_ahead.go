@@ -24,11 +24,9 @@ const (
 	shortSilenceTimeout = 30 * time.Second
 	// maxReadAhead bounds the commands that a client can send before it reads any reply.
 	maxReadAhead = 64 << 20
-	// skipDelay is how long both directions may be blocked before commands are skipped. It is below the 5 s after which
-	// go-redis resends. An expired backlog has no such delay, because its commands would be refused anyway.
-	skipDelay = 3 * time.Second
-	// legacySkipDelay is below the 3 s of go-redis before 9.22.
-	legacySkipDelay = time.Second
+	// maxSkipDelay is how long both directions may be blocked before commands are skipped; see getSkipDelay. An
+	// expired backlog has no such delay, because its commands would be refused anyway.
+	maxSkipDelay = 3 * time.Second
 )
 
 var errPipelineTooLong = fmt.Errorf(
@@ -38,31 +36,31 @@ var errPipelineTooLong = fmt.Errorf(
 // readAhead buffers input while a write blocks. Most clients write a whole pipeline before they read, and would
 // otherwise deadlock. If the write stays blocked, it closes the connection. Where that must wait, it skips the
 // commands that it has no room for.
-func (c *connection) readAhead() {
-	o := &c.output
+func (w *replyWriter) readAhead() {
+	c := w.connection
 	stalledBytes := int64(c.chargedBytes)
-	c.server.stalledBytes.Add(stalledBytes)
+	w.server.stalledBytes.Add(stalledBytes)
 	defer func() {
-		c.server.stalledBytes.Add(-stalledBytes)
-		o.stallDone <- struct{}{}
+		w.server.stalledBytes.Add(-stalledBytes)
+		w.stallDone <- struct{}{}
 	}()
 	for canRead, isSkipping := c.role != 0, false; ; {
 		// The writer sets writeEnded and then the deadline, so in this order one of the two is noticed.
 		_ = c.socket.SetReadDeadline(time.Now().Add(retentionTime))
-		if o.writeEnded.Load() {
+		if w.writeEnded.Load() {
 			return
 		}
-		now := c.server.platform.Monotonic()
-		blockedTime := now - time.Duration(o.writeTime.Load())
-		if c.isWriteOverdue(blockedTime, min(blockedTime, now-c.rawSocket.readTime)) {
+		now := w.server.platform.Monotonic()
+		blockedTime := now - time.Duration(w.writeTime.Load())
+		if w.isWriteOverdue(blockedTime, min(blockedTime, now-c.rawSocket.readTime)) {
 			_ = c.socket.SetWriteDeadline(time.Now())
 		}
 		if canRead && isSkipping {
-			canRead = c.skipCommands()
+			canRead = c.input.skipCommands()
 		}
-		if !canRead || !c.growOverflow() {
-			isExpired := now > min(c.getMaxDeadline(), c.arrivals.getExpiryTime(c.server.config.Timeout))
-			isSkipping = (isExpired || blockedTime >= c.getSkipDelay()) && !c.canInterruptPipeline()
+		if !canRead || !c.input.growOverflow() {
+			isExpired := now > min(c.backlog.getMaxDeadline(), c.arrivals.getExpiryTime(w.server.config.Timeout))
+			isSkipping = (isExpired || blockedTime >= c.library.getSkipDelay()) && !c.canInterruptPipeline()
 			time.Sleep(stallDelay)
 			continue
 		}
@@ -73,23 +71,17 @@ func (c *connection) readAhead() {
 	}
 }
 
-func (c *connection) getSkipDelay() time.Duration {
-	if c.arrivals.hasPipelineTimeout && c.arrivals.hasLegacyVersion {
-		return legacySkipDelay
-	}
-	return skipDelay
-}
-
 // isWriteOverdue reports whether to close a connection whose write has blocked for blockedTime, and whose client has
 // also sent nothing for silentTime.
-func (c *connection) isWriteOverdue(blockedTime, silentTime time.Duration) bool {
-	isShort := c.server.budget.IsShort()
+func (w *replyWriter) isWriteOverdue(blockedTime, silentTime time.Duration) bool {
+	c := w.connection
+	isShort := w.server.budget.IsShort()
 	switch {
 	case c.holdsWriteTransaction():
-		return silentTime >= max(c.server.config.IdleTimeout, silenceTimeout)
-	case c.isPastReadLimit() && c.mustReadWholePipeline():
+		return silentTime >= max(w.server.config.IdleTimeout, silenceTimeout)
+	case c.drain.isPastReadLimit() && c.drain.mustReadWholePipeline():
 		return silentTime >= shortSilenceTimeout
-	case c.isPastReadLimit():
+	case c.drain.isPastReadLimit():
 		return blockedTime >= drainWriteTimeout
 	case c.canInterruptPipeline():
 		return blockedTime >= writeTimeout || isShort && blockedTime >= shortWriteTimeout
@@ -99,24 +91,24 @@ func (c *connection) isWriteOverdue(blockedTime, silentTime time.Duration) bool 
 }
 
 // growOverflow makes room for readAhead, and reports whether there is any.
-func (c *connection) growOverflow() bool {
-	overflow := c.input.overflow
+func (in *input) growOverflow() bool {
+	overflow := in.overflow
 	if len(overflow) < cap(overflow) {
 		return true
 	}
 	growth := max(len(overflow), initialInputSize)
-	if len(overflow) >= maxReadAhead || !c.server.budget.Reserve(growth, budget.Optional) {
+	if len(overflow) >= maxReadAhead || !in.server.budget.Reserve(growth, budget.Optional) {
 		return false
 	}
-	c.chargedBytes += growth
-	c.input.overflow = slices.Grow(overflow, growth)
+	in.connection.chargedBytes += growth
+	in.overflow = slices.Grow(overflow, growth)
 	return true
 }
 
 // skipCommands replaces the commands that have not run by their count, and leaves room in the overflow. It returns
 // false at a protocol error, which stays in the input.
-func (c *connection) skipCommands() (isValid bool) {
-	in := &c.input
+func (in *input) skipCommands() (isValid bool) {
+	c := in.connection
 	if in.skippedCount == 0 {
 		in.skippedState = multiState{isOpen: c.multi.isOpen, hasFailedWatch: c.multi.isActive()}
 	}
@@ -125,21 +117,21 @@ func (c *connection) skipCommands() (isValid bool) {
 		pending = slices.Concat(rest, pending)
 		in.buffer = in.buffer[:in.offset]
 	}
-	c.parser.DetachArguments() // The blocked command may still use them.
+	in.parser.DetachArguments() // The blocked command may still use them.
 	for {
-		arguments, size, err := c.parser.Parse(pending)
-		if size == 0 && (err != nil || !c.parser.Discard(pending, errPipelineTooLong)) {
-			c.parser.DetachArguments()
+		arguments, size, err := in.parser.Parse(pending)
+		if size == 0 && (err != nil || !in.parser.Discard(pending, errPipelineTooLong)) {
+			in.parser.DetachArguments()
 			remainder := append(make([]byte, 0, len(pending)+largeValueSize), pending...)
 			growth := max(cap(remainder)-cap(in.overflow), -c.chargedBytes)
-			c.server.budget.Add(growth)
+			in.server.budget.Add(growth)
 			c.chargedBytes += growth
 			in.overflow = remainder
 			return err == nil
 		}
 		pending = pending[size:]
 		if err != nil {
-			arguments = c.parser.TakeDiscardedArguments()
+			arguments = in.parser.TakeDiscardedArguments()
 		}
 		if len(arguments) > 0 {
 			in.skippedCount++
@@ -150,13 +142,14 @@ func (c *connection) skipCommands() (isValid bool) {
 }
 
 // replySkippedCommands refuses the commands that skipCommands has counted, and returns their number.
-func (c *connection) replySkippedCommands() (commandCount int) {
+func (in *input) replySkippedCommands() (commandCount int) {
+	c := in.connection
 	for in := &c.input; in.skippedCount > 0; commandCount++ {
 		in.skippedCount--
 		c.multi = in.skippedState
 		c.scope.replyNotApplied(errPipelineTooLong)
-		if len(c.batch.literals.Buffer) >= outputFlushSize {
-			c.runBatch()
+		if len(c.pipeline.batch.literals.Buffer) >= outputFlushSize {
+			c.pipeline.runBatch()
 		}
 	}
 	return commandCount

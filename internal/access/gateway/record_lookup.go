@@ -17,7 +17,7 @@ func (c *connection) getLookupDeadline(deadline time.Duration) (lookupDeadline t
 	s := c.server
 	now := s.platform.Monotonic()
 	if now > s.getStartLimit(deadline) {
-		deadline = min(deadline+s.getSlowAge()/2, c.getMaxDeadline())
+		deadline = min(deadline+s.getSlowAge()/2, c.backlog.getMaxDeadline())
 	}
 	return deadline, now < deadline
 }
@@ -39,8 +39,8 @@ func (b *batch) refuseOperation(token int, deadline time.Duration, refusal error
 }
 
 // findLookup returns the oldest batch with an unfinished lookup on the key with keyHash, or nil.
-func (c *connection) findLookup(keyHash uint64) *batch {
-	lookups, found := c.lookupsByKey[keyHash]
+func (p *pipeline) findLookup(keyHash uint64) *batch {
+	lookups, found := p.lookupsByKey[keyHash]
 	if !found {
 		return nil
 	}
@@ -49,9 +49,9 @@ func (c *connection) findLookup(keyHash uint64) *batch {
 		lookups = lookups[1:]
 	}
 	if len(lookups) == 0 {
-		delete(c.lookupsByKey, keyHash)
+		delete(p.lookupsByKey, keyHash)
 		return nil
 	}
-	c.lookupsByKey[keyHash] = lookups
+	p.lookupsByKey[keyHash] = lookups
 	return lookups[0].batch
 }

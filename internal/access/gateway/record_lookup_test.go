@@ -23,7 +23,7 @@ func addBusyKey(c *connection, key string) *batchOperation {
 	b := newBatch(c)
 	b.addOperation(&wire.Operation{Opcode: wire.OpGet, Key: []byte(key)}, replyValue)
 	b.submitTime = -time.Hour
-	c.recordBusyKeys(b)
+	c.pipeline.recordBusyKeys(b)
 	return &b.operations[0]
 }
 
@@ -72,8 +72,8 @@ func TestRefusedRepeatIsAnsweredFromItsRecord(t *testing.T) {
 			case "expired", "expired behind lookups":
 				clock.setSlow(true) // The extra time of a lookup does not grow with the timeout.
 				defer clock.setSlow(false)
-				c.input.isCaughtUp = false
-				c.arrivals = arrivalClock{delay: testTimeout, updateTime: clock.Monotonic()}
+				c.backlog.isCaughtUp = false
+				c.arrivals = arrivalClock{client: c.arrivals.client, delay: testTimeout, updateTime: clock.Monotonic()}
 				if refusal == "expired behind lookups" {
 					c.arrivals.delay += server.getSlowAge()
 				}
@@ -112,11 +112,11 @@ func TestKeyIsBusyUntilItsOperationAndLookupsHaveFinished(t *testing.T) {
 		c, _ := newUnservedConnection(t, server)
 		operations := []*batchOperation{addBusyKey(c, "a")}
 		for range 2 {
-			c.batch = newBatch(c)
+			c.pipeline.batch = newBatch(c)
 			runCommand(c, bytes.Fields([]byte("IDEMPOTENT id INCR a")))
-			c.batch.submit()
-			c.recordBusyKeys(c.batch)
-			operations = append(operations, &c.batch.operations[0])
+			c.pipeline.batch.submit()
+			c.pipeline.recordBusyKeys(c.pipeline.batch)
+			operations = append(operations, &c.pipeline.batch.operations[0])
 		}
 		for offset := range operations {
 			require.Equal(t, errKeyBusy, newBatch(c).findRefusal(operations[0], false))

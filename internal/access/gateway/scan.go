@@ -83,14 +83,14 @@ func runScan(c *connection, arguments [][]byte) {
 	count := max(options.count, min(2*int64(position.pageLimit), maxGrownScanCount))
 	limit := min(count, wire.MaxScanLimit, int64(maxMatchCost/(len(options.pattern)+1)))
 	// A batch of its own orders the scan with the connection's commands on every key.
-	c.finishBatches()
-	c.queueOperation(&wire.Operation{
+	c.pipeline.finishBatches()
+	c.pipeline.queueOperation(&wire.Operation{
 		Opcode: wire.OpScan, Flags: wire.FlagOmitValues, Key: span.Start, Value: span.End,
 		Options: wire.Options{Limit: uint32(limit)},
 	}, func(o *output, s *batchOperation) {
 		writeScanPage(o, &c.server.cursors, s, options.pattern, uint32(limit))
 	})
-	c.finishBatches()
+	c.pipeline.finishBatches()
 }
 
 func writeScanPage(o *output, cursors *cursorTable, s *batchOperation, pattern []byte, limit uint32) {

@@ -76,7 +76,7 @@ func (c *scope) replyNotApplied(cause error) {
 	case c.run != nil:
 		c.run.view.Fail(cause)
 	case c.isInTransaction:
-		c.connection.batch.transaction.refuse(cause)
+		c.connection.pipeline.batch.transaction.refuse(cause)
 	default:
 		c.replyError(c.server.metrics.recordFailure(&dispatch.Error{Cause: cause}))
 	}
@@ -94,9 +94,9 @@ func (c *scope) queueOperation(operation *wire.Operation, reply replyFunc) {
 		c.run.applyOperation(operation, reply)
 	case c.isInTransaction:
 		operation.Flags |= wire.FlagOptional // In Redis, a command that fails does not undo the others.
-		c.connection.batch.addStep(operation, reply)
+		c.connection.pipeline.batch.addStep(operation, reply)
 	default:
-		c.connection.queueOperation(operation, reply)
+		c.connection.pipeline.queueOperation(operation, reply)
 	}
 }
 
@@ -106,14 +106,14 @@ func (c *scope) queueOperation(operation *wire.Operation, reply replyFunc) {
 func (c *scope) queueTransaction(keys [][]byte, ownedBytes int, isJoinable bool, queue func()) {
 	// Arguments of this size make no invalid operation, which would fail the other transactions too.
 	isJoinable = isJoinable && ownedBytes <= wire.MaxKeySize
-	b := c.connection.batch
+	b := c.connection.pipeline.batch
 	if isJoinable && b.canJoin(keys) {
 		b.transaction.earlierParts = append(b.transaction.earlierParts, b.transaction.transactionPart)
 	} else {
 		if len(b.operations) > 0 || !b.isPlain() {
-			c.connection.startBatch()
+			c.connection.pipeline.startBatch()
 		}
-		b = c.connection.batch
+		b = c.connection.pipeline.batch
 		b.transaction = &transaction{idempotencyKey: c.idempotencyKey, isJoinable: isJoinable}
 		if len(keys) > 0 {
 			b.transaction.firstKey = keys[0]
@@ -156,12 +156,12 @@ func (c *scope) queueJob(keys [][]byte, run func(c *scope)) {
 		run(c)
 		return
 	}
-	b := c.connection.batch
+	b := c.connection.pipeline.batch
 	isOtherKind := len(b.jobs) == 0 && (len(b.operations) > 0 || b.transaction != nil)
 	if isOtherKind || b.isFull(&wire.Operation{}) {
-		c.connection.runBatch()
+		c.connection.pipeline.runBatch()
 	}
-	c.connection.batch.addJob(keys, run)
+	c.connection.pipeline.batch.addJob(keys, run)
 }
 
 // runIdempotent runs the command in its arguments with an idempotency key. After MULTI, that is the key of the
@@ -181,7 +181,7 @@ func runIdempotent(c *scope, arguments [][]byte) {
 		c.replyArityError(getName(arguments[0]))
 	default:
 		if c.isInTransaction {
-			c.connection.batch.transaction.setIdempotencyKey(key)
+			c.connection.pipeline.batch.transaction.setIdempotencyKey(key)
 		}
 		c.idempotencyKey = key
 		entry.run(c, arguments)

@@ -3,7 +3,6 @@ package gateway
 import (
 	"bytes"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/resp"
@@ -34,9 +33,9 @@ func (c *scope) replyWithArgument(argument []byte) {
 		c.reply().WriteBulk(argument)
 		return
 	}
-	c.connection.finishBatches()
+	c.connection.pipeline.finishBatches()
 	c.connection.output.writeValue(argument)
-	c.connection.writeOutput()
+	c.connection.writer.writeOutput()
 }
 
 func runQuit(c *connection, _ [][]byte) {
@@ -45,7 +44,7 @@ func runQuit(c *connection, _ [][]byte) {
 }
 
 func runReset(c *connection, _ [][]byte) {
-	c.finishBatches() // Earlier commands reply in the earlier protocol.
+	c.pipeline.finishBatches() // Earlier commands reply in the earlier protocol.
 	c.multi = multiState{}
 	c.output.IsRESP3 = false
 	c.name = ""
@@ -99,7 +98,7 @@ func (c *connection) authenticate(username string, password []byte) bool {
 	}
 	if isValid && (username == "default" || username == role.String()) {
 		if role != c.role {
-			c.runBatch() // The earlier commands run with the earlier role.
+			c.pipeline.runBatch() // The earlier commands run with the earlier role.
 		}
 		c.role = role
 		return true
@@ -131,7 +130,7 @@ func runHello(c *connection, arguments [][]byte) {
 	if !applyHelloOptions(c, arguments[min(len(arguments), 2):]) {
 		return
 	}
-	c.finishBatches() // Earlier commands reply in the earlier protocol.
+	c.pipeline.finishBatches() // Earlier commands reply in the earlier protocol.
 	c.output.IsRESP3 = protocol == 3
 	output := c.reply()
 	output.WriteMapHeader(7)
@@ -213,37 +212,12 @@ func runClient(c *connection, arguments [][]byte) {
 	}
 }
 
-// inferLibrary recognizes a go-redis that sends no CLIENT SETINFO by the names of its first commands. Its version is
-// unknown, so it gets the shorter limit. Of the common libraries, only ioredis also writes "hello" in lowercase, and it
-// ends its handshake with "info".
-func (c *connection) inferLibrary(commandName []byte) {
-	switch string(commandName) {
-	case "hello":
-		c.arrivals.hasPipelineTimeout = true
-		c.arrivals.hasLegacyVersion = true
-	case "auth", "select", "client", "readonly":
-	case "info":
-		c.arrivals.hasPipelineTimeout = false
-		c.isLibraryDecided = true
-	default:
-		c.isLibraryDecided = true
-	}
-}
-
 func setClientInfo(c *connection, attribute, value []byte) {
 	switch getName(attribute) {
 	case "lib-name":
-		c.isLibraryDecided = true
-		c.arrivals.hasPipelineTimeout = bytes.HasPrefix(value, []byte("go-redis"))
-		library, _, _ := bytes.Cut(value, []byte("("))
-		c.isMultiplexed = slices.Contains([]string{"ioredis", "node-redis", "lettuce"}, getName(library))
-		c.resendsByFirstReply = getName(library) == "go-redis"
-		c.waitsForReplies = getName(library) == "redis-py"
-		c.raisesErrors = getName(library) == "redis-py"
+		c.library.setName(value)
 	case "lib-ver":
-		var minorVersion int
-		_, err := fmt.Sscanf(truncateArgument(value), "9.%d", &minorVersion)
-		c.arrivals.hasLegacyVersion = err == nil && minorVersion < 22
+		c.library.setVersion(value)
 	default:
 		c.replyError("ERR Unrecognized option '" + truncateArgument(attribute) + "'")
 		return

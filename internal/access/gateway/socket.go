@@ -55,30 +55,12 @@ func (s *rawSocket) readNonblocking(buffer []byte) (size int, err error) {
 
 // readAvailable fills buffer with the input that has arrived, without waiting. The TLS handshake must be complete.
 // A failure of the socket is left for the next blocking read.
-func (c *connection) readAvailable(buffer []byte) (size int) {
+func (in *input) readAvailable(buffer []byte) (size int) {
+	c := in.connection
 	c.rawSocket.isNonblocking = true
 	size, _ = io.ReadFull(c.socket, buffer)
 	c.rawSocket.isNonblocking = false
 	return size
-}
-
-// getLingerTime returns how long to wait for the client's close. Input on a closed socket causes a reset, with which a
-// client loses the replies that it has not read, and then resends their commands.
-func (c *connection) getLingerTime() time.Duration {
-	replyAge := c.server.platform.Monotonic() - time.Duration(c.output.writeTime.Load())
-	switch isDraining := c.server.draining.Load(); {
-	case isDraining && c.isMultiplexed:
-		return max(multiplexedLingerTimeout-replyAge, lingerTimeout)
-	case isDraining && c.hasPipelineWrite:
-		lingerTime := maxPipelinePause - replyAge
-		if !c.isPastReadLimit() { // The client has paused, and so has probably read its replies.
-			drainTime := c.server.platform.Monotonic() - time.Duration(c.server.drainStart.Load())
-			lingerTime = min(lingerTime, drainReadTimeout+drainWriteTimeout-drainTime)
-		}
-		return max(lingerTime, lingerTimeout)
-	default:
-		return lingerTimeout
-	}
 }
 
 // closeSocket ends the output, and discards input until the client closes too or the linger time has passed. During a
@@ -88,8 +70,8 @@ func (c *connection) closeSocket() {
 	if c.server.tlsConfig == nil {
 		socket = c.rawSocket.Conn
 	}
-	if !c.isBroken && socket.(interface{ CloseWrite() error }).CloseWrite() == nil {
-		deadline := time.Now().Add(c.getLingerTime())
+	if !c.writer.isBroken && socket.(interface{ CloseWrite() error }).CloseWrite() == nil {
+		deadline := time.Now().Add(c.drain.getLingerTime())
 		for isSending, limit := true, deadline.Add(drainWriteTimeout); isSending && time.Now().Before(limit); {
 			_ = socket.SetReadDeadline(deadline)
 			size, err := io.Copy(io.Discard, socket)

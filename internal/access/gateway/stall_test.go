@@ -78,23 +78,23 @@ func TestBusyClusterGetsFewKeysAndExpiresNoBacklog(t *testing.T) {
 	now := server.platform.Monotonic()
 	c.arrivals.restart(now, now)
 	for range maxRunningCount / wire.MaxTransactionKeyCount {
-		c.queue = append(c.queue, newUnfinishedTransaction(c, wire.MaxTransactionKeyCount))
+		c.pipeline.queue = append(c.pipeline.queue, newUnfinishedTransaction(c, wire.MaxTransactionKeyCount))
 	}
-	c.running = slices.Clone(c.queue)
-	first := c.queue[0]
+	c.pipeline.running = slices.Clone(c.pipeline.queue)
+	first := c.pipeline.queue[0]
 	first.submitTime = now + time.Minute // It is never more than slow, whatever the machine's speed.
 	time.AfterFunc(3*firstPollInterval, first.finishOperation)
-	c.waitForCapacity(c.queue[len(c.queue)-1], false)
+	c.pipeline.waitForCapacity(c.pipeline.queue[len(c.pipeline.queue)-1], false)
 	require.Zero(t, first.pendingCount.Load(), "the next transaction starts only after the first")
-	c.collectReplies()
+	c.pipeline.collectReplies()
 
-	second := c.queue[0]
+	second := c.pipeline.queue[0]
 	second.submitTime = now - stallAge
-	c.waitForProgress(pollInterval)
-	c.waitForProgress(pollInterval)
+	c.pipeline.waitForProgress(pollInterval)
+	c.pipeline.waitForProgress(pollInterval)
 	require.Positive(t, c.arrivals.delay)
 	second.finishOperation()
-	c.drainQueue()
+	c.pipeline.drainQueue()
 	require.Zero(t, c.arrivals.delay)
 }
 

@@ -121,7 +121,7 @@ func (b *batch) splitParts() {
 		added.transaction.isPart = true
 		added.transaction.remainingTimeout = t.remainingTimeout
 		added.isDetached = true
-		c.recordBusyKeys(added)
+		c.pipeline.recordBusyKeys(added)
 		batches = append(batches, added)
 		previous = part
 	}
@@ -129,11 +129,11 @@ func (b *batch) splitParts() {
 	last.literals.Buffer = append(last.literals.Buffer, b.literals.Buffer[t.literalEnd:]...)
 	last.ownedBytes = b.ownedBytes
 	for _, added := range batches {
-		c.countQueued(added)
+		c.pipeline.countQueued(added)
 	}
-	c.queue = slices.Replace(c.queue, 0, 1, batches...)
+	c.pipeline.queue = slices.Replace(c.pipeline.queue, 0, 1, batches...)
 	b.hasFailure = t.err != nil
-	c.retireBatch(b)
+	c.pipeline.retireBatch(b)
 }
 
 // addStep appends a valid operation to the batch's transaction, or refuses that if it becomes too large.
@@ -162,16 +162,16 @@ func (b *batch) submitTransaction(deadline time.Duration, isExpired bool) {
 		b.startLargeRead(deadline, refusal)
 		return
 	}
-	c.chain = c.chain[:0]
+	c.pipeline.chain = c.pipeline.chain[:0]
 	for index := range b.operations {
 		if s := &b.operations[index]; s.source == index {
-			b.indexByToken[len(c.chain)] = int32(index)
-			c.chain = append(c.chain, s.request)
+			b.indexByToken[len(c.pipeline.chain)] = int32(index)
+			c.pipeline.chain = append(c.pipeline.chain, s.request)
 		}
 	}
-	b.indexByToken = b.indexByToken[:len(c.chain)]
-	b.pendingCount.Add(int32(len(c.chain)))
-	request := coordinator.Transaction{Operations: c.chain, IdempotencyKey: t.idempotencyKey}
+	b.indexByToken = b.indexByToken[:len(c.pipeline.chain)]
+	b.pendingCount.Add(int32(len(c.pipeline.chain)))
+	request := coordinator.Transaction{Operations: c.pipeline.chain, IdempotencyKey: t.idempotencyKey}
 	if refusal != nil && t.err == nil && t.idempotencyKey != nil && !b.isRepeated {
 		deadline, request.IsLookup = c.getLookupDeadline(deadline)
 	}
@@ -181,7 +181,7 @@ func (b *batch) submitTransaction(deadline time.Duration, isExpired bool) {
 	case c.server.budget.IsShort():
 		request.Limit = largeValueSize
 	default:
-		request.Limit = uint32(max(wire.MaxValueSize/(len(c.queue)+4), largeValueSize))
+		request.Limit = uint32(max(wire.MaxValueSize/(len(c.pipeline.queue)+4), largeValueSize))
 	}
 	if request.IsLookup {
 		for index := range b.operations {
@@ -189,14 +189,14 @@ func (b *batch) submitTransaction(deadline time.Duration, isExpired bool) {
 		}
 		refusal = c.coordinator.SubmitAs(c.getCaller(c.role), &request, deadline, b.storeOutcome, 0)
 	} else if refusal == nil {
-		refusal = c.submitWithBackpressure(deadline, func() error {
+		refusal = c.pipeline.submitWithBackpressure(deadline, func() error {
 			return c.coordinator.SubmitAs(c.getCaller(c.role), &request, deadline, b.storeOutcome, 0)
 		})
 	}
 	if refusal != nil {
 		b.storeOutcome(0, nil, refusal)
 	}
-	clear(c.chain)
+	clear(c.pipeline.chain)
 }
 
 // startLargeRead runs b, unless refusal fails it.
@@ -256,7 +256,7 @@ func (b *batch) repeatTransaction() {
 	t := b.transaction
 	t.isTooLarge = false
 	b.isRepeated = true
-	c.writeOutput()
+	c.writer.writeOutput()
 	switch {
 	case t.isReserved && t.isDivisible:
 		t.isLargeRead = true

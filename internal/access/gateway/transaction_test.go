@@ -269,15 +269,15 @@ func TestRepeatedHealthyKeyIsAwaitedBehindAStall(t *testing.T) {
 		b.pendingCount.Store(1)
 		return b
 	}
-	c.queue = []*batch{addBatch("stalled", 40*time.Minute), addBatch("healthy", 0)}
-	for _, b := range c.queue {
-		c.recordBusyKeys(b)
+	c.pipeline.queue = []*batch{addBatch("stalled", 40*time.Minute), addBatch("healthy", 0)}
+	for _, b := range c.pipeline.queue {
+		c.pipeline.recordBusyKeys(b)
 	}
-	healthy := &c.queue[1].operations[0]
+	healthy := &c.pipeline.queue[1].operations[0]
 	time.AfterFunc(5*pollInterval, func() { healthy.isFinished.Store(true) })
 	for key, expected := range map[string]error{"healthy": nil, "stalled": errKeyBusy} {
 		b := addBatch(key, 0)
-		c.waitForKeys(b)
+		c.pipeline.waitForKeys(b)
 		require.Equal(t, expected, b.findRefusal(&b.operations[0], false), key)
 	}
 }
@@ -316,7 +316,7 @@ func TestScriptOfARefusedCommandRunsByItsDigest(t *testing.T) {
 	const evalByDigest = "EVALSHA e0e1f9fabfc9d4800c877a703b823ac0578ff8db 0"
 	for _, commands := range []string{"MULTI,INCR a,EVAL 'return 1' 0,EXEC,", "EVAL_RO 'return 1' 0,"} {
 		c, _ := newUnservedConnection(t, server)
-		c.input.isCaughtUp = false
+		c.backlog.isCaughtUp = false
 		c.arrivals.delay = time.Hour
 		runInput(t, c, strings.ReplaceAll(commands, ",", "\r\n"))
 		require.Contains(t, string(c.output.Buffer), "ERR not applied")
@@ -359,7 +359,7 @@ func TestScriptOfEveryReceivedEvalRunsByItsDigest(t *testing.T) {
 		runCase(name, func(t *testing.T, c *connection) {
 			for _, part := range []string{eval[:size], eval[size:]} {
 				c.input.overflow = append(c.input.overflow, part...)
-				require.True(t, c.skipCommands())
+				require.True(t, c.input.skipCommands())
 			}
 			require.Equal(t, 1, c.input.skippedCount)
 		})

@@ -15,14 +15,14 @@ func (c *connection) watchAbsentKeys(keys []watchedKey) (err error) {
 			continue
 		}
 		watch := wire.NewWatch(keys[index].key)
-		c.queueOperation(&watch, func(_ *output, s *batchOperation) {
+		c.pipeline.queueOperation(&watch, func(_ *output, s *batchOperation) {
 			keys[index].revision = s.result.Revision
 			if s.err != nil {
 				err = s.err
 			}
 		})
 	}
-	c.finishBatches()
+	c.pipeline.finishBatches()
 	if failure, isFailure := errors.AsType[*dispatch.Error](err); isFailure {
 		return &dispatch.Error{Cause: failure.Cause} // A watch changes no record, so it has no unknown outcome.
 	}

@@ -1,0 +1,159 @@
+package gateway
+
+import (
+	"bytes"
+	"fmt"
+	"time"
+)
+
+// This file has all that the gateway knows of client libraries. The facts come from their sources and concern their
+// default settings. TestResendsAgainstValkey checks their effect.
+
+const (
+	// The pipelineLimit of go-redis leaves it a second of its timeout to read the refusals.
+	maxPipelineLimit        = 4 * time.Second
+	oldGoRedisPipelineLimit = 2 * time.Second
+	// maxBurstSize is below the smallest receive window, which divides larger writes.
+	maxBurstSize = 32 << 10
+	// defaultBufferSize is that of package bufio, which go-redis uses before 9.12.
+	defaultBufferSize = 4 << 10
+)
+
+// clientProfile is the behaviour of a client library.
+type clientProfile struct {
+	// pipelineLimit, unless 0, is how long after the start of a pipeline its commands may start. The library sends the
+	// whole pipeline again unless it has read all replies a second later.
+	pipelineLimit time.Duration
+	// burstSize is the least input without a pause after which more of the same pipeline may be in transit: the
+	// library's write buffer, up to maxBurstSize.
+	burstSize int
+	// isMultiplexed is set if it sends without waiting, and resends no answered command.
+	isMultiplexed bool
+	// waitsForReplies is set if it starts no pipeline before it has all replies, so that its input always ends.
+	waitsForReplies bool
+	// hasSocketTimeout is set if it resends a pipeline once a single read or write has blocked for 5 s.
+	hasSocketTimeout bool
+	// resendsByFirstReply is set if errorShutdown applies to it.
+	resendsByFirstReply bool
+	// loadsScriptsFirst is set if it sends SCRIPT, and then a pipeline that relies on the reply.
+	loadsScriptsFirst bool
+	// raisesErrors is set if its application cannot overlook the error reply of a WATCH.
+	raisesErrors bool
+}
+
+// libraryVersion is a major and a minor version.
+type libraryVersion struct {
+	major int
+	minor int
+}
+
+func (v libraryVersion) isBefore(other libraryVersion) bool {
+	return v.major < other.major || (v.major == other.major && v.minor < other.minor)
+}
+
+// unknownClient applies to each client that has no row in clientProfiles. Those include the libraries that send no
+// CLIENT SETINFO: go-redis 8, redis-py 4, ioredis 5.6, iovalkey and redis-cli.
+var unknownClient = clientProfile{burstSize: maxBurstSize}
+
+// unnamedGoRedis is the name of the row for the handshake of go-redis 9.0, 9.1 and DisableIdentity. No client can
+// announce it, because setName folds the case.
+const unnamedGoRedis = "UNNAMED GO-REDIS"
+
+// clientProfiles has the profiles by the LIB-NAME and LIB-VER of CLIENT SETINFO. The first matching row applies.
+var clientProfiles = []struct {
+	name string
+	// endVersion, unless zero, is the first version that does not match. No unknown version matches it.
+	endVersion libraryVersion
+	profile    clientProfile
+}{
+	{name: "go-redis", endVersion: libraryVersion{9, 12}, profile: clientProfile{
+		pipelineLimit: oldGoRedisPipelineLimit, burstSize: defaultBufferSize, resendsByFirstReply: true,
+	}},
+	{name: "go-redis", endVersion: libraryVersion{9, 22}, profile: clientProfile{
+		pipelineLimit: oldGoRedisPipelineLimit, burstSize: maxBurstSize, resendsByFirstReply: true,
+	}},
+	{name: "go-redis", profile: clientProfile{
+		pipelineLimit: maxPipelineLimit, burstSize: maxBurstSize, resendsByFirstReply: true,
+	}},
+	{name: unnamedGoRedis, profile: clientProfile{pipelineLimit: oldGoRedisPipelineLimit, burstSize: maxBurstSize}},
+	{name: "redis-py", endVersion: libraryVersion{8, 0}, profile: clientProfile{
+		burstSize: maxBurstSize, waitsForReplies: true, loadsScriptsFirst: true, raisesErrors: true,
+	}},
+	{name: "redis-py", profile: clientProfile{
+		burstSize: maxBurstSize, waitsForReplies: true, loadsScriptsFirst: true, raisesErrors: true, hasSocketTimeout: true,
+	}},
+	{name: "ioredis", profile: clientProfile{burstSize: maxBurstSize, isMultiplexed: true}},
+	{name: "node-redis", profile: clientProfile{burstSize: maxBurstSize, isMultiplexed: true}},
+	{name: "lettuce", profile: clientProfile{burstSize: maxBurstSize, isMultiplexed: true}},
+}
+
+// library identifies the client library of a connection, and has its profile.
+type library struct {
+	clientProfile
+	name string
+	// version is zero while it is unknown.
+	version libraryVersion
+	// isDecided is set once the client has named its library or ended its handshake.
+	isDecided bool
+}
+
+// setName takes the value of LIB-NAME, such as "go-redis(,go1.26)".
+func (l *library) setName(value []byte) {
+	name, _, _ := bytes.Cut(value, []byte("("))
+	l.name = getName(name)
+	l.isDecided = true
+	l.selectProfile()
+}
+
+// setVersion takes the value of LIB-VER, such as "9.24.0".
+func (l *library) setVersion(value []byte) {
+	if _, err := fmt.Sscanf(truncateArgument(value), "%d.%d", &l.version.major, &l.version.minor); err != nil {
+		l.version = libraryVersion{}
+	}
+	l.selectProfile()
+}
+
+func (l *library) selectProfile() {
+	for _, row := range clientProfiles {
+		isEarlier := l.version != libraryVersion{} && l.version.isBefore(row.endVersion)
+		if row.name == l.name && (row.endVersion == libraryVersion{} || isEarlier) {
+			l.clientProfile = row.profile
+			return
+		}
+	}
+	l.clientProfile = unknownClient
+}
+
+// recordCommand recognizes unnamedGoRedis by the names of its first commands. Of the common libraries, only ioredis
+// also writes "hello" in lowercase, and it ends its handshake with "info".
+func (l *library) recordCommand(commandName []byte) {
+	if l.isDecided {
+		return
+	}
+	switch string(commandName) {
+	case "hello":
+		l.name = unnamedGoRedis
+	case "auth", "select", "client", "readonly":
+	case "info":
+		l.name = ""
+		l.isDecided = true
+	default:
+		l.isDecided = true
+	}
+	l.selectProfile()
+}
+
+// needsStoredSources reports whether the client may rely on the script of an EVAL that has not run. go-redis does not,
+// and resends a backlog whose refusal is slow. unnamedGoRedis may be ioredis, which relies on it within MULTI.
+func (l *library) needsStoredSources(isInMulti bool) bool {
+	return l.pipelineLimit == 0 || (l.name == unnamedGoRedis && isInMulti)
+}
+
+// getSkipDelay returns how long both directions may be blocked before commands are skipped. It is 2 s below the
+// timeouts of go-redis and redis-py.
+func (p *clientProfile) getSkipDelay() time.Duration {
+	if p.pipelineLimit != 0 {
+		return min(p.pipelineLimit-time.Second, maxSkipDelay)
+	}
+	return maxSkipDelay
+}

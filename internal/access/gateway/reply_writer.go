@@ -1,0 +1,119 @@
+package gateway
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// outputFlushSize is the size at which replies are written although more commands have arrived.
+	outputFlushSize = 128 << 10
+	maxWriteSize    = 256 << 10
+)
+
+// replyWriter writes the output of a connection to its socket.
+type replyWriter struct {
+	server     *Server
+	connection *connection
+	// isBroken is set once a write has failed.
+	isBroken bool
+	// isLineFeedWithheld is set if the last byte of the written replies is missing; see mustWithholdLineFeed.
+	isLineFeedWithheld bool
+
+	// While a write blocks, stallTimer runs readAhead, which owns the input until it signals stallDone.
+	stallTimer *time.Timer
+	stallDone  chan struct{}
+	writeEnded atomic.Bool
+	// writeTime is the monotonic time at which the write of the current bytes began.
+	writeTime atomic.Int64
+}
+
+// limitOutput writes the output if it is large. It runs between replies.
+func (w *replyWriter) limitOutput() {
+	c := w.connection
+	if len(c.output.Buffer)+c.output.chunkBytes >= outputFlushSize {
+		w.writeOutput()
+	}
+}
+
+// writeOutput writes the replies that are ready.
+func (w *replyWriter) writeOutput() {
+	c := w.connection
+	o := &c.output
+	size := len(o.Buffer) + o.chunkBytes
+	if size == 0 {
+		return
+	}
+	if size >= outputFlushSize {
+		c.backlog.isShortPipeline = false // Its later commands wait for the transfer of these replies.
+	}
+	c.settleMemory()
+	if !w.isBroken {
+		w.writeChunks()
+	}
+	o.chunks = nil
+	o.chunkBytes = 0
+	o.Buffer = o.Buffer[:0]
+	if cap(o.Buffer) > 4*outputFlushSize {
+		o.Buffer = nil
+	}
+	c.settleMemory()
+}
+
+// writeChunks writes the byte that a shutdown has withheld, if any, and then the output.
+func (w *replyWriter) writeChunks() {
+	c := w.connection
+	o := &c.output
+	w.writeEnded.Store(false)
+	if w.stallTimer == nil {
+		w.stallDone = make(chan struct{}, 1)
+		w.stallTimer = time.AfterFunc(time.Hour, w.readAhead)
+	}
+	w.writeTime.Store(int64(w.server.platform.Monotonic()))
+	w.stallTimer.Reset(stallDelay)
+	if w.isLineFeedWithheld {
+		w.isLineFeedWithheld = false
+		w.writeBytes([]byte{'\n'})
+	}
+	chunks := o.chunks
+	last := o.Buffer
+	if len(last) == 0 && len(chunks) > 0 {
+		chunks, last = chunks[:len(chunks)-1], chunks[len(chunks)-1]
+	}
+	if c.drain.mustWithholdLineFeed() {
+		last, w.isLineFeedWithheld = bytes.CutSuffix(last, []byte{'\n'})
+	}
+	for _, chunk := range chunks {
+		w.writeBytes(chunk)
+	}
+	w.writeBytes(last)
+	if !w.stallTimer.Stop() {
+		w.writeEnded.Store(true)
+		_ = c.socket.SetReadDeadline(time.Now())
+		<-w.stallDone
+	}
+}
+
+// writeBytes has no timeout of its own: readAhead ends a write that blocks for too long.
+func (w *replyWriter) writeBytes(chunk []byte) {
+	c := w.connection
+	for len(chunk) > 0 && !w.isBroken {
+		part := chunk[:min(len(chunk), maxWriteSize)]
+		chunk = chunk[len(part):]
+		w.writeTime.Store(int64(w.server.platform.Monotonic()))
+		_ = c.socket.SetWriteDeadline(time.Time{})
+		_, err := c.socket.Write(part)
+		w.isBroken = err != nil
+		if errors.Is(err, os.ErrDeadlineExceeded) {
+			c.closeReason = reasonStalled
+		}
+	}
+}
+
+// getReplyAge returns the time since the last write began.
+func (w *replyWriter) getReplyAge() time.Duration {
+	return w.server.platform.Monotonic() - time.Duration(w.writeTime.Load())
+}
