@@ -3,7 +3,8 @@ package replication
 import (
 	"errors"
 	"fmt"
-	"syscall"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/durable"
 )
 
 // ErrStateFillsDisk stops a follower that can catch up only without its state machine's files. The other voters have
@@ -28,13 +29,9 @@ type spaceMonitor struct {
 	lastIndex uint64
 }
 
-func isOutOfSpace(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
-}
-
 // lacksSpace is false during the first attempt of a snapshot, which may use the reserves.
 func (m *spaceMonitor) lacksSpace() bool {
-	isExhausted := m.config.isDiskExhausted() || isOutOfSpace(m.writer.err)
+	isExhausted := m.config.isDiskExhausted() || durable.IsOutOfSpace(m.writer.err)
 	return m.receiver.hasLackedSpace || isExhausted && m.receiver.incoming == nil
 }
 

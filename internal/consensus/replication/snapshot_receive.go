@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"hash/crc32"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/durable"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/membership"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
@@ -107,7 +108,7 @@ func (r *snapshotReceiver) stage(s *incomingSnapshot, isLast bool, work func() e
 		}
 		if err != nil {
 			r.logger.Warn("receiving a snapshot failed", "error", err)
-			r.hasLackedSpace = isOutOfSpace(err)
+			r.hasLackedSpace = durable.IsOutOfSpace(err)
 			r.abort()
 			return
 		}

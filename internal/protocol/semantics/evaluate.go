@@ -19,6 +19,7 @@ type Record struct {
 	Revision  uint64
 	ExpiresAt int64
 	Present   bool
+	Type      wire.RecordType
 }
 
 // IsExpired reports whether the record has expired at time, in Unix milliseconds.
@@ -73,6 +74,7 @@ func (e *Evaluation) Evaluate(
 			e.Result.Status = wire.StatusConditionFailed
 		}
 	case wire.OpExpire:
+		e.Next.Type = current.Type
 		isChanged = current.Present
 		if isChanged && !SetsExpiry(operation, current, logTime) {
 			e.Result.Status = wire.StatusConditionFailed

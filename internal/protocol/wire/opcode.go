@@ -94,7 +94,9 @@ var opcodeTable = [256]opcodeProperties{
 	OpExpire:    describeOpcode("expire", writeTraits, recordFlags, CostWrite),
 	OpWatch:     describeOpcode("watch", writeTraits, watchFlags, CostWrite),
 	// A scan's bound may be the successor of a key of the maximum size.
-	OpScan: {name: "scan", flags: recordFlags, costClass: CostScan, maxKeySize: MaxKeySize + 1, maxValueSize: MaxKeySize + 1},
+	OpScan: {
+		name: "scan", flags: recordFlags, costClass: CostScan, maxKeySize: MaxKeySize + 1, maxValueSize: MaxKeySize + 1,
+	},
 
 	OpCommit:       describeTransactional("commit", traitWrite|traitHasSteps|traitTransactionRecord, FlagBulk),
 	OpMultiGet:     describeTransactional("multi_get", traitHasSteps, 0),

@@ -141,7 +141,7 @@ func (o *Operation) IsBlindPut() bool {
 		o.Flags&(FlagKeepExpiry|FlagReturnPrevious) == 0
 }
 
-// NeedsRecord reports whether the operation reads the record of its Key. A transaction reads those of its steps instead.
+// NeedsRecord reports whether the operation reads the record of its Key. A transaction reads those of its steps.
 func (o *Operation) NeedsRecord() bool { return o.Opcode.IsSingleKey() && !o.IsBlindPut() }
 
 // ErrInvalidOperation wraps the errors of [Operation.Validate].

@@ -8,12 +8,13 @@ type Record struct {
 	Revision   uint64
 	// ExpiresAt is in Unix milliseconds, or 0.
 	ExpiresAt int64
+	Type      RecordType
 }
 
 // Append appends the encoded record to buffer.
 func (r *Record) Append(buffer []byte) []byte {
 	buffer = AppendBytes(AppendBytes(buffer, r.Key), r.Value)
-	return binary.AppendVarint(binary.AppendUvarint(buffer, r.Revision), r.ExpiresAt)
+	return binary.AppendVarint(binary.AppendUvarint(buffer, PackRevision(r.Revision, r.Type)), r.ExpiresAt)
 }
 
 // Decode overwrites r with the first record of encoded, and returns that record's size.
@@ -21,7 +22,7 @@ func (r *Record) Decode(encoded []byte) (size int, err error) {
 	reader := NewReader(encoded)
 	r.Key = reader.Bytes()
 	r.Value = reader.Bytes()
-	r.Revision = reader.Uvarint()
+	r.Revision, r.Type = UnpackRevision(reader.Uvarint())
 	r.ExpiresAt = reader.Varint()
 	return reader.Offset(), reader.Err()
 }

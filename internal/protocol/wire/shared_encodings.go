@@ -166,9 +166,10 @@ func (o *Operation) decodeShared() error {
 		return newInvalidError("opcode %d is unknown", int64(o.Opcode))
 	case o.Opcode == OpGet:
 		o.replaceFlag(encodedWatchFlag, FlagWatch)
-		o.Flags |= flagIf(o.Delta == deltaReturnAbsence, FlagReturnAbsence) | flagIf(o.Delta == deltaLockHolder, FlagLockHolder)
+		o.Flags |= flagIf(o.Delta == deltaReturnAbsence, FlagReturnAbsence)
+		o.Flags |= flagIf(o.Delta == deltaLockHolder, FlagLockHolder)
 		o.Delta = 0
-	case o.Opcode == OpExpire && o.Flags.Has(encodedWatchFlag) && o.Condition == ConditionAbsent && len(o.IdempotencyKey) == 0:
+	case o.isEncodedWatch():
 		o.Opcode = OpWatch
 		o.Condition = ConditionNone
 		o.ExpectedValue = nil
@@ -179,6 +180,11 @@ func (o *Operation) decodeShared() error {
 		o.decodeTransactionOptions()
 	}
 	return nil
+}
+
+func (o *Operation) isEncodedWatch() bool {
+	return o.Opcode == OpExpire && o.Flags.Has(encodedWatchFlag) && o.Condition == ConditionAbsent &&
+		len(o.IdempotencyKey) == 0
 }
 
 func (o *Operation) decodeTransactionOptions() {

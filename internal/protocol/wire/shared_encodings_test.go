@@ -27,24 +27,28 @@ func TestSharedEncodingsAreThoseOfVersion3(t *testing.T) {
 	commit := newTransactional(OpCommit, FlagBulk)
 	commit.TimeBounds = TimeBounds{Min: 4, End: 5}
 	commit.SetLoadWeight(0)
-	for literal, expected := range map[string]Operation{
-		"0104000000016b00":         Operation{Opcode: OpGet, Flags: FlagWatch, Key: key},
-		"0100080000016b0004":       Operation{Opcode: OpGet, Flags: FlagReturnAbsence, Key: key},
-		"0100080000016b000a":       Operation{Opcode: OpGet, Flags: FlagLockHolder, Key: key},
-		"0624010000016b00010000":   NewWatch(key),
-		"0624090000016b0001000002": Operation{Opcode: OpWatch, Flags: FlagOmitValues | FlagReadRole, Key: key},
-		"0624090000016b000100000c": Operation{Opcode: OpWatch, Flags: FlagOmitValues | FlagGuard, Key: key},
-		"0900080000016b12010202000000000000000100000000016b0002":                     newTransactional(OpPrepare, FlagReadRole),
-		"09403c0000016b12010202000000000000000100000000016b00101100d804":             prepare,
-		"07003c0000016b12010202000000000000000100000000016b000206080a":               commit,
-		"0a00080000016b0a0102020000000000000002":                                     newTransactional(OpFinish, FlagReadRole),
-		"0b00080000016b0a0102020000000000000006":                                     newTransactional(OpResolve, FlagBulk),
-		"0b00080000016b0a0102020000000000000008":                                     newTransactional(OpRenew, 0),
-		"0700800000016b1b09feffffffffffffffff01000000000000000008000000000000000169": NewRecordLookup(key, []byte("i"), 8),
+	for _, test := range []struct {
+		literal   string
+		operation Operation
+	}{
+		{"0104000000016b00", Operation{Opcode: OpGet, Flags: FlagWatch, Key: key}},
+		{"0100080000016b0004", Operation{Opcode: OpGet, Flags: FlagReturnAbsence, Key: key}},
+		{"0100080000016b000a", Operation{Opcode: OpGet, Flags: FlagLockHolder, Key: key}},
+		{"0624010000016b00010000", NewWatch(key)},
+		{"0624090000016b0001000002", Operation{Opcode: OpWatch, Flags: FlagOmitValues | FlagReadRole, Key: key}},
+		{"0624090000016b000100000c", Operation{Opcode: OpWatch, Flags: FlagOmitValues | FlagGuard, Key: key}},
+		{"0900080000016b12010202000000000000000100000000016b0002", newTransactional(OpPrepare, FlagReadRole)},
+		{"09403c0000016b12010202000000000000000100000000016b00101100d804", prepare},
+		{"07003c0000016b12010202000000000000000100000000016b000206080a", commit},
+		{"0a00080000016b0a0102020000000000000002", newTransactional(OpFinish, FlagReadRole)},
+		{"0b00080000016b0a0102020000000000000006", newTransactional(OpResolve, FlagBulk)},
+		{"0b00080000016b0a0102020000000000000008", newTransactional(OpRenew, 0)},
+		{"0700800000016b1b09feffffffffffffffff01000000000000000008000000000000000169", NewRecordLookup(key, []byte("i"), 8)},
 	} {
+		expected := test.operation
 		encoded := expected.Append(nil)
-		require.Equal(t, literal, hex.EncodeToString(encoded), "%+v", expected)
-		require.Equal(t, expected.Opcode, GetOpcode(encoded), literal)
+		require.Equal(t, test.literal, hex.EncodeToString(encoded), "%+v", expected)
+		require.Equal(t, expected.Opcode, GetOpcode(encoded), test.literal)
 		expected.Value = append([]byte{}, expected.Value...)
 		checkRoundTrip(t, &expected)
 	}
@@ -126,7 +130,9 @@ func TestValidateRefusesWhatTheEncodingWouldChange(t *testing.T) {
 }
 
 func BenchmarkAppendPut(b *testing.B) {
-	operation := Operation{Sequence: 1 << 20, Generation: 5, Opcode: OpPut, Key: make([]byte, 22), Value: make([]byte, 128)}
+	operation := Operation{
+		Sequence: 1 << 20, Generation: 5, Opcode: OpPut, Key: make([]byte, 22), Value: make([]byte, 128),
+	}
 	var buffer []byte
 	for b.Loop() {
 		buffer = operation.Append(buffer[:0])

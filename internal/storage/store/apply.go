@@ -75,7 +75,7 @@ func (a *applier) applyEntry(entry []byte, tag statemachine.Tag) (err error) {
 	a.responses.reset()
 	a.prefetched.count = 0
 	s.trim()
-	s.transactions.HasVersion3 = s.settings.ClusterVersion >= version.Cluster3
+	s.transactions.ClusterVersion = s.settings.ClusterVersion
 	s.transactions.TrimWatches(s.logTime)
 	if len(entry) == 0 {
 		return nil
@@ -135,8 +135,8 @@ func (a *applier) applyBatches(body []byte) error {
 func (a *applier) applyBatch(batch batch, batchIndex int) error {
 	s := &a.store.state
 	var clientSession *dedup.Session
-	hasVersion3 := s.settings.ClusterVersion >= version.Cluster3
-	hasOpenedSession := !hasVersion3 // From version 3 on, only an operation that needs the session opens it.
+	hasLazySessions := s.settings.Enables(version.LazySessions)
+	hasOpenedSession := !hasLazySessions
 	if hasOpenedSession {
 		clientSession = s.sessions.Open(batch.session, batch.watermark, s.logTime)
 	}
@@ -159,14 +159,15 @@ func (a *applier) applyBatch(batch batch, batchIndex int) error {
 				}
 				canApply = canApply && a.readBytes < maxEntryReadBytes
 				a.chainValueBytes = 0
-				a.needsNewerSession = hasVersion3 && a.mayRepeatForgottenWrite(batch.session, rest)
+				a.needsNewerSession = s.settings.Enables(version.SessionAgeCheck) && a.mayRepeatForgottenWrite(batch.session, rest)
 				blocker = nil
 				if s.transactions.HasIntents() && !a.operation.Opcode.IsTransactional() {
 					// A watch changes no record, and its sender may hold the shared lock.
-					isRead := hasVersion3 && a.operation.Opcode == wire.OpWatch && !wire.IsChained(rest[len(a.operation.encoded):])
+					isRead := a.operation.Opcode == wire.OpWatch && s.settings.Enables(version.Watches) &&
+						!wire.IsChained(rest[len(a.operation.encoded):])
 					blocker = s.transactions.FindBlocker(a.operation.Key, !isRead, s.logTime)
 				}
-				if blocker != nil && hasVersion3 && canApply {
+				if blocker != nil && canApply && s.settings.Enables(version.RepeatsPassLocks) {
 					blocker, err = a.confirmBlocker(blocker, rest)
 					if err != nil {
 						return err
@@ -174,7 +175,7 @@ func (a *applier) applyBatch(batch batch, batchIndex int) error {
 				}
 			}
 			rest = rest[len(a.operation.encoded):]
-			needsSession := !hasVersion3 || a.operation.NeedsSession()
+			needsSession := !hasLazySessions || a.operation.NeedsSession()
 			if needsSession && !hasOpenedSession {
 				hasOpenedSession = true
 				if s.sessions.HasRoomFor(batch.session, s.logTime) {
@@ -314,7 +315,7 @@ func (a *applier) applyOperation() (err error) {
 		}
 	}
 	isChanged := a.evaluation.Evaluate(&operation.Operation, &a.current, s.logTime, s.revision+1)
-	if operation.Opcode == wire.OpWatch && !a.current.Present && s.transactions.HasVersion3 {
+	if operation.Opcode == wire.OpWatch && !a.current.Present && s.settings.Enables(version.Watches) {
 		a.evaluation.Result.Revision = s.transactions.Watch(&operation.Operation, s.revision+1, s.logTime)
 		s.revision = max(s.revision, a.evaluation.Result.Revision)
 	}
@@ -330,19 +331,6 @@ func (a *applier) applyOperation() (err error) {
 		a.fillCache(operation.dataKey, source)
 	}
 	return nil
-}
-
-// storeRecord changes the record of a data key, for which a.isImported is set.
-func (a *applier) storeRecord(key cache.Key, record *cache.Record) {
-	if !a.isImported && !record.Present {
-		*record = tombstone
-	}
-	if !record.Present || record.ExpiresAt != 0 {
-		a.store.removals.addRemoval(key.Bytes[1:])
-	}
-	a.engine.cache.Put(key, record)
-	a.store.state.transactions.RemoveWatch(key.Bytes[1:])
-	a.store.updateScanCache(key.Bytes[1:], record)
 }
 
 // fillCache keeps a.current, the unchanged record of key, which came from source.

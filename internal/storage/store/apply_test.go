@@ -13,6 +13,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 )
 
 func withExpiry(operation wire.Operation, lifetime time.Duration) wire.Operation {
@@ -134,13 +135,13 @@ func TestExpiredRecordsLeaveTheDisk(t *testing.T) {
 	r.writeCheckpoint()
 	r.write(newPut("key00007", "sold"))
 	r.writeCheckpoint()
-	require.Equal(t, 3000, r.countStoredKeys(namespaceIdempotency))
+	require.Equal(t, 3000, r.countStoredKeys(layout.IdempotencyPrefix))
 	require.False(t, r.NeedsEntry(r.now+1000))
 	require.True(t, r.NeedsEntry(r.now+120_000))
 	r.advanceTime(time.Hour)
 	r.world.RunFor(2 * checkpointInterval)
-	require.Equal(t, 1, r.countStoredKeys(namespaceData))
-	require.Zero(t, r.countStoredKeys(namespaceIdempotency))
+	require.Equal(t, 1, r.countStoredKeys(layout.DataPrefix))
+	require.Zero(t, r.countStoredKeys(layout.IdempotencyPrefix))
 	require.Equal(t, "sold", r.getValue("key00007"))
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 )
 
 // pinReadShare is the part of the time for reading a page of a pin. The rest belongs to the log.
@@ -80,17 +81,11 @@ func describeSpanState(spanState *ownership.SpanState, x extensions) (spans []*p
 func (s *Store) ReadPin(
 	id PinID, section pb.Section, span keyspace.Span, cursor []byte, maxBytes int, ownerExtensions []byte,
 ) (*pb.PinPage, error) {
-	var storageSpan keyspace.Span
-	switch section {
-	case pb.Section_SECTION_DATA:
-		storageSpan = getDataSpan(span)
-	case pb.Section_SECTION_IDEMPOTENCY:
-		storageSpan = getIdempotencySpan(span)
-	default:
+	namespace := layout.FindSection(section)
+	if namespace == nil {
 		return nil, fmt.Errorf("section %d is unknown: %w", section, wire.ErrMalformed)
 	}
-	namespace := storageSpan.Start[0]
-	storageSpan = storageSpan.Intersect(keyspace.Span{Start: append([]byte{namespace}, cursor...)})
+	storageSpan := namespace.MapSpan(span).Intersect(keyspace.Span{Start: append([]byte{namespace.Prefix}, cursor...)})
 	page := &pb.PinPage{}
 	if storageSpan.IsEmpty() {
 		return page, nil
@@ -121,8 +116,8 @@ func (s *Store) ReadPin(
 			if err := disk.readRecord(&record); err != nil {
 				return err
 			}
-			if namespace == namespaceIdempotency {
-				suffix := disk.Key()[findUserKeyEnd(disk.Key()):]
+			if namespace.Contents == layout.AttachedRecords {
+				suffix := disk.Key()[layout.FindUserKeyEnd(disk.Key()):]
 				value = wire.AppendBytes(value[:0], suffix)
 				if endTime := effective.getEndTime(disk.Key(), record.ExpiresAt); endTime > record.ExpiresAt {
 					// A backup has no extensions, so the record moves to the first bucket that outlives it.
@@ -135,7 +130,7 @@ func (s *Store) ReadPin(
 				value = append(value, record.Value...)
 				record.Value = value
 			}
-			page.Records = appendExportedRecord(page.Records, getUserKey(disk.Key()), &record)
+			page.Records = appendExportedRecord(page.Records, layout.GetUserKey(disk.Key()), &record)
 			pacer.pauseAt(index)
 			disk.Next()
 		}
@@ -204,8 +199,9 @@ func visitIdempotencyRecords(records []byte, visit func(storageKey []byte, store
 		reader := wire.NewReader(record.Value)
 		suffix := reader.Bytes()
 		storageKey = append(appendIdempotencyPrefix(storageKey[:0], record.Key), suffix...)
-		stored := cache.Record{Present: true, Revision: record.Revision, ExpiresAt: record.ExpiresAt, Value: reader.Rest()}
-		isTerminated := len(suffix) > 2 && suffix[0] == 0 && suffix[1] != escapedZero
+		stored := newStoredRecord(&record)
+		stored.Value = reader.Rest()
+		isTerminated := len(suffix) > 2 && suffix[0] == 0 && suffix[1] != layout.EscapedZero
 		isValid := reader.Err() == nil && isTerminated && stored.ExpiresAt > 0
 		if !isValid || !isStorable(&wire.Record{Key: storageKey, Value: stored.Value}) {
 			return fmt.Errorf("idempotency record of a key of %d bytes: %w", len(record.Key), wire.ErrMalformed)
@@ -222,7 +218,7 @@ func visitIdempotencyRecords(records []byte, visit func(storageKey []byte, store
 func (a *applier) restoreIdempotency(records []byte) error {
 	state := &a.store.state
 	a.rejection = visitIdempotencyRecords(records, func(storageKey []byte, _ *cache.Record) error {
-		if key := getUserKey(storageKey); !state.ownership.Find(key).CanServe(key) {
+		if key := layout.GetUserKey(storageKey); !state.ownership.Find(key).CanServe(key) {
 			return ErrNotServed
 		}
 		return nil
@@ -235,9 +231,9 @@ func (a *applier) restoreIdempotency(records []byte) error {
 		_, err := a.loadRecord(key)
 		// An extension may keep a placeholder live beyond its stored expiry.
 		if err == nil && (state.isPlaceholder(&a.current) || !a.current.Present && !isExpired(stored, state.logTime)) {
-			a.engine.cache.Put(key, stored)
+			a.mutate(key, stored, mutationCopy)
 			writeTime := state.logTime
-			if state.settings.ClusterVersion >= version.Cluster3 {
+			if state.settings.Enables(version.RestoredRecords) {
 				writeTime = 0 // The entry of [EncodeRestoreBounds] has accounted for the original write.
 			}
 			state.idempotency.noteRecord(storageKey, stored.ExpiresAt, writeTime)

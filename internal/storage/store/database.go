@@ -20,6 +20,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/lookup"
 )
 
@@ -246,7 +247,7 @@ func (d *database) newReader(span keyspace.Span) (reader diskReader, err error) 
 
 // newPointReader returns a reader of all keys whose getRecord is faster.
 func (d *database) newPointReader() (diskReader, error) {
-	reader, err := d.newReader(allStorageKeys)
+	reader, err := d.newReader(layout.AllKeys)
 	if err == nil {
 		reader.lookups = d.lookupIndex.NewReader()
 	}
@@ -308,7 +309,7 @@ func (r *diskReader) close() error {
 
 // readMetadata returns the metadata of the checkpoint that r reads, or nil. It is valid until r is used again.
 func (r diskReader) readMetadata() ([]byte, error) {
-	if !r.SeekPrefixGE(metadataKey) {
+	if !r.SeekPrefixGE(layout.MetadataKey) {
 		return nil, classifyError(r.Error())
 	}
 	value, err := r.ValueAndErr()

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 )
 
 func TestSpaceOfOverwrittenValuesReturnsOnAnIdleGroup(t *testing.T) {
@@ -79,7 +80,7 @@ func TestOverlappingTablesOfDistinctKeysAreNoGarbage(t *testing.T) {
 		r.writeCheckpoint()
 	}
 	for _, sample := range r.engine.database.lookupIndex.Survey(nil, getStoredExpiry, func() bool { return true }) {
-		require.False(t, sample.IsOverwritten && holdsRecords(sample.Key[0]), "key %q", sample.Key)
+		require.False(t, sample.IsOverwritten && layout.FindNamespace(sample.Key).HoldsRecords(), "key %q", sample.Key)
 	}
 }
 

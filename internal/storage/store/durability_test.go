@@ -22,6 +22,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 )
 
 func injectBeforeWrites(inject func(operation errorfs.Op) error) func(*Config) {
@@ -37,7 +38,7 @@ func injectBeforeWrites(inject func(operation errorfs.Op) error) func(*Config) {
 
 // readLivePairs returns the contents of the disk without the expired records, which go at any later time.
 func (r *testReplica) readLivePairs() map[string]string {
-	disk, err := r.engine.database.newReader(allStorageKeys)
+	disk, err := r.engine.database.newReader(layout.AllKeys)
 	require.NoError(r.t, err)
 	pairs := map[string]string{}
 	for isValid := disk.First(); isValid; isValid = disk.Next() {
@@ -305,7 +306,7 @@ func TestOpenRefusesOtherGroupsAndVersions(t *testing.T) {
 	_, err := Open(config)
 	require.ErrorContains(t, err, "belongs to group 1")
 	writer := r.engine.newTableWriter(nil, maxTableSize)
-	writer.set(metadataKey, []byte{formatVersion + 1})
+	writer.set(layout.MetadataKey, []byte{formatVersion + 1})
 	require.NoError(t, r.engine.ingestTables(writer))
 	config.FS = cloneCrashed(r.disk, 0)
 	config.Group = 1

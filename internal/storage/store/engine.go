@@ -9,6 +9,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/scancache"
 )
 
@@ -150,7 +151,7 @@ func (e *engine) start() {
 
 // loadCheckpoint replaces everything in memory with the database's checkpoint.
 func (e *engine) loadCheckpoint() error {
-	disk, err := e.database.newReader(allStorageKeys)
+	disk, err := e.database.newReader(layout.AllKeys)
 	if err != nil {
 		return err
 	}

@@ -115,7 +115,7 @@ func decodeBatch(body []byte, version byte) (first batch, rest []byte, err error
 	return first, rest[size:], nil
 }
 
-// MaxRaisedRevision leaves the revision counter room never to wrap.
+// MaxRaisedRevision keeps the revision counter from reaching the bit of [wire.PackRevision].
 const MaxRaisedRevision = 1 << 62
 
 // EncodeRaiseRevision returns a log entry after which every new revision exceeds revision, which

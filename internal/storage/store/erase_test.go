@@ -6,6 +6,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 )
 
 func TestErasedStoreStartsEmptyAfterAPowerLoss(t *testing.T) {
@@ -17,7 +19,7 @@ func TestErasedStoreStartsEmptyAfterAPowerLoss(t *testing.T) {
 	r.disk = cloneCrashed(r.disk, 1)
 	r.open()
 	require.Zero(t, r.DurablePosition().Index)
-	require.Zero(t, r.countStoredKeys(namespaceData))
+	require.Zero(t, r.countStoredKeys(layout.DataPrefix))
 }
 
 func TestStartUsesTheSpaceOfAnInterruptedSnapshot(t *testing.T) {

@@ -12,13 +12,14 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 )
 
 // rewriteRecords rewrites all records once, after a checkpoint.
 func (r *testReplica) rewriteRecords() {
 	r.writeCheckpoint()
 	require.NoError(r.t, r.engine.changeDisk(func() error {
-		_, err := r.engine.reclaimer.rewriteSpan(getDataSpan(keyspace.Span{}), math.MaxInt64)
+		_, err := r.engine.reclaimer.rewriteSpan(layout.Data.MapSpan(keyspace.Span{}), math.MaxInt64)
 		return err
 	}))
 }
@@ -45,7 +46,7 @@ func TestRewriteDoesNotReadTheOldestTablesOnceTheyHaveExpired(t *testing.T) {
 	readCount.Store(0)
 	r.rewriteRecords()
 	require.Less(t, readCount.Load(), int32(5), "reads of a table's first block")
-	require.Equal(t, 1, r.countStoredKeys(namespaceData))
+	require.Equal(t, 1, r.countStoredKeys(layout.DataPrefix))
 	require.Equal(t, "live", r.getValue(formatOrderedKey(1)))
 }
 
@@ -85,7 +86,7 @@ func TestExpiredTablesOfAMovingSpanAreKept(t *testing.T) {
 	prepareHandoff(source, newTestReplica(t, 2), newSpan("k", "l"), 2).release()
 	source.advanceTime(2 * time.Minute)
 	source.rewriteRecords()
-	require.Equal(t, 1, source.countStoredKeys(namespaceData), "the target's clock may be behind")
+	require.Equal(t, 1, source.countStoredKeys(layout.DataPrefix), "the target's clock may be behind")
 }
 
 func TestReclaimerHurriesOnlyWhenLevel0IsDeep(t *testing.T) {

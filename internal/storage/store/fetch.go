@@ -10,6 +10,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 )
 
 // tombstone stands for an absent key outside the imported intervals of a span.
@@ -189,7 +190,7 @@ func (l *keyList) collect(operations [][]byte, state *ownership.State, hasReques
 	l.newRequestKeys = l.newRequestKeys[:0]
 	isGet := false
 	addKey := func(key []byte) {
-		isData := key[0] == namespaceData
+		isData := key[0] == layout.DataPrefix
 		last := len(l.required) - 1
 		switch {
 		case !isData && !hasRequestKeys:
@@ -216,7 +217,8 @@ func (l *keyList) decode(encodedKeys []byte, span keyspace.Span) error {
 	for reader := wire.NewReader(encodedKeys); len(reader.Rest()) > 0; {
 		key := reader.Bytes()
 		needsTombstone := reader.Byte() != 0
-		if reader.Err() != nil || len(key) == 0 || !isStorable(&wire.Record{Key: key}) || !span.Contains(getUserKey(key)) {
+		isValid := reader.Err() == nil && len(key) > 0 && isStorable(&wire.Record{Key: key})
+		if !isValid || !span.Contains(layout.GetUserKey(key)) {
 			return fmt.Errorf("a fetched key of %d bytes is not a storage key of its span: %w", len(key), wire.ErrMalformed)
 		}
 		l.required = append(l.required, fetchedKey{key: key, needsTombstone: needsTombstone})
@@ -274,7 +276,7 @@ func (s *Store) Fetch(
 		}
 		// An expired idempotency record may belong to a deleted copy of the span, and hide a live one at the origin.
 		isMissing := !found.Present || isRequestKey(found.key) && view.expiry.hasExpired(found.key, &found.Record)
-		if isMissing && spanState.HasOrigin() && !spanState.Imported.Contains(getUserKey(found.key)) {
+		if isMissing && spanState.HasOrigin() && !spanState.Imported.Contains(layout.GetUserKey(found.key)) {
 			result.OriginKeys = list.required[count].append(result.OriginKeys)
 			continue
 		}

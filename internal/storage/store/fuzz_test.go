@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 )
 
 // Whatever an entry applies must survive a checkpoint and a restart.
@@ -72,7 +73,7 @@ func FuzzIdempotencyKeyOrder(f *testing.F) {
 	f.Fuzz(func(t *testing.T, key, idempotencyKey, start, end []byte) {
 		span := keyspace.Span{Start: start, End: end}
 		storageKey := appendIdempotencyKey(nil, key, idempotencyKey)
-		require.Equal(t, string(key), string(getUserKey(storageKey)))
-		require.Equal(t, span.Contains(key), getIdempotencySpan(span).Contains(storageKey))
+		require.Equal(t, string(key), string(layout.GetUserKey(storageKey)))
+		require.Equal(t, span.Contains(key), idempotencyNamespace.MapSpan(span).Contains(storageKey))
 	})
 }

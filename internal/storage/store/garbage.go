@@ -9,6 +9,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/lookup"
 )
 
@@ -52,32 +53,28 @@ type removalRule struct {
 
 // canRemove is false in a span that moves: an expired record there may have to hide an import.
 func (r removalRule) canRemove(key []byte, record *cache.Record) bool {
-	return r.hasExpired(key, record) && r.ownership.Find(getUserKey(key)).Phase == ownership.Owned
+	return r.hasExpired(key, record) && r.ownership.Find(layout.GetUserKey(key)).Phase == ownership.Owned
 }
 
 // canRemoveAllExpired reports whether span, of storage keys, has only records whose keys do not move. A span
 // that the group stores nothing of has only garbage.
 func (r removalRule) canRemoveAllExpired(span keyspace.Span) bool {
-	if span.Start[0] != namespaceData {
+	if span.Start[0] != layout.DataPrefix {
 		return false
 	}
-	keys := keyspace.Span{Start: getUserKey(span.Start)}
-	if span.End[0] == namespaceData {
-		keys.End = getUserKey(span.End)
+	keys := keyspace.Span{Start: layout.GetUserKey(span.Start)}
+	if span.End[0] == layout.DataPrefix {
+		keys.End = layout.GetUserKey(span.End)
 	}
 	return !slices.ContainsFunc(r.ownership.FindOverlapping(keys), func(state *ownership.SpanState) bool {
 		return state.Phase != ownership.Owned && state.Phase != ownership.Absent
 	})
 }
 
-func holdsRecords(namespace byte) bool {
-	return namespace == namespaceData || namespace == namespaceIdempotency
-}
-
 // getStoredExpiry returns the expiry of a stored pair, or 0.
 func getStoredExpiry(key, value []byte) int64 {
 	var record cache.Record
-	if !holdsRecords(key[0]) || decodeRecordValue(value, &record) != nil {
+	if !layout.FindNamespace(key).HoldsRecords() || decodeRecordValue(value, &record) != nil {
 		return 0
 	}
 	return record.ExpiresAt
@@ -136,7 +133,7 @@ func (r *region) addSample(sample *lookup.Sample, rule removalRule) {
 		r.recordSize += size
 		r.recordCount += float64(sample.PairCount)
 	}
-	isObsolete := sample.IsDeletion || sample.IsHidden || sample.Key[0] == namespaceExpiry
+	isObsolete := sample.IsDeletion || sample.IsHidden || layout.FindNamespace(sample.Key).Contents == layout.Garbage
 	switch {
 	case isObsolete || rule.canRemove(sample.Key, &cache.Record{ExpiresAt: sample.ExpiresAt}):
 		r.deadSize += size
@@ -305,7 +302,7 @@ func markFinishedBuckets(regions []region) {
 	var nextExpiry int64
 	for index := len(regions) - 1; index >= 0; index-- {
 		r := &regions[index]
-		if r.span.Start[0] == namespaceIdempotency {
+		if r.span.Start[0] == layout.IdempotencyPrefix {
 			r.needsMerge = r.lastExpiry < nextExpiry && r.countRuns() >= minMergedRunCount
 			nextExpiry = max(nextExpiry, r.lastExpiry)
 		}

@@ -4,14 +4,17 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 )
 
 // ErrNotReleased reports an export from a replica that has not applied the span's Release, or has
@@ -34,7 +37,7 @@ func (a *applier) applyOwnership(body []byte, isProposer bool) error {
 	switch effect.Action {
 	case ownership.ActionRelease:
 		isFence := next != s.ownership
-		if isFence && !s.transactions.HasVersion3 && !s.transactions.CanMove(effect.Span) {
+		if isFence && !s.settings.Enables(version.TransactionImports) && !s.transactions.CanMove(effect.Span) {
 			a.rejection = errTooManyIntents
 			break
 		}
@@ -66,9 +69,7 @@ func (a *applier) applyOwnership(body []byte, isProposer bool) error {
 		}
 	case ownership.ActionDelete:
 		s.transactions.DeleteSpan(effect.Span)
-		a.engine.scans.DeleteSpan(effect.Span)
-		a.engine.cache.DeleteSpan(getDataSpan(effect.Span))
-		a.engine.cache.DeleteSpan(getIdempotencySpan(effect.Span))
+		a.deleteSpan(effect.Span)
 	}
 	if a.rejection == nil {
 		s.ownership = next
@@ -149,8 +150,8 @@ func visitExport(data []byte, visit func(*wire.Record) error) error {
 }
 
 func isStorable(record *wire.Record) bool {
-	return holdsRecords(record.Key[0]) &&
-		len(record.Key) <= maxStorageKeySize && len(record.Value) <= maxStorageValueSize && record.ExpiresAt >= 0
+	return layout.FindNamespace(record.Key).HoldsRecords() &&
+		len(record.Key) <= layout.MaxKeySize && len(record.Value) <= layout.MaxValueSize && record.ExpiresAt >= 0
 }
 
 // importRecords stores the records of an import that are in its missing intervals. It skips keys that
@@ -161,11 +162,9 @@ func (a *applier) importRecords(effect *ownership.Effect) error {
 	}
 	w := importBuffer{applier: a}
 	err := visitExport(effect.Data, func(imported *wire.Record) error {
-		record := cache.Record{
-			Present: true, Value: imported.Value, Revision: imported.Revision, ExpiresAt: imported.ExpiresAt,
-		}
+		record := newStoredRecord(imported)
 		isObsolete := !effect.IsSparse && a.store.state.getExpiryRule().hasExpired(imported.Key, &record)
-		if isObsolete || !effect.Missing.Contains(getUserKey(imported.Key)) {
+		if isObsolete || !effect.Missing.Contains(layout.GetUserKey(imported.Key)) {
 			return nil
 		}
 		if isRequestKey(imported.Key) {
@@ -213,7 +212,7 @@ func (w *importBuffer) flush() error {
 			w.current.Present = w.disk.Valid() && bytes.Equal(w.disk.Key(), key.Bytes)
 		}
 		if !w.current.Present {
-			w.engine.cache.Put(key, &w.records[index])
+			w.mutate(key, &w.records[index], mutationCopy)
 		}
 	}
 	return nil
@@ -223,7 +222,7 @@ func (w *importBuffer) flush() error {
 type Chunk struct {
 	// Covered is a non-empty prefix of the requested interval, unless Cursor is set.
 	Covered keyspace.Span
-	// Cursor is set if Data holds only some of the idempotency records of the interval's first key.
+	// Cursor is set if Data holds only some of the attached records of the interval's first key.
 	Cursor []byte
 	Data   []byte
 }
@@ -238,27 +237,32 @@ func (s *Store) Export(
 		return Chunk{}, err
 	}
 	defer s.engine.endUse()
-	covered := interval
-	data, resumeKey, err := s.exportRecords(generation, covered, getDataSpan(covered), maxBytes)
-	if err != nil {
-		return Chunk{}, err
-	}
-	if resumeKey != nil {
-		covered.End = getUserKey(resumeKey)
-	}
-	idempotencySpan := getIdempotencySpan(covered).Intersect(keyspace.Span{Start: cursor})
-	idempotencyData, resumeKey, err := s.exportRecords(generation, covered, idempotencySpan, maxBytes)
-	if err != nil {
-		return Chunk{}, err
-	}
-	if resumeKey != nil {
-		covered.End = getUserKey(resumeKey)
-		if bytes.Equal(covered.End, covered.Start) {
-			return Chunk{Cursor: resumeKey, Data: idempotencyData}, nil
+	chunk := Chunk{Covered: interval}
+	keyRecordsEnd := 0
+	for _, namespace := range layout.RecordNamespaces {
+		storageSpan := namespace.MapSpan(chunk.Covered)
+		isAttached := namespace.Contents == layout.AttachedRecords
+		if isAttached {
+			storageSpan = storageSpan.Intersect(keyspace.Span{Start: cursor})
 		}
-		// The import ignores the records that now lie outside covered.
+		data, resumeKey, err := s.exportRecords(generation, chunk.Covered, storageSpan, maxBytes)
+		if err != nil {
+			return Chunk{}, err
+		}
+		if isAttached {
+			chunk.Data = append(chunk.Data, data[1:]...)
+		} else {
+			chunk.Data = data
+			keyRecordsEnd = len(data)
+		}
+		if resumeKey != nil {
+			chunk.Covered.End = layout.GetUserKey(resumeKey) // The import ignores the records that now lie outside.
+		}
+		if isAttached && resumeKey != nil && bytes.Equal(chunk.Covered.End, interval.Start) {
+			return Chunk{Cursor: resumeKey, Data: slices.Delete(chunk.Data, 1, keyRecordsEnd)}, nil
+		}
 	}
-	return Chunk{Covered: covered, Data: append(data, idempotencyData[1:]...)}, nil
+	return chunk, nil
 }
 
 // ExportResults returns about maxBytes of the results of the sessions that wrote to span, which the replica
@@ -266,13 +270,22 @@ func (s *Store) Export(
 func (s *Store) ExportResults(
 	generation keyspace.Generation, span keyspace.Span, cursor []byte, maxBytes int,
 ) (Chunk, error) {
+	return s.exportState(generation, span, func() (data, nextCursor []byte) {
+		return s.state.sessions.AppendResults(nil, span, cursor, maxBytes)
+	})
+}
+
+// exportState returns the chunk that encode produces from s.state, if the replica has released span at generation.
+func (s *Store) exportState(
+	generation keyspace.Generation, span keyspace.Span, encode func() (data, nextCursor []byte),
+) (Chunk, error) {
 	s.engine.mutex.RLock()
 	defer s.engine.mutex.RUnlock()
 	if err := s.checkReleased(generation, span); err != nil {
 		return Chunk{}, err
 	}
 	chunk := Chunk{Covered: span}
-	chunk.Data, chunk.Cursor = s.state.sessions.AppendResults(nil, span, cursor, maxBytes)
+	chunk.Data, chunk.Cursor = encode()
 	return chunk, nil
 }
 
@@ -284,7 +297,7 @@ func (s *Store) exportRecords(
 	view := s.engine.getView()
 	defer s.engine.releaseView(view)
 	// An estimated end lies within the span but need not be a stored key. Only a data key is valid as such.
-	view.usesEstimate = storageSpan.Start[0] == namespaceData
+	view.usesEstimate = layout.FindNamespace(storageSpan.Start).Contents == layout.KeyRecords
 	s.engine.mutex.RLock()
 	err = s.checkReleased(generation, interval)
 	if err == nil {
@@ -313,10 +326,4 @@ func (s *Store) checkReleased(generation keyspace.Generation, interval keyspace.
 		return fmt.Errorf("export at generation %d: %w", generation, ErrNotReleased)
 	}
 	return nil
-}
-
-func appendExportedRecord(buffer, key []byte, record *cache.Record) []byte {
-	return (&wire.Record{
-		Key: key, Value: record.Value, Revision: record.Revision, ExpiresAt: record.ExpiresAt,
-	}).Append(buffer)
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 )
 
 // MergeFetches combines the data of a [FetchResult] with that of the fetch of its OriginKeys.
@@ -32,9 +33,10 @@ func (s *Store) ExportOverOrigin(
 	// An import never overwrites, so a record may be included only where both exports are complete.
 	chunk.Data, err = mergeExports(chunk.Data, origin.Data, func(storageKey []byte) bool {
 		if len(chunk.Cursor) > 0 {
-			return storageKey[0] == namespaceIdempotency && bytes.Compare(storageKey, chunk.Cursor) < 0
+			isAttached := layout.FindNamespace(storageKey).Contents == layout.AttachedRecords
+			return isAttached && bytes.Compare(storageKey, chunk.Cursor) < 0
 		}
-		return chunk.Covered.Contains(getUserKey(storageKey))
+		return chunk.Covered.Contains(layout.GetUserKey(storageKey))
 	})
 	return chunk, err
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 )
 
 func TestRetryAcrossMovesAppliesOnce(t *testing.T) {
@@ -75,7 +76,7 @@ func TestImportSkipsBlindPutsEvenAfterTheyExpire(t *testing.T) {
 	target.advanceTime(2 * time.Minute)
 	target.writeCheckpoint()
 	target.runBackground()
-	require.Equal(t, 3, target.countStoredKeys(namespaceData))
+	require.Equal(t, 3, target.countStoredKeys(layout.DataPrefix))
 }
 
 func TestFetchedKeysAreServedAndNeverImportedAgain(t *testing.T) {
@@ -116,7 +117,7 @@ func TestFetchedKeysAreServedAndNeverImportedAgain(t *testing.T) {
 	target.advanceTime(2 * time.Minute)
 	target.writeCheckpoint()
 	target.runBackground()
-	require.Equal(t, 2, target.countStoredKeys(namespaceData))
+	require.Equal(t, 2, target.countStoredKeys(layout.DataPrefix))
 
 	for _, key := range []string{"", "m"} {
 		_, err := source.Fetch(2, keyspace.Span{}, append(wire.AppendBytes(nil, []byte(key)), 0), 100)
@@ -208,8 +209,8 @@ func TestSpanReturnsBeforeItsDeletionIsWritten(t *testing.T) {
 	moveSpan(b, a, keyspace.Span{}, 3)
 	a.writeCheckpoint()
 	b.writeCheckpoint()
-	require.Equal(t, 97, a.countStoredKeys(namespaceData))
-	require.Zero(t, b.countStoredKeys(namespaceData))
+	require.Equal(t, 97, a.countStoredKeys(layout.DataPrefix))
+	require.Zero(t, b.countStoredKeys(layout.DataPrefix))
 }
 
 func TestMalformedHandoffDataHasNoEffect(t *testing.T) {
@@ -222,7 +223,7 @@ func TestMalformedHandoffDataHasNoEffect(t *testing.T) {
 	handoff.transferOwnership()
 	before = target.Ownership()
 	require.ErrorIs(t, handoff.importChunk(nil, Chunk{
-		Data: (&wire.Record{Key: metadataKey}).Append([]byte{exportVersion}),
+		Data: (&wire.Record{Key: layout.MetadataKey}).Append([]byte{exportVersion}),
 	}), wire.ErrMalformed)
 	require.Same(t, before, target.Ownership())
 }

@@ -23,16 +23,12 @@ func OmitsTransactions(releaseRecord []byte) (isOmitted bool) {
 func (s *Store) ExportTransactions(
 	generation keyspace.Generation, span keyspace.Span, cursor []byte, maxBytes int,
 ) (Chunk, error) {
-	s.engine.mutex.RLock()
-	defer s.engine.mutex.RUnlock()
-	if err := s.checkReleased(generation, span); err != nil {
-		return Chunk{}, err
-	}
-	first, _ := binary.Uvarint(cursor) // It is 0 without a valid cursor.
-	data, next := s.state.transactions.AppendPart(nil, span, first, maxBytes)
-	chunk := Chunk{Covered: span, Data: data}
-	if next > 0 {
-		chunk.Cursor = binary.AppendUvarint(nil, next)
-	}
-	return chunk, nil
+	return s.exportState(generation, span, func() (data, nextCursor []byte) {
+		first, _ := binary.Uvarint(cursor) // It is 0 without a valid cursor.
+		data, next := s.state.transactions.AppendPart(nil, span, first, maxBytes)
+		if next > 0 {
+			nextCursor = binary.AppendUvarint(nil, next)
+		}
+		return data, nextCursor
+	})
 }

@@ -44,7 +44,7 @@ func appendBucketSuffix(buffer, idempotencyKey []byte) []byte {
 
 // resetToRequest makes k the key of the record that requestKey names, in an unspecified bucket.
 func (k *bucketKey) resetToRequest(requestKey []byte) {
-	end := findUserKeyEnd(requestKey)
+	end := layout.FindUserKeyEnd(requestKey)
 	*k = appendBucketSuffix(append((*k)[:0], requestKey[:end]...), requestKey[end+2:])
 }
 
@@ -56,17 +56,10 @@ func (k bucketKey) selectBucket(expiresAt int64) []byte {
 
 // isRequestKey reports whether storageKey is the request key of an idempotency record.
 func isRequestKey(storageKey []byte) bool {
-	if storageKey[0] != namespaceIdempotency {
+	if storageKey[0] != layout.IdempotencyPrefix {
 		return false
 	}
-	return bytes.HasPrefix(storageKey[findUserKeyEnd(storageKey):], []byte{0, requestKeyTerminator})
-}
-
-// isBucketKey reports whether storageKey, a key of the idempotency namespace, is in the bucket of expiresAt.
-func isBucketKey(storageKey []byte, expiresAt int64) bool {
-	suffix := storageKey[findUserKeyEnd(storageKey):]
-	return len(suffix) == 2+bucketSize+digestSize && suffix[1] == bucketKeyTerminator &&
-		binary.BigEndian.Uint64(suffix[2:]) == uint64(expiresAt)
+	return bytes.HasPrefix(storageKey[layout.FindUserKeyEnd(storageKey):], []byte{0, requestKeyTerminator})
 }
 
 // hashArguments returns a hash of everything that decides the effect and the result of operation, other
@@ -128,7 +121,7 @@ func (s *state) exceedsRetention(operation *wire.Operation) bool {
 
 // isPlaceholder reports whether record, an idempotency record, has [wire.PlaceholderValue].
 func (s *state) isPlaceholder(record *cache.Record) bool {
-	return record.Present && string(record.Value) == wire.PlaceholderValue && s.settings.ClusterVersion >= version.Cluster3
+	return record.Present && string(record.Value) == wire.PlaceholderValue && s.settings.Enables(version.RestoredRecords)
 }
 
 // applyIdempotent applies a.operation, unless a record has the result of an earlier write with its
@@ -223,7 +216,8 @@ func (a *applier) storeIdempotencyRecord(result []byte) {
 	if a.version == 1 {
 		expiresAt := s.logTime + version1Retention.Milliseconds()
 		s.idempotency.requestKeyExpiry = max(s.idempotency.requestKeyExpiry, expiresAt)
-		a.engine.cache.Put(cache.NewKey(a.idempotencyKey), &cache.Record{Present: true, ExpiresAt: expiresAt, Value: result})
+		record := cache.Record{Present: true, ExpiresAt: expiresAt, Value: result}
+		a.mutate(cache.NewKey(a.idempotencyKey), &record, mutationWrite)
 		return
 	}
 	expiresAt := getBucketExpiry(s.logTime, s.settings.IdempotencyRetention)
@@ -237,7 +231,8 @@ func (a *applier) storeIdempotencyRecord(result []byte) {
 		s.idempotency.extensions.getEndTime(storageKey, expiresAt) == 0 {
 		s.idempotency.beginMove(owner.Span, s.logTime)
 	}
-	a.engine.cache.Put(a.operation.bucketKey, &cache.Record{Present: true, ExpiresAt: expiresAt, Value: a.recordValue})
+	record := cache.Record{Present: true, ExpiresAt: expiresAt, Value: a.recordValue}
+	a.mutate(a.operation.bucketKey, &record, mutationWrite)
 }
 
 // getCachedFetch overwrites record with the answer to a fetch of key, if the cache has it. The caller

@@ -10,6 +10,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 )
 
 const (
@@ -77,7 +78,7 @@ func (d *idempotencyDirectory) addBucket(expiresAt, writeTime int64) {
 // an operation nor a release record has announced.
 func (d *idempotencyDirectory) noteRecord(storageKey []byte, expiresAt, logTime int64) {
 	isLive := expiresAt > logTime || d.extensions.getEndTime(storageKey, expiresAt) != 0
-	if storageKey[0] != namespaceIdempotency || !isLive {
+	if storageKey[0] != layout.IdempotencyPrefix || !isLive {
 		return
 	}
 	if isRequestKey(storageKey) {

@@ -15,6 +15,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 )
 
 // maxObservedStep is the longest step of log time, and the longest time between two steps of a move, that ages
@@ -64,10 +65,10 @@ type extensions []extension
 
 // getEndTime returns the effective expiry of the record under storageKey, or 0 if that is expiresAt, its stored expiry.
 func (x extensions) getEndTime(storageKey []byte, expiresAt int64) int64 {
-	if len(x) == 0 || storageKey[0] != namespaceIdempotency {
+	if len(x) == 0 || storageKey[0] != layout.IdempotencyPrefix {
 		return 0
 	}
-	key := getUserKey(storageKey)
+	key := layout.GetUserKey(storageKey)
 	index := sort.Search(len(x), func(index int) bool { return bytes.Compare(x[index].span.Start, key) > 0 }) - 1
 	if index >= 0 && x[index].span.Contains(key) {
 		if bucketIndex, found := x[index].findBucket(expiresAt); found {
@@ -150,7 +151,7 @@ func (h *transferableState) getExpiryRule() expiryRule {
 }
 
 func (h *transferableState) canExtendRecords() bool {
-	return h.settings != nil && h.settings.ClusterVersion >= version.Cluster3
+	return h.settings != nil && h.settings.Enables(version.IdempotencyExtensions)
 }
 
 // advanceLogTime raises the log time to now, unless it is higher.

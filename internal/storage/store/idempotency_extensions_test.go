@@ -13,6 +13,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 )
 
@@ -122,7 +123,7 @@ func TestOutageAfterARaisedRetentionRefusesNoLaterFirstAttempt(t *testing.T) {
 		r.commit(EncodeSettings(Settings{Revision: 2, IdempotencyRetention: 24 * time.Hour}))
 		r.stepTime(20 * time.Minute)
 		r.writeCheckpoint()
-		require.Zero(t, r.countStoredKeys(namespaceIdempotency))
+		require.Zero(t, r.countStoredKeys(layout.IdempotencyPrefix))
 		states = append(states, r.state.encode())
 		statuses = append(statuses, r.write(newIdempotentIncrement(1, "order", 20*time.Minute)).Status)
 	}

@@ -6,13 +6,13 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/durable"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 )
 
 const (
@@ -22,7 +22,7 @@ const (
 	// manifestHeadroom holds the records of the running compactions, and those of the tables that an excision cuts.
 	manifestHeadroom = maxManifestSize / 2
 	// maxTableRecordSize bounds the manifest's record of one table, which has its first and last key.
-	maxTableRecordSize = 2*maxStorageKeySize + 256
+	maxTableRecordSize = 2*layout.MaxKeySize + 256
 	// minStartBytes holds the small files that Pebble writes when it opens.
 	minStartBytes = 256 << 10
 )
@@ -39,10 +39,6 @@ type manifestSpace struct {
 	current *manifestFile
 	// spareBytes is the space that is known to be allocated to the spare file.
 	spareBytes int64
-}
-
-func isOutOfSpace(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
 func (m *manifestSpace) getSparePath() string {
@@ -155,7 +151,7 @@ func (m *manifestSpace) allocateSpare(size int64) error {
 
 // allocateFile succeeds on a file system that cannot allocate in advance. See [engine.waitForSpace].
 func allocateFile(file vfs.File, size int64) error {
-	if err := file.Preallocate(0, size); isOutOfSpace(err) {
+	if err := file.Preallocate(0, size); durable.IsOutOfSpace(err) {
 		return fmt.Errorf("allocate %d bytes for the manifest: %w", size, err)
 	}
 	return nil
@@ -192,7 +188,7 @@ func (m *manifestSpace) createManifest(path string, category vfs.DiskWriteCatego
 func (e *engine) waitForSpace(write func() error) error {
 	for attemptCount := 0; ; attemptCount++ {
 		err := write()
-		if !isOutOfSpace(err) || e.isClosed.Load() {
+		if !durable.IsOutOfSpace(err) || e.isClosed.Load() {
 			return err
 		}
 		if attemptCount == 0 {

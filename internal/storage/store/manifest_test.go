@@ -8,8 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/durable"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 )
 
 const stagedTableCount = 32
@@ -38,19 +40,19 @@ func TestNextManifestStartsOnAFullDisk(t *testing.T) {
 		writer := r.stageLongKeys(tableCount)
 		disk.setFreeBytes(0)
 		if err := r.engine.ingestTables(writer); err != nil {
-			require.True(t, isOutOfSpace(err), "unexpected error: %v", err)
+			require.True(t, durable.IsOutOfSpace(err), "unexpected error: %v", err)
 			break
 		}
 		require.Less(t, tableCount, 2*maxManifestSize/(8<<10))
 	}
 	require.GreaterOrEqual(t, getFileSize(t, r.disk, firstManifest), maxManifestSize)
 	require.False(t, r.engine.canStartCompaction(), "the manifest after the next has no space")
-	require.Equal(t, tableCount, r.countStoredKeys(namespaceData))
+	require.Equal(t, tableCount, r.countStoredKeys(layout.DataPrefix))
 
 	disk.setFreeBytes(1 << 30)
 	require.NoError(t, r.engine.ingestTables(r.stageLongKeys(tableCount)))
 	r.crash(0)
-	require.Equal(t, tableCount+stagedTableCount, r.countStoredKeys(namespaceData))
+	require.Equal(t, tableCount+stagedTableCount, r.countStoredKeys(layout.DataPrefix))
 }
 
 func TestManifestWaitsForSpaceThatCannotBeAllocated(t *testing.T) {
@@ -68,7 +70,7 @@ func TestManifestWaitsForSpaceThatCannotBeAllocated(t *testing.T) {
 	disk.setFreeBytes(1 << 20)
 	require.NoError(t, <-result)
 	r.crash(0)
-	require.Equal(t, stagedTableCount, r.countStoredKeys(namespaceData))
+	require.Equal(t, stagedTableCount, r.countStoredKeys(layout.DataPrefix))
 }
 
 func TestRestartUsesTheSpaceOfTheSpareManifest(t *testing.T) {

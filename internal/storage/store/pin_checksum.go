@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/durable"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 )
 
 const checksumPrefix = "checksum-"
@@ -29,7 +30,7 @@ func readChecksumName(disk diskReader) (string, error) {
 // writePinChecksum creates an empty file in directory whose name identifies the state at the marker. The caller
 // holds diskMutex.
 func (e *engine) writePinChecksum(directory string) error {
-	disk, err := e.database.newReader(allStorageKeys)
+	disk, err := e.database.newReader(layout.AllKeys)
 	if err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 )
 
 // commitMarker applies a marker as a follower does.
@@ -67,7 +68,7 @@ func TestPinHoldsTheStateAtItsMarker(t *testing.T) {
 	expected := map[string]string{"": "empty key", "a": "pinned"}
 	require.Equal(t, expected, r.readPinnedValues(7))
 	r.crash(0)
-	require.NoError(t, r.engine.database.Compact(t.Context(), allStorageKeys.Start, allStorageKeys.End, false))
+	require.NoError(t, r.engine.database.Compact(t.Context(), layout.AllKeys.Start, layout.AllKeys.End, false))
 	require.Equal(t, expected, r.readPinnedValues(7), "after a power loss and a compaction")
 	require.Equal(t, "later", r.getValue("a"))
 

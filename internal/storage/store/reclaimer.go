@@ -11,6 +11,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/lookup"
 )
 
@@ -250,7 +251,7 @@ func (r *reclaimer) rewriteNextRegion() (isRewritten bool, err error) {
 		r.removeNextRegion()
 		return false, nil
 	}
-	if holdsRecords(next.span.Start[0]) && !next.isCheap() {
+	if layout.FindNamespace(next.span.Start).HoldsRecords() && !next.isCheap() {
 		r.cursor = end
 	}
 	r.scanWaste.forgetSpan(keyspace.Span{Start: next.span.Start, End: end})
@@ -289,7 +290,7 @@ func (r *reclaimer) rewriteSpan(span keyspace.Span, maxOutputBytes int64) (end [
 	defer writer.removeTables()
 	writer.pacer = e.newPacer(r.getShare)
 	var expiredCount uint64
-	if span.Start[0] != namespaceExpiry {
+	if layout.FindNamespace(span.Start).Contents != layout.Garbage {
 		span.End, expiredCount, err = r.copyLiveRecords(span, writer, maxOutputBytes)
 		if err != nil || span.IsEmpty() {
 			return span.End, err
@@ -348,10 +349,10 @@ func (r *reclaimer) copyLiveRecords(
 				return bytes.Clone(key), expiredCount, writer.err
 			}
 			writer.set(key, value)
-		case key[0] == namespaceData:
+		case key[0] == layout.DataPrefix:
 			expiredCount++
-		case index%bucketSkipInterval == 0 && isBucketKey(key, record.ExpiresAt):
-			key = stored.seek(keyspace.PrefixSpan(key[:len(key)-digestSize]).End) // The whole bucket has expired.
+		case index%bucketSkipInterval == 0 && layout.IsBucketKey(key, record.ExpiresAt):
+			key = stored.seek(keyspace.PrefixSpan(key[:len(key)-layout.DigestSize]).End) // The whole bucket has expired.
 			continue
 		}
 		key = stored.next()

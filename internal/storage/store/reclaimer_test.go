@@ -19,6 +19,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 )
 
 // putInOrder writes count copies of template, under the keys of [formatOrderedKey] from first on.
@@ -151,7 +152,7 @@ func TestExpiredBucketsOfOneKeyAreRemovedAndLiveOnesStay(t *testing.T) {
 	}
 	r.advanceTime(wire.DefaultIdempotencyRetention - 2*time.Minute)
 	r.writeCheckpoint()
-	require.Equal(t, recordCount, r.countStoredKeys(namespaceIdempotency))
+	require.Equal(t, recordCount, r.countStoredKeys(layout.IdempotencyPrefix))
 	r.crash(0)
 	incrementAll("third")
 	require.Equal(t, fmt.Sprint(3*recordCount), r.getValue("stock"))
@@ -189,12 +190,12 @@ func TestFinishedBucketsOfOneKeyAreMerged(t *testing.T) {
 
 func TestExpiryIndexOfVersion1IsRemoved(t *testing.T) {
 	r := openVersion1Replica(t)
-	require.Positive(t, r.countStoredKeys(namespaceExpiry))
+	require.Positive(t, r.countStoredKeys(layout.ExpiryIndexPrefix))
 	r.runBackground()
-	require.Zero(t, r.countStoredKeys(namespaceExpiry))
+	require.Zero(t, r.countStoredKeys(layout.ExpiryIndexPrefix))
 	r.advanceTime(time.Hour)
 	r.writeCheckpoint()
-	require.Equal(t, 2, r.countStoredKeys(namespaceData))
+	require.Equal(t, 2, r.countStoredKeys(layout.DataPrefix))
 }
 
 func TestRewriteIsAtomic(t *testing.T) {
@@ -203,7 +204,7 @@ func TestRewriteIsAtomic(t *testing.T) {
 		r.session.Birth = r.now
 		r.write(newPut("kept", "v"))
 		r.writeCheckpoint()
-		require.Equal(t, 1, r.countStoredKeys(namespaceData))
+		require.Equal(t, 1, r.countStoredKeys(layout.DataPrefix))
 	})
 }
 
@@ -213,7 +214,7 @@ func TestRewriteEndsEarlyForAWaitingCheckpointAndLosesNothing(t *testing.T) {
 	r.putInOrder(0, keyCount, newPut("", strings.Repeat("v", 1000)))
 	r.writeCheckpoint()
 	r.engine.diskWaiterCount.Add(1)
-	span := getDataSpan(keyspace.Span{})
+	span := layout.Data.MapSpan(keyspace.Span{})
 	end, err := r.engine.reclaimer.rewriteSpan(span, math.MaxInt64)
 	r.engine.diskWaiterCount.Add(-1)
 	require.NoError(t, err)
@@ -234,7 +235,7 @@ func TestSnapshotStaysWholeWhileGarbageIsRemoved(t *testing.T) {
 	require.NoError(t, err)
 	r.advanceTime(time.Hour)
 	r.writeCheckpoint()
-	require.Zero(t, r.countStoredKeys(namespaceData))
+	require.Zero(t, r.countStoredKeys(layout.DataPrefix))
 	var actual bytes.Buffer
 	_, err = io.Copy(struct{ io.Writer }{&actual}, snapshot) // In reads of 32 KiB.
 	require.NoError(t, errors.Join(err, snapshot.Close()))
@@ -263,7 +264,7 @@ func TestWritesAreShedOnlyWhileMuchGarbageKeepsGrowing(t *testing.T) {
 	require.True(t, r.IsOverloaded())
 	r.engine.reclaimer.run()
 	require.False(t, r.IsOverloaded())
-	require.Zero(t, r.countStoredKeys(namespaceData))
+	require.Zero(t, r.countStoredKeys(layout.DataPrefix))
 }
 
 func TestScanCountsDeletedRecordsAndMakesThemGo(t *testing.T) {
@@ -338,12 +339,12 @@ func TestMidpointOfManyTablesIsATableStart(t *testing.T) {
 	span := newSpan(formatModelKey(2000), "")
 	size, err := r.EstimateSize(span)
 	require.NoError(t, err)
-	expected, err := r.engine.findMiddleTable(getDataSpan(span), size)
+	expected, err := r.engine.findMiddleTable(layout.Data.MapSpan(span), size)
 	require.NoError(t, err)
 	require.NotNil(t, expected)
 	midpoint, err := r.FindMidpoint(span)
 	require.NoError(t, err)
-	require.Equal(t, getUserKey(expected), midpoint)
+	require.Equal(t, layout.GetUserKey(expected), midpoint)
 	require.True(t, newSpan(formatModelKey(4500), formatModelKey(5500)).Contains(midpoint), "midpoint %q", midpoint)
 }
 
@@ -358,7 +359,7 @@ func TestReaderThatOpensDuringARewriteSeesTheRecords(t *testing.T) {
 	for range 2 {
 		readers.Go(func() error {
 			for !isDone.Load() {
-				disk, err := r.engine.database.newReader(allStorageKeys)
+				disk, err := r.engine.database.newReader(layout.AllKeys)
 				if err != nil {
 					return err
 				}
@@ -374,7 +375,7 @@ func TestReaderThatOpensDuringARewriteSeesTheRecords(t *testing.T) {
 		})
 	}
 	for range 500 {
-		_, err := r.engine.reclaimer.rewriteSpan(getDataSpan(keyspace.Span{}), math.MaxInt64)
+		_, err := r.engine.reclaimer.rewriteSpan(layout.Data.MapSpan(keyspace.Span{}), math.MaxInt64)
 		require.NoError(t, err)
 	}
 	isDone.Store(true)

@@ -9,6 +9,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/scancache"
 )
 
@@ -137,7 +138,7 @@ func (r *reader) readScanFill(gap keyspace.Span) (fill *scanFill, err error) {
 	fill = &scanFill{records: r.records[:0], origin: s.getFillOrigin(), index: s.state.position.Index}
 	served, canServe := s.state.ownership.Find(gap.Start).LimitScan(gap)
 	if canServe {
-		err = view.capture(getDataSpan(served), scanFillBytes, scanFillBytes, s.state.logTime)
+		err = view.capture(layout.Data.MapSpan(served), scanFillBytes, scanFillBytes, s.state.logTime)
 	}
 	s.engine.mutex.RUnlock()
 	if !canServe || err != nil {
@@ -145,14 +146,14 @@ func (r *reader) readScanFill(gap keyspace.Span) (fill *scanFill, err error) {
 	}
 	resumeKey, err := view.visitRecords(func(key []byte, record *cache.Record) bool {
 		if !isExpired(record, view.logTime) {
-			fill.records = appendExportedRecord(fill.records, getUserKey(key), record)
+			fill.records = appendExportedRecord(fill.records, layout.GetUserKey(key), record)
 		}
 		return true
 	})
 	r.records = fill.records
 	r.countWork(view)
 	if resumeKey != nil {
-		served.End = getUserKey(resumeKey)
+		served.End = layout.GetUserKey(resumeKey)
 	}
 	if err != nil || resumeKey != nil && bytes.Compare(served.End, served.Start) <= 0 {
 		return nil, err
@@ -175,10 +176,10 @@ func (s *Store) addScanFill(fill *scanFill) {
 	var record cache.Record
 	layers := s.engine.cache.GetDirtyLayers()
 	for index, layer := range slices.Backward(layers) {
-		iterator := layer.NewIterator(getDataSpan(fill.span))
+		iterator := layer.NewIterator(layout.Data.MapSpan(fill.span))
 		for key := iterator.Next(&record); key != nil; key = iterator.Next(&record) {
 			if index == 0 || !layers[0].IsDeleted(key) {
-				s.updateScanCache(getUserKey(key), &record)
+				s.updateScanCache(layout.GetUserKey(key), &record)
 			}
 		}
 	}
@@ -188,7 +189,7 @@ func (s *Store) addScanFill(fill *scanFill) {
 func (s *Store) updateScanCache(key []byte, record *cache.Record) {
 	var changed *wire.Record
 	if record.Present {
-		changed = &wire.Record{Key: key, Value: record.Value, Revision: record.Revision, ExpiresAt: record.ExpiresAt}
+		changed = new(newExportedRecord(key, record))
 	}
 	s.engine.scans.Put(key, changed, s.state.logTime)
 }
@@ -203,7 +204,7 @@ func (r *reader) attemptScan(encoded []byte, usesEstimate bool) (err error) {
 	s.engine.mutex.RLock()
 	served, servedEnd, canServe := r.limitScan()
 	if canServe {
-		err = view.capture(getDataSpan(served), int(r.operation.Limit), maxScanBytes, s.state.logTime)
+		err = view.capture(layout.Data.MapSpan(served), int(r.operation.Limit), maxScanBytes, s.state.logTime)
 	}
 	s.engine.mutex.RUnlock()
 	switch {
@@ -227,9 +228,9 @@ func (r *reader) answerScan(encoded []byte, view *view, servedEnd []byte) error 
 			return true
 		}
 		isDeferred = isExpired(record, r.now)
-		found := wire.Record{Key: getUserKey(key), Revision: record.Revision, ExpiresAt: record.ExpiresAt}
-		if r.operation.Flags&wire.FlagOmitValues == 0 {
-			found.Value = record.Value
+		found := newExportedRecord(layout.GetUserKey(key), record)
+		if r.operation.Flags.Has(wire.FlagOmitValues) {
+			found.Value = nil
 		}
 		r.records = found.Append(r.records)
 		remainingCount--
@@ -244,7 +245,7 @@ func (r *reader) answerScan(encoded []byte, view *view, servedEnd []byte) error 
 	case remainingCount > 0 && view.isAtEstimate(resumeKey):
 		return errShortEstimate
 	case resumeKey != nil:
-		r.appendPage(getUserKey(resumeKey), servedEnd, r.records)
+		r.appendPage(layout.GetUserKey(resumeKey), servedEnd, r.records)
 	default:
 		r.appendPage(nil, servedEnd, r.records)
 	}

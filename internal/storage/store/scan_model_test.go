@@ -12,6 +12,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 )
 
 const scanModelKeyCount = 3000
@@ -154,7 +155,7 @@ func TestScansOfManyBlocksMatchArray(t *testing.T) {
 			r := m.replicas[0]
 			r.world.RunFor(2 * checkpointInterval)
 			maxStoredCount := int(float64(len(r.scanAll())) / (1 - 2*minGarbageShare))
-			require.LessOrEqual(t, r.countStoredKeys(namespaceData), maxStoredCount, "expired records remain on the disk")
+			require.LessOrEqual(t, r.countStoredKeys(layout.DataPrefix), maxStoredCount, "expired records remain on the disk")
 			for range 100 {
 				m.checkScan()
 			}

@@ -13,6 +13,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 )
 
 const (
@@ -70,9 +71,9 @@ func (a *applier) applyScrubRound(body []byte) error {
 		directory.requestKeyExpiry = 0 // It differs between replicas.
 		c.counters = directory.append(c.counters)
 	}
-	c.span = c.span.Intersect(allStorageKeys)
-	if bytes.Compare(c.span.Start, metadataKey) < 0 {
-		c.span = c.span.Intersect(keyspace.Span{End: metadataKey})
+	c.span = c.span.Intersect(layout.AllKeys)
+	if layout.RecordKeys.Contains(c.span.Start) {
+		c.span = c.span.Intersect(layout.RecordKeys)
 		c.view = s.engine.getView()
 		if err := c.view.capture(c.span, c.maxBytes, c.maxBytes, s.state.logTime); err != nil {
 			s.releaseCapture(c)
@@ -129,7 +130,7 @@ func (s *Store) ComputeDigest() (*pb.Digest, error) {
 	if err != nil {
 		return nil, s.engine.checkCorruption(err)
 	}
-	if digest.End == nil && !bytes.Equal(c.span.End, allStorageKeys.End) {
+	if digest.End == nil && !bytes.Equal(c.span.End, layout.AllKeys.End) {
 		digest.End = c.span.End
 	}
 	digest.Hash = hash.Sum64()

@@ -13,6 +13,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 )
 
 func (r *testReplica) computeDigest() *pb.Digest {
@@ -149,7 +150,7 @@ func TestScrubFindsDamageInEveryBlockOfATableThatIsInMemory(t *testing.T) {
 		r.log = log
 		r.restartOn(cloneCrashed(disk, 0))
 		require.NoError(t, r.runScrubPass())
-		require.Equal(t, 300, r.countStoredKeys(namespaceData)) // Pebble now caches the blocks.
+		require.Equal(t, 300, r.countStoredKeys(layout.DataPrefix)) // Pebble now caches the blocks.
 		file, err := r.disk.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 		require.NoError(t, err)
 		var damaged [1]byte

@@ -21,6 +21,9 @@ type Settings struct {
 	IdempotencyRetention time.Duration
 }
 
+// Enables reports whether the cluster version has feature.
+func (s *Settings) Enables(feature version.Feature) bool { return feature.IsEnabled(s.ClusterVersion) }
+
 // defaultSettings apply until a group's first settings entry.
 var defaultSettings = Settings{ClusterVersion: formatVersion, IdempotencyRetention: wire.DefaultIdempotencyRetention}
 
@@ -62,7 +65,7 @@ func (s *state) applySettings(body []byte) error {
 	if err != nil {
 		return err
 	}
-	isNewGroup := next.ClusterVersion >= version.Cluster3 && s.ownership.RouteVersion() == 0
+	isNewGroup := next.Enables(version.MovedSettings) && s.ownership.RouteVersion() == 0
 	s.updateSettings(next, !isNewGroup)
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 )
 
@@ -98,7 +99,7 @@ func TestRepeatAfterAClockStepBackEqualsAValidRetry(t *testing.T) {
 		r.write(newIdempotentIncrement(1, earlierOrder, time.Millisecond))
 		r.advanceTime(20 * time.Minute)
 		r.writeCheckpoint()
-		require.Zero(t, r.countStoredKeys(namespaceIdempotency))
+		require.Zero(t, r.countStoredKeys(layout.IdempotencyPrefix))
 		states = append(states, r.state.encode())
 		if earlierOrder == "other" {
 			require.Equal(t, "2", string(r.write(newIdempotentIncrement(1, "order", 5*time.Minute)).Value))

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 )
 
 const (
@@ -24,7 +25,8 @@ func (e *engine) estimateSize(span keyspace.Span) (size uint64, err error) {
 		return 0, err
 	}
 	defer e.endUse()
-	for _, storageSpan := range [...]keyspace.Span{getDataSpan(span), getIdempotencySpan(span)} {
+	for _, namespace := range layout.RecordNamespaces {
+		storageSpan := namespace.MapSpan(span)
 		diskSize, err := e.estimateDiskSize(storageSpan)
 		if err != nil {
 			return 0, e.checkCorruption(err)
@@ -41,7 +43,8 @@ func (e *engine) estimateMaxSize(span keyspace.Span) (size uint64, err error) {
 		return 0, err
 	}
 	defer e.endUse()
-	for _, storageSpan := range [...]keyspace.Span{getDataSpan(span), getIdempotencySpan(span)} {
+	for _, namespace := range layout.RecordNamespaces {
+		storageSpan := namespace.MapSpan(span)
 		e.mutex.RLock()
 		for _, layer := range e.cache.GetDirtyLayers() {
 			layer.SampleKeys(storageSpan, func(_ []byte, sampleSize uint64) { size += sampleSize })
@@ -102,11 +105,12 @@ func (e *engine) findMidpoint(span keyspace.Span) ([]byte, error) {
 		return nil, err
 	}
 	defer e.endUse()
-	// The larger of the two namespaces decides, so each side gets about a quarter of the bytes or more.
+	// The largest namespace decides, so each side gets about a quarter of the bytes or more.
 	var storageSpan keyspace.Span
 	var samples []keySample
 	var diskSize, cacheSize uint64
-	for _, candidate := range [...]keyspace.Span{getDataSpan(span), getIdempotencySpan(span)} {
+	for _, namespace := range layout.RecordNamespaces {
+		candidate := namespace.MapSpan(span)
 		var candidateSamples []keySample
 		candidateDiskSize, err := e.estimateDiskSize(candidate)
 		if err != nil {
@@ -133,8 +137,8 @@ func (e *engine) findMidpoint(span keyspace.Span) ([]byte, error) {
 	if err != nil || midpoint == nil {
 		return nil, e.checkCorruption(err)
 	}
-	key := getUserKey(midpoint)
-	if bytes.Equal(key, span.Start) { // The first key's idempotency records are half of the bytes.
+	key := layout.GetUserKey(midpoint)
+	if bytes.Equal(key, span.Start) { // The first key's attached records are half of the bytes.
 		key = keyspace.NextKey(key)
 	}
 	if !span.Contains(key) {

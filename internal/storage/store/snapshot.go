@@ -12,6 +12,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 )
 
 // A snapshot is a version byte, then each storage key and its value with length prefixes, in key
@@ -96,7 +97,7 @@ func (r *snapshotReader) replaceIterator() error {
 	if err := r.disk.close(); err != nil {
 		return err
 	}
-	iterator, err := r.view.NewIter(&pebble.IterOptions{LowerBound: allStorageKeys.Start, UpperBound: allStorageKeys.End})
+	iterator, err := r.view.NewIter(&pebble.IterOptions{LowerBound: layout.AllKeys.Start, UpperBound: layout.AllKeys.End})
 	r.disk = diskReader{Iterator: iterator}
 	r.iteratedBytes = 0
 	return classifyError(err)
@@ -243,9 +244,9 @@ func (w *snapshotWriter) writePair(key, value []byte) error {
 		}
 		w.hasChecksum = true
 		return nil
-	case bytes.Compare(key, w.tables.lastKey) <= 0 || !allStorageKeys.Contains(key):
+	case bytes.Compare(key, w.tables.lastKey) <= 0 || !layout.AllKeys.Contains(key):
 		return fmt.Errorf("a snapshot key of %d bytes is out of order: %w", len(key), wire.ErrMalformed)
-	case bytes.Equal(key, metadataKey):
+	case bytes.Equal(key, layout.MetadataKey):
 		if err := w.checkState(value); err != nil {
 			return err
 		}
@@ -302,7 +303,7 @@ func (e *engine) installTables(paths []string) error {
 	defer e.diskMutex.Unlock()
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	err := e.database.replaceSpan(allStorageKeys, paths)
+	err := e.database.replaceSpan(layout.AllKeys, paths)
 	if err == nil {
 		err = e.loadCheckpoint()
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 )
 
 func TestLongSnapshotReleasesObsoleteTablesAndStaysStable(t *testing.T) {
@@ -31,7 +32,7 @@ func TestLongSnapshotReleasesObsoleteTablesAndStaysStable(t *testing.T) {
 			require.NoError(t, writer.Install())
 		} else {
 			writeAll("b")
-			require.NoError(t, r.engine.database.Compact(context.Background(), allStorageKeys.Start, allStorageKeys.End, false))
+			require.NoError(t, r.engine.database.Compact(context.Background(), layout.AllKeys.Start, layout.AllKeys.End, false))
 		}
 		require.Positive(t, r.engine.database.Metrics().Table.ZombieCount)
 
@@ -50,7 +51,7 @@ func TestSnapshotMayHaveARecordOfOver64MiB(t *testing.T) {
 	writer, err := r.BeginRestore(r.newEntry(nil).Position)
 	require.NoError(t, err)
 	defer writer.Abort()
-	pair := wire.AppendBytes(wire.AppendBytes([]byte{snapshotVersion}, metadataKey), make([]byte, 65<<20))
+	pair := wire.AppendBytes(wire.AppendBytes([]byte{snapshotVersion}, layout.MetadataKey), make([]byte, 65<<20))
 	_, err = writer.Write(pair[:len(pair)-1])
 	require.NoError(t, err)
 }

@@ -126,13 +126,13 @@ func (h *transferableState) decodeVersion1(encoded []byte) (err error) {
 // encodeReleaseRecord returns the release record of span.
 func (h *transferableState) encodeReleaseRecord(span keyspace.Span) []byte {
 	record := []byte{formatVersion}
-	if h.settings.ClusterVersion >= version.Cluster3 {
+	if h.settings.Enables(version.MovedSettings) {
 		record = appendSection(record, sectionSettings, h.settings.append(nil))
 	}
 	released := *h
 	released.idempotency.setExtensions(h.idempotency.extensions.selectSpan(span))
 	record = released.appendSections(record, h.sessions.AppendSpan(nil, span))
-	if !h.transactions.HasVersion3 || h.transactions.CanMove(span) {
+	if !h.settings.Enables(version.TransactionImports) || h.transactions.CanMove(span) {
 		return h.appendLastSections(record, h.transactions.AppendSpan(nil, span))
 	}
 	record = h.appendLastSections(record, h.transactions.AppendWithoutItems(nil, span))
@@ -206,7 +206,7 @@ func (s *state) encode() []byte {
 	suffix = s.appendLastSections(suffix, s.transactions.AppendSpan(nil, keyspace.Span{}))
 	// The routes can be most of the result, so they are written once, into a buffer of the final size.
 	encodeOwnership := s.ownership.Encode
-	if s.settings.ClusterVersion >= version.Cluster3 {
+	if s.settings.Enables(version.CompactOwnership) {
 		encodeOwnership = s.ownership.EncodeCompact
 	}
 	message := encodeOwnership()

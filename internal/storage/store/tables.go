@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -9,13 +10,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/lookup"
 )
 
 const (
 	maxTableSize = 8 << 20
-	// Idempotency records are small, many and hardly ever read, so larger blocks halve their part of the index.
-	idempotencyBlockSize = 8 << 10
 	// A block has room for minKeysPerBlock keys. The index has an entry for each block, which is as long as the common
 	// prefix of the adjacent keys, so the index of smaller blocks could exceed the data.
 	minKeysPerBlock = 16
@@ -125,9 +125,7 @@ func (w *tableWriter) openTable(firstKey []byte) error {
 	options.BlockPropertyCollectors = []func() sstable.BlockPropertyCollector{
 		func() sstable.BlockPropertyCollector { return &w.expiries },
 	}
-	if firstKey[0] == namespaceIdempotency {
-		options.BlockSize = idempotencyBlockSize
-	}
+	options.BlockSize = cmp.Or(layout.FindNamespace(firstKey).BlockSize, options.BlockSize)
 	options.BlockSize = max(options.BlockSize, minKeysPerBlock*len(firstKey))
 	options.IndexBlockSize = max(options.IndexBlockSize, minKeysPerBlock*len(firstKey))
 	w.blockSize = options.BlockSize

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
@@ -44,7 +45,7 @@ func (t *transactionApplier) runOperation() (isFinal bool, err error) {
 	}
 	startReadBytes := t.readBytes
 	t.runner.Begin(&t.operation.Operation, t.getInstant(), s.revision)
-	t.runner.HasVersion3 = s.transactions.HasVersion3
+	t.runner.ClusterVersion = s.settings.ClusterVersion
 	t.runner.AddPreparedResults(transaction)
 	blocker, err := t.runSteps()
 	switch {
@@ -56,7 +57,7 @@ func (t *transactionApplier) runOperation() (isFinal bool, err error) {
 	case blocker != nil:
 		return t.refuseConflict(false), nil
 	case t.runner.HasFailed():
-		if s.transactions.HasVersion3 && t.runner.GetResult().Status.IsStepFailure() {
+		if s.settings.Enables(version.FailedStepRevisions) && t.runner.GetResult().Status.IsStepFailure() {
 			s.revision = t.runner.Revision // The result may have the revision that an earlier step has used.
 		}
 	case t.refuseWithoutInstant():
@@ -80,7 +81,7 @@ func (t *transactionApplier) runOperation() (isFinal bool, err error) {
 // a TTL that counted from a lagging log time would end early on their groups.
 func (t *transactionApplier) getInstant() int64 {
 	s := &t.store.state
-	if t.operation.Opcode != wire.OpCommit || !s.transactions.HasVersion3 {
+	if t.operation.Opcode != wire.OpCommit || !s.settings.Enables(version.TransactionTimeBounds) {
 		return s.logTime
 	}
 	return max(s.logTime, t.operation.TimeBounds.Min)
@@ -96,7 +97,8 @@ func (t *transactionApplier) hasIntentOfOtherRole() bool {
 func (t *transactionApplier) refuseWithoutInstant() bool {
 	bounds := t.operation.TimeBounds
 	bounds.Intersect(t.runner.TimeBounds)
-	if !bounds.IsEmpty() || t.operation.Opcode != wire.OpCommit || !t.runner.HasVersion3 {
+	isBounded := t.operation.Opcode == wire.OpCommit && t.store.state.settings.Enables(version.TransactionTimeBounds)
+	if !bounds.IsEmpty() || !isBounded {
 		return false
 	}
 	t.counters.add(wire.OpCommit, wire.StatusConflict)
@@ -114,7 +116,7 @@ func (t *transactionApplier) refuse(status wire.Status) (isFinal bool) {
 }
 
 func (t *transactionApplier) isBulkPrepare() bool {
-	return t.store.state.transactions.HasVersion3 && t.operation.BulkSize > 0
+	return t.store.state.settings.Enables(version.BulkTransactions) && t.operation.BulkSize > 0
 }
 
 // refuseConflict is refuse for StatusConflict. It sets Found as [wire.Options.BulkSize] describes.
@@ -253,7 +255,8 @@ func (t *transactionApplier) applyCleanup() {
 	switch t.operation.Opcode {
 	case wire.OpFinish:
 		intent := s.transactions.FindIntent(t.operation.Key, transaction.ID)
-		if intent == nil || s.transactions.HasVersion3 && t.operation.Flags.Has(wire.FlagReadRole) && !intent.HasReadRole {
+		hasReadRole := t.operation.Flags.Has(wire.FlagReadRole) && s.settings.Enables(version.ReadRoleIntents)
+		if intent == nil || (hasReadRole && !intent.HasReadRole) {
 			break
 		}
 		s.transactions.RemoveIntent(t.operation.Key, transaction.ID)
@@ -330,7 +333,8 @@ func (t *transactionApplier) isTransactionOutcome(encoded []byte, limit uint32) 
 	var result wire.Result
 	_, err := result.Decode(encoded)
 	if result.Status == wire.StatusValueTooLarge {
-		return t.store.state.transactions.HasVersion3 && !result.Found && (limit == 0 || limit >= wire.MaxValueSize)
+		isAtHighestLimit := limit == 0 || limit >= wire.MaxValueSize
+		return t.store.state.settings.Enables(version.TransactionSizeResults) && !result.Found && isAtHighestLimit
 	}
 	return err == nil && (result.Status == wire.StatusOK || result.Status.IsStepFailure())
 }
@@ -338,8 +342,9 @@ func (t *transactionApplier) isTransactionOutcome(encoded []byte, limit uint32) 
 // markAsRepeat sets [wire.TransactionResult.IsRepeat] in a copy of the value of result, the recorded one of
 // t.operation. The attempt that has committed is no repeat, because its coordinator would discard its intents.
 func (t *transactionApplier) markAsRepeat(result *wire.Result) {
-	table := t.store.state.transactions
-	hasCommitted := table.HasVersion3 && table.FindCommit(t.operation.GetTransaction().ID) != nil
+	s := &t.store.state
+	hasCommitted := s.settings.Enables(version.CommitIsNoRepeat) &&
+		s.transactions.FindCommit(t.operation.GetTransaction().ID) != nil
 	if hasCommitted || result.Status == wire.StatusValueTooLarge {
 		return
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 )
 
 // maxWarmBytes bounds the tables that one round of [Store.KeepWarm] reads: four routes of the largest size.
@@ -48,7 +49,7 @@ func (e *engine) listTables(spans []keyspace.Span) (paths []string) {
 	defer e.endUse()
 	var size uint64
 	for _, span := range spans {
-		storageSpan := getDataSpan(span)
+		storageSpan := layout.Data.MapSpan(span)
 		// After an error there are no levels, and the span only stays cold.
 		levels, _ := e.database.SSTables(pebble.WithKeyRangeFilter(storageSpan.Start, storageSpan.End))
 		for _, table := range slices.Concat(levels...) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/lookup"
 )
 
@@ -53,7 +54,7 @@ func (e *engine) startWriteBack(c *checkpoint) {
 	columnCount := len(c.previousCuts) + 1
 	w.parts = make([]writeBackPart, min(e.config.Platform.CoreCount(), columnCount))
 	w.remainingCount.Store(int32(len(w.parts)))
-	bounds := slices.Concat([][]byte{allStorageKeys.Start}, c.previousCuts, [][]byte{metadataKey})
+	bounds := slices.Concat([][]byte{layout.RecordKeys.Start}, c.previousCuts, [][]byte{layout.RecordKeys.End})
 	for index := range w.parts {
 		first := index * columnCount / len(w.parts)
 		last := (index + 1) * columnCount / len(w.parts)
@@ -82,7 +83,7 @@ func (c *checkpoint) selectCuts(partCount, tableSize int) (cuts [][]byte) {
 	}
 	var samples []sample
 	totalSize := 0
-	c.layer.SampleKeys(keyspace.Span{Start: allStorageKeys.Start, End: metadataKey}, func(key []byte, size uint64) {
+	c.layer.SampleKeys(layout.RecordKeys, func(key []byte, size uint64) {
 		samples = append(samples, sample{key, int(size)})
 		totalSize += int(size)
 	})
@@ -155,7 +156,7 @@ func (w *writeBack) writeRecords(part *writeBackPart, records []keyedRecord, sto
 		if stored.MayContain(record.key) { // A key that lived only in the cache leaves no trace.
 			part.tables.delete(record.key)
 		}
-		if record.Present && record.key[0] == namespaceData {
+		if record.Present && record.key[0] == layout.DataPrefix {
 			part.removedCount++
 		}
 	}
@@ -198,7 +199,7 @@ func (w *writeBack) ingestParts() error {
 		} else if err != nil {
 			return err
 		}
-		last.set(metadataKey, w.encodedState)
+		last.set(layout.MetadataKey, w.encodedState)
 		if err := e.ingestTables(last); err != nil {
 			return err
 		}

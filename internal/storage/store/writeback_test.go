@@ -10,6 +10,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 )
 
 // putWithStride writes every stride-th of 5,000 keys with values of 1 kB.
@@ -40,10 +41,10 @@ func TestParallelWriteBackKeepsRecordsDeletionsAndExpiries(t *testing.T) {
 	r.putWithStride(5, time.Minute)
 	r.writeCheckpoint()
 	r.crash(0)
-	require.Equal(t, 2000, r.countStoredKeys(namespaceData))
+	require.Equal(t, 2000, r.countStoredKeys(layout.DataPrefix))
 	r.advanceTime(2 * time.Minute)
 	r.writeCheckpoint()
-	require.Equal(t, 1600, r.countStoredKeys(namespaceData))
+	require.Equal(t, 1600, r.countStoredKeys(layout.DataPrefix))
 }
 
 func TestSmallHotSetIsCheckpointedAfterAShortLog(t *testing.T) {

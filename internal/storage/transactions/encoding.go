@@ -85,7 +85,8 @@ func (i *Intent) append(buffer []byte) []byte {
 	}
 	buffer = i.ID.Append(append(buffer, tag))
 	buffer = wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(buffer, i.Key), i.Anchor), i.Record.Value)
-	buffer = binary.AppendVarint(binary.AppendUvarint(buffer, i.Record.Revision), i.Record.ExpiresAt)
+	buffer = binary.AppendUvarint(buffer, wire.PackRevision(i.Record.Revision, i.Record.Type))
+	buffer = binary.AppendVarint(buffer, i.Record.ExpiresAt)
 	if i.BulkSize > 0 {
 		buffer = binary.AppendUvarint(buffer, uint64(i.BulkSize))
 	}
@@ -136,7 +137,7 @@ func (t *Table) decodeEntry(reader *wire.Reader) (isValid bool) {
 		intent.IsWrite = tag == tagPutIntent || tag == tagDeleteIntent
 		intent.Record.Present = tag == tagPutIntent
 		intent.Record.Value = reader.Bytes()
-		intent.Record.Revision = reader.Uvarint()
+		intent.Record.Revision, intent.Record.Type = wire.UnpackRevision(reader.Uvarint())
 		intent.Record.ExpiresAt = reader.Varint()
 		if isBulk {
 			intent.BulkSize = int(reader.Uint32())

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/semantics"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
@@ -34,8 +35,8 @@ type Runner struct {
 	Writes []Write
 	// TimeBounds has the instants from the log time on at which the steps have the same results.
 	TimeBounds wire.TimeBounds
-	// HasVersion3 selects the rules of cluster version 3. The caller sets it after Begin.
-	HasVersion3 bool
+	// ClusterVersion selects the rules. The caller sets it after Begin.
+	ClusterVersion uint32
 
 	evaluation semantics.Evaluation
 	// status is StatusOK, or the reason why the operation has no effect. failedIndex accompanies a step's status.
@@ -185,7 +186,7 @@ func (r *Runner) getValueLimit() int {
 
 func (r *Runner) isTooLarge() bool {
 	maxRecordSize := wire.MaxValueSize
-	if r.HasVersion3 {
+	if version.TransactionSizeResults.IsEnabled(r.ClusterVersion) {
 		maxRecordSize += maxResultHeaderSize
 	}
 	exceedsRecord := len(r.operation.IdempotencyKey) > 0 && len(r.results) > maxRecordSize
@@ -207,19 +208,24 @@ func (r *Runner) GetResult() wire.Result {
 	if r.status == wire.StatusValueTooLarge || r.status != wire.StatusNotOwned && r.isTooLarge() {
 		result.Status = wire.StatusValueTooLarge
 		result.Value = binary.AppendUvarint(nil, uint64(max(r.valueBytes, len(r.results), len(r.copies))))
-		result.Found = r.HasVersion3 && len(r.copies) > wire.MaxRewrittenSize
+		result.Found = version.TransactionSizeResults.IsEnabled(r.ClusterVersion) && len(r.copies) > wire.MaxRewrittenSize
 	}
-	if r.HasVersion3 && r.operation.Opcode == wire.OpPrepare && result.Status == wire.StatusOK {
+	if r.operation.Opcode != wire.OpPrepare || result.Status != wire.StatusOK {
+		return result
+	}
+	if version.TransactionTimeBounds.IsEnabled(r.ClusterVersion) {
 		result.ExpiresAt = r.TimeBounds.End
-		result.Revision = uint64(len(r.copies))
-		result.Found = r.getBulkSize() > 0
 	}
+	if version.TransactionSizeResults.IsEnabled(r.ClusterVersion) {
+		result.Revision = uint64(len(r.copies))
+	}
+	result.Found = r.getBulkSize() > 0
 	return result
 }
 
 // getBulkSize returns [Intent.BulkSize] for a prepare.
 func (r *Runner) getBulkSize() int {
-	if !r.HasVersion3 || r.operation.Flags.Has(wire.FlagReadRole) {
+	if !version.BulkTransactions.IsEnabled(r.ClusterVersion) || r.operation.Flags.Has(wire.FlagReadRole) {
 		return 0
 	}
 	return r.operation.BulkSize
@@ -230,10 +236,11 @@ func (r *Runner) GetIntent(transaction *wire.Transaction, storedExpiry int64) In
 	intent := Intent{ID: transaction.ID, Key: r.operation.Key, Anchor: transaction.Anchor, IsWrite: len(r.Writes) > 0}
 	intent.Record.ExpiresAt = storedExpiry
 	intent.BulkSize = r.getBulkSize()
-	if r.HasVersion3 {
+	if version.ResolveTimes.IsEnabled(r.ClusterVersion) {
 		intent.ResolveTime = r.operation.ResolveTime
 	}
-	intent.HasReadRole = r.HasVersion3 && !intent.IsWrite && r.operation.Flags.Has(wire.FlagReadRole)
+	intent.HasReadRole = !intent.IsWrite && r.operation.Flags.Has(wire.FlagReadRole) &&
+		version.ReadRoleIntents.IsEnabled(r.ClusterVersion)
 	if intent.IsWrite {
 		intent.Record = r.Writes[0].Record
 		intent.Record.ExpiresAt = r.getPublishedExpiry(&r.Writes[0])

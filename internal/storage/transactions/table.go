@@ -14,6 +14,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/semantics"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
@@ -35,9 +36,9 @@ const (
 	// maxAbortCount bounds the aborted IDs. The oldest of more raises the floor.
 	maxAbortCount = 16 << 10
 	// From cluster version 3, the floor stays minFloorAge behind the log time, so that it refuses no new transaction.
-	// Younger IDs are kept up to maxYoungAbortCount, which exceeds the intents of a full table.
-	minFloorAge        = timing.ResolveDelay / 2
-	maxYoungAbortCount = 128 << 10
+	// Younger IDs are kept up to maxRecentAbortCount, which exceeds the intents of a full table.
+	minFloorAge         = timing.ResolveDelay / 2
+	maxRecentAbortCount = 128 << 10
 )
 
 // Intent is the lock of one transaction on one key. Its exported fields are immutable.
@@ -106,8 +107,8 @@ func (l *lock) findIntent(id wire.TransactionID) (index int, found bool) {
 // Table is the intents, commit records and aborted IDs of one group. Only GetOldestIntent and EstimateBulkBytes
 // may run concurrently with a change.
 type Table struct {
-	// HasVersion3 selects the rules of cluster version 3. It is not encoded: the store sets it for each entry.
-	HasVersion3 bool
+	// ClusterVersion selects the rules. It is not encoded: the store sets it for each entry.
+	ClusterVersion uint32
 
 	// lockMutex is held for changes of locks and of their intents, and by those two methods.
 	lockMutex    sync.Mutex
@@ -349,8 +350,8 @@ func (t *Table) Resolve(id wire.TransactionID, logTime int64) (commitTime int64,
 	}
 	t.trimAborts(logTime)
 	maxCount := maxAbortCount / 2
-	if t.HasVersion3 {
-		maxCount = maxYoungAbortCount
+	if version.RetainedAborts.IsEnabled(t.ClusterVersion) {
+		maxCount = maxRecentAbortCount
 	}
 	if !t.canRaiseFloor(id, logTime) && t.aborts.Len() >= maxCount {
 		return 0, false
@@ -362,7 +363,7 @@ func (t *Table) Resolve(id wire.TransactionID, logTime int64) (commitTime int64,
 
 // canRaiseFloor reports whether the floor may replace the aborted id at logTime.
 func (t *Table) canRaiseFloor(id wire.TransactionID, logTime int64) bool {
-	if t.HasVersion3 {
+	if version.RetainedAborts.IsEnabled(t.ClusterVersion) {
 		return id.Birth <= logTime-minFloorAge.Milliseconds()
 	}
 	return !isInFuture(id, logTime)

@@ -1,6 +1,10 @@
 package cache
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+)
 
 // reference is the address of an allocation: a chunk index and an offset in units of alignment.
 type reference uint32
@@ -78,6 +82,7 @@ const (
 	valueCapacityOffset = 24
 	keySizeOffset       = 28
 	stateOffset         = 30
+	typeOffset          = 31
 	headerSize          = 32
 )
 
@@ -123,6 +128,7 @@ func (a *arena) getValueSpace(n node) []byte {
 // readNode overwrites record with n's contents. The value aliases the arena.
 func (a *arena) readNode(n node, record *Record) {
 	record.Present = n[stateOffset]&statePresent != 0
+	record.Type = wire.RecordType(n[typeOffset])
 	record.Revision = binary.LittleEndian.Uint64(n[revisionOffset:])
 	record.ExpiresAt = int64(binary.LittleEndian.Uint64(n[expiryOffset:]))
 	record.Value = a.getValueSpace(n)[:n.getUint32(valueSizeOffset)]
@@ -139,6 +145,7 @@ func (a *arena) writeNode(n node, record *Record, state byte) {
 		state |= statePresent
 	}
 	n[stateOffset] = state
+	n[typeOffset] = byte(record.Type)
 	binary.LittleEndian.PutUint64(n[revisionOffset:], record.Revision)
 	binary.LittleEndian.PutUint64(n[expiryOffset:], uint64(record.ExpiresAt))
 	n.setUint32(valueSizeOffset, len(record.Value))

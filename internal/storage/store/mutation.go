@@ -1,0 +1,88 @@
+package store
+
+import (
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
+)
+
+// Records change in three ways, and only through this file:
+//
+//   - [applier.mutate] replaces one record, in an entry.
+//   - [applier.deleteSpan] drops the records of a span that another group now has.
+//   - A record expires with the log time. That writes no entry and calls nothing: readers test [expiryRule], and each
+//     replica drops the record at a time of its own, once [removalRule] permits it.
+
+// mutationKind says why a record is stored.
+type mutationKind uint8
+
+const (
+	// mutationWrite gives a record a new state: the effect of an operation, a commit or a finish, or the idempotency
+	// record of one. Each write of the cluster is one such mutation, on each replica of one group. The previous state
+	// is not known, because a blind put does not read it.
+	mutationWrite mutationKind = iota
+	// mutationCopy stores a state that a write has produced elsewhere: in the source of a handoff, or before a backup.
+	mutationCopy
+)
+
+// mutate replaces the record of a storage key. An absent record deletes it.
+func (a *applier) mutate(key cache.Key, record *cache.Record, kind mutationKind) {
+	a.engine.cache.Put(key, record)
+	// A copy changes nothing that a reader has seen: its key was not served here, and keeps the watch of its source.
+	if kind == mutationWrite && key.Bytes[0] == layout.DataPrefix {
+		a.publishWrite(key.Bytes[1:], record)
+	}
+}
+
+// publishWrite updates everything that is derived from the writes of user keys.
+func (a *applier) publishWrite(userKey []byte, record *cache.Record) {
+	if !record.Present || record.ExpiresAt != 0 {
+		a.store.removals.addRemoval(userKey)
+	}
+	a.store.state.transactions.RemoveWatch(userKey)
+	a.store.updateScanCache(userKey, record)
+}
+
+// storeRecord writes the record of a data key, for which a.isImported is set.
+func (a *applier) storeRecord(key cache.Key, record *cache.Record) {
+	if !a.isImported && !record.Present {
+		*record = tombstone
+	}
+	a.mutate(key, record, mutationWrite)
+}
+
+// deleteSpan drops the records of the user keys of span, in all namespaces.
+func (a *applier) deleteSpan(span keyspace.Span) {
+	a.engine.scans.DeleteSpan(span)
+	for _, namespace := range layout.RecordNamespaces {
+		a.engine.cache.DeleteSpan(namespace.MapSpan(span))
+	}
+}
+
+// newStoredRecord returns the record that an export or a backup holds as exported.
+func newStoredRecord(exported *wire.Record) cache.Record {
+	return cache.Record{
+		Present:   true,
+		Type:      exported.Type,
+		Value:     exported.Value,
+		Revision:  exported.Revision,
+		ExpiresAt: exported.ExpiresAt,
+	}
+}
+
+// newExportedRecord is the inverse of newStoredRecord.
+func newExportedRecord(key []byte, record *cache.Record) wire.Record {
+	return wire.Record{
+		Key:       key,
+		Type:      record.Type,
+		Value:     record.Value,
+		Revision:  record.Revision,
+		ExpiresAt: record.ExpiresAt,
+	}
+}
+
+func appendExportedRecord(buffer, key []byte, record *cache.Record) []byte {
+	exported := newExportedRecord(key, record)
+	return exported.Append(buffer)
+}
