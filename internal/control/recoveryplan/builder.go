@@ -37,6 +37,16 @@ func (b *builder) addGroup(inventory *pb.GroupInventory) error {
 	return nil
 }
 
+func (b *builder) markOmittedGroups() {
+	for _, witness := range b.groups {
+		listed := slices.Sorted(slices.Values(witness.inventory.GetSealedGroups()))
+		for _, g := range b.groups {
+			_, isListed := slices.BinarySearch(listed, uint32(g.id))
+			g.wasOmitted = g.wasOmitted || len(listed) > 0 && !isListed
+		}
+	}
+}
+
 // findGroup returns nil unless the plan has the group.
 func (b *builder) findGroup(id uint32) *group {
 	if index, found := slices.BinarySearch(b.plan.Record.Groups, id); found {
@@ -174,8 +184,8 @@ func (b *builder) issueRouteID() keyspace.RouteID {
 func (b *builder) findLoss(interval keyspace.Span, copies []*spanState) (Cause, keyspace.GroupID) {
 	head := copies[0]
 	switch {
-	case head.isForced():
-		return CauseForced, head.holder.id
+	case head.holder.findDoubt() != "":
+		return head.holder.findDoubt(), head.holder.id
 	case len(copies) > 1 && copies[1].isServing():
 		return CauseConflict, copies[1].holder.id
 	case !head.isAcquired() && !b.isTargetPrepared(head, interval):
@@ -186,8 +196,8 @@ func (b *builder) findLoss(interval keyspace.Span, copies []*spanState) (Cause, 
 		if depth+1 == len(copies) || copies[depth+1].holder.id != originGroup {
 			return CauseMissingCopy, originGroup
 		}
-		if copies[depth+1].isForced() {
-			return CauseForced, originGroup
+		if cause := copies[depth+1].holder.findDoubt(); cause != "" {
+			return cause, originGroup
 		}
 	}
 	return "", 0
@@ -200,7 +210,7 @@ func (b *builder) isTargetPrepared(released *spanState, interval keyspace.Span) 
 		return false
 	}
 	state := target.findState(interval.Start)
-	return state.GetPhase() == pb.InventorySpan_PREPARED && !state.isForced() &&
+	return state.GetPhase() == pb.InventorySpan_PREPARED && target.findDoubt() == "" &&
 		state.GetRoute().GetGeneration() == released.GetRoute().GetGeneration()
 }
 

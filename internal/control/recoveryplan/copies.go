@@ -15,6 +15,8 @@ type group struct {
 	id        keyspace.GroupID
 	inventory *pb.GroupInventory
 	states    []spanState
+	// wasOmitted is set if the Seal of an interrupted recovery has not listed the group.
+	wasOmitted bool
 	// ownsLossySpan makes the group skip the revisions that a lost log may have used.
 	ownsLossySpan bool
 }
@@ -58,6 +60,17 @@ func newGroup(inventory *pb.GroupInventory) (*group, error) {
 	return g, nil
 }
 
+// findDoubt returns why the group's span states prove nothing, or no cause.
+func (g *group) findDoubt() Cause {
+	switch {
+	case g.inventory.GetIsForced():
+		return CauseForced
+	case g.wasOmitted:
+		return CauseOmitted
+	}
+	return ""
+}
+
 // findState returns the state that contains key.
 func (g *group) findState(key []byte) *spanState {
 	index, found := slices.BinarySearchFunc(g.states, key, func(state spanState, key []byte) int {
@@ -75,10 +88,8 @@ func (s *spanState) isAcquired() bool {
 
 func (s *spanState) isCopy() bool { return s.isAcquired() || s.GetPhase() == pb.InventorySpan_RELEASED }
 
-func (s *spanState) isForced() bool { return s.holder.inventory.GetIsForced() }
-
 // isServing reports whether clients use the copy, also while its group is sealed.
-func (s *spanState) isServing() bool { return s.isAcquired() && !s.isForced() }
+func (s *spanState) isServing() bool { return s.isAcquired() && !s.holder.inventory.GetIsForced() }
 
 // isIncomplete reports whether the copy needs another one for some key of interval.
 func (s *spanState) isIncomplete(interval keyspace.Span) bool {

@@ -87,6 +87,8 @@ const (
 	CauseForced Cause = "forced"
 	// CauseMissingCopy: the span has moved to the group, or was being imported from it, and the group has no such copy.
 	CauseMissingCopy Cause = "missing_copy"
+	// CauseOmitted: an interrupted recovery has omitted the group, so another one may have served the span since.
+	CauseOmitted Cause = "omitted"
 	// CauseNoCopy: no group stores the span, so it starts empty.
 	CauseNoCopy Cause = "no_copy"
 	// CauseConflict: the group has served the span too, and its copy is not the preferred one.
@@ -135,6 +137,7 @@ func Build(input Input) (*Plan, error) {
 			return nil, err
 		}
 	}
+	b.markOmittedGroups()
 	b.plan.Record.FirstImportEpoch = lastImportEpoch + importEpochGap
 	b.plan.Version = input.Incarnation + uint64(len(b.groups))
 	if err := b.assignIntervals(); err != nil {

@@ -25,7 +25,7 @@ func (s *State) Encode() *pb.OwnershipState {
 	encoded := &pb.OwnershipState{
 		FormatVersion: formatVersion, Group: uint32(s.group), RouteVersion: uint64(s.routeVersion),
 		Groups: s.encodeAddresses(slices.Sorted(maps.Keys(s.addresses))), ConfirmedTerm: s.confirmedTerm,
-		SealedIncarnation: s.sealedIncarnation, Installed: s.installed,
+		SealedIncarnation: s.sealedIncarnation, Installed: s.installed, SealedGroups: s.sealedGroups,
 	}
 	for _, spanState := range s.spanStates {
 		message := &pb.OwnershipSpanState{
@@ -77,6 +77,7 @@ func (s *State) WriteHash(hash hash.Hash) (err error) {
 		ConfirmedTerm:     whole.ConfirmedTerm,
 		SealedIncarnation: whole.SealedIncarnation,
 		Installed:         whole.Installed,
+		SealedGroups:      whole.SealedGroups,
 	})
 	return err
 }
@@ -136,6 +137,7 @@ func Decode(encoded *pb.OwnershipState) (*State, error) {
 		confirmedTerm:     encoded.GetConfirmedTerm(),
 		sealedIncarnation: encoded.GetSealedIncarnation(),
 		installed:         encoded.GetInstalled(),
+		sealedGroups:      encoded.GetSealedGroups(),
 	}
 	return state.withSpanStates(spanStates).withAddresses(encoded.GetGroups()), nil
 }

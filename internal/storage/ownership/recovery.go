@@ -3,6 +3,7 @@ package ownership
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
@@ -41,9 +42,12 @@ func (s *State) IsSealed() bool { return s.sealedIncarnation > s.Incarnation() }
 // AwaitsPlan reports whether the group, which is in term, is forced or sealed.
 func (s *State) AwaitsPlan(term uint64) bool { return s.IsForced(term) || s.IsSealed() }
 
-// Seal returns the state that only the plan of incarnation can change. A repeat returns s.
-func (s *State) Seal(incarnation uint64) (*State, error) {
+// Seal returns the state that only the plan of request's incarnation can change. A repeat returns s.
+func (s *State) Seal(request *pb.SealGroupRequest) (*State, error) {
+	incarnation := request.GetIncarnation()
 	switch {
+	case !slices.Contains(request.GetGroups(), uint32(s.group)):
+		return s, fmt.Errorf("the Seal of group %d lists groups %v: %w", s.group, request.GetGroups(), wire.ErrMalformed)
 	case incarnation < s.sealedIncarnation || incarnation <= s.Incarnation():
 		return s, fmt.Errorf("seal group %d for incarnation %d after incarnation %d: %w", s.group, incarnation,
 			s.sealedIncarnation, ErrOutdatedRecovery)
@@ -52,6 +56,9 @@ func (s *State) Seal(incarnation uint64) (*State, error) {
 	}
 	next := *s
 	next.sealedIncarnation = incarnation
+	next.sealedGroups = slices.DeleteFunc(slices.Clone(request.GetGroups()), func(group uint32) bool {
+		return s.IsSealed() && !slices.Contains(s.sealedGroups, group)
+	})
 	return &next, nil
 }
 
@@ -62,6 +69,7 @@ func (s *State) Describe(term uint64) *pb.GroupInventory {
 		Term:              term,
 		IsForced:          s.IsForced(term),
 		SealedIncarnation: s.sealedIncarnation,
+		SealedGroups:      s.sealedGroups,
 		Installed:         s.installed,
 		RouteVersion:      uint64(s.routeVersion),
 	}
@@ -111,6 +119,7 @@ func (s *State) Install(request *pb.InstallPlanRequest, term uint64) (*State, er
 	next.routeVersion = keyspace.Generation(request.GetRouteVersion())
 	next.confirmedTerm = term
 	next.installed = request.GetRecord()
+	next.sealedGroups = nil
 	return next.withAddresses(request.GetGroups()), nil
 }
 

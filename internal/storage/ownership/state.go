@@ -41,6 +41,8 @@ type State struct {
 	// sealedIncarnation is that of the last Seal, and installed the last plan, or nil. See [State.IsSealed].
 	sealedIncarnation uint64
 	installed         *pb.RecoveryRecord
+	// sealedGroups is [pb.GroupInventory.SealedGroups].
+	sealedGroups []uint32
 }
 
 // New returns the state of a group that owns nothing.

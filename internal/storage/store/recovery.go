@@ -50,7 +50,7 @@ func (a *applier) applySeal(body []byte) error {
 		return fmt.Errorf("decode Seal: %w", err)
 	}
 	s := &a.store.state
-	s.ownership, a.rejection = s.ownership.Seal(request.GetIncarnation())
+	s.ownership, a.rejection = s.ownership.Seal(&request)
 	if a.rejection == nil && !version.PlannedRecovery.IsEnabled(s.settings.ClusterVersion) {
 		raised := *s.settings
 		raised.ClusterVersion = uint32(version.PlannedRecovery)

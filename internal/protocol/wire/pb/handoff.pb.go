@@ -852,6 +852,7 @@ type OwnershipState struct {
 	// As in GroupInventory.
 	SealedIncarnation uint64          `protobuf:"varint,7,opt,name=sealed_incarnation,json=sealedIncarnation,proto3" json:"sealed_incarnation,omitempty"`
 	Installed         *RecoveryRecord `protobuf:"bytes,8,opt,name=installed,proto3" json:"installed,omitempty"`
+	SealedGroups      []uint32        `protobuf:"varint,9,rep,packed,name=sealed_groups,json=sealedGroups,proto3" json:"sealed_groups,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -938,6 +939,13 @@ func (x *OwnershipState) GetSealedIncarnation() uint64 {
 func (x *OwnershipState) GetInstalled() *RecoveryRecord {
 	if x != nil {
 		return x.Installed
+	}
+	return nil
+}
+
+func (x *OwnershipState) GetSealedGroups() []uint32 {
+	if x != nil {
+		return x.SealedGroups
 	}
 	return nil
 }
@@ -1113,7 +1121,7 @@ const file_handoff_proto_rawDesc = "" +
 	"is_results\x18\x06 \x01(\bR\tisResults\x12'\n" +
 	"\x0fis_transactions\x18\a \x01(\bR\x0eisTransactions\x12\x17\n" +
 	"\ais_size\x18\b \x01(\bR\x06isSize\"\x10\n" +
-	"\x0eDeleteResponse\"\xfa\x02\n" +
+	"\x0eDeleteResponse\"\x9f\x03\n" +
 	"\x0eOwnershipState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12#\n" +
@@ -1123,7 +1131,8 @@ const file_handoff_proto_rawDesc = "" +
 	"\x06groups\x18\x05 \x03(\v2\x1b.hollowbrook.GroupAddressesR\x06groups\x12%\n" +
 	"\x0econfirmed_term\x18\x06 \x01(\x04R\rconfirmedTerm\x12-\n" +
 	"\x12sealed_incarnation\x18\a \x01(\x04R\x11sealedIncarnation\x129\n" +
-	"\tinstalled\x18\b \x01(\v2\x1b.hollowbrook.RecoveryRecordR\tinstalled\"\xae\x02\n" +
+	"\tinstalled\x18\b \x01(\v2\x1b.hollowbrook.RecoveryRecordR\tinstalled\x12#\n" +
+	"\rsealed_groups\x18\t \x03(\rR\fsealedGroups\"\xae\x02\n" +
 	"\x12OwnershipSpanState\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.hollowbrook.RouteR\x05route\x12\x14\n" +
 	"\x05phase\x18\x02 \x01(\rR\x05phase\x12\x1c\n" +

@@ -122,9 +122,11 @@ func (x *DescribeGroupRequest) GetGroup() uint32 {
 }
 
 type SealGroupRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	Incarnation   uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Group       uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Incarnation uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// All groups that this recovery seals.
+	Groups        []uint32 `protobuf:"varint,3,rep,packed,name=groups,proto3" json:"groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -173,6 +175,13 @@ func (x *SealGroupRequest) GetIncarnation() uint64 {
 	return 0
 }
 
+func (x *SealGroupRequest) GetGroups() []uint32 {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
 // What one group's log says about its keys, members and counters.
 type GroupInventory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -201,7 +210,10 @@ type GroupInventory struct {
 	// The highest epoch of an import that has written to the group.
 	ImportEpoch uint64 `protobuf:"varint,15,opt,name=import_epoch,json=importEpoch,proto3" json:"import_epoch,omitempty"`
 	// At least the revision of each of the group's records.
-	Revision      uint64 `protobuf:"varint,16,opt,name=revision,proto3" json:"revision,omitempty"`
+	Revision uint64 `protobuf:"varint,16,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The groups that every Seal since the last Install has listed. The plan of such a Seal may have given the keys of
+	// any other group away.
+	SealedGroups  []uint32 `protobuf:"varint,17,rep,packed,name=sealed_groups,json=sealedGroups,proto3" json:"sealed_groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -346,6 +358,13 @@ func (x *GroupInventory) GetRevision() uint64 {
 		return x.Revision
 	}
 	return 0
+}
+
+func (x *GroupInventory) GetSealedGroups() []uint32 {
+	if x != nil {
+		return x.SealedGroups
+	}
+	return nil
 }
 
 // One span state of a group.
@@ -710,10 +729,11 @@ const file_recovery_proto_rawDesc = "" +
 	"\n" +
 	"\x0erecovery.proto\x12\vhollowbrook\x1a\froutes.proto\",\n" +
 	"\x14DescribeGroupRequest\x12\x14\n" +
-	"\x05group\x18\x01 \x01(\rR\x05group\"J\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\"b\n" +
 	"\x10SealGroupRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\"\x84\x05\n" +
+	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x16\n" +
+	"\x06groups\x18\x03 \x03(\rR\x06groups\"\xa9\x05\n" +
 	"\x0eGroupInventory\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x12\n" +
@@ -731,7 +751,8 @@ const file_recovery_proto_rawDesc = "" +
 	"\x18idempotency_retention_ms\x18\r \x01(\x03R\x16idempotencyRetentionMs\x12#\n" +
 	"\rrestore_epoch\x18\x0e \x01(\x04R\frestoreEpoch\x12!\n" +
 	"\fimport_epoch\x18\x0f \x01(\x04R\vimportEpoch\x12\x1a\n" +
-	"\brevision\x18\x10 \x01(\x04R\brevision\"\xc7\x02\n" +
+	"\brevision\x18\x10 \x01(\x04R\brevision\x12#\n" +
+	"\rsealed_groups\x18\x11 \x03(\rR\fsealedGroups\"\xc7\x02\n" +
 	"\rInventorySpan\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.hollowbrook.RouteR\x05route\x126\n" +
 	"\x05phase\x18\x02 \x01(\x0e2 .hollowbrook.InventorySpan.PhaseR\x05phase\x12!\n" +
