@@ -14,7 +14,6 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/access/budget"
 	"github.com/hollowbrook/hollowbrook/internal/access/resp"
 	"github.com/hollowbrook/hollowbrook/internal/access/script/lua"
-	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 )
 
 const testTimeout = time.Minute
@@ -98,29 +97,29 @@ func TestUnusualNumeralsAreParsedAsInValkey(t *testing.T) {
 	require.ErrorContains(t, err, "malformed number near '1then'")
 }
 
-// Each script returns true in Valkey 9.1 with glibc on amd64.
+// Each expression is true in Valkey 9.1 with glibc 2.36 on amd64.
 func TestPlatformDependentNumbersMatchValkey(t *testing.T) {
-	for _, source := range []string{
-		`return math.sin(0.9478274870593494) == 0.81214987216066847`, `return tostring(0) == tostring(-0)`,
-		`return tostring(math.fmod('nan', '-nan')) == 'nan'`,
+	for _, expression := range []string{
+		`math.sin(0.9478274870593494) == 0.81214987216066847`, `math.sin(1e22) == -0.85220084976718879`,
+		`math.cos(math.pi / 2) == 6.123233995736766e-17`, `math.tan(math.pi / 2) == 16331239353195370`,
+		`math.acos(0.99999999) == 0.00014142135671046477`, `math.atan2(-1e-300, -1e300) == -math.pi`,
+		`tostring(0) .. -0 == '00'`, `tostring(-0) .. 0 == '-0-0'`, `0 * tonumber(-0) .. -0 == '0-0'`,
+		`(0 and -0) .. 0 == '-0-0'`, `(function() return -0 end)() .. 0 == '-00'`,
+		`math.fmod('nan', '-nan') .. math.fmod('-nan', 'nan') .. math.fmod('-nan(5)', 'nan') == 'nannan-nan'`,
 	} {
-		reply, err := runSource(t, newTestEngine(1<<30), testTimeout, source)
-		require.NoError(t, err)
-		var violation error
-		if reply != ":1" {
-			violation = fmt.Errorf("%s differs from Valkey", source)
-		}
-		knownbug.ExpectFailure(t, "lua-unusual-numerals-differ", "differs from Valkey", violation)
+		requireReplies(t, map[string]string{"return " + expression: ":1"})
 	}
 }
 
-func TestLineBreakBeforeANestedCallIsRefused(t *testing.T) {
-	source := "return {g(a, f\n(1))}"
-	var violation error
-	if _, err := newTestEngine(1 << 30).Load([]byte(source)); err == nil {
-		violation = fmt.Errorf("%q compiles", source)
+func TestLineBreakBeforeACallIsAcceptedOnlyAtTheStartOfAField(t *testing.T) {
+	for source, isValid := range map[string]bool{
+		"return {g(a, f\n(1))}": false, "return {function() return a, f\n(1) end}": false,
+		"return {function() a(); f\n(1) end}": false, "return {g(a), f\n(1)}": true,
+		"return {function() if a then end for b in c do end end; f\n(1)}": true, "return g(t[{a, f\n(1)}])": true,
+	} {
+		_, err := newTestEngine(1 << 30).Load([]byte(source))
+		require.Equal(t, isValid, err == nil, "%q: %v", source, err)
 	}
-	knownbug.ExpectFailure(t, "lua-syntax-errors-compile", "compiles", violation)
 }
 
 // The differential tests compare many more with a real server.

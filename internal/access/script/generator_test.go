@@ -91,16 +91,17 @@ var programGrammar = map[string][]string{
 
 var symbolPattern = regexp.MustCompile(`\$[a-z]+`)
 
-func expandSymbols(random *rand.Rand, text string, remainingDepth int) string {
+func expandSymbols(grammar map[string][]string, random *rand.Rand, text string, remainingDepth int) string {
 	return symbolPattern.ReplaceAllStringFunc(text, func(symbol string) string {
-		alternatives := programGrammar[symbol[1:]]
+		alternatives := grammar[symbol[1:]]
 		if remainingDepth <= 0 {
 			alternatives = alternatives[:2]
 		}
-		return expandSymbols(random, alternatives[random.IntN(len(alternatives))], remainingDepth-1)
+		return expandSymbols(grammar, random, alternatives[random.IntN(len(alternatives))], remainingDepth-1)
 	})
 }
 
 func generateProgram(seed uint64) string {
-	return programPrologue + expandSymbols(rand.New(rand.NewPCG(seed, 0)), "$block $block $block", 9) + programEpilogue
+	body := expandSymbols(programGrammar, rand.New(rand.NewPCG(seed, 0)), "$block $block $block", 9)
+	return programPrologue + body + programEpilogue
 }

@@ -12,17 +12,19 @@ import (
 var (
 	mathLibrary = library{map[string]function{
 		"abs": getAbsoluteValue, "ceil": newUnaryFunction(math.Ceil), "floor": newUnaryFunction(math.Floor),
-		"sin": newUnaryFunction(math.Sin), "cos": newUnaryFunction(math.Cos), "tan": newUnaryFunction(math.Tan),
-		"asin": newPartialFunction(math.Asin, 1), "acos": newPartialFunction(math.Acos, 1),
-		"atan": newUnaryFunction(math.Atan),
-		"sinh": newUnaryFunction(math.Sinh), "cosh": newUnaryFunction(math.Cosh), "tanh": newUnaryFunction(math.Tanh),
-		"exp": newUnaryFunction(lua.ComputeExponential), "log": newPartialFunction(lua.ComputeLogarithm, 1),
+		"sin": newUnaryFunction(lua.ComputeSine), "cos": newUnaryFunction(lua.ComputeCosine),
+		"tan":  newUnaryFunction(lua.ComputeTangent),
+		"asin": newPartialFunction(lua.ComputeArcsine, 1), "acos": newPartialFunction(lua.ComputeArccosine, 1),
+		"atan": newUnaryFunction(lua.ComputeArctangent),
+		"sinh": newUnaryFunction(lua.ComputeHyperbolicSine), "cosh": newUnaryFunction(lua.ComputeHyperbolicCosine),
+		"tanh": newUnaryFunction(lua.ComputeHyperbolicTangent),
+		"exp":  newUnaryFunction(lua.ComputeExponential), "log": newPartialFunction(lua.ComputeLogarithm, 1),
 		"log10": newPartialFunction(lua.ComputeDecimalLogarithm, 1),
 		"sqrt":  newUnaryFunction(math.Sqrt), "modf": splitFraction, "frexp": splitExponent,
 		"deg":   newUnaryFunction(func(x float64) float64 { return x / (math.Pi / 180) }),
 		"rad":   newUnaryFunction(func(x float64) float64 { return x * (math.Pi / 180) }),
-		"atan2": newBinaryFunction(math.Atan2), "fmod": newBinaryFunction(math.Mod),
-		"pow": computePower, "mod": newBinaryFunction(math.Mod),
+		"atan2": computeAngle, "fmod": computeRemainder,
+		"pow": computePower, "mod": computeRemainder,
 		"max":    newSelection(func(x, y float64) bool { return x > y }),
 		"min":    newSelection(func(x, y float64) bool { return x < y }),
 		"random": drawRandomNumber, "randomseed": seedRandomNumbers, "ldexp": scaleByPowerOfTwo,
@@ -59,16 +61,29 @@ func newPartialFunction(compute func(x float64) float64, nanSign float64) functi
 	}
 }
 
-func newBinaryFunction(compute func(x, y float64) float64) function {
-	return func(_ *sandbox, state *lua.LState) int {
-		x := checkNumber(state, 1)
-		y := checkNumber(state, 2)
-		result := compute(x, y)
-		if math.IsNaN(result) {
-			result = lua.SelectNaN(-1, y, x)
-		}
-		return pushResults(state, lua.LNumber(result))
+func computeAngle(_ *sandbox, state *lua.LState) int {
+	y := checkNumber(state, 1)
+	x := checkNumber(state, 2)
+	result := lua.ComputeAngle(y, x)
+	if math.IsNaN(result) {
+		result = lua.SelectNaN(-1, x, y)
 	}
+	return pushResults(state, lua.LNumber(result))
+}
+
+// computeRemainder selects among two NaNs as the x87 instruction of C's fmod does: the larger payload, and of equal
+// ones the positive.
+func computeRemainder(_ *sandbox, state *lua.LState) int {
+	x := checkNumber(state, 1)
+	y := checkNumber(state, 2)
+	getRank := func(number float64) uint64 { return bits.RotateLeft64(math.Float64bits(number), 1) ^ 1 }
+	result := math.Mod(x, y)
+	if math.IsNaN(result) && getRank(x) > getRank(y) {
+		result = lua.SelectNaN(-1, x, y)
+	} else if math.IsNaN(result) {
+		result = lua.SelectNaN(-1, y, x)
+	}
+	return pushResults(state, lua.LNumber(result))
 }
 
 func getAbsoluteValue(_ *sandbox, state *lua.LState) int {

@@ -53,6 +53,7 @@ type compiler struct {
 	nodeCount         int
 	// gotoAlias is the argument of adaptSource.
 	gotoAlias string
+	constants constantTable
 }
 
 // Compile returns the function of a chunk, and an estimate of its memory in bytes.
@@ -91,7 +92,7 @@ func (c *compiler) compileFunction(node *ast.FunctionExpr) *FunctionProto {
 	prototype := &FunctionProto{}
 	inner := &compiler{
 		enclosing: c, prototype: prototype, hasVarargs: node.ParList.HasVargs, outerDepth: c.outerDepth + c.depth,
-		gotoAlias: c.gotoAlias,
+		gotoAlias: c.gotoAlias, constants: newConstantTable(),
 	}
 	prototype.parameters = inner.addLocals(node, node.ParList.Names...)
 	prototype.body = inner.compileBlock(node.Stmts)

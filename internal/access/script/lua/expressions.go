@@ -22,21 +22,10 @@ func newConstant(value LValue) expression { return func(*LState) LValue { return
 func (c *compiler) compileExpression(node ast.Expr) expression {
 	c.enterNode(node)
 	defer c.leaveNode()
+	if c.foldExpression(node).isPure {
+		return newConstant(c.storeConstant(node))
+	}
 	switch node := node.(type) {
-	case *ast.NilExpr:
-		return newConstant(LNil)
-	case *ast.TrueExpr:
-		return newConstant(LTrue)
-	case *ast.FalseExpr:
-		return newConstant(LFalse)
-	case *ast.StringExpr:
-		return newConstant(c.restoreName(node.Value))
-	case *ast.NumberExpr:
-		number, isValid := parseNumber(node.Value)
-		if !isValid {
-			refuseNode(node, "malformed number near '%s'", node.Value)
-		}
-		return newConstant(LNumber(number))
 	case *ast.IdentExpr:
 		return c.compileName(node)
 	case *ast.FuncCallExpr, *ast.Comma3Expr:
@@ -59,22 +48,47 @@ func (c *compiler) compileOperator(node ast.Expr) expression {
 	case *ast.AttrGetExpr:
 		return c.compileBinary(node.Object, node.Key, (*LState).GetTable)
 	case *ast.ArithmeticOpExpr:
-		operator := arithmeticOperators[node.Operator]
-		return c.compileBinary(node.Lhs, node.Rhs, func(s *LState, x, y LValue) LValue {
-			return s.applyArithmetic(operator, x, y)
-		})
+		return c.compileArithmetic(node)
 	case *ast.RelationalOpExpr:
 		compare := comparisons[node.Operator]
 		return c.compileBinary(node.Lhs, node.Rhs, func(s *LState, x, y LValue) LValue { return LBool(compare(s, x, y)) })
 	case *ast.UnaryMinusOpExpr:
+		if c.foldExpression(node).value != nil {
+			return c.compileFolded(node, node.Expr)
+		}
 		return c.compileUnary(node.Expr, func(s *LState, x LValue) LValue { return s.applyArithmetic(negation, x, x) })
 	case *ast.UnaryNotOpExpr:
-		return c.compileUnary(node.Expr, func(_ *LState, x LValue) LValue { return LBool(LVIsFalse(x)) })
+		operand := c.compileCondition(node.Expr)
+		return func(s *LState) LValue { return LBool(LVIsFalse(operand(s))) }
 	case *ast.UnaryLenOpExpr:
 		return c.compileUnary(node.Expr, (*LState).getLength)
 	}
 	refuseNode(node, "unexpected expression")
 	return nil
+}
+
+// compileArithmetic stores a left operand that is a constant number last, as Lua does.
+func (c *compiler) compileArithmetic(node *ast.ArithmeticOpExpr) expression {
+	operator := arithmeticOperators[node.Operator]
+	if c.foldExpression(node).value != nil {
+		return c.compileFolded(node, node.Lhs, node.Rhs)
+	}
+	number, isLeftNumber := c.foldExpression(node.Lhs).getNumber()
+	if !isLeftNumber {
+		return c.compileBinary(node.Lhs, node.Rhs, func(s *LState, x, y LValue) LValue {
+			return s.applyArithmetic(operator, x, y)
+		})
+	}
+	left := c.compileCondition(node.Lhs)
+	right := c.compileExpression(node.Rhs)
+	x := c.storeValue(number)
+	line := node.Rhs.Line()
+	return func(s *LState) LValue {
+		left(s)
+		y := right(s)
+		s.enterLine(line)
+		return s.applyArithmetic(operator, x, y)
+	}
 }
 
 func (c *compiler) compileName(node *ast.IdentExpr) expression {
@@ -122,9 +136,13 @@ func (c *compiler) compileBinary(leftNode, rightNode ast.Expr, apply func(s *LSt
 }
 
 func (c *compiler) compileLogical(node *ast.LogicalOpExpr) expression {
-	left := c.compileExpression(node.Lhs)
-	right := c.compileExpression(node.Rhs)
 	isConjunction := node.Operator == "and"
+	compileLeft := c.compileExpression
+	if isConjunction {
+		compileLeft = c.compileCondition
+	}
+	left := compileLeft(node.Lhs)
+	right := c.compileExpression(node.Rhs)
 	return func(s *LState) LValue {
 		if value := left(s); LVIsFalse(value) == isConjunction {
 			return value

@@ -12,7 +12,7 @@ import (
 // with its level as a group, two or three dots, a numeral, a word, a separator, a bracket, or white space that the
 // parser does not know.
 var tokenPattern = regexp.MustCompile(`(?s)"(?:\\.|[^"\\])*"?|'(?:\\.|[^'\\])*'?|(?:--)?\[(=*)\[|--[^\r\n]*|` +
-	`\.{2,3}|(\.?\d[\d.]*(?:[eE][-+]?)?\w*)|\w+|[,;(){}\]\f\v]`)
+	`\.{2,3}|(\.?\d[\d.]*(?:[eE][-+]?)?\w*)|\w+|[,;(){}\[\]\f\v]`)
 
 // getGotoAlias returns a name that source cannot contain.
 func getGotoAlias(source string) string {

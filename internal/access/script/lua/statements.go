@@ -129,12 +129,15 @@ type assignmentTarget struct {
 func (c *compiler) compileTargets(nodes []ast.Expr) []assignmentTarget {
 	c.nodeCount += len(nodes)
 	targets := make([]assignmentTarget, len(nodes))
-	isAssignedLater := map[*localVariable]bool{}
-	isDeferred := func(operand ast.Expr) bool {
-		local := c.findLocal(operand)
-		return local != nil && !isAssignedLater[local]
+	lastAssignmentIndexes := map[*localVariable]int{}
+	for index, node := range nodes {
+		lastAssignmentIndexes[c.findLocal(node)] = index
 	}
-	for index, node := range slices.Backward(nodes) {
+	for index, node := range nodes {
+		isDeferred := func(operand ast.Expr) bool {
+			local := c.findLocal(operand)
+			return local != nil && lastAssignmentIndexes[local] <= index
+		}
 		if field, isField := node.(*ast.AttrGetExpr); isField {
 			targets[index] = assignmentTarget{
 				container: c.compileExpression(field.Object), key: c.compileExpression(field.Key),
@@ -148,7 +151,6 @@ func (c *compiler) compileTargets(nodes []ast.Expr) []assignmentTarget {
 			targets[index].key = newConstant(LString(name))
 		} else {
 			targets[index].variable = resolved
-			isAssignedLater[resolved.local] = true
 		}
 	}
 	return targets
@@ -191,7 +193,7 @@ func (c *compiler) compileAssignment(targetNodes, valueNodes []ast.Expr) stateme
 }
 
 func (c *compiler) compileIf(node *ast.IfStmt) statement {
-	condition := c.compileExpression(node.Condition)
+	condition := c.compileCondition(node.Condition)
 	runThen := c.compileBlock(node.Then)
 	runElse := c.compileBlock(node.Else)
 	return func(s *LState) controlFlow {
@@ -215,7 +217,7 @@ func (c *compiler) compileLoopBody(nodes []ast.Stmt) statement {
 
 func (c *compiler) compileWhile(node *ast.WhileStmt) statement {
 	defer c.closeScope(len(c.locals))
-	condition := c.compileExpression(node.Condition)
+	condition := c.compileCondition(node.Condition)
 	body := c.compileLoopBody(node.Stmts)
 	return func(s *LState) controlFlow {
 		for !LVIsFalse(condition(s)) {
@@ -230,7 +232,7 @@ func (c *compiler) compileWhile(node *ast.WhileStmt) statement {
 func (c *compiler) compileRepeat(node *ast.RepeatStmt) statement {
 	defer c.closeScope(len(c.locals))
 	body := c.compileLoopBody(node.Stmts)
-	condition := c.compileExpression(node.Condition)
+	condition := c.compileCondition(node.Condition)
 	return func(s *LState) controlFlow {
 		for {
 			if outcome := body(s); outcome != flowNext || !LVIsFalse(condition(s)) {

@@ -24,8 +24,41 @@ type tokenValidator struct {
 	// mayStartField is set after a brace or separator in a table constructor. Lua reads one token past a name that
 	// starts a field, and so misses a line break after it: ignoresLineBreak is set after such a name.
 	mayStartField, ignoresLineBreak bool
-	// isArgumentTable has an element for each open table constructor.
-	isArgumentTable []bool
+	// openers has the brackets and blocks that are open, innermost last.
+	openers []opener
+}
+
+// opener is the kind of an open bracket or block.
+type opener uint8
+
+const (
+	openerOther opener = iota
+	openerTable
+	// openerArgumentTable is a table constructor that is the argument of a call.
+	openerArgumentTable
+)
+
+func (v *tokenValidator) getInnermostOpener() opener {
+	if len(v.openers) == 0 {
+		return openerOther
+	}
+	return v.openers[len(v.openers)-1]
+}
+
+// getOpenersAfter returns the value of openers after token. The parser refuses a closing token of the wrong kind.
+func (v *tokenValidator) getOpenersAfter(token string) []opener {
+	switch token {
+	case "(", "[", "function", "do", "if":
+		return append(v.openers, openerOther)
+	case "{":
+		if v.isAfterCallable {
+			return append(v.openers, openerArgumentTable)
+		}
+		return append(v.openers, openerTable)
+	case ")", "]", "}", "end":
+		return v.openers[:max(len(v.openers)-1, 0)]
+	}
+	return v.openers
 }
 
 // addToken takes a match of tokenPattern, or the text between two. It panics at a syntax error.
@@ -36,7 +69,7 @@ func (v *tokenValidator) addToken(text string) {
 		return
 	}
 	next := tokenValidator{
-		allowsSeparator: true, isInFunctionHeader: v.isInFunctionHeader, isArgumentTable: v.isArgumentTable,
+		allowsSeparator: true, isInFunctionHeader: v.isInFunctionHeader, openers: v.getOpenersAfter(token),
 	}
 	switch token {
 	case ";", ",":
@@ -45,7 +78,7 @@ func (v *tokenValidator) addToken(text string) {
 		}
 		next.allowsSeparator = false
 		next.expectsLocalName = token == "," && v.isAfterLocalName
-		next.mayStartField = len(v.isArgumentTable) > 0
+		next.mayStartField = v.getInnermostOpener() != openerOther
 	case "do", "then", "else", "repeat":
 		next.allowsSeparator = false
 	case "local":
@@ -63,13 +96,9 @@ func (v *tokenValidator) addToken(text string) {
 	case "]":
 		next.isAfterCallable = true
 	case "{":
-		next.isArgumentTable = append(next.isArgumentTable, v.isAfterCallable)
 		next.mayStartField = true
 	case "}":
-		if last := len(v.isArgumentTable) - 1; last >= 0 {
-			next.isAfterCallable = v.isArgumentTable[last]
-			next.isArgumentTable = v.isArgumentTable[:last]
-		}
+		next.isAfterCallable = v.getInnermostOpener() == openerArgumentTable
 	case "and", "break", "elseif", "end", "false", "for", "if", "in", "nil", "not", "or",
 		"return", "true", "until", "while":
 	default:
