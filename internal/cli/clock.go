@@ -19,7 +19,7 @@ func newClockCommand() *cobra.Command {
 	accept := &cobra.Command{
 		Use: "accept", Short: "Set the time that expires keys to the catalog nodes' wall clocks", Args: cobra.NoArgs,
 		Long: "Set the cluster time, which expires keys, to the median of the catalog nodes' wall clocks. Use it after all " +
-			"machines were off for long, were paused by a hypervisor, or were started with wrong clocks that are now right.\n\n" +
+			"machines were off for long, paused by a hypervisor, or started with wrong clocks that are now right.\n\n" +
 			"A step forward expires the keys that are due by then. After a step back no key expires until the cluster " +
 			"time has passed its former value. \"hollowbrook clock show\" prints the step.",
 		Example: "  hollowbrook clock accept",

@@ -343,3 +343,9 @@ func BenchmarkStockScript(b *testing.B) {
 		require.NoError(b, engine.Run(call, &output))
 	}
 }
+
+func TestHandlerRunsAtTheLimitOfNestedCalls(t *testing.T) {
+	requireReplies(t, map[string]string{
+		`local function f() return select(2, xpcall(f, function() return 7 end)) end return f()`: ":7",
+	})
+}

@@ -200,7 +200,8 @@ func callProtectedWithHandler(_ *sandbox, state *lua.LState) int {
 		return state.GetTop()
 	}
 	for depth := 0; depth < lua.MaxGoCallDepth && handler.Type() == lua.LTFunction; depth++ {
-		failure = state.CallProtected(pushResults(state, handler, failure.Value)-1, 1)
+		pushResults(state, handler, failure.Value)
+		failure = state.CallHandler()
 		if failure == nil {
 			return pushResults(state, lua.LFalse, state.Get(-1))
 		}

@@ -21,17 +21,17 @@ func TestTrigonometricFunctionsMatchARealServer(t *testing.T) {
 		var resultCount, differenceCount int
 		for batchIndex := range *programCount / 50 {
 			arguments := []string{"0", "'-0'", "1", "-1", "1 / 0", "-1 / 0", "'nan'", "'-nan'", "5e-324", "710.4", "1.7e308"}
+			specialCount := len(arguments)
 			maxExponent := []int{1, 4, 30, 1000}[batchIndex%4]
 			for len(arguments) < argumentCount {
 				number := math.Ldexp(2*random.Float64()-1, random.IntN(2*maxExponent+1)-maxExponent)
 				arguments = append(arguments, fmt.Sprint(number))
 			}
-			random.Shuffle(len(arguments), func(i, j int) {
-				saved := arguments[i]
-				arguments[i] = arguments[j]
-				arguments[j] = saved
-			})
-			source := fmt.Sprintf(`local x, y = {%s}, {} for i = 1, #x do y[i] = ('%%.17g'):format(math.%s(x[i], x[i %% #x + 1])) end
+			for index, sourceIndex := range random.Perm(argumentCount)[:argumentCount/4] { // Pairs of special arguments.
+				arguments[argumentCount-1-index] = arguments[sourceIndex%specialCount]
+			}
+			source := fmt.Sprintf(`local x, y = {%s}, {}
+				for i = 1, #x do y[i] = ('%%.17g'):format(math.%s(x[i], x[i %% #x + 1])) end
 				return {ok = table.concat(y, ' ')}`, strings.Join(arguments, ","), name)
 			reply, err := runSource(t, engine, testTimeout, source)
 			require.NoError(t, err)

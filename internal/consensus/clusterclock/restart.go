@@ -77,7 +77,7 @@ type estimate struct {
 	hasAnchor bool
 }
 
-// RecordEstimate records the results of [Clock.Now], [Clock.Read] and [Clock.HasAnchor] on the storage node called name.
+// RecordEstimate records the results of [Clock.Now], [Clock.Read] and [Clock.HasAnchor] on the storage node name.
 func (c *Clock) RecordEstimate(name string, now int64, reading Reading, hasAnchor bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

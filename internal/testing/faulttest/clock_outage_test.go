@@ -53,7 +53,8 @@ func (c *cluster) requireWaitForClockAccept() {
 	err := callCatalogForError(c, api.GetStatus, &pb.AdminQuery{})
 	require.ErrorContains(c.t, err, "after the catalog's last entry")
 	require.ErrorContains(c.t, err, `run "hollowbrook clock accept"`)
-	require.True(c.t, invoke(c, c.operator.catalog, api.AcceptClock, &pb.AcceptClockRequest{DryRun: true}).AwaitsAcceptance)
+	times := invoke(c, c.operator.catalog, api.AcceptClock, &pb.AcceptClockRequest{DryRun: true})
+	require.True(c.t, times.AwaitsAcceptance)
 	require.False(c.t, c.world.RunUntil(hasLeader, 2*time.Second), "a dry run has ended the wait")
 }
 

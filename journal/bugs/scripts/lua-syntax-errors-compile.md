@@ -7,5 +7,6 @@
 - **Wrong guess.** That Lua refuses every such line break. It accepts one after a name that starts a table's field.
 - **Test.** `TestSyntaxErrorsOfLua51AreRefused`.
 - **Cost.** Such a script no longer compiles.
-- **Open.** Inside a table constructor, every name after a separator counts as the start of a field, so `{g(a, f` with `(1))}` on the next line
-  still runs as a call. An exact rule needs a second parser, which was not tried. `TestLineBreakBeforeANestedCallIsRefused` expects it.
+- **The remainder.** Inside a table constructor, every name after a separator counted as the start of a field, so `{g(a, f` with `(1))}` on the next line
+  still ran. An exact rule seemed to need a second parser. A stack of the open brackets and blocks suffices: a field starts only if the innermost is a brace.
+  50,000 generated scripts agree with Valkey 9.1 (`TestLineBreaksBeforeCallsMatchARealServer`).

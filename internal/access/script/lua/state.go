@@ -42,6 +42,8 @@ type LState struct {
 	lastID  objectID
 	// goCallDepth counts the active calls of [LState.Call].
 	goCallDepth int
+	// handlerCallDepth is what the bound of goCallDepth is raised by while an error handler runs.
+	handlerCallDepth int
 	// chargedStackBytes is the largest size of both stacks in this run.
 	chargedStackBytes int
 }
@@ -157,7 +159,7 @@ const MultRet = -1
 
 // Call replaces a function and the argumentCount values above it by resultCount results.
 func (s *LState) Call(argumentCount, resultCount int) {
-	if s.goCallDepth >= MaxGoCallDepth {
+	if s.goCallDepth >= MaxGoCallDepth+s.handlerCallDepth {
 		s.RaiseError("stack overflow: more than %d nested calls of pcall, metamethods and callbacks", MaxGoCallDepth)
 	}
 	functionIndex := len(s.stack) - argumentCount - 1
@@ -296,4 +298,12 @@ func (s *LState) RaiseError(format string, arguments ...any) {
 	message := fmt.Sprintf("%s:%d: %s", ChunkName, s.findInnermostLine(), fmt.Sprintf(format, arguments...))
 	s.limits.Charge(len(message))
 	s.RaiseValue(LString(message))
+}
+
+// CallHandler is [LState.CallProtected] for an error handler with one argument and one result. As in Lua, it runs also
+// if the error was that [MaxGoCallDepth] is reached.
+func (s *LState) CallHandler() *Failure {
+	defer func(saved int) { s.handlerCallDepth = saved }(s.handlerCallDepth)
+	s.handlerCallDepth = MaxGoCallDepth / 8
+	return s.CallProtected(1, 1)
 }
