@@ -8,9 +8,9 @@ const Number = "0.3.0"
 // stored formats. The catalog raises it once every member supports the next one, and only then may a
 // node write anything that the previous version lacks.
 const (
-	// MinCluster is the version of the formats that this build writes from its start. Data of
-	// version 1 opens, but version 1 has no rolling upgrade.
-	MinCluster uint32 = 2
+	// MinCluster is the lowest version at which a log serves. Data of versions 1 and 2 opens after a full stop, and
+	// its logs then commit the step to this one.
+	MinCluster = Cluster3
 	// Cluster3 is the version of release 0.2.0. A state machine applies an entry by the rules of
 	// release 0.1.0 until its own log has recorded this version.
 	Cluster3 uint32 = 3

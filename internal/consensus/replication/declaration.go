@@ -27,7 +27,7 @@ const requestDigestShift = 8
 // does not wait for them. It loses no write, unless another disk of the group has lost data too. Each
 // surviving member must be told, and again after a restart. Repeat the call until done reports that the
 // group has a leader and no longer depends on the declaration. The declaration also ends when the member
-// answers, or when a leader has none. The call has no effect while a reachable member runs release 0.1.0.
+// answers, or when a leader has none.
 //
 // It fails, without an effect, if one of those members answers or they are no minority.
 // done is not called if the replica stops first.
@@ -79,9 +79,6 @@ func (r *recoverer) declareLost(names []string) (isSettled bool, err error) {
 	if !r.recovery.CanDeclareLost(r.newestMembership, lostIDs) {
 		return false, fmt.Errorf("the lost replicas of group %d would not be a minority with %s; \"%s\" says what remains",
 			r.config.Group, strings.Join(r.listMemberNames(lostIDs), " and "), r.formatForceCommand())
-	}
-	if len(r.peers.listOutdatedIDs()) > 0 {
-		return false, nil // The reason of the wait names them.
 	}
 	r.logger.Warn("an operator has declared replicas lost", "replicas", lostIDs)
 	for _, id := range lostIDs {
@@ -142,19 +139,6 @@ func (c *core) comparesDeclarations() bool {
 func (s *peerSet) needsVoteOfSuspect() bool {
 	return s.recovery.IsSuspect() ||
 		!membership.IsQuorum(s.membership, func(id uint64) bool { return id == s.id || s.isHealthy(id) })
-}
-
-// listOutdatedIDs returns the reachable voters and the demoted member that run release 0.1.0.
-func (s *peerSet) listOutdatedIDs() []uint64 {
-	return slices.DeleteFunc(membership.ListFullMembers(s.newestMembership), func(id uint64) bool {
-		return !s.isReachable(id) || !s.find(id).runsPreviousRelease
-	})
-}
-
-// exchangesVotesWith reports whether this replica may vote for peer, and count its vote. Release 0.1.0 neither sends
-// nor reads the flags of a request, which keep a stale declaration from deciding an election.
-func (r *recoverer) exchangesVotesWith(peer *peer) bool {
-	return !peer.runsPreviousRelease || !r.recovery.HasDeclaration()
 }
 
 // acceptsDeclarationOf reports whether this replica may vote for the sender of request. If a suspect's vote relies on

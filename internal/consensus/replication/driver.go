@@ -195,12 +195,12 @@ func (r *Replica) admitMessage(peer *peer, message *raftpb.Message) bool {
 			peer.lastResponseTick = r.tickCount
 		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:
-		return r.recoverer.exchangesVotesWith(peer) && r.recoverer.acceptsQuorumOf(message) &&
-			r.recoverer.acceptsDeclarationOf(message) && r.campaigner.admitVoteRequest(peer, message)
+		return r.recoverer.acceptsQuorumOf(message) && r.recoverer.acceptsDeclarationOf(message) &&
+			r.campaigner.admitVoteRequest(peer, message)
 	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
 		// The candidate's own vote may have relied on a declaration that it has revoked since.
 		hasOwnVote := r.recovery.CanVoteFor(r.newestMembership, r.raft.Last)
-		return message.GetReject() || hasOwnVote && r.recoverer.exchangesVotesWith(peer)
+		return message.GetReject() || hasOwnVote
 	case raftpb.MsgTimeoutNow:
 		return r.campaigner.canCampaign()
 	}

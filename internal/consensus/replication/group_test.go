@@ -62,8 +62,6 @@ type testNode struct {
 	totalBytes    uint64
 	syncLatency   time.Duration
 	source        ProposalSource
-	// runsPreviousRelease has an effect only on a mixedNetwork.
-	runsPreviousRelease bool
 
 	process    *simworld.Process
 	replica    *Replica

@@ -10,7 +10,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
-	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 )
@@ -172,7 +171,6 @@ func (n *network) recordFrame(conn transport.Conn, peer *peer, f *frame) {
 	peer.wasHeard = true
 	peer.lastHeardTick = n.tickCount
 	peer.isRefusing = false
-	peer.runsPreviousRelease = uint32(conn.Peer().Version) < version.Cluster3
 	n.statusChanged = n.statusChanged || (peer.flags^f.flags)&(flagLowDisk|flagDelaysDeletes|flagExhaustedDisk) != 0
 	peer.flags = f.flags
 	peer.appliedIndex = f.appliedIndex

@@ -44,8 +44,6 @@ type peer struct {
 	// hasDisconnected is true if the peer has closed an answered control connection, and answered none since.
 	// isRefusing is true if a dial has been refused since the last frame.
 	hasDisconnected, isRefusing bool
-	// runsPreviousRelease is true if the last frame came from release 0.1.0.
-	runsPreviousRelease bool
 	// answerEndTick is the tick after the last frame on a connection that this replica dialed, or 0.
 	answerEndTick int64
 	// flags, appliedIndex and state are from the peer's last frame that had them.

@@ -181,11 +181,6 @@ func (w *waitReporter) listMissingIDs() []uint64 {
 		aheadIDs := w.recovery.ListAhead(w.newestMembership, w.findNewestReachableLog())
 		ids = append(ids, slices.DeleteFunc(aheadIDs, isPresent)...)
 	}
-	if len(w.peers.listOutdatedIDs()) > 0 { // A declaration has no effect yet.
-		ids = append(ids, slices.DeleteFunc(membership.ListFullMembers(w.newestMembership), func(id uint64) bool {
-			return !w.recovery.IsLost(id)
-		})...)
-	}
 	slices.Sort(ids)
 	return slices.Compact(ids)
 }
@@ -209,11 +204,7 @@ func (w *waitReporter) describeMissing(ids []uint64) Wait {
 		membership.IsQuorum(newest, isIntact) && w.recovery.CanDeclareLost(newest, ids)
 	if !newest.Forced && hasSurvivors {
 		wait.Command = DeclareLostCommand + " " + strings.Join(names, " ")
-		action := "run"
-		if outdatedIDs := w.peers.listOutdatedIDs(); len(outdatedIDs) > 0 {
-			action = fmt.Sprintf("upgrade %s and then run", strings.Join(w.listMemberNames(outdatedIDs), " and "))
-		}
-		wait.Reason = fmt.Sprintf(`%s, or if the data there is gone for good, %s "%s"`, reason, action, wait.Command)
+		wait.Reason = fmt.Sprintf(`%s, or if the data there is gone for good, run "%s"`, reason, wait.Command)
 	}
 	wait.Names = names
 	return wait

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
-	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
@@ -123,7 +122,7 @@ type RouteUpdate struct {
 
 // GetRouteUpdate returns the current routes of each span that the group has owned, gained or lost
 // after knownVersion. If that is 0 or too old, or those routes exceed routeStepBytes, it returns all routes
-// that name the group. If these exceed it too, it returns their first step, from cluster version 3.
+// that name the group. If these exceed it too, it returns their first step.
 func (v *View) GetRouteUpdate(id keyspace.GroupID, knownVersion uint64) RouteUpdate {
 	update := RouteUpdate{BaseVersion: knownVersion, Version: max(v.GetGroupRouteVersion(id), knownVersion)}
 	if update.Version == knownVersion {
@@ -143,7 +142,7 @@ func (v *View) GetRouteUpdate(id keyspace.GroupID, knownVersion uint64) RouteUpd
 	for _, route := range update.Routes {
 		update.Version = max(update.Version, uint64(route.Generation))
 	}
-	if measureRoutes(update.Routes) > routeStepBytes && v.Settings().GetClusterVersion() >= version.Cluster3 {
+	if measureRoutes(update.Routes) > routeStepBytes {
 		isApplied := func(route keyspace.Route) bool { return uint64(route.Generation) <= knownVersion }
 		update.BaseVersion = knownVersion
 		update.Routes, update.StepVersion = SelectRouteStep(

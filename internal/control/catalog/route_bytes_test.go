@@ -95,13 +95,12 @@ func TestIndivisiblePartsOfARouteUpdateAreLimited(t *testing.T) {
 	require.ErrorContains(t, err, "unfinished handoffs of group 2")
 }
 
-func TestLargeRouteUpdateIsDividedFromClusterVersion3(t *testing.T) {
+func TestLargeRouteUpdateIsDivided(t *testing.T) {
 	f := newPrefixFixture(t, "abc")
 	firstVersion := f.Version()
 	for _, prefix := range []string{"c", "a", "b"} {
 		f.mustApply(newChanges(true, f.newLongCuts(prefix)))
 	}
-	require.Zero(t, f.GetRouteUpdate(1, firstVersion).StepVersion, "an earlier build would take a step for the whole")
 	f.enableCluster3(t)
 	for _, knownVersion := range []uint64{0, firstVersion} {
 		var routeCount, stepCount int

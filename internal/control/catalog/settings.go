@@ -57,6 +57,9 @@ func (s *State) updateSettings(update *pb.SettingsUpdate) error {
 	if update.GetBeginRestore() == "" || settings.ClusterVersion < version.Cluster3 {
 		settings.IdempotencyRetentionMs = retentionMs
 	}
+	if settings.RestoringBackup == "" && update.GetBeginRestore() != "" {
+		settings.RestoreHasPlaceholders = version.RecordedPlaceholders.IsEnabled(settings.ClusterVersion)
+	}
 	settings.RestoringBackup = cmp.Or(settings.RestoringBackup, update.GetBeginRestore())
 	if settings.RestoringBackup == update.GetFinishRestore() {
 		settings.RestoringBackup = ""

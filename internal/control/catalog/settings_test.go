@@ -52,3 +52,20 @@ func TestOnlyTheLatestRunFinishesARestore(t *testing.T) {
 	require.Error(t, f.updateSettings(&pb.SettingsUpdate{BeginRestore: "hash", ExpectedRestoreEpoch: new(uint64(2))}))
 	require.Empty(t, f.Settings().GetRestoringBackup())
 }
+
+func TestOnlyARestoreThatBeginsAtVersion4HasPlaceholders(t *testing.T) {
+	f := newFixture(t, 1)
+	for index, step := range []struct {
+		update   *pb.SettingsUpdate
+		expected bool
+	}{
+		{&pb.SettingsUpdate{BeginRestore: "old"}, false},
+		{&pb.SettingsUpdate{ClusterVersion: new(version.Cluster4)}, false},
+		{&pb.SettingsUpdate{BeginRestore: "old"}, false},
+		{&pb.SettingsUpdate{FinishRestore: "old"}, false},
+		{&pb.SettingsUpdate{BeginRestore: "new"}, true},
+	} {
+		require.NoError(t, f.updateSettings(step.update))
+		require.Equal(t, step.expected, f.Settings().RestoreHasPlaceholders, "step %d", index)
+	}
+}

@@ -23,7 +23,7 @@ func TestClusterOfMixedBuildsStartsAtTheLowerVersion(t *testing.T) {
 	c.configure = func(config *serverconfig.Config) { config.MaxClusterVersion = version.MinCluster }
 	c.restart(oldName)
 	bootstrap := c.newBootstrap(nil)
-	bootstrap.Initialize.Settings.ClusterVersion = 0 // Release 0.1.0 states none, as a node and as the command.
+	bootstrap.Initialize.Settings.ClusterVersion = 0
 	require.NoError(t, c.bootstrap(catalogNames[0], bootstrap))
 	require.Equal(t, version.MinCluster, c.waitUntilHealthy().ClusterVersion)
 	require.NotEqual(t, oldName, c.getLeader(keyspace.CatalogGroup))

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
-	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
@@ -54,25 +53,13 @@ func (l *leader) adoptVoters(record *pb.GroupRecord, report *pb.GroupReport) {
 // mayBeReissued reports whether two replicas can have replicaID, because a forced recovery below cluster version 3 has
 // skipped no ID.
 func (l *leader) mayBeReissued(replicaID uint64) bool {
-	return (l.hasUnrecordedRecovery() || l.view.Settings().GetMayHaveReissuedVersions()) &&
-		l.view.PrecedesSkippedIDs(replicaID)
+	return l.view.Settings().GetMayHaveReissuedVersions() && l.view.PrecedesSkippedIDs(replicaID)
 }
 
-// hasUnrecordedRecovery reports whether the catalog has had a forced recovery, and is still below cluster version 3.
-func (l *leader) hasUnrecordedRecovery() bool {
-	return l.view.Settings().GetClusterVersion() < version.Cluster3 && l.term >= statemachine.ForcedTermGap
-}
-
-// checkGroupChange refuses to add, drain or remove a group until the step to cluster version 3 has recorded a forced
-// recovery. A new group could get the ID of a lost one, and a drained group could store a lost range. At any version,
-// it refuses to remove a group whose activation a forced recovery may have lost.
+// checkGroupChange refuses to remove a group whose activation a forced recovery may have lost.
 func (l *leader) checkGroupChange(command *pb.CatalogCommand) error {
 	change := command.GetSetGroupState()
 	isLeaving := change.GetState() == pb.GroupRecord_DRAINING || change.GetState() == pb.GroupRecord_REMOVED
-	if (isLeaving || len(command.GetCreateGroups().GetGroups()) > 0) && l.hasUnrecordedRecovery() {
-		return catalog.Errorf(catalog.ErrConflict, "a catalog that has had a forced recovery adds and drains groups only "+
-			"from cluster version %d; finish the upgrade", version.Cluster3)
-	}
 	record := l.view.GetGroup(keyspace.GroupID(change.GetGroup()))
 	precedesRecovery := func(member *pb.Member) bool { return l.view.PrecedesLatestRecovery(member.ReplicaId) }
 	if isLeaving && record.GetState() == pb.GroupRecord_CREATING && slices.ContainsFunc(record.Members, precedesRecovery) {
@@ -83,7 +70,7 @@ func (l *leader) checkGroupChange(command *pb.CatalogCommand) error {
 }
 
 // hasLeftGroup reports whether the storage group of the replica of request has reported without it, or this leader has
-// removed that group. A node of release 0.1.0 names no group, so every listed group must have reported without it.
+// removed that group.
 func (l *leader) hasLeftGroup(request *pb.RegisterNodeRequest) bool {
 	isSame := func(replica *pb.ReplicaReport) bool {
 		return replica.ReplicaId == request.ReplicaId && (replica.Name == "" || replica.Name == request.Node.Name)
@@ -91,9 +78,6 @@ func (l *leader) hasLeftGroup(request *pb.RegisterNodeRequest) bool {
 	mayListReplica := func(record *pb.GroupRecord) bool {
 		report := l.getGroup(keyspace.GroupID(record.Id)).report
 		return report == nil || slices.ContainsFunc(report.Replicas, isSame)
-	}
-	if request.Group == 0 {
-		return !slices.ContainsFunc(l.view.ListGroups(), mayListReplica)
 	}
 	id := keyspace.GroupID(request.Group)
 	if record := l.view.GetGroup(id); record != nil {
@@ -137,7 +121,7 @@ func (l *leader) hasUnlistedReplica(name string) bool {
 	return l.view.IsReplicaSkipped(replicaID) || l.mayBeReissued(replicaID)
 }
 
-// getUnlistedGroup returns [pb.NodeRecord.UnlistedGroup]. It is 0 below cluster version 3, which skips no replica ID.
+// getUnlistedGroup returns [pb.NodeRecord.UnlistedGroup].
 func (l *leader) getUnlistedGroup(request *pb.RegisterNodeRequest) uint32 {
 	if l.view.IsReplicaSkipped(request.ReplicaId) && l.view.GetGroup(keyspace.GroupID(request.Group)) == nil {
 		return request.Group
@@ -215,29 +199,7 @@ func (l *leader) checkDrainedGroup(command *pb.SetGroupState) error {
 	return nil
 }
 
-// mayHaveLostRelease reports whether a forced recovery of the source of route may have lost a Release on which the
-// target has acted. The source would then accept a Cancel, which discards the target's writes. The result is an
-// estimate. From cluster version 3 on, the source waits for the target's decision instead.
-func (l *leader) mayHaveLostRelease(route keyspace.Route) bool {
-	if l.view.Settings().GetClusterVersion() >= version.Cluster3 {
-		return false
-	}
-	if !l.mayPrecedeSourceRecovery(route) {
-		return false
-	}
-	source := l.getGroup(route.SourceGroup)
-	// A leader's first reports precede its first directive, so they list no handoffs.
-	target := l.getGroup(route.Group)
-	isTargetObserved := l.getRecentReport(route.Group) != nil &&
-		target.reportedAt-max(target.ledSince, source.ledSince) >= minObservation
-	return !isTargetObserved || l.isAcquired(route)
-}
-
-// listAllRoutes returns nil before cluster version 3, which introduces the log entries that follow from the result.
 func (l *leader) listAllRoutes(id keyspace.GroupID) *pb.AllRoutes {
-	if l.view.Settings().GetClusterVersion() < version.Cluster3 {
-		return nil
-	}
 	all := &pb.AllRoutes{Version: l.view.Version()}
 	// The first version after the upgrade ends the earlier history, whose moves may share generations with lost ones.
 	if l.view.Settings().GetMayHaveReissuedVersions() && !l.view.MayLackVersions() {

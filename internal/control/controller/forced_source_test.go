@@ -2,7 +2,6 @@ package controller
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -78,13 +77,6 @@ func TestForcedSourceCancelsNoHandoffThatItsTargetHasAcquired(t *testing.T) {
 			c.start("n1a", "n1b")
 			c.RunFor(2 * planning.StallTimeout)
 			c.start("n2a", "n2b", "n2c")
-			if clusterVersion < version.Cluster3 { // Only that version repeats the lost Release.
-				c.RunFor(2 * planning.StallTimeout)
-				c.configure = nil
-				for _, name := range slices.Sorted(maps.Keys(c.processes)) {
-					c.restart(name)
-				}
-			}
 			c.waitUntilHealthy()
 			require.True(t, c.hasKey("y"), "the write that group 2 acknowledged is lost")
 		})

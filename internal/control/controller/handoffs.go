@@ -133,8 +133,7 @@ func (l *leader) selectUpdate(route catalog.RouteInfo) pb.HandoffUpdate_Kind {
 		return pb.HandoffUpdate_GIVE_BACK
 	case progress.phase == pb.HandoffReport_DELETED && !awaitsByteCount:
 		return pb.HandoffUpdate_FINISH
-	case progress.phase < pb.HandoffReport_RELEASED && !route.Cancelling && !route.IsSuperseded && l.isStalled(route) &&
-		!l.mayHaveLostRelease(route.Route):
+	case progress.phase < pb.HandoffReport_RELEASED && !route.Cancelling && !route.IsSuperseded && l.isStalled(route):
 		return pb.HandoffUpdate_REQUEST_CANCEL
 	}
 	return pb.HandoffUpdate_KIND_UNSPECIFIED

@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
 	"github.com/hollowbrook/hollowbrook/internal/control/planning"
@@ -99,17 +100,22 @@ func (l *leader) readClock() scheduler.Clock {
 
 // isInitialized reports whether the command of initializeCatalog has applied. Nothing is decided before then.
 func (l *leader) isInitialized() bool {
-	return l.view.ClusterID() != 0 && !l.machine.state.HasUnrecordedRecovery(l.term)
+	return l.view.Settings().GetClusterVersion() >= version.MinCluster && !l.machine.state.HasUnrecordedRecovery(l.term)
 }
 
-// initializeCatalog commits the first command of the cluster, or the first after a forced recovery. If the process
-// restarted since init, the options of init are lost and the defaults apply.
+// initializeCatalog commits the first command of the cluster, the first after a forced recovery, or the step to
+// [version.MinCluster]. If the process restarted since init, the options of init are lost and the defaults apply.
 func (l *leader) initializeCatalog() {
 	if l.machine.state.HasUnrecordedRecovery(l.term) {
 		empty := &pb.CatalogCommand_UpdateLiveness{UpdateLiveness: &pb.UpdateLiveness{}}
 		l.proposeOnce(proposalKey{purpose: "record the forced recovery"}, &pb.CatalogCommand{Action: empty})
 	}
 	if l.view.ClusterID() != 0 {
+		// Every process that can connect supports this version, so the step waits for none.
+		if l.view.Settings().GetClusterVersion() < version.MinCluster {
+			step := newSettingsCommand(&pb.SettingsUpdate{ClusterVersion: new(version.MinCluster)})
+			l.proposeOnce(proposalKey{purpose: "raise the cluster version"}, step)
+		}
 		return
 	}
 	command := l.bootstrap.GetInitialize()

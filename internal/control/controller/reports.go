@@ -248,7 +248,7 @@ func (l *leader) newDirective(record *pb.GroupRecord, routeVersion uint64) *pb.G
 		if route.Urgent {
 			directive.UrgentRouteIds = append(directive.UrgentRouteIds, uint64(route.ID))
 		}
-		if route.Cancelling && route.SourceGroup == id && !l.mayHaveLostRelease(route.Route) {
+		if route.Cancelling && route.SourceGroup == id {
 			directive.Cancels = append(directive.Cancels, pb.NewRoute(route.Route))
 		}
 	}
@@ -262,6 +262,9 @@ func (l *leader) newDirective(record *pb.GroupRecord, routeVersion uint64) *pb.G
 
 // pushChanges sends a directive to each group whose routes or members have changed.
 func (l *leader) pushChanges() {
+	if !l.isInitialized() {
+		return
+	}
 	for _, record := range l.view.ListGroups() {
 		id := keyspace.GroupID(record.Id)
 		group := l.getGroup(id)

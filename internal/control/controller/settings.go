@@ -44,9 +44,6 @@ func (s *operatorService) planSettings(request *pb.UpdateSettingsRequest) (*pb.C
 	if err := checkRetention("history", request.HistoryRetentionMs, maxHistoryRetention); err != nil {
 		return nil, err
 	}
-	if request.ExpectedRestoreEpoch != nil && s.view.Settings().GetClusterVersion() < version.Cluster3 {
-		return nil, catalog.Errorf(catalog.ErrInvalid, "the epoch of a restore needs cluster version %d", version.Cluster3)
-	}
 	return newSettingsCommand(&pb.SettingsUpdate{
 		SchedulerPaused: request.SchedulerPaused, ReplacementDelayMs: request.ReplacementDelayMs,
 		IdempotencyRetentionMs: request.IdempotencyRetentionMs, HistoryRetentionMs: request.HistoryRetentionMs,
@@ -57,9 +54,7 @@ func (s *operatorService) planSettings(request *pb.UpdateSettingsRequest) (*pb.C
 
 // lacksSettings reports whether group is not known to have applied the current settings.
 func (l *leader) lacksSettings(group keyspace.GroupID) bool {
-	settings := l.view.Settings()
-	return settings.GetClusterVersion() >= version.Cluster3 &&
-		l.getGroup(group).report.GetSettingsRevision() < settings.GetRevision()
+	return l.getGroup(group).report.GetSettingsRevision() < l.view.Settings().GetRevision()
 }
 
 func checkRetention(name string, retentionMs *int64, maximum time.Duration) error {

@@ -13,7 +13,6 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
-	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
@@ -137,33 +136,12 @@ type declarationRound struct {
 	unansweredError error
 }
 
-// declareToReplica sends request, except to release 0.1.0, whose state it only reports. That release keeps a
-// declaration after the declared node has returned, and one disk fault could then lose writes.
-func (c *Client) declareToReplica(
-	ctx context.Context, replica replicaAddress, request *pb.DeclareLostRequest,
-) (*pb.DeclareLostResponse, error) {
-	process, err := describeReplica(ctx, c, replica, probeTimeout)
-	if err != nil {
-		return nil, err
-	}
-	name := process.GetNode().GetName()
-	if process.MaxClusterVersion == 0 {
-		hasLeader := process.LeaderReplicaId != 0
-		return &pb.DeclareLostResponse{
-			HasLeader: hasLeader, Settled: hasLeader,
-			WaitReason: name + " runs release 0.1.0; upgrade the surviving members, and repeat the command",
-		}, nil
-	}
-	node := rpc.NewNodeGroup(c.calls, replica.address, name, probeTimeout)
-	return rpc.Invoke(ctx, node, api.DeclareLost, request, probeTimeout)
-}
-
 // sendDeclaration leaves out the addresses at which the expected replica does not answer.
 func (c *Client) sendDeclaration(
 	ctx context.Context, addresses []replicaAddress, request *pb.DeclareLostRequest,
 ) (round declarationRound) {
 	for _, result := range mapConcurrently(addresses, func(replica replicaAddress) declarationRound {
-		response, err := c.declareToReplica(ctx, replica, request)
+		response, err := callReplica(ctx, c, replica, api.DeclareLost, request, probeTimeout)
 		if err == nil {
 			return declarationRound{responses: []*pb.DeclareLostResponse{response}}
 		}

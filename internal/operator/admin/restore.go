@@ -20,7 +20,7 @@ func (c *Client) GetConnection() (network transport.Network, endpoints []string)
 	return c.config.Network, c.config.Endpoints
 }
 
-// IssueImportEpoch returns an epoch above that of every earlier run of an import. It needs cluster version 3.
+// IssueImportEpoch returns an epoch above that of every earlier run of an import.
 func (c *Client) IssueImportEpoch(ctx context.Context) (uint64, error) {
 	return queryDocument[uint64](ctx, c, api.IssueImportEpoch, &pb.AdminQuery{})
 }

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -13,9 +12,9 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/hollowbrook/hollowbrook/client"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
-	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
 )
@@ -76,7 +75,7 @@ func TestAbandonedRestoreKeepsNoRecordOfAnUnrestoredKey(t *testing.T) {
 func TestRepeatAfterAnAbandonedRestoreAppliesOnce(t *testing.T) {
 	firstAttempt := time.Now().Add(-time.Minute)
 	target := abandonPartialRestore(t, pb.Section_SECTION_DATA)
-	require.ErrorIs(t, incrementOnce(t, target, client.WithFirstAttempt(firstAttempt)), client.ErrRetentionExceeded)
+	require.ErrorIs(t, incrementOnce(t, target, client.WithFirstAttempt(firstAttempt)), client.ErrUnknownOutcome)
 	require.Equal(t, map[string]string{"sold": "1"}, readAll(t, target))
 
 	assert.ErrorIs(t, incrementOnce(t, target), client.ErrUnknownOutcome)
@@ -113,22 +112,6 @@ func TestResumeStartsNoRestoreAfterAnAbandonDuringItsVerification(t *testing.T) 
 	require.Empty(t, readAll(t, target))
 }
 
-func TestAbandonBoundsRecentFirstAttemptsAndLaterBackups(t *testing.T) {
-	target := startCluster(t, clustertest.BuildExecutable(t), 1)
-	_, err := target.Admin.BeginRestore(t.Context(), "hash", 0, 0)
-	require.NoError(t, err)
-	firstAttempt := time.Now()
-	require.NoError(t, AbandonRestore(t.Context(), target.Admin))
-	assert.ErrorIs(t, incrementOnce(t, target, client.WithFirstAttempt(firstAttempt)), client.ErrRetentionExceeded)
-
-	directory := t.TempDir()
-	_, err = target.CreateBackup(t.Context(), directory)
-	require.NoError(t, err)
-	contents, err := readManifest(directory)
-	require.NoError(t, err)
-	require.InDelta(t, wire.MinIdempotencyRetention.Seconds(), contents.IdempotencyRetentionSeconds, 0)
-}
-
 // The first key is too long to be the anchor, so the command has two idempotency records.
 func TestRepeatOfALargeDeleteEndsAtItsPlaceholder(t *testing.T) {
 	command := []any{"IDEMPOTENT", "order", "DEL", strings.Repeat("k", 4000)}
@@ -154,18 +137,11 @@ func TestRepeatOfALargeDeleteEndsAtItsPlaceholder(t *testing.T) {
 	require.ErrorContains(t, targetGateway.Do(t.Context(), command...).Err(), "UNKNOWN")
 }
 
-// The command of release 0.1.0 has stored the effect of [incrementOnce], but not its record. The cluster has the same
-// state if another order had that effect, and the increment must then apply.
-func TestRepeatAfterAnAbandonedRestoreWithoutPlaceholders(t *testing.T) {
-	target := startCluster(t, clustertest.BuildExecutable(t), 1)
-	_, err := target.Admin.BeginRestore(t.Context(), "hash", 0, 0)
-	require.NoError(t, err)
-	_, err = target.Data.Put(t.Context(), "sold", []byte("1"))
-	require.NoError(t, err)
-	require.NoError(t, AbandonRestore(t.Context(), target.Admin))
-	violation := incrementOnce(t, target)
-	if value := readAll(t, target)["sold"]; value != "1" {
-		violation = fmt.Errorf("one increment has raised the counter to %s", value)
-	}
-	knownbug.ExpectFailure(t, "abandoned-restore-lacks-records", "raised the counter to 2", violation)
+// The command of release 0.1.0 stores no placeholders, so a key that it has restored may lack its records.
+func TestRestoreOfAnEarlierReleaseCannotBeAbandoned(t *testing.T) {
+	status := documents.Status{}
+	status.RestoringBackup = "hash"
+	require.ErrorContains(t, checkAbandonable(status), "could apply twice")
+	status.RestoreHasPlaceholders = true
+	require.NoError(t, checkAbandonable(status))
 }

@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
@@ -103,13 +102,9 @@ func (i *importer) validateFile(ctx context.Context) (sample *keySample, fileHas
 
 // loadProgress begins a run. That repeats every put that an earlier one may have left unfinished, and so fences it.
 func (i *importer) loadProgress(ctx context.Context, status documents.Status, fileHash string) error {
-	var minEpoch uint64
-	if status.ClusterVersion >= version.Cluster3 {
-		epoch, err := i.cluster.Admin.IssueImportEpoch(ctx)
-		if err != nil {
-			return err
-		}
-		minEpoch = epoch
+	minEpoch, err := i.cluster.Admin.IssueImportEpoch(ctx)
+	if err != nil {
+		return err
 	}
 	// A run that still has its lock has received its epoch before any later run.
 	if err := i.checkLock(); err != nil {
@@ -124,13 +119,7 @@ func (i *importer) loadProgress(ctx context.Context, status documents.Status, fi
 	if isResumed {
 		i.cluster.Progress(fmt.Sprintf("Resuming after line %d", progress.LineCount))
 	}
-	var token wire.FencingToken
-	if status.ClusterVersion >= version.Cluster3 {
-		token = wire.FencingToken{Job: progress.Job, Epoch: progress.Epoch}
-	} else if isResumed {
-		return fmt.Errorf("resuming an import needs cluster version %d, but the cluster has version %d; upgrade every node",
-			version.Cluster3, status.ClusterVersion)
-	}
+	token := wire.FencingToken{Job: progress.Job, Epoch: progress.Epoch}
 	i.progress = progress
 	i.writer = i.cluster.newRecordWriter(token, i.options.IfAbsent)
 	return nil

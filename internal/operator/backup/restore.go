@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
-	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
@@ -25,9 +24,6 @@ const (
 	revisionGap = 1 << 48
 	// restoredFileCount is the number of files that a restore holds in memory and writes at once.
 	restoredFileCount = 8
-	// abandonDelay exceeds the 3.6 s until a group enforces [wire.MinIdempotencyRetention] for all earlier writes: the
-	// width of a bucket of records, and half of that retention.
-	abandonDelay = 4 * time.Second
 )
 
 var errNotEmpty = errors.New("the cluster is not empty, and has no interrupted restore; restore into a new cluster")
@@ -99,33 +95,30 @@ func AbandonRestore(ctx context.Context, client *admin.Client) error {
 	}
 	// A forced recovery of the catalog clears the record of a restore and raises the epoch, but tells no group.
 	if status.RestoringBackup == "" && status.Catalog.Term >= wire.ForcedTermGap && status.RestoreEpoch > 0 {
-		return fenceAbandonedRestore(ctx, client, status.RestoreEpoch)
+		return client.SetRestoreBounds(ctx, 0, 0, status.RestoreEpoch)
 	}
-	if status.RestoringBackup == "" {
-		return errors.New("the cluster has no unfinished restore")
+	if err := checkAbandonable(status); err != nil {
+		return err
 	}
-	epoch, err := client.BeginRestore(ctx, status.RestoringBackup, status.RestoreEpoch, wire.MinIdempotencyRetention)
+	epoch, err := client.BeginRestore(ctx, status.RestoringBackup, status.RestoreEpoch, 0)
 	if err != nil {
 		return err
 	}
-	if err := fenceAbandonedRestore(ctx, client, epoch); err != nil {
+	if err := client.SetRestoreBounds(ctx, 0, 0, epoch); err != nil {
 		return err
 	}
 	return client.FinishRestore(ctx, status.RestoringBackup, epoch)
 }
 
-// fenceAbandonedRestore returns once the groups refuse the runs before epoch, and each earlier first attempt without a
-// record. The command of release 0.1.0 stores no placeholders, so a key that it has restored may lack its records.
-func fenceAbandonedRestore(ctx context.Context, client *admin.Client, epoch uint64) error {
-	if err := client.SetRestoreBounds(ctx, 0, wire.MinIdempotencyRetention, epoch); err != nil {
-		return err
+func checkAbandonable(status documents.Status) error {
+	if status.RestoringBackup == "" {
+		return errors.New("the cluster has no unfinished restore")
 	}
-	select {
-	case <-time.After(abandonDelay):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
+	if !status.RestoreHasPlaceholders {
+		return errors.New("the restore began before the upgrade to release 0.3.0, so a restored key may lack its " +
+			"idempotency records, and a repeated write could apply twice; pass --resume, or restore into a new cluster")
 	}
+	return nil
 }
 
 func (c *Cluster) checkRestorable(ctx context.Context, contents manifest, status documents.Status, resume bool) error {
@@ -133,9 +126,6 @@ func (c *Cluster) checkRestorable(ctx context.Context, contents manifest, status
 	case status.ClusterID == contents.ClusterID:
 		return errors.New("the backup is of this cluster, whose clients would not notice the restore; " +
 			"restore into a new cluster")
-	case status.ClusterVersion < version.Cluster3:
-		return fmt.Errorf("a restore needs cluster version %d, but the cluster has version %d; upgrade every node",
-			version.Cluster3, status.ClusterVersion)
 	case status.RestoringBackup == contents.Hash && resume:
 		return nil
 	case status.RestoringBackup == contents.Hash:

@@ -1,22 +1,22 @@
 package lifecycle
 
 import (
+	"cmp"
 	"fmt"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/recovery"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
 )
 
-// assignDirectoryID gives an ID to a directory of release 0.1.0. On a full disk the replica runs without
-// one, as under that release, until its next start.
-func (p *Process[Replica]) assignDirectoryID() {
+// upgradeIdentity completes the identity of a directory that release 0.1.0 has written, which then refuses it. On a
+// full disk the replica runs with the old identity until its next start.
+func (p *Process[Replica]) upgradeIdentity() {
 	stored := p.Directory.Identity()
-	if stored.DirectoryID != 0 {
-		return
-	}
-	stored.DirectoryID = p.drawDirectoryID()
+	stored.DirectoryID = cmp.Or(stored.DirectoryID, p.drawDirectoryID())
+	stored.ClusterVersion = max(stored.ClusterVersion, version.MinCluster)
 	if err := p.Directory.Save(stored); err != nil {
-		p.config.Logger.Warn("cannot store the ID of the data directory", "error", err)
+		p.config.Logger.Warn("cannot upgrade the identity of the data directory", "error", err)
 	}
 }
 

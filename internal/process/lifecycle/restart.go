@@ -16,7 +16,7 @@ func (p *Process[Replica]) openReplica() (*Replica, error) {
 	if stored.ReplicaID == 0 || p.opened.Load() != nil || p.isShuttingDown.Load() {
 		return nil, nil
 	}
-	p.assignDirectoryID()
+	p.upgradeIdentity()
 	replica, err := p.role.OpenReplica(stored)
 	if err != nil {
 		return nil, fmt.Errorf("open replica %d of group %d: %w", stored.ReplicaID, stored.Group, err)

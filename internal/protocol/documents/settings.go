@@ -21,6 +21,8 @@ type ClusterSettings struct {
 	RestoringBackup string `json:"restoring_backup,omitempty"`
 	// RestoreEpoch increases when a restore begins, resumes or finishes.
 	RestoreEpoch uint64 `json:"restore_epoch,omitempty"`
+	// RestoreHasPlaceholders is set if no key of RestoringBackup can have been stored before its placeholders.
+	RestoreHasPlaceholders bool `json:"restore_has_placeholders,omitempty"`
 }
 
 // NewClusterSettings returns the JSON form of settings.
@@ -31,6 +33,7 @@ func NewClusterSettings(settings *pb.ClusterSettings) ClusterSettings {
 		HistoryRetentionSeconds:     float64(settings.GetHistoryRetentionMs()) / 1000,
 		RestoringBackup:             settings.GetRestoringBackup(),
 		RestoreEpoch:                settings.GetRestoreEpoch(),
+		RestoreHasPlaceholders:      settings.GetRestoringBackup() != "" && settings.GetRestoreHasPlaceholders(),
 
 		ShortestIdempotencyRetentionSeconds: float64(settings.GetShortestIdempotencyRetentionMs()) / 1000,
 	}

@@ -12,7 +12,7 @@ import (
 // both ends speak, so a release that keeps its predecessor's version can be rolled out node by node.
 // ProtocolVersion equals the highest cluster version, so a handshake shows which ones a node supports.
 const (
-	MinProtocolVersion = 2
+	MinProtocolVersion = 3
 	ProtocolVersion    = 4
 )
 

@@ -4,9 +4,8 @@ import "time"
 
 const (
 	// kindProgress is an empty frame that tells the peer that a frame of it is still arriving. No handler gets
-	// it. Its value is part of the wire format, from progressVersion on.
-	kindProgress    Kind   = 255
-	progressVersion uint16 = 3
+	// it. Its value is part of the wire format.
+	kindProgress Kind = 255
 	// progressInterval is the least time between two steps of a slow frame's progress.
 	progressInterval = 40 * time.Millisecond
 )
@@ -40,7 +39,7 @@ func (r *frameReader) recordProgress(isFrameStart bool) {
 	} else if now.Sub(r.progressTime) >= progressInterval {
 		r.progressTime = now
 		c.progressCount.Add(1)
-		if c.Peer().Version >= progressVersion && c.QueuedBytes() == 0 {
+		if c.QueuedBytes() == 0 {
 			c.Send(kindProgress, nil)
 		}
 	}

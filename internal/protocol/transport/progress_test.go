@@ -21,22 +21,18 @@ func startFrame(t *testing.T, address string, version uint16, size int) net.Conn
 	return socket
 }
 
-func TestSlowFrameIsAcknowledgedOnlyToPeersThatUnderstandIt(t *testing.T) {
-	address := listen(t, NewTCP(RoleNode, nil), newRecorder())
-	isAcknowledged := func(version uint16, writeCount int) bool {
-		socket := startFrame(t, address, version, writeCount+1)
-		for range writeCount {
-			_, err := socket.Write([]byte{0})
-			require.NoError(t, err)
-			require.NoError(t, socket.SetReadDeadline(time.Now().Add(50*time.Millisecond)))
-			if size, _ := socket.Read(make([]byte, frameHeaderSize)); size > 0 {
-				return true
-			}
+func TestSlowFrameIsAcknowledged(t *testing.T) {
+	const writeCount = 200
+	socket := startFrame(t, listen(t, NewTCP(RoleNode, nil), newRecorder()), MinProtocolVersion, writeCount+1)
+	for range writeCount {
+		_, err := socket.Write([]byte{0})
+		require.NoError(t, err)
+		require.NoError(t, socket.SetReadDeadline(time.Now().Add(50*time.Millisecond)))
+		if size, _ := socket.Read(make([]byte, frameHeaderSize)); size > 0 {
+			return
 		}
-		return false
 	}
-	require.True(t, isAcknowledged(ProtocolVersion, 200))
-	require.False(t, isAcknowledged(2, 5))
+	t.Fatalf("no acknowledgement after %d writes", writeCount)
 }
 
 func TestStalledFramesYieldTheBudgetToAWaitingOne(t *testing.T) {

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
-	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
 )
@@ -71,8 +70,7 @@ func (s *Service) FillReport(report *pb.GroupReport) {
 	})
 	report.Handoffs = nil
 	directive := s.directive.Load()
-	needsConfirmation := state.NeedsConfirmation(report.GetGroupTerm()) &&
-		directive.GetSettings().GetClusterVersion() >= version.Cluster3
+	needsConfirmation := state.NeedsConfirmation(report.GetGroupTerm())
 	for _, route := range pb.DecodeRoutes(directive.GetHandoffs().GetRoutes()) {
 		phase := state.GetProgress(route)
 		if phase == pb.HandoffReport_CANCELLED && needsConfirmation {
@@ -139,8 +137,7 @@ func (s *Service) listFinalSteps(state *ownership.State, directive *pb.GroupDire
 func (s *Service) listExpiredAborts(
 	state *ownership.State, directive *pb.GroupDirective,
 ) (steps []*pb.OwnershipCommand) {
-	if directive.GetBaseRouteVersion() != 0 || directive.GetRouteVersion() <= uint64(state.RouteVersion()) ||
-		directive.GetSettings().GetClusterVersion() < version.Cluster3 { // A forced catalog could repeat versions.
+	if directive.GetBaseRouteVersion() != 0 || directive.GetRouteVersion() <= uint64(state.RouteVersion()) {
 		return nil
 	}
 	routes := slices.Concat(pb.DecodeRoutes(directive.GetRoutes().GetRoutes()), s.unfinished)

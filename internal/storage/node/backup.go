@@ -7,7 +7,6 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
-	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
@@ -184,9 +183,6 @@ func (b *backupService) restoreIdempotency(
 		reply(nil, err)
 	case len(request.GetRecords()) > 2*maxBackupPageBytes:
 		reply(nil, rpc.Errorf(rpc.CodeInvalidArgument, "the records exceed %d bytes", 2*maxBackupPageBytes))
-	case request.GetRestoreEpoch() > 0 && r.store.Settings().ClusterVersion < version.Cluster3:
-		reply(nil, rpc.Errorf(rpc.CodeUnavailable, "group %d needs cluster version %d for this restore", r.group,
-			version.Cluster3))
 	case r.store.IsOverloaded() || r.store.IsDiskFull():
 		reply(nil, rpc.Errorf(rpc.CodeUnavailable, "group %d is overloaded or short of disk space", r.group))
 	default:

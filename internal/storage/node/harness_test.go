@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/process/serverconfig"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
@@ -34,11 +35,12 @@ type cluster struct {
 	configure func(*Config)
 	machines  []*machine
 
-	catalog       *simworld.Process
-	members       []*pb.Member
-	isActive      bool
-	schedulerTerm uint64
-	reports       []*pb.GroupReport
+	catalog        *simworld.Process
+	members        []*pb.Member
+	isActive       bool
+	schedulerTerm  uint64
+	clusterVersion uint32
+	reports        []*pb.GroupReport
 
 	clientProcess *simworld.Process
 	client        *dispatch.Engine
@@ -58,7 +60,16 @@ func (m *machine) getMember(replicaID uint64) *pb.Member {
 
 // startCluster returns once machines 0 to 2 serve group 1 and machine 3 is a spare.
 func startCluster(t *testing.T, configure func(*Config)) *cluster {
+	c := launchCluster(t, configure)
+	c.waitUntilReady(c.machines...)
+	c.waitUntil(func() bool { return c.getLeader().node.Ownership().RouteVersion() == 1 })
+	return c
+}
+
+// launchCluster is startCluster without the waits.
+func launchCluster(t *testing.T, configure func(*Config)) *cluster {
 	c := &cluster{t: t, world: simworld.NewWorld(1), configure: configure, schedulerTerm: 1}
+	c.clusterVersion = version.MaxCluster
 	for index := range 4 {
 		m := &machine{name: fmt.Sprint("node-", index), disk: vfs.NewCrashableMem()}
 		c.machines = append(c.machines, m)
@@ -77,8 +88,6 @@ func startCluster(t *testing.T, configure func(*Config)) *cluster {
 	c.client = dispatch.New(dispatch.Config{
 		Platform: c.clientProcess, Network: c.clientProcess, Endpoints: []string{catalogAddress},
 	})
-	c.waitUntilReady(c.machines...)
-	c.waitUntil(func() bool { return c.getLeader().node.Ownership().RouteVersion() == 1 })
 	return c
 }
 
@@ -145,6 +154,10 @@ func (c *cluster) startCatalog() {
 		reply(&pb.GroupDirective{
 			Group: 1, SchedulerTerm: c.schedulerTerm, SchedulerNonce: uint64(len(c.reports)), RouteVersion: 1,
 			Routes: c.getRoutes(), Members: c.members,
+			Settings: &pb.ClusterSettings{
+				Revision: uint64(c.clusterVersion), ClusterVersion: c.clusterVersion,
+				IdempotencyRetentionMs: wire.DefaultIdempotencyRetention.Milliseconds(),
+			},
 		}, nil)
 	})
 	_, err := c.catalog.Listen(catalogAddress, mux)

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
-	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
@@ -65,12 +64,7 @@ func (n *Node) raiseRevision(request *pb.RaiseRevisionRequest, reply func(*pb.Ra
 	entry := store.EncodeRaiseRevision(request.GetRevision())
 	retention := time.Duration(request.GetMaxIdempotencyRetentionMs()) * time.Millisecond
 	if epoch := request.GetRestoreEpoch(); err == nil && (retention > 0 || epoch > 0) {
-		if settings := r.store.Settings(); settings.ClusterVersion >= version.Cluster3 {
-			entry = store.EncodeRestoreBounds(request.GetRevision(), retention, epoch)
-		} else if epoch > 0 || settings.IdempotencyRetention > retention {
-			err = rpc.Errorf(rpc.CodeUnavailable, "group %d needs cluster version %d for this restore",
-				r.group, version.Cluster3)
-		}
+		entry = store.EncodeRestoreBounds(request.GetRevision(), retention, epoch)
 	}
 	if err != nil {
 		reply(nil, err)

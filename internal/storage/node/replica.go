@@ -25,17 +25,20 @@ import (
 // replica connects the parts of one running replica. It is the [replication.Observer] and the
 // [handoff.Replica].
 type replica struct {
-	node       *Node
-	id         uint64
-	group      keyspace.GroupID
-	applier    platform.Executor
-	store      *store.Store
-	log        *replication.Replica
-	data       *datapath.Server
-	handoff    *handoff.Service
-	scrub      *scrub.Service
-	reporter   *reporter
-	resolver   *transactionResolver
+	node     *Node
+	id       uint64
+	group    keyspace.GroupID
+	applier  platform.Executor
+	store    *store.Store
+	log      *replication.Replica
+	data     *datapath.Server
+	handoff  *handoff.Service
+	scrub    *scrub.Service
+	reporter *reporter
+	resolver *transactionResolver
+	// logLeadership is the log's latest report. applier owns it.
+	logLeadership replication.Leadership
+	// leadership is the result of [replica.publishLeadership].
 	leadership atomic.Pointer[replication.Leadership]
 	// awaitsRebuild is true once the replica is known to hold wrong data.
 	awaitsRebuild atomic.Bool
@@ -151,10 +154,21 @@ func (r *replica) handleOwnershipChange(*ownership.State) {
 
 // HandleLeadership implements [replication.Observer].
 func (r *replica) HandleLeadership(leadership replication.Leadership) {
+	r.logLeadership = leadership
+	r.publishLeadership()
+	r.reporter.setLeadership(leadership)
+}
+
+// publishLeadership passes logLeadership to the parts that serve. A leader whose log is below [version.MinCluster] only
+// reports, until it has applied the catalog's settings. It runs on applier.
+func (r *replica) publishLeadership() {
+	leadership := r.logLeadership
+	if leadership.IsLeader && r.store.Settings().ClusterVersion < version.MinCluster {
+		leadership = replication.Leadership{Term: leadership.Term}
+	}
 	r.leadership.Store(&leadership)
 	r.data.SetLeadership(leadership)
 	r.handoff.Notify()
-	r.reporter.setLeadership(leadership)
 }
 
 // servingStore is the store as the data path sees it.
@@ -221,8 +235,7 @@ func (r *replica) GetLeader() (isLeader bool, address string) {
 
 // NeedsConfirmation implements [handoff.Replica].
 func (r *replica) NeedsConfirmation() bool {
-	return r.store.Ownership().NeedsConfirmation(r.leadership.Load().Term) &&
-		r.store.Settings().ClusterVersion >= version.Cluster3
+	return r.store.Ownership().NeedsConfirmation(r.leadership.Load().Term)
 }
 
 // IsOverloaded implements [handoff.Replica].

@@ -9,7 +9,6 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
-	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/process/lifecycle"
@@ -260,8 +259,7 @@ func (p *reporter) restoreOwnership(directive *pb.GroupDirective, term uint64) {
 // routes of directive must wait for one of them. The reply to the next report repeats those.
 func (p *reporter) repeatLostHandoffs(directive *pb.GroupDirective) (mustWait bool) {
 	term := max(p.fence.GroupTerm, p.replica.log.Status().Term)
-	if term < statemachine.ForcedTermGap || term == p.restoredTerm ||
-		directive.GetSettings().GetClusterVersion() < version.Cluster3 {
+	if term < statemachine.ForcedTermGap || term == p.restoredTerm {
 		return false
 	}
 	commands, mustWait := p.replica.store.Ownership().PlanLostHandoffs(directive)

@@ -3,6 +3,7 @@ package node
 import (
 	"time"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store"
@@ -22,8 +23,12 @@ func (r *replica) runAfterSettings(cluster *pb.ClusterSettings, task func()) {
 		return
 	}
 	r.log.Propose(replication.Proposal{Data: store.EncodeSettings(desired), Tag: completion(func(_ []byte, err error) {
-		if err == nil {
-			task()
+		if err != nil {
+			return
 		}
+		if applied.ClusterVersion < version.MinCluster {
+			r.publishLeadership()
+		}
+		task()
 	})})
 }

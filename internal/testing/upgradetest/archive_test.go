@@ -8,14 +8,20 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
-// extractArchive returns a directory with the contents of the archive of version 1.
-func extractArchive(t *testing.T) string {
-	directory := t.TempDir()
-	output, err := exec.Command("tar", "-xzf", "testdata/version1.tar.gz", "-C", directory).CombinedOutput()
-	require.NoError(t, err, "%s", output)
-	return directory
+// runForEachFormat runs test on a directory with the contents of each archive. The quick suite has one.
+func runForEachFormat(t *testing.T, test func(t *testing.T, archive string)) {
+	for _, name := range suite.Select([]string{"version2"}, []string{"version1", "version2", "version3"}) {
+		t.Run(name, func(t *testing.T) {
+			directory := t.TempDir()
+			output, err := exec.Command("tar", "-xzf", "testdata/"+name+".tar.gz", "-C", directory).CombinedOutput()
+			require.NoError(t, err, "%s", output)
+			test(t, directory)
+		})
+	}
 }
 
 func readJSON[Document any](t *testing.T, path ...string) Document {

@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
 )
@@ -23,8 +25,7 @@ type (
 		}
 	}
 	routesDocument struct {
-		Version uint64
-		Routes  []struct {
+		Routes []struct {
 			ID, Group, Generation uint64
 			StartHex              string `json:"start_hex"`
 			EndHex                string `json:"end_hex"`
@@ -53,9 +54,10 @@ func (d scanDocument) withoutRevisions() scanDocument {
 	return d
 }
 
-func TestVersion1(t *testing.T) {
+func TestEachFormatOpens(t *testing.T) { runForEachFormat(t, checkArchiveOpens) }
+
+func checkArchiveOpens(t *testing.T, archive string) {
 	executable := clustertest.BuildExecutable(t)
-	archive := extractArchive(t)
 
 	t.Run("data directories", func(t *testing.T) {
 		options := localcluster.Options{Executable: executable, Directory: filepath.Join(archive, "cluster")}
@@ -63,6 +65,12 @@ func TestVersion1(t *testing.T) {
 		options.AcceptClock = true
 		require.NoError(t, localcluster.ReassignPorts(options.Directory))
 		cluster := clustertest.Start(t, options)
+		for _, key := range []string{"a/last", "z/last"} { // These follow the listing, and are only in the logs.
+			require.Equal(t, "last-entry", strings.TrimSpace(string(runCommand(t, cluster, "get", key))))
+			runCommand(t, cluster, "delete", key)
+		}
+		waitUntil(t, "the end of the move", func() bool { return getStatus(t, cluster).PendingHandoffs == 0 })
+		waitUntil(t, "the cluster version", func() bool { return getClusterVersion(t, cluster) == version.MaxCluster })
 		expected := readJSON[scanDocument](t, archive, "scan.json")
 		require.Greater(t, len(expected.Records), 3000)
 		require.Equal(t, expected, scanAll(t, cluster))
@@ -82,7 +90,7 @@ func TestVersion1(t *testing.T) {
 	t.Run("backup", func(t *testing.T) {
 		cluster := clustertest.Start(t, localcluster.Options{Executable: executable})
 		runCommand(t, cluster, "restore", filepath.Join(archive, "backup"))
-		expected := readJSON[scanDocument](t, archive, "scan.json").withoutRevisions()
+		expected := readJSON[scanDocument](t, archive, "backup.json").withoutRevisions()
 		require.Equal(t, expected, scanAll(t, cluster).withoutRevisions())
 	})
 }

@@ -3,6 +3,7 @@ package upgradetest
 import (
 	"bytes"
 	"os"
+	"os/exec"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,7 +16,7 @@ import (
 
 // The directory of such a node does not record the cluster version, so only its peers can refuse it.
 func TestPreviousReleaseOnAnOldOrEmptyDiskNeverJoins(t *testing.T) {
-	previous := buildPreviousRelease(t)
+	previous := buildRelease(t, previousReleaseCommit)
 	current := clustertest.BuildExecutable(t)
 	cluster := clustertest.Start(t, localcluster.Options{Executable: previous})
 	require.NoError(t, cluster.Stop())
@@ -53,4 +54,12 @@ func TestPreviousReleaseOnAnOldOrEmptyDiskNeverJoins(t *testing.T) {
 			return replica.State == documents.ReplicaVoter
 		})
 	}
+}
+
+func TestUnsupportedReleaseIsRefused(t *testing.T) {
+	unsupported := buildRelease(t, unsupportedReleaseCommit)
+	cluster := clustertest.Start(t, localcluster.Options{})
+	output, err := exec.Command(unsupported, "put", "seat", "sold", "--dir", cluster.Directory()).CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(output), "protocol versions")
 }

@@ -10,23 +10,28 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
-// previousReleaseCommit is release 0.1.0, whose cluster version is 2.
-const previousReleaseCommit = "b066fc9"
+// previousReleaseCommit is release 0.2.0, whose cluster version is 3.
+const previousReleaseCommit = "7002cc0"
+
+// unsupportedReleaseCommit is release 0.1.0, whose cluster version is 2.
+const unsupportedReleaseCommit = "b066fc9"
 
 const waitTimeout = 2 * time.Minute
 
-// buildPreviousRelease builds previousReleaseCommit. It skips the test in a source tree without that commit.
-func buildPreviousRelease(t *testing.T) string {
-	if err := exec.Command("git", "cat-file", "-e", previousReleaseCommit+"^{commit}").Run(); err != nil {
-		t.Skipf("the source tree has no Git history with commit %s: %v", previousReleaseCommit, err)
+// buildRelease builds commit. It skips the test in a source tree without that commit.
+func buildRelease(t *testing.T, commit string) string {
+	suite.RequireFull(t)
+	if err := exec.Command("git", "cat-file", "-e", commit+"^{commit}").Run(); err != nil {
+		t.Skipf("the source tree has no Git history with commit %s: %v", commit, err)
 	}
 	directory := t.TempDir()
 	archive := filepath.Join(directory, "source.tar")
 	executable := filepath.Join(directory, "hollowbrook")
 	for _, command := range [][]string{
-		{"git", "-C", "../../..", "archive", "--output", archive, previousReleaseCommit},
+		{"git", "-C", "../../..", "archive", "--output", archive, commit},
 		{"tar", "-xf", archive, "-C", directory},
 		// With -trimpath the build cache serves every run, although directory differs.
 		{"go", "build", "-C", directory, "-trimpath", "-buildvcs=false", "-o", executable, "./cmd/hollowbrook"},

@@ -57,8 +57,9 @@ func startSimulation(t *testing.T, archive string) (*simworld.World, *simworld.P
 }
 
 // Idempotency records and decisions expire, so only a simulated clock finds those of the archive.
-func TestVersion1RecordsThatExpire(t *testing.T) {
-	archive := extractArchive(t)
+func TestRecordsThatExpire(t *testing.T) { runForEachFormat(t, checkRecordsThatExpire) }
+
+func checkRecordsThatExpire(t *testing.T, archive string) {
 	world, process, endpoints := startSimulation(t, archive)
 	engine := dispatch.New(dispatch.Config{Platform: process, Network: process, Endpoints: endpoints})
 	takeTicket := func(key, idempotencyKey string) (stock string) {
@@ -96,5 +97,7 @@ func TestVersion1RecordsThatExpire(t *testing.T) {
 		}
 	})
 	require.True(t, world.RunUntil(func() bool { return decisions != nil }, callTimeout))
-	require.Equal(t, readJSON[struct{ Decisions []decision }](t, archive, "decisions.json").Decisions, decisions)
+	expected := readJSON[struct{ Decisions []decision }](t, archive, "decisions.json").Decisions
+	require.Subset(t, decisions, expected)
+	require.Len(t, decisions, len(expected)+1, "only the last move follows the listing")
 }

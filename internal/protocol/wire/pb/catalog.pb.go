@@ -748,6 +748,8 @@ type ClusterSettings struct {
 	RestoringBackup string `protobuf:"bytes,60,opt,name=restoring_backup,json=restoringBackup,proto3" json:"restoring_backup,omitempty"`
 	// Increases when a restore begins, resumes or finishes.
 	RestoreEpoch uint64 `protobuf:"varint,61,opt,name=restore_epoch,json=restoreEpoch,proto3" json:"restore_epoch,omitempty"`
+	// The restore of restoring_backup has begun at a cluster version at which every command stores placeholders.
+	RestoreHasPlaceholders bool `protobuf:"varint,62,opt,name=restore_has_placeholders,json=restoreHasPlaceholders,proto3" json:"restore_has_placeholders,omitempty"`
 	// From cluster version 3: the catalog has had a forced recovery below that version. It may then lack a move that a
 	// group has applied, although its route version is no lower.
 	MayHaveReissuedVersions bool `protobuf:"varint,70,opt,name=may_have_reissued_versions,json=mayHaveReissuedVersions,proto3" json:"may_have_reissued_versions,omitempty"`
@@ -853,6 +855,13 @@ func (x *ClusterSettings) GetRestoreEpoch() uint64 {
 		return x.RestoreEpoch
 	}
 	return 0
+}
+
+func (x *ClusterSettings) GetRestoreHasPlaceholders() bool {
+	if x != nil {
+		return x.RestoreHasPlaceholders
+	}
+	return false
 }
 
 func (x *ClusterSettings) GetMayHaveReissuedVersions() bool {
@@ -2821,7 +2830,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x128\n" +
 	"\bsettings\x18\x02 \x01(\v2\x1c.hollowbrook.ClusterSettingsR\bsettings\x12-\n" +
-	"\x05nodes\x18\x03 \x03(\v2\x17.hollowbrook.NodeRecordR\x05nodes\"\xa5\x04\n" +
+	"\x05nodes\x18\x03 \x03(\v2\x17.hollowbrook.NodeRecordR\x05nodes\"\xdf\x04\n" +
 	"\x0fClusterSettings\x12)\n" +
 	"\x10scheduler_paused\x18\x01 \x01(\bR\x0fschedulerPaused\x12,\n" +
 	"\x12allow_shared_hosts\x18\x02 \x01(\bR\x10allowSharedHosts\x120\n" +
@@ -2832,7 +2841,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\brevision\x18\a \x01(\x04R\brevision\x12I\n" +
 	"!shortest_idempotency_retention_ms\x18\b \x01(\x03R\x1eshortestIdempotencyRetentionMs\x12)\n" +
 	"\x10restoring_backup\x18< \x01(\tR\x0frestoringBackup\x12#\n" +
-	"\rrestore_epoch\x18= \x01(\x04R\frestoreEpoch\x12;\n" +
+	"\rrestore_epoch\x18= \x01(\x04R\frestoreEpoch\x128\n" +
+	"\x18restore_has_placeholders\x18> \x01(\bR\x16restoreHasPlaceholders\x12;\n" +
 	"\x1amay_have_reissued_versions\x18F \x01(\bR\x17mayHaveReissuedVersions\"\xb5\x04\n" +
 	"\x0eSettingsUpdate\x12.\n" +
 	"\x10scheduler_paused\x18\x01 \x01(\bH\x00R\x0fschedulerPaused\x88\x01\x01\x125\n" +
