@@ -252,6 +252,7 @@ func (l *leader) runScheduler() {
 		return
 	}
 	l.countCommit()
+	l.recordReliefs(plan.Changes)
 	finish := func(_ *pb.CommandResult, err error) {
 		if err == nil {
 			return

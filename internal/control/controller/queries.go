@@ -158,7 +158,20 @@ func (s *operatorService) explainKey(query *pb.AdminQuery) documents.Explanation
 	for _, record := range records[max(len(records)-explainedDecisionCount, 0):] {
 		document.Decisions = append(document.Decisions, documents.NewDecision(s.view.AddPieces(record)))
 	}
+	if skip, isSkipped := findCurrentSkip(document, clock.Wall); isSkipped {
+		document.Verdict = fmt.Sprintf("skipped (%s): %s", skip.Reason, skip.Detail)
+	}
 	return document
+}
+
+// findCurrentSkip returns the latest decision of explanation, if it is a skip of its route that the scheduler repeats.
+func findCurrentSkip(explanation documents.Explanation, now time.Time) (documents.Decision, bool) {
+	const maxSkipAge = 2 * time.Second // Repeats are committed about twice a second.
+	if len(explanation.Decisions) == 0 {
+		return documents.Decision{}, false
+	}
+	latest := explanation.Decisions[len(explanation.Decisions)-1]
+	return latest, latest.IsSkip() && latest.RouteID == explanation.Route.ID && now.Sub(latest.Time) <= maxSkipAge
 }
 
 func concernsKey(record *pb.DecisionRecord, key []byte) bool {

@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/control/scheduler"
 	"github.com/hollowbrook/hollowbrook/internal/control/timeline"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
@@ -33,6 +34,14 @@ func (l *leader) recordLoad(report *pb.GroupReport) {
 			route, found := l.view.GetRoute(id)
 			return route.Route, found
 		})
+	}
+}
+
+func (l *leader) recordReliefs(changes []scheduler.Change) {
+	for _, change := range changes {
+		if change.Reason == scheduler.ReasonOverload || change.Reason == scheduler.ReasonHotKey {
+			l.timeline.recorder.AddRelief(change.Replaced[0], change.Load)
+		}
 	}
 }
 

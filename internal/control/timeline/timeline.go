@@ -33,9 +33,13 @@ type Recorder struct {
 // groupSecond is one group's part of a second.
 type groupSecond struct {
 	// cost and shedCost are the sums of the windows, whose durations sum to seconds.
-	cost, shedCost, seconds float64
-	peak                    float64
-	// routes and keys are those of the window at the peak.
+	cost     float64
+	shedCost float64
+	seconds  float64
+	// capacity is that of the latest window.
+	capacity float64
+	peak     float64
+	// routes and keys divide the peak in the proportions of its busiest window.
 	routes []routeLoad
 	keys   []*pb.KeyPeak
 }
@@ -65,16 +69,32 @@ func (r *Recorder) AddWindow(window *pb.LoadWindow, findRoute func(keyspace.Rout
 	group.cost += window.GetOfferedLoad() * seconds
 	group.shedCost += window.GetShedLoad() * seconds
 	group.seconds += seconds
+	group.capacity = window.GetCapacity()
 	utilization := r.averageRecentWindows(id, window)
 	if utilization <= group.peak {
 		return
 	}
 	group.peak = utilization
+	busiest := slices.MaxFunc(r.recent[id], func(a, b *pb.LoadWindow) int { return cmp.Compare(sumCost(a), sumCost(b)) })
+	// One window may be far above or below the average, so only its proportions count.
+	utilizationPerLoad := utilization / cmp.Or(busiest.GetOfferedLoad(), 1)
+	group.keys = listHotKeys(busiest, utilizationPerLoad)
 	// A window that arrives after a split names routes that are gone. The previous one shows their keys.
-	routes, isComplete := resolveRoutes(window, findRoute)
-	if isComplete || len(group.routes) == 0 {
+	if routes, isComplete := resolveRoutes(busiest, utilizationPerLoad, findRoute); isComplete || len(group.routes) == 0 {
 		group.routes = routes
-		group.keys = listHotKeys(window)
+	}
+}
+
+func sumCost(window *pb.LoadWindow) float64 {
+	return window.GetOfferedLoad() * time.Duration(window.GetDurationNanos()).Seconds()
+}
+
+// AddRelief records that the scheduler changed route because of its load, in cost units per second. That can end an
+// overload within minPeakDuration, so that no average shows it.
+func (r *Recorder) AddRelief(route keyspace.Route, load float64) {
+	if group := r.open[route.Group]; group != nil && load/group.capacity > group.peak {
+		group.peak = load / group.capacity
+		group.routes = []routeLoad{{route.Span, group.peak}}
 	}
 }
 
@@ -97,23 +117,23 @@ func (r *Recorder) averageRecentWindows(id keyspace.GroupID, window *pb.LoadWind
 }
 
 func resolveRoutes(
-	window *pb.LoadWindow, findRoute func(keyspace.RouteID) (keyspace.Route, bool),
+	window *pb.LoadWindow, utilizationPerLoad float64, findRoute func(keyspace.RouteID) (keyspace.Route, bool),
 ) (routes []routeLoad, isComplete bool) {
 	for _, listed := range window.GetRoutes() {
 		route, found := findRoute(keyspace.RouteID(listed.GetRouteId()))
 		if found && uint64(route.Generation) == listed.GetGeneration() {
-			routes = append(routes, routeLoad{route.Span, float64(listed.GetLoad()) / window.GetCapacity()})
+			routes = append(routes, routeLoad{route.Span, float64(listed.GetLoad()) * utilizationPerLoad})
 		}
 	}
 	return routes, len(routes) == len(window.GetRoutes())
 }
 
-func listHotKeys(window *pb.LoadWindow) (keys []*pb.KeyPeak) {
+func listHotKeys(window *pb.LoadWindow, utilizationPerLoad float64) (keys []*pb.KeyPeak) {
 	for _, route := range window.GetRoutes() {
 		for _, frequent := range route.GetDetail().GetFrequentKeys() {
 			load := frequent.GetLoad() - frequent.GetError()
 			sampleCount := load / route.GetLoad() * route.GetDetail().GetSampleCount()
-			utilization := load / float32(window.GetCapacity())
+			utilization := load * float32(utilizationPerLoad)
 			if sampleCount >= minKeySampleCount && utilization >= minKeyUtilization {
 				keys = append(keys, &pb.KeyPeak{Key: frequent.GetKey(), Utilization: utilization})
 			}
@@ -160,6 +180,7 @@ func (s Second) NewSample(startMs int64, table keyspace.Table) *pb.LoadSample {
 		sample.ShedLoad += float32(group.shedCost / group.seconds)
 		sample.Groups = append(sample.Groups, &pb.GroupPeak{
 			Group: uint32(id), Utilization: float32(group.peak), Ranges: findRanges(group.routes, routes), Keys: group.keys,
+			HasShed: group.shedCost > 0,
 		})
 	}
 	sample.KeepBusiestGroups()

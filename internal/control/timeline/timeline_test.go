@@ -115,3 +115,31 @@ func TestKeyOfFewSamplesIsNotHot(t *testing.T) {
 		require.Len(t, newRoutes(1, 1).record(window).Groups[0].Keys, expectedCount)
 	}
 }
+
+func TestKeysAndRangesDivideTheAveragedPeak(t *testing.T) {
+	// A client's batches make the short windows alternate between a burst and almost nothing.
+	for _, loads := range [][]float64{{0, 0, 3, 0, 3}, {0, 3, 3, 0.1, 0.1}} {
+		var windows []*pb.LoadWindow
+		for _, load := range loads {
+			window := newWindow(25*time.Millisecond, map[int]float64{0: load})
+			frequent := []*pb.KeyLoad{{Key: formatKey(0), Load: float32(0.9 * load * capacity)}}
+			window.Routes[0].Detail = &pb.RouteDetail{SampleCount: 100, FrequentKeys: frequent}
+			windows = append(windows, window)
+		}
+		group := newRoutes(1, 1).record(windows...).Groups[0]
+		require.InDelta(t, group.Utilization, group.Ranges[0].Utilization, 0.001)
+		require.InDelta(t, 0.9*group.Utilization, group.Keys[0].Utilization, 0.001)
+	}
+}
+
+func TestOverloadThatIsRelievedWithinThePeakDurationIsAPeak(t *testing.T) {
+	routes := newRoutes(3, 1)
+	var recorder Recorder
+	recorder.AddWindow(newWindow(50*time.Millisecond, nil), routes.find)
+	recorder.AddWindow(newWindow(50*time.Millisecond, map[int]float64{1: 1.9}), routes.find)
+	recorder.AddRelief(routes[1], 1.9*capacity)
+	recorder.AddWindow(newWindow(900*time.Millisecond, map[int]float64{1: 0.5}), routes.find)
+	group := recorder.EndSecond().NewSample(0, keyspace.NewTable(routes...)).Groups[0]
+	require.InDelta(t, 1.9, group.Utilization, 0.001)
+	require.Equal(t, routes[1].Span, group.Ranges[0].Span.Decode())
+}

@@ -7,25 +7,35 @@ import (
 	"net/http/httptest"
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/testing/browsertest"
 )
 
-func TestPageInABrowser(t *testing.T) {
-	page := browsertest.Open(t)
-	c := newLargeCluster(t)
-	c.playSales()
+// serveDashboard starts a server, which ends with the test.
+func (c *largeCluster) serveDashboard(t *testing.T) *httptest.Server {
 	handler := c.dashboard.newHandler()
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("Content-Security-Policy", "default-src 'self'") // As package httpserver sets it.
 		handler.ServeHTTP(writer, request)
 	}))
-	defer server.Close()
+	t.Cleanup(server.Close)
+	return server
+}
+
+func TestPageInABrowser(t *testing.T) {
+	page := browsertest.Open(t)
+	c := newLargeCluster(t)
+	c.playSales()
+	server := c.serveDashboard(t)
 	page.Navigate(server.URL, 1400)
 	page.WaitForText("#unhealthy", "node-7-2: down, group 120 has no leader")
+	page.WaitUntil("unhealthy.getBoundingClientRect().bottom < 300")
 	page.SaveScreenshot("dashboard")
 
 	// Keys are text, and show where they differ.
@@ -67,6 +77,9 @@ func TestPageInABrowser(t *testing.T) {
 	page.WaitUntil(`location.hash.includes("end_ms") && !period.textContent.includes("now")`)
 	page.WaitUntil(`[document.documentElement, ...document.querySelectorAll("section, .scroll")]
 		.every((element) => element.scrollWidth <= element.clientWidth)`)
+	page.Resize(400)
+	page.WaitUntil(`document.documentElement.scrollWidth <= 400 &&
+		[...document.querySelectorAll(".u-over")].every((plot) => plot.clientWidth >= 180)`)
 	page.SaveScreenshot("dashboard-narrow")
 
 	// The age of old figures is in view at any scroll position.
@@ -80,4 +93,51 @@ func TestPageInABrowser(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, top >= 0 && top < 200, "the banner is at %g px", top)
 	require.NotEqual(t, "0", page.Evaluate("scrollY"))
+}
+
+func TestKeysInABrowser(t *testing.T) {
+	page := browsertest.Open(t)
+	c := newLargeCluster(t)
+	for index, bounds := range [][2]string{{hotKeys[4], hotKeys[5]}, {"seat", "seat  "}} {
+		c.decisions = append(c.decisions, documents.Decision{
+			Sequence: uint64(index + 1), Time: c.now, Action: "move",
+			Span: documents.NewSpan(keyspace.Span{Start: []byte(bounds[0]), End: []byte(bounds[1])}),
+		})
+	}
+	c.addSample(newSample(0.5, "first/"), nil)
+	page.Navigate(c.serveDashboard(t).URL, 1400)
+
+	// The bounds of a span show where they differ.
+	for _, text := range []string{"xlefty", "xrighty", `seat to seat\x20\x20`} {
+		page.WaitForText("#decisions", text)
+	}
+
+	// An invalid key gets a message, and the page keeps updating.
+	page.Type("#key", `DOMAIN\user`+"\r")
+	page.WaitForText("#explanation", `write a backslash as \\`)
+	c.addSample(newSample(0.6, "second/"), nil)
+	page.WaitForText("#hot-keys", "second/")
+	page.WaitForText("#age", "up to date")
+
+	// The facts beside an open key stay current.
+	page.Evaluate(`location.hash = "key=event/00001/" + "k".repeat(200)`)
+	page.WaitForText("#explanation", "leader\nnode-1")
+	page.Click("#explanation summary")
+	c.setLeader("node-2")
+	page.WaitForText("#explanation", "leader\nnode-2")
+	page.WaitUntil(`explanation.querySelector("details[open]") !== null && !explanation.querySelector(".outdated")`)
+}
+
+func TestTimesBeforeMidnightHaveTheirDateInABrowser(t *testing.T) {
+	page := browsertest.Open(t)
+	c := newLargeCluster(t)
+	year, month, day := time.Now().Date()
+	c.now = time.Date(year, month, day, 0, 0, -1, 0, time.Local)
+	expectedStart := c.now.Format("2 Jan")
+	for range 2 {
+		c.addSample(newSample(2, "sale/"), nil)
+	}
+	page.Navigate(c.serveDashboard(t).URL, 1400)
+	page.WaitForText("#overloads", "23:59:59\t2 s")
+	page.WaitForText("#overloads a", expectedStart)
 }

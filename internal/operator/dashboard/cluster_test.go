@@ -50,10 +50,11 @@ type largeCluster struct {
 	utilizations map[uint32]float32
 	decisions    []documents.Decision
 	failure      error
+	leader       string
 }
 
 func newLargeCluster(t *testing.T) *largeCluster {
-	c := &largeCluster{now: time.Unix(1_900_000_000, 0), retention: 30 * maxRetention}
+	c := &largeCluster{now: time.Unix(1_900_000_000, 0), retention: 30 * maxRetention, leader: "node-1"}
 	for index := range groupCount * routesPerGroup {
 		span := keyspace.Span{Start: formatKey(index), End: formatKey(index + 1)}
 		group := keyspace.GroupID(1 + index/routesPerGroup)
@@ -159,6 +160,12 @@ func (c *largeCluster) setFailure(failure error) {
 	c.failure = failure
 }
 
+func (c *largeCluster) setLeader(name string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.leader = name
+}
+
 func (c *largeCluster) ListLoadSamples(context.Context, int64) (*pb.ListLoadSamplesResponse, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -199,10 +206,12 @@ func (c *largeCluster) ListDecisions(_ context.Context, filter admin.DecisionFil
 }
 
 func (c *largeCluster) Explain(_ context.Context, key []byte) (documents.Explanation, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	route, _ := c.table.Find(key)
 	return documents.Explanation{
 		Key:   documents.NewKey(key),
 		Route: documents.RouteLoad{Route: documents.NewRoute(route), Load: 720, SizeBytes: 200 << 20},
-		Group: documents.GroupStatus{ID: route.Group, Leader: "node", Capacity: groupCapacity}, Verdict: "a candidate",
+		Group: documents.GroupStatus{ID: route.Group, Leader: c.leader, Capacity: groupCapacity}, Verdict: "a candidate",
 	}, nil
 }

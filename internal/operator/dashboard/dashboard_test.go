@@ -136,21 +136,21 @@ func TestRepeatedSkipReplacesItsRecord(t *testing.T) {
 }
 
 func TestLabelsShowWhereKeysDiffer(t *testing.T) {
-	labels := labelKeys(hotKeys, rowLabelWidth)
+	labels := labelKeys(hotKeys, maxRowLabelWidth)
 	require.Contains(t, labels[hotKeys[1]], "floor")
 	require.Contains(t, labels[hotKeys[2]], "balco")
 	require.True(t, strings.HasPrefix(labels[hotKeys[3]], "🎫🎸/é"))
 	require.Contains(t, labels[hotKeys[4]], "xleft")
 	require.Contains(t, labels[hotKeys[5]], "xright")
-	require.Equal(t, `a\xff`, labelKeys([]string{"a\xff"}, rowLabelWidth)["a\xff"])
+	require.Equal(t, `a\xff`, labelKeys([]string{"a\xff"}, maxRowLabelWidth)["a\xff"])
 }
 
 func FuzzLabelKeys(f *testing.F) {
 	f.Add(hotKeys[1], hotKeys[2], markupKey)
 	f.Fuzz(func(t *testing.T, first, second, third string) {
-		for _, label := range labelKeys([]string{first, second, third}, rowLabelWidth) {
+		for _, label := range labelKeys([]string{first, second, third}, maxRowLabelWidth) {
 			require.True(t, utf8.ValidString(label))
-			require.LessOrEqual(t, utf8.RuneCountInString(label), rowLabelWidth+3)
+			require.LessOrEqual(t, countColumns(label), maxRowLabelWidth+3)
 			_, err := keyspace.ParseKey(label)
 			require.NoError(t, err, "no escape is divided")
 		}
@@ -166,10 +166,72 @@ func FuzzHistoryFile(f *testing.F) {
 
 func TestBadQueryIsRefused(t *testing.T) {
 	for _, values := range []url.Values{
-		{"duration_ms": {"0"}}, {"duration_ms": {"86400001"}}, {"end_ms": {"-1"}}, {"offset": {"x"}}, {"key": {`\q`}},
-		{"key": {strings.Repeat("k", 5000)}},
+		{"duration_ms": {"0"}}, {"duration_ms": {"86400001"}}, {"end_ms": {"-1"}}, {"offset": {"x"}}, {"label_width": {"0"}},
 	} {
 		_, err := parseQuery(values)
 		require.Error(t, err)
 	}
+}
+
+func TestInvalidKeyGetsAMessageAndTheRestOfTheView(t *testing.T) {
+	c := newLargeCluster(t)
+	c.addSample(newSample(2, "sale/"), nil)
+	for key, expected := range map[string]string{`DOMAIN\user`: "backslash", strings.Repeat("k", 5000): "limit is 4096"} {
+		current := c.getState(t, url.Values{"key": {key}}.Encode())
+		require.Contains(t, current.ExplanationError, expected)
+		require.Len(t, current.Overloads.Items, 1)
+	}
+}
+
+func TestLabelsShowTrailingSpacesAndFitWideCharacters(t *testing.T) {
+	wideKey := strings.Repeat("座", 40)
+	labels := labelKeys([]string{"a b", "a b ", wideKey}, 10)
+	require.Equal(t, map[string]string{"a b": "a b", "a b ": `a b\x20`, wideKey: "座座座座座…"}, labels)
+}
+
+func TestOverloadThatMovesIsListedForEachGroup(t *testing.T) {
+	c := newLargeCluster(t)
+	startMs := c.now.UnixMilli()
+	for second := range 6 {
+		c.playSecond(func(window *pb.LoadWindow) {
+			switch {
+			case window.Group == 1 && second < 2, window.Group == 2 && second >= 1 && second < 5:
+				window.OfferedLoad = 1.5 * groupCapacity
+			case window.Group == 180 && second == 3: // Far from the busiest, but it refuses work.
+				window.ShedLoad = 1
+			}
+		})
+	}
+	type summary struct{ group, startSecond, endSecond int64 }
+	var listed []summary
+	for _, item := range c.getState(t, "").Overloads.Items {
+		listed = append(listed, summary{int64(item.Group), (item.StartMs - startMs) / 1000, (item.EndMs - startMs) / 1000})
+	}
+	require.Equal(t, []summary{{180, 3, 4}, {2, 1, 5}, {1, 0, 2}}, listed)
+}
+
+func TestStoredSampleWithoutItsSheddingGroupIsAnOverloadOfTheBusiest(t *testing.T) {
+	sample := newSample(0.9, "sale/")
+	sample.ShedLoad = 10
+	require.Equal(t, []groupPeak{{1, 0.9}}, newEntry(sample).overloads)
+}
+
+func TestHistoryOfLongKeysLosesItsOldestPartAtItsSizeLimit(t *testing.T) {
+	const secondCount, keySize = 3000, 4000
+	c := newLargeCluster(t)
+	for range secondCount {
+		sample := newSample(2, strings.Repeat("k", keySize))
+		sample.Groups[0].Ranges = slices.Repeat(sample.Groups[0].Ranges, 4)
+		sample.StartMs = c.now.UnixMilli()
+		c.now = c.now.Add(time.Second)
+		c.samples = append(c.samples, sample)
+	}
+	c.dashboard.poll(t.Context())
+	file, err := os.Stat(c.dashboard.file.path)
+	require.NoError(t, err)
+	require.InEpsilon(t, maxHistoryBytes, file.Size(), 0.01)
+
+	c.restartDashboard(c.dashboard.file.path)
+	require.Less(t, len(c.dashboard.history.entries), secondCount)
+	require.Equal(t, c.now.UnixMilli(), c.dashboard.history.getEndMs())
 }

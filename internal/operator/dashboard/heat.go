@@ -16,7 +16,7 @@ const (
 	// Up to half of the rows go to the ranges of the last recentColumnCount columns that have
 	// minRecentUtilization, however hot an earlier sale was.
 	recentColumnCount, minRecentUtilization = 3, 0.1
-	rowLabelWidth                           = 26
+	minRowLabelWidth, maxRowLabelWidth      = 6, 26
 )
 
 // heatMap is load by key range and time. Its rows begin at the bounds of the hottest ranges, so the
@@ -94,10 +94,10 @@ func selectRows(columns []*pb.LoadSample) rowStarts {
 	return slices.Sorted(maps.Keys(bounds))
 }
 
-// newHeatMap marks the changes among decisions. key may be nil.
-func newHeatMap(period period, columns []*pb.LoadSample, decisions []documents.Decision, key []byte) heatMap {
+// newHeatMap marks the changes among decisions.
+func newHeatMap(period period, columns []*pb.LoadSample, decisions []documents.Decision, q query) heatMap {
 	starts := selectRows(columns)
-	labels := labelKeys(starts, rowLabelWidth)
+	labels := labelKeys(starts, int(q.labelWidth))
 	heat := heatMap{KeyRow: -1, Marks: []mark{}}
 	for _, start := range starts {
 		heat.Rows = append(heat.Rows, newLabelledKey(start, labels))
@@ -122,8 +122,8 @@ func newHeatMap(period period, columns []*pb.LoadSample, decisions []documents.D
 			heat.Marks = append(heat.Marks, changed)
 		}
 	}
-	if key != nil {
-		heat.KeyRow, _ = starts.findRows(keyspace.Span{Start: key})
+	if q.key != nil {
+		heat.KeyRow, _ = starts.findRows(keyspace.Span{Start: q.key})
 	}
 	return heat
 }

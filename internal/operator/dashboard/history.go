@@ -25,21 +25,32 @@ const (
 
 // entry is an encoded sample, which takes a fifth of the memory, and what a search needs of it.
 type entry struct {
-	startMs, endMs     int64
-	peak, maxLatencyMs float32
-	peakGroup          uint32
-	isOverloaded       bool
-	encoded            []byte
+	startMs      int64
+	endMs        int64
+	maxLatencyMs float32
+	overloads    []groupPeak
+	encoded      []byte
 }
+
+type groupPeak struct {
+	group       uint32
+	utilization float32
+}
+
+func (e entry) isOverloaded() bool { return len(e.overloads) > 0 }
 
 func newEntry(sample *pb.LoadSample) entry {
 	created := entry{
-		startMs: sample.GetStartMs(), endMs: sample.GetStartMs() + sample.GetDurationMs(),
-		peak: sample.GetPeakUtilization(), maxLatencyMs: sample.GetMaxLatencyMs(),
+		startMs:      sample.GetStartMs(),
+		endMs:        sample.GetStartMs() + sample.GetDurationMs(),
+		maxLatencyMs: sample.GetMaxLatencyMs(),
 	}
-	created.isOverloaded = created.peak >= 1 || sample.GetShedLoad() > 0
-	if groups := sample.GetGroups(); len(groups) > 0 {
-		created.peakGroup = groups[0].GetGroup()
+	// A stored sample of format 3 does not name the group that shed its load, which is probably the busiest.
+	isSheddingGroupUnknown := sample.GetShedLoad() > 0 && !slices.ContainsFunc(sample.Groups, (*pb.GroupPeak).GetHasShed)
+	for index, group := range sample.GetGroups() {
+		if group.IsOverloaded() || (index == 0 && isSheddingGroupUnknown) {
+			created.overloads = append(created.overloads, groupPeak{group.GetGroup(), group.GetUtilization()})
+		}
 	}
 	created.encoded, _ = proto.Marshal(sample) // A message without text always encodes.
 	return created
@@ -89,7 +100,7 @@ func (h *history) compact(now time.Time, retention time.Duration) history {
 		interval := rest[first:]
 		rest = rest[:first]
 		keepsDetail := len(interval) == 1 || startMs > now.Add(-detailAge).UnixMilli()
-		if !keepsDetail && slices.ContainsFunc(interval, func(e entry) bool { return e.isOverloaded }) {
+		if !keepsDetail && slices.ContainsFunc(interval, entry.isOverloaded) {
 			overloadCount++
 			keepsDetail = overloadCount <= maxDetailedOverloadCount
 		}
@@ -119,11 +130,7 @@ func mergeEntries(entries []entry, startMs, endMs int64) *pb.LoadSample {
 		merged.ShedLoad = max(merged.ShedLoad, sample.ShedLoad)
 		merged.MaxLatencyMs = max(merged.MaxLatencyMs, sample.MaxLatencyMs)
 		for _, group := range sample.Groups {
-			if previous := groups[group.Group]; previous == nil || group.Utilization > previous.Utilization {
-				groups[group.Group] = keepHotKeys(group, previous)
-			} else {
-				keepHotKeys(previous, group)
-			}
+			groups[group.Group] = mergePeaks(group, groups[group.Group])
 		}
 		for _, span := range sample.UnmeasuredSpans {
 			unmeasured = unmeasured.Add(span.Decode())
@@ -140,8 +147,12 @@ func mergeEntries(entries []entry, startMs, endMs int64) *pb.LoadSample {
 	return merged
 }
 
-// keepHotKeys gives peak the hottest keys of both, and returns it. other may be nil.
-func keepHotKeys(peak, other *pb.GroupPeak) *pb.GroupPeak {
+// mergePeaks returns the higher of two peaks of one group, with the hottest keys of both. other may be nil.
+func mergePeaks(peak, other *pb.GroupPeak) *pb.GroupPeak {
+	if other != nil && other.Utilization >= peak.Utilization {
+		peak, other = other, peak
+	}
+	peak.HasShed = peak.HasShed || other.GetHasShed()
 	count := max(len(peak.GetKeys()), len(other.GetKeys()))
 	for _, key := range other.GetKeys() {
 		index := slices.IndexFunc(peak.Keys, func(known *pb.KeyPeak) bool { return bytes.Equal(known.Key, key.Key) })
@@ -156,7 +167,7 @@ func keepHotKeys(peak, other *pb.GroupPeak) *pb.GroupPeak {
 	return peak
 }
 
-// overload is a period in which some group had more load than capacity.
+// overload is a period in which one group had more load than capacity, or refused work.
 type overload struct {
 	StartMs      int64   `json:"start_ms"`
 	EndMs        int64   `json:"end_ms"`
@@ -169,22 +180,25 @@ type overload struct {
 // the operations that waited end then.
 func (h *history) listOverloads() []overload {
 	overloads := []overload{}
+	var openIndexes []int // The overloads that lasted to the end of the previous entry.
 	for _, e := range h.entries {
-		continuesLast := len(overloads) > 0 && overloads[len(overloads)-1].EndMs == e.startMs
-		if !continuesLast && !e.isOverloaded {
-			continue
+		indexByGroup := map[uint32]int{}
+		for _, index := range openIndexes {
+			if open := &overloads[index]; open.EndMs == e.startMs {
+				open.MaxLatencyMs = max(open.MaxLatencyMs, e.maxLatencyMs)
+				indexByGroup[open.Group] = index
+			}
 		}
-		if !continuesLast {
-			overloads = append(overloads, overload{StartMs: e.startMs})
-		}
-		last := &overloads[len(overloads)-1]
-		last.MaxLatencyMs = max(last.MaxLatencyMs, e.maxLatencyMs)
-		if e.isOverloaded {
-			last.EndMs = e.endMs
-		}
-		if e.isOverloaded && e.peak >= last.Peak {
-			last.Peak = e.peak
-			last.Group = e.peakGroup
+		openIndexes = openIndexes[:0]
+		for _, peak := range slices.Backward(e.overloads) { // The busiest group is first after the reversal.
+			index, isOpen := indexByGroup[peak.group]
+			if !isOpen {
+				index = len(overloads)
+				overloads = append(overloads, overload{StartMs: e.startMs, Group: peak.group, MaxLatencyMs: e.maxLatencyMs})
+			}
+			overloads[index].EndMs = e.endMs
+			overloads[index].Peak = max(overloads[index].Peak, peak.utilization)
+			openIndexes = append(openIndexes, index)
 		}
 	}
 	slices.Reverse(overloads)

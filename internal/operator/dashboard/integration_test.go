@@ -5,6 +5,9 @@ import (
 	"encoding/json"
 	"net/http"
 	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -154,4 +157,20 @@ func TestDashboardOfARealCluster(t *testing.T) {
 	current = c.waitForState("the return of the catalog", isQuiet)
 	require.Nil(t, current.Series.Utilization[(gapMs-current.Period.StartMs)/current.Period.StepMs])
 	require.True(t, slices.Equal(overloads, current.Overloads.Items))
+}
+
+func TestVerdictOnAHotKeyNamesTheReasonOfItsSkip(t *testing.T) {
+	c := startRealCluster(t)
+	var load sync.WaitGroup
+	var isDone atomic.Bool
+	load.Go(func() {
+		for !isDone.Load() {
+			c.overloadBriefly()
+		}
+	})
+	defer load.Wait()
+	defer isDone.Store(true)
+	c.waitForState("the skip of a paused scheduler", func(s state) bool {
+		return s.Explanation != nil && strings.HasPrefix(s.Explanation.Verdict, "skipped (paused): ")
+	})
 }

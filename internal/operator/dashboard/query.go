@@ -24,15 +24,18 @@ type query struct {
 	durationMs int64
 	// endMs is in cluster time, and 0 for a live view.
 	endMs int64
-	// key is nil unless the page looks for one.
-	key []byte
+	// key is nil unless the page looks for a valid one. An invalid one has keyError, and the rest of the view is served.
+	key      []byte
+	keyError error
+	// labelWidth is the number of columns of text for the heat map's labels.
+	labelWidth int64
 	// actions selects decisions, unless it is empty. decisionOffset skips that many of the newest.
 	actions        []string
 	decisionOffset int64
 }
 
 func parseQuery(values url.Values) (query, error) {
-	parsed := query{durationMs: defaultDuration.Milliseconds(), actions: values["action"]}
+	parsed := query{durationMs: defaultDuration.Milliseconds(), labelWidth: maxRowLabelWidth, actions: values["action"]}
 	for _, parameter := range []struct {
 		name      string
 		target    *int64
@@ -41,6 +44,7 @@ func parseQuery(values url.Values) (query, error) {
 		{"duration_ms", &parsed.durationMs, 1, maxRetention.Milliseconds()},
 		{"end_ms", &parsed.endMs, 0, maxTimeMs},
 		{"offset", &parsed.decisionOffset, 0, maxDecisionCount},
+		{"label_width", &parsed.labelWidth, minRowLabelWidth, maxRowLabelWidth},
 	} {
 		if !values.Has(parameter.name) {
 			continue
@@ -51,18 +55,21 @@ func parseQuery(values url.Values) (query, error) {
 		}
 		*parameter.target = value
 	}
-	if !values.Has("key") {
-		return parsed, nil
+	if values.Has("key") {
+		parsed.key, parsed.keyError = parseKey(values.Get("key"))
 	}
-	key, err := keyspace.ParseKey(values.Get("key"))
+	return parsed, nil
+}
+
+func parseKey(text string) ([]byte, error) {
+	key, err := keyspace.ParseKey(text)
 	if err != nil {
-		return query{}, fmt.Errorf(`the key has an %w; write a backslash as \\`, err)
+		return nil, fmt.Errorf(`the key has an %w; write a backslash as \\`, err)
 	}
 	if len(key) > wire.MaxKeySize {
-		return query{}, fmt.Errorf("the key has %d bytes, and the limit is %d", len(key), wire.MaxKeySize)
+		return nil, fmt.Errorf("the key has %d bytes, and the limit is %d", len(key), wire.MaxKeySize)
 	}
-	parsed.key = key
-	return parsed, nil
+	return key, nil
 }
 
 // period is the time that a page shows, in columns of StepMs.

@@ -16,7 +16,7 @@ const (
 	// maxSampleDelay is how long after its end a second normally reaches the dashboard.
 	maxSampleDelay = 3 * time.Second
 	// The lengths of the page's tables.
-	maxListedKeys, maxListedOverloads, maxListedHandoffs, maxListedDecisions = 20, 100, 100, 50
+	maxListedKeys, maxListedOverloads, maxListedHandoffs, maxListedDecisions = 20, 1000, 100, 50
 	tableLabelWidth                                                          = 100
 )
 
@@ -122,13 +122,15 @@ func (d *dashboard) getState(ctx context.Context, q query) state {
 		columns = append(columns, mergeEntries(recorded.findEntries(startMs, endMs), startMs, endMs))
 	}
 	current.Series = newSeries(columns)
-	current.Heat = newHeatMap(current.Period, columns, decisions, q.key)
+	current.Heat = newHeatMap(current.Period, columns, decisions, q)
 	current.HotKeys = listHotKeys(columns)
 	current.Overloads = newListing(recorded.listOverloads(), 0, maxListedOverloads)
 	filter := admin.DecisionFilter{Key: q.key, Actions: q.actions}
 	decisions = slices.DeleteFunc(decisions, func(decision documents.Decision) bool { return !filter.Matches(decision) })
 	current.Decisions = newListing(decisions, int(q.decisionOffset), maxListedDecisions)
-	if q.key != nil {
+	if q.keyError != nil {
+		current.ExplanationError = q.keyError.Error()
+	} else if q.key != nil {
 		current.explainKey(ctx, d.source, q.key)
 	}
 	return current

@@ -45,19 +45,26 @@ type verdict struct{ Class, Text string }
 
 func newVerdict(document *result.Document) verdict {
 	var total result.Counts
+	var highestP99Ms float64
 	uncleanSeconds := map[int]bool{}
 	for _, stream := range document.Streams {
 		total.Add(stream.Counts)
 		for _, second := range stream.Seconds {
 			if !second.IsClean() {
 				uncleanSeconds[second.Second] = true
+				highestP99Ms = max(highestP99Ms, second.P99Ms)
 			}
 		}
 	}
 	judged := verdict{"clean", "Every second was clean."}
 	if len(uncleanSeconds) > 0 {
-		judged = verdict{"degraded", fmt.Sprintf("Not clean in %s: %s of %s operations failed.",
-			english.Plural(len(uncleanSeconds), "second", ""), humanize.Comma(total.Failed), humanize.Comma(total.Scheduled))}
+		cause := fmt.Sprintf("%s of %s operations failed", humanize.Comma(total.Failed), humanize.Comma(total.Scheduled))
+		if total.Failed == 0 {
+			cause = fmt.Sprintf("no operation failed, but the 99th percentile of latency reached %.0f ms (limit %d ms)",
+				highestP99Ms, result.MaxCleanP99Ms)
+		}
+		judged = verdict{"degraded",
+			fmt.Sprintf("Not clean in %s: %s.", english.Plural(len(uncleanSeconds), "second", ""), cause)}
 	}
 	switch check := document.Check; {
 	case check != nil && !check.Passed:

@@ -94,6 +94,7 @@ function addChart(id, times, lines, { height = 180, threshold = 0, logarithmic =
     container,
   );
   charts.push(() => chart.setSize({ width: container.clientWidth, height }));
+  return chart;
 }
 
 const streams = result.streams.map((stream) => ({ label: stream.name, ...getPoints(stream) }));
@@ -137,12 +138,18 @@ const groups = [...peaks.keys()].sort((a, b) => peaks.get(b) - peaks.get(a));
 const others = groups.length > colors.length ? groups.splice(colors.length - 1) : [];
 const groupLines = groups.sort((a, b) => a - b).map((group) => ({ label: `group ${group}`, members: [group] }));
 if (others.length > 0) groupLines.push({ label: `busiest of the other ${others.length}`, members: others });
-addChart(
+// A long pause between two samples is a gap, because the catalog did not answer then.
+const pauses = result.group_load.slice(1).map((sample, index) => sample.at_s - result.group_load[index].at_s);
+const maxPause = Math.max(3 * pauses.toSorted((a, b) => a - b)[pauses.length >> 2], 1);
+const loadSamples = result.group_load.flatMap((sample, index) =>
+  pauses[index] > maxPause ? [sample, { at_s: sample.at_s + pauses[index] / 2, utilization: {} }] : [sample],
+);
+const groupChart = addChart(
   "groups",
-  result.group_load.map((sample) => sample.at_s),
+  loadSamples.map((sample) => sample.at_s),
   groupLines.map(({ label, members }) => ({
     label,
-    values: result.group_load.map((sample) => getPercent(sample, members)),
+    values: loadSamples.map((sample) => getPercent(sample, members)),
   })),
   { height: 200, threshold: 100 },
 );

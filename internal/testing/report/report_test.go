@@ -40,6 +40,9 @@ func TestVerdict(t *testing.T) {
 	document.Streams[0].Seconds[1].Failed = 3
 	expected := verdict{"degraded", "Not clean in 1 second: 3 of 2,000 operations failed. The check passed."}
 	require.Equal(t, expected, newVerdict(document))
+	document.Streams[0].Failed = 0
+	document.Streams[0].Seconds[1] = result.Second{Second: 1, P99Ms: 212}
+	require.Contains(t, newVerdict(document).Text, "the 99th percentile of latency reached 212 ms (limit 50 ms)")
 }
 
 func TestLongRunInABrowser(t *testing.T) {
@@ -51,6 +54,9 @@ func TestLongRunInABrowser(t *testing.T) {
 	document.Check.AddViolation(checker.CheckIncomplete, "an example")
 	document.Faults = append(document.Faults, result.Fault{AtS: 20, DurationS: 3, Action: "kill", Process: "node-1-1"})
 	for second := range 60 {
+		if second >= 20 && second < 30 { // The catalog does not answer.
+			continue
+		}
 		sample := result.LoadSample{AtS: float64(second), Utilization: map[keyspace.GroupID]float64{}}
 		for group := range 20 {
 			sample.Utilization[keyspace.GroupID(group+1)] = float64(group*second) / 1000
@@ -77,4 +83,9 @@ func TestLongRunInABrowser(t *testing.T) {
 	}
 	page.WaitForText("#decision-count", "1001 to 1050 of 1050")
 	page.SaveScreenshot("report")
+
+	require.Equal(t, "[24.5]", page.Evaluate("groupChart.data[0].filter((_, index) => groupChart.data[1][index] === null)"))
+	page.Resize(400)
+	page.WaitUntil("document.documentElement.scrollWidth <= 400")
+	page.SaveScreenshot("report-narrow")
 }

@@ -2,8 +2,10 @@
 import { getElement } from "./elements.js";
 import { formatCount, formatDateAndTime, formatLatency, formatPercent, formatTime, getHeatColor } from "./format.js";
 
-const AXIS_WIDTH = 220;
-const RIGHT_MARGIN = 56;
+const RIGHT_MARGIN = 48;
+// The width of one column of a label, and of its ellipses and tick, in pixels.
+const LABEL_COLUMN_WIDTH = 6.7;
+const LABEL_MARGIN = 40;
 const MIN_ROW_HEIGHT = 16;
 const MIN_HEAT_HEIGHT = 160;
 // The heat map's first row is the busiest group, which shows an overload even if no range accounts for it.
@@ -13,6 +15,11 @@ let state = {
   period: { start_ms: 0, end_ms: 1000, step_ms: 1000 },
   heat: { rows: [], cells: [], unmeasured: [], marks: [] },
 };
+
+// getLabelWidth returns the columns of text for the heat map's labels, which take at most a quarter of the window.
+export const getLabelWidth = () =>
+  Math.min(Math.max(Math.floor((innerWidth / 4 - LABEL_MARGIN) / LABEL_COLUMN_WIDTH), 8), 26);
+const getAxisWidth = () => Math.ceil(getLabelWidth() * LABEL_COLUMN_WIDTH + LABEL_MARGIN);
 
 const getColumnTime = (column) =>
   Math.min(state.period.start_ms + column * state.period.step_ms, state.period.end_ms) / 1000;
@@ -103,7 +110,7 @@ function createChart(id, onZoom, { axes, scales, series, hooks, ...options }) {
   const timeAxis = {
     grid: { show: false },
     size: 30,
-    space: 90,
+    space: 60,
     values: (_, times) => times.map((time) => formatTime(time * 1000)),
   };
   return new uPlot(
@@ -138,11 +145,11 @@ export function createCharts(onZoom) {
     series: [{ paths: () => null, points: { show: false } }],
     axes: [
       {
-        size: AXIS_WIDTH,
+        size: getAxisWidth,
         font: "11px ui-monospace, monospace",
         grid: { show: false },
         splits: () => [-0.8, ...state.heat.rows.keys()],
-        values: () => ["busiest group", ...state.heat.rows.map((row) => row.label || "(start)")],
+        values: () => [getLabelWidth() < 13 ? "busiest" : "busiest group", ...state.heat.rows.map((row) => row.label || "(start)")],
       },
     ],
     hooks: { draw: [drawHeat], setCursor: [describeCell] },
@@ -158,7 +165,7 @@ export function createCharts(onZoom) {
       describeLine("refused, with retries", "#7b4bc9", formatCount, { scale: "cost" }),
     ],
     axes: [
-      { size: AXIS_WIDTH, stroke: "#c2410c", values: (_, values) => values.map(formatPercent) },
+      { size: getAxisWidth, stroke: "#c2410c", values: (_, values) => values.map(formatPercent) },
       {
         size: RIGHT_MARGIN,
         stroke: "#2563eb",
@@ -174,7 +181,7 @@ export function createCharts(onZoom) {
     height: 130,
     scales: { y: { range: (_, __, high) => [0, Math.max(high * 1.1, 50)] } },
     series: [describeLine("slowest operation", "#0d8f8f", formatLatency, { fill: "#0d8f8f18" })],
-    axes: [{ size: AXIS_WIDTH, values: (_, values) => values.map(formatCount) }],
+    axes: [{ size: getAxisWidth, values: (_, values) => values.map(formatCount) }],
     hooks: { drawAxes: [drawUnmeasured] },
   });
   return (next) => {

@@ -1,5 +1,5 @@
 // Polls the state of the view that the address describes, so that a view can be shared as a link.
-import { createCharts } from "./charts.js";
+import { createCharts, getLabelWidth } from "./charts.js";
 import { createElement, getElement } from "./elements.js";
 import { formatDateAndTime, formatDuration, heatGradient } from "./format.js";
 import { renderPanels } from "./panels.js";
@@ -69,7 +69,7 @@ function render() {
 async function fetchState() {
   const { actions, ...view } = getView();
   const parameters = new URLSearchParams([
-    ...Object.entries(view),
+    ...Object.entries({ ...view, label_width: getLabelWidth() }),
     ...actions
       .split(",")
       .filter(Boolean)

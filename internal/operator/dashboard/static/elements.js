@@ -10,27 +10,35 @@ export function createElement(tag, properties, ...children) {
   return element;
 }
 
-// createKey shows an escaped key whole, or else its label, which opens to the whole key.
-export function createKey(key, label) {
-  if (label === undefined) {
-    const characters = key.match(/\\(?:x..|u.{4}|U.{8}|.)|./gsu) ?? [];
-    const half = MAX_KEY_LENGTH / 2;
-    label =
-      characters.length > MAX_KEY_LENGTH
-        ? [...characters.slice(0, half), "…", ...characters.slice(-half)].join("")
-        : key;
-  }
-  if (label === key) return createElement("span", { className: "key" }, key);
-  return createElement("details", { className: "key" }, createElement("summary", {}, label), key);
+// splitKey returns the characters and escapes of an escaped key. Trailing spaces become escapes, so that they show.
+const splitKey = (key) =>
+  key.replace(/ +$/, (spaces) => "\\x20".repeat(spaces.length)).match(/\\(?:x..|u.{4}|U.{8}|.)|./gsu) ?? [];
+
+// abbreviateKey shows both ends of a long key, and the characters around its first difference from otherKey.
+function abbreviateKey(key, otherKey) {
+  const [characters, others] = [splitKey(key), splitKey(otherKey)];
+  if (characters.length <= MAX_KEY_LENGTH) return characters.join("");
+  const difference = characters.findIndex((character, index) => character !== others[index]);
+  const radius = MAX_KEY_LENGTH / 4;
+  const isShown = (index) =>
+    [0, difference, characters.length].some((position) => Math.abs(index - position) < radius);
+  return characters.map((character, index) => (isShown(index) ? character : isShown(index - 1) ? "…" : "")).join("");
 }
 
-export function createSpan(span) {
+// createKey shows an escaped key whole, or else its label, which opens to the whole key.
+export function createKey(key, label = abbreviateKey(key, "")) {
+  const whole = splitKey(key).join("");
+  if (label === whole) return createElement("span", { className: "key" }, whole);
+  return createElement("details", { className: "key" }, createElement("summary", {}, label), whole);
+}
+
+export function createSpan({ start = "", end = "" }) {
   return createElement(
     "span",
     {},
-    span.start ? createKey(span.start) : "(start)",
+    start ? createKey(start, abbreviateKey(start, end)) : "(start)",
     " to ",
-    span.end ? createKey(span.end) : "(end)",
+    end ? createKey(end, abbreviateKey(end, start)) : "(end)",
   );
 }
 
@@ -42,13 +50,12 @@ function isInUse(container) {
   return hasSelection || container.querySelector("details[open], :focus-visible") !== null;
 }
 
-// replaceContents keeps a container that is in use as it is, and then returns false.
+// replaceContents keeps a container that is in use as it is. If that is outdated, it marks it and returns false.
 export function replaceContents(container, children) {
   const next = createElement(container.tagName, {}, children);
-  if (next.innerHTML === container.innerHTML) return true;
-  if (isInUse(container)) return false;
-  container.replaceChildren(...next.childNodes);
-  return true;
+  const isKept = isInUse(container);
+  if (!isKept && next.innerHTML !== container.innerHTML) container.replaceChildren(...next.childNodes);
+  return !container.classList.toggle("outdated", isKept && next.textContent !== container.textContent);
 }
 
 // renderTable shows a listing of the state. describeItem returns the cells of an item.
@@ -68,8 +75,13 @@ export function renderTable(id, listing, headings, describeItem) {
   getElement(`${id}-count`).textContent = isCurrent ? count : "not updated while you select or open a key";
 }
 
+// renderFacts replaces each fact by itself, so that one that is in use does not keep the others outdated.
 export function renderFacts(id, facts) {
-  const createFact = ([name, value]) =>
-    createElement("div", {}, createElement("dt", {}, name), createElement("dd", {}, value));
-  replaceContents(getElement(id), Object.entries(facts).map(createFact));
+  const list = getElement(id);
+  const entries = Object.entries(facts);
+  while (list.children.length > entries.length) list.lastChild.remove();
+  entries.forEach(([name, value], index) => {
+    const fact = list.children[index] ?? list.appendChild(createElement("div", {}));
+    replaceContents(fact, [createElement("dt", {}, name), createElement("dd", {}, value)]);
+  });
 }

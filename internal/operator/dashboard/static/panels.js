@@ -78,7 +78,7 @@ function renderGroups({ status, utilizations }) {
 function renderExplanation({ explanation, explanation_error: error, utilizations }) {
   getElement("found").hidden = !explanation && !error;
   if (!explanation) {
-    renderFacts("explanation", error ? { unknown: error } : {});
+    renderFacts("explanation", error ? { "not found": error } : {});
     return;
   }
   const { route, group } = explanation;

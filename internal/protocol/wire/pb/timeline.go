@@ -15,7 +15,7 @@ const (
 )
 
 // KeepBusiestGroups orders the groups of s, and removes the ranges and keys of the less busy ones that
-// exceed its size. The busiest group always stays.
+// exceed its size. The busiest group and the overloaded ones always stay.
 func (s *LoadSample) KeepBusiestGroups() {
 	slices.SortFunc(s.Groups, func(a, b *GroupPeak) int {
 		return cmp.Or(cmp.Compare(b.Utilization, a.Utilization), cmp.Compare(a.Group, b.Group))
@@ -36,7 +36,7 @@ func (s *LoadSample) KeepBusiestGroups() {
 			group.Keys = nil
 		}
 		keyBytes += proto.Size(&GroupPeak{Keys: group.Keys})
-		if index == 0 || len(group.Ranges)+len(group.Keys) > 0 {
+		if index == 0 || group.IsOverloaded() || len(group.Ranges)+len(group.Keys) > 0 {
 			kept = append(kept, group)
 		}
 	}
@@ -50,3 +50,6 @@ func (s *LoadSample) GetPeakUtilization() float32 {
 	}
 	return s.Groups[0].Utilization
 }
+
+// IsOverloaded reports whether the group exceeded its capacity or refused work.
+func (g *GroupPeak) IsOverloaded() bool { return g.GetUtilization() >= 1 || g.GetHasShed() }

@@ -124,8 +124,10 @@ type GroupPeak struct {
 	Group       uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	Utilization float32                `protobuf:"fixed32,2,opt,name=utilization,proto3" json:"utilization,omitempty"`
 	// The ranges and keys with the most load, hottest first.
-	Ranges        []*RangePeak `protobuf:"bytes,3,rep,name=ranges,proto3" json:"ranges,omitempty"`
-	Keys          []*KeyPeak   `protobuf:"bytes,4,rep,name=keys,proto3" json:"keys,omitempty"`
+	Ranges []*RangePeak `protobuf:"bytes,3,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	Keys   []*KeyPeak   `protobuf:"bytes,4,rep,name=keys,proto3" json:"keys,omitempty"`
+	// Whether the group refused work in the interval.
+	HasShed       bool `protobuf:"varint,5,opt,name=has_shed,json=hasShed,proto3" json:"has_shed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -186,6 +188,13 @@ func (x *GroupPeak) GetKeys() []*KeyPeak {
 		return x.Keys
 	}
 	return nil
+}
+
+func (x *GroupPeak) GetHasShed() bool {
+	if x != nil {
+		return x.HasShed
+	}
+	return false
 }
 
 // The load of one group's routes in span.
@@ -422,12 +431,13 @@ const file_timeline_proto_rawDesc = "" +
 	"\tshed_load\x18\x04 \x01(\x02R\bshedLoad\x12$\n" +
 	"\x0emax_latency_ms\x18\x05 \x01(\x02R\fmaxLatencyMs\x12.\n" +
 	"\x06groups\x18\x06 \x03(\v2\x16.hollowbrook.GroupPeakR\x06groups\x12<\n" +
-	"\x10unmeasured_spans\x18\a \x03(\v2\x11.hollowbrook.SpanR\x0funmeasuredSpans\"\x9d\x01\n" +
+	"\x10unmeasured_spans\x18\a \x03(\v2\x11.hollowbrook.SpanR\x0funmeasuredSpans\"\xb8\x01\n" +
 	"\tGroupPeak\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12 \n" +
 	"\vutilization\x18\x02 \x01(\x02R\vutilization\x12.\n" +
 	"\x06ranges\x18\x03 \x03(\v2\x16.hollowbrook.RangePeakR\x06ranges\x12(\n" +
-	"\x04keys\x18\x04 \x03(\v2\x14.hollowbrook.KeyPeakR\x04keys\"T\n" +
+	"\x04keys\x18\x04 \x03(\v2\x14.hollowbrook.KeyPeakR\x04keys\x12\x19\n" +
+	"\bhas_shed\x18\x05 \x01(\bR\ahasShed\"T\n" +
 	"\tRangePeak\x12%\n" +
 	"\x04span\x18\x01 \x01(\v2\x11.hollowbrook.SpanR\x04span\x12 \n" +
 	"\vutilization\x18\x02 \x01(\x02R\vutilization\"=\n" +
