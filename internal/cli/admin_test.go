@@ -138,8 +138,13 @@ func TestThreeZoneDeployment(t *testing.T) {
 	requireFailure("split a --to-group 0", "numbered from 1")
 	requireFailure("merge nowhere", "there is no cut")
 	requireFailure("split "+strings.Repeat("k", 5000), "the limit is 4097")
+	requireFailure("prepare a --groups 2 --until 1h", "START and --prefix")
+	requireFailure("prepare a b --prefix --groups 2 --until 1h", "START and --prefix")
+	for _, line := range []string{"backup s3://bucket/nightly", "backup -", "restore s3://bucket/nightly", "import -"} {
+		requireFailure(line, "must be a local path")
+	}
 	requireFailure("prepare b a --groups 2 --until 1h", "is empty")
-	d.mustRun("prepare row/ row0 --groups 2 --until 1h --like seat/")
+	d.mustRun("prepare row/ --prefix --groups 2 --until 1h --like seat/")
 	d.mustRun("prepare hold/ hold0 --groups 2 --until 1h --pattern hold/{u}")
 	d.mustRun("prepare box/ box0 --groups 2 --until 1h --pattern box/{i:03} --count 500")
 	for _, cut := range []string{"row/2", "hold/8", "box/25"} {
@@ -150,6 +155,7 @@ func TestThreeZoneDeployment(t *testing.T) {
 	requireFailure("prepare a b --groups 2 --until 1h --pattern a{i:3}", "the count must be")
 	requireFailure("prepare a b --groups 2 --until 1h --like none/", "no key has this prefix")
 	requireFailure("prepare a b --groups 3 --until 1h", "from 1 to 2")
+	requireScanImports(d)
 	requireFailure("decisions --since yesterday", "neither a duration")
 
 	for _, line := range []string{
@@ -158,4 +164,23 @@ func TestThreeZoneDeployment(t *testing.T) {
 		_, stderr, _ := d.run("write", line)
 		require.Contains(t, stderr, "requires role admin", line)
 	}
+}
+
+// requireScanImports deletes a key with unprintable bytes, and imports it from the records of a scan.
+func requireScanImports(d *deployment) {
+	d.mustRun(`put --escaped copy/\xff\\ \x00\\ --ttl 1h`)
+	original := readDocument[struct{ Records []json.RawMessage }](d, "scan copy/ --prefix").Records
+	require.Len(d.t, original, 1)
+	path := filepath.Join(d.directory, "copy.jsonl")
+	require.NoError(d.t, os.WriteFile(path, original[0], 0o600))
+	d.mustRun("delete copy/ --prefix")
+	d.mustRun("import " + path)
+
+	var expected recordDocument
+	require.NoError(d.t, json.Unmarshal(original[0], &expected))
+	imported := readDocument[struct{ Records []recordDocument }](d, "scan copy/ --prefix").Records
+	require.Len(d.t, imported, 1)
+	expected.Revision = imported[0].Revision
+	require.Equal(d.t, expected, imported[0])
+	d.mustRun("delete copy/ --prefix")
 }

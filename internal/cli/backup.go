@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"regexp"
 
 	"github.com/spf13/cobra"
 
@@ -11,6 +12,8 @@ import (
 )
 
 const defaultBackupMiBPerSecond = 64
+
+var urlPattern = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9+.-]*://`)
 
 func newBackupCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -87,6 +90,9 @@ func newCopyAction(
 	return func(ctx context.Context, call adminCall) error {
 		if !(*mibPerSecond >= 0) {
 			return fmt.Errorf("--rate-mib %g must not be negative", *mibPerSecond)
+		}
+		if path := call.arguments[0]; path == "-" || urlPattern.MatchString(path) {
+			return fmt.Errorf("%q must be a local path: URLs and standard streams are not supported", path)
 		}
 		store, err := call.target.newDataClient(backup.OperationTimeout)
 		if err != nil {

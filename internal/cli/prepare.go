@@ -28,19 +28,20 @@ type keySource struct {
 
 func newPrepareCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "prepare START END", Short: "Spread a key range over groups ahead of a sale, and pin it",
+		Use: "prepare START [END]", Short: "Spread a key range over groups ahead of a sale, and pin it",
 		Long: `Spread the keys from START up to END over the groups with the least load and the fewest prepared
 ranges, and keep the pieces from merging.
 
 Each piece gets an equal share of the stored keys. For keys that do not exist yet, give their --pattern,
 or an earlier range that they will be --like, or bounds that look like the first and the last key.`,
-		Example: `  hollowbrook prepare event/42/ event/420 --groups 6 --until 2030-06-01T20:00:00Z
-  hollowbrook prepare event/43/ event/430 --groups 6 --until 3h --pattern 'event/43/seat/{i:06}' --count 50000
-  hollowbrook prepare event/43/ event/430 --groups 6 --until 3h --like event/42/`,
-		Args: cobra.ExactArgs(2),
+		Example: `  hollowbrook prepare event/42/ --prefix --groups 6 --until 2030-06-01T20:00:00Z
+  hollowbrook prepare event/43/ --prefix --groups 6 --until 3h --pattern 'event/43/seat/{i:06}' --count 50000
+  hollowbrook prepare event/43/ --prefix --groups 6 --until 3h --like event/42/`,
+		Args: cobra.RangeArgs(1, 2),
 	}
 	source := &keySource{}
 	flags := command.Flags()
+	isPrefix := flags.Bool("prefix", false, "spread the keys that begin with START")
 	groupCount := flags.Int("groups", 0, "the number of groups, and of pieces (required)")
 	until := flags.String("until", "", "the end of the pin: a `time` (RFC 3339) or a duration such as 3h (required)")
 	flags.StringVar(&source.pattern, "pattern", "",
@@ -50,7 +51,13 @@ or an earlier range that they will be --like, or bounds that look like the first
 	command.MarkFlagsMutuallyExclusive("pattern", "like")
 	cobra.CheckErr(errors.Join(command.MarkFlagRequired("groups"), command.MarkFlagRequired("until")))
 	return setChangeAction(command, func(ctx context.Context, call adminCall, keys [][]byte) (documents.Change, error) {
-		span := keyspace.Span{Start: keys[0], End: keys[1]}
+		if *isPrefix != (len(keys) == 1) {
+			return documents.Change{}, errors.New("pass either START and END, or START and --prefix")
+		}
+		span := keyspace.PrefixSpan(keys[0])
+		if !*isPrefix {
+			span.End = keys[1]
+		}
 		pinnedUntil, err := parseInstant("until", *until, 1)
 		if err != nil {
 			return documents.Change{}, err

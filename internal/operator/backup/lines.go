@@ -7,15 +7,17 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strconv"
 	"time"
 
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
-// maxLineSize holds the largest key and value with every byte escaped.
-const maxLineSize = 7 << 20
+// maxLineSize holds the largest key and value with every byte escaped, and again in hexadecimal.
+const maxLineSize = 8 << 20
 
 // readLines calls visit for each record after line number skippedLines. The record is valid only during
 // the call. An error names the line.
@@ -53,25 +55,47 @@ func readLines(
 // lineParser keeps its memory between lines. Unlike encoding/json, its decoder refuses invalid UTF-8 and
 // unpaired surrogates, whose replacement would make distinct keys overwrite each other.
 type lineParser struct {
-	input       bytes.Buffer
-	decoder     jsontext.Decoder
-	name, text  []byte
-	key, value  bytesField
-	expiryCount int
+	input   bytes.Buffer
+	decoder jsontext.Decoder
+	name    []byte
+	text    []byte
+	key     bytesField
+	value   bytesField
+	// expiryCount and exactExpiryCount count the fields expires_at and expires_at_ms. The latter takes precedence.
+	expiryCount      int
+	exactExpiryCount int
+	exactExpiryMs    int64
 }
 
-// bytesField is a field that a line gives as text or in hexadecimal.
+// bytesField is a field that a line gives as text, in hexadecimal, or in both forms as "scan --json" does.
 type bytesField struct {
-	contents []byte
-	count    int
+	text      []byte
+	textCount int
+	// decoded holds the bytes of the hexadecimal form.
+	decoded  []byte
+	hexCount int
+}
+
+// getContents returns the bytes of the field called name.
+func (f *bytesField) getContents(name string) ([]byte, error) {
+	switch {
+	case f.textCount+f.hexCount == 0, f.textCount > 1, f.hexCount > 1:
+		return nil, fmt.Errorf("exactly one of %s and %[1]s_hex is required", name)
+	case f.hexCount == 0:
+		return f.text, nil
+	case f.textCount == 1 && string(f.text) != keyspace.FormatKey(f.decoded):
+		return nil, fmt.Errorf("%s and %[1]s_hex differ; remove one of them", name)
+	}
+	return f.decoded, nil
 }
 
 // parseLine returns a record that is valid until the next call.
 func (p *lineParser) parseLine(line []byte) (record wire.Record, err error) {
 	p.input = *bytes.NewBuffer(line)
 	p.decoder.Reset(&p.input, jsontext.AllowDuplicateNames(true)) // The counts below are cheaper.
-	p.key.count = 0
-	p.value.count = 0
+	p.key = bytesField{text: p.key.text, decoded: p.key.decoded}
+	p.value = bytesField{text: p.value.text, decoded: p.value.decoded}
+	p.exactExpiryCount = 0
 	p.expiryCount = 0
 	if token, err := p.decoder.ReadToken(); err != nil || token.Kind() != '{' {
 		return record, errors.New("the line is not an object")
@@ -87,15 +111,19 @@ func (p *lineParser) parseLine(line []byte) (record wire.Record, err error) {
 		return record, describeSyntaxError(err)
 	case p.decoder.InputOffset() != int64(len(line)):
 		return record, errors.New("text follows the object")
-	case p.expiryCount > 1:
+	case p.expiryCount > 1, p.exactExpiryCount > 1:
 		return record, errors.New("expires_at is repeated")
-	case p.key.count != 1:
-		return record, errors.New("exactly one of key and key_hex is required")
-	case p.value.count != 1:
-		return record, errors.New("exactly one of value and value_hex is required")
+	case p.exactExpiryCount == 1:
+		record.ExpiresAt = p.exactExpiryMs
 	}
-	record.Key = p.key.contents
-	record.Value = p.value.contents
+	record.Key, err = p.key.getContents("key")
+	if err != nil {
+		return record, err
+	}
+	record.Value, err = p.value.getContents("value")
+	if err != nil {
+		return record, err
+	}
 	return record, (&wire.Operation{Opcode: wire.OpPut, Key: record.Key, Value: record.Value}).Validate()
 }
 
@@ -117,6 +145,10 @@ func (p *lineParser) readField(record *wire.Record) error {
 	case "value", "value_hex":
 		field = &p.value
 	case "expires_at":
+	case "expires_at_ms":
+		return p.readExactExpiry(raw)
+	case "revision": // A scan's records have it. The target issues its own.
+		return nil
 	default:
 		return fmt.Errorf("unknown field %.40q; the fields are key, key_hex, value, value_hex and expires_at", p.name)
 	}
@@ -132,14 +164,27 @@ func (p *lineParser) readField(record *wire.Record) error {
 		record.ExpiresAt, err = parseExpiry(p.text)
 		return err
 	}
-	field.count++
 	if !bytes.HasSuffix(p.name, []byte("_hex")) {
-		field.contents = append(field.contents[:0], p.text...)
+		field.textCount++
+		field.text = append(field.text[:0], p.text...)
 		return nil
 	}
-	field.contents, err = hex.AppendDecode(field.contents[:0], p.text)
+	field.hexCount++
+	field.decoded, err = hex.AppendDecode(field.decoded[:0], p.text)
 	if err != nil {
 		return fmt.Errorf("%s must be pairs of hexadecimal digits, not %.40q", p.name, p.text)
+	}
+	return nil
+}
+
+func (p *lineParser) readExactExpiry(raw jsontext.Value) (err error) {
+	if raw.Kind() == 'n' {
+		return nil
+	}
+	p.exactExpiryCount++
+	p.exactExpiryMs, err = strconv.ParseInt(string(raw), 10, 64)
+	if err != nil || p.exactExpiryMs <= 0 {
+		return fmt.Errorf("expires_at_ms must be a positive integer, not %.40s", raw)
 	}
 	return nil
 }

@@ -31,7 +31,9 @@ func TestReadLinesAcceptsFilesAsEditorsSaveThem(t *testing.T) {
 func TestReadLinesNamesTheBadLine(t *testing.T) {
 	for message, line := range map[string]string{
 		"exactly one of value":                    `{"key": "a"}`,
-		"exactly one of key":                      `{"key": "a", "key_hex": "61", "value": ""}`,
+		"exactly one of key":                      `{"key": "a", "key": "a", "value": ""}`,
+		"value and value_hex differ":              `{"key": "a", "value": "edited", "value_hex": "61"}`,
+		"expires_at_ms must be":                   `{"key": "a", "value": "", "expires_at_ms": "soon"}`,
 		"unknown field":                           `{"key": "a", "value": "", "ttl": 1}`,
 		"text follows the object":                 `{"key": "a", "value": ""}}`,
 		"invalid UTF-8":                           "{\"key\": \"\xff\", \"value\": \"\"}",
@@ -50,6 +52,13 @@ func TestReadLinesNamesTheBadLine(t *testing.T) {
 		require.ErrorContains(t, err, message)
 		require.Less(t, len(err.Error()), 300)
 	}
+}
+
+func TestExactExpiryTakesPrecedence(t *testing.T) {
+	records, err := parseFile(
+		`{"key": "a", "value": "", "expires_at_ms": 300000000000000, "expires_at": "9999-12-31T23:59:59.999Z"}`)
+	require.NoError(t, err)
+	require.EqualValues(t, 300000000000000, records[0].ExpiresAt)
 }
 
 func TestReadLinesRefusesUnpairedSurrogates(t *testing.T) {
