@@ -6,6 +6,7 @@
 // that the previous one left, and commits their net effect as one transaction.
 //
 // A queue whose commits keep failing, because others write its keys, reserves those keys for its next round.
+// The requests of a queue take turns, and under overload the newest go first; see order.go.
 //
 // Correctness rests only on the condition of the commit. Queues, cached records and reservations may be wrong or
 // duplicated, at the cost of a repeated round.
@@ -28,10 +29,15 @@ import (
 var (
 	ErrTooLarge = fmt.Errorf("a transaction may have at most %d keys, %d operations and %d MiB",
 		wire.MaxTransactionKeyCount, wire.MaxTransactionStepCount, wire.MaxTransactionSize>>20)
-	ErrNoMemory = errors.New("the memory budget has no room for the values")
-	errExpired  = fmt.Errorf("%w: the command waited behind others on its keys, or others kept changing them",
+	ErrNoMemory   = errors.New("the memory budget has no room for the values")
+	errOverloaded = fmt.Errorf("%w: too many commands wait for the same keys", dispatch.ErrOverloaded)
+	errExpired    = fmt.Errorf("%w: the command waited behind others on its keys, or others kept changing them",
 		dispatch.ErrTimeout)
 )
+
+// ErrPostponed ends the last jobs of a request, which have applied nothing and may be submitted again. The combiner
+// uses it at the end of a request's turn. A job that returns it postpones itself and the later ones.
+var ErrPostponed = errors.New("the job is postponed")
 
 // Outcome is the result of a transaction.
 type Outcome struct {
@@ -78,7 +84,8 @@ type Job interface {
 	// Run may be called many times, of which only the last counts. It returns [View.Err] if that is not nil. Any
 	// error discards its writes.
 	Run(view *View) error
-	// Finish is called once: with nil after the commit of the last run, or else with a [*dispatch.Error].
+	// Finish is called once: with nil after the commit of the last run, with [ErrPostponed], or else with a
+	// [*dispatch.Error].
 	Finish(err error)
 }
 
@@ -88,8 +95,15 @@ type Request struct {
 	// Store runs the transactions of the rounds that begin with this request.
 	Store Store
 	// Deadline is on the monotonic clock. No commit begins after StartLimit.
-	Deadline, StartLimit time.Duration
+	Deadline   time.Duration
+	StartLimit time.Duration
+	// HasDeparted, unless nil, is set once the caller has probably stopped waiting.
+	HasDeparted *atomic.Bool
 
+	submitTime time.Duration
+	// hasStarted is set once a job has been a part of a round.
+	hasStarted bool
+	priority   priority
 	// owners has an element for each claim of a key by this request.
 	owners          []*keyOwner
 	unfinishedCount int
@@ -133,7 +147,8 @@ const maxLateness = 100 * time.Millisecond
 
 // Submit queues a request that has at least one job. The combiner owns it from then on.
 func (c *Combiner) Submit(request *Request) {
-	if c.platform.Monotonic() >= request.StartLimit { // A queue for each command of an expired backlog takes too long.
+	request.submitTime = c.platform.Monotonic()
+	if request.submitTime >= request.StartLimit { // A queue for each command of an expired backlog takes too long.
 		for _, job := range request.Jobs {
 			job.Finish(&dispatch.Error{Cause: errExpired})
 		}

@@ -23,6 +23,8 @@ const (
 type queuedJob struct {
 	Job
 	request *Request
+	// position is the index of the job in its request.
+	position int
 	// hasWritten is set if the last run has changed a key.
 	hasWritten bool
 	// isStalled is set if a key of the job has not answered. It then joins no earlier job's round.
@@ -43,6 +45,11 @@ type queue struct {
 	// conflictCount counts the conflicts since the last commit, and firstConflictTime is the time of the first.
 	conflictCount     int
 	firstConflictTime time.Duration
+	// isBacklogged is set if the last round had no room for all jobs that were waiting.
+	isBacklogged bool
+	overload     OverloadState
+	// isReordered is set while jobs may not be in the order of arrival.
+	isReordered bool
 }
 
 func newQueue(c *Combiner) *queue {
@@ -58,6 +65,7 @@ func (q *queue) canAccept(request *Request) bool {
 func (q *queue) runRounds() {
 	for q.takeRequests() {
 		q.failExpiredJobs()
+		q.orderJobs()
 		if len(q.jobs) > 0 {
 			q.runRound()
 		}
@@ -75,8 +83,8 @@ func (q *queue) takeRequests() bool {
 	}
 	for _, request := range q.incoming {
 		request.unfinishedCount = len(request.Jobs)
-		for _, job := range request.Jobs {
-			q.jobs = append(q.jobs, queuedJob{Job: job, request: request})
+		for position, job := range request.Jobs {
+			q.jobs = append(q.jobs, queuedJob{Job: job, request: request, position: position})
 		}
 	}
 	clear(q.finished)
@@ -99,7 +107,7 @@ func (q *queue) finishJob(job queuedJob, err error) {
 	if job.request.unfinishedCount == 0 {
 		q.finished = append(q.finished, job.request)
 	}
-	if err != nil && !job.hasWritten {
+	if err != nil && !job.hasWritten && !errors.Is(err, ErrPostponed) {
 		err = getRefusal(err) // The unknown outcome is that of other jobs of its round.
 	}
 	job.Finish(err)
@@ -110,6 +118,7 @@ func (q *queue) failExpiredJobs() {
 	q.jobs = slices.DeleteFunc(q.jobs, func(job queuedJob) bool {
 		isExpired := now >= job.request.StartLimit
 		if isExpired {
+			q.recordLoss(now)
 			q.finishJob(job, &dispatch.Error{Cause: errExpired})
 		}
 		return isExpired
@@ -142,7 +151,11 @@ func (q *queue) runRound() {
 	q.view.beginRound(false)
 	jobCount := q.runGuardedJobs(reader, len(q.jobs))
 	jobCount = q.repeatOutdatedJobs(reader, jobCount)
+	q.isBacklogged = jobCount > 0 && jobCount < len(q.jobs) && !q.jobs[jobCount].isStalled
 	deadline, startLimit := getEarliestLimits(q.jobs[:jobCount])
+	if q.isReordered {
+		deadline, _ = getEarliestLimits(q.jobs) // Older jobs wait behind the commit.
+	}
 	if jobCount == 0 || q.combiner.platform.Monotonic() >= startLimit {
 		return
 	}
@@ -214,11 +227,14 @@ func (q *queue) runJobs(store Transactor, maxCount int) (jobCount int) {
 	clock := q.combiner.platform
 	startTime := clock.Monotonic()
 	for jobCount < min(len(q.jobs), maxCount) {
-		if jobCount > 0 && (len(q.view.used) > q.view.targetKeyCount || clock.Monotonic()-startTime >= maxRunTime) {
+		now := clock.Monotonic()
+		if jobCount > 0 && (len(q.view.used) > q.view.targetKeyCount || now-startTime >= maxRunTime) {
 			break
 		}
 		var err error
 		switch job := q.jobs[jobCount]; {
+		case job.hasTurnEnded(q.jobs[len(q.jobs)-1].request, now):
+			err = ErrPostponed
 		case jobCount > 0 && job.isStalled:
 			return jobCount
 		case jobCount > 0 && q.view.needsProbe(job):
@@ -244,7 +260,10 @@ func (q *queue) runJobs(store Transactor, maxCount int) (jobCount int) {
 		switch {
 		case err == nil:
 			q.jobs[jobCount].hasWritten = q.view.hasRunWritten
+			q.jobs[jobCount].request.hasStarted = true
 			jobCount++
+		case errors.Is(err, ErrPostponed):
+			q.postponeJobs(jobCount)
 		case jobCount > 0:
 			return jobCount // The job may succeed as the first of a round, with all of its limits.
 		default:

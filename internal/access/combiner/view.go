@@ -57,6 +57,8 @@ type change struct {
 	expiryOrigin expiryOrigin
 	// isAbsenceWatched is set if the outcome of a job depends on absenceRevision.
 	isAbsenceWatched bool
+	// ownsValue is set if the value of pending shares no memory with stored.
+	ownsValue bool
 }
 
 func (c *change) isUsed() bool { return c.isRead || c.isWritten }
@@ -94,12 +96,17 @@ type View struct {
 	// chargedBytes what the budget counts for both.
 	commitBytes, storedBytes, chargedBytes int
 
+	// hasResponse is set once the store has answered a load or a commit of any round.
+	hasResponse bool
+
 	runNumber  uint64
 	isFirstJob bool
 	// hasRunWritten is set once the current run has changed a key.
 	hasRunWritten bool
 	undoLog       []undoRecord
-	err           error
+	// overwrites has the bytes that the current run has changed in place.
+	overwrites []overwrite
+	err        error
 	// missingKey accompanies errNotLoaded. It is nil if only the time is missing.
 	missingKey []byte
 	evaluation semantics.Evaluation
@@ -113,6 +120,10 @@ func (v *View) LimitRunTime(timeout time.Duration) time.Duration {
 	}
 	return min(timeout, maxRunTime)
 }
+
+// IsBegun reports whether the run continues work that the cluster or earlier jobs have begun, which would be lost if
+// the run were refused.
+func (v *View) IsBegun() bool { return v.hasResponse || !v.isFirstJob }
 
 // Err returns the error that has ended the run. From then on, operations have no effect.
 func (v *View) Err() error { return v.err }
@@ -147,6 +158,11 @@ func (v *View) HasRevision(key []byte, revision uint64) bool {
 // Apply runs an operation on one key. The result is valid until the next call, and meaningless if [View.Err] is
 // set. That of a blind put has only its status.
 func (v *View) Apply(operation *wire.Operation) *wire.Result {
+	return v.applyOperation(operation, false)
+}
+
+// applyOperation is Apply. With isValueOwned, the view keeps the operation's value instead of a copy.
+func (v *View) applyOperation(operation *wire.Operation, isValueOwned bool) *wire.Result {
 	v.evaluation.Result = wire.Result{}
 	v.Fail(operation.Validate())
 	e := v.useEntry(operation)
@@ -155,7 +171,7 @@ func (v *View) Apply(operation *wire.Operation) *wire.Result {
 	}
 	current := v.getCurrentRecord(e, operation)
 	if v.err == nil && v.evaluation.Evaluate(operation, &current, v.time, pendingRevision) {
-		v.recordWrite(e, operation, &current)
+		v.recordWrite(e, operation, &current, isValueOwned)
 	}
 	if len(v.used) > wire.MaxTransactionKeyCount || v.commitBytes > wire.MaxTransactionSize {
 		v.Fail(ErrTooLarge)
@@ -200,10 +216,13 @@ func (v *View) getEntry(key []byte) *entry {
 	return e
 }
 
-func (v *View) recordWrite(e *entry, operation *wire.Operation, previous *semantics.Record) {
+func (v *View) recordWrite(e *entry, operation *wire.Operation, previous *semantics.Record, isValueOwned bool) {
 	next := v.evaluation.Next
 	if operation.Opcode != wire.OpExpire {
-		next.Value = bytes.Clone(next.Value)
+		e.ownsValue = true
+		if !isValueOwned {
+			next.Value = bytes.Clone(next.Value)
+		}
 	}
 	if !next.Present || semantics.SetsExpiry(operation, previous, v.time) {
 		switch {
@@ -278,6 +297,7 @@ func (v *View) runJob(job Job, isFirst bool) error {
 	v.hasRunWritten = false
 	v.runNumber++
 	v.undoLog = v.undoLog[:0]
+	v.overwrites = nil
 	v.err = nil
 	usedCount := len(v.used)
 	commitBytes := v.commitBytes
@@ -287,6 +307,9 @@ func (v *View) runJob(job Job, isFirst bool) error {
 		err = v.settleMemory(0)
 	}
 	if err != nil {
+		for _, changed := range slices.Backward(v.overwrites) {
+			copy(changed.target, changed.previous)
+		}
 		for _, record := range v.undoLog {
 			record.entry.change = record.previous
 		}
@@ -354,6 +377,7 @@ func (v *View) loadRecords(store Transactor, deadline time.Duration, jobs []queu
 		v.storedBytes += len(e.stored.Value)
 	}
 	v.hasLoaded = true
+	v.hasResponse = true
 	return v.settleMemory(0)
 }
 
@@ -405,6 +429,7 @@ func (v *View) commit(store Store, reservation Reservation, deadline time.Durati
 		operations[index] = v.getOperation(e)
 	}
 	outcome, err := transact(operations, v.getTimeBounds(), deadline)
+	v.hasResponse = v.hasResponse || err == nil
 	if err == nil && outcome.Status == wire.StatusOK {
 		for index, e := range v.used {
 			e.recordCommit(&outcome.Results[index])

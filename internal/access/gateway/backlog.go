@@ -24,6 +24,8 @@ type backlog struct {
 	// isShortPipeline is set if the last read got few commands or at most maxShortPipelineSize bytes, no backlog
 	// precedes or follows them, and their replies have not reached outputFlushSize.
 	isShortPipeline bool
+	// replyBytes counts the bytes that were written since the last read.
+	replyBytes int
 	// streamStart is the time of the first read after the last pause of lineFeedDelay. The current pipeline may
 	// have begun then, and have arrived slowly.
 	streamStart time.Duration
@@ -50,6 +52,7 @@ func (l *backlog) recordStreamStart(now time.Duration) {
 // recordRead runs after a read of size bytes has set the input's readTime and wasDrained.
 func (l *backlog) recordRead(size int) {
 	in := &l.connection.input
+	l.replyBytes = 0
 	l.recordBurst(size)
 	if l.isCaughtUp {
 		l.restartArrivals(in.readTime, in.readTime)

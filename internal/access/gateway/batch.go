@@ -84,7 +84,12 @@ type batch struct {
 	// transaction, unless nil, makes the operations one transaction.
 	transaction *transaction
 	// jobs, unless empty, has a job for each operation, which is then only a slot for its reply.
-	jobs []combiner.Job
+	jobs      []*job
+	hasScript bool
+	// jobByKey has the index of the first job on each key since the last script, by key hash. jobKeyCount counts those
+	// keys, and the jobs without any.
+	jobByKey    map[uint64]int
+	jobKeyCount int
 	// ownedBytes is the memory of the arguments that are not in the connection's input.
 	ownedBytes int
 	// literals has the replies that depend on no operation.

@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"cmp"
+	"hash/maphash"
+	"iter"
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/budget"
@@ -16,16 +18,45 @@ type busyKey struct {
 	repeatTime time.Duration
 }
 
-// findBlocker returns the earlier batch that has an unfinished operation on the key of s, or nil.
-func (b *batch) findBlocker(s *batchOperation) *batch {
+// listKeyHashes returns the hashes of the keys that order the operation at index with those of other batches.
+func (b *batch) listKeyHashes(index int) iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		if len(b.jobs) == 0 {
+			yield(b.operations[index].keyHash)
+			return
+		}
+		for _, key := range b.jobs[index].keys {
+			if !yield(maphash.Bytes(keySeed, key)) {
+				return
+			}
+		}
+	}
+}
+
+// findBlocker returns the earlier batch that has an unfinished operation on the key with keyHash, or nil.
+func (b *batch) findBlocker(keyHash uint64) *batch {
+	p := &b.connection.pipeline
 	if b.isRepeated {
 		return nil
 	}
-	earlier := b.connection.pipeline.busyKeys[s.keyHash]
+	earlier := p.busyKeys[keyHash]
 	if earlier.batch == nil || earlier.operation.isFinished.Load() {
-		return b.connection.pipeline.findLookup(s.keyHash)
+		return p.findLookup(keyHash)
 	}
 	return earlier.batch
+}
+
+// hasBusyKey reports whether the operation at index has a blocker.
+func (b *batch) hasBusyKey(index int) bool {
+	if len(b.connection.pipeline.queue) == 0 {
+		return false
+	}
+	for keyHash := range b.listKeyHashes(index) {
+		if b.findBlocker(keyHash) != nil {
+			return true
+		}
+	}
+	return false
 }
 
 func (p *pipeline) recordBusyKeys(b *batch) {
@@ -39,40 +70,68 @@ func (p *pipeline) recordBusyKeys(b *batch) {
 		case s.lookupRefusal != nil:
 			p.lookupsByKey[s.keyHash] = append(p.lookupsByKey[s.keyHash], busyKey{batch: b, operation: s})
 		default:
-			p.busyKeys[s.keyHash] = busyKey{batch: b, operation: s}
+			for keyHash := range b.listKeyHashes(index) {
+				p.busyKeys[keyHash] = busyKey{batch: b, operation: s}
+			}
 		}
 	}
 }
 
-// waitForKeys waits for the earlier operations on the keys of b, until the oldest batch has used half of its
-// timeout. The other half is left to the operations of b on other keys. An operation that began only recently is
-// probably on a healthy group, so it is awaited for longer, while b has a quarter of its timeout left.
-func (p *pipeline) waitForKeys(b *batch) {
-	timeout := p.server.config.Timeout
-	for index := 0; index < len(b.operations) && len(p.queue) > 0; {
-		blocker := b.findBlocker(&b.operations[index])
-		if blocker == nil {
-			index++
-			continue
-		}
-		keyHash := b.operations[index].keyHash
-		startTime := blocker.submitTime
-		if blocker == p.busyKeys[keyHash].batch {
-			p.repeatEarly(keyHash)
-			startTime = cmp.Or(p.busyKeys[keyHash].repeatTime, blocker.submitTime)
-		}
-		now := p.server.platform.Monotonic()
-		age := now - startTime
-		switch {
-		case age < timeout/4 && p.connection.backlog.getDeadline(now)-now > timeout/4:
-			// Nothing signals the end of one operation in a batch that has a stalled one.
-			p.waitForProgress(min(age+time.Millisecond, pollInterval))
-		case p.queue[0].getAge() < timeout/2:
-			p.waitForProgress(pollInterval)
-		default:
-			index++
+// releaseBusyKeys undoes recordBusyKeys for b, which has finished.
+func (p *pipeline) releaseBusyKeys(b *batch) {
+	for index := range b.operations {
+		s := &b.operations[index]
+		for keyHash := range b.listKeyHashes(index) {
+			if p.busyKeys[keyHash].operation == s {
+				delete(p.busyKeys, keyHash)
+			} else if s.lookupRefusal != nil {
+				p.findLookup(keyHash) // It removes s, which is the oldest.
+			}
 		}
 	}
+}
+
+// waitForKeys waits for the earlier operations on the keys of b.
+func (p *pipeline) waitForKeys(b *batch) {
+	hasWaited := false
+	for index := 0; index < len(b.operations) && len(p.queue) > 0; index++ {
+		for keyHash := range b.listKeyHashes(index) {
+			for p.waitForKey(b, keyHash) {
+				hasWaited = true
+			}
+		}
+	}
+	if hasWaited {
+		p.combining.recordDependency()
+	}
+}
+
+// waitForKey waits a short time if the key is busy, and reports whether it did. The waits end once the oldest batch has
+// used half of its timeout. The other half is left to the operations of b on other keys. An operation that began only
+// recently is probably on a healthy group, so it is awaited for longer, while b has a quarter of its timeout left.
+func (p *pipeline) waitForKey(b *batch, keyHash uint64) (hasWaited bool) {
+	blocker := b.findBlocker(keyHash)
+	if blocker == nil {
+		return false
+	}
+	startTime := blocker.submitTime
+	if blocker == p.busyKeys[keyHash].batch {
+		p.repeatEarly(keyHash)
+		startTime = cmp.Or(p.busyKeys[keyHash].repeatTime, blocker.submitTime)
+	}
+	timeout := p.server.config.Timeout
+	now := p.server.platform.Monotonic()
+	age := now - startTime
+	switch {
+	case age < timeout/4 && p.connection.backlog.getDeadline(now)-now > timeout/4:
+		// Nothing signals the end of one operation in a batch that has a stalled one.
+		p.waitForProgress(min(age+time.Millisecond, pollInterval))
+	case p.queue[0].getAge() < timeout/2:
+		p.waitForProgress(pollInterval)
+	default:
+		return false
+	}
+	return true
 }
 
 // repeatEarly submits the operation on a busy key again if it only lacks the memory for its values. It would get that

@@ -12,7 +12,7 @@ import (
 type handler func(c *scope, arguments [][]byte)
 
 // commandFlags say where a command may run, and what its keys are.
-type commandFlags uint8
+type commandFlags uint16
 
 const (
 	// notInScript and notInMulti refuse the command there.
@@ -29,6 +29,8 @@ const (
 	// hasSubcommands marks a command whose subcommand is checked before it is queued.
 	hasSubcommands
 	hasIdempotencyKey
+	// readsClock marks a command that needs the cluster although it has no key.
+	readsClock
 )
 
 // command is one row of the command table.
@@ -63,7 +65,7 @@ func init() {
 		"echo":    {arity: 2, role: read, run: runPing},
 		"select":  {arity: 2, role: read, run: runSelect},
 		"info":    {arity: -1, role: read, run: runInfo},
-		"time":    {arity: 1, role: read, run: runTime},
+		"time":    {arity: 1, role: read, flags: readsClock, run: runTime},
 		"role":    {arity: 1, role: read, flags: notInScript, run: runRole},
 		"command": {arity: -1, role: read, flags: hasSubcommands, run: runCommandInfo},
 		"config":  {arity: -2, role: read, flags: notInScript | hasSubcommands, run: runConfig},
@@ -141,10 +143,29 @@ func newConnectionCommand(
 func newViewCommand(arity, lastKey int, flags commandFlags, run handler) *command {
 	entry := &command{arity: arity, role: transport.RoleWrite, lastKey: lastKey, flags: flags | needsView}
 	entry.run = func(c *scope, arguments [][]byte) {
-		arguments = slices.Clone(arguments)
-		c.queueJob(entry.listKeys(arguments), func(c *scope) { run(c, arguments) })
+		if c.run != nil {
+			run(c, arguments)
+		} else {
+			entry.queueAsJob(c, keyedJob, arguments, run)
+		}
 	}
 	return entry
+}
+
+// queueAsJob queues a job that calls run with a copy of arguments.
+func (entry *command) queueAsJob(c *scope, kind jobKind, arguments [][]byte, run handler) {
+	arguments, ownedBytes := cloneArguments(arguments)
+	c.queueJob(kind, entry.listKeys(arguments), ownedBytes, func(c *scope) { run(c, arguments) })
+}
+
+// runOutsideMulti runs a valid command, as a job if its pipeline combines commands.
+func (entry *command) runOutsideMulti(c *connection, arguments [][]byte) {
+	isCombinable := entry.flags&readsClock != 0 || (entry.lastKey != 0 && entry.flags&needsView == 0)
+	if isCombinable && c.pipeline.combining.isActive && c.pipeline.canCombine(len(entry.listKeys(arguments))) {
+		entry.queueAsJob(&c.scope, combinedJob, arguments, entry.run)
+	} else {
+		entry.run(&c.scope, arguments)
+	}
 }
 
 func (entry *command) acceptsArgumentCount(count int) bool {
@@ -229,7 +250,7 @@ func runCommand(c *connection, arguments [][]byte) {
 	case c.role < entry.role:
 		c.scope.replyNoPermission(getName(arguments[0]))
 	case !c.multi.isOpen || entry.flags&notQueued != 0:
-		entry.run(&c.scope, arguments)
+		entry.runOutsideMulti(c, arguments)
 		return
 	case entry.flags&notInMulti != 0:
 		c.replyError("ERR Command '" + getName(arguments[0]) + "' not allowed inside a transaction")

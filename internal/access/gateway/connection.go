@@ -3,6 +3,7 @@ package gateway
 import (
 	"crypto/tls"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/budget"
@@ -46,6 +47,8 @@ type connection struct {
 	slot      *connlimit.Slot
 	// chargedBytes is what the budget counts for the connection's buffers.
 	chargedBytes int
+	// hasDeparted is set once the client has closed the connection, or only its own direction.
+	hasDeparted atomic.Bool
 
 	input    input
 	backlog  backlog
@@ -116,10 +119,17 @@ func (c *connection) serve() {
 	for c.closeReason == "" && !c.writer.isBroken && c.input.readInput() {
 		c.runCommands()
 		c.pipeline.runBatch()
+		if c.input.wasDrained && c.input.isBetweenCommands() {
+			c.pipeline.combining = combiningState{}
+		}
 		c.pipeline.collectReplies()
+		c.pipeline.collectEarlyReplies()
 		c.backlog.checkBacklog()
 		c.writer.writeOutput()
 		c.permitEviction()
+	}
+	if c.writer.isBroken {
+		c.markDeparted()
 	}
 	c.pipeline.finishBatches()
 	c.writer.writeOutput()

@@ -132,6 +132,22 @@ func expandTemplate(random *rand.Rand, template string) (words []string) {
 	return words
 }
 
+// generatePipeline makes each third pipeline a mixed one. Each tenth of those is long, so that it combines commands.
+func generatePipeline(random *rand.Rand, templates []string, round int) (pipeline [][]string) {
+	count := 1 + random.IntN(40)
+	if round%30 == 0 {
+		count = 400
+	}
+	for range count {
+		if isMixed := round%3 == 0; isMixed {
+			pipeline = append(pipeline, generateCommands(random, slices.Concat(templates, mixedTemplates))...)
+		} else {
+			pipeline = append(pipeline, expandTemplate(random, templates[random.IntN(len(templates))]))
+		}
+	}
+	return pipeline
+}
+
 func testDifferential(t *testing.T, address string) {
 	reference := startReferenceServer(t)
 	gateway := dial(t, address)
@@ -147,14 +163,7 @@ func testDifferential(t *testing.T, address string) {
 			c.runCommand(append([]string{"DEL"}, wordChoices["key"]...)...)
 		}
 		for round := range 150 {
-			var pipeline [][]string
-			for range 1 + random.IntN(40) {
-				if isMixed := round%3 == 0; isMixed {
-					pipeline = append(pipeline, generateCommands(random, slices.Concat(templates, mixedTemplates))...)
-				} else {
-					pipeline = append(pipeline, expandTemplate(random, templates[random.IntN(len(templates))]))
-				}
-			}
+			pipeline := generatePipeline(random, templates, round)
 			reference.writeText(encodeCommands(pipeline...))
 			gateway.writeText(encodeCommands(pipeline...))
 			for index := range pipeline {
@@ -173,7 +182,9 @@ func testDifferential(t *testing.T, address string) {
 // redisTexts are the parts of the replies of Redis 7 that Valkey has changed.
 var (
 	redisTexts = strings.NewReplacer(
-		" Please use EVAL.", "", "Unknown Redis command", "Unknown command", "calling Redis command", "calling command",
+		" Please use EVAL.", "", "calling Redis command", "calling command",
+		"Unknown Redis command called", "Unknown command 'NOSUCH' called", // The gateway adds the name.
+		"Unknown command called", "Unknown command 'NOSUCH' called",
 		"this redis lib call", "this call", "Lua redis lib command", "Command",
 	)
 	redisScriptName = regexp.MustCompile(`script: [0-9a-f]{40},`)

@@ -1,14 +1,19 @@
 package gateway
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/access/resp"
 	"github.com/hollowbrook/hollowbrook/internal/access/script"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 )
+
+var errNoInterpreter = fmt.Errorf("%w: other scripts occupy all interpreters", dispatch.ErrOverloaded)
 
 // splitScriptArguments returns KEYS and ARGV of an EVAL, or the text of an error reply.
 func splitScriptArguments(arguments [][]byte) (keys, values [][]byte, problem string) {
@@ -68,13 +73,13 @@ func newEvalHandler(getScript func(c *scope, argument []byte) *script.Script, is
 		sourceOrDigest := arguments[1]
 		// The job gets its script when it runs. So it sees the cache as the earlier commands have left it, holds no
 		// compiled script while it waits, and compiles nothing once it has expired.
-		c.queueJob(keys, func(c *scope) {
+		c.queueJob(scriptJob, keys, 0, func(c *scope) {
 			outer := c.run
 			pool := c.acquireScriptSlot()
 			if pool == nil {
 				return
 			}
-			defer pool.releaseSlot()
+			defer pool.slots.releaseSlot()
 			compiled := getScript(c, sourceOrDigest)
 			if compiled == nil {
 				return
@@ -97,14 +102,23 @@ func (c *scope) acquireScriptSlot() *scriptPool {
 	pool := c.server.getScriptPool(c.getRole())
 	now := c.server.platform.Monotonic()
 	var deadline time.Duration
+	isBegun := false
 	if c.run != nil {
 		deadline = c.run.timeLimit
+		isBegun = c.run.view.IsBegun() || c.scriptCount > 0
 	} else {
 		deadline = c.connection.backlog.getDeadline(now)
 	}
-	if !pool.acquireSlot(deadline - now) {
+	if deadline <= now {
 		c.replyNotApplied(script.ErrTimeLimit)
 		return nil
+	}
+	if !pool.slots.acquireSlot(deadline-now, isBegun, &c.getConnection().hasDeparted) {
+		c.replyNotApplied(errNoInterpreter)
+		return nil
+	}
+	if c.run != nil { // A script that had only the rest of its time would use the slot for nothing.
+		c.run.timeLimit = min(deadline+c.server.platform.Monotonic()-now, c.run.job.startLimit)
 	}
 	return pool
 }
@@ -114,7 +128,8 @@ func (r *jobRun) RunCommand(arguments [][]byte) (reply []byte, err error) {
 	r.output.Buffer = r.output.Buffer[:0]
 	switch entry := findCommand(arguments[0]); {
 	case entry == nil:
-		r.output.WriteError("ERR Unknown command called from script")
+		r.output.WriteError(fmt.Sprintf("ERR Unknown command '%s' called from script",
+			strings.ToUpper(truncateArgument(arguments[0]))))
 	case !entry.acceptsArgumentCount(len(arguments)):
 		r.output.WriteError("ERR Wrong number of args calling command from script")
 	case entry.flags&notInScript != 0:
@@ -128,7 +143,7 @@ func (r *jobRun) RunCommand(arguments [][]byte) (reply []byte, err error) {
 }
 
 func runScriptAdministration(c *scope, arguments [][]byte) {
-	if c.run == nil && len(c.connection.pipeline.batch.jobs) > 0 {
+	if c.run == nil && c.connection.pipeline.batch.hasScript {
 		c.connection.pipeline.runBatch() // The earlier scripts use the cache first.
 	}
 	operands := arguments[2:]
@@ -138,7 +153,7 @@ func runScriptAdministration(c *scope, arguments [][]byte) {
 		if pool == nil {
 			return
 		}
-		defer pool.releaseSlot()
+		defer pool.slots.releaseSlot()
 		if compiled := loadScript(c, operands[0]); compiled != nil {
 			c.reply().WriteStrings(compiled.Digest)
 		}

@@ -45,6 +45,9 @@ type input struct {
 	readTime, commandStart time.Duration
 	// wasDrained is set if the last read left nothing in the socket.
 	wasDrained bool
+	// By nextRateCheckTime, the socket should have received minReceivedBytes; see readAtMinRate.
+	nextRateCheckTime time.Duration
+	minReceivedBytes  int
 	// isReadInterruptible is set while a finished batch must end a blocked read.
 	isReadInterruptible atomic.Bool
 }
@@ -132,7 +135,7 @@ func (in *input) readInput() bool {
 	for isIdle := false; ; {
 		size, err := in.readSocket(idleLimit)
 		switch {
-		case size > 0 || c.pipeline.hasFinishedBatch():
+		case size > 0 || c.pipeline.hasFinishedBatch() || c.pipeline.hasEarlyReply():
 			return true
 		case !errors.Is(err, os.ErrDeadlineExceeded) || c.drain.isDrained():
 			return false
@@ -243,7 +246,7 @@ func (in *input) waitForInput(buffer []byte, idleLimit time.Time) (size int, err
 	wasDraining := in.server.draining.Load()
 	switch {
 	case c.role == 0 && !wasDraining: // A timeout would end the TLS handshake.
-	case c.chargedBytes > 0 || wasDraining:
+	case c.chargedBytes > 0 || wasDraining || c.pipeline.mayHaveEarlyReply():
 		deadline = time.Now().Add(retentionTime)
 	case !in.isBetweenCommands():
 		deadline = time.Now().Add(maxCommandPause)

@@ -4,11 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
-	"unsafe"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/budget"
 	"github.com/hollowbrook/hollowbrook/internal/access/combiner"
@@ -22,15 +20,32 @@ import (
 var errScriptExpired = fmt.Errorf("%w: the script waited too long for the cluster or for other commands",
 	dispatch.ErrTimeout)
 
+// jobKind says what a job may do.
+type jobKind uint8
+
+const (
+	// scriptJob may use any key, so it runs after all earlier commands of its connection and before all later ones.
+	scriptJob jobKind = iota
+	// keyedJob uses only the keys that it lists, and owns its arguments.
+	keyedJob
+	// combinedJob is a keyedJob for a command that could also run without a view; see [combiningState].
+	combinedJob
+)
+
 // job is a command, or an EXEC, that runs on a view. It implements [combiner.Job].
 type job struct {
 	batch *batch
 	// index is that of the batch's operation whose result is the job's encoded reply.
-	index   int
+	index int
+	// parent is the index of an earlier job that is connected with this one by shared keys, or index.
+	parent  int
 	keys    [][]byte
 	command func(c *scope)
+	kind    jobKind
 	role    transport.Role
 	isRESP3 bool
+	// isFirst is set for the first job of a submission, which must make progress.
+	isFirst bool
 	// seed makes math.random repeat its numbers in each run.
 	seed       uint64
 	startLimit time.Duration
@@ -48,6 +63,8 @@ type jobRun struct {
 	timeLimit time.Duration
 	// isReadOnly is set for the commands of a script that may not write.
 	isReadOnly bool
+	// reservedBytes is what the budget counts for the part of the output that exceeds a transaction.
+	reservedBytes int
 }
 
 var jobRunPool = sync.Pool{New: func() any { return new(jobRun) }}
@@ -62,6 +79,7 @@ func newJobRun(j *job, view *combiner.View) *jobRun {
 }
 
 func (r *jobRun) recycle() {
+	r.scope.server.budget.Add(-r.reservedBytes)
 	buffer := r.output.Buffer[:0]
 	*r = jobRun{}
 	if cap(buffer) <= largeValueSize {
@@ -72,8 +90,14 @@ func (r *jobRun) recycle() {
 
 // canContinue reports whether the run has not failed. It fails a run whose reply has become too large.
 func (r *jobRun) canContinue() bool {
-	if len(r.output.Buffer) > wire.MaxEncodedTransactionSize {
+	switch excess := len(r.output.Buffer) - wire.MaxEncodedTransactionSize - r.reservedBytes; {
+	case excess <= 0:
+	case r.job.kind != combinedJob: // Outside a job, only memory limits an MGET.
 		r.view.Fail(errResultsTooLarge)
+	case r.scope.server.budget.Reserve(excess, budget.Large):
+		r.reservedBytes += excess
+	default:
+		r.view.Fail(errNoMemory)
 	}
 	return r.view.Err() == nil
 }
@@ -86,37 +110,6 @@ func (r *jobRun) applyOperation(operation *wire.Operation, reply replyFunc) {
 		r.step.view = r.view
 		reply(&r.output, &r.step)
 	}
-}
-
-func (b *batch) addJob(keys [][]byte, command func(c *scope)) {
-	c := b.connection
-	index := len(b.operations)
-	b.jobs = append(b.jobs, &job{
-		batch: b, index: index, keys: keys, command: command, role: c.role, isRESP3: c.output.IsRESP3, seed: rand.Uint64(),
-	})
-	b.operations = append(b.operations, batchOperation{reply: replyJob, literalEnd: len(b.literals.Buffer), source: index})
-	b.valueCount++
-	b.ownedBytes += int(unsafe.Sizeof(job{})) + cap(keys)*int(unsafe.Sizeof(keys))
-}
-
-func replyJob(o *output, s *batchOperation) {
-	if s.err != nil {
-		o.writeFailure(s.err)
-	} else {
-		o.writeEncoded(s.result.Value)
-	}
-}
-
-func (b *batch) submitJobs(deadline, startLimit time.Duration) {
-	for _, queued := range b.jobs {
-		queued.(*job).startLimit = startLimit
-	}
-	b.pendingCount.Add(int32(len(b.jobs)))
-	role := b.jobs[0].(*job).role
-	store := clusterStore{connection: b.connection, caller: b.connection.getCaller(role)}
-	b.connection.server.getScriptPool(role).combiner.Submit(&combiner.Request{
-		Jobs: b.jobs, Store: store, Deadline: deadline, StartLimit: startLimit,
-	})
 }
 
 func (j *job) ListKeys() [][]byte { return j.keys }
@@ -135,19 +128,29 @@ func (j *job) Run(view *combiner.View) error {
 		}
 		return view.Err()
 	}
-	// The reply gets its memory before the commit, after which the job could not be refused.
-	reply := &j.batch.operations[j.index].result.Value
-	if size := len(run.output.Buffer); size > cap(*reply) {
+	return j.storeReply(run.output.Buffer)
+}
+
+// storeReply gives the reply its memory before the commit, after which the job could not be refused. If the batch has
+// enough replies, the job runs again once those are written.
+func (j *job) storeReply(encoded []byte) error {
+	b := j.batch
+	memory := b.connection.server.budget
+	reply := &b.operations[j.index].result.Value
+	if size := len(encoded); size > cap(*reply) {
 		growth := size - cap(*reply)
-		if size <= smallValueSize {
-			server.budget.Add(growth)
-		} else if !server.budget.Reserve(growth, getLevel(size)) {
+		switch {
+		case size <= smallValueSize:
+			memory.Add(growth)
+		case !j.isFirst && b.valueBytes.Load()+int64(growth) > targetValueBytes:
+			return combiner.ErrPostponed
+		case !memory.Reserve(growth, getLevel(size)):
 			return errNoMemory
 		}
-		j.batch.addValueBytes(growth)
+		b.addValueBytes(growth)
 		*reply = make([]byte, 0, size)
 	}
-	*reply = append((*reply)[:0], run.output.Buffer...)
+	*reply = append((*reply)[:0], encoded...)
 	return nil
 }
 
@@ -156,7 +159,10 @@ func (j *job) Finish(err error) {
 	if errors.Is(err, combiner.ErrNoMemory) || errors.Is(err, script.ErrNoMemory) {
 		err = &dispatch.Error{Cause: errNoMemory}
 	}
-	s.err = err
+	if !errors.Is(err, combiner.ErrPostponed) {
+		s.err = err
+		s.isFinished.Store(true)
+	}
 	j.batch.finishOperation()
 }
 

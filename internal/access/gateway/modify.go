@@ -37,9 +37,9 @@ func runMultiSetIfAbsent(c *scope, arguments [][]byte) {
 }
 
 func runAppend(c *scope, arguments [][]byte) {
-	value := slices.Concat(c.getView().GetRecord(arguments[1]).Value, arguments[2])
-	replaceValue(c, arguments[1], value)
-	c.reply().WriteInteger(int64(len(value)))
+	view := c.getView()
+	offset := len(view.GetRecord(arguments[1]).Value)
+	c.reply().WriteInteger(int64(view.WriteRange(arguments[1], offset, arguments[2])))
 }
 
 func runSetRange(c *scope, arguments [][]byte) {
@@ -55,12 +55,7 @@ func runSetRange(c *scope, arguments [][]byte) {
 	case offset > int64(wire.MaxValueSize-len(patch)):
 		c.replyError(fmt.Sprintf("ERR string exceeds maximum allowed size (%d bytes)", wire.MaxValueSize))
 	default:
-		previous := c.getView().GetRecord(arguments[1]).Value
-		value := make([]byte, max(len(previous), int(offset)+len(patch)))
-		copy(value, previous)
-		copy(value[offset:], patch)
-		replaceValue(c, arguments[1], value)
-		c.reply().WriteInteger(int64(len(value)))
+		c.reply().WriteInteger(int64(c.getView().WriteRange(arguments[1], int(offset), patch)))
 	}
 }
 

@@ -126,9 +126,12 @@ func runExec(c *connection, _ [][]byte) {
 		c.replyError("EXECABORT Transaction discarded because of previous errors.")
 	case m.hasFailedWatch:
 		c.reply().WriteNullArray()
-	case m.flags&needsView != 0:
-		c.scope.queueJob(m.listKeys(), m.runOnView)
-		c.pipeline.batch.ownedBytes += m.size
+	case m.flags&needsView != 0 || m.canCombine(&c.pipeline):
+		kind := keyedJob
+		if m.flags&(hasKeyCount|hasSubcommands) != 0 { // SCRIPT is ordered with the scripts.
+			kind = scriptJob
+		}
+		c.scope.queueJob(kind, m.listKeys(), m.size, m.runOnView)
 	default:
 		isJoinable := len(m.watched) == 0 && m.flags&hasIdempotencyKey == 0
 		c.scope.queueTransaction(m.listKeys(), m.size, isJoinable, func() {
@@ -137,6 +140,12 @@ func runExec(c *connection, _ [][]byte) {
 			m.runCommands(&c.scope)
 		})
 	}
+}
+
+// canCombine reports whether an EXEC that needs no view becomes a job.
+func (m *multiState) canCombine(p *pipeline) bool {
+	isCombinable := m.flags&(hasIdempotencyKey|hasSubcommands) == 0
+	return isCombinable && p.combining.isActive && p.canCombine(len(m.listKeys()))
 }
 
 func (m *multiState) listKeys() (keys [][]byte) {

@@ -8,7 +8,6 @@ import (
 	"time"
 	"unsafe"
 
-	"github.com/hollowbrook/hollowbrook/internal/access/budget"
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
@@ -69,6 +68,7 @@ type pipeline struct {
 	// largestValueSize is that of the last batch that returned values.
 	largestValueSize int
 	chain            []wire.Operation
+	combining        combiningState
 	// progress is signalled when a batch finishes.
 	progress chan struct{}
 	timer    *time.Timer
@@ -113,12 +113,17 @@ func (s *Server) getStartLimit(deadline time.Duration) time.Duration {
 // queueOperation adds a valid operation to the batch, after running the batch if it is full. The byte slices
 // of operation must stay valid until runBatch returns.
 func (p *pipeline) queueOperation(operation *wire.Operation, reply replyFunc) {
+	p.combining.recordUncombinedCommand()
+	if len(p.batch.jobs) > 0 {
+		p.combining.recordDependency()
+	}
 	if !p.batch.isPlain() {
 		p.startBatch()
 	} else if p.batch.isFull(operation) {
 		p.runBatch()
 	}
 	for !p.connection.writer.isBroken && !p.batch.addOperation(operation, reply) {
+		p.combining.recordDependency()
 		p.runBatch()
 	}
 }
@@ -131,7 +136,11 @@ func (b *batch) isFull(next *wire.Operation) bool {
 	if b.payloadSize+dispatch.GetPayloadSize(next) > dispatch.MaxChainBytes {
 		return true
 	}
-	return len(b.operations) > 0 && len(b.operations)%minBatchLength == 0 && c.server.budget.IsShort()
+	return b.mustEndForMemory()
+}
+
+func (b *batch) mustEndForMemory() bool {
+	return len(b.operations) > 0 && len(b.operations)%minBatchLength == 0 && b.connection.server.budget.IsShort()
 }
 
 // runBatch submits the queued operations, and moves their replies to the output. If some of them
@@ -148,9 +157,8 @@ func (p *pipeline) enqueueBatch(mustWait bool) {
 	if b.isEmpty() {
 		return
 	}
-	// A job may use any key, so it runs after all earlier commands and before all later ones.
-	hasJobs := len(b.jobs) > 0
-	if hasJobs {
+	hasScript := b.hasScript
+	if hasScript {
 		p.drainQueue()
 	}
 	p.waitForKeys(b)
@@ -164,7 +172,7 @@ func (p *pipeline) enqueueBatch(mustWait bool) {
 		p.batch = newBatch(c)
 	}
 	c.settleMemory()
-	if hasJobs {
+	if hasScript {
 		p.drainQueue()
 	} else {
 		p.waitForCapacity(b, mustWait)
@@ -192,7 +200,7 @@ func (p *pipeline) finishBatches() {
 // drainQueue waits for the submitted batches, and moves their replies to the output.
 func (p *pipeline) drainQueue() {
 	for p.collectReplies(); len(p.queue) > 0; {
-		p.waitForProgress(p.server.config.Timeout)
+		p.waitForProgress(firstPollInterval)
 	}
 }
 
@@ -203,7 +211,7 @@ func (b *batch) submit() {
 	c := b.connection
 	b.submitTime = c.server.platform.Monotonic()
 	deadline := c.backlog.getDeadline(b.submitTime)
-	if b.isRepeated {
+	if b.isRepeated && b.transaction != nil {
 		deadline = c.backlog.getRepeatDeadline(b.submitTime, b.transaction.remainingTimeout)
 	}
 	b.deadline = deadline
@@ -212,7 +220,7 @@ func (b *batch) submit() {
 	b.pendingCount.Store(1)
 	switch isExpired := b.submitTime > startLimit; {
 	case len(b.jobs) > 0:
-		b.submitJobs(deadline, startLimit)
+		b.submitJobs()
 	case b.transaction != nil:
 		b.submitTransaction(deadline, isExpired)
 	default:
@@ -239,7 +247,7 @@ func (b *batch) submitChains(deadline time.Duration, isExpired bool) {
 
 // findRefusal returns the error with which s fails instead of running, or nil.
 func (b *batch) findRefusal(s *batchOperation, isExpired bool) error {
-	if blocker := b.findBlocker(s); blocker != nil {
+	if b.findBlocker(s.keyHash) != nil {
 		return errKeyBusy
 	} else if isExpired {
 		return errExpired
@@ -344,6 +352,10 @@ func (p *pipeline) hasQueueRoom(size int) bool {
 func (p *pipeline) waitForProgress(timeout time.Duration) (isSignalled bool) {
 	c := p.connection
 	startTime := p.server.platform.Monotonic()
+	if startTime-c.input.readTime >= maxReplyDelay {
+		c.attendToClient()
+		startTime = p.server.platform.Monotonic()
+	}
 	c.arrivals.advance(startTime, false)
 	p.timer.Reset(timeout)
 	select {
@@ -376,126 +388,25 @@ func (p *pipeline) signalProgress() {
 	}
 }
 
-func (p *pipeline) hasFinishedBatch() bool {
-	return len(p.queue) > 0 && p.queue[0].pendingCount.Load() == 0
-}
-
-// collectReplies moves the replies of the finished batches at the front of the queue to the output.
-func (p *pipeline) collectReplies() {
-	for p.hasFinishedBatch() {
-		b := p.queue[0]
-		switch t := b.transaction; {
-		case t != nil && len(t.earlierParts) > 0 && (t.isTooLarge || t.err != nil):
-			b.splitParts()
-		case t != nil && t.isTooLarge:
-			b.repeatTransaction()
-		case !b.writeReplies():
-			b.repeatDeferredGets()
-		default:
-			p.queue[0] = nil
-			if len(p.queue) == 1 {
-				p.queue = p.queue[:0]
-			} else {
-				p.queue = p.queue[1:]
-			}
-			p.retireBatch(b)
-		}
-	}
-}
-
-// writeReplies moves the replies of b to the output. It returns false at a deferred get.
-func (b *batch) writeReplies() (isComplete bool) {
+// settleStallTime corrects the arrival clock once the outcome of b shows whether its waits were stalls.
+func (b *batch) settleStallTime() {
 	c := b.connection
-	if b.transaction != nil && b.transaction.err != nil {
-		b.writeTransactionFailure()
+	if !b.hasFailure && b.getAge() < c.server.config.Timeout/2 {
+		c.arrivals.refundStall(b.stallTime) // The cluster was only busy, as it is during a bulk load.
+	} else if now := c.server.platform.Monotonic(); b.hasFailure && now >= b.deadline {
+		c.arrivals.addStall(b.uncountedTime, now)
 	}
-	for ; b.replyIndex < len(b.operations) && !c.writer.isBroken; b.replyIndex++ {
-		s := &b.operations[b.replyIndex]
-		source := &b.operations[s.source]
-		if source.deferredSize.Load() > 0 {
-			return false
-		}
-		b.hasFailure = b.hasFailure || source.err != nil
-		c.writer.limitOutput()
-		c.output.Buffer = append(c.output.Buffer, b.literals.Buffer[b.literalStart:s.literalEnd]...)
-		b.literalStart = s.literalEnd
-		s.reply(&c.output, source)
-		b.releaseValue(source)
-	}
-	if literals := b.literals.Buffer[b.literalStart:]; len(literals) > 0 {
-		c.writer.limitOutput()
-		c.output.Buffer = append(c.output.Buffer, literals...)
-	}
-	return true
-}
-
-// releaseValue follows each reply from the result of s. After the last, the output owns a large value.
-func (b *batch) releaseValue(s *batchOperation) {
-	c := b.connection
-	size := len(s.result.Value)
-	b.largestValueSize = max(b.largestValueSize, size)
-	s.sharedCount--
-	if s.sharedCount < 0 && size >= largeValueSize {
-		s.result.Value = nil
-		b.addValueBytes(-size)
-		c.chargedBytes += size
-		c.output.chunkBytes += size
-	}
-}
-
-// repeatDeferredGets frees the output, and submits the next deferred gets of b with memory reserved
-// for their values.
-func (b *batch) repeatDeferredGets() {
-	c := b.connection
-	c.writer.writeOutput()
-	first := b.operations[b.replyIndex].source
-	indexes := []int{first}
-	var refusal error
-	if size := int(b.operations[first].deferredSize.Load()); c.waitForMemory(size, getLevel(size)) {
-		for index := first + 1; index < len(b.operations) && size < targetValueBytes; index++ {
-			deferredSize := int(b.operations[index].deferredSize.Load())
-			if deferredSize == 0 {
-				continue
-			}
-			if !c.server.budget.Reserve(deferredSize, budget.Optional) {
-				break
-			}
-			size += deferredSize
-			indexes = append(indexes, index)
-		}
-		b.addValueBytes(size)
-		b.reservedBytes += size
-	} else {
-		refusal = &dispatch.Error{Cause: errNoMemory}
-	}
-	b.submitTime = c.server.platform.Monotonic()
-	b.pendingCount.Store(1)
-	for token, index := range indexes {
-		s := &b.operations[index]
-		s.deferredSize.Store(0)
-		s.isDeferrable = false
-		s.request.Limit = 0
-		b.submitChain(index, c.backlog.getRepeatDeadline(b.submitTime, s.remainingTimeout), refusal, token)
-	}
-	b.pendingCount.Add(-1)
+	b.stallTime = 0
+	b.uncountedTime = 0
 }
 
 func (p *pipeline) retireBatch(b *batch) {
-	c := p.connection
 	p.running = slices.DeleteFunc(p.running, func(other *batch) bool { return other == b })
 	p.queuedBytes -= b.queuedBytes
 	p.queuedPayloadSize -= b.payloadSize
-	if !b.hasFailure && b.getAge() < p.server.config.Timeout/2 {
-		c.arrivals.refundStall(b.stallTime) // The cluster was only busy, as it is during a bulk load.
-	} else if now := p.server.platform.Monotonic(); b.hasFailure && now >= b.deadline {
-		c.arrivals.addStall(b.uncountedTime, now)
-	}
-	for index := 0; b.isDetached && index < len(b.operations); index++ {
-		if s := &b.operations[index]; p.busyKeys[s.keyHash].operation == s {
-			delete(p.busyKeys, s.keyHash)
-		} else if s.lookupRefusal != nil {
-			p.findLookup(s.keyHash) // It removes s, which is the oldest.
-		}
+	b.settleStallTime()
+	if b.isDetached {
+		p.releaseBusyKeys(b)
 	}
 	if len(p.queue) == 0 {
 		p.busyKeys = nil

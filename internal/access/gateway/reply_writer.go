@@ -47,7 +47,8 @@ func (w *replyWriter) writeOutput() {
 	if size == 0 {
 		return
 	}
-	if size >= outputFlushSize {
+	c.backlog.replyBytes += size
+	if c.backlog.replyBytes >= outputFlushSize {
 		c.backlog.isShortPipeline = false // Its later commands wait for the transfer of these replies.
 	}
 	c.settleMemory()

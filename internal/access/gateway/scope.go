@@ -44,6 +44,15 @@ func (c *scope) getRole() transport.Role {
 	return c.connection.role
 }
 
+// getConnection returns the connection that has sent the command. A job may use only its fields that are atomic or
+// never change.
+func (c *scope) getConnection() *connection {
+	if c.run != nil {
+		return c.run.job.batch.connection
+	}
+	return c.connection
+}
+
 // reply returns the writer of replies that depend on no operation.
 func (c *scope) reply() *resp.Writer {
 	if c.run != nil {
@@ -60,12 +69,8 @@ func (c *scope) replyArityError(name string) {
 
 func (c *scope) replyNoPermission(name string) {
 	c.server.commandRefusals.Do(func() {
-		origin := c.connection
-		if c.run != nil {
-			origin = c.run.job.batch.connection
-		}
 		c.server.config.Logger.Warn("refused a Redis command", "command", name, "role", c.getRole().String(),
-			"peer", origin.socket.RemoteAddr().String())
+			"peer", c.getConnection().socket.RemoteAddr().String())
 	})
 	c.replyError(fmt.Sprintf("NOPERM User %s has no permissions to run the '%s' command", c.getRole(), name))
 }
@@ -106,6 +111,7 @@ func (c *scope) queueOperation(operation *wire.Operation, reply replyFunc) {
 func (c *scope) queueTransaction(keys [][]byte, ownedBytes int, isJoinable bool, queue func()) {
 	// Arguments of this size make no invalid operation, which would fail the other transactions too.
 	isJoinable = isJoinable && ownedBytes <= wire.MaxKeySize
+	c.connection.pipeline.combining.recordUncombinedCommand()
 	b := c.connection.pipeline.batch
 	if isJoinable && b.canJoin(keys) {
 		b.transaction.earlierParts = append(b.transaction.earlierParts, b.transaction.transactionPart)
@@ -149,19 +155,15 @@ func (c *scope) queueAtomically(operands [][]byte, step int, queue func(operands
 	c.queueTransaction(selectKeys(operands, step), ownedBytes, isJoinable, func() { queue(operands) })
 }
 
-// queueJob makes run an atomic job, which probably uses keys. run may be called several times, on another
-// goroutine, and writes one reply. What it refers to must stay valid until the batch has finished.
-func (c *scope) queueJob(keys [][]byte, run func(c *scope)) {
+// queueJob makes run an atomic job, which probably uses keys. run may be called several times, on another goroutine,
+// and writes one reply. What it refers to must stay valid until the batch has finished. ownedBytes is the size of that
+// if it is a copy.
+func (c *scope) queueJob(kind jobKind, keys [][]byte, ownedBytes int, run func(c *scope)) {
 	if c.run != nil {
 		run(c)
-		return
+	} else {
+		c.connection.pipeline.queueJob(kind, keys, ownedBytes, run)
 	}
-	b := c.connection.pipeline.batch
-	isOtherKind := len(b.jobs) == 0 && (len(b.operations) > 0 || b.transaction != nil)
-	if isOtherKind || b.isFull(&wire.Operation{}) {
-		c.connection.pipeline.runBatch()
-	}
-	c.connection.pipeline.batch.addJob(keys, run)
 }
 
 // runIdempotent runs the command in its arguments with an idempotency key. After MULTI, that is the key of the

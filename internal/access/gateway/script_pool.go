@@ -1,8 +1,6 @@
 package gateway
 
 import (
-	"time"
-
 	"github.com/hollowbrook/hollowbrook/internal/access/combiner"
 	"github.com/hollowbrook/hollowbrook/internal/access/script"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
@@ -16,15 +14,19 @@ const scriptCacheDivisor = 32
 type scriptPool struct {
 	*script.Engine
 	combiner *combiner.Combiner
-	// slots has an element for each script in use. Only those can occupy memory after their eviction.
-	slots chan struct{}
+	// slots admits the scripts in use. Only those can occupy memory after their eviction.
+	slots *slotQueue
 }
 
 func (s *Server) newScriptPool(concurrency int) *scriptPool {
 	config := script.Config{
 		Budget: s.budget, CacheBytes: s.config.MemoryBytes / scriptCacheDivisor, Concurrency: concurrency,
 	}
-	return &scriptPool{script.NewEngine(config), combiner.New(s.platform, s.budget), make(chan struct{}, concurrency)}
+	return &scriptPool{
+		Engine:   script.NewEngine(config),
+		combiner: combiner.New(s.platform, s.budget),
+		slots:    &slotQueue{clock: s.platform, freeCount: concurrency},
+	}
 }
 
 func (s *Server) getScriptPool(role transport.Role) *scriptPool {
@@ -33,26 +35,6 @@ func (s *Server) getScriptPool(role transport.Role) *scriptPool {
 	}
 	return s.scripts
 }
-
-// acquireSlot reports whether it got a slot within timeout. The caller then calls releaseSlot.
-func (p *scriptPool) acquireSlot(timeout time.Duration) bool {
-	if timeout <= 0 {
-		return false
-	}
-	select {
-	case p.slots <- struct{}{}:
-		return true
-	default:
-	}
-	select {
-	case p.slots <- struct{}{}:
-		return true
-	case <-time.After(timeout):
-		return false
-	}
-}
-
-func (p *scriptPool) releaseSlot() { <-p.slots }
 
 // findScript returns the script with digest from the cache of either pool, or nil.
 func (s *Server) findScript(digest []byte) *script.Script {

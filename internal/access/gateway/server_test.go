@@ -63,16 +63,9 @@ func TestBatchesGrowBehindAStall(t *testing.T) {
 	}
 	dial(t, server.Address()).requireReplies(script...)
 
-	families, err := registry.Gather()
-	require.NoError(t, err)
-	var batchCount uint64
-	for _, family := range families {
-		if family.GetName() == "hollowbrook_gateway_batch_seconds" {
-			batchCount = family.GetMetric()[0].GetHistogram().GetSampleCount()
-		}
-	}
+	batchCount := countBatches(t, registry)
 	require.Positive(t, batchCount)
-	require.LessOrEqual(t, batchCount, uint64(7), "batches of 32, 64, 128 and then 256 gets")
+	require.LessOrEqual(t, batchCount, 7, "batches of 32, 64, 128 and then 256 gets")
 }
 
 func TestInfoNeverDescribesAnEmptyDatabase(t *testing.T) {

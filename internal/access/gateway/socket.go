@@ -19,7 +19,8 @@ type rawSocket struct {
 	// While isNonblocking is set, Read ignores the deadline, and returns os.ErrDeadlineExceeded instead of waiting.
 	isNonblocking bool
 	// readTime is the monotonic time at which Read last returned data, or 0.
-	readTime time.Duration
+	readTime      time.Duration
+	receivedBytes int
 }
 
 func (s *rawSocket) Read(buffer []byte) (size int, err error) {
@@ -30,6 +31,7 @@ func (s *rawSocket) Read(buffer []byte) (size int, err error) {
 	}
 	if size > 0 {
 		s.readTime = s.clock.Monotonic()
+		s.receivedBytes += size
 	}
 	return size, err
 }
@@ -51,6 +53,17 @@ func (s *rawSocket) readNonblocking(buffer []byte) (size int, err error) {
 		return 0, io.EOF
 	}
 	return size, nil
+}
+
+// hasPeerClosed reports whether the end of the input has arrived, also behind unread bytes.
+func (s *rawSocket) hasPeerClosed() (hasClosed bool) {
+	if socket, isSocket := s.Conn.(syscall.Conn); isSocket {
+		if descriptor, err := socket.SyscallConn(); err == nil {
+			// It fails only for a socket that the gateway has closed.
+			_ = descriptor.Control(func(number uintptr) { hasClosed = pollPeerClose(number) })
+		}
+	}
+	return hasClosed
 }
 
 // readAvailable fills buffer with the input that has arrived, without waiting. The TLS handshake must be complete.

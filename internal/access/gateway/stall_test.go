@@ -104,7 +104,8 @@ func TestCommandsThatTimeOutEarlyShareTheirTimeout(t *testing.T) {
 	server, _ := startWithoutCluster(t, Config{Timeout: stallAge / 2})
 	c := dial(t, server.Address())
 	const commandCount = 40
-	c.writeText(strings.Repeat("APPEND k 1\r\nGET k\r\n", commandCount/2))
+	pair := encodeCommands([]string{"EVAL", incrementScript, "1", "k"}, []string{"GET", "k"})
+	c.writeText(strings.Repeat(pair, commandCount/2))
 	expiredCount := 0
 	for range commandCount {
 		expiredCount += strings.Count(c.readReply(), "waited behind")

@@ -1,0 +1,153 @@
+package gateway
+
+import (
+	"github.com/hollowbrook/hollowbrook/internal/access/budget"
+	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
+)
+
+func (p *pipeline) hasFinishedBatch() bool {
+	return len(p.queue) > 0 && p.queue[0].pendingCount.Load() == 0
+}
+
+// collectReplies moves the replies of the finished batches at the front of the queue to the output.
+func (p *pipeline) collectReplies() {
+	for p.hasFinishedBatch() {
+		b := p.queue[0]
+		switch t := b.transaction; {
+		case t != nil && len(t.earlierParts) > 0 && (t.isTooLarge || t.err != nil):
+			b.splitParts()
+		case t != nil && t.isTooLarge:
+			b.repeatTransaction()
+		case b.writeReplies():
+			p.retireFirstBatch()
+		case len(b.jobs) > 0:
+			b.repeatPostponedJobs()
+		default:
+			b.repeatDeferredGets()
+		}
+	}
+}
+
+func (p *pipeline) retireFirstBatch() {
+	b := p.queue[0]
+	p.queue[0] = nil
+	if len(p.queue) == 1 {
+		p.queue = p.queue[:0]
+	} else {
+		p.queue = p.queue[1:]
+	}
+	p.retireBatch(b)
+}
+
+// hasEarlyReply reports whether the next reply is ready, and is not the last of its batch. That one must follow
+// checkBacklog.
+func (p *pipeline) hasEarlyReply() bool {
+	if !p.mayHaveEarlyReply() {
+		return false
+	}
+	b := p.queue[0]
+	return b.operations[b.operations[b.replyIndex].source].isFinished.Load()
+}
+
+func (p *pipeline) mayHaveEarlyReply() bool {
+	if len(p.queue) == 0 || p.connection.writer.isBroken {
+		return false
+	}
+	b := p.queue[0]
+	return b.transaction == nil && b.replyIndex < len(b.operations)-1
+}
+
+// collectEarlyReplies moves the finished replies at the start of an unfinished batch to the output.
+func (p *pipeline) collectEarlyReplies() {
+	for p.hasEarlyReply() {
+		p.queue[0].writeNextReply()
+	}
+}
+
+// writeReplies moves the replies of b to the output. It returns false at a deferred get or a postponed job.
+func (b *batch) writeReplies() (isComplete bool) {
+	c := b.connection
+	if b.transaction != nil && b.transaction.err != nil {
+		b.writeTransactionFailure()
+	}
+	for b.replyIndex < len(b.operations) && !c.writer.isBroken {
+		source := &b.operations[b.operations[b.replyIndex].source]
+		isPostponed := len(b.jobs) > 0 && !source.isFinished.Load()
+		if isPostponed || source.deferredSize.Load() > 0 {
+			return false
+		}
+		b.writeNextReply()
+	}
+	if literals := b.literals.Buffer[b.literalStart:]; len(literals) > 0 {
+		c.writer.limitOutput()
+		c.output.Buffer = append(c.output.Buffer, literals...)
+	}
+	return true
+}
+
+func (b *batch) writeNextReply() {
+	c := b.connection
+	s := &b.operations[b.replyIndex]
+	source := &b.operations[s.source]
+	b.hasFailure = b.hasFailure || source.err != nil
+	c.writer.limitOutput()
+	c.output.Buffer = append(c.output.Buffer, b.literals.Buffer[b.literalStart:s.literalEnd]...)
+	b.literalStart = s.literalEnd
+	s.reply(&c.output, source)
+	b.releaseValue(source)
+	b.replyIndex++
+}
+
+// releaseValue follows each reply from the result of s. After the last, the output owns a large value.
+func (b *batch) releaseValue(s *batchOperation) {
+	c := b.connection
+	size := len(s.result.Value)
+	b.largestValueSize = max(b.largestValueSize, size)
+	s.sharedCount--
+	if s.sharedCount < 0 && size >= largeValueSize {
+		s.result.Value = nil
+		b.addValueBytes(-size)
+		c.chargedBytes += size
+		c.output.chunkBytes += size
+	} else if len(b.jobs) > 0 { // It makes room for the replies of postponed jobs.
+		b.releaseValueBytes(cap(s.result.Value))
+		s.result.Value = nil
+	}
+}
+
+// repeatDeferredGets frees the output, and submits the next deferred gets of b with memory reserved
+// for their values.
+func (b *batch) repeatDeferredGets() {
+	c := b.connection
+	c.writer.writeOutput()
+	first := b.operations[b.replyIndex].source
+	indexes := []int{first}
+	var refusal error
+	if size := int(b.operations[first].deferredSize.Load()); c.waitForMemory(size, getLevel(size)) {
+		for index := first + 1; index < len(b.operations) && size < targetValueBytes; index++ {
+			deferredSize := int(b.operations[index].deferredSize.Load())
+			if deferredSize == 0 {
+				continue
+			}
+			if !c.server.budget.Reserve(deferredSize, budget.Optional) {
+				break
+			}
+			size += deferredSize
+			indexes = append(indexes, index)
+		}
+		b.addValueBytes(size)
+		b.reservedBytes += size
+	} else {
+		refusal = &dispatch.Error{Cause: errNoMemory}
+	}
+	b.submitTime = c.server.platform.Monotonic()
+	b.pendingCount.Store(1)
+	for token, index := range indexes {
+		s := &b.operations[index]
+		s.deferredSize.Store(0)
+		s.isDeferrable = false
+		s.request.Limit = 0
+		b.submitChain(index, c.backlog.getRepeatDeadline(b.submitTime, s.remainingTimeout), refusal, token)
+	}
+	b.pendingCount.Add(-1)
+}

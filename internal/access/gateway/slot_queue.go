@@ -1,0 +1,103 @@
+package gateway
+
+import (
+	"container/list"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/access/combiner"
+	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+)
+
+// slotQueue is a semaphore of interpreters that wastes none under overload. Begun work goes first, and departed
+// clients last. The others are in the order that [combiner.OverloadState] selects.
+type slotQueue struct {
+	clock platform.Platform
+
+	mutex sync.Mutex
+	// Invariant: freeCount is 0 unless the three lists of *slotWaiter are empty.
+	freeCount int
+	begun     list.List
+	waiting   list.List
+	departed  list.List
+	overload  combiner.OverloadState
+}
+
+type slotWaiter struct {
+	hasDeparted *atomic.Bool
+	// granted is closed when the waiter gets a slot. Until then it is element of owner.
+	granted chan struct{}
+	owner   *list.List
+	element *list.Element
+}
+
+func (w *slotWaiter) moveTo(owner *list.List) {
+	if w.owner != nil {
+		w.owner.Remove(w.element)
+	}
+	w.owner = owner
+	if owner != nil {
+		w.element = owner.PushBack(w)
+	}
+}
+
+// acquireSlot reports whether it got a slot within timeout. The caller then calls releaseSlot.
+func (q *slotQueue) acquireSlot(timeout time.Duration, isBegun bool, hasDeparted *atomic.Bool) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.freeCount > 0 {
+		q.freeCount--
+		return true
+	}
+	waiter := &slotWaiter{hasDeparted: hasDeparted, granted: make(chan struct{})}
+	if isBegun {
+		waiter.moveTo(&q.begun)
+	} else {
+		waiter.moveTo(&q.waiting)
+	}
+	q.mutex.Unlock()
+	select {
+	case <-waiter.granted:
+	case <-time.After(timeout):
+	}
+	q.mutex.Lock()
+	if waiter.owner == nil {
+		return true
+	}
+	waiter.moveTo(nil)
+	q.overload.RecordLoss(q.clock.Monotonic())
+	return false
+}
+
+func (q *slotQueue) releaseSlot() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if next := q.selectNext(); next != nil {
+		waiter := next.Value.(*slotWaiter)
+		waiter.moveTo(nil)
+		close(waiter.granted)
+	} else {
+		q.freeCount++
+	}
+}
+
+// selectNext returns the element of the waiter that gets the next slot, or nil.
+func (q *slotQueue) selectNext() *list.Element {
+	if q.begun.Len() > 0 {
+		return q.begun.Front()
+	}
+	for q.waiting.Len() > 0 {
+		now := q.clock.Monotonic()
+		switch oldest := q.waiting.Front().Value.(*slotWaiter); {
+		case oldest.hasDeparted.Load():
+			oldest.moveTo(&q.departed)
+			q.overload.RecordLoss(now)
+		case q.overload.IsNewestFirst(now):
+			return q.waiting.Back()
+		default:
+			return oldest.element
+		}
+	}
+	return q.departed.Front()
+}

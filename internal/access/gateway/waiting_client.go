@@ -1,0 +1,71 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/access/budget"
+)
+
+const (
+	// maxReplyDelay is how long finished replies wait for later ones, so that they share a write.
+	maxReplyDelay = 10 * time.Millisecond
+	// A blocked send continues once about 2 MiB have left the socket buffers. A client with hasSocketTimeout needs that
+	// within 5 s, so minReadSize bytes are read in each minReadInterval.
+	minReadSize     = 512 << 10
+	minReadInterval = 500 * time.Millisecond
+)
+
+// attendToClient runs before each wait of a connection whose commands take longer than maxReplyDelay. It writes the
+// finished replies, keeps the client's send moving, and notices the client's close.
+func (c *connection) attendToClient() {
+	if c.writer.getReplyAge() >= maxReplyDelay {
+		c.pipeline.collectEarlyReplies()
+		c.writer.writeEarly()
+	}
+	if c.library.hasSocketTimeout && c.hasPipelineWrite {
+		c.input.readAtMinRate()
+	}
+	if !c.hasDeparted.Load() && c.rawSocket.hasPeerClosed() {
+		c.markDeparted()
+	}
+}
+
+// markDeparted puts the connection's commands behind those of all others. They still run if the cluster has capacity
+// for them, because a client that has closed only its own direction looks the same, and waits for its replies.
+func (c *connection) markDeparted() {
+	c.hasDeparted.Store(true)
+}
+
+// writeEarly writes the output while commands are unfinished. A client may close without reading any reply, so a
+// failure does not keep the commands that were read from running. The next write reports it.
+func (w *replyWriter) writeEarly() {
+	wasBroken := w.isBroken
+	w.writeOutput()
+	if w.connection.closeReason != reasonStalled {
+		w.isBroken = wasBroken
+	}
+}
+
+// readAtMinRate reads ahead if the commands are too slow for minReadSize. It leaves half of the budget to others.
+func (in *input) readAtMinRate() {
+	socket := in.connection.rawSocket
+	now := in.server.platform.Monotonic()
+	if now < in.nextRateCheckTime {
+		return
+	}
+	memory := in.server.budget
+	for socket.receivedBytes < in.minReceivedBytes && memory.HasRoom(memory.Limit()/4, budget.Optional) {
+		if !in.growOverflow() {
+			break
+		}
+		free := in.overflow[len(in.overflow):cap(in.overflow)]
+		free = free[:min(len(free), minReadSize)]
+		size := in.readAvailable(free)
+		in.overflow = in.overflow[:len(in.overflow)+size]
+		if size < len(free) {
+			break
+		}
+	}
+	in.nextRateCheckTime = now + minReadInterval
+	in.minReceivedBytes = socket.receivedBytes + minReadSize
+}
