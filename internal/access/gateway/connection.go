@@ -68,6 +68,8 @@ type connection struct {
 	scope               scope
 	// isPreparingScripts is set if the last command was a SCRIPT on which the client's next pipeline relies.
 	isPreparingScripts bool
+	// hasLostScript is set once the source of an EVAL was discarded; see errLostScript.
+	hasLostScript bool
 	// hasPipelineWrite is set if the current pipeline has a write, which the client would resend after a close.
 	hasPipelineWrite bool
 	// closeReason, once set, ends the connection after the pending replies.
@@ -157,8 +159,12 @@ func (c *connection) runCommands() {
 		commandCount += c.input.replySkippedCommands()
 		rest := c.input.getRest()
 		arguments, size, err := c.input.parser.Parse(rest)
-		isDiscarded := c.input.parser.IsDiscarding() || err != nil && size > 0
-		if c.role == 0 && (isDiscarded || err == nil && size == 0 && len(rest) > maxUnauthenticated) {
+		isDiscarded := c.input.parser.IsDiscarding() || (err != nil && size > 0)
+		if isDiscarded {
+			c.storeDiscardedSource(c.multi.isOpen)
+		}
+		isTooLong := err == nil && size == 0 && len(rest) > maxUnauthenticated
+		if c.role == 0 && (isDiscarded || isTooLong) {
 			size = 0
 			err = resp.ProtocolError("unauthenticated bulk length")
 		}
@@ -173,9 +179,7 @@ func (c *connection) runCommands() {
 		c.input.commandStart = 0
 		if err != nil {
 			commandCount++
-			arguments = c.input.parser.TakeDiscardedArguments()
-			c.storeScriptSource(arguments, c.multi.isOpen)
-			c.multi.recordDiscarded(getName(arguments[0]))
+			c.multi.recordDiscarded(getName(c.input.parser.GetDiscardedName()))
 			c.scope.replyNotApplied(err)
 		} else if len(arguments) > 0 {
 			commandCount++

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -13,7 +14,13 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 )
 
-var errNoInterpreter = fmt.Errorf("%w: other scripts occupy all interpreters", dispatch.ErrOverloaded)
+var (
+	errNoInterpreter = fmt.Errorf("%w: other scripts occupy all interpreters", dispatch.ErrOverloaded)
+	// errLostScript aborts a transaction whose other commands would apply without its script. NOSCRIPT would make ioredis
+	// run the script alone.
+	errLostScript = errors.New(
+		"the gateway had no memory for a script of this connection; send it with SCRIPT LOAD or EVAL, or reconnect")
+)
 
 // splitScriptArguments returns KEYS and ARGV of an EVAL, or the text of an error reply.
 func splitScriptArguments(arguments [][]byte) (keys, values [][]byte, problem string) {
@@ -37,6 +44,23 @@ func (c *connection) storeScriptSource(arguments [][]byte, isInMulti bool) {
 	if hasSource && c.role != 0 && c.library.needsStoredSources(isInMulti) {
 		c.server.getScriptPool(c.role).StoreSource(arguments[1])
 	}
+}
+
+// storeDiscardedSource is storeScriptSource for a command that the parser discards.
+func (c *connection) storeDiscardedSource(isInMulti bool) {
+	source, isLost := c.input.parser.TakeDiscardedSource()
+	if source != nil {
+		c.storeScriptSource([][]byte{c.input.parser.GetDiscardedName(), source}, isInMulti)
+	}
+	c.hasLostScript = c.hasLostScript || isLost
+}
+
+// mayNeedLostScript reports whether a command is an EVALSHA of a script that the connection has sent in vain.
+func (c *connection) mayNeedLostScript(arguments [][]byte) bool {
+	if !c.hasLostScript || !strings.HasPrefix(getName(arguments[0]), "evalsha") {
+		return false
+	}
+	return c.server.getScriptPool(c.role).FindSource(arguments[1]) == nil && c.server.findScript(arguments[1]) == nil
 }
 
 // loadScript and findScript return nil if they have replied with an error.

@@ -281,7 +281,7 @@ func (in *input) prepareInput() bool {
 		if capacity >= largeValueSize {
 			if c.waitForMemory(growth, budget.Large) {
 				c.chargedBytes += growth
-			} else if in.parser.Discard(in.getRest(), errNoMemory) {
+			} else if in.discardForMemory() {
 				return false
 			}
 		}
@@ -301,5 +301,10 @@ func (in *input) prepareInput() bool {
 func (in *input) discardOverdueCommand() bool {
 	isOverdue := in.commandStart > 0 && in.server.platform.Monotonic()-in.commandStart >= in.server.config.Timeout
 	isLarge := max(len(in.getRest()), in.parser.GetRequiredSize()) >= largeValueSize
-	return isOverdue && isLarge && in.server.budget.IsShort() && in.parser.Discard(in.getRest(), errNoMemory)
+	return isOverdue && isLarge && in.server.budget.IsShort() && in.discardForMemory()
+}
+
+// discardForMemory reports whether the parser discards the incomplete command. It waits only for a small script.
+func (in *input) discardForMemory() bool {
+	return in.parser.Discard(in.getRest(), errNoMemory, largeValueSize/2)
 }

@@ -95,3 +95,36 @@ func TestLargeValuesStayWithinTheBudget(t *testing.T) {
 	server.scripts.Flush()
 	require.Eventually(t, func() bool { return server.budget.Used() == connectionBytes }, testTimeout, time.Millisecond)
 }
+
+// Each connection stops within the source of its script, or in the argument after it.
+func TestIncompleteEvalsKeepNoMemory(t *testing.T) {
+	t.Parallel()
+	server, _ := startWithoutCluster(t, Config{Timeout: 10 * time.Millisecond})
+	occupiedBytes := server.budget.Limit() / 8 * 6
+	server.budget.Add(occupiedBytes)
+	var clients []*rawClient
+	missingSizes := []int{1000, 1}
+	var sources, commands []string
+	for index, missingSize := range missingSizes {
+		sources = append(sources, fmt.Sprint("return ", index, " --", strings.Repeat("x", 60_000)))
+		commands = append(commands, encodeCommands([]string{"EVAL", sources[index], "0"}))
+		clients = append(clients, dial(t, server.Address()))
+		clients[index].requireReplies("PING", `\+PONG`)
+		clients[index].writeText(commands[index][:len(commands[index])-missingSize])
+	}
+	time.Sleep(retentionTime)
+	// The cache keeps the complete source.
+	maxBytes := occupiedBytes + 2*connectionBytes + len(sources[1]) + initialInputSize
+	isReleased := func() bool { return server.budget.Used() <= maxBytes }
+	require.Eventually(t, isReleased, testTimeout, time.Millisecond)
+
+	server.budget.Add(-occupiedBytes)
+	for index, c := range clients {
+		c.writeText(commands[index][len(commands[index])-missingSizes[index]:])
+		require.Regexp(t, "^-ERR not applied: overloaded", c.readReply())
+	}
+	// The client believes that the gateway has the script.
+	clients[0].requireReplies("MULTI", ok, "EVALSHA "+computeDigest(sources[0])+" 0", "-ERR not applied: .*no memory.*",
+		"INCR a", queued, "EXEC", "-EXECABORT .*")
+	clients[1].requireReplies("MULTI", ok, "EVALSHA "+computeDigest(sources[1])+" 0", queued, "DISCARD", ok)
+}

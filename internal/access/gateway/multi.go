@@ -89,6 +89,8 @@ func queueCommand(c *connection, entry *command, arguments [][]byte) {
 		var refusal error
 		if len(m.commands) == wire.MaxTransactionStepCount || m.size+size > wire.MaxEncodedTransactionSize {
 			refusal = combiner.ErrTooLarge
+		} else if c.mayNeedLostScript(arguments) {
+			refusal = errLostScript
 		} else if !c.waitForMemory(size, getLevel(m.size+size)) {
 			refusal = errNoMemory
 		}

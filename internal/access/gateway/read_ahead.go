@@ -9,6 +9,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/access/budget"
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
+	"github.com/hollowbrook/hollowbrook/internal/access/resp"
 )
 
 const (
@@ -120,7 +121,7 @@ func (in *input) skipCommands() (isValid bool) {
 	in.parser.DetachArguments() // The blocked command may still use them.
 	for {
 		arguments, size, err := in.parser.Parse(pending)
-		if size == 0 && (err != nil || !in.parser.Discard(pending, errPipelineTooLong)) {
+		if size == 0 && (err != nil || !in.parser.Discard(pending, errPipelineTooLong, resp.MaxSourceSize)) {
 			in.parser.DetachArguments()
 			remainder := append(make([]byte, 0, len(pending)+largeValueSize), pending...)
 			growth := max(cap(remainder)-cap(in.overflow), -c.chargedBytes)
@@ -131,8 +132,9 @@ func (in *input) skipCommands() (isValid bool) {
 		}
 		pending = pending[size:]
 		if err != nil {
-			arguments = in.parser.TakeDiscardedArguments()
+			arguments = [][]byte{in.parser.GetDiscardedName()}
 		}
+		c.storeDiscardedSource(in.skippedState.isOpen)
 		if len(arguments) > 0 {
 			in.skippedCount++
 			c.storeScriptSource(arguments, in.skippedState.isOpen)

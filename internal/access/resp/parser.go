@@ -20,11 +20,12 @@ const (
 	maxLengthLine    = len("$-9223372036854775808\r\n")
 	// maxNameSize exceeds the size of every command name.
 	maxNameSize = 32
-	// maxSourceSize is at least the size of every valid script.
-	maxSourceSize = 64 << 10
 	// maxBulkSize is the limit of Redis, beyond which it too closes the connection.
 	maxBulkSize = 512 << 20
 )
+
+// MaxSourceSize is at least the size of every valid script.
+const MaxSourceSize = 64 << 10
 
 var (
 	errCommandSize   = fmt.Errorf("the command is too large, the limit is %d bytes", maxCommandSize)
@@ -53,8 +54,9 @@ type Parser struct {
 	discardSize  int
 	// discardedName is the name of the last discarded command.
 	discardedName string
-	// discardedSource is its script, or nil.
+	// discardedSource is its script until TakeDiscardedSource. isSourceLost is set instead if that was incomplete.
 	discardedSource []byte
+	isSourceLost    bool
 }
 
 // GetRequiredSize returns a lower bound of the incomplete command's size.
@@ -71,15 +73,17 @@ func (p *Parser) IsBetweenCommands() bool { return p.offset == 0 && p.discardCau
 // IsDiscarding reports whether a command is being discarded.
 func (p *Parser) IsDiscarding() bool { return p.discardCause != nil }
 
-// TakeDiscardedArguments returns the name of the last discarded command, which is empty if it was too long to be valid.
-// The source of its script follows, if it has one. The parser then releases that source.
-func (p *Parser) TakeDiscardedArguments() [][]byte {
-	arguments := [][]byte{[]byte(p.discardedName)}
-	if p.discardedSource != nil {
-		arguments = append(arguments, p.discardedSource)
-		p.discardedSource = nil
-	}
-	return arguments
+// GetDiscardedName returns the name of the last discarded command, which is empty if it was too long to be valid.
+func (p *Parser) GetDiscardedName() []byte { return []byte(p.discardedName) }
+
+// TakeDiscardedSource returns, once, the script of the command that is or was last discarded. It is nil without one.
+// isLost is set if the command may have had a valid one, which had not arrived.
+func (p *Parser) TakeDiscardedSource() (source []byte, isLost bool) {
+	source = p.discardedSource
+	isLost = p.isSourceLost
+	p.discardedSource = nil
+	p.isSourceLost = false
+	return source, isLost
 }
 
 // HasScriptSource reports whether the source of a script follows the command name.
@@ -92,9 +96,9 @@ func (p *Parser) DetachArguments() { p.arguments = nil }
 
 // Discard makes Parse consume the incomplete command at the start of input without keeping it, and then return
 // cause. It returns false, and has no effect, unless the command is an array whose name is known or invalid.
-// The same holds for the source of its script.
-func (p *Parser) Discard(input []byte, cause error) bool {
-	isNamePending := len(p.bounds) == 0 && p.requiredSize <= p.offset+maxLengthLine+maxNameSize
+// The same holds for the source of its script, if that may have at most maxAwaitedSize bytes.
+func (p *Parser) Discard(input []byte, cause error, maxAwaitedSize int) bool {
+	isNamePending := len(p.bounds) == 0 && p.mayEndWithin(maxNameSize)
 	if p.argumentCount == 0 || p.discardCause != nil || isNamePending {
 		return false
 	}
@@ -103,20 +107,29 @@ func (p *Parser) Discard(input []byte, cause error) bool {
 		name = string(input[p.bounds[0][0]:p.bounds[0][1]])
 	}
 	var source []byte
+	isSourcePending := false
 	if HasScriptSource([]byte(name)) {
-		if len(p.bounds) == 1 && p.requiredSize <= p.offset+maxLengthLine+maxSourceSize {
+		isSourcePending = len(p.bounds) == 1
+		if isSourcePending && p.mayEndWithin(maxAwaitedSize) {
 			return false
 		}
-		if len(p.bounds) > 1 && p.bounds[1][1]-p.bounds[1][0] <= maxSourceSize {
+		if !isSourcePending && p.bounds[1][1]-p.bounds[1][0] <= MaxSourceSize {
 			source = bytes.Clone(input[p.bounds[1][0]:p.bounds[1][1]])
 		}
 	}
 	*p = Parser{
-		discardCause: cause, discardSize: p.offset, argumentCount: p.argumentCount - len(p.bounds), discardedName: name,
+		discardCause:    cause,
+		discardSize:     p.offset,
+		argumentCount:   p.argumentCount - len(p.bounds),
+		discardedName:   name,
 		discardedSource: source,
+		isSourceLost:    isSourcePending && p.mayEndWithin(MaxSourceSize),
 	}
 	return true
 }
+
+// mayEndWithin reports whether the next argument may have at most size bytes.
+func (p *Parser) mayEndWithin(size int) bool { return p.requiredSize <= p.offset+maxLengthLine+size }
 
 func (p *Parser) discardInput(input []byte) (arguments [][]byte, size int, err error) {
 	for {
@@ -171,7 +184,8 @@ func (p *Parser) Parse(input []byte) (arguments [][]byte, size int, err error) {
 	}
 	for len(p.bounds) < p.argumentCount {
 		isComplete, err := p.parseBulk(input)
-		if p.discardCause != nil || p.argumentCount > maxArgumentCount && p.Discard(input, errArgumentCount) {
+		hasTooMany := p.argumentCount > maxArgumentCount
+		if p.discardCause != nil || (hasTooMany && p.Discard(input, errArgumentCount, MaxSourceSize)) {
 			return p.discardInput(input)
 		}
 		if !isComplete {
@@ -235,7 +249,7 @@ func (p *Parser) parseBulk(input []byte) (isComplete bool, err error) {
 	end := start + length
 	p.requiredSize = end + 2
 	if p.requiredSize > maxCommandSize {
-		p.Discard(input, errCommandSize)
+		p.Discard(input, errCommandSize, MaxSourceSize)
 		return false, nil
 	}
 	if len(input) < p.requiredSize {

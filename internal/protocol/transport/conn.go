@@ -29,7 +29,7 @@ type tcpConn struct {
 	isClosed atomic.Bool
 	// queuedBytes is the size of earlyFrames and of the socket's backlog.
 	queuedBytes atomic.Int64
-	// receivedBytes is the total that has been read, and progressCount the result of CountProgress.
+	// receivedBytes is the total that has been read from stream, and progressCount the result of CountProgress.
 	receivedBytes, progressCount atomic.Uint64
 	// resumed is non-nil while delivery is stopped, and is closed when it resumes.
 	resumed atomic.Pointer[chan struct{}]

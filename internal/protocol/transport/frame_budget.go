@@ -57,17 +57,19 @@ func (b *frameBudget) reserveBytes(conn *tcpConn, size, missingSize int64) (rele
 	}, nil
 }
 
-// watchHolder counts checks and not time, so that a pause of this process closes no connection.
+// watchHolder counts checks and not time, so that a pause of this process closes no connection. It counts
+// the bytes of the socket, because TLS returns none until a whole record has arrived.
 func (b *frameBudget) watchHolder(reservation context.Context, conn *tcpConn, frameEnd uint64) {
 	const step = stallCheckInterval / 8
-	receivedBytes := conn.receivedBytes.Load()
+	receivedBytes := conn.socket.receivedBytes.Load()
 	for stallTime := step; ; stallTime += step {
 		select {
 		case <-reservation.Done():
 			return
 		case <-time.After(step):
 		}
-		if total := conn.receivedBytes.Load(); total-receivedBytes >= minCheckBytes || total >= frameEnd {
+		isComplete := conn.receivedBytes.Load() >= frameEnd
+		if total := conn.socket.receivedBytes.Load(); total-receivedBytes >= minCheckBytes || isComplete {
 			receivedBytes = total
 			stallTime = 0
 		}

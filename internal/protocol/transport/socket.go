@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"sync/atomic"
 	"syscall"
 )
 
@@ -23,6 +24,8 @@ type socket struct {
 	raw         syscall.RawConn
 	isStreaming bool
 	output      sendQueue
+	// receivedBytes counts the bytes of the streaming phase, before TLS has decrypted them.
+	receivedBytes atomic.Uint64
 
 	// These belong to the goroutine in runReadLoop.
 	descriptor  int
@@ -76,6 +79,7 @@ func (s *socket) Read(buffer []byte) (int, error) {
 			return 0, io.EOF
 		default:
 			s.mayHaveData = !isEmpty || size >= retryReadSize
+			s.receivedBytes.Add(uint64(size))
 			return size, nil
 		}
 	}
