@@ -97,7 +97,8 @@ type View struct {
 	commitBytes, storedBytes, chargedBytes int
 
 	// hasResponse is set once the store has answered a load or a commit of any round.
-	hasResponse bool
+	hasResponse    bool
+	hasTriedCommit bool
 
 	runNumber  uint64
 	isFirstJob bool
@@ -121,9 +122,11 @@ func (v *View) LimitRunTime(timeout time.Duration) time.Duration {
 	return min(timeout, maxRunTime)
 }
 
-// IsBegun reports whether the run continues work that the cluster or earlier jobs have begun, which would be lost if
-// the run were refused.
-func (v *View) IsBegun() bool { return v.hasResponse || !v.isFirstJob }
+// StartsRound reports whether no job precedes the running one in its round.
+func (v *View) StartsRound() bool { return v.isFirstJob }
+
+// IsShared reports whether earlier jobs, of this round or of another, have used the view.
+func (v *View) IsShared() bool { return !v.isFirstJob || v.hasTriedCommit }
 
 // Err returns the error that has ended the run. From then on, operations have no effect.
 func (v *View) Err() error { return v.err }
@@ -407,6 +410,7 @@ func (e *entry) setStored(result *wire.Result) {
 // commit applies the round's writes unless a record that it has read has changed, and reports whether it did.
 // reservation is nil or that of contendedKeys.
 func (v *View) commit(store Store, reservation Reservation, deadline time.Duration) (isCommitted bool, err error) {
+	v.hasTriedCommit = true
 	// Jobs that only read the result of one load take effect at that load, which began after they had arrived.
 	if !slices.ContainsFunc(v.used, func(e *entry) bool { return e.isWritten || !e.isFresh }) {
 		return true, nil

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -129,7 +130,8 @@ func (c *scope) acquireScriptSlot() *scriptPool {
 	isBegun := false
 	if c.run != nil {
 		deadline = c.run.timeLimit
-		isBegun = c.run.view.IsBegun() || c.scriptCount > 0
+		// A first run mostly ends at its first key. It is so cheap that it would admit more work than the slots can finish.
+		isBegun = c.run.view.IsShared() || c.scriptCount > 0 || c.run.job.runCount > 2
 	} else {
 		deadline = c.connection.backlog.getDeadline(now)
 	}
@@ -140,6 +142,11 @@ func (c *scope) acquireScriptSlot() *scriptPool {
 	if !pool.slots.acquireSlot(deadline-now, isBegun, &c.getConnection().hasDeparted) {
 		c.replyNotApplied(errNoInterpreter)
 		return nil
+	}
+	if c.run != nil && c.run.view.StartsRound() {
+		// Otherwise a short script ends before another asks for a slot. The backlog would then be in the FIFO queue of
+		// Go's scheduler, and delay the engines too.
+		runtime.Gosched()
 	}
 	if c.run != nil { // A script that had only the rest of its time would use the slot for nothing.
 		c.run.timeLimit = min(deadline+c.server.platform.Monotonic()-now, c.run.job.startLimit)

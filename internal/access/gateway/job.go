@@ -45,7 +45,8 @@ type job struct {
 	role    transport.Role
 	isRESP3 bool
 	// isFirst is set for the first job of a submission, which must make progress.
-	isFirst bool
+	isFirst  bool
+	runCount int
 	// seed makes math.random repeat its numbers in each run.
 	seed       uint64
 	startLimit time.Duration
@@ -116,6 +117,7 @@ func (j *job) ListKeys() [][]byte { return j.keys }
 
 func (j *job) Run(view *combiner.View) error {
 	server := j.batch.connection.server
+	j.runCount++
 	run := newJobRun(j, view)
 	defer run.recycle()
 	run.output.IsRESP3 = j.isRESP3
