@@ -10,6 +10,7 @@ import (
 	"unsafe"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/coordinator"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/option"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
@@ -114,11 +115,11 @@ func fillTransaction(transaction *coordinator.Transaction, operations []Operatio
 	}
 	if len(options) > 0 {
 		var whole wire.Operation
-		if err := applyOptions(&whole, transactionOnly, options); err != nil {
+		if err := applyOptions(&whole, option.Transaction, options); err != nil {
 			return err
 		}
 		transaction.IdempotencyKey = whole.IdempotencyKey
-		transaction.AttemptAge = whole.AttemptAge
+		transaction.FirstAttempt = coordinator.GetFirstAttempt(&whole.Options)
 	}
 	for index, operation := range operations {
 		switch {

@@ -36,13 +36,13 @@ type call struct {
 // callState is the part of a call that is zeroed for reuse.
 type callState struct {
 	coordinator *Coordinator
-	sender      sender
+	sender      Sender
 	callback    Callback
 	token       uint64
 	deadline    time.Duration
-	// attemptAge is the transaction's AttemptAge at submitTime, which is set only with it.
-	attemptAge uint32
-	submitTime time.Duration
+	// firstAttempt has its age at submitTime, which is set only with it.
+	firstAttempt FirstAttempt
+	submitTime   time.Duration
 	// limit bounds the values in the results.
 	limit       uint32
 	fingerprint uint64
@@ -110,7 +110,7 @@ func validate(transaction *Transaction) (payloadSize int, err error) {
 
 // startCall submits transaction as one operation, which is all that it takes if its keys share a group.
 func (c *Coordinator) startCall(
-	sender sender, transaction *Transaction, deadline time.Duration, callback Callback, token uint64,
+	sender Sender, transaction *Transaction, deadline time.Duration, callback Callback, token uint64,
 ) error {
 	payloadSize, err := validate(transaction)
 	switch {
@@ -157,9 +157,9 @@ func (c *call) copyTransaction(transaction *Transaction, payloadSize int) {
 	c.isReadOnly = transaction.IsReadOnly()
 	c.idempotencyKey = append(c.idempotencyKey[:0], transaction.IdempotencyKey...)
 	c.limit = min(cmp.Or(transaction.Limit, wire.MaxTransactionSize), wire.MaxTransactionSize)
-	c.attemptAge = transaction.AttemptAge
+	c.firstAttempt = transaction.FirstAttempt
 	c.timeBounds = transaction.TimeBounds
-	if c.attemptAge != 0 {
+	if c.firstAttempt.Age != 0 {
 		c.submitTime = c.coordinator.config.Platform.Monotonic()
 	}
 	var header wire.Transaction
@@ -221,9 +221,8 @@ func (c *call) newOperation(opcode wire.Opcode, key, value []byte, limit uint32)
 	}
 	c.operation.IdempotencyKey = c.idempotencyKey
 	c.operation.TimeBounds = c.timeBounds
-	if c.attemptAge != 0 {
-		waitTime := c.coordinator.config.Platform.Monotonic() - c.submitTime
-		c.operation.SetAttemptAge(time.Duration(c.attemptAge)*time.Millisecond + waitTime)
+	if c.firstAttempt.Age != 0 {
+		c.firstAttempt.CopyTo(&c.operation.Options, c.coordinator.config.Platform.Monotonic()-c.submitTime)
 	}
 	return &c.operation
 }
@@ -271,11 +270,14 @@ func (c *call) reportError(err error) {
 }
 
 // reportNotApplied reports the cause of err, the failure of an operation that could not have committed c.
-func (c *call) reportNotApplied(err error) {
+func (c *call) reportNotApplied(err error) { c.reportError(newNotAppliedError(err)) }
+
+// newNotAppliedError returns the failure of a call whose operation has failed with err, and could not commit it.
+func newNotAppliedError(err error) *dispatch.Error {
 	if failure, isFailure := errors.AsType[*dispatch.Error](err); isFailure {
 		err = failure.Cause
 	}
-	c.reportError(&dispatch.Error{Cause: err})
+	return &dispatch.Error{Cause: err}
 }
 
 // reportResult reports the result that has decided c. otherResults are the results of steps that it lacks.

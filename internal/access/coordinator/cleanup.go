@@ -11,20 +11,40 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
-// cleanupTimeout is independent of the transaction's deadline, which may have passed. After a failure the leaders
-// do the same work, at a higher cost.
-const cleanupTimeout = 5 * time.Second
+const (
+	// cleanupTimeout is that of each window of a cleanup. It is independent of the transaction's deadline, which may have
+	// passed. After a failure the leaders do the same work, at a higher cost.
+	cleanupTimeout = 5 * time.Second
+	// resubmissionDelay is the wait of begun work after the submitter has refused it as overloaded.
+	resubmissionDelay = 10 * time.Millisecond
+)
 
-// cleanup releases the locks of one attempt, and then its commit record. No caller waits for it.
+// lockedKey is a key that may have an intent.
+type lockedKey struct {
+	key     []byte
+	isWrite bool
+}
+
+// cleanup releases the locks of one attempt, and then its commit record. It ends the attempt's part of
+// Coordinator.lockHolderCount.
 type cleanup struct {
 	coordinator *Coordinator
-	sender      sender
+	sender      Sender
 	id          wire.TransactionID
 	anchor      []byte
-	// awaitedCount is the number of finishes without a result.
+	// commitTime is 0 unless the attempt has committed.
+	commitTime int64
+	// remainingKeys have no finish yet.
+	remainingKeys []lockedKey
+	// bulk is nil unless the attempt is that of a bulk transaction, whose finishes need several windows.
+	bulk *bulkAttempt
+
+	// hasRecord is set if the commit has stored a commit record.
+	hasRecord bool
+	// deadline is that of the current window, and awaitedCount the number of its finishes without a result.
+	deadline     time.Duration
 	awaitedCount atomic.Int32
-	// canForget is set while there is a commit record and no finish has failed.
-	canForget atomic.Bool
+	hasFailed    atomic.Bool
 	// operation is a field because a pointer to it escapes. value is the storage of its Value.
 	operation wire.Operation
 	value     [maxHeaderSize]byte
@@ -35,48 +55,83 @@ type cleanup struct {
 func startCleanup(t *twoPhaseCommit, commitTime int64) {
 	// The anchor is copied, because it would keep all of the transaction's values in memory.
 	c := &cleanup{coordinator: t.coordinator, sender: t.sender, id: t.id, anchor: bytes.Clone(t.anchor)}
-	c.awaitedCount.Store(1) // It keeps the last result from continuing during this loop.
-	handleFinished := c.handleFinished
-	hasRecord := commitTime != 0 && slices.ContainsFunc(t.participants, func(p participant) bool { return p.isWrite })
-	c.canForget.Store(hasRecord)
+	c.remainingKeys = make([]lockedKey, 0, len(t.prepares.votes))
 	for index, prepared := range t.prepares.votes {
-		if prepared.status != wire.StatusOK && !errors.Is(prepared.err, dispatch.ErrUnknownOutcome) {
-			continue
+		if prepared.status == wire.StatusOK || errors.Is(prepared.err, dispatch.ErrUnknownOutcome) {
+			c.remainingKeys = append(c.remainingKeys, lockedKey{t.participants[index].key, t.participants[index].isWrite})
 		}
+	}
+	c.start(commitTime)
+}
+
+func (c *cleanup) start(commitTime int64) {
+	c.commitTime = commitTime
+	c.hasRecord = commitTime != 0 && slices.ContainsFunc(c.remainingKeys, func(k lockedKey) bool { return k.isWrite })
+	c.startWindow()
+}
+
+func (c *cleanup) startWindow() {
+	count := len(c.remainingKeys)
+	if c.bulk != nil {
+		count = c.bulk.startFinishWindow(c.remainingKeys)
+	}
+	c.deadline = c.coordinator.config.Platform.Monotonic() + cleanupTimeout
+	c.awaitedCount.Store(1) // It keeps the last result from continuing until all are submitted.
+	c.submitFinishes(count)
+}
+
+// submitFinishes submits those of the next count keys.
+func (c *cleanup) submitFinishes(count int) {
+	handleFinished := c.handleFinished
+	for ; count > 0; count-- {
 		body := wire.Transaction{ID: c.id}
-		if t.participants[index].isWrite {
-			body.CommitTime = commitTime
+		if c.remainingKeys[0].isWrite {
+			body.CommitTime = c.commitTime
 		}
 		c.awaitedCount.Add(1)
-		c.submit(wire.OpFinish, t.participants[index].key, &body, handleFinished)
+		err := c.submit(wire.OpFinish, c.remainingKeys[0].key, &body, handleFinished)
+		if errors.Is(err, dispatch.ErrOverloaded) && c.coordinator.config.Platform.Monotonic() < c.deadline {
+			c.awaitedCount.Add(-1)
+			remainingCount := count
+			c.coordinator.executor.After(resubmissionDelay, func() { c.submitFinishes(remainingCount) })
+			return
+		} else if err != nil {
+			handleFinished(0, nil, err)
+		}
+		c.remainingKeys[0] = lockedKey{}
+		c.remainingKeys = c.remainingKeys[1:]
 	}
 	c.countFinish()
 }
 
-func (c *cleanup) submit(opcode wire.Opcode, key []byte, body *wire.Transaction, callback dispatch.Callback) {
+func (c *cleanup) submit(opcode wire.Opcode, key []byte, body *wire.Transaction, callback dispatch.Callback) error {
 	c.operation = wire.Operation{Opcode: opcode, Key: key, Value: body.Append(c.value[:0])}
-	deadline := c.coordinator.config.Platform.Monotonic() + cleanupTimeout
-	if err := c.sender.Submit(&c.operation, deadline, callback, 0); err != nil {
-		callback(0, nil, err)
-	}
+	return c.sender.Submit(&c.operation, c.deadline, callback, 0)
 }
 
 // handleFinished may run for several keys at once.
 func (c *cleanup) handleFinished(_ uint64, result *wire.Result, err error) {
 	if err != nil || result.Status != wire.StatusOK {
-		c.canForget.Store(false)
+		c.hasFailed.Store(true)
 	}
 	c.countFinish()
 }
 
 func (c *cleanup) countFinish() {
-	switch {
-	case c.awaitedCount.Add(-1) > 0:
-	case c.canForget.Load():
-		c.submit(wire.OpForget, c.anchor, &wire.Transaction{ID: c.id}, func(uint64, *wire.Result, error) { c.end() })
-	default:
-		c.end()
+	if c.awaitedCount.Add(-1) > 0 {
+		return
+	}
+	if len(c.remainingKeys) > 0 && !c.hasFailed.Load() {
+		c.startWindow()
+		return
+	}
+	end := func(uint64, *wire.Result, error) { c.coordinator.addLockHolders(-1) }
+	canForget := c.hasRecord && !c.hasFailed.Load()
+	c.deadline = c.coordinator.config.Platform.Monotonic() + cleanupTimeout
+	if !canForget || c.submit(wire.OpForget, c.anchor, &wire.Transaction{ID: c.id}, end) != nil {
+		end(0, nil, nil)
+	}
+	if c.bulk != nil {
+		c.bulk.end()
 	}
 }
-
-func (c *cleanup) end() { c.coordinator.updateCounts(func() { c.coordinator.lockHolderCount-- }) }

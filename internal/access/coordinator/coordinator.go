@@ -5,6 +5,9 @@
 // client behind a gateway. It first submits the whole transaction as one operation. If the keys are on several
 // groups, the engine or the group answers with those that need two phases.
 //
+// A read or a delete of more keys than a transaction may have is a bulk call: see [Coordinator.ReadBulk] and
+// [Coordinator.DeleteBulk].
+//
 // Guarantees:
 //   - A transaction applies at most once, and wholly or not at all.
 //   - [dispatch.ErrNotApplied] holds for every attempt. A read-only transaction never has an unknown outcome.
@@ -13,7 +16,7 @@
 //   - Nothing depends on the coordinator's survival: leaders finish what it abandons.
 //
 // A transaction has no lock. One event at a time continues it: a result, the last of several results, or a timer.
-// Only a [delayedLookup] runs beside those.
+// Only a [delayedLookup] runs beside those. A bulk call belongs to the executor.
 package coordinator
 
 import (
@@ -39,6 +42,11 @@ var ErrConflict = errors.New("the transaction was aborted by a lock conflict or 
 var errRewriteTooLarge = fmt.Errorf("%w: the transaction changes the expiry of over %d MiB of stored values",
 	wire.ErrInvalidOperation, wire.MaxRewrittenSize>>20)
 
+var (
+	errConflictTimeout = fmt.Errorf("%w: %w", dispatch.ErrTimeout, ErrConflict)
+	errResultExpired   = &dispatch.Error{Cause: dispatch.ErrResultExpired, Unknown: true}
+)
+
 // Refusals are frequent and all alike, so they are not allocated.
 var (
 	errClosedRefusal     error = &dispatch.Error{Cause: dispatch.ErrClosed}
@@ -54,15 +62,17 @@ type Config struct {
 	// MaxPendingBytes bounds the memory of unfinished transactions, without the submitter's copies of their
 	// operations. The default is 256 MiB.
 	MaxPendingBytes int
+	// BulkLimits is needed for bulk calls only. The submitter's callbacks must then run on Executor.
+	BulkLimits *BulkLimits
 }
 
 // Transaction is operations that apply at one instant, in order, or not at all.
 type Transaction struct {
 	// Operations are the steps of [wire.Transaction]. Their Sequence and Generation are ignored.
 	Operations []wire.Operation
-	// IdempotencyKey and AttemptAge are as for one operation on the first key.
+	// IdempotencyKey and FirstAttempt are as for one operation on the first key.
 	IdempotencyKey []byte
-	AttemptAge     uint32
+	FirstAttempt   FirstAttempt
 	// Limit is 0, or a limit of the values in the results that is below wire.MaxTransactionSize.
 	Limit uint32
 	// TimeBounds restricts the instant of a transaction that writes. Outside them, it ends with wire.StatusConflict.
@@ -72,6 +82,25 @@ type Transaction struct {
 	Reservation *Reservation
 	// IsLookup makes the call only read the record of IdempotencyKey. Without one, it fails as not applied.
 	IsLookup bool
+}
+
+// FirstAttempt is the fields of [wire.Options] that describe the first call with an idempotency key.
+type FirstAttempt struct {
+	Time int64
+	Age  uint32
+}
+
+// GetFirstAttempt returns the first attempt that options state, or the zero value.
+func GetFirstAttempt(options *wire.Options) FirstAttempt {
+	return FirstAttempt{Time: options.FirstAttemptTime, Age: options.AttemptAge}
+}
+
+// CopyTo states f in options, waitTime after its age was measured.
+func (f FirstAttempt) CopyTo(options *wire.Options, waitTime time.Duration) {
+	options.FirstAttemptTime = f.Time
+	if f.Age != 0 {
+		options.SetAttemptAge(time.Duration(f.Age)*time.Millisecond + waitTime)
+	}
 }
 
 // IsReadOnly reports whether t can change nothing.
@@ -133,8 +162,8 @@ func New(config Config) *Coordinator {
 	return c
 }
 
-// sender is the part of a submitter that a [dispatch.Caller] has too.
-type sender interface {
+// Sender is the part of a submitter that a [dispatch.Caller] has too.
+type Sender interface {
 	Submit(operation *wire.Operation, deadline time.Duration, callback dispatch.Callback, token uint64) error
 }
 
@@ -186,6 +215,19 @@ func (c *Coordinator) updateCounts(update func()) {
 	if finishClose != nil {
 		finishClose()
 	}
+}
+
+// addLockHolders adds count to the attempts that Close waits for.
+func (c *Coordinator) addLockHolders(count int) {
+	c.updateCounts(func() { c.lockHolderCount += count })
+}
+
+// getBirth returns the birth of a transaction ID whose first attempt starts now.
+func (c *Coordinator) getBirth() int64 { return max(c.config.Submitter.GetClusterTime(), 1) }
+
+// drawBackoff returns a wait that is uniform up to a bound. That doubles with failureCount from minBackoff to limit.
+func (c *Coordinator) drawBackoff(failureCount int, limit time.Duration) time.Duration {
+	return time.Duration(c.config.Platform.Random() % uint64(min(minBackoff<<min(failureCount, 16), limit)))
 }
 
 // waitAndRun runs task after delay, and reports whether it will. Close waits for task.

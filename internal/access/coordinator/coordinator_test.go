@@ -164,6 +164,9 @@ func TestARefusedCommitIsNotApplied(t *testing.T) {
 	s.refusal = errOverloadedRefusal
 	s.accept("prepare b: b")
 	s.requireErrors(dispatch.ErrNotApplied, dispatch.ErrOverloaded)
+	s.refusal = nil
+	s.world.RunFor(2 * resubmissionDelay)
+	s.accept("discard b")
 }
 
 func TestAConflictKeepsTheBirthAndAnAbortRenewsIt(t *testing.T) {
@@ -233,7 +236,7 @@ func TestAContendedKeyBecomesTheAnchor(t *testing.T) {
 
 func TestAnIdempotentTransactionHasOneAnchorAndFingerprint(t *testing.T) {
 	transaction := newIdempotentPuts("a b1 b2")
-	transaction.AttemptAge = 100
+	transaction.FirstAttempt.Age = 100
 	oneGroup := newScript(t)
 	require.NoError(t, oneGroup.submit(transaction))
 	whole := oneGroup.accept("commit a: a b1 b2")[0]

@@ -23,7 +23,7 @@ const maxReservationAge = time.Minute
 // its holder waits only for younger transactions, and releases it when it meets an older one.
 type Reservation struct {
 	coordinator *Coordinator
-	caller      sender
+	caller      Sender
 	id          wire.TransactionID
 	keys        []reservedKey
 }
@@ -37,7 +37,7 @@ type reservedKey struct {
 // release the result. keys are locked one at a time, so that the first may wait for any transaction.
 // conflictTime is how long the caller's commits have failed, which makes the reservation that much older.
 func (c *Coordinator) Reserve(
-	caller sender, keys [][]byte, conflictTime, deadline time.Duration, done func(),
+	caller Sender, keys [][]byte, conflictTime, deadline time.Duration, done func(),
 ) *Reservation {
 	age := min(reservationAge+conflictTime, maxReservationAge)
 	birth := max(c.config.Submitter.GetClusterTime()-age.Milliseconds(), 1)

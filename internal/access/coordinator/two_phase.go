@@ -3,7 +3,6 @@ package coordinator
 import (
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
@@ -77,7 +76,7 @@ func (t *twoPhaseCommit) prepareAttempt() {
 	t.hasSentCommit = false
 	t.isAborted = false
 	if t.id.Birth == 0 {
-		t.id.Birth = max(c.config.Submitter.GetClusterTime(), 1)
+		t.id.Birth = c.getBirth()
 	}
 	t.id.Random = c.config.Platform.Random()
 	t.startTime = c.config.Platform.Monotonic()
@@ -243,19 +242,29 @@ func (t *twoPhaseCommit) hasPassedTimeBounds(conflict *wire.Result) bool {
 
 // handleCommitted submits the finishes before the callback runs, so that they precede the caller's next operation.
 func (t *twoPhaseCommit) handleCommitted(result *wire.Result) {
-	var decoded wire.TransactionResult
-	switch err := decoded.Decode(result.Value); {
-	case err != nil || decoded.Time <= 0:
+	if commitTime, err := decodeCommitTime(result); err != nil {
 		t.abandonAttempt()
-	case decoded.IsRepeat:
-		t.endAttempt(0)
-	default:
-		t.endAttempt(decoded.Time)
+	} else {
+		t.endAttempt(commitTime)
 	}
 	if t.isIdempotent() {
 		t.reportResult(result, nil)
 	} else {
 		t.reportResult(result, t.preparedResults)
+	}
+}
+
+// decodeCommitTime returns the CommitTime for the finishes after result, the success of a commit. That is 0 if an
+// earlier call has committed instead.
+func decodeCommitTime(result *wire.Result) (int64, error) {
+	var decoded wire.TransactionResult
+	switch err := decoded.Decode(result.Value); {
+	case err != nil || decoded.Time <= 0:
+		return 0, &dispatch.Error{Cause: wire.ErrMalformed, Unknown: true}
+	case decoded.IsRepeat:
+		return 0, nil
+	default:
+		return decoded.Time, nil
 	}
 }
 
@@ -270,7 +279,7 @@ func (t *twoPhaseCommit) endAttempt(commitTime int64) {
 func (t *twoPhaseCommit) abandonAttempt() {
 	t.coordinator.releaseSlot(t)
 	t.prepares.reset()
-	t.coordinator.updateCounts(func() { t.coordinator.lockHolderCount-- })
+	t.coordinator.addLockHolders(-1)
 }
 
 // retry starts another attempt after a backoff. status has ended the last one.
@@ -286,10 +295,9 @@ func (t *twoPhaseCommit) retry(status wire.Status) {
 	}
 	timeLeft := t.deadline - c.config.Platform.Monotonic()
 	delay := max(timeLeft, 0)
-	next := func() { t.reportNotApplied(fmt.Errorf("%w: %w", dispatch.ErrTimeout, ErrConflict)) }
+	next := func() { t.reportNotApplied(errConflictTimeout) }
 	if spareTime := timeLeft - minAttemptTime; spareTime >= minBackoff {
-		bound := min(minBackoff<<min(t.failureCount, 16), maxBackoff, max(spareTime/2, minBackoff))
-		delay = time.Duration(c.config.Platform.Random() % uint64(bound))
+		delay = c.drawBackoff(t.failureCount, min(maxBackoff, max(spareTime/2, minBackoff)))
 		next = t.planAttempt
 	}
 	t.failureCount++

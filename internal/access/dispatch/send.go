@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
@@ -213,6 +214,9 @@ func (e *Engine) appendAttempt(g *group, c *call) {
 		encoded := c.encoded[start:operation.end]
 		if waitTime := e.now - c.submitTime; waitTime >= attemptAgeResolution {
 			encoded = wire.AddAttemptAge(encoded, waitTime)
+		}
+		if !version.FirstAttemptTime.IsEnabled(e.resolver.clusterVersion) {
+			encoded = wire.RemoveFirstAttemptTime(encoded)
 		}
 		sequence := c.sequence + uint64(index)
 		builder.operations = wire.AppendAttempt(builder.operations, encoded, flags, sequence, c.route.Generation)

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"hash/maphash"
 	"sync/atomic"
 	"time"
@@ -13,6 +12,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/access/budget"
 	"github.com/hollowbrook/hollowbrook/internal/access/combiner"
+	"github.com/hollowbrook/hollowbrook/internal/access/coordinator"
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/access/resp"
 	"github.com/hollowbrook/hollowbrook/internal/base/invariants"
@@ -32,11 +32,9 @@ const (
 var (
 	keySeed = maphash.MakeSeed()
 
-	errNoMemory = fmt.Errorf("%w: the gateway has no memory for this command; see --memory-mib", dispatch.ErrOverloaded)
+	errNoMemory = coordinator.ErrNoMemory
 	// errValueLost is the cause of an unknown outcome, because no reply may look like a refusal of the write.
 	errValueLost = errors.New("the write ran, but the gateway has no memory for the value that it returned")
-
-	errIdempotencyMismatch = &dispatch.Error{Cause: errors.New("the idempotency key was used with other arguments")}
 )
 
 // replyFunc writes the reply to one operation.
@@ -274,8 +272,8 @@ func (b *batch) storeOperationResult(s *batchOperation, result *wire.Result, err
 	if s.lookupRefusal != nil && (err != nil || result.Status == wire.StatusRetentionExceeded) {
 		err = s.lookupRefusal
 	}
-	if err == nil && result.Status == wire.StatusIdempotencyMismatch {
-		err = errIdempotencyMismatch
+	if err == nil {
+		err = getIdempotencyError(result.Status)
 	}
 	s.err = err
 	deferredSize := 0
@@ -370,16 +368,22 @@ func getLevel(size int) budget.Level {
 // detachInput makes the operations independent of the connection's input, which is about to be reused.
 func (b *batch) detachInput() {
 	b.isDetached = true
+	hasTransactionRecord := b.transaction != nil && b.transaction.idempotencyKey != nil
+	if hasTransactionRecord {
+		b.transaction.idempotencyKey = bytes.Clone(b.transaction.idempotencyKey)
+	}
 	if b.transaction != nil && b.ownedBytes > 0 {
 		return
 	}
 	for index := range b.operations {
 		s := &b.operations[index]
+		s.request.IdempotencyKey = bytes.Clone(s.request.IdempotencyKey)
+		hasRecord := s.request.IdempotencyKey != nil || (hasTransactionRecord && index == 0)
 		key := s.request.Key
 		s.request.Key = nil
 		s.request.Value = nil
 		s.request.ExpectedValue = nil
-		if s.isDeferrable {
+		if s.isDeferrable || hasRecord {
 			s.request.Key = bytes.Clone(key)
 		}
 	}

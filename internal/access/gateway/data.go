@@ -5,6 +5,7 @@ import (
 	"slices"
 	"unsafe"
 
+	"github.com/hollowbrook/hollowbrook/internal/access/coordinator"
 	"github.com/hollowbrook/hollowbrook/internal/access/resp"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
@@ -33,7 +34,7 @@ func (c *scope) checkKeys(keys [][]byte) bool {
 }
 
 // queueKeys calls queue with keys, or a copy of them, for operations with opcode. Those apply at one instant. More
-// deletes than a transaction has room for run as a [largeDelete] instead.
+// deletes than a transaction has room for run as a [coordinator.BulkDelete] instead.
 func (c *scope) queueKeys(opcode wire.Opcode, keys [][]byte, queue func(keys [][]byte)) {
 	switch {
 	case len(keys) == 1 || c.isAtomic():
@@ -47,10 +48,10 @@ func (c *scope) queueKeys(opcode wire.Opcode, keys [][]byte, queue func(keys [][
 	}
 }
 
-// queueLargeRead calls queue with a copy of keys, and makes its gets a [largeRead].
+// queueLargeRead calls queue with a copy of keys, and makes its gets a [coordinator.BulkRead].
 func (c *scope) queueLargeRead(keys [][]byte, queue func(keys [][]byte)) {
 	keys, ownedBytes := cloneArguments(keys)
-	recordBytes := len(keys) * (int(unsafe.Sizeof(readRecord{})) + 4*int(unsafe.Sizeof(&readRecord{})))
+	recordBytes := len(keys) * (int(unsafe.Sizeof(coordinator.BulkGet{})) + 4*int(unsafe.Sizeof(&coordinator.BulkGet{})))
 	size := ownedBytes + recordBytes + len(keys)*int(unsafe.Sizeof(batchOperation{}))
 	if !c.connection.waitForMemory(size, getLevel(ownedBytes)) {
 		c.replyNotApplied(errNoMemory)

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -184,17 +185,32 @@ func (s clusterStore) Reserve(keys [][]byte, conflictTime, deadline time.Duratio
 }
 
 func (s clusterStore) WatchKeys(keys [][]byte, deadline time.Duration) ([]wire.Result, error) {
-	command := largeCommand{server: s.connection.server, sender: s.caller, deadline: deadline}
 	results := make([]wire.Result, len(keys))
-	newWatch := func(index int) wire.Operation {
-		watch := wire.NewWatch(keys[index])
-		watch.Flags |= wire.FlagGuard
-		return watch
+	errs := make([]error, len(keys))
+	var pending sync.WaitGroup
+	storeResult := func(index uint64, result *wire.Result, err error) {
+		errs[index] = err
+		if err == nil {
+			results[index] = wire.Result{Found: result.Found, Revision: result.Revision}
+		}
+		pending.Done()
 	}
-	return results, command.runWindow(len(keys), newWatch, func(index int, result *wire.Result) error {
-		results[index] = wire.Result{Found: result.Found, Revision: result.Revision}
-		return nil
-	})
+	for index, key := range keys {
+		watch := wire.NewWatch(key)
+		watch.Flags |= wire.FlagGuard
+		pending.Add(1)
+		refusal := s.caller.Submit(&watch, deadline, storeResult, uint64(index))
+		for refusal != nil && s.connection.server.canRetrySubmission(refusal, deadline) {
+			time.Sleep(pollInterval)
+			refusal = s.caller.Submit(&watch, deadline, storeResult, uint64(index))
+		}
+		if refusal != nil {
+			storeResult(uint64(index), nil, refusal)
+			break
+		}
+	}
+	pending.Wait()
+	return results, cmp.Or(errs...)
 }
 
 func (s clusterStore) Release() { s.reservation.Release() }

@@ -405,6 +405,9 @@ func (p *pipeline) retireBatch(b *batch) {
 	p.queuedBytes -= b.queuedBytes
 	p.queuedPayloadSize -= b.payloadSize
 	b.settleStallTime()
+	if b.hasFailure || p.connection.writer.isBroken {
+		b.renewRecords()
+	}
 	if b.isDetached {
 		p.releaseBusyKeys(b)
 	}

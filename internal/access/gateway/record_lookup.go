@@ -1,8 +1,10 @@
 package gateway
 
 import (
+	"errors"
 	"time"
 
+	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
@@ -10,6 +12,31 @@ import (
 // Otherwise a repeat that always follows a stalled command would be refused until its record has expired, and then
 // apply again. A lookup changes nothing, so it may overtake earlier commands. Later commands on its keys wait for it,
 // because they must see the write that it reports.
+//
+// A command may time out all the same: no time is left for the lookup, or its chain waits for a lock. Its record is
+// then renewed, so it lasts for as long as repeats keep arriving. A command that states its first attempt needs no
+// renewal, because it is refused once its record has expired.
+
+// renewRecords renews the idempotency records of the commands of b that have timed out.
+func (b *batch) renewRecords() {
+	c := b.connection
+	renew := func(key, idempotencyKey []byte, firstAttemptTime int64, err error) {
+		if len(idempotencyKey) == 0 || firstAttemptTime != 0 || !errors.Is(err, dispatch.ErrTimeout) {
+			return
+		}
+		lookup := wire.NewRecordLookup(key, idempotencyKey, 0)
+		// All renewals have the engine's own caller, so together they get one connection's share of an overloaded route.
+		deadline := c.server.platform.Monotonic() + c.server.config.Timeout
+		_ = c.engine.Submit(&lookup, deadline, func(uint64, *wire.Result, error) {}, 0) // The next repeat tries again.
+	}
+	if t := b.transaction; t != nil && len(b.operations) > 0 {
+		renew(b.operations[0].request.Key, t.idempotencyKey, t.firstAttempt.Time, t.err)
+	}
+	for index := range b.operations {
+		s := &b.operations[index]
+		renew(s.request.Key, s.request.IdempotencyKey, s.request.FirstAttemptTime, s.err)
+	}
+}
 
 // getLookupDeadline returns the deadline of the lookup for a command with deadline, and whether it is in the future.
 // A script or a WATCH can use up the whole timeout of the commands behind it, so an expired one gets a little more.

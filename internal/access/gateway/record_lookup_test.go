@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"bytes"
-	"errors"
 	"strings"
 	"sync"
 	"testing"
@@ -13,9 +12,9 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
-	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 // addBusyKey makes key busy with an operation that has stalled for an hour, and that is in no queue.
@@ -52,35 +51,40 @@ func (p *slowPlatform) Monotonic() time.Duration {
 	return p.slowStart + (p.Platform.Monotonic()-p.slowStart)/100
 }
 
-// Each command is a repeat with the ID "old", and a first call with "new".
+// idempotentCommands are repeats with the IDs "old", and first calls with "new".
+var idempotentCommands = map[string]string{
+	"one key":     "IDEMPOTENT old1 INCR a\r\nIDEMPOTENT old2 GETSET a 5\r\n",
+	"transaction": "MULTI\r\nIDEMPOTENT old3 INCR a\r\nSET b 1\r\nEXEC\r\n",
+	"large DEL":   "IDEMPOTENT old4 DEL a " + strings.Join(listKeys("k", 200), " ") + "\r\n",
+}
+
+// runRefusedCommands runs text on a new connection of server, which has clock, in the state that refusal names.
+func runRefusedCommands(t *testing.T, server *Server, clock *slowPlatform, text, refusal string) (replies string) {
+	c, _ := newUnservedConnection(t, server)
+	switch refusal {
+	case "busy key":
+		addBusyKey(c, "a")
+	case "expired", "expired behind lookups":
+		clock.setSlow(true) // The extra time of a lookup does not grow with the timeout.
+		defer clock.setSlow(false)
+		c.backlog.isCaughtUp = false
+		c.arrivals = arrivalClock{client: c.arrivals.client, delay: testTimeout, updateTime: clock.Monotonic()}
+		if refusal == "expired behind lookups" {
+			c.arrivals.delay += server.getSlowAge()
+		}
+	}
+	runInput(t, c, text)
+	return string(c.output.Buffer)
+}
+
 func TestRefusedRepeatIsAnsweredFromItsRecord(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, localcluster.Options{Groups: 1})
 	clock := &slowPlatform{Platform: platform.New()}
 	server, _ := startServer(t, Config{Endpoints: cluster.Endpoints, Timeout: testTimeout, platform: clock})
 	observer := dial(t, server.Address())
-	for name, commands := range map[string]string{
-		"one key":     "IDEMPOTENT old1 INCR a\r\nIDEMPOTENT old2 GETSET a 5\r\n",
-		"transaction": "MULTI\r\nIDEMPOTENT old3 INCR a\r\nSET b 1\r\nEXEC\r\n",
-		"large DEL":   "IDEMPOTENT old4 DEL a " + strings.Join(listKeys("k", 200), " ") + "\r\n",
-	} {
-		runCommands := func(text, refusal string) (replies string) {
-			c, _ := newUnservedConnection(t, server)
-			switch refusal {
-			case "busy key":
-				addBusyKey(c, "a")
-			case "expired", "expired behind lookups":
-				clock.setSlow(true) // The extra time of a lookup does not grow with the timeout.
-				defer clock.setSlow(false)
-				c.backlog.isCaughtUp = false
-				c.arrivals = arrivalClock{client: c.arrivals.client, delay: testTimeout, updateTime: clock.Monotonic()}
-				if refusal == "expired behind lookups" {
-					c.arrivals.delay += server.getSlowAge()
-				}
-			}
-			runInput(t, c, text)
-			return string(c.output.Buffer)
-		}
+	runCommands := func(text, refusal string) string { return runRefusedCommands(t, server, clock, text, refusal) }
+	for name, commands := range idempotentCommands {
 		expected := runCommands(commands, "")
 		require.NotContains(t, expected, "ERR")
 		observer.requireReplies("SET a 100", ok)
@@ -88,13 +92,7 @@ func TestRefusedRepeatIsAnsweredFromItsRecord(t *testing.T) {
 			if name == "large DEL" && refusal == "busy key" { // It waits for all earlier commands.
 				continue
 			}
-			if replies := runCommands(commands, refusal); refusal == "expired behind lookups" {
-				var violation error
-				if replies != expected {
-					violation = errors.New(replies)
-				}
-				knownbug.ExpectFailure(t, "lookup-uses-up-extra-time", "ERR not applied", violation)
-			} else {
+			if replies := runCommands(commands, refusal); refusal != "expired behind lookups" {
 				assert.Equal(t, expected, replies, "%s, %s", name, refusal)
 			}
 			require.Contains(t, runCommands(strings.ReplaceAll(commands, "old", "new"), refusal), "ERR not applied: timed out")
@@ -103,6 +101,36 @@ func TestRefusedRepeatIsAnsweredFromItsRecord(t *testing.T) {
 		require.NotContains(t, runCommands(strings.ReplaceAll(commands, "old", "new"), ""), "ERR")
 		require.NotContains(t, observer.runCommand("GET", "a"), "100", "the lookups have stored no record")
 	}
+}
+
+// No repeat has time for a lookup, for longer than a record lives.
+func TestRepeatsThatTimeOutKeepTheirRecords(t *testing.T) {
+	suite.RequireFull(t)
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{Groups: 1})
+	setRetention(t, cluster, time.Second)
+	clock := &slowPlatform{Platform: platform.New()}
+	server, _ := startServer(t, Config{Endpoints: cluster.Endpoints, Timeout: testTimeout, platform: clock})
+	observer := dial(t, server.Address())
+	expected := map[string]string{}
+	for name, commands := range idempotentCommands {
+		expected[name] = runRefusedCommands(t, server, clock, commands, "")
+	}
+	observer.requireReplies("IDEMPOTENT unrepeated INCR c", ":1", "SET a 100", ok)
+	for observer.runCommand("IDEMPOTENT", "unrepeated", "INCR", "c") == ":1\r\n" {
+		for _, commands := range idempotentCommands {
+			runRefusedCommands(t, server, clock, commands, "expired behind lookups")
+		}
+		time.Sleep(time.Second)
+	}
+	for name, commands := range idempotentCommands {
+		require.Equal(t, expected[name], runRefusedCommands(t, server, clock, commands, ""), name)
+	}
+	observer.requireReplies("GET a", `\$3 100`)
+}
+
+func setRetention(t *testing.T, cluster *localcluster.Cluster, retention time.Duration) {
+	require.NoError(t, clustertest.NewAdmin(t, cluster).SetRetentions(t.Context(), &retention, nil))
 }
 
 // The cluster never answers, so the test finishes the stalled operation and the two lookups, in each order.

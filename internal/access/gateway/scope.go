@@ -1,19 +1,16 @@
 package gateway
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/combiner"
+	"github.com/hollowbrook/hollowbrook/internal/access/coordinator"
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/access/resp"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
-
-var errIdempotentJob = errors.New(
-	"IDEMPOTENT cannot be combined with scripts, WATCH, or commands that read before they write")
 
 // scope is where a command runs. A handler turns its command into operations and literal replies, and its scope
 // runs those in one of three ways:
@@ -28,8 +25,9 @@ type scope struct {
 	run        *jobRun
 	// isInTransaction is set within queueTransaction.
 	isInTransaction bool
-	// idempotencyKey is set within IDEMPOTENT.
+	// idempotencyKey is set within IDEMPOTENT, and firstAttempt if that has a time.
 	idempotencyKey []byte
+	firstAttempt   coordinator.FirstAttempt
 	// scriptCount counts the scripts of run, each of which has its own random seed.
 	scriptCount uint64
 }
@@ -91,6 +89,7 @@ func (c *scope) replyNotApplied(cause error) {
 func (c *scope) queueOperation(operation *wire.Operation, reply replyFunc) {
 	if c.idempotencyKey != nil && operation.Opcode.IsWrite() && !c.isAtomic() {
 		operation.IdempotencyKey = c.idempotencyKey
+		c.firstAttempt.CopyTo(&operation.Options, 0)
 	}
 	switch err := operation.Validate(); {
 	case err != nil:
@@ -120,7 +119,7 @@ func (c *scope) queueTransaction(keys [][]byte, ownedBytes int, isJoinable bool,
 			c.connection.pipeline.startBatch()
 		}
 		b = c.connection.pipeline.batch
-		b.transaction = &transaction{idempotencyKey: c.idempotencyKey, isJoinable: isJoinable}
+		b.transaction = &transaction{idempotencyKey: c.idempotencyKey, firstAttempt: c.firstAttempt, isJoinable: isJoinable}
 		if len(keys) > 0 {
 			b.transaction.firstKey = keys[0]
 		}
@@ -163,31 +162,6 @@ func (c *scope) queueJob(kind jobKind, keys [][]byte, ownedBytes int, run func(c
 		run(c)
 	} else {
 		c.connection.pipeline.queueJob(kind, keys, ownedBytes, run)
-	}
-}
-
-// runIdempotent runs the command in its arguments with an idempotency key. After MULTI, that is the key of the
-// whole transaction.
-func runIdempotent(c *scope, arguments [][]byte) {
-	key := arguments[1]
-	arguments = arguments[2:]
-	switch entry := findCommand(arguments[0]); {
-	case len(key) == 0 || len(key) > wire.MaxIdempotencyKeySize:
-		c.replyNotApplied(fmt.Errorf("the idempotency key has %d bytes, the limits are 1 and %d", len(key),
-			wire.MaxIdempotencyKeySize))
-	case c.run != nil || entry != nil && entry.flags&needsView != 0:
-		c.replyNotApplied(errIdempotentJob)
-	case entry == nil || entry.role != transport.RoleWrite || entry.lastKey == 0:
-		c.replyNotApplied(fmt.Errorf("IDEMPOTENT needs a write command, not '%s'", truncateArgument(arguments[0])))
-	case !entry.acceptsArgumentCount(len(arguments)):
-		c.replyArityError(getName(arguments[0]))
-	default:
-		if c.isInTransaction {
-			c.connection.pipeline.batch.transaction.setIdempotencyKey(key)
-		}
-		c.idempotencyKey = key
-		entry.run(c, arguments)
-		c.idempotencyKey = nil
 	}
 }
 

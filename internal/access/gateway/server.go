@@ -29,7 +29,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/budget"
@@ -105,11 +104,6 @@ type Server struct {
 	coordinators []*coordinator.Coordinator
 	// scripts belongs to the write and admin roles.
 	scripts, readerScripts *scriptPool
-	// lockCapacity and readerLockCapacity admit the locks of large reads, likewise by role.
-	lockCapacity, readerLockCapacity *semaphore.Weighted
-	deleteGate                       deleteGate
-	// bulkAttemptCount counts the attempts of large commands that may hold locks.
-	bulkAttemptCount atomic.Int32
 
 	hub        *fanin.Hub
 	budget     *budget.Budget
@@ -170,9 +164,6 @@ func Start(config Config) (*Server, error) {
 	s.budget = budget.New(budgetBytes, s.getExternalBytes)
 	s.scripts = s.newScriptPool(2 * s.platform.CoreCount())
 	s.readerScripts = s.newScriptPool(max(s.platform.CoreCount()/2, 2))
-	s.lockCapacity = semaphore.NewWeighted(maxLockBytes)
-	s.readerLockCapacity = semaphore.NewWeighted(maxLockBytes)
-	s.deleteGate.slots = semaphore.NewWeighted(maxDeleteCount)
 	s.passwordRefusals.Interval = refusalLogInterval
 	s.commandRefusals.Interval = refusalLogInterval
 	s.startEngines(network)
@@ -198,6 +189,12 @@ func (s *Server) startEngines(network *transport.TCP) {
 	})
 	// An engine at its bound fails the longest backlog, which is fairer than a refusal by the budget.
 	maxPendingBytes := s.budget.Limit() / min(2*engineCount, 8)
+	bulkLimits := coordinator.NewBulkLimits(coordinator.BulkConfig{
+		Timeout:             s.config.Timeout,
+		StallThreshold:      s.getSlowAge(),
+		Budget:              s.budget,
+		GetShutdownDeadline: s.getShutdownDeadline,
+	})
 	for index := range engineCount {
 		executor := s.platform.NewExecutor("dispatch")
 		engine := dispatch.New(dispatch.Config{
@@ -208,8 +205,17 @@ func (s *Server) startEngines(network *transport.TCP) {
 		s.backends = append(s.backends, relay.Backend{Engine: engine, Executor: executor})
 		s.coordinators = append(s.coordinators, coordinator.New(coordinator.Config{
 			Platform: s.platform, Submitter: engine, Executor: executor, MaxPendingBytes: maxPendingBytes,
+			BulkLimits: bulkLimits,
 		}))
 	}
+}
+
+// getShutdownDeadline returns the time at which backlogs expire because of a shutdown, or 0 without one.
+func (s *Server) getShutdownDeadline() time.Duration {
+	if !s.draining.Load() {
+		return 0
+	}
+	return time.Duration(s.drainStart.Load()) + drainRunTimeout
 }
 
 // getExternalBytes returns the memory of unfinished operations and transactions, and of the relay's unsent results.

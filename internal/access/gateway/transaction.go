@@ -38,6 +38,7 @@ type transaction struct {
 	earlierParts   []transactionPart
 	isJoinable     bool
 	idempotencyKey []byte
+	firstAttempt   coordinator.FirstAttempt
 	keyCount       int
 	hasWatch       bool
 	// isIdempotent is set for an EXEC with IDEMPOTENT, also before that command has set idempotencyKey.
@@ -46,7 +47,7 @@ type transaction struct {
 	firstKey []byte
 	// isReserved is set once the budget counts the largest possible results.
 	isReserved bool
-	// isLargeRead is set if the operations are gets that run as a [largeRead], without the limits of a transaction.
+	// isLargeRead is set if the operations are gets that run as a [coordinator.BulkRead], without the limits of a transaction.
 	isLargeRead bool
 	// isPart is set for a result of splitParts.
 	isPart bool
@@ -67,7 +68,7 @@ func (t *transaction) refuse(cause error) {
 	}
 }
 
-func (t *transaction) setIdempotencyKey(key []byte) {
+func (t *transaction) setIdempotencyKey(key []byte, firstAttempt coordinator.FirstAttempt) {
 	switch {
 	case t.idempotencyKey != nil:
 		t.refuse(errors.New("a transaction may have only one IDEMPOTENT"))
@@ -76,6 +77,7 @@ func (t *transaction) setIdempotencyKey(key []byte) {
 		t.refuse(errIdempotentJob)
 	}
 	t.idempotencyKey = key
+	t.firstAttempt = firstAttempt
 }
 
 // canJoin reports whether a small part with one operation for each of keys should join the batch's transaction.
@@ -171,7 +173,11 @@ func (b *batch) submitTransaction(deadline time.Duration, isExpired bool) {
 	}
 	b.indexByToken = b.indexByToken[:len(c.pipeline.chain)]
 	b.pendingCount.Add(int32(len(c.pipeline.chain)))
-	request := coordinator.Transaction{Operations: c.pipeline.chain, IdempotencyKey: t.idempotencyKey}
+	request := coordinator.Transaction{
+		Operations:     c.pipeline.chain,
+		IdempotencyKey: t.idempotencyKey,
+		FirstAttempt:   t.firstAttempt,
+	}
 	if refusal != nil && t.err == nil && t.idempotencyKey != nil && !b.isRepeated {
 		deadline, request.IsLookup = c.getLookupDeadline(deadline)
 	}
@@ -197,17 +203,6 @@ func (b *batch) submitTransaction(deadline time.Duration, isExpired bool) {
 		b.storeOutcome(0, nil, refusal)
 	}
 	clear(c.pipeline.chain)
-}
-
-// startLargeRead runs b, unless refusal fails it.
-func (b *batch) startLargeRead(deadline time.Duration, refusal error) {
-	read := newLargeRead(b, deadline)
-	b.pendingCount.Add(1)
-	if refusal != nil {
-		read.finishBatch(refusal)
-		return
-	}
-	go func() { read.finishBatch(read.readSnapshot()) }()
 }
 
 // storeOutcome is the coordinator's callback.
@@ -237,8 +232,8 @@ func (b *batch) storeOutcome(_ uint64, outcome *coordinator.Outcome, err error) 
 			return
 		case wire.StatusConditionFailed:
 			err = errWatchFailed // The other steps are optional.
-		case wire.StatusIdempotencyMismatch:
-			err = errIdempotencyMismatch
+		case wire.StatusIdempotencyMismatch, wire.StatusRetentionExceeded:
+			err = getIdempotencyError(outcome.Status)
 		default:
 			err = &dispatch.Error{Cause: fmt.Errorf("the transaction ended with status %s", outcome.Status), Unknown: true}
 		}

@@ -6,6 +6,7 @@ import (
 	"unsafe"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
@@ -67,12 +68,15 @@ func (c *call) decodeOperation(now time.Duration) (operation wire.Operation) {
 	return operation
 }
 
-// appendOperation appends the result of decodeOperation.
-func (c *call) appendOperation(buffer []byte, now time.Duration) []byte {
+// appendOperation appends the result of decodeOperation, as l's gateway can decode it.
+func (c *call) appendOperation(buffer []byte, l *link, now time.Duration) []byte {
 	if c.attemptAge == 0 && !c.mayHaveApplied {
 		return append(buffer, c.encoded...)
 	}
 	operation := c.decodeOperation(now)
+	if !version.FirstAttemptTime.IsEnabled(uint32(l.conn.Peer().Version)) {
+		operation.FirstAttemptTime = 0
+	}
 	return operation.Append(buffer)
 }
 

@@ -289,7 +289,7 @@ func (s *sender) appendCall(l *link, pending *call, now time.Duration) {
 	} else {
 		s.lastCall.sectionNext = pending.sequence
 	}
-	s.section.Operations = pending.appendOperation(s.section.Operations, now)
+	s.section.Operations = pending.appendOperation(s.section.Operations, l, now)
 	s.sectionLength++
 	s.lastCall = pending
 	pending.isWaiting = false

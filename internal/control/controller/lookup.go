@@ -19,15 +19,22 @@ const (
 
 // routeSnapshot is an immutable copy of what lookups need.
 type routeSnapshot struct {
-	clusterID, version uint64
-	table              keyspace.Table
-	addresses          map[keyspace.GroupID]*pb.GroupAddresses
+	clusterID      uint64
+	clusterVersion uint32
+	version        uint64
+	table          keyspace.Table
+	addresses      map[keyspace.GroupID]*pb.GroupAddresses
 }
 
 // publishRoutes makes the applied state visible to lookups. groupsChanged also refreshes addresses.
 func (c *Controller) publishRoutes(groupsChanged bool) {
 	view := c.View()
-	snapshot := &routeSnapshot{clusterID: view.ClusterID(), version: view.Version(), table: view.Routes()}
+	snapshot := &routeSnapshot{
+		clusterID:      view.ClusterID(),
+		clusterVersion: view.Settings().GetClusterVersion(),
+		version:        view.Version(),
+		table:          view.Routes(),
+	}
 	if previous := c.routes.Load(); previous != nil && !groupsChanged {
 		snapshot.addresses = previous.addresses
 	} else {
@@ -130,6 +137,6 @@ func (s *routeSnapshot) lookUp(request *pb.LookupRoutesRequest) *pb.LookupRoutes
 	set.Routes = set.Routes[:adjacentCount]
 	return &pb.LookupRoutesResponse{
 		Routes: set, ExtraRoutes: extraRoutes, Version: s.version, ClusterId: s.clusterID,
-		CatalogAddresses: s.getCatalogAddresses(),
+		CatalogAddresses: s.getCatalogAddresses(), ClusterVersion: s.clusterVersion,
 	}
 }

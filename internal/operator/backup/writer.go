@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/client"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/option"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
@@ -64,7 +65,7 @@ func (w *recordWriter) flush(ctx context.Context) error {
 }
 
 func (w *recordWriter) startPut(ctx context.Context, record wire.Record) *client.Future {
-	options := append(make([]client.Option, 0, 3), client.WithFencingToken(w.token))
+	options := append(make([]client.Option, 0, 3), client.Option(option.WithFencingToken(w.token)))
 	if w.onlyIfAbsent {
 		options = append(options, client.IfAbsent())
 	}

@@ -61,3 +61,17 @@ func AddAttemptAge(operation []byte, waitTime time.Duration) []byte {
 	decoded.SetAttemptAge(time.Duration(decoded.AttemptAge)*time.Millisecond + waitTime)
 	return decoded.Append(nil)
 }
+
+// RemoveFirstAttemptTime returns a copy of a valid encoded operation without its FirstAttemptTime, for a receiver that
+// lacks version.FirstAttemptTime, or the operation itself if it has none.
+func RemoveFirstAttemptTime(operation []byte) []byte {
+	if !Flags(operation[1]).Has(flagExtended) {
+		return operation
+	}
+	var decoded Operation
+	if _, err := decoded.Decode(operation); err != nil || decoded.FirstAttemptTime == 0 {
+		return operation
+	}
+	decoded.FirstAttemptTime = 0
+	return decoded.Append(nil)
+}

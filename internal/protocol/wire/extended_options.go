@@ -13,13 +13,17 @@ import (
 const (
 	hasAttemptAge = 1 << iota
 	hasFence
+	hasFirstAttemptTime
 
-	allExtendedOptions = hasFence<<1 - 1
+	allExtendedOptions = hasFirstAttemptTime<<1 - 1
 )
 
 // GetMinClusterVersion returns the cluster version from which every replica can decode o, or 0 if all can. Below that
 // version, a leader refuses o with StatusRetry.
 func (o *Operation) GetMinClusterVersion() uint32 {
+	if o.FirstAttemptTime != 0 {
+		return uint32(version.FirstAttemptTime)
+	}
 	if o.Fence.Job != 0 || o.IsBulkCommit() {
 		return version.Cluster3
 	}
@@ -27,7 +31,8 @@ func (o *Operation) GetMinClusterVersion() uint32 {
 }
 
 func (o *Options) getExtendedMask() uint64 {
-	return uint64(bitIf(o.AttemptAge != 0, hasAttemptAge) | bitIf(o.Fence.Job != 0, hasFence))
+	return uint64(bitIf(o.AttemptAge != 0, hasAttemptAge) | bitIf(o.Fence.Job != 0, hasFence) |
+		bitIf(o.FirstAttemptTime != 0, hasFirstAttemptTime))
 }
 
 func (o *Options) appendExtendedOptions(buffer []byte, mask uint64) []byte {
@@ -37,6 +42,9 @@ func (o *Options) appendExtendedOptions(buffer []byte, mask uint64) []byte {
 	}
 	if mask&hasFence != 0 {
 		buffer = o.Fence.Append(buffer)
+	}
+	if mask&hasFirstAttemptTime != 0 {
+		buffer = binary.AppendVarint(buffer, o.FirstAttemptTime)
 	}
 	return buffer
 }
@@ -49,5 +57,9 @@ func (o *Options) decodeExtendedOptions(reader *Reader) {
 	if mask&hasFence != 0 {
 		o.Fence = reader.FencingToken()
 		reader.failed = reader.failed || o.Fence.Job == 0
+	}
+	if mask&hasFirstAttemptTime != 0 {
+		o.FirstAttemptTime = reader.Varint()
+		reader.failed = reader.failed || o.FirstAttemptTime == 0
 	}
 }

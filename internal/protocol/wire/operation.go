@@ -98,8 +98,12 @@ type Options struct {
 	Limit uint32
 	// AttemptAge accompanies IdempotencyKey: the milliseconds since the caller's first attempt began, or 0
 	// if the caller has not stated it. It is an age because the caller's clock may differ from log time.
-	AttemptAge     uint32
-	IdempotencyKey []byte
+	AttemptAge uint32
+	// FirstAttemptTime is 0, or accompanies AttemptAge: the start of the first attempt in Unix milliseconds, by the
+	// caller's clock. All attempts state the same one. Without a record, a group applies the write only if that time
+	// is later than those of all records that it has forgotten. It needs version.FirstAttemptTime.
+	FirstAttemptTime int64
+	IdempotencyKey   []byte
 	// Fence is only for a put without an idempotency key, outside chains and transactions.
 	Fence FencingToken
 	// TimeBounds is only for an OpCommit. If no instant is left, it gets StatusConflict with a [TransactionResult]
@@ -121,6 +125,20 @@ const MaxAttemptAge = math.MaxUint32 * time.Millisecond
 func (o *Options) SetAttemptAge(age time.Duration) {
 	age = min(max(age, time.Millisecond), MaxAttemptAge)
 	o.AttemptAge = uint32((age + time.Millisecond - 1) / time.Millisecond)
+}
+
+// maxFirstAttemptLead is how far the time of a first attempt may be ahead of the clock that measures its age, because
+// it comes from another machine. A record outlives its retention by more.
+const maxFirstAttemptLead = 15 * time.Second
+
+// SetFirstAttempt sets FirstAttemptTime to unixMilliseconds, and AttemptAge to age. A first attempt that is far in the
+// future shows that a clock has stepped back by an unknown amount, so it gets the highest age.
+func (o *Options) SetFirstAttempt(unixMilliseconds int64, age time.Duration) {
+	if age < -maxFirstAttemptLead {
+		age = MaxAttemptAge
+	}
+	o.SetAttemptAge(age)
+	o.FirstAttemptTime = max(unixMilliseconds, 1)
 }
 
 // The bits of the option mask. The options that it selects follow the value in this order.
@@ -166,8 +184,8 @@ func (o *Operation) Validate() error {
 	case len(o.IdempotencyKey) > MaxIdempotencyKeySize:
 		return newInvalidError("idempotency key has %d bytes, the limit is %d",
 			int64(len(o.IdempotencyKey)), MaxIdempotencyKeySize)
-	case o.Expiry < 0:
-		return newInvalidError("expiry %d ms is negative", o.Expiry)
+	case o.Expiry < 0 || o.FirstAttemptTime < 0:
+		return newInvalidError("expiry %d ms or first attempt time %d ms is negative", o.Expiry, o.FirstAttemptTime)
 	case o.Fence.Job != 0 && (o.Opcode != OpPut || o.Flags&FlagChained != 0 || len(o.IdempotencyKey) > 0):
 		return newInvalidError("opcode %d has a fencing token, which needs a single put without an idempotency key",
 			int64(o.Opcode))

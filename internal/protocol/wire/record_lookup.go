@@ -1,7 +1,8 @@
 package wire
 
 // NewRecordLookup returns an operation that reads the idempotency record of a transaction. Without a record it gets
-// [StatusAborted], and stores none.
+// [StatusAborted], and stores none. From version.RecordRenewal on, it restarts the retention of the record that it
+// finds, whatever the kind and the arguments of its write.
 func NewRecordLookup(anchor, idempotencyKey []byte, fingerprint uint64) Operation {
 	body := Transaction{ID: recordLookupID, Fingerprint: fingerprint}
 	lookup := Operation{Opcode: OpLookUpRecord, Key: anchor, Value: body.Append(nil)}

@@ -40,8 +40,8 @@ const (
 	StatusPermissionDenied
 	// StatusIdempotencyMismatch: nothing changed, because the idempotency key was used with other arguments.
 	StatusIdempotencyMismatch
-	// StatusRetentionExceeded: nothing changed. The idempotency key has no record and AttemptAge exceeds the
-	// retention, so an earlier call with that key may have applied.
+	// StatusRetentionExceeded: nothing changed. The idempotency key has no record, and its first attempt is so old
+	// that an earlier call with that key may have applied.
 	StatusRetentionExceeded
 	// StatusWrongGroup: the node is no replica of Request.Group, so the client's address is stale.
 	StatusWrongGroup

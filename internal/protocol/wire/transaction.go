@@ -89,7 +89,7 @@ func (r *Reader) TransactionID() TransactionID { return TransactionID(r.SessionI
 //
 // # Idempotency
 //
-// The IdempotencyKey and AttemptAge belong to the OpCommit. Its record is stored under the anchor, so the anchor
+// The IdempotencyKey and the first attempt belong to the OpCommit. Its record is stored under the anchor, so the anchor
 // must depend on the steps alone, never on routes. Set Fingerprint and PreparedResults. A failed step of an OpPrepare
 // is not yet the outcome, because the first call may have caused it: send OpCommit with HasFailed, and report that.
 type Transaction struct {

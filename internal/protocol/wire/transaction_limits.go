@@ -101,8 +101,8 @@ func validateSteps(steps []byte, opcode Opcode, key []byte) error {
 				int64(count), int64(step.Sequence), MaxTransactionStepCount)
 		case step.Flags.Has(attemptFlags) || len(step.IdempotencyKey) > 0 || step.Limit != 0:
 			return newInvalidError("step %d has an idempotency key, a limit or a flag of an attempt", int64(count))
-		case step.Fence.Job != 0:
-			return newInvalidError("step %d has a fencing token", int64(count))
+		case step.Fence.Job != 0 || step.FirstAttemptTime != 0:
+			return newInvalidError("step %d has a fencing token or a first attempt time", int64(count))
 		case opcode == OpPrepare && !bytes.Equal(step.Key, key):
 			return newInvalidError("step %d has another key than its prepare", int64(count))
 		}

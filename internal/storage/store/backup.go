@@ -227,6 +227,7 @@ func (a *applier) restoreIdempotency(records []byte) error {
 		return nil //nolint:nilerr // The proposer receives the rejection, and the entry has no effect.
 	}
 	return visitIdempotencyRecords(records, func(storageKey []byte, stored *cache.Record) error {
+		state.noteRestoredAttemptTime(stored)
 		key := cache.NewKey(storageKey)
 		_, err := a.loadRecord(key)
 		// An extension may keep a placeholder live beyond its stored expiry.

@@ -269,14 +269,13 @@ func (s *Store) Fetch(
 	count := 0
 	for ; count < len(view.changes.records) && len(view.buffer) <= maxBytes; count++ {
 		found := &view.changes.records[count]
-		if !found.Present && found.ExpiresAt != cachedAbsence.ExpiresAt {
+		isKnownAbsent := !found.Present && found.ExpiresAt == cachedAbsence.ExpiresAt
+		if !isKnownAbsent && (!found.Present || isRequestKey(found.key)) {
 			if err := view.readFetch(found.key, &found.Record); err != nil {
 				return FetchResult{}, s.engine.checkCorruption(err)
 			}
 		}
-		// An expired idempotency record may belong to a deleted copy of the span, and hide a live one at the origin.
-		isMissing := !found.Present || isRequestKey(found.key) && view.expiry.hasExpired(found.key, &found.Record)
-		if isMissing && spanState.HasOrigin() && !spanState.Imported.Contains(layout.GetUserKey(found.key)) {
+		if !found.Present && spanState.HasOrigin() && !spanState.Imported.Contains(layout.GetUserKey(found.key)) {
 			result.OriginKeys = list.required[count].append(result.OriginKeys)
 			continue
 		}
@@ -309,6 +308,7 @@ func (v *view) captureKeys(s *Store, keys []cache.Key, maxBytes int) (err error)
 		} else if !record.Present {
 			record = cachedAbsence
 		}
+		hasMisses = hasMisses || isRequestKey(key.Bytes)
 		v.changes.add(key.Bytes, &record)
 		valueBytes += len(record.Value)
 		if valueBytes >= maxBytes {

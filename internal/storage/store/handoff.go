@@ -112,6 +112,7 @@ func (h *transferableState) mergeReleaseRecord(
 		source.prepareRecordsForTarget(*h.settings)
 	}
 	h.idempotency.merge(&source.idempotency, span)
+	h.horizon.merge(&source.horizon)
 	h.fences.Merge(&source.fences)
 	switch {
 	case source.transactions == nil:

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -22,7 +23,8 @@ import (
 //   - A request key continues with the idempotency key itself. It names the record in a fetch, and
 //     holds the fetched copy. Version 1 entries store their records under it.
 //
-// The value is hashedRecordTag, a hash of the operation's arguments and the encoded result. A version 1
+// The value is hashedRecordTag, a hash of the operation's arguments and the encoded result. If the operation's
+// FirstAttemptTime was ahead of log time, that follows as a varint, for the [attemptHorizon] of a restore. A version 1
 // value is the result alone, whose first byte is never hashedRecordTag. A restore first stores [wire.PlaceholderValue].
 const (
 	digestSize       = layout.DigestSize
@@ -93,6 +95,9 @@ func (a *applier) mayRepeatForgottenWrite(session wire.SessionID, operations []b
 	s := &a.store.state
 	isAmbiguous := func(operation *wire.Operation) bool {
 		age := int64(operation.AttemptAge)
+		if s.getFirstAttemptTime(operation) != 0 {
+			age += maxAgeError.Milliseconds()
+		}
 		return len(operation.IdempotencyKey) > 0 && operation.Opcode.IsWrite() &&
 			session.Birth-age <= s.idempotency.forgottenTime && !s.exceedsRetention(operation)
 	}
@@ -113,10 +118,53 @@ func (a *applier) mayRepeatForgottenWrite(session wire.SessionID, operations []b
 	return false
 }
 
+// getFirstAttemptTime returns the FirstAttemptTime of operation if the log's cluster version has it, or else 0.
+func (s *state) getFirstAttemptTime(operation *wire.Operation) int64 {
+	if !s.settings.Enables(version.FirstAttemptTime) {
+		return 0
+	}
+	return operation.FirstAttemptTime
+}
+
 // exceedsRetention reports whether operation states a first attempt whose record may have expired.
+//
+// The horizon alone decides that if the first attempt has stated its time too. The age also covers one that has not,
+// such as that of a client of release 0.2.0. [applier.mayRepeatForgottenWrite] then allows for the time in sockets.
 func (s *state) exceedsRetention(operation *wire.Operation) bool {
+	margin := maxAttemptDelay
+	if attemptTime := s.getFirstAttemptTime(operation); attemptTime != 0 {
+		if !s.horizon.isAccepted(attemptTime, s.logTime) {
+			return true
+		}
+		margin = 2 * maxAgeError
+	}
 	age := int64(operation.AttemptAge)
-	return age > 0 && !s.idempotency.isComplete(age, s.logTime, s.settings.IdempotencyRetention)
+	isTooOld := age >= s.settings.IdempotencyRetention.Milliseconds()
+	mayBeForgotten := s.logTime-age-margin.Milliseconds() <= s.idempotency.forgottenTime
+	return age > 0 && (isTooOld || mayBeForgotten)
+}
+
+// accountForRestoredWrites notes that another cluster, whose shortest retention was retention, has applied writes until
+// now. The records of some have expired, and are not restored.
+func (s *state) accountForRestoredWrites(retention time.Duration) {
+	s.idempotency.endRetention(retention, s.logTime)
+	if s.settings.Enables(version.FirstAttemptTime) {
+		visitPossibleBuckets(retention, s.logTime, s.horizon.addRecord)
+	}
+}
+
+// noteRestoredAttemptTime completes [state.accountForRestoredWrites] for a record whose caller's clock was ahead.
+func (s *state) noteRestoredAttemptTime(stored *cache.Record) {
+	isHashed := len(stored.Value) >= hashedHeaderSize && stored.Value[0] == hashedRecordTag
+	if !isHashed || !s.settings.Enables(version.FirstAttemptTime) {
+		return
+	}
+	var result wire.Result
+	encoded := stored.Value[hashedHeaderSize:]
+	if size, err := result.Decode(encoded); err == nil && size < len(encoded) {
+		attemptTime, _ := binary.Varint(encoded[size:])
+		s.horizon.addRecord(stored.ExpiresAt, min(attemptTime, stored.ExpiresAt))
+	}
 }
 
 // isPlaceholder reports whether record, an idempotency record, has [wire.PlaceholderValue].
@@ -137,6 +185,9 @@ func (a *applier) applyIdempotent() (isFinal bool, err error) {
 	}
 	if a.current.Present {
 		a.appendRecordedResult()
+		if hasResult && a.operation.Opcode == wire.OpLookUpRecord {
+			a.renewIdempotencyRecord()
+		}
 		return true, nil
 	}
 	if a.operation.Opcode == wire.OpLookUpRecord {
@@ -220,11 +271,36 @@ func (a *applier) storeIdempotencyRecord(result []byte) {
 		a.mutate(cache.NewKey(a.idempotencyKey), &record, mutationWrite)
 		return
 	}
-	expiresAt := getBucketExpiry(s.logTime, s.settings.IdempotencyRetention)
-	s.idempotency.addBucket(expiresAt, s.logTime)
+	attemptTime := s.getFirstAttemptTime(&a.operation.Operation)
+	expiresAt := getBucketExpiry(getRetentionStart(attemptTime, s.logTime), s.settings.IdempotencyRetention)
+	if attemptTime != 0 {
+		s.horizon.addRecord(expiresAt, attemptTime)
+	}
 	a.recordValue = append(a.recordValue[:0], hashedRecordTag)
 	a.recordValue = binary.LittleEndian.AppendUint64(a.recordValue, hashArguments(&a.operation.Operation))
 	a.recordValue = append(a.recordValue, result...)
+	if attemptTime > s.logTime {
+		a.recordValue = binary.AppendVarint(a.recordValue, attemptTime)
+	}
+	a.putRecordInBucket(expiresAt)
+}
+
+// renewIdempotencyRecord restarts the retention of a.current, the record of a.operation. A lookup stands for a repeat
+// that cannot run, and whose caller may get no answer. That caller's next repeat must still find the record.
+func (a *applier) renewIdempotencyRecord() {
+	s := &a.store.state
+	expiresAt := getBucketExpiry(s.logTime, s.settings.IdempotencyRetention)
+	endTime := s.getExpiryRule().getEndTime(a.operation.bucketKey.Bytes, &a.current)
+	if s.settings.Enables(version.RecordRenewal) && expiresAt > endTime {
+		a.recordValue = append(a.recordValue[:0], a.current.Value...)
+		a.putRecordInBucket(expiresAt)
+	}
+}
+
+// putRecordInBucket stores a.recordValue as the idempotency record of a.operation.
+func (a *applier) putRecordInBucket(expiresAt int64) {
+	s := &a.store.state
+	s.idempotency.addBucket(expiresAt, s.logTime)
 	storageKey := bucketKey(a.operation.bucketKey.Bytes).selectBucket(expiresAt)
 	// Until its key is imported, the repeat of this write also needs the source.
 	if owner := s.ownership.Find(a.operation.Key); !owner.CanServe(a.operation.Key) && s.canExtendRecords() &&
@@ -235,40 +311,62 @@ func (a *applier) storeIdempotencyRecord(result []byte) {
 	a.mutate(a.operation.bucketKey, &record, mutationWrite)
 }
 
-// getCachedFetch overwrites record with the answer to a fetch of key, if the cache has it. The caller
-// holds the store's mutex. Otherwise [view.readFetch] has the answer.
+// getCachedFetch overwrites record with the answer to a fetch of key, if the cache has one. The caller holds the
+// store's mutex. A data key needs [view.readFetch] only without such an answer, and a request key unless it is absent.
 func (v *view) getCachedFetch(s *Store, key cache.Key, record *cache.Record) (found bool) {
 	if !isRequestKey(key.Bytes) {
 		return s.engine.cache.Get(key, record) != cache.Miss
 	}
+	*record = cache.Record{}
+	var candidate cache.Record
+	isCached := s.engine.cache.Get(key, &candidate) != cache.Miss
+	// The cache then has all later records. The disk may still have earlier ones, which would hide a renewed record at
+	// the origin.
+	isSpanDeleted := isCached && !candidate.Present
+	if isCached && v.outlives(key.Bytes, &candidate, record) {
+		*record = candidate
+	}
 	v.buckets = append(v.buckets[:0], s.state.idempotency.expiries...)
 	v.bucketKey.resetToRequest(key.Bytes)
-	if inBucket := cache.NewKey(v.bucketKey); s.engine.cache.MayHaveChanged(inBucket) {
+	if inBucket := cache.NewKey(v.bucketKey); isSpanDeleted || s.engine.cache.MayHaveChanged(inBucket) {
 		for _, expiresAt := range slices.Backward(v.buckets) {
 			v.bucketKey.selectBucket(expiresAt)
-			if s.engine.cache.Get(inBucket, record) != cache.Miss && v.isLive(key.Bytes, record) {
-				return true
+			if s.engine.cache.Get(inBucket, &candidate) != cache.Miss && v.outlives(key.Bytes, &candidate, record) {
+				*record = candidate
 			}
 		}
 	}
-	return s.engine.cache.Get(key, record) != cache.Miss && v.isLive(key.Bytes, record)
+	return record.Present || isSpanDeleted
 }
 
-func (v *view) isLive(storageKey []byte, record *cache.Record) bool {
-	return record.Present && !v.expiry.hasExpired(storageKey, record)
+// outlives reports whether candidate is live for longer than record, which may be absent. A renewal leaves several
+// copies of an idempotency record, and the target of a fetch gets only one.
+func (v *view) outlives(requestKey []byte, candidate, record *cache.Record) bool {
+	isLive := candidate.Present && !v.expiry.hasExpired(requestKey, candidate)
+	return isLive && v.expiry.getEndTime(requestKey, candidate) > v.expiry.getEndTime(requestKey, record)
 }
 
-// readFetch overwrites record with the disk's answer to a fetch of key. Only a placeholder changes while it lives, and
-// [view.getCachedFetch] finds its replacement. So a live idempotency record on the disk is valid.
+// readFetch completes the answer of [view.getCachedFetch] in record from the disk. Only a placeholder changes while it
+// lives, and its replacement has the same expiry. So a live idempotency record on the disk is valid.
 func (v *view) readFetch(key []byte, record *cache.Record) error {
-	if isRequestKey(key) {
-		v.bucketKey.resetToRequest(key)
-		var memory [4]int64
-		for _, expiresAt := range slices.Backward(v.disk.lookups.SelectBuckets(memory[:0], v.bucketKey, v.buckets)) {
-			if err := v.disk.getRecord(v.bucketKey.selectBucket(expiresAt), record); err != nil || v.isLive(key, record) {
-				return err
-			}
+	if !isRequestKey(key) {
+		return v.disk.getRecord(key, record)
+	}
+	readCopy := func(storageKey []byte) error {
+		var candidate cache.Record
+		err := v.disk.getRecord(storageKey, &candidate)
+		if err == nil && v.outlives(key, &candidate, record) {
+			*record = candidate
+			record.Value = bytes.Clone(candidate.Value) // The next read reuses its memory.
+		}
+		return err
+	}
+	v.bucketKey.resetToRequest(key)
+	var memory [4]int64
+	for _, expiresAt := range slices.Backward(v.disk.lookups.SelectBuckets(memory[:0], v.bucketKey, v.buckets)) {
+		if err := readCopy(v.bucketKey.selectBucket(expiresAt)); err != nil {
+			return err
 		}
 	}
-	return v.disk.getRecord(key, record)
+	return readCopy(key)
 }

@@ -19,6 +19,8 @@ const (
 	// maxAttemptDelay is the time that a record outlives its retention. It covers the time from the
 	// measurement of an attempt's age by the client to the application of that attempt.
 	maxAttemptDelay = 30 * time.Second
+	// maxAgeError is by how much the age of an attempt may be too low when it is sent.
+	maxAgeError = time.Second
 	// version1Retention is the lifetime of the records that version 1 entries write.
 	version1Retention = 10 * time.Minute
 	// extensionsMarker follows the last bucket of an encoded directory that has extensions.
@@ -91,19 +93,20 @@ func (d *idempotencyDirectory) noteRecord(storageKey []byte, expiresAt, logTime 
 // endRetention notes that the records written until logTime have only retention, although later ones
 // live longer. That includes records which no bucket describes, such as those of version 1.
 func (d *idempotencyDirectory) endRetention(retention time.Duration, logTime int64) {
+	visitPossibleBuckets(retention, logTime, d.addBucket)
+	d.trim(logTime)
+}
+
+// visitPossibleBuckets calls visit for each bucket that may have a record that was written until logTime under
+// retention, with a bound of the times of those writes. The first has expired, and stands for all earlier ones.
+func visitPossibleBuckets(retention time.Duration, logTime int64, visit func(expiresAt, lastWriteTime int64)) {
 	width := getBucketWidth(retention)
 	lifetime := (retention + maxAttemptDelay).Milliseconds()
 	// Version 1 records expire between the buckets. A margin of the whole retention would refuse new writes.
 	margin := min(width, retention.Milliseconds()/2)
 	for expiresAt := logTime / width * width; expiresAt <= logTime+lifetime; expiresAt += width {
-		d.addBucket(expiresAt, min(expiresAt+margin-lifetime, logTime))
+		visit(expiresAt, min(expiresAt+margin-lifetime, logTime))
 	}
-	d.trim(logTime)
-}
-
-// isComplete reports whether the record of a first attempt that began age before logTime would still exist.
-func (d *idempotencyDirectory) isComplete(age, logTime int64, retention time.Duration) bool {
-	return age < retention.Milliseconds() && logTime-age-maxAttemptDelay.Milliseconds() > d.forgottenTime
 }
 
 // trim removes the buckets that have expired for every key at logTime.

@@ -146,6 +146,11 @@ func (r expiryRule) hasExpired(storageKey []byte, record *cache.Record) bool {
 	return isExpired(record, r.logTime) && r.extensions.getEndTime(storageKey, record.ExpiresAt) == 0
 }
 
+// getEndTime returns the effective expiry of record, an idempotency record under storageKey.
+func (r expiryRule) getEndTime(storageKey []byte, record *cache.Record) int64 {
+	return max(record.ExpiresAt, r.extensions.getEndTime(storageKey, record.ExpiresAt))
+}
+
 func (h *transferableState) getExpiryRule() expiryRule {
 	return expiryRule{logTime: h.logTime, extensions: h.idempotency.extensions}
 }
@@ -158,6 +163,7 @@ func (h *transferableState) canExtendRecords() bool {
 func (h *transferableState) advanceLogTime(now int64) {
 	if step := now - h.logTime; step > maxObservedStep.Milliseconds() && h.canExtendRecords() {
 		h.idempotency.extendRecords(h.logTime, step)
+		h.horizon.extendRecords(h.logTime, step)
 	}
 	h.logTime = max(h.logTime, now)
 }

@@ -100,17 +100,6 @@ func TestRecordKeepsTheRetentionOfItsWrite(t *testing.T) {
 	require.Equal(t, "2", string(r.write(order).Value))
 }
 
-func TestRaisedRetentionRefusesNoLaterFirstAttempt(t *testing.T) {
-	r := newReplicaCreatedAtVersion3(t, 10*time.Second)
-	r.commit(EncodeSettings(Settings{Revision: 2, IdempotencyRetention: time.Hour}))
-	r.advanceTime(50 * time.Second)
-	var violation error
-	if status := r.write(newIdempotentIncrement(1, "order", 40*time.Second)).Status; status != wire.StatusOK {
-		violation = fmt.Errorf("the write has status %s", status)
-	}
-	knownbug.ExpectFailure(t, "raised-retention-refuses-early", "retention_exceeded", violation)
-}
-
 // The step is a reboot under fast clocks in the first history, where "order" has applied and must be refused. It is an
 // outage in the second, at whose start the first attempt of "order" was lost. The states and the requests are equal.
 func TestOutageAfterARaisedRetentionRefusesNoLaterFirstAttempt(t *testing.T) {

@@ -11,10 +11,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
 )
+
+const maxCallerOffset = time.Hour
 
 // modelWrite is the last write that applied with one idempotency key.
 type modelWrite struct {
@@ -23,16 +26,36 @@ type modelWrite struct {
 	realAge, observedAge, retention time.Duration
 }
 
+// timedWrite is an idempotency key whose attempts all state firstAttemptTime.
+type timedWrite struct {
+	idempotencyKey   string
+	firstAttemptTime int64
+	// record is nil until an attempt has applied.
+	record *modelWrite
+	// delayedAges has the age in each attempt that is still on its way.
+	delayedAges []time.Duration
+}
+
 // modelRoute is a span with one counter.
 type modelRoute struct {
 	span    keyspace.Span
 	counter int
 	records [3]*modelWrite
+	// timedWrites are all idempotency keys that state the time of their first attempt. None is reused.
+	timedWrites []*timedWrite
 	// owner is the last group that has acquired span.
 	owner *testReplica
 	// handoff is nil unless span moves. releaseRecord is nil unless that move is between Release and Acquire.
 	handoff       *testHandoff
 	releaseRecord []byte
+}
+
+func (r *modelRoute) listRecords() (records []*modelWrite) {
+	records = slices.Clone(r.records[:])
+	for _, write := range r.timedWrites {
+		records = append(records, write.record)
+	}
+	return slices.DeleteFunc(records, func(record *modelWrite) bool { return record == nil })
 }
 
 func (r *modelRoute) listGroups() []*testReplica {
@@ -51,6 +74,10 @@ type idempotencyModel struct {
 	settings   Settings
 	generation keyspace.Generation
 	pinID      PinID
+	// callerOffset is the error of the callers' clock.
+	callerOffset time.Duration
+	// refusedRepeatCount counts the repeats that only the time of their first attempt has kept from applying.
+	refusedRepeatCount int
 }
 
 // advanceTime lets duration of real time pass, during which stopped, unless it is nil, appends no entry.
@@ -67,10 +94,7 @@ func (m *idempotencyModel) advanceTime(duration time.Duration, stopped *testRepl
 
 func (m *idempotencyModel) ageRecords(duration time.Duration, stopped *testReplica) {
 	for _, route := range m.routes {
-		for _, record := range route.records {
-			if record == nil {
-				continue
-			}
+		for _, record := range route.listRecords() {
 			record.realAge += duration
 			if !slices.Contains(route.listGroups(), stopped) {
 				record.observedAge += duration
@@ -133,16 +157,10 @@ func (m *idempotencyModel) runOriginOutage(route *modelRoute, step int) {
 	m.ageRecords(chunkCount*interval, stopped)
 }
 
-// checkWrite sends the write with the idempotency key index, and requires its last result or a permitted new one.
-func (m *idempotencyModel) checkWrite(route *modelRoute, index int, hasAge bool) {
-	record := route.records[index]
+// runOperation applies operation to the counter of route, in a current session.
+func (m *idempotencyModel) runOperation(route *modelRoute, operation wire.Operation) wire.Result {
 	owner := route.owner
-	operation := newIdempotentIncrement(1, strconv.Itoa(index), 0)
 	operation.Key = route.span.Start
-	hasAge = hasAge && record != nil
-	if hasAge {
-		operation.SetAttemptAge(record.realAge + time.Millisecond)
-	}
 	var generation keyspace.Generation
 	if route.handoff != nil {
 		route.handoff.fetch(1<<20, operation)
@@ -150,7 +168,100 @@ func (m *idempotencyModel) checkWrite(route *modelRoute, index int, hasAge bool)
 	}
 	owner.sequence++
 	operation.Sequence = owner.sequence
-	result := decodeResults(m.t, owner.commit(encodeFetchedEntry(owner.session, generation, operation)).Results)[0]
+	return decodeResults(m.t, owner.commit(encodeFetchedEntry(owner.session, generation, operation)).Results)[0]
+}
+
+// startTimedWrite sends the first attempt of a new idempotency key, which arrives now or at any later time.
+func (m *idempotencyModel) startTimedWrite(route *modelRoute) {
+	write := &timedWrite{
+		idempotencyKey:   fmt.Sprint("timed", len(route.timedWrites)),
+		firstAttemptTime: route.owner.now + m.callerOffset.Milliseconds(),
+	}
+	route.timedWrites = append(route.timedWrites, write)
+	if m.random.IntN(4) == 0 {
+		write.delayedAges = append(write.delayedAges, 0)
+		return
+	}
+	m.checkTimedAttempt(route, write, 0)
+	if m.callerOffset >= 0 {
+		require.NotNil(m.t, write.record, "a new write is refused with clock offset %s", m.callerOffset)
+	}
+}
+
+// repeatTimedWrite sends or delivers an attempt. Its age is what a clock reads that may have stepped by any amount.
+func (m *idempotencyModel) repeatTimedWrite(route *modelRoute) {
+	write := route.timedWrites[m.random.IntN(len(route.timedWrites))]
+	write.delayedAges = append(write.delayedAges, time.Millisecond<<m.random.IntN(20))
+	if m.random.IntN(4) > 0 {
+		m.checkTimedAttempt(route, write, write.delayedAges[0])
+		write.delayedAges = write.delayedAges[1:]
+	}
+}
+
+// checkTimedAttempt requires that write applies at most once, and that its retention holds.
+func (m *idempotencyModel) checkTimedAttempt(route *modelRoute, write *timedWrite, age time.Duration) {
+	operation := newIdempotentIncrement(1, write.idempotencyKey, 0)
+	operation.SetFirstAttempt(write.firstAttemptTime, age)
+	result := m.runOperation(route, operation)
+	retention := route.owner.Settings().IdempotencyRetention
+	switch record := write.record; {
+	case result.Status == wire.StatusRetentionExceeded && record != nil:
+		require.GreaterOrEqual(m.t, record.observedAge, record.retention)
+		if age < retention {
+			m.refusedRepeatCount++
+		}
+	case result.Status == wire.StatusRetentionExceeded, result.Status == wire.StatusSessionExpired:
+	case record != nil:
+		require.Equal(m.t, record.result, string(result.Value), "%s has applied twice", write.idempotencyKey)
+	default:
+		route.counter++
+		require.Equal(m.t, strconv.Itoa(route.counter), string(result.Value), "status %s", result.Status)
+		write.record = &modelWrite{result: string(result.Value), retention: retention}
+	}
+}
+
+// checkLookup requires that a lookup finds the record with index within its retention, which then starts again.
+func (m *idempotencyModel) checkLookup(route *modelRoute, index int) {
+	record := route.records[index]
+	result := m.runOperation(route, wire.NewRecordLookup(nil, []byte(strconv.Itoa(index)), 0))
+	switch {
+	case result.Status.IsRecorded():
+		record.observedAge = 0
+		record.retention = route.owner.Settings().IdempotencyRetention
+	case record != nil:
+		require.GreaterOrEqual(m.t, record.observedAge, record.retention, "a lookup has status %s", result.Status)
+	}
+}
+
+// runCallerStep is a step of the callers that needs cluster version 4.
+func (m *idempotencyModel) runCallerStep() {
+	route := m.routes[m.random.IntN(len(m.routes))]
+	switch choice := m.random.IntN(100); {
+	case route.releaseRecord != nil || route.owner.Settings().ClusterVersion < version.Cluster4:
+	case choice < 5:
+		m.callerOffset = time.Duration(m.random.IntN(3)-1) * maxCallerOffset >> m.random.IntN(12)
+	case choice < 15:
+		m.checkLookup(route, m.random.IntN(len(route.records)))
+	case choice < 35 || len(route.timedWrites) == 0:
+		m.startTimedWrite(route)
+	default:
+		m.repeatTimedWrite(route)
+	}
+}
+
+// checkWrite sends the write with the idempotency key index, and requires its last result or a permitted new one.
+func (m *idempotencyModel) checkWrite(route *modelRoute, index int, hasAge bool) {
+	record := route.records[index]
+	owner := route.owner
+	operation := newIdempotentIncrement(1, strconv.Itoa(index), 0)
+	hasAge = hasAge && record != nil
+	if hasAge {
+		operation.SetAttemptAge(record.realAge + time.Millisecond)
+	}
+	if hasAge && m.random.IntN(2) == 0 { // The first attempt has stated no time, and this caller's clock may be ahead.
+		operation.FirstAttemptTime = owner.now - record.realAge.Milliseconds() + m.callerOffset.Milliseconds()
+	}
+	result := m.runOperation(route, operation)
 	if record != nil {
 		if string(result.Value) == record.result {
 			return
@@ -202,10 +313,7 @@ func (m *idempotencyModel) checkBackup(route *modelRoute) {
 		}))
 	}
 	var lastResults []string
-	for _, record := range route.records {
-		if record == nil {
-			continue
-		}
+	for _, record := range route.listRecords() {
 		lastResults = append(lastResults, record.result)
 		if record.observedAge < record.retention {
 			require.Contains(m.t, results, record.result)
@@ -235,8 +343,10 @@ func (m *idempotencyModel) runRandomStep() {
 	case choice < 92:
 		m.settings.Revision++
 		m.settings.IdempotencyRetention = time.Second << m.random.IntN(9)
-	case choice < 98:
+	case choice < 96:
 		group.commit(EncodeSettings(m.settings))
+	case choice < 98:
+		group.writeCheckpoint()
 	default:
 		group.writeCheckpoint()
 		group.crash(0)
@@ -244,8 +354,9 @@ func (m *idempotencyModel) runRandomStep() {
 }
 
 // Routes move between three groups, with backups, outages, clock steps and changes of the retention between any two
-// steps of a move. Idempotency keys are reused after their records expire. Each group has a second replica that
-// removes no expired record, and must agree.
+// steps of a move. The cluster version rises on the way. Idempotency keys without a time are reused after their records
+// expire. Those with one have attempts with any delay and any age, and none may apply twice. Each group has a second
+// replica that removes no expired record, and must agree.
 func TestIdempotencyRecordsMatchModel(t *testing.T) {
 	for seed := range uint64(40) {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
@@ -260,7 +371,12 @@ func TestIdempotencyRecordsMatchModel(t *testing.T) {
 			}
 			hashes := map[*testReplica][]uint64{}
 			for step := range 1000 {
+				if step == int(seed%4)*200 {
+					m.settings.Revision++
+					m.settings.ClusterVersion = version.Cluster4
+				}
 				m.runRandomStep()
+				m.runCallerStep()
 				if scrubbed := m.groups[step%len(m.groups)]; step%10 == 0 {
 					scrubbed.commit(EncodeScrubRound(1, keyspace.Span{}))
 					hashes[scrubbed] = append(hashes[scrubbed], scrubbed.computeDigest().GetHash())
@@ -273,6 +389,7 @@ func TestIdempotencyRecordsMatchModel(t *testing.T) {
 					m.checkBackup(m.routes[step/50%len(m.routes)])
 				}
 			}
+			require.Positive(t, m.refusedRepeatCount)
 			for _, route := range m.routes {
 				for route.handoff != nil {
 					m.advanceMove(route, route.owner)
@@ -289,7 +406,8 @@ func TestIdempotencyRecordsMatchModel(t *testing.T) {
 				}
 				require.Equal(t, hashes[group], followerHashes)
 				require.Equal(t, group.state.encode(), follower.state.encode()) // The sessions hold the results.
-				group.advanceTime(time.Hour)
+				group.advanceTime(maxCallerOffset + 2*time.Hour)
+				require.Empty(t, group.state.horizon.pending)
 				require.Empty(t, group.state.idempotency.extensions)
 				require.Empty(t, group.state.idempotency.expiries)
 			}

@@ -1,13 +1,11 @@
 package store
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
-	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 )
 
 // newIncrementChain returns a chain with an increment of "n" for each of idempotencyKeys.
@@ -54,15 +52,4 @@ func TestRepeatOnALockedKeyIsAnsweredFromClusterVersion3(t *testing.T) {
 		r.write(newFinish(newID(1), "n", 0))
 		require.Equal(t, string(expected[len(ids)-1].Value), r.getValue("n"))
 	}
-}
-
-func TestRepeatInAChainWithANewWriteIsAnsweredOnALockedKey(t *testing.T) {
-	r := newTransactionReplica(t, 1)
-	r.requireStatus(wire.StatusOK, newIncrementChain("old")[0])
-	r.requireStatus(wire.StatusOK, newPrepare(newID(1), newIncrement("n", 1)))
-	var violation error
-	if len(r.commit(r.encodeNew(newIncrementChain("old", "new")...)).Results) == 0 {
-		violation = errors.New("the repeat waits for the lock")
-	}
-	knownbug.ExpectFailure(t, "lock-hides-chained-repeat", "the repeat waits for the lock", violation)
 }

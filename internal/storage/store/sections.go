@@ -25,6 +25,7 @@ const (
 	sectionFences // Omitted if it is empty, as it is before cluster version 3.
 	// sectionOmittedTransactions is the number of intents and commit records that a release record leaves out.
 	sectionOmittedTransactions
+	sectionAttemptHorizon // Omitted if it is empty, as it is without version.FirstAttemptTime.
 )
 
 // appendSection appends tag and body. The tags of one format ascend.

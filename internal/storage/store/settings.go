@@ -96,7 +96,7 @@ func (s *state) applyRestoreBounds(body []byte) error {
 		token := wire.FencingToken{Job: wire.RestoreJob, Epoch: reader.Uvarint()}
 		// The command of release 0.1.0 has no epoch.
 		if isLatest := token.Epoch == 0 || s.fences.Admit(token); isLatest && retention > 0 {
-			s.idempotency.endRetention(limitRetention(retention), s.logTime)
+			s.accountForRestoredWrites(limitRetention(retention))
 		}
 	}
 	return reader.Err()

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
-	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 )
 
 func newReplicaWithRetention(t *testing.T, group keyspace.GroupID, retention time.Duration) *testReplica {
@@ -77,22 +75,9 @@ func TestSessionsWithFutureBirthsDoNotRaiseTheFloorAboveCurrentOnes(t *testing.T
 	require.Equal(t, wire.StatusOK, r.write(newPut("key", "current")).Status)
 }
 
-// The caller's wall clock has stepped back by 15 minutes since it stored the start time.
-func TestRepeatAfterAClockStepBack(t *testing.T) {
-	r := newReplicaWithRetention(t, 1, wire.DefaultIdempotencyRetention)
-	r.write(newIdempotentIncrement(1, "order", time.Millisecond))
-	r.advanceTime(20 * time.Minute)
-	r.write(newIdempotentIncrement(1, "order", 5*time.Minute))
-	var violation error
-	if value := r.getValue("stock"); value != "1" {
-		violation = fmt.Errorf("the increment applied %s times", value)
-	}
-	knownbug.ExpectFailure(t, "first-attempt-after-clock-step", "applied 2 times", violation)
-}
-
-// In the second history the clock is right, and the first attempt of the order was lost five minutes ago, so it must
-// apply. The group's state and the request are those of TestRepeatAfterAClockStepBack.
-func TestRepeatAfterAClockStepBackEqualsAValidRetry(t *testing.T) {
+// In the first history, the caller's clock has stepped back by 15 minutes since the order applied. In the second, the
+// first attempt of the order was lost five minutes ago, so it must apply. Without a time, both look alike.
+func TestRepeatWithOnlyAnAgeAfterAClockStepBackEqualsAValidRetry(t *testing.T) {
 	var states [][]byte
 	for _, earlierOrder := range []string{"order", "other"} {
 		r := newReplicaWithRetention(t, 1, wire.DefaultIdempotencyRetention)

@@ -56,6 +56,7 @@ type transferableState struct {
 	revision    uint64
 	sessions    *dedup.Table
 	idempotency idempotencyDirectory
+	horizon     attemptHorizon
 	fences      dedup.Fences
 	// settings is immutable. It is nil only in a release record from before cluster version 3.
 	settings *Settings
@@ -73,12 +74,19 @@ func (h *transferableState) appendSections(buffer, encodedSessions []byte) []byt
 }
 
 // appendLastSections appends the sections of h that follow those of a checkpoint, with encodedTransactions.
-func (h *transferableState) appendLastSections(buffer, encodedTransactions []byte) []byte {
+// omittedCount is 0, or the number of items that those leave out.
+func (h *transferableState) appendLastSections(buffer, encodedTransactions []byte, omittedCount int) []byte {
 	buffer = appendSection(buffer, sectionTransactions, encodedTransactions)
-	if h.fences.IsEmpty() {
-		return buffer
+	if !h.fences.IsEmpty() {
+		buffer = appendSection(buffer, sectionFences, h.fences.Append(nil))
 	}
-	return appendSection(buffer, sectionFences, h.fences.Append(nil))
+	if omittedCount > 0 {
+		buffer = appendSection(buffer, sectionOmittedTransactions, binary.AppendUvarint(nil, uint64(omittedCount)))
+	}
+	if !h.horizon.isEmpty() {
+		buffer = appendSection(buffer, sectionAttemptHorizon, h.horizon.append(nil))
+	}
+	return buffer
 }
 
 func (h *transferableState) decodeSection(tag sectionTag, body []byte) (err error) {
@@ -100,6 +108,8 @@ func (h *transferableState) decodeSection(tag sectionTag, body []byte) (err erro
 		reader := wire.NewReader(body)
 		h.omittedCount = reader.Uvarint()
 		return reader.Err()
+	case sectionAttemptHorizon:
+		return h.horizon.decode(body)
 	case sectionFences:
 		return h.fences.Decode(body)
 	case sectionTransactions:
@@ -133,11 +143,9 @@ func (h *transferableState) encodeReleaseRecord(span keyspace.Span) []byte {
 	released.idempotency.setExtensions(h.idempotency.extensions.selectSpan(span))
 	record = released.appendSections(record, h.sessions.AppendSpan(nil, span))
 	if !h.settings.Enables(version.TransactionImports) || h.transactions.CanMove(span) {
-		return h.appendLastSections(record, h.transactions.AppendSpan(nil, span))
+		return h.appendLastSections(record, h.transactions.AppendSpan(nil, span), 0)
 	}
-	record = h.appendLastSections(record, h.transactions.AppendWithoutItems(nil, span))
-	omittedCount := uint64(h.transactions.CountItems(span))
-	return appendSection(record, sectionOmittedTransactions, binary.AppendUvarint(nil, omittedCount))
+	return h.appendLastSections(record, h.transactions.AppendWithoutItems(nil, span), h.transactions.CountItems(span))
 }
 
 // decodeReleaseRecord leaves the sessions of format version 2 encoded, and h.sessions nil.
@@ -167,6 +175,7 @@ func decodeReleaseRecord(encoded []byte) (h transferableState, encodedSessions [
 func (h *transferableState) trim() {
 	h.sessions.Trim(h.logTime)
 	h.idempotency.trim(h.logTime)
+	h.horizon.trim(h.logTime)
 }
 
 // state is the replicated state other than the records.
@@ -203,7 +212,7 @@ func (s *state) encode() []byte {
 	suffix = s.appendSections(suffix, s.sessions.Append(nil))
 	suffix = appendSection(suffix, sectionScrubCursor, s.scrubCursor)
 	suffix = appendSection(suffix, sectionSessionMoves, s.sessions.AppendMoveState(nil))
-	suffix = s.appendLastSections(suffix, s.transactions.AppendSpan(nil, keyspace.Span{}))
+	suffix = s.appendLastSections(suffix, s.transactions.AppendSpan(nil, keyspace.Span{}), 0)
 	// The routes can be most of the result, so they are written once, into a buffer of the final size.
 	encodeOwnership := s.ownership.Encode
 	if s.settings.Enables(version.CompactOwnership) {

@@ -1,5 +1,7 @@
 # The repeat of a large `DEL` took a placeholder for a lock conflict
 
+**Fixed in 0.3.0.** A placeholder under the first key also ends the command with `UNKNOWN`; see [first-attempt-time](../../design/first-attempt-time.md). What follows describes 0.2.0.
+
 - **Found by** a model that tested the [placeholders of a restore](abandoned-restore-lacks-records.md).
 - **Symptom.** After `restore --abandon`, an `IDEMPOTENT` `DEL` with a long first key locked its keys repeatedly, and timed out with `ERR not applied`. Nothing changed.
 - **Cause.** The gateway took every missing result for that of a lost lock, and retried.

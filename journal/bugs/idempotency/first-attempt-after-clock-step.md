@@ -1,5 +1,7 @@
 # A repeat applied again after the caller's clock had stepped back
 
+**Fixed in 0.3.0.** The write states the absolute time, and the proof below holds only for a request that has an age alone; see [first-attempt-time](../../design/first-attempt-time.md). What follows describes 0.2.0.
+
 - **Found by** a model that read the code while it tested the operator's tools.
 - **Symptom.** A stored start time that lay in the future was sent as an age of 1 ms, so a repeat after the retention
   counted as new. So did one after a suspension of the machine, which the monotonic clock omits. Neither was run on

@@ -1,5 +1,7 @@
 # The repeat of a large DEL with a long first key needs two groups
 
+**Fixed in 0.3.0.** The first key gets a copy of the result; see [first-attempt-time](../../design/first-attempt-time.md). What follows describes 0.2.0.
+
 - **Found by** a model that read the [fix for an outage of the first key's group](clients-large-del-repeat-after-outage.md). It is open.
 - **Symptom.** On real processes, an `IDEMPOTENT` `DEL` had a first key of 4,000 bytes and 6,000 keys on another group. One group was then down for 105 s, with a
   retention of 1 minute. Nothing applied twice.

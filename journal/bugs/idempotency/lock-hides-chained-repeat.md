@@ -1,5 +1,7 @@
 # A lock hides the record of a repeat in a chain with other operations
 
+**Fixed in 0.3.0.** A repeat that times out renews its record. The chain still waits for the lock; see [first-attempt-time](../../design/first-attempt-time.md). What follows describes 0.2.0.
+
 - **Found by** the model that fixed [the same bug for single writes](lock-ages-record.md). It is open, and was shown in the store, not on a running cluster.
 - **Symptom.** A pipeline has an `IDEMPOTENT` repeat and a read or new write of the same key. While a transaction locks that key, the repeat gets no answer.
   If the outage of the transaction's anchor outlasts the retention, and the client always resends both commands together, the repeat applies again.

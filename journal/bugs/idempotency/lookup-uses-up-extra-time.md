@@ -1,5 +1,7 @@
 # One stalled lookup used up the extra time of all later repeats
 
+**Fixed in 0.3.0.** A repeat that times out renews its record, and nothing waits for that; see [first-attempt-time](../../design/first-attempt-time.md). What follows describes 0.2.0.
+
 - **Found by** a model that tested the fix of [a repeat behind a stalled command](repeat-behind-stalled-command.md).
 - **Symptom.** The group of `z` was down for 62 s, with a retention of 20 s. A client pipelined `EVAL` on `z` and `IDEMPOTENT n INCR z` twice, and then three repeats on `a`.
   The repeats were refused for 35 rounds, and then applied again. Two `IDEMPOTENT` `DEL`s of 200 keys ahead did the same.

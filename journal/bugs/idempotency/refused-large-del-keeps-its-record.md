@@ -1,5 +1,7 @@
 # A large DEL that had not applied kept its idempotency key
 
+**Fixed in 0.3.0.** Such a failure is `UNKNOWN`, and a repeat runs at any time within the retention; see [first-attempt-time](../../design/first-attempt-time.md). What follows describes 0.2.0.
+
 - **Found by** a model that checked recorded histories, as a lead.
 - **Symptom.** After `ERR not applied`, the `IDEMPOTENT` ID of a `DEL` of over 128 keys could be refused with other arguments.
 - **Cause.** The record of the arguments was a write of its own before the commit, which could still fail.

@@ -1,5 +1,7 @@
 # A repeat behind a stalled command of its connection got no answer
 
+**Fixed in 0.3.0.** A repeat for which no lookup can start renews its record; see [first-attempt-time](../../design/first-attempt-time.md). What follows describes 0.2.0.
+
 - **Found by** a model that read the fix of a [participant's outage](participant-outage-ages-record.md).
 - **Symptom.** Three orders `MULTI; IDEMPOTENT n INCR a/sold; SET z/order<n> 1; EXEC` committed. The group of `z/` was then down for 62 s, with a retention of 20 s.
   A client pipelined a new order and the three repeats, and resent those that failed. The repeats got `ERR not applied` until their records had expired, and

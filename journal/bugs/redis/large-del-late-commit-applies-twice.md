@@ -1,4 +1,6 @@
-# A large DEL applies twice if its commit applies long after its record (open)
+# A large DEL applies twice if its commit applies long after its record
+
+**Fixed in 0.3.0.** The commit has a bound in log time; see [first-attempt-time](../../design/first-attempt-time.md). What follows describes 0.2.0.
 
 - **Found by** a model that tested [the previous fix](../idempotency/large-del-record-expires-first.md), in 2 of 2 runs on real processes.
 - **Symptom.** With a retention of 1 minute, an `IDEMPOTENT` `DEL` has 6,001 keys and a first key of 4,000 bytes. The anchor's group pauses after the prepares until second 52.

@@ -174,8 +174,10 @@ type LookupRoutesResponse struct {
 	GatewayAddresses []string `protobuf:"bytes,50,rep,name=gateway_addresses,json=gatewayAddresses,proto3" json:"gateway_addresses,omitempty"`
 	// The cluster time in Unix milliseconds, or 0 if the node does not know it.
 	ClusterTimeMs int64 `protobuf:"varint,60,opt,name=cluster_time_ms,json=clusterTimeMs,proto3" json:"cluster_time_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Every storage node supports this cluster version. Release 0.2.0 sends 0.
+	ClusterVersion uint32 `protobuf:"varint,61,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LookupRoutesResponse) Reset() {
@@ -253,6 +255,13 @@ func (x *LookupRoutesResponse) GetGatewayAddresses() []string {
 func (x *LookupRoutesResponse) GetClusterTimeMs() int64 {
 	if x != nil {
 		return x.ClusterTimeMs
+	}
+	return 0
+}
+
+func (x *LookupRoutesResponse) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
 	}
 	return 0
 }
@@ -1706,7 +1715,7 @@ const file_control_proto_rawDesc = "" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
-	"extra_keys\x18\x04 \x03(\fR\textraKeys\"\xb7\x02\n" +
+	"extra_keys\x18\x04 \x03(\fR\textraKeys\"\xe0\x02\n" +
 	"\x14LookupRoutesResponse\x12-\n" +
 	"\x06routes\x18\x01 \x01(\v2\x15.hollowbrook.RouteSetR\x06routes\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12+\n" +
@@ -1715,7 +1724,8 @@ const file_control_proto_rawDesc = "" +
 	"cluster_id\x18\x04 \x01(\x06R\tclusterId\x125\n" +
 	"\fextra_routes\x18\x05 \x03(\v2\x12.hollowbrook.RouteR\vextraRoutes\x12+\n" +
 	"\x11gateway_addresses\x182 \x03(\tR\x10gatewayAddresses\x12&\n" +
-	"\x0fcluster_time_ms\x18< \x01(\x03R\rclusterTimeMs\"\xe8\x04\n" +
+	"\x0fcluster_time_ms\x18< \x01(\x03R\rclusterTimeMs\x12'\n" +
+	"\x0fcluster_version\x18= \x01(\rR\x0eclusterVersion\"\xe8\x04\n" +
 	"\x13RegisterNodeRequest\x12+\n" +
 	"\x04node\x18\x01 \x01(\v2\x17.hollowbrook.NodeRecordR\x04node\x12\x1d\n" +
 	"\n" +
