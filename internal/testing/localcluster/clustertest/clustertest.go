@@ -31,11 +31,13 @@ var buildSharedExecutable = sync.OnceValues(func() (string, error) {
 })
 
 // BuildExecutable builds the hollowbrook binary from this source tree, once for all tests of the process, and
-// returns its path. The binary has the race detector if the test has.
+// returns a hard link to it, which the test may remove. The binary has the race detector if the test has.
 func BuildExecutable(t testing.TB) string {
 	t.Helper()
-	path, err := buildSharedExecutable()
+	sharedPath, err := buildSharedExecutable()
 	require.NoError(t, err)
+	path := filepath.Join(t.TempDir(), filepath.Base(sharedPath))
+	require.NoError(t, os.Link(sharedPath, path))
 	return path
 }
 
