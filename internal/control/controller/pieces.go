@@ -35,6 +35,9 @@ func (s *operatorService) placePieces(request *pb.PlacePiecesRequest) (*pb.Place
 	} else {
 		groups, err = placement.PlaceData(int(request.Count), request.PieceBytes)
 	}
+	if err == nil && len(request.Starts) > 0 {
+		err = placement.CheckCuts(request.Span.Decode(), request.Starts)
+	}
 	if err != nil {
 		return nil, catalog.Errorf(catalog.ErrConflict, "%v", err)
 	}

@@ -137,7 +137,8 @@ func encodeChange(change scheduler.Change) *pb.RouteChange {
 		encoded.Replaced = append(encoded.Replaced, catalog.RouteInfo{Route: route}.ReferenceAcquired())
 	}
 	urgent := change.Reason == scheduler.ReasonOverload || change.Reason == scheduler.ReasonRisingLoad ||
-		change.Reason == scheduler.ReasonHotKey
+		change.Reason == scheduler.ReasonHotKey || change.Reason == scheduler.ReasonColocation ||
+		change.Reason == scheduler.ReasonUndo
 	for _, piece := range change.Pieces {
 		encoded.Pieces = append(encoded.Pieces, &pb.RoutePiece{
 			Start: piece.Start, Group: uint32(piece.Group), Urgent: urgent,

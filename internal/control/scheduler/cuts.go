@@ -11,6 +11,9 @@ import (
 type cutPlan struct {
 	routeLoad
 	shape
+	source keyspace.GroupID
+	// transfers are the loads that the plan has counted as moved.
+	transfers []quota
 	// layout holds the pieces so far. Only their spans and groups are meaningful.
 	layout keyspace.Table
 	// placed are the indivisible spans with their groups. They replace what they overlap in layout.
@@ -65,7 +68,45 @@ func (p *reliefPlanner) cutRoutes(routes []routeLoad) {
 	}
 	for _, plan := range plans {
 		quotas = p.spread(plan, quotas, min(movedShare, 1))
-		p.finishCut(plan)
+	}
+	p.commitCuts(plans)
+}
+
+// commitCuts commits plans if the policy accepts their price. Otherwise it plans those again that are acceptable alone.
+func (p *reliefPlanner) commitCuts(plans []*cutPlan) {
+	p.addTransfers(plans, -1)
+	if p.acceptsPrice(listPieces(plans)) {
+		p.addTransfers(plans, 1)
+		for _, plan := range plans {
+			p.finishCut(plan)
+		}
+		return
+	}
+	var acceptable []routeLoad
+	for _, plan := range plans {
+		p.outcomes[plan.ID] = SkipDividesTransactions
+		if p.acceptsPrice(plan.listPieces()) {
+			acceptable = append(acceptable, plan.routeLoad)
+		}
+	}
+	if len(acceptable) > 0 && len(acceptable) < len(plans) {
+		p.cutRoutes(acceptable)
+	}
+}
+
+// addTransfers counts the loads that plans have transferred once more, times sign.
+func (p *reliefPlanner) addTransfers(plans []*cutPlan, sign float64) {
+	for _, plan := range plans {
+		for _, transferred := range plan.transfers {
+			p.transfer(transferred.target, sign*transferred.load)
+		}
+	}
+}
+
+func (p *reliefPlanner) newCutPlan(route routeLoad) *cutPlan {
+	return &cutPlan{
+		routeLoad: route, source: p.source.id,
+		layout: keyspace.NewTable(keyspace.Route{Span: route.Span, Group: p.source.id}),
 	}
 }
 
@@ -87,7 +128,7 @@ func (p *reliefPlanner) startCut(route routeLoad, allowance int) (*cutPlan, Reas
 	if limit := p.findLimit(p.source); limit != "" {
 		return nil, limit
 	}
-	plan := &cutPlan{routeLoad: route, layout: keyspace.NewTable(keyspace.Route{Span: route.Span, Group: p.source.id})}
+	plan := p.newCutPlan(route)
 	plan.isTight = allowance > tightCutCount
 	if allowance <= 0 && len(p.targets) == 0 {
 		return nil, p.explainLackOfTargets()
@@ -109,24 +150,38 @@ func (p *reliefPlanner) placeIndivisible(plan *cutPlan, allowance int) {
 		if plan.countRoutes() >= allowance || !plan.isTight && plan.countRoutes()+2 > allowance {
 			return
 		}
-		plan.placed = append(plan.placed, keyspace.Route{Span: span, Group: p.selectGroup(plan.all.getLoad(span))})
+		p.placeSpan(plan, span)
 	}
 }
 
-// selectGroup returns the group for load that no cut divides, and counts it there. It moves if a target has less
-// other load than the source. If no group can carry it, it moves only to an idle one, where it harms nothing.
-func (p *reliefPlanner) selectGroup(load float64) keyspace.GroupID {
-	best, found := p.findBestTarget()
+// placeSpan gives span, which no cut divides, a piece of its own in plan.
+func (p *reliefPlanner) placeSpan(plan *cutPlan, span keyspace.Span) {
+	placed := keyspace.Route{Span: span, Group: p.source.id}
+	load := plan.all.getLoad(span)
+	if best, found := p.selectTarget(load); found {
+		placed.Group = best.id
+		p.transferFor(plan, best, load)
+	}
+	plan.placed = append(plan.placed, placed)
+}
+
+// transferFor is transfer for a part of plan.
+func (p *reliefPlanner) transferFor(plan *cutPlan, next target, load float64) {
+	p.transfer(next, load)
+	plan.transfers = append(plan.transfers, quota{target: next, load: load})
+}
+
+// selectTarget returns the target for load that no cut divides. It moves if a target has less other load than the
+// source. If no group can carry it, it moves only to an idle one, where it harms nothing.
+func (p *reliefPlanner) selectTarget(load float64) (best target, found bool) {
+	best, found = p.findBestTarget()
 	if !found {
-		return p.source.id
+		return best, false
 	}
 	occupancy := p.getOccupancy(best)
 	gain := p.source.load/p.capacity - occupancy - load/p.capacity/best.speed
-	if gain < p.MinUtilization || load > p.getRoom(best, 1-p.MinUtilization) && occupancy > p.MinUtilization {
-		return p.source.id
-	}
-	p.transfer(best, load)
-	return best.id
+	harmsTarget := load > p.getRoom(best, 1-p.MinUtilization) && occupancy > p.MinUtilization
+	return best, gain >= p.MinUtilization && !harmsTarget
 }
 
 // skipOrMoveRoute handles a route that skipReason keeps from being cut.
@@ -138,9 +193,17 @@ func (p *reliefPlanner) skipOrMoveRoute(route routeLoad, skipReason Reason) {
 	}
 	// The route's own reservation is no other load on the source, from which a move would separate it.
 	load := route.load + p.source.getUnreportedLoad(route.Span)
-	if group := p.selectGroup(load); group != p.source.id {
-		p.commit(route, []Piece{{Span: route.Span, Group: group, Load: load}}, p.reason)
+	best, found := p.selectTarget(load)
+	if !found {
+		return
 	}
+	pieces := []Piece{{Span: route.Span, Group: best.id, Load: load}}
+	if !p.acceptsPrice(pieces) {
+		p.outcomes[route.ID] = SkipDividesTransactions
+		return
+	}
+	p.transfer(best, load)
+	p.commit(route, pieces, p.reason)
 }
 
 // spread gives movedShare of the plan's divisible load to the first of quotas, and returns what remains of
@@ -159,20 +222,14 @@ func (p *reliefPlanner) spread(plan *cutPlan, quotas []quota, movedShare float64
 		next := &quotas[0]
 		load := min(next.load, end-position)
 		if start == nil {
-			// The source's share may lie on either side, so the moved pieces can shift together.
-			var shift float64
-			freeShift := min(position, total-end)
-			start, shift = plan.selectCut(position, freeShift, load)
-			shift = min(max(shift, -freeShift), freeShift)
-			position += shift
-			end += shift
+			start = plan.divisible.findCut(position)
 		}
-		cut, _ := plan.selectCut(position+load, 0, load)
+		cut := plan.divisible.findCut(position + load)
 		span := keyspace.Span{Start: start, End: cut}.Intersect(plan.Span)
 		start = slices.MaxFunc([][]byte{start, cut}, bytes.Compare)
 		if !span.IsEmpty() {
 			pieces = append(pieces, keyspace.Route{Span: span, Group: next.id})
-			p.transfer(next.target, plan.divisible.getLoad(span))
+			p.transferFor(plan, next.target, plan.divisible.getLoad(span))
 		}
 		position += load
 		next.load -= load
@@ -193,16 +250,34 @@ func (p *reliefPlanner) spread(plan *cutPlan, quotas []quota, movedShare float64
 	return quotas
 }
 
+// listPieces returns the pieces of the plan's route.
+func (p *cutPlan) listPieces() (pieces []Piece) {
+	layout := p.layout.Replace(p.placed...)
+	for _, span := range p.protected {
+		for route := range layout.Overlapping(span) {
+			if route.Group != p.source {
+				layout = layout.Replace(keyspace.Route{Span: route.Intersect(span), Group: p.source})
+			}
+		}
+	}
+	for route := range layout.All() {
+		load := max(p.all.getLoad(route.Span), p.divisible.getLoad(route.Span))
+		pieces = append(pieces, Piece{Span: route.Span, Group: route.Group, Load: load})
+	}
+	return pieces
+}
+
+func listPieces(plans []*cutPlan) (pieces []Piece) {
+	for _, plan := range plans {
+		pieces = append(pieces, plan.listPieces()...)
+	}
+	return pieces
+}
+
 // finishCut commits plan, or records why it changes nothing.
 func (p *reliefPlanner) finishCut(plan *cutPlan) {
-	var pieces []Piece
-	isMoving := false
-	for route := range plan.layout.Replace(plan.placed...).All() {
-		load := max(plan.all.getLoad(route.Span), plan.divisible.getLoad(route.Span))
-		pieces = append(pieces, Piece{Span: route.Span, Group: route.Group, Load: load})
-		isMoving = isMoving || route.Group != p.source.id
-	}
-	if !isMoving && len(pieces) == 1 {
+	pieces := plan.listPieces()
+	if len(pieces) == 1 && pieces[0].Group == p.source.id {
 		p.outcomes[plan.ID] = p.explainLackOfTargets()
 		return
 	}

@@ -11,12 +11,14 @@ import (
 )
 
 // GetRouteLoad returns the recent load of route, or 0 if its group has not listed it.
-func (p Placement) GetRouteLoad(route keyspace.Route) float64 { return p.findRouteLoad(route).load }
+func (p Placement) GetRouteLoad(route keyspace.Route) float64 {
+	return p.round.findRouteLoad(route).load
+}
 
 // findRouteLoad returns the zero value if the group of route has no evidence of it.
-func (p Placement) findRouteLoad(route keyspace.Route) routeLoad {
-	source := p.round.stateByID[route.Group]
-	if source == nil || source.routes[route.ID] == nil {
+func (r *round) findRouteLoad(route keyspace.Route) routeLoad {
+	source := r.stateByID[route.Group]
+	if source == nil || source.routes[route.ID] == nil || source.routes[route.ID].Generation != route.Generation {
 		return routeLoad{}
 	}
 	evidence := source.routes[route.ID]
@@ -33,10 +35,16 @@ func (p Placement) PlaceDrained(route keyspace.Route, maxHandoffs int) (Change, 
 	}
 	// A drain is not urgent, so its data never goes to fewer replicas.
 	targets := slices.DeleteFunc(slices.Clone(r.states), func(state *groupState) bool {
-		return state.id == route.Group || r.findExclusion(state) != "" || state.IsDegraded ||
-			state.incomingCount >= maxHandoffs || !r.hasSettled(state)
+		return state.id == route.Group || r.findExclusion(state) != "" || state.IsDegraded || !r.hasSettled(state)
 	})
-	drained := p.findRouteLoad(route)
+	drained := r.findRouteLoad(route)
+	// A route follows the other keys of its transactions at once, because they are divided until it has.
+	companion := r.findCompanion(route)
+	if slices.Contains(targets, companion) && r.hasRoomToDrain(companion, drained.load) {
+		targets = []*groupState{companion}
+		maxHandoffs = max(maxHandoffs, r.MaxHandoffs)
+	}
+	targets = slices.DeleteFunc(targets, func(state *groupState) bool { return state.incomingCount >= maxHandoffs })
 	change := Change{
 		Action: ActionMove, Replaced: []keyspace.Route{route}, Pieces: p.assignPieces(route, drained.load, targets),
 		Rationale: Rationale{Reason: ReasonDrain},
@@ -61,6 +69,7 @@ func (p Placement) PlaceDrained(route keyspace.Route, maxHandoffs int) (Change, 
 			target.expectedBytes += drained.bytes / uint64(len(change.Pieces))
 		}
 	}
+	r.drainedPieces[route.ID] = change.Pieces
 	return change, len(change.Pieces) > 0
 }
 
@@ -140,7 +149,11 @@ func (p Placement) assignPieces(route keyspace.Route, load float64, targets []*g
 	if len(targets) == 0 {
 		return nil
 	}
-	return r.divideLoad(route.Span, p.measureDrainedLoad(route, load), targets)
+	pieces := r.divideLoad(route.Span, p.measureDrainedLoad(route, load), targets)
+	if !r.canDrainDivided(route, pieces) {
+		return nil
+	}
+	return pieces
 }
 
 // measureDrainedLoad returns how load lies on the keys of route. A moving hot spot counts as the first key of its

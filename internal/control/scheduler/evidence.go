@@ -49,7 +49,12 @@ type loadWindow struct {
 	capacity float64
 	// servedLoad includes the routes that load excludes, so they are the first to account for unserved work.
 	servedLoad float64
-	parts      []routePart
+	// offeredLoad is the whole load, whatever has been replaced.
+	offeredLoad float64
+	// goodput is nil if the leader does not report it.
+	goodput *float64
+	parts   []routePart
+	keySets []*pb.KeySet
 	// isPartial is true if load excludes most of what the group was offered.
 	isPartial bool
 }
@@ -87,9 +92,11 @@ type groupEvidence struct {
 	congestedAt time.Duration
 	// Rounds have found that the group needs relief from overloadedSince to overloadedAt, without a long gap.
 	overloadedSince, overloadedAt time.Duration
-	account                       moveAccount
-	routes                        map[keyspace.RouteID]*routeEvidence
-	bytes                         uint64 // The sum over routes.
+	// colocationDueAt is when the group's divided key sets are examined next.
+	colocationDueAt time.Duration
+	account         moveAccount
+	routes          map[keyspace.RouteID]*routeEvidence
+	bytes           uint64 // The sum over routes.
 	// epoch increases whenever one of routes may have been replaced. windows were checked at checkedEpoch.
 	epoch, checkedEpoch, viewVersion uint64
 	reservations                     []reservation
@@ -167,7 +174,7 @@ func (s *Scheduler) Observe(window *pb.LoadWindow, view View, now Clock) (planNo
 
 func (s *Scheduler) isAcceptable(window *pb.LoadWindow, now Clock) bool {
 	sum := window.GetOfferedLoad() + window.GetUnlistedLoad() + window.GetServedLoad() + window.GetCapacity() +
-		window.GetNominalCapacity()
+		window.GetNominalCapacity() + window.GetGoodput()
 	isFinite := !math.IsNaN(sum) && !math.IsInf(sum, 0)
 	if !isFinite || window.GetDurationNanos() <= 0 || window.Capacity <= 0 || window.NominalCapacity < 0 {
 		return false
@@ -219,6 +226,7 @@ func (s *Scheduler) decodeWindow(group *groupEvidence, window *pb.LoadWindow, vi
 	decoded := loadWindow{
 		sequence: window.Sequence, duration: time.Duration(window.DurationNanos), load: window.UnlistedLoad,
 		capacity: window.Capacity, servedLoad: window.ServedLoad, parts: make([]routePart, 0, len(window.Routes)),
+		offeredLoad: window.OfferedLoad, goodput: window.Goodput, keySets: decodeKeySets(window),
 	}
 	for _, listed := range window.Routes {
 		load := float64(listed.GetLoad())

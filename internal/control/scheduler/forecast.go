@@ -109,6 +109,17 @@ func (h windowSeries) measureNetSurplus(windowCount int, base float64) (surplus 
 
 func getLoad(window *loadWindow) float64 { return window.load }
 
+func getOfferedLoad(window *loadWindow) float64 { return window.offeredLoad }
+
+func getServedLoad(window *loadWindow) float64 { return window.servedLoad }
+
+func getGoodput(window *loadWindow) float64 {
+	if window.goodput == nil {
+		return 0
+	}
+	return *window.goodput
+}
+
 func getLoadWithKept(window *loadWindow) float64 { return window.load + window.keptLoad }
 
 func getUnservedLoad(window *loadWindow) float64 { return window.load - window.servedLoad }

@@ -70,7 +70,9 @@ type cluster struct {
 	groups    []*testGroup
 	traffic   []traffic
 	// measure returns a span's size in bytes.
-	measure     func(span keyspace.Span) uint64
+	measure func(span keyspace.Span) uint64
+	// editWindow, unless it is nil, changes each window before the scheduler receives it.
+	editWindow  func(window *pb.LoadWindow)
 	holdHandoff bool
 	// areHandoffsAcquired makes the target of a held handoff serve it.
 	areHandoffsAcquired bool
@@ -213,6 +215,9 @@ func (c *cluster) tick(isPeriodic bool) {
 		if window := group.sampler.Tick(c.now); window != nil && group.isUnreported {
 			group.withheld = append(group.withheld, window)
 		} else if window != nil {
+			if c.editWindow != nil {
+				c.editWindow(window)
+			}
 			planNow = c.scheduler.Observe(window, c.getView(), c.getClock()) || planNow
 		}
 	}

@@ -96,6 +96,8 @@ func (r *round) isolateDominantKeys(source *groupState) {
 		switch {
 		case route.IsSingleKey():
 			skipReason = SkipSingleHotKey
+		case r.isUndone(route.Span):
+			skipReason = SkipUndone
 		case skipReason == "" && r.countAvailableRoutes() < 2:
 			skipReason = SkipRouteBudget
 		}
@@ -107,10 +109,12 @@ func (r *round) isolateDominantKeys(source *groupState) {
 		keyLoad := keys[0].Share * route.load
 		e.detail = fmt.Sprintf("one key has at least %.0f%% of the route's load", 100*keys[0].Share)
 		e.selectTargets(keyLoad, false)
-		e.finishCut(&cutPlan{
-			routeLoad: route, layout: keyspace.NewTable(keyspace.Route{Span: route.Span, Group: source.id}),
-			shape:  shape{all: distribution{keys: [][]byte{key}, cumulative: []float64{keyLoad}}},
-			placed: []keyspace.Route{{Span: keyspace.KeySpan(key), Group: e.selectGroup(keyLoad)}},
-		})
+		plan := e.newCutPlan(route)
+		plan.all = distribution{keys: [][]byte{key}, cumulative: []float64{keyLoad}}
+		e.placeSpan(plan, keyspace.KeySpan(key))
+		e.commitCuts([]*cutPlan{plan})
+		if e.outcomes[route.ID] == SkipDividesTransactions {
+			r.addSkip(source, route, SkipDividesTransactions)
+		}
 	}
 }

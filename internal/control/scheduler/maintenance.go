@@ -228,13 +228,19 @@ func (r *round) tryMerge(left, right placedRoute) bool {
 	if left.owner != right.owner {
 		cut, _ := r.view.FindRoute(right.ID)
 		if cut.HasManualStart || source.bytes > r.getMaxMergedBytes()/2 || !r.canReceiveQuietRoute(target.owner) ||
-			r.mayMergeInPlace(source) {
+			r.mayMergeInPlace(source) || r.dividesKeySets(source.owner, source.Route, target.owner.id) {
 			return false
 		}
 		detail += "; the route joins its neighbor's group"
 		r.moveQuietRoute(source, target.owner, r.describeMaintenance(source, ReasonQuiet, detail))
 		return true
 	}
+	r.mergeRoutes(left, right, detail)
+	return true
+}
+
+// mergeRoutes merges adjacent routes of one group.
+func (r *round) mergeRoutes(left, right placedRoute, detail string) {
 	merged := Piece{
 		Span: keyspace.Span{Start: left.Start, End: right.End}, Group: left.Group, Load: left.getLoad() + right.getLoad(),
 	}
@@ -243,7 +249,6 @@ func (r *round) tryMerge(left, right placedRoute) bool {
 		Action: ActionMerge, Replaced: []keyspace.Route{r.getCurrent(left.ID), r.getCurrent(right.ID)},
 		Pieces: []Piece{merged}, Rationale: r.describeMaintenance(left, ReasonQuiet, detail),
 	})
-	return true
 }
 
 // canAbsorb reports whether target, which is not quiet, may take a quiet neighbor. right starts at their cut. Only
@@ -276,7 +281,7 @@ func (r *round) balanceBytes(route placedRoute, target *groupState, meanBytes fl
 	isUneven := float64(source.bytes) >= max(meanBytes, float64(target.bytes)+minDifference)
 	isSourceFree := source.outgoingCount == 0 && source.getUtilization() < r.HighWatermark && r.findLimit(source) == ""
 	isMovable := route.bytes > r.getMaxMergedBytes()/2 && r.isQuietFor(route, r.QuietPeriod) && !r.isPinned(route)
-	if !isUneven || !isSourceFree || !isMovable {
+	if !isUneven || !isSourceFree || !isMovable || r.dividesKeySets(source, route.Route, target.id) {
 		return
 	}
 	detail := fmt.Sprintf("group %d has %d MiB and group %d has %d MiB",

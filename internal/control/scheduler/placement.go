@@ -78,6 +78,7 @@ type Placement struct{ round *round }
 func (s *Scheduler) NewPlacement(span *keyspace.Span, view View, now Clock) Placement {
 	r := s.startRound(view, now)
 	r.setPinWeights(view.CountPinnedRoutes(now.Wall, span))
+	r.drainedPieces = map[keyspace.RouteID][]Piece{}
 	return Placement{round: r}
 }
 

@@ -23,6 +23,7 @@ type reliefPlanner struct {
 	// outcomes holds "" for a route that changes, and otherwise the reason why it does not.
 	outcomes  map[keyspace.RouteID]Reason
 	hasChange bool
+	policy    divisionPolicy
 }
 
 func (r *round) newReliefPlanner(source *groupState, reason Reason) *reliefPlanner {
@@ -45,10 +46,10 @@ func (r *round) newReliefPlanner(source *groupState, reason Reason) *reliefPlann
 func (p *reliefPlanner) run() {
 	routes := p.source.listRouteLoads()
 	rising, steady := p.selectCauses(routes)
-	p.relieve(rising, true)
+	p.relieveWithKeySets(rising, true)
 	f := &p.source.forecast
 	if p.reason == ReasonOverload && (f.isSustained || !f.isRising) && p.source.load >= p.HighWatermark*p.capacity {
-		p.relieve(steady, false)
+		p.relieveWithKeySets(steady, false)
 	}
 	for index, route := range routes {
 		reason, isDecided := p.outcomes[route.ID]
@@ -108,10 +109,13 @@ func (p *reliefPlanner) findReliefSkipReason(route routeLoad) Reason {
 	if !p.canRelieveDuringImport(route.ID) {
 		return SkipHandoffInProgress
 	}
+	if p.isUndone(route.Span) {
+		return SkipUndone
+	}
 	if skipReason := p.findMoveLimit(route); skipReason != "" {
 		return skipReason
 	}
-	if p.reason != ReasonOverload && p.getCooldown(route.ID) > 0 {
+	if p.isDrainingHandoff(route.ID) || (p.reason != ReasonOverload && p.getCooldown(route.ID) > 0) {
 		return SkipCooldown
 	}
 	offeredCost := route.load * (p.now.Monotonic - p.source.overloadedSince).Seconds()
@@ -119,6 +123,13 @@ func (p *reliefPlanner) findReliefSkipReason(route routeLoad) Reason {
 		return SkipMoveCost
 	}
 	return ""
+}
+
+// isDrainingHandoff reports whether the source's only problem may be the backlog that the last change of the route
+// with id has left. On a slow network that outlasts the handoff.
+func (p *reliefPlanner) isDrainingHandoff(id keyspace.RouteID) bool {
+	route, _ := p.view.FindRoute(id)
+	return p.getAge(route, p.now) < reliefDrainTime && p.source.forecast.level < p.HighWatermark*p.source.capacity
 }
 
 // moveIfFitting moves route to the best target if that stays within limit, and below sourceLoad, at the
@@ -136,9 +147,14 @@ func (p *reliefPlanner) moveIfFitting(route routeLoad, sourceLoad, limit float64
 	if !route.IsSingleKey() && len(p.findMaterialKeys(p.source, route)) > 0 {
 		return false
 	}
+	pieces := []Piece{{Span: route.Span, Group: best.id, Load: route.load}}
+	if !p.acceptsPrice(pieces) {
+		p.outcomes[route.ID] = SkipDividesTransactions
+		return false
+	}
 	p.chargeMove(route)
 	p.transfer(best, route.load)
-	p.commit(route, []Piece{{Span: route.Span, Group: best.id, Load: route.load}}, p.reason)
+	p.commit(route, pieces, p.reason)
 	return true
 }
 
@@ -171,6 +187,10 @@ func (p *reliefPlanner) commit(route routeLoad, pieces []Piece, reason Reason) {
 	for _, piece := range pieces {
 		p.recentReliefs[string(piece.Start)] = recentRelief{at: p.now.Monotonic, isWholeMove: len(pieces) == 1}
 	}
+	for _, piece := range pieces[1:] {
+		p.reliefCuts = append(p.reliefCuts, reliefCut{key: piece.Start, source: p.source.id, addedAt: p.now.Monotonic})
+	}
+	p.addTrial(p.source, route.Span, pieces)
 	f := &p.source.forecast
 	change.Rationale = Rationale{
 		Reason: reason, Detail: p.detail, Load: route.load,

@@ -22,6 +22,11 @@ type Scheduler struct {
 	routeDebt     float64
 	plannedAt     time.Duration
 	recentReliefs map[string]recentRelief // By the start key of the piece.
+	reliefCuts    []reliefCut             // Oldest first.
+	trials        []*trial
+	undoRecords   []*undoRecord
+	// silenceDueAt is when silent groups are logged next.
+	silenceDueAt time.Duration
 	// pinCounts holds each group's pinned routes at pinnedAt, or is nil.
 	pinCounts   map[keyspace.GroupID]int
 	pinnedAt    time.Duration
@@ -35,6 +40,7 @@ type pendingChange struct {
 	generation keyspace.Generation
 	source     keyspace.GroupID
 	targets    []keyspace.GroupID
+	pieces     []Piece
 	expiresAt  time.Duration
 }
 
@@ -62,6 +68,9 @@ type groupState struct {
 	pinWeight float64
 	// trigger is why the group needs relief, or "".
 	trigger Reason
+	// keySets is valid if hasKeySets; see getKeySets.
+	keySets    keySets
+	hasKeySets bool
 }
 
 func (g *groupState) getUtilization() float64 { return g.load / g.capacity }
@@ -80,6 +89,10 @@ type round struct {
 	overloadedCount int
 	hasPinWeights   bool
 	changes         []Change
+	// drainedPieces holds the changes that a [Placement] has returned, by replaced route.
+	drainedPieces map[keyspace.RouteID][]Piece
+	// keySetsByRoute is nil before the first call of listRouteKeySets.
+	keySetsByRoute map[keyspace.RouteID]keySets
 }
 
 // Plan returns the changes to make now, and the skips to record. For each group that triggers, worst first,
@@ -88,6 +101,7 @@ func (s *Scheduler) Plan(view View, now Clock) Plan {
 	r := s.startRound(view, now)
 	s.routeDebt = max(0, s.routeDebt-s.RoutesPerSecond*(now.Monotonic-s.plannedAt).Seconds())
 	s.plannedAt = now.Monotonic
+	r.evaluateTrials()
 	worstFirst := slices.Clone(r.states)
 	slices.SortStableFunc(worstFirst, func(a, b *groupState) int {
 		return cmp.Compare(b.getUtilization(), a.getUtilization())
@@ -95,7 +109,9 @@ func (s *Scheduler) Plan(view View, now Clock) Plan {
 	for _, state := range worstFirst {
 		r.evaluateGroup(state)
 	}
+	r.reclaimRoutes()
 	r.maintainRoutes()
+	r.skipSilentGroups()
 	r.forgetOldState()
 	return Plan{Changes: r.changes, Skips: s.skips.takeDue(now.Monotonic), BusyRoutes: r.takeBusyRoutes()}
 }
@@ -151,6 +167,9 @@ func (s *Scheduler) startRound(view View, now Clock) *round {
 func (r *round) evaluateGroup(source *groupState) {
 	f := &source.forecast
 	r.settleAccount(source)
+	if r.colocateKeySets(source) {
+		return
+	}
 	if source.trigger != "" {
 		if r.now.Monotonic-source.overloadedAt > r.TrendLength {
 			source.overloadedSince = r.now.Monotonic - f.episode.getDuration()
@@ -194,7 +213,7 @@ func (r *round) getCurrent(id keyspace.RouteID) keyspace.Route {
 func (r *round) addChange(source *groupState, change Change) {
 	r.changes = append(r.changes, change)
 	source.epoch++
-	pending := pendingChange{source: source.id, expiresAt: r.now.Monotonic + 2*timing.MaxReportAge}
+	pending := pendingChange{source: source.id, pieces: change.Pieces, expiresAt: r.now.Monotonic + 2*timing.MaxReportAge}
 	for _, route := range change.Replaced {
 		source.release(route.Span)
 	}

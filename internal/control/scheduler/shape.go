@@ -23,8 +23,9 @@ type shape struct {
 	// all is the whole load. divisible is the part of it that cuts at quantiles may spread.
 	all, divisible distribution
 	// indivisible holds the hot keys and moving hot spots, heaviest first.
-	indivisible  []keyspace.Span
-	transactions transactionSpans
+	indivisible []keyspace.Span
+	// protected holds the keys that stay on the source, because key sets use them.
+	protected keyspace.Intervals
 	// maxPieceCount keeps each piece longer than the route's scans.
 	maxPieceCount int
 }
@@ -51,12 +52,17 @@ func (p *reliefPlanner) measureShape(route routeLoad) (measured shape, skipReaso
 		return measured, SkipNoCutKey
 	}
 	measured.all = newDistribution(points, route.load/sampled.getTotal())
-	measured.transactions = listTransactionSpans(route, episode)
+	if p.policy == moveNeighbors {
+		measured.protected = p.findNeighbors(route.Span, measured.all).FindGaps(route.Span)
+	}
 	for _, hot := range p.findMaterialKeys(p.source, route) {
-		measured.indivisible = append(measured.indivisible, keyspace.KeySpan(hot.Key))
+		if !measured.protected.Contains(hot.Key) {
+			measured.indivisible = append(measured.indivisible, keyspace.KeySpan(hot.Key))
+		}
 	}
 	isIndivisible := func(next point) bool {
-		return slices.ContainsFunc(measured.indivisible, func(span keyspace.Span) bool { return span.Contains(next.key) })
+		return measured.protected.Contains(next.key) ||
+			slices.ContainsFunc(measured.indivisible, func(span keyspace.Span) bool { return span.Contains(next.key) })
 	}
 	points = slices.DeleteFunc(points, isIndivisible)
 	for _, span := range encloseDrifts(p.findDrifts(points, len(episode)), sampled) {

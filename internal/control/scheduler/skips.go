@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 )
 
 // skipInterval is the least time between two plans that only repeat skips, which leaves the catalog's commits to
@@ -14,21 +15,23 @@ import (
 const skipInterval = 5 * RoundInterval
 
 var skipDetails = map[Reason]string{
-	SkipIncompleteEvidence: "the load has not lasted long enough to act on",
-	SkipTermChange:         "a leader changed, and the new term's evidence is not long enough yet",
-	SkipPaused:             "an operator has paused the scheduler",
-	SkipHandoffInProgress:  "the route cannot change until its handoff ends",
-	SkipCooldown:           "the route changed recently",
-	SkipMoveCost:           "moving the route would cost more than it gains so far",
-	SkipSingleHotKey:       "the route holds one key, which no cut divides and no move relieves",
-	SkipMovingHotSpot:      "the load leaves the sampled keys faster than a cut would take effect",
-	SkipScansSpanCut:       "most scans would span every cut",
-	SkipNoCutKey:           "no sampled key divides the route usefully",
-	SkipNoTarget:           "no other group has room",
-	SkipNoGain:             "the groups that have room would be no less loaded afterwards",
-	SkipRouteBudget:        "the limit of route growth is reached",
-	SkipHandoffLimit:       "the group, or each group with room, has its limit of unfinished handoffs",
-	SkipRelievedByOthers:   "changes of other routes relieve the group",
+	SkipIncompleteEvidence:  "the load has not lasted long enough to act on",
+	SkipTermChange:          "a leader changed, and the new term's evidence is not long enough yet",
+	SkipPaused:              "an operator has paused the scheduler",
+	SkipHandoffInProgress:   "the route cannot change until its handoff ends",
+	SkipCooldown:            "the route changed recently",
+	SkipMoveCost:            "moving the route would cost more than it gains so far",
+	SkipSingleHotKey:        "the route holds one key, which no cut divides and no move relieves",
+	SkipMovingHotSpot:       "the load leaves the sampled keys faster than a cut would take effect",
+	SkipScansSpanCut:        "most scans would span every cut",
+	SkipNoCutKey:            "no sampled key divides the route usefully",
+	SkipNoTarget:            "no other group has room",
+	SkipNoGain:              "the groups that have room would be no less loaded afterwards",
+	SkipRouteBudget:         "the limit of route growth is reached",
+	SkipHandoffLimit:        "the group, or each group with room, has its limit of unfinished handoffs",
+	SkipRelievedByOthers:    "changes of other routes relieve the group",
+	SkipDividesTransactions: "a change would divide transactions, scripts or reads, which costs more than it gains",
+	SkipUndone:              "an earlier change of the route lowered the goodput, and was undone",
 }
 
 type skipKey struct {
@@ -119,6 +122,38 @@ func (r *round) addSkip(source *groupState, route routeLoad, reason Reason) {
 		rationale.Detail += r.describeExclusions(source.id)
 	}
 	r.skips.add(Skip{Route: r.getCurrent(route.ID), Count: 1, Rationale: rationale})
+}
+
+// skipSilentGroups records, once in a Cooldown, each group that has routes but no recent evidence. The record names
+// the group's first route.
+func (r *round) skipSilentGroups() {
+	if r.now.Monotonic < r.silenceDueAt || len(r.states) == len(r.viewGroups) {
+		return
+	}
+	silences := map[keyspace.GroupID]time.Duration{}
+	for _, group := range r.viewGroups {
+		silence := r.now.Monotonic - r.startedAt
+		if evidence := r.groups[group.ID]; evidence != nil {
+			silence = min(silence, r.now.Monotonic-evidence.receivedAt)
+		}
+		if group.RouteCount > 0 && silence > timing.MaxReportAge {
+			silences[group.ID] = silence
+			r.silenceDueAt = r.now.Monotonic + r.Cooldown
+		}
+	}
+	for route := range r.view.Table().All() {
+		if len(silences) == 0 {
+			return
+		}
+		silence, isSilent := silences[route.Group]
+		delete(silences, route.Group)
+		if !isSilent || r.skips.fold(skipKey{routeID: route.ID, reason: SkipSilentGroup}, 1) {
+			continue
+		}
+		detail := fmt.Sprintf("group %d has reported no load for %s, so none of its routes can be relieved",
+			route.Group, silence.Round(RoundInterval))
+		r.skips.add(Skip{Route: route, Count: 1, Rationale: Rationale{Reason: SkipSilentGroup, Detail: detail}})
+	}
 }
 
 // describeExclusions counts the groups, other than source, that are no target for a reason other than their load.

@@ -9,7 +9,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/control/planning"
+	"github.com/hollowbrook/hollowbrook/internal/control/scheduler"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/storage/sampler"
 )
 
@@ -77,10 +81,103 @@ func TestCutsAvoidTheKeysOfOneTransaction(t *testing.T) {
 	}
 }
 
-func TestRouteIsCutEvenlyIfTransactionsCrossEveryCut(t *testing.T) {
+func TestTransactionsThatCrossEveryCutAreDividedOnlyIfTheGroupsCanCarryThat(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 6)
+	c := newCluster(t, 16)
 	c.traffic = []traffic{newTransactions(2.4, drawSeats(1))}
 	require.LessOrEqual(t, c.runUntilChange(time.Second), 100*time.Millisecond)
-	require.Less(t, slices.Max(c.measureLoads()), 0.55)
+	require.Less(t, slices.Max(c.measureLoads()), 0.25)
+
+	c = newCluster(t, 4)
+	c.traffic = []traffic{newTransactions(2.4, drawSeats(1))}
+	c.run(3 * time.Second)
+	require.Empty(t, c.changes)
+	require.Contains(t, c.listSkipReasons(), scheduler.SkipDividesTransactions)
+}
+
+// drawCheckout returns a stock that all share, a seat and a buyer, which are all on group 1 of a new cluster.
+func drawCheckout(random *rand.Rand) [][]byte {
+	return [][]byte{
+		[]byte("a/stock"), fmt.Appendf(nil, "b/seat/%07d", random.IntN(1e7)), fmt.Appendf(nil, "c/%06d", random.IntN(1e6)),
+	}
+}
+
+// newCheckoutCluster returns a cluster in which the three keys of a checkout are in different routes.
+func newCheckoutCluster(t *testing.T, load float64) *cluster {
+	c := newCluster(t, 4)
+	c.splitManually(&pb.RouteCut{Key: []byte("b"), Group: 1}, &pb.RouteCut{Key: []byte("c"), Group: 1})
+	c.traffic = []traffic{newTransactions(load, drawCheckout)}
+	c.run(3 * time.Second)
+	return c
+}
+
+func TestNoRouteOfACheckoutMoves(t *testing.T) {
+	t.Parallel()
+	for _, load := range []float64{0.4, 0.9, 3} {
+		c := newCheckoutCluster(t, load)
+		require.Zero(t, c.measureCrossingShare(), "load %g", load)
+		require.Contains(t, c.listSkipReasons(), scheduler.SkipDividesTransactions, "load %g", load)
+	}
+}
+
+func TestKeySetsOfRelease020KeepACheckoutTogether(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	c.editWindow = func(window *pb.LoadWindow) {
+		window.KeySets = nil
+		window.Goodput = nil
+		for _, route := range window.Routes {
+			for range route.GetDetail().GetKeySuffixes() {
+				keys := drawCheckout(c.random)
+				route.Detail.TransactionSuffixes = append(route.Detail.TransactionSuffixes, &pb.Span{Start: keys[0], End: keys[2]})
+			}
+		}
+	}
+	c.traffic = []traffic{newTransactions(0.9, drawCheckout)}
+	c.run(3 * time.Second)
+	require.Zero(t, c.measureCrossingShare())
+	require.Contains(t, c.listSkipReasons(), scheduler.SkipDividesTransactions)
+}
+
+func TestDrainKeepsTheRoutesOfACheckoutTogether(t *testing.T) {
+	t.Parallel()
+	c := newCheckoutCluster(t, 0.6)
+	c.apply(planning.NewGroupStateCommand(1, pb.GroupRecord_DRAINING))
+	command := &pb.ChangeRoutes{Atomic: true, Changes: planning.PlanDrain(&c.catalog.View, 1, c.newPlacement(nil))}
+	c.apply(&pb.CatalogCommand{Action: &pb.CatalogCommand_ChangeRoutes{ChangeRoutes: command}})
+	c.publishRoutes()
+	require.Zero(t, c.catalog.CountGroupRoutes(1))
+	require.Zero(t, c.measureCrossingShare())
+}
+
+func TestDrainIsRefusedIfACheckoutFitsOnNoGroup(t *testing.T) {
+	t.Parallel()
+	c := newBusyCluster(t, newTransactions(0.62, drawCheckout))
+	require.ErrorContains(t, c.newPlacement(nil).CheckDrain(1), "no cut divides that load")
+}
+
+func TestOperatorsCutsThatDivideACheckoutAreRefused(t *testing.T) {
+	t.Parallel()
+	placement := newCheckoutCluster(t, 0.3).newPlacement(nil)
+	starts := [][]byte{[]byte("b/"), []byte("b/seat/3"), []byte("b/seat/6")}
+	require.ErrorContains(t, placement.CheckCuts(keyspace.PrefixSpan([]byte("b/")), starts), "would divide")
+	require.NoError(t, placement.CheckCuts(keyspace.PrefixSpan([]byte("d/")), [][]byte{[]byte("d/"), []byte("d/5")}))
+
+	c := newCluster(t, 4)
+	c.traffic = []traffic{newTransactions(0.3, drawSeats(1))}
+	c.run(3 * time.Second)
+	starts = [][]byte{[]byte("concert/"), []byte("concert/000/seat/2")}
+	require.NoError(t, c.newPlacement(nil).CheckCuts(keyspace.PrefixSpan(starts[0]), starts), "they share no key")
+}
+
+func TestByteBalanceLeavesTheRoutesOfACheckout(t *testing.T) {
+	t.Parallel()
+	c := newCheckoutCluster(t, 0.1) // Each route is quiet.
+	for index := range 8 {
+		c.splitManually(&pb.RouteCut{Key: fmt.Appendf(nil, "d/%d", index), Group: 1})
+	}
+	c.measure = func(keyspace.Span) uint64 { return 200 << 20 }
+	c.run(c.settings.QuietPeriod + 5*time.Second)
+	require.NotEmpty(t, c.changes)
+	require.Zero(t, c.measureCrossingShare())
 }

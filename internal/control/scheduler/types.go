@@ -3,7 +3,8 @@
 //
 // Each group's windows (evidence.go) give one forecast (forecast.go). Relief then has three stages: trigger.go
 // decides whether a group needs it, size.go for how much load and from which routes, and relief.go places that
-// load, by whole moves or by cuts.go, on the targets that targets.go selects.
+// load, by whole moves or by cuts.go, on the targets that targets.go selects. key_sets.go prices what a change does
+// to transactions, division.go decides whether to pay that, and trial.go undoes a change that has lowered the goodput.
 //
 // The caller's obligations:
 //
@@ -109,25 +110,30 @@ const (
 	ReasonByteBalance Reason = "byte_balance"
 	ReasonQuiet       Reason = "quiet"
 	ReasonDrain       Reason = "drain"
+	ReasonColocation  Reason = "colocation"
+	ReasonUndo        Reason = "undo"
 )
 
 // The reasons for skips.
 const (
-	SkipIncompleteEvidence Reason = "incomplete_evidence"
-	SkipTermChange         Reason = "term_change"
-	SkipPaused             Reason = "paused"
-	SkipHandoffInProgress  Reason = "handoff_in_progress"
-	SkipCooldown           Reason = "cooldown"
-	SkipSingleHotKey       Reason = "single_hot_key"
-	SkipMovingHotSpot      Reason = "moving_hot_spot"
-	SkipScansSpanCut       Reason = "scans_span_cut"
-	SkipNoCutKey           Reason = "no_cut_key"
-	SkipNoTarget           Reason = "no_target"
-	SkipNoGain             Reason = "no_gain"
-	SkipMoveCost           Reason = "move_cost"
-	SkipRouteBudget        Reason = "route_budget"
-	SkipHandoffLimit       Reason = "handoff_limit"
-	SkipRelievedByOthers   Reason = "relieved_by_other_routes"
+	SkipIncompleteEvidence  Reason = "incomplete_evidence"
+	SkipTermChange          Reason = "term_change"
+	SkipPaused              Reason = "paused"
+	SkipHandoffInProgress   Reason = "handoff_in_progress"
+	SkipCooldown            Reason = "cooldown"
+	SkipSingleHotKey        Reason = "single_hot_key"
+	SkipMovingHotSpot       Reason = "moving_hot_spot"
+	SkipScansSpanCut        Reason = "scans_span_cut"
+	SkipNoCutKey            Reason = "no_cut_key"
+	SkipNoTarget            Reason = "no_target"
+	SkipNoGain              Reason = "no_gain"
+	SkipMoveCost            Reason = "move_cost"
+	SkipRouteBudget         Reason = "route_budget"
+	SkipHandoffLimit        Reason = "handoff_limit"
+	SkipRelievedByOthers    Reason = "relieved_by_other_routes"
+	SkipDividesTransactions Reason = "divides_transactions"
+	SkipUndone              Reason = "undone"
+	SkipSilentGroup         Reason = "silent_group"
 )
 
 // Piece is a route that a change creates. It moves if Group differs from the replaced route's.

@@ -40,7 +40,8 @@ func (c *Client) Prepare(ctx context.Context, preparation Preparation) (document
 	if err != nil {
 		return documents.Change{}, err
 	}
-	groups, err := c.placePieces(ctx, &pb.PlacePiecesRequest{Span: pb.NewSpan(span), Count: uint32(count), Hot: true})
+	request := &pb.PlacePiecesRequest{Span: pb.NewSpan(span), Count: uint32(count), Hot: true, Starts: starts}
+	groups, err := c.placePieces(ctx, request)
 	if err != nil {
 		return documents.Change{}, err
 	}

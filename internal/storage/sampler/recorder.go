@@ -75,9 +75,12 @@ type Recorder struct {
 	sampler *Sampler
 	// gap is the cost until the next sample. Gaps are exponential, so a frame needs no state from
 	// the previous one.
-	gap, stride   float64
-	offered, shed float64
-	sender        uint64
+	gap      float64
+	stride   float64
+	offered  float64
+	shed     float64
+	overhead float64
+	sender   uint64
 }
 
 // Stride returns the mean cost between two samples.
@@ -96,11 +99,24 @@ func (r *Recorder) SetSender(id uint64) { r.sender = id }
 // Record counts operation as offered load by its weight, unless it has FlagCounted, and returns its
 // own cost in either case. Call it for admitted and for shed operations, not for redirected ones.
 func (r *Recorder) Record(operation *wire.Operation) (cost float64) {
+	return r.RecordMany(operation, 1)
+}
+
+// RecordMany is Record for count operations like operation. It returns the cost of one.
+func (r *Recorder) RecordMany(operation *wire.Operation, count float64) (cost float64) {
 	cost = EstimateOperationCost(operation)
+	if operation.Opcode.IsTransactional() {
+		r.overhead += count * (cost - measureGoodput(operation))
+	}
+	origin := originCounted
 	if operation.Flags&wire.FlagCounted == 0 {
-		if r.add(cost * float64(operation.GetLoadWeight())) {
-			r.takeSample(r.sampler.describeOperation(operation))
-		}
+		origin = originArrival
+		r.add(count * cost * float64(operation.GetLoadWeight()))
+	} else {
+		r.gap -= count * cost
+	}
+	if r.gap < 0 {
+		r.takeSample(r.sampler.describeOperation(operation), origin)
 	}
 	return cost
 }
@@ -116,7 +132,7 @@ func (r *Recorder) RecordHeldBack(held *wire.HeldBack) { r.RecordHeldBackShare(h
 func (r *Recorder) RecordHeldBackShare(held *wire.HeldBack, share float64) {
 	cost := share * EstimateCost(held.Opcode, len(held.Key), int(held.Size)) * float64(held.Count)
 	if r.add(cost) {
-		r.takeSample(newSample(held.Opcode, held.Key, int(held.Size)))
+		r.takeSample(newSample(held.Opcode, held.Key, int(held.Size)), originHeldBack)
 	}
 }
 
@@ -132,7 +148,8 @@ func (r *Recorder) add(cost float64) bool {
 
 // takeSample stores a sample whose weight is one stride plus the operation's cost beyond the
 // sampling point. The expected weight of every operation then equals its cost.
-func (r *Recorder) takeSample(taken sample) {
+func (r *Recorder) takeSample(taken sample, origin sampleOrigin) {
+	taken.origin = origin
 	taken.weight = r.stride - r.gap
 	r.stride = r.sampler.addSample(taken)
 	r.gap = r.stride * r.sampler.drawExponential()
@@ -152,6 +169,7 @@ func (r *Recorder) Finish() {
 	s.mutex.Lock()
 	s.counters.offered += r.offered
 	s.counters.shed += r.shed
+	s.counters.overhead += r.overhead
 	if r.sender != 0 {
 		s.counters.frameCount++
 		s.senders.add(r.sender)
@@ -177,7 +195,7 @@ func (s *Sampler) RecordRead(operation *wire.Operation, returnedBytes, visitedCo
 	if stride := s.Stride(); surcharge >= stride*s.drawUniform() {
 		taken := s.describeOperation(operation)
 		taken.weight = max(surcharge, stride)
-		taken.isSurcharge = true
+		taken.origin = originSurcharge
 		s.addSample(taken)
 	}
 	s.mutex.Lock()

@@ -74,14 +74,27 @@ type Fence struct {
 	Nonce uint64
 }
 
+// sampleOrigin is what a sample was taken from.
+type sampleOrigin uint8
+
+const (
+	// originArrival is the first attempt of an operation.
+	originArrival sampleOrigin = iota
+	// originHeldBack is a client's report, which describes a transaction as writes of its anchor.
+	originHeldBack
+	// originCounted is an operation that has counted before. It is no load, but shows what a client has held back.
+	originCounted
+	// originSurcharge is what a served operation has cost beyond its estimate.
+	originSurcharge
+)
+
 type sample struct {
-	key         string
-	weight      float64
-	scanLimit   uint32 // 0 unless the operation is a scan.
-	isSurcharge bool
-	// lowKey and highKey are the lowest and the highest key of a transaction with several keys, or else empty. A cut
-	// above lowKey and at or below highKey would give it two phases.
-	lowKey, highKey string
+	key       string
+	weight    float64
+	scanLimit uint32 // 0 unless the operation is a scan.
+	origin    sampleOrigin
+	// keySet is nil unless the operation has several keys, of which key is one.
+	keySet *keySet
 }
 
 // counters are the totals of an interval, in cost units.
@@ -90,6 +103,8 @@ type counters struct {
 	// cost beyond that.
 	offered, served, shed, surcharge      float64
 	frameCount, lookupCount, writtenCount float64
+	// overhead is the cost of the transactional operations that have arrived, less their goodput.
+	overhead float64
 }
 
 func (c *counters) add(other counters) {
@@ -98,6 +113,7 @@ func (c *counters) add(other counters) {
 	c.shed += other.shed
 	c.surcharge += other.surcharge
 	c.frameCount += other.frameCount
+	c.overhead += other.overhead
 }
 
 // getSurchargeScale returns the factor that extends the surcharge from the served reads to all offered ones.
@@ -111,6 +127,14 @@ func (c *counters) getSurchargeScale() float64 {
 func (c *counters) getOffered() float64 { return c.offered + c.surcharge*c.getSurchargeScale() }
 
 func (c *counters) getServed() float64 { return c.served + c.surcharge }
+
+// getGoodput assumes that the overhead was shed in the same proportion as the other load.
+func (c *counters) getGoodput() float64 {
+	if c.served == 0 {
+		return 0
+	}
+	return max(0, c.getServed()-c.overhead*c.served/(c.served+c.shed))
+}
 
 // getShed keeps the share of the offered load that was shed.
 func (c *counters) getShed() float64 {
@@ -142,6 +166,8 @@ type Sampler struct {
 	changedRoutes      map[keyspace.RouteID]bool
 	window             counters // From the window's start to the last Tick.
 	openedAt, lastTick time.Duration
+	// arrivals holds the latest sampled arrivals if any of them has a key set.
+	arrivals []sample
 	// hasReported is false until a window of the current terms has closed.
 	hasReported bool
 	// The store's counts at the last Tick.
@@ -171,6 +197,7 @@ func (s *Sampler) SetFence(fence Fence, now time.Duration) {
 		s.takeCounters()
 		s.takeSamples()
 		s.openWindow(now)
+		s.arrivals = nil
 		s.hasReported = false
 		s.lastTick = now
 		s.nextSizePassAt = 0

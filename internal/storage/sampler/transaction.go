@@ -1,11 +1,7 @@
 package sampler
 
 import (
-	"bytes"
-	"strings"
-
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
-	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
 // intentCost is what storing an intent or a commit record adds to an operation. Its removal is an operation itself.
@@ -26,6 +22,28 @@ func estimateTransactionCost(operation *wire.Operation) float64 {
 	return cost
 }
 
+// measureGoodput returns what a transactional operation adds to the goodput. The sum over a transaction's operations
+// is the same in one phase and in two, so it omits what a commit does not show of its participants: values and reads.
+func measureGoodput(operation *wire.Operation) (goodput float64) {
+	if operation.Opcode != wire.OpCommit && operation.Opcode != wire.OpMultiGet {
+		return 0
+	}
+	transaction := operation.GetTransaction()
+	for range wire.DecodeKeys(transaction.Participants) {
+		goodput++
+	}
+	var step wire.Operation
+	for transaction.NextStep(&step) {
+		switch {
+		case step.Opcode.IsWrite():
+			goodput++
+		case operation.Opcode == wire.OpMultiGet && step.Condition == wire.ConditionNone: // Not a second round.
+			goodput += readCost
+		}
+	}
+	return goodput
+}
+
 // describeOperation returns a sample of operation without its weight. A transaction is represented by one of its
 // keys, each with a probability in proportion to its cost, so every key's expected weight is its share of the load.
 func (s *Sampler) describeOperation(operation *wire.Operation) sample {
@@ -33,41 +51,22 @@ func (s *Sampler) describeOperation(operation *wire.Operation) sample {
 		return newSample(operation.Opcode, operation.Key, getSize(operation))
 	}
 	selectedKey := operation.Key
-	var lowKey, highKey []byte
 	var step wire.Operation
 	totalCost := 0.0
 	for transaction := operation.GetTransaction(); transaction.NextStep(&step); {
-		if totalCost == 0 || bytes.Compare(step.Key, lowKey) < 0 {
-			lowKey = step.Key
-		}
-		if bytes.Compare(step.Key, highKey) > 0 {
-			highKey = step.Key
-		}
 		cost := EstimateCost(step.Opcode, len(step.Key), len(step.Value))
 		totalCost += cost
 		if s.drawUniform()*totalCost < cost {
 			selectedKey = step.Key
 		}
 	}
-	taken := sample{key: string(selectedKey)}
-	if !bytes.Equal(lowKey, highKey) {
-		taken.lowKey = string(lowKey)
-		taken.highKey = string(highKey)
-	}
-	return taken
+	return sample{key: string(selectedKey), keySet: newKeySet(operation)}
 }
 
 // getSize returns the bytes of the sample's keys.
-func (s *sample) getSize() int { return len(s.key) + len(s.lowKey) + len(s.highKey) }
-
-// getSuffixes returns the bounds of the sample's transaction without prefix, which its key has.
-func (s *sample) getSuffixes(prefix string) *pb.Span {
-	suffixes := &pb.Span{End: []byte{0xff, 0xff}}
-	if suffix, found := strings.CutPrefix(s.lowKey, prefix); found {
-		suffixes.Start = []byte(suffix)
+func (s *sample) getSize() int {
+	if s.keySet == nil {
+		return len(s.key)
 	}
-	if suffix, found := strings.CutPrefix(s.highKey, prefix); found {
-		suffixes.End = []byte(suffix)
-	}
-	return suffixes
+	return len(s.key) + s.keySet.getSize()
 }

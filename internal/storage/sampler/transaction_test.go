@@ -1,11 +1,15 @@
 package sampler
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
 func TestEveryKeyOfATransactionIsSampledByItsCost(t *testing.T) {
@@ -30,7 +34,7 @@ func TestEveryKeyOfATransactionIsSampledByItsCost(t *testing.T) {
 	shares := map[string]float64{}
 	for range sampleCount {
 		taken := s.describeOperation(commit)
-		require.Equal(t, []string{"a", "z"}, []string{taken.lowKey, taken.highKey})
+		require.Equal(t, [][]byte{[]byte("m"), []byte("a"), []byte("z")}, taken.keySet.encode(1).Keys)
 		shares[taken.key] += 1.0 / sampleCount
 	}
 	for key, cost := range costs {
@@ -48,4 +52,80 @@ func TestOnlyATransactionThatWritesCountsByItsLoadWeight(t *testing.T) {
 		require.InEpsilon(t, EstimateOperationCost(commit), cost, 1e-9)
 		require.InEpsilon(t, expectedWeight*cost, recorder.offered, 1e-9)
 	}
+}
+
+func newCommit(transaction wire.Transaction, keys ...string) *wire.Operation {
+	for index, key := range keys {
+		step := wire.Operation{Opcode: wire.OpPut, Sequence: uint64(index), Key: []byte(key), Value: make([]byte, 100)}
+		transaction.Steps = step.Append(transaction.Steps)
+	}
+	return &wire.Operation{Opcode: wire.OpCommit, Key: []byte(keys[0]), Value: transaction.Append(nil)}
+}
+
+// recordWindow returns the window of a leader with one route, in which record has run.
+func recordWindow(record func(s *Sampler, recorder *Recorder)) *pb.LoadWindow {
+	s := New(Config{CapacityLimit: 10_000})
+	s.SetRoutes(keyspace.NewTable(keyspace.Route{ID: 1}))
+	s.SetFence(Fence{SchedulerTerm: 1, GroupTerm: 1}, 0)
+	recorder := s.StartFrame()
+	record(s, &recorder)
+	recorder.Finish()
+	return s.Tick(TickInterval)
+}
+
+func TestHeldBackTransactionsCountWithAllTheirKeys(t *testing.T) {
+	window := recordWindow(func(_ *Sampler, recorder *Recorder) {
+		for index := range 300 {
+			commit := newCommit(wire.Transaction{}, "stock", fmt.Sprint("user/", index))
+			commit.Flags = wire.FlagCounted
+			recorder.Record(commit)
+			recorder.RecordHeldBack(&wire.HeldBack{Opcode: wire.OpPut, Key: []byte("stock"), Size: 128, Count: 4})
+			recorder.RecordHeldBack(&wire.HeldBack{Opcode: wire.OpPut, Key: []byte("other"), Size: 128, Count: 4})
+		}
+	})
+	var load float64
+	for _, set := range window.KeySets {
+		load += float64(set.Load)
+	}
+	require.InEpsilon(t, window.OfferedLoad/2, load, 0.1)
+	for _, frequent := range window.Routes[0].Detail.FrequentKeys {
+		if string(frequent.Key) == "stock" {
+			require.InEpsilon(t, window.OfferedLoad/4, frequent.Load, 0.25)
+		}
+	}
+}
+
+func TestKeySetAndGoodputOfATransactionDoNotDependOnItsPhases(t *testing.T) {
+	serve := func(operations ...*wire.Operation) *pb.LoadWindow {
+		return recordWindow(func(s *Sampler, recorder *Recorder) {
+			for _, operation := range operations {
+				s.RecordServed(100 * recorder.RecordMany(operation, 100))
+			}
+		})
+	}
+	whole := serve(newCommit(wire.Transaction{}, "a", "b", "c"))
+	id := wire.TransactionID{Random: 1}
+	prepare := newCommit(wire.Transaction{ID: id, Anchor: []byte("a")}, "c")
+	prepare.Opcode = wire.OpPrepare
+	finish := &wire.Operation{Opcode: wire.OpFinish, Key: []byte("c"), Value: (&wire.Transaction{ID: id}).Append(nil)}
+	commit := newCommit(wire.Transaction{ID: id, Participants: wire.AppendBytes(nil, []byte("c"))}, "a", "b")
+	divided := serve(prepare, commit, finish)
+	require.Greater(t, divided.ServedLoad, 1.5*whole.ServedLoad)
+	require.InEpsilon(t, whole.GetGoodput(), divided.GetGoodput(), 1e-9)
+	require.Len(t, divided.KeySets, 1)
+	require.Equal(t, whole.KeySets[0].Keys, divided.KeySets[0].Keys)
+}
+
+func TestKeySetsOfAWindowAreBounded(t *testing.T) {
+	window := recordWindow(func(_ *Sampler, recorder *Recorder) {
+		for range 50 {
+			var keys []string
+			for index := range wire.MaxTransactionKeyCount {
+				keys = append(keys, fmt.Sprintf("%0*d", wire.MaxKeySize, index))
+			}
+			recorder.Record(newCommit(wire.Transaction{}, keys...))
+		}
+	})
+	require.NotEmpty(t, window.KeySets)
+	require.Less(t, proto.Size(&pb.LoadWindow{KeySets: window.KeySets}), 100<<10)
 }

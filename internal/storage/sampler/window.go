@@ -54,18 +54,26 @@ func (s *Sampler) closeWindow(now, length time.Duration) *pb.LoadWindow {
 		Sequence: s.sequence, Nonce: s.fence.Nonce, DurationNanos: int64(now - s.openedAt),
 		OfferedLoad: s.window.getOffered() / seconds, ServedLoad: s.window.getServed() / seconds,
 		ShedLoad: s.window.getShed() / seconds, Capacity: s.Capacity(), NominalCapacity: s.capacity.getNominal(),
+		Goodput: new(s.window.getGoodput() / seconds),
 	}
 	for index := range samples {
-		if samples[index].isSurcharge {
+		if samples[index].origin == originSurcharge {
 			samples[index].weight *= s.window.getSurchargeScale()
 		}
 	}
-	samples = slices.DeleteFunc(samples, func(taken sample) bool { return taken.weight == 0 })
+	samples = slices.DeleteFunc(s.expandHeldBack(samples), func(taken sample) bool {
+		return taken.weight == 0 || taken.origin == originCounted
+	})
 	if len(samples) == 0 {
 		window.UnlistedLoad = window.OfferedLoad
 	}
 	totalWeight := sumWeights(samples)
 	isCongested := s.capacity.isCongested()
+	keySetCount := maxKeySetCount
+	if length == timing.ColdWindow && !isCongested {
+		keySetCount = coldKeySetCount
+	}
+	window.KeySets = s.selectKeySets(samples, window.OfferedLoad/totalWeight, keySetCount)
 	for rank, part := range s.groupByRoute(samples) {
 		share := part.weight / totalWeight
 		load := share * window.OfferedLoad
@@ -157,7 +165,7 @@ func (s *Sampler) addQuantiles(detail *pb.RouteDetail, part *routeSamples, count
 	prefixSize := keyspace.MeasureCommonPrefix([]byte(first), []byte(last))
 	suffixBytes := 0
 	for _, taken := range samples {
-		suffixBytes += len(taken.key) - prefixSize + max(0, len(taken.lowKey)+len(taken.highKey)-2*prefixSize)
+		suffixBytes += len(taken.key) - prefixSize
 	}
 	count = min(count, len(samples), max(minQuantileCount, maxQuantileBytes/(1+suffixBytes/len(samples))))
 	detail.KeyPrefix = []byte(first[:prefixSize])
@@ -167,9 +175,6 @@ func (s *Sampler) addQuantiles(detail *pb.RouteDetail, part *routeSamples, count
 	for _, taken := range samples {
 		for remaining -= taken.weight; remaining < 0; remaining += step {
 			detail.KeySuffixes = append(detail.KeySuffixes, []byte(taken.key[prefixSize:]))
-			if taken.highKey != "" {
-				detail.TransactionSuffixes = append(detail.TransactionSuffixes, taken.getSuffixes(first[:prefixSize]))
-			}
 		}
 	}
 }

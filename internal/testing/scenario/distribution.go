@@ -92,8 +92,18 @@ func computeGCD(a, b uint64) uint64 {
 
 // Next draws an operation whose scheduled start is at.
 func (c *Chooser) Next(random *rand.Rand, at time.Duration) Draw {
+	return c.drawAtPoint(random.Float64(), random, at)
+}
+
+// NextTransaction is Next for the stream's transactions, of which it must have some.
+func (c *Chooser) NextTransaction(random *rand.Rand, at time.Duration) Draw {
+	return c.drawAtPoint(max(1-random.Float64()*c.stream.GetTransactionShare(), c.cumulative[HoldBlock-1]), random, at)
+}
+
+// drawAtPoint draws an operation of the type that has the cumulative weight point.
+func (c *Chooser) drawAtPoint(point float64, random *rand.Rand, at time.Duration) Draw {
 	var draw Draw
-	for point := random.Float64(); point >= c.cumulative[draw.Operation]; {
+	for point >= c.cumulative[draw.Operation] {
 		draw.Operation++
 	}
 	instance := 0
@@ -107,6 +117,12 @@ func (c *Chooser) Next(random *rand.Rand, at time.Duration) Draw {
 		draw.Index = min(draw.Index, c.count-int64(draw.BlockSize))
 	}
 	return draw
+}
+
+// DrawCounter returns the counter of d that a [Checkout] on the given instance of its own dataset uses: a random one
+// of the corresponding instance.
+func (d *Dataset) DrawCounter(random *rand.Rand, blockInstance int) (instance int, index int64) {
+	return blockInstance % d.Instances, random.Int64N(d.Count)
 }
 
 func (c *Chooser) drawIndex(random *rand.Rand, instance int, at time.Duration) int64 {

@@ -170,6 +170,8 @@ func TestParseRefusesImpossibleTransactions(t *testing.T) {
 	for fields, expected := range map[string]string{
 		"dataset: seats, operations: {order: 1}":                                        "order_dataset",
 		"dataset: seats, operations: {order: 1}, order_dataset: nothing":                "order_dataset",
+		"dataset: seats, operations: {checkout: 1}":                                     "stock_dataset",
+		"dataset: seats, operations: {checkout: 1}, stock_dataset: large":               "has no counter field",
 		"dataset: seats, operations: {hold_block: 1}, block_size: 0":                    "block_size",
 		"dataset: seats, operations: {hold_block: 1}, block_size: [2, 129]":             "block_size",
 		"dataset: seats, operations: {order: 1}, order_dataset: large, block_size: 128": "block_size",

@@ -20,13 +20,14 @@ import (
 )
 
 const (
-	defaultTimeout    = time.Second
-	defaultValueSize  = 128
-	defaultScanLimit  = 50
-	defaultBlockSize  = 4
-	maxUnscaledCount  = 1000
-	maxPointCount     = 100_000
-	minRepeatInterval = 10 * time.Millisecond
+	defaultTimeout          = time.Second
+	defaultValueSize        = 128
+	defaultScanLimit        = 50
+	defaultBlockSize        = 4
+	maxCheckoutCounterCount = 8
+	maxUnscaledCount        = 1000
+	maxPointCount           = 100_000
+	minRepeatInterval       = 10 * time.Millisecond
 )
 
 // Load reads the scenario file at path.
@@ -166,7 +167,7 @@ func (s *Scenario) readDataset(f field) *Dataset {
 
 func (s *Scenario) parseStream(item field, index int, names map[string]bool, rateScale float64) *Stream {
 	fields := item.readMapping("name", "dataset", "instances", "operations", "ttl", "scan_limit", "distribution", "rate",
-		"idempotent", "block_size", "order_dataset")
+		"idempotent", "block_size", "order_dataset", "stock_dataset", "counter_datasets")
 	stream := &Stream{
 		Name:      readName(fields["name"], names),
 		Index:     index,
@@ -203,6 +204,11 @@ func (s *Scenario) parseTransactions(fields map[string]field, stream *Stream) {
 			fields["order_dataset"].fail("new keys have up to %d bytes, the limit is %d", keySize, wire.MaxKeySize)
 		}
 	}
+	if stream.Weights[Checkout] > 0 || fields["stock_dataset"].isSet() || fields["counter_datasets"].isSet() {
+		s.parseCounterDatasets(fields, stream)
+		maxBlockSize -= int64(len(stream.CounterDatasets))
+		otherBytes += len(stream.CounterDatasets) * wire.MaxKeySize
+	}
 	if fields["block_size"].isSet() {
 		stream.MinBlockSize, stream.MaxBlockSize = fields["block_size"].readRange(1, maxBlockSize)
 	}
@@ -215,6 +221,20 @@ func (s *Scenario) parseTransactions(fields map[string]field, stream *Stream) {
 			stream.MaxBlockSize, dataset.Name, dataset.Count)
 	case size > wire.MaxTransactionSize:
 		fields["block_size"].fail("a transaction has up to %d bytes, the limit is %d", size, wire.MaxTransactionSize)
+	}
+}
+
+func (s *Scenario) parseCounterDatasets(fields map[string]field, stream *Stream) {
+	items := append([]field{fields["stock_dataset"]}, fields["counter_datasets"].readList(0, maxCheckoutCounterCount)...)
+	for _, item := range items {
+		dataset := s.readDataset(item)
+		if !dataset.IsCounter {
+			item.fail("dataset %q has no counter field", dataset.Name)
+		}
+		if dataset.SharesKeys(stream.Dataset) || slices.ContainsFunc(stream.CounterDatasets, dataset.SharesKeys) {
+			item.fail("dataset %q shares keys with another dataset of the checkout", dataset.Name)
+		}
+		stream.CounterDatasets = append(stream.CounterDatasets, dataset)
 	}
 }
 

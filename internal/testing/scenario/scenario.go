@@ -64,7 +64,9 @@ type Stream struct {
 	MinBlockSize, MaxBlockSize int
 	// OrderDataset receives the new key of each [Order]. It is nil if the file names none.
 	OrderDataset *Dataset
-	Distribution Distribution
+	// CounterDatasets each have one counter in a [Checkout]: first the stock, then those that it increments.
+	CounterDatasets []*Dataset
+	Distribution    Distribution
 	// IsIdempotent gives each write a new random idempotency key.
 	IsIdempotent bool
 	// Rate is the rate of all the stream's instances together.
@@ -76,7 +78,7 @@ func (s *Stream) InstanceCount() int { return s.LastInstance - s.FirstInstance +
 
 // GetTransactionShare returns the share of the stream's operations that are transactions.
 func (s *Stream) GetTransactionShare() float64 {
-	return s.Weights[HoldBlock] + s.Weights[Order] + s.Weights[GetBlock]
+	return s.Weights[HoldBlock] + s.Weights[Order] + s.Weights[GetBlock] + s.Weights[Checkout]
 }
 
 // GetMeanBlockSize returns the expected number of adjacent keys of a transaction.
@@ -84,7 +86,8 @@ func (s *Stream) GetMeanBlockSize() float64 { return float64(s.MinBlockSize+s.Ma
 
 // GetMeanKeyCount returns the expected number of keys of an operation. A scan counts as one.
 func (s *Stream) GetMeanKeyCount() float64 {
-	return 1 + s.GetTransactionShare()*(s.GetMeanBlockSize()-1) + s.Weights[Order]
+	return 1 + s.GetTransactionShare()*(s.GetMeanBlockSize()-1) + s.Weights[Order] +
+		s.Weights[Checkout]*float64(len(s.CounterDatasets))
 }
 
 // Operation is the type of a stream's operation.
@@ -103,12 +106,13 @@ const (
 	HoldBlock           // One transaction that puts adjacent keys with the stream's TTL, if all are absent.
 	Order               // A HoldBlock that also puts a new key of the stream's OrderDataset.
 	GetBlock            // One transaction that reads adjacent keys.
+	Checkout            // A HoldBlock that also takes 1 from a stock, and increments the stream's other CounterDatasets.
 
-	OperationCount = int(GetBlock) + 1
+	OperationCount = int(Checkout) + 1
 )
 
 var operationNames = []string{
-	"get", "put", "delete", "hold", "cas", "increment", "take", "scan", "hold_block", "order", "get_block",
+	"get", "put", "delete", "hold", "cas", "increment", "take", "scan", "hold_block", "order", "get_block", "checkout",
 }
 
 func (o Operation) String() string { return operationNames[o] }

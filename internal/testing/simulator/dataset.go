@@ -16,6 +16,7 @@ type dataset struct {
 	keySize                int
 	valueSize, recordBytes float64
 	writeCount             float64
+	value                  []byte // See getValue.
 	// positions caches findPosition for route bounds. Only the simulation's own goroutine writes it.
 	positions map[string]int64
 }
@@ -26,6 +27,14 @@ func newDataset(described *scenario.Dataset) *dataset {
 	d.valueSize = float64(d.MinValueSize+d.MaxValueSize) / 2
 	d.recordBytes = float64(d.keySize) + d.valueSize
 	return d
+}
+
+// getValue returns a value of the mean size.
+func (d *dataset) getValue() []byte {
+	if d.value == nil {
+		d.value = make([]byte, int(d.valueSize))
+	}
+	return d.value
 }
 
 // findPosition returns the number of the dataset's keys that precede key.

@@ -19,8 +19,8 @@ const (
 	recoveryTime = time.Second
 )
 
-// fireFaults injects the faults that are due and have a target.
-func (s *simulation) fireFaults() {
+// injectFaults injects the faults that are due and have a target.
+func (s *simulation) injectFaults() {
 	for index := 0; index < len(s.faults) && s.faults[index].At <= s.now; {
 		if fault := s.faults[index]; fault.Target.NeedsHandoff() && len(s.handoffs) == 0 {
 			index++

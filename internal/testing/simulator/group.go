@@ -110,7 +110,7 @@ func (g *group) countOperations(id keyspace.RouteID) (count float64) {
 	for _, received := range g.flows {
 		index := slices.IndexFunc(received.shares, func(part routeShare) bool { return part.route.ID == id })
 		if index >= 0 {
-			count += received.shares[index].share * received.Rate.Integrate(g.now, g.now+step)
+			count += received.plainShare * received.shares[index].share * received.Rate.Integrate(g.now, g.now+step)
 		}
 	}
 	return count
@@ -144,7 +144,9 @@ func (s *simulation) offerLoad() {
 	counts := make([]float64, len(s.streams))
 	hasMoved := make([]bool, len(s.streams))
 	for index, played := range s.streams {
-		counts[index] = played.Rate.Integrate(s.now, min(s.now+step, s.Scenario.Duration))
+		count := played.Rate.Integrate(s.now, min(s.now+step, s.Scenario.Duration))
+		s.offerTransactions(played, count*(1-played.plainShare))
+		counts[index] = count * played.plainShare
 		if kind := played.Distribution; counts[index] > 0 && (kind.Speed != 0 || played.issuedCount > 0) {
 			s.feedSamplers() // The keys of the unsampled load depend on the distribution.
 		}

@@ -49,6 +49,7 @@ func (g *group) getStepCapacity() float64 {
 }
 
 func (s *simulation) serveQueues() {
+	s.serveTransactions()
 	for _, member := range s.groups {
 		member.serveStep()
 	}
@@ -206,6 +207,9 @@ func (s *simulation) serve(routes []keyspace.Route) {
 		added[route.Group] = append(added[route.Group], route)
 	}
 	s.serving = s.serving.Replace(routes...)
+	for _, waiting := range s.transactions {
+		waiting.requests = nil
+	}
 	var displaced []*routeQueue
 	for _, id := range slices.Sorted(maps.Keys(added)) {
 		member := s.getGroup(id)

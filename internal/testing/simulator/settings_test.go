@@ -103,9 +103,12 @@ var settingCases = map[string]settingCase{
 	},
 	"Cooldown":   {disabled: time.Duration(0), name: "drift", isMet: hasFewReliefs},
 	"RouteBurst": {disabled: 0.0, name: "skewed-step", isMet: isCleanAfter(30)},
-	"RoutesPerSecond": {
-		disabled: 0.0, name: "drift", isMet: isCleanAfter(30),
-		adjust: func(config *simulator.Config) { config.Settings.RouteBurst = 6 },
+	"RoutesPerSecond": { // Each step needs further routes, and none becomes quiet.
+		disabled: 0.0, rate: "[[1s, 0], [1s, 2], [5s, 2], [5s, 4.5], [9s, 4.5], [9s, 8]]", isMet: isCleanAfter(100),
+		adjust: func(config *simulator.Config) {
+			config.GroupCount = 12
+			config.Settings.RouteBurst = 0
+		},
 	},
 	"MaxHandoffs": { // One target imports what one source sheds.
 		disabled: 1000, name: "warm-routes", adjust: func(config *simulator.Config) { config.GroupCount = 2 },

@@ -1,6 +1,6 @@
 // Package simulator plays a scenario against the production sampler, sketch, scheduler and catalog
 // on virtual time. The data path is a queueing model, which charges for overload, request frames,
-// copying, elections and redirects. A run is a function of its configuration.
+// copying, elections, redirects, two-phase commits and locks. A run is a function of its configuration.
 //
 // The model stores no values, so every write counts as state-changing and no key is cold.
 package simulator
@@ -101,9 +101,10 @@ type simulation struct {
 	// coldBytes holds the bytes outside the scenario's datasets, by the start key of an initial route.
 	coldBytes     coldBytes
 	control       controlPlane
+	transactions  []*transactionBatch // Those that wait, oldest first.
 	handoffs      []*handoff
 	routeChangers []*routeChanger
-	faults        []scenario.Fault // Those that have not fired, in time order.
+	faults        []scenario.Fault // Those that have not been injected, in time order.
 }
 
 // Run plays the scenario and returns its result.
@@ -122,7 +123,7 @@ func Run(ctx context.Context, config Config) (*result.Document, error) {
 	// A scenario's times are not aligned with a real cluster's windows.
 	tickPhase := s.random.IntN(stepsPerTick)
 	for index := 0; s.now <= config.Scenario.Duration+config.Scenario.Timeout; index++ {
-		s.fireFaults()
+		s.injectFaults()
 		s.commitProposals()
 		s.advanceRouteChangers()
 		s.advanceHandoffs()
@@ -177,6 +178,7 @@ func (s *simulation) finishDocument() *result.Document {
 	for _, member := range s.groups {
 		member.expireQueues(math.MaxInt64)
 	}
+	s.expireTransactions(math.MaxInt64)
 	for _, played := range s.streams {
 		played.recorder.Flush(played.series)
 		document.Streams = append(document.Streams, played.series.Summarize())

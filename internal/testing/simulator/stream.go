@@ -25,7 +25,10 @@ type stream struct {
 	// population holds sorted indexes. If it is nil, indexes are uniform over width from offset on, and wrap.
 	population    []int64
 	offset, width float64
-	// requests are the wire operations that one of the stream's operations sends on average.
+	// plainShare is the share of the operations that are no transactions. chooser draws the others.
+	plainShare float64
+	chooser    *scenario.Chooser
+	// requests are the wire operations that one of those plain operations sends on average.
 	requests         []request
 	cost, writeShare float64
 	issuedCount      float64
@@ -46,24 +49,29 @@ func newStream(s *simulation, described *scenario.Stream) *stream {
 	p := &stream{
 		Stream: described, data: s.datasets[described.Dataset.Index], width: float64(described.Dataset.Count),
 		recorder: result.NewRecorder(s.Scenario.Timeout), series: result.NewScenarioSeries(described.Name, s.Scenario),
+		chooser: described.NewChooser(0, 1),
 	}
 	if instance, _ := p.data.Locate(1); p.data.Count > 1 && instance == 1 {
 		p.isIndexMajor = true
 	}
 	if kind := p.Distribution.Type; kind == scenario.Zipf || kind == scenario.HotKeys {
-		chooser := p.NewChooser(0, 1)
 		for range populationSize {
-			p.population = append(p.population, p.data.EstimateRank(chooser.Next(s.random, 0).Index))
+			p.population = append(p.population, p.data.EstimateRank(p.chooser.Next(s.random, 0).Index))
 		}
 		slices.Sort(p.population)
 	}
+	// The fields below describe the operations that are no transactions.
+	p.plainShare = max(0, 1-p.GetTransactionShare())
+	if p.plainShare < 1e-9 {
+		p.plainShare = 0
+		return p
+	}
 	weights := p.Weights
+	for operation := range weights {
+		weights[operation] /= p.plainShare
+	}
 	valueSize := uint32(p.data.valueSize)
-	p.writeShare = 1 - weights[scenario.Get] - weights[scenario.Scan] - weights[scenario.GetBlock]
-	// A transaction costs as much as its keys, all on the group of its first key.
-	blockSize := p.GetMeanBlockSize()
-	weights[scenario.Get] += weights[scenario.GetBlock] * blockSize
-	weights[scenario.Hold] += weights[scenario.HoldBlock]*blockSize + weights[scenario.Order]*(blockSize+1)
+	p.writeShare = 1 - weights[scenario.Get] - weights[scenario.Scan]
 	for _, next := range []request{
 		{opcode: wire.OpGet, weight: weights[scenario.Get] + weights[scenario.CAS]},
 		{opcode: wire.OpScan, weight: weights[scenario.Scan], size: uint32(p.ScanLimit)},

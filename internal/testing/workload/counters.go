@@ -2,10 +2,12 @@ package workload
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
 
+	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/testing/checker"
@@ -16,6 +18,10 @@ import (
 const maxCountersPerDataset = 1 << 16
 
 type counterID struct{ dataset, bucket int32 }
+
+func newCounterID(dataset *scenario.Dataset, instance int, index int64) counterID {
+	return counterID{dataset: int32(dataset.Index), bucket: selectBucket(int64(instance)*dataset.Count + index)}
+}
 
 // selectBucket returns the index of the [Counter] that covers the key at position in its dataset.
 func selectBucket(position int64) int32 { return int32(position % maxCountersPerDataset) }
@@ -62,15 +68,30 @@ func findExactCounters(played *scenario.Scenario) (isExact []bool) {
 
 // countCall counts an increment or take; result is nil if its outcome is unknown.
 func (b *historyBuffer) countCall(t *task, result *wire.Result) {
-	dataset := t.stream.Dataset
-	id := counterID{int32(dataset.Index), selectBucket(int64(t.Instance)*dataset.Count + t.Index)}
+	if result == nil || result.Status == wire.StatusOK {
+		b.countChange(newCounterID(t.stream.Dataset, t.Instance, t.Index), t.Operation == scenario.Take, result != nil)
+	}
+}
+
+// countCheckout counts the changes of the counters of t, which has none unless it is a checkout.
+func (b *historyBuffer) countCheckout(t *task, outcome checker.TransactionOutcome) {
+	isAcknowledged := outcome.Results != nil
+	if !isAcknowledged && !errors.Is(outcome.Err, dispatch.ErrUnknownOutcome) {
+		return
+	}
+	for position, id := range t.checked.counters {
+		b.countChange(id, position == 0, isAcknowledged)
+	}
+}
+
+// countChange counts an increment or a take that has applied or, unless isAcknowledged, may have.
+func (b *historyBuffer) countChange(id counterID, isTake, isAcknowledged bool) {
 	totals := b.totals[id]
-	switch isTake := t.Operation == scenario.Take; {
-	case result == nil && isTake:
+	switch {
+	case !isAcknowledged && isTake:
 		totals.UnknownDecrements++
-	case result == nil:
+	case !isAcknowledged:
 		totals.UnknownIncrements++
-	case result.Status != wire.StatusOK:
 	case isTake:
 		totals.Acknowledged--
 	default:
@@ -144,5 +165,10 @@ func (v *verifier) readCounters(ctx context.Context) (all []Counter, err error) 
 func checkCounters(counters []Counter, report *checker.Report) {
 	for _, counter := range counters {
 		counter.Check(counter.Name, counter.Initial, counter.Final, report)
+		// Every decrement of a scenario has the lower bound 0.
+		if counter.Final < min(0, counter.Initial) {
+			report.AddViolation(checker.CheckCounter, "counter %q is oversold: it is %d, and was %d", counter.Name,
+				counter.Final, counter.Initial)
+		}
 	}
 }

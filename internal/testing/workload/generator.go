@@ -13,11 +13,11 @@ import (
 )
 
 const (
-	// minPumpInterval is the shortest sleep between two rounds of submissions.
-	minPumpInterval = 200 * time.Microsecond
-	// maxPumpCount bounds one round, so that a generator that is behind still handles responses.
-	maxPumpCount  = 2048
-	flushInterval = 50 * time.Millisecond
+	// minSubmitInterval is the shortest sleep between two rounds of submissions.
+	minSubmitInterval = 200 * time.Microsecond
+	// maxSubmitCount bounds one round, so that a generator that is behind still handles responses.
+	maxSubmitCount = 2048
+	flushInterval  = 50 * time.Millisecond
 	// A shard rounds its latencies up to shardLatencyResolution, which makes its output several times smaller.
 	shardLatencyResolution = 500 * time.Microsecond
 	// minRecordedGap is the shortest interval without a successful write that counts as a gap.
@@ -34,7 +34,7 @@ type generator struct {
 	streams             []streamState
 	callback            dispatch.Callback
 	transactionCallback coordinator.Callback
-	pumpTask            func()
+	submitTask          func()
 	values              []byte
 
 	// tasks holds the unfinished operations; a callback's token is an index into it.
@@ -91,7 +91,7 @@ func newGenerator(r *run, index int, choosers []*scenario.Chooser) *generator {
 	}
 	g.callback = g.handleOutcome
 	g.transactionCallback = g.handleTransactionOutcome
-	g.pumpTask = g.pump
+	g.submitTask = g.submitOperations
 	for _, stream := range played.Streams {
 		arrivals := scenario.NewArrivals(stream.Rate, 1/float64(threadCount*r.options.Shard.Count), played.Duration, g.random)
 		g.streams = append(g.streams, streamState{
@@ -105,8 +105,8 @@ func newGenerator(r *run, index int, choosers []*scenario.Chooser) *generator {
 	return g
 }
 
-// pump starts the operations that are due, and schedules its own next round.
-func (g *generator) pump() {
+// submitOperations starts the operations that are due, and schedules its own next round.
+func (g *generator) submitOperations() {
 	now := g.run.getElapsed()
 	nextArrival := scenario.Never
 	if !g.run.isStopping.Load() {
@@ -122,9 +122,9 @@ func (g *generator) pump() {
 		g.nextFlush = now + flushInterval
 	}
 	if nextArrival <= now {
-		g.thread.executor.Submit(g.pumpTask)
+		g.thread.executor.Submit(g.submitTask)
 	} else {
-		g.thread.executor.After(max(min(nextArrival, g.nextFlush)-g.run.getElapsed(), minPumpInterval), g.pumpTask)
+		g.thread.executor.After(max(min(nextArrival, g.nextFlush)-g.run.getElapsed(), minSubmitInterval), g.submitTask)
 	}
 }
 
@@ -143,7 +143,7 @@ func (g *generator) startDue(now time.Duration) (nextArrival time.Duration) {
 		rate += max(g.streams[index].Rate.At(oldest), g.streams[index].Rate.At(now))
 	}
 	threadCount := float64(len(g.run.pool.threads) * g.run.options.Shard.Count)
-	until := oldest + time.Duration(min(maxPumpCount*threadCount/(rate+1)*float64(time.Second), float64(now-oldest)))
+	until := oldest + time.Duration(min(maxSubmitCount*threadCount/(rate+1)*float64(time.Second), float64(now-oldest)))
 	nextArrival = scenario.Never
 	startedCount := int64(0)
 	for index := range g.streams {

@@ -269,7 +269,7 @@ func (r *run) play(ctx context.Context) *Output {
 	}
 	for _, generator := range r.generators {
 		r.generating.Add(1)
-		generator.thread.executor.Submit(generator.pump)
+		generator.thread.executor.Submit(generator.submitOperations)
 	}
 	var background sync.WaitGroup
 	var faultNotes []string

@@ -87,6 +87,7 @@ func TestRunOnARealCluster(t *testing.T) {
 	}{
 		{"every operation is counted and checked", testMixedRun},
 		{"transactions are counted and checked", testTransactions},
+		{"checkouts sell exactly the stock", testCheckouts},
 		{"a lost order fails the check", testLostOrder},
 		{"datasets share some counters", testSharedCounters},
 		{"shards merge", testShards},
@@ -132,6 +133,32 @@ func testTransactions(t *testing.T, target Target) {
 		require.Positive(t, output.Check.OrdersChecked)
 		require.GreaterOrEqual(t, output.Check.OrdersChecked, output.Streams[1].StateChangingWrites)
 	}
+}
+
+func testCheckouts(t *testing.T, target Target) {
+	played := parseScenario(t, `
+duration: 1s
+timeout: 30s
+datasets:
+  - {name: seats, key: "checkout/seat/{i:6}", count: 100000, presplit: true}
+  - {name: stock, key: "checkout/stock", count: 1, counter: 50}
+  - {name: buyers, key: "checkout/buyer/{i:2}", count: 20, counter: 0}
+streams:
+  - {name: sale, dataset: seats, operations: {checkout: 1}, block_size: 1, stock_dataset: stock,
+     counter_datasets: [buyers], rate: 200}
+  - {name: readers, dataset: stock, operations: {get: 1}, rate: 100}
+`, 0)
+	output := runChecked(t, target, played)
+	require.Equal(t, output.Streams[0].Scheduled, output.Streams[0].Succeeded)
+	require.EqualValues(t, 50, output.Streams[0].StateChangingWrites)
+	require.EqualValues(t, 21, output.Check.CountersChecked)
+}
+
+func TestOversoldCounterFailsTheCheck(t *testing.T) {
+	report := checker.NewReport()
+	counter := Counter{Name: "stock", Initial: 2, Final: -1, CounterTotals: checker.CounterTotals{Acknowledged: -3}}
+	checkCounters([]Counter{counter}, report)
+	require.ErrorContains(t, report.Err(), "oversold")
 }
 
 func testSharedCounters(t *testing.T, target Target) {

@@ -49,7 +49,8 @@ func listAliasingStreams(played *scenario.Scenario, dataset *scenario.Dataset) (
 
 // getHoldShare returns the share of the stream's operations that put keys with its TTL.
 func getHoldShare(stream *scenario.Stream) float64 {
-	return stream.Weights[scenario.Hold] + stream.Weights[scenario.HoldBlock] + stream.Weights[scenario.Order]
+	return stream.Weights[scenario.Hold] + stream.Weights[scenario.HoldBlock] + stream.Weights[scenario.Order] +
+		stream.Weights[scenario.Checkout]
 }
 
 // selectSample selects, for each stream, its hottest keys and keys spread over all that it uses.
@@ -66,6 +67,9 @@ func selectSample(played *scenario.Scenario) *keySample {
 			removesKeys := other.Weights[scenario.Delete] > 0 || getHoldShare(other) > 0 && other.TTL > 0
 			traits.isRemovable = traits.isRemovable || removesKeys
 			traits.isTransactional = traits.isTransactional || other.GetTransactionShare() > 0
+		}
+		for _, other := range played.Streams {
+			traits.isTransactional = traits.isTransactional || slices.ContainsFunc(other.CounterDatasets, dataset.SharesKeys)
 		}
 		runLength := int64(1)
 		if stream.GetTransactionShare() > 0 {

@@ -188,6 +188,9 @@ func listWarmUpKeys(played *scenario.Scenario) (keys [][]byte) {
 			position := keyCount / count * index
 			keys = append(keys, dataset.AppendKey(nil, stream.FirstInstance+int(position/dataset.Count), position%dataset.Count))
 		}
+		for _, counters := range stream.CounterDatasets {
+			keys = append(keys, counters.ListSliceStarts(max(int(count), 1))...)
+		}
 		if orders := stream.OrderDataset; orders != nil {
 			keys = append(keys, orders.ListSliceStarts(max(int(count), 1))...)
 		}

@@ -25,13 +25,15 @@ type checkedTransaction struct {
 	history          *checker.Transaction
 	operationIndexes []int
 	order            orderRecord
+	// counters are those of a checkout, indexed like the stream's CounterDatasets.
+	counters []counterID
 }
 
 // startTransaction builds and sends the transaction of a task. now is not after the present.
 func (g *generator) startTransaction(token uint64, clientIndex int, now time.Duration) {
 	t := &g.tasks[token]
 	t.event.Call = now
-	t.checked = checkedTransaction{}
+	t.checked = checkedTransaction{counters: t.checked.counters[:0]}
 	transaction := &g.buffers.transaction
 	transaction.Operations = transaction.Operations[:0]
 	for offset := range t.BlockSize {
@@ -39,6 +41,9 @@ func (g *generator) startTransaction(token uint64, clientIndex int, now time.Dur
 	}
 	if t.Operation == scenario.Order {
 		g.addOrderOperation(t)
+	}
+	if t.Operation == scenario.Checkout {
+		g.addCounterOperations(t, now)
 	}
 	transaction.IdempotencyKey = nil
 	if t.stream.IsIdempotent && t.Operation.IsWrite() {
@@ -55,10 +60,7 @@ func (g *generator) addBlockOperation(t *task, offset int, now time.Duration) {
 	buffers := &g.buffers
 	dataset := t.stream.Dataset
 	buffers.keys[offset] = dataset.AppendKey(buffers.keys[offset][:0], t.Instance, t.Index+int64(offset))
-	keyIndex := -1
-	if g.history != nil {
-		keyIndex = g.history.verifier.sample.findKey(buffers.keys[offset])
-	}
+	keyIndex := g.findSampledKey(buffers.keys[offset])
 	buffers.transaction.Operations = append(buffers.transaction.Operations,
 		wire.Operation{Opcode: wire.OpGet, Key: buffers.keys[offset]})
 	operation := &buffers.transaction.Operations[offset]
@@ -68,15 +70,49 @@ func (g *generator) addBlockOperation(t *task, offset int, now time.Duration) {
 		operation.Condition = wire.ConditionAbsent
 		operation.Expiry = t.stream.TTL.Milliseconds()
 	}
+	g.addAccess(t, keyIndex, dataset, now)
+}
+
+// addCounterOperations adds the operations of a checkout on its stock and on its other counters.
+func (g *generator) addCounterOperations(t *task, now time.Duration) {
+	buffers := &g.buffers
+	for position, dataset := range t.stream.CounterDatasets {
+		instance, index := dataset.DrawCounter(g.random, t.Instance)
+		key := &buffers.keys[t.BlockSize+position]
+		*key = dataset.AppendKey((*key)[:0], instance, index)
+		operation := wire.Operation{Opcode: wire.OpIncrement, Key: *key, Options: wire.Options{Delta: 1}}
+		if isStock := position == 0; isStock {
+			operation.Delta = -1
+			operation.HasLowerBound = true
+		}
+		buffers.transaction.Operations = append(buffers.transaction.Operations, operation)
+		t.checked.counters = append(t.checked.counters, newCounterID(dataset, instance, index))
+		g.addAccess(t, g.findSampledKey(*key), dataset, now)
+	}
+}
+
+// findSampledKey returns the index of key in the checked sample, or -1.
+func (g *generator) findSampledKey(key []byte) int {
+	if g.history == nil {
+		return -1
+	}
+	return g.history.verifier.sample.findKey(key)
+}
+
+// addAccess adds the last operation of the transaction to the history of t, unless keyIndex is negative.
+func (g *generator) addAccess(t *task, keyIndex int, dataset *scenario.Dataset, now time.Duration) {
 	if keyIndex < 0 {
 		return
 	}
+	operationIndex := len(g.buffers.transaction.Operations) - 1
+	operation := &g.buffers.transaction.Operations[operationIndex]
 	if t.checked.history == nil {
 		t.checked.history = &checker.Transaction{}
 	}
+	remainingCount := max(1, t.BlockSize-operationIndex)
 	access := checker.Access{KeyIndex: keyIndex, Event: newEvent(operation, dataset, now)}
-	t.checked.history.Accesses = append(slices.Grow(t.checked.history.Accesses, t.BlockSize-offset), access)
-	t.checked.operationIndexes = append(slices.Grow(t.checked.operationIndexes, t.BlockSize-offset), offset)
+	t.checked.history.Accesses = append(slices.Grow(t.checked.history.Accesses, remainingCount), access)
+	t.checked.operationIndexes = append(slices.Grow(t.checked.operationIndexes, remainingCount), operationIndex)
 }
 
 func (g *generator) addOrderOperation(t *task) {
@@ -103,7 +139,7 @@ func (g *generator) handleTransactionOutcome(token uint64, outcome *coordinator.
 		g.history.recordTransaction(t, checker.NewTransactionOutcome(outcome, err), now)
 	}
 	switch {
-	case err != nil, outcome.Status != wire.StatusOK && outcome.Status != wire.StatusConditionFailed:
+	case err != nil, !isExpectedStatus(outcome.Status):
 		t.stream.failureCauses[classifyFailure(err)]++
 		g.finishTask(token, now, result.Failed)
 	case outcome.Status == wire.StatusOK && t.Operation.IsWrite():
@@ -113,12 +149,18 @@ func (g *generator) handleTransactionOutcome(token uint64, outcome *coordinator.
 	}
 }
 
+// isExpectedStatus reports whether a transaction has committed, has found a seat held, or has found no stock left.
+func isExpectedStatus(status wire.Status) bool {
+	return status == wire.StatusOK || status == wire.StatusConditionFailed || status == wire.StatusOutOfBounds
+}
+
 // recordTransaction records the outcome of the transaction of t.
 func (b *historyBuffer) recordTransaction(t *task, outcome checker.TransactionOutcome, now time.Duration) {
 	history := t.checked.history
 	if t.Operation == scenario.Order {
 		b.orders.add(t.checked.order, outcome, history)
 	}
+	b.countCheckout(t, outcome)
 	if history == nil {
 		return
 	}

@@ -655,8 +655,10 @@ type PlacePiecesRequest struct {
 	Span  *Span                  `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
 	Count uint32                 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
 	// Hot pieces go to distinct groups, by load. Others go by bytes too, and bring piece_bytes each.
-	Hot           bool   `protobuf:"varint,3,opt,name=hot,proto3" json:"hot,omitempty"`
-	PieceBytes    uint64 `protobuf:"varint,4,opt,name=piece_bytes,json=pieceBytes,proto3" json:"piece_bytes,omitempty"`
+	Hot        bool   `protobuf:"varint,3,opt,name=hot,proto3" json:"hot,omitempty"`
+	PieceBytes uint64 `protobuf:"varint,4,opt,name=piece_bytes,json=pieceBytes,proto3" json:"piece_bytes,omitempty"`
+	// The first key of each hot piece, in order, or empty. The request fails if those cuts would harm a running sale.
+	Starts        [][]byte `protobuf:"bytes,5,rep,name=starts,proto3" json:"starts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -717,6 +719,13 @@ func (x *PlacePiecesRequest) GetPieceBytes() uint64 {
 		return x.PieceBytes
 	}
 	return 0
+}
+
+func (x *PlacePiecesRequest) GetStarts() [][]byte {
+	if x != nil {
+		return x.Starts
+	}
+	return nil
 }
 
 type PlacePiecesResponse struct {
@@ -1505,13 +1514,14 @@ const file_admin_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12&\n" +
 	"\x0fpinned_until_ms\x18\x03 \x01(\x03R\rpinnedUntilMs\x12\x1c\n" +
-	"\ttemporary\x18P \x01(\bR\ttemporary\"\x84\x01\n" +
+	"\ttemporary\x18P \x01(\bR\ttemporary\"\x9c\x01\n" +
 	"\x12PlacePiecesRequest\x12%\n" +
 	"\x04span\x18\x01 \x01(\v2\x11.hollowbrook.SpanR\x04span\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x10\n" +
 	"\x03hot\x18\x03 \x01(\bR\x03hot\x12\x1f\n" +
 	"\vpiece_bytes\x18\x04 \x01(\x04R\n" +
-	"pieceBytes\"-\n" +
+	"pieceBytes\x12\x16\n" +
+	"\x06starts\x18\x05 \x03(\fR\x06starts\"-\n" +
 	"\x13PlacePiecesResponse\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\rR\x06groups\"O\n" +
 	"\x14ManualChangeResponse\x12\x18\n" +

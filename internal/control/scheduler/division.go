@@ -1,0 +1,152 @@
+package scheduler
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+)
+
+const (
+	// overheadMargin multiplies the overhead of a division, which also costs the clients time and adds latency.
+	overheadMargin = 1.5
+	// saturatedOverheadMargin replaces it if a group would stay overloaded. Attempts that wait are aborted and repeated.
+	saturatedOverheadMargin = 3
+	// minGainShare is the least part of the moved load by which a division must lower the highest load.
+	minGainShare = 0.25
+	// minGapSampleCount is the number of key sets that a span with load would have to hold if that load were theirs.
+	minGapSampleCount = 8
+)
+
+// divisionPolicy is how a relief treats the source's key sets.
+type divisionPolicy uint8
+
+const (
+	// avoidDivision makes only changes that divide a negligible load.
+	avoidDivision divisionPolicy = iota
+	// moveNeighbors does so too, and cuts only the spans that no key set uses.
+	moveNeighbors
+	// permitDivision also makes a change that gains more than its price.
+	permitDivision
+)
+
+// relieveWithKeySets is relieve, followed by the alternatives for routes whose change would divide key sets. Those are,
+// in order: a partition that keeps each set whole, a cut of their neighbors, and a division that pays.
+func (p *reliefPlanner) relieveWithKeySets(routes []routeLoad, isRising bool) {
+	p.relieve(slices.Clone(routes), isRising)
+	routes = slices.DeleteFunc(routes, func(route routeLoad) bool {
+		return p.outcomes[route.ID] != SkipDividesTransactions
+	})
+	var extra float64
+	for _, route := range routes {
+		extra += route.extra
+	}
+	changeCount := len(p.changes)
+	isRelieved := p.hasChange && p.source.load+extra < p.HighWatermark*p.capacity
+	if len(routes) == 0 || isRelieved || p.partitionKeySets(extra) {
+		return
+	}
+	p.policy = moveNeighbors
+	p.cutRoutes(slices.DeleteFunc(slices.Clone(routes), p.isMinor))
+	if len(p.changes) == changeCount && p.isSaturated() {
+		p.policy = permitDivision
+		// The overhead is a demand that needs targets too.
+		dividedShare := min(1, p.source.getKeySets().getLoad()/p.source.forecast.level)
+		divided := slices.Clone(routes)
+		for index := range divided {
+			divided[index].extra += crossingFactor * dividedShare * divided[index].load
+		}
+		p.relieve(divided, isRising)
+	}
+	p.policy = avoidDivision
+	for _, route := range routes {
+		if p.outcomes[route.ID] != "" {
+			p.outcomes[route.ID] = SkipDividesTransactions
+		}
+	}
+}
+
+// acceptsPrice reports whether the policy permits what pieces do to the source's key sets. The loads of the groups
+// must not include the pieces' moves yet.
+func (p *reliefPlanner) acceptsPrice(pieces []Piece) bool {
+	sets := p.source.getKeySets()
+	price := p.priceChange(sets, pieces)
+	movedLoad := sumMovedLoad(pieces, p.source.id)
+	if p.isNegligible(price, sets, movedLoad) {
+		return true
+	}
+	// Blocked transactions are the sale's checkouts, so each is worth many other operations.
+	isBlocking := price.blockedLoad > p.MinUtilization*max(sets.getLoad(), p.source.load-p.capacity)
+	return p.policy == permitDivision && !isBlocking && p.measureGain(pieces, price) >= minGainShare*movedLoad
+}
+
+// measureGain returns the load by which pieces, with their price, lower that of the fullest group that they affect.
+func (p *reliefPlanner) measureGain(pieces []Piece, price divisionPrice) float64 {
+	highestLoad := p.predictHighestLoad(pieces, price, overheadMargin)
+	if highestLoad > p.capacity {
+		highestLoad = p.predictHighestLoad(pieces, price, saturatedOverheadMargin)
+	}
+	return p.source.load - highestLoad
+}
+
+func (p *reliefPlanner) predictHighestLoad(pieces []Piece, price divisionPrice, margin float64) float64 {
+	highestLoad := p.source.load - sumMovedLoad(pieces, p.source.id) + margin*price.overhead[p.source.id]
+	for _, next := range p.targets {
+		addedLoad := margin * price.overhead[next.id]
+		for _, piece := range pieces {
+			if piece.Group == next.id {
+				addedLoad += piece.Load
+			}
+		}
+		if addedLoad > 0 {
+			highestLoad = max(highestLoad, p.getOccupancy(next)*p.capacity+addedLoad/next.speed)
+		}
+	}
+	return highestLoad
+}
+
+func sumMovedLoad(pieces []Piece, source keyspace.GroupID) (sum float64) {
+	for _, piece := range pieces {
+		if piece.Group != source {
+			sum += piece.Load
+		}
+	}
+	return sum
+}
+
+// findNeighbors returns the parts of span that have material load in sampled, but no key of the source's key sets.
+func (p *reliefPlanner) findNeighbors(span keyspace.Span, sampled distribution) (neighbors keyspace.Intervals) {
+	sets := p.source.getKeySets()
+	minLoad := max(p.MinUtilization*p.capacity, minGapSampleCount*sets.getLoad()/float64(len(sets)))
+	keys := sets.listKeys(span)
+	for index := range len(keys) + 1 {
+		gap := span
+		if index > 0 {
+			gap.Start = keyspace.NextKey(keys[index-1])
+		}
+		if index < len(keys) {
+			gap.End = keys[index]
+		}
+		load := sampled.getLoad(gap)
+		// An empty end would be unbounded.
+		if load < minLoad || (index < len(keys) && len(gap.End) == 0) {
+			continue
+		}
+		// The load at both ends of the gap may be that of key sets that were not sampled.
+		loadBefore := sampled.getLoadBefore(sampled.findIndex(gap.Start))
+		margin := min(p.MinUtilization*load+minLoad/minGapSampleCount, load/2)
+		low := sampled.findQuantile(loadBefore + margin)
+		high := sampled.findQuantile(loadBefore + load - margin)
+		neighbor := keyspace.PrefixSpan(low[:keyspace.MeasureCommonPrefix(low, high)]).Intersect(span)
+		if index > 0 && bytes.Compare(keys[index-1], low) < 0 {
+			neighbor = neighbor.Intersect(keyspace.Span{Start: keyspace.Separate(keys[index-1], low)})
+		}
+		if index < len(keys) && bytes.Compare(high, keys[index]) < 0 {
+			neighbor = neighbor.Intersect(keyspace.Span{End: keyspace.Separate(high, keys[index])})
+		}
+		if !neighbor.IsEmpty() {
+			neighbors = neighbors.Add(neighbor)
+		}
+	}
+	return neighbors
+}

@@ -1,0 +1,284 @@
+package scheduler
+
+import (
+	"bytes"
+	"math"
+	"slices"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+)
+
+// What the coordinator's protocol adds to an operation whose keys are on several groups, in cost units.
+const (
+	// prepareCost is for each key outside the anchor's group: a prepare with its intent, and a finish.
+	prepareCost = 2.2
+	// commitRecordCost is for the anchor's group, which stores a commit record and removes it.
+	commitRecordCost = 1.8
+	// snapshotCost is for each group of a read, which receives two requests and reads its keys twice.
+	snapshotCost = 0.7
+	// maxLockRate is the transactions per second that a prepared key admits. It stays locked for two log rounds.
+	maxLockRate = 200
+)
+
+const (
+	// maxKeySetCount bounds the key sets that a price is computed from.
+	maxKeySetCount = 1024
+	// A key may be in chanceRepeatCount of the sampled sets by chance.
+	chanceRepeatCount = 2
+)
+
+// keySet is a sampled transaction, script or read with several keys.
+type keySet struct {
+	*pb.KeySet
+	load float64
+	// rates holds, for each key, the operations per second that it certainly has. Most keys have 0.
+	rates []float64
+}
+
+// keySets is a sample of the operations with several keys that one group anchors.
+type keySets []keySet
+
+// decodeKeySets returns the valid key sets of window.
+func decodeKeySets(window *pb.LoadWindow) (sets []*pb.KeySet) {
+	for _, set := range window.KeySets {
+		if len(set.GetKeys()) > 1 && set.Load > 0 && set.Cost > 0 && !math.IsInf(float64(set.Load+set.Cost), 0) {
+			sets = append(sets, set)
+		}
+	}
+	for _, route := range window.Routes {
+		sets = append(sets, decodeTransactionBounds(route)...)
+	}
+	return sets
+}
+
+// decodeTransactionBounds returns the key sets of release 0.2.0, which reports only their outermost keys. Each gets a
+// quantile as its third key, if that is between them, and counts as puts.
+func decodeTransactionBounds(route *pb.RouteLoad) (sets []*pb.KeySet) {
+	detail := route.GetDetail()
+	quantiles := detail.GetKeySuffixes()
+	for index, bounds := range detail.GetTransactionSuffixes() {
+		if len(quantiles) == 0 {
+			break
+		}
+		suffixes := [][]byte{bounds.GetStart(), bounds.GetEnd()}
+		quantile := quantiles[index*len(quantiles)/len(detail.TransactionSuffixes)]
+		if bytes.Compare(suffixes[0], quantile) < 0 && bytes.Compare(quantile, suffixes[1]) < 0 {
+			suffixes = append(suffixes, quantile)
+		}
+		set := &pb.KeySet{Load: route.Load / float32(len(quantiles)), Cost: float32(len(suffixes))}
+		for _, suffix := range suffixes {
+			set.Keys = append(set.Keys, slices.Concat(detail.KeyPrefix, suffix))
+		}
+		sets = append(sets, set)
+	}
+	return sets
+}
+
+// getKeySets returns the key sets of the group's episode, at its current level.
+func (g *groupState) getKeySets() keySets {
+	if !g.hasKeySets {
+		g.keySets = listKeySets(g.forecast.episode, g.forecast.current.average(getOfferedLoad))
+		g.hasKeySets = true
+	}
+	return g.keySets
+}
+
+// listKeySets returns the key sets of the latest of windows. Their loads are scaled to the group's offeredLoad.
+func listKeySets(windows windowSeries, offeredLoad float64) (sets keySets) {
+	var offeredCost float64
+	for index := len(windows) - 1; index >= 0 && len(sets) < maxKeySetCount; index-- {
+		seconds := windows[index].duration.Seconds()
+		offeredCost += windows[index].offeredLoad * seconds
+		for _, set := range windows[index].keySets {
+			sets = append(sets, keySet{KeySet: set, load: float64(set.Load) * seconds})
+		}
+	}
+	if len(sets) == 0 || offeredCost <= 0 {
+		return nil
+	}
+	type keyUse struct{ count, rate float64 }
+	uses := map[string]keyUse{}
+	for index := range sets {
+		set := &sets[index]
+		set.load *= offeredLoad / offeredCost
+		for _, key := range set.Keys {
+			use := uses[string(key)]
+			uses[string(key)] = keyUse{count: use.count + 1, rate: use.rate + set.getRate()}
+		}
+	}
+	for index := range sets {
+		set := &sets[index]
+		set.rates = make([]float64, len(set.Keys))
+		for keyIndex, key := range set.Keys {
+			use := uses[string(key)]
+			set.rates[keyIndex] = use.rate * max(0, 1-chanceRepeatCount/use.count)
+		}
+	}
+	return sets
+}
+
+// getRate returns the operations per second that s stands for.
+func (s keySet) getRate() float64 { return s.load / float64(s.Cost) }
+
+func (s keySet) hasKeyIn(span keyspace.Span) bool { return slices.ContainsFunc(s.Keys, span.Contains) }
+
+func (s keySets) getLoad() (sum float64) {
+	for _, set := range s {
+		sum += set.load
+	}
+	return sum
+}
+
+// listKeys returns the distinct keys of s that are in span, in order.
+func (s keySets) listKeys(span keyspace.Span) (keys [][]byte) {
+	for _, set := range s {
+		for _, key := range set.Keys {
+			if span.Contains(key) {
+				keys = append(keys, key)
+			}
+		}
+	}
+	slices.SortFunc(keys, bytes.Compare)
+	return slices.CompactFunc(keys, bytes.Equal)
+}
+
+// divisionPrice is what key sets cost because their keys are on several groups, or a change of that.
+type divisionPrice struct {
+	// dividedLoad is the load of those sets. blockedLoad is the part of it that contention would leave unserved.
+	dividedLoad float64
+	blockedLoad float64
+	// overhead is the load that the protocol adds to each group.
+	overhead map[keyspace.GroupID]float64
+}
+
+// add adds the price of set, times sign. groups holds the group of each of its keys.
+func (p *divisionPrice) add(set keySet, groups []keyspace.GroupID, sign float64) {
+	if !slices.ContainsFunc(groups, func(group keyspace.GroupID) bool { return group != groups[0] }) {
+		return
+	}
+	if p.overhead == nil {
+		p.overhead = map[keyspace.GroupID]float64{}
+	}
+	p.dividedLoad += sign * set.load
+	rate := sign * set.getRate()
+	highestRate := slices.Max(set.rates)
+	// A read of keys that many operations share is likely to meet a write, and then takes two phases too.
+	if set.IsReadOnly && highestRate == 0 {
+		for index, group := range groups {
+			p.overhead[group] += sign * set.load / float64(len(groups))
+			if slices.Index(groups, group) == index {
+				p.overhead[group] += rate * snapshotCost
+			}
+		}
+		return
+	}
+	anchorGroup := set.selectAnchorGroup(groups)
+	p.overhead[anchorGroup] += rate * commitRecordCost
+	lockedRate := 0.0
+	for index, group := range groups {
+		if group != anchorGroup {
+			p.overhead[group] += rate * prepareCost
+			lockedRate = max(lockedRate, set.rates[index])
+		}
+	}
+	switch {
+	case set.IsReadOnly: // Its locks are shared.
+	case set.ChecksRevisions && highestRate > 0:
+		// Scripts on a shared key commit one round at a time, and a second phase doubles the time of a round.
+		p.blockedLoad += sign * set.load * max(0.5, 1-maxLockRate/lockedRate)
+	case lockedRate > maxLockRate:
+		p.blockedLoad += sign * set.load * (1 - maxLockRate/lockedRate)
+	}
+}
+
+// selectAnchorGroup returns the group whose keys a coordinator leaves unlocked: the one with the most contended key,
+// or else with the most keys.
+func (s keySet) selectAnchorGroup(groups []keyspace.GroupID) keyspace.GroupID {
+	if s.HasFixedAnchor {
+		return groups[0]
+	}
+	if highestRate := slices.Max(s.rates); highestRate > maxLockRate {
+		return groups[slices.Index(s.rates, highestRate)]
+	}
+	counts := map[keyspace.GroupID]int{}
+	best := groups[0]
+	for _, group := range groups {
+		counts[group]++
+		if counts[group] > counts[best] {
+			best = group
+		}
+	}
+	return best
+}
+
+// findGroup returns the group that owns key once the pending changes have been made.
+func (r *round) findGroup(key []byte) keyspace.GroupID {
+	route, _ := r.view.Table().Find(key)
+	pieces := r.pending[route.ID].pieces
+	if pieces == nil {
+		pieces = r.drainedPieces[route.ID]
+	}
+	for _, piece := range pieces {
+		if piece.Contains(key) {
+			return piece.Group
+		}
+	}
+	return route.Group
+}
+
+// listGroups returns the group of each key of set.
+func (r *round) listGroups(set keySet) []keyspace.GroupID {
+	groups := make([]keyspace.GroupID, len(set.Keys))
+	for index, key := range set.Keys {
+		groups[index] = r.findGroup(key)
+	}
+	return groups
+}
+
+// isDivided reports whether set has keys on several groups.
+func (r *round) isDivided(set keySet) bool { return len(slices.Compact(r.listGroups(set))) > 1 }
+
+// priceChange returns how the price of sets changes if each of pieces goes to its group.
+func (r *round) priceChange(sets keySets, pieces []Piece) (price divisionPrice) {
+	if len(sets) == 0 {
+		return price
+	}
+	routes := make([]keyspace.Route, len(pieces))
+	for index, piece := range pieces {
+		routes[index] = keyspace.Route{Span: piece.Span, Group: piece.Group}
+	}
+	changed := keyspace.NewTable(routes...)
+	for _, set := range sets {
+		var groups []keyspace.GroupID
+		for index, key := range set.Keys {
+			piece, found := changed.Find(key)
+			if !found {
+				continue
+			}
+			if groups == nil {
+				groups = r.listGroups(set)
+				price.add(set, groups, -1)
+			}
+			groups[index] = piece.Group
+		}
+		if groups != nil {
+			price.add(set, groups, 1)
+		}
+	}
+	return price
+}
+
+// isNegligible reports whether price, of sets, is small beside the load that its change moves.
+func (s *Settings) isNegligible(price divisionPrice, sets keySets, movedLoad float64) bool {
+	totalLoad := sets.getLoad()
+	roundingError := 1e-9 * totalLoad
+	return price.dividedLoad <= s.MinUtilization*movedLoad+roundingError &&
+		price.blockedLoad <= s.MinUtilization*totalLoad
+}
+
+// dividesKeySets reports whether a move of route to target, which no load requires, would divide a key set of owner.
+func (r *round) dividesKeySets(owner *groupState, route keyspace.Route, target keyspace.GroupID) bool {
+	sets := listKeySets(owner.windows, owner.windows.average(getOfferedLoad))
+	return !r.isNegligible(r.priceChange(sets, []Piece{{Span: route.Span, Group: target}}), sets, 0)
+}

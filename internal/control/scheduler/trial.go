@@ -1,0 +1,244 @@
+package scheduler
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
+)
+
+// trialBinCount is the number of consecutive intervals, TrendLength in all, in each of which a change must have lowered
+// the goodput. A stall lowers it in fewer.
+const trialBinCount = 3
+
+// trial measures the result of changes for load, which a price only predicts. Changes that have a group in common are
+// one trial, because their effects on that group cannot be told apart.
+type trial struct {
+	// owners holds the changed spans, each with the group that it had before.
+	owners keyspace.Table
+	// baselines holds what the groups served before. No group is in two trials.
+	baselines map[keyspace.GroupID]baseline
+	// minDifference is the least difference in goodput that counts.
+	minDifference float64
+	changedAt     time.Duration
+	// settledAt is when the last handoff of owners was seen unfinished.
+	settledAt time.Duration
+	// undone is nil unless the changes have been undone. The trial then measures the result of that.
+	undone *undoRecord
+}
+
+// baseline is what a group served before a change. It is valid in groupTerm only.
+type baseline struct {
+	groupTerm  uint64
+	goodput    float64
+	servedLoad float64
+}
+
+// undoRecord keeps undone changes from being repeated.
+type undoRecord struct {
+	spans keyspace.Table
+	// goodput is what the groups served with the changes.
+	goodput float64
+	// Until expiresAt the spans do not change for load, or, if isRefuted, no change of them is undone.
+	expiresAt time.Duration
+	duration  time.Duration
+	// isRefuted is true if the goodput did not rise again, so the changes had not caused its fall.
+	isRefuted bool
+}
+
+func (u *undoRecord) overlaps(span keyspace.Span) bool {
+	for range u.spans.Overlapping(span) {
+		return true
+	}
+	return false
+}
+
+// isUndone reports whether span must not change for load, because that has lowered the goodput before.
+func (r *round) isUndone(span keyspace.Span) bool {
+	return slices.ContainsFunc(r.undoRecords, func(record *undoRecord) bool {
+		return !record.isRefuted && r.now.Monotonic < record.expiresAt && record.overlaps(span)
+	})
+}
+
+// addTrial starts to measure the change that replaces span, which source owns, with pieces.
+func (r *round) addTrial(source *groupState, span keyspace.Span, pieces []Piece) {
+	added := &trial{
+		owners: keyspace.NewTable(keyspace.Route{Span: span, Group: source.id}), baselines: map[keyspace.GroupID]baseline{},
+		changedAt: r.now.Monotonic, settledAt: r.now.Monotonic,
+	}
+	for _, piece := range append([]Piece{{Group: source.id}}, pieces...) {
+		group := r.stateByID[piece.Group]
+		if group.windows.getLatest().goodput == nil {
+			return
+		}
+		// A burst is served from buffers at first, faster than the group can sustain.
+		servedLoad := group.forecast.current.average(getServedLoad)
+		scale := min(1, group.capacity/servedLoad)
+		added.baselines[group.id] = baseline{
+			groupTerm: group.groupTerm, goodput: scale * group.forecast.current.average(getGoodput),
+			servedLoad: scale * servedLoad,
+		}
+	}
+	if len(added.baselines) == 1 {
+		return
+	}
+	added.minDifference = r.MinUtilization * max(added.baselines[source.id].goodput, r.getTolerance()*source.capacity)
+	r.trials = slices.DeleteFunc(r.trials, added.absorb)
+	// More spans could not be restored at once.
+	if added.owners.Len() <= maxTargetCount {
+		r.trials = append(r.trials, added)
+	}
+}
+
+// absorb reports whether earlier has a group in common with t, which then replaces it.
+func (t *trial) absorb(earlier *trial) bool {
+	for id := range t.baselines {
+		if _, isCommon := earlier.baselines[id]; !isCommon {
+			continue
+		}
+		if earlier.undone == nil {
+			maps.Copy(t.baselines, earlier.baselines)
+			t.owners = t.owners.Replace(slices.Collect(earlier.owners.All())...)
+			t.minDifference = max(t.minDifference, earlier.minDifference)
+		}
+		return true
+	}
+	return false
+}
+
+// evaluateTrials undoes the changes that have lowered the goodput, and forgets the trials that have ended.
+func (r *round) evaluateTrials() {
+	r.trials = slices.DeleteFunc(r.trials, r.evaluateTrial)
+	r.undoRecords = slices.DeleteFunc(r.undoRecords, func(record *undoRecord) bool {
+		return r.now.Monotonic >= record.expiresAt+r.CutRetention
+	})
+}
+
+func (r *round) evaluateTrial(t *trial) (hasEnded bool) {
+	for id, before := range t.baselines {
+		if group := r.stateByID[id]; group == nil || group.groupTerm != before.groupTerm {
+			return true
+		}
+	}
+	// Keys cannot return to a group before their import has ended.
+	if r.hasHandoff(t.owners) {
+		t.settledAt = r.now.Monotonic
+		return r.now.Monotonic-t.changedAt >= r.CutRetention
+	}
+	age := r.now.Monotonic - t.settledAt
+	if age < r.TrendLength+timing.ColdWindow {
+		return false
+	}
+	goodput, loss := r.measureTrial(t)
+	if t.undone != nil {
+		t.undone.isRefuted = goodput < t.undone.goodput+t.minDifference
+		return true
+	}
+	if loss > t.minDifference && r.canUndo(t) {
+		r.undoTrial(t, goodput, loss)
+		return false
+	}
+	return age >= r.Cooldown
+}
+
+// hasHandoff reports whether a change of keys of spans is unfinished.
+func (r *round) hasHandoff(spans keyspace.Table) bool {
+	for span := range spans.All() {
+		for route := range r.view.Table().Overlapping(span.Span) {
+			if r.isImporting(route) || r.isPending(route.ID) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// measureTrial returns the recent goodput of the groups of t, and how far it has stayed below what they would have
+// served of their present load before the changes. So a load that has fallen by itself is no loss.
+func (r *round) measureTrial(t *trial) (goodput, loss float64) {
+	ids := slices.Sorted(maps.Keys(t.baselines))
+	var before baseline
+	for _, id := range ids {
+		before.goodput += t.baselines[id].goodput
+		before.servedLoad += t.baselines[id].servedLoad
+	}
+	if before.servedLoad == 0 {
+		return 0, 0
+	}
+	loss = before.goodput
+	binLength := r.TrendLength / trialBinCount
+	for bin := range time.Duration(trialBinCount) {
+		var binGoodput, offeredLoad float64
+		for _, id := range ids {
+			windows := r.stateByID[id].windows
+			if windows.getDuration() < r.TrendLength {
+				return 0, 0
+			}
+			binGoodput += windows.averageBetween(bin*binLength, (bin+1)*binLength, getGoodput)
+			offeredLoad += windows.averageBetween(bin*binLength, (bin+1)*binLength, getOfferedLoad)
+		}
+		loss = min(loss, before.goodput*min(1, offeredLoad/before.servedLoad)-binGoodput)
+		goodput += binGoodput / trialBinCount
+	}
+	return goodput, loss
+}
+
+// canUndo reports whether the spans of t may return to their groups now.
+func (r *round) canUndo(t *trial) bool {
+	for original := range t.owners.All() {
+		group := r.stateByID[original.Group]
+		isRefuted := slices.ContainsFunc(r.undoRecords, func(record *undoRecord) bool {
+			return record.isRefuted && r.now.Monotonic < record.expiresAt && record.overlaps(original.Span)
+		})
+		if isRefuted || group.IsDraining || group.IsShortOfDisk || group.IsAtRouteLimit {
+			return false
+		}
+	}
+	return !r.view.IsPaused()
+}
+
+// undoTrial moves the spans of t back. Their cuts stay until they are quiet. Each repetition waits twice as long.
+func (r *round) undoTrial(t *trial, goodput, loss float64) {
+	record := &undoRecord{spans: t.owners, goodput: goodput, duration: 2 * r.QuietPeriod}
+	detail := fmt.Sprintf("after the last changes, the goodput of %d groups has fallen from %.0f/s to %.0f/s",
+		len(t.baselines), goodput+loss, goodput)
+	for original := range t.owners.All() {
+		for _, earlier := range r.undoRecords {
+			if earlier.overlaps(original.Span) {
+				record.duration = max(record.duration, min(2*earlier.duration, r.CutRetention))
+				record.spans = record.spans.Replace(slices.Collect(earlier.spans.All())...)
+			}
+		}
+		for route := range r.view.Table().Overlapping(original.Span) {
+			// An operator may have moved a part elsewhere since, or merged it with other keys.
+			_, isInTrial := t.baselines[route.Group]
+			if route.Group != original.Group && isInTrial && original.Covers(route.Span) {
+				r.moveRoute(route, r.stateByID[original.Group], ReasonUndo, detail)
+			}
+		}
+	}
+	record.expiresAt = r.now.Monotonic + record.duration
+	r.undoRecords = append(r.undoRecords, record)
+	t.undone = record
+	t.settledAt = r.now.Monotonic
+}
+
+// moveRoute moves route, whose group has evidence, to target.
+func (r *round) moveRoute(route keyspace.Route, target *groupState, reason Reason, detail string) {
+	source := r.stateByID[route.Group]
+	moved := r.findRouteLoad(route)
+	if moved.routeEvidence == nil {
+		moved.routeEvidence = &routeEvidence{Route: route, firstSequence: source.windows.getLatest().sequence}
+	}
+	source.load -= moved.load
+	target.load += moved.load
+	evidence := r.citeWindows(source.groupEvidence, source.windows.getRecent(r.TrendLength), moved.routeEvidence)
+	r.addChange(source, Change{
+		Action: ActionMove, Replaced: []keyspace.Route{route},
+		Pieces:    []Piece{{Span: route.Span, Group: target.id, Load: moved.load}},
+		Rationale: Rationale{Reason: reason, Detail: detail, Load: moved.load, Evidence: evidence},
+	})
+}

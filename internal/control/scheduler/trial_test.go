@@ -1,0 +1,113 @@
+package scheduler_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/control/scheduler"
+)
+
+// runWithLimits runs a load of 0.9 that begins on group 1 of two. Each group serves dividedLimit of its capacity while
+// both have load, and otherwise wholeLimit. It returns the times at which changes were undone, and the share of the
+// time in which the load was divided.
+func (c *cluster) runWithLimits(duration time.Duration, wholeLimit, dividedLimit float64) ([]time.Duration, float64) {
+	var undoTimes []time.Duration
+	var dividedDuration time.Duration
+	c.traffic = []traffic{newUniform(0.9, 0, 100_000)}
+	limit := wholeLimit
+	for end := c.now + duration; c.now < end; {
+		changeCount := len(c.changes)
+		for _, group := range c.groups {
+			group.limit = limit * capacity
+			group.backlog = min(group.backlog, capacity/10)
+		}
+		c.run(100 * time.Millisecond)
+		if limit == dividedLimit {
+			dividedDuration += 100 * time.Millisecond
+		}
+		if len(c.changes) == changeCount {
+			continue
+		}
+		if slices.ContainsFunc(c.changes[changeCount:], isUndo) {
+			undoTimes = append(undoTimes, c.now)
+		}
+		limit = wholeLimit
+		if slices.Min(c.measureLoads()) > 0 {
+			limit = dividedLimit
+		}
+	}
+	return undoTimes, dividedDuration.Seconds() / duration.Seconds()
+}
+
+func isUndo(change scheduler.Change) bool { return change.Reason == scheduler.ReasonUndo }
+
+func TestChangeThatLowersTheGoodputIsUndoneAndRepeatedEverMoreRarely(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2)
+	c.settings.QuietPeriod = 8 * time.Second
+	c.electScheduler()
+	undoTimes, dividedShare := c.runWithLimits(65*time.Second, 1, 0.2)
+	require.Len(t, undoTimes, 3)
+	require.Greater(t, undoTimes[2]-undoTimes[1], (undoTimes[1]-undoTimes[0])*3/2)
+	require.Less(t, dividedShare, 0.15)
+	require.Contains(t, c.listSkipReasons(), scheduler.SkipUndone)
+}
+
+func TestUndoThatGainsNothingIsNotRepeatedAndDelaysNoRelief(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2)
+	c.traffic = []traffic{newUniform(0.9, 0, 100_000)}
+	c.runUntilChange(2 * time.Second)
+	c.groups[0].limit = 0.2 * capacity
+	c.groups[1].limit = 0.2 * capacity
+	c.run(2500 * time.Millisecond)
+	require.True(t, isUndo(c.changes[len(c.changes)-1]))
+	changeCount := len(c.changes)
+	c.run(15 * time.Second)
+	require.Positive(t, slices.Min(c.measureLoads()))
+	require.False(t, slices.ContainsFunc(c.changes[changeCount:], isUndo))
+}
+
+func TestEndOfALoadAndAStallUndoNothing(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	c.traffic = []traffic{newUniform(1.5, 0, 100_000)}
+	c.runUntilChange(time.Second)
+	c.run(1500 * time.Millisecond)
+	for _, group := range c.groups {
+		group.limit = 0
+	}
+	c.run(600 * time.Millisecond)
+	for _, group := range c.groups {
+		group.limit = capacity
+	}
+	c.traffic = []traffic{newUniform(0.2, 0, 100_000)}
+	c.run(6 * time.Second)
+	require.False(t, slices.ContainsFunc(c.changes, isUndo))
+}
+
+func TestGoodputOfAnEarlierGroupTermUndoesNothing(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2)
+	c.traffic = []traffic{newUniform(0.9, 0, 100_000)}
+	c.runUntilChange(2 * time.Second)
+	c.groups[0].term++
+	c.groups[0].limit = 0.2 * capacity
+	c.groups[1].limit = 0.2 * capacity
+	c.run(4 * time.Second)
+	require.False(t, slices.ContainsFunc(c.changes, isUndo))
+}
+
+func TestSilentGroupIsALoggedSkip(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	require.Empty(t, c.skips)
+	c.groups[1].isUnreported = true
+	c.run(8 * time.Second)
+	require.Len(t, c.skips, 2)
+	require.Equal(t, scheduler.SkipSilentGroup, c.skips[0].Reason)
+	require.EqualValues(t, 2, c.skips[0].Route.Group)
+}

@@ -1,0 +1,181 @@
+package sampler
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+	"strings"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+)
+
+const (
+	// A window has maxKeySetCount key sets, or coldKeySetCount on a cold group. If their keys would exceed
+	// keySetBytes for each of them, it has fewer, but at least minKeySetCount.
+	maxKeySetCount  = 64
+	coldKeySetCount = 16
+	minKeySetCount  = 4
+	keySetBytes     = 256
+	// Of a set whose keys exceed maxKeySetBytes, evenly spaced keys are listed.
+	maxKeySetBytes = 8 << 10
+)
+
+// keySet describes a sampled operation with several keys. See [pb.KeySet].
+type keySet struct {
+	anchor string
+	// encodedKeys holds the other keys as [wire.AppendBytes] writes them.
+	encodedKeys []byte
+	// cost is that of the whole operation on one group, and localCost that of the part that this group has received.
+	cost            float64
+	localCost       float64
+	isReadOnly      bool
+	hasFixedAnchor  bool
+	checksRevisions bool
+}
+
+// newKeySet returns the keys of an operation with steps, or nil if it has only one. A prepare has none, because the
+// commit of its transaction lists its key.
+func newKeySet(operation *wire.Operation) *keySet {
+	if operation.Opcode == wire.OpPrepare {
+		return nil
+	}
+	set := keySet{
+		cost: readCost, localCost: estimateTransactionCost(operation),
+		isReadOnly: operation.Opcode == wire.OpMultiGet, hasFixedAnchor: len(operation.IdempotencyKey) > 0,
+	}
+	transaction := operation.GetTransaction()
+	keys := slices.AppendSeq(make([][]byte, 0, 8), wire.DecodeKeys(transaction.Participants))
+	for _, key := range keys {
+		set.cost += EstimateCost(wire.OpPut, len(key), 0)
+	}
+	var step wire.Operation
+	for transaction.NextStep(&step) {
+		keys = append(keys, step.Key)
+		set.cost += EstimateCost(step.Opcode, len(step.Key), len(step.Value))
+		set.checksRevisions = set.checksRevisions || step.Condition == wire.ConditionRevision
+	}
+	keys = slices.DeleteFunc(keys, func(key []byte) bool { return bytes.Equal(key, operation.Key) })
+	if len(keys) == 0 {
+		return nil
+	}
+	slices.SortFunc(keys, bytes.Compare)
+	keys = slices.CompactFunc(keys, bytes.Equal)
+	size := 0
+	for _, key := range keys {
+		size += len(key) + 1
+	}
+	stride := 1 + size/maxKeySetBytes
+	set.anchor = string(operation.Key)
+	set.encodedKeys = make([]byte, 0, size/stride)
+	for index, key := range keys {
+		if index%stride == 0 || index == len(keys)-1 {
+			set.encodedKeys = wire.AppendBytes(set.encodedKeys, key)
+		}
+	}
+	return &set
+}
+
+func (k *keySet) getSize() int { return len(k.anchor) + len(k.encodedKeys) }
+
+// encode returns the set for a report. localLoad is the part of this group's load that it stands for.
+func (k *keySet) encode(localLoad float64) *pb.KeySet {
+	return &pb.KeySet{
+		Keys: slices.AppendSeq([][]byte{[]byte(k.anchor)}, wire.DecodeKeys(k.encodedKeys)),
+		Load: float32(localLoad * k.cost / k.localCost), Cost: float32(k.cost),
+		IsReadOnly: k.isReadOnly, HasFixedAnchor: k.hasFixedAnchor, ChecksRevisions: k.checksRevisions,
+	}
+}
+
+// getAnchor returns the key by which the sample's operation was routed.
+func (s *sample) getAnchor() string {
+	if s.keySet == nil {
+		return s.key
+	}
+	return s.keySet.anchor
+}
+
+// selectKeySets returns a systematic sample of about count of the key sets of samples. loadPerWeight converts the
+// weights.
+func (s *Sampler) selectKeySets(samples []sample, loadPerWeight float64, count int) (selected []*pb.KeySet) {
+	var weight float64
+	var setCount, size int
+	for _, taken := range samples {
+		if taken.keySet != nil {
+			weight += taken.weight
+			size += taken.keySet.getSize()
+			setCount++
+		}
+	}
+	if setCount == 0 {
+		return nil
+	}
+	count = min(count, max(minKeySetCount, count*keySetBytes*setCount/size))
+	step := weight / float64(count)
+	remaining := step * s.drawUniform()
+	for _, taken := range samples {
+		if taken.keySet == nil {
+			continue
+		}
+		// A heavy sample is listed once, because the scheduler takes a repeated key for a contended one.
+		selectedWeight := 0.0
+		for remaining -= taken.weight; remaining < 0; remaining += step {
+			selectedWeight += step
+		}
+		if selectedWeight > 0 {
+			selected = append(selected, taken.keySet.encode(selectedWeight*loadPerWeight))
+		}
+	}
+	return selected
+}
+
+// expandHeldBack returns samples in which the transactions that clients have held back have all their keys. Otherwise
+// an overload would hide its key sets. A report names only the anchor, so it counts as an arrival with a similar one.
+func (s *Sampler) expandHeldBack(samples []sample) []sample {
+	hasKeySet := func(taken sample) bool { return taken.keySet != nil }
+	isArrival := func(taken sample) bool { return taken.origin == originArrival || taken.origin == originCounted }
+	if slices.ContainsFunc(samples, isArrival) { // None arrives while the clients' windows are full.
+		s.arrivals = nil
+		if slices.ContainsFunc(samples, hasKeySet) {
+			s.arrivals = slices.DeleteFunc(slices.Clone(samples), func(taken sample) bool { return !isArrival(taken) })
+		}
+	}
+	isHeldBack := func(taken sample) bool { return taken.origin == originHeldBack }
+	if len(s.arrivals) == 0 || !slices.ContainsFunc(samples, isHeldBack) {
+		return samples
+	}
+	slices.SortStableFunc(s.arrivals, func(a, b sample) int { return strings.Compare(a.getAnchor(), b.getAnchor()) })
+	weights := make([]float64, len(s.arrivals))
+	for index := range samples {
+		held := &samples[index]
+		if !isHeldBack(*held) {
+			continue
+		}
+		if similarIndex, found := s.findSimilarKeySet(held.key); found {
+			weights[similarIndex] += held.weight
+			held.weight = 0
+		}
+	}
+	for index, arrived := range s.arrivals {
+		arrived.weight = weights[index]
+		arrived.origin = originHeldBack
+		samples = append(samples, arrived)
+	}
+	return samples
+}
+
+// findSimilarKeySet returns the index of a random one of the sorted arrivals with anchor, or else of one next to it.
+// found is false if that has no key set.
+func (s *Sampler) findSimilarKeySet(anchor string) (index int, found bool) {
+	first := sort.Search(len(s.arrivals), func(index int) bool { return s.arrivals[index].getAnchor() >= anchor })
+	end := sort.Search(len(s.arrivals), func(index int) bool { return s.arrivals[index].getAnchor() > anchor })
+	if first == end {
+		if first == 0 || end == len(s.arrivals) {
+			return 0, false
+		}
+		first--
+		end++
+	}
+	index = first + int(s.drawUniform()*float64(end-first))
+	return index, s.arrivals[index].keySet != nil
+}

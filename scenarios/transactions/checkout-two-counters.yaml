@@ -1,0 +1,24 @@
+# The checkouts of checkout.yaml also increment a total that all share, and have idempotency keys. On different groups,
+# one of the two counters would be locked by every checkout, and admit only hundreds a second.
+#
+# For three groups. The rate is 1: pass the checkouts per second as --rate-scale.
+name: checkout-two-counters
+seed: 1
+duration: 20s
+
+datasets:
+  - {name: stock, key: "event/0001/stock", count: 1, counter: 1000000000}
+  - {name: seats, key: "seat/0001/{i:09}", count: 100000000, value_size: 32}
+  - {name: buyers, key: "user/{i:06}/tickets", count: 50000, counter: 0}
+  - {name: total, key: "venue/total", count: 1, counter: 0}
+
+streams:
+  - name: checkouts
+    dataset: seats
+    operations: {checkout: 1}
+    block_size: 1
+    stock_dataset: stock
+    counter_datasets: [buyers, total]
+    idempotent: true
+    ttl: 10m
+    rate: [[0s, 0], [2s, 1]]
