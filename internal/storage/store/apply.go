@@ -11,7 +11,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/semantics"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/dedup"
-	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine"
 	"github.com/hollowbrook/hollowbrook/internal/storage/transactions"
 )
 
@@ -27,17 +27,16 @@ const maxChainValueBytes = 8 << 20
 // applier applies log entries. It runs with the store's mutex held, and keeps its buffers between
 // entries, so that an operation allocates nothing.
 type applier struct {
-	store  *Store
-	engine *engine
-	// disk is opened at an entry's first cache miss, and closed at its end.
-	disk            diskReader
+	store *Store
+	// writer's disk is opened at an entry's first cache miss, and closed at its end.
+	writer          engine.Writer
 	responses       responses
 	prefetched      prefetchBuffer
-	loader          loader
+	loader          engine.Loader
 	transactions    transactionApplier
 	operation       *decodedOperation
 	evaluation      semantics.Evaluation
-	current         cache.Record
+	current         engine.Record
 	idempotencyKey  []byte
 	selectedBuckets []int64
 	recordValue     []byte
@@ -110,15 +109,15 @@ func (a *applier) applyEntry(entry []byte, tag statemachine.Tag) (err error) {
 		err = fmt.Errorf("log entry has unknown kind %d", kind)
 	}
 	if kind == kindOperations {
-		a.engine.lookupCount.Add(uint64(a.disk.lookups.SearchCount()))
+		a.writer.ChargeSearches()
 	}
-	return errors.Join(err, a.disk.close())
+	return errors.Join(err, a.writer.Close())
 }
 
 func (a *applier) applyBatches(body []byte) error {
 	for batchIndex := 0; len(body) > 0; batchIndex++ {
 		if batchIndex%prefetchCount == 0 {
-			a.prefetched.prefetchBatches(body, a.version, a.engine.cache, a.store.state.sessions)
+			a.prefetched.prefetchBatches(body, a.version, &a.writer.Reader, a.store.state.sessions)
 		}
 		batch, rest, err := decodeBatch(body, a.version)
 		if err != nil {
@@ -144,7 +143,7 @@ func (a *applier) applyBatch(batch batch, batchIndex int) error {
 	canApply := false
 	var blocker *transactions.Intent
 	for rest := batch.operations; len(rest) > 0; {
-		operations, err := a.prefetched.decode(rest, a.engine.cache)
+		operations, err := a.prefetched.decode(rest, &a.writer.Reader)
 		if err != nil {
 			return err
 		}
@@ -230,7 +229,7 @@ func (a *applier) confirmBlocker(blocker *transactions.Intent, operations []byte
 		}
 		a.idempotencyKey = appendIdempotencyKey(a.idempotencyKey[:0], a.operation.Key, a.operation.IdempotencyKey)
 		key.resetToRequest(a.idempotencyKey)
-		a.operation.bucketKey = cache.NewKey(key)
+		a.operation.bucketKey = engine.NewKey(key)
 		err = a.loadIdempotencyRecord()
 		if err != nil || !a.current.Present && !a.store.state.exceedsRetention(&a.operation.Operation) {
 			return blocker, err
@@ -300,16 +299,16 @@ func (a *applier) appendResult(result *wire.Result) {
 func (a *applier) applyOperation() (err error) {
 	s := &a.store.state
 	operation := a.operation
-	source := cache.ActiveLayer
+	var source engine.Source
 	if operation.IsBlindPut() {
-		a.current = cache.Record{}
+		a.current = engine.Record{}
 	} else {
-		a.missCount -= a.disk.lookups.SearchCount()
+		a.missCount -= a.writer.CountSearches()
 		source, err = a.loadRecord(operation.dataKey)
 		if err != nil {
 			return err
 		}
-		a.missCount += a.disk.lookups.SearchCount()
+		a.missCount += a.writer.CountSearches()
 		if a.version == 1 && operation.Opcode == wire.OpIncrement {
 			operation.Expiry = 0 // Version 1 ignores it.
 		}
@@ -334,40 +333,31 @@ func (a *applier) applyOperation() (err error) {
 }
 
 // fillCache keeps a.current, the unchanged record of key, which came from source.
-func (a *applier) fillCache(key cache.Key, source cache.Source) {
-	if source != cache.ActiveLayer && a.isImported && a.engine.canFillCache() {
-		a.engine.cache.Fill(key, &a.current)
+func (a *applier) fillCache(key engine.Key, source engine.Source) {
+	if a.isImported {
+		a.writer.Retain(key, &a.current, source)
 	}
 }
 
 // loadRecord sets a.current to the record of a storage key. An expired record is absent.
-func (a *applier) loadRecord(key cache.Key) (source cache.Source, err error) {
+func (a *applier) loadRecord(key engine.Key) (source engine.Source, err error) {
 	source, err = a.loadStoredRecord(key)
 	if a.store.state.getExpiryRule().hasExpired(key.Bytes, &a.current) {
-		a.current = cache.Record{}
+		a.current = engine.Record{}
 	}
 	a.readBytes += len(a.current.Value)
 	return source, err
 }
 
-func (a *applier) loadStoredRecord(key cache.Key) (source cache.Source, err error) {
-	source = a.engine.cache.Get(key, &a.current)
-	if source == cache.Miss {
-		err = a.openDisk()
+func (a *applier) loadStoredRecord(key engine.Key) (source engine.Source, err error) {
+	source = a.writer.GetCached(key, &a.current)
+	if source == engine.Miss {
+		err = a.writer.OpenDisk()
 		if err == nil {
-			a.prefetched.prefetchDisk(a.engine.cache, a.disk.lookups, a.store.state.idempotency.expiries)
-			a.transactions.steps.prefetchDisk(a.engine.cache, a.disk.lookups)
-			err = a.disk.getRecord(key.Bytes, &a.current)
+			a.prefetched.prefetchDisk(&a.writer.Reader, a.store.state.idempotency.expiries)
+			a.transactions.steps.prefetchDisk(&a.writer.Reader)
+			err = a.writer.GetStored(key.Bytes, &a.current)
 		}
 	}
 	return source, err
-}
-
-// openDisk opens a.disk. Its version stays valid for cache misses during the entry, because no
-// layer is evicted before the entry ends.
-func (a *applier) openDisk() (err error) {
-	if a.disk.Iterator == nil {
-		a.disk, err = a.engine.database.newPointReader()
-	}
-	return err
 }

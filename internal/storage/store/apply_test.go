@@ -12,7 +12,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
-	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 )
 
@@ -139,7 +139,7 @@ func TestExpiredRecordsLeaveTheDisk(t *testing.T) {
 	require.False(t, r.NeedsEntry(r.now+1000))
 	require.True(t, r.NeedsEntry(r.now+120_000))
 	r.advanceTime(time.Hour)
-	r.world.RunFor(2 * checkpointInterval)
+	r.world.RunFor(2 * engine.CheckpointInterval)
 	require.Equal(t, 1, r.countStoredKeys(layout.DataPrefix))
 	require.Zero(t, r.countStoredKeys(layout.IdempotencyPrefix))
 	require.Equal(t, "sold", r.getValue("key00007"))
@@ -209,12 +209,12 @@ func TestSlowDiskReadDoesNotCacheAnOverwrittenRecord(t *testing.T) {
 	_, err := slowReader.readCache(encodeOperations(newGet("k")))
 	require.NoError(t, err)
 	r.write(newPut("k", "new"))
-	for r.engine.cache.EvictionCount() == 0 {
+	for r.GetStats().EvictionCount == 0 {
 		r.writeCheckpoint()
 		r.write(newPut("other", ""))
 	}
 	var loaded string
-	_, err = slowReader.loadMisses(func(_ []byte, record *cache.Record) { loaded = string(record.Value) })
+	_, err = slowReader.loader.LoadSome(func(_ []byte, record *engine.Record) { loaded = string(record.Value) })
 	require.NoError(t, err)
 	require.Equal(t, "old", loaded, "the read takes effect when it looks at the cache")
 	require.Equal(t, "new", r.getValue("k"))

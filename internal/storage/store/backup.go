@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -11,12 +10,9 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
-	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 )
-
-// pinReadShare is the part of the time for reading a page of a pin. The rest belongs to the log.
-const pinReadShare = 0.5
 
 // ErrNotServed reports restored records of which one has a key that the group does not serve.
 var ErrNotServed = errors.New("the group does not serve every key of the records")
@@ -24,8 +20,8 @@ var ErrNotServed = errors.New("the group does not serve every key of the records
 // DescribePin returns the state at a marker, or [ErrNoPin]. It may block on the disk.
 func (s *Store) DescribePin(id PinID) (*pb.PinDescription, error) {
 	description := &pb.PinDescription{}
-	err := s.engine.readPin(id, func(_ *pin, disk diskReader) error {
-		pinned, err := readPinnedState(disk)
+	err := s.engine.ReadPin(id, func(pin *engine.PinReader) error {
+		pinned, err := readPinnedState(pin)
 		if err != nil {
 			return err
 		}
@@ -94,8 +90,8 @@ func (s *Store) ReadPin(
 	if err != nil {
 		return nil, err
 	}
-	err = s.engine.readPin(id, func(p *pin, disk diskReader) error {
-		pinned, err := p.getExtensionState(disk)
+	err = s.engine.ReadPin(id, func(pin *engine.PinReader) error {
+		pinned, err := getExtensionState(pin)
 		if err != nil {
 			return err
 		}
@@ -103,57 +99,48 @@ func (s *Store) ReadPin(
 		if len(ownerExtensions) > 0 {
 			effective = decodedExtensions
 		}
-		pacer := s.engine.newPacer(func() float64 { return pinReadShare })
-		var record cache.Record
 		var value []byte
-		disk.SetBounds(storageSpan.Start, storageSpan.End)
-		disk.First()
-		for index := 0; disk.Valid(); index++ {
-			if len(page.Records) >= max(maxBytes, 1) {
-				page.Cursor = bytes.Clone(disk.Key()[1:])
-				return nil
-			}
-			if err := disk.readRecord(&record); err != nil {
-				return err
-			}
+		resumeKey, err := pin.VisitRecords(storageSpan, func(key []byte, record *engine.Record) bool {
 			if namespace.Contents == layout.AttachedRecords {
-				suffix := disk.Key()[layout.FindUserKeyEnd(disk.Key()):]
+				suffix := key[layout.FindUserKeyEnd(key):]
 				value = wire.AppendBytes(value[:0], suffix)
-				if endTime := effective.getEndTime(disk.Key(), record.ExpiresAt); endTime > record.ExpiresAt {
+				if endTime := effective.getEndTime(key, record.ExpiresAt); endTime > record.ExpiresAt {
 					// A backup has no extensions, so the record moves to the first bucket that outlives it.
 					width := getBucketWidth(pinned.settings.IdempotencyRetention)
 					record.ExpiresAt = (endTime/width + 1) * width
-					if !isRequestKey(disk.Key()) {
+					if !isRequestKey(key) {
 						bucketKey(value).selectBucket(record.ExpiresAt)
 					}
 				}
 				value = append(value, record.Value...)
 				record.Value = value
 			}
-			page.Records = appendExportedRecord(page.Records, layout.GetUserKey(disk.Key()), &record)
-			pacer.pauseAt(index)
-			disk.Next()
+			page.Records = appendExportedRecord(page.Records, layout.GetUserKey(key), record)
+			return len(page.Records) < maxBytes
+		})
+		if resumeKey != nil {
+			page.Cursor = resumeKey[1:]
 		}
-		return nil
+		return err
 	})
 	return page, err
 }
 
-// getExtensionState returns the idempotency directory and the settings of p, whose mutex the caller holds.
-func (p *pin) getExtensionState(disk diskReader) (*transferableState, error) {
-	if p.extensionState == nil {
-		pinned, err := readPinnedState(disk)
+// getExtensionState returns the idempotency directory and the settings of pin.
+func getExtensionState(pin *engine.PinReader) (*transferableState, error) {
+	if pin.Attachment == nil {
+		pinned, err := readPinnedState(pin)
 		if err != nil {
 			return nil, err
 		}
 		pinned.idempotency.extendStalledMoves(pinned.logTime)
-		p.extensionState = &transferableState{idempotency: pinned.idempotency, settings: pinned.settings}
+		pin.Attachment = &transferableState{idempotency: pinned.idempotency, settings: pinned.settings}
 	}
-	return p.extensionState, nil
+	return pin.Attachment.(*transferableState), nil
 }
 
-func readPinnedState(disk diskReader) (state, error) {
-	metadata, err := disk.readMetadata()
+func readPinnedState(pin *engine.PinReader) (state, error) {
+	metadata, err := pin.ReadMetadata()
 	if err != nil {
 		return state{}, err
 	}
@@ -190,7 +177,7 @@ func (a *applier) restoreFencedIdempotency(body []byte) error {
 
 // visitIdempotencyRecords calls visit with the storage key and the stored form of each of records. The
 // value of an exported record is the storage key after the user key, with its length, and the stored value.
-func visitIdempotencyRecords(records []byte, visit func(storageKey []byte, stored *cache.Record) error) error {
+func visitIdempotencyRecords(records []byte, visit func(storageKey []byte, stored *engine.Record) error) error {
 	var storageKey []byte
 	for record, err := range wire.DecodeRecords(records) {
 		if err != nil {
@@ -217,7 +204,7 @@ func visitIdempotencyRecords(records []byte, visit func(storageKey []byte, store
 // effect.
 func (a *applier) restoreIdempotency(records []byte) error {
 	state := &a.store.state
-	a.rejection = visitIdempotencyRecords(records, func(storageKey []byte, _ *cache.Record) error {
+	a.rejection = visitIdempotencyRecords(records, func(storageKey []byte, _ *engine.Record) error {
 		if key := layout.GetUserKey(storageKey); !state.ownership.Find(key).CanServe(key) {
 			return ErrNotServed
 		}
@@ -226,12 +213,12 @@ func (a *applier) restoreIdempotency(records []byte) error {
 	if a.rejection != nil {
 		return nil //nolint:nilerr // The proposer receives the rejection, and the entry has no effect.
 	}
-	return visitIdempotencyRecords(records, func(storageKey []byte, stored *cache.Record) error {
+	return visitIdempotencyRecords(records, func(storageKey []byte, stored *engine.Record) error {
 		state.noteRestoredAttemptTime(stored)
-		key := cache.NewKey(storageKey)
+		key := engine.NewKey(storageKey)
 		_, err := a.loadRecord(key)
 		// An extension may keep a placeholder live beyond its stored expiry.
-		if err == nil && (state.isPlaceholder(&a.current) || !a.current.Present && !isExpired(stored, state.logTime)) {
+		if err == nil && (state.isPlaceholder(&a.current) || !a.current.Present && !stored.IsExpired(state.logTime)) {
 			a.mutate(key, stored, mutationCopy)
 			writeTime := state.logTime
 			if state.settings.Enables(version.RestoredRecords) {

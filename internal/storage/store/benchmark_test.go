@@ -12,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
@@ -21,6 +20,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine"
 )
 
 const (
@@ -142,11 +142,11 @@ func BenchmarkIncrementOneKey(b *testing.B) {
 func BenchmarkColdPut(b *testing.B) {
 	r := newBenchmarkReplica(b, 1)
 	r.load(min(coldKeyCount, b.N), 1)
-	before := r.engine.database.Metrics().Total()
+	before := r.GetStats()
 	r.measureWrites(b, wire.Operation{Opcode: wire.OpPut, Value: benchmarkValue}, selectUniformly(coldKeyCount))
-	after := r.engine.database.Metrics().Total()
-	b.ReportMetric(float64(after.TableBytesCompacted-before.TableBytesCompacted)/float64(b.N), "compacted-bytes/op")
-	b.ReportMetric(float64(r.engine.database.Metrics().Levels[0].Sublevels), "level0-sublevels")
+	after := r.GetStats()
+	b.ReportMetric(float64(after.CompactedBytes-before.CompactedBytes)/float64(b.N), "compacted-bytes/op")
+	b.ReportMetric(float64(r.GetStats().Level0Sublevels), "level0-sublevels")
 }
 
 func BenchmarkColdPutIfAbsent(b *testing.B) {
@@ -255,7 +255,8 @@ func BenchmarkRemoveExpired(b *testing.B) {
 	r.advanceTime(2 * time.Minute)
 	start := r.config.Platform.CPUTime()
 	r.waitForCheckpoint()
-	for r.GetStats().DiskBytes > uint64(b.N)+manifestReservation {
+	const manifestBytes = 8 << 20
+	for r.GetStats().DiskBytes > uint64(b.N)+manifestBytes {
 		time.Sleep(50 * time.Millisecond)
 	}
 	b.ReportMetric(float64(r.config.Platform.CPUTime()-start)/float64(b.N), "ns/op")
@@ -276,52 +277,6 @@ func BenchmarkSnapshot(b *testing.B) {
 	require.NoError(b, errors.Join(err, snapshot.Close(), writer.Finish(), writer.Install()))
 }
 
-// BenchmarkWithoutCache is the rejected design: one Pebble batch per entry, through the memtable.
-// It does no decoding and no deduplication.
-func BenchmarkWithoutCache(b *testing.B) {
-	for _, keyCount := range []int{1, hotKeyCount, coldKeyCount} {
-		b.Run(fmt.Sprintf("keys=%d", keyCount), func(b *testing.B) {
-			options := newBenchmarkReplica(b, 1).engine.newPebbleOptions(func(error) {})
-			options.MemTableSize = 64 << 20
-			db, err := pebble.Open(b.TempDir(), options)
-			require.NoError(b, err)
-			var operation wire.Operation
-			for batch, index := db.NewBatch(), 1; index <= b.N && err == nil; index++ {
-				setKey(&operation, rand.IntN(keyCount))
-				err = batch.Set(operation.Key, benchmarkValue, nil)
-				if err == nil && index%batchSize == 0 {
-					err = batch.Commit(pebble.NoSync)
-					batch.Reset()
-				}
-			}
-			require.NoError(b, errors.Join(err, db.Close()))
-		})
-	}
-}
-
-// BenchmarkAgedReplica writes b.N checkpoints of time-ordered keys on a disk in memory, and then reports
-// what one more checkpoint and a get cost. A year is -benchtime 1051200x.
-func BenchmarkAgedReplica(b *testing.B) {
-	const measuredCount = 1000
-	disableInvariants(b)
-	r := newTestReplica(b, 1, func(config *Config) { config.MemoryBudget = DefaultMemoryBudget })
-	r.ageReplica(0, b.N)
-	start := time.Now()
-	r.ageReplica(b.N, measuredCount)
-	b.ReportMetric(float64(time.Since(start).Microseconds())/measuredCount, "µs/checkpoint")
-	for range 2 { // The first round loads the tables.
-		start = time.Now()
-		for range 100 * measuredCount {
-			require.True(b, r.read(newGet(formatOrderedKey(rand.IntN(keysPerCheckpoint*b.N)))).Found)
-		}
-	}
-	b.ReportMetric(float64(time.Since(start).Microseconds())/measuredCount/100, "µs/get")
-	count, size := r.measureTables()
-	b.ReportMetric(float64(count), "tables")
-	b.ReportMetric(float64(size>>20), "MiB")
-	b.ReportMetric(float64(r.engine.database.Metrics().Total().TableBytesIngested)/float64(size), "writes/byte")
-}
-
 // measureAtRate applies b.N operations as fast as the store admits them, and advances log time as if they
 // came at operationsPerSecond. It reports the CPU time of the whole process.
 func (r *benchmarkReplica) measureAtRate(b *testing.B, operationsPerSecond int, setOperation func(*wire.Operation)) {
@@ -340,10 +295,11 @@ func (r *benchmarkReplica) measureAtRate(b *testing.B, operationsPerSecond int, 
 		r.applyBatch(batchSize, &operation, setOperation)
 	}
 	b.ReportMetric(float64(r.config.Platform.CPUTime()-startCPUTime)/float64(b.N), "cpu-ns/op")
-	total := r.engine.database.Metrics().Total()
-	b.ReportMetric(float64(total.TableBytesIngested)/float64(b.N), "ingested-bytes/op")
-	b.ReportMetric(float64(total.TableBytesCompacted)/float64(b.N), "compacted-bytes/op")
-	b.ReportMetric(float64(r.engine.lookupCount.Load())/float64(b.N), "block-reads/op")
+	total := r.GetStats()
+	b.ReportMetric(float64(total.IngestedBytes)/float64(b.N), "ingested-bytes/op")
+	b.ReportMetric(float64(total.CompactedBytes)/float64(b.N), "compacted-bytes/op")
+	lookupCount, _ := r.CountWork()
+	b.ReportMetric(float64(lookupCount)/float64(b.N), "block-reads/op")
 	b.ReportMetric(float64(maxDiskBytes>>20), "max-disk-MiB")
 	b.ReportMetric(float64(maxIndexBytes>>20), "max-index-MiB")
 }
@@ -435,7 +391,7 @@ func BenchmarkScanAmongHolds(b *testing.B) {
 		r.now += 1000 * scansPerRound / scansPerSecond
 		r.session.Birth = r.now / 60_000 * 60_000
 		r.applyBatch(scansPerRound*3/4, &write, setWrite)
-		if count%(scansPerSecond*int(checkpointInterval/time.Second)) == 0 {
+		if count%(scansPerSecond*int(engine.CheckpointInterval/time.Second)) == 0 {
 			r.RequestCheckpoint()
 		}
 		for range scansPerRound {

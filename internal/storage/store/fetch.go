@@ -9,7 +9,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
-	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 )
 
@@ -18,7 +18,7 @@ import (
 // Invariant: there, a stored record is the key's current state, even if it has expired, and a key
 // without a record has its state at the source. Expired records stay while a span moves, so all
 // replicas agree on which keys have one.
-var tombstone = cache.Record{Present: true, ExpiresAt: 1}
+var tombstone = engine.Record{Present: true, ExpiresAt: 1}
 
 // visitRequiredKeys calls visit for each storage key that the first operation or chain of operations
 // depends on, and returns the operations after it. The keys are valid only during the call.
@@ -69,7 +69,7 @@ func (a *applier) checkOwnership(operations []byte) (canApply bool, err error) {
 	canApply = true
 	_, decodeErr := visitRequiredKeys(operations, a.store.state.ownership, &a.idempotencyKey, func(key []byte) {
 		if canApply {
-			_, err = a.loadStoredRecord(cache.NewKey(key))
+			_, err = a.loadStoredRecord(engine.NewKey(key))
 			canApply = err == nil && a.current.Present
 		}
 	})
@@ -117,9 +117,9 @@ func sortFetchedKeys(keys []fetchedKey) []fetchedKey {
 func (s *Store) ListMissingKeys(operations ...[]byte) (encodedKeys []byte) {
 	list := keyListPool.Get().(*keyList)
 	defer keyListPool.Put(list)
-	s.engine.mutex.RLock()
+	s.mutex.RLock()
 	hasRequestKeys := s.state.idempotency.mayHaveRequestKeys(s.state.logTime)
-	s.engine.mutex.RUnlock()
+	s.mutex.RUnlock()
 	list.collect(operations, s.Ownership(), hasRequestKeys)
 	list.hashKeys()
 	missing := s.selectMissingKeys(list)
@@ -132,19 +132,19 @@ func (s *Store) ListMissingKeys(operations ...[]byte) (encodedKeys []byte) {
 
 // selectMissingKeys returns those of list.required that have no record, or whose record cannot be read.
 func (s *Store) selectMissingKeys(list *keyList) []fetchedKey {
-	if s.engine.beginUse() != nil {
+	if s.engine.BeginUse() != nil {
 		return list.required
 	}
-	defer s.engine.endUse()
+	defer s.engine.EndUse()
 	missing := list.required[:0]
 	var uncached []fetchedKey
-	var record cache.Record
-	var disk diskReader
+	var record engine.Record
+	records := s.engine.NewReader()
 	var err error
 	index := 0
-	s.engine.mutex.RLock()
-	for key := range s.engine.prefetchKeys(list.keys) {
-		if s.engine.cache.Get(key, &record) == cache.Miss {
+	s.mutex.RLock()
+	for key := range prefetchKeys(&records, list.keys) {
+		if records.GetCached(key, &record) == engine.Miss {
 			uncached = append(uncached, list.required[index])
 		} else if !record.Present {
 			missing = append(missing, list.required[index])
@@ -152,15 +152,15 @@ func (s *Store) selectMissingKeys(list *keyList) []fetchedKey {
 		index++
 	}
 	if len(uncached) > 0 {
-		disk, err = s.engine.database.newPointReader()
+		err = records.OpenDisk()
 	}
-	s.engine.mutex.RUnlock()
+	s.mutex.RUnlock()
 	for _, fetched := range uncached {
-		if err != nil || disk.getRecord(fetched.key, &record) != nil || !record.Present {
+		if err != nil || records.GetStored(fetched.key, &record) != nil || !record.Present {
 			missing = append(missing, fetched)
 		}
 	}
-	_ = disk.close() // The operation's own read reports a failure.
+	_ = records.Close() // The operation's own read reports a failure.
 	return missing
 }
 
@@ -168,7 +168,7 @@ func (s *Store) selectMissingKeys(list *keyList) []fetchedKey {
 type keyList struct {
 	required []fetchedKey
 	// keys holds the keys of required with their hashes.
-	keys []cache.Key
+	keys []engine.Key
 	// newRequestKeys is encoded keys that are not in required, because they are certainly missing.
 	newRequestKeys   []byte
 	keyBytes, buffer []byte
@@ -179,7 +179,7 @@ var keyListPool = sync.Pool{New: func() any { return &keyList{} }}
 func (l *keyList) hashKeys() {
 	l.keys = l.keys[:0]
 	for _, fetched := range l.required {
-		l.keys = append(l.keys, cache.NewKey(fetched.key))
+		l.keys = append(l.keys, engine.NewKey(fetched.key))
 	}
 }
 
@@ -243,80 +243,54 @@ type FetchResult struct {
 func (s *Store) Fetch(
 	generation keyspace.Generation, span keyspace.Span, encodedKeys []byte, maxBytes int,
 ) (result FetchResult, err error) {
-	if err := s.engine.beginUse(); err != nil {
+	if err := s.engine.BeginUse(); err != nil {
 		return FetchResult{}, err
 	}
-	defer s.engine.endUse()
+	defer s.engine.EndUse()
 	list := keyListPool.Get().(*keyList)
 	defer keyListPool.Put(list)
 	if err := list.decode(encodedKeys, span); err != nil {
 		return FetchResult{}, err
 	}
-	view := s.engine.getView()
-	defer s.engine.releaseView(view)
-	s.engine.mutex.RLock()
+	f := fetcherPool.Get().(*fetcher)
+	defer f.release()
+	f.reader = s.engine.NewReader()
+	s.mutex.RLock()
 	spanState := s.state.ownership.Find(span.Start)
-	view.expiry = s.state.getExpiryRule()
+	f.expiry = s.state.getExpiryRule()
 	err = s.checkReleased(generation, span)
 	if err == nil {
-		err = view.captureKeys(s, list.keys, maxBytes)
+		err = f.captureKeys(s, list.keys, maxBytes)
 	}
-	s.engine.mutex.RUnlock()
+	s.mutex.RUnlock()
 	if err != nil {
 		return FetchResult{}, err
 	}
-	view.buffer = append(view.buffer[:0], exportVersion)
+	f.buffer = append(f.buffer[:0], exportVersion)
 	count := 0
-	for ; count < len(view.changes.records) && len(view.buffer) <= maxBytes; count++ {
-		found := &view.changes.records[count]
+	for ; count < len(f.records) && len(f.buffer) <= maxBytes; count++ {
+		key := list.keys[count].Bytes
+		found := &f.records[count]
 		isKnownAbsent := !found.Present && found.ExpiresAt == cachedAbsence.ExpiresAt
-		if !isKnownAbsent && (!found.Present || isRequestKey(found.key)) {
-			if err := view.readFetch(found.key, &found.Record); err != nil {
-				return FetchResult{}, s.engine.checkCorruption(err)
+		if !isKnownAbsent && (!found.Present || isRequestKey(key)) {
+			if err := f.readFetch(key, found); err != nil {
+				return FetchResult{}, err
 			}
 		}
-		if !found.Present && spanState.HasOrigin() && !spanState.Imported.Contains(layout.GetUserKey(found.key)) {
+		if !found.Present && spanState.HasOrigin() && !spanState.Imported.Contains(layout.GetUserKey(key)) {
 			result.OriginKeys = list.required[count].append(result.OriginKeys)
 			continue
 		}
 		if !found.Present {
-			found.Record = tombstone
+			*found = tombstone
 		}
 		if found.ExpiresAt != tombstone.ExpiresAt || list.required[count].needsTombstone {
-			view.buffer = appendExportedRecord(view.buffer, found.key, &found.Record)
+			f.buffer = appendExportedRecord(f.buffer, key, found)
 		}
 	}
-	if len(view.buffer) > 1 {
-		result.Data = bytes.Clone(view.buffer)
+	if len(f.buffer) > 1 {
+		result.Data = bytes.Clone(f.buffer)
 	}
 	result.IsTruncated = count < len(list.keys)
 	return result, nil
-}
-
-// cachedAbsence marks a captured key that has no record, whatever the disk holds.
-var cachedAbsence = cache.Record{ExpiresAt: 1}
-
-// captureKeys copies the cached records of the first keys. Those that the disk holds are left absent.
-func (v *view) captureKeys(s *Store, keys []cache.Key, maxBytes int) (err error) {
-	var record cache.Record
-	hasMisses := false
-	valueBytes := 0
-	for key := range s.engine.prefetchKeys(keys) {
-		if !v.getCachedFetch(s, key, &record) {
-			record = cache.Record{}
-			hasMisses = true
-		} else if !record.Present {
-			record = cachedAbsence
-		}
-		hasMisses = hasMisses || isRequestKey(key.Bytes)
-		v.changes.add(key.Bytes, &record)
-		valueBytes += len(record.Value)
-		if valueBytes >= maxBytes {
-			break
-		}
-	}
-	if hasMisses {
-		v.disk, err = s.engine.database.newPointReader()
-	}
-	return err
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -37,6 +38,16 @@ func FuzzApply(f *testing.F) {
 		r.crash(0)
 		require.Equal(t, expected, r.state.encode())
 	})
+}
+
+func newSnapshotSource(t testingT) *testReplica {
+	source := newTestReplica(t, 1)
+	source.putKeys(50, newPut("", "snapshot"))
+	for range 10 {
+		source.advanceTime(time.Second)
+	}
+	source.writeCheckpoint()
+	return source
 }
 
 func FuzzHandoffData(f *testing.F) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"google.golang.org/protobuf/proto"
 
@@ -13,7 +14,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
-	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 )
 
@@ -158,11 +159,12 @@ func isStorable(record *wire.Record) bool {
 // importRecords stores the records of an import that are in its missing intervals. It skips keys that
 // have a record, even an expired one: see [tombstone].
 func (a *applier) importRecords(effect *ownership.Effect) error {
-	if err := a.openDisk(); err != nil {
+	probe, err := a.writer.NewProbe()
+	if err != nil {
 		return err
 	}
-	w := importBuffer{applier: a}
-	err := visitExport(effect.Data, func(imported *wire.Record) error {
+	w := importBuffer{applier: a, probe: probe}
+	err = visitExport(effect.Data, func(imported *wire.Record) error {
 		record := newStoredRecord(imported)
 		isObsolete := !effect.IsSparse && a.store.state.getExpiryRule().hasExpired(imported.Key, &record)
 		if isObsolete || !effect.Missing.Contains(layout.GetUserKey(imported.Key)) {
@@ -171,7 +173,7 @@ func (a *applier) importRecords(effect *ownership.Effect) error {
 		if isRequestKey(imported.Key) {
 			a.store.state.idempotency.noteRecord(imported.Key, imported.ExpiresAt, a.store.state.logTime)
 		}
-		w.keys[w.count] = cache.NewKey(imported.Key)
+		w.keys[w.count] = engine.NewKey(imported.Key)
 		w.records[w.count] = record
 		w.count++
 		if w.count < prefetchCount {
@@ -188,31 +190,23 @@ func (a *applier) importRecords(effect *ownership.Effect) error {
 // importBuffer is consecutive records of one import, whose lookups wait for memory together: see [prefetchBuffer].
 type importBuffer struct {
 	*applier
-	keys    [prefetchCount]cache.Key
-	records [prefetchCount]cache.Record
+	keys    [prefetchCount]engine.Key
+	records [prefetchCount]engine.Record
 	count   int
-	// isPositioned is set once the disk's iterator has been positioned for this import.
-	isPositioned bool
+	probe   engine.Probe
 }
 
 // flush stores the records whose keys have none, and empties the buffer.
 func (w *importBuffer) flush() error {
 	keys := w.keys[:w.count]
 	w.count = 0
-	w.engine.cache.Prefetch(keys)
+	w.writer.Prefetch(keys)
 	for index, key := range keys {
-		if w.engine.cache.Get(key, &w.current) == cache.Miss {
-			// The disk rarely has keys in the interval, so one seek serves most imports.
-			if !w.isPositioned || w.disk.Valid() && bytes.Compare(w.disk.Key(), key.Bytes) < 0 {
-				w.disk.SeekGE(key.Bytes)
-				w.isPositioned = true
-			}
-			if err := w.disk.Error(); err != nil {
-				return classifyError(err)
-			}
-			w.current.Present = w.disk.Valid() && bytes.Equal(w.disk.Key(), key.Bytes)
+		hasRecord, err := w.probe.HasRecord(key)
+		if err != nil {
+			return err
 		}
-		if !w.current.Present {
+		if !hasRecord {
 			w.mutate(key, &w.records[index], mutationCopy)
 		}
 	}
@@ -234,10 +228,10 @@ type Chunk struct {
 func (s *Store) Export(
 	generation keyspace.Generation, interval keyspace.Span, cursor []byte, maxBytes int,
 ) (Chunk, error) {
-	if err := s.engine.beginUse(); err != nil {
+	if err := s.engine.BeginUse(); err != nil {
 		return Chunk{}, err
 	}
-	defer s.engine.endUse()
+	defer s.engine.EndUse()
 	chunk := Chunk{Covered: interval}
 	keyRecordsEnd := 0
 	for _, namespace := range layout.RecordNamespaces {
@@ -280,8 +274,8 @@ func (s *Store) ExportResults(
 func (s *Store) exportState(
 	generation keyspace.Generation, span keyspace.Span, encode func() (data, nextCursor []byte),
 ) (Chunk, error) {
-	s.engine.mutex.RLock()
-	defer s.engine.mutex.RUnlock()
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
 	if err := s.checkReleased(generation, span); err != nil {
 		return Chunk{}, err
 	}
@@ -295,31 +289,40 @@ func (s *Store) exportState(
 func (s *Store) exportRecords(
 	generation keyspace.Generation, interval, storageSpan keyspace.Span, maxBytes int,
 ) (data, resumeKey []byte, err error) {
-	view := s.engine.getView()
-	defer s.engine.releaseView(view)
-	// An estimated end lies within the span but need not be a stored key. Only a data key is valid as such.
-	view.usesEstimate = layout.FindNamespace(storageSpan.Start).Contents == layout.KeyRecords
-	s.engine.mutex.RLock()
+	var view *engine.View
+	s.mutex.RLock()
 	err = s.checkReleased(generation, interval)
 	if err == nil {
-		err = view.capture(storageSpan, maxBytes, maxBytes, s.state.logTime)
+		view, err = s.engine.OpenView(engine.ViewOptions{
+			Span:     storageSpan,
+			MaxCount: maxBytes,
+			MaxBytes: maxBytes,
+			LogTime:  s.state.logTime,
+			// An estimated end lies within the span but need not be a stored key. Only a data key is valid as such.
+			UsesEstimate: layout.FindNamespace(storageSpan.Start).Contents == layout.KeyRecords,
+		})
 	}
-	s.engine.mutex.RUnlock()
+	s.mutex.RUnlock()
 	if err != nil {
 		return nil, nil, err
 	}
-	view.buffer = append(view.buffer[:0], exportVersion)
-	resumeKey, err = view.visitRecords(func(key []byte, record *cache.Record) bool {
-		view.buffer = appendExportedRecord(view.buffer, key, record)
+	defer view.Close()
+	buffer := exportBufferPool.Get().(*[]byte)
+	defer exportBufferPool.Put(buffer)
+	*buffer = append((*buffer)[:0], exportVersion)
+	resumeKey, err = view.VisitRecords(func(key []byte, record *engine.Record) bool {
+		*buffer = appendExportedRecord(*buffer, key, record)
 		return true
 	})
-	return bytes.Clone(view.buffer), bytes.Clone(resumeKey), s.engine.checkCorruption(err) // Both may alias the view.
+	return bytes.Clone(*buffer), bytes.Clone(resumeKey), err
 }
+
+var exportBufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
 // checkReleased returns nil if the replica may export interval. The caller holds the mutex.
 func (s *Store) checkReleased(generation keyspace.Generation, interval keyspace.Span) error {
-	if err := s.engine.failure.Load(); err != nil {
-		return *err
+	if err := s.engine.Err(); err != nil {
+		return err
 	}
 	spanState := s.state.ownership.Find(interval.Start)
 	if spanState.Phase != ownership.Released || spanState.Generation != generation || interval.IsEmpty() ||

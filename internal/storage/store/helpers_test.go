@@ -272,14 +272,17 @@ func (r *testReplica) scanAll() (all []wire.Record) {
 	}
 }
 
-// countStoredKeys returns the number of keys of a namespace on the disk.
+// countStoredKeys returns the number of keys of a namespace on the disk, all of which a snapshot has.
 func (r *testReplica) countStoredKeys(namespace byte) (count int) {
-	disk, err := r.engine.database.newReader(keyspace.PrefixSpan([]byte{namespace}))
-	require.NoError(r.t, err)
-	for isValid := disk.First(); isValid; isValid = disk.Next() {
-		count++
+	if r.DurablePosition().Index == 0 {
+		return 0
 	}
-	require.NoError(r.t, disk.close())
+	_, snapshot := r.readSnapshot()
+	for reader := wire.NewReader(snapshot[1:]); len(reader.Rest()) > 0; reader.Bytes() {
+		if bytes.HasPrefix(reader.Bytes(), []byte{namespace}) {
+			count++
+		}
+	}
 	return count
 }
 

@@ -11,7 +11,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
-	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 )
 
@@ -154,7 +154,7 @@ func (s *state) accountForRestoredWrites(retention time.Duration) {
 }
 
 // noteRestoredAttemptTime completes [state.accountForRestoredWrites] for a record whose caller's clock was ahead.
-func (s *state) noteRestoredAttemptTime(stored *cache.Record) {
+func (s *state) noteRestoredAttemptTime(stored *engine.Record) {
 	isHashed := len(stored.Value) >= hashedHeaderSize && stored.Value[0] == hashedRecordTag
 	if !isHashed || !s.settings.Enables(version.FirstAttemptTime) {
 		return
@@ -168,7 +168,7 @@ func (s *state) noteRestoredAttemptTime(stored *cache.Record) {
 }
 
 // isPlaceholder reports whether record, an idempotency record, has [wire.PlaceholderValue].
-func (s *state) isPlaceholder(record *cache.Record) bool {
+func (s *state) isPlaceholder(record *engine.Record) bool {
 	return record.Present && string(record.Value) == wire.PlaceholderValue && s.settings.Enables(version.RestoredRecords)
 }
 
@@ -210,24 +210,24 @@ func (a *applier) applyIdempotent() (isFinal bool, err error) {
 // loadIdempotencyRecord sets a.current to the idempotency record of a.operation.
 func (a *applier) loadIdempotencyRecord() error {
 	s := &a.store.state
-	a.current = cache.Record{}
+	a.current = engine.Record{}
 	if a.operation.bucketKey.Bytes == nil {
-		a.prefetched.prepareBucketKeys(a.engine.cache)
+		a.prefetched.prepareBucketKeys(&a.writer.Reader)
 	}
 	if a.version == 1 || s.idempotency.mayHaveRequestKeys(s.logTime) {
 		a.idempotencyKey = appendIdempotencyKey(a.idempotencyKey[:0], a.operation.Key, a.operation.IdempotencyKey)
-		if _, err := a.loadRecord(cache.NewKey(a.idempotencyKey)); err != nil || a.current.Present {
+		if _, err := a.loadRecord(engine.NewKey(a.idempotencyKey)); err != nil || a.current.Present {
 			return err
 		}
 	}
 	key := a.operation.bucketKey
 	expiries := s.idempotency.expiries
-	if !a.engine.cache.MayHaveChanged(key) {
-		if err := a.openDisk(); err != nil {
+	if !a.writer.MayHaveChanged(key) {
+		if err := a.writer.OpenDisk(); err != nil {
 			return err
 		}
-		a.prefetched.prefetchDisk(a.engine.cache, a.disk.lookups, expiries)
-		a.selectedBuckets = a.disk.lookups.SelectBuckets(a.selectedBuckets[:0], key.Bytes, expiries)
+		a.prefetched.prefetchDisk(&a.writer.Reader, expiries)
+		a.selectedBuckets = a.writer.SelectBuckets(a.selectedBuckets[:0], key.Bytes, expiries)
 		expiries = a.selectedBuckets
 	}
 	for _, expiresAt := range slices.Backward(expiries) {
@@ -267,8 +267,8 @@ func (a *applier) storeIdempotencyRecord(result []byte) {
 	if a.version == 1 {
 		expiresAt := s.logTime + version1Retention.Milliseconds()
 		s.idempotency.requestKeyExpiry = max(s.idempotency.requestKeyExpiry, expiresAt)
-		record := cache.Record{Present: true, ExpiresAt: expiresAt, Value: result}
-		a.mutate(cache.NewKey(a.idempotencyKey), &record, mutationWrite)
+		record := engine.Record{Present: true, ExpiresAt: expiresAt, Value: result}
+		a.mutate(engine.NewKey(a.idempotencyKey), &record, mutationWrite)
 		return
 	}
 	attemptTime := s.getFirstAttemptTime(&a.operation.Operation)
@@ -307,31 +307,31 @@ func (a *applier) putRecordInBucket(expiresAt int64) {
 		s.idempotency.extensions.getEndTime(storageKey, expiresAt) == 0 {
 		s.idempotency.beginMove(owner.Span, s.logTime)
 	}
-	record := cache.Record{Present: true, ExpiresAt: expiresAt, Value: a.recordValue}
+	record := engine.Record{Present: true, ExpiresAt: expiresAt, Value: a.recordValue}
 	a.mutate(a.operation.bucketKey, &record, mutationWrite)
 }
 
 // getCachedFetch overwrites record with the answer to a fetch of key, if the cache has one. The caller holds the
-// store's mutex. A data key needs [view.readFetch] only without such an answer, and a request key unless it is absent.
-func (v *view) getCachedFetch(s *Store, key cache.Key, record *cache.Record) (found bool) {
+// store's mutex. A data key needs [fetcher.readFetch] only without such an answer, and a request key unless it is absent.
+func (f *fetcher) getCachedFetch(s *Store, key engine.Key, record *engine.Record) (found bool) {
 	if !isRequestKey(key.Bytes) {
-		return s.engine.cache.Get(key, record) != cache.Miss
+		return f.reader.GetCached(key, record) != engine.Miss
 	}
-	*record = cache.Record{}
-	var candidate cache.Record
-	isCached := s.engine.cache.Get(key, &candidate) != cache.Miss
+	*record = engine.Record{}
+	var candidate engine.Record
+	isCached := f.reader.GetCached(key, &candidate) != engine.Miss
 	// The cache then has all later records. The disk may still have earlier ones, which would hide a renewed record at
 	// the origin.
 	isSpanDeleted := isCached && !candidate.Present
-	if isCached && v.outlives(key.Bytes, &candidate, record) {
+	if isCached && f.outlives(key.Bytes, &candidate, record) {
 		*record = candidate
 	}
-	v.buckets = append(v.buckets[:0], s.state.idempotency.expiries...)
-	v.bucketKey.resetToRequest(key.Bytes)
-	if inBucket := cache.NewKey(v.bucketKey); isSpanDeleted || s.engine.cache.MayHaveChanged(inBucket) {
-		for _, expiresAt := range slices.Backward(v.buckets) {
-			v.bucketKey.selectBucket(expiresAt)
-			if s.engine.cache.Get(inBucket, &candidate) != cache.Miss && v.outlives(key.Bytes, &candidate, record) {
+	f.buckets = append(f.buckets[:0], s.state.idempotency.expiries...)
+	f.bucketKey.resetToRequest(key.Bytes)
+	if inBucket := engine.NewKey(f.bucketKey); isSpanDeleted || f.reader.MayHaveChanged(inBucket) {
+		for _, expiresAt := range slices.Backward(f.buckets) {
+			f.bucketKey.selectBucket(expiresAt)
+			if f.reader.GetCached(inBucket, &candidate) != engine.Miss && f.outlives(key.Bytes, &candidate, record) {
 				*record = candidate
 			}
 		}
@@ -341,30 +341,30 @@ func (v *view) getCachedFetch(s *Store, key cache.Key, record *cache.Record) (fo
 
 // outlives reports whether candidate is live for longer than record, which may be absent. A renewal leaves several
 // copies of an idempotency record, and the target of a fetch gets only one.
-func (v *view) outlives(requestKey []byte, candidate, record *cache.Record) bool {
-	isLive := candidate.Present && !v.expiry.hasExpired(requestKey, candidate)
-	return isLive && v.expiry.getEndTime(requestKey, candidate) > v.expiry.getEndTime(requestKey, record)
+func (f *fetcher) outlives(requestKey []byte, candidate, record *engine.Record) bool {
+	isLive := candidate.Present && !f.expiry.hasExpired(requestKey, candidate)
+	return isLive && f.expiry.getEndTime(requestKey, candidate) > f.expiry.getEndTime(requestKey, record)
 }
 
-// readFetch completes the answer of [view.getCachedFetch] in record from the disk. Only a placeholder changes while it
+// readFetch completes the answer of [fetcher.getCachedFetch] in record from the disk. Only a placeholder changes while it
 // lives, and its replacement has the same expiry. So a live idempotency record on the disk is valid.
-func (v *view) readFetch(key []byte, record *cache.Record) error {
+func (f *fetcher) readFetch(key []byte, record *engine.Record) error {
 	if !isRequestKey(key) {
-		return v.disk.getRecord(key, record)
+		return f.reader.GetStored(key, record)
 	}
 	readCopy := func(storageKey []byte) error {
-		var candidate cache.Record
-		err := v.disk.getRecord(storageKey, &candidate)
-		if err == nil && v.outlives(key, &candidate, record) {
+		var candidate engine.Record
+		err := f.reader.GetStored(storageKey, &candidate)
+		if err == nil && f.outlives(key, &candidate, record) {
 			*record = candidate
 			record.Value = bytes.Clone(candidate.Value) // The next read reuses its memory.
 		}
 		return err
 	}
-	v.bucketKey.resetToRequest(key)
+	f.bucketKey.resetToRequest(key)
 	var memory [4]int64
-	for _, expiresAt := range slices.Backward(v.disk.lookups.SelectBuckets(memory[:0], v.bucketKey, v.buckets)) {
-		if err := readCopy(v.bucketKey.selectBucket(expiresAt)); err != nil {
+	for _, expiresAt := range slices.Backward(f.reader.SelectBuckets(memory[:0], f.bucketKey, f.buckets)) {
+		if err := readCopy(f.bucketKey.selectBucket(expiresAt)); err != nil {
 			return err
 		}
 	}

@@ -14,7 +14,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
-	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 )
 
@@ -142,12 +142,12 @@ type expiryRule struct {
 	extensions extensions
 }
 
-func (r expiryRule) hasExpired(storageKey []byte, record *cache.Record) bool {
-	return isExpired(record, r.logTime) && r.extensions.getEndTime(storageKey, record.ExpiresAt) == 0
+func (r expiryRule) hasExpired(storageKey []byte, record *engine.Record) bool {
+	return record.IsExpired(r.logTime) && r.extensions.getEndTime(storageKey, record.ExpiresAt) == 0
 }
 
 // getEndTime returns the effective expiry of record, an idempotency record under storageKey.
-func (r expiryRule) getEndTime(storageKey []byte, record *cache.Record) int64 {
+func (r expiryRule) getEndTime(storageKey []byte, record *engine.Record) int64 {
 	return max(record.ExpiresAt, r.extensions.getEndTime(storageKey, record.ExpiresAt))
 }
 

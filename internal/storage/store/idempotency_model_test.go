@@ -14,7 +14,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
-	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine"
 )
 
 const maxCallerOffset = time.Hour
@@ -302,8 +302,8 @@ func (m *idempotencyModel) checkBackup(route *modelRoute) {
 	for _, holder := range holders {
 		page, err := holder.ReadPin(m.pinID, pb.Section_SECTION_IDEMPOTENCY, route.span, nil, 1<<20, ownerExtensions)
 		require.NoError(m.t, err)
-		require.NoError(m.t, visitIdempotencyRecords(page.GetRecords(), func(_ []byte, stored *cache.Record) error {
-			if isExpired(stored, description.GetLogTimeMs()) {
+		require.NoError(m.t, visitIdempotencyRecords(page.GetRecords(), func(_ []byte, stored *engine.Record) error {
+			if stored.IsExpired(description.GetLogTimeMs()) {
 				return nil
 			}
 			var result wire.Result

@@ -48,15 +48,14 @@ func (s *Store) getRequestedPin(entry statemachine.Entry) (PinID, error) {
 	}
 	marker, err := decodeMarker(body)
 	if err != nil {
-		return 0, s.engine.fail(fmt.Errorf("apply entry %d: %w", entry.Index, err))
+		return 0, s.applier.writer.Fail(fmt.Errorf("apply entry %d: %w", entry.Index, err))
 	}
 	isProposer := entry.Tag != nil
-	if isProposer && !marker.PinsOnProposer || s.IsDiskFull() || s.engine.pins.isReleased(marker.PinID) {
+	if isProposer && !marker.PinsOnProposer {
 		return 0, nil
 	}
-	if s.engine.checkpoint != nil {
-		s.engine.checkpoint.isBlockingApply = true
-		return 0, statemachine.ErrBusy
+	if canPin, err := s.applier.writer.PreparePin(marker.PinID); !canPin {
+		return 0, err
 	}
 	return marker.PinID, nil
 }

@@ -3,7 +3,7 @@ package store
 import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
-	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 )
 
@@ -27,8 +27,8 @@ const (
 )
 
 // mutate replaces the record of a storage key. An absent record deletes it.
-func (a *applier) mutate(key cache.Key, record *cache.Record, kind mutationKind) {
-	a.engine.cache.Put(key, record)
+func (a *applier) mutate(key engine.Key, record *engine.Record, kind mutationKind) {
+	a.writer.Put(key, record)
 	// A copy changes nothing that a reader has seen: its key was not served here, and keeps the watch of its source.
 	if kind == mutationWrite && key.Bytes[0] == layout.DataPrefix {
 		a.publishWrite(key.Bytes[1:], record)
@@ -36,7 +36,7 @@ func (a *applier) mutate(key cache.Key, record *cache.Record, kind mutationKind)
 }
 
 // publishWrite updates everything that is derived from the writes of user keys.
-func (a *applier) publishWrite(userKey []byte, record *cache.Record) {
+func (a *applier) publishWrite(userKey []byte, record *engine.Record) {
 	if !record.Present || record.ExpiresAt != 0 {
 		a.store.removals.addRemoval(userKey)
 	}
@@ -45,7 +45,7 @@ func (a *applier) publishWrite(userKey []byte, record *cache.Record) {
 }
 
 // storeRecord writes the record of a data key, for which a.isImported is set.
-func (a *applier) storeRecord(key cache.Key, record *cache.Record) {
+func (a *applier) storeRecord(key engine.Key, record *engine.Record) {
 	if !a.isImported && !record.Present {
 		*record = tombstone
 	}
@@ -54,15 +54,15 @@ func (a *applier) storeRecord(key cache.Key, record *cache.Record) {
 
 // deleteSpan drops the records of the user keys of span, in all namespaces.
 func (a *applier) deleteSpan(span keyspace.Span) {
-	a.engine.scans.DeleteSpan(span)
+	a.store.scans.DeleteSpan(span)
 	for _, namespace := range layout.RecordNamespaces {
-		a.engine.cache.DeleteSpan(namespace.MapSpan(span))
+		a.writer.DeleteSpan(namespace.MapSpan(span))
 	}
 }
 
 // newStoredRecord returns the record that an export or a backup holds as exported.
-func newStoredRecord(exported *wire.Record) cache.Record {
-	return cache.Record{
+func newStoredRecord(exported *wire.Record) engine.Record {
+	return engine.Record{
 		Present:   true,
 		Type:      exported.Type,
 		Value:     exported.Value,
@@ -72,7 +72,7 @@ func newStoredRecord(exported *wire.Record) cache.Record {
 }
 
 // newExportedRecord is the inverse of newStoredRecord.
-func newExportedRecord(key []byte, record *cache.Record) wire.Record {
+func newExportedRecord(key []byte, record *engine.Record) wire.Record {
 	return wire.Record{
 		Key:       key,
 		Type:      record.Type,
@@ -82,7 +82,7 @@ func newExportedRecord(key []byte, record *cache.Record) wire.Record {
 	}
 }
 
-func appendExportedRecord(buffer, key []byte, record *cache.Record) []byte {
+func appendExportedRecord(buffer, key []byte, record *engine.Record) []byte {
 	exported := newExportedRecord(key, record)
 	return exported.Append(buffer)
 }

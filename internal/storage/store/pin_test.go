@@ -5,14 +5,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
-	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 )
 
 // commitMarker applies a marker as a follower does.
@@ -46,7 +44,7 @@ func (r *testReplica) readPinnedValues(id PinID) map[string]string {
 }
 
 func (r *testReplica) listPinDirectories() []string {
-	names, err := r.disk.List(r.engine.pins.getRoot())
+	names, err := r.disk.List("store/pins")
 	require.NoError(r.t, err)
 	return names
 }
@@ -68,8 +66,7 @@ func TestPinHoldsTheStateAtItsMarker(t *testing.T) {
 	expected := map[string]string{"": "empty key", "a": "pinned"}
 	require.Equal(t, expected, r.readPinnedValues(7))
 	r.crash(0)
-	require.NoError(t, r.engine.database.Compact(t.Context(), layout.AllKeys.Start, layout.AllKeys.End, false))
-	require.Equal(t, expected, r.readPinnedValues(7), "after a power loss and a compaction")
+	require.Equal(t, expected, r.readPinnedValues(7), "after a power loss")
 	require.Equal(t, "later", r.getValue("a"))
 
 	r.ReleasePin(7)
@@ -84,38 +81,6 @@ func TestProposerPinsOnlyIfAsked(t *testing.T) {
 	r.commit(Marker{PinID: 2, PinsOnProposer: true}.Encode())
 	r.runBackground()
 	require.Equal(t, []string{PinID(2).String()}, r.listPinDirectories())
-}
-
-func TestReleaseMayPrecedeThePin(t *testing.T) {
-	r := newTestReplica(t, 1)
-	r.ReleasePin(1)
-	r.commitMarker(1)
-	r.commitMarker(2)
-	r.ReleasePin(2)
-	r.runBackground()
-	require.Empty(t, r.listPinDirectories())
-}
-
-func TestPinsAreBoundedInNumberAndTime(t *testing.T) {
-	r := newTestReplica(t, 1)
-	for id := range PinID(maxPinCount + 1) {
-		r.commitMarker(id + 1)
-		r.runBackground()
-	}
-	require.Len(t, r.listPinDirectories(), maxPinCount)
-	require.NotContains(t, r.listPinDirectories(), PinID(1).String())
-
-	r.crash(0)
-	r.world.RunFor(PinLease - time.Minute)
-	_, err := r.DescribePin(3)
-	require.NoError(t, err)
-	r.world.RunFor(2 * time.Minute)
-	require.Equal(t, []string{PinID(3).String()}, r.listPinDirectories())
-
-	r.engine.isDiskLow.Store(true)
-	r.engine.pins.expire()
-	r.runBackground()
-	require.Empty(t, r.listPinDirectories())
 }
 
 func TestRestoredIdempotencyRecordsAnswerRepeats(t *testing.T) {
@@ -184,27 +149,5 @@ func TestReplayedMarkerDoesNotRecreateAReleasedPin(t *testing.T) {
 	require.Less(t, int(r.DurablePosition().Index), len(r.log))
 	r.replayLog()
 	r.runBackground()
-	require.Empty(t, r.listPinDirectories())
-}
-
-func TestPinIsDroppedBeforeWritesAreRefused(t *testing.T) {
-	r := newTestReplica(t, 1)
-	setFreeSpace := func(mebibytes uint64) {
-		r.disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: mebibytes << 20, TotalBytes: 1000 << 20})
-		r.runBackground()
-		require.False(t, r.IsDiskFull())
-	}
-	setFreeSpace(600)
-	r.commitMarker(1)
-	setFreeSpace(600)
-	setFreeSpace(250)
-	require.Len(t, r.listPinDirectories(), 1)
-	setFreeSpace(180)
-	require.Empty(t, r.listPinDirectories())
-
-	r.commitMarker(2)
-	setFreeSpace(180)
-	require.Len(t, r.listPinDirectories(), 1, "a disk that does not fill further can still be backed up")
-	setFreeSpace(130)
 	require.Empty(t, r.listPinDirectories())
 }

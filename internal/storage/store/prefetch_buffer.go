@@ -3,20 +3,18 @@ package store
 import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/dedup"
-	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
-	"github.com/hollowbrook/hollowbrook/internal/storage/store/lookup"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine"
 )
 
-// prefetchCount is about the number of loads from memory that a core can have in flight.
-const prefetchCount = 32
+const prefetchCount = engine.PrefetchCount
 
 // decodedOperation is an operation, its encoding and the storage key of its record.
 type decodedOperation struct {
 	wire.Operation
 	encoded []byte
-	dataKey cache.Key
+	dataKey engine.Key
 	// bucketKey is the key of the idempotency record, once prepareBucketKeys has run.
-	bucketKey cache.Key
+	bucketKey engine.Key
 	// steps is those of a transaction, once a [stepBuffer] has decoded them.
 	steps []decodedOperation
 }
@@ -25,7 +23,7 @@ type decodedOperation struct {
 // twice, and prefetching lets the lookups of its operations wait at the same time.
 type prefetchBuffer struct {
 	operations [prefetchCount]decodedOperation
-	keys       [prefetchCount]cache.Key
+	keys       [prefetchCount]engine.Key
 	keyBytes   []byte
 	// count is the operations of the last call of decode.
 	count          int
@@ -35,9 +33,9 @@ type prefetchBuffer struct {
 	diskKeys         [][]byte
 }
 
-// decode returns the first operations of encoded, and prefetches their records from c. They are
+// decode returns the first operations of encoded, and prefetches their records. They are
 // valid until the next call.
-func (b *prefetchBuffer) decode(encoded []byte, c *cache.Cache) ([]decodedOperation, error) {
+func (b *prefetchBuffer) decode(encoded []byte, records *engine.Reader) ([]decodedOperation, error) {
 	count := 0
 	keyBytes := b.keyBytes[:0]
 	for ; count < prefetchCount && len(encoded) > 0; count++ {
@@ -56,19 +54,19 @@ func (b *prefetchBuffer) decode(encoded []byte, c *cache.Cache) ([]decodedOperat
 	for index := range count {
 		operation := &b.operations[index]
 		size := 1 + len(operation.Key)
-		b.keys[index] = cache.NewKey(keyBytes[:size])
+		b.keys[index] = engine.NewKey(keyBytes[:size])
 		keyBytes = keyBytes[size:]
 		operation.dataKey = b.keys[index]
 		operation.bucketKey.Bytes = nil
 		operation.steps = nil
 	}
-	c.Prefetch(b.keys[:count])
+	records.Prefetch(b.keys[:count])
 	return b.operations[:count], nil
 }
 
 // prepareBucketKeys sets bucketKey of the decoded operations that have an idempotency key, and prefetches
-// those records from c.
-func (b *prefetchBuffer) prepareBucketKeys(c *cache.Cache) {
+// those records.
+func (b *prefetchBuffer) prepareBucketKeys(records *engine.Reader) {
 	keys := b.keys[:0]
 	b.bucketKeyBytes = b.bucketKeyBytes[:0]
 	b.isDiskPrefetched = false
@@ -77,37 +75,37 @@ func (b *prefetchBuffer) prepareBucketKeys(c *cache.Cache) {
 			start := len(b.bucketKeyBytes)
 			b.bucketKeyBytes = appendIdempotencyPrefix(b.bucketKeyBytes, operation.Key)
 			b.bucketKeyBytes = appendBucketSuffix(b.bucketKeyBytes, operation.IdempotencyKey)
-			operation.bucketKey = cache.NewKey(b.bucketKeyBytes[start:])
+			operation.bucketKey = engine.NewKey(b.bucketKeyBytes[start:])
 			keys = append(keys, operation.bucketKey)
 		}
 	}
-	c.Prefetch(keys)
+	records.Prefetch(keys)
 }
 
-// prefetchDisk asks the tables' filters about the decoded operations, once the first of them has missed c.
+// prefetchDisk asks the tables' filters about the decoded operations, once the first of them has missed the cache.
 // buckets is those of idempotency records.
-func (b *prefetchBuffer) prefetchDisk(c *cache.Cache, lookups *lookup.Reader, buckets []int64) {
+func (b *prefetchBuffer) prefetchDisk(records *engine.Reader, buckets []int64) {
 	if b.isDiskPrefetched {
 		return
 	}
 	b.isDiskPrefetched = true
 	b.diskKeys = b.diskKeys[:0]
-	var record cache.Record
+	var record engine.Record
 	for index := range b.count {
 		operation := &b.operations[index]
 		if operation.bucketKey.Bytes != nil {
 			b.diskKeys = append(b.diskKeys, operation.bucketKey.Bytes)
 		}
-		if operation.NeedsRecord() && c.Get(operation.dataKey, &record) == cache.Miss {
+		if operation.NeedsRecord() && records.GetCached(operation.dataKey, &record) == engine.Miss {
 			b.diskKeys = append(b.diskKeys, operation.dataKey.Bytes)
 		}
 	}
-	lookups.Screen(b.diskKeys, buckets)
+	records.PrefetchStored(b.diskKeys, buckets)
 }
 
 // prefetchBatches prefetches the session and the first record of each of the first batches of body. It
 // serves entries of many short batches, whose own operations are too few for their lookups to overlap.
-func (b *prefetchBuffer) prefetchBatches(body []byte, version byte, c *cache.Cache, sessions *dedup.Table) {
+func (b *prefetchBuffer) prefetchBatches(body []byte, version byte, records *engine.Reader, sessions *dedup.Table) {
 	var ids [prefetchCount]wire.SessionID
 	count := 0
 	operation := &b.operations[0]
@@ -123,9 +121,9 @@ func (b *prefetchBuffer) prefetchBatches(body []byte, version byte, c *cache.Cac
 		start := len(b.keyBytes)
 		b.keyBytes = appendDataKey(b.keyBytes, operation.Key)
 		ids[count] = batch.session
-		b.keys[count] = cache.NewKey(b.keyBytes[start:])
+		b.keys[count] = engine.NewKey(b.keyBytes[start:])
 		body = rest
 	}
-	c.Prefetch(b.keys[:count])
+	records.Prefetch(b.keys[:count])
 	sessions.Prefetch(ids[:count])
 }

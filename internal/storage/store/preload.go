@@ -1,6 +1,6 @@
 package store
 
-import "github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
+import "github.com/hollowbrook/hollowbrook/internal/storage/store/engine"
 
 const (
 	// minPreloadMissCount is the blocks read for one entry from which the next entry is preloaded.
@@ -20,20 +20,20 @@ func (a *applier) preloadRecords(entry []byte) {
 	}
 	if version, kind, body, err := decodeEntryHeader(entry); err == nil && kind == kindOperations {
 		a.findMisses(body, version)
-		_, _ = a.loader.loadMisses(func([]byte, *cache.Record) {})
-		a.missCount = a.loader.searchCount
+		_, _ = a.loader.LoadSome(func([]byte, *engine.Record) {})
+		a.missCount = a.loader.CountLoadedBlocks()
 	}
 }
 
 func (a *applier) findMisses(body []byte, version byte) {
-	a.engine.mutex.RLock()
-	defer a.engine.mutex.RUnlock()
-	a.loader.begin()
+	a.store.mutex.RLock()
+	defer a.store.mutex.RUnlock()
+	a.loader.Begin()
 	for len(body) > 0 {
 		var batch batch
 		batch, body, _ = decodeBatch(body, version)
 		for rest := batch.operations; len(rest) > 0; {
-			operations, err := a.prefetched.decode(rest, a.engine.cache)
+			operations, err := a.prefetched.decode(rest, &a.writer.Reader)
 			if err != nil {
 				return
 			}
@@ -43,10 +43,10 @@ func (a *applier) findMisses(body []byte, version byte) {
 				if operation.Opcode.IsTransactional() {
 					a.transactions.preloadSteps(operations[index:])
 				} else if operation.NeedsRecord() {
-					a.loader.lookUp(operation)
+					a.loader.LookUp(operation.dataKey, nil, &a.current)
 				}
 			}
 		}
 	}
-	_ = a.loader.openDisk()
+	_ = a.loader.EndLookUps()
 }

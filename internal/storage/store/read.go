@@ -8,7 +8,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/semantics"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
-	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/scancache"
 	"github.com/hollowbrook/hollowbrook/internal/storage/transactions"
 )
@@ -24,7 +24,9 @@ const (
 
 // reader is the reusable state of one call of Read.
 type reader struct {
-	loader
+	loader engine.Loader
+	// record is that of the last cached get or step.
+	record  engine.Record
 	store   *Store
 	outcome *Outcome
 	// now is the caller's clock, and logTime the log time at which the operations run.
@@ -44,17 +46,17 @@ type reader struct {
 	scanBlocker *transactions.Intent
 }
 
-func (s *Store) newReader() *reader { return &reader{loader: loader{engine: s.engine}, store: s} }
+func (s *Store) newReader() *reader { return &reader{loader: s.engine.NewLoader(), store: s} }
 
 // Read runs encoded gets, multi-gets and scans and overwrites outcome. now is the quorum clock in Unix
 // milliseconds. It stops once the results are large, and returns the operations that remain.
 // It is safe for concurrent use and may block on the disk.
 func (s *Store) Read(operations []byte, now int64, outcome *Outcome) (remaining []byte, err error) {
 	outcome.reset()
-	if err := s.engine.beginUse(); err != nil {
+	if err := s.engine.BeginUse(); err != nil {
 		return nil, err
 	}
-	defer s.engine.endUse()
+	defer s.engine.EndUse()
 	r := s.readers.Get().(*reader)
 	defer s.readers.Put(r)
 	r.outcome = outcome
@@ -69,7 +71,7 @@ func (s *Store) Read(operations []byte, now int64, outcome *Outcome) (remaining 
 			operations, err = r.runGets(operations)
 		}
 	}
-	return operations, s.engine.checkCorruption(err)
+	return operations, err
 }
 
 func (r *reader) isFull() bool { return len(r.outcome.Results) >= maxResultBytes }
@@ -77,7 +79,7 @@ func (r *reader) isFull() bool { return len(r.outcome.Results) >= maxResultBytes
 // runGets runs some gets from the start of operations. All see the state at one log index.
 func (r *reader) runGets(operations []byte) (remaining []byte, err error) {
 	remaining, err = r.readCache(operations)
-	unloaded, loadErr := r.loadMisses(func(encoded []byte, record *cache.Record) {
+	unloaded, loadErr := r.loader.LoadSome(func(encoded []byte, record *engine.Record) {
 		_, _ = r.operation.Decode(encoded) // readCache decoded it.
 		r.answerGet(&r.operation, encoded, record)
 	})
@@ -90,18 +92,18 @@ func (r *reader) runGets(operations []byte) (remaining []byte, err error) {
 // readCache answers the gets that hit the cache, and passes the others to the loader.
 func (r *reader) readCache(operations []byte) (remaining []byte, err error) {
 	s := r.store
-	s.engine.mutex.RLock()
-	defer s.engine.mutex.RUnlock()
-	r.begin()
-	if err := s.engine.failure.Load(); err != nil {
-		return nil, *err
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	r.loader.Begin()
+	if err := s.engine.Err(); err != nil {
+		return nil, err
 	}
 	r.logTime = s.state.logTime
-	r.removalSequence = s.removals.sequence // Its writers hold the engine's mutex too.
+	r.removalSequence = s.removals.sequence // Its writers hold the mutex too.
 	r.ownership = s.state.ownership
 	hasIntents := s.state.transactions.HasIntents()
 	for count := 0; count < maxGetsPerLock && len(operations) > 0; count += prefetchCount {
-		gets, err := r.prefetched.decode(operations, s.engine.cache)
+		gets, err := r.prefetched.decode(operations, &r.loader.Reader)
 		if err != nil {
 			return nil, err
 		}
@@ -109,22 +111,22 @@ func (r *reader) readCache(operations []byte) (remaining []byte, err error) {
 			get := &gets[index]
 			switch {
 			case get.Opcode == wire.OpScan || get.Opcode == wire.OpMultiGet || r.isFull():
-				return operations, r.openDisk()
+				return operations, r.loader.EndLookUps()
 			case get.Opcode != wire.OpGet:
 				return nil, fmt.Errorf("opcode %d is not a read: %w", get.Opcode, wire.ErrInvalidOperation)
 			case !r.ownership.Find(get.Key).IsAcquired():
 				r.outcome.Unserved = append(r.outcome.Unserved, get.encoded...)
 			case hasIntents && r.deferIfLocked(get):
-			case r.lookUp(get):
+			case r.loader.LookUp(get.dataKey, get.encoded, &r.record):
 				r.answerGet(&get.Operation, get.encoded, &r.record)
 			}
 			operations = operations[len(get.encoded):]
 		}
 	}
-	return operations, r.openDisk()
+	return operations, r.loader.EndLookUps()
 }
 
-func (r *reader) answerGet(get *wire.Operation, encoded []byte, record *cache.Record) {
+func (r *reader) answerGet(get *wire.Operation, encoded []byte, record *engine.Record) {
 	if !record.Present && !r.ownership.Find(get.Key).CanServe(get.Key) {
 		r.outcome.Unserved = append(r.outcome.Unserved, encoded...)
 		return
@@ -132,8 +134,8 @@ func (r *reader) answerGet(get *wire.Operation, encoded []byte, record *cache.Re
 	result := wire.Result{Sequence: get.Sequence, Status: wire.StatusOK}
 	if get.Flags.Has(wire.FlagLockHolder) {
 		semantics.DescribeRecord(&result, record, get.Flags)
-	} else if !isExpired(record, r.logTime) {
-		if isExpired(record, r.now) {
+	} else if !record.IsExpired(r.logTime) {
+		if record.IsExpired(r.now) {
 			r.outcome.Deferred = append(r.outcome.Deferred, encoded...)
 			return
 		}

@@ -24,8 +24,8 @@ func EncodeInstall(request *pb.InstallPlanRequest) ([]byte, error) {
 
 // Describe returns the part of the group's inventory that its applied state determines. term is the replica's.
 func (s *Store) Describe(term uint64) *pb.GroupInventory {
-	s.engine.mutex.RLock()
-	defer s.engine.mutex.RUnlock()
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
 	inventory := s.state.ownership.Describe(max(term, s.state.position.Term))
 	inventory.AppliedIndex = s.state.position.Index
 	inventory.SettingsRevision = s.state.settings.Revision

@@ -3,12 +3,11 @@ package store
 import (
 	"bytes"
 	"errors"
-	"slices"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
-	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/scancache"
 )
@@ -72,15 +71,15 @@ func (r *reader) limitScan() (served keyspace.Span, servedEnd []byte, canServe b
 // attemptCachedScan answers r.operation from the scan cache. Otherwise gap, if it is not nil, is worth caching.
 func (r *reader) attemptCachedScan(encoded []byte) (isAnswered bool, gap *keyspace.Span) {
 	s := r.store
-	s.engine.mutex.RLock()
-	defer s.engine.mutex.RUnlock()
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
 	served, servedEnd, canServe := r.limitScan()
-	if !canServe || s.engine.failure.Load() != nil {
+	if !canServe || s.engine.Err() != nil {
 		return false, nil
 	}
 	result := &r.cachedScan
 	defer result.Reset()
-	s.engine.scans.Scan(&scancache.Request{
+	s.scans.Scan(&scancache.Request{
 		Span: served, Limit: int(r.operation.Limit), MaxBytes: maxScanBytes, LogTime: s.state.logTime, Now: r.now,
 		OmitsValues: r.operation.Flags&wire.FlagOmitValues != 0,
 	}, result)
@@ -90,7 +89,7 @@ func (r *reader) attemptCachedScan(encoded []byte) (isAnswered bool, gap *keyspa
 		r.appendPage(result.ResumeKey, servedEnd, result.RecordParts...)
 	case result.Status == scancache.Due:
 		r.outcome.Deferred = append(r.outcome.Deferred, encoded...)
-	case s.engine.scans.CanAdd():
+	case s.scans.CanAdd():
 		return false, &keyspace.Span{Start: bytes.Clone(result.Gap.Start), End: bytes.Clone(result.Gap.End)}
 	default:
 		return false, nil
@@ -106,16 +105,26 @@ type scanFill struct {
 	index   uint64
 }
 
-// fillOrigin stays equal while the dirty layers hold every later change of a span that the group serves.
+// fillOrigin stays equal while the engine remembers every later change of a span that the group serves.
 type fillOrigin struct {
-	cache           *cache.Cache
-	ownership       *ownership.State
-	checkpointCount uint64
+	epoch     engine.Epoch
+	ownership *ownership.State
 }
 
 // getFillOrigin is called with the mutex held.
-func (s *Store) getFillOrigin() fillOrigin {
-	return fillOrigin{s.engine.cache, s.state.ownership, s.engine.checkpointCount.Load()}
+func (s *Store) getFillOrigin() fillOrigin { return fillOrigin{s.engine.GetEpoch(), s.state.ownership} }
+
+// openScanView captures the start of span, of user keys, and sets r.logTime. The caller holds the mutex.
+func (r *reader) openScanView(span keyspace.Span, maxCount, maxBytes int, usesEstimate bool) (*engine.View, error) {
+	r.logTime = r.store.state.logTime
+	return r.store.engine.OpenView(engine.ViewOptions{
+		Span:         layout.Data.MapSpan(span),
+		MaxCount:     maxCount,
+		MaxBytes:     maxBytes,
+		LogTime:      r.logTime,
+		UsesEstimate: usesEstimate,
+		IsScan:       true,
+	})
 }
 
 // fillScanCache adds the start of gap to the scan cache.
@@ -130,28 +139,26 @@ func (r *reader) fillScanCache(gap keyspace.Span) error {
 // readScanFill returns nil if the group does not serve the start of gap.
 func (r *reader) readScanFill(gap keyspace.Span) (fill *scanFill, err error) {
 	s := r.store
-	view := s.engine.getView()
-	defer s.engine.releaseView(view)
-	view.usesEstimate = true
-	view.countsDeletions = true
-	s.engine.mutex.RLock()
+	var view *engine.View
+	s.mutex.RLock()
 	fill = &scanFill{records: r.records[:0], origin: s.getFillOrigin(), index: s.state.position.Index}
 	served, canServe := s.state.ownership.Find(gap.Start).LimitScan(gap)
 	if canServe {
-		err = view.capture(layout.Data.MapSpan(served), scanFillBytes, scanFillBytes, s.state.logTime)
+		view, err = r.openScanView(served, scanFillBytes, scanFillBytes, true)
 	}
-	s.engine.mutex.RUnlock()
+	s.mutex.RUnlock()
+	defer view.Close()
 	if !canServe || err != nil {
 		return nil, err
 	}
-	resumeKey, err := view.visitRecords(func(key []byte, record *cache.Record) bool {
-		if !isExpired(record, view.logTime) {
+	resumeKey, err := view.VisitRecords(func(key []byte, record *engine.Record) bool {
+		if !record.IsExpired(r.logTime) {
 			fill.records = appendExportedRecord(fill.records, layout.GetUserKey(key), record)
 		}
 		return true
 	})
 	r.records = fill.records
-	r.countWork(view)
+	r.visitedCount += view.CountVisited()
 	if resumeKey != nil {
 		served.End = layout.GetUserKey(resumeKey)
 	}
@@ -164,49 +171,40 @@ func (r *reader) readScanFill(gap keyspace.Span) (fill *scanFill, err error) {
 
 // addScanFill caches fill, with the changes of the entries that were applied while it was read.
 func (s *Store) addScanFill(fill *scanFill) {
-	s.engine.mutex.Lock()
-	defer s.engine.mutex.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	if s.getFillOrigin() != fill.origin {
 		return
 	}
-	s.engine.scans.Add(fill.span, fill.records)
+	s.scans.Add(fill.span, fill.records)
 	if s.state.position.Index == fill.index {
 		return
 	}
-	var record cache.Record
-	layers := s.engine.cache.GetDirtyLayers()
-	for index, layer := range slices.Backward(layers) {
-		iterator := layer.NewIterator(layout.Data.MapSpan(fill.span))
-		for key := iterator.Next(&record); key != nil; key = iterator.Next(&record) {
-			if index == 0 || !layers[0].IsDeleted(key) {
-				s.updateScanCache(layout.GetUserKey(key), &record)
-			}
-		}
-	}
+	s.engine.VisitChanges(layout.Data.MapSpan(fill.span), func(key []byte, record *engine.Record) {
+		s.updateScanCache(layout.GetUserKey(key), record)
+	})
 }
 
 // updateScanCache must follow each change of a key that scans can reach. The caller holds the mutex.
-func (s *Store) updateScanCache(key []byte, record *cache.Record) {
+func (s *Store) updateScanCache(key []byte, record *engine.Record) {
 	var changed *wire.Record
 	if record.Present {
 		changed = new(newExportedRecord(key, record))
 	}
-	s.engine.scans.Put(key, changed, s.state.logTime)
+	s.scans.Put(key, changed, s.state.logTime)
 }
 
 // attemptScan answers r.operation from one view. If usesEstimate, it may return errShortEstimate instead.
 func (r *reader) attemptScan(encoded []byte, usesEstimate bool) (err error) {
 	s := r.store
-	view := s.engine.getView()
-	defer s.engine.releaseView(view)
-	view.usesEstimate = usesEstimate
-	view.countsDeletions = true
-	s.engine.mutex.RLock()
+	var view *engine.View
+	s.mutex.RLock()
 	served, servedEnd, canServe := r.limitScan()
 	if canServe {
-		err = view.capture(layout.Data.MapSpan(served), int(r.operation.Limit), maxScanBytes, s.state.logTime)
+		view, err = r.openScanView(served, int(r.operation.Limit), maxScanBytes, usesEstimate)
 	}
-	s.engine.mutex.RUnlock()
+	s.mutex.RUnlock()
+	defer view.Close()
 	switch {
 	case r.scanBlocker != nil:
 		r.outcome.Locked = append(r.outcome.Locked, LockedOperations{Key: r.scanBlocker.Key, Operations: encoded})
@@ -219,15 +217,15 @@ func (r *reader) attemptScan(encoded []byte, usesEstimate bool) (err error) {
 }
 
 // answerScan encodes a page of view. servedEnd is where the scan continues after the view's span.
-func (r *reader) answerScan(encoded []byte, view *view, servedEnd []byte) error {
+func (r *reader) answerScan(encoded []byte, view *engine.View, servedEnd []byte) error {
 	r.records = r.records[:0]
 	remainingCount := r.operation.Limit
 	isDeferred := false
-	resumeKey, err := view.visitRecords(func(key []byte, record *cache.Record) bool {
-		if isExpired(record, view.logTime) {
+	resumeKey, err := view.VisitRecords(func(key []byte, record *engine.Record) bool {
+		if record.IsExpired(r.logTime) {
 			return true
 		}
-		isDeferred = isExpired(record, r.now)
+		isDeferred = record.IsExpired(r.now)
 		found := newExportedRecord(layout.GetUserKey(key), record)
 		if r.operation.Flags.Has(wire.FlagOmitValues) {
 			found.Value = nil
@@ -236,13 +234,13 @@ func (r *reader) answerScan(encoded []byte, view *view, servedEnd []byte) error 
 		remainingCount--
 		return remainingCount > 0 && !isDeferred
 	})
-	r.countWork(view)
+	r.visitedCount += view.CountVisited()
 	switch {
 	case err != nil:
 		return err
 	case isDeferred:
 		r.outcome.Deferred = append(r.outcome.Deferred, encoded...)
-	case remainingCount > 0 && view.isAtEstimate(resumeKey):
+	case remainingCount > 0 && view.IsAtEstimate(resumeKey):
 		return errShortEstimate
 	case resumeKey != nil:
 		r.appendPage(layout.GetUserKey(resumeKey), servedEnd, r.records)
@@ -250,11 +248,6 @@ func (r *reader) answerScan(encoded []byte, view *view, servedEnd []byte) error 
 		r.appendPage(nil, servedEnd, r.records)
 	}
 	return nil
-}
-
-func (r *reader) countWork(view *view) {
-	r.visitedCount += view.work.visitedCount
-	r.engine.reclaimer.scanWaste.addScan(view.span.Start, view.work.tableCount, view.work.storedDeadCount)
 }
 
 // appendPage answers r.operation with recordParts. The scan continues at resumeKey, or at servedEnd if that is nil.

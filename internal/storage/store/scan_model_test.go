@@ -12,6 +12,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 )
 
@@ -153,7 +154,8 @@ func TestScansOfManyBlocksMatchArray(t *testing.T) {
 				replica.advanceTime(time.Hour)
 			}
 			r := m.replicas[0]
-			r.world.RunFor(2 * checkpointInterval)
+			r.world.RunFor(2 * engine.CheckpointInterval)
+			const minGarbageShare = 1.0 / 8 // The engine leaves less.
 			maxStoredCount := int(float64(len(r.scanAll())) / (1 - 2*minGarbageShare))
 			require.LessOrEqual(t, r.countStoredKeys(layout.DataPrefix), maxStoredCount, "expired records remain on the disk")
 			for range 100 {

@@ -12,9 +12,9 @@ import (
 
 // activateScanCache makes scans frequent, so that the next ones fill the scan cache.
 func (r *testReplica) activateScanCache() {
-	r.engine.scans.Maintain(r.engine.getScanCacheBudget())
+	r.scans.Maintain(int(r.config.MemoryBudget / 4))
 	for range scancache.MinScanCount {
-		r.engine.scans.Scan(&scancache.Request{}, &scancache.Result{})
+		r.scans.Scan(&scancache.Request{}, &scancache.Result{})
 	}
 }
 
@@ -37,7 +37,7 @@ func TestScanFillIncludesTheWritesDuringItsRead(t *testing.T) {
 		interleave(r)
 		r.write(newPut("overwritten", "new"))
 		r.addScanFill(fill)
-		require.Equal(t, name != "whole checkpoint", r.engine.scans.Size() > 0)
+		require.Equal(t, name != "whole checkpoint", r.scans.Size() > 0)
 		records := r.scanAll()
 		require.Len(t, records, 2, name)
 		require.Equal(t, "new", string(records[1].Value), name)
@@ -50,7 +50,7 @@ func TestCachedSpanThatLeavesAndReturnsHasItsNewRecords(t *testing.T) {
 	first.write(newPut("k", "old"))
 	first.activateScanCache()
 	first.scanAll()
-	require.Positive(t, first.engine.scans.Size())
+	require.Positive(t, first.scans.Size())
 	moveSpan(first, second, keyspace.Span{}, 2)
 	second.write(newPut("k", "new"))
 	moveSpan(second, first, keyspace.Span{}, 3)
@@ -70,7 +70,7 @@ func TestScanFillOmitsTheFrozenRecordsOfADeletedSpan(t *testing.T) {
 	require.NoError(t, err)
 	first.write(newPut("kept", "new"))
 	first.addScanFill(fill)
-	require.Positive(t, first.engine.scans.Size())
+	require.Positive(t, first.scans.Size())
 	require.Len(t, first.scanAll(), 1)
 }
 

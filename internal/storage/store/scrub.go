@@ -12,7 +12,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
-	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 )
 
@@ -40,7 +40,7 @@ type capture struct {
 	span     keyspace.Span
 	maxBytes int
 	// view is nil from the metadata on. Those keys are not records, and differ between replicas.
-	view      *view
+	view      *engine.View
 	expiry    expiryRule
 	ownership *ownership.State
 	// counters encodes the replicated state that is not in records, or a summary of it.
@@ -74,44 +74,46 @@ func (a *applier) applyScrubRound(body []byte) error {
 	c.span = c.span.Intersect(layout.AllKeys)
 	if layout.RecordKeys.Contains(c.span.Start) {
 		c.span = c.span.Intersect(layout.RecordKeys)
-		c.view = s.engine.getView()
-		if err := c.view.capture(c.span, c.maxBytes, c.maxBytes, s.state.logTime); err != nil {
-			s.releaseCapture(c)
+		var err error
+		c.view, err = s.engine.OpenView(engine.ViewOptions{
+			Span: c.span, MaxCount: c.maxBytes, MaxBytes: c.maxBytes, LogTime: s.state.logTime,
+		})
+		if err != nil {
 			return err
 		}
 	}
-	s.releaseCapture(s.pendingCapture.Swap(c))
+	s.pendingCapture.Swap(c).release()
 	if s.config.OnScrubRound != nil {
 		s.config.OnScrubRound()
 	}
 	return nil
 }
 
-func (s *Store) releaseCapture(c *capture) {
-	if c != nil && c.view != nil {
-		s.engine.releaseView(c.view)
+func (c *capture) release() {
+	if c != nil {
+		c.view.Close()
 	}
 }
 
 // GetScrubCursor returns the start of the last applied scrub round. It survives restarts.
 func (s *Store) GetScrubCursor() []byte {
-	s.engine.mutex.RLock()
-	defer s.engine.mutex.RUnlock()
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
 	return s.state.scrubCursor
 }
 
 // ComputeDigest reads the span of the last applied scrub round, as it was at that entry. The digest's
 // end is empty at the end of a pass. Damage that the read finds stops the store. It may block on the disk.
 func (s *Store) ComputeDigest() (*pb.Digest, error) {
-	if err := s.engine.beginUse(); err != nil {
+	if err := s.engine.BeginUse(); err != nil {
 		return nil, err
 	}
-	defer s.engine.endUse()
+	defer s.engine.EndUse()
 	c := s.pendingCapture.Swap(nil)
 	if c == nil {
 		return nil, ErrNoCapture
 	}
-	defer s.releaseCapture(c)
+	defer c.release()
 	hash := xxhash.New()
 	_, _ = hash.Write(c.counters) // Never fails.
 	err := c.ownership.WriteHash(hash)
@@ -122,13 +124,15 @@ func (s *Store) ComputeDigest() (*pb.Digest, error) {
 	if c.view != nil {
 		err = c.hashRecords(hash, digest)
 	} else {
-		err = s.readLocalKeys(c, digest)
+		var readBytes int
+		digest.End, readBytes, err = s.engine.VerifyKeys(c.span, c.maxBytes)
+		digest.ReadBytes = uint64(readBytes)
 	}
 	if err == nil {
-		err = s.engine.verifyTables(c.span.Intersect(keyspace.Span{End: digest.End}))
+		err = s.engine.VerifyTables(c.span.Intersect(keyspace.Span{End: digest.End}))
 	}
 	if err != nil {
-		return nil, s.engine.checkCorruption(err)
+		return nil, err
 	}
 	if digest.End == nil && !bytes.Equal(c.span.End, layout.AllKeys.End) {
 		digest.End = c.span.End
@@ -140,7 +144,7 @@ func (s *Store) ComputeDigest() (*pb.Digest, error) {
 // hashRecords leaves out the expired records, because each replica removes them at its own pace.
 func (c *capture) hashRecords(hash *xxhash.Digest, digest *pb.Digest) error {
 	var encoded []byte
-	resumeKey, err := c.view.visitRecords(func(key []byte, record *cache.Record) bool {
+	resumeKey, err := c.view.VisitRecords(func(key []byte, record *engine.Record) bool {
 		digest.ReadBytes += uint64(len(key) + len(record.Value))
 		if !c.expiry.hasExpired(key, record) {
 			encoded = appendExportedRecord(encoded[:0], key, record)
@@ -150,34 +154,4 @@ func (c *capture) hashRecords(hash *xxhash.Digest, digest *pb.Digest) error {
 	})
 	digest.End = bytes.Clone(resumeKey)
 	return err
-}
-
-// readLocalKeys reads keys that differ between replicas, only to verify the checksums of their blocks.
-func (s *Store) readLocalKeys(c *capture, digest *pb.Digest) error {
-	if c.span.IsEmpty() {
-		return nil
-	}
-	disk, err := s.engine.database.newReader(c.span)
-	if err != nil {
-		return err
-	}
-	for isValid := disk.First(); isValid; isValid = disk.Next() {
-		if digest.ReadBytes >= uint64(c.maxBytes) {
-			digest.End = bytes.Clone(disk.Key())
-			break
-		}
-		digest.ReadBytes += uint64(len(disk.Key()))
-	}
-	return disk.close()
-}
-
-// verifyTables checks the files of span. A read of its records needs no filter, and may take blocks from memory.
-func (e *engine) verifyTables(span keyspace.Span) error {
-	if span.IsEmpty() {
-		return nil
-	}
-	if err := e.database.lookupIndex.FindDamage(span); err != nil {
-		return fmt.Errorf("%w: %w", ErrCorrupt, err)
-	}
-	return nil
 }

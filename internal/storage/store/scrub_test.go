@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"strings"
@@ -137,16 +138,30 @@ func (r *testReplica) runScrubPass() error {
 	}
 }
 
+// findTable returns the path and the size of a table that contains text.
+func (r *testReplica) findTable(text string) (path string, size int) {
+	names, err := r.disk.List("store/pebble")
+	require.NoError(r.t, err)
+	for _, name := range names {
+		path = "store/pebble/" + name
+		if contents, _ := r.disk.UnsafeGetFileDataBuffer(path); bytes.Contains(contents, []byte(text)) {
+			return path, len(contents)
+		}
+	}
+	require.FailNow(r.t, "no table contains "+text)
+	return "", 0
+}
+
 func TestScrubFindsDamageInEveryBlockOfATableThatIsInMemory(t *testing.T) {
 	t.Parallel()
 	const footerSize = 53
 	r := newTestReplica(t, 1)
 	r.putKeys(300, newPut("", "precious"))
 	r.writeCheckpoint()
-	path, _ := r.findFile("precious")
+	path, size := r.findTable("precious")
 	disk := cloneCrashed(r.disk, 0)
 	log := r.log
-	for offset := getFileSize(t, disk, path) - footerSize - 1; offset >= 0; offset -= 97 {
+	for offset := size - footerSize - 1; offset >= 0; offset -= 97 {
 		r.log = log
 		r.restartOn(cloneCrashed(disk, 0))
 		require.NoError(t, r.runScrubPass())

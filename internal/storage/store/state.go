@@ -23,9 +23,8 @@ import (
 // The versions of the formats that leave memory.
 const (
 	// formatVersion is that of log entries, checkpoints and release records. Version 1 is still read.
-	formatVersion   = 2
-	exportVersion   = 1
-	snapshotVersion = 1
+	formatVersion = 2
+	exportVersion = 1
 )
 
 var errUnknownSection = errors.New("tag is unknown to this build")

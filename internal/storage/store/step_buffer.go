@@ -3,15 +3,14 @@ package store
 import (
 	"slices"
 
-	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
-	"github.com/hollowbrook/hollowbrook/internal/storage/store/lookup"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine"
 )
 
 // stepBuffer is a [prefetchBuffer] for the steps of transactions. It decodes several short transactions together,
 // because the few lookups of one would leave the core waiting for memory.
 type stepBuffer struct {
 	steps    []decodedOperation
-	keys     []cache.Key
+	keys     []engine.Key
 	keyBytes []byte
 	// isDiskPrefetched is set by prefetchDisk, which uses diskKeys.
 	isDiskPrefetched bool
@@ -20,15 +19,15 @@ type stepBuffer struct {
 
 // getSteps returns the steps of the first of operations, which is transactional. They are valid until a call for
 // a later operation. The caller passes no operation after a later one.
-func (b *stepBuffer) getSteps(operations []decodedOperation, c *cache.Cache) []decodedOperation {
+func (b *stepBuffer) getSteps(operations []decodedOperation, records *engine.Reader) []decodedOperation {
 	if operations[0].steps == nil {
-		b.decode(operations, c)
+		b.decode(operations, records)
 	}
 	return operations[0].steps
 }
 
-// decode sets the steps of the first operations, and prefetches their records from c.
-func (b *stepBuffer) decode(operations []decodedOperation, c *cache.Cache) {
+// decode sets the steps of the first operations, and prefetches their records.
+func (b *stepBuffer) decode(operations []decodedOperation, records *engine.Reader) {
 	b.steps = b.steps[:0]
 	b.keys = b.keys[:0]
 	b.keyBytes = b.keyBytes[:0]
@@ -47,7 +46,7 @@ func (b *stepBuffer) decode(operations []decodedOperation, c *cache.Cache) {
 		start = end
 	}
 	for keys := range slices.Chunk(b.keys, prefetchCount) {
-		c.Prefetch(keys)
+		records.Prefetch(keys)
 	}
 }
 
@@ -60,23 +59,23 @@ func (b *stepBuffer) appendSteps(encoded []byte) {
 		encoded = encoded[size:]
 		start := len(b.keyBytes)
 		b.keyBytes = appendDataKey(b.keyBytes, step.Key)
-		step.dataKey = cache.NewKey(b.keyBytes[start:])
+		step.dataKey = engine.NewKey(b.keyBytes[start:])
 		b.keys = append(b.keys, step.dataKey)
 	}
 }
 
 // prefetchDisk prefetches the filters for the decoded steps, once the first of them has missed the cache.
-func (b *stepBuffer) prefetchDisk(c *cache.Cache, lookups *lookup.Reader) {
+func (b *stepBuffer) prefetchDisk(records *engine.Reader) {
 	if b.isDiskPrefetched {
 		return
 	}
 	b.isDiskPrefetched = true
 	b.diskKeys = b.diskKeys[:0]
-	var record cache.Record
+	var record engine.Record
 	for index := range b.steps {
-		if step := &b.steps[index]; !step.IsBlindPut() && c.Get(step.dataKey, &record) == cache.Miss {
+		if step := &b.steps[index]; !step.IsBlindPut() && records.GetCached(step.dataKey, &record) == engine.Miss {
 			b.diskKeys = append(b.diskKeys, step.dataKey.Bytes)
 		}
 	}
-	lookups.Screen(b.diskKeys, nil)
+	records.PrefetchStored(b.diskKeys, nil)
 }

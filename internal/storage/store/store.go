@@ -11,15 +11,12 @@
 //   - Only log time expires a key, and log time never decreases, also across a move.
 //   - After a crash the state is exactly that of one checkpoint, and the log supplies the rest.
 //
-// The package has two parts. The state machine ([Store], applier and reader) decides what entries and reads
-// mean. The engine keeps the records: writes go to a write-back cache, and a checkpoint freezes that at one
-// log index and ingests it into Pebble together with the state machine's metadata. The engine reaches the
-// state machine only through stateOwner.
+// [Store], the applier and the reader decide what entries and reads mean. Package engine keeps the records, and reaches
+// the state machine only through engineOwner.
 package store
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -33,6 +30,8 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/scancache"
 	"github.com/hollowbrook/hollowbrook/internal/storage/transactions"
 )
 
@@ -49,9 +48,9 @@ const maxIdleLogTimeLag = 10 * time.Second
 var (
 	// ErrCorrupt reports damaged files. The store then refuses all work, and the next [Open] starts
 	// empty, so that the replica is rebuilt from its group.
-	ErrCorrupt = errors.New("store is corrupt")
+	ErrCorrupt = engine.ErrCorrupt
 	// ErrClosed reports a call after [Store.Close].
-	ErrClosed = errors.New("store is closed")
+	ErrClosed = engine.ErrClosed
 )
 
 // Config describes one replica's store.
@@ -73,8 +72,6 @@ type Config struct {
 	// OnScrubRound, if set, runs while the store is locked, once [Store.ComputeDigest] has a round to read.
 	OnScrubRound func()
 }
-
-func (c Config) getDatabaseDirectory() string { return c.FS.PathJoin(c.Directory, "pebble") }
 
 // Outcome is what became of some operations. Its slices are reused by the next call.
 type Outcome struct {
@@ -126,13 +123,14 @@ type Completer interface {
 // [statemachine.StateMachine]; all other methods are safe for concurrent use.
 type Store struct {
 	config  Config
-	engine  *engine
+	engine  *engine.Engine
 	readers sync.Pool
 
-	// The engine's mutex guards state and applier, so that they change together with the records.
-	state   state
-	applier applier
-	// removals changes with them.
+	// mutex guards the fields below and the engine's records, so that they change together. An entry holds it throughout.
+	mutex    sync.RWMutex
+	state    state
+	applier  applier
+	scans    *scancache.Cache
 	removals removalLog
 
 	// Copies of the state for the methods that never block.
@@ -158,25 +156,28 @@ func Open(config Config) (*Store, error) {
 	}
 	s := &Store{config: config}
 	s.removals.getOrigin = sync.OnceValue(func() uint64 { return config.Platform.Random()>>1 + 1 })
-	opened, err := openEngine(config, s)
+	opened, err := engine.Open(engine.Config{
+		Platform:     config.Platform,
+		FS:           config.FS,
+		Directory:    config.Directory,
+		MemoryBudget: config.MemoryBudget,
+		Mutex:        &s.mutex,
+		Logger:       config.Logger,
+		OnCorruption: config.OnCorruption,
+	}, engineOwner{s})
 	if err != nil {
 		return nil, fmt.Errorf("open store in %s: %w", config.Directory, err)
 	}
 	s.engine = opened
-	s.applier = applier{store: s, engine: opened, loader: loader{engine: opened}}
+	s.applier = applier{store: s, writer: opened.NewWriter(), loader: opened.NewLoader()}
 	s.applier.transactions.applier = &s.applier
 	s.readers.New = func() any { return s.newReader() }
-	opened.start()
+	opened.Start()
 	return s, nil
 }
 
 // Close waits for the calls in progress and closes the files. It writes no checkpoint.
-func (s *Store) Close() error {
-	return s.engine.close(func() {
-		s.releaseCapture(s.pendingCapture.Swap(nil))
-		s.applier.loader.cache = nil
-	})
-}
+func (s *Store) Close() error { return s.engine.Close() }
 
 // Apply implements [statemachine.StateMachine]. The entry's tag may be a [Responder], a [Completer]
 // or both. Apply returns [statemachine.ErrBusy] while the cache is at its limit.
@@ -198,15 +199,15 @@ func (s *Store) Apply(entry statemachine.Entry) error {
 }
 
 func (s *Store) applyLocked(entry statemachine.Entry) error {
-	e := s.engine
-	if err := e.beginUse(); err != nil {
+	writer := &s.applier.writer
+	if err := s.engine.BeginUse(); err != nil {
 		return err
 	}
-	defer e.endUse()
+	defer s.engine.EndUse()
 	s.applier.preloadRecords(entry.Data)
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	if len(entry.Data) > 0 && !e.hasRoom() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(entry.Data) > 0 && !writer.HasCapacity() {
 		return statemachine.ErrBusy
 	}
 	pinID, err := s.getRequestedPin(entry)
@@ -216,11 +217,11 @@ func (s *Store) applyLocked(entry statemachine.Entry) error {
 	s.state.advanceLogTime(entry.Time)
 	s.applier.observeTerm(entry.Term)
 	if err := s.applier.applyEntry(entry.Data, entry.Tag); err != nil {
-		return e.fail(fmt.Errorf("apply entry %d: %w", entry.Index, err))
+		return writer.Fail(fmt.Errorf("apply entry %d: %w", entry.Index, err))
 	}
 	s.state.position = entry.Position
 	s.publishState()
-	e.finishEntry(len(entry.Data), pinID)
+	writer.Commit(len(entry.Data), pinID)
 	return nil
 }
 
@@ -234,48 +235,6 @@ func (s *Store) publishState() {
 	s.sessionFloor.Store(s.state.sessions.Floor())
 }
 
-// getPosition implements [stateOwner].
-func (s *Store) getPosition() statemachine.Position { return s.state.position }
-
-// getRemovalRule implements [stateOwner].
-func (s *Store) getRemovalRule() removalRule {
-	return removalRule{s.state.getExpiryRule(), s.state.ownership}
-}
-
-// encodeMetadata implements [stateOwner].
-func (s *Store) encodeMetadata() []byte { return s.state.encode() }
-
-// loadMetadata implements [stateOwner].
-func (s *Store) loadMetadata(encoded []byte) (err error) {
-	loaded := newState(s.config.Group)
-	if encoded != nil {
-		loaded, err = s.decodeOwnState(encoded)
-		if err != nil {
-			return err
-		}
-	}
-	s.state = loaded
-	s.removals.reset()
-	s.transactions.Store(loaded.transactions)
-	s.publishState()
-	return nil
-}
-
-// decodePosition implements [stateOwner].
-func (s *Store) decodePosition(encoded []byte) (statemachine.Position, error) {
-	decoded, err := s.decodeOwnState(encoded)
-	return decoded.position, err
-}
-
-func (s *Store) decodeOwnState(encoded []byte) (state, error) {
-	decoded, err := decodeState(encoded)
-	if err == nil && decoded.ownership.Group() != s.config.Group {
-		err = fmt.Errorf("data belongs to group %d, expected group %d", decoded.ownership.Group(), s.config.Group)
-	}
-	return decoded, err
-}
-
-// notifyOwnership implements [stateOwner].
 func (s *Store) notifyOwnership() {
 	if s.config.OnOwnershipChange != nil {
 		s.config.OnOwnershipChange(s.Ownership())

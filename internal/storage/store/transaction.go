@@ -4,7 +4,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
-	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine"
 	"github.com/hollowbrook/hollowbrook/internal/storage/transactions"
 )
 
@@ -135,7 +135,7 @@ func (t *transactionApplier) refuseConflict(isFull bool) (isFinal bool) {
 // runSteps runs the steps until one fails, cannot run in this group, or meets the intent that it returns.
 func (t *transactionApplier) runSteps() (blocker *transactions.Intent, err error) {
 	s := &t.store.state
-	steps := t.steps.getSteps(t.prefetched.operations[t.operationIndex:t.prefetched.count], t.engine.cache)
+	steps := t.steps.getSteps(t.prefetched.operations[t.operationIndex:t.prefetched.count], &t.writer.Reader)
 	t.operationCount += len(steps)
 	for index := 0; index < len(steps) && !t.runner.HasFailed(); index++ {
 		step := &steps[index]
@@ -199,12 +199,12 @@ func (t *transactionApplier) runStep(step *decodedOperation) error {
 		t.runner.RunStep(&step.Operation, earlier, nil)
 		return nil
 	}
-	t.missCount -= t.disk.lookups.SearchCount()
+	t.missCount -= t.writer.CountSearches()
 	source, err := t.loadRecord(step.dataKey)
 	if err != nil {
 		return err
 	}
-	t.missCount += t.disk.lookups.SearchCount()
+	t.missCount += t.writer.CountSearches()
 	stored := t.current
 	if !stored.Present {
 		stored.Revision = t.store.state.transactions.GetAbsenceRevision(&step.Operation)
@@ -241,10 +241,10 @@ func (t *transactionApplier) storeEffects() bool {
 	return true
 }
 
-func (t *transactionApplier) storeWrite(key []byte, record *cache.Record) {
+func (t *transactionApplier) storeWrite(key []byte, record *engine.Record) {
 	t.dataKey = appendDataKey(t.dataKey[:0], key)
 	t.isImported = t.anchorSpan.Phase == ownership.Owned && t.anchorSpan.Contains(key) || t.findSpan(key).CanServe(key)
-	t.storeRecord(cache.NewKey(t.dataKey), record)
+	t.storeRecord(engine.NewKey(t.dataKey), record)
 }
 
 // applyCleanup applies a finish, resolve or forget. None needs a record, so none waits for an import.
@@ -293,7 +293,7 @@ func (t *transactionApplier) checkImports(span *ownership.SpanState) (canApply b
 	canApply = true
 	visitTransactionKeys(&t.operation.Operation, span, &t.dataKey, func(key []byte) {
 		if canApply {
-			_, err = t.loadStoredRecord(cache.NewKey(key))
+			_, err = t.loadStoredRecord(engine.NewKey(key))
 			canApply = err == nil && t.current.Present
 		}
 	})
@@ -316,12 +316,12 @@ func visitTransactionKeys(operation *wire.Operation, span *ownership.SpanState, 
 	}
 }
 
-// preloadSteps is [loader.lookUp] for the steps of the first of operations.
+// preloadSteps is [engine.Loader.LookUp] for the steps of the first of operations.
 func (t *transactionApplier) preloadSteps(operations []decodedOperation) {
-	steps := t.steps.getSteps(operations, t.engine.cache)
+	steps := t.steps.getSteps(operations, &t.writer.Reader)
 	for index := range steps {
 		if !steps[index].IsBlindPut() {
-			t.loader.lookUp(&steps[index])
+			t.loader.LookUp(steps[index].dataKey, nil, &t.current)
 		}
 	}
 }

@@ -33,15 +33,15 @@ func (s *Store) EstimateBulkBytes(id wire.TransactionID, size int) int {
 // as far as that is free beside the log's next file. It never blocks.
 func (s *Store) GetBulkDiskBytes() int64 {
 	const logSegmentBytes = 16 << 20
-	space := s.engine.diskSpace.Load()
-	return max(s.GetWritableBytes(), min(space.deleteReserve, space.rewritableBytes-logSegmentBytes)/2)
+	disk := s.engine.GetDiskStatus()
+	return max(disk.WritableBytes, min(disk.DeleteReserveBytes, disk.RewritableBytes-logSegmentBytes)/2)
 }
 
 // ListBacklog returns the intents and commit records of acquired keys that the replica already had at an earlier
 // call, whose second result is last.
 func (s *Store) ListBacklog(last transactions.Serial) (transactions.Backlog, transactions.Serial) {
-	s.engine.mutex.RLock()
-	defer s.engine.mutex.RUnlock()
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
 	table := s.state.transactions
 	isAcquired := func(key []byte) bool { return s.state.ownership.Find(key).IsAcquired() }
 	return table.ListBacklog(last, isAcquired), table.LastSerial()
@@ -101,7 +101,7 @@ type TransactionStats struct {
 
 // GetTransactionStats returns the statistics at the last applied entry.
 func (s *Store) GetTransactionStats() TransactionStats {
-	s.engine.mutex.RLock()
-	defer s.engine.mutex.RUnlock()
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
 	return TransactionStats{s.state.transactions.GetSize(), s.applier.transactions.counters}
 }

@@ -6,7 +6,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
-	"github.com/hollowbrook/hollowbrook/internal/storage/store/cache"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine"
 	"github.com/hollowbrook/hollowbrook/internal/storage/transactions"
 )
 
@@ -32,7 +32,7 @@ func (r *reader) runMultiGet(operations []byte) (remaining []byte, err error) {
 	}
 	m := &r.multiGet
 	err = r.readCachedSteps()
-	loadErr := r.loadAllMisses(func(encoded []byte, record *cache.Record) {
+	loadErr := r.loader.LoadAll(func(encoded []byte, record *engine.Record) {
 		_, _ = m.step.Decode(encoded) // readCachedSteps decoded it.
 		r.answerStep(&m.step, encoded, record)
 	})
@@ -64,11 +64,11 @@ func (r *reader) runMultiGet(operations []byte) (remaining []byte, err error) {
 func (r *reader) readCachedSteps() error {
 	s := r.store
 	m := &r.multiGet
-	s.engine.mutex.RLock()
-	defer s.engine.mutex.RUnlock()
-	r.begin()
-	if err := s.engine.failure.Load(); err != nil {
-		return *err
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	r.loader.Begin()
+	if err := s.engine.Err(); err != nil {
+		return err
 	}
 	r.logTime = s.state.logTime
 	r.ownership = s.state.ownership
@@ -79,7 +79,7 @@ func (r *reader) readCachedSteps() error {
 	m.isDeferred = false
 	m.blocker = nil
 	for rest := r.operation.GetTransaction().Steps; len(rest) > 0; {
-		steps, err := r.prefetched.decode(rest, s.engine.cache)
+		steps, err := r.prefetched.decode(rest, &r.loader.Reader)
 		if err != nil {
 			return err
 		}
@@ -99,15 +99,15 @@ func (r *reader) readCachedSteps() error {
 				if m.blocker == nil || blocker.ID.Compare(m.blocker.ID) < 0 {
 					m.blocker = blocker
 				}
-			case r.lookUp(step):
+			case r.loader.LookUp(step.dataKey, step.encoded, &r.record):
 				r.answerStep(&step.Operation, step.encoded, &r.record)
 			}
 		}
 	}
-	return r.openDisk()
+	return r.loader.EndLookUps()
 }
 
-func (r *reader) answerStep(step *wire.Operation, encoded []byte, record *cache.Record) {
+func (r *reader) answerStep(step *wire.Operation, encoded []byte, record *engine.Record) {
 	m := &r.multiGet
 	span := r.ownership.Find(step.Key)
 	isMissing := !record.Present && !span.CanServe(step.Key)
@@ -117,7 +117,7 @@ func (r *reader) answerStep(step *wire.Operation, encoded []byte, record *cache.
 	case isMissing: // A fetch covers only the span of the anchor.
 		m.refused = append(m.refused, encoded...)
 	case !record.Present || record.IsExpired(r.logTime):
-		m.runner.RunStep(step, nil, &cache.Record{Revision: m.absenceRevisions[step.Sequence]})
+		m.runner.RunStep(step, nil, &engine.Record{Revision: m.absenceRevisions[step.Sequence]})
 	case record.IsExpired(r.now):
 		m.isDeferred = true
 	default:

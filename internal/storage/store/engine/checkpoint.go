@@ -1,0 +1,166 @@
+package engine
+
+import (
+	"errors"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/invariants"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine/internal/cache"
+)
+
+const (
+	// CheckpointInterval bounds the log that a replica replays after a restart, and so the time for that. A
+	// replay can be slower than the first application, because its records are not cached.
+	CheckpointInterval = 10 * time.Second
+	// A small hot set is written back once its log is logSizeRatio times its size. The log then stays
+	// short and soon overwrites its own files, which costs the disk half as much as new blocks.
+	logSizeRatio          = 8
+	minCheckpointLogBytes = 32 << 20
+)
+
+// checkpoint is the state at one log index, on its way to the disk.
+type checkpoint struct {
+	position     statemachine.Position
+	layer        *cache.Layer
+	encodedState []byte
+	rule         RemovalRule
+	// logBytes is the size of the entries since the previous checkpoint.
+	logBytes     int
+	previousCuts [][]byte
+	isLayerFull  bool
+	// pinID is not 0 if the checkpoint becomes a pin. isBlockingApply is set while a marker waits for
+	// its end. The engine's mutex guards both.
+	pinID           PinID
+	isBlockingApply bool
+}
+
+// DurablePosition returns that of the last checkpoint. It never blocks.
+func (e *Engine) DurablePosition() statemachine.Position { return *e.durablePosition.Load() }
+
+// RequestCheckpoint starts a checkpoint, unless one is in progress or the last has the current state.
+func (e *Engine) RequestCheckpoint() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.owner.GetPosition().Index > e.DurablePosition().Index {
+		e.startCheckpoint()
+	}
+}
+
+// startDueCheckpoint starts a checkpoint if the last one is about CheckpointInterval old.
+func (e *Engine) startDueCheckpoint() {
+	e.mutex.RLock()
+	isDue := e.config.Platform.Monotonic() >= e.checkpointDeadline
+	e.mutex.RUnlock()
+	if isDue {
+		e.RequestCheckpoint()
+	}
+}
+
+// maintainCache enforces the cache's budget after a change. The caller holds the mutex.
+func (e *Engine) maintainCache() {
+	size := e.cache.ActiveSize()
+	isLogLong := float64(e.logBytes) >= e.logSizeFactor*float64(max(minCheckpointLogBytes, logSizeRatio*size))
+	hasDelayedDeletes := e.delaysDeletes.Load() && e.logBytes >= minDeleteAllowance/2
+	if size >= e.layerLimit || isLogLong || hasDelayedDeletes {
+		e.startCheckpoint()
+	}
+	e.cache.Trim()
+	e.isCacheFull.Store(e.cache.ActiveSize() >= e.layerLimit)
+}
+
+// startCheckpoint freezes the cache, unless a checkpoint is in progress. The caller holds the mutex.
+func (e *Engine) startCheckpoint() {
+	if e.checkpoint != nil || e.failure.Load() != nil {
+		return
+	}
+	layer := e.cache.Freeze()
+	logBytes := e.logBytes
+	e.scheduleCheckpoint()
+	if e.owner.GetPosition().Index == e.DurablePosition().Index {
+		return // Only reads have filled the layer.
+	}
+	started := &checkpoint{
+		position: e.owner.GetPosition(), layer: layer, encodedState: e.owner.EncodeMetadata(),
+		rule: e.owner.GetRemovalRule(), logBytes: logBytes, previousCuts: e.tableCuts,
+		isLayerFull: layer.Size() >= e.layerLimit,
+	}
+	if started.isLayerFull {
+		e.burstEndTime.Store(int64(e.config.Platform.Monotonic() + CheckpointInterval))
+	}
+	e.checkpoint = started
+	e.startWriteBack(started)
+}
+
+// scheduleCheckpoint sets the log size and the time at which the next checkpoint starts. Both are random, so that
+// replicas, and nodes that share a disk, write theirs at different times.
+func (e *Engine) scheduleCheckpoint() {
+	fraction := float64(e.config.Platform.Random()%1024) / 1024
+	e.logBytes = 0
+	e.logSizeFactor = 0.75 + fraction/2
+	advance := maintenanceInterval + time.Duration(fraction*float64(CheckpointInterval/10))
+	e.checkpointDeadline = e.config.Platform.Monotonic() + CheckpointInterval - advance
+}
+
+// endWriteBack repeats the write-back of c after a failure. Until it succeeds, the cache keeps the
+// records and the log keeps their entries.
+func (e *Engine) endWriteBack(c *checkpoint, err error) {
+	if errors.Is(err, ErrClosed) || e.failure.Load() != nil {
+		return
+	}
+	if wasFailing := e.isWriteBackFailing.Swap(err != nil); err != nil {
+		if !wasFailing {
+			e.config.Logger.Error("checkpoint failed; writes are refused until it succeeds", "index", c.position.Index, "error",
+				err)
+		}
+		e.background.After(maintenanceInterval, func() { e.startWriteBack(c) })
+	}
+}
+
+// changeDisk runs change as the only writer of the database.
+func (e *Engine) changeDisk(change func() error) error {
+	if err := e.BeginUse(); err != nil {
+		return err
+	}
+	defer e.EndUse()
+	e.lockDisk()
+	defer e.diskMutex.Unlock()
+	return e.checkCorruption(change())
+}
+
+// lockDisk takes diskMutex. The reclaimer, which holds it for long, ends its step early for a waiter.
+func (e *Engine) lockDisk() {
+	e.diskWaiterCount.Add(1)
+	defer e.diskWaiterCount.Add(-1)
+	e.diskMutex.Lock()
+}
+
+// ingestTables adds writer's tables to the database, atomically and durably. The caller holds diskMutex.
+func (e *Engine) ingestTables(writer *tableWriter) error {
+	paths, err := writer.finish()
+	if err != nil {
+		return err
+	}
+	return e.database.ingest(paths, writer.filterPolicy.Summary)
+}
+
+func (e *Engine) finishCheckpoint(c *checkpoint, cuts [][]byte) {
+	position := c.position // A pointer into c would keep its layer in memory.
+	if durable := e.DurablePosition(); invariants.Enabled && position.Index <= durable.Index {
+		invariants.Fail("checkpoint at index %d follows one at index %d", position.Index, durable.Index)
+	}
+	e.durableRule.Store(new(c.rule))
+	e.reclaimer.request()
+	if e.checkpointCount.Add(1) == 1 {
+		e.removeQuarantine()
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.durablePosition.Store(&position)
+	e.cache.MarkClean(c.layer)
+	e.epoch++
+	e.checkpoint = nil
+	e.tableCuts = cuts
+	e.resizeCache()
+	e.maintainCache()
+}

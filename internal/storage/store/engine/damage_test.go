@@ -1,0 +1,220 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+)
+
+// restartWithFlippedBits restarts r on a copy of disk in which mask is flipped at offset of a file.
+func (r *testReplica) restartWithFlippedBits(disk *vfs.MemFS, path string, offset int, mask byte) {
+	damaged := cloneCrashed(disk, 0)
+	contents, err := damaged.UnsafeGetFileDataBuffer(path)
+	require.NoError(r.t, err)
+	contents[offset] ^= mask
+	r.restartOn(damaged)
+}
+
+func getFileSize(t *testing.T, disk *vfs.MemFS, path string) int {
+	info, err := disk.Stat(path)
+	require.NoError(t, err)
+	return int(info.Size())
+}
+
+func TestDamagedFooterGivesNoWrongAnswer(t *testing.T) {
+	t.Parallel()
+	const footerSize = 53
+	r := newTestReplica(t)
+	r.putKeys(500, newPut("", "precious"))
+	r.writeCheckpoint()
+	path, _ := r.findFile("precious")
+	disk := cloneCrashed(r.disk, 0)
+	size := getFileSize(t, disk, path)
+	for offset := size - footerSize; offset < size; offset++ {
+		for _, mask := range []byte{1, 2, 4, 5, 6, 7, 8, 16, 32, 64, 128} {
+			r.restartWithFlippedBits(disk, path, offset, mask)
+			if r.DurablePosition().Index == 0 {
+				continue
+			}
+			for _, key := range []string{"key00000", "key00333"} {
+				value, err := r.tryGet(key)
+				if errors.Is(err, ErrCorrupt) {
+					break
+				}
+				require.NoError(t, err, "mask %d at %d bytes from the end", mask, size-offset)
+				require.Equal(t, "precious", value, "mask %d at %d bytes from the end", mask, size-offset)
+			}
+		}
+	}
+}
+
+func TestDamagedMetadataFileBlocksNoStart(t *testing.T) {
+	t.Parallel()
+	for name, stride := range map[string]int{"OPTIONS": 13, "MANIFEST": 1} {
+		r := newTestReplica(t)
+		r.commit(newPut("k", "v"))
+		r.writeCheckpoint()
+		path, _ := r.findFile(name)
+		disk := cloneCrashed(r.disk, 0)
+		for offset := 0; offset < getFileSize(t, disk, path); offset += stride {
+			r.restartWithFlippedBits(disk, path, offset, 1)
+			r.replayLog()
+			require.Equal(t, "v", r.getValue("k"))
+		}
+	}
+}
+
+// Pebble's own check of a damaged block takes a time that is quadratic in the block's size.
+func TestLargeDamagedBlockIsReportedBeforePebbleChecksIt(t *testing.T) {
+	r := newTestReplica(t)
+	r.commit(newPut("k", strings.Repeat("precious", wire.MaxValueSize/8)))
+	r.writeCheckpoint()
+	path, offset := r.findFile("precious")
+	r.restartWithFlippedBits(r.disk, path, offset+wire.MaxValueSize/2, 1)
+	_, err := r.tryGet("k")
+	require.ErrorIs(t, err, ErrCorrupt)
+	require.ErrorContains(t, err, "at offset 0 fails its checksum")
+}
+
+// restartWithReadErrors fails reads of the start of a file with EIO, while the result is positive. Each
+// failure decrements it.
+func (r *testReplica) restartWithReadErrors(path string, count int32) *atomic.Int32 {
+	var remainingCount atomic.Int32
+	remainingCount.Store(count)
+	require.NoError(r.t, r.Close())
+	r.config.FS = errorfs.Wrap(r.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		isRead := operation.Kind == errorfs.OpFileReadAt || operation.Kind == errorfs.OpFileRead
+		if isRead && operation.Path == path && operation.Offset == 0 && remainingCount.Add(-1) >= 0 {
+			return &fs.PathError{Op: "read", Path: path, Err: syscall.EIO}
+		}
+		return nil
+	}))
+	r.open()
+	return &remainingCount
+}
+
+func TestRepeatedReadErrorIsCorruption(t *testing.T) {
+	for name, readTable := range map[string]func(r *testReplica){
+		"get":   func(r *testReplica) { _, _ = r.tryGet("k") },
+		"write": func(r *testReplica) { _ = r.tryApply(r.newEntry(newIncrement())) },
+		"compaction": func(r *testReplica) {
+			for r.failure.Load() == nil && r.tryApply(r.newEntry(newPut("k", "precious"))) == nil {
+				r.log = append(r.log, r.newEntry())
+				r.RequestCheckpoint()
+				r.runBackground()
+				require.Less(t, len(r.log), 10_000)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			reports := make(chan error, 1)
+			r := newTestReplica(t, func(config *Config) { config.OnCorruption = func(err error) { reports <- err } })
+			r.commit(newPut("k", "precious"))
+			r.writeCheckpoint()
+			path, _ := r.findFile("precious")
+			r.restartWithReadErrors(path, 0).Store(1 << 30)
+			readTable(r)
+			require.ErrorIs(t, <-reports, syscall.EIO)
+			r.crash()
+			require.Zero(t, r.DurablePosition().Index)
+		})
+	}
+}
+
+func TestTransientReadErrorIsRetried(t *testing.T) {
+	for _, text := range []string{"precious", "MANIFEST"} {
+		r := newTestReplica(t)
+		r.commit(newPut("k", "precious"))
+		r.writeCheckpoint()
+		path, _ := r.findFile(text)
+		remainingCount := r.restartWithReadErrors(path, maxReadAttempts-1)
+		require.Equal(t, "precious", r.getValue("k"))
+		require.Negative(t, remainingCount.Load())
+	}
+}
+
+func TestDamagedFilesStayUntilTheLogHasReplacedThem(t *testing.T) {
+	r := newTestReplica(t)
+	r.commit(newPut("k", "v"))
+	r.writeCheckpoint()
+	path, _ := r.findFile("MANIFEST")
+	r.restartWithReadErrors(path, maxReadAttempts)
+	require.Zero(t, r.DurablePosition().Index)
+	r.world.RunFor(2 * CheckpointInterval)
+	_, err := r.disk.Stat(getQuarantineDirectory(r.config))
+	require.NoError(t, err)
+	r.replayLog()
+	r.writeCheckpoint()
+	_, err = r.disk.Stat(getQuarantineDirectory(r.config))
+	require.ErrorIs(t, err, fs.ErrNotExist)
+}
+
+func TestOnlyTheFirstOutvotedFilesAreKept(t *testing.T) {
+	r := newTestReplica(t)
+	var keptNames [2][]string
+	for index := range keptNames {
+		r.commit(newPut(strings.Repeat("k", index+1), "v"))
+		r.writeCheckpoint()
+		require.NoError(t, writeMarker(r.config, fmt.Sprintf("%s/copy%d", r.config.getDatabaseDirectory(), index)))
+		require.NoError(t, r.Discard(errors.New("outvoted")))
+		r.crash()
+		r.replayLog()
+		r.writeCheckpoint()
+		_, err := r.disk.Stat(getQuarantineDirectory(r.config))
+		require.ErrorIs(t, err, fs.ErrNotExist)
+		keptNames[index], err = r.disk.List(getOutvotedDirectory(r.config))
+		require.NoError(t, err)
+	}
+	require.Contains(t, keptNames[0], "copy0")
+	require.ElementsMatch(t, keptNames[0], keptNames[1])
+}
+
+// A compaction that starts within an ingestion does not know of a snapshot that begins after it, although
+// that snapshot is older than the ingested tables. It would give the snapshot their values.
+func TestNoSnapshotBeginsDuringAnIngestion(t *testing.T) {
+	var r *testReplica
+	var isArmed atomic.Bool
+	outcomes := make(chan error, 1)
+	r = newTestReplica(t, injectBeforeWrites(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpLink && isArmed.Swap(false) { // Pebble links the tables that it ingests.
+			snapshot, err := r.OpenSnapshot()
+			if err == nil {
+				err = errors.Join(fmt.Errorf("snapshot began at index %d", snapshot.Position().Index), snapshot.Close())
+			}
+			outcomes <- err
+		}
+		return nil
+	}))
+	r.writeCheckpoint()
+	r.advanceTime(time.Second)
+	isArmed.Store(true)
+	r.writeCheckpoint()
+	require.ErrorIs(t, <-outcomes, statemachine.ErrBusy)
+	position, _ := r.readSnapshot()
+	require.Equal(t, r.DurablePosition(), position)
+}
+
+func TestLargeReadOfSeveralBlocksIsNoDamage(t *testing.T) {
+	r := newTestReplica(t)
+	r.putKeys(500, newPut("", strings.Repeat("precious", 10)))
+	r.writeCheckpoint()
+	path, _ := r.findFile("precious")
+	fs := verifiedFS{FS: r.disk, reportCorruption: r.reportCorruption, readsBlocks: true}
+	file, err := fs.Open(path)
+	require.NoError(t, err)
+	_, err = file.ReadAt(make([]byte, 2*minPreverifiedSize), 1)
+	require.NoError(t, errors.Join(err, file.Close()))
+	require.Len(t, r.scanAll(), 500)
+}

@@ -1,0 +1,98 @@
+package engine
+
+import (
+	"math"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
+)
+
+// rewriteRecords rewrites all records once, after a checkpoint.
+func (r *testReplica) rewriteRecords() {
+	r.writeCheckpoint()
+	require.NoError(r.t, r.changeDisk(func() error {
+		_, err := r.reclaimer.rewriteSpan(layout.Data.MapSpan(keyspace.Span{}), math.MaxInt64)
+		return err
+	}))
+}
+
+func TestRewriteDoesNotReadTheOldestTablesOnceTheyHaveExpired(t *testing.T) {
+	const keyCount, valueSize = 1000, 2000
+	var readCount atomic.Int32
+	r := newTestReplica(t, withLargeBudget, func(config *Config) {
+		config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileReadAt && operation.Offset == 0 {
+				readCount.Add(1)
+			}
+			return nil
+		}))
+	})
+	r.reclaimer.executor.Close()
+	for range 5 {
+		r.putInOrder(0, keyCount, withExpiry(newPut("", strings.Repeat("v", valueSize)), time.Minute))
+		r.writeCheckpoint()
+	}
+	r.putInOrder(1, 1, newPut("", "live"))
+	r.advanceTime(2 * time.Minute)
+	r.writeCheckpoint()
+	readCount.Store(0)
+	r.rewriteRecords()
+	require.Less(t, readCount.Load(), int32(5), "reads of a table's first block")
+	require.Equal(t, 1, r.countStoredKeys())
+	require.Equal(t, "live", r.getValue(formatOrderedKey(1)))
+}
+
+// The tables are oldest first. Only the permanent key may survive.
+func TestSkippedTablesRevealAndLoseNoRecord(t *testing.T) {
+	expiring := func(key string) wire.Operation { return withExpiry(newPut(key, "expiring"), time.Minute) }
+	deletion := wire.Operation{Opcode: wire.OpDelete, Key: []byte("a")}
+	permanent := newPut("permanent", "v")
+	for name, tables := range map[string][][]wire.Operation{
+		"above an older version": {{newPut("a", "old"), permanent}, {expiring("a"), expiring("z")}},
+		"with a permanent key":   {{expiring("a"), permanent, expiring("z")}},
+		"with a later expiry":    {{expiring("a"), withExpiry(permanent, time.Hour), expiring("z")}},
+		"around a deletion": {
+			{expiring("a"), expiring("z")}, {newPut("a", "old"), permanent}, {deletion, expiring("z")},
+		},
+	} {
+		r := newTestReplica(t, withLargeBudget)
+		r.reclaimer.executor.Close()
+		for _, operations := range tables {
+			r.commit(operations...)
+			r.writeCheckpoint()
+		}
+		r.advanceTime(2 * time.Minute)
+		r.rewriteRecords()
+		r.crash()
+		require.Equal(t, []string{string(permanent.Key)}, r.scanAll(), name)
+	}
+}
+
+func TestReclaimerHurriesOnlyWhenLevel0IsDeep(t *testing.T) {
+	r := newTestReplica(t, withLargeBudget)
+	reclaimer := &r.reclaimer
+	reclaimer.plan = reclamationPlan{garbageSize: 128 << 20, liveSize: 128 << 20}
+	reclaimer.replacesCompaction.Store(true)
+	require.Less(t, reclaimer.getShare()/float64(r.coreCount), 0.1)
+	r.level0Sublevels.Store(maxLevel0Sublevels)
+	require.GreaterOrEqual(t, reclaimer.getShare(), 1.0)
+}
+
+func TestExpiredTablesThatTheRuleRetainsAreKept(t *testing.T) {
+	r := newTestReplica(t, withLargeBudget)
+	r.reclaimer.executor.Close()
+	r.commit(withExpiry(newPut("key", "v"), time.Minute))
+	r.writeCheckpoint()
+	r.owner.retainedSpan = layout.Data.MapSpan(newSpan("k", "l"))
+	r.advanceTime(2 * time.Minute)
+	r.rewriteRecords()
+	require.Equal(t, 1, r.countStoredKeys())
+}

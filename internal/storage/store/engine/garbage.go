@@ -1,0 +1,321 @@
+package engine
+
+import (
+	"bytes"
+	"cmp"
+	"math/bits"
+	"slices"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine/internal/lookup"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
+)
+
+const (
+	// regionBytes and maxRegionFileCount bound what one rewrite reads.
+	regionBytes        = 2 * maxTableSize
+	maxRegionFileCount = 256
+	// On a low disk, a region ends at the first table that starts after minLowDiskRegionBytes.
+	minLowDiskRegionBytes = maxTableSize / 2
+	// minGarbageShare is the part of a region that must be garbage. It bounds the wasted disk space, and its
+	// inverse bounds the bytes that are rewritten for each byte of garbage.
+	minGarbageShare = 1.0 / 8
+	// minCriticalGarbageShare replaces it on a critical disk. The deletions of scattered keys would otherwise use up
+	// the reserve of a large store before any region has enough garbage.
+	minCriticalGarbageShare = 1.0 / 256
+	// Overwritten versions count from minOverwrittenBytes in total on, so a small hot set is left to compactions.
+	minOverwrittenBytes = maxTableSize
+	// Each file of a region beyond freeFileCount counts as fileGarbageBytes, so small tables are merged.
+	freeFileCount    = 4
+	fileGarbageBytes = 512 << 10
+	// A table that is fileSizeRatio times smaller than its predecessor starts a region. The small tables of
+	// time-ordered keys thus merge with each other before they merge with a large one.
+	fileSizeRatio = 16
+	// minMergedRunCount is the overlapping tables from which a finished idempotency bucket is merged.
+	minMergedRunCount = 4
+	// From minDeepRunCount overlapping tables on, a region will soon start a compaction of level 0.
+	minDeepRunCount = compactionSublevels * 3 / 4
+	// A compaction writes blocks of one size, whose index exceeds the data for long keys. Regions in which keys of
+	// minLongKeySize take minLongKeyShare are merged before one starts.
+	minLongKeySize  = 1 << 10
+	minLongKeyShare = 1.0 / 4
+	// A rewrite whose priority is at least minCheapPriority merges a few tiny tables, and waits for no other.
+	minCheapPriority = 8
+)
+
+// region is a span of one namespace, with an estimate of what its tables hold. Sizes are in bytes.
+type region struct {
+	span keyspace.Span
+	// size is that of all pairs, of which deadSize is expired, overwritten, hidden by a range deletion or a
+	// deletion itself. overwrittenSize is the part of deadSize that is only overwritten.
+	size, deadSize, overwrittenSize float64
+	// deletedSize is that of the other pairs that a newer deletion hides.
+	deletedSize float64
+	// recordSize and recordCount describe the pairs that are not deletions.
+	recordSize, recordCount  float64
+	deletionCount, fileCount float64
+	// excisedSize is the bytes of the files that a rewrite would not write again, apart from dead pairs.
+	excisedSize float64
+	// longKeySize is that of the pairs whose keys have at least minLongKeySize bytes.
+	longKeySize float64
+	// foreignSize is that of the pairs in tables whose filters the lookup index cannot use.
+	foreignSize float64
+	// scanWaste is the cost that scans have paid for the region's garbage and overlapping tables, in the
+	// bytes that could have been rewritten for it.
+	scanWaste float64
+	// runBits has one bit for each run with samples, and lastExpiry is the highest expiry among those.
+	runBits    uint64
+	lastExpiry int64
+	// newKeyRunBits is the runs with a sample from a table of new keys.
+	newKeyRunBits uint64
+	// needsMerge is set for overlapping tables that Pebble would merge at a higher cost, or never.
+	needsMerge bool
+	// isStarted is set once a rewrite has replaced the start of the region.
+	isStarted bool
+}
+
+func (r *region) addSample(sample *lookup.Sample, rule RemovalRule) {
+	size := float64(sample.Size)
+	r.size += size
+	r.runBits |= 1 << (sample.RunIndex % 64)
+	if sample.HasNewKeys {
+		r.newKeyRunBits |= 1 << (sample.RunIndex % 64)
+	}
+	r.lastExpiry = max(r.lastExpiry, sample.ExpiresAt)
+	r.fileCount += float64(sample.FileShare)
+	r.excisedSize += float64(sample.ExcisedSize + sample.ExcessIndexSize)
+	if len(sample.Key) >= minLongKeySize {
+		r.longKeySize += size
+	}
+	if sample.HasForeignFilter {
+		r.foreignSize += size
+	}
+	if sample.IsDeletion {
+		r.deletionCount += float64(sample.PairCount)
+	} else {
+		r.recordSize += size
+		r.recordCount += float64(sample.PairCount)
+	}
+	isObsolete := sample.IsDeletion || sample.IsHidden || layout.FindNamespace(sample.Key).Contents == layout.Garbage
+	switch {
+	case isObsolete || canRemove(rule, sample.Key, sample.ExpiresAt):
+		r.deadSize += size
+	case sample.IsOverwritten:
+		r.deadSize += size
+		r.overwrittenSize += size
+	case sample.IsDeleted:
+		r.deletedSize += size
+	}
+}
+
+func (r *region) countRuns() int { return bits.OnesCount64(r.runBits) }
+
+// getGarbageSize assumes that each deletion hides at least a record of the average size, because the samples miss
+// a small share of deleted records.
+func (r *region) getGarbageSize() float64 {
+	deletedSize := max(r.deletedSize, r.deletionCount*r.recordSize/max(r.recordCount, 1))
+	return min(r.deadSize+deletedSize, r.size) + r.excisedSize
+}
+
+// getLiveSize estimates the output of a rewrite.
+func (r *region) getLiveSize() float64 { return r.size + r.excisedSize - r.getGarbageSize() }
+
+// isSlowToRead reports whether reads have wasted as much time as a rewrite takes, or soon will.
+func (r *region) isSlowToRead() bool { return r.needsMerge || r.scanWaste >= max(r.size, 1) }
+
+// getPriority returns the gain of a rewrite relative to its cost.
+func (r *region) getPriority() float64 {
+	gain := r.getGarbageSize() + max(r.fileCount-freeFileCount, 0)*fileGarbageBytes + 2*minGarbageShare*r.foreignSize
+	if r.isSlowToRead() {
+		gain += r.size
+	}
+	return gain / max(r.size, 1)
+}
+
+// endsBetween reports whether the region, whose last sample is previous, ends before next.
+func (r *region) endsBetween(previous, next *lookup.Sample, policy planPolicy) bool {
+	if policy.isDiskLow {
+		// The remainder of a cut file is a region of its own, which needs little space and frees much.
+		isBesideRemainder := next.ExcisedSize > next.Size || previous.ExcisedSize > previous.Size
+		return next.IsFirst && (r.size >= minLowDiskRegionBytes || isBesideRemainder) && !bytes.Equal(previous.Key, next.Key)
+	}
+	// Each rewrite cuts a table of every run, which costs more than passing a few dead records.
+	isFull := r.size-r.deadSize/2 >= regionBytes || r.fileCount >= maxRegionFileCount
+	isMuchSmaller := next.IsFirst && fileSizeRatio*next.Size/next.FileShare < previous.Size/previous.FileShare
+	return (isFull || isMuchSmaller) && !bytes.Equal(previous.Key, next.Key)
+}
+
+// startRegion divides the last of regions at start.
+func startRegion(regions []region, start []byte) []region {
+	last := &regions[len(regions)-1]
+	next := region{span: keyspace.Span{Start: start, End: last.span.End}}
+	last.span.End = start
+	return append(regions, next)
+}
+
+// planPolicy is what a plan depends on, apart from the tables.
+type planPolicy struct {
+	// On a low disk the plan is one pass in key order that leaves no file cut, because only whole files free space.
+	isDiskLow, isDiskCritical bool
+	// mergedRunCount is the overlapping tables from which a region is merged, or 0 if compactions do that.
+	mergedRunCount int
+}
+
+// adjustSamples changes samples to what counts under p.
+func (p planPolicy) adjustSamples(samples []lookup.Sample) {
+	var overwrittenSize float64
+	for index := range samples {
+		if samples[index].IsOverwritten {
+			overwrittenSize += float64(samples[index].Size)
+		}
+	}
+	for index := range samples {
+		sample := &samples[index]
+		if !p.isDiskLow {
+			sample.IsOverwritten = sample.IsOverwritten && overwrittenSize >= minOverwrittenBytes
+			continue
+		}
+		sample.ExcisedSize += sample.MinorExcisedSize
+		if sample.IsFirst { // Regions then end between tables. Otherwise each rewrite would make garbage for the next.
+			sample.Key = sample.TableStart
+		}
+	}
+}
+
+// needsMerge reports whether r has overlapping tables that no compaction should merge.
+func (p planPolicy) needsMerge(r *region) bool {
+	hasLongKeys := r.longKeySize > minLongKeyShare*r.size
+	return p.mergedRunCount > 0 && r.countRuns() >= p.mergedRunCount || hasLongKeys && r.countRuns() >= minDeepRunCount
+}
+
+func (p planPolicy) selectsRegion(r *region) bool {
+	switch {
+	case p.isDiskCritical:
+		return r.needsMerge || r.getGarbageSize() >= minCriticalGarbageShare*r.size
+	case p.isDiskLow: // Rewrites with little space make small tables, which they would otherwise merge without end.
+		return r.needsMerge || r.getGarbageSize() >= minGarbageShare*r.size
+	default:
+		return r.getPriority() >= minGarbageShare
+	}
+}
+
+// divideIntoRegions returns regions that contain all samples, which are in key order. cursor is a bound.
+func divideIntoRegions(samples []lookup.Sample, rule RemovalRule, cursor []byte, policy planPolicy) (regions []region) {
+	for index := range samples {
+		key := samples[index].Key
+		switch {
+		case index == 0 || key[0] != samples[index-1].Key[0]:
+			regions = append(regions, region{span: keyspace.PrefixSpan(key[:1])})
+		case bytes.Compare(samples[index-1].Key, cursor) < 0 && bytes.Compare(cursor, key) <= 0:
+			regions = startRegion(regions, cursor)
+		case regions[len(regions)-1].endsBetween(&samples[index-1], &samples[index], policy):
+			regions = startRegion(regions, key)
+		}
+		regions[len(regions)-1].addSample(&samples[index], rule)
+	}
+	return regions
+}
+
+// reclamationPlan is the regions that are worth a rewrite, in the order of their rewrites.
+type reclamationPlan struct {
+	regions []region
+	// garbageSize is that of regions, and liveSize is the rest of the database.
+	garbageSize, liveSize float64
+	// overwrittenSize is the part of garbageSize that a compaction would remove as well.
+	overwrittenSize float64
+	// mergeSize is that of the regions that need a merge, and newKeySize that of the others with tables of new keys.
+	mergeSize, newKeySize float64
+}
+
+// planReclamation selects among regions, which are in key order. Each of wastedKeys stands for scanWasteUnit.
+// cursor is where the last rewrite has ended.
+func planReclamation(regions []region, wastedKeys [][]byte, cursor []byte, policy planPolicy) (plan reclamationPlan) {
+	for _, key := range wastedKeys {
+		index, _ := slices.BinarySearchFunc(regions, key, func(r region, key []byte) int {
+			return cmp.Or(bytes.Compare(r.span.End, key), -1)
+		})
+		if index < len(regions) && regions[index].span.Contains(key) {
+			regions[index].scanWaste += scanWasteUnit
+		}
+	}
+	markFinishedBuckets(regions)
+	markOverwrittenRegions(regions)
+	for _, r := range regions {
+		r.needsMerge = r.needsMerge || policy.needsMerge(&r)
+		plan.liveSize += r.size + r.excisedSize
+		if r.needsMerge {
+			plan.mergeSize += r.size
+		} else if r.newKeyRunBits != 0 {
+			plan.newKeySize += r.size
+		}
+		if policy.selectsRegion(&r) {
+			plan.regions = append(plan.regions, r)
+			plan.overwrittenSize += r.overwrittenSize
+			plan.garbageSize += r.getGarbageSize()
+		}
+	}
+	plan.liveSize -= plan.garbageSize
+	orderRegions(plan.regions, cursor, policy)
+	return plan
+}
+
+// markFinishedBuckets finds the old buckets of a key with many idempotency records. Each new record looks in
+// all their tables, and level 0 no longer grows there, so Pebble would never merge them.
+func markFinishedBuckets(regions []region) {
+	var nextExpiry int64
+	for index := len(regions) - 1; index >= 0; index-- {
+		r := &regions[index]
+		if r.span.Start[0] == layout.IdempotencyPrefix {
+			r.needsMerge = r.lastExpiry < nextExpiry && r.countRuns() >= minMergedRunCount
+			nextExpiry = max(nextExpiry, r.lastExpiry)
+		}
+	}
+}
+
+// markOverwrittenRegions finds the regions of often rewritten keys that would start a compaction, if they are
+// smaller than the deep regions of new keys. Pebble would compact those first.
+func markOverwrittenRegions(regions []region) {
+	var overwrittenSize, newKeySize float64
+	for _, r := range regions {
+		if r.isDeeplyOverwritten() {
+			overwrittenSize += r.size
+		} else if r.countRuns() >= minDeepRunCount {
+			newKeySize += r.size
+		}
+	}
+	for index := range regions {
+		r := &regions[index]
+		r.needsMerge = r.needsMerge || r.isDeeplyOverwritten() && overwrittenSize < newKeySize
+	}
+}
+
+func (r *region) isDeeplyOverwritten() bool {
+	return bits.OnesCount64(r.runBits&^r.newKeyRunBits) >= minDeepRunCount
+}
+
+func (r *region) isCheap() bool { return r.getPriority() >= minCheapPriority }
+
+// orderRegions puts first the regions that are cheap or slow to read, then those with at least half of the highest
+// priority. Equals continue in key order from cursor: a strict order by priority would follow the noise of the
+// samples, and leave slivers between the rewritten regions that keep whole files on the disk.
+func orderRegions(regions []region, cursor []byte, policy planPolicy) {
+	var maxPriority float64
+	for _, r := range regions {
+		maxPriority = max(maxPriority, min(r.getPriority(), 1))
+	}
+	getRank := func(r *region) (rank int) {
+		switch {
+		case r.isCheap(), policy.isDiskLow && r.excisedSize > r.size:
+			return -1
+		case r.isSlowToRead() && !policy.isDiskLow:
+			return 0
+		case r.getPriority() < maxPriority/2 && !policy.isDiskLow:
+			return 3
+		case bytes.Compare(r.span.End, cursor) > 0:
+			return 1
+		default:
+			return 2
+		}
+	}
+	slices.SortStableFunc(regions, func(a, b region) int { return cmp.Compare(getRank(&a), getRank(&b)) })
+}

@@ -1,0 +1,113 @@
+package engine
+
+import "github.com/hollowbrook/hollowbrook/internal/storage/store/engine/internal/lookup"
+
+// DiskStatus says what the free disk space permits.
+type DiskStatus struct {
+	// IsFull is set if the disk is nearly full or write-back is failing.
+	IsFull bool
+	// IsExhausted is set if only the reserve of the log is free.
+	IsExhausted bool
+	// DelaysDeletes is set if deletes must wait until the disk space of earlier ones is reclaimed.
+	DelaysDeletes bool
+	// WritableBytes is the free space beyond the reserves. It is negative if IsFull.
+	WritableBytes int64
+	// DeleteReserveBytes is the size of the reserve that only deletes may use.
+	DeleteReserveBytes int64
+	// RewritableBytes is the free space beyond the reserve of the log.
+	RewritableBytes int64
+}
+
+// GetDiskStatus returns the current status. It never blocks.
+func (e *Engine) GetDiskStatus() DiskStatus {
+	space := e.diskSpace.Load()
+	status := DiskStatus{
+		IsFull:             e.isDiskFull(),
+		IsExhausted:        space.rewritableBytes < 0,
+		DelaysDeletes:      e.delaysDeletes.Load(),
+		WritableBytes:      e.writableBytes.Load(),
+		DeleteReserveBytes: space.deleteReserve,
+		RewritableBytes:    space.rewritableBytes,
+	}
+	if status.IsFull {
+		status.WritableBytes = -1
+	}
+	return status
+}
+
+// IsOverloaded reports whether write-back, compaction or the reclamation of disk space is behind.
+// The caller then sheds writes. It never blocks.
+func (e *Engine) IsOverloaded() bool {
+	return e.isCacheFull.Load() || e.isCompactionBehind.Load() || e.reclaimer.isBehind.Load()
+}
+
+// GetMaxDataBytes returns an upper bound of the size of all records. It never blocks.
+func (e *Engine) GetMaxDataBytes() uint64 {
+	return uint64(e.database.lookupIndex.GetTableSizes().Total + getMaxCacheSize(e.config.MemoryBudget))
+}
+
+// GetMaxStateSize returns the space beyond the base reserve that the disk would have after [Erase]. It is 0 for a file
+// system that reports no usage.
+func (e *Engine) GetMaxStateSize() int64 {
+	space := e.diskSpace.Load()
+	if space == &unmeasuredDisk {
+		return 0
+	}
+	return space.freeBytes + int64(e.GetStats().DiskBytes) - 2*space.deleteReserve
+}
+
+// CountWork returns the blocks that client operations have searched in tables, and the records that
+// checkpoints have written because the cache was full. It never blocks.
+func (e *Engine) CountWork() (lookupCount, writtenCount uint64) {
+	return e.lookupCount.Load(), e.writtenCount.Load()
+}
+
+// TableStats describes the tables and their index in memory.
+type TableStats = lookup.Stats
+
+// Stats describes an engine, for metrics. Counts are since [Open].
+type Stats struct {
+	// LiveTableBytes is the size of the current tables. Unlike DiskBytes, it omits the files that Pebble has yet to
+	// delete, so it does not depend on the timing of Pebble's goroutines.
+	LiveTableBytes uint64
+	DiskBytes      uint64
+	// CacheBytes includes the owner's cache.
+	CacheBytes uint64
+	// GarbageBytes estimates the expired and deleted records that await removal.
+	GarbageBytes uint64
+	// IngestedBytes is what checkpoints, snapshots and the reclaimer have written, and CompactedBytes the rest.
+	IngestedBytes  uint64
+	CompactedBytes uint64
+	// Level0Sublevels is the depth of the overlapping tables that await a compaction.
+	Level0Sublevels     int
+	Tables              TableStats
+	CheckpointCount     uint64
+	EvictionCount       uint64
+	RemovedExpiredCount uint64
+}
+
+// GetStats returns the statistics, or zeros once the engine is closed or has failed.
+func (e *Engine) GetStats() Stats {
+	if e.BeginUse() != nil {
+		return Stats{}
+	}
+	defer e.EndUse()
+	metrics := e.database.Metrics()
+	total := metrics.Total()
+	stats := Stats{
+		LiveTableBytes:      uint64(total.TablesSize),
+		DiskBytes:           metrics.DiskSpaceUsage(),
+		GarbageBytes:        e.reclaimer.garbageBytes.Load(),
+		IngestedBytes:       total.TableBytesIngested,
+		CompactedBytes:      total.TableBytesCompacted,
+		Level0Sublevels:     int(metrics.Levels[0].Sublevels),
+		Tables:              e.database.lookupIndex.GetStats(),
+		CheckpointCount:     e.checkpointCount.Load(),
+		RemovedExpiredCount: e.removedExpiredCount.Load(),
+	}
+	e.mutex.RLock()
+	defer e.mutex.RUnlock()
+	stats.CacheBytes = uint64(e.cache.Size() + e.owner.GetCacheSize())
+	stats.EvictionCount = e.cache.EvictionCount()
+	return stats
+}

@@ -1,0 +1,122 @@
+package engine
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"strings"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine/internal/lookup"
+)
+
+const (
+	// maxReadAttempts is the number of I/O errors in a row at which a part of a file counts as damaged.
+	// A bad sector fails each read, and so does a checksum mismatch in btrfs, ZFS or dm-integrity.
+	maxReadAttempts = 3
+	// minPreverifiedSize is the size from which a block is verified before Pebble sees it. Pebble searches
+	// a damaged block for a flipped bit, in a time that is quadratic in its size: 40 s for 1 MiB.
+	minPreverifiedSize = 8 << 10
+	// tableFormat is that of all tables. Its footer has no checksum, and ends with a version and a magic
+	// number. Damage to the footer's other fields fails the checksum of a block.
+	tableFormat     = sstable.TableFormatPebblev4
+	tableMagicSize  = 8
+	tableFormatSize = 4 + tableMagicSize
+)
+
+// verifiedFS finds the damage that Pebble would miss, or would not report as corruption.
+type verifiedFS struct {
+	vfs.FS
+	// reportCorruption receives each error that wraps [ErrCorrupt]. Pebble would retry a compaction forever.
+	reportCorruption func(error)
+	// readsBlocks is set if a large read of a table is expected to be exactly one block.
+	readsBlocks bool
+}
+
+func (f verifiedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	var file vfs.File
+	err := f.retryRead(name, func() (err error) {
+		file, err = f.FS.Open(name, options...)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	verified := &verifiedFile{File: file, fs: f, name: name}
+	if !strings.HasSuffix(name, ".sst") {
+		return verified, nil
+	}
+	if err := verified.checkTableFormat(); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	verified.verifiesBlocks = f.readsBlocks
+	return verified, nil
+}
+
+// retryRead runs read until it returns something other than an I/O error, and otherwise reports damage.
+func (f verifiedFS) retryRead(name string, read func() error) (err error) {
+	for range maxReadAttempts {
+		err = read()
+		if err == nil || !errors.Is(err, syscall.EIO) {
+			return err
+		}
+	}
+	return f.reportDamage(name, fmt.Errorf("%d reads failed: %w", maxReadAttempts, err))
+}
+
+func (f verifiedFS) reportDamage(name string, cause error) error {
+	err := fmt.Errorf("%w: %s: %w", ErrCorrupt, name, cause)
+	f.reportCorruption(err)
+	return err
+}
+
+type verifiedFile struct {
+	vfs.File
+	fs             verifiedFS
+	name           string
+	verifiesBlocks bool
+}
+
+func (f *verifiedFile) Read(buffer []byte) (count int, err error) {
+	err = f.fs.retryRead(f.name, func() (err error) {
+		count, err = f.File.Read(buffer)
+		return err
+	})
+	return count, err
+}
+
+func (f *verifiedFile) ReadAt(buffer []byte, offset int64) (count int, err error) {
+	err = f.fs.retryRead(f.name, func() (err error) {
+		count, err = f.File.ReadAt(buffer, offset)
+		return err
+	})
+	isSuspect := err == nil && f.verifiesBlocks && count >= minPreverifiedSize && !lookup.HasValidChecksum(buffer)
+	// A read that is not exactly one block fails that check too, and would do so on every replica.
+	if isSuspect && lookup.FindFileDamage(f.File) != nil {
+		return 0, f.fs.reportDamage(f.name, fmt.Errorf("block of %d bytes at offset %d fails its checksum", count, offset))
+	}
+	return count, err
+}
+
+// checkTableFormat compares the end of a table with [tableFormat]. Under another version, Pebble would
+// decode intact blocks wrongly.
+func (f *verifiedFile) checkTableFormat() error {
+	info, err := f.Stat()
+	if err != nil {
+		return err
+	}
+	var suffix [tableFormatSize]byte
+	if info.Size() >= tableFormatSize {
+		if _, err := f.ReadAt(suffix[:], info.Size()-tableFormatSize); err != nil {
+			return err
+		}
+	}
+	magic, version := tableFormat.AsTuple()
+	if binary.LittleEndian.Uint32(suffix[:]) != version || string(suffix[tableFormatSize-tableMagicSize:]) != magic {
+		return f.fs.reportDamage(f.name, fmt.Errorf("table ends with %x, expected version %d and %x", suffix, version, magic))
+	}
+	return nil
+}

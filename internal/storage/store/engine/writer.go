@@ -1,0 +1,86 @@
+package engine
+
+import (
+	"bytes"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine/internal/cache"
+)
+
+// Writer changes the records, one entry at a time. An engine has one, whose user holds the mutex exclusively from an
+// entry's first call until Commit or Fail. As a [Reader] it sees the entry's own changes. It must be closed before the
+// entry ends.
+type Writer struct{ Reader }
+
+// NewWriter returns the writer.
+func (e *Engine) NewWriter() Writer { return Writer{e.NewReader()} }
+
+// HasCapacity reports whether the cache can take an entry with changes. If not, a checkpoint is in progress.
+func (w *Writer) HasCapacity() bool {
+	e := w.engine
+	return e.checkpoint == nil || e.cache.ActiveSize() < e.layerLimit+e.layerLimit/4
+}
+
+// PreparePin precedes an entry whose state should become the pin id, and reports whether it can. A pin needs a
+// checkpoint at exactly that entry, so the error is [statemachine.ErrBusy] while another one is being written.
+func (w *Writer) PreparePin(id PinID) (canPin bool, err error) {
+	e := w.engine
+	if e.isDiskFull() || e.pins.isReleased(id) {
+		return false, nil
+	}
+	if e.checkpoint != nil {
+		e.checkpoint.isBlockingApply = true
+		return false, statemachine.ErrBusy
+	}
+	return true, nil
+}
+
+// Put stores a copy of record under key, which is in a namespace of records. An absent record deletes key.
+func (w *Writer) Put(key Key, record *Record) { w.engine.cache.Put(key, record) }
+
+// DeleteSpan deletes the records of span, which is bounded and not empty. The engine keeps its slices.
+func (w *Writer) DeleteSpan(span keyspace.Span) { w.engine.cache.DeleteSpan(span) }
+
+// Retain may cache record, the unchanged state of key, for which GetCached has returned source.
+func (w *Writer) Retain(key Key, record *Record, source Source) {
+	if source != cache.ActiveLayer && w.engine.canFillCache() {
+		w.engine.cache.Fill(key, record)
+	}
+}
+
+// Commit ends an entry of size bytes, after the owner has moved to its position. It pins that state, unless pinID is 0.
+func (w *Writer) Commit(size int, pinID PinID) {
+	e := w.engine
+	e.logBytes += size
+	e.chargeDiskSpace(size)
+	e.startPin(pinID)
+	e.maintainCache()
+}
+
+// Fail ends an entry that may have applied in part, and returns err. It stops the engine.
+func (w *Writer) Fail(err error) error { return w.engine.fail(err) }
+
+// Probe tests which of many ascending keys have a record, during an entry. The disk rarely has keys among those of an
+// import, so one seek serves most probes. The writer must read nothing else from the disk while it is in use.
+type Probe struct {
+	writer       *Writer
+	isPositioned bool
+}
+
+// NewProbe returns a probe that has seen no key.
+func (w *Writer) NewProbe() (Probe, error) { return Probe{writer: w}, w.OpenDisk() }
+
+// HasRecord reports whether key, which exceeds the earlier ones, has a record, even an expired one.
+func (p *Probe) HasRecord(key Key) (bool, error) {
+	var record Record
+	if p.writer.GetCached(key, &record) != Miss {
+		return record.Present, nil
+	}
+	disk := p.writer.disk
+	if !p.isPositioned || (disk.Valid() && bytes.Compare(disk.Key(), key.Bytes) < 0) {
+		disk.SeekGE(key.Bytes)
+		p.isPositioned = true
+	}
+	return disk.Valid() && bytes.Equal(disk.Key(), key.Bytes), p.writer.engine.checkCorruption(classifyError(disk.Error()))
+}
