@@ -43,8 +43,10 @@ type modelState struct {
 type faultInjector struct {
 	mutex sync.Mutex
 	disk  *vfs.MemFS
-	// writeError fails the writes of tables and pins, while it is set.
-	writeError error
+	// writeError fails the writes of tables and pins, while it is set. If writesUntilError is positive, it fails only
+	// the one at which that reaches 0.
+	writeError       error
+	writesUntilError int
 	// failsReads makes each read of a table fail. failsReadsOnce fails only the next.
 	failsReads     bool
 	failsReadsOnce bool
@@ -70,10 +72,18 @@ func (f *faultInjector) injectFault(operation errorfs.Op) error {
 		f.crashedDisk = cloneCrashed(f.disk, f.crashSeed)
 	}
 	// Pebble ends the process after an error in its manifest. The tests of manifest.go cover a full disk there.
-	if operation.Kind != errorfs.OpRemove && (isTable || strings.Contains(operation.Path, temporaryPinSuffix)) {
-		return f.writeError
+	if operation.Kind == errorfs.OpRemove || (!isTable && !strings.Contains(operation.Path, temporaryPinSuffix)) {
+		return nil
 	}
-	return nil
+	err := f.writeError
+	if f.writesUntilError > 0 {
+		f.writesUntilError--
+		if f.writesUntilError > 0 {
+			return nil
+		}
+		f.writeError = nil
+	}
+	return err
 }
 
 func (f *faultInjector) update(change func()) {
@@ -365,6 +375,8 @@ func (m *engineModel) setWriteError(err error) { m.faults.update(func() { m.faul
 
 // failWrites runs a checkpoint on a disk that cannot write it. The error may last for some more steps.
 func (m *engineModel) failWrites() {
+	writeCount := m.random.IntN(2) * m.random.IntN(12)
+	m.faults.update(func() { m.faults.writesUntilError = writeCount })
 	m.setWriteError([]error{syscall.ENOSPC, syscall.EIO}[m.random.IntN(2)])
 	m.writeRecords()
 	m.runCheckpoint()
