@@ -9,7 +9,7 @@
 // The requests of a queue take turns, and under overload the newest go first; see order.go.
 //
 // Correctness rests only on the condition of the commit. Queues, cached records and reservations may be wrong or
-// duplicated, at the cost of a repeated round.
+// duplicated, at the cost of a repeated round. A round that uses the time also needs locks; see instant.go.
 package combiner
 
 import (
@@ -63,9 +63,10 @@ type Store interface {
 	// Reserve asks that other writers of keys wait, which may have no effect. keys ascend. A longer conflictTime,
 	// the time since the first of the failed commits, gives it precedence over more transactions.
 	Reserve(keys [][]byte, conflictTime, deadline time.Duration) Reservation
-	// WatchKeys returns the result of a [wire.NewWatch] for each of keys, with [wire.FlagGuard]. A job that
-	// runs again may never write them.
-	WatchKeys(keys [][]byte, deadline time.Duration) ([]wire.Result, error)
+	// Lock runs gets, on distinct keys, and with StatusOK keeps all other operations from those keys for about holdTime.
+	// The outcome's Time follows the locks. A write of the reservation must begin with the first key, and has
+	// StatusConflict if a lock has ended.
+	Lock(gets []wire.Operation, holdTime, deadline time.Duration) (Reservation, Outcome, error)
 }
 
 // Reservation keeps other writers from some keys for a short time.

@@ -33,7 +33,7 @@ type memoryStore struct {
 	transactionCount         int
 	reservationCount         atomic.Int32
 	reservedTransactionCount atomic.Int32
-	reservedKeys             [][]byte
+	reservedKeys, lockedKeys [][]byte
 	conflictTime             time.Duration
 	elapsedTime              int64
 }
@@ -70,23 +70,34 @@ func (s *memoryStore) Reserve(keys [][]byte, conflictTime, _ time.Duration) Rese
 	return memoryReservation{s}
 }
 
-// WatchKeys stores the revision of an absent key in its record.
-func (s *memoryStore) WatchKeys(keys [][]byte, deadline time.Duration) (results []wire.Result, err error) {
-	if _, err := s.Transact(nil, wire.TimeBounds{}, deadline); err != nil {
-		return nil, err
+// Lock only records the keys. A test's other clients check them with isLocked.
+func (s *memoryStore) Lock(gets []wire.Operation, _, deadline time.Duration) (Reservation, Outcome, error) {
+	outcome, err := s.Transact(gets, wire.TimeBounds{}, deadline)
+	if err != nil {
+		return nil, outcome, err
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, key := range keys {
-		record := s.records[string(key)]
-		if record.Revision == 0 {
-			s.revision++
-			record.Revision = s.revision
-			s.records[string(key)] = record
-		}
-		results = append(results, wire.Result{Found: record.Present, Revision: record.Revision})
+	for _, get := range gets {
+		s.lockedKeys = append(s.lockedKeys, get.Key)
 	}
-	return results, nil
+	s.reservationCount.Add(1)
+	return memoryLocks{s}, outcome, nil
+}
+
+func (s *memoryStore) isLocked(key string) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return containsKey(s.lockedKeys, []byte(key))
+}
+
+type memoryLocks struct{ *memoryStore }
+
+func (l memoryLocks) Release() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.lockedKeys = nil
+	l.reservationCount.Add(-1)
 }
 
 type memoryReservation struct{ *memoryStore }

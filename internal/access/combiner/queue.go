@@ -45,6 +45,8 @@ type queue struct {
 	// conflictCount counts the conflicts since the last commit, and firstConflictTime is the time of the first.
 	conflictCount     int
 	firstConflictTime time.Duration
+	// lastLockedKeys has the locks of the last round, if that has needed them and has committed.
+	lastLockedKeys [][]byte
 	// isBacklogged is set if the last round had no room for all jobs that were waiting.
 	isBacklogged bool
 	overload     OverloadState
@@ -139,18 +141,23 @@ func getEarliestLimits(jobs []queuedJob) (deadline, startLimit time.Duration) {
 func (q *queue) runRound() {
 	store := q.jobs[0].request.Store
 	var reservation Reservation
-	var reader Transactor = store
 	if q.conflictCount >= maxConflictCount && len(q.view.contendedKeys) > 0 {
 		q.conflictCount = maxConflictCount - 1 // A round that ends without a commit needs no second reservation.
 		deadline, _ := getEarliestLimits(q.jobs)
 		reservation = store.Reserve(q.view.contendedKeys, q.combiner.platform.Monotonic()-q.firstConflictTime, deadline)
 		defer reservation.Release()
-		reader = reservation
 		clear(q.view.entries)
 	}
 	q.view.beginRound(false)
-	jobCount := q.runGuardedJobs(reader, len(q.jobs))
-	jobCount = q.repeatOutdatedJobs(reader, jobCount)
+	defer q.view.releaseLocks()
+	var jobCount int
+	if reservation == nil && q.predictsLocks() {
+		jobCount = q.runUnderPredictedLocks(store)
+	} else {
+		jobCount = q.runJobs(q.view.selectReader(store, reservation), len(q.jobs))
+	}
+	q.lastLockedKeys = nil
+	jobCount = q.repeatAtInstant(store, reservation, jobCount)
 	q.isBacklogged = jobCount > 0 && jobCount < len(q.jobs) && !q.jobs[jobCount].isStalled
 	deadline, startLimit := getEarliestLimits(q.jobs[:jobCount])
 	if q.isReordered {
@@ -169,6 +176,9 @@ func (q *queue) runRound() {
 		counters.Jobs.Add(uint64(jobCount))
 		q.finishJobs(jobCount, nil)
 		q.conflictCount = 0
+		if q.view.needsLocks() {
+			q.lastLockedKeys = q.view.locks.keys
+		}
 	default:
 		counters.Conflicts.Add(1)
 		if q.conflictCount == 0 {
@@ -176,50 +186,6 @@ func (q *queue) runRound() {
 		}
 		q.conflictCount++
 	}
-}
-
-// repeatOutdatedJobs runs the first jobCount jobs again until their instant follows all their loads, or one of them
-// expires. Its result is that of [queue.runJobs]. The first repeat has the records of the earlier run, which suffices
-// unless a key is computed from the time. Later ones take an instant in the future, for which it then waits.
-func (q *queue) repeatOutdatedJobs(store Transactor, jobCount int) int {
-	clock := q.combiner.platform
-	getTimeLeft := func() time.Duration {
-		_, startLimit := getEarliestLimits(q.jobs[:jobCount])
-		return startLimit - clock.Monotonic()
-	}
-	for lead := time.Duration(0); jobCount > 0 && q.view.isTimeOutdated() && getTimeLeft() > 0; {
-		startTime := clock.Monotonic()
-		q.view.beginRound(true)
-		q.view.timeLead = lead
-		jobCount = q.runGuardedJobs(store, jobCount)
-		lead = (2 * (q.view.lastLoadTime - startTime)).Truncate(time.Millisecond) + time.Millisecond
-	}
-	if jobCount > 0 && q.view.timeLead > 0 {
-		time.Sleep(min(q.view.loadTime+q.view.timeLead-clock.Monotonic(), getTimeLeft()))
-	}
-	return jobCount
-}
-
-// runGuardedJobs is [queue.runJobs], followed by [View.guardWrites].
-func (q *queue) runGuardedJobs(reader Transactor, maxCount int) (jobCount int) {
-	jobCount = q.runJobs(reader, maxCount)
-	if jobCount == 0 {
-		return 0
-	}
-	if jobCount == 1 && q.view.isTimeUsed { // With their guards, the writes of one key in two queues would conflict.
-		for _, e := range q.view.used {
-			q.view.missingKey = e.key
-			if !e.isLoaded && !e.hasGuard && q.followMissingKey(0) {
-				return 0
-			}
-		}
-	}
-	deadline, _ := getEarliestLimits(q.jobs[:jobCount])
-	if err := q.view.guardWrites(q.jobs[0].request.Store, reader, deadline); err != nil {
-		q.finishJobs(jobCount, getRefusal(err))
-		return 0
-	}
-	return jobCount
 }
 
 // runJobs returns the number of jobs, at the front of the queue, whose effects the view has: maxCount at most.

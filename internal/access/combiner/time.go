@@ -1,7 +1,6 @@
 package combiner
 
 import (
-	"slices"
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/semantics"
@@ -9,13 +8,15 @@ import (
 )
 
 // Most rounds do not depend on the time: their TTLs stay durations, which the store counts from the commit. A round
-// that does takes the time of its first load as its instant. All of its TTLs then count from that, and the store
-// refuses a commit that comes much later. The gateway's wall clock has no part in either. For a round with later
-// loads, see [queue.repeatOutdatedJobs].
+// that does has one instant: the time of its first load, or a later one (see instant.go). All of its TTLs then count
+// from that, and the store refuses a commit that comes much later. The gateway's wall clock has no part in either.
 
-// initialCommitDelay is how much later than its instant and its run time a round may commit. Each refusal doubles
-// that, so that a slow network still commits.
-const initialCommitDelay = 250 * time.Millisecond
+const (
+	// initialCommitDelay is how much later than its instant and its run time a round may commit. Each refusal doubles
+	// that, so that a slow network still commits.
+	initialCommitDelay = 250 * time.Millisecond
+	maxDoublingCount   = 16
+)
 
 // expiryOrigin is where the ExpiresAt of a pending record is from.
 type expiryOrigin uint8
@@ -35,14 +36,6 @@ func (v *View) Time() int64 {
 	v.isTimeUsed = true
 	return v.time
 }
-
-// isTimeOutdated reports whether the round has used its instant, and a record that may have been written after it.
-func (v *View) isTimeOutdated() bool {
-	return v.isTimeUsed && slices.ContainsFunc(v.used, func(e *entry) bool { return e.isLate })
-}
-
-// isLastLoadLate reports whether the latest load, unless it is the first, may have run after the round's instant.
-func (v *View) isLastLoadLate() bool { return v.lastLoadTime >= v.loadStartTime+v.timeLead }
 
 // GetExpiryOrigin returns the time from which the remaining TTL of key counts, or 0 if isAbsolute is set. It must
 // follow an operation on key whose ExpiresAt becomes a part of a reply, and may end the run like [View.Time].
@@ -100,6 +93,6 @@ func (v *View) getTimeBounds() wire.TimeBounds {
 	if !v.isTimeUsed {
 		return wire.TimeBounds{}
 	}
-	delay := v.clock.Monotonic() - v.loadTime + initialCommitDelay<<min(v.lateCommitCount, 16)
+	delay := v.clock.Monotonic() - v.instantTime + initialCommitDelay<<min(v.lateCommitCount, maxDoublingCount)
 	return wire.TimeBounds{Min: v.time, End: v.time + delay.Milliseconds()}
 }

@@ -1,7 +1,6 @@
 package combiner
 
 import (
-	"errors"
 	"strconv"
 	"testing"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
-	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 )
 
 const stallTime = 1000
@@ -92,7 +90,9 @@ func TestObservedExpiryIsStoredByACommitWithinItsBounds(t *testing.T) {
 		view.Apply(newExpiringPut("k", 800, 0))
 		view.GetExpiryOrigin([]byte("k"), true)
 	}, "k"))
-	require.EqualValues(t, startTime+800, store.getRecord("k").ExpiresAt)
+	lockTime := startTime + initialCommitDelay.Milliseconds()/2
+	require.Equal(t, lockTime+800, store.getRecord("k").ExpiresAt)
+	require.Greater(t, startTime+store.elapsedTime, lockTime)
 }
 
 // The job's time follows its load of the key, so it is later than startTime.
@@ -170,7 +170,7 @@ func TestTimeFollowsTheWritesThatAJobOverwrites(t *testing.T) {
 				}
 				writeKey()
 				store.beforeTransaction = func(number int) error {
-					if number == writeNumber {
+					if number == writeNumber && !store.isLocked("k") {
 						store.elapsedTime++
 						writeKey()
 					}
@@ -189,15 +189,15 @@ func TestTimeFollowsTheWritesThatAJobOverwrites(t *testing.T) {
 	}
 }
 
-// Another client reads the former value, and its own time, just before the job's commit.
+// Another client reads the former value, and its own time, before each of the job's calls that a lock does not cover.
 func TestTimeFollowsTheReadsOfAWrittenKey(t *testing.T) {
 	store := &memoryStore{}
 	f := newFixture(t, store)
 	store.applyOperations(*newPut("k", "old"))
 	var readTime, writeTime int64
-	store.beforeTransaction = func(number int) error {
-		if number == 2 {
-			store.elapsedTime++
+	store.beforeTransaction = func(int) error {
+		store.elapsedTime += 10
+		if !store.isLocked("k") {
 			readTime = store.applyOperations(wire.Operation{Opcode: wire.OpGet, Key: []byte("k")}).Time
 		}
 		return nil
@@ -206,9 +206,49 @@ func TestTimeFollowsTheReadsOfAWrittenKey(t *testing.T) {
 		writeTime = view.Time()
 		view.Apply(newPut("k", "new"))
 	}, "k"))
-	var violation error
-	if writeTime < readTime {
-		violation = errors.New("the time precedes a read of the former value")
+	require.Positive(t, readTime)
+	require.GreaterOrEqual(t, writeTime, readTime)
+	require.LessOrEqual(t, writeTime, startTime+store.elapsedTime)
+}
+
+// The store's time is the real one, and differs between any two transactions.
+func TestKeyThatIsComputedFromTheTimeIsLockedBeforeThatTime(t *testing.T) {
+	store := &memoryStore{}
+	creationTime := time.Now()
+	var now, lastUnlockedTime int64
+	store.beforeTransaction = func(int) error {
+		time.Sleep(2 * time.Millisecond)
+		store.elapsedTime = time.Since(creationTime).Milliseconds()
+		if !store.isLocked(strconv.FormatInt(now, 10)) {
+			lastUnlockedTime = startTime + store.elapsedTime
+		}
+		return nil
 	}
-	knownbug.ExpectFailure(t, "history-script-time-goes-back", "precedes a read", violation)
+	require.NoError(t, <-newFixture(t, store).submitJob(func(view *View) {
+		now = view.Time()
+		view.Apply(newPut(strconv.FormatInt(now, 10), "1"))
+	}))
+	require.True(t, store.getRecord(strconv.FormatInt(now, 10)).Present)
+	require.LessOrEqual(t, lastUnlockedTime, now)
+	require.LessOrEqual(t, now, startTime+store.elapsedTime)
+}
+
+func TestRoundAfterOneWithLocksTakesThemWithoutALoad(t *testing.T) {
+	store := &memoryStore{}
+	f := newFixture(t, store)
+	increment := func(view *View) {
+		view.Time()
+		newIncrement("k")(view)
+	}
+	second := make(chan chan error, 1)
+	store.beforeTransaction = func(number int) error {
+		if number == 3 { // The first round's load and lock precede its commit.
+			second <- f.submitJob(increment, "k")
+		}
+		return nil
+	}
+	require.NoError(t, <-f.submitJob(increment, "k"))
+	require.NoError(t, <-<-second)
+	require.Equal(t, "2", string(store.getRecord("k").Value))
+	require.Equal(t, 5, store.transactionCount)
 }

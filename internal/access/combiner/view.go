@@ -38,11 +38,8 @@ type entry struct {
 	isLoaded bool
 	// absenceRevision is 0, or the revision that a watch has given the absent key.
 	absenceRevision uint64
-	// isFresh is set if stored is from the round's instant, and isLate if it or the guard may be from a later time.
+	// isFresh is set if stored is from the round's instant, and isLate if it is from a later time.
 	isFresh, isLate bool
-	// guardRevision is the condition of a write, if hasGuard is set; see [View.guardWrites].
-	hasGuard      bool
-	guardRevision uint64
 	// undoRun is the last run that has saved the entry's change in the undo log.
 	undoRun uint64
 	change
@@ -75,16 +72,16 @@ type View struct {
 	entries map[string]*entry
 	// used has the entries that the commit names, in the order of their first use.
 	used []*entry
-	// time is the round's instant in Unix milliseconds, and pastExpiry until hasLoaded is set. It follows the first
-	// load by timeLead, which is whole milliseconds.
+	// time is the round's instant in Unix milliseconds, and pastExpiry until hasLoaded is set. The store has reached it
+	// at the monotonic instantTime.
 	time                  int64
-	timeLead              time.Duration
+	instantTime           time.Duration
 	hasLoaded, isTimeUsed bool
-	// The first load ran from loadStartTime to loadTime, and the latest ended at lastLoadTime. All are monotonic times.
-	loadStartTime, loadTime, lastLoadTime time.Duration
-	// lacksWatches is set if a group below cluster version 3 has ignored a watch since the last commit. Such a group
-	// would make the next watch wait for the round's own reservation.
-	lacksWatches bool
+	// lastResponse is the latest known time of the round's groups.
+	lastResponse timePoint
+	locks        keyLocks
+	// runTime is how long the successful runs of the round have taken.
+	runTime time.Duration
 	// lateCommitCount counts the commits that the store has refused for their time.
 	lateCommitCount int
 	// contendedKeys has the keys of the conflicts since the last commit, in ascending order.
@@ -253,13 +250,16 @@ func (v *View) recordWrite(e *entry, operation *wire.Operation, previous *semant
 // keeps no absence, which a watch may have given a revision since, unless isRepeat says that the jobs are the same.
 func (v *View) beginRound(isRepeat bool) {
 	v.time = pastExpiry
-	v.timeLead = 0
+	v.instantTime = 0
+	v.runTime = 0
+	if !isRepeat { // The clocks drift apart.
+		v.lastResponse = timePoint{}
+	}
 	v.isTimeUsed = false
 	v.hasLoaded = false
 	v.commitBytes = 0
 	v.storedBytes = 0
 	for key, e := range v.entries {
-		e.hasGuard = e.hasGuard && isRepeat
 		if !e.isUsed() || !isRepeat && (!e.isLoaded || !e.stored.Present) {
 			delete(v.entries, key)
 			continue
@@ -305,8 +305,10 @@ func (v *View) runJob(job Job, isFirst bool) error {
 	usedCount := len(v.used)
 	commitBytes := v.commitBytes
 	isTimeUsed := v.isTimeUsed
+	startTime := v.clock.Monotonic()
 	err := job.Run(v)
 	if err == nil {
+		v.runTime += v.clock.Monotonic() - startTime
 		err = v.settleMemory(0)
 	}
 	if err != nil {
@@ -345,7 +347,6 @@ func (v *View) loadRecords(store Transactor, deadline time.Duration, jobs []queu
 	if isTimeOnly {
 		gets = append(gets, wire.Operation{Opcode: wire.OpGet, Flags: wire.FlagOmitValues, Key: v.selectClockKey(jobs[0])})
 	}
-	startTime := v.clock.Monotonic()
 	outcome, err := store.Transact(gets, wire.TimeBounds{}, deadline)
 	if err == nil && outcome.Status == wire.StatusValueTooLarge {
 		gets = gets[:1]
@@ -366,17 +367,16 @@ func (v *View) loadRecords(store Transactor, deadline time.Duration, jobs []queu
 	if err := v.settleMemory(addedBytes); err != nil {
 		return err
 	}
-	v.lastLoadTime = v.clock.Monotonic()
+	v.recordStoreTime(outcome.Time)
 	if !v.hasLoaded {
-		v.time = outcome.Time + v.timeLead.Milliseconds()
-		v.loadStartTime = startTime
-		v.loadTime = v.lastLoadTime
+		v.time = outcome.Time
+		v.instantTime = v.clock.Monotonic()
 	}
 	for index := range gets {
 		e := v.getEntry(gets[index].Key)
 		e.setStored(&outcome.Results[index])
-		e.isFresh = !v.hasLoaded && v.timeLead == 0
-		e.isLate = v.hasLoaded && v.isLastLoadLate()
+		e.isFresh = !v.hasLoaded
+		e.isLate = outcome.Time > v.time
 		v.storedBytes += len(e.stored.Value)
 	}
 	v.hasLoaded = true
@@ -396,7 +396,6 @@ func (v *View) selectClockKey(job Job) []byte {
 
 func (e *entry) setStored(result *wire.Result) {
 	e.isLoaded = true
-	e.hasGuard = false
 	if !result.Found {
 		e.stored = semantics.Record{}
 		e.absenceRevision = result.Revision
@@ -415,31 +414,18 @@ func (v *View) commit(store Store, reservation Reservation, deadline time.Durati
 	if !slices.ContainsFunc(v.used, func(e *entry) bool { return e.isWritten || !e.isFresh }) {
 		return true, nil
 	}
-	transact := store.Transact
-	isContended := func(e *entry) bool {
-		_, found := slices.BinarySearchFunc(v.contendedKeys, e.key, bytes.Compare)
-		return found
-	}
-	if reservation != nil && slices.ContainsFunc(v.used, func(e *entry) bool { return e.isWritten }) {
-		if index := slices.IndexFunc(v.used, isContended); index >= 0 {
-			v.used[0], v.used[index] = v.used[index], v.used[0]
-			transact = reservation.Transact
-		}
-	} else if reservation != nil {
-		transact = reservation.Transact
-	}
+	transactor := v.prepareCommit(store, reservation)
 	operations := make([]wire.Operation, len(v.used))
 	for index, e := range v.used {
 		operations[index] = v.getOperation(e)
 	}
-	outcome, err := transact(operations, v.getTimeBounds(), deadline)
+	outcome, err := transactor.Transact(operations, v.getTimeBounds(), deadline)
 	v.hasResponse = v.hasResponse || err == nil
 	if err == nil && outcome.Status == wire.StatusOK {
 		for index, e := range v.used {
 			e.recordCommit(&outcome.Results[index])
 		}
 		v.contendedKeys = nil
-		v.lacksWatches = false
 		v.targetKeyCount = min(v.targetKeyCount+v.targetKeyCount/2+1, wire.MaxTransactionKeyCount)
 		return true, nil
 	}
@@ -447,7 +433,7 @@ func (v *View) commit(store Store, reservation Reservation, deadline time.Durati
 		v.recordConflict(v.used[outcome.FailedIndex].key)
 	}
 	// A conflict on the only key returns its record. With more keys, any of the others may have changed too.
-	hasRecord := len(v.used) == 1 && v.used[0].isWritten && v.used[0].isRead
+	hasRecord := len(v.used) == 1 && v.used[0].isWritten && v.used[0].isRead && v.locks.Reservation == nil
 	if err == nil && outcome.Status == wire.StatusConditionFailed && hasRecord {
 		v.used[0].setStored(&outcome.Results[0])
 		return false, nil
@@ -459,6 +445,25 @@ func (v *View) commit(store Store, reservation Reservation, deadline time.Durati
 		err = getRefusal(newStatusError(outcome.Status))
 	}
 	return false, err
+}
+
+// prepareCommit returns what runs the commit, and moves the key that it needs first to the front of v.used.
+func (v *View) prepareCommit(store Store, reservation Reservation) Transactor {
+	isFirstKey := func(e *entry) bool { return containsKey(v.contendedKeys, e.key) }
+	if v.hasWrite() && v.hasLocks() {
+		reservation = v.locks
+		isFirstKey = v.isAnchor
+	} else {
+		v.releaseLocks()
+	}
+	index := slices.IndexFunc(v.used, isFirstKey)
+	switch {
+	case reservation == nil || v.hasWrite() && index < 0:
+		return store
+	case v.hasWrite():
+		v.used[0], v.used[index] = v.used[index], v.used[0]
+	}
+	return reservation
 }
 
 // recordConflict shortens the rounds if the conflicts are on different keys, each of which needs a reservation.
@@ -503,12 +508,9 @@ func (v *View) getOperation(e *entry) wire.Operation {
 		if e.isAbsenceWatched {
 			operation.ExpectedRevision = e.absenceRevision
 		}
-	} else {
-		operation.Flags |= wire.FlagOmitValues
 	}
-	if e.isWritten && e.hasGuard {
-		operation.Condition = wire.ConditionRevision
-		operation.ExpectedRevision = e.guardRevision
+	if !e.isRead || v.locks.Reservation != nil { // Under locks, a result that is too large cannot be requested again.
+		operation.Flags |= wire.FlagOmitValues
 	}
 	return operation
 }

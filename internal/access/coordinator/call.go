@@ -57,6 +57,8 @@ type callState struct {
 	resolveTime int64
 	// reservation may be nil. A write releases it with its commit, and a read only after a conflict.
 	reservation *Reservation
+	// lock is Transaction.Lock.
+	lock *LockRequest
 	// size is what the call has added to Coordinator.pendingBytes.
 	size int
 	// operation and outcome are fields because a pointer to either escapes.
@@ -138,9 +140,15 @@ func (c *Coordinator) startCall(
 		opcode = wire.OpMultiGet
 	}
 	started.reservation = transaction.Reservation
-	if started.reservation != nil && !started.isReadOnly {
+	started.lock = transaction.Lock
+	switch {
+	case started.lock != nil:
+		startLocking(started)
+	case started.replacesLocks():
+		err = started.submitUnderLocks(transaction.Operations)
+	case started.reservation != nil && !started.isReadOnly:
 		err = started.submitReserved(transaction.Operations)
-	} else {
+	default:
 		operation := started.newOperation(opcode, transaction.Operations[0].Key, started.encoded, started.limit)
 		err = sender.Submit(operation, deadline, started.handleWhole, 0)
 	}
@@ -191,6 +199,12 @@ func (c *call) addMemory(size int) {
 	c.coordinator.pendingBytes.Add(int64(size))
 }
 
+// addStepMemory counts the state of a call that is divided into its steps.
+func (c *call) addStepMemory(stepCount int) {
+	const bytesPerStep = unsafe.Sizeof(step{}) + unsafe.Sizeof(participant{}) + unsafe.Sizeof(vote{})
+	c.addMemory(int(unsafe.Sizeof(twoPhaseCommit{})) + stepCount*int(bytesPerStep))
+}
+
 func (c *call) releaseMemory() { c.coordinator.pendingBytes.Add(-int64(c.size)) }
 
 // newOperation returns an operation with the encoded transaction value. It is valid until the next one.
@@ -205,11 +219,12 @@ func (c *call) newOperation(opcode wire.Opcode, key, value []byte, limit uint32)
 	}
 	if opcode == wire.OpPrepare {
 		c.operation.ResolveTime = c.resolveTime
+		c.operation.IsExclusive = c.lock != nil && c.lock.IsExclusive
 	}
 	isSameKey := func(reserved []byte) bool { return slices.Equal(reserved, key) }
 	switch {
 	case c.reservation == nil:
-	case opcode == wire.OpPrepare && (c.isReadOnly || c.reservation.releaseKeys(isSameKey)):
+	case opcode == wire.OpPrepare && (c.isReadOnly || c.replacesLocks() || c.reservation.releaseKeys(isSameKey)):
 		c.operation.Flags |= wire.FlagReserved
 	case opcode == wire.OpMultiGet:
 		body := c.operation.GetTransaction()
@@ -235,6 +250,8 @@ func (c *call) handleWholeResult(_ uint64, result *wire.Result, err error) {
 	case result.Status == wire.StatusNotOwned:
 		c.continueAcrossGroups(result)
 		return // Such a call is not recycled, because several callbacks refer to it.
+	case result.Status == wire.StatusAborted && c.replacesLocks():
+		c.reportLostLocks()
 	case result.Status == wire.StatusConflict && c.isReadOnly && c.reservation != nil:
 		err = c.repeatUnreserved()
 		if err == nil {
@@ -255,8 +272,7 @@ func (c *call) continueAcrossGroups(refusal *wire.Result) {
 		c.reportNotApplied(err)
 		return
 	}
-	const bytesPerStep = unsafe.Sizeof(step{}) + unsafe.Sizeof(participant{}) + unsafe.Sizeof(vote{})
-	c.addMemory(int(unsafe.Sizeof(twoPhaseCommit{})) + len(steps)*int(bytesPerStep))
+	c.addStepMemory(len(steps))
 	if c.isReadOnly && !slices.ContainsFunc(steps, func(s step) bool { return s.group == unknownGroup }) {
 		startSnapshotRead(c, steps)
 	} else {

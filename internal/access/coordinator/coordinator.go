@@ -77,6 +77,8 @@ type Transaction struct {
 	Limit uint32
 	// TimeBounds restricts the instant of a transaction that writes. Outside them, it ends with wire.StatusConflict.
 	TimeBounds wire.TimeBounds
+	// Lock, unless nil, makes the call lock its keys. The outcome then has the reservation.
+	Lock *LockRequest
 	// Reservation, unless nil, includes the first key of a transaction that writes. The commit releases it.
 	// A read passes the writers that wait for it, and releases it only if it meets the lock of an older transaction.
 	Reservation *Reservation
@@ -118,6 +120,8 @@ type Outcome struct {
 	// seconds older, because a node of release 0.1.0 has answered a read.
 	Time        int64
 	IsTimeStale bool
+	// Reservation accompanies wire.StatusOK of a transaction with Lock. The caller must release it.
+	Reservation *Reservation
 	// Results accompanies wire.StatusOK, and has one result for each operation.
 	Results []wire.Result
 	// FailedIndex is the operation that has failed, or -1. If several would fail, it is any of them.

@@ -39,17 +39,23 @@ const (
 
 // locateSteps returns the valid encodedSteps with their groups, after refusal has answered them as a whole.
 func locateSteps(encodedSteps []byte, stepCount int, refusal *wire.Result) ([]step, error) {
+	steps := decodeSteps(encodedSteps, stepCount, cmp.Or(refusal.Revision, refusingGroup))
+	return steps, visitRefusedSteps(steps, refusal, func(refused *step, group uint64) { refused.group = group })
+}
+
+// decodeSteps returns the valid encodedSteps, each with group.
+func decodeSteps(encodedSteps []byte, stepCount int, group uint64) []step {
 	steps := make([]step, stepCount)
 	var operation wire.Operation
 	for index := range steps {
 		size, _ := operation.Decode(encodedSteps)
 		steps[index] = step{
 			key: operation.Key, encoded: encodedSteps[:size:size], isWrite: operation.Opcode.IsWrite(),
-			group: cmp.Or(refusal.Revision, refusingGroup),
+			group: group,
 		}
 		encodedSteps = encodedSteps[size:]
 	}
-	return steps, visitRefusedSteps(steps, refusal, func(refused *step, group uint64) { refused.group = group })
+	return steps
 }
 
 // newPlan prepares the steps outside the group of anchor, which is one of them.

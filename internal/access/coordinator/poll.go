@@ -35,6 +35,8 @@ type vote struct {
 	// timeEnd is the ExpiresAt of the operation's result, and isTimeCurrent its Found.
 	timeEnd       int64
 	isTimeCurrent bool
+	// responseTime is the group's time after it has applied the operation, for a call that locks.
+	responseTime int64
 }
 
 // getSteps returns the results of the steps in a vote that has a result.
@@ -92,6 +94,9 @@ func (p *poll) handleVote(index uint64, result *wire.Result, err error) {
 		return
 	}
 	received.status = result.Status
+	if p.call.lock != nil {
+		received.responseTime = p.call.coordinator.config.Submitter.GetClusterTime()
+	}
 	received.timeEnd = result.ExpiresAt
 	received.isTimeCurrent = result.Found
 	limit := int64(p.call.limit)

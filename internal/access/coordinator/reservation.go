@@ -26,6 +26,8 @@ type Reservation struct {
 	caller      Sender
 	id          wire.TransactionID
 	keys        []reservedKey
+	// isExclusive is that of a [LockRequest], which gives a guarantee; see locks.go.
+	isExclusive bool
 }
 
 type reservedKey struct {

@@ -46,7 +46,9 @@ type twoPhaseCommit struct {
 func startTwoPhaseCommit(c *call, steps []step) {
 	t := &twoPhaseCommit{call: c, plan: plan{steps: steps}, prepares: poll{call: c}}
 	c.isTimeStale = false
-	if c.reservation != nil {
+	if c.replacesLocks() {
+		t.id = c.reservation.id
+	} else if c.reservation != nil {
 		t.id.Birth = c.reservation.id.Birth + 1 // It waits for no transaction that may wait for the reservation.
 	}
 	t.planAttempt()
@@ -55,10 +57,13 @@ func startTwoPhaseCommit(c *call, steps []step) {
 // planAttempt selects the anchor of the next attempt, and passes that to its gate.
 func (t *twoPhaseCommit) planAttempt() {
 	anchor := &t.steps[0] // An idempotency record is under the anchor, so that must not depend on routes.
-	if !t.isIdempotent() && (t.reservation == nil || t.isReadOnly) {
+	if !t.isIdempotent() && t.lock == nil && (t.reservation == nil || t.isReadOnly) {
 		anchor = t.coordinator.contendedKeys.selectAnchor(t.steps)
 	}
 	t.plan = newPlan(t.steps, anchor)
+	for index := 0; t.lock != nil && index < len(t.steps); index++ {
+		t.addParticipant(&t.steps[index])
+	}
 	t.coordinator.admitAttempt(t)
 }
 
@@ -78,7 +83,9 @@ func (t *twoPhaseCommit) prepareAttempt() {
 	if t.id.Birth == 0 {
 		t.id.Birth = c.getBirth()
 	}
-	t.id.Random = c.config.Platform.Random()
+	if !t.replacesLocks() {
+		t.id.Random = c.config.Platform.Random()
+	}
 	t.startTime = c.config.Platform.Monotonic()
 	t.resolveTime = 0
 	// On a slow link or machine, leaders would abort every attempt of a large transaction as abandoned.
@@ -95,7 +102,8 @@ func (t *twoPhaseCommit) prepareAttempt() {
 func (t *twoPhaseCommit) prepareParticipants() {
 	t.prepares.requestVotes(wire.OpPrepare, len(t.participants), func(index int) ([]byte, wire.Transaction) {
 		prepared := &t.participants[index]
-		return prepared.key, wire.Transaction{ID: t.id, Anchor: t.anchor, Steps: prepared.steps}
+		holdsNoLock := t.lock != nil && len(t.participants) == 1
+		return prepared.key, wire.Transaction{ID: t.id, Anchor: t.anchor, HoldsNoLock: holdsNoLock, Steps: prepared.steps}
 	}, t.handleVotes)
 }
 
@@ -111,7 +119,10 @@ func (t *twoPhaseCommit) handleVotes() {
 		return
 	}
 	t.isRewriteTooLarge = t.prepares.rewrittenSize.Load() > wire.MaxRewrittenSize
-	if !hasObjection {
+	if !hasObjection && t.lock != nil {
+		t.reportLocks()
+		return
+	} else if !hasObjection {
 		t.commit()
 		return
 	}
@@ -289,7 +300,12 @@ func (t *twoPhaseCommit) retry(status wire.Status) {
 	if status == wire.StatusAborted && t.isRewriteTooLarge {
 		t.reportNotApplied(errRewriteTooLarge)
 		return
-	} else if status == wire.StatusAborted {
+	}
+	if t.replacesLocks() {
+		t.reportLostLocks()
+		return
+	}
+	if status == wire.StatusAborted {
 		t.id.Birth = 0 // The groups may have refused it. Otherwise it keeps the transaction's priority.
 		t.abortedDuration = c.config.Platform.Monotonic() - t.startTime
 	}

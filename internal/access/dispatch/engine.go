@@ -164,6 +164,9 @@ func (e *Engine) GetClusterTime() int64 {
 	return (e.platform.Monotonic() + time.Duration(e.published.clockOffset.Load())).Milliseconds()
 }
 
+// GetClusterVersion returns a cluster version that every storage node supports, or 0 before the first lookup.
+func (e *Engine) GetClusterVersion() uint32 { return e.resolver.clusterVersion.Load() }
+
 // GetLatency returns the recent mean time from the sending of an operation to its result.
 func (e *Engine) GetLatency() time.Duration { return time.Duration(e.published.latency.Load()) }
 

@@ -69,7 +69,7 @@ type resolver struct {
 	version         uint64
 	crossCheckIndex int
 	// clusterVersion is the highest that an answer has reported. Every storage node supports it.
-	clusterVersion uint32
+	clusterVersion atomic.Uint32
 	// prefetchKey is the start of the next page of the route table.
 	prefetchKey    []byte
 	isPrefetchDone atomic.Bool
@@ -310,7 +310,7 @@ func (r *resolver) finishLookup(response *pb.LookupRoutesResponse, err error) {
 func (r *resolver) applyResponse(response *pb.LookupRoutesResponse) {
 	e := r.engine
 	r.version = response.GetVersion()
-	r.clusterVersion = max(r.clusterVersion, response.GetClusterVersion())
+	r.clusterVersion.Store(max(r.clusterVersion.Load(), response.GetClusterVersion()))
 	if response.GetClusterTimeMs() > 0 && !e.HasClusterTime() {
 		e.setClusterTime(response.GetClusterTimeMs())
 	}

@@ -215,7 +215,7 @@ func (e *Engine) appendAttempt(g *group, c *call) {
 		if waitTime := e.now - c.submitTime; waitTime >= attemptAgeResolution {
 			encoded = wire.AddAttemptAge(encoded, waitTime)
 		}
-		if !version.FirstAttemptTime.IsEnabled(e.resolver.clusterVersion) {
+		if !version.FirstAttemptTime.IsEnabled(e.GetClusterVersion()) {
 			encoded = wire.RemoveFirstAttemptTime(encoded)
 		}
 		sequence := c.sequence + uint64(index)

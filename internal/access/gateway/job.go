@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -14,6 +13,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/access/coordinator"
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/access/script"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
@@ -184,51 +184,45 @@ func (s clusterStore) Reserve(keys [][]byte, conflictTime, deadline time.Duratio
 	return s
 }
 
-func (s clusterStore) WatchKeys(keys [][]byte, deadline time.Duration) ([]wire.Result, error) {
-	results := make([]wire.Result, len(keys))
-	errs := make([]error, len(keys))
-	var pending sync.WaitGroup
-	storeResult := func(index uint64, result *wire.Result, err error) {
-		errs[index] = err
-		if err == nil {
-			results[index] = wire.Result{Found: result.Found, Revision: result.Revision}
-		}
-		pending.Done()
-	}
-	for index, key := range keys {
-		watch := wire.NewWatch(key)
-		watch.Flags |= wire.FlagGuard
-		pending.Add(1)
-		refusal := s.caller.Submit(&watch, deadline, storeResult, uint64(index))
-		for refusal != nil && s.connection.server.canRetrySubmission(refusal, deadline) {
-			time.Sleep(pollInterval)
-			refusal = s.caller.Submit(&watch, deadline, storeResult, uint64(index))
-		}
-		if refusal != nil {
-			storeResult(uint64(index), nil, refusal)
-			break
-		}
-	}
-	pending.Wait()
-	return results, cmp.Or(errs...)
+// Lock takes shared locks below version.ExclusiveLocks. They keep only other writers away.
+func (s clusterStore) Lock(
+	gets []wire.Operation, holdTime, deadline time.Duration,
+) (combiner.Reservation, combiner.Outcome, error) {
+	isExclusive := version.ExclusiveLocks.IsEnabled(s.connection.engine.GetClusterVersion())
+	lock := coordinator.LockRequest{IsExclusive: isExclusive, HoldTime: holdTime}
+	outcome, err := s.runWithMemory(&coordinator.Transaction{Operations: gets, Lock: &lock}, deadline)
+	s.reservation = outcome.reservation
+	return s, outcome.Outcome, err
 }
 
 func (s clusterStore) Release() { s.reservation.Release() }
 
-// Transact reserves memory before it accepts large results.
 func (s clusterStore) Transact(
 	operations []wire.Operation, bounds wire.TimeBounds, deadline time.Duration,
 ) (combiner.Outcome, error) {
+	transaction := coordinator.Transaction{Operations: operations, Reservation: s.reservation, TimeBounds: bounds}
+	outcome, err := s.runWithMemory(&transaction, deadline)
+	return outcome.Outcome, err
+}
+
+// storeOutcome is a copy of a [coordinator.Outcome].
+type storeOutcome struct {
+	combiner.Outcome
+	reservation *coordinator.Reservation
+}
+
+// runWithMemory reserves memory before it accepts large results.
+func (s clusterStore) runWithMemory(
+	transaction *coordinator.Transaction, deadline time.Duration,
+) (storeOutcome, error) {
 	const unreservedSize = 4 * largeValueSize
-	transaction := coordinator.Transaction{
-		Operations: operations, Reservation: s.reservation, Limit: unreservedSize, TimeBounds: bounds,
-	}
-	outcome, err := s.runTransaction(&transaction, deadline)
+	transaction.Limit = unreservedSize
+	outcome, err := s.runTransaction(transaction, deadline)
 	if err != nil || outcome.Status != wire.StatusValueTooLarge {
 		return outcome, err
 	}
 	server := s.connection.server
-	size := min(len(operations)*wire.MaxValueSize, wire.MaxTransactionSize)
+	size := min(len(transaction.Operations)*wire.MaxValueSize, wire.MaxTransactionSize)
 	for !server.budget.Reserve(size, budget.Optional) {
 		if !server.canRetrySubmission(errNoMemory, deadline) {
 			return outcome, &dispatch.Error{Cause: errNoMemory}
@@ -237,18 +231,18 @@ func (s clusterStore) Transact(
 	}
 	defer server.budget.Add(-size)
 	transaction.Limit = 0
-	return s.runTransaction(&transaction, deadline)
+	return s.runTransaction(transaction, deadline)
 }
 
 func (s clusterStore) runTransaction(
 	transaction *coordinator.Transaction, deadline time.Duration,
-) (combiner.Outcome, error) {
+) (storeOutcome, error) {
 	c := s.connection
-	var copied combiner.Outcome
+	var copied storeOutcome
 	failure := make(chan error, 1)
 	callback := func(_ uint64, outcome *coordinator.Outcome, err error) {
 		if err == nil {
-			copied = copyOutcome(outcome)
+			copied = storeOutcome{copyOutcome(outcome), outcome.Reservation}
 			copied.Time = c.getInstant(outcome)
 		}
 		failure <- err

@@ -24,7 +24,7 @@ func dialWatcherAndWriter(t *testing.T) (watcher, writer *rawClient) {
 	return watcher, writer
 }
 
-// The keys of a script that runs again are watched, but never written. Those of 12 scripts exceed the room for WATCH.
+// The keys of a script that runs again are never written. Watches for those of 12 scripts would exceed the quota.
 func TestScriptsWithTimeInTheirKeysEvictNoWatch(t *testing.T) {
 	const script = `local now = table.concat(redis.call('TIME'), ':') .. ARGV[1]
 		for index = 1, 100 do redis.call('SET', now .. index, 1) end

@@ -14,8 +14,9 @@ const (
 	hasAttemptAge = 1 << iota
 	hasFence
 	hasFirstAttemptTime
+	hasExclusiveLock
 
-	allExtendedOptions = hasFirstAttemptTime<<1 - 1
+	allExtendedOptions = hasExclusiveLock<<1 - 1
 )
 
 // GetMinClusterVersion returns the cluster version from which every replica can decode o, or 0 if all can. Below that
@@ -23,6 +24,9 @@ const (
 func (o *Operation) GetMinClusterVersion() uint32 {
 	if o.FirstAttemptTime != 0 {
 		return uint32(version.FirstAttemptTime)
+	}
+	if o.IsExclusive {
+		return uint32(version.ExclusiveLocks)
 	}
 	if o.Fence.Job != 0 || o.IsBulkCommit() {
 		return version.Cluster3
@@ -32,7 +36,7 @@ func (o *Operation) GetMinClusterVersion() uint32 {
 
 func (o *Options) getExtendedMask() uint64 {
 	return uint64(bitIf(o.AttemptAge != 0, hasAttemptAge) | bitIf(o.Fence.Job != 0, hasFence) |
-		bitIf(o.FirstAttemptTime != 0, hasFirstAttemptTime))
+		bitIf(o.FirstAttemptTime != 0, hasFirstAttemptTime) | bitIf(o.IsExclusive, hasExclusiveLock))
 }
 
 func (o *Options) appendExtendedOptions(buffer []byte, mask uint64) []byte {
@@ -51,6 +55,7 @@ func (o *Options) appendExtendedOptions(buffer []byte, mask uint64) []byte {
 
 func (o *Options) decodeExtendedOptions(reader *Reader) {
 	mask := reader.readMask(allExtendedOptions)
+	o.IsExclusive = mask&hasExclusiveLock != 0
 	if mask&hasAttemptAge != 0 {
 		o.AttemptAge = reader.Uint32()
 	}

@@ -99,6 +99,9 @@ type Options struct {
 	// AttemptAge accompanies IdempotencyKey: the milliseconds since the caller's first attempt began, or 0
 	// if the caller has not stated it. It is an age because the caller's clock may differ from log time.
 	AttemptAge uint32
+	// IsExclusive is only for an OpPrepare of gets. Its lock then blocks every other operation, until an OpFinish, or a
+	// successful OpCommit or OpPrepare with its ID and a step on its key. It needs version.ExclusiveLocks.
+	IsExclusive bool
 	// FirstAttemptTime is 0, or accompanies AttemptAge: the start of the first attempt in Unix milliseconds, by the
 	// caller's clock. All attempts state the same one. Without a record, a group applies the write only if that time
 	// is later than those of all records that it has forgotten. It needs version.FirstAttemptTime.
@@ -189,6 +192,8 @@ func (o *Operation) Validate() error {
 	case o.Fence.Job != 0 && (o.Opcode != OpPut || o.Flags&FlagChained != 0 || len(o.IdempotencyKey) > 0):
 		return newInvalidError("opcode %d has a fencing token, which needs a single put without an idempotency key",
 			int64(o.Opcode))
+	case o.IsExclusive && (o.Opcode != OpPrepare || o.BulkSize != 0):
+		return newInvalidError("opcode %d has an exclusive lock, which needs a prepare without a bulk size", int64(o.Opcode))
 	case o.Opcode == OpScan && (o.Limit == 0 || o.Limit > MaxScanLimit):
 		return newInvalidError("scan limit %d is outside [1, %d]", int64(o.Limit), MaxScanLimit)
 	case properties.traits&traitTransactional != 0:

@@ -77,8 +77,8 @@ func (r *Reader) TransactionID() TransactionID { return TransactionID(r.SessionI
 //
 // # Locks
 //
-// An intent that changes its key is an exclusive lock, and any other is a shared one. An operation that meets a
-// lock waits at the leader, and gets [StatusLocked] after timing.MaxParkTime. An operation with an ID
+// An intent that changes its key or has IsExclusive is an exclusive lock, and any other is a shared one. An operation
+// that meets a lock waits at the leader, and gets [StatusLocked] after timing.MaxParkTime. An operation with an ID
 // waits only for younger transactions, or if HoldsNoLock is set, and otherwise gets StatusConflict. So no cycle forms.
 // An OpMultiGet has an ID if its sender holds a lock. Release 0.1.0 lets it wait in any case.
 //

@@ -103,7 +103,7 @@ func (s *Server) parkBehindLock(from *origin, chain *operationChain, key []byte)
 	if wait.opcode.IsTransactional() {
 		transaction := chain.first.GetTransaction()
 		wait.transaction = wire.Transaction{ID: transaction.ID, HoldsNoLock: transaction.HoldsNoLock}
-		wait.isShared = wait.opcode == wire.OpPrepare && !transaction.HasWriteStep()
+		wait.isShared = wait.opcode == wire.OpPrepare && takesSharedLock(&chain.first, &transaction)
 		if wait.opcode != wire.OpPrepare {
 			wait.claim = s.addClaim(transaction, wait.number)
 		}
@@ -111,6 +111,10 @@ func (s *Server) parkBehindLock(from *origin, chain *operationChain, key []byte)
 	wait.passesSharedLocks = wait.isRead || wait.claim != nil && !wait.claim.writesKey(key)
 	s.parkBatch(waitsForLock, from, chain.encoded).lock = wait
 	return true
+}
+
+func takesSharedLock(prepare *wire.Operation, transaction *wire.Transaction) bool {
+	return !prepare.IsExclusive && !transaction.HasWriteStep()
 }
 
 // queuePrepare keeps a new prepare from overtaking the operations that wait for its key. It reports whether it has
@@ -122,7 +126,8 @@ func (d *dispatcher) queuePrepare(chain *operationChain) bool {
 		return false
 	}
 	transaction := chain.first.GetTransaction()
-	if s.parked.lockQueues[string(key)] == nil && s.findClaim(key, !transaction.HasWriteStep(), math.MaxUint64) == nil {
+	isShared := takesSharedLock(&chain.first, &transaction)
+	if s.parked.lockQueues[string(key)] == nil && s.findClaim(key, isShared, math.MaxUint64) == nil {
 		return false
 	}
 	if holder := s.getOldestHolder(key); !holder.IsZero() && !transaction.MayWaitFor(holder) {

@@ -146,7 +146,8 @@ func (t *transactionApplier) runSteps() (blocker *transactions.Intent, err error
 		if !canRun {
 			return nil, t.refuseSteps(steps[index:])
 		}
-		if blocker := s.transactions.FindBlocker(step.Key, step.Opcode.IsWrite(), s.logTime); blocker != nil {
+		blocker := s.transactions.FindBlocker(step.Key, step.Opcode.IsWrite() || t.operation.IsExclusive, s.logTime)
+		if blocker != nil && !t.replacesLock(blocker) {
 			return blocker, nil
 		}
 		if err := t.runStep(step); err != nil {
@@ -154,6 +155,11 @@ func (t *transactionApplier) runSteps() (blocker *transactions.Intent, err error
 		}
 	}
 	return nil, nil
+}
+
+// replacesLock reports whether t.operation passes intent, an exclusive lock of its own transaction.
+func (t *transactionApplier) replacesLock(intent *transactions.Intent) bool {
+	return intent.IsExclusive && intent.ID == t.transaction.ID && !t.operation.Flags.Has(wire.FlagReadRole)
 }
 
 func (t *transactionApplier) findSpan(key []byte) *ownership.SpanState {
@@ -235,6 +241,12 @@ func (t *transactionApplier) storeEffects() bool {
 		return false
 	}
 	s.revision = t.runner.Revision
+	if !transaction.ID.IsZero() && s.transactions.HasIntents() {
+		var step wire.Operation
+		for rest := *transaction; rest.NextStep(&step); {
+			s.transactions.RemoveExclusiveLock(step.Key, transaction.ID)
+		}
+	}
 	for index := range t.runner.Writes {
 		t.storeWrite(t.runner.Writes[index].Key, &t.runner.Writes[index].Record)
 	}

@@ -20,6 +20,8 @@ const (
 	tagWatch
 	tagReadRoleWatch
 	tagGuardWatch
+	// tagExclusiveIntent exists from cluster version 4.
+	tagExclusiveIntent
 )
 
 // These are added to the tag of an intent that ends with its BulkSize, and then with its ResolveTime. They exist from
@@ -74,6 +76,8 @@ func (i *Intent) append(buffer []byte) []byte {
 		tag = tagPutIntent
 	case i.IsWrite:
 		tag = tagDeleteIntent
+	case i.IsExclusive:
+		tag = tagExclusiveIntent
 	case i.HasReadRole:
 		tag = tagReadRoleIntent
 	}
@@ -129,12 +133,13 @@ func (t *Table) decodeEntry(reader *wire.Reader) (isValid bool) {
 		t.insertWatch(watch{
 			key: key, revision: id.Random, time: id.Birth, hasReadRole: tag == tagReadRoleWatch, isGuard: tag == tagGuardWatch,
 		})
-	case tagReadIntent, tagReadRoleIntent, tagPutIntent, tagDeleteIntent,
+	case tagReadIntent, tagReadRoleIntent, tagPutIntent, tagDeleteIntent, tagExclusiveIntent,
 		tagBulk | tagReadIntent, tagBulk | tagPutIntent, tagBulk | tagDeleteIntent:
 		isBulk := tag&tagBulk != 0
 		tag &^= tagBulk
 		intent := Intent{ID: id, Key: reader.Bytes(), Anchor: reader.Bytes(), HasReadRole: tag == tagReadRoleIntent}
 		intent.IsWrite = tag == tagPutIntent || tag == tagDeleteIntent
+		intent.IsExclusive = tag == tagExclusiveIntent
 		intent.Record.Present = tag == tagPutIntent
 		intent.Record.Value = reader.Bytes()
 		intent.Record.Revision, intent.Record.Type = wire.UnpackRevision(reader.Uvarint())
@@ -147,7 +152,7 @@ func (t *Table) decodeEntry(reader *wire.Reader) (isValid bool) {
 		}
 		isWithinLimits := max(len(intent.Key), len(intent.Anchor)) <= wire.MaxKeySize &&
 			len(intent.Record.Value) <= wire.MaxValueSize && intent.BulkSize <= wire.MaxBulkSize
-		isValid = isWithinLimits && t.FindBlocker(intent.Key, intent.IsWrite, 0) == nil
+		isValid = isWithinLimits && t.FindBlocker(intent.Key, intent.IsWrite || intent.IsExclusive, 0) == nil
 		t.insertIntent(intent)
 	}
 	return isValid && id.Birth > 0 && reader.Err() == nil

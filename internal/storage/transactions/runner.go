@@ -235,6 +235,7 @@ func (r *Runner) getBulkSize() int {
 func (r *Runner) GetIntent(transaction *wire.Transaction, storedExpiry int64) Intent {
 	intent := Intent{ID: transaction.ID, Key: r.operation.Key, Anchor: transaction.Anchor, IsWrite: len(r.Writes) > 0}
 	intent.Record.ExpiresAt = storedExpiry
+	intent.IsExclusive = r.operation.IsExclusive && !intent.IsWrite
 	intent.BulkSize = r.getBulkSize()
 	if version.ResolveTimes.IsEnabled(r.ClusterVersion) {
 		intent.ResolveTime = r.operation.ResolveTime

@@ -49,6 +49,8 @@ type Intent struct {
 	// [wire.ResolveExpiry]. Otherwise Record has only the ExpiresAt that the transaction has read.
 	IsWrite bool
 	Record  semantics.Record
+	// IsExclusive is [wire.Options.IsExclusive] of the prepare, or false with IsWrite.
+	IsExclusive bool
 	// HasReadRole is [wire.FlagReadRole] of the prepare.
 	HasReadRole bool
 	// BulkSize is [wire.Options.BulkSize] of the prepare, or 0 with HasReadRole.
@@ -72,7 +74,9 @@ func (i *Intent) GetCommittedRecord(commitTime int64) semantics.Record {
 
 // BlocksReads reports whether a read at logTime must wait. A write may already be acknowledged. A shared lock
 // blocks once its key is due, because a transaction that has seen the key may still commit.
-func (i *Intent) BlocksReads(logTime int64) bool { return i.IsWrite || i.Record.IsExpired(logTime) }
+func (i *Intent) BlocksReads(logTime int64) bool {
+	return i.IsWrite || i.IsExclusive || i.Record.IsExpired(logTime)
+}
 
 // CommitRecord shows that a transaction has committed, until all its intents are written. Its exported fields are
 // immutable.
@@ -92,7 +96,7 @@ func (c *CommitRecord) getSize() int { return entryOverhead + len(c.Anchor) + le
 // gives their age without a clock, and is not replicated.
 type Serial uint64
 
-// lock is the intents of one key: one write, or any number of reads, ordered by ID. It is never empty.
+// lock is the intents of one key: one that is exclusive, or any number of reads, ordered by ID. It is never empty.
 type lock struct {
 	key     []byte
 	intents []*Intent
@@ -191,7 +195,8 @@ func (t *Table) GetOldestIntent(key []byte) *Intent {
 	return nil
 }
 
-// AddIntent stores a copy of intent, which has no blocker. It returns false if the table is full.
+// AddIntent stores a copy of intent, which has no blocker but an exclusive lock of its own ID. It replaces that, or
+// returns false if the table is full.
 func (t *Table) AddIntent(intent Intent) bool {
 	freeBytes := maxIntentBytes - (t.intentBytes - t.readRoleIntentBytes - t.bulk.intentBytes)
 	if intent.HasReadRole {
@@ -202,8 +207,16 @@ func (t *Table) AddIntent(intent Intent) bool {
 	if intent.getSize() > freeBytes {
 		return false
 	}
+	t.RemoveExclusiveLock(intent.Key, intent.ID)
 	t.insertIntent(intent)
 	return true
+}
+
+// RemoveExclusiveLock removes the intent of id on key, if that has IsExclusive.
+func (t *Table) RemoveExclusiveLock(key []byte, id wire.TransactionID) {
+	if intent := t.FindIntent(key, id); intent != nil && intent.IsExclusive {
+		t.RemoveIntent(key, id)
+	}
 }
 
 func (t *Table) insertIntent(intent Intent) {
