@@ -9,6 +9,9 @@ import (
 // reliefDrainTime is the time that the target of a relief gets for the backlog before its piece may change again.
 const reliefDrainTime = time.Second
 
+// maxOverloadHandoffs is the most unfinished handoffs of a source whose operations fail.
+const maxOverloadHandoffs = 512
+
 // countAvailableRoutes returns how many routes cuts for load may add now.
 func (r *round) countAvailableRoutes() int {
 	return int(r.RouteBurst + float64(len(r.viewGroups)) - r.routeDebt)

@@ -29,6 +29,8 @@ type routeEvidence struct {
 	hasSize    bool
 	bytes      uint64
 	middleKey  []byte
+	// The route counts as a part of its group's flood until floodEndsAt.
+	floodEndsAt time.Duration
 	// listIndex is the route's index in the latest list of listRouteLoads, which saves a map.
 	listIndex int
 }
@@ -92,6 +94,8 @@ type groupEvidence struct {
 	congestedAt time.Duration
 	// Rounds have found that the group needs relief from overloadedSince to overloadedAt, without a long gap.
 	overloadedSince, overloadedAt time.Duration
+	// The group counts as flooded until floodEndsAt; see detectFlood.
+	floodEndsAt time.Duration
 	// colocationDueAt is when the group's divided key sets are examined next.
 	colocationDueAt time.Duration
 	account         moveAccount

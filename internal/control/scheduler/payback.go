@@ -52,7 +52,7 @@ func (r *round) settleAccount(source *groupState) {
 
 // canAffordMove reports whether the source's account permits a move of route.
 func (p *reliefPlanner) canAffordMove(route routeLoad) bool {
-	if !p.isMinor(route) || p.outweighsThroughput(route) {
+	if !p.isMinor(route) || p.isPartOfFlood(route) {
 		return true
 	}
 	// Without congestion a move only gains a margin, so it must gain the work that triggers a relief soon.
@@ -62,13 +62,27 @@ func (p *reliefPlanner) canAffordMove(route routeLoad) bool {
 	return isBatchOpen && (gainsSoon || p.isCongested(p.source))
 }
 
-// outweighsThroughput reports whether moves of routes like route gain more than the most that they can cost, which is
-// all that the source serves. That holds if the source's excess, and the handoffs that it may run at once, both exceed
-// its capacity. Only new load counts: after a collapse of the estimate, every background route would qualify.
-func (p *reliefPlanner) outweighsThroughput(route routeLoad) bool {
+// detectFlood notes a rise of the source's load that moves relieve at any cost of a handoff. They can cost at most the
+// load that stays, and the excess that they gain is more than that. The note outlasts the rise, which the first moves
+// remove from the history.
+func (p *reliefPlanner) detectFlood(routes []routeLoad) {
 	f := &p.source.forecast
-	gain := min(f.level-p.source.capacity, route.getRise()*float64(p.getMaxSourceHandoffs()))
-	return f.isRising && gain >= p.source.capacity
+	if !f.isRising || f.level-p.source.capacity < p.TargetUtilization*p.source.capacity {
+		return
+	}
+	p.source.floodEndsAt = p.now.Monotonic + p.TrendLength
+	for _, route := range routes {
+		// Only new load counts: after a collapse of the estimate, every background route would qualify.
+		if route.getRise() >= max(route.baseline, p.source.capacity/maxOverloadHandoffs) {
+			route.floodEndsAt = p.source.floodEndsAt
+		}
+	}
+}
+
+func (p *reliefPlanner) isFlooded() bool { return p.now.Monotonic < p.source.floodEndsAt }
+
+func (p *reliefPlanner) isPartOfFlood(route routeLoad) bool {
+	return p.now.Monotonic < route.floodEndsAt
 }
 
 // chargeMove adds the move of route to the source's account.

@@ -45,6 +45,7 @@ func (r *round) newReliefPlanner(source *groupState, reason Reason) *reliefPlann
 // run changes the routes whose load has risen. The others change only for an overload that remains and lasts.
 func (p *reliefPlanner) run() {
 	routes := p.source.listRouteLoads()
+	p.detectFlood(routes)
 	rising, steady := p.selectCauses(routes)
 	p.relieveWithKeySets(rising, true)
 	f := &p.source.forecast
@@ -163,11 +164,12 @@ func (p *reliefPlanner) canMoveWhole(route routeLoad) bool {
 	return !p.recentReliefs[string(route.Start)].isWholeMove && p.findMoveLimit(route) == ""
 }
 
-// findMoveLimit is findLimit for a move of route. Moves that gain more than all that the source serves may start as
-// many handoffs as one cut may: the flood's operations would otherwise fail until the first copies end.
+// findMoveLimit is findLimit for a move of route. The copies of large routes take minutes, and operations must not fail
+// until they end. So a flood has a higher limit, and so have minor routes in a congestion, whose account paces them.
 func (p *reliefPlanner) findMoveLimit(route routeLoad) Reason {
 	limit := p.findLimit(p.source)
-	if limit == SkipHandoffLimit && p.source.outgoingCount < maxTargetCount && p.outweighsThroughput(route) {
+	isUrgent := p.isPartOfFlood(route) || (p.isMinor(route) && p.isCongested(p.source))
+	if limit == SkipHandoffLimit && isUrgent && p.source.outgoingCount < maxOverloadHandoffs {
 		return ""
 	}
 	return limit

@@ -42,7 +42,7 @@ type Settings struct {
 	// Cuts for load may add RouteBurst routes and one per group at once, then RoutesPerSecond.
 	RouteBurst, RoutesPerSecond float64
 	// No change starts while its target has MaxHandoffs unfinished handoffs, or its source four times as many.
-	// The moves that relieve a flood are exempt from the latter; see [reliefPlanner.findMoveLimit].
+	// An overload that fails operations has higher limits; see [reliefPlanner.findMoveLimit].
 	MaxHandoffs int
 
 	// A route merges once it has been quiet for CutRetention, of which this term has observed QuietPeriod.

@@ -71,7 +71,16 @@ func (p *reliefPlanner) compareTargets(a, b target) int {
 }
 
 func (p *reliefPlanner) hasRoom(next target) bool {
-	return next.incomingCount < p.MaxHandoffs && p.getOccupancy(next) < p.HighWatermark
+	return next.incomingCount < p.getMaxTargetHandoffs() && p.getOccupancy(next) < p.HighWatermark
+}
+
+// getMaxTargetHandoffs returns the limit of a target's unfinished handoffs. In a flood, all groups together may
+// receive as many as the source may start, so that a small cluster can relieve it too.
+func (p *reliefPlanner) getMaxTargetHandoffs() int {
+	if !p.isFlooded() {
+		return p.MaxHandoffs
+	}
+	return min(max(p.MaxHandoffs, maxOverloadHandoffs/len(p.states)), maxTargetCount/2)
 }
 
 func (p *reliefPlanner) findBestTarget() (best target, found bool) {
@@ -94,7 +103,7 @@ func (p *reliefPlanner) explainLackOfTargets() Reason {
 		if state == p.source || p.findExclusion(state) != "" || state.getUtilization() >= p.HighWatermark {
 			continue
 		}
-		if state.incomingCount >= p.MaxHandoffs {
+		if state.incomingCount >= p.getMaxTargetHandoffs() {
 			return SkipHandoffLimit
 		}
 		reason = SkipNoGain

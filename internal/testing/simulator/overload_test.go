@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/control/scheduler"
-	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 	"github.com/hollowbrook/hollowbrook/internal/testing/result"
 	"github.com/hollowbrook/hollowbrook/internal/testing/scenario"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simulator"
@@ -79,37 +78,46 @@ func TestFloodOnManyRoutesOfOneGroupIsRelieved(t *testing.T) {
 // Each hot route has 15% of the capacity, too little to be cut. Batches that start at four would take too long.
 func TestFloodOnSixtySmallRoutesFailsNoOperation(t *testing.T) {
 	t.Parallel()
-	require.NoError(t, checkFlood(t, 60, 0.15, true))
+	require.Zero(t, countFailures(runFlood(t, 100, 60, 0.15, true)))
 }
 
 // The copies outlast the run, and exceed the source's ordinary limit of handoffs.
 func TestFloodOnSixtyFullRoutesFailsNoOperation(t *testing.T) {
 	t.Parallel()
-	require.NoError(t, checkFlood(t, 60, 0.15, false))
+	require.Zero(t, countFailures(runFlood(t, 100, 60, 0.15, false)))
 }
 
-func TestFloodOnHundredsOfFullRoutesFailsNoOperation(t *testing.T) {
+func TestFloodOnHundredsOfFullRoutesIsRelievedWithinASecond(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "many-small-hot-routes-relieved-late", string(scheduler.SkipHandoffLimit),
-		checkFlood(t, 200, 0.04, false))
+	for _, test := range []struct {
+		groupCount       int
+		routeCount       int
+		routeUtilization float64
+	}{{100, 200, 0.04}, {40, 300, 0.04}, {8, 300, 0.01}} {
+		t.Run(fmt.Sprint(test), func(t *testing.T) {
+			t.Parallel()
+			document := runFlood(t, test.groupCount, test.routeCount, test.routeUtilization, false)
+			require.Zero(t, countFailures(document), "skips: %v", document.ControlPlane.Skips)
+			require.Less(t, findLastUncleanTick(document), 30)
+			require.Equal(t, document.ControlPlane.RoutesStart, document.ControlPlane.RoutesPeak)
+			require.Less(t, document.ControlPlane.CatalogChanges, uint64(20))
+		})
+	}
 }
 
-// checkFlood raises each of the routeCount routes of one group to routeUtilization of its capacity.
-func checkFlood(t *testing.T, routeCount int, routeUtilization float64, hasNoColdBytes bool) error {
-	const groupCount = 100
+// runFlood raises each of the routeCount routes of one group to routeUtilization of its capacity, at 2 s.
+func runFlood(
+	t *testing.T, groupCount, routeCount int, routeUtilization float64, hasNoColdBytes bool,
+) *result.Document {
 	played, err := scenario.Parse("flood.yaml", fmt.Appendf(nil, `{duration: 6s, timeout: 1s,
   datasets: [{name: seats, key: "event/{n:04}/seat/{i:04}", instances: %d, count: 1000, presplit: true}],
   streams: [{name: sale, dataset: seats, instances: [0, %d], operations: {put: 1}, rate: [[2s, 0], [2s, %g]]}]}`,
 		routeCount*groupCount, routeCount-1, routeUtilization), scenario.Scale{Rate: capacity})
 	require.NoError(t, err)
-	document := run(t, simulator.Config{
+	return run(t, simulator.Config{
 		Scenario: played, GroupCount: groupCount, RouteCount: routeCount * groupCount, HasNoColdBytes: hasNoColdBytes,
 		GroupCapacity: capacity, Settings: scheduler.DefaultSettings(),
 	})
-	if count := countFailures(document); count > 0 {
-		return fmt.Errorf("%d operations failed before the relief; skips: %v", count, document.ControlPlane.Skips)
-	}
-	return nil
 }
 
 // For its first 100 ms this step equals a burst, so a burst on two groups must cause two changes.

@@ -111,7 +111,11 @@ var settingCases = map[string]settingCase{
 		},
 	},
 	"MaxHandoffs": { // One target imports what one source sheds.
-		disabled: 1000, name: "warm-routes", adjust: func(config *simulator.Config) { config.GroupCount = 2 },
+		disabled: 1000, name: "warm-routes", adjust: func(config *simulator.Config) {
+			config.GroupCount = 2
+			rate := config.Scenario.Streams[0].Rate
+			rate[len(rate)-1].Value = 1.2 * capacity // A flood has a higher limit.
+		},
 		isMet: func(document *result.Document) bool { return countReliefs(document) <= 8 },
 	},
 	"CutRetention": {
