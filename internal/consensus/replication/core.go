@@ -51,6 +51,9 @@ type core struct {
 	// isDisqualified is true once the state machine is known to be wrong.
 	isDisqualified bool
 
+	// networkDelay is [Status.NetworkDelay].
+	networkDelay time.Duration
+
 	tickCount int64
 	// leaderChangeTick is when the current leader became known.
 	leaderChangeTick       int64

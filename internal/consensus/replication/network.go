@@ -180,7 +180,10 @@ func (n *network) recordFrame(conn transport.Conn, peer *peer, f *frame) {
 	}
 	// Only these responses are sent in the task that handles their request.
 	if f.frameType == frameReply || f.message.GetType() == raftpb.MsgHeartbeatResp {
-		peer.roundTrip.addSample(n.now() - f.sender.echoTime)
+		roundTrip := n.now() - f.sender.echoTime
+		peer.roundTrip.addSample(roundTrip)
+		peer.minRoundTrip.addSample(roundTrip, n.tickCount)
+		n.peers.updateNetworkDelay()
 	}
 	for lane := range peer.links {
 		link := &peer.links[lane]

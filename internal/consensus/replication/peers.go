@@ -52,6 +52,7 @@ type peer struct {
 	state        senderState
 	wallOffset   time.Duration // The peer's wall clock minus Platform.Monotonic.
 	roundTrip    roundTripMeter
+	minRoundTrip minRoundTripFilter
 	// sentEnd is the last index of the last append message, and that message's term.
 	sentEnd        statemachine.EntryID
 	deferredAppend *raftpb.Message

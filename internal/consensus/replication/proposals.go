@@ -16,11 +16,12 @@ const (
 	maxQueuedProposalBytes = 2 * MaxProposalSize
 	// maxUnappliedBytes bounds the leader's proposals that are in the log but not applied.
 	maxUnappliedBytes = 16 << 20
-	// The source's open entry keeps filling while an entry is uncommitted, unless the previous one had
+	// The source's open entry keeps filling until the roundPacer permits a round, unless the previous one had
 	// fullEntryBytes, and while maxUnappliedSourceBytes are unapplied. Excess load thus waits in the source,
-	// which knows its deadlines. A second round in flight costs more than it saves (journal/tail-latency.md).
+	// which knows its deadlines. A slow network adds what it holds at networkBytesPerSecond.
 	fullEntryBytes          = 256 << 10
 	maxUnappliedSourceBytes = 4 << 20
+	networkBytesPerSecond   = 125e6
 	// outcomeTimeoutTicks is how long a former leader waits for the outcome of its proposals.
 	outcomeTimeoutTicks = 30
 )
@@ -46,6 +47,7 @@ type proposalQueue struct {
 	isSourceBacklogged bool
 	lastLeaderTick     int64
 	pause              proposalPause
+	pacer              roundPacer
 	// round and buffer are reusable memory.
 	round  []Proposal
 	buffer []byte
@@ -131,11 +133,12 @@ func (q *proposalQueue) takeRound() []Proposal {
 	if slices.ContainsFunc(q.queued, func(proposal Proposal) bool { return !proposal.IsBackground }) {
 		return append(round, q.takeQueuedProposal())
 	}
-	hasUncommittedEntry := len(q.pending) > 0 && q.pending[len(q.pending)-1].Index > q.raft.CommitIndex
-	if hasUncommittedEntry && !q.isSourceBacklogged {
+	hasProposals := len(q.queued) > 0 || q.isSourceNotified.Load()
+	if !hasProposals || (!q.isSourceBacklogged && !q.pacer.canStartRound(q.core, q.countUncommitted())) {
 		return nil
 	}
-	if q.isSourceNotified.Load() && q.getUnappliedBytes() < maxUnappliedSourceBytes {
+	maxBytes := maxUnappliedSourceBytes + int(q.networkDelay.Seconds()*networkBytesPerSecond)
+	if q.isSourceNotified.Load() && q.getUnappliedBytes() < maxBytes {
 		proposal, found := q.takeSourceProposal()
 		q.isSourceBacklogged = len(proposal.Data) >= fullEntryBytes
 		if found {
@@ -148,8 +151,17 @@ func (q *proposalQueue) takeRound() []Proposal {
 	return round
 }
 
+// countUncommitted returns the number of entries from the commit index up to the last pending proposal.
+func (q *proposalQueue) countUncommitted() int {
+	if len(q.pending) == 0 {
+		return 0
+	}
+	return int(max(q.pending[len(q.pending)-1].Index, q.raft.CommitIndex) - q.raft.CommitIndex)
+}
+
 // appendRound appends the entries of round in one step, so that they share messages and a sync.
 func (q *proposalQueue) appendRound(round []Proposal) {
+	q.pacer.lastStartTime = q.now()
 	accepted := round[:0]
 	buffer := q.buffer[:0]
 	var entries []*raftpb.Entry

@@ -29,7 +29,7 @@ type readRound struct {
 	callbacks   []readCallback
 }
 
-// readQueue confirms read barriers, with one quorum round at a time.
+// readQueue confirms read barriers, in quorum rounds that the roundPacer spaces.
 type readQueue struct {
 	*core
 	peers *peerSet
@@ -37,9 +37,10 @@ type readQueue struct {
 	count atomic.Int64
 
 	waiting    []readCallback
-	inFlight   *readRound
+	inFlight   []*readRound // Oldest first, which is the order in which Raft confirms them.
 	confirmed  []*readRound // Waiting for the state machine, in index order.
 	roundCount uint64
+	pacer      roundPacer
 }
 
 func (q *readQueue) completeReads(callbacks []readCallback, term uint64, err error) {
@@ -54,15 +55,16 @@ func (q *readQueue) completeReads(callbacks []readCallback, term uint64, err err
 	})
 }
 
-// startRound starts the next round once the previous one has been confirmed.
+// startRound starts the next round if one is due.
 func (q *readQueue) startRound() {
 	// A new leader's commit index is current only once an entry of its term is committed.
-	if q.inFlight != nil || len(q.waiting) == 0 || !q.isEstablishedLeader() {
+	if len(q.waiting) == 0 || !q.isEstablishedLeader() || !q.pacer.canStartRound(q.core, len(q.inFlight)) {
 		return
 	}
+	q.pacer.lastStartTime = q.now()
 	q.roundCount++
 	context := binary.LittleEndian.AppendUint64(nil, q.roundCount)
-	q.inFlight = &readRound{context: context, term: q.raft.Term, callbacks: q.waiting}
+	q.inFlight = append(q.inFlight, &readRound{context: context, term: q.raft.Term, callbacks: q.waiting})
 	q.waiting = nil
 	q.selectPeers()
 	q.raft.ReadIndex(context)
@@ -88,25 +90,25 @@ func (q *readQueue) selectPeers() {
 	}
 }
 
-// repeatRound abandons the round in flight, and queues its barriers for the next one. That is needed
-// whenever the round may never be confirmed, or only by the next tick's heartbeats: Raft forgets it at a
+// repeatRound abandons the rounds in flight, and queues their barriers for the next one. That is needed
+// whenever a round may never be confirmed, or only by the next tick's heartbeats: Raft forgets it at a
 // change of term or role, and confirms it only on a heartbeat response, not on a change of configuration.
 func (q *readQueue) repeatRound() {
-	if q.inFlight != nil {
-		q.waiting = append(q.inFlight.callbacks, q.waiting...)
-		q.inFlight = nil
+	for _, round := range slices.Backward(q.inFlight) {
+		q.waiting = append(round.callbacks, q.waiting...)
 	}
+	q.inFlight = nil
 }
 
 func (q *readQueue) confirmRound(state raft.ReadState) {
-	if q.inFlight == nil || !bytes.Equal(q.inFlight.context, state.RequestCtx) {
+	if len(q.inFlight) == 0 || !bytes.Equal(q.inFlight[0].context, state.RequestCtx) {
 		return
 	}
-	round := q.inFlight
+	round := q.inFlight[0]
 	if invariants.Enabled && (round.term != q.raft.Term || !q.isEstablishedLeader()) {
 		invariants.Fail("a read of term %d is confirmed to a %s of term %d", round.term, q.raft.Role, q.raft.Term)
 	}
-	q.inFlight = nil
+	q.inFlight = slices.Delete(q.inFlight, 0, 1)
 	round.index = state.Index
 	for _, callback := range round.callbacks {
 		if callback.skipsApply {

@@ -70,6 +70,8 @@ type Status struct {
 	// AppendLatency and ApplyLatency are moving averages of the time to sync and to apply a batch,
 	// or the age of the batch in progress if that is greater.
 	AppendLatency, ApplyLatency time.Duration
+	// NetworkDelay is the shortest recent round trip from this leader to a quorum, or 0 on a fast network.
+	NetworkDelay time.Duration
 	// LogError is the error of the last log write. The write is repeated until it succeeds.
 	LogError error
 	Counters
@@ -171,6 +173,7 @@ func (s *statusReporter) publishStatus() {
 		LogBytes:        s.storage.getBytesAfter(0),
 		AppendLatency:   s.writer.getLatency(now),
 		ApplyLatency:    s.applier.getLatency(now),
+		NetworkDelay:    s.networkDelay,
 		LogError:        s.writer.err,
 		Counters:        s.counters,
 	}

@@ -1,9 +1,9 @@
 // Package admission decides which operations a group leader accepts.
 //
 // It bounds the work in flight by delay: to what the leader has recently completed within
-// 10 to 25 ms. The excess is shed from the routes with the highest offered load first, so that
-// the other routes of an overloaded group keep their latency. Among the clients of a hot route, those
-// that have waited longest are shed last.
+// 10 to 25 ms, or within a round trip of a slow network. The excess is shed from the routes with the highest offered
+// load first, so that the other routes of an overloaded group keep their latency. Among the clients of a hot route,
+// those that have waited longest are shed last.
 //
 // The package performs no I/O and reads no clock. A [Controller] is not safe for concurrent use.
 package admission
@@ -62,8 +62,9 @@ const (
 
 // Config holds the fixed limits of a [Controller].
 type Config struct {
-	// MaxCost bounds the work in flight per class, whatever its delay.
-	MaxCost Cost
+	// MaxMemoryCost bounds the memory of the work in flight per class, whatever its delay. The memory of some work
+	// is at most its cost.
+	MaxMemoryCost Cost
 	// CapacityLimit is an artificial limit in cost per second; 0 is none.
 	CapacityLimit Cost
 }
@@ -95,7 +96,8 @@ type Controller struct {
 	timeLeft, admittedTimeLeft float64
 	urgencyFactor              float64
 
-	syncLatency time.Duration
+	syncLatency  time.Duration
+	networkDelay time.Duration
 	// floodDuration is how long hot routes have been offered more than the leader admits, beside protected ones.
 	floodDuration time.Duration
 
@@ -109,7 +111,7 @@ func New(config Config) *Controller {
 	controller.burst = max(config.CapacityLimit*burstDuration.Seconds(), 1)
 	controller.tokens = controller.burst
 	for class := range controller.queues {
-		controller.queues[class] = newQueue(config.MaxCost)
+		controller.queues[class] = newQueue(config.MaxMemoryCost)
 	}
 	controller.queues[Reads].hasVariableCost = true
 	return controller
@@ -185,6 +187,26 @@ func (c *Controller) SetBackpressure(class Class, isOn bool) { c.queues[class].h
 // SetSyncLatency sets the recent duration of a log sync.
 func (c *Controller) SetSyncLatency(latency time.Duration) { c.syncLatency = latency }
 
+// SetNetworkDelay sets the part of each latency that is distance, which shedding cannot shorten. The limits follow
+// at once, so that they stand for the same service rates.
+func (c *Controller) SetNetworkDelay(networkDelay time.Duration) {
+	if networkDelay == c.networkDelay {
+		return
+	}
+	delay := c.getQueueingDelay()
+	for class := range c.queues {
+		queue := &c.queues[class]
+		previous := queue.getPermittedLatency(delay, c.networkDelay)
+		queue.scaleLimit(float64(queue.getPermittedLatency(delay, networkDelay)) / float64(previous))
+	}
+	c.networkDelay = networkDelay
+}
+
+// SetMemoryCost sets the memory that the work in flight of class takes, in the unit of Config.MaxMemoryCost.
+func (c *Controller) SetMemoryCost(class Class, memoryCost Cost) {
+	c.queues[class].memoryCost = memoryCost
+}
+
 // Admit reports whether work of cost on route may proceed. If so, it is in flight until the caller
 // passes it to Complete or Cancel.
 func (c *Controller) Admit(route *Route, class Class, cost Cost) bool {
@@ -202,21 +224,21 @@ func (c *Controller) HasRoom(route *Route, class Class) bool { return c.HasRoomA
 // HasRoomAfter is what [Controller.HasRoom] would report after the admission of cost.
 func (c *Controller) HasRoomAfter(route *Route, class Class, cost Cost) bool {
 	queue := &c.queues[class]
-	limit := queue.limit * c.urgencyFactor
+	factor := c.urgencyFactor
 	minTokens := 0.0
 	if !route.hot {
-		limit = queue.limit * reserveFactor
+		factor = reserveFactor
 		minTokens = -c.burst
 	}
 	passesBackpressure := !queue.hasBackpressure || route.minor
 	hasTokens := c.capacityLimit == 0 || c.tokens-cost > minTokens
-	return queue.inFlight+cost < limit && passesBackpressure && hasTokens
+	return queue.hasCapacity(cost, factor) && passesBackpressure && hasTokens
 }
 
 // Readmit puts work in flight whatever the limit. It is for work that has already waited in
 // another bounded queue.
 func (c *Controller) Readmit(class Class, cost Cost) {
-	c.queues[class].inFlight += cost
+	c.queues[class].addCost(cost)
 	c.admitted += cost
 	c.admittedTimeLeft += cost * c.timeLeft
 	// A scan of an importing span returns many short pages, each at the cost of a full one. So the debt is
@@ -233,15 +255,18 @@ func (c *Controller) Limit(class Class) Cost { return c.queues[class].limit }
 // Complete releases a batch of cost that was answered latency after its admission. backlog is the
 // value of InFlight after that admission.
 func (c *Controller) Complete(class Class, cost, backlog Cost, latency time.Duration) {
-	c.queues[class].inFlight -= cost
-	delay := min(max(syncsPerDelay*c.syncLatency, minDelay), maxDelay)
+	c.queues[class].addCost(-cost)
+	c.queues[class].adaptLimit(cost, backlog, latency, c.getQueueingDelay(), c.networkDelay)
+}
+
+func (c *Controller) getQueueingDelay() time.Duration {
 	// Long queues keep the disk busy, which lengthens the syncs and so the queues. That gains the hot routes a
 	// little throughput, but a lasting flood fails anyway, and the protected routes wait in the same queue.
 	if c.floodDuration > maxDrainTime {
-		delay = minDelay
+		return minDelay
 	}
-	c.queues[class].adaptLimit(cost, backlog, latency, delay)
+	return min(max(syncsPerDelay*c.syncLatency, minDelay), maxDelay)
 }
 
 // Cancel releases cost that was not executed.
-func (c *Controller) Cancel(class Class, cost Cost) { c.queues[class].inFlight -= cost }
+func (c *Controller) Cancel(class Class, cost Cost) { c.queues[class].addCost(-cost) }

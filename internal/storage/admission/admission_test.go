@@ -70,8 +70,8 @@ func (s *server) run(ratesPerStep ...int) outcome {
 }
 
 func newServer(capacityPerStep int, baseLatency time.Duration, config Config) *server {
-	if config.MaxCost == 0 {
-		config.MaxCost = 50_000
+	if config.MaxMemoryCost == 0 {
+		config.MaxMemoryCost = 50_000
 	}
 	return &server{controller: New(config), capacityPerStep: capacityPerStep, baseLatency: baseLatency}
 }
@@ -148,7 +148,7 @@ func TestBackpressureSparesOnlyMinorRoutes(t *testing.T) {
 }
 
 func TestHeldBackLoadRanksRoute(t *testing.T) {
-	controller := New(Config{MaxCost: 2000})
+	controller := New(Config{MaxMemoryCost: 2000})
 	require.True(t, controller.Admit(controller.GetRoute(1), Writes, 6*putCost))
 	require.True(t, controller.Admit(controller.GetRoute(2), Writes, 4*putCost))
 	controller.GetRoute(2).Offer(50 * putCost)
@@ -169,6 +169,35 @@ func TestLongRoundTripIsNotMistakenForQueueing(t *testing.T) {
 	require.Greater(t, server.run(500).completed[0], 95*stepsPerSecond)
 }
 
+func TestSuddenNetworkDelayKeepsThroughput(t *testing.T) {
+	server := newServer(400, 2*time.Millisecond, Config{})
+	server.run(2000)
+	server.baseLatency = 62 * time.Millisecond
+	server.controller.SetNetworkDelay(60 * time.Millisecond)
+	require.Greater(t, server.run(2000).completed[0], 370*stepsPerSecond)
+	require.Less(t, server.run(2000).maxLatency, 125*time.Millisecond)
+
+	server.baseLatency = 2 * time.Millisecond
+	server.controller.SetNetworkDelay(0)
+	server.run(2000)
+	require.Less(t, server.run(2000).maxLatency, 15*time.Millisecond)
+}
+
+func TestMemoryBoundsTheWorkInFlight(t *testing.T) {
+	const maxMemoryCost = 1500
+	controller := New(Config{MaxMemoryCost: maxMemoryCost})
+	controller.SetNetworkDelay(60 * time.Millisecond)
+	fillQueue := func() {
+		for controller.Admit(controller.GetRoute(1), Writes, putCost) {
+		}
+	}
+	fillQueue()
+	require.InDelta(t, maxMemoryCost, controller.InFlight(Writes), 1)
+	controller.SetMemoryCost(Writes, maxMemoryCost/3)
+	fillQueue()
+	require.InDelta(t, maxMemoryCost*5/3, controller.InFlight(Writes), 1)
+}
+
 func TestCapacityLimitBoundsRate(t *testing.T) {
 	server := newServer(100, time.Millisecond, Config{CapacityLimit: 5000})
 	require.Empty(t, server.run(4).shed)
@@ -177,15 +206,15 @@ func TestCapacityLimitBoundsRate(t *testing.T) {
 }
 
 func TestDebtUnderACapacityLimitLastsOneSecond(t *testing.T) {
-	controller := New(Config{MaxCost: 50_000, CapacityLimit: 5000})
+	controller := New(Config{MaxMemoryCost: 50_000, CapacityLimit: 5000})
 	controller.Readmit(Reads, 60_000)
 	require.False(t, controller.Admit(controller.GetRoute(0), Writes, putCost))
 	controller.Advance(1100 * time.Millisecond)
 	require.True(t, controller.Admit(controller.GetRoute(0), Writes, putCost))
 }
 
-func TestStalledServerHoldsAtMostMaxCost(t *testing.T) {
-	server := newServer(0, 0, Config{MaxCost: 2000})
+func TestStalledServerHoldsAtMostMaxMemoryCost(t *testing.T) {
+	server := newServer(0, 0, Config{MaxMemoryCost: 2000})
 	server.run(100, 1)
 	require.LessOrEqual(t, server.controller.InFlight(Writes), 2000+putCost)
 	require.True(t, server.controller.Admit(server.controller.GetRoute(0), Reads, putCost), "reads have their own limit")
@@ -196,7 +225,7 @@ func TestStalledServerHoldsAtMostMaxCost(t *testing.T) {
 
 func TestSlowReadsLowerTheLimitBelowAShortBacklog(t *testing.T) {
 	const backlog, cost = initialLimit / 4, 10
-	controller := New(Config{MaxCost: 50_000})
+	controller := New(Config{MaxMemoryCost: 50_000})
 	for range 20 * backlog / cost {
 		for class := range classCount {
 			controller.Readmit(class, cost)
@@ -208,7 +237,7 @@ func TestSlowReadsLowerTheLimitBelowAShortBacklog(t *testing.T) {
 }
 
 func TestOperationsThatWaitedLongestAreShedLast(t *testing.T) {
-	controller := New(Config{MaxCost: 50_000})
+	controller := New(Config{MaxMemoryCost: 50_000})
 	hot := controller.GetRoute(1)
 	cold := controller.GetRoute(2)
 	hot.Offer(1e6)

@@ -9,6 +9,8 @@ const (
 	initialLimit = 4000
 	// slowLatencyFactor times the permitted latency is overload, even with a short backlog.
 	slowLatencyFactor = 4
+	// maxCostPerMemory bounds the cost in flight relative to Config.MaxMemoryCost, however small the operations are.
+	maxCostPerMemory = 4
 )
 
 // queue is the work in flight of one class, and the estimator of its limit.
@@ -16,9 +18,12 @@ const (
 // A batch that was answered latency after it joined a backlog shows a service rate of at least
 // backlog/latency. The limit follows that rate times the permitted latency.
 type queue struct {
-	inFlight        Cost
-	limit           Cost
-	maxLimit        Cost
+	inFlight Cost
+	limit    Cost
+	// memoryLimit is to memoryCost what limit is to inFlight. An admission adds its whole cost to memoryCost,
+	// until [Controller.SetMemoryCost] corrects that.
+	memoryCost      Cost
+	memoryLimit     Cost
 	hasBackpressure bool
 	// hasVariableCost is true for reads, which cost a hundred times more from the disk. Deadlines
 	// can then keep the backlog of an overload far below the limit.
@@ -28,13 +33,34 @@ type queue struct {
 	baseLatency time.Duration
 }
 
-func newQueue(maxCost Cost) queue {
-	maxLimit := max(maxCost/reserveFactor, minLimit)
-	return queue{limit: min(initialLimit, maxLimit), maxLimit: maxLimit}
+func newQueue(maxMemoryCost Cost) queue {
+	memoryLimit := max(maxMemoryCost/reserveFactor, minLimit)
+	return queue{limit: min(initialLimit, memoryLimit), memoryLimit: memoryLimit}
 }
 
-// adaptLimit moves the limit towards the backlog that the queue serves within delay, beyond its base latency.
-func (q *queue) adaptLimit(cost, backlog Cost, latency, delay time.Duration) {
+// hasCapacity reports whether cost keeps the queue below factor times its limits.
+func (q *queue) hasCapacity(cost Cost, factor float64) bool {
+	return q.inFlight+cost < factor*q.limit && q.memoryCost+cost < factor*q.memoryLimit
+}
+
+func (q *queue) addCost(cost Cost) {
+	q.inFlight += cost
+	q.memoryCost = max(q.memoryCost+cost, 0)
+}
+
+// getPermittedLatency returns the latency of a batch that has queued for delay. On a slow network a batch may queue
+// for a round trip, because networkDelay is the shortest of round trips that vary.
+func (q *queue) getPermittedLatency(delay, networkDelay time.Duration) time.Duration {
+	return max(q.baseLatency, networkDelay) + max(delay, networkDelay)
+}
+
+// scaleLimit multiplies the limit by factor, within its bounds.
+func (q *queue) scaleLimit(factor float64) {
+	q.limit = min(max(factor*q.limit, minLimit), maxCostPerMemory*q.memoryLimit)
+}
+
+// adaptLimit moves the limit towards the backlog that the queue serves within its permitted latency.
+func (q *queue) adaptLimit(cost, backlog Cost, latency, delay, networkDelay time.Duration) {
 	// The shares of one backlog's batches add up to 1, however finely it is batched.
 	share := cost / max(backlog, cost, idleCost)
 	if latency < q.baseLatency {
@@ -42,8 +68,8 @@ func (q *queue) adaptLimit(cost, backlog Cost, latency, delay time.Duration) {
 	} else if backlog <= 2*minLimit {
 		q.baseLatency += time.Duration(share * float64(latency-q.baseLatency) / 4)
 	}
-	permitted := q.baseLatency + delay
-	estimate := min(backlog*float64(permitted)/float64(max(latency, time.Microsecond)), q.maxLimit)
+	permitted := q.getPermittedLatency(delay, networkDelay)
+	estimate := min(backlog*float64(permitted)/float64(max(latency, time.Microsecond)), maxCostPerMemory*q.memoryLimit)
 	// A low estimate from a short or fast queue reflects the offered load, not the capacity.
 	isShort := backlog < q.limit/2 && (!q.hasVariableCost || latency < slowLatencyFactor*permitted)
 	if estimate < q.limit && (latency <= permitted || isShort) {

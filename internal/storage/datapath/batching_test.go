@@ -33,7 +33,7 @@ func TestOpenEntryKeepsFillingBehindUnfinishedEntries(t *testing.T) {
 		l.server.Start(notifications)
 		c := l.connect("client", transport.RoleWrite)
 		var taken []replication.Proposal
-		for range maxUnfinishedEntries {
+		for range l.server.getMaxUnfinishedEntries() {
 			c.send(1, newPut("a", "1"))
 			proposal, found := l.server.TakeProposal()
 			require.True(t, found, name)

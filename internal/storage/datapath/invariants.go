@@ -21,6 +21,8 @@ func (s *Server) checkInvariants() {
 		invariants.Fail("%d parked bytes have no timer", parkedSize)
 	case hasOpenBatch || len(s.dispatcher.refusals) > 0:
 		invariants.Fail("a request is unfinished, with %d bytes of refusals", len(s.dispatcher.refusals))
+	case min(s.admittedBytes[0], s.admittedBytes[1]) < 0:
+		invariants.Fail("work has ended twice: admittedBytes is %v", s.admittedBytes)
 	case s.writes.unfinishedCount < 0:
 		invariants.Fail("an entry has ended twice: unfinishedCount is %d", s.writes.unfinishedCount)
 	}

@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/admission"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store"
@@ -14,8 +15,7 @@ const (
 	maxTaskCost = 512
 	// diskReadCount is the workers beyond the cores. They keep several reads in flight on the disk.
 	diskReadCount = 16
-	// While maxPendingRounds wait for a quorum, later reads wait until they fill a task. The log merges
-	// the rounds that it has not started, so a full task gains nothing by waiting here.
+	// maxPendingRounds is the number of rounds that wait for a quorum of a fast network.
 	maxPendingRounds = 2
 	// maxInlineReadTime is the longest expected duration of reads that run on the apply executor. A worker
 	// would cost a wake-up, and its results a frame of their own.
@@ -46,6 +46,8 @@ var (
 type readQueue struct {
 	tasks         []*readTask
 	pendingRounds int
+	// lastStartTime is when the last round started.
+	lastStartTime time.Duration
 	sharing       sharingPolicy
 	// open has a batch for the request that is being dispatched, with openCost so far, which includes openScanReserve.
 	open                      *readTask
@@ -84,18 +86,19 @@ func (s *Server) closeReadBatch(now time.Duration) {
 	last.end = len(q.open.operations)
 	last.cost = q.openCost - q.openScanReserve
 	q.open.unservedCost += q.openScanReserve
-	q.open.addBatch(q.openCost, s.admission.InFlight(admission.Reads), now)
+	s.recordBatch(admission.Reads, &q.open.admissionRecord, last, q.openCost, now)
 	q.open = nil
 	q.openCost = 0
 	q.openScanReserve = 0
 }
 
-// takeTasks removes all queued tasks, whose confirmation starts at now.
-func (q *readQueue) takeTasks(now time.Duration) []*readTask {
-	tasks := q.tasks
-	q.tasks = nil
+// takeReadTasks removes all queued tasks, whose confirmation starts at now.
+func (s *Server) takeReadTasks(now time.Duration) []*readTask {
+	tasks := s.reads.tasks
+	s.reads.tasks = nil
 	for _, task := range tasks {
 		task.startTime = now
+		s.recordRoundStart(&task.admissionRecord)
 	}
 	return tasks
 }
@@ -106,12 +109,23 @@ func (s *Server) startReadRound() {
 	if len(q.tasks) == 0 || s.canShareEntry() {
 		return
 	}
-	if q.pendingRounds >= maxPendingRounds && q.tasks[0].cost < maxTaskCost {
+	// The log merges the rounds that it has not started, so a full task gains nothing by waiting here.
+	if q.tasks[0].cost < maxTaskCost && !s.isReadRoundDue() {
 		return
 	}
-	tasks := q.takeTasks(s.config.Platform.Monotonic())
+	q.lastStartTime = s.config.Platform.Monotonic()
+	tasks := s.takeReadTasks(q.lastStartTime)
 	q.pendingRounds++
 	s.log.ReadBarrier(func(_ uint64, err error) { s.finishReadRound(tasks, err) })
+}
+
+// isReadRoundDue reports whether the log would start another round at once. The caller holds the mutex.
+func (s *Server) isReadRoundDue() bool {
+	if s.reads.pendingRounds < maxPendingRounds {
+		return true
+	}
+	isNetworkSlow := s.log.Status().NetworkDelay > 0
+	return isNetworkSlow && s.config.Platform.Monotonic()-s.reads.lastStartTime >= replication.PipelineInterval
 }
 
 // finishReadRound runs on the apply executor.
@@ -137,7 +151,7 @@ func (s *Server) finishReadRound(tasks []*readTask, err error) {
 // refuseReadTasks answers tasks that will not run. The caller holds the mutex.
 func (s *Server) refuseReadTasks(tasks []*readTask, status wire.Status) {
 	for _, task := range tasks {
-		s.admission.Cancel(admission.Reads, task.cost)
+		s.recordCancellation(admission.Reads, &task.admissionRecord)
 		s.removeTaskClaims(task)
 		for index := range task.batches {
 			batch := &task.batches[index]

@@ -33,8 +33,12 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/storage/transactions"
 )
 
-// bytesPerCost bounds the memory of one unit of admitted cost.
-const bytesPerCost = 640
+const (
+	// bytesPerCost bounds the memory of one unit of admitted cost.
+	bytesPerCost = 640
+	// batchOverhead is the memory of a batch apart from its operations.
+	batchOverhead = 192
+)
 
 // Log is the part of [replication.Replica] that the server uses.
 type Log interface {
@@ -113,16 +117,20 @@ type Server struct {
 
 	// mutex guards the fields below. It is never held together with a lock of the store. A caller
 	// that may have refused operations releases it with unlockAndSend.
-	mutex       sync.Mutex
-	leadership  replication.Leadership
-	closed      bool
-	admission   *admission.Controller
-	stats       Stats
-	dispatcher  dispatcher
-	writes      writeQueue
-	reads       readQueue
-	parked      parkedQueue
-	fetchedKeys keyFilter
+	mutex      sync.Mutex
+	leadership replication.Leadership
+	closed     bool
+	admission  *admission.Controller
+	// admittedBytes is the sum of admissionRecord.size over the work in flight, by class.
+	admittedBytes [2]int
+	// unreportedCost is negative while the sampler has counted more than was served, and otherwise 0.
+	unreportedCost admission.Cost
+	stats          Stats
+	dispatcher     dispatcher
+	writes         writeQueue
+	reads          readQueue
+	parked         parkedQueue
+	fetchedKeys    keyFilter
 	// reportCredits has an entry for each connection of the read role that has sent a request.
 	reportCredits map[transport.Conn]*reportCredit
 	// refusals is nil, or the responses of the current critical section.
@@ -136,7 +144,7 @@ func New(config Config) *Server {
 		config: config, timers: config.Platform.NewExecutor("datapath"),
 		readers: config.Platform.NewPool("read", config.Platform.CoreCount()+diskReadCount),
 		admission: admission.New(admission.Config{
-			MaxCost: float64(config.QueueBytes) / bytesPerCost, CapacityLimit: config.CapacityLimit,
+			MaxMemoryCost: float64(config.QueueBytes) / bytesPerCost, CapacityLimit: config.CapacityLimit,
 		}),
 	}
 	server.output = sendlimit.NewLimiter(server.timers, config.QueueBytes)
@@ -204,7 +212,12 @@ func (s *Server) isServing() bool { return s.leadership.IsLeader && !s.closed }
 
 // advanceAdmission updates the controller's view of the time, the log and the store. The caller holds the mutex.
 func (s *Server) advanceAdmission(now time.Duration) {
-	s.admission.SetSyncLatency(s.log.Status().AppendLatency)
+	status := s.log.Status()
+	s.admission.SetSyncLatency(status.AppendLatency)
+	s.admission.SetNetworkDelay(status.NetworkDelay)
+	for class, size := range s.admittedBytes {
+		s.admission.SetMemoryCost(admission.Class(class), float64(size)/bytesPerCost)
+	}
 	s.admission.Advance(now)
 	s.admission.SetBackpressure(admission.Writes, s.config.Store.IsOverloaded())
 }
@@ -280,32 +293,68 @@ func (b *batch) getCostOf(operations []byte) admission.Cost {
 // admissionRecord is the accounting of the batches of one entry or read task.
 type admissionRecord struct {
 	cost admission.Cost
+	// size is the memory of the batches in bytes.
+	size int
 	// unservedCost is the part of cost that was parked, dispatched again or refused instead of being run, or that
 	// only reserves room for long scans.
 	unservedCost admission.Cost
+	// reportedCost is the part of cost that the sampler has counted as served before its completion.
+	reportedCost admission.Cost
 	// backlog is the cost in flight after the last admission, and firstArrival the time of the first.
 	backlog                   admission.Cost
 	firstArrival, lastArrival time.Duration
 }
 
-func (a *admissionRecord) addBatch(cost, backlog admission.Cost, now time.Duration) {
-	if a.cost == 0 {
-		a.firstArrival = now
+// recordBatch adds a closed batch, which was admitted at cost, to work. The caller holds the mutex.
+func (s *Server) recordBatch(
+	class admission.Class, work *admissionRecord, closed *batch, cost admission.Cost, now time.Duration,
+) {
+	if work.cost == 0 {
+		work.firstArrival = now
 	}
-	a.cost += cost
-	a.backlog = backlog
-	a.lastArrival = now
+	size := batchOverhead + closed.end - closed.start
+	s.admittedBytes[class] += size
+	work.size += size
+	work.cost += cost
+	work.backlog = s.admission.InFlight(class)
+	work.lastArrival = now
+}
+
+// recordCancellation releases work that was not executed. The caller holds the mutex.
+func (s *Server) recordCancellation(class admission.Class, work *admissionRecord) {
+	s.admittedBytes[class] -= work.size
+	s.admission.Cancel(class, work.cost)
+	s.reportServed(work, 0)
 }
 
 // recordCompletion releases the cost of answered work. The caller holds the mutex.
 func (s *Server) recordCompletion(class admission.Class, work *admissionRecord) {
+	s.admittedBytes[class] -= work.size
 	if work.cost == 0 {
 		return
 	}
 	now := s.config.Platform.Monotonic()
 	s.admission.Complete(class, work.cost, work.backlog, now-(work.firstArrival+work.lastArrival)/2)
-	s.config.Sampler.RecordServed(max(work.cost-work.unservedCost, 0))
+	s.reportServed(work, max(work.cost-work.unservedCost, 0))
 	s.config.ObserveLatency(class, now-work.firstArrival)
+}
+
+// recordRoundStart counts work as served once it is on a slow network. The scheduler would otherwise take what the
+// network holds for a backlog, and split a group that keeps up. The caller holds the mutex.
+func (s *Server) recordRoundStart(work *admissionRecord) {
+	if s.log.Status().NetworkDelay > 0 {
+		s.reportServed(work, work.cost-work.unservedCost)
+	}
+}
+
+// reportServed makes servedCost the total that the sampler has counted for work. The caller holds the mutex.
+func (s *Server) reportServed(work *admissionRecord, servedCost admission.Cost) {
+	s.unreportedCost += servedCost - work.reportedCost
+	work.reportedCost = servedCost
+	if s.unreportedCost > 0 {
+		s.config.Sampler.RecordServed(s.unreportedCost)
+		s.unreportedCost = 0
+	}
 }
 
 // logTimes are the monotonic times at which the log took an entry or a quorum round, and confirmed it.

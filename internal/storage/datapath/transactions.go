@@ -36,7 +36,7 @@ func lacksSteps(operation *wire.Operation, span *ownership.SpanState) bool {
 
 // hasRoomForCleanup reports whether memory permits a write beyond the limit of admission.
 func (s *Server) hasRoomForCleanup() bool {
-	return s.admission.InFlight(admission.Writes)*bytesPerCost < 2*float64(s.config.QueueBytes)
+	return s.admittedBytes[admission.Writes] < 2*s.config.QueueBytes
 }
 
 // lockQueue orders the operations that wait for one key. It only saves work and prevents starvation: the store

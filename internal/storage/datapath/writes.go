@@ -15,8 +15,6 @@ const (
 	// maxEntrySize is the size at which an entry is closed although the log has not asked for it. A
 	// larger entry saves nothing, and delays the answers to its first operations.
 	maxEntrySize = 256 << 10
-	// maxUnfinishedEntries is the number of entries in the log from which the open one keeps filling.
-	maxUnfinishedEntries = 2
 	// maxFreeEntries and maxRetainedSize bound the buffers that are kept for reuse.
 	maxFreeEntries  = 16
 	maxRetainedSize = 2 * maxEntrySize
@@ -105,7 +103,7 @@ func (s *Server) closeWriteBatch(now time.Duration) {
 	last := &q.open.batches[len(q.open.batches)-1]
 	last.end = q.open.builder.Len()
 	last.cost = q.openCost
-	q.open.addBatch(q.openCost, s.admission.InFlight(admission.Writes), now)
+	s.recordBatch(admission.Writes, &q.open.admissionRecord, last, q.openCost, now)
 	q.open = nil
 	q.openCost = 0
 }
@@ -118,11 +116,16 @@ func (s *Server) notifyLog() {
 }
 
 // isEntryWithheld reports whether the open entry should keep filling. With one entry being answered and
-// the next being replicated, a third would only wait for the apply executor, and each entry costs as much
+// the log's pipeline full, another would only wait for the apply executor, and each entry costs as much
 // as dozens of requests. So entries grow exactly when answering is the bottleneck, without a timer.
 func (s *Server) isEntryWithheld() bool {
 	q := &s.writes
-	return q.unfinishedCount >= maxUnfinishedEntries && len(q.entries) == 1 && s.isServing()
+	return q.unfinishedCount >= s.getMaxUnfinishedEntries() && len(q.entries) == 1 && s.isServing()
+}
+
+// getMaxUnfinishedEntries returns the number of entries in the log from which the open one keeps filling.
+func (s *Server) getMaxUnfinishedEntries() int {
+	return 1 + replication.GetPipelineDepth(s.log.Status().NetworkDelay)
 }
 
 // TakeProposal implements [replication.ProposalSource]. It drops the entries that no client waits for.
@@ -134,7 +137,7 @@ func (s *Server) TakeProposal() (replication.Proposal, bool) {
 		isShared := s.canShareEntry()
 		entry := s.writes.take()
 		if isShared {
-			entry.sharingReads = s.reads.takeTasks(now)
+			entry.sharingReads = s.takeReadTasks(now)
 		} else {
 			s.startReadRound() // The reads may have waited for an entry that has since grown too large or too old.
 		}
@@ -143,6 +146,7 @@ func (s *Server) TakeProposal() (replication.Proposal, bool) {
 		}
 		if entry.advancesLogTime || slices.ContainsFunc(entry.batches, func(b batch) bool { return now <= b.deadline }) {
 			entry.startTime = now
+			s.recordRoundStart(&entry.admissionRecord)
 			s.reads.sharing.lastEntryTime = now
 			s.writes.unfinishedCount++
 			return replication.Proposal{Data: entry.builder.Bytes(), Tag: entry}, true
@@ -227,7 +231,7 @@ func getRefusal(err error) wire.Status {
 
 // refuseEntry answers the operations of an entry that never applies. The caller holds the mutex.
 func (s *Server) refuseEntry(entry *Entry, status wire.Status) {
-	s.admission.Cancel(admission.Writes, entry.cost)
+	s.recordCancellation(admission.Writes, &entry.admissionRecord)
 	if len(entry.sharingReads) > 0 {
 		s.reads.tasks = append(entry.sharingReads, s.reads.tasks...)
 		s.startReadRound()
