@@ -133,6 +133,20 @@ type callList struct {
 }
 
 func (l *callList) pushBack(c *call) {
+	l.link(c)
+	if l.flow != nil {
+		l.flow.queue.backlog.callCount++
+	}
+}
+
+func (l *callList) remove(c *call) {
+	l.unlink(c)
+	if l.flow != nil {
+		l.flow.queue.backlog.recordRemoval(l.flow)
+	}
+}
+
+func (l *callList) link(c *call) {
 	c.list = l
 	c.previous = l.last
 	c.next = nil
@@ -143,12 +157,9 @@ func (l *callList) pushBack(c *call) {
 	}
 	l.last = c
 	l.count++
-	if l.flow != nil {
-		l.flow.queue.backlog++
-	}
 }
 
-func (l *callList) remove(c *call) {
+func (l *callList) unlink(c *call) {
 	if c.previous == nil {
 		l.first = c.next
 	} else {
@@ -163,7 +174,4 @@ func (l *callList) remove(c *call) {
 	c.previous = nil
 	c.next = nil
 	l.count--
-	if l.flow != nil {
-		l.flow.queue.backlog--
-	}
 }

@@ -3,6 +3,7 @@ package dispatch
 import (
 	"bytes"
 	"fmt"
+	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -31,6 +32,10 @@ type Caller struct {
 	receiver Receiver
 	// hasReadRole is set if the operations are those of a client that may only read.
 	hasReadRole bool
+	// isContinuation is set on the result of GetContinuation, and continuation is that result.
+	isContinuation bool
+	continuation   atomic.Pointer[Caller]
+	hasDeparted    atomic.Bool
 
 	// The calls in the inbox and their totals. inbox.mutex guards these.
 	submissions fifo[submission]
@@ -46,6 +51,23 @@ func (e *Engine) NewCaller(receiver Receiver) *Caller { return &Caller{engine: e
 // NewReadRoleCaller returns a caller for a client that may only read, on an engine whose own role may write. Its locks
 // and watches take no room from those of writers.
 func (e *Engine) NewReadRoleCaller() *Caller { return &Caller{engine: e, hasReadRole: true} }
+
+// GetContinuation returns the caller for the later rounds of work that c has begun, such as the commit that follows
+// the reads of a script. On an overloaded route they go before the first rounds of all callers.
+func (c *Caller) GetContinuation() *Caller {
+	if c.isContinuation {
+		return c
+	}
+	if c.continuation.Load() == nil {
+		created := &Caller{engine: c.engine, receiver: c.receiver, hasReadRole: c.hasReadRole, isContinuation: true}
+		c.continuation.CompareAndSwap(nil, created)
+	}
+	return c.continuation.Load()
+}
+
+// MarkDeparted records that the client has probably gone. Its operations that have waited on an overloaded route
+// then fail with ErrOverloaded while other callers wait there. Continuations and two-phase commits still run.
+func (c *Caller) MarkDeparted() { c.hasDeparted.Store(true) }
 
 // GetPayloadSize returns the total size of the byte strings of operation.
 func GetPayloadSize(operation *wire.Operation) int {

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"cmp"
+	"container/list"
 	"time"
 )
 
@@ -15,10 +16,16 @@ type flowKey struct {
 	isTwoPhase bool
 }
 
-// flow is one caller's part of a route's backlog.
+// flow is one caller's part of a route's backlog, or the continuations of all callers.
 type flow struct {
 	queue *routeQueue
 	key   flowKey
+	// element is in the backlog's stack if isStacked, and otherwise in its turns.
+	element   *list.Element
+	isStacked bool
+	// startTime is when the first call was submitted, and sentCount the number of turns since then.
+	startTime time.Duration
+	sentCount int
 	// The waiting calls, in the order in which they are sent: those that were sent before, the others
 	// that the group has counted as offered load, and the rest.
 	retried, counted, uncounted callList
@@ -31,8 +38,8 @@ type flow struct {
 
 func newFlow(queue *routeQueue, key flowKey) *flow {
 	f := &flow{queue: queue, key: key}
-	for _, list := range f.getLists() {
-		list.flow = f
+	for _, calls := range f.getLists() {
+		calls.flow = f
 	}
 	return f
 }
@@ -50,7 +57,19 @@ func (f *flow) pushCall(c *call) {
 	}
 }
 
-func (f *flow) getBacklog() int { return f.retried.count + f.counted.count + f.uncounted.count }
+func (f *flow) getCallCount() int { return f.retried.count + f.counted.count + f.uncounted.count }
+
+// isShort reports whether f has had too few turns to show that it gets its share.
+func (f *flow) isShort() bool { return f.sentCount < roundRobinQuantum }
+
+// markCounted moves the first uncounted call to the counted ones, and returns it.
+func (f *flow) markCounted() *call {
+	c := f.uncounted.first
+	c.isCounted = true
+	f.uncounted.unlink(c)
+	f.counted.link(c)
+	return c
+}
 
 // getOldest returns the call at the front of the backlog, or nil.
 func (f *flow) getOldest() *call { return cmp.Or(f.retried.first, f.counted.first, f.uncounted.first) }

@@ -189,7 +189,7 @@ func (e *Engine) setLeader(g *group, leader *peer) {
 // needs no periodic check, which would cost a client with one call in flight more than the call.
 func (g *group) getCheckTime(now time.Duration) time.Duration {
 	switch {
-	case slices.ContainsFunc(g.queues, func(q *routeQueue) bool { return q.backlog > 0 }):
+	case slices.ContainsFunc(g.queues, func(q *routeQueue) bool { return q.backlog.callCount > 0 }):
 		return now + tickInterval
 	case g.inFlight.count == 0:
 		return noWakeTime
@@ -228,7 +228,7 @@ func (e *Engine) checkLeader(g *group) {
 func (g *group) getPendingCall() *call {
 	c := cmp.Or(g.inFlight.first, g.ready.first)
 	for index := 0; c == nil && index < len(g.queues); index++ {
-		c = g.queues[index].getOldest()
+		c = g.queues[index].backlog.getOldest()
 	}
 	return c
 }

@@ -46,16 +46,16 @@ func (e *Engine) admitCall(c *call) {
 
 // findLongestFlow returns the flow to evict from, or nil if no route has a backlog.
 func (e *Engine) findLongestFlow() *flow {
-	if e.evictionFlow != nil && e.evictionFlow.getBacklog() > 0 {
+	if e.evictionFlow != nil && e.evictionFlow.getCallCount() > 0 {
 		return e.evictionFlow
 	}
 	e.evictionFlow = nil
 	longestBacklog := 0
 	visitQueue := func(q *routeQueue) {
-		for _, f := range q.turns.getItems() {
-			if f.getBacklog() > longestBacklog {
+		for f := range q.backlog.iterateFlows() {
+			if f.getCallCount() > longestBacklog {
 				e.evictionFlow = f
-				longestBacklog = f.getBacklog()
+				longestBacklog = f.getCallCount()
 			}
 		}
 	}
@@ -74,7 +74,7 @@ func (e *Engine) ReturnUnrouted(
 	resubmit func(operation *wire.Operation, deadline time.Duration, callback Callback, token uint64),
 ) {
 	returnCalls := func() {
-		for _, c := range e.resolver.unrouted.takeBacklog(nil) {
+		for _, c := range e.resolver.unrouted.backlog.takeCalls(nil) {
 			if len(c.operations) > 1 || c.wasSent {
 				e.routeCall(c)
 				continue
@@ -95,7 +95,7 @@ func (e *Engine) routeCall(c *call) { e.queueOnRoute(c, e.routes.find(c.getKey()
 func (e *Engine) queueOnRoute(c *call, route *cachedRoute) {
 	if route == nil {
 		c.route = e.resolver.unrouted.route
-		e.resolver.unrouted.pushCall(c)
+		e.resolver.unrouted.backlog.pushCall(c)
 		return
 	}
 	if route.group == nil {
@@ -119,7 +119,7 @@ func (e *Engine) queueOnRoute(c *call, route *cachedRoute) {
 // queueCall adds c, which is in no list, to the backlog of r.
 func (r *cachedRoute) queueCall(c *call) {
 	q := r.getQueue()
-	q.pushCall(c)
+	q.backlog.pushCall(c)
 	if !q.isActive {
 		q.isActive = true
 		r.group.queues = append(r.group.queues, q)
@@ -143,7 +143,7 @@ func (e *Engine) expireCall(c *call) {
 
 // failOverloadedCall fails c, which waits in the backlog of an overloaded route.
 func (e *Engine) failOverloadedCall(c *call) {
-	c.list.flow.recordFailure(c, e.now)
+	c.list.flow.queue.backlog.recordFailure(c, e.now)
 	e.failCall(c, ErrOverloaded)
 }
 

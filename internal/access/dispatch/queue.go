@@ -1,10 +1,6 @@
 package dispatch
 
-import (
-	"time"
-
-	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
-)
+import "time"
 
 const (
 	maxInFlightLimit = 16 << 10
@@ -40,11 +36,7 @@ type routeQueue struct {
 	route *cachedRoute
 	// isActive is set while the queue is in its group's queues.
 	isActive bool
-	// turns has each value of flows once, in the order in which they send. Some may be empty.
-	turns fifo[*flow]
-	flows map[flowKey]*flow
-	// backlog is the number of calls in flows.
-	backlog int
+	backlog  backlog
 
 	// inFlightLimit bounds route.inFlightCount+refusedCount.
 	inFlightLimit int
@@ -63,7 +55,9 @@ type routeQueue struct {
 // getQueue returns the queue of r, which it creates if necessary.
 func (r *cachedRoute) getQueue() *routeQueue {
 	if r.queue == nil {
-		r.queue = &routeQueue{route: r, inFlightLimit: maxInFlightLimit, flows: map[flowKey]*flow{}}
+		r.queue = &routeQueue{route: r, inFlightLimit: maxInFlightLimit}
+		r.queue.backlog.flows = map[flowKey]*flow{}
+		r.queue.backlog.continuations = newFlow(r.queue, flowKey{})
 	}
 	return r.queue
 }
@@ -89,59 +83,9 @@ func (r *cachedRoute) hasCapacity() bool {
 	return r.inFlightCount < maxInFlightLimit && r.inFlightBytes < maxRouteInFlightBytes
 }
 
-func (q *routeQueue) pushCall(c *call) {
-	key := flowKey{caller: c.caller, isTwoPhase: wire.IsTwoPhase(c.encoded)}
-	if turns := q.turns.getItems(); len(turns) == 1 && turns[0].key == key {
-		turns[0].pushCall(c)
-		return
-	}
-	f := q.flows[key]
-	if f == nil {
-		f = newFlow(q, key)
-		q.flows[key] = f
-		q.turns.pushBack(f)
-	}
-	f.pushCall(c)
-}
-
-// getNextFlow returns the flow whose turn it is, or nil if there is no backlog.
-func (q *routeQueue) getNextFlow() *flow {
-	for q.turns.getLength() > 0 {
-		if f := q.turns.getItems()[0]; f.getBacklog() > 0 {
-			return f
-		}
-		delete(q.flows, q.turns.popFront().key)
-	}
-	return nil
-}
-
-// endTurn moves the result of getNextFlow behind the other flows.
-func (q *routeQueue) endTurn() {
-	if q.turns.getLength() > 1 {
-		q.turns.pushBack(q.turns.popFront())
-	}
-}
-
-// getOldest returns the oldest call of the next flow, or nil if there is no backlog.
-func (q *routeQueue) getOldest() *call {
-	if f := q.getNextFlow(); f != nil {
-		return f.getOldest()
-	}
-	return nil
-}
-
-// takeBacklog removes all calls, and appends them to calls.
-func (q *routeQueue) takeBacklog(calls []*call) []*call {
-	for c := q.getOldest(); c != nil; c = q.getOldest() {
-		c.list.remove(c)
-		calls = append(calls, c)
-	}
-	return calls
-}
-
 // isUnused reports whether the route would behave the same without its queue.
 func (q *routeQueue) isUnused(now time.Duration) bool {
-	return q.backlog == 0 && q.inFlightLimit == maxInFlightLimit && q.refusedCount == 0 && !q.isOverloaded(now)
+	return q.backlog.callCount == 0 && q.inFlightLimit == maxInFlightLimit && q.refusedCount == 0 && !q.isOverloaded(now)
 }
 
 // isOutdated reports whether the queue only holds the limit of a past overload. That limit grows with successes,

@@ -118,14 +118,14 @@ func (r *resolver) requestRefresh(route *cachedRoute, key []byte) {
 // startLookup starts a lookup if one is needed and the rate limit permits it.
 func (r *resolver) startLookup() {
 	e := r.engine
-	if r.unrouted.backlog > 0 || len(r.staleKeys) > 0 {
+	if r.unrouted.backlog.callCount > 0 || len(r.staleKeys) > 0 {
 		e.scheduleTimer(e.now + tickInterval)
 	}
 	isRefreshDue := len(r.staleKeys) > 0 && e.now >= r.nextRefreshTime
 	isPrefetching := !r.isPrefetchDone.Load() && (r.isPrefetchRequested || len(e.routes.routes) > prefetchThreshold)
 	// After a failure, only another lookup resumes the prefetch, so an idle engine sends little.
 	isPrefetchDue := isPrefetching && r.lastError == nil
-	isNeeded := r.unrouted.backlog > 0 || isRefreshDue || isPrefetchDue || r.isCatalogRefreshDue
+	isNeeded := r.unrouted.backlog.callCount > 0 || isRefreshDue || isPrefetchDue || r.isCatalogRefreshDue
 	if r.inProgress || !isNeeded {
 		return
 	}
@@ -196,7 +196,7 @@ func (r *resolver) takeStaleKeys() (keys [][]byte) {
 
 func (r *resolver) appendUnroutedKeys(keys [][]byte) [][]byte {
 	// The cache has no gaps where it had routes, so a call that was counted is never unrouted.
-	for _, f := range r.unrouted.turns.getItems() {
+	for f := range r.unrouted.backlog.iterateFlows() {
 		for c := f.uncounted.first; c != nil && len(keys) < maxLookupKeys; c = c.next {
 			keys = append(keys, c.getKey())
 		}
@@ -296,7 +296,7 @@ func (r *resolver) finishLookup(response *pb.LookupRoutesResponse, err error) {
 		r.restartCatalogTimer()
 	}
 	if rpc.GetCode(err) == rpc.CodePermissionDenied {
-		for _, c := range r.unrouted.takeBacklog(nil) {
+		for _, c := range r.unrouted.backlog.takeCalls(nil) {
 			e.failCall(c, fmt.Errorf("%w: %w", ErrPermissionDenied, err))
 		}
 	}

@@ -147,10 +147,10 @@ func (e *Engine) learnRoutes(set *pb.RouteSet) (replaced []*cachedRoute) {
 	var waiting []*call
 	for _, route := range replaced {
 		if route.queue != nil {
-			waiting = route.queue.takeBacklog(waiting)
+			waiting = route.queue.backlog.takeCalls(waiting)
 		}
 	}
-	for _, c := range e.resolver.unrouted.takeBacklog(waiting) {
+	for _, c := range e.resolver.unrouted.backlog.takeCalls(waiting) {
 		e.routeCall(c)
 	}
 	return replaced

@@ -74,7 +74,7 @@ func (e *Engine) flushGroup(g *group) {
 
 func (e *Engine) deactivateEmptyQueues(g *group) {
 	g.queues = slices.DeleteFunc(g.queues, func(q *routeQueue) bool {
-		q.isActive = q.getNextFlow() != nil
+		q.isActive = q.backlog.callCount > 0
 		if q.isUnused(e.now) {
 			q.route.queue = nil
 		}
@@ -111,7 +111,7 @@ func (e *Engine) sendBacklogs(g *group) {
 		}
 	}
 	for _, q := range g.queues {
-		if q.refusedCount > 0 && q.backlog > 0 {
+		if q.refusedCount > 0 && q.backlog.callCount > 0 {
 			e.scheduleTimer(q.retryTime)
 		}
 	}
@@ -140,7 +140,7 @@ func (e *Engine) shouldLinger(g *group) bool {
 	readyCount := g.ready.count
 	for _, q := range g.queues {
 		if q.hasCapacity(e.now) {
-			readyCount += min(q.backlog, q.countFreeSlots())
+			readyCount += min(q.backlog.callCount, q.countFreeSlots())
 		}
 	}
 	return readyCount < fullBatchSize && readyCount*framesInFlight < g.inFlight.count
@@ -148,20 +148,21 @@ func (e *Engine) shouldLinger(g *group) bool {
 
 // sendQuantum sends up to roundRobinQuantum calls of q, and reports whether it could send more.
 func (e *Engine) sendQuantum(q *routeQueue) bool {
+	q.backlog.endLIFOIfDue(e.now, func(c *call) { e.failCall(c, ErrOverloaded) })
 	for range roundRobinQuantum {
-		f := q.getNextFlow()
+		f := q.backlog.selectFlow()
 		if !q.hasCapacity(e.now) || f == nil || q.route.group.inFlightBytes >= maxGroupInFlightBytes {
 			return false
 		}
 		switch c := f.selectNext(e.now); {
-		case q.isOverloaded(e.now) && c.isNearDeadline(e.now, overloadedSendMargin):
+		case q.isOverloaded(e.now) && (c.isNearDeadline(e.now, overloadedSendMargin) || q.backlog.isAbandoned(c, e.now)):
 			e.failOverloadedCall(c)
 		case c.isNearDeadline(e.now, sendMargin):
 			e.failCall(c, ErrTimeout)
 		default:
+			q.backlog.endTurn(f)
 			e.sendCall(c)
 			q.route.usedSlotCount += int32(q.refusedCount)
-			q.endTurn()
 		}
 	}
 	return true
@@ -228,11 +229,14 @@ func (e *Engine) appendAttempt(g *group, c *call) {
 // reportHeldBack adds a systematic sample of the uncounted backlog of q to the frame.
 func (e *Engine) reportHeldBack(q *routeQueue) {
 	remainingCount := 0
-	for _, f := range q.turns.getItems() {
-		remainingCount += f.uncounted.count
+	var flows []*flow
+	for f := range q.backlog.iterateFlows() {
+		if f.uncounted.count > 0 {
+			flows = append(flows, f)
+			remainingCount += f.uncounted.count
+		}
 	}
 	stride := remainingCount/samplesPerReport + 1
-	flows := q.turns.getItems()
 	for remainingCount > 0 && len(e.builder.heldBack) < targetFrameSize {
 		callCount := min(stride, remainingCount)
 		remainingCount -= callCount
@@ -243,14 +247,11 @@ func (e *Engine) reportHeldBack(q *routeQueue) {
 			for flows[0].uncounted.count == 0 {
 				flows = flows[1:]
 			}
-			c := flows[0].uncounted.first
+			c := flows[0].markCounted()
 			if index == sampleIndex {
 				stepCount = describeHeldBack(c, &sample)
 			}
 			sample.Count += uint32(len(c.operations))
-			c.list.remove(c)
-			c.isCounted = true
-			flows[0].pushCall(c)
 		}
 		sample.Count = uint32(min(uint64(sample.Count)*uint64(stepCount), math.MaxUint32))
 		e.builder.heldBack = sample.Append(e.builder.heldBack)

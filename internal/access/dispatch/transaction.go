@@ -14,6 +14,11 @@ func (c *call) holdsLock() bool {
 	return opcode == wire.OpFinish || opcode == wire.OpCommit && wire.IsTwoPhase(c.encoded)
 }
 
+// isContinuation reports whether c is a later round of begun work, whose earlier rounds are wasted if it fails.
+func (c *call) isContinuation() bool {
+	return c.caller.isContinuation || c.holdsLock() || c.getOpcode().IsCleanup()
+}
+
 // crossGroupFilter answers a transaction of one phase whose keys are on several groups by the route cache, as
 // the anchor's group would after a log round. So a coordinator needs no routes, also behind a gateway.
 type crossGroupFilter struct{ value []byte }

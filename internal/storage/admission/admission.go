@@ -38,9 +38,11 @@ const (
 	// reserveFactor is the limit of protected routes relative to that of hot routes.
 	reserveFactor = 1.5
 	// A batch with urgencyRange less time left than the mean has maxUrgencyFactor times the limit of hot
-	// routes. Otherwise the clients that are served refill the queue, and the others never get room.
+	// routes. Otherwise the clients that are served refill the queue, and the others are never admitted.
 	urgencyRange     = 200 * time.Millisecond
 	maxUrgencyFactor = 1.35
+	// continuationFactor is between maxUrgencyFactor and reserveFactor.
+	continuationFactor = 1.42
 	// idleCost is the load history below which a route is forgotten.
 	idleCost = 0.01
 	// burstDuration is the depth of the token bucket of Config.CapacityLimit.
@@ -211,24 +213,36 @@ func (c *Controller) SetMemoryCost(class Class, memoryCost Cost) {
 // passes it to Complete or Cancel.
 func (c *Controller) Admit(route *Route, class Class, cost Cost) bool {
 	route.offered += cost
-	if !c.HasRoom(route, class) {
+	if !c.HasCapacity(route, class) {
 		return false
 	}
 	c.Readmit(class, cost)
 	return true
 }
 
-// HasRoom reports whether [Controller.Admit] would admit work on route.
-func (c *Controller) HasRoom(route *Route, class Class) bool { return c.HasRoomAfter(route, class, 0) }
+// AdmitContinuation is like Admit for a later round of work, whose earlier rounds are wasted if it is shed. On a hot
+// route it is shed after all first rounds.
+func (c *Controller) AdmitContinuation(route *Route, class Class, cost Cost) bool {
+	urgencyFactor := c.urgencyFactor
+	c.urgencyFactor = continuationFactor
+	isAdmitted := c.Admit(route, class, cost)
+	c.urgencyFactor = urgencyFactor
+	return isAdmitted
+}
 
-// HasRoomAfter is what [Controller.HasRoom] would report after the admission of cost.
-func (c *Controller) HasRoomAfter(route *Route, class Class, cost Cost) bool {
+// HasCapacity reports whether [Controller.Admit] would admit work on route.
+func (c *Controller) HasCapacity(route *Route, class Class) bool { return c.HasCapacityAfter(route, class, 0) }
+
+// HasCapacityAfter is what [Controller.HasCapacity] would report after the admission of cost.
+func (c *Controller) HasCapacityAfter(route *Route, class Class, cost Cost) bool {
 	queue := &c.queues[class]
 	factor := c.urgencyFactor
-	minTokens := 0.0
 	if !route.hot {
 		factor = reserveFactor
-		minTokens = -c.burst
+	}
+	minTokens := 0.0
+	if factor > maxUrgencyFactor {
+		minTokens = -c.burst * (factor - 1) / (reserveFactor - 1)
 	}
 	passesBackpressure := !queue.hasBackpressure || route.minor
 	hasTokens := c.capacityLimit == 0 || c.tokens-cost > minTokens

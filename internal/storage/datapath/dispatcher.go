@@ -173,7 +173,7 @@ func (d *dispatcher) admitRun(run *operationRun, encoded []byte) bool {
 	}
 	controller := d.server.admission
 	route := d.getRoute(run.span)
-	if !controller.HasRoomAfter(route, run.class, run.cost) {
+	if !controller.HasCapacityAfter(route, run.class, run.cost) {
 		return false
 	}
 	isRecorded := d.recorder.RecordUnlessSampled(run.sampledCost)
@@ -286,7 +286,7 @@ func (d *dispatcher) admitChain(chain *operationChain, span *ownership.SpanState
 		return
 	case d.context.isRepeated, isCleanup && d.server.hasRoomForCleanup():
 		controller.Readmit(class, chain.cost)
-	case !controller.Admit(d.getRoute(span), class, chain.cost):
+	case !d.admitCost(chain, d.getRoute(span)):
 		if isParked := d.parkLargeWrite(chain); !isParked {
 			d.shedChain(chain)
 		}
@@ -300,6 +300,14 @@ func (d *dispatcher) admitChain(chain *operationChain, span *ownership.SpanState
 	if queue != nil && chain.first.Opcode == wire.OpPrepare {
 		queue.prepareEntry = d.server.writes.lastNumber
 	}
+}
+
+// admitCost asks admission for the cost of chain. The commit of a transaction that holds locks goes first.
+func (d *dispatcher) admitCost(chain *operationChain, route *admission.Route) bool {
+	if chain.first.Opcode == wire.OpCommit && wire.IsTwoPhase(chain.encoded) {
+		return d.server.admission.AdmitContinuation(route, chain.getClass(), chain.cost)
+	}
+	return d.server.admission.Admit(route, chain.getClass(), chain.cost)
 }
 
 // lacksBulkDiskSpace reports whether chain is a prepare of a bulk transaction that might not fit on the disk, alone or

@@ -134,7 +134,7 @@ func (d *dispatcher) hasRoomToFetch(chain *operationChain, span *ownership.SpanS
 	if startTime, found := s.parked.oldestFetchTimes[span.ID]; found && d.now-startTime >= maxFetchDelay {
 		return false
 	}
-	return s.admission.HasRoom(route, chain.getClass())
+	return s.admission.HasCapacity(route, chain.getClass())
 }
 
 // recordPendingFetch adds the fetch of wait, if it has an unfinished one, to oldestFetchTimes.

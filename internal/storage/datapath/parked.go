@@ -184,7 +184,7 @@ func (s *Server) isResumable(reason parkReason, batch *parkedBatch, state *owner
 	case waitsForAdmission:
 		s.advanceAdmission(now)
 		s.admission.SetTimeLeft(batch.deadline - now)
-		return s.admission.HasRoom(s.admission.GetRoute(state.Find(batch.key).ID), admission.Writes)
+		return s.admission.HasCapacity(s.admission.GetRoute(state.Find(batch.key).ID), admission.Writes)
 	default:
 		return s.writes.appliedNumber >= batch.entryNumber
 	}
