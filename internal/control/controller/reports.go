@@ -44,6 +44,8 @@ type groupState struct {
 	// lastEarlierVersion is the catalog's route version at the first report of the group's term.
 	lastEarlierVersion uint64
 
+	// replicas gets the pushed directives.
+	replicas                                    *rpc.Group
 	pushedRouteVersion, pushedMembershipVersion uint64
 	// pushedRouteCount is the size of the pushes since the latest report.
 	pushedRouteCount int
@@ -59,7 +61,9 @@ type groupState struct {
 
 func (l *leader) getGroup(id keyspace.GroupID) *groupState {
 	if l.groups[id] == nil {
-		l.groups[id] = &groupState{releasedAt: map[keyspace.GroupID]time.Duration{}}
+		l.groups[id] = &groupState{
+			releasedAt: map[keyspace.GroupID]time.Duration{}, replicas: rpc.NewGroup(l.calls, nil, callTimeout),
+		}
 	}
 	return l.groups[id]
 }
@@ -280,22 +284,24 @@ func (l *leader) pushChanges() {
 	}
 }
 
-// pushDirective calls the group's leader, or all its members if none is known. A lost push costs
-// time only, because the reply to the next report repeats it.
+// pushDirective calls the group's leader. A lost push costs time only, because the reply to the next report repeats it.
 func (l *leader) pushDirective(record *pb.GroupRecord) {
 	id := keyspace.GroupID(record.Id)
-	recipients := catalog.ListReplicas(record)
+	group := l.getGroup(id)
+	var addresses []string
+	for _, member := range catalog.ListReplicas(record) {
+		addresses = append(addresses, member.Address)
+	}
+	group.replicas.SetAddresses(addresses)
 	routeVersion := l.view.GetGroupRouteVersion(id)
 	if member := l.findLeader(record); member != nil {
-		recipients = []*pb.Member{member}
-		routeVersion = l.getGroup(id).report.RouteVersion
+		group.replicas.Prefer(member.Address)
+		routeVersion = group.report.RouteVersion
 	}
 	directive := l.newDirective(record, routeVersion)
 	directive.Cancels = nil // The recipient may have had a forced recovery since the group's latest report.
-	l.getGroup(id).pushedRouteCount += len(directive.Routes.Routes) + len(directive.Handoffs.Routes)
-	for _, member := range recipients {
-		rpc.Call(l.calls, member.Address, api.DirectGroup, directive, callTimeout, func(*pb.DirectGroupResponse, error) {})
-	}
+	group.pushedRouteCount += len(directive.Routes.Routes) + len(directive.Handoffs.Routes)
+	rpc.CallGroupHedged(group.replicas, api.DirectGroup, directive, callTimeout, func(*pb.DirectGroupResponse, error) {})
 }
 
 // requestTransfer asks a group's leader to hand over to target.

@@ -70,6 +70,8 @@ type Process[Replica any] struct {
 	config   serverconfig.Config
 	role     Role[Replica]
 	listener io.Closer
+	// forwarder has its own connections, so that large replies for other nodes do not delay the calls of Client.
+	forwarder *rpc.Client
 	// running is nil while the process is a spare, and from the moment at which its replica begins to
 	// stop. opened stays set until the replica has stopped.
 	running, opened atomic.Pointer[Replica]
@@ -105,6 +107,8 @@ func Open[Replica any](config serverconfig.Config, role Role[Replica]) (*Process
 	}
 	p.Server = rpc.NewAuditedServer(p.Mux, config.Logger)
 	p.Client = rpc.NewClient(config.Platform, config.Network, p.Executor)
+	p.forwarder = rpc.NewClient(config.Platform, config.Network, p.Executor)
+	p.Server.EnableForwarding(p.forwarder)
 	p.Catalog = rpc.NewGroup(p.Client, p.ListCatalogAddresses(), CatalogAttemptTimeout)
 	if err := config.Registerer.Register(waitCollector{p.GetLog}); err != nil {
 		return nil, errors.Join(err, p.Close())
@@ -217,6 +221,7 @@ func (p *Process[Replica]) Close() (err error) {
 		err = p.listener.Close()
 	}
 	p.Client.Close()
+	p.forwarder.Close()
 	p.Executor.Close()
 	return errors.Join(err, p.Directory.Close())
 }

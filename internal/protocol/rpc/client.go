@@ -84,6 +84,8 @@ type encodedRequest struct {
 	// nodeName, unless it is empty, is the only node that may receive payload.
 	nodeName         string
 	succeedsAnywhere bool
+	// isPing is set if the outcome must not decide whether the connection is kept.
+	isPing bool
 }
 
 func encodeRequest[Request, Response proto.Message](
@@ -114,7 +116,9 @@ func (c *Client) sendWatched(
 	callID := c.lastCallID
 	transfer.watchConn(target.conn)
 	timer := c.executor.After(timeout, func() { target.expireCall(callID, timeout, transfer) })
-	target.calls[callID] = pendingCall{complete, timer, encoded.succeedsAnywhere}
+	target.calls[callID] = pendingCall{
+		complete: complete, timer: timer, succeedsAnywhere: encoded.succeedsAnywhere, isPing: encoded.isPing,
+	}
 	target.conn.Send(transport.KindCall, append(binary.AppendUvarint(nil, callID), encoded.payload...))
 }
 
@@ -163,15 +167,18 @@ type pendingCall struct {
 	complete         completion
 	timer            platform.Timer
 	succeedsAnywhere bool
+	isPing           bool
 }
 
 func (p *peer) finishCall(callID uint64, encoded []byte, err error) {
 	p.client.mutex.Lock()
 	call, found := p.calls[callID]
 	delete(p.calls, callID)
-	if now := p.client.platform.Monotonic(); err == nil && !call.succeedsAnywhere {
+	switch now := p.client.platform.Monotonic(); {
+	case call.isPing:
+	case err == nil && !call.succeedsAnywhere:
 		p.lastSuccess = now
-	} else if now-p.lastSuccess > timing.ConnectionTimeout {
+	case now-p.lastSuccess > timing.ConnectionTimeout:
 		p.detach()
 	}
 	if isDetached := p.client.peers[p.key] != p; isDetached && len(p.calls) == 0 {

@@ -31,6 +31,7 @@ type Group struct {
 	cursor int
 	// transferTimeout is the argument of [Group.SetTransferTimeout].
 	transferTimeout time.Duration
+	path            leaderPath
 }
 
 // NewGroup returns a caller of addresses that waits attemptTimeout for each attempt.

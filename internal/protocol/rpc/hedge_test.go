@@ -109,7 +109,8 @@ func TestHedgedCallWaitsOnlyForAnAdvancingReply(t *testing.T) {
 			startServer(t, world, "follower", "leader")
 			var replyCount, callbackCount int
 			world.Intercept = func(frame simworld.Frame) simworld.Fate {
-				if frame.From != "leader" {
+				const pingReplySize = 2
+				if frame.From != "leader" || len(frame.Payload) == pingReplySize {
 					return simworld.Fate{}
 				}
 				replyCount++

@@ -19,9 +19,15 @@ var getName = Method[text, text]{Name: "GetName", Role: transport.RoleAdmin}
 
 // startServer starts a process that answers with its name, or refers to leader if that is another.
 func startServer(t testing.TB, world *simworld.World, name, leader string) *simworld.Process {
+	process, _ := startProcess(t, world, name, leader)
+	return process
+}
+
+func startProcess(t testing.TB, world *simworld.World, name, leader string) (*simworld.Process, *Server) {
 	process := world.NewProcess(name, transport.RoleNode)
 	mux := &transport.Mux{}
-	Handle(NewServer(mux), getName, process.NewExecutor("main"), func(_ text, reply func(text, error)) {
+	server := NewServer(mux)
+	Handle(server, getName, process.NewExecutor("main"), func(_ text, reply func(text, error)) {
 		if leader != name {
 			reply(nil, NewNotLeaderError(leader))
 			return
@@ -30,7 +36,7 @@ func startServer(t testing.TB, world *simworld.World, name, leader string) *simw
 	})
 	_, err := process.Listen(name, mux)
 	require.NoError(t, err)
-	return process
+	return process, server
 }
 
 func callGroup(t *testing.T, world *simworld.World, role transport.Role, addresses ...string) (name string, err error) {

@@ -26,9 +26,17 @@ type Server struct {
 	methods      sync.Map // Method name to serveFunc.
 	pendingCalls [transport.RoleNode + 1]atomic.Int32
 	audit        auditLog
+	// forwarder is nil, or the argument of [Server.EnableForwarding].
+	forwarder *Client
 }
 
 type serveFunc func(peer transport.Peer, encoded []byte, reply func(proto.Message, error))
+
+// responseEncoder appends a response to buffer.
+type responseEncoder func(buffer []byte) ([]byte, error)
+
+// replyFunc sends the reply of one call. It uses appendResponse only if err is nil, and only before it returns.
+type replyFunc func(appendResponse responseEncoder, err error)
 
 // NewServer returns a server that receives the calls of mux.
 func NewServer(mux *transport.Mux) *Server {
@@ -61,8 +69,7 @@ func HandleWithRole[Request, Response proto.Message](
 	serve := func(peer transport.Peer, encoded []byte, reply func(proto.Message, error)) {
 		if peer.Role < method.Role {
 			server.audit.logRefusal(peer, method.Name)
-			reply(nil, Errorf(CodePermissionDenied, "%s requires role %s, but the credential has role %s",
-				method.Name, method.Role, peer.Role))
+			reply(nil, newRoleError(method.Name, method.Role, peer.Role))
 			return
 		}
 		request, err := decodeMessage[Request](encoded)
@@ -98,32 +105,51 @@ func (s *Server) HandleFrame(conn transport.Conn, _ transport.Kind, payload []by
 		return err
 	}
 	pending := &s.pendingCalls[conn.PeerRole()]
-	reply := func(response proto.Message, err error) {
+	reply := func(appendResponse responseEncoder, err error) {
 		pending.Add(-1)
-		conn.Send(transport.KindCall, encodeReply(callID, response, err))
+		conn.Send(transport.KindCall, encodeReply(callID, appendResponse, err))
 	}
-	registered, _ := s.methods.Load(name)
-	serve, found := registered.(serveFunc)
 	switch {
 	case pending.Add(1) > maxPendingCalls:
 		reply(nil, Errorf(CodeUnavailable, "the server has %d unanswered calls", maxPendingCalls))
-	case !found:
-		// Temporary, because a process registers most methods only once it has joined a group.
-		reply(nil, Errorf(CodeUnavailable, "this process does not serve method %.64q", name))
+	case name == pingName:
+		reply(func(buffer []byte) ([]byte, error) { return buffer, nil }, nil)
+	case name == forwardName && s.forwarder != nil:
+		s.serveForward(conn.Peer(), reader.Rest(), reply)
 	default:
-		serve(conn.Peer(), reader.Rest(), reply)
+		s.serveMethod(conn.Peer(), name, reader.Rest(), reply)
 	}
 	return nil
+}
+
+func (s *Server) serveMethod(peer transport.Peer, name string, request []byte, reply replyFunc) {
+	registered, _ := s.methods.Load(name)
+	serve, found := registered.(serveFunc)
+	if !found {
+		// Temporary, because a process registers most methods only once it has joined a group.
+		reply(nil, Errorf(CodeUnavailable, "this process does not serve method %.64q", name))
+		return
+	}
+	serve(peer, request, func(response proto.Message, err error) {
+		reply(func(buffer []byte) ([]byte, error) {
+			return proto.MarshalOptions{Deterministic: true}.MarshalAppend(buffer, response)
+		}, err)
+	})
 }
 
 // HandleClose implements [transport.Handler].
 func (*Server) HandleClose(transport.Conn, error) {}
 
-func encodeReply(callID uint64, response proto.Message, err error) []byte {
+func newRoleError(methodName string, requiredRole, role transport.Role) error {
+	return Errorf(CodePermissionDenied, "%s requires role %s, but the credential has role %s",
+		methodName, requiredRole, role)
+}
+
+func encodeReply(callID uint64, appendResponse responseEncoder, err error) []byte {
 	header := binary.AppendUvarint(nil, callID)
 	if err == nil {
 		var frame []byte
-		frame, err = proto.MarshalOptions{Deterministic: true}.MarshalAppend(append(header, 0), response)
+		frame, err = appendResponse(append(header, 0))
 		if err == nil && len(frame) > transport.MaxFrameSize {
 			err = Errorf(CodeFailed, "the reply has %d bytes, the limit is %d", len(frame), transport.MaxFrameSize)
 		}

@@ -231,7 +231,9 @@ func (c *Controller) AdmitContinuation(route *Route, class Class, cost Cost) boo
 }
 
 // HasCapacity reports whether [Controller.Admit] would admit work on route.
-func (c *Controller) HasCapacity(route *Route, class Class) bool { return c.HasCapacityAfter(route, class, 0) }
+func (c *Controller) HasCapacity(route *Route, class Class) bool {
+	return c.HasCapacityAfter(route, class, 0)
+}
 
 // HasCapacityAfter is what [Controller.HasCapacity] would report after the admission of cost.
 func (c *Controller) HasCapacityAfter(route *Route, class Class, cost Cost) bool {

@@ -125,7 +125,7 @@ func (s *source) resetLeader(attemptTimeout time.Duration) {
 
 func (s *source) release(request *pb.ReleaseRequest, done func(*pb.ReleaseResponse, error)) {
 	timeout := s.leaderTimeout
-	rpc.CallGroup(s.leader, api.ReleaseSpan, request, 4*timeout, func(response *pb.ReleaseResponse, err error) {
+	handleReply := func(response *pb.ReleaseResponse, err error) {
 		switch {
 		case rpc.GetCode(err) == rpc.CodeUnavailable:
 			s.resetLeader(min(2*timeout, callTimeout))
@@ -133,11 +133,12 @@ func (s *source) release(request *pb.ReleaseRequest, done func(*pb.ReleaseRespon
 			s.resetLeader(leaderAttemptTimeout)
 		}
 		done(response, err)
-	})
+	}
+	rpc.CallGroupHedged(s.leader, api.ReleaseSpan, request, 4*timeout, handleReply)
 }
 
 func (s *source) deleteSpan(route *pb.Route, done func(*pb.DeleteResponse, error)) {
-	rpc.CallGroup(s.leader, api.DeleteSpan, route, 4*s.leaderTimeout, done)
+	rpc.CallGroupHedged(s.leader, api.DeleteSpan, route, 4*s.leaderTimeout, done)
 }
 
 // findHome returns the follower that all targets prefer for the span with id, or nil if there is none.
