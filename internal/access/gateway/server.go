@@ -41,6 +41,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/security"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/stages"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 )
 
@@ -94,12 +95,15 @@ type Config struct {
 
 // Server is a running gateway.
 type Server struct {
-	config    Config
-	platform  platform.Platform
-	listener  net.Listener
-	limiter   *connlimit.Limiter
-	tlsConfig *tls.Config
-	backends  []relay.Backend
+	config     Config
+	platform   platform.Platform
+	listener   net.Listener
+	limiter    *connlimit.Limiter
+	tlsConfig  *tls.Config
+	handshakes *connlimit.HandshakeQueue
+	// refusals bounds the TLS connections beyond limiter that are being told so.
+	refusals *connlimit.Limiter
+	backends []relay.Backend
 	// coordinators has an element for each backend.
 	coordinators []*coordinator.Coordinator
 	// scripts belongs to the write and admin roles.
@@ -145,7 +149,9 @@ func Start(config Config) (*Server, error) {
 	}
 	budgetBytes := getBudgetBytes(config.MemoryBytes)
 	// Half of the budget is left for the work itself.
-	limiter := transport.NewClientLimiter(min(config.MaxConnections, budgetBytes/2/connectionBytes))
+	const descriptors = platform.ClientDescriptors + platform.TableDescriptors // A gateway has no tables.
+	maxConnections := descriptors.Limit(min(config.MaxConnections, budgetBytes/2/connectionBytes))
+	limiter := connlimit.New(maxConnections, timing.MinIdleTime)
 	if limit := limiter.GetStats().MaxCount; limit < config.MaxConnections {
 		config.Logger.Warn("the descriptor limit or the memory budget lowers the connection limit", "connections", limit)
 		config.MaxConnections = limit
@@ -154,10 +160,12 @@ func Start(config Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
+	handshakes := &connlimit.HandshakeQueue{}
 	s := &Server{
 		config: config, platform: cmp.Or[platform.Platform](config.platform, platform.New()),
 		listener: listener, limiter: limiter,
-		tlsConfig: config.Credentials.NewServerTLS(), connections: map[*connection]struct{}{},
+		tlsConfig: handshakes.WrapConfig(config.Credentials.NewServerTLS()), connections: map[*connection]struct{}{},
+		handshakes: handshakes, refusals: connlimit.New(platform.HandshakeDescriptors.Limit(maxRefusalCount), refusalTimeout),
 	}
 	network := config.Credentials.NewNetwork(transport.RoleWrite)
 	network.SetClientLimiter(limiter)

@@ -36,8 +36,13 @@ func (s *rawSocket) Read(buffer []byte) (size int, err error) {
 	return size, err
 }
 
+// SyscallConn implements [syscall.Conn].
+func (s *rawSocket) SyscallConn() (syscall.RawConn, error) {
+	return s.Conn.(syscall.Conn).SyscallConn()
+}
+
 func (s *rawSocket) readNonblocking(buffer []byte) (size int, err error) {
-	descriptor, err := s.Conn.(syscall.Conn).SyscallConn()
+	descriptor, err := s.SyscallConn()
 	if err != nil {
 		return 0, err
 	}
