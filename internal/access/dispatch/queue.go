@@ -12,6 +12,9 @@ const (
 	successesPerGrowth = 16
 	// fastGrowthDelay is the time without shedding after which the in-flight limit doubles each round trip.
 	fastGrowthDelay = 50 * time.Millisecond
+	// fastLatency is the highest latency of a group on a fast network. A group's latency beyond it spaces the
+	// reductions of the in-flight limit.
+	fastLatency = 20 * time.Millisecond
 	// overloadMemory is how long a route counts as overloaded after it was shed.
 	overloadMemory = 500 * time.Millisecond
 	// limitMemory is how long a route without a backlog keeps an in-flight limit after its last retry delay.
@@ -43,6 +46,8 @@ type routeQueue struct {
 	// refusedCount is the number of refusals that occupy the in-flight limit until retryTime.
 	refusedCount int
 	retryTime    time.Duration
+	// reductionTime is when refusals last lowered inFlightLimit.
+	reductionTime time.Duration
 	// stallCount is the number of retry delays since the last success.
 	stallCount   int
 	successCount int
@@ -101,7 +106,11 @@ func (q *routeQueue) isOverloaded(now time.Duration) bool {
 // hasCapacity reports whether the in-flight limit admits another call.
 func (q *routeQueue) hasCapacity(now time.Duration) bool {
 	if q.refusedCount > 0 && now >= q.retryTime {
-		q.inFlightLimit = max(q.inFlightLimit-q.refusedCount, q.inFlightLimit/2, 1)
+		// Refusals return at once, but the limit grows only with results, which wait for the group's quorum.
+		if now-q.reductionTime >= q.route.group.latency-fastLatency {
+			q.inFlightLimit = max(q.inFlightLimit-q.refusedCount, q.inFlightLimit/2, 1)
+			q.reductionTime = now
+		}
 		q.refusedCount = 0
 	}
 	return q.countFreeSlots() > 0 && q.route.hasCapacity()

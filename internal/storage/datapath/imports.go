@@ -131,10 +131,15 @@ func (d *dispatcher) hasRoomToFetch(chain *operationChain, span *ownership.SpanS
 	if d.importBatch != nil && d.importSpan == span {
 		return true // The first chain of the batch has been admitted.
 	}
-	if startTime, found := s.parked.oldestFetchTimes[span.ID]; found && d.now-startTime >= maxFetchDelay {
+	if startTime, found := s.parked.oldestFetchTimes[span.ID]; found && d.now-startTime >= s.getMaxFetchDelay() {
 		return false
 	}
 	return s.admission.HasCapacity(route, chain.getClass())
+}
+
+// getMaxFetchDelay adds the round trips of a fetch to maxFetchDelay: one to the source, and one to commit the records.
+func (s *Server) getMaxFetchDelay() time.Duration {
+	return maxFetchDelay + min(2*s.log.Status().NetworkDelay, maxFetchDelay)
 }
 
 // recordPendingFetch adds the fetch of wait, if it has an unfinished one, to oldestFetchTimes.
