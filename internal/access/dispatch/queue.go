@@ -142,7 +142,12 @@ func (q *routeQueue) recordSuccess(now time.Duration) {
 	q.stallCount = 0
 	if q.inFlightLimit < maxInFlightLimit {
 		q.successCount++
-		if q.successCount >= successesPerGrowth || now >= q.fastGrowthTime {
+		switch {
+		case now >= q.fastGrowthTime: // A slow group's limit grows about as much each second as a fast one's.
+			growth := 1 + int(2*max(q.route.group.latency-fastLatency, 0)/fastLatency)
+			q.inFlightLimit = min(q.inFlightLimit+growth, maxInFlightLimit)
+			q.successCount = 0
+		case q.successCount >= successesPerGrowth:
 			q.inFlightLimit++
 			q.successCount = 0
 		}

@@ -63,14 +63,14 @@ func TestSlowLinksFailNothingAndChangeNoRoute(t *testing.T) {
 	}
 }
 
-func TestOverloadOnSlowLinksIsRelievedByOneChange(t *testing.T) {
+func TestOverloadOnSlowLinksIsRelievedAndSettles(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clusterOptions{seed: 1, groupCount: 4, capacityLimit: 5000})
 	c.delayNodeLinks(60*time.Millisecond, 60*time.Millisecond)
 	load := c.startOpenLoop(2, 600)
 	c.runFor(3 * time.Second)
 	load.rate = 12_000
-	require.Zero(t, load.measure(1500*time.Millisecond).failureCount)
+	require.Zero(t, load.measure(2*time.Second).failureCount)
 	routeCount := c.findView().Routes().Len()
 	require.Zero(t, load.measure(6*time.Second).failureCount)
 	require.Less(t, load.measure(time.Second).p99, 80*time.Millisecond)
