@@ -12,7 +12,7 @@ func TestClientBeyondTheConnectionLimitGetsTheReason(t *testing.T) {
 		server, _ := startWithoutCluster(t, network.addCredentials(t, Config{MaxConnections: 1, Timeout: time.Minute}))
 		blockEngines(t, server)
 		busy := network.dialAsWriter(t, server.Address())
-		commandCount := 1
+		commandCount := 1.0
 		if network.directory != "" {
 			commandCount++ // AUTH.
 		}

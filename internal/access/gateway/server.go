@@ -26,6 +26,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -95,11 +96,12 @@ type Config struct {
 
 // Server is a running gateway.
 type Server struct {
-	config     Config
-	platform   platform.Platform
-	listener   net.Listener
-	limiter    *connlimit.Limiter
-	tlsConfig  *tls.Config
+	config    Config
+	platform  platform.Platform
+	listener  net.Listener
+	limiter   *connlimit.Limiter
+	tlsConfig *tls.Config
+	// handshakes is nil without TLS.
 	handshakes *connlimit.HandshakeQueue
 	// refusals bounds the TLS connections beyond limiter that are being told so.
 	refusals *connlimit.Limiter
@@ -160,7 +162,10 @@ func Start(config Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	handshakes := &connlimit.HandshakeQueue{}
+	var handshakes *connlimit.HandshakeQueue
+	if config.Credentials != nil {
+		handshakes = connlimit.NewHandshakeQueue(listener.(syscall.Conn))
+	}
 	s := &Server{
 		config: config, platform: cmp.Or[platform.Platform](config.platform, platform.New()),
 		listener: listener, limiter: limiter,

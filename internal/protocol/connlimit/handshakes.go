@@ -13,8 +13,19 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// sweepInterval is how often the waiting connections are checked for clients that have closed.
-const sweepInterval = 50 * time.Millisecond
+const (
+	// sweepSize is the number of waiting connections that are checked together for clients that have closed.
+	sweepSize = 8
+	// addsPerTurn bounds the connections that are added for each one that resumes. Accepting and closing a socket costs a
+	// tenth of a handshake, so a storm could otherwise take a whole core for that. The kernel drops the excess for free.
+	addsPerTurn = 4
+	// listenBacklog is short enough that a connection is still recent when it is accepted.
+	listenBacklog = 1024
+	// The queue pauses for pollPause after each pollInterval of work. While no processor is idle, Go takes only
+	// 128 network events in 10 ms, so in a storm each reply of a client would wait for hundreds of milliseconds.
+	pollInterval = 3 * time.Millisecond
+	pollPause    = 200 * time.Microsecond
+)
 
 var errClientClosed = errors.New("the client has closed the connection before its TLS handshake")
 
@@ -23,13 +34,17 @@ var errClientClosed = errors.New("the client has closed the connection before it
 // wait for the answer, and none runs for a client that has closed.
 //
 // A connection waits twice: before it has a goroutine, so that an abandoned attempt costs little more than its
-// socket, and once its ClientHello has arrived, so that a silent client delays nobody. The zero value is ready for
-// use, and safe for concurrent use.
+// socket, and once its ClientHello has arrived, so that a silent client delays nobody. It is safe for concurrent use.
 type HandshakeQueue struct {
 	mutex sync.Mutex
 	// waiters are oldest first in each stage. Invariant: isResuming is set unless all are empty.
 	waiters    [stageCount][]waiter
 	isResuming bool
+	// addCount is the calls of AddConnection since the last turn, and turnStarted signals the next one.
+	addCount    int
+	turnStarted sync.Cond
+	// sweepIndexes are where the next check for closed connections starts in each stage.
+	sweepIndexes [stageCount]int
 }
 
 // The stages at which a connection waits, in the order of their priority.
@@ -44,9 +59,26 @@ type waiter struct {
 	resume func(isOpen bool)
 }
 
+// NewHandshakeQueue returns the queue for the connections of listener, whose backlog in the kernel it shortens.
+func NewHandshakeQueue(listener syscall.Conn) *HandshakeQueue {
+	if raw, err := listener.SyscallConn(); err == nil {
+		// After a failure the listener still works, with the system's backlog.
+		_ = raw.Control(func(descriptor uintptr) { _ = unix.Listen(int(descriptor), listenBacklog) })
+	}
+	queue := &HandshakeQueue{}
+	queue.turnStarted.L = &queue.mutex
+	return queue
+}
+
 // AddConnection calls resume once, on another goroutine: in the turn of conn, or when either side has closed it.
-// resume must not block.
+// resume must not block. AddConnection may wait for one turn of the queue.
 func (q *HandshakeQueue) AddConnection(conn net.Conn, resume func(isOpen bool)) {
+	q.mutex.Lock()
+	for q.addCount >= addsPerTurn {
+		q.turnStarted.Wait()
+	}
+	q.addCount++
+	q.mutex.Unlock()
 	q.addWaiter(stageAccepted, waiter{conn: conn, resume: resume})
 }
 
@@ -85,15 +117,19 @@ func (q *HandshakeQueue) addWaiter(stage int, added waiter) {
 // resumeWaiters yields after each waiter, so that handshakes take the idle processors but queue behind the commands
 // of established connections.
 func (q *HandshakeQueue) resumeWaiters() {
-	sweepTime := time.Now()
+	pauseTime := time.Now()
 	for next, found := q.takeNewest(); found; next, found = q.takeNewest() {
 		if !next.failIfClosed() {
 			next.resume(true)
 			runtime.Gosched()
 		}
-		if time.Since(sweepTime) >= sweepInterval {
-			q.removeClosed()
-			sweepTime = time.Now()
+		for stage := range stageCount {
+			for q.sweepClosed(stage) == sweepSize { // Old connections close in the order of their arrival.
+			}
+		}
+		if time.Since(pauseTime) >= pollInterval {
+			time.Sleep(pollPause)
+			pauseTime = time.Now()
 		}
 	}
 }
@@ -101,6 +137,8 @@ func (q *HandshakeQueue) resumeWaiters() {
 func (q *HandshakeQueue) takeNewest() (newest waiter, found bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	q.addCount = 0
+	q.turnStarted.Broadcast()
 	for stage, waiters := range q.waiters {
 		if count := len(waiters); count > 0 {
 			newest = waiters[count-1]
@@ -112,12 +150,20 @@ func (q *HandshakeQueue) takeNewest() (newest waiter, found bool) {
 	return waiter{}, false
 }
 
-func (q *HandshakeQueue) removeClosed() {
+// sweepClosed checks the next waiters of stage, so that closed connections below the newest ones free their slots.
+func (q *HandshakeQueue) sweepClosed(stage int) (closedCount int) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	for stage, waiters := range q.waiters {
-		q.waiters[stage] = slices.DeleteFunc(waiters, waiter.failIfClosed)
+	waiters := q.waiters[stage]
+	start := q.sweepIndexes[stage]
+	if start >= len(waiters) {
+		start = 0
 	}
+	end := min(start+sweepSize, len(waiters))
+	openEnd := start + len(slices.DeleteFunc(waiters[start:end], waiter.failIfClosed))
+	q.waiters[stage] = slices.Delete(waiters, openEnd, end)
+	q.sweepIndexes[stage] = openEnd
+	return end - openEnd
 }
 
 // failIfClosed resumes w if either side has closed its connection, and reports whether it has.

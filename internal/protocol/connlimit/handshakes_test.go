@@ -26,6 +26,13 @@ func openSocketPair(t *testing.T) (client, server net.Conn) {
 	return client, server
 }
 
+func newTestQueue(t *testing.T) *HandshakeQueue {
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, listener.Close()) })
+	return NewHandshakeQueue(listener)
+}
+
 // blockQueue keeps queue from resuming any waiter until the result is called.
 func blockQueue(t *testing.T, queue *HandshakeQueue) (unblock func()) {
 	_, server := openSocketPair(t)
@@ -40,8 +47,8 @@ func blockQueue(t *testing.T, queue *HandshakeQueue) (unblock func()) {
 }
 
 func TestNewestOpenConnectionStartsFirst(t *testing.T) {
-	const connectionCount, abandonedIndex, evictedIndex = 5, 1, 3
-	queue := &HandshakeQueue{}
+	const connectionCount, abandonedIndex, evictedIndex = addsPerTurn, 1, 2
+	queue := newTestQueue(t)
 	unblock := blockQueue(t, queue)
 	type outcome struct {
 		index  int
@@ -68,7 +75,7 @@ func TestNewestOpenConnectionStartsFirst(t *testing.T) {
 			started = append(started, next.index)
 		}
 	}
-	require.Equal(t, []int{4, 2, 0}, started)
+	require.Equal(t, []int{3, 0}, started)
 }
 
 func waitForClose(t *testing.T, server net.Conn) {
@@ -77,7 +84,7 @@ func waitForClose(t *testing.T, server net.Conn) {
 }
 
 func TestNoHandshakeRunsForAClientThatHasClosed(t *testing.T) {
-	queue := &HandshakeQueue{}
+	queue := newTestQueue(t)
 	unblock := blockQueue(t, queue)
 	var hasSelectedCertificate atomic.Bool
 	config := queue.WrapConfig(&tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {

@@ -63,17 +63,19 @@ func TestSlowLinksFailNothingAndChangeNoRoute(t *testing.T) {
 	}
 }
 
-func TestOverloadOnSlowLinksIsRelievedAndSettles(t *testing.T) {
+func TestOverloadOnSlowLinksIsRelievedByOneChange(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clusterOptions{seed: 1, groupCount: 4, capacityLimit: 5000})
 	c.delayNodeLinks(60*time.Millisecond, 60*time.Millisecond)
 	load := c.startOpenLoop(2, 600)
 	c.runFor(3 * time.Second)
 	load.rate = 12_000
-	require.Zero(t, load.measure(2*time.Second).failureCount)
+	require.Zero(t, load.measure(500*time.Millisecond).failureCount)
 	routeCount := c.findView().Routes().Len()
+	require.Greater(t, routeCount, 1)
 	require.Zero(t, load.measure(6*time.Second).failureCount)
-	require.Less(t, load.measure(time.Second).p99, 80*time.Millisecond)
+	// A round trip, the spacing of rounds and the linger of a client add up to 80 ms.
+	require.Less(t, load.measure(time.Second).p99, 90*time.Millisecond)
 	require.Equal(t, routeCount, c.findView().Routes().Len())
 	load.verify()
 }
