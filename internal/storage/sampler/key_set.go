@@ -95,12 +95,14 @@ func (s *sample) getAnchor() string {
 	return s.keySet.anchor
 }
 
-// selectKeySets returns a systematic sample of about count of the key sets of samples. loadPerWeight converts the
-// weights.
-func (s *Sampler) selectKeySets(samples []sample, loadPerWeight float64, count int) (selected []*pb.KeySet) {
-	var weight float64
+// selectKeySets returns a systematic sample of about count of the key sets of samples, which stand for offeredLoad.
+func (s *Sampler) selectKeySets(samples []sample, offeredLoad float64, count int) (selected []*pb.KeySet) {
+	var weight, offeredWeight float64
 	var setCount, size int
 	for _, taken := range samples {
+		if taken.origin != originLookup {
+			offeredWeight += taken.weight
+		}
 		if taken.keySet != nil {
 			weight += taken.weight
 			size += taken.keySet.getSize()
@@ -123,7 +125,7 @@ func (s *Sampler) selectKeySets(samples []sample, loadPerWeight float64, count i
 			selectedWeight += step
 		}
 		if selectedWeight > 0 {
-			selected = append(selected, taken.keySet.encode(selectedWeight*loadPerWeight))
+			selected = append(selected, taken.keySet.encode(selectedWeight/offeredWeight*offeredLoad))
 		}
 	}
 	return selected

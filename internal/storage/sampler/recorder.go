@@ -16,6 +16,9 @@ const (
 	// maxEstimatedScanKeys is the part of a scan's limit that counts before its result is known.
 	maxEstimatedScanKeys = 100
 
+	// minRewriteSize is the size of a rewritten value below which the cost of a write covers it.
+	minRewriteSize = 256
+
 	// lookupWork and writeBackWork are what a record adds when the store reads it from its tables, and when
 	// it writes it to them. They lower the capacity, because no request shows whether it will cause them.
 	lookupWork    = 4
@@ -189,18 +192,43 @@ func (s *Sampler) RecordServed(cost float64) {
 // The caller may omit reads that returned a few hundred bytes and passed no dead record.
 func (s *Sampler) RecordRead(operation *wire.Operation, returnedBytes, visitedCount int) {
 	surcharge := MeasureReadCost(returnedBytes, visitedCount) - EstimateOperationCost(operation)
-	if surcharge <= 0 {
-		return
+	if surcharge > 0 {
+		s.addSurcharge(surcharge, func() sample { return s.describeOperation(operation) })
 	}
-	if stride := s.Stride(); surcharge >= stride*s.drawUniform() {
-		taken := s.describeOperation(operation)
-		taken.weight = max(surcharge, stride)
+}
+
+// RecordRewrite counts a write of size stored bytes that no request has carried, as a change of an expiry causes. They
+// cross no link, so they cost half as much as those of a put. It does nothing unless this replica leads.
+func (s *Sampler) RecordRewrite(key []byte, size int) {
+	if size >= minRewriteSize && s.isLeading.Load() {
+		s.addSurcharge(costPerByte/2*float64(size), func() sample { return sample{key: string(key)} })
+	}
+}
+
+// addSurcharge counts cost as offered and as served. It calls describe only if the operation is sampled.
+func (s *Sampler) addSurcharge(cost float64, describe func() sample) {
+	if stride := s.Stride(); cost >= stride*s.drawUniform() {
+		taken := describe()
+		taken.weight = max(cost, stride)
 		taken.origin = originSurcharge
 		s.addSample(taken)
 	}
 	s.mutex.Lock()
-	s.counters.surcharge += surcharge
+	s.counters.surcharge += cost
 	s.unlockAndRequestTick()
+}
+
+// RecordLookup attributes to key the searchCount blocks that the store has searched for it. It does nothing unless
+// this replica leads.
+func (s *Sampler) RecordLookup(key []byte, searchCount int) {
+	if !s.isLeading.Load() {
+		return
+	}
+	// The longer stride takes at most one sample of lookups for each sample of operations.
+	work := lookupWork * float64(searchCount)
+	if stride := lookupWork * s.Stride(); work >= stride*s.drawUniform() {
+		s.addSample(sample{key: string(key), weight: max(work, stride), origin: originLookup})
+	}
 }
 
 // drawUniform returns a value in (0, 1) from a lock-free SplitMix64 sequence.

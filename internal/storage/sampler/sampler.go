@@ -6,7 +6,8 @@
 //
 //  1. Call SetFence whenever a term or the nonce is learned, and SetRoutes when the served routes change.
 //  2. For each request frame call StartFrame, Record for each operation, then Finish. Call RecordServed
-//     for each answered batch. These are safe for concurrent use; the other methods need one executor.
+//     for each answered batch, and RecordLookup and RecordRewrite for the store's work.
+//     These are safe for concurrent use; the other methods need one executor.
 //  3. Call Tick every TickInterval, and after each call of Config.RequestTick, though no sooner than
 //     SurgeWindow after the previous Tick. Send each returned window, in order, after a quorum round that
 //     started after Tick has confirmed the group term. A lost window delays the scheduler.
@@ -86,6 +87,9 @@ const (
 	originCounted
 	// originSurcharge is what a served operation has cost beyond its estimate.
 	originSurcharge
+	// originLookup is a read from the store's tables. The capacity accounts for those, so the sample adds no load. It
+	// only shifts the load's distribution to the keys that cause the work.
+	originLookup
 )
 
 type sample struct {
@@ -149,6 +153,7 @@ type Sampler struct {
 	config      Config
 	strideBits  atomic.Uint64 // The mean cost between samples, as float64 bits.
 	randomState atomic.Uint64
+	isLeading   atomic.Bool
 
 	mutex    sync.Mutex
 	counters counters // Since the last Tick.
@@ -203,6 +208,7 @@ func (s *Sampler) SetFence(fence Fence, now time.Duration) {
 		s.nextSizePassAt = 0
 	}
 	s.fence = fence
+	s.isLeading.Store(fence.GroupTerm != 0)
 }
 
 // SetRoutes sets the routes that the group serves: including a moving route until Release on its

@@ -129,3 +129,39 @@ func TestKeySetsOfAWindowAreBounded(t *testing.T) {
 	require.NotEmpty(t, window.KeySets)
 	require.Less(t, proto.Size(&pb.LoadWindow{KeySets: window.KeySets}), 100<<10)
 }
+
+func TestRewrittenValueIsLoadOnItsKey(t *testing.T) {
+	window := recordWindow(func(s *Sampler, recorder *Recorder) {
+		for range 100 {
+			s.RecordServed(recorder.Record(&wire.Operation{Opcode: wire.OpExpire, Key: []byte("large")}))
+			s.RecordServed(recorder.Record(&wire.Operation{Opcode: wire.OpExpire, Key: []byte("small")}))
+			s.RecordRewrite([]byte("large"), 64<<10)
+			s.RecordRewrite([]byte("small"), 128)
+		}
+	})
+	require.InEpsilon(t, 1000*EstimateCost(wire.OpPut, 5, 64<<10)/2, window.OfferedLoad, 0.05)
+	require.Len(t, window.Routes[0].Detail.FrequentKeys, 1)
+	require.Equal(t, "large", string(window.Routes[0].Detail.FrequentKeys[0].Key))
+}
+
+func TestLookupsShiftTheLoadToTheirKeys(t *testing.T) {
+	window := recordWindow(func(s *Sampler, recorder *Recorder) {
+		for range 500 {
+			for _, key := range []string{"cached", "stored"} {
+				s.RecordServed(recorder.Record(&wire.Operation{Opcode: wire.OpPut, Key: []byte(key), Value: make([]byte, 146)}))
+			}
+			s.RecordLookup([]byte("stored"), 1)
+		}
+	})
+	require.InEpsilon(t, 10_000, window.OfferedLoad, 1e-6)
+	heaviest := window.Routes[0].Detail.FrequentKeys[0]
+	require.Equal(t, "stored", string(heaviest.Key))
+	require.InEpsilon(t, (1.0+lookupWork)/(2+lookupWork)*window.OfferedLoad, heaviest.Load, 0.1)
+}
+
+func TestFollowerSamplesNoWorkOfItsStore(t *testing.T) {
+	s := New(Config{})
+	s.RecordRewrite([]byte("key"), 1<<20)
+	s.RecordLookup([]byte("key"), 1000)
+	require.Empty(t, s.samples)
+}

@@ -57,7 +57,7 @@ func (s *Sampler) closeWindow(now, length time.Duration) *pb.LoadWindow {
 		Goodput: new(s.window.getGoodput() / seconds),
 	}
 	for index := range samples {
-		if samples[index].origin == originSurcharge {
+		if origin := samples[index].origin; origin == originSurcharge || origin == originLookup {
 			samples[index].weight *= s.window.getSurchargeScale()
 		}
 	}
@@ -73,7 +73,7 @@ func (s *Sampler) closeWindow(now, length time.Duration) *pb.LoadWindow {
 	if length == timing.ColdWindow && !isCongested {
 		keySetCount = coldKeySetCount
 	}
-	window.KeySets = s.selectKeySets(samples, window.OfferedLoad/totalWeight, keySetCount)
+	window.KeySets = s.selectKeySets(samples, window.OfferedLoad, keySetCount)
 	for rank, part := range s.groupByRoute(samples) {
 		share := part.weight / totalWeight
 		load := share * window.OfferedLoad

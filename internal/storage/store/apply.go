@@ -51,6 +51,8 @@ type applier struct {
 	isImported bool
 	// needsNewerSession refuses the current chain, unless its session has applied it.
 	needsNewerSession bool
+	// workObserver is nil before [Store.ObserveWork].
+	workObserver WorkObserver
 	// missCount is the blocks that the last entry read for the records of keys.
 	missCount int
 	// operationCount is the operations of the last entry.
@@ -324,6 +326,9 @@ func (a *applier) applyOperation() (err error) {
 		s.revision++
 		if invariants.Enabled && a.current.Revision >= s.revision {
 			invariants.Fail("key %q has revision %d, and gets revision %d", operation.Key, a.current.Revision, s.revision)
+		}
+		if operation.Opcode == wire.OpExpire {
+			a.observeRewrite(operation.Key, len(a.evaluation.Next.Value))
 		}
 		a.storeRecord(operation.dataKey, &a.evaluation.Next)
 	} else {

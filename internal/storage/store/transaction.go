@@ -226,6 +226,7 @@ func (t *transactionApplier) runStep(step *decodedOperation) error {
 func (t *transactionApplier) storeEffects() bool {
 	s := &t.store.state
 	transaction := &t.transaction
+	t.observeRewrite(t.operation.Key, t.runner.GetRewrittenSize())
 	if t.operation.Opcode == wire.OpPrepare {
 		if !s.transactions.AddIntent(t.runner.GetIntent(transaction, t.current.ExpiresAt)) {
 			return false

@@ -147,6 +147,9 @@ func (r *Runner) stageWrite(step *wire.Operation, earlier *Write, current *seman
 	return write
 }
 
+// GetRewrittenSize returns the bytes of the values that the steps write without having sent them.
+func (r *Runner) GetRewrittenSize() int { return len(r.copies) }
+
 // getPublishedExpiry returns the expiry of write as results and intents have it. That of a prepared step counts
 // from the commit, so that all keys of a transaction get the same one although their groups' log times differ.
 func (r *Runner) getPublishedExpiry(write *Write) int64 {

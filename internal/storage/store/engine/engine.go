@@ -150,6 +150,8 @@ type Engine struct {
 	checkpointCount           atomic.Uint64
 	removedExpiredCount       atomic.Uint64
 	lookupCount, writtenCount atomic.Uint64 // See [Engine.CountWork].
+	// observeLookup is nil before [Engine.ObserveLookups].
+	observeLookup atomic.Pointer[func(key []byte, searchCount int)]
 }
 
 // Open loads the last checkpoint into owner. If the files are corrupt, it starts empty.

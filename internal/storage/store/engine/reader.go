@@ -53,7 +53,17 @@ func (r *Reader) SelectBuckets(selected []int64, key []byte, buckets []int64) []
 
 // GetStored overwrites record with that of key, which has missed. The value is valid until r is used again.
 func (r *Reader) GetStored(key []byte, record *Record) error {
-	return r.engine.checkCorruption(r.disk.getRecord(key, record))
+	previousCount := r.CountSearches()
+	err := r.disk.getRecord(key, record)
+	if observe := r.engine.observeLookup.Load(); observe != nil && r.CountSearches() > previousCount {
+		(*observe)(key, r.CountSearches()-previousCount)
+	}
+	return r.engine.checkCorruption(err)
+}
+
+// ObserveLookups makes every [Reader.GetStored] that searches blocks call observe, which must not block.
+func (e *Engine) ObserveLookups(observe func(key []byte, searchCount int)) {
+	e.observeLookup.Store(&observe)
 }
 
 // CountSearches returns the blocks that have been searched since OpenDisk, or 0.
