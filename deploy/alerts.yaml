@@ -21,6 +21,13 @@ groups:
         annotations:
           summary: "Group {{ $labels.group }} (0 is the catalog) waits for {{ or $labels.members \"its data\" }}."
           description: Start what is missing. If it is gone for good, run "{{ $labels.command }}".
+      - alert: HollowbrookRecoveryUnfinished
+        expr: max(hollowbrook_catalog_needs_recovery) == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: A forced recovery has not ended.
+          description: A forced group serves nothing, and a forced catalog changes no route. "hollowbrook status" names the command.
       - alert: HollowbrookClockUnconfirmed
         expr: max(hollowbrook_replica_waits_for_operator{command="hollowbrook clock accept"}) == 1
         for: 30s

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"strings"
 	"time"
 
@@ -52,6 +51,7 @@ func newInitCommand() *cobra.Command {
 
 func newGroupCommand() *cobra.Command {
 	return newParentCommand("group", "Add or drain storage groups, or move a leader", newGroupAddCommand(),
+		newDiscardOldCopiesCommand(),
 		newGroupDrainCommand(), newGroupLeaderCommand())
 }
 
@@ -201,41 +201,6 @@ func newSafeToStopCommand() *cobra.Command {
 		}
 		if err == nil && !check.Safe {
 			err = fmt.Errorf("not safe to stop: %s", strings.Join(check.Reasons, "; "))
-		}
-		return err
-	})
-}
-
-func newForceRecoverCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use: "force-recover GROUP|catalog", Short: "Restart a group without the replicas that it waits for; may lose writes",
-		Args: cobra.ExactArgs(1),
-		Long: "Restart a group that has no leader from its newest reachable log, and remove the replicas that do not " +
-			"answer.\n\n" +
-			"Writes that only the missing replicas hold are lost, even acknowledged ones. First try to start those replicas, " +
-			"and make sure that they are stopped, not just unreachable. Without --accept-data-loss nothing is changed.",
-		Example: "  hollowbrook node force-recover 3\n  hollowbrook node force-recover 3 --accept-data-loss",
-	}
-	apply := command.Flags().Bool("accept-data-loss", false,
-		"recover the group, instead of only reporting what would be lost")
-	return setAdminAction(command, func(ctx context.Context, call adminCall) error {
-		id, err := parseGroup(call.arguments[0])
-		if err != nil {
-			return err
-		}
-		recovery, err := call.client.ForceRecover(ctx, id, *apply)
-		if err != nil {
-			return err
-		}
-		err = printResult(command, recovery, func(output io.Writer) {
-			fmt.Fprintf(output, "log\tof %s, up to index %d of term %d\n", recovery.Source, recovery.LastIndex,
-				recovery.LastTerm)
-			printRow(output, "kept", strings.Join(recovery.Kept, ", "))
-			printRow(output, "removed", strings.Join(recovery.Removed, ", "))
-			printRow(output, "warning", recovery.Warning)
-		})
-		if err == nil && !*apply {
-			err = errors.New("nothing was changed; repeat the command with --accept-data-loss to recover the group")
 		}
 		return err
 	})

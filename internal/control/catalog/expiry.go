@@ -48,6 +48,7 @@ func startsBefore(records *btree.Map[uint64, *pb.DecisionRecord], timeMs int64) 
 }
 
 func (s *State) expireHistory(command *pb.ExpireHistory) {
+	s.expireLossySpans(command.GetBeforeMs())
 	s.history = slices.DeleteFunc(slices.Clone(s.history), func(delta *pb.VersionDelta) bool {
 		return delta.Version <= command.GetThroughVersion()
 	})

@@ -33,23 +33,6 @@ func (s *State) recordEarlierRecovery() {
 	}
 }
 
-// ListRecentMoves returns the handoffs from or to a group that the history has, newest first, up to 1 MiB.
-func (v *View) ListRecentMoves(id keyspace.GroupID) (moves []*pb.Route) {
-	remainingBytes := 1 << 20
-	for _, delta := range slices.Backward(v.history) {
-		for _, encoded := range delta.After {
-			if route := encoded.Decode(); route.IsMoving() && (route.Group == id || route.SourceGroup == id) {
-				remainingBytes -= measureRoute(route)
-				if remainingBytes < 0 {
-					return moves
-				}
-				moves = append(moves, encoded)
-			}
-		}
-	}
-	return moves
-}
-
 // skipLostIDs raises every counter above all that the entries which a forced recovery has lost can have
 // issued. The bounds follow the time, which grows faster than any counter. A fixed step would give two recoveries
 // from equally old disks the same IDs.
@@ -78,9 +61,6 @@ func (s *State) skipLostIDs() {
 
 func (v *View) getNextVersion() uint64 { return max(v.version+1, v.minNextVersion) }
 
-// MayLackVersions reports whether no version has been committed since a forced recovery.
-func (v *View) MayLackVersions() bool { return v.version < v.minNextVersion }
-
 // LastReplicaID returns the highest replica ID that may have been issued.
 func (v *View) LastReplicaID() uint64 { return v.lastReplicaID }
 
@@ -93,8 +73,8 @@ func (v *View) findSkippedRange(replicaID uint64) int {
 	})
 }
 
-// CheckAdoption returns an error unless command names a whole storage group, on nodes of no other group.
-func (v *View) CheckAdoption(command *pb.AdoptMembers) error {
+// checkAdoption returns an error unless command names a whole storage group, on nodes of no other group.
+func (v *View) checkAdoption(command *pb.AdoptMembers) error {
 	id := keyspace.GroupID(command.GetGroup())
 	if id == keyspace.CatalogGroup || v.GetGroup(id) == nil || len(command.Members) != GroupSize {
 		return Errorf(ErrInvalid, "group %d cannot adopt %d members", id, len(command.GetMembers()))
@@ -111,8 +91,9 @@ func (v *View) CheckAdoption(command *pb.AdoptMembers) error {
 	return nil
 }
 
+// adoptMembers replays an entry of cluster version 3.
 func (s *State) adoptMembers(command *pb.AdoptMembers) error {
-	if err := s.CheckAdoption(command); err != nil {
+	if err := s.checkAdoption(command); err != nil {
 		return err
 	}
 	record := proto.CloneOf(s.GetGroup(keyspace.GroupID(command.Group)))

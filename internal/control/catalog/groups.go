@@ -54,16 +54,6 @@ func (v *View) IsReplicaRetired(replicaID uint64) bool {
 	return replicaID != 0 && replicaID <= v.lastReplicaID && !v.IsReplicaSkipped(replicaID)
 }
 
-// PrecedesSkippedIDs reports whether replicaID is set, and below every ID that a forced recovery has skipped.
-func (v *View) PrecedesSkippedIDs(replicaID uint64) bool {
-	return replicaID != 0 && (len(v.skippedReplicaIDs) == 0 || replicaID < v.skippedReplicaIDs[0].First)
-}
-
-// PrecedesLatestRecovery reports whether replicaID is below the IDs that the latest forced recovery has skipped.
-func (v *View) PrecedesLatestRecovery(replicaID uint64) bool {
-	return len(v.skippedReplicaIDs) > 0 && replicaID < v.skippedReplicaIDs[len(v.skippedReplicaIDs)-1].First
-}
-
 func findMember(members []*pb.Member, name string) int {
 	return slices.IndexFunc(members, func(member *pb.Member) bool { return member.Name == name })
 }
@@ -240,8 +230,9 @@ func (s *State) setGroupState(id keyspace.GroupID, state pb.GroupRecord_State) e
 	isOtherActive := func(other *pb.GroupRecord) bool { return other != record && other.State == pb.GroupRecord_ACTIVE }
 	switch {
 	case state == pb.GroupRecord_REMOVED:
-		if record.State == pb.GroupRecord_ACTIVE || s.groups[id].routes.Len()+s.CountGroupHandoffs(id) > 0 {
-			return Errorf(ErrConflict, "group %d is active or still has routes", id)
+		if record.State == pb.GroupRecord_ACTIVE || s.groups[id].routes.Len()+s.CountGroupHandoffs(id) > 0 ||
+			s.HasOldCopies(id) {
+			return Errorf(ErrConflict, "group %d is active, or still has routes or old copies", id)
 		}
 		s.forgetMembers(record)
 		delete(s.groups, id)
@@ -263,9 +254,8 @@ func (s *State) setGroupState(id keyspace.GroupID, state pb.GroupRecord_State) e
 // createFirstRoute gives all keys to the storage group with the lowest ID, once it is active.
 func (s *State) createFirstRoute() {
 	if groups := s.ListGroups(); s.version == 0 && len(groups) > 0 && groups[0].State == pb.GroupRecord_ACTIVE {
-		first := &RouteInfo{
-			Route: keyspace.Route{Generation: 1, Group: keyspace.GroupID(groups[0].Id)}, ChangedAtMs: s.timeMs,
-		}
+		route := keyspace.Route{Generation: keyspace.Generation(s.getNextVersion()), Group: keyspace.GroupID(groups[0].Id)}
+		first := &RouteInfo{Route: route, ChangedAtMs: s.timeMs}
 		s.commitVersion(draft{added: []*RouteInfo{first}})
 	}
 }
@@ -292,6 +282,22 @@ func (s *State) replaceMember(name, spare string) error {
 	}
 	record.Members[index] = s.newMember(spare)
 	record.Members[index].Learner = true
+	record.MembershipVersion++
+	s.storeGroup(record)
+	return nil
+}
+
+func (s *State) addMember(id keyspace.GroupID, spare string) error {
+	record := proto.CloneOf(s.GetGroup(id))
+	if record == nil || len(record.Members) >= GroupSize {
+		return Errorf(ErrConflict, "group %d lacks no member", id)
+	}
+	if err := s.checkSpare(spare, false); err != nil {
+		return err
+	}
+	member := s.newMember(spare)
+	member.Learner = true
+	record.Members = append(record.Members, member)
 	record.MembershipVersion++
 	s.storeGroup(record)
 	return nil

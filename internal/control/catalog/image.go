@@ -25,6 +25,11 @@ func (s *State) Capture() func() *pb.CatalogImage {
 		image.MinNextVersion = s.minNextVersion
 		image.SkippedReplicaIds = s.skippedReplicaIDs
 	}
+	image.Recovery = s.recovery.result
+	image.RecoveryAttempt = s.recovery.attempt
+	image.PlanStages = slices.Clone(s.recovery.stages)
+	image.OldCopies = pb.NewRoutes(s.recovery.oldCopies)
+	image.WasForcedBeforeUpgrade = s.recovery.wasForcedBeforeUpgrade
 	for _, id := range s.groupIDs {
 		image.Groups = append(image.Groups, s.groups[id].record)
 		image.GroupRouteVersions[uint32(id)] = s.groups[id].routeVersion
@@ -77,6 +82,13 @@ func Restore(image *pb.CatalogImage) (*State, error) {
 	s.term = image.GetTerm()
 	s.minNextVersion = image.GetMinNextVersion()
 	s.skippedReplicaIDs = image.GetSkippedReplicaIds()
+	s.recovery = recoveryState{
+		result:                 image.GetRecovery(),
+		attempt:                image.GetRecoveryAttempt(),
+		stages:                 image.GetPlanStages(),
+		oldCopies:              pb.DecodeRoutes(image.GetOldCopies()),
+		wasForcedBeforeUpgrade: image.GetWasForcedBeforeUpgrade(),
+	}
 	s.decisions.lastSequence = image.GetLastDecisionSequence()
 	if uint64(len(s.history)) > s.version {
 		return nil, fmt.Errorf("the image has %d deltas, but only %d versions", len(s.history), s.version)

@@ -321,7 +321,7 @@ func (s *State) commitVersion(next draft) {
 	if len(next.added) == 0 {
 		return
 	}
-	if s.MayLackVersions() {
+	if s.version < s.minNextVersion {
 		s.history = nil // It holds consecutive versions only.
 	}
 	s.version = s.getNextVersion()

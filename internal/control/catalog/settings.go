@@ -68,9 +68,14 @@ func (s *State) updateSettings(update *pb.SettingsUpdate) error {
 		settings.RestoreEpoch++
 	}
 	isStepToVersion3 := !s.detectsForcedRecovery() && settings.ClusterVersion >= version.Cluster3
+	isStepToPlannedRecovery := !version.PlannedRecovery.IsEnabled(s.settings.GetClusterVersion()) &&
+		version.PlannedRecovery.IsEnabled(settings.ClusterVersion)
 	s.settings = settings
 	if isStepToVersion3 {
 		s.recordEarlierRecovery()
+	}
+	if isStepToPlannedRecovery {
+		s.recovery.wasForcedBeforeUpgrade = s.IsForced()
 	}
 	return nil
 }

@@ -93,6 +93,9 @@ func (s *State) executeCommand(command *pb.CatalogCommand, result *pb.CommandRes
 	if s.clusterID == 0 {
 		return Errorf(ErrConflict, "the catalog is not initialized")
 	}
+	if s.recovery.attempt != nil && !s.IsPermittedDuringRecovery(command) {
+		return ErrAwaitsRecovery
+	}
 	switch action := command.Action.(type) {
 	case *pb.CatalogCommand_ChangeRoutes:
 		err = s.changeRoutes(action.ChangeRoutes)
@@ -118,11 +121,22 @@ func (s *State) executeCommand(command *pb.CatalogCommand, result *pb.CommandRes
 	case *pb.CatalogCommand_SetGroupState:
 		err = s.setGroupState(keyspace.GroupID(action.SetGroupState.GetGroup()), action.SetGroupState.GetState())
 	case *pb.CatalogCommand_ReplaceMember:
+		if id := action.ReplaceMember.GetVacantGroup(); id != 0 {
+			return s.addMember(keyspace.GroupID(id), action.ReplaceMember.GetSpare())
+		}
 		err = s.replaceMember(action.ReplaceMember.GetName(), action.ReplaceMember.GetSpare())
 	case *pb.CatalogCommand_FinishReplacement:
 		err = s.finishReplacement(action.FinishReplacement)
 	case *pb.CatalogCommand_AdoptMembers:
 		err = s.adoptMembers(action.AdoptMembers)
+	case *pb.CatalogCommand_BeginRecovery:
+		err = s.beginRecovery(action.BeginRecovery)
+	case *pb.CatalogCommand_StagePlan:
+		err = s.stagePlan(action.StagePlan)
+	case *pb.CatalogCommand_CommitPlan:
+		err = s.commitPlan(action.CommitPlan)
+	case *pb.CatalogCommand_DiscardOldCopies:
+		s.discardOldCopies()
 	default:
 		err = Errorf(ErrInvalid, "the command has no known action")
 	}

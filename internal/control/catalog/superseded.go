@@ -10,10 +10,15 @@ import (
 // maxOriginCount bounds the groups that an export reads through, each of which adds a round trip.
 const maxOriginCount = 3
 
-// ListOrigins returns the sources of the superseded handoffs that overlap span. They still hold an older copy of
-// its keys, so they cannot receive them.
+// ListOrigins returns the sources of the superseded handoffs and old copies that overlap span. They still hold an
+// older copy of its keys, so they cannot receive them.
 func (v *View) ListOrigins(span keyspace.Span) (groups []keyspace.GroupID) {
 	for _, handoff := range v.superseded {
+		if handoff.Overlaps(span) {
+			groups = append(groups, handoff.SourceGroup)
+		}
+	}
+	for _, handoff := range v.recovery.oldCopies {
 		if handoff.Overlaps(span) {
 			groups = append(groups, handoff.SourceGroup)
 		}

@@ -5,7 +5,8 @@
 //   - at every version, each key belongs to exactly one route, and a version never changes;
 //   - a route change applies completely or not at all, and at most once;
 //   - a command whose term differs from its log entry's term has no effect;
-//   - a moving route does not change until its target has acquired it, and its handoff stays listed until it has ended.
+//   - a moving route does not change until its target has acquired it, and its handoff stays listed until it has ended;
+//   - from the start of a recovery, only its plan changes the routes, the storage groups and the settings.
 //
 // A [State] is not safe for concurrent use. The messages that it returns are immutable.
 package catalog
@@ -94,6 +95,7 @@ type View struct {
 	// A forced recovery sets these. skippedReplicaIDs is immutable.
 	skippedReplicaIDs []*pb.ReplicaIDRange
 	minNextVersion    uint64
+	recovery          recoveryState
 }
 
 // ClusterID returns the cluster's ID, or 0 before initialization.

@@ -83,6 +83,9 @@ func (s *operatorService) getRunningSpare(name string) (*pb.NodeRecord, error) {
 	if err == nil && s.isNodeUnresponsive(name) {
 		return nil, catalog.Errorf(catalog.ErrConflict, "spare %q is down; start it first", name)
 	}
+	if err == nil && s.keepsUnlistedReplica(name) {
+		return nil, catalog.Errorf(catalog.ErrConflict, "node %q keeps the data of a replica; empty its directory first", name)
+	}
 	return node, err
 }
 

@@ -74,11 +74,20 @@ type operatorService struct {
 	listedVersion uint64
 }
 
-// issueImportEpoch needs no log entry and no clock: a term has one leading process, and later terms are higher.
-func (s *operatorService) issueImportEpoch(*pb.AdminQuery) uint64 {
-	const termShift = 32
-	s.lastImportEpoch = max(s.lastImportEpoch+1, s.term<<termShift)
-	return s.lastImportEpoch
+// issueImportEpoch needs no log entry and no clock: a term has one leading process, later terms are higher, and a
+// recovery starts above all that a lost term can have issued.
+func (s *operatorService) issueImportEpoch(*pb.AdminQuery) (*pb.AdminDocument, error) {
+	if s.recoverer.isAwaited() {
+		return nil, catalog.ErrAwaitsRecovery
+	}
+	s.lastImportEpoch = max(s.lastImportEpoch+1, s.view.GetFirstImportEpoch(s.term))
+	return encodeDocument(s.lastImportEpoch)
+}
+
+func (s *operatorService) recoverCluster(
+	request *pb.RecoverClusterRequest, reply func(*pb.RecoverClusterResponse, error),
+) {
+	s.recoverer.recoverCluster(request, reply)
 }
 
 // handleConfirmed serves method once a quorum has confirmed the term, so the handler sees every

@@ -61,7 +61,8 @@ func (l *leader) isAcquired(route keyspace.Route) bool {
 // looks healthy and stays the emptiest, so it would otherwise be selected again at once.
 func (l *leader) checkTargetHealth(record *pb.GroupRecord) (isDegraded, isShortOfDisk bool) {
 	isDegraded, isShortOfDisk = l.checkHealth(record)
-	return isDegraded || l.now() < l.getGroup(keyspace.GroupID(record.Id)).avoidedUntil, isShortOfDisk
+	group := l.getGroup(keyspace.GroupID(record.Id))
+	return isDegraded || l.now() < group.avoidedUntil || group.report.GetAwaitsPlan(), isShortOfDisk
 }
 
 // observeHandoffs records facts from a group's log, which hold whichever term reports them.
@@ -78,7 +79,7 @@ func (l *leader) observeHandoffs(id keyspace.GroupID, reports []*pb.HandoffRepor
 			report.Phase != pb.HandoffReport_CANCELLED {
 			l.getGroup(route.Group).releasedAt[route.SourceGroup] = l.now()
 		}
-		if report.Phase == pb.HandoffReport_CANCELLED && !route.Cancelling && !l.mayPrecedeSourceRecovery(route.Route) {
+		if report.Phase == pb.HandoffReport_CANCELLED && !route.Cancelling {
 			l.getGroup(route.Group).shortOfDiskUntil = l.now() + refusedTargetDelay
 		}
 		if report.Phase == pb.HandoffReport_CANCELLED && progress.phase != report.Phase {
@@ -101,7 +102,7 @@ func (l *leader) observeHandoffs(id keyspace.GroupID, reports []*pb.HandoffRepor
 // updateHandoffs commits the ends of handoffs, and asks for the cancellation of stalled ones.
 func (l *leader) updateHandoffs() {
 	tracker := &l.handoffs
-	if tracker.isUpdating || l.now()-tracker.lastUpdateAt < minUpdateInterval {
+	if tracker.isUpdating || l.recoverer.isAwaited() || l.now()-tracker.lastUpdateAt < minUpdateInterval {
 		return
 	}
 	maps.DeleteFunc(tracker.progress, func(id keyspace.RouteID, _ *handoffProgress) bool {

@@ -63,6 +63,7 @@ type leader struct {
 
 	operator   *operatorService
 	maintainer *maintainer
+	recoverer  *recoverer
 }
 
 // proposalKey identifies the subject of a background proposal.
@@ -83,6 +84,7 @@ func (c *Controller) startTerm(term uint64) {
 	}
 	l.operator = &operatorService{leader: l}
 	l.maintainer = &maintainer{leader: l}
+	l.recoverer = newRecoverer(l)
 	l.maxHistoryBytes = catalog.RetainedHistoryBytes
 	l.commits = planning.NewCommitLimiter()
 	l.scheduler = scheduler.New(scheduler.DefaultSettings(), term, l.readClock())
@@ -156,8 +158,8 @@ func (l *leader) propose(command *pb.CatalogCommand, done resultFunc) {
 	if err == nil && l.leader != l {
 		err = replication.ErrNotLeader
 	}
-	if err == nil {
-		err = l.checkRoutesAreCurrent(command)
+	if err == nil && l.recoverer.isAwaited() && !l.view.IsPermittedDuringRecovery(command) {
+		err = catalog.ErrAwaitsRecovery
 	}
 	if err != nil {
 		done(nil, err)
@@ -166,10 +168,10 @@ func (l *leader) propose(command *pb.CatalogCommand, done resultFunc) {
 	l.replica.Propose(replication.Proposal{Data: data, Tag: done, Term: l.term})
 }
 
-// proposeOnce proposes command unless one with the same key is pending. The caller repeats the call
-// while its cause lasts.
+// proposeOnce proposes command unless one with the same key is pending, or a recovery forbids it. The caller repeats
+// the call while its cause lasts.
 func (l *leader) proposeOnce(key proposalKey, command *pb.CatalogCommand) {
-	if l.pendingProposals[key] {
+	if l.pendingProposals[key] || l.recoverer.isAwaited() && !l.view.IsPermittedDuringRecovery(command) {
 		return
 	}
 	l.pendingProposals[key] = true
@@ -200,6 +202,7 @@ func (l *leader) runAfterGroupReports(task func()) {
 func (l *leader) runRound() {
 	l.runScheduler()
 	l.reportCatalogGroup()
+	l.recoverer.resumeRecovery()
 	l.updateHandoffs()
 	l.advanceTimeline()
 	if l.now()-l.lastMaintenance >= maintenanceInterval {
@@ -207,6 +210,7 @@ func (l *leader) runRound() {
 		l.recordTime()
 		l.updateLiveness()
 		l.maintainer.replaceReplicas()
+		l.maintainer.fillVacancies()
 		l.maintainer.raiseClusterVersion()
 		l.maintainer.expireHistory()
 		l.maintainer.truncateHistory()
@@ -236,7 +240,7 @@ func (l *leader) countCommit() { l.commits.Count(l.now()) }
 // runScheduler decides, then confirms the term, then proposes. In the other order a deposed leader
 // could append a decision and commit it after winning a later term.
 func (l *leader) runScheduler() {
-	if l.view.Version() == 0 || !l.commits.IsAvailable(l.now()) {
+	if l.view.Version() == 0 || l.recoverer.isAwaited() || !l.commits.IsAvailable(l.now()) {
 		return
 	}
 	if l.now() < l.nextRoundAt {

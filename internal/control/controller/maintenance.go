@@ -35,6 +35,7 @@ func (m *maintainer) drainGroups() {
 		case m.view.CountGroupRoutes(id)+m.view.CountGroupHandoffs(id) > 0:
 			group.drainedSince = 0
 			m.moveDrainingRoutes(id)
+		case m.view.HasOldCopies(id):
 		case group.drainedSince == 0:
 			group.drainedSince = m.now()
 		case m.now()-group.drainedSince >= drainGracePeriod:
@@ -46,7 +47,7 @@ func (m *maintainer) drainGroups() {
 
 func (m *maintainer) moveDrainingRoutes(id keyspace.GroupID) {
 	key := proposalKey{purpose: string(scheduler.ReasonDrain)}
-	if m.getRecentReport(id) == nil || m.pendingProposals[key] {
+	if m.getRecentReport(id) == nil || m.recoverer.isAwaited() || m.pendingProposals[key] {
 		return
 	}
 	placement := m.scheduler.NewPlacement(nil, m.schedulerView, m.readClock())
@@ -77,7 +78,7 @@ func (m *maintainer) moveDrainingRoutes(id keyspace.GroupID) {
 
 // balanceLeaders moves one leader to a host or zone that leads fewer groups.
 func (m *maintainer) balanceLeaders() {
-	if m.view.Settings().GetSchedulerPaused() {
+	if m.view.Settings().GetSchedulerPaused() || m.recoverer.isAwaited() {
 		return
 	}
 	var locations []planning.LeaderLocation

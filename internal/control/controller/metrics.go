@@ -32,6 +32,7 @@ type metrics struct {
 	groups, leaderlessGroups, spares, utilization, diskUsed prometheus.Gauge
 	misplacedGroups, drainedReplicas                        prometheus.Gauge
 	handoffs, handoffAge                                    prometheus.Gauge
+	needsRecovery                                           prometheus.Gauge
 	replicas                                                *prometheus.GaugeVec
 	groupHasLeader                                          *prometheus.GaugeVec
 	// groupLabels holds the label of each series of groupHasLeader.
@@ -69,6 +70,7 @@ func newMetrics(registerer prometheus.Registerer, getCommitIndex func() float64)
 		diskUsed:         newGauge("max_disk_used_ratio", "Highest used share of a running node's disk."),
 		misplacedGroups:  newGauge("misplaced_groups", "Groups whose replicas break the host or zone rule."),
 		drainedReplicas:  newGauge("replicas_on_drained_hosts", "Replicas that have yet to leave a drained host."),
+		needsRecovery:    newGauge("needs_recovery", "1 from the force of a log until its recovery has ended."),
 		handoffs:         newGauge("pending_handoffs", "Unfinished handoffs."),
 		handoffAge:       newGauge("oldest_handoff_age_seconds", "Age of the oldest unfinished handoff."),
 		replicas: factory.NewGaugeVec(prometheus.GaugeOpts{
@@ -153,6 +155,11 @@ func (m *metrics) describeCluster(status documents.Status, handoffAges []time.Du
 	for state, count := range replicaCounts {
 		m.replicas.WithLabelValues(string(state)).Set(float64(count))
 	}
+	needsRecovery := 0.0
+	if status.NeedsRecovery() {
+		needsRecovery = 1
+	}
+	m.needsRecovery.Set(needsRecovery)
 	m.describeLeaders(status.Groups)
 	m.groups.Set(float64(len(status.Groups)))
 	m.leaderlessGroups.Set(leaderlessCount)

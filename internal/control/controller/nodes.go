@@ -1,17 +1,11 @@
 package controller
 
 import (
-	"errors"
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
-	"github.com/hollowbrook/hollowbrook/internal/consensus/membership"
-	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
-	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
@@ -23,9 +17,6 @@ const (
 	minFreeDiskRatio = 0.1
 	minFreeDiskBytes = 16 << 30
 )
-
-// errRetiredCopy is the refusal of a node whose name is in use, and whose replica must not vote meanwhile.
-var errRetiredCopy = errors.New("the node has a retired replica")
 
 // nodeState is a node's latest heartbeat in this term.
 type nodeState struct {
@@ -67,116 +58,6 @@ func (l *leader) isAwaitingHeartbeats() bool {
 	return false
 }
 
-func (l *leader) registerNode(request *pb.RegisterNodeRequest, reply func(*pb.NodeAssignment, error)) {
-	err := l.checkRegistration(request)
-	isRemoved := err == nil && l.view.CheckNotRemoved(request.Node.Name) != nil
-	if isRemoved && request.ReplicaId != 0 || errors.Is(err, errRetiredCopy) {
-		reply(l.newAssignment(request)) // The node erases its replica before it is refused.
-		return
-	}
-	if err == nil {
-		err = l.view.CheckNotRemoved(request.Node.Name)
-	}
-	if err != nil {
-		reply(nil, err)
-		return
-	}
-	finish := func(err error) {
-		if err != nil {
-			reply(nil, err)
-			return
-		}
-		l.recordHeartbeat(request)
-		reply(l.newAssignment(request))
-	}
-	request.Node.DownSinceMs = l.view.GetNode(request.Node.Name).GetDownSinceMs() // updateLiveness clears it.
-	request.Node.UnlistedGroup = l.getUnlistedGroup(request)
-	switch member, record := l.view.FindReplica(request.Node.Name); {
-	case !proto.Equal(l.view.GetNode(request.Node.Name), request.Node):
-		command := &pb.CatalogCommand{Action: &pb.CatalogCommand_RegisterNode{RegisterNode: request.Node}}
-		l.propose(command, func(_ *pb.CommandResult, err error) { finish(err) })
-	case record.GetState() == pb.GroupRecord_CREATING, member != nil && !request.Recovered:
-		// A deposed leader must not give a wiped node a retired ID, confirm a replaced voter to a restarted one, or tell
-		// a node to create a group that is active.
-		l.confirmTerm(finish)
-	default:
-		finish(nil)
-	}
-}
-
-func (l *leader) checkRegistration(request *pb.RegisterNodeRequest) error {
-	if err := catalog.CheckNode(request.Node); err != nil {
-		return err
-	}
-	name := request.Node.Name
-	if request.ClusterId != 0 && request.ClusterId != l.view.ClusterID() {
-		return rpc.Errorf(rpc.CodeConflict, "node %q belongs to cluster %016x, but this is cluster %016x", name,
-			request.ClusterId, l.view.ClusterID())
-	}
-	member, record := l.view.FindReplica(name)
-	hasReplica := member != nil && request.ReplicaId == member.ReplicaId
-	if hasReplica && request.Superseded {
-		return rpc.Errorf(rpc.CodeConflict, "another data directory runs replica %d of node %q; stop this process",
-			request.ReplicaId, name)
-	}
-	// The group admits one process for each ID, so one that has recovered replaces one that has not.
-	isAdmitted := hasReplica && request.Recovered && !l.nodes[name].heartbeat.GetRecovered()
-	if known := l.view.GetNode(name); known != nil && known.Address != request.Node.Address &&
-		!l.isNodeUnresponsive(name) && !isAdmitted {
-		if member == nil && request.ReplicaId != 0 && l.isReplicaRetired(request) {
-			return errRetiredCopy
-		}
-		if hasReplica {
-			l.recordMove(name)
-		}
-		return rpc.Errorf(rpc.CodeConflict, "a node named %q may still run at %s; stop it, or give this one another --name",
-			name, known.Address)
-	}
-	if request.ReplicaId == 0 && l.now() < l.nodes[name].movingUntil {
-		return rpc.Errorf(rpc.CodeConflict, "node %q runs with its data at another address; stop this process", name)
-	}
-	// A timeout does not prove that the member has stopped. A retired replica shows that the node has moved.
-	if member != nil && member.Address != request.Node.Address && !hasReplica && !l.isReplicaRetired(request) {
-		return rpc.Errorf(rpc.CodeConflict,
-			"%q is a member of %s at %s, and this node lacks its data; give this node another --name, then run "+
-				"\"hollowbrook node replace\"",
-			name, describeGroup(record), member.Address)
-	}
-	if current := l.getRequiredClusterVersion(); request.MaxClusterVersion < current {
-		return rpc.Errorf(rpc.CodeConflict, "node %q supports cluster version %d, but the cluster has version %d; upgrade it",
-			name, request.MaxClusterVersion, current)
-	}
-	return nil
-}
-
-func (l *leader) newAssignment(request *pb.RegisterNodeRequest) (*pb.NodeAssignment, error) {
-	assignment := &pb.NodeAssignment{
-		ClusterId:        l.view.ClusterID(),
-		CatalogAddresses: listAddresses(catalog.ListReplicas(l.view.GetGroup(keyspace.CatalogGroup))),
-	}
-	assignment.ClusterVersion = l.getRequiredClusterVersion()
-	member, record := l.view.FindReplica(request.Node.Name)
-	switch {
-	case request.ReplicaId != 0 && request.ReplicaId != member.GetReplicaId():
-		if !l.isReplicaRetired(request) && !l.isReplicaAbandoned(request) {
-			return nil, rpc.Errorf(rpc.CodeConflict, "the catalog does not list replica %d on node %q", request.ReplicaId,
-				request.Node.Name)
-		}
-		assignment.Discard = true
-	case member != nil:
-		assignment.ReplicaId = member.ReplicaId
-		assignment.Group = record.Id
-		assignment.Members = catalog.ListReplicas(record)
-		assignment.DepartingIds = membership.ListIDs(record.Departing)
-		if request.Node.Catalog {
-			assignment.MemberHosts = l.listMemberHosts(record)
-		}
-		assignment.Create = record.State == pb.GroupRecord_CREATING
-		assignment.WarmSpans = l.listWarmSpans(keyspace.GroupID(record.Id))
-	}
-	return assignment, nil
-}
-
 // updateLiveness commits which nodes have become unresponsive or have returned. One command covers
 // all of them, because a zone fails at once.
 func (l *leader) updateLiveness() {
@@ -203,7 +84,7 @@ func (l *leader) listSpares(forCatalog bool) []*pb.NodeRecord {
 		member, _ := l.view.FindReplica(node.Name)
 		isUsable := l.isNodeUp(node.Name) && !l.isShortOfDisk(node.Name) && !l.view.IsHostDrained(node.Host) &&
 			l.now() >= l.nodes[node.Name].avoidedUntil
-		return member != nil || node.Catalog != forCatalog || !isUsable || l.hasUnlistedReplica(node.Name)
+		return member != nil || node.Catalog != forCatalog || !isUsable || l.keepsUnlistedReplica(node.Name)
 	})
 }
 

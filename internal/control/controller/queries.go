@@ -39,7 +39,13 @@ func (s *operatorService) getStatus(*pb.AdminQuery) documents.Status {
 		RemovedNodes:            s.view.ListRemovedNodes(), DrainedHosts: s.view.ListDrainedHosts(),
 	}
 	status.VersionBlockers = s.listVersionBlockers()
-	status.UnlistedGroups = s.findUnlistedGroups()
+	status.UnlistedGroups = s.recoverer.findUnlistedReplicas()
+	status.RecoveryWait = s.recoverer.describeWait()
+	status.RecoveryVersion = s.view.GetRecoveryResult().GetVersion()
+	for _, handoff := range s.view.ListOldCopies() {
+		status.OldCopyGroups = append(status.OldCopyGroups, handoff.SourceGroup)
+	}
+	status.OldCopyGroups = slices.Compact(slices.Sorted(slices.Values(status.OldCopyGroups)))
 	status.ClockSkewSeconds = float64(s.clock.Now()-s.getWallTime()) / 1000
 	status.Catalog.PlacementViolation = s.placementViolations[uint32(keyspace.CatalogGroup)]
 	for _, record := range s.view.ListGroups() {
@@ -47,6 +53,9 @@ func (s *operatorService) getStatus(*pb.AdminQuery) documents.Status {
 	}
 	status.Balance = describeBalance(status.Groups, &s.scheduler.Settings)
 	for _, node := range s.view.ListNodes() {
+		if s.isNodeUp(node.Name) && s.nodes[node.Name].heartbeat.IsStopped {
+			status.StoppedNodes = append(status.StoppedNodes, node.Name)
+		}
 		if member, _ := s.view.FindReplica(node.Name); member == nil {
 			isUp := s.isNodeUp(node.Name) || node.DownSinceMs == 0 && !s.isNodeUnresponsive(node.Name)
 			status.Spares = append(status.Spares, documents.SpareStatus{
@@ -66,7 +75,7 @@ func (s *operatorService) describeGroupStatus(record *pb.GroupRecord) documents.
 		Utilization: load.Utilization, Load: load.Load, Capacity: load.Capacity, SizeBytes: load.Bytes,
 		RouteCount: s.view.CountGroupRoutes(id), Replicas: s.describeReplicas(record),
 		PlacementViolation: s.placementViolations[record.Id], WaitReason: s.findWaitReason(record),
-		LacksSettings: s.lacksSettings(id),
+		LacksSettings: s.lacksSettings(id), NeedsRecovery: s.getRecentReport(id).GetNeedsRecovery(),
 	}
 }
 

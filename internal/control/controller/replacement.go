@@ -1,9 +1,11 @@
 package controller
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
@@ -48,6 +50,21 @@ func (m *maintainer) replaceReplicas() {
 	m.placementViolations = placementViolations
 }
 
+// fillVacancies adds a spare to one of the groups that a recovery has left with too few members.
+func (m *maintainer) fillVacancies() {
+	for _, record := range m.view.ListGroups() {
+		if len(record.Members) >= catalog.GroupSize {
+			continue
+		}
+		if command := m.newPlacement().PlanAddition(record.Id, m.listMemberNodes(record), m.listSpares(false)); command != nil {
+			m.proposeOnce(proposalKey{purpose: "add a member"}, command)
+		} else {
+			m.placementViolations[record.Id] = fmt.Sprintf("group %d has %d of %d members; start a spare on another host",
+				record.Id, len(record.Members), catalog.GroupSize)
+		}
+	}
+}
+
 // countCopyingGroups omits the learners that copy nothing: those without a leader, and those that have caught up
 // and wait for another replacement.
 func (m *maintainer) countCopyingGroups(records []*pb.GroupRecord) (count int) {
@@ -66,7 +83,8 @@ func (m *maintainer) countCopyingGroups(records []*pb.GroupRecord) (count int) {
 
 // findReplacementPurpose says why member should be replaced now, or returns "".
 func (m *maintainer) findReplacementPurpose(record *pb.GroupRecord, member *pb.Member, isMisplaced bool) string {
-	if m.findLeader(record) == nil {
+	isCatalog := keyspace.GroupID(record.Id) == keyspace.CatalogGroup
+	if m.findLeader(record) == nil || !isCatalog && m.recoverer.isAwaited() {
 		return ""
 	}
 	node := m.view.GetNode(member.Name)

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
 	"github.com/hollowbrook/hollowbrook/internal/control/planning"
@@ -41,8 +39,6 @@ type groupState struct {
 	shortOfDiskUntil time.Duration
 	// lastEarlierReplicaID is the last replica ID that was issued before the first report of the group's term.
 	lastEarlierReplicaID uint64
-	// lastEarlierVersion is the catalog's route version at the first report of the group's term.
-	lastEarlierVersion uint64
 
 	// replicas gets the pushed directives.
 	replicas                                    *rpc.Group
@@ -57,6 +53,16 @@ type groupState struct {
 	// drainedSince is when a draining group was first seen without routes, or 0.
 	drainedSince  time.Duration
 	lastDrainSkip time.Duration
+}
+
+// needsRenewal reports whether a forced recovery of the group has left member out. A member that the survivor
+// did not know is not among the removed IDs, but may hold entries that conflict with the new log too.
+func (g *groupState) needsRenewal(member *pb.Member) bool {
+	isConfigured := slices.ContainsFunc(g.report.Replicas, func(replica *pb.ReplicaReport) bool {
+		return replica.ReplicaId == member.ReplicaId
+	})
+	isLeftOut := g.report.Forced && !isConfigured && member.ReplicaId <= g.lastEarlierReplicaID
+	return isLeftOut || slices.Contains(g.report.RemovedReplicaIds, member.ReplicaId)
 }
 
 func (l *leader) getGroup(id keyspace.GroupID) *groupState {
@@ -89,8 +95,9 @@ func (l *leader) reportGroup(report *pb.GroupReport, reply func(*pb.GroupDirecti
 	l.metrics.reports.Inc()
 	id := keyspace.GroupID(report.Group)
 	record := l.view.GetGroup(id)
-	if id != keyspace.CatalogGroup && record != nil {
-		l.adoptVoters(record, report)
+	if err := l.recoverer.observeIncarnation(report.Incarnation); err != nil {
+		reply(nil, err)
+		return
 	}
 	if id == keyspace.CatalogGroup || findReplicaID(catalog.ListReplicas(record), report.LeaderReplicaId) < 0 {
 		reply(nil, rpc.Errorf(rpc.CodeNotFound, "replica %d is no member of storage group %d", report.LeaderReplicaId, id))
@@ -100,6 +107,10 @@ func (l *leader) reportGroup(report *pb.GroupReport, reply func(*pb.GroupDirecti
 		l.storeReport(record, report)
 	}
 	l.recordLoad(report)
+	if l.recoverer.isAwaited() {
+		reply(nil, catalog.ErrAwaitsRecovery)
+		return
+	}
 	for _, window := range report.Windows {
 		if window.GetGroup() != report.Group {
 			continue
@@ -108,18 +119,10 @@ func (l *leader) reportGroup(report *pb.GroupReport, reply func(*pb.GroupDirecti
 			l.requestSchedulerRound()
 		}
 	}
-	l.observeHandoffs(id, report.Handoffs)
-	directive := l.newDirective(record, report.RouteVersion)
-	if report.RequestsAllRoutes && directive.StepRouteVersion == 0 {
-		directive.AllRoutes = l.listAllRoutes(id)
-		if proto.Size(directive) > maxDirectiveBytes {
-			directive.AllRoutes = nil // They fit once the group has applied its routes and its handoffs have ended.
-		}
-		// A deposed leader could confirm a route that has left the group.
-		l.confirmTerm(func(err error) { reply(directive, err) })
-		return
+	if !report.NeedsRecovery { // A forced log may have lost what it reported before.
+		l.observeHandoffs(id, report.Handoffs)
 	}
-	reply(directive, nil)
+	reply(l.newDirective(record, report.RouteVersion), nil)
 }
 
 // reportCatalogGroup lets the catalog's own group share the code of storage groups.
@@ -143,7 +146,6 @@ func (l *leader) storeReport(record *pb.GroupRecord, report *pb.GroupReport) {
 	isNewLeader := l.getRecentReport(id).GetLeaderReplicaId() != report.LeaderReplicaId
 	if report.GroupTerm != group.report.GetGroupTerm() {
 		group.lastEarlierReplicaID = l.view.LastReplicaID()
-		group.lastEarlierVersion = l.view.Version()
 	}
 	group.report = report
 	group.reportedAt = l.now()
@@ -152,18 +154,12 @@ func (l *leader) storeReport(record *pb.GroupRecord, report *pb.GroupReport) {
 		group.ledSince = l.now()
 		l.publishRoutes(true)
 	}
-	if report.RouteVersion > l.view.Version() && !l.view.Settings().GetSchedulerPaused() {
-		// If this commits, the term is current, so a forced recovery has lost versions that the group applied.
-		pause := &pb.CatalogCommand_UpdateSettings{UpdateSettings: &pb.SettingsUpdate{SchedulerPaused: new(true)}}
-		l.proposeOnce(proposalKey{purpose: "pause the scheduler: a group is ahead of the catalog", group: id},
-			&pb.CatalogCommand{Action: pause})
-	}
 	if record.State == pb.GroupRecord_CREATING {
 		l.proposeOnce(proposalKey{purpose: "activate group", group: id},
 			planning.NewGroupStateCommand(id, pb.GroupRecord_ACTIVE))
 	}
 	for _, member := range record.Members {
-		if l.needsRenewal(group, member) {
+		if group.needsRenewal(member) {
 			l.proposeOnce(proposalKey{purpose: "renew replica after forced recovery", group: id, node: member.Name},
 				planning.NewReplaceCommand(member.Name, member.Name))
 		}
@@ -177,7 +173,7 @@ func (l *leader) storeReport(record *pb.GroupRecord, report *pb.GroupReport) {
 }
 
 func isReplacing(record *pb.GroupRecord) bool {
-	return slices.ContainsFunc(record.Members, (*pb.Member).GetLearner)
+	return len(record.Departing) > 0 || slices.ContainsFunc(record.Members, (*pb.Member).GetLearner)
 }
 
 // listDownLearners returns the learners that are down and replace no departing member. A forced recovery has left them
@@ -207,8 +203,7 @@ func hasOnlyDesiredVoters(record *pb.GroupRecord, report *pb.GroupReport, learne
 // listDesiredVoters returns nil until the group's report shows that no forced recovery has outdated record.
 func (l *leader) listDesiredVoters(record *pb.GroupRecord) []*pb.Member {
 	group := l.getGroup(keyspace.GroupID(record.Id))
-	needsRenewal := func(member *pb.Member) bool { return l.needsRenewal(group, member) }
-	if group.report == nil || l.hasUnknownVoter(group.report) || slices.ContainsFunc(record.Members, needsRenewal) {
+	if group.report == nil || slices.ContainsFunc(record.Members, group.needsRenewal) {
 		return nil
 	}
 	if !isReplacing(record) {
@@ -242,6 +237,7 @@ func (l *leader) newDirective(record *pb.GroupRecord, routeVersion uint64) *pb.G
 		BaseRouteVersion:     update.BaseVersion, RouteVersion: update.Version, Routes: snapshot.newRouteSet(update.Routes),
 		Members: l.listDesiredVoters(record), MembershipVersion: record.MembershipVersion,
 		Settings: l.view.Settings(), StepRouteVersion: update.StepVersion,
+		Incarnation: l.view.GetLatestIncarnation(),
 	}
 	if member := l.findLeader(record); member != nil {
 		directive.HostLeaderCount = l.hostLeaderCounts[l.view.GetNode(member.Name).GetHost()]
@@ -266,7 +262,7 @@ func (l *leader) newDirective(record *pb.GroupRecord, routeVersion uint64) *pb.G
 
 // pushChanges sends a directive to each group whose routes or members have changed.
 func (l *leader) pushChanges() {
-	if !l.isInitialized() {
+	if !l.isInitialized() || l.recoverer.isAwaited() {
 		return
 	}
 	for _, record := range l.view.ListGroups() {
@@ -286,6 +282,9 @@ func (l *leader) pushChanges() {
 
 // pushDirective calls the group's leader. A lost push costs time only, because the reply to the next report repeats it.
 func (l *leader) pushDirective(record *pb.GroupRecord) {
+	if l.recoverer.isAwaited() {
+		return
+	}
 	id := keyspace.GroupID(record.Id)
 	group := l.getGroup(id)
 	var addresses []string
@@ -299,7 +298,7 @@ func (l *leader) pushDirective(record *pb.GroupRecord) {
 		routeVersion = group.report.RouteVersion
 	}
 	directive := l.newDirective(record, routeVersion)
-	directive.Cancels = nil // The recipient may have had a forced recovery since the group's latest report.
+	directive.Cancels = nil // A forced recipient of release 0.2.0 would obey them.
 	group.pushedRouteCount += len(directive.Routes.Routes) + len(directive.Handoffs.Routes)
 	rpc.CallGroupHedged(group.replicas, api.DirectGroup, directive, callTimeout, func(*pb.DirectGroupResponse, error) {})
 }

@@ -71,7 +71,7 @@ func (l *leader) getRequiredClusterVersion() uint32 {
 
 // raiseClusterVersion announces the highest version that every member and running spare supports, and commits
 // it once they have stored it. From then on none of them starts or admits an earlier build. A member that is down
-// may return with its old build, so it delays the step until it returns or is replaced.
+// may return with its old build, so it delays the step until it returns or is replaced, or a recovery needs it.
 func (m *maintainer) raiseClusterVersion() {
 	supported := m.config.MaxClusterVersion
 	stored := supported
@@ -80,7 +80,8 @@ func (m *maintainer) raiseClusterVersion() {
 			heartbeat := m.nodes[node.Name].heartbeat
 			supported = min(supported, heartbeat.GetMaxClusterVersion())
 			stored = min(stored, heartbeat.GetStoredClusterVersion())
-		} else if member, _ := m.view.FindReplica(node.Name); member != nil || !m.isNodeUnresponsive(node.Name) {
+		} else if member, _ := m.view.FindReplica(node.Name); member != nil && !m.recoverer.needsVersionStep ||
+			!m.isNodeUnresponsive(node.Name) {
 			return
 		}
 	}

@@ -138,6 +138,16 @@ func (p Placement) PlanReplacement(
 		len(spares), name, describeRequiredSpare(keyspace.GroupID(record.GetId()), view.GetNode(name).GetZone()))
 }
 
+// PlanAddition returns the command that adds one of spares to a storage group with too few members, or nil.
+func (p Placement) PlanAddition(group uint32, members, spares []*pb.NodeRecord) *pb.CatalogCommand {
+	index := p.selectSpare(spares, members, catalog.GroupSize)
+	if index < 0 {
+		return nil
+	}
+	addition := &pb.ReplaceMember{Spare: spares[index].Name, VacantGroup: group}
+	return &pb.CatalogCommand{Action: &pb.CatalogCommand_ReplaceMember{ReplaceMember: addition}}
+}
+
 // describeRequiredSpare describes the process that can replace a member of group in zone, which may be empty.
 func describeRequiredSpare(group keyspace.GroupID, zone string) string {
 	location := "on a host"

@@ -1,76 +1,284 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
-// forceTimeout covers a replica's wait for the members that do not answer.
-const forceTimeout = 10 * time.Second
+const (
+	// forceTimeout covers a replica's wait for the members that do not answer.
+	forceTimeout = 10 * time.Second
+	// surveyTimeout covers the catalog's wait for the replicas that do not answer.
+	surveyTimeout = 5 * time.Second
+)
+
+// RecoveryOptions is the operator's part of a forced recovery.
+type RecoveryOptions struct {
+	// AcceptsDataLoss applies the recovery. Without it nothing changes.
+	AcceptsDataLoss bool
+	// LostGroups are gone for good. Their spans continue from older copies, or empty.
+	LostGroups []keyspace.GroupID
+	// GroupCount is the number of storage groups, including LostGroups. A forced catalog needs it for a lossy plan.
+	GroupCount *uint32
+	// PreferredGroups decides which of two groups keeps a span that both serve.
+	PreferredGroups []keyspace.GroupID
+}
 
 // Recovery is the document of the force-recover command.
 type Recovery struct {
-	Group keyspace.GroupID `json:"group"`
-	// Applied is false for a dry run.
+	ClusterID string           `json:"cluster_id"`
+	Group     keyspace.GroupID `json:"group"`
+	// Applied is true once the recovery has ended.
 	Applied bool `json:"applied"`
-	// Source is the address of the replica whose log, up to LastIndex, becomes the group's.
+	// Source is the address of the replica whose log, up to LastIndex, becomes the group's. It is empty if the group has
+	// a leader.
 	Source    string   `json:"source"`
 	LastIndex uint64   `json:"last_index"`
 	LastTerm  uint64   `json:"last_term"`
 	Kept      []string `json:"kept"`
 	Removed   []string `json:"removed"`
-	// Warning states what may be lost.
+	// Warning states what the log may lose.
 	Warning string `json:"warning"`
+	// LossySpans may lose, or may have lost, acknowledged writes. It is nil until the catalog has surveyed the groups.
+	LossySpans []LossySpan `json:"lossy_spans"`
+	// AwaitedGroups are the other groups without a leader.
+	AwaitedGroups []keyspace.GroupID `json:"awaited_groups,omitempty"`
+	// OldCopyCount is the number of copies that stay until [Client.DiscardOldCopies].
+	OldCopyCount uint32 `json:"old_copy_count,omitempty"`
 }
 
-// ForceRecover restarts a group that has no leader from its newest reachable log, and removes the
-// replicas that do not answer. Acknowledged writes may be lost. Unless apply is set, it only reports.
-// For [keyspace.CatalogGroup] it needs no catalog leader.
-func (c *Client) ForceRecover(ctx context.Context, id keyspace.GroupID, apply bool) (Recovery, error) {
-	addresses, clusterID, err := c.listReplicaAddresses(ctx, id)
-	if err != nil {
-		return Recovery{}, err
+// LossySpan is a span that may lack acknowledged writes after a recovery.
+type LossySpan struct {
+	documents.Span
+	Owner keyspace.GroupID `json:"owner"`
+	// Cause is forced, missing_copy, no_copy, conflict or omitted. It concerns CausingGroup, unless that is 0.
+	Cause        string           `json:"cause"`
+	CausingGroup keyspace.GroupID `json:"causing_group,omitempty"`
+}
+
+func (r *Recovery) setOutcome(response *pb.RecoverClusterResponse) {
+	r.ClusterID = fmt.Sprintf("%016x", response.ClusterId)
+	r.OldCopyCount = response.OldCopyCount
+	r.LossySpans = []LossySpan{}
+	for _, lossy := range response.LossySpans {
+		r.LossySpans = append(r.LossySpans, LossySpan{
+			Span:         documents.NewSpan(lossy.Span.Decode()),
+			Owner:        keyspace.GroupID(lossy.Owner),
+			Cause:        lossy.Cause,
+			CausingGroup: keyspace.GroupID(lossy.Group),
+		})
 	}
+	r.AwaitedGroups = nil
+	for _, id := range response.AwaitedGroups {
+		if keyspace.GroupID(id) != r.Group {
+			r.AwaitedGroups = append(r.AwaitedGroups, keyspace.GroupID(id))
+		}
+	}
+}
+
+// forcedRecovery is one call of [Client.ForceRecover].
+type forcedRecovery struct {
+	*Client
+	options  RecoveryOptions
+	document Recovery
+}
+
+// ForceRecover restarts the group from its newest reachable log, unless it has a leader, and removes the replicas that
+// do not answer. The catalog then recomputes all routes from the groups' logs. Acknowledged writes may be lost. The call
+// may be interrupted and repeated at any step. The document is valid after an error too.
+//
+// Only a client whose network has a cluster ID forces [keyspace.CatalogGroup], which needs no catalog leader.
+func (c *Client) ForceRecover(ctx context.Context, id keyspace.GroupID, options RecoveryOptions) (Recovery, error) {
+	r := &forcedRecovery{Client: c, options: options, document: Recovery{Group: id, Kept: []string{}, Removed: []string{}}}
+	err := r.run(ctx)
+	return r.document, err
+}
+
+// DiscardOldCopies lets the groups delete the copies that recoveries have retained.
+func (c *Client) DiscardOldCopies(ctx context.Context) error {
+	_, err := callCatalog(ctx, c, api.DiscardOldCopies, &pb.DiscardOldCopies{RequestId: c.newRequestID()})
+	return err
+}
+
+func (r *forcedRecovery) run(ctx context.Context) error {
+	id := r.document.Group
+	if id == keyspace.CatalogGroup {
+		hadLeader, err := r.forceCatalog(ctx)
+		if err != nil || !hadLeader && !r.options.AcceptsDataLoss {
+			return err
+		}
+		return r.recoverCluster(ctx)
+	}
+	preview, err := r.sendRequest(ctx, true)
+	if err != nil {
+		return err
+	}
+	index := slices.IndexFunc(preview.Groups, func(group *pb.SurveyedGroup) bool { return group.Id == uint32(id) })
+	switch {
+	case slices.Contains(r.options.LostGroups, id):
+	case index < 0:
+		return fmt.Errorf("group %d does not exist; \"hollowbrook status\" lists the groups", id)
+	case !preview.Groups[index].HasLeader:
+		if err := r.forceLog(ctx, preview.Groups[index].Addresses); err != nil {
+			return err
+		}
+	}
+	if !r.options.AcceptsDataLoss {
+		return r.checkIsNeeded(preview)
+	}
+	return r.recoverCluster(ctx)
+}
+
+func (r *forcedRecovery) forceCatalog(ctx context.Context) (hasLeader bool, err error) {
+	isClusterNamed := r.config.Network.ClusterID() != 0
+	descriptions, err := r.describeEndpoints(ctx, attemptTimeout)
+	if err != nil {
+		return false, err
+	}
+	for _, process := range descriptions {
+		if process.GetLeaderReplicaId() != 0 {
+			hasLeader = true
+		}
+		if process != nil && !version.PlannedRecovery.IsEnabled(process.MaxClusterVersion) {
+			return false, fmt.Errorf("a recovery needs cluster version %d; upgrade %s first", version.PlannedRecovery,
+				process.GetNode().GetName())
+		}
+	}
+	if hasLeader {
+		return true, nil
+	}
+	clusterID := r.config.Network.ClusterID()
+	if clusterID != 0 {
+		r.document.ClusterID = fmt.Sprintf("%016x", clusterID)
+	}
+	// The real survivor may be silent while a node of another cluster has taken over an endpoint.
+	if r.options.AcceptsDataLoss && !isClusterNamed {
+		return false, errors.New("forcing the catalog needs --cluster-id; take the ID from earlier output of " +
+			"\"hollowbrook status\", or from identity.json in the data directory of a storage node")
+	}
+	return false, r.forceLog(ctx, r.config.Endpoints)
+}
+
+// forceLog forces the newest log at addresses, or only describes it unless the options accept the loss.
+func (r *forcedRecovery) forceLog(ctx context.Context, addresses []string) error {
+	id := r.document.Group
 	// Each replica refuses unless its log is the newest, so at most the right one proceeds.
 	var refusals []error
 	for _, address := range addresses {
-		replica := replicaAddress{address: address, clusterID: clusterID, group: id}
-		report, err := callReplica(ctx, c, replica, api.ForceReplica, &pb.ForceReplicaRequest{DryRun: true}, forceTimeout)
+		replica := replicaAddress{address: address, clusterID: r.document.ClusterID, group: id}
+		request := &pb.ForceReplicaRequest{DryRun: true}
+		report, err := callReplica(ctx, r.Client, replica, api.ForceReplica, request, forceTimeout)
 		if err != nil {
 			refusals = append(refusals, fmt.Errorf("%s: %w", address, err))
 			continue
 		}
-		if apply {
-			report, err = callReplica(ctx, c, replica, api.ForceReplica, &pb.ForceReplicaRequest{}, forceTimeout)
+		if r.options.AcceptsDataLoss {
+			report, err = callReplica(ctx, r.Client, replica, api.ForceReplica, &pb.ForceReplicaRequest{}, forceTimeout)
 			if err != nil {
-				return Recovery{}, fmt.Errorf("recover group %d from %s: %w", id, address, err)
+				return fmt.Errorf("recover group %d from %s: %w", id, address, err)
 			}
 		}
-		return Recovery{
-			Group: id, Applied: apply, Source: address, LastIndex: report.LastIndex, LastTerm: report.LastTerm,
-			Kept: listNames(report.Kept), Removed: listNames(report.Removed), Warning: report.Warning,
-		}, nil
+		r.document.Source = address
+		r.document.LastIndex = report.LastIndex
+		r.document.LastTerm = report.LastTerm
+		r.document.Kept = listNames(report.Kept)
+		r.document.Removed = listNames(report.Removed)
+		r.document.Warning = report.Warning
+		return nil
 	}
-	return Recovery{}, fmt.Errorf("no replica of group %d can be forced:\n%w", id, errors.Join(refusals...))
+	if id != keyspace.CatalogGroup {
+		refusals = append(refusals, fmt.Errorf("if all its disks are gone for good, pass --lost-group %d", id))
+	}
+	return fmt.Errorf("no replica of group %d can be forced:\n%w", id, errors.Join(refusals...))
 }
 
-// listReplicaAddresses returns no clusterID for the catalog, whose endpoints must agree on the cluster.
-func (c *Client) listReplicaAddresses(
-	ctx context.Context, id keyspace.GroupID,
-) (addresses []string, clusterID string, err error) {
-	if id == keyspace.CatalogGroup {
-		_, err = c.describeEndpoints(ctx, attemptTimeout)
-		return c.config.Endpoints, "", err
+// recoverCluster returns once the catalog has committed a plan. Unless the options accept the loss, it only previews it.
+func (r *forcedRecovery) recoverCluster(ctx context.Context) error {
+	response, err := r.sendRequest(ctx, !r.options.AcceptsDataLoss)
+	if err == nil {
+		err = r.checkIsNeeded(response)
 	}
-	group, clusterID, err := c.getGroupStatus(ctx, id)
-	return group.ListAddresses(), clusterID, err
+	r.document.Applied = err == nil && r.options.AcceptsDataLoss
+	return err
+}
+
+// checkIsNeeded fails if there is nothing to recover, unless the call repeats the last recovery.
+func (r *forcedRecovery) checkIsNeeded(response *pb.RecoverClusterResponse) error {
+	isRepeat := slices.Contains(response.ForcedGroups, uint32(r.document.Group)) || len(r.options.LostGroups) > 0
+	if !response.IsUnneeded || isRepeat && r.options.AcceptsDataLoss {
+		return nil
+	}
+	r.document.LossySpans = nil
+	return fmt.Errorf("group %d has a leader, and needs no recovery", r.document.Group)
+}
+
+// sendRequest repeats one request until its outcome is final. It fails once a group has had no leader for the call
+// timeout. A recovery that has begun continues without the caller.
+func (r *forcedRecovery) sendRequest(ctx context.Context, isDryRun bool) (response *pb.RecoverClusterResponse, _ error) {
+	request := &pb.RecoverClusterRequest{
+		RequestId:       r.newRequestID(),
+		DryRun:          isDryRun,
+		AcceptsDataLoss: true,
+		LostGroups:      encodeGroups(r.options.LostGroups),
+		GroupCount:      r.options.GroupCount,
+		PreferredGroups: encodeGroups(r.options.PreferredGroups),
+	}
+	lastLeaderTime := time.Now()
+	err := r.waitUntil(ctx, func() (pending string, err error) {
+		if response, err = r.callRecoverCluster(ctx, request); err != nil {
+			return "", err
+		}
+		isSurveyed := response.WaitReason == "" || len(response.AwaitedGroups) > 0
+		if isSurveyed {
+			r.document.setOutcome(response)
+		}
+		if len(response.AwaitedGroups) == 0 {
+			lastLeaderTime = time.Now()
+		}
+		switch {
+		case response.Refusal != "":
+			return "", errors.New(response.Refusal)
+		case response.IsDone, response.IsUnneeded, isDryRun && isSurveyed:
+			return "", nil
+		case time.Since(lastLeaderTime) > r.config.CallTimeout:
+			return "", fmt.Errorf("the recovery needs a leader in each group, but the groups %v have none; for each, start "+
+				"its nodes and repeat this command, run \"hollowbrook node force-recover\" on it, or pass --lost-group",
+				response.AwaitedGroups)
+		}
+		return cmp.Or(response.WaitReason, "recovering"), nil
+	})
+	return response, err
+}
+
+// callRecoverCluster finds the leader with a quick call, because the survey outlasts the timeout of an attempt.
+func (r *forcedRecovery) callRecoverCluster(
+	ctx context.Context, request *pb.RecoverClusterRequest,
+) (*pb.RecoverClusterResponse, error) {
+	if _, err := r.GetStatus(ctx); err != nil {
+		return nil, err
+	}
+	response, err := callProcess(ctx, r.Client, r.catalog.Preferred(), api.RecoverCluster, request, surveyTimeout)
+	if isTemporary(err) {
+		return &pb.RecoverClusterResponse{WaitReason: err.Error()}, nil
+	}
+	return response, err
+}
+
+func encodeGroups(ids []keyspace.GroupID) (encoded []uint32) {
+	for _, id := range ids {
+		encoded = append(encoded, uint32(id))
+	}
+	return encoded
 }
 
 func (c *Client) getGroupStatus(

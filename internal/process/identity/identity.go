@@ -65,6 +65,10 @@ type Identity struct {
 	Holders     map[uint64]recovery.Holder `json:"holders,omitempty"`
 	// RetiredReplicaID is the last replica that the directory has erased.
 	RetiredReplicaID uint64 `json:"retired_replica_id,omitempty"`
+	// Incarnation is that of the last recovery that the catalog has named.
+	Incarnation uint64 `json:"incarnation,omitempty"`
+	// IsStopped keeps a replica that the cluster does not list from starting. Its files stay.
+	IsStopped bool `json:"stopped,omitempty"`
 	// ClockAnchor gives the cluster time to a process that restarts without a reboot.
 	ClockAnchor clusterclock.Anchor `json:"clock_anchor,omitzero"`
 }

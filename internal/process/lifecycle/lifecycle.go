@@ -4,7 +4,8 @@
 //   - A directory that holds a replica starts and serves without the catalog.
 //   - A group is created only on the word of the catalog or of init. An empty directory otherwise joins
 //     as a suspect, and is restored from its group.
-//   - Data is erased only when the catalog or its group says that the replica has left its group permanently.
+//   - Data is erased only when the catalog or its group says that the replica has left its group permanently. A
+//     replica that the cluster does not list for another reason is stopped, and keeps its files.
 //   - A replica that fails, for example on corrupt files, is restarted within the process.
 package lifecycle
 

@@ -20,6 +20,8 @@ const (
 	// is recovering. Other processes register every [timing.HeartbeatInterval].
 	WaitingInterval     = 100 * time.Millisecond
 	registrationTimeout = time.Second
+	stoppedReason       = "the replica is stopped, because a recovery has left it out; " +
+		"copy the data directory if you need it, and empty it"
 )
 
 // ListCatalogAddresses returns the configured addresses and those that the catalog last named.
@@ -51,18 +53,22 @@ func (p *Process[Replica]) register() {
 		if err == nil && isCurrent {
 			err = p.applyAssignment(assignment)
 		}
-		if err == nil && isCurrent && registeredLog != nil && !assignment.GetDiscard() {
+		if err == nil && isCurrent && registeredLog != nil && confirmsMembers(assignment) {
 			registeredLog.ConfirmMembership(listStayingIDs(assignment))
 		}
 		p.logRegistration(err)
 		p.saveClockAnchor()
 		interval := WaitingInterval
-		if request.GetRecovered() {
+		if request.GetRecovered() || request.GetIsStopped() {
 			interval = timing.HeartbeatInterval
 		}
 		p.Executor.After(interval, p.register)
 	}
 	rpc.CallGroupHedged(p.Catalog, api.RegisterNode, request, registrationTimeout, handleReply)
+}
+
+func confirmsMembers(assignment *pb.NodeAssignment) bool {
+	return !assignment.GetDiscard() && !assignment.GetStop() && !assignment.GetIsProvisional()
 }
 
 func listStayingIDs(assignment *pb.NodeAssignment) []uint64 {
@@ -104,6 +110,10 @@ func (p *Process[Replica]) applyAssignment(assignment *pb.NodeAssignment) error 
 		return fmt.Errorf("the directory belongs to cluster %016x, the catalog to cluster %016x",
 			stored.ClusterID, assignment.GetClusterId())
 	}
+	if assignment.GetIncarnation() < stored.Incarnation {
+		return fmt.Errorf("the catalog at %s has incarnation %d, but the directory has %d", p.Catalog.Preferred(),
+			assignment.GetIncarnation(), stored.Incarnation)
+	}
 	if assignment.GetDiscard() {
 		p.DiscardReplica()
 		return nil
@@ -111,7 +121,20 @@ func (p *Process[Replica]) applyAssignment(assignment *pb.NodeAssignment) error 
 	stored.ClusterID = assignment.GetClusterId()
 	stored.ClusterVersion = max(stored.ClusterVersion, assignment.GetClusterVersion())
 	stored.CatalogAddresses = slices.Sorted(slices.Values(assignment.GetCatalogAddresses()))
+	stored.Incarnation = assignment.GetIncarnation()
+	if assignment.GetStop() {
+		return p.stopUnlistedReplica(stored)
+	}
+	if assignment.GetIsProvisional() {
+		if log := p.GetLog(); log != nil {
+			log.UpdateAddresses(assignment.GetMembers())
+		}
+		p.isSpare.Store(stored.ReplicaID == 0)
+		return p.saveIdentity(stored)
+	}
+	wasStopped := stored.IsStopped
 	if stored.ReplicaID == assignment.GetReplicaId() {
+		stored.IsStopped = false
 		stored.Members = assignment.GetMembers()
 		stored.MemberHosts = assignment.GetMemberHosts()
 	}
@@ -122,6 +145,9 @@ func (p *Process[Replica]) applyAssignment(assignment *pb.NodeAssignment) error 
 	if stored.ReplicaID == 0 && assignment.GetReplicaId() != 0 {
 		return p.JoinGroup(assignment)
 	}
+	if wasStopped {
+		p.restartReplica()
+	}
 	if replica := p.running.Load(); replica != nil {
 		p.role.GetLog(replica).UpdateAddresses(stored.Members)
 		if p.role.HandleAssignment != nil {
@@ -129,6 +155,16 @@ func (p *Process[Replica]) applyAssignment(assignment *pb.NodeAssignment) error 
 		}
 	}
 	return nil
+}
+
+// stopUnlistedReplica stops the replica even if stored cannot be saved.
+func (p *Process[Replica]) stopUnlistedReplica(stored identity.Identity) error {
+	if !stored.IsStopped {
+		p.config.Logger.Error(stoppedReason, "group", stored.Group, "replica_id", stored.ReplicaID)
+	}
+	stored.IsStopped = true
+	p.stopReplica(func() {})
+	return p.saveIdentity(stored)
 }
 
 func (p *Process[Replica]) saveIdentity(stored identity.Identity) error {
@@ -188,6 +224,7 @@ func (p *Process[Replica]) eraseReplica() {
 	stored := p.Directory.Identity()
 	stored.RetiredReplicaID = stored.ReplicaID
 	stored.ReplicaID = 0
+	stored.IsStopped = false
 	stored.Group = 0
 	stored.Members = nil
 	err := p.Directory.Erase(LogDirectory, p.role.StateDirectory)

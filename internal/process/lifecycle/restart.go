@@ -10,10 +10,10 @@ const restartDelay = time.Second
 
 func (p *Process[Replica]) isStopping() bool { return len(p.afterStop) > 0 }
 
-// openReplica returns nil if the identity names no replica, or one is open already.
+// openReplica returns nil if the identity names no replica or a stopped one, or one is open already.
 func (p *Process[Replica]) openReplica() (*Replica, error) {
 	stored := p.Directory.Identity()
-	if stored.ReplicaID == 0 || p.opened.Load() != nil || p.isShuttingDown.Load() {
+	if stored.ReplicaID == 0 || stored.IsStopped || p.opened.Load() != nil || p.isShuttingDown.Load() {
 		return nil, nil
 	}
 	p.upgradeIdentity()

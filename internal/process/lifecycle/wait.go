@@ -21,6 +21,8 @@ func (p *Process[Replica]) DescribeWait() string {
 		return "the replica stores or applies no entries; check its disk"
 	case log != nil:
 		return log.Status().Wait.Reason
+	case p.Directory.Identity().IsStopped:
+		return stoppedReason
 	case p.failureCount.Load() > 0:
 		return "the replica has failed and is restarting; the log has the error"
 	default:

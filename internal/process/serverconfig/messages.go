@@ -18,7 +18,7 @@ func (c *Config) NewNodeRecord(kind identity.Kind) *pb.NodeRecord {
 func (c *Config) NewRegistration(stored identity.Identity, replica *replication.Replica) *pb.RegisterNodeRequest {
 	request := &pb.RegisterNodeRequest{
 		Node: c.NewNodeRecord(stored.Kind), ClusterId: stored.ClusterID, ReplicaId: stored.ReplicaID,
-		Group:        uint32(stored.Group),
+		Group: uint32(stored.Group), Incarnation: stored.Incarnation, IsStopped: stored.IsStopped,
 		BuildVersion: c.Version, MaxClusterVersion: c.MaxClusterVersion, StoredClusterVersion: stored.ClusterVersion,
 	}
 	if c.GetCertificateExpiry != nil {

@@ -21,3 +21,11 @@ var (
 		Name: "recovery.Install", Role: transport.RoleNode,
 	}
 )
+
+// The operators' calls, which the catalog's leader serves.
+var (
+	// RecoverCluster previews a recovery, starts it, or reports its progress.
+	RecoverCluster = newOperatorMethod[*pb.RecoverClusterRequest, *pb.RecoverClusterResponse]("RecoverCluster")
+	// DiscardOldCopies lets the groups delete the copies that recoveries have retained.
+	DiscardOldCopies = newOperatorMethod[*pb.DiscardOldCopies, *pb.CommandResult]("DiscardOldCopies")
+)

@@ -189,8 +189,16 @@ type Status struct {
 	DrainedHosts []string `json:"drained_hosts,omitempty"`
 	// VersionBlockers run and support the next cluster version, but have failed to store it.
 	VersionBlockers []string `json:"version_blockers,omitempty"`
-	// UnlistedGroups has the registered addresses of each group whose creation a forced recovery of the catalog has lost.
+	// UnlistedGroups has, by group, the addresses of the replicas that a forced catalog does not list.
 	UnlistedGroups map[keyspace.GroupID][]string `json:"unlisted_groups,omitempty"`
+	// RecoveryWait is set while the catalog is forced or a recovery is in progress, and says what it needs.
+	RecoveryWait string `json:"recovery_wait,omitempty"`
+	// RecoveryVersion is the version at which the last recovery has started a new history of the routes.
+	RecoveryVersion uint64 `json:"recovery_version,omitempty"`
+	// OldCopyGroups retain copies that a recovery has superseded, until an operator discards them.
+	OldCopyGroups []keyspace.GroupID `json:"old_copy_groups,omitempty"`
+	// StoppedNodes keep the files of a replica that a recovery has left out.
+	StoppedNodes []string `json:"stopped_nodes,omitempty"`
 }
 
 // Balance compares the sizes of the active groups.
@@ -229,6 +237,8 @@ type GroupStatus struct {
 	Replicas    []ReplicaStatus `json:"replicas"`
 	// SizeBytes is the size of the group's routes, as far as it has reported them to this catalog leader.
 	SizeBytes uint64 `json:"size_bytes"`
+	// NeedsRecovery is set while the group is forced, and so serves nothing.
+	NeedsRecovery bool `json:"needs_recovery,omitempty"`
 	// LacksSettings is set until the group has reported that it applies the current [ClusterSettings].
 	LacksSettings bool `json:"lacks_settings,omitempty"`
 	// PlacementViolation says which host or zone rule the replicas break, if any.

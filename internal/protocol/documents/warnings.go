@@ -2,6 +2,7 @@ package documents
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 )
@@ -45,7 +46,7 @@ func (s Status) FindFirstExpiry() (first Node, found bool) {
 
 // ListWarnings returns the conditions that last until an operator acts.
 func (s Status) ListWarnings(now time.Time) []string {
-	warnings := s.listWaitWarnings()
+	warnings := append(s.listWaitWarnings(), s.listRecoveryWarnings()...)
 	if node, found := s.FindFirstExpiry(); found && node.CertificateExpiresAt.Sub(now) < certificateWarningPeriod {
 		warnings = append(warnings, fmt.Sprintf("the certificate of %s expires at %s; renew it with \"hollowbrook cert\"",
 			node.Name, node.CertificateExpiresAt.Format(time.RFC3339)))
@@ -112,6 +113,33 @@ func (s Status) listWaitWarnings() (warnings []string) {
 		case group.Leader == "" && len(downNames) > 0 && 2*len(downNames) >= len(group.Replicas):
 			warnings = append(warnings, fmt.Sprintf("group %d has no leader: start %s", group.ID, strings.Join(downNames, ", ")))
 		}
+	}
+	return warnings
+}
+
+// NeedsRecovery reports whether a log has been forced, and no recovery has ended since.
+func (s Status) NeedsRecovery() bool {
+	return s.RecoveryWait != "" || slices.ContainsFunc(s.Groups, func(group GroupStatus) bool { return group.NeedsRecovery })
+}
+
+func (s Status) listRecoveryWarnings() (warnings []string) {
+	if s.RecoveryWait != "" {
+		warnings = append(warnings, "routes, groups and settings cannot change: "+s.RecoveryWait)
+	}
+	for _, group := range s.Groups {
+		if group.NeedsRecovery {
+			warnings = append(warnings, fmt.Sprintf(
+				"group %d has been forced, and serves nothing until \"hollowbrook node force-recover %d\" has succeeded",
+				group.ID, group.ID))
+		}
+	}
+	if len(s.OldCopyGroups) > 0 {
+		warnings = append(warnings, fmt.Sprintf("the groups %v keep old copies of ranges since a recovery; "+
+			"\"hollowbrook group discard-old-copies\" deletes them", s.OldCopyGroups))
+	}
+	if len(s.StoppedNodes) > 0 {
+		warnings = append(warnings, "a recovery has left out the replicas on these nodes; copy their data directories if "+
+			"you need them, and empty them: "+strings.Join(s.StoppedNodes, ", "))
 	}
 	return warnings
 }

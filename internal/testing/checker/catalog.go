@@ -38,6 +38,12 @@ func (a *CatalogAudit) AddVersion(version uint64, routes []keyspace.Route, decis
 	a.table = keyspace.NewTable(routes...)
 }
 
+// Restart is like the first call of AddVersion. It follows a forced recovery, whose plan starts a new history.
+func (a *CatalogAudit) Restart(version uint64, routes []keyspace.Route) {
+	*a = *NewCatalogAudit(a.report)
+	a.AddVersion(version, routes, nil)
+}
+
 // AddDelta is like AddVersion, in time proportional to the change. It must not be the first call.
 func (a *CatalogAudit) AddDelta(delta admin.VersionDelta, decisions []documents.Decision) {
 	for _, route := range delta.Removed {

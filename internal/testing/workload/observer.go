@@ -126,6 +126,14 @@ func (o *observer) poll(ctx context.Context) (documents.Status, error) {
 	for _, decision := range added.Decisions {
 		o.addDecision(decision)
 	}
+	if o.audit != nil && o.auditedVersion < status.RecoveryVersion {
+		routes, _, err := o.run.admin.ListRoutes(ctx, status.RecoveryVersion)
+		if err != nil {
+			return status, err
+		}
+		o.auditedVersion = status.RecoveryVersion
+		o.audit.Restart(o.auditedVersion, routes)
+	}
 	for o.audit != nil && o.auditedVersion < status.Catalog.Version {
 		deltas, err := o.run.admin.ListVersions(ctx, o.auditedVersion)
 		if err != nil {

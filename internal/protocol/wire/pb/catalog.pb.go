@@ -158,6 +158,10 @@ type CatalogCommand struct {
 	//	*CatalogCommand_SetHostDrained
 	//	*CatalogCommand_ExpireHistory
 	//	*CatalogCommand_AdoptMembers
+	//	*CatalogCommand_BeginRecovery
+	//	*CatalogCommand_StagePlan
+	//	*CatalogCommand_CommitPlan
+	//	*CatalogCommand_DiscardOldCopies
 	Action        isCatalogCommand_Action `protobuf_oneof:"action"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -349,6 +353,42 @@ func (x *CatalogCommand) GetAdoptMembers() *AdoptMembers {
 	return nil
 }
 
+func (x *CatalogCommand) GetBeginRecovery() *BeginRecovery {
+	if x != nil {
+		if x, ok := x.Action.(*CatalogCommand_BeginRecovery); ok {
+			return x.BeginRecovery
+		}
+	}
+	return nil
+}
+
+func (x *CatalogCommand) GetStagePlan() *StagePlan {
+	if x != nil {
+		if x, ok := x.Action.(*CatalogCommand_StagePlan); ok {
+			return x.StagePlan
+		}
+	}
+	return nil
+}
+
+func (x *CatalogCommand) GetCommitPlan() *CommitPlan {
+	if x != nil {
+		if x, ok := x.Action.(*CatalogCommand_CommitPlan); ok {
+			return x.CommitPlan
+		}
+	}
+	return nil
+}
+
+func (x *CatalogCommand) GetDiscardOldCopies() *DiscardOldCopies {
+	if x != nil {
+		if x, ok := x.Action.(*CatalogCommand_DiscardOldCopies); ok {
+			return x.DiscardOldCopies
+		}
+	}
+	return nil
+}
+
 type isCatalogCommand_Action interface {
 	isCatalogCommand_Action()
 }
@@ -414,6 +454,22 @@ type CatalogCommand_AdoptMembers struct {
 	AdoptMembers *AdoptMembers `protobuf:"bytes,40,opt,name=adopt_members,json=adoptMembers,proto3,oneof"`
 }
 
+type CatalogCommand_BeginRecovery struct {
+	BeginRecovery *BeginRecovery `protobuf:"bytes,41,opt,name=begin_recovery,json=beginRecovery,proto3,oneof"`
+}
+
+type CatalogCommand_StagePlan struct {
+	StagePlan *StagePlan `protobuf:"bytes,42,opt,name=stage_plan,json=stagePlan,proto3,oneof"`
+}
+
+type CatalogCommand_CommitPlan struct {
+	CommitPlan *CommitPlan `protobuf:"bytes,43,opt,name=commit_plan,json=commitPlan,proto3,oneof"`
+}
+
+type CatalogCommand_DiscardOldCopies struct {
+	DiscardOldCopies *DiscardOldCopies `protobuf:"bytes,44,opt,name=discard_old_copies,json=discardOldCopies,proto3,oneof"`
+}
+
 func (*CatalogCommand_Initialize) isCatalogCommand_Action() {}
 
 func (*CatalogCommand_ChangeRoutes) isCatalogCommand_Action() {}
@@ -443,6 +499,14 @@ func (*CatalogCommand_SetHostDrained) isCatalogCommand_Action() {}
 func (*CatalogCommand_ExpireHistory) isCatalogCommand_Action() {}
 
 func (*CatalogCommand_AdoptMembers) isCatalogCommand_Action() {}
+
+func (*CatalogCommand_BeginRecovery) isCatalogCommand_Action() {}
+
+func (*CatalogCommand_StagePlan) isCatalogCommand_Action() {}
+
+func (*CatalogCommand_CommitPlan) isCatalogCommand_Action() {}
+
+func (*CatalogCommand_DiscardOldCopies) isCatalogCommand_Action() {}
 
 // Deletes the record of a spare and refuses its name from then on, or accepts the name again.
 type SetNodeRemoved struct {
@@ -1693,7 +1757,7 @@ type NodeRecord struct {
 	Catalog bool `protobuf:"varint,5,opt,name=catalog,proto3" json:"catalog,omitempty"`
 	// Set by the catalog while the node is silent, so that a new leader knows for how long.
 	DownSinceMs int64 `protobuf:"varint,6,opt,name=down_since_ms,json=downSinceMs,proto3" json:"down_since_ms,omitempty"`
-	// Set by the catalog while the node has a replica of this group, whose creation a forced recovery has lost.
+	// Set by a forced catalog while the node runs a replica of this group that it does not list.
 	UnlistedGroup uint32 `protobuf:"varint,7,opt,name=unlisted_group,json=unlistedGroup,proto3" json:"unlisted_group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2011,9 +2075,11 @@ func (x *SetGroupState) GetState() GroupRecord_State {
 // Replaces a member with a spare node, under a new replica ID. If spare equals name, the group has
 // already removed the member's replica ID, and the same node joins again.
 type ReplaceMember struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Spare         string                 `protobuf:"bytes,2,opt,name=spare,proto3" json:"spare,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Spare string                 `protobuf:"bytes,2,opt,name=spare,proto3" json:"spare,omitempty"`
+	// Set instead of name: spare joins this storage group, which a recovery has left with too few members.
+	VacantGroup   uint32 `protobuf:"varint,3,opt,name=vacant_group,json=vacantGroup,proto3" json:"vacant_group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2060,6 +2126,13 @@ func (x *ReplaceMember) GetSpare() string {
 		return x.Spare
 	}
 	return ""
+}
+
+func (x *ReplaceMember) GetVacantGroup() uint32 {
+	if x != nil {
+		return x.VacantGroup
+	}
+	return 0
 }
 
 // Records that the group's voters equal its members at membership_version.
@@ -2124,8 +2197,7 @@ func (x *FinishReplacement) GetLearnerIds() []uint64 {
 	return nil
 }
 
-// Makes a group's actual voters its members, after a forced recovery of the catalog has lost their
-// replacements. It needs cluster version 3.
+// Only in logs of cluster version 3: makes a group's actual voters its members, after a forced recovery of the catalog.
 type AdoptMembers struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -2178,6 +2250,621 @@ func (x *AdoptMembers) GetMembers() []*Member {
 	return nil
 }
 
+// Recomputes the routes and members from the groups' own logs. The reply is a RecoverClusterResponse. A repeat with
+// the same request_id reports the progress.
+type RecoverClusterRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// Only report what would happen if each group without a leader were forced.
+	DryRun          bool `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	AcceptsDataLoss bool `protobuf:"varint,3,opt,name=accepts_data_loss,json=acceptsDataLoss,proto3" json:"accepts_data_loss,omitempty"`
+	// The groups that are gone for good.
+	LostGroups []uint32 `protobuf:"varint,4,rep,packed,name=lost_groups,json=lostGroups,proto3" json:"lost_groups,omitempty"`
+	// The number of storage groups that the cluster has had, including lost_groups.
+	GroupCount *uint32 `protobuf:"varint,5,opt,name=group_count,json=groupCount,proto3,oneof" json:"group_count,omitempty"`
+	// The first listed group keeps a span that two groups serve.
+	PreferredGroups []uint32 `protobuf:"varint,6,rep,packed,name=preferred_groups,json=preferredGroups,proto3" json:"preferred_groups,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *RecoverClusterRequest) Reset() {
+	*x = RecoverClusterRequest{}
+	mi := &file_catalog_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoverClusterRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoverClusterRequest) ProtoMessage() {}
+
+func (x *RecoverClusterRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoverClusterRequest.ProtoReflect.Descriptor instead.
+func (*RecoverClusterRequest) Descriptor() ([]byte, []int) {
+	return file_catalog_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *RecoverClusterRequest) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *RecoverClusterRequest) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
+func (x *RecoverClusterRequest) GetAcceptsDataLoss() bool {
+	if x != nil {
+		return x.AcceptsDataLoss
+	}
+	return false
+}
+
+func (x *RecoverClusterRequest) GetLostGroups() []uint32 {
+	if x != nil {
+		return x.LostGroups
+	}
+	return nil
+}
+
+func (x *RecoverClusterRequest) GetGroupCount() uint32 {
+	if x != nil && x.GroupCount != nil {
+		return *x.GroupCount
+	}
+	return 0
+}
+
+func (x *RecoverClusterRequest) GetPreferredGroups() []uint32 {
+	if x != nil {
+		return x.PreferredGroups
+	}
+	return nil
+}
+
+// Starts an attempt of a recovery, or replaces the current one. The state stores it until CommitPlan.
+type BeginRecovery struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Request     *RecoverClusterRequest `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	// If not zero, the command is rejected unless this is the incarnation of the current attempt.
+	ResumedIncarnation uint64 `protobuf:"varint,3,opt,name=resumed_incarnation,json=resumedIncarnation,proto3" json:"resumed_incarnation,omitempty"`
+	// A node or group knows a later incarnation than the catalog, which therefore counts as forced.
+	IsCatalogOutdated bool `protobuf:"varint,4,opt,name=is_catalog_outdated,json=isCatalogOutdated,proto3" json:"is_catalog_outdated,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *BeginRecovery) Reset() {
+	*x = BeginRecovery{}
+	mi := &file_catalog_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BeginRecovery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BeginRecovery) ProtoMessage() {}
+
+func (x *BeginRecovery) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BeginRecovery.ProtoReflect.Descriptor instead.
+func (*BeginRecovery) Descriptor() ([]byte, []int) {
+	return file_catalog_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *BeginRecovery) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *BeginRecovery) GetRequest() *RecoverClusterRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *BeginRecovery) GetResumedIncarnation() uint64 {
+	if x != nil {
+		return x.ResumedIncarnation
+	}
+	return 0
+}
+
+func (x *BeginRecovery) GetIsCatalogOutdated() bool {
+	if x != nil {
+		return x.IsCatalogOutdated
+	}
+	return false
+}
+
+// Stores one part of the plan of the current attempt.
+type StagePlan struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// In key order, across all parts.
+	Routes             []*RouteRecord `protobuf:"bytes,2,rep,name=routes,proto3" json:"routes,omitempty"`
+	SupersededHandoffs []*Route       `protobuf:"bytes,3,rep,name=superseded_handoffs,json=supersededHandoffs,proto3" json:"superseded_handoffs,omitempty"`
+	// The handoffs that no directive lists until DiscardOldCopies.
+	OldCopies []*Route `protobuf:"bytes,4,rep,name=old_copies,json=oldCopies,proto3" json:"old_copies,omitempty"`
+	// These two outlast the attempt, because the next plan does not find what a partial Install has settled.
+	LossySpans    []*LossySpan `protobuf:"bytes,5,rep,name=lossy_spans,json=lossySpans,proto3" json:"lossy_spans,omitempty"`
+	ForcedGroups  []uint32     `protobuf:"varint,6,rep,packed,name=forced_groups,json=forcedGroups,proto3" json:"forced_groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StagePlan) Reset() {
+	*x = StagePlan{}
+	mi := &file_catalog_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StagePlan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StagePlan) ProtoMessage() {}
+
+func (x *StagePlan) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StagePlan.ProtoReflect.Descriptor instead.
+func (*StagePlan) Descriptor() ([]byte, []int) {
+	return file_catalog_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *StagePlan) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *StagePlan) GetRoutes() []*RouteRecord {
+	if x != nil {
+		return x.Routes
+	}
+	return nil
+}
+
+func (x *StagePlan) GetSupersededHandoffs() []*Route {
+	if x != nil {
+		return x.SupersededHandoffs
+	}
+	return nil
+}
+
+func (x *StagePlan) GetOldCopies() []*Route {
+	if x != nil {
+		return x.OldCopies
+	}
+	return nil
+}
+
+func (x *StagePlan) GetLossySpans() []*LossySpan {
+	if x != nil {
+		return x.LossySpans
+	}
+	return nil
+}
+
+func (x *StagePlan) GetForcedGroups() []uint32 {
+	if x != nil {
+		return x.ForcedGroups
+	}
+	return nil
+}
+
+// As recoveryplan.LossySpan.
+type LossySpan struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Span          *Span                  `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
+	Owner         uint32                 `protobuf:"varint,2,opt,name=owner,proto3" json:"owner,omitempty"`
+	Cause         string                 `protobuf:"bytes,3,opt,name=cause,proto3" json:"cause,omitempty"`
+	Group         uint32                 `protobuf:"varint,4,opt,name=group,proto3" json:"group,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LossySpan) Reset() {
+	*x = LossySpan{}
+	mi := &file_catalog_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LossySpan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LossySpan) ProtoMessage() {}
+
+func (x *LossySpan) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LossySpan.ProtoReflect.Descriptor instead.
+func (*LossySpan) Descriptor() ([]byte, []int) {
+	return file_catalog_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *LossySpan) GetSpan() *Span {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
+func (x *LossySpan) GetOwner() uint32 {
+	if x != nil {
+		return x.Owner
+	}
+	return 0
+}
+
+func (x *LossySpan) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
+func (x *LossySpan) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+// Ends a recovery, after all of its groups have installed the plan: the staged routes replace all others.
+type CommitPlan struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation      uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Version          uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	FirstImportEpoch uint64                 `protobuf:"varint,3,opt,name=first_import_epoch,json=firstImportEpoch,proto3" json:"first_import_epoch,omitempty"`
+	LastRouteId      uint64                 `protobuf:"varint,4,opt,name=last_route_id,json=lastRouteId,proto3" json:"last_route_id,omitempty"`
+	// The storage groups that remain. Only a forced catalog states members and departing. A member without a replica ID
+	// gets a new one.
+	Groups        []*GroupRecord `protobuf:"bytes,5,rep,name=groups,proto3" json:"groups,omitempty"`
+	DroppedGroups []uint32       `protobuf:"varint,6,rep,packed,name=dropped_groups,json=droppedGroups,proto3" json:"dropped_groups,omitempty"`
+	// The highest values in the groups' logs.
+	LastReplicaId    uint64 `protobuf:"varint,7,opt,name=last_replica_id,json=lastReplicaId,proto3" json:"last_replica_id,omitempty"`
+	SettingsRevision uint64 `protobuf:"varint,8,opt,name=settings_revision,json=settingsRevision,proto3" json:"settings_revision,omitempty"`
+	RestoreEpoch     uint64 `protobuf:"varint,9,opt,name=restore_epoch,json=restoreEpoch,proto3" json:"restore_epoch,omitempty"`
+	// If not zero, it replaces the setting.
+	IdempotencyRetentionMs int64 `protobuf:"varint,10,opt,name=idempotency_retention_ms,json=idempotencyRetentionMs,proto3" json:"idempotency_retention_ms,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
+}
+
+func (x *CommitPlan) Reset() {
+	*x = CommitPlan{}
+	mi := &file_catalog_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitPlan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitPlan) ProtoMessage() {}
+
+func (x *CommitPlan) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitPlan.ProtoReflect.Descriptor instead.
+func (*CommitPlan) Descriptor() ([]byte, []int) {
+	return file_catalog_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *CommitPlan) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *CommitPlan) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *CommitPlan) GetFirstImportEpoch() uint64 {
+	if x != nil {
+		return x.FirstImportEpoch
+	}
+	return 0
+}
+
+func (x *CommitPlan) GetLastRouteId() uint64 {
+	if x != nil {
+		return x.LastRouteId
+	}
+	return 0
+}
+
+func (x *CommitPlan) GetGroups() []*GroupRecord {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *CommitPlan) GetDroppedGroups() []uint32 {
+	if x != nil {
+		return x.DroppedGroups
+	}
+	return nil
+}
+
+func (x *CommitPlan) GetLastReplicaId() uint64 {
+	if x != nil {
+		return x.LastReplicaId
+	}
+	return 0
+}
+
+func (x *CommitPlan) GetSettingsRevision() uint64 {
+	if x != nil {
+		return x.SettingsRevision
+	}
+	return 0
+}
+
+func (x *CommitPlan) GetRestoreEpoch() uint64 {
+	if x != nil {
+		return x.RestoreEpoch
+	}
+	return 0
+}
+
+func (x *CommitPlan) GetIdempotencyRetentionMs() int64 {
+	if x != nil {
+		return x.IdempotencyRetentionMs
+	}
+	return 0
+}
+
+// Lets the groups delete the old copies that recoveries have retained.
+type DiscardOldCopies struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RequestId     uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiscardOldCopies) Reset() {
+	*x = DiscardOldCopies{}
+	mi := &file_catalog_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiscardOldCopies) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiscardOldCopies) ProtoMessage() {}
+
+func (x *DiscardOldCopies) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiscardOldCopies.ProtoReflect.Descriptor instead.
+func (*DiscardOldCopies) Descriptor() ([]byte, []int) {
+	return file_catalog_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *DiscardOldCopies) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+// What the catalog remembers of its recoveries.
+type RecoveryResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in the last CommitPlan, with the term and time of its entry.
+	Incarnation      uint64 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Version          uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	FirstImportEpoch uint64 `protobuf:"varint,3,opt,name=first_import_epoch,json=firstImportEpoch,proto3" json:"first_import_epoch,omitempty"`
+	Term             uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	TimeMs           int64  `protobuf:"varint,5,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// The length of CatalogImage.skipped_replica_ids at that entry. Each later forced recovery increases it.
+	SkippedRangeCount uint32 `protobuf:"varint,6,opt,name=skipped_range_count,json=skippedRangeCount,proto3" json:"skipped_range_count,omitempty"`
+	// The logs that the last recovery found forced. The catalog's is 0.
+	ForcedGroups []uint32 `protobuf:"varint,7,rep,packed,name=forced_groups,json=forcedGroups,proto3" json:"forced_groups,omitempty"`
+	// They expire with the history.
+	LossySpans []*LossySpan `protobuf:"bytes,8,rep,name=lossy_spans,json=lossySpans,proto3" json:"lossy_spans,omitempty"`
+	// The groups that any plan has omitted. Their nodes keep their data.
+	DroppedGroups []uint32 `protobuf:"varint,9,rep,packed,name=dropped_groups,json=droppedGroups,proto3" json:"dropped_groups,omitempty"`
+	// A forced catalog cannot know who had the replica IDs up to this one, except for known_members.
+	LastUnknownReplicaId uint64    `protobuf:"varint,10,opt,name=last_unknown_replica_id,json=lastUnknownReplicaId,proto3" json:"last_unknown_replica_id,omitempty"`
+	KnownMembers         []*Member `protobuf:"bytes,11,rep,name=known_members,json=knownMembers,proto3" json:"known_members,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *RecoveryResult) Reset() {
+	*x = RecoveryResult{}
+	mi := &file_catalog_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveryResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveryResult) ProtoMessage() {}
+
+func (x *RecoveryResult) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveryResult.ProtoReflect.Descriptor instead.
+func (*RecoveryResult) Descriptor() ([]byte, []int) {
+	return file_catalog_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *RecoveryResult) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *RecoveryResult) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *RecoveryResult) GetFirstImportEpoch() uint64 {
+	if x != nil {
+		return x.FirstImportEpoch
+	}
+	return 0
+}
+
+func (x *RecoveryResult) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *RecoveryResult) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *RecoveryResult) GetSkippedRangeCount() uint32 {
+	if x != nil {
+		return x.SkippedRangeCount
+	}
+	return 0
+}
+
+func (x *RecoveryResult) GetForcedGroups() []uint32 {
+	if x != nil {
+		return x.ForcedGroups
+	}
+	return nil
+}
+
+func (x *RecoveryResult) GetLossySpans() []*LossySpan {
+	if x != nil {
+		return x.LossySpans
+	}
+	return nil
+}
+
+func (x *RecoveryResult) GetDroppedGroups() []uint32 {
+	if x != nil {
+		return x.DroppedGroups
+	}
+	return nil
+}
+
+func (x *RecoveryResult) GetLastUnknownReplicaId() uint64 {
+	if x != nil {
+		return x.LastUnknownReplicaId
+	}
+	return 0
+}
+
+func (x *RecoveryResult) GetKnownMembers() []*Member {
+	if x != nil {
+		return x.KnownMembers
+	}
+	return nil
+}
+
 // The replica IDs from first to last.
 type ReplicaIDRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2189,7 +2876,7 @@ type ReplicaIDRange struct {
 
 func (x *ReplicaIDRange) Reset() {
 	*x = ReplicaIDRange{}
-	mi := &file_catalog_proto_msgTypes[25]
+	mi := &file_catalog_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2201,7 +2888,7 @@ func (x *ReplicaIDRange) String() string {
 func (*ReplicaIDRange) ProtoMessage() {}
 
 func (x *ReplicaIDRange) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[25]
+	mi := &file_catalog_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2214,7 +2901,7 @@ func (x *ReplicaIDRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaIDRange.ProtoReflect.Descriptor instead.
 func (*ReplicaIDRange) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{25}
+	return file_catalog_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ReplicaIDRange) GetFirst() uint64 {
@@ -2244,7 +2931,7 @@ type CommandResult struct {
 
 func (x *CommandResult) Reset() {
 	*x = CommandResult{}
-	mi := &file_catalog_proto_msgTypes[26]
+	mi := &file_catalog_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2256,7 +2943,7 @@ func (x *CommandResult) String() string {
 func (*CommandResult) ProtoMessage() {}
 
 func (x *CommandResult) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[26]
+	mi := &file_catalog_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2269,7 +2956,7 @@ func (x *CommandResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandResult.ProtoReflect.Descriptor instead.
 func (*CommandResult) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{26}
+	return file_catalog_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CommandResult) GetVersion() uint64 {
@@ -2299,7 +2986,7 @@ type VersionDelta struct {
 
 func (x *VersionDelta) Reset() {
 	*x = VersionDelta{}
-	mi := &file_catalog_proto_msgTypes[27]
+	mi := &file_catalog_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2311,7 +2998,7 @@ func (x *VersionDelta) String() string {
 func (*VersionDelta) ProtoMessage() {}
 
 func (x *VersionDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[27]
+	mi := &file_catalog_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2324,7 +3011,7 @@ func (x *VersionDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionDelta.ProtoReflect.Descriptor instead.
 func (*VersionDelta) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{27}
+	return file_catalog_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *VersionDelta) GetVersion() uint64 {
@@ -2370,7 +3057,7 @@ type RouteRecord struct {
 
 func (x *RouteRecord) Reset() {
 	*x = RouteRecord{}
-	mi := &file_catalog_proto_msgTypes[28]
+	mi := &file_catalog_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2382,7 +3069,7 @@ func (x *RouteRecord) String() string {
 func (*RouteRecord) ProtoMessage() {}
 
 func (x *RouteRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[28]
+	mi := &file_catalog_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2395,7 +3082,7 @@ func (x *RouteRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteRecord.ProtoReflect.Descriptor instead.
 func (*RouteRecord) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{28}
+	return file_catalog_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RouteRecord) GetRoute() *Route {
@@ -2457,7 +3144,7 @@ type RequestRecord struct {
 
 func (x *RequestRecord) Reset() {
 	*x = RequestRecord{}
-	mi := &file_catalog_proto_msgTypes[29]
+	mi := &file_catalog_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2469,7 +3156,7 @@ func (x *RequestRecord) String() string {
 func (*RequestRecord) ProtoMessage() {}
 
 func (x *RequestRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[29]
+	mi := &file_catalog_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2482,7 +3169,7 @@ func (x *RequestRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRecord.ProtoReflect.Descriptor instead.
 func (*RequestRecord) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{29}
+	return file_catalog_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RequestRecord) GetRequestId() uint64 {
@@ -2512,7 +3199,7 @@ type CatalogCheckpoint struct {
 
 func (x *CatalogCheckpoint) Reset() {
 	*x = CatalogCheckpoint{}
-	mi := &file_catalog_proto_msgTypes[30]
+	mi := &file_catalog_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2524,7 +3211,7 @@ func (x *CatalogCheckpoint) String() string {
 func (*CatalogCheckpoint) ProtoMessage() {}
 
 func (x *CatalogCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[30]
+	mi := &file_catalog_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2537,7 +3224,7 @@ func (x *CatalogCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogCheckpoint.ProtoReflect.Descriptor instead.
 func (*CatalogCheckpoint) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{30}
+	return file_catalog_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CatalogCheckpoint) GetIndex() uint64 {
@@ -2595,13 +3282,20 @@ type CatalogImage struct {
 	Term              uint64            `protobuf:"varint,40,opt,name=term,proto3" json:"term,omitempty"`
 	MinNextVersion    uint64            `protobuf:"varint,41,opt,name=min_next_version,json=minNextVersion,proto3" json:"min_next_version,omitempty"`
 	SkippedReplicaIds []*ReplicaIDRange `protobuf:"bytes,42,rep,name=skipped_replica_ids,json=skippedReplicaIds,proto3" json:"skipped_replica_ids,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// From cluster version 4: the finished recoveries, and the one in progress.
+	Recovery        *RecoveryResult `protobuf:"bytes,43,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	RecoveryAttempt *BeginRecovery  `protobuf:"bytes,44,opt,name=recovery_attempt,json=recoveryAttempt,proto3" json:"recovery_attempt,omitempty"`
+	PlanStages      []*StagePlan    `protobuf:"bytes,45,rep,name=plan_stages,json=planStages,proto3" json:"plan_stages,omitempty"`
+	OldCopies       []*Route        `protobuf:"bytes,46,rep,name=old_copies,json=oldCopies,proto3" json:"old_copies,omitempty"`
+	// The catalog was forced before cluster version 4, and no recovery has begun since.
+	WasForcedBeforeUpgrade bool `protobuf:"varint,47,opt,name=was_forced_before_upgrade,json=wasForcedBeforeUpgrade,proto3" json:"was_forced_before_upgrade,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *CatalogImage) Reset() {
 	*x = CatalogImage{}
-	mi := &file_catalog_proto_msgTypes[31]
+	mi := &file_catalog_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2613,7 +3307,7 @@ func (x *CatalogImage) String() string {
 func (*CatalogImage) ProtoMessage() {}
 
 func (x *CatalogImage) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[31]
+	mi := &file_catalog_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2626,7 +3320,7 @@ func (x *CatalogImage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogImage.ProtoReflect.Descriptor instead.
 func (*CatalogImage) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{31}
+	return file_catalog_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *CatalogImage) GetClusterId() uint64 {
@@ -2783,11 +3477,47 @@ func (x *CatalogImage) GetSkippedReplicaIds() []*ReplicaIDRange {
 	return nil
 }
 
+func (x *CatalogImage) GetRecovery() *RecoveryResult {
+	if x != nil {
+		return x.Recovery
+	}
+	return nil
+}
+
+func (x *CatalogImage) GetRecoveryAttempt() *BeginRecovery {
+	if x != nil {
+		return x.RecoveryAttempt
+	}
+	return nil
+}
+
+func (x *CatalogImage) GetPlanStages() []*StagePlan {
+	if x != nil {
+		return x.PlanStages
+	}
+	return nil
+}
+
+func (x *CatalogImage) GetOldCopies() []*Route {
+	if x != nil {
+		return x.OldCopies
+	}
+	return nil
+}
+
+func (x *CatalogImage) GetWasForcedBeforeUpgrade() bool {
+	if x != nil {
+		return x.WasForcedBeforeUpgrade
+	}
+	return false
+}
+
 var File_catalog_proto protoreflect.FileDescriptor
 
 const file_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\rcatalog.proto\x12\vhollowbrook\x1a\froutes.proto\"\xc3\b\n" +
+	"\rcatalog.proto\x12\vhollowbrook\x1a\froutes.proto\"\xcc\n" +
+	"\n" +
 	"\x0eCatalogCommand\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
@@ -2810,7 +3540,13 @@ const file_catalog_proto_rawDesc = "" +
 	"\x10set_node_removed\x18\x1e \x01(\v2\x1b.hollowbrook.SetNodeRemovedH\x00R\x0esetNodeRemoved\x12G\n" +
 	"\x10set_host_drained\x18\x1f \x01(\v2\x1b.hollowbrook.SetHostDrainedH\x00R\x0esetHostDrained\x12C\n" +
 	"\x0eexpire_history\x18  \x01(\v2\x1a.hollowbrook.ExpireHistoryH\x00R\rexpireHistory\x12@\n" +
-	"\radopt_members\x18( \x01(\v2\x19.hollowbrook.AdoptMembersH\x00R\fadoptMembersB\b\n" +
+	"\radopt_members\x18( \x01(\v2\x19.hollowbrook.AdoptMembersH\x00R\fadoptMembers\x12C\n" +
+	"\x0ebegin_recovery\x18) \x01(\v2\x1a.hollowbrook.BeginRecoveryH\x00R\rbeginRecovery\x127\n" +
+	"\n" +
+	"stage_plan\x18* \x01(\v2\x16.hollowbrook.StagePlanH\x00R\tstagePlan\x12:\n" +
+	"\vcommit_plan\x18+ \x01(\v2\x17.hollowbrook.CommitPlanH\x00R\n" +
+	"commitPlan\x12M\n" +
+	"\x12discard_old_copies\x18, \x01(\v2\x1d.hollowbrook.DiscardOldCopiesH\x00R\x10discardOldCopiesB\b\n" +
 	"\x06action\">\n" +
 	"\x0eSetNodeRemoved\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -2958,10 +3694,11 @@ const file_catalog_proto_rawDesc = "" +
 	"\x05names\x18\x01 \x03(\tR\x05names\"[\n" +
 	"\rSetGroupState\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x124\n" +
-	"\x05state\x18\x02 \x01(\x0e2\x1e.hollowbrook.GroupRecord.StateR\x05state\"9\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x1e.hollowbrook.GroupRecord.StateR\x05state\"\\\n" +
 	"\rReplaceMember\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05spare\x18\x02 \x01(\tR\x05spare\"y\n" +
+	"\x05spare\x18\x02 \x01(\tR\x05spare\x12!\n" +
+	"\fvacant_group\x18\x03 \x01(\rR\vvacantGroup\"y\n" +
 	"\x11FinishReplacement\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12-\n" +
 	"\x12membership_version\x18\x02 \x01(\x04R\x11membershipVersion\x12\x1f\n" +
@@ -2969,7 +3706,67 @@ const file_catalog_proto_rawDesc = "" +
 	"learnerIds\"S\n" +
 	"\fAdoptMembers\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12-\n" +
-	"\amembers\x18\x02 \x03(\v2\x13.hollowbrook.MemberR\amembers\":\n" +
+	"\amembers\x18\x02 \x03(\v2\x13.hollowbrook.MemberR\amembers\"\xfd\x01\n" +
+	"\x15RecoverClusterRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x17\n" +
+	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12*\n" +
+	"\x11accepts_data_loss\x18\x03 \x01(\bR\x0facceptsDataLoss\x12\x1f\n" +
+	"\vlost_groups\x18\x04 \x03(\rR\n" +
+	"lostGroups\x12$\n" +
+	"\vgroup_count\x18\x05 \x01(\rH\x00R\n" +
+	"groupCount\x88\x01\x01\x12)\n" +
+	"\x10preferred_groups\x18\x06 \x03(\rR\x0fpreferredGroupsB\x0e\n" +
+	"\f_group_count\"\xd0\x01\n" +
+	"\rBeginRecovery\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12<\n" +
+	"\arequest\x18\x02 \x01(\v2\".hollowbrook.RecoverClusterRequestR\arequest\x12/\n" +
+	"\x13resumed_incarnation\x18\x03 \x01(\x04R\x12resumedIncarnation\x12.\n" +
+	"\x13is_catalog_outdated\x18\x04 \x01(\bR\x11isCatalogOutdated\"\xb5\x02\n" +
+	"\tStagePlan\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x120\n" +
+	"\x06routes\x18\x02 \x03(\v2\x18.hollowbrook.RouteRecordR\x06routes\x12C\n" +
+	"\x13superseded_handoffs\x18\x03 \x03(\v2\x12.hollowbrook.RouteR\x12supersededHandoffs\x121\n" +
+	"\n" +
+	"old_copies\x18\x04 \x03(\v2\x12.hollowbrook.RouteR\toldCopies\x127\n" +
+	"\vlossy_spans\x18\x05 \x03(\v2\x16.hollowbrook.LossySpanR\n" +
+	"lossySpans\x12#\n" +
+	"\rforced_groups\x18\x06 \x03(\rR\fforcedGroups\"t\n" +
+	"\tLossySpan\x12%\n" +
+	"\x04span\x18\x01 \x01(\v2\x11.hollowbrook.SpanR\x04span\x12\x14\n" +
+	"\x05owner\x18\x02 \x01(\rR\x05owner\x12\x14\n" +
+	"\x05cause\x18\x03 \x01(\tR\x05cause\x12\x14\n" +
+	"\x05group\x18\x04 \x01(\rR\x05group\"\xa7\x03\n" +
+	"\n" +
+	"CommitPlan\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12,\n" +
+	"\x12first_import_epoch\x18\x03 \x01(\x04R\x10firstImportEpoch\x12\"\n" +
+	"\rlast_route_id\x18\x04 \x01(\x04R\vlastRouteId\x120\n" +
+	"\x06groups\x18\x05 \x03(\v2\x18.hollowbrook.GroupRecordR\x06groups\x12%\n" +
+	"\x0edropped_groups\x18\x06 \x03(\rR\rdroppedGroups\x12&\n" +
+	"\x0flast_replica_id\x18\a \x01(\x04R\rlastReplicaId\x12+\n" +
+	"\x11settings_revision\x18\b \x01(\x04R\x10settingsRevision\x12#\n" +
+	"\rrestore_epoch\x18\t \x01(\x04R\frestoreEpoch\x128\n" +
+	"\x18idempotency_retention_ms\x18\n" +
+	" \x01(\x03R\x16idempotencyRetentionMs\"1\n" +
+	"\x10DiscardOldCopies\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\x06R\trequestId\"\xcd\x03\n" +
+	"\x0eRecoveryResult\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12,\n" +
+	"\x12first_import_epoch\x18\x03 \x01(\x04R\x10firstImportEpoch\x12\x12\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x17\n" +
+	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\x12.\n" +
+	"\x13skipped_range_count\x18\x06 \x01(\rR\x11skippedRangeCount\x12#\n" +
+	"\rforced_groups\x18\a \x03(\rR\fforcedGroups\x127\n" +
+	"\vlossy_spans\x18\b \x03(\v2\x16.hollowbrook.LossySpanR\n" +
+	"lossySpans\x12%\n" +
+	"\x0edropped_groups\x18\t \x03(\rR\rdroppedGroups\x125\n" +
+	"\x17last_unknown_replica_id\x18\n" +
+	" \x01(\x04R\x14lastUnknownReplicaId\x128\n" +
+	"\rknown_members\x18\v \x03(\v2\x13.hollowbrook.MemberR\fknownMembers\":\n" +
 	"\x0eReplicaIDRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\"A\n" +
@@ -3002,7 +3799,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\x03 \x01(\fR\n" +
 	"membership\x12/\n" +
-	"\x05image\x18\x04 \x01(\v2\x19.hollowbrook.CatalogImageR\x05image\"\xe8\b\n" +
+	"\x05image\x18\x04 \x01(\v2\x19.hollowbrook.CatalogImageR\x05image\"\x8f\v\n" +
 	"\fCatalogImage\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x128\n" +
@@ -3028,7 +3825,14 @@ const file_catalog_proto_rawDesc = "" +
 	"\rdrained_hosts\x18\x1f \x03(\tR\fdrainedHosts\x12\x12\n" +
 	"\x04term\x18( \x01(\x04R\x04term\x12(\n" +
 	"\x10min_next_version\x18) \x01(\x04R\x0eminNextVersion\x12K\n" +
-	"\x13skipped_replica_ids\x18* \x03(\v2\x1b.hollowbrook.ReplicaIDRangeR\x11skippedReplicaIds\x1aE\n" +
+	"\x13skipped_replica_ids\x18* \x03(\v2\x1b.hollowbrook.ReplicaIDRangeR\x11skippedReplicaIds\x127\n" +
+	"\brecovery\x18+ \x01(\v2\x1b.hollowbrook.RecoveryResultR\brecovery\x12E\n" +
+	"\x10recovery_attempt\x18, \x01(\v2\x1a.hollowbrook.BeginRecoveryR\x0frecoveryAttempt\x127\n" +
+	"\vplan_stages\x18- \x03(\v2\x16.hollowbrook.StagePlanR\n" +
+	"planStages\x121\n" +
+	"\n" +
+	"old_copies\x18. \x03(\v2\x12.hollowbrook.RouteR\toldCopies\x129\n" +
+	"\x19was_forced_before_upgrade\x18/ \x01(\bR\x16wasForcedBeforeUpgrade\x1aE\n" +
 	"\x17GroupRouteVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B>Z<github.com/hollowbrook/hollowbrook/internal/protocol/wire/pbb\x06proto3"
@@ -3046,46 +3850,53 @@ func file_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_catalog_proto_goTypes = []any{
-	(HandoffUpdate_Kind)(0),   // 0: hollowbrook.HandoffUpdate.Kind
-	(GroupRecord_State)(0),    // 1: hollowbrook.GroupRecord.State
-	(*CatalogCommand)(nil),    // 2: hollowbrook.CatalogCommand
-	(*SetNodeRemoved)(nil),    // 3: hollowbrook.SetNodeRemoved
-	(*SetHostDrained)(nil),    // 4: hollowbrook.SetHostDrained
-	(*ExpireHistory)(nil),     // 5: hollowbrook.ExpireHistory
-	(*UpdateLiveness)(nil),    // 6: hollowbrook.UpdateLiveness
-	(*InitializeCatalog)(nil), // 7: hollowbrook.InitializeCatalog
-	(*ClusterSettings)(nil),   // 8: hollowbrook.ClusterSettings
-	(*SettingsUpdate)(nil),    // 9: hollowbrook.SettingsUpdate
-	(*ChangeRoutes)(nil),      // 10: hollowbrook.ChangeRoutes
-	(*RouteChange)(nil),       // 11: hollowbrook.RouteChange
-	(*RouteReference)(nil),    // 12: hollowbrook.RouteReference
-	(*RoutePiece)(nil),        // 13: hollowbrook.RoutePiece
-	(*PinSpan)(nil),           // 14: hollowbrook.PinSpan
-	(*UpdateHandoffs)(nil),    // 15: hollowbrook.UpdateHandoffs
-	(*HandoffUpdate)(nil),     // 16: hollowbrook.HandoffUpdate
-	(*DecisionRecord)(nil),    // 17: hollowbrook.DecisionRecord
-	(*EvidenceReference)(nil), // 18: hollowbrook.EvidenceReference
-	(*NodeRecord)(nil),        // 19: hollowbrook.NodeRecord
-	(*GroupRecord)(nil),       // 20: hollowbrook.GroupRecord
-	(*CreateGroups)(nil),      // 21: hollowbrook.CreateGroups
-	(*NodeNames)(nil),         // 22: hollowbrook.NodeNames
-	(*SetGroupState)(nil),     // 23: hollowbrook.SetGroupState
-	(*ReplaceMember)(nil),     // 24: hollowbrook.ReplaceMember
-	(*FinishReplacement)(nil), // 25: hollowbrook.FinishReplacement
-	(*AdoptMembers)(nil),      // 26: hollowbrook.AdoptMembers
-	(*ReplicaIDRange)(nil),    // 27: hollowbrook.ReplicaIDRange
-	(*CommandResult)(nil),     // 28: hollowbrook.CommandResult
-	(*VersionDelta)(nil),      // 29: hollowbrook.VersionDelta
-	(*RouteRecord)(nil),       // 30: hollowbrook.RouteRecord
-	(*RequestRecord)(nil),     // 31: hollowbrook.RequestRecord
-	(*CatalogCheckpoint)(nil), // 32: hollowbrook.CatalogCheckpoint
-	(*CatalogImage)(nil),      // 33: hollowbrook.CatalogImage
-	nil,                       // 34: hollowbrook.CatalogImage.GroupRouteVersionsEntry
-	(*Span)(nil),              // 35: hollowbrook.Span
-	(*Route)(nil),             // 36: hollowbrook.Route
-	(*Member)(nil),            // 37: hollowbrook.Member
+	(HandoffUpdate_Kind)(0),       // 0: hollowbrook.HandoffUpdate.Kind
+	(GroupRecord_State)(0),        // 1: hollowbrook.GroupRecord.State
+	(*CatalogCommand)(nil),        // 2: hollowbrook.CatalogCommand
+	(*SetNodeRemoved)(nil),        // 3: hollowbrook.SetNodeRemoved
+	(*SetHostDrained)(nil),        // 4: hollowbrook.SetHostDrained
+	(*ExpireHistory)(nil),         // 5: hollowbrook.ExpireHistory
+	(*UpdateLiveness)(nil),        // 6: hollowbrook.UpdateLiveness
+	(*InitializeCatalog)(nil),     // 7: hollowbrook.InitializeCatalog
+	(*ClusterSettings)(nil),       // 8: hollowbrook.ClusterSettings
+	(*SettingsUpdate)(nil),        // 9: hollowbrook.SettingsUpdate
+	(*ChangeRoutes)(nil),          // 10: hollowbrook.ChangeRoutes
+	(*RouteChange)(nil),           // 11: hollowbrook.RouteChange
+	(*RouteReference)(nil),        // 12: hollowbrook.RouteReference
+	(*RoutePiece)(nil),            // 13: hollowbrook.RoutePiece
+	(*PinSpan)(nil),               // 14: hollowbrook.PinSpan
+	(*UpdateHandoffs)(nil),        // 15: hollowbrook.UpdateHandoffs
+	(*HandoffUpdate)(nil),         // 16: hollowbrook.HandoffUpdate
+	(*DecisionRecord)(nil),        // 17: hollowbrook.DecisionRecord
+	(*EvidenceReference)(nil),     // 18: hollowbrook.EvidenceReference
+	(*NodeRecord)(nil),            // 19: hollowbrook.NodeRecord
+	(*GroupRecord)(nil),           // 20: hollowbrook.GroupRecord
+	(*CreateGroups)(nil),          // 21: hollowbrook.CreateGroups
+	(*NodeNames)(nil),             // 22: hollowbrook.NodeNames
+	(*SetGroupState)(nil),         // 23: hollowbrook.SetGroupState
+	(*ReplaceMember)(nil),         // 24: hollowbrook.ReplaceMember
+	(*FinishReplacement)(nil),     // 25: hollowbrook.FinishReplacement
+	(*AdoptMembers)(nil),          // 26: hollowbrook.AdoptMembers
+	(*RecoverClusterRequest)(nil), // 27: hollowbrook.RecoverClusterRequest
+	(*BeginRecovery)(nil),         // 28: hollowbrook.BeginRecovery
+	(*StagePlan)(nil),             // 29: hollowbrook.StagePlan
+	(*LossySpan)(nil),             // 30: hollowbrook.LossySpan
+	(*CommitPlan)(nil),            // 31: hollowbrook.CommitPlan
+	(*DiscardOldCopies)(nil),      // 32: hollowbrook.DiscardOldCopies
+	(*RecoveryResult)(nil),        // 33: hollowbrook.RecoveryResult
+	(*ReplicaIDRange)(nil),        // 34: hollowbrook.ReplicaIDRange
+	(*CommandResult)(nil),         // 35: hollowbrook.CommandResult
+	(*VersionDelta)(nil),          // 36: hollowbrook.VersionDelta
+	(*RouteRecord)(nil),           // 37: hollowbrook.RouteRecord
+	(*RequestRecord)(nil),         // 38: hollowbrook.RequestRecord
+	(*CatalogCheckpoint)(nil),     // 39: hollowbrook.CatalogCheckpoint
+	(*CatalogImage)(nil),          // 40: hollowbrook.CatalogImage
+	nil,                           // 41: hollowbrook.CatalogImage.GroupRouteVersionsEntry
+	(*Span)(nil),                  // 42: hollowbrook.Span
+	(*Route)(nil),                 // 43: hollowbrook.Route
+	(*Member)(nil),                // 44: hollowbrook.Member
 }
 var file_catalog_proto_depIdxs = []int32{
 	7,  // 0: hollowbrook.CatalogCommand.initialize:type_name -> hollowbrook.InitializeCatalog
@@ -3102,48 +3913,65 @@ var file_catalog_proto_depIdxs = []int32{
 	4,  // 11: hollowbrook.CatalogCommand.set_host_drained:type_name -> hollowbrook.SetHostDrained
 	5,  // 12: hollowbrook.CatalogCommand.expire_history:type_name -> hollowbrook.ExpireHistory
 	26, // 13: hollowbrook.CatalogCommand.adopt_members:type_name -> hollowbrook.AdoptMembers
-	8,  // 14: hollowbrook.InitializeCatalog.settings:type_name -> hollowbrook.ClusterSettings
-	19, // 15: hollowbrook.InitializeCatalog.nodes:type_name -> hollowbrook.NodeRecord
-	11, // 16: hollowbrook.ChangeRoutes.changes:type_name -> hollowbrook.RouteChange
-	17, // 17: hollowbrook.ChangeRoutes.skips:type_name -> hollowbrook.DecisionRecord
-	14, // 18: hollowbrook.ChangeRoutes.pins:type_name -> hollowbrook.PinSpan
-	12, // 19: hollowbrook.ChangeRoutes.busy_routes:type_name -> hollowbrook.RouteReference
-	12, // 20: hollowbrook.RouteChange.replaced:type_name -> hollowbrook.RouteReference
-	13, // 21: hollowbrook.RouteChange.pieces:type_name -> hollowbrook.RoutePiece
-	17, // 22: hollowbrook.RouteChange.decision:type_name -> hollowbrook.DecisionRecord
-	35, // 23: hollowbrook.PinSpan.span:type_name -> hollowbrook.Span
-	16, // 24: hollowbrook.UpdateHandoffs.updates:type_name -> hollowbrook.HandoffUpdate
-	0,  // 25: hollowbrook.HandoffUpdate.kind:type_name -> hollowbrook.HandoffUpdate.Kind
-	12, // 26: hollowbrook.HandoffUpdate.route:type_name -> hollowbrook.RouteReference
-	18, // 27: hollowbrook.DecisionRecord.evidence:type_name -> hollowbrook.EvidenceReference
-	35, // 28: hollowbrook.DecisionRecord.span:type_name -> hollowbrook.Span
-	36, // 29: hollowbrook.DecisionRecord.pieces:type_name -> hollowbrook.Route
-	1,  // 30: hollowbrook.GroupRecord.state:type_name -> hollowbrook.GroupRecord.State
-	37, // 31: hollowbrook.GroupRecord.members:type_name -> hollowbrook.Member
-	37, // 32: hollowbrook.GroupRecord.departing:type_name -> hollowbrook.Member
-	22, // 33: hollowbrook.CreateGroups.groups:type_name -> hollowbrook.NodeNames
-	1,  // 34: hollowbrook.SetGroupState.state:type_name -> hollowbrook.GroupRecord.State
-	37, // 35: hollowbrook.AdoptMembers.members:type_name -> hollowbrook.Member
-	36, // 36: hollowbrook.VersionDelta.before:type_name -> hollowbrook.Route
-	36, // 37: hollowbrook.VersionDelta.after:type_name -> hollowbrook.Route
-	36, // 38: hollowbrook.RouteRecord.route:type_name -> hollowbrook.Route
-	28, // 39: hollowbrook.RequestRecord.result:type_name -> hollowbrook.CommandResult
-	33, // 40: hollowbrook.CatalogCheckpoint.image:type_name -> hollowbrook.CatalogImage
-	8,  // 41: hollowbrook.CatalogImage.settings:type_name -> hollowbrook.ClusterSettings
-	19, // 42: hollowbrook.CatalogImage.nodes:type_name -> hollowbrook.NodeRecord
-	20, // 43: hollowbrook.CatalogImage.groups:type_name -> hollowbrook.GroupRecord
-	34, // 44: hollowbrook.CatalogImage.group_route_versions:type_name -> hollowbrook.CatalogImage.GroupRouteVersionsEntry
-	30, // 45: hollowbrook.CatalogImage.routes:type_name -> hollowbrook.RouteRecord
-	29, // 46: hollowbrook.CatalogImage.history:type_name -> hollowbrook.VersionDelta
-	17, // 47: hollowbrook.CatalogImage.decisions:type_name -> hollowbrook.DecisionRecord
-	31, // 48: hollowbrook.CatalogImage.requests:type_name -> hollowbrook.RequestRecord
-	30, // 49: hollowbrook.CatalogImage.superseded_handoffs:type_name -> hollowbrook.RouteRecord
-	27, // 50: hollowbrook.CatalogImage.skipped_replica_ids:type_name -> hollowbrook.ReplicaIDRange
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	28, // 14: hollowbrook.CatalogCommand.begin_recovery:type_name -> hollowbrook.BeginRecovery
+	29, // 15: hollowbrook.CatalogCommand.stage_plan:type_name -> hollowbrook.StagePlan
+	31, // 16: hollowbrook.CatalogCommand.commit_plan:type_name -> hollowbrook.CommitPlan
+	32, // 17: hollowbrook.CatalogCommand.discard_old_copies:type_name -> hollowbrook.DiscardOldCopies
+	8,  // 18: hollowbrook.InitializeCatalog.settings:type_name -> hollowbrook.ClusterSettings
+	19, // 19: hollowbrook.InitializeCatalog.nodes:type_name -> hollowbrook.NodeRecord
+	11, // 20: hollowbrook.ChangeRoutes.changes:type_name -> hollowbrook.RouteChange
+	17, // 21: hollowbrook.ChangeRoutes.skips:type_name -> hollowbrook.DecisionRecord
+	14, // 22: hollowbrook.ChangeRoutes.pins:type_name -> hollowbrook.PinSpan
+	12, // 23: hollowbrook.ChangeRoutes.busy_routes:type_name -> hollowbrook.RouteReference
+	12, // 24: hollowbrook.RouteChange.replaced:type_name -> hollowbrook.RouteReference
+	13, // 25: hollowbrook.RouteChange.pieces:type_name -> hollowbrook.RoutePiece
+	17, // 26: hollowbrook.RouteChange.decision:type_name -> hollowbrook.DecisionRecord
+	42, // 27: hollowbrook.PinSpan.span:type_name -> hollowbrook.Span
+	16, // 28: hollowbrook.UpdateHandoffs.updates:type_name -> hollowbrook.HandoffUpdate
+	0,  // 29: hollowbrook.HandoffUpdate.kind:type_name -> hollowbrook.HandoffUpdate.Kind
+	12, // 30: hollowbrook.HandoffUpdate.route:type_name -> hollowbrook.RouteReference
+	18, // 31: hollowbrook.DecisionRecord.evidence:type_name -> hollowbrook.EvidenceReference
+	42, // 32: hollowbrook.DecisionRecord.span:type_name -> hollowbrook.Span
+	43, // 33: hollowbrook.DecisionRecord.pieces:type_name -> hollowbrook.Route
+	1,  // 34: hollowbrook.GroupRecord.state:type_name -> hollowbrook.GroupRecord.State
+	44, // 35: hollowbrook.GroupRecord.members:type_name -> hollowbrook.Member
+	44, // 36: hollowbrook.GroupRecord.departing:type_name -> hollowbrook.Member
+	22, // 37: hollowbrook.CreateGroups.groups:type_name -> hollowbrook.NodeNames
+	1,  // 38: hollowbrook.SetGroupState.state:type_name -> hollowbrook.GroupRecord.State
+	44, // 39: hollowbrook.AdoptMembers.members:type_name -> hollowbrook.Member
+	27, // 40: hollowbrook.BeginRecovery.request:type_name -> hollowbrook.RecoverClusterRequest
+	37, // 41: hollowbrook.StagePlan.routes:type_name -> hollowbrook.RouteRecord
+	43, // 42: hollowbrook.StagePlan.superseded_handoffs:type_name -> hollowbrook.Route
+	43, // 43: hollowbrook.StagePlan.old_copies:type_name -> hollowbrook.Route
+	30, // 44: hollowbrook.StagePlan.lossy_spans:type_name -> hollowbrook.LossySpan
+	42, // 45: hollowbrook.LossySpan.span:type_name -> hollowbrook.Span
+	20, // 46: hollowbrook.CommitPlan.groups:type_name -> hollowbrook.GroupRecord
+	30, // 47: hollowbrook.RecoveryResult.lossy_spans:type_name -> hollowbrook.LossySpan
+	44, // 48: hollowbrook.RecoveryResult.known_members:type_name -> hollowbrook.Member
+	43, // 49: hollowbrook.VersionDelta.before:type_name -> hollowbrook.Route
+	43, // 50: hollowbrook.VersionDelta.after:type_name -> hollowbrook.Route
+	43, // 51: hollowbrook.RouteRecord.route:type_name -> hollowbrook.Route
+	35, // 52: hollowbrook.RequestRecord.result:type_name -> hollowbrook.CommandResult
+	40, // 53: hollowbrook.CatalogCheckpoint.image:type_name -> hollowbrook.CatalogImage
+	8,  // 54: hollowbrook.CatalogImage.settings:type_name -> hollowbrook.ClusterSettings
+	19, // 55: hollowbrook.CatalogImage.nodes:type_name -> hollowbrook.NodeRecord
+	20, // 56: hollowbrook.CatalogImage.groups:type_name -> hollowbrook.GroupRecord
+	41, // 57: hollowbrook.CatalogImage.group_route_versions:type_name -> hollowbrook.CatalogImage.GroupRouteVersionsEntry
+	37, // 58: hollowbrook.CatalogImage.routes:type_name -> hollowbrook.RouteRecord
+	36, // 59: hollowbrook.CatalogImage.history:type_name -> hollowbrook.VersionDelta
+	17, // 60: hollowbrook.CatalogImage.decisions:type_name -> hollowbrook.DecisionRecord
+	38, // 61: hollowbrook.CatalogImage.requests:type_name -> hollowbrook.RequestRecord
+	37, // 62: hollowbrook.CatalogImage.superseded_handoffs:type_name -> hollowbrook.RouteRecord
+	34, // 63: hollowbrook.CatalogImage.skipped_replica_ids:type_name -> hollowbrook.ReplicaIDRange
+	33, // 64: hollowbrook.CatalogImage.recovery:type_name -> hollowbrook.RecoveryResult
+	28, // 65: hollowbrook.CatalogImage.recovery_attempt:type_name -> hollowbrook.BeginRecovery
+	29, // 66: hollowbrook.CatalogImage.plan_stages:type_name -> hollowbrook.StagePlan
+	43, // 67: hollowbrook.CatalogImage.old_copies:type_name -> hollowbrook.Route
+	68, // [68:68] is the sub-list for method output_type
+	68, // [68:68] is the sub-list for method input_type
+	68, // [68:68] is the sub-list for extension type_name
+	68, // [68:68] is the sub-list for extension extendee
+	0,  // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_catalog_proto_init() }
@@ -3168,16 +3996,21 @@ func file_catalog_proto_init() {
 		(*CatalogCommand_SetHostDrained)(nil),
 		(*CatalogCommand_ExpireHistory)(nil),
 		(*CatalogCommand_AdoptMembers)(nil),
+		(*CatalogCommand_BeginRecovery)(nil),
+		(*CatalogCommand_StagePlan)(nil),
+		(*CatalogCommand_CommitPlan)(nil),
+		(*CatalogCommand_DiscardOldCopies)(nil),
 	}
 	file_catalog_proto_msgTypes[7].OneofWrappers = []any{}
 	file_catalog_proto_msgTypes[15].OneofWrappers = []any{}
+	file_catalog_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_catalog_proto_rawDesc), len(file_catalog_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   33,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -293,8 +293,12 @@ type RegisterNodeRequest struct {
 	StoredClusterVersion uint32 `protobuf:"varint,43,opt,name=stored_cluster_version,json=storedClusterVersion,proto3" json:"stored_cluster_version,omitempty"`
 	// The replica runs, and has neither log entries nor applied state.
 	IsEmpty bool `protobuf:"varint,44,opt,name=is_empty,json=isEmpty,proto3" json:"is_empty,omitempty"`
-	// The group of replica_id. Release 0.1.0 omits it.
-	Group         uint32 `protobuf:"varint,45,opt,name=group,proto3" json:"group,omitempty"`
+	// The group of replica_id.
+	Group uint32 `protobuf:"varint,45,opt,name=group,proto3" json:"group,omitempty"`
+	// The highest NodeAssignment.incarnation that the node has received.
+	Incarnation uint64 `protobuf:"varint,46,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The node has obeyed NodeAssignment.stop.
+	IsStopped     bool `protobuf:"varint,47,opt,name=is_stopped,json=isStopped,proto3" json:"is_stopped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -441,6 +445,20 @@ func (x *RegisterNodeRequest) GetGroup() uint32 {
 	return 0
 }
 
+func (x *RegisterNodeRequest) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *RegisterNodeRequest) GetIsStopped() bool {
+	if x != nil {
+		return x.IsStopped
+	}
+	return false
+}
+
 // The reply to RegisterNodeRequest.
 type NodeAssignment struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -458,7 +476,14 @@ type NodeAssignment struct {
 	// registers again. The other fields except cluster_id are unset.
 	Discard          bool     `protobuf:"varint,6,opt,name=discard,proto3" json:"discard,omitempty"`
 	CatalogAddresses []string `protobuf:"bytes,7,rep,name=catalog_addresses,json=catalogAddresses,proto3" json:"catalog_addresses,omitempty"`
-	ClusterVersion   uint32   `protobuf:"varint,30,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	// The replica in the request is no member, but may have data that no member has. The node stops it and keeps its
+	// files, until an assignment lists or discards it.
+	Stop bool `protobuf:"varint,8,opt,name=stop,proto3" json:"stop,omitempty"`
+	// The catalog is forced, so it neither assigns nor confirms a replica. members has only addresses to try.
+	IsProvisional bool `protobuf:"varint,9,opt,name=is_provisional,json=isProvisional,proto3" json:"is_provisional,omitempty"`
+	// The incarnation of the last recovery that the catalog has begun. A node that knows a later one ignores the reply.
+	Incarnation    uint64 `protobuf:"varint,10,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	ClusterVersion uint32 `protobuf:"varint,30,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// The routes of the group that are prepared for a sale. The replica keeps them in the page cache.
 	WarmSpans []*Span `protobuf:"bytes,70,rep,name=warm_spans,json=warmSpans,proto3" json:"warm_spans,omitempty"`
 	// For a catalog node, the host of each of members by name. The catalog may have no leader when an
@@ -547,6 +572,27 @@ func (x *NodeAssignment) GetCatalogAddresses() []string {
 		return x.CatalogAddresses
 	}
 	return nil
+}
+
+func (x *NodeAssignment) GetStop() bool {
+	if x != nil {
+		return x.Stop
+	}
+	return false
+}
+
+func (x *NodeAssignment) GetIsProvisional() bool {
+	if x != nil {
+		return x.IsProvisional
+	}
+	return false
+}
+
+func (x *NodeAssignment) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
 }
 
 func (x *NodeAssignment) GetClusterVersion() uint32 {
@@ -1343,7 +1389,7 @@ type ProcessDescription struct {
 	Endpoints []string `protobuf:"bytes,41,rep,name=endpoints,proto3" json:"endpoints,omitempty"`
 	// The cluster version in the process's directory.
 	ClusterVersion uint32 `protobuf:"varint,42,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	// The highest cluster version that the process supports. Release 0.1.0 leaves it zero.
+	// The highest cluster version that the process supports.
 	MaxClusterVersion uint32 `protobuf:"varint,46,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -1725,7 +1771,7 @@ const file_control_proto_rawDesc = "" +
 	"\fextra_routes\x18\x05 \x03(\v2\x12.hollowbrook.RouteR\vextraRoutes\x12+\n" +
 	"\x11gateway_addresses\x182 \x03(\tR\x10gatewayAddresses\x12&\n" +
 	"\x0fcluster_time_ms\x18< \x01(\x03R\rclusterTimeMs\x12'\n" +
-	"\x0fcluster_version\x18= \x01(\rR\x0eclusterVersion\"\xe8\x04\n" +
+	"\x0fcluster_version\x18= \x01(\rR\x0eclusterVersion\"\xa9\x05\n" +
 	"\x13RegisterNodeRequest\x12+\n" +
 	"\x04node\x18\x01 \x01(\v2\x17.hollowbrook.NodeRecordR\x04node\x12\x1d\n" +
 	"\n" +
@@ -1747,7 +1793,10 @@ const file_control_proto_rawDesc = "" +
 	"superseded\x124\n" +
 	"\x16stored_cluster_version\x18+ \x01(\rR\x14storedClusterVersion\x12\x19\n" +
 	"\bis_empty\x18, \x01(\bR\aisEmpty\x12\x14\n" +
-	"\x05group\x18- \x01(\rR\x05group\"\x83\x04\n" +
+	"\x05group\x18- \x01(\rR\x05group\x12 \n" +
+	"\vincarnation\x18. \x01(\x04R\vincarnation\x12\x1d\n" +
+	"\n" +
+	"is_stopped\x18/ \x01(\bR\tisStopped\"\xe0\x04\n" +
 	"\x0eNodeAssignment\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1d\n" +
@@ -1757,7 +1806,11 @@ const file_control_proto_rawDesc = "" +
 	"\amembers\x18\x04 \x03(\v2\x13.hollowbrook.MemberR\amembers\x12\x16\n" +
 	"\x06create\x18\x05 \x01(\bR\x06create\x12\x18\n" +
 	"\adiscard\x18\x06 \x01(\bR\adiscard\x12+\n" +
-	"\x11catalog_addresses\x18\a \x03(\tR\x10catalogAddresses\x12'\n" +
+	"\x11catalog_addresses\x18\a \x03(\tR\x10catalogAddresses\x12\x12\n" +
+	"\x04stop\x18\b \x01(\bR\x04stop\x12%\n" +
+	"\x0eis_provisional\x18\t \x01(\bR\risProvisional\x12 \n" +
+	"\vincarnation\x18\n" +
+	" \x01(\x04R\vincarnation\x12'\n" +
 	"\x0fcluster_version\x18\x1e \x01(\rR\x0eclusterVersion\x120\n" +
 	"\n" +
 	"warm_spans\x18F \x03(\v2\x11.hollowbrook.SpanR\twarmSpans\x12O\n" +

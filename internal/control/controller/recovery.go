@@ -1,0 +1,212 @@
+package controller
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
+	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
+	"github.com/hollowbrook/hollowbrook/internal/control/recoveryplan"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+)
+
+const (
+	// resumeInterval is the pause after a failed attempt, and upgradeRecoveryInterval that between the attempts of the
+	// recovery that follows an upgrade.
+	resumeInterval          = 500 * time.Millisecond
+	upgradeRecoveryInterval = 5 * time.Second
+)
+
+// recoverer runs the recoveries of one term: it surveys the groups, commits the start, seals the groups, stages the
+// plan, installs it in each group, and commits it. The log stores only the request, so after any interruption a new
+// incarnation starts from the survey. [recoveryplan] has the reasons.
+type recoverer struct {
+	*leader
+	// reportedIncarnation is the highest that a node or group has named.
+	reportedIncarnation uint64
+	// nodesKnownAt is when every running node has had the time to name its group.
+	nodesKnownAt time.Duration
+	// needsVersionStep lets the cluster version rise without the nodes that are down.
+	needsVersionStep bool
+	// running is the attempt that this term drives, or nil.
+	running    *recoveryAttempt
+	isResuming bool
+	resumeAt   time.Duration
+	// progress says why the recovery has not ended. It is never nil.
+	progress *pb.RecoverClusterResponse
+}
+
+func newRecoverer(l *leader) *recoverer {
+	return &recoverer{leader: l, nodesKnownAt: l.now() + timing.MaxHeartbeatAge, progress: &pb.RecoverClusterResponse{}}
+}
+
+// observeIncarnation takes what a node or group knows. It fails if this catalog is outdated, so that the caller tries
+// another endpoint.
+func (r *recoverer) observeIncarnation(incarnation uint64) error {
+	if !r.isOutdated() && incarnation > r.view.GetLatestIncarnation() {
+		r.nodesKnownAt = r.now() + timing.MaxHeartbeatAge
+	}
+	r.reportedIncarnation = max(r.reportedIncarnation, incarnation)
+	if r.isOutdated() {
+		return rpc.Errorf(rpc.CodeUnavailable, "catalog node %s has incarnation %d, but the cluster has %d", r.config.Name,
+			r.view.GetLatestIncarnation(), r.reportedIncarnation)
+	}
+	return nil
+}
+
+// isOutdated reports whether the cluster has had a recovery that this catalog's log lacks.
+func (r *recoverer) isOutdated() bool { return r.reportedIncarnation > r.view.GetLatestIncarnation() }
+
+// isCatalogForced reports whether the catalog's routes and storage groups are only hints.
+func (r *recoverer) isCatalogForced() bool { return r.view.IsForced() || r.isOutdated() }
+
+// isAwaited reports whether the catalog must direct no group, and commit only what a recovery permits.
+func (r *recoverer) isAwaited() bool { return r.view.AwaitsRecovery() || r.isOutdated() }
+
+// recoverCluster serves [api.RecoverCluster].
+func (r *recoverer) recoverCluster(request *pb.RecoverClusterRequest, reply func(*pb.RecoverClusterResponse, error)) {
+	finish := func(response *pb.RecoverClusterResponse) {
+		response.ClusterId = r.view.ClusterID()
+		reply(response, nil)
+	}
+	switch {
+	case request.RequestId == 0 && !request.DryRun:
+		reply(nil, catalog.Errorf(catalog.ErrInvalid, "a recovery needs a request ID"))
+	case request.DryRun || r.view.GetRequestResult(request.RequestId) == nil:
+		r.startAttempt(request, 0, finish)
+	case r.view.GetRecoveryAttempt() != nil:
+		finish(proto.CloneOf(r.progress))
+	default:
+		response := r.describeLastRecovery()
+		response.IsDone = true
+		finish(response)
+	}
+}
+
+func (r *recoverer) describeLastRecovery() *pb.RecoverClusterResponse {
+	result := r.view.GetRecoveryResult()
+	return &pb.RecoverClusterResponse{
+		LossySpans:    result.GetLossySpans(),
+		ForcedGroups:  result.GetForcedGroups(),
+		DroppedGroups: result.GetDroppedGroups(),
+		OldCopyCount:  uint32(len(r.view.ListOldCopies())),
+	}
+}
+
+// resumeRecovery continues the recovery that the log has in progress. It also starts the one that a catalog needs
+// whose force precedes the upgrade, provided that it loses nothing.
+func (r *recoverer) resumeRecovery() {
+	attempt := r.view.GetRecoveryAttempt()
+	isDue := attempt != nil || r.view.WasForcedBeforeUpgrade()
+	if !isDue || r.running.isCurrent() || r.isResuming || r.now() < r.resumeAt {
+		return
+	}
+	request := &pb.RecoverClusterRequest{}
+	interval := upgradeRecoveryInterval
+	if attempt != nil {
+		request = proto.CloneOf(attempt.Request)
+		request.RequestId = 0
+		interval = resumeInterval
+	}
+	r.isResuming = true
+	r.startAttempt(request, attempt.GetIncarnation(), func(response *pb.RecoverClusterResponse) {
+		r.isResuming = false
+		r.resumeAt = r.now() + interval
+		if r.view.GetRecoveryAttempt() == attempt {
+			r.progress = response
+		}
+	})
+}
+
+// startAttempt surveys the groups, and begins an attempt if that can succeed. A request without an ID is no operator's.
+func (r *recoverer) startAttempt(
+	request *pb.RecoverClusterRequest, resumedIncarnation uint64, done func(*pb.RecoverClusterResponse),
+) {
+	if response := r.checkNodes(); response != nil {
+		done(response)
+		return
+	}
+	r.surveyGroups(func(groups []*surveyedGroup) {
+		response, inventories := r.evaluateSurvey(request, groups)
+		if request.DryRun || inventories == nil {
+			done(response)
+			return
+		}
+		if !version.PlannedRecovery.IsEnabled(r.view.Settings().GetClusterVersion()) {
+			r.needsVersionStep = true
+			response.WaitReason = "raising the cluster version"
+			done(response)
+			return
+		}
+		floor := max(r.view.Version(), r.view.GetLatestIncarnation(), r.reportedIncarnation, uint64(r.replica.Now()))
+		begin := &pb.BeginRecovery{
+			Incarnation:        recoveryplan.SelectIncarnation(inventories, floor, r.config.Platform.Random()),
+			Request:            request,
+			ResumedIncarnation: resumedIncarnation,
+			IsCatalogOutdated:  r.isOutdated(),
+		}
+		command := &pb.CatalogCommand_BeginRecovery{BeginRecovery: begin}
+		r.propose(&pb.CatalogCommand{RequestId: request.RequestId, Action: command}, func(_ *pb.CommandResult, err error) {
+			response.WaitReason = "sealing the groups"
+			if err != nil {
+				response.WaitReason = fmt.Sprintf("committing the start of the recovery: %v", err)
+			} else if r.view.GetRecoveryAttempt().GetIncarnation() == begin.Incarnation {
+				r.progress = proto.CloneOf(response)
+				r.runAttempt(begin, groups, inventories)
+			}
+			done(response)
+		})
+	})
+}
+
+// checkNodes returns nil once the catalog knows the running nodes, and all of them can take part.
+func (r *recoverer) checkNodes() *pb.RecoverClusterResponse {
+	var outdatedNames []string
+	for _, node := range r.view.ListNodes() {
+		if r.isNodeUp(node.Name) && !version.PlannedRecovery.IsEnabled(r.nodes[node.Name].heartbeat.MaxClusterVersion) {
+			outdatedNames = append(outdatedNames, node.Name)
+		}
+	}
+	if len(outdatedNames) > 0 {
+		return &pb.RecoverClusterResponse{
+			NeedsUpgrade: true,
+			Refusal: fmt.Sprintf("a recovery needs cluster version %d; upgrade %s first", version.PlannedRecovery,
+				strings.Join(outdatedNames, ", ")),
+		}
+	}
+	if r.isAwaitingHeartbeats() || r.isCatalogForced() && r.now() < r.nodesKnownAt {
+		return &pb.RecoverClusterResponse{WaitReason: "waiting for the nodes to register"}
+	}
+	return nil
+}
+
+// describeWait says what the cluster needs from a recovery, or returns "".
+func (r *recoverer) describeWait() string {
+	const command = "\"hollowbrook node force-recover catalog\""
+	reason := cmp.Or(r.progress.Refusal, r.progress.WaitReason, "starting")
+	switch {
+	case r.isOutdated():
+		return "this catalog predates the cluster's last recovery; stop its nodes, or, if the cluster has no other, run " +
+			command
+	case r.view.GetRecoveryAttempt() != nil:
+		return "a recovery is in progress: " + reason
+	case r.view.IsForced() && !version.PlannedRecovery.IsEnabled(r.view.Settings().GetClusterVersion()):
+		return "the catalog has been forced; finish the upgrade, or run " + command
+	case r.view.IsForced():
+		return "the catalog has been forced; run " + command
+	}
+	return ""
+}
+
+func (s *operatorService) planDiscard(*pb.DiscardOldCopies) (*pb.CatalogCommand, error) {
+	if len(s.view.ListOldCopies()) == 0 {
+		return nil, catalog.Errorf(catalog.ErrNotFound, "no group retains an old copy")
+	}
+	return &pb.CatalogCommand{Action: &pb.CatalogCommand_DiscardOldCopies{DiscardOldCopies: &pb.DiscardOldCopies{}}}, nil
+}
