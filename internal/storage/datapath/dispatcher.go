@@ -32,8 +32,8 @@ type dispatcher struct {
 	state      *ownership.State
 	recorder   sampler.Recorder
 	isDiskFull bool
-	// needsConfirmation is true after a forced recovery, until the ownership agrees with the catalog.
-	needsConfirmation bool
+	// isForced is true from a forced term until the group has installed a plan.
+	isForced bool
 	// span is the last one used, and route is its admission state.
 	span  *ownership.SpanState
 	route *admission.Route
@@ -60,8 +60,7 @@ func (d *dispatcher) begin(now time.Duration) {
 	d.state = s.config.Store.Ownership()
 	d.recorder = s.config.Sampler.StartFrame()
 	d.isDiskFull = s.config.Store.IsDiskFull() || s.log.Status().LogError != nil
-	d.needsConfirmation = d.state.NeedsConfirmation(s.leadership.Term) &&
-		s.config.Store.Settings().ClusterVersion >= version.Cluster3
+	d.isForced = d.state.IsForced(s.leadership.Term)
 	d.span = nil
 	s.advanceAdmission(now)
 }
@@ -167,8 +166,7 @@ func (d *dispatcher) getRoute(span *ownership.SpanState) *admission.Route {
 // might be sampled, parked or refused.
 func (d *dispatcher) admitRun(run *operationRun, encoded []byte) bool {
 	mayRefuseWrites := !d.canWrite || d.isDiskFull || !d.hasClusterVersion(run.minClusterVersion)
-	if run.span == nil || run.class == admission.Writes && mayRefuseWrites ||
-		run.span.MayBeReleased || d.needsConfirmation {
+	if run.span == nil || run.class == admission.Writes && mayRefuseWrites || d.isForced {
 		return false
 	}
 	controller := d.server.admission
@@ -208,7 +206,7 @@ func (d *dispatcher) dispatchChain(chain *operationChain) {
 		return
 	}
 	first := &chain.first
-	if !d.hasClusterVersion(chain.minClusterVersion) {
+	if d.isForced || !d.hasClusterVersion(chain.minClusterVersion) {
 		d.refuseChain(chain, wire.StatusRetry)
 		return
 	}
@@ -217,10 +215,6 @@ func (d *dispatcher) dispatchChain(chain *operationChain) {
 		chain.encoded = first.Append(nil)
 	}
 	span := d.state.Find(first.Key)
-	if d.mayUseReleasedKey(first, span) {
-		d.refuseChain(chain, wire.StatusRetry)
-		return
-	}
 	switch checkArrival(first, span) {
 	case ownership.Serve:
 		d.admitChain(chain, span)
@@ -232,20 +226,6 @@ func (d *dispatcher) dispatchChain(chain *operationChain) {
 	case ownership.Retry:
 		d.refuseChain(chain, wire.StatusRetry)
 	}
-}
-
-// mayUseReleasedKey reports whether a forced recovery may have lost the Release of a key of operation, whose first key
-// is in span.
-func (d *dispatcher) mayUseReleasedKey(operation *wire.Operation, span *ownership.SpanState) bool {
-	if operation.Opcode.HasSteps() && d.server.leadership.Term >= wire.ForcedTermGap {
-		var step wire.Operation
-		for transaction := operation.GetTransaction(); transaction.NextStep(&step); {
-			if d.state.Find(step.Key).MayBeReleased {
-				return true
-			}
-		}
-	}
-	return d.needsConfirmation || span.MayBeReleased
 }
 
 // countOffered samples chain and sets its cost, which also bounds its memory.

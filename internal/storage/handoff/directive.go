@@ -11,8 +11,7 @@ import (
 )
 
 // HandleDirective applies the routes and cancels of directive, which it retains. The directive's
-// term does not matter: its routes are committed, and a cancel is not reported while a forced recovery may have lost
-// the Release.
+// term does not matter: its routes are committed.
 func (s *Service) HandleDirective(directive *pb.GroupDirective) {
 	s.executor.Submit(func() {
 		if directive.GetRouteVersion() >= s.directive.Load().GetRouteVersion() {
@@ -23,6 +22,15 @@ func (s *Service) HandleDirective(directive *pb.GroupDirective) {
 			s.reconcile()
 		}
 	})
+}
+
+// getCurrentDirective returns the latest directive, or nil if a recovery is under way or has outdated it. After an
+// Install, the group would count each earlier handoff as imported, and have its source delete the copy.
+func (s *Service) getCurrentDirective(state *ownership.State) *pb.GroupDirective {
+	if directive := s.directive.Load(); !s.awaitsPlan(state) && directive.GetIncarnation() >= state.Incarnation() {
+		return directive
+	}
+	return nil
 }
 
 // forgetEndedHandoffs keeps what is known of a handoff until the catalog has ended it.
@@ -65,21 +73,13 @@ func (s *Service) FillReport(report *pb.GroupReport) {
 	defer s.mutex.Unlock()
 	state := s.config.Replica.Ownership()
 	report.RouteVersion = uint64(state.RouteVersion())
-	report.StoresSpans = slices.ContainsFunc(state.SpanStates(), func(spanState *ownership.SpanState) bool {
-		return spanState.IsAcquired() || spanState.Phase == ownership.Released
-	})
+	report.StoresSpans = slices.ContainsFunc(state.SpanStates(), (*ownership.SpanState).IsCopy)
 	report.Handoffs = nil
-	directive := s.directive.Load()
-	needsConfirmation := state.NeedsConfirmation(report.GetGroupTerm())
-	for _, route := range pb.DecodeRoutes(directive.GetHandoffs().GetRoutes()) {
-		phase := state.GetProgress(route)
-		if phase == pb.HandoffReport_CANCELLED && needsConfirmation {
-			continue
-		}
-		if isAborted := state.HasAborted(route); isAborted || phase != pb.HandoffReport_PHASE_UNSPECIFIED {
+	for _, route := range pb.DecodeRoutes(s.getCurrentDirective(state).GetHandoffs().GetRoutes()) {
+		if phase := state.GetProgress(route); phase != pb.HandoffReport_PHASE_UNSPECIFIED {
 			report.Handoffs = append(report.Handoffs, &pb.HandoffReport{
 				Generation: uint64(route.Generation), Span: pb.NewSpan(route.Span), Phase: phase,
-				ImportedBytes: s.importedBytes[route.ID], IsAborted: isAborted,
+				ImportedBytes: s.importedBytes[route.ID],
 			})
 		}
 	}

@@ -34,6 +34,8 @@ func (s *Service) handleExport(request *pb.ExportRequest, reply func(*pb.ImportC
 	switch {
 	case e.interval.IsEmpty() || !route.Covers(e.interval):
 		reply(nil, rpc.Errorf(rpc.CodeInvalidArgument, "the interval is empty or outside %s", route))
+	case s.config.Replica.IsForced(): // Its Release may be one that the lost log has replaced.
+		reply(nil, rpc.Errorf(rpc.CodeUnavailable, "the log of the source of %s was forced", route))
 	case !state.IsReleased(route):
 		reply(nil, rpc.Errorf(rpc.CodeUnavailable, "this replica has not applied the release of %s", route))
 	case len(request.GetKeys()) > 0:

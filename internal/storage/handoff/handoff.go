@@ -23,8 +23,8 @@ type Replica interface {
 	Ownership() *ownership.State
 	// GetLeader reports whether this replica leads its group, or else the leader's address if known.
 	GetLeader() (isLeader bool, address string)
-	// NeedsConfirmation reports whether the group has yet to agree with the catalog after a forced recovery.
-	NeedsConfirmation() bool
+	// IsForced is [ownership.State.IsForced] in the replica's term.
+	IsForced() bool
 	// IsOverloaded reports whether storage is behind with its writes. Sweeps then pause.
 	IsOverloaded() bool
 	// GetWritableBytes returns the free disk space beyond the reserves. Sweeps pause while it is negative.

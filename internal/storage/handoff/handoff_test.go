@@ -89,7 +89,7 @@ func (fakeReplica) IsOverloaded() bool                         { return false }
 func (r fakeReplica) CountOperations() handoff.OperationCounts { return r.counts }
 func (r fakeReplica) GetLeader() (bool, string)                { return r.index == 0, r.addresses[0] }
 
-func (r fakeReplica) NeedsConfirmation() bool { return false }
+func (r fakeReplica) IsForced() bool          { return false }
 func (r fakeReplica) GetWritableBytes() int64 { return r.diskBytes - int64(r.GetMaxDataBytes()) }
 func (r fakeReplica) IsDiskExhausted() bool   { return r.GetWritableBytes() < -1<<20 }
 func (r fakeReplica) GetMaxDataBytes() uint64 { return uint64(len(r.parts) * valueSize) }

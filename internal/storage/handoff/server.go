@@ -35,9 +35,8 @@ func (s *Service) proposeAsSource(
 		done(nil, rpc.NewNotLeaderError(leader))
 		return
 	}
-	mayBeCancelled := replica.NeedsConfirmation() || replica.Ownership().Find(route.Start).MayBeReleased
-	if command.GetRelease() != nil && mayBeCancelled && s.isNewRelease(route) {
-		done(nil, rpc.Errorf(rpc.CodeConflict, "a forced recovery of the source may have lost the Cancel of %s", route))
+	if s.awaitsPlan(replica.Ownership()) {
+		done(nil, rpc.Errorf(rpc.CodeConflict, "the source of %s awaits the plan of a recovery", route))
 		return
 	}
 	replica.Propose(command, func(releaseRecord []byte, err error) {

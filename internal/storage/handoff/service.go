@@ -120,13 +120,17 @@ func (s *Service) reconcile() {
 
 	state := s.config.Replica.Ownership()
 	isLeader, _ := s.config.Replica.GetLeader()
-	s.removeTransfers(func(t *transfer) bool { return !isLeader || !t.updateSpanState(state) })
-	if !isLeader {
+	isActive := isLeader && !s.config.Replica.IsForced()
+	s.removeTransfers(func(t *transfer) bool { return !isActive || !t.updateSpanState(state) })
+	if !isActive {
 		s.scannedState = nil
 		s.incomingBytes.Store(0)
 		return
 	}
-	s.proposeDirective(state)
+	obeysDirective := s.getCurrentDirective(state) != nil
+	if obeysDirective {
+		s.proposeDirective(state)
+	}
 	s.addTransfers(state)
 	for _, key := range waitingKeys {
 		if transfer := s.transferByStart[string(state.Find(key).Start)]; transfer != nil {
@@ -146,8 +150,14 @@ func (s *Service) reconcile() {
 	for _, transfer := range s.transfers {
 		transfer.advance(state)
 	}
-	s.deleteSupersededCopies(state)
+	if obeysDirective {
+		s.deleteSupersededCopies(state)
+	}
 	s.requestReportIfChanged(state)
+}
+
+func (s *Service) awaitsPlan(state *ownership.State) bool {
+	return state.IsSealed() || s.config.Replica.IsForced()
 }
 
 // updateLoad attributes the operations since its previous call to the route of the latest one.

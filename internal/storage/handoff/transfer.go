@@ -42,7 +42,7 @@ func (t *transfer) updateSpanState(state *ownership.State) bool {
 }
 
 func (t *transfer) advance(state *ownership.State) {
-	if t.isStepPending && t.spanState.Phase != ownership.Importing {
+	if (t.isStepPending || state.IsSealed()) && t.spanState.Phase != ownership.Importing {
 		return
 	}
 	source := t.service.getSource(t.origin.SourceGroup, state.GetAddresses(t.origin.SourceGroup))
@@ -54,6 +54,9 @@ func (t *transfer) advance(state *ownership.State) {
 			return
 		}
 		t.startFetches(source)
+		if state.IsSealed() { // It applies no other import.
+			return
+		}
 		t.startPulls(source)
 		t.startSweep(source)
 		t.startResultImport(source)

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
@@ -53,18 +52,9 @@ func (b *backupService) close() {
 	b.barrier.Close()
 }
 
-// getReplica returns the node's replica of group. The caller's addresses may be stale.
-func (b *backupService) getReplica(group uint32) (*replica, error) {
-	r := b.node.process.GetRunningReplica()
-	if r == nil || r.group != keyspace.GroupID(group) {
-		return nil, rpc.Errorf(rpc.CodeUnavailable, "node %s runs no replica of group %d", b.node.config.Name, group)
-	}
-	return r, nil
-}
-
-// getPinReplica is getReplica for a read of a pin, which holds any wrong data of its replica.
+// getPinReplica is [Node.getGroupReplica] for a read of a pin, which holds any wrong data of its replica.
 func (b *backupService) getPinReplica(group uint32) (*replica, error) {
-	r, err := b.getReplica(group)
+	r, err := b.node.getGroupReplica(group)
 	if err == nil && r.awaitsRebuild.Load() {
 		return nil, b.convertStoreError(errAwaitsRebuild)
 	}
@@ -72,12 +62,15 @@ func (b *backupService) getPinReplica(group uint32) (*replica, error) {
 }
 
 func (b *backupService) getLeader(group uint32) (*replica, error) {
-	r, err := b.getReplica(group)
+	r, err := b.node.getGroupReplica(group)
 	if err != nil {
 		return nil, err
 	}
 	if isLeader, address := r.GetLeader(); !isLeader {
 		return nil, rpc.NewNotLeaderError(address)
+	}
+	if r.IsForced() {
+		return nil, rpc.Errorf(rpc.CodeUnavailable, "group %d was forced, and serves nothing until a recovery has ended", group)
 	}
 	return r, nil
 }
@@ -135,7 +128,7 @@ func (b *backupService) markLog(request *pb.MarkLogRequest, reply func(*pb.MarkL
 }
 
 func (b *backupService) releasePin(name *pb.PinName, reply func(*pb.ReleasePinResponse, error)) {
-	r, err := b.getReplica(name.GetGroup())
+	r, err := b.node.getGroupReplica(name.GetGroup())
 	if err != nil {
 		reply(nil, err)
 		return

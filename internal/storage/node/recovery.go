@@ -87,6 +87,7 @@ func (n *Node) sealGroup(request *pb.SealGroupRequest, reply func(*pb.GroupInven
 			reply(nil, err)
 			return
 		}
+		r.publishLeadership() // The entry may have raised the cluster version.
 		// Each directive that the reporter handles from here on finds the group sealed.
 		r.reporter.executor.Submit(func() {
 			r.log.FreezeMembers(func(members []*pb.Member) { reply(r.describeSealedGroup(request, members)) })

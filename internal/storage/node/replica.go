@@ -233,10 +233,8 @@ func (r *replica) GetLeader() (isLeader bool, address string) {
 	return leadership.IsLeader, leadership.LeaderAddress
 }
 
-// NeedsConfirmation implements [handoff.Replica].
-func (r *replica) NeedsConfirmation() bool {
-	return r.store.Ownership().NeedsConfirmation(r.leadership.Load().Term)
-}
+// IsForced implements [handoff.Replica].
+func (r *replica) IsForced() bool { return r.store.Ownership().IsForced(r.getTerm()) }
 
 // IsOverloaded implements [handoff.Replica].
 func (r *replica) IsOverloaded() bool { return r.store.IsOverloaded() }

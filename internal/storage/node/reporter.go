@@ -10,7 +10,6 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
-	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/process/lifecycle"
 	"github.com/hollowbrook/hollowbrook/internal/process/serverconfig"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
@@ -63,8 +62,8 @@ type reporter struct {
 	isSending, isRequested bool
 	lastReport             time.Duration
 	membershipVersion      uint64
-	// restoredTerm is the last term in which the ownership has agreed with all of the catalog's routes.
-	restoredTerm uint64
+	// incarnation is that of the last directive. membershipVersion and the scheduler's term belong to it.
+	incarnation uint64
 }
 
 func newReporter(r *replica, catalogAddresses []string) *reporter {
@@ -224,7 +223,10 @@ func (p *reporter) sendReport() {
 	report.MaxLatencyNanos = r.node.metrics.maxLatency.takeNanos()
 	report.LogTimeMs = r.store.LogTime()
 	report.SettingsRevision = r.store.Settings().Revision
-	report.RequestsAllRoutes = report.GroupTerm >= statemachine.ForcedTermGap && report.GroupTerm != p.restoredTerm
+	state := r.store.Ownership()
+	report.Incarnation = state.Incarnation()
+	report.AwaitsPlan = state.AwaitsPlan(report.GroupTerm)
+	report.NeedsRecovery = state.IsForced(report.GroupTerm)
 	r.handoff.FillReport(report)
 	p.windows = nil
 	p.isRequested = false
@@ -236,7 +238,6 @@ func (p *reporter) sendReport() {
 		p.catalog.SetTransferTimeout(max(directiveTransferTimeout, 2*(p.platform.Monotonic()-p.lastReport)))
 		if err == nil {
 			p.applyDirective(directive)
-			p.restoreOwnership(directive, report.GroupTerm)
 		} else {
 			r.node.config.Logger.Debug("report failed", "error", err)
 		}
@@ -245,42 +246,20 @@ func (p *reporter) sendReport() {
 	rpc.CallGroupHedged(p.catalog, api.ReportGroup, report, reportTimeout, handleReply)
 }
 
-// restoreOwnership repairs what a forced recovery has lost. The reply to the next report repeats a lost proposal.
-func (p *reporter) restoreOwnership(directive *pb.GroupDirective, term uint64) {
-	state := p.replica.store.Ownership()
-	commands, isComplete := state.PlanRestore(directive)
-	if isComplete && !state.NeedsConfirmation(term) {
-		p.restoredTerm = term
-	}
-	p.proposeRestore(append(commands, state.PlanConfirmation(directive, term)...))
-}
-
-// repeatLostHandoffs resumes the handoffs whose start a forced recovery has lost. It reports whether the
-// routes of directive must wait for one of them. The reply to the next report repeats those.
-func (p *reporter) repeatLostHandoffs(directive *pb.GroupDirective) (mustWait bool) {
-	term := max(p.fence.GroupTerm, p.replica.log.Status().Term)
-	if term < statemachine.ForcedTermGap || term == p.restoredTerm {
-		return false
-	}
-	commands, mustWait := p.replica.store.Ownership().PlanLostHandoffs(directive)
-	p.proposeRestore(commands)
-	return mustWait
-}
-
-func (p *reporter) proposeRestore(commands []*pb.OwnershipCommand) {
-	r := p.replica
-	if len(commands) > 0 {
-		r.node.config.Logger.Warn("adjusting the ownership to the catalog after a forced recovery", "steps", len(commands))
-	}
-	for _, command := range commands {
-		r.Propose(command, func([]byte, error) {})
-	}
-}
-
-// applyDirective obeys a directive, which may be late or repeated.
+// applyDirective obeys a directive, which may be late or repeated. A group that awaits a plan changes no state.
 func (p *reporter) applyDirective(directive *pb.GroupDirective) {
 	r := p.replica
-	if mustWait := p.repeatLostHandoffs(directive); !mustWait {
+	state := r.store.Ownership()
+	if directive.GetIncarnation() < state.Incarnation() {
+		return
+	}
+	if directive.GetIncarnation() != p.incarnation {
+		p.incarnation = directive.GetIncarnation()
+		p.membershipVersion = 0
+		p.fence.SchedulerTerm = 0
+	}
+	awaitsPlan := state.AwaitsPlan(max(p.fence.GroupTerm, r.getTerm()))
+	if !awaitsPlan {
 		r.runAfterSettings(directive.GetSettings(), func() { r.handoff.HandleDirective(directive) })
 	}
 	p.sampler.SetHostLeaderCount(int(directive.GetHostLeaderCount()))
@@ -297,7 +276,7 @@ func (p *reporter) applyDirective(directive *pb.GroupDirective) {
 		}
 		p.sendReport()
 	}
-	if len(directive.GetMembers()) > 0 && directive.GetMembershipVersion() >= p.membershipVersion {
+	if !awaitsPlan && len(directive.GetMembers()) > 0 && directive.GetMembershipVersion() >= p.membershipVersion {
 		p.membershipVersion = directive.GetMembershipVersion()
 		r.log.SetDesiredMembers(directive.GetMembers())
 	}

@@ -34,7 +34,7 @@ func (s *State) Encode() *pb.OwnershipState {
 		message.LacksResults = spanState.LacksResults
 		message.MayBeReleased = spanState.MayBeReleased
 		message.Rank = spanState.Rank
-		// Only after a forced recovery can an importing span shrink without a new generation.
+		// Only the repairs of release 0.2.0 could make an importing span shrink without a new generation.
 		if origin := spanState.Origin; spanState.HasOrigin() &&
 			(origin.Generation != spanState.Generation || !origin.Equal(spanState.Span)) {
 			message.Origin = pb.NewRoute(spanState.Origin)
@@ -139,5 +139,5 @@ func Decode(encoded *pb.OwnershipState) (*State, error) {
 		installed:         encoded.GetInstalled(),
 		sealedGroups:      encoded.GetSealedGroups(),
 	}
-	return state.withSpanStates(spanStates).withAddresses(encoded.GetGroups()), nil
+	return state.withSpanStates(spanStates).withUndecidedSpans().withAddresses(encoded.GetGroups()), nil
 }

@@ -36,18 +36,11 @@ type model struct {
 	messages   []func()
 	// maxStepBytes is the size of a step of a route update. At 0, each step has one generation.
 	maxStepBytes int
-	// hasLostEntries suspends the checks of each command after a forced recovery.
-	hasLostEntries bool
-	forced         keyspace.GroupID
-	// releaseRequests holds every handoff whose target has requested its Release.
-	releaseRequests []keyspace.Route
-	// moves is the catalog's history of handoffs. Directives have it if mayHaveReissuedVersions.
-	moves                   []*pb.Route
-	mayHaveReissuedVersions bool
+	recoveryState
 }
 
 func newModel(t *rapid.T) *model {
-	m := &model{t: t, expected: map[byte]byte{}}
+	m := &model{t: t, expected: map[byte]byte{}, recoveryState: newRecoveryState()}
 	for group := range m.states {
 		m.states[group] = ownership.New(keyspace.GroupID(group))
 		m.data[group] = map[byte]byte{}
@@ -61,9 +54,6 @@ func (m *model) commitRoutes(routes ...keyspace.Route) {
 	for index := range routes {
 		routes[index].Generation = m.version
 		routes[index].ID = keyspace.RouteID(int(m.version)*10 + index)
-		if routes[index].IsMoving() {
-			m.moves = append(m.moves, pb.NewRoute(routes[index]))
-		}
 	}
 	m.routes = m.routes.Replace(routes...)
 }
@@ -71,6 +61,9 @@ func (m *model) commitRoutes(routes ...keyspace.Route) {
 func (m *model) send(message func()) { m.messages = append(m.messages, message) }
 
 func (m *model) apply(group keyspace.GroupID, command *pb.OwnershipCommand) ownership.Effect {
+	if !m.isRunning(group) {
+		return ownership.Effect{}
+	}
 	before := m.states[group].Encode()
 	next, effect := m.states[group].Apply(command)
 	require.True(m.t, proto.Equal(before, m.states[group].Encode()), "Apply modified its receiver")
@@ -81,7 +74,7 @@ func (m *model) apply(group keyspace.GroupID, command *pb.OwnershipCommand) owne
 	require.True(m.t, proto.Equal(decoded.Encode(), compact.Encode()), "the two encodings differ")
 	for _, spanState := range next.SpanStates() {
 		earlier := m.states[group].Find(spanState.Start)
-		if spanState.Phase == ownership.Importing && spanState.Generation == earlier.Generation && !m.hasLostEntries {
+		if spanState.Phase == ownership.Importing && spanState.Generation == earlier.Generation {
 			require.True(m.t, spanState.Equal(earlier.Span), "%s has shrunk during its import", spanState.Route)
 		}
 	}
@@ -96,9 +89,7 @@ func (m *model) apply(group keyspace.GroupID, command *pb.OwnershipCommand) owne
 	case ownership.ActionDelete:
 		maps.DeleteFunc(m.data[group], func(key, _ byte) bool { return effect.Span.Contains([]byte{key}) })
 	}
-	if !m.hasLostEntries {
-		m.checkOwners()
-	}
+	m.checkOwners()
 	return effect
 }
 
@@ -111,8 +102,11 @@ func (m *model) checkOwners() (servedCount int) {
 	for _, key := range []byte(modelKeys) {
 		var owners []int
 		for group, state := range m.states {
-			if state.Find([]byte{key}).IsAcquired() {
-				owners = append(owners, group)
+			if !state.Find([]byte{key}).IsAcquired() || !m.isRunning(state.Group()) {
+				continue
+			}
+			owners = append(owners, group)
+			if !m.isRecoveryDue || m.canReadValue(state.Group(), key) {
 				value, _ := m.readValue(keyspace.GroupID(group), key)
 				require.Equal(m.t, m.expected[key], value, "value of key %c in group %d", key, group)
 			}
@@ -141,8 +135,9 @@ func (m *model) writeKeys() {
 	for group, state := range m.states {
 		for _, key := range []byte(modelKeys) {
 			spanState := state.Find([]byte{key})
-			if spanState.CanServe([]byte{key}) || spanState.IsAcquired() && key == blindKey {
-				m.expected[key]++
+			canWrite := spanState.CanServe([]byte{key}) || spanState.IsAcquired() && key == blindKey
+			if canWrite && m.isRunning(state.Group()) {
+				m.expected[key] = m.issueValue(key)
 				m.data[group][key] = m.expected[key]
 			}
 		}
@@ -166,7 +161,7 @@ func (m *model) changeRoute() {
 	route := routes[index]
 	oldHolders := m.listOldHolders(route)
 	if route.IsMoving() {
-		if m.states[route.Group].GetProgress(route) < pb.HandoffReport_ACQUIRED {
+		if !m.obeysCatalog(route.Group) || m.states[route.Group].GetProgress(route) < pb.HandoffReport_ACQUIRED {
 			return
 		}
 		m.superseded = append(m.superseded, route)
@@ -185,7 +180,7 @@ func (m *model) changeRoute() {
 		pieces[1].Start = cut
 	}
 	for index := range pieces {
-		if target := m.drawGroup(); target != route.Group && !slices.Contains(oldHolders, target) {
+		if target := m.drawGroup(); target != route.Group && !m.isLost[target] && !slices.Contains(oldHolders, target) {
 			pieces[index].Group = target
 			pieces[index].SourceGroup = route.Group
 		}
@@ -203,6 +198,9 @@ func (m *model) drawGroup() keyspace.GroupID {
 
 // sendUpdate sends the first step of the group's update.
 func (m *model) sendUpdate(group keyspace.GroupID) {
+	if !m.obeysCatalog(group) {
+		return
+	}
 	knownVersion := m.states[group].RouteVersion()
 	routes := slices.DeleteFunc(slices.Collect(m.routes.All()), func(route keyspace.Route) bool {
 		return route.Generation <= knownVersion
@@ -226,7 +224,7 @@ func (m *model) sendCancel() {
 // sendTargetSteps sends the next message of each handoff of which group is the target.
 func (m *model) sendTargetSteps(group keyspace.GroupID, exportSpan keyspace.Span) {
 	for _, handoff := range m.superseded {
-		if m.states[group].IsIndependentOf(handoff) {
+		if m.obeysCatalog(group) && !m.isRetained[handoff.ID] && m.states[group].IsIndependentOf(handoff) {
 			step := &pb.OwnershipCommand_Delete{Delete: pb.NewRoute(handoff)}
 			m.sendCommand(handoff.SourceGroup, &pb.OwnershipCommand{Step: step})
 		}
@@ -235,6 +233,7 @@ func (m *model) sendTargetSteps(group keyspace.GroupID, exportSpan keyspace.Span
 		route := spanState.Route
 		encoded := pb.NewRoute(spanState.Route)
 		switch {
+		case !m.isRunning(group):
 		case spanState.Phase == ownership.Importing:
 			m.send(func() { m.export(group, spanState, route.Intersect(exportSpan)) })
 		case !route.IsMoving() || route.Group != group:
@@ -250,10 +249,7 @@ func (m *model) sendTargetSteps(group keyspace.GroupID, exportSpan keyspace.Span
 }
 
 func (m *model) release(route keyspace.Route) {
-	m.releaseRequests = append(m.releaseRequests, route)
-	source := m.states[route.SourceGroup]
-	mayBeCancelled := m.needsConfirmation(route.SourceGroup) || source.Find(route.Start).MayBeReleased
-	if mayBeCancelled && !source.IsReleased(route) && !source.HasRefused(route) {
+	if !m.isRunning(route.SourceGroup) || m.states[route.SourceGroup].IsSealed() {
 		return
 	}
 	encoded := pb.NewRoute(route)
@@ -272,15 +268,16 @@ func (m *model) release(route keyspace.Route) {
 // export answers the request that group made for interval when it had spanState.
 func (m *model) export(group keyspace.GroupID, spanState *ownership.SpanState, interval keyspace.Span) {
 	origin := spanState.Origin
-	if interval.IsEmpty() || !m.states[origin.SourceGroup].IsReleased(origin) {
+	if interval.IsEmpty() || !m.isRunning(origin.SourceGroup) || !m.states[origin.SourceGroup].IsReleased(origin) {
 		return
 	}
 	command := &pb.ImportCommand{Generation: uint64(spanState.Generation), Interval: pb.NewSpan(interval)}
+	command.IsSparse = m.states[group].IsSealed()
 	for _, key := range []byte(modelKeys) {
 		if !interval.Contains([]byte{key}) {
 			continue
 		}
-		if m.hasLostEntries && !m.canReadValue(origin.SourceGroup, key) {
+		if m.isRecoveryDue && !m.canReadValue(origin.SourceGroup, key) {
 			return
 		}
 		if value, found := m.readValue(origin.SourceGroup, key); found {
@@ -292,20 +289,18 @@ func (m *model) export(group keyspace.GroupID, spanState *ownership.SpanState, i
 
 func (m *model) sendReports() {
 	for _, handoff := range m.superseded {
-		if m.states[handoff.SourceGroup].GetProgress(handoff) == pb.HandoffReport_DELETED {
+		if m.obeysCatalog(handoff.SourceGroup) &&
+			m.states[handoff.SourceGroup].GetProgress(handoff) == pb.HandoffReport_DELETED {
 			m.send(func() {
 				m.superseded = slices.DeleteFunc(m.superseded, func(other keyspace.Route) bool { return other.ID == handoff.ID })
 			})
 		}
 	}
 	for route := range m.routes.All() {
-		if !route.IsMoving() {
+		if !route.IsMoving() || !m.obeysCatalog(route.SourceGroup) {
 			continue
 		}
 		phase := m.states[route.SourceGroup].GetProgress(route)
-		if phase == pb.HandoffReport_CANCELLED && m.needsConfirmation(route.SourceGroup) {
-			continue
-		}
 		m.send(func() {
 			current, _ := m.routes.Find(route.Start)
 			switch {
@@ -342,7 +337,7 @@ func (m *model) transferOwnership() {
 		m.deliverNew(func() { m.sendUpdate(group) })
 	}
 	for route := range m.routes.All() {
-		if route.IsMoving() {
+		if route.IsMoving() && m.obeysCatalog(route.Group) {
 			if rapid.IntRange(0, 3).Draw(m.t, "cancel") == 3 {
 				m.apply(route.SourceGroup, &pb.OwnershipCommand{Step: &pb.OwnershipCommand_Cancel{Cancel: pb.NewRoute(route)}})
 			}
@@ -361,6 +356,33 @@ func (m *model) sendRandomMessages() {
 		m.sendReports()
 	default:
 		m.sendTargetSteps(m.drawGroup(), keyspace.Span{Start: m.drawKey(), End: m.drawKey()})
+	}
+}
+
+func (m *model) takeRandomSteps(count int) {
+	for range count {
+		switch action := rapid.IntRange(0, 11).Draw(m.t, "action"); {
+		case action == 0:
+			m.changeRoute()
+		case action == 1:
+			m.transferOwnership()
+		case action == 2:
+			m.sendRandomMessages()
+		case action == 3:
+			m.changeRoute()
+		case action == 4:
+			m.runRound()
+		case action < 8:
+			m.deliverNew(m.sendRandomMessages)
+		case len(m.messages) > 0:
+			m.messages[rapid.IntRange(0, len(m.messages)-1).Draw(m.t, "message")]()
+		}
+		m.writeKeys()
+		if rapid.IntRange(0, 30).Draw(m.t, "replay") == 30 {
+			for _, message := range slices.Clone(m.messages) {
+				message()
+			}
+		}
 	}
 }
 
@@ -391,46 +413,15 @@ func (m *model) requireConvergence() {
 
 // Under any delivery order, with any repetition, each key has at most one owner, which has its
 // latest value; and every handoff ends once messages are delivered.
-func TestHandoffsSurviveAnyDeliveryOrder(t *testing.T) { checkRandomDeliveries(t, math.MaxInt, false) }
+func TestHandoffsSurviveAnyDeliveryOrder(t *testing.T) { checkRandomDeliveries(t, math.MaxInt) }
 
-func TestHandoffsSurviveDividedRouteUpdates(t *testing.T) { checkRandomDeliveries(t, 0, false) }
+func TestHandoffsSurviveDividedRouteUpdates(t *testing.T) { checkRandomDeliveries(t, 0) }
 
-// A group compares itself with the catalog in every term after a forced recovery, also once it has caught up.
-func TestHandoffsSurviveRestoresOfGroupsThatHaveLostNothing(t *testing.T) {
-	checkRandomDeliveries(t, math.MaxInt, true)
-}
-
-func checkRandomDeliveries(t *testing.T, maxStepBytes int, sendsRestores bool) {
+func checkRandomDeliveries(t *testing.T, maxStepBytes int) {
 	rapid.Check(t, func(t *rapid.T) {
 		m := newModel(t)
 		m.maxStepBytes = maxStepBytes
-		for range 120 {
-			switch action := rapid.IntRange(0, 11).Draw(t, "action"); {
-			case action == 0:
-				m.changeRoute()
-			case action == 1:
-				m.transferOwnership()
-			case action == 2:
-				m.sendRandomMessages()
-			case action == 3:
-				m.changeRoute()
-			case action == 4:
-				m.runRound()
-			case action < 8:
-				m.deliverNew(m.sendRandomMessages)
-			case len(m.messages) > 0:
-				m.messages[rapid.IntRange(0, len(m.messages)-1).Draw(t, "message")]()
-			}
-			m.writeKeys()
-			if sendsRestores {
-				m.sendRestores(m.drawGroup())
-			}
-			if rapid.IntRange(0, 30).Draw(t, "replay") == 30 {
-				for _, message := range slices.Clone(m.messages) {
-					message()
-				}
-			}
-		}
+		m.takeRandomSteps(120)
 		m.requireConvergence()
 	})
 }

@@ -19,7 +19,7 @@ var ErrOutdatedRecovery = errors.New("the recovery is outdated")
 // IsForced reports whether the log, which is in term, may have lost entries since the last Install. The group must
 // then serve nothing, and apply no command.
 func (s *State) IsForced(term uint64) bool {
-	return term >= s.confirmedTerm+wire.ForcedTermGap
+	return term >= s.confirmedTerm+wire.ForcedTermGap || s.hasUndecidedSpan
 }
 
 // ObserveTerm returns the state after an entry of term. It keeps ordinary elections from adding up to the gap that
@@ -120,6 +120,7 @@ func (s *State) Install(request *pb.InstallPlanRequest, term uint64) (*State, er
 	next.confirmedTerm = term
 	next.installed = request.GetRecord()
 	next.sealedGroups = nil
+	next.hasUndecidedSpan = false
 	return next.withAddresses(request.GetGroups()), nil
 }
 

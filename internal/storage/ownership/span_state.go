@@ -38,8 +38,8 @@ type SpanState struct {
 	Phase Phase
 	// Cancelled is set in phases Owned and Importing if the group has refused to release the route.
 	Cancelled bool
-	// MayBeReleased is set in those phases if a forced recovery may have lost the Release of the route. The group
-	// neither serves the span nor reports a Cancel until the target's log has decided.
+	// MayBeReleased is set in those phases while release 0.2.0 waits for the route's target, because a forced log may
+	// have lost the Release. This release treats the group as forced.
 	MayBeReleased bool
 	// Origin is the handoff whose source has the state of the keys outside Imported that have no record here. It
 	// is set in phase Importing, and in phase Released if the group released the span before its import ended.

@@ -38,6 +38,8 @@ type State struct {
 	addresses map[keyspace.GroupID][]string
 	// confirmedTerm is a term up to which the log has lost no entry that the span states do not account for.
 	confirmedTerm uint64
+	// hasUndecidedSpan is set if some span state has [SpanState.MayBeReleased].
+	hasUndecidedSpan bool
 	// sealedIncarnation is that of the last Seal, and installed the last plan, or nil. See [State.IsSealed].
 	sealedIncarnation uint64
 	installed         *pb.RecoveryRecord

@@ -130,15 +130,12 @@ func TestForgottenAbortIsNotReportedAsAnImport(t *testing.T) {
 		span := keyspace.Span{Start: fmt.Appendf(nil, "%04d", index), End: fmt.Appendf(nil, "%04d", index+1)}
 		move := keyspace.Route{Span: span, Generation: keyspace.Generation(index + 2), Group: 2, SourceGroup: 1}
 		moves = append(moves, move)
-		require.False(t, target.HasAborted(move))
 		target = applyAll(target, newUpdate(move.Generation, move))
-		require.False(t, target.HasAborted(move))
 		target = applyAll(target, &pb.OwnershipCommand{Step: &pb.OwnershipCommand_Abort{Abort: pb.NewRoute(move)}})
 	}
 	require.Zero(t, target.Find(moves[0].Start).Generation)
 	for _, move := range moves {
 		require.Equal(t, pb.HandoffReport_PHASE_UNSPECIFIED, target.GetProgress(move), "%s", move)
-		require.True(t, target.HasAborted(move), "%s", move)
 	}
 }
 

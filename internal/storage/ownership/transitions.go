@@ -58,6 +58,9 @@ func (s *State) Apply(command *pb.OwnershipCommand) (*State, Effect) {
 		return s, Effect{}
 	}
 	next, effect := s.applyStep(command)
+	if next != s && (s.hasUndecidedSpan || command.GetRestore() != nil) {
+		next = next.withUndecidedSpans()
+	}
 	if invariants.Enabled && next != s {
 		next.checkInvariants(s)
 	}
@@ -274,7 +277,7 @@ func (s *State) GetProgress(route keyspace.Route) pb.HandoffReport_Phase {
 		return pb.HandoffReport_IMPORTED
 	case spanState.Phase == Absent && isSource:
 		return pb.HandoffReport_DELETED
-	case spanState.Cancelled && !spanState.MayBeReleased:
+	case spanState.Cancelled:
 		return pb.HandoffReport_CANCELLED
 	default:
 		return pb.HandoffReport_PHASE_UNSPECIFIED

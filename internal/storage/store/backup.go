@@ -27,7 +27,6 @@ func (s *Store) DescribePin(id PinID) (*pb.PinDescription, error) {
 		}
 		description.LogTimeMs = pinned.logTime
 		description.Revision = pinned.revision
-		description.Peers = pinned.ownership.Encode().GetGroups()
 		describeTransactions(pinned.transactions, description)
 		pinned.idempotency.extendStalledMoves(pinned.logTime)
 		for _, spanState := range pinned.ownership.SpanStates() {

@@ -34,6 +34,10 @@ func (a *applier) applyOwnership(body []byte, isProposer bool) error {
 		return fmt.Errorf("decode ownership command: %w", err)
 	}
 	s := &a.store.state
+	if s.settings.Enables(version.PlannedRecovery) && s.ownership.IsForced(a.term) {
+		a.rejection = errForcedLog
+		return nil
+	}
 	next, effect := s.ownership.Apply(&command)
 	switch effect.Action {
 	case ownership.ActionRelease:

@@ -41,6 +41,8 @@ type testReplica struct {
 	now      int64
 	session  wire.SessionID
 	sequence uint64
+	// termGap is added to the term of the next entry.
+	termGap uint64
 }
 
 // newTestReplica returns a replica of group. Group 1 owns every key at generation 1.
@@ -137,6 +139,7 @@ func (g *testTag) Complete(releaseRecord []byte, err error) {
 
 func (r *testReplica) newEntry(data []byte) statemachine.Entry {
 	position := statemachine.Position{Index: uint64(len(r.log) + 1), Term: 1, Membership: []byte("members")}
+	position.Term += r.termGap
 	return statemachine.Entry{Position: position, Time: r.now, Data: data}
 }
 

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 
 	"google.golang.org/protobuf/proto"
@@ -10,6 +11,8 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
 )
+
+var errForcedLog = errors.New("a forced log changes no ownership until it has installed a plan")
 
 // EncodeSeal returns the log entry of request. Every replica must support [version.PlannedRecovery]. The entry raises
 // the group's cluster version to that, because a forced group takes no settings from the catalog.
@@ -39,7 +42,7 @@ func (s *Store) Describe(term uint64) *pb.GroupInventory {
 // observeTerm precedes each entry.
 func (a *applier) observeTerm(term uint64) {
 	a.term = term
-	if s := &a.store.state; version.PlannedRecovery.IsEnabled(s.settings.ClusterVersion) {
+	if s := &a.store.state; s.settings.Enables(version.PlannedRecovery) {
 		s.ownership = s.ownership.ObserveTerm(term)
 	}
 }
@@ -51,7 +54,7 @@ func (a *applier) applySeal(body []byte) error {
 	}
 	s := &a.store.state
 	s.ownership, a.rejection = s.ownership.Seal(&request)
-	if a.rejection == nil && !version.PlannedRecovery.IsEnabled(s.settings.ClusterVersion) {
+	if a.rejection == nil && !s.settings.Enables(version.PlannedRecovery) {
 		raised := *s.settings
 		raised.ClusterVersion = uint32(version.PlannedRecovery)
 		s.settings = &raised

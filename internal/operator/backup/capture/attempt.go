@@ -3,10 +3,9 @@ package capture
 import (
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 	"time"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
@@ -21,9 +20,6 @@ const (
 	pageAttemptTimeout = 5 * time.Second
 	// renewalInterval is a small part of the lease of a pin.
 	renewalInterval = time.Minute
-	// maxIncompleteAttempts bounds the barriers that are tried without a group that should have keys. The first
-	// may only find the groups that have them instead.
-	maxIncompleteAttempts = 2
 )
 
 // attempt is one barrier, and the reading of its pins if it succeeds.
@@ -40,20 +36,12 @@ type attempt struct {
 func newAttempt(c *Capture, status documents.Status) *attempt {
 	a := &attempt{capture: c, clusterID: status.ClusterID, restoreEpoch: status.RestoreEpoch}
 	pinID := c.config.Platform.Random() | 1
+	// A forced group of release 0.2.0 gives pins. If the catalog was forced too, any group may have its keys.
+	needsAllGroups := status.Catalog.Term >= wire.ForcedTermGap && !version.PlannedRecovery.IsEnabled(status.ClusterVersion)
 	for _, described := range status.Groups {
-		if status.MayStoreKeys(described) || c.peers != nil {
+		if status.MayStoreKeys(described) || needsAllGroups {
 			g := c.newGroup(described.ID, listLeaderFirst(described), pinID)
 			g.members = described.Replicas
-			// A forced recovery of the catalog can restore the record of a group that was drained and erased.
-			mayBeErased := c.leaderless[g.id] && c.incompleteCount < maxIncompleteAttempts
-			g.isOptional = !status.MayStoreKeys(described) || mayBeErased
-			a.groups = append(a.groups, g)
-		}
-	}
-	for _, id := range slices.Sorted(maps.Keys(c.peers)) {
-		if _, isListed := status.FindGroup(id); !isListed {
-			g := c.newGroup(id, c.peers[id], pinID)
-			g.isOptional = true
 			a.groups = append(a.groups, g)
 		}
 	}
@@ -87,12 +75,6 @@ func (a *attempt) findLeaders() {
 	a.runStep("find the leader", func(g *group, done func(error)) {
 		request := &pb.PauseLogRequest{Pin: g.pin}
 		rpc.CallGroup(g.leader, api.PauseLog, request, searchTimeout, func(_ *pb.LogPosition, err error) {
-			g.isDown = err != nil
-			if g.isOptional {
-				err = nil
-			} else if g.isDown {
-				a.capture.leaderless[g.id] = true
-			}
 			done(err)
 		})
 	}, a.pauseLogs, a.capture.retry)
@@ -100,12 +82,6 @@ func (a *attempt) findLeaders() {
 
 func (a *attempt) pauseLogs() {
 	c := a.capture
-	a.groups = slices.DeleteFunc(a.groups, func(g *group) bool { return g.isDown })
-	if len(a.groups) == 0 && len(c.leaderless) > 0 {
-		c.incompleteCount = maxIncompleteAttempts
-		c.retry(errors.New("no storage group has a leader"))
-		return
-	}
 	a.runStep("pause the log", func(g *group, done func(error)) {
 		request := &pb.PauseLogRequest{Pin: g.pin, TimeoutNanos: int64(c.pauseTimeout)}
 		// The log of an idle group does not advance after its pause, so a late reply can still succeed.
@@ -157,44 +133,12 @@ func (a *attempt) readRetention() {
 	})
 }
 
-// checkOmittedGroups requires a pin of every group that may store keys if a pinned group has had a forced recovery.
-// That group can have lost a Release, so that only the target's pin shows that its copy is stale. If the catalog has
-// had a forced recovery too, it can have lost the same move, and any group may store keys.
-func (a *attempt) checkOmittedGroups(status documents.Status) error {
-	isForced := func(g *group) bool { return g.last.GetTerm() >= wire.ForcedTermGap }
-	if !slices.ContainsFunc(a.groups, isForced) {
-		return nil
-	}
-	ids := slices.Sorted(maps.Keys(status.UnlistedGroups))
-	for _, described := range status.Groups {
-		if status.MayStoreKeys(described) || status.Catalog.Term >= wire.ForcedTermGap {
-			ids = append(ids, described.ID)
-		}
-	}
-	for _, id := range ids {
-		if !slices.ContainsFunc(a.groups, func(g *group) bool { return g.id == id }) {
-			return fmt.Errorf("group %d has no pin, and may own keys whose move a forced recovery has lost", id)
-		}
-	}
-	return nil
-}
-
 func (a *attempt) readPins(status documents.Status) {
 	pieces, err := selectCopies(a.groups)
-	if err == nil {
-		err = a.checkOmittedGroups(status)
-	}
 	if err == nil {
 		err = decideIntents(a.groups)
 	}
 	if err != nil {
-		if len(a.capture.leaderless) > 0 {
-			a.capture.incompleteCount++
-		}
-		a.widenSearch()
-		for id, addresses := range status.UnlistedGroups {
-			a.capture.addPeer(id, addresses)
-		}
 		a.capture.retry(err)
 		return
 	}

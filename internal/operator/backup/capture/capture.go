@@ -22,7 +22,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
@@ -84,12 +83,6 @@ type Capture struct {
 
 	deadline     time.Duration
 	pauseTimeout time.Duration
-	// peers is nil until an attempt has left some key's owner in doubt. It then has the groups that pins have named.
-	peers map[keyspace.GroupID][]string
-	// leaderless holds the groups with keys for which an attempt has found no leader, and incompleteCount the
-	// attempts that have found no owner of some key since.
-	leaderless      map[keyspace.GroupID]bool
-	incompleteCount int
 	// attempt is nil between attempts.
 	attempt    *attempt
 	isFinished bool
@@ -106,7 +99,6 @@ func Start(config Config, done func(Result, error)) *Capture {
 	c := &Capture{
 		config: config, done: done, deadline: host.Monotonic() + config.Timeout, pauseTimeout: initialPauseTimeout,
 		executor: host.NewExecutor("capture"), writers: host.NewPool("capture-write", readerCount),
-		leaderless: map[keyspace.GroupID]bool{},
 	}
 	c.calls = rpc.NewClient(host, config.Network, c.executor)
 	c.catalog = rpc.NewGroup(c.calls, config.Endpoints, attemptTimeout)

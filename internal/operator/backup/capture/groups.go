@@ -24,10 +24,8 @@ var ErrPinsErased = errors.New("the replicas that had its pins have been removed
 type group struct {
 	id        keyspace.GroupID
 	addresses []string
-	// members is the catalog's list at the start of the attempt. It is empty if the catalog lacks the group.
+	// members is the catalog's list at the start of the attempt.
 	members []documents.ReplicaStatus
-	// isOptional is set if the catalog knows of no key in the group, which may therefore be down.
-	isOptional, isDown bool
 	// leader calls the leader, and replicas any replica that has the pin.
 	leader, replicas *rpc.Group
 	pin              *pb.PinName
@@ -64,24 +62,6 @@ func listLeaderFirst(described documents.GroupStatus) (addresses []string) {
 	return addresses
 }
 
-// widenSearch makes later attempts include every group that the catalog or a pin of a knows. After a forced
-// recovery, the catalog can lack a move, or the group that received it.
-func (a *attempt) widenSearch() {
-	c := a.capture
-	if c.peers == nil {
-		c.peers = map[keyspace.GroupID][]string{}
-	}
-	for _, g := range a.groups {
-		for _, peer := range g.description.GetPeers() {
-			c.addPeer(keyspace.GroupID(peer.GetGroup()), peer.GetAddresses())
-		}
-	}
-}
-
-func (c *Capture) addPeer(id keyspace.GroupID, addresses []string) {
-	c.peers[id] = slices.Compact(slices.Sorted(slices.Values(append(c.peers[id], addresses...))))
-}
-
 // refreshGroups follows the replicas to new addresses, and ends the capture if a pin that it needs is gone.
 func (a *attempt) refreshGroups() {
 	c := a.capture
@@ -90,7 +70,7 @@ func (a *attempt) refreshGroups() {
 			return
 		}
 		for _, g := range a.groups {
-			if err == nil && len(g.members) > 0 {
+			if err == nil {
 				described, _ := status.FindGroup(g.id)
 				if hasFollower := g.updateMembers(described); g.isStalled && g.hasLostMember && !hasFollower {
 					c.finish(Result{}, g.newErasedError())

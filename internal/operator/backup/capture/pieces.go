@@ -99,8 +99,8 @@ func selectCopies(groups []*group) ([]piece, error) {
 	return pieces, nil
 }
 
-// checkOwnedAreNewest fails if a forced recovery has lost both the departure of an owned span and the start of its
-// return. owned is in key order, without overlaps.
+// checkOwnedAreNewest fails if a forced group of release 0.2.0 has lost both the departure of an owned span and the
+// start of its return. owned is in key order, without overlaps.
 func checkOwnedAreNewest(owned, released []pinnedCopy) error {
 	for _, other := range released {
 		index := sort.Search(len(owned), func(index int) bool {

@@ -424,10 +424,8 @@ type PinDescription struct {
 	// The spans of which the group stores anything, in key order.
 	Spans []*PinnedSpan `protobuf:"bytes,3,rep,name=spans,proto3" json:"spans,omitempty"`
 	// The intents that change a key, in key order, and the commit records. Both include those of released spans.
-	Intents []*PinnedIntent `protobuf:"bytes,4,rep,name=intents,proto3" json:"intents,omitempty"`
-	Commits []*PinnedCommit `protobuf:"bytes,5,rep,name=commits,proto3" json:"commits,omitempty"`
-	// The groups with which this one has exchanged spans.
-	Peers         []*GroupAddresses `protobuf:"bytes,6,rep,name=peers,proto3" json:"peers,omitempty"`
+	Intents       []*PinnedIntent `protobuf:"bytes,4,rep,name=intents,proto3" json:"intents,omitempty"`
+	Commits       []*PinnedCommit `protobuf:"bytes,5,rep,name=commits,proto3" json:"commits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -493,13 +491,6 @@ func (x *PinDescription) GetIntents() []*PinnedIntent {
 func (x *PinDescription) GetCommits() []*PinnedCommit {
 	if x != nil {
 		return x.Commits
-	}
-	return nil
-}
-
-func (x *PinDescription) GetPeers() []*GroupAddresses {
-	if x != nil {
-		return x.Peers
 	}
 	return nil
 }
@@ -947,14 +938,13 @@ const file_backup_proto_rawDesc = "" +
 	"\x03pin\x18\x01 \x01(\v2\x14.hollowbrook.PinNameR\x03pin\x12,\n" +
 	"\x04last\x18\x02 \x01(\v2\x18.hollowbrook.LogPositionR\x04last\"\x11\n" +
 	"\x0fMarkLogResponse\"\x14\n" +
-	"\x12ReleasePinResponse\"\x98\x02\n" +
+	"\x12ReleasePinResponse\"\xeb\x01\n" +
 	"\x0ePinDescription\x12\x1e\n" +
 	"\vlog_time_ms\x18\x01 \x01(\x03R\tlogTimeMs\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12-\n" +
 	"\x05spans\x18\x03 \x03(\v2\x17.hollowbrook.PinnedSpanR\x05spans\x123\n" +
 	"\aintents\x18\x04 \x03(\v2\x19.hollowbrook.PinnedIntentR\aintents\x123\n" +
-	"\acommits\x18\x05 \x03(\v2\x19.hollowbrook.PinnedCommitR\acommits\x121\n" +
-	"\x05peers\x18\x06 \x03(\v2\x1b.hollowbrook.GroupAddressesR\x05peers\"M\n" +
+	"\acommits\x18\x05 \x03(\v2\x19.hollowbrook.PinnedCommitR\acommitsJ\x04\b\x06\x10\a\"M\n" +
 	"\fPinnedIntent\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\fR\rtransactionId\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record\"U\n" +
@@ -1025,9 +1015,8 @@ var file_backup_proto_goTypes = []any{
 	(*PinPage)(nil),                    // 13: hollowbrook.PinPage
 	(*RestoreIdempotencyRequest)(nil),  // 14: hollowbrook.RestoreIdempotencyRequest
 	(*RestoreIdempotencyResponse)(nil), // 15: hollowbrook.RestoreIdempotencyResponse
-	(*GroupAddresses)(nil),             // 16: hollowbrook.GroupAddresses
-	(*Route)(nil),                      // 17: hollowbrook.Route
-	(*Span)(nil),                       // 18: hollowbrook.Span
+	(*Route)(nil),                      // 16: hollowbrook.Route
+	(*Span)(nil),                       // 17: hollowbrook.Span
 }
 var file_backup_proto_depIdxs = []int32{
 	2,  // 0: hollowbrook.PauseLogRequest.pin:type_name -> hollowbrook.PinName
@@ -1036,18 +1025,17 @@ var file_backup_proto_depIdxs = []int32{
 	11, // 3: hollowbrook.PinDescription.spans:type_name -> hollowbrook.PinnedSpan
 	9,  // 4: hollowbrook.PinDescription.intents:type_name -> hollowbrook.PinnedIntent
 	10, // 5: hollowbrook.PinDescription.commits:type_name -> hollowbrook.PinnedCommit
-	16, // 6: hollowbrook.PinDescription.peers:type_name -> hollowbrook.GroupAddresses
-	17, // 7: hollowbrook.PinnedSpan.route:type_name -> hollowbrook.Route
-	1,  // 8: hollowbrook.PinnedSpan.state:type_name -> hollowbrook.PinnedSpan.State
-	17, // 9: hollowbrook.PinnedSpan.origin:type_name -> hollowbrook.Route
-	2,  // 10: hollowbrook.ReadPinRequest.pin:type_name -> hollowbrook.PinName
-	0,  // 11: hollowbrook.ReadPinRequest.section:type_name -> hollowbrook.Section
-	18, // 12: hollowbrook.ReadPinRequest.span:type_name -> hollowbrook.Span
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	16, // 6: hollowbrook.PinnedSpan.route:type_name -> hollowbrook.Route
+	1,  // 7: hollowbrook.PinnedSpan.state:type_name -> hollowbrook.PinnedSpan.State
+	16, // 8: hollowbrook.PinnedSpan.origin:type_name -> hollowbrook.Route
+	2,  // 9: hollowbrook.ReadPinRequest.pin:type_name -> hollowbrook.PinName
+	0,  // 10: hollowbrook.ReadPinRequest.section:type_name -> hollowbrook.Section
+	17, // 11: hollowbrook.ReadPinRequest.span:type_name -> hollowbrook.Span
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_backup_proto_init() }

@@ -3,6 +3,4 @@
 // The model has a catalog, some groups and two keys. A message is sent as soon as its sender's state allows it, and
 // may then arrive at any time, any number of times, or never. Senders keep no other state, so that covers changes
 // of leader. Sessions, expiry, transactions and forgotten routes are not modelled.
-//
-// A second search runs the real transitions through every short history in which a forced catalog reissues versions.
 package search
