@@ -3,39 +3,13 @@
 package faulttest
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
-	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
-	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
-	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
-	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
-	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 )
-
-// loseCatalogAndGroupEntries runs change while one replica each of the catalog and of group is down, and then forces
-// a recovery from both replicas.
-func (c *cluster) loseCatalogAndGroupEntries(group keyspace.GroupID, change func()) {
-	survivors := []*machine{c.getFollowers(keyspace.CatalogGroup)[0], c.getFollowers(group)[0]}
-	c.runFor(time.Second)
-	forEach(survivors, (*machine).kill)
-	change()
-	forEach(c.groups[keyspace.CatalogGroup], (*machine).kill)
-	forEach(c.groups[group], (*machine).kill)
-	forEach(survivors, (*machine).start)
-	c.runFor(4 * time.Second)
-	for _, survivor := range survivors {
-		caller := rpc.NewGroup(c.operator.calls, []string{survivor.name}, waitTimeout/4)
-		invoke(c, caller, api.ForceReplica, &pb.ForceReplicaRequest{})
-	}
-	c.runFor(time.Second)
-	forEach(c.groups[group], (*machine).start)
-	c.runFor(15 * time.Second) // Only followers have pins, so they must rejoin.
-}
 
 func (c *cluster) runBackup() *backup {
 	b := c.startBackup(nil)
@@ -43,7 +17,18 @@ func (c *cluster) runBackup() *backup {
 	return b
 }
 
-func TestBackupFailsIfTheCatalogAndTheSourceHaveLostAMove(t *testing.T) {
+// requireBackupAfterRecovery requires that backups fail until the recovery, and then have expected for movedKey.
+func (c *cluster) requireBackupAfterRecovery(expected string) {
+	c.t.Helper()
+	b := c.runBackup()
+	require.ErrorContains(c.t, b.err, "was forced", "the backup has %v", b.values)
+	c.endFaults()
+	c.finishRecovery()
+	require.Equal(c.t, expected, c.waitForBackup(c.startBackup(nil)).values[movedKey])
+	c.newClient().requireValue(movedKey, expected)
+}
+
+func TestBackupAfterTheCatalogAndTheSourceHaveLostAMove(t *testing.T) {
 	for name, isTargetDown := range map[string]bool{"target up": false, "target down": true} {
 		t.Run(name, func(t *testing.T) {
 			c, writer := startWithValue(t, "free")
@@ -51,30 +36,32 @@ func TestBackupFailsIfTheCatalogAndTheSourceHaveLostAMove(t *testing.T) {
 				c.operator.finishChange(newSplit(newCut(movedKey, targetGroup)))
 				writer.execute(newPut(movedKey, "sold"))
 			})
-			expectedError := "overlap"
 			if isTargetDown {
 				forEach(c.groups[targetGroup], (*machine).kill)
-				expectedError = "group 2 has no pin"
 			}
-			b := c.runBackup()
-			require.ErrorContains(t, b.err, expectedError, "the backup has %v", b.values)
+			c.requireNoRead(c.newClient(), movedKey)
+			c.requireBackupAfterRecovery("sold")
 		})
 	}
 }
 
-func TestBackupSucceedsIfTheCatalogAndAGroupHaveLostNoMove(t *testing.T) {
+func TestBackupAfterTheCatalogAndAGroupHaveLostNoMove(t *testing.T) {
 	c, _ := startWithValue(t, "free")
 	c.loseCatalogAndGroupEntries(sourceGroup, func() {})
-	require.Equal(t, map[string]string{movedKey: "free"}, c.waitForBackup(c.startBackup(nil)).values)
+	c.requireBackupAfterRecovery("free")
 }
 
+// The target had the only copy.
 func TestBackupAfterTheCatalogAndTheTargetHaveLostAMove(t *testing.T) {
-	c, _ := startWithValue(t, "free")
+	c, writer := startWithValue(t, "free")
+	writer.execute(newPut("a", "unmoved"))
 	c.loseCatalogAndGroupEntries(targetGroup, func() {
 		c.operator.finishChange(newSplit(newCut(movedKey, targetGroup)))
 	})
-	b := c.runBackup()
-	knownbug.ExpectFailure(t, "recovery-forced-catalog-and-group-no-backup", "no route contains the keys", b.err)
+	require.ErrorContains(t, c.runBackup().err, "no route contains the keys")
+	require.Equal(t, "no_copy", findLossCause(c.finishRecovery(), movedKey))
+	require.Equal(t, map[string]string{"a": "unmoved"}, c.waitForBackup(c.startBackup(nil)).values)
+	writer.execute(newPut(movedKey, "new"))
 }
 
 const unlistedGroup = targetGroup + 1
@@ -96,40 +83,43 @@ func (c *cluster) moveToNewGroup(writer *client) {
 	writer.execute(newPut(movedKey, "sold"))
 }
 
-func TestBackupFailsIfTheCatalogAndTheSourceHaveLostAMoveToANewGroup(t *testing.T) {
+func TestBackupAfterTheCatalogAndTheSourceHaveLostAMoveToANewGroup(t *testing.T) {
 	c, writer := startWithValue(t, "free")
 	c.loseCatalogAndGroupEntries(sourceGroup, func() { c.moveToNewGroup(writer) })
-	b := c.runBackup()
-	require.ErrorContains(t, b.err, "overlap", "the backup has %v", b.values)
+	c.requireBackupAfterRecovery("sold")
 }
 
-// Every running process has the state that it has in TestBackupSucceedsIfTheCatalogAndAGroupHaveLostNoMove.
-func TestBackupAfterTheCatalogAndTheSourceHaveLostAMoveToANewGroupThatIsDown(t *testing.T) {
-	c, writer := startWithValue(t, "free")
-	c.loseCatalogAndGroupEntries(sourceGroup, func() {
-		c.moveToNewGroup(writer)
-		forEach(c.groups[unlistedGroup], (*machine).kill)
-	})
-	var violation error
-	if b := c.runBackup(); b.err == nil && b.values[movedKey] != "sold" {
-		violation = fmt.Errorf("the backup has the value %q", b.values[movedKey])
+// Every running process has the state that it has if the two logs have lost no move, or one that has not continued. Only
+// the operator knows that a third group exists.
+func TestRecoveryNeedsTheGroupCountIfAnUnlistedGroupIsDown(t *testing.T) {
+	for name, forced := range map[string]keyspace.GroupID{"source": sourceGroup, "first target": targetGroup} {
+		t.Run(name, func(t *testing.T) {
+			c, writer := startWithValue(t, "free")
+			c.loseCatalogAndGroupEntries(forced, func() {
+				if forced == targetGroup {
+					c.operator.finishChange(newSplit(newCut(movedKey, targetGroup)))
+				}
+				c.moveToNewGroup(writer)
+				forEach(c.groups[unlistedGroup], (*machine).kill)
+			})
+			for _, groupCount := range []*uint32{nil, new(uint32(unlistedGroup))} {
+				request := c.newRecoveryRequest()
+				request.GroupCount = groupCount
+				require.Contains(t, c.pollRecovery(request).GetRefusal(), "--group-count")
+			}
+			b := c.runBackup()
+			require.Error(t, b.err, "the backup has %v", b.values)
+			c.requireNoRead(c.newClient(), movedKey)
+
+			c.endFaults()
+			c.runFor(5 * time.Second)
+			require.Empty(t, findLossCause(c.finishRecovery(), movedKey))
+			require.Equal(t, "sold", c.waitForBackup(c.startBackup(nil)).values[movedKey])
+		})
 	}
-	knownbug.ExpectFailure(t, "backup-omits-unlisted-group", `the backup has the value "free"`, violation)
 }
 
-// Every running process has the state that it has in TestBackupAfterTheCatalogAndTheTargetHaveLostAMove. So a backup
-// must not take a range without an owner as empty.
-func TestBackupFailsIfALostMoveHasContinuedToANewGroupThatIsDown(t *testing.T) {
-	c, writer := startWithValue(t, "free")
-	c.loseCatalogAndGroupEntries(targetGroup, func() {
-		c.operator.finishChange(newSplit(newCut(movedKey, targetGroup)))
-		c.moveToNewGroup(writer)
-		forEach(c.groups[unlistedGroup], (*machine).kill)
-	})
-	require.ErrorContains(t, c.runBackup().err, "no route contains the keys")
-}
-
-func TestBackupNeedsAnUnlistedGroupAfterTheCatalogRestarts(t *testing.T) {
+func TestRecoveryNeedsAnUnlistedGroupAfterTheCatalogRestarts(t *testing.T) {
 	c, writer := startWithValue(t, "free")
 	c.loseCatalogAndGroupEntries(sourceGroup, func() { c.moveToNewGroup(writer) })
 	forEach(c.groups[keyspace.CatalogGroup], (*machine).start)
@@ -137,9 +127,15 @@ func TestBackupNeedsAnUnlistedGroupAfterTheCatalogRestarts(t *testing.T) {
 	forEach(c.groups[unlistedGroup], (*machine).kill)
 	forEach(c.groups[keyspace.CatalogGroup], (*machine).kill)
 	forEach(c.groups[keyspace.CatalogGroup], (*machine).start)
-	c.runFor(5 * time.Second)
-	b := c.runBackup()
-	require.ErrorContains(t, b.err, "group 3 has no pin", "the backup has %v", b.values)
+	c.runFor(15 * time.Second)
+	request := c.newRecoveryRequest()
+	c.pollUntil(func() string {
+		if response := c.requestRecovery(request); len(response.GetAwaitedGroups()) == 0 {
+			return "the recovery waits for no group: " + response.String()
+		}
+		return ""
+	})
+	c.requireBackupAfterRecovery("sold")
 }
 
 func TestBackupNeedsTheTargetOfAForcedSource(t *testing.T) {
@@ -151,8 +147,9 @@ func TestBackupNeedsTheTargetOfAForcedSource(t *testing.T) {
 	})
 	c.runFor(15 * time.Second)
 	b := c.runBackup()
-	require.ErrorContains(t, b.err, "group 2", "the backup has %v", b.values)
+	require.Error(t, b.err, "the backup has %v", b.values)
 	c.endFaults()
+	c.finishRecovery()
 	require.Equal(t, "sold", c.waitForBackup(c.startBackup(nil)).values[movedKey])
 }
 
@@ -164,13 +161,6 @@ func TestBackupTakesNoOldCopyOfARangeThatReturnsToAForcedGroup(t *testing.T) {
 		c.dropExports()
 		c.operator.commitChange(newMove(movedKey, sourceGroup))
 		c.waitForAcquire(sourceGroup)
-		c.world.Intercept = func(frame simworld.Frame) simworld.Fate {
-			return simworld.Fate{Drop: c.isMember(frame.From, keyspace.CatalogGroup) && c.isMember(frame.To, sourceGroup)}
-		}
 	})
-	b := c.runBackup()
-	require.ErrorContains(t, b.err, "has released a later copy", "the backup has %v", b.values)
-	c.endFaults()
-	c.waitUntilSettled()
-	require.Equal(t, "sold", c.waitForBackup(c.startBackup(nil)).values[movedKey])
+	c.requireBackupAfterRecovery("sold")
 }

@@ -25,8 +25,6 @@ type handoffID struct {
 type handoffRecord struct {
 	route  keyspace.Route
 	phases map[pb.HandoffReport_Phase]bool
-	// awaitedTarget is set if the source had a forced recovery that left the handoff without a Release.
-	awaitedTarget bool
 }
 
 // observer follows the applied ownership state of every replica, and requires that the steps of
@@ -76,6 +74,9 @@ func (o *observer) observe() {
 }
 
 func (o *observer) observeSpanState(m *machine, state *ownership.State, spanState *ownership.SpanState) {
+	if spanState.Rank != 0 { // A plan has released it, without the earlier steps.
+		return
+	}
 	id := handoffID{spanState.Generation, string(spanState.Start)}
 	if spanState.HasOrigin() && spanState.Origin.Generation != spanState.Generation {
 		if o.supersedingPhases[id] == nil {
@@ -95,7 +96,6 @@ func (o *observer) observeSpanState(m *machine, state *ownership.State, spanStat
 		o.handoffs[id] = record
 		o.latest = record
 	}
-	record.awaitedTarget = record.awaitedTarget || spanState.MayBeReleased
 	o.recordPhase(m, record, state.GetProgress(record.route))
 }
 
@@ -106,10 +106,6 @@ func (o *observer) recordPhase(m *machine, record *handoffRecord, phase pb.Hando
 	c := o.cluster
 	c.trace("%s: %s is %s", m.name, record.route, phase)
 	record.phases[phase] = true
-	// A forced recovery can lose a Release on which the target has not acted. A later Acquire or Release fails below.
-	if phase == pb.HandoffReport_CANCELLED && record.awaitedTarget && !record.phases[pb.HandoffReport_ACQUIRED] {
-		delete(record.phases, pb.HandoffReport_RELEASED)
-	}
 	if phase == pb.HandoffReport_ACQUIRED {
 		o.acquired = append(o.acquired, record)
 	}

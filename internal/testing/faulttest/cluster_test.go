@@ -42,6 +42,8 @@ type clusterOptions struct {
 	readsShareWrites bool
 	// scrubInterval, if not 0, is the time between two comparisons of a group's replicas.
 	scrubInterval time.Duration
+	// beforeFirstGroup, if set, runs once all nodes have registered.
+	beforeFirstGroup func(*cluster)
 }
 
 // cluster is a catalog, storage groups, an operator and clients in one simulated world. Its methods

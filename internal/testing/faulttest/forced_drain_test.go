@@ -10,11 +10,10 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
-	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
-// The recovered catalog lists the erased group as the owner of a route.
+// The forced catalog lists the erased group as the owner of a route.
 func TestBackupSucceedsAfterAForcedCatalogHasLostADrain(t *testing.T) {
 	c, writer := startWithValue(t, "value")
 	writer.execute(newPut("a", "value"))
@@ -29,8 +28,9 @@ func TestBackupSucceedsAfterAForcedCatalogHasLostADrain(t *testing.T) {
 	forEach(c.groups[keyspace.CatalogGroup], (*machine).kill)
 	survivor.start()
 	c.runFor(4 * time.Second)
-	caller := rpc.NewGroup(c.operator.calls, []string{survivor.name}, waitTimeout/4)
-	invoke(c, caller, api.ForceReplica, &pb.ForceReplicaRequest{})
-	c.waitForLeader(keyspace.CatalogGroup)
+	survivor.forceLog()
+	request := c.newRecoveryRequest()
+	request.LostGroups = []uint32{uint32(targetGroup)}
+	require.Empty(t, c.runRecovery(request).GetLossySpans())
 	require.Equal(t, map[string]string{"a": "value", movedKey: "value"}, c.waitForBackup(c.startBackup(nil)).values)
 }

@@ -12,28 +12,12 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
-	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 )
 
-// loseLogEntries runs change while one replica of group is down, and then forces a recovery from that replica.
-func (c *cluster) loseLogEntries(group keyspace.GroupID, change func()) {
-	survivor := c.getFollowers(group)[0]
-	c.runFor(time.Second)
-	survivor.kill()
-	change()
-	forEach(c.groups[group], (*machine).kill)
-	survivor.start()
-	c.runFor(2 * time.Second)
-	caller := rpc.NewGroup(c.operator.calls, []string{survivor.name}, 5*time.Second)
-	invoke(c, caller, api.ForceReplica, &pb.ForceReplicaRequest{})
-	c.runFor(time.Second)
-	forEach(c.groups[group], (*machine).start)
-}
-
-func TestForcedGroupOwnsTheCatalogsRoutesWhicheverStepOfAMoveItHasLost(t *testing.T) {
+func TestSpanMovesBothWaysAfterAForcedGroupHasLostAnyStepOfItsMove(t *testing.T) {
 	t.Parallel()
 	for _, group := range []keyspace.GroupID{sourceGroup, targetGroup} {
 		for _, phase := range []pb.HandoffReport_Phase{
@@ -56,7 +40,7 @@ func TestForcedGroupOwnsTheCatalogsRoutesWhicheverStepOfAMoveItHasLost(t *testin
 						c.waitForPhase(phase)
 					}
 				})
-				c.waitUntilSettled()
+				c.finishRecovery()
 
 				staleClient.execute(newPut(movedKey, "new"))
 				c.newClient().requireValue(movedKey, "new")
@@ -111,9 +95,10 @@ func TestForcedTargetImportsAgainFromItsSource(t *testing.T) {
 						c.operator.commitChange(newSplit(newCut(movedKey+"/piece", targetGroup)))
 					}
 				})
+				c.recoverCluster()
 				c.runFor(3 * time.Second)
 				c.endFaults()
-				c.waitUntilSettled()
+				c.discardOldCopies()
 				c.newClient().requireValue(movedKey, "sold")
 			})
 		}
@@ -130,7 +115,7 @@ func TestImportFromAForcedSourceEndsAfterACut(t *testing.T) {
 		c.operator.commitChange(newSplit(newCut(movedKey+"/piece", sourceGroup)))
 	})
 	c.endFaults()
-	c.waitUntilSettled()
+	c.finishRecovery()
 	writer.execute(newPut(movedKey, "sold"))
 	c.operator.finishChange(newMove(movedKey, targetGroup))
 	c.newClient().requireValue(movedKey, "sold")
@@ -142,8 +127,8 @@ func TestFirstReplacementAfterAForcedRecoveryEndsAlone(t *testing.T) {
 	forceRecovery := func(survivor *machine) {
 		c := survivor.cluster
 		c.runFor(2 * time.Second)
-		invoke(c, rpc.NewGroup(c.operator.calls, []string{survivor.name}, 5*time.Second), api.ForceReplica,
-			&pb.ForceReplicaRequest{})
+		survivor.forceLog()
+		c.recoverCluster()
 		c.runFor(2 * time.Second)
 	}
 	for _, group := range []keyspace.GroupID{sourceGroup, keyspace.CatalogGroup} {
@@ -179,10 +164,7 @@ func TestFirstReplacementAfterAForcedRecoveryEndsAlone(t *testing.T) {
 				client.requireValue(movedKey, "new")
 				c.operator.finishReplacement(missing[1], c.operator.startReplacement(missing[1]))
 				c.operator.requireOwner(movedKey+"0", targetGroup)
-				c.waitUntilSettled()
-				if group != keyspace.CatalogGroup { // verify reads the route versions that a forced catalog discards.
-					c.verify()
-				}
+				c.verify()
 			})
 		}
 	}

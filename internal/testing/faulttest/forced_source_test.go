@@ -17,7 +17,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 )
 
-// loseRelease forces a recovery of the source of a move whose target has written "sold". fault precedes the recovery.
+// loseRelease forces the log of the source of a move whose target has written "sold". fault precedes that.
 func (c *cluster) loseRelease(fault func()) {
 	c.loseLogEntries(sourceGroup, func() {
 		c.dropExports()
@@ -47,7 +47,7 @@ func TestForcedSourceServesNoKeyThatItMayHaveReleased(t *testing.T) {
 				c.runFor(2 * planning.StallTimeout)
 				require.Error(t, read.err, "the source has answered %q", read.result.Value)
 				if down == targetGroup {
-					staleClient.execute(newPut("a", "unmoved"))
+					require.Contains(t, c.requestRecovery(c.newRecoveryRequest()).GetAwaitedGroups(), uint32(targetGroup))
 					transaction := staleReader.submitTransaction([]wire.Operation{newGet("a"), newGet(movedKey)}, time.Second, nil)
 					c.runFor(2 * time.Second)
 					require.Error(t, transaction.err)
@@ -56,7 +56,7 @@ func TestForcedSourceServesNoKeyThatItMayHaveReleased(t *testing.T) {
 				}
 			}
 			c.endFaults()
-			c.waitUntilSettled()
+			c.finishRecovery()
 			staleClient.requireValue(movedKey, "sold")
 		})
 	}
@@ -76,7 +76,7 @@ func TestForcedSourceKeepsAMoveWhoseTargetGetsNoDirective(t *testing.T) {
 	})
 	c.runFor(2 * planning.StallTimeout)
 	c.endFaults()
-	c.waitUntilSettled()
+	c.finishRecovery()
 	staleClient.requireValue(movedKey, "sold")
 }
 
@@ -97,7 +97,7 @@ func TestForcedSourceServesAgainIfItsTargetHasAborted(t *testing.T) {
 		c.waitUntil("the Abort", func() bool { return findSpanState(targetGroup).Phase == ownership.Absent })
 		c.world.Intercept = nil
 	})
-	c.waitUntilSettled()
+	c.finishRecovery()
 	c.operator.requireOwner(movedKey, sourceGroup)
 	client.requireValue(movedKey, "free")
 }
@@ -105,8 +105,8 @@ func TestForcedSourceServesAgainIfItsTargetHasAborted(t *testing.T) {
 func TestForcedGroupNeedsTheCatalogOnlyOnce(t *testing.T) {
 	c, client := startWithValue(t, "free")
 	c.loseLogEntries(sourceGroup, func() {})
-	c.waitUntilSettled()
-	c.runFor(30 * time.Second) // A checkpoint has the confirmation.
+	c.finishRecovery()
+	c.runFor(30 * time.Second) // A checkpoint has the Install.
 	forEach(c.groups[keyspace.CatalogGroup], (*machine).kill)
 	forEach(c.groups[sourceGroup], (*machine).kill)
 	forEach(c.groups[sourceGroup], (*machine).start)
@@ -119,7 +119,9 @@ func TestForcedGroupServesAlthoughItIsAheadOfAForcedCatalog(t *testing.T) {
 	c.loseLogEntries(keyspace.CatalogGroup, func() { c.operator.finishChange(newSplit(newCut(movedKey, targetGroup))) })
 	c.runFor(15 * time.Second)
 	c.loseLogEntries(sourceGroup, func() {})
+	c.finishRecovery()
 	client.requireValue("a", "unmoved")
+	c.operator.requireOwner(movedKey, targetGroup)
 }
 
 func TestForcedSourceReleasesNoMoveThatTheCatalogHasCancelled(t *testing.T) {
@@ -140,6 +142,28 @@ func TestForcedSourceReleasesNoMoveThatTheCatalogHasCancelled(t *testing.T) {
 	c.runFor(15 * time.Second)
 	require.False(t, c.findLeader(targetGroup).getOwnership().Find([]byte(movedKey)).IsAcquired())
 	c.endFaults()
-	c.waitUntilSettled()
+	c.finishRecovery()
 	client.requireValue(movedKey, "free")
+}
+
+// The history of the routes starts again at each recovery, and no plan needs it.
+func TestForcedSourceLosesAMoveThatPrecedesAnEarlierRecovery(t *testing.T) {
+	c, staleClient := startWithValue(t, "free")
+	c.loseLogEntries(sourceGroup, func() {
+		c.operator.finishChange(newSplit(newCut(movedKey, targetGroup)))
+		c.newClient().execute(newPut(movedKey, "sold"))
+		c.loseLogEntries(keyspace.CatalogGroup, func() {})
+		c.finishRecovery()
+	})
+	require.EqualValues(t, 1, c.recoverCluster().GetOldCopyCount())
+	staleClient.requireValue(movedKey, "sold")
+
+	c.runFor(30 * time.Second)
+	for _, m := range c.groups[sourceGroup] {
+		require.Equal(t, ownership.Released, m.getOwnership().Find([]byte(movedKey)).Phase, "the old copy on %s", m.name)
+	}
+	require.Equal(t, "sold", c.waitForBackup(c.startBackup(nil)).values[movedKey])
+	c.discardOldCopies()
+	c.operator.finishChange(newMove(movedKey, sourceGroup))
+	staleClient.requireValue(movedKey, "sold")
 }

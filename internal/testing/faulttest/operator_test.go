@@ -70,6 +70,9 @@ func (o *operator) initialize() {
 		}
 		return ""
 	})
+	if c.beforeFirstGroup != nil {
+		c.beforeFirstGroup(c)
+	}
 	// Group 1 is created alone, so that it gets the first route.
 	o.addGroups(c.groups[1:2])
 	c.waitUntil("the first route", func() bool { return c.findView() != nil && c.findView().Version() > 0 })

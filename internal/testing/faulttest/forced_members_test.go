@@ -1,0 +1,199 @@
+//go:build !race
+
+package faulttest
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
+)
+
+// waitForThreeVoters waits until the catalog and the group agree on three ready voters, and forgets the other machines.
+func (c *cluster) waitForThreeVoters(group keyspace.GroupID) {
+	var names []string
+	c.pollUntil(func() string {
+		if c.findView() == nil {
+			return "the catalog has no leader"
+		}
+		record := c.findView().GetGroup(group)
+		names = nil
+		for _, m := range c.groups[group] {
+			isVoter := func(member *pb.Member) bool { return member.GetName() == m.name && !member.GetLearner() }
+			if m.isReady() && slices.ContainsFunc(record.GetMembers(), isVoter) {
+				names = append(names, m.name)
+			}
+		}
+		if len(names) != 3 || len(record.GetMembers()) != 3 || len(record.GetDeparting()) > 0 {
+			return fmt.Sprintf("the ready voters are %v of %v", names, record)
+		}
+		return ""
+	})
+	for _, m := range slices.Clone(c.groups[group]) {
+		if !slices.Contains(names, m.name) {
+			c.removeMachine(m)
+		}
+	}
+}
+
+// The forced log has lost the start of a replacement, and the rest of the cluster is at any later step of it.
+func TestForcedLogDuringAReplacementKeepsThreeVoters(t *testing.T) {
+	t.Parallel()
+	index := 0
+	for _, forced := range []keyspace.GroupID{keyspace.CatalogGroup, sourceGroup} {
+		for _, delay := range []time.Duration{0, 20, 60, 150, 300, 600, 1200, 3000} {
+			for _, isSpareSlow := range []bool{false, true} {
+				index++
+				if !isCaseSelected(index) {
+					continue
+				}
+				t.Run(fmt.Sprintf("group %d after %d ms, slow spare %t", forced, delay, isSpareSlow), func(t *testing.T) {
+					c, client := startWithValue(t, "value")
+					c.runFor(time.Second)
+					survivors := c.stopFollowers(forced)
+					replaced := c.getFollowers(sourceGroup)[1]
+					spare := c.operator.startReplacement(replaced)
+					c.runFor(delay * time.Millisecond)
+					spare.setPaused(isSpareSlow)
+					c.forceLogs(survivors...)
+					c.recoverCluster()
+					c.endFaults()
+					c.runFor(5 * time.Second)
+					c.waitForThreeVoters(sourceGroup)
+					for _, m := range c.groups[sourceGroup] { // Each majority has the data.
+						m.kill()
+						client.requireValue(movedKey, "value")
+						m.start()
+						c.waitUntilSettled()
+					}
+					c.verify()
+				})
+			}
+		}
+	}
+}
+
+// The two members that the forced catalog has removed are a majority of the old one, and elect a leader.
+func TestOldCatalogChangesNothingAfterARecovery(t *testing.T) {
+	c, client := startWithValue(t, "free")
+	c.runFor(time.Second)
+	survivor := c.stopFollowers(keyspace.CatalogGroup)[0]
+	oldMembers := c.listPeers(survivor)
+	c.operator.finishChange(newSplit(newCut(movedKey, targetGroup)))
+	c.forceLogs(survivor)
+	c.recoverCluster()
+	c.operator.finishChange(newMove(movedKey, sourceGroup))
+	replaced := c.getFollowers(sourceGroup)[0]
+	c.operator.finishReplacement(replaced, c.operator.startReplacement(replaced))
+	client.execute(newPut(movedKey, "sold"))
+	route, _ := c.findView().FindRoute([]byte(movedKey))
+
+	survivor.kill()
+	forEach(oldMembers, (*machine).start)
+	c.waitForLeader(keyspace.CatalogGroup)
+	oldCatalog := rpc.NewGroup(c.operator.calls, getNames(oldMembers), operatorAttemptTimeout)
+	for range 20 {
+		rpc.CallGroup(oldCatalog, api.ChangeManually, newMove("a", targetGroup), time.Second,
+			func(*pb.ManualChangeResponse, error) {})
+		rpc.CallGroup(oldCatalog, api.DrainGroup, &pb.DrainGroupRequest{Group: uint32(sourceGroup)}, time.Second,
+			func(*pb.CommandResult, error) {})
+		c.runFor(time.Second)
+		client.requireValue(movedKey, "sold")
+	}
+	for _, m := range c.groups[sourceGroup] {
+		require.True(t, m.isReady(), m.name)
+		require.Equal(t, route.String(), m.getOwnership().Find([]byte(movedKey)).String(), m.name)
+	}
+
+	survivor.start()
+	c.waitUntil("the current catalog", func() bool { return survivor.server.IsLeader() })
+	c.runFor(15 * time.Second)
+	c.operator.finishChange(newMove(movedKey, targetGroup))
+	c.newClient().requireValue(movedKey, "sold")
+}
+
+func TestLostGroupIsStoppedAndNeverReadmitted(t *testing.T) {
+	c, staleClient := startWithValue(t, "free")
+	staleClient.execute(newPut("a", "unmoved"))
+	c.operator.finishChange(newSplit(newCut(movedKey, targetGroup)))
+	lost := slices.Clone(c.groups[targetGroup])
+	forEach(lost, c.removeMachine)
+	c.runFor(5 * time.Second)
+	request := c.newRecoveryRequest()
+	request.LostGroups = []uint32{uint32(targetGroup)}
+	response := c.runRecovery(request)
+	require.Equal(t, "no_copy", findLossCause(response, movedKey))
+	require.Empty(t, findLossCause(response, "a"))
+	staleClient.execute(newPut(movedKey, "new"))
+
+	// The next forced catalog knows nothing of the loss. The lost group's nodes cannot reach it in time to be stopped.
+	c.loseLogEntries(keyspace.CatalogGroup, func() {})
+	forEach(lost, (*machine).start)
+	c.runFor(5 * time.Second)
+	c.finishRecovery()
+	c.runFor(15 * time.Second)
+	c.newClient().requireValue(movedKey, "new")
+	for _, m := range lost {
+		require.Nil(t, m.getOwnership(), "%s runs its replica", m.name)
+		require.Positive(t, m.countFileBytes("/data/log"), "the log of %s", m.name)
+	}
+}
+
+// A forced catalog without routes must not give the first route to another group.
+func TestCatalogThatHasLostTheFirstRouteFindsItsOwner(t *testing.T) {
+	t.Parallel()
+	var survivors []*machine
+	c := startCluster(t, clusterOptions{seed: 1, beforeFirstGroup: func(c *cluster) {
+		c.runFor(time.Second)
+		survivors = c.stopFollowers(keyspace.CatalogGroup)
+	}})
+	c.newClient().execute(newPut(movedKey, "sold"))
+	forEach(c.groups[sourceGroup], (*machine).kill)
+	c.forceLogs(survivors...)
+	c.runFor(15 * time.Second)
+	require.Contains(t, c.pollRecovery(c.newRecoveryRequest()).GetRefusal(), "--group-count")
+	c.requireNoRead(c.newClient(), movedKey)
+
+	c.endFaults()
+	c.runFor(5 * time.Second)
+	require.Empty(t, c.finishRecovery().GetLossySpans())
+	c.newClient().requireValue(movedKey, "sold")
+}
+
+// Clients of the other groups see no failure, and an incomplete span answers from its origin while it is sealed.
+func TestSealedGroupsServe(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterOptions{seed: 1, groupCount: 3})
+	c.loadBulkData(stepKeyCount, 24<<10)
+	c.setSweepsStalled(true)
+	c.operator.commitChange(newSplit(newCut(movedKey, targetGroup)))
+	c.waitForAcquire(targetGroup)
+	c.loseLogEntries(targetGroup+1, func() {})
+	c.world.Intercept = func(frame simworld.Frame) simworld.Fate {
+		return simworld.Fate{Drop: matchCall(api.InstallPlan.Name)(c, frame)}
+	}
+	request := c.newRecoveryRequest()
+	c.pollUntil(func() string {
+		if response := c.requestRecovery(request); !c.waitForLeader(targetGroup).getOwnership().IsSealed() {
+			return response.String()
+		}
+		return ""
+	})
+	client := c.newClient()
+	for index := range stepKeyCount {
+		client.execute(newGet(formatKey(index)))
+		client.execute(newIncrement(formatKey(index)))
+	}
+	c.endFaults()
+	require.Empty(t, c.runRecovery(request).GetLossySpans())
+	c.setSweepsStalled(false)
+	c.verify()
+}
