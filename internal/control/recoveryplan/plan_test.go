@@ -64,6 +64,25 @@ func TestPlanNamesOnlyTheSpansThatNoIntactGroupProves(t *testing.T) {
 	require.EqualValues(t, 7+lostRevisionGap, plan.Installs[0].GetMinRevision())
 }
 
+// The target of a handoff has its source delete the copy, so it must own all of the keys. An origin is a whole span.
+func TestOldCopyIsCutWhereItsOwnerChangesOrItHasAnOrigin(t *testing.T) {
+	stale := newOwner(1, 2)
+	stale.IsForced = true
+	left := newInventory(2, newSpan("", pb.InventorySpan_OWNED, 3, 2), newSpan("d", pb.InventorySpan_OWNED, 3, 2),
+		newAbsent("m"))
+	right := newInventory(3, newAbsent(""), newSpan("m", pb.InventorySpan_OWNED, 3, 3))
+	require.Len(t, mustBuild(t, stale, left, right).OldCopies, 2)
+
+	stale.Spans[0].Phase = pb.InventorySpan_IMPORTING
+	stale.Spans[0].OriginGroup = 4
+	origin := newInventory(4, newSpan("", pb.InventorySpan_RELEASED, 2, 1))
+	plan := mustBuild(t, stale, left, right, origin)
+	require.Len(t, plan.OldCopies, 6)
+	for index, span := range plan.Installs[0].GetSpans() {
+		require.True(t, proto.Equal(span.GetOrigin(), plan.Installs[3].GetSpans()[index].GetRoute()))
+	}
+}
+
 func TestSpanWithoutACopyStartsEmpty(t *testing.T) {
 	plan := mustBuild(t, newInventory(4, newAbsent(""), newSpan("m", pb.InventorySpan_PREPARED, 2, 4)))
 	require.Equal(t, []string{`["", +inf) on 4: no_copy 0`}, formatLosses(plan))

@@ -66,6 +66,7 @@ func TestBackupFindsAMoveThatAForcedCatalogHasLost(t *testing.T) {
 			c.runFor(time.Second)
 			survivor.kill()
 			receiver := targetGroup
+			request := &pb.RecoverClusterRequest{RequestId: 1}
 			if losesGroup {
 				receiver++
 				c.groups = append(c.groups, nil)
@@ -75,16 +76,13 @@ func TestBackupFindsAMoveThatAForcedCatalogHasLost(t *testing.T) {
 				c.runFor(2 * time.Second)
 				c.operator.addGroups(c.groups[receiver:])
 				c.runFor(2 * time.Second)
-				forEach(c.groups[targetGroup], (*machine).kill) // An empty group that is down must not matter.
+				forEach(c.groups[targetGroup], (*machine).kill)
+				request.LostGroups = []uint32{uint32(targetGroup)} // An empty group costs no write.
 			}
 			c.operator.commitChange(newSplit(newCut(movedKey, receiver)))
 			c.waitForPhase(pb.HandoffReport_DELETED)
-			forEach(c.groups[keyspace.CatalogGroup], (*machine).kill)
-			survivor.start()
-			c.runFor(4 * time.Second)
-			caller := rpc.NewGroup(c.operator.calls, []string{survivor.name}, waitTimeout/4)
-			invoke(c, caller, api.ForceReplica, &pb.ForceReplicaRequest{})
-			c.waitForLeader(keyspace.CatalogGroup)
+			c.forceLogs(survivor)
+			require.Empty(t, c.runRecovery(request).GetLossySpans())
 			require.Equal(t, map[string]string{"a": "value", movedKey: "value"}, c.waitForBackup(c.startBackup(nil)).values)
 		})
 	}
