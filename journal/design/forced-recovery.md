@@ -3,19 +3,19 @@
 ## Problem
 
 Release 0.2.0 repaired a forced group from the catalog's routes, and a forced catalog from its groups' reports. Each repair trusted the other log, and each lost step of a
-handoff needed a rule. The [36 entries](../bugs/forced-recovery) of that release are mostly such rules and the bugs that they caused. Eight issues stayed open, and all had one cause:
+handoff needed a rule. The [bug entries](../bugs/forced-recovery) of that release are mostly such rules and the bugs that they caused. Eight issues stayed open, and all had one cause:
 both logs can be rolled back, so neither can correct the other. In the worst, the source of a lost move served its old copy beside the target, or a drain erased the only copy.
 
 ## Options
 
 | Option | Result |
 | --- | --- |
-| More repairs | Rejected. The last three each needed a proof that the catalog's history did not always have, and had left a row in the known issues |
+| More repairs | Rejected. Without a proof of the move they deleted the only copy of a range, and the catalog's history [did not always have one](../bugs/forced-recovery/unproven-move-stays-unrepaired.md) |
 | Quarantine the doubtful spans, and settle each when its groups report | Rejected on paper. It needs routes without an owner, marks on spans, and a protocol for a group that returns late, all of which run during ordinary operation |
 | Back up, and restore into a new cluster | It was the documented way out, but the backup failed in exactly the states that needed it |
 | Freeze all groups, compute everything from their logs, and commit it whole (chosen) | One procedure for any set of forced logs. The cost: a group that is down must return, be forced or be declared lost before a forced group serves |
 
-TiKV's unsafe recovery also collects reports and plans once. [The internals](../../docs/internals/forced-recovery.md) describe the result.
+[The internals](../../docs/internals/forced-recovery.md) describe the result.
 
 ## Decisions within it
 
@@ -70,4 +70,4 @@ in a span that the plan has named as lossy.
 
 The data path reads one flag for each batch, as before, and no longer checks a mark on each span. Each entry compares its term with the confirmed one.
 After a recovery, generations take 6 bytes in an operation instead of 1 or 2, and every client is redirected once for each route that it uses.
-The groups' repairs had 395 lines, of which 150 remain to replay old entries. The planner has about 600, and the groups' side about 450.
+The groups' repairs had 395 lines, of which 145 remain to replay old entries. The planner has about 600, and the groups' side about 430.
