@@ -105,7 +105,10 @@ func (c *cluster) recoverCluster() *pb.RecoverClusterResponse {
 // discardOldCopies also waits until the cluster has settled.
 func (c *cluster) discardOldCopies() {
 	c.t.Helper()
-	invoke(c, c.operator.catalog, api.DiscardOldCopies, &pb.DiscardOldCopies{})
+	c.waitForLeader(keyspace.CatalogGroup)
+	if len(c.findView().ListOldCopies()) > 0 {
+		invoke(c, c.operator.catalog, api.DiscardOldCopies, &pb.DiscardOldCopies{})
+	}
 	c.waitUntilSettled()
 }
 
