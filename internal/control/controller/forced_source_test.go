@@ -2,40 +2,18 @@ package controller
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
-	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
 	"github.com/hollowbrook/hollowbrook/internal/control/planning"
 	"github.com/hollowbrook/hollowbrook/internal/process/serverconfig"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
-	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
-	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
-	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
-
-func (c *testCluster) hasKey(key string) (found bool) {
-	process := c.NewProcess("reader", transport.RoleWrite)
-	client := dispatch.New(dispatch.Config{Platform: process, Network: process, Endpoints: catalogNames})
-	isDone := false
-	get := &wire.Operation{Opcode: wire.OpGet, Key: []byte(key)}
-	handleResult := func(_ uint64, result *wire.Result, err error) {
-		require.NoError(c.t, err)
-		found = result.Found
-		isDone = true
-	}
-	require.NoError(c.t, client.Submit(get, process.Monotonic()+5*time.Second, handleResult, 0))
-	require.True(c.t, c.RunUntil(func() bool { return isDone }, waitTimeout))
-	return found
-}
 
 func TestForcedSourceCancelsNoHandoffThatItsTargetHasAcquired(t *testing.T) {
 	for index := range uint32(4) {
@@ -69,53 +47,34 @@ func TestForcedSourceCancelsNoHandoffThatItsTargetHasAcquired(t *testing.T) {
 			require.EqualValues(t, 1, c.getStatus().PendingHandoffs)
 
 			c.kill("n1a", "n1b", "n2a", "n2b", "n2c")
-			c.kill(catalogNames...)
 			c.Heal()
+			c.configure = nil // At version 3, the failure strikes in the middle of an upgrade.
+			c.kill(catalogNames...)
 			c.start(catalogNames...)
 			c.start("n1c")
-			c.forceRecovery("n1c")
+			c.forceLog("n1c")
 			c.start("n1a", "n1b")
 			c.RunFor(2 * planning.StallTimeout)
 			c.start("n2a", "n2b", "n2c")
-			c.waitUntilHealthy()
+			c.recoverCluster(&pb.RecoverClusterRequest{AcceptsDataLoss: true})
+			for len(c.getStatus().OldCopyGroups) > 0 {
+				mustCall(c, api.DiscardOldCopies, &pb.DiscardOldCopies{})
+			}
+			require.Equal(t, version.MaxCluster, c.waitUntilHealthy().ClusterVersion)
 			require.True(t, c.hasKey("y"), "the write that group 2 acknowledged is lost")
 		})
 	}
 }
 
-func TestForcedSourceCancelsAHandoffThatItsTargetHasNotAcquired(t *testing.T) {
-	c := newCluster(t, 2, &pb.ClusterSettings{SchedulerPaused: true})
-	requireCancellation := func(version uint64) {
-		t.Helper()
-		c.RunFor(2 * planning.StallTimeout)
-		require.Len(t, mustCall(c, api.GetChangeProgress, &pb.GetChangeProgressRequest{Version: version}).Cancelled, 1)
-	}
-	c.blockGroups("2", "1")
-	version := c.split(2, "m")
-	c.kill("n1a", "n1b")
-	c.forceRecovery("n1c")
-	c.RunFor(2 * planning.StallTimeout)
-	require.EqualValues(t, 1, c.getStatus().PendingHandoffs, "the target may yet commit an Acquire")
-	c.Heal()
-	requireCancellation(version)
-
-	version = c.split(2, "t") // A handoff that follows the recovery needs no report of its target.
-	c.kill("n2a", "n2b", "n2c")
-	requireCancellation(version)
-}
-
-func TestCancellationByAForcedSourceIsNoLackOfDiskSpace(t *testing.T) {
-	c := newCluster(t, 2, &pb.ClusterSettings{SchedulerPaused: true})
+func TestRecoveryEndsAHandoffThatItsTargetHasNotAcquired(t *testing.T) {
+	c := newCluster(t, 2, pausedSettings)
+	require.NoError(t, c.newWriter()("y"))
+	c.RunFor(time.Second)
 	c.kill("n1a", "n1b")
 	c.split(2, "m")
 	c.forceRecovery("n1c")
-	c.waitForStatus(func(status documents.Status) bool { return status.PendingHandoffs == 0 })
-	decisions := mustCall(c, api.ListDecisions, &pb.ListDecisionsRequest{}).Decisions
-	index := slices.IndexFunc(decisions, func(record *pb.DecisionRecord) bool {
-		return record.Action == catalog.ActionCancel
-	})
-	require.GreaterOrEqual(t, index, 0, "the move is cancelled")
-	assert.Contains(t, decisions[index].Detail, "forced recovery")
-	leader := c.processes[c.getLeader(keyspace.CatalogGroup)].controller.leader
-	assert.Zero(t, leader.getGroup(2).shortOfDiskUntil)
+	require.Zero(t, c.getStatus().PendingHandoffs)
+	require.True(t, c.hasKey("y"))
+	c.moveRange(2, "m")
+	require.True(t, c.hasKey("y"))
 }

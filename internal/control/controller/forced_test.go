@@ -11,24 +11,6 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
-func (c *testCluster) forceRecovery(survivor string) {
-	c.t.Helper()
-	c.RunFor(3 * time.Second)
-	_, err := callGroup(c, c.dial(survivor), api.ForceReplica, &pb.ForceReplicaRequest{})
-	require.NoError(c.t, err)
-	c.RunFor(5 * time.Second)
-}
-
-// loseCatalogChanges runs change while catalog-a is down, and then forces a recovery from its log.
-func (c *testCluster) loseCatalogChanges(change func()) {
-	c.kill("catalog-a")
-	change()
-	c.RunFor(3 * time.Second)
-	c.kill("catalog-b", "catalog-c")
-	c.start("catalog-a")
-	c.forceRecovery("catalog-a")
-}
-
 func (c *testCluster) replaceNode(name, spare string) {
 	c.t.Helper()
 	c.start(spare)
@@ -49,6 +31,7 @@ func TestForcedCatalogKeepsTheReplicasThatItDoesNotKnow(t *testing.T) {
 			c.RunFor(time.Second)
 			mustCall(c, api.TransferLeadership, &pb.TransferLeadershipRequest{Group: 1, Name: leader})
 		})
+		c.recoverCluster(&pb.RecoverClusterRequest{})
 		c.start("catalog-b", "catalog-c")
 		require.ElementsMatch(t, []string{"spare-a", "spare-b", "n1c"}, listMemberNames(c.waitUntilHealthy(), 1))
 		require.EqualValues(t, 7, c.describe("spare-a").ReplicaId)
@@ -72,6 +55,7 @@ func TestForcedCatalogReissuesNoGroupIDOrVersion(t *testing.T) {
 		lostVersion = c.split(0, "m")
 	})
 	c.start("n1a", "n1b", "n1c", "catalog-b", "catalog-c")
+	c.recoverCluster(&pb.RecoverClusterRequest{})
 	require.Greater(t, c.split(0, "t"), lostVersion)
 	group := mustCall(c, api.AddGroups, &pb.AddGroupsRequest{Count: 1}).Groups[0]
 	require.Greater(t, group, lostGroups[0])
@@ -79,13 +63,6 @@ func TestForcedCatalogReissuesNoGroupIDOrVersion(t *testing.T) {
 	c.split(group, "x")
 	c.waitUntilHealthy()
 	require.Equal(t, group, mustCall(c, api.ListRoutes, &pb.ListRoutesRequest{}).Routes[2].Group)
-}
-
-func TestForcedCatalogThatLacksAMoveDrainsNoGroup(t *testing.T) {
-	c := newCluster(t, 2, nil)
-	c.loseCatalogChanges(func() { c.split(2, "m") })
-	_, err := callGroup(c, c.catalog, api.DrainGroup, &pb.DrainGroupRequest{Group: 2})
-	require.ErrorContains(t, err, "has applied route version")
 }
 
 func TestMemberThatTheForcedSurvivorDoesNotKnowGetsANewID(t *testing.T) {
@@ -124,14 +101,16 @@ func TestForcedCatalogResumesAfterARestartOfItsSurvivor(t *testing.T) {
 	}
 }
 
-func TestGroupsTakeTheSettingsOfAForcedCatalog(t *testing.T) {
+func TestForcedCatalogTakesTheRetentionOfItsGroups(t *testing.T) {
 	c := newCluster(t, 1, nil)
 	c.loseCatalogChanges(func() {
 		mustCall(c, api.UpdateSettings, &pb.UpdateSettingsRequest{IdempotencyRetentionMs: new(int64(1000))})
 	})
+	c.recoverCluster(&pb.RecoverClusterRequest{})
 	lostRevision := c.processes["catalog-b"].controller.View().Settings().GetRevision()
 	settings := c.processes["catalog-a"].controller.View().Settings()
 	require.Greater(t, settings.GetRevision(), lostRevision, "groups keep the lost retention until a higher revision")
+	require.EqualValues(t, 1000, settings.GetIdempotencyRetentionMs(), "the groups have applied the lost change")
 	require.LessOrEqual(t, settings.GetShortestIdempotencyRetentionMs(), int64(1000))
 
 	mustCall(c, api.UpdateSettings, &pb.UpdateSettingsRequest{IdempotencyRetentionMs: new(int64(5000))})
@@ -144,30 +123,4 @@ func TestForcedCatalogHasNoRestoreToResume(t *testing.T) {
 	c.RunFor(time.Second)
 	c.loseCatalogChanges(func() { mustCall(c, api.UpdateSettings, &pb.UpdateSettingsRequest{FinishRestore: "hash"}) })
 	require.Empty(t, c.getStatus().RestoringBackup)
-}
-
-func TestForcedCatalogNoticesItsRecoveryBeforeItsFirstCall(t *testing.T) {
-	c := newCluster(t, 2, &pb.ClusterSettings{SchedulerPaused: true})
-	c.kill("catalog-a")
-	c.split(2, "m")
-	c.RunFor(3 * time.Second)
-	formerLeader := c.processes[c.getStatus().Catalog.Leader].controller.leader
-	reports := []*pb.GroupReport{formerLeader.getGroup(1).report, formerLeader.getGroup(2).report}
-	c.kill("catalog-b", "catalog-c")
-	c.start("catalog-a")
-	c.RunFor(3 * time.Second)
-	survivor := c.dial("catalog-a")
-	_, err := callGroup(c, survivor, api.ForceReplica, &pb.ForceReplicaRequest{})
-	require.NoError(t, err)
-	require.True(t, c.RunUntil(func() bool { return c.processes["catalog-a"].controller.leader != nil }, waitTimeout))
-	for _, report := range reports { // They arrive before the leader's first tick.
-		_, err = callGroup(c, survivor, api.ReportGroup, report)
-		require.NoError(t, err)
-	}
-	c.catalog = survivor
-	status := c.getStatus()
-	split := &pb.ManualChangeRequest_Split{Split: &pb.SplitRoutes{Cuts: []*pb.RouteCut{{Key: []byte("t")}}}}
-	_, err = callGroup(c, survivor, api.ChangeManually, &pb.ManualChangeRequest{Action: split})
-	require.ErrorContains(t, err, "has applied route version")
-	require.NotZero(t, status.RestoreEpoch)
 }

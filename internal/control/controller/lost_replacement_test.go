@@ -34,6 +34,7 @@ func TestSpareOfALostReplacementIsUsableAgain(t *testing.T) {
 	})
 	require.NotZero(t, c.describe("spare-a").ReplicaId, "the group may list the replica")
 	c.start("n1a", "n1b", "n1c", "catalog-b", "catalog-c")
+	c.recoverCluster(&pb.RecoverClusterRequest{})
 	c.waitUntilHealthy()
 	c.RunFor(30 * time.Second)
 	require.Zero(t, c.describe("spare-a").ReplicaId)

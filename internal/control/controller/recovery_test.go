@@ -216,10 +216,12 @@ func TestForcedRecoveryRestoresThreeVoters(t *testing.T) {
 		report, err := callGroup(c, c.dial(names[0]), api.ForceReplica, &pb.ForceReplicaRequest{})
 		require.NoError(t, err)
 		require.Len(t, report.Removed, 2)
-		c.RunFor(3 * time.Second)
+		c.recoverCluster(&pb.RecoverClusterRequest{AcceptsDataLoss: true})
 		c.start(names[1:]...)
 		c.RunFor(5 * time.Second)
-		require.Equal(t, version, c.waitUntilHealthy().Catalog.Version)
+		status := c.waitUntilHealthy()
+		require.Greater(t, status.Catalog.Version, version)
+		require.Equal(t, 2, status.RouteCount)
 		require.Greater(t, c.describe(names[1]).ReplicaId, uint64(6), "a removed node rejoins under a new replica ID")
 	}
 }

@@ -252,7 +252,7 @@ func testForceRecover(t *testing.T, c *loadedCluster) {
 		}
 	}
 	c.waitForStatus(ctx, t, func(status documents.Status) bool { return status.Groups[0].Leader == "" })
-	recovery, err := c.admin.ForceRecover(ctx, 1, true)
+	recovery, err := c.admin.ForceRecover(ctx, 1, admin.RecoveryOptions{AcceptsDataLoss: true})
 	require.NoError(t, err)
 	require.Equal(t, []string{status.Groups[0].Leader}, recovery.Kept)
 	require.Contains(t, recovery.Warning, "is lost")

@@ -12,6 +12,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
@@ -154,7 +155,7 @@ func (r *forcedRecovery) forceCatalog(ctx context.Context) (hasLeader bool, err 
 				process.GetNode().GetName())
 		}
 	}
-	if hasLeader {
+	if hasLeader && r.canReachCatalog(ctx) {
 		return true, nil
 	}
 	clusterID := r.config.Network.ClusterID()
@@ -167,6 +168,12 @@ func (r *forcedRecovery) forceCatalog(ctx context.Context) (hasLeader bool, err 
 			"\"hollowbrook status\", or from identity.json in the data directory of a storage node")
 	}
 	return false, r.forceLog(ctx, r.config.Endpoints)
+}
+
+// canReachCatalog tells a leader from a replica that has yet to notice the loss of its quorum.
+func (r *forcedRecovery) canReachCatalog(ctx context.Context) bool {
+	_, err := rpc.Invoke(ctx, r.catalog, api.GetStatus, &pb.AdminQuery{}, surveyTimeout)
+	return err == nil
 }
 
 // forceLog forces the newest log at addresses, or only describes it unless the options accept the loss.

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"net"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -56,6 +57,15 @@ func (c *fakeCluster) newServer(mux *transport.Mux, description *pb.ProcessDescr
 			c.afterStatus()
 		}
 	})
+	rpc.Handle(server, api.RecoverCluster, c.executor,
+		func(request *pb.RecoverClusterRequest, reply func(*pb.RecoverClusterResponse, error)) {
+			response := &pb.RecoverClusterResponse{IsDone: !request.DryRun}
+			response.ClusterId, _ = strconv.ParseUint(c.status.ClusterID, 16, 64)
+			for _, group := range c.status.Groups {
+				response.Groups = append(response.Groups, &pb.SurveyedGroup{Id: uint32(group.ID), Addresses: group.ListAddresses()})
+			}
+			reply(response, nil)
+		})
 	return server
 }
 
@@ -237,8 +247,9 @@ func TestForceRecoverSkipsOtherReplicasAtReusedAddresses(t *testing.T) {
 		c.status = documents.Status{ClusterID: "0000000000000007", Groups: []documents.GroupStatus{group}}
 	})
 	client, ctx := c.newClient(addresses...)
+	client.config.Network.SetClusterID(7)
 	for id, expected := range map[keyspace.GroupID]string{1: addresses[2], keyspace.CatalogGroup: addresses[3]} {
-		recovery, err := client.ForceRecover(ctx, id, true)
+		recovery, err := client.ForceRecover(ctx, id, RecoveryOptions{AcceptsDataLoss: true})
 		require.NoError(t, err)
 		require.Equal(t, expected, recovery.Source)
 	}

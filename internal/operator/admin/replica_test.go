@@ -133,7 +133,7 @@ func TestRepeatedCallForcesOnlyTheNodeThatWasChecked(t *testing.T) {
 	var recovery Recovery
 	require.Eventually(t, func() bool { // The command fails if a description takes longer than attemptTimeout.
 		var err error
-		recovery, err = client.ForceRecover(t.Context(), keyspace.CatalogGroup, false)
+		recovery, err = client.ForceRecover(t.Context(), keyspace.CatalogGroup, RecoveryOptions{})
 		return err == nil
 	}, time.Minute, minPollInterval)
 	require.Equal(t, []string{"catalog"}, recovery.Kept)
@@ -194,7 +194,7 @@ func TestCatalogRecoveryRefusesEndpointsOfTwoClusters(t *testing.T) {
 	require.EventuallyWithT(t, func(attempt *assert.CollectT) { // An endpoint may not answer within probeTimeout.
 		callCount.Store(0)
 		client, ctx := c.newClient(endpoints...)
-		_, err := client.ForceRecover(ctx, keyspace.CatalogGroup, true)
+		_, err := client.ForceRecover(ctx, keyspace.CatalogGroup, RecoveryOptions{AcceptsDataLoss: true})
 		assert.ErrorContains(attempt, err, "different clusters")
 		client, ctx = c.newClient(endpoints...)
 		err = client.restoreCatalog(ctx, &pb.DeclareLostRequest{Host: "lost"})
@@ -203,7 +203,7 @@ func TestCatalogRecoveryRefusesEndpointsOfTwoClusters(t *testing.T) {
 
 		client, ctx = c.newClient(endpoints...)
 		client.config.Network.SetClusterID(2) // As --dir does.
-		recovery, err := client.ForceRecover(ctx, keyspace.CatalogGroup, true)
+		recovery, err := client.ForceRecover(ctx, keyspace.CatalogGroup, RecoveryOptions{AcceptsDataLoss: true})
 		assert.NoError(attempt, err)
 		assert.Equal(attempt, endpoints[1], recovery.Source)
 	}, time.Minute, minPollInterval)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/client"
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
@@ -27,7 +28,7 @@ func TestRestoreThatAForcedCatalogHasClearedCanBeAbandoned(t *testing.T) {
 			}
 		}
 		require.Eventually(t, func() bool { // The survivor refuses until it has stepped down.
-			_, err := target.Admin.ForceRecover(t.Context(), keyspace.CatalogGroup, true)
+			_, err := target.Admin.ForceRecover(t.Context(), keyspace.CatalogGroup, admin.RecoveryOptions{AcceptsDataLoss: true})
 			return err == nil
 		}, time.Minute, 100*time.Millisecond)
 		require.NoError(t, AbandonRestore(t.Context(), target.Admin))

@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"errors"
 	"net"
 	"sync/atomic"
 	"testing"
@@ -13,7 +12,6 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
-	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 )
 
 func TestCatalogRecoveryForcesNoOtherClusterWhileTheSurvivorIsPaused(t *testing.T) {
@@ -37,12 +35,12 @@ func TestCatalogRecoveryForcesNoOtherClusterWhileTheSurvivorIsPaused(t *testing.
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, survivor.Close()) })
 
-	client, ctx := c.newClient(c.startListener(network, mux), survivor.Addr().String())
-	_, err = client.ForceRecover(ctx, keyspace.CatalogGroup, true)
-	t.Log("ForceRecover returned", err)
-	var violation error
-	if isForced.Load() {
-		violation = errors.New("the command has forced the other cluster")
+	endpoints := []string{c.startListener(network, mux), survivor.Addr().String()}
+	for clusterID, expected := range map[uint64]string{0: "needs --cluster-id", 2: "belongs to cluster"} {
+		client, ctx := c.newClient(endpoints...)
+		client.config.Network.SetClusterID(clusterID)
+		_, err = client.ForceRecover(ctx, keyspace.CatalogGroup, RecoveryOptions{AcceptsDataLoss: true})
+		require.ErrorContains(t, err, expected)
+		require.False(t, isForced.Load())
 	}
-	knownbug.ExpectFailure(t, "force-catalog-of-other-cluster", "forced the other cluster", violation)
 }
