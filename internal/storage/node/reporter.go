@@ -246,7 +246,7 @@ func (p *reporter) sendReport() {
 	rpc.CallGroupHedged(p.catalog, api.ReportGroup, report, reportTimeout, handleReply)
 }
 
-// applyDirective obeys a directive, which may be late or repeated. A group that awaits a plan changes no state.
+// applyDirective obeys a directive, which may be late or repeated. A group that awaits a plan takes no routes.
 func (p *reporter) applyDirective(directive *pb.GroupDirective) {
 	r := p.replica
 	state := r.store.Ownership()
@@ -258,8 +258,7 @@ func (p *reporter) applyDirective(directive *pb.GroupDirective) {
 		p.membershipVersion = 0
 		p.fence.SchedulerTerm = 0
 	}
-	awaitsPlan := state.AwaitsPlan(max(p.fence.GroupTerm, r.getTerm()))
-	if !awaitsPlan {
+	if !state.AwaitsPlan(max(p.fence.GroupTerm, r.getTerm())) {
 		r.runAfterSettings(directive.GetSettings(), func() { r.handoff.HandleDirective(directive) })
 	}
 	p.sampler.SetHostLeaderCount(int(directive.GetHostLeaderCount()))
@@ -276,7 +275,8 @@ func (p *reporter) applyDirective(directive *pb.GroupDirective) {
 		}
 		p.sendReport()
 	}
-	if !awaitsPlan && len(directive.GetMembers()) > 0 && directive.GetMembershipVersion() >= p.membershipVersion {
+	// A forced group regains its voters until its Seal, because it may have to wait long for another group.
+	if !state.IsSealed() && len(directive.GetMembers()) > 0 && directive.GetMembershipVersion() >= p.membershipVersion {
 		p.membershipVersion = directive.GetMembershipVersion()
 		r.log.SetDesiredMembers(directive.GetMembers())
 	}

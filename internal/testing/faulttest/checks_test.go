@@ -215,7 +215,11 @@ func (c *cluster) auditCatalog() *checker.Report {
 		decisions = append(decisions, decision)
 		audit.AddDecision(decision)
 	}
-	for version := uint64(1); version <= lastVersion; version++ {
+	planVersion := c.findView().GetRecoveryResult().GetVersion()
+	if planVersion > 0 {
+		audit.Restart(planVersion, c.operator.listRoutes(planVersion))
+	}
+	for version := planVersion + 1; version <= lastVersion; version++ {
 		audit.AddVersion(version, c.operator.listRoutes(version), decisions)
 	}
 	return report

@@ -81,43 +81,66 @@ func TestForcedLogDuringAReplacementKeepsThreeVoters(t *testing.T) {
 	}
 }
 
-// The two members that the forced catalog has removed are a majority of the old one, and elect a leader.
+// The two members that the forced catalog has removed are a majority of the old one. They have either kept their leader
+// behind a partition, or have restarted.
 func TestOldCatalogChangesNothingAfterARecovery(t *testing.T) {
-	c, client := startWithValue(t, "free")
-	c.runFor(time.Second)
-	survivor := c.stopFollowers(keyspace.CatalogGroup)[0]
-	oldMembers := c.listPeers(survivor)
-	c.operator.finishChange(newSplit(newCut(movedKey, targetGroup)))
-	c.forceLogs(survivor)
-	c.recoverCluster()
-	c.operator.finishChange(newMove(movedKey, sourceGroup))
-	replaced := c.getFollowers(sourceGroup)[0]
-	c.operator.finishReplacement(replaced, c.operator.startReplacement(replaced))
-	client.execute(newPut(movedKey, "sold"))
-	route, _ := c.findView().FindRoute([]byte(movedKey))
+	for name, restarts := range map[string]bool{"partitioned": false, "restarted": true} {
+		t.Run(name, func(t *testing.T) {
+			c, client := startWithValue(t, "free")
+			c.runFor(time.Second)
+			survivor := c.stopFollowers(keyspace.CatalogGroup)[0]
+			oldMembers := c.listPeers(survivor)
+			c.operator.finishChange(newSplit(newCut(movedKey, targetGroup)))
+			c.runFor(5 * time.Second)
+			forEach(oldMembers, func(m *machine) { m.setPaused(true) })
+			c.disconnect(getNames(oldMembers), []string{survivor.name})
+			survivor.start()
+			c.runFor(4 * time.Second)
+			survivor.forceLog()
+			c.recoverCluster()
+			c.operator.finishChange(newMove(movedKey, sourceGroup))
+			replaced := c.getFollowers(sourceGroup)[0]
+			c.operator.finishReplacement(replaced, c.operator.startReplacement(replaced))
+			client.execute(newPut(movedKey, "sold"))
+			route, _ := c.findView().FindRoute([]byte(movedKey))
 
-	survivor.kill()
-	forEach(oldMembers, (*machine).start)
-	c.waitForLeader(keyspace.CatalogGroup)
-	oldCatalog := rpc.NewGroup(c.operator.calls, getNames(oldMembers), operatorAttemptTimeout)
+			survivor.setPaused(true)
+			for _, m := range oldMembers {
+				m.setPaused(false)
+				if restarts {
+					m.kill()
+					m.start()
+				}
+			}
+			c.requestChangesFrom(oldMembers, func() { client.requireValue(movedKey, "sold") })
+			require.True(t, restarts || c.findLeader(keyspace.CatalogGroup) != nil, "the old catalog has no leader")
+			for _, m := range slices.Concat(c.groups[sourceGroup], c.groups[targetGroup]) {
+				require.True(t, m.isReady(), m.name)
+			}
+			owned := c.waitForLeader(sourceGroup).getOwnership().Find([]byte(movedKey))
+			require.Equal(t, route.String(), owned.String())
+
+			c.endFaults()
+			c.runFor(15 * time.Second)
+			c.operator.finishChange(newMove(movedKey, targetGroup))
+			c.newClient().requireValue(movedKey, "sold")
+		})
+	}
+}
+
+// requestChangesFrom asks members for a move, a drain and a replacement each second, and runs check after each.
+func (c *cluster) requestChangesFrom(members []*machine, check func()) {
+	caller := rpc.NewGroup(c.operator.calls, getNames(members), operatorAttemptTimeout)
+	ignoreResult := func(*pb.CommandResult, error) {}
+	replacement := &pb.ReplaceNodeRequest{Name: c.groups[targetGroup][0].name}
 	for range 20 {
-		rpc.CallGroup(oldCatalog, api.ChangeManually, newMove("a", targetGroup), time.Second,
+		rpc.CallGroup(caller, api.ChangeManually, newMove("a", targetGroup), time.Second,
 			func(*pb.ManualChangeResponse, error) {})
-		rpc.CallGroup(oldCatalog, api.DrainGroup, &pb.DrainGroupRequest{Group: uint32(sourceGroup)}, time.Second,
-			func(*pb.CommandResult, error) {})
+		rpc.CallGroup(caller, api.DrainGroup, &pb.DrainGroupRequest{Group: uint32(sourceGroup)}, time.Second, ignoreResult)
+		rpc.CallGroup(caller, api.ReplaceNode, replacement, time.Second, ignoreResult)
 		c.runFor(time.Second)
-		client.requireValue(movedKey, "sold")
+		check()
 	}
-	for _, m := range c.groups[sourceGroup] {
-		require.True(t, m.isReady(), m.name)
-		require.Equal(t, route.String(), m.getOwnership().Find([]byte(movedKey)).String(), m.name)
-	}
-
-	survivor.start()
-	c.waitUntil("the current catalog", func() bool { return survivor.server.IsLeader() })
-	c.runFor(15 * time.Second)
-	c.operator.finishChange(newMove(movedKey, targetGroup))
-	c.newClient().requireValue(movedKey, "sold")
 }
 
 func TestLostGroupIsStoppedAndNeverReadmitted(t *testing.T) {

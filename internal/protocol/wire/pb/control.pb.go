@@ -657,7 +657,7 @@ type GroupReport struct {
 	StoresSpans bool `protobuf:"varint,43,opt,name=stores_spans,json=storesSpans,proto3" json:"stores_spans,omitempty"`
 	// The incarnation of the last plan that the group has installed. It is 0 in a group that was created since.
 	Incarnation uint64 `protobuf:"varint,44,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	// The group is forced or sealed, so it ignores every directive until it installs a plan.
+	// The group is forced or sealed, so it takes no routes or settings until it installs a plan.
 	AwaitsPlan bool `protobuf:"varint,45,opt,name=awaits_plan,json=awaitsPlan,proto3" json:"awaits_plan,omitempty"`
 	// The group is forced, so it also serves nothing until then.
 	NeedsRecovery bool `protobuf:"varint,46,opt,name=needs_recovery,json=needsRecovery,proto3" json:"needs_recovery,omitempty"`
