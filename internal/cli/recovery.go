@@ -72,10 +72,12 @@ func (f *recoveryFlags) parseOptions(call adminCall) (options admin.RecoveryOpti
 	if call.command.Flags().Changed("group-count") {
 		options.GroupCount = &f.groupCount
 	}
-	if options.LostGroups, err = parseStorageGroups(f.lostGroups); err != nil {
+	options.LostGroups, err = parseStorageGroups(f.lostGroups)
+	if err != nil {
 		return options, err
 	}
-	if options.PreferredGroups, err = parseStorageGroups(f.preferredGroups); err != nil {
+	options.PreferredGroups, err = parseStorageGroups(f.preferredGroups)
+	if err != nil {
 		return options, err
 	}
 	if !call.command.Flags().Changed("cluster-id") {

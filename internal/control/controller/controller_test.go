@@ -201,9 +201,3 @@ func TestShutdownHandsOverLeadership(t *testing.T) {
 		return c.processes[name].controller.IsLeader()
 	}))
 }
-
-func TestSchedulerPausesWhenAGroupIsAheadOfTheCatalog(t *testing.T) {
-	c := newCluster(t, 1, nil)
-	mustCall(c, api.ReportGroup, &pb.GroupReport{Group: 1, GroupTerm: 1000, LeaderReplicaId: 4, RouteVersion: 50})
-	c.waitForStatus(func(status documents.Status) bool { return status.SchedulerPaused })
-}

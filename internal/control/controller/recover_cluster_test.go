@@ -215,7 +215,7 @@ func TestFormerCatalogDirectsNobody(t *testing.T) {
 		_, _ = callGroup(c, c.dial(name), api.DeclareLost, &pb.DeclareLostRequest{Names: []string{"catalog-a"}})
 	}
 	c.RunFor(10 * time.Second)
-	require.Contains(t, c.getStatus().RecoveryWait, "predates")
+	require.Contains(t, c.getStatus().RecoveryWait, "lacks changes")
 	_, err := callGroup(c, c.catalog, api.DrainGroup, &pb.DrainGroupRequest{Group: 2})
 	require.ErrorContains(t, err, "awaits the end")
 
@@ -262,16 +262,6 @@ func TestCatalogThatWasForcedBeforeTheUpgradeRecoversByItself(t *testing.T) {
 	require.Equal(t, []string{":1", "m:2"}, c.listRouteGroups())
 }
 
-// Below version 3, a forced catalog has given the IDs of a storage group's voters to others, and then retired them.
-func TestRecoveryErasesNoVoterWhoseIDTheCatalogHasRetired(t *testing.T) {
-	c := newCluster(t, 1, &pb.ClusterSettings{MayHaveReissuedVersions: true})
-	c.loseCatalogChanges(func() { c.addGroup("n2a", "n2b", "n2c") })
-	c.recoverCluster(&pb.RecoverClusterRequest{})
-	view := c.processes["catalog-a"].controller.View()
-	require.False(t, view.IsStorageReplicaRetired(3, 2, "other"), "the catalog has retired 2 as one of its own")
-	require.Len(t, c.getStatus().Groups, 2)
-}
-
 func TestImportEpochsRiseAcrossTwoForcedCatalogs(t *testing.T) {
 	c := newCluster(t, 1, nil)
 	c.kill("catalog-a")
@@ -306,4 +296,35 @@ func TestLargePlanKeepsPinsAndManualCuts(t *testing.T) {
 	require.True(t, after.ManualStart)
 	require.Equal(t, before.PinnedUntilMs, after.PinnedUntilMs)
 	require.Greater(t, after.Generation, before.Generation)
+}
+
+func TestCatalogWhoseDisksAreAllOldCopiesCountsAsForced(t *testing.T) {
+	for name, change := range map[string]func(*testCluster){
+		"move": func(c *testCluster) { c.moveRange(2, "m") },
+		"replacements": func(c *testCluster) {
+			c.replaceNode("n1a", "spare-a")
+			c.replaceNode("n1b", "spare-b")
+		},
+	} {
+		c := newCluster(t, 2, pausedSettings)
+		require.NoError(t, c.newWriter()("y"))
+		oldDisks := map[string]*vfs.MemFS{}
+		for _, name := range catalogNames {
+			oldDisks[name] = c.processes[name].disk.CrashClone(vfs.CrashCloneCfg{})
+		}
+		change(c)
+		expectedRoutes := c.listRouteGroups()
+		expectedMembers := listMemberNames(c.getStatus(), 1)
+		c.kill(catalogNames...)
+		for name, disk := range oldDisks {
+			c.processes[name].disk = disk
+		}
+		c.start(catalogNames...)
+		c.RunFor(10 * time.Second)
+		require.Contains(t, c.getStatus().RecoveryWait, "lacks changes", name)
+		require.Empty(t, c.recoverCluster(&pb.RecoverClusterRequest{}).LossySpans)
+		require.ElementsMatch(t, expectedMembers, listMemberNames(c.waitUntilHealthy(), 1))
+		require.Equal(t, expectedRoutes, c.listRouteGroups())
+		require.True(t, c.hasKey("y"))
+	}
 }

@@ -28,8 +28,8 @@ const (
 // incarnation starts from the survey. [recoveryplan] has the reasons.
 type recoverer struct {
 	*leader
-	// reportedIncarnation is the highest that a node or group has named.
-	reportedIncarnation uint64
+	// reported has the highest values that a node or group has named.
+	reported issuedValues
 	// nodesKnownAt is when every running node has had the time to name its group.
 	nodesKnownAt time.Duration
 	// needsVersionStep lets the cluster version rise without the nodes that are down.
@@ -46,22 +46,35 @@ func newRecoverer(l *leader) *recoverer {
 	return &recoverer{leader: l, nodesKnownAt: l.now() + timing.MaxHeartbeatAge, progress: &pb.RecoverClusterResponse{}}
 }
 
-// observeIncarnation takes what a node or group knows. It fails if this catalog is outdated, so that the caller tries
+// issuedValues are counters that only a catalog raises.
+type issuedValues struct{ incarnation, routeVersion, replicaID uint64 }
+
+// observeValues takes what a node or group knows. It fails if this catalog is outdated, so that the caller tries
 // another endpoint.
-func (r *recoverer) observeIncarnation(incarnation uint64) error {
-	if !r.isOutdated() && incarnation > r.view.GetLatestIncarnation() {
+func (r *recoverer) observeValues(values issuedValues) error {
+	wasOutdated := r.isOutdated()
+	r.reported.incarnation = max(r.reported.incarnation, values.incarnation)
+	if !r.view.AwaitsRecovery() { // Otherwise the groups may well be ahead.
+		r.reported.routeVersion = max(r.reported.routeVersion, values.routeVersion)
+		r.reported.replicaID = max(r.reported.replicaID, values.replicaID)
+	}
+	if !r.isOutdated() {
+		return nil
+	}
+	if !wasOutdated {
 		r.nodesKnownAt = r.now() + timing.MaxHeartbeatAge
+		r.config.Logger.Error("the cluster has seen a later catalog, so this one directs nobody", "incarnation",
+			values.incarnation, "route_version", values.routeVersion, "replica_id", values.replicaID)
 	}
-	r.reportedIncarnation = max(r.reportedIncarnation, incarnation)
-	if r.isOutdated() {
-		return rpc.Errorf(rpc.CodeUnavailable, "catalog node %s has incarnation %d, but the cluster has %d", r.config.Name,
-			r.view.GetLatestIncarnation(), r.reportedIncarnation)
-	}
-	return nil
+	return rpc.Errorf(rpc.CodeUnavailable, "the log of catalog node %s lacks changes that the cluster has", r.config.Name)
 }
 
-// isOutdated reports whether the cluster has had a recovery that this catalog's log lacks.
-func (r *recoverer) isOutdated() bool { return r.reportedIncarnation > r.view.GetLatestIncarnation() }
+// isOutdated reports whether the cluster knows what this catalog's log lacks: this leader is deposed, a recovery has
+// removed its members, or all of their disks are old copies. Such a catalog counts as forced.
+func (r *recoverer) isOutdated() bool {
+	isAhead := r.reported.routeVersion > r.view.Version() || r.reported.replicaID > r.view.LastReplicaID()
+	return r.reported.incarnation > r.view.GetLatestIncarnation() || isAhead && !r.view.IsForced()
+}
 
 // isCatalogForced reports whether the catalog's routes and storage groups are only hints.
 func (r *recoverer) isCatalogForced() bool { return r.view.IsForced() || r.isOutdated() }
@@ -144,7 +157,7 @@ func (r *recoverer) startAttempt(
 			done(response)
 			return
 		}
-		floor := max(r.view.Version(), r.view.GetLatestIncarnation(), r.reportedIncarnation, uint64(r.replica.Now()))
+		floor := max(r.view.Version(), r.view.GetLatestIncarnation(), r.reported.incarnation, uint64(r.replica.Now()))
 		begin := &pb.BeginRecovery{
 			Incarnation:        recoveryplan.SelectIncarnation(inventories, floor, r.config.Platform.Random()),
 			Request:            request,
@@ -192,7 +205,7 @@ func (r *recoverer) describeWait() string {
 	reason := cmp.Or(r.progress.Refusal, r.progress.WaitReason, "starting")
 	switch {
 	case r.isOutdated():
-		return "this catalog predates the cluster's last recovery; stop its nodes, or, if the cluster has no other, run " +
+		return "this catalog lacks changes that the cluster has; stop its nodes, or, if the cluster has no other, run " +
 			command
 	case r.view.GetRecoveryAttempt() != nil:
 		return "a recovery is in progress: " + reason

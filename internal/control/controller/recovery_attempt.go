@@ -224,6 +224,7 @@ func (a *recoveryAttempt) commitPlan() {
 			}
 			a.running = nil
 			a.needsVersionStep = false
+			a.reported = issuedValues{incarnation: a.reported.incarnation}
 			result := a.view.GetRecoveryResult()
 			a.config.Logger.Warn("the recovery has ended", "incarnation", result.Incarnation, "version", result.Version,
 				"lossy_span_count", len(result.LossySpans), "old_copy_count", len(a.view.ListOldCopies()))

@@ -138,7 +138,8 @@ func (r *recoverer) evaluateSurvey(
 			isNeeded = true
 			continue
 		}
-		_ = r.observeIncarnation(inventory.SealedIncarnation) // The next lines use the result.
+		// The checks after the loop use the result.
+		_ = r.observeValues(issuedValues{incarnation: inventory.SealedIncarnation, routeVersion: inventory.RouteVersion})
 		inventory.IsForced = inventory.IsForced || !inventory.IsLeader
 		isNeeded = isNeeded || inventory.IsForced || inventory.SealedIncarnation > inventory.Installed.GetIncarnation()
 		inventories = append(inventories, inventory)

@@ -240,15 +240,18 @@ func TestStorageNodeReturnsAtAnotherAddress(t *testing.T) {
 func TestRegistrationRefusesAnImpostor(t *testing.T) {
 	c := newCluster(t, 1, nil)
 	for expected, request := range map[string]*pb.RegisterNodeRequest{
-		"may still run at n1a":     {Node: &pb.NodeRecord{Name: "n1a", Address: "elsewhere"}},
-		"but this is cluster":      {Node: &pb.NodeRecord{Name: "x", Address: "x"}, ClusterId: 7},
-		"does not list replica 4 ": {Node: &pb.NodeRecord{Name: "x", Address: "x"}, ReplicaId: 4},
+		"may still run at n1a": {Node: &pb.NodeRecord{Name: "n1a", Address: "elsewhere"}},
+		"but this is cluster":  {Node: &pb.NodeRecord{Name: "x", Address: "x"}, ClusterId: 7},
 	} {
 		request.MaxClusterVersion = version.MaxCluster
 		_, err := callGroup(c, c.catalog, api.RegisterNode, request)
 		require.ErrorContains(t, err, expected)
 		require.Equal(t, rpc.CodeConflict, rpc.GetCode(err))
 	}
+	renamed := &pb.RegisterNodeRequest{
+		Node: &pb.NodeRecord{Name: "x", Address: "x"}, ReplicaId: 4, Group: 1, MaxClusterVersion: version.MaxCluster,
+	}
+	require.True(t, mustCall(c, api.RegisterNode, renamed).Stop)
 	wiped := &pb.RegisterNodeRequest{Node: c.describe("n1a").Node, MaxClusterVersion: version.MaxCluster}
 	assignment := mustCall(c, api.RegisterNode, wiped)
 	require.EqualValues(t, 4, assignment.ReplicaId)

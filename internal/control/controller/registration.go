@@ -19,12 +19,15 @@ import (
 var errRetiredCopy = errors.New("the node has a retired replica")
 
 func (l *leader) registerNode(request *pb.RegisterNodeRequest, reply func(*pb.NodeAssignment, error)) {
-	errOutdated := l.recoverer.observeIncarnation(request.Incarnation)
+	var errOutdated error
+	if request.ClusterId == l.view.ClusterID() && !l.recoverer.hasDroppedGroups([]uint32{request.Group}) {
+		errOutdated = l.recoverer.observeValues(issuedValues{incarnation: request.Incarnation, replicaID: request.ReplicaId})
+	}
 	// A deposed leader must not give a wiped node a retired ID, confirm a replaced voter to a restarted one, tell a node
 	// to create a group that is active, or stop a replica that it does not know yet.
 	assign := func(err error) {
-		if err = cmp.Or(err, errOutdated); err != nil {
-			reply(nil, err)
+		if err != nil || errOutdated != nil {
+			reply(nil, cmp.Or(errOutdated, err))
 			return
 		}
 		reply(l.newAssignment(request))

@@ -95,7 +95,14 @@ func (l *leader) reportGroup(report *pb.GroupReport, reply func(*pb.GroupDirecti
 	l.metrics.reports.Inc()
 	id := keyspace.GroupID(report.Group)
 	record := l.view.GetGroup(id)
-	if err := l.recoverer.observeIncarnation(report.Incarnation); err != nil {
+	values := issuedValues{incarnation: report.Incarnation}
+	if record != nil {
+		values.routeVersion = report.RouteVersion
+		for _, replica := range report.Replicas {
+			values.replicaID = max(values.replicaID, replica.ReplicaId)
+		}
+	}
+	if err := l.recoverer.observeValues(values); err != nil {
 		reply(nil, err)
 		return
 	}

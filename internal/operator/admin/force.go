@@ -242,7 +242,8 @@ func (r *forcedRecovery) sendRequest(ctx context.Context, isDryRun bool) (respon
 	}
 	lastLeaderTime := time.Now()
 	err := r.waitUntil(ctx, func() (pending string, err error) {
-		if response, err = r.callRecoverCluster(ctx, request); err != nil {
+		response, err = r.callRecoverCluster(ctx, request)
+		if err != nil {
 			return "", err
 		}
 		isSurveyed := response.WaitReason == "" || len(response.AwaitedGroups) > 0
