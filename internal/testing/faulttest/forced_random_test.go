@@ -103,3 +103,39 @@ func TestRandomForcedRecoveries(t *testing.T) {
 		return counts
 	})
 }
+
+// Each group is forced from its leader, which has every committed entry, and the catalog from an old log. The plans cut
+// through handoffs and transactions in every state, and must change no outcome.
+func TestRecoveriesFromCompleteLogsKeepEveryGuarantee(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) map[string]int {
+		c := startCluster(t, clusterOptions{seed: seed, groupCount: 3, scrubInterval: shortScrubInterval})
+		c.loadBulkData(randomKeyCount, 4<<10)
+		clients := []*transactionClient{c.newTransactionClient(""), c.newTransactionClient("")}
+		c.newClient().startWorkers(3, 200*time.Millisecond, 20*time.Second, c.newMixedOperations(randomKeyCount))
+		b := c.startBank(clients)
+		c.disturbCoordinators(clients, &b.isStopped)
+		injector := &faultInjector{cluster: c}
+		for range 2 {
+			survivors := c.stopFollowers(keyspace.CatalogGroup)
+			for range 1 + c.random.IntN(20) {
+				c.setSweepsStalled(c.random.IntN(2) == 0)
+				injector.requestRandomChange()
+				c.runFor(c.drawDuration(time.Millisecond << c.random.IntN(8)))
+			}
+			for _, index := range c.random.Perm(c.groupCount)[:c.random.IntN(c.groupCount)] {
+				leader := c.waitForLeader(sourceGroup + keyspace.GroupID(index))
+				c.killGroupsOf([]*machine{leader})
+				survivors = append(survivors, leader)
+			}
+			c.forceLogs(survivors...)
+			c.endFaults()
+			c.recoverCluster()
+			c.setSweepsStalled(false)
+			c.runFor(5 * time.Second)
+		}
+		b.verify()
+		c.discardOldCopies()
+		c.verifyTransactions()
+		return b.events
+	})
+}
