@@ -214,14 +214,12 @@ func newInvalidError(format string, values ...int64) error {
 
 // Append appends the encoded operation to buffer. It omits the options that the opcode does not use, if their encoding
 // has another meaning there.
-func (o *Operation) Append(buffer []byte) []byte {
-	if o.hasSharedEncoding() {
+func (o *Operation) Append(buffer []byte) []byte { return o.appendFields(buffer, o.hasSharedEncoding()) }
+
+func (o *Operation) appendFields(buffer []byte, isShared bool) []byte {
+	if isShared {
 		return o.appendShared(buffer)
 	}
-	return o.appendFields(buffer)
-}
-
-func (o *Operation) appendFields(buffer []byte) []byte {
 	mask := o.getMask()
 	extendedMask := o.getExtendedMask()
 	buffer = append(buffer, byte(o.Opcode), byte(o.Flags)|bitIf(extendedMask != 0, byte(flagExtended)), mask)
@@ -304,23 +302,26 @@ func (o *Operation) Decode(encoded []byte) (size int, err error) {
 	o.Key = encoded[keyStart:keyEnd:keyEnd]
 	o.Value = encoded[valueStart:size:size]
 	o.Options = Options{}
-	if mask != 0 || flags&flagExtended != 0 {
-		reader := Reader{data: encoded, offset: size}
+	isPlain := mask == 0 && !flags.Has(flagExtended) && !mayHaveSharedEncoding(o.Opcode, flags, 0)
+	if isPlain && o.Opcode.IsSingleKey() && keySize <= MaxKeySize && valueSize <= MaxValueSize {
+		return size, nil // Validate has no other check that such an operation can fail.
+	}
+	reader := Reader{data: encoded, offset: size}
+	if mask != 0 {
 		o.decodeOptions(&reader, mask)
-		if flags&flagExtended != 0 {
-			o.decodeExtendedOptions(&reader)
-		}
-		if reader.failed {
-			return 0, o.failDecode()
-		}
-		size = reader.offset
+	}
+	if flags&flagExtended != 0 {
+		o.decodeExtendedOptions(&reader)
+	}
+	if reader.failed {
+		return 0, o.failDecode()
 	}
 	if mayHaveSharedEncoding(o.Opcode, flags, mask) {
 		if err := o.decodeShared(); err != nil {
 			return 0, err
 		}
 	}
-	return size, o.Validate()
+	return reader.offset, o.Validate()
 }
 
 func (o *Operation) failDecode() error {

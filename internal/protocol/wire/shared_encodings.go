@@ -105,7 +105,7 @@ func (o *Operation) appendShared(buffer []byte) []byte {
 	if o.Opcode.IsTransactional() {
 		encoded.encodeTransactionOptions(o)
 	}
-	return encoded.appendFields(buffer)
+	return encoded.appendFields(buffer, false)
 }
 
 func (o *Operation) getEncodedDelta() int64 {
@@ -156,7 +156,10 @@ func (o *Options) clearTransactionEncoding() {
 
 // mayHaveSharedEncoding is false if an operation with these first bytes needs no call of decodeShared.
 func mayHaveSharedEncoding(opcode Opcode, flags Flags, mask byte) bool {
-	return mask|byte(flags&(encodedWatchFlag|encodedYieldsFlag))|byte(opcode&firstSharedOpcode) != 0
+	if opcode >= OpScan && opcode <= OpIncrement {
+		return false
+	}
+	return mask != 0 || flags.Has(encodedWatchFlag|encodedYieldsFlag) || opcode >= firstSharedOpcode
 }
 
 // decodeShared converts o, which has the fields as they were encoded.

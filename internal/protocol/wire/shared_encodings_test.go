@@ -81,9 +81,9 @@ func TestDecodingOfUnusedOptionsIsStable(t *testing.T) {
 		stored.HasUpperBound = stored.UpperBound != 0
 
 		var first, second Operation
-		_, err := first.Decode(stored.appendFields(nil))
+		_, err := first.Decode(stored.appendFields(nil, false))
 		require.NoError(t, err)
-		require.Equal(t, first.Opcode, GetOpcode(stored.appendFields(nil)))
+		require.Equal(t, first.Opcode, GetOpcode(stored.appendFields(nil, false)))
 		_, err = second.Decode(first.Append(nil))
 		require.NoError(t, err)
 		require.Equal(t, first, second)
@@ -96,10 +96,20 @@ func TestDecodingOfUnusedOptionsIsStable(t *testing.T) {
 	})
 }
 
+func TestDecodeWithoutOptionsAcceptsOnlyValidOperations(t *testing.T) {
+	for header := range 1 << 16 {
+		var decoded Operation
+		if _, err := decoded.Decode([]byte{byte(header >> 8), byte(header), 0, 0, 0, 0, 0}); err == nil {
+			require.NoError(t, decoded.Validate(), "header %04x", header)
+			require.Less(t, header>>8, firstSharedOpcode)
+		}
+	}
+}
+
 func TestValuesOfSharedOpcodesAreNeverEncoded(t *testing.T) {
 	for _, opcode := range []Opcode{OpWatch, OpRenew, OpLookUpRecord} {
 		operation := newTransactional(opcode, 0)
-		_, err := new(Operation).Decode(operation.appendFields(nil))
+		_, err := new(Operation).Decode(operation.appendFields(nil, false))
 		require.ErrorContains(t, err, "is unknown")
 
 		var heldBack HeldBack

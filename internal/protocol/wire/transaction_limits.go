@@ -27,8 +27,10 @@ func (o *Operation) validateTransaction() error {
 	case transaction.CommitTime < 0:
 		return newInvalidError("commit time %d is negative", transaction.CommitTime)
 	}
-	if err := o.validateSharedEncoding(); err != nil {
-		return err
+	if o.Opcode == OpLookUpRecord || o.Flags.Has(FlagReadRole) {
+		if err := o.validateSharedEncoding(); err != nil {
+			return err
+		}
 	}
 	maxKeyCount := MaxTransactionKeyCount
 	if o.IsBulkCommit() {
