@@ -77,8 +77,8 @@ type bulkCall struct {
 	// A window that takes less than stallThreshold extends Deadline. stallTime is the time of the others that succeed.
 	stallThreshold time.Duration
 	stallTime      time.Duration
-	// birth is that of the locks. Later attempts keep it, and so gain priority.
-	birth int64
+	// idStartTime is that of the locks. Later attempts keep it, and so gain priority.
+	idStartTime int64
 	// wasRefused is set once a group has had no capacity for the locks.
 	wasRefused bool
 }
@@ -90,7 +90,7 @@ func (c *Coordinator) newBulkCall(request BulkRequest, stallThreshold time.Durat
 		coordinator:    c,
 		limits:         c.config.BulkLimits,
 		stallThreshold: stallThreshold,
-		birth:          c.getBirth(),
+		idStartTime:    c.getStartTime(),
 	}
 }
 

@@ -61,7 +61,7 @@ type bulkAttempt struct {
 // startAttempt returns an attempt on keys, which the caller must release or abandon.
 func (c *bulkCall) startAttempt(keys [][]byte, isWrite bool) *bulkAttempt {
 	a := &bulkAttempt{bulkCall: c, keys: make([]lockedKey, len(keys)), handleEnd: func() {}}
-	a.id = wire.TransactionID{Birth: c.birth, Random: c.coordinator.config.Platform.Random()}
+	a.id = wire.TransactionID{StartTime: c.idStartTime, Random: c.coordinator.config.Platform.Random()}
 	for index, key := range keys {
 		a.keys[index] = lockedKey{key: key, isWrite: isWrite}
 	}
@@ -195,7 +195,7 @@ func (a *bulkAttempt) checkStatus(result *wire.Result) error {
 		a.wasRefused = true
 		return errBulkConflict
 	case result.Status == wire.StatusAborted:
-		a.birth = a.coordinator.getBirth() // The groups may have refused it.
+		a.idStartTime = a.coordinator.getStartTime() // The groups may have refused it.
 	}
 	return errLockLost
 }

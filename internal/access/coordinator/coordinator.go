@@ -226,8 +226,8 @@ func (c *Coordinator) addLockHolders(count int) {
 	c.updateCounts(func() { c.lockHolderCount += count })
 }
 
-// getBirth returns the birth of a transaction ID whose first attempt starts now.
-func (c *Coordinator) getBirth() int64 { return max(c.config.Submitter.GetClusterTime(), 1) }
+// getStartTime returns the start time of a transaction ID whose first attempt starts now.
+func (c *Coordinator) getStartTime() int64 { return max(c.config.Submitter.GetClusterTime(), 1) }
 
 // drawBackoff returns a wait that is uniform up to a bound. That doubles with failureCount from minBackoff to limit.
 func (c *Coordinator) drawBackoff(failureCount int, limit time.Duration) time.Duration {

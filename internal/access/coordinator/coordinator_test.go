@@ -169,7 +169,7 @@ func TestARefusedCommitIsNotApplied(t *testing.T) {
 	s.accept("discard b")
 }
 
-func TestAConflictKeepsTheBirthAndAnAbortRenewsIt(t *testing.T) {
+func TestAConflictKeepsTheStartTimeAndAnAbortRenewsIt(t *testing.T) {
 	s := newScript(t)
 	s.start(newIdempotentPuts("a b"))
 	s.clusterTime++
@@ -178,13 +178,13 @@ func TestAConflictKeepsTheBirthAndAnAbortRenewsIt(t *testing.T) {
 	s.world.RunFor(maxBackoff)
 	s.answerLookup()
 	second := s.accept("prepare b: b")[0]
-	require.Equal(t, first.body.ID.Birth, second.body.ID.Birth)
+	require.Equal(t, first.body.ID.StartTime, second.body.ID.StartTime)
 	require.NotEqual(t, first.body.ID, second.body.ID)
 
 	s.expect("commit a: a")[0].answer(wire.StatusAborted)
 	require.Equal(t, second.body.ID, s.accept("discard b")[0].body.ID)
 	s.world.RunFor(maxBackoff)
-	require.Equal(t, s.clusterTime, s.accept("prepare b: b")[0].body.ID.Birth)
+	require.Equal(t, s.clusterTime, s.accept("prepare b: b")[0].body.ID.StartTime)
 	s.accept("commit a: a")
 	s.requireValues("a b")
 	s.accept("finish b")

@@ -12,7 +12,7 @@ import (
 // transaction that has conflicted for longer is older, and waits for the reservation in turn. So neither starves.
 const reservationAge = 50 * time.Millisecond
 
-// maxReservationAge keeps the birth of a reservation within the interval that groups accept.
+// maxReservationAge keeps the start time of a reservation within the interval that groups accept.
 const maxReservationAge = time.Minute
 
 // Reservation makes the writers of some keys wait, so that its holder can read them and then commit on the condition
@@ -42,8 +42,8 @@ func (c *Coordinator) Reserve(
 	caller Sender, keys [][]byte, conflictTime, deadline time.Duration, done func(),
 ) *Reservation {
 	age := min(reservationAge+conflictTime, maxReservationAge)
-	birth := max(c.config.Submitter.GetClusterTime()-age.Milliseconds(), 1)
-	id := wire.TransactionID{Birth: birth, Random: c.config.Platform.Random()}
+	idStartTime := max(c.config.Submitter.GetClusterTime()-age.Milliseconds(), 1)
+	id := wire.TransactionID{StartTime: idStartTime, Random: c.config.Platform.Random()}
 	r := &Reservation{coordinator: c, caller: caller, id: id, keys: make([]reservedKey, len(keys))}
 	for index, key := range keys {
 		r.keys[index].key = bytes.Clone(key)

@@ -39,7 +39,7 @@ func TestReservationWithALockWaitsOnlyForYoungerTransactions(t *testing.T) {
 	_, isDone := s.reserveKeys("a", "b", "c", "d")
 	first := s.accept("prepare a: a")[0]
 	require.True(t, first.body.HoldsNoLock)
-	require.Equal(t, s.clusterTime-(reservationAge+conflictTime).Milliseconds(), first.body.ID.Birth)
+	require.Equal(t, s.clusterTime-(reservationAge+conflictTime).Milliseconds(), first.body.ID.StartTime)
 	require.False(t, s.accept("prepare b: b")[0].body.HoldsNoLock)
 	require.False(t, *isDone)
 	s.expect("prepare c: c")[0].answer(wire.StatusConflict)

@@ -49,7 +49,7 @@ func startTwoPhaseCommit(c *call, steps []step) {
 	if c.replacesLocks() {
 		t.id = c.reservation.id
 	} else if c.reservation != nil {
-		t.id.Birth = c.reservation.id.Birth + 1 // It waits for no transaction that may wait for the reservation.
+		t.id.StartTime = c.reservation.id.StartTime + 1 // It waits for no transaction that may wait for the reservation.
 	}
 	t.planAttempt()
 }
@@ -80,8 +80,8 @@ func (t *twoPhaseCommit) prepareAttempt() {
 	c := t.coordinator
 	t.hasSentCommit = false
 	t.isAborted = false
-	if t.id.Birth == 0 {
-		t.id.Birth = c.getBirth()
+	if t.id.StartTime == 0 {
+		t.id.StartTime = c.getStartTime()
 	}
 	if !t.replacesLocks() {
 		t.id.Random = c.config.Platform.Random()
@@ -306,7 +306,7 @@ func (t *twoPhaseCommit) retry(status wire.Status) {
 		return
 	}
 	if status == wire.StatusAborted {
-		t.id.Birth = 0 // The groups may have refused it. Otherwise it keeps the transaction's priority.
+		t.id.StartTime = 0 // The groups may have refused it. Otherwise it keeps the transaction's priority.
 		t.abortedDuration = c.config.Platform.Monotonic() - t.startTime
 	}
 	timeLeft := t.deadline - c.config.Platform.Monotonic()

@@ -10,7 +10,7 @@ import (
 
 // The leader sees only the role of the gateway that forwards an operation.
 func TestForwardedFinishOfAReaderIsMarked(t *testing.T) {
-	body := wire.Transaction{ID: wire.TransactionID{Birth: 1}}
+	body := wire.Transaction{ID: wire.TransactionID{StartTime: 1}}
 	finish := wire.Operation{Opcode: wire.OpFinish, Key: []byte("k"), Value: body.Append(nil)}
 	for _, canWrite := range []bool{false, true} {
 		var batch forwardedBatch

@@ -31,7 +31,7 @@ func (r *recordingReceiver) Flush() {
 
 // newIncrementRequest returns a client's request that increments each of keys, with sequences from 1.
 func newIncrementRequest(sessionRandom uint64, keys ...string) *wire.Request {
-	session := wire.SessionID{Birth: simworld.Epoch.UnixMilli(), Random: sessionRandom}
+	session := wire.SessionID{StartTime: simworld.Epoch.UnixMilli(), Random: sessionRandom}
 	request := &wire.Request{Session: session, Watermark: 1, Timeout: time.Second}
 	for index, key := range keys {
 		operation := wire.Operation{Sequence: uint64(index + 1), Opcode: wire.OpIncrement, Key: []byte(key)}

@@ -39,7 +39,7 @@ type fakeCluster struct {
 	counters   map[string]int64
 	results    map[attemptID]wire.Result
 	watermarks map[wire.SessionID]uint64
-	// sessionFloor is the last birth that is refused.
+	// sessionFloor is the last start time that is refused.
 	sessionFloor int64
 
 	// refuse, if set, returns the status that refuses an operation, or 0.
@@ -197,14 +197,14 @@ func (r *fakeReplica) handleRequest(conn transport.Conn, request wire.Request) {
 
 func (r *fakeReplica) getRefusal(request *wire.Request, operation *wire.Operation, now int64) wire.Status {
 	route, _ := r.routes.Find(operation.Key)
-	switch birth := request.Session.Birth; {
+	switch idStartTime := request.Session.StartTime; {
 	case request.Group != r.group:
 		return wire.StatusWrongGroup
 	case r.leaders[r.group] != r.address:
 		return wire.StatusNotLeader
 	case route.ServingGroup() != r.group || operation.Generation < route.Generation:
 		return wire.StatusRedirect
-	case operation.Opcode.IsWrite() && (birth <= r.sessionFloor || birth > now+time.Minute.Milliseconds()):
+	case operation.Opcode.IsWrite() && (idStartTime <= r.sessionFloor || idStartTime > now+time.Minute.Milliseconds()):
 		return wire.StatusSessionExpired
 	case r.refuse != nil:
 		return r.refuse(r.group, operation)

@@ -187,7 +187,7 @@ func TestWrongClockAndSessionFloorCostOnlyARetry(t *testing.T) {
 	f.world.RunFor(timing.SessionLifetime)
 	require.Equal(t, "3", c.runIncrement("a").value)
 	require.Len(t, c.sessions.sessions, 1)
-	require.Greater(t, c.sessions.sessions[0].id.Birth, previous.Birth)
+	require.Greater(t, c.sessions.sessions[0].id.StartTime, previous.StartTime)
 }
 
 func TestRedirectsAloneReachEveryPiece(t *testing.T) {

@@ -68,7 +68,7 @@ func (c *call) releaseSequence() {
 type sessionSet struct {
 	sessions []*session // The last one is current.
 	// clockOffset is Unix time minus monotonic time. It comes with the first routes, and then follows the groups' time.
-	// A group takes the birth of a session as a time before all its attempts, so no local wall clock may supply it.
+	// A group takes the start time of a session as a time before all its attempts, so no local wall clock may supply it.
 	clockOffset time.Duration
 }
 
@@ -82,7 +82,7 @@ func (s *sessionSet) find(id wire.SessionID) *session {
 }
 
 func (e *Engine) newSessionID() wire.SessionID {
-	return wire.SessionID{Birth: e.getSessionTime(), Random: e.platform.Random()}
+	return wire.SessionID{StartTime: e.getSessionTime(), Random: e.platform.Random()}
 }
 
 // getCurrentSession returns the session for new sequences, after a rotation if one is due.

@@ -44,7 +44,7 @@ func TestTheCacheRefusesOnlyANewTransactionOnSeveralGroups(t *testing.T) {
 	resent := newCommit(wire.TransactionID{}, "a", "b")
 	resent.Flags = wire.FlagCounted
 	for _, commit := range []wire.Operation{
-		resent, newCommit(wire.TransactionID{Birth: 1}, "a", "b"), newCommit(wire.TransactionID{}, "a", "c", "uncached"),
+		resent, newCommit(wire.TransactionID{StartTime: 1}, "a", "b"), newCommit(wire.TransactionID{}, "a", "c", "uncached"),
 	} {
 		sent := c.submitOperation(commit)
 		c.waitForOutcomes()
@@ -81,7 +81,7 @@ func TestAFinishPassesTheBacklogOfItsRoute(t *testing.T) {
 		c.submitIncrement("warm")
 	}
 	f.world.RunFor(100 * time.Millisecond)
-	body := wire.Transaction{ID: wire.TransactionID{Birth: 1}}
+	body := wire.Transaction{ID: wire.TransactionID{StartTime: 1}}
 	finish := c.submitOperation(wire.Operation{Opcode: wire.OpFinish, Key: []byte("warm"), Value: body.Append(nil)})
 	c.waitForOutcomes()
 	require.NoError(t, finish.err)
@@ -89,7 +89,7 @@ func TestAFinishPassesTheBacklogOfItsRoute(t *testing.T) {
 }
 
 func TestAHeldBackTransactionCountsAsItsSteps(t *testing.T) {
-	operation := newCommit(wire.TransactionID{Birth: 1}, "a", "b", "c")
+	operation := newCommit(wire.TransactionID{StartTime: 1}, "a", "b", "c")
 	var sample wire.HeldBack
 	require.EqualValues(t, 3, describeHeldBack(&call{encoded: operation.Append(nil)}, &sample))
 	require.Equal(t, wire.OpPut, sample.Opcode)
@@ -106,7 +106,7 @@ func TestAFinishDoesNotLingerBehindTheCallsThatWaitForIt(t *testing.T) {
 	f.world.RunFor(3 * time.Millisecond)
 	f.dropResponses = false
 	c.groups[1].latency = maxLatencySample
-	body := wire.Transaction{ID: wire.TransactionID{Birth: 1}}
+	body := wire.Transaction{ID: wire.TransactionID{StartTime: 1}}
 	finish := c.submitOperation(wire.Operation{Opcode: wire.OpFinish, Key: []byte("waiter"), Value: body.Append(nil)})
 	c.waitForOutcomes()
 	require.Less(t, finish.latency, maxLinger/3)
@@ -127,7 +127,7 @@ func TestASecondPhaseDoesNotWaitForItsCallersBacklog(t *testing.T) {
 		c.submitIncrement("warm")
 	}
 	f.world.RunFor(100 * time.Millisecond)
-	commit := c.submitOperation(newCommit(wire.TransactionID{Birth: 1}, "warm"))
+	commit := c.submitOperation(newCommit(wire.TransactionID{StartTime: 1}, "warm"))
 	c.waitForOutcomes()
 	require.NoError(t, commit.err)
 	require.Less(t, commit.latency, 100*time.Millisecond)

@@ -271,29 +271,30 @@ func (c *Client) getSession(now time.Duration) *session {
 	if s := c.calls.getCurrentSession(now); s != nil {
 		return s
 	}
-	id := wire.SessionID{Birth: c.getSessionBirth(now + c.clockOffset), Random: c.config.Platform.Random()}
+	id := wire.SessionID{StartTime: c.getSessionStartTime(now + c.clockOffset), Random: c.config.Platform.Random()}
 	return c.calls.startSession(id, now)
 }
 
-// refusedBirth is a birth that no group accepts at any log time, because the floor of its sessions starts there.
-const refusedBirth = 0
+// refusedStartTime is a start time that no group accepts at any log time, because the floor of its sessions starts
+// there.
+const refusedStartTime = 0
 
-func (c *Client) getSessionBirth(clusterTime time.Duration) int64 {
+func (c *Client) getSessionStartTime(clusterTime time.Duration) int64 {
 	if c.lacksClusterTime {
-		return refusedBirth
+		return refusedStartTime
 	}
 	return clusterTime.Milliseconds()
 }
 
-// setClockOffset takes the time of a gateway's reply. A group takes the birth of a session as a time before all its
-// attempts, so the sessions that have waited for the first reply get new births.
+// setClockOffset takes the time of a gateway's reply. A group takes the start time of a session as a time before all
+// its attempts, so the sessions that have waited for the first reply get new start times.
 func (c *Client) setClockOffset(offset, now time.Duration) {
 	if !c.hasReply || offset-c.clockOffset > timing.SessionRetention {
 		for _, s := range c.calls.sessions {
 			if c.hasReply { // The groups refuse the session, but it may have been sent.
 				s.rotationTime = now
 			} else {
-				s.id.Birth = c.getSessionBirth(now + offset)
+				s.id.StartTime = c.getSessionStartTime(now + offset)
 			}
 		}
 	}
@@ -331,7 +332,8 @@ func (c *Client) handleFailure(pending *call, cause error, now time.Duration) {
 		return
 	}
 	pending.session.rotationTime = min(pending.session.rotationTime, now)
-	isFinal := pending.session.id.Birth == refusedBirth || strings.Contains(cause.Error(), dispatch.FinalRefusalMessage)
+	isFinal := pending.session.id.StartTime == refusedStartTime ||
+		strings.Contains(cause.Error(), dispatch.FinalRefusalMessage)
 	if isFinal && now-pending.submitTime < timing.MaxRenewalAge {
 		pending.mayHaveApplied = false
 	}

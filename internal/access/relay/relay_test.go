@@ -260,7 +260,7 @@ func TestAnOperationOfATwoPhaseCommitPassesTheQueue(t *testing.T) {
 	g.client.sender.inFlightLimit = 1
 	g.client.sender.refusalTime = g.process.Monotonic()
 	g.submit(t, testPut)
-	body := wire.Transaction{ID: wire.TransactionID{Birth: 1}}
+	body := wire.Transaction{ID: wire.TransactionID{StartTime: 1}}
 	g.submit(t, wire.Operation{Opcode: wire.OpFinish, Value: body.Append(nil)})
 	require.Len(t, g.operations, 1)
 	g.failLast(&dispatch.Error{Cause: dispatch.ErrDiskFull})

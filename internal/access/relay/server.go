@@ -215,7 +215,7 @@ func (c *connection) forwardRequest(request *wire.Request) (isAccepted bool, err
 	return true, err
 }
 
-// getSessionTime returns the time for the births of clients' sessions, which must not be ahead of the cluster's.
+// getSessionTime returns the time for the start times of clients' sessions, which must not be ahead of the cluster's.
 // Until engine knows that, it is one that every group refuses.
 func getSessionTime(engine *dispatch.Engine) int64 {
 	if !engine.HasClusterTime() {

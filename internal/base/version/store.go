@@ -13,6 +13,8 @@ const (
 	IdempotencyExtensions = Feature(Cluster3)
 	// RestoredRecords: a restore stores placeholders, and accounts for its records' writes in one earlier entry.
 	RestoredRecords = Feature(Cluster3)
+	// FencingTokens: a put may have a fencing token.
+	FencingTokens = Feature(Cluster3)
 	// MovedSettings: a release record has the source's settings, and a group without routes knows that it has no records.
 	MovedSettings = Feature(Cluster3)
 	// CompactOwnership: a checkpoint has the compact encoding of the ownership state.

@@ -47,9 +47,9 @@ const (
 const (
 	// SessionLifetime is how long a client issues sequences in one session.
 	SessionLifetime = time.Minute
-	// MaxBirthLead is how far a session's birth may be ahead of a group's log time.
-	MaxBirthLead = time.Minute
-	// SessionRetention is how long after its birth a group accepts a session.
+	// MaxStartTimeLead is how far a session's start time may be ahead of a group's log time.
+	MaxStartTimeLead = time.Minute
+	// SessionRetention is how long after its start time a group accepts a session.
 	SessionRetention = 5 * SessionLifetime
 	// MaxRenewalAge is how long after its submission a write with an unanswered attempt may move to a new session.
 	// An idempotency record that existed at the submission, within its retention, lives for twice as long.

@@ -22,7 +22,7 @@ func TestInequalities(t *testing.T) {
 		{2 * ResendDelay, ConnectionTimeout, "a connection is replaced before a resend can be answered"},
 		{MinLeaderTimeout + slowRound, ConnectionTimeout, "an election makes clients replace their connections"},
 		{ResendDelay + slowRound, MinIdleTime, "a full node closes a connection that waits for a result"},
-		{SessionLifetime + 2*MaxBirthLead, SessionRetention, "a group whose time is ahead refuses a current session"},
+		{SessionLifetime + 2*MaxStartTimeLead, SessionRetention, "a group whose time is ahead refuses a current session"},
 		{2*HeartbeatInterval + slowRound, MaxHeartbeatAge, "one lost heartbeat makes a node count as down"},
 		{2*ColdWindow + slowRound, MaxReportAge, "one lost report makes a group count as leaderless"},
 	} {

@@ -1,13 +1,12 @@
 package wire
 
 // A bulk transaction is a [Transaction] with up to MaxBulkKeyCount keys, all of which are prepared, the anchor too.
-// The anchor's intent is its primary intent. From cluster version 3, it differs from others in three ways:
+// The anchor's intent is its primary intent. It differs from others in three ways:
 //
 //   - Its intents and its commit record have their own quota in a group's table.
 //   - Leaders end its other intents only once the primary intent is gone, and the coordinator can renew that one. So
 //     it may take longer than timing.ResolveDelay.
-//   - Its OpCommit may have more than MaxTransactionKeyCount participants. Release 0.1.0 cannot decode that, so send it
-//     only if the result of the anchor's OpPrepare has Found set.
+//   - Its OpCommit may have more than MaxTransactionKeyCount participants.
 //
 // The limits are part of the log format.
 const (

@@ -22,14 +22,13 @@ const (
 // GetMinClusterVersion returns the cluster version from which every replica can decode o, or 0 if all can. Below that
 // version, a leader refuses o with StatusRetry.
 func (o *Operation) GetMinClusterVersion() uint32 {
-	if o.FirstAttemptTime != 0 {
+	switch {
+	case o.FirstAttemptTime != 0:
 		return uint32(version.FirstAttemptTime)
-	}
-	if o.IsExclusive {
-		return uint32(version.ExclusiveLocks)
-	}
-	if o.Fence.Job != 0 || o.IsBulkCommit() {
-		return version.Cluster3
+	case o.Fence.Job != 0:
+		return uint32(version.FencingTokens)
+	case o.IsBulkCommit():
+		return uint32(version.BulkTransactions)
 	}
 	return 0
 }

@@ -214,7 +214,9 @@ func newInvalidError(format string, values ...int64) error {
 
 // Append appends the encoded operation to buffer. It omits the options that the opcode does not use, if their encoding
 // has another meaning there.
-func (o *Operation) Append(buffer []byte) []byte { return o.appendFields(buffer, o.hasSharedEncoding()) }
+func (o *Operation) Append(buffer []byte) []byte {
+	return o.appendFields(buffer, o.hasSharedEncoding())
+}
 
 func (o *Operation) appendFields(buffer []byte, isShared bool) []byte {
 	if isShared {

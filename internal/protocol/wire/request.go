@@ -10,23 +10,23 @@ import (
 
 // SessionID identifies a client session, the scope of sequences and of deduplication.
 type SessionID struct {
-	// Birth is the session's start in Unix milliseconds. Groups forget sessions in this order.
-	Birth  int64
-	Random uint64
+	// StartTime is the session's start in Unix milliseconds. Groups forget sessions in this order.
+	StartTime int64
+	Random    uint64
 }
 
-// Compare orders sessions by birth.
+// Compare orders sessions by start time.
 func (s SessionID) Compare(other SessionID) int {
-	return cmp.Or(cmp.Compare(s.Birth, other.Birth), cmp.Compare(s.Random, other.Random))
+	return cmp.Or(cmp.Compare(s.StartTime, other.StartTime), cmp.Compare(s.Random, other.Random))
 }
 
 // Append appends the encoded ID to buffer.
 func (s SessionID) Append(buffer []byte) []byte {
-	return binary.LittleEndian.AppendUint64(binary.AppendVarint(buffer, s.Birth), s.Random)
+	return binary.LittleEndian.AppendUint64(binary.AppendVarint(buffer, s.StartTime), s.Random)
 }
 
 // SessionID reads a session ID.
-func (r *Reader) SessionID() SessionID { return SessionID{Birth: r.Varint(), Random: r.Fixed64()} }
+func (r *Reader) SessionID() SessionID { return SessionID{StartTime: r.Varint(), Random: r.Fixed64()} }
 
 // Request is some operations of one session for one group. Each operation gets at most one result; the
 // results may arrive in several responses and in any order.

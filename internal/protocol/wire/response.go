@@ -14,7 +14,7 @@ type Response struct {
 	Group    keyspace.GroupID
 	Session  SessionID
 	SendTime time.Duration
-	// Time is the group's time in Unix milliseconds, and a valid birth for a new session. It is 0 with
+	// Time is the group's time in Unix milliseconds, and a valid start time for a new session. It is 0 with
 	// StatusWrongGroup.
 	Time int64
 	// Stages is the time that the node took for these results.

@@ -41,8 +41,8 @@ const (
 	encodedYieldsFlag = FlagOptional
 )
 
-// recordLookupID has a birth that no group accepts, so a commit with it can only be answered from a record.
-var recordLookupID = TransactionID{Birth: maxExpiry}
+// recordLookupID has a start time that no group accepts, so a commit with it can only be answered from a record.
+var recordLookupID = TransactionID{StartTime: maxExpiry}
 
 func getEncodedOpcode(opcode Opcode) Opcode {
 	switch opcode {

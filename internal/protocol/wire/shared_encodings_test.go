@@ -10,7 +10,7 @@ import (
 
 func newTransactional(opcode Opcode, flags Flags) Operation {
 	key := []byte("k")
-	body := Transaction{ID: TransactionID{Birth: 1, Random: 2}}
+	body := Transaction{ID: TransactionID{StartTime: 1, Random: 2}}
 	if opcode.HasSteps() {
 		body.Steps = (&Operation{Opcode: OpGet, Key: key}).Append(nil)
 	}

@@ -30,7 +30,7 @@ const (
 	StatusRetry
 	// StatusOverloaded: the route's load was shed; hold it back for Response.RetryAfter.
 	StatusOverloaded
-	// StatusSessionExpired: the session's birth is outside the accepted interval. A new session
+	// StatusSessionExpired: the session's start time is outside the accepted interval. A new session
 	// can use Response.Time. With Result.Found, the session has recorded the refusal, so no attempt with that
 	// sequence has applied or will.
 	StatusSessionExpired
@@ -51,7 +51,7 @@ const (
 	StatusNotOwned
 	// StatusConflict: nothing changed, because a key is locked by an older transaction. No condition has failed.
 	StatusConflict
-	// StatusAborted: nothing changed, because the transaction's ID was resolved as aborted, or its birth is outside
+	// StatusAborted: nothing changed, because the transaction's ID was resolved as aborted, or its start time is outside
 	// the accepted interval. A new ID can use Response.Time.
 	StatusAborted
 	// StatusLocked: the operation has waited in vain for a transaction's lock. The route is healthy, and the next
@@ -61,7 +61,7 @@ const (
 	// Revision is the epoch of that run.
 	StatusFenced
 
-	// StatusCount exceeds every status. A result's encoding has room for 32.
+	// StatusCount exceeds every status. A result's encoding can hold 32.
 	StatusCount
 )
 

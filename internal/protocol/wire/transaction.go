@@ -24,9 +24,9 @@ const (
 
 // TransactionID identifies one attempt of a two-phase commit. The zero value means that there is only one phase.
 type TransactionID struct {
-	// Birth is the cluster time of the transaction's first attempt in Unix milliseconds, and positive. Groups
-	// accept the same interval as for the birth of a session. Later attempts keep it, and so gain priority.
-	Birth int64
+	// StartTime is the cluster time of the transaction's first attempt in Unix milliseconds, and positive. Groups
+	// accept the same interval as for the start time of a session. Later attempts keep it, and so gain priority.
+	StartTime int64
 	// Random differs for each attempt.
 	Random uint64
 }
@@ -34,9 +34,9 @@ type TransactionID struct {
 // IsZero reports whether id is the zero value.
 func (id TransactionID) IsZero() bool { return id == TransactionID{} }
 
-// Compare orders transactions by birth.
+// Compare orders transactions by start time.
 func (id TransactionID) Compare(other TransactionID) int {
-	return cmp.Or(cmp.Compare(id.Birth, other.Birth), cmp.Compare(id.Random, other.Random))
+	return cmp.Or(cmp.Compare(id.StartTime, other.StartTime), cmp.Compare(id.Random, other.Random))
 }
 
 // Append appends the encoded ID to buffer.
@@ -79,8 +79,8 @@ func (r *Reader) TransactionID() TransactionID { return TransactionID(r.SessionI
 //
 // An intent that changes its key or has IsExclusive is an exclusive lock, and any other is a shared one. An operation
 // that meets a lock waits at the leader, and gets [StatusLocked] after timing.MaxParkTime. An operation with an ID
-// waits only for younger transactions, or if HoldsNoLock is set, and otherwise gets StatusConflict. So no cycle forms.
-// An OpMultiGet has an ID if its sender holds a lock. Release 0.1.0 lets it wait in any case.
+// waits only for newer transactions, or if HoldsNoLock is set, and otherwise gets StatusConflict. So no cycle forms.
+// An OpMultiGet has an ID if its sender holds a lock.
 //
 // # Expiry
 //
@@ -191,7 +191,7 @@ func (t *Transaction) Decode(encoded []byte) error {
 	return reader.Err()
 }
 
-// MayWaitFor reports whether t may wait for the lock of holder. A transaction with locks waits only for a younger one.
+// MayWaitFor reports whether t may wait for the lock of holder. A transaction with locks waits only for a newer one.
 func (t *Transaction) MayWaitFor(holder TransactionID) bool {
 	return t.ID.IsZero() || t.HoldsNoLock && t.ID != holder || t.ID.Compare(holder) < 0
 }
@@ -255,7 +255,7 @@ type TransactionResult struct {
 	// IsRepeat is set if this is the result of an earlier OpCommit with the same idempotency key.
 	IsRepeat bool
 	// Time is the log time at which the steps ran, in Unix milliseconds. If the result of an OpMultiGet has Found
-	// set, it is the log time that an entry would have had instead. Release 0.1.0 reports that of the last entry.
+	// set, it is the log time that an entry would have had instead.
 	// For an OpCommit it is at least [TimeBounds.Min].
 	Time int64
 	// Steps is a sequence of encoded [Result] records, each with the Sequence of its step. In a result of

@@ -16,8 +16,8 @@ func (o *Operation) validateTransaction() error {
 	switch {
 	case o.Condition != ConditionNone:
 		return newInvalidError("a transaction has condition %d, which belongs to its steps", int64(o.Condition))
-	case transaction.ID.Birth <= 0 && (needsID || !transaction.ID.IsZero()):
-		return newInvalidError("transaction ID has birth %d, expected a positive time", transaction.ID.Birth)
+	case transaction.ID.StartTime <= 0 && (needsID || !transaction.ID.IsZero()):
+		return newInvalidError("transaction ID has start time %d, expected a positive time", transaction.ID.StartTime)
 	case !o.Opcode.UsesTransactionRecord() && len(o.IdempotencyKey) > 0:
 		return newInvalidError("opcode %d takes no idempotency key", int64(o.Opcode))
 	case hasSteps && !o.Opcode.HasSteps(), !hasSteps && o.Opcode == OpPrepare:

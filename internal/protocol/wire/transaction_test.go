@@ -9,7 +9,7 @@ import (
 )
 
 var (
-	testID          = TransactionID{Birth: 5, Random: 6}
+	testID          = TransactionID{StartTime: 5, Random: 6}
 	fullTransaction = Transaction{
 		ID: testID, Steps: encodeSteps(Operation{Opcode: OpGet}), Anchor: []byte("a"), HoldsNoLock: true,
 		Participants: AppendBytes(nil, []byte("p")), Fingerprint: 7, PreparedResults: fullResult.Append(nil),
@@ -71,7 +71,7 @@ func TestDecodeEnforcesTransactionLimits(t *testing.T) {
 		"step 1 has index 0":      encodeTransactional(OpCommit, Transaction{Steps: append(put, put...)}),
 		"has an idempotency key":  encodeTransactional(OpCommit, Transaction{Steps: idempotent}),
 		"step 1 has another key":  encodeTransactional(OpPrepare, Transaction{ID: testID, Steps: encodePuts(2, 2, 0)}),
-		"has birth 0":             encodeTransactional(OpCommit, Transaction{Participants: []byte{0}}),
+		"has start time 0":        encodeTransactional(OpCommit, Transaction{Participants: []byte{0}}),
 		"participant 1":           encodeTransactional(OpCommit, Transaction{ID: testID, Participants: []byte{1}}),
 		"prepared result 0":       encodeTransactional(OpCommit, Transaction{PreparedResults: []byte{1}}),
 		"a failed transaction":    encodeTransactional(OpCommit, Transaction{HasFailed: true}),

@@ -21,7 +21,7 @@ func TestBulkDeleteNeedsVersion3AndNoDiskSpace(t *testing.T) {
 		config.Store = critical
 	})
 	c := l.connect("client", transport.RoleWrite)
-	id := wire.TransactionID{Birth: l.server.log.Now()}
+	id := wire.TransactionID{StartTime: l.server.log.Now()}
 	key := []byte("a")
 	newPrepare := func(opcode wire.Opcode) wire.Operation {
 		body := wire.Transaction{ID: id, Anchor: key, Steps: (&wire.Operation{Opcode: opcode, Key: key}).Append(nil)}
@@ -53,7 +53,7 @@ func TestBulkPrepareIsRefusedUnlessItsTransactionFitsOnTheDisk(t *testing.T) {
 	settings := store.Settings{Revision: 1, ClusterVersion: version.Cluster3, IdempotencyRetention: time.Hour}
 	l.apply(replication.Proposal{Data: store.EncodeSettings(settings)})
 	c := l.connect("client", transport.RoleWrite)
-	birth := l.server.log.Now()
+	idStartTime := l.server.log.Now()
 	for index, test := range []struct {
 		opcode        wire.Opcode
 		id            uint64
@@ -69,7 +69,7 @@ func TestBulkPrepareIsRefusedUnlessItsTransactionFitsOnTheDisk(t *testing.T) {
 		{wire.OpDelete, 2, 1000, 1, wire.StatusDiskFull},
 	} {
 		step := wire.Operation{Opcode: test.opcode, Key: bytes.Repeat([]byte{'a' + byte(index)}, test.keySize)}
-		id := wire.TransactionID{Birth: birth, Random: test.id}
+		id := wire.TransactionID{StartTime: idStartTime, Random: test.id}
 		body := wire.Transaction{ID: id, Anchor: step.Key, Steps: step.Append(nil)}
 		prepare := wire.Operation{Opcode: wire.OpPrepare, Key: step.Key, Value: body.Append(nil)}
 		prepare.BulkSize = test.size

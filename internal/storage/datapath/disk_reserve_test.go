@@ -35,7 +35,7 @@ func TestSharedLocksLeaveTheDiskReserveToDeletes(t *testing.T) {
 		{"bulk-reader", transport.RoleRead, wire.MaxSmallReadSize},
 	} {
 		get := newGet(test.name)
-		id := wire.TransactionID{Birth: l.server.log.Now(), Random: uint64(index)}
+		id := wire.TransactionID{StartTime: l.server.log.Now(), Random: uint64(index)}
 		body := wire.Transaction{ID: id, Anchor: get.Key, Steps: get.Append(nil)}
 		prepare := wire.Operation{Opcode: wire.OpPrepare, Key: get.Key, Value: body.Append(nil)}
 		if test.bulkSize > 0 {

@@ -163,7 +163,7 @@ func (l *leader) connect(name string, role transport.Role) *client {
 	c := &client{
 		leader: l, process: l.world.NewProcess(name, role), timeout: time.Second, results: map[uint64]wire.Result{},
 	}
-	c.session = wire.SessionID{Birth: l.Now(), Random: c.process.Random()}
+	c.session = wire.SessionID{StartTime: l.Now(), Random: c.process.Random()}
 	c.conn = c.process.Dial(serverAddress, c)
 	l.world.RunFor(settleTime)
 	return c
@@ -208,7 +208,7 @@ func decodeResults(t testing.TB, encoded []byte) (results []wire.Result) {
 
 // newRequest returns a request of group 1 from the session with random, whose operations count from firstSequence.
 func (l *leader) newRequest(random, firstSequence uint64, operations ...wire.Operation) *wire.Request {
-	session := wire.SessionID{Birth: simworld.Epoch.UnixMilli(), Random: random}
+	session := wire.SessionID{StartTime: simworld.Epoch.UnixMilli(), Random: random}
 	request := &wire.Request{Group: 1, Session: session, Watermark: 1, Timeout: time.Minute}
 	for index, operation := range operations {
 		operation.Sequence = firstSequence + uint64(index)

@@ -366,7 +366,7 @@ func TestEachRequestOfAFrameIsCheckedForItsGroup(t *testing.T) {
 		put.Sequence = uint64(index + 1)
 		put.Generation = 1
 		request := wire.Request{
-			Group: group, Session: wire.SessionID{Birth: l.Now(), Random: put.Sequence}, Channel: 7,
+			Group: group, Session: wire.SessionID{StartTime: l.Now(), Random: put.Sequence}, Channel: 7,
 			SendTime: time.Hour, Watermark: 1, Timeout: time.Second, Operations: put.Append(nil),
 		}
 		frame = request.Append(frame)

@@ -122,7 +122,8 @@ func takesSharedLock(prepare *wire.Operation, transaction *wire.Transaction) boo
 func (d *dispatcher) queuePrepare(chain *operationChain) bool {
 	s := d.server
 	key := chain.first.Key
-	if d.context.isRepeated || chain.first.Flags.Has(wire.FlagReserved) || len(s.parked.lockQueues)+len(s.parked.claimQueues) == 0 {
+	isReserved := chain.first.Flags.Has(wire.FlagReserved)
+	if d.context.isRepeated || isReserved || len(s.parked.lockQueues)+len(s.parked.claimQueues) == 0 {
 		return false
 	}
 	transaction := chain.first.GetTransaction()

@@ -31,7 +31,7 @@ func newTransactional(opcode wire.Opcode, key string, header wire.Transaction, s
 
 // newHeader returns that of a transaction which is younger for a higher number.
 func newHeader(number uint64) wire.Transaction {
-	return wire.Transaction{ID: wire.TransactionID{Birth: simworld.Epoch.UnixMilli(), Random: number}}
+	return wire.Transaction{ID: wire.TransactionID{StartTime: simworld.Epoch.UnixMilli(), Random: number}}
 }
 
 func newPrepare(number uint64, step wire.Operation) wire.Operation {

@@ -15,7 +15,7 @@ func (t *Table) Append(buffer []byte) []byte {
 		t.checkInvariants()
 	}
 	buffer = binary.AppendVarint(buffer, t.floor)
-	t.byBirth.Scan(func(session *Session) bool {
+	t.byStartTime.Scan(func(session *Session) bool {
 		buffer = session.appendHeader(buffer, len(session.pages))
 		for _, page := range session.pages {
 			buffer = page.append(buffer, page.results)
@@ -54,7 +54,7 @@ func visitTable(
 			}
 			pages = append(pages, decoded)
 		}
-		if reader.Err() != nil || id.Birth <= floor {
+		if reader.Err() != nil || id.StartTime <= floor {
 			return 0, fmt.Errorf("session %v is truncated or not above floor %d: %w", id, floor, wire.ErrMalformed)
 		}
 		visit(id, watermark, pages)

@@ -31,7 +31,7 @@ type spanFloor struct {
 	floor int64
 }
 
-// getSpanFloor returns the latest birth that the table refuses for some key of span.
+// getSpanFloor returns the latest start time that the table refuses for some key of span.
 func (t *Table) getSpanFloor(span keyspace.Span) int64 {
 	floor := t.floor
 	for _, acquired := range t.spanFloors {
@@ -89,13 +89,13 @@ func (t *Table) AppendResults(
 	visitedCount := 0
 	var pages []*page
 	// Prefixes differ between replicas, so the cursor follows the order of the IDs.
-	t.byBirth.Ascend(&first, func(session *Session) bool {
+	t.byStartTime.Ascend(&first, func(session *Session) bool {
 		visitedCount++
 		if len(buffer) >= limit || visitedCount > maxVisitedSessionCount {
 			nextCursor = binary.AppendUvarint(session.id.Append(nil), 0)
 			return false
 		}
-		if session.id.Birth <= floor || !session.isIndexed || !mayOverlap(session.keyPrefix, span) {
+		if session.id.StartTime <= floor || !session.isIndexed || !mayOverlap(session.keyPrefix, span) {
 			return true
 		}
 		pages = session.appendPagesOf(pages[:0], span)
@@ -176,8 +176,8 @@ func (t *Table) Merge(other *Table) {
 // MergeVersion1 is [Table.Merge] for a log entry of format version 1, which keeps other results.
 func (t *Table) MergeVersion1(other *Table) {
 	t.raiseFloor(other.floor)
-	other.byBirth.Scan(func(source *Session) bool {
-		if source.id.Birth <= t.floor {
+	other.byStartTime.Scan(func(source *Session) bool {
+		if source.id.StartTime <= t.floor {
 			return true
 		}
 		session := t.getSession(source.id)
@@ -197,7 +197,7 @@ func (t *Table) MergeVersion1(other *Table) {
 // mergeSessions adds a validated table whose sessions wrote keys with keyPrefix.
 func (t *Table) mergeSessions(encoded, keyPrefix []byte) {
 	_, _ = visitTable(encoded, func(id wire.SessionID, watermark uint64, pages []page) {
-		if id.Birth <= t.floor {
+		if id.StartTime <= t.floor {
 			return
 		}
 		session := t.getSession(id)
@@ -212,14 +212,14 @@ func (t *Table) mergeSessions(encoded, keyPrefix []byte) {
 // MayBeDeferred reports whether a release record that the group has applied by logTime may have left the session
 // out. Its operations on that span must then wait for the last [Table.MergeResults].
 func (s *Session) MayBeDeferred(logTime int64) bool {
-	return s.id.Birth <= logTime-deferredAge.Milliseconds()
+	return s.id.StartTime <= logTime-deferredAge.Milliseconds()
 }
 
 // IsForgotten reports whether the session is too old for the span that key was acquired with. Its
 // operations on key must then be refused, as if [Table.Open] had refused the session.
 func (s *Session) IsForgotten(key []byte) bool {
 	return slices.ContainsFunc(s.table.spanFloors, func(acquired spanFloor) bool {
-		return s.id.Birth <= acquired.floor && acquired.span.Contains(key)
+		return s.id.StartTime <= acquired.floor && acquired.span.Contains(key)
 	})
 }
 

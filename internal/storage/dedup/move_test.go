@@ -32,7 +32,7 @@ func moveSpan(t require.TestingT, source, target *Table, span keyspace.Span, chu
 // addShortSessions adds sessions that each wrote one key under prefix and never acknowledged it.
 func addShortSessions(table *Table, prefix string, count int) {
 	for index := range count {
-		session := table.Open(wire.SessionID{Birth: startTime, Random: uint64(index)}, 0, startTime)
+		session := table.Open(wire.SessionID{StartTime: startTime, Random: uint64(index)}, 0, startTime)
 		session.Record(1, fmt.Appendf(nil, "%s%06d", prefix, index), encodeResult(1, 0))
 	}
 }
@@ -40,7 +40,7 @@ func addShortSessions(table *Table, prefix string, count int) {
 func TestSpanTakesOnlyItsOwnSessionsAndNoValues(t *testing.T) {
 	table := NewTable()
 	addShortSessions(table, "user/", 10_000)
-	busy := table.Open(wire.SessionID{Birth: startTime + 1}, 0, startTime)
+	busy := table.Open(wire.SessionID{StartTime: startTime + 1}, 0, startTime)
 	for sequence := range uint64(640) {
 		busy.Record(sequence, []byte("seat/1"), encodeResult(sequence, 1000))
 	}
@@ -63,7 +63,7 @@ func TestEverySessionThatWroteToASpanIsListedOnce(t *testing.T) {
 		table := NewTable()
 		var expected []*Session
 		for sequence := range uint64(20) {
-			session := table.Open(wire.SessionID{Birth: startTime, Random: sequence % 10}, 0, startTime)
+			session := table.Open(wire.SessionID{StartTime: startTime, Random: sequence % 10}, 0, startTime)
 			key := drawKey()
 			session.Record(sequence, key, nil)
 			if span.Contains(key) {
@@ -103,7 +103,7 @@ func TestEveryOperationOnASpanMovesWithIt(t *testing.T) {
 			return slices.Concat(commonPrefix, rapid.SliceOfN(rapid.ByteRange(0, 2), 0, 4).Draw(t, "key"))
 		}
 		getID := func(sequence uint64) wire.SessionID {
-			return wire.SessionID{Birth: startTime - int64(sequence%5)*40_000}
+			return wire.SessionID{StartTime: startTime - int64(sequence%5)*40_000}
 		}
 		table := NewTable()
 		keys := map[uint64][]byte{}
@@ -129,13 +129,13 @@ func TestEveryOperationOnASpanMovesWithIt(t *testing.T) {
 
 func TestSessionThatTheSourceForgetsBeforeItsExportIsRefused(t *testing.T) {
 	source := NewTable()
-	id := wire.SessionID{Birth: startTime - 2*deferredAge.Milliseconds()}
+	id := wire.SessionID{StartTime: startTime - 2*deferredAge.Milliseconds()}
 	source.Open(id, 0, startTime).Record(1, testKey, encodeResult(1, 0))
 	source.Trim(startTime)
 	target := NewTable()
 	_, err := target.MergeSpan(source.AppendSpan(nil, keyspace.Span{}), keyspace.Span{})
 	require.NoError(t, err)
-	source.raiseFloor(id.Birth)
+	source.raiseFloor(id.StartTime)
 	encoded, _ := source.AppendResults(nil, keyspace.Span{}, nil, 100)
 	require.NoError(t, target.MergeResults(encoded, keyspace.Span{}))
 	require.True(t, target.Open(id, 0, startTime).IsForgotten(testKey))
@@ -145,14 +145,14 @@ func TestMoveKeepsTheResultsOfTwoFullTables(t *testing.T) {
 	const resultCount = 3500 // Of 1,000 bytes each, which is most of the limit.
 	tables := [2]*Table{NewTable(), NewTable()}
 	for index, table := range tables {
-		session := table.Open(wire.SessionID{Birth: startTime, Random: uint64(index)}, 0, startTime)
+		session := table.Open(wire.SessionID{StartTime: startTime, Random: uint64(index)}, 0, startTime)
 		for sequence := range uint64(resultCount) {
 			session.Record(sequence, testKey, encodeResult(sequence, 1000))
 		}
 	}
 	moveSpan(t, tables[0], tables[1], keyspace.Span{}, 100_000)
 	for index := range tables {
-		session := tables[1].Open(wire.SessionID{Birth: startTime, Random: uint64(index)}, 0, startTime)
+		session := tables[1].Open(wire.SessionID{StartTime: startTime, Random: uint64(index)}, 0, startTime)
 		for sequence := range uint64(resultCount) {
 			stored, _ := session.Lookup(sequence)
 			require.Equal(t, encodeResult(sequence, 1000), stored)
@@ -165,7 +165,7 @@ func TestFloorMovesWithItsSpanAlone(t *testing.T) {
 	second := NewTable()
 	third := NewTable()
 	first.raiseFloor(startTime)
-	id := wire.SessionID{Birth: startTime}
+	id := wire.SessionID{StartTime: startTime}
 	span := keyspace.PrefixSpan([]byte("moved"))
 	moveSpan(t, first, second, span, 1)
 	restarted, err := Decode(second.Append(nil))
@@ -192,8 +192,8 @@ func TestShortSessionsDoNotKeepTheBuffersOfABusyOne(t *testing.T) {
 	table := NewTable()
 	heapBefore := measureHeap()
 	for index := range uint64(sessionCount) {
-		busy := table.Open(wire.SessionID{Birth: startTime + 1}, index*64, startTime)
-		short := table.Open(wire.SessionID{Birth: startTime, Random: index}, 0, startTime)
+		busy := table.Open(wire.SessionID{StartTime: startTime + 1}, index*64, startTime)
+		short := table.Open(wire.SessionID{StartTime: startTime, Random: index}, 0, startTime)
 		short.Record(1, testKey, encodeResult(1, 0))
 		busy.Record(index*64, testKey, encodeResult(index*64, 3000))
 	}
@@ -223,8 +223,8 @@ func BenchmarkMoveSpan(b *testing.B) {
 func newFleetTable() *Table {
 	table := NewTable()
 	for index := range uint64(20_000) {
-		birth := startTime - int64(index)*(timing.SessionRetention.Milliseconds()-1)/20_000
-		session := table.Open(wire.SessionID{Birth: birth, Random: index * 0x9e3779b97f4a7c15}, 0, startTime)
+		idStartTime := startTime - int64(index)*(timing.SessionRetention.Milliseconds()-1)/20_000
+		session := table.Open(wire.SessionID{StartTime: idStartTime, Random: index * 0x9e3779b97f4a7c15}, 0, startTime)
 		session.Record(1, []byte("user/other"), encodeResult(1, 0))
 		table.Open(session.id, 30_000, startTime)
 		session.Record(30_000, fmt.Appendf(nil, "user/%03d/name", index*7%250), encodeResult(30_000, 0))

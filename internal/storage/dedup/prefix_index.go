@@ -61,22 +61,22 @@ func mayOverlap[Text string | []byte](prefix Text, span keyspace.Span) bool {
 	return string(prefix) >= string(start) && (len(span.End) == 0 || string(prefix) < string(span.End))
 }
 
-// listSessions returns the sessions born after minBirth that may have written to span, ordered by prefix, and
+// listSessions returns the sessions started after minStartTime that may have written to span, ordered by prefix, and
 // whether there are older ones. A key of span begins either with a prefix of span.Start, or with a prefix that is
 // itself in span.
-func (x prefixIndex) listSessions(span keyspace.Span, minBirth int64) (sessions []*Session, hasOlder bool) {
+func (x prefixIndex) listSessions(span keyspace.Span, minStartTime int64) (sessions []*Session, hasOlder bool) {
 	iterator := x.sessions.Iter()
 	defer iterator.Release()
 	collect := func(first []byte, isIncluded func(prefix string) bool) {
-		isValid := iterator.Seek(&Session{keyPrefix: string(first), id: wire.SessionID{Birth: math.MinInt64}})
+		isValid := iterator.Seek(&Session{keyPrefix: string(first), id: wire.SessionID{StartTime: math.MinInt64}})
 		for isValid && isIncluded(iterator.Item().keyPrefix) {
 			session := iterator.Item()
-			if session.id.Birth > minBirth {
+			if session.id.StartTime > minStartTime {
 				sessions = append(sessions, session)
 				isValid = iterator.Next()
 			} else {
 				hasOlder = true
-				isValid = iterator.Seek(&Session{keyPrefix: session.keyPrefix, id: wire.SessionID{Birth: minBirth + 1}})
+				isValid = iterator.Seek(&Session{keyPrefix: session.keyPrefix, id: wire.SessionID{StartTime: minStartTime + 1}})
 			}
 		}
 	}

@@ -19,8 +19,8 @@ type limits struct {
 // An encoded table has at most about 16 MiB with these limits.
 var defaultLimits = limits{resultBytes: 4 << 20, pageCount: 256 << 10, sessionCount: 100_000}
 
-// maxCurrentBirthLead exceeds the error of a client that has a group's time. It is part of the log format.
-const maxCurrentBirthLead = time.Second
+// maxCurrentStartTimeLead exceeds the error of a client that has a group's time. It is part of the log format.
+const maxCurrentStartTimeLead = time.Second
 
 // maxFreePageCount bounds the pages that are kept for reuse.
 const maxFreePageCount = 1024
@@ -28,11 +28,11 @@ const maxFreePageCount = 1024
 // Table is the sessions of one group.
 type Table struct {
 	limits limits
-	// Invariant: every session in the table was born after floor. The floor never decreases.
-	floor    int64
-	sessions map[wire.SessionID]*Session
-	byBirth  *btree.BTreeG[*Session]
-	byPrefix prefixIndex
+	// Invariant: every session in the table started after floor. The floor never decreases.
+	floor       int64
+	sessions    map[wire.SessionID]*Session
+	byStartTime *btree.BTreeG[*Session]
+	byPrefix    prefixIndex
 
 	// trimTime is the log time of the latest Trim.
 	trimTime int64
@@ -52,14 +52,14 @@ type Table struct {
 func NewTable() *Table {
 	isOlder := func(a, b *Session) bool { return a.id.Compare(b.id) < 0 }
 	return &Table{
-		limits:   defaultLimits,
-		sessions: map[wire.SessionID]*Session{},
-		byBirth:  btree.NewBTreeGOptions(isOlder, btree.Options{NoLocks: true}),
-		byPrefix: newPrefixIndex(),
+		limits:      defaultLimits,
+		sessions:    map[wire.SessionID]*Session{},
+		byStartTime: btree.NewBTreeGOptions(isOlder, btree.Options{NoLocks: true}),
+		byPrefix:    newPrefixIndex(),
 	}
 }
 
-// Floor returns the latest birth that the table refuses as too old, for any key.
+// Floor returns the latest start time that the table refuses as too old, for any key.
 func (t *Table) Floor() int64 {
 	floor := t.floor
 	for _, acquired := range t.spanFloors {
@@ -71,10 +71,10 @@ func (t *Table) Floor() int64 {
 // Len returns the number of sessions.
 func (t *Table) Len() int { return len(t.sessions) }
 
-// Open returns the session id with its watermark raised, or nil if its birth is outside the
+// Open returns the session id with its watermark raised, or nil if its start time is outside the
 // accepted interval at logTime. The session is valid until the next call of Trim or of a merge.
 func (t *Table) Open(id wire.SessionID, watermark uint64, logTime int64) *Session {
-	if id.Birth <= t.floor || id.Birth > logTime+timing.MaxBirthLead.Milliseconds() {
+	if id.StartTime <= t.floor || id.StartTime > logTime+timing.MaxStartTimeLead.Milliseconds() {
 		return nil
 	}
 	session := t.getSession(id)
@@ -82,10 +82,10 @@ func (t *Table) Open(id wire.SessionID, watermark uint64, logTime int64) *Sessio
 	return session
 }
 
-// HasRoomFor reports whether the session id may be opened at logTime. The floor rises in the order of births, so
+// HasCapacityFor reports whether the session id may be opened at logTime. The floor rises with the start times, so
 // sessions from the future would displace every current one. They get only half of each limit.
-func (t *Table) HasRoomFor(id wire.SessionID, logTime int64) bool {
-	return id.Birth <= logTime+maxCurrentBirthLead.Milliseconds() ||
+func (t *Table) HasCapacityFor(id wire.SessionID, logTime int64) bool {
+	return id.StartTime <= logTime+maxCurrentStartTimeLead.Milliseconds() ||
 		len(t.sessions) < t.limits.sessionCount/2 && t.pageCount < t.limits.pageCount/2
 }
 
@@ -112,7 +112,7 @@ func (t *Table) getSession(id wire.SessionID) *Session {
 	if session == nil {
 		session = &Session{table: t, id: id}
 		t.sessions[id] = session
-		t.byBirth.Set(session)
+		t.byStartTime.Set(session)
 	}
 	return session
 }
@@ -123,8 +123,8 @@ func (t *Table) Trim(logTime int64) {
 	t.trimTime = logTime
 	t.raiseFloor(logTime - timing.SessionRetention.Milliseconds())
 	for t.pageCount > t.limits.pageCount || len(t.sessions) > t.limits.sessionCount {
-		oldest, _ := t.byBirth.Min()
-		t.raiseFloor(oldest.id.Birth)
+		oldest, _ := t.byStartTime.Min()
+		t.raiseFloor(oldest.id.StartTime)
 	}
 	t.importedBytes = min(t.importedBytes, t.resultBytes)
 	if t.resultBytes > t.limits.resultBytes+t.importedBytes {
@@ -138,11 +138,11 @@ func (t *Table) raiseFloor(floor int64) {
 	}
 	t.floor = floor
 	t.spanFloors = slices.DeleteFunc(t.spanFloors, func(acquired spanFloor) bool { return acquired.floor <= floor })
-	for oldest, found := t.byBirth.Min(); found && oldest.id.Birth <= floor; oldest, found = t.byBirth.Min() {
+	for oldest, found := t.byStartTime.Min(); found && oldest.id.StartTime <= floor; oldest, found = t.byStartTime.Min() {
 		for _, page := range oldest.pages {
 			t.releasePage(page)
 		}
-		t.byBirth.Delete(oldest)
+		t.byStartTime.Delete(oldest)
 		t.byPrefix.sessions.Delete(oldest)
 		delete(t.sessions, oldest.id)
 	}
@@ -152,7 +152,7 @@ func (t *Table) raiseFloor(floor int64) {
 // they do not displace thousands of small results; then the oldest sessions' pages.
 func (t *Table) dropResults(targetBytes int) {
 	for _, minPageBytes := range [...]int{64 << 10, 4 << 10, 1} {
-		t.byBirth.Scan(func(session *Session) bool {
+		t.byStartTime.Scan(func(session *Session) bool {
 			for _, page := range session.pages {
 				if len(page.results) >= minPageBytes && t.resultBytes > targetBytes {
 					t.releaseResults(page)
@@ -212,7 +212,7 @@ func (t *Table) checkInvariants() {
 	pageCount := 0
 	resultBytes := 0
 	for id, session := range t.sessions {
-		if id.Birth <= t.floor {
+		if id.StartTime <= t.floor {
 			invariants.Fail("session %v is not above floor %d", id, t.floor)
 		}
 		pageCount += len(session.pages)

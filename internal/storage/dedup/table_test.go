@@ -49,7 +49,7 @@ func TestOperationAppliesAtMostOnce(t *testing.T) {
 			require.LessOrEqual(t, table.pageCount, table.limits.pageCount)
 			require.LessOrEqual(t, table.Len(), table.limits.sessionCount)
 			id := operationID{
-				wire.SessionID{Birth: startTime + rapid.Int64Range(0, 4).Draw(t, "birth")},
+				wire.SessionID{StartTime: startTime + rapid.Int64Range(0, 4).Draw(t, "start time")},
 				13 * rapid.Uint64Range(1, 20).Draw(t, "sequence"),
 			}
 			watermark := rapid.Uint64Range(0, id.sequence/2).Draw(t, "watermark")
@@ -75,27 +75,28 @@ func TestOperationAppliesAtMostOnce(t *testing.T) {
 	})
 }
 
-func TestAcceptedBirths(t *testing.T) {
+func TestAcceptedStartTimes(t *testing.T) {
 	table := NewTable()
 	table.Trim(startTime)
 	oldest := startTime - timing.SessionRetention.Milliseconds() + 1
-	newest := startTime + timing.MaxBirthLead.Milliseconds()
-	for birth, expected := range map[int64]bool{oldest - 1: false, oldest: true, newest: true, newest + 1: false} {
-		require.Equal(t, expected, table.Open(wire.SessionID{Birth: birth}, 0, startTime) != nil, "birth %d", birth)
+	newest := startTime + timing.MaxStartTimeLead.Milliseconds()
+	for idStartTime, expected := range map[int64]bool{oldest - 1: false, oldest: true, newest: true, newest + 1: false} {
+		isOpened := table.Open(wire.SessionID{StartTime: idStartTime}, 0, startTime) != nil
+		require.Equal(t, expected, isOpened, "start time %d", idStartTime)
 	}
 	table.Trim(startTime + 1)
 	table.Trim(0)
 	require.Equal(t, 1, table.Len())
 	other := NewTable()
 	other.Merge(table)
-	require.Nil(t, other.Open(wire.SessionID{Birth: oldest}, 0, startTime))
+	require.Nil(t, other.Open(wire.SessionID{StartTime: oldest}, 0, startTime))
 }
 
 func TestLargeResultsAreDroppedFirst(t *testing.T) {
 	table := NewTable()
-	small := table.Open(wire.SessionID{Birth: startTime}, 0, startTime)
+	small := table.Open(wire.SessionID{StartTime: startTime}, 0, startTime)
 	small.Record(1, testKey, encodeResult(1, 1))
-	large := table.Open(wire.SessionID{Birth: startTime + 1}, 0, startTime)
+	large := table.Open(wire.SessionID{StartTime: startTime + 1}, 0, startTime)
 	for sequence := range uint64(20) {
 		large.Record(sequence, testKey, encodeResult(sequence, wire.MaxValueSize))
 	}
@@ -109,7 +110,7 @@ func TestLargeResultsAreDroppedFirst(t *testing.T) {
 
 func FuzzDecode(f *testing.F) {
 	table := NewTable()
-	table.Open(wire.SessionID{Birth: startTime}, 3, startTime).Record(70, testKey, encodeResult(70, 2))
+	table.Open(wire.SessionID{StartTime: startTime}, 3, startTime).Record(70, testKey, encodeResult(70, 2))
 	f.Add(table.Append(nil))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		_ = NewTable().MergeResults(encoded, keyspace.Span{})
@@ -141,7 +142,7 @@ func BenchmarkRecord(b *testing.B) {
 			var session *Session
 			for index := range uint64(b.N) {
 				if index%blockSize == 0 {
-					session = table.Open(wire.SessionID{Birth: startTime}, index, startTime)
+					session = table.Open(wire.SessionID{StartTime: startTime}, index, startTime)
 				}
 				sequence := index - index%blockSize + index*stride%blockSize
 				if _, isDuplicate := session.Lookup(sequence); isDuplicate {

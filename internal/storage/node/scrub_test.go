@@ -73,7 +73,7 @@ func (c *scrubCluster) plantDivergence(valueByMachine map[*machine]string) {
 			return m.process.IsAlive() && m.node.process.GetLog().Status().AppliedIndex != position.Index
 		})
 	})
-	session := wire.SessionID{Birth: c.getLeader().node.process.GetRunningReplica().store.LogTime(), Random: 1}
+	session := wire.SessionID{StartTime: c.getLeader().node.process.GetRunningReplica().store.LogTime(), Random: 1}
 	for _, m := range c.machines[:3] {
 		if !m.process.IsAlive() {
 			continue

@@ -17,7 +17,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 )
 
-var testID = wire.TransactionID{Birth: 1, Random: 2}
+var testID = wire.TransactionID{StartTime: 1, Random: 2}
 
 // harness is a resolver whose operations the test answers.
 type harness struct {

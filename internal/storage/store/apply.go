@@ -179,7 +179,7 @@ func (a *applier) applyBatch(batch batch, batchIndex int) error {
 			needsSession := !hasLazySessions || a.operation.NeedsSession()
 			if needsSession && !hasOpenedSession {
 				hasOpenedSession = true
-				if s.sessions.HasRoomFor(batch.session, s.logTime) {
+				if s.sessions.HasCapacityFor(batch.session, s.logTime) {
 					clientSession = s.sessions.Open(batch.session, batch.watermark, s.logTime)
 				}
 			}

@@ -62,7 +62,7 @@ func TestLateDuplicateNeverApplies(t *testing.T) {
 	r.now = startTime // The clock moves backwards.
 	require.Equal(t, wire.StatusSessionExpired, decodeResults(t, r.commit(entry).Results)[0].Status)
 	require.Equal(t, "1", r.getValue("k"))
-	r.session.Birth = r.SessionTime(r.now)
+	r.session.StartTime = r.SessionTime(r.now)
 	require.Equal(t, "2", string(r.write(newIncrement("k", 1)).Value))
 }
 

@@ -389,7 +389,7 @@ func BenchmarkScanAmongHolds(b *testing.B) {
 	startCPUTime := r.config.Platform.CPUTime()
 	for count := 0; count < b.N; count += scansPerRound {
 		r.now += 1000 * scansPerRound / scansPerSecond
-		r.session.Birth = r.now / 60_000 * 60_000
+		r.session.StartTime = r.now / 60_000 * 60_000
 		r.applyBatch(scansPerRound*3/4, &write, setWrite)
 		if count%(scansPerSecond*int(engine.CheckpointInterval/time.Second)) == 0 {
 			r.RequestCheckpoint()

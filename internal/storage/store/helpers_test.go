@@ -48,7 +48,8 @@ type testReplica struct {
 // newTestReplica returns a replica of group. Group 1 owns every key at generation 1.
 func newTestReplica(t testingT, group keyspace.GroupID, configure ...func(*Config)) *testReplica {
 	r := &testReplica{
-		t: t, disk: vfs.NewCrashableMem(), now: startTime, session: wire.SessionID{Birth: startTime, Random: uint64(group)},
+		t: t, disk: vfs.NewCrashableMem(), now: startTime,
+		session: wire.SessionID{StartTime: startTime, Random: uint64(group)},
 	}
 	r.config = Config{FS: r.disk, Directory: "store", Group: group, MemoryBudget: 16 << 20}
 	for _, change := range configure {
@@ -163,7 +164,7 @@ func (r *testReplica) advanceTime(duration time.Duration) {
 // stepTime advances the log time by duration in one entry.
 func (r *testReplica) stepTime(duration time.Duration) {
 	r.now += duration.Milliseconds()
-	r.session.Birth = r.now
+	r.session.StartTime = r.now
 	r.commit(nil)
 }
 

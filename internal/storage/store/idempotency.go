@@ -89,7 +89,7 @@ func hashArguments(operation *wire.Operation) uint64 {
 }
 
 // mayRepeatForgottenWrite reports whether the chain of a.operation, the first of operations, has a write that would
-// count as new, although its record may have expired. An age omits the time in sockets, which only the birth of
+// count as new, although its record may have expired. An age omits the time in sockets, which only the start time of
 // session bounds. A client that still waits sends the chain again in a new session.
 func (a *applier) mayRepeatForgottenWrite(session wire.SessionID, operations []byte) bool {
 	s := &a.store.state
@@ -99,7 +99,7 @@ func (a *applier) mayRepeatForgottenWrite(session wire.SessionID, operations []b
 			age += maxAgeError.Milliseconds()
 		}
 		return len(operation.IdempotencyKey) > 0 && operation.Opcode.IsWrite() &&
-			session.Birth-age <= s.idempotency.forgottenTime && !s.exceedsRetention(operation)
+			session.StartTime-age <= s.idempotency.forgottenTime && !s.exceedsRetention(operation)
 	}
 	if isAmbiguous(&a.operation.Operation) {
 		return true
@@ -312,7 +312,8 @@ func (a *applier) putRecordInBucket(expiresAt int64) {
 }
 
 // getCachedFetch overwrites record with the answer to a fetch of key, if the cache has one. The caller holds the
-// store's mutex. A data key needs [fetcher.readFetch] only without such an answer, and a request key unless it is absent.
+// store's mutex. A data key needs [fetcher.readFetch] only without such an answer, and a request key unless it is
+// absent.
 func (f *fetcher) getCachedFetch(s *Store, key engine.Key, record *engine.Record) (found bool) {
 	if !isRequestKey(key.Bytes) {
 		return f.reader.GetCached(key, record) != engine.Miss
@@ -346,8 +347,8 @@ func (f *fetcher) outlives(requestKey []byte, candidate, record *engine.Record) 
 	return isLive && f.expiry.getEndTime(requestKey, candidate) > f.expiry.getEndTime(requestKey, record)
 }
 
-// readFetch completes the answer of [fetcher.getCachedFetch] in record from the disk. Only a placeholder changes while it
-// lives, and its replacement has the same expiry. So a live idempotency record on the disk is valid.
+// readFetch completes the answer of [fetcher.getCachedFetch] in record from the disk. Only a placeholder changes while
+// it lives, and its replacement has the same expiry. So a live idempotency record on the disk is valid.
 func (f *fetcher) readFetch(key []byte, record *engine.Record) error {
 	if !isRequestKey(key) {
 		return f.reader.GetStored(key, record)

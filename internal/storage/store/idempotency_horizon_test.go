@@ -119,7 +119,7 @@ func TestLookupKeepsTheRecordOfARepeatInALockedChain(t *testing.T) {
 		r := newTestReplica(t, 1)
 		r.commit(EncodeSettings(Settings{Revision: 1, ClusterVersion: clusterVersion, IdempotencyRetention: time.Minute}))
 		r.requireStatus(wire.StatusOK, newIncrementChain("old")[0])
-		id := wire.TransactionID{Birth: r.now, Random: 1}
+		id := wire.TransactionID{StartTime: r.now, Random: 1}
 		r.requireStatus(wire.StatusOK, newPrepare(id, newIncrement("n", 1)))
 		for range 10 {
 			r.advanceTime(50 * time.Second)

@@ -264,7 +264,7 @@ func requireEqualResults(t require.TestingT, expected, actual wire.Result) {
 
 func (m *model) write(t *rapid.T) {
 	operation := m.drawOperation(t)
-	clientSession := wire.SessionID{Birth: m.now}
+	clientSession := wire.SessionID{StartTime: m.now}
 	m.sequence += rapid.SampledFrom([]uint64{1, 50}).Draw(t, "gap")
 	operation.Sequence = m.sequence
 	owner, generation, canRun := m.prepareOperation(t, operation)
@@ -311,7 +311,7 @@ func (m *model) resend(t *rapid.T) {
 	if actual.Status == wire.StatusRetry && owner.Ownership().Find(sent.operation.Key).LacksResults {
 		return
 	}
-	if sent.session.Birth <= m.now-timing.SessionRetention.Milliseconds() {
+	if sent.session.StartTime <= m.now-timing.SessionRetention.Milliseconds() {
 		sent.result = wire.Result{Status: wire.StatusSessionExpired}
 	}
 	requireEqualResults(t, sent.result, actual)

@@ -59,7 +59,7 @@ func TestRecordsReplacePlaceholdersAcrossMovesRestartsAndOutages(t *testing.T) {
 					group++
 					target := newReplicaWithRetention(t, group, time.Hour)
 					target.now = owner.now
-					target.session.Birth = owner.now
+					target.session.StartTime = owner.now
 					handoff := prepareHandoff(owner, target, keyspace.Span{}, keyspace.Generation(group))
 					handoff.transferOwnership()
 					owner = target

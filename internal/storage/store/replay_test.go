@@ -78,11 +78,11 @@ func (w *oldLogWriter) appendTransactional(buffer []byte) []byte {
 	opcode := []byte{commit, commit, prepare, prepare, finish, finish, finish, finish, 11, 12}[w.random.IntN(10)]
 	key := w.selectKey()
 	mask := w.selectBits(oldExpiry|oldLowerBound|oldUpperBound) | byte(w.random.IntN(2))*oldDelta
-	body := wire.Transaction{ID: wire.TransactionID{Birth: w.now / 4000 * 4000, Random: w.random.Uint64N(2)}}
+	body := wire.Transaction{ID: wire.TransactionID{StartTime: w.now / 4000 * 4000, Random: w.random.Uint64N(2)}}
 	choice := w.random.IntN(4)
 	switch {
 	case opcode == commit && choice == 0: // The lookup of a record.
-		body.ID = wire.TransactionID{Birth: 1<<63 - 1}
+		body.ID = wire.TransactionID{StartTime: 1<<63 - 1}
 		mask |= oldIdempotencyKey
 	case opcode == commit:
 		mask |= byte(w.random.IntN(2)) * oldIdempotencyKey
@@ -121,7 +121,7 @@ func (w *oldLogWriter) commitOperations() {
 		}
 	}
 	tag := w.commit(append(binary.LittleEndian.AppendUint32(entry, uint32(len(operations))), operations...))
-	_, _ = fmt.Fprint(w.hash, tag.Results, tag.Unserved, tag.Locked)
+	_, _ = fmt.Fprintf(w.hash, "%v %v %v", tag.Results, tag.Unserved, tag.Locked)
 	for _, result := range decodeResults(w.t, tag.Results) {
 		w.statusCounts[result.Status]++
 	}
@@ -157,7 +157,7 @@ func TestOldLogsApplyAsInTheirRelease(t *testing.T) {
 		for round := range 20 {
 			for range 150 {
 				w.now += w.random.Int64N(400)
-				w.session.Birth = w.now
+				w.session.StartTime = w.now
 				w.commitOperations()
 			}
 			w.hashState()

@@ -48,7 +48,7 @@ func TestFinalRefusalHoldsForAnEarlierAttemptWithALowerAge(t *testing.T) {
 	r := newReplicaWithRetention(t, 1, 10*time.Second)
 	r.write(newIdempotentIncrement(1, "first order", 0))
 	r.advanceTime(3 * time.Second)
-	session := wire.SessionID{Birth: r.now, Random: 77}
+	session := wire.SessionID{StartTime: r.now, Random: 77}
 	r.advanceTime(47 * time.Second)
 	for _, age := range []time.Duration{5 * time.Second, time.Millisecond} {
 		attempt := newIdempotentIncrement(1, "second order", age)
@@ -62,13 +62,13 @@ func TestFinalRefusalHoldsForAnEarlierAttemptWithALowerAge(t *testing.T) {
 	require.Equal(t, "1", r.getValue("stock"))
 }
 
-func TestSessionsWithFutureBirthsDoNotRaiseTheFloorAboveCurrentOnes(t *testing.T) {
+func TestSessionsWithFutureStartTimesDoNotRaiseTheFloorAboveCurrentOnes(t *testing.T) {
 	r := newReplicaWithRetention(t, 1, time.Hour)
 	var builder EntryBuilder
 	put := newPut("key", "future")
 	put.Sequence = 1
 	for index := range uint64(101_000) {
-		builder.BeginBatch(wire.SessionID{Birth: r.now + 55_000, Random: index}, 1)
+		builder.BeginBatch(wire.SessionID{StartTime: r.now + 55_000, Random: index}, 1)
 		builder.AppendOperations(put.Append(nil))
 	}
 	r.commit(builder.Bytes())

@@ -247,7 +247,7 @@ func (s *Store) Ownership() *ownership.State { return s.ownership.Load() }
 // LogTime returns the applied log time in Unix milliseconds. It never blocks.
 func (s *Store) LogTime() int64 { return s.logTime.Load() }
 
-// SessionTime returns a birth that the group accepts for a new session, given the quorum clock. It
+// SessionTime returns a start time that the group accepts for a new session, given the quorum clock. It
 // never blocks.
 func (s *Store) SessionTime(now int64) int64 {
 	return max(now, s.logTime.Load(), s.sessionFloor.Load()+1)

@@ -33,7 +33,7 @@ func (t *transactionApplier) runOperation() (isFinal bool, err error) {
 	s := &t.store.state
 	transaction := t.begin()
 	switch opcode := t.operation.Opcode; {
-	case opcode == wire.OpPrepare && !transactions.IsBirthAccepted(transaction.ID, s.logTime):
+	case opcode == wire.OpPrepare && !transactions.IsStartTimeAccepted(transaction.ID, s.logTime):
 		return t.refuse(wire.StatusAborted), nil
 	case opcode == wire.OpPrepare && (t.operation.Flags&wire.FlagYields != 0 || t.hasIntentOfOtherRole()):
 		return t.refuseConflict(false), nil

@@ -72,7 +72,7 @@ func BenchmarkHoldAsSinglePuts(b *testing.B) {
 func BenchmarkTwoPhases(b *testing.B) {
 	var value []byte
 	measureHolds(b, func(r *benchmarkReplica, key []byte, steps []wire.Operation) {
-		id := wire.TransactionID{Birth: r.now, Random: r.sequence}
+		id := wire.TransactionID{StartTime: r.now, Random: r.sequence}
 		send := func(opcode wire.Opcode, message wire.Transaction, steps ...wire.Operation) {
 			value = message.Append(value[:0])
 			for index := range steps {

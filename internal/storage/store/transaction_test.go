@@ -300,7 +300,7 @@ func TestOnlyOutcomesAreStoredUnderAnIdempotencyKey(t *testing.T) {
 	r := newTestReplica(t, 1)
 	prepareHandoff(r, newTestReplica(t, 2), newSpan("m", ""), 2).transferOwnership()
 	require.Equal(t, wire.StatusNotOwned, r.write(newIdempotentCommit(wire.Transaction{}, newPut("z", "1"))).Status)
-	expired := wire.Transaction{ID: wire.TransactionID{Birth: 1}}
+	expired := wire.Transaction{ID: wire.TransactionID{StartTime: 1}}
 	require.Equal(t, wire.StatusAborted, r.write(newIdempotentCommit(expired, newPut("a", "1"))).Status)
 
 	tooLarge := wire.Result{Status: wire.StatusValueTooLarge, Value: []byte{100}}

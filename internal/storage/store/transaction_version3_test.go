@@ -76,16 +76,16 @@ func TestCommitNeedsAnInstantAtWhichNoKeyThatItSawHasExpired(t *testing.T) {
 	require.Equal(t, r.now+11, r.write(newPrepare(newID(2), withTTL(extend, 30))).ExpiresAt)
 }
 
-func TestAbortsOfFutureBirthsRefuseNoCurrentTransaction(t *testing.T) {
+func TestAbortsOfFutureStartTimesRefuseNoCurrentTransaction(t *testing.T) {
 	r := newTransactionReplica(t, 1)
 	resolves := make([]wire.Operation, 20_000)
 	for index := range resolves {
-		resolves[index] = newResolve(wire.TransactionID{Birth: r.now + 55_000, Random: uint64(index)})
+		resolves[index] = newResolve(wire.TransactionID{StartTime: r.now + 55_000, Random: uint64(index)})
 	}
 	r.commit(r.encodeNew(resolves...))
 	r.requireStatus(wire.StatusOK, newDecision(newID(1), "z"))
-	r.requireStatus(wire.StatusAborted, newDecision(wire.TransactionID{Birth: r.now + 55_000}, "z"))
-	require.Zero(t, r.resolve(wire.TransactionID{Birth: r.now + time.Hour.Milliseconds()}))
+	r.requireStatus(wire.StatusAborted, newDecision(wire.TransactionID{StartTime: r.now + 55_000}, "z"))
+	require.Zero(t, r.resolve(wire.TransactionID{StartTime: r.now + time.Hour.Milliseconds()}))
 }
 
 func newWatchedCommit(key string, revision uint64) wire.Operation {
@@ -122,7 +122,7 @@ func TestWatchPassesOnlySharedLocks(t *testing.T) {
 	r.requireLocked("exclusive", wire.NewWatch([]byte("exclusive")))
 }
 
-func TestReadRoleTakesNoRoomFromWriters(t *testing.T) {
+func TestReadRoleTakesNoCapacityFromWriters(t *testing.T) {
 	r := newTransactionReplica(t, 1)
 	commit := newWatchedCommit("0", r.write(wire.NewWatch([]byte("0"))).Revision)
 	padding := strings.Repeat("k", wire.MaxKeySize-8)

@@ -17,9 +17,9 @@ import (
 
 const anchorKey = "anchor"
 
-// newID returns an ID that is younger for a higher number.
+// newID returns an ID that is newer for a higher number.
 func newID(number uint64) wire.TransactionID {
-	return wire.TransactionID{Birth: startTime, Random: number}
+	return wire.TransactionID{StartTime: startTime, Random: number}
 }
 
 func newPrepare(id wire.TransactionID, steps ...wire.Operation) wire.Operation {
@@ -243,15 +243,15 @@ func TestResolvePreventsALaterCommitAfterMovesAndRestarts(t *testing.T) {
 	target.requireStatus(wire.StatusOK, newDecision(newID(2), "z"))
 
 	target.advanceTime(timing.SessionRetention)
-	target.resolve(wire.TransactionID{Birth: target.now})
+	target.resolve(wire.TransactionID{StartTime: target.now})
 	require.Equal(t, 1, target.GetTransactionStats().AbortCount)
 	target.requireStatus(wire.StatusAborted, newDecision(newID(1), "z", newPut("a", "1")))
 	require.Empty(t, target.read(newGet("a")).Value)
 }
 
-func TestAbortOfABirthInTheFutureOutlastsIt(t *testing.T) {
+func TestAbortOfAStartTimeInTheFutureOutlastsIt(t *testing.T) {
 	r := newTestReplica(t, 1)
-	id := wire.TransactionID{Birth: r.now + timing.MaxBirthLead.Milliseconds() + 1}
+	id := wire.TransactionID{StartTime: r.now + timing.MaxStartTimeLead.Milliseconds() + 1}
 	r.requireStatus(wire.StatusAborted, newPrepare(id, newPut("k", "1")))
 	require.Zero(t, r.resolve(id))
 	r.advanceTime(time.Millisecond)

@@ -6,7 +6,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
-// The room of bulk transactions is in addition to that of others, and part of the log format.
+// The quota of bulk transactions is in addition to that of others, and part of the log format.
 const (
 	// A bulk transaction leaves 1/headroomDivisor of its size free, so that the largest ones exclude no small one.
 	headroomDivisor    = 4
@@ -21,13 +21,13 @@ type reservationKey struct {
 	size int
 }
 
-// bulkRoom accounts for the intents that have a BulkSize.
-type bulkRoom struct {
+// bulkQuota accounts for the intents that have a BulkSize.
+type bulkQuota struct {
 	usedBytes                  map[reservationKey]int
 	reservedBytes, intentBytes int
 }
 
-func (b *bulkRoom) getFreeBytes(intent *Intent) int {
+func (b *bulkQuota) getFreeBytes(intent *Intent) int {
 	usedBytes, isReserved := b.usedBytes[reservationKey{intent.ID, intent.BulkSize}]
 	if !isReserved && b.reservedBytes+intent.BulkSize+intent.BulkSize/headroomDivisor > maxBulkIntentBytes {
 		return 0
@@ -35,7 +35,7 @@ func (b *bulkRoom) getFreeBytes(intent *Intent) int {
 	return intent.BulkSize - usedBytes
 }
 
-func (b *bulkRoom) countIntent(intent *Intent, sign int) {
+func (b *bulkQuota) countIntent(intent *Intent, sign int) {
 	key := reservationKey{intent.ID, intent.BulkSize}
 	if b.usedBytes[key] == 0 {
 		b.reservedBytes += key.size

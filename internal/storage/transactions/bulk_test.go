@@ -11,7 +11,7 @@ import (
 )
 
 func TestLargestBulkTransactionFitsAndExcludesNoSmallOne(t *testing.T) {
-	newID := func(number uint64) wire.TransactionID { return wire.TransactionID{Birth: logTime, Random: number} }
+	newID := func(number uint64) wire.TransactionID { return wire.TransactionID{StartTime: logTime, Random: number} }
 	newKey := func(index int) []byte {
 		return fmt.Appendf(nil, "%0*d", wire.MaxTransactionSize/wire.MaxBulkKeyCount, index)
 	}

@@ -58,7 +58,8 @@ func (t *Table) appendTable(buffer []byte, span keyspace.Span, commits []*Commit
 		} else if w.isGuard {
 			tag = tagGuardWatch
 		}
-		buffer = wire.AppendBytes(wire.TransactionID{Birth: w.time, Random: w.revision}.Append(append(buffer, tag)), w.key)
+		timeAndRevision := wire.TransactionID{StartTime: w.time, Random: w.revision}
+		buffer = wire.AppendBytes(timeAndRevision.Append(append(buffer, tag)), w.key)
 	}
 	return buffer
 }
@@ -131,7 +132,8 @@ func (t *Table) decodeEntry(reader *wire.Reader) (isValid bool) {
 		key := reader.Bytes()
 		isValid = len(key) <= wire.MaxKeySize
 		t.insertWatch(watch{
-			key: key, revision: id.Random, time: id.Birth, hasReadRole: tag == tagReadRoleWatch, isGuard: tag == tagGuardWatch,
+			key: key, revision: id.Random, time: id.StartTime,
+			hasReadRole: tag == tagReadRoleWatch, isGuard: tag == tagGuardWatch,
 		})
 	case tagReadIntent, tagReadRoleIntent, tagPutIntent, tagDeleteIntent, tagExclusiveIntent,
 		tagBulk | tagReadIntent, tagBulk | tagPutIntent, tagBulk | tagDeleteIntent:
@@ -155,5 +157,5 @@ func (t *Table) decodeEntry(reader *wire.Reader) (isValid bool) {
 		isValid = isWithinLimits && t.FindBlocker(intent.Key, intent.IsWrite || intent.IsExclusive, 0) == nil
 		t.insertIntent(intent)
 	}
-	return isValid && id.Birth > 0 && reader.Err() == nil
+	return isValid && id.StartTime > 0 && reader.Err() == nil
 }

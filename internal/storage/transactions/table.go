@@ -24,7 +24,7 @@ import (
 const (
 	maxIntentBytes = 16 << 20
 	maxCommitBytes = 8 << 20
-	// maxReadRoleIntentBytes is in addition to maxIntentBytes, so that the read role takes no room from writers.
+	// maxReadRoleIntentBytes is in addition to maxIntentBytes, so that the read role takes no capacity from writers.
 	maxReadRoleIntentBytes = 3 << 20
 	// maxMovedBytes bounds the state of one span in a release record. With the sessions, that record must fit in one
 	// log entry of 32 MiB. From cluster version 3, a larger state travels in parts.
@@ -36,7 +36,7 @@ const (
 	// maxAbortCount bounds the aborted IDs. The oldest of more raises the floor.
 	maxAbortCount = 16 << 10
 	// From cluster version 3, the floor stays minFloorAge behind the log time, so that it refuses no new transaction.
-	// Younger IDs are kept up to maxRecentAbortCount, which exceeds the intents of a full table.
+	// Newer IDs are kept up to maxRecentAbortCount, which exceeds the intents of a full table.
 	minFloorAge         = timing.ResolveDelay / 2
 	maxRecentAbortCount = 128 << 10
 )
@@ -119,7 +119,7 @@ type Table struct {
 	locks        map[string]*lock
 	orderedLocks *btree.BTreeG[*lock]
 	commits      map[wire.TransactionID]*CommitRecord
-	// aborts has IDs that must not commit. Neither may an ID that was born at floor or earlier.
+	// aborts has IDs that must not commit. Neither may an ID that started at floor or earlier.
 	aborts *btree.BTreeG[wire.TransactionID]
 	floor  int64
 
@@ -131,7 +131,7 @@ type Table struct {
 	intentCount, intentBytes, commitBytes int
 	lastSerial                            Serial
 	// bulk.intentBytes is a part of intentBytes, and bulkCommitBytes of commitBytes.
-	bulk            bulkRoom
+	bulk            bulkQuota
 	bulkCommitBytes int
 }
 
@@ -142,7 +142,7 @@ func NewTable() *Table {
 		locks:        map[string]*lock{},
 		orderedLocks: btree.NewBTreeGOptions(func(a, b *lock) bool { return bytes.Compare(a.key, b.key) < 0 }, options),
 		commits:      map[wire.TransactionID]*CommitRecord{},
-		bulk:         bulkRoom{usedBytes: map[reservationKey]int{}},
+		bulk:         bulkQuota{usedBytes: map[reservationKey]int{}},
 		watches:      map[string]*watch{}, writeRoleWatches: newWatchQueue(), readRoleWatches: newWatchQueue(),
 		guardWatches: newWatchQueue(),
 		aborts:       btree.NewBTreeGOptions(func(a, b wire.TransactionID) bool { return a.Compare(b) < 0 }, options),
@@ -294,14 +294,14 @@ func (t *Table) RemoveIntent(key []byte, id wire.TransactionID) *Intent {
 	return intent
 }
 
-// IsBirthAccepted reports whether the birth of id is within the interval that a group accepts at logTime. Log time
-// never decreases for a key, also across a move, so an ID that is too old stays so.
-func IsBirthAccepted(id wire.TransactionID, logTime int64) bool {
-	return id.Birth > getTimeFloor(logTime) && !isInFuture(id, logTime)
+// IsStartTimeAccepted reports whether the start time of id is within the interval that a group accepts at logTime. Log
+// time never decreases for a key, also across a move, so an ID that is too old stays so.
+func IsStartTimeAccepted(id wire.TransactionID, logTime int64) bool {
+	return id.StartTime > getTimeFloor(logTime) && !isInFuture(id, logTime)
 }
 
 func isInFuture(id wire.TransactionID, logTime int64) bool {
-	return id.Birth > logTime+timing.MaxBirthLead.Milliseconds()
+	return id.StartTime > logTime+timing.MaxStartTimeLead.Milliseconds()
 }
 
 func getTimeFloor(logTime int64) int64 { return logTime - timing.SessionRetention.Milliseconds() }
@@ -309,7 +309,7 @@ func getTimeFloor(logTime int64) int64 { return logTime - timing.SessionRetentio
 // MayCommit reports whether id may commit at logTime.
 func (t *Table) MayCommit(id wire.TransactionID, logTime int64) bool {
 	_, isAborted := t.aborts.Get(id)
-	return !isAborted && id.Birth > t.floor && IsBirthAccepted(id, logTime)
+	return !isAborted && id.StartTime > t.floor && IsStartTimeAccepted(id, logTime)
 }
 
 // FindCommit returns the commit record of id, or nil.
@@ -355,8 +355,8 @@ func (t *Table) Forget(id wire.TransactionID) {
 
 // Resolve returns the time of the commit of id. Without a commit record it returns 0, and id never commits.
 //
-// An ID that is born in the future cannot commit yet, but could later, so it is remembered too. The floor cannot
-// replace it without refusing every current transaction. So Resolve decides nothing if there is no room for it.
+// An ID that starts in the future cannot commit yet, but could later, so it is remembered too. The floor cannot
+// replace it without refusing every current transaction. So Resolve decides nothing if the table lacks the capacity.
 func (t *Table) Resolve(id wire.TransactionID, logTime int64) (commitTime int64, isDecided bool) {
 	if record := t.commits[id]; record != nil {
 		return record.Time, true
@@ -377,7 +377,7 @@ func (t *Table) Resolve(id wire.TransactionID, logTime int64) (commitTime int64,
 // canRaiseFloor reports whether the floor may replace the aborted id at logTime.
 func (t *Table) canRaiseFloor(id wire.TransactionID, logTime int64) bool {
 	if version.RetainedAborts.IsEnabled(t.ClusterVersion) {
-		return id.Birth <= logTime-minFloorAge.Milliseconds()
+		return id.StartTime <= logTime-minFloorAge.Milliseconds()
 	}
 	return !isInFuture(id, logTime)
 }
@@ -387,10 +387,10 @@ func (t *Table) trimAborts(logTime int64) {
 	t.floor = max(t.floor, getTimeFloor(logTime))
 	for oldest, found := t.aborts.Min(); found; oldest, found = t.aborts.Min() {
 		isExcess := t.aborts.Len() > maxAbortCount && t.canRaiseFloor(oldest, logTime)
-		if oldest.Birth > t.floor && !isExcess {
+		if oldest.StartTime > t.floor && !isExcess {
 			return
 		}
-		t.floor = max(t.floor, oldest.Birth)
+		t.floor = max(t.floor, oldest.StartTime)
 		t.aborts.Delete(oldest)
 	}
 }

@@ -15,14 +15,14 @@ const logTime = 1_900_000_000_000
 
 func newFullTable() *Table {
 	table := NewTable()
-	id := wire.TransactionID{Birth: logTime, Random: 1}
+	id := wire.TransactionID{StartTime: logTime, Random: 1}
 	anchor := []byte("anchor")
 	record := semantics.Record{Present: true, Value: []byte("v"), Revision: 3, ExpiresAt: -4}
 	table.AddIntent(Intent{ID: id, Key: []byte("put"), Anchor: anchor, IsWrite: true, Record: record})
 	table.AddIntent(Intent{ID: id, Key: []byte("delete"), Anchor: anchor, IsWrite: true, ResolveTime: logTime})
 	table.AddIntent(Intent{ID: id, Key: []byte("read"), Anchor: anchor, Record: semantics.Record{ExpiresAt: logTime}})
 	table.AddCommit(CommitRecord{ID: id, Anchor: anchor, Participants: wire.AppendBytes(nil, []byte("put")), Time: 5})
-	table.Resolve(wire.TransactionID{Birth: logTime, Random: 2}, logTime)
+	table.Resolve(wire.TransactionID{StartTime: logTime, Random: 2}, logTime)
 	return table
 }
 
@@ -44,17 +44,17 @@ func TestEncodingKeepsEveryField(t *testing.T) {
 
 func TestEvictedAbortStillCannotCommitAfterAMove(t *testing.T) {
 	source := NewTable()
-	oldest := wire.TransactionID{Birth: logTime - 1000}
+	oldest := wire.TransactionID{StartTime: logTime - 1000}
 	source.Resolve(oldest, logTime)
 	for index := range uint64(maxAbortCount) {
-		source.Resolve(wire.TransactionID{Birth: logTime - 500, Random: index}, logTime)
+		source.Resolve(wire.TransactionID{StartTime: logTime - 500, Random: index}, logTime)
 	}
 	require.Equal(t, maxAbortCount, source.GetSize().AbortCount)
 	target := NewTable()
 	target.Merge(source, keyspace.Span{}, logTime)
 	for _, table := range []*Table{source, target} {
 		require.False(t, table.MayCommit(oldest, logTime))
-		require.True(t, table.MayCommit(wire.TransactionID{Birth: logTime}, logTime))
+		require.True(t, table.MayCommit(wire.TransactionID{StartTime: logTime}, logTime))
 	}
 }
 
@@ -62,21 +62,21 @@ func TestAbortsOfTheFutureNeverRaiseTheFloor(t *testing.T) {
 	merged := NewTable()
 	for group := range uint64(3) {
 		table := NewTable()
-		id := wire.TransactionID{Birth: logTime + time.Hour.Milliseconds(), Random: group << 32}
+		id := wire.TransactionID{StartTime: logTime + time.Hour.Milliseconds(), Random: group << 32}
 		for isDecided := true; isDecided; id.Random++ {
 			_, isDecided = table.Resolve(id, logTime)
-			require.Equal(t, isDecided, !table.MayCommit(id, id.Birth))
+			require.Equal(t, isDecided, !table.MayCommit(id, id.StartTime))
 			require.Less(t, table.GetSize().AbortCount, maxAbortCount)
 		}
 		merged.Merge(table, keyspace.Span{}, logTime)
 	}
-	require.True(t, merged.MayCommit(wire.TransactionID{Birth: logTime}, logTime))
+	require.True(t, merged.MayCommit(wire.TransactionID{StartTime: logTime}, logTime))
 }
 
 func TestBacklogHasOnlyWhatIsOldAndOwned(t *testing.T) {
 	table := newFullTable()
 	last := table.LastSerial()
-	id := wire.TransactionID{Birth: logTime, Random: 7}
+	id := wire.TransactionID{StartTime: logTime, Random: 7}
 	table.AddIntent(Intent{ID: id, Key: []byte("read")})
 	table.AddCommit(CommitRecord{ID: id})
 	backlog := table.ListBacklog(last, func(key []byte) bool { return string(key) != "put" })

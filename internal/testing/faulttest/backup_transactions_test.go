@@ -59,7 +59,7 @@ func TestBackupDecidesIntentsInEveryPhaseOfAMove(t *testing.T) {
 			deleted := formatKey(randomKeyCount-1) + "/bulk"
 			undecided := formatKey(1) + "/bulk"
 			replaced := formatKey(randomKeyCount - 2)
-			committed := wire.Transaction{ID: wire.TransactionID{Birth: writer.engine.GetClusterTime()}, Anchor: []byte("a")}
+			committed := wire.Transaction{ID: wire.TransactionID{StartTime: writer.engine.GetClusterTime()}, Anchor: []byte("a")}
 			open := committed
 			open.ID.Random++
 			for _, step := range []wire.Operation{

@@ -238,7 +238,7 @@ func TestUnreadResultsStayWithinTheBudget(t *testing.T) {
 	for index := range uint64(100) {
 		read := newGet("large")
 		read.Sequence = 1
-		session := wire.SessionID{Birth: process.WallTime().UnixMilli(), Random: index}
+		session := wire.SessionID{StartTime: process.WallTime().UnixMilli(), Random: index}
 		request := wire.Request{Session: session, Watermark: 1, Timeout: time.Second, Operations: read.Append(nil)}
 		conn := process.Dial(only.name, stalledClient{})
 		conn.SetReceiving(false)

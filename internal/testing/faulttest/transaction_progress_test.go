@@ -174,7 +174,7 @@ func TestFullTableOfIntentsMovesAndIsResolved(t *testing.T) {
 	c.requireBothValues("old")
 }
 
-// The birth of a transaction comes from the cluster's time, which these clients have yet to learn.
+// The start time of a transaction comes from the cluster's time, which these clients have yet to learn.
 func TestClientsWithWrongClocksCommitTransactions(t *testing.T) {
 	c, _ := startTransactionTest(t)
 	for _, offset := range []time.Duration{-day, -299 * time.Second, 59 * time.Second, day} {

@@ -26,9 +26,9 @@ type pacer struct {
 	// getShare returns the part of the time, from 0 to 1, that the job needs to keep its schedule.
 	getShare  func() float64
 	workStart time.Duration
-	// earnedWorkTime is the work that the last pause has paid for. A timer can be a millisecond late, which
+	// workCredit is the work that the last pause permits. A timer can be a millisecond late, which
 	// would otherwise leave a job a fraction of its share.
-	earnedWorkTime time.Duration
+	workCredit time.Duration
 	// isCancelled reports that the job must end, for example because the store is closing.
 	isCancelled func() bool
 }
@@ -41,17 +41,17 @@ func (e *Engine) newPacer(getShare func() float64) *pacer {
 // pause sleeps in proportion to the work since the previous pause.
 func (p *pacer) pause() {
 	workTime := p.platform.Monotonic() - p.workStart
-	if workTime < max(minWorkTime, p.earnedWorkTime) || p.isCancelled() {
+	if workTime < max(minWorkTime, p.workCredit) || p.isCancelled() {
 		return
 	}
-	earnedWorkTime := p.earnedWorkTime
-	p.earnedWorkTime = 0
+	workCredit := p.workCredit
+	p.workCredit = 0
 	if share := max(p.getShare(), minShare); share < 1 {
 		pauseRatio := 1/share - 1
-		// Only the work beyond what the last pause has paid for lengthens this one.
-		time.Sleep(min(time.Duration(float64(max(workTime-earnedWorkTime, minWorkTime))*pauseRatio), maxPause))
+		// Only the work beyond what the last pause permits lengthens this one.
+		time.Sleep(min(time.Duration(float64(max(workTime-workCredit, minWorkTime))*pauseRatio), maxPause))
 		pauseTime := p.platform.Monotonic() - p.workStart - workTime
-		p.earnedWorkTime = min(time.Duration(float64(pauseTime)/pauseRatio), maxWorkTime)
+		p.workCredit = min(time.Duration(float64(pauseTime)/pauseRatio), maxWorkTime)
 	} else {
 		runtime.Gosched() // The runtime's own time slice is 10 ms.
 	}

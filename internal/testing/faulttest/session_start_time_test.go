@@ -14,7 +14,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 )
 
-// A group bounds the time that a repeat has spent in sockets by the birth of its session.
+// A group bounds the time that a repeat has spent in sockets by the start time of its session.
 func TestNoSessionIsBornAfterItsFirstAttempt(t *testing.T) {
 	const lead = 55 * time.Second
 	for name, newClient := range map[string]func(*cluster) *client{
@@ -38,7 +38,7 @@ func TestNoSessionIsBornAfterItsFirstAttempt(t *testing.T) {
 					var request wire.Request
 					_, err := request.Decode(frame.Payload)
 					require.NoError(t, err)
-					require.LessOrEqual(t, request.Session.Birth, leader.process.WallTime().Add(time.Second).UnixMilli())
+					require.LessOrEqual(t, request.Session.StartTime, leader.process.WallTime().Add(time.Second).UnixMilli())
 					requestCount++
 				}
 				return simworld.Fate{}
