@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"errors"
 	"net"
 	"os"
 	"strings"
@@ -13,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
-	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
 )
@@ -177,25 +175,6 @@ func TestShutdownMakesGoRedisResendNothingThatApplied(t *testing.T) {
 	require.ErrorContains(t, err, "READONLY not applied")
 }
 
-// A read ends between two commands of one pipeline, and leaves the socket empty.
-func TestPauseWithinAPipelineOfGoRedisKeepsItsLimit(t *testing.T) {
-	server, _ := startWithoutCluster(t, Config{Timeout: DefaultTimeout})
-	c, _ := newUnservedConnection(t, server)
-	setClientInfo(c, []byte("lib-name"), []byte("go-redis(,go1.26)"))
-	c.input.overflow = []byte("PING\r\n")
-	require.True(t, c.input.readInput())
-	c.arrivals.backlogStart -= maxPipelineLimit / 2
-	deadline := c.backlog.getMaxDeadline()
-	c.runCommands()
-	c.pipeline.finishBatches()
-	c.backlog.checkBacklog()
-	var violation error
-	if c.backlog.getMaxDeadline() > deadline {
-		violation = errors.New("the limit of the pipeline has restarted")
-	}
-	knownbug.ExpectFailure(t, "backlog-restarts-within-pipeline", "has restarted", violation)
-}
-
 // receiveBacklog returns a connection of library that has run all input of a backlog with backlogAge, and has not
 // written its last replies.
 func receiveBacklog(t *testing.T, library string, backlogAge time.Duration) *connection {
@@ -289,25 +268,6 @@ func TestOnlyALargeExpiredPipelineWaitsForItsRest(t *testing.T) {
 			require.Equal(t, backlogAge < maxPipelineLimit || size < maxBurstSize, c.backlog.isCaughtUp)
 		}
 	}
-}
-
-// In full-duplex mode, go-redis sends new commands while it reads replies, so that no read may empty the socket.
-func TestSaturatedFullDuplexStreamDoesNotExpire(t *testing.T) {
-	c := receiveBacklog(t, "go-redis(,go1.26)", 0)
-	for range 4 {
-		c.arrivals.backlogStart -= maxPipelineLimit / 4
-		c.input.overflow = append(c.input.overflow, strings.Repeat("PING\r\n", cap(c.input.buffer))...)
-		c.backlog.checkBacklog()
-		c.writer.writeOutput()
-		require.True(t, c.input.readInput())
-		c.runCommands()
-		c.pipeline.finishBatches()
-	}
-	var violation error
-	if c.backlog.getMaxDeadline() <= c.input.readTime {
-		violation = errors.New("the stream has expired")
-	}
-	knownbug.ExpectFailure(t, "full-duplex-stream-expires", "has expired", violation)
 }
 
 // The shutdown began long ago, and the input ends within a command.

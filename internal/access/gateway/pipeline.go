@@ -200,7 +200,11 @@ func (p *pipeline) finishBatches() {
 // drainQueue waits for the submitted batches, and moves their replies to the output.
 func (p *pipeline) drainQueue() {
 	for p.collectReplies(); len(p.queue) > 0; {
-		p.waitForProgress(firstPollInterval)
+		interval := firstPollInterval
+		if !p.mayHaveEarlyReply() { // Thousands of connections may wait under overload, when each poll costs goodput.
+			interval = min(max(interval, p.queue[0].getAge()), minReadInterval)
+		}
+		p.waitForProgress(interval)
 	}
 }
 

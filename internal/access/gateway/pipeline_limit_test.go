@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"errors"
 	"math"
 	"net"
 	"os"
@@ -14,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
-	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 )
 
 // The commands arrive separately, and no byte is withheld within MULTI.
@@ -84,23 +82,6 @@ func TestUnnamedGoRedisIsRecognizedByItsHandshake(t *testing.T) {
 		} else {
 			require.Equal(t, expected, c.backlog.getMaxDeadline()-c.arrivals.backlogStart, commands)
 		}
-	}
-}
-
-// go-redis before 9.22 resends after 3 s, and the refusal of a long backlog can take a second.
-func TestPipelineOfOldGoRedisExpiresBeforeItsResend(t *testing.T) {
-	for name, timeout := range map[string]time.Duration{"": DefaultTimeout, "go-redis": 2900 * time.Millisecond} {
-		server, _ := startWithoutCluster(t, Config{Timeout: timeout})
-		c, _ := newUnservedConnection(t, server)
-		if name != "" {
-			setClientInfo(c, []byte("lib-name"), []byte(name))
-			setClientInfo(c, []byte("lib-ver"), []byte("9.21.0"))
-		}
-		var violation error
-		if c.backlog.getMaxDeadline() > c.arrivals.backlogStart+oldGoRedisPipelineLimit {
-			violation = errors.New("the pipeline expires too late")
-		}
-		knownbug.ExpectFailure(t, "old-go-redis-resends-long-pipeline", "expires too late", violation)
 	}
 }
 

@@ -1,0 +1,114 @@
+package gateway
+
+import (
+	"net"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/stretchr/testify/require"
+)
+
+func TestSlotsServeBegunWorkFirstAndDepartedClientsLast(t *testing.T) {
+	for waiters, expected := range map[string]string{
+		"a b begun c":    "begun a b c",
+		"departed a b c": "c b a departed",
+		"expiring a b c": "c b a",
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			q := &slotQueue{clock: &manualClock{}}
+			var order []string
+			for name := range strings.FieldsSeq(waiters) {
+				var hasDeparted atomic.Bool
+				hasDeparted.Store(name == "departed")
+				timeout := time.Hour
+				if name == "expiring" {
+					timeout = time.Second
+				}
+				go func() {
+					if q.acquireSlot(timeout, name == "begun", &hasDeparted) {
+						order = append(order, name)
+						q.releaseSlot()
+					}
+				}()
+				synctest.Wait()
+			}
+			time.Sleep(time.Minute)
+			q.releaseSlot()
+			synctest.Wait()
+			require.Equal(t, expected, strings.Join(order, " "))
+			require.Equal(t, 1, q.freeCount)
+		})
+	}
+}
+
+func countDepartedConnections(server *Server) (count int) {
+	server.visitConnections(func(c *connection) { count += int(countIf(c.hasDeparted.Load())) })
+	return count
+}
+
+// The commands wait for a paused group, so the gateway notices the close before they finish.
+func TestClientThatClosesIsServedByAClusterWithCapacity(t *testing.T) {
+	t.Parallel()
+	cluster := startTwoGroups(t)
+	server, _ := startServer(t, Config{Endpoints: cluster.Endpoints, Timeout: testTimeout})
+	observer := dial(t, server.Address())
+	observer.requireReplies("GET z", `\$-1`)
+	applyToGroup(t, cluster, cluster.Pause)
+	defer applyToGroup(t, cluster, cluster.Resume)
+	encodePipeline := func(key string) string {
+		unit := [][]string{{"INCR", key}, {"EVAL", incrementScript, "1", key}}
+		return "PING\r\n" + encodeCommands(slices.Repeat(unit, 3)...)
+	}
+	halfClosing := dial(t, server.Address())
+	halfClosing.writeText(encodePipeline("z:half"))
+	require.NoError(t, halfClosing.socket.(*net.TCPConn).CloseWrite())
+	closing := dial(t, server.Address())
+	closing.writeText(encodePipeline("z:closed"))
+	require.NoError(t, closing.socket.Close())
+	require.Eventually(t, func() bool { return countDepartedConnections(server) == 2 }, testTimeout, pollInterval)
+
+	applyToGroup(t, cluster, cluster.Resume)
+	for _, expected := range strings.Fields("+PONG :1 :2 :3 :4 :5 :6") {
+		require.Equal(t, expected+"\r\n", halfClosing.readReply())
+	}
+	halfClosing.requireClosed()
+	hasApplied := func() bool { return observer.runCommand("GET", "z:closed") == "$1\r\n6\r\n" }
+	require.Eventually(t, hasApplied, testTimeout, pollInterval)
+}
+
+// redis-py 8 resends a pipeline if one write blocks for 5 s.
+func TestSlowCommandsBlockNoSendOfRedisPy(t *testing.T) {
+	t.Parallel()
+	clock := &manualClock{Platform: platform.New()}
+	server, _ := startWithoutCluster(t, Config{platform: clock})
+	for version, isReadExpected := range map[string]bool{"7.4.0": false, "8.1.0": true} {
+		c, _ := newUnservedConnection(t, server)
+		runInput(t, c, "CLIENT SETINFO LIB-NAME redis-py\r\nCLIENT SETINFO LIB-VER "+version+"\r\n")
+		c.hasPipelineWrite = true
+		const inputSize = 16 * minReadSize
+		c.socket = countedSocket{bufferedSocket{c.socket, strings.NewReader(strings.Repeat("\n", inputSize))}, c.rawSocket}
+		for range 5 {
+			clock.now.Add(int64(minReadInterval))
+			c.attendToClient()
+		}
+		require.Equal(t, isReadExpected, len(c.input.overflow) >= 4*minReadSize, version)
+		require.Less(t, len(c.input.overflow), inputSize)
+	}
+}
+
+// countedSocket adds its reads to those of raw.
+type countedSocket struct {
+	bufferedSocket
+	raw *rawSocket
+}
+
+func (s countedSocket) Read(buffer []byte) (size int, err error) {
+	size, err = s.bufferedSocket.Read(buffer)
+	s.raw.receivedBytes += size
+	return size, err
+}
