@@ -228,7 +228,7 @@ func TestSeparateWritesShareTheirTimeout(t *testing.T) {
 		c := network.dialAsWriter(t, server.Address())
 		const commandCount = 8
 		for range commandCount {
-			c.writeText("APPEND a 1\r\n")
+			c.writeText(encodeCommands([]string{"EVAL", incrementScript, "1", "a"}))
 		}
 		expiredCount := 0
 		for range commandCount {

@@ -19,6 +19,9 @@ const (
 	// minDependencyCount is the number of dependencies from which a pipeline combines its commands. An application's
 	// short pipeline has fewer, and so its plain commands never conflict.
 	minDependencyCount = 8
+	// fullChainsPerDependency discounts a full chain, which has run many commands in its round trip. As jobs, they would
+	// make the other writers of a hot key wait.
+	fullChainsPerDependency = 8
 )
 
 // combiningState decides when the commands of a pipeline run as jobs although they need no view.
@@ -28,12 +31,20 @@ const (
 type combiningState struct {
 	// dependencyCount counts the dependencies since the input was last empty.
 	dependencyCount int
+	fullChainCount  int
 	isActive        bool
 }
 
 func (s *combiningState) recordDependency() {
 	s.dependencyCount++
 	s.isActive = s.dependencyCount >= minDependencyCount
+}
+
+func (s *combiningState) recordFullChain() {
+	s.fullChainCount++
+	if s.fullChainCount%fullChainsPerDependency == 0 || s.dependencyCount >= minDependencyCount {
+		s.recordDependency()
+	}
 }
 
 // recordUncombinedCommand ends the combining at a command that cannot be a job, such as one with IDEMPOTENT. Jobs

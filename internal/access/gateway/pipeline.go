@@ -123,7 +123,7 @@ func (p *pipeline) queueOperation(operation *wire.Operation, reply replyFunc) {
 		p.runBatch()
 	}
 	for !p.connection.writer.isBroken && !p.batch.addOperation(operation, reply) {
-		p.combining.recordDependency()
+		p.combining.recordFullChain()
 		p.runBatch()
 	}
 }
