@@ -60,6 +60,14 @@ A second model draws histories of four keys in four groups, on the real transiti
 45,000 histories passed. Of ten bugs that were planted in the planner and in Install, it found eight, each within 262 histories. The other two join old copies wrongly, and got an example test.
 Members are not in either model. A test freezes real replicas at each step of a replacement, and the fault tests force each log there.
 
+## What the fault tests found
+
+A forced group first ignored every directive. While it waited for another group, it kept its single voter, although the catalog had renewed the other two. A restart of that voter then
+needed a second force. It now takes changes of members until its Seal.
+
+With that, 300 seeds of three random recoveries under load passed. They named 2,980 spans and retained 1,171 old copies, and no key outside those spans lost an increment (simulated).
+So did 60 seeds in which each group is forced from a complete log under bank transfers, with the whole history checked.
+
 ## What stays impossible
 
 The catalog and a move's source both lose the move and the creation of its target, whose nodes are all down. Every running process then has the state that it has if nothing was lost.

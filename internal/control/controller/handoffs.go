@@ -39,7 +39,6 @@ type handoffProgress struct {
 	firstSeen     time.Duration
 	importedBytes uint64
 	isCountFinal  bool
-	isAborted     bool // By the target.
 }
 
 func (l *leader) getProgress(route keyspace.Route) *handoffProgress {
@@ -91,7 +90,6 @@ func (l *leader) observeHandoffs(id keyspace.GroupID, reports []*pb.HandoffRepor
 		}
 		progress.importedBytes = max(progress.importedBytes, report.ImportedBytes)
 		progress.isCountFinal = progress.isCountFinal || id == route.Group && report.Phase >= pb.HandoffReport_IMPORTED
-		progress.isAborted = progress.isAborted || report.IsAborted
 		hasEnded = hasEnded || progress.phase >= pb.HandoffReport_DELETED
 	}
 	if hasEnded {

@@ -242,7 +242,8 @@ func (b *builder) finishInstalls() {
 			RouteVersion: b.plan.Version,
 		}
 		if g.ownsLossySpan {
-			install.MinRevision = maxRevision + lostRevisionGap
+			// The incarnation separates two recoveries from equally old logs.
+			install.MinRevision = max(maxRevision+lostRevisionGap, b.plan.Record.Incarnation)
 		}
 		peers := map[keyspace.GroupID]bool{}
 		for index := range g.states {

@@ -14,3 +14,5 @@
 - **Not tried.** The source could repeat the Release instead, and so keep its copy. That needs new fields in the report and the directive, and a bounded wait for all
   reports before the confirmation. It still misses a target that is down.
 - **Tests.** `TestBackupFailsIfTheCatalogAndTheSourceHaveLostAMove`, `TestBackupSucceedsIfTheCatalogAndAGroupHaveLostNoMove`, and the expected failure `TestBackupAfterTheCatalogAndTheTargetHaveLostAMove`.
+- **Closed by** the [recovery from the groups' logs](../../design/forced-recovery.md). The forced group serves nothing until a plan has given the range one owner, and backups then succeed
+  (`TestBackupAfterTheCatalogAndTheSourceHaveLostAMove`, `TestBackupAfterTheCatalogAndTheTargetHaveLostAMove`).

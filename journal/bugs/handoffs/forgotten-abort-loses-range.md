@@ -10,3 +10,4 @@
 - **Cost.** A superseded handoff whose keys the target has all forgotten ends up to 500 ms later. If its source also loses the Delete in a forced recovery, it may stay listed until the target's
   leader changes. A target of release 0.1.0 has the bug until it is upgraded.
 - **Test.** `TestForgottenAbortIsNotReportedAsAnImport`.
+- **Since** the [recovery from the groups' logs](../../design/forced-recovery.md), no abort is reported, and a plan replaces every listed handoff. Its models require that each one ends.

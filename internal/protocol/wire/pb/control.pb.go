@@ -651,9 +651,7 @@ type GroupReport struct {
 	// The group may still need a replica that replicas omits: the configuration is joint, or no majority of its
 	// voters has stored that it is committed.
 	NeedsFormerMembers bool `protobuf:"varint,41,opt,name=needs_former_members,json=needsFormerMembers,proto3" json:"needs_former_members,omitempty"`
-	// The group's log may have lost steps of handoffs, so the reply should have all_routes.
-	RequestsAllRoutes bool `protobuf:"varint,42,opt,name=requests_all_routes,json=requestsAllRoutes,proto3" json:"requests_all_routes,omitempty"`
-	// The group owns a span, or keeps the copy of one that it has released. Release 0.1.0 omits it.
+	// The group stores a copy of some span. Only a catalog of release 0.2.0 reads it, before it removes the group.
 	StoresSpans bool `protobuf:"varint,43,opt,name=stores_spans,json=storesSpans,proto3" json:"stores_spans,omitempty"`
 	// The incarnation of the last plan that the group has installed. It is 0 in a group that was created since.
 	Incarnation uint64 `protobuf:"varint,44,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
@@ -786,13 +784,6 @@ func (x *GroupReport) GetNeedsFormerMembers() bool {
 	return false
 }
 
-func (x *GroupReport) GetRequestsAllRoutes() bool {
-	if x != nil {
-		return x.RequestsAllRoutes
-	}
-	return false
-}
-
 func (x *GroupReport) GetStoresSpans() bool {
 	if x != nil {
 		return x.StoresSpans
@@ -828,8 +819,6 @@ type HandoffReport struct {
 	Phase      HandoffReport_Phase    `protobuf:"varint,3,opt,name=phase,proto3,enum=hollowbrook.HandoffReport_Phase" json:"phase,omitempty"`
 	// The bytes that the target has imported so far.
 	ImportedBytes uint64 `protobuf:"varint,4,opt,name=imported_bytes,json=importedBytes,proto3" json:"imported_bytes,omitempty"`
-	// The target has committed Abort, so it never acquires the span.
-	IsAborted     bool `protobuf:"varint,5,opt,name=is_aborted,json=isAborted,proto3" json:"is_aborted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -890,13 +879,6 @@ func (x *HandoffReport) GetImportedBytes() uint64 {
 		return x.ImportedBytes
 	}
 	return 0
-}
-
-func (x *HandoffReport) GetIsAborted() bool {
-	if x != nil {
-		return x.IsAborted
-	}
-	return false
 }
 
 type ReplicaReport struct {
@@ -1035,8 +1017,6 @@ type GroupDirective struct {
 	Settings *ClusterSettings `protobuf:"bytes,30,opt,name=settings,proto3" json:"settings,omitempty"`
 	// The number of storage leaders on the host of the group's leader, or 0 if it is unknown.
 	HostLeaderCount uint32 `protobuf:"varint,80,opt,name=host_leader_count,json=hostLeaderCount,proto3" json:"host_leader_count,omitempty"`
-	// Only on request, and from cluster version 3.
-	AllRoutes *AllRoutes `protobuf:"bytes,40,opt,name=all_routes,json=allRoutes,proto3" json:"all_routes,omitempty"`
 	// From cluster version 3. If not zero, routes is one step of a divided update, and brings the group only to this
 	// version. The reply to the report of that version has the next step.
 	StepRouteVersion uint64 `protobuf:"varint,41,opt,name=step_route_version,json=stepRouteVersion,proto3" json:"step_route_version,omitempty"`
@@ -1188,13 +1168,6 @@ func (x *GroupDirective) GetHostLeaderCount() uint32 {
 	return 0
 }
 
-func (x *GroupDirective) GetAllRoutes() *AllRoutes {
-	if x != nil {
-		return x.AllRoutes
-	}
-	return nil
-}
-
 func (x *GroupDirective) GetStepRouteVersion() uint64 {
 	if x != nil {
 		return x.StepRouteVersion
@@ -1209,80 +1182,6 @@ func (x *GroupDirective) GetIncarnation() uint64 {
 	return 0
 }
 
-// What a group compares its ownership with after a forced recovery.
-type AllRoutes struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The catalog's version.
-	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	// Every route whose group is this one.
-	Routes []*Route `protobuf:"bytes,2,rep,name=routes,proto3" json:"routes,omitempty"`
-	// The furthest reported phase of each unfinished handoff from this group.
-	Progress []*HandoffReport `protobuf:"bytes,3,rep,name=progress,proto3" json:"progress,omitempty"`
-	// With ClusterSettings.may_have_reissued_versions, the newest handoffs from or to this group in the catalog's history.
-	// The group then deletes or takes a span only if one of them has moved it.
-	Moves         []*Route `protobuf:"bytes,4,rep,name=moves,proto3" json:"moves,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *AllRoutes) Reset() {
-	*x = AllRoutes{}
-	mi := &file_control_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *AllRoutes) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*AllRoutes) ProtoMessage() {}
-
-func (x *AllRoutes) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use AllRoutes.ProtoReflect.Descriptor instead.
-func (*AllRoutes) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *AllRoutes) GetVersion() uint64 {
-	if x != nil {
-		return x.Version
-	}
-	return 0
-}
-
-func (x *AllRoutes) GetRoutes() []*Route {
-	if x != nil {
-		return x.Routes
-	}
-	return nil
-}
-
-func (x *AllRoutes) GetProgress() []*HandoffReport {
-	if x != nil {
-		return x.Progress
-	}
-	return nil
-}
-
-func (x *AllRoutes) GetMoves() []*Route {
-	if x != nil {
-		return x.Moves
-	}
-	return nil
-}
-
 type DirectGroupResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1291,7 +1190,7 @@ type DirectGroupResponse struct {
 
 func (x *DirectGroupResponse) Reset() {
 	*x = DirectGroupResponse{}
-	mi := &file_control_proto_msgTypes[9]
+	mi := &file_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1303,7 +1202,7 @@ func (x *DirectGroupResponse) String() string {
 func (*DirectGroupResponse) ProtoMessage() {}
 
 func (x *DirectGroupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[9]
+	mi := &file_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1316,7 +1215,7 @@ func (x *DirectGroupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectGroupResponse.ProtoReflect.Descriptor instead.
 func (*DirectGroupResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{9}
+	return file_control_proto_rawDescGZIP(), []int{8}
 }
 
 type DescribeProcessRequest struct {
@@ -1329,7 +1228,7 @@ type DescribeProcessRequest struct {
 
 func (x *DescribeProcessRequest) Reset() {
 	*x = DescribeProcessRequest{}
-	mi := &file_control_proto_msgTypes[10]
+	mi := &file_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1341,7 +1240,7 @@ func (x *DescribeProcessRequest) String() string {
 func (*DescribeProcessRequest) ProtoMessage() {}
 
 func (x *DescribeProcessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[10]
+	mi := &file_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1354,7 +1253,7 @@ func (x *DescribeProcessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeProcessRequest.ProtoReflect.Descriptor instead.
 func (*DescribeProcessRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{10}
+	return file_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DescribeProcessRequest) GetMemberAddress() string {
@@ -1397,7 +1296,7 @@ type ProcessDescription struct {
 
 func (x *ProcessDescription) Reset() {
 	*x = ProcessDescription{}
-	mi := &file_control_proto_msgTypes[11]
+	mi := &file_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1409,7 +1308,7 @@ func (x *ProcessDescription) String() string {
 func (*ProcessDescription) ProtoMessage() {}
 
 func (x *ProcessDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[11]
+	mi := &file_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1422,7 +1321,7 @@ func (x *ProcessDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcessDescription.ProtoReflect.Descriptor instead.
 func (*ProcessDescription) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{11}
+	return file_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ProcessDescription) GetNode() *NodeRecord {
@@ -1550,7 +1449,7 @@ type CatalogBootstrap struct {
 
 func (x *CatalogBootstrap) Reset() {
 	*x = CatalogBootstrap{}
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1562,7 +1461,7 @@ func (x *CatalogBootstrap) String() string {
 func (*CatalogBootstrap) ProtoMessage() {}
 
 func (x *CatalogBootstrap) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1575,7 +1474,7 @@ func (x *CatalogBootstrap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogBootstrap.ProtoReflect.Descriptor instead.
 func (*CatalogBootstrap) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{12}
+	return file_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CatalogBootstrap) GetInitialize() *InitializeCatalog {
@@ -1600,7 +1499,7 @@ type BootstrapCatalogResponse struct {
 
 func (x *BootstrapCatalogResponse) Reset() {
 	*x = BootstrapCatalogResponse{}
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1612,7 +1511,7 @@ func (x *BootstrapCatalogResponse) String() string {
 func (*BootstrapCatalogResponse) ProtoMessage() {}
 
 func (x *BootstrapCatalogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1625,7 +1524,7 @@ func (x *BootstrapCatalogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapCatalogResponse.ProtoReflect.Descriptor instead.
 func (*BootstrapCatalogResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{13}
+	return file_control_proto_rawDescGZIP(), []int{12}
 }
 
 // Makes a replica proceed without the members that are missing. Acknowledged writes may be lost.
@@ -1639,7 +1538,7 @@ type ForceReplicaRequest struct {
 
 func (x *ForceReplicaRequest) Reset() {
 	*x = ForceReplicaRequest{}
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1651,7 +1550,7 @@ func (x *ForceReplicaRequest) String() string {
 func (*ForceReplicaRequest) ProtoMessage() {}
 
 func (x *ForceReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1664,7 +1563,7 @@ func (x *ForceReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceReplicaRequest.ProtoReflect.Descriptor instead.
 func (*ForceReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{14}
+	return file_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ForceReplicaRequest) GetDryRun() bool {
@@ -1688,7 +1587,7 @@ type ForceReplicaResponse struct {
 
 func (x *ForceReplicaResponse) Reset() {
 	*x = ForceReplicaResponse{}
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1700,7 +1599,7 @@ func (x *ForceReplicaResponse) String() string {
 func (*ForceReplicaResponse) ProtoMessage() {}
 
 func (x *ForceReplicaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1713,7 +1612,7 @@ func (x *ForceReplicaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceReplicaResponse.ProtoReflect.Descriptor instead.
 func (*ForceReplicaResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{15}
+	return file_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ForceReplicaResponse) GetLastIndex() uint64 {
@@ -1818,7 +1717,7 @@ const file_control_proto_rawDesc = "" +
 	"\rdeparting_ids\x18P \x03(\x04R\fdepartingIds\x1a>\n" +
 	"\x10MemberHostsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe6\x05\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xbc\x05\n" +
 	"\vGroupReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
@@ -1833,22 +1732,19 @@ const file_control_proto_rawDesc = "" +
 	"\x11max_latency_nanos\x18< \x01(\x03R\x0fmaxLatencyNanos\x12+\n" +
 	"\x11settings_revision\x18= \x01(\x04R\x10settingsRevision\x12\x16\n" +
 	"\x06forced\x18( \x01(\bR\x06forced\x120\n" +
-	"\x14needs_former_members\x18) \x01(\bR\x12needsFormerMembers\x12.\n" +
-	"\x13requests_all_routes\x18* \x01(\bR\x11requestsAllRoutes\x12!\n" +
+	"\x14needs_former_members\x18) \x01(\bR\x12needsFormerMembers\x12!\n" +
 	"\fstores_spans\x18+ \x01(\bR\vstoresSpans\x12 \n" +
 	"\vincarnation\x18, \x01(\x04R\vincarnation\x12\x1f\n" +
 	"\vawaits_plan\x18- \x01(\bR\n" +
 	"awaitsPlan\x12%\n" +
-	"\x0eneeds_recovery\x18. \x01(\bR\rneedsRecovery\"\xc8\x02\n" +
+	"\x0eneeds_recovery\x18. \x01(\bR\rneedsRecoveryJ\x04\b*\x10+\"\xaf\x02\n" +
 	"\rHandoffReport\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12%\n" +
 	"\x04span\x18\x02 \x01(\v2\x11.hollowbrook.SpanR\x04span\x126\n" +
 	"\x05phase\x18\x03 \x01(\x0e2 .hollowbrook.HandoffReport.PhaseR\x05phase\x12%\n" +
-	"\x0eimported_bytes\x18\x04 \x01(\x04R\rimportedBytes\x12\x1d\n" +
-	"\n" +
-	"is_aborted\x18\x05 \x01(\bR\tisAborted\"r\n" +
+	"\x0eimported_bytes\x18\x04 \x01(\x04R\rimportedBytes\"r\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bPREPARED\x10\x01\x12\f\n" +
@@ -1856,7 +1752,7 @@ const file_control_proto_rawDesc = "" +
 	"\bACQUIRED\x10\x03\x12\f\n" +
 	"\bIMPORTED\x10\x04\x12\v\n" +
 	"\aDELETED\x10\x05\x12\r\n" +
-	"\tCANCELLED\x10\x06\"\xe9\x01\n" +
+	"\tCANCELLED\x10\x06J\x04\b\x05\x10\x06\"\xe9\x01\n" +
 	"\rReplicaReport\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x18\n" +
@@ -1867,7 +1763,7 @@ const file_control_proto_rawDesc = "" +
 	"lagEntries\x12\x18\n" +
 	"\astalled\x18\x06 \x01(\bR\astalled\x12\x12\n" +
 	"\x04name\x18\a \x01(\tR\x04name\x12\x18\n" +
-	"\aaddress\x18\b \x01(\tR\aaddress\"\xce\x06\n" +
+	"\aaddress\x18\b \x01(\tR\aaddress\"\x9d\x06\n" +
 	"\x0eGroupDirective\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12%\n" +
 	"\x0escheduler_term\x18\x02 \x01(\x04R\rschedulerTerm\x12'\n" +
@@ -1886,16 +1782,9 @@ const file_control_proto_rawDesc = "" +
 	"group_term\x18\r \x01(\x04R\tgroupTerm\x124\n" +
 	"\x16catalog_leader_address\x18\x0e \x01(\tR\x14catalogLeaderAddress\x128\n" +
 	"\bsettings\x18\x1e \x01(\v2\x1c.hollowbrook.ClusterSettingsR\bsettings\x12*\n" +
-	"\x11host_leader_count\x18P \x01(\rR\x0fhostLeaderCount\x125\n" +
-	"\n" +
-	"all_routes\x18( \x01(\v2\x16.hollowbrook.AllRoutesR\tallRoutes\x12,\n" +
+	"\x11host_leader_count\x18P \x01(\rR\x0fhostLeaderCount\x12,\n" +
 	"\x12step_route_version\x18) \x01(\x04R\x10stepRouteVersion\x12 \n" +
-	"\vincarnation\x18* \x01(\x04R\vincarnation\"\xb3\x01\n" +
-	"\tAllRoutes\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\x12*\n" +
-	"\x06routes\x18\x02 \x03(\v2\x12.hollowbrook.RouteR\x06routes\x126\n" +
-	"\bprogress\x18\x03 \x03(\v2\x1a.hollowbrook.HandoffReportR\bprogress\x12(\n" +
-	"\x05moves\x18\x04 \x03(\v2\x12.hollowbrook.RouteR\x05moves\"\x15\n" +
+	"\vincarnation\x18* \x01(\x04R\vincarnationJ\x04\b(\x10)\"\x15\n" +
 	"\x13DirectGroupResponse\"?\n" +
 	"\x16DescribeProcessRequest\x12%\n" +
 	"\x0emember_address\x18\x01 \x01(\tR\rmemberAddress\"\xd1\x04\n" +
@@ -1950,7 +1839,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_control_proto_goTypes = []any{
 	(HandoffReport_Phase)(0),         // 0: hollowbrook.HandoffReport.Phase
 	(*LookupRoutesRequest)(nil),      // 1: hollowbrook.LookupRoutesRequest
@@ -1961,56 +1850,51 @@ var file_control_proto_goTypes = []any{
 	(*HandoffReport)(nil),            // 6: hollowbrook.HandoffReport
 	(*ReplicaReport)(nil),            // 7: hollowbrook.ReplicaReport
 	(*GroupDirective)(nil),           // 8: hollowbrook.GroupDirective
-	(*AllRoutes)(nil),                // 9: hollowbrook.AllRoutes
-	(*DirectGroupResponse)(nil),      // 10: hollowbrook.DirectGroupResponse
-	(*DescribeProcessRequest)(nil),   // 11: hollowbrook.DescribeProcessRequest
-	(*ProcessDescription)(nil),       // 12: hollowbrook.ProcessDescription
-	(*CatalogBootstrap)(nil),         // 13: hollowbrook.CatalogBootstrap
-	(*BootstrapCatalogResponse)(nil), // 14: hollowbrook.BootstrapCatalogResponse
-	(*ForceReplicaRequest)(nil),      // 15: hollowbrook.ForceReplicaRequest
-	(*ForceReplicaResponse)(nil),     // 16: hollowbrook.ForceReplicaResponse
-	nil,                              // 17: hollowbrook.NodeAssignment.MemberHostsEntry
-	(*RouteSet)(nil),                 // 18: hollowbrook.RouteSet
-	(*Route)(nil),                    // 19: hollowbrook.Route
-	(*NodeRecord)(nil),               // 20: hollowbrook.NodeRecord
-	(*Member)(nil),                   // 21: hollowbrook.Member
-	(*Span)(nil),                     // 22: hollowbrook.Span
-	(*LoadWindow)(nil),               // 23: hollowbrook.LoadWindow
-	(*ClusterSettings)(nil),          // 24: hollowbrook.ClusterSettings
-	(*InitializeCatalog)(nil),        // 25: hollowbrook.InitializeCatalog
+	(*DirectGroupResponse)(nil),      // 9: hollowbrook.DirectGroupResponse
+	(*DescribeProcessRequest)(nil),   // 10: hollowbrook.DescribeProcessRequest
+	(*ProcessDescription)(nil),       // 11: hollowbrook.ProcessDescription
+	(*CatalogBootstrap)(nil),         // 12: hollowbrook.CatalogBootstrap
+	(*BootstrapCatalogResponse)(nil), // 13: hollowbrook.BootstrapCatalogResponse
+	(*ForceReplicaRequest)(nil),      // 14: hollowbrook.ForceReplicaRequest
+	(*ForceReplicaResponse)(nil),     // 15: hollowbrook.ForceReplicaResponse
+	nil,                              // 16: hollowbrook.NodeAssignment.MemberHostsEntry
+	(*RouteSet)(nil),                 // 17: hollowbrook.RouteSet
+	(*Route)(nil),                    // 18: hollowbrook.Route
+	(*NodeRecord)(nil),               // 19: hollowbrook.NodeRecord
+	(*Member)(nil),                   // 20: hollowbrook.Member
+	(*Span)(nil),                     // 21: hollowbrook.Span
+	(*LoadWindow)(nil),               // 22: hollowbrook.LoadWindow
+	(*ClusterSettings)(nil),          // 23: hollowbrook.ClusterSettings
+	(*InitializeCatalog)(nil),        // 24: hollowbrook.InitializeCatalog
 }
 var file_control_proto_depIdxs = []int32{
-	18, // 0: hollowbrook.LookupRoutesResponse.routes:type_name -> hollowbrook.RouteSet
-	19, // 1: hollowbrook.LookupRoutesResponse.extra_routes:type_name -> hollowbrook.Route
-	20, // 2: hollowbrook.RegisterNodeRequest.node:type_name -> hollowbrook.NodeRecord
-	21, // 3: hollowbrook.NodeAssignment.members:type_name -> hollowbrook.Member
-	22, // 4: hollowbrook.NodeAssignment.warm_spans:type_name -> hollowbrook.Span
-	17, // 5: hollowbrook.NodeAssignment.member_hosts:type_name -> hollowbrook.NodeAssignment.MemberHostsEntry
+	17, // 0: hollowbrook.LookupRoutesResponse.routes:type_name -> hollowbrook.RouteSet
+	18, // 1: hollowbrook.LookupRoutesResponse.extra_routes:type_name -> hollowbrook.Route
+	19, // 2: hollowbrook.RegisterNodeRequest.node:type_name -> hollowbrook.NodeRecord
+	20, // 3: hollowbrook.NodeAssignment.members:type_name -> hollowbrook.Member
+	21, // 4: hollowbrook.NodeAssignment.warm_spans:type_name -> hollowbrook.Span
+	16, // 5: hollowbrook.NodeAssignment.member_hosts:type_name -> hollowbrook.NodeAssignment.MemberHostsEntry
 	6,  // 6: hollowbrook.GroupReport.handoffs:type_name -> hollowbrook.HandoffReport
 	7,  // 7: hollowbrook.GroupReport.replicas:type_name -> hollowbrook.ReplicaReport
-	23, // 8: hollowbrook.GroupReport.windows:type_name -> hollowbrook.LoadWindow
-	22, // 9: hollowbrook.HandoffReport.span:type_name -> hollowbrook.Span
+	22, // 8: hollowbrook.GroupReport.windows:type_name -> hollowbrook.LoadWindow
+	21, // 9: hollowbrook.HandoffReport.span:type_name -> hollowbrook.Span
 	0,  // 10: hollowbrook.HandoffReport.phase:type_name -> hollowbrook.HandoffReport.Phase
-	18, // 11: hollowbrook.GroupDirective.routes:type_name -> hollowbrook.RouteSet
-	18, // 12: hollowbrook.GroupDirective.handoffs:type_name -> hollowbrook.RouteSet
-	19, // 13: hollowbrook.GroupDirective.cancels:type_name -> hollowbrook.Route
-	21, // 14: hollowbrook.GroupDirective.members:type_name -> hollowbrook.Member
-	24, // 15: hollowbrook.GroupDirective.settings:type_name -> hollowbrook.ClusterSettings
-	9,  // 16: hollowbrook.GroupDirective.all_routes:type_name -> hollowbrook.AllRoutes
-	19, // 17: hollowbrook.AllRoutes.routes:type_name -> hollowbrook.Route
-	6,  // 18: hollowbrook.AllRoutes.progress:type_name -> hollowbrook.HandoffReport
-	19, // 19: hollowbrook.AllRoutes.moves:type_name -> hollowbrook.Route
-	20, // 20: hollowbrook.ProcessDescription.node:type_name -> hollowbrook.NodeRecord
-	21, // 21: hollowbrook.ProcessDescription.members:type_name -> hollowbrook.Member
-	13, // 22: hollowbrook.ProcessDescription.bootstrap:type_name -> hollowbrook.CatalogBootstrap
-	25, // 23: hollowbrook.CatalogBootstrap.initialize:type_name -> hollowbrook.InitializeCatalog
-	21, // 24: hollowbrook.ForceReplicaResponse.kept:type_name -> hollowbrook.Member
-	21, // 25: hollowbrook.ForceReplicaResponse.removed:type_name -> hollowbrook.Member
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	17, // 11: hollowbrook.GroupDirective.routes:type_name -> hollowbrook.RouteSet
+	17, // 12: hollowbrook.GroupDirective.handoffs:type_name -> hollowbrook.RouteSet
+	18, // 13: hollowbrook.GroupDirective.cancels:type_name -> hollowbrook.Route
+	20, // 14: hollowbrook.GroupDirective.members:type_name -> hollowbrook.Member
+	23, // 15: hollowbrook.GroupDirective.settings:type_name -> hollowbrook.ClusterSettings
+	19, // 16: hollowbrook.ProcessDescription.node:type_name -> hollowbrook.NodeRecord
+	20, // 17: hollowbrook.ProcessDescription.members:type_name -> hollowbrook.Member
+	12, // 18: hollowbrook.ProcessDescription.bootstrap:type_name -> hollowbrook.CatalogBootstrap
+	24, // 19: hollowbrook.CatalogBootstrap.initialize:type_name -> hollowbrook.InitializeCatalog
+	20, // 20: hollowbrook.ForceReplicaResponse.kept:type_name -> hollowbrook.Member
+	20, // 21: hollowbrook.ForceReplicaResponse.removed:type_name -> hollowbrook.Member
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -2027,7 +1911,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

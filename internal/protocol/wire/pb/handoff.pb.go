@@ -267,7 +267,7 @@ type OwnershipCommand_Abort struct {
 }
 
 type OwnershipCommand_Restore struct {
-	// From cluster version 3.
+	// Only in logs of cluster version 3.
 	Restore *RestoreCommand `protobuf:"bytes,9,opt,name=restore,proto3,oneof"`
 }
 
@@ -289,7 +289,7 @@ func (*OwnershipCommand_Abort) isOwnershipCommand_Step() {}
 
 func (*OwnershipCommand_Restore) isOwnershipCommand_Step() {}
 
-// Makes a span agree with the catalog after a forced recovery of the group.
+// How release 0.2.0 made a span agree with the catalog after a forced recovery of the group.
 type RestoreCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The command has no effect at another route version.
@@ -847,7 +847,7 @@ type OwnershipState struct {
 	RouteVersion  uint64                 `protobuf:"varint,3,opt,name=route_version,json=routeVersion,proto3" json:"route_version,omitempty"`
 	SpanStates    []*OwnershipSpanState  `protobuf:"bytes,4,rep,name=span_states,json=spanStates,proto3" json:"span_states,omitempty"`
 	Groups        []*GroupAddresses      `protobuf:"bytes,5,rep,name=groups,proto3" json:"groups,omitempty"`
-	// The highest RestoreCommand.confirmed_term that has applied.
+	// The log counts as forced from a term that exceeds this one by wire.ForcedTermGap.
 	ConfirmedTerm uint64 `protobuf:"varint,6,opt,name=confirmed_term,json=confirmedTerm,proto3" json:"confirmed_term,omitempty"`
 	// As in GroupInventory.
 	SealedIncarnation uint64          `protobuf:"varint,7,opt,name=sealed_incarnation,json=sealedIncarnation,proto3" json:"sealed_incarnation,omitempty"`
