@@ -110,8 +110,7 @@ func (c *campaigner) needsLogTransfer() bool {
 	return c.leaderlessTickCount >= logTransferDelayTicks && slices.ContainsFunc(c.peers.all, func(peer *peer) bool {
 		log := getReportedLog(peer.lastReply)
 		canLead := membership.IsVoter(c.membership, peer.id) && c.peers.isConnected(peer.id) && peer.flags&flagStalled == 0
-		needsSnapshot := log.Index < c.storage.base.Index || log.Term < c.storage.base.Term
-		return canLead && log.IsBefore(c.raft.Last) && !needsSnapshot
+		return canLead && log.IsBefore(c.raft.Last) && !c.peers.isBeyondLog(peer)
 	})
 }
 

@@ -1,13 +1,11 @@
 package replication
 
 import (
-	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 )
 
 func TestVoterRestartsASecondAfterAnotherProcessHasEnded(t *testing.T) {
@@ -22,35 +20,41 @@ func TestVoterRestartsASecondAfterAnotherProcessHasEnded(t *testing.T) {
 }
 
 // journal/bugs/replication/history-live-majority-waits.md pairs each case with one in which serving would lose a write.
-func TestTwoIntactReplicasServe(t *testing.T) {
-	for name, injectFaults := range map[string]func(g *testGroup, first, second, third *testNode){
-		"a voter restarts before the third is demoted": func(g *testGroup, _, second, third *testNode) {
+func TestTwoIntactReplicasWaitUntilTheThirdIsDeclaredLost(t *testing.T) {
+	for name, injectFaults := range map[string]func(g *testGroup, first, second, third *testNode) *testNode{
+		"a voter restarts before the third is demoted": func(g *testGroup, _, second, third *testNode) *testNode {
 			third.cutPower()
 			g.world.RunFor(time.Second)
 			second.restart()
+			return third
 		},
-		"a voter fails while the third is demoted": func(g *testGroup, _, second, third *testNode) {
+		"a voter fails while the third is demoted": func(g *testGroup, _, second, third *testNode) *testNode {
 			third.kill()
 			g.waitForVoterCount(2)
 			second.kill()
 			third.start()
+			return second
 		},
-		"all lose power and one does not return": func(_ *testGroup, first, second, third *testNode) {
+		"all lose power and one does not return": func(_ *testGroup, first, second, third *testNode) *testNode {
 			third.cutPower()
 			first.restart()
 			second.restart()
+			return third
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			g := newGroup(t, 1, 3, Limits{})
 			leader, followers := g.getRoles()
-			injectFaults(g, leader, followers[0], followers[1])
+			lost := injectFaults(g, leader, followers[0], followers[1])
 			g.world.RunFor(2 * time.Second)
-			var violation error
-			if !g.world.RunUntil(func() bool { return g.findLeader() != nil }, 2*demotionDelay) {
-				violation = errors.New("the group has no leader")
+			hasLeader := func() bool { return g.findLeader() != nil }
+			require.False(t, g.world.RunUntil(hasLeader, 2*demotionDelay))
+			survivors := slices.DeleteFunc(slices.Clone(g.nodes), func(node *testNode) bool { return node == lost })
+			for _, survivor := range survivors {
+				require.Equal(t, DeclareLostCommand+" "+lost.getName(), survivor.replica.Status().Wait.Command)
+				survivor.replica.DeclareLost([]string{lost.getName()}, func(bool, error) {})
 			}
-			knownbug.ExpectFailure(t, "history-live-majority-waits", "no leader", violation)
+			require.True(t, g.world.RunUntil(hasLeader, 2*time.Second))
 		})
 	}
 }

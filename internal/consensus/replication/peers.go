@@ -76,6 +76,8 @@ type peer struct {
 	catchUpIndex uint64
 	// needsSnapshot is true once this replica, as leader, has stopped keeping its log for the peer.
 	needsSnapshot bool
+	// divergedLog is the peer's reported log when it last needed a snapshot from this replica, while disqualified.
+	divergedLog statemachine.EntryID
 
 	// holderRegistry writes this: when another process last took over the peer's ID.
 	holderChangeTime time.Duration
@@ -186,6 +188,14 @@ func (s *peerSet) isConnected(id uint64) bool {
 // isHealthy reports whether a peer could lead, as far as its last frame shows.
 func (s *peerSet) isHealthy(id uint64) bool {
 	return s.isConnected(id) && s.find(id).flags&(flagSuspect|flagStalled) == 0
+}
+
+// isBeyondLog reports whether the entries of this replica's log cannot bring peer up to date. A log that has diverged
+// before their start may look sufficient until a leader has tried.
+func (s *peerSet) isBeyondLog(peer *peer) bool {
+	log := getReportedLog(peer.lastReply)
+	base := s.storage.base
+	return peer.appliedIndex < base.Index && (log.Index < base.Index || log.Term < base.Term || log == peer.divergedLog)
 }
 
 // isSelfRedundant reports whether this replica follows a leader that does not need it; see flagReceiverRedundant.

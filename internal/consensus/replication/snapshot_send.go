@@ -66,6 +66,7 @@ func (n *snapshotSender) start(peer *peer) {
 		return
 	}
 	if n.isDisqualified {
+		peer.divergedLog = getReportedLog(peer.lastReply)
 		n.reportResult(peer, raft.SnapshotFailure, timing.RaftTick)
 		return
 	}

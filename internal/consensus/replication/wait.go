@@ -111,12 +111,11 @@ func (w *waitReporter) describeDemotedMember() Wait {
 	return Wait{Reason: reason, Names: names, Command: command}
 }
 
-// doVotersNeedSnapshots reports whether the log of every other reachable voter ends before this replica's log begins.
+// doVotersNeedSnapshots reports whether this replica's log can bring no other reachable voter up to date.
 func (w *waitReporter) doVotersNeedSnapshots() bool {
 	return !slices.ContainsFunc(w.peers.all, func(peer *peer) bool {
-		lastIndex := max(getReportedLog(peer.lastReply).Index, peer.appliedIndex)
 		isCandidate := w.peers.isReachable(peer.id) && membership.IsVoter(w.newestMembership, peer.id)
-		return isCandidate && lastIndex >= w.storage.base.Index
+		return isCandidate && !w.peers.isBeyondLog(peer)
 	})
 }
 

@@ -1,6 +1,6 @@
 # history-live-majority-waits
 
-A model that checked histories reproduced three cases in which a group with two running, intact replicas serves nothing. One is narrowed, and all three stay open.
+A model that checked histories reproduced three cases in which a group with two running, intact replicas serves nothing. One is narrowed, and all three are limits in the guarantees.
 
 A replica cannot tell its own disk from an old copy. So a wait is necessary if the two running replicas have the same disks and
 messages in a second history, with one rolled-back disk, in which serving loses an acknowledged write. A and B run, and C is absent.
@@ -34,7 +34,7 @@ That made `TestFollowerThatCommitsWaitForHasNoCatchUpLimit` fail, and showed a w
 voter that failed in that time stopped the group, now after every restart. The leader therefore takes each step of a promotion at once, which takes under 25 ms in
 simulation (`TestRestartedReplicaVotesWithinMilliseconds`).
 
-**Tests.** `TestVoterRestartsASecondAfterAnotherProcessHasEnded` fails without the change. `TestTwoIntactReplicasServe` has the three cases as expected failures.
+**Tests.** `TestVoterRestartsASecondAfterAnotherProcessHasEnded` fails without the change. `TestTwoIntactReplicasWaitUntilTheThirdIsDeclaredLost` has the three cases.
 The original reproduction still fails in its second and third case. `node declare-lost` ends each wait.
 
 **Cost.** A restart that takes over half a second now costs four configuration entries, and the replica votes two syncs later. A firewall that rejects connections

@@ -4,6 +4,8 @@
 - **Symptom.** A former leader had uncommitted entries beyond the start of the outvoted replica's log. That replica was elected again and again, and could send it nothing. It served no request.
 - **Cause.** It compared only the voter's last index with the start of its log.
 - **Fix.** It also compares the terms. A log that ends in an earlier term lacks the last truncated entry.
-- **Cost.** None. A conflicting tail of a later term can still cause such elections, until the third replica returns or the outvoted one is stopped.
+- **Cost.** None.
 - **Test.** `TestDisqualifiedReplicaDoesNotCampaignForADivergedLog`.
-- **Open.** The tail of a later term has the expected failure `TestDisqualifiedReplicaDoesNotCampaignForADivergedLogOfALaterTerm`.
+- **The remainder.** A conflicting tail of a later term looks sufficient: a report has only the last entry. Reporting the terms of all entries was not needed.
+  The first election finds the conflict, and the replica does not campaign again while that voter reports the same log
+  (`TestDisqualifiedReplicaDoesNotCampaignForADivergedLogOfALaterTerm`).

@@ -6,5 +6,5 @@
 - **Fix.** The outvoted replica reports it, names the voter to start, and names `force-recover`. It does not while its log can still end the wait.
 - **Test.** `TestDisqualifiedReplicaReportsOnlyAWaitThatItsLogCannotEnd`, which fails without the fix.
 - **Cost.** None.
-- **Open.** The report compares only indexes, so it misses a survivor whose log is long enough but [has diverged](outvoted-replica-leads-without-progress.md).
-  `TestDisqualifiedReplicaReportsTheWaitForADivergedLog` is expected to fail. No fix was tried.
+- **The remainder.** The report compared only indexes, so it missed a survivor whose log is long enough but [has diverged](outvoted-replica-leads-without-progress.md).
+  It now uses the condition of the campaign (`TestDisqualifiedReplicaReportsTheWaitForADivergedLog`).

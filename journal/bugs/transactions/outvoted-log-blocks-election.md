@@ -13,4 +13,5 @@
 - **Not possible.** If the log no longer has the entries, only the lost disk and the wrong state hold them: two of three disks are faulty. `force-recover` names the way out.
 - **Tests.** `TestGroupElectsALeaderIfADisqualifiedReplicaHasTheNewestLog`, a seeded search with restarts during the transfer, `TestDisqualifiedReplicaEndsItsSnapshot` and
   `TestForcedRecoveryNamesTheWayAroundADisqualifiedReplica`.
-- **Open.** The case of the truncated log has the expected failure `TestGroupElectsALeaderIfTheIntactSurvivorNeedsASnapshot`.
+- **A limit.** The outvoted state is right about the truncated writes in one history and wrong in another, with the same messages. So the group waits, and
+  says why: `TestGroupWaitsIfTheIntactSurvivorNeedsASnapshot`.

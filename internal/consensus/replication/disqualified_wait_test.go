@@ -1,26 +1,21 @@
 package replication
 
 import (
-	"errors"
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 )
 
-func TestGroupElectsALeaderIfTheIntactSurvivorNeedsASnapshot(t *testing.T) {
+// Only the lost disk and the outvoted state have the last writes, and the divergence may be in those.
+func TestGroupWaitsIfTheIntactSurvivorNeedsASnapshot(t *testing.T) {
 	g := newGroup(t, 1, 3, smallLimits)
 	lost, disqualified, intact := g.loseLeaderOfDisqualifiedReplica(300)
 	g.requireNoService(disqualified, 30*time.Second)
-	var violation error
-	if !intact.leadership.IsLeader {
-		violation = errors.New("no leader: " + disqualified.replica.Status().Wait.Reason)
-	}
-	knownbug.ExpectFailure(t, "outvoted-log-blocks-election", "the scrub has outvoted its data", violation)
+	require.False(t, intact.leadership.IsLeader)
+	require.Contains(t, disqualified.replica.Status().Wait.Reason, "the scrub has outvoted its data")
 
 	g.partition()
 	lost.start()
@@ -43,12 +38,8 @@ func TestDisqualifiedReplicaReportsTheWaitForADivergedLog(t *testing.T) {
 	g.partition()
 	g.requireNoService(disqualified, 30*time.Second)
 	require.Nil(t, g.findLeader())
-	wait := disqualified.replica.Status().Wait
-	var violation error
-	if !wait.NeedsOperator() && !diverged.replica.Status().Wait.NeedsOperator() {
-		violation = fmt.Errorf("no survivor names a command, and the reason is %q", wait.Reason)
-	}
-	knownbug.ExpectFailure(t, "outvoted-wait-has-no-warning", `"waiting for a leader"`, violation)
+	require.Equal(t, []string{followers[1].getName()}, disqualified.replica.Status().Wait.Names)
+	require.True(t, disqualified.replica.Status().Wait.NeedsOperator())
 }
 
 // The disqualified replica truncates entries of the first leader, which that has committed in a later term. The other
@@ -80,9 +71,9 @@ func TestDisqualifiedReplicaDoesNotCampaignForADivergedLogOfALaterTerm(t *testin
 	g.partition()
 	initialCount := disqualified.replica.Status().ElectionCount
 	g.requireNoService(disqualified, time.Minute)
-	var violation error
-	if count := disqualified.replica.Status().ElectionCount - initialCount; count > 1 && g.findLeader() == nil {
-		violation = fmt.Errorf("%d elections of the disqualified replica made no progress", count)
-	}
-	knownbug.ExpectFailure(t, "outvoted-replica-leads-without-progress", "made no progress", violation)
+	require.LessOrEqual(t, disqualified.replica.Status().ElectionCount-initialCount, uint64(1))
+	require.True(t, disqualified.replica.Status().Wait.NeedsOperator())
+
+	lost.start()
+	g.waitUntilConverged()
 }
