@@ -106,14 +106,14 @@ func (s *State) RecordLeader(leaderID uint64) {
 func (s *State) RecordCommit() { s.voteCount = 0 }
 
 // RecordNoLeader begins an election, unless one is in progress. The voters campaign in the order of
-// their IDs. The last leader follows them, and so does this replica if isPoorCandidate.
-func (s *State) RecordNoLeader(now time.Duration, voters []uint64, isPoorCandidate bool) {
+// their IDs. The last leader follows them, and so does this replica if isDegradedCandidate.
+func (s *State) RecordNoLeader(now time.Duration, voters []uint64, isDegradedCandidate bool) {
 	if s.deadline != 0 {
 		return
 	}
 	others := slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool { return id == s.lastLeaderID })
 	rank := slices.Index(others, s.id)
-	if rank < 0 || isPoorCandidate {
+	if rank < 0 || isDegradedCandidate {
 		rank = len(others)
 	}
 	delay := firstCampaignDelay

@@ -65,8 +65,8 @@ func (c *campaigner) handleRoleChange() {
 		c.lastContactTick = c.tickCount
 		c.leaderlessTickCount = 0
 	} else {
-		isPoorCandidate := election.IsFarBehind(c.applied.Index, c.raft.CommitIndex) || c.health.isImpaired()
-		c.election.RecordNoLeader(c.now(), membership.ListVoters(c.membership), isPoorCandidate)
+		isDegradedCandidate := election.IsFarBehind(c.applied.Index, c.raft.CommitIndex) || c.health.isImpaired()
+		c.election.RecordNoLeader(c.now(), membership.ListVoters(c.membership), isDegradedCandidate)
 	}
 	c.updateTimer()
 }

@@ -126,7 +126,7 @@ type Proposal struct {
 	Tag statemachine.Tag
 	// Term, if not 0, drops the proposal unless its entry would get this term.
 	Term uint64
-	// IsBackground makes the entry wait for room in the pipeline, and share the messages and the sync of
+	// IsBackground makes the entry wait for capacity in the pipeline, and share the messages and the sync of
 	// the source's next entry. A round of its own would delay that entry.
 	IsBackground bool
 }
@@ -134,7 +134,7 @@ type Proposal struct {
 // ProposalSource lets the caller fill an open entry for as long as earlier ones are in flight.
 type ProposalSource interface {
 	// TakeProposal closes and returns the oldest open entry, or returns false if there is none.
-	// After [Replica.NotifyProposal] it is called whenever the pipeline has room, until it returns
+	// After [Replica.NotifyProposal] it is called whenever the pipeline has capacity, until it returns
 	// false. A replica that does not lead takes every proposal and drops it. TakeProposal runs on
 	// the Raft executor, or on Config.ApplyExecutor once the replica has stopped, and must not block.
 	TakeProposal() (Proposal, bool)

@@ -137,7 +137,7 @@ func (r *Replica) handleFrame(conn transport.Conn, f *frame) {
 
 // admitSender reports whether a query or reply is from the process that runs the ID of peer.
 func (r *Replica) admitSender(conn transport.Conn, peer *peer, f *frame) bool {
-	admission := r.holders.judgeSender(peer, f)
+	admission := r.holders.classifySender(peer, f)
 	switch {
 	case admission == pb.PeerReport_ADMITTED:
 		return true

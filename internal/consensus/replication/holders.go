@@ -31,8 +31,8 @@ type holderRegistry struct {
 	isSaving        bool
 }
 
-// judgeSender decides whether the sender of a query or reply runs the replica ID of peer, and records it if so.
-func (h *holderRegistry) judgeSender(peer *peer, f *frame) pb.PeerReport_Admission {
+// classifySender decides whether the sender of a query or reply runs the replica ID of peer, and records it if so.
+func (h *holderRegistry) classifySender(peer *peer, f *frame) pb.PeerReport_Admission {
 	claim := recovery.Claim{
 		Holder:    recovery.Holder{Address: f.report.Address, DirectoryID: f.report.DirectoryId},
 		HasJoined: f.report.Joined, LastTerm: f.report.LastTerm,

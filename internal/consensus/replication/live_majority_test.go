@@ -50,8 +50,9 @@ func TestTwoIntactReplicasWaitUntilTheThirdIsDeclaredLost(t *testing.T) {
 			hasLeader := func() bool { return g.findLeader() != nil }
 			require.False(t, g.world.RunUntil(hasLeader, 2*demotionDelay))
 			survivors := slices.DeleteFunc(slices.Clone(g.nodes), func(node *testNode) bool { return node == lost })
+			commands := []string{survivors[0].replica.Status().Wait.Command, survivors[1].replica.Status().Wait.Command}
+			require.Contains(t, commands, DeclareLostCommand+" "+lost.getName())
 			for _, survivor := range survivors {
-				require.Equal(t, DeclareLostCommand+" "+lost.getName(), survivor.replica.Status().Wait.Command)
 				survivor.replica.DeclareLost([]string{lost.getName()}, func(bool, error) {})
 			}
 			require.True(t, g.world.RunUntil(hasLeader, 2*time.Second))

@@ -168,7 +168,7 @@ func (n *network) transmitMessage(peer *peer, message *raftpb.Message) {
 
 // recordFrame takes what the header of f says about peer, and what its arrival on conn says about the links.
 func (n *network) recordFrame(conn transport.Conn, peer *peer, f *frame) {
-	peer.wasHeard = true
+	peer.hasContact = true
 	peer.lastHeardTick = n.tickCount
 	peer.isRefusing = false
 	n.statusChanged = n.statusChanged || (peer.flags^f.flags)&(flagLowDisk|flagDelaysDeletes|flagExhaustedDisk) != 0

@@ -39,7 +39,7 @@ type peer struct {
 
 	// network writes these.
 	links         [laneCount]link
-	wasHeard      bool
+	hasContact    bool
 	lastHeardTick int64
 	// hasDisconnected is true if the peer has closed an answered control connection, and answered none since.
 	// isRefusing is true if a dial has been refused since the last frame.
@@ -126,8 +126,8 @@ func (s *peerSet) find(id uint64) *peer {
 func (s *peerSet) findOrAdd(id uint64) *peer {
 	index, found := s.findIndex(id)
 	if !found {
-		hasRoom := len(s.all) < maxPeerCount || membership.FindMember(s.newestMembership.Members, id) != nil
-		if id == s.id || !membership.IsValidID(id) || s.isRemoved(id) || !hasRoom {
+		hasCapacity := len(s.all) < maxPeerCount || membership.FindMember(s.newestMembership.Members, id) != nil
+		if id == s.id || !membership.IsValidID(id) || s.isRemoved(id) || !hasCapacity {
 			return nil
 		}
 		added := &peer{id: id}
@@ -161,12 +161,12 @@ func (s *peerSet) addAddressHints(members []*pb.Member) {
 	}
 }
 
-func (s *peerSet) wasHeardWithin(id uint64, tickCount int64) bool {
+func (s *peerSet) hasContactWithin(id uint64, tickCount int64) bool {
 	peer := s.find(id)
-	return peer != nil && peer.wasHeard && s.tickCount-peer.lastHeardTick <= tickCount
+	return peer != nil && peer.hasContact && s.tickCount-peer.lastHeardTick <= tickCount
 }
 
-func (s *peerSet) isReachable(id uint64) bool { return s.wasHeardWithin(id, reachableTicks) }
+func (s *peerSet) isReachable(id uint64) bool { return s.hasContactWithin(id, reachableTicks) }
 
 // hasAnsweredWithin is false for a peer that sends frames but accepts no connection.
 func (s *peerSet) hasAnsweredWithin(id uint64, tickCount int64) bool {
@@ -177,7 +177,7 @@ func (s *peerSet) hasAnsweredWithin(id uint64, tickCount int64) bool {
 // hasStopped reports whether the peer's process has probably ended. A wrong guess only demotes it sooner.
 func (s *peerSet) hasStopped(id uint64) bool {
 	peer := s.find(id)
-	return peer != nil && peer.isRefusing && peer.wasHeard && !s.wasHeardWithin(id, stoppedTicks)
+	return peer != nil && peer.isRefusing && peer.hasContact && !s.hasContactWithin(id, stoppedTicks)
 }
 
 // isConnected reports whether a request to the peer would probably be answered.

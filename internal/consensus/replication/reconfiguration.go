@@ -83,7 +83,7 @@ func (r *reconfigurer) isHeard(id uint64) bool {
 // hasRecentAnswer lets any frame count for a voter while the leader is new, because followers request nothing.
 func (r *reconfigurer) hasRecentAnswer(id uint64) bool {
 	if r.tickCount-r.leaderChangeTick <= demotionTicks && membership.IsVoter(r.logged, id) {
-		return r.peers.wasHeardWithin(id, demotionTicks)
+		return r.peers.hasContactWithin(id, demotionTicks)
 	}
 	return r.peers.hasAnsweredWithin(id, demotionTicks)
 }
@@ -111,7 +111,7 @@ func (r *reconfigurer) activate(logged *pb.Membership) {
 	r.updateActingMembership()
 	r.logger.Info("activated a configuration", "index", logged.Index, "members", membership.ListIDs(logged.Members),
 		"voters", logged.Voters, "outgoing_voters", logged.OutgoingVoters, "demoted", logged.DemotedId)
-	r.learn(logged)
+	r.recordCommittedMembership(logged)
 }
 
 // updateActingMembership follows each change of logged or of a declaration.
@@ -125,8 +125,8 @@ func (r *reconfigurer) updateActingMembership() {
 	}
 }
 
-// learn records a committed configuration, which may be ahead of this replica's log.
-func (r *reconfigurer) learn(committed *pb.Membership) {
+// recordCommittedMembership records a committed configuration, which may be ahead of this replica's log.
+func (r *reconfigurer) recordCommittedMembership(committed *pb.Membership) {
 	isNewer := membership.GetEntryID(r.newestMembership).IsBefore(membership.GetEntryID(committed))
 	if committed.GetIndex() == 0 || !isNewer {
 		return
@@ -145,12 +145,12 @@ func (r *reconfigurer) learn(committed *pb.Membership) {
 	}
 }
 
-// learnFromLog finds a committed configuration that is still waiting to be applied.
-func (r *reconfigurer) learnFromLog() {
+// recordLoggedMembership finds a committed configuration that is still waiting to be applied.
+func (r *reconfigurer) recordLoggedMembership() {
 	knownIndex := max(r.applied.Index, r.storage.base.Index, r.newestMembership.Index)
 	for index := r.writer.durable.Commit; index > knownIndex; index-- {
 		if r.storage.isConfiguration(index) {
-			r.learn(mustDecodeMembership(r.storage.ReadEntry(index)))
+			r.recordCommittedMembership(mustDecodeMembership(r.storage.ReadEntry(index)))
 			return
 		}
 	}

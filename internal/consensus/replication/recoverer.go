@@ -50,7 +50,7 @@ func (r *recoverer) sendQuery(peer *peer) {
 // sendReply includes the newest configuration. Without it, a replica that was restored to a disk from
 // before a promotion would not ask the promoted voter, which may hold the only copy of a write.
 func (r *recoverer) sendReply(conn transport.Conn, to, nonce uint64, admission pb.PeerReport_Admission) {
-	r.reconfigurer.learnFromLog()
+	r.reconfigurer.recordLoggedMembership()
 	report := r.newReport(nonce)
 	report.Admission = admission
 	if r.newestMembership.Index > 0 {
@@ -105,7 +105,7 @@ func (r *recoverer) queryCallers() {
 
 // advance joins if possible, and queries every peer.
 func (r *recoverer) advance() {
-	r.reconfigurer.learnFromLog()
+	r.reconfigurer.recordLoggedMembership()
 	r.tryJoin()
 	if !r.isRemoved(r.id) {
 		for _, peer := range r.peers.all {
@@ -132,7 +132,7 @@ func (r *recoverer) handleQuery(peer *peer, query *pb.PeerReport) {
 func (r *recoverer) handleReply(peer *peer, report *pb.PeerReport) {
 	knownMembership := r.newestMembership
 	if report.GetMembership().GetGroup() == r.config.Group {
-		r.reconfigurer.learn(report.Membership)
+		r.reconfigurer.recordCommittedMembership(report.Membership)
 	}
 	if report.Nonce != r.nonce {
 		return

@@ -46,7 +46,7 @@ func (n *hashNode) hasValue() bool { return n.key != nil && n.value != LNil }
 // NewTable returns an empty table.
 func (s *LState) NewTable() *LTable { return s.CreateTable(0, 0) }
 
-// CreateTable returns an empty table with room for arrayLength elements and fieldCount other keys.
+// CreateTable returns an empty table with capacity for arrayLength elements and fieldCount other keys.
 func (s *LState) CreateTable(arrayLength, fieldCount int) *LTable {
 	s.limits.Charge(tableBytes)
 	table := &LTable{objectID: s.allocateID(), state: s}
@@ -214,7 +214,7 @@ func (t *LTable) allocateNode(key LValue) *hashNode {
 	return main
 }
 
-// resizeForKey makes room for newKey. The array part gets the largest power of two that is over half full.
+// resizeForKey adds capacity for newKey. The array part gets the largest power of two that is over half full.
 func (t *LTable) resizeForKey(newKey LValue) {
 	var countsByBits [maxArrayBits + 1]int
 	keyCount := 0
