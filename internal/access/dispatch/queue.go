@@ -12,9 +12,10 @@ const (
 	successesPerGrowth = 16
 	// fastGrowthDelay is the time without shedding after which the in-flight limit doubles each round trip.
 	fastGrowthDelay = 50 * time.Millisecond
-	// fastLatency is the highest latency of a group on a fast network. A group's latency beyond it spaces the
-	// reductions of the in-flight limit.
-	fastLatency = 20 * time.Millisecond
+	// A group whose replicas are far apart asks for a longer retry delay. Its round trips are as much longer, so each
+	// success then adds one more to the limit for each retryDelayPerGrowth of that delay, up to maxFastGrowth.
+	retryDelayPerGrowth = 8 * time.Millisecond
+	maxFastGrowth       = 8
 	// overloadMemory is how long a route counts as overloaded after it was shed.
 	overloadMemory = 500 * time.Millisecond
 	// limitMemory is how long a route without a backlog keeps an in-flight limit after its last retry delay.
@@ -46,13 +47,13 @@ type routeQueue struct {
 	// refusedCount is the number of refusals that occupy the in-flight limit until retryTime.
 	refusedCount int
 	retryTime    time.Duration
-	// reductionTime is when refusals last lowered inFlightLimit.
-	reductionTime time.Duration
 	// stallCount is the number of retry delays since the last success.
 	stallCount   int
 	successCount int
 	// lastShedTime is 0 if the route was never shed.
 	lastShedTime time.Duration
+	// shedRetryAfter is the delay that the group asked for at lastShedTime.
+	shedRetryAfter time.Duration
 	// fastGrowthTime is when the in-flight limit starts to double each round trip.
 	fastGrowthTime time.Duration
 }
@@ -106,11 +107,7 @@ func (q *routeQueue) isOverloaded(now time.Duration) bool {
 // hasCapacity reports whether the in-flight limit admits another call.
 func (q *routeQueue) hasCapacity(now time.Duration) bool {
 	if q.refusedCount > 0 && now >= q.retryTime {
-		// Refusals return at once, but the limit grows only with results, which wait for the group's quorum.
-		if now-q.reductionTime >= q.route.group.latency-fastLatency {
-			q.inFlightLimit = max(q.inFlightLimit-q.refusedCount, q.inFlightLimit/2, 1)
-			q.reductionTime = now
-		}
+		q.inFlightLimit = max(q.inFlightLimit-q.refusedCount, q.inFlightLimit/2, 1)
 		q.refusedCount = 0
 	}
 	return q.countFreeSlots() > 0 && q.route.hasCapacity()
@@ -120,12 +117,13 @@ func (q *routeQueue) countFreeSlots() int {
 	return q.inFlightLimit - int(q.route.inFlightCount) - q.refusedCount
 }
 
-// recordShed notes that a call of size bytes was shed, and returns the delay that its size adds.
-func (q *routeQueue) recordShed(now time.Duration, size int) time.Duration {
+// recordShed notes that a call of size bytes was shed with retryAfter, and returns its retry delay.
+func (q *routeQueue) recordShed(now, retryAfter time.Duration, size int) time.Duration {
 	delay := time.Duration(size) * resendTimePerByte
 	q.lastShedTime = now
+	q.shedRetryAfter = retryAfter
 	q.fastGrowthTime = max(q.fastGrowthTime, now+fastGrowthDelay+4*delay)
-	return delay
+	return retryAfter + delay
 }
 
 // recordRefusal accounts for a call in flight that the group asked to send again after delay.
@@ -143,8 +141,8 @@ func (q *routeQueue) recordSuccess(now time.Duration) {
 	if q.inFlightLimit < maxInFlightLimit {
 		q.successCount++
 		switch {
-		case now >= q.fastGrowthTime: // A slow group's limit grows about as much each second as a fast one's.
-			growth := 1 + int(2*max(q.route.group.latency-fastLatency, 0)/fastLatency)
+		case now >= q.fastGrowthTime:
+			growth := min(1+int(q.shedRetryAfter/retryDelayPerGrowth), maxFastGrowth)
 			q.inFlightLimit = min(q.inFlightLimit+growth, maxInFlightLimit)
 			q.successCount = 0
 		case q.successCount >= successesPerGrowth:

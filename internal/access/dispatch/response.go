@@ -167,7 +167,7 @@ func (p *peer) handleRefusal(c *call, refusal *wire.Result, retryAfter time.Dura
 	if route := c.route; status == wire.StatusOverloaded {
 		e.counters.shed.Add(uint64(len(c.operations)))
 		q := route.getQueue()
-		q.recordRefusal(e.now, retryAfter+q.recordShed(e.now, len(c.encoded)))
+		q.recordRefusal(e.now, q.recordShed(e.now, retryAfter, len(c.encoded)))
 	} else if !isLeaderRefusal(status) && status != wire.StatusLocked && !route.isReplaced {
 		q := route.getQueue()
 		if q.stallCount >= refreshStallCount || status == wire.StatusRedirect {

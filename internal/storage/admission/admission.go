@@ -26,8 +26,8 @@ const (
 	syncsPerDelay = 4
 	// maxDrainTime is how long the backlog of a split lasts. A longer excess is a flood.
 	maxDrainTime = 200 * time.Millisecond
-	// RetryAfter is how long a client holds back a shed operation.
-	RetryAfter = 5 * time.Millisecond
+	// minRetryDelay is how long a client holds back a shed operation on a fast network.
+	minRetryDelay = 5 * time.Millisecond
 
 	// rankInterval is the period at which routes are ranked. Each ranking halves the load history.
 	rankInterval = 20 * time.Millisecond
@@ -203,6 +203,10 @@ func (c *Controller) SetNetworkDelay(networkDelay time.Duration) {
 	}
 	c.networkDelay = networkDelay
 }
+
+// GetRetryDelay returns how long a client holds back a shed operation. A client lowers its in-flight limit once in each
+// delay, but raises it only with results, so the delay grows with their round trip.
+func (c *Controller) GetRetryDelay() time.Duration { return minRetryDelay + c.networkDelay/2 }
 
 // SetMemoryCost sets the memory that the work in flight of class takes, in the unit of Config.MaxMemoryCost.
 func (c *Controller) SetMemoryCost(class Class, memoryCost Cost) {

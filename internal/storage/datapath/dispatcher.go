@@ -339,7 +339,7 @@ func (d *dispatcher) sendRefusals(to *origin) {
 		return
 	}
 	s := d.server
-	response := wire.Response{RetryAfter: admission.RetryAfter, Routes: d.redirects.Encode(), Results: d.refusals}
+	response := wire.Response{RetryAfter: s.admission.GetRetryDelay(), Routes: d.redirects.Encode(), Results: d.refusals}
 	response.Stages.Admission = s.config.Platform.Monotonic() - to.arrivalTime
 	if !s.leadership.IsLeader && to.group == s.config.Group {
 		response.Leader = []byte(s.leadership.LeaderAddress)

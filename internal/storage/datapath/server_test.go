@@ -309,7 +309,7 @@ func TestStalledLogBoundsMemory(t *testing.T) {
 	require.LessOrEqual(t, int(l.server.GetStats().Admitted[admission.Writes])*len(swap.ExpectedValue),
 		queueBytes+len(swap.ExpectedValue))
 	require.Equal(t, wire.StatusOverloaded, c.results[64].Status)
-	require.Equal(t, admission.RetryAfter, c.lastResponse.RetryAfter)
+	require.Equal(t, l.server.admission.GetRetryDelay(), c.lastResponse.RetryAfter)
 }
 
 func TestSlowClientsHaveBoundedOutput(t *testing.T) {
