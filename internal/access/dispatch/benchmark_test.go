@@ -62,7 +62,7 @@ func BenchmarkPut(b *testing.B) {
 		keys = append(keys, []byte("event/seat/"+strconv.Itoa(100+index)))
 		table = table.Replace(newRoute(string(keys[index]), "", 1, keyspace.GroupID(1+index%fakeGroupCount)))
 	}
-	engine.executor.Submit(func() { engine.learnRoutes(newRouteSet(table, keys)) })
+	engine.executor.Submit(func() { engine.applyRoutes(newRouteSet(table, keys)) })
 
 	operation := wire.Operation{Opcode: wire.OpPut, Value: make([]byte, 128)}
 	deadline := host.Monotonic() + time.Hour

@@ -79,7 +79,7 @@ var callPool = sync.Pool{New: func() any {
 	return c
 }}
 
-// newCall returns a call without operations that has room for encodedSize bytes of them.
+// newCall returns a call without operations that has capacity for encodedSize bytes of them.
 func newCall(caller *Caller, deadline time.Duration, encodedSize int) *call {
 	c, _ := callPool.Get().(*call)
 	c.caller = caller

@@ -49,7 +49,7 @@ type Caller struct {
 func (e *Engine) NewCaller(receiver Receiver) *Caller { return &Caller{engine: e, receiver: receiver} }
 
 // NewReadRoleCaller returns a caller for a client that may only read, on an engine whose own role may write. Its locks
-// and watches take no room from those of writers.
+// and watches take no capacity from those of writers.
 func (e *Engine) NewReadRoleCaller() *Caller { return &Caller{engine: e, hasReadRole: true} }
 
 // GetContinuation returns the caller for the later rounds of work that c has begun, such as the commit that follows

@@ -316,7 +316,7 @@ func (r *resolver) applyResponse(response *pb.LookupRoutesResponse) {
 	}
 	r.catalogAddresses = response.GetCatalogAddresses()
 	r.setCatalogAddresses(nil)
-	r.refreshVanishedGroups(e.learnRoutes(&pb.RouteSet{
+	r.refreshVanishedGroups(e.applyRoutes(&pb.RouteSet{
 		Routes: slices.Concat(response.GetRoutes().GetRoutes(), response.GetExtraRoutes()),
 		Groups: response.GetRoutes().GetGroups(),
 	}))

@@ -67,7 +67,7 @@ func (p *peer) handleResponse(response *wire.Response, summary *frameSummary) er
 		if err := proto.Unmarshal(response.Routes, &routes); err != nil {
 			return err
 		}
-		e.learnRoutes(&routes)
+		e.applyRoutes(&routes)
 	}
 	ownSession := e.sessions.find(response.Session)
 	result := &e.result

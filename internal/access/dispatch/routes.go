@@ -131,9 +131,9 @@ func (r *routeCache) merge(route keyspace.Route) (replaced []*cachedRoute) {
 	return replaced
 }
 
-// learnRoutes merges set into the cache, and moves the waiting calls to their new routes. It returns the
+// applyRoutes merges set into the cache, and moves the waiting calls to their new routes. It returns the
 // routes that it replaced.
-func (e *Engine) learnRoutes(set *pb.RouteSet) (replaced []*cachedRoute) {
+func (e *Engine) applyRoutes(set *pb.RouteSet) (replaced []*cachedRoute) {
 	for _, addresses := range set.GetGroups() {
 		if len(addresses.GetAddresses()) > 0 {
 			e.getGroup(keyspace.GroupID(addresses.GetGroup())).setAddresses(addresses.GetAddresses())

@@ -24,7 +24,7 @@ const (
 	portCount    = 2
 	// logTime is how long a node takes for a frame.
 	logTime = 2 * time.Millisecond
-	// busyRate is the operations per millisecond of a gateway that has reason to use homes.
+	// busyRate is the operations per millisecond of a gateway that has reason to use aggregators.
 	busyRate = 15
 )
 
@@ -201,7 +201,7 @@ func (c *cluster) offerLoad(duration time.Duration) []*operation {
 	return c.operations[first:]
 }
 
-// newForwardingCluster returns a cluster on a slow network, whose gateways have begun to use homes.
+// newForwardingCluster returns a cluster on a slow network, whose gateways have begun to use aggregators.
 func newForwardingCluster(t *testing.T, seed uint64) *cluster {
 	c := newCluster(t, seed, time.Millisecond)
 	c.offerLoad(time.Second)

@@ -12,10 +12,10 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 )
 
-// maxQueuedBytes is the unsent data of one connection at which a home stops forwarding to it.
+// maxQueuedBytes is the unsent data of one connection at which an aggregator stops forwarding to it.
 const maxQueuedBytes = 8 << 20
 
-var errHomeLost = errors.New("the gateway that forwarded to this node has lost its connection")
+var errAggregatorLost = errors.New("the gateway that forwarded to this node has lost its connection")
 
 // destination is one replica's address, with the engines' channels to it and the path that they take.
 type destination struct {
@@ -29,14 +29,14 @@ type destination struct {
 	channels []*channel
 	// link is the direct connection. It is dialed on demand.
 	link *nodeLink
-	// home forwards the channels' requests. If it is nil, they use link.
-	home *gatewayLink
-	// lastHome has received a request at lastForwardTime, and link at lastDirectTime.
-	lastHome                        *gatewayLink
+	// aggregator forwards the channels' requests. If it is nil, they use link.
+	aggregator *gatewayLink
+	// lastAggregator has received a request at lastForwardTime, and link at lastDirectTime.
+	lastAggregator                  *gatewayLink
 	lastForwardTime, lastDirectTime time.Duration
 	// awaitedSince is the time of the first request after the last response, or 0.
 	awaitedSince time.Duration
-	// directUntil is when a home may be used again after a failure.
+	// directUntil is when an aggregator may be used again after a failure.
 	directUntil time.Duration
 	traffic     traffic
 	// progressCount grows with the progress of each link in turn.
@@ -73,14 +73,14 @@ func (c *channel) Send(_ transport.Kind, requests []byte) bool {
 	if d.awaitedSince == 0 {
 		d.awaitedSince = now
 	}
-	if d.home == nil || len(requests) >= fullFrameSize {
+	if d.aggregator == nil || len(requests) >= fullFrameSize {
 		d.lastDirectTime = now
 		return d.getLink().addRequests(requests, 0, c.port, now) == nil
 	}
 	c.wasForwarded = true
-	d.lastHome = d.home
+	d.lastAggregator = d.aggregator
 	d.lastForwardTime = now
-	return d.home.addRequests(d.id, requests, c.port, now) == nil
+	return d.aggregator.addRequests(d.id, requests, c.port, now) == nil
 }
 
 // QueuedBytes implements [dispatch.ReplicaConn].
@@ -88,7 +88,7 @@ func (c *channel) QueuedBytes() int {
 	d := c.destination
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.link == nil || d.home != nil {
+	if d.link == nil || d.aggregator != nil {
 		return 0
 	}
 	return d.link.conn.QueuedBytes()
@@ -156,7 +156,7 @@ func (d *destination) closeChannels(cause error) {
 		}
 	}
 	clear(d.channels)
-	d.home = nil
+	d.aggregator = nil
 	d.awaitedSince = 0
 }
 
@@ -169,11 +169,11 @@ func (d *destination) handleLinkClose(link *nodeLink, cause error) {
 		return
 	}
 	d.dropLink()
-	if d.home == nil || now-d.lastDirectTime < timing.ConnectionTimeout {
+	if d.aggregator == nil || now-d.lastDirectTime < timing.ConnectionTimeout {
 		d.closeChannels(cause)
 		return
 	}
-	// A node closes a connection that has been idle because its requests went through a home.
+	// A node closes a connection that has been idle because its requests went through an aggregator.
 	for _, c := range d.channels {
 		if c != nil {
 			c.wasForwarded = true
@@ -181,18 +181,18 @@ func (d *destination) handleLinkClose(link *nodeLink, cause error) {
 	}
 }
 
-// handleHomeFailure reacts to home having lost requests or responses of this destination.
-func (d *destination) handleHomeFailure(home *gatewayLink) {
+// handleAggregatorFailure reacts to aggregator having lost requests or responses of this destination.
+func (d *destination) handleAggregatorFailure(aggregator *gatewayLink) {
 	now := d.hub.config.Platform.Monotonic()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.home == home {
-		d.home = nil
+	if d.aggregator == aggregator {
+		d.aggregator = nil
 	}
-	if d.lastHome == home && now-d.lastForwardTime < timing.ResendDelay {
-		d.lastHome = nil
-		d.directUntil = now + homeRetryDelay
-		d.closeChannels(fmt.Errorf("%w: %s", errHomeLost, home.address))
+	if d.lastAggregator == aggregator && now-d.lastForwardTime < timing.ResendDelay {
+		d.lastAggregator = nil
+		d.directUntil = now + aggregatorRetryDelay
+		d.closeChannels(fmt.Errorf("%w: %s", errAggregatorLost, aggregator.address))
 	}
 }
 

@@ -18,9 +18,9 @@ const (
 	// recordRequests and recordResponses have a destination's ID and sections.
 	recordRequests
 	recordResponses
-	// recordFailure has the ID of a destination for which the home may have lost requests or responses.
+	// recordFailure has the ID of a destination for which the aggregator may have lost requests or responses.
 	recordFailure
-	// recordStatus ends each frame. It has whether the sender offers to be a home, the sender's time, and
+	// recordStatus ends each frame. It has whether the sender offers to be an aggregator, the sender's time, and
 	// the receiver's time from its last frame plus how long ago that arrived, or 0.
 	recordStatus
 )
@@ -28,7 +28,7 @@ const (
 // maxForwardedSize bounds the sections of one record, so that a frame is within the limit of a listener.
 const maxForwardedSize = transport.MaxClientFrameSize - 2*fullFrameSize
 
-// gatewayLink is the connection between two gateways. Each is a home for the other, and requests share
+// gatewayLink is the connection between two gateways. Each is an aggregator for the other, and requests share
 // frames with responses.
 type gatewayLink struct {
 	outbox
@@ -36,9 +36,9 @@ type gatewayLink struct {
 	address string
 	// origin is this link's number in tags.
 	origin uint32
-	// isHome is set while the other gateway offers to forward.
-	isHome   atomic.Bool
-	hasEnded atomic.Bool
+	// isAggregator is set while the other gateway offers to forward.
+	isAggregator atomic.Bool
+	hasEnded     atomic.Bool
 
 	// peerTime is the time in the frame that arrived at receiveTime, which starts as the link's
 	// creation time. outbox.mutex guards both.
@@ -48,21 +48,21 @@ type gatewayLink struct {
 	progressTime time.Duration
 
 	// Hub.mutex guards health.
-	health homeHealth
+	health aggregatorHealth
 }
 
 func (l *gatewayLink) isClosed() bool { return l.hasEnded.Load() }
 
 func (l *gatewayLink) appendStatus(now time.Duration) {
-	var isHome byte
+	var isAggregator byte
 	if l.hub.isForwarding.Load() {
-		isHome = 1
+		isAggregator = 1
 	}
 	var echo time.Duration
 	if l.peerTime != 0 {
 		echo = l.peerTime + max(now-l.receiveTime, 0)
 	}
-	l.frame = append(l.frame, recordStatus, isHome)
+	l.frame = append(l.frame, recordStatus, isAggregator)
 	l.frame = binary.AppendVarint(l.frame, int64(now))
 	l.frame = binary.AppendVarint(l.frame, int64(echo))
 	l.hub.gatewayFrames.Add(1)
@@ -142,8 +142,8 @@ func (l *gatewayLink) HandleFrame(conn transport.Conn, _ transport.Kind, frame [
 	return reader.Err()
 }
 
-func (l *gatewayLink) handleStatus(isHome bool, peerTime, echo, now time.Duration) {
-	l.isHome.Store(isHome)
+func (l *gatewayLink) handleStatus(isAggregator bool, peerTime, echo, now time.Duration) {
+	l.isAggregator.Store(isAggregator)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.peerTime = peerTime
@@ -156,7 +156,7 @@ func (l *gatewayLink) handleStatus(isHome bool, peerTime, echo, now time.Duratio
 func (l *gatewayLink) handleSections(
 	conn transport.Conn, recordType byte, destinationID uint64, sections []byte, now time.Duration,
 ) error {
-	// A home connects only to the nodes that its own engines have used, so no peer can choose an address.
+	// An aggregator connects only to the nodes that its own engines have used, so no peer can choose an address.
 	d := l.hub.findDestination(destinationID)
 	switch {
 	case d == nil && recordType == recordRequests:
@@ -165,7 +165,7 @@ func (l *gatewayLink) handleSections(
 	case recordType == recordRequests:
 		return d.forwardRequests(l, sections, now)
 	case recordType == recordFailure:
-		d.handleHomeFailure(l)
+		d.handleAggregatorFailure(l)
 	default:
 		d.mutex.Lock()
 		defer d.mutex.Unlock()

@@ -2,10 +2,10 @@
 //
 // A network that limits packets queues them long before its bandwidth is used. So a [Hub] has one connection
 // to each node for all its engines, and lets frames linger in proportion to the network's round trip. With
-// many groups and several gateways it sends a group's requests to that group's home gateway, which merges
+// many groups and several gateways it sends a group's requests to that group's aggregator gateway, which merges
 // the requests of all gateways: a gateway then writes to few connections, and a leader has one sender.
 //
-// A home keeps no state for a request. It copies sections between connections, and their channel field
+// An aggregator keeps no state for a request. It copies sections between connections, and their channel field
 // says where a response goes. The engines see only what a direct connection could do: responses arrive in
 // any order or not at all, or the connection ends. So no guarantee depends on this package.
 //
@@ -52,8 +52,8 @@ type Stats struct {
 	Linger time.Duration
 	// ForwardedCount is the number of nodes that are reached through another gateway.
 	ForwardedCount int
-	// SlowHomeCount is the number of gateways that are avoided as homes.
-	SlowHomeCount int
+	// SlowAggregatorCount is the number of gateways that are avoided as aggregators.
+	SlowAggregatorCount int
 }
 
 // Hub is the connections of one gateway to the nodes and to the other gateways. It is safe for concurrent use.
@@ -69,7 +69,7 @@ type Hub struct {
 
 	nodeLinger, gatewayLinger atomic.Int64
 	nodeFrames, gatewayFrames atomic.Uint64
-	// isForwarding is set while this gateway uses homes, and offers to be one.
+	// isForwarding is set while this gateway uses aggregators, and offers to be one.
 	isForwarding atomic.Bool
 
 	mutex           sync.Mutex
@@ -115,7 +115,7 @@ func (h *Hub) GetStats() Stats {
 	return Stats{
 		NodeFrames: h.nodeFrames.Load(), GatewayFrames: h.gatewayFrames.Load(),
 		RoundTrip: h.policy.roundTrip, Linger: time.Duration(h.nodeLinger.Load()),
-		ForwardedCount: h.policy.forwardedCount, SlowHomeCount: h.policy.slowHomeCount,
+		ForwardedCount: h.policy.forwardedCount, SlowAggregatorCount: h.policy.slowAggregatorCount,
 	}
 }
 

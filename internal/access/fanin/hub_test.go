@@ -66,7 +66,7 @@ func TestFullFramesGoDirectly(t *testing.T) {
 	require.Zero(t, c.gateways[0].GetStats().ForwardedCount)
 }
 
-func TestSlowHomeIsAvoided(t *testing.T) {
+func TestSlowAggregatorIsAvoided(t *testing.T) {
 	t.Parallel()
 	const addedDelay = 30 * time.Millisecond
 	c := newForwardingCluster(t, 1)
@@ -82,26 +82,26 @@ func TestSlowHomeIsAvoided(t *testing.T) {
 	require.Positive(t, c.gateways[0].GetStats().ForwardedCount)
 }
 
-func TestLostHomeFailsNoOperationOfOtherGateways(t *testing.T) {
+func TestLostAggregatorFailsNoOperationOfOtherGateways(t *testing.T) {
 	for name, test := range map[string]struct {
 		injectFault func(*cluster, *simworld.Process)
 		maxLatency  time.Duration
 	}{
-		"kill":      {func(_ *cluster, home *simworld.Process) { home.Kill() }, 50 * time.Millisecond},
-		"power off": {func(_ *cluster, home *simworld.Process) { home.PowerOff() }, 450 * time.Millisecond},
-		"cut off from a node": {func(c *cluster, home *simworld.Process) {
-			c.world.SetBlocked(home.Name(), c.nodes[0].process.Name(), true)
+		"kill":      {func(_ *cluster, aggregator *simworld.Process) { aggregator.Kill() }, 50 * time.Millisecond},
+		"power off": {func(_ *cluster, aggregator *simworld.Process) { aggregator.PowerOff() }, 450 * time.Millisecond},
+		"cut off from a node": {func(c *cluster, aggregator *simworld.Process) {
+			c.world.SetBlocked(aggregator.Name(), c.nodes[0].process.Name(), true)
 		}, 700 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := newForwardingCluster(t, 1)
-			home := c.gateways[1]
+			aggregator := c.gateways[1]
 			before := c.offerLoad(100 * time.Millisecond)
-			test.injectFault(c, home.process)
+			test.injectFault(c, aggregator.process)
 			after := c.offerLoad(time.Second)
-			require.Less(t, c.getMaxLatency(before, home), test.maxLatency)
-			require.Less(t, c.getMaxLatency(after, home), test.maxLatency)
+			require.Less(t, c.getMaxLatency(before, aggregator), test.maxLatency)
+			require.Less(t, c.getMaxLatency(after, aggregator), test.maxLatency)
 		})
 	}
 }
@@ -177,7 +177,7 @@ func (clientConn) Peer() transport.Peer {
 	return transport.Peer{Hello: transport.Hello{Role: transport.RoleWrite}}
 }
 
-func TestClientsCredentialMakesNoHome(t *testing.T) {
+func TestClientsCredentialMakesNoAggregator(t *testing.T) {
 	handler := newCluster(t, 1, time.Millisecond).gateways[0]
 	hello := wire.AppendBytes([]byte{recordHello}, []byte("gateway-1"))
 	require.ErrorContains(t, handler.HandleFrame(clientConn{}, transport.KindForward, hello), "gateway's credential")

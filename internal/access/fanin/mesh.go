@@ -13,13 +13,13 @@ import (
 
 const (
 	// maxGatewayCount bounds the gateways that connect to each other. With more, a gateway would have
-	// about as many connections to homes as to leaders.
+	// about as many connections to aggregators as to leaders.
 	maxGatewayCount = 128
 	// redialInterval separates the attempts to connect to the listed gateways.
 	redialInterval = time.Second
-	// maxHomeSilence is how long a gateway may send nothing, although it sends every adaptInterval. It
+	// aggregatorIdleTimeout is how long a gateway may send nothing, although it sends every adaptInterval. It
 	// leaves a resent operation most of a one-second timeout.
-	maxHomeSilence = 250 * time.Millisecond
+	aggregatorIdleTimeout = 250 * time.Millisecond
 )
 
 // HandleFrame implements [transport.Handler], for the frames of [transport.KindForward] that a listener receives.
@@ -39,7 +39,7 @@ func (h *Hub) HandleClose(conn transport.Conn, _ error) {
 
 // acceptGateway handles the first frame from another gateway.
 func (h *Hub) acceptGateway(conn transport.Conn, frame []byte) error {
-	// A home sees and answers the operations of all clients, so a client's credential must not make one.
+	// An aggregator sees and answers the operations of all clients, so a client's credential must not make one.
 	if peer := conn.Peer(); !peer.IsServer || peer.Role < transport.RoleWrite {
 		return errors.New("only a gateway's credential may forward to a gateway")
 	}
@@ -101,7 +101,7 @@ func (h *Hub) removeGateway(link *gatewayLink) {
 	h.gateways[link.origin].Store(nil)
 	h.gatewayList = slices.DeleteFunc(h.gatewayList, func(other *gatewayLink) bool { return other == link })
 	for _, d := range h.destinationList {
-		d.handleHomeFailure(link)
+		d.handleAggregatorFailure(link)
 	}
 }
 
@@ -125,8 +125,8 @@ func (h *Hub) dialGateways(ownAddress string, addresses []string) {
 func (h *Hub) checkGateways(now time.Duration) {
 	for _, link := range h.gatewayList {
 		maxSilence := timing.ConnectionTimeout
-		if link.isHome.Load() {
-			maxSilence = maxHomeSilence
+		if link.isAggregator.Load() {
+			maxSilence = aggregatorIdleTimeout
 		}
 		if link.keepAlive(now) > maxSilence {
 			link.conn.Close()

@@ -22,7 +22,7 @@ const (
 	maxLinger     = 25 * time.Millisecond
 )
 
-// Two hops. A gateway starts to use homes when it has reached each of the three minimums, and stops below
+// Two hops. A gateway starts to use aggregators when it has reached each of the three minimums, and stops below
 // half of one.
 const (
 	minForwardRoundTrip = time.Millisecond
@@ -31,23 +31,23 @@ const (
 	// directByteRate is the bytes per second to and from one node at which direct frames are full enough.
 	// A second hop would then mainly double the bytes. It also applies down to three quarters of it.
 	directByteRate = 256 << 10
-	// maxHomeWait is how long a node may answer nothing through a home before it is tried directly.
-	maxHomeWait = 200 * time.Millisecond
-	// homeRetryDelay is how long a node is reached directly after a failure through a home.
-	homeRetryDelay = 3 * time.Second
-	// A home is slow if its round trip exceeds slowHomePercent of the median by slowHomeMargin. It is avoided
-	// for slowHomeDelay, because it looks faster without the load.
-	slowHomePercent = 250
-	slowHomeMargin  = time.Millisecond
-	slowHomeDelay   = 10 * time.Second
+	// maxAggregatorWait is how long a node may answer nothing through an aggregator before it is tried directly.
+	maxAggregatorWait = 200 * time.Millisecond
+	// aggregatorRetryDelay is how long a node is reached directly after a failure through an aggregator.
+	aggregatorRetryDelay = 3 * time.Second
+	// An aggregator is slow if its round trip exceeds slowAggregatorPercent of the median by slowAggregatorMargin.
+	// It is avoided for slowAggregatorDelay, because it looks faster without the load.
+	slowAggregatorPercent = 250
+	slowAggregatorMargin  = time.Millisecond
+	slowAggregatorDelay   = 10 * time.Second
 )
 
 // policy is the state of [Hub.adapt].
 type policy struct {
 	lastTime, nextDialTime time.Duration
 	// roundTrip is the moving average of the median over the connections.
-	roundTrip                     time.Duration
-	forwardedCount, slowHomeCount int
+	roundTrip                           time.Duration
+	forwardedCount, slowAggregatorCount int
 }
 
 // traffic is what a destination's engines send and receive.
@@ -59,8 +59,8 @@ type traffic struct {
 	isHeavy  bool
 }
 
-// homeHealth is what a gateway has measured of another.
-type homeHealth struct {
+// aggregatorHealth is what a gateway has measured of another.
+type aggregatorHealth struct {
 	roundTrip time.Duration
 	slowUntil time.Duration
 }
@@ -104,7 +104,7 @@ func (h *Hub) adapt(directory Directory) {
 	h.surveyGateways(&observed, now)
 	h.setLingers(&observed)
 	h.isForwarding.Store(h.shouldForward(&observed, len(addresses)))
-	h.assignHomes(ownAddress, addresses, now)
+	h.assignAggregators(ownAddress, addresses, now)
 }
 
 func (d *destination) addToSurvey(observed *survey, interval time.Duration) {
@@ -131,7 +131,7 @@ func (h *Hub) surveyGateways(observed *survey, now time.Duration) {
 	var averages []time.Duration
 	for _, link := range h.gatewayList {
 		roundTrip, isKnown := link.takeRoundTrip()
-		if !isKnown || !link.isHome.Load() {
+		if !isKnown || !link.isAggregator.Load() {
 			continue
 		}
 		link.health.roundTrip += (roundTrip - link.health.roundTrip) / smoothing
@@ -140,14 +140,14 @@ func (h *Hub) surveyGateways(observed *survey, now time.Duration) {
 			observed.roundTrips = append(observed.roundTrips, roundTrip)
 		}
 	}
-	limit := getMedian(averages)*slowHomePercent/100 + slowHomeMargin
-	h.policy.slowHomeCount = 0
+	limit := getMedian(averages)*slowAggregatorPercent/100 + slowAggregatorMargin
+	h.policy.slowAggregatorCount = 0
 	for _, link := range h.gatewayList {
 		if len(averages) > 0 && link.health.roundTrip > limit {
-			link.health.slowUntil = now + slowHomeDelay
+			link.health.slowUntil = now + slowAggregatorDelay
 		}
 		if now < link.health.slowUntil {
-			h.policy.slowHomeCount++
+			h.policy.slowAggregatorCount++
 		}
 	}
 }
@@ -176,7 +176,7 @@ func (h *Hub) setLingers(observed *survey) {
 	h.gatewayLinger.Store(int64(linger / 2))
 }
 
-// shouldForward reports whether homes would save many frames on a network where frames are costly.
+// shouldForward reports whether aggregators would save many frames on a network where frames are costly.
 func (h *Hub) shouldForward(observed *survey, gatewayCount int) bool {
 	factor := 1
 	if h.isForwarding.Load() {
@@ -188,46 +188,46 @@ func (h *Hub) shouldForward(observed *survey, gatewayCount int) bool {
 	return gatewayCount > 1 && isNetworkSlow && isBusy && hasManyNodes
 }
 
-// assignHomes sets the path of each destination. Gateways that have the same addresses and avoid the same
-// homes select the same home for a group. It needs the mutex.
-func (h *Hub) assignHomes(ownAddress string, addresses []string, now time.Duration) {
+// assignAggregators sets the path of each destination. Gateways that have the same addresses and avoid the same
+// aggregators select the same aggregator for a group. It needs the mutex.
+func (h *Hub) assignAggregators(ownAddress string, addresses []string, now time.Duration) {
 	// In both lists, nil stands for this gateway.
-	homes := make([]*gatewayLink, len(addresses))
+	aggregators := make([]*gatewayLink, len(addresses))
 	isUsable := make([]bool, len(addresses))
-	var usableHomes []*gatewayLink
+	var usableAggregators []*gatewayLink
 	for index, address := range addresses {
 		link := h.findGateway(address)
-		homes[index] = link
-		isUsable[index] = address == ownAddress || link != nil && link.isHome.Load() && now >= link.health.slowUntil
+		aggregators[index] = link
+		isUsable[index] = address == ownAddress || link != nil && link.isAggregator.Load() && now >= link.health.slowUntil
 		if isUsable[index] {
-			usableHomes = append(usableHomes, link)
+			usableAggregators = append(usableAggregators, link)
 		}
 	}
 	h.policy.forwardedCount = 0
 	for _, d := range h.destinationList {
-		var home *gatewayLink
-		if group := int(d.group); h.isForwarding.Load() && len(usableHomes) > 0 {
-			home = homes[group%len(homes)]
-			if !isUsable[group%len(homes)] {
-				home = usableHomes[(group+group/len(homes))%len(usableHomes)]
+		var aggregator *gatewayLink
+		if group := int(d.group); h.isForwarding.Load() && len(usableAggregators) > 0 {
+			aggregator = aggregators[group%len(aggregators)]
+			if !isUsable[group%len(aggregators)] {
+				aggregator = usableAggregators[(group+group/len(aggregators))%len(usableAggregators)]
 			}
 		}
-		if d.setHome(home, now) {
+		if d.setAggregator(aggregator, now) {
 			h.policy.forwardedCount++
 		}
 	}
 }
 
-// setHome makes d use home, unless that is nil or a direct path is better. It reports whether d does.
-func (d *destination) setHome(home *gatewayLink, now time.Duration) bool {
+// setAggregator makes d use aggregator, unless that is nil or a direct path is better. It reports whether d does.
+func (d *destination) setAggregator(aggregator *gatewayLink, now time.Duration) bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.awaitedSince != 0 && now-d.awaitedSince > maxHomeWait {
-		d.directUntil = now + homeRetryDelay
+	if d.awaitedSince != 0 && now-d.awaitedSince > maxAggregatorWait {
+		d.directUntil = now + aggregatorRetryDelay
 	}
-	d.home = home
+	d.aggregator = aggregator
 	if d.traffic.isHeavy || d.traffic.byteRate < smoothing || now < d.directUntil {
-		d.home = nil
+		d.aggregator = nil
 	}
-	return d.home != nil
+	return d.aggregator != nil
 }

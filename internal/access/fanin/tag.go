@@ -4,7 +4,7 @@ import "github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 
 // The channel field of a section holds a tag, which the node repeats in its responses. From its lowest
 // bits, a tag has the engine's port, the origin, and the number of the frame that went to the node.
-// The origin is 0, or the home's number for the gateway that sent the request.
+// The origin is 0, or the aggregator's number for the gateway that sent the request.
 const (
 	portBits   = 8
 	originBits = 12

@@ -39,5 +39,5 @@ func registerHubMetrics(hub *fanin.Hub, registerer prometheus.Registerer) {
 	addGauge("forwarded_groups", "Groups that are reached through another gateway.",
 		func(s fanin.Stats) float64 { return float64(s.ForwardedCount) })
 	addGauge("slow_homes", "Gateways that this one avoids because they are slow.",
-		func(s fanin.Stats) float64 { return float64(s.SlowHomeCount) })
+		func(s fanin.Stats) float64 { return float64(s.SlowAggregatorCount) })
 }

@@ -124,7 +124,9 @@ func (q *HandshakeQueue) resumeWaiters() {
 			runtime.Gosched()
 		}
 		for stage := range stageCount {
-			for q.sweepClosed(stage) == sweepSize { // Old connections close in the order of their arrival.
+			// Old connections close in the order of their arrival, so the closed ones are consecutive.
+			for hasMore := true; hasMore; {
+				hasMore = q.sweepClosed(stage) == sweepSize
 			}
 		}
 		if time.Since(pauseTime) >= pollInterval {

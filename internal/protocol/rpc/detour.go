@@ -12,7 +12,8 @@ import (
 // minPingDelay is the least time that a request, and then a ping, may stay unanswered.
 const minPingDelay = 50 * time.Millisecond
 
-// leaderPath is what the hedged calls of a [Group] know about the way to its leader. It belongs to the client's executor.
+// leaderPath is what the hedged calls of a [Group] know about the path to its leader.
+// It belongs to the client's executor.
 //
 // A replica that is only slow answers a ping at once, and gets no second copy of the request. If the ping stays
 // unanswered too, the link may be down, and the other replicas are asked to forward the request.

@@ -176,7 +176,7 @@ func (d *dispatcher) admitRun(run *operationRun, encoded []byte) bool {
 	}
 	isRecorded := d.recorder.RecordUnlessSampled(run.sampledCost)
 	if isRecorded {
-		d.context.credit.earn(run.sampledCost)
+		d.context.credit.addCredit(run.sampledCost)
 		controller.Admit(route, run.class, run.cost)
 		d.enqueueRun(run, encoded)
 	}
@@ -264,7 +264,7 @@ func (d *dispatcher) admitChain(chain *operationChain, span *ownership.SpanState
 	case d.isDiskFull && chain.usesDeleteReserve() && d.server.config.Store.DelaysDeletes():
 		d.refuseChain(chain, wire.StatusOverloaded) // The client repeats it. No split would help, so it is not sampled.
 		return
-	case d.context.isRepeated, isCleanup && d.server.hasRoomForCleanup():
+	case d.context.isRepeated, isCleanup && d.server.canAdmitCleanup():
 		controller.Readmit(class, chain.cost)
 	case !d.admitCost(chain, d.getRoute(span)):
 		if isParked := d.parkLargeWrite(chain); !isParked {

@@ -36,8 +36,8 @@ func (s *Server) getReportCredit(conn transport.Conn, now time.Duration) *report
 	return credit
 }
 
-// earn counts an operation that has arrived. c is nil for a connection that may write.
-func (c *reportCredit) earn(cost float64) {
+// addCredit counts an operation that has arrived. c is nil for a connection that may write.
+func (c *reportCredit) addCredit(cost float64) {
 	if c != nil {
 		c.cost += maxHeldBackRatio * cost
 	}
@@ -56,7 +56,7 @@ func (d *dispatcher) countReaderOperation(operation *wire.Operation) float64 {
 	if isDeferred {
 		credit.deferredCost = max(0, credit.deferredCost-cost)
 	}
-	credit.earn(cost)
+	credit.addCredit(cost)
 	return cost
 }
 

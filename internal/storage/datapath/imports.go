@@ -99,7 +99,7 @@ func (d *dispatcher) dispatchMovingChain(chain *operationChain, span *ownership.
 		s.config.Pull(first.Key)
 	}
 	needsAdmission := isImporting && !isScan && !d.context.isRepeated
-	if needsAdmission && !d.hasRoomToFetch(chain, span) || !s.hasRoomToPark(len(chain.encoded), s.config.QueueBytes) {
+	if needsAdmission && !d.canFetch(chain, span) || !s.canPark(len(chain.encoded), s.config.QueueBytes) {
 		d.shedChain(chain)
 		return
 	}
@@ -123,8 +123,8 @@ func (d *dispatcher) canPrecedeImport(chain *operationChain) bool {
 	}
 }
 
-// hasRoomToFetch is the admission of a chain that needs a fetch, because nothing sheds it after that.
-func (d *dispatcher) hasRoomToFetch(chain *operationChain, span *ownership.SpanState) bool {
+// canFetch is the admission of a chain that needs a fetch, because nothing sheds it after that.
+func (d *dispatcher) canFetch(chain *operationChain, span *ownership.SpanState) bool {
 	s := d.server
 	route := d.getRoute(span)
 	route.Offer(chain.cost)
@@ -166,8 +166,8 @@ func (d *dispatcher) parkMovingChain(chain *operationChain, span *ownership.Span
 	first := &chain.first
 	isImporting := span.Phase == ownership.Importing
 	isScan := isImporting && first.Opcode == wire.OpScan
-	hasRoom := open != nil && len(open.operations) < maxImportBatchSize
-	if hasRoom && !isScan && d.importSpan == span {
+	hasCapacity := open != nil && len(open.operations) < maxImportBatchSize
+	if hasCapacity && !isScan && d.importSpan == span {
 		s.parked.extendBatch(open, chain.encoded)
 		open.handoff.chainCount++
 		return

@@ -32,7 +32,7 @@ type parkReason uint8
 const (
 	waitsForHandoff   parkReason = iota // A span's Acquire, a fetch or the import of an interval.
 	waitsForSocket                      // Reads whose connection has too many unsent responses.
-	waitsForAdmission                   // A large write that admission had no room for.
+	waitsForAdmission                   // A large write that admission had no capacity for.
 	waitsForLogTime                     // Reads of a key that is due, but not yet by log time.
 	waitsForLock                        // An operation or chain that needs a key which a transaction has locked.
 	parkReasonCount
@@ -77,12 +77,12 @@ type parkedQueue struct {
 	checkCount uint64
 }
 
-// hasRoomToPark reports whether the server serves, and a batch of size bytes keeps the queue within maxSize.
-func (s *Server) hasRoomToPark(size, maxSize int) bool {
+// canPark reports whether the server serves, and a batch of size bytes keeps the queue within maxSize.
+func (s *Server) canPark(size, maxSize int) bool {
 	return s.isServing() && s.parked.size+parkedBatchOverhead+size <= maxSize
 }
 
-// parkBatch parks a copy of operations. The caller holds the mutex and has checked hasRoomToPark.
+// parkBatch parks a copy of operations. The caller holds the mutex and has checked canPark.
 func (s *Server) parkBatch(reason parkReason, from *origin, operations []byte) *parkedBatch {
 	q := &s.parked
 	batch := &parkedBatch{origin: *from, operations: bytes.Clone(operations)}
@@ -90,6 +90,18 @@ func (s *Server) parkBatch(reason parkReason, from *origin, operations []byte) *
 	q.size += parkedBatchOverhead + len(operations)
 	s.startParkTimer()
 	return batch
+}
+
+// expireBatchesOf makes the next check drop the batches of conn, which has closed. Otherwise a prepare among them
+// would take a lock that only its timeout releases. Those that wait for a handoff may release locks, and stay.
+func (q *parkedQueue) expireBatchesOf(conn transport.Conn) {
+	for _, reason := range [...]parkReason{waitsForSocket, waitsForAdmission, waitsForLock} {
+		for _, batch := range q.lists[reason] {
+			if batch.conn == conn {
+				batch.deadline = 0
+			}
+		}
+	}
 }
 
 func (q *parkedQueue) extendBatch(batch *parkedBatch, operations []byte) {
@@ -210,7 +222,7 @@ func (s *Server) recordShed(cost admission.Cost) {
 	}
 }
 
-// parkLargeWrite parks a chain that admission has no room for, or returns false if it must be shed.
+// parkLargeWrite parks a chain that admission has no capacity for, or returns false if it must be shed.
 func (d *dispatcher) parkLargeWrite(chain *operationChain) bool {
 	if len(chain.encoded) < minParkedWriteSize || !chain.needsLog() {
 		return false
@@ -223,7 +235,7 @@ func (d *dispatcher) parkLargeWrite(chain *operationChain) bool {
 	if !isRetry || s.parked.countWriteBytes(d.context.conn) > wire.MaxValueSize*3/2 {
 		maxSize /= 2
 	}
-	if !s.hasRoomToPark(len(chain.encoded), maxSize) {
+	if !s.canPark(len(chain.encoded), maxSize) {
 		return false
 	}
 	batch := s.parkBatch(waitsForAdmission, &d.context.origin, chain.encoded)
@@ -249,7 +261,7 @@ func (s *Server) parkCongestedReads(from *origin, operations []byte, cost admiss
 		_ = s.refuseAll(from, operations, wire.StatusNotLeader)
 		return
 	}
-	if !s.hasRoomToPark(len(operations), s.config.QueueBytes) {
+	if !s.canPark(len(operations), s.config.QueueBytes) {
 		s.recordShed(cost)
 		_ = s.refuseAll(from, operations, wire.StatusOverloaded)
 		return
@@ -262,7 +274,7 @@ func (s *Server) parkCongestedReads(from *origin, operations []byte, cost admiss
 
 // parkDueReads runs operations again after the next entry, which may be empty. The caller holds the mutex.
 func (s *Server) parkDueReads(from *origin, operations []byte) {
-	if !s.hasRoomToPark(len(operations), s.config.QueueBytes) {
+	if !s.canPark(len(operations), s.config.QueueBytes) {
 		_ = s.refuseAll(from, operations, wire.StatusRetry)
 		return
 	}

@@ -200,12 +200,13 @@ func (s *Server) unlockAndSend() {
 	}
 }
 
-// HandleClose implements [transport.Handler]. Admitted operations still run.
+// HandleClose implements [transport.Handler]. Admitted operations still run, and parked ones do not.
 func (s *Server) HandleClose(conn transport.Conn, _ error) {
 	s.output.Forget(conn)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	delete(s.reportCredits, conn)
+	s.parked.expireBatchesOf(conn)
 }
 
 func (s *Server) isServing() bool { return s.leadership.IsLeader && !s.closed }
@@ -296,7 +297,7 @@ type admissionRecord struct {
 	// size is the memory of the batches in bytes.
 	size int
 	// unservedCost is the part of cost that was parked, dispatched again or refused instead of being run, or that
-	// only reserves room for long scans.
+	// only reserves capacity for long scans.
 	unservedCost admission.Cost
 	// reportedCost is the part of cost that the sampler has counted as served before its completion.
 	reportedCost admission.Cost

@@ -34,8 +34,8 @@ func lacksSteps(operation *wire.Operation, span *ownership.SpanState) bool {
 	return false
 }
 
-// hasRoomForCleanup reports whether memory permits a write beyond the limit of admission.
-func (s *Server) hasRoomForCleanup() bool {
+// canAdmitCleanup reports whether memory permits a write beyond the limit of admission.
+func (s *Server) canAdmitCleanup() bool {
 	return s.admittedBytes[admission.Writes] < 2*s.config.QueueBytes
 }
 
@@ -87,9 +87,9 @@ func (s *Server) parkLocked(from *origin, operations, key []byte) {
 	}
 }
 
-// parkBehindLock returns false if there is no room. It leaves half of the queue to handoffs and reads.
+// parkBehindLock returns false if there is no capacity. It leaves half of the queue to handoffs and reads.
 func (s *Server) parkBehindLock(from *origin, chain *operationChain, key []byte) bool {
-	if !s.hasRoomToPark(len(chain.encoded), s.config.QueueBytes/2) {
+	if !s.canPark(len(chain.encoded), s.config.QueueBytes/2) {
 		return false
 	}
 	queue := s.parked.lockQueues[string(key)]

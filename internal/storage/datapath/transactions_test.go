@@ -71,6 +71,22 @@ func TestOperationsWaitForTheFinishOfAnIntent(t *testing.T) {
 	require.Empty(t, l.server.parked.lockQueues)
 }
 
+func TestWaitingPrepareOfAClosedConnectionTakesNoLock(t *testing.T) {
+	l := newOwner(t)
+	holder := l.connect("holder", transport.RoleWrite)
+	departed := l.connect("departed", transport.RoleWrite)
+	holder.run(newPrepare(1, newPut(lockedKey, "1")))
+	departed.send(1, newOnlyPrepare(2, newPut(lockedKey, "2")))
+	l.serve()
+	require.Len(t, l.server.parked.lockQueues, 1)
+	departed.conn.Close()
+	l.serve()
+	holder.run(newFinish(1, l.Now()))
+	l.serve()
+	require.Nil(t, l.store.GetOldestIntent([]byte(lockedKey)))
+	require.Empty(t, l.server.parked.lockQueues)
+}
+
 func TestWaitForALockEndsWithItsOwnStatusOrARedirect(t *testing.T) {
 	l := newOwner(t)
 	c := l.connect("client", transport.RoleWrite)

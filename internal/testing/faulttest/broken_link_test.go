@@ -53,7 +53,8 @@ func TestSaleIsRelievedAcrossABrokenLink(t *testing.T) {
 		"one way":                  {[]int{1, 2, 1, 1, 1}, func(c *cluster) { c.block(c.listZone(1), c.listZone(2)) }},
 		"the other way":            {[]int{1, 2, 1, 1, 1}, func(c *cluster) { c.block(c.listZone(2), c.listZone(1)) }},
 		"scheduler and all storage nodes": {[]int{1, 2, 0, 1, 2}, func(c *cluster) {
-			c.disconnect([]string{c.groups[keyspace.CatalogGroup][1].name}, c.getOtherNames(c.groups[keyspace.CatalogGroup]...))
+			catalogNodes := c.groups[keyspace.CatalogGroup]
+			c.disconnect([]string{catalogNodes[1].name}, c.getOtherNames(catalogNodes...))
 		}},
 	} {
 		for seed, leadTime := range []time.Duration{0, 8 * time.Second} {
