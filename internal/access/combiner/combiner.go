@@ -67,6 +67,8 @@ type Store interface {
 	// The outcome's Time follows the locks. A write of the reservation must begin with the first key, and has
 	// StatusConflict if a lock has ended.
 	Lock(gets []wire.Operation, holdTime, deadline time.Duration) (Reservation, Outcome, error)
+	// GetContinuation returns the store for begun work, which an overloaded group serves before new work.
+	GetContinuation() Store
 }
 
 // Reservation keeps other writers from some keys for a short time.

@@ -109,6 +109,8 @@ func (r memoryReservation) Transact(
 	return r.memoryStore.Transact(operations, bounds, deadline)
 }
 
+func (s *memoryStore) GetContinuation() Store { return s }
+
 func (s *memoryStore) Release() { s.reservationCount.Add(-1) }
 
 func (s *memoryStore) applyOperations(operations ...wire.Operation) (outcome Outcome) {
@@ -469,6 +471,8 @@ type stalledStore struct {
 	// isEnded ends the waits early.
 	isEnded chan struct{}
 }
+
+func (s stalledStore) GetContinuation() Store { return s }
 
 func (s stalledStore) Transact(
 	operations []wire.Operation, bounds wire.TimeBounds, deadline time.Duration,

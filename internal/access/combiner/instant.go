@@ -111,7 +111,6 @@ func (v *View) lockKeys(store Store, keys [][]byte, deadline time.Duration) (rec
 		return nil, newStatusError(outcome.Status)
 	}
 	v.locks = keyLocks{Reservation: reservation, keys: keys, time: outcome.Time}
-	v.hasResponse = true
 	v.recordStoreTime(outcome.Time)
 	return records, nil
 }

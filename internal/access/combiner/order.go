@@ -3,9 +3,11 @@ package combiner
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
 // A queue is FIFO while it serves all requests in time. Under overload, the oldest request would always be one whose
@@ -125,4 +127,39 @@ func (q *queue) shedOldJobs(now time.Duration) {
 		}
 		return isOld
 	})
+}
+
+// selectStore returns the store of the next round. Only the first call of a lone request is new work. Any other would
+// waste earlier calls if it were shed, or make several requests wait for as long as one.
+func (q *queue) selectStore() Store {
+	first := q.jobs[0].request
+	if q.hasResponse.Load() || q.jobs[len(q.jobs)-1].request != first {
+		return first.Store.GetContinuation()
+	}
+	return startingStore{Store: first.Store, hasResponse: &q.hasResponse}
+}
+
+// startingStore uses the continuation of Store from its first response on.
+type startingStore struct {
+	Store
+	hasResponse *atomic.Bool
+}
+
+func (s startingStore) Transact(
+	operations []wire.Operation, bounds wire.TimeBounds, deadline time.Duration,
+) (Outcome, error) {
+	store := s.Store
+	if s.hasResponse.Load() {
+		store = store.GetContinuation()
+	}
+	outcome, err := store.Transact(operations, bounds, deadline)
+	if err == nil {
+		s.hasResponse.Store(true)
+	}
+	return outcome, err
+}
+
+// Lock follows a load.
+func (s startingStore) Lock(gets []wire.Operation, holdTime, deadline time.Duration) (Reservation, Outcome, error) {
+	return s.GetContinuation().Lock(gets, holdTime, deadline)
 }

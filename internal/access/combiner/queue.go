@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
@@ -52,6 +53,8 @@ type queue struct {
 	overload     OverloadState
 	// isReordered is set while jobs may not be in the order of arrival.
 	isReordered bool
+	// hasResponse is set once the store has answered the queue. Probes set it on their own goroutines.
+	hasResponse atomic.Bool
 }
 
 func newQueue(c *Combiner) *queue {
@@ -139,7 +142,7 @@ func getEarliestLimits(jobs []queuedJob) (deadline, startLimit time.Duration) {
 
 // runRound runs the first jobs, and commits them.
 func (q *queue) runRound() {
-	store := q.jobs[0].request.Store
+	store := q.selectStore()
 	var reservation Reservation
 	if q.conflictCount >= maxConflictCount && len(q.view.contendedKeys) > 0 {
 		q.conflictCount = maxConflictCount - 1 // A round that ends without a commit needs no second reservation.

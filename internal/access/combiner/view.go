@@ -93,8 +93,7 @@ type View struct {
 	// chargedBytes what the budget counts for both.
 	commitBytes, storedBytes, chargedBytes int
 
-	// hasResponse is set once the store has answered a load or a commit of any round.
-	hasResponse    bool
+	// hasTriedCommit is set from the end of the first round that has run jobs.
 	hasTriedCommit bool
 
 	runNumber  uint64
@@ -380,7 +379,6 @@ func (v *View) loadRecords(store Transactor, deadline time.Duration, jobs []queu
 		v.storedBytes += len(e.stored.Value)
 	}
 	v.hasLoaded = true
-	v.hasResponse = true
 	return v.settleMemory(0)
 }
 
@@ -420,7 +418,6 @@ func (v *View) commit(store Store, reservation Reservation, deadline time.Durati
 		operations[index] = v.getOperation(e)
 	}
 	outcome, err := transactor.Transact(operations, v.getTimeBounds(), deadline)
-	v.hasResponse = v.hasResponse || err == nil
 	if err == nil && outcome.Status == wire.StatusOK {
 		for index, e := range v.used {
 			e.recordCommit(&outcome.Results[index])

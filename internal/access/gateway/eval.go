@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -113,11 +112,15 @@ func newEvalHandler(getScript func(c *scope, argument []byte) *script.Script, is
 			defer host.recycle()
 			host.isReadOnly = isReadOnly || compiled.IsReadOnly
 			c.scriptCount++
+			startTime := c.server.platform.Monotonic()
 			outer.view.Fail(pool.Run(&script.Call{
 				Script: compiled, Keys: keys, Arguments: values, Host: host,
 				Seed:    rand.NewPCG(outer.job.seed, c.scriptCount).Uint64(),
-				Timeout: outer.timeLimit - c.server.platform.Monotonic(),
+				Timeout: outer.timeLimit - startTime,
 			}, c.reply()))
+			if outer.view.StartsRound() {
+				pool.slots.recordRunTime(c.server.platform.Monotonic() - startTime)
+			}
 		})
 	}
 }
@@ -144,9 +147,7 @@ func (c *scope) acquireScriptSlot() *scriptPool {
 		return nil
 	}
 	if c.run != nil && c.run.view.StartsRound() {
-		// Otherwise a short script ends before another asks for a slot. The backlog would then be in the FIFO queue of
-		// Go's scheduler, and delay the engines too.
-		runtime.Gosched()
+		pool.slots.yieldIfBusy()
 	}
 	if c.run != nil { // A script that had only the rest of its time would use the slot for nothing.
 		c.run.timeLimit = min(deadline+c.server.platform.Monotonic()-now, c.run.job.startLimit)

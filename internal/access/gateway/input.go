@@ -137,7 +137,10 @@ func (in *input) readInput() bool {
 		switch {
 		case size > 0 || c.pipeline.hasFinishedBatch() || c.pipeline.hasEarlyReply():
 			return true
-		case !errors.Is(err, os.ErrDeadlineExceeded) || c.drain.isDrained():
+		case !errors.Is(err, os.ErrDeadlineExceeded):
+			c.markDeparted()
+			return false
+		case c.drain.isDrained():
 			return false
 		case time.Now().Before(idleLimit):
 		case c.role != 0 && (len(in.overflow) > 0 || in.probeInput()): // The gateway has stalled, not the client.

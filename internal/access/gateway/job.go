@@ -195,6 +195,11 @@ func (s clusterStore) Lock(
 	return s, outcome.Outcome, err
 }
 
+func (s clusterStore) GetContinuation() combiner.Store {
+	s.caller = s.caller.GetContinuation()
+	return s
+}
+
 func (s clusterStore) Release() { s.reservation.Release() }
 
 func (s clusterStore) Transact(

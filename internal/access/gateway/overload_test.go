@@ -1,15 +1,20 @@
 package gateway
 
 import (
+	"bufio"
 	"net"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
+	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 	"github.com/stretchr/testify/require"
 )
 
@@ -111,4 +116,101 @@ func (s countedSocket) Read(buffer []byte) (size int, err error) {
 	size, err = s.bufferedSocket.Read(buffer)
 	s.raw.receivedBytes += size
 	return size, err
+}
+
+// startOpenLoop sends command ratePerSecond times a second, each on its own connection or an idle one. A client closes
+// its connection after clientTimeout.
+func startOpenLoop(address string, ratePerSecond int, clientTimeout time.Duration, command ...string) *openLoop {
+	l := &openLoop{idle: make(chan net.Conn, 1<<16), stopped: make(chan struct{})}
+	text := []byte(encodeCommands(command))
+	l.calls.Go(func() {
+		for nextTime := time.Now(); ; nextTime = nextTime.Add(time.Second / time.Duration(ratePerSecond)) {
+			select {
+			case <-l.stopped:
+				return
+			case <-time.After(time.Until(nextTime)):
+			}
+			isCounted := l.isCounting.Load()
+			l.calls.Go(func() {
+				hasSucceeded := l.callOnce(address, text, clientTimeout)
+				l.callCount.Add(countIf(isCounted))
+				l.successCount.Add(countIf(isCounted && hasSucceeded))
+			})
+		}
+	})
+	return l
+}
+
+type openLoop struct {
+	idle         chan net.Conn
+	stopped      chan struct{}
+	calls        sync.WaitGroup
+	isCounting   atomic.Bool
+	callCount    atomic.Int64
+	successCount atomic.Int64
+}
+
+func (l *openLoop) callOnce(address string, text []byte, timeout time.Duration) (hasSucceeded bool) {
+	var socket net.Conn
+	select {
+	case socket = <-l.idle:
+	default:
+		var err error
+		socket, err = net.Dial("tcp", address)
+		if err != nil {
+			return false
+		}
+	}
+	_ = socket.SetDeadline(time.Now().Add(timeout))
+	_, _ = socket.Write(text) // The read reports a failure.
+	reply, err := readReply(bufio.NewReaderSize(socket, 256))
+	if err != nil {
+		_ = socket.Close()
+		return false
+	}
+	l.idle <- socket
+	return reply[0] != '-'
+}
+
+// stop returns the share of successes among the calls that began while isCounting was set.
+func (l *openLoop) stop() (successShare float64) {
+	close(l.stopped)
+	l.calls.Wait()
+	for len(l.idle) > 0 {
+		_ = (<-l.idle).Close()
+	}
+	return float64(l.successCount.Load()) / float64(l.callCount.Load())
+}
+
+// The capacity limit is artificial, so the shares do not depend on the machine's speed.
+func TestOverloadedGroup(t *testing.T) {
+	suite.RequireFull(t)
+	const capacity = 200
+	cluster := clustertest.Start(t, localcluster.Options{Groups: 1, CapacityLimit: capacity})
+	address := cluster.RedisAddress
+	measureShares := func(loops ...*openLoop) (shares []float64) {
+		time.Sleep(3 * time.Second)
+		for _, loop := range loops {
+			loop.isCounting.Store(true)
+		}
+		time.Sleep(4 * time.Second)
+		for _, loop := range loops {
+			loop.isCounting.Store(false)
+		}
+		for _, loop := range loops {
+			shares = append(shares, loop.stop())
+		}
+		t.Log(shares)
+		return shares
+	}
+	t.Run("clients that leave before the timeout", func(t *testing.T) {
+		shares := measureShares(startOpenLoop(address, 3*capacity, DefaultTimeout/2, "INCR", "views"))
+		require.Greater(t, shares[0], 0.85/3)
+	})
+	t.Run("script on a polled key", func(t *testing.T) {
+		const release = "if redis.call('GET', KEYS[1]) then return redis.call('DEL', KEYS[1]) end return 0"
+		shares := measureShares(startOpenLoop(address, 20, testTimeout, "EVAL", release, "1", "lock"),
+			startOpenLoop(address, 3*capacity, testTimeout, "SET", "lock", "token", "NX"))
+		require.Greater(t, shares[0], shares[1]/2)
+	})
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"container/list"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -10,10 +11,15 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 )
 
+// yieldInterval is the run time of scripts after which the next one yields its thread.
+const yieldInterval = time.Millisecond
+
 // slotQueue is a semaphore of interpreters that wastes none under overload. Begun work goes first, and departed
 // clients last. The others are in the order that [combiner.OverloadState] selects.
 type slotQueue struct {
 	clock platform.Platform
+	// runTime is the time that scripts have run since the last yield.
+	runTime atomic.Int64
 
 	mutex sync.Mutex
 	// Invariant: freeCount is 0 unless the three lists of *slotWaiter are empty.
@@ -68,6 +74,17 @@ func (q *slotQueue) acquireSlot(timeout time.Duration, isBegun bool, hasDeparted
 	waiter.moveTo(nil)
 	q.overload.RecordLoss(q.clock.Monotonic())
 	return false
+}
+
+func (q *slotQueue) recordRunTime(duration time.Duration) { q.runTime.Add(int64(duration)) }
+
+// yieldIfBusy lets other goroutines run while the caller holds its slot. Otherwise a script ends before another asks
+// for one. The backlog would then be in the FIFO queue of Go's scheduler, and delay the engines too.
+func (q *slotQueue) yieldIfBusy() {
+	if q.runTime.Load() >= int64(yieldInterval) {
+		q.runTime.Store(0)
+		runtime.Gosched()
+	}
 }
 
 func (q *slotQueue) releaseSlot() {

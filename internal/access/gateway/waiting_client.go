@@ -30,10 +30,12 @@ func (c *connection) attendToClient() {
 	}
 }
 
-// markDeparted puts the connection's commands behind those of all others. They still run if the cluster has capacity
+// markDeparted lets the connection's commands give way to all others. They still run if the cluster has capacity
 // for them, because a client that has closed only its own direction looks the same, and waits for its replies.
 func (c *connection) markDeparted() {
 	c.hasDeparted.Store(true)
+	c.caller.MarkDeparted()
+	c.readerCaller.MarkDeparted()
 }
 
 // writeEarly writes the output while commands are unfinished. A client may close without reading any reply, so a

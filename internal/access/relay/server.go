@@ -233,12 +233,14 @@ func (c *connection) sendNotices(notices []byte) {
 	c.server.output.Send(c.conn, transport.KindRelay, immediate.appendTo(nil))
 }
 
-// HandleClose implements [transport.Handler]. The connection's operations still run.
+// HandleClose implements [transport.Handler]. The connection's operations still run, unless others need their
+// capacity.
 func (s *Server) HandleClose(conn transport.Conn, _ error) {
 	s.output.Forget(conn)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if c := s.connections[conn]; c != nil {
+		c.caller.MarkDeparted()
 		c.worker.connectionCount--
 		s.config.Budget.Add(-connectionBytes)
 		delete(s.connections, conn)
