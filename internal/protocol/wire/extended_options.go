@@ -25,6 +25,8 @@ func (o *Operation) GetMinClusterVersion() uint32 {
 	switch {
 	case o.FirstAttemptTime != 0:
 		return uint32(version.FirstAttemptTime)
+	case o.IsExclusive:
+		return uint32(version.ExclusiveLocks)
 	case o.Fence.Job != 0:
 		return uint32(version.FencingTokens)
 	case o.IsBulkCommit():
@@ -33,9 +35,20 @@ func (o *Operation) GetMinClusterVersion() uint32 {
 	return 0
 }
 
-func (o *Options) getExtendedMask() uint64 {
-	return uint64(bitIf(o.AttemptAge != 0, hasAttemptAge) | bitIf(o.Fence.Job != 0, hasFence) |
-		bitIf(o.FirstAttemptTime != 0, hasFirstAttemptTime) | bitIf(o.IsExclusive, hasExclusiveLock))
+func (o *Options) getExtendedMask() (mask uint64) {
+	if o.AttemptAge != 0 {
+		mask |= hasAttemptAge
+	}
+	if o.Fence.Job != 0 {
+		mask |= hasFence
+	}
+	if o.FirstAttemptTime != 0 {
+		mask |= hasFirstAttemptTime
+	}
+	if o.IsExclusive {
+		mask |= hasExclusiveLock
+	}
+	return mask
 }
 
 func (o *Options) appendExtendedOptions(buffer []byte, mask uint64) []byte {

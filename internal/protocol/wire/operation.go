@@ -237,11 +237,32 @@ func (o *Operation) appendFields(buffer []byte, isShared bool) []byte {
 	return buffer
 }
 
-func (o *Options) getMask() byte {
-	return bitIf(o.Condition != ConditionNone, hasCondition) | bitIf(o.ExpiryCondition != 0, hasExpiryCondition) |
-		bitIf(o.Expiry != 0, hasExpiry) | bitIf(o.Delta != 0, hasDelta) |
-		bitIf(o.HasLowerBound, hasLowerBound) | bitIf(o.HasUpperBound, hasUpperBound) |
-		bitIf(o.Limit != 0, hasLimit) | bitIf(len(o.IdempotencyKey) != 0, hasIdempotencyKey)
+func (o *Options) getMask() (mask byte) {
+	if o.Condition != ConditionNone {
+		mask |= hasCondition
+	}
+	if o.ExpiryCondition != 0 {
+		mask |= hasExpiryCondition
+	}
+	if o.Expiry != 0 {
+		mask |= hasExpiry
+	}
+	if o.Delta != 0 {
+		mask |= hasDelta
+	}
+	if o.HasLowerBound {
+		mask |= hasLowerBound
+	}
+	if o.HasUpperBound {
+		mask |= hasUpperBound
+	}
+	if o.Limit != 0 {
+		mask |= hasLimit
+	}
+	if len(o.IdempotencyKey) != 0 {
+		mask |= hasIdempotencyKey
+	}
+	return mask
 }
 
 func bitIf(condition bool, bit byte) byte {

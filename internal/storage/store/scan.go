@@ -189,7 +189,9 @@ func (s *Store) addScanFill(fill *scanFill) {
 func (s *Store) updateScanCache(key []byte, record *engine.Record) {
 	var changed *wire.Record
 	if record.Present {
-		changed = new(newExportedRecord(key, record))
+		changed = &wire.Record{
+			Key: key, Type: record.Type, Value: record.Value, Revision: record.Revision, ExpiresAt: record.ExpiresAt,
+		}
 	}
 	s.scans.Put(key, changed, s.state.logTime)
 }
