@@ -39,7 +39,7 @@ func newForceRecoverCommand() *cobra.Command {
 	command.Flags().BoolVar(&flags.acceptsDataLoss, "accept-data-loss", false,
 		"recover the group, instead of only reporting what would be lost")
 	command.Flags().StringVar(&flags.clusterID, "cluster-id", "",
-		"talk only to the cluster with this `ID`; forcing the catalog needs it, or --dir")
+		"talk only to the cluster with this `ID`; forcing the catalog needs it if an endpoint is silent")
 	command.Flags().StringSliceVar(&flags.lostGroups, "lost-group", nil,
 		"`groups` whose disks are all gone; their ranges continue from older copies, or empty")
 	command.Flags().Uint32Var(&flags.groupCount, "group-count", 0,
@@ -105,12 +105,13 @@ func parseStorageGroups(texts []string) (ids []keyspace.GroupID, _ error) {
 	return ids, nil
 }
 
-// lossDescriptions has a text for each [admin.LossySpan.Cause], in which GROUP stands for the causing group.
+// lossDescriptions has a text for each [admin.LossySpan.Cause], with placeholders for its groups.
 var lossDescriptions = map[string]string{
+	"no_leader":    "no group with a leader can prove that it has the last writes",
 	"forced":       "the log of group GROUP may lack its last writes",
-	"missing_copy": "group GROUP lacks its copy, so an older or partial one continues",
-	"no_copy":      "no group stores it, so it continues empty",
-	"conflict":     "group GROUP has served it too",
+	"missing_copy": "group GROUP lacks its copy, so group OWNER continues an older or partial one",
+	"no_copy":      "no group stores it, so it continues empty on group OWNER",
+	"conflict":     "group OWNER keeps it, but group GROUP has served it too",
 	"omitted":      "an interrupted recovery has omitted group GROUP",
 }
 
@@ -124,11 +125,11 @@ func printRecovery(output io.Writer, recovery admin.Recovery) {
 		printRow(output, "warning", recovery.Warning)
 	}
 	for _, id := range recovery.AwaitedGroups {
-		fmt.Fprintf(output, "waits for\tgroup %d, which has no leader; the ranges below assume that it stays as it is\n", id)
+		fmt.Fprintf(output, "waits for\tgroup %d, which has no leader\n", id)
 	}
 	for _, lossy := range recovery.LossySpans {
-		fmt.Fprintf(output, "at risk\t%s on group %d: %s\n", lossy.Decode(), lossy.Owner,
-			strings.ReplaceAll(lossDescriptions[lossy.Cause], "GROUP", fmt.Sprint(lossy.CausingGroup)))
+		groups := strings.NewReplacer("GROUP", fmt.Sprint(lossy.CausingGroup), "OWNER", fmt.Sprint(lossy.Owner))
+		fmt.Fprintf(output, "at risk\t%s: %s\n", lossy.Decode(), groups.Replace(lossDescriptions[lossy.Cause]))
 	}
 	switch {
 	case len(recovery.LossySpans) > 0:

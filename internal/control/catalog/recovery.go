@@ -37,7 +37,7 @@ func (v *View) IsForced() bool {
 // WasForcedBeforeUpgrade reports whether the force precedes [version.PlannedRecovery], and no recovery has begun since.
 func (v *View) WasForcedBeforeUpgrade() bool { return v.recovery.wasForcedBeforeUpgrade }
 
-// AwaitsRecovery reports whether only a CommitPlan may change the routes, the storage groups and the settings.
+// AwaitsRecovery reports whether only a CommitPlan may change the routes, the storage groups and their settings.
 func (v *View) AwaitsRecovery() bool { return v.IsForced() || v.recovery.attempt != nil }
 
 // GetRecoveryAttempt returns the recovery in progress, or nil.
@@ -96,13 +96,18 @@ func (v *View) IsStorageReplicaRetired(group keyspace.GroupID, replicaID uint64,
 var ErrAwaitsRecovery = Errorf(ErrConflict,
 	"the cluster awaits the end of a forced recovery; \"hollowbrook status\" says what it needs")
 
-// IsPermittedDuringRecovery reports whether command leaves the routes, the storage groups and the settings alone, or
+// IsPermittedDuringRecovery reports whether command leaves the routes, the storage groups and their settings alone, or
 // belongs to the recovery.
 func (v *View) IsPermittedDuringRecovery(command *pb.CatalogCommand) bool {
 	switch action := command.Action.(type) {
 	case *pb.CatalogCommand_UpdateSettings:
+		// No group stores these settings, except for the version, which the recovery needs.
 		update := action.UpdateSettings
-		return update.ClusterVersion != nil && proto.Equal(update, &pb.SettingsUpdate{ClusterVersion: update.ClusterVersion})
+		return proto.Equal(update, &pb.SettingsUpdate{
+			ClusterVersion:     update.ClusterVersion,
+			SchedulerPaused:    update.SchedulerPaused,
+			ReplacementDelayMs: update.ReplacementDelayMs,
+		})
 	case *pb.CatalogCommand_ReplaceMember:
 		return v.GetNode(action.ReplaceMember.GetName()).GetCatalog()
 	case *pb.CatalogCommand_FinishReplacement:

@@ -37,7 +37,7 @@ func (f *fixture) commitPlan(incarnation uint64, groups ...*pb.GroupRecord) erro
 func TestOnlyTheLatestAttemptChangesTheRoutes(t *testing.T) {
 	f := newFixture(t, 2)
 	require.NoError(t, f.beginRecovery(&pb.BeginRecovery{Incarnation: 100}))
-	require.ErrorIs(t, f.updateSettings(&pb.SettingsUpdate{SchedulerPaused: new(true)}), catalog.ErrAwaitsRecovery)
+	require.ErrorIs(t, f.updateSettings(&pb.SettingsUpdate{BeginRestore: "hash"}), catalog.ErrAwaitsRecovery)
 	f.stageRoute(100)
 	require.Error(t, f.beginRecovery(&pb.BeginRecovery{Incarnation: 100}))
 	require.Error(t, f.beginRecovery(&pb.BeginRecovery{Incarnation: 200, ResumedIncarnation: 99}))

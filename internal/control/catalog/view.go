@@ -6,7 +6,7 @@
 //   - a route change applies completely or not at all, and at most once;
 //   - a command whose term differs from its log entry's term has no effect;
 //   - a moving route does not change until its target has acquired it, and its handoff stays listed until it has ended;
-//   - from the start of a recovery, only its plan changes the routes, the storage groups and the settings.
+//   - from the start of a recovery, only its plan changes the routes, the storage groups and their settings.
 //
 // A [State] is not safe for concurrent use. The messages that it returns are immutable.
 package catalog

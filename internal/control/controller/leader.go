@@ -8,6 +8,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
 	"github.com/hollowbrook/hollowbrook/internal/control/planning"
 	"github.com/hollowbrook/hollowbrook/internal/control/scheduler"
@@ -132,6 +133,10 @@ func (l *leader) initializeCatalog() {
 		}
 	}
 	command.Settings = newInitialSettings(command.GetSettings())
+	if l.term >= statemachine.ForcedTermGap {
+		// The force has lost every entry. Only the step to version 3 records a force that precedes the first one.
+		command.Settings.ClusterVersion = version.Cluster3 - 1
+	}
 	l.proposeOnce(proposalKey{purpose: "initialize"}, &pb.CatalogCommand{
 		Action: &pb.CatalogCommand_Initialize{Initialize: command},
 	})

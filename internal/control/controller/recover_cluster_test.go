@@ -2,6 +2,7 @@ package controller
 
 import (
 	"maps"
+	"path"
 	"slices"
 	"strings"
 	"testing"
@@ -10,8 +11,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/durable"
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
+	"github.com/hollowbrook/hollowbrook/internal/process/lifecycle"
 	"github.com/hollowbrook/hollowbrook/internal/process/serverconfig"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
@@ -28,7 +31,7 @@ func TestForcedCatalogHasNoAuthorityUntilItsPlan(t *testing.T) {
 	split := &pb.ManualChangeRequest_Split{Split: &pb.SplitRoutes{Cuts: []*pb.RouteCut{{Key: []byte("t")}}}}
 	_, splitError := callGroup(c, c.catalog, api.ChangeManually, &pb.ManualChangeRequest{Action: split})
 	_, drainError := callGroup(c, c.catalog, api.DrainGroup, &pb.DrainGroupRequest{Group: 2})
-	_, settingsError := callGroup(c, c.catalog, api.UpdateSettings, &pb.UpdateSettingsRequest{SchedulerPaused: new(false)})
+	_, settingsError := callGroup(c, c.catalog, api.UpdateSettings, &pb.UpdateSettingsRequest{BeginRestore: "hash"})
 	_, importError := callGroup(c, c.catalog, api.IssueImportEpoch, &pb.AdminQuery{})
 	for _, err := range []error{splitError, drainError, settingsError, importError} {
 		require.ErrorContains(t, err, "awaits the end of a forced recovery")
@@ -151,7 +154,7 @@ func TestPreviewNamesTheSpansOfALeaderlessGroup(t *testing.T) {
 	c.RunFor(5 * time.Second)
 	version := c.getStatus().Catalog.Version
 	response := c.callRecovery(&pb.RecoverClusterRequest{DryRun: true})
-	require.Equal(t, []string{"m-:forced"}, listLosses(response))
+	require.Equal(t, []string{"m-:no_leader"}, listLosses(response))
 	require.Equal(t, []uint32{2}, response.AwaitedGroups)
 	require.Equal(t, version, c.getStatus().Catalog.Version)
 
@@ -327,4 +330,27 @@ func TestCatalogWhoseDisksAreAllOldCopiesCountsAsForced(t *testing.T) {
 		require.Equal(t, expectedRoutes, c.listRouteGroups())
 		require.True(t, c.hasKey("y"))
 	}
+}
+
+// The group is down, so nothing but its term tells the catalog that the cluster is not new.
+func TestCatalogThatHasLostItsWholeLogCountsAsForced(t *testing.T) {
+	c := newCluster(t, 1, nil)
+	require.NoError(t, c.newWriter()("m"))
+	c.kill(catalogNames...)
+	c.kill("n1a", "n1b", "n1c")
+	survivor := c.processes["catalog-a"]
+	survivor.disk = survivor.disk.CrashClone(vfs.CrashCloneCfg{})
+	for _, name := range []string{lifecycle.LogDirectory, stateDirectory} {
+		require.NoError(t, survivor.disk.RemoveAll(path.Join(dataDirectory, name)))
+	}
+	require.NoError(t, durable.SyncDirectory(survivor.disk, dataDirectory))
+	c.start("catalog-a")
+	c.forceLog("catalog-a")
+	require.Zero(t, c.getStatus().RouteCount)
+	require.True(t, c.getStatus().NeedsRecovery())
+
+	c.start("n1a", "n1b", "n1c")
+	c.RunFor(5 * time.Second)
+	require.Empty(t, c.recoverCluster(&pb.RecoverClusterRequest{}).LossySpans)
+	require.True(t, c.hasKey("m"))
 }

@@ -170,6 +170,7 @@ func (r *recoverer) evaluateSurvey(
 		}
 	}
 	if len(response.AwaitedGroups) > 0 {
+		markUndecided(response.LossySpans[min(len(r.view.ListStagedLosses()), len(response.LossySpans)):])
 		response.Refusal = "" // It may not hold once those groups have answered.
 		response.WaitReason = fmt.Sprintf("waiting for a leader of the groups %v", response.AwaitedGroups)
 	}
@@ -179,6 +180,14 @@ func (r *recoverer) evaluateSurvey(
 	return response, slices.DeleteFunc(inventories, func(inventory *pb.GroupInventory) bool {
 		return slices.Contains(omitted, keyspace.GroupID(inventory.Group))
 	})
+}
+
+// markUndecided keeps only the bounds of spans. A replica without a leader may not have applied its log, so its
+// inventory shows which spans the other groups cannot prove, but not what will become of them.
+func markUndecided(spans []*pb.LossySpan) {
+	for index, lossy := range spans {
+		spans[index] = &pb.LossySpan{Span: lossy.Span, Cause: "no_leader"}
+	}
 }
 
 func (r *recoverer) hasDroppedGroups(ids []uint32) bool {

@@ -62,7 +62,8 @@ type Recovery struct {
 type LossySpan struct {
 	documents.Span
 	Owner keyspace.GroupID `json:"owner"`
-	// Cause is forced, missing_copy, no_copy, conflict or omitted. It concerns CausingGroup, unless that is 0.
+	// Cause is forced, missing_copy, no_copy, conflict or omitted. It concerns CausingGroup, unless that is 0. While a
+	// group has no leader it is no_leader, and Owner is 0.
 	Cause        string           `json:"cause"`
 	CausingGroup keyspace.GroupID `json:"causing_group,omitempty"`
 }
@@ -98,7 +99,8 @@ type forcedRecovery struct {
 // do not answer. The catalog then recomputes all routes from the groups' logs. Acknowledged writes may be lost. The call
 // may be interrupted and repeated at any step. The document is valid after an error too.
 //
-// Only a client whose network has a cluster ID forces [keyspace.CatalogGroup], which needs no catalog leader.
+// Forcing [keyspace.CatalogGroup] needs no catalog leader. It needs a network with a cluster ID, unless the endpoints
+// identify the cluster.
 func (c *Client) ForceRecover(ctx context.Context, id keyspace.GroupID, options RecoveryOptions) (Recovery, error) {
 	r := &forcedRecovery{Client: c, options: options, document: Recovery{Group: id, Kept: []string{}, Removed: []string{}}}
 	err := r.run(ctx)
@@ -162,12 +164,47 @@ func (r *forcedRecovery) forceCatalog(ctx context.Context) (hasLeader bool, err 
 	if clusterID != 0 {
 		r.document.ClusterID = fmt.Sprintf("%016x", clusterID)
 	}
-	// The real survivor may be silent while a node of another cluster has taken over an endpoint.
 	if r.options.AcceptsDataLoss && !isClusterNamed {
-		return false, errors.New("forcing the catalog needs --cluster-id; take the ID from earlier output of " +
-			"\"hollowbrook status\", or from identity.json in the data directory of a storage node")
+		if reason := r.findAmbiguousEndpoint(descriptions); reason != "" {
+			return false, fmt.Errorf("%s, so forcing the catalog needs --cluster-id; take the ID from earlier output of "+
+				"\"hollowbrook status\", or from identity.json in the data directory of a storage node", reason)
+		}
 	}
 	return false, r.forceLog(ctx, r.config.Endpoints)
+}
+
+// findAmbiguousEndpoint says why the endpoints may be meant for another cluster than the one that has answered with
+// descriptions, or returns "". A node of that cluster could have taken over an endpoint while the real survivor is silent.
+func (r *forcedRecovery) findAmbiguousEndpoint(descriptions []*pb.ProcessDescription) string {
+	var knownAddresses []string
+	memberCount := 0
+	for _, process := range descriptions {
+		knownAddresses = append(knownAddresses, process.GetEndpoints()...)
+		memberCount = max(memberCount, len(process.GetMembers()))
+		for _, member := range process.GetMembers() {
+			knownAddresses = append(knownAddresses, member.Address)
+		}
+	}
+	if memberCount > 1 && len(r.config.Endpoints) == 1 {
+		return "one endpoint does not identify a cluster"
+	}
+	for index, endpoint := range r.config.Endpoints {
+		switch {
+		case descriptions[index] != nil:
+		case len(knownAddresses) > 0 && !slices.Contains(knownAddresses, endpoint):
+			return fmt.Sprintf("the catalog that answers does not know %s", endpoint)
+		case !r.isRefusing(endpoint):
+			return fmt.Sprintf("a catalog node may run at %s without answering", endpoint)
+		}
+	}
+	return ""
+}
+
+func (r *forcedRecovery) isRefusing(address string) bool {
+	result := make(chan error, 1)
+	rpc.Call(r.calls, address, api.DescribeProcess, &pb.DescribeProcessRequest{}, attemptTimeout,
+		func(_ *pb.ProcessDescription, err error) { result <- err })
+	return rpc.IsRefused(<-result)
 }
 
 // canReachCatalog tells a leader from a replica that has yet to notice the loss of its quorum.

@@ -44,3 +44,25 @@ func TestCatalogRecoveryForcesNoOtherClusterWhileTheSurvivorIsPaused(t *testing.
 		require.False(t, isForced.Load())
 	}
 }
+
+// The other endpoint refuses connections. Only a catalog that knows it is the one that the operator means.
+func TestEndpointsIdentifyTheCatalogOnlyIfItKnowsThem(t *testing.T) {
+	t.Parallel()
+	stopped, err := (&net.ListenConfig{}).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	stoppedAddress := stopped.Addr().String()
+	require.NoError(t, stopped.Close())
+	members := []*pb.Member{{Address: "other:1"}, {Address: "other:2"}}
+	for _, test := range []struct {
+		endpoints, knownEndpoints []string
+		expected                  string
+	}{
+		{[]string{"survivor", stoppedAddress}, []string{stoppedAddress}, ""},
+		{[]string{"survivor", stoppedAddress}, nil, "the catalog that answers does not know " + stoppedAddress},
+		{[]string{"survivor"}, nil, "one endpoint does not identify a cluster"},
+	} {
+		client, _ := newFakeCluster(t).newClient(test.endpoints...)
+		descriptions := []*pb.ProcessDescription{{Members: members, Endpoints: test.knownEndpoints}, nil}
+		require.Equal(t, test.expected, (&forcedRecovery{Client: client}).findAmbiguousEndpoint(descriptions))
+	}
+}

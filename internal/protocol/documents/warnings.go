@@ -124,7 +124,7 @@ func (s Status) NeedsRecovery() bool {
 
 func (s Status) listRecoveryWarnings() (warnings []string) {
 	if s.RecoveryWait != "" {
-		warnings = append(warnings, "routes, groups and settings cannot change: "+s.RecoveryWait)
+		warnings = append(warnings, "routes, groups and retentions cannot change: "+s.RecoveryWait)
 	}
 	for _, group := range s.Groups {
 		if group.NeedsRecovery {

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -239,6 +240,7 @@ func (p *peer) HandleClose(_ transport.Conn, cause error) {
 	callIDs := slices.Sorted(maps.Keys(p.calls))
 	p.client.mutex.Unlock()
 	failure := &Error{Code: CodeUnavailable, Message: fmt.Sprintf("%s: %v", p.address, cause)}
+	failure.isRefused = errors.Is(cause, syscall.ECONNREFUSED)
 	if errors.Is(cause, transport.ErrRejected) {
 		failure.Code = CodePermissionDenied
 		failure.isRejection = true

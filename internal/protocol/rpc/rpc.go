@@ -60,6 +60,8 @@ type Error struct {
 	isRejection bool
 	// isOtherCluster is set if the cause of that rejection is the peer's cluster ID.
 	isOtherCluster bool
+	// isRefused is set if no process listens at the address.
+	isRefused bool
 }
 
 func (e *Error) Error() string { return e.Message }
@@ -87,6 +89,9 @@ func IsRejection(err error) bool { return err != nil && convertError(err).isReje
 
 // IsOtherCluster reports whether err is the failure of a handshake with a process of another cluster.
 func IsOtherCluster(err error) bool { return err != nil && convertError(err).isOtherCluster }
+
+// IsRefused reports whether err is the failure of a dial to an address at which no process listens.
+func IsRefused(err error) bool { return err != nil && convertError(err).isRefused }
 
 // convertError returns err as an Error, keeping the text of the errors that wrap it.
 func convertError(err error) *Error {
