@@ -149,6 +149,7 @@ func New(config Config) *Server {
 	}
 	server.output = sendlimit.NewLimiter(server.timers, config.QueueBytes)
 	server.dispatcher.server = server
+	config.Store.ObserveWork(config.Sampler)
 	server.reportCredits = map[transport.Conn]*reportCredit{}
 	server.parked.oldestFetchTimes = map[keyspace.RouteID]time.Duration{}
 	server.parked.lockQueues = map[string]*lockQueue{}
