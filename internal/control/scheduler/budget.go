@@ -9,6 +9,10 @@ import (
 // reliefDrainTime is the time that the target of a relief gets for the backlog before its piece may change again.
 const reliefDrainTime = time.Second
 
+// maxSourceEvidenceAge is how old the latest window of a relief's source may be. A group that is still overloaded
+// reports in every round. One whose burst has ended takes longer, while its targets already show that end.
+const maxSourceEvidenceAge = 3 * RoundInterval / 2
+
 // maxOverloadHandoffs is the most unfinished handoffs of a source whose operations fail.
 const maxOverloadHandoffs = 512
 

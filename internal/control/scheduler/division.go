@@ -72,6 +72,9 @@ func (p *reliefPlanner) acceptsPrice(pieces []Piece) bool {
 	sets := p.source.getKeySets()
 	price := p.priceChange(sets, pieces)
 	movedLoad := sumMovedLoad(pieces, p.source.id)
+	if movedLoad > 0 && !sets.wouldReveal(movedLoad) {
+		return false
+	}
 	if p.isNegligible(price, sets, movedLoad) {
 		return true
 	}

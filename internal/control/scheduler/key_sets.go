@@ -22,8 +22,11 @@ const (
 )
 
 const (
-	// maxKeySetCount bounds the key sets that a price is computed from.
+	// A price is computed from minKeySetCount to about maxKeySetCount sets, if the history has so many.
+	minKeySetCount = 128
 	maxKeySetCount = 1024
+	// Keys that should hold minExpectedKeyCount of the sampled ones hold none in under 1% of the samples.
+	minExpectedKeyCount = 5
 	// A key may be in chanceRepeatCount of the sampled sets by chance.
 	chanceRepeatCount = 2
 )
@@ -75,33 +78,52 @@ func decodeTransactionBounds(route *pb.RouteLoad) (sets []*pb.KeySet) {
 	return sets
 }
 
-// getKeySets returns the key sets of the group's episode, at its current level.
+// getKeySets returns the key sets of the group's episode, at its current level. If those are few, as in a stall, it adds
+// earlier ones.
 func (g *groupState) getKeySets() keySets {
-	if !g.hasKeySets {
-		g.keySets = listKeySets(g.forecast.episode, g.forecast.current.average(getOfferedLoad))
-		g.hasKeySets = true
+	if g.hasKeySets {
+		return g.keySets
 	}
+	f := &g.forecast
+	first := len(g.windows)
+	for count := 0; first > 0 && (first > len(g.windows)-len(f.episode) || count < minKeySetCount); first-- {
+		count += len(g.windows[first-1].keySets)
+	}
+	load := f.episode.average(getKeySetLoad) * f.current.average(getOfferedLoad) / max(f.episode.average(getOfferedLoad), 1)
+	if len(g.windows)-first > len(f.episode) {
+		load = max(load, g.windows[first:].average(getKeySetLoad))
+	}
+	g.keySets = g.windows[first:].scaleKeySets(load)
+	g.hasKeySets = true
 	return g.keySets
 }
 
-// listKeySets returns the key sets of the latest of windows. Their loads are scaled to the group's offeredLoad.
-func listKeySets(windows windowSeries, offeredLoad float64) (sets keySets) {
-	var offeredCost float64
-	for index := len(windows) - 1; index >= 0 && len(sets) < maxKeySetCount; index-- {
-		seconds := windows[index].duration.Seconds()
-		offeredCost += windows[index].offeredLoad * seconds
-		for _, set := range windows[index].keySets {
-			sets = append(sets, keySet{KeySet: set, load: float64(set.Load) * seconds})
+func getKeySetLoad(window *loadWindow) (sum float64) {
+	for _, set := range window.keySets {
+		sum += float64(set.Load)
+	}
+	return sum
+}
+
+// listKeySets returns the latest key sets of h, at their mean load.
+func (h windowSeries) listKeySets() keySets { return h.scaleKeySets(h.average(getKeySetLoad)) }
+
+// scaleKeySets returns the latest key sets of h, with totalLoad.
+func (h windowSeries) scaleKeySets(totalLoad float64) (sets keySets) {
+	for index := len(h) - 1; index >= 0 && len(sets) < maxKeySetCount; index-- {
+		for _, set := range h[index].keySets {
+			sets = append(sets, keySet{KeySet: set, load: float64(set.Load) * h[index].duration.Seconds()})
 		}
 	}
-	if len(sets) == 0 || offeredCost <= 0 {
+	if len(sets) == 0 {
 		return nil
 	}
+	scale := totalLoad / sets.getLoad()
 	type keyUse struct{ count, rate float64 }
 	uses := map[string]keyUse{}
 	for index := range sets {
 		set := &sets[index]
-		set.load *= offeredLoad / offeredCost
+		set.load *= scale
 		for _, key := range set.Keys {
 			use := uses[string(key)]
 			uses[string(key)] = keyUse{count: use.count + 1, rate: use.rate + set.getRate()}
@@ -128,6 +150,15 @@ func (s keySets) getLoad() (sum float64) {
 		sum += set.load
 	}
 	return sum
+}
+
+// wouldReveal reports whether s would probably have a key among keys with load, if that load were of key sets.
+func (s keySets) wouldReveal(load float64) bool {
+	keyCount := 0
+	for _, set := range s {
+		keyCount += len(set.Keys)
+	}
+	return float64(keyCount)*load >= minExpectedKeyCount*s.getLoad()
 }
 
 // listKeys returns the distinct keys of s that are in span, in order.
@@ -279,6 +310,6 @@ func (s *Settings) isNegligible(price divisionPrice, sets keySets, movedLoad flo
 
 // dividesKeySets reports whether a move of route to target, which no load requires, would divide a key set of owner.
 func (r *round) dividesKeySets(owner *groupState, route keyspace.Route, target keyspace.GroupID) bool {
-	sets := listKeySets(owner.windows, owner.windows.average(getOfferedLoad))
+	sets := owner.windows.listKeySets()
 	return !r.isNegligible(r.priceChange(sets, []Piece{{Span: route.Span, Group: target}}), sets, 0)
 }

@@ -16,7 +16,7 @@ func (r *round) listRouteKeySets(route keyspace.Route) keySets {
 	if r.keySetsByRoute == nil {
 		r.keySetsByRoute = map[keyspace.RouteID]keySets{}
 		for _, state := range r.states {
-			sets := listKeySets(state.windows.getRecent(1), state.windows.getLatest().offeredLoad)
+			sets := state.windows.getRecent(1).listKeySets()
 			if state.id == route.Group {
 				sets = state.getKeySets()
 			}
@@ -85,7 +85,7 @@ func (p Placement) CheckCuts(span keyspace.Span, starts [][]byte) error {
 	var totalLoad, dividedLoad float64
 	var setCount int
 	for _, state := range p.round.states {
-		for _, set := range listKeySets(state.windows, state.windows.average(getOfferedLoad)) {
+		for _, set := range state.windows.listKeySets() {
 			if set.IsReadOnly || !set.hasKeyIn(span) || p.round.isDivided(set) {
 				continue
 			}

@@ -110,6 +110,9 @@ func (p *reliefPlanner) findReliefSkipReason(route routeLoad) Reason {
 	if !p.canRelieveDuringImport(route.ID) {
 		return SkipHandoffInProgress
 	}
+	if p.now.Monotonic-p.source.receivedAt > maxSourceEvidenceAge {
+		return SkipIncompleteEvidence
+	}
 	if p.isUndone(route.Span) {
 		return SkipUndone
 	}

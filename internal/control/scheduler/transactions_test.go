@@ -181,3 +181,18 @@ func TestByteBalanceLeavesTheRoutesOfACheckout(t *testing.T) {
 	require.NotEmpty(t, c.changes)
 	require.Zero(t, c.measureCrossingShare())
 }
+
+// In a stall few operations arrive, so few sets stand for all that the clients hold back.
+func TestFewKeySetsPermitNoCutBetweenTheirKeys(t *testing.T) {
+	t.Parallel()
+	c := newCheckoutCluster(t, 0.3)
+	c.editWindow = func(window *pb.LoadWindow) {
+		if len(window.KeySets) > 0 {
+			window.KeySets = window.KeySets[:1]
+			window.KeySets[0].Load = float32(window.OfferedLoad)
+		}
+	}
+	c.traffic = []traffic{newTransactions(2, drawCheckout)}
+	c.run(500 * time.Millisecond)
+	require.Zero(t, c.measureCrossingShare())
+}

@@ -50,6 +50,7 @@ type Log interface {
 
 // Store is the part of [store.Store] that the server uses. Only Read may block or take its mutex.
 type Store interface {
+	ObserveWork(observer store.WorkObserver)
 	Ownership() *ownership.State
 	Read(operations []byte, now int64, outcome *store.Outcome) (remaining []byte, err error)
 	GetOldestIntent(key []byte) *transactions.Intent

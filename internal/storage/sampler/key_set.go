@@ -19,6 +19,8 @@ const (
 	keySetBytes     = 256
 	// Of a set whose keys exceed maxKeySetBytes, evenly spaced keys are listed.
 	maxKeySetBytes = 8 << 10
+	// Held-back operations are compared with the window's sampled arrivals, and earlier ones up to minArrivalCount.
+	minArrivalCount = 128
 )
 
 // keySet describes a sampled operation with several keys. See [pb.KeySet].
@@ -134,31 +136,25 @@ func (s *Sampler) selectKeySets(samples []sample, offeredLoad float64, count int
 // expandHeldBack returns samples in which the transactions that clients have held back have all their keys. Otherwise
 // an overload would hide its key sets. A report names only the anchor, so it counts as an arrival with a similar one.
 func (s *Sampler) expandHeldBack(samples []sample) []sample {
-	hasKeySet := func(taken sample) bool { return taken.keySet != nil }
-	isArrival := func(taken sample) bool { return taken.origin == originArrival || taken.origin == originCounted }
-	if slices.ContainsFunc(samples, isArrival) { // None arrives while the clients' windows are full.
-		s.arrivals = nil
-		if slices.ContainsFunc(samples, hasKeySet) {
-			s.arrivals = slices.DeleteFunc(slices.Clone(samples), func(taken sample) bool { return !isArrival(taken) })
-		}
-	}
+	s.keepArrivals(samples)
 	isHeldBack := func(taken sample) bool { return taken.origin == originHeldBack }
 	if len(s.arrivals) == 0 || !slices.ContainsFunc(samples, isHeldBack) {
 		return samples
 	}
-	slices.SortStableFunc(s.arrivals, func(a, b sample) int { return strings.Compare(a.getAnchor(), b.getAnchor()) })
-	weights := make([]float64, len(s.arrivals))
+	arrivals := slices.Clone(s.arrivals)
+	slices.SortStableFunc(arrivals, func(a, b sample) int { return strings.Compare(a.getAnchor(), b.getAnchor()) })
+	weights := make([]float64, len(arrivals))
 	for index := range samples {
 		held := &samples[index]
 		if !isHeldBack(*held) {
 			continue
 		}
-		if similarIndex, found := s.findSimilarKeySet(held.key); found {
+		if similarIndex, found := s.findSimilarKeySet(arrivals, held.key); found {
 			weights[similarIndex] += held.weight
 			held.weight = 0
 		}
 	}
-	for index, arrived := range s.arrivals {
+	for index, arrived := range arrivals {
 		arrived.weight = weights[index]
 		arrived.origin = originHeldBack
 		samples = append(samples, arrived)
@@ -166,18 +162,36 @@ func (s *Sampler) expandHeldBack(samples []sample) []sample {
 	return samples
 }
 
+// keepArrivals adds the arrivals among samples to s.arrivals. Few arrive while the clients' windows are full.
+func (s *Sampler) keepArrivals(samples []sample) {
+	hasKeySet := func(taken sample) bool { return taken.keySet != nil }
+	if len(s.arrivals) == 0 && !slices.ContainsFunc(samples, hasKeySet) {
+		return
+	}
+	previousCount := len(s.arrivals)
+	for _, taken := range samples {
+		if taken.origin == originArrival || taken.origin == originCounted {
+			s.arrivals = append(s.arrivals, taken)
+		}
+	}
+	s.arrivals = slices.Delete(s.arrivals, 0, min(previousCount, max(0, len(s.arrivals)-minArrivalCount)))
+	if !slices.ContainsFunc(s.arrivals, hasKeySet) {
+		s.arrivals = nil
+	}
+}
+
 // findSimilarKeySet returns the index of a random one of the sorted arrivals with anchor, or else of one next to it.
 // found is false if that has no key set.
-func (s *Sampler) findSimilarKeySet(anchor string) (index int, found bool) {
-	first := sort.Search(len(s.arrivals), func(index int) bool { return s.arrivals[index].getAnchor() >= anchor })
-	end := sort.Search(len(s.arrivals), func(index int) bool { return s.arrivals[index].getAnchor() > anchor })
+func (s *Sampler) findSimilarKeySet(arrivals []sample, anchor string) (index int, found bool) {
+	first := sort.Search(len(arrivals), func(index int) bool { return arrivals[index].getAnchor() >= anchor })
+	end := sort.Search(len(arrivals), func(index int) bool { return arrivals[index].getAnchor() > anchor })
 	if first == end {
-		if first == 0 || end == len(s.arrivals) {
+		if first == 0 || end == len(arrivals) {
 			return 0, false
 		}
 		first--
 		end++
 	}
 	index = first + int(s.drawUniform()*float64(end-first))
-	return index, s.arrivals[index].keySet != nil
+	return index, arrivals[index].keySet != nil
 }

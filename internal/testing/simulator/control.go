@@ -111,6 +111,11 @@ func (s *simulation) apply(command *pb.CatalogCommand) {
 	}
 }
 
+func (s *simulation) pauseScheduler() {
+	update := &pb.SettingsUpdate{SchedulerPaused: new(true)}
+	s.apply(&pb.CatalogCommand{Term: s.control.term, Action: &pb.CatalogCommand_UpdateSettings{UpdateSettings: update}})
+}
+
 // commitProposals commits the pending plan. It precedes the step's manual changes, so it is valid.
 func (s *simulation) commitProposals() {
 	if plan := s.control.proposal; plan != nil {

@@ -7,11 +7,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/control/scheduler"
-	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
+	"github.com/hollowbrook/hollowbrook/internal/storage/sampler"
 	"github.com/hollowbrook/hollowbrook/internal/testing/result"
 	"github.com/hollowbrook/hollowbrook/internal/testing/scenario"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simulator"
@@ -138,20 +139,30 @@ func checkOneSplitPerBurst(t *testing.T, seed uint64) error {
 func TestBurstCausesAtMostOneSplit(t *testing.T) {
 	t.Parallel()
 	require.NoError(t, checkOneSplitPerBurst(t, 204))
-	// The first burst outgrows its relief. The second overloads two groups.
-	for _, seed := range []uint64{476, 858} {
-		knownbug.ExpectFailure(t, "bursts-cause-repeated-changes", "a further split", checkOneSplitPerBurst(t, seed))
-	}
 }
 
-// Each of three bursts levels the groups anew, and the later ones must cut several routes for that.
-func TestBurstsAboveTheClusterCapacityCauseFewChanges(t *testing.T) {
+// In these series a burst outgrows its relief, overloads two groups, or exceeds the cluster's capacity. Up to each
+// change, it equals a sale that goes on at that rate, and such a sale overloads the changed group.
+func TestBurstCausesOnlyTheChangesThatASaleWithItsBeginningNeeds(t *testing.T) {
 	t.Parallel()
-	var violation error
-	if count := len(listChanges(runBursts(t, generateBursts(2421)))); count > 4 {
-		violation = fmt.Errorf("the bursts caused %d changes", count)
+	for _, seed := range []uint64{476, 858, 2421} {
+		config := newConfig(t, generateBursts(seed), 3)
+		changes := listChanges(run(t, config))
+		require.Greater(t, len(changes), 1)
+		for index, change := range changes {
+			at := time.Duration(change.AtS*float64(time.Second)) - 2*sampler.SurgeWindow
+			if index > 0 && change.AtS-changes[index-1].AtS < 0.05 {
+				continue // The sale of the previous change covers it.
+			}
+			config := newConfig(t, generateBursts(seed), 3)
+			rate := config.Scenario.Streams[0].Rate
+			prefix := slices.DeleteFunc(slices.Clone(rate), func(point scenario.RatePoint) bool { return point.Time > at })
+			config.Scenario.Streams[0].Rate = append(prefix, scenario.RatePoint{Time: at, Value: rate.At(at)})
+			config.PauseAt = at
+			loads := run(t, config).GroupLoad
+			require.Greater(t, loads[len(loads)-1].Utilization[change.Group], config.Settings.HighWatermark, "%s", change)
+		}
 	}
-	knownbug.ExpectFailure(t, "bursts-cause-repeated-changes", "the bursts caused", violation)
 }
 
 // findReversal returns an error if a route returns to a former group, or if a group receives load in the burst in which
@@ -175,8 +186,7 @@ func requireNoReversal(t *testing.T, changes []result.Decision) {
 // The source reports the end of a burst later than its targets do, so it still seems overloaded.
 func TestEndOfABurstCausesNoReversal(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "bursts-cause-repeated-changes", "reverses",
-		findReversal(listChanges(runBursts(t, generateBursts(2026)))))
+	requireNoReversal(t, listChanges(runBursts(t, generateBursts(2026))))
 }
 
 func TestBurstsMoveNoRouteBack(t *testing.T) {

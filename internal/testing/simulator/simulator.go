@@ -65,7 +65,9 @@ type Config struct {
 	GroupSpeeds []float64
 	// NoAutoSplit pauses the scheduler.
 	NoAutoSplit bool
-	Settings    scheduler.Settings
+	// PauseAt, unless it is 0, is the time from which the scheduler is paused.
+	PauseAt  time.Duration
+	Settings scheduler.Settings
 }
 
 func (c *Config) validate() error {
@@ -125,6 +127,9 @@ func Run(ctx context.Context, config Config) (*result.Document, error) {
 	for index := 0; s.now <= config.Scenario.Duration+config.Scenario.Timeout; index++ {
 		s.injectFaults()
 		s.commitProposals()
+		if s.PauseAt > 0 && s.now >= s.PauseAt && !s.getView().IsPaused() {
+			s.pauseScheduler()
+		}
 		s.advanceRouteChangers()
 		s.advanceHandoffs()
 		s.offerLoad()
