@@ -71,7 +71,7 @@ func NewHandshakeQueue(listener syscall.Conn) *HandshakeQueue {
 }
 
 // AddConnection calls resume once, on another goroutine: in the turn of conn, or when either side has closed it.
-// resume must not block. AddConnection may wait for one turn of the queue.
+// resume may block the queue only if isOpen. AddConnection may wait for one turn.
 func (q *HandshakeQueue) AddConnection(conn net.Conn, resume func(isOpen bool)) {
 	q.mutex.Lock()
 	for q.addCount >= addsPerTurn {

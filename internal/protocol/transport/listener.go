@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -18,9 +19,10 @@ import (
 const (
 	// MaxClientCount is the default bound on a process's connections from clients.
 	MaxClientCount = 12_000
-	// maxHandshakeCount bounds the accepted connections whose peers are not authenticated yet, and the
-	// memory of their TLS handshakes. Further connections wait in the kernel's accept queue.
+	// maxHandshakeCount bounds the connections whose peers are being authenticated, and the memory of their
+	// TLS handshakes. Up to maxWaitingCount further TLS connections wait in a queue, and the others in the kernel's.
 	maxHandshakeCount = 512
+	maxWaitingCount   = 2048
 	// handshakeEvictionAge is the age at which such a connection yields to a waiting one. It exceeds the
 	// time that one core needs for maxHandshakeCount handshakes.
 	handshakeEvictionAge = time.Second
@@ -46,6 +48,11 @@ func (t *TCP) Listen(address string, handler Handler) (io.Closer, error) {
 		readSlots:  make(chan struct{}, max(platform.GetMaxProcessorCount()-1, 1)),
 		refusals:   rate.Sometimes{Interval: refusalLogInterval},
 	}
+	if t.tls != nil {
+		listener.queue = connlimit.NewHandshakeQueue(socket.(syscall.Conn))
+		descriptorCount := platform.HandshakeDescriptors.Limit(maxHandshakeCount + maxWaitingCount)
+		listener.waitingSlots = make(chan struct{}, max(descriptorCount-maxHandshakeCount, 1))
+	}
 	listener.lifetime, listener.cancel = context.WithCancel(context.Background())
 	listener.accepting.Go(listener.acceptConnections)
 	return listener, nil
@@ -62,6 +69,9 @@ type tcpListener struct {
 	accepting   sync.WaitGroup
 	handshakes  *connlimit.Limiter
 	largeFrames *frameBudget
+	// queue is nil without TLS. waitingSlots is a semaphore of its connections.
+	queue        *connlimit.HandshakeQueue
+	waitingSlots chan struct{}
 	// readSlots is a semaphore of the clients that are being read, one fewer than GOMAXPROCS. Otherwise
 	// thousands of them would be runnable at once, and each step of Raft would wait behind all of those.
 	readSlots chan struct{}
@@ -82,13 +92,30 @@ func (l *tcpListener) acceptConnections() {
 		socket, err := l.socket.Accept()
 		switch {
 		case err == nil:
-			l.startConnection(socket)
+			l.queueConnection(socket)
 		case errors.Is(err, net.ErrClosed):
 			return
 		default: // Out of file descriptors, for example.
 			time.Sleep(acceptRetryDelay)
 		}
 	}
+}
+
+// queueConnection starts the connection of socket in its turn, unless its client has closed by then.
+func (l *tcpListener) queueConnection(socket net.Conn) {
+	if l.queue == nil {
+		l.startConnection(socket)
+		return
+	}
+	l.waitingSlots <- struct{}{}
+	l.queue.AddConnection(socket, func(isOpen bool) {
+		if isOpen {
+			l.startConnection(socket)
+		} else {
+			_ = socket.Close() // It has no unsent data.
+		}
+		<-l.waitingSlots
+	})
 }
 
 // startConnection waits for a handshake slot, and serves socket on a new goroutine.
