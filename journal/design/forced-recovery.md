@@ -68,6 +68,9 @@ needed a second force. It now takes changes of members until its Seal.
 With that, 300 seeds of three random recoveries under load passed. They named 2,980 spans and retained 1,171 old copies, and no key outside those spans lost an increment (simulated).
 So did 60 seeds in which each group is forced from a complete log under bank transfers, with the whole history checked.
 
+On real processes, release 0.2.0 was made to lose a move in both the catalog and the source, and served the old value. After the upgrade, the recovery named the two serving groups,
+and with `--prefer-group` the key had its new value again.
+
 ## What stays impossible
 
 The catalog and a move's source both lose the move and the creation of its target, whose nodes are all down. Every running process then has the state that it has if nothing was lost.
@@ -77,5 +80,6 @@ in a span that the plan has named as lossy.
 ## Cost
 
 The data path reads one flag for each batch, as before, and no longer checks a mark on each span. Each entry compares its term with the confirmed one.
-After a recovery, generations take 6 bytes in an operation instead of 1 or 2, and every client is redirected once for each route that it uses.
+With 26,000 routes, of which 6,000 had bounds of 4 KB, a recovery took 1.2 s from its begin to its commit after a forced group, and 0.9 s after a forced catalog
+(measured once each, on real processes of one busy machine). After a recovery, generations take 6 bytes in an operation instead of 1 or 2, and every client is redirected once for each route that it uses.
 The groups' repairs had 395 lines, of which 145 remain to replay old entries. The planner has about 600, and the groups' side about 430.

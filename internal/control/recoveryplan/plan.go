@@ -116,7 +116,7 @@ func SelectIncarnation(inventories []*pb.GroupInventory, floor, random uint64) u
 	return floor + incarnationGap + random%incarnationGap
 }
 
-// Build returns the plan for input. The only error of valid inventories is a [ConflictError]. The plan aliases their keys.
+// Build returns the plan for input, which it aliases. The only error of valid inventories is a [ConflictError].
 func Build(input Input) (*Plan, error) {
 	inventories := slices.SortedFunc(slices.Values(input.Inventories), func(a, b *pb.GroupInventory) int {
 		return cmp.Compare(a.GetGroup(), b.GetGroup())

@@ -16,7 +16,7 @@ type callBudget struct {
 	expectedBytes int
 }
 
-func (b *callBudget) hasRoom() bool {
+func (b *callBudget) hasCapacity() bool {
 	return b.callCount*max(b.expectedBytes, minExpectedBytes) < callBudgetBytes
 }
 

@@ -77,7 +77,7 @@ func (s *Service) checkTargetSpace(request *pb.ReleaseRequest, done func(), fail
 	replica := s.config.Replica
 	route := request.GetRoute().Decode()
 	offeredBytes := request.GetTargetFreeBytes()
-	// The relief of an overload would wait for the origin, so a large disk is taken to have room for what is still there.
+	// The relief of an overload would wait for the origin, so a large disk is assumed to fit what is still there.
 	asksOrigin := replica.Ownership().Find(route.Start).HasOrigin() && offeredBytes < minSharedOfferBytes
 	isNegligible := !asksOrigin && offeredBytes/negligibleRatio >= replica.GetMaxDataBytes()
 	if offeredBytes == 0 || isNegligible || !s.isNewRelease(route) {

@@ -63,7 +63,7 @@ func (t *transfer) dropExpiredFetches() {
 
 func (t *transfer) startFetches(source *source) {
 	t.dropExpiredFetches()
-	for len(t.fetchRequests) > 0 && t.fetchCount < maxFullFetchCount && t.budgets.fetches.hasRoom() {
+	for len(t.fetchRequests) > 0 && t.fetchCount < maxFullFetchCount && t.budgets.fetches.hasCapacity() {
 		requestCount := 0
 		operationCount := 0
 		for ; requestCount < len(t.fetchRequests) && operationCount < fullFetchOperationCount; requestCount++ {

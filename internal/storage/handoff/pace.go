@@ -15,11 +15,11 @@ const (
 	burstBytes = 128 << 10
 	// idleDelay is the time without client operations after which a target is idle.
 	idleDelay = 10 * time.Millisecond
-	// Each operation on a span adds earnedBytesPerOperation to the pace of its sweep. Fetches carry a sale
+	// Each operation on a span adds creditPerOperation to the pace of its sweep. Fetches carry a sale
 	// meanwhile, and 1 KiB doubled its p99.
-	earnedBytesPerOperation = 64
-	// overloadEarnedBytes replaces that during a lasting overload: see [chunkSizer].
-	overloadEarnedBytes = 1 << 10
+	creditPerOperation = 64
+	// overloadCreditPerOperation replaces that during a lasting overload: see [chunkSizer].
+	overloadCreditPerOperation = 1 << 10
 	// drainTime is the time from Prepare in which a hot span keeps the cold pace, so that the backlog which caused
 	// its move gets all capacity.
 	drainTime = 300 * time.Millisecond
@@ -40,7 +40,7 @@ type targetPace struct {
 	counts OperationCounts
 	// admitTime and shedTime are when the counts last changed.
 	admitTime, shedTime time.Duration
-	// nextChunkTime is when a sweep that has earned nothing may continue.
+	// nextChunkTime is when a sweep without credit may continue.
 	nextChunkTime time.Duration
 }
 
@@ -68,7 +68,7 @@ func (p *targetPace) charge(startTime time.Duration, byteCount int) {
 }
 
 // chunkSizer gives a sweep the capacity that clients leave: chunks grow while nobody waits, and halve when
-// somebody does. If clients keep waiting all the same, no other group has had room for a piece. Only the source
+// somebody does. If clients keep waiting all the same, no other group has had capacity for a piece. Only the source
 // may, once the import has ended, so the sweep stops yielding.
 type chunkSizer struct {
 	size int

@@ -45,7 +45,7 @@ func (t *transfer) addWaitingKey(key []byte) {
 func (t *transfer) hasPullBacklog() bool { return len(t.waitingKeys) > maxPullCount }
 
 func (t *transfer) startPulls(source *source) {
-	for len(t.waitingKeys) > 0 && t.pullCount < maxPullCount && t.budgets.pulls.hasRoom() {
+	for len(t.waitingKeys) > 0 && t.pullCount < maxPullCount && t.budgets.pulls.hasCapacity() {
 		if interval, isNeeded := t.planPull(t.waitingKeys[0]); isNeeded {
 			t.pullInterval(source, interval)
 		}

@@ -14,7 +14,7 @@ type resultState struct {
 
 // startResultImport imports one chunk at a time, because the last one says that all have been imported.
 func (t *transfer) startResultImport(source *source) {
-	if !t.spanState.LacksResults || t.isImportingResults || !t.budgets.results.hasRoom() {
+	if !t.spanState.LacksResults || t.isImportingResults || !t.budgets.results.hasCapacity() {
 		return
 	}
 	// A piece of a superseded handoff may have to be released, which needs the results.

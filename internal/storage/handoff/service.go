@@ -166,7 +166,7 @@ func (s *Service) updateLoad() {
 	operationCount, route := s.pace.update(now, s.config.Replica.CountOperations())
 	for _, transfer := range s.transfers {
 		if transfer.route.ID == route {
-			transfer.earnBytes(now, operationCount)
+			transfer.addCredit(now, operationCount)
 		}
 	}
 }

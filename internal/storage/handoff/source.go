@@ -27,9 +27,9 @@ const (
 	minLatency = time.Millisecond
 	// leaderWeight multiplies the expected delay of the source's leader, which also serves clients.
 	leaderWeight = 2
-	// homeWeight divides the expected delay of a span's home replica. On cold data its fetches then wait for the
+	// preferredWeight divides the expected delay of a span's preferred replica. On cold data its fetches then wait for the
 	// read-ahead of one follower, not for that of each.
-	homeWeight = 8
+	preferredWeight = 8
 )
 
 // source is the target's view of a source group.
@@ -141,8 +141,8 @@ func (s *source) deleteSpan(route *pb.Route, done func(*pb.DeleteResponse, error
 	rpc.CallGroupHedged(s.leader, api.DeleteSpan, route, 4*s.leaderTimeout, done)
 }
 
-// findHome returns the follower that all targets prefer for the span with id, or nil if there is none.
-func (s *source) findHome(id keyspace.RouteID) *sourceReplica {
+// findPreferredReplica returns the follower that all targets prefer for the span with id, or nil if there is none.
+func (s *source) findPreferredReplica(id keyspace.RouteID) *sourceReplica {
 	leader := s.leader.Preferred()
 	followers := slices.DeleteFunc(slices.Clone(s.replicas), func(replica *sourceReplica) bool {
 		return replica.address == leader
@@ -156,7 +156,7 @@ func (s *source) findHome(id keyspace.RouteID) *sourceReplica {
 
 // selectReplica returns the replica with the lowest weighted delay that is not in excluded, or nil.
 func (s *source) selectReplica(
-	now time.Duration, home *sourceReplica, excluded []*sourceReplica,
+	now time.Duration, preferred *sourceReplica, excluded []*sourceReplica,
 ) (best *sourceReplica, delay time.Duration) {
 	leader := s.leader.Preferred()
 	for _, replica := range s.replicas {
@@ -167,8 +167,8 @@ func (s *source) selectReplica(
 		if replica.address == leader {
 			estimate *= leaderWeight
 		}
-		if replica == home {
-			estimate /= homeWeight
+		if replica == preferred {
+			estimate /= preferredWeight
 		}
 		if best == nil || estimate < delay {
 			best = replica
@@ -184,7 +184,7 @@ type exportCall struct {
 	client       *rpc.Client
 	request      *pb.ExportRequest
 	done         func(*pb.ImportCommand, error) // Nil once it has run.
-	home         *sourceReplica
+	preferred    *sourceReplica
 	tried        []*sourceReplica
 	pendingCount int
 }
@@ -194,7 +194,7 @@ type exportCall struct {
 func (s *source) export(
 	client *rpc.Client, id keyspace.RouteID, request *pb.ExportRequest, done func(*pb.ImportCommand, error),
 ) {
-	call := &exportCall{source: s, client: client, request: request, done: done, home: s.findHome(id)}
+	call := &exportCall{source: s, client: client, request: request, done: done, preferred: s.findPreferredReplica(id)}
 	if !call.startAttempt() {
 		err := rpc.Errorf(rpc.CodeUnavailable, "every replica of the source has just refused an export")
 		s.service.executor.After(retryDelay, func() { done(nil, err) })
@@ -205,7 +205,7 @@ func (s *source) export(
 func (c *exportCall) startAttempt() bool {
 	service := c.source.service
 	startTime := service.config.Platform.Monotonic()
-	replica, _ := c.source.selectReplica(startTime, c.home, c.tried)
+	replica, _ := c.source.selectReplica(startTime, c.preferred, c.tried)
 	if replica == nil {
 		return false
 	}

@@ -20,8 +20,8 @@ type sweepState struct {
 	// parts is the keys that need several chunks each, because of their idempotency records. The last is next.
 	parts []*keyPart
 	sizer chunkSizer
-	// earnedBytes is what the sweep may import beyond the target's pace.
-	earnedBytes int
+	// creditBytes is what the sweep may import beyond the target's pace.
+	creditBytes int
 	sweepCount  int
 	// isSweepBlocked is set while the start of the next chunk is unknown.
 	isSweepBlocked bool
@@ -48,7 +48,7 @@ func (t *transfer) startSweep(source *source) {
 	now := t.service.config.Platform.Monotonic()
 	t.sizer.recordOverload(t.getLastWaitTime(now))
 	gap, found := t.claimed.FindFirstGap(t.route.Span)
-	if !found || t.isSweepBlocked || t.sweepCount == maxSweepCount || !t.budgets.sweeps.hasRoom() {
+	if !found || t.isSweepBlocked || t.sweepCount == maxSweepCount || !t.budgets.sweeps.hasCapacity() {
 		return
 	}
 	// The sweep reads across the intervals that pulls have covered. Limited to the gaps between them,
@@ -82,13 +82,13 @@ func (t *transfer) startSweep(source *source) {
 	})
 }
 
-// earnBytes raises the sweep's pace for operationCount operations on its span.
-func (t *transfer) earnBytes(now time.Duration, operationCount int) {
-	bytesPerOperation := earnedBytesPerOperation
+// addCredit raises the sweep's pace for operationCount operations on its span.
+func (t *transfer) addCredit(now time.Duration, operationCount int) {
+	bytesPerOperation := creditPerOperation
 	if t.sizer.isOverloadLasting(now) {
-		bytesPerOperation = overloadEarnedBytes
+		bytesPerOperation = overloadCreditPerOperation
 	}
-	t.earnedBytes = min(t.earnedBytes+bytesPerOperation*operationCount, maxChunkBytes)
+	t.creditBytes = min(t.creditBytes+bytesPerOperation*operationCount, maxChunkBytes)
 }
 
 // getLastWaitTime returns when the target's clients last had to wait.
@@ -117,13 +117,13 @@ func (t *transfer) selectChunkSize(chunk sweepChunk) int {
 		return 0
 	}
 	if t.isDraining() {
-		t.earnedBytes = 0
+		t.creditBytes = 0
 	}
 	switch {
 	case t.hasPullBacklog() || chunk.part != nil && chunk.part.isAwaited:
 		return size
-	case t.earnedBytes >= minChunkBytes || now >= service.pace.nextChunkTime:
-		return min(size, max(t.earnedBytes, minChunkBytes))
+	case t.creditBytes >= minChunkBytes || now >= service.pace.nextChunkTime:
+		return min(size, max(t.creditBytes, minChunkBytes))
 	default:
 		service.scheduleRetry(min(service.pace.nextChunkTime-now, retryDelay))
 		return 0
@@ -135,9 +135,9 @@ func (t *transfer) selectChunkSize(chunk sweepChunk) int {
 func (t *transfer) importChunk(chunk sweepChunk, command *pb.ImportCommand) {
 	size := len(command.GetData())
 	t.budgets.sweeps.recordAnswer(size)
-	earned := min(t.earnedBytes, size)
-	t.earnedBytes -= earned
-	chargedBytes := size - earned
+	usedCredit := min(t.creditBytes, size)
+	t.creditBytes -= usedCredit
+	chargedBytes := size - usedCredit
 	if !chunk.isPaced { // An unpaced chunk would otherwise delay the other sweeps long after its end.
 		chargedBytes = min(chargedBytes, 2*minChunkBytes)
 	}

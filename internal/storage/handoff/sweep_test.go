@@ -65,7 +65,7 @@ func TestSweepAdaptsToTheLoadOfTheTarget(t *testing.T) {
 	}
 }
 
-// veryHotLoad earns the largest chunks.
+// veryHotLoad gives credit for the largest chunks.
 var veryHotLoad = handoff.OperationCounts{Admitted: 10_000, Importing: 10_000, ImportingRoute: 7}
 
 func TestHotSweepYieldsUntilTheBacklogHasDrained(t *testing.T) {

@@ -68,7 +68,7 @@ func (t *transfer) advance(state *ownership.State) {
 }
 
 func (t *transfer) requestRelease(state *ownership.State, source *source) {
-	if !t.budgets.releases.hasRoom() && !t.isUrgent() || t.awaitsOtherOffer() {
+	if !t.budgets.releases.hasCapacity() && !t.isUrgent() || t.awaitsOtherOffer() {
 		return
 	}
 	t.service.lastOffered = t

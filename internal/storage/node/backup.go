@@ -70,7 +70,7 @@ func (b *backupService) getLeader(group uint32) (*replica, error) {
 		return nil, rpc.NewNotLeaderError(address)
 	}
 	if r.IsForced() {
-		return nil, rpc.Errorf(rpc.CodeUnavailable, "group %d was forced, and serves nothing until a recovery has ended", group)
+		return nil, rpc.Errorf(rpc.CodeUnavailable, "group %d was forced, and its recovery has not ended", group)
 	}
 	return r, nil
 }

@@ -7,7 +7,7 @@ const (
 	storeBudgetPercent = 50
 	// queueBudgetPercent applies to each of the data path's four queues.
 	queueBudgetPercent = 4
-	// runtimeLimitPercent leaves room for the program's code and for the overshoot of a soft limit.
+	// runtimeLimitPercent leaves memory for the program's code and for the overshoot of a soft limit.
 	runtimeLimitPercent = 80
 )
 

@@ -39,7 +39,8 @@ func startTransactionResolver(r *replica) *transactionResolver {
 	t.executor.Submit(t.loadRoutes)
 	t.resolver = resolver.Start(resolver.Config{
 		Platform: config.Platform, Executor: t.executor, Logger: config.Logger.With("group", r.group),
-		IsLeader: func() bool { return r.leadership.Load().IsLeader && !r.IsForced() }, ListBacklog: r.store.ListBacklog, Submit: t.submit,
+		IsLeader:    func() bool { return r.leadership.Load().IsLeader && !r.IsForced() },
+		ListBacklog: r.store.ListBacklog, Submit: t.submit,
 		GetClusterTime: r.node.clock.Now,
 	})
 	return t

@@ -119,7 +119,8 @@ func TestMalformedOrRepeatedInstallChangesNothing(t *testing.T) {
 	valid := request.Spans[0]
 	cut := &pb.InstalledSpan{Cut: []byte("m"), Route: valid.Route}
 	for name, spans := range map[string][]*pb.InstalledSpan{
-		"no span": nil, "extra span": {valid, valid}, "dropped copy": {{}}, "cut first": {cut}, "equal cuts": {valid, cut, cut},
+		"no span": nil, "extra span": {valid, valid}, "dropped copy": {{}},
+		"cut first": {cut}, "equal cuts": {valid, cut, cut},
 	} {
 		request.Spans = spans
 		require.ErrorIs(t, r.install(request), wire.ErrMalformed, name)

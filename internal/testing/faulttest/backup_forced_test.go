@@ -89,8 +89,8 @@ func TestBackupAfterTheCatalogAndTheSourceHaveLostAMoveToANewGroup(t *testing.T)
 	c.requireBackupAfterRecovery("sold")
 }
 
-// Every running process has the state that it has if the two logs have lost no move, or one that has not continued. Only
-// the operator knows that a third group exists.
+// Every running process has the state that it has if the two logs have lost no move, or one that has not continued.
+// Only the operator knows that a third group exists.
 func TestRecoveryNeedsTheGroupCountIfAnUnlistedGroupIsDown(t *testing.T) {
 	for name, forced := range map[string]keyspace.GroupID{"source": sourceGroup, "first target": targetGroup} {
 		t.Run(name, func(t *testing.T) {

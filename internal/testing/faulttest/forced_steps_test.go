@@ -120,8 +120,9 @@ func TestForcedCatalogAtEveryHandoffStepLosesNoWrite(t *testing.T) {
 }
 
 func (c *cluster) countGroups(matches func(*ownership.State) bool) (count int) {
+	isMatch := func(m *machine) bool { return m.getOwnership() != nil && matches(m.getOwnership()) }
 	for _, members := range c.groups[sourceGroup:] {
-		if slices.ContainsFunc(members, func(m *machine) bool { return m.getOwnership() != nil && matches(m.getOwnership()) }) {
+		if slices.ContainsFunc(members, isMatch) {
 			count++
 		}
 	}

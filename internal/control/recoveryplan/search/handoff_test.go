@@ -15,7 +15,8 @@ func (s *state) isReadable(id uint8) bool {
 
 func (g *group) isUndecided(r route) bool {
 	isOwner := g.phase == owned || g.phase == importing && g.route == r
-	return isOwner && g.route.generation <= r.generation && !(g.isCancelled && g.route.generation == r.generation)
+	isCancelled := g.isCancelled && g.route.generation == r.generation
+	return isOwner && g.route.generation <= r.generation && !isCancelled
 }
 
 // forgetRoute drops a forwarding route as early as the code may.

@@ -37,7 +37,8 @@ func newAttempt(c *Capture, status documents.Status) *attempt {
 	a := &attempt{capture: c, clusterID: status.ClusterID, restoreEpoch: status.RestoreEpoch}
 	pinID := c.config.Platform.Random() | 1
 	// A forced group of release 0.2.0 gives pins. If the catalog was forced too, any group may have its keys.
-	needsAllGroups := status.Catalog.Term >= wire.ForcedTermGap && !version.PlannedRecovery.IsEnabled(status.ClusterVersion)
+	needsAllGroups := status.Catalog.Term >= wire.ForcedTermGap &&
+		!version.PlannedRecovery.IsEnabled(status.ClusterVersion)
 	for _, described := range status.Groups {
 		if status.MayStoreKeys(described) || needsAllGroups {
 			g := c.newGroup(described.ID, listLeaderFirst(described), pinID)
