@@ -47,7 +47,7 @@ func mustRunCommand(t *testing.T, cluster *localcluster.Cluster, arguments ...st
 	return output
 }
 
-// runUntilOutput repeats the command until its output contains expected, and kills each run later than the previous one.
+// runUntilOutput repeats the command until its output contains expected, and kills each run later than the last.
 func runUntilOutput(t *testing.T, cluster *localcluster.Cluster, expected string, arguments ...string) (output []byte) {
 	t.Helper()
 	for timeout := 200 * time.Millisecond; !bytes.Contains(output, []byte(expected)); timeout += timeout / 2 {
@@ -73,7 +73,8 @@ func TestForcedRecoveryOfTheCatalogAndASourceSurvivesKills(t *testing.T) {
 	force("the groups [1] have none", "catalog", "--accept-data-loss", "--cluster-id", clusterID)
 	require.Contains(t, force("nothing was changed", "1"), `["", "m"): no group with a leader`)
 	force("--group-count", "1", "--accept-data-loss")
-	require.Contains(t, force("old copies", "1", "--accept-data-loss", "--group-count", "2"), "the log of group 1 may lack")
+	output := force("old copies", "1", "--accept-data-loss", "--group-count", "2")
+	require.Contains(t, output, "the log of group 1 may lack")
 
 	for _, name := range []string{"catalog-1", "catalog-2", "node-1-1", "node-1-2"} {
 		require.NoError(t, cluster.Restart(name))

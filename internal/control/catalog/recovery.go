@@ -230,7 +230,8 @@ func (s *State) checkPlan(command *pb.CommitPlan, plan *pb.StagePlan) error {
 	for index, record := range plan.Routes {
 		routes[index] = record.Route.Decode()
 	}
-	for _, route := range slices.Concat(routes, pb.DecodeRoutes(plan.SupersededHandoffs), pb.DecodeRoutes(plan.OldCopies)) {
+	handoffs := pb.DecodeRoutes(slices.Concat(plan.SupersededHandoffs, plan.OldCopies))
+	for _, route := range slices.Concat(routes, handoffs) {
 		if !isListed[route.Group] || !isListed[route.ServingGroup()] {
 			return Errorf(ErrInvalid, "%s names a group that the plan lacks", route)
 		}

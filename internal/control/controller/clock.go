@@ -23,10 +23,10 @@ const timeRecordInterval = clusterclock.MaxSkew / 3
 const maxGroupLag = clusterclock.MaxSkew / 2
 
 // recordTime also appends an entry at the start of a term, so that a reboot does not count an earlier outage again.
-func (l *leader) recordTime() {
-	if now := l.now(); l.timeRecordedAt == 0 || now-l.timeRecordedAt >= timeRecordInterval {
-		l.timeRecordedAt = now
-		l.replica.Propose(replication.Proposal{Term: l.term})
+func (m *maintainer) recordTime() {
+	if now := m.now(); m.timeRecordedAt == 0 || now-m.timeRecordedAt >= timeRecordInterval {
+		m.timeRecordedAt = now
+		m.replica.Propose(replication.Proposal{Term: m.term})
 	}
 }
 
@@ -114,7 +114,7 @@ func (l *leader) acceptJump(request *pb.AcceptClockRequest) (*pb.AcceptClockResp
 // another group's. Log time never decreases.
 func (l *leader) listLaggingGroups(now, wallTime int64) (ids []uint32) {
 	for _, record := range l.view.ListGroups() {
-		logTime := l.getRecentReport(keyspace.GroupID(record.Id)).GetLogTimeMs()
+		logTime := l.groups.getRecentReport(keyspace.GroupID(record.Id)).GetLogTimeMs()
 		if now-max(logTime, wallTime) > maxGroupLag.Milliseconds() {
 			ids = append(ids, record.Id)
 		}

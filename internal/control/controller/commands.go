@@ -52,7 +52,7 @@ func (s *operatorService) planGroups(request *pb.AddGroupsRequest) (*pb.CatalogC
 		if request.IsTotal {
 			count -= len(slices.DeleteFunc(s.view.ListGroups(), isDraining))
 		}
-		spares := s.listSpares(false)
+		spares := s.registrar.listSpares(false)
 		groups = placement.SelectGroups(spares, count)
 		if len(groups) < count {
 			return nil, catalog.Errorf(catalog.ErrConflict, "the %d running spares form %d of the %d groups; "+
@@ -80,11 +80,11 @@ func isDraining(record *pb.GroupRecord) bool { return record.State == pb.GroupRe
 
 func (s *operatorService) getRunningSpare(name string) (*pb.NodeRecord, error) {
 	node, err := s.view.GetSpare(name)
-	if err == nil && s.isNodeUnresponsive(name) {
+	if err == nil && s.nodes.isNodeUnresponsive(name) {
 		return nil, catalog.Errorf(catalog.ErrConflict, "spare %q is down; start it first", name)
 	}
-	if err == nil && s.keepsUnlistedReplica(name) {
-		return nil, catalog.Errorf(catalog.ErrConflict, "node %q keeps the data of a replica; empty its directory first", name)
+	if err == nil && s.registrar.keepsUnlistedReplica(name) {
+		return nil, catalog.Errorf(catalog.ErrConflict, "node %q keeps a replica's data; empty its directory first", name)
 	}
 	return node, err
 }
@@ -112,7 +112,7 @@ func (s *operatorService) planReplacement(request *pb.ReplaceNodeRequest) (*pb.C
 	if findMember(record.GetMembers(), node.Name) == nil {
 		return nil, catalog.Errorf(catalog.ErrConflict, "node %q is a spare or is already being replaced", node.Name)
 	}
-	spares := s.listSpares(node.Catalog)
+	spares := s.registrar.listSpares(node.Catalog)
 	if request.Spare != "" {
 		spare, err := s.getRunningSpare(request.Spare)
 		if err != nil {
@@ -136,14 +136,14 @@ func (s *operatorService) planHostDrain(request *pb.DrainHostRequest) (*pb.Catal
 func (s *operatorService) transferLeadership(
 	request *pb.TransferLeadershipRequest, reply func(*pb.TransferLeadershipResponse, error),
 ) {
-	s.reportCatalogGroup()
+	s.director.reportCatalogGroup()
 	record := s.view.GetGroup(keyspace.GroupID(request.Group))
 	if record == nil || request.Name != "" && findMember(record.Members, request.Name) == nil {
 		reply(nil, catalog.Errorf(catalog.ErrNotFound,
 			"group %d does not exist or has no member %q; \"hollowbrook status\" lists them", request.Group, request.Name))
 		return
 	}
-	current := s.findLeader(record)
+	current := s.groups.findLeader(record)
 	if current != nil && current.Name == request.Name {
 		reply(&pb.TransferLeadershipResponse{Name: current.Name}, nil)
 		return
@@ -151,8 +151,8 @@ func (s *operatorService) transferLeadership(
 	// Starting after the leader makes repeated transfers visit every member.
 	start := slices.Index(record.Members, current) + 1
 	for _, member := range slices.Concat(record.Members[start:], record.Members[:start]) {
-		if member != current && cmp.Or(request.Name, member.Name) == member.Name && s.isReplicaHealthy(record, member) {
-			s.requestTransfer(record, member, manualLeaderPeriod)
+		if member != current && cmp.Or(request.Name, member.Name) == member.Name && s.nodes.isReplicaHealthy(record, member) {
+			s.director.requestTransfer(record, member, manualLeaderPeriod)
 			reply(&pb.TransferLeadershipResponse{Name: member.Name}, nil)
 			return
 		}
@@ -169,7 +169,7 @@ func (s *operatorService) checkSafeToStop(query *pb.AdminQuery, reply func(*pb.A
 			return
 		}
 	}
-	s.reportCatalogGroup()
+	s.director.reportCatalogGroup()
 	reasons := []string{}
 	pendingCount := 1
 	finish := func() {
@@ -213,11 +213,11 @@ func (s *operatorService) findStopRefusal(record *pb.GroupRecord, others []*pb.M
 		return "is replacing a replica"
 	case 2*len(others) <= len(record.Members):
 		return fmt.Sprintf("would keep only %d of its %d replicas", len(others), len(record.Members))
-	case s.findLeader(record) == nil:
+	case s.groups.findLeader(record) == nil:
 		return "has no leader"
 	}
 	for _, member := range others {
-		if !s.isReplicaHealthy(record, member) {
+		if !s.nodes.isReplicaHealthy(record, member) {
 			return fmt.Sprintf("also needs %s, which is down, recovering or lagging", member.Name)
 		}
 	}

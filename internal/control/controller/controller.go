@@ -145,8 +145,8 @@ func (c *Controller) registerMethods(server *rpc.Server) {
 	rpc.Handle(server, api.BootstrapCatalog, c.executor, c.bootstrapCatalog)
 	rpc.Handle(server, api.AcceptClock, c.executor, c.acceptClock)
 
-	handleOnLeader(c, server, api.RegisterNode, (*leader).registerNode)
-	handleOnLeader(c, server, api.ReportGroup, (*leader).reportGroup)
+	handleOnLeader(c, server, api.RegisterNode, (*leader).serveRegistration)
+	handleOnLeader(c, server, api.ReportGroup, (*leader).serveReport)
 
 	handleDocument(c, server, api.GetStatus, (*operatorService).getStatus)
 	handleDocument(c, server, api.ExplainKey, (*operatorService).explainKey)
@@ -187,7 +187,7 @@ type observer struct{ *Controller }
 func (o observer) HandleLeadership(leadership replication.Leadership) {
 	if o.leader != nil && (!leadership.IsLeader || leadership.Term != o.leader.term) {
 		o.config.Logger.Info("catalog term ended", "term", o.leader.term)
-		o.leader.logUncommittedSkips()
+		o.leader.rounds.logUncommittedSkips()
 		o.leader = nil
 	}
 	if leadership.LeaderAddress != "" {
@@ -222,7 +222,7 @@ func (c *Controller) applyCommand(entry statemachine.Entry) error {
 	result, err := c.machine.state.Apply(command, entry.Term, entry.Time)
 	c.publishRoutes(command.GetChangeRoutes() == nil && command.GetUpdateHandoffs() == nil)
 	if c.leader != nil {
-		c.leader.pushChanges()
+		c.leader.director.pushChanges()
 		c.recordDecisions(lastSequence)
 	}
 	if done, ok := entry.Tag.(resultFunc); ok {

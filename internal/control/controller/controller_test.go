@@ -114,7 +114,7 @@ func TestNewLeaderHearsFromEveryGroupWithinOneHotWindow(t *testing.T) {
 		require.True(t, c.RunUntil(func() bool { return target.leader != nil }, waitTimeout))
 		c.RunFor(100 * time.Millisecond)
 		for id := keyspace.GroupID(1); id <= 3; id++ {
-			require.NotNil(t, target.leader.getRecentReport(id), "group %d", id)
+			require.NotNil(t, target.leader.groups.getRecentReport(id), "group %d", id)
 		}
 		c.RunFor(730 * time.Millisecond)
 	}

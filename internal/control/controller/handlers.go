@@ -53,6 +53,14 @@ func handleOnLeader[Request, Response proto.Message](
 	})
 }
 
+func (l *leader) serveRegistration(request *pb.RegisterNodeRequest, reply func(*pb.NodeAssignment, error)) {
+	l.registrar.registerNode(request, reply)
+}
+
+func (l *leader) serveReport(report *pb.GroupReport, reply func(*pb.GroupDirective, error)) {
+	l.director.reportGroup(report, reply)
+}
+
 func (c *Controller) describeMissingLeader() error {
 	replica := c.process.GetOpenedReplica()
 	if replica == nil {
@@ -148,7 +156,7 @@ func handleCommand[Request commandRequest](
 			return
 		}
 		command, err := plan(s, request)
-		if err != nil && s.isAwaitingHeartbeats() {
+		if err != nil && s.nodes.isAwaitingHeartbeats() {
 			err = rpc.Errorf(rpc.CodeUnavailable, "the new catalog leader has not heard from every node yet: %v", err)
 		}
 		if err != nil {

@@ -24,7 +24,9 @@ const (
 	refusedTargetDelay = time.Minute
 )
 
+// handoffTracker follows the handoffs in the groups' reports, and commits their ends.
 type handoffTracker struct {
+	*leader
 	progress     map[keyspace.RouteID]*handoffProgress
 	lastUpdateAt time.Duration
 	isUpdating   bool
@@ -41,98 +43,97 @@ type handoffProgress struct {
 	isCountFinal  bool
 }
 
-func (l *leader) getProgress(route keyspace.Route) *handoffProgress {
-	progress := l.handoffs.progress[route.ID]
+func (h *handoffTracker) getProgress(route keyspace.Route) *handoffProgress {
+	progress := h.progress[route.ID]
 	if progress == nil || progress.generation != route.Generation {
-		progress = &handoffProgress{generation: route.Generation, firstSeen: l.now()}
-		l.handoffs.progress[route.ID] = progress
+		progress = &handoffProgress{generation: route.Generation, firstSeen: h.now()}
+		h.progress[route.ID] = progress
 	}
 	return progress
 }
 
 // isAcquired reports whether the target of route, which moves, is known to own it.
-func (l *leader) isAcquired(route keyspace.Route) bool {
-	phase := l.getProgress(route).phase
+func (h *handoffTracker) isAcquired(route keyspace.Route) bool {
+	phase := h.getProgress(route).phase
 	return phase >= pb.HandoffReport_ACQUIRED && phase != pb.HandoffReport_CANCELLED
 }
 
 // checkTargetHealth is checkHealth for placement. A group that its source cannot reach, or whose disk is too small,
 // looks healthy and stays the emptiest, so it would otherwise be selected again at once.
-func (l *leader) checkTargetHealth(record *pb.GroupRecord) (isDegraded, isShortOfDisk bool) {
-	isDegraded, isShortOfDisk = l.checkHealth(record)
-	group := l.getGroup(keyspace.GroupID(record.Id))
-	return isDegraded || l.now() < group.avoidedUntil || group.report.GetAwaitsPlan(), isShortOfDisk
+func (h *handoffTracker) checkTargetHealth(record *pb.GroupRecord) (isDegraded, isShortOfDisk bool) {
+	isDegraded, isShortOfDisk = h.nodes.checkHealth(record)
+	group := h.groups.getGroup(keyspace.GroupID(record.Id))
+	return isDegraded || h.now() < group.avoidedUntil || group.report.GetAwaitsPlan(), isShortOfDisk
 }
 
 // observeHandoffs records facts from a group's log, which hold whichever term reports them.
-func (l *leader) observeHandoffs(id keyspace.GroupID, reports []*pb.HandoffReport) {
+func (h *handoffTracker) observeHandoffs(id keyspace.GroupID, reports []*pb.HandoffReport) {
 	hasEnded := false
 	for _, report := range reports {
-		route, found := l.view.FindHandoff(report.GetSpan().Decode(), keyspace.Generation(report.GetGeneration()))
+		route, found := h.view.FindHandoff(report.GetSpan().Decode(), keyspace.Generation(report.GetGeneration()))
 		isParticipant := id == route.Group || id == route.SourceGroup
 		if !found || !isParticipant {
 			continue
 		}
-		progress := l.getProgress(route.Route)
+		progress := h.getProgress(route.Route)
 		if progress.phase < pb.HandoffReport_RELEASED && report.Phase >= pb.HandoffReport_RELEASED &&
 			report.Phase != pb.HandoffReport_CANCELLED {
-			l.getGroup(route.Group).releasedAt[route.SourceGroup] = l.now()
+			h.groups.getGroup(route.Group).releasedAt[route.SourceGroup] = h.now()
 		}
 		if report.Phase == pb.HandoffReport_CANCELLED && !route.Cancelling {
-			l.getGroup(route.Group).shortOfDiskUntil = l.now() + refusedTargetDelay
+			h.groups.getGroup(route.Group).shortOfDiskUntil = h.now() + refusedTargetDelay
 		}
 		if report.Phase == pb.HandoffReport_CANCELLED && progress.phase != report.Phase {
-			l.getGroup(route.Group).avoidedUntil = l.now() + avoidancePeriod
+			h.groups.getGroup(route.Group).avoidedUntil = h.now() + avoidancePeriod
 		}
 		if report.Phase > progress.phase {
 			progress.phase = report.Phase
-			progress.phaseSince = l.now()
+			progress.phaseSince = h.now()
 		}
 		progress.importedBytes = max(progress.importedBytes, report.ImportedBytes)
 		progress.isCountFinal = progress.isCountFinal || id == route.Group && report.Phase >= pb.HandoffReport_IMPORTED
 		hasEnded = hasEnded || progress.phase >= pb.HandoffReport_DELETED
 	}
 	if hasEnded {
-		l.updateHandoffs()
+		h.updateHandoffs()
 	}
 }
 
 // updateHandoffs commits the ends of handoffs, and asks for the cancellation of stalled ones.
-func (l *leader) updateHandoffs() {
-	tracker := &l.handoffs
-	if tracker.isUpdating || l.recoverer.isAwaited() || l.now()-tracker.lastUpdateAt < minUpdateInterval {
+func (h *handoffTracker) updateHandoffs() {
+	if h.isUpdating || h.recoverer.isAwaited() || h.now()-h.lastUpdateAt < minUpdateInterval {
 		return
 	}
-	maps.DeleteFunc(tracker.progress, func(id keyspace.RouteID, _ *handoffProgress) bool {
-		return !l.view.IsHandoffUnfinished(id)
+	maps.DeleteFunc(h.progress, func(id keyspace.RouteID, _ *handoffProgress) bool {
+		return !h.view.IsHandoffUnfinished(id)
 	})
 	command := &pb.UpdateHandoffs{}
-	for _, route := range l.view.ListHandoffs() {
-		if kind := l.selectUpdate(route); kind != pb.HandoffUpdate_KIND_UNSPECIFIED {
+	for _, route := range h.view.ListHandoffs() {
+		if kind := h.selectUpdate(route); kind != pb.HandoffUpdate_KIND_UNSPECIFIED {
 			command.Updates = append(command.Updates, &pb.HandoffUpdate{
-				Kind: kind, Route: route.Reference(), BytesMoved: l.getProgress(route.Route).importedBytes,
+				Kind: kind, Route: route.Reference(), BytesMoved: h.getProgress(route.Route).importedBytes,
 			})
 		}
 	}
 	if len(command.Updates) == 0 {
 		return
 	}
-	tracker.isUpdating = true
-	tracker.lastUpdateAt = l.now()
-	l.countCommit()
-	l.propose(&pb.CatalogCommand{Action: &pb.CatalogCommand_UpdateHandoffs{UpdateHandoffs: command}},
-		func(*pb.CommandResult, error) { tracker.isUpdating = false })
+	h.isUpdating = true
+	h.lastUpdateAt = h.now()
+	h.rounds.countCommit()
+	h.propose(&pb.CatalogCommand{Action: &pb.CatalogCommand_UpdateHandoffs{UpdateHandoffs: command}},
+		func(*pb.CommandResult, error) { h.isUpdating = false })
 }
 
-func (l *leader) selectUpdate(route catalog.RouteInfo) pb.HandoffUpdate_Kind {
-	progress := l.getProgress(route.Route)
-	awaitsByteCount := !progress.isCountFinal && l.now()-progress.phaseSince < maxByteCountWait
+func (h *handoffTracker) selectUpdate(route catalog.RouteInfo) pb.HandoffUpdate_Kind {
+	progress := h.getProgress(route.Route)
+	awaitsByteCount := !progress.isCountFinal && h.now()-progress.phaseSince < maxByteCountWait
 	switch {
 	case progress.phase == pb.HandoffReport_CANCELLED:
 		return pb.HandoffUpdate_GIVE_BACK
 	case progress.phase == pb.HandoffReport_DELETED && !awaitsByteCount:
 		return pb.HandoffUpdate_FINISH
-	case progress.phase < pb.HandoffReport_RELEASED && !route.Cancelling && !route.IsSuperseded && l.isStalled(route):
+	case progress.phase < pb.HandoffReport_RELEASED && !route.Cancelling && !route.IsSuperseded && h.isStalled(route):
 		return pb.HandoffUpdate_REQUEST_CANCEL
 	}
 	return pb.HandoffUpdate_KIND_UNSPECIFIED
@@ -140,22 +141,23 @@ func (l *leader) selectUpdate(route catalog.RouteInfo) pb.HandoffUpdate_Kind {
 
 // isStalled reports whether the target is the cause of an unreleased handoff. Its age is catalog
 // time, so changes of the catalog's leader do not restart it.
-func (l *leader) isStalled(route catalog.RouteInfo) bool {
-	if l.getRecentReport(route.SourceGroup) == nil || l.now()-l.getGroup(route.SourceGroup).ledSince < minObservation {
+func (h *handoffTracker) isStalled(route catalog.RouteInfo) bool {
+	if h.groups.getRecentReport(route.SourceGroup) == nil ||
+		h.now()-h.groups.getGroup(route.SourceGroup).ledSince < minObservation {
 		return false
 	}
 	if route.Urgent {
-		return l.getHandoffAge(route) >= planning.UrgentStallTimeout
+		return h.getHandoffAge(route) >= planning.UrgentStallTimeout
 	}
 	// A bulk change queues many releases behind each other. Imports, and the releases of other sources, delay none.
-	releasedAt, hasRelease := l.getGroup(route.Group).releasedAt[route.SourceGroup]
-	isQueued := hasRelease && l.now()-releasedAt < planning.StallTimeout
-	return l.getHandoffAge(route) >= planning.StallTimeout && !isQueued
+	releasedAt, hasRelease := h.groups.getGroup(route.Group).releasedAt[route.SourceGroup]
+	isQueued := hasRelease && h.now()-releasedAt < planning.StallTimeout
+	return h.getHandoffAge(route) >= planning.StallTimeout && !isQueued
 }
 
 // getHandoffAge also counts this leader's own observation, because the catalog's time stands still while it is
 // ahead of the cluster time.
-func (l *leader) getHandoffAge(route catalog.RouteInfo) time.Duration {
-	observed := l.now() - l.getProgress(route.Route).firstSeen
-	return max(time.Duration(l.replica.Now()-route.ChangedAtMs)*time.Millisecond, observed)
+func (h *handoffTracker) getHandoffAge(route catalog.RouteInfo) time.Duration {
+	observed := h.now() - h.getProgress(route.Route).firstSeen
+	return max(time.Duration(h.replica.Now()-route.ChangedAtMs)*time.Millisecond, observed)
 }

@@ -15,7 +15,7 @@ import (
 func TestHistoryOfLongBoundsIsLimitedInBytes(t *testing.T) {
 	const maxBytes = 100 << 10
 	c := newCluster(t, 2, &pb.ClusterSettings{SchedulerPaused: true})
-	c.processes[c.getStatus().Catalog.Leader].controller.leader.maxHistoryBytes = maxBytes
+	c.processes[c.getStatus().Catalog.Leader].controller.leader.maintainer.maxHistoryBytes = maxBytes
 	for index := range 30 {
 		c.split(0, fmt.Sprintf("%02d", index)+strings.Repeat("x", 4000))
 	}

@@ -18,18 +18,14 @@ import (
 
 const (
 	tickInterval = scheduler.RoundInterval
-	// A round follows the previous one after minRoundInterval, and after roundPauseFactor times its duration, so
-	// that a storm's rounds leave most of the executor to the reports.
-	minRoundInterval = 5 * time.Millisecond
-	roundPauseFactor = 3
 	// maxStartupWait is how long a new leader holds operators' calls for the first reports.
 	maxStartupWait      = 700 * time.Millisecond
 	startupPollInterval = 5 * time.Millisecond
 	maintenanceInterval = 500 * time.Millisecond
 )
 
-// leader is what the catalog's leader knows in one term. Callbacks may outlive the term; their
-// proposals are then dropped.
+// leader is one term of the catalog's leader. It proposes commands, and connects the parts that each do one job and own
+// that job's state. Callbacks may outlive the term; their proposals are then dropped.
 type leader struct {
 	*Controller
 	replica   *replication.Replica
@@ -37,34 +33,22 @@ type leader struct {
 	term      uint64
 	startedAt time.Duration
 
-	scheduler        *scheduler.Scheduler
-	schedulerView    planning.SchedulerView
-	nextRoundAt      time.Duration
-	isRoundScheduled bool
-	commits          planning.CommitLimiter
-	lastMaintenance  time.Duration
-	timeRecordedAt   time.Duration
-	maxHistoryBytes  int
-	// measuredVersion is the last route version at which the history was within maxHistoryBytes.
-	measuredVersion uint64
-	// announcedClusterVersion is the version that nodes store before the cluster's rises to it.
-	announcedClusterVersion uint32
-	announcedAt             time.Duration
-
-	groups   map[keyspace.GroupID]*groupState
-	nodes    map[string]nodeState
-	handoffs handoffTracker
-	// hostLeaderCounts holds the number of storage leaders on each host.
-	hostLeaderCounts map[string]uint32
-	timeline         loadTimeline
-	// recentLoads holds the load of all groups at each maintenance, newest first.
-	recentLoads [minLowLoadDuration / maintenanceInterval]float64
+	scheduler       *scheduler.Scheduler
+	schedulerView   planning.SchedulerView
+	lastMaintenance time.Duration
 	// pendingProposals holds the keys of the proposeOnce calls that have no outcome yet.
 	pendingProposals map[proposalKey]bool
 
-	operator   *operatorService
+	groups     *groupMonitor
+	nodes      *nodeMonitor
+	registrar  *registrar
+	director   *director
+	handoffs   *handoffTracker
+	rounds     *schedulerDriver
+	timeline   *loadTimeline
 	maintainer *maintainer
 	recoverer  *recoverer
+	operator   *operatorService
 }
 
 // proposalKey identifies the subject of a background proposal.
@@ -78,22 +62,30 @@ type proposalKey struct {
 func (c *Controller) startTerm(term uint64) {
 	l := &leader{
 		Controller: c, replica: c.process.GetOpenedReplica(), view: c.View(), term: term,
-		startedAt: c.config.Platform.Monotonic(),
-		groups:    map[keyspace.GroupID]*groupState{}, nodes: map[string]nodeState{},
+		startedAt:        c.config.Platform.Monotonic(),
 		pendingProposals: map[proposalKey]bool{},
-		handoffs:         handoffTracker{progress: map[keyspace.RouteID]*handoffProgress{}},
 	}
-	l.operator = &operatorService{leader: l}
-	l.maintainer = &maintainer{leader: l}
+	l.groups = &groupMonitor{leader: l, states: map[keyspace.GroupID]*groupState{}}
+	l.nodes = &nodeMonitor{leader: l, states: map[string]nodeState{}}
+	l.registrar = &registrar{leader: l}
+	l.director = &director{leader: l}
+	l.handoffs = &handoffTracker{leader: l, progress: map[keyspace.RouteID]*handoffProgress{}}
+	l.rounds = &schedulerDriver{leader: l, commits: planning.NewCommitLimiter()}
+	l.timeline = &loadTimeline{leader: l}
+	l.maintainer = &maintainer{leader: l, maxHistoryBytes: catalog.RetainedHistoryBytes}
 	l.recoverer = newRecoverer(l)
-	l.maxHistoryBytes = catalog.RetainedHistoryBytes
-	l.commits = planning.NewCommitLimiter()
+	l.operator = &operatorService{leader: l}
 	l.scheduler = scheduler.New(scheduler.DefaultSettings(), term, l.readClock())
-	l.schedulerView = planning.SchedulerView{Catalog: l.view, CheckHealth: l.checkTargetHealth, IsAcquired: l.isAcquired}
+	l.schedulerView = planning.SchedulerView{
+		Catalog: l.view, CheckHealth: l.handoffs.checkTargetHealth, IsAcquired: l.handoffs.isAcquired,
+	}
 	c.leader = l
 	l.initializeCatalog()
-	l.pushChanges()
+	l.director.pushChanges()
 }
+
+// isLeading reports whether the term has not ended, as far as the replica knows.
+func (l *leader) isLeading() bool { return l.leader == l }
 
 func (l *leader) now() time.Duration { return l.config.Platform.Monotonic() }
 
@@ -144,12 +136,12 @@ func (l *leader) initializeCatalog() {
 
 // confirmTerm calls done with nil if a quorum round that starts now confirms the term.
 func (l *leader) confirmTerm(done func(error)) {
-	if l.leader != l {
+	if !l.isLeading() {
 		done(replication.ErrNotLeader)
 		return
 	}
 	l.replica.ReadBarrier(func(term uint64, err error) {
-		if err == nil && (term != l.term || l.leader != l) {
+		if err == nil && (term != l.term || !l.isLeading()) {
 			err = replication.ErrNotLeader
 		}
 		done(err)
@@ -160,7 +152,7 @@ func (l *leader) confirmTerm(done func(error)) {
 func (l *leader) propose(command *pb.CatalogCommand, done resultFunc) {
 	command.Term = l.term
 	data, err := proto.MarshalOptions{Deterministic: true}.Marshal(command)
-	if err == nil && l.leader != l {
+	if err == nil && !l.isLeading() {
 		err = replication.ErrNotLeader
 	}
 	if err == nil && l.recoverer.isAwaited() && !l.view.IsPermittedDuringRecovery(command) {
@@ -193,9 +185,9 @@ func (l *leader) proposeOnce(key proposalKey, command *pb.CatalogCommand) {
 
 // runAfterGroupReports runs task once every group has reported in this term, or after maxStartupWait.
 func (l *leader) runAfterGroupReports(task func()) {
-	if l.leader == l && l.now()-l.startedAt < maxStartupWait {
+	if l.isLeading() && l.now()-l.startedAt < maxStartupWait {
 		for _, record := range l.view.ListGroups() {
-			if record.State != pb.GroupRecord_CREATING && l.getGroup(keyspace.GroupID(record.Id)).report == nil {
+			if record.State != pb.GroupRecord_CREATING && l.groups.getGroup(keyspace.GroupID(record.Id)).report == nil {
 				l.executor.After(startupPollInterval, func() { l.runAfterGroupReports(task) })
 				return
 			}
@@ -205,88 +197,23 @@ func (l *leader) runAfterGroupReports(task func()) {
 }
 
 func (l *leader) runRound() {
-	l.runScheduler()
-	l.reportCatalogGroup()
+	l.rounds.runScheduler()
+	l.director.reportCatalogGroup()
 	l.recoverer.resumeRecovery()
-	l.updateHandoffs()
-	l.advanceTimeline()
+	l.handoffs.updateHandoffs()
+	l.timeline.advanceTimeline()
 	if l.now()-l.lastMaintenance >= maintenanceInterval {
 		l.lastMaintenance = l.now()
-		l.recordTime()
-		l.updateLiveness()
+		l.maintainer.recordTime()
+		l.nodes.updateLiveness()
 		l.maintainer.replaceReplicas()
 		l.maintainer.fillVacancies()
 		l.maintainer.raiseClusterVersion()
 		l.maintainer.expireHistory()
 		l.maintainer.truncateHistory()
 		l.maintainer.balanceLeaders()
-		l.countHostLeaders()
-		l.recordTotalLoad()
+		l.director.countHostLeaders()
+		l.timeline.recordTotalLoad()
 	}
 	l.maintainer.drainGroups()
-}
-
-// requestSchedulerRound runs the scheduler as soon as the reports already queued are counted.
-func (l *leader) requestSchedulerRound() {
-	if l.isRoundScheduled {
-		return
-	}
-	l.isRoundScheduled = true
-	l.executor.After(max(l.nextRoundAt-l.now(), 0), func() {
-		l.isRoundScheduled = false
-		if l.leader == l {
-			l.runScheduler()
-		}
-	})
-}
-
-func (l *leader) countCommit() { l.commits.Count(l.now()) }
-
-// runScheduler decides, then confirms the term, then proposes. In the other order a deposed leader
-// could append a decision and commit it after winning a later term.
-func (l *leader) runScheduler() {
-	if l.view.Version() == 0 || l.recoverer.isAwaited() || !l.commits.IsAvailable(l.now()) {
-		return
-	}
-	if l.now() < l.nextRoundAt {
-		l.requestSchedulerRound()
-		return
-	}
-	startedAt := l.now()
-	plan := l.scheduler.Plan(l.schedulerView, l.readClock())
-	duration := l.now() - startedAt
-	l.nextRoundAt = l.now() + max(minRoundInterval, roundPauseFactor*duration)
-	l.metrics.roundSeconds.Observe(duration.Seconds())
-	if plan.IsEmpty() {
-		return
-	}
-	l.countCommit()
-	l.recordReliefs(plan.Changes)
-	finish := func(_ *pb.CommandResult, err error) {
-		if err == nil {
-			return
-		}
-		for _, change := range plan.Changes {
-			l.scheduler.Abandon(change)
-		}
-		l.scheduler.AbandonSkips(plan.Skips)
-		if l.leader != l {
-			l.logUncommittedSkips()
-		}
-	}
-	l.confirmTerm(func(err error) {
-		if err != nil {
-			finish(nil, err)
-			return
-		}
-		l.propose(planning.EncodePlan(plan, l.term), finish)
-	})
-}
-
-// logUncommittedSkips writes the skips that the ended term can no longer commit to the process's log.
-func (l *leader) logUncommittedSkips() {
-	for _, skip := range l.scheduler.TakeSkips() {
-		l.config.Logger.Info("the term ended before a skip was committed", "term", l.term, "route", skip.Route.ID,
-			"reason", skip.Reason, "count", skip.Count, "detail", skip.Detail)
-	}
 }

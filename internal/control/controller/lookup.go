@@ -42,7 +42,7 @@ func (c *Controller) publishRoutes(groupsChanged bool) {
 		for _, record := range view.ListAllGroups() {
 			replicas := catalog.ListReplicas(record)
 			if c.leader != nil {
-				leaderID := c.leader.getGroup(keyspace.GroupID(record.Id)).report.GetLeaderReplicaId()
+				leaderID := c.leader.groups.getGroup(keyspace.GroupID(record.Id)).report.GetLeaderReplicaId()
 				if index := findReplicaID(replicas, leaderID); index > 0 {
 					replicas[0], replicas[index] = replicas[index], replicas[0]
 				}

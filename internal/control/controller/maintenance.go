@@ -19,7 +19,16 @@ const (
 
 // maintainer proposes the background changes that do not follow from load: drains, replacements, leader
 // balancing, the cluster version and the expiry of history.
-type maintainer struct{ *leader }
+type maintainer struct {
+	*leader
+	timeRecordedAt  time.Duration
+	maxHistoryBytes int
+	// measuredVersion is the last route version at which the history was within maxHistoryBytes.
+	measuredVersion uint64
+	// announcedClusterVersion is the version that nodes store before the cluster's rises to it.
+	announcedClusterVersion uint32
+	announcedAt             time.Duration
+}
 
 func (l *leader) newPlacement() planning.Placement {
 	return planning.NewPlacement(l.view.Settings(), l.view.ListNodes())
@@ -28,7 +37,7 @@ func (l *leader) newPlacement() planning.Placement {
 func (m *maintainer) drainGroups() {
 	for _, record := range m.view.ListGroups() {
 		id := keyspace.GroupID(record.Id)
-		group := m.getGroup(id)
+		group := m.groups.getGroup(id)
 		switch {
 		case record.State != pb.GroupRecord_DRAINING:
 			group.drainedSince = 0
@@ -47,13 +56,13 @@ func (m *maintainer) drainGroups() {
 
 func (m *maintainer) moveDrainingRoutes(id keyspace.GroupID) {
 	key := proposalKey{purpose: string(scheduler.ReasonDrain)}
-	if m.getRecentReport(id) == nil || m.recoverer.isAwaited() || m.pendingProposals[key] {
+	if m.groups.getRecentReport(id) == nil || m.recoverer.isAwaited() || m.pendingProposals[key] {
 		return
 	}
 	placement := m.scheduler.NewPlacement(nil, m.schedulerView, m.readClock())
 	command := &pb.ChangeRoutes{Changes: planning.PlanDrain(m.view, id, placement)}
 	isStuck := len(command.Changes) == 0 && m.view.CountGroupHandoffs(id) == 0
-	if group := m.getGroup(id); isStuck && m.now()-max(group.lastDrainSkip, m.startedAt) >= timing.MaxReportAge {
+	if group := m.groups.getGroup(id); isStuck && m.now()-max(group.lastDrainSkip, m.startedAt) >= timing.MaxReportAge {
 		group.lastDrainSkip = m.now()
 		for route := range m.view.GroupRoutes(id) {
 			command.Skips = append(command.Skips, &pb.DecisionRecord{
@@ -84,8 +93,9 @@ func (m *maintainer) balanceLeaders() {
 	var locations []planning.LeaderLocation
 	for _, record := range m.view.ListGroups() {
 		id := keyspace.GroupID(record.Id)
-		current := m.findLeader(record)
-		if group := m.getGroup(id); m.now() < group.preferredUntil && group.report.GetGroupTerm() == group.preferredTerm {
+		current := m.groups.findLeader(record)
+		group := m.groups.getGroup(id)
+		if m.now() < group.preferredUntil && group.report.GetGroupTerm() == group.preferredTerm {
 			return // The counts are about to change.
 		}
 		if current == nil {
@@ -99,14 +109,14 @@ func (m *maintainer) balanceLeaders() {
 	}
 	if _, target := planning.SelectLeaderTransfer(locations); target != nil {
 		member, record := m.view.FindReplica(target.Name)
-		m.requestTransfer(record, member, minLeaderAge)
+		m.director.requestTransfer(record, member, minLeaderAge)
 	}
 }
 
 func (m *maintainer) isLeaderMovable(record *pb.GroupRecord) bool {
 	id := keyspace.GroupID(record.Id)
-	group := m.getGroup(id)
-	isDegraded, _ := m.checkHealth(record)
+	group := m.groups.getGroup(id)
+	isDegraded, _ := m.nodes.checkHealth(record)
 	return !isDegraded && m.view.CountGroupHandoffs(id) == 0 &&
 		m.now() >= max(group.ledSince+minLeaderAge, group.leaderFixedUntil)
 }

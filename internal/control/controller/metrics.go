@@ -119,9 +119,9 @@ func (c *Controller) updateMetrics() {
 	if now-l.startedAt >= maxStartupWait {
 		var ages []time.Duration
 		for _, route := range l.view.ListHandoffs() {
-			ages = append(ages, l.getHandoffAge(route))
+			ages = append(ages, l.handoffs.getHandoffAge(route))
 		}
-		m.describeCluster(l.operator.getStatus(nil), ages, len(l.listSpares(false)))
+		m.describeCluster(l.operator.getStatus(nil), ages, len(l.registrar.listSpares(false)))
 	}
 }
 

@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"slices"
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
@@ -18,6 +17,12 @@ const (
 	minFreeDiskBytes = 16 << 30
 )
 
+// nodeMonitor derives the health of nodes and replicas from this term's heartbeats and reports.
+type nodeMonitor struct {
+	*leader
+	states map[string]nodeState
+}
+
 // nodeState is a node's latest heartbeat in this term.
 type nodeState struct {
 	heartbeat  *pb.RegisterNodeRequest
@@ -32,26 +37,26 @@ type nodeState struct {
 	avoidedUntil time.Duration
 }
 
-func (l *leader) recordMove(name string) {
-	node := l.nodes[name]
-	node.movingUntil = l.now() + timing.MaxHeartbeatAge
-	l.nodes[name] = node
+func (n *nodeMonitor) recordMove(name string) {
+	node := n.states[name]
+	node.movingUntil = n.now() + timing.MaxHeartbeatAge
+	n.states[name] = node
 }
 
-func (l *leader) isNodeUp(name string) bool {
-	node := l.nodes[name]
-	return node.heartbeat != nil && l.now()-node.receivedAt <= timing.MaxHeartbeatAge
+func (n *nodeMonitor) isNodeUp(name string) bool {
+	node := n.states[name]
+	return node.heartbeat != nil && n.now()-node.receivedAt <= timing.MaxHeartbeatAge
 }
 
 // isNodeUnresponsive reports whether a node has missed its heartbeats, which a new leader cannot yet tell.
-func (l *leader) isNodeUnresponsive(name string) bool {
-	return l.now()-max(l.nodes[name].receivedAt, l.startedAt) > timing.MaxHeartbeatAge
+func (n *nodeMonitor) isNodeUnresponsive(name string) bool {
+	return n.now()-max(n.states[name].receivedAt, n.startedAt) > timing.MaxHeartbeatAge
 }
 
 // isAwaitingHeartbeats reports whether some node is not yet known to be up or down in this term.
-func (l *leader) isAwaitingHeartbeats() bool {
-	for _, node := range l.view.ListNodes() {
-		if !l.isNodeUp(node.Name) && !l.isNodeUnresponsive(node.Name) {
+func (n *nodeMonitor) isAwaitingHeartbeats() bool {
+	for _, node := range n.view.ListNodes() {
+		if !n.isNodeUp(node.Name) && !n.isNodeUnresponsive(node.Name) {
 			return true
 		}
 	}
@@ -60,62 +65,42 @@ func (l *leader) isAwaitingHeartbeats() bool {
 
 // updateLiveness commits which nodes have become unresponsive or have returned. One command covers
 // all of them, because a zone fails at once.
-func (l *leader) updateLiveness() {
-	update := &pb.UpdateLiveness{DownSinceMs: l.replica.Now() - timing.MaxHeartbeatAge.Milliseconds()}
-	for _, node := range l.view.ListNodes() {
-		isFailing := l.trackFailure(node.Name)
-		if node.DownSinceMs == 0 && l.isNodeDown(node.Name) {
+func (n *nodeMonitor) updateLiveness() {
+	update := &pb.UpdateLiveness{DownSinceMs: n.replica.Now() - timing.MaxHeartbeatAge.Milliseconds()}
+	for _, node := range n.view.ListNodes() {
+		isFailing := n.trackFailure(node.Name)
+		if node.DownSinceMs == 0 && n.isNodeDown(node.Name) {
 			update.DownNodes = append(update.DownNodes, node.Name)
-		} else if node.DownSinceMs != 0 && l.isNodeUp(node.Name) && !l.isRestarting(node.Name) && !isFailing {
+		} else if node.DownSinceMs != 0 && n.isNodeUp(node.Name) && !n.isRestarting(node.Name) && !isFailing {
 			update.UpNodes = append(update.UpNodes, node.Name)
 		}
 	}
 	key := proposalKey{purpose: "update the liveness of nodes"}
-	if len(update.DownNodes)+len(update.UpNodes) > 0 && !l.pendingProposals[key] {
-		l.config.Logger.Info("the liveness of nodes has changed", "down", update.DownNodes, "up", update.UpNodes)
-		l.countCommit()
-		l.proposeOnce(key, &pb.CatalogCommand{Action: &pb.CatalogCommand_UpdateLiveness{UpdateLiveness: update}})
+	if len(update.DownNodes)+len(update.UpNodes) > 0 && !n.pendingProposals[key] {
+		n.config.Logger.Info("the liveness of nodes has changed", "down", update.DownNodes, "up", update.UpNodes)
+		n.rounds.countCommit()
+		n.proposeOnce(key, &pb.CatalogCommand{Action: &pb.CatalogCommand_UpdateLiveness{UpdateLiveness: update}})
 	}
 }
 
-// listSpares returns the running, empty catalog nodes or storage nodes that belong to no group.
-func (l *leader) listSpares(forCatalog bool) []*pb.NodeRecord {
-	return slices.DeleteFunc(l.view.ListNodes(), func(node *pb.NodeRecord) bool {
-		member, _ := l.view.FindReplica(node.Name)
-		isUsable := l.isNodeUp(node.Name) && !l.isShortOfDisk(node.Name) && !l.view.IsHostDrained(node.Host) &&
-			l.now() >= l.nodes[node.Name].avoidedUntil
-		return member != nil || node.Catalog != forCatalog || !isUsable || l.keepsUnlistedReplica(node.Name)
-	})
-}
-
-func (l *leader) isShortOfDisk(name string) bool {
-	heartbeat := l.nodes[name].heartbeat
+func (n *nodeMonitor) isShortOfDisk(name string) bool {
+	heartbeat := n.states[name].heartbeat
 	return float64(heartbeat.GetDiskFreeBytes()) < min(minFreeDiskRatio*float64(heartbeat.GetDiskTotalBytes()),
 		minFreeDiskBytes)
 }
 
-// findReplicaReport returns what the group's leader last said about a replica, or nil.
-func (l *leader) findReplicaReport(record *pb.GroupRecord, member *pb.Member) *pb.ReplicaReport {
-	for _, replica := range l.getRecentReport(keyspace.GroupID(record.Id)).GetReplicas() {
-		if replica.GetReplicaId() == member.ReplicaId {
-			return replica
-		}
-	}
-	return nil
-}
-
 // getReplicaState prefers the view of the group's leader to the node's own heartbeat.
-func (l *leader) getReplicaState(record *pb.GroupRecord, member *pb.Member) documents.ReplicaState {
-	isUp := l.isNodeUp(member.Name)
+func (n *nodeMonitor) getReplicaState(record *pb.GroupRecord, member *pb.Member) documents.ReplicaState {
+	isUp := n.isNodeUp(member.Name)
 	isLearner := member.Learner
-	isSuspect := !l.nodes[member.Name].heartbeat.GetRecovered()
-	if report := l.findReplicaReport(record, member); report != nil {
-		isUp = report.Reachable && !l.hasFailed(member.Name)
+	isSuspect := !n.states[member.Name].heartbeat.GetRecovered()
+	if report := n.groups.findReplicaReport(record, member); report != nil {
+		isUp = report.Reachable && !n.hasFailed(member.Name)
 		isLearner = report.Learner
 		isSuspect = report.Suspect
 	}
 	switch {
-	case !isUp || l.isRestarting(member.Name):
+	case !isUp || n.isRestarting(member.Name):
 		return documents.ReplicaDown
 	case isLearner:
 		return documents.ReplicaLearner
@@ -126,17 +111,17 @@ func (l *leader) getReplicaState(record *pb.GroupRecord, member *pb.Member) docu
 }
 
 // isReplicaHealthy reports whether the group's leader knows member as a voter that keeps up.
-func (l *leader) isReplicaHealthy(record *pb.GroupRecord, member *pb.Member) bool {
-	report := l.findReplicaReport(record, member)
+func (n *nodeMonitor) isReplicaHealthy(record *pb.GroupRecord, member *pb.Member) bool {
+	report := n.groups.findReplicaReport(record, member)
 	return report.GetReachable() && !report.Learner && !report.Suspect && !report.Stalled &&
 		report.LagEntries <= maxHealthyLag
 }
 
-func (l *leader) checkHealth(record *pb.GroupRecord) (isDegraded, isShortOfDisk bool) {
-	isShortOfDisk = l.now() < l.getGroup(keyspace.GroupID(record.Id)).shortOfDiskUntil
+func (n *nodeMonitor) checkHealth(record *pb.GroupRecord) (isDegraded, isShortOfDisk bool) {
+	isShortOfDisk = n.now() < n.groups.getGroup(keyspace.GroupID(record.Id)).shortOfDiskUntil
 	for _, member := range record.Members {
-		isDegraded = isDegraded || !l.isReplicaHealthy(record, member)
-		isShortOfDisk = isShortOfDisk || l.isShortOfDisk(member.Name)
+		isDegraded = isDegraded || !n.isReplicaHealthy(record, member)
+		isShortOfDisk = isShortOfDisk || n.isShortOfDisk(member.Name)
 	}
 	return isDegraded, isShortOfDisk
 }

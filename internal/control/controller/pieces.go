@@ -53,7 +53,7 @@ func (s *operatorService) checkLoadsAreKnown() error {
 	for _, record := range s.view.ListGroups() {
 		id := keyspace.GroupID(record.Id)
 		_, isKnown := s.scheduler.GetGroupLoad(id, s.readClock())
-		if !isKnown && s.getRecentReport(id) != nil && s.now()-s.getGroup(id).ledSince < timing.MaxReportAge {
+		if !isKnown && s.groups.getRecentReport(id) != nil && s.now()-s.groups.getGroup(id).ledSince < timing.MaxReportAge {
 			return rpc.Errorf(rpc.CodeUnavailable, "group %d has not reported its load yet", id)
 		}
 	}
@@ -75,14 +75,14 @@ func (s *operatorService) checkDrainHeadroom(id keyspace.GroupID) error {
 }
 
 // recordTotalLoad adds the present load of all groups to recentLoads.
-func (l *leader) recordTotalLoad() {
+func (t *loadTimeline) recordTotalLoad() {
 	var total float64
-	for _, record := range l.view.ListGroups() {
-		load, _ := l.scheduler.GetGroupLoad(keyspace.GroupID(record.Id), l.readClock())
+	for _, record := range t.view.ListGroups() {
+		load, _ := t.scheduler.GetGroupLoad(keyspace.GroupID(record.Id), t.readClock())
 		total += load.Load
 	}
-	copy(l.recentLoads[1:], l.recentLoads[:])
-	l.recentLoads[0] = total
+	copy(t.recentLoads[1:], t.recentLoads[:])
+	t.recentLoads[0] = total
 }
 
 // checkRecentLoads returns an error that the caller retries until the load has fitted on the groups other than id
@@ -95,7 +95,7 @@ func (s *operatorService) checkRecentLoads(id keyspace.GroupID) error {
 			capacity += load.Capacity
 		}
 	}
-	if peak := slices.Max(s.recentLoads[:]); capacity > 0 && peak > s.scheduler.HighWatermark*capacity {
+	if peak := slices.Max(s.timeline.recentLoads[:]); capacity > 0 && peak > s.scheduler.HighWatermark*capacity {
 		return rpc.Errorf(rpc.CodeUnavailable, "without group %d the others would have been at %.0f%% of their capacity "+
 			"within the last %s", id, 100*peak/capacity, minLowLoadDuration)
 	}

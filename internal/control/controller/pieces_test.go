@@ -86,7 +86,7 @@ func TestDirectivesCountTheLeadersOfAHost(t *testing.T) {
 	l := c.processes[c.getLeader(keyspace.CatalogGroup)].controller.leader
 	var counts []uint32
 	for _, record := range l.view.ListGroups() {
-		counts = append(counts, l.newDirective(record, 0).HostLeaderCount)
+		counts = append(counts, l.director.newDirective(record, 0).HostLeaderCount)
 	}
 	require.Equal(t, []uint32{2, 2, 1}, counts)
 }

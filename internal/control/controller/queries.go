@@ -24,7 +24,7 @@ const (
 )
 
 func (s *operatorService) getStatus(*pb.AdminQuery) documents.Status {
-	s.reportCatalogGroup()
+	s.director.reportCatalogGroup()
 	status := documents.Status{
 		ClusterID: fmt.Sprintf("%016x", s.view.ClusterID()),
 		Catalog: documents.CatalogStatus{
@@ -38,7 +38,7 @@ func (s *operatorService) getStatus(*pb.AdminQuery) documents.Status {
 		ClusterSettings:         documents.NewClusterSettings(s.view.Settings()),
 		RemovedNodes:            s.view.ListRemovedNodes(), DrainedHosts: s.view.ListDrainedHosts(),
 	}
-	status.VersionBlockers = s.listVersionBlockers()
+	status.VersionBlockers = s.maintainer.listVersionBlockers()
 	status.UnlistedGroups = s.recoverer.findUnlistedReplicas()
 	status.RecoveryWait = s.recoverer.describeWait()
 	status.RecoveryVersion = s.view.GetRecoveryResult().GetVersion()
@@ -53,11 +53,11 @@ func (s *operatorService) getStatus(*pb.AdminQuery) documents.Status {
 	}
 	status.Balance = describeBalance(status.Groups, &s.scheduler.Settings)
 	for _, node := range s.view.ListNodes() {
-		if s.isNodeUp(node.Name) && s.nodes[node.Name].heartbeat.IsStopped {
+		if s.nodes.isNodeUp(node.Name) && s.nodes.states[node.Name].heartbeat.IsStopped {
 			status.StoppedNodes = append(status.StoppedNodes, node.Name)
 		}
 		if member, _ := s.view.FindReplica(node.Name); member == nil {
-			isUp := s.isNodeUp(node.Name) || node.DownSinceMs == 0 && !s.isNodeUnresponsive(node.Name)
+			isUp := s.nodes.isNodeUp(node.Name) || node.DownSinceMs == 0 && !s.nodes.isNodeUnresponsive(node.Name)
 			status.Spares = append(status.Spares, documents.SpareStatus{
 				Node: s.describeNodeStatus(node), Catalog: node.Catalog, Up: isUp,
 			})
@@ -70,12 +70,12 @@ func (s *operatorService) describeGroupStatus(record *pb.GroupRecord) documents.
 	id := keyspace.GroupID(record.Id)
 	load, _ := s.scheduler.GetGroupLoad(id, s.readClock())
 	return documents.GroupStatus{
-		ID: id, State: catalog.FormatGroupState(record.State), Leader: s.findLeader(record).GetName(),
-		Term:        s.getGroup(id).report.GetGroupTerm(),
+		ID: id, State: catalog.FormatGroupState(record.State), Leader: s.groups.findLeader(record).GetName(),
+		Term:        s.groups.getGroup(id).report.GetGroupTerm(),
 		Utilization: load.Utilization, Load: load.Load, Capacity: load.Capacity, SizeBytes: load.Bytes,
 		RouteCount: s.view.CountGroupRoutes(id), Replicas: s.describeReplicas(record),
-		PlacementViolation: s.placementViolations[record.Id], WaitReason: s.findWaitReason(record),
-		LacksSettings: s.lacksSettings(id), NeedsRecovery: s.getRecentReport(id).GetNeedsRecovery(),
+		PlacementViolation: s.placementViolations[record.Id], WaitReason: s.nodes.findWaitReason(record),
+		LacksSettings: s.director.lacksSettings(id), NeedsRecovery: s.groups.getRecentReport(id).GetNeedsRecovery(),
 	}
 }
 
@@ -84,8 +84,8 @@ func (s *operatorService) describeReplicas(record *pb.GroupRecord) []documents.R
 	for index, member := range catalog.ListReplicas(record) {
 		replicas = append(replicas, documents.ReplicaStatus{
 			Node: s.describeNodeStatus(s.view.GetNode(member.Name)), ReplicaID: member.ReplicaId,
-			State:      s.getReplicaState(record, member),
-			LagEntries: s.findReplicaReport(record, member).GetLagEntries(), Departing: index >= len(record.Members),
+			State:      s.nodes.getReplicaState(record, member),
+			LagEntries: s.groups.findReplicaReport(record, member).GetLagEntries(), Departing: index >= len(record.Members),
 			ReplacementError: s.replacementErrors[member.Name],
 		})
 	}
@@ -93,7 +93,7 @@ func (s *operatorService) describeReplicas(record *pb.GroupRecord) []documents.R
 }
 
 func (s *operatorService) describeNodeStatus(node *pb.NodeRecord) documents.Node {
-	heartbeat := s.nodes[node.Name].heartbeat
+	heartbeat := s.nodes.states[node.Name].heartbeat
 	var certificateExpiresAt time.Time
 	if expiresAtMs := heartbeat.GetCertificateExpiresAtMs(); expiresAtMs != 0 {
 		certificateExpiresAt = time.UnixMilli(expiresAtMs).UTC()
@@ -111,7 +111,7 @@ func (s *operatorService) listHandoffs(*pb.AdminQuery) documents.Handoffs {
 	slices.SortFunc(routes, func(a, b catalog.RouteInfo) int { return bytes.Compare(a.Start, b.Start) })
 	document := documents.Handoffs{Handoffs: make([]documents.Handoff, len(routes))}
 	for index, route := range routes {
-		progress := s.getProgress(route.Route)
+		progress := s.handoffs.getProgress(route.Route)
 		phase := "committed"
 		if progress.phase != pb.HandoffReport_PHASE_UNSPECIFIED {
 			phase = strings.ToLower(progress.phase.String())
@@ -119,7 +119,7 @@ func (s *operatorService) listHandoffs(*pb.AdminQuery) documents.Handoffs {
 		document.Handoffs[index] = documents.Handoff{
 			Route: documents.NewRoute(route.Route), Phase: phase, Cancelling: route.Cancelling,
 			ImportedBytes: progress.importedBytes,
-			StartedAt:     time.UnixMilli(route.ChangedAtMs).UTC(), AgeSeconds: s.getHandoffAge(route).Seconds(),
+			StartedAt:     time.UnixMilli(route.ChangedAtMs).UTC(), AgeSeconds: s.handoffs.getHandoffAge(route).Seconds(),
 		}
 	}
 	return document
@@ -250,7 +250,7 @@ func (s *operatorService) getChangeProgress(request *pb.GetChangeProgressRequest
 		PendingCount:   uint32(len(outcomes.Pending)), Cancelled: pb.NewRoutes(outcomes.Cancelled),
 	}
 	for _, route := range outcomes.Pending {
-		progress.ImportedBytes += s.getProgress(route).importedBytes
+		progress.ImportedBytes += s.handoffs.getProgress(route).importedBytes
 	}
 	return progress, err
 }

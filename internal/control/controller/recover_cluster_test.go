@@ -109,7 +109,7 @@ func TestLossyPlanOfAForcedCatalogNeedsTheGroupCount(t *testing.T) {
 	}
 }
 
-// requireStopped checks that the nodes keep their replicas without running them, also after a restart without a catalog.
+// requireStopped checks that the nodes keep their replicas without running them, also after a restart of all.
 func (c *testCluster) requireStopped(names ...string) {
 	c.t.Helper()
 	c.RunFor(30 * time.Second)

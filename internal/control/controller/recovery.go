@@ -182,7 +182,8 @@ func (r *recoverer) startAttempt(
 func (r *recoverer) checkNodes() *pb.RecoverClusterResponse {
 	var outdatedNames []string
 	for _, node := range r.view.ListNodes() {
-		if r.isNodeUp(node.Name) && !version.PlannedRecovery.IsEnabled(r.nodes[node.Name].heartbeat.MaxClusterVersion) {
+		supportedVersion := r.nodes.states[node.Name].heartbeat.GetMaxClusterVersion()
+		if r.nodes.isNodeUp(node.Name) && !version.PlannedRecovery.IsEnabled(supportedVersion) {
 			outdatedNames = append(outdatedNames, node.Name)
 		}
 	}
@@ -193,7 +194,7 @@ func (r *recoverer) checkNodes() *pb.RecoverClusterResponse {
 				strings.Join(outdatedNames, ", ")),
 		}
 	}
-	if r.isAwaitingHeartbeats() || r.isCatalogForced() && r.now() < r.nodesKnownAt {
+	if r.nodes.isAwaitingHeartbeats() || r.isCatalogForced() && r.now() < r.nodesKnownAt {
 		return &pb.RecoverClusterResponse{WaitReason: "waiting for the nodes to register"}
 	}
 	return nil

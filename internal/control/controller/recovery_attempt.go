@@ -40,7 +40,7 @@ type recoveryAttempt struct {
 
 // isCurrent may be called on nil.
 func (a *recoveryAttempt) isCurrent() bool {
-	return a != nil && a.Controller.leader == a.recoverer.leader &&
+	return a != nil && a.isLeading() &&
 		a.view.GetRecoveryAttempt().GetIncarnation() == a.begin.Incarnation
 }
 
@@ -274,7 +274,7 @@ func (a *recoveryAttempt) sortMembers(members []*pb.Member) []*pb.Member {
 		if member.Learner {
 			rank += 2
 		}
-		if !a.isNodeUp(member.Name) {
+		if !a.nodes.isNodeUp(member.Name) {
 			rank++
 		}
 		return rank

@@ -241,8 +241,8 @@ func (r *recoverer) buildPlan(
 	return plan
 }
 
-// checkLossIsAccepted says why request does not permit a lossy plan of groups, or returns "". Only the operator can know
-// that no silent group has the missing copies, if the catalog may have lost that group's creation.
+// checkLossIsAccepted says why request does not permit a lossy plan of groups, or returns "". Only the operator can
+// know that no silent group has the missing copies, if the catalog may have lost that group's creation.
 func (r *recoverer) checkLossIsAccepted(request *pb.RecoverClusterRequest, groups []uint32) string {
 	lostGroups := slices.Compact(slices.Sorted(slices.Values(request.LostGroups)))
 	switch {

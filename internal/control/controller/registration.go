@@ -18,10 +18,13 @@ import (
 // errRetiredCopy is the refusal of a node whose name is in use, and whose replica must not vote meanwhile.
 var errRetiredCopy = errors.New("the node has a retired replica")
 
-func (l *leader) registerNode(request *pb.RegisterNodeRequest, reply func(*pb.NodeAssignment, error)) {
+// registrar answers the nodes' heartbeats: it records them, and assigns, stops or discards their replicas.
+type registrar struct{ *leader }
+
+func (r *registrar) registerNode(request *pb.RegisterNodeRequest, reply func(*pb.NodeAssignment, error)) {
 	var errOutdated error
-	if request.ClusterId == l.view.ClusterID() && !l.recoverer.hasDroppedGroups([]uint32{request.Group}) {
-		errOutdated = l.recoverer.observeValues(issuedValues{incarnation: request.Incarnation, replicaID: request.ReplicaId})
+	if request.ClusterId == r.view.ClusterID() && !r.recoverer.hasDroppedGroups([]uint32{request.Group}) {
+		errOutdated = r.recoverer.observeValues(issuedValues{incarnation: request.Incarnation, replicaID: request.ReplicaId})
 	}
 	// A deposed leader must not give a wiped node a retired ID, confirm a replaced voter to a restarted one, tell a node
 	// to create a group that is active, or stop a replica that it does not know yet.
@@ -30,16 +33,16 @@ func (l *leader) registerNode(request *pb.RegisterNodeRequest, reply func(*pb.No
 			reply(nil, cmp.Or(errOutdated, err))
 			return
 		}
-		reply(l.newAssignment(request))
+		reply(r.newAssignment(request))
 	}
-	err := l.checkRegistration(request)
-	isRemoved := err == nil && l.view.CheckNotRemoved(request.Node.Name) != nil
+	err := r.checkRegistration(request)
+	isRemoved := err == nil && r.view.CheckNotRemoved(request.Node.Name) != nil
 	if isRemoved && request.ReplicaId != 0 || errors.Is(err, errRetiredCopy) {
-		l.confirmTerm(assign) // The node erases or stops its replica before it is refused.
+		r.confirmTerm(assign) // The node erases or stops its replica before it is refused.
 		return
 	}
 	if err == nil {
-		err = l.view.CheckNotRemoved(request.Node.Name)
+		err = r.view.CheckNotRemoved(request.Node.Name)
 	}
 	if err != nil {
 		reply(nil, cmp.Or(errOutdated, err))
@@ -47,88 +50,88 @@ func (l *leader) registerNode(request *pb.RegisterNodeRequest, reply func(*pb.No
 	}
 	finish := func(err error) {
 		if err == nil {
-			l.recordHeartbeat(request)
+			r.nodes.recordHeartbeat(request)
 		}
 		assign(err)
 	}
-	request.Node.DownSinceMs = l.view.GetNode(request.Node.Name).GetDownSinceMs() // updateLiveness clears it.
-	request.Node.UnlistedGroup = l.getUnlistedGroup(request)
-	switch member, record := l.view.FindReplica(request.Node.Name); {
-	case !proto.Equal(l.view.GetNode(request.Node.Name), request.Node):
+	request.Node.DownSinceMs = r.view.GetNode(request.Node.Name).GetDownSinceMs() // updateLiveness clears it.
+	request.Node.UnlistedGroup = r.getUnlistedGroup(request)
+	switch member, record := r.view.FindReplica(request.Node.Name); {
+	case !proto.Equal(r.view.GetNode(request.Node.Name), request.Node):
 		command := &pb.CatalogCommand{Action: &pb.CatalogCommand_RegisterNode{RegisterNode: request.Node}}
-		l.propose(command, func(_ *pb.CommandResult, err error) { finish(err) })
+		r.propose(command, func(_ *pb.CommandResult, err error) { finish(err) })
 	case record.GetState() == pb.GroupRecord_CREATING, member != nil && !request.Recovered,
 		member.GetReplicaId() != request.ReplicaId && !request.IsStopped:
-		l.confirmTerm(finish)
+		r.confirmTerm(finish)
 	default:
 		finish(nil)
 	}
 }
 
-func (l *leader) checkRegistration(request *pb.RegisterNodeRequest) error {
+func (r *registrar) checkRegistration(request *pb.RegisterNodeRequest) error {
 	if err := catalog.CheckNode(request.Node); err != nil {
 		return err
 	}
 	name := request.Node.Name
-	if request.ClusterId != 0 && request.ClusterId != l.view.ClusterID() {
+	if request.ClusterId != 0 && request.ClusterId != r.view.ClusterID() {
 		return rpc.Errorf(rpc.CodeConflict, "node %q belongs to cluster %016x, but this is cluster %016x", name,
-			request.ClusterId, l.view.ClusterID())
+			request.ClusterId, r.view.ClusterID())
 	}
-	member, record := l.view.FindReplica(name)
+	member, record := r.view.FindReplica(name)
 	hasReplica := member != nil && request.ReplicaId == member.ReplicaId
 	if hasReplica && request.Superseded {
 		return rpc.Errorf(rpc.CodeConflict, "another data directory runs replica %d of node %q; stop this process",
 			request.ReplicaId, name)
 	}
 	// The group admits one process for each ID, so one that has recovered replaces one that has not.
-	isAdmitted := hasReplica && request.Recovered && !l.nodes[name].heartbeat.GetRecovered()
-	if known := l.view.GetNode(name); known != nil && known.Address != request.Node.Address &&
-		!l.isNodeUnresponsive(name) && !isAdmitted {
-		if member == nil && request.ReplicaId != 0 && l.isReplicaRetired(request) {
+	isAdmitted := hasReplica && request.Recovered && !r.nodes.states[name].heartbeat.GetRecovered()
+	if known := r.view.GetNode(name); known != nil && known.Address != request.Node.Address &&
+		!r.nodes.isNodeUnresponsive(name) && !isAdmitted {
+		if member == nil && request.ReplicaId != 0 && r.isReplicaRetired(request) {
 			return errRetiredCopy
 		}
 		if hasReplica {
-			l.recordMove(name)
+			r.nodes.recordMove(name)
 		}
 		return rpc.Errorf(rpc.CodeConflict, "a node named %q may still run at %s; stop it, or give this one another --name",
 			name, known.Address)
 	}
-	if request.ReplicaId == 0 && l.now() < l.nodes[name].movingUntil {
+	if request.ReplicaId == 0 && r.now() < r.nodes.states[name].movingUntil {
 		return rpc.Errorf(rpc.CodeConflict, "node %q runs with its data at another address; stop this process", name)
 	}
 	// A timeout does not prove that the member has stopped. A retired replica shows that the node has moved.
-	mayHaveMoved := hasReplica || request.ReplicaId != 0 && (l.isReplicaRetired(request) || l.recoverer.isCatalogForced())
+	mayHaveMoved := hasReplica || request.ReplicaId != 0 && (r.isReplicaRetired(request) || r.recoverer.isCatalogForced())
 	if member != nil && member.Address != request.Node.Address && !mayHaveMoved {
 		return rpc.Errorf(rpc.CodeConflict,
 			"%q is a member of %s at %s, and this node lacks its data; give this node another --name, then run "+
 				"\"hollowbrook node replace\"",
 			name, describeGroup(record), member.Address)
 	}
-	if current := l.getRequiredClusterVersion(); request.MaxClusterVersion < current {
+	if current := r.maintainer.getRequiredClusterVersion(); request.MaxClusterVersion < current {
 		return rpc.Errorf(rpc.CodeConflict, "node %q supports cluster version %d, but the cluster has version %d; upgrade it",
 			name, request.MaxClusterVersion, current)
 	}
 	return nil
 }
 
-func (l *leader) newAssignment(request *pb.RegisterNodeRequest) (*pb.NodeAssignment, error) {
+func (r *registrar) newAssignment(request *pb.RegisterNodeRequest) (*pb.NodeAssignment, error) {
 	assignment := &pb.NodeAssignment{
-		ClusterId:        l.view.ClusterID(),
-		CatalogAddresses: listAddresses(catalog.ListReplicas(l.view.GetGroup(keyspace.CatalogGroup))),
+		ClusterId:        r.view.ClusterID(),
+		CatalogAddresses: listAddresses(catalog.ListReplicas(r.view.GetGroup(keyspace.CatalogGroup))),
 	}
-	assignment.ClusterVersion = l.getRequiredClusterVersion()
-	member, record := l.view.FindReplica(request.Node.Name)
-	assignment.Incarnation = l.view.GetLatestIncarnation()
+	assignment.ClusterVersion = r.maintainer.getRequiredClusterVersion()
+	member, record := r.view.FindReplica(request.Node.Name)
+	assignment.Incarnation = r.view.GetLatestIncarnation()
 	isUnlisted := request.ReplicaId != 0 && request.ReplicaId != member.GetReplicaId()
 	switch {
-	case !request.Node.Catalog && l.recoverer.isCatalogForced():
+	case !request.Node.Catalog && r.recoverer.isCatalogForced():
 		assignment.IsProvisional = true
 		if !isUnlisted && request.ReplicaId != 0 {
 			assignment.Members = catalog.ListReplicas(record)
 		}
-	case isUnlisted && (request.IsEmpty || l.isReplicaRetired(request)):
+	case isUnlisted && (request.IsEmpty || r.isReplicaRetired(request)):
 		assignment.Discard = true
-	case isUnlisted && version.PlannedRecovery.IsEnabled(l.view.Settings().GetClusterVersion()):
+	case isUnlisted && version.PlannedRecovery.IsEnabled(r.view.Settings().GetClusterVersion()):
 		assignment.Stop = true
 	case isUnlisted:
 		return nil, rpc.Errorf(rpc.CodeConflict, "the catalog does not list replica %d on node %q", request.ReplicaId,
@@ -139,48 +142,67 @@ func (l *leader) newAssignment(request *pb.RegisterNodeRequest) (*pb.NodeAssignm
 		assignment.Members = catalog.ListReplicas(record)
 		assignment.DepartingIds = membership.ListIDs(record.Departing)
 		if request.Node.Catalog {
-			assignment.MemberHosts = l.listMemberHosts(record)
+			assignment.MemberHosts = r.listMemberHosts(record)
 		}
 		assignment.Create = record.State == pb.GroupRecord_CREATING
-		assignment.WarmSpans = l.listWarmSpans(keyspace.GroupID(record.Id))
+		assignment.WarmSpans = r.listWarmSpans(keyspace.GroupID(record.Id))
 	}
 	return assignment, nil
 }
 
 // isReplicaRetired reports whether the replica of request has left its group for good, so that the group has its data.
 // A true result is also correct in every later state.
-func (l *leader) isReplicaRetired(request *pb.RegisterNodeRequest) bool {
+func (r *registrar) isReplicaRetired(request *pb.RegisterNodeRequest) bool {
 	id := keyspace.GroupID(request.Group)
-	if !request.Node.Catalog && l.recoverer.isCatalogForced() {
+	if !request.Node.Catalog && r.recoverer.isCatalogForced() {
 		return false
 	}
-	if group := l.groups[id]; l.view.GetGroup(id) != nil && group != nil &&
+	if group := r.groups.states[id]; r.view.GetGroup(id) != nil && group != nil &&
 		slices.Contains(group.report.GetRemovedReplicaIds(), request.ReplicaId) {
-		member, _ := l.view.FindReplica(request.Node.Name)
+		member, _ := r.view.FindReplica(request.Node.Name)
 		return member.GetReplicaId() != request.ReplicaId
 	}
 	if request.Node.Catalog {
-		return l.view.IsReplicaRetired(request.ReplicaId)
+		return r.view.IsReplicaRetired(request.ReplicaId)
 	}
-	return l.view.IsStorageReplicaRetired(id, request.ReplicaId, request.Node.Name)
+	return r.view.IsStorageReplicaRetired(id, request.ReplicaId, request.Node.Name)
 }
 
 // keepsUnlistedReplica reports whether a node that is no member has a replica that it will not erase.
-func (l *leader) keepsUnlistedReplica(name string) bool {
-	heartbeat := l.nodes[name].heartbeat
-	return heartbeat.GetReplicaId() != 0 && !heartbeat.IsEmpty && !l.isReplicaRetired(heartbeat)
+func (r *registrar) keepsUnlistedReplica(name string) bool {
+	heartbeat := r.nodes.states[name].heartbeat
+	return heartbeat.GetReplicaId() != 0 && !heartbeat.IsEmpty && !r.isReplicaRetired(heartbeat)
 }
 
 // getUnlistedGroup returns [pb.NodeRecord.UnlistedGroup].
-func (l *leader) getUnlistedGroup(request *pb.RegisterNodeRequest) uint32 {
-	member, record := l.view.FindReplica(request.Node.Name)
+func (r *registrar) getUnlistedGroup(request *pb.RegisterNodeRequest) uint32 {
+	member, record := r.view.FindReplica(request.Node.Name)
 	isListed := member != nil && record.Id == request.Group
 	// The log has retired such an ID before its force, unless an earlier release has issued the ID twice.
-	isRetired := l.view.IsReplicaRetired(request.ReplicaId) && !l.view.Settings().GetMayHaveReissuedVersions() &&
-		l.view.IsForced()
-	isDropped := l.recoverer.hasDroppedGroups([]uint32{request.Group})
-	if !l.recoverer.isCatalogForced() || isListed || isRetired || isDropped || request.IsStopped {
+	isRetired := r.view.IsReplicaRetired(request.ReplicaId) && !r.view.Settings().GetMayHaveReissuedVersions() &&
+		r.view.IsForced()
+	isDropped := r.recoverer.hasDroppedGroups([]uint32{request.Group})
+	if !r.recoverer.isCatalogForced() || isListed || isRetired || isDropped || request.IsStopped {
 		return 0
 	}
 	return request.Group
+}
+
+// listSpares returns the running, empty catalog nodes or storage nodes that belong to no group.
+func (r *registrar) listSpares(forCatalog bool) []*pb.NodeRecord {
+	return slices.DeleteFunc(r.view.ListNodes(), func(node *pb.NodeRecord) bool {
+		member, _ := r.view.FindReplica(node.Name)
+		isUsable := r.nodes.isNodeUp(node.Name) && !r.nodes.isShortOfDisk(node.Name) && !r.view.IsHostDrained(node.Host) &&
+			r.now() >= r.nodes.states[node.Name].avoidedUntil
+		return member != nil || node.Catalog != forCatalog || !isUsable || r.keepsUnlistedReplica(node.Name)
+	})
+}
+
+// listMemberHosts returns the hosts of a group's members by name.
+func (r *registrar) listMemberHosts(record *pb.GroupRecord) map[string]string {
+	hosts := map[string]string{}
+	for _, member := range catalog.ListReplicas(record) {
+		hosts[member.Name] = r.view.GetNode(member.Name).GetHost()
+	}
+	return hosts
 }

@@ -19,7 +19,7 @@ func (m *maintainer) replaceReplicas() {
 	records := m.view.ListAllGroups()
 	placement := m.newPlacement()
 	canStart := m.countCopyingGroups(records) < maxConcurrentReplacements
-	spares := map[bool][]*pb.NodeRecord{false: m.listSpares(false), true: m.listSpares(true)}
+	spares := map[bool][]*pb.NodeRecord{false: m.registrar.listSpares(false), true: m.registrar.listSpares(true)}
 	replacementErrors := map[string]string{}
 	placementViolations := map[uint32]string{}
 	for _, record := range records {
@@ -56,7 +56,8 @@ func (m *maintainer) fillVacancies() {
 		if len(record.Members) >= catalog.GroupSize {
 			continue
 		}
-		if command := m.newPlacement().PlanAddition(record.Id, m.listMemberNodes(record), m.listSpares(false)); command != nil {
+		command := m.newPlacement().PlanAddition(record.Id, m.listMemberNodes(record), m.registrar.listSpares(false))
+		if command != nil {
 			m.proposeOnce(proposalKey{purpose: "add a member"}, command)
 		} else {
 			m.placementViolations[record.Id] = fmt.Sprintf("group %d has %d of %d members; start a spare on another host",
@@ -70,11 +71,11 @@ func (m *maintainer) fillVacancies() {
 func (m *maintainer) countCopyingGroups(records []*pb.GroupRecord) (count int) {
 	for _, record := range records {
 		isCopying := func(member *pb.Member) bool {
-			report := m.findReplicaReport(record, member)
+			report := m.groups.findReplicaReport(record, member)
 			hasCaughtUp := report != nil && !report.Suspect && report.LagEntries <= maxHealthyLag
-			return m.getReplicaState(record, member) == documents.ReplicaLearner && !hasCaughtUp
+			return m.nodes.getReplicaState(record, member) == documents.ReplicaLearner && !hasCaughtUp
 		}
-		if m.findLeader(record) != nil && slices.ContainsFunc(record.Members, isCopying) {
+		if m.groups.findLeader(record) != nil && slices.ContainsFunc(record.Members, isCopying) {
 			count++
 		}
 	}
@@ -84,18 +85,18 @@ func (m *maintainer) countCopyingGroups(records []*pb.GroupRecord) (count int) {
 // findReplacementPurpose says why member should be replaced now, or returns "".
 func (m *maintainer) findReplacementPurpose(record *pb.GroupRecord, member *pb.Member, isMisplaced bool) string {
 	isCatalog := keyspace.GroupID(record.Id) == keyspace.CatalogGroup
-	if m.findLeader(record) == nil || !isCatalog && m.recoverer.isAwaited() {
+	if m.groups.findLeader(record) == nil || !isCatalog && m.recoverer.isAwaited() {
 		return ""
 	}
 	node := m.view.GetNode(member.Name)
 	delayMs := m.view.Settings().GetReplacementDelayMs()
 	isAutomatic := delayMs > 0
 	// Both the catalog and the group's leader must have lost contact with the replica, unless it keeps restarting.
-	isDown := m.isNodeDown(node.Name) && m.getReplicaState(record, member) == documents.ReplicaDown
+	isDown := m.nodes.isNodeDown(node.Name) && m.nodes.getReplicaState(record, member) == documents.ReplicaDown
 	isOverdue := node.DownSinceMs != 0 && m.replica.Now()-node.DownSinceMs >= delayMs
 	// A replica that works keeps its role while the group needs it to tolerate another fault.
 	isNeeded := isReplacing(record) || slices.ContainsFunc(record.Members, func(other *pb.Member) bool {
-		return other != member && !m.isReplicaHealthy(record, other)
+		return other != member && !m.nodes.isReplicaHealthy(record, other)
 	})
 	switch {
 	case isAutomatic && isDown && isOverdue:

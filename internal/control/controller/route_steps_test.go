@@ -39,7 +39,7 @@ func TestGroupAppliesMoreMissedRoutesThanFitInALogEntry(t *testing.T) {
 	catalogLeader := c.getLeader(keyspace.CatalogGroup)
 	var report *pb.GroupReport
 	require.True(t, c.RunUntil(func() bool {
-		report = c.processes[catalogLeader].controller.leader.getRecentReport(1)
+		report = c.processes[catalogLeader].controller.leader.groups.getRecentReport(1)
 		return report.GetRouteVersion() > knownVersion
 	}, waitTimeout), "the group has applied none of the missed routes")
 	require.Less(t, report.RouteVersion, knownVersion+commandCount)

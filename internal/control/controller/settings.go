@@ -5,7 +5,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
@@ -52,11 +51,6 @@ func (s *operatorService) planSettings(request *pb.UpdateSettingsRequest) (*pb.C
 	}), nil
 }
 
-// lacksSettings reports whether group is not known to have applied the current settings.
-func (l *leader) lacksSettings(group keyspace.GroupID) bool {
-	return l.getGroup(group).report.GetSettingsRevision() < l.view.Settings().GetRevision()
-}
-
 func checkRetention(name string, retentionMs *int64, maximum time.Duration) error {
 	if retentionMs == nil || *retentionMs >= minRetention.Milliseconds() && *retentionMs <= maximum.Milliseconds() {
 		return nil
@@ -65,8 +59,8 @@ func checkRetention(name string, retentionMs *int64, maximum time.Duration) erro
 		name, *retentionMs, minRetention, maximum)
 }
 
-func (l *leader) getRequiredClusterVersion() uint32 {
-	return max(l.view.Settings().GetClusterVersion(), l.announcedClusterVersion)
+func (m *maintainer) getRequiredClusterVersion() uint32 {
+	return max(m.view.Settings().GetClusterVersion(), m.announcedClusterVersion)
 }
 
 // raiseClusterVersion announces the highest version that every member and running spare supports, and commits
@@ -76,12 +70,12 @@ func (m *maintainer) raiseClusterVersion() {
 	supported := m.config.MaxClusterVersion
 	stored := supported
 	for _, node := range m.view.ListNodes() {
-		if m.isNodeUp(node.Name) {
-			heartbeat := m.nodes[node.Name].heartbeat
+		if m.nodes.isNodeUp(node.Name) {
+			heartbeat := m.nodes.states[node.Name].heartbeat
 			supported = min(supported, heartbeat.GetMaxClusterVersion())
 			stored = min(stored, heartbeat.GetStoredClusterVersion())
 		} else if member, _ := m.view.FindReplica(node.Name); member != nil && !m.recoverer.needsVersionStep ||
-			!m.isNodeUnresponsive(node.Name) {
+			!m.nodes.isNodeUnresponsive(node.Name) {
 			return
 		}
 	}
@@ -96,14 +90,14 @@ func (m *maintainer) raiseClusterVersion() {
 }
 
 // listVersionBlockers returns the running nodes that have had the time to store the announced version, but have not.
-func (l *leader) listVersionBlockers() (names []string) {
-	if l.announcedClusterVersion <= l.view.Settings().GetClusterVersion() {
+func (m *maintainer) listVersionBlockers() (names []string) {
+	if m.announcedClusterVersion <= m.view.Settings().GetClusterVersion() {
 		return nil
 	}
-	for _, node := range l.view.ListNodes() {
-		state := l.nodes[node.Name]
-		if l.isNodeUp(node.Name) && state.receivedAt-l.announcedAt > timing.MaxHeartbeatAge &&
-			state.heartbeat.GetStoredClusterVersion() < l.announcedClusterVersion {
+	for _, node := range m.view.ListNodes() {
+		state := m.nodes.states[node.Name]
+		if m.nodes.isNodeUp(node.Name) && state.receivedAt-m.announcedAt > timing.MaxHeartbeatAge &&
+			state.heartbeat.GetStoredClusterVersion() < m.announcedClusterVersion {
 			names = append(names, node.Name)
 		}
 	}

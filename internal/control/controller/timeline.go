@@ -16,54 +16,56 @@ const retainedSampleCount = 300
 
 // loadTimeline is the recent seconds of one term.
 type loadTimeline struct {
-	recorder timeline.Recorder
+	*leader
+	// recentLoads holds the load of all groups at each maintenance, newest first.
+	recentLoads [minLowLoadDuration / maintenanceInterval]float64
+	recorder    timeline.Recorder
 	// openSecond is the recorder's second in Unix time, and 0 before the first round.
 	openSecond   int64
 	samples      []*pb.LoadSample // Oldest first.
 	utilizations map[uint32]float32
 }
 
-func (l *leader) recordLoad(report *pb.GroupReport) {
-	l.advanceTimeline()
-	l.timeline.recorder.AddLatency(time.Duration(report.GetMaxLatencyNanos()))
+func (t *loadTimeline) recordLoad(report *pb.GroupReport) {
+	t.advanceTimeline()
+	t.recorder.AddLatency(time.Duration(report.GetMaxLatencyNanos()))
 	for _, window := range report.GetWindows() {
 		if window.GetGroup() != report.GetGroup() {
 			continue
 		}
-		l.timeline.recorder.AddWindow(window, func(id keyspace.RouteID) (keyspace.Route, bool) {
-			route, found := l.view.GetRoute(id)
+		t.recorder.AddWindow(window, func(id keyspace.RouteID) (keyspace.Route, bool) {
+			route, found := t.view.GetRoute(id)
 			return route.Route, found
 		})
 	}
 }
 
-func (l *leader) recordReliefs(changes []scheduler.Change) {
+func (t *loadTimeline) recordReliefs(changes []scheduler.Change) {
 	for _, change := range changes {
 		if change.Reason == scheduler.ReasonOverload || change.Reason == scheduler.ReasonHotKey {
-			l.timeline.recorder.AddRelief(change.Replaced[0], change.Load)
+			t.recorder.AddRelief(change.Replaced[0], change.Load)
 		}
 	}
 }
 
 // advanceTimeline ends the open second once it has passed. Its sample is built on another executor,
 // because that visits every route.
-func (l *leader) advanceTimeline() {
-	t := &l.timeline
-	now := time.UnixMilli(l.replica.Now()).Unix()
+func (t *loadTimeline) advanceTimeline() {
+	now := time.UnixMilli(t.replica.Now()).Unix()
 	if now <= t.openSecond {
 		return
 	}
 	startMs := time.Unix(t.openSecond, 0).UnixMilli()
 	second := t.recorder.EndSecond()
-	routes := l.view.Routes()
+	routes := t.view.Routes()
 	t.openSecond = now
 	if startMs == 0 {
 		return
 	}
 	t.utilizations = second.GetUtilizations()
-	l.disk.Submit(func() {
+	t.disk.Submit(func() {
 		sample := second.NewSample(startMs, routes)
-		l.executor.Submit(func() { t.samples = append(t.samples[max(len(t.samples)+1-retainedSampleCount, 0):], sample) })
+		t.executor.Submit(func() { t.samples = append(t.samples[max(len(t.samples)+1-retainedSampleCount, 0):], sample) })
 	})
 }
 

@@ -20,10 +20,10 @@ const maxFailedStartCount = 3
 const spareAvoidancePeriod = 10 * time.Minute
 
 // recordHeartbeat also counts the starts of the node's replica that ended before it had recovered.
-func (l *leader) recordHeartbeat(heartbeat *pb.RegisterNodeRequest) {
-	previous := l.nodes[heartbeat.Node.Name]
-	state := nodeState{heartbeat: heartbeat, receivedAt: l.now()}
-	if heartbeat.StartId == previous.heartbeat.GetStartId() && l.isNodeUp(heartbeat.Node.Name) {
+func (n *nodeMonitor) recordHeartbeat(heartbeat *pb.RegisterNodeRequest) {
+	previous := n.states[heartbeat.Node.Name]
+	state := nodeState{heartbeat: heartbeat, receivedAt: n.now()}
+	if heartbeat.StartId == previous.heartbeat.GetStartId() && n.isNodeUp(heartbeat.Node.Name) {
 		state.failingSince = previous.failingSince
 		state.avoidedUntil = previous.avoidedUntil
 	}
@@ -34,80 +34,71 @@ func (l *leader) recordHeartbeat(heartbeat *pb.RegisterNodeRequest) {
 			state.failedStartCount++
 		}
 	}
-	l.nodes[heartbeat.Node.Name] = state
+	n.states[heartbeat.Node.Name] = state
 }
 
 // isRestarting reports whether a node's replica is in a restart loop. It sends heartbeats, but is as
 // useless to its group as one that is down.
-func (l *leader) isRestarting(name string) bool {
-	return l.nodes[name].failedStartCount >= maxFailedStartCount
+func (n *nodeMonitor) isRestarting(name string) bool {
+	return n.states[name].failedStartCount >= maxFailedStartCount
 }
 
 // isFailing reports whether the leader of a node's group gets no answer from its replica, or finds it stalled,
 // while a majority works. Such a node may send heartbeats.
-func (l *leader) isFailing(name string) bool {
-	member, record := l.view.FindReplica(name)
+func (n *nodeMonitor) isFailing(name string) bool {
+	member, record := n.view.FindReplica(name)
 	if member == nil {
 		return false
 	}
 	isFaulty := func(report *pb.ReplicaReport) bool { return !report.Reachable || report.Stalled }
-	reports := l.getRecentReport(keyspace.GroupID(record.Id)).GetReplicas()
-	report := l.findReplicaReport(record, member)
+	reports := n.groups.getRecentReport(keyspace.GroupID(record.Id)).GetReplicas()
+	report := n.groups.findReplicaReport(record, member)
 	return report != nil && isFaulty(report) &&
 		2*len(slices.DeleteFunc(slices.Clone(reports), isFaulty)) > len(record.Members)
 }
 
 // trackFailure records how long the replica of a node has been failing, and reports whether it is.
-func (l *leader) trackFailure(name string) bool {
-	node := l.nodes[name]
-	isFailing := l.isFailing(name)
+func (n *nodeMonitor) trackFailure(name string) bool {
+	node := n.states[name]
+	isFailing := n.isFailing(name)
 	switch {
 	case !isFailing:
 		node.failingSince = 0
 	case node.failingSince == 0:
-		node.failingSince = l.now()
+		node.failingSince = n.now()
 	case node.receivedAt-node.failingSince > timing.MaxHeartbeatAge:
-		node.avoidedUntil = l.now() + spareAvoidancePeriod
+		node.avoidedUntil = n.now() + spareAvoidancePeriod
 	}
-	l.nodes[name] = node
+	n.states[name] = node
 	return isFailing
 }
 
 // hasFailed reports whether the replica of a node has been failing for as long as a node may be unresponsive.
-func (l *leader) hasFailed(name string) bool {
-	since := l.nodes[name].failingSince
-	return since != 0 && l.now()-since > timing.MaxHeartbeatAge
+func (n *nodeMonitor) hasFailed(name string) bool {
+	since := n.states[name].failingSince
+	return since != 0 && n.now()-since > timing.MaxHeartbeatAge
 }
 
 // isNodeDown reports whether a node is unresponsive, is in a restart loop or has a failed replica.
-func (l *leader) isNodeDown(name string) bool {
-	return l.isNodeUnresponsive(name) || l.isRestarting(name) || l.hasFailed(name)
+func (n *nodeMonitor) isNodeDown(name string) bool {
+	return n.isNodeUnresponsive(name) || n.isRestarting(name) || n.hasFailed(name)
 }
 
 // findWaitReason returns what a group without a leader waits for, according to one of its replicas, or "". It
 // prefers one that a declaration would help, because a replica that is cut off advises a forced recovery.
-func (l *leader) findWaitReason(record *pb.GroupRecord) (firstReason string) {
-	if l.findLeader(record) != nil {
+func (n *nodeMonitor) findWaitReason(record *pb.GroupRecord) (firstReason string) {
+	if n.groups.findLeader(record) != nil {
 		return ""
 	}
 	for _, member := range catalog.ListReplicas(record) {
-		if !l.isNodeUp(member.Name) {
+		if !n.isNodeUp(member.Name) {
 			continue
 		}
-		reason := l.nodes[member.Name].heartbeat.GetWaitReason()
+		reason := n.states[member.Name].heartbeat.GetWaitReason()
 		if strings.Contains(reason, replication.DeclareLostCommand) {
 			return reason
 		}
 		firstReason = cmp.Or(firstReason, reason)
 	}
 	return firstReason
-}
-
-// listMemberHosts returns the hosts of a group's members by name.
-func (l *leader) listMemberHosts(record *pb.GroupRecord) map[string]string {
-	hosts := map[string]string{}
-	for _, member := range catalog.ListReplicas(record) {
-		hosts[member.Name] = l.view.GetNode(member.Name).GetHost()
-	}
-	return hosts
 }

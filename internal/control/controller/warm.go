@@ -13,10 +13,10 @@ import (
 const maxWarmSpanCount = 16
 
 // listWarmSpans returns the pinned routes of group. Those whose pins end first have the nearest sales.
-func (l *leader) listWarmSpans(group keyspace.GroupID) (spans []*pb.Span) {
-	now := l.replica.Now()
+func (r *registrar) listWarmSpans(group keyspace.GroupID) (spans []*pb.Span) {
+	now := r.replica.Now()
 	var pinned []catalog.RouteInfo
-	for route := range l.view.GroupRoutes(group) {
+	for route := range r.view.GroupRoutes(group) {
 		if route.PinnedUntilMs > now && route.Group == group && !route.IsMoving() {
 			pinned = append(pinned, route)
 		}

@@ -96,8 +96,8 @@ type forcedRecovery struct {
 }
 
 // ForceRecover restarts the group from its newest reachable log, unless it has a leader, and removes the replicas that
-// do not answer. The catalog then recomputes all routes from the groups' logs. Acknowledged writes may be lost. The call
-// may be interrupted and repeated at any step. The document is valid after an error too.
+// do not answer. The catalog then recomputes all routes from the groups' logs. Acknowledged writes may be lost. The
+// call may be interrupted and repeated at any step. The document is valid after an error too.
 //
 // Forcing [keyspace.CatalogGroup] needs no catalog leader. It needs a network with a cluster ID, unless the endpoints
 // identify the cluster.
@@ -174,7 +174,7 @@ func (r *forcedRecovery) forceCatalog(ctx context.Context) (hasLeader bool, err 
 }
 
 // findAmbiguousEndpoint says why the endpoints may be meant for another cluster than the one that has answered with
-// descriptions, or returns "". A node of that cluster could have taken over an endpoint while the real survivor is silent.
+// descriptions, or returns "". A node of that cluster could have an endpoint while the real survivor is silent.
 func (r *forcedRecovery) findAmbiguousEndpoint(descriptions []*pb.ProcessDescription) string {
 	var knownAddresses []string
 	memberCount := 0
@@ -246,7 +246,7 @@ func (r *forcedRecovery) forceLog(ctx context.Context, addresses []string) error
 	return fmt.Errorf("no replica of group %d can be forced:\n%w", id, errors.Join(refusals...))
 }
 
-// recoverCluster returns once the catalog has committed a plan. Unless the options accept the loss, it only previews it.
+// recoverCluster returns once the catalog has committed a plan. Without AcceptsDataLoss, it only previews it.
 func (r *forcedRecovery) recoverCluster(ctx context.Context) error {
 	response, err := r.sendRequest(ctx, !r.options.AcceptsDataLoss)
 	if err == nil {
@@ -268,7 +268,9 @@ func (r *forcedRecovery) checkIsNeeded(response *pb.RecoverClusterResponse) erro
 
 // sendRequest repeats one request until its outcome is final. It fails once a group has had no leader for the call
 // timeout. A recovery that has begun continues without the caller.
-func (r *forcedRecovery) sendRequest(ctx context.Context, isDryRun bool) (response *pb.RecoverClusterResponse, _ error) {
+func (r *forcedRecovery) sendRequest(
+	ctx context.Context, isDryRun bool,
+) (response *pb.RecoverClusterResponse, _ error) {
 	request := &pb.RecoverClusterRequest{
 		RequestId:       r.newRequestID(),
 		DryRun:          isDryRun,

@@ -119,7 +119,8 @@ func (s Status) listWaitWarnings() (warnings []string) {
 
 // NeedsRecovery reports whether a log has been forced, and no recovery has ended since.
 func (s Status) NeedsRecovery() bool {
-	return s.RecoveryWait != "" || slices.ContainsFunc(s.Groups, func(group GroupStatus) bool { return group.NeedsRecovery })
+	return s.RecoveryWait != "" ||
+		slices.ContainsFunc(s.Groups, func(group GroupStatus) bool { return group.NeedsRecovery })
 }
 
 func (s Status) listRecoveryWarnings() (warnings []string) {
