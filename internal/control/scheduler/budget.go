@@ -23,7 +23,8 @@ func (r *round) countAvailableRoutes() int {
 
 // findSkipReason returns why route, which source owns, cannot change now, or "".
 func (r *round) findSkipReason(source *groupState, route *routeEvidence) Reason {
-	if r.isImporting(r.getCurrent(route.ID)) || r.isPending(route.ID) {
+	_, isHeld := r.heldRoutes[route.ID]
+	if isHeld || r.isImporting(r.getCurrent(route.ID)) || r.isPending(route.ID) {
 		return SkipHandoffInProgress
 	}
 	return r.findLimit(source)

@@ -7,99 +7,184 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 )
 
-// colocateKeySets moves the routes of the divided key sets that anchor coordinates to one group, if their division
-// blocks transactions or overloads anchor, and if one group would do better. It reports whether it has.
-func (r *round) colocateKeySets(anchor *groupState) bool {
-	if len(anchor.windows.getLatest().keySets) == 0 || r.now.Monotonic < anchor.colocationDueAt || !r.hasSettled(anchor) {
+// finishShare is the cost of a finish, relative to that of its prepare.
+const finishShare = 0.35
+
+// colocation is a set of routes whose transactions would take one phase on one group.
+type colocation struct {
+	routes []keyspace.Route
+	owners []*groupState
+	// isBlocked is true if contention for a lock leaves the transactions unserved.
+	isBlocked bool
+}
+
+// colocateKeySets moves the routes of divided transactions to one group, if their division blocks them on source or
+// overloads it, and if one group would do better. It reports whether it has.
+func (r *round) colocateKeySets(source *groupState) bool {
+	latest := source.windows.getLatest()
+	isDue := source.trigger != "" || r.now.Monotonic >= source.colocationDueAt
+	if len(latest.keySets)+len(latest.prepares) == 0 || !isDue || r.findLimit(source) != "" {
 		return false
 	}
-	anchor.colocationDueAt = r.now.Monotonic + r.TrendLength/4
-	divided := slices.DeleteFunc(slices.Clone(anchor.getKeySets()), func(set keySet) bool { return !r.isDivided(set) })
-	var price divisionPrice
-	for _, set := range divided {
-		price.add(set, r.listGroups(set), 1)
-	}
-	isBlocked := price.blockedLoad > r.MinUtilization*anchor.getKeySets().getLoad()
-	if len(divided) < minPartSetCount || (!isBlocked && anchor.trigger != ReasonOverload) || r.findLimit(anchor) != "" {
+	source.colocationDueAt = r.now.Monotonic + r.TrendLength/4
+	planned, found := r.findColocation(source)
+	if !found {
 		return false
 	}
-	routes := r.listMovableRoutes(divided, isBlocked)
-	if len(routes) == 0 {
+	target := r.selectColocationTarget(planned)
+	if target == nil || !r.awaitRoutes(planned) {
 		return false
 	}
-	var highestUtilization float64
-	for _, route := range routes {
-		highestUtilization = max(highestUtilization, r.stateByID[route.Group].getUtilization())
+	detail := fmt.Sprintf("transactions with keys on %d groups overload group %d", len(planned.owners), source.id)
+	if planned.isBlocked {
+		detail = fmt.Sprintf("transactions with keys on %d groups contend for a lock", len(planned.owners))
 	}
-	// A blocked load is a part of the demand only, so it needs spare capacity. Any other must lower the highest load.
-	limit := (1 - r.getTolerance()) * highestUtilization
-	if isBlocked {
-		limit = max(limit, r.HighWatermark)
-	}
-	target := r.selectColocationTarget(routes, limit)
-	if target == nil {
-		return false
-	}
-	detail := fmt.Sprintf("transactions with a load of %.0f/s have keys on several groups", price.dividedLoad)
-	for _, route := range routes {
+	for _, route := range planned.routes {
 		if route.Group != target.id {
 			r.addTrial(r.stateByID[route.Group], route.Span, []Piece{{Span: route.Span, Group: target.id}})
 			r.moveRoute(route, target, ReasonColocation, detail)
 			r.recentReliefs[string(route.Start)] = recentRelief{at: r.now.Monotonic, isWholeMove: true}
 		}
+		// The attempts that have begun keep their two phases, and look like a load on single keys.
+		r.heldRoutes[route.ID] = r.now.Monotonic + 2*r.TrendLength
 	}
 	return true
 }
 
-// listMovableRoutes returns the routes of the keys of sets, or nil if they are too many or if one cannot move now.
-// Unless isUrgent, that includes a cooldown.
-func (r *round) listMovableRoutes(sets keySets, isUrgent bool) (routes []keyspace.Route) {
+// findColocation returns the routes of the transactions whose division harms source, unless they are too many to move.
+func (r *round) findColocation(source *groupState) (planned colocation, found bool) {
+	sets := r.listBlockedTransactions(source)
+	planned.isBlocked = len(sets) > 0
+	if !planned.isBlocked {
+		sets = slices.DeleteFunc(slices.Clone(source.getKeySets()), func(set keySet) bool { return !r.isDivided(set) })
+		var price divisionPrice
+		for _, set := range sets {
+			price.add(set, r.listGroups(set), 1)
+		}
+		planned.isBlocked = price.blockedLoad > r.MinUtilization*source.getKeySets().getLoad()
+		if len(sets) < minPartSetCount || (!planned.isBlocked && source.trigger != ReasonOverload) {
+			return planned, false
+		}
+	}
 	for _, key := range sets.listKeys(keyspace.Span{}) {
-		if len(routes) > 0 && routes[len(routes)-1].Contains(key) {
+		if count := len(planned.routes); count > 0 && planned.routes[count-1].Contains(key) {
 			continue
 		}
 		route, _ := r.view.Table().Find(key)
-		isChanging := r.isImporting(route) || r.isPending(route.ID) || (!isUrgent && r.getCooldown(route.ID) > 0)
-		if len(routes) == 2*r.MaxHandoffs || isChanging || r.isUndone(route.Span) || !r.isLoadKnown(route) {
-			return nil
+		owner := r.stateByID[route.Group]
+		if len(planned.routes) == r.getMaxSourceHandoffs() || !r.hasSettled(owner) || r.isUndone(route.Span) {
+			return planned, false
 		}
-		routes = append(routes, route)
+		planned.routes = append(planned.routes, route)
+		if !slices.Contains(planned.owners, owner) {
+			planned.owners = append(planned.owners, owner)
+		}
 	}
-	return routes
+	return planned, len(planned.owners) > 1
 }
 
-// selectColocationTarget returns the group of routes that would have the lowest utilization with all of them, if that
-// is below limit.
-func (r *round) selectColocationTarget(routes []keyspace.Route, limit float64) (best *groupState) {
-	var owners []*groupState
-	var sets keySets
-	for _, route := range routes {
-		if owner := r.stateByID[route.Group]; !slices.Contains(owners, owner) {
-			owners = append(owners, owner)
-			sets = append(sets, owner.getKeySets()...)
+// listBlockedTransactions returns the prepares on source that exceed the rate of their key's lock, and what all groups
+// have sampled of the transactions with the same anchors. Few of those commit, so their key sets may be missing.
+func (r *round) listBlockedTransactions(source *groupState) (sets keySets) {
+	anchorRoutes := map[keyspace.RouteID]bool{}
+	for _, prepare := range source.forecast.current.listPrepares() {
+		if prepare.rates[0] > maxLockRate && r.isDivided(prepare) {
+			route, _ := r.view.Table().Find(prepare.Keys[1])
+			anchorRoutes[route.ID] = true
 		}
 	}
-	for _, candidate := range owners {
+	if len(anchorRoutes) == 0 {
+		return nil
+	}
+	hasAnchorRoute := func(key []byte) bool {
+		route, _ := r.view.Table().Find(key)
+		return anchorRoutes[route.ID]
+	}
+	for _, state := range r.states {
+		for _, set := range slices.Concat(state.forecast.current.listPrepares(), state.forecast.current.listKeySets()) {
+			if slices.ContainsFunc(set.Keys, hasAnchorRoute) && r.isDivided(set) {
+				sets = append(sets, set)
+			}
+		}
+	}
+	return sets
+}
+
+// awaitRoutes reports whether the routes of planned may move now. While blocked transactions wait for a handoff, no
+// relief starts another: it would spread their repeated attempts.
+func (r *round) awaitRoutes(planned colocation) (isReady bool) {
+	isReady = !slices.ContainsFunc(planned.routes, func(route keyspace.Route) bool {
+		isCoolingDown := !planned.isBlocked && r.getCooldown(route.ID) > 0
+		return r.isImporting(route) || r.isPending(route.ID) || !r.isLoadKnown(route) || isCoolingDown
+	})
+	if planned.isBlocked {
+		for _, route := range planned.routes {
+			r.heldRoutes[route.ID] = r.now.Monotonic + r.TrendLength/2
+		}
+	}
+	return isReady
+}
+
+// selectColocationTarget returns the owner that would have the lowest utilization with all routes of planned, or nil if
+// that gains nothing.
+func (r *round) selectColocationTarget(planned colocation) (best *groupState) {
+	// Any part of a group serves more blocked transactions than a lock admits, so only the other load has to fit.
+	limit := r.TargetUtilization
+	if !planned.isBlocked {
+		limit = 0
+		for _, owner := range planned.owners {
+			limit = max(limit, (1-r.getTolerance())*owner.getUtilization())
+		}
+	}
+	var sets keySets
+	for _, owner := range planned.owners {
+		sets = append(sets, owner.getKeySets()...)
+	}
+	for _, candidate := range planned.owners {
 		load := candidate.load
 		var pieces []Piece
-		for _, route := range routes {
+		for _, route := range planned.routes {
 			if route.Group != candidate.id {
 				load += r.findRouteLoad(route).load
 				pieces = append(pieces, Piece{Span: route.Span, Group: candidate.id})
 			}
 		}
-		price := r.priceChange(sets, pieces)
-		for _, owner := range owners {
-			load += price.overhead[owner.id]
-		}
-		hasHandoffs := candidate.incomingCount+len(pieces) <= r.MaxHandoffs
-		isEligible := !candidate.IsDraining && !candidate.IsShortOfDisk && !candidate.IsAtRouteLimit && !candidate.IsDegraded
 		// The routes may hold keys of other sets, which their moves divide.
-		isGain := price.dividedLoad < 0 && price.blockedLoad <= 0
-		if utilization := load / candidate.capacity; isEligible && hasHandoffs && isGain && utilization < limit {
+		price := r.priceChange(sets, pieces)
+		isGain := price.blockedLoad <= 0 && (planned.isBlocked || price.dividedLoad < 0)
+		load -= r.measureProtocolLoad(planned, price)
+		isEligible := !candidate.IsDraining && !candidate.IsShortOfDisk && !candidate.IsAtRouteLimit && !candidate.IsDegraded
+		if utilization := load / candidate.capacity; isEligible && isGain && utilization < limit {
 			best = candidate
 			limit = utilization
 		}
 	}
 	return best
+}
+
+// measureProtocolLoad returns the load on the routes of planned that a colocation with price removes. Of blocked
+// transactions that is all, because their repeated attempts hide how many there are.
+func (r *round) measureProtocolLoad(planned colocation, price divisionPrice) (load float64) {
+	for _, owner := range planned.owners {
+		if !planned.isBlocked {
+			load -= price.overhead[owner.id]
+			continue
+		}
+		isPlanned := func(set keySet) bool {
+			return slices.ContainsFunc(planned.routes, func(route keyspace.Route) bool {
+				return route.Group == owner.id && route.Contains(set.Keys[0])
+			})
+		}
+		for _, prepare := range owner.forecast.current.listPrepares() {
+			if isPlanned(prepare) {
+				load += (1 + finishShare) * prepare.load
+			}
+		}
+		for _, set := range owner.forecast.current.listKeySets() {
+			if isPlanned(set) && r.isDivided(set) {
+				load += set.load
+			}
+		}
+	}
+	return load
 }

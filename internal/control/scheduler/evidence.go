@@ -29,8 +29,8 @@ type routeEvidence struct {
 	hasSize    bool
 	bytes      uint64
 	middleKey  []byte
-	// The route counts as a part of its group's flood until floodEndsAt.
-	floodEndsAt time.Duration
+	// hasSteadyLoad is true if most of the route's load preceded its group's last flood.
+	hasSteadyLoad bool
 	// listIndex is the route's index in the latest list of listRouteLoads, which saves a map.
 	listIndex int
 }
@@ -54,9 +54,10 @@ type loadWindow struct {
 	// offeredLoad is the whole load, whatever has been replaced.
 	offeredLoad float64
 	// goodput is nil if the leader does not report it.
-	goodput *float64
-	parts   []routePart
-	keySets []*pb.KeySet
+	goodput  *float64
+	parts    []routePart
+	keySets  []*pb.KeySet
+	prepares []*pb.KeySet
 	// isPartial is true if load excludes most of what the group was offered.
 	isPartial bool
 }
@@ -231,6 +232,7 @@ func (s *Scheduler) decodeWindow(group *groupEvidence, window *pb.LoadWindow, vi
 		sequence: window.Sequence, duration: time.Duration(window.DurationNanos), load: window.UnlistedLoad,
 		capacity: window.Capacity, servedLoad: window.ServedLoad, parts: make([]routePart, 0, len(window.Routes)),
 		offeredLoad: window.OfferedLoad, goodput: window.Goodput, keySets: decodeKeySets(window),
+		prepares: selectValidSets(window.Prepares),
 	}
 	for _, listed := range window.Routes {
 		load := float64(listed.GetLoad())

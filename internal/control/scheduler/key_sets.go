@@ -44,15 +44,18 @@ type keySets []keySet
 
 // decodeKeySets returns the valid key sets of window.
 func decodeKeySets(window *pb.LoadWindow) (sets []*pb.KeySet) {
-	for _, set := range window.KeySets {
-		if len(set.GetKeys()) > 1 && set.Load > 0 && set.Cost > 0 && !math.IsInf(float64(set.Load+set.Cost), 0) {
-			sets = append(sets, set)
-		}
-	}
+	sets = selectValidSets(window.KeySets)
 	for _, route := range window.Routes {
 		sets = append(sets, decodeTransactionBounds(route)...)
 	}
 	return sets
+}
+
+func selectValidSets(sets []*pb.KeySet) []*pb.KeySet {
+	return slices.DeleteFunc(slices.Clone(sets), func(set *pb.KeySet) bool {
+		isValid := len(set.GetKeys()) > 1 && set.Load > 0 && set.Cost > 0 && !math.IsInf(float64(set.Load+set.Cost), 0)
+		return !isValid
+	})
 }
 
 // decodeTransactionBounds returns the key sets of release 0.2.0, which reports only their outermost keys. Each gets a
@@ -119,25 +122,42 @@ func (h windowSeries) scaleKeySets(totalLoad float64) (sets keySets) {
 		return nil
 	}
 	scale := totalLoad / sets.getLoad()
+	for index := range sets {
+		sets[index].load *= scale
+	}
+	sets.setRates()
+	return sets
+}
+
+// listPrepares returns the prepares of h, at their mean load.
+func (h windowSeries) listPrepares() (prepares keySets) {
+	for _, window := range h {
+		for _, set := range window.prepares {
+			share := float64(window.duration) / float64(h.getDuration())
+			prepares = append(prepares, keySet{KeySet: set, load: share * float64(set.Load)})
+		}
+	}
+	prepares.setRates()
+	return prepares
+}
+
+func (s keySets) setRates() {
 	type keyUse struct{ count, rate float64 }
 	uses := map[string]keyUse{}
-	for index := range sets {
-		set := &sets[index]
-		set.load *= scale
+	for _, set := range s {
 		for _, key := range set.Keys {
 			use := uses[string(key)]
 			uses[string(key)] = keyUse{count: use.count + 1, rate: use.rate + set.getRate()}
 		}
 	}
-	for index := range sets {
-		set := &sets[index]
+	for index := range s {
+		set := &s[index]
 		set.rates = make([]float64, len(set.Keys))
 		for keyIndex, key := range set.Keys {
 			use := uses[string(key)]
 			set.rates[keyIndex] = use.rate * max(0, 1-chanceRepeatCount/use.count)
 		}
 	}
-	return sets
 }
 
 // getRate returns the operations per second that s stands for.

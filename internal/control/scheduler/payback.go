@@ -72,17 +72,16 @@ func (p *reliefPlanner) detectFlood(routes []routeLoad) {
 	}
 	p.source.floodEndsAt = p.now.Monotonic + p.TrendLength
 	for _, route := range routes {
-		// Only new load counts: after a collapse of the estimate, every background route would qualify.
-		if route.getRise() >= max(route.baseline, p.source.capacity/maxOverloadHandoffs) {
-			route.floodEndsAt = p.source.floodEndsAt
-		}
+		route.hasSteadyLoad = route.getRise() < route.baseline
 	}
 }
 
 func (p *reliefPlanner) isFlooded() bool { return p.now.Monotonic < p.source.floodEndsAt }
 
+// isPartOfFlood reports whether route has new load in a flood, and enough that the moves of such routes could end it.
+// Only new load counts: after a collapse of the estimate, every background route would qualify.
 func (p *reliefPlanner) isPartOfFlood(route routeLoad) bool {
-	return p.now.Monotonic < route.floodEndsAt
+	return p.isFlooded() && !route.hasSteadyLoad && route.load*maxOverloadHandoffs >= p.source.capacity
 }
 
 // chargeMove adds the move of route to the source's account.

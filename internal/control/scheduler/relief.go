@@ -107,7 +107,7 @@ func (p *reliefPlanner) relieve(routes []routeLoad, isRising bool) {
 // findReliefSkipReason returns why route cannot change now, or "". A move costs in proportion to its bytes,
 // so it waits until the overload has cost the route as much.
 func (p *reliefPlanner) findReliefSkipReason(route routeLoad) Reason {
-	if !p.canRelieveDuringImport(route.ID) {
+	if _, isHeld := p.heldRoutes[route.ID]; isHeld || !p.canRelieveDuringImport(route.ID) {
 		return SkipHandoffInProgress
 	}
 	if p.now.Monotonic-p.source.receivedAt > maxSourceEvidenceAge {

@@ -25,22 +25,23 @@ const (
 
 // keySet describes a sampled operation with several keys. See [pb.KeySet].
 type keySet struct {
+	// anchor is the key by which the operation was routed.
 	anchor string
 	// encodedKeys holds the other keys as [wire.AppendBytes] writes them.
 	encodedKeys []byte
 	// cost is that of the whole operation on one group, and localCost that of the part that this group has received.
 	cost            float64
 	localCost       float64
+	isPrepare       bool
 	isReadOnly      bool
 	hasFixedAnchor  bool
 	checksRevisions bool
 }
 
-// newKeySet returns the keys of an operation with steps, or nil if it has only one. A prepare has none, because the
-// commit of its transaction lists its key.
+// newKeySet returns the keys of an operation with steps, or nil if it has only one.
 func newKeySet(operation *wire.Operation) *keySet {
 	if operation.Opcode == wire.OpPrepare {
-		return nil
+		return describePrepare(operation)
 	}
 	set := keySet{
 		cost: readCost, localCost: estimateTransactionCost(operation),
@@ -78,6 +79,19 @@ func newKeySet(operation *wire.Operation) *keySet {
 	return &set
 }
 
+// describePrepare returns the prepared key and its transaction's anchor, or nil if the prepare takes a shared lock.
+func describePrepare(prepare *wire.Operation) *keySet {
+	transaction := prepare.GetTransaction()
+	if !transaction.HasWriteStep() {
+		return nil
+	}
+	cost := estimateTransactionCost(prepare)
+	return &keySet{
+		anchor: string(prepare.Key), encodedKeys: wire.AppendBytes(nil, transaction.Anchor), cost: cost, localCost: cost,
+		isPrepare: true,
+	}
+}
+
 func (k *keySet) getSize() int { return len(k.anchor) + len(k.encodedKeys) }
 
 // encode returns the set for a report. localLoad is the part of this group's load that it stands for.
@@ -97,15 +111,18 @@ func (s *sample) getAnchor() string {
 	return s.keySet.anchor
 }
 
-// selectKeySets returns a systematic sample of about count of the key sets of samples, which stand for offeredLoad.
-func (s *Sampler) selectKeySets(samples []sample, offeredLoad float64, count int) (selected []*pb.KeySet) {
+// selectKeySets returns a systematic sample of about count of the prepares among samples, or of their other key sets.
+// All samples together stand for offeredLoad.
+func (s *Sampler) selectKeySets(samples []sample, isPrepare bool, offeredLoad float64, count int) []*pb.KeySet {
+	isCandidate := func(taken sample) bool { return taken.keySet != nil && taken.keySet.isPrepare == isPrepare }
+	var selected []*pb.KeySet
 	var weight, offeredWeight float64
 	var setCount, size int
 	for _, taken := range samples {
 		if taken.origin != originLookup {
 			offeredWeight += taken.weight
 		}
-		if taken.keySet != nil {
+		if isCandidate(taken) {
 			weight += taken.weight
 			size += taken.keySet.getSize()
 			setCount++
@@ -118,7 +135,7 @@ func (s *Sampler) selectKeySets(samples []sample, offeredLoad float64, count int
 	step := weight / float64(count)
 	remaining := step * s.drawUniform()
 	for _, taken := range samples {
-		if taken.keySet == nil {
+		if !isCandidate(taken) {
 			continue
 		}
 		// A heavy sample is listed once, because the scheduler takes a repeated key for a contended one.

@@ -113,6 +113,7 @@ func TestKeySetAndGoodputOfATransactionDoNotDependOnItsPhases(t *testing.T) {
 	require.Greater(t, divided.ServedLoad, 1.5*whole.ServedLoad)
 	require.InEpsilon(t, whole.GetGoodput(), divided.GetGoodput(), 1e-9)
 	require.Len(t, divided.KeySets, 1)
+	require.Equal(t, [][]byte{[]byte("c"), []byte("a")}, divided.Prepares[0].Keys)
 	require.Equal(t, whole.KeySets[0].Keys, divided.KeySets[0].Keys)
 }
 

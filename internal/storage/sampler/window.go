@@ -73,7 +73,8 @@ func (s *Sampler) closeWindow(now, length time.Duration) *pb.LoadWindow {
 	if length == timing.ColdWindow && !isCongested {
 		keySetCount = coldKeySetCount
 	}
-	window.KeySets = s.selectKeySets(samples, window.OfferedLoad, keySetCount)
+	window.KeySets = s.selectKeySets(samples, false, window.OfferedLoad, keySetCount)
+	window.Prepares = s.selectKeySets(samples, true, window.OfferedLoad, keySetCount/2)
 	for rank, part := range s.groupByRoute(samples) {
 		share := part.weight / totalWeight
 		load := share * window.OfferedLoad

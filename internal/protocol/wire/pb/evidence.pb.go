@@ -51,7 +51,10 @@ type LoadWindow struct {
 	KeySets []*KeySet `protobuf:"bytes,17,rep,name=key_sets,json=keySets,proto3" json:"key_sets,omitempty"`
 	// The served load without the cost of dividing key sets among groups. A transaction counts at its anchor, by its
 	// written keys, so the sum over all groups does not depend on the routes. Release 0.2.0 omits it.
-	Goodput       *float64 `protobuf:"fixed64,18,opt,name=goodput,proto3,oneof" json:"goodput,omitempty"`
+	Goodput *float64 `protobuf:"fixed64,18,opt,name=goodput,proto3,oneof" json:"goodput,omitempty"`
+	// A sample of the prepares that write, each with its own cost and two keys: the prepared one, and its anchor. They
+	// show a transaction also while it is too contended to commit.
+	Prepares      []*KeySet `protobuf:"bytes,19,rep,name=prepares,proto3" json:"prepares,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -196,6 +199,13 @@ func (x *LoadWindow) GetGoodput() float64 {
 		return *x.Goodput
 	}
 	return 0
+}
+
+func (x *LoadWindow) GetPrepares() []*KeySet {
+	if x != nil {
+		return x.Prepares
+	}
+	return nil
 }
 
 // The keys of one sampled operation, which is cheapest while one group has them all.
@@ -610,7 +620,7 @@ var File_evidence_proto protoreflect.FileDescriptor
 
 const file_evidence_proto_rawDesc = "" +
 	"\n" +
-	"\x0eevidence.proto\x12\vhollowbrook\x1a\froutes.proto\"\xd3\x04\n" +
+	"\x0eevidence.proto\x12\vhollowbrook\x1a\froutes.proto\"\x84\x05\n" +
 	"\n" +
 	"LoadWindow\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12%\n" +
@@ -630,7 +640,8 @@ const file_evidence_proto_rawDesc = "" +
 	"\tshed_load\x18\x0f \x01(\x01R\bshedLoad\x12)\n" +
 	"\x10nominal_capacity\x18\x10 \x01(\x01R\x0fnominalCapacity\x12.\n" +
 	"\bkey_sets\x18\x11 \x03(\v2\x13.hollowbrook.KeySetR\akeySets\x12\x1d\n" +
-	"\agoodput\x18\x12 \x01(\x01H\x00R\agoodput\x88\x01\x01B\n" +
+	"\agoodput\x18\x12 \x01(\x01H\x00R\agoodput\x88\x01\x01\x12/\n" +
+	"\bprepares\x18\x13 \x03(\v2\x13.hollowbrook.KeySetR\bpreparesB\n" +
 	"\n" +
 	"\b_goodputJ\x04\b\n" +
 	"\x10\vJ\x04\b\v\x10\f\"\xbb\x01\n" +
@@ -702,14 +713,15 @@ var file_evidence_proto_depIdxs = []int32{
 	2, // 0: hollowbrook.LoadWindow.routes:type_name -> hollowbrook.RouteLoad
 	5, // 1: hollowbrook.LoadWindow.sizes:type_name -> hollowbrook.RouteSize
 	1, // 2: hollowbrook.LoadWindow.key_sets:type_name -> hollowbrook.KeySet
-	3, // 3: hollowbrook.RouteLoad.detail:type_name -> hollowbrook.RouteDetail
-	4, // 4: hollowbrook.RouteDetail.frequent_keys:type_name -> hollowbrook.KeyLoad
-	6, // 5: hollowbrook.RouteDetail.transaction_suffixes:type_name -> hollowbrook.Span
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	1, // 3: hollowbrook.LoadWindow.prepares:type_name -> hollowbrook.KeySet
+	3, // 4: hollowbrook.RouteLoad.detail:type_name -> hollowbrook.RouteDetail
+	4, // 5: hollowbrook.RouteDetail.frequent_keys:type_name -> hollowbrook.KeyLoad
+	6, // 6: hollowbrook.RouteDetail.transaction_suffixes:type_name -> hollowbrook.Span
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_evidence_proto_init() }
