@@ -59,7 +59,12 @@ func (e *Evaluation) Evaluate(
 		e.Result.Status = wire.StatusConditionFailed
 		return false
 	}
-	e.Next = Record{Present: true, Revision: revision, ExpiresAt: current.ExpiresAt, Value: current.Value}
+	// A composite literal would be built on the stack, and its copy would wait for the stores of its single bytes.
+	e.Next.Present = true
+	e.Next.Type = wire.RecordString
+	e.Next.Revision = revision
+	e.Next.ExpiresAt = current.ExpiresAt
+	e.Next.Value = current.Value
 	switch operation.Opcode {
 	case wire.OpPut:
 		e.Next.Value = operation.Value
