@@ -110,6 +110,8 @@ func (r *replica) collectReplication(out metricWriter) {
 	out.writeGauge("apply_lag_entries", "Committed entries that are not applied.",
 		float64(status.CommitIndex-min(status.AppliedIndex, status.CommitIndex)))
 	out.writeGauge("log_bytes", "Size of the Raft log.", float64(status.LogBytes))
+	out.writeGauge("network_delay_seconds", "Shortest recent round trip from this leader to a quorum; 0 below 10 ms.",
+		status.NetworkDelay.Seconds())
 	out.writeGauge("log_sync_seconds", "Moving average of the time to sync a log write.", status.AppendLatency.Seconds())
 	out.writeGauge("apply_seconds", "Moving average of the time to apply a batch of entries.",
 		status.ApplyLatency.Seconds())
