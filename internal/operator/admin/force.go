@@ -152,9 +152,8 @@ func (r *forcedRecovery) forceCatalog(ctx context.Context) (hasLeader bool, err 
 		if process.GetLeaderReplicaId() != 0 {
 			hasLeader = true
 		}
-		if process != nil && !version.PlannedRecovery.IsEnabled(process.MaxClusterVersion) {
-			return false, fmt.Errorf("a recovery needs cluster version %d; upgrade %s first", version.PlannedRecovery,
-				process.GetNode().GetName())
+		if err := checkSupportsRecovery(process); err != nil {
+			return false, err
 		}
 	}
 	if hasLeader && r.canReachCatalog(ctx) {
@@ -314,11 +313,27 @@ func (r *forcedRecovery) callRecoverCluster(
 	if _, err := r.GetStatus(ctx); err != nil {
 		return nil, err
 	}
-	response, err := callProcess(ctx, r.Client, r.catalog.Preferred(), api.RecoverCluster, request, surveyTimeout)
+	leaderAddress := r.catalog.Preferred()
+	// A failure shows again in the next call.
+	describe := &pb.DescribeProcessRequest{}
+	process, _ := callProcess(ctx, r.Client, leaderAddress, api.DescribeProcess, describe, probeTimeout)
+	if err := checkSupportsRecovery(process); err != nil {
+		return nil, err
+	}
+	response, err := callProcess(ctx, r.Client, leaderAddress, api.RecoverCluster, request, surveyTimeout)
 	if isTemporary(err) {
 		return &pb.RecoverClusterResponse{WaitReason: err.Error()}, nil
 	}
 	return response, err
+}
+
+// checkSupportsRecovery accepts a nil process.
+func checkSupportsRecovery(process *pb.ProcessDescription) error {
+	if process == nil || version.PlannedRecovery.IsEnabled(process.MaxClusterVersion) {
+		return nil
+	}
+	return fmt.Errorf("a recovery needs cluster version %d; upgrade %s and every other running node first",
+		version.PlannedRecovery, process.GetNode().GetName())
 }
 
 func encodeGroups(ids []keyspace.GroupID) (encoded []uint32) {

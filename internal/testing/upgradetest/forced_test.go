@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
 )
@@ -53,5 +54,38 @@ func TestUpgradeRecoversACatalogThatThePreviousReleaseHasForced(t *testing.T) {
 	stopLoad()
 	require.False(t, getStatus(t, c.Cluster).NeedsRecovery())
 	c.run("group", "drain", "2")
+	require.Equal(t, "sold", strings.TrimSpace(string(runCommand(t, c.Cluster, "get", "seat"))))
+}
+
+func TestRecoveryDuringAnUpgradeNeedsOnlyTheRunningNodes(t *testing.T) {
+	previous := buildRelease(t, previousReleaseCommit)
+	current := clustertest.BuildExecutable(t)
+	c := mixedCluster{clustertest.Start(t, localcluster.Options{Executable: previous, Groups: 1, NoAutoSplit: true}), t}
+	c.run("put", "seat", "sold")
+	c.restart(previous, c.Terminate, "node-1-3") // It has applied the put once it is ready.
+	lostNames := []string{"node-1-1", "node-1-2"}
+	for _, name := range lostNames {
+		require.NoError(t, c.Kill(name))
+	}
+	arguments := []string{"node", "force-recover", "1", "--accept-data-loss"}
+	requireRefusal := func(expected string) {
+		output, err := exec.Command(current, append(arguments, "--dir", c.Directory(), "--timeout", "1m")...).CombinedOutput()
+		require.Error(t, err)
+		require.Contains(t, string(output), expected)
+	}
+	requireRefusal("upgrade catalog-")
+	c.restart(current, c.Terminate, "catalog-1", "catalog-2", "catalog-3")
+	requireRefusal("upgrade node-1-3 first")
+	restartProcess(t, c.Cluster, "node-1-3", current)
+	waitUntil(t, "the registration", func() bool {
+		replica, _, _ := getStatus(t, c.Cluster).FindReplica("node-1-3")
+		return replica.BuildVersion == version.Number
+	})
+	c.run(arguments...)
+	require.Equal(t, version.MaxCluster, getClusterVersion(t, c.Cluster))
+	for _, name := range lostNames {
+		require.NoError(t, c.Restart(name))
+	}
+	c.run("node", "safe-to-stop", "--wait", "node-1-3")
 	require.Equal(t, "sold", strings.TrimSpace(string(runCommand(t, c.Cluster, "get", "seat"))))
 }
