@@ -202,7 +202,7 @@ func (p *pipeline) drainQueue() {
 	for p.collectReplies(); len(p.queue) > 0; {
 		interval := firstPollInterval
 		if !p.mayHaveEarlyReply() { // Thousands of connections may wait under overload, when each poll costs goodput.
-			interval = min(max(interval, p.queue[0].getAge()), minReadInterval)
+			interval = min(max(interval, 2*p.queue[0].getAge()), minReadInterval)
 		}
 		p.waitForProgress(interval)
 	}

@@ -1,8 +1,16 @@
 package gateway
 
-import "golang.org/x/sys/unix"
+import (
+	"unsafe"
 
+	"golang.org/x/sys/unix"
+)
+
+// pollPeerClose never blocks, so it bypasses Go's scheduler.
 func pollPeerClose(descriptor uintptr) (hasClosed bool) {
-	readyCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLRDHUP}}, 0)
-	return readyCount > 0
+	request := unix.PollFd{Fd: int32(descriptor), Events: unix.POLLRDHUP}
+	var timeout unix.Timespec
+	readyCount, _, errno := unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&request)), 1,
+		uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
+	return errno == 0 && readyCount > 0
 }

@@ -25,7 +25,8 @@ func (c *connection) attendToClient() {
 	if c.library.hasSocketTimeout && c.hasPipelineWrite {
 		c.input.readAtMinRate()
 	}
-	if !c.hasDeparted.Load() && c.rawSocket.hasPeerClosed() {
+	mayHaveLeft := c.server.platform.Monotonic()-c.input.readTime >= firstPollInterval
+	if mayHaveLeft && !c.hasDeparted.Load() && c.rawSocket.hasPeerClosed() {
 		c.markDeparted()
 	}
 }
