@@ -37,13 +37,13 @@ func (b *Budget) Limit() int { return int(b.limit) }
 // Used returns the bytes in use.
 func (b *Budget) Used() int { return int(b.used.Load()) + b.getExternalBytes() }
 
-// HasRoom reports whether size more bytes fit within level.
-func (b *Budget) HasRoom(size int, level Level) bool {
+// HasCapacity reports whether size more bytes fit within level.
+func (b *Budget) HasCapacity(size int, level Level) bool {
 	return int64(b.Used()+size) <= b.limit/8*int64(level)
 }
 
 // IsShort reports whether [Optional] memory is exhausted.
-func (b *Budget) IsShort() bool { return !b.HasRoom(0, Optional) }
+func (b *Budget) IsShort() bool { return !b.HasCapacity(0, Optional) }
 
 // Reserve adds size bytes if they fit within level, and reports whether they did.
 func (b *Budget) Reserve(size int, level Level) bool {

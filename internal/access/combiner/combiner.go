@@ -29,7 +29,7 @@ import (
 var (
 	ErrTooLarge = fmt.Errorf("a transaction may have at most %d keys, %d operations and %d MiB",
 		wire.MaxTransactionKeyCount, wire.MaxTransactionStepCount, wire.MaxTransactionSize>>20)
-	ErrNoMemory   = errors.New("the memory budget has no room for the values")
+	ErrNoMemory   = errors.New("the memory budget has no capacity for the values")
 	errOverloaded = fmt.Errorf("%w: too many commands wait for the same keys", dispatch.ErrOverloaded)
 	errExpired    = fmt.Errorf("%w: the command waited behind others on its keys, or others kept changing them",
 		dispatch.ErrTimeout)

@@ -99,8 +99,8 @@ func (q *queue) orderJobs() {
 	})
 }
 
-// updatePriorities reports whether a caller has departed from a backlog. Without a backlog the next round has room for
-// its jobs, which it still needs if it has only closed its side of the connection.
+// updatePriorities reports whether a caller has departed from a backlog. Without a backlog the next round takes its
+// jobs, which it still needs if it has only closed its side of the connection.
 func (q *queue) updatePriorities(now time.Duration) (hasDeparted bool) {
 	for _, job := range q.jobs {
 		previous := job.request.priority

@@ -48,7 +48,7 @@ type queue struct {
 	firstConflictTime time.Duration
 	// lastLockedKeys has the locks of the last round, if that has needed them and has committed.
 	lastLockedKeys [][]byte
-	// isBacklogged is set if the last round had no room for all jobs that were waiting.
+	// isBacklogged is set if the last round had no capacity for all jobs that were waiting.
 	isBacklogged bool
 	overload     OverloadState
 	// isReordered is set while jobs may not be in the order of arrival.

@@ -277,7 +277,7 @@ func (v *View) dropRecords() {
 	*v = View{memory: v.memory}
 }
 
-// settleMemory makes the budget count the view as it is now and addedBytes more, unless it has no room for that.
+// settleMemory makes the budget count the view as it is now and addedBytes more, unless it has no capacity for that.
 func (v *View) settleMemory(addedBytes int) error {
 	size := v.storedBytes + v.commitBytes + addedBytes
 	level := budget.Essential
@@ -324,7 +324,7 @@ func (v *View) runJob(job Job, isFirst bool) error {
 	return err
 }
 
-// loadRecords reads the missing key, and with it the listed keys of jobs, as far as the round has room for them.
+// loadRecords reads the missing key, and with it the listed keys of jobs, as far as the round has capacity for them.
 func (v *View) loadRecords(store Transactor, deadline time.Duration, jobs []queuedJob) error {
 	var gets []wire.Operation
 	if v.missingKey != nil {

@@ -136,7 +136,7 @@ func (l *backlog) restartArrivals(arrivalTime, now time.Duration) {
 }
 
 // isAnsweringExpiredPipeline reports whether a backlog has reached its pipelineLimit at now, and has unwritten replies.
-// Refusals are so fast that they empty the socket within a pipeline, so further input counts as its rest. A younger
+// Refusals are so fast that they empty the socket within a pipeline, so further input counts as its rest. A newer
 // backlog must restart, because go-redis in full-duplex mode always sends before it has all replies.
 func (l *backlog) isAnsweringExpiredPipeline(now time.Duration) bool {
 	c := l.connection

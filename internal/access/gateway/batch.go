@@ -84,6 +84,8 @@ type batch struct {
 	// jobs, unless empty, has a job for each operation, which is then only a slot for its reply.
 	jobs      []*job
 	hasScript bool
+	// mayFlushScripts is set if a job is an EXEC that may contain SCRIPT FLUSH.
+	mayFlushScripts bool
 	// jobByKey has the index of the first job on each key since the last script, by key hash. jobKeyCount counts those
 	// keys, and the jobs without any.
 	jobByKey    map[uint64]int
@@ -314,7 +316,7 @@ func (b *batch) finishOperation() {
 	}
 }
 
-// storeValue returns a copy of value, the result of s, unless the budget has no room for it.
+// storeValue returns a copy of value, the result of s, unless the budget has no capacity for it.
 func (b *batch) storeValue(s *batchOperation, value []byte) (stored []byte, isStored bool) {
 	if len(value) >= largeValueSize {
 		if !b.reserveValueBytes(s, len(value), len(value)) {

@@ -144,15 +144,15 @@ func (p *pipeline) repeatEarly(keyHash uint64) {
 		// A part of a joined transaction runs after the earlier parts, and only the front of the queue divides one.
 		isRepeatable := b.pendingCount.Load() == 0 && t.isTooLarge && !t.isPart &&
 			(!t.isReserved || len(t.earlierParts) == 0)
-		if isRepeatable && p.hasQueueRoom(wire.MaxTransactionSize) &&
-			p.server.budget.HasRoom(wire.MaxTransactionSize, budget.Optional) {
+		if isRepeatable && p.hasQueueCapacity(wire.MaxTransactionSize) &&
+			p.server.budget.HasCapacity(wire.MaxTransactionSize, budget.Optional) {
 			b.repeatTransaction()
 		}
 		return
 	}
 	s := busy.operation
 	size := int(s.deferredSize.Load())
-	if size == 0 || !p.hasQueueRoom(size) || !p.server.budget.Reserve(size, getLevel(size)) {
+	if size == 0 || !p.hasQueueCapacity(size) || !p.server.budget.Reserve(size, getLevel(size)) {
 		return
 	}
 	busy.repeatTime = p.server.platform.Monotonic()

@@ -34,7 +34,7 @@ func (c *scope) checkKeys(keys [][]byte) bool {
 }
 
 // queueKeys calls queue with keys, or a copy of them, for operations with opcode. Those apply at one instant. More
-// deletes than a transaction has room for run as a [coordinator.BulkDelete] instead.
+// deletes than a transaction has capacity for run as a [coordinator.BulkDelete] instead.
 func (c *scope) queueKeys(opcode wire.Opcode, keys [][]byte, queue func(keys [][]byte)) {
 	switch {
 	case len(keys) == 1 || c.isAtomic():

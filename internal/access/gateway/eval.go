@@ -174,8 +174,24 @@ func (r *jobRun) RunCommand(arguments [][]byte) (reply []byte, err error) {
 	return r.output.Buffer, r.view.Err()
 }
 
+// mustPrecede reports whether the order of b and a SCRIPT command matters. It does not for scripts that are cached.
+func (b *batch) mustPrecede(arguments [][]byte) bool {
+	if !b.hasScript {
+		return false
+	}
+	isMissing := func(digest []byte) bool { return b.connection.server.findScript(digest) == nil }
+	switch getName(arguments[1]) {
+	case "load":
+		return b.mayFlushScripts || isMissing(script.ComputeDigest(arguments[2]))
+	case "exists":
+		return b.mayFlushScripts || slices.ContainsFunc(arguments[2:], isMissing)
+	default:
+		return true
+	}
+}
+
 func runScriptAdministration(c *scope, arguments [][]byte) {
-	if c.run == nil && c.connection.pipeline.batch.hasScript {
+	if c.run == nil && c.connection.pipeline.batch.mustPrecede(arguments) {
 		c.connection.pipeline.runBatch() // The earlier scripts use the cache first.
 	}
 	operands := arguments[2:]

@@ -9,7 +9,7 @@ import (
 
 const (
 	maxEngineCount = 16
-	// memoryPerEngine leaves room for each engine's own route cache.
+	// memoryPerEngine leaves memory for each engine's own route cache.
 	memoryPerEngine = 64 << 20
 )
 

@@ -75,6 +75,7 @@ func runIdempotent(c *scope, arguments [][]byte) {
 // describeFirstAttempt returns the first attempt at unixMilliseconds, with its age by the cluster time.
 func (c *connection) describeFirstAttempt(unixMilliseconds int64) coordinator.FirstAttempt {
 	var options wire.Options
-	options.SetFirstAttempt(unixMilliseconds, time.UnixMilli(c.engine.GetClusterTime()).Sub(time.UnixMilli(unixMilliseconds)))
+	age := time.UnixMilli(c.engine.GetClusterTime()).Sub(time.UnixMilli(unixMilliseconds))
+	options.SetFirstAttempt(unixMilliseconds, age)
 	return coordinator.GetFirstAttempt(&options)
 }

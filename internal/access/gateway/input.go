@@ -267,7 +267,7 @@ func (in *input) waitForInput(buffer []byte, idleLimit time.Time) (size int, err
 	return c.socket.Read(buffer)
 }
 
-// prepareInput makes room in the input buffer. It returns false if the budget has none, after which
+// prepareInput frees space in the input buffer. It returns false if the budget has none, after which
 // the parser discards the incomplete command.
 func (in *input) prepareInput() bool {
 	c := in.connection

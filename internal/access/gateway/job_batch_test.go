@@ -64,6 +64,7 @@ func testDependentPipelinesHaveLargeBatches(t *testing.T, cluster *localcluster.
 		"INCR a;GET a", "INCR a;APPEND b x", "INCR a;" + eval + "a", "SET a@ 1;" + eval + "z", "MSET a 1 z 2;GET z",
 		"MULTI;INCR a;EXPIRE a 1000;EXEC;SET b@ 1", "MSET a 1 b 2;MSET y 1 z 2", "SETRANGE r 7 x;STRLEN r;TTL r",
 		"GETSET a 1;INCRBYFLOAT a 1;RENAME a z;DEL a z", "TIME;" + eval + "a",
+		`SCRIPT LOAD "return 1";EVALSHA ` + computeDigest("return 1") + " 0;INCR a", "SET a 1 EX 1000;PTTL a;APPEND a 1",
 	} {
 		registry := prometheus.NewRegistry()
 		server, shutDown := startServer(t, Config{Endpoints: cluster.Endpoints, Timeout: testTimeout, Registerer: registry})

@@ -69,7 +69,8 @@ func testDeleteOfLongKeys(t *testing.T, server *Server) {
 
 func testIdempotentDeleteWithALongFirstKey(t *testing.T, server *Server) {
 	c := dial(t, server.Address())
-	command := slices.Concat([]string{"IDEMPOTENT", "id", "DEL", strings.Repeat("z", wire.MaxKeySize)}, listKeys("l", 5000))
+	command := slices.Concat([]string{"IDEMPOTENT", "id", "DEL", strings.Repeat("z", wire.MaxKeySize)},
+		listKeys("l", 5000))
 	for range 2 {
 		c.requireReplies("SET l1 1", ok)
 		require.Equal(t, ":1\r\n", c.runCommand(command...))

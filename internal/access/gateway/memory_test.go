@@ -100,8 +100,6 @@ func TestLargeValuesStayWithinTheBudget(t *testing.T) {
 func TestIncompleteEvalsKeepNoMemory(t *testing.T) {
 	t.Parallel()
 	server, _ := startWithoutCluster(t, Config{Timeout: 10 * time.Millisecond})
-	occupiedBytes := server.budget.Limit() / 8 * 6
-	server.budget.Add(occupiedBytes)
 	var clients []*rawClient
 	missingSizes := []int{1000, 1}
 	var sources, commands []string
@@ -112,10 +110,15 @@ func TestIncompleteEvalsKeepNoMemory(t *testing.T) {
 		clients[index].requireReplies("PING", `\+PONG`)
 		clients[index].writeText(commands[index][:len(commands[index])-missingSize])
 	}
-	time.Sleep(retentionTime)
+	areBothBuffered := func() bool { return server.budget.Used() > 2*connectionBytes+len(sources[0])*3/2 }
+	require.Eventually(t, areBothBuffered, testTimeout, time.Millisecond)
+	occupiedBytes := server.budget.Limit() / 8 * 6
+	server.budget.Add(occupiedBytes)
 	// The cache keeps the complete source.
 	maxBytes := occupiedBytes + 2*connectionBytes + len(sources[1]) + initialInputSize
-	isReleased := func() bool { return server.budget.Used() <= maxBytes }
+	isReleased := func() bool {
+		return server.scripts.FindSource([]byte(computeDigest(sources[1]))) != nil && server.budget.Used() <= maxBytes
+	}
 	require.Eventually(t, isReleased, testTimeout, time.Millisecond)
 
 	server.budget.Add(-occupiedBytes)

@@ -87,11 +87,12 @@ func queueCommand(c *connection, entry *command, arguments [][]byte) {
 	if !m.isAborted {
 		clones, size := cloneArguments(arguments)
 		var refusal error
-		if len(m.commands) == wire.MaxTransactionStepCount || m.size+size > wire.MaxEncodedTransactionSize {
+		switch {
+		case len(m.commands) == wire.MaxTransactionStepCount || m.size+size > wire.MaxEncodedTransactionSize:
 			refusal = combiner.ErrTooLarge
-		} else if c.mayNeedLostScript(arguments) {
+		case c.mayNeedLostScript(arguments):
 			refusal = errLostScript
-		} else if !c.waitForMemory(size, getLevel(m.size+size)) {
+		case !c.waitForMemory(size, getLevel(m.size+size)):
 			refusal = errNoMemory
 		}
 		if refusal != nil {
@@ -134,6 +135,9 @@ func runExec(c *connection, _ [][]byte) {
 			kind = scriptJob
 		}
 		c.scope.queueJob(kind, m.listKeys(), m.size, m.runOnView)
+		if m.flags&hasSubcommands != 0 {
+			c.pipeline.batch.mayFlushScripts = true
+		}
 	default:
 		isJoinable := len(m.watched) == 0 && m.flags&hasIdempotencyKey == 0
 		c.scope.queueTransaction(m.listKeys(), m.size, isJoinable, func() {

@@ -6,6 +6,7 @@ import (
 	"net"
 	"os/exec"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"strconv"
 	"strings"
@@ -240,6 +241,9 @@ func listFaultTriggers() map[string]resendTrigger {
 // Under the same trigger and default settings, no library applies a command more often than against Valkey.
 func TestResendsAgainstValkey(t *testing.T) {
 	suite.RequireProgram(t, "valkey-server")
+	if info, _ := debug.ReadBuildInfo(); slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		t.Skip("the clients' timeouts need a gateway without the race detector")
+	}
 	clients := listPipelineClients(t)
 	cluster := clustertest.Start(t, localcluster.Options{Groups: 1})
 	for name, commands := range map[string][][]string{

@@ -310,7 +310,7 @@ func (p *pipeline) waitForCapacity(newest *batch, mustWait bool) {
 		hasStall := p.queue[0].getAge() >= p.server.getSlowAge()
 		runningCount := p.countRunning()
 		isFull := runningCount >= maxRunningCount && (isTransaction || hasStall)
-		if !isFull && (!mustWait || isSilent || hasStall) && p.hasQueueRoom(0) && !p.server.budget.IsShort() {
+		if !isFull && (!mustWait || isSilent || hasStall) && p.hasQueueCapacity(0) && !p.server.budget.IsShort() {
 			return
 		}
 		interval := firstPollInterval
@@ -346,8 +346,8 @@ func (p *pipeline) countQueued(b *batch) {
 	p.queuedPayloadSize += b.payloadSize
 }
 
-// hasQueueRoom reports whether the queue may grow by size bytes.
-func (p *pipeline) hasQueueRoom(size int) bool {
+// hasQueueCapacity reports whether the queue may grow by size bytes.
+func (p *pipeline) hasQueueCapacity(size int) bool {
 	return p.queuedBytes+p.queuedPayloadSize+int(p.valueBytes.Load())+size < maxQueuedBytes
 }
 

@@ -181,7 +181,7 @@ func TestShutdownWaitsForTheRestOfAShortPipelineOfGoRedis(t *testing.T) {
 	require.True(t, c.drain.isRefusing, "after the end of the pipeline")
 }
 
-// The pipeline has begun after the shutdown, and is too young for errorShutdown.
+// The pipeline has begun after the shutdown, and is too recent for errorShutdown.
 func TestNewCommandOfGoRedisKeepsItsTimeoutDuringAShutdown(t *testing.T) {
 	server, _ := startWithoutCluster(t, Config{Timeout: DefaultTimeout})
 	c, _ := newUnservedConnection(t, server)

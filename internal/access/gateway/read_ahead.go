@@ -36,7 +36,7 @@ var errPipelineTooLong = fmt.Errorf(
 
 // readAhead buffers input while a write blocks. Most clients write a whole pipeline before they read, and would
 // otherwise deadlock. If the write stays blocked, it closes the connection. Where that must wait, it skips the
-// commands that it has no room for.
+// commands that it has no capacity for.
 func (w *replyWriter) readAhead() {
 	c := w.connection
 	stalledBytes := int64(c.chargedBytes)
@@ -91,7 +91,7 @@ func (w *replyWriter) isWriteOverdue(blockedTime, silentTime time.Duration) bool
 	}
 }
 
-// growOverflow makes room for readAhead, and reports whether there is any.
+// growOverflow frees space for readAhead, and reports whether there is any.
 func (in *input) growOverflow() bool {
 	overflow := in.overflow
 	if len(overflow) < cap(overflow) {
@@ -106,7 +106,7 @@ func (in *input) growOverflow() bool {
 	return true
 }
 
-// skipCommands replaces the commands that have not run by their count, and leaves room in the overflow. It returns
+// skipCommands replaces the commands that have not run by their count, and leaves space in the overflow. It returns
 // false at a protocol error, which stays in the input.
 func (in *input) skipCommands() (isValid bool) {
 	c := in.connection

@@ -109,7 +109,7 @@ func (b *batch) releaseValue(s *batchOperation) {
 		b.addValueBytes(-size)
 		c.chargedBytes += size
 		c.output.chunkBytes += size
-	} else if len(b.jobs) > 0 { // It makes room for the replies of postponed jobs.
+	} else if len(b.jobs) > 0 { // It frees space for the replies of postponed jobs.
 		b.releaseValueBytes(cap(s.result.Value))
 		s.result.Value = nil
 	}

@@ -27,7 +27,7 @@ func runPing(c *scope, arguments [][]byte) {
 	}
 }
 
-// replyWithArgument writes a large argument from the input, because the budget has reserved no room for copies.
+// replyWithArgument writes a large argument from the input, because the budget has reserved no capacity for copies.
 func (c *scope) replyWithArgument(argument []byte) {
 	if len(argument) < largeValueSize || c.isAtomic() {
 		c.reply().WriteBulk(argument)

@@ -47,7 +47,8 @@ type transaction struct {
 	firstKey []byte
 	// isReserved is set once the budget counts the largest possible results.
 	isReserved bool
-	// isLargeRead is set if the operations are gets that run as a [coordinator.BulkRead], without the limits of a transaction.
+	// isLargeRead is set if the operations are gets that run as a [coordinator.BulkRead], without the limits of a
+	// transaction.
 	isLargeRead bool
 	// isPart is set for a result of splitParts.
 	isPart bool
@@ -86,9 +87,9 @@ func (b *batch) canJoin(keys [][]byte) bool {
 	if t == nil || !t.isJoinable || t.err != nil || len(b.operations) == 0 || b.isFull(&wire.Operation{}) {
 		return false
 	}
-	hasRoom := t.keyCount+len(keys) <= wire.MaxTransactionKeyCount &&
+	hasCapacity := t.keyCount+len(keys) <= wire.MaxTransactionKeyCount &&
 		len(b.operations)+len(keys) <= wire.MaxTransactionStepCount
-	return hasRoom && slices.ContainsFunc(keys, func(key []byte) bool {
+	return hasCapacity && slices.ContainsFunc(keys, func(key []byte) bool {
 		return *b.findSlot(key, maphash.Bytes(keySeed, key)) != 0
 	})
 }

@@ -57,7 +57,7 @@ func (in *input) readAtMinRate() {
 		return
 	}
 	memory := in.server.budget
-	for socket.receivedBytes < in.minReceivedBytes && memory.HasRoom(memory.Limit()/4, budget.Optional) {
+	for socket.receivedBytes < in.minReceivedBytes && memory.HasCapacity(memory.Limit()/4, budget.Optional) {
 		if !in.growOverflow() {
 			break
 		}

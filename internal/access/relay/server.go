@@ -203,7 +203,7 @@ func (c *connection) forwardRequest(request *wire.Request) (isAccepted bool, err
 	if c.unansweredCount.Load() <= 0 && len(request.Operations) < targetFrameSize {
 		level = budget.Essential
 	}
-	if s.isDraining.Load() || !s.config.Budget.HasRoom(len(request.Operations), level) {
+	if s.isDraining.Load() || !s.config.Budget.HasCapacity(len(request.Operations), level) {
 		return false, nil
 	}
 	operationCount, err := c.caller.Forward(request, c.canWrite)
@@ -257,7 +257,7 @@ func (c *connection) HandleOutcome(_ wire.SessionID, sequence uint64, result *wi
 			c.server.refusedWrites.Record(c.server.config.Logger, c.conn)
 		}
 		pending.notices = newFailureNotice(sequence, err).appendTo(pending.notices)
-	case len(result.Value) > smallResultSize && !c.hasRoom(len(result.Value), c.worker.Engine.IsOutcomeOfWrite()):
+	case len(result.Value) > smallResultSize && !c.hasCapacity(len(result.Value), c.worker.Engine.IsOutcomeOfWrite()):
 		pending.notices = notice{kind: noticeDropped, number: sequence}.appendTo(pending.notices)
 	default:
 		if c.worker.selector.SelectNext() {
@@ -274,12 +274,12 @@ func (c *connection) HandleOutcome(_ wire.SessionID, sequence uint64, result *wi
 	}
 }
 
-// hasRoom reports whether a result of size bytes may wait for the client to read it. Otherwise the client
+// hasCapacity reports whether a result of size bytes may wait for the client to read it. Otherwise the client
 // sends the operation again, which makes a write's outcome unknown if its group has dropped the result.
-func (c *connection) hasRoom(size int, isWrite bool) bool {
+func (c *connection) hasCapacity(size int, isWrite bool) bool {
 	s := c.server
 	if isWrite {
-		return s.config.Budget.HasRoom(size, budget.Essential)
+		return s.config.Budget.HasCapacity(size, budget.Essential)
 	}
 	queuedBytes := c.conn.QueuedBytes()
 	level := budget.Optional
@@ -287,7 +287,7 @@ func (c *connection) hasRoom(size int, isWrite bool) bool {
 		level = budget.Essential
 	}
 	isCongested := s.output.IsMemoryShort(c.conn) || queuedBytes >= transport.MaxQueuedBytes/4
-	return !isCongested && s.config.Budget.HasRoom(size, level)
+	return !isCongested && s.config.Budget.HasCapacity(size, level)
 }
 
 // Flush implements [dispatch.Receiver].

@@ -110,7 +110,7 @@ func (e *Engine) StoreSource(source []byte) {
 	if len(source) > MaxSourceSize || size > e.config.CacheBytes {
 		return
 	}
-	if digest := computeDigest(source); e.Find(digest) == nil && e.FindSource(digest) == nil {
+	if digest := ComputeDigest(source); e.Find(digest) == nil && e.FindSource(digest) == nil {
 		e.addEntry(&Script{Digest: sourcePrefix + string(digest), size: size, source: bytes.Clone(source)})
 	}
 }
@@ -140,7 +140,7 @@ func (e *Engine) Load(source []byte) (*Script, error) {
 	if len(source) > MaxSourceSize {
 		return nil, fmt.Errorf("the script has %d bytes, the limit is %d", len(source), MaxSourceSize)
 	}
-	digest := computeDigest(source)
+	digest := ComputeDigest(source)
 	if cached := e.Find(digest); cached != nil {
 		return cached, nil
 	}
@@ -219,7 +219,8 @@ func (e *Engine) Run(call *Call, output *resp.Writer) error {
 	return err
 }
 
-func computeDigest(source []byte) []byte {
+// ComputeDigest returns the digest by which EVALSHA names source.
+func ComputeDigest(source []byte) []byte {
 	sum := sha1.Sum(source)
 	return hex.AppendEncode(nil, sum[:])
 }

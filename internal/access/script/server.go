@@ -150,7 +150,7 @@ func hashArgument(s *sandbox, state *lua.LState) int {
 	if lua.LVCanConvToString(state.Get(1)) {
 		text = checkString(state, 1)
 	}
-	return pushResults(state, s.newString(computeDigest([]byte(text))))
+	return pushResults(state, s.newString(ComputeDigest([]byte(text))))
 }
 
 func selectProtocol(s *sandbox, state *lua.LState) int {

@@ -116,7 +116,7 @@ func (r *frameReader) waitUntilDeliverable() {
 	}
 }
 
-// handleInput delivers the complete frames of data, which is in r.input, and makes room for the next read.
+// handleInput delivers the complete frames of data, which is in r.input, and frees space for the next read.
 func (r *frameReader) handleInput(data []byte) error {
 	c := r.conn
 	if c.slot != nil {
@@ -152,7 +152,7 @@ func (r *frameReader) handleInput(data []byte) error {
 	return nil
 }
 
-// replaceInput moves rest, which may be in r.input, into a new buffer with room for size bytes or more.
+// replaceInput moves rest, which may be in r.input, into a new buffer with space for size bytes or more.
 func (r *frameReader) replaceInput(size int, rest []byte) {
 	replacement := getBuffer(max(size, len(rest)+1))
 	replacement.bytes = append(replacement.bytes, rest...)

@@ -30,7 +30,7 @@
 ## Open
 
 The limit still restarts if the network itself pauses between two commands: outside a burst, or until the gateway has answered all that it has.
-`TestPauseWithinAPipelineOfGoRedisKeepsItsLimit` is expected to fail.
+It is a [stated limit](../../../docs/reference/guarantees.md#resends-of-redis-clients), which `TestEmptySocketRestartsThePipelineLimit` shows.
 
 No server can fix that completely. The rest of a pipeline that arrives after the earlier replies has the same bytes and times as the next pipeline of a busy client.
 A gateway that keeps the limit for the first fails the second after 4 s. Input that arrives before those replies can likewise be a full-duplex stream.

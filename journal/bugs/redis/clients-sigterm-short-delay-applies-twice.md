@@ -44,4 +44,4 @@ ever closes the first also closes the second. One that closes neither never exit
 - **Rejected on paper: refusing all commands for 6 s before the close.** That tolerates pauses of up to 6 s. But each restart would fail the commands of
   each busy client of redis-py for that time, and a restart is promised to fail none.
 
-`TestShutdownCutsNoPipelineThatResumesAtAReply` and `TestShortTimeoutKeepsTheShutdownPause` are expected failures.
+It is a [stated limit](../../../docs/reference/guarantees.md#resends-of-redis-clients), which `TestShutdownClosesAtTheSecondPromptInput` and `TestShutdownPauseFollowsAShortTimeout` show.

@@ -11,4 +11,5 @@
 - **Exposure**, after the fix for [unsaturated streams](full-duplex-stream-fails.md). 200 callers of 10 KB without a delay had 2% errors. 30 callers of 40 KB had 81% before
   any of these fixes, and were not run again. An ioredis that [counts as go-redis](old-go-redis-resends-long-pipeline.md) expires after 2 s: 74% errors on overloaded cores,
   with only the first half of that fix. Fast refusals inflate these shares.
-- **Open.** `TestSaturatedFullDuplexStreamDoesNotExpire` is expected to fail.
+- **Limit.** Its cause is not a slow pipeline, and such a stream has the same handshake as any other connection. It is a [stated limit](../../../docs/reference/guarantees.md#resends-of-redis-clients),
+  which `TestEndlessInputOfGoRedisExpires` shows.

@@ -10,4 +10,4 @@
   client has read anything. It must skip the second command in the first run, and apply it in the other. It could refuse it in
   both, but only by refusing every client's copy of any command whose reply was not confirmed, on all gateways and with no time
   limit: one crash would stop each busy counter. Numbering commands needs the client's help, which is what `IDEMPOTENT` is.
-- **Test.** `TestResendAfterALostReplyAppliesOnce`, an expected failure. It also shows that `IDEMPOTENT` applies once.
+- **Test.** `TestResendAfterALostReplyAppliesOnceOnlyWithAnID`, for a [stated limit](../../../docs/reference/guarantees.md#resends-of-redis-clients). It also shows that `IDEMPOTENT` applies once.

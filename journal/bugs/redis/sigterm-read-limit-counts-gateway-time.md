@@ -9,4 +9,4 @@
 - **Tests.** `TestShutdownReadsAPipelineOfRedisPyToItsEnd` and `TestShutdownReadsAPipelineAfterALongTimeout`.
 - **Cost.** A shutdown lasts as long as a pipeline of redis-py with a write, and up to 30 s longer if that client stops reading.
 - **Limit.** Other clients can stream endlessly, so a pause of the gateway still counts for them.
-- **Open.** The expected failure `TestShutdownOfAPausedGatewayCutsNoPipeline` shows that such a pause cuts the pipeline of an unnamed client.
+  That is a [stated limit](../../../docs/reference/guarantees.md#resends-of-redis-clients), which `TestShutdownReadsOnlyRedisPyBeyondItsLimit` shows.

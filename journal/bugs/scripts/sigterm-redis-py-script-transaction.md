@@ -10,4 +10,4 @@
 - **Tests.** `TestShutdownWithholdsNoScriptReplyFromRedisPy`, `TestShutdownWaitsForThePipelineAfterAScriptReply`.
 - **Cost.** A shutdown takes 6 s if the last command of an idle redis-py connection was `SCRIPT`.
 - **Limit.** A pipeline that starts later than that still reaches the next gateway without its script.
-  `TestLateShutdownSeparatesNoPipelineFromItsScript` is expected to fail.
+  That is a [stated limit](../../../docs/reference/guarantees.md#resends-of-redis-clients), which `TestLateShutdownClosesAtAPauseAfterAScriptReply` shows.
