@@ -180,7 +180,7 @@ func (p *reliefPlanner) selectTarget(load float64) (best target, found bool) {
 	}
 	occupancy := p.getOccupancy(best)
 	gain := p.source.load/p.capacity - occupancy - load/p.capacity/best.speed
-	harmsTarget := load > p.getRoom(best, 1-p.MinUtilization) && occupancy > p.MinUtilization
+	harmsTarget := load > p.getSpareLoad(best, 1-p.MinUtilization) && occupancy > p.MinUtilization
 	return best, gain >= p.MinUtilization && !harmsTarget
 }
 

@@ -26,7 +26,7 @@ func (r *round) findRouteLoad(route keyspace.Route) routeLoad {
 }
 
 // PlaceDrained returns the change that takes route off its draining group: a move, or a split if no single group
-// has room for its load. It returns false while that load is unknown, or if the groups with fewer than maxHandoffs
+// has capacity for its load. It returns false while that load is unknown, or if the groups with fewer than maxHandoffs
 // unfinished handoffs cannot carry it below the high watermark.
 func (p Placement) PlaceDrained(route keyspace.Route, maxHandoffs int) (Change, bool) {
 	r := p.round
@@ -40,7 +40,7 @@ func (p Placement) PlaceDrained(route keyspace.Route, maxHandoffs int) (Change, 
 	drained := r.findRouteLoad(route)
 	// A route follows the other keys of its transactions at once, because they are divided until it has.
 	companion := r.findCompanion(route)
-	if slices.Contains(targets, companion) && r.hasRoomToDrain(companion, drained.load) {
+	if slices.Contains(targets, companion) && r.canReceiveDrainedLoad(companion, drained.load) {
 		targets = []*groupState{companion}
 		maxHandoffs = max(maxHandoffs, r.MaxHandoffs)
 	}
@@ -56,7 +56,7 @@ func (p Placement) PlaceDrained(route keyspace.Route, maxHandoffs int) (Change, 
 			return Change{}, false
 		}
 		change.Action = ActionSplit
-		change.Detail = "no single group has room for the route's load"
+		change.Detail = "no single group has capacity for the route's load"
 		change.Load = drained.load
 		change.Evidence = r.citeWindows(source.groupEvidence, windows, drained.routeEvidence)
 	}
@@ -127,8 +127,8 @@ func (p Placement) CheckDrain(id keyspace.GroupID) error {
 	return nil
 }
 
-// hasRoomToDrain reports whether target can receive load from a draining group.
-func (r *round) hasRoomToDrain(target *groupState, load float64) bool {
+// canReceiveDrainedLoad reports whether target can receive load from a draining group.
+func (r *round) canReceiveDrainedLoad(target *groupState, load float64) bool {
 	isIdle := target.getUtilization() < r.MinUtilization
 	return load == 0 || isIdle || target.load+load < r.HighWatermark*target.capacity
 }
@@ -139,7 +139,7 @@ func (p Placement) assignPieces(route keyspace.Route, load float64, targets []*g
 	var best *groupState
 	for _, state := range targets {
 		isHot := load >= r.MinUtilization*state.capacity
-		if r.hasRoomToDrain(state, load) && (best == nil || r.compareGroups(state, best, isHot) < 0) {
+		if r.canReceiveDrainedLoad(state, load) && (best == nil || r.compareGroups(state, best, isHot) < 0) {
 			best = state
 		}
 	}

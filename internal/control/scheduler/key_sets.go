@@ -81,8 +81,8 @@ func decodeTransactionBounds(route *pb.RouteLoad) (sets []*pb.KeySet) {
 	return sets
 }
 
-// getKeySets returns the key sets of the group's episode, at its current level. If those are few, as in a stall, it adds
-// earlier ones.
+// getKeySets returns the key sets of the group's episode, at its current level. If those are few, as in a stall, it
+// adds earlier ones.
 func (g *groupState) getKeySets() keySets {
 	if g.hasKeySets {
 		return g.keySets
@@ -92,7 +92,8 @@ func (g *groupState) getKeySets() keySets {
 	for count := 0; first > 0 && (first > len(g.windows)-len(f.episode) || count < minKeySetCount); first-- {
 		count += len(g.windows[first-1].keySets)
 	}
-	load := f.episode.average(getKeySetLoad) * f.current.average(getOfferedLoad) / max(f.episode.average(getOfferedLoad), 1)
+	growth := f.current.average(getOfferedLoad) / max(f.episode.average(getOfferedLoad), 1)
+	load := growth * f.episode.average(getKeySetLoad)
 	if len(g.windows)-first > len(f.episode) {
 		load = max(load, g.windows[first:].average(getKeySetLoad))
 	}

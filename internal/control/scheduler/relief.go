@@ -85,7 +85,7 @@ func (p *reliefPlanner) relieve(routes []routeLoad, isRising bool) {
 	goal := max(p.goal, p.findLevel(p.targets, movable.load, movable.extra))
 	expected := p.source.load + movable.extra
 	routes = slices.DeleteFunc(routes, func(route routeLoad) bool {
-		// A move that overshoots the goal by more than it gains would take the room that other groups need.
+		// A move that overshoots the goal by more than it gains would take the capacity that other groups need.
 		isNeeded := expected-(route.load+route.extra)/2 > goal*p.capacity
 		if !isNeeded || !p.moveIfFitting(route, expected, goal*(1+2*p.getTolerance())) {
 			return false
@@ -145,7 +145,8 @@ func (p *reliefPlanner) moveIfFitting(route routeLoad, sourceLoad, limit float64
 	}
 	sourceLoad -= p.source.getUnreportedLoad(route.Span) // It would follow the route.
 	after := p.getOccupancy(best) + (route.load+route.extra)/p.capacity/best.speed
-	if after > min(limit, sourceLoad/p.capacity-p.MinUtilization) || route.load > p.getRoom(best, 1-p.MinUtilization) {
+	exceedsCapacity := route.load > p.getSpareLoad(best, 1-p.MinUtilization)
+	if after > min(limit, sourceLoad/p.capacity-p.MinUtilization) || exceedsCapacity {
 		return false
 	}
 	if !route.IsSingleKey() && len(p.findMaterialKeys(p.source, route)) > 0 {

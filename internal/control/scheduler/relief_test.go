@@ -48,7 +48,7 @@ func TestEarlierLoadInTheSameRouteStays(t *testing.T) {
 	}
 }
 
-func TestHotRangeOnAGroupWithRoomIsLeftAlone(t *testing.T) {
+func TestHotRangeOnAGroupWithSpareCapacityIsLeftAlone(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3)
 	c.traffic = []traffic{newUniform(0.65, 0, 100)}
@@ -168,7 +168,7 @@ func TestExactlyOneOfTwoEqualRoutesMoves(t *testing.T) {
 	}
 }
 
-func TestDegradedGroupIsATargetOnlyIfNoOtherHasRoom(t *testing.T) {
+func TestDegradedGroupIsATargetOnlyIfNoOtherHasCapacity(t *testing.T) {
 	t.Parallel()
 	for load, isUsed := range map[float64]bool{1.2: false, 2.1: true} {
 		c := newCluster(t, 4)

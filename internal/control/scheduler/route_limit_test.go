@@ -14,7 +14,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
-// fillGroupWithRoutes cuts the route of key directly after it, until its group has no room for another long cut.
+// fillGroupWithRoutes cuts the route of key directly after it, until its group cannot hold another long cut.
 func fillGroupWithRoutes(c *cluster, key []byte) {
 	const maxCutsPerCommand, maxRouteBytes = 1000, 2*wire.MaxKeySize + 64
 	for cutCount := 0; ; {

@@ -21,7 +21,7 @@ type Settings struct {
 	// ReactionHorizon is how early a trend is met. SizingHorizon is how long it is assumed to last.
 	ReactionHorizon, SizingHorizon time.Duration
 
-	// TargetUtilization is what relief aims for, if enough groups have room.
+	// TargetUtilization is what relief aims for, if enough groups have spare capacity.
 	TargetUtilization float64
 	// BacklogMargin multiplies a load that has left a backlog, which the targets must serve too.
 	BacklogMargin float64

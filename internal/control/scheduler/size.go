@@ -26,7 +26,7 @@ func (r *round) sizeDemand(source *groupState) demand {
 		// A stall within the evidence must not make the demand infinite.
 		sized.capacity = min(source.capacity, max(f.throughput, f.level/(2*r.BacklogMargin)))
 		sized.optimism = max(1, f.throughput/source.capacity)
-		// Many overloaded groups share the margin, because room and routes are scarce then.
+		// Many overloaded groups share the margin, because capacity and routes are scarce then.
 		sized.extra += f.level * (r.BacklogMargin - 1) / float64(r.overloadedCount)
 	}
 	return sized

@@ -44,7 +44,7 @@ func (p *reliefPlanner) selectTargets(movable float64, isRising bool) {
 			groupState: state, speed: min(1, state.nominalCapacity/p.source.nominalCapacity),
 			hasSimilarLoad: (sharesRise || !isRising) && !isFaster && p.isCongested(p.source),
 		}
-		if p.hasRoom(next) && !p.isFilledByBurst(next, sharesRise) {
+		if p.canReceiveLoad(next) && !p.isFilledByBurst(next, sharesRise) {
 			p.targets = append(p.targets, next)
 		}
 	}
@@ -57,20 +57,20 @@ func (p *reliefPlanner) selectTargets(movable float64, isRising bool) {
 }
 
 // isFilledByBurst reports whether a rise has overloaded next or taken it above the target utilization, and may still be
-// a short burst. Cuts for the little room that is left would follow every such burst, and serve none.
+// a short burst. Cuts for the little capacity that is left would follow every such burst, and serve none.
 func (p *reliefPlanner) isFilledByBurst(next target, sharesRise bool) bool {
-	isYoung := p.now.Monotonic-p.source.overloadedSince < p.TrendLength/2
+	isRecent := p.now.Monotonic-p.source.overloadedSince < p.TrendLength/2
 	// A relief removes the rise from the history, together with the replaced routes.
 	wasOverloaded := p.now.Monotonic-next.overloadedAt < p.TrendLength/2
 	hasRisen := sharesRise && next.forecast.getRise() > p.getTolerance()*next.capacity
-	return isYoung && (wasOverloaded || hasRisen && p.getOccupancy(next) > p.TargetUtilization)
+	return isRecent && (wasOverloaded || hasRisen && p.getOccupancy(next) > p.TargetUtilization)
 }
 
 func (p *reliefPlanner) compareTargets(a, b target) int {
 	return p.compareGroups(a.groupState, b.groupState, true)
 }
 
-func (p *reliefPlanner) hasRoom(next target) bool {
+func (p *reliefPlanner) canReceiveLoad(next target) bool {
 	return next.incomingCount < p.getMaxTargetHandoffs() && p.getOccupancy(next) < p.HighWatermark
 }
 
@@ -85,7 +85,7 @@ func (p *reliefPlanner) getMaxTargetHandoffs() int {
 
 func (p *reliefPlanner) findBestTarget() (best target, found bool) {
 	for _, next := range p.targets {
-		if p.hasRoom(next) && (!found || p.compareTargets(next, best) < 0) {
+		if p.canReceiveLoad(next) && (!found || p.compareTargets(next, best) < 0) {
 			best = next
 			found = true
 		}
@@ -113,7 +113,7 @@ func (p *reliefPlanner) explainLackOfTargets() Reason {
 
 // getOccupancy returns the target's utilization, with the load that has not left it yet and its own trend.
 func (p *reliefPlanner) getOccupancy(next target) float64 {
-	// A short trend may be the edge of a step, so it takes room only in proportion to its length.
+	// A short trend may be the edge of a step, so it takes capacity only in proportion to its length.
 	horizon := p.ReactionHorizon.Seconds() * next.forecast.trendLength.Seconds() / p.TrendLength.Seconds()
 	// The level lags behind a burst that has just begun.
 	lag := max(0, next.forecast.latestLoad-next.forecast.level)
@@ -125,8 +125,8 @@ func (p *reliefPlanner) getOccupancy(next target) float64 {
 	return occupancy
 }
 
-// getRoom returns the most load that can bring the target to utilization.
-func (p *reliefPlanner) getRoom(next target, utilization float64) float64 {
+// getSpareLoad returns the most load that can bring the target to utilization.
+func (p *reliefPlanner) getSpareLoad(next target, utilization float64) float64 {
 	return (utilization - p.getOccupancy(next)) * p.getFullLoad(next.groupState)
 }
 
@@ -166,7 +166,7 @@ func (p *reliefPlanner) assignQuotas(movable, extra float64, limit int) []quota 
 	findLevel := func(targets []target) float64 {
 		return max(p.findLevel(targets, movable, 0), min(p.findLevel(targets, movable, extra), p.HighWatermark))
 	}
-	candidates := slices.DeleteFunc(slices.Clone(p.targets), func(next target) bool { return !p.hasRoom(next) })
+	candidates := slices.DeleteFunc(slices.Clone(p.targets), func(next target) bool { return !p.canReceiveLoad(next) })
 	slices.SortStableFunc(candidates, p.compareTargets)
 	var selected []target
 	for _, next := range candidates {
@@ -185,14 +185,14 @@ func (p *reliefPlanner) assignQuotas(movable, extra float64, limit int) []quota 
 	for index, next := range selected {
 		quotas[index] = quota{target: next, load: next.speed * max(0, level-p.getOccupancy(next))}
 		total += quotas[index].load
-		carriable += p.getRoom(next, 1)
+		carriable += p.getSpareLoad(next, 1)
 	}
 	var moved float64
 	for index := range quotas {
 		next := &quotas[index]
 		next.load *= movable / total
 		if movable > carriable { // The excess stays on the source, so that it hurts no other group.
-			next.load = min(next.load, p.getRoom(next.target, p.HighWatermark))
+			next.load = min(next.load, p.getSpareLoad(next.target, p.HighWatermark))
 		}
 		moved += next.load
 	}

@@ -1,6 +1,7 @@
 package scheduler_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/control/scheduler"
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 )
 
 // runWithLimits runs a load of 0.9 that begins on group 1 of two. Each group serves dividedLimit of its capacity while
@@ -69,6 +71,20 @@ func TestUndoThatGainsNothingIsNotRepeatedAndDelaysNoRelief(t *testing.T) {
 	c.run(15 * time.Second)
 	require.Positive(t, slices.Min(c.measureLoads()))
 	require.False(t, slices.ContainsFunc(c.changes[changeCount:], isUndo))
+}
+
+func TestHarmfulMoveIsUndoneDuringItsImport(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2)
+	c.holdHandoff = true
+	c.areHandoffsAcquired = true
+	undoTimes, dividedShare := c.runWithLimits(8*time.Second, 1, 0.2)
+	require.Positive(t, dividedShare)
+	var violation error
+	if len(undoTimes) == 0 {
+		violation = errors.New("no change was undone")
+	}
+	knownbug.ExpectFailure(t, "harmful-move-lasts-for-its-import", "no change was undone", violation)
 }
 
 func TestEndOfALoadAndAStallUndoNothing(t *testing.T) {

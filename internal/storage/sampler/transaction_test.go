@@ -3,6 +3,7 @@ package sampler
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
@@ -165,4 +166,24 @@ func TestFollowerSamplesNoWorkOfItsStore(t *testing.T) {
 	s.RecordRewrite([]byte("key"), 1<<20)
 	s.RecordLookup([]byte("key"), 1000)
 	require.Empty(t, s.samples)
+}
+
+// BenchmarkCheckout records checkouts of three keys at a leader's full rate, with their windows.
+func BenchmarkCheckout(b *testing.B) {
+	const checkoutsPerTick = 15_000
+	s := New(Config{})
+	s.SetRoutes(keyspace.NewTable(keyspace.Route{ID: 1}))
+	s.SetFence(Fence{SchedulerTerm: 1, GroupTerm: 1}, 0)
+	commit := newCommit(wire.Transaction{}, "event/0001/stock", "seat/0001/000012345", "user/012345/tickets")
+	var now time.Duration
+	for b.Loop() {
+		recorder := s.StartFrame()
+		for range checkoutsPerTick {
+			s.RecordServed(recorder.Record(commit))
+		}
+		recorder.Finish()
+		now += TickInterval
+		s.Tick(now)
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N)/checkoutsPerTick, "ns/checkout")
 }

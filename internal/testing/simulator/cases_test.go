@@ -23,7 +23,7 @@ func loadCase(t testing.TB, name string) simulator.Config {
 		Scenario: played, GroupCount: 6, GroupCapacity: capacity, Settings: scheduler.DefaultSettings(),
 	}
 	switch name {
-	case "storm", "storm-no-room", "fleet":
+	case "storm", "storm-no-capacity", "fleet":
 		config.GroupCount = 200
 		config.RouteCount = 50_000
 	case "warm-routes":
@@ -152,9 +152,9 @@ func TestStormIsRelievedWorstFirstWithinTheBudgets(t *testing.T) {
 	}
 }
 
-func TestStormWithoutRoomChangesNothing(t *testing.T) {
+func TestStormWithoutSpareCapacityChangesNothing(t *testing.T) {
 	t.Parallel()
-	config := loadCase(t, "storm-no-room")
+	config := loadCase(t, "storm-no-capacity")
 	config.RouteCount = 4000
 	config.Scenario.Duration = 4 * time.Second
 	document := run(t, config)
@@ -285,8 +285,8 @@ func TestHandoffToAGroupWithoutAQuorumIsCancelled(t *testing.T) {
 	require.LessOrEqual(t, findLastUncleanSecond(document, "sale"), 4)
 }
 
-// Half of the groups have three hot routes each and are slightly overloaded. Each other group has room for one.
-func TestStormSharesScarceRoom(t *testing.T) {
+// Half of the groups have three hot routes each and are slightly overloaded. Each other group has capacity for one.
+func TestStormSharesScarceCapacity(t *testing.T) {
 	t.Parallel()
 	played, err := scenario.Parse("tight.yaml", []byte(`{duration: 6s,
   datasets: [{name: users, key: "user/{i:09}", count: 40000, presplit: true},

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/control/scheduler"
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 	"github.com/hollowbrook/hollowbrook/internal/testing/result"
 	"github.com/hollowbrook/hollowbrook/internal/testing/scenario"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simulator"
@@ -215,6 +216,24 @@ func TestDividedCountersAreColocated(t *testing.T) {
   streams: [{name: sale, dataset: seats, operations: {checkout: 1}, block_size: 1, stock_dataset: stock,
     counter_datasets: [total], rate: [[2s, 0], [2s, 0.2]]}]}`, 2)
 	document := run(t, config)
-	require.LessOrEqual(t, findLastUncleanSecond(document), 3, describeChanges(document))
+	require.Zero(t, countFailures(document), describeChanges(document))
+	require.LessOrEqual(t, findLastUncleanSecond(document), 2, describeChanges(document))
 	require.Contains(t, describeChanges(document), string(scheduler.ReasonColocation))
+}
+
+func TestCheckoutsOnSeatsThatReadsHaveSpreadKeepTheirGoodput(t *testing.T) {
+	t.Parallel()
+	config := newConfig(t, `{duration: 8s,
+  datasets: [{name: seats, key: "seat/{i:06}", count: 50000, value_size: 8},
+    {name: stock, key: "stock", count: 1, counter: 1}],
+  streams: [{name: sale, dataset: seats, operations: {checkout: 1}, block_size: 1, stock_dataset: stock,
+      idempotent: true, rate: [[3s, 0], [3s, 0.1]]},
+    {name: reads, dataset: seats, operations: {get: 1}, rate: [[1s, 0], [1s, 4]]}]}`, 4)
+	count := run(t, config).Streams[0].Succeeded
+	config.NoAutoSplit = true
+	var violation error
+	if pausedCount := run(t, config).Streams[0].Succeeded; float64(count) < minGoodputRatio*float64(pausedCount) {
+		violation = fmt.Errorf("%d checkouts succeeded, and %d with the scheduler paused", count, pausedCount)
+	}
+	knownbug.ExpectFailure(t, "spread-seats-block-later-checkouts", "with the scheduler paused", violation)
 }

@@ -157,7 +157,7 @@ func TestBurstCausesOnlyTheChangesThatASaleWithItsBeginningNeeds(t *testing.T) {
 			config := newConfig(t, generateBursts(seed), 3)
 			rate := config.Scenario.Streams[0].Rate
 			prefix := slices.DeleteFunc(slices.Clone(rate), func(point scenario.RatePoint) bool { return point.Time > at })
-			config.Scenario.Streams[0].Rate = append(prefix, scenario.RatePoint{Time: at, Value: rate.At(at)})
+			config.Scenario.Streams[0].Rate = slices.Concat(prefix, scenario.Rate{{Time: at, Value: rate.At(at)}})
 			config.PauseAt = at
 			loads := run(t, config).GroupLoad
 			require.Greater(t, loads[len(loads)-1].Utilization[change.Group], config.Settings.HighWatermark, "%s", change)

@@ -1,7 +1,7 @@
 # 300 ranges on 30 groups become hot at once.
-# No group has room, so there are skips and no changes.
+# No group has spare capacity, so there are skips and no changes.
 # For simulate --groups 200 --routes 50000. Rates are in units of one group's capacity: pass --rate-scale C.
-name: storm-no-room
+name: storm-no-capacity
 seed: 1
 duration: 30s
 timeout: 1s
