@@ -152,7 +152,7 @@ func newDiscardOldCopiesCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 		Long: "Delete the old copies of ranges that a forced recovery has kept.\n\n" +
 			"Nothing serves them, but they may hold writes that the recovered ranges lack. Until then those ranges do not " +
-			"merge, or return to the groups with the copies, and those groups cannot be removed.",
+			"return to the groups with the copies, and those groups cannot be removed.",
 		Example: "  hollowbrook group discard-old-copies",
 	}
 	return setAdminAction(command, func(ctx context.Context, call adminCall) error {

@@ -32,6 +32,9 @@ what they missed: a second first route, erased voters, and moves that no backup 
   incarnation, route version or replica ID. Registrations alone were not enough: a report arrived first, the catalog renewed two members that the
   group had removed, and so issued the very IDs that would have shown it to be old (`TestCatalogWhoseDisksAreAllOldCopiesCountsAsForced`).
   This is detection, not proof: while the groups that are ahead stay silent, that catalog still acts.
+- **An old copy first counted as an origin of an import.** Its range then could not be moved, merged or drained until the discard, and the commands
+  waited without saying why. For operators it now only keeps the range from returning to that group. The scheduler still leaves such a range
+  alone unless it is overloaded.
 
 ## Cost
 

@@ -62,6 +62,16 @@ func (v *View) ListStagedLosses() (spans []*pb.LossySpan) {
 // ListOldCopies returns the handoffs whose sources keep their copies until DiscardOldCopies. It must not be modified.
 func (v *View) ListOldCopies() []keyspace.Route { return v.recovery.oldCopies }
 
+// ListRetainingGroups returns the groups with an old copy of keys of span. They cannot receive those keys.
+func (v *View) ListRetainingGroups(span keyspace.Span) (groups []keyspace.GroupID) {
+	for _, handoff := range v.recovery.oldCopies {
+		if handoff.Overlaps(span) {
+			groups = append(groups, handoff.SourceGroup)
+		}
+	}
+	return groups
+}
+
 // HasOldCopies reports whether the group stores an old copy, or must delete one at its source.
 func (v *View) HasOldCopies(id keyspace.GroupID) bool {
 	return slices.ContainsFunc(v.recovery.oldCopies, func(handoff keyspace.Route) bool {

@@ -10,15 +10,10 @@ import (
 // maxOriginCount bounds the groups that an export reads through, each of which adds a round trip.
 const maxOriginCount = 3
 
-// ListOrigins returns the sources of the superseded handoffs and old copies that overlap span. They still hold an
-// older copy of its keys, so they cannot receive them.
+// ListOrigins returns the sources of the superseded handoffs that overlap span. They still hold an older copy of
+// its keys, so they cannot receive them.
 func (v *View) ListOrigins(span keyspace.Span) (groups []keyspace.GroupID) {
 	for _, handoff := range v.superseded {
-		if handoff.Overlaps(span) {
-			groups = append(groups, handoff.SourceGroup)
-		}
-	}
-	for _, handoff := range v.recovery.oldCopies {
 		if handoff.Overlaps(span) {
 			groups = append(groups, handoff.SourceGroup)
 		}
@@ -78,7 +73,12 @@ func (s *State) checkOldCopies(replaced []*RouteInfo, pieces []*pb.RoutePiece) e
 		if len(replaced) > 1 && (route.IsMoving() || len(s.ListOrigins(route.Span)) > 0) {
 			return Errorf(ErrStaleRoute, "route %d cannot merge before its import has ended", route.ID)
 		}
+		retainingGroups := s.ListRetainingGroups(route.Span)
 		for _, piece := range pieces {
+			if slices.Contains(retainingGroups, keyspace.GroupID(piece.GetGroup())) {
+				return Errorf(ErrConflict, "group %d keeps an old copy of route %d since a recovery; "+
+					"\"hollowbrook group discard-old-copies\" deletes it", piece.GetGroup(), route.ID)
+			}
 			if group := keyspace.GroupID(piece.GetGroup()); group != 0 && s.HoldsOldCopy(group, route.Route) {
 				return Errorf(ErrStaleRoute, "group %d still holds an older copy of route %d", group, route.ID)
 			}

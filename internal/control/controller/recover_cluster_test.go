@@ -14,6 +14,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/durable"
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
+	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
 	"github.com/hollowbrook/hollowbrook/internal/process/lifecycle"
 	"github.com/hollowbrook/hollowbrook/internal/process/serverconfig"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
@@ -353,4 +354,30 @@ func TestCatalogThatHasLostItsWholeLogCountsAsForced(t *testing.T) {
 	c.RunFor(5 * time.Second)
 	require.Empty(t, c.recoverCluster(&pb.RecoverClusterRequest{}).LossySpans)
 	require.True(t, c.hasKey("m"))
+}
+
+func TestOldCopyOnlyKeepsItsRangeFromReturning(t *testing.T) {
+	c := newCluster(t, 3, pausedSettings)
+	require.NoError(t, c.newWriter()("y"))
+	c.RunFor(time.Second)
+	c.loseEntries("n1c", []string{"n1a", "n1b"}, func() { c.moveRange(2, "m") })
+	c.start("n1a", "n1b")
+	c.recoverCluster(&pb.RecoverClusterRequest{AcceptsDataLoss: true})
+	c.waitUntilHealthy()
+	back := &pb.ManualChangeRequest_Split{Split: &pb.SplitRoutes{Cuts: []*pb.RouteCut{{Key: []byte("m"), Group: 1}}}}
+	_, err := callGroup(c, c.catalog, api.ChangeManually, &pb.ManualChangeRequest{Action: back})
+	require.ErrorContains(t, err, "discard-old-copies")
+	c.split(0, "t")
+	mustCall(c, api.DrainGroup, &pb.DrainGroupRequest{Group: 2})
+	c.RunFor(30 * time.Second)
+	require.Equal(t, []string{":1", "m:3", "t:3"}, c.listRouteGroups())
+	for _, decision := range mustCall(c, api.ListDecisions, &pb.ListDecisionsRequest{}).Decisions {
+		require.NotEqual(t, catalog.ReasonRejected, decision.Reason, "the drain has selected the group with the copy")
+	}
+	require.Equal(t, ownership.Released, c.getPhase("n1c", "y"))
+
+	mustCall(c, api.DiscardOldCopies, &pb.DiscardOldCopies{})
+	c.waitForStatus(func(status documents.Status) bool { return len(status.Groups) == 2 && status.PendingHandoffs == 0 })
+	c.moveRange(1, "t")
+	require.True(t, c.hasKey("y"))
 }

@@ -25,6 +25,11 @@ func (v SchedulerView) canSupersede(route keyspace.Route) bool {
 	return route.IsMoving() && v.IsAcquired != nil && v.IsAcquired(route) && v.Catalog.CanSupersede(route)
 }
 
+// ListRetainingGroups implements [scheduler.View].
+func (v SchedulerView) ListRetainingGroups(span keyspace.Span) []keyspace.GroupID {
+	return v.Catalog.ListRetainingGroups(span)
+}
+
 // ListOrigins implements [scheduler.View].
 func (v SchedulerView) ListOrigins(span keyspace.Span) []keyspace.GroupID {
 	return v.Catalog.ListOrigins(span)

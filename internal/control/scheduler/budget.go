@@ -30,9 +30,9 @@ func (r *round) findSkipReason(source *groupState, route *routeEvidence) Reason 
 	return r.findLimit(source)
 }
 
-// isImporting reports whether a handoff of keys of route is unfinished.
+// isImporting reports whether a handoff of keys of route is unfinished. A retained old copy counts as one.
 func (r *round) isImporting(route keyspace.Route) bool {
-	return route.IsMoving() || len(r.view.ListOrigins(route.Span)) > 0
+	return route.IsMoving() || len(r.view.ListOrigins(route.Span))+len(r.view.ListRetainingGroups(route.Span)) > 0
 }
 
 // canRelieveDuringImport reports whether a relief may change the route with id although it is being imported. The
@@ -47,6 +47,7 @@ func (r *round) canRelieveDuringImport(id keyspace.RouteID) bool {
 func (r *round) listOldHolders(routes []routeLoad) (groups []keyspace.GroupID) {
 	for _, route := range routes {
 		groups = append(append(groups, r.getCurrent(route.ID).SourceGroup), r.view.ListOrigins(route.Span)...)
+		groups = append(groups, r.view.ListRetainingGroups(route.Span)...)
 	}
 	return groups
 }

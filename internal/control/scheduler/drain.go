@@ -33,9 +33,11 @@ func (p Placement) PlaceDrained(route keyspace.Route, maxHandoffs int) (Change, 
 	if !r.isLoadKnown(route) {
 		return Change{}, false
 	}
+	retainingGroups := r.view.ListRetainingGroups(route.Span)
 	// A drain is not urgent, so its data never goes to fewer replicas.
 	targets := slices.DeleteFunc(slices.Clone(r.states), func(state *groupState) bool {
-		return state.id == route.Group || r.findExclusion(state) != "" || state.IsDegraded || !r.hasSettled(state)
+		return state.id == route.Group || r.findExclusion(state) != "" || state.IsDegraded || !r.hasSettled(state) ||
+			slices.Contains(retainingGroups, state.id)
 	})
 	drained := r.findRouteLoad(route)
 	// A route follows the other keys of its transactions at once, because they are divided until it has.

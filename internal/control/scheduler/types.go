@@ -51,6 +51,8 @@ type View interface {
 	MovingRoutes() []keyspace.Route
 	// ListOrigins returns the sources of the superseded handoffs that overlap span. They cannot receive its keys.
 	ListOrigins(span keyspace.Span) []keyspace.GroupID
+	// ListRetainingGroups returns the groups that keep an old copy of keys of span since a recovery. They cannot either.
+	ListRetainingGroups(span keyspace.Span) []keyspace.GroupID
 	// CountPinnedRoutes returns each group's routes whose pin outlasts now, outside excluded, which may be nil.
 	CountPinnedRoutes(now time.Time, excluded *keyspace.Span) map[keyspace.GroupID]int
 	// IsPaused reports whether an operator has paused automatic changes.

@@ -168,8 +168,16 @@ func (c *Client) DrainGroup(ctx context.Context, id keyspace.GroupID) error {
 		if group.State != documents.GroupDraining {
 			return "", fmt.Errorf("the drain of group %d was cancelled", id)
 		}
-		return fmt.Sprintf("group %d is draining: %d routes remain, %d handoffs are in progress", id, group.RouteCount,
-			status.PendingHandoffs), nil
+		const discard = "\"hollowbrook group discard-old-copies\""
+		if group.RouteCount == 0 && slices.Contains(status.OldCopyGroups, id) {
+			return "", fmt.Errorf("group %d has no routes, but keeps old copies; its drain ends after %s", id, discard)
+		}
+		pending := fmt.Sprintf("group %d is draining: %d routes remain, %d handoffs are in progress", id, group.RouteCount,
+			status.PendingHandoffs)
+		if len(status.OldCopyGroups) > 0 && status.PendingHandoffs == 0 {
+			pending += "; it may wait for " + discard
+		}
+		return pending, nil
 	})
 }
 

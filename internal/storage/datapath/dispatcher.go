@@ -3,7 +3,6 @@ package datapath
 import (
 	"time"
 
-	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/admission"
@@ -296,7 +295,7 @@ func (d *dispatcher) lacksBulkDiskSpace(chain *operationChain) bool {
 	// An intent counts its key twice. The log has it five times, and a checkpoint three times.
 	const diskBytesPerIntentByte = 4
 	size := chain.first.BulkSize
-	if size == 0 || !d.hasClusterVersion(version.Cluster3) {
+	if size == 0 {
 		return false
 	}
 	store := d.server.config.Store

@@ -818,7 +818,7 @@ type RestoreIdempotencyRequest struct {
 	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	// As in PinPage. The group stores all of them, or none if it does not serve one of their keys.
 	Records []byte `protobuf:"bytes,2,opt,name=records,proto3" json:"records,omitempty"`
-	// The run of the restore. The command of release 0.1.0 has none.
+	// The run of the restore.
 	RestoreEpoch  uint64 `protobuf:"varint,3,opt,name=restore_epoch,json=restoreEpoch,proto3" json:"restore_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

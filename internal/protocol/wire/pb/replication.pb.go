@@ -207,14 +207,14 @@ type PeerReport struct {
 	Leader bool `protobuf:"varint,8,opt,name=leader,proto3" json:"leader,omitempty"`
 	// The newest configuration that the replica knows to be committed. Only in replies.
 	Membership *Membership `protobuf:"bytes,9,opt,name=membership,proto3" json:"membership,omitempty"`
-	// With address, the recovery.Holder that runs the sender's replica ID. Release 0.1.0 sends 0.
+	// With address, the recovery.Holder that runs the sender's replica ID.
 	DirectoryId uint64 `protobuf:"fixed64,10,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`
 	// Only in replies.
 	Admission PeerReport_Admission `protobuf:"varint,11,opt,name=admission,proto3,enum=hollowbrook.PeerReport_Admission" json:"admission,omitempty"`
 	// If not zero, the sender is being rebuilt, and needs the entries after this index from any later leader.
 	RebuildIndex     uint64 `protobuf:"varint,12,opt,name=rebuild_index,json=rebuildIndex,proto3" json:"rebuild_index,omitempty"`
 	ReceivesSnapshot bool   `protobuf:"varint,13,opt,name=receives_snapshot,json=receivesSnapshot,proto3" json:"receives_snapshot,omitempty"`
-	// The approximate size of a snapshot of the sender. Release 0.1.0 sends 0.
+	// The approximate size of a snapshot of the sender.
 	StateBytes    uint64 `protobuf:"varint,14,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
