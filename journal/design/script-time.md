@@ -49,7 +49,8 @@ The existing fence proves that the locks were held throughout: a leader ends an 
 | A lock that is the intent of a dummy write | The commit record of a transaction across groups would make leaders store it |
 | Releasing all locks after the commit | A finish with that ID would discard a committed intent. Only a failed commit returns its keys to the reservation |
 
-The locks replace the write guards, their reads and their watches. Below cluster version 4 they are shared, and keep only other writers away.
+The locks replace the write guards, their reads and their watches. Below cluster version 4 they are shared, so [each write keeps a guard](../bugs/scripts/shared-locks-overwrite-later-writes.md).
+A run that needs further keys [adds them to its locks](../bugs/scripts/computed-keys-lose-their-locks.md).
 
 ## Cost
 

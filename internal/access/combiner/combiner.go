@@ -66,7 +66,7 @@ type Store interface {
 	// Lock runs gets, on distinct keys, and with StatusOK keeps all other operations from those keys for about holdTime.
 	// The outcome's Time follows the locks. A write of the reservation must begin with the first key, and has
 	// StatusConflict if a lock has ended.
-	Lock(gets []wire.Operation, holdTime, deadline time.Duration) (Reservation, Outcome, error)
+	Lock(gets []wire.Operation, holdTime, deadline time.Duration) (Locks, Outcome, error)
 	// GetContinuation returns the store for begun work, which an overloaded group serves before new work.
 	GetContinuation() Store
 }
@@ -78,6 +78,14 @@ type Reservation interface {
 	Transactor
 	// Release must be called in any case.
 	Release()
+}
+
+// Locks is the result of [Store.Lock].
+type Locks interface {
+	Reservation
+	// AddKeys is [Store.Lock] for further keys. With StatusOK its result has all keys, and replaces these locks. It has
+	// StatusConflict if it would have to wait for an older transaction. After a failure these locks must be released.
+	AddKeys(gets []wire.Operation, deadline time.Duration) (Locks, Outcome, error)
 }
 
 // Job is work that is atomic. Its methods are called on another goroutine, one at a time.

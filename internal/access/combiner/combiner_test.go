@@ -34,7 +34,7 @@ type memoryStore struct {
 	reservationCount         atomic.Int32
 	reservedTransactionCount atomic.Int32
 	reservedKeys, lockedKeys [][]byte
-	conflictTime             time.Duration
+	conflictTime, holdTime   time.Duration
 	elapsedTime              int64
 }
 
@@ -71,13 +71,14 @@ func (s *memoryStore) Reserve(keys [][]byte, conflictTime, _ time.Duration) Rese
 }
 
 // Lock only records the keys. A test's other clients check them with isLocked.
-func (s *memoryStore) Lock(gets []wire.Operation, _, deadline time.Duration) (Reservation, Outcome, error) {
+func (s *memoryStore) Lock(gets []wire.Operation, holdTime, deadline time.Duration) (Locks, Outcome, error) {
 	outcome, err := s.Transact(gets, wire.TimeBounds{}, deadline)
 	if err != nil {
 		return nil, outcome, err
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.holdTime = holdTime
 	for _, get := range gets {
 		s.lockedKeys = append(s.lockedKeys, get.Key)
 	}
@@ -92,6 +93,14 @@ func (s *memoryStore) isLocked(key string) bool {
 }
 
 type memoryLocks struct{ *memoryStore }
+
+func (l memoryLocks) AddKeys(gets []wire.Operation, deadline time.Duration) (Locks, Outcome, error) {
+	locks, outcome, err := l.Lock(gets, 0, deadline)
+	if err == nil {
+		l.reservationCount.Add(-1)
+	}
+	return locks, outcome, err
+}
 
 func (l memoryLocks) Release() {
 	l.mutex.Lock()

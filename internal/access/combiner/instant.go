@@ -21,17 +21,23 @@ type timePoint struct {
 
 // keyLocks is the locks of a round.
 type keyLocks struct {
-	// Reservation is nil without locks.
-	Reservation
+	// Locks is nil without locks.
+	Locks
 	// keys begins with the anchor, which must be the first key of the commit.
 	keys [][]byte
 	// time follows all of them.
 	time int64
+	// startTime is the monotonic time from which the first of them are held.
+	startTime time.Duration
 }
 
+// maxLockCount bounds the locks of a round, which include those that its earlier runs have needed.
+const maxLockCount = 3 * wire.MaxTransactionKeyCount
+
 func (v *View) releaseLocks() {
-	if v.locks.Reservation != nil {
+	if v.locks.Locks != nil {
 		v.locks.Release()
+		v.lastHoldTime = v.clock.Monotonic() - v.locks.startTime
 	}
 	v.locks = keyLocks{}
 }
@@ -46,8 +52,11 @@ func (v *View) needsLocks() bool { return v.isTimeUsed && v.hasWrite() }
 // hasLocks reports whether the round has locked all that it writes, and uses the anchor of those locks.
 func (v *View) hasLocks() bool {
 	isUnlocked := func(e *entry) bool { return e.isWritten && !containsKey(v.locks.keys, e.key) }
-	return v.locks.Reservation != nil && !slices.ContainsFunc(v.used, isUnlocked) &&
-		slices.ContainsFunc(v.used, v.isAnchor)
+	return v.usesAnchor() && !slices.ContainsFunc(v.used, isUnlocked)
+}
+
+func (v *View) usesAnchor() bool {
+	return v.locks.Locks != nil && slices.ContainsFunc(v.used, v.isAnchor)
 }
 
 func (v *View) isAnchor(e *entry) bool { return bytes.Equal(e.key, v.locks.keys[0]) }
@@ -88,21 +97,45 @@ func (v *View) listKeysToLock() (keys [][]byte) {
 	return keys
 }
 
-// lockKeys replaces the round's locks, and returns the records of keys. It returns none if they are too large.
-func (v *View) lockKeys(store Store, keys [][]byte, deadline time.Duration) (records []wire.Result, err error) {
-	v.releaseLocks()
+func newLockingGets(keys [][]byte) []wire.Operation {
 	gets := make([]wire.Operation, len(keys))
 	for index, key := range keys {
 		gets[index] = wire.Operation{Opcode: wire.OpGet, Flags: wire.FlagWatch, Key: key}
 	}
-	holdTime := (v.runTime + initialCommitDelay/2) << min(v.lateCommitCount, maxDoublingCount)
-	reservation, outcome, err := store.Lock(gets, holdTime, deadline)
+	return gets
+}
+
+// lockMissingKeys locks what the round needs, and returns records as lockKeys does. It keeps the round's locks if it
+// can, because another writer would take their keys and change what the missing ones were computed from.
+func (v *View) lockMissingKeys(store Store, deadline time.Duration) ([]wire.Result, error) {
+	keys := v.listKeysToLock()
+	addedKeys := slices.DeleteFunc(slices.Clone(keys), func(key []byte) bool { return containsKey(v.locks.keys, key) })
+	if v.usesAnchor() && len(v.locks.keys)+len(addedKeys) <= maxLockCount {
+		locks, outcome, err := v.locks.AddKeys(newLockingGets(addedKeys), deadline)
+		if err == nil && outcome.Status == wire.StatusOK {
+			v.locks.Locks = locks
+			v.locks.keys = slices.Concat(v.locks.keys, addedKeys)
+			v.locks.time = max(v.locks.time, outcome.Time)
+			v.recordStoreTime(outcome.Time)
+			return outcome.Results, nil
+		}
+	}
+	return v.lockKeys(store, keys, deadline)
+}
+
+// lockKeys replaces the round's locks, and returns the records of the keys that it has locked, which are the last of
+// v.locks.keys. It returns none if they are too large.
+func (v *View) lockKeys(store Store, keys [][]byte, deadline time.Duration) (records []wire.Result, err error) {
+	v.releaseLocks()
+	gets := newLockingGets(keys)
+	holdTime := max(v.runTime+initialCommitDelay/2, v.lastHoldTime)
+	locks, outcome, err := store.Lock(gets, holdTime, deadline)
 	records = outcome.Results
 	if err == nil && outcome.Status == wire.StatusValueTooLarge {
 		for index := range gets {
 			gets[index].Flags |= wire.FlagOmitValues
 		}
-		reservation, outcome, err = store.Lock(gets, holdTime, deadline)
+		locks, outcome, err = store.Lock(gets, holdTime, deadline)
 		records = nil
 	}
 	if err != nil {
@@ -110,7 +143,7 @@ func (v *View) lockKeys(store Store, keys [][]byte, deadline time.Duration) (rec
 	} else if outcome.Status != wire.StatusOK {
 		return nil, newStatusError(outcome.Status)
 	}
-	v.locks = keyLocks{Reservation: reservation, keys: keys, time: outcome.Time}
+	v.locks = keyLocks{Locks: locks, keys: keys, time: outcome.Time, startTime: v.clock.Monotonic()}
 	v.recordStoreTime(outcome.Time)
 	return records, nil
 }
@@ -118,7 +151,7 @@ func (v *View) lockKeys(store Store, keys [][]byte, deadline time.Duration) (rec
 // addLockedRecords gives the result of lockKeys to a round that has not run.
 func (v *View) addLockedRecords(records []wire.Result) {
 	for index := range records {
-		e := v.getEntry(v.locks.keys[index])
+		e := v.getEntry(v.locks.keys[len(v.locks.keys)-len(records)+index])
 		v.storedBytes += len(records[index].Value) - len(e.stored.Value)
 		e.setStored(&records[index])
 	}
@@ -145,8 +178,9 @@ func (q *queue) runUnderPredictedLocks(store Store) (jobCount int) {
 }
 
 // repeatAtInstant runs the first jobCount jobs again until their instant follows all their loads and locks, or one of
-// them expires. Its result is that of [queue.runJobs]. The first repeat suffices unless a key is computed from the
-// time. Later ones take an instant in the future, for which it then waits. shared is nil or the round's reservation.
+// them expires. Its result is that of [queue.runJobs]. A repeat on the same records that needs other keys has
+// computed those from the time. The next takes an instant in the future, for which it then waits. shared is nil or the
+// round's reservation.
 func (q *queue) repeatAtInstant(store Store, shared Reservation, jobCount int) int {
 	v := &q.view
 	clock := q.combiner.platform
@@ -155,6 +189,7 @@ func (q *queue) repeatAtInstant(store Store, shared Reservation, jobCount int) i
 		return startLimit - clock.Monotonic()
 	}
 	var repeatTime time.Duration
+	hadSameRecords := false
 	for jobCount > 0 && getTimeLeft() > 0 {
 		var records []wire.Result
 		if v.needsLocks() && !v.hasLocks() {
@@ -163,21 +198,24 @@ func (q *queue) repeatAtInstant(store Store, shared Reservation, jobCount int) i
 			}
 			deadline, _ := getEarliestLimits(q.jobs[:jobCount])
 			var err error
-			records, err = v.lockKeys(store, v.listKeysToLock(), deadline)
+			records, err = v.lockMissingKeys(store, deadline)
 			if err != nil {
 				q.finishJobs(jobCount, getRefusal(err))
 				return 0
 			}
 		}
-		isCurrent := !v.isTimeOutdated() && (!v.needsLocks() || v.locks.time <= v.time && !v.hasChanged(records))
+		hasSameRecords := !v.hasChanged(records)
+		isCurrent := !v.isTimeOutdated() && (!v.needsLocks() || v.locks.time <= v.time && hasSameRecords)
 		if isCurrent {
 			time.Sleep(min(v.instantTime-clock.Monotonic(), getTimeLeft()))
 			break
 		}
 		var lead time.Duration
-		if repeatTime != 0 {
+		// After a change, the last repeat has also waited for other writers, which would then wait twice as long.
+		if hadSameRecords && hasSameRecords {
 			lead = 2*(clock.Monotonic()-repeatTime) + time.Millisecond
 		}
+		hadSameRecords = hasSameRecords
 		repeatTime = clock.Monotonic()
 		v.beginRound(true)
 		v.addLockedRecords(records)
@@ -190,7 +228,7 @@ func (q *queue) repeatAtInstant(store Store, shared Reservation, jobCount int) i
 // hasChanged reports whether the result of lockKeys differs from a record that the round has read.
 func (v *View) hasChanged(records []wire.Result) bool {
 	for index, record := range records {
-		e := v.getEntry(v.locks.keys[index])
+		e := v.getEntry(v.locks.keys[len(v.locks.keys)-len(records)+index])
 		if e.isRead && (record.Found != e.stored.Present || record.Found && record.Revision != e.stored.Revision) {
 			return true
 		}
@@ -201,7 +239,7 @@ func (v *View) hasChanged(records []wire.Result) bool {
 // selectReader returns what the round's loads must use, so that they wait for no transaction that waits for the round.
 func (v *View) selectReader(store Store, shared Reservation) Transactor {
 	switch {
-	case v.locks.Reservation != nil:
+	case v.locks.Locks != nil:
 		return v.locks
 	case shared != nil:
 		return shared

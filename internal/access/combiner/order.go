@@ -160,6 +160,6 @@ func (s startingStore) Transact(
 }
 
 // Lock follows a load.
-func (s startingStore) Lock(gets []wire.Operation, holdTime, deadline time.Duration) (Reservation, Outcome, error) {
+func (s startingStore) Lock(gets []wire.Operation, holdTime, deadline time.Duration) (Locks, Outcome, error) {
 	return s.GetContinuation().Lock(gets, holdTime, deadline)
 }

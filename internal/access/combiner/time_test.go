@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
@@ -251,4 +252,43 @@ func TestRoundAfterOneWithLocksTakesThemWithoutALoad(t *testing.T) {
 	require.NoError(t, <-<-second)
 	require.Equal(t, "2", string(store.getRecord("k").Value))
 	require.Equal(t, 5, store.transactionCount)
+}
+
+// Another client increments the counter before each of the job's calls that a lock does not cover.
+func TestLockOfACounterIsKeptForTheKeyThatIsComputedFromIt(t *testing.T) {
+	const maxTransactionCount = 10
+	store := &memoryStore{}
+	store.beforeTransaction = func(number int) error {
+		if number > maxTransactionCount {
+			return &dispatch.Error{Cause: dispatch.ErrTimeout}
+		} else if !store.isLocked("counter") {
+			store.applyOperations(*newPut("counter", strconv.Itoa(number)))
+		}
+		return nil
+	}
+	var orderKey string
+	require.NoError(t, <-newFixture(t, store).submitJob(func(view *View) {
+		newIncrement("counter")(view)
+		orderKey = "order:" + string(view.GetRecord([]byte("counter")).Value)
+		view.Apply(newPut(orderKey, strconv.FormatInt(view.Time(), 10)))
+	}, "counter"))
+	require.Equal(t, "order:"+string(store.getRecord("counter").Value), orderKey)
+	require.True(t, store.getRecord(orderKey).Present)
+}
+
+// The locks of a gateway that dies last for twice their hold time.
+func TestRefusedCommitsDoNotLengthenLaterLocks(t *testing.T) {
+	const refusalCount = 6
+	store := &memoryStore{}
+	store.beforeTransaction = func(int) error {
+		if store.isLocked("k") && store.elapsedTime < refusalCount*time.Hour.Milliseconds() {
+			store.elapsedTime += time.Hour.Milliseconds()
+		}
+		return nil
+	}
+	startTime := time.Now()
+	f := newFixture(t, store)
+	require.NoError(t, <-f.submitJob(func(view *View) { view.Time(); newIncrement("k")(view) }, "k"))
+	require.EqualValues(t, refusalCount, f.Counters.Conflicts.Load())
+	require.LessOrEqual(t, store.holdTime, initialCommitDelay/2+time.Since(startTime))
 }

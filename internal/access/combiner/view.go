@@ -80,6 +80,8 @@ type View struct {
 	// lastResponse is the latest known time of the round's groups.
 	lastResponse timePoint
 	locks        keyLocks
+	// lastHoldTime is how long the previous locks were held.
+	lastHoldTime time.Duration
 	// runTime is how long the successful runs of the round have taken.
 	runTime time.Duration
 	// lateCommitCount counts the commits that the store has refused for their time.
@@ -430,7 +432,7 @@ func (v *View) commit(store Store, reservation Reservation, deadline time.Durati
 		v.recordConflict(v.used[outcome.FailedIndex].key)
 	}
 	// A conflict on the only key returns its record. With more keys, any of the others may have changed too.
-	hasRecord := len(v.used) == 1 && v.used[0].isWritten && v.used[0].isRead && v.locks.Reservation == nil
+	hasRecord := len(v.used) == 1 && v.used[0].isWritten && v.used[0].isRead && v.locks.Locks == nil
 	if err == nil && outcome.Status == wire.StatusConditionFailed && hasRecord {
 		v.used[0].setStored(&outcome.Results[0])
 		return false, nil
@@ -506,7 +508,7 @@ func (v *View) getOperation(e *entry) wire.Operation {
 			operation.ExpectedRevision = e.absenceRevision
 		}
 	}
-	if !e.isRead || v.locks.Reservation != nil { // Under locks, a result that is too large cannot be requested again.
+	if !e.isRead || v.locks.Locks != nil { // Under locks, a result that is too large cannot be requested again.
 		operation.Flags |= wire.FlagOmitValues
 	}
 	return operation

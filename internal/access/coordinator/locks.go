@@ -15,7 +15,8 @@ import (
 // commit and its prepares have the ID of the locks, and replace them. A leader ends a lock only after it has aborted
 // that ID at the anchor.
 
-// LockRequest makes a transaction of gets, on distinct keys, lock those keys.
+// LockRequest makes a transaction of gets, on distinct keys, lock those keys. If the transaction has the reservation
+// of an equal request for other keys, it adds to those locks in one attempt, and any failure is wire.StatusConflict.
 type LockRequest struct {
 	// IsExclusive makes readers wait too. It needs version.ExclusiveLocks.
 	IsExclusive bool
@@ -23,38 +24,83 @@ type LockRequest struct {
 	HoldTime time.Duration
 }
 
-// startLocking prepares every key of c. The first is the anchor.
+// startLocking prepares every key of c. Without a reservation, the first is the anchor.
 func startLocking(c *call) {
 	steps := decodeSteps(c.encodedSteps, len(c.results), refusingGroup)
 	c.addStepMemory(len(steps))
+	if c.reservation != nil {
+		c.addLocks(steps)
+		return
+	}
 	t := &twoPhaseCommit{call: c, plan: plan{steps: steps}, prepares: poll{call: c}, abortedDuration: c.lock.HoldTime}
 	t.planAttempt()
 }
 
-// reportLocks ends t, whose votes have no objection. The time of its outcome follows every read before a lock.
+// reportLocks ends t, whose votes have no objection.
 func (t *twoPhaseCommit) reportLocks() {
 	reservation := &Reservation{
 		coordinator: t.coordinator,
 		caller:      t.sender,
 		id:          t.id,
-		keys:        make([]reservedKey, len(t.participants)),
+		keys:        newReservedKeys(t.steps),
 		isExclusive: t.lock.IsExclusive,
+		resolveTime: t.resolveTime,
 	}
-	var header wire.TransactionResult
-	for index := range t.participants {
-		reservation.keys[index].key = bytes.Clone(t.participants[index].key)
-		header.Time = max(header.Time, t.prepares.votes[index].responseTime)
-	}
-	results := t.prepares.joinResults()
+	err := t.decodeLockOutcome(&t.prepares)
 	t.abandonAttempt()
-	if err := t.decodeOutcome(&wire.Result{Status: wire.StatusOK, Value: header.Append(nil)}, results); err != nil {
+	if err != nil {
 		reservation.Release()
 		t.reportNotApplied(err)
 		return
 	}
-	t.outcome.Reservation = reservation
-	t.releaseMemory()
-	t.callback(t.token, &t.outcome, nil)
+	t.reportReservation(reservation)
+}
+
+// addLocks prepares steps with the ID and the anchor of c.reservation. A failure releases only their keys.
+func (c *call) addLocks(steps []step) {
+	held := c.reservation
+	c.resolveTime = held.resolveTime
+	prepares := &poll{call: c}
+	getPart := func(index int) ([]byte, wire.Transaction) {
+		return steps[index].key, wire.Transaction{ID: held.id, Anchor: held.keys[0].key, Steps: steps[index].encoded}
+	}
+	prepares.requestVotes(wire.OpPrepare, len(steps), getPart, func() {
+		extended := *held
+		extended.keys = newReservedKeys(steps)
+		_, hasObjection := prepares.findObjection()
+		isLocked := !hasObjection && c.decodeLockOutcome(prepares) == nil
+		prepares.reset()
+		if !isLocked {
+			extended.Release()
+			c.reportResult(&wire.Result{Status: wire.StatusConflict}, nil)
+			return
+		}
+		extended.keys = slices.Concat(held.keys, extended.keys)
+		c.reportReservation(&extended)
+	})
+}
+
+func newReservedKeys(steps []step) []*reservedKey {
+	keys := make([]*reservedKey, len(steps))
+	for index := range steps {
+		keys[index] = &reservedKey{key: bytes.Clone(steps[index].key)}
+	}
+	return keys
+}
+
+// decodeLockOutcome takes votes without an objection. The time of the outcome follows every read before a lock.
+func (c *call) decodeLockOutcome(prepares *poll) error {
+	var header wire.TransactionResult
+	for index := range prepares.votes {
+		header.Time = max(header.Time, prepares.votes[index].responseTime)
+	}
+	return c.decodeOutcome(&wire.Result{Status: wire.StatusOK, Value: header.Append(nil)}, prepares.joinResults())
+}
+
+func (c *call) reportReservation(reservation *Reservation) {
+	c.outcome.Reservation = reservation
+	c.releaseMemory()
+	c.callback(c.token, &c.outcome, nil)
 }
 
 // replacesLocks reports whether c writes under exclusive locks. It then has one attempt, with their ID.
@@ -79,7 +125,7 @@ func (c *call) submitUnderLocks(operations []wire.Operation) error {
 	for index := range r.keys {
 		hasKey := func(operation wire.Operation) bool { return bytes.Equal(operation.Key, r.keys[index].key) }
 		if slices.ContainsFunc(operations, hasKey) {
-			takenKeys = append(takenKeys, &r.keys[index])
+			takenKeys = append(takenKeys, r.keys[index])
 		}
 	}
 	setTaken := func(isTaken bool) {

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
@@ -78,4 +79,57 @@ func TestCommitWithoutAnAnswerKeepsItsExclusiveLocks(t *testing.T) {
 	s.requireErrors(dispatch.ErrUnknownOutcome)
 	locks.Release()
 	s.accept("discard unused")
+}
+
+// addLocks locks a exclusively, and then submits the locks of b and c for that reservation.
+func (s *script) addLocks() (held *Reservation, prepares []*request) {
+	lock := newGets("a")
+	lock.Lock = &LockRequest{IsExclusive: true, HoldTime: timing.ResolveDelay}
+	require.NoError(s.t, s.submit(lock))
+	first := s.accept("prepare a: a")[0]
+	require.NotZero(s.t, first.ResolveTime)
+	s.requireValues("a")
+	s.callbackCount = 0
+
+	added := newGets("b c")
+	added.Lock = lock.Lock
+	added.Reservation = s.outcome.Reservation
+	require.NoError(s.t, s.submit(added))
+	prepares = s.expect("prepare b: b", "prepare c: c")
+	for _, prepare := range prepares {
+		require.True(s.t, prepare.IsExclusive)
+		require.False(s.t, prepare.body.HoldsNoLock)
+		require.Equal(s.t, first.body.ID, prepare.body.ID)
+		require.Equal(s.t, first.ResolveTime, prepare.ResolveTime)
+		require.Equal(s.t, "a", string(prepare.body.Anchor))
+	}
+	return added.Reservation, prepares
+}
+
+func TestCommitReplacesAddedLocks(t *testing.T) {
+	s := newScript(t)
+	_, prepares := s.addLocks()
+	prepares[0].succeed()
+	prepares[1].succeed()
+	s.requireValues("b c")
+	s.callbackCount = 0
+
+	write := newPuts("a c")
+	write.Reservation = s.outcome.Reservation
+	require.NoError(t, s.submit(write))
+	require.Equal(t, prepares[0].body.ID, s.accept("commit a: a c")[0].body.ID)
+	write.Reservation.Release()
+	s.accept("discard b")
+}
+
+func TestFailureToAddLocksReleasesOnlyThose(t *testing.T) {
+	s := newScript(t)
+	held, prepares := s.addLocks()
+	prepares[0].succeed()
+	prepares[1].answer(wire.StatusConflict)
+	s.accept("discard b", "discard c")
+	require.NoError(t, s.err)
+	require.Equal(t, wire.StatusConflict, s.outcome.Status)
+	held.Release()
+	s.accept("discard a")
 }

@@ -25,9 +25,11 @@ type Reservation struct {
 	coordinator *Coordinator
 	caller      Sender
 	id          wire.TransactionID
-	keys        []reservedKey
+	keys        []*reservedKey
 	// isExclusive is that of a [LockRequest], which gives a guarantee; see locks.go.
 	isExclusive bool
+	// resolveTime is the [wire.Options.ResolveTime] of its locks.
+	resolveTime int64
 }
 
 type reservedKey struct {
@@ -44,15 +46,15 @@ func (c *Coordinator) Reserve(
 	age := min(reservationAge+conflictTime, maxReservationAge)
 	idStartTime := max(c.config.Submitter.GetClusterTime()-age.Milliseconds(), 1)
 	id := wire.TransactionID{StartTime: idStartTime, Random: c.config.Platform.Random()}
-	r := &Reservation{coordinator: c, caller: caller, id: id, keys: make([]reservedKey, len(keys))}
+	r := &Reservation{coordinator: c, caller: caller, id: id, keys: make([]*reservedKey, len(keys))}
 	for index, key := range keys {
-		r.keys[index].key = bytes.Clone(key)
+		r.keys[index] = &reservedKey{key: bytes.Clone(key)}
 	}
 	r.lockKeys(r.keys, deadline, done)
 	return r
 }
 
-func (r *Reservation) lockKeys(keys []reservedKey, deadline time.Duration, done func()) {
+func (r *Reservation) lockKeys(keys []*reservedKey, deadline time.Duration, done func()) {
 	if len(keys) == 0 {
 		done()
 		return

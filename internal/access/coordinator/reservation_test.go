@@ -12,7 +12,7 @@ import (
 func TestReadPassesTheWaitersOfItsReservationAndKeepsIt(t *testing.T) {
 	s := newScript(t)
 	read := newTransaction(wire.OpGet, "a b")
-	read.Reservation = &Reservation{coordinator: s.coordinator, keys: []reservedKey{{key: []byte("b")}}}
+	read.Reservation = &Reservation{coordinator: s.coordinator, keys: []*reservedKey{{key: []byte("b")}}}
 	require.NoError(t, s.submit(read))
 	// Without the key's group, the read takes two phases at once.
 	s.expect("multi_get a: a b")[0].answer(wire.StatusNotOwned, wire.Result{Sequence: 1, Status: wire.StatusNotOwned})

@@ -13,7 +13,6 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/access/coordinator"
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/access/script"
-	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
@@ -182,17 +181,6 @@ func (s clusterStore) Reserve(keys [][]byte, conflictTime, deadline time.Duratio
 	s.reservation = s.connection.coordinator.Reserve(s.caller, keys, conflictTime, deadline, func() { close(done) })
 	<-done
 	return s
-}
-
-// Lock takes shared locks below version.ExclusiveLocks. They keep only other writers away.
-func (s clusterStore) Lock(
-	gets []wire.Operation, holdTime, deadline time.Duration,
-) (combiner.Reservation, combiner.Outcome, error) {
-	isExclusive := version.ExclusiveLocks.IsEnabled(s.connection.engine.GetClusterVersion())
-	lock := coordinator.LockRequest{IsExclusive: isExclusive, HoldTime: holdTime}
-	outcome, err := s.runWithMemory(&coordinator.Transaction{Operations: gets, Lock: &lock}, deadline)
-	s.reservation = outcome.reservation
-	return s, outcome.Outcome, err
 }
 
 func (s clusterStore) GetContinuation() combiner.Store {
