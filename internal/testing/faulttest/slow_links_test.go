@@ -79,3 +79,19 @@ func TestOverloadOnSlowLinksIsRelievedByOneChange(t *testing.T) {
 	require.Equal(t, routeCount, c.findView().Routes().Len())
 	load.verify()
 }
+
+// Rounds of writes and reads overlap only on slow links, and calls take detours only around broken ones.
+func TestRandomFaultsOnSlowLinks(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) map[string]int {
+		c := startCluster(t, clusterOptions{seed: seed, logLimits: tinyLogLimits})
+		c.world.MinLatency = 6 * time.Millisecond
+		c.world.MaxLatency = 20 * time.Millisecond
+		for range 3 {
+			c.newClient().startWorkers(4, 20*time.Millisecond, time.Second, c.newMixedOperations(randomKeyCount))
+		}
+		c.runFor(500 * time.Millisecond)
+		c.injectRandomFaults(newRandom(^seed), faults)
+		c.verify()
+		return map[string]int{"successful operations": c.clients[0].successCount}
+	})
+}
