@@ -30,6 +30,6 @@ func newDeclareLostCommand() *cobra.Command {
 			return call.printLine(declaration, "No group has a replica on those nodes")
 		}
 		return call.printLine(declaration, "Every group serves without %s. Until they are replaced, "+
-			"their groups tolerate restarts but no further loss", strings.Join(declaration.Nodes, ", "))
+			"their groups tolerate one restart at a time, but no further loss", strings.Join(declaration.Nodes, ", "))
 	})
 }

@@ -126,6 +126,9 @@ func (m *stateMachine) DurablePosition() statemachine.Position { return *m.durab
 func (m *stateMachine) Apply(entry statemachine.Entry) error {
 	m.applied = entry.Position
 	if len(entry.Data) == 0 {
+		if done, ok := entry.Tag.(resultFunc); ok {
+			done(nil, nil)
+		}
 		return nil
 	}
 	return m.controller.applyCommand(entry)

@@ -77,7 +77,14 @@ func (c *Controller) acceptClock(request *pb.AcceptClockRequest, reply func(*pb.
 				reply(nil, convertError(err))
 				return
 			}
-			reply(l.acceptJump(request))
+			response, err := l.acceptJump(request)
+			if err != nil || request.DryRun {
+				reply(response, err)
+				return
+			}
+			// A reboot continues from the last entry's time at least, which would undo a step back.
+			confirmRecord := func(_ *pb.CommandResult, err error) { reply(response, convertError(err)) }
+			l.replica.Propose(replication.Proposal{Tag: resultFunc(confirmRecord), Term: l.term})
 		})
 	})
 }
