@@ -2,9 +2,11 @@ package admin
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
@@ -34,6 +36,14 @@ func (c *Client) AcceptClock(ctx context.Context, options ClockOptions) (ClockCh
 	response, err := callCatalog(ctx, c, api.AcceptClock, request)
 	if err != nil {
 		return ClockChange{}, err
+	}
+	// Until the nodes have stored a step back, a restart of all processes would undo it.
+	if !options.DryRun && response.WallTimeMs < response.ClusterTimeMs {
+		select {
+		case <-ctx.Done():
+			return ClockChange{}, fmt.Errorf("waiting for the nodes to store the accepted time: %w", ctx.Err())
+		case <-time.After(timing.AnchorUpdateDelay):
+		}
 	}
 	return ClockChange{
 		ClusterTime:      time.UnixMilli(response.ClusterTimeMs).UTC(),

@@ -66,6 +66,8 @@ const MaxResolveDelay = 30 * time.Second
 const (
 	// HeartbeatInterval is the period at which a node registers with the catalog.
 	HeartbeatInterval = time.Second
+	// AnchorUpdateDelay is how long a node takes to learn a new cluster time, and to store it with its next heartbeat.
+	AnchorUpdateDelay = 2 * HeartbeatInterval
 	// MaxHeartbeatAge is the time without a message after which a node counts as down.
 	MaxHeartbeatAge = 2*HeartbeatInterval + HeartbeatInterval/2
 	// ColdWindow is the length of a cold group's load windows, and so the longest time between its reports.

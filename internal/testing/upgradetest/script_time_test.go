@@ -52,7 +52,8 @@ func TestScriptOverwritesNoLaterWriteBeforeTheVersionStep(t *testing.T) {
 		client := connectToNewGateway(t, cluster)
 		for range writersPerGateway {
 			writers.Go(func() {
-				for !isDone.Load() && assert.NoError(t, client.Eval(t.Context(), storeTime, []string{"time"}).Err()) {
+				for !isDone.Load() && !t.Failed() {
+					assert.NoError(t, client.Eval(t.Context(), storeTime, []string{"time"}).Err())
 				}
 			})
 		}
