@@ -43,6 +43,7 @@ func (r *round) colocateKeySets(source *groupState) bool {
 		if route.Group != target.id {
 			r.addTrial(r.stateByID[route.Group], route.Span, []Piece{{Span: route.Span, Group: target.id}})
 			r.moveRoute(route, target, ReasonColocation, detail)
+			r.colocatedRoutes[route.ID] = r.now.Monotonic + r.QuietPeriod
 			r.recentReliefs[string(route.Start)] = recentRelief{at: r.now.Monotonic, isWholeMove: true}
 		}
 		// The attempts that have begun keep their two phases, and look like a load on single keys.
@@ -87,8 +88,11 @@ func (r *round) findColocation(source *groupState) (planned colocation, found bo
 // have sampled of the transactions with the same anchors. Few of those commit, so their key sets may be missing.
 func (r *round) listBlockedTransactions(source *groupState) (sets keySets) {
 	anchorRoutes := map[keyspace.RouteID]bool{}
-	for _, prepare := range source.forecast.current.listPrepares() {
-		if prepare.rates[0] > maxLockRate && r.isDivided(prepare) {
+	prepares := source.forecast.current.listPrepares()
+	// Whole routes move, so a few blocked transactions must not end the spread of many others.
+	minLoad := r.MinUtilization * (prepares.getLoad() + source.getKeySets().getLoad())
+	for _, prepare := range prepares {
+		if prepare.rates[0] > max(maxLockRate, minLoad/float64(prepare.Cost)) && r.isDivided(prepare) {
 			route, _ := r.view.Table().Find(prepare.Keys[1])
 			anchorRoutes[route.ID] = true
 		}
@@ -143,18 +147,20 @@ func (r *round) selectColocationTarget(planned colocation) (best *groupState) {
 	for _, candidate := range planned.owners {
 		load := candidate.load
 		var pieces []Piece
+		movesRouteAgain := false
 		for _, route := range planned.routes {
 			if route.Group != candidate.id {
+				movesRouteAgain = movesRouteAgain || r.colocatedRoutes[route.ID] > 0
 				load += r.findRouteLoad(route).load
 				pieces = append(pieces, Piece{Span: route.Span, Group: candidate.id})
 			}
 		}
 		// The routes may hold keys of other sets, which their moves divide.
 		price := r.priceChange(sets, pieces)
-		isGain := price.blockedLoad <= 0 && (planned.isBlocked || price.dividedLoad < 0)
+		isGain := price.blockedLoad <= 0 && (price.dividedLoad < 0 || (planned.isBlocked && price.dividedLoad == 0))
 		load -= r.measureProtocolLoad(planned, price)
 		isEligible := !candidate.IsDraining && !candidate.IsShortOfDisk && !candidate.IsAtRouteLimit && !candidate.IsDegraded
-		if utilization := load / candidate.capacity; isEligible && isGain && utilization < limit {
+		if utilization := load / candidate.capacity; isEligible && isGain && !movesRouteAgain && utilization < limit {
 			best = candidate
 			limit = utilization
 		}

@@ -48,7 +48,8 @@ func (p *reliefPlanner) relieveWithKeySets(routes []routeLoad, isRising bool) {
 	}
 	p.policy = moveNeighbors
 	p.cutRoutes(slices.DeleteFunc(slices.Clone(routes), p.isMinor))
-	if len(p.changes) == changeCount && p.isSaturated() {
+	// A margin is not worth a division.
+	if len(p.changes) == changeCount && (p.source.load >= p.source.capacity || p.isCongested(p.source)) {
 		p.policy = permitDivision
 		// The overhead is a demand that needs targets too.
 		dividedShare := min(1, p.source.getKeySets().getLoad()/p.source.forecast.level)

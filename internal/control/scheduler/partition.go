@@ -16,6 +16,8 @@ const (
 	minRunLength = 3
 	// crossingFactor is the load that a transaction adds when a cut divides it, relative to its own.
 	crossingFactor = 2
+	// sharedKeyWeight is the number of misplaced keys that a set counts as if it is apart from a key that it shares.
+	sharedKeyWeight = 4
 )
 
 // rankedKey is a key of the key set with index rank, in the order of the sets' lowest keys.
@@ -113,9 +115,10 @@ func countMisplacedKeys(keys []rankedKey, setCount int) []float64 {
 	}
 	for index := 0; index < len(keys); {
 		equalCount := countEqualKeys(keys[index:])
-		// A shared key stays with most of its sets, and a key among those of another part has two such neighbors.
+		// A shared key stays with most of its sets, and the others contend for its lock. A key among those of another
+		// part has two such neighbors.
 		for offset := range equalCount / 2 {
-			addBetween(keys[index+offset], keys[index+equalCount-1-offset], 1)
+			addBetween(keys[index+offset], keys[index+equalCount-1-offset], sharedKeyWeight)
 		}
 		if index > 0 {
 			addBetween(keys[index-1], keys[index], 0.5)

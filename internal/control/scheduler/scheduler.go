@@ -27,6 +27,8 @@ type Scheduler struct {
 	undoRecords   []*undoRecord
 	// heldRoutes holds the routes of a planned or recent colocation, with the time until which no relief changes them.
 	heldRoutes map[keyspace.RouteID]time.Duration
+	// colocatedRoutes holds the routes that a colocation has moved, with the time until which no other one does.
+	colocatedRoutes map[keyspace.RouteID]time.Duration
 	// silenceDueAt is when silent groups are logged next.
 	silenceDueAt time.Duration
 	// pinCounts holds each group's pinned routes at pinnedAt, or is nil.
@@ -51,11 +53,12 @@ func New(settings Settings, term uint64, now Clock) *Scheduler {
 	return &Scheduler{
 		Settings: settings, term: term, startedAt: now.Monotonic, plannedAt: now.Monotonic,
 		groups: map[keyspace.GroupID]*groupEvidence{}, pending: map[keyspace.RouteID]pendingChange{},
-		recentReliefs: map[string]recentRelief{},
-		heldRoutes:    map[keyspace.RouteID]time.Duration{},
-		skips:         newSkipLog(),
-		busy:          busyLog{routes: map[keyspace.RouteID]bool{}},
-		maintenance:   maintenanceState{histories: map[string]quietHistory{}},
+		recentReliefs:   map[string]recentRelief{},
+		heldRoutes:      map[keyspace.RouteID]time.Duration{},
+		colocatedRoutes: map[keyspace.RouteID]time.Duration{},
+		skips:           newSkipLog(),
+		busy:            busyLog{routes: map[keyspace.RouteID]bool{}},
+		maintenance:     maintenanceState{histories: map[string]quietHistory{}},
 	}
 }
 
@@ -127,7 +130,9 @@ func (s *Scheduler) startRound(view View, now Clock) *round {
 	maps.DeleteFunc(s.recentReliefs, func(_ string, piece recentRelief) bool {
 		return now.Monotonic-piece.at >= s.Cooldown
 	})
-	maps.DeleteFunc(s.heldRoutes, func(_ keyspace.RouteID, until time.Duration) bool { return now.Monotonic >= until })
+	hasExpired := func(_ keyspace.RouteID, until time.Duration) bool { return now.Monotonic >= until }
+	maps.DeleteFunc(s.heldRoutes, hasExpired)
+	maps.DeleteFunc(s.colocatedRoutes, hasExpired)
 	groups := view.Groups()
 	r := &round{
 		Scheduler: s, view: view, now: now, viewGroups: groups,

@@ -196,3 +196,21 @@ func TestFewKeySetsPermitNoCutBetweenTheirKeys(t *testing.T) {
 	c.run(500 * time.Millisecond)
 	require.Zero(t, c.measureCrossingShare())
 }
+
+// drawSectionCheckout returns a seat and the stock of one of 24 sections, which are all on group 1 of a new cluster.
+func drawSectionCheckout(random *rand.Rand) [][]byte {
+	section := random.IntN(24)
+	return [][]byte{fmt.Appendf(nil, "a/%02d/%07d", section, random.IntN(1e7)), fmt.Appendf(nil, "b/%02d", section)}
+}
+
+func TestPartitionDividesNoSection(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(20) {
+		c := newCluster(t, 3+int(seed%4))
+		c.random = rand.New(rand.NewPCG(seed, 3))
+		c.traffic = []traffic{newTransactions(0.9+0.6*float64(seed%2), drawSectionCheckout)}
+		c.runUntilChange(time.Second)
+		require.Zero(t, c.measureCrossingShare(), "seed %d", seed)
+		require.Less(t, slices.Max(c.measureLoads()), 0.8, "seed %d", seed)
+	}
+}

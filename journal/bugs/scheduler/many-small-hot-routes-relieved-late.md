@@ -28,5 +28,27 @@
 - **Test.** `TestFloodOnSixtyFullRoutesFailsNoOperation`.
 - **Cost.** A flooded source can have four times as many exports and release records at once.
 
-**Remaining.** With 200 routes of 4% each, only some move at once, and the others log `handoff_limit`. Removing the limit during a rise did not
-fix that: 89 routes moved, and 3,534,000 operations failed instead of 5,745,000. `TestFloodOnHundredsOfFullRoutesFailsNoOperation` expects this failure.
+## Hundreds of routes
+
+With 200 routes of 4% each, only some move at once, and the others log `handoff_limit`. Removing the limit during a rise did not
+fix that: 89 routes moved, and 3,534,000 operations failed instead of 5,745,000.
+
+- **Cause.** The limit was one of three. The first moves also removed the rise from the source's history, which sent the other routes back to batches.
+  And a route under 1/32 of the capacity never qualified.
+- **Fix.** A flood is noted for 1.2 s, from 1.5 times the capacity on: the source can lose at most the half that stays. Its routes may use 512 handoffs,
+  and a target up to 64. Minor routes of a congested group have the higher limit too, because their account already paces them.
+- **Wrong guess.** Noting each route's rise at the flood's start missed those that had no sample yet. Now only routes with earlier load are noted, and excluded.
+- **Test.** `TestFloodOnHundredsOfFullRoutesIsRelievedWithinASecond`.
+
+| Routes of 160 MiB, and the load of each (simulated, 100 groups) | Failed before | Now |
+| --- | --- | --- |
+| 100, 2% | 116,000 | 0 |
+| 200, 4% | 893,000 | 0 |
+| 300, 1% | 618,000 | 0 |
+| 300, 4% | 2,490,000 | 0 |
+| 300, 4%, 5 ms for each handoff | 2,524,000 | 13,000 |
+| 300, 10% | 6,671,000 | 37,000 |
+
+Measured on six real groups with an artificial limit of 10,000, and 300 empty routes of 1% each: none of 149,912 puts failed in five runs, against 86,107 with
+release 0.2.0 (one run). Most routes moved within 70 ms, and nearly all others within 700 ms. With a limit of 1,000, where a route has ten operations a second, the
+relief took two seconds and 4% failed. Full routes were not run on real processes.

@@ -1,0 +1,102 @@
+# A split must not make a sale worse
+
+## The problem
+
+One group served 100,000 checkouts a second (a stock, a seat and a buyer's limit in one transaction). At 85% the scheduler gave the stock
+its own group, and 2,000 to 11,000 succeeded; with a second shared counter, 12 to 137 (measured, release 0.2.0). The scheduler knew
+only the outermost keys of a transaction, and used them only to shift a cut. The simulator charged a transaction to its first key's
+group, so no test could show the harm.
+
+A first prototype refused cuts that most transactions cross. It held for about 12 s, and then split all the same. Reading the code
+gave two leaks, either of which suffices:
+
+- The route grows to 256 MiB in about that time and is split by size. A whole move of one half then divides every checkout, and no cut is involved.
+- A client reports a held-back transaction as puts of its anchor. So under a backlog, the transactions vanish from the samples.
+
+## The design
+
+| Part | Why so |
+| --- | --- |
+| Leaders report **key sets** for the whole group, not bounds for each route | A transaction spans routes. A commit lists its participants, so divided ones show too |
+| A held-back report counts as a sampled arrival with a similar anchor | It needs no change of clients, so those of 0.2.0 are covered |
+| Each change is **priced** just before it is committed | One check covers cuts, moves and hot keys. The planner for single keys stays as it was |
+| A **partition** orders sets by their lowest key, and cuts each key range at the same sets | `seat/SECTION/…` and `stock/SECTION` have no single cut that keeps a checkout whole |
+| Otherwise the **neighbors** move, and only then is a division considered | Two phases cost 2.5 to 3 times one, so few divisions pay |
+| **Colocation** of divided transactions | Routes are often cut before the checkouts begin, by `prepare` or for another load |
+| **Undo** by measured goodput | A price cannot know a shared disk. Goodput counts written keys, because served load rises when transactions are divided |
+
+## What each part gains
+
+Simulated: 100 generated sales (seeds 2000 to 2099 of `TestSchedulerNeverLowersTheGoodputOfARandomSale`), each against a paused scheduler.
+Goodput is in keys. The mean caps each ratio at 4.
+
+| Scheduler | Sales below 0.95 | Worst | Transactions alone below 0.95 | Mean ratio |
+| --- | --- | --- | --- | --- |
+| Neither prices nor undo | 17 | 0.03 | 30 | 1.33 |
+| Undo alone | 16 | 0.29 | 28 | 1.36 |
+| Prices alone | 0 | | 2 | 1.42 |
+| Prices and colocation | 0 | | 3 | 1.41 |
+| All | 0 | 0.95 | 3 | 1.41 |
+
+Undo alone is no fix: keys cannot return before their import ends, and the sale fails meanwhile. The generator rarely begins divided, so
+it shows little of colocation. In each of the last three sales, reads of the same seats needed a spread.
+
+Measured on real processes, on a shared machine at a load average of 40 to 70. Rows with a limit are functional tests, not benchmarks.
+
+| Load | Before, or paused | Now |
+| --- | --- | --- |
+| 410 `MULTI`/s with one stock; limit 1,000 | 42 to 50% fail (0.2.0) | none, in 2 of 2 runs |
+| 260 checkout scripts/s; limit 1,000 | | none fails, no change |
+| 700 `MULTI`/s with two counters that begin on different groups; limit 3,000 | 6,861 of 6,940 fail (paused) | 316 fail, all before the colocation took effect |
+| `checkout.yaml` at 110,000/s, no limit | 104,565 three times (paused) | 104,565, 104,565, 96,040; no change in any |
+| `checkout-two-counters.yaml` at 80,000/s | 67,824, 75,861, 75,861 | 75,861 three times; no change |
+| `checkout-sections.yaml` at 130,000/s | 123,577, 109,971, 122,503 | 102,484, 122,853, 123,562; spread in each |
+
+The last three rows had all nine nodes on three cores, so a spread could gain nothing, and runs without any change differ by 10%.
+`benchmarks/sales/goodput.sh` repeats them.
+
+## Wrong guesses
+
+- **Expand held-back reports by route.** Puts beside the checkouts then counted as checkouts, and their neighbors never moved. Matching by anchor fixed it.
+- **A margin of 1.5 on the overhead suffices.** A simulated checkout of 12 seats was divided among six groups that all stayed overloaded, and kept 0.75.
+  Measured earlier, two-phase goodput falls to a third under a backlog. The margin is now 3 if a group stays overloaded.
+  So four random seats at 2.4 times a group's capacity are spread on 16 groups, and no longer on four.
+- **Commits show divided transactions.** They did in the simulator. On real processes almost nothing commits under a contended lock. The scheduler saw only
+  the repeated prepares, spread those in 19 changes, and 85% failed. Leaders now report prepares too.
+- **A colocation ends the matter.** Attempts that had begun kept their two phases, looked like a load of 340% on single keys, and the seats were cut again
+  after a second. The routes are now held for 2.4 s.
+- **A few misplaced sets do no harm.** On real processes a partition left 4% of one section's seats apart from its stock. Those checkouts contended for the
+  lock, so a colocation moved a route with nine stocks to them, and back, twelve times in five seconds. Now a shared key weighs four times as much in a partition.
+  A colocation needs 5% of the transactions' load, must not divide more than it unites, and moves a route once in 30 s.
+- **Divide early, like any other load.** A simulated division at 95% kept 0.95 of the paused goodput. A division now waits for real overload.
+- **Bar only the undone pieces.** The next relief then moved another piece of the same range, and was undone too. A record now includes the earlier ones that it overlaps.
+- **A cut that divided a section on real processes was a leak.** It came after the load had ended, from the checker's reads. The search still found that a stall
+  leaves few sets, between whose keys any cut looks free. A change now waits for five expected keys.
+- **Count goodput in operations.** A colocation that traded 50,000 puts for 13,000 checkouts of four keys then looked harmful. The test counts keys.
+
+Not built: a general partition of the hypergraph by connected components. One transaction across two sections would join them, and
+transactions without a shared key form no component at all.
+
+## Keys that begin with the time
+
+Each second's load took six routes, and the budget refills by 1.5. From second 25, 1% failed and the median was 450 ms (measured). A larger budget only
+delays that. So while the budget is short, pieces without load for 2.4 s return to the group that was cut and merge, and each merge refunds a route.
+None fails now, with a median of 5 to 6 ms and 72 routes after 45 s (3 runs). Each second still begins with an overload until its cut.
+A first version gathered the pieces on their left neighbor's group. That also moved the route into which the next second's load would come.
+
+## Costs of operations
+
+A change of an expiry copies the stored value, and now counts as half a put of it. That factor is an estimate. A disk read already lowered the capacity.
+It now also weighs its key's share of the load, without changing the total: as a surcharge it would have been counted twice, and would
+have split groups that only have an artificial limit.
+
+## What it costs
+
+Recording a checkout takes 0.27 µs instead of 0.16 (`BenchmarkCheckout`, measured, three pairs), about 1% of a leader's time for it. Single-key operations
+are unchanged, except that resent ones are sampled. A window of a group with transactions has up to 24 KiB more, or about 100 KiB with the longest keys.
+
+## Open
+
+- Reads that need the seats spread, followed by checkouts that lock a counter, have no good placement. The coordinator would have to merge those checkouts.
+- A harmful move lasts as long as its import.
+- A read across groups arrives in parts, so divided reads are not colocated.
