@@ -6,39 +6,57 @@ import (
 	"github.com/cespare/xxhash/v2"
 )
 
-// contendedKeys remembers keys whose prepares have had a conflict. It is a direct-mapped table of their hashes,
-// and safe for concurrent use. An entry that is wrong or stale only changes which keys are locked.
-type contendedKeys struct{ hashes [1024]atomic.Uint64 }
+// maxConflictCount is the count at which all hot keys are equal, so that their transactions agree on an anchor. It is
+// also the mask of the count in an entry.
+const maxConflictCount = 1<<5 - 1
 
-func (c *contendedKeys) getSlot(hash uint64) *atomic.Uint64 {
-	return &c.hashes[hash%uint64(len(c.hashes))]
+// contendedKeys counts the conflicts of keys. It is a direct-mapped table, and safe for concurrent use.
+// An entry is the high bits of a key's hash and its count. A wrong or stale one only changes which keys are locked.
+type contendedKeys struct{ entries [1024]atomic.Uint64 }
+
+// findEntry returns the entry that key may have, and the value of that entry with a count of 0.
+func (c *contendedKeys) findEntry(key []byte) (entry *atomic.Uint64, tag uint64) {
+	hash := xxhash.Sum64(key)
+	return &c.entries[hash%uint64(len(c.entries))], hash &^ maxConflictCount
 }
 
+// add counts a conflict. Another key's entry only loses one, so rare conflicts displace no hot key.
 func (c *contendedKeys) add(key []byte) {
-	hash := xxhash.Sum64(key)
-	c.getSlot(hash).Store(hash)
+	entry, tag := c.findEntry(key)
+	switch previous := entry.Load(); {
+	case previous&^maxConflictCount == tag:
+		entry.Store(tag | min(previous&maxConflictCount+1, maxConflictCount))
+	case previous&maxConflictCount > 1:
+		entry.Store(previous - 1)
+	default:
+		entry.Store(tag | 1)
+	}
 }
 
-func (c *contendedKeys) contains(key []byte) bool {
-	hash := xxhash.Sum64(key)
-	return c.getSlot(hash).Load() == hash
+func (c *contendedKeys) countConflicts(key []byte) int {
+	entry, tag := c.findEntry(key)
+	if value := entry.Load(); value&^maxConflictCount == tag {
+		return int(value & maxConflictCount)
+	}
+	return 0
 }
 
-// selectAnchor returns the first step of the group that is best left unlocked: the one with most steps on contended
-// keys, and then with most steps. A locked key admits one transaction in two log rounds, and any other key thousands.
+// selectAnchor returns the first step of the group that is best left unlocked: the one with the most contended key, and
+// then with most steps. A locked key admits one transaction in two log rounds, and any other key thousands. So one lock
+// on a hot key, taken to spare a key with a single conflict, fails the commits of all other transactions.
 func (c *contendedKeys) selectAnchor(steps []step) (anchor *step) {
-	scores := map[uint64]int{}
+	type score struct{ conflictCount, stepCount int }
+	scores := map[uint64]score{}
 	for index := range steps {
-		score := 1
-		if c.contains(steps[index].key) {
-			score += len(steps)
-		}
-		scores[steps[index].group] += score
+		previous := scores[steps[index].group]
+		conflictCount := max(previous.conflictCount, c.countConflicts(steps[index].key))
+		scores[steps[index].group] = score{conflictCount: conflictCount, stepCount: previous.stepCount + 1}
 	}
 	delete(scores, unknownGroup)
+	getRank := func(s *step) int { return scores[s.group].conflictCount*len(steps) + scores[s.group].stepCount }
 	anchor = &steps[0]
 	for index := range steps {
-		if candidate := &steps[index]; scores[candidate.group] > scores[anchor.group] {
+		if candidate := &steps[index]; getRank(candidate) > getRank(anchor) {
 			anchor = candidate
 		}
 	}

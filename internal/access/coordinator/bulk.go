@@ -77,6 +77,8 @@ type bulkCall struct {
 	// A window that takes less than stallThreshold extends Deadline. stallTime is the time of the others that succeed.
 	stallThreshold time.Duration
 	stallTime      time.Duration
+	// ticket is nil unless the call has passed a gate.
+	ticket *ticket
 	// idStartTime is that of the locks. Later attempts keep it, and so gain priority.
 	idStartTime int64
 	// wasRefused is set once a group has had no capacity for the locks.
@@ -97,6 +99,13 @@ func (c *Coordinator) newBulkCall(request BulkRequest, stallThreshold time.Durat
 func (c *bulkCall) now() time.Duration { return c.coordinator.config.Platform.Monotonic() }
 
 func (c *bulkCall) getTimeout() time.Duration { return c.limits.config.Timeout }
+
+// markAsBegun gives the later operations of c priority over the first rounds of other calls, if its sender can.
+func (c *bulkCall) markAsBegun() {
+	if caller, isCaller := c.Sender.(*dispatch.Caller); isCaller {
+		c.Sender = caller.GetContinuation()
+	}
+}
 
 // canWait reports whether it is worth waiting for memory, or for capacity of the submitter.
 func (c *bulkCall) canWait() bool { return c.Deadline-c.now() >= c.getTimeout()/4 }
@@ -164,11 +173,18 @@ func (w *window) storeResult(index uint64, result *wire.Result, err error) {
 func (w *window) countResult(err error) {
 	w.err = cmp.Or(w.err, err)
 	w.awaitedCount--
+	c := w.call
+	if c.ticket != nil {
+		c.coordinator.renewSlots(c.ticket, c.now())
+	}
 	if w.awaitedCount > 0 {
 		return
 	}
-	c := w.call
-	switch elapsed := c.now() - w.startTime; {
+	elapsed := c.now() - w.startTime
+	if c.ticket != nil && c.ticket.slots[0].latencies[readRound] == 0 {
+		c.ticket.recordRound(bulkReadGroup, readRound, elapsed, w.err)
+	}
+	switch {
 	case w.err != nil:
 	case elapsed < c.stallThreshold:
 		c.Deadline = min(c.Deadline+elapsed, c.MaxDeadline)

@@ -68,6 +68,9 @@ type bulkRead struct {
 	// changeCount counts the attempts that have found a change. With prefersAll, the next one locks all keys if it can.
 	changeCount int
 	prefersAll  bool
+	// The wait at the gate from arrivalTime on extends the deadline by up to maxExtension.
+	arrivalTime  time.Duration
+	maxExtension time.Duration
 	// initialShedCount is the submitter's count of shed operations at the start.
 	initialShedCount uint64
 }
@@ -82,7 +85,7 @@ func (c *Coordinator) ReadBulk(request BulkRead, done func(valueBytes int, err e
 		done:             done,
 		lockQuota:        &limits.writerLocks,
 		maxLockBytes:     wire.MaxBulkSize,
-		initialShedCount: c.config.Submitter.Counters().Shed,
+		initialShedCount: c.countShed(),
 	}
 	if request.HasReadRole {
 		r.lockQuota = &limits.readerLocks
@@ -91,15 +94,52 @@ func (c *Coordinator) ReadBulk(request BulkRead, done func(valueBytes int, err e
 	for index := range request.Gets {
 		r.gets[index] = &request.Gets[index]
 	}
-	c.executor.Submit(func() {
-		r.fetchValues(r.gets, false, onSuccess(r.fail, func() {
-			r.MaxDeadline = r.Deadline
-			r.runAttempt()
-		}))
-	})
+	c.executor.Submit(r.waitAtGate)
 }
 
-func (r *bulkRead) fail(err error) { r.done(r.valueBytes, newNotAppliedError(err)) }
+// waitAtGate lets a read of many windows wait for longer, as much as they could extend its deadline.
+func (r *bulkRead) waitAtGate() {
+	r.ticket = &ticket{holder: r, weight: min(len(r.gets), windowLength), slots: []slot{{group: bulkReadGroup}}}
+	r.arrivalTime = r.now()
+	r.maxExtension = min(time.Duration(len(r.gets)/windowLength)*r.stallThreshold, r.MaxDeadline-r.Deadline)
+	r.coordinator.admit(r.ticket, r.arrivalTime, getLastStartTime(r.Deadline, r.arrivalTime)+r.maxExtension)
+}
+
+func (r *bulkRead) startAdmitted(int) {
+	r.Deadline += min(r.now()-r.arrivalTime, r.maxExtension)
+	r.fetchValues(r.gets, false, onSuccess(r.fail, func() {
+		r.MaxDeadline = r.Deadline
+		r.markAsBegun()
+		if r.ticket.hasWaited {
+			r.predictChanges()
+		}
+		r.runAttempt()
+	}))
+}
+
+// predictChanges makes the first attempt lock the keys that have often changed during other reads, if they are few. On
+// an overloaded group they will probably change again, and each change costs another check of all other keys.
+func (r *bulkRead) predictChanges() {
+	var changing []*BulkGet
+	for _, get := range r.gets {
+		if r.coordinator.changingKeys.countConflicts(get.Key) > 1 {
+			changing = append(changing, get)
+		}
+	}
+	for index := 0; index < len(changing) && len(changing)*lockCostFactor < len(r.gets); index++ {
+		changing[index].hasChanged = true
+	}
+}
+
+// reportError ends r, which has not passed its gate.
+func (r *bulkRead) reportError(err error) { r.done(0, err) }
+
+func (r *bulkRead) fail(err error) { r.finish(newNotAppliedError(err)) }
+
+func (r *bulkRead) finish(err error) {
+	r.coordinator.releaseSlots(r.ticket)
+	r.done(r.valueBytes, err)
+}
 
 func (r *bulkRead) runAttempt() {
 	startTime := r.now()
@@ -135,7 +175,7 @@ func (r *bulkRead) runAttempt() {
 // all keys save round trips, but also on an overloaded group, where their cost would only slow it further.
 func (r *bulkRead) retryAfterChange(duration time.Duration) {
 	r.changeCount++
-	isOverloaded := r.coordinator.config.Submitter.Counters().Shed > r.initialShedCount
+	isOverloaded := r.coordinator.countShed() > r.initialShedCount
 	lacksTime := r.Deadline-r.now() < lockCostFactor*duration
 	r.prefersAll = !isOverloaded && (r.changeCount >= maxChangeCount || lacksTime)
 	r.runAttempt()
@@ -166,6 +206,7 @@ func (r *bulkRead) checkRevisions(gets []*BulkGet, instant int64, retry func()) 
 		if result.Revision != get.Result.Revision || mayHaveExisted || get.hasExpired(instant) {
 			get.hasChanged = true
 			hasChanged = true
+			r.coordinator.changingKeys.add(get.Key)
 		}
 		return nil
 	}
@@ -173,7 +214,7 @@ func (r *bulkRead) checkRevisions(gets []*BulkGet, instant int64, retry func()) 
 		if hasChanged {
 			retry()
 		} else {
-			r.done(r.valueBytes, nil)
+			r.finish(nil)
 		}
 	}))
 }

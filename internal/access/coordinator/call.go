@@ -276,7 +276,7 @@ func (c *call) continueAcrossGroups(refusal *wire.Result) {
 	if c.isReadOnly && !slices.ContainsFunc(steps, func(s step) bool { return s.group == unknownGroup }) {
 		startSnapshotRead(c, steps)
 	} else {
-		startTwoPhaseCommit(c, steps)
+		startTwoPhaseCommit(c, steps, c.reservation != nil)
 	}
 }
 

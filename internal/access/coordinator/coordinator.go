@@ -142,6 +142,8 @@ type Coordinator struct {
 	pendingBytes  atomic.Int64
 	isClosed      atomic.Bool
 	contendedKeys contendedKeys
+	// changingKeys counts the changes that bulk reads have found.
+	changingKeys contendedKeys
 	// stalledRepeatCount counts the transactions that a [delayedLookup] has answered, and whose attempts have not ended.
 	stalledRepeatCount atomic.Int64
 
@@ -149,7 +151,7 @@ type Coordinator struct {
 	// lockHolderCount counts the attempts that may hold locks or a commit record, and waitingCount the
 	// transactions that wait for a backoff or at a gate.
 	lockHolderCount, waitingCount int
-	// gates has the gate of each group that has been an anchor's.
+	// gates has the gate of each group that an attempt has used.
 	gates map[uint64]*gate
 	// finishClose is set from Close until both counts permit it to run.
 	finishClose    func()
@@ -228,6 +230,9 @@ func (c *Coordinator) addLockHolders(count int) {
 
 // getStartTime returns the start time of a transaction ID whose first attempt starts now.
 func (c *Coordinator) getStartTime() int64 { return max(c.config.Submitter.GetClusterTime(), 1) }
+
+// countShed returns the number of the submitter's operations that groups have shed.
+func (c *Coordinator) countShed() uint64 { return c.config.Submitter.Counters().Shed }
 
 // drawBackoff returns a wait that is uniform up to a bound. That doubles with failureCount from minBackoff to limit.
 func (c *Coordinator) drawBackoff(failureCount int, limit time.Duration) time.Duration {

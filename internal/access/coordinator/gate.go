@@ -9,126 +9,110 @@ import (
 )
 
 const (
-	// gatePeriod is the latency from which a commit is slow, well before leaders would abort it.
-	gatePeriod                     = timing.ResolveDelay / 4
-	minGateLimit, initialGateLimit = 32, 2048
-	// slowGrowthDivisor is the number of commits that raise the limit by one, once they are nearly slow.
-	slowGrowthDivisor = 8
+	// gatePeriod is the interval at which a gate adapts, well within the time after which leaders abort an attempt.
+	gatePeriod       = timing.ResolveDelay / 4
+	initialGateLimit = 2048
+	// Bulk reads know no groups, so they share the gate of bulkReadGroup. Its limit counts keys.
+	bulkReadGroup        = unknownGroup - 1
+	initialBulkReadLimit = 32 * windowLength
+	// A queue from which calls have expired within overloadMemory fails those that have waited for maxDrainingWait, once
+	// it gets fewer calls than it starts. The backlog of an overload that has ended would otherwise delay all new calls.
+	overloadMemory  = time.Second
+	maxDrainingWait = 2 * gatePeriod
 )
 
-// gate limits the attempts whose anchor is on one group, so that a backlog waits here, where it holds no lock.
-// In the queue of an overloaded group each commit would wait until leaders had aborted it, and none would succeed.
+// gate limits the attempts of several rounds that use one group, so that a backlog waits here, where it has cost
+// nothing and holds no lock. In the queues of an overloaded group, the rounds of one attempt would be so far apart that
+// leaders abort it or its keys change, and none would succeed.
 //
-// An attempt occupies a slot until it ends, but only in the period of its start and in the next. So a
-// participant that is down, or a key that is contended, does not stop the group's other transactions.
+// An attempt occupies a slot until it ends, but only in the period of its last progress and in the next. So a
+// group that is down, or a key that is contended, does not stop the other attempts.
 // Coordinator.mutex guards a gate.
 type gate struct {
 	coordinator *Coordinator
-	limit       float64
-	// reductionTime is when limit was last halved. Commits that were sent before then do not halve it again.
-	reductionTime time.Duration
-	// slotCounts has the slots that are occupied since period, and since the period before it.
-	slotCounts [2]int
-	period     int64
+	limit       gateLimit
+	// loads has the weight of the slots that are occupied since period, and since the period before it.
+	loads  [2]int
+	period int64
 
-	waiting []*twoPhaseCommit
+	// retrying has the calls that have had an attempt. They start before those of waiting.
+	retrying []*ticket
+	waiting  []*ticket
+	// arrivalCount and startCount count the calls that have joined and left the queues since the last timer.
+	arrivalCount int
+	startCount   int
+	// busyEndTime is overloadMemory after a call last joined a queue, and overloadEndTime after one last expired.
+	busyEndTime     time.Duration
+	overloadEndTime time.Duration
 	// uncountedCount is the transactions that have been held back, and that no started attempt has stood for as
 	// offered load. Without that the scheduler would see a saturated group, but not by how much.
-	uncountedCount               int
-	isReleaseScheduled, hasTimer bool
+	uncountedCount     int
+	isReleaseScheduled bool
+	hasTimer           bool
 }
 
 // getGate needs the mutex.
-func (c *Coordinator) getGate(group uint64) *gate {
+func (c *Coordinator) getGate(group uint64, now time.Duration) *gate {
 	g := c.gates[group]
 	if g == nil {
-		g = &gate{coordinator: c, limit: initialGateLimit}
+		g = &gate{coordinator: c, limit: newGateLimit(initialGateLimit)}
+		if group == bulkReadGroup {
+			g.limit = newGateLimit(initialBulkReadLimit)
+		}
 		c.gates[group] = g
 	}
+	g.advancePeriod(now)
 	return g
 }
 
 func (g *gate) advancePeriod(now time.Duration) {
-	switch period := int64(now / gatePeriod); {
-	case period == g.period+1:
-		g.slotCounts = [2]int{0, g.slotCounts[0]}
-		g.period = period
-	case period > g.period:
-		g.slotCounts = [2]int{}
-		g.period = period
+	period := int64(now / gatePeriod)
+	if period <= g.period {
+		return
 	}
+	hasQueue := g.countQueued() > 0
+	g.limit.endPeriod(g.getLoad(), hasQueue, hasQueue || now < g.busyEndTime)
+	if period == g.period+1 {
+		g.loads = [2]int{0, g.loads[0]}
+	} else {
+		g.loads = [2]int{}
+	}
+	g.period = period
 }
 
-func (g *gate) countSlots() int { return g.slotCounts[0] + g.slotCounts[1] }
+func (g *gate) getLoad() int { return g.loads[0] + g.loads[1] }
 
-func (g *gate) hasFreeSlot() bool { return g.countSlots() < int(g.limit) }
+func (g *gate) countQueued() int { return len(g.retrying) + len(g.waiting) }
 
-func (g *gate) occupySlot(t *twoPhaseCommit) {
-	g.slotCounts[0]++
-	g.coordinator.lockHolderCount++
-	t.slotPeriod = g.period
+func (g *gate) hasFreeSlot() bool { return g.getLoad() < int(g.limit.value) }
+
+// getUtilization is at least 1 if a new call has to wait.
+func (g *gate) getUtilization() float64 {
+	utilization := float64(g.getLoad()) / float64(int(g.limit.value))
+	if g.countQueued() > 0 {
+		return max(utilization, 1)
+	}
+	return utilization
 }
 
-// admitAttempt starts an attempt of t now or later, or ends t with an error.
-func (c *Coordinator) admitAttempt(t *twoPhaseCommit) {
-	now := c.config.Platform.Monotonic()
-	c.mutex.Lock()
-	g := c.getGate(t.anchorGroup)
-	g.advancePeriod(now)
-	switch {
-	case c.isClosed.Load():
-		defer t.reportError(errClosedRefusal)
-	case len(g.waiting) == 0 && g.hasFreeSlot():
-		g.occupySlot(t)
-		t.loadWeight = 1
-		g.uncountedCount = 0
-		defer t.startAttempt()
-	case t.deadline-now <= gatePeriod:
-		g.uncountedCount++
-		defer t.reportError(errOverloadedRefusal)
-	default:
-		// An attempt that starts with less time left would probably end with an unknown outcome.
-		t.lastStartTime = t.deadline - max((t.deadline-now)/2, gatePeriod)
+func (g *gate) queueTicket(t *ticket, now time.Duration) {
+	if t.hasHadAttempt {
+		g.retrying = append(g.retrying, t)
+	} else {
 		g.waiting = append(g.waiting, t)
-		g.uncountedCount++
-		c.waitingCount++
-		g.startTimer(now)
 	}
-	c.mutex.Unlock()
+	g.arrivalCount++
+	g.busyEndTime = now + overloadMemory
+	g.uncountedCount++
+	g.coordinator.waitingCount++
+	g.startTimer(now)
 }
 
-// releaseSlot ends the attempt of t.
-func (c *Coordinator) releaseSlot(t *twoPhaseCommit) {
-	now := c.config.Platform.Monotonic()
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	g := c.getGate(t.anchorGroup)
-	g.advancePeriod(now)
-	if t.hasSentCommit {
-		g.adjustLimit(t.commitSendTime, now, t.isAborted)
-	}
-	if age := g.period - t.slotPeriod; age < int64(len(g.slotCounts)) {
-		g.slotCounts[age]--
-	}
-	if len(g.waiting) > 0 && !g.isReleaseScheduled {
+// scheduleRelease makes releaseWaiting run soon, if it has work.
+func (g *gate) scheduleRelease() {
+	if g.countQueued() > 0 && !g.isReleaseScheduled {
 		g.isReleaseScheduled = true
-		c.executor.Submit(func() { g.releaseWaiting(false) })
-	}
-}
-
-// adjustLimit accounts for a commit that was sent at sendTime.
-func (g *gate) adjustLimit(sendTime, now time.Duration, isAborted bool) {
-	switch latency := now - sendTime; {
-	case isAborted || latency > gatePeriod:
-		if sendTime >= g.reductionTime {
-			g.limit = max(g.limit/2, minGateLimit)
-			g.reductionTime = now
-		}
-	case len(g.waiting) == 0:
-	case latency < gatePeriod/4:
-		g.limit++
-	default:
-		g.limit += 1.0 / slowGrowthDivisor
+		g.coordinator.executor.Submit(func() { g.releaseWaiting(false) })
 	}
 }
 
@@ -140,50 +124,72 @@ func (g *gate) startTimer(now time.Duration) {
 	}
 }
 
-// releaseWaiting starts the oldest transactions for which there are slots. From the timer it also fails those that
-// have waited too long.
+// takeExpired removes and returns the calls that have waited too long, or all if the coordinator is closed.
+func (g *gate) takeExpired(now time.Duration) (expired []*ticket) {
+	isClosed := g.coordinator.isClosed.Load()
+	isDraining := now < g.overloadEndTime && g.arrivalCount < g.startCount
+	g.arrivalCount = 0
+	g.startCount = 0
+	takeIfExpired := func(t *ticket) bool {
+		if now >= t.lastStartTime {
+			g.overloadEndTime = now + overloadMemory
+		} else if !isClosed && (!isDraining || now-t.startTime < maxDrainingWait) {
+			return false
+		}
+		expired = append(expired, t)
+		return true
+	}
+	g.retrying = slices.DeleteFunc(g.retrying, takeIfExpired)
+	g.waiting = slices.DeleteFunc(g.waiting, takeIfExpired)
+	return expired
+}
+
+// takeAdmitted removes and returns the oldest calls for which there are slots, and gives them those.
+func (g *gate) takeAdmitted(now time.Duration) (admitted []*ticket) {
+	for _, queue := range [...]*[]*ticket{&g.retrying, &g.waiting} {
+		for len(*queue) > 0 && g.hasFreeSlot() {
+			t := (*queue)[0]
+			(*queue)[0] = nil
+			*queue = (*queue)[1:]
+			t.occupySlots(now)
+			admitted = append(admitted, t)
+		}
+	}
+	g.startCount += len(admitted)
+	for index, t := range admitted {
+		t.loadWeight = min(g.uncountedCount/(len(admitted)-index), wire.MaxLoadWeight)
+		g.uncountedCount -= t.loadWeight
+	}
+	return admitted
+}
+
+// releaseWaiting starts the calls for which there are slots. From the timer it also fails those that have expired.
 func (g *gate) releaseWaiting(isTimer bool) {
 	c := g.coordinator
 	now := c.config.Platform.Monotonic()
-	var started, failed []*twoPhaseCommit
+	var expired []*ticket
 	c.mutex.Lock()
 	g.advancePeriod(now)
-	isClosed := c.isClosed.Load()
-	if isTimer || isClosed {
-		g.waiting = slices.DeleteFunc(g.waiting, func(t *twoPhaseCommit) bool {
-			mustFail := isClosed || now >= t.lastStartTime
-			if mustFail {
-				failed = append(failed, t)
-			}
-			return mustFail
-		})
+	refusal := errOverloadedRefusal
+	if c.isClosed.Load() {
+		refusal = errClosedRefusal
 	}
-	for len(g.waiting) > 0 && g.hasFreeSlot() {
-		g.occupySlot(g.waiting[0])
-		started = append(started, g.waiting[0])
-		g.waiting[0] = nil
-		g.waiting = g.waiting[1:]
+	if isTimer || c.isClosed.Load() {
+		expired = g.takeExpired(now)
 	}
-	for index, t := range started {
-		t.loadWeight = min(g.uncountedCount/(len(started)-index), wire.MaxLoadWeight)
-		g.uncountedCount -= t.loadWeight
-	}
+	admitted := g.takeAdmitted(now)
 	g.isReleaseScheduled = g.isReleaseScheduled && isTimer
 	g.hasTimer = g.hasTimer && !isTimer
-	if len(g.waiting) > 0 {
+	if g.countQueued() > 0 {
 		g.startTimer(now)
 	}
 	c.mutex.Unlock()
 
-	for _, t := range started {
-		t.startAttempt()
+	for _, t := range admitted {
+		t.holder.startAdmitted(t.loadWeight)
 	}
-	for _, t := range failed {
-		if isClosed {
-			t.reportError(errClosedRefusal)
-		} else {
-			t.reportError(errOverloadedRefusal)
-		}
+	for _, t := range expired {
+		t.holder.reportError(refusal)
 	}
-	c.updateCounts(func() { c.waitingCount -= len(started) + len(failed) })
+	c.updateCounts(func() { c.waitingCount -= len(admitted) + len(expired) })
 }

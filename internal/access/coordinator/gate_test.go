@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -23,6 +24,8 @@ type queueModel struct {
 	process     *simworld.Process
 	coordinator *Coordinator
 	serviceTime time.Duration
+	// networkDelay is added to the latency of every operation that reaches a group.
+	networkDelay time.Duration
 	// idleTime is when the queue will be empty.
 	idleTime time.Duration
 	// outcomeCounts counts the transactions by the cause of their failure, or nil.
@@ -53,7 +56,7 @@ func (m *queueModel) Submit(
 	case r.Key[0] == 'x':
 		m.world.After(deadline-now, func() { r.fail(dispatch.ErrTimeout, false) })
 	case r.Opcode != wire.OpCommit:
-		m.world.After(time.Millisecond, r.succeed)
+		m.world.After(time.Millisecond+m.networkDelay, r.succeed)
 	case r.body.ID.IsZero():
 		group := uint64(r.listSteps()[1].Key[0])
 		m.world.After(0, func() { r.answer(wire.StatusNotOwned, wire.Result{Sequence: 1, Revision: group}) })
@@ -63,7 +66,7 @@ func (m *queueModel) Submit(
 		if m.idleTime-now >= timing.ResolveDelay {
 			answer = func() { r.answer(wire.StatusAborted) }
 		}
-		m.world.After(m.idleTime-now, answer)
+		m.world.After(m.idleTime-now+m.networkDelay, answer)
 	}
 	return nil
 }
@@ -123,6 +126,63 @@ func TestASilentParticipantDelaysOtherTransactionsOnlyBriefly(t *testing.T) {
 	require.Equal(t, map[error]int{nil: 1}, m.outcomeCounts)
 	m.world.RunFor(testTimeout)
 	m.requireIdle()
+}
+
+// The latency rises for good, but not with the load.
+func TestASlowNetworkIsNoOverload(t *testing.T) {
+	const rate, secondCount = 2000, 6
+	for _, delay := range []time.Duration{60 * time.Millisecond, 100 * time.Millisecond, 200 * time.Millisecond} {
+		m := newQueueModel(t, time.Microsecond)
+		for step := range 100 * secondCount {
+			if step == 100 {
+				m.networkDelay = delay
+			}
+			m.submit("a b", rate/100)
+			m.world.RunFor(10 * time.Millisecond)
+		}
+		require.Zero(t, m.coordinator.waitingCount, "delay %s", delay)
+		m.world.RunFor(testTimeout)
+		require.Equal(t, map[error]int{nil: rate * secondCount}, m.outcomeCounts, "delay %s", delay)
+		m.requireIdle()
+	}
+}
+
+// The burst takes a third of its timeout.
+func TestABurstFailsNothing(t *testing.T) {
+	const capacity = 6000
+	m := newQueueModel(t, time.Second/capacity)
+	m.submit("a b", 10_000)
+	m.world.RunFor(testTimeout)
+	require.Equal(t, map[error]int{nil: 10_000}, m.outcomeCounts)
+}
+
+func TestTheQueueOfAGateIsEmptyASecondAfterAnOverload(t *testing.T) {
+	const capacity = 2000
+	m := newQueueModel(t, time.Second/capacity)
+	for step := range 600 {
+		if step < 500 {
+			m.submit("a b", 3*capacity/100)
+		} else {
+			m.submit("a b", capacity/2/100)
+		}
+		m.world.RunFor(10 * time.Millisecond)
+	}
+	require.Zero(t, m.coordinator.waitingCount)
+}
+
+func TestARareConflictLocksNoHotKey(t *testing.T) {
+	var keys contendedKeys
+	steps := []step{{key: []byte("seat"), group: 2}, {key: []byte("buyer"), group: 2}, {key: []byte("stock"), group: 1}}
+	require.EqualValues(t, 2, keys.selectAnchor(steps).group)
+	for range 100 {
+		keys.add([]byte("stock"))
+	}
+	keys.add([]byte("buyer"))
+	require.EqualValues(t, 1, keys.selectAnchor(steps).group)
+	for index := range 4 * len(keys.entries) {
+		keys.add(fmt.Append(nil, "buyer", index))
+	}
+	require.EqualValues(t, 1, keys.selectAnchor(steps).group)
 }
 
 func TestCloseEndsTheTransactionsAtAGate(t *testing.T) {

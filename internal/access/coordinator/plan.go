@@ -29,6 +29,7 @@ type step struct {
 type participant struct {
 	key, steps []byte
 	isWrite    bool
+	group      uint64
 }
 
 // An engine that refuses a transaction names the groups. A group that does names neither itself nor the others.
@@ -102,7 +103,7 @@ func (p *plan) addParticipant(first *step) {
 	if first.isPrepared {
 		return
 	}
-	added := participant{key: first.key}
+	added := participant{key: first.key, group: first.group}
 	for index := range p.steps {
 		candidate := &p.steps[index]
 		if candidate.isPrepared || !bytes.Equal(candidate.key, first.key) {

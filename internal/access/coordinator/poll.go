@@ -7,6 +7,7 @@ import (
 	"errors"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
@@ -32,6 +33,9 @@ type vote struct {
 	err    error
 	// result is the encoded [wire.TransactionResult], if there is one and the values are within the limit.
 	result []byte
+	// The part has run from sendTime to receiveTime, on the monotonic clock.
+	sendTime    time.Duration
+	receiveTime time.Duration
 	// timeEnd is the ExpiresAt of the operation's result, and isTimeCurrent its Found.
 	timeEnd       int64
 	isTimeCurrent bool
@@ -65,11 +69,13 @@ func (p *poll) submitParts(
 	p.awaitedCount.Store(1) // It keeps the last vote from continuing the call during this loop.
 	hasSubmitted := false
 	handleVote := p.handleVote
+	now := c.coordinator.config.Platform.Monotonic()
 	var value []byte
 	for index := firstIndex; index < len(p.votes); index++ {
 		key, body := getPart(index)
 		value = body.Append(slices.Grow(value[:0], maxHeaderSize+len(body.Anchor)+len(body.Steps)))
 		operation := c.newOperation(opcode, key, value, c.limit)
+		p.votes[index].sendTime = now
 		p.awaitedCount.Add(1)
 		err := c.sender.Submit(operation, c.deadline, handleVote, uint64(index))
 		if hasSubmitted && errors.Is(err, dispatch.ErrOverloaded) {
@@ -89,6 +95,7 @@ func (p *poll) submitParts(
 func (p *poll) handleVote(index uint64, result *wire.Result, err error) {
 	defer p.countVote()
 	received := &p.votes[index]
+	received.receiveTime = p.call.coordinator.config.Platform.Monotonic()
 	if err != nil {
 		received.err = err
 		return
@@ -129,6 +136,14 @@ func measureValues(encoded []byte, stepCount int) (size int64, err error) {
 	}
 	err = visitResults(decoded.Steps, stepCount, func(_ int, result wire.Result) { size += int64(len(result.Value)) })
 	return size, err
+}
+
+// recordLatencies passes the votes to t. getGroup returns the group of the vote at an index.
+func (p *poll) recordLatencies(t *ticket, kind roundKind, getGroup func(index int) uint64) {
+	for index := range p.votes {
+		v := &p.votes[index]
+		t.recordRound(getGroup(index), kind, v.receiveTime-v.sendTime, v.err)
+	}
 }
 
 func (p *poll) countVote() {

@@ -66,6 +66,8 @@ func newScript(t *testing.T) *script {
 
 func (s *script) GetClusterTime() int64 { return s.clusterTime }
 
+func (*script) Counters() dispatch.Counters { return dispatch.Counters{} }
+
 func (s *script) Submit(operation *wire.Operation, _ time.Duration, callback dispatch.Callback, token uint64) error {
 	if s.refusal != nil {
 		return s.refusal

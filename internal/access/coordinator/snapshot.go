@@ -6,6 +6,10 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
+// maxSnapshotReadCount bounds the first rounds of a read on an overloaded group. There the change of a key may only be
+// due to the queues between two rounds, and locks would cost many times as much as reading again.
+const maxSnapshotReadCount = 3
+
 // snapshotRead runs a read-only call on several groups without locks or log entries. It reads each group, and then
 // checks that no revision has changed. A key never has the same revision twice, so the results held together at
 // an instant between the two rounds.
@@ -16,8 +20,12 @@ type snapshotRead struct {
 	*call
 	steps []step
 	// parts has the indexes of the steps of each group.
-	parts [][]int
-	poll  poll
+	parts  [][]int
+	poll   poll
+	ticket ticket
+	// readCount counts the first rounds. initialShedCount is the submitter's count of shed operations before them.
+	readCount        int
+	initialShedCount uint64
 	// encodedResults are those of the first round.
 	encodedResults []byte
 	// bounds has the instants that follow all reads so far, and at which no key that they have found has expired.
@@ -35,8 +43,38 @@ func startSnapshotRead(c *call, steps []step) {
 			r.parts = append(r.parts, []int{index})
 		}
 	}
-	appendRead := func(buffer []byte, index int) []byte { return append(buffer, steps[index].encoded...) }
+	r.ticket = ticket{holder: r, weight: 1, skipsQueue: c.reservation != nil}
+	r.ticket.setGroups(steps)
+	now := c.coordinator.config.Platform.Monotonic()
+	c.coordinator.admit(&r.ticket, now, getLastStartTime(c.deadline, now))
+}
+
+func (r *snapshotRead) startAdmitted(loadWeight int) {
+	r.loadWeight = loadWeight
+	r.initialShedCount = r.coordinator.countShed()
+	r.readValues()
+}
+
+func (r *snapshotRead) readValues() {
+	r.readCount++
+	appendRead := func(buffer []byte, index int) []byte { return append(buffer, r.steps[index].encoded...) }
 	r.readParts(r.parts, appendRead, r.handleValues)
+}
+
+func (r *snapshotRead) isOverloaded() bool {
+	return r.ticket.hasWaited || r.coordinator.countShed() > r.initialShedCount
+}
+
+// continueWithLocks passes the call, and its turn at the gates, to two phases.
+func (r *snapshotRead) continueWithLocks() {
+	r.coordinator.releaseSlots(&r.ticket)
+	startTwoPhaseCommit(r.call, r.steps, true)
+}
+
+// fail ends the call with found.
+func (r *snapshotRead) fail(found objection) {
+	r.coordinator.releaseSlots(&r.ticket)
+	r.reportObjection(found)
 }
 
 // readParts sends one OpMultiGet for each of parts, with the steps that appendStep encodes.
@@ -52,6 +90,7 @@ func (r *snapshotRead) readParts(parts [][]int, appendStep func(buffer []byte, i
 }
 
 func (r *snapshotRead) handleValues() {
+	r.poll.recordLatencies(&r.ticket, readRound, func(index int) uint64 { return r.steps[r.parts[index][0]].group })
 	found, hasObjection := r.poll.findObjection()
 	if !hasObjection {
 		r.encodedResults = r.poll.joinResults()
@@ -62,10 +101,10 @@ func (r *snapshotRead) handleValues() {
 	r.poll.reset()
 	switch {
 	case found.retryStatus != 0:
-		startTwoPhaseCommit(r.call, r.steps)
+		r.continueWithLocks()
 		return
 	case hasObjection:
-		r.reportObjection(found)
+		r.fail(found)
 		return
 	}
 	// The poll has decoded these results already.
@@ -80,7 +119,7 @@ func (r *snapshotRead) handleValues() {
 	case index < 0:
 		r.checkRevisions(r.parts, r.reportValues)
 	case slices.ContainsFunc(r.parts[index+1:], hasAbsentKey):
-		startTwoPhaseCommit(r.call, r.steps)
+		r.continueWithLocks()
 	default:
 		r.parts[0], r.parts[index] = r.parts[index], r.parts[0]
 		r.checkRevisions(r.parts[:1], func() { r.checkRevisions(r.parts[1:], r.reportValues) })
@@ -90,10 +129,8 @@ func (r *snapshotRead) handleValues() {
 // checkRevisions runs next if the keys of parts still have the revisions of the first round.
 func (r *snapshotRead) checkRevisions(parts [][]int, next func()) {
 	appendCheck := func(buffer []byte, index int) []byte {
-		check := wire.Operation{
-			Sequence: uint64(index), Opcode: wire.OpGet, Flags: wire.FlagOmitValues, Key: r.steps[index].key,
-			Options: wire.Options{Condition: wire.ConditionRevision, ExpectedRevision: r.results[index].Revision},
-		}
+		check := wire.NewRevisionCheck(r.steps[index].key, r.results[index].Revision)
+		check.Sequence = uint64(index)
 		return check.Append(buffer)
 	}
 	r.readParts(parts, appendCheck, func() {
@@ -104,9 +141,12 @@ func (r *snapshotRead) checkRevisions(parts [][]int, next func()) {
 		r.poll.reset()
 		switch {
 		case found.err != nil:
-			r.reportNotApplied(found.err)
+			r.fail(found)
+		case found.failed != nil && r.isOverloaded() && r.readCount < maxSnapshotReadCount:
+			r.loadWeight = 0
+			r.readValues()
 		case hasObjection || r.bounds.IsEmpty():
-			startTwoPhaseCommit(r.call, r.steps)
+			r.continueWithLocks()
 		default:
 			next()
 		}
@@ -114,6 +154,7 @@ func (r *snapshotRead) checkRevisions(parts [][]int, next func()) {
 }
 
 func (r *snapshotRead) reportValues() {
+	r.coordinator.releaseSlots(&r.ticket)
 	header := (&wire.TransactionResult{Time: r.bounds.Min}).Append(nil)
 	r.reportResult(&wire.Result{Status: wire.StatusOK, Value: header}, r.encodedResults)
 }

@@ -26,13 +26,9 @@ type twoPhaseCommit struct {
 	failureCount int
 	// startTime is that of the current attempt. abortedDuration is that of the last one that leaders have aborted, or 0.
 	startTime, abortedDuration time.Duration
-	// The current attempt waits at its gate until lastStartTime at most, and then has a slot from slotPeriod on.
-	lastStartTime time.Duration
-	slotPeriod    int64
-	// commitSendTime is that of the current attempt's last commit, if hasSentCommit. isAborted is set if
-	// leaders had aborted the attempt by then.
-	commitSendTime           time.Duration
-	hasSentCommit, isAborted bool
+	ticket                     ticket
+	// commitSendTime is that of the current attempt's last commit.
+	commitSendTime time.Duration
 	// prepares has a vote for each participant that the current attempt has tried to prepare.
 	prepares poll
 	// preparedResults has the results of the prepared steps, once all votes are for the commit.
@@ -43,8 +39,10 @@ type twoPhaseCommit struct {
 	lookup *delayedLookup
 }
 
-func startTwoPhaseCommit(c *call, steps []step) {
+// startTwoPhaseCommit continues c. With hasBegun, it does not wait at a gate.
+func startTwoPhaseCommit(c *call, steps []step, hasBegun bool) {
 	t := &twoPhaseCommit{call: c, plan: plan{steps: steps}, prepares: poll{call: c}}
+	t.ticket.skipsQueue = hasBegun
 	c.isTimeStale = false
 	if c.replacesLocks() {
 		t.id = c.reservation.id
@@ -54,7 +52,7 @@ func startTwoPhaseCommit(c *call, steps []step) {
 	t.planAttempt()
 }
 
-// planAttempt selects the anchor of the next attempt, and passes that to its gate.
+// planAttempt selects the anchor of the next attempt, and passes that to its gates.
 func (t *twoPhaseCommit) planAttempt() {
 	anchor := &t.steps[0] // An idempotency record is under the anchor, so that must not depend on routes.
 	if !t.isIdempotent() && t.lock == nil && (t.reservation == nil || t.isReadOnly) {
@@ -64,11 +62,16 @@ func (t *twoPhaseCommit) planAttempt() {
 	for index := 0; t.lock != nil && index < len(t.steps); index++ {
 		t.addParticipant(&t.steps[index])
 	}
-	t.coordinator.admitAttempt(t)
+	t.ticket.holder = t
+	t.ticket.weight = 1
+	t.ticket.takesLocks = true
+	t.ticket.setGroups(t.steps)
+	now := t.coordinator.config.Platform.Monotonic()
+	t.coordinator.admit(&t.ticket, now, getLastStartTime(t.deadline, now))
 }
 
-// startAttempt runs once the gate has admitted t.
-func (t *twoPhaseCommit) startAttempt() {
+func (t *twoPhaseCommit) startAdmitted(loadWeight int) {
+	t.loadWeight = loadWeight
 	if t.isIdempotent() && t.lookup == nil && t.coordinator.stalledRepeatCount.Load() > 0 {
 		t.lookUpBeforePreparing()
 	} else {
@@ -78,8 +81,6 @@ func (t *twoPhaseCommit) startAttempt() {
 
 func (t *twoPhaseCommit) prepareAttempt() {
 	c := t.coordinator
-	t.hasSentCommit = false
-	t.isAborted = false
 	if t.id.StartTime == 0 {
 		t.id.StartTime = c.getStartTime()
 	}
@@ -108,6 +109,9 @@ func (t *twoPhaseCommit) prepareParticipants() {
 }
 
 func (t *twoPhaseCommit) handleVotes() {
+	if t.lock == nil { // Such a call waits for its keys, whatever the load.
+		t.prepares.recordLatencies(&t.ticket, prepareRound, func(index int) uint64 { return t.participants[index].group })
+	}
 	found, hasObjection := t.prepares.findObjection()
 	if found.err == nil && found.retryStatus == 0 { // A commit follows, which reads the record itself.
 		t.lookup.cancelReport()
@@ -192,7 +196,6 @@ func (t *twoPhaseCommit) commit() {
 		t.reportFailure(objection{excessSize: valueSize})
 		return
 	}
-	t.hasSentCommit = true
 	t.commitSendTime = t.coordinator.config.Platform.Monotonic()
 	bounds := t.prepares.getTimeBounds()
 	bounds.Intersect(t.timeBounds)
@@ -211,6 +214,7 @@ func (t *twoPhaseCommit) submitCommit(value []byte, limit uint32, bounds wire.Ti
 }
 
 func (t *twoPhaseCommit) handleCommitResult(_ uint64, result *wire.Result, err error) {
+	t.ticket.recordRound(t.anchorGroup, commitRound, t.coordinator.config.Platform.Monotonic()-t.commitSendTime, err)
 	switch {
 	case errors.Is(err, dispatch.ErrUnknownOutcome) && !t.isReadOnly:
 		t.abandonAttempt()
@@ -222,7 +226,6 @@ func (t *twoPhaseCommit) handleCommitResult(_ uint64, result *wire.Result, err e
 		t.endAttempt(0)
 		t.reportNotApplied(err)
 	case result.Status == wire.StatusConflict && !t.hasPassedTimeBounds(result), result.Status == wire.StatusAborted:
-		t.isAborted = result.Status == wire.StatusAborted
 		t.endAttempt(0)
 		t.retry(result.Status)
 	case result.Status == wire.StatusNotOwned:
@@ -281,14 +284,14 @@ func decodeCommitTime(result *wire.Result) (int64, error) {
 
 // endAttempt writes the intents of the attempt with commitTime, or discards them if that is 0.
 func (t *twoPhaseCommit) endAttempt(commitTime int64) {
-	t.coordinator.releaseSlot(t)
+	t.coordinator.releaseSlots(&t.ticket)
 	startCleanup(t, commitTime)
 	t.prepares.reset()
 }
 
 // abandonAttempt leaves the intents to the leaders, because the attempt may have committed.
 func (t *twoPhaseCommit) abandonAttempt() {
-	t.coordinator.releaseSlot(t)
+	t.coordinator.releaseSlots(&t.ticket)
 	t.prepares.reset()
 	t.coordinator.addLockHolders(-1)
 }

@@ -16,7 +16,7 @@ func (c *call) holdsLock() bool {
 
 // isContinuation reports whether c is a later round of begun work, whose earlier rounds are wasted if it fails.
 func (c *call) isContinuation() bool {
-	return c.caller.isContinuation || c.holdsLock() || c.getOpcode().IsCleanup()
+	return c.caller.isContinuation || c.holdsLock() || c.getOpcode().IsCleanup() || wire.ChecksRevisions(c.encoded)
 }
 
 // crossGroupFilter answers a transaction of one phase whose keys are on several groups by the route cache, as

@@ -27,7 +27,7 @@ type bulkClient struct {
 	executor    platform.Executor
 	coordinator *coordinator.Coordinator
 	budget      *budget.Budget
-	// sender is engine, unless a test replaces it.
+	// sender is a caller of engine, unless a test replaces it.
 	sender coordinator.Sender
 	// shutdownDeadline is the result of [coordinator.BulkConfig.GetShutdownDeadline].
 	shutdownDeadline time.Duration
@@ -55,7 +55,7 @@ func (k *bulkClient) startCoordinator() {
 		Platform: k.process, Network: k.process, Endpoints: k.cluster.endpoints, Executor: k.executor,
 	})
 	k.submitter = k.engine
-	k.sender = k.engine
+	k.sender = k.engine.NewCaller(nil)
 	k.budget = budget.New(256<<20, func() int { return 0 })
 	limits := coordinator.NewBulkLimits(coordinator.BulkConfig{
 		Timeout:             k.timeout,
@@ -196,9 +196,10 @@ func (s *bulkScript) Submit(
 func (k *bulkClient) runScript(script bulkScript, start func() *bulkOutcome) *bulkOutcome {
 	c := k.cluster
 	script.client = k
+	sender := k.sender
 	k.sender = &script
 	submitted := start()
-	k.sender = k.engine
+	k.sender = sender
 	for !submitted.isDone || c.runUntil(func() bool { return len(script.queue) > 0 }, 20*time.Millisecond) {
 		c.waitUntil("a bulk call", func() bool { return submitted.isDone || len(script.queue) > 0 })
 		for len(script.queue) > 0 {

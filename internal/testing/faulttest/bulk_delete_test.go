@@ -100,12 +100,13 @@ func testCrashDuringDelete(t *testing.T, f deleteFixture) {
 // The write waits until the leader has ended the lock of its key.
 func testDeleteAfterLostLocks(_ *testing.T, f deleteFixture) {
 	write := sync.OnceFunc(func() { f.write(newPut("a2", "1")) })
-	f.requireDeleted(4, f.runDeleteScript("", bulkScript{dropsRenewals: true, beforeOperation: func(o *wire.Operation) bool {
+	script := bulkScript{dropsRenewals: true, beforeOperation: func(o *wire.Operation) bool {
 		if o.Opcode == wire.OpCommit {
 			write()
 		}
 		return true
-	}}))
+	}}
+	f.requireDeleted(4, f.runDeleteScript("", script))
 	f.requireValues("-", "-", "-")
 }
 

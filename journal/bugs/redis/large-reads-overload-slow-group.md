@@ -1,4 +1,6 @@
-# Large reads answered an overload with more load (open)
+# Large reads answered an overload with more load
+
+**Fixed in 0.3.0.** Large reads pass a gate, and lock no unchanged key after a shed operation; see [transaction-gates](../../design/transaction-gates.md). What follows describes 0.2.0.
 
 - **Found by** a model that checked histories, as late replies and [slow recoveries](../replication/slow-recoveries.md) at `--capacity-limit 5000`.
 - **Symptom.** Congestion collapse: the more clients sent large `MGET`s, the fewer keys the group returned.

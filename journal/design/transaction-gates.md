@@ -1,0 +1,57 @@
+# Gates for work of several rounds
+
+## Problem
+
+At three times capacity, transactions and reads on several groups lost most of their goodput. The gate of 0.2.0 watched only the commits on the anchor's group,
+and reads passed none. `TestGoodputOfTransactionsAtThreeTimesTheCapacity` shows it: simulated, two groups with an artificial capacity of 4,000, four clients, a timeout of 1.5 s.
+Each figure is goodput over the peak of a closed loop. "Before" is one seed, and precedes the priority of commits in the engine. "After" is six seeds.
+
+| Request | Before | After |
+| --- | --- | --- |
+| Writes that overload both groups | 0.61 | 0.97 to 0.98 |
+| The participant's group | 0.57 | 0.99 to 1.00 |
+| The anchor's group | 0.85 | 0.88 to 1.00 |
+| Reads of 8 keys | 0.19 | 0.99 to 1.00 |
+| Reads of 16 keys that change | 0.26 | 0.87 to 1.00 |
+| Reads of absent keys | 0.87 | 0.99 to 1.00 |
+| Bulk reads of 150 keys, of which 3 change | 0.02 | 1.04 to 1.11 |
+| Of 400 keys | 0.00 | 0.92 to 1.20 |
+
+No request that started 1 s after the overload failed. In 7 of the 48 runs the slowest still took 0.1 to 0.5 s; most took 10 to 30 ms.
+
+## The collapse of the checkout had another cause
+
+On real processes, a checkout with one stock fell from 9,500/s with 256 in flight to 2,000/s with 4,096, and the new gate alone did not change that. Counting the results of
+prepares showed why. One conflict on a buyer's key made that key as contended as the stock, so the retry chose the other anchor and locked the stock. Each such lock failed hundreds of
+commits. The table now counts conflicts, and the hottest key's group is the anchor.
+
+## Design
+
+An attempt takes a slot in the gate of each of its groups, and waits only at the fullest. A gate lowers its limit after two periods in which fewer than one round in eight
+was within 50 ms of the group's usual latency.
+
+| Option | Result |
+| --- | --- |
+| Wait at each gate in turn | Not built. With two full gates, the whole queue moves back and forth |
+| Reduce on the median latency, or on failures | Not built. One contended key, or one route that single writes overload, would throttle the group's other transactions |
+| One kind of samples for all first rounds | Cheap reads hid slow prepares, and some reads of absent keys timed out |
+| Take a higher latency as usual only at the lowest limit | A step of the network's delay throttled a client for 7 s. It is now also usual once it survives a halving of the load |
+| 75 or 100 ms instead of 50 | The worst of three seeds had 0.79 and 0.85 |
+| Reduce by Little's law alone | On a shared core, one stalled period cut the limit from 176 to 12. A step is now at most a factor of four |
+| Serve the newest first | Not built. It fails the oldest calls of a closed loop for good. Instead a queue that has had expiries drops its old calls once it drains |
+
+Queueing also makes keys change between the rounds of a read, and the answer to a change used to be locks, which cost about ten times as much.
+
+| Step, one seed each | Reads of changing keys | Bulk reads of 400 keys |
+| --- | --- | --- |
+| The gate; a bulk read locks no unchanged key after a shed operation | 0.70 | 0.43 |
+| Later rounds go first in the engine | 0.74 | 0.68 |
+| Under overload a read of a transaction reads again, twice, before it locks | 0.99 | 0.60 |
+| Under overload a bulk read locks at once the few keys that have often changed | | 1.12 |
+
+## Limits
+
+- A gate belongs to a group, because the coordinator knows no routes. If over seven eighths of a client's attempts on a group are for one overloaded route, the rest wait with them.
+- Once an engine serves its backlog newest first, rounds look prompt and the gate stays open. The engine then sheds by itself; those are the lower figures above.
+- A usual latency above 450 ms counts as congestion.
+- Cost: two clock readings for each part of a round, and two more allocations for each transaction on several groups (21). One on one group pays nothing.
