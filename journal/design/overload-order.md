@@ -24,6 +24,18 @@ backlog was a plain queue. From 10 to 20 s after a burst of 2 s, no request succ
 At three times the capacity, with timeouts of 0.2 to 2 s and pipelines of 1 and 6, over 90% of the capacity is answered in time, and no request takes 30 ms from one second after the burst (simulated).
 A route without a backlog runs none of this.
 
+On real processes without an artificial limit, the target of 85% is not shown. All storage nodes shared one core so that the generator could outrun them, and other jobs kept
+the 32 cores at a load of 50 to 80. Measured, six seconds of overload in each run:
+
+| Requests | Runs | Offered | Goodput, of the closed loop's peak | Limit |
+| --- | --- | --- | --- | --- |
+| Two-phase writes on three groups | 3 | 3 to 5 times | 45 to 140% | The nodes' core |
+| Reads of three groups | 4 | 3 to 5 times | 40 to 70% | Calls fail in the coordinator after their first round |
+| Puts | 2 | 2 times | 55 to 100% | Probably the starved generator |
+| Transactions on one group | 4 | 2 to 3 times | 35 to 75% | The starved generator in two runs, in which the nodes were half idle; not found in the others |
+
+Up to one refusal for each admission remained there, against one in 16 by design. The likely cause is that a stall of 50 ms lets a client's limit double.
+
 ## TLS handshakes
 
 8,000 clients connect at once to a gateway on one core, with a timeout of 500 ms. None got in (measured). A handshake takes about 0.4 ms, and accepting and closing a socket
