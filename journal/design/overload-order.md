@@ -25,7 +25,7 @@ At three times the capacity, with timeouts of 0.2 to 2 s and pipelines of 1 and 
 A route without a backlog runs none of this.
 
 On real processes without an artificial limit, the target of 85% is not shown. All storage nodes shared one core so that the generator could outrun them, and other jobs kept
-the 32 cores at a load of 50 to 80. Measured, six seconds of overload in each run:
+the 32 cores at a load of 50 to 80. Measured, five or six seconds of overload in each run, on several builds of this change:
 
 | Requests | Runs | Offered | Goodput, of the closed loop's peak | Limit |
 | --- | --- | --- | --- | --- |
