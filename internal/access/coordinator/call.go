@@ -47,7 +47,6 @@ type callState struct {
 	limit       uint32
 	fingerprint uint64
 	timeBounds  wire.TimeBounds
-	isTimeStale bool
 	// encodedSteps is the end of encoded.
 	encodedSteps []byte
 	isReadOnly   bool
@@ -259,7 +258,6 @@ func (c *call) handleWholeResult(_ uint64, result *wire.Result, err error) {
 		}
 		c.reportError(err)
 	default:
-		c.isTimeStale = c.isReadOnly && !result.Found
 		c.reportResult(result, nil)
 	}
 	c.recycle()
@@ -323,7 +321,6 @@ func (c *call) decodeOutcome(result *wire.Result, otherResults []byte) error {
 		return err
 	}
 	c.outcome.Time = decoded.Time
-	c.outcome.IsTimeStale = c.isTimeStale
 	resultCount := 0
 	lastIndex := 0
 	for _, encoded := range [...][]byte{decoded.Steps, otherResults} {

@@ -116,10 +116,8 @@ type Outcome struct {
 	// Status is wire.StatusOK, the failure of an operation, wire.StatusIdempotencyMismatch,
 	// wire.StatusRetentionExceeded, wire.StatusValueTooLarge or wire.StatusConflict.
 	Status wire.Status
-	// Time is the transaction's instant in Unix milliseconds, by the clocks of its groups. With IsTimeStale it may be
-	// seconds older, because a node of release 0.1.0 has answered a read.
-	Time        int64
-	IsTimeStale bool
+	// Time is the transaction's instant in Unix milliseconds, by the clocks of its groups.
+	Time int64
 	// Reservation accompanies wire.StatusOK of a transaction with Lock. The caller must release it.
 	Reservation *Reservation
 	// Results accompanies wire.StatusOK, and has one result for each operation.

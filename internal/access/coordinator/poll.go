@@ -36,9 +36,8 @@ type vote struct {
 	// The part has run from sendTime to receiveTime, on the monotonic clock.
 	sendTime    time.Duration
 	receiveTime time.Duration
-	// timeEnd is the ExpiresAt of the operation's result, and isTimeCurrent its Found.
-	timeEnd       int64
-	isTimeCurrent bool
+	// timeEnd is the ExpiresAt of the operation's result.
+	timeEnd int64
 	// responseTime is the group's time after it has applied the operation, for a call that locks.
 	responseTime int64
 }
@@ -60,7 +59,7 @@ func (p *poll) requestVotes(
 	p.submitParts(opcode, firstIndex, getPart, handleVotes)
 }
 
-// submitParts submits the parts from firstIndex on. Those for which the earlier ones leave no room follow their votes.
+// submitParts submits the parts from firstIndex on. Those for which the earlier ones leave no capacity follow their votes.
 func (p *poll) submitParts(
 	opcode wire.Opcode, firstIndex int, getPart func(index int) ([]byte, wire.Transaction), handleVotes func(),
 ) {
@@ -105,7 +104,6 @@ func (p *poll) handleVote(index uint64, result *wire.Result, err error) {
 		received.responseTime = p.call.coordinator.config.Submitter.GetClusterTime()
 	}
 	received.timeEnd = result.ExpiresAt
-	received.isTimeCurrent = result.Found
 	limit := int64(p.call.limit)
 	switch {
 	case result.Status == wire.StatusValueTooLarge:

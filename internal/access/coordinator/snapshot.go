@@ -96,7 +96,6 @@ func (r *snapshotRead) handleValues() {
 		r.encodedResults = r.poll.joinResults()
 		r.addMemory(len(r.encodedResults))
 		r.bounds = r.poll.getTimeBounds()
-		r.isTimeStale = !slices.ContainsFunc(r.poll.votes, func(v vote) bool { return v.isTimeCurrent })
 	}
 	r.poll.reset()
 	switch {

@@ -43,7 +43,6 @@ type twoPhaseCommit struct {
 func startTwoPhaseCommit(c *call, steps []step, hasBegun bool) {
 	t := &twoPhaseCommit{call: c, plan: plan{steps: steps}, prepares: poll{call: c}}
 	t.ticket.skipsQueue = hasBegun
-	c.isTimeStale = false
 	if c.replacesLocks() {
 		t.id = c.reservation.id
 	} else if c.reservation != nil {

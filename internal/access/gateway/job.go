@@ -236,7 +236,6 @@ func (s clusterStore) runTransaction(
 	callback := func(_ uint64, outcome *coordinator.Outcome, err error) {
 		if err == nil {
 			copied = storeOutcome{copyOutcome(outcome), outcome.Reservation}
-			copied.Time = c.getInstant(outcome)
 		}
 		failure <- err
 	}
@@ -252,14 +251,6 @@ func (s clusterStore) runTransaction(
 	}
 }
 
-// getInstant returns the time of outcome, in its callback. The engine then has the time of the last response.
-func (c *connection) getInstant(outcome *coordinator.Outcome) int64 {
-	if outcome.IsTimeStale {
-		return max(outcome.Time, c.engine.GetClusterTime())
-	}
-	return outcome.Time
-}
-
 func copyOutcome(outcome *coordinator.Outcome) combiner.Outcome {
 	results := []wire.Result{outcome.Failure}
 	if outcome.Status == wire.StatusOK {
@@ -268,5 +259,5 @@ func copyOutcome(outcome *coordinator.Outcome) combiner.Outcome {
 	for index := range results {
 		results[index].Value = bytes.Clone(results[index].Value)
 	}
-	return combiner.Outcome{Status: outcome.Status, Results: results, FailedIndex: outcome.FailedIndex}
+	return combiner.Outcome{Status: outcome.Status, Results: results, FailedIndex: outcome.FailedIndex, Time: outcome.Time}
 }

@@ -216,7 +216,7 @@ func (b *batch) storeOutcome(_ uint64, outcome *coordinator.Outcome, err error) 
 	if err == nil {
 		switch outcome.Status {
 		case wire.StatusOK:
-			b.transaction.instant = b.connection.getInstant(outcome)
+			b.transaction.instant = outcome.Time
 			b.pendingCount.Add(1)
 			for token := range stepCount {
 				b.storeResult(uint64(token), &outcome.Results[token], nil)

@@ -23,7 +23,7 @@ func (s *sender) deferCall(pending *call) {
 	s.deferred = append(s.deferred, pending.sequence)
 }
 
-// recordSuccess notes the result of finished, which has made room at the gateway.
+// recordSuccess notes the result of finished, which has freed capacity at the gateway.
 func (s *sender) recordSuccess(finished *call) {
 	s.freedBytes += callOverhead + len(finished.encoded)
 	s.lastAnsweredSequence = max(s.lastAnsweredSequence, finished.sequence)
@@ -38,7 +38,7 @@ func (s *sender) takeDeferred() (pending *call) {
 	return pending
 }
 
-// resendDeferred queues about as many deferred calls as the gateway has made room for.
+// resendDeferred queues about as many deferred calls as the gateway has freed capacity for.
 func (s *sender) resendDeferred(now time.Duration) {
 	remainingBytes := s.freedBytes + minResendBytes
 	s.freedBytes = 0

@@ -87,11 +87,10 @@ type connection struct {
 	pending reply
 	// outcomeCount is what Flush subtracts from unansweredCount. An atomic change for each outcome would wait
 	// for the engine's cache misses.
-	outcomeCount  int64
-	samples       []sample
-	sendTime      time.Duration
-	isLingering   bool
-	sentClusterID bool
+	outcomeCount int64
+	samples      []sample
+	sendTime     time.Duration
+	isLingering  bool
 	// catalogAddresses are those of the last noticeCatalog.
 	catalogAddresses []string
 }
@@ -324,11 +323,6 @@ func (c *connection) sendPending() {
 	w := c.worker
 	pending := &c.pending
 	if len(pending.notices)+len(pending.results) > 0 {
-		if !c.sentClusterID {
-			clusterID := s.config.Network.ClusterID()
-			pending.notices = notice{kind: noticeCluster, number: clusterID}.appendTo(pending.notices)
-			c.sentClusterID = clusterID != 0
-		}
 		if addresses := w.Engine.GetCatalogAddresses(); !slices.Equal(addresses, c.catalogAddresses) {
 			detail := []byte(strings.Join(addresses, ","))
 			pending.notices = notice{kind: noticeCatalog, detail: detail}.appendTo(pending.notices)
