@@ -25,6 +25,20 @@ On real processes, a checkout with one stock fell from 9,500/s with 256 in fligh
 prepares showed why. One conflict on a buyer's key made that key as contended as the stock, so the retry chose the other anchor and locked the stock. Each such lock failed hundreds of
 commits. The table now counts conflicts, and the hottest key's group is the anchor.
 
+## Real processes
+
+Measured on a machine whose load average was 50 to 150 on 32 cores, so equal runs differ by a factor of two. Two groups share one core, four direct Go clients have a timeout of 2 s,
+and there is no TLS. Each figure is the goodput at three times the rate of the preceding closed loop, over that rate. The builds alternate, and both have the engine's priority of commits.
+
+| Request | Without the gates | With them |
+| --- | --- | --- |
+| Checkout with one stock | 0.36, 0.60, 0.45 | 0.83, 0.53, 1.40 |
+| Two new keys | 0.34, 1.09, 1.26 | 1.53, 1.26, 0.82 |
+| Read of 8 keys | 1.24, 1.39, 0.92 | 0.84, 0.87, 0.65 |
+
+These neither confirm nor refute the target of 0.85, and need a quiet machine. The last row shows no overload of the groups: the generator fell seconds behind, and the nodes were half idle.
+With 32,000 callers in a closed loop, that read had 106/s before and 52,600/s with the first version of the gates (one run each).
+
 ## Design
 
 An attempt takes a slot in the gate of each of its groups, and waits only at the fullest. A gate lowers its limit after two periods in which fewer than one round in eight
