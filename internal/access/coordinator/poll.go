@@ -59,7 +59,7 @@ func (p *poll) requestVotes(
 	p.submitParts(opcode, firstIndex, getPart, handleVotes)
 }
 
-// submitParts submits the parts from firstIndex on. Those for which the earlier ones leave no capacity follow their votes.
+// submitParts submits the parts from firstIndex on. Those that find the sender overloaded follow the earlier votes.
 func (p *poll) submitParts(
 	opcode wire.Opcode, firstIndex int, getPart func(index int) ([]byte, wire.Transaction), handleVotes func(),
 ) {
