@@ -25,7 +25,8 @@ type (
 		}
 	}
 	routesDocument struct {
-		Routes []struct {
+		Version uint64
+		Routes  []struct {
 			ID, Group, Generation uint64
 			StartHex              string `json:"start_hex"`
 			EndHex                string `json:"end_hex"`
@@ -75,7 +76,9 @@ func checkArchiveOpens(t *testing.T, archive string) {
 		require.Greater(t, len(expected.Records), 3000)
 		require.Equal(t, expected, scanAll(t, cluster))
 		routes := decodeJSON[routesDocument](t, runCommand(t, cluster, "routes", "--json"))
-		require.Equal(t, readJSON[routesDocument](t, archive, "routes.json"), routes)
+		expectedRoutes := readJSON[routesDocument](t, archive, "routes.json")
+		expectedRoutes.Version++ // The move has ended.
+		require.Equal(t, expectedRoutes, routes)
 
 		// The old records move, and the new formats take their place on the disks.
 		runCommand(t, cluster, "move", "z/stock", "--to-group", "2")

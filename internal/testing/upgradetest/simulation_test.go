@@ -98,6 +98,6 @@ func checkRecordsThatExpire(t *testing.T, archive string) {
 	})
 	require.True(t, world.RunUntil(func() bool { return decisions != nil }, callTimeout))
 	expected := readJSON[struct{ Decisions []decision }](t, archive, "decisions.json").Decisions
-	require.Subset(t, decisions, expected)
 	require.Len(t, decisions, len(expected)+1, "only the last move follows the listing")
+	require.Equal(t, expected, decisions[:len(expected)])
 }
