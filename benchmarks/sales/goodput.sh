@@ -10,7 +10,7 @@
 set -euo pipefail
 root=$(cd "$(dirname "$0")/../.." && pwd)
 hollowbrook=${HOLLOWBROOK:-$root/bin/hollowbrook}
-(($# > 0)) || set -- checkout:100000 checkout-two-counters:70000 checkout-sections:200000 checkout-neighbors:70000
+(($# > 0)) || set -- checkout:130000 checkout-two-counters:100000 checkout-sections:220000 checkout-neighbors:80000
 
 # measure_goodput SCENARIO RATE [FLAGS] prints the successful operations a second, and then a description of the run.
 measure_goodput() {

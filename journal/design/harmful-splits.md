@@ -82,6 +82,10 @@ transactions without a shared key form no component at all.
 Each second's load took six routes, and the budget refills by 1.5. From second 25, 1% failed and the median was 450 ms (measured). A larger budget only
 delays that. So while the budget is short, pieces without load for 2.4 s return to the group that was cut and merge, and each merge refunds a route.
 None fails now, with a median of 5 to 6 ms and 72 routes after 45 s (3 runs). Each second still begins with an overload until its cut.
+That state was not stable. On a starved machine one late cut left its targets a backlog, which excluded them as congested for 1.2 s. The next second's load then
+overloaded the fewer groups that were left, and so on: the median stayed at 400 ms in three runs of three. A congestion that follows the receipt of a relief now counts only
+while it lasts. After a pause of the catalog for 0.9 s, the median returned to 3 ms within 10 s, and stayed near 400 ms without the change (one run each).
+Extending that to minor routes made an even overload 8% worse than its test permits.
 A first version gathered the pieces on their left neighbor's group. That also moved the route into which the next second's load would come.
 
 ## Costs of operations
@@ -98,5 +102,6 @@ are unchanged, except that resent ones are sampled. A window of a group with tra
 ## Open
 
 - Reads that need the seats spread, followed by checkouts that lock a counter, have no good placement. The coordinator would have to merge those checkouts.
+- Seed 2133 of the generator is of that kind too, and keeps 0.77 in all: a ramp is spread 200 ms before the checkouts begin. It is the only one of seeds 2000 to 2199 below 0.95.
 - A harmful move lasts as long as its import.
 - A read across groups arrives in parts, so divided reads are not colocated.

@@ -97,6 +97,8 @@ type groupEvidence struct {
 	overloadedSince, overloadedAt time.Duration
 	// The group counts as flooded until floodEndsAt; see detectFlood.
 	floodEndsAt time.Duration
+	// Until reliefEndsAt, a congestion may be the backlog of a piece that the group has received from a saturated source.
+	reliefEndsAt time.Duration
 	// colocationDueAt is when the group's divided key sets are examined next.
 	colocationDueAt time.Duration
 	account         moveAccount

@@ -17,7 +17,7 @@ func (r *round) findExclusion(group *groupState) string {
 		return "draining"
 	case group.IsAtRouteLimit:
 		return "at the route limit"
-	case r.isCongested(group):
+	case r.isCongested(group) && !r.hasDrainedRelief(group):
 		// Where groups share the bottleneck, moving load among them only adds to it.
 		return "congested"
 	}
@@ -26,6 +26,12 @@ func (r *round) findExclusion(group *groupState) string {
 
 func (r *round) isCongested(group *groupState) bool {
 	return r.now.Monotonic-group.congestedAt < r.TrendLength
+}
+
+// hasDrainedRelief reports whether group has served the backlog that a recent relief brought it. Its congestion then
+// shows no bottleneck. If it stayed excluded, the next relief would overload the remaining targets, and so on.
+func (r *round) hasDrainedRelief(group *groupState) bool {
+	return r.now.Monotonic < group.reliefEndsAt && group.congestedAt < group.receivedAt
 }
 
 // compareGroups orders groups from the best place for a piece to the worst. It is the only ranking of targets.

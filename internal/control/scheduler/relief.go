@@ -192,6 +192,9 @@ func (p *reliefPlanner) commit(route routeLoad, pieces []Piece, reason Reason) {
 	}
 	for _, piece := range pieces {
 		p.recentReliefs[string(piece.Start)] = recentRelief{at: p.now.Monotonic, isWholeMove: len(pieces) == 1}
+		if piece.Group != p.source.id && !p.isMinor(route) && p.source.forecast.level >= p.source.capacity {
+			p.stateByID[piece.Group].reliefEndsAt = p.now.Monotonic + reliefDrainTime + p.TrendLength
+		}
 	}
 	for _, piece := range pieces[1:] {
 		p.reliefCuts = append(p.reliefCuts, reliefCut{key: piece.Start, source: p.source.id, addedAt: p.now.Monotonic})

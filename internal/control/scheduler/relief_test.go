@@ -446,3 +446,21 @@ func TestLargeHotRoutesAreCutInsteadOfMovedWhole(t *testing.T) {
 	c.runUntilChange(time.Second)
 	require.Less(t, slices.Max(c.measureLoads()), 0.4, "%v", c.measureLoads())
 }
+
+// The load moves on to other keys of group 1 just after its first targets have served the backlog of their pieces.
+func TestTargetsThatHaveServedTheBacklogOfAReliefReceiveTheNext(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	c.traffic = []traffic{newUniform(2, 0, 100_000)}
+	c.runUntilChange(time.Second)
+	for _, group := range c.groups[1:] {
+		group.limit = 0.3 * capacity
+	}
+	c.run(300 * time.Millisecond)
+	for _, group := range c.groups[1:] {
+		group.limit = capacity
+	}
+	c.run(700 * time.Millisecond)
+	c.traffic = []traffic{newUniform(2, 500_000, 100_000)}
+	require.LessOrEqual(t, c.runUntilChange(2*time.Second), 200*time.Millisecond)
+}
