@@ -14,7 +14,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
 )
 
-// listIdempotentRequests returns one request for each encoding of an idempotent write. Semicolons separate its commands,
+// listIdempotentRequests returns a request for each encoding of an idempotent write. Semicolons separate its commands,
 // and # stands for its index. The keys a# and z# are on different groups.
 func listIdempotentRequests() []string {
 	// The intents of absentKeys would exceed their limit with longKey as the anchor, so that DEL stores other records.
