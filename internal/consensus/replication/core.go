@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/membership"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/raftadapter"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/recovery"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
@@ -90,7 +91,13 @@ func (c *core) isLeader() bool { return c.raft.Role == raft.StateLeader }
 // isEstablishedLeader reports whether the leader has applied an entry of its term.
 func (c *core) isEstablishedLeader() bool { return c.isLeader() && c.applied.Term == c.raft.Term }
 
-func (c *core) isRemoved(id uint64) bool { return slices.Contains(c.newestMembership.RemovedIds, id) }
+// isRemoved is false until a configuration names this replica. Before that, it may have one of a log that a forced
+// recovery has abandoned, and that log may have removed the group's present leader.
+func (c *core) isRemoved(id uint64) bool {
+	newest := c.newestMembership
+	return slices.Contains(newest.RemovedIds, id) &&
+		(slices.Contains(newest.RemovedIds, c.id) || membership.FindMember(newest.Members, c.id) != nil)
+}
 
 // forgetLeader lets this replica grant votes and campaign. A false alarm does no harm: the other
 // voters ignore its pre-vote, and the leader's next message ends the campaign.

@@ -1,10 +1,14 @@
 package replication
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/consensus/membership"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
+	"github.com/stretchr/testify/require"
 )
 
 // startGrowthBesideADeadMember returns a catalog of five that has three members with a vote while it grows after a
@@ -49,4 +53,33 @@ func TestFaultWhileAGroupGrowsBesideADeadMemberLosesNoWrite(t *testing.T) {
 		faulty.restartWith([]disk{oldDisk, newDisk()}[random.IntN(2)])
 		g.requireNoLoss()
 	})
+}
+
+// The abandoned log has removed the survivor, and one of its replicas answers a new member first.
+func TestNewMemberJoinsASurvivorThatTheLostLogHasRemoved(t *testing.T) {
+	g := newGroup(t, 1, 3, Limits{})
+	former, followers := g.getRoles()
+	survivor := followers[0]
+	survivor.kill()
+	spare := g.addNode()
+	spare.start()
+	g.replaceMembers(slices.DeleteFunc(slices.Clone(g.nodes), func(node *testNode) bool { return node == survivor })...)
+	g.world.RunFor(time.Second)
+	for _, node := range []*testNode{former, followers[1], spare} {
+		node.kill()
+	}
+	maps.DeleteFunc(g.checker.entries, func(index uint64, _ statemachine.Entry) bool {
+		return index > survivor.replica.raft.Last.Index
+	})
+	survivor.start()
+	_, err := survivor.forceRecovery(false)
+	require.NoError(t, err)
+
+	former.start()
+	added := g.addNode()
+	added.start()
+	added.setDisconnected(survivor, true)
+	g.waitUntil("the abandoned configuration", time.Second, func() bool { return added.replica.newestMembership.Index > 0 })
+	added.setDisconnected(survivor, false)
+	g.replaceMembers(survivor, added)
 }
