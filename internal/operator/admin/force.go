@@ -214,35 +214,60 @@ func (r *forcedRecovery) canReachCatalog(ctx context.Context) bool {
 
 // forceLog forces the newest log at addresses, or only describes it unless the options accept the loss.
 func (r *forcedRecovery) forceLog(ctx context.Context, addresses []string) error {
+	replica, report, err := r.findNewestLog(ctx, addresses)
+	if err != nil {
+		return err
+	}
+	if r.options.AcceptsDataLoss {
+		report, err = callReplica(ctx, r.Client, replica, api.ForceReplica, &pb.ForceReplicaRequest{}, forceTimeout)
+		if err != nil {
+			return fmt.Errorf("recover group %d from %s: %w", replica.group, replica.address, err)
+		}
+	}
+	r.document.Source = replica.address
+	r.document.LastIndex = report.LastIndex
+	r.document.LastTerm = report.LastTerm
+	r.document.Kept = listNames(report.Kept)
+	r.document.Removed = listNames(report.Removed)
+	r.document.Warning = report.Warning
+	return nil
+}
+
+// findNewestLog returns the replica with the newest log among those that accept a force. A replica refuses if a member
+// has a newer log, but it does not know the members that have joined after the end of its own.
+func (r *forcedRecovery) findNewestLog(
+	ctx context.Context, addresses []string,
+) (newest replicaAddress, newestReport *pb.ForceReplicaResponse, _ error) {
+	type preview struct {
+		replica replicaAddress
+		report  *pb.ForceReplicaResponse
+		err     error
+	}
 	id := r.document.Group
-	// Each replica refuses unless its log is the newest, so at most the right one proceeds.
-	var refusals []error
-	for _, address := range addresses {
+	previews := mapConcurrently(addresses, func(address string) preview {
 		replica := replicaAddress{address: address, clusterID: r.document.ClusterID, group: id}
 		request := &pb.ForceReplicaRequest{DryRun: true}
 		report, err := callReplica(ctx, r.Client, replica, api.ForceReplica, request, forceTimeout)
-		if err != nil {
-			refusals = append(refusals, fmt.Errorf("%s: %w", address, err))
-			continue
+		return preview{replica, report, err}
+	})
+	var refusals []error
+	for _, candidate := range previews {
+		order := cmp.Or(cmp.Compare(candidate.report.GetLastTerm(), newestReport.GetLastTerm()),
+			cmp.Compare(candidate.report.GetLastIndex(), newestReport.GetLastIndex()))
+		if candidate.err != nil {
+			refusals = append(refusals, fmt.Errorf("%s: %w", candidate.replica.address, candidate.err))
+		} else if newestReport == nil || order > 0 {
+			newest = candidate.replica
+			newestReport = candidate.report
 		}
-		if r.options.AcceptsDataLoss {
-			report, err = callReplica(ctx, r.Client, replica, api.ForceReplica, &pb.ForceReplicaRequest{}, forceTimeout)
-			if err != nil {
-				return fmt.Errorf("recover group %d from %s: %w", id, address, err)
-			}
-		}
-		r.document.Source = address
-		r.document.LastIndex = report.LastIndex
-		r.document.LastTerm = report.LastTerm
-		r.document.Kept = listNames(report.Kept)
-		r.document.Removed = listNames(report.Removed)
-		r.document.Warning = report.Warning
-		return nil
+	}
+	if newestReport != nil {
+		return newest, newestReport, nil
 	}
 	if id != keyspace.CatalogGroup {
 		refusals = append(refusals, fmt.Errorf("if all its disks are gone for good, pass --lost-group %d", id))
 	}
-	return fmt.Errorf("no replica of group %d can be forced:\n%w", id, errors.Join(refusals...))
+	return newest, nil, fmt.Errorf("no replica of group %d can be forced:\n%w", id, errors.Join(refusals...))
 }
 
 // recoverCluster returns once the catalog has committed a plan. Without AcceptsDataLoss, it only previews it.

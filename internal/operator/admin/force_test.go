@@ -9,6 +9,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
@@ -65,4 +66,34 @@ func TestEndpointsIdentifyTheCatalogOnlyIfItKnowsThem(t *testing.T) {
 		descriptions := []*pb.ProcessDescription{{Members: members, Endpoints: test.knownEndpoints}, nil}
 		require.Equal(t, test.expected, (&forcedRecovery{Client: client}).findAmbiguousEndpoint(descriptions))
 	}
+}
+
+// The oldest replica does not know the one that has replaced it, so both accept a force.
+func TestForceRecoverContinuesTheNewestLog(t *testing.T) {
+	t.Parallel()
+	c := newFakeCluster(t)
+	group := documents.GroupStatus{ID: 1}
+	var forcedIndexes []int
+	for index, last := range []*pb.ForceReplicaResponse{
+		{LastTerm: 3, LastIndex: 90}, {LastTerm: 4, LastIndex: 80}, {LastTerm: 4, LastIndex: 70},
+	} {
+		server, address := c.startProcess(&pb.ProcessDescription{ClusterId: 7, Group: 1, ReplicaId: uint64(index + 1)})
+		rpc.Handle(server, api.ForceReplica, c.executor,
+			func(request *pb.ForceReplicaRequest, reply func(*pb.ForceReplicaResponse, error)) {
+				if !request.DryRun {
+					forcedIndexes = append(forcedIndexes, index)
+				}
+				reply(last, nil)
+			})
+		group.Replicas = append(group.Replicas, documents.ReplicaStatus{Node: documents.Node{Address: address}})
+	}
+	c.runTask(func() {
+		c.status = documents.Status{ClusterID: "0000000000000007", Groups: []documents.GroupStatus{group}}
+	})
+	client, ctx := c.newClient(group.ListAddresses()...)
+	recovery, err := client.ForceRecover(ctx, 1, RecoveryOptions{AcceptsDataLoss: true})
+	require.NoError(t, err)
+	require.Equal(t, group.ListAddresses()[1], recovery.Source)
+	c.runTask(func() {})
+	require.Equal(t, []int{1}, forcedIndexes)
 }
