@@ -13,8 +13,13 @@ import (
 // This file holds the catalog's part of a recovery. BeginRecovery freezes routes, groups and settings, StagePlan
 // stores the plan, and CommitPlan activates it once every group has installed it.
 
-// importEpochTermShift is the position of the term in an import's epoch.
-const importEpochTermShift = 32
+const (
+	// importEpochTermShift is the position of the term in an import's epoch.
+	importEpochTermShift = 32
+	// maxDiscardingCount is the number of superseded handoffs up to which DiscardOldCopies adds some. Each directive
+	// lists them, and they take about a quarter of maxHandoffRouteBytes at most.
+	maxDiscardingCount = 500
+)
 
 // recoveryState is the part of a [View] that recoveries change. Its messages are immutable.
 type recoveryState struct {
@@ -23,7 +28,8 @@ type recoveryState struct {
 	// attempt is nil, and stages empty, unless a recovery is in progress.
 	attempt *pb.BeginRecovery
 	stages  []*pb.StagePlan
-	// oldCopies is the handoffs whose sources keep their copies until an operator discards them.
+	// oldCopies is the handoffs whose sources keep their copies until an operator discards them, lowest
+	// generation first.
 	oldCopies              []keyspace.Route
 	wasForcedBeforeUpgrade bool
 }
@@ -324,10 +330,14 @@ func (s *State) supersedeAll(handoffs []keyspace.Route) {
 	}
 }
 
+// discardOldCopies starts with the highest generations, because the deletion of an origin waits for the copy that
+// reads through to it.
 func (s *State) discardOldCopies() {
-	s.supersedeAll(s.recovery.oldCopies)
+	oldCopies := s.recovery.oldCopies
+	keptCount := max(0, len(oldCopies)-max(0, maxDiscardingCount-len(s.superseded)))
+	s.supersedeAll(oldCopies[keptCount:])
 	slices.SortStableFunc(s.superseded, func(a, b *RouteInfo) int { return cmp.Compare(a.Generation, b.Generation) })
-	s.recovery.oldCopies = nil
+	s.recovery.oldCopies = oldCopies[:keptCount]
 }
 
 // expireLossySpans deletes the spans of a recovery from before beforeMs.

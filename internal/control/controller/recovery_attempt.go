@@ -22,7 +22,7 @@ import (
 const (
 	// recoveryStepTimeout bounds a group's Seal or Install, including an election.
 	recoveryStepTimeout = 10 * time.Second
-	// maxStageBytes is the size from which a staged plan continues in another entry.
+	// maxStageBytes is the size from which a staged plan or an Install continues in another entry.
 	maxStageBytes = 1 << 20
 )
 
@@ -92,7 +92,11 @@ func (a *recoveryAttempt) sealGroups() {
 			rpc.CallGroupHedged(a.callers[id], api.SealGroup, request, recoveryStepTimeout,
 				func(inventory *pb.GroupInventory, err error) {
 					a.inventories[index] = inventory
-					done(describeStepError("sealing", id, err))
+					if err != nil {
+						done(describeStepError("sealing", id, err))
+						return
+					}
+					readRemainingPages(a.callers[id], inventory, func(err error) { done(describeStepError("sealing", id, err)) })
 				})
 		})
 	}
@@ -176,13 +180,23 @@ func (a *recoveryAttempt) installPlan() {
 	var calls []func(done func(error))
 	for _, request := range a.plan.Installs {
 		calls = append(calls, func(done func(error)) {
-			rpc.CallGroupHedged(a.callers[request.Group], api.InstallPlan, request, recoveryStepTimeout,
-				func(_ *pb.InstallPlanResponse, err error) {
-					done(describeStepError("installing the plan in", request.Group, err))
-				})
+			a.sendInstall(recoveryplan.DivideInstall(request, maxStageBytes), done)
 		})
 	}
 	runConcurrently(calls, a.continueWith(a.commitPlan))
+}
+
+// sendInstall sends the requests of one group in order.
+func (a *recoveryAttempt) sendInstall(requests []*pb.InstallPlanRequest, done func(error)) {
+	request := requests[0]
+	rpc.CallGroupHedged(a.callers[request.Group], api.InstallPlan, request, recoveryStepTimeout,
+		func(_ *pb.InstallPlanResponse, err error) {
+			if err == nil && request.HasMoreSpans {
+				a.sendInstall(requests[1:], done)
+				return
+			}
+			done(describeStepError("installing the plan in", request.Group, err))
+		})
 }
 
 func (a *recoveryAttempt) commitPlan() {

@@ -30,11 +30,13 @@ type surveyedGroup struct {
 	addresses []string
 	// inventory is the leader's, or else the newest. It is nil if no replica has answered.
 	inventory *pb.GroupInventory
+	// source is the replica that inventory is from.
+	source *rpc.Group
 	// hasTwoLeaders is set if two leaders have answered whose configurations share no member.
 	hasTwoLeaders bool
 }
 
-func (g *surveyedGroup) addInventory(next *pb.GroupInventory) {
+func (g *surveyedGroup) addInventory(next *pb.GroupInventory, source *rpc.Group) {
 	previous := g.inventory
 	if previous.GetIsLeader() && next.IsLeader {
 		g.hasTwoLeaders = g.hasTwoLeaders || !slices.ContainsFunc(next.Members, func(member *pb.Member) bool {
@@ -51,6 +53,7 @@ func (g *surveyedGroup) addInventory(next *pb.GroupInventory) {
 	}
 	if previous == nil || order > 0 {
 		g.inventory = next
+		g.source = source
 	}
 }
 
@@ -80,17 +83,59 @@ func (r *recoverer) surveyGroups(done func([]*surveyedGroup)) {
 		for _, address := range group.addresses {
 			calls = append(calls, func(done func(error)) {
 				request := &pb.DescribeGroupRequest{Group: group.id}
-				rpc.CallGroupHedged(r.dialGroup([]string{address}), api.DescribeGroup, request, describeTimeout,
+				replica := r.dialGroup([]string{address})
+				rpc.CallGroupHedged(replica, api.DescribeGroup, request, describeTimeout,
 					func(inventory *pb.GroupInventory, err error) {
 						if err == nil {
-							group.addInventory(inventory)
+							group.addInventory(inventory, replica)
 						}
 						done(nil)
 					})
 			})
 		}
 	}
-	runConcurrently(calls, func(error) { done(groups) })
+	runConcurrently(calls, func(error) { completeInventories(groups, func() { done(groups) }) })
+}
+
+// completeInventories reads all pages of each group's inventory. A group that fails to send them counts as silent.
+func completeInventories(groups []*surveyedGroup, done func()) {
+	var calls []func(done func(error))
+	for _, group := range groups {
+		calls = append(calls, func(done func(error)) {
+			readRemainingPages(group.source, group.inventory, func(err error) {
+				if err != nil {
+					group.inventory = nil
+				}
+				done(nil)
+			})
+		})
+	}
+	runConcurrently(calls, func(error) { done() })
+}
+
+// readRemainingPages appends the spans that inventory lacks. Any replica may answer: all that are in the same Seal have
+// the same spans.
+func readRemainingPages(caller *rpc.Group, inventory *pb.GroupInventory, done func(error)) {
+	if len(inventory.GetNextKey()) == 0 {
+		done(nil)
+		return
+	}
+	request := &pb.DescribeGroupRequest{Group: inventory.Group, StartKey: inventory.NextKey}
+	rpc.CallGroupHedged(caller, api.DescribeGroup, request, describeTimeout, func(page *pb.GroupInventory, err error) {
+		isSameSeal := page.GetSealedIncarnation() == inventory.SealedIncarnation &&
+			page.GetInstalled().GetIncarnation() == inventory.Installed.GetIncarnation()
+		switch {
+		case err != nil:
+			done(err)
+		case !isSameSeal:
+			done(fmt.Errorf("the inventory of incarnation %d continues in incarnation %d", inventory.SealedIncarnation,
+				page.SealedIncarnation))
+		default:
+			inventory.Spans = append(inventory.Spans, page.Spans...)
+			inventory.NextKey = page.NextKey
+			readRemainingPages(caller, inventory, done)
+		}
+	})
 }
 
 func (r *recoverer) dialGroup(addresses []string) *rpc.Group {

@@ -14,6 +14,8 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
@@ -145,6 +147,34 @@ func Build(input Input) (*Plan, error) {
 	}
 	b.finishInstalls()
 	return b.plan, nil
+}
+
+// DivideInstall returns install as the requests to send in order. Each ends with the span that takes it to maxBytes.
+// A copy from an old log is cut wherever its keys have changed owners since, so the limits of routes do not bound it.
+func DivideInstall(install *pb.InstallPlanRequest, maxBytes int) (requests []*pb.InstallPlanRequest) {
+	firstIndex := 0
+	byteCount := 0
+	for index, span := range install.Spans {
+		byteCount += proto.Size(span)
+		hasMoreSpans := index+1 < len(install.Spans)
+		if hasMoreSpans && byteCount < maxBytes {
+			continue
+		}
+		requests = append(requests, &pb.InstallPlanRequest{
+			Group:          install.Group,
+			Record:         install.Record,
+			SealedTerm:     install.SealedTerm,
+			RouteVersion:   install.RouteVersion,
+			Spans:          install.Spans[firstIndex : index+1],
+			Groups:         install.Groups,
+			MinRevision:    install.MinRevision,
+			FirstSpanIndex: uint32(firstIndex),
+			HasMoreSpans:   hasMoreSpans,
+		})
+		firstIndex = index + 1
+		byteCount = 0
+	}
+	return requests
 }
 
 // isOmitted reports whether the group of inventory has routes from before an installed plan that does not list it. That

@@ -2,6 +2,7 @@ package recoveryplan
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
@@ -153,6 +155,32 @@ func TestPlanOfTheLargestClusterFitsInLogEntries(t *testing.T) {
 	require.Len(t, plan.Routes, routeCount)
 	require.Len(t, plan.OldCopies, 1)
 	require.Less(t, proto.Size(plan.Installs[1]), replication.MaxProposalSize/2)
+}
+
+// Groups 2 and 3 are within their limits, and the old log of group 1 has all of their keys in one span.
+func TestInstallOfACopyWithManyOwnersTakesSeveralEntries(t *testing.T) {
+	const routeCount = 9000
+	stale := newOwner(1, 1)
+	stale.IsForced = true
+	owners := []*pb.GroupInventory{newInventory(2, newAbsent("")), newInventory(3, newAbsent(""))}
+	for index := range routeCount {
+		start := fmt.Sprintf("%0*d", wire.MaxKeySize, index)
+		owner := owners[index%2]
+		other := owners[1-index%2]
+		owner.Spans = append(owner.Spans, newSpan(start, pb.InventorySpan_OWNED, 2, owner.Group))
+		other.Spans = append(other.Spans, newAbsent(start))
+	}
+	install := mustBuild(t, stale, owners[0], owners[1]).Installs[0]
+	require.Greater(t, proto.Size(install), replication.MaxProposalSize)
+
+	var spans []*pb.InstalledSpan
+	for _, request := range DivideInstall(install, 1<<20) {
+		require.Less(t, proto.Size(request), 1<<20+2*wire.MaxKeySize)
+		require.Len(t, spans, int(request.FirstSpanIndex))
+		spans = append(spans, request.Spans...)
+		require.Equal(t, len(spans) < len(install.Spans), request.HasMoreSpans)
+	}
+	require.True(t, slices.Equal(install.Spans, spans))
 }
 
 func TestMalformedInventoriesAreRefused(t *testing.T) {

@@ -107,10 +107,20 @@ func (c *Client) ForceRecover(ctx context.Context, id keyspace.GroupID, options 
 	return r.document, err
 }
 
-// DiscardOldCopies lets the groups delete the copies that recoveries have retained.
+// DiscardOldCopies lets the groups delete the copies that recoveries have retained. They delete a limited number at a
+// time, so it returns once they have begun with the last ones.
 func (c *Client) DiscardOldCopies(ctx context.Context) error {
-	_, err := callCatalog(ctx, c, api.DiscardOldCopies, &pb.DiscardOldCopies{RequestId: c.newRequestID()})
-	return err
+	return c.waitUntil(ctx, func() (pending string, _ error) {
+		request := &pb.DiscardOldCopies{RequestId: c.newRequestID()}
+		if _, err := callCatalog(ctx, c, api.DiscardOldCopies, request); err != nil {
+			return "", err
+		}
+		status, err := c.GetStatus(ctx)
+		if err != nil || len(status.OldCopyGroups) == 0 {
+			return "", err
+		}
+		return fmt.Sprintf("the groups %v are deleting old copies, and have more", status.OldCopyGroups), nil
+	})
 }
 
 func (r *forcedRecovery) run(ctx context.Context) error {

@@ -52,11 +52,11 @@ func (n *Node) describeGroup(request *pb.DescribeGroupRequest, reply func(*pb.Gr
 	for _, status := range r.log.Status().Members {
 		members = append(members, status.Member)
 	}
-	reply(r.describeInventory(members), nil)
+	reply(r.describeInventory(members, request.GetStartKey()), nil)
 }
 
-func (r *replica) describeInventory(members []*pb.Member) *pb.GroupInventory {
-	inventory := r.store.Describe(r.getTerm())
+func (r *replica) describeInventory(members []*pb.Member, startKey []byte) *pb.GroupInventory {
+	inventory := r.store.Describe(r.getTerm(), startKey)
 	inventory.IsLeader = r.log.Status().IsLeader
 	inventory.Members = members
 	inventory.RemovedReplicaIds = r.log.Status().RemovedIDs
@@ -96,7 +96,7 @@ func (n *Node) sealGroup(request *pb.SealGroupRequest, reply func(*pb.GroupInven
 }
 
 func (r *replica) describeSealedGroup(request *pb.SealGroupRequest, members []*pb.Member) (*pb.GroupInventory, error) {
-	inventory := r.describeInventory(members)
+	inventory := r.describeInventory(members, nil)
 	incarnation := request.GetIncarnation()
 	switch {
 	case inventory.SealedIncarnation != incarnation || inventory.Installed.GetIncarnation() == incarnation:
@@ -117,16 +117,12 @@ func (n *Node) installPlan(request *pb.InstallPlanRequest, reply func(*pb.Instal
 	if err == nil {
 		entry, err = store.EncodeInstall(request)
 	}
-	if err == nil && len(entry) > replication.MaxProposalSize {
-		err = rpc.Errorf(rpc.CodeInvalidArgument, "the plan of group %d has %d bytes, and a log entry at most %d", r.group,
-			len(entry), replication.MaxProposalSize)
-	}
 	if err != nil {
 		reply(nil, err)
 		return
 	}
 	r.proposeRecoveryStep(entry, func(err error) {
-		if err == nil {
+		if err == nil && !request.GetHasMoreSpans() {
 			n.config.Logger.Info("installed the plan of a recovery", "group", r.group,
 				"incarnation", request.GetRecord().GetIncarnation())
 			r.reporter.requestReport()

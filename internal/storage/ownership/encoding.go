@@ -26,6 +26,7 @@ func (s *State) Encode() *pb.OwnershipState {
 		FormatVersion: formatVersion, Group: uint32(s.group), RouteVersion: uint64(s.routeVersion),
 		Groups: s.encodeAddresses(slices.Sorted(maps.Keys(s.addresses))), ConfirmedTerm: s.confirmedTerm,
 		SealedIncarnation: s.sealedIncarnation, Installed: s.installed, SealedGroups: s.sealedGroups,
+		StagedSpans: s.stagedSpans,
 	}
 	for _, spanState := range s.spanStates {
 		message := &pb.OwnershipSpanState{
@@ -78,6 +79,7 @@ func (s *State) WriteHash(hash hash.Hash) (err error) {
 		SealedIncarnation: whole.SealedIncarnation,
 		Installed:         whole.Installed,
 		SealedGroups:      whole.SealedGroups,
+		StagedSpans:       whole.StagedSpans,
 	})
 	return err
 }
@@ -138,6 +140,7 @@ func Decode(encoded *pb.OwnershipState) (*State, error) {
 		sealedIncarnation: encoded.GetSealedIncarnation(),
 		installed:         encoded.GetInstalled(),
 		sealedGroups:      encoded.GetSealedGroups(),
+		stagedSpans:       encoded.GetStagedSpans(),
 	}
 	return state.withSpanStates(spanStates).withUndecidedSpans().withAddresses(encoded.GetGroups()), nil
 }

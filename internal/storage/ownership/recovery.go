@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
@@ -12,6 +14,9 @@ import (
 
 // A forced log may have lost any step of any handoff, so its span states have no authority. A recovery seals every
 // group, computes a plan from their inventories, and installs it. Package recoveryplan has the rules.
+
+// inventoryPageBytes is the size of the spans from which an inventory continues on another page.
+const inventoryPageBytes = 1 << 20
 
 // ErrOutdatedRecovery rejects a Seal or an Install that a later recovery, or a later forced term, has overtaken.
 var ErrOutdatedRecovery = errors.New("the recovery is outdated")
@@ -56,14 +61,16 @@ func (s *State) Seal(request *pb.SealGroupRequest) (*State, error) {
 	}
 	next := *s
 	next.sealedIncarnation = incarnation
+	next.stagedSpans = nil
 	next.sealedGroups = slices.DeleteFunc(slices.Clone(request.GetGroups()), func(group uint32) bool {
 		return s.IsSealed() && !slices.Contains(s.sealedGroups, group)
 	})
 	return &next, nil
 }
 
-// Describe returns the part of the group's inventory that s and term determine. It aliases s.
-func (s *State) Describe(term uint64) *pb.GroupInventory {
+// Describe returns the part of the group's inventory that s and term determine, with the page of spans that begins
+// at startKey. It aliases s and startKey.
+func (s *State) Describe(term uint64, startKey []byte) *pb.GroupInventory {
 	inventory := &pb.GroupInventory{
 		Group:             uint32(s.group),
 		Term:              term,
@@ -73,12 +80,20 @@ func (s *State) Describe(term uint64) *pb.GroupInventory {
 		Installed:         s.installed,
 		RouteVersion:      uint64(s.routeVersion),
 	}
-	for _, spanState := range s.spanStates {
+	pageBytes := 0
+	for index, spanState := range s.spanStates[s.FindIndex(startKey):] {
+		if pageBytes >= inventoryPageBytes {
+			inventory.NextKey = spanState.Start
+			break
+		}
 		route := keyspace.Route{}
 		if spanState.Phase != Absent {
 			route = spanState.Route
 		}
 		route.Span = keyspace.Span{Start: spanState.Start}
+		if index == 0 { // Unless the group is sealed, the bounds may have changed since the previous page.
+			route.Start = startKey
+		}
 		described := &pb.InventorySpan{
 			Route:        pb.NewRoute(route),
 			Phase:        pb.InventorySpan_Phase(spanState.Phase),
@@ -90,12 +105,14 @@ func (s *State) Describe(term uint64) *pb.GroupInventory {
 			described.Imported = append(described.Imported, pb.NewSpan(interval))
 		}
 		inventory.Spans = append(inventory.Spans, described)
+		pageBytes += proto.Size(described)
 	}
 	return inventory
 }
 
 // Install returns the state after the group's part of a plan, in an entry of term. A repeat returns s. No record
-// changes, but the caller must treat the spans as if they had taken the steps between their two states.
+// changes, but the caller must treat the spans as if they had taken the steps between their two states. The
+// state stays sealed if request has more spans to come.
 func (s *State) Install(request *pb.InstallPlanRequest, term uint64) (*State, error) {
 	incarnation := request.GetRecord().GetIncarnation()
 	switch {
@@ -108,10 +125,19 @@ func (s *State) Install(request *pb.InstallPlanRequest, term uint64) (*State, er
 	case incarnation != s.sealedIncarnation || incarnation == 0:
 		return s, fmt.Errorf("install incarnation %d in group %d, whose last Seal has incarnation %d: %w", incarnation,
 			s.group, s.sealedIncarnation, ErrOutdatedRecovery)
-	case !s.IsSealed():
+	case !s.IsSealed() || int(request.GetFirstSpanIndex()) < len(s.stagedSpans):
 		return s, nil
+	case int(request.GetFirstSpanIndex()) > len(s.stagedSpans):
+		return s, fmt.Errorf("group %d got span %d of a plan after %d spans: %w", s.group, request.GetFirstSpanIndex(),
+			len(s.stagedSpans), wire.ErrMalformed)
 	}
-	spanStates, err := s.listInstalledStates(request.GetSpans())
+	spans := slices.Concat(s.stagedSpans, request.GetSpans())
+	if request.GetHasMoreSpans() {
+		next := *s
+		next.stagedSpans = spans
+		return &next, nil
+	}
+	spanStates, err := s.listInstalledStates(spans)
 	if err != nil {
 		return s, fmt.Errorf("install incarnation %d in group %d: %w", incarnation, s.group, err)
 	}
@@ -120,6 +146,7 @@ func (s *State) Install(request *pb.InstallPlanRequest, term uint64) (*State, er
 	next.confirmedTerm = term
 	next.installed = request.GetRecord()
 	next.sealedGroups = nil
+	next.stagedSpans = nil
 	next.hasUndecidedSpan = false
 	return next.withAddresses(request.GetGroups()), nil
 }

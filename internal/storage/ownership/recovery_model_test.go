@@ -105,7 +105,7 @@ func (m *model) sealGroups() recoveryplan.Input {
 	groups := m.listRemainingGroups()
 	var input recoveryplan.Input
 	for _, group := range groups {
-		input.Inventories = append(input.Inventories, m.states[group].Describe(m.terms[group]))
+		input.Inventories = append(input.Inventories, m.states[group].Describe(m.terms[group], nil))
 	}
 	input.Incarnation = recoveryplan.SelectIncarnation(input.Inventories, max(uint64(m.version), m.lastIncarnation), 0)
 	m.lastIncarnation = input.Incarnation
@@ -114,7 +114,7 @@ func (m *model) sealGroups() recoveryplan.Input {
 		sealed, err := m.states[group].Seal(&pb.SealGroupRequest{Incarnation: input.Incarnation, Groups: groups})
 		require.NoError(m.t, err)
 		m.states[group] = sealed
-		input.Inventories = append(input.Inventories, sealed.Describe(m.terms[group]))
+		input.Inventories = append(input.Inventories, sealed.Describe(m.terms[group], nil))
 		m.takeRandomSteps(rapid.IntRange(0, 2).Draw(m.t, "steps after a Seal"))
 	}
 	input.LastRouteID = keyspace.RouteID(m.version+1) * 10
@@ -154,14 +154,22 @@ func (m *model) runRecovery(installCount int) *recoveryplan.Plan {
 	require.NoError(m.t, err)
 	m.acceptPlan(plan)
 	for index, request := range rapid.Permutation(plan.Installs).Draw(m.t, "order of Installs") {
-		install := func() {
-			m.states[request.Group], _ = m.states[request.Group].Install(request, m.terms[request.Group])
-			m.checkOwners()
+		for _, part := range recoveryplan.DivideInstall(request, rapid.IntRange(0, 100).Draw(m.t, "bytes of an Install")) {
+			install := func() {
+				next, _ := m.states[part.Group].Install(part, m.terms[part.Group])
+				decoded, err := ownership.Decode(next.EncodeCompact())
+				require.NoError(m.t, err)
+				m.states[part.Group] = decoded
+				m.checkOwners()
+			}
+			m.send(install)
+			if index < installCount {
+				install()
+				m.takeRandomSteps(rapid.IntRange(0, 2).Draw(m.t, "steps after an Install"))
+			}
 		}
-		m.send(install)
 		if index < installCount {
-			install()
-			m.takeRandomSteps(rapid.IntRange(0, 2).Draw(m.t, "steps after an Install"))
+			require.Equal(m.t, plan.Record.GetIncarnation(), m.states[request.Group].Incarnation())
 		}
 	}
 	if installCount >= len(plan.Installs) {

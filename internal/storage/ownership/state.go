@@ -45,6 +45,8 @@ type State struct {
 	installed         *pb.RecoveryRecord
 	// sealedGroups is [pb.GroupInventory.SealedGroups].
 	sealedGroups []uint32
+	// stagedSpans is the beginning of the plan of the last Seal. It is empty unless the group is sealed.
+	stagedSpans []*pb.InstalledSpan
 }
 
 // New returns the state of a group that owns nothing.

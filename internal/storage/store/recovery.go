@@ -25,11 +25,12 @@ func EncodeInstall(request *pb.InstallPlanRequest) ([]byte, error) {
 	return proto.MarshalOptions{}.MarshalAppend(appendEntryHeader(nil, kindInstall), request)
 }
 
-// Describe returns the part of the group's inventory that its applied state determines. term is the replica's.
-func (s *Store) Describe(term uint64) *pb.GroupInventory {
+// Describe returns the part of the group's inventory that its applied state determines, with the page of spans that
+// begins at startKey. term is the replica's.
+func (s *Store) Describe(term uint64, startKey []byte) *pb.GroupInventory {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	inventory := s.state.ownership.Describe(max(term, s.state.position.Term))
+	inventory := s.state.ownership.Describe(max(term, s.state.position.Term), startKey)
 	inventory.AppliedIndex = s.state.position.Index
 	inventory.SettingsRevision = s.state.settings.Revision
 	inventory.IdempotencyRetentionMs = s.state.settings.IdempotencyRetention.Milliseconds()
@@ -71,7 +72,7 @@ func (a *applier) applyInstall(body []byte) error {
 	s := &a.store.state
 	sealed := s.ownership
 	s.ownership, a.rejection = sealed.Install(&request, a.term)
-	if s.ownership == sealed {
+	if s.ownership == sealed || s.ownership.IsSealed() {
 		return nil
 	}
 	for _, previous := range sealed.SpanStates() {

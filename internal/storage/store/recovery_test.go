@@ -39,13 +39,13 @@ func (r *testReplica) install(request *pb.InstallPlanRequest) error {
 	return r.commit(entry).rejection
 }
 
-func (r *testReplica) isForced() bool { return r.Describe(0).GetIsForced() }
+func (r *testReplica) isForced() bool { return r.Describe(0, nil).GetIsForced() }
 
 func sealAndPlan(t *testing.T, replicas ...*testReplica) *recoveryplan.Plan {
 	input := recoveryplan.Input{Incarnation: testIncarnation}
 	for _, r := range replicas {
 		require.NoError(t, r.seal(testIncarnation))
-		input.Inventories = append(input.Inventories, r.Describe(0))
+		input.Inventories = append(input.Inventories, r.Describe(0, nil))
 	}
 	plan, err := recoveryplan.Build(input)
 	require.NoError(t, err)

@@ -106,8 +106,9 @@ func (c *cluster) recoverCluster() *pb.RecoverClusterResponse {
 func (c *cluster) discardOldCopies() {
 	c.t.Helper()
 	c.waitForLeader(keyspace.CatalogGroup)
-	if len(c.findView().ListOldCopies()) > 0 {
+	for len(c.findView().ListOldCopies()) > 0 {
 		invoke(c, c.operator.catalog, api.DiscardOldCopies, &pb.DiscardOldCopies{})
+		c.waitUntil("the deletions", func() bool { return c.findView() != nil && len(c.findView().ListHandoffs()) == 0 })
 	}
 	c.waitUntilSettled()
 }

@@ -220,3 +220,37 @@ func TestSealedGroupsServe(t *testing.T) {
 	c.setSweepsStalled(false)
 	c.verify()
 }
+
+// The only voter cannot know whether its disk is an old copy, so it needs another force. The recovery then continues.
+func TestOnlyVoterRestartsBetweenSealAndInstall(t *testing.T) {
+	c, client := startWithValue(t, "free")
+	c.runFor(time.Second)
+	survivor := c.stopFollowers(sourceGroup)[0]
+	c.operator.finishChange(newSplit(newCut(movedKey, targetGroup)))
+	client.execute(newPut(movedKey, "sold"))
+	c.forceLogs(survivor)
+	c.world.Intercept = func(frame simworld.Frame) simworld.Fate {
+		return simworld.Fate{Drop: matchCall(api.InstallPlan.Name)(c, frame) && frame.To == survivor.name}
+	}
+	request := c.newRecoveryRequest()
+	c.pollUntil(func() string {
+		if response := c.requestRecovery(request); c.countGroups(hasInstalled) == 0 {
+			return response.String()
+		}
+		return ""
+	})
+	survivor.powerOff()
+	c.world.Intercept = nil
+	survivor.start()
+	c.runFor(30 * time.Second)
+	require.Equal(t, []uint32{uint32(sourceGroup)}, c.requestRecovery(request).GetAwaitedGroups())
+	client.requireValue(movedKey, "sold")
+
+	survivor.forceLog()
+	response := c.runRecovery(request)
+	require.Equal(t, "forced", findLossCause(response, "a"))
+	require.Empty(t, findLossCause(response, movedKey))
+	c.endFaults()
+	c.discardOldCopies()
+	client.requireValue(movedKey, "sold")
+}

@@ -113,6 +113,9 @@ func TestRecoveriesFromCompleteLogsKeepEveryGuarantee(t *testing.T) {
 		clients := []*transactionClient{c.newTransactionClient(""), c.newTransactionClient("")}
 		c.newClient().startWorkers(3, 200*time.Millisecond, 20*time.Second, c.newMixedOperations(randomKeyCount))
 		b := c.startBank(clients)
+		if seed%2 == 0 {
+			c.startBulkWorkload(b)
+		}
 		c.disturbCoordinators(clients, &b.isStopped)
 		injector := &faultInjector{cluster: c}
 		for range 2 {

@@ -2689,7 +2689,7 @@ func (x *CommitPlan) GetIdempotencyRetentionMs() int64 {
 	return 0
 }
 
-// Lets the groups delete the old copies that recoveries have retained.
+// Lets the groups delete the old copies that recoveries have retained. If there are many, it must be repeated.
 type DiscardOldCopies struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RequestId     uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`

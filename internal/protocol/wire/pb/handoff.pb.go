@@ -853,8 +853,10 @@ type OwnershipState struct {
 	SealedIncarnation uint64          `protobuf:"varint,7,opt,name=sealed_incarnation,json=sealedIncarnation,proto3" json:"sealed_incarnation,omitempty"`
 	Installed         *RecoveryRecord `protobuf:"bytes,8,opt,name=installed,proto3" json:"installed,omitempty"`
 	SealedGroups      []uint32        `protobuf:"varint,9,rep,packed,name=sealed_groups,json=sealedGroups,proto3" json:"sealed_groups,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The spans of an Install whose last request has not been applied.
+	StagedSpans   []*InstalledSpan `protobuf:"bytes,10,rep,name=staged_spans,json=stagedSpans,proto3" json:"staged_spans,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OwnershipState) Reset() {
@@ -946,6 +948,13 @@ func (x *OwnershipState) GetInstalled() *RecoveryRecord {
 func (x *OwnershipState) GetSealedGroups() []uint32 {
 	if x != nil {
 		return x.SealedGroups
+	}
+	return nil
+}
+
+func (x *OwnershipState) GetStagedSpans() []*InstalledSpan {
+	if x != nil {
+		return x.StagedSpans
 	}
 	return nil
 }
@@ -1121,7 +1130,7 @@ const file_handoff_proto_rawDesc = "" +
 	"is_results\x18\x06 \x01(\bR\tisResults\x12'\n" +
 	"\x0fis_transactions\x18\a \x01(\bR\x0eisTransactions\x12\x17\n" +
 	"\ais_size\x18\b \x01(\bR\x06isSize\"\x10\n" +
-	"\x0eDeleteResponse\"\x9f\x03\n" +
+	"\x0eDeleteResponse\"\xde\x03\n" +
 	"\x0eOwnershipState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12#\n" +
@@ -1132,7 +1141,9 @@ const file_handoff_proto_rawDesc = "" +
 	"\x0econfirmed_term\x18\x06 \x01(\x04R\rconfirmedTerm\x12-\n" +
 	"\x12sealed_incarnation\x18\a \x01(\x04R\x11sealedIncarnation\x129\n" +
 	"\tinstalled\x18\b \x01(\v2\x1b.hollowbrook.RecoveryRecordR\tinstalled\x12#\n" +
-	"\rsealed_groups\x18\t \x03(\rR\fsealedGroups\"\xae\x02\n" +
+	"\rsealed_groups\x18\t \x03(\rR\fsealedGroups\x12=\n" +
+	"\fstaged_spans\x18\n" +
+	" \x03(\v2\x1a.hollowbrook.InstalledSpanR\vstagedSpans\"\xae\x02\n" +
 	"\x12OwnershipSpanState\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.hollowbrook.RouteR\x05route\x12\x14\n" +
 	"\x05phase\x18\x02 \x01(\rR\x05phase\x12\x1c\n" +
@@ -1172,6 +1183,7 @@ var file_handoff_proto_goTypes = []any{
 	(*GroupAddresses)(nil),     // 12: hollowbrook.GroupAddresses
 	(*Span)(nil),               // 13: hollowbrook.Span
 	(*RecoveryRecord)(nil),     // 14: hollowbrook.RecoveryRecord
+	(*InstalledSpan)(nil),      // 15: hollowbrook.InstalledSpan
 }
 var file_handoff_proto_depIdxs = []int32{
 	11, // 0: hollowbrook.RouteUpdate.routes:type_name -> hollowbrook.Route
@@ -1195,14 +1207,15 @@ var file_handoff_proto_depIdxs = []int32{
 	10, // 18: hollowbrook.OwnershipState.span_states:type_name -> hollowbrook.OwnershipSpanState
 	12, // 19: hollowbrook.OwnershipState.groups:type_name -> hollowbrook.GroupAddresses
 	14, // 20: hollowbrook.OwnershipState.installed:type_name -> hollowbrook.RecoveryRecord
-	11, // 21: hollowbrook.OwnershipSpanState.route:type_name -> hollowbrook.Route
-	13, // 22: hollowbrook.OwnershipSpanState.imported:type_name -> hollowbrook.Span
-	11, // 23: hollowbrook.OwnershipSpanState.origin:type_name -> hollowbrook.Route
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	15, // 21: hollowbrook.OwnershipState.staged_spans:type_name -> hollowbrook.InstalledSpan
+	11, // 22: hollowbrook.OwnershipSpanState.route:type_name -> hollowbrook.Route
+	13, // 23: hollowbrook.OwnershipSpanState.imported:type_name -> hollowbrook.Span
+	11, // 24: hollowbrook.OwnershipSpanState.origin:type_name -> hollowbrook.Route
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_handoff_proto_init() }

@@ -78,8 +78,10 @@ func (InventorySpan_Phase) EnumDescriptor() ([]byte, []int) {
 }
 
 type DescribeGroupRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	// GroupInventory.next_key of the previous page, or empty.
+	StartKey      []byte `protobuf:"bytes,2,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -119,6 +121,13 @@ func (x *DescribeGroupRequest) GetGroup() uint32 {
 		return x.Group
 	}
 	return 0
+}
+
+func (x *DescribeGroupRequest) GetStartKey() []byte {
+	if x != nil {
+		return x.StartKey
+	}
+	return nil
 }
 
 type SealGroupRequest struct {
@@ -213,7 +222,9 @@ type GroupInventory struct {
 	Revision uint64 `protobuf:"varint,16,opt,name=revision,proto3" json:"revision,omitempty"`
 	// The groups that every Seal since the last Install has listed. The plan of such a Seal may have given the keys of
 	// any other group away.
-	SealedGroups  []uint32 `protobuf:"varint,17,rep,packed,name=sealed_groups,json=sealedGroups,proto3" json:"sealed_groups,omitempty"`
+	SealedGroups []uint32 `protobuf:"varint,17,rep,packed,name=sealed_groups,json=sealedGroups,proto3" json:"sealed_groups,omitempty"`
+	// Not empty if spans is only a page, which ends at this key. DescribeGroup returns the next one.
+	NextKey       []byte `protobuf:"bytes,18,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -363,6 +374,13 @@ func (x *GroupInventory) GetRevision() uint64 {
 func (x *GroupInventory) GetSealedGroups() []uint32 {
 	if x != nil {
 		return x.SealedGroups
+	}
+	return nil
+}
+
+func (x *GroupInventory) GetNextKey() []byte {
+	if x != nil {
+		return x.NextKey
 	}
 	return nil
 }
@@ -531,9 +549,12 @@ type InstallPlanRequest struct {
 	// The groups that the spans name.
 	Groups []*GroupAddresses `protobuf:"bytes,6,rep,name=groups,proto3" json:"groups,omitempty"`
 	// New revisions exceed it.
-	MinRevision   uint64 `protobuf:"varint,7,opt,name=min_revision,json=minRevision,proto3" json:"min_revision,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MinRevision uint64 `protobuf:"varint,7,opt,name=min_revision,json=minRevision,proto3" json:"min_revision,omitempty"`
+	// A large plan takes several requests, in order. The group stores the spans of each, and the last one takes effect.
+	FirstSpanIndex uint32 `protobuf:"varint,8,opt,name=first_span_index,json=firstSpanIndex,proto3" json:"first_span_index,omitempty"`
+	HasMoreSpans   bool   `protobuf:"varint,9,opt,name=has_more_spans,json=hasMoreSpans,proto3" json:"has_more_spans,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *InstallPlanRequest) Reset() {
@@ -613,6 +634,20 @@ func (x *InstallPlanRequest) GetMinRevision() uint64 {
 		return x.MinRevision
 	}
 	return 0
+}
+
+func (x *InstallPlanRequest) GetFirstSpanIndex() uint32 {
+	if x != nil {
+		return x.FirstSpanIndex
+	}
+	return 0
+}
+
+func (x *InstallPlanRequest) GetHasMoreSpans() bool {
+	if x != nil {
+		return x.HasMoreSpans
+	}
+	return false
 }
 
 type InstalledSpan struct {
@@ -727,13 +762,14 @@ var File_recovery_proto protoreflect.FileDescriptor
 
 const file_recovery_proto_rawDesc = "" +
 	"\n" +
-	"\x0erecovery.proto\x12\vhollowbrook\x1a\froutes.proto\",\n" +
+	"\x0erecovery.proto\x12\vhollowbrook\x1a\froutes.proto\"I\n" +
 	"\x14DescribeGroupRequest\x12\x14\n" +
-	"\x05group\x18\x01 \x01(\rR\x05group\"b\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1b\n" +
+	"\tstart_key\x18\x02 \x01(\fR\bstartKey\"b\n" +
 	"\x10SealGroupRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x16\n" +
-	"\x06groups\x18\x03 \x03(\rR\x06groups\"\xa9\x05\n" +
+	"\x06groups\x18\x03 \x03(\rR\x06groups\"\xc4\x05\n" +
 	"\x0eGroupInventory\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x12\n" +
@@ -752,7 +788,8 @@ const file_recovery_proto_rawDesc = "" +
 	"\rrestore_epoch\x18\x0e \x01(\x04R\frestoreEpoch\x12!\n" +
 	"\fimport_epoch\x18\x0f \x01(\x04R\vimportEpoch\x12\x1a\n" +
 	"\brevision\x18\x10 \x01(\x04R\brevision\x12#\n" +
-	"\rsealed_groups\x18\x11 \x03(\rR\fsealedGroups\"\xc7\x02\n" +
+	"\rsealed_groups\x18\x11 \x03(\rR\fsealedGroups\x12\x19\n" +
+	"\bnext_key\x18\x12 \x01(\fR\anextKey\"\xc7\x02\n" +
 	"\rInventorySpan\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.hollowbrook.RouteR\x05route\x126\n" +
 	"\x05phase\x18\x02 \x01(\x0e2 .hollowbrook.InventorySpan.PhaseR\x05phase\x12!\n" +
@@ -770,7 +807,7 @@ const file_recovery_proto_rawDesc = "" +
 	"\x0eRecoveryRecord\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\rR\x06groups\x12,\n" +
-	"\x12first_import_epoch\x18\x03 \x01(\x04R\x10firstImportEpoch\"\xaf\x02\n" +
+	"\x12first_import_epoch\x18\x03 \x01(\x04R\x10firstImportEpoch\"\xff\x02\n" +
 	"\x12InstallPlanRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x123\n" +
 	"\x06record\x18\x02 \x01(\v2\x1b.hollowbrook.RecoveryRecordR\x06record\x12\x1f\n" +
@@ -779,7 +816,9 @@ const file_recovery_proto_rawDesc = "" +
 	"\rroute_version\x18\x04 \x01(\x04R\frouteVersion\x120\n" +
 	"\x05spans\x18\x05 \x03(\v2\x1a.hollowbrook.InstalledSpanR\x05spans\x123\n" +
 	"\x06groups\x18\x06 \x03(\v2\x1b.hollowbrook.GroupAddressesR\x06groups\x12!\n" +
-	"\fmin_revision\x18\a \x01(\x04R\vminRevision\"\x8b\x01\n" +
+	"\fmin_revision\x18\a \x01(\x04R\vminRevision\x12(\n" +
+	"\x10first_span_index\x18\b \x01(\rR\x0efirstSpanIndex\x12$\n" +
+	"\x0ehas_more_spans\x18\t \x01(\bR\fhasMoreSpans\"\x8b\x01\n" +
 	"\rInstalledSpan\x12\x10\n" +
 	"\x03cut\x18\x01 \x01(\fR\x03cut\x12(\n" +
 	"\x05route\x18\x02 \x01(\v2\x12.hollowbrook.RouteR\x05route\x12*\n" +
