@@ -28,7 +28,7 @@ func (s *State) Capture() func() *pb.CatalogImage {
 	image.Recovery = s.recovery.result
 	image.RecoveryAttempt = s.recovery.attempt
 	image.PlanStages = slices.Clone(s.recovery.stages)
-	image.OldCopies = pb.NewRoutes(s.recovery.oldCopies)
+	image.OldCopies = pb.NewRoutes(s.ListOldCopies())
 	image.WasForcedBeforeUpgrade = s.recovery.wasForcedBeforeUpgrade
 	for _, id := range s.groupIDs {
 		image.Groups = append(image.Groups, s.groups[id].record)
@@ -86,7 +86,7 @@ func Restore(image *pb.CatalogImage) (*State, error) {
 		result:                 image.GetRecovery(),
 		attempt:                image.GetRecoveryAttempt(),
 		stages:                 image.GetPlanStages(),
-		oldCopies:              pb.DecodeRoutes(image.GetOldCopies()),
+		oldCopies:              newOldCopySet(pb.DecodeRoutes(image.GetOldCopies())),
 		wasForcedBeforeUpgrade: image.GetWasForcedBeforeUpgrade(),
 	}
 	s.decisions.lastSequence = image.GetLastDecisionSequence()

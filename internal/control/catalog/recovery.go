@@ -26,11 +26,9 @@ type recoveryState struct {
 	// result is nil until the first CommitPlan.
 	result *pb.RecoveryResult
 	// attempt is nil, and stages empty, unless a recovery is in progress.
-	attempt *pb.BeginRecovery
-	stages  []*pb.StagePlan
-	// oldCopies is the handoffs whose sources keep their copies until an operator discards them, lowest
-	// generation first.
-	oldCopies              []keyspace.Route
+	attempt                *pb.BeginRecovery
+	stages                 []*pb.StagePlan
+	oldCopies              oldCopySet
 	wasForcedBeforeUpgrade bool
 }
 
@@ -65,22 +63,19 @@ func (v *View) ListStagedLosses() (spans []*pb.LossySpan) {
 	return spans
 }
 
-// ListOldCopies returns the handoffs whose sources keep their copies until DiscardOldCopies. It must not be modified.
-func (v *View) ListOldCopies() []keyspace.Route { return v.recovery.oldCopies }
-
-// ListRetainingGroups returns the groups with an old copy of keys of span. They cannot receive those keys.
-func (v *View) ListRetainingGroups(span keyspace.Span) (groups []keyspace.GroupID) {
-	for _, handoff := range v.recovery.oldCopies {
-		if handoff.Overlaps(span) {
-			groups = append(groups, handoff.SourceGroup)
-		}
-	}
-	return groups
+// IsStagedAsForced reports whether some attempt of the recovery in progress has found the group forced.
+func (v *View) IsStagedAsForced(group uint32) bool {
+	return slices.ContainsFunc(v.recovery.stages, func(stage *pb.StagePlan) bool {
+		return slices.Contains(stage.ForcedGroups, group)
+	})
 }
+
+// ListOldCopies returns the handoffs whose sources keep their copies until DiscardOldCopies. It must not be modified.
+func (v *View) ListOldCopies() []keyspace.Route { return v.recovery.oldCopies.handoffs }
 
 // HasOldCopies reports whether the group stores an old copy, or must delete one at its source.
 func (v *View) HasOldCopies(id keyspace.GroupID) bool {
-	return slices.ContainsFunc(v.recovery.oldCopies, func(handoff keyspace.Route) bool {
+	return slices.ContainsFunc(v.ListOldCopies(), func(handoff keyspace.Route) bool {
 		return handoff.Group == id || handoff.SourceGroup == id
 	})
 }
@@ -223,7 +218,7 @@ func (s *State) commitPlan(command *pb.CommitPlan) error {
 	s.settings.Revision = max(s.settings.Revision, command.SettingsRevision) + 1
 	s.settings.RestoreEpoch = max(s.settings.RestoreEpoch, command.RestoreEpoch)
 	s.settings.IdempotencyRetentionMs = cmp.Or(command.IdempotencyRetentionMs, s.settings.IdempotencyRetentionMs)
-	s.recovery = recoveryState{result: result, oldCopies: pb.DecodeRoutes(plan.OldCopies)}
+	s.recovery = recoveryState{result: result, oldCopies: newOldCopySet(pb.DecodeRoutes(plan.OldCopies))}
 	return nil
 }
 
@@ -333,11 +328,11 @@ func (s *State) supersedeAll(handoffs []keyspace.Route) {
 // discardOldCopies starts with the highest generations, because the deletion of an origin waits for the copy that
 // reads through to it.
 func (s *State) discardOldCopies() {
-	oldCopies := s.recovery.oldCopies
+	oldCopies := s.ListOldCopies()
 	keptCount := max(0, len(oldCopies)-max(0, maxDiscardingCount-len(s.superseded)))
 	s.supersedeAll(oldCopies[keptCount:])
 	slices.SortStableFunc(s.superseded, func(a, b *RouteInfo) int { return cmp.Compare(a.Generation, b.Generation) })
-	s.recovery.oldCopies = oldCopies[:keptCount]
+	s.recovery.oldCopies = newOldCopySet(oldCopies[:keptCount])
 }
 
 // expireLossySpans deletes the spans of a recovery from before beforeMs.

@@ -1,6 +1,7 @@
 package catalog_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -69,4 +70,33 @@ func TestForcedCatalogRetiresOnlyTheMembersOfItsPlan(t *testing.T) {
 	f.mustApply(planning.NewReplaceCommand(members[0].Name, members[0].Name))
 	require.True(t, f.IsStorageReplicaRetired(1, members[0].ReplicaId, members[0].Name))
 	require.False(t, f.IsStorageReplicaRetired(1, members[0].ReplicaId, "other"))
+}
+
+func TestRetainingGroupsAreThoseWithAnOverlappingCopy(t *testing.T) {
+	newSpan := func(start, end string) keyspace.Span { return keyspace.Span{Start: []byte(start), End: []byte(end)} }
+	oldCopies := []keyspace.Route{
+		{Span: newSpan("e", ""), Generation: 98, Group: 1, SourceGroup: 2},
+		{Span: newSpan("", "b"), Generation: 99, Group: 1, SourceGroup: 2},
+		{Span: newSpan("c", "d"), Generation: 99, Group: 1, SourceGroup: 2},
+		{Span: newSpan("c", "f"), Generation: 99, Group: 1, SourceGroup: 3},
+	}
+	f := newFixture(t, 3)
+	require.NoError(t, f.beginRecovery(&pb.BeginRecovery{Incarnation: 100}))
+	stage := &pb.StagePlan{Incarnation: 100, OldCopies: pb.NewRoutes(oldCopies)}
+	f.mustApply(&pb.CatalogCommand{Action: &pb.CatalogCommand_StagePlan{StagePlan: stage}})
+	f.stageRoute(100)
+	require.NoError(t, f.commitPlan(100, &pb.GroupRecord{Id: 1}, &pb.GroupRecord{Id: 2}, &pb.GroupRecord{Id: 3}))
+
+	bounds := []string{"", "a", "b", "c", "d", "e", "f", ""}
+	for index, start := range bounds[:len(bounds)-1] {
+		for _, end := range bounds[index+1:] {
+			var expected []keyspace.GroupID
+			for _, handoff := range oldCopies {
+				if handoff.Overlaps(newSpan(start, end)) {
+					expected = append(expected, handoff.SourceGroup)
+				}
+			}
+			require.Equal(t, slices.Compact(expected), f.ListRetainingGroups(newSpan(start, end)), "%q to %q", start, end)
+		}
+	}
 }

@@ -124,3 +124,19 @@ func TestForcedCatalogHasNoRestoreToResume(t *testing.T) {
 	c.loseCatalogChanges(func() { mustCall(c, api.UpdateSettings, &pb.UpdateSettingsRequest{FinishRestore: "hash"}) })
 	require.Empty(t, c.getStatus().RestoringBackup)
 }
+
+func TestForcedCatalogNoticesItsRecoveryBeforeItsFirstCall(t *testing.T) {
+	c := newCluster(t, 2, pausedSettings)
+	c.kill("catalog-a")
+	c.split(2, "m")
+	c.RunFor(3 * time.Second)
+	c.kill("catalog-b", "catalog-c")
+	c.start("catalog-a")
+	c.RunFor(3 * time.Second)
+	c.catalog = c.dial("catalog-a")
+	mustCall(c, api.ForceReplica, &pb.ForceReplicaRequest{})
+	require.True(t, c.RunUntil(func() bool { return c.processes["catalog-a"].controller.leader != nil }, waitTimeout))
+	status := c.getStatus() // It arrives before the leader's first tick.
+	require.Contains(t, status.RecoveryWait, "has been forced")
+	require.NotZero(t, status.RestoreEpoch)
+}

@@ -8,6 +8,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
@@ -47,13 +48,19 @@ type groupState struct {
 	lastDrainSkip time.Duration
 }
 
+// precedesForce reports whether a group has been forced between term and laterTerm. The missing replicas may have had
+// more elections than the survivor knew of, so the difference can be less than the gap.
+func precedesForce(term, laterTerm uint64) bool { return laterTerm >= term+wire.ForcedTermGap/2 }
+
 // needsRenewal reports whether a forced recovery of the group has left member out. A member that the survivor
 // did not know is not among the removed IDs, but may hold entries that conflict with the new log too.
 func (g *groupState) needsRenewal(member *pb.Member) bool {
 	isConfigured := slices.ContainsFunc(g.report.Replicas, func(replica *pb.ReplicaReport) bool {
 		return replica.ReplicaId == member.ReplicaId
 	})
-	isLeftOut := g.report.Forced && !isConfigured && member.ReplicaId <= g.lastEarlierReplicaID
+	// The commit of a plan has renewed those, so a member that is missing after an Install has yet to be added.
+	hasInstalled := g.report.Incarnation != 0 && !g.report.NeedsRecovery
+	isLeftOut := g.report.Forced && !hasInstalled && !isConfigured && member.ReplicaId <= g.lastEarlierReplicaID
 	return isLeftOut || slices.Contains(g.report.RemovedReplicaIds, member.ReplicaId)
 }
 

@@ -3,6 +3,7 @@ package controller
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -145,6 +146,7 @@ func (r *recoverer) startAttempt(
 		done(response)
 		return
 	}
+	listedGroups := r.listGroupIDs()
 	r.surveyGroups(func(groups []*surveyedGroup) {
 		response, inventories := r.evaluateSurvey(request, groups)
 		if request.DryRun || inventories == nil {
@@ -171,11 +173,22 @@ func (r *recoverer) startAttempt(
 				response.WaitReason = fmt.Sprintf("committing the start of the recovery: %v", err)
 			} else if r.view.GetRecoveryAttempt().GetIncarnation() == begin.Incarnation {
 				r.progress = proto.CloneOf(response)
-				r.runAttempt(begin, groups, inventories)
+				// A group may have been created or removed during the survey. resumeRecovery then repeats that, and the
+				// start has frozen the groups.
+				if slices.Equal(listedGroups, r.listGroupIDs()) {
+					r.runAttempt(begin, groups, inventories)
+				}
 			}
 			done(response)
 		})
 	})
+}
+
+func (r *recoverer) listGroupIDs() (ids []uint32) {
+	for _, record := range r.view.ListGroups() {
+		ids = append(ids, record.Id)
+	}
+	return ids
 }
 
 // checkNodes returns nil once the catalog knows the running nodes, and all of them can take part.

@@ -239,6 +239,12 @@ func (a *recoveryAttempt) commitPlan() {
 			a.running = nil
 			a.needsVersionStep = false
 			a.reported = issuedValues{incarnation: a.reported.incarnation}
+			for _, inventory := range inventories {
+				// The report may be from another forced log, which the operator has stopped.
+				if group := a.groups.getGroup(keyspace.GroupID(inventory.Group)); group.report.GetGroupTerm() > inventory.Term {
+					group.report = nil
+				}
+			}
 			result := a.view.GetRecoveryResult()
 			a.config.Logger.Warn("the recovery has ended", "incarnation", result.Incarnation, "version", result.Version,
 				"lossy_span_count", len(result.LossySpans), "old_copy_count", len(a.view.ListOldCopies()))
@@ -248,7 +254,11 @@ func (a *recoveryAttempt) commitPlan() {
 // planGroupRecords returns [pb.CommitPlan.Groups]. A catalog that is not forced has every member that a group may have.
 func (a *recoveryAttempt) planGroupRecords(inventories []*pb.GroupInventory) (records []*pb.GroupRecord) {
 	for _, inventory := range inventories {
-		records = append(records, &pb.GroupRecord{Id: inventory.Group})
+		record := &pb.GroupRecord{Id: inventory.Group}
+		if a.view.IsStagedAsForced(inventory.Group) && !a.view.IsForced() {
+			record = retireAbandonedReplicas(a.view.GetGroup(keyspace.GroupID(inventory.Group)), inventory)
+		}
+		records = append(records, record)
 	}
 	if !a.view.IsForced() {
 		return records
@@ -279,6 +289,20 @@ func (a *recoveryAttempt) planGroupRecords(inventories []*pb.GroupInventory) (re
 		}
 	}
 	return records
+}
+
+// retireAbandonedReplicas returns record without the replica IDs that the forced log of inventory lacks. If they had
+// replaced its survivor, they could elect a leader of their own. The nodes of members join again with new IDs.
+func retireAbandonedReplicas(record *pb.GroupRecord, inventory *pb.GroupInventory) *pb.GroupRecord {
+	isAbandoned := func(member *pb.Member) bool { return findReplicaID(inventory.Members, member.ReplicaId) < 0 }
+	record = proto.CloneOf(record)
+	record.Departing = slices.DeleteFunc(record.Departing, isAbandoned)
+	for index, member := range record.Members {
+		if isAbandoned(member) {
+			record.Members[index] = &pb.Member{Name: member.Name, Learner: true}
+		}
+	}
+	return record
 }
 
 // sortMembers puts first the members that should stay if a replacement is in progress: voters, then running nodes, and

@@ -32,15 +32,18 @@ type surveyedGroup struct {
 	inventory *pb.GroupInventory
 	// source is the replica that inventory is from.
 	source *rpc.Group
-	// hasTwoLeaders is set if two leaders have answered whose configurations share no member.
+	// hasTwoLeaders is set if two leaders have answered whose configurations share no voter, or between whose terms
+	// the group has been forced.
 	hasTwoLeaders bool
 }
 
 func (g *surveyedGroup) addInventory(next *pb.GroupInventory, source *rpc.Group) {
 	previous := g.inventory
 	if previous.GetIsLeader() && next.IsLeader {
-		g.hasTwoLeaders = g.hasTwoLeaders || !slices.ContainsFunc(next.Members, func(member *pb.Member) bool {
-			return findMember(previous.Members, member.Name).GetReplicaId() == member.ReplicaId
+		isForcedBetween := precedesForce(min(previous.Term, next.Term), max(previous.Term, next.Term))
+		g.hasTwoLeaders = g.hasTwoLeaders || isForcedBetween || !slices.ContainsFunc(next.Members, func(member *pb.Member) bool {
+			other := findMember(previous.Members, member.Name)
+			return other.GetReplicaId() == member.ReplicaId && !member.Learner && !other.Learner
 		})
 	}
 	// A forced replica has the highest term before it leads, and its group's former leader may not know yet.

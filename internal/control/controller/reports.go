@@ -47,7 +47,13 @@ func (d *director) reportGroup(report *pb.GroupReport, reply func(*pb.GroupDirec
 		reply(nil, rpc.Errorf(rpc.CodeNotFound, "replica %d is no member of storage group %d", report.LeaderReplicaId, id))
 		return
 	}
-	if report.GroupTerm >= d.groups.getGroup(id).report.GetGroupTerm() {
+	latestTerm := d.groups.getGroup(id).report.GetGroupTerm()
+	if precedesForce(report.GroupTerm, latestTerm) { // It would take the new members of the forced log.
+		reply(nil, rpc.Errorf(rpc.CodeConflict, "a forced recovery has abandoned the log of replica %d of group %d",
+			report.LeaderReplicaId, id))
+		return
+	}
+	if report.GroupTerm >= latestTerm {
 		d.storeReport(record, report)
 	}
 	d.timeline.recordLoad(report)

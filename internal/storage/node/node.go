@@ -68,6 +68,17 @@ func (n *Node) IsLeader() bool {
 	return r != nil && r.leadership.Load().IsLeader
 }
 
+// Identity returns what the node's directory says about its replica.
+func (n *Node) Identity() identity.Identity { return n.process.Directory.Identity() }
+
+// GetLogStatus returns the zero status unless the node runs a replica.
+func (n *Node) GetLogStatus() replication.Status {
+	if log := n.process.GetLog(); log != nil {
+		return *log.Status()
+	}
+	return replication.Status{}
+}
+
 // Ownership returns the replica's applied ownership state, also while it stops, or nil if the node
 // has no replica.
 func (n *Node) Ownership() *ownership.State {

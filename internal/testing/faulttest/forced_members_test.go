@@ -14,6 +14,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/storage/node"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 )
 
@@ -252,5 +253,79 @@ func TestOnlyVoterRestartsBetweenSealAndInstall(t *testing.T) {
 	require.Empty(t, findLossCause(response, movedKey))
 	c.endFaults()
 	c.discardOldCopies()
+	client.requireValue(movedKey, "sold")
+}
+
+// The survivor was being replaced, and the lost entries have removed it, so the missing replicas can elect a leader
+// without it. The catalog still lists two of them as departing. They return before or after the end of the recovery.
+func TestAbandonedLogGetsNoMembers(t *testing.T) {
+	for name, returnsEarly := range map[string]bool{"before the recovery": true, "after the recovery": false} {
+		t.Run(name, func(t *testing.T) {
+			c, staleClient := startWithValue(t, "free")
+			c.runFor(time.Second)
+			survivor := c.stopFollowers(sourceGroup)[0]
+			departing := c.listPeers(survivor)
+			// The catalog does not learn of the removal, and the later spares do not catch up.
+			spare := c.operator.startReplacement(survivor)
+			c.waitUntil("the first spare", spare.isReady)
+			c.world.Intercept = func(frame simworld.Frame) simworld.Fate {
+				return simworld.Fate{Drop: matchCall(api.ReportGroup.Name)(c, frame) || matchCall(api.DirectGroup.Name)(c, frame)}
+			}
+			c.runFor(time.Second)
+			for _, m := range departing {
+				c.operator.startReplacement(m)
+			}
+			c.forceLogs(survivor)
+			c.world.Intercept = nil
+			c.runFor(5 * time.Second)
+			startAbandonedLog := func() {
+				// The spare's answer lets the others elect a leader, and it learns of its renewal only afterwards.
+				c.block([]string{spare.name}, c.endpoints)
+				forEach(append(departing, spare), (*machine).start)
+				c.runFor(5 * time.Second)
+			}
+			if returnsEarly {
+				startAbandonedLog()
+				require.Len(t, departing[0].server.(*node.Node).GetLogStatus().Members, 3)
+				require.Contains(t, c.pollRecovery(c.newRecoveryRequest()).GetRefusal(), "two sets of nodes run group 1")
+				forEach(append(departing, spare), (*machine).kill)
+			}
+			c.recoverCluster()
+			c.newClient().execute(newPut(movedKey, "sold"))
+			startAbandonedLog()
+			for _, m := range departing {
+				require.True(t, m.getOwnership() == nil, "%s runs its replica", m.name)
+			}
+			c.endFaults()
+			c.waitForThreeVoters(sourceGroup)
+			staleClient.requireValue(movedKey, "sold")
+		})
+	}
+}
+
+// The survey waits for the silent replicas of the forced group, and a range moves to a new group meanwhile.
+func TestRecoveryIncludesAGroupThatIsCreatedDuringItsSurvey(t *testing.T) {
+	c, client := startWithValue(t, "sold")
+	c.groups = append(c.groups, nil)
+	for _, name := range []string{"new-a", "new-b", "new-c"} {
+		c.addMachine(name, unlistedGroup).start()
+	}
+	c.runFor(time.Second)
+	c.forceLogs(c.waitForLeader(targetGroup))
+	request := c.newRecoveryRequest()
+	rpc.Call(c.operator.calls, c.waitForLeader(keyspace.CatalogGroup).name, api.RecoverCluster, request, waitTimeout,
+		func(*pb.RecoverClusterResponse, error) {})
+	c.runFor(time.Millisecond)
+	c.operator.addGroups(c.groups[unlistedGroup:])
+	c.waitUntil("the new group", func() bool {
+		return c.findView().GetGroup(unlistedGroup).GetState() == pb.GroupRecord_ACTIVE
+	})
+	c.operator.commitChange(newSplit(newCut(movedKey, unlistedGroup)))
+	c.waitForPhase(pb.HandoffReport_DELETED)
+	require.False(t, c.findView().AwaitsRecovery(), "the survey has ended too early")
+	c.runFor(time.Second)
+
+	require.Empty(t, c.runRecovery(request).GetLossySpans())
+	c.operator.requireOwner(movedKey, unlistedGroup)
 	client.requireValue(movedKey, "sold")
 }

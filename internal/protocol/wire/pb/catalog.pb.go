@@ -2575,8 +2575,8 @@ type CommitPlan struct {
 	Version          uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	FirstImportEpoch uint64                 `protobuf:"varint,3,opt,name=first_import_epoch,json=firstImportEpoch,proto3" json:"first_import_epoch,omitempty"`
 	LastRouteId      uint64                 `protobuf:"varint,4,opt,name=last_route_id,json=lastRouteId,proto3" json:"last_route_id,omitempty"`
-	// The storage groups that remain. Only a forced catalog states members and departing. A member without a replica ID
-	// gets a new one.
+	// The storage groups that remain. A record without members stays as it is. A member without a replica ID gets a new
+	// one.
 	Groups        []*GroupRecord `protobuf:"bytes,5,rep,name=groups,proto3" json:"groups,omitempty"`
 	DroppedGroups []uint32       `protobuf:"varint,6,rep,packed,name=dropped_groups,json=droppedGroups,proto3" json:"dropped_groups,omitempty"`
 	// The highest values in the groups' logs.
