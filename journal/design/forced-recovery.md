@@ -26,7 +26,7 @@ both logs can be rolled back, so neither can correct the other. In the worst, th
 | After an interruption | A new incarnation from the start | Resuming the same plan. A forced log can interrupt it too, so the general path is needed anyway, and would rarely run |
 | The verdict | For each interval | One for the plan. It called every span lossy once any group was forced, which tells an operator nothing |
 | Whether a sealed group serves | Yes | Stopping it is simpler, but turns one group's outage into the cluster's |
-| Size of an Install | Relative to the frozen spans, with only the new bounds | Several entries and one that activates them. 500,000 routes in one group take under 16 MiB of an entry's 32 (measured by a test) |
+| Size of an Install | Relative to the frozen spans, with only the new bounds, in several entries | One entry. 500,000 routes in one group take under 16 MiB of its 32, but an old copy with [many owners](../bugs/forced-recovery/install-exceeds-log-entry.md) takes more |
 | Which old copies stay | Those that are neither imported nor left by an ordinary Release of a lossless span | All copies of a lossy plan. An import that was merely in progress would then block merges and drains until the operator acts |
 | The mark of a forced log | The gap of 65,536 terms, from a term that the log advances by itself | The term of the last recovery. Ordinary elections would add up to the gap, and stop a healthy group for good |
 
@@ -58,7 +58,15 @@ the omitted group looks as if that recovery had never run.
 
 A second model draws histories of four keys in four groups, on the real transitions, with cuts, merges, partial imports, uncommitted last entries and up to three recoveries.
 45,000 histories passed. Of ten bugs that were planted in the planner and in Install, it found eight, each within 262 histories. The other two join old copies wrongly, and got an example test.
-Members are not in either model. A test freezes real replicas at each step of a replacement, and the fault tests force each log there.
+
+Members are in neither of these. A third model runs whole clusters of the real code, because erasure depends on the catalog, the consensus layer and the nodes together. It draws replacements,
+new groups and drains, forces up to two logs or restores all of the catalog's disks, and follows the manual, three times in a row. It checks each erasure, the uniqueness of replica IDs,
+the counters outside the named spans, and that each group ends with the catalog's three voters. Its first 130 seeds found that a [replaced survivor](../bugs/forced-recovery/abandoned-log-takes-members.md)
+breaks two things, and led to the [choice of an older log](../bugs/forced-recovery/force-selects-older-log.md). Later ones found a [race of the survey](../bugs/forced-recovery/survey-misses-new-group.md).
+Two of its first checks were too strict:
+
+- A forced log cannot list a member that joined in its lost entries as removed. That replica is erased like the other missing ones.
+- A catalog whose disks are all old copies issues an ID again if every node that knows a later one is down. Nothing can tell it so.
 
 ## What the fault tests found
 

@@ -58,8 +58,10 @@ type cluster struct {
 	groups    [][]*machine // By group ID; the catalog is first.
 	operator  *operator
 	observer  *observer
-	clients   []*client
-	history   checker.History
+	// afterEvent, if set, runs before the observer.
+	afterEvent func()
+	clients    []*client
+	history    checker.History
 	// keys holds every key that a client has named, with the last revision that one has seen.
 	keys map[string]uint64
 	logs countingHandler
@@ -140,6 +142,9 @@ func (c *cluster) trace(format string, arguments ...any) {
 // runUntil runs the world, and the observer after each event. It returns false after timeout.
 func (c *cluster) runUntil(condition func() bool, timeout time.Duration) bool {
 	return c.world.RunUntil(func() bool {
+		if c.afterEvent != nil {
+			c.afterEvent()
+		}
 		c.observer.observe()
 		return condition()
 	}, timeout)
