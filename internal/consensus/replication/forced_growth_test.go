@@ -6,9 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/hollowbrook/hollowbrook/internal/consensus/membership"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
-	"github.com/stretchr/testify/require"
 )
 
 // startGrowthBesideADeadMember returns a catalog of five that has three members with a vote while it grows after a
@@ -79,7 +80,7 @@ func TestNewMemberJoinsASurvivorThatTheLostLogHasRemoved(t *testing.T) {
 	added := g.addNode()
 	added.start()
 	added.setDisconnected(survivor, true)
-	g.waitUntil("the abandoned configuration", time.Second, func() bool { return added.replica.newestMembership.Index > 0 })
+	g.waitUntil("the old configuration", time.Second, func() bool { return added.replica.newestMembership.Index > 0 })
 	added.setDisconnected(survivor, false)
 	g.replaceMembers(survivor, added)
 }

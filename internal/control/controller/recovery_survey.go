@@ -41,10 +41,11 @@ func (g *surveyedGroup) addInventory(next *pb.GroupInventory, source *rpc.Group)
 	previous := g.inventory
 	if previous.GetIsLeader() && next.IsLeader {
 		isForcedBetween := precedesForce(min(previous.Term, next.Term), max(previous.Term, next.Term))
-		g.hasTwoLeaders = g.hasTwoLeaders || isForcedBetween || !slices.ContainsFunc(next.Members, func(member *pb.Member) bool {
+		sharesVoter := slices.ContainsFunc(next.Members, func(member *pb.Member) bool {
 			other := findMember(previous.Members, member.Name)
 			return other.GetReplicaId() == member.ReplicaId && !member.Learner && !other.Learner
 		})
+		g.hasTwoLeaders = g.hasTwoLeaders || isForcedBetween || !sharesVoter
 	}
 	// A forced replica has the highest term before it leads, and its group's former leader may not know yet.
 	order := cmp.Or(cmp.Compare(next.Term, previous.GetTerm()), cmp.Compare(next.AppliedIndex, previous.GetAppliedIndex()))

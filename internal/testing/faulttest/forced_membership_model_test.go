@@ -247,7 +247,8 @@ func (o *membershipModel) forceGroup(group *pb.SurveyedGroup) (isForced bool) {
 			o.forcedAt[m.group] = o.world.Now()
 			// A log from before an earlier force continues in a lower term.
 			survivor := replication.MemberStatus{Member: &pb.Member{ReplicaId: o.replicas[m].id}}
-			o.leaders[m.group] = observedGroup{replication.Status{Members: []replication.MemberStatus{survivor}}, m.getOwnership()}
+			status := replication.Status{Members: []replication.MemberStatus{survivor}}
+			o.leaders[m.group] = observedGroup{status, m.getOwnership()}
 			return true
 		}
 	}
@@ -353,7 +354,7 @@ func (o *membershipModel) emptyStoppedNodes() {
 }
 
 // A node erases only a replica that its own group has removed, or whose group stores nothing. No replica ID is issued
-// twice, no increment is lost outside the named spans, and each group ends with the three voters that the catalog lists.
+// twice, no increment is lost outside the named spans, and each group ends with the catalog's three voters.
 func TestRandomForcedRecoveriesOfMembers(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) map[string]int {
 		c := startCluster(t, clusterOptions{seed: seed})
