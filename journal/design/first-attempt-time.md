@@ -24,8 +24,9 @@ nodes or gateways that cannot decode it. So the arithmetic of ages stays for as 
 - **A slow clock** is refused once it is a retention behind other callers. That cannot be avoided: its first attempt equals the repeat of a clock that has stepped back.
 - **A restore** covers times up to its own start. A record whose time was ahead carries that time after its result, where 0.2.0 ignores it. Not covered: such a
   record that is only a placeholder, or that expires before it is restored. The age covers those.
-- **Early refusals.** The margin of 30 s on the age is 2 s for a write with a time, because the birth of its session bounds the time in sockets. It cannot be 0, because the
-  first attempt may have come from a client of 0.2.0. For the same reason [the refusal after an outage](../bugs/idempotency/outage-refuses-within-retention.md) stays.
+- **Early refusals.** The margin of 30 s on the age is 17 s for a write with a time, because the start of its session bounds the time in sockets. The first attempt may have come from a client of 0.2.0,
+  with a time 15 s ahead. A margin of 2 s overlooked that, and a repeat applied twice after a raise (`TestRepeatOfAFirstAttemptWithoutItsTimeAfterARaise`). For the same reason [the refusal after an outage](../bugs/idempotency/outage-refuses-within-retention.md) stays.
+- **The step to version 4** does not raise the horizon to its own log time. That would cover earlier first attempts too, but refuse every write while log time is ahead of the callers.
 - **Wrong guess:** that the time would let a lookup skip old buckets, and so fix [the slow counter](../bugs/idempotency/idempotent-counter-slows-down.md). A caller that passes a new time
   to each attempt gets its first result today, and would get a duplicate.
 

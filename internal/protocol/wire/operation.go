@@ -130,14 +130,14 @@ func (o *Options) SetAttemptAge(age time.Duration) {
 	o.AttemptAge = uint32((age + time.Millisecond - 1) / time.Millisecond)
 }
 
-// maxFirstAttemptLead is how far the time of a first attempt may be ahead of the clock that measures its age, because
+// MaxFirstAttemptLead is how far the time of a first attempt may be ahead of the clock that measures its age, because
 // it comes from another machine. A record outlives its retention by more.
-const maxFirstAttemptLead = 15 * time.Second
+const MaxFirstAttemptLead = 15 * time.Second
 
 // SetFirstAttempt sets FirstAttemptTime to unixMilliseconds, and AttemptAge to age. A first attempt that is far in the
 // future shows that a clock has stepped back by an unknown amount, so it gets the highest age.
 func (o *Options) SetFirstAttempt(unixMilliseconds int64, age time.Duration) {
-	if age < -maxFirstAttemptLead {
+	if age < -MaxFirstAttemptLead {
 		age = MaxAttemptAge
 	}
 	o.SetAttemptAge(age)

@@ -136,7 +136,7 @@ func (s *state) exceedsRetention(operation *wire.Operation) bool {
 		if !s.horizon.isAccepted(attemptTime, s.logTime) {
 			return true
 		}
-		margin = 2 * maxAgeError
+		margin = maxAgeError + ageResolution // It exceeds that for sessions, so a new session is accepted.
 	}
 	age := int64(operation.AttemptAge)
 	isTooOld := age >= s.settings.IdempotencyRetention.Milliseconds()

@@ -19,8 +19,10 @@ const (
 	// maxAttemptDelay is the time that a record outlives its retention. It covers the time from the
 	// measurement of an attempt's age by the client to the application of that attempt.
 	maxAttemptDelay = 30 * time.Second
-	// maxAgeError is by how much the age of an attempt may be too low when it is sent.
-	maxAgeError = time.Second
+	// maxAgeError is by how much the age of an attempt may be too low when it is sent. The first attempt's time may have
+	// been ahead, and an engine adds waits only from ageResolution on.
+	maxAgeError   = wire.MaxFirstAttemptLead + ageResolution
+	ageResolution = time.Second
 	// version1Retention is the lifetime of the records that version 1 entries write.
 	version1Retention = 10 * time.Minute
 	// extensionsMarker follows the last bucket of an encoded directory that has extensions.

@@ -84,10 +84,31 @@ func TestRaisedRetentionRefusesNoLaterFirstAttempt(t *testing.T) {
 	r := newReplicaWithHorizon(t, 10*time.Second)
 	r.requireStatus(wire.StatusOK, newTimedIncrement("earlier", r.now, 0))
 	r.commit(EncodeSettings(Settings{Revision: 2, IdempotencyRetention: time.Hour}))
-	r.advanceTime(3 * time.Second)
+	r.advanceTime(18 * time.Second)
 	firstAttemptTime := r.now
 	r.advanceTime(50 * time.Minute)
 	r.requireStatus(wire.StatusOK, newTimedIncrement("order", firstAttemptTime, 50*time.Minute))
+}
+
+// The first attempt reaches its group with only an age, as that of a client or a gateway of release 0.2.0 does. Its
+// time comes from a machine whose clock is ahead, which that release permits.
+func TestRepeatOfAFirstAttemptWithoutItsTimeAfterARaise(t *testing.T) {
+	const lead = 10 * time.Second
+	for _, clusterVersion := range []uint32{version.Cluster3, version.Cluster4} {
+		r := newTestReplica(t, 2)
+		r.commit(EncodeSettings(Settings{Revision: 1, ClusterVersion: clusterVersion, IdempotencyRetention: time.Minute}))
+		r.applyRoute(keyspace.Route{Generation: 1, Group: 2})
+		firstAttemptTime := r.now + lead.Milliseconds()
+		first := newTimedIncrement("order", firstAttemptTime, -lead)
+		first.FirstAttemptTime = 0
+		r.requireStatus(wire.StatusOK, first)
+		r.commit(EncodeSettings(Settings{Revision: 2, ClusterVersion: version.Cluster4, IdempotencyRetention: time.Hour}))
+		for range 200 {
+			r.advanceTime(time.Second)
+			r.write(newTimedIncrement("order", firstAttemptTime, time.Duration(r.now-firstAttemptTime)*time.Millisecond))
+		}
+		require.Equal(t, "1", r.getValue("stock"), "cluster version %d", clusterVersion)
+	}
 }
 
 func TestFirstAttemptJustAfterARestoreHasTheNewRetention(t *testing.T) {
@@ -95,7 +116,7 @@ func TestFirstAttemptJustAfterARestoreHasTheNewRetention(t *testing.T) {
 	restoreTime := r.now
 	r.commit(EncodeRestoreBounds(1, time.Minute, 1))
 	r.advanceTime(5 * time.Minute)
-	r.requireStatus(wire.StatusOK, newTimedIncrement("later", restoreTime+3000, 5*time.Minute-3*time.Second))
+	r.requireStatus(wire.StatusOK, newTimedIncrement("later", restoreTime+18_000, 5*time.Minute-18*time.Second))
 	r.requireStatus(wire.StatusRetentionExceeded, newTimedIncrement("earlier", restoreTime-1, 0))
 }
 

@@ -1,6 +1,6 @@
 # A restored cluster refuses some repeats within its own retention
 
-**Fixed in 0.3.0.** For a write with a time, the margin is 2 s instead of 30 s; see [first-attempt-time](../../design/first-attempt-time.md). What follows describes 0.2.0.
+**A stated limit since 0.3.0.** For a write with a time, the margin is 17 s instead of 30 s; see [first-attempt-time](../../design/first-attempt-time.md). What follows describes 0.2.0.
 
 - **Found by** a model that read the code, and measured on the idempotency directory alone. It is not fixed.
 - **Symptom.** A write states a first attempt that began up to 30 s after the restore's start, and that attempt left no record. It gets
