@@ -24,6 +24,8 @@ type backlog struct {
 	// isShortPipeline is set if the last read got few commands or at most maxShortPipelineSize bytes, no backlog
 	// precedes or follows them, and their replies have not reached outputFlushSize.
 	isShortPipeline bool
+	// parsedBytes counts the input that was parsed since the connection last had caught up.
+	parsedBytes int
 	// replyBytes counts the bytes that were written since the last read.
 	replyBytes int
 	// streamStart is the time of the first read after the last pause of lineFeedDelay. The current pipeline may
@@ -55,6 +57,7 @@ func (l *backlog) recordRead(size int) {
 	l.replyBytes = 0
 	l.recordBurst(size)
 	if l.isCaughtUp {
+		l.parsedBytes = 0
 		l.restartArrivals(in.readTime, in.readTime)
 	}
 }

@@ -118,7 +118,7 @@ func (c *connection) getCaller(role transport.Role) *dispatch.Caller {
 
 func (c *connection) serve() {
 	c.server.budget.Add(connectionBytes)
-	for c.closeReason == "" && !c.writer.isBroken && c.input.readInput() {
+	for c.canRunCommands() && c.input.readInput() {
 		c.runCommands()
 		c.pipeline.runBatch()
 		if c.input.wasDrained && c.input.isBetweenCommands() {
@@ -127,7 +127,7 @@ func (c *connection) serve() {
 		c.pipeline.collectReplies()
 		c.pipeline.collectEarlyReplies()
 		c.backlog.checkBacklog()
-		c.writer.writeOutput()
+		c.writer.writeBetweenReads()
 		c.permitEviction()
 	}
 	if c.writer.isBroken {
@@ -145,6 +145,12 @@ func (c *connection) serve() {
 	c.closeSocket()
 }
 
+// canRunCommands reports whether the connection starts another command.
+func (c *connection) canRunCommands() bool {
+	isPastCloseLimit := c.writer.hasDeferredFailure && c.backlog.parsedBytes >= maxClosedBacklogSize
+	return c.closeReason == "" && !c.writer.isBroken && !isPastCloseLimit
+}
+
 // permitEviction marks the connection as idle, if its client would lose nothing by a close.
 func (c *connection) permitEviction() {
 	if len(c.pipeline.queue) == 0 && c.canInterruptPipeline() && (c.input.isBetweenCommands() || c.role == 0) {
@@ -155,7 +161,7 @@ func (c *connection) permitEviction() {
 // runCommands handles the complete commands in the input.
 func (c *connection) runCommands() {
 	commandCount := 0
-	for c.closeReason == "" && !c.writer.isBroken {
+	for c.canRunCommands() {
 		commandCount += c.input.replySkippedCommands()
 		rest := c.input.getRest()
 		arguments, size, err := c.input.parser.Parse(rest)
@@ -176,6 +182,7 @@ func (c *connection) runCommands() {
 			break
 		}
 		c.input.offset += size
+		c.backlog.parsedBytes += size
 		c.input.commandStart = 0
 		if err != nil {
 			commandCount++

@@ -409,7 +409,7 @@ func (p *pipeline) retireBatch(b *batch) {
 	p.queuedBytes -= b.queuedBytes
 	p.queuedPayloadSize -= b.payloadSize
 	b.settleStallTime()
-	if b.hasFailure || p.connection.writer.isBroken {
+	if b.hasFailure || p.connection.writer.isBroken || p.connection.writer.hasDeferredFailure {
 		b.renewRecords()
 	}
 	if b.isDetached {

@@ -4,11 +4,15 @@ import (
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/budget"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 )
 
 const (
 	// maxReplyDelay is how long finished replies wait for later ones, so that they share a write.
 	maxReplyDelay = 10 * time.Millisecond
+	// maxClosedBacklogSize is how much of its backlog a client can send before a close without reading. It is what Valkey
+	// runs in the two reads before a write fails. More would duplicate more of a pipeline whose client has timed out.
+	maxClosedBacklogSize = 40 << 10
 	// A blocked send continues once about 2 MiB have left the socket buffers. A client with hasSocketTimeout needs that
 	// within 5 s, so minReadSize bytes are read in each minReadInterval.
 	minReadSize     = 512 << 10
@@ -46,6 +50,20 @@ func (w *replyWriter) writeEarly() {
 	w.writeOutput()
 	if w.connection.closeReason != reasonStalled {
 		w.isBroken = wasBroken
+	}
+}
+
+// writeBetweenReads writes the output before the next read. The first reads are small, so a failure ends the connection
+// only at maxClosedBacklogSize.
+func (w *replyWriter) writeBetweenReads() {
+	c := w.connection
+	wasBroken := w.isBroken
+	w.writeOutput()
+	hasClientClosed := w.isBroken && !wasBroken && c.closeReason != reasonStalled
+	if hasClientClosed && c.role >= transport.RoleWrite && c.backlog.parsedBytes < maxClosedBacklogSize {
+		w.isBroken = false
+		w.hasDeferredFailure = true
+		c.markDeparted()
 	}
 }
 
