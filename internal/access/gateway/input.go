@@ -45,7 +45,7 @@ type input struct {
 	readTime, commandStart time.Duration
 	// wasDrained is set if the last read left nothing in the socket.
 	wasDrained bool
-	// By nextRateCheckTime, the socket should have received minReceivedBytes; see readAtMinRate.
+	// By nextRateCheckTime, the socket should have received minReceivedBytes; see keepSendMoving.
 	nextRateCheckTime time.Duration
 	minReceivedBytes  int
 	// isReadInterruptible is set while a finished batch must end a blocked read.

@@ -31,7 +31,8 @@ type clientProfile struct {
 	isMultiplexed bool
 	// waitsForReplies is set if it starts no pipeline before it has all replies, so that its input always ends.
 	waitsForReplies bool
-	// hasSocketTimeout is set if it resends a pipeline once a single read or write has blocked for 5 s.
+	// hasSocketTimeout is set if it resends a pipeline once a single read or write has blocked for 5 s. For
+	// redis.asyncio, whose handshake is the same, the whole pipeline is one write.
 	hasSocketTimeout bool
 	// resendsByFirstReply is set if errorShutdown applies to it.
 	resendsByFirstReply bool

@@ -87,23 +87,29 @@ func TestClientThatClosesIsServedByAClusterWithCapacity(t *testing.T) {
 	require.Eventually(t, hasApplied, testTimeout, pollInterval)
 }
 
-// redis-py 8 resends a pipeline if one write blocks for 5 s.
+// redis-py 8 resends a pipeline if one write blocks for 5 s. That of redis.asyncio is the whole pipeline.
 func TestSlowCommandsBlockNoSendOfRedisPy(t *testing.T) {
 	t.Parallel()
 	clock := &manualClock{Platform: platform.New()}
 	server, _ := startWithoutCluster(t, Config{platform: clock})
+	input := strings.Repeat("\n", maxReadAhead+16*minReadSize)
 	for version, isReadExpected := range map[string]bool{"7.4.0": false, "8.1.0": true} {
 		c, _ := newUnservedConnection(t, server)
 		runInput(t, c, "CLIENT SETINFO LIB-NAME redis-py\r\nCLIENT SETINFO LIB-VER "+version+"\r\n")
 		c.hasPipelineWrite = true
-		const inputSize = 16 * minReadSize
-		c.socket = countedSocket{bufferedSocket{c.socket, strings.NewReader(strings.Repeat("\n", inputSize))}, c.rawSocket}
-		for range 5 {
-			clock.now.Add(int64(minReadInterval))
-			c.attendToClient()
+		c.socket = countedSocket{bufferedSocket{c.socket, strings.NewReader(input)}, c.rawSocket}
+		readAfter := func(delay time.Duration) (overflowSize int) {
+			clock.now.Add(int64(delay))
+			c.input.keepSendMoving()
+			return len(c.input.overflow)
 		}
-		require.Equal(t, isReadExpected, len(c.input.overflow) >= 4*minReadSize, version)
-		require.Less(t, len(c.input.overflow), inputSize)
+		require.LessOrEqual(t, readAfter(0), minReadSize, "a fast pipeline needs no memory")
+		require.Equal(t, isReadExpected, readAfter(maxSendDelay) >= maxReadAhead, version)
+		for range 4 {
+			readAfter(minReadInterval)
+		}
+		require.Equal(t, isReadExpected, len(c.input.overflow) >= maxReadAhead+4*minReadSize, version)
+		require.Less(t, len(c.input.overflow), len(input))
 	}
 }
 

@@ -355,6 +355,7 @@ func (p *pipeline) hasQueueCapacity(size int) bool {
 // must not be empty.
 func (p *pipeline) waitForProgress(timeout time.Duration) (isSignalled bool) {
 	c := p.connection
+	c.input.keepSendMoving()
 	startTime := p.server.platform.Monotonic()
 	if startTime-c.input.readTime >= maxReplyDelay {
 		c.attendToClient()

@@ -59,7 +59,7 @@ func (w *replyWriter) readAhead() {
 		if canRead && isSkipping {
 			canRead = c.input.skipCommands()
 		}
-		if !canRead || !c.input.growOverflow() {
+		if !canRead || !c.input.growOverflow(maxReadAhead, 0) {
 			isExpired := now > min(c.backlog.getMaxDeadline(), c.arrivals.getExpiryTime(w.server.config.Timeout))
 			isSkipping = (isExpired || blockedTime >= c.library.getSkipDelay()) && !c.canInterruptPipeline()
 			time.Sleep(stallDelay)
@@ -91,14 +91,17 @@ func (w *replyWriter) isWriteOverdue(blockedTime, silentTime time.Duration) bool
 	}
 }
 
-// growOverflow frees space for readAhead, and reports whether there is any.
-func (in *input) growOverflow() bool {
+// growOverflow frees space in the overflow, and reports whether there is any. It grows none that has maxSize bytes, and
+// leaves spareBytes of the optional memory to others.
+func (in *input) growOverflow(maxSize, spareBytes int) bool {
 	overflow := in.overflow
 	if len(overflow) < cap(overflow) {
 		return true
 	}
 	growth := max(len(overflow), initialInputSize)
-	if len(overflow) >= maxReadAhead || !in.server.budget.Reserve(growth, budget.Optional) {
+	memory := in.server.budget
+	canGrow := len(overflow) < maxSize && memory.HasCapacity(growth+spareBytes, budget.Optional)
+	if !canGrow || !memory.Reserve(growth, budget.Optional) {
 		return false
 	}
 	in.connection.chargedBytes += growth

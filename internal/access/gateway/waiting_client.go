@@ -3,7 +3,6 @@ package gateway
 import (
 	"time"
 
-	"github.com/hollowbrook/hollowbrook/internal/access/budget"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 )
 
@@ -13,21 +12,22 @@ const (
 	// maxClosedBacklogSize is how much of its backlog a client can send before a close without reading. It is what Valkey
 	// runs in the two reads before a write fails. More would duplicate more of a pipeline whose client has timed out.
 	maxClosedBacklogSize = 40 << 10
-	// A blocked send continues once about 2 MiB have left the socket buffers. A client with hasSocketTimeout needs that
-	// within 5 s, so minReadSize bytes are read in each minReadInterval.
-	minReadSize     = 512 << 10
-	minReadInterval = 500 * time.Millisecond
+	// A client with hasSocketTimeout may send its whole pipeline in one write. So from maxSendDelay on, its backlog is
+	// read as it arrives, up to maxReadAhead.
+	maxSendDelay = time.Second
+	// It may also send in parts, and a blocked send continues once about 2 MiB have left the socket buffers. So minReadSize
+	// bytes are read in each minReadInterval, up to maxSlowReadAhead.
+	minReadSize      = 512 << 10
+	minReadInterval  = 500 * time.Millisecond
+	maxSlowReadAhead = 2 * maxReadAhead
 )
 
 // attendToClient runs before each wait of a connection whose commands take longer than maxReplyDelay. It writes the
-// finished replies, keeps the client's send moving, and notices the client's close.
+// finished replies, and notices the client's close.
 func (c *connection) attendToClient() {
 	if c.writer.getReplyAge() >= maxReplyDelay {
 		c.pipeline.collectEarlyReplies()
 		c.writer.writeEarly()
-	}
-	if c.library.hasSocketTimeout && c.hasPipelineWrite {
-		c.input.readAtMinRate()
 	}
 	mayHaveLeft := c.server.platform.Monotonic()-c.input.readTime >= firstPollInterval
 	if mayHaveLeft && !c.hasDeparted.Load() && c.rawSocket.hasPeerClosed() {
@@ -67,26 +67,37 @@ func (w *replyWriter) writeBetweenReads() {
 	}
 }
 
-// readAtMinRate reads ahead if the commands are too slow for minReadSize. It leaves half of the budget to others.
-func (in *input) readAtMinRate() {
-	socket := in.connection.rawSocket
-	now := in.server.platform.Monotonic()
-	if now < in.nextRateCheckTime {
+// keepSendMoving runs before each wait. It reads ahead for a client that would otherwise resend its pipeline.
+func (in *input) keepSendMoving() {
+	c := in.connection
+	if !c.library.hasSocketTimeout || !c.hasPipelineWrite {
 		return
 	}
-	memory := in.server.budget
-	for socket.receivedBytes < in.minReceivedBytes && memory.HasCapacity(memory.Limit()/4, budget.Optional) {
-		if !in.growOverflow() {
-			break
-		}
-		free := in.overflow[len(in.overflow):cap(in.overflow)]
-		free = free[:min(len(free), minReadSize)]
-		size := in.readAvailable(free)
-		in.overflow = in.overflow[:len(in.overflow)+size]
-		if size < len(free) {
-			break
+	now := in.server.platform.Monotonic()
+	memoryLimit := in.server.budget.Limit()
+	if now-c.arrivals.backlogStart >= maxSendDelay {
+		for hasMore := true; hasMore && len(in.overflow) < maxReadAhead; {
+			hasMore = in.readOverflowPart(memoryLimit / 4)
 		}
 	}
-	in.nextRateCheckTime = now + minReadInterval
-	in.minReceivedBytes = socket.receivedBytes + minReadSize
+	if now >= in.nextRateCheckTime {
+		for hasMore := true; hasMore && c.rawSocket.receivedBytes < in.minReceivedBytes; {
+			hasMore = in.readOverflowPart(memoryLimit / 8)
+		}
+		in.nextRateCheckTime = now + minReadInterval
+		in.minReceivedBytes = c.rawSocket.receivedBytes + minReadSize
+	}
+}
+
+// readOverflowPart adds up to minReadSize bytes that have arrived to the overflow, and reports whether more may follow.
+// It leaves spareBytes of the optional memory to others.
+func (in *input) readOverflowPart(spareBytes int) (hasMore bool) {
+	if !in.growOverflow(maxSlowReadAhead, spareBytes) {
+		return false
+	}
+	free := in.overflow[len(in.overflow):cap(in.overflow)]
+	free = free[:min(len(free), minReadSize)]
+	size := in.readAvailable(free)
+	in.overflow = in.overflow[:len(in.overflow)+size]
+	return size == len(free)
 }
