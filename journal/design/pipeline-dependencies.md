@@ -57,7 +57,7 @@ rounds reserve the key. Nothing failed. With 200 pairs both fell, by 17% and 50%
 A connection writes its finished replies before a wait, at most every 10 ms. That includes the start of an unfinished batch, but never its last reply, which must follow
 the check for a backlog. A failed early write ends nothing: a client may close without reading, and Valkey would run what it has read.
 
-Replies do not suffice, because redis-py reads only after it has sent everything, and each send has 5 s too. So a slow pipeline of that library is read at 1 MiB/s, up to 64 MiB.
+Replies do not suffice, because redis-py reads only after it has sent everything, and each send has 5 s too. So a slow pipeline of that library is read at 1 MiB/s; see also [its asyncio client](../bugs/redis/asyncio-send-times-out.md).
 10,000 slow commands ahead of 30 MB applied twice without that, and once with it (one run each). Doing so for every client was rejected on paper: many
 bulk loads would fill the budget, which shortens all batches.
 
