@@ -20,7 +20,7 @@ type replyWriter struct {
 	connection *connection
 	// isBroken is set once a write has failed.
 	isBroken bool
-	// hasDeferredFailure is set instead of isBroken while the commands of a closed client still run; see writeBetweenReads.
+	// hasDeferredFailure replaces isBroken while the commands of a closed client still run; see writeBetweenReads.
 	hasDeferredFailure bool
 	// isLineFeedWithheld is set if the last byte of the written replies is missing; see mustWithholdLineFeed.
 	isLineFeedWithheld bool

@@ -15,8 +15,8 @@ const (
 	// A client with hasSocketTimeout may send its whole pipeline in one write. So from maxSendDelay on, its backlog is
 	// read as it arrives, up to maxReadAhead.
 	maxSendDelay = time.Second
-	// It may also send in parts, and a blocked send continues once about 2 MiB have left the socket buffers. So minReadSize
-	// bytes are read in each minReadInterval, up to maxSlowReadAhead.
+	// It may also send in parts, and a blocked send continues once about 2 MiB have left the socket buffers. So
+	// minReadSize bytes are read in each minReadInterval, up to maxSlowReadAhead.
 	minReadSize      = 512 << 10
 	minReadInterval  = 500 * time.Millisecond
 	maxSlowReadAhead = 2 * maxReadAhead

@@ -27,5 +27,5 @@ libraries with one timeout for a pipeline have such a size (measured on the same
 | Library | Pipeline | Applied |
 | --- | --- | --- |
 | go-redis 9.24 | 300,000 `SET`s of 1,000 bytes | Twice. The gateway runs 60 MB/s, and refuses 450 MB/s at best |
-| go-redis 8 | 10,000 `EVAL`s that each read a new key outside `KEYS`; 2,500 × (`WATCH`, `MULTI`, `INCR`, `EXEC`); 5,000 × (`INCR`, `SCAN`) | Four times |
+| go-redis 8 | 100,000 `SET`s of 1,000 bytes; 10,000 `EVAL`s that each read a new key outside `KEYS`; 2,500 × (`WATCH`, `MULTI`, `INCR`, `EXEC`); 5,000 × (`INCR`, `SCAN`) | Four times |
 | go-redis 8 | 10,000 `EVAL`s on distinct keys of three groups; 5,000 × (`MSET`, `GET`) on such keys | Once, but in 2 of its 3 s |
