@@ -82,43 +82,52 @@ func (r *deleteRecords) getFingerprint() uint64 {
 	return binary.LittleEndian.Uint64(r.digest) | 1
 }
 
-// findResult passes the recorded result of an earlier call to done, or nil and the failure of a lookup, by deadline.
-// The lookups continue beyond that, because they also renew the records.
-func (r *deleteRecords) findResult(deadline time.Duration, done func(*wire.Result, error)) {
-	lookups := []wire.Operation{wire.NewRecordLookup(r.firstKey, r.idempotencyKey, r.getFingerprint())}
+// listResultKeys returns the keys that may have the result, and its idempotency key.
+func (r *deleteRecords) listResultKeys() (keys [][]byte, idempotencyKey []byte) {
 	if r.needsClaim() {
-		lookups[0].IdempotencyKey = r.digest
-		lookups = append(lookups, wire.NewRecordLookup(r.anchor, r.digest, r.getFingerprint()))
+		return [][]byte{r.firstKey, r.anchor}, r.digest
 	}
-	c := r.call
-	awaitedCount := len(lookups)
+	return [][]byte{r.firstKey}, r.idempotencyKey
+}
+
+// findResult passes the recorded result of an earlier call to done, or nil and the failure of a lookup, by deadline.
+func (r *deleteRecords) findResult(deadline time.Duration, done func(*wire.Result, error)) {
+	keys, idempotencyKey := r.listResultKeys()
+	awaitedCount := len(keys)
 	var failure error
-	timer := c.coordinator.executor.After(deadline-c.now()+c.getTimeout()/64, func() {
-		awaitedCount = 0
-		done(nil, failure)
-	})
 	handleResult := func(_ uint64, result *wire.Result, err error) {
 		failure = cmp.Or(failure, err)
 		awaitedCount--
-		isFound := err == nil && result.Status == wire.StatusOK
-		if awaitedCount < 0 || (awaitedCount > 0 && !isFound) {
-			return
+		switch {
+		case awaitedCount < 0:
+		case err == nil && result.Status == wire.StatusOK:
+			awaitedCount = 0
+			done(result, nil)
+		case awaitedCount == 0:
+			if errors.Is(failure, dispatch.ErrTimeout) || r.call.now() >= deadline {
+				r.renewResult()
+			}
+			done(nil, failure)
 		}
-		awaitedCount = 0
-		timer.Stop()
-		if !isFound {
-			result = nil
-		}
-		done(result, failure)
 	}
-	lookupDeadline := deadline
-	if deadline-c.now() < c.stallThreshold {
-		lookupDeadline = c.now() + c.getTimeout()
-	}
-	for index := range lookups {
-		if err := c.Sender.Submit(&lookups[index], lookupDeadline, handleResult, 0); err != nil {
+	for _, key := range keys {
+		lookup := wire.NewRecordLookup(key, idempotencyKey, r.getFingerprint())
+		if err := r.call.Sender.Submit(&lookup, deadline, handleResult, 0); err != nil {
 			handleResult(0, nil, err)
 		}
+	}
+}
+
+// renewResult keeps the result for the next repeat, because this one has not learned whether there is one. A call that
+// states its first attempt is refused once the result has expired, and needs no renewal.
+func (r *deleteRecords) renewResult() {
+	if r.firstAttempt.Time != 0 {
+		return
+	}
+	keys, idempotencyKey := r.listResultKeys()
+	for _, key := range keys {
+		renewal := wire.NewRecordRenewal(key, idempotencyKey)
+		_ = r.call.Sender.Submit(&renewal, r.call.now()+r.call.getTimeout(), ignoreResult, 0) // The next repeat tries again.
 	}
 }
 
@@ -163,9 +172,15 @@ func (r *deleteRecords) renewClaim(stored *wire.Result, done func(refusal *wire.
 		done(nil, nil)
 	default:
 		r.claimTime = header.Time
-		lookup := wire.NewRecordLookup(r.firstKey, r.idempotencyKey, r.getFingerprint())
-		r.call.runOperation(lookup, func(_ *wire.Result, err error) { done(nil, err) })
+		// A claim whose age makes the commit fail must expire, or it would fail that of every later call too.
+		renewal := wire.NewRecordRenewal(r.firstKey, r.idempotencyKey)
+		renewal.SetAttemptAge(r.getClaimAge())
+		r.call.runOperation(renewal, func(_ *wire.Result, err error) { done(nil, err) })
 	}
+}
+
+func (r *deleteRecords) getClaimAge() time.Duration {
+	return time.Duration(r.call.coordinator.config.Submitter.GetClusterTime()-r.claimTime) * time.Millisecond
 }
 
 // annotateCommit makes commit store the result. instant is the log time of its last prepare, which precedes the claim.
@@ -181,8 +196,7 @@ func (r *deleteRecords) annotateCommit(commit *wire.Operation, instant int64) {
 	commit.IdempotencyKey = r.digest
 	commit.TimeBounds.End = instant + maxCommitDelay.Milliseconds()
 	if r.claimTime != 0 {
-		claimAge := r.call.coordinator.config.Submitter.GetClusterTime() - r.claimTime
-		commit.SetAttemptAge(time.Duration(max(claimAge, int64(commit.AttemptAge))) * time.Millisecond)
+		commit.SetAttemptAge(max(r.getClaimAge(), time.Duration(commit.AttemptAge)*time.Millisecond))
 	}
 }
 

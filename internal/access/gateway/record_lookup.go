@@ -24,10 +24,10 @@ func (b *batch) renewRecords() {
 		if len(idempotencyKey) == 0 || firstAttemptTime != 0 || !errors.Is(err, dispatch.ErrTimeout) {
 			return
 		}
-		lookup := wire.NewRecordLookup(key, idempotencyKey, 0)
+		renewal := wire.NewRecordRenewal(key, idempotencyKey)
 		// All renewals have the engine's own caller, so together they get one connection's share of an overloaded route.
 		deadline := c.server.platform.Monotonic() + c.server.config.Timeout
-		_ = c.engine.Submit(&lookup, deadline, func(uint64, *wire.Result, error) {}, 0) // The next repeat tries again.
+		_ = c.engine.Submit(&renewal, deadline, func(uint64, *wire.Result, error) {}, 0) // The next repeat tries again.
 	}
 	if t := b.transaction; t != nil && len(b.operations) > 0 {
 		renew(b.operations[0].request.Key, t.idempotencyKey, t.firstAttempt.Time, t.err)

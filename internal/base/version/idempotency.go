@@ -4,6 +4,6 @@ const (
 	// FirstAttemptTime lets an idempotent write state the absolute time of its first attempt. A group refuses it once
 	// it has forgotten a record with such a time, or a later one.
 	FirstAttemptTime = Feature(Cluster4)
-	// RecordRenewal makes the lookup of an idempotency record restart that record's retention.
+	// RecordRenewal lets wire.NewRecordRenewal restart the retention of an idempotency record.
 	RecordRenewal = Feature(Cluster4)
 )

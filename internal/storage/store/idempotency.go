@@ -185,7 +185,7 @@ func (a *applier) applyIdempotent() (isFinal bool, err error) {
 	}
 	if a.current.Present {
 		a.appendRecordedResult()
-		if hasResult && a.operation.Opcode == wire.OpLookUpRecord {
+		if hasResult && a.operation.IsRecordRenewal() {
 			a.renewIdempotencyRecord()
 		}
 		return true, nil
@@ -285,13 +285,14 @@ func (a *applier) storeIdempotencyRecord(result []byte) {
 	a.putRecordInBucket(expiresAt)
 }
 
-// renewIdempotencyRecord restarts the retention of a.current, the record of a.operation. A lookup stands for a repeat
-// that cannot run, and whose caller may get no answer. That caller's next repeat must still find the record.
+// renewIdempotencyRecord restarts the retention of a.current, the record of a.operation. A renewal stands for a repeat
+// that cannot run, and whose caller gets no answer. That caller's next repeat must still find the record.
 func (a *applier) renewIdempotencyRecord() {
 	s := &a.store.state
 	expiresAt := getBucketExpiry(s.logTime, s.settings.IdempotencyRetention)
 	endTime := s.getExpiryRule().getEndTime(a.operation.bucketKey.Bytes, &a.current)
-	if s.settings.Enables(version.RecordRenewal) && expiresAt > endTime {
+	isWithinRetention := int64(a.operation.AttemptAge) < s.settings.IdempotencyRetention.Milliseconds()
+	if s.settings.Enables(version.RecordRenewal) && isWithinRetention && expiresAt > endTime {
 		a.recordValue = append(a.recordValue[:0], a.current.Value...)
 		a.putRecordInBucket(expiresAt)
 	}

@@ -145,7 +145,7 @@ func TestLookupKeepsTheRecordOfARepeatInALockedChain(t *testing.T) {
 		for range 10 {
 			r.advanceTime(50 * time.Second)
 			r.requireLocked("n", newIncrementChain("old", "new")...)
-			r.write(wire.NewRecordLookup([]byte("n"), []byte("old"), 0))
+			r.write(wire.NewRecordRenewal([]byte("n"), []byte("old")))
 		}
 		r.write(newFinish(id, "n", 0))
 		require.Equal(t, expected, string(r.write(newIncrementChain("old")[0]).Value))

@@ -223,7 +223,7 @@ func (m *idempotencyModel) checkTimedAttempt(route *modelRoute, write *timedWrit
 // checkLookup requires that a lookup finds the record with index within its retention, which then starts again.
 func (m *idempotencyModel) checkLookup(route *modelRoute, index int) {
 	record := route.records[index]
-	result := m.runOperation(route, wire.NewRecordLookup(nil, []byte(strconv.Itoa(index)), 0))
+	result := m.runOperation(route, wire.NewRecordRenewal(nil, []byte(strconv.Itoa(index))))
 	switch {
 	case result.Status.IsRecorded():
 		record.observedAge = 0

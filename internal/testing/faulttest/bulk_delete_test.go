@@ -37,6 +37,8 @@ func TestBulkDelete(t *testing.T) {
 		"shutdown":                   testDeleteStopsPreparingInAShutdown,
 		"window size":                testWindowsOfPreparesAreLimitedByTheirAnchor,
 		"repeat":                     testRepeatedDeleteNeedsOnlyItsFirstKey,
+		"answered repeats":           testAnsweredRepeatsRenewNoRecord,
+		"long first key, old claim":  testRefusedRepeatsRenewNoClaim,
 		"refusal":                    testRefusedDeleteStoresNoRecord,
 		"long first key, repeat":     testRepeatedDeleteNeedsOnlyOneRecord,
 		"long first key, refusal":    testDeleteThatFailsAfterItsClaimRunsLater,
@@ -84,6 +86,12 @@ func (f deleteFixture) requireValues(expected ...string) {
 func (f deleteFixture) withLongFirstKey() deleteFixture {
 	f.keys = slices.Concat([]string{strings.Repeat("z", wire.MaxKeySize)}, f.keys, formatKeys("b", 4096))
 	return f
+}
+
+// lowerRetentionToOneMinute returns once the groups have applied that retention.
+func (f deleteFixture) lowerRetentionToOneMinute() {
+	f.cluster.operator.setRetention(time.Minute)
+	f.cluster.runFor(3 * timing.HeartbeatInterval)
 }
 
 func isNoBulkCommit(operation *wire.Operation) bool { return !operation.IsBulkCommit() }
@@ -206,6 +214,27 @@ func testRepeatedDeleteNeedsOnlyItsFirstKey(_ *testing.T, f deleteFixture) {
 	f.requireValues("-", "2", "-")
 }
 
+func testAnsweredRepeatsRenewNoRecord(_ *testing.T, f deleteFixture) {
+	f.lowerRetentionToOneMinute()
+	f.requireDeleted(3, f.runDelete("id", nil))
+	f.write(newPut("a1", "2"))
+	f.cluster.runFor(55 * time.Second)
+	f.requireDeleted(3, f.runDelete("id", nil))
+	f.cluster.runFor(55 * time.Second)
+	f.requireDeleted(1, f.runDelete("id", nil))
+}
+
+// The first repeat finds a claim that is older than the retention.
+func testRefusedRepeatsRenewNoClaim(t *testing.T, f deleteFixture) {
+	f.lowerRetentionToOneMinute()
+	f = f.withLongFirstKey()
+	require.ErrorIs(t, f.runDelete("id", isNoBulkCommit).Err, dispatch.ErrUnknownOutcome)
+	f.cluster.runFor(70 * time.Second)
+	require.Equal(t, wire.StatusRetentionExceeded, f.runDelete("id", nil).Status)
+	f.cluster.runFor(40 * time.Second)
+	f.requireDeleted(3, f.runDelete("id", nil))
+}
+
 func testRefusedDeleteStoresNoRecord(t *testing.T, f deleteFixture) {
 	other := f
 	other.keys = f.keys[:len(f.keys)-1]
@@ -232,7 +261,7 @@ func testRepeatedDeleteNeedsOnlyOneRecord(_ *testing.T, f deleteFixture) {
 // The repeat comes late in the retention, and its result then lasts for a whole one, also through an outage.
 func testDeleteThatFailsAfterItsClaimRunsLater(t *testing.T, f deleteFixture) {
 	c := f.cluster
-	c.operator.setRetention(time.Minute)
+	f.lowerRetentionToOneMinute()
 	f = f.withLongFirstKey()
 	require.ErrorIs(t, f.runDelete("id", isNoBulkCommit).Err, dispatch.ErrUnknownOutcome)
 	f.requireValues("1", "1", "1")
@@ -259,7 +288,7 @@ func (f deleteFixture) requireRefusalAfterOutage() {
 }
 
 func testDeleteWhoseResultHasExpiredIsRefused(_ *testing.T, f deleteFixture) {
-	f.cluster.operator.setRetention(time.Minute)
+	f.lowerRetentionToOneMinute()
 	f = f.withLongFirstKey()
 	f.requireDeleted(3, f.runDelete("id", f.isNoResultCopy))
 	f.write(newPut("a1", "2"))
