@@ -32,7 +32,7 @@ does not set the time by itself: it may be that of a virtual machine's snapshot.
 | The only catalog node with an anchor has the oldest log, and cannot be elected | It starts the timeline as a follower | `TestAnyAnchorConfirmsAnOutageOfADay` |
 | The median changes between a campaign and its success | The leader continues the last confirmed time | `TestStartContinuesTheLastConfirmedTime` |
 | A second power loss within 20 s counted the accepted outage again | The catalog records the time at the start of each term | `TestOutageOfADayExpiresKeys` |
-| After an accepted step back, a reboot within 20 s resumed the fast time from the last entry, and a restart within a second from the anchors | The command returns after an entry with the new time, and 2 s for the anchors. A wait in the catalog exceeded the attempt timeout, so the caller waits | `TestRestartDoesNotUndoAnAcceptedStepBack` |
+| After an accepted step back, a reboot within 20 s resumed the fast time from the last entry, and a restart within a second from the anchors | The command returns after an entry with the new time, and 2 s for the anchors. A wait in the catalog exceeded the attempt timeout, so the caller waits, also if the response shows no step, as that of a repeated attempt does | `TestRestartDoesNotUndoAnAcceptedStepBack` |
 | A log that ends with a snapshot has no last time | Its replica needs an anchor or the command | `TestCatalogConfirmsOnlyAShortOrAnchoredStep` |
 
 An accepted outage starts a timeline of the catalog's ordinary rank, not a higher one as an accepted jump does. If nodes that were cut off

@@ -37,8 +37,9 @@ func (c *Client) AcceptClock(ctx context.Context, options ClockOptions) (ClockCh
 	if err != nil {
 		return ClockChange{}, err
 	}
-	// Until the nodes have stored a step back, a restart of all processes would undo it.
-	if !options.DryRun && response.WallTimeMs < response.ClusterTimeMs {
+	// Until the nodes have stored a step back, a restart of all processes would undo it. The response shows no step if
+	// an earlier attempt of this call has taken it.
+	if !options.DryRun && !response.AwaitsAcceptance {
 		select {
 		case <-ctx.Done():
 			return ClockChange{}, fmt.Errorf("waiting for the nodes to store the accepted time: %w", ctx.Err())

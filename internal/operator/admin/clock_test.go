@@ -1,0 +1,27 @@
+package admin_test
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
+	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
+	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
+)
+
+// The catalog reports no step, as it does to the repeat of an attempt whose response was lost.
+func TestAcceptClockWaitsForTheAnchorsWithoutAStep(t *testing.T) {
+	client := clustertest.NewAdmin(t, clustertest.Start(t, localcluster.Options{Groups: 1, NoAutoSplit: true}))
+	for range 3 {
+		ctx, cancel := context.WithTimeout(t.Context(), timing.AnchorUpdateDelay/4)
+		_, err := client.AcceptClock(ctx, admin.ClockOptions{})
+		cancel()
+		require.Error(t, err)
+	}
+	change, err := client.AcceptClock(t.Context(), admin.ClockOptions{})
+	require.NoError(t, err)
+	require.True(t, change.Applied)
+}
