@@ -69,6 +69,8 @@ The last three rows had all nine nodes on three cores, so a spread could gain no
   lock, so a colocation moved a route with nine stocks to them, and back, twelve times in five seconds. Now a shared key weighs four times as much in a partition.
   A colocation needs 5% of the transactions' load, must not divide more than it unites, and moves a route once in 30 s.
 - **Divide early, like any other load.** A simulated division at 95% kept 0.95 of the paused goodput. A division now waits for real overload.
+- **The price rejects every bad partition.** It uses the sample that the partition was fitted to. Random keys so gave 36 pieces (seed 5027). A partition now has
+  at most one run for each part and key of a set.
 - **Bar only the undone pieces.** The next relief then moved another piece of the same range, and was undone too. A record now includes the earlier ones that it overlaps.
 - **A cut that divided a section on real processes was a leak.** It came after the load had ended, from the checker's reads. The search still found that a stall
   leaves few sets, between whose keys any cut looks free. A change now waits for five expected keys.

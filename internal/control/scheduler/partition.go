@@ -51,12 +51,17 @@ func (p *reliefPlanner) partitionKeySets(extra float64) bool {
 		return bytes.Compare(slices.MinFunc(a.Keys, bytes.Compare), slices.MinFunc(b.Keys, bytes.Compare))
 	})
 	keys := rankKeys(sets)
+	largest := slices.MaxFunc(sets, func(a, b keySet) int { return len(a.Keys) - len(b.Keys) })
 	for ; limit > 0; limit /= 2 {
 		quotas := p.assignQuotas(min(sets.getLoad(), p.source.load), extra, limit)
 		if len(quotas) == 0 {
 			return false
 		}
 		runs := listRuns(keys, selectBoundaries(sets, keys, quotas))
+		// Each key of a set can be in another range. Further runs are random keys, which fit the sample by chance.
+		if len(runs) > (len(quotas)+1)*len(largest.Keys) {
+			return false
+		}
 		plans, isPossible := p.planPartition(layOutRuns(runs, quotas))
 		if !isPossible {
 			return false

@@ -143,7 +143,11 @@ func requireNoHarm(t *testing.T, config simulator.Config, description string) *r
 
 func TestSchedulerNeverLowersTheGoodputOfARandomSale(t *testing.T) {
 	t.Parallel()
+	seeds := []uint64{5027} // Its orders have random keys, which a partition can fit by chance.
 	for seed := *firstSeed; seed < *firstSeed+2**seedCount; seed++ {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			groupCount := 2 + int(seed%7)
