@@ -23,6 +23,10 @@ cannot be aimed at another address, and changes no term or nonce: the leader fen
 A ping is answered on the connection's goroutine, so it tells a slow handler from a silent link. It leaves after 50 ms, or two round trips, and the detour after as long again.
 The caller then keeps its forwarder, and sends one call at a time directly as well, until such a call is answered. A link that resets connections causes the detour at once.
 
+Both delays are bounded by the attempt's timeout. At first they were not, and from a round trip of 125 ms the attempt ended before its ping: on such links
+a sale was never relieved (simulated, 4 of 4 runs), and one late ping before the link failed had the same effect. An audited method is not forwarded,
+because the leader's line would name the forwarder.
+
 Release 0.2.0 answers both new calls with "unavailable". For a ping any answer is enough, and a refused detour leaves the old behaviour. A ping's failure first
 closed connections that had been idle for 2 s, so it no longer counts for that.
 

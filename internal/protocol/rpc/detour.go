@@ -26,10 +26,14 @@ type leaderPath struct {
 	probeCount int
 }
 
-func (p *leaderPath) getPingDelay() time.Duration { return max(minPingDelay, 2*p.roundTrip) }
+// getPingDelay returns two round trips, within minPingDelay and maxDelay.
+func (p *leaderPath) getPingDelay(maxDelay time.Duration) time.Duration {
+	return max(minPingDelay, min(2*p.roundTrip, maxDelay))
+}
 
-// watchLink forwards the call if address answers neither its open request nor a ping.
-func (h *hedgedCall) watchLink(address string) {
+// watchLink forwards the call if address answers neither its open request nor a ping. The ping leaves within
+// attemptTimeout whatever roundTrip is: a link that is down never corrects that estimate.
+func (h *hedgedCall) watchLink(address string, attemptTimeout time.Duration) {
 	client := h.group.client
 	path := &h.group.path
 	transfer := h.openRequests[address]
@@ -37,9 +41,9 @@ func (h *hedgedCall) watchLink(address string) {
 	if transfer != nil {
 		progress.watchConn(transfer.conn)
 	}
-	h.linkTimer = client.executor.After(path.getPingDelay(), func() {
+	h.linkTimer = client.executor.After(path.getPingDelay(attemptTimeout*3/4), func() {
 		sendTime := client.platform.Monotonic()
-		forwardTimer := client.executor.After(path.getPingDelay(), func() {
+		forwardTimer := client.executor.After(path.getPingDelay(attemptTimeout), func() {
 			if transfer == nil || !progress.isAdvancing(client.platform.Monotonic()) {
 				h.forwardThroughOthers(address)
 			}

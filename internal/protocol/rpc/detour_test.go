@@ -155,3 +155,39 @@ func TestOnlyANodeMayHaveItsCallForwarded(t *testing.T) {
 	require.Equal(t, CodePermissionDenied, GetCode(err))
 	require.Zero(t, d.frameCounts["leader"])
 }
+
+// The last ping before the link went down has left a round trip of over half the attempt timeout.
+func TestCallTakesADetourAfterALongRoundTrip(t *testing.T) {
+	for _, roundTrip := range []time.Duration{130 * time.Millisecond, 900 * time.Millisecond} {
+		t.Run(roundTrip.String(), func(t *testing.T) {
+			d := newDetourTest(t, transport.RoleNode, true)
+			d.getFate = func(simworld.Frame) simworld.Fate { return simworld.Fate{Delay: roundTrip / 2} }
+			_, _ = d.callLeader() // Only its ping matters.
+			d.world.RunFor(2 * time.Second)
+			require.Greater(t, d.group.path.roundTrip, 125*time.Millisecond)
+			d.getFate = nil
+			d.world.SetBlocked("caller", "leader", true)
+			d.requireLatencyBelow(450 * time.Millisecond)
+			d.requireLatencyBelow(10 * time.Millisecond)
+		})
+	}
+}
+
+func TestAuditedCallIsNotForwarded(t *testing.T) {
+	world := simworld.NewWorld(1)
+	startServer(t, world, "leader", "leader")
+	follower, server := startProcess(t, world, "follower", "leader")
+	executor := follower.NewExecutor("forward")
+	server.EnableForwarding(NewClient(follower, follower, executor))
+	audited := getName
+	audited.IsAudited = true
+	Handle(server, audited, executor, func(_ text, reply func(text, error)) { reply(nil, NewNotLeaderError("leader")) })
+
+	caller := world.NewProcess("caller", transport.RoleNode)
+	call, err := encodeRequest(audited, "", wrapperspb.String(""))
+	require.NoError(t, err)
+	client := NewClient(caller, caller, caller.NewExecutor("main"))
+	client.send("follower", encodeForward(call, time.Second), time.Second, func(_ []byte, failure error) { err = failure })
+	world.RunFor(2 * time.Second)
+	require.ErrorContains(t, err, "is not forwarded")
+}

@@ -38,6 +38,12 @@ func (s *Server) serveForward(peer transport.Peer, request []byte, reply replyFu
 		reply(nil, Errorf(CodeInvalidArgument, "decode %s request: %v", forwardName, err))
 		return
 	}
+	if method, _ := s.findMethod(string(name)); method.isAudited {
+		// The leader's audit line would name this process as the caller.
+		s.audit.logRefusal(peer, forwardName)
+		reply(nil, Errorf(CodeUnavailable, "method %s is audited, so it is not forwarded", name))
+		return
+	}
 	message := reader.Rest()
 	call := encodedRequest{payload: append(wire.AppendBytes(nil, name), message...)}
 	s.serveMethod(peer, string(name), message, func(appendResponse responseEncoder, err error) {

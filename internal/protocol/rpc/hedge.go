@@ -86,7 +86,7 @@ func (h *hedgedCall) sendRequest(address string, _ encodedRequest, timeout time.
 	if path.forwarder == "" || path.probeCount == 0 {
 		h.sendDirectly(address)
 	}
-	h.watchLink(address)
+	h.watchLink(address, timeout)
 }
 
 // sendDirectly sends the request to address, unless that has it.

@@ -23,14 +23,17 @@ const maxPendingCalls = 8192
 // A request frame holds the call ID, the method name and the message. A reply frame holds the call
 // ID and a code, then the message if the code is 0, or else the error's text and leader.
 type Server struct {
-	methods      sync.Map // Method name to serveFunc.
+	methods      sync.Map // Method name to registeredMethod.
 	pendingCalls [transport.RoleNode + 1]atomic.Int32
 	audit        auditLog
 	// forwarder is nil, or the argument of [Server.EnableForwarding].
 	forwarder *Client
 }
 
-type serveFunc func(peer transport.Peer, encoded []byte, reply func(proto.Message, error))
+type registeredMethod struct {
+	serve     func(peer transport.Peer, encoded []byte, reply func(proto.Message, error))
+	isAudited bool
+}
 
 // responseEncoder appends a response to buffer.
 type responseEncoder func(buffer []byte) ([]byte, error)
@@ -86,7 +89,7 @@ func HandleWithRole[Request, Response proto.Message](
 			})
 		})
 	}
-	server.methods.Store(method.Name, serveFunc(serve))
+	server.methods.Store(method.Name, registeredMethod{serve: serve, isAudited: method.IsAudited})
 }
 
 // Unregister makes later calls of the methods with these names fail with [CodeUnavailable].
@@ -122,15 +125,20 @@ func (s *Server) HandleFrame(conn transport.Conn, _ transport.Kind, payload []by
 	return nil
 }
 
-func (s *Server) serveMethod(peer transport.Peer, name string, request []byte, reply replyFunc) {
+func (s *Server) findMethod(name string) (method registeredMethod, found bool) {
 	registered, _ := s.methods.Load(name)
-	serve, found := registered.(serveFunc)
+	method, found = registered.(registeredMethod)
+	return method, found
+}
+
+func (s *Server) serveMethod(peer transport.Peer, name string, request []byte, reply replyFunc) {
+	method, found := s.findMethod(name)
 	if !found {
 		// Temporary, because a process registers most methods only once it has joined a group.
 		reply(nil, Errorf(CodeUnavailable, "this process does not serve method %.64q", name))
 		return
 	}
-	serve(peer, request, func(response proto.Message, err error) {
+	method.serve(peer, request, func(response proto.Message, err error) {
 		reply(func(buffer []byte) ([]byte, error) {
 			return proto.MarshalOptions{Deterministic: true}.MarshalAppend(buffer, response)
 		}, err)
