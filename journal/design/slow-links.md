@@ -24,8 +24,8 @@ then failed (measured). Steady links of 30 ms did the same. Four things each too
 
 The risk was feedback: a saturated core delays heartbeats, which would raise the limit, which would lengthen the delay. On a saturated
 single-core leader of a busy host the minimum was 0.5 to 6 ms, and once 10 ms, in 50 ticks (measured). So a delay under 10 ms counts as none, and a fast
-network runs exactly the old code. With all three replicas saturating one core, 1 of 25 samples was above 0, and in an overload on a starved host 3 of 10, up to 26 ms. The delay is capped at 150 ms, because a leader that fills a
-deep buffer does measure its own queue. That case was not measured.
+network runs exactly the old code. With all three replicas saturating one core, 1 of 25 samples was above 0, and in an overload on a starved host 3 of 10, up to 26 ms. A leader that fills a
+deep buffer does measure its own queue, and a cap of 150 ms [was not enough](../bugs/replication/saturated-link-counts-as-distance.md).
 
 ## What follows from the delay
 

@@ -46,7 +46,7 @@ func (r *Replica) advanceRequests() {
 	}
 	if r.writer.err != nil {
 		r.proposals.dropWaiting(fmt.Errorf("%w: %w", ErrLogUnwritable, r.writer.err))
-	} else if r.leader.canPropose() {
+	} else if r.leader.canPropose() && !r.peers.advanceProbe(r.proposals.countUncommitted() > 0) {
 		r.proposals.appendWaiting()
 	}
 	r.reads.startRound()

@@ -182,7 +182,7 @@ func (n *network) recordFrame(conn transport.Conn, peer *peer, f *frame) {
 	if f.frameType == frameReply || f.message.GetType() == raftpb.MsgHeartbeatResp {
 		roundTrip := n.now() - f.sender.echoTime
 		peer.roundTrip.addSample(roundTrip)
-		peer.minRoundTrip.addSample(roundTrip, n.tickCount)
+		peer.distance.addSample(f.sender.echoTime, roundTrip, n.tickCount)
 		n.peers.updateNetworkDelay()
 	}
 	for lane := range peer.links {

@@ -52,7 +52,7 @@ type peer struct {
 	state        senderState
 	wallOffset   time.Duration // The peer's wall clock minus Platform.Monotonic.
 	roundTrip    roundTripMeter
-	minRoundTrip minRoundTripFilter
+	distance     distanceMeter
 	// sentEnd is the last index of the last append message, and that message's term.
 	sentEnd        statemachine.EntryID
 	deferredAppend *raftpb.Message
@@ -107,7 +107,8 @@ func (p *peer) preferAddress(source int, address string) {
 // peerSet holds the other members, and the replicas that claim to be members.
 type peerSet struct {
 	*core
-	all []*peer // Ordered by ID.
+	all    []*peer // Ordered by ID.
+	prober delayProber
 }
 
 func (s *peerSet) findIndex(id uint64) (int, bool) {

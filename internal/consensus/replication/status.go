@@ -70,7 +70,7 @@ type Status struct {
 	// AppendLatency and ApplyLatency are moving averages of the time to sync and to apply a batch,
 	// or the age of the batch in progress if that is greater.
 	AppendLatency, ApplyLatency time.Duration
-	// NetworkDelay is the shortest recent round trip from this leader to a quorum, or 0 on a fast network.
+	// NetworkDelay is the round trip from this leader to a quorum without queueing, or 0 on a fast network.
 	NetworkDelay time.Duration
 	// LogError is the error of the last log write. The write is repeated until it succeeds.
 	LogError error

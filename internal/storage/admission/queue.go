@@ -69,6 +69,11 @@ func (q *queue) adaptLimit(cost, backlog Cost, latency, delay, networkDelay time
 		q.baseLatency += time.Duration(share * float64(latency-q.baseLatency) / 4)
 	}
 	permitted := q.getPermittedLatency(delay, networkDelay)
+	// A limit that was scaled for a slow network may exceed what its link carries many times. By quarters it would fall
+	// only after the link's buffer had delayed the heartbeats for an election timeout.
+	if networkDelay > 0 && latency > permitted && backlog >= initialLimit {
+		q.limit = min(q.limit, backlog)
+	}
 	estimate := min(backlog*float64(permitted)/float64(max(latency, time.Microsecond)), maxCostPerMemory*q.memoryLimit)
 	// A low estimate from a short or fast queue reflects the offered load, not the capacity.
 	isShort := backlog < q.limit/2 && (!q.hasVariableCost || latency < slowLatencyFactor*permitted)

@@ -12,6 +12,8 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
+	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 )
 
 // listZone returns the machine with index zone of each group.
@@ -80,4 +82,59 @@ func TestSaleIsRelievedAcrossABrokenLink(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestSaleIsRelievedAcrossABrokenLinkWhileTheOthersAreSlow(t *testing.T) {
+	t.Parallel()
+	for roundTrip, reliefTime := range map[time.Duration]time.Duration{
+		60 * time.Millisecond: 0, 130 * time.Millisecond: 4 * time.Second,
+	} {
+		t.Run(fmt.Sprint(roundTrip), func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, clusterOptions{seed: 702, groupCount: 4, capacityLimit: 5000})
+			c.moveLeaders(1, 2, 1, 1, 1)
+			c.delayNodeLinks(roundTrip, roundTrip)
+			load := c.startOpenLoop(2, 600)
+			c.runFor(3 * time.Second)
+			c.disconnect(c.listZone(1), c.listZone(2))
+			load.rate = 12_000
+			c.runFor(reliefTime)
+			require.Zero(t, load.measure(2*time.Second).failureCount)
+			load.verify()
+		})
+	}
+}
+
+// checkReadEnds returns an error unless a get of lockedKey by reader ends within timeout.
+func (c *cluster) checkReadEnds(reader *client, timeout time.Duration) error {
+	read := reader.start(newGet(lockedKey))
+	if !c.runUntil(func() bool { return read.isDone }, timeout) {
+		return fmt.Errorf("the get is unanswered after %s", timeout)
+	}
+	return nil
+}
+
+// The resolver starts after half a second. The anchor's leader hands over only after two.
+func TestAbandonedLockIsResolvedAcrossABrokenLink(t *testing.T) {
+	c, k := startTransactionTest(t)
+	k.runPutsToStep(afterCommit)
+	k.crash((*simworld.Process).Kill)
+	c.disconnect([]string{c.waitForLeader(sourceGroup).name}, []string{c.waitForLeader(thirdGroup).name})
+	reader := c.newClient()
+	knownbug.ExpectFailure(t, "data-path-takes-no-detour", "is unanswered", c.checkReadEnds(reader, 1500*time.Millisecond))
+	require.NoError(t, c.checkReadEnds(reader, 3*time.Second))
+	c.endFaults()
+	c.requireBothValues("new")
+	c.verifyTransactions()
+}
+
+// The other clients reach the leader, so it does not hand over.
+func TestClientReachesALeaderAcrossABrokenLink(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterOptions{seed: 1, groupCount: 1})
+	c.startOpenLoop(4, 200)
+	reader := c.newClient()
+	reader.execute(newGet(lockedKey))
+	c.disconnect([]string{reader.name}, []string{c.waitForLeader(sourceGroup).name})
+	knownbug.ExpectFailure(t, "data-path-takes-no-detour", "is unanswered", c.checkReadEnds(reader, 10*time.Second))
 }

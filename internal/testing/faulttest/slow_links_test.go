@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 )
 
@@ -61,6 +62,26 @@ func TestSlowLinksFailNothingAndChangeNoRoute(t *testing.T) {
 			load.verify()
 		})
 	}
+}
+
+// The step is to about 60% of the capacity.
+func TestSuddenDelaySoonAfterAStepChangesNoRoute(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterOptions{seed: 3, capacityLimit: 20_000})
+	load := c.startOpenLoop(2, 100)
+	c.runFor(2 * time.Second)
+	version := c.findView().Version()
+	load.rate = 16_000
+	require.Zero(t, load.measure(500*time.Millisecond).failureCount)
+	require.Equal(t, version, c.findView().Version())
+	c.delayNodeLinks(60*time.Millisecond, 60*time.Millisecond)
+	require.Zero(t, load.measure(2*time.Second).failureCount)
+	var violation error
+	if c.findView().Version() != version {
+		violation = fmt.Errorf("the scheduler has changed the routes to %d", c.findView().Routes().Len())
+	}
+	knownbug.ExpectFailure(t, "delay-after-step-causes-split", "has changed the routes", violation)
+	load.verify()
 }
 
 func TestOverloadOnSlowLinksIsRelievedByOneChange(t *testing.T) {
