@@ -32,9 +32,13 @@ type surveyedGroup struct {
 	inventory *pb.GroupInventory
 	// source is the replica that inventory is from.
 	source *rpc.Group
-	// hasTwoLeaders is set if two leaders have answered whose configurations share no voter, or between whose terms
-	// the group has been forced.
+	// hasTwoLeaders is set if two leaders have answered, and neither can be the other's deposed predecessor: they
+	// share no voter, one is its only voter, or the group has been forced between their terms.
 	hasTwoLeaders bool
+}
+
+func hasOneVoter(inventory *pb.GroupInventory) bool {
+	return len(slices.DeleteFunc(slices.Clone(inventory.Members), (*pb.Member).GetLearner)) == 1
 }
 
 func (g *surveyedGroup) addInventory(next *pb.GroupInventory, source *rpc.Group) {
@@ -45,7 +49,7 @@ func (g *surveyedGroup) addInventory(next *pb.GroupInventory, source *rpc.Group)
 			other := findMember(previous.Members, member.Name)
 			return other.GetReplicaId() == member.ReplicaId && !member.Learner && !other.Learner
 		})
-		g.hasTwoLeaders = g.hasTwoLeaders || isForcedBetween || !sharesVoter
+		g.hasTwoLeaders = g.hasTwoLeaders || isForcedBetween || !sharesVoter || hasOneVoter(previous) || hasOneVoter(next)
 	}
 	// A forced replica has the highest term before it leads, and its group's former leader may not know yet.
 	order := cmp.Or(cmp.Compare(next.Term, previous.GetTerm()), cmp.Compare(next.AppliedIndex, previous.GetAppliedIndex()))

@@ -287,11 +287,12 @@ func (o *membershipModel) followManual() (losses *pb.RecoverClusterResponse) {
 		for _, group := range preview.GetGroups() {
 			listed = append(listed, group.GetId())
 			replicas := o.listReplicas(keyspace.GroupID(group.GetId()))
+			mayAnswer := func(m *machine) bool { return m.server == nil || slices.Contains(group.GetAddresses(), m.name) }
 			switch {
 			case strings.Contains(preview.GetRefusal(), fmt.Sprintf("two sets of nodes run group %d;", group.GetId())):
 				o.emptyFormerMembers(keyspace.GroupID(group.GetId()))
 			case !slices.Contains(preview.GetAwaitedGroups(), group.GetId()) || o.forceGroup(group):
-			case len(replicas) == 0:
+			case !slices.ContainsFunc(replicas, mayAnswer):
 				lostGroups = append(lostGroups, group.GetId())
 				o.counts["lost groups"]++
 			default:

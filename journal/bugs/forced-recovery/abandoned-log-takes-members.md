@@ -8,7 +8,7 @@
   2. A new member asked such a replica first, took its list of removed IDs, and refused the survivor from then on. The group kept one voter.
 - **Cause.** The catalog renewed only the *members* that a forced log lacks, and only when that log reported.
 - **Fix.** The commit of a plan retires every replica that a forced log lacks. Until then, a leader whose term precedes a force gets no directive, and the survey counts it as a second set of nodes.
-  So it does if two leaders share no voter, because a force from an empty replica can have the lower term.
+  So it does if two leaders share no voter, or one is its only voter, because a force from an empty replica can have the lower term.
   A replica takes no removals from a configuration that does not name it.
 - **Also.** A member that is missing from a forced log after its Install is no longer renewed. It is one that the catalog has just added.
 - **Rejected.** Omitting such replicas from a new member's address hints. It needs the forced log's report, which a new catalog leader may lack.
