@@ -6,5 +6,5 @@
 - **Fix.** A leader whose disk is exhausted and delays deletes hands over if a quorum of other voters is healthy, and has neither condition. The same run then had no failed delete.
 - **Test.** `TestLeaderThatCannotDeleteHandsOverOnlyIfAQuorumCan`, which fails without the fix.
 - **Cost.** One leadership transfer.
-- **What remains.** If two of three checkpoints do not fit, no quorum can reclaim a delete, so deletes wait until an operator frees space. The script of the lead had that state in one run.
+- **What remains.** If two of three checkpoints do not fit, no quorum can reclaim a delete, so deletes wait until an operator frees space. A test on real processes reached that state in one run.
   That is the open bug [failed-checkpoints-block-deletes](../storage/failed-checkpoints-block-deletes.md).
