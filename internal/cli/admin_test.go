@@ -140,7 +140,9 @@ func TestThreeZoneDeployment(t *testing.T) {
 	requireFailure("split "+strings.Repeat("k", 5000), "the limit is 4097")
 	requireFailure("prepare a --groups 2 --until 1h", "START and --prefix")
 	requireFailure("prepare a b --prefix --groups 2 --until 1h", "START and --prefix")
-	for _, line := range []string{"backup s3://bucket/nightly", "backup -", "restore s3://bucket/nightly", "import -"} {
+	for _, line := range []string{
+		"backup s3://bucket/nightly", "backup s3:/bucket/nightly", "backup -", "restore s3://bucket/nightly", "import -",
+	} {
 		requireFailure(line, "must be a local path")
 	}
 	requireFailure("prepare b a --groups 2 --until 1h", "is empty")

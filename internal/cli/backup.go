@@ -13,7 +13,8 @@ import (
 
 const defaultBackupMiBPerSecond = 64
 
-var urlPattern = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9+.-]*://`)
+// urlPattern needs only one slash, because a script that cleans a path removes the second.
+var urlPattern = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9+.-]+:/`)
 
 func newBackupCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -86,12 +87,12 @@ func newCopyAction(
 	command *cobra.Command, verb string, defaultRate float64, copyData copyFunc,
 ) func(context.Context, adminCall) error {
 	mibPerSecond := command.Flags().Float64("rate-mib", defaultRate,
-		"limit in MiB of keys and values per second; 0 is none")
+		"limit in MiB of keys, values and idempotency records per second; 0 is none")
 	return func(ctx context.Context, call adminCall) error {
 		if !(*mibPerSecond >= 0) {
 			return fmt.Errorf("--rate-mib %g must not be negative", *mibPerSecond)
 		}
-		if path := call.arguments[0]; path == "-" || urlPattern.MatchString(path) {
+		if path := call.arguments[0]; path == "" || path == "-" || urlPattern.MatchString(path) {
 			return fmt.Errorf("%q must be a local path: URLs and standard streams are not supported", path)
 		}
 		store, err := call.target.newDataClient(backup.OperationTimeout)

@@ -19,6 +19,9 @@ import (
 // maxLineSize holds the largest key and value with every byte escaped, and again in hexadecimal.
 const maxLineSize = 8 << 20
 
+// maxTextExpiryMs is the last time of RFC 3339, which a scan writes as expires_at for any later expiry.
+const maxTextExpiryMs = 253_402_300_799_999
+
 // readLines calls visit for each record after line number skippedLines. The record is valid only during
 // the call. An error names the line.
 func readLines(
@@ -61,10 +64,12 @@ type lineParser struct {
 	text    []byte
 	key     bytesField
 	value   bytesField
-	// expiryCount and exactExpiryCount count the fields expires_at and expires_at_ms. The latter takes precedence.
+	// expiryCount and exactExpiryCount count the fields expires_at and expires_at_ms.
 	expiryCount      int
 	exactExpiryCount int
 	exactExpiryMs    int64
+	// hasRevision shows that the line comes from a scan, whose text is escaped.
+	hasRevision bool
 }
 
 // bytesField is a field that a line gives as text, in hexadecimal, or in both forms as "scan --json" does.
@@ -77,10 +82,12 @@ type bytesField struct {
 }
 
 // getContents returns the bytes of the field called name.
-func (f *bytesField) getContents(name string) ([]byte, error) {
+func (f *bytesField) getContents(name string, mayBeEscaped bool) ([]byte, error) {
 	switch {
 	case f.textCount+f.hexCount == 0, f.textCount > 1, f.hexCount > 1:
 		return nil, fmt.Errorf("exactly one of %s and %[1]s_hex is required", name)
+	case f.hexCount == 0 && mayBeEscaped && bytes.ContainsRune(f.text, '\\'):
+		return nil, fmt.Errorf("%s may have the escapes of a scan; keep %[1]s_hex, or remove revision if the text is literal", name)
 	case f.hexCount == 0:
 		return f.text, nil
 	case f.textCount == 1 && string(f.text) != keyspace.FormatKey(f.decoded):
@@ -97,6 +104,7 @@ func (p *lineParser) parseLine(line []byte) (record wire.Record, err error) {
 	p.value = bytesField{text: p.value.text, decoded: p.value.decoded}
 	p.exactExpiryCount = 0
 	p.expiryCount = 0
+	p.hasRevision = false
 	if token, err := p.decoder.ReadToken(); err != nil || token.Kind() != '{' {
 		return record, errors.New("the line is not an object")
 	}
@@ -113,14 +121,16 @@ func (p *lineParser) parseLine(line []byte) (record wire.Record, err error) {
 		return record, errors.New("text follows the object")
 	case p.expiryCount > 1, p.exactExpiryCount > 1:
 		return record, errors.New("expires_at is repeated")
+	case p.exactExpiryCount == 1 && p.expiryCount == 1 && record.ExpiresAt != min(p.exactExpiryMs, maxTextExpiryMs):
+		return record, errors.New("expires_at and expires_at_ms differ; remove one of them")
 	case p.exactExpiryCount == 1:
 		record.ExpiresAt = p.exactExpiryMs
 	}
-	record.Key, err = p.key.getContents("key")
+	record.Key, err = p.key.getContents("key", p.hasRevision)
 	if err != nil {
 		return record, err
 	}
-	record.Value, err = p.value.getContents("value")
+	record.Value, err = p.value.getContents("value", p.hasRevision)
 	if err != nil {
 		return record, err
 	}
@@ -148,6 +158,7 @@ func (p *lineParser) readField(record *wire.Record) error {
 	case "expires_at_ms":
 		return p.readExactExpiry(raw)
 	case "revision": // A scan's records have it. The target issues its own.
+		p.hasRevision = true
 		return nil
 	default:
 		return fmt.Errorf("unknown field %.40q; the fields are key, key_hex, value, value_hex and expires_at", p.name)

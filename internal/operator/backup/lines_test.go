@@ -30,9 +30,13 @@ func TestReadLinesAcceptsFilesAsEditorsSaveThem(t *testing.T) {
 
 func TestReadLinesNamesTheBadLine(t *testing.T) {
 	for message, line := range map[string]string{
-		"exactly one of value":                    `{"key": "a"}`,
-		"exactly one of key":                      `{"key": "a", "key": "a", "value": ""}`,
-		"value and value_hex differ":              `{"key": "a", "value": "edited", "value_hex": "61"}`,
+		"exactly one of value":       `{"key": "a"}`,
+		"exactly one of key":         `{"key": "a", "key": "a", "value": ""}`,
+		"value and value_hex differ": `{"key": "a", "value": "edited", "value_hex": "61"}`,
+		"value may have the escapes": `{"key": "a", "value": "b\\\\c", "revision": 1}`,
+		"key may have the escapes":   `{"key": "\\xff", "value": "", "revision": 1}`,
+		"expires_at and expires_at_ms differ": `{"key": "a", "value": "", "expires_at_ms": 1,` +
+			`"expires_at": "2030-06-01T18:00:00Z"}`,
 		"expires_at_ms must be":                   `{"key": "a", "value": "", "expires_at_ms": "soon"}`,
 		"unknown field":                           `{"key": "a", "value": "", "ttl": 1}`,
 		"text follows the object":                 `{"key": "a", "value": ""}}`,
