@@ -87,7 +87,8 @@ func (f *bytesField) getContents(name string, mayBeEscaped bool) ([]byte, error)
 	case f.textCount+f.hexCount == 0, f.textCount > 1, f.hexCount > 1:
 		return nil, fmt.Errorf("exactly one of %s and %[1]s_hex is required", name)
 	case f.hexCount == 0 && mayBeEscaped && bytes.ContainsRune(f.text, '\\'):
-		return nil, fmt.Errorf("%s may have the escapes of a scan; keep %[1]s_hex, or remove revision if the text is literal", name)
+		return nil, fmt.Errorf(
+			"%s may have the escapes of a scan; keep %[1]s_hex, or remove revision if the text is literal", name)
 	case f.hexCount == 0:
 		return f.text, nil
 	case f.textCount == 1 && string(f.text) != keyspace.FormatKey(f.decoded):

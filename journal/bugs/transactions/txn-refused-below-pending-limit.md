@@ -4,5 +4,5 @@
 - **Symptom:** A lone transaction failed as overloaded.
 - **Cause:** Its own prepares filled the engine's inbox.
 - **Fix:** Refused prepares follow the votes of the earlier ones.
-- **Test:** `TestPreparesWaitForTheRoomOfEarlierOnes`.
+- **Test:** `TestPreparesWaitForTheQuotaOfEarlierOnes`.
 - **Cost:** Further rounds for such a transaction.
