@@ -466,7 +466,7 @@ func TestAFailureThatMayBeStoredHasAnUnknownOutcome(t *testing.T) {
 	s.requireErrors(dispatch.ErrUnknownOutcome, dispatch.ErrTimeout)
 }
 
-func TestPreparesWaitForTheRoomOfEarlierOnes(t *testing.T) {
+func TestPreparesWaitForTheQuotaOfEarlierOnes(t *testing.T) {
 	s := newScript(t)
 	s.maxRequestCount = 2
 	s.start(newIdempotentPuts("a b c d"))

@@ -36,7 +36,7 @@ const (
 var (
 	ErrTimeLimit   = errors.New("the script exceeded its time limit")
 	ErrMemoryLimit = fmt.Errorf("the script allocated more than %d MiB", MaxAllocatedBytes>>20)
-	ErrNoMemory    = errors.New("the memory budget has no room for the script")
+	ErrNoMemory    = errors.New("the memory budget has no capacity for the script")
 )
 
 // Host runs the commands of a script.

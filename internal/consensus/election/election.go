@@ -1,7 +1,7 @@
 // Package election decides when a replica campaigns and which pre-votes it grants, as a pure state
 // machine. It affects only how soon a group has a leader, and which: Raft keeps each election safe.
 //
-// The caller reports each change of leader, each campaign and each vote, asks [State.JudgePreVote] before
+// The caller reports each change of leader, each campaign and each vote, asks [State.EvaluatePreVote] before
 // it passes on a pre-vote request, and campaigns at [State.Deadline]. See journal/design/failover.md.
 package election
 
@@ -50,7 +50,7 @@ type Contender struct {
 	AppliedIndex uint64
 }
 
-// Voter describes the replica that judges a pre-vote.
+// Voter describes the replica that evaluates a pre-vote.
 type Voter struct {
 	Contender
 	CanCampaign, IsPreCandidate bool
@@ -148,8 +148,8 @@ func (s *State) getVoteTimeout() time.Duration {
 	return min(minVoteTimeout<<s.voteCount, maxVoteTimeout)
 }
 
-// JudgePreVote answers a request that arrives while no leader is known.
-func (s *State) JudgePreVote(timing Timing, voter Voter, candidate Contender) Verdict {
+// EvaluatePreVote answers a request that arrives while no leader is known.
+func (s *State) EvaluatePreVote(timing Timing, voter Voter, candidate Contender) Verdict {
 	isContested := s.voteCount == 0 && s.preVoteCount <= contestedPreVoteCount
 	if isContested && voter.outranks(candidate) {
 		if s.preVoteCount == 0 {

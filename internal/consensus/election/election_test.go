@@ -47,7 +47,7 @@ func TestScripts(t *testing.T) {
 					CanCampaign: !data.HasArg("ineligible"), IsPreCandidate: data.HasArg("pre-candidate"),
 				}
 				names := map[Verdict]string{Admit: "admit", Ignore: "ignore", IgnoreAndCampaign: "ignore and campaign"}
-				output = names[state.JudgePreVote(timing, voter, candidate)] + "; "
+				output = names[state.EvaluatePreVote(timing, voter, candidate)] + "; "
 			default:
 				data.Fatalf(t, "unknown command %q", data.Cmd)
 			}

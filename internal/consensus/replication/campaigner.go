@@ -127,7 +127,7 @@ func (c *campaigner) awaitsConfirmation() bool {
 		c.config.Clock.HasJoinedCatalogWithin(confirmationTimeout)
 }
 
-// admitVoteRequest reports whether Raft may see request, which it then judges by its own rule.
+// admitVoteRequest reports whether Raft may see request, which it then evaluates by its own rule.
 func (c *campaigner) admitVoteRequest(candidate *peer, request *raftpb.Message) bool {
 	isPreVote := request.GetType() == raftpb.MsgPreVote
 	if isPreVote && request.GetTerm() <= c.raft.Term {
@@ -158,7 +158,7 @@ func (c *campaigner) admitVoteRequest(candidate *peer, request *raftpb.Message) 
 		CanCampaign: c.canCampaign(), IsPreCandidate: c.raft.Role == raft.StatePreCandidate,
 	}
 	contender := election.Contender{ID: candidate.id, Log: log, AppliedIndex: candidate.appliedIndex}
-	verdict := c.election.JudgePreVote(c.getTiming(), voter, contender)
+	verdict := c.election.EvaluatePreVote(c.getTiming(), voter, contender)
 	c.updateTimer()
 	if verdict == election.IgnoreAndCampaign {
 		c.campaign()

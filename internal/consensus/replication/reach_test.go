@@ -35,11 +35,11 @@ func (n *testNode) throttle(pauseTime, runTime time.Duration) {
 	n.group.world.After(pauseTime+runTime, func() { n.throttle(pauseTime, runTime) })
 }
 
-// runUnderLoad writes and reads on the leader for duration, while the leadership is asked back to home as
-// balancing would. It returns the time until home first lost it, or 0, and how often it moved.
-func (g *testGroup) runUnderLoad(duration time.Duration, home *testNode) (firstMove time.Duration, moveCount int) {
+// runUnderLoad writes and reads on the leader for duration, while the leadership is asked back to preferred as
+// balancing would. It returns the time until preferred first lost it, or 0, and how often it moved.
+func (g *testGroup) runUnderLoad(duration time.Duration, preferred *testNode) (firstMove time.Duration, moveCount int) {
 	start := g.world.Now()
-	previous := home
+	previous := preferred
 	for ; g.world.Now() < start+duration; g.world.RunFor(50 * time.Millisecond) {
 		leader := g.findLeader()
 		if leader == nil {
@@ -54,8 +54,8 @@ func (g *testGroup) runUnderLoad(duration time.Duration, home *testNode) (firstM
 		}
 		leader.propose(1)
 		leader.read()
-		if home.replica.Status().Impairment > leader.replica.Status().Impairment {
-			leader.replica.TransferLeadership(home.id)
+		if preferred.replica.Status().Impairment > leader.replica.Status().Impairment {
+			leader.replica.TransferLeadership(preferred.id)
 		}
 	}
 	return firstMove, moveCount

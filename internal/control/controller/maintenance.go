@@ -67,7 +67,7 @@ func (m *maintainer) moveDrainingRoutes(id keyspace.GroupID) {
 		for route := range m.view.GroupRoutes(id) {
 			command.Skips = append(command.Skips, &pb.DecisionRecord{
 				Reason: string(scheduler.SkipNoTarget), Group: uint32(id), RouteId: uint64(route.ID), Span: pb.NewSpan(route.Span),
-				Detail: "the drain waits for a healthy, active group below the route limit, with room for the load and free disk",
+				Detail: "the drain waits for a healthy, active group below the route limit, with spare capacity and free disk",
 			})
 			break
 		}

@@ -50,7 +50,7 @@ type DrainPlacement interface {
 }
 
 // PlanDrain returns the next changes of a draining group. The heaviest routes go first, while the other groups have
-// the most room. A route that they have no room for stays.
+// the most spare capacity. A route that fits on none of them stays.
 func PlanDrain(view *catalog.View, id keyspace.GroupID, placement DrainPlacement) (changes []*pb.RouteChange) {
 	handoffCount := view.CountGroupHandoffs(id)
 	if handoffCount >= maxDrainHandoffs {

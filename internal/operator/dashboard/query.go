@@ -15,7 +15,7 @@ const (
 	// minLiveDuration is what a live view shows of a shorter history.
 	minLiveDuration = time.Minute
 	maxColumnCount  = 300
-	// maxTimeMs is far in the future, and leaves room for arithmetic.
+	// maxTimeMs is far in the future, but arithmetic on it does not overflow.
 	maxTimeMs = 1 << 48
 )
 

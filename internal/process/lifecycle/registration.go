@@ -218,7 +218,7 @@ func (p *Process[Replica]) DiscardReplica() {
 	p.stopReplica(p.eraseReplica)
 }
 
-// eraseReplica makes the process a spare. The files go first, because a full disk has no room for the new
+// eraseReplica makes the process a spare. The files go first, because a full disk has no space for the new
 // identity. A crash in between leaves a damaged replica, which is discarded again.
 func (p *Process[Replica]) eraseReplica() {
 	stored := p.Directory.Identity()

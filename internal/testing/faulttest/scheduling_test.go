@@ -50,7 +50,7 @@ func TestOverloadIsRelievedDuringAHundredCatalogTransfers(t *testing.T) {
 	c.verify()
 }
 
-func TestGroupWithAStalledDiskIsNoTargetWhileOthersHaveRoom(t *testing.T) {
+func TestGroupWithAStalledDiskIsNoTargetWhileOthersHaveCapacity(t *testing.T) {
 	t.Parallel()
 	requireStalledGroupIsNoTarget(t, 8, func(c *cluster) {
 		c.startOverload()

@@ -56,28 +56,28 @@ func newVerdict(document *result.Document) verdict {
 			}
 		}
 	}
-	judged := verdict{"clean", "Every second was clean."}
+	outcome := verdict{"clean", "Every second was clean."}
 	if len(uncleanSeconds) > 0 {
 		cause := fmt.Sprintf("%s of %s operations failed", humanize.Comma(total.Failed), humanize.Comma(total.Scheduled))
 		if total.Failed == 0 {
 			cause = fmt.Sprintf("no operation failed, but the 99th percentile of latency reached %.0f ms (limit %d ms)",
 				highestP99Ms, result.MaxCleanP99Ms)
 		}
-		judged = verdict{"degraded",
+		outcome = verdict{"degraded",
 			fmt.Sprintf("Not clean in %s: %s.", english.Plural(len(uncleanSeconds), "second", ""), cause)}
 	}
 	switch check := document.Check; {
 	case check != nil && !check.Passed:
 		violations := english.Plural(int(check.ViolationCount), "violation", "")
-		return verdict{"failed", fmt.Sprintf("The check FAILED with %s. %s", violations, judged.Text)}
+		return verdict{"failed", fmt.Sprintf("The check FAILED with %s. %s", violations, outcome.Text)}
 	case check != nil:
-		judged.Text += " The check passed."
+		outcome.Text += " The check passed."
 	case document.Interrupted:
-		return verdict{"degraded", "The run was interrupted, and its answers were not checked. " + judged.Text}
+		return verdict{"degraded", "The run was interrupted, and its answers were not checked. " + outcome.Text}
 	case !document.Simulated:
-		judged.Text += " Answers were not checked."
+		outcome.Text += " Answers were not checked."
 	}
-	return judged
+	return outcome
 }
 
 // Write writes the page of document.

@@ -18,8 +18,8 @@ const (
 	// any replica of the source serves.
 	importCostPerByte, exportCostPerByte = 0.4 / 152, 0.1 / 152 / catalog.GroupSize
 	// sweepShare is the share of a target's capacity that its sweeps may take together. They share
-	// pacedBytesPerSecond, and each earns more with the operations on its route.
-	sweepShare, pacedBytesPerSecond, earnedBytesPerOperation = 0.3, 2 << 20, 64
+	// pacedBytesPerSecond, and each gets more credit with the operations on its route.
+	sweepShare, pacedBytesPerSecond, creditBytesPerOperation = 0.3, 2 << 20, 64
 	// redirectsPerHandoff stands for the clients that learn a route from a redirect, and
 	// redirectCost is what each costs the source.
 	redirectsPerHandoff, redirectCost = 64, 0.2
@@ -199,7 +199,7 @@ func (s *simulation) advanceHandoffs() {
 			allowedSize /= 4
 		}
 		pacedSize := pacedBytesPerSecond*step.Seconds()/sweepCounts[target.id] +
-			earnedBytesPerOperation*target.countOperations(moving.route.ID)
+			creditBytesPerOperation*target.countOperations(moving.route.ID)
 		copied := min(moving.remainingSize, allowedSize/sweepCounts[target.id], pacedSize)
 		source.budget = min(source.budget, 0) - copied*exportCostPerByte
 		target.budget = min(target.budget, 0) - copied*importCostPerByte

@@ -61,7 +61,7 @@ func injectFaults(ctx context.Context, r *run) (faults []result.Fault, notes []s
 	}
 	for index, fault := range r.scenario.Faults {
 		random := r.scenario.NewRandom(purposeFaults - uint64(index))
-		in.working.Go(func() { r.repeat(ctx, fault.Period, func() { in.fire(ctx, fault, random) }) })
+		in.working.Go(func() { r.repeat(ctx, fault.Period, func() { in.injectFault(ctx, fault, random) }) })
 	}
 	in.working.Wait()
 	for _, name := range slices.Sorted(maps.Keys(in.restartErrors)) {
@@ -115,8 +115,8 @@ func (r *run) repeat(ctx context.Context, period scenario.Period, action func())
 	}
 }
 
-// fire waits until the fault has a process to affect, injects it, and undoes it in the background.
-func (in *injector) fire(ctx context.Context, fault scenario.Fault, random *rand.Rand) {
+// injectFault waits until the fault has a process to affect, injects it, and undoes it in the background.
+func (in *injector) injectFault(ctx context.Context, fault scenario.Fault, random *rand.Rand) {
 	var processes []affectedProcess
 	for interval := targetPollInterval; ; interval = min(interval+time.Millisecond, 4*targetPollInterval) {
 		processes = in.claimProcesses(ctx, fault, random)
