@@ -14,9 +14,11 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
 	"github.com/hollowbrook/hollowbrook/internal/testing/result"
 	"github.com/hollowbrook/hollowbrook/internal/testing/scenario"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 func TestEveryScenarioPlaysForAMoment(t *testing.T) {
+	suite.RequireFull(t)
 	cluster := clustertest.Start(t, localcluster.Options{Groups: 2})
 	paths, err := filepath.Glob("*.yaml")
 	require.NoError(t, err)

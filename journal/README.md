@@ -12,11 +12,13 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [background-work](design/background-work.md): Background work beside a busy core
 - [backup](design/backup.md): A backup that is one instant
 - [blind-puts](design/blind-puts.md): Whether a blind put waits for its interval's import
+- [bulk-calls](design/bulk-calls.md): Bulk calls in the coordinator
 - [cache-and-checkpoints](design/cache-and-checkpoints.md): The store's cache and checkpoints
 - [capacity](design/capacity.md): Measuring a group's capacity
 - [catalog](design/catalog.md): The catalog: history, directives and bootstrap
 - [client-connections](design/client-connections.md): Serving many small clients on one core
 - [client-flow-control](design/client-flow-control.md): Batching, overload and leader search in the client
+- [clock-after-reboot](design/clock-after-reboot.md): The time after a reboot of everything
 - [clocks](design/clocks.md): The time that expires keys
 - [cold-reads](design/cold-reads.md): Reads that miss the cache
 - [connections](design/connections.md): Connection limits
@@ -24,6 +26,8 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [dashboard](design/dashboard.md): A dashboard that does not hide an overload
 - [defaults](design/defaults.md): Defaults that leak nothing, and nodes that stay out
 - [demotion](design/demotion.md): Serving from two good replicas
+- [dropping-release-0.1.0](design/dropping-release-0.1.0.md): Dropping release 0.1.0
+- [engine-boundary](design/engine-boundary.md): One mutation path, one table of namespaces, and the engine's boundary
 - [engine](design/engine.md): The client engine under overload, and with many routes
 - [evidence](design/evidence.md): Evidence: samplers, sketches and terms
 - [expiry](design/expiry.md): Removal of expired keys
@@ -31,15 +35,24 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [fan-in](design/fan-in.md): Fewer frames on 200 groups
 - [fault-tests](design/fault-tests.md): Deterministic fault tests of whole clusters
 - [filters](design/filters.md): Filters that fit the memory
+- [first-attempt-time](design/first-attempt-time.md): The time of a first attempt
 - [follower-reads](design/follower-reads.md): Leader-only against follower reads
+- [forced-catalog](design/forced-catalog.md): What a forced catalog may do
+- [forced-recovery](design/forced-recovery.md): Forced recovery: seal, plan, install
+- [forwarded-calls](design/forwarded-calls.md): Calls around a link that is down
 - [gateway-memory](design/gateway-memory.md): One memory budget for a gateway
 - [gateway](design/gateway.md): Connections of the Redis gateway
 - [handoff](design/handoff.md): Handoff: ownership first, data on demand
+- [harmful-splits](design/harmful-splits.md): A split must not make a sale worse
 - [history-checking](design/history-checking.md): Checking histories at millions of operations a second
 - [io-path](design/io-path.md): One I/O path, tuned with TLS
 - [log-format](design/log-format.md): The Raft log's format
 - [mixed-builds](design/mixed-builds.md): Testing the upgrade from release 0.1.0
 - [new-keys](design/new-keys.md): Writes of new keys
+- [old-copies](design/old-copies.md): Old copies of a replaced member
+- [operation-fields](design/operation-fields.md): Real fields and opcodes over the old encoding
+- [overload-order](design/overload-order.md): An overload that ends with its cause
+- [pipeline-dependencies](design/pipeline-dependencies.md): Pipelines whose commands depend on each other
 - [placement](design/placement.md): Placing replicas and leaders
 - [policy](design/policy.md): The scheduling policy
 - [reclamation](design/reclamation.md): Files that follow the live data
@@ -48,13 +61,17 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [relay](design/relay.md): Go clients behind gateways
 - [relief](design/relief.md): A shorter handoff
 - [scan-cache](design/scan-cache.md): Scans among changing holds
+- [script-overload](design/script-overload.md): Scripts and departed clients under overload
+- [script-time](design/script-time.md): The time of a script that writes
 - [scripts](design/scripts.md): Redis scripts and transactions
 - [scrub](design/scrub.md): Scrub and comparison of replicas
 - [sessions](design/sessions.md): Deduplication of writes
+- [slow-links](design/slow-links.md): Groups whose replicas are far apart
 - [store-formats](design/store-formats.md): The store's formats, and damage that passed unnoticed
 - [superseded-handoffs](design/superseded-handoffs.md): Cutting a route while it moves
 - [tail-latency](design/tail-latency.md): Tail latency with 18 nodes on one disk
 - [transaction-checking](design/transaction-checking.md): Checking transactions
+- [transaction-gates](design/transaction-gates.md): Gates for work of several rounds
 - [transactions](design/transactions.md): Transactions on storage nodes
 - [transport](design/transport.md): Transport: framed TCP for data and control
 - [wire-format](design/wire-format.md): Version 2 of the wire format
@@ -145,10 +162,12 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [core-gateway-exit-exceeds-10-s](bugs/clients/core-gateway-exit-exceeds-10-s.md): A gateway without an open transaction took 12 s to exit
 - [group-outage-drops-loopback-gateway](bugs/clients/group-outage-drops-loopback-gateway.md): One group's outage made clients abandon a healthy gateway on loopback
 - [reports-first-nameserver-down](bugs/clients/reports-first-nameserver-down.md): One silent name server prevented every new connection
+- [steady-tls-sender-is-stalled](bugs/clients/steady-tls-sender-is-stalled.md): A steady sender of a large frame was closed as stalled
 
 ## bugs/forced-recovery
 
-- [backup-omits-unlisted-group](bugs/forced-recovery/backup-omits-unlisted-group.md): A backup is stale after the catalog and the source have lost a move to a new group (open)
+- [abandoned-log-takes-members](bugs/forced-recovery/abandoned-log-takes-members.md): The abandoned log of a forced group took its new members
+- [backup-omits-unlisted-group](bugs/forced-recovery/backup-omits-unlisted-group.md): A backup is stale after the catalog and the source have lost a move to a new group
 - [consensus-force-recover-new-address](bugs/forced-recovery/consensus-force-recover-new-address.md): consensus-force-recover-new-address
 - [consensus-force-recover-unknown-member](bugs/forced-recovery/consensus-force-recover-unknown-member.md): consensus-force-recover-unknown-member
 - [consensus-forced-catalog-deadlock](bugs/forced-recovery/consensus-forced-catalog-deadlock.md): consensus-forced-catalog-deadlock
@@ -160,6 +179,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [first-route-goes-to-empty-group](bugs/forced-recovery/first-route-goes-to-empty-group.md): A forced catalog that has lost the first route gives all keys to an empty group
 - [force-catalog-of-other-cluster](bugs/forced-recovery/force-catalog-of-other-cluster.md): `node force-recover catalog` forced the catalog of another cluster
 - [force-recover-wrong-group](bugs/forced-recovery/force-recover-wrong-group.md): `node force-recover` forced another group than the named one
+- [force-selects-older-log](bugs/forced-recovery/force-selects-older-log.md): `node force-recover` continued an older log than a running replica had
 - [forced-catalog-before-step](bugs/forced-recovery/forced-catalog-before-step.md): A catalog that was force-recovered from before the upgrade had no guards
 - [forced-catalog-notices-late](bugs/forced-recovery/forced-catalog-notices-late.md): A force-recovered catalog answered before it had noticed the recovery
 - [forced-catalog-reopens-restore](bugs/forced-recovery/forced-catalog-reopens-restore.md): A force-recovered catalog reopened a finished restore
@@ -171,6 +191,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [forced-source-releases-cancelled-move](bugs/forced-recovery/forced-source-releases-cancelled-move.md): A force-recovered source released a move that it had cancelled
 - [forced-source-serves-old-copy](bugs/forced-recovery/forced-source-serves-old-copy.md): A force-recovered source served its old copy, and could still cancel an acquired move
 - [growing-catalog-promotes-dead-member](bugs/forced-recovery/growing-catalog-promotes-dead-member.md): A growing catalog of five gave a dead member its vote back
+- [install-exceeds-log-entry](bugs/forced-recovery/install-exceeds-log-entry.md): A recovery never ended if an old copy had many owners
 - [operator-forced-catalog-lost-drain](bugs/forced-recovery/operator-forced-catalog-lost-drain.md): operator-forced-catalog-lost-drain
 - [operator-forced-catalog-settings-ignored](bugs/forced-recovery/operator-forced-catalog-settings-ignored.md): operator-forced-catalog-settings-ignored
 - [operator-forced-group-loses-ownership](bugs/forced-recovery/operator-forced-group-loses-ownership.md): operator-forced-group-loses-ownership
@@ -182,9 +203,10 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [review-forced-catalog-erases-healthy-replicas](bugs/forced-recovery/review-forced-catalog-erases-healthy-replicas.md): review-forced-catalog-erases-healthy-replicas
 - [review-forced-catalog-no-backup](bugs/forced-recovery/review-forced-catalog-no-backup.md): No backup succeeded after a forced recovery of the catalog had lost a move
 - [status-advises-needless-force](bugs/forced-recovery/status-advises-needless-force.md): `status` advised a forced recovery where a declaration loses nothing
+- [survey-misses-new-group](bugs/forced-recovery/survey-misses-new-group.md): A recovery dropped a group that was created during its survey
 - [unlisted-group-forgotten](bugs/forced-recovery/unlisted-group-forgotten.md): A new catalog leader forgot an unlisted group
 - [unlisted-voters-block-upgrade](bugs/forced-recovery/unlisted-voters-block-upgrade.md): Voters that a forced catalog has lost block the step to cluster version 3 (open)
-- [unproven-move-stays-unrepaired](bugs/forced-recovery/unproven-move-stays-unrepaired.md): A forced group keeps a range whose lost move the catalog cannot prove (open)
+- [unproven-move-stays-unrepaired](bugs/forced-recovery/unproven-move-stays-unrepaired.md): A forced group keeps a range whose lost move the catalog cannot prove
 
 ## bugs/handoffs
 
@@ -232,6 +254,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [redis-idempotent-repeat-differs](bugs/idempotency/redis-idempotent-repeat-differs.md): IDEMPOTENT applied a large DEL with other arguments
 - [refused-large-del-keeps-its-record](bugs/idempotency/refused-large-del-keeps-its-record.md): A large DEL that had not applied kept its idempotency key
 - [repeat-behind-stalled-command](bugs/idempotency/repeat-behind-stalled-command.md): A repeat behind a stalled command of its connection got no answer
+- [repeats-renew-records-without-end](bugs/idempotency/repeats-renew-records-without-end.md): Answered repeats kept an idempotency record without end
 - [scrub-omits-extended-records](bugs/idempotency/scrub-omits-extended-records.md): The scrub omitted extended idempotency records
 - [source-outage-expires-records](bugs/idempotency/source-outage-expires-records.md): The outage of a move's source aged its idempotency records
 - [stress-catalog-transfer-repeats](bugs/idempotency/stress-catalog-transfer-repeats.md): stress-catalog-transfer-repeats
@@ -257,6 +280,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 
 ## bugs/redis
 
+- [asyncio-send-times-out](bugs/redis/asyncio-send-times-out.md): redis.asyncio resent a pipeline that the gateway read too slowly
 - [backlog-restarts-within-pipeline](bugs/redis/backlog-restarts-within-pipeline.md): The limit of a go-redis pipeline restarts within it
 - [client-gateway-sigterm-backlog](bugs/redis/client-gateway-sigterm-backlog.md): A gateway's SIGTERM failed a client's backlog
 - [clients-failed-watch-fails-next-exec](bugs/redis/clients-failed-watch-fails-next-exec.md): A failed WATCH discarded a later transaction of a pooled connection
@@ -267,10 +291,11 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [clients-unread-replies-hold-memory](bugs/redis/clients-unread-replies-hold-memory.md): A connection that had written and read no replies was never closed
 - [clients-unrelated-move-tears-large-mget](bugs/redis/clients-unrelated-move-tears-large-mget.md): The move of an unrelated route made a large MGET return half of an MSET
 - [clients-without-gateways-go-direct](bugs/redis/clients-without-gateways-go-direct.md): clients-without-gateways-go-direct
+- [closed-client-loses-commands](bugs/redis/closed-client-loses-commands.md): A client that closes without reading lost its commands after 2 KiB
 - [core-large-mget-misses-live-key](bugs/redis/core-large-mget-misses-live-key.md): A large MGET returned nil for a key that PERSIST had saved
 - [empty-read-ahead-buffer-retained](bugs/redis/empty-read-ahead-buffer-retained.md): An idle connection kept an empty read-ahead buffer
 - [expired-backlog-applies-twice](bugs/redis/expired-backlog-applies-twice.md): Refusing an expired backlog outlasted the timeout of go-redis
-- [forgotten-watch-blocks-shutdown](bugs/redis/forgotten-watch-blocks-shutdown.md): Open: a forgotten WATCH keeps a gateway from exiting
+- [forgotten-watch-blocks-shutdown](bugs/redis/forgotten-watch-blocks-shutdown.md): A forgotten WATCH keeps a gateway from exiting
 - [full-duplex-stays-expired](bugs/redis/full-duplex-stays-expired.md): An expired full-duplex stream of go-redis stayed expired
 - [full-duplex-stream-expires](bugs/redis/full-duplex-stream-expires.md): A saturated full-duplex stream of go-redis expires on a healthy cluster
 - [full-duplex-stream-fails](bugs/redis/full-duplex-stream-fails.md): A healthy cluster refuses an unsaturated stream of go-redis or unnamed ioredis
@@ -282,11 +307,11 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [history-watch-absent-key](bugs/redis/history-watch-absent-key.md): Bug: history-watch-absent-key
 - [idle-timeout-cuts-paused-pipeline](bugs/redis/idle-timeout-cuts-paused-pipeline.md): A short idle timeout cut a paused pipeline
 - [large-del-exhausts-low-disk](bugs/redis/large-del-exhausts-low-disk.md): One large DEL filled a low disk
-- [large-del-late-commit-applies-twice](bugs/redis/large-del-late-commit-applies-twice.md): A large DEL applies twice if its commit applies long after its record (open)
+- [large-del-late-commit-applies-twice](bugs/redis/large-del-late-commit-applies-twice.md): A large DEL applies twice if its commit applies long after its record
 - [large-del-reports-wrong-timeout](bugs/redis/large-del-reports-wrong-timeout.md): A large DEL named the wrong cause of its timeout
 - [large-mget-waits-for-own-lock](bugs/redis/large-mget-waits-for-own-lock.md): A large MGET of keys with short TTLs waited for its own lock
 - [large-reads-fill-intent-table](bugs/redis/large-reads-fill-intent-table.md): Large reads on several gateways could refuse the transactions of writers
-- [large-reads-overload-slow-group](bugs/redis/large-reads-overload-slow-group.md): Large reads answered an overload with more load (open)
+- [large-reads-overload-slow-group](bugs/redis/large-reads-overload-slow-group.md): Large reads answered an overload with more load
 - [large-sigterm-during-del-applies-twice](bugs/redis/large-sigterm-during-del-applies-twice.md): A large DEL outlasted a shutdown, which then cut its pipeline
 - [late-reply-applies-twice](bugs/redis/late-reply-applies-twice.md): A timeout reply is held for 100 ms, and go-redis resends
 - [low-disk-refuses-pipelined-reads](bugs/redis/low-disk-refuses-pipelined-reads.md): A low disk refused pipelined reads and deletes of one key
@@ -346,6 +371,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [replace-erases-needed-voter](bugs/replication/replace-erases-needed-voter.md): replace-erases-needed-voter
 - [restarted-replica-misses-moved-peer](bugs/replication/restarted-replica-misses-moved-peer.md): restarted-replica-misses-moved-peer
 - [rolled-back-former-member](bugs/replication/rolled-back-former-member.md): rolled-back-former-member
+- [saturated-link-counts-as-distance](bugs/replication/saturated-link-counts-as-distance.md): A saturated link counted as a distant one
 - [slow-recoveries](bugs/replication/slow-recoveries.md): slow-recoveries
 - [stress-leader-changes-restart-rebuild](bugs/replication/stress-leader-changes-restart-rebuild.md): stress-leader-changes-restart-rebuild
 - [transfer-selects-unhealthy-voter](bugs/replication/transfer-selects-unhealthy-voter.md): `group transfer-leader` failed although a healthy voter could take over
@@ -377,6 +403,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 
 - [clients-lua-differences](bugs/scripts/clients-lua-differences.md): Eleven small differences from Valkey's Lua
 - [clients-lua-format-differs](bugs/scripts/clients-lua-format-differs.md): Rare formats and NaNs differed from Valkey
+- [computed-keys-lose-their-locks](bugs/scripts/computed-keys-lose-their-locks.md): Scripts that compute a key timed out under contention
 - [history-script-time-goes-back](bugs/scripts/history-script-time-goes-back.md): A script's TIME preceded a write that it overwrote
 - [history-script-ttl-origin](bugs/scripts/history-script-ttl-origin.md): Bug: history-script-ttl-origin
 - [incomplete-evals-exceed-memory](bugs/scripts/incomplete-evals-exceed-memory.md): Incomplete `EVAL`s exceed a gateway's memory limit
@@ -406,6 +433,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [script-kept-ttl-counted-twice](bugs/scripts/script-kept-ttl-counted-twice.md): A TTL that a script's later write kept ended 57 years late
 - [script-time-precedes-read](bugs/scripts/script-time-precedes-read.md): A script's TIME preceded a write that it had read
 - [script-waits-for-own-reservation](bugs/scripts/script-waits-for-own-reservation.md): A script waited for its own reservation
+- [shared-locks-overwrite-later-writes](bugs/scripts/shared-locks-overwrite-later-writes.md): Below cluster version 4, a script overwrote a write with a later time
 - [sigterm-redis-py-script-transaction](bugs/scripts/sigterm-redis-py-script-transaction.md): A shutdown separated a transaction of redis-py from its script
 - [time-scripts-evict-watches](bugs/scripts/time-scripts-evict-watches.md): Scripts with TIME in a key's name evicted watches
 

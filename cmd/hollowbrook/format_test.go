@@ -12,6 +12,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/client"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 // Every later release must open this archive: after a format change, add another one.
@@ -52,6 +53,7 @@ func createStoredCluster(t *testing.T) {
 }
 
 func TestDataOfVersion010Opens(t *testing.T) {
+	suite.RequireFull(t)
 	if *writeStoredCluster {
 		createStoredCluster(t)
 	}

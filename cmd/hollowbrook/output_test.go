@@ -15,6 +15,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/client"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 // startWithPipe starts command with its stdout and stderr on a pipe, and returns both ends of that.
@@ -71,6 +72,7 @@ func TestProcessOutlivesTheReaderOfItsLog(t *testing.T) {
 }
 
 func TestWorkloadUndoesItsFaultsWhenItsTerminalOrPipeCloses(t *testing.T) {
+	suite.RequireFull(t)
 	for _, fault := range []string{"terminal", "pipe"} {
 		t.Run(fault, func(t *testing.T) {
 			cluster := clustertest.Start(t, localcluster.Options{})

@@ -13,6 +13,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/operator/backup"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 func newBackupCluster(t *testing.T, cluster *localcluster.Cluster, s *shop) *backup.Cluster {
@@ -24,6 +25,7 @@ func newBackupCluster(t *testing.T, cluster *localcluster.Cluster, s *shop) *bac
 
 // A restore is to the shop what a crash of all its processes at one instant is.
 func TestRestoreFromTheMiddleOfASale(t *testing.T) {
+	suite.RequireFull(t)
 	options := localcluster.Options{Executable: clustertest.BuildExecutable(t), Groups: 2, NoAutoSplit: true}
 	original := clustertest.Start(t, options)
 	restored := clustertest.Start(t, options)

@@ -26,6 +26,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 // sellerVariable makes the test binary a shop's process. Its value is the first order's index and the endpoints.
@@ -39,6 +40,7 @@ func TestMain(m *testing.M) {
 }
 
 func TestCheckout(t *testing.T) {
+	suite.RequireFull(t)
 	cluster := clustertest.Start(t, localcluster.Options{Groups: 2, NoAutoSplit: true})
 	for _, test := range []struct {
 		name string

@@ -9,6 +9,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 type commandStep struct {
@@ -18,6 +19,7 @@ type commandStep struct {
 }
 
 func TestDataCommands(t *testing.T) {
+	suite.RequireFull(t)
 	runDataCommands(t, clustertest.Start(t, localcluster.Options{}), []commandStep{
 		{"get a", "", "", `get "a": key not found`},
 		{"get a --json", "", `.*"status": "not_found".*`, "key not found"},

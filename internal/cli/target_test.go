@@ -10,9 +10,11 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 func TestDirectoryNamesOnlyItsOwnCluster(t *testing.T) {
+	suite.RequireFull(t)
 	first := clustertest.Start(t, localcluster.Options{Groups: 1})
 	second := clustertest.Start(t, localcluster.Options{Groups: 1})
 	first.Endpoints = second.Endpoints

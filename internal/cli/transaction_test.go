@@ -12,11 +12,13 @@ import (
 	"github.com/hollowbrook/hollowbrook/client"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 func wrapOperations(operations string) string { return `{"operations": [` + operations + `]}` }
 
 func TestTransactionCommand(t *testing.T) {
+	suite.RequireFull(t)
 	cluster := clustertest.Start(t, localcluster.Options{Groups: 2, NoAutoSplit: true})
 	hold := wrapOperations(`{"op": "put", "key": "seat/1", "value": "alice", "if_absent": true, "ttl": "1h"},
 		{"op": "increment", "key": "limit", "delta": 2, "max": 3, "initial_ttl": "1h"}`)

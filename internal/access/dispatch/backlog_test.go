@@ -10,6 +10,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 // limitedRate is the operations per millisecond that the group of a limitedClient admits.
@@ -58,6 +59,7 @@ func countSuccessesWithin(outcomes []*outcome, timeout time.Duration) (count int
 
 // Each connection sends one pipeline, and closes if it has no replies within its timeout.
 func TestOverloadOfManyConnectionsKeepsGoodputAndEnds(t *testing.T) {
+	suite.RequireFull(t)
 	for _, timeout := range []time.Duration{200 * time.Millisecond, 700 * time.Millisecond, 2 * time.Second} {
 		for _, pipelineLength := range []int{1, 6} {
 			t.Run(fmt.Sprint(timeout, "/", pipelineLength), func(t *testing.T) {

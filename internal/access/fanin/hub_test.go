@@ -12,6 +12,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 func TestFastNetworkGetsNoLingerAndNoSecondHop(t *testing.T) {
@@ -67,6 +68,7 @@ func TestFullFramesGoDirectly(t *testing.T) {
 }
 
 func TestSlowAggregatorIsAvoided(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	const addedDelay = 30 * time.Millisecond
 	c := newForwardingCluster(t, 1)
@@ -83,6 +85,7 @@ func TestSlowAggregatorIsAvoided(t *testing.T) {
 }
 
 func TestLostAggregatorFailsNoOperationOfOtherGateways(t *testing.T) {
+	suite.RequireFull(t)
 	for name, test := range map[string]struct {
 		injectFault func(*cluster, *simworld.Process)
 		maxLatency  time.Duration
@@ -107,6 +110,7 @@ func TestLostAggregatorFailsNoOperationOfOtherGateways(t *testing.T) {
 }
 
 func TestOutcomesAreExactUnderRandomFaults(t *testing.T) {
+	suite.RequireFull(t)
 	for seed := range uint64(3) {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			t.Parallel()

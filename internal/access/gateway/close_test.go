@@ -16,6 +16,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 func waitForCommands(t *testing.T, server *Server, commandCount float64) {
@@ -74,6 +75,7 @@ func TestIdleTimeoutSparesWaitingInput(t *testing.T) {
 }
 
 func TestIdleTimeoutSparesTransactions(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	server, _ := startWithoutCluster(t, Config{IdleTimeout: 2 * time.Second, Timeout: time.Millisecond})
 	// The idle time of these connections starts only once their first commands have been sent.
@@ -239,6 +241,7 @@ func TestSeparateWritesShareTheirTimeout(t *testing.T) {
 }
 
 func TestShutdownAnswersReceivedRecords(t *testing.T) {
+	suite.RequireFull(t)
 	runOnTransports(t, func(t *testing.T, network testTransport) {
 		server, shutDown := startWithoutCluster(t, network.addCredentials(t, Config{}))
 		c := network.dialAsWriter(t, server.Address())
@@ -259,6 +262,7 @@ func TestShutdownAnswersReceivedRecords(t *testing.T) {
 
 // The pipeline exceeds the socket buffers, and the gateway has no memory to read ahead.
 func TestBlockedPipelineWithAWriteIsNotClosed(t *testing.T) {
+	suite.RequireFull(t)
 	runOnTransports(t, func(t *testing.T, network testTransport) {
 		server, _ := startWithoutCluster(t, network.addCredentials(t, Config{Timeout: time.Millisecond}))
 		c := network.dialAsWriter(t, server.Address())
@@ -360,6 +364,7 @@ func TestPooledConnectionDelaysNoExitBeyondTheDrainTimeouts(t *testing.T) {
 
 // The client may only have paused, and would resend its pipeline on a new connection.
 func TestEvictionWaitsForAPipelineWithAWrite(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	server, _ := startWithoutCluster(t, Config{MaxConnections: 1, Timeout: time.Millisecond})
 	writer := dial(t, server.Address())
@@ -375,6 +380,7 @@ func TestEvictionWaitsForAPipelineWithAWrite(t *testing.T) {
 
 // The input after a reply may continue a pipeline that has only paused, so no pause below lineFeedDelay may end in one.
 func TestShutdownCutsNoPipelineAtAShortPause(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	server, shutDown := startWithoutCluster(t, Config{platform: newTickingPlatform(t)})
 	c := dial(t, server.Address())

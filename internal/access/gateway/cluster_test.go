@@ -17,10 +17,12 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 // TestWhileRangesMove runs against a gateway process while the keys that it uses change groups.
 func TestWhileRangesMove(t *testing.T) {
+	suite.RequireFull(t)
 	cluster := clustertest.Start(t, localcluster.Options{Groups: 2, NoAutoSplit: true})
 	stopMoving := clustertest.StartMoving(t, cluster, "c", "differential:", "differential:2", "key:", "node-redis",
 		"order", "python", "scan:0500")
@@ -153,34 +155,23 @@ func testGoLibraries(t *testing.T, address string) {
 	_, port, err := net.SplitHostPort(address)
 	require.NoError(t, err)
 	runGo := func(arguments ...string) ([]byte, error) {
-		command := exec.CommandContext(t.Context(), findProgram(t, "go"), arguments...)
+		command := exec.CommandContext(t.Context(), suite.RequireProgram(t, "go"), arguments...)
 		command.Dir = "testdata/goclients"
 		command.Env = append(command.Environ(), "GOPROXY=off")
 		return command.CombinedOutput()
 	}
 	if output, err := runGo("list", "-deps"); err != nil {
-		t.Skipf("run \"go mod download\" in testdata/goclients: %s", output)
+		t.Fatalf("run \"go mod download\" in testdata/goclients: %s", output)
 	}
 	output, err := runGo("run", ".", port)
 	require.NoError(t, err, "%s", output)
-}
-
-// findProgram returns the path of the first of names on PATH, or skips the test.
-func findProgram(t *testing.T, names ...string) string {
-	for _, name := range names {
-		if path, err := exec.LookPath(name); err == nil {
-			return path
-		}
-	}
-	t.Skipf("none of %q is on PATH", names)
-	return ""
 }
 
 func testCommandLineClients(t *testing.T, address string) {
 	_, port, err := net.SplitHostPort(address)
 	require.NoError(t, err)
 	runProgram := func(name string, arguments ...string) string {
-		output, err := exec.CommandContext(t.Context(), findProgram(t, "redis-"+name, "valkey-"+name),
+		output, err := exec.CommandContext(t.Context(), suite.RequireProgram(t, "redis-"+name, "valkey-"+name),
 			append([]string{"-p", port}, arguments...)...).CombinedOutput()
 		require.NoError(t, err, "%s", output)
 		return string(output)
@@ -204,6 +195,7 @@ var (
 // newScriptRunner returns a function that runs script with the gateway's port and further arguments.
 func newScriptRunner(script string, runtime scriptRuntime) func(*testing.T, string, ...string) {
 	return func(t *testing.T, address string, arguments ...string) {
+		suite.RequireFull(t)
 		_, port, err := net.SplitHostPort(address)
 		require.NoError(t, err)
 		for _, interpreter := range runtime.interpreters {
@@ -214,7 +206,7 @@ func newScriptRunner(script string, runtime scriptRuntime) func(*testing.T, stri
 				return
 			}
 		}
-		t.Skipf("none of %q can run %q", runtime.interpreters, runtime.probe)
+		t.Fatalf("none of %q can run %q", runtime.interpreters, runtime.probe)
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 func computeDigest(source string) string { return fmt.Sprintf("%x", sha1.Sum([]byte(source))) }
@@ -89,6 +90,7 @@ func TestExpiredScriptIsNotCompiled(t *testing.T) {
 
 // The reader's script waits for a cluster that never answers.
 func TestReaderScriptDelaysNoWriter(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	network := newTLSTransport(t)
 	server, _ := startWithoutCluster(t, network.addCredentials(t, Config{Timeout: 5 * time.Second}))

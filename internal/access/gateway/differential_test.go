@@ -18,6 +18,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 var differentialSeeds = flag.Uint64("differential-seeds", 6,
@@ -26,7 +28,7 @@ var differentialSeeds = flag.Uint64("differential-seeds", 6,
 // startReferenceServer returns a connection to a new Valkey or Redis server.
 func startReferenceServer(t *testing.T) *rawClient {
 	directory := t.TempDir()
-	server := exec.CommandContext(t.Context(), findProgram(t, "valkey-server", "redis-server"), "--port", "0",
+	server := exec.CommandContext(t.Context(), suite.RequireProgram(t, "valkey-server", "redis-server"), "--port", "0",
 		"--unixsocket", "socket", "--save", "")
 	server.Dir = directory
 	require.NoError(t, server.Start())

@@ -48,6 +48,7 @@ func newCombiningConnection(t *testing.T, server *Server, pipeline string) *rawC
 }
 
 func TestCombinedCommands(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	cluster := startTwoGroups(t)
 	server, _ := startServer(t, Config{Endpoints: cluster.Endpoints, Timeout: testTimeout})

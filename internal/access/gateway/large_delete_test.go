@@ -10,9 +10,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 func TestLargeDeleteIsAtomic(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	cluster := startTwoGroups(t)
 	observerServer, _ := startServer(t, Config{Endpoints: cluster.Endpoints, Timeout: testTimeout})

@@ -15,6 +15,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 // startTwoGroups starts a cluster whose group 2 has the keys from "z" on.
@@ -33,6 +34,7 @@ func listKeys(prefix string, count int) (keys []string) {
 }
 
 func TestLargeRead(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	cluster := startTwoGroups(t)
 	server, _ := startServer(t, Config{Endpoints: cluster.Endpoints, Timeout: testTimeout})

@@ -5,9 +5,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 func TestClientBeyondTheConnectionLimitGetsTheReason(t *testing.T) {
+	suite.RequireFull(t)
 	runOnTransports(t, func(t *testing.T, network testTransport) {
 		server, _ := startWithoutCluster(t, network.addCredentials(t, Config{MaxConnections: 1, Timeout: time.Minute}))
 		blockEngines(t, server)

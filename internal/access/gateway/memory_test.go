@@ -17,6 +17,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 func measureLiveHeap() uint64 {
@@ -28,6 +29,7 @@ func measureLiveHeap() uint64 {
 
 // The values are larger in total than the budget, and follow small ones, which lengthen the batches.
 func TestLargeValuesStayWithinTheBudget(t *testing.T) {
+	suite.RequireFull(t)
 	// The test runs in its own process, because this one's heap still holds the servers of earlier tests.
 	const isolationVariable = "GATEWAY_TEST_IS_ISOLATED"
 	if os.Getenv(isolationVariable) == "" {

@@ -15,6 +15,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 // resendClients increment the keys "a:" + suffix and "z:" + suffix once each, with default settings.
@@ -101,6 +102,7 @@ func overloadGroup(t *testing.T, cluster *localcluster.Cluster) (stop func()) {
 }
 
 func TestFaultyGroup(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	cluster := clustertest.Start(t, localcluster.Options{Groups: 2, NoAutoSplit: true, CapacityLimit: 500})
 	_, err := clustertest.NewAdmin(t, cluster).Split(t.Context(), []admin.Cut{{Key: []byte("z"), Group: 2}})

@@ -11,11 +11,13 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 // Each script returns the counter and its time. The reader is a plain GET between two scripts without keys, so it does
 // not share the writers' queue.
 func TestScriptTakesEffectAtItsTime(t *testing.T) {
+	suite.RequireFull(t)
 	const (
 		writeCount = 200
 		getTime    = `local now = redis.call('TIME') now = now[1] * 1000 + math.floor(now[2] / 1000) `

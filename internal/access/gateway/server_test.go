@@ -13,6 +13,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 const notApplied = "-ERR not applied: .*"
@@ -109,6 +111,7 @@ func blockEngines(t *testing.T, server *Server) {
 }
 
 func TestConnectionAndIdleLimits(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	server, _ := startWithoutCluster(t, Config{MaxConnections: 2, Timeout: 6 * time.Second})
 	blockEngines(t, server)
@@ -147,6 +150,7 @@ func TestPipelineLargerThanTheSocketBuffersDoesNotDeadlock(t *testing.T) {
 }
 
 func TestStalledConnectionsAreClosedAtTheMemoryLimit(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	server, _ := startWithoutCluster(t, Config{MemoryBytes: MinMemoryBytes})
 	// Without readers, the replies and the commands behind them fill the budget.

@@ -10,10 +10,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 // Each pipeline starts with a get on a paused group, which ends only when the others have applied.
 func TestHealthyCommandsApplyBehindAStall(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	cluster := startTwoGroups(t)
 	server, _ := startServer(t, Config{Endpoints: cluster.Endpoints, Timeout: time.Hour})

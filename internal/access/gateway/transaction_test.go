@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 const (
@@ -284,6 +285,7 @@ func TestRepeatedHealthyKeyIsAwaitedBehindAStall(t *testing.T) {
 
 // The group of the second keys is down, so the new transaction keeps the shared first key busy until its deadline.
 func TestRepeatIsAnsweredBehindAStalledTransaction(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	cluster := startTwoGroups(t)
 	runOrders := func(c *rawClient, ids ...string) (lastReply string) {

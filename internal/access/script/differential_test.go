@@ -20,6 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/resp"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 var programCount = flag.Uint64("programs", 1000, "number of generated programs that are compared with a real server")
@@ -31,13 +32,7 @@ type referenceServer struct {
 }
 
 func startReferenceServer(t *testing.T) *referenceServer {
-	path, err := exec.LookPath("valkey-server")
-	if err != nil {
-		path, err = exec.LookPath("redis-server")
-	}
-	if err != nil {
-		t.Skip("neither valkey-server nor redis-server is installed")
-	}
+	path := suite.RequireProgram(t, "valkey-server", "redis-server")
 	server := exec.CommandContext(t.Context(), path, "--port", "0", "--unixsocket", "socket", "--save", "")
 	server.Dir = t.TempDir()
 	require.NoError(t, server.Start())
@@ -98,6 +93,7 @@ func TestFieldsHaveValkeysOrder(t *testing.T) {
 }
 
 func TestGeneratedProgramsMatchARealServer(t *testing.T) {
+	suite.RequireFull(t)
 	reference := startReferenceServer(t)
 	engine := newTestEngine(1 << 30)
 	// Redis hashes strings differently, so it is compared on tables without string keys.

@@ -14,6 +14,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/access/budget"
 	"github.com/hollowbrook/hollowbrook/internal/access/resp"
 	"github.com/hollowbrook/hollowbrook/internal/access/script/lua"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 const testTimeout = time.Minute
@@ -207,6 +208,7 @@ func TestTimeLimit(t *testing.T) {
 
 // Each script must stop before it has allocated a small multiple of the limit, garbage included.
 func TestMemoryLimit(t *testing.T) {
+	suite.RequireFull(t)
 	engine := newTestEngine(1 << 30)
 	const large = `local s = ("x"):rep(1e6) `
 	for _, source := range []string{

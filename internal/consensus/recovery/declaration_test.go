@@ -7,6 +7,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/consensus/membership"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 // replicaSet has bit id-1 for each of its replica IDs.
@@ -58,6 +59,7 @@ func TestQuorumsIntersectUnderEveryDeclaration(t *testing.T) {
 }
 
 func TestQuorumsIntersectWhileAForcedGroupGrows(t *testing.T) {
+	suite.RequireFull(t)
 	checkConfigurations(t, membership.New(1, replicaSet(0b1).listMembers()), 3)
 	checkConfigurations(t, membership.New(1, replicaSet(0b1).listMembers()), 5)
 }

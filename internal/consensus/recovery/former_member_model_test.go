@@ -169,6 +169,7 @@ func countLosses(t *testing.T, confirm confirmation) (wholeCount, partialCount i
 // A write is lost only if all three members of an old configuration run, and two of its voters are copies. They have
 // the disks and messages of a restart of the whole group, which must serve without the catalog.
 func TestOnlyAWholeOldConfigurationLosesAWrite(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	wholeCount, partialCount := countLosses(t, func(s replacementState, _ uint64) replicaSet {
 		return s.listed &^ s.departing

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 // modelDirectory is a data directory that claims the modelled replica ID.
@@ -135,6 +137,7 @@ func searchHolders(replaces func(Claim, Holder) bool) (stateCount int, hasTwoHol
 }
 
 func TestNoTwoDirectoriesJoinUnderOneID(t *testing.T) {
+	suite.RequireFull(t)
 	stateCount, hasTwoHolders := searchHolders(Claim.Replaces)
 	require.False(t, hasTwoHolders)
 	t.Log(stateCount, "states")

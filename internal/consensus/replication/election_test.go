@@ -10,11 +10,13 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 // All durations in these tests are virtual time, so they do not depend on the machine.
 
 func TestFailoverTime(t *testing.T) {
+	suite.RequireFull(t)
 	for name, test := range map[string]struct {
 		fault func(*testNode)
 		limit time.Duration

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 // measureSlowWrites proposes a write every 10 ms for 10 s, and returns how many were refused or took
@@ -34,6 +36,7 @@ func (g *testGroup) measureSlowWrites(
 
 // The log of this test has the figures of journal/design/failover.md.
 func TestOnlyAPersistentlySlowDiskCausesATransfer(t *testing.T) {
+	suite.RequireFull(t)
 	const slowSync = 150 * time.Millisecond
 	selectLeader := func(isFirstLeader bool, _ uint64, _ time.Duration) bool { return isFirstLeader }
 	for name, test := range map[string]struct {

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 // measureLogFiles returns the total size of the log's files.
@@ -129,6 +131,7 @@ func TestFullFollowerErasesOnlyAnObsoleteStateForOneThatFits(t *testing.T) {
 
 // At each erasure, a quorum of the other replicas must have stored more than the erased one.
 func TestErasureUnderRandomFaultsLosesNoEntry(t *testing.T) {
+	suite.RequireFull(t)
 	erasureCount := 0
 	for seed := range uint64(4) {
 		g := newErasableGroup(t, seed, 3+2*int(seed%2))

@@ -13,9 +13,11 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/process/serverconfig"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 func TestForcedSourceCancelsNoHandoffThatItsTargetHasAcquired(t *testing.T) {
+	suite.RequireFull(t)
 	for index := range uint32(4) {
 		isCancelling := index%2 == 1
 		clusterVersion := version.MinCluster + index/2

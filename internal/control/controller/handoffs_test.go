@@ -15,6 +15,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 // blockGroups keeps the nodes of group source from reaching those of group target.
@@ -84,6 +85,7 @@ func (c *testCluster) setFreeDiskBytes(group string, size uint64) {
 }
 
 func TestTargetRefusesWritesThatWouldTakeTheSpaceOfAnImport(t *testing.T) {
+	suite.RequireFull(t)
 	c := newCluster(t, 2, &pb.ClusterSettings{SchedulerPaused: true})
 	put := c.newWriter()
 	for _, key := range formatKeys(10) {
@@ -138,6 +140,7 @@ func TestDrainAvoidsTheTargetOfACancelledHandoff(t *testing.T) {
 }
 
 func TestPieceOfAnImportingRouteCountsTheBytesAtItsOrigin(t *testing.T) {
+	suite.RequireFull(t)
 	c := newCluster(t, 3, &pb.ClusterSettings{SchedulerPaused: true})
 	put := c.newWriter()
 	for _, key := range formatKeys(20) {

@@ -12,9 +12,11 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 func TestGroupAppliesMoreMissedRoutesThanFitInALogEntry(t *testing.T) {
+	suite.RequireFull(t)
 	const commandCount, cutsPerCommand = 9, replication.MaxProposalSize / wire.MaxKeySize / 16
 	c := newCluster(t, 2, &pb.ClusterSettings{SchedulerPaused: true})
 	// The harness's limits would write a checkpoint of the catalog for each command.

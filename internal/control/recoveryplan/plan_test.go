@@ -12,6 +12,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 // The models in packages search and ownership check the plans of handoffs. These tests cover what they omit.
@@ -142,6 +143,7 @@ func TestCountersExceedThoseOfAnIncarnationThatTheCatalogHasLost(t *testing.T) {
 }
 
 func TestPlanOfTheLargestClusterFitsInLogEntries(t *testing.T) {
+	suite.RequireFull(t)
 	const routeCount = 500_000
 	stale := newOwner(1, 1)
 	stale.IsForced = true

@@ -15,6 +15,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/storage/sampler"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 func TestOnlyFencedWindowsAreEvidence(t *testing.T) {
@@ -221,6 +222,7 @@ func countFalseHotKeys(c *cluster, trialCount int, keys [][]byte) (count int) {
 }
 
 func TestSketchErrorNeverMakesAColdKeyHot(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	keys := make([][]byte, 4001)
 	for index := range keys {

@@ -13,6 +13,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
 	"github.com/hollowbrook/hollowbrook/internal/control/scheduler"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 func newClusterAfterSale(t *testing.T) *cluster {
@@ -99,6 +100,7 @@ func TestRoutesOfASilentGroupDoNotMerge(t *testing.T) {
 }
 
 func TestSlowDisksCauseNoMerge(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	c := newClusterAfterSale(t)
 	for index, group := range c.groups {

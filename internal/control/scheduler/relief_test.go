@@ -14,6 +14,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/control/scheduler"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 func TestHeatInsideALargeRouteIsCutTightlyAndEvenly(t *testing.T) {
@@ -33,6 +34,7 @@ func TestHeatInsideALargeRouteIsCutTightlyAndEvenly(t *testing.T) {
 }
 
 func TestEarlierLoadInTheSameRouteStays(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	for _, saleStart := range []int{0, 900_000} {
 		c := newCluster(t, 6)
@@ -157,6 +159,7 @@ func TestScansOfASmallRangeCauseNoCut(t *testing.T) {
 }
 
 func TestExactlyOneOfTwoEqualRoutesMoves(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	for _, load := range []float64{0.45, 0.7, 0.85} {
 		c := newCluster(t, 2)
@@ -429,6 +432,7 @@ func TestStepOnTopOfASteadyLoadIsSizedInFull(t *testing.T) {
 }
 
 func TestLastingEvenLoadIsNoMovingHotSpot(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	c := newCluster(t, 1)
 	c.traffic = []traffic{newUniform(3.5, 0, 200_000)}

@@ -15,6 +15,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/storage/sampler"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 func newTransactions(load float64, drawKeys func(*rand.Rand) [][]byte) traffic {
@@ -82,6 +83,7 @@ func TestCutsAvoidTheKeysOfOneTransaction(t *testing.T) {
 }
 
 func TestTransactionsThatCrossEveryCutAreDividedOnlyIfTheGroupsCanCarryThat(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	c := newCluster(t, 16)
 	c.traffic = []traffic{newTransactions(2.4, drawSeats(1))}
@@ -112,6 +114,7 @@ func newCheckoutCluster(t *testing.T, load float64) *cluster {
 }
 
 func TestNoRouteOfACheckoutMoves(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	for _, load := range []float64{0.4, 0.9, 3} {
 		c := newCheckoutCluster(t, load)

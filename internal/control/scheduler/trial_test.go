@@ -10,6 +10,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/control/scheduler"
 	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 // runWithLimits runs a load of 0.9 that begins on group 1 of two. Each group serves dividedLimit of its capacity while
@@ -59,6 +60,7 @@ func TestChangeThatLowersTheGoodputIsUndoneAndRepeatedEverMoreRarely(t *testing.
 }
 
 func TestUndoThatGainsNothingIsNotRepeatedAndDelaysNoRelief(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	c := newCluster(t, 2)
 	c.traffic = []traffic{newUniform(0.9, 0, 100_000)}

@@ -11,6 +11,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/control/scheduler"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/storage/sampler"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 func TestWaitIsInProportionToTheHarm(t *testing.T) {
@@ -132,6 +133,7 @@ func TestNewTermRelievesABacklogWithoutARise(t *testing.T) {
 
 // Two of three groups find that they serve far less than the estimate, which the third still reports.
 func TestEvenOverloadChangesNothingWhateverTheEstimates(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	c := newCluster(t, 3)
 	c.splitManually(&pb.RouteCut{Key: formatKey(keysPerGroup / 2)})

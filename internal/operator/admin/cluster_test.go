@@ -27,6 +27,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
 	"github.com/hollowbrook/hollowbrook/internal/testing/scenario"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 	"github.com/hollowbrook/hollowbrook/internal/testing/workload"
 )
 
@@ -157,6 +158,7 @@ func (c *loadedCluster) startCatalogSpare(t *testing.T, name string) {
 }
 
 func TestRealCluster(t *testing.T) {
+	suite.RequireFull(t)
 	executable := clustertest.BuildExecutable(t)
 	for name, test := range map[string]struct {
 		options localcluster.Options

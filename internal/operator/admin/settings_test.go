@@ -9,9 +9,11 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 func TestChangeOfTheRetentionWaitsForTheGroups(t *testing.T) {
+	suite.RequireFull(t)
 	local := clustertest.Start(t, localcluster.Options{Groups: 1, NoAutoSplit: true})
 	client := clustertest.NewAdmin(t, local)
 	status, err := client.GetStatus(t.Context())

@@ -17,6 +17,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 func incrementOnce(t *testing.T, cluster *Cluster, options ...client.Option) error {
@@ -67,12 +68,14 @@ func abandonPartialRestore(t *testing.T, firstTag pb.Section) *Cluster {
 
 // The repeat must not apply either: its group has the same state if the key was restored and then deleted.
 func TestAbandonedRestoreKeepsNoRecordOfAnUnrestoredKey(t *testing.T) {
+	suite.RequireFull(t)
 	target := abandonPartialRestore(t, pb.Section_SECTION_IDEMPOTENCY)
 	require.ErrorIs(t, incrementOnce(t, target), client.ErrUnknownOutcome)
 	require.Empty(t, readAll(t, target))
 }
 
 func TestRepeatAfterAnAbandonedRestoreAppliesOnce(t *testing.T) {
+	suite.RequireFull(t)
 	firstAttempt := time.Now().Add(-time.Minute)
 	target := abandonPartialRestore(t, pb.Section_SECTION_DATA)
 	require.ErrorIs(t, incrementOnce(t, target, client.WithFirstAttempt(firstAttempt)), client.ErrUnknownOutcome)
@@ -96,6 +99,7 @@ func TestRepeatAfterAnAbandonedRestoreAppliesOnce(t *testing.T) {
 }
 
 func TestResumeStartsNoRestoreAfterAnAbandonDuringItsVerification(t *testing.T) {
+	suite.RequireFull(t)
 	target := startCluster(t, clustertest.BuildExecutable(t), 1)
 	directory := writeSeatBackup(t)
 	contents, err := readManifest(directory)
@@ -114,6 +118,7 @@ func TestResumeStartsNoRestoreAfterAnAbandonDuringItsVerification(t *testing.T) 
 
 // The first key is too long to be the anchor, so the command has two idempotency records.
 func TestRepeatOfALargeDeleteEndsAtItsPlaceholder(t *testing.T) {
+	suite.RequireFull(t)
 	command := []any{"IDEMPOTENT", "order", "DEL", strings.Repeat("k", 4000)}
 	for index := range 8000 {
 		command = append(command, formatKey(index))

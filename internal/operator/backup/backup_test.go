@@ -19,6 +19,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 const keyCount = 40_000
@@ -65,6 +66,7 @@ func readAll(t *testing.T, cluster *Cluster) map[string]string {
 }
 
 func TestImportBackupAndRestore(t *testing.T) {
+	suite.RequireFull(t)
 	executable := clustertest.BuildExecutable(t)
 	directory := t.TempDir()
 	source := startCluster(t, executable, 2)
@@ -207,6 +209,7 @@ func TestImportBackupAndRestore(t *testing.T) {
 }
 
 func TestRestoredClusterRefusesARepeatBeyondTheShortestRetention(t *testing.T) {
+	suite.RequireFull(t)
 	executable := clustertest.BuildExecutable(t)
 	source := startCluster(t, executable, 1)
 	target := startCluster(t, executable, 1)
@@ -243,6 +246,7 @@ func writeBackup(t *testing.T, contents []byte, keyCount int64) string {
 
 // The client's memory holds a small part of the records, so it refuses the others as a slow cluster would.
 func TestRestoreWaitsForASlowCluster(t *testing.T) {
+	suite.RequireFull(t)
 	local := clustertest.Start(t, localcluster.Options{NoAutoSplit: true})
 	target := connectCluster(t, local, client.Config{MaxPendingBytes: 256 << 10})
 	_, err := target.Restore(t.Context(), writeSeatBackup(t), false)
@@ -251,6 +255,7 @@ func TestRestoreWaitsForASlowCluster(t *testing.T) {
 }
 
 func TestRestoreCountsIdempotencyRecordsTowardItsRate(t *testing.T) {
+	suite.RequireFull(t)
 	const recordCount = 10
 	executable := clustertest.BuildExecutable(t)
 	source := startCluster(t, executable, 1)
@@ -272,6 +277,7 @@ func TestRestoreCountsIdempotencyRecordsTowardItsRate(t *testing.T) {
 }
 
 func TestBackupFilesHaveLimits(t *testing.T) {
+	suite.RequireFull(t)
 	directory := writeBackup(t, section{tag: 99}.append(nil), 0)
 	contents, err := readManifest(directory)
 	require.NoError(t, err)
@@ -299,6 +305,7 @@ func FuzzDecodeSections(f *testing.F) {
 
 // A writer has thousands of puts in progress, and bounds only the size of their own values.
 func TestSkippedPutReturnsNoExistingValue(t *testing.T) {
+	suite.RequireFull(t)
 	target := startCluster(t, clustertest.BuildExecutable(t), 1)
 	_, err := target.Data.Put(t.Context(), "key", make([]byte, client.MaxValueSize))
 	require.NoError(t, err)

@@ -12,9 +12,11 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 func TestBackupStartsAgainAfterADrainHasErasedItsPins(t *testing.T) {
+	suite.RequireFull(t)
 	local := clustertest.Start(t, localcluster.Options{Groups: 2, NoAutoSplit: true})
 	source := connectCluster(t, local, client.Config{})
 	status, err := source.Admin.GetStatus(t.Context())

@@ -18,6 +18,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 // withPause returns a copy of c whose command runs task before its presplit, and so before its first put.
@@ -39,6 +40,7 @@ func writeSeatBackup(t *testing.T) string {
 }
 
 func TestSuspendedRestoreWritesNothingAfterItsResumption(t *testing.T) {
+	suite.RequireFull(t)
 	target := startCluster(t, clustertest.BuildExecutable(t), 2)
 	directory := writeSeatBackup(t)
 	var expected map[string]string
@@ -61,6 +63,7 @@ func TestSuspendedRestoreWritesNothingAfterItsResumption(t *testing.T) {
 }
 
 func TestAbandonedRestoreAllowsBackupsAndWritesNothing(t *testing.T) {
+	suite.RequireFull(t)
 	target := startCluster(t, clustertest.BuildExecutable(t), 2)
 	require.ErrorContains(t, AbandonRestore(t.Context(), target.Admin), "no unfinished restore")
 	_, err := target.withPause(func() {
@@ -73,6 +76,7 @@ func TestAbandonedRestoreAllowsBackupsAndWritesNothing(t *testing.T) {
 }
 
 func TestAbandonedRestoreStoresNoIdempotencyRecord(t *testing.T) {
+	suite.RequireFull(t)
 	executable := clustertest.BuildExecutable(t)
 	source := startCluster(t, executable, 1)
 	sendOrder := func(cluster *Cluster) {
@@ -113,6 +117,7 @@ func TestImportKeepsItsJobInAReplacedDirectory(t *testing.T) {
 }
 
 func TestRestoreRefusesAClusterWithIdempotencyRecords(t *testing.T) {
+	suite.RequireFull(t)
 	target := startCluster(t, clustertest.BuildExecutable(t), 1)
 	_, err := target.Data.Increment(t.Context(), "stock", 1, client.WithIdempotencyKey("order"))
 	require.NoError(t, err)
@@ -124,6 +129,7 @@ func TestRestoreRefusesAClusterWithIdempotencyRecords(t *testing.T) {
 }
 
 func TestLatePutOfAnInterruptedImportIsRefused(t *testing.T) {
+	suite.RequireFull(t)
 	executable := clustertest.BuildExecutable(t)
 	for _, keepsProgress := range []bool{true, false} {
 		target := startCluster(t, executable, 2)
@@ -158,6 +164,7 @@ func TestLatePutOfAnInterruptedImportIsRefused(t *testing.T) {
 
 // The first run's epoch is an hour ahead, as if the clock had stepped back since.
 func TestImportFencesEarlierRunsAfterAFencingError(t *testing.T) {
+	suite.RequireFull(t)
 	target := startCluster(t, clustertest.BuildExecutable(t), 1)
 	path := filepath.Join(t.TempDir(), "data.jsonl")
 	require.NoError(t, os.WriteFile(path, []byte(`{"key": "seat", "value": "free"}`), 0o600))
@@ -192,6 +199,7 @@ func TestImportFencesEarlierRunsAfterAFencingError(t *testing.T) {
 }
 
 func TestImportStopsAtAChangeOfItsFile(t *testing.T) {
+	suite.RequireFull(t)
 	executable := clustertest.BuildExecutable(t)
 	for name, change := range map[string]func([]byte) []byte{
 		"truncated": func(lines []byte) []byte { return lines[:bytes.LastIndexByte(lines[:len(lines)-1], '\n')+1] },

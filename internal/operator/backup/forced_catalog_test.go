@@ -12,9 +12,11 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 func TestRestoreThatAForcedCatalogHasClearedCanBeAbandoned(t *testing.T) {
+	suite.RequireFull(t)
 	local := clustertest.Start(t, localcluster.Options{
 		Executable: clustertest.BuildExecutable(t), Groups: 2, NoAutoSplit: true,
 	})

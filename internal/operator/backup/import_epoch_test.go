@@ -30,6 +30,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 // The catalog's epochs are below and above the host's time in every unit. No run has a progress file.
@@ -88,6 +89,7 @@ func restartWithClockStep(t *testing.T, local *localcluster.Cluster, step time.D
 
 // No run has the progress file of an earlier one, and no group has seen a put of an earlier one.
 func TestImportFencesEarlierRunsAfterTheClusterTimeStepsBack(t *testing.T) {
+	suite.RequireFull(t)
 	if platform.New().BootID() == "" {
 		t.Skip("clock anchors need a boot ID")
 	}
@@ -136,6 +138,7 @@ func TestImportFencesEarlierRunsAfterTheClusterTimeStepsBack(t *testing.T) {
 
 // A later import would resume from that progress, and so skip lines.
 func TestImportSavesNoProgressInAReplacedDirectory(t *testing.T) {
+	suite.RequireFull(t)
 	target := startCluster(t, clustertest.BuildExecutable(t), 2)
 	path, _ := writeImportFile(t)
 	options := ImportOptions{ProgressFile: path + ".progress"}
@@ -153,6 +156,7 @@ func TestImportSavesNoProgressInAReplacedDirectory(t *testing.T) {
 
 // The run resumes after the last line, so it saves no progress before its end.
 func TestImportRemovesNoProgressOfAnotherRun(t *testing.T) {
+	suite.RequireFull(t)
 	target := startCluster(t, clustertest.BuildExecutable(t), 1)
 	status, err := target.Admin.GetStatus(t.Context())
 	require.NoError(t, err)
@@ -175,6 +179,7 @@ func TestImportRemovesNoProgressOfAnotherRun(t *testing.T) {
 }
 
 func TestImportSuspendedDuringItsValidationOverwritesNoLaterRun(t *testing.T) {
+	suite.RequireFull(t)
 	target := startCluster(t, clustertest.BuildExecutable(t), 1)
 	path, expected := writeImportFile(t)
 	options := ImportOptions{ProgressFile: path + ".progress"}

@@ -17,6 +17,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 func (c *largeCluster) getState(t *testing.T, rawQuery string) state {
@@ -217,6 +218,7 @@ func TestStoredSampleWithoutItsSheddingGroupIsAnOverloadOfTheBusiest(t *testing.
 }
 
 func TestHistoryOfLongKeysLosesItsOldestPartAtItsSizeLimit(t *testing.T) {
+	suite.RequireFull(t)
 	const secondCount, keySize = 3000, 4000
 	c := newLargeCluster(t)
 	for range secondCount {

@@ -17,6 +17,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 const (
@@ -110,6 +111,7 @@ func (c *realCluster) signalProcesses(signal func(name string) error, names ...s
 }
 
 func TestDashboardOfARealCluster(t *testing.T) {
+	suite.RequireFull(t)
 	c := startRealCluster(t)
 
 	// Each short overload of 250 of the 5,000 routes is a peak in the row of those routes.
@@ -160,6 +162,7 @@ func TestDashboardOfARealCluster(t *testing.T) {
 }
 
 func TestVerdictOnAHotKeyNamesTheReasonOfItsSkip(t *testing.T) {
+	suite.RequireFull(t)
 	c := startRealCluster(t)
 	var load sync.WaitGroup
 	var isDone atomic.Bool

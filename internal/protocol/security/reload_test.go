@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 func readFile(t *testing.T, directory, name string) []byte {
@@ -29,6 +31,7 @@ func acceptsWritePassword(t *testing.T, server *Credentials, directory string) b
 }
 
 func TestRefusedFileChangesNoPasswordAndNoCertificate(t *testing.T) {
+	suite.RequireFull(t)
 	foreignDirectory := createDirectory(t)
 	foreign := readFile(t, foreignDirectory, GatewayFile)
 	for name, contents := range map[string][]byte{

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 // throttledConn writes minCheckBytes eight times in each stallCheckInterval, and so needs two for a TLS record.
@@ -24,6 +26,7 @@ func (c throttledConn) Write(data []byte) (writtenSize int, err error) {
 
 // One sender more than the budget admits waits for it, so a stalled holder would be closed.
 func TestSteadySenderIsNotStalled(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	runWithAndWithoutTLS(t, func(t *testing.T, newNetwork func(Role) *TCP) {
 		server := newRecorder()

@@ -17,6 +17,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 const (
@@ -189,6 +190,7 @@ func TestOutvotedReplicaKeepsItsDataBeyondTheRebuild(t *testing.T) {
 }
 
 func TestScrubPassEndsWhileAscendingKeysAreWritten(t *testing.T) {
+	suite.RequireFull(t)
 	c := &scrubCluster{cluster: startCluster(t, func(*Config) {})}
 	put := wire.Operation{Opcode: wire.OpPut, Value: make([]byte, 100_000)}
 	put.Expiry = 5000

@@ -8,6 +8,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 func newFencedPut(job, epoch uint64) wire.Operation {
@@ -17,6 +18,7 @@ func newFencedPut(job, epoch uint64) wire.Operation {
 }
 
 func TestFenceSurvivesMovesRestartsAndManyImports(t *testing.T) {
+	suite.RequireFull(t)
 	source := newReplicaWithRetention(t, 1, time.Hour)
 	target := newReplicaWithRetention(t, 2, time.Hour)
 	source.requireStatus(wire.StatusOK, newFencedPut(wire.RestoreJob, 1))

@@ -12,6 +12,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 // listTransactionParts returns the commands that import what the release record of h omits.
@@ -29,6 +30,7 @@ func (h *testHandoff) listTransactionParts() (parts []*pb.OwnershipCommand) {
 }
 
 func TestIntentsOfTwoFullTablesMoveInParts(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	const intentCount = 11
 	source := newTestReplica(t, 1)

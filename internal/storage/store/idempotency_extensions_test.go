@@ -15,6 +15,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 func TestStepOfLogTimeAgesNoIdempotencyRecord(t *testing.T) {
@@ -199,6 +200,7 @@ func TestBackupHoldsExtendedIdempotencyRecords(t *testing.T) {
 // Two keys move between two groups, whose log times step at any point of a move. A repeat within the retention of real
 // time must get its first result. Each group has a second replica that removes no expired record, and must agree.
 func TestRecordsSurviveStepsOfLogTimeDuringMoves(t *testing.T) {
+	suite.RequireFull(t)
 	const retention = time.Minute
 	type order struct {
 		operation wire.Operation
@@ -293,6 +295,7 @@ func TestRecordsSurviveStepsOfLogTimeDuringMoves(t *testing.T) {
 // Each move from a group after its outage leaves an extension with its bounds. The target could not acquire a span
 // whose release record exceeds a log entry, so the source keeps the span until they have ended.
 func TestReleaseWaitsForOversizedExtensions(t *testing.T) {
+	suite.RequireFull(t)
 	first := newReplicaWithRetention(t, 1, time.Minute)
 	second := newReplicaWithRetention(t, 2, time.Minute)
 	whole := newSpan("a", "z")

@@ -14,6 +14,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 const scanModelKeyCount = 3000
@@ -132,6 +133,7 @@ func (m *scanModel) applyRandomChange() {
 
 // The keys of [TestStoreMatchesMap] fit one block, so they reach neither read-ahead nor an estimated end.
 func TestScansOfManyBlocksMatchArray(t *testing.T) {
+	suite.RequireFull(t)
 	for seed := range uint64(9) {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()

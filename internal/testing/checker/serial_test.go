@@ -18,6 +18,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 // recordedTransaction is a transaction as its client saw it.
@@ -279,6 +280,7 @@ func generateTransactions(random *rand.Rand, shape historyShape, keyCount int) (
 }
 
 func TestMonitorsAcceptSerializableHistories(t *testing.T) {
+	suite.RequireFull(t)
 	for seed := range uint64(4000) {
 		random := rand.New(rand.NewPCG(seed, 7))
 		shape := drawShape(random, 10+random.IntN(100), 20*time.Millisecond)
@@ -294,6 +296,7 @@ func TestMonitorsAcceptSerializableHistories(t *testing.T) {
 }
 
 func TestHistoryAcceptsSerializableHistories(t *testing.T) {
+	suite.RequireFull(t)
 	for seed := range uint64(3000) {
 		random := rand.New(rand.NewPCG(seed, 8))
 		shape := drawShape(random, 20, 4*time.Millisecond)
@@ -501,6 +504,7 @@ func TestMonitorConsumesOneOfTwoDisjointExplanations(t *testing.T) {
 }
 
 func TestSerialMonitorChecksALongHistoryInBoundedMemory(t *testing.T) {
+	suite.RequireFull(t)
 	const overlap = time.Second
 	shape := historyShape{
 		length: 50_000, maxLatency: 200 * time.Millisecond, unknownShare: 0.01, kinds: []string{"get", "put", "hold"},

@@ -19,6 +19,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 // backup is the contents of one capture.
@@ -108,6 +109,7 @@ func (c *cluster) startCutWorkload() *cutChecker {
 }
 
 func TestBackupsUnderRandomFaults(t *testing.T) {
+	suite.RequireFull(t)
 	runSeeds(t, func(t *testing.T, seed uint64) map[string]int {
 		_, events := runRandomBackups(t, seed)
 		return events

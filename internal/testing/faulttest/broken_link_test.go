@@ -14,6 +14,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 // listZone returns the machine with index zone of each group.
@@ -42,6 +43,7 @@ func (c *cluster) moveLeaders(zones ...int) {
 
 // The clients reach every node. The sale is 1.6 times the capacity of group 1.
 func TestSaleIsRelievedAcrossABrokenLink(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	cutZones := func(c *cluster) { c.disconnect(c.listZone(1), c.listZone(2)) }
 	for name, test := range map[string]struct {

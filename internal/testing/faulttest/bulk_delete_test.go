@@ -14,6 +14,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 // deleteFixture is keys on both groups that need two windows. existingKeys of them exist.
@@ -26,6 +27,7 @@ type deleteFixture struct {
 const firstWindowLength = 1024
 
 func TestBulkDelete(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	for name, test := range map[string]func(*testing.T, deleteFixture){
 		"crash":                      testCrashDuringDelete,

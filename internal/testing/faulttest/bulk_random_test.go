@@ -15,6 +15,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 // bulkWorkload checks that bulk calls are atomic, in real-time order, and apply once. It fills a block of keys on all
@@ -199,6 +200,7 @@ func (w *bulkWorkload) disturbClient(k *bulkClient) {
 }
 
 func TestBulkCallsUnderRandomFaults(t *testing.T) {
+	suite.RequireFull(t)
 	runSeeds(t, func(t *testing.T, seed uint64) map[string]int {
 		c := startCluster(t, clusterOptions{seed: seed, groupCount: 2 + int(seed%2), scrubInterval: shortScrubInterval})
 		c.operator.commitChange(newSplit(newCut(formatKey(randomKeyCount/2), targetGroup)))

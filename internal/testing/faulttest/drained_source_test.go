@@ -16,6 +16,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
 	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 // The target gets no reply to its last call before the source is drained and erased.
@@ -73,6 +74,7 @@ func TestHandoffEndsAfterItsSourceIsDrainedAndItsHistoryHasExpired(t *testing.T)
 
 // The target's routes exceed one step of an update, so it gets no list of all of them.
 func TestExpiredHandoffEndsOnATargetWithDividedRouteUpdates(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	var violation error
 	if runExpiredHandoff(t, 540) == ownership.Prepared {

@@ -21,6 +21,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/storage/node"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 const modelSpareCount = 5
@@ -357,6 +358,7 @@ func (o *membershipModel) emptyStoppedNodes() {
 // A node erases only a replica that its own group has removed, or whose group stores nothing. No replica ID is issued
 // twice, no increment is lost outside the named spans, and each group ends with the catalog's three voters.
 func TestRandomForcedRecoveriesOfMembers(t *testing.T) {
+	suite.RequireFull(t)
 	runSeeds(t, func(t *testing.T, seed uint64) map[string]int {
 		c := startCluster(t, clusterOptions{seed: seed})
 		c.loadBulkData(randomKeyCount, 4<<10)

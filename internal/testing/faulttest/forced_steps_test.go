@@ -24,6 +24,7 @@ func isCaseSelected(index int) bool { return index%suite.Select(7, 1) == 0 }
 
 // The forced logs either end at the step, or have lost everything up to it.
 func TestForcedLogsAtEveryHandoffStep(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	index := 0
 	for _, forced := range [][]keyspace.GroupID{

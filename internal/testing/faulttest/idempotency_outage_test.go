@@ -13,6 +13,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 // The stall exceeds the stored expiry of every record.
@@ -43,6 +44,7 @@ func TestBackupHoldsIdempotencyRecordsOfAStalledMove(t *testing.T) {
 
 // The second source has imported the large values, which the target copies while the first source is down.
 func TestOutageOfAFirstSourceAgesNoIdempotencyRecord(t *testing.T) {
+	suite.RequireFull(t)
 	const keyCount = 40
 	for _, hasOutage := range []bool{true, false} {
 		t.Run(fmt.Sprint("outage ", hasOutage), func(t *testing.T) {

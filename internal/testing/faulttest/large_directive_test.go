@@ -14,6 +14,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 func runSlowHandoff(t *testing.T, transferTime time.Duration, reportsProgress bool) error {
@@ -37,6 +38,7 @@ func runSlowHandoff(t *testing.T, transferTime time.Duration, reportsProgress bo
 
 // One long bound on a very slow link stands for 1,500 of them at 100 Mbit/s.
 func TestHandoffEndsIfItsDirectivesTakeOverASecond(t *testing.T) {
+	suite.RequireFull(t)
 	runHandoff := func(t *testing.T, transferTime time.Duration) error { return runSlowHandoff(t, transferTime, true) }
 	t.Run("fast link", func(t *testing.T) { require.NoError(t, runHandoff(t, 200*time.Millisecond)) })
 	t.Run("slow link", func(t *testing.T) { require.NoError(t, runHandoff(t, 2*time.Second)) })

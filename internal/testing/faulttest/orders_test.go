@@ -20,6 +20,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 // orderBook checks idempotency keys and chains, which the history checker does not model. An order
@@ -158,6 +159,7 @@ func (c *cluster) expireSessions() {
 // TestOrdersUnderRandomFaults adds what TestRandomFaults lacks: idempotency keys, chains, forgotten
 // sessions and a catalog of five nodes.
 func TestOrdersUnderRandomFaults(t *testing.T) {
+	suite.RequireFull(t)
 	runSeeds(t, func(t *testing.T, seed uint64) map[string]int {
 		_, events := runRandomOrders(t, seed)
 		return events

@@ -8,9 +8,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 func TestBurstOfThreeTimesTheCapacityKeepsGoodputAndEnds(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	for seed, roundTrip := range []time.Duration{0, 60 * time.Millisecond} {
 		for _, readPercent := range []int{0, 50, 100} {

@@ -15,6 +15,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 // clientTimeout is the deadline of operations that are expected not to fail.
@@ -59,6 +60,7 @@ func TestHandoffResumesAfterALongOutageOfItsSource(t *testing.T) {
 }
 
 func TestWritersSeeNoErrorThroughSplitsAndMerges(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	const splitCount = 100
 	c := startCluster(t, clusterOptions{seed: 1, groupCount: 3})
@@ -81,6 +83,7 @@ func TestWritersSeeNoErrorThroughSplitsAndMerges(t *testing.T) {
 }
 
 func TestMoveEndsUnderWritesTenTimesAsFastAsItsCopy(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	const keyCount, valueSize = 32, 4 << 10
 	c := startCluster(t, clusterOptions{seed: 1})

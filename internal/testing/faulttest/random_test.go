@@ -160,6 +160,7 @@ func TestRandomFaults(t *testing.T) {
 }
 
 func TestSeedReproducesARun(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	first := runRandomFaults(t, 3)
 	second := runRandomFaults(t, 3)

@@ -8,10 +8,12 @@ import (
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 // The remaining disks stop at each step of the replacement, so the replicas forget the later ones in the power loss.
 func TestGroupResumesAfterAPowerLossDuringAReplacement(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	const activation = "activated a configuration"
 	for _, group := range []keyspace.GroupID{keyspace.CatalogGroup, sourceGroup} {

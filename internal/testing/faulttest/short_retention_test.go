@@ -13,6 +13,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 func newIncrementWithID(idempotencyKey string) wire.Operation {
@@ -40,6 +41,7 @@ func startWithShortRetention(t *testing.T, hasGateway bool) (*cluster, *gateway,
 }
 
 func TestIdempotentWriteOfAnOldSessionSurvivesALostAttempt(t *testing.T) {
+	suite.RequireFull(t)
 	for _, fault := range []string{"leader", "leader behind a gateway", "gateway"} {
 		// The first attempt is lost before the log, or its refusal is.
 		for _, delay := range []time.Duration{0, 20 * time.Millisecond} {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 // delayNodeLinks adds a round trip from minRoundTrip to maxRoundTrip between all nodes, drawn for each frame.
@@ -26,6 +27,7 @@ func (c *cluster) delayNodeLinks(minRoundTrip, maxRoundTrip time.Duration) {
 
 // The group is at about 60% of its capacity.
 func TestSlowLinksFailNothingAndChangeNoRoute(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	const capacityLimit, rate = 100_000, 80_000
 	for index, test := range []struct {
@@ -85,6 +87,7 @@ func TestSuddenDelaySoonAfterAStepChangesNoRoute(t *testing.T) {
 }
 
 func TestOverloadOnSlowLinksIsRelievedByOneChange(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	c := startCluster(t, clusterOptions{seed: 1, groupCount: 4, capacityLimit: 5000})
 	c.delayNodeLinks(60*time.Millisecond, 60*time.Millisecond)

@@ -16,6 +16,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 const (
@@ -129,6 +130,7 @@ func (c *cluster) runMoveToStep(step step) {
 // After a crash at any step the split is applied exactly once, its handoff finishes or is undone,
 // and no operation fails.
 func TestCrashAtEveryHandoffStep(t *testing.T) {
+	suite.RequireFull(t)
 	crashTargets := []struct {
 		name  string
 		group keyspace.GroupID

@@ -12,6 +12,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 // setSweepsStalled stops or resumes the exports of intervals on the running replicas. Fetches continue.
@@ -70,6 +71,7 @@ func TestMovingSpanIsCutAndMovesOn(t *testing.T) {
 
 // The seeds take the workloads of the other random tests in turn.
 func TestCutsOfMovingSpansUnderRandomFaults(t *testing.T) {
+	suite.RequireFull(t)
 	adjust := func(options *clusterOptions) {
 		options.groupCount = 4
 		options.cutsImportingSpans = true

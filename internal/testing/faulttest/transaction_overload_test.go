@@ -196,6 +196,7 @@ var overloadedRequests = map[string]func(o *overloadTest){
 }
 
 func TestGoodputOfTransactionsAtThreeTimesTheCapacity(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	for name, setUp := range overloadedRequests {
 		t.Run(name, func(t *testing.T) {

@@ -17,6 +17,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/storage/node"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 // A commit round is a round trip from the client to a leader, and one from there to a follower.
@@ -158,6 +159,7 @@ func (c *cluster) fillIntentTable(group keyspace.GroupID, prefix string) {
 
 // A full table must still move, reach a new replica, leave other keys usable, and empty.
 func TestFullTableOfIntentsMovesAndIsResolved(t *testing.T) {
+	suite.RequireFull(t)
 	c, k := startTransactionTest(t)
 	c.isolateThirdGroup()
 	c.fillIntentTable(sourceGroup, movedKey)

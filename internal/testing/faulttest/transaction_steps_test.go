@@ -15,6 +15,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 // thirdGroup owns the keys from "z" on, which no handoff of these tests moves.
@@ -148,6 +149,7 @@ func reachHandoffStepFirst(
 // which of its two steps comes first, and whether leaders take over. Any 16 consecutive values of -first-seed give
 // every case all of those.
 func TestCrashAtEveryStepOfATransactionAndAHandoff(t *testing.T) {
+	suite.RequireFull(t)
 	caseIndex := uint64(0)
 	for _, at := range transactionSteps {
 		for _, handoffStep := range steps {

@@ -17,6 +17,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 const keyCount = 200
@@ -61,6 +62,7 @@ func TestConcurrentStartsShareOneCluster(t *testing.T) {
 }
 
 func TestStartRestoresExitedProcesses(t *testing.T) {
+	suite.RequireFull(t)
 	cluster := clustertest.Start(t, localcluster.Options{})
 	data := newClient(t, cluster)
 	expectedCounter := int64(0)

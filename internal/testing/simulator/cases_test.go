@@ -12,6 +12,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/testing/result"
 	"github.com/hollowbrook/hollowbrook/internal/testing/scenario"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simulator"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 const capacity = 100_000
@@ -94,6 +95,7 @@ func TestRampFailsWithoutTheScheduler(t *testing.T) {
 }
 
 func TestRampToNinetyPercentOfTheClusterIsClean(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	config := loadCase(t, "ramp")
 	config.Scenario.Streams[0].Rate[1].Value = 0.9 * 6 * capacity
@@ -133,6 +135,7 @@ func TestHotKeyIsCutOnceAndItsNeighborsStayClean(t *testing.T) {
 }
 
 func TestStormIsRelievedWorstFirstWithinTheBudgets(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	config := loadCase(t, "storm")
 	config.Scenario.Duration = 6 * time.Second
@@ -153,6 +156,7 @@ func TestStormIsRelievedWorstFirstWithinTheBudgets(t *testing.T) {
 }
 
 func TestStormWithoutSpareCapacityChangesNothing(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	config := loadCase(t, "storm-no-capacity")
 	config.RouteCount = 4000
@@ -163,6 +167,7 @@ func TestStormWithoutSpareCapacityChangesNothing(t *testing.T) {
 }
 
 func TestHoveringLoadCausesNoReversal(t *testing.T) {
+	suite.RequireFull(t)
 	changes := listChanges(runCase(t, "hover"))
 	require.Equal(t, "split", changes[0].Action)
 	for _, change := range changes[1:] { // The idle flanks rejoin the pieces that stayed.
@@ -212,6 +217,7 @@ func TestRoutesMergeBackAfterTheSale(t *testing.T) {
 }
 
 func TestEqualConfigurationsGiveEqualResults(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	config := loadCase(t, "leader-churn")
 	config.GroupCount = 24
@@ -287,6 +293,7 @@ func TestHandoffToAGroupWithoutAQuorumIsCancelled(t *testing.T) {
 
 // Half of the groups have three hot routes each and are slightly overloaded. Each other group has capacity for one.
 func TestStormSharesScarceCapacity(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	played, err := scenario.Parse("tight.yaml", []byte(`{duration: 6s,
   datasets: [{name: users, key: "user/{i:09}", count: 40000, presplit: true},
@@ -310,6 +317,7 @@ func TestRampIsMetWhenTheEstimateIsThreeTimesTooHigh(t *testing.T) {
 
 // Half of the groups have one route above their capacity, and the route budget has under three routes for each.
 func TestStormOfCutsSharesTheRouteBudget(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	played, err := scenario.Parse("wide.yaml", []byte(`{duration: 6s,
   datasets: [{name: seats, key: "event/{n:04}/{i:04}", instances: 200, count: 1000, presplit: true}],
@@ -325,6 +333,7 @@ func TestStormOfCutsSharesTheRouteBudget(t *testing.T) {
 
 // The ramp overloads its group before it has lasted for TrendLength.
 func TestSteepRampIsSpreadOnce(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	played, err := scenario.Parse("steep.yaml", []byte(`{duration: 13s,
   datasets: [{name: seats, key: "seat/{i:06}", count: 200000}],

@@ -15,6 +15,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/testing/result"
 	"github.com/hollowbrook/hollowbrook/internal/testing/scenario"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simulator"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 // minGoodputRatio is the least goodput with the scheduler on, relative to that with the scheduler paused.
@@ -142,6 +143,7 @@ func requireNoHarm(t *testing.T, config simulator.Config, description string) *r
 }
 
 func TestSchedulerNeverLowersTheGoodputOfARandomSale(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	seeds := []uint64{5027} // Its orders have random keys, which a partition can fit by chance.
 	for seed := *firstSeed; seed < *firstSeed+2**seedCount; seed++ {
@@ -159,6 +161,7 @@ func TestSchedulerNeverLowersTheGoodputOfARandomSale(t *testing.T) {
 
 // The keys of a rate limiter begin with the current second, so each second's load needs new cuts.
 func TestKeysThatBeginWithTheTimeDoNotExhaustTheRouteBudget(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	const seconds = 40
 	var streams strings.Builder
@@ -186,6 +189,7 @@ func loadCheckouts(t *testing.T, name string, rate float64) simulator.Config {
 // The lower rates are about 90% of a group, and the higher ones overload it. Splits by size leave routes
 // whose moves would divide the checkouts too.
 func TestCheckoutsThatShareAStockStayOnOneGroup(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	for name, rates := range map[string][]float64{"checkout": {0.32, 0.7}, "checkout-two-counters": {0.25, 0.6}} {
 		for _, rate := range rates {
@@ -203,6 +207,7 @@ func TestCheckoutsThatShareAStockStayOnOneGroup(t *testing.T) {
 
 // Each load is too high for one group, and for all groups in two phases.
 func TestIndependentCheckoutsAndNeighborsAreSpread(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	for name, rate := range map[string]float64{"checkout-sections": 1.6, "checkout-neighbors": 0.3} {
 		document := run(t, loadCheckouts(t, name, rate))
@@ -226,6 +231,7 @@ func TestDividedCountersAreColocated(t *testing.T) {
 }
 
 func TestCheckoutsOnSeatsThatReadsHaveSpreadKeepTheirGoodput(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	config := newConfig(t, `{duration: 8s,
   datasets: [{name: seats, key: "seat/{i:06}", count: 50000, value_size: 8},

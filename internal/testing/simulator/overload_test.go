@@ -11,6 +11,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/testing/result"
 	"github.com/hollowbrook/hollowbrook/internal/testing/scenario"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simulator"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 func countFailures(document *result.Document) (count int64) {
@@ -35,6 +36,7 @@ func newEvenLoad(t *testing.T, groupCount int, utilization float64) simulator.Co
 
 // Some groups are too slow for a load that all groups have, and each handoff takes time from its source.
 func TestMovesAddAtMostOneBatchToAnEvenOverload(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	for _, test := range []struct {
 		speeds      []float64
@@ -88,6 +90,7 @@ func TestFloodOnSixtyFullRoutesFailsNoOperation(t *testing.T) {
 }
 
 func TestFloodOnHundredsOfFullRoutesIsRelievedWithinASecond(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	for _, test := range []struct {
 		groupCount       int

@@ -16,6 +16,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/testing/result"
 	"github.com/hollowbrook/hollowbrook/internal/testing/scenario"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simulator"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 var (
@@ -69,6 +70,7 @@ func generateScenario(seed uint64, groupCount int) string {
 }
 
 func TestRandomScenariosAreRelievedAndSettle(t *testing.T) {
+	suite.RequireFull(t)
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -144,6 +146,7 @@ func TestBurstCausesAtMostOneSplit(t *testing.T) {
 // In these series a burst outgrows its relief, overloads two groups, or exceeds the cluster's capacity. Up to each
 // change, it equals a sale that goes on at that rate, and such a sale overloads the changed group.
 func TestBurstCausesOnlyTheChangesThatASaleWithItsBeginningNeeds(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	for _, seed := range []uint64{476, 858, 2421} {
 		config := newConfig(t, generateBursts(seed), 3)
@@ -200,6 +203,7 @@ func TestBurstsMoveNoRouteBack(t *testing.T) {
 }
 
 func TestRandomBurstsCauseFewChangesAndNoReversal(t *testing.T) {
+	suite.RequireFull(t)
 	// In these, a burst rises on the source and on all its targets.
 	seeds := []uint64{101, 154, 420, 473, 596, 927, 1348}
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {

@@ -15,6 +15,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/testing/result"
 	"github.com/hollowbrook/hollowbrook/internal/testing/scenario"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simulator"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 // settingCase is a run that meets a condition with the default of a setting, and not with disabled.
@@ -156,6 +157,7 @@ func (c settingCase) load(t *testing.T) simulator.Config {
 }
 
 func TestEverySettingIsNeeded(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	var names []string
 	for field := range reflect.TypeFor[scheduler.Settings]().Fields() {

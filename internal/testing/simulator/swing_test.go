@@ -10,6 +10,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/control/scheduler"
 	"github.com/hollowbrook/hollowbrook/internal/testing/scenario"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simulator"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 // swingScenario has 50 ranges on each of the first 6 of 8 groups. Its rate is for each range.
@@ -23,6 +24,7 @@ streams:
 
 // The load of 6 groups swings 20% either side of the high watermark, with a period of 20 s.
 func TestManySwingingRangesCauseBoundedChanges(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	settings := scheduler.DefaultSettings()
 	var points []string

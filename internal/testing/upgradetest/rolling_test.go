@@ -18,6 +18,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 const rollingScenario = `{duration: 3s,
@@ -89,6 +90,7 @@ func playCheckedLoad(
 }
 
 func TestRollingUpgradeAcrossAVersionStep(t *testing.T) {
+	suite.RequireFull(t)
 	cluster := clustertest.Start(t, localcluster.Options{Groups: 2})
 	oldExecutable := cluster.Executable
 	nextExecutable := buildNextRelease(t)

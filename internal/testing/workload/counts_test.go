@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 // countedScenario gives each stream a dataset of its own, which it visits several times in order, so
@@ -29,6 +30,7 @@ streams:
 `
 
 func TestOnlyWritesThatChangeStateAreCounted(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	target := startTarget(t, localcluster.Options{Groups: 1, NoAutoSplit: true})
 	for _, stream := range runChecked(t, target, parseScenario(t, countedScenario, 0)).Streams {

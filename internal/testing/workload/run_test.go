@@ -24,6 +24,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
 	"github.com/hollowbrook/hollowbrook/internal/testing/result"
 	"github.com/hollowbrook/hollowbrook/internal/testing/scenario"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 // mixedScenario has every operation. Its long timeout keeps a slow machine from failing any.
@@ -79,6 +80,7 @@ func runChecked(t *testing.T, target Target, played *scenario.Scenario) *Output 
 }
 
 func TestRunOnARealCluster(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	target := startTarget(t, localcluster.Options{Groups: 2, NoAutoSplit: true})
 	for _, test := range []struct {
@@ -351,6 +353,7 @@ func bindAddress(t *testing.T, address string) (listener net.Listener) {
 }
 
 func TestPortConflictThatOutlastsTheRunIsReported(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	target := startTarget(t, localcluster.Options{Groups: 1, NoAutoSplit: true})
 	node, err := target.Local.FindProcess("node-1-1")
@@ -372,6 +375,7 @@ func TestPortConflictThatOutlastsTheRunIsReported(t *testing.T) {
 
 // The node is down and its port is taken before the run, so the fault's restart always meets the conflict.
 func TestKilledNodeRestartsAfterAPortConflict(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	target := startTarget(t, localcluster.Options{Groups: 1, NoAutoSplit: true})
 	node, err := target.Local.FindProcess("node-1-1")
@@ -427,6 +431,7 @@ streams: [{name: sale, dataset: seats, operations: {put: 1}, rate: 1000}]
 )
 
 func TestSaleFailsWithoutTheSchedulerAndIsSpreadWithIt(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	target := startTarget(t, localcluster.Options{Groups: 4, NoAutoSplit: true, CapacityLimit: saleLimit})
 	unsplit := runChecked(t, target, parseScenario(t, saleScenario, 3*time.Second))

@@ -269,6 +269,7 @@ func (v *visit) followCatalogSteps(incarnation uint8) {
 // At most one group serves the key, with its latest value. A plan without a lossy span loses nothing, no plan omits a
 // write that one of its groups stores, and every handoff ends.
 func TestEveryStateOfARecoveryIsCorrect(t *testing.T) {
+	suite.RequireFull(t)
 	quick := []bounds{{1, 1, 1, 1}, {2, 0, 1, 1}, {1, 0, 2, 1}}
 	full := []bounds{{1, 2, 1, 1}, {1, 1, 2, 1}, {3, 0, 1, 1}, {2, 0, 2, 1}, {2, 1, 1, 2}}
 	for _, limits := range suite.Select(quick, full) {

@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 var (
@@ -118,6 +120,7 @@ func (p *protocol) search() (stateCount int, err error) {
 }
 
 func TestEveryStateIsCorrectAndEveryHandoffCanEnd(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	p := protocol{groupCount: uint8(*groupCount), maxChangeCount: uint8(*changeCount), maxWriteCount: uint8(*writeCount)}
 	p.leadingMoveCount = uint8(*moveCount)
@@ -127,6 +130,7 @@ func TestEveryStateIsCorrectAndEveryHandoffCanEnd(t *testing.T) {
 }
 
 func TestEveryGuardIsNeeded(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	for _, omitted := range allGuards {
 		t.Run(string(omitted), func(t *testing.T) {

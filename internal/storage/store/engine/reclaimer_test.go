@@ -21,6 +21,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 // putInOrder writes count copies of template, under the keys of [formatOrderedKey] from first on.
@@ -319,6 +320,7 @@ func TestMidpointOfManyTablesIsATableStart(t *testing.T) {
 
 // Pebble removes the old tables of a span a moment before the new ones become visible.
 func TestReaderThatOpensDuringARewriteSeesTheRecords(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	r := newTestReplica(t)
 	r.commit(newPut("k", "v"))

@@ -14,6 +14,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 func isEqual(a, b Record) bool {
@@ -42,6 +43,7 @@ func writeBack(t require.TestingT, layer *Layer, disk map[string]Record) {
 
 // The cache over a map that stands for the disk must behave like one map.
 func TestCacheMatchesMap(t *testing.T) {
+	suite.RequireFull(t)
 	rapid.Check(t, func(t *rapid.T) {
 		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
 		keyCount := rapid.SampledFrom([]int{5, 300, 20_000}).Draw(t, "key count")
