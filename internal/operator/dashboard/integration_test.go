@@ -24,6 +24,7 @@ const (
 	// capacityLimit is low, so that a busy machine can exceed it too.
 	capacityLimit                       = 1000
 	routeCount, firstHotRoute, hotCount = 5000, 2000, 250
+	explainedRoute                      = firstHotRoute + hotCount/2
 	waitTimeout                         = time.Minute
 )
 
@@ -39,7 +40,7 @@ func (c *realCluster) waitForState(description string, condition func(state) boo
 	c.t.Helper()
 	var current state
 	for deadline := time.Now().Add(waitTimeout); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
-		key := string(formatKey(firstHotRoute + hotCount/2))
+		key := string(formatKey(explainedRoute))
 		address := c.DashboardURL + "api/state?duration_ms=290000&action=split&key=" + key
 		request, err := http.NewRequestWithContext(c.t.Context(), http.MethodGet, address, nil)
 		require.NoError(c.t, err)
@@ -65,8 +66,8 @@ func isQuiet(current state) bool {
 		*current.Series.ShedLoad[last] == 0
 }
 
-// overloadBriefly offers three times a group's capacity to the hot routes for 0.6 s.
-func (c *realCluster) overloadBriefly() {
+// overloadBriefly offers three times a group's capacity for 0.6 s, to routeCount routes from firstRoute on.
+func (c *realCluster) overloadBriefly(firstRoute, routeCount int) {
 	const duration, operationCount = 600 * time.Millisecond, 3 * capacityLimit * 6 / 10
 	ctx, cancel := context.WithTimeout(c.t.Context(), 2*duration)
 	defer cancel()
@@ -74,7 +75,7 @@ func (c *realCluster) overloadBriefly() {
 	start := time.Now()
 	for index := range operationCount {
 		time.Sleep(time.Until(start.Add(duration * time.Duration(index) / operationCount)))
-		key := string(formatKey(firstHotRoute + index*7%hotCount))
+		key := string(formatKey(firstRoute + index*7%routeCount))
 		futures = append(futures, c.store.PutAsync(ctx, key, make([]byte, 128)))
 	}
 	for _, future := range futures {
@@ -117,7 +118,7 @@ func TestDashboardOfARealCluster(t *testing.T) {
 	// Each short overload of 250 of the 5,000 routes is a peak in the row of those routes.
 	var current state
 	for count := 1; count <= 4; count++ {
-		c.overloadBriefly()
+		c.overloadBriefly(firstHotRoute, hotCount)
 		quietMs := time.Now().Add(time.Second).UnixMilli()
 		current = c.waitForState("the end of an overload", func(s state) bool {
 			return s.Overloads.Count >= count && s.Period.EndMs > quietMs && isQuiet(s)
@@ -168,7 +169,7 @@ func TestVerdictOnAHotKeyNamesTheReasonOfItsSkip(t *testing.T) {
 	var isDone atomic.Bool
 	load.Go(func() {
 		for !isDone.Load() {
-			c.overloadBriefly()
+			c.overloadBriefly(explainedRoute, 1)
 		}
 	})
 	defer load.Wait()
