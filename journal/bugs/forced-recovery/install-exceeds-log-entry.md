@@ -10,4 +10,5 @@
   One discard starts at most 500 handoffs, highest generation first, and the command repeats it.
 - **Found after that.** With 18,000 copies the catalog's leader stalled for 25 s at a time, because each route was compared with each copy. They are now indexed by group and key.
 - **Tests.** `TestInstallOfACopyWithManyOwnersTakesSeveralEntries`, `TestRecoveryOfACopyWithManyOwners`. The model of the transitions divides every Install, and repeats its parts late.
-- **Cost.** None outside a recovery.
+- **Cost.** None outside a recovery. With 18,000 copies, 74 MB of bounds, two recoveries in a row took 32 s and 26 s, and the discard 190 s (measured once, on real processes of an overloaded machine).
+  In an earlier such run the discard failed after 41 s, and its error was not kept.
