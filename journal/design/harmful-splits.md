@@ -90,6 +90,10 @@ while it lasts. After a pause of the catalog for 0.9 s, the median returned to 3
 Extending that to minor routes made an even overload 8% worse than its test permits.
 A first version gathered the pieces on their left neighbor's group. That also moved the route into which the next second's load would come.
 
+In a simulation of two sales, returned pieces were relieved again within half a second, and returned again. Waits for locks had lowered their former group's
+estimated capacity to 2%, so what was quiet on the others overloaded it. Comparing the piece's latest load with that capacity left 69 of 79 changes, with reversals. A piece now
+returns only to a group with at least a quarter of its owner's capacity: 45 changes, and none reverses a return.
+
 ## Costs of operations
 
 A change of an expiry copies the stored value, and now counts as half a put of it. That factor is an estimate. A disk read already lowered the capacity.
@@ -105,5 +109,7 @@ are unchanged, except that resent ones are sampled. A window of a group with tra
 
 - Reads that need the seats spread, followed by checkouts that lock a counter, have no good placement. The coordinator would have to merge those checkouts.
 - Seed 2133 of the generator is of that kind too, and keeps 0.77 in all: a ramp is spread 200 ms before the checkouts begin. It is the only one of seeds 2000 to 2199 below 0.95.
+- Of 76 simulated shapes with one to five sales, some divided from the start, one kept only 0.80: a colocation of blocked checkouts overloaded its group. It came 40 ms after the
+  step, so its trial probably had too low a baseline. In two others the total rose, but the checkouts alone fell to 0.84 and 0.92.
 - A harmful move lasts as long as its import.
 - A read across groups arrives in parts, so divided reads are not colocated.

@@ -11,6 +11,10 @@ import (
 // smallRouteShare of MaxRouteBytes is a size whose move costs a busy group next to nothing.
 const smallRouteShare = 1.0 / 64
 
+// maxReturnCapacityRatio bounds the capacity of a quiet route's owner relative to that of the group that it returns to.
+// Quiet is a share of the owner's capacity. For a much weaker group that can be a load, which relief would move again.
+const maxReturnCapacityRatio = 4
+
 const reclaimDetail = "the load has left, and the route budget is short"
 
 // reliefCut is a route boundary that a relief of this term has added.
@@ -79,7 +83,8 @@ func (r *round) returnRoute(route placedRoute, target *groupState) {
 	isEligible := !target.IsDraining && !target.IsShortOfDisk && !target.IsAtRouteLimit
 	canReceive := (isSmall && isEligible && target.incomingCount < r.MaxHandoffs) ||
 		(route.bytes <= r.getMaxMergedBytes()/2 && r.canReceiveQuietRoute(target))
-	if route.owner != target && canReceive && r.findLimit(route.owner) == "" &&
+	staysQuiet := route.owner.capacity <= maxReturnCapacityRatio*target.capacity
+	if route.owner != target && canReceive && staysQuiet && r.findLimit(route.owner) == "" &&
 		!r.dividesKeySets(route.owner, route.Route, target.id) {
 		r.moveQuietRoute(route, target, r.describeMaintenance(route, ReasonQuiet, reclaimDetail))
 	}
