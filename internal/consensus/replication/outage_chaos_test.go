@@ -93,7 +93,8 @@ func TestRandomFaultsDuringLastingOutages(t *testing.T) {
 	var mutex sync.Mutex
 	events := map[string]int{}
 	t.Run("seeds", func(t *testing.T) {
-		for seed := range *seedCount {
+		const minSeedCount = 24 // Fewer seeds do not reach the required events.
+		for seed := range max(*seedCount, minSeedCount) {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
 				c := runChaosWith(t, seed, []int{3, 3, 3, 5}[seed%4], (*chaos).injectLastingOutage)
