@@ -47,7 +47,7 @@ A renewal leaves two copies of a record, and the model found three mistakes in t
 | The model, 2 of 600 seeds | The disk's copy from a deleted span hid the renewed one at the origin |
 | The simulation of bulk calls, 1 of 24 seeds | The fix of that skipped the disk, and also the checkpointed layers of the cache, so a transfer applied twice. The model had no checkpoint without a crash; with one it fails at once |
 
-One gap remains, by reading: a source that has imported only the older copy, in the middle of a key, and passes the span on. The record then has its original retention.
+[Two more](../bugs/idempotency/partial-import-loses-renewal.md) needed a key that is imported in part.
 
 ## A large DEL with a long first key
 

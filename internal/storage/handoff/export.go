@@ -89,8 +89,8 @@ func (e *export) fetchRecords() {
 	e.service.executor.Submit(func() {
 		e.callOrigin(fetched.OriginKeys, func(command *pb.ImportCommand) {
 			fetched.IsTruncated = fetched.IsTruncated || command.GetIsTruncated()
-			if len(command.GetData()) > 0 {
-				fetched.Data, err = replica.MergeFetches(fetched.Data, command.GetData())
+			if len(command.GetData()) > 0 || command.GetIsTruncated() {
+				fetched.Data, err = replica.MergeFetches(fetched.Data, command.GetData(), command.GetIsTruncated())
 			}
 			e.finishFetch(fetched, err)
 		})

@@ -64,14 +64,14 @@ type Replica interface {
 	// Fetch is like Export for a result of ListMissingKeys.
 	Fetch(generation keyspace.Generation, span keyspace.Span, encodedKeys []byte, maxBytes int) (FetchResult, error)
 	// MergeFetches combines the data of a result of Fetch with that of the fetch of its OriginKeys.
-	MergeFetches(data, originData []byte) ([]byte, error)
+	MergeFetches(data, originData []byte, isOriginTruncated bool) ([]byte, error)
 }
 
 // FetchResult is the result of [Replica.Fetch].
 type FetchResult struct {
 	// Data is that of a sparse import. It is empty if there is nothing to import.
 	Data []byte
-	// OriginKeys is the encoded keys whose state is at the origin of the span.
+	// OriginKeys is the encoded keys whose state may be at the origin of the span.
 	OriginKeys []byte
 	// IsTruncated is set if maxBytes has excluded some keys from both.
 	IsTruncated bool

@@ -211,7 +211,7 @@ func (fakeReplica) ExportOverOrigin(
 	return origin, nil
 }
 
-func (fakeReplica) MergeFetches(data, originData []byte) ([]byte, error) {
+func (fakeReplica) MergeFetches(data, originData []byte, _ bool) ([]byte, error) {
 	return append(data, originData...), nil
 }
 

@@ -297,8 +297,8 @@ func (r *replica) Fetch(
 }
 
 // MergeFetches implements [handoff.Replica].
-func (*replica) MergeFetches(data, originData []byte) ([]byte, error) {
-	return store.MergeFetches(data, originData)
+func (*replica) MergeFetches(data, originData []byte, isOriginTruncated bool) ([]byte, error) {
+	return store.MergeFetches(data, originData, isOriginTruncated)
 }
 
 // ExportOverOrigin implements [handoff.Replica].

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine"
@@ -232,7 +233,7 @@ func (l *keyList) decode(encodedKeys []byte, span keyspace.Span) error {
 type FetchResult struct {
 	// Data is that of a sparse import, or nil if it would have no records.
 	Data []byte
-	// OriginKeys is the encoded keys whose state is at the origin of the span.
+	// OriginKeys is the encoded keys whose state may be at the origin of the span. See [MergeFetches].
 	OriginKeys []byte
 	// IsTruncated is set if maxBytes has excluded some keys from both.
 	IsTruncated bool
@@ -258,6 +259,7 @@ func (s *Store) Fetch(
 	s.mutex.RLock()
 	spanState := s.state.ownership.Find(span.Start)
 	f.expiry = s.state.getExpiryRule()
+	mayHaveRenewals := s.state.settings.Enables(version.RecordRenewal)
 	err = s.checkReleased(generation, span)
 	if err == nil {
 		err = f.captureKeys(s, list.keys, maxBytes)
@@ -277,9 +279,13 @@ func (s *Store) Fetch(
 				return FetchResult{}, err
 			}
 		}
-		if !found.Present && spanState.HasOrigin() && !spanState.Imported.Contains(layout.GetUserKey(key)) {
+		// A partial import of the key may have brought only the older copy of a renewed idempotency record.
+		needsOrigin := !found.Present || mayHaveRenewals && isRequestKey(key)
+		if needsOrigin && spanState.HasOrigin() && !spanState.Imported.Contains(layout.GetUserKey(key)) {
 			result.OriginKeys = list.required[count].append(result.OriginKeys)
-			continue
+			if !found.Present {
+				continue
+			}
 		}
 		if !found.Present {
 			*found = tombstone

@@ -2,15 +2,35 @@ package store
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 )
 
-// MergeFetches combines the data of a [FetchResult] with that of the fetch of its OriginKeys.
-func MergeFetches(data, originData []byte) ([]byte, error) {
-	return mergeExports(data, originData, func([]byte) bool { return true })
+// MergeFetches combines the data of a [FetchResult] with that of the fetch of its OriginKeys. Both may have a copy of
+// an idempotency record, and the one that expires later is kept. With isOriginTruncated, that may be missing.
+func MergeFetches(data, originData []byte, isOriginTruncated bool) ([]byte, error) {
+	originExpiries := map[string]int64{}
+	originRecords, err := decodeExport(originData)
+	if err != nil {
+		return nil, err
+	}
+	for _, record := range originRecords {
+		if isRequestKey(record.Key) {
+			originExpiries[string(record.Key)] = record.ExpiresAt
+		}
+	}
+	records, err := decodeExport(data)
+	if err != nil {
+		return nil, err
+	}
+	records = slices.DeleteFunc(records, func(record wire.Record) bool {
+		originExpiry, isAtOrigin := originExpiries[string(record.Key)]
+		return isRequestKey(record.Key) && (originExpiry > record.ExpiresAt || !isAtOrigin && isOriginTruncated)
+	})
+	return mergeRecords(records, originRecords, len(data)+len(originData), func([]byte) bool { return true }), nil
 }
 
 // ExportOverOrigin is [Store.Export] for an interval that the replica released before it had imported it. origin
@@ -41,8 +61,7 @@ func (s *Store) ExportOverOrigin(
 	return chunk, err
 }
 
-// mergeExports returns exported data with the included records of newer, and those of older whose storage keys
-// newer lacks. An empty input has no records.
+// mergeExports is mergeRecords for exported data. An empty input has no records.
 func mergeExports(newer, older []byte, isIncluded func(storageKey []byte) bool) ([]byte, error) {
 	newerRecords, err := decodeExport(newer)
 	if err != nil {
@@ -52,7 +71,15 @@ func mergeExports(newer, older []byte, isIncluded func(storageKey []byte) bool) 
 	if err != nil {
 		return nil, err
 	}
-	merged := append(make([]byte, 0, 1+len(newer)+len(older)), exportVersion)
+	return mergeRecords(newerRecords, olderRecords, len(newer)+len(older), isIncluded), nil
+}
+
+// mergeRecords returns exported data of at most maxSize bytes with the included newerRecords, and those olderRecords
+// whose storage keys they lack.
+func mergeRecords(
+	newerRecords, olderRecords []wire.Record, maxSize int, isIncluded func(storageKey []byte) bool,
+) []byte {
+	merged := append(make([]byte, 0, 1+maxSize), exportVersion)
 	appendRecord := func(record *wire.Record) {
 		if isIncluded(record.Key) {
 			merged = record.Append(merged)
@@ -72,7 +99,7 @@ func mergeExports(newer, older []byte, isIncluded func(storageKey []byte) bool) 
 	for index := range newerRecords {
 		appendRecord(&newerRecords[index])
 	}
-	return merged, nil
+	return merged
 }
 
 // decodeExport returns the records of data, which they alias.

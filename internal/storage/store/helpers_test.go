@@ -381,7 +381,7 @@ func (h *testHandoff) fetchKeys(span keyspace.Span, keys []byte, maxBytes int) F
 	if len(fetched.OriginKeys) > 0 {
 		older := h.origin.fetchKeys(span, fetched.OriginKeys, maxBytes)
 		fetched.IsTruncated = fetched.IsTruncated || older.IsTruncated
-		fetched.Data, err = MergeFetches(fetched.Data, older.Data)
+		fetched.Data, err = MergeFetches(fetched.Data, older.Data, older.IsTruncated)
 		require.NoError(h.target.t, err)
 	}
 	return fetched

@@ -186,7 +186,7 @@ func (a *applier) applyIdempotent() (isFinal bool, err error) {
 	if a.current.Present {
 		a.appendRecordedResult()
 		if hasResult && a.operation.IsRecordRenewal() {
-			a.renewIdempotencyRecord()
+			return true, a.renewIdempotencyRecord()
 		}
 		return true, nil
 	}
@@ -287,15 +287,25 @@ func (a *applier) storeIdempotencyRecord(result []byte) {
 
 // renewIdempotencyRecord restarts the retention of a.current, the record of a.operation. A renewal stands for a repeat
 // that cannot run, and whose caller gets no answer. That caller's next repeat must still find the record.
-func (a *applier) renewIdempotencyRecord() {
+func (a *applier) renewIdempotencyRecord() error {
 	s := &a.store.state
 	expiresAt := getBucketExpiry(s.logTime, s.settings.IdempotencyRetention)
 	endTime := s.getExpiryRule().getEndTime(a.operation.bucketKey.Bytes, &a.current)
 	isWithinRetention := int64(a.operation.AttemptAge) < s.settings.IdempotencyRetention.Milliseconds()
-	if s.settings.Enables(version.RecordRenewal) && isWithinRetention && expiresAt > endTime {
-		a.recordValue = append(a.recordValue[:0], a.current.Value...)
-		a.putRecordInBucket(expiresAt)
+	if !s.settings.Enables(version.RecordRenewal) || !isWithinRetention || expiresAt <= endTime {
+		return nil
 	}
+	a.recordValue = append(a.recordValue[:0], a.current.Value...)
+	a.putRecordInBucket(expiresAt)
+	// A group that has imported a copy under the request key fetches no other, so that copy must live longest.
+	a.idempotencyKey = appendIdempotencyKey(a.idempotencyKey[:0], a.operation.Key, a.operation.IdempotencyKey)
+	requestKey := engine.NewKey(a.idempotencyKey)
+	if _, err := a.loadRecord(requestKey); err != nil || !a.current.Present {
+		return err
+	}
+	s.idempotency.noteRecord(a.idempotencyKey, expiresAt, s.logTime)
+	a.mutate(requestKey, &engine.Record{Present: true, ExpiresAt: expiresAt, Value: a.recordValue}, mutationWrite)
+	return nil
 }
 
 // putRecordInBucket stores a.recordValue as the idempotency record of a.operation.
@@ -348,8 +358,8 @@ func (f *fetcher) outlives(requestKey []byte, candidate, record *engine.Record) 
 	return isLive && f.expiry.getEndTime(requestKey, candidate) > f.expiry.getEndTime(requestKey, record)
 }
 
-// readFetch completes the answer of [fetcher.getCachedFetch] in record from the disk. Only a placeholder changes while
-// it lives, and its replacement has the same expiry. So a live idempotency record on the disk is valid.
+// readFetch completes the answer of [fetcher.getCachedFetch] in record from the disk. A live idempotency record on the
+// disk is valid: the replacement of a placeholder has the same expiry, and a renewal changes only the expiry.
 func (f *fetcher) readFetch(key []byte, record *engine.Record) error {
 	if !isRequestKey(key) {
 		return f.reader.GetStored(key, record)

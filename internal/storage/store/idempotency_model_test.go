@@ -138,6 +138,18 @@ func (m *idempotencyModel) importEmptyChunk(route *modelRoute, step int) {
 	}
 }
 
+// importFirstRecord lets route's move, if any, import only the first idempotency record of its counter.
+func (m *idempotencyModel) importFirstRecord(route *modelRoute) {
+	if route.handoff == nil || route.releaseRecord != nil {
+		return
+	}
+	chunk, err := route.handoff.exportChunk(keyspace.KeySpan(route.span.Start), nil, 1)
+	require.NoError(m.t, err)
+	if chunk.Cursor != nil { // A key that is wholly imported would no longer depend on its source.
+		require.NoError(m.t, route.handoff.importChunk(route.span.Start, chunk))
+	}
+}
+
 // runOriginOutage stops the first source of route's superseded move, if any, while the second source sends chunks.
 func (m *idempotencyModel) runOriginOutage(route *modelRoute, step int) {
 	if route.handoff == nil || route.handoff.origin == nil || route.releaseRecord != nil {
@@ -240,7 +252,9 @@ func (m *idempotencyModel) runCallerStep() {
 	case route.releaseRecord != nil || route.owner.Settings().ClusterVersion < version.Cluster4:
 	case choice < 5:
 		m.callerOffset = time.Duration(m.random.IntN(3)-1) * maxCallerOffset >> m.random.IntN(12)
-	case choice < 15:
+	case choice < 8:
+		m.importFirstRecord(route)
+	case choice < 18:
 		m.checkLookup(route, m.random.IntN(len(route.records)))
 	case choice < 35 || len(route.timedWrites) == 0:
 		m.startTimedWrite(route)
