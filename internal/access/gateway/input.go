@@ -37,6 +37,8 @@ type input struct {
 	offset int
 	// overflow is input that follows buffer; see readAhead.
 	overflow []byte
+	// takenOverflowSize is the part of the overflow's array that precedes it, and still occupies memory.
+	takenOverflowSize int
 	// skippedCount commands precede the buffer's rest, and leave the transaction in skippedState; see skipCommands.
 	skippedCount int
 	skippedState multiState
@@ -56,7 +58,7 @@ func (in *input) getRest() []byte { return in.buffer[in.offset:] }
 
 // getRetainedBytes counts a large command twice, because the engine will copy it.
 func (in *input) getRetainedBytes() int {
-	return getInputCost(cap(in.buffer)) + cap(in.overflow) + in.parser.GetRetainedBytes()
+	return getInputCost(cap(in.buffer)) + in.takenOverflowSize + cap(in.overflow) + in.parser.GetRetainedBytes()
 }
 
 // releaseBuffers frees the memory that the unparsed input does not need.
@@ -232,8 +234,10 @@ func (in *input) readFewCommands() bool {
 func (in *input) takeOverflow(buffer []byte) (size int) {
 	size = copy(buffer, in.overflow)
 	in.overflow = in.overflow[size:]
+	in.takenOverflowSize += size
 	if len(in.overflow) == 0 {
 		in.overflow = nil
+		in.takenOverflowSize = 0
 	}
 	return size
 }

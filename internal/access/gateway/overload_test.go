@@ -113,6 +113,17 @@ func TestSlowCommandsBlockNoSendOfRedisPy(t *testing.T) {
 	}
 }
 
+func TestTakenOverflowCountsUntilItsArrayIsReplaced(t *testing.T) {
+	server, _ := startWithoutCluster(t, Config{})
+	c := newConnection(server, nil, nil, 0)
+	c.input.overflow = make([]byte, 1<<20)
+	retainedBytes := c.input.getRetainedBytes()
+	c.input.takeOverflow(make([]byte, 3<<18))
+	require.Equal(t, retainedBytes, c.input.getRetainedBytes())
+	require.True(t, c.input.growOverflow(maxReadAhead, 0))
+	require.Equal(t, retainedBytes-1<<19, c.input.getRetainedBytes())
+}
+
 // countedSocket adds its reads to those of raw.
 type countedSocket struct {
 	bufferedSocket

@@ -25,6 +25,8 @@ const (
 	shortSilenceTimeout = 30 * time.Second
 	// maxReadAhead bounds the commands that a client can send before it reads any reply.
 	maxReadAhead = 64 << 20
+	// maxOverflowGrowth bounds the unused part of the overflow, whose growth needs both arrays for a moment.
+	maxOverflowGrowth = maxReadAhead / 2
 	// maxSkipDelay is how long both directions may be blocked before commands are skipped; see getSkipDelay. An
 	// expired backlog has no such delay, because its commands would be refused anyway.
 	maxSkipDelay = 3 * time.Second
@@ -98,14 +100,16 @@ func (in *input) growOverflow(maxSize, spareBytes int) bool {
 	if len(overflow) < cap(overflow) {
 		return true
 	}
-	growth := max(len(overflow), initialInputSize)
+	freeSize := min(max(len(overflow), initialInputSize), maxOverflowGrowth)
+	growth := max(freeSize-in.takenOverflowSize, 0)
 	memory := in.server.budget
 	canGrow := len(overflow) < maxSize && memory.HasCapacity(growth+spareBytes, budget.Optional)
 	if !canGrow || !memory.Reserve(growth, budget.Optional) {
 		return false
 	}
 	in.connection.chargedBytes += growth
-	in.overflow = slices.Grow(overflow, growth)
+	in.overflow = append(make([]byte, 0, len(overflow)+freeSize), overflow...)
+	in.takenOverflowSize = 0
 	return true
 }
 
@@ -131,6 +135,7 @@ func (in *input) skipCommands() (isValid bool) {
 			in.server.budget.Add(growth)
 			c.chargedBytes += growth
 			in.overflow = remainder
+			in.takenOverflowSize = 0
 			return err == nil
 		}
 		pending = pending[size:]

@@ -19,6 +19,9 @@ Measured with 7.4 and the defaults of 8, one run each on a busy host: 200,000 `E
 Afterwards, 200,000 `EVAL`s on distinct keys of one group, 55,000 `SET`s of 1,000 bytes and 500,000 of 100 bytes each applied once (one run each). Other libraries pay one
 test for each wait.
 
+The first version took a gateway with `--memory-mib 512` to 490 MiB with one pipeline of 240 MB, and to 513 MiB with three (measured, one run). The budget
+counted only the unread part of a buffer that doubled. It now counts the whole array, which grows by at most 32 MiB, and the same runs peak at 449 and 490 MiB.
+
 ## What remains
 
 A pipeline that exceeds 64 MiB plus the work of 5 s is still resent, and so is a smaller one while others occupy half of the gateway's memory. Two other
