@@ -48,10 +48,12 @@ merges across groups and columns without a histogram, and is never flattering.
 
 ## Figures that contradicted each other
 
-Watching real overloads in a browser gave three wrong figures.
+Watching real overloads in a browser gave these wrong figures.
 
 | Seen | Cause | Fix |
 | --- | --- | --- |
 | A hot key at 292% of a group whose peak was 148% | The peak was an average over 100 ms, but keys and ranges came from its last window, which may be 10 ms of one burst, or of none. **Wrong guess:** that retries were counted | Take only proportions from the busiest window, and the level from the average. The same cause made the integration test fail on a busy machine, with a range at 56% under a peak of 314% |
 | One overload of group 1 for 15 s, although the key moved to group 2 after 2 s | Consecutive seconds were joined across groups, and a sample did not say which group shed | A row for each group; a group's peak has `has_shed` |
 | No overload, and a peak of 95%, beside a split "at 190%" | The split came after 50 ms, so no average over 100 ms exceeded the capacity | A change for overload records its route's load as a peak. A shorter average was rejected: `TestBatchInAShortWindowIsNoPeak` shows 250% for a group at 50% |
+| A report's load of the groups at 3,432% after a restart of all nodes, which flattened the rest of the chart | A new leader's first short window holds the clients' whole backlog. The gap before it did not remove that sample | The axis ends at twice the highest load of two consecutive samples. The legend still has the value |
+| `incomplete_evidence` as the verdict for 3 s of a steady overload, while the scheduler was paused | One commit repeats skips of several reasons, and the verdict took the last | `paused` takes precedence among the current skips |

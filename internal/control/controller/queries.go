@@ -167,20 +167,28 @@ func (s *operatorService) explainKey(query *pb.AdminQuery) documents.Explanation
 	for _, record := range records[max(len(records)-explainedDecisionCount, 0):] {
 		document.Decisions = append(document.Decisions, documents.NewDecision(s.view.AddPieces(record)))
 	}
-	if skip, isSkipped := findCurrentSkip(document, clock.Wall); isSkipped {
+	if skip, isSkipped := findCurrentSkip(document, s.schedulerView.IsPaused(), clock.Wall); isSkipped {
 		document.Verdict = fmt.Sprintf("skipped (%s): %s", skip.Reason, skip.Detail)
 	}
 	return document
 }
 
 // findCurrentSkip returns the latest decision of explanation, if it is a skip of its route that the scheduler repeats.
-func findCurrentSkip(explanation documents.Explanation, now time.Time) (documents.Decision, bool) {
+// One commit repeats skips of several reasons. If isPaused, that one takes precedence, because it outlasts the others.
+func findCurrentSkip(
+	explanation documents.Explanation, isPaused bool, now time.Time,
+) (current documents.Decision, isFound bool) {
 	const maxSkipAge = 2 * time.Second // Repeats are committed about twice a second.
-	if len(explanation.Decisions) == 0 {
-		return documents.Decision{}, false
+	for _, decision := range slices.Backward(explanation.Decisions) {
+		if !decision.IsSkip() || decision.RouteID != explanation.Route.ID || now.Sub(decision.Time) > maxSkipAge {
+			break
+		}
+		if !isFound || (isPaused && decision.Reason == string(scheduler.SkipPaused)) {
+			current = decision
+			isFound = true
+		}
 	}
-	latest := explanation.Decisions[len(explanation.Decisions)-1]
-	return latest, latest.IsSkip() && latest.RouteID == explanation.Route.ID && now.Sub(latest.Time) <= maxSkipAge
+	return current, isFound
 }
 
 func concernsKey(record *pb.DecisionRecord, key []byte) bool {

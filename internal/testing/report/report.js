@@ -56,12 +56,12 @@ function drawEvents(chart, threshold) {
   ctx.restore();
 }
 
-function addChart(id, times, lines, { height = 180, threshold = 0, logarithmic = false } = {}) {
+function addChart(id, times, lines, { height = 180, threshold = 0, logarithmic = false, limit = Infinity } = {}) {
   const container = document.getElementById(id);
   const getRange = (_, min, max) =>
     logarithmic
       ? uPlot.rangeLog(Math.min(min ?? 1, 1), Math.max(max ?? 0, 2 * threshold), 10, true)
-      : [0, Math.max(max ?? 0, threshold, 1) * 1.08];
+      : [0, Math.max(Math.min(max ?? 0, limit), threshold, 1) * 1.08];
   const chart = new uPlot(
     {
       width: container.clientWidth,
@@ -144,6 +144,13 @@ const maxPause = Math.max(3 * pauses.toSorted((a, b) => a - b)[pauses.length >> 
 const loadSamples = result.group_load.flatMap((sample, index) =>
   pauses[index] > maxPause ? [sample, { at_s: sample.at_s + pauses[index] / 2, utilization: {} }] : [sample],
 );
+// A new leader's first window holds the clients' whole backlog, which can be thousands of percent. So the axis ends at
+// twice the highest load that lasted for two samples.
+const busiestPercents = loadSamples.map((sample) => getPercent(sample, [...peaks.keys()]) ?? 0);
+const sustainedPercent = busiestPercents.reduce(
+  (highest, percent, index) => Math.max(highest, Math.min(percent, busiestPercents[index + 1] ?? 0)),
+  100,
+);
 const groupChart = addChart(
   "groups",
   loadSamples.map((sample) => sample.at_s),
@@ -151,7 +158,7 @@ const groupChart = addChart(
     label,
     values: loadSamples.map((sample) => getPercent(sample, members)),
   })),
-  { height: 200, threshold: 100 },
+  { height: 200, threshold: 100, limit: 2 * sustainedPercent },
 );
 
 // Keys reach the page only through textContent.

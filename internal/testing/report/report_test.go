@@ -61,6 +61,9 @@ func TestLongRunInABrowser(t *testing.T) {
 		for group := range 20 {
 			sample.Utilization[keyspace.GroupID(group+1)] = float64(group*second) / 1000
 		}
+		if second == 30 { // The first window of a new leader.
+			sample.Utilization[20] = 34
+		}
 		document.GroupLoad = append(document.GroupLoad, sample)
 	}
 	piece := documents.NewRoute(keyspace.Route{Span: keyspace.Span{Start: []byte("<b>a"), End: []byte("b")}, Group: 7})
@@ -85,6 +88,7 @@ func TestLongRunInABrowser(t *testing.T) {
 	page.SaveScreenshot("report")
 
 	require.Equal(t, "[24.5]", page.Evaluate("groupChart.data[0].filter((_, index) => groupChart.data[1][index] === null)"))
+	require.Equal(t, "true", page.Evaluate("groupChart.scales.y.max < 300"))
 	page.Resize(400)
 	page.WaitUntil("document.documentElement.scrollWidth <= 400")
 	page.SaveScreenshot("report-narrow")
