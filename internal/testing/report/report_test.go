@@ -87,7 +87,8 @@ func TestLongRunInABrowser(t *testing.T) {
 	page.WaitForText("#decision-count", "1001 to 1050 of 1050")
 	page.SaveScreenshot("report")
 
-	require.Equal(t, "[24.5]", page.Evaluate("groupChart.data[0].filter((_, index) => groupChart.data[1][index] === null)"))
+	gapTimes := page.Evaluate("groupChart.data[0].filter((_, index) => groupChart.data[1][index] === null)")
+	require.Equal(t, "[24.5]", gapTimes)
 	require.Equal(t, "true", page.Evaluate("groupChart.scales.y.max < 300"))
 	page.Resize(400)
 	page.WaitUntil("document.documentElement.scrollWidth <= 400")
