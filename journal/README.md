@@ -123,6 +123,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [import-epoch-follows-cluster-time](bugs/backup/import-epoch-follows-cluster-time.md): After `clock accept` set the time back, an import fenced no earlier run
 - [import-epoch-follows-host-clock](bugs/backup/import-epoch-follows-host-clock.md): After the host's clock stepped back, an import fenced no earlier run
 - [import-fence-follows-inode](bugs/backup/import-fence-follows-inode.md): An import did not fence an earlier run at the same path
+- [import-keeps-scan-escapes](bugs/backup/import-keeps-scan-escapes.md): An edited record of a scan was imported with its escapes
 - [import-keeps-skipped-values](bugs/backup/import-keeps-skipped-values.md): `import --if-absent` kept the values that it skipped in memory
 - [import-removes-progress-without-its-lock](bugs/backup/import-removes-progress-without-its-lock.md): An import removed the progress file of another run
 - [import-rewritten-file-reports-success](bugs/backup/import-rewritten-file-reports-success.md): An import succeeded although its file had been rewritten
@@ -247,6 +248,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [move-revives-expired-record](bugs/idempotency/move-revives-expired-record.md): A move revived an expired idempotency record
 - [moves-drop-extensions](bugs/idempotency/moves-drop-extensions.md): Many moves after one outage expired idempotency records
 - [outage-refuses-within-retention](bugs/idempotency/outage-refuses-within-retention.md): An outage after a raised retention refuses some first attempts
+- [partial-import-loses-renewal](bugs/idempotency/partial-import-loses-renewal.md): A partial import hid the renewal of an idempotency record
 - [participant-outage-ages-record](bugs/idempotency/participant-outage-ages-record.md): The outage of a transaction's second group aged its idempotency record
 - [pipelined-repeats-wait-for-lookups](bugs/idempotency/pipelined-repeats-wait-for-lookups.md): Pipelined repeats each waited half a second for their lookup
 - [raise-counts-stall](bugs/idempotency/raise-counts-stall.md): A retention that was raised after a stalled move counted the stall
@@ -413,6 +415,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [lua-syntax-errors-compile](bugs/scripts/lua-syntax-errors-compile.md): Scripts with a syntax error compiled
 - [lua-unusual-numerals-differ](bugs/scripts/lua-unusual-numerals-differ.md): Unusual numerals differ from Valkey
 - [read-only-script-unknown](bugs/scripts/read-only-script-unknown.md): Bug: read-only-script-unknown
+- [recipe-loses-tickets-on-a-bad-argument](bugs/scripts/recipe-loses-tickets-on-a-bad-argument.md): A recipe lost tickets on a bad argument
 - [redis-distinct-scripts-exceed-memory](bugs/scripts/redis-distinct-scripts-exceed-memory.md): Queued EVALs kept evicted scripts in memory
 - [redis-exec-script-cache-out-of-order](bugs/scripts/redis-exec-script-cache-out-of-order.md): EVALSHA and SCRIPT FLUSH overtook an earlier EXEC
 - [redis-exec-scripts-share-random-seed](bugs/scripts/redis-exec-scripts-share-random-seed.md): The scripts of one EXEC drew the same random numbers

@@ -21,9 +21,6 @@ for _ in 1 2 3; do
 done
 rm -rf "$2"`
 
-// reaperInput stays referenced, so that the garbage collector does not close it.
-var reaperInput *os.File
-
 // SuperviseChildren arranges that each process that this one starts from now on, directly or not, is killed when
 // this one exits, also by SIGKILL or a timeout. That needs Linux. It returns a temporary directory that is removed
 // then.
@@ -37,7 +34,6 @@ var SuperviseChildren = sync.OnceValues(func() (directory string, err error) {
 		return "", err
 	}
 	defer func() { _ = input.Close() }()
-	reaperInput = output
 	variable := "TEST_SUPERVISOR_" + rand.Text()
 	reaper := exec.Command("/bin/sh", "-c", reaperScript, "reaper", variable+"=1", directory)
 	reaper.Stdin = input
@@ -45,5 +41,9 @@ var SuperviseChildren = sync.OnceValues(func() (directory string, err error) {
 	if err := reaper.Start(); err != nil {
 		return "", fmt.Errorf("start the reaper of child processes: %w", err)
 	}
+	go func() { // The reference keeps the garbage collector from closing output.
+		_ = reaper.Wait()
+		_ = output.Close()
+	}()
 	return directory, os.Setenv(variable, "1")
 })
