@@ -134,14 +134,13 @@ func expandTemplate(random *rand.Rand, template string) (words []string) {
 	return words
 }
 
-// generatePipeline makes each third pipeline a mixed one. Each tenth of those is long, so that it combines commands.
-func generatePipeline(random *rand.Rand, templates []string, round int) (pipeline [][]string) {
-	count := 1 + random.IntN(40)
-	if round%30 == 0 {
-		count = 400
-	}
+// longPipelineLength is a count for generatePipeline at which a mixed pipeline combines commands.
+const longPipelineLength = 400
+
+// generatePipeline returns count commands. With isMixed, some of them are transactions and scripts.
+func generatePipeline(random *rand.Rand, templates []string, count int, isMixed bool) (pipeline [][]string) {
 	for range count {
-		if isMixed := round%3 == 0; isMixed {
+		if isMixed {
 			pipeline = append(pipeline, generateCommands(random, slices.Concat(templates, mixedTemplates))...)
 		} else {
 			pipeline = append(pipeline, expandTemplate(random, templates[random.IntN(len(templates))]))
@@ -150,9 +149,27 @@ func generatePipeline(random *rand.Rand, templates []string, round int) (pipelin
 	return pipeline
 }
 
-func testDifferential(t *testing.T, address string) {
+// testDifferential sends short pipelines to the gateway at address, and long ones to that at longTimeoutAddress. The
+// stalls of a long pipeline add up towards one timeout, which a few slow fsyncs of a busy machine exceed by default.
+func testDifferential(t *testing.T, address, longTimeoutAddress string) {
 	reference := startReferenceServer(t)
 	gateway := dial(t, address)
+	comparePipelines(t, reference, gateway, 150, func(random *rand.Rand, templates []string, round int) [][]string {
+		return generatePipeline(random, templates, 1+random.IntN(40), round%3 == 0)
+	})
+	compareScripts(t, reference, gateway)
+	compareScans(t, reference, gateway)
+	generateLongPipeline := func(random *rand.Rand, templates []string, _ int) [][]string {
+		return generatePipeline(random, templates, longPipelineLength, true)
+	}
+	comparePipelines(t, startReferenceServer(t), dial(t, longTimeoutAddress), 5, generateLongPipeline)
+}
+
+// comparePipelines compares the replies to roundCount pipelines for each seed.
+func comparePipelines(
+	t *testing.T, reference, gateway *rawClient, roundCount int,
+	generate func(random *rand.Rand, templates []string, round int) [][]string,
+) {
 	templates := append(slices.Clone(commandTemplates), "PEXPIREAT key time order", "EXPIREAT key time order")
 	if strings.HasPrefix(reference.runCommand("DELIFEQ", "a", "b"), ":") {
 		templates = append(templates, "DELIFEQ key value", "SET key value IFEQ value setOption",
@@ -164,8 +181,8 @@ func testDifferential(t *testing.T, address string) {
 			c.runCommand("HELLO", strconv.Itoa(2+int(seed%2)))
 			c.runCommand(append([]string{"DEL"}, wordChoices["key"]...)...)
 		}
-		for round := range 150 {
-			pipeline := generatePipeline(random, templates, round)
+		for round := range roundCount {
+			pipeline := generate(random, templates, round)
 			reference.writeText(encodeCommands(pipeline...))
 			gateway.writeText(encodeCommands(pipeline...))
 			for index := range pipeline {
@@ -177,8 +194,6 @@ func testDifferential(t *testing.T, address string) {
 			}
 		}
 	}
-	compareScripts(t, reference, gateway)
-	compareScans(t, reference, gateway)
 }
 
 // redisTexts are the parts of the replies of Redis 7 that Valkey has changed.
