@@ -74,6 +74,10 @@ The last three rows had all nine nodes on three cores, so a spread could gain no
 - **Bar only the undone pieces.** The next relief then moved another piece of the same range, and was undone too. A record now includes the earlier ones that it overlaps.
 - **A cut that divided a section on real processes was a leak.** It came after the load had ended, from the checker's reads. The search still found that a stall
   leaves few sets, between whose keys any cut looks free. A change now waits for five expected keys.
+- **A route on a group of the trial is where the trial put it.** An undo then reversed an operator's move between those groups. A trial now
+  remembers the group of each piece. Ending the trial at any foreign move was simpler, but would leave the other harmful pieces.
+- **Relief's skips explain a missing colocation or undo.** Blocked transactions often trigger no relief, so nothing was logged. Both now have a reason of their
+  own, because the log folds the skips of one route and reason, and would lose their details under an existing one.
 - **Count goodput in operations.** A colocation that traded 50,000 puts for 13,000 checkouts of four keys then looked harmful. The test counts keys.
 
 Not built: a general partition of the hypergraph by connected components. One transaction across two sections would join them, and
@@ -112,4 +116,14 @@ are unchanged, except that resent ones are sampled. A window of a group with tra
 - Of 76 simulated shapes with one to five sales, some divided from the start, one kept only 0.80: a colocation of blocked checkouts overloaded its group. It came 40 ms after the
   step, so its trial probably had too low a baseline. In two others the total rose, but the checkouts alone fell to 0.84 and 0.92.
 - A harmful move lasts as long as its import.
+- The margins forgo real gains. Transactions on four random keys, at 2.4 times a group's capacity for 8 s, of which 544,000 were scheduled (simulated, one seed):
+
+  | Groups | 4 | 6 | 8 | 12 | 16 |
+  | --- | --- | --- | --- | --- | --- |
+  | Successes with the scheduler on, thousands | 276 | 276 | 276 | 373 | 526 |
+  | Spread evenly beforehand, and paused | 219 | 349 | 544 | 544 | 544 |
+
+  One group alone serves 276. A lower margin was not tried again: it is what prevents the loss on four groups.
+- Waits for a lock count as congestion, so they lower the estimated capacity: an idle group counted as 249% loaded (simulated). The sampler cannot tell why clients
+  hold work back, and the anchor's group sees no lock at all, so a fix needs that cause in the clients' reports.
 - A read across groups arrives in parts, so divided reads are not colocated.

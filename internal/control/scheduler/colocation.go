@@ -13,6 +13,7 @@ const finishShare = 0.35
 // colocation is a set of routes whose transactions would take one phase on one group.
 type colocation struct {
 	routes []keyspace.Route
+	// owners has one nil for all silent groups.
 	owners []*groupState
 	// isBlocked is true if contention for a lock leaves the transactions unserved.
 	isBlocked bool
@@ -23,21 +24,28 @@ type colocation struct {
 func (r *round) colocateKeySets(source *groupState) bool {
 	latest := source.windows.getLatest()
 	isDue := source.trigger != "" || r.now.Monotonic >= source.colocationDueAt
-	if len(latest.keySets)+len(latest.prepares) == 0 || !isDue || r.findLimit(source) != "" {
+	if len(latest.keySets)+len(latest.prepares) == 0 || !isDue {
 		return false
 	}
-	source.colocationDueAt = r.now.Monotonic + r.TrendLength/4
+	limit := r.findLimit(source)
+	if limit == "" {
+		source.colocationDueAt = r.now.Monotonic + r.TrendLength/4
+	}
 	planned, found := r.findColocation(source)
 	if !found {
-		return false
-	}
-	target := r.selectColocationTarget(planned)
-	if target == nil || !r.awaitRoutes(planned) {
 		return false
 	}
 	detail := fmt.Sprintf("transactions with keys on %d groups overload group %d", len(planned.owners), source.id)
 	if planned.isBlocked {
 		detail = fmt.Sprintf("transactions with keys on %d groups contend for a lock", len(planned.owners))
+	}
+	target, obstacle := r.prepareColocation(planned, limit)
+	if target == nil {
+		index := slices.IndexFunc(planned.routes, func(route keyspace.Route) bool { return route.Group == source.id })
+		if index >= 0 {
+			r.declineMove(planned.routes[index], SkipColocationDeclined, detail+", but "+obstacle)
+		}
+		return false
 	}
 	for _, route := range planned.routes {
 		if route.Group != target.id {
@@ -52,7 +60,29 @@ func (r *round) colocateKeySets(source *groupState) bool {
 	return true
 }
 
-// findColocation returns the routes of the transactions whose division harms source, unless they are too many to move.
+// prepareColocation returns the group to which the routes of planned may move now, or else why there is none. limit is
+// the result of findLimit for the source.
+func (r *round) prepareColocation(planned colocation, limit Reason) (target *groupState, obstacle string) {
+	switch {
+	case limit != "":
+		return nil, skipDetails[limit]
+	case len(planned.routes) > r.getMaxSourceHandoffs():
+		return nil, fmt.Sprintf("they use more than %d routes", r.getMaxSourceHandoffs())
+	case slices.ContainsFunc(planned.owners, func(owner *groupState) bool { return !r.hasSettled(owner) }):
+		return nil, "one of the groups is silent, or its evidence is too recent"
+	case slices.ContainsFunc(planned.routes, func(route keyspace.Route) bool { return r.isUndone(route.Span) }):
+		return nil, "an earlier change of one of their routes was undone"
+	}
+	if target = r.selectColocationTarget(planned); target == nil {
+		return nil, "none of the groups can take all their routes with a gain"
+	}
+	if !r.awaitRoutes(planned) {
+		return nil, "one of their routes is moving, or has changed recently"
+	}
+	return target, ""
+}
+
+// findColocation returns the routes of the transactions whose division harms source.
 func (r *round) findColocation(source *groupState) (planned colocation, found bool) {
 	sets := r.listBlockedTransactions(source)
 	planned.isBlocked = len(sets) > 0
@@ -73,9 +103,6 @@ func (r *round) findColocation(source *groupState) (planned colocation, found bo
 		}
 		route, _ := r.view.Table().Find(key)
 		owner := r.stateByID[route.Group]
-		if len(planned.routes) == r.getMaxSourceHandoffs() || !r.hasSettled(owner) || r.isUndone(route.Span) {
-			return planned, false
-		}
 		planned.routes = append(planned.routes, route)
 		if !slices.Contains(planned.owners, owner) {
 			planned.owners = append(planned.owners, owner)

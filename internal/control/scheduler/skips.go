@@ -124,6 +124,13 @@ func (r *round) addSkip(source *groupState, route routeLoad, reason Reason) {
 	r.skips.add(Skip{Route: r.getCurrent(route.ID), Count: 1, Rationale: rationale})
 }
 
+// declineMove records that route stays on its group, which has evidence, because of cause.
+func (r *round) declineMove(route keyspace.Route, reason Reason, cause string) {
+	if !r.skips.fold(skipKey{routeID: route.ID, reason: reason}, 1) {
+		r.skips.add(Skip{Route: route, Count: 1, Rationale: r.describeMove(route, reason, cause)})
+	}
+}
+
 // skipSilentGroups records, once in a Cooldown, each group that has routes but no recent evidence. The record names
 // the group's first route.
 func (r *round) skipSilentGroups() {

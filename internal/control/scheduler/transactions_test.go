@@ -90,11 +90,14 @@ func TestTransactionsThatCrossEveryCutAreDividedOnlyIfTheGroupsCanCarryThat(t *t
 	require.LessOrEqual(t, c.runUntilChange(time.Second), 100*time.Millisecond)
 	require.Less(t, slices.Max(c.measureLoads()), 0.25)
 
-	c = newCluster(t, 4)
-	c.traffic = []traffic{newTransactions(2.4, drawSeats(1))}
-	c.run(3 * time.Second)
-	require.Empty(t, c.changes)
-	require.Contains(t, c.listSkipReasons(), scheduler.SkipDividesTransactions)
+	// With the overhead of two phases, each of these groups would stay overloaded.
+	for _, groupCount := range []int{4, 6} {
+		c = newCluster(t, groupCount)
+		c.traffic = []traffic{newTransactions(2.4, drawSeats(1))}
+		c.run(3 * time.Second)
+		require.Empty(t, c.changes, "%d groups", groupCount)
+		require.Contains(t, c.listSkipReasons(), scheduler.SkipDividesTransactions, "%d groups", groupCount)
+	}
 }
 
 // drawCheckout returns a stock that all share, a seat and a buyer, which are all on group 1 of a new cluster.
@@ -215,5 +218,29 @@ func TestPartitionDividesNoSection(t *testing.T) {
 		c.runUntilChange(time.Second)
 		require.Zero(t, c.measureCrossingShare(), "seed %d", seed)
 		require.Less(t, slices.Max(c.measureLoads()), 0.8, "seed %d", seed)
+	}
+}
+
+// The transactions contend for a lock, but use a fifth of their group's capacity, so no relief logs a skip for them.
+func TestDeclinedColocationIsALoggedSkip(t *testing.T) {
+	t.Parallel()
+	for cause, setUp := range map[string]func(*cluster){
+		"paused": func(c *cluster) { c.setPaused(true) },
+		"silent": func(c *cluster) { c.groups[1].isUnreported = true },
+		"none of the groups": func(c *cluster) {
+			c.groups[0].isDegraded = true
+			c.groups[1].isDegraded = true
+		},
+	} {
+		c := newCluster(t, 2)
+		c.splitManually(&pb.RouteCut{Key: []byte("b"), Group: 2})
+		setUp(c)
+		c.run(2 * time.Second)
+		c.traffic = []traffic{newTransactions(0.2, func(*rand.Rand) [][]byte {
+			return [][]byte{[]byte("a/stock"), []byte("b/total")}
+		})}
+		c.run(2 * time.Second)
+		require.Empty(t, c.changes, cause)
+		c.requireSkip(scheduler.SkipColocationDeclined, cause)
 	}
 }

@@ -19,6 +19,8 @@ const trialBinCount = 3
 type trial struct {
 	// owners holds the changed spans, each with the group that it had before.
 	owners keyspace.Table
+	// pieces holds the same keys, each with the group that the changes gave it. Any other group is not their result.
+	pieces keyspace.Table
 	// baselines holds what the groups served before. No group is in two trials.
 	baselines map[keyspace.GroupID]baseline
 	// minDifference is the least difference in goodput that counts.
@@ -85,6 +87,9 @@ func (r *round) addTrial(source *groupState, span keyspace.Span, pieces []Piece)
 	if len(added.baselines) == 1 {
 		return
 	}
+	for _, piece := range pieces {
+		added.pieces = added.pieces.Replace(keyspace.Route{Span: piece.Span, Group: piece.Group})
+	}
 	added.minDifference = r.MinUtilization * max(added.baselines[source.id].goodput, r.getTolerance()*source.capacity)
 	r.trials = slices.DeleteFunc(r.trials, added.absorb)
 	// More spans could not be restored at once.
@@ -102,6 +107,7 @@ func (t *trial) absorb(earlier *trial) bool {
 		if earlier.undone == nil {
 			maps.Copy(t.baselines, earlier.baselines)
 			t.owners = t.owners.Replace(slices.Collect(earlier.owners.All())...)
+			t.pieces = earlier.pieces.Replace(slices.Collect(t.pieces.All())...)
 			t.minDifference = max(t.minDifference, earlier.minDifference)
 		}
 		return true
@@ -137,8 +143,8 @@ func (r *round) evaluateTrial(t *trial) (hasEnded bool) {
 		t.undone.isRefuted = goodput < t.undone.goodput+t.minDifference
 		return true
 	}
-	if loss > t.minDifference && r.canUndo(t) {
-		r.undoTrial(t, goodput, loss)
+	if loss > t.minDifference && r.undoTrial(t, goodput, loss) {
+		r.recordUndo(t, goodput)
 		return false
 	}
 	return age >= r.Cooldown
@@ -186,37 +192,66 @@ func (r *round) measureTrial(t *trial) (goodput, loss float64) {
 	return goodput, loss
 }
 
-// canUndo reports whether the spans of t may return to their groups now.
-func (r *round) canUndo(t *trial) bool {
+// findUndoObstacle returns why the spans of t may not return to their groups now, or "".
+func (r *round) findUndoObstacle(t *trial) string {
+	if r.view.IsPaused() {
+		return skipDetails[SkipPaused]
+	}
 	for original := range t.owners.All() {
-		group := r.stateByID[original.Group]
 		isRefuted := slices.ContainsFunc(r.undoRecords, func(record *undoRecord) bool {
 			return record.isRefuted && r.now.Monotonic < record.expiresAt && record.overlaps(original.Span)
 		})
-		if isRefuted || group.IsDraining || group.IsShortOfDisk || group.IsAtRouteLimit {
+		if isRefuted {
+			return "an earlier undo did not raise it"
+		}
+		if group := r.stateByID[original.Group]; group.IsDraining || group.IsShortOfDisk || group.IsAtRouteLimit {
+			return fmt.Sprintf("group %d is draining, short of disk or at its route limit", group.id)
+		}
+	}
+	return ""
+}
+
+// isAsPlanned reports whether the changes of t have assigned all keys of route to the group that has it now.
+func (t *trial) isAsPlanned(route keyspace.Route) bool {
+	for piece := range t.pieces.Overlapping(route.Span) {
+		if piece.Group != route.Group {
 			return false
 		}
 	}
-	return !r.view.IsPaused()
+	return true
 }
 
-// undoTrial moves the spans of t back. Their cuts stay until they are quiet. Each repetition waits twice as long.
-func (r *round) undoTrial(t *trial, goodput, loss float64) {
-	record := &undoRecord{spans: t.owners, goodput: goodput, duration: 2 * r.QuietPeriod}
+// undoTrial moves the routes of t back, or records why not. It reports whether any has moved.
+func (r *round) undoTrial(t *trial, goodput, loss float64) (hasMoved bool) {
 	detail := fmt.Sprintf("after the last changes, the goodput of %d groups has fallen from %.0f/s to %.0f/s",
 		len(t.baselines), goodput+loss, goodput)
+	obstacle := r.findUndoObstacle(t)
+	for original := range t.owners.All() {
+		for route := range r.view.Table().Overlapping(original.Span) {
+			switch {
+			case route.Group == original.Group || r.stateByID[route.Group] == nil:
+			case !t.isAsPlanned(route) || !original.Covers(route.Span):
+				r.declineMove(route, SkipUndoDeclined, detail+", but the route has been moved or merged since")
+			case obstacle != "":
+				r.declineMove(route, SkipUndoDeclined, detail+", but "+obstacle)
+			default:
+				r.moveRoute(route, r.stateByID[original.Group], ReasonUndo, detail)
+				hasMoved = true
+			}
+		}
+	}
+	return hasMoved
+}
+
+// recordUndo keeps the changes of t from being repeated. Their cuts stay until they are quiet. Each repetition waits
+// twice as long.
+func (r *round) recordUndo(t *trial, goodput float64) {
+	record := &undoRecord{spans: t.owners, goodput: goodput, duration: 2 * r.QuietPeriod}
 	for original := range t.owners.All() {
 		for _, earlier := range r.undoRecords {
 			if earlier.overlaps(original.Span) {
 				record.duration = max(record.duration, min(2*earlier.duration, r.CutRetention))
 				record.spans = record.spans.Replace(slices.Collect(earlier.spans.All())...)
-			}
-		}
-		for route := range r.view.Table().Overlapping(original.Span) {
-			// An operator may have moved a part elsewhere since, or merged it with other keys.
-			_, isInTrial := t.baselines[route.Group]
-			if route.Group != original.Group && isInTrial && original.Covers(route.Span) {
-				r.moveRoute(route, r.stateByID[original.Group], ReasonUndo, detail)
 			}
 		}
 	}
@@ -226,19 +261,26 @@ func (r *round) undoTrial(t *trial, goodput, loss float64) {
 	t.settledAt = r.now.Monotonic
 }
 
+// describeMove returns the rationale of a decision about route, whose group has evidence.
+func (r *round) describeMove(route keyspace.Route, reason Reason, detail string) Rationale {
+	source := r.stateByID[route.Group]
+	measured := r.findRouteLoad(route)
+	if measured.routeEvidence == nil {
+		measured.routeEvidence = &routeEvidence{Route: route, firstSequence: source.windows.getLatest().sequence}
+	}
+	evidence := r.citeWindows(source.groupEvidence, source.windows.getRecent(r.TrendLength), measured.routeEvidence)
+	return Rationale{Reason: reason, Detail: detail, Load: measured.load, Evidence: evidence}
+}
+
 // moveRoute moves route, whose group has evidence, to target.
 func (r *round) moveRoute(route keyspace.Route, target *groupState, reason Reason, detail string) {
 	source := r.stateByID[route.Group]
-	moved := r.findRouteLoad(route)
-	if moved.routeEvidence == nil {
-		moved.routeEvidence = &routeEvidence{Route: route, firstSequence: source.windows.getLatest().sequence}
-	}
-	source.load -= moved.load
-	target.load += moved.load
-	evidence := r.citeWindows(source.groupEvidence, source.windows.getRecent(r.TrendLength), moved.routeEvidence)
+	rationale := r.describeMove(route, reason, detail)
+	source.load -= rationale.Load
+	target.load += rationale.Load
 	r.addChange(source, Change{
 		Action: ActionMove, Replaced: []keyspace.Route{route},
-		Pieces:    []Piece{{Span: route.Span, Group: target.id, Load: moved.load}},
-		Rationale: Rationale{Reason: reason, Detail: detail, Load: moved.load, Evidence: evidence},
+		Pieces:    []Piece{{Span: route.Span, Group: target.id, Load: rationale.Load}},
+		Rationale: rationale,
 	})
 }

@@ -3,12 +3,14 @@ package scheduler_test
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/control/scheduler"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
@@ -128,4 +130,46 @@ func TestSilentGroupIsALoggedSkip(t *testing.T) {
 	require.Len(t, c.skips, 2)
 	require.Equal(t, scheduler.SkipSilentGroup, c.skips[0].Reason)
 	require.EqualValues(t, 2, c.skips[0].Route.Group)
+}
+
+// newHarmedCluster returns a cluster whose goodput has just fallen, after a relief of group 1 onto group 2.
+func newHarmedCluster(t *testing.T) *cluster {
+	c := newCluster(t, 2)
+	c.traffic = []traffic{newUniform(0.9, 0, 100_000)}
+	c.runUntilChange(2 * time.Second)
+	c.groups[0].limit = 0.2 * capacity
+	c.groups[1].limit = 0.2 * capacity
+	return c
+}
+
+// requireSkip requires a skip with reason, evidence and a detail that contains text.
+func (c *cluster) requireSkip(reason scheduler.Reason, text string) {
+	c.Helper()
+	require.True(c, slices.ContainsFunc(c.skips, func(skip scheduler.Skip) bool {
+		return skip.Reason == reason && strings.Contains(skip.Detail, text) && len(skip.Evidence) > 0
+	}), "no skip %s with %q; reasons: %v", reason, text, c.listSkipReasons())
+}
+
+func TestUndoLeavesARouteThatAnOperatorHasMoved(t *testing.T) {
+	t.Parallel()
+	c := newHarmedCluster(t)
+	key := formatKey(keysPerGroup / 2)
+	c.splitManually(&pb.RouteCut{Key: key, Group: 2})
+	c.run(2500 * time.Millisecond)
+	require.True(t, slices.ContainsFunc(c.changes, isUndo))
+	route, _ := c.catalog.Routes().Find(key)
+	require.EqualValues(t, 2, route.Group)
+	c.requireSkip(scheduler.SkipUndoDeclined, "moved or merged since")
+}
+
+func TestDeclinedUndoIsALoggedSkip(t *testing.T) {
+	t.Parallel()
+	c := newHarmedCluster(t)
+	c.setPaused(true)
+	c.run(2500 * time.Millisecond)
+	require.False(t, slices.ContainsFunc(c.changes, isUndo))
+	c.requireSkip(scheduler.SkipUndoDeclined, "paused")
+	c.setPaused(false)
+	c.run(200 * time.Millisecond)
+	require.True(t, slices.ContainsFunc(c.changes, isUndo))
 }

@@ -136,6 +136,8 @@ const (
 	SkipDividesTransactions Reason = "divides_transactions"
 	SkipUndone              Reason = "undone"
 	SkipSilentGroup         Reason = "silent_group"
+	SkipColocationDeclined  Reason = "colocation_declined"
+	SkipUndoDeclined        Reason = "undo_declined"
 )
 
 // Piece is a route that a change creates. It moves if Group differs from the replaced route's.
