@@ -13,7 +13,8 @@ func (e *Engine) canStartCompaction() bool {
 	isRunning := e.isOpen.Load() && !e.isClosed.Load() && e.failure.Load() == nil
 	isDeferred := e.reclaimer.replacesCompaction.Load() || e.isCompactionDeferred.Load()
 	hasSpace := e.manifests.isReserved.Load() && !e.diskSpace.Load().lacksCompactionSpace
-	return isRunning && hasSpace && (!isDeferred || e.level0Sublevels.Load() >= maxLevel0Sublevels)
+	isUrgent := e.level0Sublevels.Load() >= maxLevel0Sublevels || e.getCompactionPressure() >= 1
+	return isRunning && hasSpace && (!isDeferred || isUrgent)
 }
 
 // compactionGate is Pebble's own concurrency limit, with a condition of the store's.

@@ -82,11 +82,11 @@ func TestCompactionWaitsForTheWeightedDepthOnlyDuringABurst(t *testing.T) {
 		{Total: 80, Weighted: 19}:  false,
 		{Total: 100, Weighted: 20}: true,
 	} {
-		r.setLevel0Depth(depth, 0)
+		r.setBacklog(depth, levelSizes{})
 		require.Equal(t, expected, r.canStartCompaction(), "%+v", depth)
 	}
 	r.world.RunFor(CheckpointInterval)
-	r.setLevel0Depth(lookup.Level0Depth{Total: 80, Weighted: 19}, 0)
+	r.setBacklog(lookup.Level0Depth{Total: 80, Weighted: 19}, levelSizes{})
 	require.True(t, r.canStartCompaction())
 }
 
@@ -104,18 +104,4 @@ func TestOverwrittenKeysAreMergedOnlyBesideMoreNewKeys(t *testing.T) {
 			require.Equal(t, newSpan("da", "db"), plan.regions[0].span)
 		}
 	}
-}
-
-func TestDepthFromBeforeARestartShedsNoWrites(t *testing.T) {
-	const inheritedSublevels = 100
-	r := newTestReplica(t)
-	r.inheritedSublevels = inheritedSublevels
-	isShedding := func(sublevels int) bool {
-		r.setLevel0Depth(lookup.Level0Depth{Total: sublevels, Weighted: sublevels}, 2*maxLevel0Bytes)
-		return r.IsOverloaded()
-	}
-	require.False(t, isShedding(inheritedSublevels+1))
-	require.True(t, isShedding(2*inheritedSublevels))
-	require.False(t, isShedding(0))
-	require.True(t, isShedding(maxLevel0Sublevels+1))
 }

@@ -30,6 +30,9 @@ const (
 	// Pebble gets the inverse of pebbleDescriptorDivisor of the tables' descriptors, and the lookup index the rest.
 	pebbleDescriptorDivisor = 4
 	maxTableDescriptorCount = 16 << 10
+	// Level 0 is compacted at about baseLevelBudgetRatio memory budgets. A larger base level costs more to merge into.
+	baseLevelBudgetRatio = 4
+	maxBaseLevelBytes    = 1 << 30
 	// diskFullBackoff delays a write that found the disk full. Pebble retries a failed compaction
 	// at once, which would otherwise occupy a core.
 	diskFullBackoff = 100 * time.Millisecond
@@ -82,7 +85,7 @@ func (e *Engine) newPebbleOptions(reportCorruption func(error)) *pebble.Options 
 		MaxOpenFiles:          getTableDescriptorCount() / pebbleDescriptorDivisor,
 		L0CompactionThreshold: 2 * compactionSublevels, // Pebble counts a sublevel twice.
 		L0StopWritesThreshold: 1 << 20,                 // Ingestion ignores it; see Engine.IsOverloaded.
-		LBaseMaxBytes:         1 << 30,
+		LBaseMaxBytes:         min(baseLevelBudgetRatio*config.MemoryBudget, maxBaseLevelBytes),
 		FlushSplitBytes:       maxTableSize,
 		CompactionConcurrencyRange: func() (lower, upper int) {
 			return max(1, coreCount/2), max(1, coreCount-1)
@@ -128,6 +131,7 @@ func (e *Engine) openDatabase() (*database, error) {
 		Directory:      config.getDatabaseDirectory(),
 		Budget:         getMaxIndexSize(config.MemoryBudget),
 		MaxFileCount:   getTableDescriptorCount() - getTableDescriptorCount()/pebbleDescriptorDivisor,
+		WrapFile:       e.readAhead.watchFile,
 		RetainedBudget: getRetainedIndexSize(config.MemoryBudget),
 	})
 	d.compactions.canStart = e.canStartCompaction

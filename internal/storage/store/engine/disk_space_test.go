@@ -79,7 +79,7 @@ func TestOverlappingTablesOfDistinctKeysAreNoGarbage(t *testing.T) {
 		r.commitScattered(step*scatteredBatchSize, newPut("", "v"))
 		r.writeCheckpoint()
 	}
-	for _, sample := range r.database.lookupIndex.Survey(nil, getStoredExpiry, func() bool { return true }) {
+	for _, sample := range r.database.lookupIndex.Survey(getStoredExpiry, true, func() bool { return true }) {
 		require.False(t, sample.IsOverwritten && layout.FindNamespace(sample.Key).HoldsRecords(), "key %q", sample.Key)
 	}
 }

@@ -28,5 +28,6 @@
 //  4. Call [Engine.Close], with no lock held.
 //
 // Writes go to a write-back cache. A checkpoint freezes that at one entry, and ingests it into Pebble together with the
-// metadata. The reclaimer rewrites the tables that have much garbage.
+// metadata. Pebble compacts the tables, writes are throttled by its backlog, and the reclaimer rewrites the tables that
+// have much garbage which no compaction would remove.
 package engine

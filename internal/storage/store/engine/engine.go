@@ -89,13 +89,14 @@ type Engine struct {
 	// background runs the timers, writeBackPool the parts of a checkpoint, and sorter the cache's sorts.
 	background, writeBackPool, sorter platform.Executor
 	views                             sync.Pool
-	readAhead                         *readAheadFS
+	readAhead                         *readAhead
 	warmer                            warmer
 	pins                              pinSet
 	reclaimer                         reclaimer
 	manifests                         manifestSpace
-	// inheritedSublevels is the lowest depth of level 0 since the start. It belongs to background.
-	inheritedSublevels int
+	throttle                          writeThrottle
+	// inheritedBacklog is the lowest backlog of compaction since the start. It belongs to background.
+	inheritedBacklog int64
 
 	// useMutex is shared by everything that uses the database, and held exclusively by Close.
 	useMutex sync.RWMutex
@@ -122,6 +123,8 @@ type Engine struct {
 	tableCuts [][]byte
 	// logBytes is the size of the entries applied since the last checkpoint began.
 	logBytes int
+	// committedLayerSize is the size of the active layer after the last entry.
+	committedLayerSize int
 	// writableBytes is that of diskSpace, less the entries since its measurement.
 	writableBytes atomic.Int64
 	// unreclaimedBytes is the entries on a critical disk whose garbage the reclaimer has yet to examine.
@@ -136,7 +139,6 @@ type Engine struct {
 	isOpen               atomic.Bool // Start has run.
 	isClosed             atomic.Bool
 	isCacheFull          atomic.Bool
-	isCompactionBehind   atomic.Bool
 	isCompactionDeferred atomic.Bool
 	diskSpace            atomic.Pointer[diskSpace]
 	isDiskLow            atomic.Bool
@@ -144,6 +146,9 @@ type Engine struct {
 	delaysDeletes        atomic.Bool
 	isWriteBackFailing   atomic.Bool
 	level0Sublevels      atomic.Int32
+	compactionPressure   atomic.Pointer[float64]
+	// compactionEndTime is the monotonic time at which [Engine.isCompacting] ends.
+	compactionEndTime atomic.Int64
 	// burstEndTime is a monotonic time, until which the cache is expected to fill again.
 	burstEndTime              atomic.Int64
 	stagedTableCount          atomic.Uint64
@@ -156,30 +161,29 @@ type Engine struct {
 
 // Open loads the last checkpoint into owner. If the files are corrupt, it starts empty.
 func Open(config Config, owner Owner) (*Engine, error) {
-	readAhead := newReadAheadFS(config.FS, config.Platform)
-	config.FS = readAhead
-	e, err := openFiles(config, owner)
+	readAhead := newReadAhead(config)
+	e, err := openFiles(config, owner, readAhead)
 	if errors.Is(err, ErrCorrupt) {
 		err = quarantineDatabase(config, err)
 		if err == nil {
-			e, err = openFiles(config, owner)
+			e, err = openFiles(config, owner, readAhead)
 		}
 	}
 	if err != nil {
 		readAhead.workers.Close()
 		return nil, err
 	}
-	e.readAhead = readAhead
 	return e, nil
 }
 
-func openFiles(config Config, owner Owner) (*Engine, error) {
+func openFiles(config Config, owner Owner, readAhead *readAhead) (*Engine, error) {
 	if err := checkCorruptionMarker(config); err != nil {
 		return nil, err
 	}
 	e := &Engine{config: config, owner: owner, mutex: config.Mutex, snapshots: map[*snapshotReader]struct{}{}}
 	e.diskSpace.Store(&unmeasuredDisk)
 	e.writableBytes.Store(unmeasuredDisk.writableBytes)
+	e.readAhead = readAhead
 	e.reclaimer.engine = e
 	e.manifests.engine = e
 	e.views.New = func() any { return &View{engine: e} }

@@ -49,7 +49,7 @@ func (f databaseFS) Create(name string, category vfs.DiskWriteCategory) (file vf
 // for milliseconds per table, and a compaction ends with dozens.
 func (f databaseFS) Remove(name string) error {
 	if strings.HasSuffix(name, ".sst") && f.engine.isOpen.Load() && !f.engine.isDiskLow.Load() {
-		defer f.engine.newPacer(func() float64 { return minShare }).pause()
+		defer f.engine.newPacer(func() float64 { return max(minShare, f.engine.getCompactionPressure()) }).pause()
 	}
 	return f.FS.Remove(name)
 }

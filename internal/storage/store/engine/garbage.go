@@ -159,6 +159,8 @@ type planPolicy struct {
 	isDiskLow, isDiskCritical bool
 	// mergedRunCount is the overlapping tables from which a region is merged, or 0 if compactions do that.
 	mergedRunCount int
+	// isCompacting leaves overwritten versions and all but the smallest tables to the compactions.
+	isCompacting bool
 }
 
 // adjustSamples changes samples to what counts under p.
@@ -172,7 +174,7 @@ func (p planPolicy) adjustSamples(samples []lookup.Sample) {
 	for index := range samples {
 		sample := &samples[index]
 		if !p.isDiskLow {
-			sample.IsOverwritten = sample.IsOverwritten && overwrittenSize >= minOverwrittenBytes
+			sample.IsOverwritten = sample.IsOverwritten && !p.isCompacting && overwrittenSize >= minOverwrittenBytes
 			continue
 		}
 		sample.ExcisedSize += sample.MinorExcisedSize
@@ -194,6 +196,8 @@ func (p planPolicy) selectsRegion(r *region) bool {
 		return r.needsMerge || r.getGarbageSize() >= minCriticalGarbageShare*r.size
 	case p.isDiskLow: // Rewrites with little space make small tables, which they would otherwise merge without end.
 		return r.needsMerge || r.getGarbageSize() >= minGarbageShare*r.size
+	case p.isCompacting:
+		return r.isSlowToRead() || r.isCheap() || r.getGarbageSize() >= minGarbageShare*r.size
 	default:
 		return r.getPriority() >= minGarbageShare
 	}

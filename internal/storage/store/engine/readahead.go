@@ -1,8 +1,8 @@
 package engine
 
 import (
-	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -18,6 +18,12 @@ const (
 	// reads serially, and exports nothing until it has applied the operations before a Release.
 	bytesPerDiskRead = 1 << 20
 	diskReadPeriod   = 400 * time.Millisecond
+	// minDiskReadCount keeps a few reads that meet by chance from making a small table hot.
+	minDiskReadCount = 8
+	// The hot tables take at most hotBudgetRatio memory budgets and maxWarmBytes, and as much may be read ahead in each
+	// readAheadRefillTime.
+	hotBudgetRatio      = 4
+	readAheadRefillTime = 30 * time.Second
 	// readAheadInterval bounds the waste if the tables in use do not fit in the page cache.
 	readAheadInterval = time.Minute
 	// maxDemandAge is the time without a waiting read after which a queued table is passed over. The source of a
@@ -30,31 +36,58 @@ const (
 	readAheadWorkerCount    = 2
 )
 
-// readAheadFS reads a whole table into the page cache while its random reads often wait for the disk.
-// The keys of a sale are cold when it opens, and a disk delivers records hundreds of
-// times faster in sequence.
-type readAheadFS struct {
-	vfs.FS
+// readAhead reads a whole table into the page cache while it is hot: its random reads often wait for the disk, and
+// far more often than those of a large store's other tables. The keys of a sale are cold when it opens, and a disk
+// delivers records hundreds of times faster in sequence.
+//
+// It sees only the reads of the lookup index, so compactions, surveys and the loading of indexes make no table hot.
+type readAhead struct {
+	fs       vfs.FS
 	platform platform.Platform
 	workers  platform.Executor
+	// maxHotBytes bounds the total size of the hot tables.
+	maxHotBytes int64
+	// diskReadCount is the random reads of all tables that have waited.
+	diskReadCount atomic.Int64
+
+	mutex sync.Mutex
+	// refillTime is the time at which the budget is maxHotBytes again.
+	refillTime time.Duration
 }
 
-func newReadAheadFS(fs vfs.FS, host platform.Platform) *readAheadFS {
-	return &readAheadFS{FS: fs, platform: host, workers: host.NewPool("read-ahead", readAheadWorkerCount)}
-}
-
-func (f *readAheadFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	file, err := f.FS.Open(name, options...)
-	if err != nil || !strings.HasSuffix(name, ".sst") || file.Fd() == vfs.InvalidFd { // Such a file is in memory.
-		return file, err
+func newReadAhead(config Config) *readAhead {
+	return &readAhead{
+		fs:          config.FS,
+		platform:    config.Platform,
+		workers:     config.Platform.NewPool("read-ahead", readAheadWorkerCount),
+		maxHotBytes: min(hotBudgetRatio*config.MemoryBudget, maxWarmBytes),
 	}
-	return &readAheadFile{File: file, fs: f, name: name}, nil
+}
+
+// watchFile returns a handle of the table name that counts the reads of file.
+func (r *readAhead) watchFile(name string, file vfs.File) vfs.File {
+	if file.Fd() == vfs.InvalidFd { // Such a file is in memory.
+		return file
+	}
+	return &readAheadFile{File: file, readAhead: r, name: name}
+}
+
+// reserveBytes takes size from the budget, and reports whether it had as much.
+func (r *readAhead) reserveBytes(size int64, now time.Duration) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	refillTime := max(r.refillTime, now) + time.Duration(float64(readAheadRefillTime)*float64(size)/float64(r.maxHotBytes))
+	if refillTime > now+readAheadRefillTime {
+		return false
+	}
+	r.refillTime = refillTime
+	return true
 }
 
 // loadTable reads a table into the page cache. It runs on a worker, and ignores errors: the table may have been
 // deleted, and damage is reported by the read that needs the data.
-func (f *readAheadFS) loadTable(name string) {
-	file, err := f.FS.Open(name, vfs.RandomReadsOption) // The kernel's own read-ahead would queue megabytes.
+func (r *readAhead) loadTable(name string) {
+	file, err := r.fs.Open(name, vfs.RandomReadsOption) // The kernel's own read-ahead would queue megabytes.
 	if err != nil {
 		return
 	}
@@ -70,25 +103,29 @@ func (f *readAheadFS) loadTable(name string) {
 // readAheadFile counts the reads of a table that waited for the disk.
 type readAheadFile struct {
 	vfs.File
-	fs   *readAheadFS
-	name string
+	readAhead *readAhead
+	name      string
 
 	mutex sync.Mutex
 	// diskReadCount is the reads that have waited since periodStart, which is in the future after a read-ahead.
-	diskReadCount int64
-	periodStart   time.Duration
-	size          int64 // 0 until a read has waited.
-	lastWaitTime  time.Duration
-	isQueued      bool
+	// earlierReadCount is the count of all tables before those.
+	diskReadCount, earlierReadCount int64
+	periodStart                     time.Duration
+	size                            int64 // 0 until a read has waited.
+	// lastWaitTime and lastWaitEnd are the time and the end offset of the last read that has waited.
+	lastWaitTime time.Duration
+	lastWaitEnd  int64
+	isQueued     bool
 }
 
 func (f *readAheadFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	startTime := f.fs.platform.Monotonic()
+	r := f.readAhead
+	startTime := r.platform.Monotonic()
 	count, err := f.File.ReadAt(buffer, offset)
-	if now := f.fs.platform.Monotonic(); now-startTime >= minDiskReadTime && f.recordDiskRead(now) {
-		f.fs.workers.Submit(func() {
-			if f.startLoad(f.fs.platform.Monotonic()) {
-				f.fs.loadTable(f.name)
+	if now := r.platform.Monotonic(); now-startTime >= minDiskReadTime && f.recordDiskRead(offset, count, now) {
+		r.workers.Submit(func() {
+			if f.startLoad(r.platform.Monotonic()) {
+				r.loadTable(f.name)
 			}
 		})
 	}
@@ -96,10 +133,16 @@ func (f *readAheadFile) ReadAt(buffer []byte, offset int64) (int, error) {
 }
 
 // recordDiskRead reports whether the table should now be queued for a worker.
-func (f *readAheadFile) recordDiskRead(now time.Duration) bool {
+func (f *readAheadFile) recordDiskRead(offset int64, size int, now time.Duration) bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	isSequential := offset > 0 && offset == f.lastWaitEnd // A scan, an export or a rewrite reads each block once.
 	f.lastWaitTime = now
+	f.lastWaitEnd = offset + int64(size)
+	if isSequential {
+		return false
+	}
+	totalCount := f.readAhead.diskReadCount.Add(1)
 	if f.isQueued || now < f.periodStart {
 		return false
 	}
@@ -110,25 +153,34 @@ func (f *readAheadFile) recordDiskRead(now time.Duration) bool {
 		}
 		f.size = info.Size()
 	}
-	if now-f.periodStart > diskReadPeriod {
+	if f.diskReadCount == 0 || now-f.periodStart > diskReadPeriod {
 		f.periodStart = now
 		f.diskReadCount = 0
+		f.earlierReadCount = totalCount - 1
 	}
 	f.diskReadCount++
-	f.isQueued = f.diskReadCount*bytesPerDiskRead >= f.size
+	isFrequent := f.diskReadCount >= minDiskReadCount && f.diskReadCount*bytesPerDiskRead >= f.size
+	// Each hot table has at least the part of all waiting reads that it takes of maxHotBytes, so together they fit.
+	readShare := float64(f.diskReadCount) / float64(totalCount-f.earlierReadCount)
+	f.isQueued = isFrequent && readShare*float64(f.readAhead.maxHotBytes) >= float64(f.size)
 	return f.isQueued
 }
 
-// startLoad reports whether the queued table is still in demand. If not, its next waiting read queues it again.
+// startLoad reports whether the queued table is still in demand, and within the budget. If it is not in demand, its
+// next waiting read queues it again.
 func (f *readAheadFile) startLoad(now time.Duration) bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.isQueued = false
 	if now-f.lastWaitTime > maxDemandAge {
 		f.periodStart = now
+		f.earlierReadCount = f.readAhead.diskReadCount.Load() - f.diskReadCount
+		return false
+	}
+	f.diskReadCount = 0
+	if !f.readAhead.reserveBytes(f.size, now) {
 		return false
 	}
 	f.periodStart = now + readAheadInterval
-	f.diskReadCount = 0
 	return true
 }

@@ -1,7 +1,9 @@
 package engine
 
 import (
+	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -31,6 +33,18 @@ func (d *slowDisk) Open(name string, options ...vfs.OpenOption) (vfs.File, error
 	return slowFile{file, d, name}, err
 }
 
+const testHotBytes = 16 << 20
+
+func (d *slowDisk) newReadAhead() *readAhead {
+	return newReadAhead(Config{FS: d, Platform: d, MemoryBudget: testHotBytes / hotBudgetRatio})
+}
+
+func (d *slowDisk) openWatched(t *testing.T, r *readAhead, name string) vfs.File {
+	file, err := d.Open(name)
+	require.NoError(t, err)
+	return r.watchFile(name, file)
+}
+
 type slowFile struct {
 	vfs.File
 	disk *slowDisk
@@ -53,7 +67,7 @@ func (f slowFile) Prefetch(offset, _ int64) error {
 }
 
 func TestTableIsReadAheadOnlyWhileManyOfItsReadsWait(t *testing.T) {
-	const tableSize, readCount = 4 << 20, 1000
+	const tableSize, readCount = 8 << 20, 2000
 	for name, test := range map[string]struct {
 		readTime, readInterval time.Duration
 		expectedCount          int
@@ -61,7 +75,7 @@ func TestTableIsReadAheadOnlyWhileManyOfItsReadsWait(t *testing.T) {
 		"in the page cache": {5 * time.Microsecond, 0, 0},
 		"rarely read":       {200 * time.Microsecond, time.Second, 0},
 		"cold and hot":      {200 * time.Microsecond, 0, 1},
-		"evicted again":     {200 * time.Microsecond, readAheadInterval / 800, 2},
+		"evicted again":     {200 * time.Microsecond, readAheadInterval / 1600, 2},
 	} {
 		world := simworld.NewWorld(1)
 		process := world.NewProcess("store", transport.RoleNode)
@@ -71,8 +85,7 @@ func TestTableIsReadAheadOnlyWhileManyOfItsReadsWait(t *testing.T) {
 		require.NoError(t, err)
 		_, err = file.Write(make([]byte, tableSize))
 		require.NoError(t, err)
-		file, err = newReadAheadFS(disk, disk).Open("1.sst")
-		require.NoError(t, err)
+		file = disk.openWatched(t, disk.newReadAhead(), "1.sst")
 		for index := range int64(readCount) {
 			_, err = file.ReadAt(make([]byte, 1), index*4096)
 			require.NoError(t, err)
@@ -92,8 +105,7 @@ func TestQueuedTableIsReadAheadOnlyWhileItIsInDemand(t *testing.T) {
 	require.NoError(t, err)
 	_, err = file.Write(make([]byte, 8*bytesPerDiskRead))
 	require.NoError(t, err)
-	file, err = newReadAheadFS(disk, disk).Open("1.sst")
-	require.NoError(t, err)
+	file = disk.openWatched(t, disk.newReadAhead(), "1.sst")
 	for _, test := range []struct {
 		readCount     int
 		queueTime     time.Duration
@@ -116,10 +128,87 @@ func TestKeepWarmReadsTheTablesOfItsSpansEachMinute(t *testing.T) {
 		r.writeCheckpoint()
 	}
 	disk := &slowDisk{FS: r.disk, prefetchCounts: map[string]int{}}
-	r.readAhead.FS = disk
+	r.readAhead.fs = disk
 	for _, expectedCount := range []int{1, 1, 2} {
 		r.KeepWarm([]keyspace.Span{newSpan("de", "df")})
 		r.world.RunFor(readAheadInterval * 2 / 3)
 		require.Equal(t, []int{expectedCount}, slices.Collect(maps.Values(disk.prefetchCounts)))
+	}
+}
+
+// coldTables is tables of 1 MiB, eight times as many as may be hot, whose reads all wait.
+type coldTables struct {
+	*slowDisk
+	t     *testing.T
+	world *simworld.World
+	files []vfs.File
+}
+
+func newColdTables(t *testing.T) *coldTables {
+	c := &coldTables{t: t, world: simworld.NewWorld(1)}
+	c.slowDisk = &slowDisk{
+		FS:             vfs.NewMem(),
+		Platform:       c.world.NewProcess("store", transport.RoleNode),
+		readTime:       2 * minDiskReadTime,
+		prefetchCounts: map[string]int{},
+	}
+	file, err := c.Create("table", vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	_, err = file.Write(make([]byte, 1<<20))
+	require.NoError(t, err)
+	r := c.newReadAhead()
+	for index := range 8 * testHotBytes >> 20 {
+		require.NoError(t, c.Link("table", fmt.Sprint(index)))
+		c.files = append(c.files, c.openWatched(t, r, fmt.Sprint(index)))
+	}
+	return c
+}
+
+func (c *coldTables) readBlock(tableIndex, blockIndex int) {
+	var block [4096]byte
+	_, err := c.files[tableIndex].ReadAt(block[:], int64(blockIndex*len(block)))
+	require.NoError(c.t, err)
+	c.world.RunFor(time.Millisecond)
+}
+
+func TestOnlyTheHotTablesOfALargeStoreAreReadAhead(t *testing.T) {
+	const hotCount = 4
+	c := newColdTables(t)
+	random := rand.New(rand.NewPCG(1, 0))
+	for range 20_000 {
+		c.readBlock(random.IntN(len(c.files)), random.IntN(256))
+	}
+	require.Empty(t, c.prefetchCounts, "uniform reads")
+	for range 200 {
+		c.readBlock(random.IntN(len(c.files)), random.IntN(256))
+		c.readBlock(random.IntN(hotCount), random.IntN(256))
+		c.readBlock(random.IntN(hotCount), random.IntN(256))
+	}
+	c.now += diskReadPeriod
+	for range 200 {
+		c.readBlock(random.IntN(len(c.files)), random.IntN(256))
+		c.readBlock(random.IntN(hotCount), random.IntN(256))
+	}
+	require.Equal(t, map[string]int{"0": 1, "1": 1, "2": 1, "3": 1}, c.prefetchCounts)
+}
+
+func TestSequentialReadsStartNoReadAhead(t *testing.T) {
+	c := newColdTables(t)
+	for blockIndex := range 256 {
+		c.readBlock(0, blockIndex)
+	}
+	require.Empty(t, c.prefetchCounts)
+}
+
+func TestReadAheadKeepsToItsBudget(t *testing.T) {
+	c := newColdTables(t)
+	for round := 1; round <= 2; round++ {
+		for tableIndex := range c.files {
+			for index := range minDiskReadCount {
+				c.readBlock(tableIndex, 2*index)
+			}
+		}
+		require.Len(t, c.prefetchCounts, round*testHotBytes>>20)
+		c.now += readAheadRefillTime
 	}
 }

@@ -43,7 +43,7 @@ const (
 // the database. That changes no logical state, so each replica does it alone.
 //
 // Pebble's compactions cannot do this: they do not know expiry, they start only when a level grows, and they
-// never merge the tables of the last level.
+// never merge the tables of the last level. While writes keep them busy, they alone remove the overwritten versions.
 type reclaimer struct {
 	engine    *Engine
 	executor  platform.Executor
@@ -53,8 +53,8 @@ type reclaimer struct {
 	// isBehind is true while garbage is a threat.
 	isBehind     atomic.Bool
 	garbageBytes atomic.Uint64
-	// replacesCompaction is true while rewrites reach most of level 0. A compaction would copy the same
-	// records, expired ones too, until a rewrite cancelled it.
+	// replacesCompaction is true while rewrites reach most of level 0, for another reason than overwritten versions.
+	// A compaction would copy the same records, expired ones too, until a rewrite cancelled it.
 	replacesCompaction atomic.Bool
 	// policy is that of the last plan.
 	policy atomic.Pointer[planPolicy]
@@ -89,6 +89,8 @@ func (r *reclaimer) selectPolicy() planPolicy {
 		policy.mergedRunCount = minMergedRunCount
 	} else if space.lacksCompactionSpace {
 		policy.mergedRunCount = minDeepRunCount
+	} else {
+		policy.isCompacting = !policy.isDiskLow && e.isCompacting()
 	}
 	return policy
 }
@@ -192,12 +194,13 @@ func (r *reclaimer) makePlan() error {
 	defer e.EndUse()
 	rule := *e.durableRule.Load()
 	pacer := e.newPacer(func() float64 { return max(r.getShare(), maxReclamationShare) })
-	samples := e.database.lookupIndex.Survey(nil, getStoredExpiry, func() bool {
+	pause := func() bool {
 		pacer.pause()
 		return !e.isClosed.Load()
-	})
+	}
 	policy := r.selectPolicy()
 	r.policy.Store(&policy)
+	samples := e.database.lookupIndex.Survey(getStoredExpiry, !policy.isCompacting, pause)
 	policy.adjustSamples(samples)
 	comparisonCount := 0
 	slices.SortFunc(samples, func(a, b lookup.Sample) int {
@@ -223,10 +226,11 @@ func (r *reclaimer) makePlan() error {
 func (r *reclaimer) publishPlan() {
 	r.garbageBytes.Store(uint64(max(r.plan.garbageSize, 0)))
 	isMerging := slices.ContainsFunc(r.plan.regions, func(planned region) bool { return planned.needsMerge })
-	r.replacesCompaction.Store(isMerging || r.getPressure() >= minGarbageShare)
+	// Compactions remove the overwritten versions, and the throttle bounds them.
+	pressure := r.getRelativeSize(r.plan.garbageSize - r.plan.overwrittenSize)
+	r.replacesCompaction.Store(isMerging || pressure >= minGarbageShare)
 	isGrowing := r.growthCount >= minGrowthCount || r.isBehind.Load()
-	// The depth of level 0 bounds the overwritten versions.
-	r.isBehind.Store(isGrowing && r.getRelativeSize(r.plan.garbageSize-r.plan.overwrittenSize) > maxGarbageRatio)
+	r.isBehind.Store(isGrowing && pressure > maxGarbageRatio)
 }
 
 // rewriteNextRegion rewrites the start of the plan's first region, or drops the region if the disk lacks the space.

@@ -35,10 +35,10 @@ func (e *Engine) GetDiskStatus() DiskStatus {
 	return status
 }
 
-// IsOverloaded reports whether write-back, compaction or the reclamation of disk space is behind.
-// The caller then sheds writes. It never blocks.
+// IsOverloaded reports whether write-back or the reclamation of disk space is behind, or writes exceed the rate that
+// the backlog of compaction permits. The caller then sheds writes. It never blocks.
 func (e *Engine) IsOverloaded() bool {
-	return e.isCacheFull.Load() || e.isCompactionBehind.Load() || e.reclaimer.isBehind.Load()
+	return e.isCacheFull.Load() || e.throttle.isExhausted(e.config.Platform.Monotonic) || e.reclaimer.isBehind.Load()
 }
 
 // GetMaxDataBytes returns an upper bound of the size of all records. It never blocks.

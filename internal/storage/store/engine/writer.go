@@ -54,8 +54,11 @@ func (w *Writer) Commit(size int, pinID PinID) {
 	e := w.engine
 	e.logBytes += size
 	e.chargeDiskSpace(size)
+	// A hot key's writes add nothing to the next checkpoint, and neither do the records that reads have cached.
+	e.throttle.chargeBytes(min(size, max(e.cache.ActiveSize()-e.committedLayerSize, 0)), e.config.Platform.Monotonic)
 	e.startPin(pinID)
 	e.maintainCache()
+	e.committedLayerSize = e.cache.ActiveSize()
 }
 
 // Fail ends an entry that may have applied in part, and returns err. It stops the engine.

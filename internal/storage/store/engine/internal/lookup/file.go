@@ -156,9 +156,10 @@ func readBlock(handle vfs.File, extent block.Handle, buffer *[]byte) ([]byte, er
 	return verifyBlock(*buffer, extent)
 }
 
+func (f *file) getPath() string { return f.index.config.FS.PathJoin(f.index.config.Directory, f.name) }
+
 func (f *file) open() (vfs.File, error) {
-	config := &f.index.config
-	return config.FS.Open(config.FS.PathJoin(config.Directory, f.name), vfs.RandomReadsOption)
+	return f.index.config.FS.Open(f.getPath(), vfs.RandomReadsOption)
 }
 
 // load leaves the file unloaded after any error. Pebble then reads it, and reports damage.
@@ -178,6 +179,9 @@ func (f *file) load() *metadata {
 		f.isUnusable.Store(true)
 		_ = handle.Close() // It was only read.
 		return nil
+	}
+	if wrapFile := f.index.config.WrapFile; wrapFile != nil {
+		handle = wrapFile(f.getPath(), handle)
 	}
 	f.handle = handle
 	f.metadata.Store(loaded)

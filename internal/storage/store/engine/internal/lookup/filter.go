@@ -39,7 +39,7 @@ const (
 type FilterPolicy struct {
 	// Summary, unless it is nil, receives the keys of each table.
 	Summary *Summary
-	// DetectsNewKeys lets a table whose keys are new to Summary weigh less in [Level0Depth].
+	// DetectsNewKeys lets a table whose keys are new to Summary and to its index weigh less in [Level0Depth].
 	DetectsNewKeys bool
 }
 
@@ -61,6 +61,9 @@ func (p FilterPolicy) NewWriter(pebble.FilterType) pebble.FilterWriter {
 type filterWriter struct {
 	policy   FilterPolicy
 	firstKey string
+	keyCount int
+	// sampledKey is a key from the second half of the table.
+	sampledKey []byte
 	// hashes is in chunks, so that it is not copied as it grows.
 	hashes [][]uint64
 }
@@ -73,17 +76,17 @@ func (w *filterWriter) AddKey(key []byte) {
 	if len(w.hashes) == 0 || len(w.hashes[len(w.hashes)-1]) == chunkSize {
 		w.hashes = append(w.hashes, make([]uint64, 0, chunkSize))
 	}
+	w.keyCount++
+	if w.keyCount&(w.keyCount-1) == 0 {
+		w.sampledKey = append(w.sampledKey[:0], key...)
+	}
 	last := &w.hashes[len(w.hashes)-1]
 	*last = append(*last, hashKey(key))
 }
 
 func (w *filterWriter) Finish(buffer []byte) []byte {
-	keyCount := 0
-	for _, chunk := range w.hashes {
-		keyCount += len(chunk)
-	}
 	// No key starts in the last stripe.
-	stripeCount := (keyCount+keyCount/keysPerSpareRow)/ribbonWidth + 2
+	stripeCount := (w.keyCount+w.keyCount/keysPerSpareRow)/ribbonWidth + 2
 	equations := make([]uint64, stripeCount*ribbonWidth)
 	newCount := 0
 	for _, chunk := range w.hashes {
@@ -93,9 +96,12 @@ func (w *filterWriter) Finish(buffer []byte) []byte {
 		addEquations(equations, chunk)
 	}
 	if w.policy.Summary != nil {
-		w.policy.Summary.newKeyTables.Store(w.firstKey, w.policy.DetectsNewKeys && newCount > keyCount*7/8)
+		// The summary knows only recent keys, so overwrites all over a large store are new to it too.
+		hasNewKeys := w.policy.DetectsNewKeys && newCount > w.keyCount*7/8 && w.policy.Summary.index.isAbsent(w.sampledKey)
+		w.policy.Summary.newKeyTables.Store(w.firstKey, hasNewKeys)
 	}
 	w.hashes = nil
+	w.keyCount = 0
 	return appendSolution(buffer, equations)
 }
 

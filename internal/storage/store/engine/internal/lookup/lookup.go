@@ -47,6 +47,8 @@ type Config struct {
 	Budget, RetainedBudget int64
 	// MaxFileCount bounds the loaded files, each of which is open.
 	MaxFileCount int
+	// WrapFile, unless it is nil, wraps the handle through which lookups and iterators read the table at path.
+	WrapFile func(path string, handle vfs.File) vfs.File
 }
 
 // Stats describes an index.

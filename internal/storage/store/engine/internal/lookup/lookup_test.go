@@ -294,7 +294,7 @@ func TestSurveyEstimatesWhatTheTablesHold(t *testing.T) {
 	})
 	countPairs := func(matches func(Sample) bool) (count float32) {
 		getExpiry := func(_, value []byte) int64 { return int64(value[0]) }
-		for _, sample := range d.index.Survey(nil, getExpiry, func() bool { return true }) {
+		for _, sample := range d.index.Survey(getExpiry, true, func() bool { return true }) {
 			if matches(sample) {
 				count += sample.PairCount
 			}

@@ -27,6 +27,7 @@ const (
 //
 // A key sets bits in one word, so that tables can be added while lookups run. A nil Summary covers nothing.
 type Summary struct {
+	index *Index
 	words []atomic.Uint64
 	// freeKeyCount is guarded by the index's summaryMutex.
 	freeKeyCount int
@@ -46,7 +47,11 @@ func (x *Index) ReserveSummary(keyCount int) *Summary {
 	defer x.summaryMutex.Unlock()
 	if x.openSummary == nil || x.openSummary.freeKeyCount < keyCount {
 		capacity := min(summaryIngestionCount*keyCount, maxKeyCount)
-		x.openSummary = &Summary{words: make([]atomic.Uint64, capacity/summaryKeysPerWord), freeKeyCount: capacity}
+		x.openSummary = &Summary{
+			index:        x,
+			words:        make([]atomic.Uint64, capacity/summaryKeysPerWord),
+			freeKeyCount: capacity,
+		}
 	}
 	x.openSummary.freeKeyCount -= keyCount
 	return x.openSummary

@@ -68,12 +68,13 @@ type tableSurvey struct {
 	isCompared bool
 }
 
-// Survey appends samples of all tables to samples, in no particular order. It reads each table only once,
-// and calls pause in between, until that returns false. Calls must not overlap.
-func (x *Index) Survey(samples []Sample, getExpiry ExpiryDecoder, pause func() bool) []Sample {
+// Survey returns samples of all tables, in no particular order. It reads each table only once, and calls pause in
+// between, until that returns false. Without comparesTables, [Sample.IsOverwritten] and [Sample.IsDeleted] are set only
+// as far as earlier calls have found. Calls must not overlap.
+func (x *Index) Survey(getExpiry ExpiryDecoder, comparesTables bool, pause func() bool) (samples []Sample) {
 	v := x.version.Load()
 	if v == nil {
-		return samples
+		return nil
 	}
 	usedSizes := map[*file]uint64{}
 	for _, t := range slices.Concat(v.runs...) {
@@ -85,7 +86,7 @@ func (x *Index) Survey(samples []Sample, getExpiry ExpiryDecoder, pause func() b
 			t.survey, _ = t.takeSamples(getExpiry) // Damage is found by other reads, and a deleted table needs none.
 		}
 	}
-	if !v.markOverwrittenSamples(pause) {
+	if comparesTables && !v.markOverwrittenSamples(pause) {
 		return nil
 	}
 	var deletedSpans keyspace.Intervals
