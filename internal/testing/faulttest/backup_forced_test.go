@@ -107,8 +107,12 @@ func TestRecoveryNeedsTheGroupCountIfAnUnlistedGroupIsDown(t *testing.T) {
 				request.GroupCount = groupCount
 				require.Contains(t, c.pollRecovery(request).GetRefusal(), "--group-count")
 			}
+			expectedError := "group 1 was forced"
+			if forced == targetGroup { // It has no route, so it is not asked for a pin.
+				expectedError = "no route contains the keys"
+			}
 			b := c.runBackup()
-			require.Error(t, b.err, "the backup has %v", b.values)
+			require.ErrorContains(t, b.err, expectedError, "the backup has %v", b.values)
 			c.requireNoRead(c.newClient(), movedKey)
 
 			c.endFaults()
@@ -147,7 +151,7 @@ func TestBackupNeedsTheTargetOfAForcedSource(t *testing.T) {
 	})
 	c.runFor(15 * time.Second)
 	b := c.runBackup()
-	require.Error(t, b.err, "the backup has %v", b.values)
+	require.ErrorContains(t, b.err, "group 1 was forced", "the backup has %v", b.values)
 	c.endFaults()
 	c.finishRecovery()
 	require.Equal(t, "sold", c.waitForBackup(c.startBackup(nil)).values[movedKey])
