@@ -147,8 +147,9 @@ func (r *recoverer) startAttempt(
 		return
 	}
 	listedGroups := r.listGroupIDs()
-	r.surveyGroups(func(groups []*surveyedGroup) {
-		response, inventories := r.evaluateSurvey(request, groups)
+	r.runSurvey(request, "", func(
+		groups []*surveyedGroup, response *pb.RecoverClusterResponse, inventories []*pb.GroupInventory,
+	) {
 		if request.DryRun || inventories == nil {
 			done(response)
 			return

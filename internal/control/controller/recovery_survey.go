@@ -105,6 +105,26 @@ func (r *recoverer) surveyGroups(done func([]*surveyedGroup)) {
 	runConcurrently(calls, func(error) { completeInventories(groups, func() { done(groups) }) })
 }
 
+// runSurvey passes the groups and the results of [recoverer.evaluateSurvey] to done. Unsealed groups answer at
+// different times, so both ends of one move can seem to serve its keys. A refusal is therefore final only if the next
+// survey repeats it. previousRefusal is empty for the first survey.
+func (r *recoverer) runSurvey(
+	request *pb.RecoverClusterRequest, previousRefusal string,
+	done func([]*surveyedGroup, *pb.RecoverClusterResponse, []*pb.GroupInventory),
+) {
+	r.surveyGroups(func(groups []*surveyedGroup) {
+		response, sealable := r.evaluateSurvey(request, groups)
+		switch {
+		case response.Refusal == "" || response.Refusal == previousRefusal:
+			done(groups, response, sealable)
+		case previousRefusal == "":
+			r.runSurvey(request, response.Refusal, done)
+		default:
+			done(groups, &pb.RecoverClusterResponse{WaitReason: "the groups have changed during the survey"}, nil)
+		}
+	})
+}
+
 // completeInventories reads all pages of each group's inventory. A group that fails to send them counts as silent.
 func completeInventories(groups []*surveyedGroup, done func()) {
 	var calls []func(done func(error))
