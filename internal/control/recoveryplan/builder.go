@@ -10,6 +10,10 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
+// maxAutomaticDeletionCount is the number of released copies from which a plan retains further ones. Each directive
+// lists the copies that are not retained, and one released span of a forced log is cut at each change of its owner.
+const maxAutomaticDeletionCount = 500
+
 // builder is the state of one call of [Build].
 type builder struct {
 	plan            *Plan
@@ -18,6 +22,8 @@ type builder struct {
 	groups []*group
 	// copies is the stored spans of all groups.
 	copies []*spanState
+	// automaticDeletionCount is the number of the plan's old copies that are neither imported nor retained.
+	automaticDeletionCount int
 }
 
 func (b *builder) addGroup(inventory *pb.GroupInventory) error {
@@ -105,7 +111,8 @@ func (b *builder) assignInterval(interval keyspace.Span, copies []*spanState) er
 		// An old copy keeps its origin too. A later plan would otherwise take it for a complete one.
 		isOrigin := upper.isIncomplete(interval)
 		isImported = isImported && isOrigin
-		awaitsDelete := state.GetPhase() == pb.InventorySpan_RELEASED && state.GetRank() == 0 && cause == ""
+		awaitsDelete := state.GetPhase() == pb.InventorySpan_RELEASED && state.GetRank() == 0 && cause == "" &&
+			b.automaticDeletionCount < maxAutomaticDeletionCount
 		isRetained = isRetained || !isImported && !awaitsDelete
 		handoff := keyspace.Route{
 			Span:        interval,
@@ -115,6 +122,9 @@ func (b *builder) assignInterval(interval keyspace.Span, copies []*spanState) er
 		}
 		if !isOrigin && state.GetOriginGroup() == 0 && b.extendOldCopy(state, OldCopy{handoff, isRetained}) {
 			continue
+		}
+		if !isImported && !isRetained {
+			b.automaticDeletionCount++
 		}
 		handoff.ID = b.issueRouteID()
 		oldCopyIndex := len(b.plan.OldCopies)

@@ -66,8 +66,9 @@ type Plan struct {
 // OldCopy is a handoff whose source stores a copy that does not own its keys.
 type OldCopy struct {
 	keyspace.Route
-	// IsRetained is set unless the owner imports the copy or provably has imported it. No directive may list such a
-	// handoff until the operator discards it, because its target would then delete the copy.
+	// IsRetained is set unless the owner imports the copy or provably has imported it, and also beyond
+	// maxAutomaticDeletionCount of the latter. No directive may list such a handoff until the operator discards it,
+	// because its target would then delete the copy.
 	IsRetained bool
 }
 

@@ -195,3 +195,27 @@ func TestMalformedInventoriesAreRefused(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 	}
 }
+
+// The old log of group 1 has released one span, whose keys now alternate between groups 2 and 3. A directive that
+// listed all of its pieces would exceed a frame.
+func TestPlanRetainsReleasedCopiesBeyondTheLimit(t *testing.T) {
+	const routeCount = 2 * maxAutomaticDeletionCount
+	stale := newInventory(1, newSpan("", pb.InventorySpan_RELEASED, 2, 2))
+	stale.IsForced = true
+	owners := []*pb.GroupInventory{newInventory(2), newInventory(3)}
+	for index := range routeCount {
+		start := ""
+		if index > 0 {
+			start = fmt.Sprintf("%05d", index)
+		}
+		owner := owners[index%2]
+		other := owners[1-index%2]
+		owner.Spans = append(owner.Spans, newSpan(start, pb.InventorySpan_OWNED, 3, owner.Group))
+		other.Spans = append(other.Spans, newAbsent(start))
+	}
+	plan := mustBuild(t, stale, owners[0], owners[1])
+	require.Empty(t, plan.LossySpans)
+	require.Len(t, plan.OldCopies, routeCount)
+	deleted := slices.DeleteFunc(plan.OldCopies, func(oldCopy OldCopy) bool { return oldCopy.IsRetained })
+	require.Len(t, deleted, maxAutomaticDeletionCount)
+}
