@@ -20,7 +20,9 @@ const (
 	// forceTimeout covers a replica's wait for the members that do not answer.
 	forceTimeout = 10 * time.Second
 	// surveyTimeout covers the catalog's wait for the replicas that do not answer.
-	surveyTimeout = 5 * time.Second
+	surveyTimeout = 10 * time.Second
+	// discardOutageTimeout is how long a discard that has begun waits for an unavailable catalog.
+	discardOutageTimeout = time.Minute
 )
 
 // RecoveryOptions is the operator's part of a forced recovery.
@@ -108,15 +110,24 @@ func (c *Client) ForceRecover(ctx context.Context, id keyspace.GroupID, options 
 }
 
 // DiscardOldCopies lets the groups delete the copies that recoveries have retained. They delete a limited number at a
-// time, so it returns once they have begun with the last ones.
+// time, so it returns once they have begun with the last ones. That can take minutes, so after the first batch it
+// tolerates a short outage of the catalog.
 func (c *Client) DiscardOldCopies(ctx context.Context) error {
+	var lastAnswerTime time.Time
 	return c.waitUntil(ctx, func() (pending string, _ error) {
-		request := &pb.DiscardOldCopies{RequestId: c.newRequestID()}
-		if _, err := callCatalog(ctx, c, api.DiscardOldCopies, request); err != nil {
-			return "", err
+		var status documents.Status
+		_, err := callCatalog(ctx, c, api.DiscardOldCopies, &pb.DiscardOldCopies{RequestId: c.newRequestID()})
+		if err == nil {
+			lastAnswerTime = time.Now()
+			status, err = c.GetStatus(ctx)
 		}
-		status, err := c.GetStatus(ctx)
-		if err != nil || len(status.OldCopyGroups) == 0 {
+		hasBegun := !lastAnswerTime.IsZero()
+		switch {
+		case hasBegun && rpc.GetCode(err) == rpc.CodeNotFound: // An unanswered request has discarded the last batch.
+			return "", nil
+		case hasBegun && isTemporary(err) && time.Since(lastAnswerTime) < discardOutageTimeout:
+			return err.Error(), nil
+		case err != nil || len(status.OldCopyGroups) == 0:
 			return "", err
 		}
 		return fmt.Sprintf("the groups %v are deleting old copies, and have more", status.OldCopyGroups), nil

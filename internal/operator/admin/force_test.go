@@ -3,7 +3,9 @@ package admin
 import (
 	"net"
 	"sync/atomic"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -96,4 +98,29 @@ func TestForceRecoverContinuesTheNewestLog(t *testing.T) {
 	require.Equal(t, group.ListAddresses()[1], recovery.Source)
 	c.runTask(func() {})
 	require.Equal(t, []int{1}, forcedIndexes)
+}
+
+// The catalog applies the second and last batch, but then has no leader for longer than the call timeout.
+func TestDiscardOldCopiesOutlastsACatalogOutage(t *testing.T) {
+	t.Parallel()
+	c := newFakeCluster(t)
+	c.status = documents.Status{OldCopyGroups: []keyspace.GroupID{1}}
+	server, address := c.startProcess(&pb.ProcessDescription{})
+	var requestIDs []uint64
+	rpc.Handle(server, api.DiscardOldCopies, c.executor,
+		func(request *pb.DiscardOldCopies, reply func(*pb.CommandResult, error)) {
+			requestIDs = slices.Compact(append(requestIDs, request.RequestId))
+			switch len(requestIDs) {
+			case 1:
+				reply(&pb.CommandResult{}, nil)
+			case 2:
+				reply(nil, rpc.Errorf(rpc.CodeUnavailable, "the leader has changed"))
+			default:
+				reply(nil, rpc.Errorf(rpc.CodeNotFound, "no group retains an old copy"))
+			}
+		})
+	client, ctx := c.newClient(address)
+	client.config.CallTimeout = 2 * time.Second
+	require.NoError(t, client.DiscardOldCopies(ctx))
+	require.ErrorContains(t, client.DiscardOldCopies(ctx), "no group retains an old copy")
 }
