@@ -37,6 +37,8 @@ type observer struct {
 	nextSkipLine map[string]time.Duration // By reason.
 	routesPeak   int
 	samples      []result.LoadSample
+	// skippedVersionCount is the number of catalog versions that forced recoveries have skipped during the run.
+	skippedVersionCount uint64
 
 	audit          *checker.CatalogAudit // Nil unless the run is checked.
 	auditedVersion uint64
@@ -117,7 +119,9 @@ func (o *observer) poll(ctx context.Context) (documents.Status, error) {
 	if err != nil {
 		return status, err
 	}
-	o.status.Store(&status)
+	if previous := o.status.Swap(&status); previous.Catalog.Version < status.RecoveryVersion {
+		o.skippedVersionCount += status.RecoveryVersion - previous.Catalog.Version - 1
+	}
 	o.routesPeak = max(o.routesPeak, status.RouteCount)
 	added, err := o.run.admin.ListDecisions(ctx, admin.DecisionFilter{AfterSequence: o.sequence})
 	if err != nil {
@@ -182,7 +186,7 @@ func (o *observer) summarize(ctx context.Context, document *result.Document) {
 	}
 	final := o.status.Load()
 	control := &document.ControlPlane
-	control.CatalogChanges = final.Catalog.Version - o.initial.Catalog.Version
+	control.CatalogChanges = final.Catalog.Version - o.initial.Catalog.Version - o.skippedVersionCount
 	control.BytesMoved = final.BytesMoved - o.initial.BytesMoved
 	control.RoutesStart = o.initial.RouteCount
 	control.RoutesPeak = o.routesPeak
