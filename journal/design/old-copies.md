@@ -31,6 +31,20 @@ In each remaining loss, all three members of an old configuration run, and two o
 down since. Those are the inputs of a power loss at that time, after which a group must serve without the catalog. Such replicas still wait a
 second for a catalog that they reach.
 
+## What the model omits
+
+It has no joint configuration, no declaration, and no catalog that answers only some replicas. Tests on real replicas cover those (simulated).
+
+| History | Result |
+| --- | --- |
+| Three of the four members of a swap return with disks from one of its steps, 48 seeds | No leader in the 18 in which they know the joint configuration, because a suspect needs all four voters. 7 elect one in a plain configuration whose voters all run, so the limit now says voters, not members |
+| All three voters run, two from copies, and the catalog answers all but the replaced one | **A leader without the later writes,** although the limit required a silent catalog. Fixed |
+| One of two voters is cut off, declared lost and replaced, and never stops. The other starts from a copy | A leader without the later writes. The inputs equal those of a restart of one voter, which must not wait for the catalog, so it is a second limit |
+
+The confirmation only ended a wait, whatever it listed. Now, while all replicas that answer are suspect, none votes in a configuration with a voter that the catalog has retired.
+That voter stops as soon as it reaches the catalog, and the others would then wait for it too, so the rule adds no new kind of outage. An ID above all listed ones is not retired: the list may be older than it.
+Withholding replies from a retired peer was rejected, because they can precede the catalog's answer. So a majority of the old voters that reaches no catalog still elects a leader.
+
 ## What failed
 
 `node declare-lost` ignored a member without a vote, so it did not end the new wait. An ordinary declaration counts as an empty disk, so with one

@@ -53,6 +53,8 @@ type State struct {
 	lostIDs []uint64
 	// confirmedIDs is the last argument of RecordConfirmedIDs.
 	confirmedIDs []uint64
+	// listedIDs is the last argument of RecordListedIDs.
+	listedIDs []uint64
 	// waivedID is the argument of WaiveDemotedMember, or 0.
 	waivedID uint64
 }
@@ -81,6 +83,19 @@ func (s *State) RecordReply(id uint64, reply Reply) {
 
 // RecordConfirmedIDs records the members that, at some time since this start, the catalog had not begun to replace.
 func (s *State) RecordConfirmedIDs(ids []uint64) { s.confirmedIDs = ids }
+
+// RecordListedIDs records the replicas, departing ones too, that the catalog has listed at some time since this start.
+func (s *State) RecordListedIDs(ids []uint64) { s.listedIDs = ids }
+
+// ListRetiredVoters returns the other voters of newest that the catalog no longer lists, unless they are declared lost.
+// Such a voter stops once it reaches the catalog, and shows that the group has left newest. An ID above all listed ones
+// may have been issued since.
+func (s *State) ListRetiredVoters(newest *pb.Membership) []uint64 {
+	return slices.DeleteFunc(membership.ListVoters(newest), func(id uint64) bool {
+		hasSuccessor := slices.ContainsFunc(s.listedIDs, func(listedID uint64) bool { return listedID > id })
+		return !hasSuccessor || slices.Contains(s.listedIDs, id) || id == s.id || s.IsLost(id)
+	})
+}
 
 // WaiveDemotedMember records an operator's statement that the disk of the demoted member id is gone. Every commit is on
 // both voters, so unlike [State.DeclareLost] it changes no other rule, and one voter may still be empty.

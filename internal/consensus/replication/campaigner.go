@@ -115,16 +115,14 @@ func (c *campaigner) needsLogTransfer() bool {
 }
 
 func (c *campaigner) canVoteFor(log statemachine.EntryID) bool {
-	return c.recovery.CanVoteFor(c.newestMembership, log) && !c.awaitsConfirmation()
+	return c.recovery.CanVoteFor(c.newestMembership, log) && !c.awaitsConfirmation() && !c.peers.hasOutdatedMembership()
 }
 
 // awaitsConfirmation reports whether the catalog may yet say that this replica has been replaced. Replicas that have
 // all restarted cannot tell that themselves, if their disks are old copies. They do not wait for a catalog that is
 // down.
 func (c *campaigner) awaitsConfirmation() bool {
-	hasRecovered := func(p *peer) bool { return p.lastReply != nil && p.flags&flagSuspect == 0 }
-	return !c.isConfirmed && c.recovery.IsSuspect() && !slices.ContainsFunc(c.peers.all, hasRecovered) &&
-		c.config.Clock.HasJoinedCatalogWithin(confirmationTimeout)
+	return !c.isConfirmed && c.peers.haveAllRestarted() && c.config.Clock.HasJoinedCatalogWithin(confirmationTimeout)
 }
 
 // admitVoteRequest reports whether Raft may see request, which it then evaluates by its own rule.

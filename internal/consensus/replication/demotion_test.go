@@ -78,7 +78,7 @@ func TestTwoVotersSurviveAPowerLoss(t *testing.T) {
 	require.Less(t, g.measureOutage(func() {
 		for _, voter := range []*testNode{leader, follower} {
 			voter.start()
-			voter.replica.ConfirmMembership([]uint64{leader.id, follower.id})
+			voter.replica.ConfirmMembership([]uint64{leader.id, follower.id}, nil)
 		}
 	}), time.Second)
 	g.world.RunFor(2 * demotionDelay)

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/consensus/membership"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
 // Each replaced member stops at a random moment, and keeps its directory. Later they all return, and reach only one
@@ -83,8 +84,8 @@ func TestRolledBackFormerMemberFormsNoGroupWithARolledBackOne(t *testing.T) {
 	replaced.restartWith(replacedDisk)
 	kept.restartWith(keptDisk)
 	g.world.RunFor(time.Second)
-	replaced.replica.ConfirmMembership([]uint64{replaced.id, kept.id, demoted.id}) // From before its replacement.
-	kept.replica.ConfirmMembership([]uint64{kept.id, demoted.id, spare.id})
+	replaced.replica.ConfirmMembership([]uint64{replaced.id, kept.id, demoted.id}, nil) // From before its replacement.
+	kept.replica.ConfirmMembership([]uint64{kept.id, demoted.id, spare.id}, []uint64{replaced.id})
 	require.False(t, g.world.RunUntil(func() bool { return g.findLeader() != nil }, 10*time.Second))
 
 	replaced.kill()
@@ -103,7 +104,7 @@ func TestBothVotersRestartBesideADemotedMember(t *testing.T) {
 		},
 		"the catalog confirms both": func(voters []*testNode, _ *testNode) {
 			for _, voter := range voters {
-				voter.replica.ConfirmMembership([]uint64{voters[0].id, voters[1].id})
+				voter.replica.ConfirmMembership([]uint64{voters[0].id, voters[1].id}, nil)
 			}
 		},
 	} {
@@ -148,4 +149,124 @@ func TestCopiesOfAllVotersServeTheirOldState(t *testing.T) {
 	require.True(t, g.world.RunUntil(func() bool { return g.findLeader() != nil }, 3*time.Second))
 	require.Nil(t, membership.FindMember(g.findLeader().replica.newestMembership.Members, spare.id))
 	g.checker.violations = nil // That leader's entries conflict with the committed ones.
+}
+
+// Two members return as copies from a random step of a swap, and at most one other with the disk that it had then. They
+// elect a leader only with every voter of a configuration: never in the joint one, but before it without the learner.
+func TestThreeMembersOfASwapNeedEveryVoterOfTheirConfiguration(t *testing.T) {
+	leaderCount := 0
+	jointCount := 0
+	for seed := range uint64(48) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		g := newGroup(t, seed, 3, Limits{})
+		leader, followers := g.getRoles()
+		spare := g.addNode()
+		spare.start()
+		leader.replica.SetDesiredMembers(listMembers(leader, followers[0], spare))
+		g.waitUntil("the learner", settleTimeout, func() bool { return len(leader.replica.membership.Members) == 4 })
+		if seed%4 > 0 {
+			g.waitUntil("the swap", settleTimeout, func() bool { return membership.IsJoint(leader.replica.membership) })
+		}
+		g.world.RunFor(time.Duration(random.IntN(1500)) * time.Microsecond)
+		oldDisks := map[*testNode]disk{}
+		for _, node := range g.nodes {
+			oldDisks[node] = node.clone()
+		}
+		isReplaced := func(node *testNode) bool { return node == followers[1] }
+		g.replaceMembers(slices.DeleteFunc(slices.Clone(g.nodes), isReplaced)...)
+		g.commit()
+
+		absent := g.nodes[seed/4%4]
+		for _, node := range g.nodes {
+			node.kill()
+		}
+		for _, node := range g.nodes {
+			if node != absent {
+				node.restartWith(oldDisks[node])
+			}
+		}
+		// newest is from before the election, because the leader then commits the configurations in its log.
+		var newest *pb.Membership
+		hasLeader := g.world.RunUntil(func() bool {
+			for _, node := range g.nodes {
+				if node == absent {
+					continue
+				}
+				if node.replica.isLeader() {
+					return true
+				}
+				if known := node.replica.newestMembership; known.Index >= newest.GetIndex() {
+					newest = known
+				}
+			}
+			return false
+		}, 3*time.Second)
+		if hasLeader {
+			leaderCount++
+			require.NotContains(t, membership.ListFullMembers(newest), absent.id, "seed %d", seed)
+		}
+		if membership.IsJoint(newest) {
+			jointCount++
+		}
+	}
+	require.Positive(t, leaderCount)
+	require.Positive(t, jointCount)
+	t.Logf("%d histories have a leader, and %d a joint configuration", leaderCount, jointCount)
+}
+
+// The two have the same state and messages as after an ordinary restart of one voter beside a demoted member, which
+// they must survive without the catalog.
+func TestDeclaredVoterThatStillRunsElectsALeaderWithACopyOfTheOther(t *testing.T) {
+	g, kept, declared, demoted := startDemotedGroup(t, 1)
+	keptDisk := kept.clone()
+	declared.setIsolated(true)
+	demoted.start()
+	g.requireNoLeader()
+	g.declareLostUntilSettled(declared, kept, demoted)
+	spare := g.addNode()
+	spare.start()
+	declared.setIsolated(true)
+	g.replaceMembers(slices.DeleteFunc(slices.Clone(g.nodes), func(node *testNode) bool { return node == declared })...)
+	g.commit()
+
+	for _, node := range []*testNode{kept, demoted, spare} {
+		node.kill()
+	}
+	kept.restartWith(keptDisk)
+	declared.setIsolated(false)
+	require.True(t, g.world.RunUntil(func() bool { return g.findLeader() != nil }, 10*time.Second))
+	require.Nil(t, membership.FindMember(g.findLeader().replica.newestMembership.Members, spare.id))
+	g.checker.violations = nil // That leader's entries conflict with the committed ones.
+}
+
+// The catalog lists a later ID in place of one voter, which does not reach it.
+func TestRestartedReplicasWaitIfTheCatalogHasRetiredAVoter(t *testing.T) {
+	for name, endWait := range map[string]func(g *testGroup){
+		"the catalog lists it as departing": func(g *testGroup) {
+			for _, node := range g.nodes[1:] {
+				node.replica.ConfirmMembership([]uint64{2, 3, 4}, []uint64{1})
+			}
+		},
+		"a recovery is forced": func(g *testGroup) {
+			_, err := g.nodes[1].forceRecovery(false)
+			require.NoError(g.t, err)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newGroup(t, 1, 3, Limits{})
+			g.waitUntilConverged()
+			for _, node := range g.nodes {
+				node.kill()
+			}
+			for _, node := range g.nodes[1:] {
+				node.start()
+				node.replica.ConfirmMembership([]uint64{2, 3, 4}, nil)
+			}
+			g.nodes[0].start()
+			g.requireNoLeader()
+			require.Contains(t, g.nodes[1].replica.Status().Wait.Reason, "precede the replacement of "+g.nodes[0].getName())
+			endWait(g)
+			g.commit()
+		})
+	}
 }

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -107,11 +108,12 @@ func (r *Replica) UpdateAddresses(members []*pb.Member) {
 }
 
 // ConfirmMembership states that, since this replica's start, the catalog has listed it, and had not begun to replace
-// any of stayingIDs.
-func (r *Replica) ConfirmMembership(stayingIDs []uint64) {
+// any of stayingIDs. departingIDs is the other replicas that it has listed.
+func (r *Replica) ConfirmMembership(stayingIDs, departingIDs []uint64) {
 	r.submit(func() {
 		r.campaigner.isConfirmed = true
 		r.recovery.RecordConfirmedIDs(stayingIDs)
+		r.recovery.RecordListedIDs(slices.Concat(stayingIDs, departingIDs))
 	})
 }
 

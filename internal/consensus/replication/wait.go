@@ -80,6 +80,11 @@ func (w *waitReporter) describeWait() Wait {
 	if w.recovery.AwaitsDemotedMember(newest) {
 		return w.describeDemotedMember()
 	}
+	if w.peers.hasOutdatedMembership() {
+		names := w.listMemberNames(w.recovery.ListRetiredVoters(newest))
+		return w.requireForce(fmt.Sprintf("the reachable logs precede the replacement of %s; start the other members",
+			strings.Join(names, " and ")))
+	}
 	if w.clock.awaitsAcceptance() {
 		return w.clock.describeUnconfirmedStep()
 	}

@@ -2,8 +2,8 @@ package admin
 
 import (
 	"net"
-	"sync/atomic"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 

@@ -54,7 +54,7 @@ func (p *Process[Replica]) register() {
 			err = p.applyAssignment(assignment)
 		}
 		if err == nil && isCurrent && registeredLog != nil && confirmsMembers(assignment) {
-			registeredLog.ConfirmMembership(listStayingIDs(assignment))
+			registeredLog.ConfirmMembership(listStayingIDs(assignment), assignment.GetDepartingIds())
 		}
 		p.logRegistration(err)
 		p.saveClockAnchor()

@@ -285,7 +285,15 @@ func TestAbandonedLogGetsNoMembers(t *testing.T) {
 				c.runFor(5 * time.Second)
 			}
 			if returnsEarly {
+				// They vote beside the retired spare only until the catalog has answered their registrations.
+				c.world.Intercept = func(frame simworld.Frame) simworld.Fate {
+					isDeparting := slices.ContainsFunc(departing, func(m *machine) bool { return m.name == frame.From })
+					return simworld.Fate{Drop: isDeparting && matchCall(api.RegisterNode.Name)(c, frame)}
+				}
 				startAbandonedLog()
+				spare.kill() // The leader must be one that reaches the catalog.
+				c.world.Intercept = nil
+				c.runFor(5 * time.Second)
 				require.Len(t, departing[0].server.(*node.Node).GetLogStatus().Members, 3)
 				require.Contains(t, c.pollRecovery(c.newRecoveryRequest()).GetRefusal(), "two sets of nodes run group 1")
 				forEach(append(departing, spare), (*machine).kill)

@@ -3,6 +3,7 @@
 package faulttest
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -99,4 +100,36 @@ func TestCatalogConfirmsTwoVotersAfterTheirPowerLoss(t *testing.T) {
 	forEach(members[:2], (*machine).start)
 	require.True(t, c.world.RunUntil(func() bool { return c.findLeader(sourceGroup) != nil }, time.Second))
 	client.requireValue(movedKey, "value")
+}
+
+// Only one current member has an old disk. The catalog answers it and the third, but not the replaced member.
+func TestFormerMemberThatIsCutOffFromTheCatalogCompletesNoOldConfiguration(t *testing.T) {
+	c, client := startWithValue(t, "old")
+	c.enableBootIDs()
+	members := c.groups[sourceGroup]
+	replaced := members[0]
+	kept := members[1]
+	stopped := members[2]
+	stopped.kill()
+	replacedDisk := replaced.copyDisk(true)
+	keptDisk := kept.copyDisk(true)
+	c.runFor(demotionTime)
+	spare := c.operator.startReplacement(replaced)
+	c.waitUntil("the replacement", func() bool {
+		member, _ := c.findView().FindReplica(replaced.name)
+		return member == nil
+	})
+	client.execute(newPut(movedKey, "new"))
+
+	spare.kill()
+	c.disconnect([]string{replaced.name}, c.endpoints)
+	replaced.replaceDisk(replacedDisk)
+	kept.replaceDisk(keptDisk)
+	old := []*machine{replaced, kept, stopped}
+	forEach(old, (*machine).start)
+	hasLeader := func() bool { return slices.ContainsFunc(old, func(m *machine) bool { return m.server.IsLeader() }) }
+	require.False(t, c.world.RunUntil(hasLeader, 10*time.Second), "an old configuration elected a leader")
+
+	spare.start()
+	client.requireValue(movedKey, "new")
 }

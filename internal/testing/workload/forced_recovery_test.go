@@ -39,11 +39,11 @@ func TestAuditContinuesAfterAForcedRecovery(t *testing.T) {
 		return err == nil
 	}, time.Minute, 100*time.Millisecond)
 
-	var document result.Document
-	o.summarize(ctx, &document)
+	document := result.NewDocument(parseScenario(t, mixedScenario, time.Second))
+	o.summarize(ctx, document)
 	require.Empty(t, document.Notes)
 	require.EqualValues(t, 1, document.ControlPlane.CatalogChanges)
 	o.finishAudit(ctx, report)
-	require.NoError(t, report.Err())
+	require.Empty(t, report.Violations)
 	require.Greater(t, o.auditedVersion, o.initial.Catalog.Version+1<<32)
 }

@@ -11,4 +11,6 @@
 - **Found after that.** With 18,000 copies the catalog's leader stalled for 25 s at a time, because each route was compared with each copy. They are now indexed by group and key.
 - **Tests.** `TestInstallOfACopyWithManyOwnersTakesSeveralEntries`, `TestRecoveryOfACopyWithManyOwners`. The model of the transitions divides every Install, and repeats its parts late.
 - **Cost.** None outside a recovery. With 18,000 copies, 74 MB of bounds, two recoveries in a row took 32 s and 26 s, and the discard 190 s (measured once, on real processes of an overloaded machine).
-  In an earlier such run the discard failed after 41 s, and its error was not kept.
+  In an earlier such run the discard failed after 41 s, and its error was not kept. One catalog call of over 10 s was enough to end the command, so it now waits a minute; that cause is a guess.
+- **Released copies.** Those are not retained, so they bypassed the 500, and a forced log's one released span is cut like an owned one. A plan now retains those beyond 500
+  (`TestPlanRetainsReleasedCopiesBeyondTheLimit`). A queue in the catalog would spare the operator that discard, but needs a new state for a rare case.
