@@ -1,0 +1,57 @@
+package simulator_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
+)
+
+// The checkouts wait for the stock's lock, while every group is mostly idle.
+func TestLockWaitsLeaveTheEstimatedCapacity(t *testing.T) {
+	t.Parallel()
+	config := newConfig(t, `{duration: 8s,
+  datasets: [{name: seats, key: "seat/{i:06}", count: 50000, value_size: 8, presplit: true},
+    {name: stock, key: "stock", count: 1, counter: 1}],
+  streams: [{name: sale, dataset: seats, operations: {checkout: 1}, block_size: 1, stock_dataset: stock,
+    idempotent: true, rate: 0.03}]}`, 4)
+	config.NoAutoSplit = true
+	document := run(t, config)
+	for _, sample := range document.GroupLoad {
+		for group, utilization := range sample.Utilization {
+			require.Less(t, utilization, 0.3, "group %d", group)
+		}
+	}
+	var violation error
+	for _, decision := range document.Decisions {
+		var group, percent int
+		_, err := fmt.Sscanf(decision.Detail, "group %d is at %d%% of its capacity", &group, &percent)
+		if err == nil && percent > 100 {
+			violation = fmt.Errorf("group %d counts as overloaded, at %d%%", group, percent)
+		}
+	}
+	knownbug.ExpectFailure(t, "lock-waits-lower-capacity", "counts as overloaded", violation)
+}
+
+// Each transaction writes four random keys. Together they are 2.4 times one group's capacity.
+func TestRandomTransactionsAreSpreadIfTheGroupsCanCarryThem(t *testing.T) {
+	suite.RequireFull(t)
+	t.Parallel()
+	const text = `{duration: 4s,
+  datasets: [{name: a, key: "a/{i:06}", count: 500000, value_size: 8, presplit: %[1]t},
+    {name: b, key: "b/{i:06}", count: 500000, counter: 1, presplit: %[1]t},
+    {name: c, key: "c/{i:06}", count: 500000, counter: 1, presplit: %[1]t},
+    {name: d, key: "d/{i:06}", count: 500000, counter: 1, presplit: %[1]t}],
+  streams: [{name: sale, dataset: a, operations: {checkout: 1}, block_size: 1, stock_dataset: b,
+    counter_datasets: [c, d], rate: [[1500ms, 0], [1500ms, 0.68]]}]}`
+	require.Zero(t, countFailures(run(t, newConfig(t, fmt.Sprintf(text, true), 8))))
+	var violation error
+	if len(listChanges(run(t, newConfig(t, fmt.Sprintf(text, false), 8)))) == 0 {
+		violation = errors.New("no route has changed")
+	}
+	knownbug.ExpectFailure(t, "random-transactions-stay-on-one-group", "no route has changed", violation)
+}
