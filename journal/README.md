@@ -21,6 +21,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [clock-after-reboot](design/clock-after-reboot.md): The time after a reboot of everything
 - [clocks](design/clocks.md): The time that expires keys
 - [cold-reads](design/cold-reads.md): Reads that miss the cache
+- [compaction-backlog](design/compaction-backlog.md): Throttling by the backlog of compaction, and read-ahead of hot tables only
 - [connections](design/connections.md): Connection limits
 - [coordinator](design/coordinator.md): The transaction coordinator
 - [dashboard](design/dashboard.md): A dashboard that does not hide an overload
@@ -197,6 +198,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [operator-forced-catalog-settings-ignored](bugs/forced-recovery/operator-forced-catalog-settings-ignored.md): operator-forced-catalog-settings-ignored
 - [operator-forced-group-loses-ownership](bugs/forced-recovery/operator-forced-group-loses-ownership.md): operator-forced-group-loses-ownership
 - [preview-reports-false-conflict](bugs/forced-recovery/preview-reports-false-conflict.md): A recovery asked for `--prefer-group` during an ordinary move
+- [recovery-adopts-erased-member](bugs/forced-recovery/recovery-adopts-erased-member.md): A recovery adopts a member that has erased its replica (open)
 - [recovery-forced-catalog-and-group-no-backup](bugs/forced-recovery/recovery-forced-catalog-and-group-no-backup.md): A backup is stale or fails after the catalog and a group have lost the same move
 - [reissued-group-id-erases-voters](bugs/forced-recovery/reissued-group-id-erases-voters.md): `group add` under a forced catalog erased voters of the group that it had lost
 - [reissued-ids-prevent-adoption](bugs/forced-recovery/reissued-ids-prevent-adoption.md): A catalog that was forced before the upgrade does not find a group whose voters were all replaced

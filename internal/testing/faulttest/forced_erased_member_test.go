@@ -1,0 +1,40 @@
+//go:build !race
+
+package faulttest
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
+	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
+)
+
+// The forced catalog has lost the removal of a drained group, of which only one node had erased its replica.
+func TestErasedMemberRejoinsAGroupWhoseRemovalTheCatalogHasLost(t *testing.T) {
+	c, client := startWithValue(t, "free")
+	erased := c.getFollowers(targetGroup)[0]
+	c.loseLogEntries(keyspace.CatalogGroup, func() {
+		c.world.Intercept = func(frame simworld.Frame) simworld.Fate {
+			isPeer := c.isMember(frame.From, targetGroup) && frame.From != erased.name
+			return simworld.Fate{Drop: isPeer && matchCall(api.RegisterNode.Name)(c, frame)}
+		}
+		invoke(c, c.operator.catalog, api.DrainGroup, &pb.DrainGroupRequest{Group: uint32(targetGroup)})
+		c.waitUntil("the erasure", func() bool { return erased.getOwnership() == nil })
+	})
+	c.endFaults()
+	c.recoverCluster()
+	client.requireValue(movedKey, "free")
+	var violation error
+	if !c.world.RunUntil(func() bool { return erased.getOwnership() != nil }, time.Minute) {
+		violation = errors.New("the member has no replica")
+	}
+	knownbug.ExpectFailure(t, "recovery-adopts-erased-member", "has no replica", violation)
+
+	spare := c.operator.startReplacement(erased)
+	c.waitUntil("the replacement", spare.isReady)
+}
