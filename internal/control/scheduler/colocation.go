@@ -73,7 +73,8 @@ func (r *round) prepareColocation(planned colocation, limit Reason) (target *gro
 	case slices.ContainsFunc(planned.routes, func(route keyspace.Route) bool { return r.isUndone(route.Span) }):
 		return nil, "an earlier change of one of their routes was undone"
 	}
-	if target = r.selectColocationTarget(planned); target == nil {
+	target = r.selectColocationTarget(planned)
+	if target == nil {
 		return nil, "none of the groups can take all their routes with a gain"
 	}
 	if !r.awaitRoutes(planned) {
