@@ -199,8 +199,19 @@ func visitIdempotencyRecords(records []byte, visit func(storageKey []byte, store
 	return nil
 }
 
-// restoreIdempotency stores all of records or none. A live record stays, unless it is a placeholder, so a repeat has no
-// effect.
+// shouldRestoreRecord reports whether restored replaces current, the live record under storageKey, which may be absent.
+func (s *state) shouldRestoreRecord(storageKey []byte, restored, current *engine.Record) bool {
+	if !current.Present {
+		return !restored.IsExpired(s.logTime)
+	}
+	// A backup during a move can have a request key from two groups, of which only one has renewed it.
+	if restored.ExpiresAt != current.ExpiresAt && s.settings.Enables(version.RecordRenewal) {
+		return s.getExpiryRule().outlives(storageKey, restored, current)
+	}
+	return s.isPlaceholder(current) // An extension may keep it live beyond its stored expiry.
+}
+
+// restoreIdempotency stores all of records or none. A repeat has no effect.
 func (a *applier) restoreIdempotency(records []byte) error {
 	state := &a.store.state
 	a.rejection = visitIdempotencyRecords(records, func(storageKey []byte, _ *engine.Record) error {
@@ -216,8 +227,7 @@ func (a *applier) restoreIdempotency(records []byte) error {
 		state.noteRestoredAttemptTime(stored)
 		key := engine.NewKey(storageKey)
 		_, err := a.loadRecord(key)
-		// An extension may keep a placeholder live beyond its stored expiry.
-		if err == nil && (state.isPlaceholder(&a.current) || !a.current.Present && !stored.IsExpired(state.logTime)) {
+		if err == nil && state.shouldRestoreRecord(storageKey, stored, &a.current) {
 			a.mutate(key, stored, mutationCopy)
 			writeTime := state.logTime
 			if state.settings.Enables(version.RestoredRecords) {

@@ -335,7 +335,7 @@ func (f *fetcher) getCachedFetch(s *Store, key engine.Key, record *engine.Record
 	// The cache then has all later records. The disk may still have earlier ones, which would hide a renewed record at
 	// the origin.
 	isSpanDeleted := isCached && !candidate.Present
-	if isCached && f.outlives(key.Bytes, &candidate, record) {
+	if isCached && f.expiry.outlives(key.Bytes, &candidate, record) {
 		*record = candidate
 	}
 	f.buckets = append(f.buckets[:0], s.state.idempotency.expiries...)
@@ -343,7 +343,8 @@ func (f *fetcher) getCachedFetch(s *Store, key engine.Key, record *engine.Record
 	if inBucket := engine.NewKey(f.bucketKey); isSpanDeleted || f.reader.MayHaveChanged(inBucket) {
 		for _, expiresAt := range slices.Backward(f.buckets) {
 			f.bucketKey.selectBucket(expiresAt)
-			if f.reader.GetCached(inBucket, &candidate) != engine.Miss && f.outlives(key.Bytes, &candidate, record) {
+			isCached = f.reader.GetCached(inBucket, &candidate) != engine.Miss
+			if isCached && f.expiry.outlives(key.Bytes, &candidate, record) {
 				*record = candidate
 			}
 		}
@@ -352,10 +353,10 @@ func (f *fetcher) getCachedFetch(s *Store, key engine.Key, record *engine.Record
 }
 
 // outlives reports whether candidate is live for longer than record, which may be absent. A renewal leaves several
-// copies of an idempotency record, and the target of a fetch gets only one.
-func (f *fetcher) outlives(requestKey []byte, candidate, record *engine.Record) bool {
-	isLive := candidate.Present && !f.expiry.hasExpired(requestKey, candidate)
-	return isLive && f.expiry.getEndTime(requestKey, candidate) > f.expiry.getEndTime(requestKey, record)
+// copies of an idempotency record, and requestKey holds only one.
+func (r expiryRule) outlives(requestKey []byte, candidate, record *engine.Record) bool {
+	isLive := candidate.Present && !r.hasExpired(requestKey, candidate)
+	return isLive && r.getEndTime(requestKey, candidate) > r.getEndTime(requestKey, record)
 }
 
 // readFetch completes the answer of [fetcher.getCachedFetch] in record from the disk. A live idempotency record on the
@@ -367,7 +368,7 @@ func (f *fetcher) readFetch(key []byte, record *engine.Record) error {
 	readCopy := func(storageKey []byte) error {
 		var candidate engine.Record
 		err := f.reader.GetStored(storageKey, &candidate)
-		if err == nil && f.outlives(key, &candidate, record) {
+		if err == nil && f.expiry.outlives(key, &candidate, record) {
 			*record = candidate
 			record.Value = bytes.Clone(candidate.Value) // The next read reuses its memory.
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
 // renewalGroups have a retention of two minutes. The first owns all keys.
@@ -108,4 +109,55 @@ func TestRenewalSurvivesAPartialImport(t *testing.T) {
 	handoff.importResults(1 << 20)
 	handoff.importRecords(order.Key, 1)
 	g.requireFirstResultDuringMove(handoff, order, 1<<20)
+}
+
+// A backup during a move has two fetched copies: the source's from an earlier move, and the owner's, which is renewed.
+// A restore stores them in any order, and the target of a later move imports only the fetched copy.
+func TestRenewalSurvivesARestore(t *testing.T) {
+	g := newRenewalGroups(t)
+	order := newIdempotentIncrement(1, "order", 0)
+	g.first.write(order)
+	earlier := prepareHandoff(g.first, g.second, newSpan("a", "z"), 2)
+	earlier.transferOwnership()
+	earlier.fetch(1<<20, order)
+	earlier.importAll(1 << 20)
+	earlier.finish()
+	const age = 110 * time.Second
+	g.advanceTime(age)
+	current := prepareHandoff(g.second, g.third, earlier.route.Span, 3)
+	g.second.applyRoute(current.route)
+	current.transferOwnership()
+	current.importResults(1 << 20)
+	current.fetch(1<<20, order, newGet(string(order.Key)))
+	g.third.write(wire.NewRecordRenewal(order.Key, order.IdempotencyKey))
+	var records, placeholders [2][]byte
+	for index, holder := range []*testReplica{g.second, g.third} {
+		holder.commitMarker(1)
+		holder.writeCheckpoint()
+		records[index] = holder.readPinned(1, pb.Section_SECTION_IDEMPOTENCY)
+		for record, err := range wire.DecodeRecords(records[index]) {
+			require.NoError(t, err)
+			record, err = wire.NewPlaceholder(record)
+			require.NoError(t, err)
+			placeholders[index] = record.Append(placeholders[index])
+		}
+	}
+
+	for permutation := range 4 {
+		t.Run(strconv.Itoa(permutation), func(t *testing.T) {
+			restored := newRenewalGroups(t)
+			restored.advanceTime(age)
+			for pass, pages := range [][2][]byte{placeholders, records} {
+				firstIndex := permutation >> pass & 1
+				require.NoError(t, restored.first.commit(EncodeRestoreIdempotency(pages[firstIndex])).rejection)
+				require.NoError(t, restored.first.commit(EncodeRestoreIdempotency(pages[1-firstIndex])).rejection)
+			}
+			restored.first.write(newPut(string(order.Key), "1"))
+			handoff := prepareHandoff(restored.first, restored.second, newSpan("a", "z"), 2)
+			handoff.transferOwnership()
+			handoff.importResults(1 << 20)
+			handoff.importRecords(order.Key, 1)
+			restored.requireFirstResultDuringMove(handoff, order, 1<<20)
+		})
+	}
 }

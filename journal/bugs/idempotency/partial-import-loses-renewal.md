@@ -9,6 +9,7 @@
 | --- | --- |
 | A group imports the older copy, passes the span on, and answers a fetch with that copy | For a key that it has not wholly imported, it also asks its origin, and the later expiry wins. If the origin's answer is truncated, it leaves out the records that this lacks |
 | The source had fetched the record in an earlier move. The target imports that copy, and so fetches none | A renewal also renews the fetched copy |
+| A backup during a move has the source's fetched copy and the target's renewed one, under one storage key. A restore kept whichever came first, and a later move then met the second case. A review found this, from a comment that no live record changes | A restore keeps the copy that lives longer, also among placeholders. Merging in the backup would need one stream for all groups of a span |
 
 | Rejected | Why |
 | --- | --- |
@@ -19,4 +20,4 @@
 - **Cost.** In a superseded move, a repeat on a key that the source has not imported needs the origin too, as a new idempotent write does. Its record does not age
   while the origin is down. A renewal reads one more key. Other operations pay nothing.
 - **Wrong guess.** A second failing seed looked like a third case. There the step had imported the whole key, whose records then rightly aged during an outage of the origin.
-- **Tests.** `TestRenewalSurvivesASupersededMove` and `TestRenewalSurvivesAPartialImport` fail without their fixes.
+- **Tests.** `TestRenewalSurvivesASupersededMove`, `TestRenewalSurvivesAPartialImport` and `TestRenewalSurvivesARestore` fail without their fixes.

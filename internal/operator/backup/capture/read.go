@@ -24,7 +24,7 @@ type stream struct {
 	cursor []byte
 }
 
-// listStreams needs no merge for idempotency records: nothing changes or deletes a live one.
+// listStreams needs no merge for idempotency records: a restore keeps the copy that lives longest.
 func listStreams(pieces []piece) (streams []stream) {
 	for _, p := range pieces {
 		logTime := p.owner.description.GetLogTimeMs()
