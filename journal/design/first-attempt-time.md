@@ -27,6 +27,7 @@ nodes or gateways that cannot decode it. So the arithmetic of ages stays for as 
 - **Early refusals.** The margin of 30 s on the age is 17 s for a write with a time, because the start of its session bounds the time in sockets. The first attempt may have come from a client of 0.2.0,
   with a time 15 s ahead. A margin of 2 s overlooked that, and a repeat applied twice after a raise (`TestRepeatOfAFirstAttemptWithoutItsTimeAfterARaise`). For the same reason [the refusal after an outage](../bugs/idempotency/outage-refuses-within-retention.md) stays.
 - **The step to version 4** does not raise the horizon to its own log time. That would cover earlier first attempts too, but refuse every write while log time is ahead of the callers.
+  Nor would it cover a first attempt whose clock was ahead: its repeat meets the same state as that of a lost attempt (`TestRepeatAfterAnUpgradeAndAClockStepBackEqualsAValidRetry`). So the guarantee states this limit.
 - **Wrong guess:** that the time would let a lookup skip old buckets, and so fix [the slow counter](../bugs/idempotency/idempotent-counter-slows-down.md). A caller that passes a new time
   to each attempt gets its first result today, and would get a duplicate.
 

@@ -12,6 +12,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 )
 
 // newReplicaWithHorizon returns the owner of all keys, which has had version.FirstAttemptTime before its first route.
@@ -109,6 +110,33 @@ func TestRepeatOfAFirstAttemptWithoutItsTimeAfterARaise(t *testing.T) {
 		}
 		require.Equal(t, "1", r.getValue("stock"), "cluster version %d", clusterVersion)
 	}
+}
+
+// In the first history, the order applies under cluster version 3, which stores no time, and the caller's clock then
+// steps back by 15 minutes. In the second, another order applies, and this one is lost 15 minutes later.
+// The group has the same state in both, and gets the same request, which must apply in the second.
+func TestRepeatAfterAnUpgradeAndAClockStepBackEqualsAValidRetry(t *testing.T) {
+	const step = 15 * time.Minute
+	var states [][]byte
+	for _, earlierOrder := range []string{"order", "other"} {
+		r := newTestReplica(t, 2)
+		r.commit(EncodeSettings(Settings{
+			Revision: 1, ClusterVersion: version.Cluster3, IdempotencyRetention: wire.DefaultIdempotencyRetention,
+		}))
+		r.applyRoute(keyspace.Route{Generation: 1, Group: 2})
+		firstAttemptTime := r.now + step.Milliseconds()
+		r.requireStatus(wire.StatusOK, newIdempotentIncrement(1, earlierOrder, time.Millisecond))
+		r.commit(EncodeSettings(Settings{
+			Revision: 2, ClusterVersion: version.Cluster4, IdempotencyRetention: wire.DefaultIdempotencyRetention,
+		}))
+		const age = 5 * time.Minute
+		r.advanceTime(step + age)
+		r.writeCheckpoint()
+		require.Zero(t, r.countStoredKeys(layout.IdempotencyPrefix))
+		states = append(states, r.state.encode())
+		require.Equal(t, "2", string(r.write(newTimedIncrement("order", firstAttemptTime, age)).Value))
+	}
+	require.Equal(t, states[0], states[1])
 }
 
 func TestFirstAttemptJustAfterARestoreHasTheNewRetention(t *testing.T) {

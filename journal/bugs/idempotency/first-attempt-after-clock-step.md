@@ -20,7 +20,7 @@
 Take a retention of 10 minutes, and two histories. In the first, a caller whose clock is 15 minutes ahead writes at 12:00 and
 stores 12:15. Its clock is corrected, and a new process repeats the write at 12:20. In the second, all clocks are right, another
 order made the write of 12:00, and this order's attempt of 12:15 was lost. At 12:20 the caller, its clock and the cluster time are the
-same. So is the group's state, once it has removed the record (`TestRepeatAfterAClockStepBackEqualsAValidRetry`). The first
+same. So is the group's state, once it has removed the record (`TestRepeatWithOnlyAnAgeAfterAClockStepBackEqualsAValidRetry`). The first
 must not apply, and the second must. Keeping records longer only raises the step that is needed, as a longer retention does.
 
 Two partial fixes were not built, because each refuses new writes for as long as its clocks are wrong:
