@@ -319,6 +319,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [large-reads-overload-slow-group](bugs/redis/large-reads-overload-slow-group.md): Large reads answered an overload with more load
 - [large-sigterm-during-del-applies-twice](bugs/redis/large-sigterm-during-del-applies-twice.md): A large DEL outlasted a shutdown, which then cut its pipeline
 - [late-reply-applies-twice](bugs/redis/late-reply-applies-twice.md): A timeout reply is held for 100 ms, and go-redis resends
+- [long-pipeline-expires-behind-itself](bugs/redis/long-pipeline-expires-behind-itself.md): A long pipeline with scripts expired behind its own commands
 - [low-disk-refuses-pipelined-reads](bugs/redis/low-disk-refuses-pipelined-reads.md): A low disk refused pipelined reads and deletes of one key
 - [old-go-redis-resends-long-pipeline](bugs/redis/old-go-redis-resends-long-pipeline.md): An old go-redis still resent a long pipeline
 - [ops-redis-refusals-not-logged](bugs/redis/ops-redis-refusals-not-logged.md): Refused Redis passwords and writes were not logged

@@ -86,10 +86,3 @@ redis-py 8 itself was not available. The runs use 7.4 with its timeout, retries 
 | Server pause in a shutdown | 2, 2 | 2, 2 | 2, 2 | 1, 1 | 1, 1 |
 | Short pause in a shutdown | 2, 1 | 2, 1 | 2, 1 | 1, 1 | 1, 1 |
 | Slow link | 4, 4 | 4, 4 | 1, 1 | 1, 1 | 1, 1 |
-
-## Long pipelines in the comparison of replies
-
-With 400 mixed commands in a pipeline and the default timeout, `TestWhileRangesMove` got `ERR not applied` on a host with a load of 100 and 32 cores. A conflict of the
-pipeline with its own locks was suspected. Three instrumented runs of 30 seeds side by side had one repeated commit in all, and one failure (measured). In its second, all three
-independent clusters had batches of 0.3 to 0.6 s, also of one plain command. The failing connection had counted 0.9 s of earlier stalls, and a batch of 0.64 s used up its timeout.
-That is the documented rule for a long pipeline. So the long pipelines use a gateway with a long timeout, and the short ones keep the default.

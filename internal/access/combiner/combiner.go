@@ -108,6 +108,8 @@ type Request struct {
 	// Deadline is on the monotonic clock. No commit begins after StartLimit.
 	Deadline   time.Duration
 	StartLimit time.Duration
+	// CanRenewDeadline is set if postponed jobs are submitted again with a later Deadline.
+	CanRenewDeadline bool
 	// HasDeparted, unless nil, is set once the caller has probably stopped waiting.
 	HasDeparted *atomic.Bool
 

@@ -16,8 +16,8 @@ import (
 const (
 	// turnLength is the number of jobs after which a request lets others run.
 	turnLength = 256
-	// A request's turn also ends after a quarter of its timeout, from minTurnLength jobs on. Its rest then gets a new
-	// deadline, so that slow jobs of a long pipeline do not expire.
+	// A request's turn also ends after a quarter of its timeout: from minTurnLength jobs on, or with CanRenewDeadline
+	// between any two rounds. Its rest then gets a new deadline, so that slow jobs of a long pipeline do not expire.
 	minTurnLength = 32
 	// overloadMemory is how long an overload lasts after a loss. It is short, because a closed loop that FIFO can serve
 	// loses requests only to the other order.
@@ -57,8 +57,10 @@ func (r *Request) getPriority() priority {
 func (j *queuedJob) hasTurnEnded(last *Request, now time.Duration) bool {
 	r := j.request
 	delaysOthers := j.position >= turnLength && last != r
-	isSlow := j.position >= minTurnLength && now-r.submitTime >= (r.Deadline-r.submitTime)/4
-	return delaysOthers || isSlow
+	isBetweenRounds := j.position > 0 && j.position == len(r.Jobs)-r.unfinishedCount
+	canEndTurn := j.position >= minTurnLength || r.CanRenewDeadline && isBetweenRounds
+	isSlow := now-r.submitTime >= (r.Deadline-r.submitTime)/4
+	return delaysOthers || canEndTurn && isSlow
 }
 
 // postponeJobs removes the job at index and the later ones of its request.

@@ -196,3 +196,38 @@ func TestWriteRangeMatchesACopy(t *testing.T) {
 	}
 	require.Equal(t, expected, f.store.getRecord("key").Value)
 }
+
+// Each job needs its own round, and the first minTurnLength together exceed the timeout.
+func TestSlowRoundsOfALongPipelineNeverExpire(t *testing.T) {
+	for _, canRenewDeadline := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			q := newLoadedQueue()
+			const slowJobTime = requestTimeout / 10
+			outcomes := make(chan error, minTurnLength)
+			job := &testJob{keys: [][]byte{[]byte("hot")}, outcome: outcomes, run: func(view *View) {
+				newIncrement("hot")(view)
+				if view.Err() == nil {
+					time.Sleep(slowJobTime)
+				}
+			}}
+			q.Submit(&Request{
+				Jobs:             slices.Repeat([]Job{job}, minTurnLength),
+				Store:            q.store,
+				Deadline:         requestTimeout,
+				StartLimit:       requestTimeout - requestTimeout/16,
+				CanRenewDeadline: canRenewDeadline,
+			})
+			expectedCommitCount, expectedErr := 3, ErrPostponed
+			if !canRenewDeadline { // The jobs of a short pipeline keep their position in the queue until the deadline.
+				expectedCommitCount, expectedErr = 9, errExpired
+			}
+			for index := range minTurnLength {
+				if index < expectedCommitCount {
+					require.NoError(t, <-outcomes)
+				} else {
+					require.ErrorIs(t, <-outcomes, expectedErr)
+				}
+			}
+		})
+	}
+}

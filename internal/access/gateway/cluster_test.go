@@ -29,9 +29,7 @@ func TestWhileRangesMove(t *testing.T) {
 	second, stopSecond := startServer(t, Config{Endpoints: cluster.Endpoints, Timeout: testTimeout})
 	third, stopThird := startServer(t, Config{Endpoints: cluster.Endpoints, Timeout: testTimeout})
 	var longest sync.WaitGroup
-	longest.Go(func() {
-		t.Run("differential", func(t *testing.T) { testDifferential(t, cluster.RedisAddress, third.Address()) })
-	})
+	longest.Go(func() { t.Run("differential", func(t *testing.T) { testDifferential(t, cluster.RedisAddress) }) })
 	// Under the race detector on a busy machine, megabytes of values and contended keys exceed the default timeout.
 	useLongTimeout := func(test func(*testing.T, string)) func(*testing.T, string) {
 		return func(t *testing.T, _ string) { test(t, third.Address()) }

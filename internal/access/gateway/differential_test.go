@@ -134,13 +134,14 @@ func expandTemplate(random *rand.Rand, template string) (words []string) {
 	return words
 }
 
-// longPipelineLength is a count for generatePipeline at which a mixed pipeline combines commands.
-const longPipelineLength = 400
-
-// generatePipeline returns count commands. With isMixed, some of them are transactions and scripts.
-func generatePipeline(random *rand.Rand, templates []string, count int, isMixed bool) (pipeline [][]string) {
+// generatePipeline makes each third pipeline a mixed one. Each tenth of those is long, so that it combines commands.
+func generatePipeline(random *rand.Rand, templates []string, round int) (pipeline [][]string) {
+	count := 1 + random.IntN(40)
+	if round%30 == 0 {
+		count = 400
+	}
 	for range count {
-		if isMixed {
+		if isMixed := round%3 == 0; isMixed {
 			pipeline = append(pipeline, generateCommands(random, slices.Concat(templates, mixedTemplates))...)
 		} else {
 			pipeline = append(pipeline, expandTemplate(random, templates[random.IntN(len(templates))]))
@@ -149,27 +150,9 @@ func generatePipeline(random *rand.Rand, templates []string, count int, isMixed 
 	return pipeline
 }
 
-// testDifferential sends short pipelines to the gateway at address, and long ones to that at longTimeoutAddress. The
-// stalls of a long pipeline add up towards one timeout, which a few slow fsyncs of a busy machine exceed by default.
-func testDifferential(t *testing.T, address, longTimeoutAddress string) {
+func testDifferential(t *testing.T, address string) {
 	reference := startReferenceServer(t)
 	gateway := dial(t, address)
-	comparePipelines(t, reference, gateway, 150, func(random *rand.Rand, templates []string, round int) [][]string {
-		return generatePipeline(random, templates, 1+random.IntN(40), round%3 == 0)
-	})
-	compareScripts(t, reference, gateway)
-	compareScans(t, reference, gateway)
-	generateLongPipeline := func(random *rand.Rand, templates []string, _ int) [][]string {
-		return generatePipeline(random, templates, longPipelineLength, true)
-	}
-	comparePipelines(t, startReferenceServer(t), dial(t, longTimeoutAddress), 5, generateLongPipeline)
-}
-
-// comparePipelines compares the replies to roundCount pipelines for each seed.
-func comparePipelines(
-	t *testing.T, reference, gateway *rawClient, roundCount int,
-	generate func(random *rand.Rand, templates []string, round int) [][]string,
-) {
 	templates := append(slices.Clone(commandTemplates), "PEXPIREAT key time order", "EXPIREAT key time order")
 	if strings.HasPrefix(reference.runCommand("DELIFEQ", "a", "b"), ":") {
 		templates = append(templates, "DELIFEQ key value", "SET key value IFEQ value setOption",
@@ -181,8 +164,8 @@ func comparePipelines(
 			c.runCommand("HELLO", strconv.Itoa(2+int(seed%2)))
 			c.runCommand(append([]string{"DEL"}, wordChoices["key"]...)...)
 		}
-		for round := range roundCount {
-			pipeline := generate(random, templates, round)
+		for round := range 150 {
+			pipeline := generatePipeline(random, templates, round)
 			reference.writeText(encodeCommands(pipeline...))
 			gateway.writeText(encodeCommands(pipeline...))
 			for index := range pipeline {
@@ -194,6 +177,8 @@ func comparePipelines(
 			}
 		}
 	}
+	compareScripts(t, reference, gateway)
+	compareScans(t, reference, gateway)
 }
 
 // redisTexts are the parts of the replies of Redis 7 that Valkey has changed.

@@ -154,6 +154,8 @@ func (b *batch) submitJobs() {
 	role := b.jobs[0].role
 	store := clusterStore{connection: c, caller: c.getCaller(role)}
 	startLimit := c.server.getStartLimit(b.deadline)
+	// Postponed jobs wait for the other requests of b, which may be stalled. A batch with a script has only one.
+	canRenewDeadline := b.hasScript && !c.backlog.isShortPipeline
 	var requests []*combiner.Request
 	requestByRoot := map[int]*combiner.Request{}
 	for _, j := range b.jobs[b.replyIndex:] {
@@ -173,7 +175,11 @@ func (b *batch) submitJobs() {
 		}
 		if requestByRoot[root] == nil {
 			requestByRoot[root] = &combiner.Request{
-				Store: store, Deadline: b.deadline, StartLimit: startLimit, HasDeparted: &c.hasDeparted,
+				Store:            store,
+				Deadline:         b.deadline,
+				StartLimit:       startLimit,
+				CanRenewDeadline: canRenewDeadline,
+				HasDeparted:      &c.hasDeparted,
 			}
 			requests = append(requests, requestByRoot[root])
 		}
@@ -188,6 +194,7 @@ func (b *batch) submitJobs() {
 func (b *batch) repeatPostponedJobs() {
 	b.connection.writer.writeEarly()
 	b.settleStallTime()
+	b.hasFailure = false // Each turn has its own outcome.
 	b.isRepeated = true
 	b.submit()
 }

@@ -91,7 +91,7 @@ func testCombinedCommandsHaveTheSameReplies(t *testing.T, server *Server) {
 	single := dial(t, server.Address())
 	deleteKeys := append([]string{"DEL"}, wordChoices["key"]...)
 	for seed := range suite.Select[uint64](2, 20) {
-		pipeline := generatePipeline(rand.New(rand.NewPCG(seed, 1)), commandTemplates, longPipelineLength, true)
+		pipeline := generatePipeline(rand.New(rand.NewPCG(seed, 1)), commandTemplates, 0)
 		pipeline = slices.DeleteFunc(pipeline, isUncombined)
 		single.runCommand(deleteKeys...)
 		var expected []string

@@ -396,7 +396,11 @@ func (p *pipeline) signalProgress() {
 // settleStallTime corrects the arrival clock once the outcome of b shows whether its waits were stalls.
 func (b *batch) settleStallTime() {
 	c := b.connection
-	if !b.hasFailure && b.getAge() < c.server.config.Timeout/2 {
+	maxPromptAge := c.server.config.Timeout / 2
+	if len(b.jobs) > 1 { // The last round of a turn may begin after a quarter of the timeout.
+		maxPromptAge += c.server.config.Timeout / 4
+	}
+	if !b.hasFailure && b.getAge() < maxPromptAge {
 		c.arrivals.refundStall(b.stallTime) // The cluster was only busy, as it is during a bulk load.
 	} else if now := c.server.platform.Monotonic(); b.hasFailure && now >= b.deadline {
 		c.arrivals.addStall(b.uncountedTime, now)

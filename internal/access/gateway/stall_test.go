@@ -114,3 +114,34 @@ func TestCommandsThatTimeOutEarlyShareTheirTimeout(t *testing.T) {
 	}
 	require.GreaterOrEqual(t, expiredCount, commandCount/2)
 }
+
+// The turn has had a round of just under a quarter of the timeout, and then one of under half of it.
+func TestPromptRoundsOfATurnAreNoStall(t *testing.T) {
+	server, _ := startWithoutCluster(t, Config{Timeout: time.Hour})
+	for age, expectedDelay := range map[time.Duration]time.Duration{40 * time.Minute: 0, 50 * time.Minute: time.Minute} {
+		c := newConnection(server, nil, nil, 0)
+		b := c.pipeline.batch
+		b.addJob(scriptJob, nil, nil)
+		b.addJob(scriptJob, nil, nil)
+		b.submitTime = server.platform.Monotonic() - age
+		b.stallTime = time.Minute
+		c.arrivals.delay = time.Minute
+		b.settleStallTime()
+		require.Equal(t, expectedDelay, c.arrivals.delay)
+	}
+}
+
+// A script has exceeded a limit in an earlier turn of the batch.
+func TestFailedJobMakesNoLaterTurnAStall(t *testing.T) {
+	server, _ := startWithoutCluster(t, Config{Timeout: time.Hour})
+	c := newConnection(server, nil, nil, 0)
+	b := c.pipeline.batch
+	b.addJob(scriptJob, nil, nil)
+	b.replyIndex = 1
+	b.hasFailure = true
+	b.repeatPostponedJobs()
+	b.stallTime = time.Minute
+	c.arrivals.delay = time.Minute
+	b.settleStallTime()
+	require.Zero(t, c.arrivals.delay)
+}
