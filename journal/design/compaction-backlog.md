@@ -15,7 +15,10 @@ With 11 GB a replica, five minutes of uniform overwrites ended in a write outage
 
 The backlog is in bytes: the part of level 0 beyond 20 sublevels, and what the middle levels hold beyond their targets. Depth would not do,
 because a throttled store still adds a sublevel every 10 s. The rate is exponential in the backlog, so it needs no estimate of the disk.
-Only the growth of the cache's active layer is charged, so a hot key is free. The base level is now at most four memory budgets, which changes only stores with under 256 MiB.
+Only the growth of the cache's active layer is charged, so a hot key is free. The charge is at most the entry's size, or that of the values it stores if that is more.
+The entry's size alone was a bug: a new expiry for ten values of 100 KB cost under 1 KB, so even the lowest rate did not bind.
+The growth also counts from the start of each layer; the first entry after a timed checkpoint used to be free.
+The base level is now at most four memory budgets, which changes only stores with under 256 MiB.
 
 ## Results
 
@@ -74,7 +77,10 @@ five of six runs, old and new, exceeded the time that they were given.
 - Level 0 settles at 50 to 60 sublevels under saturation (768 MiB, busy machine), because Pebble lets every level grow in proportion. Reads pay for that.
 - The peak of 1.75 misses the aim of 1.6. Write amplification will be higher at 60 GB, which has another level; nothing above 2 GiB was run.
 - The longest stall exceeds the throttle's 200 ms. It is probably a checkpoint that waits for the disk while the cache is full; that was not isolated.
-- Only a leader sheds, by its own backlog. A follower with a slower disk grows its level 0 until its disk is low.
+- Only a leader sheds, by its own backlog. A follower with a slower disk grows its level 0 until its disk is low, as in release 0.2.0 (`follower-backlog-slows-no-writes`).
+- The bucket forgives all debt beyond 200 ms, and is charged only when an entry applies. Bursts of 4 MiB therefore pass at 20 MiB/s where the rate is 256 KiB/s
+  (simulated, the bucket alone; `write-bursts-exceed-throttle`). Release 0.2.0 stopped such writes. Keeping the debt would shed for 16 s after each burst,
+  so a fix has to bound the bytes in flight at admission.
 - A restart exempts the backlog that it finds, because it cannot tell that from forgotten weights.
 - Gets still read serially and load each table's index on first use. Restarts and rebuilds under load were not measured again.
 - A store whose index exceeds its memory reads through Pebble, and those reads no longer start a read-ahead.

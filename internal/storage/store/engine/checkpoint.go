@@ -75,6 +75,7 @@ func (e *Engine) startCheckpoint() {
 		return
 	}
 	layer := e.cache.Freeze()
+	e.committedLayerSize = e.cache.ActiveSize()
 	logBytes := e.logBytes
 	e.scheduleCheckpoint()
 	if e.owner.GetPosition().Index == e.DurablePosition().Index {

@@ -123,8 +123,10 @@ type Engine struct {
 	tableCuts [][]byte
 	// logBytes is the size of the entries applied since the last checkpoint began.
 	logBytes int
-	// committedLayerSize is the size of the active layer after the last entry.
+	// committedLayerSize is the size of the active layer after the last entry, or at its start.
 	committedLayerSize int
+	// entryValueBytes is the size of the values that the current entry has stored. A new expiry stores a whole value.
+	entryValueBytes int
 	// writableBytes is that of diskSpace, less the entries since its measurement.
 	writableBytes atomic.Int64
 	// unreclaimedBytes is the entries on a critical disk whose garbage the reclaimer has yet to examine.

@@ -37,7 +37,10 @@ func (w *Writer) PreparePin(id PinID) (canPin bool, err error) {
 }
 
 // Put stores a copy of record under key, which is in a namespace of records. An absent record deletes key.
-func (w *Writer) Put(key Key, record *Record) { w.engine.cache.Put(key, record) }
+func (w *Writer) Put(key Key, record *Record) {
+	w.engine.entryValueBytes += len(record.Value)
+	w.engine.cache.Put(key, record)
+}
 
 // DeleteSpan deletes the records of span, which is bounded and not empty. The engine keeps its slices.
 func (w *Writer) DeleteSpan(span keyspace.Span) { w.engine.cache.DeleteSpan(span) }
@@ -55,7 +58,9 @@ func (w *Writer) Commit(size int, pinID PinID) {
 	e.logBytes += size
 	e.chargeDiskSpace(size)
 	// A hot key's writes add nothing to the next checkpoint, and neither do the records that reads have cached.
-	e.throttle.chargeBytes(min(size, max(e.cache.ActiveSize()-e.committedLayerSize, 0)), e.config.Platform.Monotonic)
+	layerGrowth := max(e.cache.ActiveSize()-e.committedLayerSize, 0)
+	e.throttle.chargeBytes(min(max(size, e.entryValueBytes), layerGrowth), e.config.Platform.Monotonic)
+	e.entryValueBytes = 0
 	e.startPin(pinID)
 	e.maintainCache()
 	e.committedLayerSize = e.cache.ActiveSize()
