@@ -56,6 +56,23 @@ type faultInjector struct {
 	crashedDisk      *vfs.MemFS
 }
 
+// exclusiveLinkFS holds mutex during each Link. [vfs.MemFS.Link] takes a read lock twice, and so deadlocks with a
+// concurrent [vfs.MemFS.CrashClone].
+type exclusiveLinkFS struct {
+	vfs.FS
+	mutex *sync.Mutex
+}
+
+func (f exclusiveLinkFS) Link(oldName, newName string) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.FS.Link(oldName, newName)
+}
+
+func (f *faultInjector) wrapDisk() vfs.FS {
+	return errorfs.Wrap(exclusiveLinkFS{FS: f.disk, mutex: &f.mutex}, errorfs.InjectorFunc(f.injectFault))
+}
+
 func (f *faultInjector) injectFault(operation errorfs.Op) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -395,7 +412,7 @@ func (m *engineModel) restartOnCopy(crashedDisk *vfs.MemFS, minIndex uint64) {
 	require.NoError(m.t, m.Close())
 	m.disk = crashedDisk
 	m.faults = &faultInjector{disk: crashedDisk}
-	m.config.FS = errorfs.Wrap(crashedDisk, errorfs.InjectorFunc(m.faults.injectFault))
+	m.config.FS = m.faults.wrapDisk()
 	m.open()
 	require.GreaterOrEqual(m.t, m.owner.index, minIndex)
 	require.Equal(m.t, m.owner.index, m.DurablePosition().Index)
@@ -500,7 +517,7 @@ func runEngineModel(t *testing.T, seed uint64) (eventCounts map[string]int) {
 	}
 	m.testReplica = newMulticoreReplica(t, 1+int(seed%3), func(config *Config) {
 		faults.disk = config.FS.(*vfs.MemFS)
-		config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(faults.injectFault))
+		config.FS = faults.wrapDisk()
 		config.MemoryBudget = minMemoryBudget << (seed % 2 * 3)
 	})
 	m.owner.retainedSpan = m.selectSpan()
