@@ -217,9 +217,11 @@ func TestSlowRoundsOfALongPipelineNeverExpire(t *testing.T) {
 				StartLimit:       requestTimeout - requestTimeout/16,
 				CanRenewDeadline: canRenewDeadline,
 			})
-			expectedCommitCount, expectedErr := 3, ErrPostponed
+			expectedCommitCount := 3
+			expectedErr := ErrPostponed
 			if !canRenewDeadline { // The jobs of a short pipeline keep their position in the queue until the deadline.
-				expectedCommitCount, expectedErr = 9, errExpired
+				expectedCommitCount = 9
+				expectedErr = errExpired
 			}
 			for index := range minTurnLength {
 				if index < expectedCommitCount {

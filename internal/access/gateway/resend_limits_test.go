@@ -14,7 +14,7 @@ import (
 // Each test has input that two histories share, and shows which of them the gateway serves. The guarantees state these
 // limits, and TestResendsAgainstValkey compares their effects.
 
-// The client is go-redis 8, or a bulk load that no limit may fail.
+// No limit may fail a bulk load. For go-redis 8, which looks the same, see TestSlowPipelineAppliesOnce.
 func TestPipelineWithoutAHandshakeHasNoLimit(t *testing.T) {
 	server, _ := startWithoutCluster(t, Config{Timeout: DefaultTimeout})
 	c, _ := newUnservedConnection(t, server)
