@@ -119,7 +119,9 @@ func TestThreeZoneDeployment(t *testing.T) {
 	require.Len(t, readDocument[documents.Routes](d, "routes").Routes, 4)
 	require.Len(t, readDocument[documents.Routes](d, "routes --version 1").Routes, 1)
 	require.Empty(t, readDocument[documents.Handoffs](d, "handoffs").Handoffs)
-	require.Len(t, readDocument[documents.Decisions](d, "decisions --key zz --since 10m").Decisions, 2)
+	// A new group that is slow to report may also have a skip.
+	require.Len(t, readDocument[documents.Decisions](d, "decisions --key zz --action split,move,merge").Decisions, 2)
+	require.NotEmpty(t, readDocument[documents.Decisions](d, "decisions --since 10m").Decisions)
 	require.Len(t, readDocument[documents.Decisions](d, "decisions --action merge --until 0s").Decisions, 1)
 	require.Empty(t, readDocument[documents.Decisions](d, "decisions --until 10m").Decisions)
 	requireFailure("decisions --action splits", "is none of split, move")

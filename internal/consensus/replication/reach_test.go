@@ -8,6 +8,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 // drawRetransmissionDelay returns how long TCP delays a frame on a link that loses lossPercent of its packets.
@@ -63,6 +64,7 @@ func (g *testGroup) runUnderLoad(duration time.Duration, preferred *testNode) (f
 
 // The log of this test has the figures of journal/design/failover.md.
 func TestOnlyALeaderWithWorseLinksThanItsFollowersHandsOver(t *testing.T) {
+	suite.RequireFull(t)
 	isAny := func(uint64) bool { return true }
 	constant := func(delay time.Duration) func() time.Duration { return func() time.Duration { return delay } }
 	for name, test := range map[string]struct {

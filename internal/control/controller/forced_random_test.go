@@ -58,6 +58,7 @@ func (h *lostHistory) makeChange() {
 
 func TestForcedCatalogLosesNoKeyAfterRandomChanges(t *testing.T) {
 	suite.RequireFull(t)
+	t.Parallel()
 	for historySeed := range uint64(suite.Select(5, 100)) {
 		t.Run(fmt.Sprint(historySeed), func(t *testing.T) {
 			c := newCluster(t, 2, pausedSettings)

@@ -18,6 +18,7 @@ import (
 
 func TestForcedSourceCancelsNoHandoffThatItsTargetHasAcquired(t *testing.T) {
 	suite.RequireFull(t)
+	t.Parallel()
 	for index := range uint32(4) {
 		isCancelling := index%2 == 1
 		clusterVersion := version.MinCluster + index/2

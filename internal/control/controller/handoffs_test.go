@@ -86,6 +86,7 @@ func (c *testCluster) setFreeDiskBytes(group string, size uint64) {
 
 func TestTargetRefusesWritesThatWouldTakeTheSpaceOfAnImport(t *testing.T) {
 	suite.RequireFull(t)
+	t.Parallel()
 	c := newCluster(t, 2, &pb.ClusterSettings{SchedulerPaused: true})
 	put := c.newWriter()
 	for _, key := range formatKeys(10) {
@@ -141,6 +142,7 @@ func TestDrainAvoidsTheTargetOfACancelledHandoff(t *testing.T) {
 
 func TestPieceOfAnImportingRouteCountsTheBytesAtItsOrigin(t *testing.T) {
 	suite.RequireFull(t)
+	t.Parallel()
 	c := newCluster(t, 3, &pb.ClusterSettings{SchedulerPaused: true})
 	put := c.newWriter()
 	for _, key := range formatKeys(20) {

@@ -17,6 +17,7 @@ import (
 
 func TestGroupAppliesMoreMissedRoutesThanFitInALogEntry(t *testing.T) {
 	suite.RequireFull(t)
+	t.Parallel()
 	const commandCount, cutsPerCommand = 9, replication.MaxProposalSize / wire.MaxKeySize / 16
 	c := newCluster(t, 2, &pb.ClusterSettings{SchedulerPaused: true})
 	// The harness's limits would write a checkpoint of the catalog for each command.

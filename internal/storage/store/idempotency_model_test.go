@@ -15,6 +15,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 const maxCallerOffset = time.Hour
@@ -372,6 +373,7 @@ func (m *idempotencyModel) runRandomStep() {
 // expire. Those with one have attempts with any delay and any age, and none may apply twice. Each group has a second
 // replica that removes no expired record, and must agree.
 func TestIdempotencyRecordsMatchModel(t *testing.T) {
+	suite.RequireFull(t)
 	for seed := range uint64(40) {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			m := idempotencyModel{t: t, random: rand.New(rand.NewPCG(seed, 0)), generation: 1}

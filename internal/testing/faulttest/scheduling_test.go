@@ -13,6 +13,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 // startOverload offers about twice capacityLimit, in increments of 200 keys.
@@ -28,6 +29,7 @@ func (c *cluster) startLoad(utilization float64) {
 }
 
 func TestOverloadIsRelievedDuringAHundredCatalogTransfers(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	const leaderlessGroup = 3
 	c := startCluster(t, clusterOptions{seed: 1, groupCount: 3, capacityLimit: 60, logLimits: tinyLogLimits})

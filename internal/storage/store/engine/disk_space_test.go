@@ -11,6 +11,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 func TestSpaceOfOverwrittenValuesReturnsOnAnIdleGroup(t *testing.T) {
@@ -110,6 +111,7 @@ func (r *testReplica) fillDisk(puts ...wire.Operation) (keyCount int) {
 func withSmallBudget(config *Config) { config.MemoryBudget = 8 << 20 }
 
 func TestDeletesOfScatteredKeysFreeALowDisk(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	disk := newSmallDisk(100 << 20)
 	disk.usedBytes = 35 << 20

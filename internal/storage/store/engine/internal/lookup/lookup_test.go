@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 // testDatabase is Pebble, its index, and a map with the expected contents.
@@ -192,6 +193,7 @@ func (d *testDatabase) exciseBetween(a, b string) {
 }
 
 func TestLookupsMatchAMap(t *testing.T) {
+	suite.RequireFull(t)
 	for seed := range uint64(8) {
 		d := newTestDatabase(t, seed, 32<<20)
 		deletesRanges := seed%2 == 1
