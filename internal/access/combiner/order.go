@@ -58,7 +58,8 @@ func (j *queuedJob) hasTurnEnded(last *Request, now time.Duration) bool {
 	r := j.request
 	delaysOthers := j.position >= turnLength && last != r
 	isBetweenRounds := j.position > 0 && j.position == len(r.Jobs)-r.unfinishedCount
-	canEndTurn := j.position >= minTurnLength || r.CanRenewDeadline && isBetweenRounds
+	// The probes that mark a job as stalled take a quarter of the timeout, which must not extend its deadline.
+	canEndTurn := j.position >= minTurnLength || r.CanRenewDeadline && isBetweenRounds && !j.isStalled
 	isSlow := now-r.submitTime >= (r.Deadline-r.submitTime)/4
 	return delaysOthers || canEndTurn && isSlow
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/budget"
+	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/semantics"
 )
@@ -232,4 +233,31 @@ func TestSlowRoundsOfALongPipelineNeverExpire(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Finding the stalled job takes a quarter of the timeout, which must not extend its deadline.
+func TestStalledJobKeepsItsDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := newLoadedQueue()
+		request := &Request{
+			Store:            stalledStore{memoryStore: q.store, clock: q.platform},
+			Deadline:         requestTimeout,
+			StartLimit:       requestTimeout - requestTimeout/16,
+			CanRenewDeadline: true,
+		}
+		outcomes := make(chan error, 3)
+		for _, key := range []string{"a", "z", "a"} {
+			request.Jobs = append(request.Jobs, &testJob{keys: [][]byte{[]byte(key)}, run: newIncrement(key), outcome: outcomes})
+		}
+		q.Submit(request)
+		firstErr := <-outcomes
+		stalledErr := <-outcomes
+		lastErr := <-outcomes
+		elapsed := q.platform.Monotonic()
+		time.Sleep(requestTimeout) // The abandoned load and the probes end at their deadline.
+		require.NoError(t, firstErr)
+		require.ErrorIs(t, stalledErr, dispatch.ErrTimeout)
+		require.ErrorIs(t, lastErr, errExpired)
+		require.Equal(t, requestTimeout, elapsed)
+	})
 }

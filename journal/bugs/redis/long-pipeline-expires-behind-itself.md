@@ -36,4 +36,17 @@ The second and third rules were found by reading, and their effects were not mea
 It costs a few comparisons for each job, and one more load for each slow turn. A single round of up to three quarters of the timeout no longer shortens the deadline of later commands.
 Batches without a script keep the minimum of 32 jobs, because their postponed jobs would wait for those on a stalled group.
 
-Tests: `TestSlowRoundsOfALongPipelineNeverExpire`, `TestPromptRoundsOfATurnAreNoStall` and `TestFailedJobMakesNoLaterTurnAStall`.
+## A stalled job must not end a turn
+
+The first version also postponed a job on a stalled group. The probes that find such a job take a quarter of the timeout, so the turn was always slow, and the job got a new deadline.
+Measured twice with 200 × (`EVAL`, `INCR`), one of two groups paused and a timeout of 1.5 s, as the time until the last reply:
+
+| First command on the paused group | No turn ends between rounds | First version | A stalled job keeps its deadline |
+| --- | --- | --- | --- |
+| 11th to 49th | 1.5 s | 1.9 s | 1.5 s |
+| 79th | 1.9 s | 2.3 s | 1.9 s |
+| 199th or 399th | 2.3 s | 2.7 s | 2.3 s |
+
+The remaining excess is a case of `redis-large-pipeline-exceeds-timeout`. By the code, a turn that ends at its 32nd job leaves the next one to repeat the probes.
+
+Tests: `TestSlowRoundsOfALongPipelineNeverExpire`, `TestStalledJobKeepsItsDeadline`, `TestPromptRoundsOfATurnAreNoStall` and `TestFailedJobMakesNoLaterTurnAStall`.
