@@ -33,17 +33,37 @@ second for a catalog that they reach.
 
 ## What the model omits
 
-It has no joint configuration, no declaration, and no catalog that answers only some replicas. Tests on real replicas cover those (simulated).
+It has no joint configuration and no declaration, and at first it did not record which replicas the catalog had answered. Tests on real replicas cover those (simulated).
 
 | History | Result |
 | --- | --- |
 | Three of the four members of a swap return with disks from one of its steps, 48 seeds | No leader in the 18 in which they know the joint configuration, because a suspect needs all four voters. 7 elect one in a plain configuration whose voters all run, so the limit now says voters, not members |
-| All three voters run, two from copies, and the catalog answers all but the replaced one | **A leader without the later writes,** although the limit required a silent catalog. Fixed |
+| All three voters run, two from copies, and the catalog answers all but the replaced one | **A leader without the later writes,** although the limit required a silent catalog. Fixed if all three have restarted |
 | One of two voters is cut off, declared lost and replaced, and never stops. The other starts from a copy | A leader without the later writes. The inputs equal those of a restart of one voter, which must not wait for the catalog, so it is a second limit |
 
 The confirmation only ended a wait, whatever it listed. Now, while all replicas that answer are suspect, none votes in a configuration with a voter that the catalog has retired.
 That voter stops as soon as it reaches the catalog, and the others would then wait for it too, so the rule adds no new kind of outage. An ID above all listed ones is not retired: the list may be older than it.
 Withholding replies from a retired peer was rejected, because they can precede the catalog's answer. So a majority of the old voters that reaches no catalog still elects a leader.
+
+## The retired voter in the model
+
+Each replica now also keeps the catalog's list. Without the rule, the search finds a loss in which a majority knows of the retirement and all have restarted, after 1,180,958 states.
+With it (simulated, exhaustive, 4,603,947 states), it never blocks replicas that have every entry, even if the catalog retires the voter as soon as the swap is committed.
+No part of a configuration loses a write. Whole ones do:
+
+| Losses | Condition | Verdict |
+| --- | --- | --- |
+| 175,092 | A majority lacks the catalog's current list | The limit |
+| 28,620 | The catalog answers, but still lists the replaced voter as departing | The inputs of a power loss at the start of a replacement whose spare has died. The limit had omitted it |
+| 0 | A majority knows of the retirement, and all have restarted | The rule |
+| 2,112 | A majority knows of it, but one member has never stopped | Open: `isolated-member-completes-old-configuration` |
+
+Real replicas reproduce the second and fourth rows (simulated). In the fourth, the isolated member is not suspect, which disables the rule for all. Applying it to every suspect is not
+enough, because that member and the replaced one are a majority. A member that is not suspect would have to refuse too, and one that merely lags would first have to learn the newer
+configuration. That is not modelled yet.
+
+The catalog's disks never fail in the model. A restored catalog lists no ID above a voter that it does not know, unless it has issued IDs again, and a forced one confirms no storage
+member. `TestGroupServesAfterAPowerLossBesideAnOutdatedCatalog` covers both.
 
 ## What failed
 

@@ -33,6 +33,8 @@ type replacementState struct {
 	listed, departing replicaSet
 	// confirmed holds what the catalog has told each replica since its start.
 	confirmed [4]replicaSet
+	// knownListed holds the value of listed in that answer.
+	knownListed [4]replicaSet
 }
 
 // confirmation returns the members that the catalog confirms to the replica id.
@@ -57,8 +59,22 @@ func (s replacementState) withEntry(entry replacementEntry) replacementState {
 	for _, id := range entry.holders.listIDs() {
 		s.logLengths[id-1] = s.entryCount
 		s.confirmed[id-1] = 0
+		s.knownListed[id-1] = 0
 	}
 	return s
+}
+
+// withoutListedIDs returns s for replicas that ignore which voters the catalog has retired.
+func (s replacementState) withoutListedIDs() replacementState {
+	s.knownListed = [4]replicaSet{}
+	return s
+}
+
+// hasUnansweredQuorum reports whether a majority of voters lacks the catalog's current list.
+func (s replacementState) hasUnansweredQuorum(voters replicaSet) bool {
+	return membership.IsQuorum(&pb.Membership{Voters: voters.listIDs()}, func(id uint64) bool {
+		return s.knownListed[id-1] != s.listed
+	})
 }
 
 // canServe asks the production code whether the running replicas elect the one with the newest log.
@@ -78,12 +94,44 @@ func (s replacementState) canServe(running replicaSet) bool {
 		}
 		voter := New(id, false)
 		voter.RecordConfirmedIDs(s.confirmed[id-1].listIDs())
+		voter.RecordListedIDs(s.knownListed[id-1].listIDs())
+		if haveAllRestarted := running&^s.restarted == 0; haveAllRestarted && len(voter.ListRetiredVoters(newest)) > 0 {
+			return false
+		}
 		for _, peerID := range running.listIDs() {
 			log := statemachine.EntryID{Index: uint64(s.logLengths[peerID-1])}
 			voter.RecordReply(peerID, Reply{Log: log, IsSuspect: s.restarted.contains(peerID)})
 		}
 		return voter.CanJoin(newest) && voter.CanVoteFor(newest, statemachine.EntryID{Index: uint64(length)})
 	})
+}
+
+// electionCache holds the results of [replacementState.canServe], by the fields of the state that it reads.
+type electionCache map[electionInput]bool
+
+type electionInput struct {
+	entry                  replacementEntry
+	running, restarted     replicaSet
+	logLengths             [4]uint8
+	confirmed, knownListed [4]replicaSet
+}
+
+func (c electionCache) canServe(s replacementState, running replicaSet) bool {
+	input := electionInput{running: running, restarted: s.restarted & running}
+	if length := s.getLongestLog(running); length > 0 {
+		input.entry = s.entries[length-1]
+	}
+	for _, id := range running.listIDs() {
+		input.logLengths[id-1] = s.logLengths[id-1]
+		input.confirmed[id-1] = s.confirmed[id-1]
+		input.knownListed[id-1] = s.knownListed[id-1]
+	}
+	result, isCached := c[input]
+	if !isCached {
+		result = s.canServe(running)
+		c[input] = result
+	}
+	return result
 }
 
 // visitCommits calls visit with the state after each entry that running can commit.
@@ -117,10 +165,12 @@ func (s replacementState) visitFaults(confirm confirmation, visit func(replaceme
 		next := s
 		if s.restarted.contains(id) && s.listed.contains(id) {
 			next.confirmed[id-1] = confirm(s, id)
+			next.knownListed[id-1] = s.listed
 			visit(next)
 		}
 		next.restarted |= self
 		next.confirmed[id-1] = 0
+		next.knownListed[id-1] = 0
 		visit(next)
 		next.restored |= self
 		for length := uint8(1); length < s.logLengths[id-1]; length++ {
@@ -132,50 +182,110 @@ func (s replacementState) visitFaults(confirm confirmation, visit func(replaceme
 	}
 }
 
-// countLosses searches all states in which the catalog answers with confirm. It counts the sets of running replicas
-// that serve without an acknowledged write: those that are a whole configuration, and the others.
-func countLosses(t *testing.T, confirm confirmation) (wholeCount, partialCount int) {
+// lossCounts counts the sets of running replicas that serve without an acknowledged write.
+type lossCounts struct {
+	// whole counts the sets that are a whole configuration, and partial the others.
+	whole   int
+	partial int
+	// Of whole, these count the sets in which no quorum lacks the catalog's current list: while that has a departing
+	// member, and after the catalog has retired it.
+	answeredWhileDeparting  int
+	answeredAfterRetirement int
+	// answeredWithoutRestart replaces the latter if a member has never stopped, which disables the rule.
+	answeredWithoutRestart int
+}
+
+// record counts the loss of a write by the replicas running, whose newest entry is entry.
+func (c *lossCounts) record(t *testing.T, s replacementState, entry replacementEntry, running replicaSet) {
+	if entry.members&^running != 0 {
+		c.partial++
+		return
+	}
+	if (entry.voters & s.restored).count() < 2 {
+		t.Fatalf("fewer than two voters are copies: %+v", s)
+	}
+	c.whole++
+	switch {
+	case s.hasUnansweredQuorum(entry.voters):
+	case s.departing != 0:
+		c.answeredWhileDeparting++
+	case running&^s.restarted != 0:
+		c.answeredWithoutRestart++
+	default:
+		c.answeredAfterRetirement++
+	}
+}
+
+// replacementRules selects the variant of the protocol.
+type replacementRules struct {
+	confirm          confirmation
+	ignoresListedIDs bool
+	// isDone may be nil. It ends the search early.
+	isDone func(lossCounts) bool
+}
+
+// countLosses searches all states, or until rules.isDone. It fails if the list of retired voters blocks replicas
+// that have every entry.
+func countLosses(t *testing.T, rules replacementRules) (counts lossCounts) {
 	first := replacementState{listed: firstMembers}.withEntry(replacementEntry{firstMembers, firstMembers, firstMembers})
 	visited := map[replacementState]bool{first: true}
 	queue := []replacementState{first}
+	cache := electionCache{}
 	addState := func(s replacementState) {
 		if !visited[s] {
 			visited[s] = true
 			queue = append(queue, s)
 		}
 	}
-	for ; len(queue) > 0; queue = queue[1:] {
+	for ; len(queue) > 0 && (rules.isDone == nil || !rules.isDone(counts)); queue = queue[1:] {
 		s := queue[0]
-		s.visitFaults(confirm, addState)
+		s.visitFaults(rules.confirm, addState)
+		hasRetiredVoter := s.departing == 0 && s.listed != firstMembers
 		for running := range (firstMembers | spareReplica) + 1 {
 			length := s.getLongestLog(running)
-			isFinal := length == s.entryCount && length == suite.Select[uint8](3, maxReplacementEntryCount)
+			isCurrent := length == s.entryCount
+			isFinal := isCurrent && length == suite.Select[uint8](3, maxReplacementEntryCount)
 			switch {
-			case running.count() < 2 || isFinal || !s.canServe(running):
-			case length == s.entryCount:
+			case running.count() < 2 || isFinal && !hasRetiredVoter || !cache.canServe(s.withoutListedIDs(), running):
+			case !rules.ignoresListedIDs && !cache.canServe(s, running):
+				if isCurrent {
+					t.Fatalf("the replicas %v have every entry, but elect no leader: %+v", running.listIDs(), s)
+				}
+			case isFinal:
+			case isCurrent:
 				s.visitCommits(running, addState)
-			case s.entries[length-1].members&^running == 0:
-				require.GreaterOrEqual(t, (s.entries[length-1].voters & s.restored).count(), 2, "%+v", s)
-				wholeCount++
 			default:
-				partialCount++
+				counts.record(t, s, s.entries[length-1], running)
 			}
 		}
 	}
-	t.Logf("%d states; %d losses by a whole configuration, %d by a part", len(visited), wholeCount, partialCount)
-	return wholeCount, partialCount
+	t.Logf("%d states; losses: %+v", len(visited), counts)
+	return counts
 }
 
-// A write is lost only if all three members of an old configuration run, and two of its voters are copies. They have
-// the disks and messages of a restart of the whole group, which must serve without the catalog.
+func confirmStayingMembers(s replacementState, _ uint64) replicaSet { return s.listed &^ s.departing }
+
+// A write is lost only if all three members of an old configuration run, two of its voters are copies, and a majority
+// has not heard that the catalog has retired one. They have the disks and messages of a restart of the whole group,
+// which must serve without the catalog, and also during a replacement. The exception is the known issue
+// isolated-member-completes-old-configuration.
 func TestOnlyAWholeOldConfigurationLosesAWrite(t *testing.T) {
 	suite.RequireFull(t)
 	t.Parallel()
-	wholeCount, partialCount := countLosses(t, func(s replacementState, _ uint64) replicaSet {
-		return s.listed &^ s.departing
-	})
-	require.Zero(t, partialCount)
-	require.Positive(t, wholeCount)
+	counts := countLosses(t, replacementRules{confirm: confirmStayingMembers})
+	require.Zero(t, counts.partial)
+	require.Zero(t, counts.answeredAfterRetirement)
+	require.Positive(t, counts.answeredWhileDeparting)
+	require.Positive(t, counts.answeredWithoutRestart, "the known issue is fixed, so expect zero")
+	require.Greater(t, counts.whole, counts.answeredWhileDeparting)
+}
+
+func TestVoteBesideARetiredVoterLosesAWrite(t *testing.T) {
+	suite.RequireFull(t)
+	t.Parallel()
+	hasLoss := func(counts lossCounts) bool { return counts.answeredAfterRetirement > 0 }
+	rules := replacementRules{confirm: confirmStayingMembers, ignoresListedIDs: true, isDone: hasLoss}
+	require.True(t, hasLoss(countLosses(t, rules)))
 }
 
 func TestWeakerConfirmationsLoseAWrite(t *testing.T) {
@@ -192,8 +302,9 @@ func TestWeakerConfirmationsLoseAWrite(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			_, partialCount := countLosses(t, confirm)
-			require.Positive(t, partialCount)
+			hasLoss := func(counts lossCounts) bool { return counts.partial > 0 }
+			rules := replacementRules{confirm: confirm, ignoresListedIDs: true, isDone: hasLoss}
+			require.True(t, hasLoss(countLosses(t, rules)))
 		})
 	}
 }
