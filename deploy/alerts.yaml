@@ -1,4 +1,4 @@
-# Prometheus alert rules for one cluster. docs/operations.md says what to do about each.
+# Prometheus alert rules for one cluster. docs/operate/monitor.md says what to do about each.
 groups:
   - name: hollowbrook
     rules:

@@ -11,7 +11,7 @@ import (
 )
 
 // The wait before another attempt is uniform up to a bound that doubles between these limits. Contenders
-// that return sooner hold locks that they then give up, which starves the others: see journal/coordinator.md.
+// that return sooner hold locks that they then give up, which starves the others: see journal/design/coordinator.md.
 const minBackoff, maxBackoff = 4 * time.Millisecond, 512 * time.Millisecond
 
 // minAttemptTime is the least time before the deadline at which another attempt starts.

@@ -5,7 +5,7 @@
 // Every other process takes its offset from a reading of that timeline, so a wall clock that jumps
 // changes nothing. Afterwards each process slews towards its source: a follower towards its leader, a
 // group's leader towards the catalog, and the catalog's leader towards its voters' median wall clock.
-// See journal/clocks.md.
+// See journal/design/clocks.md.
 package clusterclock
 
 import (

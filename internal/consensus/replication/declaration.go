@@ -159,7 +159,7 @@ func (r *recoverer) acceptsQuorumOf(request *raftpb.Message) bool {
 
 // revokeStaleDeclaration ends a declaration that f shows to be obsolete, before Raft sees f. Once the declared member
 // is a voter again another disk may fail, and the member would then not ask for the entries that the survivors have
-// committed without it. See journal/bug-voting-stale-declaration-loses-writes.md.
+// committed without it. See journal/bugs/replication/voting-stale-declaration-loses-writes.md.
 func (r *recoverer) revokeStaleDeclaration(f *frame) {
 	if !r.recovery.HasDeclaration() {
 		return

@@ -3,7 +3,7 @@
 //
 // An intent belongs to its key, and a commit record to its anchor key. Both move with that key in the release
 // record, so the owner of a key always has them. Neither expires or is evicted: a full [Table] refuses new ones.
-// See journal/transactions.md.
+// See journal/design/transactions.md.
 package transactions
 
 import (
