@@ -58,6 +58,11 @@ func (c *Cluster) RestartCold(ctx context.Context) (err error) {
 	if _, err := Start(ctx, Options{Directory: c.directory, Executable: c.Executable}); err != nil {
 		return err
 	}
+	return c.EvictStores()
+}
+
+// EvictStores drops the storage nodes' stores from the page cache.
+func (c *Cluster) EvictStores() (err error) {
 	for _, process := range c.Processes {
 		visitFiles(filepath.Join(process.DataDirectory, "store"), func(path string, _ int64) {
 			if err == nil {
