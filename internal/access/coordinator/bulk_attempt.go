@@ -56,6 +56,8 @@ type bulkAttempt struct {
 	isDecided bool
 	// handleEnd runs once the attempt has released its locks, or left them to the leaders.
 	handleEnd func()
+	// commitStamp is 0 until the attempt has committed.
+	commitStamp wire.Stamp
 }
 
 // startAttempt returns an attempt on keys, which the caller must release or abandon.
@@ -210,6 +212,7 @@ func (a *bulkAttempt) abandon() {
 // deadline, or at once if it writes only one window.
 func (a *bulkAttempt) release(commitTime int64, next func()) {
 	c := &cleanup{coordinator: a.coordinator, sender: a.Sender, id: a.id, anchor: a.getAnchor(), bulk: a}
+	c.commitStamp = a.commitStamp
 	c.remainingKeys = slices.Clone(a.keys[:a.requestedCount])
 	a.windowLength = 0
 	if commitTime != 0 { // The anchor comes last, because the leaders would then finish all keys too.

@@ -231,6 +231,7 @@ func (d *bulkDelete) commit(attempt *bulkAttempt, deletedCount int, done func(*w
 		case err != nil:
 		case result.Status == wire.StatusOK:
 			commitTime, err = decodeCommitTime(result)
+			attempt.commitStamp = result.GetCommitStamp()
 			d.records.copyResult(result)
 		case result.Status != wire.StatusRetentionExceeded && result.Status != wire.StatusIdempotencyMismatch:
 			err = attempt.checkStatus(result)

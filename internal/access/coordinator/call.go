@@ -18,7 +18,7 @@ const (
 	// stepOverhead is about the encoded size of a step without its byte strings.
 	stepOverhead = 24
 	// maxHeaderSize exceeds the encoded size of a [wire.Transaction] without its byte strings.
-	maxHeaderSize = 48
+	maxHeaderSize = 56
 )
 
 // call is one transaction, from its submission to its callback.

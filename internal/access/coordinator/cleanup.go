@@ -32,8 +32,9 @@ type cleanup struct {
 	sender      Sender
 	id          wire.TransactionID
 	anchor      []byte
-	// commitTime is 0 unless the attempt has committed.
-	commitTime int64
+	// commitTime is 0 unless the attempt has committed. commitStamp accompanies it.
+	commitTime  int64
+	commitStamp wire.Stamp
 	// remainingKeys have no finish yet.
 	remainingKeys []lockedKey
 	// bulk is nil unless the attempt is that of a bulk transaction, whose finishes need several windows.
@@ -55,6 +56,7 @@ type cleanup struct {
 func startCleanup(t *twoPhaseCommit, commitTime int64) {
 	// The anchor is copied, because it would keep all of the transaction's values in memory.
 	c := &cleanup{coordinator: t.coordinator, sender: t.sender, id: t.id, anchor: bytes.Clone(t.anchor)}
+	c.commitStamp = t.commitStamp
 	c.remainingKeys = make([]lockedKey, 0, len(t.prepares.votes))
 	for index, prepared := range t.prepares.votes {
 		if prepared.status == wire.StatusOK || errors.Is(prepared.err, dispatch.ErrUnknownOutcome) {
@@ -85,8 +87,9 @@ func (c *cleanup) submitFinishes(count int) {
 	handleFinished := c.handleFinished
 	for ; count > 0; count-- {
 		body := wire.Transaction{ID: c.id}
-		if c.remainingKeys[0].isWrite {
+		if c.remainingKeys[0].isWrite && c.commitTime != 0 {
 			body.CommitTime = c.commitTime
+			body.CommitStamp = c.commitStamp
 		}
 		c.awaitedCount.Add(1)
 		err := c.submit(wire.OpFinish, c.remainingKeys[0].key, &body, handleFinished)

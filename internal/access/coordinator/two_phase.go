@@ -29,6 +29,8 @@ type twoPhaseCommit struct {
 	ticket                     ticket
 	// commitSendTime is that of the current attempt's last commit.
 	commitSendTime time.Duration
+	// commitStamp is 0 until an attempt has committed.
+	commitStamp wire.Stamp
 	// prepares has a vote for each participant that the current attempt has tried to prepare.
 	prepares poll
 	// preparedResults has the results of the prepared steps, once all votes are for the commit.
@@ -258,6 +260,7 @@ func (t *twoPhaseCommit) handleCommitted(result *wire.Result) {
 	if commitTime, err := decodeCommitTime(result); err != nil {
 		t.abandonAttempt()
 	} else {
+		t.commitStamp = result.GetCommitStamp()
 		t.endAttempt(commitTime)
 	}
 	if t.isIdempotent() {

@@ -20,6 +20,7 @@ type forwardedBatch struct {
 	caller               *Caller
 	session              wire.SessionID
 	watermark            uint64
+	omitsStamp           bool
 	submitTime, deadline time.Duration
 	encoded              []byte
 	operations           []forwardedOperation
@@ -93,6 +94,7 @@ func (f *callFactory) appendCalls(calls []*call, submitted submission) []*call {
 		c.caller = b.caller
 		c.sessionID = b.session
 		c.watermark = b.watermark
+		c.omitsStamp = b.omitsStamp
 		c.submitTime = b.submitTime
 		c.deadline = b.deadline
 		c.sequence = operation.sequence

@@ -60,6 +60,8 @@ type callState struct {
 	isCounted bool
 	// isDenied is set on a forwarded write whose client may only read.
 	isDenied bool
+	// omitsStamp is set on a forwarded call whose client does not carry stamps. The group must be able to tell.
+	omitsStamp bool
 	// isSampled is set if the stages of the call are recorded.
 	isSampled bool
 

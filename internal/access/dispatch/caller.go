@@ -164,6 +164,12 @@ func (c *Caller) Forward(request *wire.Request, canWrite bool) (operationCount i
 		return 0, err
 	}
 
+	stamp, isAccepted := request.Stamp.Limit(c.engine.GetClusterTime(), canWrite)
+	if !isAccepted {
+		return 0, fmt.Errorf("%w: stamp %d is too far ahead of the cluster's time", ErrOverloaded, stamp)
+	}
+	c.engine.stamps.Observe(stamp)
+
 	var storage [8]submission
 	submissions := storage[:0]
 	for rest := request.Operations; len(rest) > 0; {
@@ -171,6 +177,7 @@ func (c *Caller) Forward(request *wire.Request, canWrite bool) (operationCount i
 		batch.caller = c
 		batch.session = request.Session
 		batch.watermark = request.Watermark
+		batch.omitsStamp = request.Stamp == 0
 		batch.submitTime = now
 		batch.deadline = deadline
 		rest, err = batch.takeOperations(rest, canWrite)

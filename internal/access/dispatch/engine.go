@@ -51,6 +51,8 @@ type Config struct {
 	Stages *stages.Recorder
 	// Stage is what the time before a send counts as: stages.Client, the default, or stages.Gateway.
 	Stage stages.Stage
+	// Stamps is shared by all engines of a process. If it is nil, the engine has its own.
+	Stamps *wire.StampTracker
 }
 
 // Submitter runs operations, as an [Engine] does itself and a relay client through a gateway.
@@ -85,6 +87,7 @@ type Engine struct {
 	replicas        ReplicaDialer
 	stageRecorder   *stages.Recorder
 	stage           stages.Stage
+	stamps          *wire.StampTracker
 	inbox           inbox
 	defaultCaller   *Caller
 	counters        struct{ redirects, retries, shed, frames, lookups atomic.Uint64 }
@@ -140,6 +143,7 @@ func New(config Config) *Engine {
 		maxPendingBytes: cmp.Or(config.MaxPendingBytes, defaultMaxPendingBytes),
 		groups:          map[keyspace.GroupID]*group{},
 		stageRecorder:   config.Stages, stage: config.Stage,
+		stamps:    cmp.Or(config.Stamps, &wire.StampTracker{}),
 		forwarded: newForwardedCalls(config.Platform.Random()),
 		factory:   callFactory{isSampling: config.Stages != nil},
 	}
@@ -166,6 +170,9 @@ func (e *Engine) GetClusterTime() int64 {
 
 // GetClusterVersion returns a cluster version that every storage node supports, or 0 before the first lookup.
 func (e *Engine) GetClusterVersion() uint32 { return e.resolver.clusterVersion.Load() }
+
+// Stamps returns the tracker whose stamp each request carries, and that each response raises before its callbacks run.
+func (e *Engine) Stamps() *wire.StampTracker { return e.stamps }
 
 // GetLatency returns the recent mean time from the sending of an operation to its result.
 func (e *Engine) GetLatency() time.Duration { return time.Duration(e.published.latency.Load()) }

@@ -62,6 +62,7 @@ func (p *peer) handleResponse(response *wire.Response, summary *frameSummary) er
 	if response.Time > 0 && !summary.hasLatencySample {
 		e.setClusterTime(response.Time)
 	}
+	e.stamps.Observe(response.Stamp)
 	if len(response.Routes) > 0 {
 		var routes pb.RouteSet
 		if err := proto.Unmarshal(response.Routes, &routes); err != nil {

@@ -42,7 +42,9 @@ type frameBuilder struct {
 	watermark            uint64
 	deadline             time.Duration
 	heldBack, operations []byte
-	hasOperations        bool
+	// omitsStamp is that of the calls of the request.
+	omitsStamp    bool
+	hasOperations bool
 }
 
 // flushGroup sends the calls of g that the in-flight limits admit, and reports those that they do not.
@@ -199,10 +201,11 @@ func (e *Engine) appendAttempt(g *group, c *call) {
 	builder := &e.builder
 	if len(builder.frame)+len(builder.operations) >= targetFrameSize {
 		e.sendFrame(g)
-	} else if builder.session != c.sessionID {
+	} else if builder.session != c.sessionID || builder.omitsStamp != c.omitsStamp {
 		e.endRequest(g)
 	}
 	builder.session = c.sessionID
+	builder.omitsStamp = c.omitsStamp
 	builder.watermark = max(builder.watermark, c.watermark)
 	builder.deadline = max(builder.deadline, c.deadline)
 	builder.hasOperations = true
@@ -301,11 +304,22 @@ func (e *Engine) endRequest(g *group) {
 		MaxLatency: g.latencyReport.take(e.now),
 		HeldBack:   builder.heldBack, Operations: builder.operations,
 	}
+	if !builder.omitsStamp {
+		request.Stamp = e.getRequestStamp()
+	}
 	builder.frame = request.Append(builder.frame)
 	builder.watermark = 0
 	builder.deadline = 0
 	builder.heldBack = builder.heldBack[:0]
 	builder.operations = builder.operations[:0]
+}
+
+// getRequestStamp returns 0 while a node may be unable to decode a stamp.
+func (e *Engine) getRequestStamp() wire.Stamp {
+	if !version.Stamps.IsEnabled(e.GetClusterVersion()) {
+		return 0
+	}
+	return max(e.stamps.Get(), wire.MinStamp)
 }
 
 // sendFrame sends the frame under construction to the leader of g, unless it is empty.

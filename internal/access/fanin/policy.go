@@ -3,6 +3,8 @@ package fanin
 import (
 	"slices"
 	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 )
 
 const (
@@ -198,7 +200,7 @@ func (h *Hub) assignAggregators(ownAddress string, addresses []string, now time.
 	for index, address := range addresses {
 		link := h.findGateway(address)
 		aggregators[index] = link
-		isUsable[index] = address == ownAddress || link != nil && link.isAggregator.Load() && now >= link.health.slowUntil
+		isUsable[index] = address == ownAddress || link != nil && link.canAggregate(now)
 		if isUsable[index] {
 			usableAggregators = append(usableAggregators, link)
 		}
@@ -216,6 +218,11 @@ func (h *Hub) assignAggregators(ownAddress string, addresses []string, now time.
 			h.policy.forwardedCount++
 		}
 	}
+}
+
+// canAggregate is false for a gateway of protocol version 3, through which no stamp passes. It needs Hub.mutex.
+func (l *gatewayLink) canAggregate(now time.Duration) bool {
+	return l.isAggregator.Load() && now >= l.health.slowUntil && version.Stamps.IsEnabled(uint32(l.conn.Peer().Version))
 }
 
 // setAggregator makes d use aggregator, unless that is nil or a direct path is better. It reports whether d does.

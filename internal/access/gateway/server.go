@@ -44,6 +44,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/stages"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
 // The defaults of [Config].
@@ -208,12 +209,13 @@ func (s *Server) startEngines(network *transport.TCP) {
 		Budget:              s.budget,
 		GetShutdownDeadline: s.getShutdownDeadline,
 	})
+	stamps := &wire.StampTracker{}
 	for index := range engineCount {
 		executor := s.platform.NewExecutor("dispatch")
 		engine := dispatch.New(dispatch.Config{
 			Platform: s.platform, Network: network, Endpoints: s.config.Endpoints, Executor: executor,
 			Replicas: s.hub.GetPort(index), Stages: &s.stageTimes, Stage: stages.Gateway,
-			MaxPendingBytes: maxPendingBytes,
+			MaxPendingBytes: maxPendingBytes, Stamps: stamps,
 		})
 		s.backends = append(s.backends, relay.Backend{Engine: engine, Executor: executor})
 		s.coordinators = append(s.coordinators, coordinator.New(coordinator.Config{

@@ -70,12 +70,17 @@ func (c *call) decodeOperation(now time.Duration) (operation wire.Operation) {
 
 // appendOperation appends the result of decodeOperation, as l's gateway can decode it.
 func (c *call) appendOperation(buffer []byte, l *link, now time.Duration) []byte {
-	if c.attemptAge == 0 && !c.mayHaveApplied {
+	hasUnknownStamp := wire.Opcode(c.encoded[0]) == wire.OpFinish &&
+		!version.Stamps.IsEnabled(uint32(l.conn.Peer().Version))
+	if c.attemptAge == 0 && !c.mayHaveApplied && !hasUnknownStamp {
 		return append(buffer, c.encoded...)
 	}
 	operation := c.decodeOperation(now)
 	if !version.FirstAttemptTime.IsEnabled(uint32(l.conn.Peer().Version)) {
 		operation.FirstAttemptTime = 0
+	}
+	if hasUnknownStamp {
+		operation.RemoveCommitStamp()
 	}
 	return operation.Append(buffer)
 }

@@ -62,6 +62,8 @@ type Client struct {
 	// engine and caller are the direct path. They are nil without Endpoints.
 	engine *dispatch.Engine
 	caller *dispatch.Caller
+	// stamps is shared with engine.
+	stamps wire.StampTracker
 	// isDirect is set while new operations go to engine.
 	isDirect atomic.Bool
 	// submittedCount counts the operations since the selector last took it.
@@ -129,7 +131,7 @@ func NewClient(config ClientConfig) *Client {
 	if len(config.Endpoints) > 0 {
 		c.engine = dispatch.New(dispatch.Config{
 			Platform: config.Platform, Network: config.Network, Endpoints: config.Endpoints, Executor: c.executor,
-			MaxPendingBytes: config.MaxPendingBytes, Stages: config.Stages,
+			MaxPendingBytes: config.MaxPendingBytes, Stages: config.Stages, Stamps: &c.stamps,
 		})
 		c.caller = c.engine.NewCaller(directReceiver{c})
 	}
@@ -188,6 +190,9 @@ func (c *Client) GetClusterTime() int64 {
 	defer c.mutex.Unlock()
 	return (c.config.Platform.Monotonic() + c.clockOffset).Milliseconds()
 }
+
+// Stamps is like [dispatch.Engine.Stamps].
+func (c *Client) Stamps() *wire.StampTracker { return &c.stamps }
 
 // Counters implements [dispatch.Submitter]. They omit what gateways do for the client.
 func (c *Client) Counters() (counters dispatch.Counters) {
@@ -388,7 +393,7 @@ func (c *Client) sendDirectly(pending *call, now time.Duration) (isTaken bool) {
 		// Only the same session and sequence make the group drop a duplicate.
 		_, err := c.caller.Forward(&wire.Request{
 			Session: pending.session.id, Watermark: pending.session.first.sequence,
-			Timeout: pending.deadline - now, Operations: operation.Append(nil),
+			Timeout: pending.deadline - now, Operations: operation.Append(nil), Stamp: wire.MinStamp,
 		}, true)
 		pending.isWaiting = err != nil
 		return err == nil

@@ -128,6 +128,8 @@ func (l *link) handleNotice(received notice, receiveTime, now time.Duration) {
 	switch pending := l.findCall(received.number); {
 	case received.kind == noticeDrain:
 		c.selector.retireLink(l, errDraining, now)
+	case received.kind == noticeStamp:
+		c.stamps.Observe(wire.Stamp(received.number))
 	case received.kind == noticeCatalog:
 		c.selector.directory.recordCatalog(strings.Split(string(received.detail), ","))
 	case pending == nil:

@@ -6,6 +6,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/base/invariants"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
@@ -284,6 +285,10 @@ func (s *sender) appendCall(l *link, pending *call, now time.Duration) {
 	}
 	if s.lastCall == nil {
 		s.deadline = pending.deadline
+		s.section.Stamp = 0
+		if version.Stamps.IsEnabled(uint32(l.conn.Peer().Version)) {
+			s.section.Stamp = max(s.client.stamps.Get(), wire.MinStamp)
+		}
 		s.section.Session = pending.session.id
 		s.section.Watermark = pending.session.first.sequence
 	} else {

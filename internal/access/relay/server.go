@@ -328,6 +328,9 @@ func (c *connection) sendPending() {
 			pending.notices = notice{kind: noticeCatalog, detail: detail}.appendTo(pending.notices)
 			c.catalogAddresses = addresses
 		}
+		if stamp := w.Engine.Stamps().Get(); stamp > wire.MinStamp {
+			pending.notices = notice{kind: noticeStamp, number: uint64(stamp)}.appendTo(pending.notices)
+		}
 		c.sendTime = s.config.Platform.Monotonic()
 		for index := range c.samples {
 			sampled := &c.samples[index]

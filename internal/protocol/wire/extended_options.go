@@ -27,6 +27,8 @@ func (o *Operation) GetMinClusterVersion() uint32 {
 		return uint32(version.FirstAttemptTime)
 	case o.IsExclusive:
 		return uint32(version.ExclusiveLocks)
+	case o.Opcode == OpFinish && o.GetTransaction().CommitStamp != 0:
+		return uint32(version.Stamps)
 	case o.Fence.Job != 0:
 		return uint32(version.FencingTokens)
 	case o.IsBulkCommit():

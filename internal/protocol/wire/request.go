@@ -46,6 +46,9 @@ type Request struct {
 	// MaxLatency is 0, or the longest time that an operation on this group took its caller since the
 	// previous request, in whole microseconds. It only informs the dashboard.
 	MaxLatency time.Duration
+	// Stamp is the highest stamp that the sender has received, and at least [MinStamp]. It is 0 if the sender or the
+	// receiver may lack protocol version 4.
+	Stamp Stamp
 	// HeldBack is a sequence of encoded [HeldBack] records.
 	HeldBack []byte
 	// Operations is a sequence of encoded [Operation] records.
@@ -57,14 +60,15 @@ const (
 	requestHasSendTime = 1 << iota
 	requestHasHeldBack
 	requestHasMaxLatency
+	requestHasStamp
 
-	allRequestFields = requestHasMaxLatency<<1 - 1
+	allRequestFields = requestHasStamp<<1 - 1
 )
 
 // Append appends the request to frame, as one section.
 func (r *Request) Append(frame []byte) []byte {
 	mask := bitIf(r.SendTime >= time.Microsecond, requestHasSendTime) | bitIf(len(r.HeldBack) != 0, requestHasHeldBack)
-	mask |= bitIf(r.MaxLatency >= time.Microsecond, requestHasMaxLatency)
+	mask |= bitIf(r.MaxLatency >= time.Microsecond, requestHasMaxLatency) | bitIf(r.Stamp != 0, requestHasStamp)
 	fields := binary.AppendUvarint(make([]byte, 0, maxFixedFieldsSize), uint64(r.Group))
 	fields = binary.AppendUvarint(r.Session.Append(append(fields, mask)), r.Watermark)
 	fields = binary.AppendUvarint(fields, uint64(max(r.Timeout.Milliseconds(), 0)))
@@ -76,6 +80,9 @@ func (r *Request) Append(frame []byte) []byte {
 	}
 	if mask&requestHasMaxLatency != 0 {
 		fields = AppendMicroseconds(fields, r.MaxLatency)
+	}
+	if mask&requestHasStamp != 0 {
+		fields = binary.LittleEndian.AppendUint64(fields, uint64(r.Stamp))
 	}
 	return appendSection(frame, r.Channel, fields, r.Operations)
 }
@@ -97,6 +104,9 @@ func (r *Request) Decode(frame []byte) (size int, err error) {
 	}
 	if mask&requestHasMaxLatency != 0 {
 		r.MaxLatency = reader.Microseconds()
+	}
+	if mask&requestHasStamp != 0 {
+		r.Stamp = Stamp(reader.Fixed64())
 	}
 	r.Operations = reader.Rest()
 	return len(reader.data), reader.Err()

@@ -17,6 +17,8 @@ type Response struct {
 	// Time is the group's time in Unix milliseconds, and a valid start time for a new session. It is 0 with
 	// StatusWrongGroup.
 	Time int64
+	// Stamp is at least that of every write which the results depend on. It is 0 if the request had none.
+	Stamp Stamp
 	// Stages is the time that the node took for these results.
 	Stages NodeStages
 	// RetryAfter accompanies StatusOverloaded, in whole microseconds.
@@ -37,8 +39,9 @@ const (
 	responseHasRetryAfter
 	responseHasLeader
 	responseHasRoutes
+	responseHasStamp
 
-	allResponseFields = responseHasRoutes<<1 - 1
+	allResponseFields = responseHasStamp<<1 - 1
 )
 
 // Append appends the response to frame, as one section.
@@ -46,7 +49,8 @@ func (r *Response) Append(frame []byte) []byte {
 	mask := bitIf(r.SendTime >= time.Microsecond, responseHasSendTime) |
 		bitIf(r.Stages != NodeStages{}, responseHasStages) |
 		bitIf(r.RetryAfter >= time.Microsecond, responseHasRetryAfter) |
-		bitIf(len(r.Leader) != 0, responseHasLeader) | bitIf(len(r.Routes) != 0, responseHasRoutes)
+		bitIf(len(r.Leader) != 0, responseHasLeader) | bitIf(len(r.Routes) != 0, responseHasRoutes) |
+		bitIf(r.Stamp != 0, responseHasStamp)
 	fields := binary.AppendUvarint(make([]byte, 0, maxFixedFieldsSize), uint64(r.Group))
 	fields = binary.AppendVarint(r.Session.Append(append(fields, mask)), r.Time)
 	if mask&responseHasSendTime != 0 {
@@ -63,6 +67,9 @@ func (r *Response) Append(frame []byte) []byte {
 	}
 	if mask&responseHasRoutes != 0 {
 		fields = AppendBytes(fields, r.Routes)
+	}
+	if mask&responseHasStamp != 0 {
+		fields = binary.LittleEndian.AppendUint64(fields, uint64(r.Stamp))
 	}
 	return appendSection(frame, r.Channel, fields, r.Results)
 }
@@ -89,6 +96,9 @@ func (r *Response) Decode(frame []byte) (size int, err error) {
 	}
 	if mask&responseHasRoutes != 0 {
 		r.Routes = reader.Bytes()
+	}
+	if mask&responseHasStamp != 0 {
+		r.Stamp = Stamp(reader.Fixed64())
 	}
 	r.Results = reader.Rest()
 	return len(reader.data), reader.Err()

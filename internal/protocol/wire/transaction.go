@@ -64,7 +64,7 @@ func (r *Reader) TransactionID() TransactionID { return TransactionID(r.SessionI
 //  2. Once all have StatusOK, send OpCommit to the anchor with ID, Participants and the other steps. This is the
 //     linearization point. After StatusNotOwned, prepare the listed keys too, and send another OpCommit with the
 //     same ID. The transaction has committed if and only if the status is StatusOK without IsRepeat.
-//  3. Send [OpFinish] for each prepared key, with ID and CommitTime.
+//  3. Send [OpFinish] for each prepared key, with ID, CommitTime and CommitStamp.
 //  4. If the transaction has committed with Participants, send [OpForget] with ID to the anchor, but only once
 //     every OpFinish of a participant has StatusOK.
 //
@@ -116,6 +116,8 @@ type Transaction struct {
 	HasFailed bool
 	// CommitTime is, for OpFinish, the [TransactionResult.Time] of the commit, or 0 to discard the intent.
 	CommitTime int64
+	// CommitStamp accompanies CommitTime: see [Result.GetCommitStamp]. All writes of the transaction have this stamp.
+	CommitStamp Stamp
 }
 
 // The optional fields of a transaction, in the order of their encoding. The steps follow them.
@@ -128,20 +130,24 @@ const (
 	transactionHasCommitTime
 	transactionHoldsNoLock
 	transactionHasFailed
+	transactionHasCommitStamp
 
-	allTransactionFields = transactionHasFailed<<1 - 1
+	allTransactionFields = transactionHasCommitStamp<<1 - 1
 )
 
 // Append appends the encoded transaction to buffer. The steps come last, so a caller may leave Steps empty and
 // append them to the result.
 func (t *Transaction) Append(buffer []byte) []byte {
-	mask := bitIf(!t.ID.IsZero(), transactionHasID) | bitIf(len(t.Anchor) != 0, transactionHasAnchor) |
+	mask := uint64(bitIf(!t.ID.IsZero(), transactionHasID) | bitIf(len(t.Anchor) != 0, transactionHasAnchor) |
 		bitIf(len(t.Participants) != 0, transactionHasParticipants) |
 		bitIf(t.Fingerprint != 0, transactionHasFingerprint) |
 		bitIf(len(t.PreparedResults) != 0, transactionHasPreparedResults) |
 		bitIf(t.CommitTime != 0, transactionHasCommitTime) |
-		bitIf(t.HoldsNoLock, transactionHoldsNoLock) | bitIf(t.HasFailed, transactionHasFailed)
-	buffer = binary.AppendUvarint(buffer, uint64(mask))
+		bitIf(t.HoldsNoLock, transactionHoldsNoLock) | bitIf(t.HasFailed, transactionHasFailed))
+	if t.CommitStamp != 0 {
+		mask |= transactionHasCommitStamp
+	}
+	buffer = binary.AppendUvarint(buffer, mask)
 	if mask&transactionHasID != 0 {
 		buffer = t.ID.Append(buffer)
 	}
@@ -159,6 +165,9 @@ func (t *Transaction) Append(buffer []byte) []byte {
 	}
 	if mask&transactionHasCommitTime != 0 {
 		buffer = binary.AppendVarint(buffer, t.CommitTime)
+	}
+	if mask&transactionHasCommitStamp != 0 {
+		buffer = binary.LittleEndian.AppendUint64(buffer, uint64(t.CommitStamp))
 	}
 	return append(buffer, t.Steps...)
 }
@@ -186,6 +195,10 @@ func (t *Transaction) Decode(encoded []byte) error {
 	}
 	if mask&transactionHasCommitTime != 0 {
 		t.CommitTime = reader.Varint()
+	}
+	if mask&transactionHasCommitStamp != 0 {
+		t.CommitStamp = Stamp(reader.Fixed64())
+		reader.failed = reader.failed || t.CommitStamp == 0
 	}
 	t.Steps = reader.Rest()
 	return reader.Err()

@@ -24,6 +24,8 @@ func (o *Operation) validateTransaction() error {
 		return newInvalidError("opcode %d has %d bytes of steps", int64(o.Opcode), int64(len(transaction.Steps)))
 	case len(transaction.Anchor) > MaxKeySize:
 		return newInvalidError("anchor has %d bytes, the limit is %d", int64(len(transaction.Anchor)), MaxKeySize)
+	case transaction.CommitStamp != 0 && (o.Opcode != OpFinish || transaction.CommitTime == 0):
+		return newInvalidError("opcode %d with commit time %d takes no commit stamp", int64(o.Opcode), transaction.CommitTime)
 	case transaction.CommitTime < 0:
 		return newInvalidError("commit time %d is negative", transaction.CommitTime)
 	}

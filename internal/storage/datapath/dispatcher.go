@@ -31,6 +31,8 @@ type dispatcher struct {
 	state      *ownership.State
 	recorder   sampler.Recorder
 	isDiskFull bool
+	// stamp is one that the store has applied.
+	stamp wire.Stamp
 	// isForced is true from a forced term until the group has installed a plan.
 	isForced bool
 	// span is the last one used, and route is its admission state.
@@ -57,6 +59,7 @@ func (d *dispatcher) begin(now time.Duration) {
 	s := d.server
 	d.now = now
 	d.state = s.config.Store.Ownership()
+	d.stamp = s.config.Store.Stamp()
 	d.recorder = s.config.Sampler.StartFrame()
 	d.isDiskFull = s.config.Store.IsDiskFull() || s.log.Status().LogError != nil
 	d.isForced = d.state.IsForced(s.leadership.Term)
@@ -86,6 +89,8 @@ func (d *dispatcher) dispatchFrame(frame *decodedFrame, now time.Duration) error
 			err = s.refuseAll(&request.origin, request.operations, wire.StatusWrongGroup)
 		case !s.isServing():
 			err = s.refuseAll(&request.origin, request.operations, wire.StatusNotLeader)
+		case !d.limitStamp(&request.origin):
+			err = s.refuseAll(&request.origin, request.operations, wire.StatusRetry)
 		default:
 			err = d.dispatchRequest(request, frame.state == d.state)
 		}

@@ -55,6 +55,9 @@ func (o *outbox) addResponse(to *origin, response *wire.Response) {
 	response.SendTime = to.sendTime
 	if to.group == o.server.config.Group {
 		response.Time = o.groupTime
+		if to.stamp != 0 {
+			response.Stamp = o.server.config.Store.Stamp()
+		}
 	}
 	frame := o.getFrame(to.conn)
 	frame.payload = response.Append(frame.payload)

@@ -55,6 +55,7 @@ type Store interface {
 	Read(operations []byte, now int64, outcome *store.Outcome) (remaining []byte, err error)
 	GetOldestIntent(key []byte) *transactions.Intent
 	SessionTime(now int64) int64
+	Stamp() wire.Stamp
 	IsOverloaded() bool
 	IsDiskFull() bool
 	DelaysDeletes() bool

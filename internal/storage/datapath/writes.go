@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/admission"
@@ -75,6 +76,9 @@ func (s *Server) getOpenEntry() *Entry {
 	} else {
 		entry = &Entry{server: s}
 	}
+	if version.Stamps.IsEnabled(s.config.Store.Settings().ClusterVersion) {
+		entry.builder.ReserveStampFloor()
+	}
 	q.lastNumber++
 	entry.number = q.lastNumber
 	q.entries = append(q.entries, entry)
@@ -85,6 +89,9 @@ func (s *Server) appendWrites(from *dispatchContext, operations []byte, cost adm
 	q := &s.writes
 	if q.open == nil {
 		q.open = s.getOpenEntry()
+		if from.stamp > s.dispatcher.stamp {
+			q.open.builder.RaiseStampFloor(from.stamp)
+		}
 		q.open.builder.BeginFetchedBatch(from.session, from.watermark, from.completedFetch.getGeneration())
 		q.open.batches = append(q.open.batches, batch{origin: from.origin, start: q.open.builder.Len()})
 	}
@@ -149,7 +156,7 @@ func (s *Server) TakeProposal() (replication.Proposal, bool) {
 			s.recordRoundStart(&entry.admissionRecord)
 			s.reads.sharing.lastEntryTime = now
 			s.writes.unfinishedCount++
-			return replication.Proposal{Data: entry.builder.Bytes(), Tag: entry}, true
+			return replication.Proposal{Data: entry.builder.GetEntry(), Tag: entry}, true
 		}
 		s.refuseEntry(entry, wire.StatusRetry)
 	}

@@ -20,6 +20,7 @@ const routeReloadInterval = time.Minute
 // transactionResolver is the resolver of a replica, and the client through which it reaches other groups.
 type transactionResolver struct {
 	node     *Node
+	store    *store.Store
 	executor platform.Executor
 	resolver *resolver.Resolver
 	// client keeps all routes, because the catalog may be down when a transaction is abandoned.
@@ -30,7 +31,7 @@ type transactionResolver struct {
 
 func startTransactionResolver(r *replica) *transactionResolver {
 	config := r.node.config
-	t := &transactionResolver{node: r.node, executor: config.Platform.NewExecutor("resolver")}
+	t := &transactionResolver{node: r.node, store: r.store, executor: config.Platform.NewExecutor("resolver")}
 	t.client = dispatch.New(dispatch.Config{
 		Platform: t.node.config.Platform, Network: t.node.config.Network, Executor: t.executor,
 		Endpoints: t.node.process.ListCatalogAddresses(), MaxPendingBytes: resolverClientBytes,
@@ -62,6 +63,7 @@ func (t *transactionResolver) loadRoutes() {
 func (t *transactionResolver) submit(
 	operation *wire.Operation, deadline time.Duration, done func(*wire.Result, error),
 ) {
+	t.client.Stamps().Observe(t.store.Stamp()) // A finish must exceed the stamp of the replica's commit record.
 	callback := func(_ uint64, result *wire.Result, err error) { done(result, err) }
 	if err := t.client.Submit(operation, deadline, callback, 0); err != nil {
 		t.executor.Submit(func() { done(nil, err) })

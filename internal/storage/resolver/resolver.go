@@ -43,7 +43,8 @@ type Config struct {
 	GetClusterTime func() int64
 	// ListBacklog is [store.Store.ListBacklog].
 	ListBacklog func(last transactions.Serial) (transactions.Backlog, transactions.Serial)
-	// Submit sends a copy of operation to the owner of its key. It calls done once, in a later task of Executor.
+	// Submit sends a copy of operation to the owner of its key. It calls done once, in a later task of Executor. The
+	// request's stamp is at least the replica's own, and those of all earlier results.
 	Submit func(operation *wire.Operation, deadline time.Duration, done func(*wire.Result, error))
 }
 
@@ -186,7 +187,7 @@ func (r *Resolver) resolveSecondaries(intents []*transactions.Intent) (overdueCo
 
 func (r *Resolver) resolveBulkTransaction(transaction bulkTransaction, keys [][]byte) {
 	r.active[transaction] = struct{}{}
-	resolve := newOperation(wire.OpResolve, []byte(transaction.anchor), transaction.id, 0)
+	resolve := newOperation(wire.OpResolve, []byte(transaction.anchor), wire.Transaction{ID: transaction.id})
 	resolve.Flags |= wire.FlagBulk
 	r.submit(resolve, func(result *wire.Result) {
 		var decision wire.TransactionResult
@@ -194,7 +195,8 @@ func (r *Resolver) resolveBulkTransaction(transaction bulkTransaction, keys [][]
 			delete(r.active, transaction)
 			return
 		}
-		r.finishKeys(keys, transaction.id, decision.Time, func(int) { delete(r.active, transaction) })
+		body := wire.Transaction{ID: transaction.id, CommitTime: decision.Time, CommitStamp: result.GetCommitStamp()}
+		r.finishKeys(keys, body, func(int) { delete(r.active, transaction) })
 	})
 }
 
@@ -203,13 +205,14 @@ func (r *Resolver) resolveIntent(intent *transactions.Intent) {
 	if !isNew {
 		return
 	}
-	r.submit(newOperation(wire.OpResolve, intent.Anchor, intent.ID, 0), func(result *wire.Result) {
+	r.submit(newOperation(wire.OpResolve, intent.Anchor, wire.Transaction{ID: intent.ID}), func(result *wire.Result) {
 		var decision wire.TransactionResult
 		if result == nil || decision.Decode(result.Value) != nil {
 			endWork()
 			return
 		}
-		finish := newOperation(wire.OpFinish, intent.Key, intent.ID, decision.Time)
+		body := wire.Transaction{ID: intent.ID, CommitTime: decision.Time, CommitStamp: result.GetCommitStamp()}
+		finish := newOperation(wire.OpFinish, intent.Key, body)
 		if intent.HasReadRole {
 			finish.MarkReadRole() // Its anchor decides nothing about a writer's intent with the same ID.
 		}
@@ -223,9 +226,11 @@ func (r *Resolver) completeCommit(record *transactions.CommitRecord) {
 		return
 	}
 	keys := slices.Collect(wire.DecodeKeys(record.Participants))
-	r.finishKeys(keys[r.finishedCounts[record]:], record.ID, record.Time, func(remainingCount int) {
+	body := wire.Transaction{ID: record.ID, CommitTime: record.Time, CommitStamp: record.Stamp}
+	r.finishKeys(keys[r.finishedCounts[record]:], body, func(remainingCount int) {
 		if remainingCount == 0 { // Without the record, a remaining intent would be discarded.
-			r.submit(newOperation(wire.OpForget, record.Anchor, record.ID, 0), func(*wire.Result) { endWork() })
+			forget := newOperation(wire.OpForget, record.Anchor, wire.Transaction{ID: record.ID})
+			r.submit(forget, func(*wire.Result) { endWork() })
 			return
 		}
 		if remainingCount < len(keys) {
@@ -237,7 +242,7 @@ func (r *Resolver) completeCommit(record *transactions.CommitRecord) {
 
 // finishKeys finishes keys, one window at a time, until a window has a failure. It calls done with the number of keys
 // from that window on, or with 0.
-func (r *Resolver) finishKeys(keys [][]byte, id wire.TransactionID, commitTime int64, done func(remainingCount int)) {
+func (r *Resolver) finishKeys(keys [][]byte, body wire.Transaction, done func(remainingCount int)) {
 	if len(keys) == 0 {
 		done(0)
 		return
@@ -253,16 +258,15 @@ func (r *Resolver) finishKeys(keys [][]byte, id wire.TransactionID, commitTime i
 		case hasFailure:
 			done(len(keys))
 		default:
-			r.finishKeys(keys[len(window):], id, commitTime, done)
+			r.finishKeys(keys[len(window):], body, done)
 		}
 	}
 	for _, key := range window {
-		r.submit(newOperation(wire.OpFinish, key, id, commitTime), handleFinish)
+		r.submit(newOperation(wire.OpFinish, key, body), handleFinish)
 	}
 }
 
-func newOperation(opcode wire.Opcode, key []byte, id wire.TransactionID, commitTime int64) *wire.Operation {
-	body := wire.Transaction{ID: id, CommitTime: commitTime}
+func newOperation(opcode wire.Opcode, key []byte, body wire.Transaction) *wire.Operation {
 	return &wire.Operation{Opcode: opcode, Key: key, Value: body.Append(nil)}
 }
 

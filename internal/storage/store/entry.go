@@ -25,6 +25,7 @@ const (
 	kindFencedIdempotency  entryKind = 8  // See [EncodeFencedIdempotency].
 	kindSeal               entryKind = 9  // See [EncodeSeal].
 	kindInstall            entryKind = 10 // See [EncodeInstall].
+	kindStampFloor         entryKind = 11 // See [EntryBuilder.ReserveStampFloor].
 )
 
 const batchSizeFieldSize = 4
@@ -47,12 +48,13 @@ func decodeEntryHeader(entry []byte) (version byte, kind entryKind, body []byte,
 // EntryBuilder encodes a log entry of client operations. An entry is a sequence of batches, each
 // from one request. The zero value is an empty builder.
 type EntryBuilder struct {
-	buffer     []byte
-	batchStart int // Offset of the open batch's first operation.
+	buffer      []byte
+	headerStart int // Offset after the stamp floor, or 0 without one.
+	batchStart  int // Offset of the open batch's first operation.
 }
 
 // Reset starts a new entry in buffer's memory. buffer may be nil.
-func (b *EntryBuilder) Reset(buffer []byte) { b.buffer = buffer[:0] }
+func (b *EntryBuilder) Reset(buffer []byte) { *b = EntryBuilder{buffer: buffer[:0]} }
 
 // BeginBatch starts the next batch. Batches count from 0 within an entry.
 func (b *EntryBuilder) BeginBatch(session wire.SessionID, watermark uint64) {
@@ -63,7 +65,7 @@ func (b *EntryBuilder) BeginBatch(session wire.SessionID, watermark uint64) {
 // the handoff at generation. Those that the source has must be imported earlier in the log. In a span
 // that imports at generation, a record that is missing then counts as absent, and needs no tombstone.
 func (b *EntryBuilder) BeginFetchedBatch(session wire.SessionID, watermark uint64, generation keyspace.Generation) {
-	if len(b.buffer) == 0 {
+	if len(b.buffer) == b.headerStart {
 		b.buffer = appendEntryHeader(b.buffer, kindOperations)
 	}
 	b.buffer = binary.AppendUvarint(session.Append(b.buffer), watermark)

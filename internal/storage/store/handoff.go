@@ -113,6 +113,9 @@ func (h *transferableState) mergeReleaseRecord(
 	if source.settings != nil { // The span must not return to the rules of an earlier cluster version.
 		h.updateSettings(source.settings, true)
 	}
+	if source.stamp != 0 {
+		h.stamp = max(h.stamp, source.stamp+1)
+	}
 	if h.canExtendRecords() {
 		source.prepareRecordsForTarget(*h.settings)
 	}

@@ -26,6 +26,7 @@ const (
 	// sectionOmittedTransactions is the number of intents and commit records that a release record leaves out.
 	sectionOmittedTransactions
 	sectionAttemptHorizon // Omitted if it is empty, as it is without version.FirstAttemptTime.
+	sectionStamp          // Omitted if it is 0, as it is without version.Stamps.
 )
 
 // appendSection appends tag and body. The tags of one format ascend.

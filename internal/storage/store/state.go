@@ -51,6 +51,8 @@ func checkVersion(encoded []byte, formatName string, maxVersion byte) (body []by
 type transferableState struct {
 	// logTime is the highest time of any applied entry or acquired span, in Unix milliseconds.
 	logTime int64
+	// stamp is that of the last entry. It exceeds the stamp of every write to any key that the group owns, or equals it.
+	stamp wire.Stamp
 	// revision is at least the revision of every write to any key that the group owns.
 	revision    uint64
 	sessions    *dedup.Table
@@ -85,6 +87,9 @@ func (h *transferableState) appendLastSections(buffer, encodedTransactions []byt
 	if !h.horizon.isEmpty() {
 		buffer = appendSection(buffer, sectionAttemptHorizon, h.horizon.append(nil))
 	}
+	if h.stamp != 0 {
+		buffer = appendSection(buffer, sectionStamp, binary.AppendUvarint(nil, uint64(h.stamp)))
+	}
 	return buffer
 }
 
@@ -106,6 +111,10 @@ func (h *transferableState) decodeSection(tag sectionTag, body []byte) (err erro
 	case sectionOmittedTransactions:
 		reader := wire.NewReader(body)
 		h.omittedCount = reader.Uvarint()
+		return reader.Err()
+	case sectionStamp:
+		reader := wire.NewReader(body)
+		h.stamp = wire.Stamp(reader.Uvarint())
 		return reader.Err()
 	case sectionAttemptHorizon:
 		return h.horizon.decode(body)

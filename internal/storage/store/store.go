@@ -29,6 +29,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/scancache"
@@ -139,6 +140,7 @@ type Store struct {
 	transactions atomic.Pointer[transactions.Table]
 	logTime      atomic.Int64
 	sessionFloor atomic.Int64
+	stamp        atomic.Uint64
 
 	// pendingCapture is the scrub round that awaits its digest, or nil.
 	pendingCapture atomic.Pointer[capture]
@@ -204,6 +206,8 @@ func (s *Store) applyLocked(entry statemachine.Entry) error {
 		return err
 	}
 	defer s.engine.EndUse()
+	var stampFloor wire.Stamp
+	stampFloor, entry.Data = splitStampFloor(entry.Data)
 	s.applier.preloadRecords(entry.Data)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -215,6 +219,7 @@ func (s *Store) applyLocked(entry statemachine.Entry) error {
 		return err
 	}
 	s.state.advanceLogTime(entry.Time)
+	s.state.advanceStamp(stampFloor)
 	s.applier.observeTerm(entry.Term)
 	if err := s.applier.applyEntry(entry.Data, entry.Tag); err != nil {
 		return writer.Fail(fmt.Errorf("apply entry %d: %w", entry.Index, err))
@@ -232,6 +237,7 @@ func (s *Store) publishState() {
 	s.ownership.Store(s.state.ownership)
 	s.settings.Store(s.state.settings)
 	s.logTime.Store(s.state.logTime)
+	s.stamp.Store(uint64(s.state.stamp))
 	s.sessionFloor.Store(s.state.sessions.Floor())
 }
 

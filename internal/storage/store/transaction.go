@@ -70,6 +70,9 @@ func (t *transactionApplier) runOperation() (isFinal bool, err error) {
 		return t.refuse(wire.StatusOverloaded), nil
 	}
 	result := t.runner.GetResult()
+	if result.Status == wire.StatusOK && len(transaction.Participants) > 0 && t.operation.Opcode == wire.OpCommit {
+		result.SetCommitStamp(s.stamp)
+	}
 	// Gets of what earlier steps have written read nothing, but their results can be a thousand times larger.
 	t.readBytes = max(t.readBytes, startReadBytes+len(result.Value))
 	t.counters.add(t.operation.Opcode, result.Status)
@@ -228,7 +231,12 @@ func (t *transactionApplier) storeEffects() bool {
 	transaction := &t.transaction
 	t.observeRewrite(t.operation.Key, t.runner.GetRewrittenSize())
 	if t.operation.Opcode == wire.OpPrepare {
-		if !s.transactions.AddIntent(t.runner.GetIntent(transaction, t.current.ExpiresAt)) {
+		intent := t.runner.GetIntent(transaction, t.current.ExpiresAt)
+		if intent.IsWrite && s.stamp != 0 {
+			intent.PrepareStamp = s.stamp
+			intent.PrepareTime = s.logTime
+		}
+		if !s.transactions.AddIntent(intent) {
 			return false
 		}
 		// The intent has its revision from now on. The lock keeps the key from getting a higher one first.
@@ -236,7 +244,11 @@ func (t *transactionApplier) storeEffects() bool {
 		return true
 	}
 	record := transactions.CommitRecord{
-		ID: transaction.ID, Anchor: t.operation.Key, Participants: transaction.Participants, Time: t.getInstant(),
+		ID:           transaction.ID,
+		Anchor:       t.operation.Key,
+		Participants: transaction.Participants,
+		Time:         t.getInstant(),
+		Stamp:        s.stamp,
 	}
 	if len(record.Participants) > 0 && !s.transactions.AddCommit(record) {
 		return false
@@ -293,6 +305,9 @@ func (t *transactionApplier) applyCleanup() {
 			return
 		}
 		t.counters.addResolve(commitTime)
+		if record := s.transactions.FindCommit(transaction.ID); record != nil {
+			result.SetCommitStamp(record.Stamp)
+		}
 		result.Value = (&wire.TransactionResult{Time: commitTime}).Append(nil)
 	}
 	t.responses.outcome.Results = result.Append(t.responses.outcome.Results)

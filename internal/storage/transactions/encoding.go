@@ -28,6 +28,10 @@ const (
 // cluster version 3.
 const tagBulk, tagResolveTime = 0x40, 0x20
 
+// tagStamp is added to the tag of an intent that ends with its PrepareStamp and PrepareTime, and to that of a commit
+// record that ends with its Stamp. It exists from cluster version 4.
+const tagStamp = 0x80
+
 // AppendSpan appends a table with the intents, commit records and watches of span, and all refused IDs. Equal
 // tables have equal encodings. The enclosing format carries the version.
 func (t *Table) AppendSpan(buffer []byte, span keyspace.Span) []byte {
@@ -65,9 +69,17 @@ func (t *Table) appendTable(buffer []byte, span keyspace.Span, commits []*Commit
 }
 
 func (r *CommitRecord) append(buffer []byte) []byte {
-	buffer = r.ID.Append(append(buffer, tagCommit))
+	tag := byte(tagCommit)
+	if r.Stamp != 0 {
+		tag |= tagStamp
+	}
+	buffer = r.ID.Append(append(buffer, tag))
 	buffer = wire.AppendBytes(wire.AppendBytes(buffer, r.Anchor), r.Participants)
-	return binary.AppendVarint(buffer, r.Time)
+	buffer = binary.AppendVarint(buffer, r.Time)
+	if r.Stamp != 0 {
+		buffer = binary.AppendUvarint(buffer, uint64(r.Stamp))
+	}
+	return buffer
 }
 
 func (i *Intent) append(buffer []byte) []byte {
@@ -88,6 +100,9 @@ func (i *Intent) append(buffer []byte) []byte {
 	if i.ResolveTime > 0 {
 		tag |= tagResolveTime
 	}
+	if i.PrepareStamp != 0 {
+		tag |= tagStamp
+	}
 	buffer = i.ID.Append(append(buffer, tag))
 	buffer = wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(buffer, i.Key), i.Anchor), i.Record.Value)
 	buffer = binary.AppendUvarint(buffer, wire.PackRevision(i.Record.Revision, i.Record.Type))
@@ -97,6 +112,9 @@ func (i *Intent) append(buffer []byte) []byte {
 	}
 	if i.ResolveTime > 0 {
 		buffer = binary.AppendVarint(buffer, i.ResolveTime)
+	}
+	if i.PrepareStamp != 0 {
+		buffer = binary.AppendVarint(binary.AppendUvarint(buffer, uint64(i.PrepareStamp)), i.PrepareTime)
 	}
 	return buffer
 }
@@ -118,7 +136,8 @@ func Decode(encoded []byte) (*Table, error) {
 func (t *Table) decodeEntry(reader *wire.Reader) (isValid bool) {
 	tag := reader.Byte()
 	hasResolveTime := tag&tagResolveTime != 0
-	tag &^= tagResolveTime
+	hasStamp := tag&tagStamp != 0
+	tag &^= tagResolveTime | tagStamp
 	id := reader.TransactionID()
 	switch tag {
 	case tagAbort:
@@ -126,6 +145,9 @@ func (t *Table) decodeEntry(reader *wire.Reader) (isValid bool) {
 		isValid = true
 	case tagCommit:
 		record := CommitRecord{ID: id, Anchor: reader.Bytes(), Participants: reader.Bytes(), Time: reader.Varint()}
+		if hasStamp {
+			record.Stamp = wire.Stamp(reader.Uvarint())
+		}
 		isValid = len(record.Anchor) <= wire.MaxKeySize && record.Time > 0
 		t.insertCommit(record)
 	case tagWatch, tagReadRoleWatch, tagGuardWatch:
@@ -151,6 +173,10 @@ func (t *Table) decodeEntry(reader *wire.Reader) (isValid bool) {
 		}
 		if hasResolveTime {
 			intent.ResolveTime = reader.Varint()
+		}
+		if hasStamp {
+			intent.PrepareStamp = wire.Stamp(reader.Uvarint())
+			intent.PrepareTime = reader.Varint()
 		}
 		isWithinLimits := max(len(intent.Key), len(intent.Anchor)) <= wire.MaxKeySize &&
 			len(intent.Record.Value) <= wire.MaxValueSize && intent.BulkSize <= wire.MaxBulkSize

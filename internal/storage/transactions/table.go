@@ -57,6 +57,10 @@ type Intent struct {
 	BulkSize int
 	// ResolveTime is [wire.Options.ResolveTime] of the prepare, or 0 before cluster version 3.
 	ResolveTime int64
+	// PrepareStamp and PrepareTime are the stamp and the log time of the prepare's entry. They never change in a move.
+	// They are 0 without IsWrite, and before cluster version 4.
+	PrepareStamp wire.Stamp
+	PrepareTime  int64
 
 	serial Serial
 }
@@ -86,6 +90,8 @@ type CommitRecord struct {
 	// Participants is [wire.Transaction.Participants].
 	Participants []byte
 	Time         int64
+	// Stamp is that of the commit's entry, or 0 before cluster version 4.
+	Stamp wire.Stamp
 
 	serial Serial
 }
