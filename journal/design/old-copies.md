@@ -41,7 +41,7 @@ It has no joint configuration and no declaration, and at first it did not record
 | All three voters run, two from copies, and the catalog answers all but the replaced one | **A leader without the later writes,** although the limit required a silent catalog. Fixed if all three have restarted |
 | One of two voters is cut off, declared lost and replaced, and never stops. The other starts from a copy | A leader without the later writes. The inputs equal those of a restart of one voter, which must not wait for the catalog, so it is a second limit |
 
-The confirmation only ended a wait, whatever it listed. Now, while all replicas that answer are suspect, none votes in a configuration with a voter that the catalog has retired.
+The confirmation only ended a wait, whatever it listed. The first fix: while all replicas that answer are suspect, none votes in a configuration with a voter that the catalog has retired.
 That voter stops as soon as it reaches the catalog, and the others would then wait for it too, so the rule adds no new kind of outage. An ID above all listed ones is not retired: the list may be older than it.
 Withholding replies from a retired peer was rejected, because they can precede the catalog's answer. So a majority of the old voters that reaches no catalog still elects a leader.
 
@@ -56,11 +56,37 @@ No part of a configuration loses a write. Whole ones do:
 | 175,092 | A majority lacks the catalog's current list | The limit |
 | 28,620 | The catalog answers, but still lists the replaced voter as departing | The inputs of a power loss at the start of a replacement whose spare has died. The limit had omitted it |
 | 0 | A majority knows of the retirement, and all have restarted | The rule |
-| 2,112 | A majority knows of it, but one member has never stopped | Open: `isolated-member-completes-old-configuration` |
+| 2,112 | A majority knows of it, but one member has never stopped | Fixed by the [next rule](#any-member-that-knows-is-enough) |
 
 Real replicas reproduce the second and fourth rows (simulated). In the fourth, the isolated member is not suspect, which disables the rule for all. Applying it to every suspect is not
-enough, because that member and the replaced one are a majority. A member that is not suspect would have to refuse too, and one that merely lags would first have to learn the newer
-configuration. That is not modelled yet.
+enough, because that member and the replaced one are a majority.
+
+## Any member that knows is enough
+
+| Option | Verdict |
+| --- | --- |
+| Members that are not suspect refuse too | The first plan, rejected by reasoning. Every election of a healthy group would depend on a list from the catalog. It also leaves a race: an isolated member that returns last votes before its next registration |
+| **Replies carry the list, and only suspects refuse** | Two of the voters are copies, so every quorum has a suspect, and a suspect needs a reply from every voter. One informed member therefore stops the election, and the condition that all have restarted is gone |
+
+A reply can precede the catalog's answer, so it says whether its sender still expects one, and then does not count. The first version instead blocked while such a
+peer was reachable. That lost the write when the catalog answered only the replaced member: it erased its replica, became unreachable, and its last reply completed the election (simulated).
+
+A replica queries its peers when the answer arrives, and they query it again, so the wait adds no tick.
+
+A list has no effect if it names a replica that the configuration has removed, or if the configuration is forced. Otherwise a restored catalog that repeats a replacement
+under another ID would seem to have retired the real successor.
+
+In the model any listed member now learns of the retirement, restarted or not (simulated, exhaustive, 6,325,284 states). No part of a configuration loses a write, and replicas with every entry are never blocked.
+
+| Losses | Condition | Verdict |
+| --- | --- | --- |
+| 118,014 | No member has the catalog's current list | The limit, which needed only a majority without it before |
+| 51,714 | The catalog still lists the replaced voter as departing | The limit |
+| 0 | One member knows of the retirement | The rule |
+
+The model's replies are current; `TestIsolatedMemberCompletesNoOldConfiguration` covers the order of replies and answers in six histories.
+The cost: any restarted storage replica now votes only after its registration, or a second after it has the cluster time if the catalog is down. Before, it waited only if all had restarted.
+Replicas that have not restarted never wait.
 
 The catalog's disks never fail in the model. A restored catalog lists no ID above a voter that it does not know, unless it has issued IDs again, and a forced one confirms no storage
 member. `TestGroupServesAfterAPowerLossBesideAnOutdatedCatalog` covers both.

@@ -4,6 +4,7 @@ package recovery
 
 import (
 	"math/bits"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -16,7 +17,7 @@ import (
 
 // This model adds a replacement and the catalog to that of wait_model_test.go. The group begins with the replicas 1
 // to 3, and 4 replaces any of them. One member's disk may be an old copy, and also that of the former member. The
-// catalog answers a restarted replica at any time or never, and learns of the end of the replacement at any time.
+// catalog answers a replica at any time or never, and learns of the end of the replacement at any time.
 
 const (
 	firstMembers             replicaSet = 0b0111
@@ -72,12 +73,12 @@ func (s replacementState) withoutListedIDs() replacementState {
 	return s
 }
 
-// hasUnansweredQuorum reports whether a majority of voters lacks the catalog's current list.
-func (s replacementState) hasUnansweredQuorum(voters replicaSet) bool {
-	return membership.IsQuorum(&pb.Membership{Voters: voters.listIDs()}, func(id uint64) bool {
-		return s.knownListed[id-1] != s.listed
-	})
+// hasCurrentList reports whether one of replicas has the catalog's current list.
+func (s replacementState) hasCurrentList(replicas replicaSet) bool {
+	return slices.ContainsFunc(replicas.listIDs(), func(id uint64) bool { return s.knownListed[id-1] == s.listed })
 }
+
+func (s replacementState) hasRetiredVoter() bool { return s.departing == 0 && s.listed != firstMembers }
 
 // canServe asks the production code whether the running replicas elect the one with the newest log.
 func (s replacementState) canServe(running replicaSet) bool {
@@ -86,7 +87,7 @@ func (s replacementState) canServe(running replicaSet) bool {
 		return false
 	}
 	entry := s.entries[length-1]
-	newest := &pb.Membership{Index: 1, Voters: entry.voters.listIDs()}
+	newest := &pb.Membership{Index: 1, Voters: entry.voters.listIDs(), RemovedIds: (firstMembers &^ entry.members).listIDs()}
 	for _, id := range (entry.members &^ entry.voters).listIDs() {
 		newest.DemotedId = id
 	}
@@ -97,12 +98,13 @@ func (s replacementState) canServe(running replicaSet) bool {
 		voter := New(id, false)
 		voter.RecordConfirmedIDs(s.confirmed[id-1].listIDs())
 		voter.RecordListedIDs(s.knownListed[id-1].listIDs())
-		if haveAllRestarted := running&^s.restarted == 0; haveAllRestarted && len(voter.ListRetiredVoters(newest)) > 0 {
-			return false
-		}
 		for _, peerID := range running.listIDs() {
 			log := statemachine.EntryID{Index: uint64(s.logLengths[peerID-1])}
-			voter.RecordReply(peerID, Reply{Log: log, IsSuspect: s.restarted.contains(peerID)})
+			reply := Reply{Log: log, IsSuspect: s.restarted.contains(peerID)}
+			if entry.members.contains(peerID) { // Nothing ensures that the voter queries another replica.
+				reply.ListedIDs = s.knownListed[peerID-1].listIDs()
+			}
+			voter.RecordReply(peerID, reply)
 		}
 		return voter.CanJoin(newest) && voter.CanVoteFor(newest, statemachine.EntryID{Index: uint64(length)})
 	})
@@ -169,6 +171,9 @@ func (s replacementState) visitFaults(confirm confirmation, visit func(replaceme
 			next.confirmed[id-1] = confirm(s, id)
 			next.knownListed[id-1] = s.listed
 			visit(next)
+		} else if s.hasRetiredVoter() && s.listed.contains(id) { // An earlier list has no effect.
+			next.knownListed[id-1] = s.listed
+			visit(next)
 		}
 		next.restarted |= self
 		next.confirmed[id-1] = 0
@@ -189,12 +194,10 @@ type lossCounts struct {
 	// whole counts the sets that are a whole configuration, and partial the others.
 	whole   int
 	partial int
-	// Of whole, these count the sets in which no quorum lacks the catalog's current list: while that has a departing
+	// Of whole, these count the sets in which a member has the catalog's current list: while that has a departing
 	// member, and after the catalog has retired it.
 	answeredWhileDeparting  int
 	answeredAfterRetirement int
-	// answeredWithoutRestart replaces the latter if a member has never stopped, which disables the rule.
-	answeredWithoutRestart int
 }
 
 // record counts the loss of a write by the replicas running, whose newest entry is entry.
@@ -208,11 +211,9 @@ func (c *lossCounts) record(t *testing.T, s replacementState, entry replacementE
 	}
 	c.whole++
 	switch {
-	case s.hasUnansweredQuorum(entry.voters):
+	case !s.hasCurrentList(entry.members):
 	case s.departing != 0:
 		c.answeredWhileDeparting++
-	case running&^s.restarted != 0:
-		c.answeredWithoutRestart++
 	default:
 		c.answeredAfterRetirement++
 	}
@@ -242,13 +243,12 @@ func countLosses(t *testing.T, rules replacementRules) (counts lossCounts) {
 	for ; len(queue) > 0 && (rules.isDone == nil || !rules.isDone(counts)); queue = queue[1:] {
 		s := queue[0]
 		s.visitFaults(rules.confirm, addState)
-		hasRetiredVoter := s.departing == 0 && s.listed != firstMembers
 		for running := range (firstMembers | spareReplica) + 1 {
 			length := s.getLongestLog(running)
 			isCurrent := length == s.entryCount
 			isFinal := isCurrent && length == suite.Select[uint8](3, maxReplacementEntryCount)
 			switch {
-			case running.count() < 2 || isFinal && !hasRetiredVoter || !cache.canServe(s.withoutListedIDs(), running):
+			case running.count() < 2 || isFinal && !s.hasRetiredVoter() || !cache.canServe(s.withoutListedIDs(), running):
 			case !rules.ignoresListedIDs && !cache.canServe(s, running):
 				if isCurrent {
 					t.Fatalf("the replicas %v have every entry, but elect no leader: %+v", running.listIDs(), s)
@@ -267,10 +267,9 @@ func countLosses(t *testing.T, rules replacementRules) (counts lossCounts) {
 
 func confirmStayingMembers(s replacementState, _ uint64) replicaSet { return s.listed &^ s.departing }
 
-// A write is lost only if all three members of an old configuration run, two of its voters are copies, and a majority
-// has not heard that the catalog has retired one. They have the disks and messages of a restart of the whole group,
-// which must serve without the catalog, and also during a replacement. The exception is the known issue
-// isolated-member-completes-old-configuration.
+// A write is lost only if all three members of an old configuration run, two of its voters are copies, and none has
+// heard that the catalog has retired one. They have the disks and messages of a restart of those two, after which they
+// must serve without the catalog, and also during a replacement.
 func TestOnlyAWholeOldConfigurationLosesAWrite(t *testing.T) {
 	suite.RequireFull(t)
 	t.Parallel()
@@ -278,7 +277,6 @@ func TestOnlyAWholeOldConfigurationLosesAWrite(t *testing.T) {
 	require.Zero(t, counts.partial)
 	require.Zero(t, counts.answeredAfterRetirement)
 	require.Positive(t, counts.answeredWhileDeparting)
-	require.Positive(t, counts.answeredWithoutRestart, "the known issue is fixed, so expect zero")
 	require.Greater(t, counts.whole, counts.answeredWhileDeparting)
 }
 

@@ -8,7 +8,9 @@
 //   - It votes only for a log at least as new as those that all other voters have reported since the
 //     start. Every entry that it can have helped to commit is in one of those.
 //   - If both voters beside a demoted member have restarted, it also needs that member's reply, or the catalog's
-//     word that neither voter has been replaced. See journal/design/old-copies.md.
+//     word that neither voter has been replaced.
+//   - It does not vote in a configuration with a voter that the catalog has retired, whichever peer the catalog has
+//     told. See journal/design/old-copies.md.
 //
 // Once it has applied an entry of its start term or later, its own log is such a bound again.
 //
@@ -32,6 +34,8 @@ type Reply struct {
 	Log  statemachine.EntryID
 	// IsIncomplete is true if the peer knows that it has lost data, and IsSuspect if it has not recovered.
 	IsIncomplete, IsSuspect bool
+	// ListedIDs is the peer's [State.GetListedIDs].
+	ListedIDs []uint64
 }
 
 // peerReplies is what remains of one peer's replies.
@@ -87,14 +91,27 @@ func (s *State) RecordConfirmedIDs(ids []uint64) { s.confirmedIDs = ids }
 // RecordListedIDs records the replicas, departing ones too, that the catalog has listed at some time since this start.
 func (s *State) RecordListedIDs(ids []uint64) { s.listedIDs = ids }
 
-// ListRetiredVoters returns the other voters of newest that the catalog no longer lists, unless they are declared lost.
-// Such a voter stops once it reaches the catalog, and shows that the group has left newest. An ID above all listed ones
-// may have been issued since.
+// GetListedIDs returns the last argument of [State.RecordListedIDs].
+func (s *State) GetListedIDs() []uint64 { return s.listedIDs }
+
+// ListRetiredVoters returns the voters of newest that the catalog no longer lists, according to this replica or to a
+// reply, unless they are declared lost. Such a voter shows that the group has left newest.
 func (s *State) ListRetiredVoters(newest *pb.Membership) []uint64 {
 	return slices.DeleteFunc(membership.ListVoters(newest), func(id uint64) bool {
-		hasSuccessor := slices.ContainsFunc(s.listedIDs, func(listedID uint64) bool { return listedID > id })
-		return !hasSuccessor || slices.Contains(s.listedIDs, id) || id == s.id || s.IsLost(id)
+		isRetired := showsRetirement(s.listedIDs, newest, id)
+		for _, replies := range s.replies {
+			isRetired = isRetired || showsRetirement(replies.latest.ListedIDs, newest, id)
+		}
+		return !isRetired || s.IsLost(id)
 	})
+}
+
+// showsRetirement reports whether the catalog's listedIDs omits the voter id of newest, and is not older than newest.
+// A list is older if id may have been issued since, if it names a removed replica, or if an operator has forced newest.
+func showsRetirement(listedIDs []uint64, newest *pb.Membership, id uint64) bool {
+	hasSuccessor := slices.ContainsFunc(listedIDs, func(listedID uint64) bool { return listedID > id })
+	isRemoved := func(listedID uint64) bool { return slices.Contains(newest.RemovedIds, listedID) }
+	return hasSuccessor && !slices.Contains(listedIDs, id) && !slices.ContainsFunc(listedIDs, isRemoved) && !newest.Forced
 }
 
 // WaiveDemotedMember records an operator's statement that the disk of the demoted member id is gone. Every commit is on
@@ -214,7 +231,8 @@ func (s *State) CanVoteFor(newest *pb.Membership, log statemachine.EntryID) bool
 	if !s.isSuspect {
 		return true
 	}
-	if s.HasLostQuorum(newest) || LacksWitness(newest) || s.AwaitsDemotedMember(newest) {
+	if s.HasLostQuorum(newest) || LacksWitness(newest) || s.AwaitsDemotedMember(newest) ||
+		len(s.ListRetiredVoters(newest)) > 0 {
 		return false
 	}
 	for _, id := range s.listWitnesses(newest) {

@@ -115,14 +115,16 @@ func (c *campaigner) needsLogTransfer() bool {
 }
 
 func (c *campaigner) canVoteFor(log statemachine.EntryID) bool {
-	return c.recovery.CanVoteFor(c.newestMembership, log) && !c.awaitsConfirmation() && !c.peers.hasOutdatedMembership()
+	return c.recovery.CanVoteFor(c.newestMembership, log) && !c.awaitsConfirmation()
 }
 
-// awaitsConfirmation reports whether the catalog may yet say that this replica has been replaced. Replicas that have
-// all restarted cannot tell that themselves, if their disks are old copies. They do not wait for a catalog that is
-// down.
+// awaitsConfirmation reports whether the catalog may yet tell this restarted replica that a voter has been replaced,
+// which old copies of disks cannot show. It waits at most confirmationTimeout for the cluster time, and as long again
+// for the answer.
 func (c *campaigner) awaitsConfirmation() bool {
-	return !c.isConfirmed && c.peers.haveAllRestarted() && c.config.Clock.HasJoinedCatalogWithin(confirmationTimeout)
+	clock := c.config.Clock
+	isStarting := !clock.IsRoot() && !clock.IsSet() && !c.clock.hasRunFor(confirmationTimeout)
+	return c.recovery.IsSuspect() && !c.isConfirmed && (isStarting || clock.HasJoinedCatalogWithin(confirmationTimeout))
 }
 
 // admitVoteRequest reports whether Raft may see request, which it then evaluates by its own rule.

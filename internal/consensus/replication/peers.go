@@ -191,18 +191,6 @@ func (s *peerSet) isHealthy(id uint64) bool {
 	return s.isConnected(id) && s.find(id).flags&(flagSuspect|flagStalled) == 0
 }
 
-// haveAllRestarted reports whether this replica and every peer that has answered it are suspect.
-func (s *peerSet) haveAllRestarted() bool {
-	hasRecovered := func(p *peer) bool { return p.lastReply != nil && p.flags&flagSuspect == 0 }
-	return s.recovery.IsSuspect() && !slices.ContainsFunc(s.all, hasRecovered)
-}
-
-// hasOutdatedMembership reports whether restarted replicas know only a configuration with a voter that the catalog has
-// retired. Their disks then lack the entries that removed it.
-func (s *peerSet) hasOutdatedMembership() bool {
-	return s.haveAllRestarted() && len(s.recovery.ListRetiredVoters(s.newestMembership)) > 0
-}
-
 // isBeyondLog reports whether the entries of this replica's log cannot bring peer up to date. A log that has diverged
 // before their start may look sufficient until a leader has tried.
 func (s *peerSet) isBeyondLog(peer *peer) bool {

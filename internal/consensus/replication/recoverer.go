@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"slices"
+
 	"github.com/hollowbrook/hollowbrook/internal/consensus/membership"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/recovery"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
@@ -39,7 +41,7 @@ func (r *recoverer) newReport(nonce uint64) *pb.PeerReport {
 		LastTerm: r.raft.Last.Term, DirectoryId: r.config.Holders.DirectoryID,
 		Incomplete: r.recovery.IsIncomplete(), Joined: r.raft.IsStarted(), Leader: r.isLeader(),
 		RebuildIndex: r.receiver.getRebuildIndex(), ReceivesSnapshot: r.receiver.isReceiving(),
-		StateBytes: uint64(r.retention.disk.stateBytes),
+		StateBytes: uint64(r.retention.disk.stateBytes), AwaitsCatalog: r.campaigner.awaitsConfirmation(),
 	}
 }
 
@@ -53,6 +55,7 @@ func (r *recoverer) sendReply(conn transport.Conn, to, nonce uint64, admission p
 	r.reconfigurer.recordLoggedMembership()
 	report := r.newReport(nonce)
 	report.Admission = admission
+	report.ListedIds = r.recovery.GetListedIDs()
 	if r.newestMembership.Index > 0 {
 		report.Membership = r.newestMembership
 	}
@@ -121,8 +124,10 @@ func (r *recoverer) handleQuery(peer *peer, query *pb.PeerReport) {
 		peer.preferAddress(addressAnnounced, query.Address)
 	}
 	needsAnswer := r.recovery.IsSuspect() && peer.lastReply == nil || r.isLeader() && peer.id == r.membership.DemotedId
-	if needsAnswer && peer.links[laneControl].dialed == nil {
-		r.sendQuery(peer) // The peer has just started.
+	hasJustStarted := needsAnswer && peer.links[laneControl].dialed == nil
+	isJustConfirmed := r.recovery.IsSuspect() && peer.lastReply.GetAwaitsCatalog() && !query.AwaitsCatalog
+	if hasJustStarted || isJustConfirmed {
+		r.sendQuery(peer)
 	}
 	if query.Joined && membership.FindMember(r.membership.Members, peer.id) != nil {
 		r.leader.renewTerm(query.Term)
@@ -142,10 +147,12 @@ func (r *recoverer) handleReply(peer *peer, report *pb.PeerReport) {
 		return
 	}
 	peer.lastReply = report
-	r.recovery.RecordReply(peer.id, recovery.Reply{
-		Term: report.Term, Log: getReportedLog(report), IsIncomplete: report.Incomplete,
-		IsSuspect: peer.flags&flagSuspect != 0,
-	})
+	if !report.AwaitsCatalog { // Otherwise the peer may be about to learn that it, or another voter, is retired.
+		r.recovery.RecordReply(peer.id, recovery.Reply{
+			Term: report.Term, Log: getReportedLog(report), IsIncomplete: report.Incomplete,
+			IsSuspect: peer.flags&flagSuspect != 0, ListedIDs: report.ListedIds,
+		})
+	}
 	if r.raft.IsStarted() {
 		r.leader.advancePromotion()
 		return
@@ -172,6 +179,17 @@ func (r *recoverer) join() {
 	}
 	r.writer.enqueue(write)
 	r.campaigner.handleRoleChange()
+}
+
+// confirmMembership is [Replica.ConfirmMembership]. Its queries tell the peers that this replica's replies now count.
+func (r *recoverer) confirmMembership(stayingIDs, departingIDs []uint64) {
+	wasWaiting := r.campaigner.awaitsConfirmation()
+	r.campaigner.isConfirmed = true
+	r.recovery.RecordConfirmedIDs(stayingIDs)
+	r.recovery.RecordListedIDs(slices.Concat(stayingIDs, departingIDs))
+	if wasWaiting {
+		r.advance()
+	}
 }
 
 // handleApplied follows each advance of the state machine.

@@ -2,7 +2,6 @@ package replication
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -110,11 +109,7 @@ func (r *Replica) UpdateAddresses(members []*pb.Member) {
 // ConfirmMembership states that, since this replica's start, the catalog has listed it, and had not begun to replace
 // any of stayingIDs. departingIDs is the other replicas that it has listed.
 func (r *Replica) ConfirmMembership(stayingIDs, departingIDs []uint64) {
-	r.submit(func() {
-		r.campaigner.isConfirmed = true
-		r.recovery.RecordConfirmedIDs(stayingIDs)
-		r.recovery.RecordListedIDs(slices.Concat(stayingIDs, departingIDs))
-	})
+	r.submit(func() { r.recoverer.confirmMembership(stayingIDs, departingIDs) })
 }
 
 // SetDesiredMembers makes a leader move the group towards the voters members: it updates addresses,

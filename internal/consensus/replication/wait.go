@@ -80,8 +80,8 @@ func (w *waitReporter) describeWait() Wait {
 	if w.recovery.AwaitsDemotedMember(newest) {
 		return w.describeDemotedMember()
 	}
-	if w.peers.hasOutdatedMembership() {
-		names := w.listMemberNames(w.recovery.ListRetiredVoters(newest))
+	if retiredIDs := w.recovery.ListRetiredVoters(newest); isSuspect && len(retiredIDs) > 0 {
+		names := w.listMemberNames(retiredIDs)
 		return w.requireForce(fmt.Sprintf("the reachable logs precede the replacement of %s; start the other members",
 			strings.Join(names, " and ")))
 	}

@@ -47,6 +47,8 @@ func TestOutvotedReplicaServesNoPin(t *testing.T) {
 	})
 	records, _, _ := readPin()
 	require.Contains(t, records, "wrong")
+	// From a snapshot that precedes the marker, the rebuilt replica would make a new, valid pin.
+	c.getLeader().node.process.GetRunningReplica().store.RequestCheckpoint()
 
 	c.waitUntil(diverged.node.process.GetRunningReplica().awaitsRebuild.Load)
 	assertRefusal("before the rebuild")

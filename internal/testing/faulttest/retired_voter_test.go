@@ -3,7 +3,6 @@
 package faulttest
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -14,7 +13,6 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/storage/node"
-	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 )
 
@@ -126,16 +124,44 @@ func TestOldConfigurationElectsALeaderWhileItsVoterIsDeparting(t *testing.T) {
 }
 
 // The history of TestFormerMemberThatIsCutOffFromTheCatalogCompletesNoOldConfiguration, except that the third member
-// is isolated and never stops. The catalog answers it and the restored member.
+// is isolated and never stops. It is enough that the catalog answers one of the three, whichever returns last.
 func TestIsolatedMemberCompletesNoOldConfiguration(t *testing.T) {
+	t.Parallel()
+	for _, scenario := range []struct {
+		answered []string
+		last     string
+	}{
+		{[]string{"kept", "isolated"}, "replaced"},
+		{[]string{"kept", "isolated"}, "isolated"},
+		{[]string{"kept"}, "replaced"},
+		{[]string{"kept"}, "kept"},
+		{[]string{"isolated"}, "kept"},
+		{[]string{"replaced"}, "replaced"},
+	} {
+		name := fmt.Sprintf("the catalog answers %v, and %s returns last", scenario.answered, scenario.last)
+		t.Run(name, func(t *testing.T) { checkReturnOfOldConfiguration(t, scenario.answered, scenario.last) })
+	}
+}
+
+// checkReturnOfOldConfiguration lets the catalog answer the members with answeredRoles, after 200 ms. The member with
+// lastRole returns 10 s after the others.
+func checkReturnOfOldConfiguration(t *testing.T, answeredRoles []string, lastRole string) {
 	c, client := startWithValue(t, "old")
 	c.enableBootIDs()
 	old := slices.Clone(c.groups[sourceGroup])
+	roles := []string{"replaced", "kept", "isolated"}
 	replaced := old[0]
 	kept := old[1]
 	isolated := old[2]
+	isIsolated := true
 	c.world.Intercept = func(frame simworld.Frame) simworld.Fate {
-		return simworld.Fate{Drop: frame.From == isolated.name || frame.To == isolated.name}
+		if isIsolated && (frame.From == isolated.name || frame.To == isolated.name) {
+			return simworld.Fate{Drop: true}
+		}
+		if matchCall(api.RegisterNode.Name)(c, frame) {
+			return simworld.Fate{Drop: true, Copies: []time.Duration{200 * time.Millisecond}}
+		}
+		return simworld.Fate{}
 	}
 	replacedDisk := replaced.copyDisk(true)
 	keptDisk := kept.copyDisk(true)
@@ -148,17 +174,26 @@ func TestIsolatedMemberCompletesNoOldConfiguration(t *testing.T) {
 	client.execute(newPut(movedKey, "new"))
 
 	spare.kill()
-	c.disconnect([]string{replaced.name}, c.endpoints)
 	replaced.replaceDisk(replacedDisk)
 	kept.replaceDisk(keptDisk)
-	kept.start()
-	c.world.Intercept = nil
-	c.runFor(10 * time.Second) // Both register before the replaced member starts.
-	replaced.start()
-	var violation error
-	hasLeader := func() bool { return slices.ContainsFunc(old, func(m *machine) bool { return m.server.IsLeader() }) }
-	if c.world.RunUntil(hasLeader, 10*time.Second) {
-		violation = errors.New("an old configuration elected a leader")
+	returns := map[string]func(){
+		"replaced": replaced.start,
+		"kept":     kept.start,
+		"isolated": func() { isIsolated = false },
 	}
-	knownbug.ExpectFailure(t, "isolated-member-completes-old-configuration", "elected a leader", violation)
+	for index, role := range roles {
+		if !slices.Contains(answeredRoles, role) {
+			c.disconnect([]string{old[index].name}, c.endpoints)
+		}
+		if role != lastRole {
+			returns[role]()
+		}
+	}
+	c.runFor(10 * time.Second)
+	returns[lastRole]()
+	hasLeader := func() bool { return slices.ContainsFunc(old, func(m *machine) bool { return m.server.IsLeader() }) }
+	require.False(t, c.world.RunUntil(hasLeader, 10*time.Second), "an old configuration elected a leader")
+
+	spare.start()
+	client.requireValue(movedKey, "new")
 }

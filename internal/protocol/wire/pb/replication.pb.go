@@ -215,7 +215,11 @@ type PeerReport struct {
 	RebuildIndex     uint64 `protobuf:"varint,12,opt,name=rebuild_index,json=rebuildIndex,proto3" json:"rebuild_index,omitempty"`
 	ReceivesSnapshot bool   `protobuf:"varint,13,opt,name=receives_snapshot,json=receivesSnapshot,proto3" json:"receives_snapshot,omitempty"`
 	// The approximate size of a snapshot of the sender.
-	StateBytes    uint64 `protobuf:"varint,14,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
+	StateBytes uint64 `protobuf:"varint,14,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
+	// The group's replicas in the catalog's last answer to the sender. Only in replies.
+	ListedIds []uint64 `protobuf:"varint,15,rep,packed,name=listed_ids,json=listedIds,proto3" json:"listed_ids,omitempty"`
+	// The sender has just started, and still expects that answer, so this reply does not count for a recovery.
+	AwaitsCatalog bool `protobuf:"varint,16,opt,name=awaits_catalog,json=awaitsCatalog,proto3" json:"awaits_catalog,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -348,6 +352,20 @@ func (x *PeerReport) GetStateBytes() uint64 {
 	return 0
 }
 
+func (x *PeerReport) GetListedIds() []uint64 {
+	if x != nil {
+		return x.ListedIds
+	}
+	return nil
+}
+
+func (x *PeerReport) GetAwaitsCatalog() bool {
+	if x != nil {
+		return x.AwaitsCatalog
+	}
+	return false
+}
+
 // One frame of a snapshot connection. The receiver acknowledges each.
 type SnapshotChunk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -452,7 +470,7 @@ const file_replication_proto_rawDesc = "" +
 	"removedIds\x12\x16\n" +
 	"\x06forced\x18\b \x01(\bR\x06forced\x12\x1d\n" +
 	"\n" +
-	"demoted_id\x18\t \x01(\x04R\tdemotedId\"\xaf\x04\n" +
+	"demoted_id\x18\t \x01(\x04R\tdemotedId\"\xf5\x04\n" +
 	"\n" +
 	"PeerReport\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x18\n" +
@@ -475,7 +493,10 @@ const file_replication_proto_rawDesc = "" +
 	"\rrebuild_index\x18\f \x01(\x04R\frebuildIndex\x12+\n" +
 	"\x11receives_snapshot\x18\r \x01(\bR\x10receivesSnapshot\x12\x1f\n" +
 	"\vstate_bytes\x18\x0e \x01(\x04R\n" +
-	"stateBytes\"A\n" +
+	"stateBytes\x12\x1d\n" +
+	"\n" +
+	"listed_ids\x18\x0f \x03(\x04R\tlistedIds\x12%\n" +
+	"\x0eawaits_catalog\x18\x10 \x01(\bR\rawaitsCatalog\"A\n" +
 	"\tAdmission\x12\f\n" +
 	"\bADMITTED\x10\x00\x12\v\n" +
 	"\aPENDING\x10\x01\x12\v\n" +
