@@ -71,14 +71,25 @@ func (a *attempt) runStep(name string, step func(g *group, done func(error)), ne
 	}
 }
 
-// findLeaders also opens the connections, so that no group pauses for a handshake or a dead group.
+// findLeaders also opens the connections, so that no group pauses for a handshake or a dead group. No log is paused
+// yet, so it waits for all groups, and its error names each one that has failed.
 func (a *attempt) findLeaders() {
+	var failures []error
 	a.runStep("find the leader", func(g *group, done func(error)) {
 		request := &pb.PauseLogRequest{Pin: g.pin}
 		rpc.CallGroup(g.leader, api.PauseLog, request, searchTimeout, func(_ *pb.LogPosition, err error) {
-			done(err)
+			if err != nil {
+				failures = append(failures, fmt.Errorf("find the leader of group %d: %w", g.id, err))
+			}
+			done(nil)
 		})
-	}, a.pauseLogs, a.capture.retry)
+	}, func() {
+		if len(failures) > 0 {
+			a.capture.retry(errors.Join(failures...))
+		} else {
+			a.pauseLogs()
+		}
+	}, a.capture.retry)
 }
 
 func (a *attempt) pauseLogs() {
