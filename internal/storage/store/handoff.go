@@ -248,6 +248,9 @@ func (s *Store) Export(
 			storageSpan = storageSpan.Intersect(keyspace.Span{Start: cursor})
 		}
 		data, resumeKey, err := s.exportRecords(generation, chunk.Covered, storageSpan, maxBytes)
+		if err == nil && isAttached {
+			data, err = s.renewRequestKeys(generation, interval, data)
+		}
 		if err != nil {
 			return Chunk{}, err
 		}

@@ -43,6 +43,9 @@ func (s *Store) ExportOverOrigin(
 		covered = keyspace.KeySpan(interval.Start)
 	}
 	chunk, err := s.Export(generation, covered, cursor, maxBytes)
+	if err == nil {
+		origin.Data, err = s.renewRequestKeys(generation, covered, origin.Data)
+	}
 	if err != nil {
 		return Chunk{}, err
 	}

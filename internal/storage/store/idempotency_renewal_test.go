@@ -161,3 +161,49 @@ func TestRenewalSurvivesARestore(t *testing.T) {
 		})
 	}
 }
+
+// The second group has imported both copies of a renewed record when its source is forced back before the renewal. It
+// then fetches the old copy, which is the only one that the target of a later move imports.
+func TestRenewalSurvivesAFetchFromAForcedSource(t *testing.T) {
+	g := newRenewalGroups(t)
+	order := newIdempotentIncrement(1, "order", 0)
+	g.first.write(order)
+	g.advanceTime(100 * time.Second)
+	forced := newTestReplica(t, 1)
+	for _, entry := range g.first.log[len(forced.log):] {
+		forced.log = append(forced.log, entry)
+		forced.applyEntry(entry)
+	}
+	forced.now = g.first.now
+	forced.termGap = wire.ForcedTermGap
+	g.first.write(wire.NewRecordRenewal(order.Key, order.IdempotencyKey))
+	g.advanceTime(15 * time.Second)
+	g.first.write(newIdempotentIncrement(1, "later", 0)) // It keeps the import of the key incomplete.
+	earlier := prepareHandoff(g.first, g.second, newSpan("a", "z"), 2)
+	earlier.transferOwnership()
+	earlier.importResults(1 << 20)
+	earlier.importRecords(order.Key, 2)
+
+	plan := recoverReplicas(t, forced, g.second)
+	require.NotEmpty(t, plan.LossySpans)
+	generation := g.second.Ownership().Find(order.Key).Generation
+	released := forced.Ownership().Find(order.Key)
+	keys := g.second.ListMissingKeys(encodeOperations(order))
+	fetched, err := forced.Fetch(released.Generation, released.Span, keys, 1<<20)
+	require.NoError(t, err)
+	swept, err := forced.Export(released.Generation, released.Span, nil, 1<<20)
+	require.NoError(t, err)
+	for _, command := range []*pb.ImportCommand{{Data: fetched.Data, IsSparse: true}, {Data: swept.Data}} {
+		command.Generation = uint64(generation)
+		command.Interval = pb.NewSpan(released.Span)
+		step := &pb.OwnershipCommand_Import{Import: command}
+		require.NoError(t, g.second.commitOwnership(&pb.OwnershipCommand{Step: step}).rejection)
+	}
+
+	handoff := prepareHandoff(g.second, g.third, earlier.route.Span, generation+1)
+	g.second.applyRoute(handoff.route)
+	handoff.transferOwnership()
+	handoff.importResults(1 << 20)
+	handoff.importRecords(order.Key, 1)
+	g.requireFirstResultDuringMove(handoff, order, 1<<20)
+}
