@@ -17,6 +17,10 @@ const (
 	// short and soon overwrites its own files, which costs the disk half as much as new blocks.
 	logSizeRatio          = 8
 	minCheckpointLogBytes = 32 << 20
+	// maxReplayReadCount bounds the blocks that a replay reads from a cold disk, to about a second. An operation that
+	// reads one takes at least minOperationBytes of the log, which tells those reads from the ones of gets.
+	maxReplayReadCount = 64 << 10
+	minOperationBytes  = 32
 )
 
 // checkpoint is the state at one log index, on its way to the disk.
@@ -62,7 +66,9 @@ func (e *Engine) maintainCache() {
 	size := e.cache.ActiveSize()
 	isLogLong := float64(e.logBytes) >= e.logSizeFactor*float64(max(minCheckpointLogBytes, logSizeRatio*size))
 	hasDelayedDeletes := e.delaysDeletes.Load() && e.logBytes >= minDeleteAllowance/2
-	if size >= e.layerLimit || isLogLong || hasDelayedDeletes {
+	replayReadCount := min(int(e.lookupCount.Load()-e.checkpointLookupCount), e.logBytes/minOperationBytes)
+	isReplaySlow := float64(replayReadCount) >= e.logSizeFactor*maxReplayReadCount
+	if size >= e.layerLimit || isLogLong || isReplaySlow || hasDelayedDeletes {
 		e.startCheckpoint()
 	}
 	e.cache.Trim()
@@ -98,6 +104,7 @@ func (e *Engine) startCheckpoint() {
 func (e *Engine) scheduleCheckpoint() {
 	fraction := float64(e.config.Platform.Random()%1024) / 1024
 	e.logBytes = 0
+	e.checkpointLookupCount = e.lookupCount.Load()
 	e.logSizeFactor = 0.75 + fraction/2
 	advance := maintenanceInterval + time.Duration(fraction*float64(CheckpointInterval/10))
 	e.checkpointDeadline = e.config.Platform.Monotonic() + CheckpointInterval - advance

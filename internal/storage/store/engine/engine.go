@@ -123,6 +123,8 @@ type Engine struct {
 	tableCuts [][]byte
 	// logBytes is the size of the entries applied since the last checkpoint began.
 	logBytes int
+	// checkpointLookupCount is lookupCount when the last checkpoint began.
+	checkpointLookupCount uint64
 	// committedLayerSize is the size of the active layer after the last entry, or at its start.
 	committedLayerSize int
 	// entryValueBytes is the size of the values that the current entry has stored. A new expiry stores a whole value.
@@ -224,6 +226,7 @@ func (e *Engine) loadCheckpoint() error {
 	if err != nil {
 		return err
 	}
+	e.database.lookupIndex.LoadFiles() // The replica then neither replays nor leads with a cold index.
 	e.resetCache()
 	e.resizeCache()
 	if e.config.Platform.CoreCount() > 1 {
