@@ -66,6 +66,9 @@ type Config struct {
 	DelaysDeletes func() bool
 	// IsDiskExhausted reports whether only the log's reserve is free. It may be nil, and must not block.
 	IsDiskExhausted func() bool
+	// GetMaxWriteRate returns the bytes per second of writes that the state machine sustains, or 0 while it keeps up.
+	// It may be nil, and must not block.
+	GetMaxWriteRate func() int64
 	// CountClientFrames returns the number of frames that the process has had from clients, which shows a
 	// leader that is cut off from them. It must not block. The default reports none.
 	CountClientFrames func() uint64

@@ -77,6 +77,7 @@ func (r *Replica) tick() {
 		r.clock.tickFollower()
 		r.campaigner.tickFollower()
 		r.space.tick()
+		r.recoverer.reportWriteRate()
 	}
 }
 

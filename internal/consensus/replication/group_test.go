@@ -58,6 +58,7 @@ type testNode struct {
 	// The values that the replica measures. The default of freeBytes is unlimited.
 	stateBytes    int64
 	maxStateBytes int64
+	maxWriteRate  int64
 	freeBytes     uint64
 	totalBytes    uint64
 	syncLatency   time.Duration
@@ -159,7 +160,8 @@ func (n *testNode) newConfig() Config {
 		Group:     testGroupID, ReplicaID: n.id, Address: n.address, Members: listMembers(n.group.nodes...),
 		StateMachine: n.machine, Observer: n.machine, ApplyExecutor: n.process.NewExecutor("apply"),
 		Source: n.source, Limits: n.group.limits, Logger: n.group.newLogger(),
-		GetStateSize: func() int64 { return n.stateBytes }, IsDiskImpaired: func() bool { return n.isDiskImpaired },
+		GetMaxWriteRate: func() int64 { return n.maxWriteRate },
+		GetStateSize:    func() int64 { return n.stateBytes }, IsDiskImpaired: func() bool { return n.isDiskImpaired },
 		GetMaxStateSize: func() int64 { return n.maxStateBytes }, IsDiskExhausted: func() bool { return n.isDiskExhausted },
 		DelaysDeletes: func() bool { return n.delaysDeletes },
 	}

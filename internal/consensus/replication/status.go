@@ -40,6 +40,8 @@ type Status struct {
 	// QuorumDelaysDeletes is true if it then needs one that delays deletes or is stalled, and IsQuorumDiskExhausted
 	// likewise for an exhausted disk.
 	QuorumLacksDiskSpace, QuorumDelaysDeletes, IsQuorumDiskExhausted bool
+	// FollowerWriteRate is, on a leader, the bytes per second of writes that the other voters sustain, or 0 for no limit.
+	FollowerWriteRate int64
 	// CanRebuild is true if the other voters are healthy and a quorum, so that erasing this replica
 	// neither stops its group nor loses the only copy of an entry.
 	CanRebuild bool
@@ -183,6 +185,7 @@ func (s *statusReporter) publishStatus() {
 	status.QuorumLacksDiskSpace = s.needsFollowerWith(flagLowDisk)
 	status.QuorumDelaysDeletes = status.QuorumLacksDiskSpace && s.needsFollowerWith(flagDelaysDeletes|flagStalled)
 	status.IsQuorumDiskExhausted = status.QuorumLacksDiskSpace && s.needsFollowerWith(flagExhaustedDisk|flagStalled)
+	status.FollowerWriteRate = s.getFollowerWriteRate()
 	isStored := membership.IsQuorum(s.newestMembership, s.hasStoredMembership)
 	status.NeedsFormerMembers = status.ChangingMembers || !isStored
 	if isStored {

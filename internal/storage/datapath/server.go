@@ -56,7 +56,7 @@ type Store interface {
 	GetOldestIntent(key []byte) *transactions.Intent
 	SessionTime(now int64) int64
 	Stamp() wire.Stamp
-	IsOverloaded() bool
+	ShedsWrites(admittedBytes int) bool
 	IsDiskFull() bool
 	DelaysDeletes() bool
 	EstimateBulkBytes(id wire.TransactionID, size int) int
@@ -223,7 +223,7 @@ func (s *Server) advanceAdmission(now time.Duration) {
 		s.admission.SetMemoryCost(admission.Class(class), float64(size)/bytesPerCost)
 	}
 	s.admission.Advance(now)
-	s.admission.SetBackpressure(admission.Writes, s.config.Store.IsOverloaded())
+	s.admission.SetBackpressure(admission.Writes, s.config.Store.ShedsWrites(s.admittedBytes[admission.Writes]))
 }
 
 // SetLeadership records the replica's view of its leader. A replica that does not lead refuses the

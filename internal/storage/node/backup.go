@@ -176,7 +176,7 @@ func (b *backupService) restoreIdempotency(
 		reply(nil, err)
 	case len(request.GetRecords()) > 2*maxBackupPageBytes:
 		reply(nil, rpc.Errorf(rpc.CodeInvalidArgument, "the records exceed %d bytes", 2*maxBackupPageBytes))
-	case r.store.IsOverloaded() || r.store.IsDiskFull():
+	case r.IsOverloaded() || r.store.IsDiskFull():
 		reply(nil, rpc.Errorf(rpc.CodeUnavailable, "group %d is overloaded or short of disk space", r.group))
 	default:
 		r.log.Propose(replication.Proposal{

@@ -85,6 +85,7 @@ func openReplica(n *Node, stored identity.Identity) (*replica, error) {
 		IsDiskExhausted: r.store.IsDiskExhausted, CountClientFrames: r.data.CountFrames,
 		GetStateSize:    func() int64 { return int64(r.store.GetStats().LiveTableBytes) },
 		GetMaxStateSize: r.store.GetMaxStateSize,
+		GetMaxWriteRate: r.store.GetMaxWriteRate,
 	})
 	if err != nil {
 		return nil, errors.Join(err, r.closeParts())
@@ -182,6 +183,12 @@ func (s servingStore) IsDiskFull() bool {
 	return s.replica.GetWritableBytes() < s.replica.handoff.GetIncomingBytes()
 }
 
+// ShedsWrites also follows the backlogs of the followers.
+func (s servingStore) ShedsWrites(admittedBytes int) bool {
+	s.SetFollowerWriteRate(s.replica.log.Status().FollowerWriteRate)
+	return s.Store.ShedsWrites(admittedBytes)
+}
+
 // DelaysDeletes also waits for the followers that a commit needs.
 func (s servingStore) DelaysDeletes() bool {
 	return s.Store.DelaysDeletes() || s.replica.log.Status().QuorumDelaysDeletes
@@ -237,7 +244,7 @@ func (r *replica) GetLeader() (isLeader bool, address string) {
 func (r *replica) IsForced() bool { return r.store.Ownership().IsForced(r.getTerm()) }
 
 // IsOverloaded implements [handoff.Replica].
-func (r *replica) IsOverloaded() bool { return r.store.IsOverloaded() }
+func (r *replica) IsOverloaded() bool { return servingStore{r.store, r}.ShedsWrites(0) }
 
 // GetWritableBytes implements [handoff.Replica]. A group whose majority has filled its disks could not even delete.
 func (r *replica) GetWritableBytes() int64 {

@@ -99,6 +99,17 @@ func (s *Store) Discard(cause error) error { return s.engine.Discard(cause) }
 // The caller then sheds writes. It never blocks.
 func (s *Store) IsOverloaded() bool { return s.engine.IsOverloaded() }
 
+// ShedsWrites is [engine.Engine.ShedsWrites].
+func (s *Store) ShedsWrites(admittedBytes int) bool { return s.engine.ShedsWrites(admittedBytes) }
+
+// GetMaxWriteRate is [engine.Engine.GetMaxWriteRate].
+func (s *Store) GetMaxWriteRate() int64 { return s.engine.GetMaxWriteRate() }
+
+// SetFollowerWriteRate is [engine.Engine.SetFollowerWriteRate].
+func (s *Store) SetFollowerWriteRate(bytesPerSecond int64) {
+	s.engine.SetFollowerWriteRate(bytesPerSecond)
+}
+
 // IsDiskFull reports whether the disk is nearly full or write-back is failing. It never blocks.
 func (s *Store) IsDiskFull() bool { return s.engine.GetDiskStatus().IsFull }
 

@@ -209,6 +209,8 @@ type PeerReport struct {
 	Membership *Membership `protobuf:"bytes,9,opt,name=membership,proto3" json:"membership,omitempty"`
 	// With address, the recovery.Holder that runs the sender's replica ID.
 	DirectoryId uint64 `protobuf:"fixed64,10,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`
+	// If not zero, the bytes per second of writes that the sender's state machine sustains. Only in queries.
+	MaxWriteRate uint64 `protobuf:"varint,20,opt,name=max_write_rate,json=maxWriteRate,proto3" json:"max_write_rate,omitempty"`
 	// Only in replies.
 	Admission PeerReport_Admission `protobuf:"varint,11,opt,name=admission,proto3,enum=hollowbrook.PeerReport_Admission" json:"admission,omitempty"`
 	// If not zero, the sender is being rebuilt, and needs the entries after this index from any later leader.
@@ -320,6 +322,13 @@ func (x *PeerReport) GetMembership() *Membership {
 func (x *PeerReport) GetDirectoryId() uint64 {
 	if x != nil {
 		return x.DirectoryId
+	}
+	return 0
+}
+
+func (x *PeerReport) GetMaxWriteRate() uint64 {
+	if x != nil {
+		return x.MaxWriteRate
 	}
 	return 0
 }
@@ -470,7 +479,7 @@ const file_replication_proto_rawDesc = "" +
 	"removedIds\x12\x16\n" +
 	"\x06forced\x18\b \x01(\bR\x06forced\x12\x1d\n" +
 	"\n" +
-	"demoted_id\x18\t \x01(\x04R\tdemotedId\"\xf5\x04\n" +
+	"demoted_id\x18\t \x01(\x04R\tdemotedId\"\x9b\x05\n" +
 	"\n" +
 	"PeerReport\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x18\n" +
@@ -488,7 +497,8 @@ const file_replication_proto_rawDesc = "" +
 	"membership\x18\t \x01(\v2\x17.hollowbrook.MembershipR\n" +
 	"membership\x12!\n" +
 	"\fdirectory_id\x18\n" +
-	" \x01(\x06R\vdirectoryId\x12?\n" +
+	" \x01(\x06R\vdirectoryId\x12$\n" +
+	"\x0emax_write_rate\x18\x14 \x01(\x04R\fmaxWriteRate\x12?\n" +
 	"\tadmission\x18\v \x01(\x0e2!.hollowbrook.PeerReport.AdmissionR\tadmission\x12#\n" +
 	"\rrebuild_index\x18\f \x01(\x04R\frebuildIndex\x12+\n" +
 	"\x11receives_snapshot\x18\r \x01(\bR\x10receivesSnapshot\x12\x1f\n" +

@@ -29,7 +29,7 @@ func TestThrottledRateHalvesWithEachStepOfPressure(t *testing.T) {
 		getTime := func() time.Duration { return now }
 		writtenBytes := 0
 		for ; now < duration; now += 5 * time.Millisecond {
-			for ; !throttle.isExhausted(getTime); writtenBytes += entrySize {
+			for ; !throttle.isExhausted(0, getTime); writtenBytes += entrySize {
 				throttle.chargeBytes(entrySize, getTime)
 				lastWriteTime = now
 			}
@@ -49,9 +49,9 @@ func TestBacklogSlowsWritesWithoutStoppingThem(t *testing.T) {
 	require.False(t, r.IsOverloaded())
 	r.putInOrder(4, 4, put)
 	require.True(t, r.IsOverloaded())
-	r.world.RunFor(maxThrottleDelay)
-	require.False(t, r.IsOverloaded())
-	require.NotZero(t, r.throttle.bytesPerSecond.Load())
+	readyTime := time.Duration(r.throttle.readyTime.Load())
+	require.InEpsilon(t, getTransferTime(4*len(put.Value), minThrottledRate), readyTime-r.Engine.config.Platform.Monotonic(), 0.01)
+	require.False(t, r.throttle.isExhausted(0, func() time.Duration { return readyTime }))
 }
 
 func TestWritesOfOneKeyAreNotThrottled(t *testing.T) {
@@ -67,7 +67,7 @@ func TestWritesOfOneKeyAreNotThrottled(t *testing.T) {
 func TestManySmallCheckpointsAreNoBacklog(t *testing.T) {
 	r := newTestReplica(t)
 	r.setBacklog(lookup.Level0Depth{Total: 200, Weighted: 200}, levelSizes{total: 1 << 30, level0: 10 << 20})
-	require.Zero(t, r.throttle.bytesPerSecond.Load())
+	require.Zero(t, r.GetMaxWriteRate())
 }
 
 func TestBacklogFromBeforeARestartSlowsNoWrites(t *testing.T) {
@@ -75,7 +75,7 @@ func TestBacklogFromBeforeARestartSlowsNoWrites(t *testing.T) {
 	r.inheritedBacklog = 5 * r.getBacklogLimit(levelSizes{})
 	isThrottled := func(pressure float64) bool {
 		r.setPressure(pressure)
-		return r.throttle.bytesPerSecond.Load() != 0
+		return r.GetMaxWriteRate() != 0
 	}
 	require.False(t, isThrottled(5.5))
 	require.True(t, isThrottled(6))

@@ -35,11 +35,16 @@ func (e *Engine) GetDiskStatus() DiskStatus {
 	return status
 }
 
-// IsOverloaded reports whether write-back or the reclamation of disk space is behind, or writes exceed the rate that
-// the backlog of compaction permits. The caller then sheds writes. It never blocks.
-func (e *Engine) IsOverloaded() bool {
-	return e.isCacheFull.Load() || e.throttle.isExhausted(e.config.Platform.Monotonic) || e.reclaimer.isBehind.Load()
+// ShedsWrites reports whether a leader that has admitted admittedBytes of writes, which have yet to apply, must refuse
+// more: write-back or the reclamation of disk space is behind, or writes exceed the rate that the backlog of compaction
+// permits. It never blocks.
+func (e *Engine) ShedsWrites(admittedBytes int) bool {
+	isThrottled := e.throttle.isExhausted(admittedBytes, e.config.Platform.Monotonic)
+	return e.isCacheFull.Load() || isThrottled || e.reclaimer.isBehind.Load()
 }
+
+// IsOverloaded is [Engine.ShedsWrites] without writes in flight.
+func (e *Engine) IsOverloaded() bool { return e.ShedsWrites(0) }
 
 // GetMaxDataBytes returns an upper bound of the size of all records. It never blocks.
 func (e *Engine) GetMaxDataBytes() uint64 {

@@ -14,7 +14,8 @@ const (
 	pressurePerHalving = 1.0 / 3
 	// minThrottledRate keeps a store whose compactions fail available, until its disk is low.
 	minThrottledRate = 256 << 10
-	// maxThrottleDelay bounds the wait after a large entry, well below the timeout of a write.
+	// maxThrottleDelay bounds the writes in flight, as a time at the throttled rate. It is well below the timeout of a
+	// write. Only the last entry can cause a longer wait.
 	maxThrottleDelay = 200 * time.Millisecond
 	// throttleBurst is the unused time that later writes may use. It covers the delay with which clients retry.
 	throttleBurst = 10 * time.Millisecond
@@ -22,33 +23,65 @@ const (
 
 // writeThrottle is a token bucket for the bytes that the next checkpoints will write. Times are monotonic.
 type writeThrottle struct {
-	// bytesPerSecond is 0 while writes are not limited.
-	bytesPerSecond atomic.Int64
+	// ownRate follows this store's backlog, and followerRate those of the other replicas. Each is in bytes per second,
+	// and 0 while it does not limit writes.
+	ownRate, followerRate atomic.Int64
 	// readyTime is the time from which further writes are admitted.
 	readyTime atomic.Int64
 }
 
-// setPressure sets the rate for the result of [Engine.getCompactionPressure].
+// setPressure sets ownRate for the result of [Engine.getCompactionPressure].
 func (t *writeThrottle) setPressure(pressure float64, coreCount int) {
 	var rate float64
 	if pressure >= 1 {
 		rate = max(maxThrottledRate*float64(coreCount)*math.Exp2((1-pressure)/pressurePerHalving), minThrottledRate)
 	}
-	t.bytesPerSecond.Store(int64(rate))
+	t.ownRate.Store(int64(rate))
 }
 
-// chargeBytes counts size written bytes. Calls must not overlap.
+// getRate returns the lower of the two rates, or 0 if writes are not limited.
+func (t *writeThrottle) getRate() int64 {
+	ownRate := t.ownRate.Load()
+	followerRate := t.followerRate.Load()
+	if ownRate == 0 || followerRate == 0 {
+		return max(ownRate, followerRate)
+	}
+	return min(ownRate, followerRate)
+}
+
+// chargeBytes counts an entry that has written size bytes. Calls must not overlap.
+//
+// A follower applies entries whatever its rate. So that it can lead at once, the debt of earlier entries grows only to
+// maxThrottleDelay, which is all that a leader admits.
 func (t *writeThrottle) chargeBytes(size int, getTime func() time.Duration) {
-	rate := t.bytesPerSecond.Load()
+	rate := t.getRate()
 	if rate == 0 {
 		return
 	}
 	now := getTime()
-	start := max(time.Duration(t.readyTime.Load()), now-throttleBurst)
-	t.readyTime.Store(int64(min(start+time.Duration(size)*time.Second/time.Duration(rate), now+maxThrottleDelay)))
+	readyTime := time.Duration(t.readyTime.Load())
+	start := min(max(readyTime, now-throttleBurst), now+maxThrottleDelay)
+	t.readyTime.Store(int64(max(readyTime, start+getTransferTime(size, rate))))
 }
 
-// isExhausted reports whether writes must wait. It never blocks.
-func (t *writeThrottle) isExhausted(getTime func() time.Duration) bool {
-	return t.bytesPerSecond.Load() != 0 && getTime() < time.Duration(t.readyTime.Load())
+// isExhausted reports whether writes must wait, while admittedBytes of them have yet to apply. It never blocks.
+func (t *writeThrottle) isExhausted(admittedBytes int, getTime func() time.Duration) bool {
+	rate := t.getRate()
+	if rate == 0 {
+		return false
+	}
+	return getTime() < time.Duration(t.readyTime.Load()) || getTransferTime(admittedBytes, rate) > maxThrottleDelay
+}
+
+func getTransferTime(size int, bytesPerSecond int64) time.Duration {
+	return time.Duration(size) * time.Second / time.Duration(bytesPerSecond)
+}
+
+// GetMaxWriteRate returns the bytes per second that the backlog of this store permits, or 0 for no limit. It never
+// blocks.
+func (e *Engine) GetMaxWriteRate() int64 { return e.throttle.ownRate.Load() }
+
+// SetFollowerWriteRate makes [Engine.ShedsWrites] also enforce bytesPerSecond, unless that is 0. It never blocks.
+func (e *Engine) SetFollowerWriteRate(bytesPerSecond int64) {
+	e.throttle.followerRate.Store(bytesPerSecond)
 }

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
-	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 )
 
 // maxTestPressure is far beyond the pressure at which the rate reaches minThrottledRate.
@@ -26,39 +24,47 @@ func TestSmallEntriesThatRewriteLargeRecordsAreThrottled(t *testing.T) {
 	require.True(t, r.IsOverloaded())
 }
 
-// The leader admits all writes that arrive before the first of them applies, so a burst is the normal case.
+// The leader admits the writes that arrive before the first of them applies, so a burst is the normal case.
 func TestThrottleLimitsTheRateOfBursts(t *testing.T) {
 	const burstBytes, duration = 4 << 20, time.Minute
-	var throttle writeThrottle
-	throttle.setPressure(maxTestPressure, 1)
-	var now time.Duration
-	getTime := func() time.Duration { return now }
-	writtenBytes := 0
-	for ; now < duration; now += 5 * time.Millisecond {
-		if !throttle.isExhausted(getTime) {
-			throttle.chargeBytes(burstBytes, getTime)
-			writtenBytes += burstBytes
+	for _, entryBytes := range []int{16 << 10, 512 << 10, burstBytes} {
+		var throttle writeThrottle
+		throttle.setPressure(maxTestPressure, 1)
+		var now time.Duration
+		getTime := func() time.Duration { return now }
+		writtenBytes := 0
+		for ; now < duration; now += 5 * time.Millisecond {
+			admittedBytes := 0
+			for admittedBytes < burstBytes && !throttle.isExhausted(admittedBytes, getTime) {
+				admittedBytes += entryBytes
+			}
+			for range admittedBytes / entryBytes {
+				throttle.chargeBytes(entryBytes, getTime)
+			}
+			writtenBytes += admittedBytes
 		}
+		require.InEpsilon(t, minThrottledRate, float64(writtenBytes)/duration.Seconds(), 0.1, "entries of %d", entryBytes)
 	}
-	var violation error
-	if rate := float64(writtenBytes) / duration.Seconds(); rate > 2*minThrottledRate {
-		violation = fmt.Errorf("%.0f bytes/s exceed the throttled rate of %d", rate, minThrottledRate)
-	}
-	knownbug.ExpectFailure(t, "write-bursts-exceed-throttle", "exceed the throttled rate", violation)
 }
 
-// Only a leader calls IsOverloaded. A follower applies each entry for which the writer has capacity.
-func TestBacklogOfAFollowerSlowsItsEntries(t *testing.T) {
-	const entryCount = 10
-	r := newTestReplica(t, withLargeBudget)
-	r.setPressure(maxTestPressure)
-	violation := fmt.Errorf("applied %d entries without a delay at pressure %d", entryCount, maxTestPressure)
-	for index := range entryCount {
-		if !r.writer.HasCapacity() {
-			violation = nil
-			break
-		}
-		r.putInOrder(index, 1, newPut("", strings.Repeat("v", 500_000)))
+func TestFollowerInheritsLittleDebtWhenItLeads(t *testing.T) {
+	const entryBytes = 16 << 10
+	var throttle writeThrottle
+	throttle.setPressure(maxTestPressure, 1)
+	for range 1000 {
+		throttle.chargeBytes(entryBytes, func() time.Duration { return 0 })
 	}
-	knownbug.ExpectFailure(t, "follower-backlog-slows-no-writes", "without a delay", violation)
+	readyTime := maxThrottleDelay + getTransferTime(entryBytes, minThrottledRate)
+	require.False(t, throttle.isExhausted(0, func() time.Duration { return readyTime }))
+}
+
+func TestRateOfTheFollowersThrottlesALeaderWithoutBacklog(t *testing.T) {
+	r := newTestReplica(t, withLargeBudget)
+	r.SetFollowerWriteRate(1 << 20)
+	require.True(t, r.ShedsWrites(1<<20))
+	r.putInOrder(0, 1, newPut("", strings.Repeat("v", 500_000)))
+	require.True(t, r.IsOverloaded())
+	require.Zero(t, r.GetMaxWriteRate(), "a leader that steps down must not report the rate as its own")
+	r.world.RunFor(time.Second / 2)
+	require.False(t, r.IsOverloaded())
 }
