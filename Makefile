@@ -13,12 +13,12 @@ test:
 	go test ./...
 
 race:
-	go test -race -timeout 30m ./...
+	go test -race -timeout 30m -exec $(CURDIR)/.ci/prioritize ./...
 
 lint:
 	go vet ./...
 	$(GOLANGCI_LINT) run
-	shellcheck .ci/run $$(find benchmarks -name '*.sh')
+	shellcheck .ci/run .ci/prioritize $$(find benchmarks -name '*.sh')
 	cd benchmarks/etcd && go vet ./... && $(GOLANGCI_LINT) run
 
 generate:

@@ -29,7 +29,7 @@ var differentialSeeds = flag.Uint64("differential-seeds", 6,
 func startReferenceServer(t *testing.T) *rawClient {
 	directory := t.TempDir()
 	server := exec.CommandContext(t.Context(), suite.RequireProgram(t, "valkey-server", "redis-server"), "--port", "0",
-		"--unixsocket", "socket", "--save", "")
+		"--unixsocket", "socket", "--save", "", suite.KeepValkeyEnvironment)
 	server.Dir = directory
 	require.NoError(t, server.Start())
 	t.Cleanup(func() { _ = server.Wait() })
@@ -164,14 +164,18 @@ func testDifferential(t *testing.T, address string) {
 			c.runCommand("HELLO", strconv.Itoa(2+int(seed%2)))
 			c.runCommand(append([]string{"DEL"}, wordChoices["key"]...)...)
 		}
+		// The servers run a command at times that differ by at most the duration of its pipeline.
+		var longestDuration time.Duration
 		for round := range 150 {
 			pipeline := generatePipeline(random, templates, round)
+			start := time.Now()
 			reference.writeText(encodeCommands(pipeline...))
 			gateway.writeText(encodeCommands(pipeline...))
 			for index := range pipeline {
 				expected := translateReply(reference.readReply())
 				actual := gateway.readReply()
-				if !isSameReply(pipeline[:index+1], expected, actual) {
+				longestDuration = max(longestDuration, time.Since(start))
+				if !isSameReply(pipeline[:index+1], expected, actual, longestDuration+clockTolerance) {
 					require.Equal(t, expected, actual, "seed %d, after %q", seed, pipeline[:index+1])
 				}
 			}
@@ -216,24 +220,33 @@ func listRepliedCommands(commands [][]string) (names []string) {
 }
 
 // isSameReply compares the replies to the last of commands.
-func isSameReply(commands [][]string, expected, actual string) bool {
+func isSameReply(commands [][]string, expected, actual string, maxSkew time.Duration) bool {
 	names := listRepliedCommands(commands)
 	header := fmt.Sprintf("*%d\r\n", len(names))
 	if !strings.HasPrefix(expected, header) || !strings.HasPrefix(actual, header) || len(names) == 0 {
-		return isSameElement(commands[len(commands)-1][0], expected, actual)
+		return isSameElement(commands[len(commands)-1][0], expected, actual, maxSkew)
 	}
 	expectedElements := bufio.NewReader(strings.NewReader(expected[len(header):]))
 	actualElements := bufio.NewReader(strings.NewReader(actual[len(header):]))
 	return !slices.ContainsFunc(names, func(name string) bool {
 		expectedElement, _ := readReply(expectedElements)
 		actualElement, _ := readReply(actualElements)
-		return !isSameElement(name, expectedElement, actualElement)
+		return !isSameElement(name, expectedElement, actualElement, maxSkew)
 	})
 }
 
-// isSameElement compares exactly, except for expiry times that depend on when a command ran.
-func isSameElement(name, expected, actual string) bool {
-	tolerance := map[string]int64{"TTL": 10, "EXPIRETIME": 10, "PTTL": 10_000, "PEXPIRETIME": 10_000}[name]
+// clockTolerance covers the rounding to seconds, and the difference between a group's log time and the system clock.
+const clockTolerance = 5 * time.Second
+
+// isSameElement compares exactly, except that expiry times that depend on when a command ran may differ by maxSkew.
+func isSameElement(name, expected, actual string, maxSkew time.Duration) bool {
+	seconds := int64(maxSkew.Seconds())
+	tolerance := map[string]int64{
+		"TTL":         seconds,
+		"EXPIRETIME":  seconds,
+		"PTTL":        maxSkew.Milliseconds(),
+		"PEXPIRETIME": maxSkew.Milliseconds(),
+	}[name]
 	expectedNumber, _ := strconv.ParseInt(strings.Trim(expected, ":\r\n"), 10, 64)
 	actualNumber, _ := strconv.ParseInt(strings.Trim(actual, ":\r\n"), 10, 64)
 	isFixedTime := strings.HasSuffix(name, "TIME") && strings.HasPrefix(expected, ":9000000000")

@@ -94,6 +94,7 @@ func testCombinedCommandsHaveTheSameReplies(t *testing.T, server *Server) {
 		pipeline := generatePipeline(rand.New(rand.NewPCG(seed, 1)), commandTemplates, 0)
 		pipeline = slices.DeleteFunc(pipeline, isUncombined)
 		single.runCommand(deleteKeys...)
+		start := time.Now()
 		var expected []string
 		for _, command := range pipeline {
 			expected = append(expected, single.runCommand(command...))
@@ -101,7 +102,8 @@ func testCombinedCommandsHaveTheSameReplies(t *testing.T, server *Server) {
 		single.runCommand(deleteKeys...)
 		combined := newCombiningConnection(t, server, encodeCommands(pipeline...))
 		for index := range pipeline {
-			if actual := combined.readReply(); !isSameReply(pipeline[:index+1], expected[index], actual) {
+			actual := combined.readReply()
+			if !isSameReply(pipeline[:index+1], expected[index], actual, time.Since(start)+clockTolerance) {
 				require.Equal(t, expected[index], actual, "seed %d, command %q", seed, pipeline[index])
 			}
 		}

@@ -84,7 +84,7 @@ func (p *serverProcess) sendSignal(signal syscall.Signal) { _ = p.Process.Signal
 // startValkey starts a Valkey with default settings, which saves its data in directory at a SIGTERM.
 func startValkey(t *testing.T, directory string) *serverProcess {
 	p := startServerProcess(t, suite.RequireProgram(t, "valkey-server"), func(port string) []string {
-		return []string{"--bind", "127.0.0.1", "--port", port, "--dir", directory}
+		return []string{"--bind", "127.0.0.1", "--port", port, "--dir", directory, suite.KeepValkeyEnvironment}
 	})
 	p.startSuccessor = func() string {
 		<-p.exited

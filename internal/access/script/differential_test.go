@@ -33,7 +33,8 @@ type referenceServer struct {
 
 func startReferenceServer(t *testing.T) *referenceServer {
 	path := suite.RequireProgram(t, "valkey-server", "redis-server")
-	server := exec.CommandContext(t.Context(), path, "--port", "0", "--unixsocket", "socket", "--save", "")
+	server := exec.CommandContext(t.Context(), path, "--port", "0", "--unixsocket", "socket", "--save", "",
+		suite.KeepValkeyEnvironment)
 	server.Dir = t.TempDir()
 	require.NoError(t, server.Start())
 	t.Cleanup(func() { _ = server.Wait() })

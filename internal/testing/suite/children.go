@@ -47,3 +47,7 @@ var SuperviseChildren = sync.OnceValues(func() (directory string, err error) {
 	}()
 	return directory, os.Setenv(variable, "1")
 })
+
+// KeepValkeyEnvironment is an argument of valkey-server and redis-server. Without it their process title overwrites
+// the environment, by which [SuperviseChildren] finds them.
+const KeepValkeyEnvironment = "--set-proc-title no"
