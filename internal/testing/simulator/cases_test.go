@@ -344,3 +344,20 @@ func TestSteepRampIsSpreadOnce(t *testing.T) {
 		Scenario: played, GroupCount: 60, GroupCapacity: capacity, Settings: scheduler.DefaultSettings(),
 	})))
 }
+
+func countFailures(document *result.Document) (count int64) {
+	for _, stream := range document.Streams {
+		count += stream.Failed
+	}
+	return count
+}
+
+// countReliefs returns the number of changes for load.
+func countReliefs(document *result.Document) (count int) {
+	for _, change := range listChanges(document) {
+		if change.Reason != string(scheduler.ReasonSize) && change.Reason != string(scheduler.ReasonQuiet) {
+			count++
+		}
+	}
+	return count
+}

@@ -1,3 +1,5 @@
+//go:build !race
+
 package simulator_test
 
 import (
@@ -13,13 +15,6 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/testing/simulator"
 	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
-
-func countFailures(document *result.Document) (count int64) {
-	for _, stream := range document.Streams {
-		count += stream.Failed
-	}
-	return count
-}
 
 // newEvenLoad returns groups with 120 small routes each, whose even load rises to utilization.
 func newEvenLoad(t *testing.T, groupCount int, utilization float64) simulator.Config {

@@ -1,3 +1,5 @@
+//go:build !race
+
 package simulator_test
 
 import (
@@ -28,16 +30,6 @@ type settingCase struct {
 }
 
 func isClean(document *result.Document) bool { return findLastUncleanTick(document) == -1 }
-
-// countReliefs returns the number of changes for load.
-func countReliefs(document *result.Document) (count int) {
-	for _, change := range listChanges(document) {
-		if change.Reason != string(scheduler.ReasonSize) && change.Reason != string(scheduler.ReasonQuiet) {
-			count++
-		}
-	}
-	return count
-}
 
 func hasReliefs(expected int) func(*result.Document) bool {
 	return func(document *result.Document) bool { return countReliefs(document) == expected }

@@ -16,6 +16,7 @@ import (
 func runForEachFormat(t *testing.T, test func(t *testing.T, archive string)) {
 	for _, name := range suite.Select([]string{"version2"}, []string{"version1", "version2", "version3"}) {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			directory := t.TempDir()
 			output, err := exec.Command("tar", "-xzf", "testdata/"+name+".tar.gz", "-C", directory).CombinedOutput()
 			require.NoError(t, err, "%s", output)

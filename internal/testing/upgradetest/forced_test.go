@@ -30,6 +30,7 @@ func (c mixedCluster) forceLog(group, prefix string) {
 
 // The previous release cannot repair the lost move. The checked load spans the gap in the route versions.
 func TestUpgradeRecoversACatalogThatThePreviousReleaseHasForced(t *testing.T) {
+	t.Parallel()
 	previous := buildRelease(t, previousReleaseCommit)
 	current := clustertest.BuildExecutable(t)
 	c := mixedCluster{clustertest.Start(t, localcluster.Options{Executable: previous, Groups: 2, NoAutoSplit: true}), t}

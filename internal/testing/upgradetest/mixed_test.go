@@ -113,6 +113,7 @@ func (c mixedCluster) requireNoMismatch() {
 var mismatchPattern = regexp.MustCompile(`the replicas hold different data|differs from the others|the replica failed`)
 
 func TestRollingUpgradeFromThePreviousReleaseKeepsReplicasEqual(t *testing.T) {
+	t.Parallel()
 	previous := buildRelease(t, previousReleaseCommit)
 	current := clustertest.BuildExecutable(t)
 	options := localcluster.Options{Executable: previous, Groups: 2, Spares: 1, NoAutoSplit: true}

@@ -90,6 +90,7 @@ func playCheckedLoad(
 }
 
 func TestRollingUpgradeAcrossAVersionStep(t *testing.T) {
+	t.Parallel()
 	suite.RequireFull(t)
 	cluster := clustertest.Start(t, localcluster.Options{Groups: 2})
 	oldExecutable := cluster.Executable

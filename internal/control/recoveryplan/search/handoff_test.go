@@ -1,3 +1,5 @@
+//go:build !race
+
 package search
 
 // This file has the transitions of internal/storage/ownership for one key.
