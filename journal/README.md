@@ -348,7 +348,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [sigterm-expires-new-commands](bugs/redis/sigterm-expires-new-commands.md): A shutdown expired new commands of go-redis on arrival
 - [sigterm-read-limit-counts-gateway-time](bugs/redis/sigterm-read-limit-counts-gateway-time.md): A shutdown cut a pipeline that had only waited for the gateway
 - [sigterm-splits-short-pipelines](bugs/redis/sigterm-splits-short-pipelines.md): SIGTERM cuts the short pipelines of a busy go-redis on a slow link
-- [slow-pipeline-applies-again](bugs/redis/slow-pipeline-applies-again.md): A pipeline that outlasts its client's timeout applies again
+- [slow-pipeline-applies-again](bugs/redis/slow-pipeline-applies-again.md): A pipeline that outlasts its client's timeout applied again
 - [strict-mget-exhausts-low-disk](bugs/redis/strict-mget-exhausts-low-disk.md): The shared locks of repeated reads fill a low disk
 - [transactions-large-mget-starves-with-latency](bugs/redis/transactions-large-mget-starves-with-latency.md): A large read of changing keys always timed out on a network with latency
 

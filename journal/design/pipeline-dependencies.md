@@ -66,9 +66,9 @@ redis-py 8 itself was not available. The runs use 7.4 with its timeout, retries 
 ## What remains
 
 - **A million `SET`s of distinct keys from go-redis 8 applied four times, and once on Valkey** (one run). A batch of 1,024 waits for its fsync, so the pipeline exceeds 3 s.
-  No speed closes that for every size, and a limit would fail `redis-cli --pipe`, which sends the same bytes. It is an [open bug](../bugs/redis/slow-pipeline-applies-again.md).
+  No speed closes that for every size, and a limit would fail `redis-cli --pipe`, which sends the same bytes. The gateway now [refuses the resend](../bugs/redis/slow-pipeline-applies-again.md).
 - `WATCH`, `SCAN`, commands on over 128 keys, and `IDEMPOTENT` between scripts cannot be jobs.
-- **No guess became needless.** The time limit of go-redis 9 is still all that keeps a long enough pipeline from a resend, and the rules for bursts and streams serve
+- **No guess became needless.** The time limit of go-redis 9 was then all that kept a long enough pipeline from a resend, and the rules for bursts and streams serve
   that limit. They are now columns of one table, `library.go`. Treating a first command `info` as ioredis 5.6 would shorten its shutdown from 7 s, but would
   cut the pipelines of a go-redis 8 that starts alike.
 

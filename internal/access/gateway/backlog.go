@@ -116,7 +116,7 @@ func (l *backlog) checkBacklog() {
 	}
 	if l.isAnsweringExpiredPipeline(now) {
 		mayHaveNextPart := l.hasBurstSince(c.arrivals.backlogStart) && l.readCountSinceBurst <= maxBurstTailReadCount
-		l.isCaughtUp = !c.input.probeInput() && (!mayHaveNextPart || !c.input.waitForNextPart())
+		l.isCaughtUp = !c.input.probeInput() && (!mayHaveNextPart || !c.input.waitForNextPart(nextPartTimeout))
 	} else {
 		wasDrainedRecently := wasDrained && now-in.readTime < firstPollInterval
 		l.isCaughtUp = wasDrainedRecently || !c.input.probeInput()

@@ -235,8 +235,11 @@ func runCommand(c *connection, arguments [][]byte) {
 	entry := findCommand(arguments[0])
 	if entry != nil && (entry.role == transport.RoleWrite || c.multi.isOpen) && c.role >= transport.RoleWrite {
 		c.hasPipelineWrite = true
+		c.resend.recordWrite()
 	}
 	switch {
+	case c.resend.isRefusing() && c.resend.refuseCommand(entry, arguments[0]):
+		return
 	case entry == nil:
 		refuseUnknownCommand(c, arguments)
 	case !entry.acceptsArgumentCount(len(arguments)) && getName(arguments[0]) == "exec":

@@ -57,6 +57,7 @@ type connection struct {
 	output   output
 	writer   replyWriter
 	drain    drain
+	resend   resendGuard
 
 	// role is 0 until the client has authenticated.
 	role                transport.Role
@@ -100,6 +101,8 @@ func newConnection(s *Server, socket net.Conn, slot *connlimit.Slot, id int64) *
 	c.output.metrics = s.metrics
 	c.writer = replyWriter{server: s, connection: c}
 	c.drain = drain{server: s, connection: c}
+	c.resend.server = s
+	c.resend.connection = c
 	c.scope = scope{server: s, connection: c}
 	if s.tlsConfig != nil {
 		c.socket = tls.Server(raw, s.tlsConfig)
@@ -119,6 +122,7 @@ func (c *connection) getCaller(role transport.Role) *dispatch.Caller {
 func (c *connection) serve() {
 	c.server.budget.Add(connectionBytes)
 	for c.canRunCommands() && c.input.readInput() {
+		c.resend.checkPipeline()
 		c.runCommands()
 		c.pipeline.runBatch()
 		if c.input.wasDrained && c.input.isBetweenCommands() {
@@ -127,7 +131,9 @@ func (c *connection) serve() {
 		c.pipeline.collectReplies()
 		c.pipeline.collectEarlyReplies()
 		c.backlog.checkBacklog()
+		c.resend.checkPipelineEnd()
 		c.writer.writeBetweenReads()
+		c.resend.recordReplies()
 		c.permitEviction()
 	}
 	if c.writer.isBroken {
@@ -138,6 +144,7 @@ func (c *connection) serve() {
 	if c.writer.isLineFeedWithheld {
 		c.writer.writeChunks()
 	}
+	c.resend.recordEnd()
 	c.server.budget.Add(-connectionBytes - c.chargedBytes)
 	if c.closeReason != "" {
 		c.server.metrics.disconnects.WithLabelValues(c.closeReason).Inc()

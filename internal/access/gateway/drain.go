@@ -159,7 +159,7 @@ func (d *drain) recordBacklogEnd(backlogAge time.Duration) {
 		return
 	}
 	// backlogAge may include earlier pipelines, and the rest of a short one may be in transit.
-	if d.server.platform.Monotonic()-c.arrivals.backlogStart < maxAge && c.input.waitForNextPart() {
+	if d.server.platform.Monotonic()-c.arrivals.backlogStart < maxAge && c.input.waitForNextPart(nextPartTimeout) {
 		c.backlog.isCaughtUp = false
 		return
 	}

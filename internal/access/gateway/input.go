@@ -104,10 +104,10 @@ func (in *input) probeInput() bool {
 	return true
 }
 
-// waitForNextPart is a blocking probeInput, which waits until nextPartTimeout after the last read.
-func (in *input) waitForNextPart() bool {
+// waitForNextPart is a blocking probeInput, which waits until maxPause after the last read.
+func (in *input) waitForNextPart(maxPause time.Duration) bool {
 	c := in.connection
-	timeout := in.readTime + nextPartTimeout - in.server.platform.Monotonic()
+	timeout := in.readTime + maxPause - in.server.platform.Monotonic()
 	probe := make([]byte, 1)
 	_ = c.socket.SetReadDeadline(time.Now().Add(timeout)) // It fails only for a closed socket.
 	if size, _ := c.socket.Read(probe); size == 0 {
@@ -199,6 +199,7 @@ func (in *input) readSocket(idleLimit time.Time) (size int, err error) {
 	in.readTime = now
 	in.wasDrained = size < len(free) || len(in.overflow) == 0 && !in.probeInput()
 	c.backlog.isShortPipeline = c.backlog.isCaughtUp && in.readShortPipeline(size)
+	c.resend.recordRead(in.getRest()[previousSize:])
 	c.backlog.recordRead(len(in.getRest()) - previousSize)
 	return size, nil
 }

@@ -17,11 +17,13 @@ const (
 	reasonProtocolError   = "protocol_error"
 	reasonHTTP            = "http_request"
 	reasonAuthentication  = "authentication"
+	reasonResend          = "resend"
 	reasonQuit            = "quit"
 )
 
 type metrics struct {
 	commands              prometheus.Counter
+	resends               prometheus.Counter
 	failures, disconnects *prometheus.CounterVec
 	batchSeconds          prometheus.Histogram
 }
@@ -70,6 +72,9 @@ func newMetrics(s *Server, registerer prometheus.Registerer) *metrics {
 	}
 	m := &metrics{
 		commands: factory.NewCounter(prometheus.CounterOpts{Name: prefix + "commands_total", Help: "Commands received."}),
+		resends: factory.NewCounter(prometheus.CounterOpts{
+			Name: prefix + "refused_resends_total", Help: "Pipelines that did not run because an equal one was interrupted.",
+		}),
 		failures: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: prefix + "failures_total", Help: "Replies without a result from the cluster, by error code.",
 		}, []string{"code"}),

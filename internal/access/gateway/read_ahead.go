@@ -118,6 +118,7 @@ func (in *input) growOverflow(maxSize, spareBytes int) bool {
 func (in *input) skipCommands() (isValid bool) {
 	c := in.connection
 	if in.skippedCount == 0 {
+		c.resend.recordGap()
 		in.skippedState = multiState{isOpen: c.multi.isOpen, hasFailedWatch: c.multi.isActive()}
 	}
 	pending := in.overflow

@@ -25,7 +25,10 @@ func (s *Server) startRelay(network *transport.TCP) (err error) {
 	mux := &transport.Mux{}
 	mux.Register(transport.KindRelay, transport.RoleRead, s.relay)
 	mux.Register(transport.KindForward, transport.RoleWrite, s.hub)
-	rpc.Handle(rpc.NewAuditedServer(mux, s.config.Logger), api.FindCursor, executor, s.cursors.serveCursor)
+	calls := rpc.NewAuditedServer(mux, s.config.Logger)
+	rpc.Handle(calls, api.FindCursor, executor, s.cursors.serveCursor)
+	rpc.Handle(calls, api.AnnounceSlowPipelines, executor, s.slowPipelines.storeList)
+	rpc.Handle(calls, api.ClaimResend, executor, s.slowPipelines.serveQuery)
 	s.relayListener, err = network.Listen(s.config.RelayAddress, mux)
 	if err != nil {
 		return err

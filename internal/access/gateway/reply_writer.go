@@ -86,7 +86,7 @@ func (w *replyWriter) writeChunks() {
 	if len(last) == 0 && len(chunks) > 0 {
 		chunks, last = chunks[:len(chunks)-1], chunks[len(chunks)-1]
 	}
-	if c.drain.mustWithholdLineFeed() {
+	if c.drain.mustWithholdLineFeed() || c.resend.isRefusing() {
 		last, w.isLineFeedWithheld = bytes.CutSuffix(last, []byte{'\n'})
 	}
 	for _, chunk := range chunks {

@@ -15,6 +15,7 @@
 // The gateway's own retries apply a write at most once. Redis clients also resend by themselves: after
 // certain error codes, after their own timeout and after a closed connection. Outside a shutdown, the gateway
 // causes none of these. It answers within its timeout, and at a limit it stops reading or replies with an error.
+// A pipeline that still outlasts its client's timeout does not run again; see [resendGuard].
 package gateway
 
 import (
@@ -122,6 +123,7 @@ type Server struct {
 	relayListener     io.Closer
 	advertisedAddress string
 	registration      *registration
+	slowPipelines     *slowPipelines
 	// peerCalls reaches other gateways.
 	peerCalls *rpc.Client
 	// passwordRefusals and commandRefusals limit the log lines of each kind.
@@ -133,6 +135,7 @@ type Server struct {
 	stalledBytes atomic.Int64
 	// goroutines counts the accept loop and the connections.
 	goroutines  sync.WaitGroup
+	scans       sync.WaitGroup
 	mutex       sync.Mutex
 	connections map[*connection]struct{}
 }
@@ -180,6 +183,7 @@ func Start(config Config) (*Server, error) {
 	s.readerScripts = s.newScriptPool(max(s.platform.CoreCount()/2, 2))
 	s.passwordRefusals.Interval = refusalLogInterval
 	s.commandRefusals.Interval = refusalLogInterval
+	s.slowPipelines = newSlowPipelines(s)
 	s.startEngines(network)
 	if err := s.startRelay(network); err != nil {
 		_ = listener.Close()
@@ -193,6 +197,7 @@ func Start(config Config) (*Server, error) {
 	s.metrics = newMetrics(s, config.Registerer)
 	registerHubMetrics(s.hub, config.Registerer)
 	s.goroutines.Go(s.acceptConnections)
+	s.scans.Go(s.slowPipelines.repeatScans)
 	return s, nil
 }
 
@@ -278,6 +283,8 @@ func (s *Server) Shutdown(done func()) {
 	go func() {
 		s.stopRelay()
 		s.goroutines.Wait()
+		close(s.slowPipelines.done)
+		s.scans.Wait()
 		s.registration.close()
 		s.closeEngines()
 		done()

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -21,6 +22,10 @@ type rawSocket struct {
 	// readTime is the monotonic time at which Read last returned data, or 0.
 	readTime      time.Duration
 	receivedBytes int
+	// sharedReadTime is readTime for other goroutines.
+	sharedReadTime atomic.Int64
+	// writeEndTime is the monotonic time at which Write last succeeded, or 0.
+	writeEndTime atomic.Int64
 }
 
 func (s *rawSocket) Read(buffer []byte) (size int, err error) {
@@ -31,7 +36,16 @@ func (s *rawSocket) Read(buffer []byte) (size int, err error) {
 	}
 	if size > 0 {
 		s.readTime = s.clock.Monotonic()
+		s.sharedReadTime.Store(int64(s.readTime))
 		s.receivedBytes += size
+	}
+	return size, err
+}
+
+func (s *rawSocket) Write(buffer []byte) (size int, err error) {
+	size, err = s.Conn.Write(buffer)
+	if err == nil {
+		s.writeEndTime.Store(int64(s.clock.Monotonic()))
 	}
 	return size, err
 }
@@ -62,13 +76,32 @@ func (s *rawSocket) readNonblocking(buffer []byte) (size int, err error) {
 
 // hasPeerClosed reports whether the end of the input has arrived, also behind unread bytes.
 func (s *rawSocket) hasPeerClosed() (hasClosed bool) {
+	s.useDescriptor(func(descriptor uintptr) { hasClosed = pollPeerClose(descriptor) })
+	return hasClosed
+}
+
+// socketState is what the kernel knows of a connection whose output the gateway has not closed.
+type socketState struct {
+	hasPeerClosed  bool
+	isReset        bool
+	hasUnreadInput bool
+	// hasUnsentOutput includes output that the peer has not acknowledged.
+	hasUnsentOutput bool
+}
+
+// getState never blocks. Any goroutine may call it.
+func (s *rawSocket) getState() (state socketState) {
+	s.useDescriptor(func(descriptor uintptr) { state = readSocketState(descriptor) })
+	return state
+}
+
+// useDescriptor calls use, unless the gateway has closed the socket.
+func (s *rawSocket) useDescriptor(use func(descriptor uintptr)) {
 	if socket, isSocket := s.Conn.(syscall.Conn); isSocket {
 		if descriptor, err := socket.SyscallConn(); err == nil {
-			// It fails only for a socket that the gateway has closed.
-			_ = descriptor.Control(func(number uintptr) { hasClosed = pollPeerClose(number) })
+			_ = descriptor.Control(use)
 		}
 	}
-	return hasClosed
 }
 
 // readAvailable fills buffer with the input that has arrived, without waiting. The TLS handshake must be complete.

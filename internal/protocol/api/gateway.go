@@ -20,3 +20,13 @@ var (
 var FindCursor = rpc.Method[*pb.FindCursorRequest, *pb.ScanPosition]{
 	Name: "FindCursor", Role: transport.RoleWrite, SucceedsAnywhere: true,
 }
+
+// AnnounceSlowPipelines tells the called gateway which Redis pipelines may be resent to it.
+var AnnounceSlowPipelines = rpc.Method[*pb.SlowPipelineList, *pb.SlowPipelineListReply]{
+	Name: "AnnounceSlowPipelines", Role: transport.RoleWrite, SucceedsAnywhere: true,
+}
+
+// ClaimResend asks whether a new pipeline is the resend of one that the called gateway has announced.
+var ClaimResend = rpc.Method[*pb.ResendQuery, *pb.ResendVerdict]{
+	Name: "ClaimResend", Role: transport.RoleWrite, SucceedsAnywhere: true,
+}

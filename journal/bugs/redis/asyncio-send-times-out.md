@@ -22,7 +22,9 @@ test for each wait.
 The first version took a gateway with `--memory-mib 512` to 490 MiB with one pipeline of 240 MB, and to 513 MiB with three (measured, one run). The budget
 counted only the unread part of a buffer that doubled. It now counts the whole array, which grows by at most 32 MiB, and the same runs peak at 449 and 490 MiB.
 
-## What remains
+## What remained
+
+Such resends are [now refused](slow-pipeline-applies-again.md).
 
 A pipeline that exceeds 64 MiB plus the work of 5 s is still resent, and so is a smaller one while others occupy half of the gateway's memory. Two other
 libraries with one timeout for a pipeline have such a size (measured on the same host; Valkey applied each once):

@@ -14,4 +14,4 @@
   A `--timeout` above 4 s removes the limit.
 - **Open.** go-redis 8 sends no handshake, so nothing tells its pipeline from a bulk load. An unnamed connection whose first command is `info` counts as ioredis.
   With a `--timeout` above 2 s, a stalled command still delays the refusal of the rest until that timeout, which can leave too little time.
-- **Later.** The pipelines that showed it now [run in large batches](../../design/pipeline-dependencies.md). The rest is an [open bug](slow-pipeline-applies-again.md).
+- **Later.** The pipelines that showed it now [run in large batches](../../design/pipeline-dependencies.md). The resend of any other [is refused](slow-pipeline-applies-again.md).

@@ -1,6 +1,6 @@
-# A pipeline that outlasts its client's timeout applies again
+# A pipeline that outlasts its client's timeout applied again
 
-Open. `TestSlowPipelineAppliesOnce` is expected to fail.
+Fixed: the gateway [recognizes the resend](#the-fix) and answers `UNKNOWN`. The tests are `TestSlowPipelineAppliesOnce` and `TestSlowPipelinesAgainstValkey`.
 
 ## Problem
 
@@ -17,9 +17,7 @@ Three libraries have one timeout for a whole pipeline, and then resend it. Witho
 **A wrong classification.** The guarantees listed these as limits, because a bulk load sends the same bytes and must not be cut short. That only rules out a time limit for all. Both histories
 accept the same answer, which Valkey gives: run everything in time. So this is a bug.
 
-The test has a client that behaves like go-redis 8. Its group has an artificial capacity limit, so that the result does not depend on the machine. It covers only the first row.
-
-## Options
+## Options that were rejected
 
 All are on paper unless they say otherwise.
 
@@ -37,4 +35,48 @@ All are on paper unless they say otherwise.
 | Recognize a resend by a hash of its first bytes, after a connection closed with unread replies | Nothing safely | A second, equal pipeline would be lost or refused |
 | Run nothing until the whole pipeline has arrived | Nothing | The protocol marks no end, and the replies are still late |
 
-None is both small and safe: the small ones fail pipelines that work today. The next steps are jobs for row 1 and the skipping for row 3, which take nothing from any client.
+The small ones fail pipelines that work, and the others only move the size at which the bug occurs.
+
+## The fix
+
+**The rejection of the hash was wrong.** It assumed that the answer is a replayed reply or "not applied". `UNKNOWN` without running is true both for a resend and for an equal
+pipeline, loses nothing silently, and no library retries it.
+
+- Each connection hashes the first 512 bytes to 256 KiB of each pipeline, at doubling sizes. A scan lists those with a write that have run for a second.
+- A later pipeline with such a prefix reads ahead, and asks the gateway that has the first one. If that connection was reset, the later pipeline is refused.
+- **Each reset permits one refusal,** so a crashed client costs the equal pipelines of others one call, and an application's own retry runs. A refusal that is reset in turn permits the next.
+- A refusal withholds its last byte, and ends at a pause of 0.75 s. So the next pipeline of a pooled connection is not refused.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| Which end counts? | A reset. A closed socket answers the next reply with one | Any FIN: a client that has closed only its direction still reads |
+| The close waits behind unsent input | The resend waits until the first connection has survived a write, or has an empty socket | Refusing at once fails the equal pipelines of live connections |
+| That takes longer than `--timeout` | Refuse | Running it: see the failure below. Waiting on: its own client times out, and then two attempts wait for one refusal |
+| `redis.asyncio` closes only after it has sent everything, also after its timeout | A pipeline of redis-py 8 that is still being sent after 4 s makes equal ones of that library resends | Holding them until the first ends: the held attempts time out unnoticed, and then all run |
+| Another gateway | Lists of hashes on the relay ports, and one call on a match | A record in the store: each long pipeline would pay a read, and a stalled group is a cause of slow pipelines |
+| Same host only? | No. A load balancer has several addresses, and one refusal for each reset bounds the harm | |
+| The rest that the first attempt did not reach | Refused too | Running it: that must wait for the first attempt's end, and the call fails anyway |
+| A pause of the sender looks like a start | The last four starts count, if 4 KiB lie between them. Input that precedes the last reply is no start | Only the last: a blocked sender with commands of 1,024 bytes would restart it at each read |
+
+**A failure.** In the first version, 1 of 16 runs of the `EVAL` pipeline applied twice, at a host load of about 70 on 32 cores. It did not recur under tracing. Reading found two causes that fit:
+the proof of an open connection used the start of a write instead of its end, and an undecided pipeline ran after `--timeout`. Both are changed.
+
+Measured with the real libraries, one run each, on that host. Valkey applied the first six once; the last three did not run against it.
+
+| Library | Pipeline | Applied | The call's result |
+| --- | --- | --- | --- |
+| go-redis 8 | 5,000 × (`INCR`, `SCAN`) | Once | `UNKNOWN` after 4 s |
+| go-redis 8 | 2,500 × (`WATCH`, `MULTI`, `INCR`, `EXEC`) | Once | Likewise |
+| go-redis 8 | 10,000 `EVAL`s on undeclared keys | Once | Likewise |
+| go-redis 8 | 100 MB of `SET`s | Once | Success; no timeout |
+| go-redis 9.24 | 300 MB | Once | `ERR not applied` for the rest; no timeout |
+| `redis.asyncio` | 300 MB | Once | Success |
+| go-redis 8 | 300 MB | Once | Its timeout, after three refused resends |
+| go-redis 9.24 | 1 GB | Once | `ERR not applied` for the rest |
+| `redis.asyncio` | 800 MB | Once | `UNKNOWN` after 58 s |
+
+**Cost.** Each read hashes its bytes, for the first 256 KiB of a pipeline. A pipeline of 512 bytes or more takes an uncontended mutex, and one of 4 KiB one more `read`. A scan of the
+connections runs four times a second. A client that always closes by a reset, as with `SO_LINGER` 0, has an equal pipeline refused if it closes within 6 s of a slow one.
+
+**The time limit of go-redis 9 stays.** It no longer prevents a duplicate in the common case. But it gives each command its exact outcome, where a resend gets `UNKNOWN` for all, and it also holds
+without relay ports and during a shutdown, which closes the relay port first.

@@ -1,19 +1,24 @@
 """Sends the commands on its input, one a line, as one pipeline of redis-py 8 with default settings.
 
-The argument is the port. It prints the first error, if any. An earlier redis-py gets the defaults and the version of 8.
+The last argument is the port, and "asyncio" before it selects that client.
+It prints the first error, if any. An earlier redis-py gets the defaults and the version of 8.
 A command SCRIPT takes the source and the keys of a registered script.
 """
+import asyncio
 import sys
 
 import redis
+import redis.asyncio
 from redis.backoff import ExponentialWithJitterBackoff
 from redis.retry import Retry
 
+is_async = sys.argv[1] == "asyncio"
 options = {}
 if redis.VERSION < (8,):
-    retry = Retry(ExponentialWithJitterBackoff(base=0.01, cap=1), retries=10)
+    retry_class = redis.asyncio.retry.Retry if is_async else Retry
+    retry = retry_class(ExponentialWithJitterBackoff(base=0.01, cap=1), retries=10)
     options = {"socket_timeout": 5, "retry": retry, "driver_info": redis.DriverInfo(lib_version="8.0.0")}
-client = redis.Redis(host="127.0.0.1", port=int(sys.argv[1]), **options)
+client = (redis.asyncio if is_async else redis).Redis(host="127.0.0.1", port=int(sys.argv[-1]), **options)
 pipeline = client.pipeline(transaction=False)
 for line in sys.stdin:
     name, *arguments = line.rstrip("\n").split("\t")
@@ -22,6 +27,9 @@ for line in sys.stdin:
     else:
         pipeline.execute_command(name, *arguments)
 try:
-    pipeline.execute()
+    if is_async:
+        asyncio.run(pipeline.execute())
+    else:
+        pipeline.execute()
 except redis.RedisError as error:
     print(type(error).__name__, str(error)[-200:])

@@ -298,6 +298,256 @@ func (x *ScanPosition) GetPageLimit() uint32 {
 	return 0
 }
 
+// The slow Redis pipelines that the gateway at address runs or has lost. It replaces that gateway's earlier list.
+type SlowPipelineList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Pipelines     []*SlowPipeline        `protobuf:"bytes,2,rep,name=pipelines,proto3" json:"pipelines,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SlowPipelineList) Reset() {
+	*x = SlowPipelineList{}
+	mi := &file_gateway_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SlowPipelineList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SlowPipelineList) ProtoMessage() {}
+
+func (x *SlowPipelineList) ProtoReflect() protoreflect.Message {
+	mi := &file_gateway_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SlowPipelineList.ProtoReflect.Descriptor instead.
+func (*SlowPipelineList) Descriptor() ([]byte, []int) {
+	return file_gateway_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SlowPipelineList) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *SlowPipelineList) GetPipelines() []*SlowPipeline {
+	if x != nil {
+		return x.Pipelines
+	}
+	return nil
+}
+
+type SlowPipeline struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The hashes of its prefixes, shortest first. The last is its fingerprint.
+	Hashes        []uint64 `protobuf:"fixed64,1,rep,packed,name=hashes,proto3" json:"hashes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SlowPipeline) Reset() {
+	*x = SlowPipeline{}
+	mi := &file_gateway_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SlowPipeline) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SlowPipeline) ProtoMessage() {}
+
+func (x *SlowPipeline) ProtoReflect() protoreflect.Message {
+	mi := &file_gateway_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SlowPipeline.ProtoReflect.Descriptor instead.
+func (*SlowPipeline) Descriptor() ([]byte, []int) {
+	return file_gateway_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SlowPipeline) GetHashes() []uint64 {
+	if x != nil {
+		return x.Hashes
+	}
+	return nil
+}
+
+type SlowPipelineListReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SlowPipelineListReply) Reset() {
+	*x = SlowPipelineListReply{}
+	mi := &file_gateway_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SlowPipelineListReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SlowPipelineListReply) ProtoMessage() {}
+
+func (x *SlowPipelineListReply) ProtoReflect() protoreflect.Message {
+	mi := &file_gateway_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SlowPipelineListReply.ProtoReflect.Descriptor instead.
+func (*SlowPipelineListReply) Descriptor() ([]byte, []int) {
+	return file_gateway_proto_rawDescGZIP(), []int{7}
+}
+
+// A new Redis pipeline begins like the slow one with fingerprint.
+type ResendQuery struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Fingerprint uint64                 `protobuf:"fixed64,1,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	// The time since the new pipeline arrived.
+	AgeNanoseconds int64 `protobuf:"varint,2,opt,name=age_nanoseconds,json=ageNanoseconds,proto3" json:"age_nanoseconds,omitempty"`
+	// Whether its library may resend a pipeline before it has closed the earlier connection.
+	MayOverlap    bool `protobuf:"varint,3,opt,name=may_overlap,json=mayOverlap,proto3" json:"may_overlap,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResendQuery) Reset() {
+	*x = ResendQuery{}
+	mi := &file_gateway_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResendQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResendQuery) ProtoMessage() {}
+
+func (x *ResendQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_gateway_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResendQuery.ProtoReflect.Descriptor instead.
+func (*ResendQuery) Descriptor() ([]byte, []int) {
+	return file_gateway_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ResendQuery) GetFingerprint() uint64 {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return 0
+}
+
+func (x *ResendQuery) GetAgeNanoseconds() int64 {
+	if x != nil {
+		return x.AgeNanoseconds
+	}
+	return 0
+}
+
+func (x *ResendQuery) GetMayOverlap() bool {
+	if x != nil {
+		return x.MayOverlap
+	}
+	return false
+}
+
+// Neither field is set if the pipeline is no resend.
+type ResendVerdict struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IsResend      bool                   `protobuf:"varint,1,opt,name=is_resend,json=isResend,proto3" json:"is_resend,omitempty"`
+	IsUndecided   bool                   `protobuf:"varint,2,opt,name=is_undecided,json=isUndecided,proto3" json:"is_undecided,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResendVerdict) Reset() {
+	*x = ResendVerdict{}
+	mi := &file_gateway_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResendVerdict) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResendVerdict) ProtoMessage() {}
+
+func (x *ResendVerdict) ProtoReflect() protoreflect.Message {
+	mi := &file_gateway_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResendVerdict.ProtoReflect.Descriptor instead.
+func (*ResendVerdict) Descriptor() ([]byte, []int) {
+	return file_gateway_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ResendVerdict) GetIsResend() bool {
+	if x != nil {
+		return x.IsResend
+	}
+	return false
+}
+
+func (x *ResendVerdict) GetIsUndecided() bool {
+	if x != nil {
+		return x.IsUndecided
+	}
+	return false
+}
+
 var File_gateway_proto protoreflect.FileDescriptor
 
 const file_gateway_proto_rawDesc = "" +
@@ -323,7 +573,21 @@ const file_gateway_proto_rawDesc = "" +
 	"\n" +
 	"resume_key\x18\x01 \x01(\fR\tresumeKey\x12\x1d\n" +
 	"\n" +
-	"page_limit\x18\x02 \x01(\rR\tpageLimitB>Z<github.com/hollowbrook/hollowbrook/internal/protocol/wire/pbb\x06proto3"
+	"page_limit\x18\x02 \x01(\rR\tpageLimit\"e\n" +
+	"\x10SlowPipelineList\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x127\n" +
+	"\tpipelines\x18\x02 \x03(\v2\x19.hollowbrook.SlowPipelineR\tpipelines\"&\n" +
+	"\fSlowPipeline\x12\x16\n" +
+	"\x06hashes\x18\x01 \x03(\x06R\x06hashes\"\x17\n" +
+	"\x15SlowPipelineListReply\"y\n" +
+	"\vResendQuery\x12 \n" +
+	"\vfingerprint\x18\x01 \x01(\x06R\vfingerprint\x12'\n" +
+	"\x0fage_nanoseconds\x18\x02 \x01(\x03R\x0eageNanoseconds\x12\x1f\n" +
+	"\vmay_overlap\x18\x03 \x01(\bR\n" +
+	"mayOverlap\"O\n" +
+	"\rResendVerdict\x12\x1b\n" +
+	"\tis_resend\x18\x01 \x01(\bR\bisResend\x12!\n" +
+	"\fis_undecided\x18\x02 \x01(\bR\visUndecidedB>Z<github.com/hollowbrook/hollowbrook/internal/protocol/wire/pbb\x06proto3"
 
 var (
 	file_gateway_proto_rawDescOnce sync.Once
@@ -337,20 +601,26 @@ func file_gateway_proto_rawDescGZIP() []byte {
 	return file_gateway_proto_rawDescData
 }
 
-var file_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_gateway_proto_goTypes = []any{
 	(*RegisterGatewayRequest)(nil), // 0: hollowbrook.RegisterGatewayRequest
 	(*ListGatewaysRequest)(nil),    // 1: hollowbrook.ListGatewaysRequest
 	(*GatewayList)(nil),            // 2: hollowbrook.GatewayList
 	(*FindCursorRequest)(nil),      // 3: hollowbrook.FindCursorRequest
 	(*ScanPosition)(nil),           // 4: hollowbrook.ScanPosition
+	(*SlowPipelineList)(nil),       // 5: hollowbrook.SlowPipelineList
+	(*SlowPipeline)(nil),           // 6: hollowbrook.SlowPipeline
+	(*SlowPipelineListReply)(nil),  // 7: hollowbrook.SlowPipelineListReply
+	(*ResendQuery)(nil),            // 8: hollowbrook.ResendQuery
+	(*ResendVerdict)(nil),          // 9: hollowbrook.ResendVerdict
 }
 var file_gateway_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	6, // 0: hollowbrook.SlowPipelineList.pipelines:type_name -> hollowbrook.SlowPipeline
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_gateway_proto_init() }
@@ -364,7 +634,7 @@ func file_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gateway_proto_rawDesc), len(file_gateway_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,344 @@
+package gateway
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+)
+
+const (
+	// scanInterval is the time between two searches for slow pipelines, each of which announces its result.
+	scanInterval = 250 * time.Millisecond
+	// probeInterval is the least time between two probes of a socket. A reset returns within it from a nearby client.
+	probeInterval = 25 * time.Millisecond
+	// announcementTimeout bounds a call that announces pipelines.
+	announcementTimeout = time.Second
+	// maxAbandonedCount bounds the pipelines that are kept after their connections.
+	maxAbandonedCount = 2 * DefaultMaxConnections
+	// maxAnnouncedCount bounds the pipelines that the other gateways learn of.
+	maxAnnouncedCount = 512
+	// localAddress stands for this gateway in a pipelineIndex.
+	localAddress = ""
+)
+
+// pipelineRecord is a pipeline with a write that has reached slowPipelineAge.
+type pipelineRecord struct {
+	// connection is nil once that has ended.
+	connection *connection
+	// hashLists has the hashes of each possible start.
+	hashLists [][]uint64
+	// expiryTime is when the pipeline is forgotten, unless it still has unanswered commands.
+	expiryTime  time.Duration
+	isAbandoned bool
+	// isClaimed is set once its resend has arrived.
+	isClaimed bool
+	// overlapStart, unless 0, is the startTime of a pipeline that may be resent without a close; see overlapAge.
+	overlapStart time.Duration
+	// startTime is that of the connection at the last scan.
+	startTime time.Duration
+	// The client has had the connection open at openTime. It has at pendingOpenTime, unless a reset is in transit.
+	openTime        time.Duration
+	pendingOpenTime time.Duration
+	probeTime       time.Duration
+}
+
+// probeSocket finds out whether the client still has the connection open.
+func (p *pipelineRecord) probeSocket(now time.Duration) {
+	if p.isAbandoned || now-p.probeTime < probeInterval {
+		return
+	}
+	c := p.connection
+	writeEndTime := time.Duration(c.rawSocket.writeEndTime.Load())
+	state := c.rawSocket.getState()
+	p.probeTime = now
+	p.isAbandoned = state.isReset
+	p.openTime = p.pendingOpenTime
+	p.pendingOpenTime = max(p.pendingOpenTime, writeEndTime)
+	isRunning := c.resend.startTime.Load() != 0 && !c.resend.isChecking.Load()
+	mayHaveClosed := state.hasPeerClosed || (state.hasUnreadInput && isRunning)
+	if !mayHaveClosed || state.hasUnsentOutput { // A closed socket answers output with a reset.
+		p.pendingOpenTime = now
+	}
+}
+
+// indexEntry describes the slow pipelines that have a prefix with one hash.
+type indexEntry struct {
+	// addresses has the gateways for which the hash is a fingerprint.
+	addresses []string
+	// isPrefix is set if a pipeline has a longer hashed prefix.
+	isPrefix bool
+	// fingerprint is that of one such pipeline.
+	fingerprint uint64
+}
+
+// pipelineIndex has the slow pipelines of all gateways by the hashes of their prefixes. It is immutable.
+type pipelineIndex map[uint64]*indexEntry
+
+func (index pipelineIndex) listGateways(fingerprint uint64) (addresses []string) {
+	if entry := index[fingerprint]; entry != nil {
+		addresses = entry.addresses
+	}
+	return addresses
+}
+
+func (index pipelineIndex) addList(address string, list *pb.SlowPipelineList) {
+	for _, pipeline := range list.Pipelines {
+		for position, hash := range pipeline.Hashes {
+			if index[hash] == nil {
+				index[hash] = &indexEntry{}
+			}
+			entry := index[hash]
+			if last := len(pipeline.Hashes) - 1; position < last {
+				entry.isPrefix = true
+				entry.fingerprint = pipeline.Hashes[last]
+			} else {
+				entry.addresses = append(entry.addresses, address)
+			}
+		}
+	}
+}
+
+// peerList is the last announcement of another gateway.
+type peerList struct {
+	list *pb.SlowPipelineList
+	time time.Duration
+}
+
+// pipelineGroup is the local pipelines with one fingerprint. A benchmark may have thousands, and as many queries.
+type pipelineGroup struct {
+	members []*pipelineRecord
+	// These fields summarize the members as of probeTime.
+	probeTime       time.Duration
+	abandoned       []*pipelineRecord
+	mayBeOverlapped bool
+	minOpenTime     time.Duration
+}
+
+func (g *pipelineGroup) probeMembers(now time.Duration) {
+	if now-g.probeTime < probeInterval {
+		return
+	}
+	*g = pipelineGroup{members: g.members, probeTime: now, minOpenTime: now}
+	for _, p := range g.members {
+		if p.isClaimed || (p.connection == nil && !p.isAbandoned) {
+			continue
+		}
+		p.probeSocket(now)
+		if p.isAbandoned {
+			g.abandoned = append(g.abandoned, p)
+			continue
+		}
+		g.minOpenTime = min(g.minOpenTime, p.openTime)
+		if p.overlapStart != 0 && p.overlapStart == time.Duration(p.connection.resend.startTime.Load()) {
+			g.mayBeOverlapped = true
+		}
+	}
+}
+
+// slowPipelines knows the pipelines that clients may resend, on all gateways. The gateway that has received a pipeline
+// decides whether another is its resend. It is safe for concurrent use.
+type slowPipelines struct {
+	server *Server
+	// index is nil while no gateway has a slow pipeline.
+	index atomic.Pointer[pipelineIndex]
+	// done ends repeatScans.
+	done chan struct{}
+
+	mutex sync.Mutex
+	open  map[*connection]*pipelineRecord
+	// abandoned has those whose connections have ended, oldest first.
+	abandoned []*pipelineRecord
+	// groups has both kinds by fingerprint, as of the last scan.
+	groups    map[uint64]*pipelineGroup
+	peerLists map[string]peerList
+}
+
+func newSlowPipelines(s *Server) *slowPipelines {
+	return &slowPipelines{
+		server:    s,
+		done:      make(chan struct{}),
+		open:      map[*connection]*pipelineRecord{},
+		peerLists: map[string]peerList{},
+	}
+}
+
+// addConnection lists the current pipeline of c from the next scan on, if it has a write.
+func (t *slowPipelines) addConnection(c *connection) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	// Checked under the mutex, so that no connection is added after removeConnection.
+	if c.resend.startTime.Load() == 0 || !c.resend.markSlow() {
+		return
+	}
+	if t.open[c] == nil {
+		t.open[c] = &pipelineRecord{connection: c}
+	}
+	t.open[c].expiryTime = t.server.platform.Monotonic() + maxPipelinePause // Its client may still be reading.
+}
+
+func (t *slowPipelines) removeConnection(c *connection, isAbandoned bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	c.resend.startTime.Store(0)
+	p := t.open[c]
+	if p == nil {
+		return
+	}
+	delete(t.open, c)
+	p.connection = nil
+	p.isAbandoned = p.isAbandoned || isAbandoned
+	if p.isAbandoned && !p.isClaimed {
+		p.hashLists, _ = c.resend.describeSlowStarts()
+		p.expiryTime = t.server.platform.Monotonic() + resendWindow
+		t.abandoned = append(t.abandoned[max(len(t.abandoned)+1-maxAbandonedCount, 0):], p)
+	}
+}
+
+// repeatScans runs until t.done is closed.
+func (t *slowPipelines) repeatScans() {
+	s := t.server
+	ticker := time.NewTicker(scanInterval)
+	defer ticker.Stop()
+	for wasEmpty := true; ; {
+		select {
+		case <-t.done:
+			return
+		case <-ticker.C:
+		}
+		list := t.scanConnections()
+		list.Pipelines = list.Pipelines[:min(len(list.Pipelines), maxAnnouncedCount)]
+		isEmpty := len(list.Pipelines) == 0
+		for _, address := range s.ListGateways() {
+			if (!isEmpty || !wasEmpty) && s.advertisedAddress != "" && address != s.advertisedAddress {
+				// The next scan is the retry, and a list expires by itself.
+				rpc.Call(s.peerCalls, address, api.AnnounceSlowPipelines, list, announcementTimeout,
+					func(*pb.SlowPipelineListReply, error) {})
+			}
+		}
+		wasEmpty = isEmpty
+	}
+}
+
+// scanConnections rebuilds the groups and the index, and returns the local pipelines, the likeliest to be resent first.
+func (t *slowPipelines) scanConnections() *pb.SlowPipelineList {
+	s := t.server
+	now := s.platform.Monotonic()
+	var slowConnections []*connection
+	s.visitConnections(func(c *connection) {
+		if startTime := time.Duration(c.resend.startTime.Load()); startTime != 0 && now-startTime >= slowPipelineAge {
+			slowConnections = append(slowConnections, c)
+		}
+	})
+	for _, c := range slowConnections {
+		t.addConnection(c)
+	}
+
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	maps.DeleteFunc(t.open, func(_ *connection, p *pipelineRecord) bool { return !p.readConnection(now) })
+	t.abandoned = slices.DeleteFunc(t.abandoned, func(p *pipelineRecord) bool { return p.isClaimed || now > p.expiryTime })
+	maps.DeleteFunc(t.peerLists, func(_ string, peer peerList) bool { return now-peer.time > resendWindow })
+	list := &pb.SlowPipelineList{Address: s.advertisedAddress}
+	t.groups = map[uint64]*pipelineGroup{}
+	oldestFirst := slices.SortedFunc(maps.Values(t.open), func(a, b *pipelineRecord) int {
+		return cmp.Compare(cmp.Or(a.startTime, now), cmp.Or(b.startTime, now))
+	})
+	for _, p := range slices.Concat(t.abandoned, oldestFirst) {
+		for _, hashes := range p.hashLists {
+			fingerprint := hashes[len(hashes)-1]
+			if t.groups[fingerprint] == nil {
+				t.groups[fingerprint] = &pipelineGroup{}
+				list.Pipelines = append(list.Pipelines, &pb.SlowPipeline{Hashes: hashes})
+			}
+			t.groups[fingerprint].members = append(t.groups[fingerprint].members, p)
+		}
+	}
+	index := pipelineIndex{}
+	index.addList(localAddress, list)
+	for address, peer := range t.peerLists {
+		index.addList(address, peer.list)
+	}
+	if len(index) == 0 {
+		t.index.Store(nil)
+	} else {
+		t.index.Store(&index)
+	}
+	return list
+}
+
+// readConnection updates p from its connection, and reports whether the client may still resend it.
+func (p *pipelineRecord) readConnection(now time.Duration) (isListed bool) {
+	c := p.connection
+	hashLists, hasSocketTimeout := c.resend.describeSlowStarts()
+	p.hashLists = hashLists
+	p.startTime = time.Duration(c.resend.startTime.Load())
+	if hasSocketTimeout && p.startTime != 0 && now-p.startTime >= overlapAge {
+		hasLateRead := time.Duration(c.rawSocket.sharedReadTime.Load())-p.startTime >= overlapAge
+		if hasLateRead || c.rawSocket.getState().hasUnreadInput {
+			p.overlapStart = p.startTime
+		}
+	}
+	return len(hashLists) > 0 && now <= p.expiryTime
+}
+
+// storeList takes the announcement of another gateway.
+func (t *slowPipelines) storeList(list *pb.SlowPipelineList, reply func(*pb.SlowPipelineListReply, error)) {
+	t.mutex.Lock()
+	t.peerLists[list.Address] = peerList{list: list, time: t.server.platform.Monotonic()}
+	t.mutex.Unlock()
+	reply(&pb.SlowPipelineListReply{}, nil)
+}
+
+// claimResend decides query by the local pipelines. Each abandoned one has one resend.
+func (t *slowPipelines) claimResend(query *pb.ResendQuery) *pb.ResendVerdict {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	group := t.groups[query.Fingerprint]
+	if group == nil {
+		return &pb.ResendVerdict{}
+	}
+	now := t.server.platform.Monotonic()
+	group.probeMembers(now)
+	for len(group.abandoned) > 0 {
+		p := group.abandoned[0]
+		group.abandoned = group.abandoned[1:]
+		if !p.isClaimed {
+			p.isClaimed = true
+			return &pb.ResendVerdict{IsResend: true}
+		}
+	}
+	if query.MayOverlap && group.mayBeOverlapped {
+		return &pb.ResendVerdict{IsResend: true}
+	}
+	return &pb.ResendVerdict{IsUndecided: group.minOpenTime < now-time.Duration(query.AgeNanoseconds)}
+}
+
+// serveQuery answers another gateway.
+func (t *slowPipelines) serveQuery(query *pb.ResendQuery, reply func(*pb.ResendVerdict, error)) {
+	reply(t.claimResend(query), nil)
+}
+
+// askGateway returns the verdict of the gateway at address, which is undecided if that is silent until deadline. It
+// returns nil if the call fails: the clients of a stopped gateway resend after a lost connection, as with Valkey.
+func (t *slowPipelines) askGateway(address string, deadline time.Duration, query *pb.ResendQuery) *pb.ResendVerdict {
+	if address == localAddress {
+		return t.claimResend(query)
+	}
+	clock := t.server.platform
+	verdicts := make(chan *pb.ResendVerdict, 1)
+	rpc.Call(t.server.peerCalls, address, api.ClaimResend, query, max(deadline-clock.Monotonic(), probeInterval),
+		func(verdict *pb.ResendVerdict, err error) {
+			if err != nil && clock.Monotonic() >= deadline {
+				verdict = &pb.ResendVerdict{IsUndecided: true}
+			}
+			verdicts <- verdict
+		})
+	return <-verdicts
+}
