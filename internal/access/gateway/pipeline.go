@@ -356,6 +356,7 @@ func (p *pipeline) hasQueueCapacity(size int) bool {
 func (p *pipeline) waitForProgress(timeout time.Duration) (isSignalled bool) {
 	c := p.connection
 	c.input.keepSendMoving()
+	c.resend.readTowardsClose()
 	startTime := p.server.platform.Monotonic()
 	if startTime-c.input.readTime >= maxReplyDelay {
 		c.attendToClient()

@@ -32,6 +32,10 @@ const (
 	maxStartCount = 4
 	// maxRefusalTime bounds the refusal of input that never pauses, and so is a stream and no pipeline.
 	maxRefusalTime = 10 * time.Second
+	// A proxy may forward its buffers before it passes on a close. So an equal pipeline waits for up to maxFlushTime,
+	// while the slow one reads up to maxFlushSize bytes ahead.
+	maxFlushTime = time.Second
+	maxFlushSize = 32 << 20
 	// boundaryPause is the pause after a whole command at which input counts as shorter than a slow pipeline.
 	boundaryPause = 50 * time.Millisecond
 )
@@ -67,6 +71,8 @@ type resendGuard struct {
 	hasWrite atomic.Bool
 	// isChecking is set while checkPipeline waits, during which the connection writes nothing.
 	isChecking atomic.Bool
+	// mustReadAhead is set while an equal pipeline waits; see maxFlushTime.
+	mustReadAhead atomic.Bool
 
 	mutex sync.Mutex
 	// starts is oldest first. A pipeline whose sender has paused began at an earlier one than the last.
@@ -238,6 +244,7 @@ func (g *resendGuard) claimResend(index pipelineIndex, hashes []uint64) (isResen
 	deadline := startTime + s.config.Timeout + s.getSlowAge()
 	for {
 		isUndecided := false
+		isReceiving := false
 		for _, hash := range slices.Backward(hashes) {
 			for _, address := range index.listGateways(hash) {
 				verdict := s.slowPipelines.askGateway(address, deadline, &pb.ResendQuery{
@@ -249,16 +256,30 @@ func (g *resendGuard) claimResend(index pipelineIndex, hashes []uint64) (isResen
 					return true
 				}
 				isUndecided = isUndecided || verdict.GetIsUndecided()
+				isReceiving = isReceiving || verdict.GetIsReceiving()
 			}
 		}
 		now := s.platform.Monotonic()
 		if now-startTime >= s.getSlowAge() {
 			c.backlog.isShortPipeline = false // The wait must not use up its timeout.
 		}
-		if !isUndecided || now >= deadline {
+		mustWait := isUndecided || (isReceiving && now-startTime < maxFlushTime)
+		if !mustWait || now >= deadline {
 			return isUndecided
 		}
 		time.Sleep(probeInterval)
+	}
+}
+
+// readTowardsClose runs before each wait. It reads the input behind which the client's close may be waiting.
+func (g *resendGuard) readTowardsClose() {
+	if !g.mustReadAhead.Load() {
+		return
+	}
+	g.mustReadAhead.Store(false)
+	in := &g.connection.input
+	for hasMore := true; hasMore && len(in.overflow) < maxFlushSize; {
+		hasMore = in.readOverflowPart(g.server.budget.Limit() / 4)
 	}
 }
 

@@ -47,6 +47,8 @@ type pipelineRecord struct {
 	openTime        time.Duration
 	pendingOpenTime time.Duration
 	probeTime       time.Duration
+	// isReceiving is set if input was arriving at probeTime.
+	isReceiving bool
 }
 
 // probeSocket finds out whether the client still has the connection open.
@@ -62,6 +64,9 @@ func (p *pipelineRecord) probeSocket(now time.Duration) {
 	p.openTime = p.pendingOpenTime
 	p.pendingOpenTime = max(p.pendingOpenTime, writeEndTime)
 	isRunning := c.resend.startTime.Load() != 0 && !c.resend.isChecking.Load()
+	hasRecentRead := now-time.Duration(c.rawSocket.sharedReadTime.Load()) < nextPartTimeout
+	p.isReceiving = isRunning && (state.hasUnreadInput || hasRecentRead)
+	c.resend.mustReadAhead.Store(p.isReceiving)
 	mayHaveClosed := state.hasPeerClosed || (state.hasUnreadInput && isRunning)
 	if !mayHaveClosed || state.hasUnsentOutput { // A closed socket answers output with a reset.
 		p.pendingOpenTime = now
@@ -118,6 +123,7 @@ type pipelineGroup struct {
 	probeTime       time.Duration
 	abandoned       []*pipelineRecord
 	mayBeOverlapped bool
+	isReceiving     bool
 	minOpenTime     time.Duration
 }
 
@@ -135,6 +141,7 @@ func (g *pipelineGroup) probeMembers(now time.Duration) {
 			g.abandoned = append(g.abandoned, p)
 			continue
 		}
+		g.isReceiving = g.isReceiving || p.isReceiving
 		g.minOpenTime = min(g.minOpenTime, p.openTime)
 		if p.overlapStart != 0 && p.overlapStart == time.Duration(p.connection.resend.startTime.Load()) {
 			g.mayBeOverlapped = true
@@ -317,7 +324,10 @@ func (t *slowPipelines) claimResend(query *pb.ResendQuery) *pb.ResendVerdict {
 	if query.MayOverlap && group.mayBeOverlapped {
 		return &pb.ResendVerdict{IsResend: true}
 	}
-	return &pb.ResendVerdict{IsUndecided: group.minOpenTime < now-time.Duration(query.AgeNanoseconds)}
+	return &pb.ResendVerdict{
+		IsUndecided: group.minOpenTime < now-time.Duration(query.AgeNanoseconds),
+		IsReceiving: group.isReceiving,
+	}
 }
 
 // serveQuery answers another gateway.

@@ -53,6 +53,7 @@ pipeline, loses nothing silently, and no library retries it.
 | The close waits behind unsent input | The resend waits until the first connection has survived a write, or has an empty socket | Refusing at once fails the equal pipelines of live connections |
 | That takes longer than `--timeout` | Refuse | Running it: see the failure below. Waiting on: its own client times out, and then two attempts wait for one refusal |
 | `redis.asyncio` closes only after it has sent everything, also after its timeout | A pipeline of redis-py 8 that is still being sent after 4 s makes equal ones of that library resends | Holding them until the first ends: the held attempts time out unnoticed, and then all run |
+| A proxy forwards its buffers before the close. Behind the tests' proxy, 40 MB of go-redis 8 applied twice in 2 of 2 runs | The first connection reads up to 32 MiB ahead, while the resend waits for up to a second | Refusing whenever the first is still being sent: equal slow pipelines of live clients would fail |
 | Another gateway | Lists of hashes on the relay ports, and one call on a match | A record in the store: each long pipeline would pay a read, and a stalled group is a cause of slow pipelines |
 | Same host only? | No. A load balancer has several addresses, and one refusal for each reset bounds the harm | |
 | The rest that the first attempt did not reach | Refused too | Running it: that must wait for the first attempt's end, and the call fails anyway |

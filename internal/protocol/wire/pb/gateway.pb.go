@@ -495,11 +495,14 @@ func (x *ResendQuery) GetMayOverlap() bool {
 	return false
 }
 
-// Neither field is set if the pipeline is no resend.
+// No field is set if the pipeline is no resend.
 type ResendVerdict struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	IsResend      bool                   `protobuf:"varint,1,opt,name=is_resend,json=isResend,proto3" json:"is_resend,omitempty"`
-	IsUndecided   bool                   `protobuf:"varint,2,opt,name=is_undecided,json=isUndecided,proto3" json:"is_undecided,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	IsResend bool                   `protobuf:"varint,1,opt,name=is_resend,json=isResend,proto3" json:"is_resend,omitempty"`
+	// The slow pipeline's connection has not yet proved to be open.
+	IsUndecided bool `protobuf:"varint,2,opt,name=is_undecided,json=isUndecided,proto3" json:"is_undecided,omitempty"`
+	// It still receives input, behind which a proxy may hold its client's close.
+	IsReceiving   bool `protobuf:"varint,3,opt,name=is_receiving,json=isReceiving,proto3" json:"is_receiving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -548,6 +551,13 @@ func (x *ResendVerdict) GetIsUndecided() bool {
 	return false
 }
 
+func (x *ResendVerdict) GetIsReceiving() bool {
+	if x != nil {
+		return x.IsReceiving
+	}
+	return false
+}
+
 var File_gateway_proto protoreflect.FileDescriptor
 
 const file_gateway_proto_rawDesc = "" +
@@ -584,10 +594,11 @@ const file_gateway_proto_rawDesc = "" +
 	"\vfingerprint\x18\x01 \x01(\x06R\vfingerprint\x12'\n" +
 	"\x0fage_nanoseconds\x18\x02 \x01(\x03R\x0eageNanoseconds\x12\x1f\n" +
 	"\vmay_overlap\x18\x03 \x01(\bR\n" +
-	"mayOverlap\"O\n" +
+	"mayOverlap\"r\n" +
 	"\rResendVerdict\x12\x1b\n" +
 	"\tis_resend\x18\x01 \x01(\bR\bisResend\x12!\n" +
-	"\fis_undecided\x18\x02 \x01(\bR\visUndecidedB>Z<github.com/hollowbrook/hollowbrook/internal/protocol/wire/pbb\x06proto3"
+	"\fis_undecided\x18\x02 \x01(\bR\visUndecided\x12!\n" +
+	"\fis_receiving\x18\x03 \x01(\bR\visReceivingB>Z<github.com/hollowbrook/hollowbrook/internal/protocol/wire/pbb\x06proto3"
 
 var (
 	file_gateway_proto_rawDescOnce sync.Once
