@@ -51,7 +51,8 @@ func (v *View) IsReplicaRetired(replicaID uint64) bool {
 			return false
 		}
 	}
-	return replicaID != 0 && replicaID <= v.lastReplicaID && !v.IsReplicaSkipped(replicaID)
+	return replicaID != 0 && replicaID <= v.lastReplicaID && !v.IsReplicaSkipped(replicaID) &&
+		!v.isReplicaUnissued(replicaID)
 }
 
 func findMember(members []*pb.Member, name string) int {

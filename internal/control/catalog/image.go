@@ -25,6 +25,7 @@ func (s *State) Capture() func() *pb.CatalogImage {
 		image.MinNextVersion = s.minNextVersion
 		image.SkippedReplicaIds = s.skippedReplicaIDs
 	}
+	image.UnissuedReplicaIds = s.unissuedReplicaIDs
 	image.Recovery = s.recovery.result
 	image.RecoveryAttempt = s.recovery.attempt
 	image.PlanStages = slices.Clone(s.recovery.stages)
@@ -81,6 +82,7 @@ func Restore(image *pb.CatalogImage) (*State, error) {
 	s.lastReplicaID = image.GetLastReplicaId()
 	s.term = image.GetTerm()
 	s.minNextVersion = image.GetMinNextVersion()
+	s.unissuedReplicaIDs = image.GetUnissuedReplicaIds()
 	s.skippedReplicaIDs = image.GetSkippedReplicaIds()
 	s.recovery = recoveryState{
 		result:                 image.GetRecovery(),

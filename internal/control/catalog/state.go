@@ -64,6 +64,9 @@ func (s *State) Apply(command *pb.CatalogCommand, entryTerm uint64, timeMs int64
 	if s.HasUnrecordedRecovery(entryTerm) {
 		s.skipLostIDs()
 	}
+	if entryTerm != s.term {
+		s.reserveEarlierReplicaIDs()
+	}
 	s.term = entryTerm
 	if command.Term != entryTerm {
 		return nil, fmt.Errorf("command of term %d in an entry of term %d: %w", command.Term, entryTerm, ErrStaleTerm)

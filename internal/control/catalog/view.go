@@ -92,6 +92,8 @@ type View struct {
 	decisions     decisionLog
 	requests      map[uint64]*pb.CommandResult
 	lastReplicaID uint64
+	// unissuedReplicaIDs is the ranges of [State.reserveEarlierReplicaIDs] in ascending order. It is immutable.
+	unissuedReplicaIDs []*pb.ReplicaIDRange
 	// A forced recovery sets these. skippedReplicaIDs is immutable.
 	skippedReplicaIDs []*pb.ReplicaIDRange
 	minNextVersion    uint64

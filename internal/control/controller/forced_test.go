@@ -25,17 +25,19 @@ func (c *testCluster) replaceNode(name, spare string) {
 func TestForcedCatalogKeepsTheReplicasThatItDoesNotKnow(t *testing.T) {
 	for _, leader := range []string{"spare-a", "n1c"} {
 		c := newCluster(t, 1, nil)
+		var firstLostID uint64
 		c.loseCatalogChanges(func() {
 			c.replaceNode("n1a", "spare-a")
 			c.replaceNode("n1b", "spare-b")
 			c.RunFor(time.Second)
+			firstLostID = c.describe("spare-a").ReplicaId
 			mustCall(c, api.TransferLeadership, &pb.TransferLeadershipRequest{Group: 1, Name: leader})
 		})
 		c.recoverCluster(&pb.RecoverClusterRequest{})
 		c.start("catalog-b", "catalog-c")
 		require.ElementsMatch(t, []string{"spare-a", "spare-b", "n1c"}, listMemberNames(c.waitUntilHealthy(), 1))
-		require.EqualValues(t, 7, c.describe("spare-a").ReplicaId)
-		require.Greater(t, c.describe("catalog-b").ReplicaId, uint64(8))
+		require.Equal(t, firstLostID, c.describe("spare-a").ReplicaId)
+		require.Greater(t, c.describe("catalog-b").ReplicaId, c.describe("spare-b").ReplicaId)
 
 		c.replaceNode("spare-a", "other-a")
 		c.RunFor(3 * time.Second)

@@ -57,7 +57,9 @@ func (r *recoverer) observeValues(values issuedValues) error {
 	r.reported.incarnation = max(r.reported.incarnation, values.incarnation)
 	if !r.view.AwaitsRecovery() { // Otherwise the groups may well be ahead.
 		r.reported.routeVersion = max(r.reported.routeVersion, values.routeVersion)
-		r.reported.replicaID = max(r.reported.replicaID, values.replicaID)
+		if r.view.LacksReplicaID(values.replicaID) {
+			r.reported.replicaID = max(r.reported.replicaID, values.replicaID)
+		}
 	}
 	if !r.isOutdated() {
 		return nil
@@ -73,7 +75,7 @@ func (r *recoverer) observeValues(values issuedValues) error {
 // isOutdated reports whether the cluster knows what this catalog's log lacks: this leader is deposed, a recovery has
 // removed its members, or all of their disks are old copies. Such a catalog counts as forced.
 func (r *recoverer) isOutdated() bool {
-	isAhead := r.reported.routeVersion > r.view.Version() || r.reported.replicaID > r.view.LastReplicaID()
+	isAhead := r.reported.routeVersion > r.view.Version() || r.view.LacksReplicaID(r.reported.replicaID)
 	return r.reported.incarnation > r.view.GetLatestIncarnation() || isAhead && !r.view.IsForced()
 }
 

@@ -3289,8 +3289,10 @@ type CatalogImage struct {
 	OldCopies       []*Route        `protobuf:"bytes,46,rep,name=old_copies,json=oldCopies,proto3" json:"old_copies,omitempty"`
 	// The catalog was forced before cluster version 4, and no recovery has begun since.
 	WasForcedBeforeUpgrade bool `protobuf:"varint,47,opt,name=was_forced_before_upgrade,json=wasForcedBeforeUpgrade,proto3" json:"was_forced_before_upgrade,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The replica IDs that changes of the term have left out.
+	UnissuedReplicaIds []*ReplicaIDRange `protobuf:"bytes,48,rep,name=unissued_replica_ids,json=unissuedReplicaIds,proto3" json:"unissued_replica_ids,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *CatalogImage) Reset() {
@@ -3510,6 +3512,13 @@ func (x *CatalogImage) GetWasForcedBeforeUpgrade() bool {
 		return x.WasForcedBeforeUpgrade
 	}
 	return false
+}
+
+func (x *CatalogImage) GetUnissuedReplicaIds() []*ReplicaIDRange {
+	if x != nil {
+		return x.UnissuedReplicaIds
+	}
+	return nil
 }
 
 var File_catalog_proto protoreflect.FileDescriptor
@@ -3799,7 +3808,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\x03 \x01(\fR\n" +
 	"membership\x12/\n" +
-	"\x05image\x18\x04 \x01(\v2\x19.hollowbrook.CatalogImageR\x05image\"\x8f\v\n" +
+	"\x05image\x18\x04 \x01(\v2\x19.hollowbrook.CatalogImageR\x05image\"\xde\v\n" +
 	"\fCatalogImage\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x128\n" +
@@ -3832,7 +3841,8 @@ const file_catalog_proto_rawDesc = "" +
 	"planStages\x121\n" +
 	"\n" +
 	"old_copies\x18. \x03(\v2\x12.hollowbrook.RouteR\toldCopies\x129\n" +
-	"\x19was_forced_before_upgrade\x18/ \x01(\bR\x16wasForcedBeforeUpgrade\x1aE\n" +
+	"\x19was_forced_before_upgrade\x18/ \x01(\bR\x16wasForcedBeforeUpgrade\x12M\n" +
+	"\x14unissued_replica_ids\x180 \x03(\v2\x1b.hollowbrook.ReplicaIDRangeR\x12unissuedReplicaIds\x1aE\n" +
 	"\x17GroupRouteVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B>Z<github.com/hollowbrook/hollowbrook/internal/protocol/wire/pbb\x06proto3"
@@ -3967,11 +3977,12 @@ var file_catalog_proto_depIdxs = []int32{
 	28, // 65: hollowbrook.CatalogImage.recovery_attempt:type_name -> hollowbrook.BeginRecovery
 	29, // 66: hollowbrook.CatalogImage.plan_stages:type_name -> hollowbrook.StagePlan
 	43, // 67: hollowbrook.CatalogImage.old_copies:type_name -> hollowbrook.Route
-	68, // [68:68] is the sub-list for method output_type
-	68, // [68:68] is the sub-list for method input_type
-	68, // [68:68] is the sub-list for extension type_name
-	68, // [68:68] is the sub-list for extension extendee
-	0,  // [0:68] is the sub-list for field type_name
+	34, // 68: hollowbrook.CatalogImage.unissued_replica_ids:type_name -> hollowbrook.ReplicaIDRange
+	69, // [69:69] is the sub-list for method output_type
+	69, // [69:69] is the sub-list for method input_type
+	69, // [69:69] is the sub-list for extension type_name
+	69, // [69:69] is the sub-list for extension extendee
+	0,  // [0:69] is the sub-list for field type_name
 }
 
 func init() { file_catalog_proto_init() }
