@@ -262,6 +262,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [refused-large-del-keeps-its-record](bugs/idempotency/refused-large-del-keeps-its-record.md): A large DEL that had not applied kept its idempotency key
 - [repeat-behind-stalled-command](bugs/idempotency/repeat-behind-stalled-command.md): A repeat behind a stalled command of its connection got no answer
 - [repeats-renew-records-without-end](bugs/idempotency/repeats-renew-records-without-end.md): Answered repeats kept an idempotency record without end
+- [restore-under-short-retention](bugs/idempotency/restore-under-short-retention.md): A repeat applied again after a restore
 - [scrub-omits-extended-records](bugs/idempotency/scrub-omits-extended-records.md): The scrub omitted extended idempotency records
 - [source-outage-expires-records](bugs/idempotency/source-outage-expires-records.md): The outage of a move's source aged its idempotency records
 - [stress-catalog-transfer-repeats](bugs/idempotency/stress-catalog-transfer-repeats.md): stress-catalog-transfer-repeats

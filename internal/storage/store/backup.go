@@ -232,6 +232,10 @@ func (a *applier) restoreIdempotency(records []byte) error {
 			writeTime := state.logTime
 			if state.settings.Enables(version.RestoredRecords) {
 				writeTime = 0 // The entry of [EncodeRestoreBounds] has accounted for the original write.
+				// Each pin rounds expiries by its own retention, so a request key may be the only record of its bucket.
+				if state.settings.Enables(version.RecordRenewal) && !stored.IsExpired(state.logTime) {
+					state.idempotency.addBucket(stored.ExpiresAt, writeTime)
+				}
 			}
 			state.idempotency.noteRecord(storageKey, stored.ExpiresAt, writeTime)
 		}

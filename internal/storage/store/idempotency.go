@@ -149,7 +149,7 @@ func (s *state) exceedsRetention(operation *wire.Operation) bool {
 func (s *state) accountForRestoredWrites(retention time.Duration) {
 	s.idempotency.endRetention(retention, s.logTime)
 	if s.settings.Enables(version.FirstAttemptTime) {
-		visitPossibleBuckets(retention, s.logTime, s.horizon.addRecord)
+		s.horizon.addRestoredRecords(retention, s.logTime)
 	}
 }
 

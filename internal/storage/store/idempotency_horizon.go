@@ -42,6 +42,16 @@ func (h *attemptHorizon) addRecord(expiresAt, attemptTime int64) {
 	h.addStep(horizonStep{dueTime: expiresAt, attemptTime: attemptTime + attemptTimePrecision.Milliseconds()})
 }
 
+// addRestoredRecords notes every record that can have been written until logTime under retention or a longer one. Such
+// a record may expire between two buckets of retention, so each step covers the writes of the next bucket too.
+func (h *attemptHorizon) addRestoredRecords(retention time.Duration, logTime int64) {
+	width := getBucketWidth(retention)
+	lifetime := (retention + maxAttemptDelay).Milliseconds()
+	for expiresAt := logTime / width * width; expiresAt <= logTime+lifetime; expiresAt += width {
+		h.addRecord(expiresAt, min(expiresAt+width-lifetime, logTime))
+	}
+}
+
 func (h *attemptHorizon) addStep(step horizonStep) {
 	end := sort.Search(len(h.pending), func(index int) bool { return h.pending[index].dueTime > step.dueTime })
 	if end > 0 && h.pending[end-1].attemptTime >= step.attemptTime {

@@ -293,7 +293,8 @@ func (m *idempotencyModel) checkWrite(route *modelRoute, index int, hasAge bool)
 }
 
 // checkBackup requires that the pins of route's copies hold each record within its retention, and no replaced one.
-func (m *idempotencyModel) checkBackup(route *modelRoute) {
+// It returns the encoded records of each pin.
+func (m *idempotencyModel) checkBackup(route *modelRoute) (pages [][]byte) {
 	holders := []*testReplica{route.owner}
 	for handoff := route.handoff; handoff != nil; handoff = handoff.origin {
 		if handoff.source != route.owner {
@@ -317,6 +318,7 @@ func (m *idempotencyModel) checkBackup(route *modelRoute) {
 	for _, holder := range holders {
 		page, err := holder.ReadPin(m.pinID, pb.Section_SECTION_IDEMPOTENCY, route.span, nil, 1<<20, ownerExtensions)
 		require.NoError(m.t, err)
+		pages = append(pages, page.GetRecords())
 		require.NoError(m.t, visitIdempotencyRecords(page.GetRecords(), func(_ []byte, stored *engine.Record) error {
 			if stored.IsExpired(description.GetLogTimeMs()) {
 				return nil
@@ -335,6 +337,7 @@ func (m *idempotencyModel) checkBackup(route *modelRoute) {
 		}
 	}
 	require.Subset(m.t, lastResults, results)
+	return pages
 }
 
 func (m *idempotencyModel) runRandomStep() {
