@@ -18,18 +18,25 @@ import (
 
 const replyTimeout = 30 * time.Second
 
-type load struct{ connectionCount, pipelineDepth int }
+type load struct {
+	connectionCount int
+	pipelineDepth   int
+	// rate is 0 for a closed loop, or the pipelines a second. Those that find no free connection are dropped.
+	rate int
+}
 
 // measurement is one load on one system. It counts the pipelines that end between startTime and endTime.
 type measurement struct {
 	load
 	target             system
 	startTime, endTime time.Time
+	// arrivals is nil in a closed loop.
+	arrivals chan time.Time
 }
 
 // measureLoad returns the latencies, in microseconds, of the pipelines that ended after the warm-up.
 func measureLoad(ctx context.Context, config settings, target system, l load) (*hdrhistogram.Histogram, error) {
-	client := redis.NewClient(&redis.Options{Addr: target.addresses[0]})
+	client := target.newClient(target.addresses[0])
 	defer func() { _ = client.Close() }()
 	commands, err := workloads[config.workloadName](ctx, client, l)
 	if err != nil {
@@ -37,13 +44,27 @@ func measureLoad(ctx context.Context, config settings, target system, l load) (*
 	}
 	var mutex sync.Mutex
 	histogram := hdrhistogram.New(1, 2*replyTimeout.Microseconds(), 3)
+	sockets := make([]net.Conn, l.connectionCount)
+	for index := range sockets {
+		sockets[index], err = target.dial(target.addresses[index%len(target.addresses)])
+		if err != nil {
+			return nil, err
+		}
+		defer func() { _ = sockets[index].Close() }()
+	}
 	startTime := time.Now().Add(config.warmUp)
-	m := measurement{l, target, startTime, startTime.Add(config.duration)}
+	m := measurement{load: l, target: target, startTime: startTime, endTime: startTime.Add(config.duration)}
 	group, groupContext := errgroup.WithContext(ctx)
-	for index := range l.connectionCount {
+	if l.rate > 0 {
+		m.arrivals = make(chan time.Time, l.connectionCount)
+		go m.produceArrivals()
+	}
+	if target.needsWait {
+		group.Go(func() error { return m.requestReplicaReports(groupContext, client) })
+	}
+	for index, socket := range sockets {
 		group.Go(func() error {
-			address := target.addresses[index%len(target.addresses)]
-			latencies, err := m.runConnection(groupContext, address, commands.newSender(index))
+			latencies, err := m.runConnection(groupContext, socket, commands.newSender(index))
 			mutex.Lock()
 			defer mutex.Unlock()
 			for _, latency := range latencies {
@@ -58,17 +79,40 @@ func measureLoad(ctx context.Context, config settings, target system, l load) (*
 	return histogram, commands.checkResult(ctx, client)
 }
 
-func (m *measurement) runConnection(ctx context.Context, address string, s sender) ([]time.Duration, error) {
-	socket, err := net.Dial("tcp", address)
-	if err != nil {
-		return nil, err
+func (m *measurement) produceArrivals() {
+	defer close(m.arrivals)
+	for next := time.Now(); next.Before(m.endTime); next = next.Add(time.Second / time.Duration(m.rate)) {
+		time.Sleep(time.Until(next))
+		select {
+		case m.arrivals <- next:
+		default:
+		}
 	}
-	defer func() { _ = socket.Close() }()
+}
+
+// requestReplicaReports keeps Valkey from pausing for up to 1 s, as it can when all its clients are in WAITAOF.
+func (m *measurement) requestReplicaReports(ctx context.Context, client *redis.Client) (err error) {
+	for ; err == nil && time.Now().Before(m.endTime); time.Sleep(2 * time.Millisecond) {
+		pipeline := client.Pipeline()
+		pipeline.Set(ctx, "tick", 1, 0)
+		pipeline.Do(ctx, "WAITAOF", 1, 1, 2)
+		_, err = pipeline.Exec(ctx)
+	}
+	return err
+}
+
+func (m *measurement) runConnection(ctx context.Context, socket net.Conn, s sender) ([]time.Duration, error) {
 	_ = socket.SetDeadline(m.endTime.Add(replyTimeout))
 	reader := bufio.NewReader(socket)
 	var latencies []time.Duration
 	var request resp.Writer
 	for sendTime := time.Now(); (request.Buffer == nil || sendTime.Before(m.endTime)) && ctx.Err() == nil; {
+		if m.arrivals != nil {
+			var isOpen bool
+			if sendTime, isOpen = <-m.arrivals; !isOpen {
+				break
+			}
+		}
 		request.Buffer = request.Buffer[:0]
 		for range m.pipelineDepth {
 			s.writeCommand(&request)
@@ -80,11 +124,12 @@ func (m *measurement) runConnection(ctx context.Context, address string, s sende
 		if _, err := socket.Write(request.Buffer); err != nil {
 			return nil, err
 		}
-		if err := m.checkReplies(reader, s); err != nil {
+		err := m.checkReplies(reader, s)
+		if err != nil && (m.rate == 0 || m.pipelineDepth > 1 || !errors.Is(err, errNotApplied)) {
 			return nil, err
 		}
 		now := time.Now()
-		if now.After(m.startTime) && now.Before(m.endTime) {
+		if err == nil && now.After(m.startTime) && now.Before(m.endTime) {
 			latencies = append(latencies, now.Sub(sendTime))
 		}
 		sendTime = now

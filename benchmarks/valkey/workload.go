@@ -9,7 +9,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"strconv"
-	"sync/atomic"
 
 	"github.com/redis/go-redis/v9"
 
@@ -36,7 +35,10 @@ var workloads = map[string]func(ctx context.Context, client *redis.Client, l loa
 	"set": func(_ context.Context, _ *redis.Client, l load) (workload, error) {
 		return setWorkload{l.connectionCount}, nil
 	},
-	"stock": newStockWorkload,
+	"stock":    newStockWorkload,
+	"checkout": newCheckoutWorkload,
+	"search":   newSearchWorkload,
+	"compute":  newComputeWorkload,
 }
 
 const (
@@ -83,72 +85,5 @@ func (s *setSender) finish(socket io.Writer, reader *bufio.Reader) error {
 	if _, err := io.ReadFull(reader, actual); err != nil || string(actual) != expected {
 		return errors.Join(fmt.Errorf("GET %s returned %q, expected %q", s.key, actual, expected), err)
 	}
-	return nil
-}
-
-const (
-	stockKey     = "event/1/stock"
-	initialStock = 1_000_000_000
-	stockScript  = `local stock = tonumber(redis.call("GET", KEYS[1]))
-if stock < tonumber(ARGV[1]) then return -1 end
-return redis.call("DECRBY", KEYS[1], ARGV[1])`
-)
-
-// stockWorkload sells units of one stock with a script. Each reply tells the number of its sale.
-type stockWorkload struct {
-	digest               string
-	saleCount, numberSum atomic.Int64
-}
-
-func newStockWorkload(ctx context.Context, client *redis.Client, _ load) (workload, error) {
-	return &stockWorkload{digest: redis.NewScript(stockScript).Hash()}, client.Set(ctx, stockKey, initialStock, 0).Err()
-}
-
-func (w *stockWorkload) newSender(int) sender { return &stockSender{workload: w} }
-
-// checkResult checks that the sales have the numbers from 1 to their count, as far as a sum shows that.
-func (w *stockWorkload) checkResult(ctx context.Context, client *redis.Client) error {
-	stock, err := client.Get(ctx, stockKey).Int64()
-	if count := w.saleCount.Load(); stock != initialStock-count || w.numberSum.Load() != count*(count+1)/2 {
-		return errors.Join(fmt.Errorf("%d sales with the sum %d left %d units", count, w.numberSum.Load(), stock), err)
-	}
-	return nil
-}
-
-type stockSender struct {
-	workload                         *stockWorkload
-	hasSentScript                    bool
-	saleCount, numberSum, lastNumber int64
-}
-
-func (s *stockSender) writeCommand(request *resp.Writer) {
-	request.WriteArrayHeader(5)
-	if s.hasSentScript {
-		request.WriteStrings("EVALSHA", s.workload.digest)
-	} else {
-		request.WriteStrings("EVAL", stockScript)
-	}
-	request.WriteStrings("1", stockKey, "1")
-	s.hasSentScript = true
-}
-
-func (s *stockSender) checkReply(reader *bufio.Reader) error {
-	line, err := reader.ReadSlice('\n')
-	if err != nil {
-		return err
-	}
-	stock, isValid := resp.ParseInteger(line[1:max(len(line)-2, 1)])
-	if line[0] != ':' || !isValid || initialStock-stock <= s.lastNumber {
-		return fmt.Errorf("reply %q after sale %d", line, s.lastNumber)
-	}
-	s.lastNumber = initialStock - stock
-	s.saleCount++
-	s.numberSum += s.lastNumber
-	return nil
-}
-
-func (s *stockSender) finish(io.Writer, *bufio.Reader) error {
-	s.workload.saleCount.Add(s.saleCount)
-	s.workload.numberSum.Add(s.numberSum)
 	return nil
 }
