@@ -94,6 +94,9 @@ func newEvalHandler(getScript func(c *scope, argument []byte) *script.Script, is
 			c.replyError(problem)
 			return
 		}
+		if !c.admitScript() {
+			return
+		}
 		sourceOrDigest := arguments[1]
 		// The job gets its script when it runs. So it sees the cache as the earlier commands have left it, holds no
 		// compiled script while it waits, and compiles nothing once it has expired.

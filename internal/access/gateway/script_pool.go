@@ -15,17 +15,20 @@ type scriptPool struct {
 	*script.Engine
 	combiner *combiner.Combiner
 	// slots admits the scripts in use. Only those can occupy memory after their eviction.
-	slots *slotQueue
+	slots     *slotQueue
+	admission scriptAdmission
 }
 
 func (s *Server) newScriptPool(concurrency int) *scriptPool {
 	config := script.Config{
 		Budget: s.budget, CacheBytes: s.config.MemoryBytes / scriptCacheDivisor, Concurrency: concurrency,
 	}
+	slots := &slotQueue{clock: s.platform, freeCount: concurrency}
 	return &scriptPool{
-		Engine:   script.NewEngine(config),
-		combiner: combiner.New(s.platform, s.budget),
-		slots:    &slotQueue{clock: s.platform, freeCount: concurrency},
+		Engine:    script.NewEngine(config),
+		combiner:  combiner.New(s.platform, s.budget),
+		slots:     slots,
+		admission: scriptAdmission{slots: slots, waiters: slotQueue{clock: s.platform}},
 	}
 }
 

@@ -32,6 +32,7 @@ type slotQueue struct {
 
 type slotWaiter struct {
 	hasDeparted *atomic.Bool
+	startTime   time.Duration
 	// granted is closed when the waiter gets a slot. Until then it is element of owner.
 	granted chan struct{}
 	owner   *list.List
@@ -50,13 +51,19 @@ func (w *slotWaiter) moveTo(owner *list.List) {
 
 // acquireSlot reports whether it got a slot within timeout. The caller then calls releaseSlot.
 func (q *slotQueue) acquireSlot(timeout time.Duration, isBegun bool, hasDeparted *atomic.Bool) bool {
+	return q.waitForGrant(timeout, isBegun, hasDeparted, func() {})
+}
+
+// waitForGrant is acquireSlot. It calls onWait, under the mutex, if it must wait.
+func (q *slotQueue) waitForGrant(timeout time.Duration, isBegun bool, hasDeparted *atomic.Bool, onWait func()) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.freeCount > 0 {
 		q.freeCount--
 		return true
 	}
-	waiter := &slotWaiter{hasDeparted: hasDeparted, granted: make(chan struct{})}
+	waiter := &slotWaiter{hasDeparted: hasDeparted, startTime: q.clock.Monotonic(), granted: make(chan struct{})}
+	onWait()
 	if isBegun {
 		waiter.moveTo(&q.begun)
 	} else {
@@ -90,13 +97,45 @@ func (q *slotQueue) yieldIfBusy() {
 func (q *slotQueue) releaseSlot() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if next := q.selectNext(); next != nil {
+	if !q.grantNext() {
+		q.freeCount++
+	}
+}
+
+// grantWaiters ends the waits of count callers, and reports whether there were so many. If not, it calls onEmpty under
+// the mutex.
+func (q *slotQueue) grantWaiters(count int, onEmpty func()) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for range count {
+		if !q.grantNext() {
+			onEmpty()
+			return false
+		}
+	}
+	return true
+}
+
+func (q *slotQueue) grantNext() (hasWaiter bool) {
+	next := q.selectNext()
+	if next != nil {
 		waiter := next.Value.(*slotWaiter)
 		waiter.moveTo(nil)
 		close(waiter.granted)
-	} else {
-		q.freeCount++
 	}
+	return next != nil
+}
+
+// getOldestWait returns how long the oldest caller that has not departed has waited, or 0.
+func (q *slotQueue) getOldestWait() (wait time.Duration) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for _, oldest := range [...]*list.Element{q.begun.Front(), q.waiting.Front()} {
+		if oldest != nil {
+			wait = max(wait, q.clock.Monotonic()-oldest.Value.(*slotWaiter).startTime)
+		}
+	}
+	return wait
 }
 
 // selectNext returns the element of the waiter that gets the next slot, or nil.
