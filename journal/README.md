@@ -199,7 +199,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [operator-forced-catalog-settings-ignored](bugs/forced-recovery/operator-forced-catalog-settings-ignored.md): operator-forced-catalog-settings-ignored
 - [operator-forced-group-loses-ownership](bugs/forced-recovery/operator-forced-group-loses-ownership.md): operator-forced-group-loses-ownership
 - [preview-reports-false-conflict](bugs/forced-recovery/preview-reports-false-conflict.md): A recovery asked for `--prefer-group` during an ordinary move
-- [recovery-adopts-erased-member](bugs/forced-recovery/recovery-adopts-erased-member.md): A recovery adopts a member that has erased its replica (open)
+- [recovery-adopts-erased-member](bugs/forced-recovery/recovery-adopts-erased-member.md): A recovery adopts a member that has erased its replica
 - [recovery-forced-catalog-and-group-no-backup](bugs/forced-recovery/recovery-forced-catalog-and-group-no-backup.md): A backup is stale or fails after the catalog and a group have lost the same move
 - [reissued-group-id-erases-voters](bugs/forced-recovery/reissued-group-id-erases-voters.md): `group add` under a forced catalog erased voters of the group that it had lost
 - [reissued-ids-prevent-adoption](bugs/forced-recovery/reissued-ids-prevent-adoption.md): A catalog that was forced before the upgrade does not find a group whose voters were all replaced

@@ -87,7 +87,8 @@ func (s replacementState) canServe(running replicaSet) bool {
 		return false
 	}
 	entry := s.entries[length-1]
-	newest := &pb.Membership{Index: 1, Voters: entry.voters.listIDs(), RemovedIds: (firstMembers &^ entry.members).listIDs()}
+	newest := &pb.Membership{Index: 1, Voters: entry.voters.listIDs()}
+	newest.RemovedIds = (firstMembers &^ entry.members).listIDs()
 	for _, id := range (entry.members &^ entry.voters).listIDs() {
 		newest.DemotedId = id
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/membership"
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
+	"github.com/hollowbrook/hollowbrook/internal/control/planning"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
@@ -51,6 +52,7 @@ func (r *registrar) registerNode(request *pb.RegisterNodeRequest, reply func(*pb
 	finish := func(err error) {
 		if err == nil {
 			r.nodes.recordHeartbeat(request)
+			r.renewErasedMember(request)
 		}
 		assign(err)
 	}
@@ -65,6 +67,18 @@ func (r *registrar) registerNode(request *pb.RegisterNodeRequest, reply func(*pb
 		r.confirmTerm(finish)
 	default:
 		finish(nil)
+	}
+}
+
+// renewErasedMember gives a member a new replica ID if its node has erased the listed one for good. A recovery lists
+// such an ID if the catalog has lost the removal of its group.
+func (r *registrar) renewErasedMember(request *pb.RegisterNodeRequest) {
+	name := request.Node.Name
+	member, record := r.view.FindReplica(name)
+	isErased := member != nil && request.ReplicaId == 0 && member.ReplicaId <= request.RetiredReplicaId
+	if isErased && record.State != pb.GroupRecord_CREATING && findReplicaID(record.Members, member.ReplicaId) >= 0 {
+		r.proposeOnce(proposalKey{purpose: "renew erased replica", group: keyspace.GroupID(record.Id), node: name},
+			planning.NewReplaceCommand(name, name))
 	}
 }
 

@@ -20,6 +20,7 @@ func (c *Config) NewRegistration(stored identity.Identity, replica *replication.
 		Node: c.NewNodeRecord(stored.Kind), ClusterId: stored.ClusterID, ReplicaId: stored.ReplicaID,
 		Group: uint32(stored.Group), Incarnation: stored.Incarnation, IsStopped: stored.IsStopped,
 		BuildVersion: c.Version, MaxClusterVersion: c.MaxClusterVersion, StoredClusterVersion: stored.ClusterVersion,
+		RetiredReplicaId: stored.RetiredReplicaID,
 	}
 	if c.GetCertificateExpiry != nil {
 		request.CertificateExpiresAtMs = c.GetCertificateExpiry().UnixMilli()

@@ -3,14 +3,16 @@
 package faulttest
 
 import (
-	"errors"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
-	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
+	"github.com/hollowbrook/hollowbrook/internal/storage/node"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 )
 
@@ -29,12 +31,10 @@ func TestErasedMemberRejoinsAGroupWhoseRemovalTheCatalogHasLost(t *testing.T) {
 	c.endFaults()
 	c.recoverCluster()
 	client.requireValue(movedKey, "free")
-	var violation error
-	if !c.world.RunUntil(func() bool { return erased.getOwnership() != nil }, time.Minute) {
-		violation = errors.New("the member has no replica")
-	}
-	knownbug.ExpectFailure(t, "recovery-adopts-erased-member", "has no replica", violation)
-
-	spare := c.operator.startReplacement(erased)
-	c.waitUntil("the replacement", spare.isReady)
+	require.True(t, c.world.RunUntil(erased.isReady, time.Minute), "the member has no replica")
+	c.waitUntil("three voters", func() bool {
+		members := erased.server.(*node.Node).GetLogStatus().Members
+		listed := c.findView().GetGroup(targetGroup).GetMembers()
+		return len(members) == 3 && !slices.ContainsFunc(listed, (*pb.Member).GetLearner)
+	})
 }

@@ -298,9 +298,11 @@ type RegisterNodeRequest struct {
 	// The highest NodeAssignment.incarnation that the node has received.
 	Incarnation uint64 `protobuf:"varint,46,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The node has obeyed NodeAssignment.stop.
-	IsStopped     bool `protobuf:"varint,47,opt,name=is_stopped,json=isStopped,proto3" json:"is_stopped,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsStopped bool `protobuf:"varint,47,opt,name=is_stopped,json=isStopped,proto3" json:"is_stopped,omitempty"`
+	// The last replica that the node has erased. It joins under no ID up to this one.
+	RetiredReplicaId uint64 `protobuf:"varint,48,opt,name=retired_replica_id,json=retiredReplicaId,proto3" json:"retired_replica_id,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RegisterNodeRequest) Reset() {
@@ -457,6 +459,13 @@ func (x *RegisterNodeRequest) GetIsStopped() bool {
 		return x.IsStopped
 	}
 	return false
+}
+
+func (x *RegisterNodeRequest) GetRetiredReplicaId() uint64 {
+	if x != nil {
+		return x.RetiredReplicaId
+	}
+	return 0
 }
 
 // The reply to RegisterNodeRequest.
@@ -1670,7 +1679,7 @@ const file_control_proto_rawDesc = "" +
 	"\fextra_routes\x18\x05 \x03(\v2\x12.hollowbrook.RouteR\vextraRoutes\x12+\n" +
 	"\x11gateway_addresses\x182 \x03(\tR\x10gatewayAddresses\x12&\n" +
 	"\x0fcluster_time_ms\x18< \x01(\x03R\rclusterTimeMs\x12'\n" +
-	"\x0fcluster_version\x18= \x01(\rR\x0eclusterVersion\"\xa9\x05\n" +
+	"\x0fcluster_version\x18= \x01(\rR\x0eclusterVersion\"\xd7\x05\n" +
 	"\x13RegisterNodeRequest\x12+\n" +
 	"\x04node\x18\x01 \x01(\v2\x17.hollowbrook.NodeRecordR\x04node\x12\x1d\n" +
 	"\n" +
@@ -1695,7 +1704,8 @@ const file_control_proto_rawDesc = "" +
 	"\x05group\x18- \x01(\rR\x05group\x12 \n" +
 	"\vincarnation\x18. \x01(\x04R\vincarnation\x12\x1d\n" +
 	"\n" +
-	"is_stopped\x18/ \x01(\bR\tisStopped\"\xe0\x04\n" +
+	"is_stopped\x18/ \x01(\bR\tisStopped\x12,\n" +
+	"\x12retired_replica_id\x180 \x01(\x04R\x10retiredReplicaId\"\xe0\x04\n" +
 	"\x0eNodeAssignment\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1d\n" +
