@@ -24,6 +24,8 @@ type faultProxy struct {
 	bytesPerSecond int
 
 	hasInjected atomic.Bool
+	// hasFirstReply is set once the server has sent an integer or an error.
+	hasFirstReply atomic.Bool
 	// mutex guards upstreamAddress, and holds new connections while the server restarts.
 	mutex           sync.Mutex
 	upstreamAddress string
@@ -50,6 +52,14 @@ func (p *faultProxy) replaceUpstream(replace func() string) {
 	p.upstreamAddress = replace()
 }
 
+// waitForFirstReply returns once the server has run the input before the marker, or after testTimeout.
+func (p *faultProxy) waitForFirstReply() {
+	for limit := time.Now().Add(testTimeout); !p.hasFirstReply.Load() && time.Now().Before(limit); {
+		time.Sleep(pollInterval)
+	}
+	time.Sleep(settleTime)
+}
+
 func (p *faultProxy) getUpstreamAddress() string {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -67,6 +77,9 @@ func (p *faultProxy) forwardConnection(downstream net.Conn) {
 		size, err := upstream.Read(buffer)
 		if err != nil || (p.dropsReply && buffer[0] == ':' && !p.hasInjected.Swap(true)) {
 			return
+		}
+		if buffer[0] == ':' || buffer[0] == '-' {
+			p.hasFirstReply.Store(true)
 		}
 		if _, err := downstream.Write(buffer[:size]); err != nil {
 			return

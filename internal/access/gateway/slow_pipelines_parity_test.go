@@ -23,10 +23,10 @@ func TestSlowPipelinesAgainstValkey(t *testing.T) {
 	}
 	clients := listPipelineClients(t)
 	asyncClient := append(slices.Clone(clients["redis-py 8"]), "asyncio")
-	value := strings.Repeat("v", 16_000)
-	largeSets := make([][]string, 6500)
+	value := strings.Repeat("v", 1000)
+	largeSets := make([][]string, 110_000)
 	for index := range largeSets { // The limit counts the commands of a batch on one key once.
-		largeSets[index] = []string{"SET", fmt.Sprint("key:", index%100), value}
+		largeSets[index] = []string{"SET", fmt.Sprint("key:", index%2000), value}
 	}
 	roundTrips := [][]string{{"INCR", "key:a"}, {"SCAN", "0", "MATCH", "key:*"}}
 	var runs sync.WaitGroup
@@ -34,13 +34,13 @@ func TestSlowPipelinesAgainstValkey(t *testing.T) {
 		client   []string
 		commands [][]string
 	}{
-		"round trips of go-redis 8": {clients["go-redis 8"], slices.Repeat(roundTrips, 5000)},
-		"SETs of go-redis 8":        {clients["go-redis 8"], largeSets[:2000]},
+		"round trips of go-redis 8": {clients["go-redis 8"], slices.Repeat(roundTrips, 20_000)},
+		"SETs of go-redis 8":        {clients["go-redis 8"], largeSets[:30_000]},
 		"SETs of redis.asyncio":     {asyncClient, largeSets},
 	} {
 		runs.Go(func() {
 			t.Run(name, func(t *testing.T) {
-				cluster := clustertest.Start(t, localcluster.Options{Groups: 1, NoAutoSplit: true, CapacityLimit: 200})
+				cluster := clustertest.Start(t, localcluster.Options{Groups: 1, NoAutoSplit: true, CapacityLimit: 4000})
 				_, gateway := resendTrigger{commands: test.commands}.compareServers(t, test.client, cluster)
 				require.NotEmpty(t, gateway.failure, "the pipeline must time out")
 			})

@@ -76,8 +76,14 @@ Measured with the real libraries, one run each, on that host. Valkey applied the
 | go-redis 9.24 | 1 GB | Once | `ERR not applied` for the rest |
 | `redis.asyncio` | 800 MB | Once | `UNKNOWN` after 58 s |
 
-**Cost.** Each read hashes its bytes, for the first 256 KiB of a pipeline. A pipeline of 512 bytes or more takes an uncontended mutex, and one of 4 KiB one more `read`. A scan of the
+Behind a proxy that alternates between two gateways, three such pipelines of go-redis 8 applied once each. Four live clients of redis-py sent 12 equal pipelines of 1.1 to 2.4 s to two gateways,
+and none was taken for a resend (both measured once, on a group with a capacity limit).
+
+**Cost,** not measured. Each read hashes its bytes, for the first 256 KiB of a pipeline. A pipeline of 512 bytes or more takes an uncontended mutex, and one of 4 KiB one more `read`. A scan of the
 connections runs four times a second. A client that always closes by a reset, as with `SO_LINGER` 0, has an equal pipeline refused if it closes within 6 s of a slow one.
 
 **The time limit of go-redis 9 stays.** It no longer prevents a duplicate in the common case. But it gives each command its exact outcome, where a resend gets `UNKNOWN` for all, and it also holds
 without relay ports and during a shutdown, which closes the relay port first.
+
+**ioredis 5.6 and iovalkey stay unrecognized,** so a busy one delays a shutdown by 7 s. They send no name, and their first command, `info`, has the same bytes as that of a go-redis 8 that
+calls `Info` first. The profile of ioredis would close such a connection within a pipeline, exempt it from the refusal above, and wait 30 s for an idle one to close. A duplicate is worse than that delay.
