@@ -33,6 +33,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [evidence](design/evidence.md): Evidence: samplers, sketches and terms
 - [expiry](design/expiry.md): Removal of expired keys
 - [failover](design/failover.md): Failover: elections without Raft's timer
+- [failure-detection](design/failure-detection.md): Detecting a silent leader from its traffic
 - [fan-in](design/fan-in.md): Fewer frames on 200 groups
 - [fault-tests](design/fault-tests.md): Deterministic fault tests of whole clusters
 - [filters](design/filters.md): Filters that fit the memory

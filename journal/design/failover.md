@@ -1,5 +1,7 @@
 # Failover: elections without Raft's timer
 
+[Failure detection](failure-detection.md) has since replaced the six ticks of silence, and the lateness of ticks.
+
 ## Problem
 
 Writes should resume within 250 ms of a leader's SIGKILL and within 1 s of its going silent, load alone

@@ -9,7 +9,9 @@ const (
 	// tickInterval is the resolution of deadlines and failure detection.
 	tickInterval   = 10 * time.Millisecond
 	wheelSlotCount = 128
-	noWakeTime     = time.Duration(math.MaxInt64)
+	// deadlineHorizon is how far a timer searches for the next deadline.
+	deadlineHorizon = 100 * time.Millisecond
+	noWakeTime      = time.Duration(math.MaxInt64)
 )
 
 // deadlineWheel is a hashed timing wheel of all unfinished calls. Insertion and removal take O(1).

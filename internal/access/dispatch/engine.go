@@ -281,7 +281,7 @@ func (e *Engine) handleTimer() {
 	e.timer = nil
 	e.evictionFlow = nil
 	e.deadlines.visitExpired(e.now, e.expireCall)
-	e.scheduleTimer(e.deadlines.getNextDueTime(probeDelay))
+	e.scheduleTimer(e.deadlines.getNextDueTime(deadlineHorizon))
 	for _, g := range e.groupList {
 		if g.hasWaitingCalls() || g.inFlight.count > 0 {
 			e.checkLeader(g)

@@ -30,7 +30,7 @@ func TestLoneOperationTakesOneRoundTripAndLeavesNoTimer(t *testing.T) {
 	for range 10 {
 		require.Less(t, c.runIncrement("a").latency, 150*time.Microsecond)
 	}
-	f.world.RunFor(probeDelay + tickInterval)
+	f.world.RunFor(deadlineHorizon + tickInterval)
 	require.Nil(t, c.timer)
 	require.Zero(t, c.pendingBytes)
 }

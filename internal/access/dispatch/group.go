@@ -15,9 +15,6 @@ import (
 )
 
 const (
-	// probeDelay is how long the leader may answer nothing before the other replicas are probed.
-	// For a leader that is always slow it grows to timing.MaxProbeDelay, before which no follower campaigns.
-	probeDelay = 100 * time.Millisecond
 	// The delay between rounds of probes grows from the minimum to the maximum.
 	minProbeInterval = 10 * time.Millisecond
 	maxProbeInterval = 40 * time.Millisecond
@@ -69,13 +66,20 @@ type group struct {
 	latencyReport latencyReport
 	// responseGap is the moving average of how long a response of the leader was due.
 	responseGap time.Duration
+	// refusingSince is when the first refusal since the leader's last final result was due, or 0. A leader that is
+	// cut off from its followers still refuses calls, so it is never silent.
+	refusingSince time.Duration
+}
+
+func (g *group) isRefusing(now, duration time.Duration) bool {
+	return g.refusingSince != 0 && now-g.refusingSince >= duration
 }
 
 func (g *group) hasWaitingCalls() bool { return g.ready.count > 0 || len(g.queues) > 0 }
 
 // getProbeDelay grows with the leader's usual response time, because probes would add load to a slow group.
 func (g *group) getProbeDelay() time.Duration {
-	return min(max(probeDelay, 3*g.responseGap), timing.MaxProbeDelay)
+	return min(max(timing.MinProbeDelay, 3*g.responseGap), timing.MaxProbeDelay)
 }
 
 // peer is one connection to a replica.
@@ -178,11 +182,27 @@ func (p *peer) drop(cause error) {
 func (e *Engine) setLeader(g *group, leader *peer) {
 	g.leader = leader
 	g.searchTime = e.now
+	g.refusingSince = 0
 	g.nextProbeTime = e.now
 	for g.inFlight.first != nil {
 		e.requeueCall(g.inFlight.first)
 	}
+	if leader != nil {
+		g.markBacklogCounted()
+	}
 	e.markDirty(g)
+}
+
+// markBacklogCounted keeps the calls that have waited for a new leader out of its offered load. They would look
+// like an overload in the first windows of its term.
+func (g *group) markBacklogCounted() {
+	for _, q := range g.queues {
+		for f := range q.backlog.iterateFlows() {
+			for f.uncounted.count > 0 {
+				f.markCounted()
+			}
+		}
+	}
 }
 
 // getCheckTime returns when checkLeader or flushGroup may next have work for g. A group that answers
@@ -206,10 +226,10 @@ func (e *Engine) checkLeader(g *group) {
 		leader.progressTime = e.now
 	}
 	switch {
-	case leader == nil || g.inFlight.count == 0:
-	case leader.isUnresponsive(e.now, timing.ConnectionTimeout):
+	case leader == nil:
+	case g.inFlight.count > 0 && leader.isUnresponsive(e.now, timing.ConnectionTimeout):
 		leader.drop(errUnresponsive)
-	case leader.isUnresponsive(e.now, g.getProbeDelay()):
+	case g.inFlight.count > 0 && leader.isUnresponsive(e.now, g.getProbeDelay()), g.isRefusing(e.now, g.getProbeDelay()):
 		e.probeReplicas(g)
 	}
 	// While the send buffer is not empty, the original may not have left yet. During a slow transfer, a copy
@@ -233,22 +253,30 @@ func (g *group) getPendingCall() *call {
 	return c
 }
 
+// getProbeInterval grows with the duration of the fault. It grows fastest beside a leader that still answers, which is
+// more often overloaded than deposed.
+func (g *group) getProbeInterval(now time.Duration) time.Duration {
+	switch {
+	case g.leader == nil:
+		return min(max((now-g.searchTime)/4, minProbeInterval), maxProbeInterval)
+	case g.refusingSince == 0 || g.leader.isUnresponsive(now, timing.MinProbeDelay):
+		return max(min(max((now-g.leader.awaitedSince)/16, minProbeInterval), maxProbeInterval), g.responseGap)
+	default:
+		return min((now-g.refusingSince)/5, timing.MaxProbeDelay)
+	}
+}
+
 // probeReplicas sends a round of probes to every replica but the leader, if one is due.
 func (e *Engine) probeReplicas(g *group) {
 	c := g.getPendingCall()
 	if c == nil || e.now < g.nextProbeTime {
 		return
 	}
-	searchDuration := e.now - g.searchTime
-	interval := min(max(searchDuration/4, minProbeInterval), maxProbeInterval)
-	if g.leader != nil {
-		interval = max(interval, g.responseGap)
-	}
-	g.nextProbeTime = e.now + interval
+	g.nextProbeTime = e.now + g.getProbeInterval(e.now)
 	for _, address := range g.addresses {
 		e.probeReplica(g, address)
 	}
-	if g.leader == nil && (searchDuration >= refreshDelay || len(g.addresses) == 0) {
+	if g.leader == nil && (e.now-g.searchTime >= refreshDelay || len(g.addresses) == 0) {
 		e.resolver.requestRefresh(c.route, c.getKey())
 	}
 }
@@ -313,7 +341,9 @@ func (p *peer) handleProbeResult(status wire.Status, hint []byte) {
 		if address := string(hint); !slices.Contains(g.addresses, address) {
 			p.followHint(address)
 		}
-	case g.leader == nil, g.leader != p && g.leader.isUnresponsive(e.now, probeDelay):
+	case g.leader == nil, g.leader != p && g.leader.isUnresponsive(e.now, timing.MinProbeDelay):
+		e.setLeader(g, p)
+	case g.leader != p && status.IsFinal() && g.isRefusing(e.now, timing.MinProbeDelay): // A quorum has confirmed p.
 		e.setLeader(g, p)
 	}
 }

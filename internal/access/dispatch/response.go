@@ -22,7 +22,7 @@ const (
 
 // frameSummary is what the responses of one frame say about their connection.
 type frameSummary struct {
-	hasLatencySample, hasLostLeadership bool
+	hasLatencySample, hasLostLeadership, hasRefusal bool
 	// leaderHint accompanies hasLostLeadership.
 	leaderHint []byte
 }
@@ -44,6 +44,14 @@ func (p *peer) handleResponses(frame []byte) error {
 	g := p.group
 	if p.awaited && p == g.leader {
 		g.responseGap += (min(e.now-p.awaitedSince, timing.MaxProbeDelay) - g.responseGap) / latencySmoothing
+	}
+	if p == g.leader && summary.hasLatencySample {
+		g.refusingSince = 0
+	} else if p == g.leader && summary.hasRefusal && g.refusingSince == 0 {
+		g.refusingSince = e.now
+		if p.awaited {
+			g.refusingSince = p.awaitedSince
+		}
 	}
 	p.awaited = p == g.leader && g.inFlight.count > 0
 	p.awaitedSince = e.now
@@ -101,6 +109,7 @@ func (p *peer) handleResponse(response *wire.Response, summary *frameSummary) er
 				summary.hasLostLeadership = true
 				summary.leaderHint = response.Leader
 			}
+			summary.hasRefusal = true
 			p.handleRefusal(c, result, response.RetryAfter)
 		}
 	}

@@ -12,7 +12,6 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/consensus/membership"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/raftadapter"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
-	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 )
 
 // confirmationTimeout is how long a catalog that has supplied the cluster time may take to confirm a member.
@@ -31,8 +30,7 @@ type campaigner struct {
 	peers    *peerSet
 
 	// isConfirmed is set by [Replica.ConfirmMembership].
-	isConfirmed     bool
-	lastContactTick int64 // Of the last message from a leader.
+	isConfirmed bool
 	// leaderlessTickCount is the number of ticks since a leader was last known.
 	leaderlessTickCount int64
 	// timer starts the campaign that is due at timerDeadline.
@@ -62,10 +60,10 @@ func (c *campaigner) updateTimer() {
 func (c *campaigner) handleRoleChange() {
 	if c.raft.LeaderID != 0 {
 		c.election.RecordLeader(c.raft.LeaderID)
-		c.lastContactTick = c.tickCount
 		c.leaderlessTickCount = 0
 	} else {
-		isDegradedCandidate := election.IsFarBehind(c.applied.Index, c.raft.CommitIndex) || c.health.isImpaired()
+		isDegradedCandidate := election.IsFarBehind(c.applied.Index, c.raft.CommitIndex) ||
+			c.health.getAnnouncedImpairment() != ImpairmentNone
 		c.election.RecordNoLeader(c.now(), membership.ListVoters(c.membership), isDegradedCandidate)
 	}
 	c.updateTimer()
@@ -169,7 +167,5 @@ func (c *campaigner) admitVoteRequest(candidate *peer, request *raftpb.Message) 
 func (c *campaigner) tickFollower() {
 	if c.raft.LeaderID == 0 {
 		c.leaderlessTickCount++
-	} else if c.tickCount-c.lastContactTick >= timing.LeaderContactTicks {
-		c.forgetLeader("it is unresponsive")
 	}
 }

@@ -117,6 +117,7 @@ func (r *Replica) handleFrame(conn transport.Conn, f *frame) {
 		return
 	}
 	r.network.recordFrame(conn, peer, f)
+	r.leaderMonitor.recordFrame(f)
 	r.recoverer.revokeStaleDeclaration(f)
 	if f.hasSenderState() {
 		r.clock.observePeer(peer)
@@ -183,11 +184,11 @@ func (r *Replica) admitMessage(peer *peer, message *raftpb.Message) bool {
 	switch messageType {
 	case raftpb.MsgHeartbeat:
 		if !isStale {
-			r.campaigner.lastContactTick = r.tickCount
+			r.leaderMonitor.recordMessage()
 		}
 	case raftpb.MsgApp:
 		if !isStale {
-			r.campaigner.lastContactTick = r.tickCount
+			r.leaderMonitor.recordMessage()
 			r.leaderCommitIndex = message.GetCommit()
 		}
 		return !r.writer.isFull() && r.health.admitEntries(message.GetEntries())
@@ -240,6 +241,7 @@ func (r *Replica) dispatchReady() {
 func (r *Replica) handleRoleChange() {
 	r.reads.repeatRound()
 	r.campaigner.handleRoleChange()
+	r.leaderMonitor.handleRoleChange()
 	if r.raft.LeaderID == 0 {
 		return
 	}

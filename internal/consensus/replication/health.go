@@ -49,10 +49,11 @@ func (i Impairment) String() string {
 // health judges whether this replica can lead, and whether it should.
 type health struct {
 	*core
-	peers   *peerSet
-	writer  *logWriter
-	applier *applier
-	reach   *reachMonitor
+	peers      *peerSet
+	writer     *logWriter
+	applier    *applier
+	reach      *reachMonitor
+	starvation *starvationMeter
 
 	impairment Impairment
 	// The replica has ImpairmentNetwork until avoidanceEndTick, which was avoidanceTicks after its cause.
@@ -75,6 +76,7 @@ func (h *health) probeApplyExecutor() {
 func (h *health) tick() {
 	h.probeApplyExecutor()
 	h.reach.tick()
+	h.starvation.tick()
 	if !h.config.isDiskExhausted() {
 		h.exhaustedBytes = 0
 	}
@@ -99,6 +101,14 @@ func (h *health) tick() {
 }
 
 func (h *health) isImpaired() bool { return h.impairment != ImpairmentNone }
+
+// getAnnouncedImpairment includes starvation, which may be too brief to concern an operator.
+func (h *health) getAnnouncedImpairment() Impairment {
+	if h.starvation.isStarved {
+		return max(h.impairment, ImpairmentNetwork)
+	}
+	return h.impairment
+}
 
 func (h *health) isLogStalled() bool {
 	return h.writer.err != nil || h.writer.isBusyFor(writeStallTicks, h.tickCount)
@@ -152,7 +162,7 @@ func (h *health) describeSender(f *frame) {
 	if h.config.isDiskExhausted() {
 		f.flags |= flagExhaustedDisk
 	}
-	f.sender.impairment = h.impairment
+	f.sender.impairment = h.getAnnouncedImpairment()
 	f.sender.quorumRoundTrip = h.reach.quorumRoundTrip
 	f.sender.hasSlowLinks = h.isLeader() && h.reach.quorumRoundTrip >= slowRoundTrip
 	f.sender.hasClients = h.reach.clientTickCount == cutOffTicks

@@ -55,6 +55,11 @@ type leader struct {
 	moderateDiskTickCount int
 	// logTransferEndTick is 0 unless this replica has been elected while it was disqualified.
 	logTransferEndTick int64
+	// starvationHoldEndTick ends the time after a starved leader in which this one does not hand over for starvation.
+	// The cause may follow the leadership, as a CPU quota does.
+	starvationHoldEndTick int64
+	// previousLeaderID is the last replica that has led, or 0.
+	previousLeaderID uint64
 }
 
 func (l *leader) isTransferring() bool { return l.transfer.target != 0 }
@@ -77,6 +82,7 @@ func (l *leader) handleNewLeader() {
 	l.transfer = transfer{}
 	l.slowDiskTickCount = 0
 	l.moderateDiskTickCount = 0
+	l.recordPredecessor()
 	if !l.isLeader() {
 		return
 	}
@@ -90,6 +96,17 @@ func (l *leader) handleNewLeader() {
 		peer.isLagging = false
 		peer.isRedundant = false
 	}
+}
+
+func (l *leader) recordPredecessor() {
+	wasStarved := l.previousLeaderID == l.id && l.health.starvation.isStarved
+	if previous := l.peers.find(l.previousLeaderID); previous != nil {
+		wasStarved = previous.state.impairment == ImpairmentNetwork
+	}
+	if wasStarved && l.previousLeaderID != l.raft.LeaderID {
+		l.starvationHoldEndTick = l.tickCount + minAvoidanceTicks
+	}
+	l.previousLeaderID = l.raft.LeaderID
 }
 
 // tick runs only on a leader.
@@ -111,9 +128,7 @@ func (l *leader) tick() {
 	case l.health.isStalled() || isSlow || l.blocksDeletes():
 		l.startTransfer(0)
 	case l.health.isImpaired():
-		if successor := l.selectSuccessor(0); successor != nil && successor.state.impairment < l.health.impairment {
-			l.startTransfer(0)
-		}
+		l.transferToLessImpaired(l.health.impairment)
 	}
 	if l.isEstablishedLeader() && !l.isTransferring() && !l.isDisqualified {
 		if l.isOutgoingVoter() {
@@ -123,6 +138,19 @@ func (l *leader) tick() {
 		}
 	}
 	l.reconfigurer.caughtUpIndex = l.raft.CommitIndex
+}
+
+func (l *leader) transferToLessImpaired(impairment Impairment) {
+	if successor := l.selectSuccessor(0); successor != nil && successor.state.impairment < impairment {
+		l.startTransfer(0)
+	}
+}
+
+// handleStarvation does not wait for a tick, which a starved process runs late.
+func (l *leader) handleStarvation() {
+	if l.isEstablishedLeader() && l.tickCount >= l.starvationHoldEndTick {
+		l.transferToLessImpaired(l.health.getAnnouncedImpairment())
+	}
 }
 
 // blocksDeletes reports whether this leader has no space to reclaim its deletes, while a quorum of others accepts more.
@@ -148,7 +176,7 @@ func (l *leader) isOutgoingVoter() bool { return !slices.Contains(l.membership.V
 
 func (l *leader) isResponsive(id uint64) bool {
 	if peer := l.peers.find(id); peer != nil {
-		return l.tickCount-max(peer.lastResponseTick, l.leaderChangeTick) <= timing.LeaderContactTicks
+		return l.tickCount-max(peer.lastResponseTick, l.leaderChangeTick) <= timing.QuorumTimeoutTicks
 	}
 	return id == l.id
 }
@@ -208,7 +236,8 @@ func (l *leader) startTransfer(requestedID uint64) {
 		return
 	}
 	l.logger.Info("transferring leadership", "target", target.id, "term", l.raft.Term,
-		"stalled", l.health.isStalled(), "impairment", l.health.impairment.String())
+		"stalled", l.health.isStalled(), "starved", l.health.starvation.isStarved,
+		"impairment", l.health.impairment.String())
 	l.transfer = transfer{target: target.id, deadline: l.now() + timing.HandoverTimeout}
 	l.raft.TransferLeadership(target.id)
 }
@@ -233,7 +262,7 @@ func (l *leader) selectSuccessor(requestedID uint64) (best *peer) {
 	}
 	canServe := l.isEstablishedLeader() && !l.health.isStalled() && !l.hasApplyBacklog()
 	mayStay := canServe && !l.shuttingDown && !l.isOutgoingVoter()
-	if mayStay && leastImpairment > l.health.impairment {
+	if mayStay && leastImpairment > l.health.getAnnouncedImpairment() {
 		return nil
 	}
 	candidates = slices.DeleteFunc(candidates, func(p *peer) bool { return p.state.impairment > leastImpairment })

@@ -175,7 +175,14 @@ func (n *network) recordFrame(conn transport.Conn, peer *peer, f *frame) {
 	peer.flags = f.flags
 	peer.appliedIndex = f.appliedIndex
 	if f.hasSenderState() {
+		// A reply has a connection of its own, and may arrive after a later request.
+		isOvertaken := f.frameType == frameReply && peer.links[laneControl].accepted != nil &&
+			f.sender.sendTime < peer.state.sendTime
+		impairment := peer.state.impairment
 		peer.state = f.sender
+		if isOvertaken {
+			peer.state.impairment = max(impairment, f.sender.impairment)
+		}
 		peer.wallOffset = time.Duration(f.sender.wallTime)*time.Millisecond - n.now()
 	}
 	// Only these responses are sent in the task that handles their request.

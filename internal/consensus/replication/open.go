@@ -92,6 +92,7 @@ func newReplica(c *core, state wal.State, nonce uint64) *Replica {
 	r.peers = &peerSet{core: c}
 	r.holders = &holderRegistry{core: c, recorded: c.config.Holders.Saved, saved: c.config.Holders.Saved}
 	r.reach = &reachMonitor{core: c, peers: r.peers}
+	r.starvation = &starvationMeter{core: c, handleStarvation: func() { r.leader.handleStarvation() }}
 	r.network = &network{
 		core: c, peers: r.peers, handler: connectionHandler{r},
 		describeSender: func(f *frame) { r.health.describeSender(f) },
@@ -109,7 +110,9 @@ func newReplica(c *core, state wal.State, nonce uint64) *Replica {
 		sendMessage: r.sendMessage, setApplied: r.setApplied, durable: state,
 	}
 	r.retention = &logRetention{core: c, peers: r.peers, writer: r.writer}
-	r.health = &health{core: c, peers: r.peers, writer: r.writer, applier: r.applier, reach: r.reach}
+	r.health = &health{
+		core: c, peers: r.peers, writer: r.writer, applier: r.applier, reach: r.reach, starvation: r.starvation,
+	}
 	r.reconfigurer = &reconfigurer{core: c, peers: r.peers, reads: r.reads, writer: r.writer, sender: r.sender}
 	r.campaigner = &campaigner{
 		core: c, election: election.New(c.id, c.config.Platform.Random), health: r.health, writer: r.writer,
@@ -123,6 +126,7 @@ func newReplica(c *core, state wal.State, nonce uint64) *Replica {
 		core: c, peers: r.peers, network: r.network, health: r.health, writer: r.writer, reconfigurer: r.reconfigurer,
 		campaigner: r.campaigner, leader: r.leader, receiver: r.receiver, retention: r.retention, nonce: nonce,
 	}
+	r.leaderMonitor = &leaderMonitor{core: c, peers: r.peers, sendProbe: r.recoverer.sendQuery}
 	r.space = &spaceMonitor{
 		core: c, peers: r.peers, writer: r.writer, receiver: r.receiver, retention: r.retention, health: r.health,
 		recoverer: r.recoverer,

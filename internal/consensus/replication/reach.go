@@ -52,13 +52,8 @@ type reachMonitor struct {
 	*core
 	peers *peerSet
 
-	// quorumRoundTrip is the time in which a quorum responds, and at least tickDelay. It is 0 if this replica
-	// does not measure it.
+	// quorumRoundTrip is the time in which a quorum responds. It is 0 if this replica does not measure it.
 	quorumRoundTrip time.Duration
-	// tickDelay averages how late this replica's ticks run. A process that is throttled completes its round
-	// trips between two pauses, so they do not show the pauses.
-	tickDelay    roundTripMeter
-	lastTickTime time.Duration
 	// measuringTickCount is the number of consecutive ticks at which this replica has measured its links.
 	measuringTickCount int
 	slowLinkTickCount  int
@@ -83,22 +78,12 @@ func (m *reachMonitor) isProbing() bool {
 }
 
 func (m *reachMonitor) tick() {
-	m.measureTickDelay()
 	m.measureLinks()
 	m.countClients()
 	hasCloserVoter := m.isLeader() && m.quorumRoundTrip >= slowRoundTrip && m.hasHealthyVoter(func(voter *peer) bool {
 		return voter.state.quorumRoundTrip != 0 && slowLinkRatio*voter.state.quorumRoundTrip < m.quorumRoundTrip
 	})
 	m.slowLinkTickCount = stepCounter(m.slowLinkTickCount, hasCloserVoter, slowLinkTicks)
-}
-
-func (m *reachMonitor) measureTickDelay() {
-	now := m.now()
-	if m.lastTickTime != 0 {
-		m.tickDelay.addSample(now - m.lastTickTime - timing.RaftTick)
-		m.tickDelay.endTick(0)
-	}
-	m.lastTickTime = now
 }
 
 func (m *reachMonitor) measureLinks() {
@@ -126,7 +111,7 @@ func (m *reachMonitor) measureLinks() {
 	neededCount := len(m.membership.Voters) / 2
 	if m.measuringTickCount >= roundTripWeight && neededCount > 0 && len(roundTrips) >= neededCount {
 		slices.Sort(roundTrips)
-		m.quorumRoundTrip = max(roundTrips[neededCount-1], m.tickDelay.average, time.Millisecond)
+		m.quorumRoundTrip = max(roundTrips[neededCount-1], time.Millisecond)
 	}
 }
 

@@ -85,7 +85,7 @@ func TestOnlyALeaderWithWorseLinksThanItsFollowersHandsOver(t *testing.T) {
 		}, 1},
 		"leader pauses for 400 ms every 3 s": {func(_ *testGroup, leader *testNode, _ func(uint64) bool) {
 			leader.throttle(400*time.Millisecond, 2600*time.Millisecond)
-		}, 0},
+		}, 1},
 		"all run for 10 of each 210 ms": {func(g *testGroup, _ *testNode, _ func(uint64) bool) {
 			for _, node := range g.nodes {
 				node.throttle(200*time.Millisecond, 10*time.Millisecond)

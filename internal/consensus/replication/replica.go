@@ -25,27 +25,29 @@ type Replica struct {
 	*core
 
 	// The parts. Each refers only to earlier ones.
-	peers        *peerSet
-	holders      *holderRegistry
-	reach        *reachMonitor
-	network      *network
-	clock        groupClock
-	catchUp      *catchUpLimiter
-	sender       *snapshotSender
-	receiver     *snapshotReceiver
-	proposals    *proposalQueue
-	reads        *readQueue
-	inbox        *inbox
-	applier      *applier
-	writer       *logWriter
-	retention    *logRetention
-	health       *health
-	reconfigurer *reconfigurer
-	campaigner   *campaigner
-	leader       *leader
-	recoverer    *recoverer
-	space        *spaceMonitor
-	reporter     *statusReporter
+	peers         *peerSet
+	holders       *holderRegistry
+	reach         *reachMonitor
+	starvation    *starvationMeter
+	network       *network
+	clock         groupClock
+	catchUp       *catchUpLimiter
+	sender        *snapshotSender
+	receiver      *snapshotReceiver
+	proposals     *proposalQueue
+	reads         *readQueue
+	inbox         *inbox
+	applier       *applier
+	writer        *logWriter
+	retention     *logRetention
+	health        *health
+	reconfigurer  *reconfigurer
+	campaigner    *campaigner
+	leader        *leader
+	recoverer     *recoverer
+	leaderMonitor *leaderMonitor
+	space         *spaceMonitor
+	reporter      *statusReporter
 }
 
 // Start joins the group. No callback runs before it.
@@ -87,6 +89,10 @@ func (r *Replica) ConfirmTerm(done func(term uint64, err error)) {
 func (r *Replica) TransferLeadership(replicaID uint64) {
 	r.submit(func() { r.leader.startTransfer(replicaID) })
 }
+
+// CheckLeader tells a follower that a caller has turned to it, as callers do when the leader is silent. In a quiet
+// group it then probes the leader without waiting for the next heartbeat. Repeated calls are cheap.
+func (r *Replica) CheckLeader() { r.leaderMonitor.requestCheck() }
 
 // Disqualify makes the replica give up its leadership, serve no request and send no snapshot, because its state
 // machine is wrong. It still stores entries and votes, and sends its log if no other replica can be elected without

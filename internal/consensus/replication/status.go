@@ -84,6 +84,8 @@ type Counters struct {
 	// ElectionCount is the number of terms that this replica has won.
 	ElectionCount                                     uint64
 	SyncCount, SentFrameCount, InstalledSnapshotCount uint64
+	// LeaderProbeCount is the number of times that this replica has probed a silent leader.
+	LeaderProbeCount uint64
 }
 
 // MemberStatus describes one member. Only a leader knows more than Member about its peers.

@@ -197,6 +197,9 @@ func (o observer) HandleLeadership(leadership replication.Leadership) {
 		o.config.Logger.Info("leading the catalog", "term", leadership.Term, "version", o.View().Version())
 		o.startTerm(leadership.Term)
 	}
+	if leadership.LeaderID != 0 {
+		o.process.Server.RepeatForwardedCalls()
+	}
 }
 
 func (o observer) HandleFailure(err error) {

@@ -88,6 +88,8 @@ type groupEvidence struct {
 	forecast forecast
 	// followsTermChange is true while windows begins with the first window of a term.
 	followsTermChange bool
+	// maxHeldBackWork is the previous history's load times the gap since its end. It only delays decisions.
+	maxHeldBackWork float64
 	// observedSince starts the gapless history.
 	receivedAt, observedSince time.Duration
 	capacity, nominalCapacity float64
@@ -168,6 +170,9 @@ func (s *Scheduler) Observe(window *pb.LoadWindow, view View, now Clock) (planNo
 	group.nominalCapacity = cmp.Or(window.NominalCapacity, window.Capacity)
 	group.append(s.decodeWindow(group, window, view, now), 2*s.TrendLength)
 	group.forecast = s.computeForecast(group.windows)
+	if s.beginsTermOverloaded(group) { // A step within so short a history is noise, and would leave too few samples.
+		group.forecast.episode = group.windows[len(group.forecast.earlier):]
+	}
 	group.account.observe(group.windows.getLatest())
 	s.recordSizes(group, window, view, now)
 	isShedding := window.ShedLoad > s.MinUtilization*window.OfferedLoad
@@ -211,6 +216,7 @@ func (s *Scheduler) getEvidence(id keyspace.GroupID) *groupEvidence {
 
 // restart discards the history, because window does not continue it.
 func (g *groupEvidence) restart(window *pb.LoadWindow, isNewTerm bool, now time.Duration) {
+	g.maxHeldBackWork = g.forecast.level * (now - g.receivedAt).Seconds()
 	g.windows = nil
 	g.groupTerm = window.GroupTerm
 	g.followsTermChange = isNewTerm

@@ -138,16 +138,21 @@ func TestLateAndReorderedWindowsMoveNothingBack(t *testing.T) {
 
 func TestNewTermStartsWithoutEvidenceAndSaysSo(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 4)
-	c.groups[3].isUnreported = true
-	c.traffic = []traffic{newUniform(2, 0, 100_000)}
-	c.run(sampler.SurgeWindow)
-	c.electScheduler()
-	require.InDelta(t, 350*time.Millisecond, c.runUntilChange(time.Second), float64(50*time.Millisecond))
-	require.Contains(t, c.listSkipReasons(), scheduler.SkipTermChange)
-	require.Zero(t, c.measureLoads()[3])
-	for _, reference := range c.changes[0].Evidence {
-		require.Equal(t, c.term, reference.SchedulerTerm)
+	// A load below the capacity does no harm yet, so it waits for more evidence.
+	for load, expectedDelay := range map[float64]time.Duration{0.93: 350 * time.Millisecond, 2: 60 * time.Millisecond} {
+		c := newCluster(t, 4)
+		c.groups[3].isUnreported = true
+		c.traffic = []traffic{newUniform(load, 0, 100_000)}
+		c.run(sampler.SurgeWindow)
+		c.electScheduler()
+		require.InDelta(t, expectedDelay, c.runUntilChange(time.Second), float64(50*time.Millisecond))
+		if load < 1 {
+			require.Contains(t, c.listSkipReasons(), scheduler.SkipTermChange)
+		}
+		require.Zero(t, c.measureLoads()[3])
+		for _, reference := range c.changes[0].Evidence {
+			require.Equal(t, c.term, reference.SchedulerTerm)
+		}
 	}
 }
 

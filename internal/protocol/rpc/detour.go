@@ -26,9 +26,9 @@ type leaderPath struct {
 	probeCount int
 }
 
-// getPingDelay returns two round trips, within minPingDelay and maxDelay.
+// getPingDelay returns a round trip plus minPingDelay, within minPingDelay and maxDelay.
 func (p *leaderPath) getPingDelay(maxDelay time.Duration) time.Duration {
-	return max(minPingDelay, min(2*p.roundTrip, maxDelay))
+	return max(minPingDelay, min(p.roundTrip+minPingDelay, maxDelay))
 }
 
 // watchLink forwards the call if address answers neither its open request nor a ping. The ping leaves within

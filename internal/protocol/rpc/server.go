@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"container/list"
 	"encoding/binary"
 	"log/slog"
 	"sync"
@@ -28,6 +29,9 @@ type Server struct {
 	audit        auditLog
 	// forwarder is nil, or the argument of [Server.EnableForwarding].
 	forwarder *Client
+	// forwardMutex guards forwardedCalls, which holds each unanswered *forwardedCall in arrival order.
+	forwardMutex   sync.Mutex
+	forwardedCalls list.List
 }
 
 type registeredMethod struct {

@@ -12,14 +12,18 @@ const (
 	// RaftTick is the period of a leader's heartbeats. Timeouts that detect an unresponsive peer count ticks, not
 	// time, so that a process that was paused or starved does not report its peers as unresponsive.
 	RaftTick = 100 * time.Millisecond
-	// LeaderContactTicks is the number of ticks without a heartbeat after which a follower campaigns.
-	// A leader times out on its quorum one tick later.
-	LeaderContactTicks = 6
-	// MinLeaderTimeout is the earliest time at which it does, because the first tick may be partial.
-	MinLeaderTimeout = (LeaderContactTicks - 1) * RaftTick
-	// MaxProbeDelay is the longest time that a client waits for a silent leader before it probes the
-	// other replicas. It is therefore probing by the time that one of them can be elected.
-	MaxProbeDelay = MinLeaderTimeout
+	// MinProbeGap is the shortest silence of a busy leader after which a follower probes it.
+	MinProbeGap = 20 * time.Millisecond
+	// A follower campaigns once its probe has been unanswered for a timeout that follows the measured response times,
+	// from MinResponseTimeout to MaxResponseTimeout.
+	MinResponseTimeout = 60 * time.Millisecond
+	MaxResponseTimeout = 500 * time.Millisecond
+	// QuorumTimeoutTicks is the number of ticks without a quorum's responses after which a leader steps down.
+	QuorumTimeoutTicks = 6
+	// A client probes the other replicas after a silence of the leader that follows its usual response time, from
+	// MinProbeDelay to MaxProbeDelay. It is therefore probing by the time that one of them is elected.
+	MinProbeDelay = 50 * time.Millisecond
+	MaxProbeDelay = MaxResponseTimeout
 )
 
 // The life of one attempt of an operation.

@@ -88,6 +88,7 @@ func (d *dispatcher) dispatchFrame(frame *decodedFrame, now time.Duration) error
 		case request.group != s.config.Group:
 			err = s.refuseAll(&request.origin, request.operations, wire.StatusWrongGroup)
 		case !s.isServing():
+			s.log.CheckLeader()
 			err = s.refuseAll(&request.origin, request.operations, wire.StatusNotLeader)
 		case !d.limitStamp(&request.origin):
 			err = s.refuseAll(&request.origin, request.operations, wire.StatusRetry)

@@ -82,6 +82,7 @@ func newOwner(t testing.TB, configure ...func(*Config)) *leader {
 
 func (*leader) NotifyProposal()                        {}
 func (l *leader) ReadBarrier(done func(uint64, error)) { l.barriers = append(l.barriers, done) }
+func (l *leader) CheckLeader()                         {}
 func (l *leader) Now() int64                           { return l.process.WallTime().UnixMilli() }
 func (l *leader) Status() *replication.Status          { return &l.status }
 

@@ -42,6 +42,7 @@ const (
 
 // Log is the part of [replication.Replica] that the server uses.
 type Log interface {
+	CheckLeader()
 	NotifyProposal()
 	ReadBarrier(done func(term uint64, err error))
 	Now() int64

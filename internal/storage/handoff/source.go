@@ -180,13 +180,14 @@ func (s *source) selectReplica(
 
 // exportCall is one export, of which several replicas may have an attempt. The first result counts.
 type exportCall struct {
-	source       *source
-	client       *rpc.Client
-	request      *pb.ExportRequest
-	done         func(*pb.ImportCommand, error) // Nil once it has run.
-	preferred    *sourceReplica
-	tried        []*sourceReplica
-	pendingCount int
+	source    *source
+	client    *rpc.Client
+	request   *pb.ExportRequest
+	done      func(*pb.ImportCommand, error) // Nil once it has run.
+	preferred *sourceReplica
+	// pending holds the replicas that have an unanswered attempt, and failed those whose last attempt has failed.
+	pending, failed []*sourceReplica
+	attemptCount    int
 }
 
 // export runs done once and later, on the service's executor. It waits for no replica that is slow or
@@ -195,30 +196,32 @@ func (s *source) export(
 	client *rpc.Client, id keyspace.RouteID, request *pb.ExportRequest, done func(*pb.ImportCommand, error),
 ) {
 	call := &exportCall{source: s, client: client, request: request, done: done, preferred: s.findPreferredReplica(id)}
-	if !call.startAttempt() {
+	if !call.startAttempt(nil) {
 		err := rpc.Errorf(rpc.CodeUnavailable, "every replica of the source has just refused an export")
 		s.service.executor.After(retryDelay, func() { done(nil, err) })
 	}
 }
 
-// startAttempt returns false if no replica is left to try.
-func (c *exportCall) startAttempt() bool {
+// startAttempt returns false if every replica is in excluded, or has just refused.
+func (c *exportCall) startAttempt(excluded []*sourceReplica) bool {
 	service := c.source.service
 	startTime := service.config.Platform.Monotonic()
-	replica, _ := c.source.selectReplica(startTime, c.preferred, c.tried)
+	replica, _ := c.source.selectReplica(startTime, c.preferred, excluded)
 	if replica == nil {
 		return false
 	}
-	c.tried = append(c.tried, replica)
-	c.pendingCount++
+	c.pending = append(c.pending, replica)
+	c.attemptCount++
 	replica.pendingStarts = append(replica.pendingStarts, startTime)
-	attemptCount := len(c.tried)
-	hedgeTimer := service.executor.After(minHedgeDelay, func() { c.hedge(startTime, attemptCount) })
+	attemptCount := c.attemptCount
+	service.executor.After(minHedgeDelay, func() { c.hedge(startTime, attemptCount) })
 	handleAnswer := func(command *pb.ImportCommand, err error) {
-		hedgeTimer.Stop()
 		replica.recordAnswer(startTime, service.config.Platform.Monotonic(), err)
-		c.pendingCount--
-		if c.done == nil || err != nil && (c.startAttempt() || c.pendingCount > 0) {
+		c.pending = slices.DeleteFunc(c.pending, func(other *sourceReplica) bool { return other == replica })
+		if err != nil && !slices.Contains(c.failed, replica) {
+			c.failed = append(c.failed, replica)
+		}
+		if c.done == nil || err != nil && (c.startAttempt(slices.Concat(c.pending, c.failed)) || len(c.pending) > 0) {
 			return
 		}
 		done := c.done
@@ -230,16 +233,18 @@ func (c *exportCall) startAttempt() bool {
 }
 
 // hedge starts another attempt once the latest, number attemptCount from startTime, has taken far longer than
-// another replica is expected to. While all replicas are slow, a second attempt would only add load.
+// another replica is expected to. While all replicas are slow, a second attempt would only add load. A replica that
+// has failed is eligible again, because the pending ones may be silent.
 func (c *exportCall) hedge(startTime time.Duration, attemptCount int) {
-	if c.done == nil || len(c.tried) != attemptCount {
+	if c.done == nil || c.attemptCount != attemptCount {
 		return
 	}
 	service := c.source.service
 	now := service.config.Platform.Monotonic()
-	if replica, delay := c.source.selectReplica(now, nil, c.tried); replica != nil && now-startTime >= hedgeFactor*delay {
-		c.startAttempt()
-	} else if len(c.tried) < len(c.source.replicas) {
+	replica, delay := c.source.selectReplica(now, nil, c.pending)
+	if replica != nil && now-startTime >= hedgeFactor*delay {
+		c.startAttempt(c.pending)
+	} else {
 		service.executor.After(minHedgeDelay/2, func() { c.hedge(startTime, attemptCount) })
 	}
 }

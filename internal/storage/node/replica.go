@@ -170,6 +170,9 @@ func (r *replica) publishLeadership() {
 	r.leadership.Store(&leadership)
 	r.data.SetLeadership(leadership)
 	r.handoff.Notify()
+	if leadership.LeaderID != 0 {
+		r.node.process.Server.RepeatForwardedCalls()
+	}
 }
 
 // servingStore is the store as the data path sees it.

@@ -266,7 +266,10 @@ func (p *reporter) applyDirective(directive *pb.GroupDirective) {
 	nonce := directive.GetSchedulerNonce()
 	if term > p.fence.SchedulerTerm || term == p.fence.SchedulerTerm && nonce > p.fence.Nonce {
 		// A new catalog leader knows nothing about the group until it has a report.
-		p.isRequested = p.isRequested || term > p.fence.SchedulerTerm
+		if term > p.fence.SchedulerTerm {
+			p.isRequested = true
+			p.executor.After(sampler.FirstWindow, p.requestTick)
+		}
 		p.fence.SchedulerTerm = term
 		p.fence.Nonce = nonce
 		p.sampler.SetFence(p.fence, p.platform.Monotonic())

@@ -9,8 +9,9 @@
 //     for each answered batch, and RecordLookup and RecordRewrite for the store's work.
 //     These are safe for concurrent use; the other methods need one executor.
 //  3. Call Tick every TickInterval, and after each call of Config.RequestTick, though no sooner than
-//     SurgeWindow after the previous Tick. Send each returned window, in order, after a quorum round that
-//     started after Tick has confirmed the group term. A lost window delays the scheduler.
+//     SurgeWindow after the previous Tick. Call it also FirstWindow after a term has changed. Send each
+//     returned window, in order, after a quorum round that started after Tick has confirmed the group term.
+//     A lost window delays the scheduler.
 package sampler
 
 import (
@@ -28,6 +29,8 @@ import (
 const (
 	// SurgeWindow is the length of a window in a surge.
 	SurgeWindow = 10 * time.Millisecond
+	// FirstWindow is the least length of a term's first window outside a surge.
+	FirstWindow = 40 * time.Millisecond
 	// TickInterval is the longest period of Tick, and the length of a warm group's windows.
 	TickInterval = 100 * time.Millisecond
 
@@ -206,6 +209,7 @@ func (s *Sampler) SetFence(fence Fence, now time.Duration) {
 		s.hasReported = false
 		s.lastTick = now
 		s.nextSizePassAt = 0
+		s.surge.extendSurge(now, s.Capacity())
 	}
 	s.fence = fence
 	s.isLeading.Store(fence.GroupTerm != 0)
@@ -257,7 +261,10 @@ func (s *Sampler) Tick(now time.Duration) *pb.LoadWindow {
 		length = SurgeWindow
 		sampleShare = 1
 	// A new scheduler needs to know the idle groups at once: they are its targets.
-	case !s.hasReported || len(s.changedRoutes) > 0,
+	case !s.hasReported:
+		length = FirstWindow
+		sampleShare = 1
+	case len(s.changedRoutes) > 0,
 		s.surge.average >= warmUtilization*capacity || s.surge.isClimbing(capacity),
 		s.isFallingBehind(capacity):
 		length = TickInterval

@@ -28,6 +28,8 @@ type surgeDetector struct {
 	isActive bool
 	// No surge starts before mutedUntil.
 	mutedUntil time.Duration
+	// Until extendedUntil, a surge lasts whatever the average.
+	extendedUntil time.Duration
 }
 
 // observe counts the cost of the interval that ends at now. isExpected is true if a rise is no news.
@@ -44,7 +46,14 @@ func (d *surgeDetector) observe(now, elapsed time.Duration, cost, capacity float
 	if isExpected {
 		d.mutedUntil = now + 2*averageDecay
 	}
-	d.isActive = d.surplus >= threshold && now >= d.mutedUntil && isHigh
+	d.isActive = (d.surplus >= threshold || now < d.extendedUntil) && now >= d.mutedUntil && isHigh
+}
+
+// extendSurge gives a new scheduler short windows of a surge, or of an overload, that began before its term.
+func (d *surgeDetector) extendSurge(now time.Duration, capacity float64) {
+	if d.isActive || d.average >= capacity {
+		d.extendedUntil = now + averageDecay
+	}
 }
 
 // isClimbing reports whether the load may be a ramp that will need relief.

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
-	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 )
 
@@ -41,7 +40,5 @@ func TestMovingKeyIsReadableAfterResetsBesideAPausedSourceReplica(t *testing.T) 
 	}
 	t.Run("pause", func(t *testing.T) { require.NoError(t, checkRead(t, true, false)) })
 	t.Run("resets", func(t *testing.T) { require.NoError(t, checkRead(t, false, true)) })
-	t.Run("both", func(t *testing.T) {
-		knownbug.ExpectFailure(t, "export-waits-for-silent-replica", "timed out", checkRead(t, true, true))
-	})
+	t.Run("both", func(t *testing.T) { require.NoError(t, checkRead(t, true, true)) })
 }

@@ -1,0 +1,165 @@
+package replication
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
+)
+
+// The log of these tests has the simulated figures of journal/design/failure-detection.md.
+
+// countSeeds returns the number of seeds of each case.
+func countSeeds() uint64 { return suite.Select[uint64](1, 10) }
+
+// startWrites proposes on the newest leader at each interval.
+func (g *testGroup) startWrites(interval time.Duration) {
+	if leader := g.findLeader(); leader != nil {
+		leader.propose(1)
+	}
+	g.world.After(interval, func() { g.startWrites(interval) })
+}
+
+func (g *testGroup) countElections() (count uint64) {
+	for _, node := range g.nodes {
+		count += node.replica.counters.ElectionCount
+	}
+	return count
+}
+
+// newBusyGroup returns a group with a write each 4 ms, at a random phase of its timers.
+func newBusyGroup(t *testing.T, seed uint64) *testGroup {
+	g := newGroup(t, seed, 3, Limits{})
+	g.startWrites(4 * time.Millisecond)
+	g.world.RunFor(time.Second + g.drawDuration(100*time.Millisecond))
+	return g
+}
+
+func (g *testGroup) drawDuration(limit time.Duration) time.Duration {
+	return time.Duration(g.world.Rand().Int64N(int64(limit)))
+}
+
+// stallAtRandom pauses the nodes that selectNodes returns for up to maxStall, after gaps of up to maxGap.
+func (g *testGroup) stallAtRandom(selectNodes func() []*testNode, maxStall, maxGap time.Duration) {
+	g.world.After(g.drawDuration(maxGap), func() {
+		nodes := selectNodes()
+		for _, node := range nodes {
+			node.process.Pause()
+		}
+		g.world.After(g.drawDuration(maxStall), func() {
+			for _, node := range nodes {
+				node.process.Resume()
+			}
+			g.stallAtRandom(selectNodes, maxStall, maxGap)
+		})
+	})
+}
+
+func TestNoiseCausesNoSeriesOfElections(t *testing.T) {
+	t.Parallel()
+	const duration = 20 * time.Second
+	isAny := func(uint64) bool { return true }
+	stallLeader := func(g *testGroup, maxStall, maxGap time.Duration) {
+		g.stallAtRandom(func() []*testNode {
+			if leader := g.findLeader(); leader != nil {
+				return []*testNode{leader}
+			}
+			return nil
+		}, maxStall, maxGap)
+	}
+	for name, test := range map[string]struct {
+		addNoise         func(g *testGroup)
+		maxElectionCount uint64
+	}{
+		"the round trip becomes 60 ms": {func(g *testGroup) {
+			g.delayFrames(isAny, func() time.Duration { return 30 * time.Millisecond })
+		}, 0},
+		"the round trip becomes 200 ms": {func(g *testGroup) {
+			g.delayFrames(isAny, func() time.Duration { return 100 * time.Millisecond })
+		}, 0},
+		"each frame takes up to 80 ms": {func(g *testGroup) {
+			g.delayFrames(isAny, func() time.Duration { return g.drawDuration(80 * time.Millisecond) })
+		}, 0},
+		"each sync takes 300 ms": {func(g *testGroup) {
+			for _, node := range g.nodes {
+				node.syncLatency = 300 * time.Millisecond
+			}
+		}, 0},
+		"the host stalls for up to 2 s": {func(g *testGroup) {
+			g.stallAtRandom(func() []*testNode { return g.nodes }, 2*time.Second, 300*time.Millisecond)
+		}, 0},
+		"each process stalls for up to 300 ms": {func(g *testGroup) {
+			for _, node := range g.nodes {
+				g.stallAtRandom(func() []*testNode { return []*testNode{node} }, 300*time.Millisecond, 500*time.Millisecond)
+			}
+		}, 3},
+		"any leader stalls for up to 70 ms": {func(g *testGroup) {
+			stallLeader(g, 70*time.Millisecond, 200*time.Millisecond)
+		}, 0},
+		"any leader stalls for up to 400 ms": {func(g *testGroup) { stallLeader(g, 400*time.Millisecond, time.Second) }, 3},
+		"any leader runs a tenth of the time": {func(g *testGroup) {
+			stallLeader(g, 90*time.Millisecond, 10*time.Millisecond)
+		}, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var counts []uint64
+			for seed := range countSeeds() {
+				g := newBusyGroup(t, seed)
+				before := g.countElections()
+				test.addNoise(g)
+				g.world.RunFor(duration)
+				counts = append(counts, g.countElections()-before)
+			}
+			t.Logf("%s: %v elections", name, counts)
+			for _, count := range counts {
+				require.LessOrEqual(t, count, test.maxElectionCount)
+			}
+		})
+	}
+}
+
+// The shorter periods are below the followers' timeout, so the leader must notice them itself.
+func TestLeaderThatRunsATenthOfTheTimeHandsOver(t *testing.T) {
+	t.Parallel()
+	for _, period := range []time.Duration{30, 50, 80, 100, 220} {
+		period *= time.Millisecond
+		t.Run(fmt.Sprint(period), func(t *testing.T) {
+			var longest time.Duration
+			for seed := range countSeeds() {
+				g := newBusyGroup(t, seed)
+				leader, _ := g.getRoles()
+				before := g.countElections()
+				startTime := g.world.Now()
+				leader.throttle(period*9/10, period/10)
+				g.waitUntil("another replica leads", 500*time.Millisecond, func() bool {
+					return g.findLeader() != leader && g.findLeader() != nil
+				})
+				longest = max(longest, g.world.Now()-startTime)
+				for range 20 { // As balancing would.
+					g.world.RunFor(100 * time.Millisecond)
+					if g.world.Now()-startTime > time.Second {
+						g.findLeader().replica.TransferLeadership(leader.id)
+					}
+				}
+				require.Equal(t, before+1, g.countElections(), "seed %d", seed)
+			}
+			t.Logf("period %s: another replica led within %s", period, longest)
+		})
+	}
+}
+
+func TestSteadyGroupSendsNoProbe(t *testing.T) {
+	for _, interval := range []time.Duration{time.Hour, 300 * time.Millisecond, 30 * time.Millisecond, time.Millisecond} {
+		g := newGroup(t, 1, 3, Limits{})
+		_, followers := g.getRoles()
+		g.startWrites(interval)
+		g.world.RunFor(time.Second)
+		before := followers[0].replica.counters.LeaderProbeCount
+		g.world.RunFor(5 * time.Second)
+		require.Equal(t, before, followers[0].replica.counters.LeaderProbeCount, "interval %s", interval)
+	}
+}

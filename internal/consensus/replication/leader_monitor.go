@@ -1,0 +1,98 @@
+package replication
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/election"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+)
+
+// leaderMonitor runs a follower's [election.Detector].
+type leaderMonitor struct {
+	*core
+	peers *peerSet
+	// sendProbe sends a query, which every release answers on its Raft executor.
+	sendProbe func(*peer)
+	// nextRequestTime is a time.Duration that limits the rate of requestCheck. Any goroutine may use it.
+	nextRequestTime atomic.Int64
+
+	detector election.Detector
+	// appendProgress shows a large append message that is still arriving.
+	appendProgress transport.ProgressWatch
+	timer          platform.Timer
+	timerDeadline  time.Duration
+}
+
+func (m *leaderMonitor) handleRoleChange() {
+	leaderID := m.raft.LeaderID
+	if leaderID == m.id {
+		leaderID = 0
+	}
+	m.detector.SetLeader(m.now(), leaderID)
+	m.updateTimer()
+}
+
+// recordMessage follows a heartbeat or an append message of the current or a later term.
+func (m *leaderMonitor) recordMessage() {
+	now := m.now()
+	m.detector.RecordMessage(now)
+	// Under load the timer is left to fire early, which costs less than to replace it for each message. After a
+	// heartbeat of an idle group it is replaced, and so never fires.
+	deadline := m.detector.Deadline()
+	if deadline < m.timerDeadline-timing.MinProbeGap/4 || deadline > m.timerDeadline+timing.RaftTick/2 {
+		m.updateTimer()
+	}
+}
+
+// recordFrame follows each frame of a peer.
+func (m *leaderMonitor) recordFrame(f *frame) {
+	if f.from != m.raft.LeaderID {
+		m.detector.RecordFrame(m.now(), f.from)
+		return
+	}
+	m.detector.RecordRoundTrip(f.sender.quorumRoundTrip)
+	if f.frameType == frameReply && f.report.Leader && f.report.Term == m.raft.Term {
+		m.detector.RecordReply(m.now())
+		m.updateTimer()
+	}
+}
+
+// requestCheck may be called from any goroutine.
+func (m *leaderMonitor) requestCheck() {
+	now := m.now()
+	next := m.nextRequestTime.Load()
+	if int64(now) >= next && m.nextRequestTime.CompareAndSwap(next, int64(now+timing.MinResponseTimeout)) {
+		m.submit(func() {
+			m.detector.ExpectTraffic()
+			m.updateTimer()
+		})
+	}
+}
+
+func (m *leaderMonitor) updateTimer() {
+	if m.timer != nil {
+		m.timer.Stop()
+	}
+	m.timerDeadline = m.detector.Deadline()
+	if m.timerDeadline != 0 {
+		m.timer = m.schedule(m.timerDeadline-m.now(), m.checkLeader)
+	}
+}
+
+func (m *leaderMonitor) checkLeader() {
+	leader := m.peers.find(m.raft.LeaderID)
+	if leader != nil && m.appendProgress.HasAdvanced(leader.links[laneAppend].accepted) {
+		m.detector.RecordMessage(m.now())
+	}
+	switch action := m.detector.Check(m.now()); {
+	case action == election.Probe && leader != nil:
+		m.counters.LeaderProbeCount++
+		m.sendProbe(leader)
+	case action == election.Suspect:
+		m.forgetLeader("it is unresponsive")
+	}
+	m.updateTimer()
+}

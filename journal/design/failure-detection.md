@@ -1,0 +1,68 @@
+# Detecting a silent leader from its traffic
+
+## Problem
+
+A killed leader cost under 70 ms, and one that was paused or cut off 580 to 650 ms (measured): followers waited six ticks of 100 ms. At 400,000 writes/s
+that failed up to 5,300 operations. A sale that opened on a paused leader was split after 760 to 970 ms, and a leader that ran a tenth of the time
+kept leading for 5 s. The targets are 150, 300 and 500 ms, with no series of elections under noise and no further cost in an idle group.
+
+No rule of voting changes: the detector only decides when a follower forgets its leader. So no model was needed.
+
+## Options
+
+| Option | Why not |
+| --- | --- |
+| Shorter ticks | An idle group would send five times the frames, and a starved leader would look dead on every network |
+| A busy leader promises a message every 20 ms | It needs a field that release 0.2.0 ignores, heartbeats at the end of every burst, and a separate measure of the round trip. Not built |
+| Suspect the leader after three usual gaps, without a probe | The end of a burst looks like a failure. Not built |
+| **A follower probes after three usual gaps, and suspects after a measured response time** | Chosen. The probe is the existing query, so it works beside release 0.2.0. Steady and idle groups send none |
+
+The timeout is counted in at least four steps, and a late step counts as one. So a host on which all processes stall together elects nobody.
+
+## What each part gained
+
+All figures of this section are simulated (`HOLLOWBROOK_FULL_TESTS=1 go test ./internal/testing/faulttest -v -run 'SilentLeader|SaleThatOpens'`, ten seeds).
+
+| Part | Without it | With it |
+| --- | --- | --- |
+| The leader's round trip adds to the timeout | A saturated link of 40 ms had a needless election, and 19,700 writes/s | Over 20,400 writes/s |
+| Refusals do not count as an answer, for a client | A target that was cut off kept refusing, and so kept its clients for 522 ms | 144 ms |
+| Forwarded calls are repeated at a change of leader | They waited for the attempt timeout of 250 or 500 ms (from the code) | A paused source delays its handoff by 110 ms |
+| A term may begin overloaded | The trigger needed 300 ms of evidence | 60 ms |
+
+**The scheduler's first windows.** A new leader first receives what clients have held back, which looks like a step. Clients now mark that backlog as counted.
+Callers in front of a gateway cannot, so the scheduler also requires 1.5 times the previous load times the gap. That is the only use of an earlier term's
+figure, and it can only delay a split.
+
+**Wrong guess:** that three bins of 20 ms above the capacity would show an overload. Clients report their backlog every 20 ms, so single bins dipped, and the
+split came after up to 500 ms. Then the search for the last step left too few samples for a cut (309 ms). The newer half of the history now serves for both.
+
+**Wrong guess:** that twice the response time would end false alarms. Stalls of up to 400 ms that followed the leadership caused up to four elections in 20 s.
+A false alarm now counts double, for a minute. The cost is a failover of up to 520 ms during that minute.
+
+## A leader that runs a tenth of the time
+
+With a period from 100 ms on, its followers replace it at the first stall. With a shorter one they cannot, and the lateness of ticks did not show it either:
+a tick that follows the previous one by 100 ms stays in phase with a quota of 100 ms. A busy replica now samples its own timers at random intervals, and subtracts its CPU time,
+so that saturation is no stall. A fixed interval of 30 ms missed a period of 30 ms.
+
+| Period, ms | 30 | 50 | 80 | 100 | 220 |
+| --- | --- | --- | --- | --- | --- |
+| Another replica leads after at most, ms (simulated) | 425 | 354 | 320 | 91 | 92 |
+
+At first only the successor abstained from the next handover, and three processes that all stalled at random had up to six elections in 20 s. Now all replicas do.
+
+## Noise
+
+Elections in 20 s, over ten seeds (simulated; `HOLLOWBROOK_FULL_TESTS=1 go test ./internal/consensus/replication -v -run TestNoise`):
+
+| Noise | Elections |
+| --- | --- |
+| The round trip becomes 60 or 200 ms; each frame takes up to 80 ms; each sync takes 300 ms; the whole host stalls for up to 2 s; any leader stalls for up to 70 ms | 0 |
+| Any leader runs a tenth of the time | 1 to 2 |
+| Any leader stalls for up to 400 ms; each process stalls for up to 300 ms | 1 to 3 |
+
+A leader that pauses for 400 ms is now replaced, which the earlier design avoided on purpose. Until the pause ends, it looks like one that never will.
+
+**Found on the way.** A reply to a probe travels on another connection than the leader's requests. On a lossy link it arrived after the handover, cleared the
+sender's impairment, and the successor handed back.
