@@ -9,6 +9,9 @@ import (
 // reliefDrainTime is the time that the target of a relief gets for the backlog before its piece may change again.
 const reliefDrainTime = time.Second
 
+// maxHandoffDelay bounds the time from a relief to the first report of its target, on the slowest supported network.
+const maxHandoffDelay = 2 * time.Second
+
 // maxSourceEvidenceAge is how old the latest window of a relief's source may be. A group that is still overloaded
 // reports in every round. One whose burst has ended takes longer, while its targets already show that end.
 const maxSourceEvidenceAge = 3 * RoundInterval / 2

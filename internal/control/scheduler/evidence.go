@@ -24,6 +24,8 @@ type routeEvidence struct {
 	isKept bool
 	// firstSequence is the first window that could have listed the route.
 	firstSequence uint64
+	// trackedAt is when the group first reported the route.
+	trackedAt time.Duration
 	// quietSince is when the route last had load or, if this term has seen none, may have had it.
 	quietSince time.Duration
 	hasSize    bool
@@ -285,7 +287,7 @@ func (s *Scheduler) trackRoute(
 		group.bytes -= tracked.bytes
 	}
 	tracked = &routeEvidence{
-		Route: route.Route, checkedEpoch: group.epoch, firstSequence: sequence,
+		Route: route.Route, checkedEpoch: group.epoch, firstSequence: sequence, trackedAt: now.Monotonic,
 		quietSince: s.inferQuietSince(route, now),
 	}
 	if inherited, found := s.maintenance.findHistory(route.Span); found {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 )
@@ -130,10 +131,15 @@ func (p *reliefPlanner) findReliefSkipReason(route routeLoad) Reason {
 }
 
 // isDrainingHandoff reports whether the source's only problem may be the backlog that the last change of the route
-// with id has left. On a slow network that outlasts the handoff.
+// with id has left. On a slow network, the handoff's delay first adds to that backlog, and then as much to its drain.
 func (p *reliefPlanner) isDrainingHandoff(id keyspace.RouteID) bool {
 	route, _ := p.view.FindRoute(id)
-	return p.getAge(route, p.now) < reliefDrainTime && p.source.forecast.level < p.HighWatermark*p.source.capacity
+	age := p.getAge(route, p.now)
+	var handoffDelay time.Duration
+	if tracked := p.source.routes[id]; tracked != nil {
+		handoffDelay = min(max(age-(p.now.Monotonic-tracked.trackedAt), 0), maxHandoffDelay)
+	}
+	return age < reliefDrainTime+2*handoffDelay && p.source.forecast.level < p.HighWatermark*p.source.capacity
 }
 
 // moveIfFitting moves route to the best target if that stays within limit, and below sourceLoad, at the
