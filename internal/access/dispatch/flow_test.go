@@ -77,3 +77,28 @@ func TestMostSuccessesOfALastingOverloadAreFast(t *testing.T) {
 	require.Greater(t, successCount, 2900)
 	require.Less(t, slowCount, successCount/4)
 }
+
+// After the overload, every call of the backlog is older than its timeout less the round trip.
+func TestBacklogOfADistantGroupDrainsAfterAnOverload(t *testing.T) {
+	f := newFakeCluster(t, 1)
+	c := f.newConnectedClient()
+	f.world.MinLatency = 150 * time.Millisecond
+	f.world.MaxLatency = 150 * time.Millisecond
+	startTime := f.world.Now()
+	f.refuse = func(keyspace.GroupID, *wire.Operation) wire.Status {
+		if f.world.Now() < startTime+3*time.Second {
+			return wire.StatusOverloaded
+		}
+		return 0
+	}
+	for range 2400 {
+		c.submitIncrement("hot")
+		f.world.RunFor(5 * time.Millisecond)
+	}
+	f.world.RunFor(2 * time.Second)
+	for _, o := range c.outcomes {
+		if o.startTime > startTime+9*time.Second {
+			require.NoError(t, o.err, "the call of %v", o.startTime)
+		}
+	}
+}

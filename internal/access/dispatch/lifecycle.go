@@ -137,6 +137,10 @@ func (e *Engine) expireCall(c *call) {
 	case c.list.flow != nil && c.list.flow.queue.isOverloaded(e.now):
 		e.failOverloadedCall(c)
 		return
+	case c.peer != nil && c.route.queue != nil && c.isPastHalfTimeout(c.sendTime):
+		// The in-flight limit has delayed c, and the group has not refused it. Without growth, a limit that is just too low
+		// would send every call too late for the round trip, and no success would ever raise it.
+		c.route.queue.raiseLimit(e.now)
 	}
 	e.failCall(c, cause)
 }

@@ -138,6 +138,11 @@ func (q *routeQueue) recordRefusal(now, delay time.Duration) {
 
 func (q *routeQueue) recordSuccess(now time.Duration) {
 	q.stallCount = 0
+	q.raiseLimit(now)
+}
+
+// raiseLimit accounts for a call that the group has not refused.
+func (q *routeQueue) raiseLimit(now time.Duration) {
 	if q.inFlightLimit < maxInFlightLimit {
 		q.successCount++
 		switch {
