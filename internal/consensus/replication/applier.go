@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 )
 
@@ -30,7 +32,9 @@ type applier struct {
 // applyJob is a run of entries, or the installation of a snapshot.
 type applyJob struct {
 	entries []statemachine.Entry // Not yet applied. They belong to the apply executor while the job runs.
-	install func() error
+	// announcedIndex is the last of entries that a [statemachine.Preloader] has accepted, or 0.
+	announcedIndex uint64
+	install        func() error
 	// done runs on the Raft executor.
 	done func()
 }
@@ -90,12 +94,40 @@ func (j *applyJob) advance(machine statemachine.StateMachine) error {
 		return j.install()
 	}
 	for size := 0; len(j.entries) > 0 && size < applyYieldBytes; j.entries = j.entries[1:] {
+		j.announceEntries(machine)
 		if err := machine.Apply(j.entries[0]); err != nil {
 			return fmt.Errorf("apply entry %d: %w", j.entries[0].Index, err)
 		}
 		size += len(j.entries[0].Data)
 	}
 	return nil
+}
+
+// announceEntries covers the entries whose announcement at their append was too early, or came before a restart.
+func (j *applyJob) announceEntries(machine statemachine.StateMachine) {
+	preloader, canPreload := machine.(statemachine.Preloader)
+	if !canPreload {
+		return
+	}
+	firstIndex := j.entries[0].Index
+	for _, entry := range j.entries[max(j.announcedIndex+1, firstIndex)-firstIndex:] {
+		if !preloader.Preload(entry.ID(), entry.Data) {
+			return
+		}
+		j.announcedIndex = entry.Index
+	}
+}
+
+// announceAppend passes the entries that the log is about to store to a [statemachine.Preloader].
+func (a *applier) announceAppend(entries []*raftpb.Entry) {
+	preloader, canPreload := a.config.StateMachine.(statemachine.Preloader)
+	for index := 0; canPreload && index < len(entries); index++ {
+		entry := entries[index]
+		if data := entry.GetData(); entry.GetType() == raftpb.EntryNormal && len(data) > entryTimeSize {
+			id := statemachine.EntryID{Index: entry.GetIndex(), Term: entry.GetTerm()}
+			canPreload = preloader.Preload(id, data[entryTimeSize:])
+		}
+	}
 }
 
 // abandon reports the proposals among the unapplied entries. It runs on the apply executor.

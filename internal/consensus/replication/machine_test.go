@@ -26,6 +26,8 @@ type testMachine struct {
 
 	lacksSnapshotSpace  bool
 	failedSnapshotCount int
+	// announced has the data of each call of Preload.
+	announced map[statemachine.EntryID]string
 }
 
 func (m *testMachine) DurablePosition() statemachine.Position { return m.node.checkpoint.Position }

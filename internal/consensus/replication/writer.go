@@ -64,6 +64,7 @@ func (w *logWriter) isFull() bool {
 
 func (w *logWriter) enqueue(message *raftpb.Message) {
 	w.queue = append(w.queue, message)
+	w.applier.announceAppend(message.GetEntries())
 	for _, entry := range message.GetEntries() {
 		w.queuedBytes += len(entry.GetData())
 	}

@@ -83,6 +83,13 @@ type StateMachine interface {
 	BeginRestore(position Position) (SnapshotWriter, error)
 }
 
+// Preloader is a [StateMachine] that can prepare for entries before it applies them.
+type Preloader interface {
+	// Preload announces the [Entry.Data] of an entry that may be applied soon, or never. It is called from any executor,
+	// also repeatedly for one entry, and must not block. After false, the following entries need no announcement now.
+	Preload(id EntryID, data []byte) (isAccepted bool)
+}
+
 // SnapshotReader streams a snapshot. Its methods run on the snapshot executor and may block on disk.
 type SnapshotReader interface {
 	io.ReadCloser

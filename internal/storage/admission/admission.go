@@ -270,13 +270,27 @@ func (c *Controller) Readmit(class Class, cost Cost) {
 func (c *Controller) InFlight(class Class) Cost { return c.queues[class].inFlight }
 
 // Limit returns the cost in flight at which class sheds the load of hot routes.
-func (c *Controller) Limit(class Class) Cost { return c.queues[class].limit }
+func (c *Controller) Limit(class Class) Cost { return c.queues[class].limit / c.GetWorkPerCost(class) }
+
+// GetWorkPerCost returns the factor by which [Controller.Charge] has recently raised the cost of class.
+func (c *Controller) GetWorkPerCost(class Class) float64 { return c.queues[class].workPerCost }
+
+// Charge counts work that admitted operations of route have caused beyond their cost, such as reads of the disk. The
+// route ranks as hotter by that, and the following operations of class count with their share of it.
+func (c *Controller) Charge(route *Route, class Class, surcharge Cost) {
+	route.offered += surcharge
+	c.admitted += surcharge
+	c.admittedTimeLeft += surcharge * c.timeLeft
+	c.queues[class].recordWork(0, surcharge)
+}
 
 // Complete releases a batch of cost that was answered latency after its admission. backlog is the
 // value of InFlight after that admission.
 func (c *Controller) Complete(class Class, cost, backlog Cost, latency time.Duration) {
-	c.queues[class].addCost(-cost)
-	c.queues[class].adaptLimit(cost, backlog, latency, c.getQueueingDelay(), c.networkDelay)
+	queue := &c.queues[class]
+	queue.addCost(-cost)
+	queue.recordWork(cost, 0)
+	queue.adaptLimit(cost*queue.workPerCost, backlog*queue.workPerCost, latency, c.getQueueingDelay(), c.networkDelay)
 }
 
 func (c *Controller) getQueueingDelay() time.Duration {

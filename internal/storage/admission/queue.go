@@ -11,6 +11,10 @@ const (
 	slowLatencyFactor = 4
 	// maxCostPerMemory bounds the cost in flight relative to Config.MaxMemoryCost, however small the operations are.
 	maxCostPerMemory = 4
+	// surchargeWindow is the work over which a queue averages its surcharge: a few batches.
+	surchargeWindow = 4000
+	// maxWorkPerCost is about that of gets that read the disk twice.
+	maxWorkPerCost = 50
 )
 
 // queue is the work in flight of one class, and the estimator of its limit.
@@ -19,7 +23,12 @@ const (
 // backlog/latency. The limit follows that rate times the permitted latency.
 type queue struct {
 	inFlight Cost
-	limit    Cost
+	// limit bounds the work in flight, which is inFlight times workPerCost.
+	limit Cost
+	// workPerCost is at least 1. It follows recentSurcharge and recentCost, which decay together.
+	workPerCost     float64
+	recentSurcharge Cost
+	recentCost      Cost
 	// memoryLimit is to memoryCost what limit is to inFlight. An admission adds its whole cost to memoryCost,
 	// until [Controller.SetMemoryCost] corrects that.
 	memoryCost      Cost
@@ -35,17 +44,28 @@ type queue struct {
 
 func newQueue(maxMemoryCost Cost) queue {
 	memoryLimit := max(maxMemoryCost/reserveFactor, minLimit)
-	return queue{limit: min(initialLimit, memoryLimit), memoryLimit: memoryLimit}
+	return queue{limit: min(initialLimit, memoryLimit), memoryLimit: memoryLimit, workPerCost: 1}
 }
 
 // hasCapacity reports whether cost keeps the queue below factor times its limits.
 func (q *queue) hasCapacity(cost Cost, factor float64) bool {
-	return q.inFlight+cost < factor*q.limit && q.memoryCost+cost < factor*q.memoryLimit
+	return (q.inFlight+cost)*q.workPerCost < factor*q.limit && q.memoryCost+cost < factor*q.memoryLimit
 }
 
 func (q *queue) addCost(cost Cost) {
 	q.inFlight += cost
 	q.memoryCost = max(q.memoryCost+cost, 0)
+}
+
+// recordWork updates workPerCost with cost that was completed, or with a surcharge.
+func (q *queue) recordWork(cost, surcharge Cost) {
+	keep := surchargeWindow / (surchargeWindow + cost + surcharge)
+	q.recentCost = keep * (q.recentCost + cost)
+	q.recentSurcharge = keep * (q.recentSurcharge + surcharge)
+	if q.recentSurcharge < idleCost {
+		q.recentSurcharge = 0
+	}
+	q.workPerCost = min(1+q.recentSurcharge/max(q.recentCost, 1), maxWorkPerCost)
 }
 
 // getPermittedLatency returns the latency of a batch that has queued for delay. On a slow network a batch may queue
@@ -59,7 +79,8 @@ func (q *queue) scaleLimit(factor float64) {
 	q.limit = min(max(factor*q.limit, minLimit), maxCostPerMemory*q.memoryLimit)
 }
 
-// adaptLimit moves the limit towards the backlog that the queue serves within its permitted latency.
+// adaptLimit moves the limit towards the backlog that the queue serves within its permitted latency. cost and backlog
+// are amounts of work.
 func (q *queue) adaptLimit(cost, backlog Cost, latency, delay, networkDelay time.Duration) {
 	// The shares of one backlog's batches add up to 1, however finely it is batched.
 	share := cost / max(backlog, cost, idleCost)

@@ -1,6 +1,7 @@
 package datapath
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -13,6 +14,10 @@ import (
 const (
 	// maxTaskCost divides a round among the workers: about 1,300 gets, or a third of a millisecond.
 	maxTaskCost = 512
+	// minTaskCost is about 130 gets. While they read the disk, one task computes during the wait of another.
+	minTaskCost = 56
+	// From minPreloadWorkPerCost on, about one in a hundred gets reads the disk.
+	minPreloadWorkPerCost = 1.25
 	// diskReadCount is the workers beyond the cores. They keep several reads in flight on the disk.
 	diskReadCount = 16
 	// maxPendingRounds is the number of rounds that wait for a quorum of a fast network.
@@ -30,6 +35,8 @@ type readTask struct {
 	batches    []batch
 	// hasScan is true if one of operations is a scan, whose duration its cost does not predict.
 	hasScan bool
+	// readsDisk is true if recent reads have often waited for the disk.
+	readsDisk bool
 	// claims last until the task has run, because the log does not order its reads before later prepares.
 	claims []*claim
 	admissionRecord
@@ -54,11 +61,16 @@ type readQueue struct {
 	openCost, openScanReserve admission.Cost
 }
 
+func (s *Server) getMaxTaskCost() admission.Cost {
+	return max(maxTaskCost/s.admission.GetWorkPerCost(admission.Reads), minTaskCost)
+}
+
 func (s *Server) appendReads(from *origin, operations []byte, run *operationRun, now time.Duration) {
 	q := &s.reads
 	if q.open == nil {
-		if count := len(q.tasks); count == 0 || q.tasks[count-1].cost >= maxTaskCost {
+		if count := len(q.tasks); count == 0 || q.tasks[count-1].cost >= s.getMaxTaskCost() {
 			task, _ := readTaskPool.Get().(*readTask)
+			task.readsDisk = s.admission.GetWorkPerCost(admission.Reads) >= minPreloadWorkPerCost
 			q.tasks = append(q.tasks, task)
 		}
 		q.open = q.tasks[len(q.tasks)-1]
@@ -72,7 +84,7 @@ func (s *Server) appendReads(from *origin, operations []byte, run *operationRun,
 	}
 	q.openCost += run.cost
 	q.openScanReserve += run.scanReserve
-	if q.openCost >= maxTaskCost {
+	if q.openCost >= s.getMaxTaskCost() {
 		s.closeReadBatch(now)
 	}
 }
@@ -110,7 +122,7 @@ func (s *Server) startReadRound() {
 		return
 	}
 	// The log merges the rounds that it has not started, so a full task gains nothing by waiting here.
-	if q.tasks[0].cost < maxTaskCost && !s.isReadRoundDue() {
+	if queuedCost := admission.Cost(len(q.tasks)) * q.tasks[0].cost; queuedCost < maxTaskCost && !s.isReadRoundDue() {
 		return
 	}
 	q.lastStartTime = s.config.Platform.Monotonic()
@@ -167,7 +179,7 @@ func (s *Server) runConfirmedReads(tasks []*readTask, now time.Duration, respons
 	for _, task := range tasks {
 		task.confirmTime = now
 		expectedTime := time.Duration(task.cost * float64(s.readTime.Load()))
-		if len(tasks) == 1 && !task.hasScan && expectedTime <= maxInlineReadTime {
+		if len(tasks) == 1 && !task.hasScan && !task.readsDisk && expectedTime <= maxInlineReadTime {
 			s.runReadTask(task, responses)
 			continue
 		}
@@ -183,6 +195,9 @@ func (s *Server) runReadTask(task *readTask, responses *outbox) {
 	outcome, _ := outcomePool.Get().(*store.Outcome)
 	runner := readRunner{server: s, task: task, outcome: outcome, responses: responses, groupTime: s.log.Now()}
 	startTime := s.config.Platform.Monotonic()
+	if task.readsDisk {
+		s.preloadReads(task, startTime)
+	}
 	for index := range task.batches {
 		batch := &task.batches[index]
 		operations := task.operations[batch.start:batch.end]
@@ -205,6 +220,13 @@ func (s *Server) runReadTask(task *readTask, responses *outbox) {
 	s.removeTaskClaims(task)
 	s.unlockAndSend()
 	task.recycle()
+}
+
+// preloadReads lets the disk reads of all requests and multi-gets of task overlap, from the first that has time left.
+func (s *Server) preloadReads(task *readTask, now time.Duration) {
+	if index := slices.IndexFunc(task.batches, func(b batch) bool { return now <= b.deadline }); index >= 0 {
+		s.config.Store.PreloadReads(task.operations[task.batches[index].start:])
+	}
 }
 
 func (s *Server) removeTaskClaims(task *readTask) {

@@ -49,11 +49,13 @@ type Log interface {
 	Status() *replication.Status
 }
 
-// Store is the part of [store.Store] that the server uses. Only Read may block or take its mutex.
+// Store is the part of [store.Store] that the server uses. Only Read and PreloadReads may block or take
+// its mutex.
 type Store interface {
 	ObserveWork(observer store.WorkObserver)
 	Ownership() *ownership.State
 	Read(operations []byte, now int64, outcome *store.Outcome) (remaining []byte, err error)
+	PreloadReads(operations []byte)
 	GetOldestIntent(key []byte) *transactions.Intent
 	SessionTime(now int64) int64
 	Stamp() wire.Stamp
@@ -117,6 +119,7 @@ type Server struct {
 	// readTime is the moving average of the nanoseconds that gets take for one unit of cost.
 	readTime      atomic.Int64
 	refusedWrites transport.RefusedWriteLog
+	work          *workObserver
 
 	// mutex guards the fields below. It is never held together with a lock of the store. A caller
 	// that may have refused operations releases it with unlockAndSend.
@@ -152,7 +155,8 @@ func New(config Config) *Server {
 	}
 	server.output = sendlimit.NewLimiter(server.timers, config.QueueBytes)
 	server.dispatcher.server = server
-	config.Store.ObserveWork(config.Sampler)
+	server.work = &workObserver{Sampler: config.Sampler, store: config.Store, readCounts: map[chargeTarget]int{}}
+	config.Store.ObserveWork(server.work)
 	server.reportCredits = map[transport.Conn]*reportCredit{}
 	server.parked.oldestFetchTimes = map[keyspace.RouteID]time.Duration{}
 	server.parked.lockQueues = map[string]*lockQueue{}
@@ -223,6 +227,7 @@ func (s *Server) advanceAdmission(now time.Duration) {
 	for class, size := range s.admittedBytes {
 		s.admission.SetMemoryCost(admission.Class(class), float64(size)/bytesPerCost)
 	}
+	s.work.chargeDiskReads(s.admission)
 	s.admission.Advance(now)
 	s.admission.SetBackpressure(admission.Writes, s.config.Store.ShedsWrites(s.admittedBytes[admission.Writes]))
 }
@@ -233,6 +238,7 @@ func (s *Server) SetLeadership(leadership replication.Leadership) {
 	s.mutex.Lock()
 	defer s.unlockAndSend()
 	s.leadership = leadership
+	s.work.isLeading.Store(leadership.IsLeader)
 	if !s.isServing() {
 		s.refuseParked()
 		s.notifyLog()
@@ -339,6 +345,7 @@ func (s *Server) recordCompletion(class admission.Class, work *admissionRecord) 
 		return
 	}
 	now := s.config.Platform.Monotonic()
+	s.work.chargeDiskReads(s.admission)
 	s.admission.Complete(class, work.cost, work.backlog, now-(work.firstArrival+work.lastArrival)/2)
 	s.reportServed(work, max(work.cost-work.unservedCost, 0))
 	s.config.ObserveLatency(class, now-work.firstArrival)

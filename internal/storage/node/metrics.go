@@ -164,6 +164,10 @@ func (r *replica) collectStore(out metricWriter) {
 	out.writeGauge("table_index_bytes", "Memory of the tables' filters and indexes.", float64(stats.Tables.MemoryBytes))
 	out.writeCounter("table_index_misses_total", "Reads that were slow because a table's index did not fit in memory.",
 		stats.Tables.UnloadedCount)
+	diskReadCount, maxDiskReadRate := r.store.MeasureDisk()
+	out.writeCounter("disk_reads_total", "Reads of operations that the page cache could not serve.", diskReadCount)
+	out.writeGauge("disk_read_capacity_per_second", "The rate of such reads that the disk has shown with a deep queue.",
+		maxDiskReadRate)
 	out.writeGauge("sessions", "Client sessions that the group remembers.", float64(stats.SessionCount))
 	out.writeCounter("checkpoints_total", "Checkpoints written.", stats.CheckpointCount)
 	out.writeCounter("expired_keys_total", "Expired keys that were removed.", stats.RemovedExpiredCount)

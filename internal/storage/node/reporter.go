@@ -78,6 +78,7 @@ func newReporter(r *replica, catalogAddresses []string) *reporter {
 		CapacityLimit:    float64(config.CapacityLimit),
 		MachineCoreCount: config.Platform.MachineCoreCount(), RequestTick: p.requestTick,
 		CountStorageWork: func() (uint64, uint64) { return r.store.CountWork() },
+		MeasureDisk:      func() (uint64, float64) { return r.store.MeasureDisk() },
 		UsesNetworkLink:  !security.IsLoopbackAddress(config.AdvertiseAddress),
 		MeasureRoute: func(span keyspace.Span) uint64 {
 			size, _ := r.store.EstimateSize(span)

@@ -56,6 +56,12 @@ type capacityEstimator struct {
 	offered, served, frameCount, lookupCount, senderCount float64
 	// The same for the written-back records, over a time that holds several checkpoints.
 	writtenCount, longServed float64
+	// diskReadCount is such a sum for the recent traffic, and totalDiskReadCount the last result of Config.MeasureDisk.
+	diskReadCount      float64
+	totalDiskReadCount uint64
+	maxDiskReadRate    float64
+	// isReplaying is set if the store has applied entries of another leader during the last interval.
+	isReplaying bool
 
 	open     counters // Since openedAt.
 	openedAt time.Duration
@@ -81,9 +87,24 @@ func (e *capacityEstimator) observeTraffic(interval counters, senderCount int, e
 	e.offered = keep*e.offered + max(interval.offered, interval.served) + interval.surcharge
 	e.served = keep*e.served + interval.served + interval.surcharge
 	e.frameCount = keep*e.frameCount + interval.frameCount
-	e.lookupCount = keep*e.lookupCount + interval.lookupCount
+	e.observeLookups(interval, keep)
 	e.senderCount = max(keep*e.senderCount, float64(senderCount))
 	e.open.add(interval)
+}
+
+// observeLookups ignores those of an interval in which nothing was served: they belong to a follower or to a replay.
+func (e *capacityEstimator) observeLookups(interval counters, keep float64) {
+	previousCount := e.totalDiskReadCount
+	if e.config.MeasureDisk != nil {
+		e.totalDiskReadCount, e.maxDiskReadRate = e.config.MeasureDisk()
+	}
+	e.lookupCount *= keep
+	e.diskReadCount *= keep
+	e.isReplaying = interval.served == 0 && interval.lookupCount > 0 && e.served < 1
+	if interval.served > 0 {
+		e.lookupCount += interval.lookupCount
+		e.diskReadCount += float64(e.totalDiskReadCount - previousCount)
+	}
 }
 
 // observeRouteChange ignores the congestion of the periods that a ceiling needs, so it takes twice as many.
@@ -94,6 +115,9 @@ func (e *capacityEstimator) observeRouteChange(now time.Duration) {
 // updateBounds ends the open period if it is complete. A handoff takes capacity mostly at its start, so
 // congestion sets no ceiling then. A lower ceiling would cause more handoffs.
 func (e *capacityEstimator) updateBounds(now time.Duration) {
+	if e.isReplaying { // The cache is cold afterwards, and the clients have a backlog.
+		e.observeRouteChange(now)
+	}
 	elapsed := now - e.openedAt
 	if elapsed < timing.ColdWindow {
 		return
@@ -177,9 +201,13 @@ func (e *capacityEstimator) applyLimits(capacity, maxUncongestedLoad float64) fl
 func (e *capacityEstimator) estimate() float64 {
 	// Work that an idle group does by itself says nothing about the cost of a load.
 	minServed := minDetailUtilization * e.getCoreCapacity() * TickInterval.Seconds()
-	workPerCost := 1 + lookupWork*e.lookupCount/max(e.served, minServed) +
+	diskReadsPerCost := e.diskReadCount / max(e.served, minServed)
+	workPerCost := 1 + lookupWork*e.lookupCount/max(e.served, minServed) + DiskReadWork*diskReadsPerCost +
 		writeBackWork*min(1, e.writtenCount/max(e.longServed, minServed))
 	capacity := ConvertWorkToLoad(e.getCoreCapacity(), e.frameCount/max(e.offered, 1), e.senderCount) / workPerCost
+	if diskReadsPerCost > 0 {
+		capacity = min(capacity, e.maxDiskReadRate/diskReadsPerCost)
+	}
 	return e.applyLimits(capacity, e.maxUncongestedLoad)
 }
 

@@ -23,6 +23,8 @@ const (
 	// it writes it to them. They lower the capacity, because no request shows whether it will cause them.
 	lookupWork    = 4
 	writeBackWork = 1.5
+	// DiskReadWork is what a lookup adds for each read that the page cache cannot serve.
+	DiskReadWork = 4
 )
 
 // EstimateCost returns the cost of an operation. size is the value size of a write, or the limit of a scan.
@@ -221,11 +223,19 @@ func (s *Sampler) addSurcharge(cost float64, describe func() sample) {
 // RecordLookup attributes to key the searchCount blocks that the store has searched for it. It does nothing unless
 // this replica leads.
 func (s *Sampler) RecordLookup(key []byte, searchCount int) {
+	s.sampleLookupWork(key, lookupWork*float64(searchCount))
+}
+
+// RecordDiskReads is RecordLookup for the reads of the disk that those searches have needed.
+func (s *Sampler) RecordDiskReads(key []byte, readCount int) {
+	s.sampleLookupWork(key, DiskReadWork*float64(readCount))
+}
+
+func (s *Sampler) sampleLookupWork(key []byte, work float64) {
 	if !s.isLeading.Load() {
 		return
 	}
 	// The longer stride takes at most one sample of lookups for each sample of operations.
-	work := lookupWork * float64(searchCount)
 	if stride := lookupWork * s.Stride(); work >= stride*s.drawUniform() {
 		s.addSample(sample{key: string(key), weight: max(work, stride), origin: originLookup})
 	}

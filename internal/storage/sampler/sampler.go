@@ -63,6 +63,9 @@ type Config struct {
 	// CountStorageWork, unless it is nil, returns the store's cumulative lookups outside its cache, and the
 	// records that it has written back for lack of cache.
 	CountStorageWork func() (lookupCount, writtenCount uint64)
+	// MeasureDisk, unless it is nil, returns the cumulative disk reads of those lookups, and how many a second the disk
+	// can serve.
+	MeasureDisk func() (readCount uint64, maxReadRate float64)
 	// MeasureRoute returns the approximate stored size of span. Tick calls it a few times per window.
 	MeasureRoute func(span keyspace.Span) (bytes uint64)
 	// FindMiddleKey returns a key that divides the bytes of span about evenly, or nil. Tick calls it

@@ -32,7 +32,6 @@ type applier struct {
 	writer          engine.Writer
 	responses       responses
 	prefetched      prefetchBuffer
-	loader          engine.Loader
 	transactions    transactionApplier
 	operation       *decodedOperation
 	evaluation      semantics.Evaluation
@@ -53,9 +52,11 @@ type applier struct {
 	needsNewerSession bool
 	// workObserver is nil before [Store.ObserveWork].
 	workObserver WorkObserver
-	// missCount is the blocks that the last entry read for the records of keys.
+	// missCount is the blocks that the entry has searched for the records of keys.
 	missCount int
-	// operationCount is the operations of the last entry.
+	// entryCost has the entry's other lookups.
+	entryCost engine.Cost
+	// operationCount is the operations of the entry.
 	operationCount int
 	// readBytes is the size of the live values that the entry has read. All replicas agree on it.
 	readBytes int
@@ -111,6 +112,7 @@ func (a *applier) applyEntry(entry []byte, tag statemachine.Tag) (err error) {
 		err = fmt.Errorf("log entry has unknown kind %d", kind)
 	}
 	if kind == kindOperations {
+		a.entryCost.DiskReadCount += a.writer.GetCost().DiskReadCount
 		a.writer.ChargeSearches()
 	}
 	return errors.Join(err, a.writer.Close())

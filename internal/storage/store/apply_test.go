@@ -151,7 +151,7 @@ func TestColdConditionalWritesSeeTheDisk(t *testing.T) {
 	r.writeCheckpoint()
 	r.crash(0)
 	r.putKeys(1000, newIncrement("", 1))
-	require.GreaterOrEqual(t, r.applier.missCount, minPreloadMissCount)
+	require.True(t, r.preloader.isActive())
 	records := r.scanAll()
 	require.Len(t, records, 1000)
 	for _, record := range records {

@@ -47,6 +47,7 @@ func (s engineOwner) GetCacheSize() int { return s.scans.Size() }
 func (s engineOwner) MaintainCache(budget int) { s.scans.Maintain(min(budget, maxScanCacheSize)) }
 
 func (s engineOwner) ReleaseResources() {
+	s.preloader.workers.Close()
 	s.pendingCapture.Swap(nil).release()
 	s.scans = &scancache.Cache{}
 }

@@ -396,6 +396,15 @@ func (m *model) advanceHandoff(t *rapid.T) {
 	m.handoff.importFrom(start, rapid.SampledFrom([]int{1 << 20, 1, 100}).Draw(t, "chunk size"))
 }
 
+// preload announces an entry that never commits, and whose records are read at once, by the background work, or with a
+// later entry. It also covers the keys that the replica does not own, or has yet to import.
+func (m *model) preload(t *rapid.T) {
+	replica := m.replicas[rapid.IntRange(0, 1).Draw(t, "replica")]
+	operations := []wire.Operation{m.drawOperation(t), m.drawOperation(t), newGet(string(drawKey(t)))}
+	replica.announceEntry(encodeEntry(replica.session, 0, operations...), rapid.IntRange(1, 3).Draw(t, "distance"))
+	replica.PreloadReads(encodeOperations(newGet(string(drawKey(t)))))
+}
+
 func (m *model) disturbReplica(t *rapid.T) {
 	replica := m.replicas[rapid.IntRange(0, 1).Draw(t, "replica")]
 	switch rapid.SampledFrom([]string{"freeze", "freeze", "background", "background", "crash", "snapshot"}).Draw(t,
@@ -430,6 +439,7 @@ func TestStoreMatchesMap(t *testing.T) {
 		m := newModel(t)
 		actions := []func(*rapid.T){
 			m.write, m.disturbReplica, m.advanceHandoff, m.write, m.get, m.scan, m.resend, m.advanceTime, m.write,
+			m.preload,
 		}
 		for range 150 {
 			actions[rapid.IntRange(0, len(actions)-1).Draw(t, "action")](t)

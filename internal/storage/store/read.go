@@ -25,6 +25,8 @@ const (
 // reader is the reusable state of one call of Read.
 type reader struct {
 	loader engine.Loader
+	// finder serves [Store.PreloadReads].
+	finder missFinder
 	// record is that of the last cached get or step.
 	record  engine.Record
 	store   *Store
@@ -46,7 +48,10 @@ type reader struct {
 	scanBlocker *transactions.Intent
 }
 
-func (s *Store) newReader() *reader { return &reader{loader: s.engine.NewLoader(), store: s} }
+func (s *Store) newReader() *reader {
+	loader := s.engine.NewLoader(engine.ForRead)
+	return &reader{loader: loader, finder: missFinder{store: s, loader: loader}, store: s}
+}
 
 // Read runs encoded gets, multi-gets and scans and overwrites outcome. now is the quorum clock in Unix
 // milliseconds. It stops once the results are large, and returns the operations that remain.

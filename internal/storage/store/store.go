@@ -123,9 +123,10 @@ type Completer interface {
 // Store is one replica's data: the state machine, and the engine that keeps its records. It implements
 // [statemachine.StateMachine]; all other methods are safe for concurrent use.
 type Store struct {
-	config  Config
-	engine  *engine.Engine
-	readers sync.Pool
+	config    Config
+	engine    *engine.Engine
+	readers   sync.Pool
+	preloader preloader
 
 	// mutex guards the fields below and the engine's records, so that they change together. An entry holds it throughout.
 	mutex    sync.RWMutex
@@ -146,7 +147,10 @@ type Store struct {
 	pendingCapture atomic.Pointer[capture]
 }
 
-var _ statemachine.StateMachine = (*Store)(nil)
+var (
+	_ statemachine.StateMachine = (*Store)(nil)
+	_ statemachine.Preloader    = (*Store)(nil)
+)
 
 // Open opens the store at its last checkpoint. If the files are corrupt, it starts empty.
 func Open(config Config) (*Store, error) {
@@ -171,9 +175,10 @@ func Open(config Config) (*Store, error) {
 		return nil, fmt.Errorf("open store in %s: %w", config.Directory, err)
 	}
 	s.engine = opened
-	s.applier = applier{store: s, writer: opened.NewWriter(), loader: opened.NewLoader()}
+	s.applier = applier{store: s, writer: opened.NewWriter()}
 	s.applier.transactions.applier = &s.applier
 	s.readers.New = func() any { return s.newReader() }
+	s.startPreloader()
 	opened.Start()
 	return s, nil
 }
@@ -208,7 +213,7 @@ func (s *Store) applyLocked(entry statemachine.Entry) error {
 	defer s.engine.EndUse()
 	var stampFloor wire.Stamp
 	stampFloor, entry.Data = splitStampFloor(entry.Data)
-	s.applier.preloadRecords(entry.Data)
+	s.applier.entryCost.Add(s.preloader.prepareEntry(&entry))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if len(entry.Data) > 0 && !writer.HasCapacity() {
@@ -227,6 +232,7 @@ func (s *Store) applyLocked(entry statemachine.Entry) error {
 	s.state.position = entry.Position
 	s.publishState()
 	writer.Commit(len(entry.Data), pinID)
+	s.applier.reportLookups(entry.Index)
 	return nil
 }
 

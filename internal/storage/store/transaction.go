@@ -344,16 +344,6 @@ func visitTransactionKeys(operation *wire.Operation, span *ownership.SpanState, 
 	}
 }
 
-// preloadSteps is [engine.Loader.LookUp] for the steps of the first of operations.
-func (t *transactionApplier) preloadSteps(operations []decodedOperation) {
-	steps := t.steps.getSteps(operations, &t.writer.Reader)
-	for index := range steps {
-		if !steps[index].IsBlindPut() {
-			t.loader.LookUp(steps[index].dataKey, nil, &t.current)
-		}
-	}
-}
-
 // isTransactionOutcome reports whether an encoded result of a commit is the outcome of its transaction, which a
 // repeat with its idempotency key must get too. Any other only ends one attempt of the coordinator, or asks the
 // caller to raise limit, the commit's Limit.

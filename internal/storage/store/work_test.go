@@ -19,6 +19,8 @@ func (l *workLog) RecordLookup(key []byte, searchCount int) {
 	l.searchCounts[string(key)] += searchCount
 }
 
+func (*workLog) RecordDiskReads([]byte, int, bool) {}
+
 func (l *workLog) RecordRewrite(key []byte, size int) { l.rewrittenSizes[string(key)] += size }
 
 func TestObserverLearnsTheKeysOfLookupsAndRewrites(t *testing.T) {

@@ -131,7 +131,7 @@ func (e *Engine) openDatabase() (*database, error) {
 		Directory:      config.getDatabaseDirectory(),
 		Budget:         getMaxIndexSize(config.MemoryBudget),
 		MaxFileCount:   getTableDescriptorCount() - getTableDescriptorCount()/pebbleDescriptorDivisor,
-		WrapFile:       e.readAhead.watchFile,
+		WrapFile:       e.wrapTable,
 		RetainedBudget: getRetainedIndexSize(config.MemoryBudget),
 	})
 	d.compactions.canStart = e.canStartCompaction

@@ -12,6 +12,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine/internal/blockio"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine/internal/cache"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 )
@@ -160,7 +161,10 @@ type Engine struct {
 	removedExpiredCount       atomic.Uint64
 	lookupCount, writtenCount atomic.Uint64 // See [Engine.CountWork].
 	// observeLookup is nil before [Engine.ObserveLookups].
-	observeLookup atomic.Pointer[func(key []byte, searchCount int)]
+	observeLookup atomic.Pointer[LookupObserver]
+	// disk reads the blocks of lookups. diskReadCount is that of [Engine.MeasureDisk].
+	disk          *blockio.Disk
+	diskReadCount atomic.Uint64
 }
 
 // Open loads the last checkpoint into owner. If the files are corrupt, it starts empty.
@@ -188,6 +192,7 @@ func openFiles(config Config, owner Owner, readAhead *readAhead) (*Engine, error
 	e.diskSpace.Store(&unmeasuredDisk)
 	e.writableBytes.Store(unmeasuredDisk.writableBytes)
 	e.readAhead = readAhead
+	e.disk = e.newDisk()
 	e.reclaimer.engine = e
 	e.manifests.engine = e
 	e.views.New = func() any { return &View{engine: e} }

@@ -322,7 +322,7 @@ func (r *testReplica) tryGet(userKey string) (value string, err error) {
 		return "", err
 	}
 	defer r.EndUse()
-	loader := r.NewLoader()
+	loader := r.NewLoader(ForRead)
 	var record Record
 	r.mutex.RLock()
 	loader.Begin()

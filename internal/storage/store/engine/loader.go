@@ -5,48 +5,68 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/invariants"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine/internal/cache"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine/internal/lookup"
 )
 
-const (
-	// maxLoadBytes bounds the records that one round reads from the disk, apart from the last.
-	maxLoadBytes = 1 << 20
-)
+// maxLoadBytes bounds the records that a loader holds, apart from the last.
+const maxLoadBytes = 1 << 20
 
 type miss struct {
 	key []byte
 	tag []byte
 }
 
-// Loader is a [Reader] that collects the misses of many keys, reads them together, and then caches them. It reads in
-// key order, because Pebble reopens a table whenever a seek leaves it.
+// Loader is a [Reader] that collects the misses of many keys, reads them with their disk reads in flight at the same
+// time, and then caches them. It reads in key order, so that the keys of one block share a read.
 //
-// A round is Begin, LookUp and EndLookUps under one shared lock of the mutex, and then LoadSome or LoadAll without it.
+// A round is Begin, LookUp and EndLookUps under one shared lock of the mutex, and then LoadSome, LoadAll or Preload
+// without it.
 type Loader struct {
 	Reader
 	record Record
 
+	// cacheGeneration and stamp are those at Begin.
 	cacheGeneration uint64
-	evictionCount   uint64
+	stamp           cache.Stamp
 
 	misses   []miss
 	missKeys []byte
-	// fills is the records that were not in the cache's active layer.
-	fills recordBuffer
-	// searchCount is the blocks that the last round read.
-	searchCount int
+	// bucketKeys stand for a miss in each of buckets in which a table may have them.
+	bucketKeys      [][]byte
+	buckets         []int64
+	selectedBuckets []int64
+	// fills is the records from the disk, and promotions the keys that were cached outside the active layer.
+	fills      recordBuffer
+	promotions recordBuffer
+	// unanswered is the misses of a batch that the lookup index could not answer.
+	unanswered []*miss
+	batchKeys  [lookup.MaxKeyCount][]byte
+	// cost is that of the last round.
+	cost Cost
 }
 
 // NewLoader returns a loader, which keeps its buffers between rounds.
-func (e *Engine) NewLoader() Loader { return Loader{Reader: e.NewReader()} }
+func (e *Engine) NewLoader(purpose Purpose) Loader {
+	return Loader{Reader: Reader{engine: e, purpose: purpose}}
+}
 
 // Begin starts a round.
 func (l *Loader) Begin() {
 	l.cacheGeneration = l.engine.cacheGeneration
-	l.evictionCount = l.engine.cache.EvictionCount()
+	l.stamp = l.engine.cache.GetStamp()
 	l.misses = l.misses[:0]
 	l.missKeys = l.missKeys[:0]
+	l.bucketKeys = l.bucketKeys[:0]
 	l.fills.reset()
+	l.promotions.reset()
+}
+
+func (l *Loader) copyKey(key []byte) []byte {
+	start := len(l.missKeys)
+	l.missKeys = append(l.missKeys, key...)
+	return l.missKeys[start:]
 }
 
 // LookUp overwrites record with key's and returns true, or notes a miss with tag, which it keeps for the round.
@@ -54,18 +74,25 @@ func (l *Loader) LookUp(key Key, tag []byte, record *Record) bool {
 	source := l.GetCached(key, record)
 	switch source {
 	case cache.Miss:
-		start := len(l.missKeys)
-		l.missKeys = append(l.missKeys, key.Bytes...)
-		l.misses = append(l.misses, miss{l.missKeys[start:], tag})
+		l.misses = append(l.misses, miss{l.copyKey(key.Bytes), tag})
 	case cache.OlderLayer:
-		l.fills.add(key.Bytes, &Record{}) // fillCache copies it within the cache.
+		l.promotions.add(key.Bytes, &Record{})
 	}
 	return source != cache.Miss
 }
 
+// LookUpBuckets notes key, a bucket key, for a Preload of its records in buckets. Those ascend, and are the same for
+// all keys of a round.
+func (l *Loader) LookUpBuckets(key Key, buckets []int64) {
+	if len(buckets) > 0 && !l.MayHaveChanged(key) {
+		l.bucketKeys = append(l.bucketKeys, l.copyKey(key.Bytes))
+		l.buckets = append(l.buckets[:0], buckets...)
+	}
+}
+
 // EndLookUps fixes the version of the disk that has the state of the misses.
 func (l *Loader) EndLookUps() error {
-	if len(l.misses) == 0 {
+	if len(l.misses) == 0 && len(l.bucketKeys) == 0 {
 		return nil
 	}
 	return l.OpenDisk()
@@ -74,73 +101,157 @@ func (l *Loader) EndLookUps() error {
 // LoadSome passes the tag and the record of each miss to visit. It returns the concatenated tags of those that it left
 // out because of their size. It visits none if the round did not reach EndLookUps.
 func (l *Loader) LoadSome(visit func(tag []byte, record *Record)) (unloaded []byte, err error) {
-	return l.load(visit, false)
+	remaining, err := l.loadMisses(l.sortMisses(), visit)
+	for _, left := range remaining {
+		unloaded = append(unloaded, left.tag...)
+	}
+	return unloaded, l.endRound(err, false)
 }
 
-// LoadAll is LoadSome for keys that must be read in one round. It leaves out none, but may cache only some.
+// LoadAll is LoadSome for keys that must be read in one round. It leaves out none.
 func (l *Loader) LoadAll(visit func(tag []byte, record *Record)) error {
-	_, err := l.load(visit, true)
+	remaining, err := l.loadMisses(l.sortMisses(), visit)
+	for len(remaining) > 0 && err == nil {
+		l.fillCache(false)
+		remaining, err = l.loadMisses(remaining, visit)
+	}
+	return l.endRound(err, false)
+}
+
+// Preload caches the records of the misses, up to about maxBytes, for a reader or an entry that needs them next. Unlike
+// the other calls, it does so even if the active layer is full. They stay until [Engine.CountDiscards] changes.
+func (l *Loader) Preload(maxBytes int) error {
+	l.expandBucketKeys()
+	ignoreRecord := func([]byte, *Record) {}
+	remaining, err := l.loadMisses(l.sortMisses(), ignoreRecord)
+	for size := maxLoadBytes; len(remaining) > 0 && err == nil && size < maxBytes; size += maxLoadBytes {
+		l.fillCache(true)
+		remaining, err = l.loadMisses(remaining, ignoreRecord)
+	}
+	return l.endRound(err, true)
+}
+
+// GetRoundCost returns that of the last round.
+func (l *Loader) GetRoundCost() Cost { return l.cost }
+
+// CountDiscards returns a number that changes whenever records leave the cache. The caller holds the mutex.
+func (e *Engine) CountDiscards() uint64 { return e.cacheGeneration<<48 + e.cache.CountDiscards() }
+
+// expandBucketKeys adds a miss for each bucket in which a table may have one of l.bucketKeys.
+func (l *Loader) expandBucketKeys() {
+	if !l.isDiskOpen() {
+		return
+	}
+	for keys := range slices.Chunk(l.bucketKeys, PrefetchCount) {
+		l.PrefetchStored(keys, l.buckets)
+		for _, key := range keys {
+			l.selectedBuckets = l.SelectBuckets(l.selectedBuckets[:0], key, l.buckets)
+			for _, bucket := range l.selectedBuckets {
+				lookup.SetBucket(key, bucket)
+				l.misses = append(l.misses, miss{key: l.copyKey(key)})
+			}
+		}
+	}
+}
+
+// sortMisses returns the misses that the round can load.
+func (l *Loader) sortMisses() []miss {
+	if !l.isDiskOpen() {
+		return nil
+	}
+	slices.SortFunc(l.misses, func(a, b miss) int { return bytes.Compare(a.key, b.key) })
+	return l.misses
+}
+
+// loadMisses visits the first of misses and adds them to l.fills, until that is full. It returns the others.
+func (l *Loader) loadMisses(misses []miss, visit func(tag []byte, record *Record)) (remaining []miss, err error) {
+	acceptRecord := func(loaded *miss, recordErr error) {
+		if recordErr != nil {
+			err = recordErr
+			return
+		}
+		l.fills.add(loaded.key, &l.record)
+		visit(loaded.tag, &l.record)
+	}
+	for len(misses) > 0 && err == nil && len(l.fills.bytes) < maxLoadBytes {
+		keys := l.batchKeys[:min(len(misses), len(l.batchKeys))]
+		for index := range keys {
+			keys[index] = misses[index].key
+		}
+		l.unanswered = l.unanswered[:0]
+		count := l.disk.lookups.GetMany(keys, maxLoadBytes-len(l.fills.bytes), func(index int, answer *lookup.Answer) {
+			if answer.Result == lookup.Unknown {
+				l.unanswered = append(l.unanswered, &misses[index])
+			} else {
+				acceptRecord(&misses[index], l.decodeAnswer(keys[index], answer))
+			}
+		})
+		var deferred []miss
+		for _, unanswered := range l.unanswered {
+			if len(l.fills.bytes) >= maxLoadBytes {
+				deferred = append(deferred, *unanswered)
+			} else if err == nil {
+				acceptRecord(unanswered, l.GetStored(unanswered.key, &l.record))
+			}
+		}
+		misses = misses[count-len(deferred):]
+		copy(misses, deferred)
+	}
+	return misses, err
+}
+
+// decodeAnswer overwrites l.record with that of key, for which the lookup index has given answer.
+func (l *Loader) decodeAnswer(key []byte, answer *lookup.Answer) error {
+	if invariants.Enabled {
+		l.disk.checkLookup(key, answer.Value)
+	}
+	l.reportLookup(key, answer.Cost)
+	l.record = Record{}
+	if answer.Result == lookup.Absent {
+		return nil
+	}
+	return l.engine.checkCorruption(decodeRecordValue(answer.Value, &l.record))
+}
+
+// endRound releases the disk, and calls fillCache unless the round has failed.
+func (l *Loader) endRound(err error, mayStage bool) error {
+	l.cost = l.GetCost()
+	l.ChargeSearches()
+	err = errors.Join(err, l.Close())
+	if err == nil {
+		l.fillCache(mayStage)
+	}
 	return err
 }
 
-// CountLoadedBlocks returns the blocks that the last round has searched.
-func (l *Loader) CountLoadedBlocks() int { return l.searchCount }
-
-func (l *Loader) load(visit func(tag []byte, record *Record), loadsAll bool) (unloaded []byte, err error) {
-	slices.SortFunc(l.misses, func(a, b miss) int { return bytes.Compare(a.key, b.key) })
-	for index := 0; index < len(l.misses) && l.disk.Iterator != nil && err == nil; index++ {
-		if index%PrefetchCount == 0 {
-			l.prefetchFilters(l.misses[index:min(index+PrefetchCount, len(l.misses))])
-		}
-		miss := &l.misses[index]
-		isFull := index > 0 && len(l.fills.bytes) >= maxLoadBytes
-		if isFull && !loadsAll {
-			unloaded = append(unloaded, miss.tag...)
-			continue
-		}
-		err = l.GetStored(miss.key, &l.record)
-		if err == nil && !isFull {
-			l.fills.add(miss.key, &l.record)
-		}
-		if err == nil {
-			visit(miss.tag, &l.record)
-		}
+// fillCache moves l.fills and l.promotions into the active layer, while that has capacity. If mayStage, it stages
+// the other fills.
+func (l *Loader) fillCache(mayStage bool) {
+	if len(l.fills.records) == 0 && len(l.promotions.records) == 0 {
+		return
 	}
-	l.searchCount = l.CountSearches()
-	l.ChargeSearches()
-	err = errors.Join(err, l.Close())
-	if err == nil && len(l.fills.records) > 0 {
-		l.fillCache()
-	}
-	return unloaded, err
-}
-
-// prefetchFilters lets the lookups of misses wait for memory at the same time.
-func (l *Loader) prefetchFilters(misses []miss) {
-	var keys [PrefetchCount][]byte
-	for index := range misses {
-		keys[index] = misses[index].key
-	}
-	l.PrefetchStored(keys[:len(misses)], nil)
-}
-
-// fillCache puts l.fills into the active layer. Without an eviction since Begin, a key that
-// misses also missed then, and has not been written in between.
-func (l *Loader) fillCache() {
+	defer l.fills.reset()
+	defer l.promotions.reset()
 	e := l.engine
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if e.cacheGeneration != l.cacheGeneration || e.cache.EvictionCount() != l.evictionCount {
-		return
+	if e.cacheGeneration != l.cacheGeneration || !e.cache.HasLayer(l.stamp) {
+		return // A key that misses may have been written since Begin.
 	}
-	for index := 0; index < len(l.fills.records) && e.canFillCache(); index++ {
-		fill := &l.fills.records[index]
-		key := cache.NewKey(fill.key)
-		switch e.cache.Get(key, &l.record) {
-		case cache.Miss:
-			e.cache.Fill(key, &fill.Record)
-		case cache.OlderLayer:
+	for index := 0; index < len(l.promotions.records) && e.canFillCache(); index++ {
+		key := cache.NewKey(l.promotions.records[index].key)
+		if e.cache.Get(key, &l.record) == cache.OlderLayer {
 			e.cache.Fill(key, &l.record)
+		}
+	}
+	for index := 0; index < len(l.fills.records) && (mayStage || e.canFillCache()); index++ {
+		fill := &l.fills.records[index]
+		switch key := cache.NewKey(fill.key); {
+		case e.cache.Get(key, &l.record) != cache.Miss:
+		case e.canFillCache():
+			e.cache.Fill(key, &fill.Record)
+		default:
+			e.cache.Stage(key, &fill.Record, l.stamp)
 		}
 	}
 	e.maintainCache()

@@ -267,7 +267,7 @@ func (m *engineModel) overtakeRead() {
 
 func (m *engineModel) loadRecords() {
 	state := m.getState()
-	loader := m.NewLoader()
+	loader := m.NewLoader(ForRead)
 	remainingCount := 1 + m.random.IntN(80)
 	handleRecord := func(key []byte, record *Record) {
 		m.requireRecord(state, key, record)

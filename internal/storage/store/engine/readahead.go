@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// minDiskReadTime is over ten times a read from the page cache, and below one from a fast disk.
-	minDiskReadTime = 50 * time.Microsecond
 	// A table is read ahead after one waiting read for each bytesPerDiskRead of it within diskReadPeriod. At that
 	// rate, two seconds of random reads cost as much as the whole table. The period is shorter because a follower
 	// reads serially, and exports nothing until it has applied the operations before a Release.
@@ -64,12 +62,18 @@ func newReadAhead(config Config) *readAhead {
 	}
 }
 
-// watchFile returns a handle of the table name that counts the reads of file.
-func (r *readAhead) watchFile(name string, file vfs.File) vfs.File {
-	if file.Fd() == vfs.InvalidFd { // Such a file is in memory.
-		return file
+// watchFile returns the function that counts each read of file, the table name, that has waited for the disk.
+func (r *readAhead) watchFile(name string, file vfs.File) func(offset int64, size int) {
+	f := &readAheadFile{file: file, readAhead: r}
+	return func(offset int64, size int) {
+		if f.recordDiskRead(offset, size, r.platform.Monotonic()) {
+			r.workers.Submit(func() {
+				if f.startLoad(r.platform.Monotonic()) {
+					r.loadTable(name)
+				}
+			})
+		}
 	}
-	return &readAheadFile{File: file, readAhead: r, name: name}
 }
 
 // reserveBytes takes size from the budget, and reports whether it had as much.
@@ -102,9 +106,8 @@ func (r *readAhead) loadTable(name string) {
 
 // readAheadFile counts the reads of a table that waited for the disk.
 type readAheadFile struct {
-	vfs.File
+	file      vfs.File
 	readAhead *readAhead
-	name      string
 
 	mutex sync.Mutex
 	// diskReadCount is the reads that have waited since periodStart, which is in the future after a read-ahead.
@@ -116,20 +119,6 @@ type readAheadFile struct {
 	lastWaitTime time.Duration
 	lastWaitEnd  int64
 	isQueued     bool
-}
-
-func (f *readAheadFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	r := f.readAhead
-	startTime := r.platform.Monotonic()
-	count, err := f.File.ReadAt(buffer, offset)
-	if now := r.platform.Monotonic(); now-startTime >= minDiskReadTime && f.recordDiskRead(offset, count, now) {
-		r.workers.Submit(func() {
-			if f.startLoad(r.platform.Monotonic()) {
-				r.loadTable(f.name)
-			}
-		})
-	}
-	return count, err
 }
 
 // recordDiskRead reports whether the table should now be queued for a worker.
@@ -147,7 +136,7 @@ func (f *readAheadFile) recordDiskRead(offset int64, size int, now time.Duration
 		return false
 	}
 	if f.size == 0 {
-		info, err := f.Stat()
+		info, err := f.file.Stat()
 		if err != nil {
 			return false
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine/internal/blockio"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 )
 
@@ -42,7 +43,7 @@ func (d *slowDisk) newReadAhead() *readAhead {
 func (d *slowDisk) openWatched(t *testing.T, r *readAhead, name string) vfs.File {
 	file, err := d.Open(name)
 	require.NoError(t, err)
-	return r.watchFile(name, file)
+	return blockio.NewDisk(blockio.Config{GetTime: d.Monotonic, IsPortable: true}).NewFile(file, r.watchFile(name, file))
 }
 
 type slowFile struct {
@@ -149,7 +150,7 @@ func newColdTables(t *testing.T) *coldTables {
 	c.slowDisk = &slowDisk{
 		FS:             vfs.NewMem(),
 		Platform:       c.world.NewProcess("store", transport.RoleNode),
-		readTime:       2 * minDiskReadTime,
+		readTime:       2 * blockio.MinDiskReadTime,
 		prefetchCounts: map[string]int{},
 	}
 	file, err := c.Create("table", vfs.WriteCategoryUnspecified)

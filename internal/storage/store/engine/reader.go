@@ -1,6 +1,9 @@
 package engine
 
-import "github.com/hollowbrook/hollowbrook/internal/storage/store/engine/internal/cache"
+import (
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine/internal/cache"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine/internal/lookup"
+)
 
 // PrefetchCount is about the number of loads from memory that a core can have in flight.
 const PrefetchCount = 32
@@ -11,11 +14,27 @@ type Source = cache.Source
 // Miss is the [Source] of a key whose state is on the disk.
 const Miss = cache.Miss
 
+// Cost is the work of the lookups of keys that have missed the cache.
+type Cost = lookup.Cost
+
+// Purpose says what a record is read for.
+type Purpose uint8
+
+// The purposes.
+const (
+	ForRead Purpose = iota
+	ForEntry
+)
+
+// LookupObserver receives each lookup that has searched blocks. It must not block, or keep key.
+type LookupObserver func(key []byte, purpose Purpose, cost Cost)
+
 // Reader reads single records at one entry, in two steps: first from memory, while the caller holds the mutex, and then
 // the misses from the disk, for which it need not. It may be used again after Close.
 type Reader struct {
-	engine *Engine
-	disk   diskReader
+	engine  *Engine
+	purpose Purpose
+	disk    diskReader
 }
 
 // NewReader returns a reader.
@@ -36,11 +55,13 @@ func (r *Reader) MayHaveChanged(key Key) bool { return r.engine.cache.MayHaveCha
 // OpenDisk fixes the version of the disk that has the misses, unless one is open. The caller has held the mutex since
 // those misses. The calls below need it.
 func (r *Reader) OpenDisk() (err error) {
-	if r.disk.Iterator == nil {
+	if !r.isDiskOpen() {
 		r.disk, err = r.engine.database.newPointReader()
 	}
 	return r.engine.checkCorruption(err)
 }
+
+func (r *Reader) isDiskOpen() bool { return r.disk.Iterator != nil }
 
 // PrefetchStored lets the next calls of GetStored, and of SelectBuckets with buckets, wait for memory at the same time.
 func (r *Reader) PrefetchStored(keys [][]byte, buckets []int64) { r.disk.lookups.Screen(keys, buckets) }
@@ -53,24 +74,43 @@ func (r *Reader) SelectBuckets(selected []int64, key []byte, buckets []int64) []
 
 // GetStored overwrites record with that of key, which has missed. The value is valid until r is used again.
 func (r *Reader) GetStored(key []byte, record *Record) error {
-	previousCount := r.CountSearches()
+	previous := r.GetCost()
 	err := r.disk.getRecord(key, record)
-	if observe := r.engine.observeLookup.Load(); observe != nil && r.CountSearches() > previousCount {
-		(*observe)(key, r.CountSearches()-previousCount)
-	}
+	total := r.GetCost()
+	r.reportLookup(key, Cost{
+		SearchCount:   total.SearchCount - previous.SearchCount,
+		DiskReadCount: total.DiskReadCount - previous.DiskReadCount,
+	})
 	return r.engine.checkCorruption(err)
 }
 
-// ObserveLookups makes every [Reader.GetStored] that searches blocks call observe, which must not block.
-func (e *Engine) ObserveLookups(observe func(key []byte, searchCount int)) {
-	e.observeLookup.Store(&observe)
+func (r *Reader) reportLookup(key []byte, cost Cost) {
+	if observe := r.engine.observeLookup.Load(); observe != nil && cost.SearchCount > 0 {
+		(*observe)(key, r.purpose, cost)
+	}
 }
 
-// CountSearches returns the blocks that have been searched since OpenDisk, or 0.
-func (r *Reader) CountSearches() int { return r.disk.lookups.SearchCount() }
+// ObserveLookups sets the observer of all readers.
+func (e *Engine) ObserveLookups(observe LookupObserver) { e.observeLookup.Store(&observe) }
 
-// ChargeSearches adds those blocks to [Engine.CountWork].
-func (r *Reader) ChargeSearches() { r.engine.lookupCount.Add(uint64(r.CountSearches())) }
+// GetCost returns that of the lookups since OpenDisk.
+func (r *Reader) GetCost() Cost { return r.disk.lookups.GetCost() }
+
+// CountSearches returns the blocks that those lookups have searched.
+func (r *Reader) CountSearches() int { return r.GetCost().SearchCount }
+
+// ChargeSearches adds their cost to [Engine.CountWork] and [Engine.MeasureDisk].
+func (r *Reader) ChargeSearches() {
+	if cost := r.GetCost(); cost.SearchCount > 0 {
+		r.engine.lookupCount.Add(uint64(cost.SearchCount))
+		r.engine.diskReadCount.Add(uint64(cost.DiskReadCount))
+	}
+}
+
+// MeasureDisk returns the disk reads that client operations have caused, and how many a second the disk can serve.
+func (e *Engine) MeasureDisk() (readCount uint64, maxReadRate float64) {
+	return e.diskReadCount.Load(), e.disk.GetMaxReadRate()
+}
 
 // Close releases the version of the disk, if one is open, and returns the error that stopped a read of it.
 func (r *Reader) Close() error { return r.engine.checkCorruption(r.disk.close()) }

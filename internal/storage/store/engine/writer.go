@@ -14,7 +14,7 @@ import (
 type Writer struct{ Reader }
 
 // NewWriter returns the writer.
-func (e *Engine) NewWriter() Writer { return Writer{e.NewReader()} }
+func (e *Engine) NewWriter() Writer { return Writer{Reader{engine: e, purpose: ForEntry}} }
 
 // HasCapacity reports whether the cache can take an entry with changes. If not, a checkpoint is in progress.
 func (w *Writer) HasCapacity() bool {

@@ -64,6 +64,9 @@ type Cache struct {
 	// olderSize is the bytes of older.
 	olderSize     int
 	evictionCount uint64
+	// staging is newest first. rotationCount counts the replacements of its older part.
+	staging       [2]stagingPart
+	rotationCount uint64
 }
 
 // New returns an empty cache that evicts clean layers to stay within budget bytes.
@@ -106,6 +109,9 @@ func (c *Cache) Get(key Key, record *Record) Source {
 			return ActiveLayer // There is no record to promote.
 		}
 		if index == len(c.older) {
+			if c.getStaged(key, record) {
+				return OlderLayer
+			}
 			return Miss
 		}
 		layer = c.older[index]
@@ -182,6 +188,7 @@ func (c *Cache) Trim() {
 		c.older = c.older[:last]
 		c.olderSize -= evicted.Size()
 		c.evictionCount++
+		c.trimStaging()
 		evicted.order.finishSorts() // No sort may read a chunk that is reused.
 		for _, chunk := range evicted.arena.chunks {
 			if len(chunk) == chunkSize {
@@ -194,12 +201,13 @@ func (c *Cache) Trim() {
 	}
 }
 
-// EvictionCount returns how many layers have been evicted. If it is equal at two misses of a key,
-// the key did not change in between.
+// EvictionCount returns how many layers have been evicted.
 func (c *Cache) EvictionCount() uint64 { return c.evictionCount }
 
 // ActiveSize returns the bytes of the active layer.
 func (c *Cache) ActiveSize() int { return c.active.Size() }
 
 // Size returns the bytes of the whole cache.
-func (c *Cache) Size() int { return c.ActiveSize() + c.olderSize + len(c.pool.chunks)*chunkSize }
+func (c *Cache) Size() int {
+	return c.ActiveSize() + c.olderSize + len(c.pool.chunks)*chunkSize + c.staging[0].getSize() + c.staging[1].getSize()
+}

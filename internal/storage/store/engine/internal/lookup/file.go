@@ -21,6 +21,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine/internal/blockio"
 )
 
 // fileOverhead is charged for each loaded file, for its descriptor, its bounds and its samples.
@@ -92,6 +93,43 @@ func (f *file) read(extent block.Handle, buffer *[]byte) bool {
 	f.mutex.RLock()
 	defer f.mutex.RUnlock()
 	return f.handle != nil && readExtent(f.handle, extent, buffer) == nil
+}
+
+// readOutcome is the result of [file.readInto].
+type readOutcome uint8
+
+const (
+	readFailed readOutcome = iota
+	readFromMemory
+	readFromDisk
+	readQueued
+)
+
+// readInto fills buffer with the bytes at offset. If batch is not nil, it may queue the read there instead.
+func (f *file) readInto(buffer []byte, offset int64, batch *blockio.Batch) readOutcome {
+	f.mutex.RLock()
+	defer f.mutex.RUnlock()
+	var count int
+	var isFromDisk bool
+	switch handle, canQueue := f.handle.(*blockio.File); {
+	case f.handle == nil:
+	case !canQueue:
+		count, _ = f.handle.ReadAt(buffer, offset) // The caller's own read reports the error.
+	case batch == nil:
+		count, isFromDisk, _ = handle.ReadExtent(buffer, offset)
+	case batch.Read(handle, buffer, offset):
+		return readFromMemory
+	default:
+		return readQueued
+	}
+	switch {
+	case count < len(buffer):
+		return readFailed
+	case isFromDisk:
+		return readFromDisk
+	default:
+		return readFromMemory
+	}
 }
 
 // initPairs verifies the data block of handle, with which data begins, and makes pairs its iterator.

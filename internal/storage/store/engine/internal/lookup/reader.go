@@ -1,10 +1,11 @@
 package lookup
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/sstable/rowblk"
+
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine/internal/blockio"
 )
 
 // maxRetainedBlockSize is the largest block that a reader keeps for each run.
@@ -22,7 +23,7 @@ type loadedBlock struct {
 type Reader struct {
 	index   *Index
 	version *version
-	// lastBlocks is the block that Get last read in each run, so ascending keys share reads.
+	// lastBlocks is the block that a lookup last read in each run, so ascending keys share reads.
 	lastBlocks []loadedBlock
 	largeBlock loadedBlock
 	// interval is that of the last key.
@@ -32,8 +33,13 @@ type Reader struct {
 	screened, single screening
 	bucketIndexes    bucketIndexCache
 	iterator         Iterator
-	// searchCount is the blocks that Get has searched.
-	searchCount int
+	cost             Cost
+	// searches is those of GetMany. waiting is the ones whose blocks are queued in batch, in the order of those reads.
+	searches   []search
+	waiting    []*search
+	unfinished []*search
+	batch      blockio.Batch
+	batchPairs rowblk.Iter
 	// estimate is a buffer of EstimateEnd.
 	estimate []byte
 }
@@ -49,44 +55,12 @@ func (x *Index) NewReader() *Reader {
 	reader.index = x
 	reader.version = v
 	reader.interval = 0
-	reader.searchCount = 0
+	reader.cost = Cost{}
 	if len(reader.lastBlocks) < len(v.runs) {
 		reader.lastBlocks = make([]loadedBlock, len(v.runs))
 	}
 	reader.screened.reset(nil, nil)
 	return reader
-}
-
-// Get returns key's value, which is valid until the next call.
-func (r *Reader) Get(key []byte) ([]byte, Result) {
-	if r == nil {
-		return nil, Unknown
-	}
-	hash := hashKey(key)
-	if k := r.screened.find(key, hash, false); k != nil && !k.mayExist {
-		return nil, Absent
-	}
-	r.loadCandidates(key, hash)
-	coefficients := getCoefficients(hash)
-	// Pebble decides which versions a range deletion hides.
-	isInDeletedSpan := false
-	for index := range r.candidates {
-		c := &r.candidates[index]
-		if c.metadata != nil && len(c.metadata.deletedSpans) > 0 {
-			isInDeletedSpan = isInDeletedSpan || c.metadata.deletedSpans.Contains(key)
-		}
-		if !c.rows.matches(coefficients) {
-			continue
-		}
-		r.searchCount++
-		if c.metadata == nil || isInDeletedSpan {
-			return nil, Unknown
-		}
-		if value, result, isFinal := r.searchTable(c, key); isFinal {
-			return value, result
-		}
-	}
-	return nil, Absent
 }
 
 // isAbsent reports whether key certainly has no value.
@@ -117,45 +91,12 @@ func (r *Reader) loadCandidates(key []byte, hash uint64) {
 	locateRows(r.candidates)
 }
 
-// searchTable looks for key in the block of c's table. Unless isFinal, older tables decide.
-func (r *Reader) searchTable(c *candidate, key []byte) (value []byte, result Result, isFinal bool) {
-	blocks := c.metadata.blocks
-	index := blocks.findBlock(key)
-	handle := blocks.getHandle(index)
-	last := &r.lastBlocks[c.runIndex]
-	if handle.Length > maxRetainedBlockSize {
-		last = &r.largeBlock
-	}
-	if last.file != c.file || last.index != index {
-		last.file = nil
-		if !c.file.read(handle, &last.buffer) || initPairs(&last.pairs, last.buffer, handle) != nil {
-			return nil, Unknown, true
-		}
-		last.file = c.file
-		last.index = index
-	}
-	pair := last.pairs.SeekGE(key, 0) // The newest version of a key comes first.
-	if pair == nil || !bytes.Equal(pair.K.UserKey, key) {
-		c.file.falsePositiveCount.Add(1)
-		return nil, Absent, false
-	}
-	result = classifyKind(pair.Kind())
-	switch result {
-	case Found:
-		return pair.InPlaceValue(), Found, true
-	case Deleted:
-		return nil, Absent, true
-	default:
-		return nil, Unknown, true
-	}
-}
-
-// SearchCount returns the number of blocks that Get has searched, or has left to Pebble.
-func (r *Reader) SearchCount() int {
+// GetCost returns that of the reader's lookups.
+func (r *Reader) GetCost() Cost {
 	if r == nil {
-		return 0
+		return Cost{}
 	}
-	return r.searchCount
+	return r.cost
 }
 
 // Close releases the reader.

@@ -68,7 +68,8 @@ func (s *screening) find(key []byte, hash uint64, hasBuckets bool) *screenedKey 
 	return nil
 }
 
-func setBucket(key []byte, bucket int64) {
+// SetBucket overwrites the bucket of key, a bucket key.
+func SetBucket(key []byte, bucket int64) {
 	binary.BigEndian.PutUint64(key[len(key)-layout.DigestSize-layout.BucketSize:], uint64(bucket))
 }
 
@@ -88,7 +89,7 @@ func (r *Reader) SelectBuckets(selected []int64, key []byte, buckets []int64) []
 	if r == nil || len(buckets) == 0 {
 		return append(selected, buckets...)
 	}
-	setBucket(key, buckets[0])
+	SetBucket(key, buckets[0])
 	if k := r.screened.find(key, hashKey(key), true); k != nil && slices.Equal(buckets, r.screened.buckets) {
 		return append(selected, k.buckets...)
 	}
@@ -144,13 +145,13 @@ func (k *screenedKey) matchCandidates(candidates []candidate, buckets []int64) {
 func (r *Reader) addBucketCandidates(k *screenedKey, buckets []int64) {
 	v := r.version
 	absence := v.findAbsence(k.hash)
-	defer setBucket(k.key, buckets[0])
+	defer SetBucket(k.key, buckets[0])
 	prefix, digest := layout.SplitBucketKey(k.key)
 	intervals := r.bucketIndexes.find(v, prefix, buckets)
 	if intervals == nil {
-		setBucket(k.key, buckets[0])
+		SetBucket(k.key, buckets[0])
 		interval := r.findInterval(k.key)
-		setBucket(k.key, buckets[len(buckets)-1])
+		SetBucket(k.key, buckets[len(buckets)-1])
 		if v.isInInterval(k.key, interval) { // The user key has few records.
 			r.addCandidates(interval, k.hash, absence, anyBucket)
 			return
@@ -161,7 +162,7 @@ func (r *Reader) addBucketCandidates(k *screenedKey, buckets []int64) {
 	for index, bucket := range buckets {
 		interval, isCertain := intervals[index].findInterval(abbreviation)
 		if !isCertain {
-			setBucket(k.key, bucket)
+			SetBucket(k.key, bucket)
 			interval = v.searchBounds(k.key)
 		}
 		r.addCandidates(interval, k.hash, absence, int32(index))
