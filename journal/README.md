@@ -65,6 +65,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [scan-cache](design/scan-cache.md): Scans among changing holds
 - [script-overload](design/script-overload.md): Scripts and departed clients under overload
 - [script-time](design/script-time.md): The time of a script that writes
+- [scripts-at-the-leader](design/scripts-at-the-leader.md): Scripts at the leader
 - [scripts](design/scripts.md): Redis scripts and transactions
 - [scrub](design/scrub.md): Scrub and comparison of replicas
 - [sessions](design/sessions.md): Deduplication of writes
@@ -220,7 +221,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [cancellation-detail-changes-on-replay](bugs/handoffs/cancellation-detail-changes-on-replay.md): An old cancellation replayed with another text
 - [cancelled-target-selected-again](bugs/handoffs/cancelled-target-selected-again.md): A drain selected the target of a cancelled handoff again and again
 - [divided-update-keeps-expired-handoff](bugs/handoffs/divided-update-keeps-expired-handoff.md): A target with over 4 MiB of routes keeps a cancelled handoff (open)
-- [export-waits-for-silent-replica](bugs/handoffs/export-waits-for-silent-replica.md): An import waits 8 s for a silent replica of its source (open)
+- [export-waits-for-silent-replica](bugs/handoffs/export-waits-for-silent-replica.md): An import waits 8 s for a silent replica of its source
 - [forgotten-abort-loses-range](bugs/handoffs/forgotten-abort-loses-range.md): A target reported an aborted move as imported, and then served the range empty
 - [handoff-calls-drained-source](bugs/handoffs/handoff-calls-drained-source.md): handoff-calls-drained-source
 - [handoff-drain-never-ends](bugs/handoffs/handoff-drain-never-ends.md): An accepted drain never ended if a route's load fitted on no single group

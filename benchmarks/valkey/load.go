@@ -109,7 +109,8 @@ func (m *measurement) runConnection(ctx context.Context, socket net.Conn, s send
 	for sendTime := time.Now(); (request.Buffer == nil || sendTime.Before(m.endTime)) && ctx.Err() == nil; {
 		if m.arrivals != nil {
 			var isOpen bool
-			if sendTime, isOpen = <-m.arrivals; !isOpen {
+			sendTime, isOpen = <-m.arrivals
+			if !isOpen {
 				break
 			}
 		}

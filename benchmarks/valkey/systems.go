@@ -124,7 +124,8 @@ func startHollowbrook(ctx context.Context, config settings, groupCount int) (sys
 			firstCPU := config.firstCPU + len(options.CPUs) + index*config.gatewayCores
 			gateway = newPinnedCommand(firstCPU, config.gatewayCores, arguments...)
 		}
-		if err = gateway.Start(); err == nil {
+		err = gateway.Start()
+		if err == nil {
 			gateways = append(gateways, gateway)
 			target.addresses = append(target.addresses, address)
 			err = target.waitForInfo(ctx, address, "role:master", 1)

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
+	"github.com/hollowbrook/hollowbrook/internal/access/gateway"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/process/serverconfig"
@@ -122,7 +123,12 @@ func newNodeCommand() *cobra.Command {
 			return fmt.Errorf("--memory-mib %d is outside [%d, %d]", *memoryMiB, node.MinMemoryBudget>>20, math.MaxInt32)
 		}
 		tuneNodeRuntime(*memoryMiB << 20)
-		running, err := node.Start(node.Config{Config: config, MemoryBudget: *memoryMiB << 20, CapacityLimit: *capacityLimit})
+		running, err := node.Start(node.Config{
+			Config:         config,
+			MemoryBudget:   *memoryMiB << 20,
+			CapacityLimit:  *capacityLimit,
+			NewInterpreter: gateway.NewInterpreter,
+		})
 		if err != nil {
 			return explainStartError(err)
 		}

@@ -8,6 +8,8 @@
 // A queue whose commits keep failing, because others write its keys, reserves those keys for its next round.
 // The requests of a queue take turns, and under overload the newest go first; see order.go.
 //
+// A round of scripts on a contended key runs at that key's leader instead; see delegation.go.
+//
 // Correctness rests only on the condition of the commit. Queues, cached records and reservations may be wrong or
 // duplicated, at the cost of a repeated round. A round that uses the time also needs locks; see instant.go.
 package combiner
@@ -105,6 +107,8 @@ type Request struct {
 	Jobs []Job
 	// Store runs the transactions of the rounds that begin with this request.
 	Store Store
+	// Leaders is nil if the jobs must run in the gateway.
+	Leaders LeaderStore
 	// Deadline is on the monotonic clock. No commit begins after StartLimit.
 	Deadline   time.Duration
 	StartLimit time.Duration
@@ -137,22 +141,36 @@ type Counters struct {
 	Jobs, Rounds atomic.Uint64
 	// Conflicts counts the rounds that were discarded because a record had changed.
 	Conflicts atomic.Uint64
+	// LeaderJobs is the part of Jobs that leaders have run. DeclinedRuns counts the rounds that came back instead.
+	LeaderJobs, DeclinedRuns atomic.Uint64
 }
 
 // Combiner is safe for concurrent use. It has one goroutine for each queue that is not empty.
 type Combiner struct {
 	Counters Counters
-	platform platform.Platform
-	memory   *budget.Budget
+	// Scheduler may be replaced before the first request.
+	Scheduler Scheduler
+	platform  platform.Platform
+	memory    *budget.Budget
 
 	// mutex also guards the fields of the queues that say so.
 	mutex  sync.Mutex
 	owners map[string]*keyOwner
+	// contentions is by key, and suspensions by the digest of a script.
+	contentions map[string]contention
+	suspensions map[string]suspension
 }
 
 // New returns a combiner that charges memory for the values that it holds.
 func New(clock platform.Platform, memory *budget.Budget) *Combiner {
-	return &Combiner{platform: clock, memory: memory, owners: map[string]*keyOwner{}}
+	return &Combiner{
+		Scheduler:   goroutineScheduler{},
+		platform:    clock,
+		memory:      memory,
+		owners:      map[string]*keyOwner{},
+		contentions: map[string]contention{},
+		suspensions: map[string]suspension{},
+	}
 }
 
 // maxLateness bounds how long after its deadline a request may still wait behind others.
@@ -172,7 +190,7 @@ func (c *Combiner) Submit(request *Request) {
 	q := c.findQueue(request)
 	if q == nil {
 		q = newQueue(c)
-		go q.runRounds()
+		c.Scheduler.Start(q.runRounds)
 	}
 	c.addRequest(q, request)
 }

@@ -207,7 +207,9 @@ func (q *queue) repeatAtInstant(store Store, shared Reservation, jobCount int) i
 		hasSameRecords := !v.hasChanged(records)
 		isCurrent := !v.isTimeOutdated() && (!v.needsLocks() || v.locks.time <= v.time && hasSameRecords)
 		if isCurrent {
-			time.Sleep(min(v.instantTime-clock.Monotonic(), getTimeLeft()))
+			if delay := min(v.instantTime-clock.Monotonic(), getTimeLeft()); delay > 0 {
+				q.combiner.Scheduler.Wait(nil, delay)
+			}
 			break
 		}
 		var lead time.Duration

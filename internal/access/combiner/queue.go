@@ -30,6 +30,13 @@ type queuedJob struct {
 	hasWritten bool
 	// isStalled is set if a key of the job has not answered. It then joins no earlier job's round.
 	isStalled bool
+	// anchor is nil, or an unlisted key at whose leader the job should run, unless isDeclined is set.
+	anchor     []byte
+	isDeclined bool
+	// computedLoadCount counts the runs that have lacked an unlisted key.
+	computedLoadCount int
+	// mayWrite is set if the job's last call for a leader was not read-only.
+	mayWrite bool
 }
 
 // queue runs the jobs that share keys. Its fields belong to its goroutine unless they say otherwise.
@@ -46,6 +53,8 @@ type queue struct {
 	// conflictCount counts the conflicts since the last commit, and firstConflictTime is the time of the first.
 	conflictCount     int
 	firstConflictTime time.Duration
+	// failedRunCount counts the runs at a leader since the last that has committed.
+	failedRunCount int
 	// lastLockedKeys has the locks of the last round, if that has needed them and has committed.
 	lastLockedKeys [][]byte
 	// isBacklogged is set if the last round had no capacity for all jobs that were waiting.
@@ -71,7 +80,7 @@ func (q *queue) runRounds() {
 	for q.takeRequests() {
 		q.failExpiredJobs()
 		q.orderJobs()
-		if len(q.jobs) > 0 {
+		if len(q.jobs) > 0 && !q.delegateRound() && len(q.jobs) > 0 {
 			q.runRound()
 		}
 	}
@@ -162,33 +171,45 @@ func (q *queue) runRound() {
 	q.lastLockedKeys = nil
 	jobCount = q.repeatAtInstant(store, reservation, jobCount)
 	q.isBacklogged = jobCount > 0 && jobCount < len(q.jobs) && !q.jobs[jobCount].isStalled
-	deadline, startLimit := getEarliestLimits(q.jobs[:jobCount])
-	if q.isReordered {
-		deadline, _ = getEarliestLimits(q.jobs) // Older jobs wait behind the commit.
-	}
-	if jobCount == 0 || q.combiner.platform.Monotonic() >= startLimit {
+	deadline, canStart := q.getCommitDeadline(jobCount)
+	if !canStart {
 		return
 	}
+	previousConflictKey := q.view.lastConflictKey
 	isCommitted, err := q.view.commit(store, reservation, deadline)
-	counters := &q.combiner.Counters
 	switch {
 	case err != nil:
 		q.finishJobs(jobCount, err)
 	case isCommitted:
-		counters.Rounds.Add(1)
-		counters.Jobs.Add(uint64(jobCount))
-		q.finishJobs(jobCount, nil)
-		q.conflictCount = 0
+		q.recordCommit(jobCount)
 		if q.view.needsLocks() {
 			q.lastLockedKeys = q.view.locks.keys
 		}
 	default:
-		counters.Conflicts.Add(1)
+		q.combiner.Counters.Conflicts.Add(1)
 		if q.conflictCount == 0 {
 			q.firstConflictTime = q.combiner.platform.Monotonic()
 		}
 		q.conflictCount++
+		q.recordContention(previousConflictKey)
 	}
+}
+
+// getCommitDeadline returns the deadline of the commit of the first jobCount jobs, and whether that may start.
+func (q *queue) getCommitDeadline(jobCount int) (deadline time.Duration, canStart bool) {
+	deadline, startLimit := getEarliestLimits(q.jobs[:jobCount])
+	if q.isReordered {
+		deadline, _ = getEarliestLimits(q.jobs) // Older jobs wait behind the commit.
+	}
+	return deadline, jobCount > 0 && q.combiner.platform.Monotonic() < startLimit
+}
+
+// recordCommit ends the first jobCount jobs, which have committed.
+func (q *queue) recordCommit(jobCount int) {
+	q.combiner.Counters.Rounds.Add(1)
+	q.combiner.Counters.Jobs.Add(uint64(jobCount))
+	q.finishJobs(jobCount, nil)
+	q.conflictCount = 0
 }
 
 // runJobs returns the number of jobs, at the front of the queue, whose effects the view has: maxCount at most.
@@ -197,7 +218,8 @@ func (q *queue) runJobs(store Transactor, maxCount int) (jobCount int) {
 	startTime := clock.Monotonic()
 	for jobCount < min(len(q.jobs), maxCount) {
 		now := clock.Monotonic()
-		if jobCount > 0 && (len(q.view.used) > q.view.targetKeyCount || now-startTime >= maxRunTime) {
+		isSlow := now-startTime >= maxRunTime || q.view.isSpeculative && q.view.runTime >= targetEvaluationTime
+		if jobCount > 0 && (len(q.view.used) > q.view.targetKeyCount || isSlow) {
 			break
 		}
 		var err error
@@ -217,6 +239,8 @@ func (q *queue) runJobs(store Transactor, maxCount int) (jobCount int) {
 				break
 			} else if q.view.missingKey != nil && q.followMissingKey(jobCount) {
 				continue
+			} else if q.anchorMissingKey(jobCount) {
+				break
 			}
 			err = q.loadRecords(store, jobCount)
 			if jobCount == 0 {
@@ -233,7 +257,7 @@ func (q *queue) runJobs(store Transactor, maxCount int) (jobCount int) {
 			jobCount++
 		case errors.Is(err, ErrPostponed):
 			q.postponeJobs(jobCount)
-		case jobCount > 0:
+		case jobCount > 0, errors.Is(err, errDeclined):
 			return jobCount // The job may succeed as the first of a round, with all of its limits.
 		default:
 			q.finishJobs(1, getRefusal(err))

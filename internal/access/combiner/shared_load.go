@@ -73,29 +73,24 @@ func (l sharedLoader) Transact(gets []wire.Operation, bounds wire.TimeBounds, de
 		gets[index].Key = bytes.Clone(gets[index].Key) // An abandoned load outlives its jobs.
 	}
 	var outcome Outcome
-	done := make(chan error, 1)
-	go func() {
-		var err error
+	var err error
+	done := make(chan struct{})
+	scheduler := l.queue.combiner.Scheduler
+	scheduler.Start(func() {
 		outcome, err = l.store.Transact(gets, bounds, deadline)
-		done <- err
-	}()
+		close(done)
+	})
 	delay := max((deadline-l.queue.combiner.platform.Monotonic())/probeDivisor, minProbeDelay)
-	select {
-	case err := <-done:
+	if scheduler.Wait(done, delay) {
 		return outcome, err
-	case <-time.After(delay):
 	}
 	answers := l.startProbes(gets, deadline)
-	for {
-		select {
-		case err := <-done:
-			return outcome, err
-		case <-time.After(delay):
-			if l.markStalledJob(answers) {
-				return Outcome{}, errJobStalled
-			}
+	for !scheduler.Wait(done, delay) {
+		if l.markStalledJob(answers) {
+			return Outcome{}, errJobStalled
 		}
 	}
+	return outcome, err
 }
 
 // startProbes returns, by key, whether a get of that key alone has succeeded.
@@ -104,11 +99,11 @@ func (l sharedLoader) startProbes(gets []wire.Operation, deadline time.Duration)
 	for _, get := range gets {
 		hasAnswered := &atomic.Bool{}
 		answers[string(get.Key)] = hasAnswered
-		go func() {
+		l.queue.combiner.Scheduler.Start(func() {
 			probe := wire.Operation{Opcode: wire.OpGet, Flags: wire.FlagOmitValues, Key: get.Key}
 			_, err := l.store.Transact([]wire.Operation{probe}, wire.TimeBounds{}, deadline)
 			hasAnswered.Store(err == nil)
-		}()
+		})
 	}
 	return answers
 }

@@ -29,7 +29,9 @@ const (
 
 // Time returns the round's instant in Unix milliseconds. It is meaningless if [View.Err] is set afterwards.
 func (v *View) Time() int64 {
-	if v.err == nil && !v.hasLoaded {
+	if v.isSpeculative {
+		v.Fail(errDeclined)
+	} else if v.err == nil && !v.hasLoaded {
 		v.missingKey = nil
 		v.err = errNotLoaded
 	}
@@ -49,12 +51,20 @@ func (v *View) GetExpiryOrigin(key []byte, isAbsolute bool) int64 {
 	return v.time
 }
 
+// UseExpiry must follow an operation on key whose ExpiresAt, even if that is 0, affects the outcome of the job.
+func (v *View) UseExpiry(key []byte) {
+	if e := v.getEntry(key); v.err == nil && !e.isExpirySet {
+		e.isExpiryRead = true
+	}
+}
+
 // MoveRecord gives target the value and the expiry of source, which exists, and deletes source.
 func (v *View) MoveRecord(source, target []byte) {
 	record := v.GetRecord(source)
 	if v.err != nil {
 		return
 	}
+	v.UseExpiry(source)
 	put := wire.Operation{Opcode: wire.OpPut, Key: target, Value: record.Value}
 	if e := v.getEntry(source); e.expiryOrigin == expiryRelative {
 		put.Expiry = e.pending.ExpiresAt

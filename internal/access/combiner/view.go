@@ -40,6 +40,8 @@ type entry struct {
 	absenceRevision uint64
 	// isFresh is set if stored is from the round's instant, and isLate if it is from a later time.
 	isFresh, isLate bool
+	// isPrepared is set, at a leader, for a key of another group that the program contains.
+	isPrepared bool
 	// undoRun is the last run that has saved the entry's change in the undo log.
 	undoRun uint64
 	change
@@ -54,6 +56,8 @@ type change struct {
 	expiryOrigin expiryOrigin
 	// isAbsenceWatched is set if the outcome of a job depends on absenceRevision.
 	isAbsenceWatched bool
+	// isExpiryRead is set if the outcome of a job depends on the stored expiry, and isExpirySet once that is replaced.
+	isExpiryRead, isExpirySet bool
 	// ownsValue is set if the value of pending shares no memory with stored.
 	ownsValue bool
 }
@@ -70,6 +74,11 @@ type View struct {
 	memory  *budget.Budget
 	clock   platform.Platform
 	entries map[string]*entry
+	// source is nil, except at a leader. refusal is why the last run there has failed.
+	source  semantics.RecordSource
+	refusal wire.RunOutcome
+	// isSpeculative is set if the round has no instant, because a leader commits it.
+	isSpeculative bool
 	// used has the entries that the commit names, in the order of their first use.
 	used []*entry
 	// time is the round's instant in Unix milliseconds, and pastExpiry until hasLoaded is set. The store has reached it
@@ -170,6 +179,7 @@ func (v *View) applyOperation(operation *wire.Operation, isValueOwned bool) *wir
 	if e == nil {
 		return &v.evaluation.Result
 	}
+	e.isExpiryRead = e.isExpiryRead || operation.ExpiryCondition != 0 && !e.isExpirySet
 	current := v.getCurrentRecord(e, operation)
 	if v.err == nil && v.evaluation.Evaluate(operation, &current, v.time, pendingRevision) {
 		v.recordWrite(e, operation, &current, isValueOwned)
@@ -180,14 +190,17 @@ func (v *View) applyOperation(operation *wire.Operation, isValueOwned bool) *wir
 	return &v.evaluation.Result
 }
 
-// useEntry returns the entry that operation runs on, or nil if the run has ended.
+// useEntry returns the entry that operation runs on, or nil if the run has ended. Every key of a job passes it, in a
+// gateway and at a leader.
 func (v *View) useEntry(operation *wire.Operation) *entry {
 	if v.err != nil {
 		return nil
 	}
 	e := v.getEntry(operation.Key)
 	isRead := !e.isWritten && !operation.IsBlindPut()
-	if isRead && !e.isLoaded {
+	if v.source != nil && !v.readSource(e, isRead) {
+		return nil
+	} else if isRead && !e.isLoaded {
 		v.missingKey = e.key
 		v.err = errNotLoaded
 		return nil
@@ -226,6 +239,7 @@ func (v *View) recordWrite(e *entry, operation *wire.Operation, previous *semant
 		}
 	}
 	if !next.Present || semantics.SetsExpiry(operation, previous, v.time) {
+		e.isExpirySet = true
 		switch {
 		case next.ExpiresAt == 0:
 			e.expiryOrigin = expiryStored
@@ -272,6 +286,13 @@ func (v *View) beginRound(isRepeat bool) {
 	}
 	clear(v.used)
 	v.used = v.used[:0]
+}
+
+// forgetRecords begins a round without records.
+func (v *View) forgetRecords() {
+	clear(v.entries)
+	v.beginRound(false)
+	_ = v.settleMemory(0) // It only shrinks.
 }
 
 func (v *View) dropRecords() {
@@ -415,17 +436,12 @@ func (v *View) commit(store Store, reservation Reservation, deadline time.Durati
 		return true, nil
 	}
 	transactor := v.prepareCommit(store, reservation)
-	operations := make([]wire.Operation, len(v.used))
-	for index, e := range v.used {
-		operations[index] = v.getOperation(e)
-	}
-	outcome, err := transactor.Transact(operations, v.getTimeBounds(), deadline)
+	outcome, err := transactor.Transact(v.listOperations(), v.getTimeBounds(), deadline)
 	if err == nil && outcome.Status == wire.StatusOK {
 		for index, e := range v.used {
 			e.recordCommit(&outcome.Results[index])
 		}
-		v.contendedKeys = nil
-		v.targetKeyCount = min(v.targetKeyCount+v.targetKeyCount/2+1, wire.MaxTransactionKeyCount)
+		v.growRounds()
 		return true, nil
 	}
 	if err == nil && outcome.Status == wire.StatusConditionFailed {
@@ -444,6 +460,21 @@ func (v *View) commit(store Store, reservation Reservation, deadline time.Durati
 		err = getRefusal(newStatusError(outcome.Status))
 	}
 	return false, err
+}
+
+// listOperations returns the steps of the commit.
+func (v *View) listOperations() []wire.Operation {
+	operations := make([]wire.Operation, len(v.used))
+	for index, e := range v.used {
+		operations[index] = v.getOperation(e)
+	}
+	return operations
+}
+
+// growRounds follows a commit.
+func (v *View) growRounds() {
+	v.contendedKeys = nil
+	v.targetKeyCount = min(v.targetKeyCount+v.targetKeyCount/2+1, wire.MaxTransactionKeyCount)
 }
 
 // prepareCommit returns what runs the commit, and moves the key that it needs first to the front of v.used.

@@ -58,6 +58,8 @@ type callState struct {
 	reservation *Reservation
 	// lock is Transaction.Lock.
 	lock *LockRequest
+	// commitSender is Transaction.CommitSender.
+	commitSender Sender
 	// size is what the call has added to Coordinator.pendingBytes.
 	size int
 	// operation and outcome are fields because a pointer to either escapes.
@@ -140,6 +142,7 @@ func (c *Coordinator) startCall(
 	}
 	started.reservation = transaction.Reservation
 	started.lock = transaction.Lock
+	started.commitSender = transaction.CommitSender
 	switch {
 	case started.lock != nil:
 		startLocking(started)

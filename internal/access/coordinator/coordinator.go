@@ -84,6 +84,8 @@ type Transaction struct {
 	Reservation *Reservation
 	// IsLookup makes the call only read the record of IdempotencyKey. Without one, it fails as not applied.
 	IsLookup bool
+	// CommitSender, unless nil, takes the OpCommit of two phases. The anchor is then the first key.
+	CommitSender Sender
 }
 
 // FirstAttempt is the fields of [wire.Options] that describe the first call with an idempotency key.

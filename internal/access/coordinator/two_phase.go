@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"time"
@@ -56,7 +57,7 @@ func startTwoPhaseCommit(c *call, steps []step, hasBegun bool) {
 // planAttempt selects the anchor of the next attempt, and passes that to its gates.
 func (t *twoPhaseCommit) planAttempt() {
 	anchor := &t.steps[0] // An idempotency record is under the anchor, so that must not depend on routes.
-	if !t.isIdempotent() && t.lock == nil && (t.reservation == nil || t.isReadOnly) {
+	if !t.isIdempotent() && t.lock == nil && t.commitSender == nil && (t.reservation == nil || t.isReadOnly) {
 		anchor = t.coordinator.contendedKeys.selectAnchor(t.steps)
 	}
 	t.plan = newPlan(t.steps, anchor)
@@ -209,7 +210,7 @@ func (t *twoPhaseCommit) submitCommit(value []byte, limit uint32, bounds wire.Ti
 	}
 	commit := t.newOperation(wire.OpCommit, t.anchor, value, limit)
 	commit.TimeBounds = bounds
-	if err := t.sender.Submit(commit, t.deadline, callback, 0); err != nil {
+	if err := cmp.Or(t.commitSender, t.sender).Submit(commit, t.deadline, callback, 0); err != nil {
 		callback(0, nil, err)
 	}
 }

@@ -3,7 +3,6 @@ package gateway
 import (
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
@@ -118,13 +117,22 @@ func newEvalHandler(getScript func(c *scope, argument []byte) *script.Script, is
 			startTime := c.server.platform.Monotonic()
 			outer.view.Fail(pool.Run(&script.Call{
 				Script: compiled, Keys: keys, Arguments: values, Host: host,
-				Seed:    rand.NewPCG(outer.job.seed, c.scriptCount).Uint64(),
+				Seed:    outer.job.getScriptSeed(c.scriptCount),
 				Timeout: outer.timeLimit - startTime,
 			}, c.reply()))
 			if outer.view.StartsRound() {
 				pool.slots.recordRunTime(c.server.platform.Monotonic() - startTime)
 			}
 		})
+		if c.run == nil {
+			jobs := c.connection.pipeline.batch.jobs
+			jobs[len(jobs)-1].eval = evalCommand{
+				sourceOrDigest: sourceOrDigest,
+				values:         values,
+				hasSource:      resp.HasScriptSource(arguments[0]),
+				isReadOnly:     isReadOnly,
+			}
+		}
 	}
 }
 
@@ -160,8 +168,13 @@ func (c *scope) acquireScriptSlot() *scriptPool {
 
 // RunCommand implements [script.Host].
 func (r *jobRun) RunCommand(arguments [][]byte) (reply []byte, err error) {
+	return r.runEntry(findCommand(arguments[0]), arguments)
+}
+
+// runEntry runs a command of a script. entry is nil if it is unknown.
+func (r *jobRun) runEntry(entry *command, arguments [][]byte) (reply []byte, err error) {
 	r.output.Buffer = r.output.Buffer[:0]
-	switch entry := findCommand(arguments[0]); {
+	switch {
 	case entry == nil:
 		r.output.WriteError(fmt.Sprintf("ERR Unknown command '%s' called from script",
 			strings.ToUpper(truncateArgument(arguments[0]))))

@@ -41,6 +41,7 @@ type job struct {
 	parent  int
 	keys    [][]byte
 	command func(c *scope)
+	eval    evalCommand
 	kind    jobKind
 	role    transport.Role
 	isRESP3 bool
@@ -198,6 +199,18 @@ func (s clusterStore) Transact(
 	return outcome.Outcome, err
 }
 
+// submitOperation repeats a refused submission for as long as that may help.
+func (s clusterStore) submitOperation(
+	operation *wire.Operation, deadline time.Duration, callback dispatch.Callback, token uint64,
+) error {
+	refusal := s.caller.Submit(operation, deadline, callback, token)
+	for refusal != nil && s.connection.server.canRetrySubmission(refusal, deadline) {
+		time.Sleep(pollInterval)
+		refusal = s.caller.Submit(operation, deadline, callback, token)
+	}
+	return refusal
+}
+
 // storeOutcome is a copy of a [coordinator.Outcome].
 type storeOutcome struct {
 	combiner.Outcome
@@ -235,7 +248,7 @@ func (s clusterStore) runTransaction(
 	failure := make(chan error, 1)
 	callback := func(_ uint64, outcome *coordinator.Outcome, err error) {
 		if err == nil {
-			copied = storeOutcome{copyOutcome(outcome), outcome.Reservation}
+			copied = storeOutcome{CopyOutcome(outcome), outcome.Reservation}
 		}
 		failure <- err
 	}
@@ -251,7 +264,8 @@ func (s clusterStore) runTransaction(
 	}
 }
 
-func copyOutcome(outcome *coordinator.Outcome) combiner.Outcome {
+// CopyOutcome returns an outcome that outlasts the callback.
+func CopyOutcome(outcome *coordinator.Outcome) combiner.Outcome {
 	results := []wire.Result{outcome.Failure}
 	if outcome.Status == wire.StatusOK {
 		results = slices.Clone(outcome.Results)

@@ -176,6 +176,7 @@ func (b *batch) submitJobs() {
 		if requestByRoot[root] == nil {
 			requestByRoot[root] = &combiner.Request{
 				Store:            store,
+				Leaders:          store.getLeaders(role),
 				Deadline:         b.deadline,
 				StartLimit:       startLimit,
 				CanRenewDeadline: canRenewDeadline,

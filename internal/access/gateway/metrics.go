@@ -57,6 +57,8 @@ func newMetrics(s *Server, registerer prometheus.Registerer) *metrics {
 		func() uint64 { return writers.Rounds.Load() + readers.Rounds.Load() })
 	addCounter("script_conflicts_total", "Rounds that ran again because a key had changed.",
 		func() uint64 { return writers.Conflicts.Load() + readers.Conflicts.Load() })
+	addCounter("script_leader_jobs_total", "Scripts that a leader has run and committed.", writers.LeaderJobs.Load)
+	addCounter("script_declined_runs_total", "Rounds that a leader has left to the gateway.", writers.DeclinedRuns.Load)
 	addEngineCounter := func(name, help string, selectCounter func(dispatch.Counters) uint64) {
 		addCounter(name, help, func() uint64 { return s.sumCounters(selectCounter) })
 	}

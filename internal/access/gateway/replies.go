@@ -139,6 +139,9 @@ func newRangeReply(first, last int64) replyFunc {
 func newExpiryReply(format expiryFormat) replyFunc {
 	return newReply(func(output *resp.Writer, s *batchOperation) {
 		expiry := s.result.ExpiresAt
+		if s.view != nil {
+			s.view.UseExpiry(s.request.Key)
+		}
 		if !s.result.Found || expiry == 0 {
 			output.WriteInteger(countIf(s.result.Found) - 2)
 			return

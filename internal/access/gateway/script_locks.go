@@ -76,12 +76,7 @@ func (l scriptLocks) createGuards(
 		watch := wire.NewWatch(gets[index].Key)
 		watch.Flags |= wire.FlagGuard
 		pending.Add(1)
-		refusal := l.caller.Submit(&watch, deadline, storeRevision, uint64(index))
-		for refusal != nil && l.connection.server.canRetrySubmission(refusal, deadline) {
-			time.Sleep(pollInterval)
-			refusal = l.caller.Submit(&watch, deadline, storeRevision, uint64(index))
-		}
-		if refusal != nil {
+		if refusal := l.submitOperation(&watch, deadline, storeRevision, uint64(index)); refusal != nil {
 			storeRevision(uint64(index), nil, refusal)
 			break
 		}

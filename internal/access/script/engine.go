@@ -52,10 +52,11 @@ type Script struct {
 	Digest string
 	// IsReadOnly is set if the first line declares the flag no-writes.
 	IsReadOnly bool
-	prototype  *lua.FunctionProto
-	size       int
-	// source replaces prototype in an entry of [Engine.StoreSource].
-	source []byte
+	// Source is the text of the script.
+	Source []byte
+	// prototype is nil in an entry of [Engine.StoreSource].
+	prototype *lua.FunctionProto
+	size      int
 }
 
 // Size returns the memory of the script in bytes.
@@ -69,6 +70,10 @@ type Call struct {
 	Timeout         time.Duration
 	// Seed is that of math.random. With equal seeds and equal replies, two runs make equal calls.
 	Seed uint64
+	// IsInterrupted, unless nil, replaces Timeout. It is called once in pollStepCount steps of the script.
+	IsInterrupted func() bool
+	// MaxAllocatedBytes is 0, or a lower limit than the constant.
+	MaxAllocatedBytes int
 }
 
 // Config configures an [Engine].
@@ -111,14 +116,14 @@ func (e *Engine) StoreSource(source []byte) {
 		return
 	}
 	if digest := ComputeDigest(source); e.Find(digest) == nil && e.FindSource(digest) == nil {
-		e.addEntry(&Script{Digest: sourcePrefix + string(digest), size: size, source: bytes.Clone(source)})
+		e.addEntry(&Script{Digest: sourcePrefix + string(digest), size: size, Source: bytes.Clone(source)})
 	}
 }
 
 // FindSource returns what [Engine.StoreSource] has cached for digest, or nil. The caller must not modify it.
 func (e *Engine) FindSource(digest []byte) []byte {
 	if entry := e.findEntry(sourcePrefix, digest); entry != nil {
-		return entry.source
+		return entry.Source
 	}
 	return nil
 }
@@ -154,6 +159,7 @@ func (e *Engine) Load(source []byte) (*Script, error) {
 		return nil, fmt.Errorf("the compiled script has %d bytes, the cache has %d", compiled.size, e.config.CacheBytes)
 	}
 	compiled.Digest = string(digest)
+	compiled.Source = bytes.Clone(source)
 	e.addEntry(compiled)
 	return compiled, nil
 }
@@ -238,7 +244,7 @@ func compileScript(source string) (compiled *Script, err error) {
 	if err != nil {
 		return nil, errors.New("Error compiling script (new function): " + strings.TrimSpace(err.Error()))
 	}
-	compiled.size += len(source) + cacheEntryBytes
+	compiled.size += 2*len(source) + cacheEntryBytes
 	return compiled, nil
 }
 

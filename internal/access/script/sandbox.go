@@ -1,6 +1,7 @@
 package script
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -17,6 +18,9 @@ const (
 	freeBytes       = 64 << 10
 	reservationStep = 256 << 10
 )
+
+// pollStepCount is the number of calls of CheckInterrupt for each one of [Call.IsInterrupted].
+const pollStepCount = 16
 
 // stringBytes is what a run is charged for a string, besides its bytes.
 const stringBytes = 32
@@ -51,6 +55,7 @@ type runState struct {
 	// randomState is that of math.random.
 	randomState uint64
 	isRESP3     bool
+	stepCount   uint
 }
 
 func newSandbox(memory *budget.Budget) *sandbox {
@@ -69,9 +74,12 @@ func newSandbox(memory *budget.Budget) *sandbox {
 func (s *sandbox) run(call *Call, timeout time.Duration, output *resp.Writer) (isReusable bool, err error) {
 	s.runState = runState{call: call, output: output, randomState: rand.NewPCG(call.Seed, 0).Uint64()}
 	replyStart := len(output.Buffer)
-	s.timer.Reset(timeout)
+	hasTimer := call.IsInterrupted == nil
+	if hasTimer {
+		s.timer.Reset(timeout)
+	}
 	failure, err := s.callMain()
-	isReusable = s.timer.Stop() && !errors.Is(err, errInterpreterDefect)
+	isReusable = (!hasTimer || s.timer.Stop()) && !errors.Is(err, errInterpreterDefect)
 	if failure != nil || err != nil {
 		output.Buffer = output.Buffer[:replyStart]
 	}
@@ -142,7 +150,7 @@ func (s *sandbox) Charge(size int) {
 		return
 	}
 	excess = max(excess, reservationStep)
-	if s.allocatedBytes > MaxAllocatedBytes {
+	if s.allocatedBytes > cmp.Or(s.call.MaxAllocatedBytes, MaxAllocatedBytes) {
 		stopRun(ErrMemoryLimit)
 	} else if !s.memory.Reserve(excess, budget.Large) {
 		stopRun(ErrNoMemory)
@@ -155,7 +163,9 @@ func stopRun(cause error) { panic(stopSignal{cause}) }
 
 // CheckInterrupt ends a run whose time is over. Each loop of a library function calls it, or Charge.
 func (s *sandbox) CheckInterrupt() {
-	if s.isExpired.Load() {
+	s.stepCount++
+	isPolled := s.stepCount%pollStepCount == 0 && s.call != nil && s.call.IsInterrupted != nil
+	if s.isExpired.Load() || isPolled && s.call.IsInterrupted() {
 		stopRun(ErrTimeLimit)
 	}
 }

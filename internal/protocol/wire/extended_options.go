@@ -31,6 +31,8 @@ func (o *Operation) GetMinClusterVersion() uint32 {
 		return uint32(version.Stamps)
 	case o.Fence.Job != 0:
 		return uint32(version.FencingTokens)
+	case o.Opcode == OpRun || o.hasReply():
+		return uint32(version.LeaderRuns)
 	case o.IsBulkCommit():
 		return uint32(version.BulkTransactions)
 	}

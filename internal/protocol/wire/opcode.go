@@ -22,6 +22,8 @@ const (
 	OpFinish   // Writes or discards the intent of Key, if it has the ID.
 	OpResolve  // Finds the commit record under the anchor Key, or else prevents the commit.
 	OpForget   // Deletes the commit record under the anchor Key.
+
+	OpRun // Evaluates scripts at the leader of Key, and commits their effects. Value is an encoded [Run].
 )
 
 // The values of these opcodes occur in no encoding: see shared_encodings.go. A new opcode belongs in the list above.
@@ -97,6 +99,7 @@ var opcodeTable = [256]opcodeProperties{
 	OpScan: {
 		name: "scan", flags: recordFlags, costClass: CostScan, maxKeySize: MaxKeySize + 1, maxValueSize: MaxKeySize + 1,
 	},
+	OpRun: describeOpcode("run", traitWrite, FlagCounted, CostWrite),
 
 	OpCommit:       describeTransactional("commit", traitWrite|traitHasSteps|traitTransactionRecord, FlagBulk),
 	OpMultiGet:     describeTransactional("multi_get", traitHasSteps, 0),

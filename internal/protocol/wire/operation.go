@@ -198,6 +198,8 @@ func (o *Operation) Validate() error {
 		return newInvalidError("scan limit %d is outside [1, %d]", int64(o.Limit), MaxScanLimit)
 	case properties.traits&traitTransactional != 0:
 		return o.validateTransaction()
+	case o.Opcode == OpRun:
+		return o.validateRun()
 	case o.Opcode == OpWatch || o.Flags > flagExtended:
 		return o.validateSharedEncoding()
 	}

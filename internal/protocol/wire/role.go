@@ -7,7 +7,7 @@ func (o *Operation) NeedsWriteRole() bool {
 		return o.Opcode.IsWrite() && o.Opcode != OpWatch
 	}
 	transaction := o.GetTransaction()
-	isDecision := len(transaction.Participants) > 0 || transaction.CommitTime != 0
+	isDecision := len(transaction.Participants) > 0 || transaction.CommitTime != 0 || len(transaction.Reply) > 0
 	changesTable := isDecision || (o.Opcode.IsCleanup() && o.Opcode != OpFinish)
 	return changesTable || o.IsExclusive || len(o.IdempotencyKey) > 0 || transaction.HasWriteStep()
 }

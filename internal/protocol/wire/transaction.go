@@ -118,6 +118,9 @@ type Transaction struct {
 	CommitTime int64
 	// CommitStamp accompanies CommitTime: see [Result.GetCommitStamp]. All writes of the transaction have this stamp.
 	CommitStamp Stamp
+	// Reply, unless it is empty, replaces [TransactionResult.Steps] in the result of a successful OpCommit. The commit
+	// is then deduplicated even if it only reads. See [Run].
+	Reply []byte
 }
 
 // The optional fields of a transaction, in the order of their encoding. The steps follow them.
@@ -131,8 +134,9 @@ const (
 	transactionHoldsNoLock
 	transactionHasFailed
 	transactionHasCommitStamp
+	transactionHasReply
 
-	allTransactionFields = transactionHasCommitStamp<<1 - 1
+	allTransactionFields = transactionHasReply<<1 - 1
 )
 
 // Append appends the encoded transaction to buffer. The steps come last, so a caller may leave Steps empty and
@@ -146,6 +150,9 @@ func (t *Transaction) Append(buffer []byte) []byte {
 		bitIf(t.HoldsNoLock, transactionHoldsNoLock) | bitIf(t.HasFailed, transactionHasFailed))
 	if t.CommitStamp != 0 {
 		mask |= transactionHasCommitStamp
+	}
+	if len(t.Reply) > 0 {
+		mask |= transactionHasReply
 	}
 	buffer = binary.AppendUvarint(buffer, mask)
 	if mask&transactionHasID != 0 {
@@ -168,6 +175,9 @@ func (t *Transaction) Append(buffer []byte) []byte {
 	}
 	if mask&transactionHasCommitStamp != 0 {
 		buffer = binary.LittleEndian.AppendUint64(buffer, uint64(t.CommitStamp))
+	}
+	if mask&transactionHasReply != 0 {
+		buffer = AppendBytes(buffer, t.Reply)
 	}
 	return append(buffer, t.Steps...)
 }
@@ -199,6 +209,10 @@ func (t *Transaction) Decode(encoded []byte) error {
 	if mask&transactionHasCommitStamp != 0 {
 		t.CommitStamp = Stamp(reader.Fixed64())
 		reader.failed = reader.failed || t.CommitStamp == 0
+	}
+	if mask&transactionHasReply != 0 {
+		t.Reply = reader.Bytes()
+		reader.failed = reader.failed || len(t.Reply) == 0
 	}
 	t.Steps = reader.Rest()
 	return reader.Err()

@@ -26,6 +26,10 @@ func (o *Operation) validateTransaction() error {
 		return newInvalidError("anchor has %d bytes, the limit is %d", int64(len(transaction.Anchor)), MaxKeySize)
 	case transaction.CommitStamp != 0 && (o.Opcode != OpFinish || transaction.CommitTime == 0):
 		return newInvalidError("opcode %d with commit time %d takes no commit stamp", int64(o.Opcode), transaction.CommitTime)
+	case len(transaction.Reply) > MaxReplySize:
+		return newInvalidError("reply has %d bytes, the limit is %d", int64(len(transaction.Reply)), MaxReplySize)
+	case len(transaction.Reply) > 0 && (o.Opcode != OpCommit || len(o.IdempotencyKey) > 0):
+		return newInvalidError("opcode %d has a reply, which needs a commit without an idempotency key", int64(o.Opcode))
 	case transaction.CommitTime < 0:
 		return newInvalidError("commit time %d is negative", transaction.CommitTime)
 	}

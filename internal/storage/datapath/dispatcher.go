@@ -7,6 +7,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/admission"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
+	"github.com/hollowbrook/hollowbrook/internal/storage/runs"
 	"github.com/hollowbrook/hollowbrook/internal/storage/sampler"
 )
 
@@ -19,6 +20,8 @@ type dispatchContext struct {
 	completedFetch *fetch
 	// credit is set if the request has just arrived from the read role.
 	credit *reportCredit
+	// run is set if the request is the commit of that proposal, until an entry has taken it.
+	run *runs.Proposal
 }
 
 // dispatcher admits, parks or refuses operations. Its caller holds Server.mutex, and brackets the requests
@@ -65,6 +68,7 @@ func (d *dispatcher) begin(now time.Duration) {
 	d.isForced = d.state.IsForced(s.leadership.Term)
 	d.span = nil
 	s.advanceAdmission(now)
+	s.runs.removeEndedGuards(now)
 }
 
 // finish passes the admitted operations to the log. They share its next entry and its next quorum round.
@@ -170,7 +174,7 @@ func (d *dispatcher) getRoute(span *ownership.SpanState) *admission.Route {
 // admitRun has the effect of admitting each chain of run. It returns false, and has no effect, if one
 // might be sampled, parked or refused.
 func (d *dispatcher) admitRun(run *operationRun, encoded []byte) bool {
-	mayRefuseWrites := !d.canWrite || d.isDiskFull || !d.hasClusterVersion(run.minClusterVersion)
+	mayRefuseWrites := !d.canWrite || d.isDiskFull || !d.hasClusterVersion(run.minClusterVersion) || len(d.server.runs.guards) > 0
 	if run.span == nil || run.class == admission.Writes && mayRefuseWrites || d.isForced {
 		return false
 	}
@@ -220,7 +224,12 @@ func (d *dispatcher) dispatchChain(chain *operationChain) {
 		chain.encoded = first.Append(nil)
 	}
 	span := d.state.Find(first.Key)
-	switch checkArrival(first, span) {
+	access := checkArrival(first, span)
+	if first.Opcode == wire.OpRun && (access == ownership.Serve || access == ownership.Wait && span.IsAcquired()) {
+		d.queueRun(chain, span) // Its commit waits for what the span has yet to import.
+		return
+	}
+	switch access {
 	case ownership.Serve:
 		d.admitChain(chain, span)
 	case ownership.Wait:
@@ -261,6 +270,10 @@ func (d *dispatcher) admitChain(chain *operationChain, span *ownership.SpanState
 	if chain.first.Opcode == wire.OpPrepare && d.queuePrepare(chain) {
 		return
 	}
+	guard := d.findGuard(chain)
+	if guard != nil && d.holdWrite(chain, guard) {
+		return
+	}
 	isCleanup := chain.first.Opcode.IsCleanup()
 	switch {
 	case d.isDiskFull && chain.needsDiskSpace(), d.lacksBulkDiskSpace(chain):
@@ -281,6 +294,9 @@ func (d *dispatcher) admitChain(chain *operationChain, span *ownership.SpanState
 	run.hasScan = chain.first.Opcode == wire.OpScan
 	run.scanReserve = sampler.GetScanReserve(&chain.first)
 	d.enqueueRun(&run, chain.encoded)
+	if guard != nil {
+		guard.writeNumber = d.server.writes.lastNumber
+	}
 	queue := d.server.parked.claimQueues[string(chain.first.Key)]
 	if queue != nil && chain.first.Opcode == wire.OpPrepare {
 		queue.prepareEntry = d.server.writes.lastNumber

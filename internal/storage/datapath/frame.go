@@ -109,7 +109,7 @@ func (f *decodedFrame) appendRuns(operations []byte) []operationRun {
 	var last *operationRun
 	for len(operations) > 0 && len(f.runs) < maxRunCount {
 		// A transaction costs as much as a run, so its own dispatch is cheaper than decoding it twice.
-		if wire.BeginsWithTransaction(operations) || chain.decode(operations) != nil {
+		if wire.BeginsWithTransaction(operations) || chain.decode(operations) != nil || first.Opcode == wire.OpRun {
 			break
 		}
 		operations = operations[len(chain.encoded):]

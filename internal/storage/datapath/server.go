@@ -22,6 +22,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/semantics"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/sendlimit"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
@@ -74,6 +75,8 @@ type Config struct {
 	Store    Store
 	Sampler  *sampler.Sampler
 	Logger   *slog.Logger
+	// Interpreter evaluates each OpRun. If it is nil, all are declined.
+	Interpreter semantics.Interpreter
 	// Pull requests the import of an interval that starts at key.
 	Pull func(key []byte)
 	// Fetch requests the import of the records that some operations depend on.
@@ -104,6 +107,8 @@ type Stats struct {
 	ParkedBytes     int
 	// LockWaitCount is the operations that have waited for the lock of a transaction.
 	LockWaitCount uint64
+	// RunCount is the runs that have been evaluated.
+	RunCount uint64
 }
 
 // Server is the [transport.Handler] of [transport.KindData] and the [replication.ProposalSource] of
@@ -136,6 +141,7 @@ type Server struct {
 	writes         writeQueue
 	reads          readQueue
 	parked         parkedQueue
+	runs           runQueue
 	fetchedKeys    keyFilter
 	// reportCredits has an entry for each connection of the read role that has sent a request.
 	reportCredits map[transport.Conn]*reportCredit
@@ -157,6 +163,7 @@ func New(config Config) *Server {
 	server.dispatcher.server = server
 	server.work = &workObserver{Sampler: config.Sampler, store: config.Store, readCounts: map[chargeTarget]int{}}
 	config.Store.ObserveWork(server.work)
+	server.runs = newRunQueue(&config)
 	server.reportCredits = map[transport.Conn]*reportCredit{}
 	server.parked.oldestFetchTimes = map[keyspace.RouteID]time.Duration{}
 	server.parked.lockQueues = map[string]*lockQueue{}
@@ -286,6 +293,7 @@ func (s *Server) Close() {
 	s.reads.tasks = nil
 	s.readers.Close()
 	s.timers.Close()
+	s.closeRunQueue()
 }
 
 // batch is the operations of one request within a buffer.

@@ -40,6 +40,7 @@ type Entry struct {
 	advancesLogTime bool
 	// sharingReads arrived before the log took this entry, and run once it is applied.
 	sharingReads []*readTask
+	runs         []proposedRun
 }
 
 // writeQueue is the entries that the log has not taken.
@@ -94,6 +95,7 @@ func (s *Server) appendWrites(from *dispatchContext, operations []byte, cost adm
 		}
 		q.open.builder.BeginFetchedBatch(from.session, from.watermark, from.completedFetch.getGeneration())
 		q.open.batches = append(q.open.batches, batch{origin: from.origin, start: q.open.builder.Len()})
+		q.open.takeRun(from)
 	}
 	q.open.builder.AppendOperations(operations)
 	q.openCost += cost
@@ -178,6 +180,7 @@ func (e *Entry) Respond(batchIndex int, outcome *store.Outcome) {
 		e.responses = s.newOutbox()
 		e.applyTime = s.config.Platform.Monotonic()
 	}
+	e.recordRunResult(batchIndex, outcome.Results)
 	operations := e.builder.Bytes()[e.batches[batchIndex].start:e.batches[batchIndex].end]
 	s.priceReads(operations, min(len(operations), maxPricedWriteRunSize), outcome)
 	e.responses.addResponse(to, &wire.Response{Stages: e.getStages(to, e.applyTime), Results: outcome.Results})
@@ -251,6 +254,7 @@ func (s *Server) refuseEntry(entry *Entry, status wire.Status) {
 }
 
 func (s *Server) recycleEntry(entry *Entry) {
+	s.finishRuns(entry)
 	if buffer := entry.builder.Bytes(); len(s.writes.free) < maxFreeEntries && cap(buffer) <= maxRetainedSize {
 		clear(entry.batches)
 		*entry = Entry{server: s, batches: entry.batches[:0]}

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/process/serverconfig"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/semantics"
 )
 
 // Bounds of [Config.MemoryBudget].
@@ -24,6 +26,8 @@ type Config struct {
 	// tests and the demo overload a group on a small machine. It is off because it only lowers
 	// throughput, and it must stay off for any measurement. See journal/design/admission.md.
 	CapacityLimit int
+	// NewInterpreter, unless nil, returns the [datapath.Config.Interpreter] of a replica.
+	NewInterpreter func(platform.Platform) semantics.Interpreter
 	// ReadsShareWrites is [datapath.Config.ReadsShareWrites].
 	ReadsShareWrites bool
 	// ScrubInterval is [scrub.Config.RoundInterval]. Fault tests set it, to compare the replicas often.
@@ -38,6 +42,9 @@ func (c Config) applyDefaults() (Config, error) {
 		return c, fmt.Errorf("memory budget of %d bytes is below the minimum of %d", c.MemoryBudget, MinMemoryBudget)
 	case c.CapacityLimit < 0:
 		return c, fmt.Errorf("capacity limit %d is negative", c.CapacityLimit)
+	}
+	if c.NewInterpreter == nil {
+		c.NewInterpreter = func(platform.Platform) semantics.Interpreter { return nil }
 	}
 	err := c.ApplyDefaults()
 	return c, err

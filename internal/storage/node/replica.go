@@ -74,6 +74,7 @@ func openReplica(n *Node, stored identity.Identity) (*replica, error) {
 		ObserveLatency: n.metrics.observeLatency, ObserveClientLatency: n.metrics.maxLatency.record,
 		QueueBytes: int(config.MemoryBudget * queueBudgetPercent / 100), CapacityLimit: float64(config.CapacityLimit),
 		ReadsShareWrites: config.ReadsShareWrites,
+		Interpreter:      config.NewInterpreter(config.Platform),
 	})
 	r.log, err = replication.Open(replication.Config{
 		Platform: config.Platform, Network: config.Network, Mux: n.process.Mux, FS: config.FS,

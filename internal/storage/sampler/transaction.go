@@ -63,6 +63,11 @@ func (s *Sampler) describeOperation(operation *wire.Operation) sample {
 	return sample{key: string(selectedKey), keySet: newKeySet(operation)}
 }
 
+// RecordRun counts what the evaluation of the scripts of commit has cost, for the keys of commit.
+func (s *Sampler) RecordRun(commit *wire.Operation, cost float64) {
+	s.addSurcharge(cost, func() sample { return s.describeOperation(commit) })
+}
+
 // getSize returns the bytes of the sample's keys.
 func (s *sample) getSize() int {
 	if s.keySet == nil {

@@ -70,6 +70,9 @@ func (t *transactionApplier) runOperation() (isFinal bool, err error) {
 		return t.refuse(wire.StatusOverloaded), nil
 	}
 	result := t.runner.GetResult()
+	if len(transaction.Reply) > 0 && result.Status == wire.StatusOK {
+		result.Value = (&wire.TransactionResult{Time: t.getInstant(), Steps: transaction.Reply}).Append(nil)
+	}
 	if result.Status == wire.StatusOK && len(transaction.Participants) > 0 && t.operation.Opcode == wire.OpCommit {
 		result.SetCommitStamp(s.stamp)
 	}

@@ -75,6 +75,7 @@ func (m *machine) start() {
 		m.server, err = node.Start(node.Config{
 			Config: config, MemoryBudget: node.MinMemoryBudget, CapacityLimit: c.capacityLimit,
 			ReadsShareWrites: c.readsShareWrites, ScrubInterval: c.scrubInterval,
+			NewInterpreter: newScriptInterpreter,
 		})
 	}
 	require.NoError(c.t, err, "start %s", m.name)

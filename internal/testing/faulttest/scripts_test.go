@@ -1,0 +1,227 @@
+//go:build !race
+
+package faulttest
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/access/script"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
+)
+
+// scriptLoad is closed loops of saleScript, one on each of some clients.
+type scriptLoad struct {
+	*scriptSale
+	clients []*scriptClient
+}
+
+// startScriptLoad puts the counter on sourceGroup. The receipts are on thirdGroup if spansGroups is set.
+func startScriptLoad(t *testing.T, clientCount int, spansGroups bool) *scriptLoad {
+	t.Parallel()
+	c, _ := startThreeGroups(t, clusterOptions{seed: 2})
+	l := &scriptLoad{scriptSale: &scriptSale{cluster: c, counters: []string{lockedKey + "/counter"}}}
+	if spansGroups {
+		l.receiptPrefix = "z"
+	}
+	for range clientCount {
+		k := c.newScriptClient()
+		l.clients = append(l.clients, k)
+		l.startLoop(k, saleScript)
+	}
+	c.waitUntil("runs of all clients", func() bool {
+		return !slices.ContainsFunc(l.clients, func(k *scriptClient) bool { return k.countLeaderJobs() == 0 })
+	})
+	return l
+}
+
+func (l *scriptLoad) startLoop(k *scriptClient, source string) {
+	if l.isStopped {
+		return
+	}
+	job := l.newSaleJob(source, 1)
+	record := job.done
+	job.done = func(*scriptJob) {
+		record(job)
+		l.cluster.world.After(0, func() { l.startLoop(k, source) })
+	}
+	k.submitJobs(3*time.Second, job)
+}
+
+// measureLeaderJobs returns the scripts that leaders run in the next 200 ms, and the rounds that fail.
+func (l *scriptLoad) measureLeaderJobs() (jobCount, conflictCount int) {
+	for _, sign := range []int{-1, 1} {
+		for _, k := range l.clients {
+			jobCount += sign * k.countLeaderJobs()
+			conflictCount += sign * int(k.combiner.Counters.Conflicts.Load())
+		}
+		if sign < 0 {
+			l.cluster.runFor(200 * time.Millisecond)
+		}
+	}
+	l.cluster.t.Logf("%d jobs, %d conflicts", jobCount, conflictCount)
+	return jobCount, conflictCount
+}
+
+func (l *scriptLoad) requireNoFailure() {
+	events := l.verify()
+	require.Zero(l.cluster.t, events["refused scripts"]+events["unknown scripts that applied"])
+}
+
+func TestContendedScriptsDoNotConflict(t *testing.T) {
+	for _, spansGroups := range []bool{false, true} {
+		t.Run(fmt.Sprint("spansGroups=", spansGroups), func(t *testing.T) {
+			l := startScriptLoad(t, 6, spansGroups)
+			jobCount, conflictCount := l.measureLeaderJobs()
+			require.Greater(t, jobCount, 100)
+			require.Zero(t, conflictCount)
+			l.requireNoFailure()
+		})
+	}
+}
+
+// Each entry has a transaction that writes the counter, or each takes its lock.
+func TestRunsTakeTurnsWithOtherWriters(t *testing.T) {
+	for name, startWriter := range map[string]func(*scriptLoad){
+		"transactions": func(l *scriptLoad) { l.startTransactions(l.cluster.newTransactionClient(""), time.Microsecond) },
+		"locks":        func(l *scriptLoad) { l.startLoop(l.cluster.newScriptClient(), timedSaleScript) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := startScriptLoad(t, 4, false)
+			for range 3 {
+				startWriter(l)
+			}
+			l.cluster.runFor(50 * time.Millisecond)
+			saleCount := len(l.sales)
+			jobCount, conflictCount := l.measureLeaderJobs()
+			require.Greater(t, jobCount, max(20, 2*conflictCount))
+			require.Greater(t, len(l.sales)-saleCount-jobCount, 10, "the other writes")
+			l.requireNoFailure()
+		})
+	}
+}
+
+// The replies of committed runs are lost, and the next leader, on another group, evaluates the runs again.
+func TestResentRunGetsItsFirstReplyAfterACrashAndAMove(t *testing.T) {
+	for _, spansGroups := range []bool{false, true} {
+		t.Run(fmt.Sprint("spansGroups=", spansGroups), func(t *testing.T) {
+			l := startScriptLoad(t, 4, spansGroups)
+			c := l.cluster
+			c.world.Intercept = func(frame simworld.Frame) simworld.Fate {
+				if hasOpcode(frame, wire.OpRun) {
+					c.block(getNames(c.groups[sourceGroup]), []string{frame.From})
+				}
+				return simworld.Fate{}
+			}
+			c.runFor(20 * time.Millisecond)
+			c.world.Intercept = nil
+			c.waitForLeader(sourceGroup).powerOff()
+			c.operator.finishChange(newSplit(newCut(lockedKey, targetGroup)))
+			c.endFaults()
+			c.runFor(100 * time.Millisecond)
+			l.requireNoFailure()
+		})
+	}
+}
+
+// The simulated gateway has more time than a leader, but the same memory.
+func TestLeaderDeclinesScriptsBeyondItsLimits(t *testing.T) {
+	l := startScriptLoad(t, 3, false)
+	k := l.clients[0]
+	for _, expected := range []struct {
+		source string
+		err    error
+	}{
+		{endlessScript, script.ErrTimeLimit},
+		{`local text = string.rep('x', 2^21) ` + saleScript, script.ErrMemoryLimit},
+		{`for index = 1, 500000 do end ` + saleScript, nil},
+		{timedSaleScript, nil},
+	} {
+		declinedCount := k.countDeclinedRuns()
+		job := l.newSaleJob(expected.source, 1)
+		k.submitJobs(3*time.Second, job)
+		l.cluster.waitUntil("the script", func() bool { return job.isDone })
+		require.ErrorIs(t, job.err, expected.err)
+		require.Equal(t, declinedCount+1, k.countDeclinedRuns(), expected.source)
+	}
+	require.Equal(t, 2, l.verify()["refused scripts"])
+}
+
+func TestComputedKeysCostNoFurtherRoundTrips(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterOptions{seed: 1, groupCount: 1})
+	k := c.newScriptClient()
+	var keys []string
+	for index := range 100 {
+		keys = append(keys, formatKey(index))
+		k.execute(newPut(keys[index], fmt.Sprint(index)))
+	}
+	frameCount := k.engine.Counters().Frames
+	counts := parseIntegers(k.runScript(newScriptJob(auditScript, nil, keys...)))
+	require.Len(t, counts, len(keys))
+	for index, count := range counts {
+		require.EqualValues(t, index, count)
+	}
+	require.EqualValues(t, 2, k.engine.Counters().Frames-frameCount)
+}
+
+// Random commands run on uncommitted records. A gateway then repeats them one by one, in their order, on other keys.
+func TestRunsOnUncommittedRecordsMatchASerialOrder(t *testing.T) {
+	t.Parallel()
+	const source = `local number = redis.call('INCR', KEYS[1])
+local reply = redis.pcall(ARGV[1], KEYS[2], unpack(ARGV, 2))
+if ARGV[1] == 'RENAME' then reply = redis.pcall('RENAME', KEYS[2], KEYS[3]) end
+return {number, reply}`
+	commands := []string{
+		"GET", "SET 1", "SET 2 EX 1000", "SET 3 KEEPTTL", "SET 4 NX", "SET 5 PXAT 5", "SET 6 EXAT 99999999999", "INCR", "DEL",
+		"EXPIRE 1000", "EXPIRE 1000 NX", "EXPIRE 1000 XX", "EXPIRE 0", "PERSIST", "APPEND 7", "RENAME", "GETEX PERSIST",
+		"EXISTS", "SETRANGE 20000 x", "INCR", "INCR",
+	}
+	c := startCluster(t, clusterOptions{seed: 1, groupCount: 1})
+	newJob := func(prefix string, arguments []string, isSwapped bool) *scriptJob {
+		keys := []string{prefix + "number", prefix + "a", prefix + "b"}
+		if isSwapped {
+			slices.Reverse(keys[1:])
+		}
+		return newScriptJob(source, keys, arguments...)
+	}
+	const jobCount = 1500
+	var twins, jobs [jobCount + 1]*scriptJob
+	startedCount := 0
+	var submitNext func(k *scriptClient)
+	submitNext = func(k *scriptClient) {
+		startedCount++
+		if startedCount > jobCount {
+			return
+		}
+		arguments := strings.Fields(drawElement(c, commands))
+		isSwapped := c.random.IntN(3) == 0
+		job := newJob("leader/", arguments, isSwapped)
+		job.done = func(*scriptJob) {
+			require.NoError(t, job.err)
+			number := parseIntegers(job.reply)[0]
+			jobs[number] = job
+			twins[number] = newJob("gateway/", arguments, isSwapped)
+			c.world.After(0, func() { submitNext(k) })
+		}
+		k.submitJobs(waitTimeout/2, job)
+	}
+	var first *scriptClient
+	for range 6 {
+		first = c.newScriptClient()
+		submitNext(first)
+	}
+	c.waitUntil("all scripts", func() bool { return !slices.Contains(jobs[1:], nil) })
+	require.Greater(t, first.countLeaderJobs(), jobCount/12)
+	serial := c.newScriptClient()
+	serial.isOutdated = true
+	for number := 1; number <= jobCount; number++ {
+		require.Equal(t, serial.runScript(twins[number]), jobs[number].reply, "%s", jobs[number].call.Arguments)
+	}
+}
