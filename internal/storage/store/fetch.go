@@ -265,6 +265,9 @@ func (s *Store) Fetch(
 		err = f.captureKeys(s, list.keys, maxBytes)
 	}
 	s.mutex.RUnlock()
+	if err == nil {
+		err = f.loadMisses(list.keys, maxBytes)
+	}
 	if err != nil {
 		return FetchResult{}, err
 	}

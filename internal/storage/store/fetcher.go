@@ -7,6 +7,9 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine"
 )
 
+// maxBatchBytes bounds the blocks that a fetch reads at the same time.
+const maxBatchBytes = 1 << 20
+
 // fetcher is the reusable state of one call of [Store.Fetch].
 type fetcher struct {
 	reader engine.Reader
@@ -46,10 +49,7 @@ func (f *fetcher) captureKeys(s *Store, keys []engine.Key, maxBytes int) error {
 			record = cachedAbsence
 		}
 		hasMisses = hasMisses || isRequestKey(key.Bytes)
-		start := len(f.values)
-		f.values = append(f.values, record.Value...)
-		record.Value = f.values[start:]
-		f.records = append(f.records, record)
+		f.records = append(f.records, f.copyRecord(&record))
 		if len(f.values) >= maxBytes {
 			break
 		}
@@ -58,6 +58,42 @@ func (f *fetcher) captureKeys(s *Store, keys []engine.Key, maxBytes int) error {
 		return nil
 	}
 	return f.reader.OpenDisk()
+}
+
+// loadMisses completes the captured records of the data keys among keys, with their disk reads in flight at the same
+// time. It leaves absent those beyond about maxBytes, and the rare ones that need a read of their own.
+func (f *fetcher) loadMisses(keys []engine.Key, maxBytes int) error {
+	var missKeys [][]byte
+	var missIndexes []int
+	for index := range f.records {
+		record := &f.records[index]
+		if !record.Present && record.ExpiresAt != cachedAbsence.ExpiresAt && !isRequestKey(keys[index].Bytes) {
+			missKeys = append(missKeys, keys[index].Bytes)
+			missIndexes = append(missIndexes, index)
+		}
+	}
+	for len(missKeys) > 0 && len(f.values) < maxBytes {
+		count, err := f.reader.GetManyStored(missKeys, maxBatchBytes, func(index int, record *engine.Record) {
+			f.records[missIndexes[index]] = cachedAbsence
+			if record.Present {
+				f.records[missIndexes[index]] = f.copyRecord(record)
+			}
+		})
+		if err != nil {
+			return err
+		}
+		missKeys = missKeys[count:]
+		missIndexes = missIndexes[count:]
+	}
+	return nil
+}
+
+func (f *fetcher) copyRecord(record *engine.Record) engine.Record {
+	start := len(f.values)
+	f.values = append(f.values, record.Value...)
+	copied := *record
+	copied.Value = f.values[start:]
+	return copied
 }
 
 // prefetchKeys yields keys, each after the prefetch of its [prefetchBuffer]. The caller holds the store's mutex.

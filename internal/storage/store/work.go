@@ -10,7 +10,7 @@ import (
 type WorkObserver interface {
 	// RecordLookup reports that the record of key was not in the cache, and that searchCount blocks were searched.
 	RecordLookup(key []byte, searchCount int)
-	// RecordDiskReads reports that a lookup of key's record, or of one of its idempotency records, has waited for
+	// RecordDiskReads reports that a lookup of key's record or idempotency record, or a scan from key, has waited for
 	// readCount reads of the disk.
 	RecordDiskReads(key []byte, readCount int, isWrite bool)
 	// RecordRewrite reports that an operation, routed by key, has written size bytes of stored values again.
@@ -20,7 +20,7 @@ type WorkObserver interface {
 // ObserveWork sets the store's observer.
 func (s *Store) ObserveWork(observer WorkObserver) {
 	s.engine.ObserveLookups(func(storageKey []byte, purpose engine.Purpose, cost engine.Cost) {
-		if storageKey[0] == layout.DataPrefix {
+		if storageKey[0] == layout.DataPrefix && cost.SearchCount > 0 {
 			observer.RecordLookup(storageKey[1:], cost.SearchCount)
 		}
 		if cost.DiskReadCount > 0 {

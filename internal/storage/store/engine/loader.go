@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/hollowbrook/hollowbrook/internal/base/invariants"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine/internal/cache"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine/internal/lookup"
 )
@@ -14,8 +13,9 @@ import (
 const maxLoadBytes = 1 << 20
 
 type miss struct {
-	key []byte
-	tag []byte
+	key      []byte
+	tag      []byte
+	isLoaded bool
 }
 
 // Loader is a [Reader] that collects the misses of many keys, reads them with their disk reads in flight at the same
@@ -40,9 +40,7 @@ type Loader struct {
 	// fills is the records from the disk, and promotions the keys that were cached outside the active layer.
 	fills      recordBuffer
 	promotions recordBuffer
-	// unanswered is the misses of a batch that the lookup index could not answer.
-	unanswered []*miss
-	batchKeys  [lookup.MaxKeyCount][]byte
+	batchKeys  [MaxBatchCount][]byte
 	// cost is that of the last round.
 	cost Cost
 }
@@ -74,7 +72,7 @@ func (l *Loader) LookUp(key Key, tag []byte, record *Record) bool {
 	source := l.GetCached(key, record)
 	switch source {
 	case cache.Miss:
-		l.misses = append(l.misses, miss{l.copyKey(key.Bytes), tag})
+		l.misses = append(l.misses, miss{key: l.copyKey(key.Bytes), tag: tag})
 	case cache.OlderLayer:
 		l.promotions.add(key.Bytes, &Record{})
 	}
@@ -165,52 +163,34 @@ func (l *Loader) sortMisses() []miss {
 
 // loadMisses visits the first of misses and adds them to l.fills, until that is full. It returns the others.
 func (l *Loader) loadMisses(misses []miss, visit func(tag []byte, record *Record)) (remaining []miss, err error) {
-	acceptRecord := func(loaded *miss, recordErr error) {
-		if recordErr != nil {
-			err = recordErr
-			return
-		}
-		l.fills.add(loaded.key, &l.record)
-		visit(loaded.tag, &l.record)
+	acceptRecord := func(index int, record *Record) {
+		loaded := &misses[index]
+		loaded.isLoaded = true
+		l.fills.add(loaded.key, record)
+		visit(loaded.tag, record)
 	}
-	for len(misses) > 0 && err == nil && len(l.fills.bytes) < maxLoadBytes {
+	for len(misses) > 0 && len(l.fills.bytes) < maxLoadBytes {
 		keys := l.batchKeys[:min(len(misses), len(l.batchKeys))]
 		for index := range keys {
 			keys[index] = misses[index].key
 		}
-		l.unanswered = l.unanswered[:0]
-		count := l.disk.lookups.GetMany(keys, maxLoadBytes-len(l.fills.bytes), func(index int, answer *lookup.Answer) {
-			if answer.Result == lookup.Unknown {
-				l.unanswered = append(l.unanswered, &misses[index])
-			} else {
-				acceptRecord(&misses[index], l.decodeAnswer(keys[index], answer))
-			}
-		})
-		var deferred []miss
-		for _, unanswered := range l.unanswered {
-			if len(l.fills.bytes) >= maxLoadBytes {
-				deferred = append(deferred, *unanswered)
-			} else if err == nil {
-				acceptRecord(unanswered, l.GetStored(unanswered.key, &l.record))
+		count, err := l.GetManyStored(keys, maxLoadBytes-len(l.fills.bytes), acceptRecord)
+		for index := 0; index < count && err == nil && len(l.fills.bytes) < maxLoadBytes; index++ {
+			if !misses[index].isLoaded {
+				err = l.GetStored(keys[index], &l.record)
+				if err == nil {
+					acceptRecord(index, &l.record)
+				}
 			}
 		}
-		misses = misses[count-len(deferred):]
-		copy(misses, deferred)
+		if err != nil {
+			return nil, err
+		}
+		unloaded := slices.DeleteFunc(misses[:count], func(m miss) bool { return m.isLoaded })
+		misses = misses[count-len(unloaded):]
+		copy(misses, unloaded)
 	}
-	return misses, err
-}
-
-// decodeAnswer overwrites l.record with that of key, for which the lookup index has given answer.
-func (l *Loader) decodeAnswer(key []byte, answer *lookup.Answer) error {
-	if invariants.Enabled {
-		l.disk.checkLookup(key, answer.Value)
-	}
-	l.reportLookup(key, answer.Cost)
-	l.record = Record{}
-	if answer.Result == lookup.Absent {
-		return nil
-	}
-	return l.engine.checkCorruption(decodeRecordValue(answer.Value, &l.record))
+	return misses, nil
 }
 
 // endRound releases the disk, and calls fillCache unless the round has failed.

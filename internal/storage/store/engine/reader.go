@@ -1,12 +1,16 @@
 package engine
 
 import (
+	"github.com/hollowbrook/hollowbrook/internal/base/invariants"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine/internal/cache"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine/internal/lookup"
 )
 
 // PrefetchCount is about the number of loads from memory that a core can have in flight.
 const PrefetchCount = 32
+
+// MaxBatchCount is the most keys that one call of [Reader.GetManyStored] reads.
+const MaxBatchCount = lookup.MaxKeyCount
 
 // Source says where [Reader.GetCached] has found its answer.
 type Source = cache.Source
@@ -26,7 +30,7 @@ const (
 	ForEntry
 )
 
-// LookupObserver receives each lookup that has searched blocks. It must not block, or keep key.
+// LookupObserver receives each lookup or scan that has had a cost. It must not block, or keep key.
 type LookupObserver func(key []byte, purpose Purpose, cost Cost)
 
 // Reader reads single records at one entry, in two steps: first from memory, while the caller holds the mutex, and then
@@ -84,8 +88,34 @@ func (r *Reader) GetStored(key []byte, record *Record) error {
 	return r.engine.checkCorruption(err)
 }
 
+// GetManyStored reads the first count of keys, which have missed, with their disk reads in flight at the same time. It
+// takes at least one, and no further one at about maxBytes. It passes the records to visit in any order, and each is
+// valid until visit returns. It skips the rare keys that only GetStored can read.
+func (r *Reader) GetManyStored(
+	keys [][]byte, maxBytes int, visit func(keyIndex int, record *Record),
+) (count int, err error) {
+	var record Record
+	count = r.disk.lookups.GetMany(keys, maxBytes, func(index int, answer *lookup.Answer) {
+		if answer.Result == lookup.Unknown || err != nil {
+			return
+		}
+		if invariants.Enabled {
+			r.disk.checkLookup(keys[index], answer.Value)
+		}
+		r.reportLookup(keys[index], answer.Cost)
+		record = Record{}
+		if answer.Result == lookup.Found {
+			err = decodeRecordValue(answer.Value, &record)
+		}
+		if err == nil {
+			visit(index, &record)
+		}
+	})
+	return count, r.engine.checkCorruption(err)
+}
+
 func (r *Reader) reportLookup(key []byte, cost Cost) {
-	if observe := r.engine.observeLookup.Load(); observe != nil && cost.SearchCount > 0 {
+	if observe := r.engine.observeLookup.Load(); observe != nil && cost != (Cost{}) {
 		(*observe)(key, r.purpose, cost)
 	}
 }
@@ -101,10 +131,17 @@ func (r *Reader) CountSearches() int { return r.GetCost().SearchCount }
 
 // ChargeSearches adds their cost to [Engine.CountWork] and [Engine.MeasureDisk].
 func (r *Reader) ChargeSearches() {
-	if cost := r.GetCost(); cost.SearchCount > 0 {
+	if cost := r.GetCost(); cost != (Cost{}) {
 		r.engine.lookupCount.Add(uint64(cost.SearchCount))
 		r.engine.diskReadCount.Add(uint64(cost.DiskReadCount))
 	}
+}
+
+// chargeScan counts the disk reads of a client's scan, which has begun at the storage key start.
+func (e *Engine) chargeScan(start []byte, disk diskReader) {
+	r := Reader{engine: e, disk: disk}
+	r.reportLookup(start, r.GetCost())
+	r.ChargeSearches()
 }
 
 // MeasureDisk returns the disk reads that client operations have caused, and how many a second the disk can serve.

@@ -186,6 +186,7 @@ func (v *View) VisitRecords(visit func(key []byte, record *Record) bool) (resume
 	}
 	resumeKey, err = v.mergeRecords(visit)
 	if v.options.IsScan {
+		v.engine.chargeScan(v.options.Span.Start, v.disk)
 		v.engine.reclaimer.scanWaste.addScan(v.options.Span.Start, v.stored.countTables(), v.work.storedDeadCount)
 	}
 	if err != nil {

@@ -88,13 +88,6 @@ func (f *file) getMetadata() *metadata {
 	return f.load()
 }
 
-// read is [readExtent] for a file that may have been unloaded. It reports whether it succeeded.
-func (f *file) read(extent block.Handle, buffer *[]byte) bool {
-	f.mutex.RLock()
-	defer f.mutex.RUnlock()
-	return f.handle != nil && readExtent(f.handle, extent, buffer) == nil
-}
-
 // readOutcome is the result of [file.readInto].
 type readOutcome uint8
 
@@ -156,10 +149,16 @@ func classifyKind(kind pebble.InternalKeyKind) Result {
 	}
 }
 
-// readExtent overwrites buffer with the bytes of extent and the block trailer that follows them.
-func readExtent(handle vfs.File, extent block.Handle, buffer *[]byte) error {
+// resizeBuffer gives buffer the size of extent with its block trailer, and returns it.
+func resizeBuffer(buffer *[]byte, extent block.Handle) []byte {
 	size := int(extent.Length) + block.TrailerLen
 	*buffer = slices.Grow((*buffer)[:0], size)[:size]
+	return *buffer
+}
+
+// readExtent overwrites buffer with the bytes of extent and the block trailer that follows them.
+func readExtent(handle vfs.File, extent block.Handle, buffer *[]byte) error {
+	size := len(resizeBuffer(buffer, extent))
 	if count, err := handle.ReadAt(*buffer, int64(extent.Offset)); count < size {
 		return fmt.Errorf("read %d of %d bytes at offset %d: %w", count, size, extent.Offset, err)
 	}

@@ -318,5 +318,5 @@ func (i *Iterator) readAhead(c *cursor) bool {
 	}
 	extent := c.blocks.getExtent(c.blockIndex, c.bufferedEnd)
 	c.bufferOffset = extent.Offset
-	return c.tables[0].file.read(extent, &c.buffer)
+	return i.reader.readBlocks(c.tables[0].file, extent, &c.buffer)
 }

@@ -3,6 +3,7 @@ package lookup
 import (
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/sstable/rowblk"
 
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine/internal/blockio"
@@ -89,6 +90,15 @@ func (r *Reader) loadCandidates(key []byte, hash uint64) {
 	r.candidates = r.candidates[:0]
 	r.addCandidates(r.findInterval(key), hash, r.version.findAbsence(hash), anyBucket)
 	locateRows(r.candidates)
+}
+
+// readBlocks is [readExtent] for a file that may have been unloaded. It reports whether it succeeded.
+func (r *Reader) readBlocks(f *file, extent block.Handle, buffer *[]byte) bool {
+	outcome := f.readInto(resizeBuffer(buffer, extent), int64(extent.Offset), nil)
+	if outcome == readFromDisk {
+		r.cost.DiskReadCount++
+	}
+	return outcome != readFailed
 }
 
 // GetCost returns that of the reader's lookups.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/sstable/rowblk"
 
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine/internal/blockio"
@@ -173,10 +172,8 @@ func (r *Reader) loadBlock(s *search, batch *blockio.Batch) (pairs *rowblk.Iter,
 		}
 	}
 	last.file = nil
-	size := int(handle.Length) + block.TrailerLen
-	last.buffer = slices.Grow(last.buffer[:0], size)[:size]
 	s.readIndex = r.batch.Len()
-	outcome := c.file.readInto(last.buffer, int64(handle.Offset), batch)
+	outcome := c.file.readInto(resizeBuffer(&last.buffer, handle), int64(handle.Offset), batch)
 	if outcome == readFromDisk {
 		s.Cost.DiskReadCount++
 	}
