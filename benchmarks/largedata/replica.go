@@ -15,6 +15,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store"
@@ -58,7 +59,6 @@ func newReplica(s settings, directory string) (_ *replica, err error) {
 		},
 		random:   rand.New(rand.NewPCG(s.seed, 0)),
 		versions: make([]uint16, int(s.dataMiB<<20)/recordSize),
-		session:  wire.SessionID{StartTime: time.Now().UnixMilli(), Random: 1},
 	}
 	r.store, err = store.Open(r.config)
 	return r, err
@@ -119,6 +119,10 @@ func (r *replica) waitForCheckpoint() {
 
 // putBatch writes the next version of count records in one entry.
 func (r *replica) putBatch(getNumber func(index int) int, count int) error {
+	if now := time.Now().UnixMilli(); now-r.session.StartTime > timing.SessionRetention.Milliseconds()/2 {
+		r.session = wire.SessionID{StartTime: now, Random: 1}
+		r.sequence = 0
+	}
 	r.builder.Reset(r.builder.Bytes())
 	r.builder.BeginBatch(r.session, r.sequence+1)
 	r.encoded = r.encoded[:0]

@@ -60,7 +60,7 @@ func GetMaxProcessorCount() int {
 	return runtime.GOMAXPROCS(0)
 }
 
-// UseAllProcessors raises GOMAXPROCS for scaleDownDelay, for a library that sizes itself by that value.
+// UseAllProcessors raises GOMAXPROCS for scaleDownDelay, for parallel work that is about to start.
 func UseAllProcessors() {
 	if s := scaler.Load(); s != nil {
 		s.mutex.Lock()

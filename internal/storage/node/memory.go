@@ -1,7 +1,5 @@
 package node
 
-import "github.com/hollowbrook/hollowbrook/internal/storage/store"
-
 // Shares of [Config.MemoryBudget]. The rest is for the log's cache, connections and garbage.
 const (
 	storeBudgetPercent = 50
@@ -32,9 +30,5 @@ func getStoreBudget(memoryBudget int64) int64 {
 // GetRuntimeMemoryLimit returns the value for [runtime/debug.SetMemoryLimit] that keeps the resident
 // size of a process with one node within memoryBudget.
 func GetRuntimeMemoryLimit(memoryBudget int64) int64 {
-	limit := min(memoryBudget*runtimeLimitPercent/100, memoryBudget-minRuntimeLimitSlack)
-	if isCgoEnabled {
-		limit -= store.GetBlockCacheSize(getStoreBudget(memoryBudget))
-	}
-	return limit
+	return min(memoryBudget*runtimeLimitPercent/100, memoryBudget-minRuntimeLimitSlack)
 }

@@ -53,7 +53,7 @@ func openReplica(n *Node, stored identity.Identity) (*replica, error) {
 	r := &replica{node: n, id: stored.ReplicaID, group: stored.Group}
 	r.leadership.Store(&replication.Leadership{})
 	var err error
-	platform.UseAllProcessors() // Pebble shards its caches by their number.
+	platform.UseAllProcessors() // The store loads its tables' indexes in parallel.
 	r.store, err = store.Open(store.Config{
 		Platform: config.Platform, FS: config.FS, Directory: n.process.Directory.Join(storeDirectory), Group: r.group,
 		MemoryBudget: getStoreBudget(config.MemoryBudget), Logger: logger,

@@ -139,9 +139,6 @@ func (s *Store) IsOutvoted() bool { return s.engine.IsOutvoted() }
 // GetMaxStateSize is [engine.Engine.GetMaxStateSize].
 func (s *Store) GetMaxStateSize() int64 { return s.engine.GetMaxStateSize() }
 
-// GetBlockCacheSize is [engine.GetBlockCacheSize].
-func GetBlockCacheSize(memoryBudget int64) int64 { return engine.GetBlockCacheSize(memoryBudget) }
-
 // CloseAndErase is [Store.Close] and then [engine.Erase]. It erases also if the former returns an error, as it does on
 // a full disk. The files are closed in any case.
 func (s *Store) CloseAndErase() error {

@@ -25,7 +25,7 @@ type World struct {
 	Intercept func(Frame) Fate
 
 	random      *rand.Rand
-	now         atomic.Int64 // A time.Duration. It is atomic because Pebble's compactions read the clock.
+	now         atomic.Int64 // A time.Duration. It is atomic because goroutines that a task waits for read the clock.
 	events      eventHeap
 	eventCount  uint64
 	fingerprint uint64

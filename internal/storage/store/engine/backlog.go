@@ -1,93 +1,60 @@
 package engine
 
-import (
-	"time"
+import "github.com/hollowbrook/hollowbrook/internal/storage/store/engine/internal/lookup"
 
-	"github.com/cockroachdb/pebble/v2"
-
-	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine/internal/lookup"
-)
-
+// A pressure is a backlog of compaction, relative to the one at which writes are throttled. From 1 on, the compactor
+// does not pause.
 const (
-	// Compaction starts at compactionSublevels, and stops pausing at urgentSublevels. From maxLevel0Sublevels on,
-	// it no longer waits for the reclaimer. The sublevels are weighted as [lookup.Level0Depth] describes.
-	compactionSublevels = 20
-	urgentSublevels     = 32
-	maxLevel0Sublevels  = 48
-	// The backlog at which throttling starts is backlogBudgetRatio memory budgets, or minBacklogLimit if that is more,
-	// plus the inverse of backlogDivisor of all tables.
-	backlogBudgetRatio = 2
-	minBacklogLimit    = 64 << 20
-	backlogDivisor     = 32
-	// compactionIdleTime is the time without a backlog after which the reclaimer removes overwritten versions again.
-	compactionIdleTime = 3 * CheckpointInterval
+	// Overwritten versions are a backlog beyond toleratedGarbageRatio of the live data. A sweep over the keys then finds
+	// twice that ratio in each region, so it rewrites the data about once for each time that it is overwritten by half.
+	toleratedGarbageRatio = 0.3
+	// The limit of that backlog is the inverse of backlogDivisor of the live data, the memory budget or minBacklogLimit.
+	backlogDivisor  = 16
+	minBacklogLimit = 64 << 20
+	// Level 0 is a backlog beyond toleratedDepth overlapping tables, and its limit is throttledDepth.
+	toleratedDepth = 8
+	throttledDepth = 32
+	// Expired and deleted records reach their limit at maxGarbageRatio times the live data and the memory budget. They
+	// count only while they keep growing, because records that expire together are no threat.
+	maxGarbageRatio = 2
+	// maxInheritedPressure is the most that counts of the backlog at a start. Release 0.2.0 can leave far more.
+	maxInheritedPressure = 1.5
 )
 
-// levelSizes describes Pebble's levels, in bytes.
-type levelSizes struct {
-	total, level0 int64
-	// lowerExcess is the bytes by which the levels between the first and the last exceed their target sizes.
-	lowerExcess int64
+// garbageEstimate is what the compactor's plan has yet to remove, in bytes. It is immutable.
+type garbageEstimate struct {
+	// These are those of the [reclamationPlan].
+	totalSize, overwrittenSize, liveSize float64
+	isGrowing                            bool
 }
 
-func getLevelSizes(metrics *pebble.Metrics) levelSizes {
-	sizes := levelSizes{total: metrics.Total().TablesSize, level0: metrics.Levels[0].TablesSize}
-	for _, level := range metrics.Levels[1 : len(metrics.Levels)-1] {
-		sizes.lowerExcess += int64(float64(level.TablesSize) * (1 - 1/max(level.FillFactor, 1)))
+// getDepthPressure is low for small tables, because a checkpoint adds one however little it writes.
+func (e *Engine) getDepthPressure(sizes lookup.TableSizes) float64 {
+	pressure := float64(max(sizes.Level0Depth-toleratedDepth, 0)) / (throttledDepth - toleratedDepth)
+	return min(pressure, float64(sizes.Level0)/float64(max(e.config.MemoryBudget, minBacklogLimit)))
+}
+
+func (e *Engine) getGarbagePressure(garbage *garbageEstimate) float64 {
+	budget := float64(e.config.MemoryBudget)
+	backlog := max(garbage.overwrittenSize-toleratedGarbageRatio*garbage.liveSize, 0)
+	pressure := backlog / max(garbage.liveSize/backlogDivisor, budget, minBacklogLimit)
+	if garbage.isGrowing {
+		pressure = max(pressure, (garbage.totalSize-garbage.overwrittenSize)/(garbage.liveSize+budget)/maxGarbageRatio)
 	}
-	return sizes
+	return pressure
 }
 
-// getBacklog returns the bytes that await a compaction. Depth alone is no measure of that, because a checkpoint
-// adds a sublevel however little it writes.
-func (e *Engine) getBacklog(depth lookup.Level0Depth, sizes levelSizes) int64 {
-	backlog := sizes.level0 * int64(max(depth.Weighted-compactionSublevels, 0)) / int64(max(depth.Total, 1))
-	if e.diskSpace.Load().lacksCompactionSpace {
-		return backlog // The reclaimer then merges deep regions, and nothing else is compacted.
-	}
-	return backlog + sizes.lowerExcess
-}
-
-// setBacklog decides about compaction and throttling. It runs on the background executor.
-func (e *Engine) setBacklog(depth lookup.Level0Depth, sizes levelSizes) {
-	now := e.config.Platform.Monotonic()
-	e.level0Sublevels.Store(int32(depth.Weighted))
-	// Pebble does not know the weights, and would soon start a compaction. After a burst it should, because a deep
-	// level 0 slows scans, exports and the next start.
-	isDiscounted := depth.Total > depth.Weighted && depth.Total >= minDeepRunCount
-	isInBurst := now < time.Duration(e.burstEndTime.Load())
-	e.isCompactionDeferred.Store(isDiscounted && isInBurst && depth.Weighted < compactionSublevels)
-
-	backlog := e.getBacklog(depth, sizes)
-	if backlog >= minOverwrittenBytes || isInBurst && sizes.total > e.getBacklogLimit(sizes) {
-		e.compactionEndTime.Store(int64(now + compactionIdleTime))
-	}
-	// A restart forgets the weights. The backlog that results is no reason to slow writes, unless it keeps growing.
-	e.inheritedBacklog = min(e.inheritedBacklog, backlog)
-	pressure := float64(backlog-e.inheritedBacklog) / float64(e.getBacklogLimit(sizes))
-	e.compactionPressure.Store(&pressure)
-	e.throttle.setPressure(pressure, e.config.Platform.CoreCount())
-}
-
-func (e *Engine) getBacklogLimit(sizes levelSizes) int64 {
-	return max(backlogBudgetRatio*e.config.MemoryBudget, minBacklogLimit) + sizes.total/backlogDivisor
-}
-
-// getCompactionPressure returns the backlog relative to the one at which throttling starts.
+// getCompactionPressure returns the highest pressure. It never blocks.
 func (e *Engine) getCompactionPressure() float64 {
-	if pressure := e.compactionPressure.Load(); pressure != nil {
-		return *pressure
+	pressure := e.getDepthPressure(e.database.lookupIndex.GetTableSizes())
+	if garbage := e.compactor.garbage.Load(); garbage != nil {
+		pressure = max(pressure, e.getGarbagePressure(garbage))
 	}
-	return 0
+	return pressure
 }
 
-// isCompacting reports whether writes keep Pebble's compactions busy, which then remove the overwritten versions.
-func (e *Engine) isCompacting() bool {
-	return e.config.Platform.Monotonic() < time.Duration(e.compactionEndTime.Load())
-}
-
-// getCompactionShare returns the part of the time that a compaction needs.
-func (e *Engine) getCompactionShare() float64 {
-	urgency := float64(e.level0Sublevels.Load()-compactionSublevels) / (urgentSublevels - compactionSublevels)
-	return max(2*minShare, urgency, e.getCompactionPressure()) * float64(e.config.Platform.CoreCount())
+// throttleWrites sets the rate for pressure. It runs on the background executor, from the compactor's first plan on.
+func (e *Engine) throttleWrites(pressure float64) {
+	e.exemptPressure = min(e.exemptPressure, max(pressure-maxInheritedPressure, 0))
+	e.throttle.setPressure(pressure-e.exemptPressure, e.config.Platform.CoreCount())
 }

@@ -1,21 +1,19 @@
 package engine
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine/internal/lookup"
 )
 
-// setPressure gives r a backlog of pressure times its limit, until the next maintenance.
+// setPressure throttles r as a backlog of pressure would, until the next maintenance.
 func (r *testReplica) setPressure(pressure float64) {
-	backlog := int64(pressure * float64(r.getBacklogLimit(levelSizes{})))
-	r.setBacklog(lookup.Level0Depth{}, levelSizes{lowerExcess: backlog})
+	r.exemptPressure = 0
+	r.throttleWrites(pressure)
 }
 
 func TestThrottledRateHalvesWithEachStepOfPressure(t *testing.T) {
@@ -66,113 +64,41 @@ func TestWritesOfOneKeyAreNotThrottled(t *testing.T) {
 
 func TestManySmallCheckpointsAreNoBacklog(t *testing.T) {
 	r := newTestReplica(t)
-	r.setBacklog(lookup.Level0Depth{Total: 200, Weighted: 200}, levelSizes{total: 1 << 30, level0: 10 << 20})
-	require.Zero(t, r.GetMaxWriteRate())
+	require.Less(t, r.getDepthPressure(lookup.TableSizes{Level0Depth: 200, Level0: 10 << 20}), 0.25)
+	require.Greater(t, r.getDepthPressure(lookup.TableSizes{Level0Depth: 200, Level0: 10 << 30}), 4.0)
 }
 
-func TestBacklogFromBeforeARestartSlowsNoWrites(t *testing.T) {
+func TestBacklogFromBeforeARestartCountsOnlyInPart(t *testing.T) {
 	r := newTestReplica(t)
-	r.inheritedBacklog = 5 * r.getBacklogLimit(levelSizes{})
-	isThrottled := func(pressure float64) bool {
-		r.setPressure(pressure)
-		return r.GetMaxWriteRate() != 0
+	getRate := func(pressure float64) int64 {
+		r.throttleWrites(pressure)
+		return r.GetMaxWriteRate()
 	}
-	require.False(t, isThrottled(5.5))
-	require.True(t, isThrottled(6))
-	require.False(t, isThrottled(0))
-	require.True(t, isThrottled(1))
+	inheritedRate := getRate(10)
+	require.Greater(t, inheritedRate, int64(maxThrottledRate/4))
+	require.Less(t, getRate(11), inheritedRate/4, "its growth counts")
+	require.Zero(t, getRate(0))
+	require.EqualValues(t, minThrottledRate, getRate(10))
 }
 
-func TestCompactionIsNeitherDeferredNorPacedWhileWritesAreThrottled(t *testing.T) {
-	r := newTestReplica(t)
-	r.reclaimer.replacesCompaction.Store(true)
-	r.setPressure(0.5)
-	require.False(t, r.canStartCompaction())
-	r.setPressure(1)
-	require.True(t, r.canStartCompaction())
-	require.GreaterOrEqual(t, r.getCompactionShare(), 1.0)
-}
-
-func TestOverwrittenVersionsAreLeftToBusyCompactions(t *testing.T) {
+func TestOverwrittenVersionsThrottleWritesAndEndThePauses(t *testing.T) {
 	t.Parallel()
-	const keyCount, valueSize = 120, 100_000
+	const keyCount, valueSize = 300, 100_000
 	r := newTestReplica(t, withLargeBudget)
-	r.setPressure(0.5)
-	for range 2 {
+	r.runBackground()
+	r.compactor.executor.Close() // The test makes the plans, and nothing carries them out.
+	for round := range 4 {
+		require.Zero(t, r.GetMaxWriteRate(), "round %d", round)
 		r.putInOrder(0, keyCount, newPut("", strings.Repeat("v", valueSize)))
 		r.writeCheckpoint()
+		require.NoError(t, r.compactor.makePlan())
+		r.runBackground()
 	}
+	require.NotZero(t, r.GetMaxWriteRate())
+	require.GreaterOrEqual(t, r.compactor.getShare(), 1.0)
+	r.compactor.run()
+	r.runBackground()
+	require.Zero(t, r.GetMaxWriteRate())
 	_, size := r.measureTables()
-	require.Greater(t, int(size), 2*keyCount*valueSize)
-	require.True(t, r.canStartCompaction())
-	r.world.RunFor(compactionIdleTime)
-	_, size = r.measureTables()
 	require.Less(t, int(size), keyCount*valueSize*9/8)
-}
-
-func TestOverwrittenVersionsDeferNoCompaction(t *testing.T) {
-	t.Parallel()
-	r := newTestReplica(t, withLargeBudget)
-	r.reclaimer.executor.Close() // The test makes the plan, and nothing carries it out.
-	for range 3 {
-		r.putInOrder(0, 120, newPut("", strings.Repeat("v", 100_000)))
-		r.writeCheckpoint()
-	}
-	require.NoError(t, r.reclaimer.makePlan())
-	require.Greater(t, r.reclaimer.getPressure(), minGarbageShare)
-	require.True(t, r.canStartCompaction())
-}
-
-func TestExpiredAndDeletedRecordsGoBesideBusyCompactions(t *testing.T) {
-	t.Parallel()
-	const keyCount = 5000
-	r := newTestReplica(t, withLargeBudget)
-	put := newPut("", strings.Repeat("v", 1000))
-	r.putInOrder(0, keyCount, put)
-	r.putInOrder(keyCount, keyCount, withExpiry(put, time.Minute))
-	r.writeCheckpoint()
-	r.setPressure(0.5)
-	r.putInOrder(0, keyCount, wire.Operation{Opcode: wire.OpDelete})
-	r.advanceTime(time.Hour)
-	r.writeCheckpoint()
-	require.True(t, r.isCompacting())
-	require.Zero(t, r.countStoredKeys())
-	_, size := r.measureTables()
-	require.Less(t, int(size), 10_000)
-}
-
-// Overwrites all over a large store repeat no key of the recent checkpoints, just as new keys do.
-func TestOnlyTablesOfKeysThatTheStoreLacksWeighLess(t *testing.T) {
-	t.Parallel()
-	const checkpointCount, keyCount = lookup.NewKeyTablesPerSublevel, 2000
-	for _, isOverwriting := range []bool{false, true} {
-		r := newTestReplica(t, withLargeBudget)
-		r.reclaimer.executor.Close()
-		writeKeys := func(remainder int, suffix string) {
-			puts := make([]wire.Operation, keyCount)
-			for index := range puts {
-				puts[index] = newPut(fmt.Sprintf("%09d%s", index*checkpointCount+remainder, suffix), "v")
-			}
-			r.commit(puts...)
-		}
-		for remainder := range checkpointCount {
-			writeKeys(remainder, "")
-		}
-		r.writeCheckpoint()
-		r.crash()
-		r.reclaimer.executor.Close()
-		for remainder := range checkpointCount {
-			writeKeys(remainder, map[bool]string{false: "new"}[isOverwriting])
-			r.layerLimit = r.cache.ActiveSize() // Only a full layer can weigh less.
-			r.RequestCheckpoint()
-			r.runBackground()
-		}
-		var newKeySampleCount int
-		for _, sample := range r.database.lookupIndex.Survey(getStoredExpiry, false, func() bool { return true }) {
-			if sample.HasNewKeys {
-				newKeySampleCount++
-			}
-		}
-		require.Equal(t, isOverwriting, newKeySampleCount == 0)
-	}
 }

@@ -30,9 +30,8 @@ type checkpoint struct {
 	encodedState []byte
 	rule         RemovalRule
 	// logBytes is the size of the entries since the previous checkpoint.
-	logBytes     int
-	previousCuts [][]byte
-	isLayerFull  bool
+	logBytes    int
+	isLayerFull bool
 	// pinID is not 0 if the checkpoint becomes a pin. isBlockingApply is set while a marker waits for
 	// its end. The engine's mutex guards both.
 	pinID           PinID
@@ -89,11 +88,8 @@ func (e *Engine) startCheckpoint() {
 	}
 	started := &checkpoint{
 		position: e.owner.GetPosition(), layer: layer, encodedState: e.owner.EncodeMetadata(),
-		rule: e.owner.GetRemovalRule(), logBytes: logBytes, previousCuts: e.tableCuts,
+		rule: e.owner.GetRemovalRule(), logBytes: logBytes,
 		isLayerFull: layer.Size() >= e.layerLimit,
-	}
-	if started.isLayerFull {
-		e.burstEndTime.Store(int64(e.config.Platform.Monotonic() + CheckpointInterval))
 	}
 	e.checkpoint = started
 	e.startWriteBack(started)
@@ -131,34 +127,19 @@ func (e *Engine) changeDisk(change func() error) error {
 		return err
 	}
 	defer e.EndUse()
-	e.lockDisk()
+	e.diskMutex.Lock()
 	defer e.diskMutex.Unlock()
 	return e.checkCorruption(change())
 }
 
-// lockDisk takes diskMutex. The reclaimer, which holds it for long, ends its step early for a waiter.
-func (e *Engine) lockDisk() {
-	e.diskWaiterCount.Add(1)
-	defer e.diskWaiterCount.Add(-1)
-	e.diskMutex.Lock()
-}
-
-// ingestTables adds writer's tables to the database, atomically and durably. The caller holds diskMutex.
-func (e *Engine) ingestTables(writer *tableWriter) error {
-	paths, err := writer.finish()
-	if err != nil {
-		return err
-	}
-	return e.database.ingest(paths, writer.filterPolicy.Summary)
-}
-
-func (e *Engine) finishCheckpoint(c *checkpoint, cuts [][]byte) {
+func (e *Engine) finishCheckpoint(c *checkpoint) {
 	position := c.position // A pointer into c would keep its layer in memory.
 	if durable := e.DurablePosition(); invariants.Enabled && position.Index <= durable.Index {
 		invariants.Fail("checkpoint at index %d follows one at index %d", position.Index, durable.Index)
 	}
 	e.durableRule.Store(new(c.rule))
-	e.reclaimer.request()
+	e.requestFileRemoval()
+	e.compactor.request()
 	if e.checkpointCount.Add(1) == 1 {
 		e.removeQuarantine()
 	}
@@ -168,7 +149,6 @@ func (e *Engine) finishCheckpoint(c *checkpoint, cuts [][]byte) {
 	e.cache.MarkClean(c.layer)
 	e.epoch++
 	e.checkpoint = nil
-	e.tableCuts = cuts
 	e.resizeCache()
 	e.maintainCache()
 }

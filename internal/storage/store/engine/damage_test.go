@@ -8,13 +8,11 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
@@ -60,24 +58,21 @@ func TestDamagedFooterGivesNoWrongAnswer(t *testing.T) {
 	}
 }
 
-func TestDamagedMetadataFileBlocksNoStart(t *testing.T) {
+func TestDamagedManifestBlocksNoStart(t *testing.T) {
 	t.Parallel()
-	for name, stride := range map[string]int{"OPTIONS": 13, "MANIFEST": 1} {
-		r := newTestReplica(t)
-		r.commit(newPut("k", "v"))
-		r.writeCheckpoint()
-		path, _ := r.findFile(name)
-		disk := cloneCrashed(r.disk, 0)
-		for offset := 0; offset < getFileSize(t, disk, path); offset += stride {
-			r.restartWithFlippedBits(disk, path, offset, 1)
-			r.replayLog()
-			require.Equal(t, "v", r.getValue("k"))
-		}
+	r := newTestReplica(t)
+	r.commit(newPut("k", "v"))
+	r.writeCheckpoint()
+	path, _ := r.findFile("MANIFEST")
+	disk := cloneCrashed(r.disk, 0)
+	for offset := range getFileSize(t, disk, path) {
+		r.restartWithFlippedBits(disk, path, offset, 1)
+		r.replayLog()
+		require.Equal(t, "v", r.getValue("k"))
 	}
 }
 
-// Pebble's own check of a damaged block takes a time that is quadratic in the block's size.
-func TestLargeDamagedBlockIsReportedBeforePebbleChecksIt(t *testing.T) {
+func TestLargeDamagedBlockIsReported(t *testing.T) {
 	r := newTestReplica(t)
 	r.commit(newPut("k", strings.Repeat("precious", wire.MaxValueSize/8)))
 	r.writeCheckpoint()
@@ -179,42 +174,4 @@ func TestOnlyTheFirstOutvotedFilesAreKept(t *testing.T) {
 	}
 	require.Contains(t, keptNames[0], "copy0")
 	require.ElementsMatch(t, keptNames[0], keptNames[1])
-}
-
-// A compaction that starts within an ingestion does not know of a snapshot that begins after it, although
-// that snapshot is older than the ingested tables. It would give the snapshot their values.
-func TestNoSnapshotBeginsDuringAnIngestion(t *testing.T) {
-	var r *testReplica
-	var isArmed atomic.Bool
-	outcomes := make(chan error, 1)
-	r = newTestReplica(t, injectBeforeWrites(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpLink && isArmed.Swap(false) { // Pebble links the tables that it ingests.
-			snapshot, err := r.OpenSnapshot()
-			if err == nil {
-				err = errors.Join(fmt.Errorf("snapshot began at index %d", snapshot.Position().Index), snapshot.Close())
-			}
-			outcomes <- err
-		}
-		return nil
-	}))
-	r.writeCheckpoint()
-	r.advanceTime(time.Second)
-	isArmed.Store(true)
-	r.writeCheckpoint()
-	require.ErrorIs(t, <-outcomes, statemachine.ErrBusy)
-	position, _ := r.readSnapshot()
-	require.Equal(t, r.DurablePosition(), position)
-}
-
-func TestLargeReadOfSeveralBlocksIsNoDamage(t *testing.T) {
-	r := newTestReplica(t)
-	r.putKeys(500, newPut("", strings.Repeat("precious", 10)))
-	r.writeCheckpoint()
-	path, _ := r.findFile("precious")
-	fs := verifiedFS{FS: r.disk, reportCorruption: r.reportCorruption, readsBlocks: true}
-	file, err := fs.Open(path)
-	require.NoError(t, err)
-	_, err = file.ReadAt(make([]byte, 2*minPreverifiedSize), 1)
-	require.NoError(t, errors.Join(err, file.Close()))
-	require.Len(t, r.scanAll(), 500)
 }

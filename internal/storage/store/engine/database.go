@@ -2,225 +2,113 @@ package engine
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"log/slog"
-	"strings"
-	"sync"
 	"sync/atomic"
-	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/vfs"
-
+	"github.com/hollowbrook/hollowbrook/internal/base/durable"
 	"github.com/hollowbrook/hollowbrook/internal/base/invariants"
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine/internal/lookup"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine/internal/lsm"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 )
 
 const (
-	// maxFilteredSizeRatio is the size of the last level, in block caches, up to which its filters are
-	// used. Those of 150-byte records then take a quarter of the cache.
-	maxFilteredSizeRatio = 32
-	// Pebble gets the inverse of pebbleDescriptorDivisor of the tables' descriptors, and the lookup index the rest.
-	pebbleDescriptorDivisor = 4
-	maxTableDescriptorCount = 16 << 10
-	// Level 0 is compacted at about baseLevelBudgetRatio memory budgets. A larger base level costs more to merge into.
-	baseLevelBudgetRatio = 4
-	maxBaseLevelBytes    = 1 << 30
-	// diskFullBackoff delays a write that found the disk full. Pebble retries a failed compaction
-	// at once, which would otherwise occupy a core.
-	diskFullBackoff = 100 * time.Millisecond
+	// Iterators get the inverse of iteratorDescriptorDivisor of the tables' descriptors, and the lookup index the rest.
+	iteratorDescriptorDivisor = 8
+	maxTableDescriptorCount   = 16 << 10
 )
 
-// database is Pebble, written only by ingesting sstables. Its memtable stays empty, so what can be
-// read is durable, and is the state at one log index.
+// database is the tables and their index in memory. What can be read from it is durable, and is the state at one log
+// index. The engine's diskMutex is held to change it.
 type database struct {
-	*pebble.DB
-	fs           vfs.FS
-	manifests    *manifestSpace
-	lookupIndex  *lookup.Index
-	compactions  compactionGate
-	tableOptions sstable.WriterOptions
-	// ingestionMutex keeps new snapshots out of an ingestion. Pebble starts compactions before it publishes
-	// the ingested tables, and those would replace the records of a snapshot that began in between.
-	ingestionMutex sync.Mutex
-	// excisionCount counts the calls of replaceSpan, each of which removes data from Pebble's open snapshots.
-	// ingestionMutex guards it.
-	excisionCount uint64
-	snapshotCount atomic.Int32
-	// beforeExcision is not nil during replaceSpan, and new readers are its clones. Pebble removes the span's
-	// tables before it makes the new ones visible, so an iterator that began in between would see neither.
-	beforeExcision *pebble.Iterator
-	// readerMutex is shared to open a reader, and held exclusively to change beforeExcision.
-	readerMutex sync.RWMutex
-	// stagingDirectory holds sstables until they are ingested.
-	stagingDirectory string
-	// skipsLastFilters is true if the last level's bloom filters do not fit the block cache. A filter
-	// that misses the cache costs far more to load than the two blocks that it may save.
-	skipsLastFilters atomic.Bool
+	*lsm.DB
+	lookupIndex *lookup.Index
+	// ingestedBytes is what checkpoints and snapshots have added, and compactedBytes what merges have.
+	ingestedBytes, compactedBytes atomic.Uint64
 }
 
 func getTableDescriptorCount() int { return platform.TableDescriptors.Limit(maxTableDescriptorCount) }
 
-// newPebbleOptions returns the options of a database whose damage goes to reportCorruption.
-func (e *Engine) newPebbleOptions(reportCorruption func(error)) *pebble.Options {
-	config := e.config
-	coreCount := config.Platform.CoreCount()
-	readFS := verifiedFS{FS: config.FS, reportCorruption: reportCorruption, readsBlocks: true}
-	options := &pebble.Options{
-		FS:                 vfs.OnDiskFull(databaseFS{readFS, e}, func() { time.Sleep(diskFullBackoff) }),
-		Logger:             pebbleLogger{config.Logger},
-		FormatMajorVersion: pebble.FormatFlushableIngestExcises,
-		DisableWAL:         true,
-		CacheSize:          GetBlockCacheSize(config.MemoryBudget),
-		// Memtables are charged to the block cache, and nothing is written to them.
-		MemTableSize:          64 << 10,
-		MaxManifestFileSize:   maxManifestSize,
-		MaxOpenFiles:          getTableDescriptorCount() / pebbleDescriptorDivisor,
-		L0CompactionThreshold: 2 * compactionSublevels, // Pebble counts a sublevel twice.
-		L0StopWritesThreshold: 1 << 20,                 // Ingestion ignores it; see Engine.IsOverloaded.
-		LBaseMaxBytes:         min(baseLevelBudgetRatio*config.MemoryBudget, maxBaseLevelBytes),
-		FlushSplitBytes:       maxTableSize,
-		CompactionConcurrencyRange: func() (lower, upper int) {
-			return max(1, coreCount/2), max(1, coreCount-1)
-		},
-		EventListener: &pebble.EventListener{
-			BackgroundError: func(err error) {
-				if !errors.Is(err, ErrClosed) { // Close cancels the running compactions.
-					config.Logger.Warn("background work of the database failed", "error", err)
-				}
-			},
-			DataCorruption: func(info pebble.DataCorruptionInfo) { reportCorruption(info.Details) },
-		},
-	}
-	options.TargetFileSizes[0] = maxTableSize
-	options.Levels[0] = pebble.LevelOptions{
-		BlockSize:      4 << 10,
-		IndexBlockSize: 4 << 10, // A cold read of a large store misses its index block too.
-		FilterPolicy:   lookup.FilterPolicy{},
-		Compression:    func() *sstable.CompressionProfile { return sstable.NoCompression },
-	}
-	// An ingestion that is queued behind a memtable is lost in a crash when the WAL is off.
-	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
-	options.EnsureDefaults()
-	return options
-}
-
+// getStagingDirectory names a directory that is being erased, or the unfinished tables of release 0.2.0.
 func (c Config) getStagingDirectory() string { return c.FS.PathJoin(c.Directory, "staging") }
 
 func (e *Engine) openDatabase() (*database, error) {
 	config := e.config
-	// The tables of an interrupted snapshot or checkpoint may hold the space that the start needs.
-	if err := config.FS.RemoveAll(config.getStagingDirectory()); err != nil {
+	if err := config.FS.MkdirAll(config.Directory, 0o700); err != nil {
 		return nil, err
 	}
-	if err := e.manifests.checkStart(); err != nil {
+	if err := durable.SyncDirectory(config.FS, config.FS.PathDir(config.Directory)); err != nil {
 		return nil, err
 	}
-	d := &database{fs: config.FS, manifests: &e.manifests}
-	d.stagingDirectory = config.getStagingDirectory()
-	options := e.newPebbleOptions(e.reportCorruption)
-	d.lookupIndex = lookup.New(lookup.Config{
-		FS:             verifiedFS{FS: config.FS, reportCorruption: e.reportCorruption},
-		Directory:      config.getDatabaseDirectory(),
-		Budget:         getMaxIndexSize(config.MemoryBudget),
-		MaxFileCount:   getTableDescriptorCount() - getTableDescriptorCount()/pebbleDescriptorDivisor,
-		WrapFile:       e.wrapTable,
-		RetainedBudget: getRetainedIndexSize(config.MemoryBudget),
-	})
-	d.compactions.canStart = e.canStartCompaction
-	options.Experimental.CompactionScheduler = &d.compactions
-	options.EventListener.CompactionEnd = func(pebble.CompactionInfo) { d.lookupIndex.NoteCompaction() }
-	err := removeOptionsFiles(config)
-	if err != nil {
-		return nil, err
+	for _, path := range []string{config.getStagingDirectory(), config.FS.PathJoin(config.Directory, "spare-manifest")} {
+		if err := config.FS.RemoveAll(path); err != nil {
+			return nil, err
+		}
 	}
-	d.DB, err = pebble.Open(config.getDatabaseDirectory(), options)
+	fs := verifiedFS{FS: config.FS, reportCorruption: e.reportCorruption}
+	opened, err := lsm.Open(fs, config.getDatabaseDirectory())
 	if err != nil {
 		return nil, classifyError(err)
 	}
-	d.lookupIndex.Refresh(d.DB)
-	d.tableOptions = options.MakeWriterOptions(0, d.TableFormat())
-	if err := d.fs.MkdirAll(d.stagingDirectory, 0o700); err != nil {
-		return nil, errors.Join(err, d.Close())
-	}
+	d := &database{DB: opened}
+	d.lookupIndex = lookup.New(lookup.Config{
+		FS:             fs,
+		Directory:      config.getDatabaseDirectory(),
+		Budget:         getMaxIndexSize(config.MemoryBudget),
+		MaxFileCount:   getTableDescriptorCount() - getTableDescriptorCount()/iteratorDescriptorDivisor,
+		WrapFile:       e.wrapTable,
+		RetainedBudget: getRetainedIndexSize(config.MemoryBudget),
+	})
+	d.refreshIndex(nil)
 	return d, nil
 }
 
-// removeOptionsFiles removes Pebble's record of its previous options. The file has no checksum, Pebble refuses
-// to open if it cannot parse it, and the options are the same at each start.
-func removeOptionsFiles(config Config) error {
-	names, err := config.FS.List(config.getDatabaseDirectory())
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	for _, name := range names {
-		if strings.HasPrefix(name, "OPTIONS-") {
-			err = errors.Join(err, config.FS.Remove(config.FS.PathJoin(config.getDatabaseDirectory(), name)))
-		}
-	}
-	return err
-}
-
 // Close closes the files.
-func (d *database) Close() error {
+func (d *database) Close() {
 	d.lookupIndex.Close()
-	return d.DB.Close()
+	d.DB.Close()
 }
 
-// ingest adds the tables at paths atomically and durably. summary may be nil, or has all their keys.
-func (d *database) ingest(paths []string, summary *lookup.Summary) error {
-	d.ingestionMutex.Lock()
-	defer d.ingestionMutex.Unlock()
-	if err := d.manifests.reserve(len(paths)); err != nil {
-		return err
-	}
-	return d.lookupIndex.Change(d.DB, summary, func() error { return d.Ingest(context.Background(), paths) })
+// refreshIndex follows each change. summary may be nil, or has all keys that the change has added.
+func (d *database) refreshIndex(summary *lookup.Summary) {
+	version := d.Acquire()
+	defer version.Release()
+	d.lookupIndex.Refresh(version, summary)
 }
 
-// replaceSpan replaces the contents of span with the tables at paths, atomically and durably.
-func (d *database) replaceSpan(span keyspace.Span, paths []string) error {
-	d.ingestionMutex.Lock()
-	defer d.ingestionMutex.Unlock()
-	if err := d.manifests.reserve(len(paths)); err != nil {
+// ingest deletes deletedSpans and then adds tables, atomically and durably. summary may be nil, or has all their keys.
+func (d *database) ingest(tables []*lsm.Table, deletedSpans []keyspace.Span, summary *lookup.Summary) error {
+	if err := d.Ingest(tables, deletedSpans); err != nil {
 		return err
 	}
-	d.excisionCount++
-	previous, err := d.NewIter(nil)
-	if err != nil {
-		return err
-	}
-	d.setBeforeExcision(previous)
-	defer func() {
-		d.setBeforeExcision(nil)
-		_ = previous.Close() // It has read nothing.
-	}()
-	return d.lookupIndex.Change(d.DB, nil, func() error {
-		_, err := d.IngestAndExcise(context.Background(), paths, nil, nil, pebble.KeyRange{Start: span.Start, End: span.End})
-		return err
-	})
+	d.ingestedBytes.Add(sumSizes(tables))
+	d.refreshIndex(summary)
+	return nil
 }
 
-func (d *database) setBeforeExcision(iterator *pebble.Iterator) {
-	d.readerMutex.Lock()
-	defer d.readerMutex.Unlock()
-	d.beforeExcision = iterator
+// replace replaces the inputs of merge, up to end, by outputs, atomically and durably.
+func (d *database) replace(merge *lsm.Merge, end []byte, outputs []*lsm.Table) error {
+	if err := d.Replace(merge, end, outputs); err != nil {
+		return err
+	}
+	d.compactedBytes.Add(sumSizes(outputs))
+	d.refreshIndex(nil)
+	return nil
+}
+
+func sumSizes(tables []*lsm.Table) (size uint64) {
+	for _, table := range tables {
+		size += uint64(table.Size)
+	}
+	return size
 }
 
 // classifyError wraps [ErrCorrupt] around the errors that mean damaged or missing files.
 func classifyError(err error) error {
-	if err == nil {
-		return nil
-	}
-	// Pebble marks neither a lost format marker nor a truncated sstable as corruption.
-	if pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) ||
-		errors.Is(err, pebble.ErrDBNotPristine) || strings.Contains(err.Error(), "object size mismatch") {
+	if err != nil && errors.Is(err, lsm.ErrCorrupt) {
 		return fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	return err
@@ -228,33 +116,24 @@ func classifyError(err error) error {
 
 // diskReader reads one version of the database.
 type diskReader struct {
-	*pebble.Iterator
-	// lookups may be nil. Its version can differ from the iterator's by a checkpoint that is being
+	*lsm.Iterator
+	// lookups may be nil. Its version can differ from the iterator's by a merge, or by a checkpoint that is being
 	// ingested, whose keys are all still cached.
 	lookups *lookup.Reader
 }
 
-// newReader returns a reader of span, whose slices it keeps. Unlike DB.Get, it may use the bloom
-// filters of the last level, where a new key would otherwise cost a block read.
-func (d *database) newReader(span keyspace.Span) (reader diskReader, err error) {
-	options := pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End, UseL6Filters: !d.skipsLastFilters.Load()}
-	d.readerMutex.RLock()
-	defer d.readerMutex.RUnlock()
-	if d.beforeExcision != nil {
-		reader.Iterator, err = d.beforeExcision.Clone(pebble.CloneOptions{IterOptions: new(options)})
-	} else {
-		reader.Iterator, err = d.NewIter(&options)
-	}
-	return reader, classifyError(err)
+// newReader returns a reader of span, whose slices it keeps. It never blocks on the disk.
+func (d *database) newReader(span keyspace.Span) diskReader {
+	version := d.Acquire()
+	defer version.Release()
+	return diskReader{Iterator: version.NewIterator(span)}
 }
 
 // newPointReader returns a reader of all keys whose getRecord is faster.
-func (d *database) newPointReader() (diskReader, error) {
-	reader, err := d.newReader(layout.AllKeys)
-	if err == nil {
-		reader.lookups = d.lookupIndex.NewReader()
-	}
-	return reader, err
+func (d *database) newPointReader() diskReader {
+	reader := d.newReader(layout.AllKeys)
+	reader.lookups = d.lookupIndex.NewReader()
+	return reader
 }
 
 // getRecord overwrites record with key's. The value is valid until the reader is used again, and
@@ -270,33 +149,24 @@ func (r diskReader) getRecord(key []byte, record *Record) error {
 		return decodeRecordValue(value, record)
 	case result == lookup.Absent:
 		return nil
-	case r.SeekPrefixGE(key):
-		return r.readRecord(record)
+	case r.Find(key):
+		return decodeRecordValue(r.Value(), record)
 	default:
 		return classifyError(r.Error())
 	}
 }
 
-// checkLookup compares the lookup index's value of key, which is nil if it is absent, with Pebble's. The
-// reclaimer may have removed an expired record between their two versions.
+// checkLookup compares the lookup index's value of key, which is nil if it is absent, with the iterator's. A
+// merge may have removed an expired record between their two versions.
 func (r diskReader) checkLookup(key, value []byte) {
 	var expected []byte
-	if r.SeekPrefixGE(key) {
+	if r.Find(key) {
 		expected = r.Value()
 	}
 	canExpire := value == nil && getStoredExpiry(key, expected) != 0 || expected == nil && getStoredExpiry(key, value) != 0
 	if r.Error() == nil && !canExpire && !bytes.Equal(value, expected) {
-		invariants.Fail("key %q has value %.64q in the lookup index, and %.64q in Pebble", key, value, expected)
+		invariants.Fail("key %q has value %.64q in the lookup index, and %.64q in the tables", key, value, expected)
 	}
-}
-
-// readRecord overwrites record with the one at the reader's position.
-func (r diskReader) readRecord(record *Record) error {
-	value, err := r.ValueAndErr()
-	if err != nil {
-		return classifyError(err)
-	}
-	return decodeRecordValue(value, record)
 }
 
 // close releases the reader, if it is open, and returns the error that stopped it.
@@ -312,24 +182,8 @@ func (r *diskReader) close() error {
 
 // readMetadata returns the metadata of the checkpoint that r reads, or nil. It is valid until r is used again.
 func (r diskReader) readMetadata() ([]byte, error) {
-	if !r.SeekPrefixGE(layout.MetadataKey) {
+	if !r.Find(layout.MetadataKey) {
 		return nil, classifyError(r.Error())
 	}
-	value, err := r.ValueAndErr()
-	return value, classifyError(err)
-}
-
-type pebbleLogger struct{ logger *slog.Logger }
-
-func (l pebbleLogger) Infof(format string, values ...any) {
-	l.logger.Debug("pebble", "message", fmt.Sprintf(format, values...))
-}
-
-func (l pebbleLogger) Errorf(format string, values ...any) {
-	l.logger.Warn("pebble", "message", fmt.Sprintf(format, values...))
-}
-
-// Fatalf must not return: Pebble no longer knows what is on the disk.
-func (l pebbleLogger) Fatalf(format string, values ...any) {
-	panic("pebble: " + fmt.Sprintf(format, values...))
+	return r.Value(), nil
 }

@@ -11,10 +11,10 @@ import (
 // The free space of a disk has these parts, from the last to be used to the first:
 //
 //   - A quarter of the base reserve is for the log, and for the checkpoints of entries that are never refused.
-//   - The overlap reserve, at least another quarter, is for the reclaimer. A file stays until all of its keys have
+//   - The overlap reserve, at least another quarter, is for the compactor. A file stays until all of its keys have
 //     been rewritten, so a pass over the keys holds a second copy of the tables that overlap its start
 //     or its cursor.
-//   - Half of the base reserve is for deletes. Beyond it the disk is critical, and they wait for the reclaimer.
+//   - Half of the base reserve is for deletes. Beyond it the disk is critical, and they wait for the compactor.
 //   - The remainder is for all writes. Without one, the disk is low.
 const (
 	// The base reserve is minFreeDiskBytes plus the cache's budget, so that the cache can still be written back.
@@ -24,9 +24,7 @@ const (
 	maxOverlapDivisor = 5
 	// Overlapping tables are merged to lower their reserve, if that rewrites at most maxMergeCostRatio times its size.
 	maxMergeCostRatio = 32
-	// maxCompactionOverlap is about the most that a compaction of level 0 reads of the next level.
-	maxCompactionOverlap = 2 << 30
-	// minDeleteAllowance is the entries that a critical disk accepts between two passes of the reclaimer. Deleting
+	// minDeleteAllowance is the entries that a critical disk accepts between two passes of the compactor. Deleting
 	// more is the only way out if those free nothing.
 	minDeleteAllowance = 64 << 10
 	// deleteAllowanceDivisor is the inverse of the part of the free space that replaces minDeleteAllowance.
@@ -38,9 +36,9 @@ type diskSpace struct {
 	freeBytes int64
 	// writableBytes is the free space beyond all reserves. The disk is low below 0, and critical below -deleteReserve.
 	writableBytes, deleteReserve int64
-	// rewritableBytes is the free space that the reclaimer may use.
+	// rewritableBytes is the free space that the compactor may use.
 	rewritableBytes int64
-	// lacksCompactionSpace is set if the output of a compaction, whose input stays until its end, might not fit.
+	// lacksCompactionSpace is set if the tables that an unfinished tier cuts might use up writableBytes.
 	lacksCompactionSpace bool
 	// needsFewerRuns is set if the overlap reserve is about to refuse writes, and merges can lower it cheaply.
 	needsFewerRuns bool
@@ -58,9 +56,10 @@ func (e *Engine) checkDiskSpace() {
 	freeBytes := int64(usage.AvailBytes)
 	totalBytes := int64(usage.TotalBytes)
 	tables := e.database.lookupIndex.GetTableSizes()
+	tableSize := int64(e.getTableSize())
 	maxReserve := minFreeDiskBytes + getMaxCacheSize(e.config.MemoryBudget)
 	quarter := min(maxReserve, totalBytes/10) / 4
-	overlapReserve := min(2*tables.MaxOverlap+maxTableSize, tables.Total, totalBytes/maxOverlapDivisor)
+	overlapReserve := min(2*tables.MaxOverlap+tableSize, tables.Total, totalBytes/maxOverlapDivisor)
 	extraOverlapReserve := max(overlapReserve-quarter, 0)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
@@ -70,7 +69,7 @@ func (e *Engine) checkDiskSpace() {
 	e.diskSpace.Store(&diskSpace{
 		freeBytes: freeBytes, writableBytes: writableBytes, deleteReserve: 2 * quarter,
 		rewritableBytes:      freeBytes - unwrittenBytes - quarter,
-		lacksCompactionSpace: writableBytes < min(tables.Total, tables.Level0+maxCompactionOverlap),
+		lacksCompactionSpace: writableBytes < min(tables.Total, 2*tables.MaxOverlap+tablesPerStep*tableSize),
 		needsFewerRuns:       writableBytes < extraOverlapReserve && maxMergeCostRatio*extraOverlapReserve > tables.Total,
 	})
 	e.publishDiskState()
@@ -108,11 +107,11 @@ func (e *Engine) publishDiskState() {
 	e.delaysDeletes.Store(e.unreclaimedBytes > max(minDeleteAllowance, space.freeBytes/deleteAllowanceDivisor))
 }
 
-// renewDeleteAllowance follows a pass of the reclaimer after which it can free nothing more.
+// renewDeleteAllowance follows a pass of the compactor after which it can free nothing more.
 func (e *Engine) renewDeleteAllowance() {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if e.unreclaimedBytes > 0 && e.checkpoint == nil && !e.reclaimer.isRequested.Load() {
+	if e.unreclaimedBytes > 0 && e.checkpoint == nil && !e.compactor.isRequested.Load() {
 		e.unreclaimedBytes = min(e.unreclaimedBytes, int64(e.logBytes))
 		e.publishDiskState()
 	}

@@ -75,20 +75,14 @@ func (r *testReplica) commitScattered(first int, template wire.Operation) {
 func TestOverlappingTablesOfDistinctKeysAreNoGarbage(t *testing.T) {
 	t.Parallel()
 	r := newTestReplica(t, withLargeBudget)
-	r.reclaimer.executor.Close()
+	r.compactor.executor.Close()
 	for step := range 10 {
 		r.commitScattered(step*scatteredBatchSize, newPut("", "v"))
 		r.writeCheckpoint()
 	}
-	for _, sample := range r.database.lookupIndex.Survey(getStoredExpiry, true, func() bool { return true }) {
+	for _, sample := range r.database.lookupIndex.Survey(getStoredExpiry, func() bool { return true }) {
 		require.False(t, sample.IsOverwritten && layout.FindNamespace(sample.Key).HoldsRecords(), "key %q", sample.Key)
 	}
-}
-
-// waitForTableRemoval waits until Pebble's goroutines have deleted the obsolete files.
-func (r *testReplica) waitForTableRemoval() {
-	require.Eventually(r.t, func() bool { return r.database.Metrics().Table.ObsoleteCount == 0 },
-		time.Minute, time.Millisecond)
 }
 
 // fillDisk writes scattered keys until the store refuses writes although it has no work left.
@@ -97,7 +91,6 @@ func (r *testReplica) fillDisk(puts ...wire.Operation) (keyCount int) {
 		for range 3 {
 			if r.GetDiskStatus().IsFull {
 				r.writeCheckpoint()
-				r.waitForTableRemoval()
 			}
 		}
 		if r.GetDiskStatus().IsFull {
@@ -120,14 +113,12 @@ func TestDeletesOfScatteredKeysFreeALowDisk(t *testing.T) {
 	for first := 0; first < keyCount; first += scatteredBatchSize {
 		for waitCount := 0; r.GetDiskStatus().DelaysDeletes; waitCount++ {
 			require.Less(t, waitCount, 100, "deletes stay delayed after %d of %d keys", first, keyCount)
-			r.waitForTableRemoval()
 			r.runBackground()
 		}
 		r.commitScattered(first, wire.Operation{Opcode: wire.OpDelete})
 		r.world.RunFor(100 * time.Millisecond)
 	}
 	r.writeCheckpoint()
-	r.waitForTableRemoval()
 	r.runBackground()
 	require.False(t, r.GetDiskStatus().IsFull)
 	require.Zero(t, disk.failureCount.Load(), "the disk was completely full")
@@ -144,7 +135,6 @@ func TestExpiryOfScatteredKeysFreesALowDisk(t *testing.T) {
 	for waitCount := 0; waitCount == 0 || r.GetDiskStatus().IsFull; waitCount++ {
 		require.Less(t, waitCount, 100, "the disk stays low")
 		r.writeCheckpoint()
-		r.waitForTableRemoval()
 	}
 	require.Zero(t, disk.failureCount.Load(), "the disk was completely full")
 	require.InDelta(t, keyCount/2, len(r.scanAll()), scatteredBatchSize/2)
@@ -155,14 +145,14 @@ func TestCriticalDiskAdmitsDeletesInPortions(t *testing.T) {
 	r := newTestReplica(t)
 	r.disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 8 << 20, TotalBytes: 1 << 30})
 	r.runBackground()
-	require.False(t, r.canStartCompaction())
+	require.True(t, r.diskSpace.Load().lacksCompactionSpace)
 	for range 3 {
 		batchCount := 0
 		for ; !r.GetDiskStatus().DelaysDeletes; batchCount++ {
 			r.commitScattered(0, wire.Operation{Opcode: wire.OpDelete})
 			require.LessOrEqual(t, batchCount, (8<<20)/deleteAllowanceDivisor/(scatteredBatchSize*900))
 		}
-		require.Greater(t, batchCount, 2, "deletes are the only way out, even if the reclaimer has freed nothing")
+		require.Greater(t, batchCount, 2, "deletes are the only way out, even if the compactor has freed nothing")
 		r.runBackground()
 	}
 }

@@ -27,7 +27,6 @@
 //     calls of a read may block on the disk, and must not delay the log.
 //  4. Call [Engine.Close], with no lock held.
 //
-// Writes go to a write-back cache. A checkpoint freezes that at one entry, and ingests it into Pebble together with the
-// metadata. Pebble compacts the tables, writes are throttled by its backlog, and the reclaimer rewrites the tables that
-// have much garbage which no compaction would remove.
+// Writes go to a write-back cache. A checkpoint freezes that at one entry, and adds it to the tables together with the
+// metadata. The compactor merges the tables, and writes are throttled by its backlog.
 package engine

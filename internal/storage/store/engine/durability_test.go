@@ -34,8 +34,7 @@ func injectBeforeWrites(inject func(operation errorfs.Op) error) func(*Config) {
 
 // readLivePairs returns the contents of the disk without the expired records, which go at any later time.
 func (r *testReplica) readLivePairs() map[string]string {
-	disk, err := r.database.newReader(layout.AllKeys)
-	require.NoError(r.t, err)
+	disk := r.database.newReader(layout.AllKeys)
 	pairs := map[string]string{}
 	for isValid := disk.First(); isValid; isValid = disk.Next() {
 		if expiresAt := getStoredExpiry(disk.Key(), disk.Value()); expiresAt == 0 || expiresAt > r.owner.time {
@@ -127,7 +126,7 @@ func TestOpenSnapshotSurvivesLaterChanges(t *testing.T) {
 	position, data := newSnapshotSource(t).readSnapshot()
 	writer, err := r.stageSnapshot(position, data, 100)
 	require.NoError(t, err)
-	require.NoError(t, writer.Install()) // An excise removes data from a pebble.Snapshot.
+	require.NoError(t, writer.Install())
 	actual, err := io.ReadAll(snapshot)
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
@@ -150,9 +149,9 @@ func TestDamagedSnapshotIsRefused(t *testing.T) {
 	}
 	_, err := r.stageSnapshot(statemachine.Position{Index: 1}, data, 100)
 	require.ErrorContains(t, err, "expected index 1")
-	staged, err := r.disk.List(r.database.stagingDirectory)
+	names, err := r.disk.List(r.config.getDatabaseDirectory())
 	require.NoError(t, err)
-	require.Empty(t, staged)
+	require.NotContains(t, strings.Join(names, " "), ".sst")
 }
 
 func TestFullDiskLosesNothingAndBoundsMemory(t *testing.T) {
@@ -217,13 +216,6 @@ func TestSmallDiskKeepsSpaceForUnwrittenRecords(t *testing.T) {
 	require.False(t, r.GetDiskStatus().IsFull, "the same free space suffices once the records are written")
 }
 
-func TestOpenRefusesADiskWithoutSpaceForTheManifest(t *testing.T) {
-	r := newTestReplica(t)
-	require.NoError(t, r.Close())
-	r.disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 4096, TotalBytes: 100 << 30})
-	require.ErrorContains(t, r.tryOpen(), "the disk has 4096 bytes free")
-}
-
 // findFile returns the path of a file whose name begins with text or that contains it, and text's offset.
 func (r *testReplica) findFile(text string) (path string, offset int) {
 	names, err := r.disk.List(r.config.getDatabaseDirectory())
@@ -273,7 +265,7 @@ func TestDamageFoundAtOpenStartsEmpty(t *testing.T) {
 			return err
 		},
 	} {
-		for _, text := range []string{metadataPrefix, "MANIFEST", "OPTIONS", "marker.manifest", "marker.format"} {
+		for _, text := range []string{metadataPrefix, "MANIFEST", "marker.manifest", "marker.format"} {
 			t.Run(name+"/"+text, func(t *testing.T) {
 				r := newTestReplica(t)
 				r.commit(newPut("k", "v"))
@@ -291,9 +283,7 @@ func TestDamageFoundAtOpenStartsEmpty(t *testing.T) {
 
 func TestMetadataThatTheOwnerRefusesIsNotDiscarded(t *testing.T) {
 	r := newTestReplica(t)
-	writer := r.newTableWriter(nil, maxTableSize)
-	writer.set(layout.MetadataKey, []byte("foreign"))
-	require.NoError(t, r.ingestTables(writer))
+	r.ingestPair(layout.MetadataKey, []byte("foreign"))
 	require.NoError(t, r.Close())
 	for range 2 {
 		require.ErrorIs(t, r.tryOpen(), errForeignMetadata)

@@ -80,32 +80,30 @@ func canRemove(rule RemovalRule, key []byte, expiresAt int64) bool {
 	return expiresAt != 0 && rule.CanRemove(key, expiresAt)
 }
 
-// Engine keeps the records of a state machine in caches and in Pebble, and does all background work.
+// Engine keeps the records of a state machine in caches and in tables, and does all background work.
 //
-// Locks are taken in the order useMutex, diskMutex, mutex, and then the database's ingestionMutex and readerMutex.
+// Locks are taken in the order useMutex, diskMutex, mutex.
 type Engine struct {
 	config   Config
 	owner    Owner
 	database *database
-	// background runs the timers, writeBackPool the parts of a checkpoint, and sorter the cache's sorts.
-	background, writeBackPool, sorter platform.Executor
-	views                             sync.Pool
-	readAhead                         *readAhead
-	warmer                            warmer
-	pins                              pinSet
-	reclaimer                         reclaimer
-	manifests                         manifestSpace
-	throttle                          writeThrottle
-	// inheritedBacklog is the lowest backlog of compaction since the start. It belongs to background.
-	inheritedBacklog int64
+	// background runs the timers, writeBackPool the parts of a checkpoint, and sorter the cache's sorts. remover
+	// deletes files, with pauses.
+	background, writeBackPool, sorter, remover platform.Executor
+	views                                      sync.Pool
+	readAhead                                  *readAhead
+	warmer                                     warmer
+	pins                                       pinSet
+	compactor                                  compactor
+	throttle                                   writeThrottle
+	// exemptPressure is the part of the pressure at the start that has lasted and slows no write. It belongs to background.
+	exemptPressure float64
 
 	// useMutex is shared by everything that uses the database, and held exclusively by Close.
 	useMutex sync.RWMutex
 
 	// diskMutex is held to change the database.
 	diskMutex sync.Mutex
-	// diskWaiterCount is the callers that wait for diskMutex.
-	diskWaiterCount atomic.Int32
 	// durableRule and durablePosition are those of the last checkpoint. They change under diskMutex.
 	durableRule     atomic.Pointer[RemovalRule]
 	durablePosition atomic.Pointer[statemachine.Position]
@@ -120,8 +118,6 @@ type Engine struct {
 	layerLimit int
 	// checkpoint is the one that is being written, or nil.
 	checkpoint *checkpoint
-	// tableCuts is where the full tables of the last checkpoint end, in ascending order.
-	tableCuts [][]byte
 	// logBytes is the size of the entries applied since the last checkpoint began.
 	logBytes int
 	// checkpointLookupCount is lookupCount when the last checkpoint began.
@@ -132,7 +128,7 @@ type Engine struct {
 	entryValueBytes int
 	// writableBytes is that of diskSpace, less the entries since its measurement.
 	writableBytes atomic.Int64
-	// unreclaimedBytes is the entries on a critical disk whose garbage the reclaimer has yet to examine.
+	// unreclaimedBytes is the entries on a critical disk whose garbage the compactor has yet to examine.
 	unreclaimedBytes int64
 	// logSizeFactor and checkpointDeadline, a monotonic time, are set by scheduleCheckpoint.
 	logSizeFactor      float64
@@ -140,23 +136,17 @@ type Engine struct {
 	snapshots          map[*snapshotReader]struct{}
 
 	// failure, once set, is returned by every call.
-	failure              atomic.Pointer[error]
-	isOpen               atomic.Bool // Start has run.
-	isClosed             atomic.Bool
-	isCacheFull          atomic.Bool
-	isCompactionDeferred atomic.Bool
-	diskSpace            atomic.Pointer[diskSpace]
-	isDiskLow            atomic.Bool
-	isDiskCritical       atomic.Bool
-	delaysDeletes        atomic.Bool
-	isWriteBackFailing   atomic.Bool
-	level0Sublevels      atomic.Int32
-	compactionPressure   atomic.Pointer[float64]
-	// compactionEndTime is the monotonic time at which [Engine.isCompacting] ends.
-	compactionEndTime atomic.Int64
-	// burstEndTime is a monotonic time, until which the cache is expected to fill again.
-	burstEndTime              atomic.Int64
-	stagedTableCount          atomic.Uint64
+	failure                   atomic.Pointer[error]
+	isOpen                    atomic.Bool // Start has run.
+	isClosed                  atomic.Bool
+	isCacheFull               atomic.Bool
+	diskSpace                 atomic.Pointer[diskSpace]
+	isDiskLow                 atomic.Bool
+	isDiskCritical            atomic.Bool
+	delaysDeletes             atomic.Bool
+	isWriteBackFailing        atomic.Bool
+	isRemovalRequested        atomic.Bool
+	snapshotCount             atomic.Int32
 	checkpointCount           atomic.Uint64
 	removedExpiredCount       atomic.Uint64
 	lookupCount, writtenCount atomic.Uint64 // See [Engine.CountWork].
@@ -193,8 +183,7 @@ func openFiles(config Config, owner Owner, readAhead *readAhead) (*Engine, error
 	e.writableBytes.Store(unmeasuredDisk.writableBytes)
 	e.readAhead = readAhead
 	e.disk = e.newDisk()
-	e.reclaimer.engine = e
-	e.manifests.engine = e
+	e.compactor.engine = e
 	e.views.New = func() any { return &View{engine: e} }
 	var err error
 	e.database, err = e.openDatabase()
@@ -202,11 +191,12 @@ func openFiles(config Config, owner Owner, readAhead *readAhead) (*Engine, error
 		return nil, err
 	}
 	err = errors.Join(e.loadCheckpoint(), e.pins.load(e))
-	if failure := e.failure.Load(); failure != nil { // Pebble reads tables in the background.
+	if failure := e.failure.Load(); failure != nil { // Loading an index reports damage only there.
 		err = *failure
 	}
 	if err != nil {
-		return nil, errors.Join(err, e.database.Close())
+		e.database.Close()
+		return nil, err
 	}
 	return e, nil
 }
@@ -219,10 +209,7 @@ func (e *Engine) Start() {
 
 // loadCheckpoint replaces everything in memory with the database's checkpoint.
 func (e *Engine) loadCheckpoint() error {
-	disk, err := e.database.newReader(layout.AllKeys)
-	if err != nil {
-		return err
-	}
+	disk := e.database.newReader(layout.AllKeys)
 	metadata, err := disk.readMetadata()
 	if err == nil {
 		err = e.owner.LoadMetadata(metadata)
@@ -285,7 +272,8 @@ func (e *Engine) Close() error {
 	e.background.Close()
 	e.writeBackPool.Close()
 	e.sorter.Close()
-	e.reclaimer.executor.Close()
+	e.remover.Close()
+	e.compactor.executor.Close()
 	e.readAhead.workers.Close()
 	e.useMutex.Lock()
 	defer e.useMutex.Unlock()
@@ -294,7 +282,8 @@ func (e *Engine) Close() error {
 	}
 	e.pins.close()
 	e.releaseCaches()
-	return e.database.Close()
+	e.database.Close()
+	return nil
 }
 
 // releaseCaches frees the cached records. A node that becomes a spare still references its closed store, through

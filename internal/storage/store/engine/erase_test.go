@@ -1,8 +1,6 @@
 package engine
 
 import (
-	"errors"
-	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -25,12 +23,13 @@ func TestStartUsesTheSpaceOfAnInterruptedSnapshot(t *testing.T) {
 	disk := newSmallDisk(1 << 30)
 	r := newTestReplica(t, disk.mount)
 	require.NoError(t, r.Close())
-	table, err := disk.Create(disk.PathJoin(r.config.getStagingDirectory(), "1.sst"), vfs.WriteCategoryUnspecified)
+	table, err := disk.Create(disk.PathJoin(r.config.getDatabaseDirectory(), "000100.sst"), vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
-	require.NoError(t, table.Preallocate(0, 2*minStartBytes))
+	require.NoError(t, table.Preallocate(0, 10<<20))
 	require.NoError(t, table.Close())
 	disk.setFreeBytes(0)
 	r.open()
+	require.Greater(t, disk.capacity-disk.usedBytes, int64(5<<20))
 }
 
 func TestStoreIsErasedWithoutFreeSpace(t *testing.T) {
@@ -39,7 +38,8 @@ func TestStoreIsErasedWithoutFreeSpace(t *testing.T) {
 	r.commit(newPut("k", "v"))
 	r.writeCheckpoint()
 	disk.setFreeBytes(0)
-	require.ErrorIs(t, errors.Join(r.Close(), Erase(r.config.FS, r.config.Directory)), syscall.ENOSPC)
+	require.NoError(t, r.Close())
+	require.NoError(t, Erase(r.config.FS, r.config.Directory))
 	disk.setFreeBytes(1 << 30)
 	r.open()
 	require.Zero(t, r.DurablePosition().Index)

@@ -18,10 +18,8 @@ import (
 // rewriteRecords rewrites all records once, after a checkpoint.
 func (r *testReplica) rewriteRecords() {
 	r.writeCheckpoint()
-	require.NoError(r.t, r.changeDisk(func() error {
-		_, err := r.reclaimer.rewriteSpan(layout.Data.MapSpan(keyspace.Span{}), math.MaxInt64)
-		return err
-	}))
+	_, err := r.compactor.rewriteSpan(layout.Data.MapSpan(keyspace.Span{}), math.MaxInt64)
+	require.NoError(r.t, err)
 }
 
 func TestRewriteDoesNotReadTheOldestTablesOnceTheyHaveExpired(t *testing.T) {
@@ -35,7 +33,7 @@ func TestRewriteDoesNotReadTheOldestTablesOnceTheyHaveExpired(t *testing.T) {
 			return nil
 		}))
 	})
-	r.reclaimer.executor.Close()
+	r.compactor.executor.Close()
 	for range 5 {
 		r.putInOrder(0, keyCount, withExpiry(newPut("", strings.Repeat("v", valueSize)), time.Minute))
 		r.writeCheckpoint()
@@ -64,7 +62,7 @@ func TestSkippedTablesRevealAndLoseNoRecord(t *testing.T) {
 		},
 	} {
 		r := newTestReplica(t, withLargeBudget)
-		r.reclaimer.executor.Close()
+		r.compactor.executor.Close()
 		for _, operations := range tables {
 			r.commit(operations...)
 			r.writeCheckpoint()
@@ -76,19 +74,9 @@ func TestSkippedTablesRevealAndLoseNoRecord(t *testing.T) {
 	}
 }
 
-func TestReclaimerHurriesOnlyWhenLevel0IsDeep(t *testing.T) {
-	r := newTestReplica(t, withLargeBudget)
-	reclaimer := &r.reclaimer
-	reclaimer.plan = reclamationPlan{garbageSize: 128 << 20, liveSize: 128 << 20}
-	reclaimer.replacesCompaction.Store(true)
-	require.Less(t, reclaimer.getShare()/float64(r.coreCount), 0.1)
-	r.level0Sublevels.Store(maxLevel0Sublevels)
-	require.GreaterOrEqual(t, reclaimer.getShare(), 1.0)
-}
-
 func TestExpiredTablesThatTheRuleRetainsAreKept(t *testing.T) {
 	r := newTestReplica(t, withLargeBudget)
-	r.reclaimer.executor.Close()
+	r.compactor.executor.Close()
 	r.commit(withExpiry(newPut("key", "v"), time.Minute))
 	r.writeCheckpoint()
 	r.owner.retainedSpan = layout.Data.MapSpan(newSpan("k", "l"))

@@ -3,6 +3,7 @@ package engine
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"math/bits"
 	"slices"
 
@@ -12,33 +13,26 @@ import (
 )
 
 const (
-	// regionBytes and maxRegionFileCount bound what one rewrite reads.
-	regionBytes        = 2 * maxTableSize
+	// maxRegionFileCount bounds the files of one rewrite.
 	maxRegionFileCount = 256
-	// On a low disk, a region ends at the first table that starts after minLowDiskRegionBytes.
-	minLowDiskRegionBytes = maxTableSize / 2
 	// minGarbageShare is the part of a region that must be garbage. It bounds the wasted disk space, and its
 	// inverse bounds the bytes that are rewritten for each byte of garbage.
 	minGarbageShare = 1.0 / 8
 	// minCriticalGarbageShare replaces it on a critical disk. The deletions of scattered keys would otherwise use up
 	// the reserve of a large store before any region has enough garbage.
 	minCriticalGarbageShare = 1.0 / 256
-	// Overwritten versions count from minOverwrittenBytes in total on, so a small hot set is left to compactions.
-	minOverwrittenBytes = maxTableSize
+	// Overwritten versions count from minOverwrittenBytes in total on, so a small hot set is left to tiers.
+	minOverwrittenBytes = minTableSize
 	// Each file of a region beyond freeFileCount counts as fileGarbageBytes, so small tables are merged.
 	freeFileCount    = 4
 	fileGarbageBytes = 512 << 10
 	// A table that is fileSizeRatio times smaller than its predecessor starts a region. The small tables of
 	// time-ordered keys thus merge with each other before they merge with a large one.
 	fileSizeRatio = 16
-	// minMergedRunCount is the overlapping tables from which a finished idempotency bucket is merged.
+	// Without the disk space for tiers, a region is merged from minDeepRunCount overlapping tables on, or from
+	// minMergedRunCount if their reserve is about to refuse writes.
+	minDeepRunCount   = 15
 	minMergedRunCount = 4
-	// From minDeepRunCount overlapping tables on, a region will soon start a compaction of level 0.
-	minDeepRunCount = compactionSublevels * 3 / 4
-	// A compaction writes blocks of one size, whose index exceeds the data for long keys. Regions in which keys of
-	// minLongKeySize take minLongKeyShare are merged before one starts.
-	minLongKeySize  = 1 << 10
-	minLongKeyShare = 1.0 / 4
 	// A rewrite whose priority is at least minCheapPriority merges a few tiny tables, and waits for no other.
 	minCheapPriority = 8
 )
@@ -54,21 +48,19 @@ type region struct {
 	// recordSize and recordCount describe the pairs that are not deletions.
 	recordSize, recordCount  float64
 	deletionCount, fileCount float64
+	sampleCount              int
 	// excisedSize is the bytes of the files that a rewrite would not write again, apart from dead pairs.
 	excisedSize float64
-	// longKeySize is that of the pairs whose keys have at least minLongKeySize bytes.
-	longKeySize float64
+	// cutSize is the bytes that cuts have left unused in the files, however few.
+	cutSize float64
 	// foreignSize is that of the pairs in tables whose filters the lookup index cannot use.
 	foreignSize float64
 	// scanWaste is the cost that scans have paid for the region's garbage and overlapping tables, in the
 	// bytes that could have been rewritten for it.
 	scanWaste float64
-	// runBits has one bit for each run with samples, and lastExpiry is the highest expiry among those.
-	runBits    uint64
-	lastExpiry int64
-	// newKeyRunBits is the runs with a sample from a table of new keys.
-	newKeyRunBits uint64
-	// needsMerge is set for overlapping tables that Pebble would merge at a higher cost, or never.
+	// runBits has one bit for each run with samples.
+	runBits uint64
+	// needsMerge is set for overlapping tables that no tier will merge.
 	needsMerge bool
 	// isStarted is set once a rewrite has replaced the start of the region.
 	isStarted bool
@@ -77,16 +69,14 @@ type region struct {
 func (r *region) addSample(sample *lookup.Sample, rule RemovalRule) {
 	size := float64(sample.Size)
 	r.size += size
+	r.sampleCount++
+	r.cutSize += float64(sample.ExcisedSize + sample.MinorExcisedSize)
 	r.runBits |= 1 << (sample.RunIndex % 64)
-	if sample.HasNewKeys {
-		r.newKeyRunBits |= 1 << (sample.RunIndex % 64)
+	r.needsMerge = r.needsMerge || sample.BlocksTiers
+	if !sample.IsInLevel0 { // Tiers merge those more cheaply.
+		r.fileCount += float64(sample.FileShare)
 	}
-	r.lastExpiry = max(r.lastExpiry, sample.ExpiresAt)
-	r.fileCount += float64(sample.FileShare)
 	r.excisedSize += float64(sample.ExcisedSize + sample.ExcessIndexSize)
-	if len(sample.Key) >= minLongKeySize {
-		r.longKeySize += size
-	}
 	if sample.HasForeignFilter {
 		r.foreignSize += size
 	}
@@ -133,15 +123,16 @@ func (r *region) getPriority() float64 {
 }
 
 // endsBetween reports whether the region, whose last sample is previous, ends before next.
-func (r *region) endsBetween(previous, next *lookup.Sample, policy planPolicy) bool {
+func (r *region) endsBetween(previous, next *lookup.Sample, policy planPolicy, tableSize float64) bool {
 	if policy.isDiskLow {
 		// The remainder of a cut file is a region of its own, which needs little space and frees much.
 		isBesideRemainder := next.ExcisedSize > next.Size || previous.ExcisedSize > previous.Size
-		return next.IsFirst && (r.size >= minLowDiskRegionBytes || isBesideRemainder) && !bytes.Equal(previous.Key, next.Key)
+		return next.IsFirst && (r.size >= tableSize/2 || isBesideRemainder) && !bytes.Equal(previous.Key, next.Key)
 	}
 	// Each rewrite cuts a table of every run, which costs more than passing a few dead records.
-	isFull := r.size-r.deadSize/2 >= regionBytes || r.fileCount >= maxRegionFileCount
-	isMuchSmaller := next.IsFirst && fileSizeRatio*next.Size/next.FileShare < previous.Size/previous.FileShare
+	isFull := r.size-r.deadSize/2 >= tablesPerStep*tableSize || r.fileCount >= maxRegionFileCount
+	isMuchSmaller := next.IsFirst && !next.IsInLevel0 &&
+		fileSizeRatio*next.Size/next.FileShare < previous.Size/previous.FileShare
 	return (isFull || isMuchSmaller) && !bytes.Equal(previous.Key, next.Key)
 }
 
@@ -157,10 +148,8 @@ func startRegion(regions []region, start []byte) []region {
 type planPolicy struct {
 	// On a low disk the plan is one pass in key order that leaves no file cut, because only whole files free space.
 	isDiskLow, isDiskCritical bool
-	// mergedRunCount is the overlapping tables from which a region is merged, or 0 if compactions do that.
+	// mergedRunCount is the overlapping tables from which a region is merged, or 0 if tiers do that.
 	mergedRunCount int
-	// isCompacting leaves overwritten versions and all but the smallest tables to the compactions.
-	isCompacting bool
 }
 
 // adjustSamples changes samples to what counts under p.
@@ -174,20 +163,15 @@ func (p planPolicy) adjustSamples(samples []lookup.Sample) {
 	for index := range samples {
 		sample := &samples[index]
 		if !p.isDiskLow {
-			sample.IsOverwritten = sample.IsOverwritten && !p.isCompacting && overwrittenSize >= minOverwrittenBytes
+			sample.IsOverwritten = sample.IsOverwritten && overwrittenSize >= minOverwrittenBytes
 			continue
 		}
 		sample.ExcisedSize += sample.MinorExcisedSize
+		sample.MinorExcisedSize = 0
 		if sample.IsFirst { // Regions then end between tables. Otherwise each rewrite would make garbage for the next.
 			sample.Key = sample.TableStart
 		}
 	}
-}
-
-// needsMerge reports whether r has overlapping tables that no compaction should merge.
-func (p planPolicy) needsMerge(r *region) bool {
-	hasLongKeys := r.longKeySize > minLongKeyShare*r.size
-	return p.mergedRunCount > 0 && r.countRuns() >= p.mergedRunCount || hasLongKeys && r.countRuns() >= minDeepRunCount
 }
 
 func (p planPolicy) selectsRegion(r *region) bool {
@@ -196,15 +180,15 @@ func (p planPolicy) selectsRegion(r *region) bool {
 		return r.needsMerge || r.getGarbageSize() >= minCriticalGarbageShare*r.size
 	case p.isDiskLow: // Rewrites with little space make small tables, which they would otherwise merge without end.
 		return r.needsMerge || r.getGarbageSize() >= minGarbageShare*r.size
-	case p.isCompacting:
-		return r.isSlowToRead() || r.isCheap() || r.getGarbageSize() >= minGarbageShare*r.size
 	default:
 		return r.getPriority() >= minGarbageShare
 	}
 }
 
 // divideIntoRegions returns regions that contain all samples, which are in key order. cursor is a bound.
-func divideIntoRegions(samples []lookup.Sample, rule RemovalRule, cursor []byte, policy planPolicy) (regions []region) {
+func divideIntoRegions(
+	samples []lookup.Sample, rule RemovalRule, cursor []byte, policy planPolicy, tableSize float64,
+) (regions []region) {
 	for index := range samples {
 		key := samples[index].Key
 		switch {
@@ -212,7 +196,7 @@ func divideIntoRegions(samples []lookup.Sample, rule RemovalRule, cursor []byte,
 			regions = append(regions, region{span: keyspace.PrefixSpan(key[:1])})
 		case bytes.Compare(samples[index-1].Key, cursor) < 0 && bytes.Compare(cursor, key) <= 0:
 			regions = startRegion(regions, cursor)
-		case regions[len(regions)-1].endsBetween(&samples[index-1], &samples[index], policy):
+		case regions[len(regions)-1].endsBetween(&samples[index-1], &samples[index], policy, tableSize):
 			regions = startRegion(regions, key)
 		}
 		regions[len(regions)-1].addSample(&samples[index], rule)
@@ -223,12 +207,10 @@ func divideIntoRegions(samples []lookup.Sample, rule RemovalRule, cursor []byte,
 // reclamationPlan is the regions that are worth a rewrite, in the order of their rewrites.
 type reclamationPlan struct {
 	regions []region
-	// garbageSize is that of regions, and liveSize is the rest of the database.
+	// garbageSize is that of regions, and liveSize is all pairs that are not garbage.
 	garbageSize, liveSize float64
-	// overwrittenSize is the part of garbageSize that a compaction would remove as well.
+	// overwrittenSize is the overwritten versions and the unused parts of cut files, also outside regions.
 	overwrittenSize float64
-	// mergeSize is that of the regions that need a merge, and newKeySize that of the others with tables of new keys.
-	mergeSize, newKeySize float64
 }
 
 // planReclamation selects among regions, which are in key order. Each of wastedKeys stands for scanWasteUnit.
@@ -242,60 +224,21 @@ func planReclamation(regions []region, wastedKeys [][]byte, cursor []byte, polic
 			regions[index].scanWaste += scanWasteUnit
 		}
 	}
-	markFinishedBuckets(regions)
-	markOverwrittenRegions(regions)
 	for _, r := range regions {
-		r.needsMerge = r.needsMerge || policy.needsMerge(&r)
-		plan.liveSize += r.size + r.excisedSize
-		if r.needsMerge {
-			plan.mergeSize += r.size
-		} else if r.newKeyRunBits != 0 {
-			plan.newKeySize += r.size
-		}
+		r.needsMerge = r.needsMerge || policy.mergedRunCount > 0 && r.countRuns() >= policy.mergedRunCount
+		plan.overwrittenSize += r.overwrittenSize + r.cutSize
+		plan.liveSize += r.getLiveSize()
 		if policy.selectsRegion(&r) {
 			plan.regions = append(plan.regions, r)
-			plan.overwrittenSize += r.overwrittenSize
 			plan.garbageSize += r.getGarbageSize()
 		}
 	}
-	plan.liveSize -= plan.garbageSize
 	orderRegions(plan.regions, cursor, policy)
 	return plan
 }
 
-// markFinishedBuckets finds the old buckets of a key with many idempotency records. Each new record looks in
-// all their tables, and level 0 no longer grows there, so Pebble would never merge them.
-func markFinishedBuckets(regions []region) {
-	var nextExpiry int64
-	for index := len(regions) - 1; index >= 0; index-- {
-		r := &regions[index]
-		if r.span.Start[0] == layout.IdempotencyPrefix {
-			r.needsMerge = r.lastExpiry < nextExpiry && r.countRuns() >= minMergedRunCount
-			nextExpiry = max(nextExpiry, r.lastExpiry)
-		}
-	}
-}
-
-// markOverwrittenRegions finds the regions of often rewritten keys that would start a compaction, if they are
-// smaller than the deep regions of new keys. Pebble would compact those first.
-func markOverwrittenRegions(regions []region) {
-	var overwrittenSize, newKeySize float64
-	for _, r := range regions {
-		if r.isDeeplyOverwritten() {
-			overwrittenSize += r.size
-		} else if r.countRuns() >= minDeepRunCount {
-			newKeySize += r.size
-		}
-	}
-	for index := range regions {
-		r := &regions[index]
-		r.needsMerge = r.needsMerge || r.isDeeplyOverwritten() && overwrittenSize < newKeySize
-	}
-}
-
-func (r *region) isDeeplyOverwritten() bool {
-	return bits.OnesCount64(r.runBits&^r.newKeyRunBits) >= minDeepRunCount
-}
+// getSamplingError returns about two standard deviations of the estimated share of garbage.
+func (r *region) getSamplingError() float64 { return 1 / math.Sqrt(float64(max(r.sampleCount, 1))) }
 
 func (r *region) isCheap() bool { return r.getPriority() >= minCheapPriority }
 
@@ -313,7 +256,7 @@ func orderRegions(regions []region, cursor []byte, policy planPolicy) {
 			return -1
 		case r.isSlowToRead() && !policy.isDiskLow:
 			return 0
-		case r.getPriority() < maxPriority/2 && !policy.isDiskLow:
+		case r.getPriority()+r.getSamplingError() < maxPriority/2 && !policy.isDiskLow:
 			return 3
 		case bytes.Compare(r.span.End, cursor) > 0:
 			return 1

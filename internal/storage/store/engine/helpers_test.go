@@ -375,13 +375,20 @@ func (r *testReplica) scanAll() (all []string) {
 
 // countStoredKeys returns the number of user keys with a record on the disk.
 func (r *testReplica) countStoredKeys() (count int) {
-	disk, err := r.database.newReader(layout.Data.MapSpan(keyspace.Span{}))
-	require.NoError(r.t, err)
+	disk := r.database.newReader(layout.Data.MapSpan(keyspace.Span{}))
 	for isValid := disk.First(); isValid; isValid = disk.Next() {
 		count++
 	}
 	require.NoError(r.t, disk.close())
 	return count
+}
+
+// ingestPair adds a table with one pair, without a checkpoint.
+func (r *testReplica) ingestPair(key, value []byte) {
+	writer := r.newTableWriter(maxTableSize)
+	writer.set(key, value)
+	require.NoError(r.t, writer.finish())
+	require.NoError(r.t, r.database.ingest(writer.takeTables(), nil, nil))
 }
 
 func (r *testReplica) readSnapshot() (statemachine.Position, []byte) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
@@ -29,7 +30,7 @@ func (r *testReplica) requireCompactLongKeys() {
 func TestIndexOfLongKeysWithACommonPrefixIsSmall(t *testing.T) {
 	t.Parallel()
 	source := newTestReplica(t, withLargeBudget)
-	source.reclaimer.executor.Close()
+	source.compactor.executor.Close()
 	source.commit(newPut("a", "v")) // A table starts with a short key.
 	source.putLongKeys(0, 1)
 	source.writeCheckpoint()
@@ -43,22 +44,30 @@ func TestIndexOfLongKeysWithACommonPrefixIsSmall(t *testing.T) {
 	rebuilt.requireCompactLongKeys()
 }
 
-func TestLongKeysAreMergedBeforeACompactionAndRepairedAfterOne(t *testing.T) {
+func TestMergesKeepTheIndexOfLongKeysSmall(t *testing.T) {
+	t.Parallel()
+	const checkpointCount = 2 * maxFanIn
+	r := newTestReplica(t, withLargeBudget)
+	r.commit(newPut("a", "v"))
+	for first := range checkpointCount {
+		r.putLongKeys(first, checkpointCount)
+		r.writeCheckpoint()
+	}
+	require.Less(t, r.GetStats().Level0Sublevels, maxFanIn)
+	r.requireCompactLongKeys()
+}
+
+func TestLargeIndexOfACompactionOfPebbleIsRepaired(t *testing.T) {
 	t.Parallel()
 	r := newTestReplica(t, withLargeBudget)
 	r.commit(newPut("a", "v"))
-	for first := range minDeepRunCount + 1 {
-		r.putLongKeys(first, minDeepRunCount+1)
+	for first := range 2 {
+		r.putLongKeys(first, 2)
 		r.writeCheckpoint()
 	}
-	require.Less(t, r.database.lookupIndex.GetTableSizes().Level0, int64(longKeyCount*longKeySize/100))
-
-	r.putLongKeys(0, longKeyCount-1)
-	r.writeCheckpoint()
-	require.NoError(t, r.database.Compact(t.Context(), []byte("d"), []byte("e"), false))
+	r.changeWithPebble(func(db *pebble.DB) error { return db.Compact(t.Context(), []byte("d"), []byte("e"), false) })
 	_, size := r.measureTables()
 	require.Greater(t, int(size), longKeyCount*longKeySize)
-	r.crash()
 	r.runBackground()
 	r.requireCompactLongKeys()
 }

@@ -2,20 +2,18 @@ package engine
 
 import "github.com/hollowbrook/hollowbrook/internal/storage/store/engine/internal/cache"
 
-// The memory budget has four parts. Pebble's block cache serves only what the lookup index cannot. The
-// index needs about 1.5% of the data that is read. It and the owner's cache take what exceeds the
-// index's retained size from the write-back cache.
+// The memory budget has four parts. The lookup index needs about 1.5% of the data that is read. It and the owner's cache
+// take what exceeds the index's retained size from the write-back cache.
 
-// GetBlockCacheSize returns the part of memoryBudget that Pebble gets. In a build with cgo it lies
-// outside the Go heap, so the runtime's memory limit does not count it.
-func GetBlockCacheSize(memoryBudget int64) int64 { return memoryBudget / 16 }
+// getBufferSize returns the part of memoryBudget that is left to the buffers of merges and iterators.
+func getBufferSize(memoryBudget int64) int64 { return memoryBudget / 16 }
 
 // getMaxCacheSize keeps a layer addressable.
 func getMaxCacheSize(memoryBudget int64) int64 { return min(memoryBudget*3/4, cache.MaxLayerSize/2) }
 
 // getRetainedIndexSize returns the size up to which the index does not shrink the write-back cache.
 func getRetainedIndexSize(memoryBudget int64) int64 {
-	return memoryBudget - GetBlockCacheSize(memoryBudget) - getMaxCacheSize(memoryBudget)
+	return memoryBudget - getBufferSize(memoryBudget) - getMaxCacheSize(memoryBudget)
 }
 
 func getMaxIndexSize(memoryBudget int64) int64 {
@@ -40,7 +38,7 @@ func (e *Engine) resizeCache() {
 		return // The active layer cannot be replaced, so a lower limit would shed writes.
 	}
 	budget := e.config.MemoryBudget
-	remaining := budget - GetBlockCacheSize(budget) - e.getIndexSize() - int64(e.owner.GetCacheSize())
+	remaining := budget - getBufferSize(budget) - e.getIndexSize() - int64(e.owner.GetCacheSize())
 	cacheSize := int(min(max(remaining, budget/4), getMaxCacheSize(budget)))
 	e.layerLimit = cacheSize * 2 / 5
 	e.cache.SetBudget(cacheSize)

@@ -38,12 +38,11 @@ type modelState struct {
 	records map[string]Record
 }
 
-// faultInjector fails operations of a disk, and copies it between two of them. Pebble's goroutines use it too, so a
-// seed fixes the calls of the engine, but not which operation of the disk meets a fault.
+// faultInjector fails operations of a disk, and copies it between two of them.
 type faultInjector struct {
 	mutex sync.Mutex
 	disk  *vfs.MemFS
-	// writeError fails the writes of tables and pins, while it is set. If writesUntilError is positive, it fails only
+	// writeError fails the writes, while it is set. If writesUntilError is positive, it fails only
 	// the one at which that reaches 0.
 	writeError       error
 	writesUntilError int
@@ -88,8 +87,7 @@ func (f *faultInjector) injectFault(operation errorfs.Op) error {
 	if f.writesUntilCrash == 0 {
 		f.crashedDisk = cloneCrashed(f.disk, f.crashSeed)
 	}
-	// Pebble ends the process after an error in its manifest. The tests of manifest.go cover a full disk there.
-	if operation.Kind == errorfs.OpRemove || (!isTable && !strings.Contains(operation.Path, temporaryPinSuffix)) {
+	if operation.Kind == errorfs.OpRemove {
 		return nil
 	}
 	err := f.writeError

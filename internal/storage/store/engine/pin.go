@@ -9,10 +9,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/hollowbrook/hollowbrook/internal/base/durable"
-	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine/internal/lsm"
 )
 
 const (
@@ -20,8 +18,6 @@ const (
 	PinLease = 10 * time.Minute
 	// maxPinCount bounds the old versions that stay on the disk. One more displaces the least recently used.
 	maxPinCount = 4
-	// A pin is read sequentially, so it needs almost no cache.
-	pinCacheSize, maxPinOpenFiles = 1 << 20, 64
 	// temporaryPinSuffix marks a directory that is being created or removed.
 	temporaryPinSuffix = ".tmp"
 )
@@ -44,8 +40,10 @@ type pin struct {
 	initialWritableBytes int64
 
 	// mutex is held to use the fields below.
-	mutex    sync.Mutex
-	database *pebble.DB // Opened at the first use.
+	mutex sync.Mutex
+	// version is loaded at the first use. disk stays where the last read has ended, so that the next page needs no seek.
+	version  *lsm.Version
+	disk     diskReader
 	isClosed bool
 	// attachment is [PinReader.Attachment].
 	attachment any
@@ -54,8 +52,6 @@ type pin struct {
 // pinSet is the pins of a store. Its mutex is never held while another is taken.
 type pinSet struct {
 	engine *Engine
-	// remover is separate from the store's other executors, because removal is paced.
-	remover platform.Executor
 
 	mutex    sync.Mutex
 	byID     map[PinID]*pin
@@ -107,10 +103,9 @@ func (p *pinSet) create(id PinID) {
 	if _, err := config.FS.Stat(directory); err == nil {
 		return // A replica that is rebuilt from its log applies the marker again.
 	}
-	err := p.engine.database.Checkpoint(directory + temporaryPinSuffix)
-	if err == nil {
-		err = p.engine.writePinChecksum(directory + temporaryPinSuffix)
-	}
+	version := p.engine.database.Acquire()
+	defer version.Release()
+	err := version.Link(config.FS, directory+temporaryPinSuffix)
 	if err == nil {
 		err = config.FS.Rename(directory+temporaryPinSuffix, directory)
 	}
@@ -118,6 +113,7 @@ func (p *pinSet) create(id PinID) {
 		err = durable.SyncDirectory(config.FS, p.getRoot())
 	}
 	if err != nil {
+		err = errors.Join(err, config.FS.RemoveAll(directory+temporaryPinSuffix))
 		config.Logger.Warn("creating a pin failed", "pin", id, "error", err)
 		return
 	}
@@ -159,7 +155,7 @@ func (p *pinSet) discard(id PinID) {
 	}
 	delete(p.byID, id)
 	p.closing = append(p.closing, discarded)
-	p.remover.Submit(func() {
+	p.engine.remover.Submit(func() {
 		if err := p.removeFiles(discarded); err != nil && !errors.Is(err, ErrClosed) {
 			p.engine.config.Logger.Warn("removing a pin failed", "pin", id, "error", err)
 		}
@@ -176,22 +172,23 @@ func (p *pinSet) removeFiles(removed *pin) error {
 	p.mutex.Lock()
 	p.closing = slices.DeleteFunc(p.closing, func(other *pin) bool { return other == removed })
 	p.mutex.Unlock()
-	fs := databaseFS{e.config.FS, e}
+	fs := e.config.FS
 	directory := removed.directory + temporaryPinSuffix
 	// After the rename is durable, a crash cannot leave a pin with a part of its files.
 	if err := errors.Join(fs.Rename(removed.directory, directory), durable.SyncDirectory(fs, p.getRoot())); err != nil {
 		return err
 	}
 	names, err := fs.List(directory)
+	pacer := e.newRemovalPacer()
 	for _, name := range names {
 		err = errors.Join(err, fs.Remove(fs.PathJoin(directory, name)))
+		pacer.pause()
 	}
 	return errors.Join(err, fs.Remove(directory))
 }
 
 // close closes the open pins, and keeps their files. The caller holds useMutex exclusively.
 func (p *pinSet) close() {
-	p.remover.Close()
 	p.mutex.Lock()
 	pins := slices.AppendSeq(slices.Clone(p.closing), maps.Values(p.byID))
 	p.mutex.Unlock()
@@ -203,28 +200,8 @@ func (p *pinSet) close() {
 func (p *pin) close() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.database != nil {
-		_ = p.database.Close() // Nothing was written.
-	}
-	p.database = nil
+	_ = p.disk.close() // The read that met an error has returned it.
 	p.isClosed = true
-}
-
-func (p *pin) open(e *Engine) error {
-	options := e.newPebbleOptions(func(error) {}) // The read returns the error.
-	options.ReadOnly = true
-	options.DisableTableStats = true
-	options.CacheSize = pinCacheSize
-	options.MaxOpenFiles = maxPinOpenFiles
-	database, err := pebble.Open(p.directory, options)
-	if err != nil {
-		return err
-	}
-	if err := e.verifyPin(p.directory, database); err != nil {
-		return errors.Join(err, database.Close())
-	}
-	p.database = database
-	return nil
 }
 
 // startPin starts the checkpoint that becomes the pin id, unless id is 0. The caller holds the mutex.

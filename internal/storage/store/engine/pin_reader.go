@@ -6,6 +6,8 @@ import (
 	"fmt"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine/internal/lsm"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 )
 
 // pinReadShare is the part of the time for reading the records of a pin. The rest belongs to the log.
@@ -22,8 +24,9 @@ type PinReader struct {
 
 // ReadMetadata returns the owner's metadata. It is valid until r is used again.
 func (r *PinReader) ReadMetadata() ([]byte, error) {
-	r.disk.SetBounds(nil, nil)
-	return r.disk.readMetadata()
+	metadata, err := r.disk.readMetadata()
+	r.disk.SetSpan(layout.AllKeys) // The iterator cannot continue from there.
+	return metadata, err
 }
 
 // VisitRecords calls visit for the records of span in key order, expired ones included, until it returns false.
@@ -33,14 +36,13 @@ func (r *PinReader) VisitRecords(
 ) (resumeKey []byte, err error) {
 	pacer := r.engine.newPacer(func() float64 { return pinReadShare })
 	var record Record
-	r.disk.SetBounds(span.Start, span.End)
-	r.disk.First()
+	r.disk.ContinueIn(keyspace.Span{Start: bytes.Clone(span.Start), End: bytes.Clone(span.End)})
 	continues := true
 	for index := 0; r.disk.Valid(); index++ {
 		if !continues {
 			return bytes.Clone(r.disk.Key()), nil
 		}
-		if err := r.disk.readRecord(&record); err != nil {
+		if err := decodeRecordValue(r.disk.Value(), &record); err != nil {
 			return nil, err
 		}
 		continues = visit(r.disk.Key(), &record)
@@ -71,17 +73,22 @@ func (e *Engine) ReadPin(id PinID, read func(*PinReader) error) error {
 	if p.isClosed {
 		return ErrNoPin
 	}
-	if p.database == nil {
-		if err := p.open(e); err != nil {
+	if p.version == nil {
+		// The read returns the error of a damaged file.
+		version, err := lsm.Load(verifiedFS{FS: e.config.FS, reportCorruption: func(error) {}}, p.directory)
+		if err != nil {
 			return fmt.Errorf("open pin %s: %w", id, err)
 		}
+		p.version = version
 	}
-	iterator, err := p.database.NewIter(nil)
-	if err != nil {
-		return err
+	if p.disk.Iterator == nil {
+		p.disk.Iterator = p.version.NewIterator(layout.AllKeys)
 	}
-	reader := PinReader{Attachment: p.attachment, engine: e, disk: diskReader{Iterator: iterator}}
-	err = read(&reader)
+	reader := PinReader{Attachment: p.attachment, engine: e, disk: p.disk}
+	err := read(&reader)
 	p.attachment = reader.Attachment
-	return errors.Join(err, reader.disk.close())
+	if p.disk.Error() != nil {
+		err = errors.Join(err, p.disk.close())
+	}
+	return err
 }

@@ -65,7 +65,7 @@ func (e *Engine) ReleasePin(id PinID) {
 	defer p.mutex.Unlock()
 	if !slices.Contains(p.released, id) {
 		p.released = append(p.released[max(len(p.released)+1-maxReleasedPinCount, 0):], id)
-		p.remover.Submit(func() {
+		p.engine.remover.Submit(func() {
 			if err := p.saveReleases(); err != nil && !errors.Is(err, ErrClosed) {
 				e.config.Logger.Warn("recording the release of a pin failed", "pin", id, "error", err)
 			}

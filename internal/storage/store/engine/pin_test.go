@@ -45,7 +45,7 @@ func TestPinSurvivesAPowerLossAndACompaction(t *testing.T) {
 	r.commit(newPut("a", "later"), newPut("b", "later"))
 	r.writeCheckpoint()
 	r.crash()
-	require.NoError(t, r.database.Compact(t.Context(), layout.AllKeys.Start, layout.AllKeys.End, false))
+	r.rewriteRecords()
 	require.Equal(t, map[string]string{"a": "pinned"}, r.readPinnedValues(7))
 }
 

@@ -58,11 +58,11 @@ func (r *Reader) MayHaveChanged(key Key) bool { return r.engine.cache.MayHaveCha
 
 // OpenDisk fixes the version of the disk that has the misses, unless one is open. The caller has held the mutex since
 // those misses. The calls below need it.
-func (r *Reader) OpenDisk() (err error) {
+func (r *Reader) OpenDisk() error {
 	if !r.isDiskOpen() {
-		r.disk, err = r.engine.database.newPointReader()
+		r.disk = r.engine.database.newPointReader()
 	}
-	return r.engine.checkCorruption(err)
+	return nil
 }
 
 func (r *Reader) isDiskOpen() bool { return r.disk.Iterator != nil }

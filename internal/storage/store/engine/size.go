@@ -3,19 +3,16 @@ package engine
 import (
 	"bytes"
 	"errors"
-	"math/big"
 	"slices"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 )
 
 const (
-	// maxBisectionSteps bounds the search for a midpoint on the disk.
-	maxBisectionSteps = 64
-	// The search ends once the halves differ by at most the total size over midpointPrecision.
-	midpointPrecision = 16
-	// tableMidpointPrecision is midpointPrecision for a midpoint at the start of a table.
-	tableMidpointPrecision = 5
+	// A table of up to the inverse of midpointPrecision of a span is not divided.
+	midpointPrecision = 32
+	// A span of up to maxExactMidpointBytes is read whole, because it has too few blocks to be divided by those.
+	maxExactMidpointBytes = 256 << 10
 )
 
 // EstimateSize returns the approximate bytes of spans, which are disjoint. It may block on the disk.
@@ -58,11 +55,10 @@ func (e *Engine) EstimateMaxSize(spans ...keyspace.Span) (size uint64, err error
 }
 
 func (e *Engine) estimateDiskSize(storageSpan keyspace.Span) (uint64, error) {
-	if storageSpan.IsEmpty() {
-		return 0, nil
-	}
-	size, err := e.database.EstimateDiskUsage(storageSpan.Start, storageSpan.End)
-	return size, classifyError(err)
+	version := e.database.Acquire()
+	defer version.Release()
+	size, err := version.EstimateSize(storageSpan)
+	return uint64(size), classifyError(err)
 }
 
 type keySample struct {
@@ -124,12 +120,9 @@ func (e *Engine) FindMidpoint(spans ...keyspace.Span) ([]byte, error) {
 	var midpoint []byte
 	var err error
 	if cacheSize > diskSize {
-		midpoint = findMedianSample(samples, cacheSize)
+		midpoint = findMedianSample(samples)
 	} else if diskSize > 0 {
-		midpoint, err = e.findMiddleTable(storageSpan, diskSize)
-		if midpoint == nil && err == nil {
-			midpoint, err = e.bisectDisk(storageSpan, diskSize)
-		}
+		midpoint, err = e.findStoredMidpoint(storageSpan, diskSize)
 	}
 	if err != nil {
 		return nil, e.checkCorruption(err)
@@ -137,10 +130,13 @@ func (e *Engine) FindMidpoint(spans ...keyspace.Span) ([]byte, error) {
 	return midpoint, nil
 }
 
-// findMedianSample returns the sample, other than the first, with about half of totalSize before it.
-func findMedianSample(samples []keySample, totalSize uint64) (median []byte) {
+// findMedianSample returns the sample, other than the first, with about half of the bytes before it.
+func findMedianSample(samples []keySample) (median []byte) {
 	slices.SortFunc(samples, func(a, b keySample) int { return bytes.Compare(a.key, b.key) })
-	var sizeBefore uint64
+	var totalSize, sizeBefore uint64
+	for _, sample := range samples {
+		totalSize += sample.size
+	}
 	for index := 1; index < len(samples) && 2*sizeBefore < totalSize; index++ {
 		median = samples[index].key
 		sizeBefore += samples[index-1].size
@@ -148,82 +144,32 @@ func findMedianSample(samples []keySample, totalSize uint64) (median []byte) {
 	return median
 }
 
-// findMiddleTable returns the first key of a table that divides a large span about evenly, or nil.
-// It reads no records: an iterator could have to pass millions of deletions of expired keys.
-func (e *Engine) findMiddleTable(storageSpan keyspace.Span, totalSize uint64) (midpoint []byte, err error) {
-	if totalSize < uint64(e.config.MemoryBudget/4) {
+// findStoredMidpoint is [Engine.FindMidpoint] for the tables, which hold about totalSize bytes of span. It reads few
+// pairs, and takes deletions for keys: it could otherwise have to pass millions.
+func (e *Engine) findStoredMidpoint(span keyspace.Span, totalSize uint64) (midpoint []byte, err error) {
+	version := e.database.Acquire()
+	defer version.Release()
+	pairs := version.NewMerge(span).NewIterator()
+	defer func() { err = classifyError(errors.Join(err, pairs.Close())) }()
+	var samples []keySample
+	addSample := func(key []byte, size int64) { samples = append(samples, keySample{bytes.Clone(key), uint64(size)}) }
+	if totalSize <= maxExactMidpointBytes {
+		for isValid := pairs.First(); isValid; isValid = pairs.Next() {
+			if !pairs.IsDeletion() {
+				addSample(pairs.Key(), int64(len(pairs.Key())+len(pairs.Value())))
+			}
+		}
+		return findMedianSample(samples), nil
+	}
+	if !pairs.First() || !pairs.Next() {
 		return nil, nil
 	}
-	levels, err := e.database.SSTables()
-	err = classifyError(err)
-	var starts [][]byte
-	for _, table := range slices.Concat(levels...) {
-		if start := table.Smallest.UserKey; storageSpan.Contains(start) && !bytes.Equal(start, storageSpan.Start) {
-			starts = append(starts, start)
-		}
-	}
-	slices.SortFunc(starts, bytes.Compare)
-	for leastImbalance := totalSize / tableMidpointPrecision; len(starts) > 0 && err == nil; {
-		var sizeBefore uint64
-		index := len(starts) / 2
-		sizeBefore, err = e.estimateDiskSize(keyspace.Span{Start: storageSpan.Start, End: starts[index]})
-		if imbalance := getImbalance(sizeBefore, totalSize); imbalance < leastImbalance {
-			leastImbalance = imbalance
-			midpoint = bytes.Clone(starts[index])
-		}
-		if 2*sizeBefore < totalSize {
-			starts = starts[index+1:]
-		} else {
-			starts = starts[:index]
-		}
-	}
-	return midpoint, err
-}
-
-// getImbalance returns the difference between the two parts of totalSize.
-func getImbalance(sizeBefore, totalSize uint64) uint64 {
-	return max(2*sizeBefore, totalSize) - min(2*sizeBefore, totalSize)
-}
-
-// bisectDisk narrows an interval of stored keys around the midpoint. Both ends move to stored keys
-// at each step, so a long common prefix costs no steps.
-func (e *Engine) bisectDisk(storageSpan keyspace.Span, totalSize uint64) (midpoint []byte, err error) {
-	disk, err := e.database.newReader(storageSpan)
-	if err != nil {
+	secondKey := bytes.Clone(pairs.Key())
+	if err := version.SampleKeys(span, int64(totalSize/midpointPrecision), addSample); err != nil {
 		return nil, err
 	}
-	defer func() { err = errors.Join(err, disk.close()) }()
-	var low, high []byte
-	if disk.First() && disk.Next() {
-		low = bytes.Clone(disk.Key())
+	if median := findMedianSample(samples); bytes.Compare(median, secondKey) > 0 && pairs.SeekGE(median) {
+		return bytes.Clone(pairs.Key()), nil
 	}
-	if low == nil || !disk.Last() {
-		return nil, nil
-	}
-	high = bytes.Clone(disk.Key())
-	for step := 0; step < maxBisectionSteps && bytes.Compare(low, high) < 0; step++ {
-		probe := averageKeys(low, high)
-		sizeBefore, err := e.estimateDiskSize(keyspace.Span{Start: storageSpan.Start, End: probe})
-		switch {
-		case err != nil:
-			return nil, err
-		case getImbalance(sizeBefore, totalSize) <= totalSize/midpointPrecision && disk.SeekGE(probe):
-			return bytes.Clone(disk.Key()), nil
-		case 2*sizeBefore < totalSize && disk.SeekGE(probe):
-			low = bytes.Clone(disk.Key())
-		case disk.SeekLT(probe):
-			high = bytes.Clone(disk.Key())
-		}
-	}
-	return low, nil
-}
-
-// averageKeys returns the mean of two keys, read as fractions in base 256.
-func averageKeys(a, b []byte) []byte {
-	size := max(len(a), len(b)) + 1
-	toInteger := func(key []byte) *big.Int {
-		return new(big.Int).SetBytes(slices.Concat(key, make([]byte, size-len(key))))
-	}
-	sum := new(big.Int).Add(toInteger(a), toInteger(b))
-	return sum.Rsh(sum, 1).FillBytes(make([]byte, size))
+	return secondKey, nil
 }

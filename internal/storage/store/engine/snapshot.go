@@ -8,8 +8,8 @@ import (
 	"io"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
@@ -22,24 +22,17 @@ const (
 	// maxSnapshotPairSize only stops a damaged stream. The metadata record, which is the largest, has the group's
 	// routes, sessions and transactions, and an acquired span may take each beyond its own limit.
 	maxSnapshotPairSize = 1 << 30
-	// snapshotTableSize keeps a 60 GB snapshot to about a thousand files.
-	snapshotTableSize = 64 << 20
-	// snapshotIteratorBytes is how much one iterator reads of a snapshot.
-	snapshotIteratorBytes = 4 << 20
+	// snapshotReleaseBytes is how much of a snapshot is read between two releases of the tables that it has passed.
+	snapshotReleaseBytes = 4 << 20
 )
 
-// snapshotReader streams one checkpoint. An iterator keeps every file of its version on the disk,
-// which compactions may rewrite several times during a long copy. So the reader replaces its iterator
-// regularly, and view keeps only the records that have been overwritten since.
+// snapshotReader streams one checkpoint. It keeps the tables of that version on the disk until it has passed them.
 type snapshotReader struct {
 	engine   *Engine
 	position statemachine.Position
-	view     *pebble.Snapshot // Nil after release.
-	disk     diskReader
-	// iteratedBytes is what disk has returned.
+	disk     diskReader // Closed after release.
+	// iteratedBytes is what disk has returned since it last released tables.
 	iteratedBytes int
-	// excisionCount is the database's when view began. After an excision, only disk still has all its data.
-	excisionCount uint64
 	checksum      *xxhash.Digest
 	buffer        bytes.Buffer
 	isAtEnd       bool
@@ -51,12 +44,9 @@ func (e *Engine) OpenSnapshot() (statemachine.SnapshotReader, error) {
 		return nil, err
 	}
 	defer e.EndUse()
-	snapshot := &snapshotReader{engine: e, checksum: xxhash.New()}
-	err := snapshot.openView()
-	if err == nil {
-		err = snapshot.readPosition()
-	}
-	if err != nil {
+	snapshot := &snapshotReader{engine: e, disk: e.database.newReader(layout.AllKeys), checksum: xxhash.New()}
+	e.snapshotCount.Add(1)
+	if err := snapshot.readPosition(); err != nil {
 		return nil, e.checkCorruption(errors.Join(err, snapshot.release()))
 	}
 	snapshot.buffer.WriteByte(snapshotVersion)
@@ -64,19 +54,6 @@ func (e *Engine) OpenSnapshot() (statemachine.SnapshotReader, error) {
 	defer e.mutex.Unlock()
 	e.snapshots[snapshot] = struct{}{}
 	return snapshot, nil
-}
-
-// openView opens view and disk, or returns [statemachine.ErrBusy] during an ingestion.
-func (r *snapshotReader) openView() error {
-	d := r.engine.database
-	if !d.ingestionMutex.TryLock() {
-		return statemachine.ErrBusy
-	}
-	defer d.ingestionMutex.Unlock()
-	r.view = d.NewSnapshot()
-	r.excisionCount = d.excisionCount
-	d.snapshotCount.Add(1)
-	return r.replaceIterator()
 }
 
 // readPosition sets position, and leaves disk at the first key.
@@ -94,33 +71,6 @@ func (r *snapshotReader) readPosition() error {
 	return err
 }
 
-func (r *snapshotReader) replaceIterator() error {
-	if err := r.disk.close(); err != nil {
-		return err
-	}
-	iterator, err := r.view.NewIter(&pebble.IterOptions{LowerBound: layout.AllKeys.Start, UpperBound: layout.AllKeys.End})
-	r.disk = diskReader{Iterator: iterator}
-	r.iteratedBytes = 0
-	return classifyError(err)
-}
-
-// releaseObsoleteTables continues at the same key with a new iterator.
-func (r *snapshotReader) releaseObsoleteTables() error {
-	d := r.engine.database
-	d.ingestionMutex.Lock()
-	if d.excisionCount != r.excisionCount {
-		d.ingestionMutex.Unlock()
-		return nil
-	}
-	key := bytes.Clone(r.disk.Key())
-	err := r.replaceIterator()
-	d.ingestionMutex.Unlock()
-	if err == nil {
-		r.disk.SeekGE(key)
-	}
-	return err
-}
-
 func (r *snapshotReader) Position() statemachine.Position { return r.position }
 
 func (r *snapshotReader) Read(output []byte) (int, error) {
@@ -128,10 +78,9 @@ func (r *snapshotReader) Read(output []byte) (int, error) {
 		return 0, err
 	}
 	defer r.engine.EndUse()
-	if r.iteratedBytes >= snapshotIteratorBytes && r.disk.Valid() {
-		if err := r.releaseObsoleteTables(); err != nil {
-			return 0, r.engine.checkCorruption(err)
-		}
+	if r.iteratedBytes >= snapshotReleaseBytes && r.disk.Valid() {
+		r.disk.ReleasePassedTables()
+		r.iteratedBytes = 0
 	}
 	for !r.isAtEnd && r.buffer.Len() < len(output) {
 		if err := r.bufferPair(); err != nil {
@@ -148,7 +97,7 @@ func (r *snapshotReader) bufferPair() (err error) {
 	var key, value []byte
 	if r.disk.Valid() {
 		key = r.disk.Key()
-		value, err = r.disk.ValueAndErr()
+		value = r.disk.Value()
 	} else {
 		err = r.disk.Error()
 		value = r.checksum.Sum(nil)
@@ -177,13 +126,11 @@ func (r *snapshotReader) Close() error {
 }
 
 func (r *snapshotReader) release() error {
-	if r.view == nil {
+	if r.disk.Iterator == nil {
 		return nil
 	}
-	err := errors.Join(r.disk.close(), r.view.Close())
-	r.view = nil
-	r.engine.database.snapshotCount.Add(-1)
-	return err
+	r.engine.snapshotCount.Add(-1)
+	return r.disk.close()
 }
 
 // snapshotWriter stages a snapshot as sstables.
@@ -201,7 +148,7 @@ type snapshotWriter struct {
 // BeginRestore returns the receiver of a snapshot at position, whose installation replaces all records.
 func (e *Engine) BeginRestore(position statemachine.Position) (statemachine.SnapshotWriter, error) {
 	return &snapshotWriter{
-		engine: e, position: position, tables: e.newTableWriter(nil, snapshotTableSize), checksum: xxhash.New(),
+		engine: e, position: position, tables: e.newTableWriter(maxTableSize), checksum: xxhash.New(),
 	}, nil
 }
 
@@ -273,7 +220,7 @@ func (w *snapshotWriter) Finish() error {
 	if !w.hasState || !w.hasChecksum || len(w.pending) > 0 {
 		return fmt.Errorf("snapshot is incomplete: %w", wire.ErrMalformed)
 	}
-	_, err := w.tables.finish()
+	err := w.tables.finish()
 	w.isFinished = err == nil
 	return err
 }
@@ -282,12 +229,12 @@ func (w *snapshotWriter) Install() error {
 	if !w.isFinished {
 		return errors.New("snapshot was not finished before its installation")
 	}
-	if err := w.engine.installTables(w.tables.paths); err != nil {
+	if err := w.engine.installTables(w.tables); err != nil {
 		return err
 	}
-	w.tables.removeTables()
+	w.engine.requestFileRemoval()
 	w.engine.removeQuarantine()
-	w.engine.reclaimer.request()
+	w.engine.compactor.request()
 	w.engine.owner.NotifyInstallation()
 	return nil
 }
@@ -295,16 +242,16 @@ func (w *snapshotWriter) Install() error {
 func (w *snapshotWriter) Abort() { w.tables.removeTables() }
 
 // installTables replaces the database's contents in one change of its manifest.
-func (e *Engine) installTables(paths []string) error {
+func (e *Engine) installTables(writer *tableWriter) error {
 	if err := e.BeginUse(); err != nil {
 		return err
 	}
 	defer e.EndUse()
-	e.lockDisk()
+	e.diskMutex.Lock()
 	defer e.diskMutex.Unlock()
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	err := e.database.replaceSpan(layout.AllKeys, paths)
+	err := e.database.ingest(writer.takeTables(), []keyspace.Span{layout.AllKeys}, nil)
 	if err == nil {
 		err = e.loadCheckpoint()
 	}

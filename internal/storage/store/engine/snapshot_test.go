@@ -2,7 +2,6 @@ package engine
 
 import (
 	"bytes"
-	"context"
 	"io"
 	"strings"
 	"testing"
@@ -19,7 +18,7 @@ func TestLongSnapshotReleasesObsoleteTablesAndStaysStable(t *testing.T) {
 	for _, installsSnapshot := range []bool{false, true} {
 		r := newTestReplica(t, func(config *Config) { config.MemoryBudget = 128 << 20 })
 		writeAll := func(character string) {
-			r.putKeys(3*snapshotIteratorBytes/valueSize, newPut("", strings.Repeat(character, valueSize)))
+			r.putKeys(5*snapshotReleaseBytes/valueSize, newPut("", strings.Repeat(character, valueSize)))
 			r.writeCheckpoint()
 		}
 		writeAll("a")
@@ -33,16 +32,22 @@ func TestLongSnapshotReleasesObsoleteTablesAndStaysStable(t *testing.T) {
 			require.NoError(t, writer.Install())
 		} else {
 			writeAll("b")
-			require.NoError(t, r.database.Compact(context.Background(), layout.AllKeys.Start, layout.AllKeys.End, false))
+			r.rewriteRecords()
 		}
-		require.Positive(t, r.database.Metrics().Table.ZombieCount)
+		getRetainedBytes := func() int {
+			r.runBackground()
+			stats := r.GetStats()
+			return int(stats.DiskBytes - stats.LiveTableBytes)
+		}
+		require.Greater(t, getRetainedBytes(), 4*snapshotReleaseBytes)
 
 		var actual bytes.Buffer
 		_, err = io.Copy(struct{ io.Writer }{&actual}, snapshot) // In reads of 32 KiB.
 		require.NoError(t, err)
 		require.True(t, bytes.Equal(expected, actual.Bytes()), "the snapshot has changed")
-		require.Equal(t, installsSnapshot, r.database.Metrics().Table.ZombieCount > 0)
+		require.Less(t, getRetainedBytes(), 2*snapshotReleaseBytes)
 		require.NoError(t, snapshot.Close())
+		require.Zero(t, getRetainedBytes())
 	}
 }
 

@@ -36,11 +36,10 @@ func (e *Engine) GetDiskStatus() DiskStatus {
 }
 
 // ShedsWrites reports whether a leader that has admitted admittedBytes of writes, which have yet to apply, must refuse
-// more: write-back or the reclamation of disk space is behind, or writes exceed the rate that the backlog of compaction
-// permits. It never blocks.
+// more: write-back is behind, or writes exceed the rate that the backlog of compaction permits. It never blocks.
 func (e *Engine) ShedsWrites(admittedBytes int) bool {
 	isThrottled := e.throttle.isExhausted(admittedBytes, e.config.Platform.Monotonic)
-	return e.isCacheFull.Load() || isThrottled || e.reclaimer.isBehind.Load()
+	return e.isCacheFull.Load() || isThrottled
 }
 
 // IsOverloaded is [Engine.ShedsWrites] without writes in flight.
@@ -72,18 +71,17 @@ type TableStats = lookup.Stats
 
 // Stats describes an engine, for metrics. Counts are since [Open].
 type Stats struct {
-	// LiveTableBytes is the size of the current tables. Unlike DiskBytes, it omits the files that Pebble has yet to
-	// delete, so it does not depend on the timing of Pebble's goroutines.
+	// LiveTableBytes is the size of the current tables. DiskBytes also has the files that await their removal.
 	LiveTableBytes uint64
 	DiskBytes      uint64
 	// CacheBytes includes the owner's cache.
 	CacheBytes uint64
-	// GarbageBytes estimates the expired and deleted records that await removal.
+	// GarbageBytes estimates the expired, overwritten and deleted records that await removal.
 	GarbageBytes uint64
-	// IngestedBytes is what checkpoints, snapshots and the reclaimer have written, and CompactedBytes the rest.
+	// IngestedBytes is what checkpoints and snapshots have written, and CompactedBytes what merges have.
 	IngestedBytes  uint64
 	CompactedBytes uint64
-	// Level0Sublevels is the depth of the overlapping tables that await a compaction.
+	// Level0Sublevels is the depth of the overlapping tables above the oldest ones.
 	Level0Sublevels     int
 	Tables              TableStats
 	CheckpointCount     uint64
@@ -97,18 +95,19 @@ func (e *Engine) GetStats() Stats {
 		return Stats{}
 	}
 	defer e.EndUse()
-	metrics := e.database.Metrics()
-	total := metrics.Total()
+	sizes := e.database.lookupIndex.GetTableSizes()
 	stats := Stats{
-		LiveTableBytes:      uint64(total.TablesSize),
-		DiskBytes:           metrics.DiskSpaceUsage(),
-		GarbageBytes:        e.reclaimer.garbageBytes.Load(),
-		IngestedBytes:       total.TableBytesIngested,
-		CompactedBytes:      total.TableBytesCompacted,
-		Level0Sublevels:     int(metrics.Levels[0].Sublevels),
+		LiveTableBytes:      uint64(sizes.Total),
+		DiskBytes:           uint64(e.database.GetDiskBytes()),
+		IngestedBytes:       e.database.ingestedBytes.Load(),
+		CompactedBytes:      e.database.compactedBytes.Load(),
+		Level0Sublevels:     sizes.Level0Depth,
 		Tables:              e.database.lookupIndex.GetStats(),
 		CheckpointCount:     e.checkpointCount.Load(),
 		RemovedExpiredCount: e.removedExpiredCount.Load(),
+	}
+	if garbage := e.compactor.garbage.Load(); garbage != nil {
+		stats.GarbageBytes = uint64(garbage.totalSize)
 	}
 	e.mutex.RLock()
 	defer e.mutex.RUnlock()

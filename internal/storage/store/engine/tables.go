@@ -4,18 +4,24 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
-	"fmt"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine/internal/lookup"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine/internal/lsm"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 )
 
 const (
-	maxTableSize = 8 << 20
+	// A table takes the inverse of tableSizeDivisor of the store, within these bounds. That limits the open files, and
+	// the work of each change of the database.
+	minTableSize     = 8 << 20
+	maxTableSize     = 64 << 20
+	tableSizeDivisor = 1 << 10
+	// defaultBlockSize is what a cold lookup reads.
+	defaultBlockSize = 4 << 10
 	// A block can hold minKeysPerBlock keys. The index has an entry for each block, which is as long as the common
 	// prefix of the adjacent keys, so the index of smaller blocks could exceed the data.
 	minKeysPerBlock = 16
@@ -23,42 +29,48 @@ const (
 	maxOversizedKeyBytes = 256 << 10
 )
 
-// tableWriter writes ascending storage keys into staged sstables that do not overlap. After an
+// getTableSize returns the size of the tables that a merge writes.
+func (e *Engine) getTableSize() int {
+	return int(min(max(e.database.lookupIndex.GetTableSizes().Total/tableSizeDivisor, minTableSize), maxTableSize))
+}
+
+// tableWriter writes ascending storage keys into tables that do not overlap. After an
 // error it ignores further keys, and finish returns the error.
 type tableWriter struct {
-	engine *Engine
-	// span bounds the deletions that remain to be written.
-	span keyspace.Span
-	// deletedSpans is ordered and disjoint. It deletes older keys, not the ones written here.
-	deletedSpans []keyspace.Span
+	engine       *Engine
 	maxSize      int
-	// previousCuts is the remaining keys at which the previous checkpoint's tables ended, and cuts is
-	// this writer's. Tables with equal bounds form columns in level 0, which compact separately.
-	previousCuts, cuts [][]byte
-	pacer              *pacer
-	filterPolicy       lookup.FilterPolicy
-	paths              []string
-	err                error
+	pacer        *pacer
+	filterPolicy lookup.FilterPolicy
+	// tables is the finished ones.
+	tables []*lsm.Table
+	// unsynced is the file of the last of those, or nil. Its sync takes no time once the next table has been written.
+	unsynced *tableFile
+	err      error
 
-	writer   *sstable.Writer // Nil between tables.
-	expiries lookup.ExpiryCollector
-	size     int
-	lastKey  []byte
-	// blockSize is that of the open table, and oversizedKeyBytes is its keys that are too long for it.
+	// The remaining fields describe the open table. writer is nil between tables.
+	writer            *sstable.Writer
+	file              *lsm.File
+	output            *tableFile
+	expiries          lsm.ExpiryCollector
+	size              int
+	firstKey, lastKey []byte
+	// oversizedKeyBytes is the keys that are too long for blockSize.
 	blockSize, oversizedKeyBytes int
 }
 
 // newTableWriter returns a writer that does not pause until its pacer is replaced.
-func (e *Engine) newTableWriter(deletedSpans []keyspace.Span, maxSize int) *tableWriter {
-	return &tableWriter{
-		engine: e, deletedSpans: deletedSpans, maxSize: maxSize,
-		pacer: e.newPacer(func() float64 { return 1 }),
-	}
+func (e *Engine) newTableWriter(maxSize int) *tableWriter {
+	return &tableWriter{engine: e, maxSize: maxSize, pacer: e.newPacer(func() float64 { return 1 })}
 }
 
 func (w *tableWriter) set(key, value []byte) {
+	w.setExpiring(key, value, getStoredExpiry(key, value))
+}
+
+// setExpiring is set for a caller that knows the expiry in value.
+func (w *tableWriter) setExpiring(key, value []byte, expiresAt int64) {
 	if w.prepareKey(key, len(value)) {
-		w.expiries.AddExpiry(getStoredExpiry(key, value))
+		w.expiries.AddExpiry(expiresAt)
 		w.err = w.writer.Set(key, value)
 	}
 }
@@ -77,7 +89,7 @@ func (w *tableWriter) prepareKey(key []byte, valueSize int) bool {
 		w.err = ErrClosed
 	}
 	if w.err == nil && w.writer != nil && w.shouldEndTable(key) {
-		w.err = w.closeTable(bytes.Clone(key))
+		w.err = w.closeTable()
 	}
 	if w.err == nil && w.writer == nil {
 		w.err = w.openTable(key)
@@ -90,86 +102,73 @@ func (w *tableWriter) prepareKey(key []byte, valueSize int) bool {
 	return w.err == nil
 }
 
-// shouldEndTable reports whether the open table ends before key, and notes the cut.
 func (w *tableWriter) shouldEndTable(key []byte) bool {
-	var previousCut []byte
-	for len(w.previousCuts) > 0 && bytes.Compare(w.previousCuts[0], key) <= 0 {
-		previousCut = w.previousCuts[0]
-		w.previousCuts = w.previousCuts[1:]
-	}
-	switch {
-	case previousCut != nil && w.size >= w.maxSize/4:
-		w.cuts = append(w.cuts, previousCut)
-	case w.size >= 2*w.maxSize, w.size >= w.maxSize && len(w.previousCuts) == 0:
-		w.cuts = append(w.cuts, bytes.Clone(key))
-	default:
-		return key[0] != w.lastKey[0] || w.isOversized(key) && w.oversizedKeyBytes >= maxOversizedKeyBytes
-	}
-	return true
+	hasOversizedKeys := w.isOversized(key) && w.oversizedKeyBytes >= maxOversizedKeyBytes
+	return w.size >= w.maxSize || key[0] != w.lastKey[0] || hasOversizedKeys
 }
 
 func (w *tableWriter) isOversized(key []byte) bool { return minKeysPerBlock*len(key) > 2*w.blockSize }
 
 func (w *tableWriter) openTable(firstKey []byte) error {
-	d := w.engine.database
-	path := d.fs.PathJoin(d.stagingDirectory, fmt.Sprintf("%d.sst", w.engine.stagedTableCount.Add(1)))
-	file, err := d.fs.Create(path, vfs.WriteCategoryUnspecified)
+	w.file = w.engine.database.NewFile()
+	file, err := w.engine.config.FS.Create(w.file.Path(), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	w.paths = append(w.paths, path)
+	w.output = newTableFile(file, w.pacer)
+	w.expiries = lsm.ExpiryCollector{}
 	w.size = 0
-	options := d.tableOptions
-	options.FilterPolicy = w.filterPolicy
-	w.expiries = lookup.ExpiryCollector{}
-	options.BlockPropertyCollectors = []func() sstable.BlockPropertyCollector{
-		func() sstable.BlockPropertyCollector { return &w.expiries },
-	}
-	options.BlockSize = cmp.Or(layout.FindNamespace(firstKey).BlockSize, options.BlockSize)
-	options.BlockSize = max(options.BlockSize, minKeysPerBlock*len(firstKey))
-	options.IndexBlockSize = max(options.IndexBlockSize, minKeysPerBlock*len(firstKey))
-	w.blockSize = options.BlockSize
+	w.firstKey = bytes.Clone(firstKey)
+	minBlockSize := minKeysPerBlock * len(firstKey)
+	w.blockSize = max(cmp.Or(layout.FindNamespace(firstKey).BlockSize, defaultBlockSize), minBlockSize)
 	w.oversizedKeyBytes = 0
-	w.writer = sstable.NewWriter(tableWritable{newTableFile(file, w.pacer)}, options)
+	w.writer = sstable.NewWriter(w.output, sstable.WriterOptions{
+		TableFormat:    tableFormat,
+		Compression:    sstable.NoCompression,
+		BlockSize:      w.blockSize,
+		IndexBlockSize: max(defaultBlockSize, minBlockSize),
+		FilterPolicy:   w.filterPolicy,
+		BlockPropertyCollectors: []func() sstable.BlockPropertyCollector{
+			func() sstable.BlockPropertyCollector { return &w.expiries },
+		},
+	})
 	return nil
 }
 
-// closeTable adds the deletions before end, which is unbounded if nil, and syncs the open table.
-func (w *tableWriter) closeTable(end []byte) (err error) {
-	for _, span := range w.deletedSpans {
-		span = span.Intersect(keyspace.Span{Start: w.span.Start, End: end})
-		if !span.IsEmpty() {
-			err = errors.Join(err, w.writer.DeleteRange(span.Start, span.End))
-		}
-	}
-	err = errors.Join(err, w.writer.Close())
+func (w *tableWriter) closeTable() error {
+	err := errors.Join(w.writer.Close(), w.unsynced.syncAndClose())
+	w.unsynced = w.output
 	w.writer = nil
-	w.span.Start = end
+	span := keyspace.Span{Start: w.firstKey, End: keyspace.NextKey(w.lastKey)}
+	w.tables = append(w.tables, lsm.NewTable(w.file, w.output.size, span))
 	return err
 }
 
-// finish returns the paths of the synced tables.
-func (w *tableWriter) finish() ([]string, error) {
-	if w.err == nil && w.writer == nil && len(w.deletedSpans) > 0 {
-		w.err = w.openTable(w.deletedSpans[0].Start)
-	}
+// finish syncs the last table.
+func (w *tableWriter) finish() error {
 	if w.err == nil && w.writer != nil {
-		w.err = w.closeTable(w.span.End)
+		w.err = w.closeTable()
 	}
-	if len(w.previousCuts) > 0 && w.size >= w.maxSize/4 {
-		w.cuts = append(w.cuts, w.previousCuts[0])
-	}
-	return w.paths, w.err
+	w.err = errors.Join(w.err, w.unsynced.syncAndClose())
+	w.unsynced = nil
+	return w.err
 }
 
-// removeTables removes the staged files, which an ingestion has linked or no longer needs.
+// takeTables returns the finished tables for a change of the database, which takes over their files.
+func (w *tableWriter) takeTables() []*lsm.Table {
+	tables := w.tables
+	w.tables = nil
+	return tables
+}
+
+// removeTables removes the files that have not been taken.
 func (w *tableWriter) removeTables() {
 	if w.writer != nil {
-		_ = w.writer.Close() // The file is discarded.
-		w.writer = nil
+		_ = w.closeTable() // The files are discarded.
 	}
-	for _, path := range w.paths {
-		_ = w.engine.database.fs.Remove(path) // The next start removes what remains.
+	_ = w.unsynced.syncAndClose()
+	w.unsynced = nil
+	for _, table := range w.takeTables() {
+		_ = w.engine.config.FS.Remove(table.File.Path()) // The next start removes what remains.
 	}
-	w.paths = nil
 }

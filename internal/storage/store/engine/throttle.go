@@ -7,9 +7,9 @@ import (
 )
 
 const (
-	// maxThrottledRate is the bytes per second and core that are admitted at a pressure of 1. It is several times what
+	// maxThrottledRate is the bytes per second and core that are admitted at a pressure of 1. It is about twice what
 	// compactions can sustain.
-	maxThrottledRate = 128 << 20
+	maxThrottledRate = 64 << 20
 	// The rate halves with each pressurePerHalving, so it settles at what the compactions achieve, whatever the disk.
 	pressurePerHalving = 1.0 / 3
 	// minThrottledRate keeps a store whose compactions fail available, until its disk is low.

@@ -9,17 +9,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine/internal/lookup"
 )
 
 const (
 	// maxReadAttempts is the number of I/O errors in a row at which a part of a file counts as damaged.
 	// A bad sector fails each read, and so does a checksum mismatch in btrfs, ZFS or dm-integrity.
 	maxReadAttempts = 3
-	// minPreverifiedSize is the size from which a block is verified before Pebble sees it. Pebble searches
-	// a damaged block for a flipped bit, in a time that is quadratic in its size: 40 s for 1 MiB.
-	minPreverifiedSize = 8 << 10
 	// tableFormat is that of all tables. Its footer has no checksum, and ends with a version and a magic
 	// number. Damage to the footer's other fields fails the checksum of a block.
 	tableFormat     = sstable.TableFormatPebblev4
@@ -27,13 +22,11 @@ const (
 	tableFormatSize = 4 + tableMagicSize
 )
 
-// verifiedFS finds the damage that Pebble would miss, or would not report as corruption.
+// verifiedFS finds the damage that no checksum shows.
 type verifiedFS struct {
 	vfs.FS
-	// reportCorruption receives each error that wraps [ErrCorrupt]. Pebble would retry a compaction forever.
+	// reportCorruption receives each error that wraps [ErrCorrupt].
 	reportCorruption func(error)
-	// readsBlocks is set if a large read of a table is expected to be exactly one block.
-	readsBlocks bool
 }
 
 func (f verifiedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
@@ -52,7 +45,6 @@ func (f verifiedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, erro
 	if err := verified.checkTableFormat(); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	verified.verifiesBlocks = f.readsBlocks
 	return verified, nil
 }
 
@@ -75,9 +67,8 @@ func (f verifiedFS) reportDamage(name string, cause error) error {
 
 type verifiedFile struct {
 	vfs.File
-	fs             verifiedFS
-	name           string
-	verifiesBlocks bool
+	fs   verifiedFS
+	name string
 }
 
 func (f *verifiedFile) Read(buffer []byte) (count int, err error) {
@@ -93,15 +84,10 @@ func (f *verifiedFile) ReadAt(buffer []byte, offset int64) (count int, err error
 		count, err = f.File.ReadAt(buffer, offset)
 		return err
 	})
-	isSuspect := err == nil && f.verifiesBlocks && count >= minPreverifiedSize && !lookup.HasValidChecksum(buffer)
-	// A read that is not exactly one block fails that check too, and would do so on every replica.
-	if isSuspect && lookup.FindFileDamage(f.File) != nil {
-		return 0, f.fs.reportDamage(f.name, fmt.Errorf("block of %d bytes at offset %d fails its checksum", count, offset))
-	}
 	return count, err
 }
 
-// checkTableFormat compares the end of a table with [tableFormat]. Under another version, Pebble would
+// checkTableFormat compares the end of a table with [tableFormat]. Under another version, Pebble's reader would
 // decode intact blocks wrongly.
 func (f *verifiedFile) checkTableFormat() error {
 	info, err := f.Stat()

@@ -13,10 +13,7 @@ func (e *Engine) VerifyKeys(span keyspace.Span, maxBytes int) (end []byte, readB
 	if span.IsEmpty() {
 		return nil, 0, nil
 	}
-	disk, err := e.database.newReader(span)
-	if err != nil {
-		return nil, 0, e.checkCorruption(err)
-	}
+	disk := e.database.newReader(span)
 	for isValid := disk.First(); isValid; isValid = disk.Next() {
 		if readBytes >= maxBytes {
 			end = bytes.Clone(disk.Key())

@@ -86,10 +86,7 @@ func (e *Engine) OpenView(options ViewOptions) (*View, error) {
 	}
 	v := e.views.Get().(*View)
 	v.options = options
-	if err := v.captureChanges(); err != nil {
-		v.Close()
-		return nil, e.checkCorruption(err)
-	}
+	v.captureChanges()
 	return v, nil
 }
 
@@ -108,19 +105,16 @@ func (v *View) Close() {
 func (v *View) CountVisited() int { return v.work.visitedCount }
 
 // captureChanges copies enough of the span's changes for the view's limits.
-func (v *View) captureChanges() (err error) {
+func (v *View) captureChanges() {
 	e := v.engine
 	span := v.options.Span
 	maxCount := v.options.MaxCount
 	maxBytes := v.options.MaxBytes
 	v.options.MaxBytes = max(maxBytes, 1)
 	if span.IsEmpty() {
-		return nil
+		return
 	}
-	v.disk, err = e.database.newPointReader()
-	if err != nil {
-		return err
-	}
+	v.disk = e.database.newPointReader()
 	if layers := e.cache.GetDirtyLayers(); len(layers) > 0 {
 		if v.options.UsesEstimate {
 			v.estimatedEnd = v.disk.lookups.EstimateEnd(v.estimatedEnd, span.Start, lookup.Extent{
@@ -133,7 +127,6 @@ func (v *View) captureChanges() (err error) {
 		v.copyChanges(layers, maxCount)
 	}
 	v.stored = newRangeReader(v.disk, v.getCapturedSpan(), lookup.Extent{RecordCount: maxCount, ByteCount: maxBytes})
-	return nil
 }
 
 func (v *View) getCapturedSpan() keyspace.Span {
@@ -187,7 +180,7 @@ func (v *View) VisitRecords(visit func(key []byte, record *Record) bool) (resume
 	resumeKey, err = v.mergeRecords(visit)
 	if v.options.IsScan {
 		v.engine.chargeScan(v.options.Span.Start, v.disk)
-		v.engine.reclaimer.scanWaste.addScan(v.options.Span.Start, v.stored.countTables(), v.work.storedDeadCount)
+		v.engine.compactor.scanWaste.addScan(v.options.Span.Start, v.stored.countTables(), v.work.storedDeadCount)
 	}
 	if err != nil {
 		return nil, v.engine.checkCorruption(err)

@@ -1,12 +1,9 @@
 package engine
 
 import (
-	"fmt"
 	"slices"
 	"sync"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 )
@@ -47,12 +44,12 @@ func (e *Engine) listTables(spans []keyspace.Span) (paths []string) {
 		return nil
 	}
 	defer e.EndUse()
-	var size uint64
+	version := e.database.Acquire()
+	defer version.Release()
+	var size int64
 	for _, span := range spans {
-		// After an error there are no levels, and the span only stays cold.
-		levels, _ := e.database.SSTables(pebble.WithKeyRangeFilter(span.Start, span.End))
-		for _, table := range slices.Concat(levels...) {
-			path := e.config.FS.PathJoin(e.config.getDatabaseDirectory(), fmt.Sprintf("%s.sst", table.BackingSSTNum))
+		for _, table := range version.FindTables(span) {
+			path := table.File.Path()
 			if size < maxWarmBytes && !slices.Contains(paths, path) {
 				paths = append(paths, path)
 				size += table.Size

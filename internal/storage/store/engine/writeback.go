@@ -41,30 +41,20 @@ type writeBackPart struct {
 	value []byte
 }
 
-// startWriteBack divides c at the previous checkpoint's cuts, into up to one part per core.
+// startWriteBack divides c into up to one part per core.
 func (e *Engine) startWriteBack(c *checkpoint) {
 	w := &writeBack{checkpoint: c, engine: e, startTime: e.config.Platform.Monotonic()}
-	if len(c.layer.DeletedSpans()) == 0 {
-		w.summary = e.database.lookupIndex.ReserveSummary(c.layer.NodeCount())
-	}
-	tableSize := min(maxTableSize, int(e.config.MemoryBudget/32))
-	if coreCount := e.config.Platform.CoreCount(); len(c.previousCuts)+1 < coreCount {
-		c.previousCuts = c.selectCuts(coreCount, tableSize)
-	}
-	columnCount := len(c.previousCuts) + 1
-	w.parts = make([]writeBackPart, min(e.config.Platform.CoreCount(), columnCount))
+	w.summary = e.database.lookupIndex.ReserveSummary(c.layer.NodeCount())
+	tableSize := min(e.getTableSize(), int(e.config.MemoryBudget/32))
+	cuts := c.selectCuts(e.config.Platform.CoreCount(), tableSize/2)
+	bounds := slices.Concat([][]byte{layout.RecordKeys.Start}, cuts, [][]byte{layout.RecordKeys.End})
+	w.parts = make([]writeBackPart, len(cuts)+1)
 	w.remainingCount.Store(int32(len(w.parts)))
-	bounds := slices.Concat([][]byte{layout.RecordKeys.Start}, c.previousCuts, [][]byte{layout.RecordKeys.End})
 	for index := range w.parts {
-		first := index * columnCount / len(w.parts)
-		last := (index + 1) * columnCount / len(w.parts)
 		part := &w.parts[index]
-		part.span = keyspace.Span{Start: bounds[first], End: bounds[last]}
-		part.tables = e.newTableWriter(c.layer.DeletedSpans(), tableSize)
-		part.tables.span = part.span
-		part.tables.previousCuts = c.previousCuts[first:min(last, len(c.previousCuts))]
-		// A deeper level 0 slows scans and exports, so only a high rate of writes gets one.
-		part.tables.filterPolicy = lookup.FilterPolicy{Summary: w.summary, DetectsNewKeys: c.isLayerFull}
+		part.span = keyspace.Span{Start: bounds[index], End: bounds[index+1]}
+		part.tables = e.newTableWriter(tableSize)
+		part.tables.filterPolicy.Summary = w.summary
 		e.writeBackPool.Submit(func() {
 			w.writePart(part)
 			if w.remainingCount.Add(-1) == 0 {
@@ -74,27 +64,23 @@ func (e *Engine) startWriteBack(c *checkpoint) {
 	}
 }
 
-// selectCuts returns cuts that divide the records of c evenly into a multiple of partCount tables of at
-// most about tableSize. If there are too few records for that, it returns the previous cuts.
-func (c *checkpoint) selectCuts(partCount, tableSize int) (cuts [][]byte) {
-	type sample struct {
-		key  []byte
-		size int
+// selectCuts returns the keys that divide the records of c evenly into at most maxPartCount parts of at least about
+// minPartSize.
+func (c *checkpoint) selectCuts(maxPartCount, minPartSize int) (cuts [][]byte) {
+	if maxPartCount == 1 {
+		return nil
 	}
-	var samples []sample
-	totalSize := 0
+	var samples []keySample
+	var totalSize uint64
 	c.layer.SampleKeys(layout.RecordKeys, func(key []byte, size uint64) {
-		samples = append(samples, sample{key, int(size)})
-		totalSize += int(size)
+		samples = append(samples, keySample{key, size})
+		totalSize += size
 	})
-	if totalSize < partCount*tableSize/2 {
-		return c.previousCuts
-	}
-	slices.SortFunc(samples, func(a, b sample) int { return bytes.Compare(a.key, b.key) })
-	tableCount := (totalSize/(partCount*tableSize) + 1) * partCount
-	size := 0
+	partSize := max(totalSize/uint64(maxPartCount), uint64(minPartSize)) + 1
+	slices.SortFunc(samples, func(a, b keySample) int { return bytes.Compare(a.key, b.key) })
+	var size uint64
 	for _, sample := range samples {
-		if size >= (len(cuts)+1)*(totalSize/tableCount+1) {
+		if size >= uint64(len(cuts)+1)*partSize {
 			cuts = append(cuts, bytes.Clone(sample.key))
 		}
 		size += sample.size
@@ -128,7 +114,7 @@ func (w *writeBack) writePart(part *writeBackPart) {
 			batch = batch[:0]
 		}
 	}
-	if _, err := tables.finish(); err != nil {
+	if tables.finish() != nil {
 		tables.removeTables()
 	}
 }
@@ -150,7 +136,7 @@ func (w *writeBack) writeRecords(part *writeBackPart, records []keyedRecord, sto
 		record := &records[index]
 		if !isRemoved[index] {
 			part.value = appendRecordValue(part.value[:0], &record.Record)
-			part.tables.set(record.key, part.value)
+			part.tables.setExpiring(record.key, part.value, record.ExpiresAt)
 			continue
 		}
 		if stored.MayContain(record.key) { // A key that lived only in the cache leaves no trace.
@@ -182,14 +168,12 @@ func (w *writeBack) getShare(progress float64) float64 {
 func (w *writeBack) ingestParts() error {
 	e := w.engine
 	return e.changeDisk(func() (err error) {
-		last := e.newTableWriter(nil, maxTableSize)
+		last := e.newTableWriter(maxTableSize)
 		last.filterPolicy.Summary = w.summary
 		defer last.removeTables()
-		var cuts [][]byte
 		for _, part := range w.parts {
-			last.paths = append(last.paths, part.tables.paths...)
+			last.tables = append(last.tables, part.tables.takeTables()...)
 			err = errors.Join(err, part.tables.err)
-			cuts = append(cuts, part.tables.cuts...)
 		}
 		e.mutex.RLock()
 		isCurrent := e.checkpoint == w.checkpoint // A snapshot may have replaced the state.
@@ -200,7 +184,12 @@ func (w *writeBack) ingestParts() error {
 			return err
 		}
 		last.set(layout.MetadataKey, w.encodedState)
-		if err := e.ingestTables(last); err != nil {
+		if err := last.finish(); err != nil {
+			return err
+		}
+		metadataSpan := keyspace.Span{Start: layout.MetadataKey, End: keyspace.NextKey(layout.MetadataKey)}
+		deletedSpans := append(slices.Clone(w.layer.DeletedSpans()), metadataSpan)
+		if err := e.database.ingest(last.takeTables(), deletedSpans, w.summary); err != nil {
 			return err
 		}
 		for _, part := range w.parts {
@@ -209,7 +198,7 @@ func (w *writeBack) ingestParts() error {
 				e.writtenCount.Add(part.writtenCount)
 			}
 		}
-		e.finishCheckpoint(w.checkpoint, cuts)
+		e.finishCheckpoint(w.checkpoint)
 		e.pins.create(w.pinID)
 		return nil
 	})

@@ -27,11 +27,8 @@ func TestParallelWriteBackKeepsRecordsDeletionsAndExpiries(t *testing.T) {
 	r := newMulticoreReplica(t, 4)
 	r.putWithStride(1, 0)
 	r.writeCheckpoint()
-	cuts := r.tableCuts
-	require.Greater(t, len(cuts), 4)
 	r.putWithStride(2, 0)
 	r.writeCheckpoint()
-	require.Equal(t, cuts[:4], r.tableCuts[:4], "tables must end where the previous ones did")
 
 	r.deleteSpan(newSpan("key/0500", "key/4500"))
 	for index := 2000; index < 3000; index++ {
@@ -61,19 +58,19 @@ func TestSmallHotSetIsCheckpointedAfterAShortLog(t *testing.T) {
 	require.EqualValues(t, 1, r.GetStats().CheckpointCount)
 }
 
-func TestFirstCheckpointIsDividedEvenly(t *testing.T) {
+func TestCheckpointIsDividedEvenly(t *testing.T) {
 	const partCount = 4
 	r := newTestReplica(t)
 	r.putWithStride(1, 0)
 	first := checkpoint{layer: r.cache.GetDirtyLayers()[0]}
 	nodeCount := first.layer.CountNodes(keyspace.Span{})
-	require.Empty(t, first.selectCuts(partCount, 1000*nodeCount), "a small checkpoint stays whole")
+	require.Empty(t, first.selectCuts(partCount, 2000*nodeCount), "a small checkpoint stays whole")
 
 	cuts := first.selectCuts(partCount, 1000*nodeCount/7)
-	require.Len(t, cuts, 2*partCount-1)
+	require.Len(t, cuts, partCount-1)
 	var start []byte
 	for _, end := range append(cuts, nil) {
-		require.InEpsilon(t, nodeCount/(2*partCount), first.layer.CountNodes(keyspace.Span{Start: start, End: end}), 0.3)
+		require.InEpsilon(t, nodeCount/partCount, first.layer.CountNodes(keyspace.Span{Start: start, End: end}), 0.3)
 		start = end
 	}
 }

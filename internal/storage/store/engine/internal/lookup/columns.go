@@ -29,7 +29,7 @@ type rankedFilter struct {
 }
 
 // resizeFilters gives the memory for filters to those that spare most reads. An index that outgrows its budget
-// then slows down gradually, long before it has to leave tables to Pebble.
+// then slows down gradually, long before it has to leave tables unloaded.
 func (x *Index) resizeFilters(files []*file) {
 	ranked, totalColumnSize := x.rankFilters(files)
 	maxBytes := x.config.Budget - x.config.Budget/headroomDivisor

@@ -34,7 +34,7 @@ func TestIndexThatIsShortOfMemoryNarrowsItsLeastUsefulFilters(t *testing.T) {
 			}
 			columnCount = reader.version.runs[0][busyTable].file.metadata.Load().filter.columnCount
 			reader.Close()
-			d.index.Maintain(d.DB)
+			d.index.Maintain()
 		}
 		return columnCount
 	}

@@ -3,13 +3,10 @@ package lookup
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io/fs"
 	"math"
-	"math/bits"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -22,15 +19,15 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine/internal/blockio"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine/internal/lsm"
 )
 
 // fileOverhead is charged for each loaded file, for its descriptor, its bounds and its samples.
 const fileOverhead = 4 << 10
 
 var (
-	errUnsupported  = errors.New("table has a feature that only Pebble reads")
-	errChecksum     = errors.New("block fails its checksum")
-	castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+	errUnsupported = errors.New("table has a feature that the index cannot read")
+	errChecksum    = errors.New("block fails its checksum")
 )
 
 // file is one sstable. It is loaded by the first lookup in one of its tables.
@@ -39,11 +36,8 @@ type file struct {
 	name  string
 	// metadata is nil unless the file is loaded.
 	metadata atomic.Pointer[metadata]
-	// summary has all keys of the file, unless it is nil. The index's mutex guards it and isInLevel0.
-	summary    *Summary
-	isInLevel0 bool
-	// hasNewKeys is set while the file is in level 0, if few of its keys were in its summary before.
-	hasNewKeys atomic.Bool
+	// summary has all keys of the file, unless it is nil. The index's mutex guards it.
+	summary *Summary
 	// lastUse is the index's tick at the last lookup.
 	lastUse atomic.Uint32
 	// falsePositiveCount is the recent blocks that were read in vain. It may lose concurrent additions.
@@ -60,12 +54,10 @@ type file struct {
 type metadata struct {
 	filter       filter
 	filterHandle block.Handle
-	// deletedSpans is the range deletions. Pebble decides which versions they hide.
-	deletedSpans keyspace.Intervals
-	blocks       *blockIndex
-	fileSize     uint64
-	// lastExpiry is that of the table's [ExpiryCollector].
-	lastExpiry       int64
+	// deletedSpans is the range deletions. An [lsm.Iterator] decides which versions they hide.
+	deletedSpans     keyspace.Intervals
+	blocks           *blockIndex
+	fileSize         uint64
 	hasForeignFilter bool
 }
 
@@ -73,7 +65,7 @@ func (m *metadata) getSize() int64 {
 	return int64(cap(m.filter.stripes) + m.blocks.getSize() + fileOverhead)
 }
 
-// getMetadata loads the file. It returns nil if only Pebble can read it now.
+// getMetadata loads the file. It returns nil if only an [lsm.Iterator] can read it now.
 func (f *file) getMetadata() *metadata {
 	if tick := f.index.tick.Load(); f.lastUse.Load() != tick {
 		f.lastUse.Store(tick)
@@ -167,22 +159,13 @@ func readExtent(handle vfs.File, extent block.Handle, buffer *[]byte) error {
 
 // verifyBlock returns the contents of the block of handle, with which data begins.
 func verifyBlock(data []byte, handle block.Handle) ([]byte, error) {
-	if !HasValidChecksum(data[:handle.Length+block.TrailerLen]) {
+	if !lsm.HasValidChecksum(data[:handle.Length+block.TrailerLen]) {
 		return nil, fmt.Errorf("offset %d: %w", handle.Offset, errChecksum)
 	}
 	if block.CompressionIndicator(data[handle.Length]) != block.NoCompressionIndicator {
 		return nil, errUnsupported
 	}
 	return data[:handle.Length], nil
-}
-
-// HasValidChecksum reports whether data is an intact block with its trailer. Unlike Pebble's function, it is
-// as fast for a damaged block.
-func HasValidChecksum(data []byte) bool {
-	const checksumSize, maskDelta = 4, 0xa282ead8
-	size := len(data) - checksumSize
-	checksum := crc32.Checksum(data[:size], castagnoliTable)
-	return bits.RotateLeft32(checksum, -15)+maskDelta == binary.LittleEndian.Uint32(data[size:])
 }
 
 // readBlock returns the verified contents of a block, in the memory of buffer.
@@ -199,7 +182,7 @@ func (f *file) open() (vfs.File, error) {
 	return f.index.config.FS.Open(f.getPath(), vfs.RandomReadsOption)
 }
 
-// load leaves the file unloaded after any error. Pebble then reads it, and reports damage.
+// load leaves the file unloaded after any error. An [lsm.Iterator] then reports the damage.
 func (f *file) load() *metadata {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -307,7 +290,7 @@ type borrowedFile struct{ vfs.File }
 
 func (borrowedFile) Close() error { return nil }
 
-// readLayout also sets deletedSpans, fileSize and lastExpiry.
+// readLayout also sets deletedSpans and fileSize.
 func (m *metadata) readLayout(handle vfs.File) (layout *sstable.Layout, pairCount int, err error) {
 	readable, err := sstable.NewSimpleReadable(borrowedFile{handle})
 	if err != nil {
@@ -320,7 +303,6 @@ func (m *metadata) readLayout(handle vfs.File) (layout *sstable.Layout, pairCoun
 	}
 	layout, err = reader.Layout()
 	properties, propertiesErr := reader.ReadPropertiesBlock(context.Background(), nil)
-	m.lastExpiry = decodeLastExpiry(properties.UserProperties)
 	err = errors.Join(err, propertiesErr, m.readDeletedSpans(reader), reader.Close())
 	return layout, int(properties.NumEntries - properties.NumRangeDeletions), err
 }

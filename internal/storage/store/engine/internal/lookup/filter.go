@@ -39,8 +39,6 @@ const (
 type FilterPolicy struct {
 	// Summary, unless it is nil, receives the keys of each table.
 	Summary *Summary
-	// DetectsNewKeys lets a table whose keys are new to Summary and to its index weigh less in [Level0Depth].
-	DetectsNewKeys bool
 }
 
 // Name implements [pebble.FilterPolicy]. The name is stored in each table.
@@ -60,26 +58,17 @@ func (p FilterPolicy) NewWriter(pebble.FilterType) pebble.FilterWriter {
 
 type filterWriter struct {
 	policy   FilterPolicy
-	firstKey string
 	keyCount int
-	// sampledKey is a key from the second half of the table.
-	sampledKey []byte
 	// hashes is in chunks, so that it is not copied as it grows.
 	hashes [][]uint64
 }
 
 func (w *filterWriter) AddKey(key []byte) {
 	const chunkSize = 2 << 10
-	if len(w.hashes) == 0 {
-		w.firstKey = string(key)
-	}
 	if len(w.hashes) == 0 || len(w.hashes[len(w.hashes)-1]) == chunkSize {
 		w.hashes = append(w.hashes, make([]uint64, 0, chunkSize))
 	}
 	w.keyCount++
-	if w.keyCount&(w.keyCount-1) == 0 {
-		w.sampledKey = append(w.sampledKey[:0], key...)
-	}
 	last := &w.hashes[len(w.hashes)-1]
 	*last = append(*last, hashKey(key))
 }
@@ -88,17 +77,11 @@ func (w *filterWriter) Finish(buffer []byte) []byte {
 	// No key starts in the last stripe.
 	stripeCount := (w.keyCount+w.keyCount/keysPerSpareRow)/ribbonWidth + 2
 	equations := make([]uint64, stripeCount*ribbonWidth)
-	newCount := 0
 	for _, chunk := range w.hashes {
 		if w.policy.Summary != nil {
-			newCount += w.policy.Summary.addHashes(chunk)
+			w.policy.Summary.addHashes(chunk)
 		}
 		addEquations(equations, chunk)
-	}
-	if w.policy.Summary != nil {
-		// The summary knows only recent keys, so overwrites all over a large store are new to it too.
-		hasNewKeys := w.policy.DetectsNewKeys && newCount > w.keyCount*7/8 && w.policy.Summary.index.isAbsent(w.sampledKey)
-		w.policy.Summary.newKeyTables.Store(w.firstKey, hasNewKeys)
 	}
 	w.hashes = nil
 	w.keyCount = 0

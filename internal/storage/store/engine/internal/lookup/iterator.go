@@ -134,7 +134,7 @@ func (i *Iterator) release() {
 }
 
 // SeekGE moves to the first key that is not below key. It returns [Absent] if there is none. After
-// [Unknown], the caller continues in Pebble from [Iterator.Position].
+// [Unknown], the caller continues with an [lsm.Iterator] from [Iterator.Position].
 func (i *Iterator) SeekGE(key []byte) Result {
 	i.position = append(i.position[:0], key...)
 	i.unknownStart = nil
@@ -247,7 +247,7 @@ func (c *cursor) setPair(key pebble.InternalKey, value []byte) {
 	c.value = value
 }
 
-// advanceCursor moves c towards position. It returns false if only Pebble can read c's table.
+// advanceCursor moves c towards position. It returns false if only an [lsm.Iterator] can read c's table.
 func (i *Iterator) advanceCursor(c *cursor) bool {
 	if c.blocks == nil {
 		if !i.openTable(c) {

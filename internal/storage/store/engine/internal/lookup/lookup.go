@@ -1,12 +1,10 @@
-// Package lookup reads keys and short ranges from the sstables of a Pebble database with one read
+// Package lookup reads keys and short ranges from the tables of package lsm with one read
 // system call per table.
 //
-// It keeps the filter and the block index of each table that is in use in memory, stops at the newest
-// table that has the key, and bypasses the block cache, whose upkeep costs more than the read. It only
+// It keeps the filter and the block index of each table that is in use in memory, and stops at the newest
+// table that has the key. It only
 // saves time: whatever it cannot answer, because of its budget, a range deletion or any error, the
-// caller asks Pebble.
-//
-// The database must use the default comparer, row-oriented uncompressed blocks and no memtable.
+// caller reads with an [lsm.Iterator].
 package lookup
 
 import (
@@ -16,8 +14,9 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine/internal/lsm"
 )
 
 const (
@@ -33,7 +32,7 @@ type Result uint8
 
 // The results.
 const (
-	Unknown Result = iota // The caller must ask Pebble.
+	Unknown Result = iota // The caller must read the tables itself.
 	Found
 	Absent
 	Deleted // An iterator is at a key whose newest version is a deletion.
@@ -63,9 +62,8 @@ type Stats struct {
 type Index struct {
 	config  Config
 	readers sync.Pool
-	// version is nil if the database could not be listed.
+	// version is nil before the first Refresh.
 	version       atomic.Pointer[version]
-	isStale       atomic.Bool
 	usedBytes     atomic.Int64
 	tableCount    atomic.Int64
 	loadedCount   atomic.Int64
@@ -82,9 +80,7 @@ type Index struct {
 	obsolete []*file
 	// maintainedUnloadedCount is unloadedCount at the last call of Maintain.
 	maintainedUnloadedCount uint64
-	// maxSequence is the highest sequence number of any listed table. Each ingestion gets higher ones.
-	maxSequence  pebble.SeqNum
-	summaryBytes int64
+	summaryBytes            int64
 
 	// summaryMutex guards openSummary, to which the next ingestion adds its keys.
 	summaryMutex sync.Mutex
@@ -96,56 +92,26 @@ func New(config Config) *Index {
 	return &Index{config: config, readers: sync.Pool{New: func() any { return &Reader{} }}}
 }
 
-// Change runs change, which must be every call that changes the contents of db, and lists the tables again.
-// summary, unless it is nil, has all keys of the tables that change ingests. Those have no range deletion.
-func (x *Index) Change(db *pebble.DB, summary *Summary, change func() error) error {
+// Refresh lists the tables of current. It follows each change of those. summary, unless it is nil, has all keys of the
+// files that the change has added.
+func (x *Index) Refresh(current *lsm.Version, summary *Summary) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	if x.version.Load() == nil {
-		summary = nil // maxSequence is not current.
-	}
-	err := change()
-	x.listTables(db, summary)
-	return err
-}
-
-// Refresh lists the tables of db.
-func (x *Index) Refresh(db *pebble.DB) {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	x.listTables(db, nil)
-}
-
-// listTables publishes a new version. summary covers the keys that were ingested since the last call.
-func (x *Index) listTables(db *pebble.DB, summary *Summary) {
-	x.isStale.Store(false)
-	levels, err := db.SSTables()
-	if err != nil {
-		x.version.Store(nil)
-		return
-	}
-	slices.Reverse(levels[0]) // Pebble lists the oldest first.
 	previousTables := x.tables
 	previousFiles := x.files
-	previousSequence := x.maxSequence
 	x.tables = make(map[uint64]*table, len(previousTables))
 	x.files = make(map[uint64]*file, len(previousFiles))
-	var runs []run
-	for level, infos := range levels {
-		for index := range infos {
-			info := &infos[index]
-			t := x.addTable(info, previousTables, previousFiles)
-			runs = addToRuns(runs, t)
-			x.maxSequence = max(x.maxSequence, info.LargestSeqNum)
-			f := t.file
-			if info.SmallestSeqNum > previousSequence {
-				f.summary = summary
-				f.hasNewKeys.Store(summary.takeNewKeyTable(t.start))
-			}
-			f.isInLevel0 = level == 0
-			if level > 0 {
-				f.summary = nil
-				f.hasNewKeys.Store(false)
+	runs := make([]run, len(current.Runs()))
+	for runIndex, tables := range current.Runs() {
+		for _, listed := range tables {
+			t := x.addTable(listed, previousTables, previousFiles)
+			runs[runIndex] = append(runs[runIndex], t)
+			t.isInLevel0.Store(listed.IsInLevel0())
+			t.blocksTiers.Store(listed.BlocksTiers())
+			if !listed.IsInLevel0() {
+				t.file.summary = nil
+			} else if previousFiles[listed.File.Number] == nil {
+				t.file.summary = summary
 			}
 		}
 	}
@@ -161,22 +127,23 @@ func (x *Index) listTables(db *pebble.DB, summary *Summary) {
 	x.version.Store(newVersion(x.versionCount, runs, summaries))
 }
 
-// addTable adds the table of info and its file, and keeps those that were listed before.
-func (x *Index) addTable(
-	info *pebble.SSTableInfo, previousTables map[uint64]*table, previousFiles map[uint64]*file,
-) *table {
-	fileNumber := uint64(info.BackingSSTNum)
-	tableNumber := uint64(info.FileNum)
-	f := cmp.Or(x.files[fileNumber], previousFiles[fileNumber])
+// addTable adds listed and its file, and keeps those that were listed before.
+func (x *Index) addTable(listed *lsm.Table, previousTables map[uint64]*table, previousFiles map[uint64]*file) *table {
+	f := cmp.Or(x.files[listed.File.Number], previousFiles[listed.File.Number])
 	if f == nil {
-		f = &file{index: x, name: info.BackingSSTNum.String() + ".sst"}
+		f = &file{index: x, name: listed.File.Name()}
 	}
-	t := previousTables[tableNumber]
+	t := previousTables[listed.Number]
 	if t == nil {
-		t = newTable(f, info)
+		t = &table{
+			file:  f,
+			start: listed.Span.Start,
+			end:   listed.Span.End,
+			size:  uint64(listed.Size),
+		}
 	}
-	x.files[fileNumber] = f
-	x.tables[tableNumber] = t
+	x.files[listed.File.Number] = f
+	x.tables[listed.Number] = t
 	return t
 }
 
@@ -189,15 +156,9 @@ func (x *Index) setSummaryBytes(summaries []*Summary) {
 	x.summaryBytes = size
 }
 
-// NoteCompaction makes the next Maintain list the tables. It never blocks.
-func (x *Index) NoteCompaction() { x.isStale.Store(true) }
-
 // Maintain closes deleted tables, and unloads the least recently used ones if others need their memory.
 // It should be called about twice a second.
-func (x *Index) Maintain(db *pebble.DB) {
-	if x.isStale.Load() {
-		x.Refresh(db)
-	}
+func (x *Index) Maintain() {
 	x.CloseObsoleteFiles()
 	x.mutex.Lock()
 	isStarved := x.unloadedCount.Load() > x.maintainedUnloadedCount

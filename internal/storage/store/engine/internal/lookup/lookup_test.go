@@ -17,11 +17,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine/internal/lsm"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
-// testDatabase is Pebble, its index, and a map with the expected contents.
+// testDatabase is Pebble, which writes more kinds of tables than the engine does, its index, and a map with the expected
+// contents.
 type testDatabase struct {
 	*pebble.DB
 	t        *testing.T
@@ -72,12 +74,18 @@ func (d *testDatabase) ingestTable(write func(*sstable.Writer)) {
 	file, err := d.options.FS.Create("staged.sst", vfs.WriteCategoryUnspecified)
 	require.NoError(d.t, err)
 	options := d.options.MakeWriterOptions(0, d.TableFormat())
-	options.FilterPolicy = FilterPolicy{Summary: d.summary, DetectsNewKeys: true}
+	options.FilterPolicy = FilterPolicy{Summary: d.summary}
 	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
 	write(writer)
 	require.NoError(d.t, writer.Close())
-	ingest := func() error { return d.Ingest(d.t.Context(), []string{"staged.sst"}) }
-	require.NoError(d.t, d.index.Change(d.DB, d.summary, ingest))
+	require.NoError(d.t, d.Ingest(d.t.Context(), []string{"staged.sst"}))
+	d.refreshIndex()
+}
+
+func (d *testDatabase) refreshIndex() {
+	version, err := lsm.Load(d.options.FS, "db")
+	require.NoError(d.t, err)
+	d.index.Refresh(version, d.summary)
 	d.summary = nil
 }
 
@@ -180,7 +188,7 @@ func (d *testDatabase) checkRanges(reader *Reader) (unknownCount int) {
 
 func (d *testDatabase) compactBetween(start, end string) {
 	require.NoError(d.t, d.Compact(d.t.Context(), []byte(min(start, end)), []byte(max(start, end)+"\x00"), false))
-	d.index.Refresh(d.DB)
+	d.refreshIndex()
 }
 
 // exciseBetween cuts the tables at two keys, and removes what lies between them.
@@ -189,7 +197,7 @@ func (d *testDatabase) exciseBetween(a, b string) {
 	end := max(a, b) + "\x00"
 	require.NoError(d.t, d.Excise(d.t.Context(), pebble.KeyRange{Start: []byte(start), End: []byte(end)}))
 	maps.DeleteFunc(d.expected, func(key, _ string) bool { return start <= key && key < end })
-	d.index.Refresh(d.DB)
+	d.refreshIndex()
 }
 
 func TestLookupsMatchAMap(t *testing.T) {
@@ -232,7 +240,7 @@ func TestReaderOfClosedTablesKnowsNoKey(t *testing.T) {
 	rangeReader := d.index.NewReader()
 	require.Positive(t, d.checkLookups(d.index.NewReader())[Found])
 	d.compactBetween("", "\xff\xff\xff\xff\xff\xff")
-	d.index.Maintain(d.DB)
+	d.index.Maintain()
 	require.Greater(t, d.checkLookups(reader)[Unknown], 100)
 	require.Greater(t, d.checkRanges(rangeReader), 10)
 }
@@ -256,13 +264,13 @@ func TestIndexKeepsItsBudgetForTheTablesInUse(t *testing.T) {
 			require.Equal(t, Unknown, getResult(number))
 		}
 		require.Equal(t, Found, getResult(0), "the table that is always in use stays")
-		d.index.Maintain(d.DB)
+		d.index.Maintain()
 		require.Equal(t, Found, getResult(number))
 		require.Less(t, d.index.GetStats().MemoryBytes, int64(budget+fileOverhead))
-		d.index.Maintain(d.DB)
+		d.index.Maintain()
 	}
 	for range maxIdleTicks + 1 {
-		d.index.Maintain(d.DB)
+		d.index.Maintain()
 	}
 	require.LessOrEqual(t, d.index.GetStats().MemoryBytes, int64(budget/4))
 }
@@ -274,7 +282,7 @@ func TestIndexKeepsItsLimitOfOpenFiles(t *testing.T) {
 		d.ingestChanges(false)
 		d.checkLookups(d.index.NewReader())
 		require.LessOrEqual(t, d.index.loadedCount.Load(), int64(5))
-		d.index.Maintain(d.DB)
+		d.index.Maintain()
 	}
 	require.Positive(t, d.index.GetStats().UnloadedCount)
 }
@@ -296,7 +304,7 @@ func TestSurveyEstimatesWhatTheTablesHold(t *testing.T) {
 	})
 	countPairs := func(matches func(Sample) bool) (count float32) {
 		getExpiry := func(_, value []byte) int64 { return int64(value[0]) }
-		for _, sample := range d.index.Survey(getExpiry, true, func() bool { return true }) {
+		for _, sample := range d.index.Survey(getExpiry, func() bool { return true }) {
 			if matches(sample) {
 				count += sample.PairCount
 			}

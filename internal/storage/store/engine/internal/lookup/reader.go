@@ -64,14 +64,6 @@ func (x *Index) NewReader() *Reader {
 	return reader
 }
 
-// isAbsent reports whether key certainly has no value.
-func (x *Index) isAbsent(key []byte) bool {
-	reader := x.NewReader()
-	defer reader.Close()
-	_, result := reader.Get(key)
-	return result == Absent || result == Deleted
-}
-
 // MayContain is false if no table has key. It reads no block.
 func (r *Reader) MayContain(key []byte) bool {
 	if r == nil {

@@ -16,7 +16,7 @@ type candidate struct {
 	file                  *file
 	runIndex, bucketIndex int32
 	hash                  uint64
-	// locateRows sets the remaining fields. metadata is nil if only Pebble can read the table.
+	// locateRows sets the remaining fields. metadata is nil if only an [lsm.Iterator] can read the table.
 	metadata *metadata
 	rows     filterRows
 }

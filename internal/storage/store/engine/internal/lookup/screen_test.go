@@ -12,7 +12,7 @@ import (
 func TestScreeningDoesNotOutliveItsVersion(t *testing.T) {
 	d := newTestDatabase(t, 1, 32<<20)
 	key := []byte("key")
-	d.index.Refresh(d.DB)
+	d.refreshIndex()
 	reader := d.index.NewReader()
 	reader.Screen([][]byte{key}, nil)
 	reader.Close()
@@ -36,27 +36,6 @@ func TestCountBelowMatchesABinarySearch(t *testing.T) {
 	}
 }
 
-func TestTablesOfNewKeysWeighLessInLevel0(t *testing.T) {
-	const tableCount, keyCount = 2 * NewKeyTablesPerSublevel, minSummaryKeyCount
-	d := newTestDatabase(t, 1, 32<<20)
-	ingestKeys := func(suffix int) {
-		d.summary = d.index.ReserveSummary(keyCount)
-		d.ingestTable(func(writer *sstable.Writer) {
-			for number := range keyCount {
-				require.NoError(t, writer.Set(fmt.Appendf(nil, "%05d/%02d", number, suffix), nil))
-			}
-		})
-	}
-	for d.index.GetLevel0Depth().Total < tableCount { // The first tables fill the lower levels.
-		ingestKeys(d.index.GetStats().TableCount)
-	}
-	require.Equal(t, Level0Depth{Total: tableCount, Weighted: 2}, d.index.GetLevel0Depth())
-	for range 3 {
-		ingestKeys(0)
-	}
-	require.Equal(t, Level0Depth{Total: tableCount + 3, Weighted: 2 + 3}, d.index.GetLevel0Depth())
-}
-
 func TestSummaryOfFewRemainingTablesIsDropped(t *testing.T) {
 	d := newTestDatabase(t, 1, 32<<20)
 	for range 2 * minCoverageDivisor {
@@ -69,7 +48,7 @@ func TestSummaryOfFewRemainingTablesIsDropped(t *testing.T) {
 	}
 	require.Len(t, d.index.version.Load().summaries, 1)
 	d.exciseBetween("001", "999")
-	require.Positive(t, d.index.GetLevel0Depth().Total)
+	require.Positive(t, d.index.GetTableSizes().Level0Depth)
 	require.Zero(t, d.index.GetStats().MemoryBytes)
 	reader := d.index.NewReader()
 	defer reader.Close()

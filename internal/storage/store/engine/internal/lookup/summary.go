@@ -3,7 +3,6 @@ package lookup
 import (
 	"math/bits"
 	"slices"
-	"sync"
 	"sync/atomic"
 )
 
@@ -27,14 +26,11 @@ const (
 //
 // A key sets bits in one word, so that tables can be added while lookups run. A nil Summary covers nothing.
 type Summary struct {
-	index *Index
 	words []atomic.Uint64
 	// freeKeyCount is guarded by the index's summaryMutex.
 	freeKeyCount int
 	// peakSize is the most bytes of tables that the summary has covered. The index's mutex guards it.
 	peakSize uint64
-	// newKeyTables tells by its first key whether a table has new keys, until the table is listed.
-	newKeyTables sync.Map
 }
 
 // ReserveSummary returns the summary for the tables of an ingestion with about keyCount keys.
@@ -48,7 +44,6 @@ func (x *Index) ReserveSummary(keyCount int) *Summary {
 	if x.openSummary == nil || x.openSummary.freeKeyCount < keyCount {
 		capacity := min(summaryIngestionCount*keyCount, maxKeyCount)
 		x.openSummary = &Summary{
-			index:        x,
 			words:        make([]atomic.Uint64, capacity/summaryKeysPerWord),
 			freeKeyCount: capacity,
 		}
@@ -88,17 +83,7 @@ func selectSummaries(tables []*table) (summaries []*Summary) {
 	return summaries
 }
 
-// takeNewKeyTable reports whether the ingested table that starts with key has new keys.
-func (s *Summary) takeNewKeyTable(key []byte) (hasNewKeys bool) {
-	if s != nil {
-		stored, _ := s.newKeyTables.LoadAndDelete(string(key))
-		hasNewKeys, _ = stored.(bool)
-	}
-	return hasNewKeys
-}
-
-// addHashes returns how many of hashes were not in s.
-func (s *Summary) addHashes(hashes []uint64) (newCount int) {
+func (s *Summary) addHashes(hashes []uint64) {
 	const batchSize = 32
 	var words [batchSize]uint64
 	for batch := range slices.Chunk(hashes, batchSize) {
@@ -108,11 +93,9 @@ func (s *Summary) addHashes(hashes []uint64) (newCount int) {
 		for index, hash := range batch {
 			if mask := getSummaryMask(hash); words[index]&mask != mask {
 				s.getWord(hash).Or(mask)
-				newCount++
 			}
 		}
 	}
-	return newCount
 }
 
 // summarySet has one bit for each summary of a version.

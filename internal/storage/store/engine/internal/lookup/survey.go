@@ -45,8 +45,8 @@ type Sample struct {
 	IsDeletion bool
 	// HasForeignFilter is set for a table of format version 1, in which each lookup reads a block.
 	HasForeignFilter bool
-	// HasNewKeys is set for a table that weighs less in [Level0Depth].
-	HasNewKeys bool
+	// IsInLevel0 and BlocksTiers are those of the [lsm.Table].
+	IsInLevel0, BlocksTiers bool
 	// IsFirst is set for the first sample of a table.
 	IsFirst bool
 	// IsHidden is set if a range deletion of a newer table contains Key.
@@ -69,9 +69,8 @@ type tableSurvey struct {
 }
 
 // Survey returns samples of all tables, in no particular order. It reads each table only once, and calls pause in
-// between, until that returns false. Without comparesTables, [Sample.IsOverwritten] and [Sample.IsDeleted] are set only
-// as far as earlier calls have found. Calls must not overlap.
-func (x *Index) Survey(getExpiry ExpiryDecoder, comparesTables bool, pause func() bool) (samples []Sample) {
+// between, until that returns false. Calls must not overlap.
+func (x *Index) Survey(getExpiry ExpiryDecoder, pause func() bool) (samples []Sample) {
 	v := x.version.Load()
 	if v == nil {
 		return nil
@@ -86,7 +85,7 @@ func (x *Index) Survey(getExpiry ExpiryDecoder, comparesTables bool, pause func(
 			t.survey, _ = t.takeSamples(getExpiry) // Damage is found by other reads, and a deleted table needs none.
 		}
 	}
-	if comparesTables && !v.markOverwrittenSamples(pause) {
+	if !v.markOverwrittenSamples(pause) {
 		return nil
 	}
 	var deletedSpans keyspace.Intervals
@@ -113,7 +112,8 @@ func (t *table) appendSamples(
 	tableShare := min(float32(t.size+1)/float32(t.survey.fileSize), 1)
 	for index, sample := range t.survey.samples {
 		sample.HasForeignFilter = t.survey.hasForeignFilter
-		sample.HasNewKeys = t.file.hasNewKeys.Load()
+		sample.IsInLevel0 = t.isInLevel0.Load()
+		sample.BlocksTiers = t.blocksTiers.Load()
 		sample.RunIndex = runIndex
 		sample.IsFirst = index == 0
 		sample.FileShare = tableShare * sampleShare

@@ -35,15 +35,6 @@ func (x *Index) FindDamage(span keyspace.Span) error {
 	return nil
 }
 
-// FindFileDamage is [Index.FindDamage] for all blocks of one file.
-func FindFileDamage(handle vfs.File) error {
-	m, err := readMetadata(handle, true)
-	if err == nil {
-		err = m.blocks.verifyBlocks(handle, 0, len(m.blocks.abbreviations))
-	}
-	return classifyDamage(err)
-}
-
 func classifyDamage(err error) error {
 	if errors.Is(err, errChecksum) || err != nil && pebble.IsCorruptionError(err) {
 		return fmt.Errorf("%w: %w", ErrDamaged, err)

@@ -21,11 +21,10 @@ type version struct {
 	// namespaces has the index of the bounds with each first byte, or nil.
 	namespaces [math.MaxUint8 + 1]*boundIndex
 	// members[offsets[i]:offsets[i+1]] is the tables that contain interval i, newest first.
-	members     []member
-	offsets     []int32
-	summaries   []*Summary
-	level0Depth Level0Depth
-	sizes       TableSizes
+	members   []member
+	offsets   []int32
+	summaries []*Summary
+	sizes     TableSizes
 }
 
 type member struct {
@@ -54,6 +53,7 @@ func newVersion(number uint64, runs []run, summaries []*Summary) *version {
 	v.offsets = make([]int32, 2, len(v.bounds)+2) // No table contains interval 0.
 	for _, start := range v.bounds {
 		var overlapSize int64
+		level0Depth := 0
 		for runIndex := range remaining {
 			if len(remaining[runIndex]) > 0 && bytes.Equal(remaining[runIndex][0].end, start) {
 				remaining[runIndex] = remaining[runIndex][1:]
@@ -65,12 +65,15 @@ func newVersion(number uint64, runs []run, summaries []*Summary) *version {
 				}
 				v.members = append(v.members, m)
 				overlapSize += int64(tables[0].size)
+				if tables[0].isInLevel0.Load() {
+					level0Depth++
+				}
 			}
 		}
 		members := v.members[v.offsets[len(v.offsets)-1]:]
 		countSameSummaries(members)
 		v.sizes.MaxOverlap = max(v.sizes.MaxOverlap, overlapSize)
-		v.level0Depth.addInterval(members)
+		v.sizes.Level0Depth = max(v.sizes.Level0Depth, level0Depth)
 		v.offsets = append(v.offsets, int32(len(v.members)))
 	}
 	return v

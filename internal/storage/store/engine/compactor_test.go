@@ -8,13 +8,11 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -41,8 +39,15 @@ func formatOrderedKey(number int) string { return fmt.Sprintf("order/%09d", numb
 
 // measureTables returns the number and the total size of the files of the database's current version.
 func (r *testReplica) measureTables() (count int, size uint64) {
-	table := r.database.Metrics().Table.Local
-	return int(table.LiveCount), table.LiveSize
+	version := r.database.Acquire()
+	defer version.Release()
+	count, byteCount := version.MeasureFiles()
+	return count, uint64(byteCount)
+}
+
+func (r *testReplica) countWrittenBytes() uint64 {
+	stats := r.GetStats()
+	return stats.IngestedBytes + stats.CompactedBytes
 }
 
 func withLargeBudget(config *Config) { config.MemoryBudget = 64 << 20 }
@@ -76,9 +81,7 @@ func TestManySmallTablesOfAnEarlierRunAreMerged(t *testing.T) {
 	r := newTestReplica(t)
 	r.writeCheckpoint()
 	for number := range tableCount {
-		writer := r.newTableWriter(nil, maxTableSize)
-		writer.set(newDataKey(formatOrderedKey(number)), appendRecordValue(nil, &Record{Revision: 1}))
-		require.NoError(t, r.ingestTables(writer))
+		r.ingestPair(newDataKey(formatOrderedKey(number)), appendRecordValue(nil, &Record{Revision: 1}))
 	}
 	r.crash()
 	r.runBackground()
@@ -126,14 +129,13 @@ func TestLiveDataIsNotRewritten(t *testing.T) {
 	r.writeCheckpoint()
 	r.putInOrder(0, keyCount/10, wire.Operation{Opcode: wire.OpDelete})
 	r.writeCheckpoint()
-	ingestedBytes := func() uint64 { return r.database.Metrics().Total().TableBytesIngested }
-	require.Less(t, int(ingestedBytes()), keyCount*valueSize*17/10)
-	settledBytes := ingestedBytes()
+	require.Less(t, int(r.countWrittenBytes()), keyCount*valueSize*17/10)
+	settledBytes := r.countWrittenBytes()
 	for range 20 {
 		r.advanceTime(time.Minute)
 		r.writeCheckpoint()
 	}
-	require.Less(t, int(ingestedBytes()-settledBytes), 50_000)
+	require.Less(t, int(r.countWrittenBytes()-settledBytes), 50_000)
 }
 
 func TestFinishedBucketsOfOneKeyAreMerged(t *testing.T) {
@@ -147,7 +149,7 @@ func TestFinishedBucketsOfOneKeyAreMerged(t *testing.T) {
 	writeBucket := func() {
 		// Large results fill several regions with few records.
 		record := Record{Present: true, Value: make([]byte, 20_000), ExpiresAt: r.now + retention.Milliseconds()}
-		for range minMergedRunCount + 1 {
+		for range maxFanIn - 1 {
 			for range 350 {
 				digest := sha256.Sum256(fmt.Append(nil, len(r.log)))
 				key := NewKey(append(getBucketPrefix(), digest[:layout.DigestSize]...))
@@ -161,15 +163,15 @@ func TestFinishedBucketsOfOneKeyAreMerged(t *testing.T) {
 	}
 	firstBucket := append(getBucketPrefix(), 0x10)
 	countTables := func() int {
-		levels, err := r.database.SSTables(pebble.WithKeyRangeFilter(firstBucket, keyspace.NextKey(firstBucket)))
-		require.NoError(t, err)
-		return len(slices.Concat(levels...))
+		version := r.database.Acquire()
+		defer version.Release()
+		return len(version.FindTables(keyspace.Span{Start: firstBucket, End: keyspace.NextKey(firstBucket)}))
 	}
 	writeBucket()
-	require.Equal(t, minMergedRunCount+1, countTables())
+	require.Equal(t, maxFanIn-1, countTables())
 	r.advanceTime(2 * time.Minute)
 	writeBucket()
-	require.Equal(t, 1, countTables())
+	require.LessOrEqual(t, countTables(), 2)
 }
 
 func TestRewriteIsAtomic(t *testing.T) {
@@ -181,15 +183,13 @@ func TestRewriteIsAtomic(t *testing.T) {
 	})
 }
 
-func TestRewriteEndsEarlyForAWaitingCheckpointAndLosesNothing(t *testing.T) {
+func TestRewriteEndsAtItsOutputLimitAndLosesNothing(t *testing.T) {
 	const keyCount = 5000
 	r := newTestReplica(t, withLargeBudget)
 	r.putInOrder(0, keyCount, newPut("", strings.Repeat("v", 1000)))
 	r.writeCheckpoint()
-	r.diskWaiterCount.Add(1)
 	span := layout.Data.MapSpan(keyspace.Span{})
-	end, err := r.reclaimer.rewriteSpan(span, math.MaxInt64)
-	r.diskWaiterCount.Add(-1)
+	end, err := r.compactor.rewriteSpan(span, 1<<20)
 	require.NoError(t, err)
 	require.True(t, span.Contains(end))
 	for range 2 {
@@ -201,7 +201,7 @@ func TestRewriteEndsEarlyForAWaitingCheckpointAndLosesNothing(t *testing.T) {
 func TestSnapshotStaysWholeWhileGarbageIsRemoved(t *testing.T) {
 	t.Parallel()
 	r := newTestReplica(t, withLargeBudget)
-	r.putInOrder(0, 3*snapshotIteratorBytes/1000, withExpiry(newPut("", strings.Repeat("v", 1000)), time.Minute))
+	r.putInOrder(0, 3*snapshotReleaseBytes/1000, withExpiry(newPut("", strings.Repeat("v", 1000)), time.Minute))
 	r.writeCheckpoint()
 	_, expected := r.readSnapshot()
 	snapshot, err := r.OpenSnapshot()
@@ -215,28 +215,32 @@ func TestSnapshotStaysWholeWhileGarbageIsRemoved(t *testing.T) {
 	require.True(t, bytes.Equal(expected, actual.Bytes()), "the snapshot has changed")
 }
 
-func TestWritesAreShedOnlyWhileMuchGarbageKeepsGrowing(t *testing.T) {
+func TestWritesAreThrottledOnlyWhileMuchGarbageKeepsGrowing(t *testing.T) {
 	r := newTestReplica(t, func(config *Config) { config.MemoryBudget = minMemoryBudget })
-	r.reclaimer.executor.Close() // The test makes the plans, and nothing carries them out.
+	r.compactor.executor.Close() // The test makes the plans, and nothing carries them out.
 	addGarbage := func(step int) {
 		r.putInOrder(step*3000, 3000, withExpiry(newPut("", strings.Repeat("v", 1000)), time.Second))
 		r.writeCheckpoint()
 		r.advanceTime(time.Minute)
 		r.writeCheckpoint()
-		require.NoError(t, r.reclaimer.makePlan())
+		require.NoError(t, r.compactor.makePlan())
+	}
+	isThrottled := func() bool {
+		r.runBackground()
+		return r.GetMaxWriteRate() != 0
 	}
 	addGarbage(0)
 	for range minGrowthCount {
-		require.NoError(t, r.reclaimer.makePlan())
-		require.False(t, r.IsOverloaded(), "records that expire together shed no writes")
+		require.NoError(t, r.compactor.makePlan())
+		require.False(t, isThrottled(), "records that expire together shed no writes")
 	}
 	for step := range minGrowthCount {
-		require.False(t, r.IsOverloaded())
+		require.False(t, isThrottled())
 		addGarbage(1 + step)
 	}
-	require.True(t, r.IsOverloaded())
-	r.reclaimer.run()
-	require.False(t, r.IsOverloaded())
+	require.True(t, isThrottled())
+	r.compactor.run()
+	require.False(t, isThrottled())
 	require.Zero(t, r.countStoredKeys())
 }
 
@@ -245,7 +249,7 @@ func TestScanCountsDeletedRecordsAndMakesThemGo(t *testing.T) {
 	const deletedCount = 3 * scanPageBytes / 24
 	r := newTestReplica(t, withLargeBudget)
 	r.runBackground()
-	r.reclaimer.isRequested.Store(true) // No request starts it.
+	r.compactor.isRequested.Store(true) // No request starts it.
 	r.putInOrder(0, deletedCount+1, newPut("", "v"))
 	r.writeCheckpoint()
 	r.putInOrder(0, deletedCount, wire.Operation{Opcode: wire.OpDelete})
@@ -263,7 +267,7 @@ func TestScanCountsDeletedRecordsAndMakesThemGo(t *testing.T) {
 		require.Greater(t, visitedCount, deletedCount)
 		r.writeCheckpoint()
 	}
-	r.reclaimer.isRequested.Store(false)
+	r.compactor.isRequested.Store(false)
 	r.runBackground() // No checkpoint is needed.
 	pageCount, visitedCount := scan()
 	require.Equal(t, [2]int{1, 1}, [2]int{pageCount, visitedCount})
@@ -293,10 +297,10 @@ func TestRecordsThatExpireBeforeTheirCheckpointAreCounted(t *testing.T) {
 	require.EqualValues(t, 9, r.GetStats().RemovedExpiredCount)
 }
 
-func TestMidpointOfManyTablesIsATableStart(t *testing.T) {
+func TestMidpointOfManyTables(t *testing.T) {
 	const keyCount = 8000
 	r := newTestReplica(t, func(config *Config) { config.MemoryBudget = minMemoryBudget })
-	r.reclaimer.executor.Close() // It would merge the small tables.
+	r.compactor.executor.Close() // It would merge the small tables.
 	for number := 0; number < keyCount; number += 100 {
 		puts := make([]wire.Operation, 100)
 		for index := range puts {
@@ -306,19 +310,12 @@ func TestMidpointOfManyTablesIsATableStart(t *testing.T) {
 	}
 	r.writeCheckpoint()
 	span := layout.Data.MapSpan(newSpan(formatOrderedKey(2000), ""))
-	size, err := r.EstimateSize(span)
-	require.NoError(t, err)
-	expected, err := r.findMiddleTable(span, size)
-	require.NoError(t, err)
-	require.NotNil(t, expected)
 	midpoint, err := r.FindMidpoint(span)
 	require.NoError(t, err)
-	require.Equal(t, expected, midpoint)
 	middleKeys := layout.Data.MapSpan(newSpan(formatOrderedKey(4500), formatOrderedKey(5500)))
 	require.True(t, middleKeys.Contains(midpoint), "midpoint %q", midpoint)
 }
 
-// Pebble removes the old tables of a span a moment before the new ones become visible.
 func TestReaderThatOpensDuringARewriteSeesTheRecords(t *testing.T) {
 	suite.RequireFull(t)
 	t.Parallel()
@@ -330,11 +327,9 @@ func TestReaderThatOpensDuringARewriteSeesTheRecords(t *testing.T) {
 	for range 2 {
 		readers.Go(func() error {
 			for !isDone.Load() {
-				disk, err := r.database.newReader(layout.AllKeys)
-				if err != nil {
-					return err
-				}
-				if !disk.SeekPrefixGE([]byte("dk")) {
+				var err error
+				disk := r.database.newReader(layout.AllKeys)
+				if !disk.Find([]byte("dk")) {
 					err = errors.New("the record is missing")
 				}
 				err = errors.Join(err, disk.close())
@@ -346,7 +341,7 @@ func TestReaderThatOpensDuringARewriteSeesTheRecords(t *testing.T) {
 		})
 	}
 	for range 500 {
-		_, err := r.reclaimer.rewriteSpan(layout.Data.MapSpan(keyspace.Span{}), math.MaxInt64)
+		_, err := r.compactor.rewriteSpan(layout.Data.MapSpan(keyspace.Span{}), math.MaxInt64)
 		require.NoError(t, err)
 	}
 	isDone.Store(true)

@@ -1,4 +1,4 @@
-package lookup
+package lsm
 
 import (
 	"encoding/binary"
@@ -10,10 +10,14 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 )
 
-const lastExpiryProperty = "hollowbrook.last-expiry"
+const (
+	lastExpiryProperty = "hollowbrook.last-expiry"
+	// collectorIDSize is the bytes that precede the value of a collector's property.
+	collectorIDSize = 1
+)
 
-// ExpiryCollector stores in a table the time at which all its pairs have expired, if there is one. Pebble passes
-// no values to a collector, so the table's writer calls AddExpiry. The tables of compactions have no such time.
+// ExpiryCollector stores in a table the time at which all its pairs have expired, if there is one. Pebble's writer
+// passes no values to a collector, so its caller calls AddExpiry.
 type ExpiryCollector struct {
 	blocklessCollector
 	lastExpiry int64
@@ -50,43 +54,43 @@ func (blocklessCollector) AddCollectedWithSuffixReplacement(_, _, _ []byte) erro
 	return errors.ErrUnsupported
 }
 
-// decodeLastExpiry returns the time of a table's [ExpiryCollector], or math.MaxInt64.
-func decodeLastExpiry(userProperties map[string]string) int64 {
-	const collectorIDSize = 1
-	encoded := []byte(userProperties[lastExpiryProperty])
-	if len(encoded) != collectorIDSize+8 {
-		return math.MaxInt64
-	}
-	return int64(binary.BigEndian.Uint64(encoded[collectorIDSize:]))
-}
-
-// SkipExpiredRuns makes the iterator omit the oldest runs, as long as all their pairs from start on have expired
-// at logTime. Those hide no live version, because nothing older remains. It must precede the first seek, and
-// no seek may go below start. It returns an estimate of the omitted pairs.
-func (i *Iterator) SkipExpiredRuns(start []byte, logTime int64) (skippedCount int) {
-	span := keyspace.Span{Start: start, End: i.end}
-	for ; len(i.runs) > 0; i.runs = i.runs[:len(i.runs)-1] {
-		pairCount, isExpired := i.runs[len(i.runs)-1].countExpiredPairs(span, logTime)
+// SkipExpiredRuns makes the iterator of m, a merge to the bottom, omit the oldest runs as long as all their pairs have
+// expired at logTime. Those hide no live version, because nothing older remains. It returns an estimate of the omitted
+// pairs.
+func (m *Merge) SkipExpiredRuns(logTime int64) (skippedCount int, err error) {
+	for ; m.readRunCount > 0; m.readRunCount-- {
+		pairCount, isExpired, err := m.runs[m.readRunCount-1].countExpiredPairs(m.Span, logTime)
 		if !isExpired {
-			break
+			return skippedCount, err
 		}
 		skippedCount += pairCount
 	}
-	return skippedCount
+	return skippedCount, nil
 }
 
 // countExpiredPairs estimates the pairs of r in span, if all have expired at logTime.
-func (r run) countExpiredPairs(span keyspace.Span, logTime int64) (pairCount int, isExpired bool) {
-	for _, t := range r[r.search(span.Start):] {
-		part := span.Intersect(keyspace.Span{Start: t.start, End: t.end})
-		if part.IsEmpty() {
-			break
+func (r Run) countExpiredPairs(span keyspace.Span, logTime int64) (pairCount int, isExpired bool, err error) {
+	for _, t := range r {
+		x, err := t.File.loadIndex()
+		if err != nil || x.lastExpiry > logTime || len(x.rangeDeletions) > 0 {
+			return 0, false, err
 		}
-		loaded := t.file.getMetadata()
-		if loaded == nil || loaded.lastExpiry > logTime || len(loaded.deletedSpans) > 0 {
-			return 0, false
+		size, err := t.estimateSize(span)
+		if err != nil {
+			return 0, false, err
 		}
-		pairCount += loaded.blocks.estimatePairCount(part)
+		pairCount += int(math.Round(float64(x.pairCount) * float64(size) / float64(t.File.Size)))
 	}
-	return pairCount, true
+	return pairCount, true, nil
+}
+
+func (f *File) loadIndex() (x *fileIndex, err error) {
+	x = f.index.Load()
+	if x == nil {
+		err = f.use(func(_ *openFile, loaded *fileIndex) error {
+			x = loaded
+			return nil
+		})
+	}
+	return x, err
 }

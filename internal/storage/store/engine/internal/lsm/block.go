@@ -1,0 +1,93 @@
+package lsm
+
+import (
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"math/bits"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/sstable/block"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
+// HasValidChecksum reports whether data is an intact block with its trailer. Unlike Pebble's function, it is
+// as fast for a damaged block.
+func HasValidChecksum(data []byte) bool {
+	const checksumSize, maskDelta = 4, 0xa282ead8
+	size := len(data) - checksumSize
+	checksum := crc32.Checksum(data[:size], castagnoliTable)
+	return bits.RotateLeft32(checksum, -15)+maskDelta == binary.LittleEndian.Uint32(data[size:])
+}
+
+// openFile is a file with a descriptor, and the last bytes that were read from it.
+type openFile struct {
+	*File
+	handle vfs.File
+	// buffer starts at bufferOffset of the file.
+	buffer       []byte
+	bufferOffset uint64
+}
+
+// open keeps the buffer of the previous file, which has been closed.
+func (f *openFile) open(file *File) (err error) {
+	f.File = file
+	f.buffer = f.buffer[:0]
+	f.handle, err = file.fs.Open(file.path, vfs.RandomReadsOption) // The kernel's own read-ahead would take megabytes.
+	if err != nil {
+		f.handle = nil
+	}
+	return classifyReadError(file.path, err)
+}
+
+func (f *openFile) close() {
+	if f.handle != nil {
+		_ = f.handle.Close() // It was only read.
+		f.handle = nil
+	}
+	f.File = nil
+}
+
+// fillBuffer reads the bytes from start up to end.
+func (f *openFile) fillBuffer(start, end uint64) error {
+	f.buffer = f.buffer[:0]
+	if start > end || end > uint64(f.Size) {
+		return f.newDamageError("bytes %d to %d lie beyond its size of %d", start, end, f.Size)
+	}
+	buffer := slices.Grow(f.buffer, int(end-start))[:end-start]
+	if count, err := f.handle.ReadAt(buffer, int64(start)); count < len(buffer) {
+		return classifyReadError(f.path, err)
+	}
+	f.buffer = buffer
+	f.bufferOffset = start
+	return nil
+}
+
+func getBlockEnd(handle block.Handle) uint64 { return handle.Offset + handle.Length + block.TrailerLen }
+
+func (f *openFile) isBuffered(handle block.Handle) bool {
+	return handle.Offset >= f.bufferOffset && getBlockEnd(handle) <= f.bufferOffset+uint64(len(f.buffer))
+}
+
+// readBlock returns the verified contents of a block, which are valid until the next read.
+func (f *openFile) readBlock(handle block.Handle) ([]byte, error) {
+	if max(handle.Offset, handle.Length) > uint64(f.Size) {
+		return nil, f.newDamageError("block of %d bytes at offset %d lies beyond its size", handle.Length, handle.Offset)
+	}
+	if !f.isBuffered(handle) {
+		if err := f.fillBuffer(handle.Offset, getBlockEnd(handle)); err != nil {
+			return nil, err
+		}
+	}
+	data := f.buffer[handle.Offset-f.bufferOffset:][:handle.Length+block.TrailerLen]
+	if !HasValidChecksum(data) || block.CompressionIndicator(data[handle.Length]) != block.NoCompressionIndicator {
+		return nil, f.newDamageError("block of %d bytes at offset %d fails its checksum", handle.Length, handle.Offset)
+	}
+	return data[:handle.Length], nil
+}
+
+func (f *File) newDamageError(format string, values ...any) error {
+	return fmt.Errorf("%w: %s: %s", ErrCorrupt, f.path, fmt.Sprintf(format, values...))
+}
