@@ -56,7 +56,6 @@ func (e *Engine) openDatabase() (*database, error) {
 	d := &database{DB: opened}
 	d.lookupIndex = lookup.New(lookup.Config{
 		FS:             fs,
-		Directory:      config.getDatabaseDirectory(),
 		Budget:         getMaxIndexSize(config.MemoryBudget),
 		MaxFileCount:   getTableDescriptorCount() - getTableDescriptorCount()/iteratorDescriptorDivisor,
 		WrapFile:       e.wrapTable,
@@ -96,6 +95,7 @@ func (d *database) replace(merge *lsm.Merge, end []byte, outputs []*lsm.Table) e
 	}
 	d.compactedBytes.Add(sumSizes(outputs))
 	d.refreshIndex(nil)
+	d.lookupIndex.LoadSuccessors()
 	return nil
 }
 

@@ -28,7 +28,7 @@ type blockIndex struct {
 }
 
 // newBlockIndex returns the index of the blocks at handles, which have separators.
-func newBlockIndex(separators [][]byte, handles []block.HandleWithProperties, pairCount int) (*blockIndex, error) {
+func newBlockIndex(separators [][]byte, handles []block.Handle, pairCount int) (*blockIndex, error) {
 	if len(separators) != len(handles) || len(handles) == 0 {
 		return nil, errUnsupported
 	}

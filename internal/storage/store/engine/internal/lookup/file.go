@@ -1,8 +1,6 @@
 package lookup
 
 import (
-	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -12,7 +10,6 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/sstable/rowblk"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -32,8 +29,8 @@ var (
 
 // file is one sstable. It is loaded by the first lookup in one of its tables.
 type file struct {
-	index *Index
-	name  string
+	index  *Index
+	source *lsm.File
 	// metadata is nil unless the file is loaded.
 	metadata atomic.Pointer[metadata]
 	// summary has all keys of the file, unless it is nil. The index's mutex guards it.
@@ -57,7 +54,6 @@ type metadata struct {
 	// deletedSpans is the range deletions. An [lsm.Iterator] decides which versions they hide.
 	deletedSpans     keyspace.Intervals
 	blocks           *blockIndex
-	fileSize         uint64
 	hasForeignFilter bool
 }
 
@@ -176,10 +172,8 @@ func readBlock(handle vfs.File, extent block.Handle, buffer *[]byte) ([]byte, er
 	return verifyBlock(*buffer, extent)
 }
 
-func (f *file) getPath() string { return f.index.config.FS.PathJoin(f.index.config.Directory, f.name) }
-
 func (f *file) open() (vfs.File, error) {
-	return f.index.config.FS.Open(f.getPath(), vfs.RandomReadsOption)
+	return f.index.config.FS.Open(f.source.Path(), vfs.RandomReadsOption)
 }
 
 // load leaves the file unloaded after any error. An [lsm.Iterator] then reports the damage.
@@ -194,14 +188,14 @@ func (f *file) load() *metadata {
 		f.isUnusable.Store(errors.Is(err, fs.ErrNotExist)) // A lack of descriptors passes.
 		return nil
 	}
-	loaded, err := readMetadata(handle, true)
+	loaded, err := f.readMetadata(handle, true)
 	if err != nil {
 		f.isUnusable.Store(true)
 		_ = handle.Close() // It was only read.
 		return nil
 	}
 	if wrapFile := f.index.config.WrapFile; wrapFile != nil {
-		handle = wrapFile(f.getPath(), handle)
+		handle = wrapFile(f.source.Path(), handle)
 	}
 	f.handle = handle
 	f.metadata.Store(loaded)
@@ -228,33 +222,32 @@ func (f *file) close() {
 	f.unload()
 }
 
-// borrowMetadata returns the file's metadata without loading the file. If it is not loaded, that is [readMetadata].
+// borrowMetadata returns the file's metadata without loading the file. If it is not loaded, that is readMetadata.
 func (f *file) borrowMetadata(handle vfs.File, includesFilter bool) (*metadata, error) {
 	if loaded := f.metadata.Load(); loaded != nil {
 		return loaded, nil
 	}
-	return readMetadata(handle, includesFilter)
+	return f.readMetadata(handle, includesFilter)
 }
 
 // readMetadata leaves out the filter, unless includesFilter.
-func readMetadata(handle vfs.File, includesFilter bool) (*metadata, error) {
-	m := &metadata{}
-	layout, pairCount, err := m.readLayout(handle)
+func (f *file) readMetadata(handle vfs.File, includesFilter bool) (*metadata, error) {
+	if f.source.Size > math.MaxUint32 {
+		return nil, errUnsupported
+	}
+	layout, err := f.source.ReadLayout(handle)
 	if err != nil {
 		return nil, err
 	}
-	if layout.Format != sstable.TableFormatPebblev4 || m.fileSize > math.MaxUint32 {
-		return nil, errUnsupported
-	}
-	m.hasForeignFilter = len(layout.Filter) != 1 || layout.Filter[0].Name != filterBlockName
-	if includesFilter && !m.hasForeignFilter {
-		m.filterHandle = layout.Filter[0].Handle
-		m.filter, err = readFilter(handle, m.filterHandle)
+	filterHandle, hasFilter := layout.NamedBlocks[filterBlockName]
+	m := &metadata{deletedSpans: layout.DeletedSpans, filterHandle: filterHandle, hasForeignFilter: !hasFilter}
+	if includesFilter && hasFilter {
+		m.filter, err = readFilter(handle, filterHandle)
 		if err != nil {
 			return nil, err
 		}
 	}
-	m.blocks, err = readBlockIndex(handle, layout, pairCount)
+	m.blocks, err = newBlockIndex(layout.Separators, layout.DataBlocks, layout.PairCount)
 	return m, err
 }
 
@@ -262,60 +255,4 @@ func readFilter(handle vfs.File, extent block.Handle) (filter, error) {
 	var buffer []byte
 	stored, err := readBlock(handle, extent, &buffer)
 	return newFilter(stored), err
-}
-
-func readBlockIndex(handle vfs.File, layout *sstable.Layout, pairCount int) (*blockIndex, error) {
-	var buffer, separatorBytes []byte
-	var iterator rowblk.IndexIter
-	separators := make([][]byte, 0, len(layout.Data))
-	for _, indexHandle := range layout.Index {
-		data, err := readBlock(handle, indexHandle, &buffer)
-		if err == nil {
-			err = iterator.Init(pebble.DefaultComparer, data, block.NoTransforms)
-		}
-		if err != nil {
-			return nil, err
-		}
-		for isValid := iterator.First(); isValid; isValid = iterator.Next() {
-			start := len(separatorBytes)
-			separatorBytes = append(separatorBytes, iterator.Separator()...)
-			separators = append(separators, separatorBytes[start:])
-		}
-	}
-	return newBlockIndex(separators, layout.Data, pairCount)
-}
-
-// borrowedFile is a file that its user cannot close.
-type borrowedFile struct{ vfs.File }
-
-func (borrowedFile) Close() error { return nil }
-
-// readLayout also sets deletedSpans and fileSize.
-func (m *metadata) readLayout(handle vfs.File) (layout *sstable.Layout, pairCount int, err error) {
-	readable, err := sstable.NewSimpleReadable(borrowedFile{handle})
-	if err != nil {
-		return nil, 0, err
-	}
-	m.fileSize = uint64(readable.Size())
-	reader, err := sstable.NewReader(context.Background(), readable, sstable.ReaderOptions{})
-	if err != nil {
-		return nil, 0, err
-	}
-	layout, err = reader.Layout()
-	properties, propertiesErr := reader.ReadPropertiesBlock(context.Background(), nil)
-	err = errors.Join(err, propertiesErr, m.readDeletedSpans(reader), reader.Close())
-	return layout, int(properties.NumEntries - properties.NumRangeDeletions), err
-}
-
-func (m *metadata) readDeletedSpans(reader *sstable.Reader) error {
-	iterator, err := reader.NewRawRangeDelIter(context.Background(), sstable.NoFragmentTransforms, sstable.NoReadEnv)
-	if iterator == nil {
-		return err
-	}
-	defer iterator.Close()
-	span, err := iterator.First()
-	for ; span != nil; span, err = iterator.Next() {
-		m.deletedSpans = m.deletedSpans.Add(keyspace.Span{Start: bytes.Clone(span.Start), End: bytes.Clone(span.End)})
-	}
-	return err
 }

@@ -40,8 +40,7 @@ const (
 
 // Config describes the files and the memory of an index.
 type Config struct {
-	FS        vfs.FS
-	Directory string
+	FS vfs.FS
 	// Budget bounds the memory of the loaded tables, in bytes. Up to RetainedBudget, unused ones stay loaded.
 	Budget, RetainedBudget int64
 	// MaxFileCount bounds the loaded files, each of which is open.
@@ -78,6 +77,8 @@ type Index struct {
 	files        map[uint64]*file  // By file number.
 	// obsolete is closed by Maintain, because closing a deleted file takes milliseconds.
 	obsolete []*file
+	// successors is the files that have replaced ones in use, until LoadSuccessors.
+	successors []*file
 	// maintainedUnloadedCount is unloadedCount at the last call of Maintain.
 	maintainedUnloadedCount uint64
 	summaryBytes            int64
@@ -121,6 +122,7 @@ func (x *Index) Refresh(current *lsm.Version, summary *Summary) {
 			x.obsolete = append(x.obsolete, f)
 		}
 	}
+	x.noteSuccessors(previousFiles)
 	x.tableCount.Store(int64(len(x.tables)))
 	x.setSummaryBytes(summaries)
 	x.versionCount++
@@ -131,7 +133,7 @@ func (x *Index) Refresh(current *lsm.Version, summary *Summary) {
 func (x *Index) addTable(listed *lsm.Table, previousTables map[uint64]*table, previousFiles map[uint64]*file) *table {
 	f := cmp.Or(x.files[listed.File.Number], previousFiles[listed.File.Number])
 	if f == nil {
-		f = &file{index: x, name: listed.File.Name()}
+		f = &file{index: x, source: listed.File}
 	}
 	t := previousTables[listed.Number]
 	if t == nil {

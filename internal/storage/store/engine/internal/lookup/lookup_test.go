@@ -49,7 +49,7 @@ func newTestDatabase(t *testing.T, seed uint64, budget int64) *testDatabase {
 	db, err := pebble.Open("db", options)
 	require.NoError(t, err)
 	index := New(Config{
-		FS: options.FS, Directory: "db", Budget: budget, RetainedBudget: budget / 4, MaxFileCount: 1 << 20,
+		FS: options.FS, Budget: budget, RetainedBudget: budget / 4, MaxFileCount: 1 << 20,
 	})
 	t.Cleanup(func() {
 		index.Close()
@@ -348,7 +348,7 @@ func TestDamagedBlockIsLeftToPebble(t *testing.T) {
 	d := newTestDatabase(t, 1, 32<<20)
 	d.ingestChanges(false)
 	reader := d.index.NewReader()
-	file, err := d.options.FS.OpenReadWrite("db/"+reader.version.runs[0][0].file.name, vfs.WriteCategoryUnspecified)
+	file, err := d.options.FS.OpenReadWrite(reader.version.runs[0][0].file.source.Path(), vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
 	_, err = file.WriteAt([]byte("damage"), 20)
 	require.NoError(t, errors.Join(err, file.Close()))

@@ -9,8 +9,8 @@ import (
 const (
 	// preloadConcurrency is the files that wait for the disk at the same time.
 	preloadConcurrency = 32
-	// The filter and the block index end a file, and take about the inverse of tailDivisor of it.
-	tailDivisor = 40
+	// maxSuccessorIdleTicks is the calls of Maintain for which a file counts as in use after a lookup.
+	maxSuccessorIdleTicks = 4
 )
 
 // LoadFiles loads the files that fit in the budget, newest first. After a start, each would otherwise be loaded by its
@@ -28,7 +28,6 @@ func (x *Index) LoadFiles() {
 			break
 		}
 		workers.Go(func() error {
-			t.file.prefetchTail()
 			t.file.getMetadata()
 			return nil
 		})
@@ -36,15 +35,33 @@ func (x *Index) LoadFiles() {
 	_ = workers.Wait() // A file that fails to load is reported by the read that needs it.
 }
 
-// prefetchTail replaces the many small reads of a load by one.
-func (f *file) prefetchTail() {
-	handle, err := f.open()
-	if err != nil {
-		return
+// noteSuccessors sets successors to the new files, if a lookup has recently used one that is gone. The caller holds
+// the mutex.
+func (x *Index) noteSuccessors(previousFiles map[uint64]*file) {
+	x.successors = nil
+	wasInUse := false
+	for number, f := range previousFiles {
+		isInUse := f.metadata.Load() != nil && x.tick.Load()-f.lastUse.Load() <= maxSuccessorIdleTicks
+		wasInUse = wasInUse || isInUse && x.files[number] == nil
 	}
-	if info, err := handle.Stat(); err == nil {
-		size := info.Size() / tailDivisor
-		_ = handle.Prefetch(info.Size()-size, size)
+	for number, f := range x.files {
+		if wasInUse && previousFiles[number] == nil {
+			x.successors = append(x.successors, f)
+		}
 	}
-	_ = handle.Close() // It was only read.
+}
+
+// LoadSuccessors follows the Refresh after a merge. It loads the outputs if the inputs were in use, so that no lookup
+// has to. That is no use of them.
+func (x *Index) LoadSuccessors() {
+	x.mutex.Lock()
+	successors := x.successors
+	x.successors = nil
+	x.mutex.Unlock()
+	for _, f := range successors {
+		if x.isBelow(x.config.Budget, x.config.MaxFileCount) {
+			f.lastUse.Store(x.tick.Load() - maxSuccessorIdleTicks - 1)
+			f.load()
+		}
+	}
 }

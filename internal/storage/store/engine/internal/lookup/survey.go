@@ -142,9 +142,10 @@ func (t *table) takeSamples(getExpiry ExpiryDecoder) (_ *tableSurvey, err error)
 	if err != nil {
 		return nil, err
 	}
-	survey := &tableSurvey{fileSize: m.fileSize, hasForeignFilter: m.hasForeignFilter}
-	indexSize := int64(m.fileSize) - int64(m.blocks.offsets[len(m.blocks.offsets)-1])
-	survey.excessIndexSize = max(indexSize-maxIndexBytes-int64(m.fileSize)/maxIndexDivisor, 0)
+	fileSize := t.file.source.Size
+	survey := &tableSurvey{fileSize: uint64(fileSize), hasForeignFilter: m.hasForeignFilter}
+	indexSize := fileSize - int64(m.blocks.offsets[len(m.blocks.offsets)-1])
+	survey.excessIndexSize = max(indexSize-maxIndexBytes-fileSize/maxIndexDivisor, 0)
 	for _, span := range m.deletedSpans {
 		span = span.Intersect(keyspace.Span{Start: t.start, End: t.end})
 		if !span.IsEmpty() {

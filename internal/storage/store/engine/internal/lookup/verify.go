@@ -5,10 +5,10 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine/internal/lsm"
 )
 
 // ErrDamaged reports a table that fails a checksum or cannot be decoded.
@@ -28,7 +28,7 @@ func (x *Index) FindDamage(span keyspace.Span) error {
 				break
 			}
 			if err := classifyDamage(t.verifySpan(span)); err != nil {
-				return fmt.Errorf("%s: %w", t.file.name, err)
+				return fmt.Errorf("%s: %w", t.file.source.Name(), err)
 			}
 		}
 	}
@@ -36,7 +36,7 @@ func (x *Index) FindDamage(span keyspace.Span) error {
 }
 
 func classifyDamage(err error) error {
-	if errors.Is(err, errChecksum) || err != nil && pebble.IsCorruptionError(err) {
+	if errors.Is(err, errChecksum) || errors.Is(err, lsm.ErrCorrupt) {
 		return fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	return nil
@@ -50,7 +50,7 @@ func (t *table) verifySpan(span keyspace.Span) (err error) {
 	defer func() { _ = handle.Close() }() // It was only read.
 	var m *metadata
 	if span.Contains(t.start) {
-		m, err = readMetadata(handle, true)
+		m, err = t.file.readMetadata(handle, true)
 	} else {
 		m, err = t.file.borrowMetadata(handle, false)
 	}

@@ -18,7 +18,7 @@ const (
 	footerSize = 53
 	// tailSize is what one read takes of a file's end. It mostly has the footer, the metaindex, the properties and the
 	// top of the index.
-	tailSize = 4 << 10
+	tailSize = 8 << 10
 
 	propertiesBlockName     = "rocksdb.properties"
 	rangeDeletionsBlockName = "rocksdb.range_del2"
@@ -28,10 +28,11 @@ const (
 	pairCountProperty       = "rocksdb.num.entries"
 )
 
-// fileIndex is the few hundred bytes of a file that stay in memory. It is immutable.
+// fileIndex is the few kilobytes of a file that stay in memory. It is immutable.
 type fileIndex struct {
 	// partitions is the blocks that index the data blocks. The last has no separator.
-	partitions []indexEntry
+	partitions  []indexEntry
+	namedBlocks map[string]block.Handle
 	// rangeDeletions is only in the files that Pebble's database has held.
 	rangeDeletions      []rangeDeletion
 	dataSize, pairCount uint64
@@ -83,12 +84,18 @@ func (f *openFile) readIndex() (*fileIndex, error) {
 	if err != nil {
 		return nil, err
 	}
-	propertiesHandle, _ := block.DecodeHandle(metaindex[propertiesBlockName])
-	properties, err := f.readMap(propertiesHandle)
+	x := &fileIndex{
+		partitions:  []indexEntry{{handle: indexHandle}},
+		namedBlocks: map[string]block.Handle{},
+		lastExpiry:  math.MaxInt64,
+	}
+	for name, encoded := range metaindex {
+		x.namedBlocks[name], _ = block.DecodeHandle(encoded)
+	}
+	properties, err := f.readMap(x.namedBlocks[propertiesBlockName])
 	if err != nil {
 		return nil, err
 	}
-	x := &fileIndex{lastExpiry: math.MaxInt64, partitions: []indexEntry{{handle: indexHandle}}}
 	x.dataSize, _ = binary.Uvarint(properties[dataSizeProperty])
 	x.pairCount, _ = binary.Uvarint(properties[pairCountProperty])
 	if encoded := properties[lastExpiryProperty]; len(encoded) == collectorIDSize+8 {
@@ -101,8 +108,7 @@ func (f *openFile) readIndex() (*fileIndex, error) {
 			return true
 		})
 	}
-	if encoded, exists := metaindex[rangeDeletionsBlockName]; exists && err == nil {
-		handle, _ := block.DecodeHandle(encoded)
+	if handle, exists := x.namedBlocks[rangeDeletionsBlockName]; exists && err == nil {
 		x.rangeDeletions, err = f.readRangeDeletions(handle)
 	}
 	return x, err
