@@ -55,13 +55,11 @@ func (e *Engine) openDatabase() (*database, error) {
 	}
 	d := &database{DB: opened}
 	d.lookupIndex = lookup.New(lookup.Config{
-		FS:             fs,
-		Budget:         getMaxIndexSize(config.MemoryBudget),
-		MaxFileCount:   getTableDescriptorCount() - getTableDescriptorCount()/iteratorDescriptorDivisor,
-		WrapFile:       e.wrapTable,
-		RetainedBudget: getRetainedIndexSize(config.MemoryBudget),
+		FS:           fs,
+		Budget:       getMaxIndexSize(config.MemoryBudget),
+		MaxFileCount: getTableDescriptorCount() - getTableDescriptorCount()/iteratorDescriptorDivisor,
+		WrapFile:     e.wrapTable,
 	})
-	d.refreshIndex(nil)
 	return d, nil
 }
 
@@ -76,6 +74,7 @@ func (d *database) refreshIndex(summary *lookup.Summary) {
 	version := d.Acquire()
 	defer version.Release()
 	d.lookupIndex.Refresh(version, summary)
+	d.lookupIndex.LoadNewFiles()
 }
 
 // ingest deletes deletedSpans and then adds tables, atomically and durably. summary may be nil, or has all their keys.
@@ -95,7 +94,6 @@ func (d *database) replace(merge *lsm.Merge, end []byte, outputs []*lsm.Table) e
 	}
 	d.compactedBytes.Add(sumSizes(outputs))
 	d.refreshIndex(nil)
-	d.lookupIndex.LoadSuccessors()
 	return nil
 }
 

@@ -190,6 +190,7 @@ func openFiles(config Config, owner Owner, readAhead *readAhead) (*Engine, error
 	if err != nil {
 		return nil, err
 	}
+	e.database.refreshIndex(nil) // The replica then neither replays nor leads with a cold index.
 	err = errors.Join(e.loadCheckpoint(), e.pins.load(e))
 	if failure := e.failure.Load(); failure != nil { // Loading an index reports damage only there.
 		err = *failure
@@ -218,7 +219,6 @@ func (e *Engine) loadCheckpoint() error {
 	if err != nil {
 		return err
 	}
-	e.database.lookupIndex.LoadFiles() // The replica then neither replays nor leads with a cold index.
 	e.resetCache()
 	e.resizeCache()
 	if e.config.Platform.CoreCount() > 1 {

@@ -2,7 +2,7 @@ package engine
 
 import "github.com/hollowbrook/hollowbrook/internal/storage/store/engine/internal/cache"
 
-// The memory budget has four parts. The lookup index needs about 1.5% of the data that is read. It and the owner's cache
+// The memory budget has four parts. The lookup index needs about 1.5% of the data. It and the owner's cache
 // take what exceeds the index's retained size from the write-back cache.
 
 // getBufferSize returns the part of memoryBudget that is left to the buffers of merges and iterators.

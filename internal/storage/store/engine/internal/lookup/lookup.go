@@ -1,7 +1,7 @@
 // Package lookup reads keys and short ranges from the tables of package lsm with one read
 // system call per table.
 //
-// It keeps the filter and the block index of each table that is in use in memory, and stops at the newest
+// It keeps the filter and the block index of each table in memory, or of those in use if not all fit, and stops at the newest
 // table that has the key. It only
 // saves time: whatever it cannot answer, because of its budget, a range deletion or any error, the
 // caller reads with an [lsm.Iterator].
@@ -23,8 +23,6 @@ const (
 	// evictionDivisor is the inverse of the part of the budget that one call of Maintain frees. It bounds
 	// the time spent on loading while the tables in use exceed the budget.
 	evictionDivisor = 64
-	// maxIdleTicks is the calls of Maintain after which an unused table is unloaded, above the retained budget.
-	maxIdleTicks = 120
 )
 
 // Result is the outcome of [Reader.Get], or of a move of an [Iterator].
@@ -41,8 +39,8 @@ const (
 // Config describes the files and the memory of an index.
 type Config struct {
 	FS vfs.FS
-	// Budget bounds the memory of the loaded tables, in bytes. Up to RetainedBudget, unused ones stay loaded.
-	Budget, RetainedBudget int64
+	// Budget bounds the memory of the loaded tables, in bytes.
+	Budget int64
 	// MaxFileCount bounds the loaded files, each of which is open.
 	MaxFileCount int
 	// WrapFile, unless it is nil, wraps the handle through which lookups and iterators read the table at path.
@@ -77,8 +75,8 @@ type Index struct {
 	files        map[uint64]*file  // By file number.
 	// obsolete is closed by Maintain, because closing a deleted file takes milliseconds.
 	obsolete []*file
-	// successors is the files that have replaced ones in use, until LoadSuccessors.
-	successors []*file
+	// newFiles is those that the last Refresh has added, until LoadNewFiles.
+	newFiles []*file
 	// maintainedUnloadedCount is unloadedCount at the last call of Maintain.
 	maintainedUnloadedCount uint64
 	summaryBytes            int64
@@ -98,6 +96,7 @@ func New(config Config) *Index {
 func (x *Index) Refresh(current *lsm.Version, summary *Summary) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
+	x.newFiles = nil
 	previousTables := x.tables
 	previousFiles := x.files
 	x.tables = make(map[uint64]*table, len(previousTables))
@@ -122,7 +121,6 @@ func (x *Index) Refresh(current *lsm.Version, summary *Summary) {
 			x.obsolete = append(x.obsolete, f)
 		}
 	}
-	x.noteSuccessors(previousFiles)
 	x.tableCount.Store(int64(len(x.tables)))
 	x.setSummaryBytes(summaries)
 	x.versionCount++
@@ -134,6 +132,7 @@ func (x *Index) addTable(listed *lsm.Table, previousTables map[uint64]*table, pr
 	f := cmp.Or(x.files[listed.File.Number], previousFiles[listed.File.Number])
 	if f == nil {
 		f = &file{index: x, source: listed.File}
+		x.newFiles = append(x.newFiles, f)
 	}
 	t := previousTables[listed.Number]
 	if t == nil {
@@ -168,7 +167,9 @@ func (x *Index) Maintain() {
 	files := slices.Collect(maps.Values(x.files))
 	x.mutex.Unlock()
 	x.resizeFilters(files)
-	x.evictFiles(files, isStarved)
+	if isStarved {
+		x.evictFiles(files)
+	}
 	x.tick.Add(1)
 }
 
@@ -183,10 +184,7 @@ func (x *Index) CloseObsoleteFiles() {
 	}
 }
 
-func (x *Index) evictFiles(files []*file, isStarved bool) {
-	if !isStarved && x.usedBytes.Load() <= x.config.RetainedBudget {
-		return
-	}
+func (x *Index) evictFiles(files []*file) {
 	type candidate struct {
 		file      *file
 		idleTicks uint32
@@ -194,17 +192,13 @@ func (x *Index) evictFiles(files []*file, isStarved bool) {
 	var candidates []candidate
 	for _, f := range files {
 		idleTicks := x.tick.Load() - f.lastUse.Load()
-		if f.metadata.Load() != nil && (isStarved || idleTicks > maxIdleTicks) {
+		if f.metadata.Load() != nil {
 			candidates = append(candidates, candidate{f, idleTicks})
 		}
 	}
 	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.idleTicks, a.idleTicks) })
-	targetBytes := x.config.RetainedBudget
-	targetCount := x.config.MaxFileCount
-	if isStarved {
-		targetBytes = x.config.Budget - x.config.Budget/evictionDivisor
-		targetCount -= targetCount / evictionDivisor
-	}
+	targetBytes := x.config.Budget - x.config.Budget/evictionDivisor
+	targetCount := x.config.MaxFileCount - x.config.MaxFileCount/evictionDivisor
 	for index := 0; index < len(candidates) && !x.isBelow(targetBytes, targetCount); index++ {
 		candidates[index].file.unload()
 	}

@@ -49,7 +49,7 @@ func newTestDatabase(t *testing.T, seed uint64, budget int64) *testDatabase {
 	db, err := pebble.Open("db", options)
 	require.NoError(t, err)
 	index := New(Config{
-		FS: options.FS, Budget: budget, RetainedBudget: budget / 4, MaxFileCount: 1 << 20,
+		FS: options.FS, Budget: budget, MaxFileCount: 1 << 20,
 	})
 	t.Cleanup(func() {
 		index.Close()
@@ -269,10 +269,6 @@ func TestIndexKeepsItsBudgetForTheTablesInUse(t *testing.T) {
 		require.Less(t, d.index.GetStats().MemoryBytes, int64(budget+fileOverhead))
 		d.index.Maintain()
 	}
-	for range maxIdleTicks + 1 {
-		d.index.Maintain()
-	}
-	require.LessOrEqual(t, d.index.GetStats().MemoryBytes, int64(budget/4))
 }
 
 func TestIndexKeepsItsLimitOfOpenFiles(t *testing.T) {
