@@ -28,6 +28,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/access/coordinator"
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/access/relay"
+	"github.com/hollowbrook/hollowbrook/internal/access/watch"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/security"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
@@ -71,10 +72,20 @@ type Config struct {
 // Client is a connection to a cluster.
 type Client struct {
 	platform    platform.Platform
-	engine      dispatch.Submitter
+	engine      submitter
 	coordinator *coordinator.Coordinator
 	timeout     time.Duration
 	closeOnce   sync.Once
+	feeds       watch.Config
+	// closing is closed when Close begins.
+	closing chan struct{}
+}
+
+// submitter is a [dispatch.Engine] or a [relay.Client].
+type submitter interface {
+	dispatch.Submitter
+	Stamps() *wire.StampTracker
+	GetCatalogAddresses() []string
 }
 
 // New returns a client. It connects on first use, and from then on refuses any other cluster.
@@ -103,17 +114,18 @@ func New(config Config) (*Client, error) {
 		return nil, err
 	}
 	host := platform.New()
-	c := &Client{platform: host, timeout: cmp.Or(config.Timeout, DefaultTimeout)}
+	c := &Client{platform: host, timeout: cmp.Or(config.Timeout, DefaultTimeout), closing: make(chan struct{})}
 	network := credentials.NewNetwork(transport.RoleWrite)
 	network.SetClusterID(config.ClusterID)
 	c.engine = newEngine(config, host, network)
 	c.coordinator = coordinator.New(coordinator.Config{
 		Platform: host, Submitter: c.engine, MaxPendingBytes: config.MaxPendingBytes,
 	})
+	c.startFeeds(config, network)
 	return c, nil
 }
 
-func newEngine(config Config, host platform.Platform, network *transport.TCP) dispatch.Submitter {
+func newEngine(config Config, host platform.Platform, network *transport.TCP) submitter {
 	if config.Direct {
 		return dispatch.New(dispatch.Config{
 			Platform: host, Network: network, Endpoints: config.Endpoints, MaxPendingBytes: config.MaxPendingBytes,
@@ -130,6 +142,7 @@ func newEngine(config Config, host platform.Platform, network *transport.TCP) di
 // to about half a second, until finished transactions have unlocked their keys. It always returns nil.
 func (c *Client) Close() error {
 	c.closeOnce.Do(func() {
+		c.closeFeeds()
 		closed := make(chan struct{})
 		c.coordinator.Close(func() { c.engine.Close(func() { close(closed) }) })
 		<-closed

@@ -25,7 +25,7 @@ func TestLinksNoServerCode(t *testing.T) {
 	output, err := exec.Command("go", "list", "-deps", "-f", "{{if not .Standard}}{{.ImportPath}}{{end}}", ".").Output()
 	require.NoError(t, err)
 	const allowed = `^(github.com/hollowbrook/hollowbrook/` +
-		`(client|internal/(access/(budget|coordinator|dispatch|relay)|base/.*|protocol/.*))` +
+		`(client|internal/(access/(budget|coordinator|dispatch|relay|watch)|base/.*|protocol/.*))` +
 		`|google.golang.org/protobuf/.*|github.com/(cespare/xxhash|google/renameio)/v2` +
 		`|github.com/tidwall/btree|golang.org/x/.*)$`
 	require.Contains(t, string(output), "internal/access/dispatch")
@@ -119,6 +119,7 @@ func TestWithCluster(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, *localcluster.Cluster, *client.Client){
 		"conditions": testConditions, "expiry": testExpiry, "counters": testCounters, "largest record": testLargestRecord,
 		"idempotency key": testIdempotencyKey, "credentials": testCredentials, "moving ranges": testMovingRanges,
+		"feeds": testFeeds,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, cluster, connect(t, cluster, "write.pem")) })
 	}

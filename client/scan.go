@@ -25,6 +25,10 @@ type Entry struct {
 	ExpiresAt time.Time
 }
 
+func newEntry(record *wire.Record) Entry {
+	return Entry{string(record.Key), record.Value, record.Revision, convertExpiry(record.ExpiresAt)}
+}
+
 // ScanOption modifies a scan.
 type ScanOption func(*scanSettings)
 
@@ -99,7 +103,7 @@ func (c *Client) readPage(
 		return nil, nil, err
 	}
 	resumeKey, err = dispatch.VisitScanPage(result.Value, func(record *wire.Record) {
-		entries = append(entries, Entry{string(record.Key), record.Value, record.Revision, convertExpiry(record.ExpiresAt)})
+		entries = append(entries, newEntry(record))
 	})
 	return entries, resumeKey, err
 }

@@ -60,7 +60,7 @@ func (d *recordDocument) setValue(value []byte) {
 func newDataCommands() []*cobra.Command {
 	return []*cobra.Command{
 		newGetCommand(), newPutCommand(), newDeleteCommand(), newIncrementCommand(), newScanCommand(),
-		newTransactionCommand(),
+		newTransactionCommand(), newWatchCommand(), newSnapshotCommand(),
 	}
 }
 

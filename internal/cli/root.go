@@ -112,6 +112,7 @@ func newRootCommand() *cobra.Command {
 		newClockCommand(),
 		newHostCommand(),
 		newSettingsCommand(),
+		newFeedCommand(),
 		newBackupCommand(),
 		newRestoreCommand(),
 		newImportCommand(),

@@ -49,7 +49,7 @@ type resolver struct {
 	catalog   *rpc.Group
 	endpoints []string
 	// catalogAddresses come from the last lookup that succeeded.
-	catalogAddresses []string
+	catalogAddresses atomic.Pointer[[]string]
 	// timeoutMessage explains the timeout of an unrouted call.
 	timeoutMessage string
 	// unrouted holds the calls whose keys have no cached route. Its route has no group.
@@ -159,7 +159,7 @@ func (r *resolver) startLookup() {
 func (r *resolver) crossCheckLookup(request *pb.LookupRoutesRequest) {
 	e := r.engine
 	preferred := r.catalog.Preferred()
-	others := slices.DeleteFunc(slices.Concat(r.catalogAddresses, r.endpoints), func(address string) bool {
+	others := slices.DeleteFunc(slices.Concat(r.engine.GetCatalogAddresses(), r.endpoints), func(address string) bool {
 		return address == preferred
 	})
 	if len(others) == 0 {
@@ -225,7 +225,8 @@ func (e *Engine) LoadRoutes() (isLoaded bool) {
 func (e *Engine) SetCatalogAddresses(addresses []string) {
 	e.executor.Submit(func() {
 		r := &e.resolver
-		r.catalogAddresses = slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.catalogAddresses, addresses))))
+		known := slices.Concat(e.GetCatalogAddresses(), addresses)
+		r.catalogAddresses.Store(new(slices.Compact(slices.Sorted(slices.Values(known)))))
 		r.setCatalogAddresses(nil)
 		if r.catalogTimer == nil && !e.isClosed {
 			r.restartCatalogTimer()
@@ -234,12 +235,16 @@ func (e *Engine) SetCatalogAddresses(addresses []string) {
 }
 
 // GetCatalogAddresses returns the catalog's nodes as of the last lookup, which the caller must not modify.
-// It must run on the engine's executor.
-func (e *Engine) GetCatalogAddresses() []string { return e.resolver.catalogAddresses }
+func (e *Engine) GetCatalogAddresses() []string {
+	if addresses := e.resolver.catalogAddresses.Load(); addresses != nil {
+		return *addresses
+	}
+	return nil
+}
 
 // setCatalogAddresses makes lookups use the endpoints, the catalog's last known addresses and others.
 func (r *resolver) setCatalogAddresses(others []string) {
-	addresses := slices.Concat(r.endpoints, r.catalogAddresses, others)
+	addresses := slices.Concat(r.endpoints, r.engine.GetCatalogAddresses(), others)
 	slices.Sort(addresses)
 	r.catalog.SetAddresses(slices.Compact(addresses))
 }
@@ -314,7 +319,7 @@ func (r *resolver) applyResponse(response *pb.LookupRoutesResponse) {
 	if response.GetClusterTimeMs() > 0 && !e.HasClusterTime() {
 		e.setClusterTime(response.GetClusterTimeMs())
 	}
-	r.catalogAddresses = response.GetCatalogAddresses()
+	r.catalogAddresses.Store(new(response.GetCatalogAddresses()))
 	r.setCatalogAddresses(nil)
 	r.refreshVanishedGroups(e.applyRoutes(&pb.RouteSet{
 		Routes: slices.Concat(response.GetRoutes().GetRoutes(), response.GetExtraRoutes()),

@@ -1,10 +1,12 @@
 package dispatch
 
 import (
+	"fmt"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
@@ -19,6 +21,9 @@ const (
 	engineLatencySmoothing = 32
 	maxLatencySample       = 2 * framesInFlight * maxLinger
 )
+
+var errOutdatedClient = fmt.Errorf("%w: the cluster has a feed, so a transaction on several groups needs a client of "+
+	"release 0.3.0", ErrPermissionDenied)
 
 // frameSummary is what the responses of one frame say about their connection.
 type frameSummary struct {
@@ -194,6 +199,11 @@ func (e *Engine) applyFinalRefusal(c *call, refusal *wire.Result) error {
 	switch status := refusal.Status; {
 	case status == wire.StatusDiskFull:
 		return ErrDiskFull
+	case refusal.IsStampRefusal() && c.omitsStamp:
+		return errOutdatedClient
+	case refusal.IsStampRefusal(): // The cluster was upgraded after the last lookup.
+		e.resolver.clusterVersion.Store(max(e.GetClusterVersion(), uint32(version.Stamps)))
+		return nil
 	case status == wire.StatusPermissionDenied:
 		return ErrPermissionDenied
 	case status != wire.StatusSessionExpired:

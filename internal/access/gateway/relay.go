@@ -29,6 +29,7 @@ func (s *Server) startRelay(network *transport.TCP) (err error) {
 	rpc.Handle(calls, api.FindCursor, executor, s.cursors.serveCursor)
 	rpc.Handle(calls, api.AnnounceSlowPipelines, executor, s.slowPipelines.storeList)
 	rpc.Handle(calls, api.ClaimResend, executor, s.slowPipelines.serveQuery)
+	s.serveFeedReaders(calls)
 	s.relayListener, err = network.Listen(s.config.RelayAddress, mux)
 	if err != nil {
 		return err

@@ -38,6 +38,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/access/fanin"
 	"github.com/hollowbrook/hollowbrook/internal/access/relay"
+	"github.com/hollowbrook/hollowbrook/internal/access/watch"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/connlimit"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
@@ -129,6 +130,7 @@ type Server struct {
 	// passwordRefusals and commandRefusals limit the log lines of each kind.
 	passwordRefusals, commandRefusals rate.Sometimes
 
+	feeds    watch.Config
 	draining atomic.Bool
 	// drainStart is the monotonic time at which the shutdown began.
 	drainStart   atomic.Int64
@@ -185,6 +187,7 @@ func Start(config Config) (*Server, error) {
 	s.commandRefusals.Interval = refusalLogInterval
 	s.slowPipelines = newSlowPipelines(s)
 	s.startEngines(network)
+	s.startFeeds(network)
 	if err := s.startRelay(network); err != nil {
 		_ = listener.Close()
 		s.closeEngines()
@@ -293,6 +296,7 @@ func (s *Server) Shutdown(done func()) {
 
 func (s *Server) closeEngines() {
 	s.peerCalls.Close()
+	s.closeFeeds()
 	var closing sync.WaitGroup
 	for index, backend := range s.backends {
 		closing.Add(1)

@@ -191,6 +191,22 @@ func (c *Client) GetClusterTime() int64 {
 	return (c.config.Platform.Monotonic() + c.clockOffset).Milliseconds()
 }
 
+// GetCatalogAddresses is like [dispatch.Engine.GetCatalogAddresses]. It needs Endpoints.
+func (c *Client) GetCatalogAddresses() []string { return c.engine.GetCatalogAddresses() }
+
+// GetGateway returns the address of the gateway that takes the operations, or "" if the direct path is better.
+func (c *Client) GetGateway() string {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if current := c.selector.current; current != nil {
+		return current.address
+	}
+	if c.engine != nil && c.config.Network.ClusterID() == 0 { // The endpoints define the cluster.
+		return ""
+	}
+	return c.config.Gateway
+}
+
 // Stamps is like [dispatch.Engine.Stamps].
 func (c *Client) Stamps() *wire.StampTracker { return &c.stamps }
 

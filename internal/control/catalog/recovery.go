@@ -216,6 +216,7 @@ func (s *State) commitPlan(command *pb.CommitPlan) error {
 	s.replaceRoutes(command, plan)
 	s.settings = proto.CloneOf(s.settings)
 	s.settings.Revision = max(s.settings.Revision, command.SettingsRevision) + 1
+	restartFeeds(s.settings)
 	s.settings.RestoreEpoch = max(s.settings.RestoreEpoch, command.RestoreEpoch)
 	s.settings.IdempotencyRetentionMs = cmp.Or(command.IdempotencyRetentionMs, s.settings.IdempotencyRetentionMs)
 	s.recovery = recoveryState{result: result, oldCopies: newOldCopySet(pb.DecodeRoutes(plan.OldCopies))}

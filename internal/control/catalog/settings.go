@@ -37,6 +37,9 @@ func (s *State) updateSettings(update *pb.SettingsUpdate) error {
 	if expected := update.ExpectedRestoreEpoch; expected != nil && *expected != s.settings.GetRestoreEpoch() {
 		return Errorf(ErrConflict, "another restore into this cluster has begun or finished meanwhile")
 	}
+	if err := CheckFeedUpdate(s.settings, update); err != nil {
+		return err
+	}
 	settings := proto.CloneOf(s.settings)
 	settings.Revision++
 	if update.SchedulerPaused != nil {
@@ -50,6 +53,7 @@ func (s *State) updateSettings(update *pb.SettingsUpdate) error {
 		// Replicas that loaded different checkpoints of format 1 have different counts. The term exceeds them all.
 		settings.Revision = max(settings.Revision, s.term<<revisionTermShift)
 	}
+	updateFeeds(settings, update)
 	settings.HistoryRetentionMs = cmp.Or(update.GetHistoryRetentionMs(), settings.HistoryRetentionMs)
 	retentionMs := cmp.Or(update.GetIdempotencyRetentionMs(), settings.IdempotencyRetentionMs)
 	settings.ShortestIdempotencyRetentionMs = min(settings.ShortestIdempotencyRetentionMs, retentionMs)

@@ -139,6 +139,7 @@ func (c *Controller) closeExecutors() {
 
 func (c *Controller) registerMethods(server *rpc.Server) {
 	rpc.Handle(server, api.LookupRoutes, c.lookups, c.lookupRoutes)
+	rpc.Handle(server, api.LocateFeed, c.lookups, c.locateFeed)
 	rpc.Handle(server, api.ExchangeClock, c.lookups, c.exchangeClock)
 	c.registerGatewayMethods(server)
 	rpc.Handle(server, api.DescribeProcess, c.executor, c.describeProcess)

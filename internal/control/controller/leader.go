@@ -80,6 +80,7 @@ func (c *Controller) startTerm(term uint64) {
 		Catalog: l.view, CheckHealth: l.handoffs.checkTargetHealth, IsAcquired: l.handoffs.isAcquired,
 	}
 	c.leader = l
+	c.publishRoutes(false)
 	l.initializeCatalog()
 	l.director.pushChanges()
 }

@@ -23,7 +23,10 @@ type routeSnapshot struct {
 	clusterVersion uint32
 	version        uint64
 	table          keyspace.Table
-	addresses      map[keyspace.GroupID]*pb.GroupAddresses
+	feeds          []*pb.Feed
+	// term is that of this node's leadership at the time, or 0.
+	term      uint64
+	addresses map[keyspace.GroupID]*pb.GroupAddresses
 }
 
 // publishRoutes makes the applied state visible to lookups. groupsChanged also refreshes addresses.
@@ -34,6 +37,10 @@ func (c *Controller) publishRoutes(groupsChanged bool) {
 		clusterVersion: view.Settings().GetClusterVersion(),
 		version:        view.Version(),
 		table:          view.Routes(),
+		feeds:          view.Settings().GetFeeds(),
+	}
+	if c.leader != nil {
+		snapshot.term = c.leader.term
 	}
 	if previous := c.routes.Load(); previous != nil && !groupsChanged {
 		snapshot.addresses = previous.addresses

@@ -26,6 +26,8 @@ type director struct {
 	*leader
 	// hostLeaderCounts holds the number of storage leaders on each host.
 	hostLeaderCounts map[string]uint32
+	// highestStamp is the highest that a group has reported in this term.
+	highestStamp uint64
 }
 
 func (d *director) reportGroup(report *pb.GroupReport, reply func(*pb.GroupDirective, error)) {
@@ -57,6 +59,7 @@ func (d *director) reportGroup(report *pb.GroupReport, reply func(*pb.GroupDirec
 		d.storeReport(record, report)
 	}
 	d.timeline.recordLoad(report)
+	d.highestStamp = max(d.highestStamp, report.Stamp)
 	if d.recoverer.isAwaited() {
 		reply(nil, catalog.ErrAwaitsRecovery)
 		return
@@ -187,7 +190,7 @@ func (d *director) newDirective(record *pb.GroupRecord, routeVersion uint64) *pb
 		BaseRouteVersion:     update.BaseVersion, RouteVersion: update.Version, Routes: snapshot.newRouteSet(update.Routes),
 		Members: d.listDesiredVoters(record), MembershipVersion: record.MembershipVersion,
 		Settings: d.view.Settings(), StepRouteVersion: update.StepVersion,
-		Incarnation: d.view.GetLatestIncarnation(),
+		Incarnation: d.view.GetLatestIncarnation(), HighestStamp: d.highestStamp,
 	}
 	if member := d.groups.findLeader(record); member != nil {
 		directive.HostLeaderCount = d.hostLeaderCounts[d.view.GetNode(member.Name).GetHost()]

@@ -43,12 +43,20 @@ func (s *operatorService) planSettings(request *pb.UpdateSettingsRequest) (*pb.C
 	if err := checkRetention("history", request.HistoryRetentionMs, maxHistoryRetention); err != nil {
 		return nil, err
 	}
-	return newSettingsCommand(&pb.SettingsUpdate{
+	update := &pb.SettingsUpdate{
 		SchedulerPaused: request.SchedulerPaused, ReplacementDelayMs: request.ReplacementDelayMs,
 		IdempotencyRetentionMs: request.IdempotencyRetentionMs, HistoryRetentionMs: request.HistoryRetentionMs,
 		BeginRestore: request.GetBeginRestore(), FinishRestore: request.GetFinishRestore(),
 		ExpectedRestoreEpoch: request.ExpectedRestoreEpoch,
-	}), nil
+		CreateFeed:           request.GetCreateFeed(), RemoveFeed: request.GetRemoveFeed(),
+	}
+	// A replica of release 0.2.0 would ignore the feed instead of refusing the command.
+	if !version.Feeds.IsEnabled(s.view.Settings().GetClusterVersion()) {
+		if err := catalog.CheckFeedUpdate(s.view.Settings(), update); err != nil {
+			return nil, err
+		}
+	}
+	return newSettingsCommand(update), nil
 }
 
 func checkRetention(name string, retentionMs *int64, maximum time.Duration) error {

@@ -3,6 +3,7 @@ package documents
 import (
 	"time"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
@@ -22,7 +23,40 @@ type ClusterSettings struct {
 	// RestoreEpoch increases when a restore begins, resumes or finishes.
 	RestoreEpoch uint64 `json:"restore_epoch,omitempty"`
 	// RestoreHasPlaceholders is set if no key of RestoringBackup can have been stored before its placeholders.
-	RestoreHasPlaceholders bool `json:"restore_has_placeholders,omitempty"`
+	RestoreHasPlaceholders bool   `json:"restore_has_placeholders,omitempty"`
+	Feeds                  []Feed `json:"feeds,omitempty"`
+}
+
+// Feed is one feed of the cluster.
+type Feed struct {
+	Name string `json:"name"`
+	// Prefix has the escapes of [keyspace.FormatKey].
+	Prefix string `json:"prefix"`
+	// RetentionSeconds is 0 for a feed in memory.
+	RetentionSeconds float64 `json:"retention_seconds"`
+}
+
+// NewFeed returns the JSON form of a feed.
+func NewFeed(name string, prefix []byte, retention time.Duration) Feed {
+	return Feed{Name: name, Prefix: keyspace.FormatKey(prefix), RetentionSeconds: retention.Seconds()}
+}
+
+func newFeeds(feeds []*pb.Feed) (documents []Feed) {
+	for _, feed := range feeds {
+		retention := time.Duration(feed.GetRetentionMs()) * time.Millisecond
+		documents = append(documents, NewFeed(feed.GetName(), feed.GetPrefix(), retention))
+	}
+	return documents
+}
+
+// FindFeed returns the feed called name, or nil.
+func (s *ClusterSettings) FindFeed(name string) *Feed {
+	for index := range s.Feeds {
+		if s.Feeds[index].Name == name {
+			return &s.Feeds[index]
+		}
+	}
+	return nil
 }
 
 // NewClusterSettings returns the JSON form of settings.
@@ -34,6 +68,7 @@ func NewClusterSettings(settings *pb.ClusterSettings) ClusterSettings {
 		RestoringBackup:             settings.GetRestoringBackup(),
 		RestoreEpoch:                settings.GetRestoreEpoch(),
 		RestoreHasPlaceholders:      settings.GetRestoringBackup() != "" && settings.GetRestoreHasPlaceholders(),
+		Feeds:                       newFeeds(settings.GetFeeds()),
 
 		ShortestIdempotencyRetentionSeconds: float64(settings.GetShortestIdempotencyRetentionMs()) / 1000,
 	}

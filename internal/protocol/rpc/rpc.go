@@ -84,6 +84,14 @@ func GetCode(err error) Code {
 	return convertError(err).Code
 }
 
+// GetLeader returns the address that err names as the leader, or "".
+func GetLeader(err error) string {
+	if err == nil {
+		return ""
+	}
+	return convertError(err).Leader
+}
+
 // IsRejection reports whether err is the failure of a handshake, for example with a gateway or another cluster.
 func IsRejection(err error) bool { return err != nil && convertError(err).isRejection }
 

@@ -63,3 +63,12 @@ func (o *Operation) RemoveCommitStamp() {
 	transaction.CommitStamp = 0
 	o.Value = transaction.Append(nil)
 }
+
+// NewStampRefusal returns the answer to an operation that needs a request with a stamp. Release 0.2.0 takes it for a
+// plain [StatusPermissionDenied].
+func NewStampRefusal(sequence uint64) Result {
+	return Result{Sequence: sequence, Status: StatusPermissionDenied, Found: true}
+}
+
+// IsStampRefusal reports whether r is from [NewStampRefusal].
+func (r *Result) IsStampRefusal() bool { return r.Status == StatusPermissionDenied && r.Found }

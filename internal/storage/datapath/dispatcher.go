@@ -219,6 +219,9 @@ func (d *dispatcher) dispatchChain(chain *operationChain) {
 		d.refuseChain(chain, wire.StatusRetry)
 		return
 	}
+	if d.refuseWithoutStamp(chain) {
+		return
+	}
 	if !d.canWrite && first.NeedsReadRoleMark() {
 		first.MarkReadRole()
 		chain.encoded = first.Append(nil)

@@ -23,3 +23,18 @@ func (d *dispatcher) limitStamp(from *origin) (isAccepted bool) {
 	}
 	return true
 }
+
+// refuseWithoutStamp refuses chain if it is a round of a two-phase commit whose sender carries no stamps, and a feed
+// exists. Its commit might not follow its prepares in that feed. A sender of this release then repeats it with a stamp.
+func (d *dispatcher) refuseWithoutStamp(chain *operationChain) (isRefused bool) {
+	opcode := chain.first.Opcode
+	needsStamp := opcode == wire.OpPrepare || opcode == wire.OpCommit || opcode == wire.OpFinish
+	if d.context.stamp != 0 || !needsStamp || !wire.IsTwoPhase(chain.encoded) ||
+		len(d.server.config.Store.Settings().Feeds) == 0 {
+		return false
+	}
+	d.server.stats.Refused[wire.StatusPermissionDenied]++
+	refusal := wire.NewStampRefusal(chain.first.Sequence)
+	d.refusals = refusal.Append(d.refusals)
+	return true
+}

@@ -142,6 +142,7 @@ func (r *replica) collectDataPath(out metricWriter) {
 	}
 	r.collectTransactions(out, stats.LockWaitCount)
 	out.writeCounter("script_runs_total", "Rounds of scripts that the leader has evaluated.", stats.RunCount)
+	r.collectFeeds(out)
 	out.writeGauge("held_bytes", "Parked operations, such as those that wait for a handoff.", float64(stats.ParkedBytes))
 	out.writeGauge("capacity_cost_per_second", "The estimated capacity, in 128-byte puts per second.",
 		math.Float64frombits(r.reporter.capacityBits.Load()))

@@ -16,6 +16,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/storage/admission"
 	"github.com/hollowbrook/hollowbrook/internal/storage/datapath"
+	"github.com/hollowbrook/hollowbrook/internal/storage/feedserver"
 	"github.com/hollowbrook/hollowbrook/internal/storage/handoff"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
 	"github.com/hollowbrook/hollowbrook/internal/storage/scrub"
@@ -34,6 +35,7 @@ type replica struct {
 	data     *datapath.Server
 	handoff  *handoff.Service
 	scrub    *scrub.Service
+	feeds    *feedserver.Server
 	reporter *reporter
 	resolver *transactionResolver
 	// logLeadership is the log's latest report. applier owns it.
@@ -80,7 +82,7 @@ func openReplica(n *Node, stored identity.Identity) (*replica, error) {
 		Platform: config.Platform, Network: config.Network, Mux: n.process.Mux, FS: config.FS,
 		Directory: n.process.Directory.Join(lifecycle.LogDirectory),
 		Group:     uint32(r.group), ReplicaID: r.id, Address: config.AdvertiseAddress, Members: stored.Members,
-		StateMachine: timedStore{r.store}, ApplyExecutor: r.applier, Observer: r, Source: r.data,
+		StateMachine: timedStore{r.store, r}, ApplyExecutor: r.applier, Observer: r, Source: r.data,
 		Logger: config.Logger, Limits: config.LogLimits, Holders: n.process.NewHolderStore(),
 		Clock: n.clock, IsDiskImpaired: r.store.IsDiskFull, DelaysDeletes: r.store.DelaysDeletes,
 		IsDiskExhausted: r.store.IsDiskExhausted, CountClientFrames: r.data.CountFrames,
@@ -106,6 +108,7 @@ func (r *replica) start() {
 		Log: r.log, Logger: config.Logger.With("group", r.group), Metrics: r.node.metrics.scrub,
 		RequestRebuild: r.requestRebuild, RoundInterval: config.ScrubInterval,
 	})
+	r.feeds = r.startFeedServer()
 	r.resolver = startTransactionResolver(r)
 	r.reporter.start()
 	r.node.process.Mux.Register(transport.KindData, transport.RoleRead, r.data)
@@ -121,6 +124,7 @@ func (r *replica) stop(done func()) {
 		r.node.process.Executor.Submit(func() {
 			r.handoff.Close()
 			r.scrub.Close()
+			r.feeds.Close()
 			r.resolver.close()
 			if err := r.closeParts(); err != nil {
 				r.node.config.Logger.Warn("closing the store failed", "error", err)
@@ -151,6 +155,7 @@ func (r *replica) handleAssignment(assignment *pb.NodeAssignment) {
 
 func (r *replica) handleOwnershipChange(*ownership.State) {
 	r.data.NotifyOwnership()
+	r.feeds.NotifyEntry() // A snapshot is no entry.
 	r.handoff.Notify()
 }
 
@@ -207,14 +212,18 @@ func (s servingStore) GetBulkDiskBytes() int64 {
 	return s.Store.GetBulkDiskBytes()
 }
 
-// timedStore tells an entry of client operations when its application begins.
-type timedStore struct{ *store.Store }
+// timedStore tells an entry of client operations when its application begins, and the readers of feeds when it ends.
+type timedStore struct {
+	*store.Store
+	replica *replica
+}
 
 // Apply implements [statemachine.StateMachine].
 func (s timedStore) Apply(entry statemachine.Entry) error {
 	if clientEntry, isClientEntry := entry.Tag.(*datapath.Entry); isClientEntry {
 		clientEntry.MarkCommitted()
 	}
+	defer s.replica.feeds.NotifyEntry()
 	return s.Store.Apply(entry)
 }
 

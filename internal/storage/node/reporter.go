@@ -16,6 +16,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/security"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
 	"github.com/hollowbrook/hollowbrook/internal/storage/sampler"
@@ -223,6 +224,7 @@ func (p *reporter) sendReport() {
 	}
 	report.MaxLatencyNanos = r.node.metrics.maxLatency.takeNanos()
 	report.LogTimeMs = r.store.LogTime()
+	report.Stamp = uint64(r.store.Stamp())
 	report.SettingsRevision = r.store.Settings().Revision
 	state := r.store.Ownership()
 	report.Incarnation = state.Incarnation()
@@ -262,6 +264,7 @@ func (p *reporter) applyDirective(directive *pb.GroupDirective) {
 	if !state.AwaitsPlan(max(p.fence.GroupTerm, r.getTerm())) {
 		r.runAfterSettings(directive.GetSettings(), func() { r.handoff.HandleDirective(directive) })
 	}
+	r.feeds.ObserveClusterStamp(wire.Stamp(directive.GetHighestStamp()))
 	p.sampler.SetHostLeaderCount(int(directive.GetHostLeaderCount()))
 	term := directive.GetSchedulerTerm()
 	nonce := directive.GetSchedulerNonce()

@@ -6,6 +6,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/storage/feed"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store"
 )
 
@@ -17,6 +18,7 @@ func (r *replica) runAfterSettings(cluster *pb.ClusterSettings, task func()) {
 	desired := store.Settings{
 		Revision: cluster.GetRevision(), ClusterVersion: max(cluster.GetClusterVersion(), applied.ClusterVersion),
 		IdempotencyRetention: time.Duration(cluster.GetIdempotencyRetentionMs()) * time.Millisecond,
+		Feeds:                feed.NewDefinitions(cluster.GetFeeds()),
 	}
 	if desired.Revision <= applied.Revision {
 		task()

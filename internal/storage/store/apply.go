@@ -63,6 +63,9 @@ type applier struct {
 	// chainValueBytes is the size of the stored values in the results of the current chain.
 	chainValueBytes int
 
+	// commitStamp is 0, or the stamp of the events of the finish that is being applied.
+	commitStamp wire.Stamp
+
 	// The arguments of the entry's Completer.
 	releaseRecord []byte
 	rejection     error
@@ -204,6 +207,7 @@ func (a *applier) applyBatch(batch batch, batchIndex int) error {
 			if err != nil {
 				return err
 			}
+			a.splitLargeBlocks()
 			if a.responses.isPartFull() && len(rest) > 0 {
 				a.responses.endPart(batchIndex)
 			}

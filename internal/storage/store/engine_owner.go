@@ -37,14 +37,17 @@ func (s engineOwner) LoadMetadata(encoded []byte) (err error) {
 	s.state = loaded
 	s.scans = &scancache.Cache{}
 	s.removals.reset()
+	s.resetFeeds()
 	s.transactions.Store(loaded.transactions)
 	s.publishState()
 	return nil
 }
 
-func (s engineOwner) GetCacheSize() int { return s.scans.Size() }
+func (s engineOwner) GetCacheSize() int { return s.scans.Size() + s.feeds.GetSize() }
 
-func (s engineOwner) MaintainCache(budget int) { s.scans.Maintain(min(budget, maxScanCacheSize)) }
+func (s engineOwner) MaintainCache(budget int) {
+	s.scans.Maintain(min(max(budget-s.feeds.GetSize(), 0), maxScanCacheSize))
+}
 
 func (s engineOwner) ReleaseResources() {
 	s.preloader.workers.Close()

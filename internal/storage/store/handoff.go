@@ -39,6 +39,7 @@ func (a *applier) applyOwnership(body []byte, isProposer bool) error {
 		return nil
 	}
 	next, effect := s.ownership.Apply(&command)
+	var releaseStamp wire.Stamp
 	switch effect.Action {
 	case ownership.ActionRelease:
 		isFence := next != s.ownership
@@ -49,12 +50,9 @@ func (a *applier) applyOwnership(body []byte, isProposer bool) error {
 		if isFence && s.canExtendRecords() {
 			a.rejection = s.idempotency.releaseSpan(effect.Span, s.logTime)
 		}
-		if isProposer && a.rejection == nil {
-			a.releaseRecord = s.encodeReleaseRecord(effect.Span)
-		}
 	case ownership.ActionAcquire:
 		var lacksResults bool
-		lacksResults, a.rejection = s.mergeReleaseRecord(effect.Data, effect.Span, a.version)
+		lacksResults, releaseStamp, a.rejection = s.mergeReleaseRecord(effect.Data, effect.Span, a.version)
 		if lacksResults {
 			next = next.WithMissingResults(effect.Span)
 		}
@@ -76,10 +74,17 @@ func (a *applier) applyOwnership(body []byte, isProposer bool) error {
 		s.transactions.DeleteSpan(effect.Span)
 		a.deleteSpan(effect.Span)
 	}
-	if a.rejection == nil {
-		s.ownership = next
-		s.idempotency.updateMoves(next, &effect, s.logTime)
+	if a.rejection != nil {
+		return nil
 	}
+	s.recordMove(&effect, next, releaseStamp)
+	if isProposer && effect.Action == ownership.ActionRelease {
+		released := s.transferableState
+		released.releaseStamp = s.history.GetReleaseStamp(effect.Span)
+		a.releaseRecord = released.encodeReleaseRecord(effect.Span)
+	}
+	s.ownership = next
+	s.idempotency.updateMoves(next, &effect, s.logTime)
 	return nil
 }
 
@@ -87,13 +92,13 @@ func (a *applier) applyOwnership(body []byte, isProposer bool) error {
 // version 1 has all results, and its floor applies to every key.
 func (h *transferableState) mergeReleaseRecord(
 	encoded []byte, span keyspace.Span, entryVersion byte,
-) (lacksResults bool, err error) {
+) (lacksResults bool, releaseStamp wire.Stamp, err error) {
 	source, encodedSessions, err := decodeReleaseRecord(encoded)
 	if err != nil {
-		return false, err
+		return false, 0, err
 	}
 	if source.omittedCount > 0 && uint64(h.transactions.CountItems(span)) != source.omittedCount {
-		return false, fmt.Errorf("the release record omits %d intents and commit records, but %d are imported",
+		return false, 0, fmt.Errorf("the release record omits %d intents and commit records, but %d are imported",
 			source.omittedCount, h.transactions.CountItems(span))
 	}
 	switch {
@@ -105,7 +110,7 @@ func (h *transferableState) mergeReleaseRecord(
 		h.sessions.Merge(source.sessions)
 	}
 	if err != nil {
-		return false, fmt.Errorf("decode the sessions of a release record: %w", err)
+		return false, 0, fmt.Errorf("decode the sessions of a release record: %w", err)
 	}
 	h.advanceLogTime(source.logTime)
 	source.advanceLogTime(h.logTime)
@@ -130,7 +135,7 @@ func (h *transferableState) mergeReleaseRecord(
 		h.transactions.Merge(source.transactions, span, h.logTime)
 	}
 	h.trim()
-	return lacksResults, nil
+	return lacksResults, source.releaseStamp, nil
 }
 
 // prepareRecordsForTarget applies the target's settings to the idempotency records of h, a release record.

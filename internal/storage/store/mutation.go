@@ -42,6 +42,7 @@ func (a *applier) publishWrite(userKey []byte, record *engine.Record) {
 	}
 	a.store.state.transactions.RemoveWatch(userKey)
 	a.store.updateScanCache(userKey, record)
+	a.captureWrite(userKey, record)
 }
 
 // storeRecord writes the record of a data key, for which a.isImported is set.

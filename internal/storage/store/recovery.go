@@ -91,5 +91,6 @@ func (a *applier) applyInstall(body []byte) error {
 	s.idempotency.updateMoves(s.ownership, &ownership.Effect{}, s.logTime)
 	s.revision = max(s.revision, min(request.GetMinRevision(), MaxRaisedRevision))
 	a.store.removals.reset()
+	s.history.Reset(s.stamp) // The plan has moved spans without a Release or an Acquire.
 	return nil
 }

@@ -66,6 +66,9 @@ func (a *applier) applyScrubRound(body []byte) error {
 	c.counters = s.state.sessions.AppendCounters(c.counters)
 	c.counters = s.state.transactions.AppendSpan(c.counters, keyspace.Span{})
 	c.counters = s.state.fences.Append(c.counters)
+	if s.state.stamp != 0 {
+		c.counters = s.state.history.Append(binary.AppendUvarint(c.counters, uint64(s.state.stamp)))
+	}
 	if s.state.canExtendRecords() { // Before that, a replica of release 0.1.0 must get the same hash.
 		directory := s.state.idempotency
 		directory.requestKeyExpiry = 0 // It differs between replicas.

@@ -27,6 +27,8 @@ const (
 	sectionOmittedTransactions
 	sectionAttemptHorizon // Omitted if it is empty, as it is without version.FirstAttemptTime.
 	sectionStamp          // Omitted if it is 0, as it is without version.Stamps.
+	sectionReleaseStamp   // Only in a release record. Omitted if it is 0.
+	sectionMoves          // Only in a checkpoint. Omitted if it is empty, as it is without version.Feeds.
 )
 
 // appendSection appends tag and body. The tags of one format ascend.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/storage/feed"
 )
 
 // Settings are the cluster's settings that change how entries apply. They are replicated state, so all
@@ -19,6 +20,8 @@ type Settings struct {
 	// IdempotencyRetention is the least log time for which a write with the same key and idempotency
 	// key gets the first one's result instead of applying.
 	IdempotencyRetention time.Duration
+	// Feeds is empty without [version.Feeds].
+	Feeds feed.Definitions
 }
 
 // Enables reports whether the cluster version has feature.
@@ -43,7 +46,7 @@ func limitRetention(retention time.Duration) time.Duration {
 func (s *Settings) append(buffer []byte) []byte {
 	buffer = binary.AppendUvarint(buffer, s.Revision)
 	buffer = binary.AppendUvarint(buffer, uint64(s.ClusterVersion))
-	return binary.AppendVarint(buffer, int64(s.IdempotencyRetention))
+	return s.Feeds.Append(binary.AppendVarint(buffer, int64(s.IdempotencyRetention)))
 }
 
 func decodeSettings(encoded []byte) (*Settings, error) {
@@ -53,7 +56,9 @@ func decodeSettings(encoded []byte) (*Settings, error) {
 		ClusterVersion:       reader.Uint32(),
 		IdempotencyRetention: time.Duration(reader.Varint()),
 	}
-	if reader.Err() != nil || settings.IdempotencyRetention != limitRetention(settings.IdempotencyRetention) {
+	var err error
+	settings.Feeds, err = feed.DecodeDefinitions(reader.Rest())
+	if err != nil || reader.Err() != nil || settings.IdempotencyRetention != limitRetention(settings.IdempotencyRetention) {
 		return nil, fmt.Errorf("settings %+v are truncated or out of range: %w", *settings, wire.ErrMalformed)
 	}
 	return settings, nil

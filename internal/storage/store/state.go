@@ -16,6 +16,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/storage/dedup"
+	"github.com/hollowbrook/hollowbrook/internal/storage/feed"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
 	"github.com/hollowbrook/hollowbrook/internal/storage/transactions"
 )
@@ -65,6 +66,8 @@ type transferableState struct {
 	transactions *transactions.Table
 	// omittedCount is set only in a release record. See [sectionOmittedTransactions].
 	omittedCount uint64
+	// releaseStamp is set only in a release record. It is that of the Release, whenever the record was made.
+	releaseStamp wire.Stamp
 }
 
 // appendSections appends the sections of h, with encodedSessions for its sessions.
@@ -89,6 +92,9 @@ func (h *transferableState) appendLastSections(buffer, encodedTransactions []byt
 	}
 	if h.stamp != 0 {
 		buffer = appendSection(buffer, sectionStamp, binary.AppendUvarint(nil, uint64(h.stamp)))
+	}
+	if h.releaseStamp != 0 {
+		buffer = appendSection(buffer, sectionReleaseStamp, binary.AppendUvarint(nil, uint64(h.releaseStamp)))
 	}
 	return buffer
 }
@@ -115,6 +121,10 @@ func (h *transferableState) decodeSection(tag sectionTag, body []byte) (err erro
 	case sectionStamp:
 		reader := wire.NewReader(body)
 		h.stamp = wire.Stamp(reader.Uvarint())
+		return reader.Err()
+	case sectionReleaseStamp:
+		reader := wire.NewReader(body)
+		h.releaseStamp = wire.Stamp(reader.Uvarint())
 		return reader.Err()
 	case sectionAttemptHorizon:
 		return h.horizon.decode(body)
@@ -194,6 +204,7 @@ type state struct {
 	ownership *ownership.State
 	// scrubCursor is the start of the last scrub round.
 	scrubCursor []byte
+	history     feed.History
 }
 
 func newState(group keyspace.GroupID) state {
@@ -221,6 +232,9 @@ func (s *state) encode() []byte {
 	suffix = appendSection(suffix, sectionScrubCursor, s.scrubCursor)
 	suffix = appendSection(suffix, sectionSessionMoves, s.sessions.AppendMoveState(nil))
 	suffix = s.appendLastSections(suffix, s.transactions.AppendSpan(nil, keyspace.Span{}), 0)
+	if !s.history.IsEmpty() {
+		suffix = appendSection(suffix, sectionMoves, s.history.Append(nil))
+	}
 	// The routes can be most of the result, so they are written once, into a buffer of the final size.
 	encodeOwnership := s.ownership.Encode
 	if s.settings.Enables(version.CompactOwnership) {
@@ -270,6 +284,8 @@ func (s *state) decodeSection(tag sectionTag, body []byte) (err error) {
 			return fmt.Errorf("section %d is missing: %w", sectionSessions, wire.ErrMalformed)
 		}
 		return s.sessions.DecodeMoveState(body)
+	case sectionMoves:
+		return s.history.Decode(body)
 	case sectionScrubCursor:
 		s.scrubCursor = bytes.Clone(body)
 		return nil

@@ -30,6 +30,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/storage/feed"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/scancache"
@@ -134,6 +135,7 @@ type Store struct {
 	applier  applier
 	scans    *scancache.Cache
 	removals removalLog
+	feeds    *feed.Set
 
 	// Copies of the state for the methods that never block.
 	ownership    atomic.Pointer[ownership.State]
@@ -226,9 +228,11 @@ func (s *Store) applyLocked(entry statemachine.Entry) error {
 	s.state.advanceLogTime(entry.Time)
 	s.state.advanceStamp(stampFloor)
 	s.applier.observeTerm(entry.Term)
+	settings := s.state.settings
 	if err := s.applier.applyEntry(entry.Data, entry.Tag); err != nil {
 		return writer.Fail(fmt.Errorf("apply entry %d: %w", entry.Index, err))
 	}
+	s.endFeedEntry(settings)
 	s.state.position = entry.Position
 	s.publishState()
 	writer.Commit(len(entry.Data), pinID)

@@ -290,7 +290,7 @@ func (t *transactionApplier) applyCleanup() {
 		s.transactions.RemoveIntent(t.operation.Key, transaction.ID)
 		if intent.IsWrite && transaction.CommitTime != 0 {
 			t.current = intent.GetCommittedRecord(transaction.CommitTime)
-			t.storeWrite(intent.Key, &t.current)
+			t.storeFinishedWrite(intent, &t.current, transaction.CommitStamp)
 		}
 	case wire.OpForget:
 		s.transactions.Forget(transaction.ID)

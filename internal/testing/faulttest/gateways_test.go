@@ -14,6 +14,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/access/budget"
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/access/relay"
+	"github.com/hollowbrook/hollowbrook/internal/access/watch"
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
@@ -59,7 +60,11 @@ func (g *gateway) start() {
 		Platform: process, Network: process, Budget: g.budget,
 		Backends: []relay.Backend{{Engine: engine, Executor: executor}},
 	})
-	_, err := process.Listen(g.name, g.server)
+	mux := &transport.Mux{}
+	mux.Register(transport.KindRelay, transport.RoleRead, g.server)
+	source := watch.NewDirectSource(process, process, executor, c.endpoints, engine.GetCatalogAddresses)
+	watch.ServeReaders(rpc.NewServer(mux), executor, source, func() bool { return true })
+	_, err := process.Listen(g.name, mux)
 	require.NoError(c.t, err)
 	calls := rpc.NewClient(process, process, executor)
 	register := func() {

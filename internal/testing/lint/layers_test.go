@@ -19,7 +19,7 @@ var allowedImports = map[string][]string{
 	"storage":   {"base", "protocol", "consensus", "process", "access/dispatch"},
 	"control":   {"base", "protocol", "consensus", "process"},
 	"access":    {"base", "protocol"},
-	"client":    {"base", "protocol", "access/coordinator", "access/dispatch", "access/relay"},
+	"client":    {"base", "protocol", "access/coordinator", "access/dispatch", "access/relay", "access/watch"},
 	"operator":  {"base", "protocol", "client"},
 	"testing":   {"base", "protocol", "storage/sampler", "control", "access", "client", "operator"},
 	"cli": {
@@ -56,7 +56,7 @@ func TestStateMachinesImportNoNetworkPackage(t *testing.T) {
 	for _, name := range []string{
 		"consensus/election", "consensus/membership", "consensus/recovery", "consensus/statemachine",
 		"control/catalog", "control/planning", "control/scheduler", "protocol/wire",
-		"storage/dedup", "storage/ownership", "storage/store", "storage/transactions",
+		"storage/dedup", "storage/feed", "storage/ownership", "storage/store", "storage/transactions",
 	} {
 		for _, forbidden := range networkPackages {
 			importPath := path.Join(modulePrefix, "internal", forbidden)

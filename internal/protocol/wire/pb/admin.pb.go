@@ -969,6 +969,8 @@ type UpdateSettingsRequest struct {
 	BeginRestore         string  `protobuf:"bytes,60,opt,name=begin_restore,json=beginRestore,proto3" json:"begin_restore,omitempty"`
 	FinishRestore        string  `protobuf:"bytes,61,opt,name=finish_restore,json=finishRestore,proto3" json:"finish_restore,omitempty"`
 	ExpectedRestoreEpoch *uint64 `protobuf:"varint,62,opt,name=expected_restore_epoch,json=expectedRestoreEpoch,proto3,oneof" json:"expected_restore_epoch,omitempty"`
+	CreateFeed           *Feed   `protobuf:"bytes,80,opt,name=create_feed,json=createFeed,proto3" json:"create_feed,omitempty"`
+	RemoveFeed           string  `protobuf:"bytes,81,opt,name=remove_feed,json=removeFeed,proto3" json:"remove_feed,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1057,6 +1059,20 @@ func (x *UpdateSettingsRequest) GetExpectedRestoreEpoch() uint64 {
 		return *x.ExpectedRestoreEpoch
 	}
 	return 0
+}
+
+func (x *UpdateSettingsRequest) GetCreateFeed() *Feed {
+	if x != nil {
+		return x.CreateFeed
+	}
+	return nil
+}
+
+func (x *UpdateSettingsRequest) GetRemoveFeed() string {
+	if x != nil {
+		return x.RemoveFeed
+	}
+	return ""
 }
 
 type AddGroupsRequest struct {
@@ -1476,7 +1492,8 @@ var File_admin_proto protoreflect.FileDescriptor
 
 const file_admin_proto_rawDesc = "" +
 	"\n" +
-	"\vadmin.proto\x12\vhollowbrook\x1a\rcatalog.proto\x1a\froutes.proto\"#\n" +
+	"\vadmin.proto\x12\vhollowbrook\x1a\rcatalog.proto\x1a\n" +
+	"feed.proto\x1a\froutes.proto\"#\n" +
 	"\rAdminDocument\x12\x12\n" +
 	"\x04json\x18\x01 \x01(\fR\x04json\":\n" +
 	"\n" +
@@ -1536,7 +1553,7 @@ const file_admin_proto_rawDesc = "" +
 	"\rpending_count\x18\x02 \x01(\rR\fpendingCount\x120\n" +
 	"\tcancelled\x18\x03 \x03(\v2\x12.hollowbrook.RouteR\tcancelled\x12%\n" +
 	"\x0eimported_bytes\x18\x04 \x01(\x04R\rimportedBytes\x12'\n" +
-	"\x0fcatalog_version\x18\x05 \x01(\x04R\x0ecatalogVersion\"\x99\x04\n" +
+	"\x0fcatalog_version\x18\x05 \x01(\x04R\x0ecatalogVersion\"\xee\x04\n" +
 	"\x15UpdateSettingsRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12.\n" +
@@ -1546,7 +1563,11 @@ const file_admin_proto_rawDesc = "" +
 	"\x14history_retention_ms\x18\x05 \x01(\x03H\x03R\x12historyRetentionMs\x88\x01\x01\x12#\n" +
 	"\rbegin_restore\x18< \x01(\tR\fbeginRestore\x12%\n" +
 	"\x0efinish_restore\x18= \x01(\tR\rfinishRestore\x129\n" +
-	"\x16expected_restore_epoch\x18> \x01(\x04H\x04R\x14expectedRestoreEpoch\x88\x01\x01B\x13\n" +
+	"\x16expected_restore_epoch\x18> \x01(\x04H\x04R\x14expectedRestoreEpoch\x88\x01\x01\x122\n" +
+	"\vcreate_feed\x18P \x01(\v2\x11.hollowbrook.FeedR\n" +
+	"createFeed\x12\x1f\n" +
+	"\vremove_feed\x18Q \x01(\tR\n" +
+	"removeFeedB\x13\n" +
 	"\x11_scheduler_pausedB\x17\n" +
 	"\x15_replacement_delay_msB\x1b\n" +
 	"\x19_idempotency_retention_msB\x17\n" +
@@ -1626,7 +1647,8 @@ var file_admin_proto_goTypes = []any{
 	(*VersionDelta)(nil),               // 25: hollowbrook.VersionDelta
 	(*DecisionRecord)(nil),             // 26: hollowbrook.DecisionRecord
 	(*Span)(nil),                       // 27: hollowbrook.Span
-	(*NodeNames)(nil),                  // 28: hollowbrook.NodeNames
+	(*Feed)(nil),                       // 28: hollowbrook.Feed
+	(*NodeNames)(nil),                  // 29: hollowbrook.NodeNames
 }
 var file_admin_proto_depIdxs = []int32{
 	24, // 0: hollowbrook.ListRoutesResponse.routes:type_name -> hollowbrook.Route
@@ -1637,12 +1659,13 @@ var file_admin_proto_depIdxs = []int32{
 	10, // 5: hollowbrook.SplitRoutes.cuts:type_name -> hollowbrook.RouteCut
 	27, // 6: hollowbrook.PlacePiecesRequest.span:type_name -> hollowbrook.Span
 	24, // 7: hollowbrook.ChangeProgress.cancelled:type_name -> hollowbrook.Route
-	28, // 8: hollowbrook.AddGroupsRequest.groups:type_name -> hollowbrook.NodeNames
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	28, // 8: hollowbrook.UpdateSettingsRequest.create_feed:type_name -> hollowbrook.Feed
+	29, // 9: hollowbrook.AddGroupsRequest.groups:type_name -> hollowbrook.NodeNames
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -1651,6 +1674,7 @@ func file_admin_proto_init() {
 		return
 	}
 	file_catalog_proto_init()
+	file_feed_proto_init()
 	file_routes_proto_init()
 	file_admin_proto_msgTypes[6].OneofWrappers = []any{}
 	file_admin_proto_msgTypes[8].OneofWrappers = []any{

@@ -816,7 +816,8 @@ type ClusterSettings struct {
 	RestoreHasPlaceholders bool `protobuf:"varint,62,opt,name=restore_has_placeholders,json=restoreHasPlaceholders,proto3" json:"restore_has_placeholders,omitempty"`
 	// From cluster version 3: the catalog has had a forced recovery below that version. It may then lack a move that a
 	// group has applied, although its route version is no lower.
-	MayHaveReissuedVersions bool `protobuf:"varint,70,opt,name=may_have_reissued_versions,json=mayHaveReissuedVersions,proto3" json:"may_have_reissued_versions,omitempty"`
+	MayHaveReissuedVersions bool    `protobuf:"varint,70,opt,name=may_have_reissued_versions,json=mayHaveReissuedVersions,proto3" json:"may_have_reissued_versions,omitempty"`
+	Feeds                   []*Feed `protobuf:"bytes,80,rep,name=feeds,proto3" json:"feeds,omitempty"`
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
 }
@@ -935,6 +936,13 @@ func (x *ClusterSettings) GetMayHaveReissuedVersions() bool {
 	return false
 }
 
+func (x *ClusterSettings) GetFeeds() []*Feed {
+	if x != nil {
+		return x.Feeds
+	}
+	return nil
+}
+
 // Changes the settings that are present.
 type SettingsUpdate struct {
 	state                  protoimpl.MessageState `protogen:"open.v1"`
@@ -949,8 +957,12 @@ type SettingsUpdate struct {
 	FinishRestore string `protobuf:"bytes,61,opt,name=finish_restore,json=finishRestore,proto3" json:"finish_restore,omitempty"`
 	// Refuses the update unless restore_epoch has this value. It needs cluster version 3.
 	ExpectedRestoreEpoch *uint64 `protobuf:"varint,62,opt,name=expected_restore_epoch,json=expectedRestoreEpoch,proto3,oneof" json:"expected_restore_epoch,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Adds a feed, unless an equal one has its name. The catalog assigns its ID.
+	CreateFeed *Feed `protobuf:"bytes,80,opt,name=create_feed,json=createFeed,proto3" json:"create_feed,omitempty"`
+	// The name of a feed to remove.
+	RemoveFeed    string `protobuf:"bytes,81,opt,name=remove_feed,json=removeFeed,proto3" json:"remove_feed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SettingsUpdate) Reset() {
@@ -1037,6 +1049,20 @@ func (x *SettingsUpdate) GetExpectedRestoreEpoch() uint64 {
 		return *x.ExpectedRestoreEpoch
 	}
 	return 0
+}
+
+func (x *SettingsUpdate) GetCreateFeed() *Feed {
+	if x != nil {
+		return x.CreateFeed
+	}
+	return nil
+}
+
+func (x *SettingsUpdate) GetRemoveFeed() string {
+	if x != nil {
+		return x.RemoveFeed
+	}
+	return ""
 }
 
 // Commits route changes as one catalog version, and logs skips. Skips alone create no version.
@@ -3525,7 +3551,8 @@ var File_catalog_proto protoreflect.FileDescriptor
 
 const file_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\rcatalog.proto\x12\vhollowbrook\x1a\froutes.proto\"\xcc\n" +
+	"\rcatalog.proto\x12\vhollowbrook\x1a\n" +
+	"feed.proto\x1a\froutes.proto\"\xcc\n" +
 	"\n" +
 	"\x0eCatalogCommand\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1d\n" +
@@ -3575,7 +3602,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x128\n" +
 	"\bsettings\x18\x02 \x01(\v2\x1c.hollowbrook.ClusterSettingsR\bsettings\x12-\n" +
-	"\x05nodes\x18\x03 \x03(\v2\x17.hollowbrook.NodeRecordR\x05nodes\"\xdf\x04\n" +
+	"\x05nodes\x18\x03 \x03(\v2\x17.hollowbrook.NodeRecordR\x05nodes\"\x88\x05\n" +
 	"\x0fClusterSettings\x12)\n" +
 	"\x10scheduler_paused\x18\x01 \x01(\bR\x0fschedulerPaused\x12,\n" +
 	"\x12allow_shared_hosts\x18\x02 \x01(\bR\x10allowSharedHosts\x120\n" +
@@ -3588,7 +3615,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\x10restoring_backup\x18< \x01(\tR\x0frestoringBackup\x12#\n" +
 	"\rrestore_epoch\x18= \x01(\x04R\frestoreEpoch\x128\n" +
 	"\x18restore_has_placeholders\x18> \x01(\bR\x16restoreHasPlaceholders\x12;\n" +
-	"\x1amay_have_reissued_versions\x18F \x01(\bR\x17mayHaveReissuedVersions\"\xb5\x04\n" +
+	"\x1amay_have_reissued_versions\x18F \x01(\bR\x17mayHaveReissuedVersions\x12'\n" +
+	"\x05feeds\x18P \x03(\v2\x11.hollowbrook.FeedR\x05feeds\"\x8a\x05\n" +
 	"\x0eSettingsUpdate\x12.\n" +
 	"\x10scheduler_paused\x18\x01 \x01(\bH\x00R\x0fschedulerPaused\x88\x01\x01\x125\n" +
 	"\x14replacement_delay_ms\x18\x02 \x01(\x03H\x01R\x12replacementDelayMs\x88\x01\x01\x12,\n" +
@@ -3597,7 +3625,11 @@ const file_catalog_proto_rawDesc = "" +
 	"\x14history_retention_ms\x18\x05 \x01(\x03H\x04R\x12historyRetentionMs\x88\x01\x01\x12#\n" +
 	"\rbegin_restore\x18< \x01(\tR\fbeginRestore\x12%\n" +
 	"\x0efinish_restore\x18= \x01(\tR\rfinishRestore\x129\n" +
-	"\x16expected_restore_epoch\x18> \x01(\x04H\x05R\x14expectedRestoreEpoch\x88\x01\x01B\x13\n" +
+	"\x16expected_restore_epoch\x18> \x01(\x04H\x05R\x14expectedRestoreEpoch\x88\x01\x01\x122\n" +
+	"\vcreate_feed\x18P \x01(\v2\x11.hollowbrook.FeedR\n" +
+	"createFeed\x12\x1f\n" +
+	"\vremove_feed\x18Q \x01(\tR\n" +
+	"removeFeedB\x13\n" +
 	"\x11_scheduler_pausedB\x17\n" +
 	"\x15_replacement_delay_msB\x12\n" +
 	"\x10_cluster_versionB\x1b\n" +
@@ -3904,9 +3936,10 @@ var file_catalog_proto_goTypes = []any{
 	(*CatalogCheckpoint)(nil),     // 39: hollowbrook.CatalogCheckpoint
 	(*CatalogImage)(nil),          // 40: hollowbrook.CatalogImage
 	nil,                           // 41: hollowbrook.CatalogImage.GroupRouteVersionsEntry
-	(*Span)(nil),                  // 42: hollowbrook.Span
-	(*Route)(nil),                 // 43: hollowbrook.Route
-	(*Member)(nil),                // 44: hollowbrook.Member
+	(*Feed)(nil),                  // 42: hollowbrook.Feed
+	(*Span)(nil),                  // 43: hollowbrook.Span
+	(*Route)(nil),                 // 44: hollowbrook.Route
+	(*Member)(nil),                // 45: hollowbrook.Member
 }
 var file_catalog_proto_depIdxs = []int32{
 	7,  // 0: hollowbrook.CatalogCommand.initialize:type_name -> hollowbrook.InitializeCatalog
@@ -3929,60 +3962,62 @@ var file_catalog_proto_depIdxs = []int32{
 	32, // 17: hollowbrook.CatalogCommand.discard_old_copies:type_name -> hollowbrook.DiscardOldCopies
 	8,  // 18: hollowbrook.InitializeCatalog.settings:type_name -> hollowbrook.ClusterSettings
 	19, // 19: hollowbrook.InitializeCatalog.nodes:type_name -> hollowbrook.NodeRecord
-	11, // 20: hollowbrook.ChangeRoutes.changes:type_name -> hollowbrook.RouteChange
-	17, // 21: hollowbrook.ChangeRoutes.skips:type_name -> hollowbrook.DecisionRecord
-	14, // 22: hollowbrook.ChangeRoutes.pins:type_name -> hollowbrook.PinSpan
-	12, // 23: hollowbrook.ChangeRoutes.busy_routes:type_name -> hollowbrook.RouteReference
-	12, // 24: hollowbrook.RouteChange.replaced:type_name -> hollowbrook.RouteReference
-	13, // 25: hollowbrook.RouteChange.pieces:type_name -> hollowbrook.RoutePiece
-	17, // 26: hollowbrook.RouteChange.decision:type_name -> hollowbrook.DecisionRecord
-	42, // 27: hollowbrook.PinSpan.span:type_name -> hollowbrook.Span
-	16, // 28: hollowbrook.UpdateHandoffs.updates:type_name -> hollowbrook.HandoffUpdate
-	0,  // 29: hollowbrook.HandoffUpdate.kind:type_name -> hollowbrook.HandoffUpdate.Kind
-	12, // 30: hollowbrook.HandoffUpdate.route:type_name -> hollowbrook.RouteReference
-	18, // 31: hollowbrook.DecisionRecord.evidence:type_name -> hollowbrook.EvidenceReference
-	42, // 32: hollowbrook.DecisionRecord.span:type_name -> hollowbrook.Span
-	43, // 33: hollowbrook.DecisionRecord.pieces:type_name -> hollowbrook.Route
-	1,  // 34: hollowbrook.GroupRecord.state:type_name -> hollowbrook.GroupRecord.State
-	44, // 35: hollowbrook.GroupRecord.members:type_name -> hollowbrook.Member
-	44, // 36: hollowbrook.GroupRecord.departing:type_name -> hollowbrook.Member
-	22, // 37: hollowbrook.CreateGroups.groups:type_name -> hollowbrook.NodeNames
-	1,  // 38: hollowbrook.SetGroupState.state:type_name -> hollowbrook.GroupRecord.State
-	44, // 39: hollowbrook.AdoptMembers.members:type_name -> hollowbrook.Member
-	27, // 40: hollowbrook.BeginRecovery.request:type_name -> hollowbrook.RecoverClusterRequest
-	37, // 41: hollowbrook.StagePlan.routes:type_name -> hollowbrook.RouteRecord
-	43, // 42: hollowbrook.StagePlan.superseded_handoffs:type_name -> hollowbrook.Route
-	43, // 43: hollowbrook.StagePlan.old_copies:type_name -> hollowbrook.Route
-	30, // 44: hollowbrook.StagePlan.lossy_spans:type_name -> hollowbrook.LossySpan
-	42, // 45: hollowbrook.LossySpan.span:type_name -> hollowbrook.Span
-	20, // 46: hollowbrook.CommitPlan.groups:type_name -> hollowbrook.GroupRecord
-	30, // 47: hollowbrook.RecoveryResult.lossy_spans:type_name -> hollowbrook.LossySpan
-	44, // 48: hollowbrook.RecoveryResult.known_members:type_name -> hollowbrook.Member
-	43, // 49: hollowbrook.VersionDelta.before:type_name -> hollowbrook.Route
-	43, // 50: hollowbrook.VersionDelta.after:type_name -> hollowbrook.Route
-	43, // 51: hollowbrook.RouteRecord.route:type_name -> hollowbrook.Route
-	35, // 52: hollowbrook.RequestRecord.result:type_name -> hollowbrook.CommandResult
-	40, // 53: hollowbrook.CatalogCheckpoint.image:type_name -> hollowbrook.CatalogImage
-	8,  // 54: hollowbrook.CatalogImage.settings:type_name -> hollowbrook.ClusterSettings
-	19, // 55: hollowbrook.CatalogImage.nodes:type_name -> hollowbrook.NodeRecord
-	20, // 56: hollowbrook.CatalogImage.groups:type_name -> hollowbrook.GroupRecord
-	41, // 57: hollowbrook.CatalogImage.group_route_versions:type_name -> hollowbrook.CatalogImage.GroupRouteVersionsEntry
-	37, // 58: hollowbrook.CatalogImage.routes:type_name -> hollowbrook.RouteRecord
-	36, // 59: hollowbrook.CatalogImage.history:type_name -> hollowbrook.VersionDelta
-	17, // 60: hollowbrook.CatalogImage.decisions:type_name -> hollowbrook.DecisionRecord
-	38, // 61: hollowbrook.CatalogImage.requests:type_name -> hollowbrook.RequestRecord
-	37, // 62: hollowbrook.CatalogImage.superseded_handoffs:type_name -> hollowbrook.RouteRecord
-	34, // 63: hollowbrook.CatalogImage.skipped_replica_ids:type_name -> hollowbrook.ReplicaIDRange
-	33, // 64: hollowbrook.CatalogImage.recovery:type_name -> hollowbrook.RecoveryResult
-	28, // 65: hollowbrook.CatalogImage.recovery_attempt:type_name -> hollowbrook.BeginRecovery
-	29, // 66: hollowbrook.CatalogImage.plan_stages:type_name -> hollowbrook.StagePlan
-	43, // 67: hollowbrook.CatalogImage.old_copies:type_name -> hollowbrook.Route
-	34, // 68: hollowbrook.CatalogImage.unissued_replica_ids:type_name -> hollowbrook.ReplicaIDRange
-	69, // [69:69] is the sub-list for method output_type
-	69, // [69:69] is the sub-list for method input_type
-	69, // [69:69] is the sub-list for extension type_name
-	69, // [69:69] is the sub-list for extension extendee
-	0,  // [0:69] is the sub-list for field type_name
+	42, // 20: hollowbrook.ClusterSettings.feeds:type_name -> hollowbrook.Feed
+	42, // 21: hollowbrook.SettingsUpdate.create_feed:type_name -> hollowbrook.Feed
+	11, // 22: hollowbrook.ChangeRoutes.changes:type_name -> hollowbrook.RouteChange
+	17, // 23: hollowbrook.ChangeRoutes.skips:type_name -> hollowbrook.DecisionRecord
+	14, // 24: hollowbrook.ChangeRoutes.pins:type_name -> hollowbrook.PinSpan
+	12, // 25: hollowbrook.ChangeRoutes.busy_routes:type_name -> hollowbrook.RouteReference
+	12, // 26: hollowbrook.RouteChange.replaced:type_name -> hollowbrook.RouteReference
+	13, // 27: hollowbrook.RouteChange.pieces:type_name -> hollowbrook.RoutePiece
+	17, // 28: hollowbrook.RouteChange.decision:type_name -> hollowbrook.DecisionRecord
+	43, // 29: hollowbrook.PinSpan.span:type_name -> hollowbrook.Span
+	16, // 30: hollowbrook.UpdateHandoffs.updates:type_name -> hollowbrook.HandoffUpdate
+	0,  // 31: hollowbrook.HandoffUpdate.kind:type_name -> hollowbrook.HandoffUpdate.Kind
+	12, // 32: hollowbrook.HandoffUpdate.route:type_name -> hollowbrook.RouteReference
+	18, // 33: hollowbrook.DecisionRecord.evidence:type_name -> hollowbrook.EvidenceReference
+	43, // 34: hollowbrook.DecisionRecord.span:type_name -> hollowbrook.Span
+	44, // 35: hollowbrook.DecisionRecord.pieces:type_name -> hollowbrook.Route
+	1,  // 36: hollowbrook.GroupRecord.state:type_name -> hollowbrook.GroupRecord.State
+	45, // 37: hollowbrook.GroupRecord.members:type_name -> hollowbrook.Member
+	45, // 38: hollowbrook.GroupRecord.departing:type_name -> hollowbrook.Member
+	22, // 39: hollowbrook.CreateGroups.groups:type_name -> hollowbrook.NodeNames
+	1,  // 40: hollowbrook.SetGroupState.state:type_name -> hollowbrook.GroupRecord.State
+	45, // 41: hollowbrook.AdoptMembers.members:type_name -> hollowbrook.Member
+	27, // 42: hollowbrook.BeginRecovery.request:type_name -> hollowbrook.RecoverClusterRequest
+	37, // 43: hollowbrook.StagePlan.routes:type_name -> hollowbrook.RouteRecord
+	44, // 44: hollowbrook.StagePlan.superseded_handoffs:type_name -> hollowbrook.Route
+	44, // 45: hollowbrook.StagePlan.old_copies:type_name -> hollowbrook.Route
+	30, // 46: hollowbrook.StagePlan.lossy_spans:type_name -> hollowbrook.LossySpan
+	43, // 47: hollowbrook.LossySpan.span:type_name -> hollowbrook.Span
+	20, // 48: hollowbrook.CommitPlan.groups:type_name -> hollowbrook.GroupRecord
+	30, // 49: hollowbrook.RecoveryResult.lossy_spans:type_name -> hollowbrook.LossySpan
+	45, // 50: hollowbrook.RecoveryResult.known_members:type_name -> hollowbrook.Member
+	44, // 51: hollowbrook.VersionDelta.before:type_name -> hollowbrook.Route
+	44, // 52: hollowbrook.VersionDelta.after:type_name -> hollowbrook.Route
+	44, // 53: hollowbrook.RouteRecord.route:type_name -> hollowbrook.Route
+	35, // 54: hollowbrook.RequestRecord.result:type_name -> hollowbrook.CommandResult
+	40, // 55: hollowbrook.CatalogCheckpoint.image:type_name -> hollowbrook.CatalogImage
+	8,  // 56: hollowbrook.CatalogImage.settings:type_name -> hollowbrook.ClusterSettings
+	19, // 57: hollowbrook.CatalogImage.nodes:type_name -> hollowbrook.NodeRecord
+	20, // 58: hollowbrook.CatalogImage.groups:type_name -> hollowbrook.GroupRecord
+	41, // 59: hollowbrook.CatalogImage.group_route_versions:type_name -> hollowbrook.CatalogImage.GroupRouteVersionsEntry
+	37, // 60: hollowbrook.CatalogImage.routes:type_name -> hollowbrook.RouteRecord
+	36, // 61: hollowbrook.CatalogImage.history:type_name -> hollowbrook.VersionDelta
+	17, // 62: hollowbrook.CatalogImage.decisions:type_name -> hollowbrook.DecisionRecord
+	38, // 63: hollowbrook.CatalogImage.requests:type_name -> hollowbrook.RequestRecord
+	37, // 64: hollowbrook.CatalogImage.superseded_handoffs:type_name -> hollowbrook.RouteRecord
+	34, // 65: hollowbrook.CatalogImage.skipped_replica_ids:type_name -> hollowbrook.ReplicaIDRange
+	33, // 66: hollowbrook.CatalogImage.recovery:type_name -> hollowbrook.RecoveryResult
+	28, // 67: hollowbrook.CatalogImage.recovery_attempt:type_name -> hollowbrook.BeginRecovery
+	29, // 68: hollowbrook.CatalogImage.plan_stages:type_name -> hollowbrook.StagePlan
+	44, // 69: hollowbrook.CatalogImage.old_copies:type_name -> hollowbrook.Route
+	34, // 70: hollowbrook.CatalogImage.unissued_replica_ids:type_name -> hollowbrook.ReplicaIDRange
+	71, // [71:71] is the sub-list for method output_type
+	71, // [71:71] is the sub-list for method input_type
+	71, // [71:71] is the sub-list for extension type_name
+	71, // [71:71] is the sub-list for extension extendee
+	0,  // [0:71] is the sub-list for field type_name
 }
 
 func init() { file_catalog_proto_init() }
@@ -3990,6 +4025,7 @@ func file_catalog_proto_init() {
 	if File_catalog_proto != nil {
 		return
 	}
+	file_feed_proto_init()
 	file_routes_proto_init()
 	file_catalog_proto_msgTypes[0].OneofWrappers = []any{
 		(*CatalogCommand_Initialize)(nil),

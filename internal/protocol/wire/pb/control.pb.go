@@ -668,6 +668,10 @@ type GroupReport struct {
 	AwaitsPlan bool `protobuf:"varint,45,opt,name=awaits_plan,json=awaitsPlan,proto3" json:"awaits_plan,omitempty"`
 	// The group is forced, so it also serves nothing until then.
 	NeedsRecovery bool `protobuf:"varint,46,opt,name=needs_recovery,json=needsRecovery,proto3" json:"needs_recovery,omitempty"`
+	// The stamp of the group's last applied entry.
+	Stamp uint64 `protobuf:"varint,90,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// The group has events of a feed with a retention, which its removal would lose.
+	RetainsEvents bool `protobuf:"varint,91,opt,name=retains_events,json=retainsEvents,proto3" json:"retains_events,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -817,6 +821,20 @@ func (x *GroupReport) GetAwaitsPlan() bool {
 func (x *GroupReport) GetNeedsRecovery() bool {
 	if x != nil {
 		return x.NeedsRecovery
+	}
+	return false
+}
+
+func (x *GroupReport) GetStamp() uint64 {
+	if x != nil {
+		return x.Stamp
+	}
+	return 0
+}
+
+func (x *GroupReport) GetRetainsEvents() bool {
+	if x != nil {
+		return x.RetainsEvents
 	}
 	return false
 }
@@ -995,9 +1013,11 @@ func (x *ReplicaReport) GetAddress() string {
 
 // What the catalog's leader expects of a group. Directives may arrive late, twice or out of order.
 type GroupDirective struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	SchedulerTerm uint64                 `protobuf:"varint,2,opt,name=scheduler_term,json=schedulerTerm,proto3" json:"scheduler_term,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The highest stamp that any group has reported.
+	HighestStamp  uint64 `protobuf:"varint,90,opt,name=highest_stamp,json=highestStamp,proto3" json:"highest_stamp,omitempty"`
+	Group         uint32 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	SchedulerTerm uint64 `protobuf:"varint,2,opt,name=scheduler_term,json=schedulerTerm,proto3" json:"scheduler_term,omitempty"`
 	// Echoed by the load windows that open after it arrives. It increases within a scheduler term.
 	SchedulerNonce uint64 `protobuf:"varint,3,opt,name=scheduler_nonce,json=schedulerNonce,proto3" json:"scheduler_nonce,omitempty"`
 	// routes bring a group from base_route_version, or any later version, to route_version. A group
@@ -1063,6 +1083,13 @@ func (x *GroupDirective) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GroupDirective.ProtoReflect.Descriptor instead.
 func (*GroupDirective) Descriptor() ([]byte, []int) {
 	return file_control_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *GroupDirective) GetHighestStamp() uint64 {
+	if x != nil {
+		return x.HighestStamp
+	}
+	return 0
 }
 
 func (x *GroupDirective) GetGroup() uint32 {
@@ -1727,7 +1754,7 @@ const file_control_proto_rawDesc = "" +
 	"\rdeparting_ids\x18P \x03(\x04R\fdepartingIds\x1a>\n" +
 	"\x10MemberHostsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xbc\x05\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xf9\x05\n" +
 	"\vGroupReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
@@ -1747,7 +1774,9 @@ const file_control_proto_rawDesc = "" +
 	"\vincarnation\x18, \x01(\x04R\vincarnation\x12\x1f\n" +
 	"\vawaits_plan\x18- \x01(\bR\n" +
 	"awaitsPlan\x12%\n" +
-	"\x0eneeds_recovery\x18. \x01(\bR\rneedsRecoveryJ\x04\b*\x10+\"\xaf\x02\n" +
+	"\x0eneeds_recovery\x18. \x01(\bR\rneedsRecovery\x12\x14\n" +
+	"\x05stamp\x18Z \x01(\x04R\x05stamp\x12%\n" +
+	"\x0eretains_events\x18[ \x01(\bR\rretainsEventsJ\x04\b*\x10+\"\xaf\x02\n" +
 	"\rHandoffReport\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1773,8 +1802,9 @@ const file_control_proto_rawDesc = "" +
 	"lagEntries\x12\x18\n" +
 	"\astalled\x18\x06 \x01(\bR\astalled\x12\x12\n" +
 	"\x04name\x18\a \x01(\tR\x04name\x12\x18\n" +
-	"\aaddress\x18\b \x01(\tR\aaddress\"\x9d\x06\n" +
-	"\x0eGroupDirective\x12\x14\n" +
+	"\aaddress\x18\b \x01(\tR\aaddress\"\xc2\x06\n" +
+	"\x0eGroupDirective\x12#\n" +
+	"\rhighest_stamp\x18Z \x01(\x04R\fhighestStamp\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12%\n" +
 	"\x0escheduler_term\x18\x02 \x01(\x04R\rschedulerTerm\x12'\n" +
 	"\x0fscheduler_nonce\x18\x03 \x01(\x04R\x0eschedulerNonce\x12,\n" +

@@ -1,0 +1,39 @@
+package gateway
+
+import (
+	"github.com/hollowbrook/hollowbrook/internal/access/budget"
+	"github.com/hollowbrook/hollowbrook/internal/access/watch"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+)
+
+// feedAnswerBytes is the usual bound of one answer with events.
+const feedAnswerBytes = 1 << 20
+
+// startFeeds sets s.feeds. The engines must have started.
+func (s *Server) startFeeds(network transport.Network) {
+	executor := s.platform.NewExecutor("watch")
+	engine := s.backends[0].Engine
+	s.feeds = watch.Config{
+		Platform:  s.platform,
+		Executor:  executor,
+		Source:    watch.NewDirectSource(s.platform, network, executor, s.config.Endpoints, engine.GetCatalogAddresses),
+		Submitter: engine,
+		Stamps:    engine.Stamps(),
+		Timeout:   s.config.Timeout,
+	}
+}
+
+// serveFeedReaders passes the calls of Go clients on.
+func (s *Server) serveFeedReaders(server *rpc.Server) {
+	watch.ServeReaders(server, s.feeds.Executor, s.feeds.Source, func() bool {
+		return s.budget.HasCapacity(feedAnswerBytes, budget.Large)
+	})
+}
+
+func (s *Server) closeFeeds() {
+	s.feeds.Executor.Submit(func() {
+		s.feeds.Source.Close()
+		s.feeds.Executor.Close()
+	})
+}

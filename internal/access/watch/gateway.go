@@ -1,0 +1,124 @@
+package watch
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+)
+
+// gatewayTimeout lets a gateway try several replicas. It doubles like replyTimeout.
+const gatewayTimeout = 6 * replyTimeout
+
+// GatewayConfig configures a [GatewaySource].
+type GatewayConfig struct {
+	Platform platform.Platform
+	Executor platform.Executor
+	// Network reaches gateways.
+	Network transport.Network
+	// GetAddress returns the relay address of the gateway to use. It may return "" unless Direct is nil.
+	GetAddress func() string
+	// Direct, unless it is nil, gets the calls without a gateway, and those after a call to one has failed.
+	Direct *DirectSource
+}
+
+// GatewaySource is the [Source] that calls a gateway. That keeps no state of a reader, so each call may take any path.
+type GatewaySource struct {
+	config GatewayConfig
+	calls  *rpc.Client
+	// failureCount is the calls that have failed since the last answer. retryTime follows the last one.
+	failureCount int
+	retryTime    time.Duration
+}
+
+// NewGatewaySource returns a source that connects on first use.
+func NewGatewaySource(config GatewayConfig) *GatewaySource {
+	return &GatewaySource{config: config, calls: rpc.NewClient(config.Platform, config.Network, config.Executor)}
+}
+
+// LocateFeed implements [Source].
+func (s *GatewaySource) LocateFeed(request *pb.LocateFeedRequest, done func(*pb.LocateFeedResponse, error)) {
+	if !callGateway(s, api.LocateFeed, request, done) {
+		s.config.Direct.LocateFeed(request, done)
+	}
+}
+
+// ReadChanges implements [Source].
+func (s *GatewaySource) ReadChanges(request *pb.ReadChangesRequest, done func(*pb.ReadChangesResponse, error)) {
+	if !callGateway(s, api.ReadChanges, request, done) {
+		s.config.Direct.ReadChanges(request, done)
+	}
+}
+
+// callGateway does nothing and returns false if the direct path should get request.
+func callGateway[Request, Response proto.Message](
+	s *GatewaySource, method rpc.Method[Request, Response], request Request, done func(Response, error),
+) bool {
+	address := s.config.GetAddress()
+	if s.config.Direct != nil && (address == "" || s.config.Platform.Monotonic() < s.retryTime) {
+		return false
+	}
+	timeout := gatewayTimeout << min(s.failureCount/2, maxTimeoutShift/2)
+	rpc.Call(s.calls, address, method, request, timeout, func(response Response, err error) {
+		if rpc.IsRejection(err) && s.config.Direct != nil {
+			err = rpc.Errorf(rpc.CodeUnavailable, "%v", err)
+		}
+		if rpc.GetCode(err) == rpc.CodeUnavailable {
+			s.failureCount++
+			s.retryTime = s.config.Platform.Monotonic() + failureMemory
+		} else {
+			s.failureCount = 0
+		}
+		done(response, err)
+	})
+	return true
+}
+
+// Close implements [Source].
+func (s *GatewaySource) Close() {
+	s.calls.Close()
+	if s.config.Direct != nil {
+		s.config.Direct.Close()
+	}
+}
+
+// ServeReaders makes a gateway's server pass the calls of its clients to source, which runs on executor. It refuses them
+// while hasCapacity is false.
+func ServeReaders(server *rpc.Server, executor platform.Executor, source Source, hasCapacity func() bool) {
+	rpc.Handle(server, api.LocateFeed, executor,
+		func(request *pb.LocateFeedRequest, reply func(*pb.LocateFeedResponse, error)) {
+			source.LocateFeed(request, func(response *pb.LocateFeedResponse, err error) {
+				reply(response, hideRejection(err))
+			})
+		})
+	pendingCount := 0
+	rpc.HandleWithRole(server, api.ReadChanges, executor,
+		func(role transport.Role, request *pb.ReadChangesRequest, reply func(*pb.ReadChangesResponse, error)) {
+			err := api.AuthorizeChanges(role, request)
+			if err == nil && (pendingCount >= api.MaxPendingChangesCount || !hasCapacity()) {
+				err = rpc.Errorf(rpc.CodeUnavailable, "the gateway has %d waiting readers, and no capacity", pendingCount)
+			}
+			if err != nil {
+				reply(nil, err)
+				return
+			}
+			pendingCount++
+			source.ReadChanges(request, func(response *pb.ReadChangesResponse, err error) {
+				pendingCount--
+				reply(response, hideRejection(err))
+			})
+		})
+}
+
+// hideRejection keeps a client from taking the failure of a gateway's handshake for a verdict on its own credential.
+func hideRejection(err error) error {
+	if rpc.IsRejection(err) {
+		return rpc.Errorf(rpc.CodeUnavailable, "the gateway was rejected: %v", err)
+	}
+	return err
+}

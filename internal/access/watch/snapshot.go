@@ -1,0 +1,198 @@
+package watch
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+)
+
+const (
+	// MaxSnapshotBytes bounds the keys and values of a snapshot.
+	MaxSnapshotBytes = 64 << 20
+	scanPageLimit    = 4096
+)
+
+// Snapshot is the records of a span at one cut.
+type Snapshot struct {
+	// Records are in key order.
+	Records []wire.Record
+	Cursor  Cursor
+}
+
+// SnapshotCall takes one snapshot, in these steps:
+//
+//  1. A stream starts at the present.
+//  2. A scan reads the span. Each page holds the events up to the stream's start, and waits for any intent.
+//  3. A search finds the present again, which no page exceeds.
+//  4. The stream passes that. The last event of each key replaces what the scan has found.
+type SnapshotCall struct {
+	config *Config
+	span   keyspace.Span
+	stream *Stream
+	// search is nil except in step 3. end is the zero value before step 4.
+	search     *reader
+	end        present
+	isScanning bool
+	scanned    []wire.Record
+	changes    map[string]wire.Event
+	// scannedBytes and changedBytes are the keys and values of scanned and changes.
+	scannedBytes, changedBytes int
+	timer                      platform.Timer
+	// done is nil unless the call runs.
+	done func(Snapshot, error)
+}
+
+// NewSnapshotCall returns a call that Next starts.
+func NewSnapshotCall(config *Config, span keyspace.Span) *SnapshotCall {
+	return &SnapshotCall{config: config, span: span, changes: map[string]wire.Event{}}
+}
+
+// Next calls done once, in a later task, unless the call is closed first. It may be called only once.
+func (c *SnapshotCall) Next(done func(Snapshot, error)) {
+	c.done = done
+	c.stream = StartStream(c.config, c.span, Cursor{})
+	c.restartTimer()
+	c.stream.Next(c.handleBatch)
+}
+
+// Close ends the call, unless it has ended.
+func (c *SnapshotCall) Close() {
+	if c.done == nil {
+		return
+	}
+	c.done = nil
+	c.timer.Stop()
+	c.stream.Close()
+	if c.search != nil {
+		c.search.close()
+	}
+}
+
+func (c *SnapshotCall) fail(err error) {
+	if done := c.done; done != nil {
+		c.Close()
+		done(Snapshot{}, err)
+	}
+}
+
+func (c *SnapshotCall) restartTimer() {
+	if c.timer != nil {
+		c.timer.Stop()
+	}
+	c.timer = c.config.Executor.After(c.config.Timeout, func() {
+		c.fail(c.stream.reader.newTimeoutError("a group of the span, or for a transaction in it"))
+	})
+}
+
+func (c *SnapshotCall) handleBatch(batch Batch, err error) {
+	for _, event := range batch.Events {
+		replaced := c.changes[string(event.Key)]
+		c.changedBytes += len(event.Key) + len(event.Value) - len(replaced.Key) - len(replaced.Value)
+		c.changes[string(event.Key)] = cloneEvent(&event)
+	}
+	if err == nil && c.changedBytes > MaxSnapshotBytes {
+		err = ErrSnapshotTooLarge
+	}
+	if err != nil {
+		c.fail(err)
+		return
+	}
+	if !c.isScanning {
+		c.isScanning = true
+		c.scanPage(c.span.Start, batch.Cursor)
+	}
+	switch stream := c.stream; {
+	case c.end.cursor.Stamp == 0 || stream.isGoalAwaited:
+	case stream.goal.timeMs != 0 && stream.highestStamp > stream.cursor:
+		// The records that expire up to the end's time are left out, so the cut must hold the writes that have renewed any.
+		stream.awaitGoal(progress{watermark: stream.highestStamp})
+	default:
+		c.finish(batch.Cursor)
+		return
+	}
+	c.stream.Next(c.handleBatch)
+}
+
+// cloneEvent returns a copy of event that keeps no answer in memory.
+func cloneEvent(event *wire.Event) wire.Event {
+	cloned := *event
+	memory := slices.Concat(event.Key, event.Value)
+	cloned.Key = memory[:len(event.Key):len(event.Key)]
+	cloned.Value = memory[len(event.Key):]
+	return cloned
+}
+
+// scanPage continues the scan at start. cursor is one of the stream's.
+func (c *SnapshotCall) scanPage(start []byte, cursor Cursor) {
+	c.timer.Stop()
+	scan := wire.Operation{Opcode: wire.OpScan, Key: start, Value: c.span.End, Options: wire.Options{Limit: scanPageLimit}}
+	deadline := c.config.Platform.Monotonic() + c.config.Timeout
+	err := c.config.Submitter.Submit(&scan, deadline, func(_ uint64, result *wire.Result, err error) {
+		var page []byte
+		if err == nil {
+			page = bytes.Clone(result.Value)
+		}
+		c.config.Executor.Submit(func() { c.handlePage(page, cursor, err) })
+	}, 0)
+	if err != nil {
+		c.config.Executor.Submit(func() { c.fail(err) })
+	}
+}
+
+func (c *SnapshotCall) handlePage(page []byte, cursor Cursor, err error) {
+	var resumeKey []byte
+	if err == nil {
+		resumeKey, err = dispatch.VisitScanPage(page, func(record *wire.Record) {
+			c.scanned = append(c.scanned, *record)
+			c.scannedBytes += len(record.Key) + len(record.Value)
+		})
+	}
+	switch {
+	case c.done == nil:
+	case err != nil:
+		c.fail(err)
+	case c.scannedBytes > MaxSnapshotBytes:
+		c.fail(fmt.Errorf("%w before key %.200q", ErrSnapshotTooLarge, resumeKey))
+	case len(resumeKey) > 0:
+		c.scanPage(resumeKey, cursor)
+	default:
+		c.restartTimer()
+		c.search = findPresent(c.config, c.span, cursor, c.handleEnd)
+	}
+}
+
+func (c *SnapshotCall) handleEnd(end present, err error) {
+	if err != nil {
+		c.fail(err)
+		return
+	}
+	c.search = nil
+	c.end = end
+	c.restartTimer()
+	c.stream.awaitGoal(progress{watermark: end.cursor.Stamp, timeMs: end.timeMs})
+	c.stream.Next(c.handleBatch)
+}
+
+func (c *SnapshotCall) finish(cursor Cursor) {
+	records := slices.DeleteFunc(c.scanned, func(record wire.Record) bool {
+		_, isChanged := c.changes[string(record.Key)]
+		return isChanged
+	})
+	for _, event := range c.changes {
+		if !event.IsDelete {
+			records = append(records, event.Record)
+		}
+	}
+	records = slices.DeleteFunc(records, func(record wire.Record) bool {
+		return record.ExpiresAt != 0 && record.ExpiresAt <= c.end.timeMs
+	})
+	slices.SortFunc(records, func(a, b wire.Record) int { return bytes.Compare(a.Key, b.Key) })
+	done := c.done
+	c.Close()
+	done(Snapshot{Records: records, Cursor: cursor}, nil)
+}

@@ -1,0 +1,231 @@
+package watch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+)
+
+const (
+	// replyTimeout is what a call may take beyond the server's wait. It doubles with each further failure of a group,
+	// up to maxTimeoutShift times, because a slow link needs long for a large answer.
+	replyTimeout    = 500 * time.Millisecond
+	maxTimeoutShift = 4
+	locateTimeout   = 4 * replyTimeout
+	// failureMemory is how long a replica that has failed gets no call while another is available.
+	failureMemory = 5 * time.Second
+	// refreshInterval is the least time between two requests for the addresses of a group that fails.
+	refreshInterval = time.Second
+)
+
+// Source makes the calls of readers. Each method encodes or copies its request before it returns, and calls done once,
+// in a later task. A failure with [rpc.CodeUnavailable] or [rpc.CodeNotLeader] is temporary.
+type Source interface {
+	LocateFeed(request *pb.LocateFeedRequest, done func(*pb.LocateFeedResponse, error))
+	// ReadChanges fails with [rpc.CodeNotFound] if the group has been removed. The caller must not change request.
+	ReadChanges(request *pb.ReadChangesRequest, done func(*pb.ReadChangesResponse, error))
+	Close()
+}
+
+// DirectSource is the [Source] that calls the catalog and the replicas. It prefers followers.
+type DirectSource struct {
+	platform  platform.Platform
+	network   transport.Network
+	calls     *rpc.Client
+	endpoints []string
+	// listCatalogAddresses and catalogAddresses add to endpoints. The latter are from the last answer.
+	listCatalogAddresses func() []string
+	catalogAddresses     []string
+	catalog              *rpc.Group
+	groups               map[uint32]*replicaSet
+}
+
+// replicaSet is the addresses of one group.
+type replicaSet struct {
+	addresses []string
+	// current gets the requests that any replica can answer, and leader the others.
+	current, leader string
+	// retryTimes has the time until which each failed address is avoided.
+	retryTimes map[string]time.Duration
+	// failureCount is the calls that have failed since the last answer.
+	failureCount    int
+	nextRefreshTime time.Duration
+}
+
+// NewDirectSource returns a source whose methods and callbacks run on executor. It connects on first use.
+// listCatalogAddresses is that of an engine, which follows the catalog while the source is idle.
+func NewDirectSource(
+	host platform.Platform, network transport.Network, executor platform.Executor, endpoints []string,
+	listCatalogAddresses func() []string,
+) *DirectSource {
+	calls := rpc.NewClient(host, network, executor)
+	return &DirectSource{
+		platform:  host,
+		network:   network,
+		calls:     calls,
+		endpoints: endpoints,
+		catalog:   rpc.NewGroup(calls, endpoints, replyTimeout),
+		groups:    map[uint32]*replicaSet{},
+
+		listCatalogAddresses: listCatalogAddresses,
+	}
+}
+
+// Close implements [Source].
+func (s *DirectSource) Close() { s.calls.Close() }
+
+// LocateFeed implements [Source].
+func (s *DirectSource) LocateFeed(request *pb.LocateFeedRequest, done func(*pb.LocateFeedResponse, error)) {
+	addresses := slices.Concat(s.endpoints, s.listCatalogAddresses(), s.catalogAddresses)
+	s.catalog.SetAddresses(slices.Compact(slices.Sorted(slices.Values(addresses))))
+	rpc.CallGroup(s.catalog, api.LocateFeed, request, locateTimeout, func(response *pb.LocateFeedResponse, err error) {
+		if err == nil {
+			err = s.network.PinCluster(response.GetClusterId())
+		}
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		s.catalogAddresses = response.GetCatalogAddresses()
+		for _, group := range response.GetGroups() {
+			s.setAddresses(group.GetGroup(), group.GetAddresses())
+		}
+		done(response, nil)
+	})
+}
+
+// setAddresses takes addresses whose first is the likely leader.
+func (s *DirectSource) setAddresses(group uint32, addresses []string) {
+	if len(addresses) == 0 {
+		return
+	}
+	set := s.groups[group]
+	if set == nil {
+		set = &replicaSet{retryTimes: map[string]time.Duration{}}
+		s.groups[group] = set
+	}
+	set.addresses = addresses
+	if !slices.Contains(addresses, set.current) {
+		set.current = addresses[len(addresses)-1-int(s.platform.Random()%uint64(max(len(addresses)-1, 1)))]
+	}
+	if !slices.Contains(addresses, set.leader) {
+		set.leader = addresses[0]
+	}
+}
+
+// ReadChanges implements [Source].
+func (s *DirectSource) ReadChanges(request *pb.ReadChangesRequest, done func(*pb.ReadChangesResponse, error)) {
+	set := s.groups[request.GetGroup()]
+	if set == nil {
+		s.refreshGroup(request, func(err error) {
+			if err != nil {
+				done(nil, err)
+			} else {
+				s.ReadChanges(request, done)
+			}
+		})
+		return
+	}
+	address := set.current
+	if api.NeedsLeader(request) {
+		address = set.leader
+	}
+	s.callReplica(set, address, request, func(response *pb.ReadChangesResponse, err error) {
+		if response.GetExpiryReason() == "" {
+			done(response, err)
+			return
+		}
+		others := slices.DeleteFunc(slices.Clone(set.addresses), func(other string) bool { return other == address })
+		s.searchReplicas(set, others, request, response, done)
+	})
+}
+
+// searchReplicas asks addresses in turn for what one replica has dropped, for example in a restart.
+func (s *DirectSource) searchReplicas(
+	set *replicaSet, addresses []string, request *pb.ReadChangesRequest, expiry *pb.ReadChangesResponse,
+	done func(*pb.ReadChangesResponse, error),
+) {
+	if len(addresses) == 0 {
+		done(expiry, nil)
+		return
+	}
+	s.callReplica(set, addresses[0], request, func(response *pb.ReadChangesResponse, err error) {
+		if err != nil || response.GetExpiryReason() != "" {
+			s.searchReplicas(set, addresses[1:], request, expiry, done)
+			return
+		}
+		set.current = addresses[0]
+		done(response, nil)
+	})
+}
+
+func (s *DirectSource) callReplica(
+	set *replicaSet, address string, request *pb.ReadChangesRequest, done func(*pb.ReadChangesResponse, error),
+) {
+	timeout := api.MaxChangesWait + replyTimeout<<min(set.failureCount/len(set.addresses), maxTimeoutShift)
+	rpc.Call(s.calls, address, api.ReadChanges, request, timeout, func(response *pb.ReadChangesResponse, err error) {
+		now := s.platform.Monotonic()
+		if err == nil {
+			set.failureCount = 0
+		} else {
+			set.recordFailure(address, err, now)
+		}
+		if set.current == address && (response.GetPrefersOtherReplica() || now < set.retryTimes[address]) {
+			set.current = set.findNext(address, now)
+		}
+		if rpc.IsOtherCluster(err) { // Another process has taken over the address.
+			err = rpc.Errorf(rpc.CodeUnavailable, "%v", err)
+		}
+		if err == nil || now < set.nextRefreshTime {
+			done(response, err)
+			return
+		}
+		set.nextRefreshTime = now + refreshInterval
+		s.refreshGroup(request, func(error) {})
+		done(nil, err)
+	})
+}
+
+func (r *replicaSet) recordFailure(address string, err error, now time.Duration) {
+	if rpc.GetCode(err) != rpc.CodeNotLeader {
+		r.failureCount++
+		r.retryTimes[address] = now + failureMemory
+	}
+	if hint := rpc.GetLeader(err); hint != "" {
+		r.leader = hint
+	} else if r.leader == address {
+		r.leader = r.addresses[(slices.Index(r.addresses, address)+1)%len(r.addresses)]
+	}
+}
+
+// findNext returns the first address from the one after address on that has not failed, or else the one after address.
+func (r *replicaSet) findNext(address string, now time.Duration) string {
+	start := slices.Index(r.addresses, address) + 1
+	for offset := range r.addresses {
+		if next := r.addresses[(start+offset)%len(r.addresses)]; now >= r.retryTimes[next] {
+			return next
+		}
+	}
+	return r.addresses[start%len(r.addresses)]
+}
+
+// refreshGroup asks the catalog for the addresses of the group of request. It forgets a group that has been removed.
+func (s *DirectSource) refreshGroup(request *pb.ReadChangesRequest, done func(error)) {
+	id := request.GetGroup()
+	locate := &pb.LocateFeedRequest{Span: request.GetPieces()[0].GetSpan(), FeedId: request.GetFeedId(), RequiredGroup: id}
+	s.LocateFeed(locate, func(response *pb.LocateFeedResponse, err error) {
+		isListed := slices.ContainsFunc(response.GetGroups(), func(group *pb.GroupAddresses) bool {
+			return group.GetGroup() == id && len(group.GetAddresses()) > 0
+		})
+		if err == nil && !isListed {
+			delete(s.groups, id)
+			err = rpc.Errorf(rpc.CodeNotFound, "group %d has been removed", id)
+		}
+		done(err)
+	})
+}

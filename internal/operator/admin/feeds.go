@@ -1,0 +1,43 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+)
+
+// CreateFeed adds a feed, unless an equal one exists, and waits until every group records it. Without a retention, its
+// events are only in memory.
+func (c *Client) CreateFeed(ctx context.Context, name string, prefix []byte, retention time.Duration) error {
+	created := &pb.Feed{Name: name, Prefix: prefix, RetentionMs: retention.Milliseconds()}
+	request := &pb.UpdateSettingsRequest{RequestId: c.newRequestID(), CreateFeed: created}
+	if _, err := callCatalog(ctx, c, api.UpdateSettings, request); err != nil {
+		return err
+	}
+	status, err := c.GetStatus(ctx)
+	if err == nil && status.FindFeed(name) == nil { // A catalog of release 0.2.0 ignores the field.
+		return fmt.Errorf("the catalog has no feed %q after its creation; feeds need release 0.3.0 on all nodes", name)
+	}
+	return c.waitForStatus(ctx, func(status documents.Status) string {
+		for _, group := range status.Groups {
+			if group.LacksSettings && status.MayStoreKeys(group) {
+				return fmt.Sprintf("the feed is stored, but group %d has not started it", group.ID)
+			}
+		}
+		return ""
+	})
+}
+
+// RemoveFeed removes a feed. Each group drops its events once it learns of that.
+func (c *Client) RemoveFeed(ctx context.Context, name string) error {
+	if name == "" {
+		return fmt.Errorf("the cluster has no feed %q", name)
+	}
+	request := &pb.UpdateSettingsRequest{RequestId: c.newRequestID(), RemoveFeed: name}
+	_, err := callCatalog(ctx, c, api.UpdateSettings, request)
+	return err
+}

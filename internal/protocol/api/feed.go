@@ -1,0 +1,55 @@
+package api
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+)
+
+const (
+	// MaxChangesWait is the time after which a replica answers [ReadChanges] without events.
+	MaxChangesWait = 500 * time.Millisecond
+	// MaxPendingChangesCount bounds the unanswered [ReadChanges] calls of one server, which leaves capacity for others.
+	MaxPendingChangesCount = 4096
+)
+
+// The calls of the readers of feeds. A gateway serves the first two as well, by passing them on.
+var (
+	// LocateFeed is served by any catalog node that knows the feed.
+	LocateFeed = rpc.Method[*pb.LocateFeedRequest, *pb.LocateFeedResponse]{Name: "feed.Locate", Role: transport.RoleRead}
+	// ReadChanges is a long poll of any replica of a storage group.
+	ReadChanges = rpc.Method[*pb.ReadChangesRequest, *pb.ReadChangesResponse]{
+		Name: "feed.ReadChanges", Role: transport.RoleRead,
+	}
+	// AdvanceStamp is a follower's call to its leader.
+	AdvanceStamp = rpc.Method[*pb.AdvanceStampRequest, *pb.AdvanceStampResponse]{
+		Name: "feed.AdvanceStamp", Role: transport.RoleNode,
+	}
+)
+
+// AuthorizeChanges validates the spans of request, and decides whether a caller with role may read them. Nodes and
+// gateways pass every [ReadChanges] through it, and no other call returns events.
+func AuthorizeChanges(role transport.Role, request *pb.ReadChangesRequest) error {
+	if len(request.GetPieces()) == 0 {
+		return rpc.Errorf(rpc.CodeInvalidArgument, "the request for changes has no piece")
+	}
+	var previousEnd []byte
+	for index, piece := range request.GetPieces() {
+		span := piece.GetSpan().Decode()
+		if span.IsEmpty() || index > 0 && (len(previousEnd) == 0 || bytes.Compare(span.Start, previousEnd) < 0) {
+			return rpc.Errorf(rpc.CodeInvalidArgument, "piece %d has the span %.200s, which is empty or out of order", index, span)
+		}
+		previousEnd = span.End
+	}
+	request.IsReadRole = request.IsReadRole || role < transport.RoleWrite
+	return nil
+}
+
+// NeedsLeader reports whether request asks for the current stamp of a span, which needs a quorum round.
+func NeedsLeader(request *pb.ReadChangesRequest) bool {
+	return slices.ContainsFunc(request.GetPieces(), func(piece *pb.FeedPiece) bool { return piece.GetPosition() == 0 })
+}

@@ -1,0 +1,69 @@
+package wire
+
+import (
+	"encoding/binary"
+	"time"
+)
+
+// The limits of feeds.
+const (
+	MaxFeedCount      = 32
+	MaxFeedPrefixSize = 256
+	MinFeedRetention  = time.Minute
+	MaxFeedRetention  = 30 * 24 * time.Hour
+)
+
+// Event is one write of a key in a feed. A delete has only the Key of its record.
+type Event struct {
+	Record
+	// Stamp is that of its block, or that of the commit if it is the effect of an OpFinish.
+	Stamp    Stamp
+	IsDelete bool
+}
+
+// Append appends the encoded event to a block whose stamp, blockStamp, is at least e.Stamp.
+func (e *Event) Append(buffer []byte, blockStamp Stamp) []byte {
+	return e.Record.Append(binary.AppendUvarint(buffer, uint64(blockStamp-e.Stamp)<<1|uint64(bitIf(e.IsDelete, 1))))
+}
+
+// Decode overwrites e with the first of the encoded events of a block, and returns that event's size.
+func (e *Event) Decode(encoded []byte, blockStamp Stamp) (size int, err error) {
+	header, headerSize := binary.Uvarint(encoded)
+	if headerSize <= 0 {
+		return 0, ErrMalformed
+	}
+	e.Stamp = blockStamp - Stamp(header>>1)
+	e.IsDelete = header&1 != 0
+	size, err = e.Record.Decode(encoded[headerSize:])
+	return headerSize + size, err
+}
+
+// A block is the events of the entry with one stamp, in the order of their effects. It begins with that stamp in 8
+// bytes, and the size of the events in 4.
+const (
+	blockSizeOffset = 8
+	blockHeaderSize = 12
+)
+
+// BeginBlock appends the header of a block, whose events follow. [EndBlock] completes it.
+func BeginBlock(buffer []byte, stamp Stamp) []byte {
+	return binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(buffer, uint64(stamp)), 0)
+}
+
+// EndBlock completes the header at the start of block, which ends with its last event.
+func EndBlock(block []byte) {
+	binary.LittleEndian.PutUint32(block[blockSizeOffset:], uint32(len(block)-blockHeaderSize))
+}
+
+// NextBlock returns the stamp and the encoded events of the first of blocks, and the blocks after it.
+func NextBlock(blocks []byte) (stamp Stamp, events, rest []byte, err error) {
+	if len(blocks) < blockHeaderSize {
+		return 0, nil, nil, ErrMalformed
+	}
+	size := binary.LittleEndian.Uint32(blocks[blockSizeOffset:])
+	rest = blocks[blockHeaderSize:]
+	if uint64(size) > uint64(len(rest)) {
+		return 0, nil, nil, ErrMalformed
+	}
+	return Stamp(binary.LittleEndian.Uint64(blocks)), rest[:size], rest[size:], nil
+}

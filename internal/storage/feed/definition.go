@@ -1,0 +1,79 @@
+// Package feed keeps the events of a replica's feeds, and answers readers from them. It performs no I/O.
+//
+// A [Set] has the blocks of each feed, which never move to another group. A [History] has the moves of the group's
+// spans, and so tells which group has the events after a position. A [View] combines both at one entry.
+// docs/internals/feeds.md describes the protocol.
+package feed
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+)
+
+// Definition is the part of a [pb.Feed] that a group needs.
+type Definition struct {
+	ID        uint64
+	Prefix    []byte
+	Retention time.Duration
+}
+
+// Definitions is the feeds of the cluster. It is immutable, and has at most [wire.MaxFeedCount] elements.
+type Definitions []Definition
+
+// NewDefinitions returns the definitions of the catalog's feeds.
+func NewDefinitions(feeds []*pb.Feed) (definitions Definitions) {
+	for _, described := range feeds {
+		definitions = append(definitions, Definition{
+			ID:        described.GetId(),
+			Prefix:    described.GetPrefix(),
+			Retention: time.Duration(described.GetRetentionMs()) * time.Millisecond,
+		})
+	}
+	return definitions
+}
+
+// Contains reports whether key is in a feed.
+func (d Definitions) Contains(key []byte) bool {
+	return slices.ContainsFunc(d, func(definition Definition) bool { return bytes.HasPrefix(key, definition.Prefix) })
+}
+
+// GetRetention returns the longest retention of the feeds that overlap span, and whether there is one.
+func (d Definitions) GetRetention(span keyspace.Span) (retention time.Duration, hasFeed bool) {
+	for _, definition := range d {
+		if keyspace.PrefixSpan(definition.Prefix).Overlaps(span) {
+			retention = max(retention, definition.Retention)
+			hasFeed = true
+		}
+	}
+	return retention, hasFeed
+}
+
+// Append appends the encoded definitions to buffer. None take no bytes.
+func (d Definitions) Append(buffer []byte) []byte {
+	for _, definition := range d {
+		buffer = wire.AppendBytes(binary.AppendUvarint(buffer, definition.ID), definition.Prefix)
+		buffer = binary.AppendVarint(buffer, int64(definition.Retention))
+	}
+	return buffer
+}
+
+// DecodeDefinitions reverses [Definitions.Append]. The result does not alias encoded.
+func DecodeDefinitions(encoded []byte) (definitions Definitions, err error) {
+	for reader := wire.NewReader(encoded); len(reader.Rest()) > 0; {
+		definitions = append(definitions, Definition{
+			ID:        reader.Uvarint(),
+			Prefix:    bytes.Clone(reader.Bytes()),
+			Retention: time.Duration(reader.Varint()),
+		})
+		if reader.Err() != nil || len(definitions) > wire.MaxFeedCount {
+			return nil, wire.ErrMalformed
+		}
+	}
+	return definitions, nil
+}

@@ -1,0 +1,127 @@
+package feed
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
+)
+
+// These are part of the log format.
+const (
+	// minMoveRetention is how long a move in a feed stays if the feed's own retention is shorter.
+	minMoveRetention = time.Hour
+	// maxHistoryBytes bounds the moves, which every checkpoint stores.
+	maxHistoryBytes = 1 << 20
+	moveOverhead    = 48
+)
+
+// Move is a Release or an Acquire of the group. A key's tenure lasts from the Boundary of an Acquire to that of the
+// next Release.
+type Move struct {
+	Span      keyspace.Span
+	IsAcquire bool
+	// Peer is the source of an Acquire, or the target of a Release.
+	Peer keyspace.GroupID
+	// Stamp and LogTime are those of the entry.
+	Stamp   wire.Stamp
+	LogTime int64
+	// Boundary is the stamp of the Release. It is 0 if that preceded cluster version 4, or was part of a recovery.
+	Boundary wire.Stamp
+	// Watermark is that of the span at a Release. The intents that have moved keep it below Boundary.
+	Watermark wire.Stamp
+}
+
+// History is the recent moves of a group. It is replicated state. A copy is not affected by later changes.
+type History struct {
+	// moves ascend by Stamp.
+	moves []Move
+	// horizon is the stamp from which moves is complete.
+	horizon wire.Stamp
+}
+
+// Add appends move, which is the latest.
+func (h *History) Add(move Move) { h.moves = append(h.moves, move) }
+
+// Reset forgets all moves up to stamp, the current one.
+func (h *History) Reset(stamp wire.Stamp) { *h = History{horizon: stamp} }
+
+// GetReleaseStamp returns the stamp of the Release of span, which must be in phase [ownership.Released], or 0.
+func (h *History) GetReleaseStamp(span keyspace.Span) wire.Stamp {
+	for _, move := range slices.Backward(h.moves) {
+		if !move.IsAcquire && move.Span.Equal(span) {
+			return move.Boundary
+		}
+	}
+	return 0
+}
+
+// Trim drops the moves that no feed needs at logTime, and the oldest beyond maxHistoryBytes. It keeps the Release of a
+// span that state still has, whose release record may be needed again.
+func (h *History) Trim(feeds Definitions, state *ownership.State, logTime int64) {
+	var kept []Move
+	size := 0
+	for _, move := range slices.Backward(h.moves) {
+		retention, hasFeed := feeds.GetRetention(move.Span)
+		isRecent := logTime-move.LogTime <= max(retention, minMoveRetention).Milliseconds()
+		spanState := state.Find(move.Span.Start)
+		isPending := !move.IsAcquire && spanState.Phase == ownership.Released && spanState.Equal(move.Span)
+		moveSize := moveOverhead + len(move.Span.Start) + len(move.Span.End)
+		switch {
+		case isPending, hasFeed && isRecent && size+moveSize <= maxHistoryBytes:
+			kept = append(kept, move)
+			size += moveSize
+		case hasFeed: // A later feed starts after the move, and so never needs it.
+			h.horizon = max(h.horizon, move.Stamp)
+		}
+	}
+	slices.Reverse(kept)
+	h.moves = kept
+}
+
+// listMovesAfter returns the moves whose entries follow position.
+func (h *History) listMovesAfter(position wire.Stamp) []Move {
+	return h.moves[sort.Search(len(h.moves), func(index int) bool { return h.moves[index].Stamp > position }):]
+}
+
+// IsEmpty reports whether h is the zero value.
+func (h *History) IsEmpty() bool { return len(h.moves) == 0 && h.horizon == 0 }
+
+// Append appends the encoded history to buffer.
+func (h *History) Append(buffer []byte) []byte {
+	buffer = binary.AppendUvarint(buffer, uint64(h.horizon))
+	for _, move := range h.moves {
+		var isAcquire byte
+		if move.IsAcquire {
+			isAcquire = 1
+		}
+		buffer = append(wire.AppendBytes(wire.AppendBytes(buffer, move.Span.Start), move.Span.End), isAcquire)
+		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(move.Peer)), uint64(move.Stamp))
+		buffer = binary.AppendUvarint(binary.AppendVarint(buffer, move.LogTime), uint64(move.Boundary))
+		buffer = binary.AppendUvarint(buffer, uint64(move.Watermark))
+	}
+	return buffer
+}
+
+// Decode overwrites h with the result of Append. It does not alias encoded.
+func (h *History) Decode(encoded []byte) error {
+	reader := wire.NewReader(encoded)
+	*h = History{horizon: wire.Stamp(reader.Uvarint())}
+	for len(reader.Rest()) > 0 && reader.Err() == nil {
+		h.Add(Move{
+			Span:      keyspace.Span{Start: bytes.Clone(reader.Bytes()), End: bytes.Clone(reader.Bytes())},
+			IsAcquire: reader.Byte() != 0,
+			Peer:      keyspace.GroupID(reader.Uint32()),
+			Stamp:     wire.Stamp(reader.Uvarint()),
+			LogTime:   reader.Varint(),
+			Boundary:  wire.Stamp(reader.Uvarint()),
+			Watermark: wire.Stamp(reader.Uvarint()),
+		})
+	}
+	return reader.Err()
+}

@@ -1,0 +1,181 @@
+package feed
+
+import (
+	"bytes"
+	"math/bits"
+	"slices"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+)
+
+const (
+	// chunkSize is the size from which a chunk is sealed. The slack of its buffer takes the last block.
+	chunkSize  = 224 << 10
+	chunkSlack = 32 << 10
+	// maxLogBytes bounds the memory of one feed.
+	maxLogBytes = 32 << 20
+)
+
+// Chunk is consecutive blocks of one feed. It is immutable.
+type Chunk struct {
+	Blocks []byte
+	// Stamp and LogTime are the group's when the chunk was sealed, and Watermark that of all its keys in the feed.
+	Stamp, Watermark wire.Stamp
+	LogTime          int64
+}
+
+// eventLog is the blocks of one feed on one replica.
+type eventLog struct {
+	Definition
+	// floor is the position from which the log has all blocks.
+	floor  wire.Stamp
+	sealed []Chunk
+	// sealedBytes is the memory of sealed.
+	sealedBytes int
+	// open is the blocks after sealed. A view may share its complete blocks, so its memory is never reused.
+	open []byte
+	// blockStart is the offset in open of the incomplete block, if the set's activeMask has this log.
+	blockStart int
+}
+
+// Owner is the state machine whose writes a [Set] records.
+type Owner interface {
+	// GetProgress returns the stamp and the log time.
+	GetProgress() (stamp wire.Stamp, logTime int64)
+	// GetWatermark returns that of the keys of span that the group owns.
+	GetWatermark(span keyspace.Span) wire.Stamp
+}
+
+// Set is the logs of all feeds on one replica. They depend on the replica's memory and restarts, so they are not
+// replicated state, but each block is equal on all replicas. The caller serializes all calls.
+type Set struct {
+	owner        Owner
+	memoryBudget int
+	logs         []*eventLog
+	// candidateMasks has, for the first byte of a key, a bit for each element of logs that may contain it.
+	candidateMasks [256]uint32
+	// activeMask has a bit for each log with an incomplete block. Those have capturedBytes together.
+	activeMask    uint32
+	capturedBytes int
+}
+
+// NewSet returns a set without feeds. Its sealed chunks take about memoryBudget bytes at most.
+func NewSet(owner Owner, memoryBudget int) *Set {
+	return &Set{owner: owner, memoryBudget: memoryBudget}
+}
+
+// Configure starts the logs of the new ones of definitions, and drops those of all other feeds. No block may be
+// incomplete.
+func (s *Set) Configure(definitions Definitions) {
+	stamp, _ := s.owner.GetProgress()
+	var logs []*eventLog
+	s.candidateMasks = [256]uint32{}
+	for index, definition := range definitions {
+		log := s.findLog(definition.ID)
+		if log == nil {
+			log = &eventLog{Definition: definition, floor: stamp}
+		}
+		logs = append(logs, log)
+		for first := range s.candidateMasks {
+			if len(definition.Prefix) == 0 || int(definition.Prefix[0]) == first {
+				s.candidateMasks[first] |= 1 << index
+			}
+		}
+	}
+	s.logs = logs
+}
+
+func (s *Set) findLog(id uint64) *eventLog {
+	for _, log := range s.logs {
+		if log.ID == id {
+			return log
+		}
+	}
+	return nil
+}
+
+// Selection is the feeds that contain one key. The zero value is none.
+type Selection uint32
+
+// Select returns the feeds that contain key.
+func (s *Set) Select(key []byte) (selected Selection) {
+	var first byte
+	if len(key) > 0 {
+		first = key[0]
+	}
+	for mask := s.candidateMasks[first]; mask != 0; mask &= mask - 1 {
+		if index := bits.TrailingZeros32(mask); bytes.HasPrefix(key, s.logs[index].Prefix) {
+			selected |= 1 << index
+		}
+	}
+	return selected
+}
+
+// Capture appends event to the blocks with stamp, the owner's, of the selected feeds.
+func (s *Set) Capture(selected Selection, event *wire.Event, stamp wire.Stamp) {
+	for mask := uint32(selected); mask != 0; mask &= mask - 1 {
+		index := bits.TrailingZeros32(mask)
+		log := s.logs[index]
+		size := len(log.open)
+		if s.activeMask&(1<<index) == 0 {
+			s.activeMask |= 1 << index
+			log.blockStart = size
+			log.open = wire.BeginBlock(log.open, stamp)
+		}
+		log.open = event.Append(log.open, stamp)
+		s.capturedBytes += len(log.open) - size
+	}
+}
+
+// GetCapturedBytes returns the size of the incomplete blocks. It is equal on all replicas.
+func (s *Set) GetCapturedBytes() int { return s.capturedBytes }
+
+// EndBlocks completes the blocks of the owner's stamp, which must rise before the next Capture.
+func (s *Set) EndBlocks() {
+	s.capturedBytes = 0
+	for ; s.activeMask != 0; s.activeMask &= s.activeMask - 1 {
+		log := s.logs[bits.TrailingZeros32(s.activeMask)]
+		wire.EndBlock(log.open[log.blockStart:])
+		// A block as large as this one must still fit, or the append would copy the whole chunk.
+		isFull := len(log.open) >= chunkSize/2 && 2*len(log.open)-log.blockStart > cap(log.open)
+		if isFull || len(log.open) >= chunkSize {
+			s.sealChunk(log)
+			log.open = make([]byte, 0, chunkSize+chunkSlack)
+		}
+	}
+}
+
+func (s *Set) sealChunk(log *eventLog) {
+	chunk := Chunk{Blocks: log.open, Watermark: s.owner.GetWatermark(keyspace.PrefixSpan(log.Prefix))}
+	chunk.Stamp, chunk.LogTime = s.owner.GetProgress()
+	log.sealed = append(log.sealed, chunk)
+	log.sealedBytes += cap(chunk.Blocks)
+	log.open = nil
+	for log.sealedBytes > maxLogBytes && len(log.sealed) > 1 {
+		log.evictChunk()
+	}
+	for s.GetSize() > s.memoryBudget {
+		largest := slices.MaxFunc(s.logs, func(a, b *eventLog) int { return a.sealedBytes - b.sealedBytes })
+		if len(largest.sealed) == 0 || largest == log && len(log.sealed) == 1 { // No reader has seen the new chunk.
+			break
+		}
+		largest.evictChunk()
+	}
+}
+
+// evictChunk drops the oldest chunk from memory.
+func (l *eventLog) evictChunk() {
+	l.floor = l.sealed[0].Stamp
+	l.sealedBytes -= cap(l.sealed[0].Blocks)
+	l.sealed[0] = Chunk{}
+	l.sealed = l.sealed[1:]
+}
+
+// GetSize returns the memory of the blocks.
+func (s *Set) GetSize() (size int) {
+	for _, log := range s.logs {
+		size += log.sealedBytes + cap(log.open)
+	}
+	return size
+}

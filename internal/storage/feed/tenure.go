@@ -1,0 +1,117 @@
+package feed
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
+)
+
+// part is the keys of a requested piece that have one tenure at its position, or none.
+type part struct {
+	span keyspace.Span
+	// These have the meanings of the fields of [pb.FeedPiece].
+	position, watermark wire.Stamp
+	time                int64
+	group               keyspace.GroupID
+	isFormerOwner       bool
+
+	// wasSentBack is the IsFormerOwner of the request.
+	wasSentBack bool
+
+	// isServed is set if position is in a tenure of the group. That lasts until end.
+	isServed bool
+	end      wire.Stamp
+	// release has ended the tenure. If it is nil, bound applies instead.
+	release *Move
+	bound   Bound
+	// isExpired is set if the group may have dropped a block or a move after position.
+	isExpired bool
+}
+
+// appendParts divides piece at the bounds of later moves and of the span states, and appends the parts in key order.
+func (v *View) appendParts(parts []*part, piece *pb.FeedPiece, bound Bound) []*part {
+	span := piece.GetSpan().Decode()
+	var moves []*Move
+	cuts := [][]byte{span.Start}
+	laterMoves := v.history.listMovesAfter(v.getPosition(piece))
+	for index := range laterMoves {
+		if move := &laterMoves[index]; move.Span.Overlaps(span) {
+			moves = append(moves, move)
+			cuts = append(cuts, move.Span.Start, move.Span.End)
+		}
+	}
+	wasAcquired := false
+	for _, spanState := range v.ownership.FindOverlapping(span) {
+		if !wasAcquired || !spanState.IsAcquired() {
+			cuts = append(cuts, spanState.Start)
+		}
+		wasAcquired = spanState.IsAcquired()
+	}
+	cuts = slices.DeleteFunc(cuts, func(cut []byte) bool { return !span.Contains(cut) })
+	slices.SortFunc(cuts, bytes.Compare)
+	cuts = append(slices.CompactFunc(cuts, bytes.Equal), span.End)
+	for index := range len(cuts) - 1 {
+		p := &part{
+			span:      keyspace.Span{Start: cuts[index], End: cuts[index+1]},
+			position:  wire.Stamp(piece.GetPosition()),
+			watermark: wire.Stamp(piece.GetWatermark()),
+			time:      piece.GetTimeMs(),
+			group:     v.ownership.Group(),
+			bound:     bound,
+
+			wasSentBack: piece.GetIsFormerOwner(),
+		}
+		v.findTenure(p, moves)
+		parts = append(parts, p)
+	}
+	return parts
+}
+
+// findTenure completes p from moves, which are all that follow its position and overlap it.
+func (v *View) findTenure(p *part, moves []*Move) {
+	for _, move := range moves {
+		switch {
+		case !move.Span.Contains(p.span.Start):
+		case !move.IsAcquire:
+			p.release = move
+			v.servePart(p, move.Stamp)
+			return
+		case p.position < move.Boundary:
+			p.group = move.Peer
+			p.isFormerOwner = true
+			p.isExpired = p.position < v.history.horizon
+			return
+		default:
+			// No group has an event of p between the Release and the Acquire, so the log need not reach back that far.
+			p.position = move.Stamp
+		}
+	}
+	spanState := v.ownership.Find(p.span.Start)
+	if spanState.IsAcquired() {
+		if p.position == 0 {
+			p.position = v.stamp
+		}
+		v.servePart(p, openEnd)
+		return
+	}
+	// A Release that preceded the feed is forgotten. The reader would alternate between this group and its target.
+	isBeforeFeed := p.wasSentBack && p.position < v.floor
+	p.isExpired = p.position != 0 && (p.position < v.history.horizon || isBeforeFeed)
+	switch {
+	case spanState.Phase == ownership.Prepared: // The reader waits here for the Acquire.
+	case spanState.Group != v.ownership.Group():
+		p.group = spanState.Group
+	default:
+		p.group = 0
+	}
+}
+
+func (v *View) servePart(p *part, end wire.Stamp) {
+	p.isServed = true
+	p.end = end
+	p.isExpired = p.position < max(v.floor, v.history.horizon)
+}

@@ -1,0 +1,160 @@
+package store
+
+import (
+	"errors"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/storage/feed"
+	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine"
+	"github.com/hollowbrook/hollowbrook/internal/storage/transactions"
+)
+
+const (
+	// feedBudgetDivisor gives the part of the memory budget that the blocks of all feeds may take.
+	feedBudgetDivisor = 8
+	// maxBlockBytes is the size of an entry's events from which its next operation gets another stamp. A reader takes
+	// whole blocks, and short operations can have large effects. The bound is part of the log format.
+	maxBlockBytes = 1 << 20
+)
+
+// ErrUnknownFeed reports a feed that is newer than the replica's settings.
+var ErrUnknownFeed = errors.New("the replica has not applied the creation of the feed")
+
+// feedOwner is the store as a [feed.Owner]. The caller holds the mutex.
+type feedOwner struct{ *Store }
+
+func (s feedOwner) GetProgress() (wire.Stamp, int64) { return s.state.stamp, s.state.logTime }
+
+func (s feedOwner) GetWatermark(span keyspace.Span) wire.Stamp {
+	return s.state.getFeedBound(span).Watermark
+}
+
+// getFeedBound returns the bound of the keys of span that the group owns.
+func (s *state) getFeedBound(span keyspace.Span) feed.Bound {
+	bound := feed.Bound{Watermark: s.stamp, Time: s.logTime}
+	s.transactions.VisitWriteIntents(span, func(intent *transactions.Intent) {
+		isEarlier := intent.PrepareStamp < bound.Watermark || intent.PrepareTime < bound.Time
+		if isEarlier && s.ownership.Find(intent.Key).IsAcquired() {
+			bound.Watermark = min(bound.Watermark, intent.PrepareStamp)
+			bound.Time = min(bound.Time, intent.PrepareTime)
+		}
+	})
+	return bound
+}
+
+// resetFeeds makes all feeds start at the current stamp. The caller holds the mutex.
+func (s *Store) resetFeeds() {
+	s.feeds = feed.NewSet(feedOwner{s}, int(s.config.MemoryBudget/feedBudgetDivisor))
+	s.feeds.Configure(s.state.settings.Feeds)
+}
+
+// captureWrite records a write of userKey in its feeds.
+func (a *applier) captureWrite(userKey []byte, record *engine.Record) {
+	selected := a.store.feeds.Select(userKey)
+	if selected == 0 {
+		return
+	}
+	s := &a.store.state
+	event := wire.Event{Stamp: s.stamp, IsDelete: !record.Present || record.IsExpired(s.logTime)}
+	if a.commitStamp != 0 {
+		event.Stamp = a.commitStamp
+	}
+	event.Key = userKey
+	if !event.IsDelete {
+		event.Record = newExportedRecord(userKey, record)
+	}
+	a.store.feeds.Capture(selected, &event, s.stamp)
+}
+
+// storeFinishedWrite stores record, the effect of intent, whose event gets commitStamp. Only a coordinator that has
+// begun before the first feed lacks that. The event then has the entry's stamp, which no watermark has passed either.
+func (t *transactionApplier) storeFinishedWrite(
+	intent *transactions.Intent, record *engine.Record, commitStamp wire.Stamp,
+) {
+	if commitStamp > intent.PrepareStamp {
+		t.commitStamp = min(commitStamp, t.store.state.stamp)
+	}
+	t.storeWrite(intent.Key, record)
+	t.commitStamp = 0
+}
+
+// splitLargeBlocks runs between the operations of an entry.
+func (a *applier) splitLargeBlocks() {
+	if a.store.feeds.GetCapturedBytes() >= maxBlockBytes {
+		a.store.feeds.EndBlocks()
+		a.store.state.stamp++
+	}
+}
+
+// endFeedEntry follows each entry. previous is the settings before it.
+func (s *Store) endFeedEntry(previous *Settings) {
+	s.feeds.EndBlocks()
+	if state := &s.state; state.settings != previous {
+		if state.stamp == 0 && len(state.settings.Feeds) > 0 { // The settings have also raised the cluster version.
+			state.advanceStamp(0)
+		}
+		s.feeds.Configure(state.settings.Feeds)
+		state.history.Trim(state.settings.Feeds, state.ownership, state.logTime)
+	}
+}
+
+// recordMove adds effect to the history, if it moves its span. next is the ownership after it. releaseStamp is that of
+// the release record of an Acquire.
+func (s *state) recordMove(effect *ownership.Effect, next *ownership.State, releaseStamp wire.Stamp) {
+	if next == s.ownership || !s.settings.Enables(version.Feeds) {
+		return
+	}
+	move := feed.Move{Span: effect.Span, Stamp: s.stamp, LogTime: s.logTime}
+	switch route := next.Find(effect.Span.Start).Route; effect.Action {
+	case ownership.ActionRelease:
+		move.Peer = route.Group
+		move.Boundary = s.stamp
+		move.Watermark = s.getFeedBound(effect.Span).Watermark
+		s.history.Add(move)
+	case ownership.ActionAcquire:
+		move.IsAcquire = true
+		move.Peer = route.SourceGroup
+		move.Boundary = releaseStamp
+		s.history.Add(move)
+	case ownership.ActionDelete:
+	default:
+		return
+	}
+	s.history.Trim(s.settings.Feeds, next, s.logTime)
+}
+
+// ReadChanges answers a request for the disjoint, ordered pieces of a feed from the applied state. It is safe for
+// concurrent use.
+func (s *Store) ReadChanges(feedID uint64, pieces []*pb.FeedPiece) (*pb.ReadChangesResponse, error) {
+	s.mutex.RLock()
+	err := s.engine.Err()
+	isKnown := feedID <= s.state.settings.Revision
+	view := s.feeds.OpenView(feedID, pieces, feed.State{
+		Ownership: s.state.ownership,
+		History:   s.state.history,
+		GetBound:  s.state.getFeedBound,
+	})
+	s.mutex.RUnlock()
+	switch {
+	case err != nil:
+		return nil, err
+	case view != nil:
+		return view.Read()
+	case isKnown:
+		return &pb.ReadChangesResponse{ExpiryReason: "its feed was removed, or has restarted after a forced recovery"}, nil
+	default:
+		return nil, ErrUnknownFeed
+	}
+}
+
+// EncodeStampFloor returns a log entry that only makes the stamp exceed floor. It needs [version.Stamps].
+func EncodeStampFloor(floor wire.Stamp) []byte {
+	var builder EntryBuilder
+	builder.ReserveStampFloor()
+	builder.RaiseStampFloor(floor)
+	return builder.GetEntry()
+}
