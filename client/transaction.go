@@ -78,8 +78,8 @@ func Persist(key string, options ...Option) Operation {
 // If a condition or a bound does not hold, the error is an [*OperationError] that names one such operation.
 // Conflicts with other transactions are retried until the deadline.
 //
-// The options are [WithIdempotencyKey] and [WithFirstAttempt]. With them, list the most contended key first,
-// because keys outside the first key's group are locked for a moment. Without them the client selects that group.
+// The options are [WithIdempotencyKey] and [WithFirstAttempt]. A repeat must list the same operations in the
+// same order.
 // An idempotency key makes any transaction a write, because its result is stored.
 func (c *Client) Transact(ctx context.Context, operations []Operation, options ...Option) ([]Result, error) {
 	return c.TransactAsync(ctx, operations, options...).Wait()

@@ -96,20 +96,25 @@ def start_cluster(options, kind):
             cluster.run_command("cluster", "stop", check=False)
 
 
-def measure_kind(options, name):
-    kind = KINDS[name]
+def measure_peak(options, kind):
+    """Returns the peak and its description."""
     ramp = [["0s", 0], [f"{RAMP_SECONDS}s", kind.ramp_rate * options.ramp_scale]]
     with start_cluster(options, kind) as cluster:
         seconds = cluster.play_load(kind, RAMP_SECONDS, ramp)[0]["seconds"]
     is_clean = [second["failed"] == 0 and second["p99_ms"] <= MAX_PEAK_P99_MS for second in seconds]
     peak = max((second["succeeded"] for second, clean in zip(seconds, is_clean) if clean), default=0)
-    summary = f"{name}: peak {peak}/s"
-    if is_clean[-1]:
-        summary += " or more"
     if options.verbose:
         print("  ramp:", [(second["succeeded"], round(second["p99_ms"])) for second in seconds])
+    best = max(second["succeeded"] for second in seconds)
+    return peak, f"peak {peak}/s{' or more' if is_clean[-1] else ''}, best second {best}"
+
+
+def measure_kind(options, name):
+    kind = KINDS[name]
+    peak, summary = (options.peak, f"given peak {options.peak}/s") if options.peak else measure_peak(options, kind)
+    summary = f"{name}: {summary}"
     if options.peak_only or peak == 0:
-        return f"{summary}; best second {max(second['succeeded'] for second in seconds)}"
+        return summary
 
     burst = [
         [f"{BURST_START_SECOND}s", peak / 2], [f"{BURST_START_SECOND}001ms", 3 * peak],
@@ -137,6 +142,7 @@ def main():
     parser.add_argument("--node-cpus", default="0", help="the CPUs of the storage nodes, one for each in turn")
     parser.add_argument("--ramp-scale", type=float, default=1, help="multiplies the end of the ramp, which suits one CPU")
     parser.add_argument("--flags", default="", help='further flags of "workload run"')
+    parser.add_argument("--peak", type=int, help="take this rate as the peak, instead of a ramp")
     parser.add_argument("--peak-only", action="store_true")
     parser.add_argument("--verbose", action="store_true", help="print the successes and the p99 of each second")
     options = parser.parse_args()

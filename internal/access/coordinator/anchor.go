@@ -1,23 +1,36 @@
 package coordinator
 
 import (
+	"bytes"
+	"cmp"
 	"sync/atomic"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 )
 
-// maxConflictCount is the count at which all hot keys are equal, so that their transactions agree on an anchor. It is
-// also the mask of the count in an entry.
-const maxConflictCount = 1<<5 - 1
+const (
+	// maxConflictCount is the count from which a key is hot. It is also the mask of the count in an entry.
+	maxConflictCount = 1<<5 - 1
+	// preferenceDuration is how long the advice of an anchor holds. A group repeats it while it is needed.
+	preferenceDuration  = time.Second
+	contendedEntryCount = 1024
+)
 
 // contendedKeys counts the conflicts of keys. It is a direct-mapped table, and safe for concurrent use.
 // An entry is the high bits of a key's hash and its count. A wrong or stale one only changes which keys are locked.
-type contendedKeys struct{ entries [1024]atomic.Uint64 }
+type contendedKeys struct {
+	entries [contendedEntryCount]atomic.Uint64
+	// preferenceEndTimes has, for each entry, the monotonic time until which its key is preferred as the anchor.
+	preferenceEndTimes [contendedEntryCount]atomic.Int64
+}
+
+func getEntryIndex(key []byte) uint64 { return xxhash.Sum64(key) % contendedEntryCount }
 
 // findEntry returns the entry that key may have, and the value of that entry with a count of 0.
 func (c *contendedKeys) findEntry(key []byte) (entry *atomic.Uint64, tag uint64) {
 	hash := xxhash.Sum64(key)
-	return &c.entries[hash%uint64(len(c.entries))], hash &^ maxConflictCount
+	return &c.entries[hash%contendedEntryCount], hash &^ maxConflictCount
 }
 
 // add counts a conflict. Another key's entry only loses one, so rare conflicts displace no hot key.
@@ -39,6 +52,36 @@ func (c *contendedKeys) countConflicts(key []byte) int {
 		return int(value & maxConflictCount)
 	}
 	return 0
+}
+
+func (c *contendedKeys) isHot(key []byte) bool { return c.countConflicts(key) == maxConflictCount }
+
+func (c *contendedKeys) markHot(key []byte) {
+	entry, tag := c.findEntry(key)
+	entry.Store(tag | maxConflictCount)
+}
+
+func (c *contendedKeys) preferAnchor(key []byte, now time.Duration) {
+	c.markHot(key)
+	c.preferenceEndTimes[getEntryIndex(key)].Store(int64(now + preferenceDuration))
+}
+
+// selectHotAnchor returns a step of the hot key that a group has last advised, or else of the lowest, or nil. So
+// transactions agree on an anchor, whatever their coordinators and the order of their keys.
+func (c *contendedKeys) selectHotAnchor(steps []step, now time.Duration) (anchor *step) {
+	var anchorEndTime int64
+	for index := range steps {
+		candidate := &steps[index]
+		if !c.isHot(candidate.key) {
+			continue
+		}
+		endTime := max(c.preferenceEndTimes[getEntryIndex(candidate.key)].Load(), int64(now))
+		if anchor == nil || cmp.Or(cmp.Compare(endTime, anchorEndTime), bytes.Compare(anchor.key, candidate.key)) > 0 {
+			anchor = candidate
+			anchorEndTime = endTime
+		}
+	}
+	return anchor
 }
 
 // selectAnchor returns the first step of the group that is best left unlocked: the one with the most contended key, and

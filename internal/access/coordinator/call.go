@@ -50,6 +50,8 @@ type callState struct {
 	// encodedSteps is the end of encoded.
 	encodedSteps []byte
 	isReadOnly   bool
+	// defersRecord is set if the current attempt has a pending record, so that its commit has no idempotency key.
+	defersRecord bool
 	// loadWeight is the number of transactions that the current operations count as; see [gate].
 	loadWeight int
 	// resolveTime is 0, or [wire.Options.ResolveTime] of the prepares of the current attempt.
@@ -236,12 +238,19 @@ func (c *call) newOperation(opcode wire.Opcode, key, value []byte, limit uint32)
 	if opcode != wire.OpCommit {
 		return &c.operation
 	}
-	c.operation.IdempotencyKey = c.idempotencyKey
 	c.operation.TimeBounds = c.timeBounds
-	if c.firstAttempt.Age != 0 {
-		c.firstAttempt.CopyTo(&c.operation.Options, c.coordinator.config.Platform.Monotonic()-c.submitTime)
+	if !c.defersRecord {
+		c.setIdempotencyKey(&c.operation.Options)
 	}
 	return &c.operation
+}
+
+// setIdempotencyKey also sets the first attempt.
+func (c *call) setIdempotencyKey(options *wire.Options) {
+	options.IdempotencyKey = c.idempotencyKey
+	if c.firstAttempt.Age != 0 {
+		c.firstAttempt.CopyTo(options, c.coordinator.config.Platform.Monotonic()-c.submitTime)
+	}
 }
 
 // handleWholeResult receives the result of the operation that has all steps.

@@ -23,6 +23,8 @@ const (
 type lockedKey struct {
 	key     []byte
 	isWrite bool
+	// needsEffects is set if the intent may be lent, or has a pending record.
+	needsEffects bool
 }
 
 // cleanup releases the locks of one attempt, and then its commit record. It ends the attempt's part of
@@ -35,6 +37,7 @@ type cleanup struct {
 	// commitTime is 0 unless the attempt has committed. commitStamp accompanies it.
 	commitTime  int64
 	commitStamp wire.Stamp
+	effects     []byte
 	// remainingKeys have no finish yet.
 	remainingKeys []lockedKey
 	// bulk is nil unless the attempt is that of a bulk transaction, whose finishes need several windows.
@@ -57,10 +60,13 @@ func startCleanup(t *twoPhaseCommit, commitTime int64) {
 	// The anchor is copied, because it would keep all of the transaction's values in memory.
 	c := &cleanup{coordinator: t.coordinator, sender: t.sender, id: t.id, anchor: bytes.Clone(t.anchor)}
 	c.commitStamp = t.commitStamp
+	c.effects = t.effects
 	c.remainingKeys = make([]lockedKey, 0, len(t.prepares.votes))
 	for index, prepared := range t.prepares.votes {
 		if prepared.status == wire.StatusOK || errors.Is(prepared.err, dispatch.ErrUnknownOutcome) {
-			c.remainingKeys = append(c.remainingKeys, lockedKey{t.participants[index].key, t.participants[index].isWrite})
+			p := &t.participants[index]
+			locked := lockedKey{key: p.key, isWrite: p.isWrite, needsEffects: p.mayBorrow || p.hasPendingRecord}
+			c.remainingKeys = append(c.remainingKeys, locked)
 		}
 	}
 	c.start(commitTime)
@@ -90,6 +96,9 @@ func (c *cleanup) submitFinishes(count int) {
 		if c.remainingKeys[0].isWrite && c.commitTime != 0 {
 			body.CommitTime = c.commitTime
 			body.CommitStamp = c.commitStamp
+			if c.remainingKeys[0].needsEffects {
+				body.Effects = c.effects
+			}
 		}
 		c.awaitedCount.Add(1)
 		err := c.submit(wire.OpFinish, c.remainingKeys[0].key, &body, handleFinished)

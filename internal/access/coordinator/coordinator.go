@@ -142,6 +142,8 @@ type Coordinator struct {
 	pendingBytes  atomic.Int64
 	isClosed      atomic.Bool
 	contendedKeys contendedKeys
+	// hasHadAdvice is set once a group has shown that the cluster has version.Loans.
+	hasHadAdvice atomic.Bool
 	// changingKeys counts the changes that bulk reads have found.
 	changingKeys contendedKeys
 	// stalledRepeatCount counts the transactions that a [delayedLookup] has answered, and whose attempts have not ended.

@@ -23,13 +23,21 @@ type step struct {
 	// group is the ID of the key's group, or one of the constants below.
 	group      uint64
 	isPrepared bool
+	// isLent is set if the step is prepared, and still runs in the commit.
+	isLent bool
 }
 
 // participant is a key that is prepared, with all of its steps.
 type participant struct {
 	key, steps []byte
-	isWrite    bool
-	group      uint64
+	firstStep  *step
+	// isWrite is set if the finish stores anything.
+	isWrite bool
+	// wasHot is set if the coordinator knew the key as hot when it made the plan.
+	wasHot           bool
+	mayBorrow        bool
+	hasPendingRecord bool
+	group            uint64
 }
 
 // An engine that refuses a transaction names the groups. A group that does names neither itself nor the others.
@@ -64,6 +72,7 @@ func newPlan(steps []step, anchor *step) plan {
 	p := plan{steps: steps, anchor: anchor.key, anchorGroup: anchor.group}
 	for index := range steps {
 		steps[index].isPrepared = false
+		steps[index].isLent = false
 	}
 	for index := range steps {
 		if steps[index].group != anchor.group {
@@ -103,7 +112,7 @@ func (p *plan) addParticipant(first *step) {
 	if first.isPrepared {
 		return
 	}
-	added := participant{key: first.key, group: first.group}
+	added := participant{key: first.key, firstStep: first, group: first.group}
 	for index := range p.steps {
 		candidate := &p.steps[index]
 		if candidate.isPrepared || !bytes.Equal(candidate.key, first.key) {
@@ -120,10 +129,10 @@ func (p *plan) addParticipant(first *step) {
 	p.participants = append(p.participants, added)
 }
 
-// appendCommitSteps appends the steps that are not prepared.
+// appendCommitSteps appends the steps that no prepare has run.
 func (p *plan) appendCommitSteps(buffer []byte) []byte {
 	for index := range p.steps {
-		if !p.steps[index].isPrepared {
+		if !p.steps[index].isPrepared || p.steps[index].isLent {
 			buffer = append(buffer, p.steps[index].encoded...)
 		}
 	}

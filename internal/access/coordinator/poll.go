@@ -22,6 +22,8 @@ type poll struct {
 	valueSize     atomic.Int64
 	hasFailedVote atomic.Bool
 	handleVotes   func()
+	// setOptions, unless nil, completes the operation of the vote at an index.
+	setOptions func(index int, options *wire.Options)
 	// rewrittenSize is the size of the stored values that the prepares have copied into their intents.
 	rewrittenSize atomic.Uint64
 }
@@ -36,6 +38,8 @@ type vote struct {
 	// The part has run from sendTime to receiveTime, on the monotonic clock.
 	sendTime    time.Duration
 	receiveTime time.Duration
+	// advice accompanies wire.StatusConflict, or is 0.
+	advice wire.Advice
 	// timeEnd is the ExpiresAt of the operation's result.
 	timeEnd int64
 	// responseTime is the group's time after it has applied the operation, for a call that locks.
@@ -74,6 +78,9 @@ func (p *poll) submitParts(
 		key, body := getPart(index)
 		value = body.Append(slices.Grow(value[:0], maxHeaderSize+len(body.Anchor)+len(body.Steps)))
 		operation := c.newOperation(opcode, key, value, c.limit)
+		if p.setOptions != nil {
+			p.setOptions(index, &operation.Options)
+		}
 		p.votes[index].sendTime = now
 		p.awaitedCount.Add(1)
 		err := c.sender.Submit(operation, c.deadline, handleVote, uint64(index))
@@ -117,6 +124,9 @@ func (p *poll) handleVote(index uint64, result *wire.Result, err error) {
 		if p.valueSize.Add(size) > limit {
 			return
 		}
+	case result.Status == wire.StatusConflict:
+		received.advice = wire.Advice(result.Revision)
+		return
 	case !result.Status.IsStepFailure():
 		return
 	case p.hasFailedVote.Swap(true):

@@ -22,6 +22,7 @@ const minAttemptTime = 20 * time.Millisecond
 type twoPhaseCommit struct {
 	*call
 	plan
+	contention
 	// id is that of the current attempt.
 	id           wire.TransactionID
 	failureCount int
@@ -45,6 +46,7 @@ type twoPhaseCommit struct {
 // startTwoPhaseCommit continues c. With hasBegun, it does not wait at a gate.
 func startTwoPhaseCommit(c *call, steps []step, hasBegun bool) {
 	t := &twoPhaseCommit{call: c, plan: plan{steps: steps}, prepares: poll{call: c}}
+	t.prepares.setOptions = t.setPrepareOptions
 	t.ticket.skipsQueue = hasBegun
 	if c.replacesLocks() {
 		t.id = c.reservation.id
@@ -56,13 +58,8 @@ func startTwoPhaseCommit(c *call, steps []step, hasBegun bool) {
 
 // planAttempt selects the anchor of the next attempt, and passes that to its gates.
 func (t *twoPhaseCommit) planAttempt() {
-	anchor := &t.steps[0] // An idempotency record is under the anchor, so that must not depend on routes.
-	if !t.isIdempotent() && t.lock == nil && t.commitSender == nil && (t.reservation == nil || t.isReadOnly) {
-		anchor = t.coordinator.contendedKeys.selectAnchor(t.steps)
-	}
-	t.plan = newPlan(t.steps, anchor)
-	for index := 0; t.lock != nil && index < len(t.steps); index++ {
-		t.addParticipant(&t.steps[index])
+	if !t.planAroundHotKeys() {
+		t.planLocks()
 	}
 	t.ticket.holder = t
 	t.ticket.weight = 1
@@ -70,6 +67,18 @@ func (t *twoPhaseCommit) planAttempt() {
 	t.ticket.setGroups(t.steps)
 	now := t.coordinator.config.Platform.Monotonic()
 	t.coordinator.admit(&t.ticket, now, getLastStartTime(t.deadline, now))
+}
+
+// planLocks sets t.plan to one without loans and pending records.
+func (t *twoPhaseCommit) planLocks() {
+	anchor := &t.steps[0] // An idempotency record is under the first key.
+	if !t.isIdempotent() && t.lock == nil && t.commitSender == nil && (t.reservation == nil || t.isReadOnly) {
+		anchor = t.coordinator.contendedKeys.selectAnchor(t.steps)
+	}
+	t.plan = newPlan(t.steps, anchor)
+	for index := 0; t.lock != nil && index < len(t.steps); index++ {
+		t.addParticipant(&t.steps[index])
+	}
 }
 
 func (t *twoPhaseCommit) startAdmitted(loadWeight int) {
@@ -103,18 +112,34 @@ func (t *twoPhaseCommit) prepareAttempt() {
 
 // prepareParticipants prepares the participants that have no vote yet, in parallel.
 func (t *twoPhaseCommit) prepareParticipants() {
-	t.prepares.requestVotes(wire.OpPrepare, len(t.participants), func(index int) ([]byte, wire.Transaction) {
+	voteCount := len(t.participants)
+	holdsNoLock := t.lock != nil && voteCount == 1
+	if len(t.prepares.votes) == 0 && t.borrowsFirst() {
+		voteCount = 1
+		holdsNoLock = true
+	}
+	t.prepares.requestVotes(wire.OpPrepare, voteCount, func(index int) ([]byte, wire.Transaction) {
 		prepared := &t.participants[index]
-		holdsNoLock := t.lock != nil && len(t.participants) == 1
-		return prepared.key, wire.Transaction{ID: t.id, Anchor: t.anchor, HoldsNoLock: holdsNoLock, Steps: prepared.steps}
+		body := wire.Transaction{ID: t.id, Anchor: t.anchor, HoldsNoLock: holdsNoLock, Steps: prepared.steps}
+		if prepared.mayBorrow {
+			body.Loans = t.refusedLoans
+		}
+		if prepared.hasPendingRecord {
+			body.Fingerprint = t.fingerprint
+		}
+		return prepared.key, body
 	}, t.handleVotes)
 }
 
 func (t *twoPhaseCommit) handleVotes() {
+	found, hasObjection := t.prepares.findObjection()
+	if !hasObjection && len(t.prepares.votes) < len(t.participants) {
+		t.prepareParticipants()
+		return
+	}
 	if t.lock == nil { // Such a call waits for its keys, whatever the load.
 		t.prepares.recordLatencies(&t.ticket, prepareRound, func(index int) uint64 { return t.participants[index].group })
 	}
-	found, hasObjection := t.prepares.findObjection()
 	if found.err == nil && found.retryStatus == 0 { // A commit follows, which reads the record itself.
 		t.lookup.cancelReport()
 	}
@@ -132,15 +157,13 @@ func (t *twoPhaseCommit) handleVotes() {
 		t.commit()
 		return
 	}
-	for index := range t.prepares.votes {
-		if t.prepares.votes[index].status == wire.StatusConflict {
-			t.coordinator.contendedKeys.add(t.participants[index].key)
-		}
-	}
+	advice := t.learnFromConflicts()
 	t.endAttempt(0)
 	switch {
 	case found.retryStatus != 0:
-		t.retry(found.retryStatus)
+		t.retryAfterAdvice(found.retryStatus, advice)
+	case errors.Is(found.err, dispatch.ErrOutdatedGateway):
+		t.retryWithoutLoans()
 	case found.err != nil && t.isRewriteTooLarge:
 		t.reportNotApplied(errRewriteTooLarge)
 	default:
@@ -166,6 +189,8 @@ func (t *twoPhaseCommit) reportFailure(found objection) {
 		})
 		return
 	}
+	t.anchor = t.steps[0].key
+	t.defersRecord = false
 	body := wire.Transaction{Fingerprint: t.fingerprint, HasFailed: true}
 	if found.failed != nil {
 		body.PreparedResults = found.failed.getSteps()
@@ -185,13 +210,19 @@ func (t *twoPhaseCommit) commit() {
 	t.preparedResults = t.prepares.joinResults()
 	valueSize := t.prepares.valueSize.Load()
 	body := wire.Transaction{ID: t.id, Participants: t.encodeWrittenKeys(), Fingerprint: t.fingerprint}
+	t.collectLoans()
+	body.Loans = t.loans
+	body.KeepsResult = t.defersRecord
 	limit := t.limit
+	if t.keepsSmallResult() {
+		limit = min(limit, wire.MaxKeptResultSize)
+	}
 	if t.isIdempotent() {
 		body.PreparedResults = t.preparedResults
 	} else {
 		limit = max(limit-uint32(valueSize), 1) // 0 would be no limit.
 	}
-	capacity := maxHeaderSize + len(body.PreparedResults) + len(t.encodedSteps)
+	capacity := maxHeaderSize + len(body.Participants) + len(body.Loans) + len(body.PreparedResults) + len(t.encodedSteps)
 	value := t.appendCommitSteps(body.Append(make([]byte, 0, capacity)))
 	if len(value) > wire.MaxEncodedTransactionSize {
 		t.endAttempt(0)
@@ -224,10 +255,16 @@ func (t *twoPhaseCommit) handleCommitResult(_ uint64, result *wire.Result, err e
 	case errors.Is(err, dispatch.ErrResultExpired):
 		t.endAttempt(0)
 		t.retry(wire.StatusAborted)
+	case errors.Is(err, dispatch.ErrOutdatedGateway):
+		t.endAttempt(0)
+		t.retryWithoutLoans()
 	case err != nil:
 		t.endAttempt(0)
 		t.reportNotApplied(err)
 	case result.Status == wire.StatusConflict && !t.hasPassedTimeBounds(result), result.Status == wire.StatusAborted:
+		if result.Status == wire.StatusAborted {
+			t.refusedLoans = t.loans
+		}
 		t.endAttempt(0)
 		t.retry(result.Status)
 	case result.Status == wire.StatusNotOwned:
@@ -239,6 +276,13 @@ func (t *twoPhaseCommit) handleCommitResult(_ uint64, result *wire.Result, err e
 		t.prepareParticipants()
 	case result.Status == wire.StatusOK:
 		t.handleCommitted(result)
+	case result.Status == wire.StatusValueTooLarge && t.keepsSmallResult():
+		t.hasLargeResult = true
+		t.endAttempt(0)
+		t.planAttempt()
+	case result.Status.IsStepFailure() && t.defersRecord:
+		t.endAttempt(0)
+		t.reportFailure(objection{failed: &vote{status: result.Status, result: result.Value}})
 	case result.Status == wire.StatusValueTooLarge && !result.Found && !t.isIdempotent():
 		size, _ := binary.Uvarint(result.Value)
 		excess := objection{excessSize: int64(uint32(size)) + t.prepares.valueSize.Load()}
@@ -262,6 +306,7 @@ func (t *twoPhaseCommit) handleCommitted(result *wire.Result) {
 		t.abandonAttempt()
 	} else {
 		t.commitStamp = result.GetCommitStamp()
+		t.copyEffects(result)
 		t.endAttempt(commitTime)
 	}
 	if t.isIdempotent() {

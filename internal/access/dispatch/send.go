@@ -219,9 +219,7 @@ func (e *Engine) appendAttempt(g *group, c *call) {
 		if waitTime := e.now - c.submitTime; waitTime >= attemptAgeResolution {
 			encoded = wire.AddAttemptAge(encoded, waitTime)
 		}
-		if !version.FirstAttemptTime.IsEnabled(e.GetClusterVersion()) {
-			encoded = wire.RemoveFirstAttemptTime(encoded)
-		}
+		encoded = wire.RemoveUnsupportedOptions(encoded, e.GetClusterVersion())
 		sequence := c.sequence + uint64(index)
 		builder.operations = wire.AppendAttempt(builder.operations, encoded, flags, sequence, c.route.Generation)
 		flags |= wire.FlagChained

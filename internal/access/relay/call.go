@@ -70,19 +70,29 @@ func (c *call) decodeOperation(now time.Duration) (operation wire.Operation) {
 
 // appendOperation appends the result of decodeOperation, as l's gateway can decode it.
 func (c *call) appendOperation(buffer []byte, l *link, now time.Duration) []byte {
-	hasUnknownStamp := wire.Opcode(c.encoded[0]) == wire.OpFinish &&
-		!version.Stamps.IsEnabled(uint32(l.conn.Peer().Version))
-	if c.attemptAge == 0 && !c.mayHaveApplied && !hasUnknownStamp {
+	isOutdated := wire.BeginsWithTransaction(c.encoded) && !version.Loans.IsEnabled(l.getVersion())
+	if c.attemptAge == 0 && !c.mayHaveApplied && !isOutdated {
 		return append(buffer, c.encoded...)
 	}
 	operation := c.decodeOperation(now)
-	if !version.FirstAttemptTime.IsEnabled(uint32(l.conn.Peer().Version)) {
-		operation.FirstAttemptTime = 0
-	}
-	if hasUnknownStamp {
+	if operation.Opcode == wire.OpFinish && !version.Stamps.IsEnabled(l.getVersion()) {
 		operation.RemoveCommitStamp()
 	}
+	operation.RemoveUnsupportedOptions(l.getVersion())
 	return operation.Append(buffer)
+}
+
+func (l *link) getVersion() uint32 { return uint32(l.conn.Peer().Version) }
+
+// canCarry reports whether the gateway of l can decode the result of [call.appendOperation].
+func (l *link) canCarry(c *call) bool {
+	if !wire.BeginsWithTransaction(c.encoded) || version.Loans.IsEnabled(l.getVersion()) {
+		return true
+	}
+	var operation wire.Operation
+	_, _ = operation.Decode(c.encoded) // Submit has validated it.
+	operation.RemoveUnsupportedOptions(l.getVersion())
+	return !operation.UsesLoans()
 }
 
 // session is the unfinished calls of one session ID.

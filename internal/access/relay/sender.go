@@ -84,7 +84,7 @@ func (s *sender) addCall(submitted *call, now time.Duration) {
 	current := c.selector.current
 	switch {
 	case c.calls.count > 1:
-	case current != nil:
+	case current != nil && current.canCarry(submitted):
 		s.appendCall(current, submitted, now)
 		s.endFrame(current, now)
 		return
@@ -247,6 +247,8 @@ func (s *sender) flushQueue(queue *[]uint64, now time.Duration) bool {
 			return false
 		case pending.deadline <= now:
 			c.failCall(pending, dispatch.ErrTimeout)
+		case !current.canCarry(pending):
+			c.failCall(pending, dispatch.ErrOutdatedGateway)
 		default:
 			s.appendCall(current, pending, now)
 		}

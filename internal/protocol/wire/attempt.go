@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 )
 
 // operationHeaderSize covers the opcode, the flags and the option mask.
@@ -62,16 +63,27 @@ func AddAttemptAge(operation []byte, waitTime time.Duration) []byte {
 	return decoded.Append(nil)
 }
 
-// RemoveFirstAttemptTime returns a copy of a valid encoded operation without its FirstAttemptTime, for a receiver that
-// lacks version.FirstAttemptTime, or the operation itself if it has none.
-func RemoveFirstAttemptTime(operation []byte) []byte {
-	if !Flags(operation[1]).Has(flagExtended) {
+// RemoveUnsupportedOptions removes the options that a receiver with clusterVersion lacks, and can do without.
+func (o *Options) RemoveUnsupportedOptions(clusterVersion uint32) {
+	if !version.FirstAttemptTime.IsEnabled(clusterVersion) {
+		o.FirstAttemptTime = 0
+	}
+	if !version.Loans.IsEnabled(clusterVersion) {
+		o.MayLend = false
+		o.TakesAdvice = false
+	}
+}
+
+// RemoveUnsupportedOptions returns a valid encoded operation, or a copy after [Options.RemoveUnsupportedOptions].
+func RemoveUnsupportedOptions(operation []byte, clusterVersion uint32) []byte {
+	isSupported := version.FirstAttemptTime.IsEnabled(clusterVersion) && version.Loans.IsEnabled(clusterVersion)
+	if isSupported || !Flags(operation[1]).Has(flagExtended) {
 		return operation
 	}
 	var decoded Operation
-	if _, err := decoded.Decode(operation); err != nil || decoded.FirstAttemptTime == 0 {
+	if _, err := decoded.Decode(operation); err != nil {
 		return operation
 	}
-	decoded.FirstAttemptTime = 0
+	decoded.RemoveUnsupportedOptions(clusterVersion)
 	return decoded.Append(nil)
 }

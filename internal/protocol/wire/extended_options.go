@@ -15,8 +15,10 @@ const (
 	hasFence
 	hasFirstAttemptTime
 	hasExclusiveLock
+	hasMayLend
+	hasTakesAdvice
 
-	allExtendedOptions = hasExclusiveLock<<1 - 1
+	allExtendedOptions = hasTakesAdvice<<1 - 1
 )
 
 // GetMinClusterVersion returns the cluster version from which every replica can decode o, or 0 if all can. Below that
@@ -29,6 +31,8 @@ func (o *Operation) GetMinClusterVersion() uint32 {
 		return uint32(version.ExclusiveLocks)
 	case o.Opcode == OpFinish && o.GetTransaction().CommitStamp != 0:
 		return uint32(version.Stamps)
+	case o.MayLend || o.TakesAdvice || o.Opcode.IsTransactional() && o.UsesLoans():
+		return uint32(version.Loans)
 	case o.Fence.Job != 0:
 		return uint32(version.FencingTokens)
 	case o.Opcode == OpRun || o.hasReply():
@@ -52,7 +56,7 @@ func (o *Options) getExtendedMask() (mask uint64) {
 	if o.IsExclusive {
 		mask |= hasExclusiveLock
 	}
-	return mask
+	return mask | maskIf(o.MayLend, hasMayLend) | maskIf(o.TakesAdvice, hasTakesAdvice)
 }
 
 func (o *Options) appendExtendedOptions(buffer []byte, mask uint64) []byte {
@@ -72,6 +76,8 @@ func (o *Options) appendExtendedOptions(buffer []byte, mask uint64) []byte {
 func (o *Options) decodeExtendedOptions(reader *Reader) {
 	mask := reader.readMask(allExtendedOptions)
 	o.IsExclusive = mask&hasExclusiveLock != 0
+	o.MayLend = mask&hasMayLend != 0
+	o.TakesAdvice = mask&hasTakesAdvice != 0
 	if mask&hasAttemptAge != 0 {
 		o.AttemptAge = reader.Uint32()
 	}

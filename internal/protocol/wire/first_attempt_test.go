@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/stretchr/testify/require"
 )
 
@@ -17,6 +18,6 @@ func TestRemovalOfTheFirstAttemptTimeKeepsTheAge(t *testing.T) {
 	_, err := decoded.Decode(operation.Append(nil))
 	require.NoError(t, err)
 	require.Equal(t, operation.Options, decoded.Options)
-	require.Equal(t, expected, RemoveFirstAttemptTime(operation.Append(nil)))
-	require.Equal(t, expected, RemoveFirstAttemptTime(expected))
+	require.Equal(t, expected, RemoveUnsupportedOptions(operation.Append(nil), version.Cluster3))
+	require.Equal(t, expected, RemoveUnsupportedOptions(expected, version.Cluster3))
 }

@@ -102,6 +102,10 @@ type Options struct {
 	// IsExclusive is only for an OpPrepare of gets. Its lock then blocks every other operation, until an OpFinish, or a
 	// successful OpCommit or OpPrepare with its ID and a step on its key. It needs version.ExclusiveLocks.
 	IsExclusive bool
+	// MayLend lets an OpPrepare get a [Loan]. With TakesAdvice, its conflict has [Advice], and it also gets one where its
+	// lock would do harm. Both need version.Loans, and may be removed for a receiver that lacks it.
+	MayLend     bool
+	TakesAdvice bool
 	// FirstAttemptTime is 0, or accompanies AttemptAge: the start of the first attempt in Unix milliseconds, by the
 	// caller's clock. All attempts state the same one. Without a record, a group applies the write only if that time
 	// is later than those of all records that it has forgotten. It needs version.FirstAttemptTime.
@@ -194,6 +198,8 @@ func (o *Operation) Validate() error {
 			int64(o.Opcode))
 	case o.IsExclusive && (o.Opcode != OpPrepare || o.BulkSize != 0):
 		return newInvalidError("opcode %d has an exclusive lock, which needs a prepare without a bulk size", int64(o.Opcode))
+	case (o.MayLend || o.TakesAdvice) && o.Opcode != OpPrepare:
+		return newInvalidError("opcode %d asks for a loan or for advice, which needs a prepare", int64(o.Opcode))
 	case o.Opcode == OpScan && (o.Limit == 0 || o.Limit > MaxScanLimit):
 		return newInvalidError("scan limit %d is outside [1, %d]", int64(o.Limit), MaxScanLimit)
 	case properties.traits&traitTransactional != 0:

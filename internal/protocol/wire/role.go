@@ -9,7 +9,7 @@ func (o *Operation) NeedsWriteRole() bool {
 	transaction := o.GetTransaction()
 	isDecision := len(transaction.Participants) > 0 || transaction.CommitTime != 0 || len(transaction.Reply) > 0
 	changesTable := isDecision || (o.Opcode.IsCleanup() && o.Opcode != OpFinish)
-	return changesTable || o.IsExclusive || len(o.IdempotencyKey) > 0 || transaction.HasWriteStep()
+	return changesTable || o.IsExclusive || len(o.IdempotencyKey) > 0 || o.UsesLoans() || transaction.HasWriteStep()
 }
 
 // NeedsReadRoleMark reports whether a server that has received o from the read role must call MarkReadRole.

@@ -89,9 +89,11 @@ func (r *Reader) TransactionID() TransactionID { return TransactionID(r.SessionI
 //
 // # Idempotency
 //
-// The IdempotencyKey and the first attempt belong to the OpCommit. Its record is stored under the anchor, so the anchor
-// must depend on the steps alone, never on routes. Set Fingerprint and PreparedResults. A failed step of an OpPrepare
+// The IdempotencyKey and the first attempt belong to the OpCommit. Its record is stored under the anchor, which must
+// therefore be the key of the first step. Set Fingerprint and PreparedResults. A failed step of an OpPrepare
 // is not yet the outcome, because the first call may have caused it: send OpCommit with HasFailed, and report that.
+//
+// loan.go has the extensions for contended keys.
 type Transaction struct {
 	ID TransactionID
 	// Steps is a sequence of encoded [Operation] records: OpGet, OpPut, OpDelete, OpIncrement and OpExpire, with
@@ -121,6 +123,12 @@ type Transaction struct {
 	// Reply, unless it is empty, replaces [TransactionResult.Steps] in the result of a successful OpCommit. The commit
 	// is then deduplicated even if it only reads. See [Run].
 	Reply []byte
+	// Loans is a sequence of encoded [Loan] records. An OpCommit uses them, and an OpPrepare waits for their end.
+	Loans []byte
+	// KeepsResult makes an OpCommit add its result to its [Effects], for a pending record.
+	KeepsResult bool
+	// Effects is, for OpFinish, [TransactionResult.Effects] of the commit.
+	Effects []byte
 }
 
 // The optional fields of a transaction, in the order of their encoding. The steps follow them.
@@ -135,25 +143,29 @@ const (
 	transactionHasFailed
 	transactionHasCommitStamp
 	transactionHasReply
+	transactionHasLoans
+	transactionKeepsResult
+	transactionHasEffects
 
-	allTransactionFields = transactionHasReply<<1 - 1
+	allTransactionFields = transactionHasEffects<<1 - 1
 )
 
 // Append appends the encoded transaction to buffer. The steps come last, so a caller may leave Steps empty and
 // append them to the result.
 func (t *Transaction) Append(buffer []byte) []byte {
-	mask := uint64(bitIf(!t.ID.IsZero(), transactionHasID) | bitIf(len(t.Anchor) != 0, transactionHasAnchor) |
-		bitIf(len(t.Participants) != 0, transactionHasParticipants) |
-		bitIf(t.Fingerprint != 0, transactionHasFingerprint) |
-		bitIf(len(t.PreparedResults) != 0, transactionHasPreparedResults) |
-		bitIf(t.CommitTime != 0, transactionHasCommitTime) |
-		bitIf(t.HoldsNoLock, transactionHoldsNoLock) | bitIf(t.HasFailed, transactionHasFailed))
-	if t.CommitStamp != 0 {
-		mask |= transactionHasCommitStamp
-	}
-	if len(t.Reply) > 0 {
-		mask |= transactionHasReply
-	}
+	mask := maskIf(!t.ID.IsZero(), transactionHasID) |
+		maskIf(len(t.Anchor) != 0, transactionHasAnchor) |
+		maskIf(len(t.Participants) != 0, transactionHasParticipants) |
+		maskIf(t.Fingerprint != 0, transactionHasFingerprint) |
+		maskIf(len(t.PreparedResults) != 0, transactionHasPreparedResults) |
+		maskIf(t.CommitTime != 0, transactionHasCommitTime) |
+		maskIf(t.HoldsNoLock, transactionHoldsNoLock) |
+		maskIf(t.HasFailed, transactionHasFailed) |
+		maskIf(t.CommitStamp != 0, transactionHasCommitStamp) |
+		maskIf(len(t.Reply) != 0, transactionHasReply) |
+		maskIf(len(t.Loans) != 0, transactionHasLoans) |
+		maskIf(t.KeepsResult, transactionKeepsResult) |
+		maskIf(len(t.Effects) != 0, transactionHasEffects)
 	buffer = binary.AppendUvarint(buffer, mask)
 	if mask&transactionHasID != 0 {
 		buffer = t.ID.Append(buffer)
@@ -179,7 +191,20 @@ func (t *Transaction) Append(buffer []byte) []byte {
 	if mask&transactionHasReply != 0 {
 		buffer = AppendBytes(buffer, t.Reply)
 	}
+	if mask&transactionHasLoans != 0 {
+		buffer = AppendBytes(buffer, t.Loans)
+	}
+	if mask&transactionHasEffects != 0 {
+		buffer = AppendBytes(buffer, t.Effects)
+	}
 	return append(buffer, t.Steps...)
+}
+
+func maskIf(condition bool, bit uint64) uint64 {
+	if condition {
+		return bit
+	}
+	return 0
 }
 
 // Decode overwrites t with the transaction in encoded, which it aliases. It does not decode the steps:
@@ -213,6 +238,13 @@ func (t *Transaction) Decode(encoded []byte) error {
 	if mask&transactionHasReply != 0 {
 		t.Reply = reader.Bytes()
 		reader.failed = reader.failed || len(t.Reply) == 0
+	}
+	if mask&transactionHasLoans != 0 {
+		t.Loans = reader.Bytes()
+	}
+	t.KeepsResult = mask&transactionKeepsResult != 0
+	if mask&transactionHasEffects != 0 {
+		t.Effects = reader.Bytes()
 	}
 	t.Steps = reader.Rest()
 	return reader.Err()
@@ -285,21 +317,49 @@ type TransactionResult struct {
 	// set, it is the log time that an entry would have had instead.
 	// For an OpCommit it is at least [TimeBounds.Min].
 	Time int64
+	// Loan is empty, or the encoded [Loan] that an OpPrepare has instead of Steps.
+	Loan []byte
+	// Effects is empty, or the encoded [Effects] of a commit, for OpCommit without IsRepeat and for OpResolve.
+	Effects []byte
 	// Steps is a sequence of encoded [Result] records, each with the Sequence of its step. In a result of
 	// OpPrepare, and so in PreparedResults, an ExpiresAt may be relative: see [ResolveExpiry].
 	Steps []byte
 }
 
+// The bits of the first byte of a [TransactionResult].
+const (
+	resultIsRepeat = 1 << iota
+	resultHasLoan
+	resultHasEffects
+
+	allResultFields = resultHasEffects<<1 - 1
+)
+
 // Append appends the encoded result to buffer. The steps come last, as for [Transaction.Append].
 func (r *TransactionResult) Append(buffer []byte) []byte {
-	return append(binary.AppendVarint(append(buffer, bitIf(r.IsRepeat, 1)), r.Time), r.Steps...)
+	mask := bitIf(r.IsRepeat, resultIsRepeat) | bitIf(len(r.Loan) != 0, resultHasLoan) |
+		bitIf(len(r.Effects) != 0, resultHasEffects)
+	buffer = binary.AppendVarint(append(buffer, mask), r.Time)
+	if mask&resultHasLoan != 0 {
+		buffer = AppendBytes(buffer, r.Loan)
+	}
+	if mask&resultHasEffects != 0 {
+		buffer = AppendBytes(buffer, r.Effects)
+	}
+	return append(buffer, r.Steps...)
 }
 
 // Decode overwrites r with the result in encoded, which it aliases. It does not decode the steps.
 func (r *TransactionResult) Decode(encoded []byte) error {
 	reader := NewReader(encoded)
-	r.IsRepeat = reader.readMask(1) != 0
-	r.Time = reader.Varint()
+	mask := reader.readMask(allResultFields)
+	*r = TransactionResult{IsRepeat: mask&resultIsRepeat != 0, Time: reader.Varint()}
+	if mask&resultHasLoan != 0 {
+		r.Loan = reader.Bytes()
+	}
+	if mask&resultHasEffects != 0 {
+		r.Effects = reader.Bytes()
+	}
 	r.Steps = reader.Rest()
 	return reader.Err()
 }

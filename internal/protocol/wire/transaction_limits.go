@@ -18,7 +18,7 @@ func (o *Operation) validateTransaction() error {
 		return newInvalidError("a transaction has condition %d, which belongs to its steps", int64(o.Condition))
 	case transaction.ID.StartTime <= 0 && (needsID || !transaction.ID.IsZero()):
 		return newInvalidError("transaction ID has start time %d, expected a positive time", transaction.ID.StartTime)
-	case !o.Opcode.UsesTransactionRecord() && len(o.IdempotencyKey) > 0:
+	case !o.Opcode.UsesTransactionRecord() && o.Opcode != OpPrepare && len(o.IdempotencyKey) > 0:
 		return newInvalidError("opcode %d takes no idempotency key", int64(o.Opcode))
 	case hasSteps && !o.Opcode.HasSteps(), !hasSteps && o.Opcode == OpPrepare:
 		return newInvalidError("opcode %d has %d bytes of steps", int64(o.Opcode), int64(len(transaction.Steps)))
@@ -35,6 +35,11 @@ func (o *Operation) validateTransaction() error {
 	}
 	if o.Opcode == OpLookUpRecord || o.Flags.Has(FlagReadRole) {
 		if err := o.validateSharedEncoding(); err != nil {
+			return err
+		}
+	}
+	if o.UsesLoans() {
+		if err := o.validateLoans(&transaction); err != nil {
 			return err
 		}
 	}

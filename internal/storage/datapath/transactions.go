@@ -64,8 +64,10 @@ type lockWait struct {
 	// transaction has the fields that decide whether the operation may wait.
 	transaction wire.Transaction
 	isShared    bool
-	hasYielded  bool
-	isRead      bool
+	// mayBorrow is set for a prepare that may share its lock with the like, although it blocks reads.
+	mayBorrow  bool
+	hasYielded bool
+	isRead     bool
 	// passesSharedLocks is set unless the operation writes the key or is a prepare. If it waited for a lock that does
 	// not block it, the prepares behind its claim would do so too, whatever their age.
 	passesSharedLocks bool
@@ -100,10 +102,11 @@ func (s *Server) parkBehindLock(from *origin, chain *operationChain, key []byte)
 	queue.waiterCount++
 	s.stats.LockWaitCount += uint64(chain.count)
 	wait := &lockWait{queue: queue, opcode: chain.first.Opcode, isRead: !chain.needsLog(), number: s.stats.LockWaitCount}
-	if wait.opcode.IsTransactional() {
+	if wait.opcode.IsTransactional() && wait.opcode != wire.OpLookUpRecord {
 		transaction := chain.first.GetTransaction()
 		wait.transaction = wire.Transaction{ID: transaction.ID, HoldsNoLock: transaction.HoldsNoLock}
 		wait.isShared = wait.opcode == wire.OpPrepare && takesSharedLock(&chain.first, &transaction)
+		wait.mayBorrow = chain.first.MayLend
 		if wait.opcode != wire.OpPrepare {
 			wait.claim = s.addClaim(transaction, wait.number)
 		}
@@ -114,7 +117,7 @@ func (s *Server) parkBehindLock(from *origin, chain *operationChain, key []byte)
 }
 
 func takesSharedLock(prepare *wire.Operation, transaction *wire.Transaction) bool {
-	return !prepare.IsExclusive && !transaction.HasWriteStep()
+	return !prepare.IsExclusive && len(prepare.IdempotencyKey) == 0 && !transaction.HasWriteStep()
 }
 
 // queuePrepare keeps a new prepare from overtaking the operations that wait for its key. It reports whether it has
@@ -164,7 +167,7 @@ func (s *Server) hasLockWaitEnded(batch *parkedBatch, state *ownership.State, no
 		}
 		return mustYield
 	case s.writes.appliedNumber < queue.prepareEntry:
-		return wait.isShared && queue.sharedCheckCount == s.parked.checkCount
+		return (wait.isShared || wait.mayBorrow) && queue.sharedCheckCount == s.parked.checkCount
 	case wait.opcode != wire.OpPrepare:
 		return wait.claim == nil || s.hasClaimEnded(wait)
 	case now < queue.readDeadline:
@@ -201,7 +204,7 @@ func (s *Server) endLockWait(wait *lockWait, hasResumed bool, now time.Duration)
 		queue.readDeadline = now + parkTick
 	case wait.opcode == wire.OpPrepare:
 		queue.prepareEntry = s.writes.lastNumber
-		if wait.isShared {
+		if wait.isShared || wait.mayBorrow {
 			queue.sharedCheckCount = s.parked.checkCount
 		}
 	}

@@ -103,6 +103,7 @@ func (r *replica) collectTransactions(out metricWriter, lockWaitCount uint64) {
 		out.writeCounter("transaction_prepares_total", "Prepare operations that were applied, by their result.",
 			stats.Prepares[status], "status", status.String())
 	}
+	out.writeCounter("transaction_loans_total", "Prepares that have shared a hot key.", stats.LentPrepareCount)
 	const resolveHelp = "Questions about abandoned transactions that were answered."
 	out.writeCounter("transaction_resolves_total", resolveHelp, stats.ResolvedCommitCount, "outcome", "committed")
 	out.writeCounter("transaction_resolves_total", resolveHelp, stats.ResolvedAbortCount, "outcome", "aborted")

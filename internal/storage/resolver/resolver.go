@@ -102,7 +102,7 @@ func (r *Resolver) poll() {
 	overdueCount := r.resolveSecondaries(backlog.Intents)
 	backlog.Intents = slices.DeleteFunc(backlog.Intents, (*transactions.Intent).IsSecondary)
 	count := len(backlog.Intents) + len(backlog.Commits)
-	r.abandonedCount.Store(int64(count + overdueCount))
+	r.abandonedCount.Store(int64(count - countLoanCopies(backlog.Commits) + overdueCount))
 	attempted := r.attempted
 	r.attempted = nil
 	if count == 0 || !r.config.IsLeader() {
@@ -130,6 +130,16 @@ func (r *Resolver) poll() {
 			}
 		}
 	}
+}
+
+// countLoanCopies returns the records that no coordinator forgets.
+func countLoanCopies(records []*transactions.CommitRecord) (count int) {
+	for _, record := range records {
+		if record.IsLoanCopy() {
+			count++
+		}
+	}
+	return count
 }
 
 // isBeforeResolveTime reports whether the coordinator of intent has asked for more time. The upper bound also covers a
@@ -212,6 +222,7 @@ func (r *Resolver) resolveIntent(intent *transactions.Intent) {
 			return
 		}
 		body := wire.Transaction{ID: intent.ID, CommitTime: decision.Time, CommitStamp: result.GetCommitStamp()}
+		body.Effects = decision.Effects
 		finish := newOperation(wire.OpFinish, intent.Key, body)
 		if intent.HasReadRole {
 			finish.MarkReadRole() // Its anchor decides nothing about a writer's intent with the same ID.
@@ -226,7 +237,7 @@ func (r *Resolver) completeCommit(record *transactions.CommitRecord) {
 		return
 	}
 	keys := slices.Collect(wire.DecodeKeys(record.Participants))
-	body := wire.Transaction{ID: record.ID, CommitTime: record.Time, CommitStamp: record.Stamp}
+	body := wire.Transaction{ID: record.ID, CommitTime: record.Time, CommitStamp: record.Stamp, Effects: record.Effects}
 	r.finishKeys(keys[r.finishedCounts[record]:], body, func(remainingCount int) {
 		if remainingCount == 0 { // Without the record, a remaining intent would be discarded.
 			forget := newOperation(wire.OpForget, record.Anchor, wire.Transaction{ID: record.ID})

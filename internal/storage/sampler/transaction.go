@@ -1,6 +1,8 @@
 package sampler
 
 import (
+	"bytes"
+
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
@@ -33,8 +35,17 @@ func measureGoodput(operation *wire.Operation) (goodput float64) {
 		goodput++
 	}
 	var step wire.Operation
+	isLent := func(key []byte) bool {
+		for loan := range wire.DecodeLoans(transaction.Loans) {
+			if bytes.Equal(loan.Record.Key, key) {
+				return true
+			}
+		}
+		return false
+	}
 	for transaction.NextStep(&step) {
 		switch {
+		case isLent(step.Key): // It is a participant too.
 		case step.Opcode.IsWrite():
 			goodput++
 		case operation.Opcode == wire.OpMultiGet && step.Condition == wire.ConditionNone: // Not a second round.

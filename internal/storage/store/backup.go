@@ -27,7 +27,7 @@ func (s *Store) DescribePin(id PinID) (*pb.PinDescription, error) {
 		}
 		description.LogTimeMs = pinned.logTime
 		description.Revision = pinned.revision
-		describeTransactions(pinned.transactions, description)
+		pinned.describeTransactions(description)
 		pinned.idempotency.extendStalledMoves(pinned.logTime)
 		for _, spanState := range pinned.ownership.SpanStates() {
 			description.Spans = append(description.Spans, describeSpanState(spanState, pinned.idempotency.extensions)...)

@@ -183,6 +183,20 @@ func (a *applier) applyIdempotent() (isFinal bool, err error) {
 		a.appendStatus(wire.StatusRetentionExceeded)
 		return true, nil
 	}
+	if a.operation.Opcode.IsTransactional() && !a.current.Present {
+		if intent := a.store.state.transactions.FindPendingRecord(a.operation.Key, a.operation.IdempotencyKey); intent != nil {
+			return a.transactions.waitForPendingRecord(intent), nil
+		}
+	}
+	if a.operation.Opcode == wire.OpPrepare && !a.current.Present {
+		return a.transactions.runOperation()
+	}
+	if a.operation.Opcode == wire.OpPrepare {
+		conflict := wire.Result{Sequence: a.operation.Sequence, Status: wire.StatusConflict}
+		conflict.Revision = uint64(wire.AdviceRecorded)
+		a.transactions.appendFinalResult(&conflict)
+		return true, nil
+	}
 	if a.current.Present {
 		a.appendRecordedResult()
 		if hasResult && a.operation.IsRecordRenewal() {
@@ -272,17 +286,31 @@ func (a *applier) storeIdempotencyRecord(result []byte) {
 		return
 	}
 	attemptTime := s.getFirstAttemptTime(&a.operation.Operation)
-	expiresAt := getBucketExpiry(getRetentionStart(attemptTime, s.logTime), s.settings.IdempotencyRetention)
+	expiresAt := s.getRecordExpiry(attemptTime)
 	if attemptTime != 0 {
 		s.horizon.addRecord(expiresAt, attemptTime)
 	}
-	a.recordValue = append(a.recordValue[:0], hashedRecordTag)
-	a.recordValue = binary.LittleEndian.AppendUint64(a.recordValue, hashArguments(&a.operation.Operation))
-	a.recordValue = append(a.recordValue, result...)
-	if attemptTime > s.logTime {
-		a.recordValue = binary.AppendVarint(a.recordValue, attemptTime)
-	}
+	a.recordValue = appendRecordHeader(a.recordValue[:0], hashArguments(&a.operation.Operation))
+	a.recordValue = s.appendRecordEnd(append(a.recordValue, result...), attemptTime)
 	a.putRecordInBucket(expiresAt)
+}
+
+// getRecordExpiry returns that of an idempotency record which is stored now. attemptTime is its first attempt's, or 0.
+func (s *state) getRecordExpiry(attemptTime int64) int64 {
+	return getBucketExpiry(getRetentionStart(attemptTime, s.logTime), s.settings.IdempotencyRetention)
+}
+
+// appendRecordHeader appends what precedes the result in an idempotency record.
+func appendRecordHeader(value []byte, argumentHash uint64) []byte {
+	return binary.LittleEndian.AppendUint64(append(value, hashedRecordTag), argumentHash)
+}
+
+// appendRecordEnd appends what follows the result in an idempotency record that is stored now.
+func (s *state) appendRecordEnd(value []byte, attemptTime int64) []byte {
+	if attemptTime > s.logTime {
+		return binary.AppendVarint(value, attemptTime)
+	}
+	return value
 }
 
 // renewIdempotencyRecord restarts the retention of a.current, the record of a.operation. A renewal stands for a repeat

@@ -18,6 +18,13 @@ type transactionApplier struct {
 	anchorSpan *ownership.SpanState
 	dataKey    []byte
 	counters   TransactionCounters
+	// loans has those of a commit, with their current records. effects is encoded [wire.Effects].
+	loans       []wire.Loan
+	effects     []byte
+	loanBuffer  []byte
+	resultValue []byte
+	// pendingCommit stands for the commit of a pending record.
+	pendingCommit decodedOperation
 }
 
 // begin decodes t.operation, whose key the group has acquired.
@@ -35,7 +42,8 @@ func (t *transactionApplier) runOperation() (isFinal bool, err error) {
 	switch opcode := t.operation.Opcode; {
 	case opcode == wire.OpPrepare && !transactions.IsStartTimeAccepted(transaction.ID, s.logTime):
 		return t.refuse(wire.StatusAborted), nil
-	case opcode == wire.OpPrepare && (t.operation.Flags&wire.FlagYields != 0 || t.hasIntentOfOtherRole()):
+	case opcode == wire.OpPrepare && (t.operation.Flags&wire.FlagYields != 0 || t.hasIntentOfOtherRole()),
+		t.shouldBeAnchor():
 		return t.refuseConflict(false), nil
 	case opcode == wire.OpPrepare || transaction.ID.IsZero() || transaction.HasFailed:
 	case s.transactions.FindCommit(transaction.ID) != nil:
@@ -43,8 +51,17 @@ func (t *transactionApplier) runOperation() (isFinal bool, err error) {
 	case !s.transactions.MayCommit(transaction.ID, s.logTime):
 		return t.refuse(wire.StatusAborted), nil
 	}
+	if t.operation.MayLend {
+		if isLent, err := t.lendRecord(); isLent || err != nil {
+			return isLent, err
+		}
+	}
+	revision, canUseLoans := t.openLoans()
+	if !canUseLoans {
+		return t.refuse(wire.StatusAborted), nil
+	}
 	startReadBytes := t.readBytes
-	t.runner.Begin(&t.operation.Operation, t.getInstant(), s.revision)
+	t.runner.Begin(&t.operation.Operation, t.getInstant(), revision)
 	t.runner.ClusterVersion = s.settings.ClusterVersion
 	t.runner.AddPreparedResults(transaction)
 	blocker, err := t.runSteps()
@@ -75,12 +92,19 @@ func (t *transactionApplier) runOperation() (isFinal bool, err error) {
 	}
 	if result.Status == wire.StatusOK && len(transaction.Participants) > 0 && t.operation.Opcode == wire.OpCommit {
 		result.SetCommitStamp(s.stamp)
+		if len(t.effects) > 0 {
+			t.attachEffects(&result)
+		}
 	}
 	// Gets of what earlier steps have written read nothing, but their results can be a thousand times larger.
 	t.readBytes = max(t.readBytes, startReadBytes+len(result.Value))
+	t.appendFinalResult(&result)
+	return true, nil
+}
+
+func (t *transactionApplier) appendFinalResult(result *wire.Result) {
 	t.counters.add(t.operation.Opcode, result.Status)
 	t.responses.outcome.Results = result.Append(t.responses.outcome.Results)
-	return true, nil
 }
 
 // getInstant returns the time at which the steps of t.operation run. That of a commit follows its prepares, because
@@ -107,10 +131,9 @@ func (t *transactionApplier) refuseWithoutInstant() bool {
 	if !bounds.IsEmpty() || !isBounded {
 		return false
 	}
-	t.counters.add(wire.OpCommit, wire.StatusConflict)
 	result := wire.Result{Sequence: t.operation.Sequence, Status: wire.StatusConflict}
 	result.Value = (&wire.TransactionResult{Time: bounds.Min}).Append(nil)
-	t.responses.outcome.Results = result.Append(t.responses.outcome.Results)
+	t.appendFinalResult(&result)
 	return true
 }
 
@@ -125,16 +148,14 @@ func (t *transactionApplier) isBulkPrepare() bool {
 	return t.store.state.settings.Enables(version.BulkTransactions) && t.operation.BulkSize > 0
 }
 
-// refuseConflict is refuse for StatusConflict. It sets Found as [wire.Options.BulkSize] describes.
+// refuseConflict is refuse for StatusConflict, with advice. It sets Found as [wire.Options.BulkSize] describes.
 func (t *transactionApplier) refuseConflict(isFull bool) (isFinal bool) {
-	if !t.isBulkPrepare() {
-		return t.refuse(wire.StatusConflict)
+	result := wire.Result{Sequence: t.operation.Sequence, Status: wire.StatusConflict, Revision: uint64(t.getAdvice())}
+	if t.isBulkPrepare() {
+		holder := t.store.state.transactions.GetOldestIntent(t.operation.Key)
+		result.Found = isFull || holder != nil && holder.BulkSize > 0
 	}
-	holder := t.store.state.transactions.GetOldestIntent(t.operation.Key)
-	result := wire.Result{Sequence: t.operation.Sequence, Status: wire.StatusConflict}
-	result.Found = isFull || holder != nil && holder.BulkSize > 0
-	t.counters.add(wire.OpPrepare, result.Status)
-	t.responses.outcome.Results = result.Append(t.responses.outcome.Results)
+	t.appendFinalResult(&result)
 	return true
 }
 
@@ -145,6 +166,11 @@ func (t *transactionApplier) runSteps() (blocker *transactions.Intent, err error
 	t.operationCount += len(steps)
 	for index := 0; index < len(steps) && !t.runner.HasFailed(); index++ {
 		step := &steps[index]
+		if loan := t.findLoan(step.Key); loan != nil {
+			record := newStoredRecord(&loan.Record)
+			t.runner.RunStep(&step.Operation, t.runner.FindWrite(step.Key), &record)
+			continue
+		}
 		canRun, err := t.canRunStep(step)
 		if err != nil {
 			return nil, err
@@ -152,7 +178,8 @@ func (t *transactionApplier) runSteps() (blocker *transactions.Intent, err error
 		if !canRun {
 			return nil, t.refuseSteps(steps[index:])
 		}
-		blocker := s.transactions.FindBlocker(step.Key, step.Opcode.IsWrite() || t.operation.IsExclusive, s.logTime)
+		isExclusive := step.Opcode.IsWrite() || t.operation.IsExclusive || t.hasPendingRecord()
+		blocker := s.transactions.FindBlocker(step.Key, isExclusive, s.logTime)
 		if blocker != nil && !t.replacesLock(blocker) {
 			return blocker, nil
 		}
@@ -198,7 +225,7 @@ func (t *transactionApplier) refuseSteps(steps []decodedOperation) error {
 		if err != nil {
 			return err
 		}
-		if !canRun {
+		if !canRun && t.findLoan(steps[index].Key) == nil {
 			t.runner.RefuseStep(&steps[index].Operation)
 		}
 	}
@@ -234,24 +261,21 @@ func (t *transactionApplier) storeEffects() bool {
 	transaction := &t.transaction
 	t.observeRewrite(t.operation.Key, t.runner.GetRewrittenSize())
 	if t.operation.Opcode == wire.OpPrepare {
-		intent := t.runner.GetIntent(transaction, t.current.ExpiresAt)
-		if intent.IsWrite && s.stamp != 0 {
-			intent.PrepareStamp = s.stamp
-			intent.PrepareTime = s.logTime
-		}
-		if !s.transactions.AddIntent(intent) {
+		if !t.addIntent(t.runner.GetIntent(transaction, t.current.ExpiresAt)) {
 			return false
 		}
 		// The intent has its revision from now on. The lock keeps the key from getting a higher one first.
 		s.revision = t.runner.Revision
 		return true
 	}
+	t.encodeEffects()
 	record := transactions.CommitRecord{
 		ID:           transaction.ID,
 		Anchor:       t.operation.Key,
 		Participants: transaction.Participants,
 		Time:         t.getInstant(),
 		Stamp:        s.stamp,
+		Effects:      t.effects,
 	}
 	if len(record.Participants) > 0 && !s.transactions.AddCommit(record) {
 		return false
@@ -264,9 +288,51 @@ func (t *transactionApplier) storeEffects() bool {
 		}
 	}
 	for index := range t.runner.Writes {
-		t.storeWrite(t.runner.Writes[index].Key, &t.runner.Writes[index].Record)
+		write := &t.runner.Writes[index]
+		if loan := t.findLoan(write.Key); loan != nil {
+			loan.Record = newExportedRecord(write.Key, &write.Record)
+			s.transactions.StoreLoanCopy(record.Anchor, loan, record.Time)
+		} else {
+			t.storeWrite(write.Key, &write.Record)
+		}
 	}
 	return true
+}
+
+// hasPendingRecord reports whether t.operation is a prepare whose finish stores an idempotency record.
+func (t *transactionApplier) hasPendingRecord() bool {
+	return t.operation.Opcode == wire.OpPrepare && len(t.operation.IdempotencyKey) > 0
+}
+
+// addIntent completes and stores the intent of t.operation. It returns false if the table is full.
+func (t *transactionApplier) addIntent(intent transactions.Intent) bool {
+	s := &t.store.state
+	if t.hasPendingRecord() {
+		intent.Pending = transactions.PendingRecord{
+			IdempotencyKey:   t.operation.IdempotencyKey,
+			Fingerprint:      t.transaction.Fingerprint,
+			FirstAttemptTime: t.operation.FirstAttemptTime,
+		}
+	}
+	if (intent.IsWrite || intent.HasPendingRecord()) && s.stamp != 0 {
+		intent.PrepareStamp = s.stamp
+		intent.PrepareTime = s.logTime
+	}
+	return s.transactions.AddIntent(intent)
+}
+
+// commitIntent stores what intent, which has been removed, and the effects of its commit have for its key.
+func (t *transactionApplier) commitIntent(intent *transactions.Intent) {
+	effects := wire.DecodeEffects(t.transaction.Effects)
+	if intent.IsLent() {
+		t.finishLoan(intent, &effects)
+	} else if intent.IsWrite {
+		t.current = intent.GetCommittedRecord(t.transaction.CommitTime)
+		t.storeFinishedWrite(intent, &t.current, t.transaction.CommitStamp)
+	}
+	if intent.HasPendingRecord() {
+		t.storePendingRecord(intent, &effects)
+	}
 }
 
 func (t *transactionApplier) storeWrite(key []byte, record *engine.Record) {
@@ -288,12 +354,11 @@ func (t *transactionApplier) applyCleanup() {
 			break
 		}
 		s.transactions.RemoveIntent(t.operation.Key, transaction.ID)
-		if intent.IsWrite && transaction.CommitTime != 0 {
-			t.current = intent.GetCommittedRecord(transaction.CommitTime)
-			t.storeFinishedWrite(intent, &t.current, transaction.CommitStamp)
+		if transaction.CommitTime != 0 {
+			t.commitIntent(intent)
 		}
 	case wire.OpForget:
-		s.transactions.Forget(transaction.ID)
+		s.transactions.Forget(transaction.ID, s.logTime)
 	default:
 		operation := t.operation
 		isRenewal := operation.Opcode == wire.OpRenew
@@ -308,10 +373,12 @@ func (t *transactionApplier) applyCleanup() {
 			return
 		}
 		t.counters.addResolve(commitTime)
+		decision := wire.TransactionResult{Time: commitTime}
 		if record := s.transactions.FindCommit(transaction.ID); record != nil {
 			result.SetCommitStamp(record.Stamp)
+			decision.Effects = record.Effects
 		}
-		result.Value = (&wire.TransactionResult{Time: commitTime}).Append(nil)
+		result.Value = decision.Append(nil)
 	}
 	t.responses.outcome.Results = result.Append(t.responses.outcome.Results)
 }
@@ -375,5 +442,6 @@ func (t *transactionApplier) markAsRepeat(result *wire.Result) {
 		return
 	}
 	recorded.IsRepeat = true
+	recorded.Effects = nil
 	result.Value = recorded.Append(nil)
 }

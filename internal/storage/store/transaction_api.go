@@ -6,6 +6,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine"
 	"github.com/hollowbrook/hollowbrook/internal/storage/transactions"
 )
 
@@ -47,24 +48,43 @@ func (s *Store) ListBacklog(last transactions.Serial) (transactions.Backlog, tra
 	return table.ListBacklog(last, isAcquired), table.LastSerial()
 }
 
-// describeTransactions adds what a backup needs to decide the intents of table.
-func describeTransactions(table *transactions.Table, description *pb.PinDescription) {
-	for _, intent := range table.ListIntents(keyspace.Span{}) {
-		if !intent.IsWrite {
-			continue
+// describeTransactions adds what a backup needs to decide the intents of s.
+func (s *state) describeTransactions(description *pb.PinDescription) {
+	for _, intent := range s.transactions.ListIntents(keyspace.Span{}) {
+		describeRecord := func(record engine.Record) *pb.PinnedIntent {
+			return &pb.PinnedIntent{TransactionId: intent.ID.Append(nil), Record: appendExportedRecord(nil, intent.Key, &record)}
 		}
-		record := intent.Record
-		if !record.Present {
-			record = tombstone
+		switch {
+		case intent.IsLent():
+			description.Loans = append(description.Loans, describeRecord(engine.Record{Revision: intent.GetFinishedRevision()}))
+		case intent.IsWrite && intent.Record.Present:
+			description.Intents = append(description.Intents, describeRecord(intent.Record))
+		case intent.IsWrite:
+			description.Intents = append(description.Intents, describeRecord(tombstone))
 		}
-		description.Intents = append(description.Intents, &pb.PinnedIntent{
-			TransactionId: intent.ID.Append(nil), Record: appendExportedRecord(nil, intent.Key, &record),
+		if intent.HasPendingRecord() {
+			description.PendingRecords = append(description.PendingRecords, s.describePendingRecord(intent))
+		}
+	}
+	for _, commit := range s.transactions.ListCommits(keyspace.Span{}) {
+		description.Commits = append(description.Commits, &pb.PinnedCommit{
+			TransactionId: commit.ID.Append(nil),
+			LogTimeMs:     commit.Time,
+			Effects:       commit.Effects,
 		})
 	}
-	for _, commit := range table.ListCommits(keyspace.Span{}) {
-		description.Commits = append(description.Commits, &pb.PinnedCommit{
-			TransactionId: commit.ID.Append(nil), LogTimeMs: commit.Time,
-		})
+}
+
+// describePendingRecord returns the idempotency record that a finish of intent would store now, as [Store.ReadPin] would.
+func (s *state) describePendingRecord(intent *transactions.Intent) *pb.PinnedPendingRecord {
+	pending := &intent.Pending
+	record := engine.Record{Present: true, ExpiresAt: s.getRecordExpiry(pending.FirstAttemptTime)}
+	suffix := bucketKey(appendBucketSuffix(nil, pending.IdempotencyKey)).selectBucket(record.ExpiresAt)
+	record.Value = appendRecordHeader(wire.AppendBytes(nil, suffix), pending.Fingerprint)
+	return &pb.PinnedPendingRecord{
+		TransactionId: intent.ID.Append(nil),
+		Record:        appendExportedRecord(nil, intent.Key, &record),
+		ValueEnd:      s.appendRecordEnd(nil, pending.FirstAttemptTime),
 	}
 }
 
@@ -74,6 +94,8 @@ type TransactionCounters struct {
 	Commits, Prepares [wire.StatusCount]uint64
 	// These count the answers of resolves.
 	ResolvedCommitCount, ResolvedAbortCount uint64
+	// LentPrepareCount counts the prepares that have got a loan, and PendingRecordCount the pending records stored.
+	LentPrepareCount, PendingRecordCount uint64
 }
 
 func (c *TransactionCounters) add(opcode wire.Opcode, status wire.Status) {

@@ -20,8 +20,9 @@ const (
 	tagWatch
 	tagReadRoleWatch
 	tagGuardWatch
-	// tagExclusiveIntent exists from cluster version 4.
+	// The following exist from cluster version 4. The intent of a loan ends with that loan's state.
 	tagExclusiveIntent
+	tagLoanIntent
 )
 
 // These are added to the tag of an intent that ends with its BulkSize, and then with its ResolveTime. They exist from
@@ -31,6 +32,10 @@ const tagBulk, tagResolveTime = 0x40, 0x20
 // tagStamp is added to the tag of an intent that ends with its PrepareStamp and PrepareTime, and to that of a commit
 // record that ends with its Stamp. It exists from cluster version 4.
 const tagStamp = 0x80
+
+// tagEffects is added to the tag of an intent that continues with its pending record, and to that of a commit record
+// that continues with its Effects. It exists from cluster version 4.
+const tagEffects = 0x10
 
 // AppendSpan appends a table with the intents, commit records and watches of span, and all refused IDs. Equal
 // tables have equal encodings. The enclosing format carries the version.
@@ -73,11 +78,17 @@ func (r *CommitRecord) append(buffer []byte) []byte {
 	if r.Stamp != 0 {
 		tag |= tagStamp
 	}
+	if len(r.Effects) > 0 {
+		tag |= tagEffects
+	}
 	buffer = r.ID.Append(append(buffer, tag))
 	buffer = wire.AppendBytes(wire.AppendBytes(buffer, r.Anchor), r.Participants)
 	buffer = binary.AppendVarint(buffer, r.Time)
 	if r.Stamp != 0 {
 		buffer = binary.AppendUvarint(buffer, uint64(r.Stamp))
+	}
+	if len(r.Effects) > 0 {
+		buffer = wire.AppendBytes(buffer, r.Effects)
 	}
 	return buffer
 }
@@ -85,6 +96,8 @@ func (r *CommitRecord) append(buffer []byte) []byte {
 func (i *Intent) append(buffer []byte) []byte {
 	tag := byte(tagReadIntent)
 	switch {
+	case i.IsLent():
+		tag = tagLoanIntent
 	case i.IsWrite && i.Record.Present:
 		tag = tagPutIntent
 	case i.IsWrite:
@@ -103,6 +116,9 @@ func (i *Intent) append(buffer []byte) []byte {
 	if i.PrepareStamp != 0 {
 		tag |= tagStamp
 	}
+	if i.HasPendingRecord() {
+		tag |= tagEffects
+	}
 	buffer = i.ID.Append(append(buffer, tag))
 	buffer = wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(buffer, i.Key), i.Anchor), i.Record.Value)
 	buffer = binary.AppendUvarint(buffer, wire.PackRevision(i.Record.Revision, i.Record.Type))
@@ -115,6 +131,13 @@ func (i *Intent) append(buffer []byte) []byte {
 	}
 	if i.PrepareStamp != 0 {
 		buffer = binary.AppendVarint(binary.AppendUvarint(buffer, uint64(i.PrepareStamp)), i.PrepareTime)
+	}
+	if i.HasPendingRecord() {
+		buffer = binary.LittleEndian.AppendUint64(wire.AppendBytes(buffer, i.Pending.IdempotencyKey), i.Pending.Fingerprint)
+		buffer = binary.AppendVarint(buffer, i.Pending.FirstAttemptTime)
+	}
+	if i.IsLent() {
+		buffer = binary.AppendUvarint(i.loan.id.Append(buffer), i.loan.finishedRevision)
 	}
 	return buffer
 }
@@ -137,7 +160,8 @@ func (t *Table) decodeEntry(reader *wire.Reader) (isValid bool) {
 	tag := reader.Byte()
 	hasResolveTime := tag&tagResolveTime != 0
 	hasStamp := tag&tagStamp != 0
-	tag &^= tagResolveTime | tagStamp
+	hasEffects := tag&tagEffects != 0
+	tag &^= tagResolveTime | tagStamp | tagEffects
 	id := reader.TransactionID()
 	switch tag {
 	case tagAbort:
@@ -148,7 +172,10 @@ func (t *Table) decodeEntry(reader *wire.Reader) (isValid bool) {
 		if hasStamp {
 			record.Stamp = wire.Stamp(reader.Uvarint())
 		}
-		isValid = len(record.Anchor) <= wire.MaxKeySize && record.Time > 0
+		if hasEffects {
+			record.Effects = reader.Bytes()
+		}
+		isValid = len(record.Anchor) <= wire.MaxKeySize && record.Time > 0 && wire.ValidateEffects(record.Effects) == nil
 		t.insertCommit(record)
 	case tagWatch, tagReadRoleWatch, tagGuardWatch:
 		key := reader.Bytes()
@@ -157,12 +184,12 @@ func (t *Table) decodeEntry(reader *wire.Reader) (isValid bool) {
 			key: key, revision: id.Random, time: id.StartTime,
 			hasReadRole: tag == tagReadRoleWatch, isGuard: tag == tagGuardWatch,
 		})
-	case tagReadIntent, tagReadRoleIntent, tagPutIntent, tagDeleteIntent, tagExclusiveIntent,
+	case tagReadIntent, tagReadRoleIntent, tagPutIntent, tagDeleteIntent, tagExclusiveIntent, tagLoanIntent,
 		tagBulk | tagReadIntent, tagBulk | tagPutIntent, tagBulk | tagDeleteIntent:
 		isBulk := tag&tagBulk != 0
 		tag &^= tagBulk
 		intent := Intent{ID: id, Key: reader.Bytes(), Anchor: reader.Bytes(), HasReadRole: tag == tagReadRoleIntent}
-		intent.IsWrite = tag == tagPutIntent || tag == tagDeleteIntent
+		intent.IsWrite = tag == tagPutIntent || tag == tagDeleteIntent || tag == tagLoanIntent
 		intent.IsExclusive = tag == tagExclusiveIntent
 		intent.Record.Present = tag == tagPutIntent
 		intent.Record.Value = reader.Bytes()
@@ -178,9 +205,20 @@ func (t *Table) decodeEntry(reader *wire.Reader) (isValid bool) {
 			intent.PrepareStamp = wire.Stamp(reader.Uvarint())
 			intent.PrepareTime = reader.Varint()
 		}
+		if hasEffects {
+			intent.Pending = PendingRecord{
+				IdempotencyKey:   reader.Bytes(),
+				Fingerprint:      reader.Fixed64(),
+				FirstAttemptTime: reader.Varint(),
+			}
+		}
+		if tag == tagLoanIntent {
+			intent.loan = &loan{id: reader.TransactionID(), finishedRevision: reader.Uvarint()}
+		}
 		isWithinLimits := max(len(intent.Key), len(intent.Anchor)) <= wire.MaxKeySize &&
 			len(intent.Record.Value) <= wire.MaxValueSize && intent.BulkSize <= wire.MaxBulkSize
-		isValid = isWithinLimits && t.FindBlocker(intent.Key, intent.IsWrite || intent.IsExclusive, 0) == nil
+		blocker := t.FindBlocker(intent.Key, intent.excludesReaders(), 0)
+		isValid = isWithinLimits && (blocker == nil || intent.IsLent() && blocker.IsLentTo(intent.Anchor))
 		t.insertIntent(intent)
 	}
 	return isValid && id.StartTime > 0 && reader.Err() == nil

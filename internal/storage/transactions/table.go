@@ -61,12 +61,15 @@ type Intent struct {
 	// They are 0 without IsWrite, and before cluster version 4.
 	PrepareStamp wire.Stamp
 	PrepareTime  int64
+	Pending      PendingRecord
 
+	// loan is nil unless the key is lent. IsWrite is then set, and Record is empty.
+	loan   *loan
 	serial Serial
 }
 
 func (i *Intent) getSize() int {
-	return entryOverhead + len(i.Key) + len(i.Anchor) + len(i.Record.Value)
+	return entryOverhead + len(i.Key) + len(i.Anchor) + len(i.Record.Value) + len(i.Pending.IdempotencyKey)
 }
 
 // GetCommittedRecord returns the record of a write intent whose transaction has committed at commitTime.
@@ -79,8 +82,10 @@ func (i *Intent) GetCommittedRecord(commitTime int64) semantics.Record {
 // BlocksReads reports whether a read at logTime must wait. A write may already be acknowledged. A shared lock
 // blocks once its key is due, because a transaction that has seen the key may still commit.
 func (i *Intent) BlocksReads(logTime int64) bool {
-	return i.IsWrite || i.IsExclusive || i.Record.IsExpired(logTime)
+	return i.excludesReaders() || i.Record.IsExpired(logTime)
 }
+
+func (i *Intent) excludesReaders() bool { return i.IsWrite || i.IsExclusive || i.HasPendingRecord() }
 
 // CommitRecord shows that a transaction has committed, until all its intents are written. Its exported fields are
 // immutable.
@@ -92,17 +97,22 @@ type CommitRecord struct {
 	Time         int64
 	// Stamp is that of the commit's entry, or 0 before cluster version 4.
 	Stamp wire.Stamp
+	// Effects is [wire.TransactionResult.Effects].
+	Effects []byte
 
 	serial Serial
 }
 
-func (c *CommitRecord) getSize() int { return entryOverhead + len(c.Anchor) + len(c.Participants) }
+func (c *CommitRecord) getSize() int {
+	return entryOverhead + len(c.Anchor) + len(c.Participants) + len(c.Effects)
+}
 
 // Serial numbers the intents and commit records in the order in which one table has received or renewed them. It
 // gives their age without a clock, and is not replicated.
 type Serial uint64
 
-// lock is the intents of one key: one that is exclusive, or any number of reads, ordered by ID. It is never empty.
+// lock is the intents of one key, ordered by ID: one that is exclusive, any number of reads, or those of one loan. It is
+// never empty.
 type lock struct {
 	key     []byte
 	intents []*Intent
@@ -125,6 +135,9 @@ type Table struct {
 	locks        map[string]*lock
 	orderedLocks *btree.BTreeG[*lock]
 	commits      map[wire.TransactionID]*CommitRecord
+	// commitCounts has the number of commit records of each anchor, without the copies of loans.
+	commitCounts map[string]*int
+	copyBuffer   []byte
 	// aborts has IDs that must not commit. Neither may an ID that started at floor or earlier.
 	aborts *btree.BTreeG[wire.TransactionID]
 	floor  int64
@@ -148,6 +161,7 @@ func NewTable() *Table {
 		locks:        map[string]*lock{},
 		orderedLocks: btree.NewBTreeGOptions(func(a, b *lock) bool { return bytes.Compare(a.key, b.key) < 0 }, options),
 		commits:      map[wire.TransactionID]*CommitRecord{},
+		commitCounts: map[string]*int{},
 		bulk:         bulkQuota{usedBytes: map[reservationKey]int{}},
 		watches:      map[string]*watch{}, writeRoleWatches: newWatchQueue(), readRoleWatches: newWatchQueue(),
 		guardWatches: newWatchQueue(),
@@ -226,7 +240,7 @@ func (t *Table) RemoveExclusiveLock(key []byte, id wire.TransactionID) {
 }
 
 func (t *Table) insertIntent(intent Intent) {
-	cloneTogether(&intent.Key, &intent.Anchor, &intent.Record.Value)
+	cloneTogether(&intent.Key, &intent.Anchor, &intent.Record.Value, &intent.Pending.IdempotencyKey)
 	t.lastSerial++
 	intent.serial = t.lastSerial
 	t.lockMutex.Lock()
@@ -238,6 +252,9 @@ func (t *Table) insertIntent(intent Intent) {
 		t.orderedLocks.Set(l)
 	}
 	if index, found := l.findIntent(intent.ID); !found {
+		if intent.IsLent() {
+			l.shareLoan(&intent)
+		}
 		l.intents = slices.Insert(l.intents, index, &intent)
 		t.countIntent(&intent, 1)
 	}
@@ -291,7 +308,15 @@ func (t *Table) RemoveIntent(key []byte, id wire.TransactionID) *Intent {
 	intent := l.intents[index]
 	t.lockMutex.Lock()
 	defer t.lockMutex.Unlock()
-	l.intents = slices.Delete(l.intents, index, index+1)
+	if index == 0 { // The intents of a loan are many, and the oldest usually ends first.
+		l.intents[0] = nil
+		l.intents = l.intents[1:]
+	} else {
+		l.intents = slices.Delete(l.intents, index, index+1)
+	}
+	if intent.IsLent() {
+		delete(intent.loan.pendingRecords, string(intent.Pending.IdempotencyKey))
+	}
 	if len(l.intents) == 0 {
 		delete(t.locks, string(key))
 		t.orderedLocks.Delete(l)
@@ -335,8 +360,8 @@ func (t *Table) AddCommit(record CommitRecord) bool {
 }
 
 func (t *Table) insertCommit(record CommitRecord) {
-	t.Forget(record.ID)
-	cloneTogether(&record.Anchor, &record.Participants)
+	t.removeCommit(record.ID)
+	cloneTogether(&record.Anchor, &record.Participants, &record.Effects)
 	t.lastSerial++
 	record.serial = t.lastSerial
 	t.commits[record.ID] = &record
@@ -349,10 +374,12 @@ func (t *Table) countCommit(record *CommitRecord, sign int) {
 	if record.isBulk() {
 		t.bulkCommitBytes += sign * record.getSize()
 	}
+	if !record.IsLoanCopy() {
+		t.countAnchor(record.Anchor, sign)
+	}
 }
 
-// Forget removes the commit record of id, if there is one.
-func (t *Table) Forget(id wire.TransactionID) {
+func (t *Table) removeCommit(id wire.TransactionID) {
 	if record := t.commits[id]; record != nil {
 		delete(t.commits, id)
 		t.countCommit(record, -1)
@@ -367,17 +394,22 @@ func (t *Table) Resolve(id wire.TransactionID, logTime int64) (commitTime int64,
 	if record := t.commits[id]; record != nil {
 		return record.Time, true
 	}
+	return 0, t.abort(id, logTime)
+}
+
+// abort keeps id from committing, and reports whether the table has had the capacity for that.
+func (t *Table) abort(id wire.TransactionID, logTime int64) bool {
 	t.trimAborts(logTime)
 	maxCount := maxAbortCount / 2
 	if version.RetainedAborts.IsEnabled(t.ClusterVersion) {
 		maxCount = maxRecentAbortCount
 	}
 	if !t.canRaiseFloor(id, logTime) && t.aborts.Len() >= maxCount {
-		return 0, false
+		return false
 	}
 	t.aborts.Set(id)
 	t.trimAborts(logTime)
-	return 0, true
+	return true
 }
 
 // canRaiseFloor reports whether the floor may replace the aborted id at logTime.
@@ -477,7 +509,7 @@ func (t *Table) DeleteSpan(span keyspace.Span) {
 		t.RemoveIntent(intent.Key, intent.ID)
 	}
 	for _, record := range t.ListCommits(span) {
-		t.Forget(record.ID)
+		t.removeCommit(record.ID)
 	}
 }
 

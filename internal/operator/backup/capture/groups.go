@@ -32,6 +32,8 @@ type group struct {
 	// last is the entry that the leader reported, and description the state at the marker after it.
 	last        *pb.LogPosition
 	description *pb.PinDescription
+	// pendingRecords is the idempotency records that the finishes of committed transactions store, in key order.
+	pendingRecords []wire.Record
 	// committed is what the intents of committed transactions write, in key order.
 	committed []wire.Record
 

@@ -2,6 +2,8 @@ package capture
 
 import (
 	"bytes"
+	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -16,27 +18,81 @@ import (
 // So an instant with the record has each write, as an intent or as a record. In one without it, an intent that
 // remains has not committed. A record in a released copy is as good as the owner's, because a commit is final.
 func decideIntents(groups []*group) error {
-	commitTimes := map[string]int64{}
+	commits := map[string]*pb.PinnedCommit{}
 	for _, g := range groups {
 		for _, commit := range g.description.GetCommits() {
-			commitTimes[string(commit.GetTransactionId())] = commit.GetLogTimeMs()
+			commits[string(commit.GetTransactionId())] = commit
 		}
 	}
 	for _, g := range groups {
-		for _, intent := range g.description.GetIntents() {
-			commitTime, isCommitted := commitTimes[string(intent.GetTransactionId())]
-			if !isCommitted {
-				continue
-			}
-			var record wire.Record
-			if _, err := record.Decode(intent.GetRecord()); err != nil {
-				return fmt.Errorf("decode an intent of group %d: %w", g.id, err)
-			}
-			record.ExpiresAt = wire.ResolveExpiry(record.ExpiresAt, commitTime)
+		addIntent := func(_ *pb.PinnedIntent, record wire.Record, commit *pb.PinnedCommit) {
+			record.ExpiresAt = wire.ResolveExpiry(record.ExpiresAt, commit.GetLogTimeMs())
 			g.committed = append(g.committed, record)
 		}
+		err := errors.Join(
+			visitCommitted(g.description.GetIntents(), commits, addIntent),
+			visitCommitted(g.description.GetLoans(), commits, g.addLentRecord),
+			visitCommitted(g.description.GetPendingRecords(), commits, g.addPendingRecord),
+		)
+		if err != nil {
+			return fmt.Errorf("decode an intent of group %d: %w", g.id, err)
+		}
+		// Of the records of a lent key, the newest counts.
+		slices.SortFunc(g.committed, func(a, b wire.Record) int {
+			return cmp.Or(bytes.Compare(a.Key, b.Key), cmp.Compare(b.Revision, a.Revision))
+		})
+		g.committed = slices.CompactFunc(g.committed, func(a, b wire.Record) bool { return bytes.Equal(a.Key, b.Key) })
 	}
 	return nil
+}
+
+type pinnedIntent interface {
+	GetTransactionId() []byte
+	GetRecord() []byte
+}
+
+// visitCommitted calls visit for those of intents that have one of commits.
+func visitCommitted[Intent pinnedIntent](
+	intents []Intent, commits map[string]*pb.PinnedCommit, visit func(Intent, wire.Record, *pb.PinnedCommit),
+) error {
+	for _, intent := range intents {
+		commit := commits[string(intent.GetTransactionId())]
+		if commit == nil {
+			continue
+		}
+		var record wire.Record
+		if _, err := record.Decode(intent.GetRecord()); err != nil {
+			return err
+		}
+		visit(intent, record, commit)
+	}
+	return nil
+}
+
+func (g *group) addLentRecord(_ *pb.PinnedIntent, finished wire.Record, commit *pb.PinnedCommit) {
+	effects := wire.DecodeEffects(commit.GetEffects())
+	if record, found := effects.FindRecord(finished.Key); found && record.Revision > finished.Revision {
+		g.committed = append(g.committed, record)
+	}
+}
+
+func (g *group) addPendingRecord(pending *pb.PinnedPendingRecord, record wire.Record, commit *pb.PinnedCommit) {
+	result := wire.Result{Status: wire.StatusOK, Value: wire.DecodeEffects(commit.GetEffects()).Result}
+	record.Value = append(result.Append(slices.Clip(record.Value)), pending.GetValueEnd()...)
+	g.pendingRecords = append(g.pendingRecords, record)
+}
+
+// encodePendingRecords returns those of s if the page that ends at cursor is its last.
+func encodePendingRecords(s stream, cursor []byte) (page []byte) {
+	if s.section != pb.Section_SECTION_IDEMPOTENCY || len(cursor) > 0 {
+		return nil
+	}
+	for _, record := range s.owner.pendingRecords {
+		if s.Contains(record.Key) {
+			page = record.Append(page)
+		}
+	}
+	return page
 }
 
 // appendCommitted adds the committed records of the page of s that ends at cursor to pages, as the newest one.

@@ -119,10 +119,12 @@ func (a *attempt) writePage(s stream, pages [][]byte, cursor []byte, done func(c
 		for index := 0; index < len(pages) && err == nil; index++ {
 			records, err = mergeRecords(pages[index], records, cursor, s.logTime)
 		}
-		for err == nil && len(records) > 0 {
-			size := findPageEnd(records, 2*c.config.PageBytes) // Intents can make a page many times larger.
-			err = c.config.WritePage(s.section, records[:size])
-			records = records[size:]
+		for _, records := range [...][]byte{records, encodePendingRecords(s, cursor)} {
+			for err == nil && len(records) > 0 {
+				size := findPageEnd(records, 2*c.config.PageBytes) // Intents can make a page many times larger.
+				err = c.config.WritePage(s.section, records[:size])
+				records = records[size:]
+			}
 		}
 		c.executor.Submit(func() {
 			c.writingCount--

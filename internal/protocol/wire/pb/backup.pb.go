@@ -129,7 +129,7 @@ func (x PinnedSpan_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use PinnedSpan_State.Descriptor instead.
 func (PinnedSpan_State) EnumDescriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{9, 0}
+	return file_backup_proto_rawDescGZIP(), []int{10, 0}
 }
 
 // Names the pins of one attempt at a backup in one group.
@@ -424,10 +424,15 @@ type PinDescription struct {
 	// The spans of which the group stores anything, in key order.
 	Spans []*PinnedSpan `protobuf:"bytes,3,rep,name=spans,proto3" json:"spans,omitempty"`
 	// The intents that change a key, in key order, and the commit records. Both include those of released spans.
-	Intents       []*PinnedIntent `protobuf:"bytes,4,rep,name=intents,proto3" json:"intents,omitempty"`
-	Commits       []*PinnedCommit `protobuf:"bytes,5,rep,name=commits,proto3" json:"commits,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Intents []*PinnedIntent `protobuf:"bytes,4,rep,name=intents,proto3" json:"intents,omitempty"`
+	Commits []*PinnedCommit `protobuf:"bytes,5,rep,name=commits,proto3" json:"commits,omitempty"`
+	// The intents of lent keys, in key order. Each record has only its key, and the highest revision that a finish of
+	// the loan has stored. The record that a commit stores is in its effects.
+	Loans []*PinnedIntent `protobuf:"bytes,7,rep,name=loans,proto3" json:"loans,omitempty"`
+	// In key order.
+	PendingRecords []*PinnedPendingRecord `protobuf:"bytes,8,rep,name=pending_records,json=pendingRecords,proto3" json:"pending_records,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PinDescription) Reset() {
@@ -495,6 +500,83 @@ func (x *PinDescription) GetCommits() []*PinnedCommit {
 	return nil
 }
 
+func (x *PinDescription) GetLoans() []*PinnedIntent {
+	if x != nil {
+		return x.Loans
+	}
+	return nil
+}
+
+func (x *PinDescription) GetPendingRecords() []*PinnedPendingRecord {
+	if x != nil {
+		return x.PendingRecords
+	}
+	return nil
+}
+
+// An idempotency record that a finish will store if its transaction commits.
+type PinnedPendingRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An encoded wire.TransactionID.
+	TransactionId []byte `protobuf:"bytes,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
+	// The encoded wire.Record of a page, whose value continues with the encoded result and then with value_end.
+	Record        []byte `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
+	ValueEnd      []byte `protobuf:"bytes,3,opt,name=value_end,json=valueEnd,proto3" json:"value_end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PinnedPendingRecord) Reset() {
+	*x = PinnedPendingRecord{}
+	mi := &file_backup_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PinnedPendingRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PinnedPendingRecord) ProtoMessage() {}
+
+func (x *PinnedPendingRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_backup_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PinnedPendingRecord.ProtoReflect.Descriptor instead.
+func (*PinnedPendingRecord) Descriptor() ([]byte, []int) {
+	return file_backup_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *PinnedPendingRecord) GetTransactionId() []byte {
+	if x != nil {
+		return x.TransactionId
+	}
+	return nil
+}
+
+func (x *PinnedPendingRecord) GetRecord() []byte {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
+func (x *PinnedPendingRecord) GetValueEnd() []byte {
+	if x != nil {
+		return x.ValueEnd
+	}
+	return nil
+}
+
 type PinnedIntent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An encoded wire.TransactionID.
@@ -508,7 +590,7 @@ type PinnedIntent struct {
 
 func (x *PinnedIntent) Reset() {
 	*x = PinnedIntent{}
-	mi := &file_backup_proto_msgTypes[7]
+	mi := &file_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -520,7 +602,7 @@ func (x *PinnedIntent) String() string {
 func (*PinnedIntent) ProtoMessage() {}
 
 func (x *PinnedIntent) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[7]
+	mi := &file_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -533,7 +615,7 @@ func (x *PinnedIntent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinnedIntent.ProtoReflect.Descriptor instead.
 func (*PinnedIntent) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{7}
+	return file_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PinnedIntent) GetTransactionId() []byte {
@@ -555,13 +637,15 @@ type PinnedCommit struct {
 	// An encoded wire.TransactionID.
 	TransactionId []byte `protobuf:"bytes,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
 	LogTimeMs     int64  `protobuf:"varint,2,opt,name=log_time_ms,json=logTimeMs,proto3" json:"log_time_ms,omitempty"`
+	// Encoded wire.Effects, or empty.
+	Effects       []byte `protobuf:"bytes,3,opt,name=effects,proto3" json:"effects,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PinnedCommit) Reset() {
 	*x = PinnedCommit{}
-	mi := &file_backup_proto_msgTypes[8]
+	mi := &file_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -573,7 +657,7 @@ func (x *PinnedCommit) String() string {
 func (*PinnedCommit) ProtoMessage() {}
 
 func (x *PinnedCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[8]
+	mi := &file_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -586,7 +670,7 @@ func (x *PinnedCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinnedCommit.ProtoReflect.Descriptor instead.
 func (*PinnedCommit) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{8}
+	return file_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PinnedCommit) GetTransactionId() []byte {
@@ -603,6 +687,13 @@ func (x *PinnedCommit) GetLogTimeMs() int64 {
 	return 0
 }
 
+func (x *PinnedCommit) GetEffects() []byte {
+	if x != nil {
+		return x.Effects
+	}
+	return nil
+}
+
 type PinnedSpan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Route *Route                 `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
@@ -617,7 +708,7 @@ type PinnedSpan struct {
 
 func (x *PinnedSpan) Reset() {
 	*x = PinnedSpan{}
-	mi := &file_backup_proto_msgTypes[9]
+	mi := &file_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -629,7 +720,7 @@ func (x *PinnedSpan) String() string {
 func (*PinnedSpan) ProtoMessage() {}
 
 func (x *PinnedSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[9]
+	mi := &file_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -642,7 +733,7 @@ func (x *PinnedSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinnedSpan.ProtoReflect.Descriptor instead.
 func (*PinnedSpan) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{9}
+	return file_backup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PinnedSpan) GetRoute() *Route {
@@ -689,7 +780,7 @@ type ReadPinRequest struct {
 
 func (x *ReadPinRequest) Reset() {
 	*x = ReadPinRequest{}
-	mi := &file_backup_proto_msgTypes[10]
+	mi := &file_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -701,7 +792,7 @@ func (x *ReadPinRequest) String() string {
 func (*ReadPinRequest) ProtoMessage() {}
 
 func (x *ReadPinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[10]
+	mi := &file_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -714,7 +805,7 @@ func (x *ReadPinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadPinRequest.ProtoReflect.Descriptor instead.
 func (*ReadPinRequest) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{10}
+	return file_backup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadPinRequest) GetPin() *PinName {
@@ -771,7 +862,7 @@ type PinPage struct {
 
 func (x *PinPage) Reset() {
 	*x = PinPage{}
-	mi := &file_backup_proto_msgTypes[11]
+	mi := &file_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -783,7 +874,7 @@ func (x *PinPage) String() string {
 func (*PinPage) ProtoMessage() {}
 
 func (x *PinPage) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[11]
+	mi := &file_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -796,7 +887,7 @@ func (x *PinPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinPage.ProtoReflect.Descriptor instead.
 func (*PinPage) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{11}
+	return file_backup_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PinPage) GetRecords() []byte {
@@ -826,7 +917,7 @@ type RestoreIdempotencyRequest struct {
 
 func (x *RestoreIdempotencyRequest) Reset() {
 	*x = RestoreIdempotencyRequest{}
-	mi := &file_backup_proto_msgTypes[12]
+	mi := &file_backup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -838,7 +929,7 @@ func (x *RestoreIdempotencyRequest) String() string {
 func (*RestoreIdempotencyRequest) ProtoMessage() {}
 
 func (x *RestoreIdempotencyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[12]
+	mi := &file_backup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -851,7 +942,7 @@ func (x *RestoreIdempotencyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreIdempotencyRequest.ProtoReflect.Descriptor instead.
 func (*RestoreIdempotencyRequest) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{12}
+	return file_backup_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RestoreIdempotencyRequest) GetGroup() uint32 {
@@ -885,7 +976,7 @@ type RestoreIdempotencyResponse struct {
 
 func (x *RestoreIdempotencyResponse) Reset() {
 	*x = RestoreIdempotencyResponse{}
-	mi := &file_backup_proto_msgTypes[13]
+	mi := &file_backup_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -897,7 +988,7 @@ func (x *RestoreIdempotencyResponse) String() string {
 func (*RestoreIdempotencyResponse) ProtoMessage() {}
 
 func (x *RestoreIdempotencyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[13]
+	mi := &file_backup_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -910,7 +1001,7 @@ func (x *RestoreIdempotencyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreIdempotencyResponse.ProtoReflect.Descriptor instead.
 func (*RestoreIdempotencyResponse) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{13}
+	return file_backup_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RestoreIdempotencyResponse) GetIsFenced() bool {
@@ -938,19 +1029,26 @@ const file_backup_proto_rawDesc = "" +
 	"\x03pin\x18\x01 \x01(\v2\x14.hollowbrook.PinNameR\x03pin\x12,\n" +
 	"\x04last\x18\x02 \x01(\v2\x18.hollowbrook.LogPositionR\x04last\"\x11\n" +
 	"\x0fMarkLogResponse\"\x14\n" +
-	"\x12ReleasePinResponse\"\xeb\x01\n" +
+	"\x12ReleasePinResponse\"\xe7\x02\n" +
 	"\x0ePinDescription\x12\x1e\n" +
 	"\vlog_time_ms\x18\x01 \x01(\x03R\tlogTimeMs\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12-\n" +
 	"\x05spans\x18\x03 \x03(\v2\x17.hollowbrook.PinnedSpanR\x05spans\x123\n" +
 	"\aintents\x18\x04 \x03(\v2\x19.hollowbrook.PinnedIntentR\aintents\x123\n" +
-	"\acommits\x18\x05 \x03(\v2\x19.hollowbrook.PinnedCommitR\acommitsJ\x04\b\x06\x10\a\"M\n" +
+	"\acommits\x18\x05 \x03(\v2\x19.hollowbrook.PinnedCommitR\acommits\x12/\n" +
+	"\x05loans\x18\a \x03(\v2\x19.hollowbrook.PinnedIntentR\x05loans\x12I\n" +
+	"\x0fpending_records\x18\b \x03(\v2 .hollowbrook.PinnedPendingRecordR\x0ependingRecordsJ\x04\b\x06\x10\a\"q\n" +
+	"\x13PinnedPendingRecord\x12%\n" +
+	"\x0etransaction_id\x18\x01 \x01(\fR\rtransactionId\x12\x16\n" +
+	"\x06record\x18\x02 \x01(\fR\x06record\x12\x1b\n" +
+	"\tvalue_end\x18\x03 \x01(\fR\bvalueEnd\"M\n" +
 	"\fPinnedIntent\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\fR\rtransactionId\x12\x16\n" +
-	"\x06record\x18\x02 \x01(\fR\x06record\"U\n" +
+	"\x06record\x18\x02 \x01(\fR\x06record\"o\n" +
 	"\fPinnedCommit\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\fR\rtransactionId\x12\x1e\n" +
-	"\vlog_time_ms\x18\x02 \x01(\x03R\tlogTimeMs\"\xa5\x02\n" +
+	"\vlog_time_ms\x18\x02 \x01(\x03R\tlogTimeMs\x12\x18\n" +
+	"\aeffects\x18\x03 \x01(\fR\aeffects\"\xa5\x02\n" +
 	"\n" +
 	"PinnedSpan\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.hollowbrook.RouteR\x05route\x123\n" +
@@ -997,7 +1095,7 @@ func file_backup_proto_rawDescGZIP() []byte {
 }
 
 var file_backup_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_backup_proto_goTypes = []any{
 	(Section)(0),                       // 0: hollowbrook.Section
 	(PinnedSpan_State)(0),              // 1: hollowbrook.PinnedSpan.State
@@ -1008,34 +1106,37 @@ var file_backup_proto_goTypes = []any{
 	(*MarkLogResponse)(nil),            // 6: hollowbrook.MarkLogResponse
 	(*ReleasePinResponse)(nil),         // 7: hollowbrook.ReleasePinResponse
 	(*PinDescription)(nil),             // 8: hollowbrook.PinDescription
-	(*PinnedIntent)(nil),               // 9: hollowbrook.PinnedIntent
-	(*PinnedCommit)(nil),               // 10: hollowbrook.PinnedCommit
-	(*PinnedSpan)(nil),                 // 11: hollowbrook.PinnedSpan
-	(*ReadPinRequest)(nil),             // 12: hollowbrook.ReadPinRequest
-	(*PinPage)(nil),                    // 13: hollowbrook.PinPage
-	(*RestoreIdempotencyRequest)(nil),  // 14: hollowbrook.RestoreIdempotencyRequest
-	(*RestoreIdempotencyResponse)(nil), // 15: hollowbrook.RestoreIdempotencyResponse
-	(*Route)(nil),                      // 16: hollowbrook.Route
-	(*Span)(nil),                       // 17: hollowbrook.Span
+	(*PinnedPendingRecord)(nil),        // 9: hollowbrook.PinnedPendingRecord
+	(*PinnedIntent)(nil),               // 10: hollowbrook.PinnedIntent
+	(*PinnedCommit)(nil),               // 11: hollowbrook.PinnedCommit
+	(*PinnedSpan)(nil),                 // 12: hollowbrook.PinnedSpan
+	(*ReadPinRequest)(nil),             // 13: hollowbrook.ReadPinRequest
+	(*PinPage)(nil),                    // 14: hollowbrook.PinPage
+	(*RestoreIdempotencyRequest)(nil),  // 15: hollowbrook.RestoreIdempotencyRequest
+	(*RestoreIdempotencyResponse)(nil), // 16: hollowbrook.RestoreIdempotencyResponse
+	(*Route)(nil),                      // 17: hollowbrook.Route
+	(*Span)(nil),                       // 18: hollowbrook.Span
 }
 var file_backup_proto_depIdxs = []int32{
 	2,  // 0: hollowbrook.PauseLogRequest.pin:type_name -> hollowbrook.PinName
 	2,  // 1: hollowbrook.MarkLogRequest.pin:type_name -> hollowbrook.PinName
 	4,  // 2: hollowbrook.MarkLogRequest.last:type_name -> hollowbrook.LogPosition
-	11, // 3: hollowbrook.PinDescription.spans:type_name -> hollowbrook.PinnedSpan
-	9,  // 4: hollowbrook.PinDescription.intents:type_name -> hollowbrook.PinnedIntent
-	10, // 5: hollowbrook.PinDescription.commits:type_name -> hollowbrook.PinnedCommit
-	16, // 6: hollowbrook.PinnedSpan.route:type_name -> hollowbrook.Route
-	1,  // 7: hollowbrook.PinnedSpan.state:type_name -> hollowbrook.PinnedSpan.State
-	16, // 8: hollowbrook.PinnedSpan.origin:type_name -> hollowbrook.Route
-	2,  // 9: hollowbrook.ReadPinRequest.pin:type_name -> hollowbrook.PinName
-	0,  // 10: hollowbrook.ReadPinRequest.section:type_name -> hollowbrook.Section
-	17, // 11: hollowbrook.ReadPinRequest.span:type_name -> hollowbrook.Span
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	12, // 3: hollowbrook.PinDescription.spans:type_name -> hollowbrook.PinnedSpan
+	10, // 4: hollowbrook.PinDescription.intents:type_name -> hollowbrook.PinnedIntent
+	11, // 5: hollowbrook.PinDescription.commits:type_name -> hollowbrook.PinnedCommit
+	10, // 6: hollowbrook.PinDescription.loans:type_name -> hollowbrook.PinnedIntent
+	9,  // 7: hollowbrook.PinDescription.pending_records:type_name -> hollowbrook.PinnedPendingRecord
+	17, // 8: hollowbrook.PinnedSpan.route:type_name -> hollowbrook.Route
+	1,  // 9: hollowbrook.PinnedSpan.state:type_name -> hollowbrook.PinnedSpan.State
+	17, // 10: hollowbrook.PinnedSpan.origin:type_name -> hollowbrook.Route
+	2,  // 11: hollowbrook.ReadPinRequest.pin:type_name -> hollowbrook.PinName
+	0,  // 12: hollowbrook.ReadPinRequest.section:type_name -> hollowbrook.Section
+	18, // 13: hollowbrook.ReadPinRequest.span:type_name -> hollowbrook.Span
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_backup_proto_init() }
@@ -1050,7 +1151,7 @@ func file_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_backup_proto_rawDesc), len(file_backup_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
