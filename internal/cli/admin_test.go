@@ -96,6 +96,9 @@ func TestThreeZoneDeployment(t *testing.T) {
 	requireFailure("group add store-a1 store-a2 store-b1", `in zone "a"`)
 	require.Equal(t, "Created groups: 1 2\n", d.mustRun("group add --count 2"))
 	require.Equal(t, "The cluster has enough groups\n", d.mustRun("group add --total 2"))
+	requireFailure("settings --leader-zones east", `no node is in zone "east"`)
+	require.Regexp(t, `leader zones +a,b,c\n`, d.mustRun("settings --leader-zones c,a,b"))
+	require.Regexp(t, `leader zones +all\n`, d.mustRun("settings --leader-zones="))
 	status := readDocument[documents.Status](d, "status")
 	require.True(t, status.SchedulerPaused)
 	for _, group := range status.Groups {

@@ -1,12 +1,16 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 )
+
+const leaderZonesUsage = "keep all leaders in these `zones`, such as the one with the clients; \"\" is all zones"
 
 func newSettingsCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -16,6 +20,7 @@ func newSettingsCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.Duration("idempotency-retention", 0, "how long a repeat with an idempotency key returns the first result")
 	flags.Duration("history-retention", 0, "how long the catalog keeps decisions and old versions of the routes")
+	leaderZones := flags.StringSlice("leader-zones", nil, leaderZonesUsage)
 	getChanged := func(name string) *time.Duration {
 		if value, _ := flags.GetDuration(name); flags.Changed(name) {
 			return &value
@@ -30,6 +35,11 @@ func newSettingsCommand() *cobra.Command {
 				return err
 			}
 		}
+		if flags.Changed("leader-zones") {
+			if err := call.client.SetLeaderZones(ctx, *leaderZones); err != nil {
+				return err
+			}
+		}
 		status, err := call.client.GetStatus(ctx)
 		if err != nil {
 			return err
@@ -38,6 +48,7 @@ func newSettingsCommand() *cobra.Command {
 			printRow(output, "cluster version", status.ClusterVersion)
 			printRow(output, "idempotency retention", convertSeconds(status.IdempotencyRetentionSeconds))
 			printRow(output, "history retention", convertSeconds(status.HistoryRetentionSeconds))
+			printRow(output, "leader zones", cmp.Or(strings.Join(status.LeaderZones, ","), "all"))
 		})
 	})
 }

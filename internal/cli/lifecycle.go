@@ -27,6 +27,7 @@ func newInitCommand() *cobra.Command {
 		"let a group's replicas share a host or zone; for development only")
 	command.Flags().DurationVar(&options.ReplacementDelay, "replace-after", documents.DefaultReplacementDelay,
 		"how long a replica stays down before a spare replaces it; 0 is never")
+	command.Flags().StringSliceVar(&options.LeaderZones, "leader-zones", nil, leaderZonesUsage)
 	return setAdminAction(command, func(ctx context.Context, call adminCall) error {
 		if options.ReplacementDelay == 0 {
 			options.ReplacementDelay = -1

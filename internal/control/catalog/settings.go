@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -47,6 +48,9 @@ func (s *State) updateSettings(update *pb.SettingsUpdate) error {
 	}
 	if update.ReplacementDelayMs != nil {
 		settings.ReplacementDelayMs = *update.ReplacementDelayMs
+	}
+	if update.LeaderZones != nil {
+		settings.LeaderZones = slices.Compact(slices.Sorted(slices.Values(update.LeaderZones.Names)))
 	}
 	settings.ClusterVersion = max(settings.ClusterVersion, update.GetClusterVersion())
 	if settings.ClusterVersion >= version.Cluster3 {

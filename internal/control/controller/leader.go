@@ -212,6 +212,7 @@ func (l *leader) runRound() {
 		l.maintainer.raiseClusterVersion()
 		l.maintainer.expireHistory()
 		l.maintainer.truncateHistory()
+		l.maintainer.moveLeadersIntoZones()
 		l.maintainer.balanceLeaders()
 		l.director.countHostLeaders()
 		l.timeline.recordTotalLoad()

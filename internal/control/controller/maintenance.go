@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
@@ -103,7 +104,9 @@ func (m *maintainer) balanceLeaders() {
 		}
 		location := planning.LeaderLocation{Group: id, Leader: m.view.GetNode(current.Name)}
 		if m.isLeaderMovable(record) {
-			location.Alternatives = m.listMemberNodes(record)
+			location.Alternatives = slices.DeleteFunc(m.listMemberNodes(record), func(node *pb.NodeRecord) bool {
+				return !m.isInLeaderZone(node)
+			})
 		}
 		locations = append(locations, location)
 	}
@@ -114,9 +117,12 @@ func (m *maintainer) balanceLeaders() {
 }
 
 func (m *maintainer) isLeaderMovable(record *pb.GroupRecord) bool {
-	id := keyspace.GroupID(record.Id)
-	group := m.groups.getGroup(id)
 	isDegraded, _ := m.nodes.checkHealth(record)
-	return !isDegraded && m.view.CountGroupHandoffs(id) == 0 &&
-		m.now() >= max(group.ledSince+minLeaderAge, group.leaderFixedUntil)
+	return !isDegraded && m.isLeaderSettled(keyspace.GroupID(record.Id))
+}
+
+// isLeaderSettled reports whether the leader of a group without handoffs is neither new nor an operator's choice.
+func (m *maintainer) isLeaderSettled(id keyspace.GroupID) bool {
+	group := m.groups.getGroup(id)
+	return m.view.CountGroupHandoffs(id) == 0 && m.now() >= max(group.ledSince+minLeaderAge, group.leaderFixedUntil)
 }

@@ -260,15 +260,15 @@ func (d *director) pushDirective(record *pb.GroupRecord) {
 func (d *director) requestTransfer(record *pb.GroupRecord, target *pb.Member, fixedFor time.Duration) {
 	id := keyspace.GroupID(record.Id)
 	d.config.Logger.Info("transferring leadership", "group", id, "to", target.Name)
+	group := d.groups.getGroup(id)
+	group.leaderFixedUntil = d.now() + fixedFor
 	if id == keyspace.CatalogGroup {
 		d.replica.TransferLeadership(target.ReplicaId)
 		return
 	}
-	group := d.groups.getGroup(id)
 	group.preferredLeader = target.ReplicaId
 	group.preferredTerm = group.report.GetGroupTerm()
 	group.preferredUntil = d.now() + maxTransferWait
-	group.leaderFixedUntil = d.now() + fixedFor
 	d.pushDirective(record)
 }
 

@@ -40,12 +40,16 @@ func (s *operatorService) planSettings(request *pb.UpdateSettingsRequest) (*pb.C
 	if err := checkRetention("idempotency", request.IdempotencyRetentionMs, wire.MaxIdempotencyRetention); err != nil {
 		return nil, err
 	}
+	if err := s.checkLeaderZones(request.LeaderZones); err != nil {
+		return nil, err
+	}
 	if err := checkRetention("history", request.HistoryRetentionMs, maxHistoryRetention); err != nil {
 		return nil, err
 	}
 	update := &pb.SettingsUpdate{
 		SchedulerPaused: request.SchedulerPaused, ReplacementDelayMs: request.ReplacementDelayMs,
 		IdempotencyRetentionMs: request.IdempotencyRetentionMs, HistoryRetentionMs: request.HistoryRetentionMs,
+		LeaderZones:  request.LeaderZones,
 		BeginRestore: request.GetBeginRestore(), FinishRestore: request.GetFinishRestore(),
 		ExpectedRestoreEpoch: request.ExpectedRestoreEpoch,
 		CreateFeed:           request.GetCreateFeed(), RemoveFeed: request.GetRemoveFeed(),

@@ -29,6 +29,8 @@ type InitOptions struct {
 	// ReplacementDelay is how long a replica stays down before a spare replaces it. Zero means
 	// [documents.DefaultReplacementDelay], and a negative value disables automatic replacement.
 	ReplacementDelay time.Duration
+	// LeaderZones is as in [Client.SetLeaderZones].
+	LeaderZones []string
 }
 
 // Init creates the catalog group from the nodes at all endpoints, and waits for its leader. It
@@ -39,6 +41,7 @@ func (c *Client) Init(ctx context.Context, options InitOptions) error {
 		Settings: &pb.ClusterSettings{
 			SchedulerPaused: options.SchedulerPaused, AllowSharedHosts: options.AllowSharedHosts,
 			ReplacementDelayMs: max(options.ReplacementDelay.Milliseconds(), 0),
+			LeaderZones:        slices.Compact(slices.Sorted(slices.Values(options.LeaderZones))),
 		}}}
 	processes, err := c.describeEmptyCatalogNodes(ctx)
 	if err != nil {

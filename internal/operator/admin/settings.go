@@ -10,6 +10,14 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
+// SetLeaderZones makes the catalog keep all leaders in zones, or in all zones if that is empty. It does not wait for
+// the transfers.
+func (c *Client) SetLeaderZones(ctx context.Context, zones []string) error {
+	request := &pb.UpdateSettingsRequest{RequestId: c.newRequestID(), LeaderZones: &pb.ZoneList{Names: zones}}
+	_, err := callCatalog(ctx, c, api.UpdateSettings, request)
+	return err
+}
+
 // SetRetentions changes the retentions that are not nil: of idempotency records, and of decisions and old
 // route versions. It waits until the former applies to every key.
 func (c *Client) SetRetentions(ctx context.Context, idempotency, history *time.Duration) error {

@@ -16,6 +16,8 @@ type ClusterSettings struct {
 	ClusterVersion              uint32  `json:"cluster_version"`
 	IdempotencyRetentionSeconds float64 `json:"idempotency_retention_seconds"`
 	HistoryRetentionSeconds     float64 `json:"history_retention_seconds"`
+	// LeaderZones should have all leaders. If it is empty, all zones have some.
+	LeaderZones []string `json:"leader_zones,omitempty"`
 	// ShortestIdempotencyRetentionSeconds is the lowest value that the idempotency retention has had.
 	ShortestIdempotencyRetentionSeconds float64 `json:"shortest_idempotency_retention_seconds"`
 	// RestoringBackup is the manifest hash of the backup whose restore has not finished.
@@ -65,6 +67,7 @@ func NewClusterSettings(settings *pb.ClusterSettings) ClusterSettings {
 		ClusterVersion:              settings.GetClusterVersion(),
 		IdempotencyRetentionSeconds: float64(settings.GetIdempotencyRetentionMs()) / 1000,
 		HistoryRetentionSeconds:     float64(settings.GetHistoryRetentionMs()) / 1000,
+		LeaderZones:                 settings.GetLeaderZones(),
 		RestoringBackup:             settings.GetRestoringBackup(),
 		RestoreEpoch:                settings.GetRestoreEpoch(),
 		RestoreHasPlaceholders:      settings.GetRestoringBackup() != "" && settings.GetRestoreHasPlaceholders(),

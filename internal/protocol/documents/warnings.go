@@ -44,6 +44,21 @@ func (s Status) FindFirstExpiry() (first Node, found bool) {
 	return first, found
 }
 
+func (s Status) listLeaderZoneWarnings() []string {
+	isInLeaderZone := func(replica ReplicaStatus) bool { return slices.Contains(s.LeaderZones, replica.Zone) }
+	groupCount := 0
+	for _, group := range s.ListAllGroups() {
+		if len(s.LeaderZones) > 0 && !slices.ContainsFunc(group.Replicas, isInLeaderZone) {
+			groupCount++
+		}
+	}
+	if groupCount == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("%d of the groups have no replica in the leader zones %s; see \"hollowbrook settings\"",
+		groupCount, strings.Join(s.LeaderZones, ", "))}
+}
+
 // ListWarnings returns the conditions that last until an operator acts.
 func (s Status) ListWarnings(now time.Time) []string {
 	warnings := append(s.listWaitWarnings(), s.listRecoveryWarnings()...)
@@ -62,6 +77,7 @@ func (s Status) ListWarnings(now time.Time) []string {
 			warnings = append(warnings, s.listReplicaWarnings(replica)...)
 		}
 	}
+	warnings = append(warnings, s.listLeaderZoneWarnings()...)
 	for _, name := range s.VersionBlockers {
 		warnings = append(warnings, fmt.Sprintf("the cluster stays at version %d until %s has stored the next one; "+
 			"check that its disk is writable and has space", s.ClusterVersion, name))

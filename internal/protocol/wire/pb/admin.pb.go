@@ -965,6 +965,7 @@ type UpdateSettingsRequest struct {
 	ReplacementDelayMs     *int64                 `protobuf:"varint,3,opt,name=replacement_delay_ms,json=replacementDelayMs,proto3,oneof" json:"replacement_delay_ms,omitempty"`
 	IdempotencyRetentionMs *int64                 `protobuf:"varint,4,opt,name=idempotency_retention_ms,json=idempotencyRetentionMs,proto3,oneof" json:"idempotency_retention_ms,omitempty"`
 	HistoryRetentionMs     *int64                 `protobuf:"varint,5,opt,name=history_retention_ms,json=historyRetentionMs,proto3,oneof" json:"history_retention_ms,omitempty"`
+	LeaderZones            *ZoneList              `protobuf:"bytes,90,opt,name=leader_zones,json=leaderZones,proto3" json:"leader_zones,omitempty"`
 	// As in SettingsUpdate.
 	BeginRestore         string  `protobuf:"bytes,60,opt,name=begin_restore,json=beginRestore,proto3" json:"begin_restore,omitempty"`
 	FinishRestore        string  `protobuf:"bytes,61,opt,name=finish_restore,json=finishRestore,proto3" json:"finish_restore,omitempty"`
@@ -1038,6 +1039,13 @@ func (x *UpdateSettingsRequest) GetHistoryRetentionMs() int64 {
 		return *x.HistoryRetentionMs
 	}
 	return 0
+}
+
+func (x *UpdateSettingsRequest) GetLeaderZones() *ZoneList {
+	if x != nil {
+		return x.LeaderZones
+	}
+	return nil
 }
 
 func (x *UpdateSettingsRequest) GetBeginRestore() string {
@@ -1553,14 +1561,15 @@ const file_admin_proto_rawDesc = "" +
 	"\rpending_count\x18\x02 \x01(\rR\fpendingCount\x120\n" +
 	"\tcancelled\x18\x03 \x03(\v2\x12.hollowbrook.RouteR\tcancelled\x12%\n" +
 	"\x0eimported_bytes\x18\x04 \x01(\x04R\rimportedBytes\x12'\n" +
-	"\x0fcatalog_version\x18\x05 \x01(\x04R\x0ecatalogVersion\"\xee\x04\n" +
+	"\x0fcatalog_version\x18\x05 \x01(\x04R\x0ecatalogVersion\"\xa8\x05\n" +
 	"\x15UpdateSettingsRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12.\n" +
 	"\x10scheduler_paused\x18\x02 \x01(\bH\x00R\x0fschedulerPaused\x88\x01\x01\x125\n" +
 	"\x14replacement_delay_ms\x18\x03 \x01(\x03H\x01R\x12replacementDelayMs\x88\x01\x01\x12=\n" +
 	"\x18idempotency_retention_ms\x18\x04 \x01(\x03H\x02R\x16idempotencyRetentionMs\x88\x01\x01\x125\n" +
-	"\x14history_retention_ms\x18\x05 \x01(\x03H\x03R\x12historyRetentionMs\x88\x01\x01\x12#\n" +
+	"\x14history_retention_ms\x18\x05 \x01(\x03H\x03R\x12historyRetentionMs\x88\x01\x01\x128\n" +
+	"\fleader_zones\x18Z \x01(\v2\x15.hollowbrook.ZoneListR\vleaderZones\x12#\n" +
 	"\rbegin_restore\x18< \x01(\tR\fbeginRestore\x12%\n" +
 	"\x0efinish_restore\x18= \x01(\tR\rfinishRestore\x129\n" +
 	"\x16expected_restore_epoch\x18> \x01(\x04H\x04R\x14expectedRestoreEpoch\x88\x01\x01\x122\n" +
@@ -1647,8 +1656,9 @@ var file_admin_proto_goTypes = []any{
 	(*VersionDelta)(nil),               // 25: hollowbrook.VersionDelta
 	(*DecisionRecord)(nil),             // 26: hollowbrook.DecisionRecord
 	(*Span)(nil),                       // 27: hollowbrook.Span
-	(*Feed)(nil),                       // 28: hollowbrook.Feed
-	(*NodeNames)(nil),                  // 29: hollowbrook.NodeNames
+	(*ZoneList)(nil),                   // 28: hollowbrook.ZoneList
+	(*Feed)(nil),                       // 29: hollowbrook.Feed
+	(*NodeNames)(nil),                  // 30: hollowbrook.NodeNames
 }
 var file_admin_proto_depIdxs = []int32{
 	24, // 0: hollowbrook.ListRoutesResponse.routes:type_name -> hollowbrook.Route
@@ -1659,13 +1669,14 @@ var file_admin_proto_depIdxs = []int32{
 	10, // 5: hollowbrook.SplitRoutes.cuts:type_name -> hollowbrook.RouteCut
 	27, // 6: hollowbrook.PlacePiecesRequest.span:type_name -> hollowbrook.Span
 	24, // 7: hollowbrook.ChangeProgress.cancelled:type_name -> hollowbrook.Route
-	28, // 8: hollowbrook.UpdateSettingsRequest.create_feed:type_name -> hollowbrook.Feed
-	29, // 9: hollowbrook.AddGroupsRequest.groups:type_name -> hollowbrook.NodeNames
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	28, // 8: hollowbrook.UpdateSettingsRequest.leader_zones:type_name -> hollowbrook.ZoneList
+	29, // 9: hollowbrook.UpdateSettingsRequest.create_feed:type_name -> hollowbrook.Feed
+	30, // 10: hollowbrook.AddGroupsRequest.groups:type_name -> hollowbrook.NodeNames
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }

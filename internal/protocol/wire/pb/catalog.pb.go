@@ -73,7 +73,7 @@ func (x HandoffUpdate_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HandoffUpdate_Kind.Descriptor instead.
 func (HandoffUpdate_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{14, 0}
+	return file_catalog_proto_rawDescGZIP(), []int{15, 0}
 }
 
 type GroupRecord_State int32
@@ -131,7 +131,7 @@ func (x GroupRecord_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use GroupRecord_State.Descriptor instead.
 func (GroupRecord_State) EnumDescriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{18, 0}
+	return file_catalog_proto_rawDescGZIP(), []int{19, 0}
 }
 
 // One entry of the catalog's log. Times in this file are Unix milliseconds.
@@ -818,8 +818,10 @@ type ClusterSettings struct {
 	// group has applied, although its route version is no lower.
 	MayHaveReissuedVersions bool    `protobuf:"varint,70,opt,name=may_have_reissued_versions,json=mayHaveReissuedVersions,proto3" json:"may_have_reissued_versions,omitempty"`
 	Feeds                   []*Feed `protobuf:"bytes,80,rep,name=feeds,proto3" json:"feeds,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// From cluster version 4: the zones that should have all leaders, sorted. If it is empty, all zones do.
+	LeaderZones   []string `protobuf:"bytes,90,rep,name=leader_zones,json=leaderZones,proto3" json:"leader_zones,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterSettings) Reset() {
@@ -943,6 +945,57 @@ func (x *ClusterSettings) GetFeeds() []*Feed {
 	return nil
 }
 
+func (x *ClusterSettings) GetLeaderZones() []string {
+	if x != nil {
+		return x.LeaderZones
+	}
+	return nil
+}
+
+type ZoneList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ZoneList) Reset() {
+	*x = ZoneList{}
+	mi := &file_catalog_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ZoneList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ZoneList) ProtoMessage() {}
+
+func (x *ZoneList) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ZoneList.ProtoReflect.Descriptor instead.
+func (*ZoneList) Descriptor() ([]byte, []int) {
+	return file_catalog_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ZoneList) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
 // Changes the settings that are present.
 type SettingsUpdate struct {
 	state                  protoimpl.MessageState `protogen:"open.v1"`
@@ -951,6 +1004,7 @@ type SettingsUpdate struct {
 	ClusterVersion         *uint32                `protobuf:"varint,3,opt,name=cluster_version,json=clusterVersion,proto3,oneof" json:"cluster_version,omitempty"`
 	IdempotencyRetentionMs *int64                 `protobuf:"varint,4,opt,name=idempotency_retention_ms,json=idempotencyRetentionMs,proto3,oneof" json:"idempotency_retention_ms,omitempty"`
 	HistoryRetentionMs     *int64                 `protobuf:"varint,5,opt,name=history_retention_ms,json=historyRetentionMs,proto3,oneof" json:"history_retention_ms,omitempty"`
+	LeaderZones            *ZoneList              `protobuf:"bytes,90,opt,name=leader_zones,json=leaderZones,proto3" json:"leader_zones,omitempty"`
 	// Sets restoring_backup if it is empty.
 	BeginRestore string `protobuf:"bytes,60,opt,name=begin_restore,json=beginRestore,proto3" json:"begin_restore,omitempty"`
 	// Clears restoring_backup if it has this value.
@@ -967,7 +1021,7 @@ type SettingsUpdate struct {
 
 func (x *SettingsUpdate) Reset() {
 	*x = SettingsUpdate{}
-	mi := &file_catalog_proto_msgTypes[7]
+	mi := &file_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1033,7 @@ func (x *SettingsUpdate) String() string {
 func (*SettingsUpdate) ProtoMessage() {}
 
 func (x *SettingsUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[7]
+	mi := &file_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1046,7 @@ func (x *SettingsUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingsUpdate.ProtoReflect.Descriptor instead.
 func (*SettingsUpdate) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{7}
+	return file_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SettingsUpdate) GetSchedulerPaused() bool {
@@ -1028,6 +1082,13 @@ func (x *SettingsUpdate) GetHistoryRetentionMs() int64 {
 		return *x.HistoryRetentionMs
 	}
 	return 0
+}
+
+func (x *SettingsUpdate) GetLeaderZones() *ZoneList {
+	if x != nil {
+		return x.LeaderZones
+	}
+	return nil
 }
 
 func (x *SettingsUpdate) GetBeginRestore() string {
@@ -1082,7 +1143,7 @@ type ChangeRoutes struct {
 
 func (x *ChangeRoutes) Reset() {
 	*x = ChangeRoutes{}
-	mi := &file_catalog_proto_msgTypes[8]
+	mi := &file_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1155,7 @@ func (x *ChangeRoutes) String() string {
 func (*ChangeRoutes) ProtoMessage() {}
 
 func (x *ChangeRoutes) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[8]
+	mi := &file_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1168,7 @@ func (x *ChangeRoutes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRoutes.ProtoReflect.Descriptor instead.
 func (*ChangeRoutes) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{8}
+	return file_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ChangeRoutes) GetChanges() []*RouteChange {
@@ -1162,7 +1223,7 @@ type RouteChange struct {
 
 func (x *RouteChange) Reset() {
 	*x = RouteChange{}
-	mi := &file_catalog_proto_msgTypes[9]
+	mi := &file_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1235,7 @@ func (x *RouteChange) String() string {
 func (*RouteChange) ProtoMessage() {}
 
 func (x *RouteChange) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[9]
+	mi := &file_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1187,7 +1248,7 @@ func (x *RouteChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteChange.ProtoReflect.Descriptor instead.
 func (*RouteChange) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{9}
+	return file_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RouteChange) GetReplaced() []*RouteReference {
@@ -1223,7 +1284,7 @@ type RouteReference struct {
 
 func (x *RouteReference) Reset() {
 	*x = RouteReference{}
-	mi := &file_catalog_proto_msgTypes[10]
+	mi := &file_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1235,7 +1296,7 @@ func (x *RouteReference) String() string {
 func (*RouteReference) ProtoMessage() {}
 
 func (x *RouteReference) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[10]
+	mi := &file_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1248,7 +1309,7 @@ func (x *RouteReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteReference.ProtoReflect.Descriptor instead.
 func (*RouteReference) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{10}
+	return file_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RouteReference) GetId() uint64 {
@@ -1288,7 +1349,7 @@ type RoutePiece struct {
 
 func (x *RoutePiece) Reset() {
 	*x = RoutePiece{}
-	mi := &file_catalog_proto_msgTypes[11]
+	mi := &file_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1300,7 +1361,7 @@ func (x *RoutePiece) String() string {
 func (*RoutePiece) ProtoMessage() {}
 
 func (x *RoutePiece) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[11]
+	mi := &file_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1313,7 +1374,7 @@ func (x *RoutePiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutePiece.ProtoReflect.Descriptor instead.
 func (*RoutePiece) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{11}
+	return file_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RoutePiece) GetStart() []byte {
@@ -1355,7 +1416,7 @@ type PinSpan struct {
 
 func (x *PinSpan) Reset() {
 	*x = PinSpan{}
-	mi := &file_catalog_proto_msgTypes[12]
+	mi := &file_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1367,7 +1428,7 @@ func (x *PinSpan) String() string {
 func (*PinSpan) ProtoMessage() {}
 
 func (x *PinSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[12]
+	mi := &file_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1380,7 +1441,7 @@ func (x *PinSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinSpan.ProtoReflect.Descriptor instead.
 func (*PinSpan) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{12}
+	return file_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PinSpan) GetSpan() *Span {
@@ -1407,7 +1468,7 @@ type UpdateHandoffs struct {
 
 func (x *UpdateHandoffs) Reset() {
 	*x = UpdateHandoffs{}
-	mi := &file_catalog_proto_msgTypes[13]
+	mi := &file_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1419,7 +1480,7 @@ func (x *UpdateHandoffs) String() string {
 func (*UpdateHandoffs) ProtoMessage() {}
 
 func (x *UpdateHandoffs) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[13]
+	mi := &file_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1432,7 +1493,7 @@ func (x *UpdateHandoffs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateHandoffs.ProtoReflect.Descriptor instead.
 func (*UpdateHandoffs) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{13}
+	return file_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *UpdateHandoffs) GetUpdates() []*HandoffUpdate {
@@ -1453,7 +1514,7 @@ type HandoffUpdate struct {
 
 func (x *HandoffUpdate) Reset() {
 	*x = HandoffUpdate{}
-	mi := &file_catalog_proto_msgTypes[14]
+	mi := &file_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1465,7 +1526,7 @@ func (x *HandoffUpdate) String() string {
 func (*HandoffUpdate) ProtoMessage() {}
 
 func (x *HandoffUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[14]
+	mi := &file_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1478,7 +1539,7 @@ func (x *HandoffUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandoffUpdate.ProtoReflect.Descriptor instead.
 func (*HandoffUpdate) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{14}
+	return file_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *HandoffUpdate) GetKind() HandoffUpdate_Kind {
@@ -1541,7 +1602,7 @@ type DecisionRecord struct {
 
 func (x *DecisionRecord) Reset() {
 	*x = DecisionRecord{}
-	mi := &file_catalog_proto_msgTypes[15]
+	mi := &file_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1553,7 +1614,7 @@ func (x *DecisionRecord) String() string {
 func (*DecisionRecord) ProtoMessage() {}
 
 func (x *DecisionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[15]
+	mi := &file_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1566,7 +1627,7 @@ func (x *DecisionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecisionRecord.ProtoReflect.Descriptor instead.
 func (*DecisionRecord) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{15}
+	return file_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DecisionRecord) GetSequence() uint64 {
@@ -1709,7 +1770,7 @@ type EvidenceReference struct {
 
 func (x *EvidenceReference) Reset() {
 	*x = EvidenceReference{}
-	mi := &file_catalog_proto_msgTypes[16]
+	mi := &file_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1721,7 +1782,7 @@ func (x *EvidenceReference) String() string {
 func (*EvidenceReference) ProtoMessage() {}
 
 func (x *EvidenceReference) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[16]
+	mi := &file_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1734,7 +1795,7 @@ func (x *EvidenceReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceReference.ProtoReflect.Descriptor instead.
 func (*EvidenceReference) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{16}
+	return file_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *EvidenceReference) GetGroup() uint32 {
@@ -1791,7 +1852,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_catalog_proto_msgTypes[17]
+	mi := &file_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1803,7 +1864,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[17]
+	mi := &file_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1816,7 +1877,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{17}
+	return file_catalog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *NodeRecord) GetName() string {
@@ -1887,7 +1948,7 @@ type GroupRecord struct {
 
 func (x *GroupRecord) Reset() {
 	*x = GroupRecord{}
-	mi := &file_catalog_proto_msgTypes[18]
+	mi := &file_catalog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1899,7 +1960,7 @@ func (x *GroupRecord) String() string {
 func (*GroupRecord) ProtoMessage() {}
 
 func (x *GroupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[18]
+	mi := &file_catalog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1912,7 +1973,7 @@ func (x *GroupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRecord.ProtoReflect.Descriptor instead.
 func (*GroupRecord) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{18}
+	return file_catalog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GroupRecord) GetId() uint32 {
@@ -1967,7 +2028,7 @@ type CreateGroups struct {
 
 func (x *CreateGroups) Reset() {
 	*x = CreateGroups{}
-	mi := &file_catalog_proto_msgTypes[19]
+	mi := &file_catalog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1979,7 +2040,7 @@ func (x *CreateGroups) String() string {
 func (*CreateGroups) ProtoMessage() {}
 
 func (x *CreateGroups) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[19]
+	mi := &file_catalog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1992,7 +2053,7 @@ func (x *CreateGroups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateGroups.ProtoReflect.Descriptor instead.
 func (*CreateGroups) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{19}
+	return file_catalog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CreateGroups) GetGroups() []*NodeNames {
@@ -2011,7 +2072,7 @@ type NodeNames struct {
 
 func (x *NodeNames) Reset() {
 	*x = NodeNames{}
-	mi := &file_catalog_proto_msgTypes[20]
+	mi := &file_catalog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2023,7 +2084,7 @@ func (x *NodeNames) String() string {
 func (*NodeNames) ProtoMessage() {}
 
 func (x *NodeNames) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[20]
+	mi := &file_catalog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2036,7 +2097,7 @@ func (x *NodeNames) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeNames.ProtoReflect.Descriptor instead.
 func (*NodeNames) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{20}
+	return file_catalog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *NodeNames) GetNames() []string {
@@ -2056,7 +2117,7 @@ type SetGroupState struct {
 
 func (x *SetGroupState) Reset() {
 	*x = SetGroupState{}
-	mi := &file_catalog_proto_msgTypes[21]
+	mi := &file_catalog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2068,7 +2129,7 @@ func (x *SetGroupState) String() string {
 func (*SetGroupState) ProtoMessage() {}
 
 func (x *SetGroupState) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[21]
+	mi := &file_catalog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2081,7 +2142,7 @@ func (x *SetGroupState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetGroupState.ProtoReflect.Descriptor instead.
 func (*SetGroupState) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{21}
+	return file_catalog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SetGroupState) GetGroup() uint32 {
@@ -2112,7 +2173,7 @@ type ReplaceMember struct {
 
 func (x *ReplaceMember) Reset() {
 	*x = ReplaceMember{}
-	mi := &file_catalog_proto_msgTypes[22]
+	mi := &file_catalog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2124,7 +2185,7 @@ func (x *ReplaceMember) String() string {
 func (*ReplaceMember) ProtoMessage() {}
 
 func (x *ReplaceMember) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[22]
+	mi := &file_catalog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2137,7 +2198,7 @@ func (x *ReplaceMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceMember.ProtoReflect.Descriptor instead.
 func (*ReplaceMember) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{22}
+	return file_catalog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReplaceMember) GetName() string {
@@ -2174,7 +2235,7 @@ type FinishReplacement struct {
 
 func (x *FinishReplacement) Reset() {
 	*x = FinishReplacement{}
-	mi := &file_catalog_proto_msgTypes[23]
+	mi := &file_catalog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2186,7 +2247,7 @@ func (x *FinishReplacement) String() string {
 func (*FinishReplacement) ProtoMessage() {}
 
 func (x *FinishReplacement) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[23]
+	mi := &file_catalog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2199,7 +2260,7 @@ func (x *FinishReplacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishReplacement.ProtoReflect.Descriptor instead.
 func (*FinishReplacement) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{23}
+	return file_catalog_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *FinishReplacement) GetGroup() uint32 {
@@ -2234,7 +2295,7 @@ type AdoptMembers struct {
 
 func (x *AdoptMembers) Reset() {
 	*x = AdoptMembers{}
-	mi := &file_catalog_proto_msgTypes[24]
+	mi := &file_catalog_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2246,7 +2307,7 @@ func (x *AdoptMembers) String() string {
 func (*AdoptMembers) ProtoMessage() {}
 
 func (x *AdoptMembers) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[24]
+	mi := &file_catalog_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2259,7 +2320,7 @@ func (x *AdoptMembers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptMembers.ProtoReflect.Descriptor instead.
 func (*AdoptMembers) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{24}
+	return file_catalog_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AdoptMembers) GetGroup() uint32 {
@@ -2296,7 +2357,7 @@ type RecoverClusterRequest struct {
 
 func (x *RecoverClusterRequest) Reset() {
 	*x = RecoverClusterRequest{}
-	mi := &file_catalog_proto_msgTypes[25]
+	mi := &file_catalog_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2308,7 +2369,7 @@ func (x *RecoverClusterRequest) String() string {
 func (*RecoverClusterRequest) ProtoMessage() {}
 
 func (x *RecoverClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[25]
+	mi := &file_catalog_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2321,7 +2382,7 @@ func (x *RecoverClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverClusterRequest.ProtoReflect.Descriptor instead.
 func (*RecoverClusterRequest) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{25}
+	return file_catalog_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RecoverClusterRequest) GetRequestId() uint64 {
@@ -2381,7 +2442,7 @@ type BeginRecovery struct {
 
 func (x *BeginRecovery) Reset() {
 	*x = BeginRecovery{}
-	mi := &file_catalog_proto_msgTypes[26]
+	mi := &file_catalog_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2393,7 +2454,7 @@ func (x *BeginRecovery) String() string {
 func (*BeginRecovery) ProtoMessage() {}
 
 func (x *BeginRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[26]
+	mi := &file_catalog_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2406,7 +2467,7 @@ func (x *BeginRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRecovery.ProtoReflect.Descriptor instead.
 func (*BeginRecovery) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{26}
+	return file_catalog_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *BeginRecovery) GetIncarnation() uint64 {
@@ -2455,7 +2516,7 @@ type StagePlan struct {
 
 func (x *StagePlan) Reset() {
 	*x = StagePlan{}
-	mi := &file_catalog_proto_msgTypes[27]
+	mi := &file_catalog_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2467,7 +2528,7 @@ func (x *StagePlan) String() string {
 func (*StagePlan) ProtoMessage() {}
 
 func (x *StagePlan) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[27]
+	mi := &file_catalog_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2480,7 +2541,7 @@ func (x *StagePlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagePlan.ProtoReflect.Descriptor instead.
 func (*StagePlan) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{27}
+	return file_catalog_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StagePlan) GetIncarnation() uint64 {
@@ -2538,7 +2599,7 @@ type LossySpan struct {
 
 func (x *LossySpan) Reset() {
 	*x = LossySpan{}
-	mi := &file_catalog_proto_msgTypes[28]
+	mi := &file_catalog_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2550,7 +2611,7 @@ func (x *LossySpan) String() string {
 func (*LossySpan) ProtoMessage() {}
 
 func (x *LossySpan) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[28]
+	mi := &file_catalog_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2563,7 +2624,7 @@ func (x *LossySpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossySpan.ProtoReflect.Descriptor instead.
 func (*LossySpan) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{28}
+	return file_catalog_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LossySpan) GetSpan() *Span {
@@ -2617,7 +2678,7 @@ type CommitPlan struct {
 
 func (x *CommitPlan) Reset() {
 	*x = CommitPlan{}
-	mi := &file_catalog_proto_msgTypes[29]
+	mi := &file_catalog_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2629,7 +2690,7 @@ func (x *CommitPlan) String() string {
 func (*CommitPlan) ProtoMessage() {}
 
 func (x *CommitPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[29]
+	mi := &file_catalog_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2642,7 +2703,7 @@ func (x *CommitPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitPlan.ProtoReflect.Descriptor instead.
 func (*CommitPlan) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{29}
+	return file_catalog_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CommitPlan) GetIncarnation() uint64 {
@@ -2725,7 +2786,7 @@ type DiscardOldCopies struct {
 
 func (x *DiscardOldCopies) Reset() {
 	*x = DiscardOldCopies{}
-	mi := &file_catalog_proto_msgTypes[30]
+	mi := &file_catalog_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2737,7 +2798,7 @@ func (x *DiscardOldCopies) String() string {
 func (*DiscardOldCopies) ProtoMessage() {}
 
 func (x *DiscardOldCopies) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[30]
+	mi := &file_catalog_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2750,7 +2811,7 @@ func (x *DiscardOldCopies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardOldCopies.ProtoReflect.Descriptor instead.
 func (*DiscardOldCopies) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{30}
+	return file_catalog_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DiscardOldCopies) GetRequestId() uint64 {
@@ -2786,7 +2847,7 @@ type RecoveryResult struct {
 
 func (x *RecoveryResult) Reset() {
 	*x = RecoveryResult{}
-	mi := &file_catalog_proto_msgTypes[31]
+	mi := &file_catalog_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2798,7 +2859,7 @@ func (x *RecoveryResult) String() string {
 func (*RecoveryResult) ProtoMessage() {}
 
 func (x *RecoveryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[31]
+	mi := &file_catalog_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2811,7 +2872,7 @@ func (x *RecoveryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryResult.ProtoReflect.Descriptor instead.
 func (*RecoveryResult) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{31}
+	return file_catalog_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RecoveryResult) GetIncarnation() uint64 {
@@ -2902,7 +2963,7 @@ type ReplicaIDRange struct {
 
 func (x *ReplicaIDRange) Reset() {
 	*x = ReplicaIDRange{}
-	mi := &file_catalog_proto_msgTypes[32]
+	mi := &file_catalog_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2914,7 +2975,7 @@ func (x *ReplicaIDRange) String() string {
 func (*ReplicaIDRange) ProtoMessage() {}
 
 func (x *ReplicaIDRange) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[32]
+	mi := &file_catalog_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2927,7 +2988,7 @@ func (x *ReplicaIDRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaIDRange.ProtoReflect.Descriptor instead.
 func (*ReplicaIDRange) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{32}
+	return file_catalog_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ReplicaIDRange) GetFirst() uint64 {
@@ -2957,7 +3018,7 @@ type CommandResult struct {
 
 func (x *CommandResult) Reset() {
 	*x = CommandResult{}
-	mi := &file_catalog_proto_msgTypes[33]
+	mi := &file_catalog_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2969,7 +3030,7 @@ func (x *CommandResult) String() string {
 func (*CommandResult) ProtoMessage() {}
 
 func (x *CommandResult) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[33]
+	mi := &file_catalog_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2982,7 +3043,7 @@ func (x *CommandResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandResult.ProtoReflect.Descriptor instead.
 func (*CommandResult) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{33}
+	return file_catalog_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CommandResult) GetVersion() uint64 {
@@ -3012,7 +3073,7 @@ type VersionDelta struct {
 
 func (x *VersionDelta) Reset() {
 	*x = VersionDelta{}
-	mi := &file_catalog_proto_msgTypes[34]
+	mi := &file_catalog_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3024,7 +3085,7 @@ func (x *VersionDelta) String() string {
 func (*VersionDelta) ProtoMessage() {}
 
 func (x *VersionDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[34]
+	mi := &file_catalog_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3037,7 +3098,7 @@ func (x *VersionDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionDelta.ProtoReflect.Descriptor instead.
 func (*VersionDelta) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{34}
+	return file_catalog_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *VersionDelta) GetVersion() uint64 {
@@ -3083,7 +3144,7 @@ type RouteRecord struct {
 
 func (x *RouteRecord) Reset() {
 	*x = RouteRecord{}
-	mi := &file_catalog_proto_msgTypes[35]
+	mi := &file_catalog_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3095,7 +3156,7 @@ func (x *RouteRecord) String() string {
 func (*RouteRecord) ProtoMessage() {}
 
 func (x *RouteRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[35]
+	mi := &file_catalog_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3108,7 +3169,7 @@ func (x *RouteRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteRecord.ProtoReflect.Descriptor instead.
 func (*RouteRecord) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{35}
+	return file_catalog_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RouteRecord) GetRoute() *Route {
@@ -3170,7 +3231,7 @@ type RequestRecord struct {
 
 func (x *RequestRecord) Reset() {
 	*x = RequestRecord{}
-	mi := &file_catalog_proto_msgTypes[36]
+	mi := &file_catalog_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3182,7 +3243,7 @@ func (x *RequestRecord) String() string {
 func (*RequestRecord) ProtoMessage() {}
 
 func (x *RequestRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[36]
+	mi := &file_catalog_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3195,7 +3256,7 @@ func (x *RequestRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRecord.ProtoReflect.Descriptor instead.
 func (*RequestRecord) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{36}
+	return file_catalog_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RequestRecord) GetRequestId() uint64 {
@@ -3225,7 +3286,7 @@ type CatalogCheckpoint struct {
 
 func (x *CatalogCheckpoint) Reset() {
 	*x = CatalogCheckpoint{}
-	mi := &file_catalog_proto_msgTypes[37]
+	mi := &file_catalog_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3237,7 +3298,7 @@ func (x *CatalogCheckpoint) String() string {
 func (*CatalogCheckpoint) ProtoMessage() {}
 
 func (x *CatalogCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[37]
+	mi := &file_catalog_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3250,7 +3311,7 @@ func (x *CatalogCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogCheckpoint.ProtoReflect.Descriptor instead.
 func (*CatalogCheckpoint) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{37}
+	return file_catalog_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *CatalogCheckpoint) GetIndex() uint64 {
@@ -3323,7 +3384,7 @@ type CatalogImage struct {
 
 func (x *CatalogImage) Reset() {
 	*x = CatalogImage{}
-	mi := &file_catalog_proto_msgTypes[38]
+	mi := &file_catalog_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3335,7 +3396,7 @@ func (x *CatalogImage) String() string {
 func (*CatalogImage) ProtoMessage() {}
 
 func (x *CatalogImage) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[38]
+	mi := &file_catalog_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3348,7 +3409,7 @@ func (x *CatalogImage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogImage.ProtoReflect.Descriptor instead.
 func (*CatalogImage) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{38}
+	return file_catalog_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CatalogImage) GetClusterId() uint64 {
@@ -3602,7 +3663,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x128\n" +
 	"\bsettings\x18\x02 \x01(\v2\x1c.hollowbrook.ClusterSettingsR\bsettings\x12-\n" +
-	"\x05nodes\x18\x03 \x03(\v2\x17.hollowbrook.NodeRecordR\x05nodes\"\x88\x05\n" +
+	"\x05nodes\x18\x03 \x03(\v2\x17.hollowbrook.NodeRecordR\x05nodes\"\xab\x05\n" +
 	"\x0fClusterSettings\x12)\n" +
 	"\x10scheduler_paused\x18\x01 \x01(\bR\x0fschedulerPaused\x12,\n" +
 	"\x12allow_shared_hosts\x18\x02 \x01(\bR\x10allowSharedHosts\x120\n" +
@@ -3616,13 +3677,17 @@ const file_catalog_proto_rawDesc = "" +
 	"\rrestore_epoch\x18= \x01(\x04R\frestoreEpoch\x128\n" +
 	"\x18restore_has_placeholders\x18> \x01(\bR\x16restoreHasPlaceholders\x12;\n" +
 	"\x1amay_have_reissued_versions\x18F \x01(\bR\x17mayHaveReissuedVersions\x12'\n" +
-	"\x05feeds\x18P \x03(\v2\x11.hollowbrook.FeedR\x05feeds\"\x8a\x05\n" +
+	"\x05feeds\x18P \x03(\v2\x11.hollowbrook.FeedR\x05feeds\x12!\n" +
+	"\fleader_zones\x18Z \x03(\tR\vleaderZones\" \n" +
+	"\bZoneList\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"\xc4\x05\n" +
 	"\x0eSettingsUpdate\x12.\n" +
 	"\x10scheduler_paused\x18\x01 \x01(\bH\x00R\x0fschedulerPaused\x88\x01\x01\x125\n" +
 	"\x14replacement_delay_ms\x18\x02 \x01(\x03H\x01R\x12replacementDelayMs\x88\x01\x01\x12,\n" +
 	"\x0fcluster_version\x18\x03 \x01(\rH\x02R\x0eclusterVersion\x88\x01\x01\x12=\n" +
 	"\x18idempotency_retention_ms\x18\x04 \x01(\x03H\x03R\x16idempotencyRetentionMs\x88\x01\x01\x125\n" +
-	"\x14history_retention_ms\x18\x05 \x01(\x03H\x04R\x12historyRetentionMs\x88\x01\x01\x12#\n" +
+	"\x14history_retention_ms\x18\x05 \x01(\x03H\x04R\x12historyRetentionMs\x88\x01\x01\x128\n" +
+	"\fleader_zones\x18Z \x01(\v2\x15.hollowbrook.ZoneListR\vleaderZones\x12#\n" +
 	"\rbegin_restore\x18< \x01(\tR\fbeginRestore\x12%\n" +
 	"\x0efinish_restore\x18= \x01(\tR\rfinishRestore\x129\n" +
 	"\x16expected_restore_epoch\x18> \x01(\x04H\x05R\x14expectedRestoreEpoch\x88\x01\x01\x122\n" +
@@ -3892,7 +3957,7 @@ func file_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_catalog_proto_goTypes = []any{
 	(HandoffUpdate_Kind)(0),       // 0: hollowbrook.HandoffUpdate.Kind
 	(GroupRecord_State)(0),        // 1: hollowbrook.GroupRecord.State
@@ -3903,121 +3968,123 @@ var file_catalog_proto_goTypes = []any{
 	(*UpdateLiveness)(nil),        // 6: hollowbrook.UpdateLiveness
 	(*InitializeCatalog)(nil),     // 7: hollowbrook.InitializeCatalog
 	(*ClusterSettings)(nil),       // 8: hollowbrook.ClusterSettings
-	(*SettingsUpdate)(nil),        // 9: hollowbrook.SettingsUpdate
-	(*ChangeRoutes)(nil),          // 10: hollowbrook.ChangeRoutes
-	(*RouteChange)(nil),           // 11: hollowbrook.RouteChange
-	(*RouteReference)(nil),        // 12: hollowbrook.RouteReference
-	(*RoutePiece)(nil),            // 13: hollowbrook.RoutePiece
-	(*PinSpan)(nil),               // 14: hollowbrook.PinSpan
-	(*UpdateHandoffs)(nil),        // 15: hollowbrook.UpdateHandoffs
-	(*HandoffUpdate)(nil),         // 16: hollowbrook.HandoffUpdate
-	(*DecisionRecord)(nil),        // 17: hollowbrook.DecisionRecord
-	(*EvidenceReference)(nil),     // 18: hollowbrook.EvidenceReference
-	(*NodeRecord)(nil),            // 19: hollowbrook.NodeRecord
-	(*GroupRecord)(nil),           // 20: hollowbrook.GroupRecord
-	(*CreateGroups)(nil),          // 21: hollowbrook.CreateGroups
-	(*NodeNames)(nil),             // 22: hollowbrook.NodeNames
-	(*SetGroupState)(nil),         // 23: hollowbrook.SetGroupState
-	(*ReplaceMember)(nil),         // 24: hollowbrook.ReplaceMember
-	(*FinishReplacement)(nil),     // 25: hollowbrook.FinishReplacement
-	(*AdoptMembers)(nil),          // 26: hollowbrook.AdoptMembers
-	(*RecoverClusterRequest)(nil), // 27: hollowbrook.RecoverClusterRequest
-	(*BeginRecovery)(nil),         // 28: hollowbrook.BeginRecovery
-	(*StagePlan)(nil),             // 29: hollowbrook.StagePlan
-	(*LossySpan)(nil),             // 30: hollowbrook.LossySpan
-	(*CommitPlan)(nil),            // 31: hollowbrook.CommitPlan
-	(*DiscardOldCopies)(nil),      // 32: hollowbrook.DiscardOldCopies
-	(*RecoveryResult)(nil),        // 33: hollowbrook.RecoveryResult
-	(*ReplicaIDRange)(nil),        // 34: hollowbrook.ReplicaIDRange
-	(*CommandResult)(nil),         // 35: hollowbrook.CommandResult
-	(*VersionDelta)(nil),          // 36: hollowbrook.VersionDelta
-	(*RouteRecord)(nil),           // 37: hollowbrook.RouteRecord
-	(*RequestRecord)(nil),         // 38: hollowbrook.RequestRecord
-	(*CatalogCheckpoint)(nil),     // 39: hollowbrook.CatalogCheckpoint
-	(*CatalogImage)(nil),          // 40: hollowbrook.CatalogImage
-	nil,                           // 41: hollowbrook.CatalogImage.GroupRouteVersionsEntry
-	(*Feed)(nil),                  // 42: hollowbrook.Feed
-	(*Span)(nil),                  // 43: hollowbrook.Span
-	(*Route)(nil),                 // 44: hollowbrook.Route
-	(*Member)(nil),                // 45: hollowbrook.Member
+	(*ZoneList)(nil),              // 9: hollowbrook.ZoneList
+	(*SettingsUpdate)(nil),        // 10: hollowbrook.SettingsUpdate
+	(*ChangeRoutes)(nil),          // 11: hollowbrook.ChangeRoutes
+	(*RouteChange)(nil),           // 12: hollowbrook.RouteChange
+	(*RouteReference)(nil),        // 13: hollowbrook.RouteReference
+	(*RoutePiece)(nil),            // 14: hollowbrook.RoutePiece
+	(*PinSpan)(nil),               // 15: hollowbrook.PinSpan
+	(*UpdateHandoffs)(nil),        // 16: hollowbrook.UpdateHandoffs
+	(*HandoffUpdate)(nil),         // 17: hollowbrook.HandoffUpdate
+	(*DecisionRecord)(nil),        // 18: hollowbrook.DecisionRecord
+	(*EvidenceReference)(nil),     // 19: hollowbrook.EvidenceReference
+	(*NodeRecord)(nil),            // 20: hollowbrook.NodeRecord
+	(*GroupRecord)(nil),           // 21: hollowbrook.GroupRecord
+	(*CreateGroups)(nil),          // 22: hollowbrook.CreateGroups
+	(*NodeNames)(nil),             // 23: hollowbrook.NodeNames
+	(*SetGroupState)(nil),         // 24: hollowbrook.SetGroupState
+	(*ReplaceMember)(nil),         // 25: hollowbrook.ReplaceMember
+	(*FinishReplacement)(nil),     // 26: hollowbrook.FinishReplacement
+	(*AdoptMembers)(nil),          // 27: hollowbrook.AdoptMembers
+	(*RecoverClusterRequest)(nil), // 28: hollowbrook.RecoverClusterRequest
+	(*BeginRecovery)(nil),         // 29: hollowbrook.BeginRecovery
+	(*StagePlan)(nil),             // 30: hollowbrook.StagePlan
+	(*LossySpan)(nil),             // 31: hollowbrook.LossySpan
+	(*CommitPlan)(nil),            // 32: hollowbrook.CommitPlan
+	(*DiscardOldCopies)(nil),      // 33: hollowbrook.DiscardOldCopies
+	(*RecoveryResult)(nil),        // 34: hollowbrook.RecoveryResult
+	(*ReplicaIDRange)(nil),        // 35: hollowbrook.ReplicaIDRange
+	(*CommandResult)(nil),         // 36: hollowbrook.CommandResult
+	(*VersionDelta)(nil),          // 37: hollowbrook.VersionDelta
+	(*RouteRecord)(nil),           // 38: hollowbrook.RouteRecord
+	(*RequestRecord)(nil),         // 39: hollowbrook.RequestRecord
+	(*CatalogCheckpoint)(nil),     // 40: hollowbrook.CatalogCheckpoint
+	(*CatalogImage)(nil),          // 41: hollowbrook.CatalogImage
+	nil,                           // 42: hollowbrook.CatalogImage.GroupRouteVersionsEntry
+	(*Feed)(nil),                  // 43: hollowbrook.Feed
+	(*Span)(nil),                  // 44: hollowbrook.Span
+	(*Route)(nil),                 // 45: hollowbrook.Route
+	(*Member)(nil),                // 46: hollowbrook.Member
 }
 var file_catalog_proto_depIdxs = []int32{
 	7,  // 0: hollowbrook.CatalogCommand.initialize:type_name -> hollowbrook.InitializeCatalog
-	10, // 1: hollowbrook.CatalogCommand.change_routes:type_name -> hollowbrook.ChangeRoutes
-	15, // 2: hollowbrook.CatalogCommand.update_handoffs:type_name -> hollowbrook.UpdateHandoffs
-	9,  // 3: hollowbrook.CatalogCommand.update_settings:type_name -> hollowbrook.SettingsUpdate
-	19, // 4: hollowbrook.CatalogCommand.register_node:type_name -> hollowbrook.NodeRecord
-	21, // 5: hollowbrook.CatalogCommand.create_groups:type_name -> hollowbrook.CreateGroups
-	23, // 6: hollowbrook.CatalogCommand.set_group_state:type_name -> hollowbrook.SetGroupState
-	24, // 7: hollowbrook.CatalogCommand.replace_member:type_name -> hollowbrook.ReplaceMember
-	25, // 8: hollowbrook.CatalogCommand.finish_replacement:type_name -> hollowbrook.FinishReplacement
+	11, // 1: hollowbrook.CatalogCommand.change_routes:type_name -> hollowbrook.ChangeRoutes
+	16, // 2: hollowbrook.CatalogCommand.update_handoffs:type_name -> hollowbrook.UpdateHandoffs
+	10, // 3: hollowbrook.CatalogCommand.update_settings:type_name -> hollowbrook.SettingsUpdate
+	20, // 4: hollowbrook.CatalogCommand.register_node:type_name -> hollowbrook.NodeRecord
+	22, // 5: hollowbrook.CatalogCommand.create_groups:type_name -> hollowbrook.CreateGroups
+	24, // 6: hollowbrook.CatalogCommand.set_group_state:type_name -> hollowbrook.SetGroupState
+	25, // 7: hollowbrook.CatalogCommand.replace_member:type_name -> hollowbrook.ReplaceMember
+	26, // 8: hollowbrook.CatalogCommand.finish_replacement:type_name -> hollowbrook.FinishReplacement
 	6,  // 9: hollowbrook.CatalogCommand.update_liveness:type_name -> hollowbrook.UpdateLiveness
 	3,  // 10: hollowbrook.CatalogCommand.set_node_removed:type_name -> hollowbrook.SetNodeRemoved
 	4,  // 11: hollowbrook.CatalogCommand.set_host_drained:type_name -> hollowbrook.SetHostDrained
 	5,  // 12: hollowbrook.CatalogCommand.expire_history:type_name -> hollowbrook.ExpireHistory
-	26, // 13: hollowbrook.CatalogCommand.adopt_members:type_name -> hollowbrook.AdoptMembers
-	28, // 14: hollowbrook.CatalogCommand.begin_recovery:type_name -> hollowbrook.BeginRecovery
-	29, // 15: hollowbrook.CatalogCommand.stage_plan:type_name -> hollowbrook.StagePlan
-	31, // 16: hollowbrook.CatalogCommand.commit_plan:type_name -> hollowbrook.CommitPlan
-	32, // 17: hollowbrook.CatalogCommand.discard_old_copies:type_name -> hollowbrook.DiscardOldCopies
+	27, // 13: hollowbrook.CatalogCommand.adopt_members:type_name -> hollowbrook.AdoptMembers
+	29, // 14: hollowbrook.CatalogCommand.begin_recovery:type_name -> hollowbrook.BeginRecovery
+	30, // 15: hollowbrook.CatalogCommand.stage_plan:type_name -> hollowbrook.StagePlan
+	32, // 16: hollowbrook.CatalogCommand.commit_plan:type_name -> hollowbrook.CommitPlan
+	33, // 17: hollowbrook.CatalogCommand.discard_old_copies:type_name -> hollowbrook.DiscardOldCopies
 	8,  // 18: hollowbrook.InitializeCatalog.settings:type_name -> hollowbrook.ClusterSettings
-	19, // 19: hollowbrook.InitializeCatalog.nodes:type_name -> hollowbrook.NodeRecord
-	42, // 20: hollowbrook.ClusterSettings.feeds:type_name -> hollowbrook.Feed
-	42, // 21: hollowbrook.SettingsUpdate.create_feed:type_name -> hollowbrook.Feed
-	11, // 22: hollowbrook.ChangeRoutes.changes:type_name -> hollowbrook.RouteChange
-	17, // 23: hollowbrook.ChangeRoutes.skips:type_name -> hollowbrook.DecisionRecord
-	14, // 24: hollowbrook.ChangeRoutes.pins:type_name -> hollowbrook.PinSpan
-	12, // 25: hollowbrook.ChangeRoutes.busy_routes:type_name -> hollowbrook.RouteReference
-	12, // 26: hollowbrook.RouteChange.replaced:type_name -> hollowbrook.RouteReference
-	13, // 27: hollowbrook.RouteChange.pieces:type_name -> hollowbrook.RoutePiece
-	17, // 28: hollowbrook.RouteChange.decision:type_name -> hollowbrook.DecisionRecord
-	43, // 29: hollowbrook.PinSpan.span:type_name -> hollowbrook.Span
-	16, // 30: hollowbrook.UpdateHandoffs.updates:type_name -> hollowbrook.HandoffUpdate
-	0,  // 31: hollowbrook.HandoffUpdate.kind:type_name -> hollowbrook.HandoffUpdate.Kind
-	12, // 32: hollowbrook.HandoffUpdate.route:type_name -> hollowbrook.RouteReference
-	18, // 33: hollowbrook.DecisionRecord.evidence:type_name -> hollowbrook.EvidenceReference
-	43, // 34: hollowbrook.DecisionRecord.span:type_name -> hollowbrook.Span
-	44, // 35: hollowbrook.DecisionRecord.pieces:type_name -> hollowbrook.Route
-	1,  // 36: hollowbrook.GroupRecord.state:type_name -> hollowbrook.GroupRecord.State
-	45, // 37: hollowbrook.GroupRecord.members:type_name -> hollowbrook.Member
-	45, // 38: hollowbrook.GroupRecord.departing:type_name -> hollowbrook.Member
-	22, // 39: hollowbrook.CreateGroups.groups:type_name -> hollowbrook.NodeNames
-	1,  // 40: hollowbrook.SetGroupState.state:type_name -> hollowbrook.GroupRecord.State
-	45, // 41: hollowbrook.AdoptMembers.members:type_name -> hollowbrook.Member
-	27, // 42: hollowbrook.BeginRecovery.request:type_name -> hollowbrook.RecoverClusterRequest
-	37, // 43: hollowbrook.StagePlan.routes:type_name -> hollowbrook.RouteRecord
-	44, // 44: hollowbrook.StagePlan.superseded_handoffs:type_name -> hollowbrook.Route
-	44, // 45: hollowbrook.StagePlan.old_copies:type_name -> hollowbrook.Route
-	30, // 46: hollowbrook.StagePlan.lossy_spans:type_name -> hollowbrook.LossySpan
-	43, // 47: hollowbrook.LossySpan.span:type_name -> hollowbrook.Span
-	20, // 48: hollowbrook.CommitPlan.groups:type_name -> hollowbrook.GroupRecord
-	30, // 49: hollowbrook.RecoveryResult.lossy_spans:type_name -> hollowbrook.LossySpan
-	45, // 50: hollowbrook.RecoveryResult.known_members:type_name -> hollowbrook.Member
-	44, // 51: hollowbrook.VersionDelta.before:type_name -> hollowbrook.Route
-	44, // 52: hollowbrook.VersionDelta.after:type_name -> hollowbrook.Route
-	44, // 53: hollowbrook.RouteRecord.route:type_name -> hollowbrook.Route
-	35, // 54: hollowbrook.RequestRecord.result:type_name -> hollowbrook.CommandResult
-	40, // 55: hollowbrook.CatalogCheckpoint.image:type_name -> hollowbrook.CatalogImage
-	8,  // 56: hollowbrook.CatalogImage.settings:type_name -> hollowbrook.ClusterSettings
-	19, // 57: hollowbrook.CatalogImage.nodes:type_name -> hollowbrook.NodeRecord
-	20, // 58: hollowbrook.CatalogImage.groups:type_name -> hollowbrook.GroupRecord
-	41, // 59: hollowbrook.CatalogImage.group_route_versions:type_name -> hollowbrook.CatalogImage.GroupRouteVersionsEntry
-	37, // 60: hollowbrook.CatalogImage.routes:type_name -> hollowbrook.RouteRecord
-	36, // 61: hollowbrook.CatalogImage.history:type_name -> hollowbrook.VersionDelta
-	17, // 62: hollowbrook.CatalogImage.decisions:type_name -> hollowbrook.DecisionRecord
-	38, // 63: hollowbrook.CatalogImage.requests:type_name -> hollowbrook.RequestRecord
-	37, // 64: hollowbrook.CatalogImage.superseded_handoffs:type_name -> hollowbrook.RouteRecord
-	34, // 65: hollowbrook.CatalogImage.skipped_replica_ids:type_name -> hollowbrook.ReplicaIDRange
-	33, // 66: hollowbrook.CatalogImage.recovery:type_name -> hollowbrook.RecoveryResult
-	28, // 67: hollowbrook.CatalogImage.recovery_attempt:type_name -> hollowbrook.BeginRecovery
-	29, // 68: hollowbrook.CatalogImage.plan_stages:type_name -> hollowbrook.StagePlan
-	44, // 69: hollowbrook.CatalogImage.old_copies:type_name -> hollowbrook.Route
-	34, // 70: hollowbrook.CatalogImage.unissued_replica_ids:type_name -> hollowbrook.ReplicaIDRange
-	71, // [71:71] is the sub-list for method output_type
-	71, // [71:71] is the sub-list for method input_type
-	71, // [71:71] is the sub-list for extension type_name
-	71, // [71:71] is the sub-list for extension extendee
-	0,  // [0:71] is the sub-list for field type_name
+	20, // 19: hollowbrook.InitializeCatalog.nodes:type_name -> hollowbrook.NodeRecord
+	43, // 20: hollowbrook.ClusterSettings.feeds:type_name -> hollowbrook.Feed
+	9,  // 21: hollowbrook.SettingsUpdate.leader_zones:type_name -> hollowbrook.ZoneList
+	43, // 22: hollowbrook.SettingsUpdate.create_feed:type_name -> hollowbrook.Feed
+	12, // 23: hollowbrook.ChangeRoutes.changes:type_name -> hollowbrook.RouteChange
+	18, // 24: hollowbrook.ChangeRoutes.skips:type_name -> hollowbrook.DecisionRecord
+	15, // 25: hollowbrook.ChangeRoutes.pins:type_name -> hollowbrook.PinSpan
+	13, // 26: hollowbrook.ChangeRoutes.busy_routes:type_name -> hollowbrook.RouteReference
+	13, // 27: hollowbrook.RouteChange.replaced:type_name -> hollowbrook.RouteReference
+	14, // 28: hollowbrook.RouteChange.pieces:type_name -> hollowbrook.RoutePiece
+	18, // 29: hollowbrook.RouteChange.decision:type_name -> hollowbrook.DecisionRecord
+	44, // 30: hollowbrook.PinSpan.span:type_name -> hollowbrook.Span
+	17, // 31: hollowbrook.UpdateHandoffs.updates:type_name -> hollowbrook.HandoffUpdate
+	0,  // 32: hollowbrook.HandoffUpdate.kind:type_name -> hollowbrook.HandoffUpdate.Kind
+	13, // 33: hollowbrook.HandoffUpdate.route:type_name -> hollowbrook.RouteReference
+	19, // 34: hollowbrook.DecisionRecord.evidence:type_name -> hollowbrook.EvidenceReference
+	44, // 35: hollowbrook.DecisionRecord.span:type_name -> hollowbrook.Span
+	45, // 36: hollowbrook.DecisionRecord.pieces:type_name -> hollowbrook.Route
+	1,  // 37: hollowbrook.GroupRecord.state:type_name -> hollowbrook.GroupRecord.State
+	46, // 38: hollowbrook.GroupRecord.members:type_name -> hollowbrook.Member
+	46, // 39: hollowbrook.GroupRecord.departing:type_name -> hollowbrook.Member
+	23, // 40: hollowbrook.CreateGroups.groups:type_name -> hollowbrook.NodeNames
+	1,  // 41: hollowbrook.SetGroupState.state:type_name -> hollowbrook.GroupRecord.State
+	46, // 42: hollowbrook.AdoptMembers.members:type_name -> hollowbrook.Member
+	28, // 43: hollowbrook.BeginRecovery.request:type_name -> hollowbrook.RecoverClusterRequest
+	38, // 44: hollowbrook.StagePlan.routes:type_name -> hollowbrook.RouteRecord
+	45, // 45: hollowbrook.StagePlan.superseded_handoffs:type_name -> hollowbrook.Route
+	45, // 46: hollowbrook.StagePlan.old_copies:type_name -> hollowbrook.Route
+	31, // 47: hollowbrook.StagePlan.lossy_spans:type_name -> hollowbrook.LossySpan
+	44, // 48: hollowbrook.LossySpan.span:type_name -> hollowbrook.Span
+	21, // 49: hollowbrook.CommitPlan.groups:type_name -> hollowbrook.GroupRecord
+	31, // 50: hollowbrook.RecoveryResult.lossy_spans:type_name -> hollowbrook.LossySpan
+	46, // 51: hollowbrook.RecoveryResult.known_members:type_name -> hollowbrook.Member
+	45, // 52: hollowbrook.VersionDelta.before:type_name -> hollowbrook.Route
+	45, // 53: hollowbrook.VersionDelta.after:type_name -> hollowbrook.Route
+	45, // 54: hollowbrook.RouteRecord.route:type_name -> hollowbrook.Route
+	36, // 55: hollowbrook.RequestRecord.result:type_name -> hollowbrook.CommandResult
+	41, // 56: hollowbrook.CatalogCheckpoint.image:type_name -> hollowbrook.CatalogImage
+	8,  // 57: hollowbrook.CatalogImage.settings:type_name -> hollowbrook.ClusterSettings
+	20, // 58: hollowbrook.CatalogImage.nodes:type_name -> hollowbrook.NodeRecord
+	21, // 59: hollowbrook.CatalogImage.groups:type_name -> hollowbrook.GroupRecord
+	42, // 60: hollowbrook.CatalogImage.group_route_versions:type_name -> hollowbrook.CatalogImage.GroupRouteVersionsEntry
+	38, // 61: hollowbrook.CatalogImage.routes:type_name -> hollowbrook.RouteRecord
+	37, // 62: hollowbrook.CatalogImage.history:type_name -> hollowbrook.VersionDelta
+	18, // 63: hollowbrook.CatalogImage.decisions:type_name -> hollowbrook.DecisionRecord
+	39, // 64: hollowbrook.CatalogImage.requests:type_name -> hollowbrook.RequestRecord
+	38, // 65: hollowbrook.CatalogImage.superseded_handoffs:type_name -> hollowbrook.RouteRecord
+	35, // 66: hollowbrook.CatalogImage.skipped_replica_ids:type_name -> hollowbrook.ReplicaIDRange
+	34, // 67: hollowbrook.CatalogImage.recovery:type_name -> hollowbrook.RecoveryResult
+	29, // 68: hollowbrook.CatalogImage.recovery_attempt:type_name -> hollowbrook.BeginRecovery
+	30, // 69: hollowbrook.CatalogImage.plan_stages:type_name -> hollowbrook.StagePlan
+	45, // 70: hollowbrook.CatalogImage.old_copies:type_name -> hollowbrook.Route
+	35, // 71: hollowbrook.CatalogImage.unissued_replica_ids:type_name -> hollowbrook.ReplicaIDRange
+	72, // [72:72] is the sub-list for method output_type
+	72, // [72:72] is the sub-list for method input_type
+	72, // [72:72] is the sub-list for extension type_name
+	72, // [72:72] is the sub-list for extension extendee
+	0,  // [0:72] is the sub-list for field type_name
 }
 
 func init() { file_catalog_proto_init() }
@@ -4048,16 +4115,16 @@ func file_catalog_proto_init() {
 		(*CatalogCommand_CommitPlan)(nil),
 		(*CatalogCommand_DiscardOldCopies)(nil),
 	}
-	file_catalog_proto_msgTypes[7].OneofWrappers = []any{}
-	file_catalog_proto_msgTypes[15].OneofWrappers = []any{}
-	file_catalog_proto_msgTypes[25].OneofWrappers = []any{}
+	file_catalog_proto_msgTypes[8].OneofWrappers = []any{}
+	file_catalog_proto_msgTypes[16].OneofWrappers = []any{}
+	file_catalog_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_catalog_proto_rawDesc), len(file_catalog_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   40,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
