@@ -21,6 +21,7 @@ import time
 FAULT_TIME_S = 2
 DURATION_S = 4
 FAULT_DURATION_S = 1.5
+MOVE = {"at": f"{FAULT_TIME_S}s", "dataset": "seats", "actions": ["move"]}
 
 
 class Cluster:
@@ -113,10 +114,17 @@ def play_puts(cluster, rate, inject_fault=None, is_checked=True, **sections):
     elections = cluster.list_election_times(start_time)
     stream = result["streams"][0]
     figures = {"failed": stream["failed"], "slowest request, ms": stream["max_ms"], "elections": len(elections)}
+    if "longest_write_gap_ms" in result["generator"]:  # Release 0.2.0 does not report it.
+        figures["write gap, ms"] = result["generator"]["longest_write_gap_ms"]
     if inject_fault or result["faults"]:
         delays = [each - fault_time for each in elections if each > fault_time]
         figures["new leader after, ms"] = 1000 * min(delays, default=float("inf"))
     return result, figures
+
+
+def measure_move(options):
+    with start_cluster(options, 2) as cluster:
+        return play_puts(cluster, options.rate, route_changes=[MOVE])[1]
 
 
 def measure_leader_fault(options, action, target):
@@ -124,7 +132,7 @@ def measure_leader_fault(options, action, target):
     fault = {"at": f"{FAULT_TIME_S}s", "action": action, "target": target, "duration": f"{FAULT_DURATION_S}s"}
     sections = {"faults": [fault]}
     if is_handoff:
-        sections["route_changes"] = [{"at": f"{FAULT_TIME_S}s", "dataset": "seats", "actions": ["move"]}]
+        sections["route_changes"] = [MOVE]
     with start_cluster(options, 2 if is_handoff else 1) as cluster:
         return play_puts(cluster, options.rate, **sections)[1]
 
@@ -177,6 +185,7 @@ def measure_idle_cost(options):
 CASES = {
     "pause": lambda options: measure_leader_fault(options, "pause", "hottest_group_leader"),
     "isolate": lambda options: measure_leader_fault(options, "isolate", "hottest_group_leader"),
+    "move": measure_move,
     "pause-source": lambda options: measure_leader_fault(options, "pause", "handoff_source_leader"),
     "pause-target": lambda options: measure_leader_fault(options, "pause", "handoff_target_leader"),
     "isolate-source": lambda options: measure_leader_fault(options, "isolate", "handoff_source_leader"),

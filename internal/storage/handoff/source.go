@@ -214,7 +214,7 @@ func (c *exportCall) startAttempt(excluded []*sourceReplica) bool {
 	c.attemptCount++
 	replica.pendingStarts = append(replica.pendingStarts, startTime)
 	attemptCount := c.attemptCount
-	service.executor.After(minHedgeDelay, func() { c.hedge(startTime, attemptCount) })
+	hedgeTimer := service.executor.After(minHedgeDelay, func() { c.hedge(startTime, attemptCount) })
 	handleAnswer := func(command *pb.ImportCommand, err error) {
 		replica.recordAnswer(startTime, service.config.Platform.Monotonic(), err)
 		c.pending = slices.DeleteFunc(c.pending, func(other *sourceReplica) bool { return other == replica })
@@ -224,6 +224,7 @@ func (c *exportCall) startAttempt(excluded []*sourceReplica) bool {
 		if c.done == nil || err != nil && (c.startAttempt(slices.Concat(c.pending, c.failed)) || len(c.pending) > 0) {
 			return
 		}
+		hedgeTimer.Stop()
 		done := c.done
 		c.done = nil
 		done(command, err)

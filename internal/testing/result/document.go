@@ -188,6 +188,8 @@ type Generator struct {
 	CoresUsed float64 `json:"cores_used"`
 	// LagP99Ms is a percentile of the time from an operation's scheduled start to its submission.
 	LagP99Ms float64 `json:"lag_p99_ms"`
+	// LongestWriteGapMs is the longest time between two successful writes of one thread.
+	LongestWriteGapMs int64 `json:"longest_write_gap_ms,omitempty"`
 	// LimitedSeconds lists the seconds in which the lag was a material part of the latency limit.
 	LimitedSeconds []int `json:"limited_seconds"`
 	// Limited is true if there is such a second. The figures then understate the cluster.

@@ -49,8 +49,10 @@ type generator struct {
 	lag       *result.Recorder
 	nextFlush time.Duration
 	lastWrite time.Duration
-	writeGaps []interval
-	history   *historyBuffer // Nil unless the run is checked.
+	// longestWriteGap is the longest time between two successful writes.
+	longestWriteGap time.Duration
+	writeGaps       []interval
+	history         *historyBuffer // Nil unless the run is checked.
 }
 
 type interval struct{ from, to time.Duration }
@@ -229,8 +231,11 @@ func (g *generator) finishTask(token uint64, now time.Duration, outcome result.O
 		t.stream.failureCauses[causeTimeout]++
 	}
 	t.stream.recorder.RecordEnd(t.scheduledAt, latency, outcome, 1)
-	if outcome == result.Changed && g.run.options.recordsWriteGaps {
-		if now-g.lastWrite >= minRecordedGap {
+	if outcome == result.Changed {
+		if g.lastWrite != 0 {
+			g.longestWriteGap = max(g.longestWriteGap, now-g.lastWrite)
+		}
+		if g.run.options.recordsWriteGaps && now-g.lastWrite >= minRecordedGap {
 			g.writeGaps = append(g.writeGaps, interval{g.lastWrite, now})
 		}
 		g.lastWrite = now

@@ -152,6 +152,7 @@ func (o *Output) add(other *Output) {
 	o.Generator.Threads += other.Generator.Threads
 	o.Generator.Processes += other.Generator.Processes
 	o.Generator.CoresUsed += other.Generator.CoresUsed
+	o.Generator.LongestWriteGapMs = max(o.Generator.LongestWriteGapMs, other.Generator.LongestWriteGapMs)
 	if o.Check == nil {
 		return
 	}

@@ -304,6 +304,8 @@ func (r *run) play(ctx context.Context) *Output {
 		output.Part.KeyCounts = append(output.Part.KeyCounts, stream.Dataset.KeyCount())
 	}
 	for _, generator := range r.generators {
+		gapMs := generator.longestWriteGap.Milliseconds()
+		output.Generator.LongestWriteGapMs = max(output.Generator.LongestWriteGapMs, gapMs)
 		output.writeGaps = append(output.writeGaps, generator.writeGaps...)
 		output.writeGaps = append(output.writeGaps, interval{generator.lastWrite, r.scenario.Duration})
 	}
