@@ -93,7 +93,7 @@ def start_cluster(options, group_count, node_cpu_count=None, is_scheduler_runnin
             cluster.run_command("cluster", "stop")
 
 
-def play_puts(cluster, rate, inject_fault=None, is_checked=True, **sections):
+def play_puts(cluster, rate, inject_fault=None, flags=("--check",), **sections):
     """Plays puts at rate, and returns the result and its figures. inject_fault runs at FAULT_TIME_S."""
     path = cluster.directory.parent / "scenario.yaml"
     path.write_text(json.dumps({
@@ -101,7 +101,7 @@ def play_puts(cluster, rate, inject_fault=None, is_checked=True, **sections):
         "datasets": [{"name": "seats", "key": "event/0001/seat/{i:06}", "count": 200000, "value_size": 128}],
         "streams": [{"name": "sale", "dataset": "seats", "operations": {"put": 1}, "rate": rate}], **sections}))
     start_time = int(time.time()) + 3
-    generator = cluster.start_command("workload", "run", path, "--start-at", start_time, *["--check"] * is_checked)
+    generator = cluster.start_command("workload", "run", path, "--start-at", start_time, *flags)
     fault_time = start_time + FAULT_TIME_S
     if inject_fault:
         sleep_until(fault_time)
@@ -127,14 +127,15 @@ def measure_move(options):
         return play_puts(cluster, options.rate, route_changes=[MOVE])[1]
 
 
-def measure_leader_fault(options, action, target):
+def measure_leader_fault(options, action, target, uses_gateway=False):
     is_handoff = target.startswith("handoff")
     fault = {"at": f"{FAULT_TIME_S}s", "action": action, "target": target, "duration": f"{FAULT_DURATION_S}s"}
     sections = {"faults": [fault]}
     if is_handoff:
         sections["route_changes"] = [MOVE]
     with start_cluster(options, 2 if is_handoff else 1) as cluster:
-        return play_puts(cluster, options.rate, **sections)[1]
+        gateway = cluster.processes["gateway"]["relay_address"] if uses_gateway else "none"
+        return play_puts(cluster, options.rate, flags=("--check", "--gateway", gateway), **sections)[1]
 
 
 def measure_sale_opening(options, group):
@@ -170,7 +171,7 @@ def measure_throttled_leader(options, period_s):
 def measure_overload(options, node_cpu_count):
     """Offers more than the group serves. Operations fail, but no leader should change."""
     with start_cluster(options, 1, node_cpu_count) as cluster:
-        figures = play_puts(cluster, 2 * options.sale_rate, is_checked=False, duration="10s")[1]
+        figures = play_puts(cluster, 2 * options.sale_rate, flags=(), duration="10s")[1]
         return {"elections": figures["elections"]}
 
 
@@ -184,6 +185,7 @@ def measure_idle_cost(options):
 
 CASES = {
     "pause": lambda options: measure_leader_fault(options, "pause", "hottest_group_leader"),
+    "pause-behind-gateway": lambda options: measure_leader_fault(options, "pause", "hottest_group_leader", True),
     "isolate": lambda options: measure_leader_fault(options, "isolate", "hottest_group_leader"),
     "move": measure_move,
     "pause-source": lambda options: measure_leader_fault(options, "pause", "handoff_source_leader"),
