@@ -173,7 +173,8 @@ func (s *Scheduler) Observe(window *pb.LoadWindow, view View, now Clock) (planNo
 	group.append(s.decodeWindow(group, window, view, now), 2*s.TrendLength)
 	group.forecast = s.computeForecast(group.windows)
 	if s.beginsTermOverloaded(group) { // A step within so short a history is noise, and would leave too few samples.
-		group.forecast.episode = group.windows[len(group.forecast.earlier):]
+		group.forecast.earlier = group.windows[:1]
+		group.forecast.episode = group.windows[1:]
 	}
 	group.account.observe(group.windows.getLatest())
 	s.recordSizes(group, window, view, now)
