@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	keySize    = len("user/") + 36
+	keySize    = len("acct/") + 36
 	valueSize  = 129
 	recordSize = keySize + valueSize
 )
@@ -89,7 +89,7 @@ func (d *dataset) getKey(number int) string {
 	var random rand.PCG
 	random.Seed(uint64(number), math.MaxUint64)
 	stride := math.MaxUint64 / uint64(len(d.states))
-	return formatUUID("user/", uint64(number)*stride+random.Uint64()%stride, random.Uint64())
+	return formatUUID("acct/", uint64(number)*stride+random.Uint64()%stride, random.Uint64())
 }
 
 // newValue returns the random value that record number has at version.

@@ -35,6 +35,8 @@ type Reader struct {
 	bucketIndexes    bucketIndexCache
 	iterator         Iterator
 	cost             Cost
+	// singleSearch is that of Get, which would otherwise allocate it.
+	singleSearch search
 	// searches is those of GetMany. waiting is the ones whose blocks are queued in batch, in the order of those reads.
 	searches   []search
 	waiting    []*search
@@ -112,6 +114,7 @@ func (r *Reader) Close() {
 	}
 	clear(r.candidates[:cap(r.candidates)])
 	r.version = nil
+	r.singleSearch = search{}
 	r.largeBlock.file = nil
 	r.index.readers.Put(r)
 }

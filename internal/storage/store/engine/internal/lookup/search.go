@@ -55,13 +55,14 @@ func (r *Reader) Get(key []byte) ([]byte, Result) {
 	if r == nil {
 		return nil, Unknown
 	}
-	s := search{key: key, hash: hashKey(key)}
-	if k := r.screened.find(key, s.hash, false); k != nil && !k.mayExist {
+	hash := hashKey(key)
+	if k := r.screened.find(key, hash, false); k != nil && !k.mayExist {
 		return nil, Absent
 	}
-	r.loadCandidates(key, s.hash)
-	s.candidates = r.candidates
-	r.advanceSearch(&s, nil)
+	r.loadCandidates(key, hash)
+	s := &r.singleSearch
+	*s = search{key: key, hash: hash, candidates: r.candidates}
+	r.advanceSearch(s, nil)
 	r.cost.Add(s.Cost)
 	return s.Value, s.Result
 }
