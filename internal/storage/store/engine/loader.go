@@ -40,7 +40,9 @@ type Loader struct {
 	// fills is the records from the disk, and promotions the keys that were cached outside the active layer.
 	fills      recordBuffer
 	promotions recordBuffer
-	batchKeys  [MaxBatchCount][]byte
+	// hasSearched says for each of fills whether its lookup has searched a block. Only those are worth staging.
+	hasSearched []bool
+	batchKeys   [MaxBatchCount][]byte
 	// cost is that of the last round.
 	cost Cost
 }
@@ -163,7 +165,11 @@ func (l *Loader) sortMisses() []miss {
 
 // loadMisses visits the first of misses and adds them to l.fills, until that is full. It returns the others.
 func (l *Loader) loadMisses(misses []miss, visit func(tag []byte, record *Record)) (remaining []miss, err error) {
+	l.hasSearched = l.hasSearched[:len(l.fills.records)]
+	searchCount := l.CountSearches()
 	acceptRecord := func(index int, record *Record) {
+		l.hasSearched = append(l.hasSearched, l.CountSearches() > searchCount)
+		searchCount = l.CountSearches()
 		loaded := &misses[index]
 		loaded.isLoaded = true
 		l.fills.add(loaded.key, record)
@@ -230,7 +236,7 @@ func (l *Loader) fillCache(mayStage bool) {
 		case e.cache.Get(key, &l.record) != cache.Miss:
 		case e.canFillCache():
 			e.cache.Fill(key, &fill.Record)
-		default:
+		case l.hasSearched[index]:
 			e.cache.Stage(key, &fill.Record, l.stamp)
 		}
 	}

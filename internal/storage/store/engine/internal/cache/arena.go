@@ -33,6 +33,15 @@ func (p *chunkPool) getChunk() []byte {
 	return chunk
 }
 
+// addChunks takes those of chunks that have the size of a shared one.
+func (p *chunkPool) addChunks(chunks [][]byte) {
+	for _, chunk := range chunks {
+		if len(chunk) == chunkSize {
+			p.chunks = append(p.chunks, chunk)
+		}
+	}
+}
+
 // arena is a bump allocator. Allocations never move and are freed together.
 type arena struct {
 	pool      *chunkPool

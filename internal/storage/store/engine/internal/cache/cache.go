@@ -64,9 +64,9 @@ type Cache struct {
 	// olderSize is the bytes of older.
 	olderSize     int
 	evictionCount uint64
-	// staging is newest first. rotationCount counts the replacements of its older part.
-	staging       [2]stagingPart
-	rotationCount uint64
+	// staging is newest first. stagingDropCount counts the parts that have left it.
+	staging          []stagingPart
+	stagingDropCount uint64
 }
 
 // New returns an empty cache that evicts clean layers to stay within budget bytes.
@@ -91,6 +91,9 @@ func (c *Cache) Prefetch(keys []Key) (sum uint64) {
 	sum = c.active.prefetchSlots(keys)
 	for _, layer := range c.older {
 		sum += layer.prefetchSlots(keys)
+	}
+	for _, part := range c.staging {
+		sum += part.prefetchSlots(keys)
 	}
 	return sum + c.active.prefetchNodes(keys)
 }
@@ -190,11 +193,7 @@ func (c *Cache) Trim() {
 		c.evictionCount++
 		c.trimStaging()
 		evicted.order.finishSorts() // No sort may read a chunk that is reused.
-		for _, chunk := range evicted.arena.chunks {
-			if len(chunk) == chunkSize {
-				c.pool.chunks = append(c.pool.chunks, chunk)
-			}
-		}
+		c.pool.addChunks(evicted.arena.chunks)
 	}
 	for len(c.pool.chunks) > 0 && c.Size() > c.budget {
 		c.pool.getChunk()
@@ -209,5 +208,5 @@ func (c *Cache) ActiveSize() int { return c.active.Size() }
 
 // Size returns the bytes of the whole cache.
 func (c *Cache) Size() int {
-	return c.ActiveSize() + c.olderSize + len(c.pool.chunks)*chunkSize + c.staging[0].getSize() + c.staging[1].getSize()
+	return c.ActiveSize() + c.olderSize + len(c.pool.chunks)*chunkSize + c.getStagingSize()
 }

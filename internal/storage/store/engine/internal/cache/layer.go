@@ -23,6 +23,8 @@ type Layer struct {
 	// deletedSpans hides older layers and the disk, not own nodes.
 	deletedSpans keyspace.Intervals
 	isDirty      bool
+	// isUnordered is set if nothing iterates over the layer.
+	isUnordered bool
 }
 
 func newLayer(pool *chunkPool, expectedNodeCount int) *Layer {
@@ -111,7 +113,9 @@ func (s *Layer) setRecord(key Key, record *Record, state byte) {
 	if 2*s.arena.nodeCount > len(s.slots) {
 		s.growSlots()
 	}
-	s.addToOrder(address)
+	if !s.isUnordered {
+		s.addToOrder(address)
+	}
 }
 
 func (s *Layer) growSlots() {

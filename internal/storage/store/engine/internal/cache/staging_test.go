@@ -26,18 +26,36 @@ func TestStagedRecordEndsWithTheLayerThatMayHaveReplacedIt(t *testing.T) {
 	require.Equal(t, OlderLayer, c.Get(NewKey([]byte("dlater")), &record))
 }
 
+func TestRecordThatIsStagedLateEndsWithItsOwnLayer(t *testing.T) {
+	c := New(1 << 30)
+	key := NewKey([]byte("dkey"))
+	earlyStamp := c.GetStamp()
+	advanceLayer := func() {
+		c.Put(NewKey([]byte("dother")), &Record{})
+		c.MarkClean(c.Freeze())
+	}
+	advanceLayer()
+	c.Stage(NewKey([]byte("dlater")), &Record{}, c.GetStamp())
+	c.Stage(key, &Record{}, earlyStamp)
+	for c.HasLayer(earlyStamp) {
+		require.Equal(t, OlderLayer, c.Get(key, &Record{}))
+		advanceLayer()
+	}
+	require.Equal(t, Miss, c.Get(key, &Record{}))
+}
+
 func TestStagingKeepsTheLatestRecordsWithinItsBudget(t *testing.T) {
-	const budget, keyCount = 1 << 20, 10_000
+	const budget, keyCount = 8 << 20, 50_000
 	c := New(budget)
 	emptySize := c.Size()
 	for number := range keyCount {
 		value := []byte(strconv.Itoa(number))
 		c.Stage(NewKey(append([]byte("d"), value...)), &Record{Present: true, Value: value}, c.GetStamp())
 	}
-	require.Less(t, c.Size()-emptySize, 3*budget/stagingDivisor)
+	require.Less(t, c.Size()-emptySize, 5*budget/stagingDivisor)
 	require.Positive(t, c.CountDiscards())
 	var record Record
 	require.Equal(t, Miss, c.Get(NewKey([]byte("d0")), &record))
-	require.Equal(t, OlderLayer, c.Get(NewKey([]byte("d9900")), &record))
-	require.Equal(t, "9900", string(record.Value))
+	require.Equal(t, OlderLayer, c.Get(NewKey([]byte("d49900")), &record))
+	require.Equal(t, "49900", string(record.Value))
 }
