@@ -58,8 +58,8 @@ type Config struct {
 	// ClusterID, unless it is 0, is the only cluster that the client accepts. By default that is the first
 	// cluster that it reaches at Endpoints or, without those, at Gateway.
 	ClusterID uint64
-	// CredentialsFile is read.pem, write.pem or admin.pem from "hollowbrook cert". If it is empty,
-	// connections use no TLS.
+	// CredentialsFile is NAME.pem from "hollowbrook user add", or read.pem, write.pem or admin.pem from
+	// "hollowbrook cert". If it is empty, connections use no TLS.
 	CredentialsFile string
 	// Timeout applies to each operation, and each page of a scan, whose context has no deadline.
 	Timeout time.Duration

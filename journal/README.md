@@ -50,6 +50,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [io-path](design/io-path.md): One I/O path, tuned with TLS
 - [log-format](design/log-format.md): The Raft log's format
 - [mixed-builds](design/mixed-builds.md): Testing the upgrade from release 0.1.0
+- [named-users](design/named-users.md): Named users
 - [new-keys](design/new-keys.md): Writes of new keys
 - [old-copies](design/old-copies.md): Old copies of a replaced member
 - [operation-fields](design/operation-fields.md): Real fields and opcodes over the old encoding

@@ -24,6 +24,7 @@ func newCertCommand() *cobra.Command {
 		Use: "cert DIRECTORY", Short: "Create or renew a cluster's certificates and passwords", Args: cobra.ExactArgs(1),
 		Example: "  hollowbrook cert secrets --hosts '*.db.example.com,192.0.2.10'",
 	}
+	command.AddCommand(newRevokeCommand())
 	hosts := command.Flags().StringSlice("hosts", nil,
 		"names and addresses under which browsers and Redis clients reach the servers (default: the previous ones)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {

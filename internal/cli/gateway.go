@@ -63,6 +63,7 @@ func newGatewayCommand() *cobra.Command {
 		config.ListenAddress = prepared.listenAddress
 		config.Endpoints = prepared.endpointList
 		config.Credentials = prepared.credentials
+		config.Users = prepared.users
 		config.Logger = prepared.logger
 		config.Registerer = prepared.registry
 		server, err := gateway.Start(config)

@@ -19,6 +19,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/process/logoutput"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/security"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/users"
 )
 
 const shutdownTimeout = 10 * time.Second
@@ -35,6 +36,7 @@ type process struct {
 	*processFlags
 	endpointList []string
 	credentials  *security.Credentials // Nil if security is off.
+	users        *users.Directory
 	logger       *slog.Logger
 	registry     *prometheus.Registry
 }
@@ -75,7 +77,7 @@ func (f *processFlags) prepareProcess(command *cobra.Command) (*process, error) 
 		command.SetErr(logoutput.New(output.stream)) // A process outlives the reader of its log.
 	}
 	prepared := &process{
-		processFlags: f, registry: httpserver.NewRegistry(),
+		processFlags: f, registry: httpserver.NewRegistry(), users: users.NewDirectory(),
 		logger: slog.New(slog.NewJSONHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: level})),
 	}
 	for _, variable := range overridden {
@@ -120,7 +122,7 @@ func (p *process) checkRole(expected transport.Role, expectedFile string) error 
 func (p *process) serveUntilDone(ctx context.Context, running service, dashboard http.Handler) error {
 	if p.httpAddress != "" {
 		config := httpserver.Config{
-			Address: p.httpAddress, Credentials: p.credentials, Gatherer: p.registry,
+			Address: p.httpAddress, Credentials: p.credentials, Users: p.users, Gatherer: p.registry,
 			IsReady: running.Ready, Dashboard: dashboard, Logger: p.logger,
 		}
 		if replica, hasWaits := running.(interface{ DescribeWait() string }); hasWaits {

@@ -77,6 +77,7 @@ func (f *replicaFlags) prepareReplica(
 	network := prepared.credentials.NewNetwork(transport.RoleNode)
 	limitClients(network, getMaxClientCount(), prepared.registry)
 	network.SetLogger(prepared.logger)
+	network.SetAuthenticator(prepared.users)
 	if f.faultSignals {
 		isolateOnSignal(network)
 	}
@@ -85,6 +86,7 @@ func (f *replicaFlags) prepareReplica(
 		Platform: platform.New(), Network: network, FS: vfs.Default, Directory: f.directory, Name: f.name,
 		ListenAddress: f.listenAddress, AdvertiseAddress: f.advertiseAddress, Host: f.host, Zone: f.zone,
 		Endpoints: prepared.endpointList, Version: version.Number, Logger: prepared.logger, Registerer: prepared.registry,
+		Users: prepared.users, GetCertificateSerial: prepared.credentials.GetSerial,
 	}
 	if prepared.credentials != nil {
 		config.GetCertificateExpiry = prepared.credentials.GetExpiry

@@ -107,6 +107,7 @@ func newRootCommand() *cobra.Command {
 
 	addCommandGroup(root, "Operations",
 		newCertCommand(),
+		newUserCommand(),
 		newInitCommand(),
 		newGroupCommand(),
 		newClockCommand(),

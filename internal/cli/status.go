@@ -27,6 +27,7 @@ func newStatusCommand() *cobra.Command {
 		return printResult(call.command, status, func(output io.Writer) {
 			printStatusSummary(output, status)
 			printGroups(output, status.Groups)
+			printActiveUsers(output, status.Users)
 			printNodes(output, status)
 			printWarnings(output, status)
 		})

@@ -25,9 +25,11 @@ const (
 type Call struct {
 	Source []byte
 	// Digest identifies Source within a gateway. A program omits it.
-	Digest     string
-	Keys       [][]byte
-	Arguments  [][]byte
+	Digest    string
+	Keys      [][]byte
+	Arguments [][]byte
+	// Prefixes are those of the caller's grant. Without any, the script may use all keys.
+	Prefixes   [][]byte
 	Seed       uint64
 	IsReadOnly bool
 	IsRESP3    bool
@@ -66,7 +68,7 @@ func (e *callEncoder) addCall(call *Call) bool {
 		flags |= callIsRESP3
 	}
 	encoded = binary.LittleEndian.AppendUint64(append(encoded, flags), call.Seed)
-	for _, list := range [...][][]byte{call.Keys, call.Arguments} {
+	for _, list := range [...][][]byte{call.Keys, call.Arguments, call.Prefixes} {
 		encoded = binary.AppendUvarint(encoded, uint64(len(list)))
 		for _, element := range list {
 			if len(encoded)+len(element) > maxCallBytes {
@@ -106,6 +108,7 @@ func (d *callDecoder) decodeCall() bool {
 	d.call.Seed = d.reader.Fixed64()
 	d.call.Keys = d.decodeList(d.call.Keys[:0])
 	d.call.Arguments = d.decodeList(d.call.Arguments[:0])
+	d.call.Prefixes = d.decodeList(d.call.Prefixes[:0])
 	return d.reader.Err() == nil
 }
 

@@ -8,6 +8,7 @@ import (
 	"unsafe"
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/stages"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/users"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
@@ -29,14 +30,32 @@ type forwardedBatch struct {
 type forwardedOperation struct {
 	sequence uint64
 	// end is the offset in forwardedBatch.encoded after the operation.
-	end      int32
-	isDenied bool
+	end     int32
+	refusal refusal
+}
+
+// refusal says why a forwarded operation does not run, or is 0.
+type refusal uint8
+
+const (
+	refusedByGrant refusal = iota + 1
+	refusedByRate
+)
+
+func findRefusal(login *users.Login, operation *wire.Operation, now time.Duration) refusal {
+	switch {
+	case !login.Authorize(operation):
+		return refusedByGrant
+	case !login.Admit(operation, now):
+		return refusedByRate
+	}
+	return 0
 }
 
 var batchPool = sync.Pool{New: func() any { return &forwardedBatch{} }}
 
 // takeOperations copies the first operations of encoded into b, which has none, and returns the others.
-func (b *forwardedBatch) takeOperations(encoded []byte, canWrite bool) (rest []byte, err error) {
+func (b *forwardedBatch) takeOperations(encoded []byte, login *users.Login) (rest []byte, err error) {
 	var operation wire.Operation
 	end := 0
 	for end < len(encoded) && len(b.operations) < minTurnWork {
@@ -50,7 +69,8 @@ func (b *forwardedBatch) takeOperations(encoded []byte, canWrite bool) (rest []b
 		if end > 0 && end+size > maxBatchSize {
 			break
 		}
-		if !canWrite && operation.NeedsReadRoleMark() {
+		refused := findRefusal(login, &operation, b.submitTime)
+		if !login.CanWrite() && operation.NeedsReadRoleMark() {
 			operation.MarkReadRole()
 			b.encoded = operation.Append(b.encoded)
 		} else {
@@ -58,7 +78,7 @@ func (b *forwardedBatch) takeOperations(encoded []byte, canWrite bool) (rest []b
 		}
 		end += size
 		b.operations = append(b.operations, forwardedOperation{
-			sequence: operation.Sequence, end: int32(len(b.encoded)), isDenied: !canWrite && operation.NeedsWriteRole(),
+			sequence: operation.Sequence, end: int32(len(b.encoded)), refusal: refused,
 		})
 	}
 	return encoded[end:], nil
@@ -98,7 +118,7 @@ func (f *callFactory) appendCalls(calls []*call, submitted submission) []*call {
 		c.submitTime = b.submitTime
 		c.deadline = b.deadline
 		c.sequence = operation.sequence
-		c.isDenied = operation.isDenied
+		c.refusal = operation.refusal
 		c.isSampled = f.isSampling && f.selector.SelectNext()
 		if isLarge {
 			c.encoded = b.encoded

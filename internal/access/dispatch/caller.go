@@ -7,6 +7,7 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/hollowbrook/hollowbrook/internal/protocol/users"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
@@ -148,12 +149,12 @@ func validateChain(operations []wire.Operation) (payloadSize int, err error) {
 
 // Forward copies and queues the operations of a client's request. They reach their groups with the
 // request's session and watermark and their own sequences, so the client may send them again anywhere.
-// Without canWrite, writes fail with ErrPermissionDenied. An operation must have wire.FlagCounted if an earlier
-// attempt may have applied.
+// Those that login does not permit fail with ErrPermissionDenied or ErrRateExceeded. An operation must have
+// wire.FlagCounted if an earlier attempt may have applied.
 //
 // The receiver gets one outcome for each operation, unless Forward returns an error. That error matches
 // ErrOverloaded or ErrClosed if the request was refused before it was decoded. Otherwise it is malformed.
-func (c *Caller) Forward(request *wire.Request, canWrite bool) (operationCount int, err error) {
+func (c *Caller) Forward(request *wire.Request, login *users.Login) (operationCount int, err error) {
 	box := &c.engine.inbox
 	now := c.engine.platform.Monotonic()
 	deadline := now + request.Timeout
@@ -164,7 +165,7 @@ func (c *Caller) Forward(request *wire.Request, canWrite bool) (operationCount i
 		return 0, err
 	}
 
-	stamp, isAccepted := request.Stamp.Limit(c.engine.GetClusterTime(), canWrite)
+	stamp, isAccepted := request.Stamp.Limit(c.engine.GetClusterTime(), login.CanWrite())
 	if !isAccepted {
 		return 0, fmt.Errorf("%w: stamp %d is too far ahead of the cluster's time", ErrOverloaded, stamp)
 	}
@@ -180,7 +181,7 @@ func (c *Caller) Forward(request *wire.Request, canWrite bool) (operationCount i
 		batch.omitsStamp = request.Stamp == 0
 		batch.submitTime = now
 		batch.deadline = deadline
-		rest, err = batch.takeOperations(rest, canWrite)
+		rest, err = batch.takeOperations(rest, login)
 		if err != nil {
 			return 0, err
 		}

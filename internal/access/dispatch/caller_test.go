@@ -43,7 +43,7 @@ func newIncrementRequest(sessionRandom uint64, keys ...string) *wire.Request {
 
 func (c *testClient) forwardRequest(request *wire.Request, canWrite bool) *recordingReceiver {
 	receiver := &recordingReceiver{}
-	_, err := c.NewCaller(receiver).Forward(request, canWrite)
+	_, err := c.NewCaller(receiver).Forward(request, getLogin(canWrite))
 	require.NoError(c.cluster.t, err)
 	return receiver
 }
@@ -94,7 +94,7 @@ func TestForwardedFailures(t *testing.T) {
 	f.sessionFloor = simworld.Epoch.UnixMilli()
 	expired := c.forwardRequest(newIncrementRequest(2, "a"), true)
 	f.world.RunFor(100 * time.Millisecond)
-	require.Equal(t, &Error{Cause: ErrPermissionDenied}, denied.outcomes[0].err)
+	require.Equal(t, &Error{Cause: errOutsideGrant}, denied.outcomes[0].err)
 	require.Equal(t, &Error{Cause: ErrSessionExpired}, expired.outcomes[0].err)
 	require.Zero(t, f.counters["a"])
 }
@@ -107,7 +107,7 @@ func FuzzForwardAnswersEachOperationOrRefusesAll(f *testing.F) {
 		request := newIncrementRequest(1)
 		receiver := &recordingReceiver{}
 		request.Operations = operations
-		operationCount, _ := cluster.newClient(0).NewCaller(receiver).Forward(request, true)
+		operationCount, _ := cluster.newClient(0).NewCaller(receiver).Forward(request, getLogin(true))
 		cluster.world.RunFor(2 * time.Second)
 		require.Len(t, receiver.outcomes, operationCount)
 	})

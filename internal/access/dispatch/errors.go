@@ -27,6 +27,11 @@ var (
 	ErrOutdatedGateway = errors.New("the gateway's release lacks a feature of the operation")
 )
 
+var errOutsideGrant = fmt.Errorf("%w: the user's role or prefixes exclude the operation", ErrPermissionDenied)
+
+// ErrRateExceeded is the ErrOverloaded of a user that sends more than its rate.
+var ErrRateExceeded = fmt.Errorf("%w: the user has exceeded its rate", ErrOverloaded)
+
 // NoLeaderMessage is part of an ErrTimeout if the engine reached no leader. The clients of a gateway match it.
 const NoLeaderMessage = "the key's group has no reachable leader"
 

@@ -1,9 +1,12 @@
 package dispatch
 
 import (
+	"errors"
+	"fmt"
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/invariants"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
@@ -23,8 +26,11 @@ func (e *Engine) admitCall(c *call) {
 	}
 	e.trackCall(c)
 	switch {
-	case c.isDenied:
-		e.failCall(c, ErrPermissionDenied)
+	case c.refusal == refusedByGrant:
+		e.failCall(c, errOutsideGrant)
+		return
+	case c.refusal == refusedByRate:
+		e.failCall(c, ErrRateExceeded)
 		return
 	case c.deadline <= e.now:
 		e.failCall(c, ErrTimeout)
@@ -132,6 +138,8 @@ func (e *Engine) expireCall(c *call) {
 	switch g := c.route.group; {
 	case g == nil:
 		cause = describeTimeout(e.resolver.timeoutMessage, e.resolver.lastError)
+	case g.leader == nil && errors.Is(g.lastError, transport.ErrCredentialRefused):
+		cause = fmt.Errorf("%w: %w", ErrPermissionDenied, g.lastError)
 	case g.leader == nil:
 		cause = describeTimeout(NoLeaderMessage, g.lastError)
 	case c.list.flow != nil && c.list.flow.queue.isOverloaded(e.now):

@@ -205,7 +205,7 @@ func (e *Engine) applyFinalRefusal(c *call, refusal *wire.Result) error {
 		e.resolver.clusterVersion.Store(max(e.GetClusterVersion(), uint32(version.Stamps)))
 		return nil
 	case status == wire.StatusPermissionDenied:
-		return ErrPermissionDenied
+		return errOutsideGrant
 	case status != wire.StatusSessionExpired:
 		return nil
 	case c.isForwarded() && refusal.Found:

@@ -23,6 +23,6 @@ func TestRefusalsAreLogged(t *testing.T) {
 	log := network.readFile(t, "log")
 	peer := "peer=" + c.socket.LocalAddr().String()
 	require.Contains(t, log, `"refused a Redis password" `+peer)
-	require.Contains(t, log, `"refused a Redis command" command=set role=read `+peer)
+	require.Contains(t, log, `"refused a Redis command" command=set user=read role=read `+peer)
 	require.NotRegexp(t, "outdated|secret", log)
 }

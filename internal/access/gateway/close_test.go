@@ -16,6 +16,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/users"
 	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
@@ -338,7 +339,7 @@ func TestBlockedWriteEndsOnEveryConnection(t *testing.T) {
 	c.multi.isOpen = true
 	require.False(t, c.writer.isWriteOverdue(silenceTimeout, silenceTimeout))
 	require.True(t, c.writer.isWriteOverdue(DefaultIdleTimeout, DefaultIdleTimeout))
-	c.role = transport.RoleRead
+	c.setLogin(users.GetRoleLogin(transport.RoleRead))
 	require.True(t, c.writer.isWriteOverdue(shortSilenceTimeout, shortSilenceTimeout))
 }
 

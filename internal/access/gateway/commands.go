@@ -250,8 +250,7 @@ func runCommand(c *connection, arguments [][]byte) {
 	case entry.flags&hasSubcommands != 0 && len(arguments) > 1 && !checkSubcommand(&c.scope, arguments):
 	case c.role == 0 && entry.role != 0:
 		c.replyError(errorNoAuth)
-	case c.role < entry.role:
-		c.scope.replyNoPermission(getName(arguments[0]))
+	case !c.authorizeCommand(entry, arguments):
 	case !c.multi.isOpen || entry.flags&notQueued != 0:
 		entry.runOutsideMulti(c, arguments)
 		return

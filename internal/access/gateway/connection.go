@@ -12,6 +12,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/access/resp"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/connlimit"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/users"
 )
 
 const (
@@ -49,6 +50,8 @@ type connection struct {
 	chargedBytes int
 	// hasDeparted is set once the client has closed the connection, or only its own direction.
 	hasDeparted atomic.Bool
+	// isRevoked is set once the connection's credential has become invalid.
+	isRevoked atomic.Bool
 
 	input    input
 	backlog  backlog
@@ -59,7 +62,8 @@ type connection struct {
 	drain    drain
 	resend   resendGuard
 
-	// role is 0 until the client has authenticated.
+	// login is nil, and role 0, until the client has authenticated. setLogin changes both.
+	login               *users.Login
 	role                transport.Role
 	authenticationLimit time.Time
 	failedLoginCount    int
@@ -91,8 +95,8 @@ func newConnection(s *Server, socket net.Conn, slot *connlimit.Slot, id int64) *
 		rawSocket:    raw,
 		id:           id,
 		slot:         slot,
-		role:         transport.RoleAdmin,
 	}
+	c.setLogin(users.GetRoleLogin(transport.RoleAdmin))
 	c.input = input{server: s, connection: c, buffer: make([]byte, 0, initialInputSize)}
 	c.backlog = backlog{server: s, connection: c, isCaughtUp: true}
 	c.library.clientProfile = unknownClient
@@ -145,6 +149,7 @@ func (c *connection) serve() {
 		c.writer.writeChunks()
 	}
 	c.resend.recordEnd()
+	c.login.Release()
 	c.server.budget.Add(-connectionBytes - c.chargedBytes)
 	if c.closeReason != "" {
 		c.server.metrics.disconnects.WithLabelValues(c.closeReason).Inc()
@@ -155,7 +160,7 @@ func (c *connection) serve() {
 // canRunCommands reports whether the connection starts another command.
 func (c *connection) canRunCommands() bool {
 	isPastCloseLimit := c.writer.hasDeferredFailure && c.backlog.parsedBytes >= maxClosedBacklogSize
-	return c.closeReason == "" && !c.writer.isBroken && !isPastCloseLimit
+	return c.closeReason == "" && !c.writer.isBroken && !isPastCloseLimit && !c.isRevoked.Load()
 }
 
 // permitEviction marks the connection as idle, if its client would lose nothing by a close.

@@ -184,6 +184,8 @@ func (r *jobRun) runEntry(entry *command, arguments [][]byte) (reply []byte, err
 		r.output.WriteError("ERR This command is not allowed from script")
 	case entry.role == transport.RoleWrite && r.isReadOnly:
 		r.output.WriteError("ERR Write commands are not allowed from read-only scripts.")
+	case !entry.isWithinPrefixes(r.job.login.Prefixes, arguments):
+		r.output.WriteError(errorNoKeyPermission)
 	default:
 		entry.run(&r.scope, arguments)
 	}
@@ -235,7 +237,7 @@ func runScriptAdministration(c *scope, arguments [][]byte) {
 
 func flushScripts(c *scope, options [][]byte) {
 	switch {
-	case c.getRole() < transport.RoleWrite:
+	case !c.getLogin().CanWrite() || c.getLogin().Prefixes.IsLimited():
 		c.replyNoPermission("script|flush")
 	case len(options) > 1 || len(options) == 1 && getName(options[0]) != "sync" && getName(options[0]) != "async":
 		c.replyError("ERR SCRIPT FLUSH only support SYNC|ASYNC option")

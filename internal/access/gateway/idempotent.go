@@ -33,18 +33,25 @@ func getIdempotencyError(status wire.Status) error {
 	}
 }
 
+// splitIdempotentArguments returns the time of an IDEMPOTENT, or nil, and the command that follows.
+func splitIdempotentArguments(arguments [][]byte) (timeText []byte, wrapped [][]byte) {
+	// No command begins with a digit or a sign.
+	if word := arguments[2]; len(word) > 0 && (word[0] == '-' || word[0] >= '0' && word[0] <= '9') {
+		return word, arguments[3:]
+	}
+	return nil, arguments[2:]
+}
+
 // runIdempotent runs IDEMPOTENT id [unix-ms] command. After MULTI, the ID and the time of the first attempt are those
 // of the whole transaction.
 func runIdempotent(c *scope, arguments [][]byte) {
 	key := arguments[1]
-	arguments = arguments[2:]
-	// No command begins with a digit or a sign.
-	hasTime := len(arguments[0]) > 0 && (arguments[0][0] == '-' || (arguments[0][0] >= '0' && arguments[0][0] <= '9'))
+	timeText, arguments := splitIdempotentArguments(arguments)
+	hasTime := timeText != nil
 	var firstAttemptTime int64
 	var timeErr error
 	if hasTime {
-		firstAttemptTime, timeErr = strconv.ParseInt(string(arguments[0]), 10, 64)
-		arguments = arguments[1:]
+		firstAttemptTime, timeErr = strconv.ParseInt(string(timeText), 10, 64)
 	}
 	switch entry := findCommand(arguments[0]); {
 	case len(key) == 0 || len(key) > wire.MaxIdempotencyKeySize:

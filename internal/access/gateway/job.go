@@ -13,7 +13,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/access/coordinator"
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/access/script"
-	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/users"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
@@ -43,7 +43,7 @@ type job struct {
 	command func(c *scope)
 	eval    evalCommand
 	kind    jobKind
-	role    transport.Role
+	login   *users.Login
 	isRESP3 bool
 	// isFirst is set for the first job of a submission, which must make progress.
 	isFirst  bool

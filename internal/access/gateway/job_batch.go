@@ -98,7 +98,7 @@ func (b *batch) addJob(kind jobKind, keys [][]byte, command func(c *scope)) {
 		keys:    keys,
 		command: command,
 		kind:    kind,
-		role:    c.role,
+		login:   c.login,
 		isRESP3: c.output.IsRESP3,
 		seed:    rand.Uint64(),
 	})
@@ -151,7 +151,7 @@ func (b *batch) findRootJob(index int) int {
 // stalled group delays no others.
 func (b *batch) submitJobs() {
 	c := b.connection
-	role := b.jobs[0].role
+	role := b.jobs[0].login.Role
 	store := clusterStore{connection: c, caller: c.getCaller(role)}
 	startLimit := c.server.getStartLimit(b.deadline)
 	// Postponed jobs wait for the other requests of b, which may be stalled. A batch with a script has only one.

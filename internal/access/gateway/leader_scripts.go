@@ -16,6 +16,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/semantics"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/users"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
@@ -37,7 +38,7 @@ func NewCallRunner() combiner.CallRunner {
 	memory := budget.New(2*(leaderCacheBytes+leaderAllocatedBytes), func() int { return 0 })
 	r := &callRunner{engine: script.NewEngine(script.Config{Budget: memory, CacheBytes: leaderCacheBytes, Concurrency: 1})}
 	r.host.scope = scope{run: &r.host.jobRun}
-	r.host.job = &job{kind: scriptJob, role: transport.RoleWrite}
+	r.host.job = &job{kind: scriptJob, login: &users.Login{Grant: users.Grant{Role: transport.RoleWrite}}}
 	r.host.output.isContiguous = true
 	return r.runCall
 }
@@ -80,6 +81,7 @@ func (r *callRunner) runCall(call *combiner.Call, view *combiner.View, isInterru
 	}
 	r.output.IsRESP3 = call.IsRESP3
 	r.host.view = view
+	r.host.job.login.Prefixes = call.Prefixes
 	r.host.isReadOnly = call.IsReadOnly
 	r.call = script.Call{
 		Script:            r.compiled,
@@ -127,6 +129,7 @@ func (j *job) DescribeCall(call *combiner.Call) bool {
 		Digest:     compiled.Digest,
 		Keys:       j.keys,
 		Arguments:  j.eval.values,
+		Prefixes:   j.login.Prefixes,
 		Seed:       j.getScriptSeed(1),
 		IsReadOnly: j.eval.isReadOnly || compiled.IsReadOnly,
 		IsRESP3:    j.isRESP3,

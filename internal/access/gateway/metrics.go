@@ -17,6 +17,7 @@ const (
 	reasonProtocolError   = "protocol_error"
 	reasonHTTP            = "http_request"
 	reasonAuthentication  = "authentication"
+	reasonRevoked         = "revoked"
 	reasonResend          = "resend"
 	reasonQuit            = "quit"
 )

@@ -212,7 +212,7 @@ func runWatch(c *connection, arguments [][]byte) {
 // watchKeys returns false if it has replied with an error.
 func (c *connection) watchKeys(keys [][]byte) bool {
 	m := &c.multi
-	if !c.scope.checkKeys(keys) {
+	if !c.scope.checkKeys(keys) || !c.authorizeKeys("watch", keys) {
 		return false
 	}
 	var failure error

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"fmt"
 	"net"
 	"slices"
@@ -14,19 +15,23 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/security"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/users"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
 // loadPollInterval is the time between two checks of whether the engines have their routes.
 const loadPollInterval = 20 * time.Millisecond
 
-// registration announces the gateway to every catalog node, and learns the other gateways from them.
+// registration announces the gateway to every catalog node, and learns the other gateways and the users from them.
 type registration struct {
 	platform  platform.Platform
 	network   transport.Network
 	executor  platform.Executor
 	calls     *rpc.Client
 	endpoints []string
+	users     *users.Directory
+	// credentials may be nil.
+	credentials *security.Credentials
 	// loadRoutes reports whether the gateway can route every key. isLoaded is set once it has.
 	loadRoutes func() bool
 	isLoaded   atomic.Bool
@@ -46,17 +51,24 @@ type gatewayView struct {
 	time      time.Duration
 }
 
-// startRegistration registers address, which may be empty, from the time that loadRoutes succeeds until
+// startRegistration registers the address of s, which may be empty, from the time that loadRoutes succeeds until
 // close. A gateway that took clients earlier would delay their operations while it looks up routes.
-func startRegistration(
-	host platform.Platform, network transport.Network, endpoints []string, address string, loadRoutes func() bool,
-) *registration {
-	executor := host.NewExecutor("registration")
+func startRegistration(s *Server, network transport.Network) *registration {
+	executor := s.platform.NewExecutor("registration")
+	name := cmp.Or(s.advertisedAddress, fmt.Sprintf("%s (%08x)", s.Address(), uint32(s.platform.Random())))
 	r := &registration{
-		platform: host, network: network, executor: executor, calls: rpc.NewClient(host, network, executor),
-		loadRoutes: loadRoutes,
-		endpoints:  endpoints, request: &pb.RegisterGatewayRequest{Address: address}, replies: map[string]gatewayView{},
+		platform:    s.platform,
+		network:     network,
+		executor:    executor,
+		calls:       rpc.NewClient(s.platform, network, executor),
+		endpoints:   s.config.Endpoints,
+		users:       s.config.Users,
+		credentials: s.config.Credentials,
+		loadRoutes:  s.loadRoutes,
+		request:     &pb.RegisterGatewayRequest{Address: s.advertisedAddress, Name: name},
+		replies:     map[string]gatewayView{},
 	}
+	platform.Repeat(executor, timing.GatewayHeartbeatInterval, r.users.CloseInvalidLogins)
 	executor.Submit(r.repeatHeartbeats)
 	return r
 }
@@ -75,6 +87,7 @@ func (r *registration) repeatHeartbeats() {
 func (r *registration) sendHeartbeats(done func()) {
 	addresses := mergeAddresses(r.endpoints, r.catalogAddresses)
 	pendingCount := len(addresses)
+	r.request.Users = r.users.NewReport(r.platform.Monotonic(), r.credentials.GetSerial())
 	for _, address := range addresses {
 		rpc.Call(r.calls, address, api.RegisterGateway, r.request, timing.MaxHeartbeatAge,
 			func(list *pb.GatewayList, err error) {
@@ -109,6 +122,9 @@ func mergeAddresses(first, second []string) []string {
 func (r *registration) recordReply(catalogAddress string, list *pb.GatewayList) {
 	if list.ClusterId != r.network.ClusterID() {
 		return
+	}
+	if isChanged := r.users.ApplyDirective(list.Users); isChanged {
+		r.sendHeartbeats(func() {}) // An operator waits for the confirmation.
 	}
 	now := r.platform.Monotonic()
 	r.catalogAddresses = list.CatalogAddresses

@@ -8,6 +8,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/access/resp"
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/users"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
@@ -74,35 +75,56 @@ func runScan(c *connection, arguments [][]byte) {
 		c.replyError(problem)
 		return
 	}
-	span := keyspace.PrefixSpan(getLiteralPrefix(options.pattern))
-	span = span.Intersect(keyspace.Span{Start: []byte(position.resumeKey)})
-	if span.IsEmpty() || options.isOtherType {
+	remaining := keyspace.PrefixSpan(getLiteralPrefix(options.pattern))
+	remaining = remaining.Intersect(keyspace.Span{Start: []byte(position.resumeKey)})
+	span, hasKeys := c.login.Prefixes.FindFirstOverlap(remaining)
+	if !hasKeys || options.isOtherType {
 		writeScanReply(c.reply(), 0, nil)
 		return
 	}
 	count := max(options.count, min(2*int64(position.pageLimit), maxGrownScanCount))
 	limit := min(count, wire.MaxScanLimit, int64(maxMatchCost/(len(options.pattern)+1)))
+	if !c.waitForRate(users.CountScanOperations(int(limit))) {
+		return
+	}
+	page := scanPage{pattern: options.pattern, limit: uint32(limit)}
+	if len(span.End) > 0 {
+		if next, found := c.login.Prefixes.FindFirstOverlap(keyspace.Span{Start: span.End, End: remaining.End}); found {
+			page.nextStart = next.Start
+		}
+	}
 	// A batch of its own orders the scan with the connection's commands on every key.
 	c.pipeline.finishBatches()
 	c.pipeline.queueOperation(&wire.Operation{
 		Opcode: wire.OpScan, Flags: wire.FlagOmitValues, Key: span.Start, Value: span.End,
 		Options: wire.Options{Limit: uint32(limit)},
 	}, func(o *output, s *batchOperation) {
-		writeScanPage(o, &c.server.cursors, s, options.pattern, uint32(limit))
+		page.writeReply(o, &c.server.cursors, s)
 	})
 	c.pipeline.finishBatches()
 }
 
-func writeScanPage(o *output, cursors *cursorTable, s *batchOperation, pattern []byte, limit uint32) {
+// scanPage is the request for one page.
+type scanPage struct {
+	pattern []byte
+	limit   uint32
+	// nextStart is where the scan continues after the page's span, in the user's next prefix. It is nil at the end.
+	nextStart []byte
+}
+
+func (p scanPage) writeReply(o *output, cursors *cursorTable, s *batchOperation) {
 	var keys [][]byte
 	var resumeKey []byte
 	err := s.err
 	if err == nil {
 		resumeKey, err = dispatch.VisitScanPage(s.result.Value, func(record *wire.Record) {
-			if matchGlob(pattern, record.Key) {
+			if matchGlob(p.pattern, record.Key) {
 				keys = append(keys, record.Key)
 			}
 		})
+	}
+	if len(resumeKey) == 0 {
+		resumeKey = p.nextStart
 	}
 	switch {
 	case err != nil:
@@ -110,7 +132,7 @@ func writeScanPage(o *output, cursors *cursorTable, s *batchOperation, pattern [
 	case len(resumeKey) == 0:
 		writeScanReply(&o.Writer, 0, keys)
 	default:
-		cursor := cursors.addCursor(scanPosition{resumeKey: string(resumeKey), pageLimit: limit})
+		cursor := cursors.addCursor(scanPosition{resumeKey: string(resumeKey), pageLimit: p.limit})
 		writeScanReply(&o.Writer, cursor, keys)
 	}
 }

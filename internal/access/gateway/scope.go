@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/combiner"
@@ -9,6 +8,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/access/resp"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/users"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
@@ -35,12 +35,14 @@ type scope struct {
 // isAtomic reports whether the operations of the current command apply together with those of others.
 func (c *scope) isAtomic() bool { return c.isInTransaction || c.run != nil }
 
-func (c *scope) getRole() transport.Role {
+func (c *scope) getLogin() *users.Login {
 	if c.run != nil {
-		return c.run.job.role
+		return c.run.job.login
 	}
-	return c.connection.role
+	return c.connection.login
 }
+
+func (c *scope) getRole() transport.Role { return c.getLogin().Role }
 
 // getConnection returns the connection that has sent the command. A job may use only its fields that are atomic or
 // never change.
@@ -63,14 +65,6 @@ func (c *scope) replyError(message string) { c.reply().WriteError(message) }
 
 func (c *scope) replyArityError(name string) {
 	c.replyError("ERR wrong number of arguments for '" + name + "' command")
-}
-
-func (c *scope) replyNoPermission(name string) {
-	c.server.commandRefusals.Do(func() {
-		c.server.config.Logger.Warn("refused a Redis command", "command", name, "role", c.getRole().String(),
-			"peer", c.getConnection().socket.RemoteAddr().String())
-	})
-	c.replyError(fmt.Sprintf("NOPERM User %s has no permissions to run the '%s' command", c.getRole(), name))
 }
 
 // replyNotApplied answers a command that the gateway refuses for cause. An atomic scope is refused as a whole.

@@ -46,6 +46,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/stages"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/users"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
@@ -83,6 +84,8 @@ type Config struct {
 	Endpoints []string
 	// Credentials, unless nil, turn on TLS and AUTH, and identify the gateway to the cluster.
 	Credentials *security.Credentials
+	// Users is the process's directory of users. The default is a new one.
+	Users *users.Directory
 	// MaxConnections bounds the connections of both protocols. The descriptor limit and MemoryBytes may lower it.
 	MaxConnections int
 	// IdleTimeout closes a connection that sends nothing.
@@ -150,6 +153,7 @@ func Start(config Config) (*Server, error) {
 	}
 	config.MaxConnections = cmp.Or(config.MaxConnections, DefaultMaxConnections)
 	config.IdleTimeout = cmp.Or(config.IdleTimeout, DefaultIdleTimeout)
+	config.Users = cmp.Or(config.Users, users.NewDirectory())
 	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
 	config.MemoryBytes = cmp.Or(config.MemoryBytes, DefaultMemoryBytes)
 	if config.MemoryBytes < MinMemoryBytes {
@@ -180,6 +184,7 @@ func Start(config Config) (*Server, error) {
 	}
 	network := config.Credentials.NewNetwork(transport.RoleWrite)
 	network.SetClientLimiter(limiter)
+	network.SetAuthenticator(config.Users)
 	s.budget = budget.New(budgetBytes, s.getExternalBytes)
 	s.scripts = s.newScriptPool(2 * s.platform.CoreCount())
 	s.readerScripts = s.newScriptPool(max(s.platform.CoreCount()/2, 2))
@@ -195,7 +200,7 @@ func Start(config Config) (*Server, error) {
 	}
 	s.cursors.issuerHash = getIssuerHash(s.advertisedAddress)
 	s.cursors.generationBytes = config.MemoryBytes / cursorGenerationDivisor
-	s.registration = startRegistration(s.platform, network, config.Endpoints, s.advertisedAddress, s.loadRoutes)
+	s.registration = startRegistration(s, network)
 	s.hub.Start(s)
 	s.metrics = newMetrics(s, config.Registerer)
 	registerHubMetrics(s.hub, config.Registerer)
@@ -261,9 +266,9 @@ func (s *Server) sumCounters(selectCounter func(dispatch.Counters) uint64) (tota
 // Address returns the address that the server listens on.
 func (s *Server) Address() string { return s.listener.Addr().String() }
 
-// Ready reports whether the server accepts connections and has the routes of all keys. From then on it
-// serves without the catalog too.
-func (s *Server) Ready() bool { return s.registration.isLoaded.Load() && !s.draining.Load() }
+// Ready reports whether the server accepts connections and has the routes of all keys and the users. From then on
+// it serves without the catalog too.
+func (s *Server) Ready() bool { return s.registration.latest.Load() != nil && !s.draining.Load() }
 
 // loadRoutes makes the engines read the route table, and reports whether all have.
 func (s *Server) loadRoutes() bool {

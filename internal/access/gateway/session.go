@@ -7,6 +7,8 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/access/resp"
 	"github.com/hollowbrook/hollowbrook/internal/access/script"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/users"
 )
 
 const (
@@ -50,12 +52,14 @@ func runReset(c *connection, _ [][]byte) {
 	c.name = ""
 	if c.server.tlsConfig != nil && c.role != 0 {
 		requireAuthentication(c)
+	} else if c.role != 0 {
+		c.setLogin(users.GetRoleLogin(transport.RoleAdmin))
 	}
 	c.reply().WriteStatus("RESET")
 }
 
 func requireAuthentication(c *connection) {
-	c.role = 0
+	c.setLogin(nil)
 	c.authenticationLimit = time.Now().Add(min(authenticationTimeout, c.server.config.IdleTimeout))
 }
 
@@ -86,32 +90,6 @@ func runAuth(c *connection, arguments [][]byte) {
 	if c.authenticate(string(username), arguments[len(arguments)-1]) {
 		c.reply().WriteStatus("OK")
 	}
-}
-
-// authenticate sets the role that password stands for, or replies with an error and returns false.
-// username is "default" or the name of that role.
-func (c *connection) authenticate(username string, password []byte) bool {
-	role := c.role
-	isValid := true
-	if credentials := c.server.config.Credentials; credentials != nil {
-		role, isValid = credentials.Authenticate(password)
-	}
-	if isValid && (username == "default" || username == role.String()) {
-		if role != c.role {
-			c.pipeline.runBatch() // The earlier commands run with the earlier role.
-		}
-		c.role = role
-		return true
-	}
-	c.replyError("WRONGPASS invalid username-password pair or user is disabled.")
-	c.server.passwordRefusals.Do(func() {
-		c.server.config.Logger.Warn("refused a Redis password", "peer", c.socket.RemoteAddr().String())
-	})
-	c.failedLoginCount++
-	if c.failedLoginCount >= maxFailedLogins {
-		c.closeReason = reasonAuthentication
-	}
-	return false
 }
 
 func runHello(c *connection, arguments [][]byte) {
@@ -204,7 +182,7 @@ func runClient(c *connection, arguments [][]byte) {
 		output.WriteStrings(c.name)
 	case name == "info" || name == "list":
 		output.WriteText(fmt.Sprintf("id=%d addr=%s laddr=%s name=%s db=0 user=%s resp=%d\n",
-			c.id, c.socket.RemoteAddr(), c.socket.LocalAddr(), c.name, c.role, c.getProtocol()))
+			c.id, c.socket.RemoteAddr(), c.socket.LocalAddr(), c.name, c.login.Name, c.getProtocol()))
 	case name == "setinfo":
 		setClientInfo(c, arguments[2], arguments[3])
 	case setClientName(c, arguments[2]):

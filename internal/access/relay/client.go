@@ -15,6 +15,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/stages"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/users"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
@@ -410,7 +411,7 @@ func (c *Client) sendDirectly(pending *call, now time.Duration) (isTaken bool) {
 		_, err := c.caller.Forward(&wire.Request{
 			Session: pending.session.id, Watermark: pending.session.first.sequence,
 			Timeout: pending.deadline - now, Operations: operation.Append(nil), Stamp: wire.MinStamp,
-		}, true)
+		}, users.GetRoleLogin(transport.RoleWrite))
 		pending.isWaiting = err != nil
 		return err == nil
 	}

@@ -200,7 +200,7 @@ func TestCredentialsAreCheckedInBothDirections(t *testing.T) {
 	require.ErrorIs(t, err, dispatch.ErrPermissionDenied)
 	log, err := os.ReadFile(logFile.Name())
 	require.NoError(t, err)
-	require.Contains(t, string(log), `"refused a write" role=read caller=`)
+	require.Contains(t, string(log), `"refused an operation" user=read role=read caller=`)
 	err = put("write.pem", "write.pem")
 	require.ErrorIs(t, err, dispatch.ErrPermissionDenied)
 	require.ErrorIs(t, err, transport.ErrRejected)

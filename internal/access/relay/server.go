@@ -15,6 +15,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/sendlimit"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/stages"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/users"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
@@ -54,7 +55,7 @@ type Server struct {
 
 	operationCount, refusalCount atomic.Uint64
 	isDraining                   atomic.Bool
-	refusedWrites                transport.RefusedWriteLog
+	denials                      users.DenialLog
 
 	mutex       sync.RWMutex
 	connections map[transport.Conn]*connection
@@ -75,11 +76,11 @@ type worker struct {
 
 // connection is one client, and the [dispatch.Receiver] of its operations.
 type connection struct {
-	server   *Server
-	worker   *worker
-	conn     transport.Conn
-	caller   *dispatch.Caller
-	canWrite bool
+	server *Server
+	worker *worker
+	conn   transport.Conn
+	caller *dispatch.Caller
+	login  *users.Login
 	// unansweredCount is briefly too low, because Forward may return after the first outcomes.
 	unansweredCount atomic.Int64
 
@@ -157,7 +158,7 @@ func (s *Server) getConnection(conn transport.Conn) *connection {
 	w := slices.MinFunc(s.workers, func(a, b *worker) int { return a.connectionCount - b.connectionCount })
 	w.connectionCount++
 	s.config.Budget.Add(connectionBytes)
-	c = &connection{server: s, worker: w, conn: conn, canWrite: conn.PeerRole() >= transport.RoleWrite}
+	c = &connection{server: s, worker: w, conn: conn, login: users.GetLogin(conn.Peer())}
 	c.caller = w.Engine.NewCaller(c)
 	s.connections[conn] = c
 	s.connectionList = append(s.connectionList, c)
@@ -205,7 +206,7 @@ func (c *connection) forwardRequest(request *wire.Request) (isAccepted bool, err
 	if s.isDraining.Load() || !s.config.Budget.HasCapacity(len(request.Operations), level) {
 		return false, nil
 	}
-	operationCount, err := c.caller.Forward(request, c.canWrite)
+	operationCount, err := c.caller.Forward(request, c.login)
 	if errors.Is(err, dispatch.ErrOverloaded) || errors.Is(err, dispatch.ErrClosed) {
 		return false, nil
 	}
@@ -252,8 +253,8 @@ func (c *connection) HandleOutcome(_ wire.SessionID, sequence uint64, result *wi
 	pending := &c.pending
 	switch {
 	case err != nil:
-		if !c.canWrite && errors.Is(err, dispatch.ErrPermissionDenied) {
-			c.server.refusedWrites.Record(c.server.config.Logger, c.conn)
+		if errors.Is(err, dispatch.ErrPermissionDenied) {
+			c.server.denials.Record(c.server.config.Logger, c.login, c.conn)
 		}
 		pending.notices = newFailureNotice(sequence, err).appendTo(pending.notices)
 	case len(result.Value) > smallResultSize && !c.hasCapacity(len(result.Value), c.worker.Engine.IsOutcomeOfWrite()):

@@ -9,6 +9,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/users"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
@@ -97,9 +98,9 @@ func ServeReaders(server *rpc.Server, executor platform.Executor, source Source,
 			})
 		})
 	pendingCount := 0
-	rpc.HandleWithRole(server, api.ReadChanges, executor,
-		func(role transport.Role, request *pb.ReadChangesRequest, reply func(*pb.ReadChangesResponse, error)) {
-			err := api.AuthorizeChanges(role, request)
+	rpc.HandleWithLogin(server, api.ReadChanges, executor,
+		func(login *users.Login, request *pb.ReadChangesRequest, reply func(*pb.ReadChangesResponse, error)) {
+			err := api.AuthorizeChanges(login, request)
 			if err == nil && (pendingCount >= api.MaxPendingChangesCount || !hasCapacity()) {
 				err = rpc.Errorf(rpc.CodeUnavailable, "the gateway has %d waiting readers, and no capacity", pendingCount)
 			}

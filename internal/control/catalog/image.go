@@ -26,6 +26,7 @@ func (s *State) Capture() func() *pb.CatalogImage {
 		image.SkippedReplicaIds = s.skippedReplicaIDs
 	}
 	image.UnissuedReplicaIds = s.unissuedReplicaIDs
+	image.Users = s.users
 	image.Recovery = s.recovery.result
 	image.RecoveryAttempt = s.recovery.attempt
 	image.PlanStages = slices.Clone(s.recovery.stages)
@@ -81,6 +82,7 @@ func Restore(image *pb.CatalogImage) (*State, error) {
 	s.lastGroupID = keyspace.GroupID(image.GetLastGroupId())
 	s.lastReplicaID = image.GetLastReplicaId()
 	s.term = image.GetTerm()
+	s.users = image.GetUsers()
 	s.minNextVersion = image.GetMinNextVersion()
 	s.unissuedReplicaIDs = image.GetUnissuedReplicaIds()
 	s.skippedReplicaIDs = image.GetSkippedReplicaIds()

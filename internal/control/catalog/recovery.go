@@ -126,7 +126,8 @@ func (v *View) IsPermittedDuringRecovery(command *pb.CatalogCommand) bool {
 	case *pb.CatalogCommand_Initialize,
 		*pb.CatalogCommand_RegisterNode, *pb.CatalogCommand_UpdateLiveness, *pb.CatalogCommand_SetNodeRemoved,
 		*pb.CatalogCommand_SetHostDrained, *pb.CatalogCommand_ExpireHistory, *pb.CatalogCommand_BeginRecovery,
-		*pb.CatalogCommand_StagePlan, *pb.CatalogCommand_CommitPlan:
+		*pb.CatalogCommand_StagePlan, *pb.CatalogCommand_CommitPlan, *pb.CatalogCommand_ChangeUser,
+		*pb.CatalogCommand_AdoptUsers:
 		return true
 	}
 	return false

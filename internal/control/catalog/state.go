@@ -140,6 +140,10 @@ func (s *State) executeCommand(command *pb.CatalogCommand, result *pb.CommandRes
 		err = s.commitPlan(action.CommitPlan)
 	case *pb.CatalogCommand_DiscardOldCopies:
 		s.discardOldCopies()
+	case *pb.CatalogCommand_ChangeUser:
+		err = s.changeUser(action.ChangeUser)
+	case *pb.CatalogCommand_AdoptUsers:
+		s.adoptUsers(action.AdoptUsers)
 	default:
 		err = Errorf(ErrInvalid, "the command has no known action")
 	}

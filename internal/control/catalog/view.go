@@ -98,6 +98,7 @@ type View struct {
 	skippedReplicaIDs []*pb.ReplicaIDRange
 	minNextVersion    uint64
 	recovery          recoveryState
+	users             *pb.UserTable
 }
 
 // ClusterID returns the cluster's ID, or 0 before initialization.

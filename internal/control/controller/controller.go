@@ -53,6 +53,7 @@ type Controller struct {
 	leader   *leader
 	routes   atomic.Pointer[routeSnapshot]
 	gateways gatewayDirectory
+	users    userMonitor
 	// replacementErrors holds, by node name, why a replica that should be replaced is not.
 	replacementErrors map[string]string
 	// placementViolations holds, by group ID, the placement rule that the group's members break.
@@ -166,6 +167,7 @@ func (c *Controller) registerMethods(server *rpc.Server) {
 	handleConfirmed(c, server, api.RecoverCluster, (*operatorService).recoverCluster)
 	handleCommand(c, server, api.DiscardOldCopies, (*operatorService).planDiscard)
 	handleCommand(c, server, api.UpdateSettings, (*operatorService).planSettings)
+	handleCommand(c, server, api.ChangeUser, (*operatorService).planUserChange)
 	handleCommand(c, server, api.AddGroups, (*operatorService).planGroups)
 	handleCommand(c, server, api.DrainGroup, (*operatorService).planDrain)
 	handleCommand(c, server, api.ReplaceNode, (*operatorService).planReplacement)

@@ -101,7 +101,13 @@ func (c *Controller) registerGateway(request *pb.RegisterGatewayRequest, reply f
 		}
 		c.gateways.recordHeartbeat(request, c.config.Platform.Monotonic())
 	}
-	c.listGateways(&pb.ListGatewaysRequest{}, reply)
+	c.listGateways(&pb.ListGatewaysRequest{}, func(list *pb.GatewayList, err error) {
+		if snapshot := c.routes.Load(); err == nil && snapshot != nil && request.Name != "" {
+			server := serverName{name: request.Name, isGateway: true}
+			list.Users = c.users.exchangeReport(server, request.Users, snapshot.users, c.config.Platform.Monotonic())
+		}
+		reply(list, err)
+	})
 }
 
 func (c *Controller) listGateways(request *pb.ListGatewaysRequest, reply func(*pb.GatewayList, error)) {

@@ -23,6 +23,7 @@ type routeSnapshot struct {
 	clusterVersion uint32
 	version        uint64
 	table          keyspace.Table
+	users          *pb.UserTable
 	feeds          []*pb.Feed
 	// term is that of this node's leadership at the time, or 0.
 	term      uint64
@@ -37,6 +38,7 @@ func (c *Controller) publishRoutes(groupsChanged bool) {
 		clusterVersion: view.Settings().GetClusterVersion(),
 		version:        view.Version(),
 		table:          view.Routes(),
+		users:          view.Users(),
 		feeds:          view.Settings().GetFeeds(),
 	}
 	if c.leader != nil {

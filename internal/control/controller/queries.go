@@ -38,6 +38,7 @@ func (s *operatorService) getStatus(*pb.AdminQuery) documents.Status {
 		ClusterSettings:         documents.NewClusterSettings(s.view.Settings()),
 		RemovedNodes:            s.view.ListRemovedNodes(), DrainedHosts: s.view.ListDrainedHosts(),
 	}
+	status.UserList = s.describeUsers()
 	status.VersionBlockers = s.maintainer.listVersionBlockers()
 	status.UnlistedGroups = s.recoverer.findUnlistedReplicas()
 	status.RecoveryWait = s.recoverer.describeWait()

@@ -34,7 +34,11 @@ func (r *registrar) registerNode(request *pb.RegisterNodeRequest, reply func(*pb
 			reply(nil, cmp.Or(errOutdated, err))
 			return
 		}
-		reply(r.newAssignment(request))
+		assignment, err := r.newAssignment(request)
+		if err == nil {
+			assignment.Users = r.exchangeUsers(request)
+		}
+		reply(assignment, err)
 	}
 	err := r.checkRegistration(request)
 	isRemoved := err == nil && r.view.CheckNotRemoved(request.Node.Name) != nil

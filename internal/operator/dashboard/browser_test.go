@@ -45,6 +45,8 @@ func TestPageInABrowser(t *testing.T) {
 	}
 	page.WaitForText("#groups", fmt.Sprint(saleGroup, "\n199%"))
 	page.WaitForText("#groups", fmt.Sprint(silentGroup, "\n?"))
+	page.WaitForText("#users", "search\tread\t500\t500\t900\t0\t7\ncheckout\twrite\t120\tunlimited")
+	page.WaitForText("#users-count", "2")
 	page.WaitForText("#handoffs", "2 B")
 	page.WaitForText("#decisions", "to group 43\nevent/10009/seat/2 to event/10009/seat/3")
 

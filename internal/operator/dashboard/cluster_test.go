@@ -182,6 +182,11 @@ func (c *largeCluster) GetStatus(context.Context) (documents.Status, error) {
 		status.Groups = append(status.Groups, documents.GroupStatus{ID: id + 1, Leader: "node", RouteCount: routesPerGroup})
 	}
 	status.Groups[silentGroup-1].Leader = ""
+	status.Users = []documents.UserStatus{
+		{Name: "checkout", Role: "write", Load: 120, ConnectionCount: 4},
+		{Name: "idle", Role: "read"},
+		{Name: "search", Role: "read", Rate: 500, Load: 500, ThrottledLoad: 900, ConnectionCount: 7},
+	}
 	status.Groups[6].Replicas = []documents.ReplicaStatus{
 		{Node: documents.Node{Name: "node-7-2"}, State: documents.ReplicaDown},
 	}

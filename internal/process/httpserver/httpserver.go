@@ -6,6 +6,7 @@
 package httpserver
 
 import (
+	"cmp"
 	"crypto/tls"
 	"io"
 	"log/slog"
@@ -24,6 +25,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/connlimit"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/security"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/users"
 )
 
 const (
@@ -40,8 +42,10 @@ const (
 type Config struct {
 	Address     string
 	Credentials *security.Credentials
-	Gatherer    prometheus.Gatherer
-	IsReady     func() bool
+	// Users decides on passwords. The default has only the built-in users.
+	Users    *users.Directory
+	Gatherer prometheus.Gatherer
+	IsReady  func() bool
 	// DescribeWait, if set, says why the process is not ready.
 	DescribeWait func() string
 	// Dashboard, if set, serves all other paths.
@@ -76,6 +80,7 @@ func Start(config Config) (io.Closer, error) {
 }
 
 func newHandler(config Config) http.Handler {
+	config.Users = cmp.Or(config.Users, users.NewDirectory())
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /livez", func(writer http.ResponseWriter, _ *http.Request) {
 		_, _ = io.WriteString(writer, "ok\n")
@@ -123,10 +128,13 @@ func requirePassword(config Config, access accessRule, next http.Handler) http.H
 	}
 	refusalLog := rate.Sometimes{Interval: refusalLogInterval}
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		_, password, hasPassword := request.BasicAuth()
-		role, _ := config.Credentials.Authenticate([]byte(password))
+		name, password, hasPassword := request.BasicAuth()
+		if _, isShared := config.Credentials.Authenticate([]byte(password)); isShared {
+			name = "default"
+		}
+		grant, _ := config.Users.FindGrant(name, []byte(password), config.Credentials) // It has no role after an error.
 		isScraper := access.acceptsMetricsPassword && config.Credentials.IsMetricsPassword([]byte(password))
-		if role >= access.minRole || isScraper {
+		if grant.Role >= access.minRole && !grant.Prefixes.IsLimited() || isScraper {
 			next.ServeHTTP(writer, request)
 			return
 		}

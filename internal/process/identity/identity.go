@@ -69,6 +69,8 @@ type Identity struct {
 	Incarnation uint64 `json:"incarnation,omitempty"`
 	// IsStopped keeps a replica that the cluster does not list from starting. Its files stay.
 	IsStopped bool `json:"stopped,omitempty"`
+	// Users is the encoded pb.UserTable that the catalog has last named.
+	Users []byte `json:"users,omitempty"`
 	// ClockAnchor gives the cluster time to a process that restarts without a reboot.
 	ClockAnchor clusterclock.Anchor `json:"clock_anchor,omitzero"`
 }

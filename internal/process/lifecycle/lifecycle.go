@@ -82,6 +82,8 @@ type Process[Replica any] struct {
 	isSpare, isShuttingDown atomic.Bool
 	failureCount            atomic.Uint64
 	firstStartID            uint64
+	// savedUsersVersion is that of the users that the process has written to its directory, or 0.
+	savedUsersVersion uint64
 	// lastRegistrationError is the text of the last logged failure, or empty.
 	lastRegistrationError string
 }
@@ -96,6 +98,9 @@ func Open[Replica any](config serverconfig.Config, role Role[Replica]) (*Process
 	if stored.ClusterVersion > config.MaxClusterVersion {
 		err = fmt.Errorf("data directory %s has cluster version %d, but this build supports cluster version %d",
 			config.Directory, stored.ClusterVersion, config.MaxClusterVersion)
+		return nil, errors.Join(err, directory.Close())
+	}
+	if err := loadUsers(config.Users, stored); err != nil {
 		return nil, errors.Join(err, directory.Close())
 	}
 	role.Clock.RestoreAnchor(stored.ClockAnchor)

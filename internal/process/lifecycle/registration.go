@@ -46,6 +46,7 @@ func (p *Process[Replica]) register() {
 		if p.isShuttingDown.Load() {
 			return
 		}
+		hasNewUsers := err == nil && p.applyUsers(assignment)
 		isCurrent := !p.isStopping() && p.Directory.Identity().ReplicaID == request.GetReplicaId()
 		if log := p.GetLog(); assignment.GetDiscard() && request.GetIsEmpty() { // The catalog may have relied on that.
 			isCurrent = isCurrent && log != nil && log.Status().IsEmpty
@@ -59,7 +60,7 @@ func (p *Process[Replica]) register() {
 		p.logRegistration(err)
 		p.saveClockAnchor()
 		interval := WaitingInterval
-		if request.GetRecovered() || request.GetIsStopped() {
+		if (request.GetRecovered() || request.GetIsStopped()) && !hasNewUsers { // An operator waits for new users.
 			interval = timing.HeartbeatInterval
 		}
 		p.Executor.After(interval, p.register)

@@ -16,6 +16,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/consensus/clusterclock"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/users"
 )
 
 // DefaultMaxUnattendedOutage is the default of Config.MaxUnattendedOutage.
@@ -46,6 +47,10 @@ type Config struct {
 	MaxUnattendedOutage time.Duration
 	// GetCertificateExpiry returns when the node's certificate expires. It is nil without credentials.
 	GetCertificateExpiry func() time.Time
+	// GetCertificateSerial is like GetCertificateExpiry, for the serial number.
+	GetCertificateSerial func() string
+	// Users is the authenticator of Network, which the process keeps current. The default is one that nothing uses.
+	Users *users.Directory
 	// Logger and Registerer may be nil.
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -60,6 +65,7 @@ func (c *Config) ApplyDefaults() error {
 	c.AdvertiseAddress = cmp.Or(c.AdvertiseAddress, c.ListenAddress)
 	c.MaxClusterVersion = cmp.Or(c.MaxClusterVersion, version.MaxCluster)
 	c.MaxUnattendedOutage = cmp.Or(c.MaxUnattendedOutage, DefaultMaxUnattendedOutage)
+	c.Users = cmp.Or(c.Users, users.NewDirectory())
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	if c.Registerer == nil {
 		c.Registerer = prometheus.NewRegistry()

@@ -25,6 +25,14 @@ func (c *Config) NewRegistration(stored identity.Identity, replica *replication.
 	if c.GetCertificateExpiry != nil {
 		request.CertificateExpiresAtMs = c.GetCertificateExpiry().UnixMilli()
 	}
+	serial := ""
+	if c.GetCertificateSerial != nil {
+		serial = c.GetCertificateSerial()
+	}
+	request.Users = c.Users.NewReport(c.Platform.Monotonic(), serial)
+	if table := c.Users.GetTableAheadOfCatalog(); table != nil {
+		request.Users.Table = table
+	}
 	if usage, err := c.FS.GetDiskUsage(c.Directory); err == nil {
 		request.DiskFreeBytes = usage.AvailBytes
 		request.DiskTotalBytes = usage.TotalBytes

@@ -12,7 +12,7 @@ import (
 const (
 	MaxLogPause         = 100 * time.Millisecond
 	MinLogPauseInterval = 500 * time.Millisecond
-	// Beyond ReadPauseBurst, the timeouts of the read role's pauses are at most 1/ReadPauseDivisor of the time.
+	// Beyond ReadPauseBurst, the timeouts of the backup role's pauses are at most 1/ReadPauseDivisor of the time.
 	ReadPauseBurst   = 2 * time.Second
 	ReadPauseDivisor = 100
 )
@@ -20,17 +20,25 @@ const (
 // The calls of a backup to storage nodes.
 var (
 	// PauseLog makes a leader stop proposing, and returns its last entry.
-	PauseLog = rpc.Method[*pb.PauseLogRequest, *pb.LogPosition]{Name: "backup.PauseLog", Role: transport.RoleRead}
+	PauseLog = rpc.Method[*pb.PauseLogRequest, *pb.LogPosition]{
+		Name: "backup.PauseLog", Role: transport.RoleRead, Audience: rpc.ForBackups,
+	}
 	// MarkLog ends the pause, and commits a marker directly after that entry.
 	MarkLog = rpc.Method[*pb.MarkLogRequest, *pb.MarkLogResponse]{
-		Name: "backup.MarkLog", Role: transport.RoleRead, IsAudited: true,
+		Name: "backup.MarkLog", Role: transport.RoleRead, Audience: rpc.ForBackups, IsAudited: true,
 	}
 	// DescribePin is unavailable on a replica that does not have the pin, or not yet.
-	DescribePin = rpc.Method[*pb.PinName, *pb.PinDescription]{Name: "backup.DescribePin", Role: transport.RoleRead}
+	DescribePin = rpc.Method[*pb.PinName, *pb.PinDescription]{
+		Name: "backup.DescribePin", Role: transport.RoleRead, Audience: rpc.ForBackups,
+	}
 	// ReadPin returns one page, and is unavailable like DescribePin.
-	ReadPin = rpc.Method[*pb.ReadPinRequest, *pb.PinPage]{Name: "backup.ReadPin", Role: transport.RoleRead}
+	ReadPin = rpc.Method[*pb.ReadPinRequest, *pb.PinPage]{
+		Name: "backup.ReadPin", Role: transport.RoleRead, Audience: rpc.ForBackups,
+	}
 	// ReleasePin ends the attempt's pause and removes its pin, also one that is still being written.
-	ReleasePin = rpc.Method[*pb.PinName, *pb.ReleasePinResponse]{Name: "backup.ReleasePin", Role: transport.RoleRead}
+	ReleasePin = rpc.Method[*pb.PinName, *pb.ReleasePinResponse]{
+		Name: "backup.ReleasePin", Role: transport.RoleRead, Audience: rpc.ForBackups,
+	}
 )
 
 // RestoreIdempotency makes a leader commit idempotency records of a backup.

@@ -11,7 +11,7 @@ var (
 	// LookupRoutes returns one page of routes. Any catalog node that has recovered once answers
 	// from its local state, also without a leader.
 	LookupRoutes = rpc.Method[*pb.LookupRoutesRequest, *pb.LookupRoutesResponse]{
-		Name: "LookupRoutes", Role: transport.RoleRead,
+		Name: "LookupRoutes", Role: transport.RoleRead, Audience: rpc.ForAnyUser,
 	}
 	// RegisterNode records a process and its health, and returns its assignment. The leader serves it.
 	RegisterNode = rpc.Method[*pb.RegisterNodeRequest, *pb.NodeAssignment]{Name: "RegisterNode", Role: transport.RoleNode}

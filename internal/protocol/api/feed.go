@@ -7,6 +7,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/users"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
@@ -20,10 +21,12 @@ const (
 // The calls of the readers of feeds. A gateway serves the first two as well, by passing them on.
 var (
 	// LocateFeed is served by any catalog node that knows the feed.
-	LocateFeed = rpc.Method[*pb.LocateFeedRequest, *pb.LocateFeedResponse]{Name: "feed.Locate", Role: transport.RoleRead}
+	LocateFeed = rpc.Method[*pb.LocateFeedRequest, *pb.LocateFeedResponse]{
+		Name: "feed.Locate", Role: transport.RoleRead, Audience: rpc.ForAnyUser,
+	}
 	// ReadChanges is a long poll of any replica of a storage group.
 	ReadChanges = rpc.Method[*pb.ReadChangesRequest, *pb.ReadChangesResponse]{
-		Name: "feed.ReadChanges", Role: transport.RoleRead,
+		Name: "feed.ReadChanges", Role: transport.RoleRead, Audience: rpc.ForAnyUser,
 	}
 	// AdvanceStamp is a follower's call to its leader.
 	AdvanceStamp = rpc.Method[*pb.AdvanceStampRequest, *pb.AdvanceStampResponse]{
@@ -31,9 +34,9 @@ var (
 	}
 )
 
-// AuthorizeChanges validates the spans of request, and decides whether a caller with role may read them. Nodes and
+// AuthorizeChanges validates the spans of request, and decides whether login may read them. Nodes and
 // gateways pass every [ReadChanges] through it, and no other call returns events.
-func AuthorizeChanges(role transport.Role, request *pb.ReadChangesRequest) error {
+func AuthorizeChanges(login *users.Login, request *pb.ReadChangesRequest) error {
 	if len(request.GetPieces()) == 0 {
 		return rpc.Errorf(rpc.CodeInvalidArgument, "the request for changes has no piece")
 	}
@@ -43,9 +46,13 @@ func AuthorizeChanges(role transport.Role, request *pb.ReadChangesRequest) error
 		if span.IsEmpty() || index > 0 && (len(previousEnd) == 0 || bytes.Compare(span.Start, previousEnd) < 0) {
 			return rpc.Errorf(rpc.CodeInvalidArgument, "piece %d has the span %.200s, which is empty or out of order", index, span)
 		}
+		if !login.Prefixes.Covers(span) {
+			login.CountDenied()
+			return rpc.Errorf(rpc.CodePermissionDenied, "the span %.200s is not within one prefix of user %s", span, login.Name)
+		}
 		previousEnd = span.End
 	}
-	request.IsReadRole = request.IsReadRole || role < transport.RoleWrite
+	request.IsReadRole = request.IsReadRole || !login.CanWrite()
 	return nil
 }
 

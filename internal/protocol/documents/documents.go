@@ -184,6 +184,7 @@ type Status struct {
 	// ClockSkewSeconds is the time that expires keys minus the catalog nodes' median wall time.
 	ClockSkewSeconds float64 `json:"clock_skew_seconds"`
 	ClusterSettings
+	UserList
 	// RemovedNodes may not register, and DrainedHosts receive no replica.
 	RemovedNodes []string `json:"removed_nodes,omitempty"`
 	DrainedHosts []string `json:"drained_hosts,omitempty"`

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/users"
 )
 
 // Method describes one remote procedure. Request and Response are pointers to protobuf messages.
@@ -22,11 +23,43 @@ type Method[Request, Response proto.Message] struct {
 	Name string
 	// Role is the lowest role that may call the method.
 	Role transport.Role
+	// Audience further restricts the callers.
+	Audience Audience
 	// IsAudited makes the server log each call with its caller. An operator's changes have it.
 	IsAudited bool
 	// SucceedsAnywhere is set if the method also succeeds on another process than the intended one. Its replies do not
 	// keep a connection in use, so that a host name that was resolved to that process is resolved again.
 	SucceedsAnywhere bool
+}
+
+// Audience is the callers that a method accepts, among those with its role.
+type Audience uint8
+
+// The audiences.
+const (
+	// ForAllKeys, the default, excludes the users that have prefixes.
+	ForAllKeys Audience = iota
+	// ForAnyUser is for a method that reveals no record, or whose handler checks the caller's prefixes.
+	ForAnyUser
+	// ForBackups needs [users.Grant.CanBackUp].
+	ForBackups
+	// ForServers excludes all users.
+	ForServers
+)
+
+// checkCaller returns the error for a peer that may not call m.
+func (m Method[Request, Response]) checkCaller(peer transport.Peer) error {
+	switch login := users.GetLogin(peer); {
+	case peer.Role < m.Role:
+		return newRoleError(m.Name, m.Role, peer.Role)
+	case m.Audience != ForAnyUser && login.Prefixes.IsLimited():
+		return Errorf(CodePermissionDenied, "%s needs all keys, but user %s has prefixes", m.Name, login.Name)
+	case m.Audience == ForBackups && !login.CanBackUp:
+		return Errorf(CodePermissionDenied, "%s requires role backup, but user %s has role read", m.Name, login.Name)
+	case m.Audience == ForServers && !peer.IsServer:
+		return Errorf(CodePermissionDenied, "%s requires the certificate of a gateway or a node", m.Name)
+	}
+	return nil
 }
 
 // Code classifies an [Error].

@@ -12,6 +12,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/users"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
@@ -63,20 +64,21 @@ func Handle[Request, Response proto.Message](
 	server *Server, method Method[Request, Response], executor platform.Executor,
 	handler func(request Request, reply func(Response, error)),
 ) {
-	HandleWithRole(server, method, executor, func(_ transport.Role, request Request, reply func(Response, error)) {
+	HandleWithLogin(server, method, executor, func(_ *users.Login, request Request, reply func(Response, error)) {
 		handler(request, reply)
 	})
 }
 
-// HandleWithRole is [Handle] for a handler that needs the role of its caller.
-func HandleWithRole[Request, Response proto.Message](
+// HandleWithLogin is [Handle] for a handler that needs the grant of its caller.
+func HandleWithLogin[Request, Response proto.Message](
 	server *Server, method Method[Request, Response], executor platform.Executor,
-	handler func(role transport.Role, request Request, reply func(Response, error)),
+	handler func(login *users.Login, request Request, reply func(Response, error)),
 ) {
 	serve := func(peer transport.Peer, encoded []byte, reply func(proto.Message, error)) {
-		if peer.Role < method.Role {
+		if err := method.checkCaller(peer); err != nil {
+			users.GetLogin(peer).CountDenied()
 			server.audit.logRefusal(peer, method.Name)
-			reply(nil, newRoleError(method.Name, method.Role, peer.Role))
+			reply(nil, err)
 			return
 		}
 		request, err := decodeMessage[Request](encoded)
@@ -85,7 +87,7 @@ func HandleWithRole[Request, Response proto.Message](
 			return
 		}
 		executor.Submit(func() {
-			handler(peer.Role, request, func(response Response, err error) {
+			handler(users.GetLogin(peer), request, func(response Response, err error) {
 				if method.IsAudited {
 					server.audit.logCall(peer, method.Name, request, err)
 				}

@@ -33,7 +33,8 @@ const (
 )
 
 const (
-	privateFileMode = 0o600
+	privateFileMode      = 0o600
+	certificateBlockType = "CERTIFICATE"
 
 	authorityValidityYears   = 20
 	certificateValidityYears = 2
@@ -227,5 +228,5 @@ func issueCertificate(template *x509.Certificate, issuer *tls.Certificate) (cert
 }
 
 func encodeCertificate(encoded []byte) []byte {
-	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: encoded})
+	return pem.EncodeToMemory(&pem.Block{Type: certificateBlockType, Bytes: encoded})
 }

@@ -2,8 +2,8 @@
 //
 // A credentials file is a PEM bundle of one certificate, its key, and the certificates of the
 // authorities that the holder trusts. The certificate names the holder's role. Nodes and gateways also
-// need the hashes of the passwords that HTTP and Redis clients use. A changed file takes effect for
-// new connections, without a restart.
+// need the hashes of the passwords that HTTP and Redis clients use. A named user's file has the authorities, and
+// its name and password in place of a certificate. A changed file takes effect for new connections, without a restart.
 package security
 
 import (
@@ -30,9 +30,30 @@ type bundle struct {
 	role        transport.Role
 	passwords   passwordHashes
 	certificate tls.Certificate
-	authorities *x509.CertPool
+	authorities authoritySet
+	// userName and password replace the fields above, except for authorities, in the file of a named user.
+	userName string
+	password []byte
 	// expiresAt is when the certificate or its authority expires, whichever is first.
 	expiresAt time.Time
+}
+
+// authoritySet is the authorities that a holder trusts.
+type authoritySet struct {
+	pool    *x509.CertPool
+	encoded [][]byte
+}
+
+func parseAuthorities(encoded [][]byte) (authoritySet, error) {
+	set := authoritySet{pool: x509.NewCertPool(), encoded: encoded}
+	for _, certificate := range encoded {
+		authority, err := x509.ParseCertificate(certificate)
+		if err != nil {
+			return authoritySet{}, err
+		}
+		set.pool.AddCert(authority)
+	}
+	return set, nil
 }
 
 // Load reads a credentials file. It returns nil if path is empty.
@@ -61,19 +82,21 @@ func (f credentialFiles) load(logger *slog.Logger) (*Credentials, error) {
 		return nil, nil
 	}
 	c := &Credentials{}
+	var first *bundle
 	c.bundle = &watchedFile[*bundle]{
 		paths: slices.Compact([]string{f.bundlePath, f.passwordsPath}), logger: logger,
-		parse: func(texts map[string]string) (*bundle, error) { return f.parseTexts(texts, c.role) },
+		parse: func(texts map[string]string) (*bundle, error) { return f.parseTexts(texts, first) },
 	}
 	if _, err := c.bundle.load(); err != nil {
 		return nil, err
 	}
-	c.role = c.bundle.contents.role
+	first = c.bundle.contents
+	c.role = first.role
 	return c, nil
 }
 
-// parseTexts makes every check of the files, for a start and for a reload. An expectedRole of 0 accepts any role.
-func (f credentialFiles) parseTexts(texts map[string]string, expectedRole transport.Role) (*bundle, error) {
+// parseTexts makes every check of the files, for a start and for a reload. first is nil for a start.
+func (f credentialFiles) parseTexts(texts map[string]string, first *bundle) (*bundle, error) {
 	const invalidFormat = "%s is not a valid credentials file (\"hollowbrook cert\" creates them): %w"
 	parsed, err := parseBundle([]byte(texts[f.bundlePath]))
 	if err != nil {
@@ -83,10 +106,12 @@ func (f credentialFiles) parseTexts(texts map[string]string, expectedRole transp
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf(invalidFormat, f.passwordsPath, err)
-	case expectedRole != 0 && parsed.role != expectedRole:
+	case first != nil && (parsed.isUser() != first.isUser() || parsed.usesTLS() != first.usesTLS()):
+		return nil, fmt.Errorf("%s is another kind of credentials file than the process started with", f.bundlePath)
+	case first != nil && parsed.role != first.role:
 		return nil, fmt.Errorf("%s has role %s, but the process started with role %s",
-			f.bundlePath, parsed.role, expectedRole)
-	case f.isServer && !slices.Contains(parsed.certificate.Leaf.ExtKeyUsage, x509.ExtKeyUsageServerAuth):
+			f.bundlePath, parsed.role, first.role)
+	case f.isServer && !parsed.isServer():
 		return nil, fmt.Errorf("%s is a client's credentials file: pass node.pem to a node or catalog, and %s to a gateway",
 			f.bundlePath, GatewayFile)
 	case f.isServer && len(parsed.passwords) == 0:
@@ -96,7 +121,17 @@ func (f credentialFiles) parseTexts(texts map[string]string, expectedRole transp
 	return parsed, nil
 }
 
+func (b *bundle) isUser() bool  { return b.userName != "" }
+func (b *bundle) usesTLS() bool { return b.authorities.pool != nil }
+
+func (b *bundle) isServer() bool {
+	return !b.isUser() && slices.Contains(b.certificate.Leaf.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
+}
+
 func parseBundle(text []byte) (*bundle, error) {
+	if parsed, err := parseUserBundle(text); parsed != nil || err != nil {
+		return parsed, err
+	}
 	certificate, err := tls.X509KeyPair(text, text)
 	if err != nil {
 		return nil, err
@@ -104,13 +139,10 @@ func parseBundle(text []byte) (*bundle, error) {
 	if len(certificate.Certificate) < 2 {
 		return nil, errors.New("it has 1 certificate, expected the holder's and the authority's")
 	}
-	parsed := &bundle{certificate: certificate, authorities: x509.NewCertPool()}
-	for _, encoded := range certificate.Certificate[1:] {
-		authority, err := x509.ParseCertificate(encoded)
-		if err != nil {
-			return nil, err
-		}
-		parsed.authorities.AddCert(authority)
+	parsed := &bundle{certificate: certificate}
+	parsed.authorities, err = parseAuthorities(certificate.Certificate[1:])
+	if err != nil {
+		return nil, err
 	}
 	chain, err := parsed.verifyChain([]*x509.Certificate{certificate.Leaf})
 	if err != nil {
@@ -126,7 +158,9 @@ func parseBundle(text []byte) (*bundle, error) {
 // verifyChain returns a chain from presented[0], through any others of presented, to a trusted authority.
 func (b *bundle) verifyChain(presented []*x509.Certificate) ([]*x509.Certificate, error) {
 	options := x509.VerifyOptions{
-		Roots: b.authorities, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+		Roots:         b.authorities.pool,
+		Intermediates: x509.NewCertPool(),
+		KeyUsages:     []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
 	for _, intermediate := range presented[1:] {
 		options.Intermediates.AddCert(intermediate)
@@ -138,11 +172,22 @@ func (b *bundle) verifyChain(presented []*x509.Certificate) ([]*x509.Certificate
 	return chains[0], nil
 }
 
-// Role returns the holder's role.
+// Role returns the role of the holder's certificate, or 0 for a named user.
 func (c *Credentials) Role() transport.Role { return c.role }
 
 // GetExpiry returns when the current certificate stops being valid.
 func (c *Credentials) GetExpiry() time.Time { return c.bundle.getContents().expiresAt }
+
+// UsesTLS is false if c is nil, or is a named user of a cluster without credentials.
+func (c *Credentials) UsesTLS() bool { return c != nil && c.bundle.getContents().usesTLS() }
+
+// GetSerial returns the serial number of the current certificate. It is empty for a named user, and if c is nil.
+func (c *Credentials) GetSerial() string {
+	if c == nil || c.role == 0 {
+		return ""
+	}
+	return transport.FormatSerial(c.bundle.getContents().certificate.Leaf)
+}
 
 // IsCertifiedHost reports whether the holder's certificate is valid for host. It is false if c is nil.
 func (c *Credentials) IsCertifiedHost(host string) bool {
@@ -160,7 +205,22 @@ func (c *Credentials) NewNetwork(insecureRole transport.Role) *transport.TCP {
 	if c == nil {
 		return transport.NewTCP(insecureRole, nil)
 	}
-	network := transport.NewTCP(c.role, &tls.Config{
+	network := transport.NewTCP(cmp.Or(c.role, insecureRole), c.newPeerTLS())
+	network.SetLogger(c.bundle.logger)
+	if c.role == 0 {
+		network.SetUser(func() (string, []byte) {
+			current := c.bundle.getContents()
+			return current.userName, current.password
+		})
+	}
+	return network
+}
+
+func (c *Credentials) newPeerTLS() *tls.Config {
+	if !c.UsesTLS() {
+		return nil
+	}
+	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		GetCertificate:              getCertificate[*tls.ClientHelloInfo](c),
 		GetClientCertificate:        getCertificate[*tls.CertificateRequestInfo](c),
@@ -168,15 +228,16 @@ func (c *Credentials) NewNetwork(insecureRole transport.Role) *transport.TCP {
 		DynamicRecordSizingDisabled: true,
 		// A peer is identified by its authority and by its role, which the transport checks, and not by a
 		// host name. VerifyConnection therefore replaces the standard verification in both directions.
-		ClientAuth:         tls.RequireAnyClientCert,
+		ClientAuth:         tls.RequestClientCert,
 		InsecureSkipVerify: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
+			if len(state.PeerCertificates) == 0 {
+				return nil // Only a client can omit its certificate. The transport then requires a password.
+			}
 			_, err := c.bundle.getContents().verifyChain(state.PeerCertificates)
 			return err
 		},
-	})
-	network.SetLogger(c.bundle.logger)
-	return network
+	}
 }
 
 // NewServerTLS returns the TLS configuration of an HTTP or Redis listener, or nil if c is nil.

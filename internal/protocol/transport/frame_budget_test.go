@@ -40,8 +40,8 @@ func TestSteadySenderIsNotStalled(t *testing.T) {
 				config.DynamicRecordSizingDisabled = true // As in package security.
 				stream = tls.Client(stream, config)
 			}
-			require.NoError(t, writeHello(stream, NewIdentity(RoleWrite).Hello(), 0))
-			_, err = readHello(stream)
+			require.NoError(t, writeHello(stream, NewIdentity(RoleWrite).Hello(), 0, Credential{}))
+			_, err = readHello(stream, &Credential{})
 			require.NoError(t, err)
 			frame := append(appendFrameHeader(nil, KindData, MaxClientFrameSize), make([]byte, 1<<20)...)
 			go func() { _, _ = stream.Write(frame) }()

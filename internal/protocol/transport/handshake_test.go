@@ -85,16 +85,17 @@ func TestGatewayWithoutClusterAdoptsNoneFromItsClients(t *testing.T) {
 
 func FuzzReadHello(f *testing.F) {
 	var seed bytes.Buffer
-	require.NoError(f, writeHello(&seed, Hello{Role: RoleNode, Name: "node-1", Versions: VersionRange{2, 3}}, 0))
+	hello := Hello{Role: RoleNode, Name: "node-1", Versions: VersionRange{2, 3}}
+	require.NoError(f, writeHello(&seed, hello, 0, Credential{User: "search", Password: []byte("secret")}))
 	f.Add(seed.Bytes())
 	f.Fuzz(func(t *testing.T, input []byte) {
-		first, err := readHello(bytes.NewReader(input))
+		first, err := readHello(bytes.NewReader(input), &Credential{})
 		if err != nil {
 			return
 		}
 		var encoded bytes.Buffer
-		require.NoError(t, writeHello(&encoded, first, 0))
-		second, err := readHello(&encoded)
+		require.NoError(t, writeHello(&encoded, first, 0, Credential{}))
+		second, err := readHello(&encoded, &Credential{})
 		require.NoError(t, err)
 		require.Equal(t, first, second)
 	})

@@ -39,6 +39,8 @@ type Peer struct {
 	IsServer bool
 	// Origin describes an accepted peer for logs: its address, and its certificate's name and serial number.
 	Origin string
+	// Login is nil unless an [Authenticator] has accepted the peer.
+	Login Login
 	// isClusterUnchecked is set if the peer had a cluster at the handshake, and this process had none.
 	isClusterUnchecked bool
 }

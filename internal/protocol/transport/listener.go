@@ -135,7 +135,7 @@ func (l *tcpListener) startConnection(socket net.Conn) {
 func (l *tcpListener) serveConnection(conn *tcpConn, handshake *connlimit.Slot) {
 	defer conn.Close()
 	defer context.AfterFunc(l.lifetime, conn.Close)()
-	stream, peer, err := l.network.performListenerHandshake(conn.socket, func(peer Peer) bool {
+	stream, peer, err := l.network.performListenerHandshake(conn, func(peer Peer) bool {
 		if peer.Role == RoleNode {
 			return true
 		}

@@ -13,8 +13,9 @@ func startFrame(t *testing.T, address string, version uint16, size int) net.Conn
 	socket, err := net.Dial("tcp", address)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = socket.Close() })
-	require.NoError(t, writeHello(socket, Hello{Role: RoleWrite, Versions: VersionRange{MinProtocolVersion, version}}, 0))
-	_, err = readHello(socket)
+	hello := Hello{Role: RoleWrite, Versions: VersionRange{MinProtocolVersion, version}}
+	require.NoError(t, writeHello(socket, hello, 0, Credential{}))
+	_, err = readHello(socket, &Credential{})
 	require.NoError(t, err)
 	_, err = socket.Write(appendFrameHeader(nil, KindData, size))
 	require.NoError(t, err)

@@ -46,7 +46,7 @@ func TestCloseThatArrivesWithTheLastFrameIsNoticed(t *testing.T) {
 		for range 20 {
 			socket, err := net.Dial("tcp", address)
 			require.NoError(t, err)
-			stream, _, err := newNetwork(RoleWrite).performDialerHandshake(socket, "")
+			stream, _, err := newNetwork(RoleWrite).performDialerHandshake(newTCPConn(nil), socket, "")
 			require.NoError(t, err)
 			_, err = stream.Write(appendFrameHeader(nil, KindData, 0))
 			require.NoError(t, err)
@@ -77,7 +77,7 @@ func TestFragmentedFramesAreReassembled(t *testing.T) {
 		socket, err := net.Dial("tcp", listen(t, newNetwork(RoleNode), server))
 		require.NoError(t, err)
 		defer func() { require.NoError(t, socket.Close()) }()
-		stream, _, err := newNetwork(RoleWrite).performDialerHandshake(fragmentingConn{socket}, "")
+		stream, _, err := newNetwork(RoleWrite).performDialerHandshake(newTCPConn(nil), fragmentingConn{socket}, "")
 		require.NoError(t, err)
 		for size := range 100 {
 			payload := bytes.Repeat([]byte{byte(size)}, size)

@@ -29,6 +29,9 @@ type TCP struct {
 	*Identity
 	tls    *tls.Config
 	logger *slog.Logger
+	// authenticator and getUser may be nil.
+	authenticator Authenticator
+	getUser       func() (name string, password []byte)
 	// dialsGateways makes Dial accept a gateway, besides a node.
 	dialsGateways bool
 	// clients bounds the connections that listeners accept from peers other than nodes.
@@ -51,7 +54,15 @@ func NewTCP(role Role, tlsConfig *tls.Config) *TCP {
 
 // NewGatewayNetwork returns a network with the same credentials and cluster whose Dial also accepts a gateway.
 func (t *TCP) NewGatewayNetwork() *TCP {
-	return &TCP{Identity: t.Identity, tls: t.tls, clients: t.clients, logger: t.logger, dialsGateways: true}
+	return &TCP{
+		Identity:      t.Identity,
+		tls:           t.tls,
+		logger:        t.logger,
+		authenticator: t.authenticator,
+		getUser:       t.getUser,
+		dialsGateways: true,
+		clients:       t.clients,
+	}
 }
 
 // SetClientLimiter replaces the bound on the connections of clients. It must precede Listen.
@@ -99,7 +110,7 @@ func (t *TCP) connect(conn *tcpConn, address, name string) (net.Conn, Peer, erro
 	if err != nil {
 		return nil, Peer{}, err
 	}
-	stream, peer, err := t.performDialerHandshake(conn.socket, name)
+	stream, peer, err := t.performDialerHandshake(conn, conn.socket, name)
 	if errors.Is(err, ErrTooManyConnections) {
 		t.fullAddresses.Store(address, nil)
 		time.AfterFunc(fullPeerDelay, func() { t.fullAddresses.Delete(address) })

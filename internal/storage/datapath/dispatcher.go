@@ -3,7 +3,7 @@ package datapath
 import (
 	"time"
 
-	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/users"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/admission"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
@@ -43,8 +43,8 @@ type dispatcher struct {
 	route *admission.Route
 
 	// These hold for one request.
-	context  dispatchContext
-	canWrite bool
+	context dispatchContext
+	login   *users.Login
 	// importBatch is the open batch of operations that wait for a handoff in importSpan, or nil.
 	importBatch *parkedBatch
 	importSpan  *ownership.SpanState
@@ -109,7 +109,7 @@ func (d *dispatcher) dispatchFrame(frame *decodedFrame, now time.Duration) error
 func (d *dispatcher) dispatchRequest(request *decodedRequest, areRunsCurrent bool) error {
 	d.beginRequest(dispatchContext{origin: request.origin})
 	defer d.finishRequest()
-	if !d.canWrite {
+	if !d.login.CanWrite() && !d.login.HasRate() {
 		d.context.credit = d.server.getReportCredit(request.conn, d.now)
 	}
 	if request.clientLatency > 0 {
@@ -151,8 +151,10 @@ func (d *dispatcher) beginRequest(context dispatchContext) {
 	if context.conn != d.context.conn || context.channel != d.context.channel {
 		d.redirects.Reset()
 	}
+	if context.conn != d.context.conn {
+		d.login = users.GetLogin(context.conn.Peer())
+	}
 	d.context = context
-	d.canWrite = context.conn.PeerRole() >= transport.RoleWrite
 	d.server.admission.SetTimeLeft(context.deadline - d.now)
 }
 
@@ -174,8 +176,8 @@ func (d *dispatcher) getRoute(span *ownership.SpanState) *admission.Route {
 // admitRun has the effect of admitting each chain of run. It returns false, and has no effect, if one
 // might be sampled, parked or refused.
 func (d *dispatcher) admitRun(run *operationRun, encoded []byte) bool {
-	mayRefuseWrites := !d.canWrite || d.isDiskFull || !d.hasClusterVersion(run.minClusterVersion) || len(d.server.runs.guards) > 0
-	if run.span == nil || run.class == admission.Writes && mayRefuseWrites || d.isForced {
+	mayRefuseWrites := !d.login.CanWrite() || d.isDiskFull || !d.hasClusterVersion(run.minClusterVersion) || len(d.server.runs.guards) > 0
+	if run.span == nil || run.class == admission.Writes && mayRefuseWrites || d.isForced || d.mayExceedRate(run) {
 		return false
 	}
 	controller := d.server.admission
@@ -185,6 +187,7 @@ func (d *dispatcher) admitRun(run *operationRun, encoded []byte) bool {
 	}
 	isRecorded := d.recorder.RecordUnlessSampled(run.sampledCost)
 	if isRecorded {
+		d.chargeRun(run)
 		d.context.credit.addCredit(run.sampledCost)
 		controller.Admit(route, run.class, run.cost)
 		d.enqueueRun(run, encoded)
@@ -209,9 +212,7 @@ func (d *dispatcher) dispatchChains(operations []byte) error {
 }
 
 func (d *dispatcher) dispatchChain(chain *operationChain) {
-	if !d.canWrite && chain.needsWriteRole() {
-		d.server.refusedWrites.Record(d.server.config.Logger, d.context.conn)
-		d.refuseChain(chain, wire.StatusPermissionDenied)
+	if !d.authorizeChain(chain) {
 		return
 	}
 	first := &chain.first
@@ -222,12 +223,15 @@ func (d *dispatcher) dispatchChain(chain *operationChain) {
 	if d.refuseWithoutStamp(chain) {
 		return
 	}
-	if !d.canWrite && first.NeedsReadRoleMark() {
+	if !d.login.CanWrite() && first.NeedsReadRoleMark() {
 		first.MarkReadRole()
 		chain.encoded = first.Append(nil)
 	}
 	span := d.state.Find(first.Key)
 	access := checkArrival(first, span)
+	if (access == ownership.Serve || access == ownership.Wait) && !d.admitByRate(chain) {
+		return
+	}
 	if first.Opcode == wire.OpRun && (access == ownership.Serve || access == ownership.Wait && span.IsAcquired()) {
 		d.queueRun(chain, span) // Its commit waits for what the span has yet to import.
 		return
@@ -259,6 +263,8 @@ func (d *dispatcher) countOffered(chain *operationChain) {
 func (d *dispatcher) countOperation(operation *wire.Operation) admission.Cost {
 	if d.context.isRepeated {
 		operation.Flags |= wire.FlagCounted
+	} else if d.login.HasRate() {
+		return d.countAttempt(operation)
 	}
 	if d.context.credit != nil {
 		return d.countReaderOperation(operation)
@@ -351,6 +357,10 @@ func (d *dispatcher) shedChain(chain *operationChain) {
 
 func (d *dispatcher) refuseChain(chain *operationChain, status wire.Status) {
 	d.server.stats.Refused[status] += uint64(chain.count)
+	d.appendRefusals(chain, status)
+}
+
+func (d *dispatcher) appendRefusals(chain *operationChain, status wire.Status) {
 	chain.visitOperations(func(operation *wire.Operation) {
 		result := wire.Result{Sequence: operation.Sequence, Status: status}
 		d.refusals = result.Append(d.refusals)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/users"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/admission"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
@@ -40,8 +41,8 @@ type origin struct {
 }
 
 // operationRun is consecutive chains of a request. If span is set, they have one class, span serves
-// all of them, and each is a single operation that was not counted before, so the dispatcher may admit
-// them without decoding them.
+// all of them, and each is a single operation within its user's prefixes that was not counted before, so the
+// dispatcher may admit them without decoding them.
 type operationRun struct {
 	span        *ownership.SpanState
 	class       admission.Class
@@ -71,6 +72,8 @@ type decodedFrame struct {
 	requests []decodedRequest
 	runs     []operationRun
 	chain    operationChain
+	// login is that of the frame's connection.
+	login *users.Login
 }
 
 var framePool = sync.Pool{New: func() any { return &decodedFrame{} }}
@@ -81,6 +84,7 @@ func (f *decodedFrame) decode(
 ) (remaining []byte, err error) {
 	f.reset()
 	f.state = state
+	f.login = users.GetLogin(conn.Peer())
 	var request wire.Request
 	for len(payload) > 0 && len(f.requests) < maxRequestCount {
 		size, err := request.Decode(payload)
@@ -115,7 +119,8 @@ func (f *decodedFrame) appendRuns(operations []byte) []operationRun {
 		operations = operations[len(chain.encoded):]
 		class := chain.getClass()
 		span := f.state.Find(first.Key)
-		isSimple := chain.count == 1 && first.Flags&wire.FlagCounted == 0
+		isSimple := chain.count == 1 && first.Flags&wire.FlagCounted == 0 &&
+			(!f.login.Prefixes.IsLimited() || f.login.Permits(first))
 		if !isSimple || span.CheckArrival(first.Key, first.Generation) != ownership.Serve {
 			if last == nil || last.span == nil {
 				break // A request of retries or redirects would be decoded twice for no gain.

@@ -21,7 +21,11 @@ type capturingConn struct {
 }
 
 func (*capturingConn) PeerRole() transport.Role { return transport.RoleWrite }
-func (*capturingConn) QueuedBytes() int         { return 0 }
+func (*capturingConn) Peer() transport.Peer {
+	return transport.Peer{Hello: transport.Hello{Role: transport.RoleWrite}}
+}
+
+func (*capturingConn) QueuedBytes() int { return 0 }
 
 func (c *capturingConn) Send(_ transport.Kind, frame []byte) bool {
 	c.frames = append(c.frames, append([]byte(nil), frame...))

@@ -62,6 +62,9 @@ func (d *dispatcher) countReaderOperation(operation *wire.Operation) float64 {
 
 // countHeldBack counts the encoded [wire.HeldBack] records of a request, as far as its credit goes.
 func (d *dispatcher) countHeldBack(encoded []byte) error {
+	if d.login.HasRate() {
+		return nil
+	}
 	credit := d.context.credit
 	share := 1.0
 	if credit != nil {

@@ -22,10 +22,16 @@ var getCost = sampler.EstimateCost(wire.OpGet, 1, 0)
 func measureOfferedCost(
 	t *testing.T, role transport.Role, operations []wire.Operation, held wire.HeldBack, laterOperations ...wire.Operation,
 ) float64 {
-	l := newOwner(t)
+	return newOwner(t).connect("client", role).measureOfferedCost(operations, held, laterOperations...)
+}
+
+func (c *client) measureOfferedCost(
+	operations []wire.Operation, held wire.HeldBack, laterOperations ...wire.Operation,
+) float64 {
+	l := c.leader
+	t := l.t
 	load := l.server.config.Sampler
 	load.SetFence(sampler.Fence{SchedulerTerm: 1, GroupTerm: 1, Nonce: 1}, 0)
-	c := l.connect("client", role)
 	l.world.RunFor(settleTime)
 	if len(operations) > 0 {
 		c.queue(1, operations...)

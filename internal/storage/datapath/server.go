@@ -1,6 +1,6 @@
 // Package datapath serves client requests on one replica of a storage group.
 //
-// A connection's goroutine decodes a frame, checks each operation's role, route and admission,
+// A connection's goroutine decodes a frame, checks each operation's grant, route and admission,
 // and copies its bytes into the open log entry or the open read round. Locks, clocks and
 // allocations are per frame, entry or round, never per operation, and the responses of an entry or round
 // leave in one frame for each connection. What cannot run yet is parked. The package guarantees:
@@ -25,6 +25,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/semantics"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/sendlimit"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/users"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/admission"
 	"github.com/hollowbrook/hollowbrook/internal/storage/handoff"
@@ -122,9 +123,9 @@ type Server struct {
 	readers platform.Executor
 	output  *sendlimit.Limiter
 	// readTime is the moving average of the nanoseconds that gets take for one unit of cost.
-	readTime      atomic.Int64
-	refusedWrites transport.RefusedWriteLog
-	work          *workObserver
+	readTime atomic.Int64
+	denials  users.DenialLog
+	work     *workObserver
 
 	// mutex guards the fields below. It is never held together with a lock of the store. A caller
 	// that may have refused operations releases it with unlockAndSend.

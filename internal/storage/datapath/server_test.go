@@ -138,7 +138,7 @@ func TestReadRoleCannotWrite(t *testing.T) {
 	l.serve()
 	denied := wire.StatusPermissionDenied
 	require.Equal(t, []wire.Status{denied, wire.StatusOK, denied, denied}, c.getStatuses(1))
-	require.Contains(t, log.String(), `"refused a write" role=read caller=`)
+	require.Contains(t, log.String(), `"refused an operation" user=read role=read caller=`)
 }
 
 func TestReadRoleCannotAppendAChainToTheLog(t *testing.T) {

@@ -18,6 +18,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/users"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/storage/feed"
@@ -97,7 +98,7 @@ func Start(config Config) *Server {
 		readers:  config.Platform.NewPool("feed-read", readerCount),
 	}
 	s.advancer = advancer{Server: s, calls: rpc.NewClient(config.Platform, config.Network, s.executor)}
-	rpc.HandleWithRole(config.Server, api.ReadChanges, s.readers, s.readChanges)
+	rpc.HandleWithLogin(config.Server, api.ReadChanges, s.readers, s.readChanges)
 	rpc.Handle(config.Server, api.AdvanceStamp, s.executor, s.advancer.serveAdvance)
 	return s
 }
@@ -137,7 +138,7 @@ func (s *Server) NotifyEntry() {
 }
 
 func (s *Server) readChanges(
-	role transport.Role, request *pb.ReadChangesRequest, reply func(*pb.ReadChangesResponse, error),
+	login *users.Login, request *pb.ReadChangesRequest, reply func(*pb.ReadChangesResponse, error),
 ) {
 	p := &poll{
 		request:  request,
@@ -146,7 +147,7 @@ func (s *Server) readChanges(
 		reply:    reply,
 	}
 	pendingCount := s.pendingCount.Add(1)
-	switch err := api.AuthorizeChanges(role, request); {
+	switch err := api.AuthorizeChanges(login, request); {
 	case err != nil:
 		s.answer(p, nil, err)
 	case keyspace.GroupID(request.GetGroup()) != s.config.Group:

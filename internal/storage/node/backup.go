@@ -10,7 +10,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
-	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/users"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store"
@@ -31,14 +31,14 @@ type backupService struct {
 	pausedPin store.PinID
 	// nextPauseTime is the monotonic time from which another pause may begin.
 	nextPauseTime time.Duration
-	// readBudgetTime is the monotonic time at which the read role has its whole budget of pauses again.
+	// readBudgetTime is the monotonic time at which the backup role has its whole budget of pauses again.
 	readBudgetTime time.Duration
 }
 
 func startBackupService(n *Node) *backupService {
 	host := n.config.Platform
 	b := &backupService{node: n, reader: host.NewExecutor("backup-read"), barrier: host.NewExecutor("backup")}
-	rpc.HandleWithRole(n.process.Server, api.PauseLog, b.barrier, b.pauseLog)
+	rpc.HandleWithLogin(n.process.Server, api.PauseLog, b.barrier, b.pauseLog)
 	rpc.Handle(n.process.Server, api.MarkLog, b.barrier, b.markLog)
 	rpc.Handle(n.process.Server, api.ReleasePin, b.barrier, b.releasePin)
 	rpc.Handle(n.process.Server, api.RestoreIdempotency, b.barrier, b.restoreIdempotency)
@@ -75,7 +75,7 @@ func (b *backupService) getLeader(group uint32) (*replica, error) {
 	return r, nil
 }
 
-func (b *backupService) pauseLog(role transport.Role, request *pb.PauseLogRequest, reply func(*pb.LogPosition, error)) {
+func (b *backupService) pauseLog(login *users.Login, request *pb.PauseLogRequest, reply func(*pb.LogPosition, error)) {
 	r, err := b.getLeader(request.GetPin().GetGroup())
 	timeout := time.Duration(request.GetTimeoutNanos())
 	now := b.node.config.Platform.Monotonic()
@@ -86,15 +86,15 @@ func (b *backupService) pauseLog(role transport.Role, request *pb.PauseLogReques
 		reply(nil, rpc.Errorf(rpc.CodeInvalidArgument, "a pause needs a pin ID and at most %s", api.MaxLogPause))
 	case now < b.nextPauseTime:
 		reply(nil, rpc.Errorf(rpc.CodeUnavailable, "the last pause began less than %s ago", api.MinLogPauseInterval))
-	case role == transport.RoleRead && b.readBudgetTime-now > api.ReadPauseBurst*api.ReadPauseDivisor:
-		reply(nil, rpc.Errorf(rpc.CodeUnavailable, "the read role may pause writes for only 1/%d of the time",
+	case !login.CanWrite() && b.readBudgetTime-now > api.ReadPauseBurst*api.ReadPauseDivisor:
+		reply(nil, rpc.Errorf(rpc.CodeUnavailable, "the backup role may pause writes for only 1/%d of the time",
 			api.ReadPauseDivisor))
 	case timeout == 0:
 		reply(&pb.LogPosition{}, nil)
 	default:
 		b.pausedPin = store.PinID(request.GetPin().GetId())
 		b.nextPauseTime = now + api.MinLogPauseInterval
-		if role == transport.RoleRead {
+		if !login.CanWrite() {
 			b.readBudgetTime = max(b.readBudgetTime, now) + timeout*api.ReadPauseDivisor
 		}
 		r.log.PauseProposals(timeout, func(last statemachine.Position, err error) {

@@ -5,7 +5,6 @@ package faulttest
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -15,36 +14,11 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/access/relay"
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/control/scheduler"
-	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
-	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
-	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 )
-
-func TestReadRolesBackupDelaysNoWrite(t *testing.T) {
-	c, client := startWithValue(t, "0")
-	measureWrite := func() time.Duration {
-		startTime := c.world.Now()
-		client.execute(newIncrement(movedKey))
-		return c.world.Now() - startTime
-	}
-	const maxLatency = api.MaxLogPause / 2
-	require.Less(t, measureWrite(), maxLatency)
-
-	process := c.world.NewProcess("reader", transport.RoleRead)
-	calls := rpc.NewClient(process, process, process.NewExecutor("reader"))
-	invoke(c, rpc.NewGroup(calls, getNames(c.groups[sourceGroup]), time.Second), api.PauseLog, &pb.PauseLogRequest{
-		Pin: &pb.PinName{Group: uint32(sourceGroup), Id: 1}, TimeoutNanos: int64(api.MaxLogPause),
-	})
-	var violation error
-	if latency := measureWrite(); latency >= maxLatency {
-		violation = fmt.Errorf("a write waited %s for the read role's pause", latency)
-	}
-	knownbug.ExpectFailure(t, "read-role-pauses-writes", "for the read role's pause", violation)
-}
 
 // The follower's disk reports 1 MiB of free space throughout.
 func TestFollowerWithoutFreeSpaceStoresNoMoreValues(t *testing.T) {

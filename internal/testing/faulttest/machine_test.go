@@ -17,6 +17,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/control/controller"
 	"github.com/hollowbrook/hollowbrook/internal/process/serverconfig"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/users"
 	"github.com/hollowbrook/hollowbrook/internal/storage/node"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
@@ -68,6 +69,8 @@ func (m *machine) start() {
 		Name: cmp.Or(m.nodeName, m.name), ListenAddress: m.name,
 		Host: m.name, Endpoints: c.endpoints, Logger: m.newLogger(), LogLimits: c.logLimits, OnFailure: m.reportFailure,
 	}
+	config.Users = users.NewDirectory()
+	m.process.Authenticator = config.Users
 	var err error
 	if m.group == keyspace.CatalogGroup {
 		m.server, err = controller.Start(config)

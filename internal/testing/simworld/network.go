@@ -162,6 +162,13 @@ func (c *conn) establish(target *listener) {
 	if err == nil {
 		accepted, err = target.process.CheckAccepted(dialerHello)
 	}
+	if err == nil && c.process.User.User != "" {
+		accepted.Login, err = target.process.Authenticator.Authenticate(c.process.User, func() { c.peer.Close() })
+	}
+	if accepted.Login != nil {
+		accepted.Role = accepted.Login.GetRole()
+		accepted.IsServer = false
+	}
 	if err != nil {
 		c.closeWithCause(err)
 		return
@@ -274,6 +281,9 @@ func (c *conn) closeWithCause(cause error) {
 		return
 	}
 	c.closed = true
+	if login := c.negotiated.Login; login != nil {
+		login.Release()
+	}
 	c.inbox = nil
 	c.inboxBytes = 0
 	c.process.conns = slices.DeleteFunc(c.process.conns, func(other *conn) bool { return other == c })

@@ -12,6 +12,9 @@ import (
 // To restart a process, create another with the same name.
 type Process struct {
 	*transport.Identity
+	// Authenticator, if set, decides on the connections of processes that have a User.
+	Authenticator transport.Authenticator
+	User          transport.Credential
 	// ClockOffset is added to the wall time.
 	ClockOffset time.Duration
 	// MachineBootID is the result of BootID. If it is empty, each restart counts as a reboot.

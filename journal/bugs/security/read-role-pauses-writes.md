@@ -9,4 +9,5 @@
 - **Test.** `TestReadRolePausesWritesForAHundredthOfTheTime`.
 - **Cost.** After about 24 failed attempts, a backup with the read role gets one attempt every 10 s. One pause still
   delays writes by up to 100 ms.
-- **Open.** `TestReadRolesBackupDelaysNoWrite` expects that delay.
+- **Later.** With [users](../../design/named-users.md), taking backups is a role of its own, which has that budget. The role read cannot
+  pause at all. `read.pem` keeps the role backup until an operator lowers it. `TestOnlyTheBackupRolePausesWrites`.

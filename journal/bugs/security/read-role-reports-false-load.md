@@ -10,7 +10,7 @@
   of what is offered, and a sale of reads would be relieved late.
 - **Test.** `TestReadRoleReportsOnlyAMultipleOfItsOwnLoad`.
 - **Cost.** A direct reader's overload shows as at most 17 times what it sends. Gateways have the write role and are believed.
-- **Still open.** A reader can overstate its backlog up to that bound. `TestReaderOverstatesItsBacklog` is marked as expected to fail.
+- **Still open.** A leader ignores the reports of a [user with a rate](../../design/named-users.md). Any other reader can overstate its backlog up to that bound. `TestReaderOverstatesItsBacklog` is marked as expected to fail.
 
 ## Empty scans
 

@@ -75,6 +75,24 @@ function renderGroups({ status, utilizations }) {
   );
 }
 
+// renderUsers lists the users that have connections or load, busiest first.
+function renderUsers({ status }) {
+  const getAttempts = (user) => user.load + user.throttled_load + user.denied_load;
+  const items = (status.users ?? []).filter((user) => user.connections > 0 || getAttempts(user) > 0);
+  items.sort((left, right) => getAttempts(right) - getAttempts(left));
+  getElement("active-users").hidden = items.length === 0;
+  const headings = ["user", "role", "operations/s", "rate", "throttled/s", "denied/s", "connections"];
+  renderTable("users", { items, offset: 0, count: items.length }, headings, (user) => [
+    user.name,
+    user.role,
+    formatCount(user.load),
+    user.rate > 0 ? formatCount(user.rate) : "unlimited",
+    formatCount(user.throttled_load),
+    formatCount(user.denied_load),
+    user.connections,
+  ]);
+}
+
 function renderExplanation({ explanation, explanation_error: error, utilizations }) {
   getElement("found").hidden = !explanation && !error;
   if (!explanation) {
@@ -160,5 +178,6 @@ export function renderPanels(state, getAddress) {
   if (state.age_seconds !== null) {
     renderSummary(state);
     renderGroups(state);
+    renderUsers(state);
   }
 }

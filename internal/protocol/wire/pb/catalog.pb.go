@@ -162,6 +162,8 @@ type CatalogCommand struct {
 	//	*CatalogCommand_StagePlan
 	//	*CatalogCommand_CommitPlan
 	//	*CatalogCommand_DiscardOldCopies
+	//	*CatalogCommand_ChangeUser
+	//	*CatalogCommand_AdoptUsers
 	Action        isCatalogCommand_Action `protobuf_oneof:"action"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -389,6 +391,24 @@ func (x *CatalogCommand) GetDiscardOldCopies() *DiscardOldCopies {
 	return nil
 }
 
+func (x *CatalogCommand) GetChangeUser() *UserChange {
+	if x != nil {
+		if x, ok := x.Action.(*CatalogCommand_ChangeUser); ok {
+			return x.ChangeUser
+		}
+	}
+	return nil
+}
+
+func (x *CatalogCommand) GetAdoptUsers() *UserTable {
+	if x != nil {
+		if x, ok := x.Action.(*CatalogCommand_AdoptUsers); ok {
+			return x.AdoptUsers
+		}
+	}
+	return nil
+}
+
 type isCatalogCommand_Action interface {
 	isCatalogCommand_Action()
 }
@@ -470,6 +490,15 @@ type CatalogCommand_DiscardOldCopies struct {
 	DiscardOldCopies *DiscardOldCopies `protobuf:"bytes,44,opt,name=discard_old_copies,json=discardOldCopies,proto3,oneof"`
 }
 
+type CatalogCommand_ChangeUser struct {
+	ChangeUser *UserChange `protobuf:"bytes,50,opt,name=change_user,json=changeUser,proto3,oneof"`
+}
+
+type CatalogCommand_AdoptUsers struct {
+	// Replaces an older table. The catalog has lost the entries that made this one.
+	AdoptUsers *UserTable `protobuf:"bytes,51,opt,name=adopt_users,json=adoptUsers,proto3,oneof"`
+}
+
 func (*CatalogCommand_Initialize) isCatalogCommand_Action() {}
 
 func (*CatalogCommand_ChangeRoutes) isCatalogCommand_Action() {}
@@ -507,6 +536,10 @@ func (*CatalogCommand_StagePlan) isCatalogCommand_Action() {}
 func (*CatalogCommand_CommitPlan) isCatalogCommand_Action() {}
 
 func (*CatalogCommand_DiscardOldCopies) isCatalogCommand_Action() {}
+
+func (*CatalogCommand_ChangeUser) isCatalogCommand_Action() {}
+
+func (*CatalogCommand_AdoptUsers) isCatalogCommand_Action() {}
 
 // Deletes the record of a spare and refuses its name from then on, or accepts the name again.
 type SetNodeRemoved struct {
@@ -3378,6 +3411,7 @@ type CatalogImage struct {
 	WasForcedBeforeUpgrade bool `protobuf:"varint,47,opt,name=was_forced_before_upgrade,json=wasForcedBeforeUpgrade,proto3" json:"was_forced_before_upgrade,omitempty"`
 	// The replica IDs that changes of the term have left out.
 	UnissuedReplicaIds []*ReplicaIDRange `protobuf:"bytes,48,rep,name=unissued_replica_ids,json=unissuedReplicaIds,proto3" json:"unissued_replica_ids,omitempty"`
+	Users              *UserTable        `protobuf:"bytes,60,opt,name=users,proto3" json:"users,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -3608,13 +3642,19 @@ func (x *CatalogImage) GetUnissuedReplicaIds() []*ReplicaIDRange {
 	return nil
 }
 
+func (x *CatalogImage) GetUsers() *UserTable {
+	if x != nil {
+		return x.Users
+	}
+	return nil
+}
+
 var File_catalog_proto protoreflect.FileDescriptor
 
 const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"\rcatalog.proto\x12\vhollowbrook\x1a\n" +
-	"feed.proto\x1a\froutes.proto\"\xcc\n" +
-	"\n" +
+	"feed.proto\x1a\froutes.proto\x1a\vusers.proto\"\xc3\v\n" +
 	"\x0eCatalogCommand\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
@@ -3643,7 +3683,11 @@ const file_catalog_proto_rawDesc = "" +
 	"stage_plan\x18* \x01(\v2\x16.hollowbrook.StagePlanH\x00R\tstagePlan\x12:\n" +
 	"\vcommit_plan\x18+ \x01(\v2\x17.hollowbrook.CommitPlanH\x00R\n" +
 	"commitPlan\x12M\n" +
-	"\x12discard_old_copies\x18, \x01(\v2\x1d.hollowbrook.DiscardOldCopiesH\x00R\x10discardOldCopiesB\b\n" +
+	"\x12discard_old_copies\x18, \x01(\v2\x1d.hollowbrook.DiscardOldCopiesH\x00R\x10discardOldCopies\x12:\n" +
+	"\vchange_user\x182 \x01(\v2\x17.hollowbrook.UserChangeH\x00R\n" +
+	"changeUser\x129\n" +
+	"\vadopt_users\x183 \x01(\v2\x16.hollowbrook.UserTableH\x00R\n" +
+	"adoptUsersB\b\n" +
 	"\x06action\">\n" +
 	"\x0eSetNodeRemoved\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -3905,7 +3949,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\x03 \x01(\fR\n" +
 	"membership\x12/\n" +
-	"\x05image\x18\x04 \x01(\v2\x19.hollowbrook.CatalogImageR\x05image\"\xde\v\n" +
+	"\x05image\x18\x04 \x01(\v2\x19.hollowbrook.CatalogImageR\x05image\"\x8c\f\n" +
 	"\fCatalogImage\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x128\n" +
@@ -3939,7 +3983,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"old_copies\x18. \x03(\v2\x12.hollowbrook.RouteR\toldCopies\x129\n" +
 	"\x19was_forced_before_upgrade\x18/ \x01(\bR\x16wasForcedBeforeUpgrade\x12M\n" +
-	"\x14unissued_replica_ids\x180 \x03(\v2\x1b.hollowbrook.ReplicaIDRangeR\x12unissuedReplicaIds\x1aE\n" +
+	"\x14unissued_replica_ids\x180 \x03(\v2\x1b.hollowbrook.ReplicaIDRangeR\x12unissuedReplicaIds\x12,\n" +
+	"\x05users\x18< \x01(\v2\x16.hollowbrook.UserTableR\x05users\x1aE\n" +
 	"\x17GroupRouteVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B>Z<github.com/hollowbrook/hollowbrook/internal/protocol/wire/pbb\x06proto3"
@@ -4002,10 +4047,12 @@ var file_catalog_proto_goTypes = []any{
 	(*CatalogCheckpoint)(nil),     // 40: hollowbrook.CatalogCheckpoint
 	(*CatalogImage)(nil),          // 41: hollowbrook.CatalogImage
 	nil,                           // 42: hollowbrook.CatalogImage.GroupRouteVersionsEntry
-	(*Feed)(nil),                  // 43: hollowbrook.Feed
-	(*Span)(nil),                  // 44: hollowbrook.Span
-	(*Route)(nil),                 // 45: hollowbrook.Route
-	(*Member)(nil),                // 46: hollowbrook.Member
+	(*UserChange)(nil),            // 43: hollowbrook.UserChange
+	(*UserTable)(nil),             // 44: hollowbrook.UserTable
+	(*Feed)(nil),                  // 45: hollowbrook.Feed
+	(*Span)(nil),                  // 46: hollowbrook.Span
+	(*Route)(nil),                 // 47: hollowbrook.Route
+	(*Member)(nil),                // 48: hollowbrook.Member
 }
 var file_catalog_proto_depIdxs = []int32{
 	7,  // 0: hollowbrook.CatalogCommand.initialize:type_name -> hollowbrook.InitializeCatalog
@@ -4026,65 +4073,68 @@ var file_catalog_proto_depIdxs = []int32{
 	30, // 15: hollowbrook.CatalogCommand.stage_plan:type_name -> hollowbrook.StagePlan
 	32, // 16: hollowbrook.CatalogCommand.commit_plan:type_name -> hollowbrook.CommitPlan
 	33, // 17: hollowbrook.CatalogCommand.discard_old_copies:type_name -> hollowbrook.DiscardOldCopies
-	8,  // 18: hollowbrook.InitializeCatalog.settings:type_name -> hollowbrook.ClusterSettings
-	20, // 19: hollowbrook.InitializeCatalog.nodes:type_name -> hollowbrook.NodeRecord
-	43, // 20: hollowbrook.ClusterSettings.feeds:type_name -> hollowbrook.Feed
-	9,  // 21: hollowbrook.SettingsUpdate.leader_zones:type_name -> hollowbrook.ZoneList
-	43, // 22: hollowbrook.SettingsUpdate.create_feed:type_name -> hollowbrook.Feed
-	12, // 23: hollowbrook.ChangeRoutes.changes:type_name -> hollowbrook.RouteChange
-	18, // 24: hollowbrook.ChangeRoutes.skips:type_name -> hollowbrook.DecisionRecord
-	15, // 25: hollowbrook.ChangeRoutes.pins:type_name -> hollowbrook.PinSpan
-	13, // 26: hollowbrook.ChangeRoutes.busy_routes:type_name -> hollowbrook.RouteReference
-	13, // 27: hollowbrook.RouteChange.replaced:type_name -> hollowbrook.RouteReference
-	14, // 28: hollowbrook.RouteChange.pieces:type_name -> hollowbrook.RoutePiece
-	18, // 29: hollowbrook.RouteChange.decision:type_name -> hollowbrook.DecisionRecord
-	44, // 30: hollowbrook.PinSpan.span:type_name -> hollowbrook.Span
-	17, // 31: hollowbrook.UpdateHandoffs.updates:type_name -> hollowbrook.HandoffUpdate
-	0,  // 32: hollowbrook.HandoffUpdate.kind:type_name -> hollowbrook.HandoffUpdate.Kind
-	13, // 33: hollowbrook.HandoffUpdate.route:type_name -> hollowbrook.RouteReference
-	19, // 34: hollowbrook.DecisionRecord.evidence:type_name -> hollowbrook.EvidenceReference
-	44, // 35: hollowbrook.DecisionRecord.span:type_name -> hollowbrook.Span
-	45, // 36: hollowbrook.DecisionRecord.pieces:type_name -> hollowbrook.Route
-	1,  // 37: hollowbrook.GroupRecord.state:type_name -> hollowbrook.GroupRecord.State
-	46, // 38: hollowbrook.GroupRecord.members:type_name -> hollowbrook.Member
-	46, // 39: hollowbrook.GroupRecord.departing:type_name -> hollowbrook.Member
-	23, // 40: hollowbrook.CreateGroups.groups:type_name -> hollowbrook.NodeNames
-	1,  // 41: hollowbrook.SetGroupState.state:type_name -> hollowbrook.GroupRecord.State
-	46, // 42: hollowbrook.AdoptMembers.members:type_name -> hollowbrook.Member
-	28, // 43: hollowbrook.BeginRecovery.request:type_name -> hollowbrook.RecoverClusterRequest
-	38, // 44: hollowbrook.StagePlan.routes:type_name -> hollowbrook.RouteRecord
-	45, // 45: hollowbrook.StagePlan.superseded_handoffs:type_name -> hollowbrook.Route
-	45, // 46: hollowbrook.StagePlan.old_copies:type_name -> hollowbrook.Route
-	31, // 47: hollowbrook.StagePlan.lossy_spans:type_name -> hollowbrook.LossySpan
-	44, // 48: hollowbrook.LossySpan.span:type_name -> hollowbrook.Span
-	21, // 49: hollowbrook.CommitPlan.groups:type_name -> hollowbrook.GroupRecord
-	31, // 50: hollowbrook.RecoveryResult.lossy_spans:type_name -> hollowbrook.LossySpan
-	46, // 51: hollowbrook.RecoveryResult.known_members:type_name -> hollowbrook.Member
-	45, // 52: hollowbrook.VersionDelta.before:type_name -> hollowbrook.Route
-	45, // 53: hollowbrook.VersionDelta.after:type_name -> hollowbrook.Route
-	45, // 54: hollowbrook.RouteRecord.route:type_name -> hollowbrook.Route
-	36, // 55: hollowbrook.RequestRecord.result:type_name -> hollowbrook.CommandResult
-	41, // 56: hollowbrook.CatalogCheckpoint.image:type_name -> hollowbrook.CatalogImage
-	8,  // 57: hollowbrook.CatalogImage.settings:type_name -> hollowbrook.ClusterSettings
-	20, // 58: hollowbrook.CatalogImage.nodes:type_name -> hollowbrook.NodeRecord
-	21, // 59: hollowbrook.CatalogImage.groups:type_name -> hollowbrook.GroupRecord
-	42, // 60: hollowbrook.CatalogImage.group_route_versions:type_name -> hollowbrook.CatalogImage.GroupRouteVersionsEntry
-	38, // 61: hollowbrook.CatalogImage.routes:type_name -> hollowbrook.RouteRecord
-	37, // 62: hollowbrook.CatalogImage.history:type_name -> hollowbrook.VersionDelta
-	18, // 63: hollowbrook.CatalogImage.decisions:type_name -> hollowbrook.DecisionRecord
-	39, // 64: hollowbrook.CatalogImage.requests:type_name -> hollowbrook.RequestRecord
-	38, // 65: hollowbrook.CatalogImage.superseded_handoffs:type_name -> hollowbrook.RouteRecord
-	35, // 66: hollowbrook.CatalogImage.skipped_replica_ids:type_name -> hollowbrook.ReplicaIDRange
-	34, // 67: hollowbrook.CatalogImage.recovery:type_name -> hollowbrook.RecoveryResult
-	29, // 68: hollowbrook.CatalogImage.recovery_attempt:type_name -> hollowbrook.BeginRecovery
-	30, // 69: hollowbrook.CatalogImage.plan_stages:type_name -> hollowbrook.StagePlan
-	45, // 70: hollowbrook.CatalogImage.old_copies:type_name -> hollowbrook.Route
-	35, // 71: hollowbrook.CatalogImage.unissued_replica_ids:type_name -> hollowbrook.ReplicaIDRange
-	72, // [72:72] is the sub-list for method output_type
-	72, // [72:72] is the sub-list for method input_type
-	72, // [72:72] is the sub-list for extension type_name
-	72, // [72:72] is the sub-list for extension extendee
-	0,  // [0:72] is the sub-list for field type_name
+	43, // 18: hollowbrook.CatalogCommand.change_user:type_name -> hollowbrook.UserChange
+	44, // 19: hollowbrook.CatalogCommand.adopt_users:type_name -> hollowbrook.UserTable
+	8,  // 20: hollowbrook.InitializeCatalog.settings:type_name -> hollowbrook.ClusterSettings
+	20, // 21: hollowbrook.InitializeCatalog.nodes:type_name -> hollowbrook.NodeRecord
+	45, // 22: hollowbrook.ClusterSettings.feeds:type_name -> hollowbrook.Feed
+	9,  // 23: hollowbrook.SettingsUpdate.leader_zones:type_name -> hollowbrook.ZoneList
+	45, // 24: hollowbrook.SettingsUpdate.create_feed:type_name -> hollowbrook.Feed
+	12, // 25: hollowbrook.ChangeRoutes.changes:type_name -> hollowbrook.RouteChange
+	18, // 26: hollowbrook.ChangeRoutes.skips:type_name -> hollowbrook.DecisionRecord
+	15, // 27: hollowbrook.ChangeRoutes.pins:type_name -> hollowbrook.PinSpan
+	13, // 28: hollowbrook.ChangeRoutes.busy_routes:type_name -> hollowbrook.RouteReference
+	13, // 29: hollowbrook.RouteChange.replaced:type_name -> hollowbrook.RouteReference
+	14, // 30: hollowbrook.RouteChange.pieces:type_name -> hollowbrook.RoutePiece
+	18, // 31: hollowbrook.RouteChange.decision:type_name -> hollowbrook.DecisionRecord
+	46, // 32: hollowbrook.PinSpan.span:type_name -> hollowbrook.Span
+	17, // 33: hollowbrook.UpdateHandoffs.updates:type_name -> hollowbrook.HandoffUpdate
+	0,  // 34: hollowbrook.HandoffUpdate.kind:type_name -> hollowbrook.HandoffUpdate.Kind
+	13, // 35: hollowbrook.HandoffUpdate.route:type_name -> hollowbrook.RouteReference
+	19, // 36: hollowbrook.DecisionRecord.evidence:type_name -> hollowbrook.EvidenceReference
+	46, // 37: hollowbrook.DecisionRecord.span:type_name -> hollowbrook.Span
+	47, // 38: hollowbrook.DecisionRecord.pieces:type_name -> hollowbrook.Route
+	1,  // 39: hollowbrook.GroupRecord.state:type_name -> hollowbrook.GroupRecord.State
+	48, // 40: hollowbrook.GroupRecord.members:type_name -> hollowbrook.Member
+	48, // 41: hollowbrook.GroupRecord.departing:type_name -> hollowbrook.Member
+	23, // 42: hollowbrook.CreateGroups.groups:type_name -> hollowbrook.NodeNames
+	1,  // 43: hollowbrook.SetGroupState.state:type_name -> hollowbrook.GroupRecord.State
+	48, // 44: hollowbrook.AdoptMembers.members:type_name -> hollowbrook.Member
+	28, // 45: hollowbrook.BeginRecovery.request:type_name -> hollowbrook.RecoverClusterRequest
+	38, // 46: hollowbrook.StagePlan.routes:type_name -> hollowbrook.RouteRecord
+	47, // 47: hollowbrook.StagePlan.superseded_handoffs:type_name -> hollowbrook.Route
+	47, // 48: hollowbrook.StagePlan.old_copies:type_name -> hollowbrook.Route
+	31, // 49: hollowbrook.StagePlan.lossy_spans:type_name -> hollowbrook.LossySpan
+	46, // 50: hollowbrook.LossySpan.span:type_name -> hollowbrook.Span
+	21, // 51: hollowbrook.CommitPlan.groups:type_name -> hollowbrook.GroupRecord
+	31, // 52: hollowbrook.RecoveryResult.lossy_spans:type_name -> hollowbrook.LossySpan
+	48, // 53: hollowbrook.RecoveryResult.known_members:type_name -> hollowbrook.Member
+	47, // 54: hollowbrook.VersionDelta.before:type_name -> hollowbrook.Route
+	47, // 55: hollowbrook.VersionDelta.after:type_name -> hollowbrook.Route
+	47, // 56: hollowbrook.RouteRecord.route:type_name -> hollowbrook.Route
+	36, // 57: hollowbrook.RequestRecord.result:type_name -> hollowbrook.CommandResult
+	41, // 58: hollowbrook.CatalogCheckpoint.image:type_name -> hollowbrook.CatalogImage
+	8,  // 59: hollowbrook.CatalogImage.settings:type_name -> hollowbrook.ClusterSettings
+	20, // 60: hollowbrook.CatalogImage.nodes:type_name -> hollowbrook.NodeRecord
+	21, // 61: hollowbrook.CatalogImage.groups:type_name -> hollowbrook.GroupRecord
+	42, // 62: hollowbrook.CatalogImage.group_route_versions:type_name -> hollowbrook.CatalogImage.GroupRouteVersionsEntry
+	38, // 63: hollowbrook.CatalogImage.routes:type_name -> hollowbrook.RouteRecord
+	37, // 64: hollowbrook.CatalogImage.history:type_name -> hollowbrook.VersionDelta
+	18, // 65: hollowbrook.CatalogImage.decisions:type_name -> hollowbrook.DecisionRecord
+	39, // 66: hollowbrook.CatalogImage.requests:type_name -> hollowbrook.RequestRecord
+	38, // 67: hollowbrook.CatalogImage.superseded_handoffs:type_name -> hollowbrook.RouteRecord
+	35, // 68: hollowbrook.CatalogImage.skipped_replica_ids:type_name -> hollowbrook.ReplicaIDRange
+	34, // 69: hollowbrook.CatalogImage.recovery:type_name -> hollowbrook.RecoveryResult
+	29, // 70: hollowbrook.CatalogImage.recovery_attempt:type_name -> hollowbrook.BeginRecovery
+	30, // 71: hollowbrook.CatalogImage.plan_stages:type_name -> hollowbrook.StagePlan
+	47, // 72: hollowbrook.CatalogImage.old_copies:type_name -> hollowbrook.Route
+	35, // 73: hollowbrook.CatalogImage.unissued_replica_ids:type_name -> hollowbrook.ReplicaIDRange
+	44, // 74: hollowbrook.CatalogImage.users:type_name -> hollowbrook.UserTable
+	75, // [75:75] is the sub-list for method output_type
+	75, // [75:75] is the sub-list for method input_type
+	75, // [75:75] is the sub-list for extension type_name
+	75, // [75:75] is the sub-list for extension extendee
+	0,  // [0:75] is the sub-list for field type_name
 }
 
 func init() { file_catalog_proto_init() }
@@ -4094,6 +4144,7 @@ func file_catalog_proto_init() {
 	}
 	file_feed_proto_init()
 	file_routes_proto_init()
+	file_users_proto_init()
 	file_catalog_proto_msgTypes[0].OneofWrappers = []any{
 		(*CatalogCommand_Initialize)(nil),
 		(*CatalogCommand_ChangeRoutes)(nil),
@@ -4114,6 +4165,8 @@ func file_catalog_proto_init() {
 		(*CatalogCommand_StagePlan)(nil),
 		(*CatalogCommand_CommitPlan)(nil),
 		(*CatalogCommand_DiscardOldCopies)(nil),
+		(*CatalogCommand_ChangeUser)(nil),
+		(*CatalogCommand_AdoptUsers)(nil),
 	}
 	file_catalog_proto_msgTypes[8].OneofWrappers = []any{}
 	file_catalog_proto_msgTypes[16].OneofWrappers = []any{}

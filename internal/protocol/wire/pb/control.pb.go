@@ -300,7 +300,8 @@ type RegisterNodeRequest struct {
 	// The node has obeyed NodeAssignment.stop.
 	IsStopped bool `protobuf:"varint,47,opt,name=is_stopped,json=isStopped,proto3" json:"is_stopped,omitempty"`
 	// The last replica that the node has erased. It joins under no ID up to this one.
-	RetiredReplicaId uint64 `protobuf:"varint,48,opt,name=retired_replica_id,json=retiredReplicaId,proto3" json:"retired_replica_id,omitempty"`
+	RetiredReplicaId uint64      `protobuf:"varint,48,opt,name=retired_replica_id,json=retiredReplicaId,proto3" json:"retired_replica_id,omitempty"`
+	Users            *UserReport `protobuf:"bytes,100,opt,name=users,proto3" json:"users,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -468,6 +469,13 @@ func (x *RegisterNodeRequest) GetRetiredReplicaId() uint64 {
 	return 0
 }
 
+func (x *RegisterNodeRequest) GetUsers() *UserReport {
+	if x != nil {
+		return x.Users
+	}
+	return nil
+}
+
 // The reply to RegisterNodeRequest.
 type NodeAssignment struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -499,7 +507,8 @@ type NodeAssignment struct {
 	// operator declares a host lost.
 	MemberHosts map[string]string `protobuf:"bytes,40,rep,name=member_hosts,json=memberHosts,proto3" json:"member_hosts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The replica IDs among members that are being replaced. The group may have removed them already.
-	DepartingIds  []uint64 `protobuf:"varint,80,rep,packed,name=departing_ids,json=departingIds,proto3" json:"departing_ids,omitempty"`
+	DepartingIds  []uint64       `protobuf:"varint,80,rep,packed,name=departing_ids,json=departingIds,proto3" json:"departing_ids,omitempty"`
+	Users         *UserDirective `protobuf:"bytes,100,opt,name=users,proto3" json:"users,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -628,6 +637,13 @@ func (x *NodeAssignment) GetMemberHosts() map[string]string {
 func (x *NodeAssignment) GetDepartingIds() []uint64 {
 	if x != nil {
 		return x.DepartingIds
+	}
+	return nil
+}
+
+func (x *NodeAssignment) GetUsers() *UserDirective {
+	if x != nil {
+		return x.Users
 	}
 	return nil
 }
@@ -1690,7 +1706,7 @@ var File_control_proto protoreflect.FileDescriptor
 
 const file_control_proto_rawDesc = "" +
 	"\n" +
-	"\rcontrol.proto\x12\vhollowbrook\x1a\rcatalog.proto\x1a\x0eevidence.proto\x1a\froutes.proto\"r\n" +
+	"\rcontrol.proto\x12\vhollowbrook\x1a\rcatalog.proto\x1a\x0eevidence.proto\x1a\froutes.proto\x1a\vusers.proto\"r\n" +
 	"\x13LookupRoutesRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +
@@ -1706,7 +1722,7 @@ const file_control_proto_rawDesc = "" +
 	"\fextra_routes\x18\x05 \x03(\v2\x12.hollowbrook.RouteR\vextraRoutes\x12+\n" +
 	"\x11gateway_addresses\x182 \x03(\tR\x10gatewayAddresses\x12&\n" +
 	"\x0fcluster_time_ms\x18< \x01(\x03R\rclusterTimeMs\x12'\n" +
-	"\x0fcluster_version\x18= \x01(\rR\x0eclusterVersion\"\xd7\x05\n" +
+	"\x0fcluster_version\x18= \x01(\rR\x0eclusterVersion\"\x86\x06\n" +
 	"\x13RegisterNodeRequest\x12+\n" +
 	"\x04node\x18\x01 \x01(\v2\x17.hollowbrook.NodeRecordR\x04node\x12\x1d\n" +
 	"\n" +
@@ -1732,7 +1748,8 @@ const file_control_proto_rawDesc = "" +
 	"\vincarnation\x18. \x01(\x04R\vincarnation\x12\x1d\n" +
 	"\n" +
 	"is_stopped\x18/ \x01(\bR\tisStopped\x12,\n" +
-	"\x12retired_replica_id\x180 \x01(\x04R\x10retiredReplicaId\"\xe0\x04\n" +
+	"\x12retired_replica_id\x180 \x01(\x04R\x10retiredReplicaId\x12-\n" +
+	"\x05users\x18d \x01(\v2\x17.hollowbrook.UserReportR\x05users\"\x92\x05\n" +
 	"\x0eNodeAssignment\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1d\n" +
@@ -1751,7 +1768,8 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"warm_spans\x18F \x03(\v2\x11.hollowbrook.SpanR\twarmSpans\x12O\n" +
 	"\fmember_hosts\x18( \x03(\v2,.hollowbrook.NodeAssignment.MemberHostsEntryR\vmemberHosts\x12#\n" +
-	"\rdeparting_ids\x18P \x03(\x04R\fdepartingIds\x1a>\n" +
+	"\rdeparting_ids\x18P \x03(\x04R\fdepartingIds\x120\n" +
+	"\x05users\x18d \x01(\v2\x1a.hollowbrook.UserDirectiveR\x05users\x1a>\n" +
 	"\x10MemberHostsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xf9\x05\n" +
@@ -1901,40 +1919,44 @@ var file_control_proto_goTypes = []any{
 	(*RouteSet)(nil),                 // 17: hollowbrook.RouteSet
 	(*Route)(nil),                    // 18: hollowbrook.Route
 	(*NodeRecord)(nil),               // 19: hollowbrook.NodeRecord
-	(*Member)(nil),                   // 20: hollowbrook.Member
-	(*Span)(nil),                     // 21: hollowbrook.Span
-	(*LoadWindow)(nil),               // 22: hollowbrook.LoadWindow
-	(*ClusterSettings)(nil),          // 23: hollowbrook.ClusterSettings
-	(*InitializeCatalog)(nil),        // 24: hollowbrook.InitializeCatalog
+	(*UserReport)(nil),               // 20: hollowbrook.UserReport
+	(*Member)(nil),                   // 21: hollowbrook.Member
+	(*Span)(nil),                     // 22: hollowbrook.Span
+	(*UserDirective)(nil),            // 23: hollowbrook.UserDirective
+	(*LoadWindow)(nil),               // 24: hollowbrook.LoadWindow
+	(*ClusterSettings)(nil),          // 25: hollowbrook.ClusterSettings
+	(*InitializeCatalog)(nil),        // 26: hollowbrook.InitializeCatalog
 }
 var file_control_proto_depIdxs = []int32{
 	17, // 0: hollowbrook.LookupRoutesResponse.routes:type_name -> hollowbrook.RouteSet
 	18, // 1: hollowbrook.LookupRoutesResponse.extra_routes:type_name -> hollowbrook.Route
 	19, // 2: hollowbrook.RegisterNodeRequest.node:type_name -> hollowbrook.NodeRecord
-	20, // 3: hollowbrook.NodeAssignment.members:type_name -> hollowbrook.Member
-	21, // 4: hollowbrook.NodeAssignment.warm_spans:type_name -> hollowbrook.Span
-	16, // 5: hollowbrook.NodeAssignment.member_hosts:type_name -> hollowbrook.NodeAssignment.MemberHostsEntry
-	6,  // 6: hollowbrook.GroupReport.handoffs:type_name -> hollowbrook.HandoffReport
-	7,  // 7: hollowbrook.GroupReport.replicas:type_name -> hollowbrook.ReplicaReport
-	22, // 8: hollowbrook.GroupReport.windows:type_name -> hollowbrook.LoadWindow
-	21, // 9: hollowbrook.HandoffReport.span:type_name -> hollowbrook.Span
-	0,  // 10: hollowbrook.HandoffReport.phase:type_name -> hollowbrook.HandoffReport.Phase
-	17, // 11: hollowbrook.GroupDirective.routes:type_name -> hollowbrook.RouteSet
-	17, // 12: hollowbrook.GroupDirective.handoffs:type_name -> hollowbrook.RouteSet
-	18, // 13: hollowbrook.GroupDirective.cancels:type_name -> hollowbrook.Route
-	20, // 14: hollowbrook.GroupDirective.members:type_name -> hollowbrook.Member
-	23, // 15: hollowbrook.GroupDirective.settings:type_name -> hollowbrook.ClusterSettings
-	19, // 16: hollowbrook.ProcessDescription.node:type_name -> hollowbrook.NodeRecord
-	20, // 17: hollowbrook.ProcessDescription.members:type_name -> hollowbrook.Member
-	12, // 18: hollowbrook.ProcessDescription.bootstrap:type_name -> hollowbrook.CatalogBootstrap
-	24, // 19: hollowbrook.CatalogBootstrap.initialize:type_name -> hollowbrook.InitializeCatalog
-	20, // 20: hollowbrook.ForceReplicaResponse.kept:type_name -> hollowbrook.Member
-	20, // 21: hollowbrook.ForceReplicaResponse.removed:type_name -> hollowbrook.Member
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	20, // 3: hollowbrook.RegisterNodeRequest.users:type_name -> hollowbrook.UserReport
+	21, // 4: hollowbrook.NodeAssignment.members:type_name -> hollowbrook.Member
+	22, // 5: hollowbrook.NodeAssignment.warm_spans:type_name -> hollowbrook.Span
+	16, // 6: hollowbrook.NodeAssignment.member_hosts:type_name -> hollowbrook.NodeAssignment.MemberHostsEntry
+	23, // 7: hollowbrook.NodeAssignment.users:type_name -> hollowbrook.UserDirective
+	6,  // 8: hollowbrook.GroupReport.handoffs:type_name -> hollowbrook.HandoffReport
+	7,  // 9: hollowbrook.GroupReport.replicas:type_name -> hollowbrook.ReplicaReport
+	24, // 10: hollowbrook.GroupReport.windows:type_name -> hollowbrook.LoadWindow
+	22, // 11: hollowbrook.HandoffReport.span:type_name -> hollowbrook.Span
+	0,  // 12: hollowbrook.HandoffReport.phase:type_name -> hollowbrook.HandoffReport.Phase
+	17, // 13: hollowbrook.GroupDirective.routes:type_name -> hollowbrook.RouteSet
+	17, // 14: hollowbrook.GroupDirective.handoffs:type_name -> hollowbrook.RouteSet
+	18, // 15: hollowbrook.GroupDirective.cancels:type_name -> hollowbrook.Route
+	21, // 16: hollowbrook.GroupDirective.members:type_name -> hollowbrook.Member
+	25, // 17: hollowbrook.GroupDirective.settings:type_name -> hollowbrook.ClusterSettings
+	19, // 18: hollowbrook.ProcessDescription.node:type_name -> hollowbrook.NodeRecord
+	21, // 19: hollowbrook.ProcessDescription.members:type_name -> hollowbrook.Member
+	12, // 20: hollowbrook.ProcessDescription.bootstrap:type_name -> hollowbrook.CatalogBootstrap
+	26, // 21: hollowbrook.CatalogBootstrap.initialize:type_name -> hollowbrook.InitializeCatalog
+	21, // 22: hollowbrook.ForceReplicaResponse.kept:type_name -> hollowbrook.Member
+	21, // 23: hollowbrook.ForceReplicaResponse.removed:type_name -> hollowbrook.Member
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -1945,6 +1967,7 @@ func file_control_proto_init() {
 	file_catalog_proto_init()
 	file_evidence_proto_init()
 	file_routes_proto_init()
+	file_users_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

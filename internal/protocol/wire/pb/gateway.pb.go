@@ -27,7 +27,10 @@ type RegisterGatewayRequest struct {
 	// Where Go clients and other gateways reach the gateway. Empty registers nothing.
 	Address string `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	// Removes the address, because the gateway is shutting down.
-	IsDraining    bool `protobuf:"varint,2,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
+	IsDraining bool `protobuf:"varint,2,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
+	// Equals address, unless that is empty. Release 0.2.0 sends none, and enforces no users.
+	Name          string      `protobuf:"bytes,20,opt,name=name,proto3" json:"name,omitempty"`
+	Users         *UserReport `protobuf:"bytes,21,opt,name=users,proto3" json:"users,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -74,6 +77,20 @@ func (x *RegisterGatewayRequest) GetIsDraining() bool {
 		return x.IsDraining
 	}
 	return false
+}
+
+func (x *RegisterGatewayRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *RegisterGatewayRequest) GetUsers() *UserReport {
+	if x != nil {
+		return x.Users
+	}
+	return nil
 }
 
 type ListGatewaysRequest struct {
@@ -130,7 +147,9 @@ type GatewayList struct {
 	// The number of storage groups.
 	GroupCount uint32 `protobuf:"varint,4,opt,name=group_count,json=groupCount,proto3" json:"group_count,omitempty"`
 	// An estimate of the Go clients with recent operations.
-	ClientCount   uint32 `protobuf:"varint,5,opt,name=client_count,json=clientCount,proto3" json:"client_count,omitempty"`
+	ClientCount uint32 `protobuf:"varint,5,opt,name=client_count,json=clientCount,proto3" json:"client_count,omitempty"`
+	// Only in the reply to a registration.
+	Users         *UserDirective `protobuf:"bytes,20,opt,name=users,proto3" json:"users,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -198,6 +217,13 @@ func (x *GatewayList) GetClientCount() uint32 {
 		return x.ClientCount
 	}
 	return 0
+}
+
+func (x *GatewayList) GetUsers() *UserDirective {
+	if x != nil {
+		return x.Users
+	}
+	return nil
 }
 
 type FindCursorRequest struct {
@@ -562,13 +588,15 @@ var File_gateway_proto protoreflect.FileDescriptor
 
 const file_gateway_proto_rawDesc = "" +
 	"\n" +
-	"\rgateway.proto\x12\vhollowbrook\"S\n" +
+	"\rgateway.proto\x12\vhollowbrook\x1a\vusers.proto\"\x96\x01\n" +
 	"\x16RegisterGatewayRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1f\n" +
 	"\vis_draining\x18\x02 \x01(\bR\n" +
-	"isDraining\"2\n" +
+	"isDraining\x12\x12\n" +
+	"\x04name\x18\x14 \x01(\tR\x04name\x12-\n" +
+	"\x05users\x18\x15 \x01(\v2\x17.hollowbrook.UserReportR\x05users\"2\n" +
 	"\x13ListGatewaysRequest\x12\x1b\n" +
-	"\tclient_id\x18\x01 \x01(\x06R\bclientId\"\xbb\x01\n" +
+	"\tclient_id\x18\x01 \x01(\x06R\bclientId\"\xed\x01\n" +
 	"\vGatewayList\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12+\n" +
 	"\x11catalog_addresses\x18\x02 \x03(\tR\x10catalogAddresses\x12\x1d\n" +
@@ -576,7 +604,8 @@ const file_gateway_proto_rawDesc = "" +
 	"cluster_id\x18\x03 \x01(\x06R\tclusterId\x12\x1f\n" +
 	"\vgroup_count\x18\x04 \x01(\rR\n" +
 	"groupCount\x12!\n" +
-	"\fclient_count\x18\x05 \x01(\rR\vclientCount\"+\n" +
+	"\fclient_count\x18\x05 \x01(\rR\vclientCount\x120\n" +
+	"\x05users\x18\x14 \x01(\v2\x1a.hollowbrook.UserDirectiveR\x05users\"+\n" +
 	"\x11FindCursorRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\"L\n" +
 	"\fScanPosition\x12\x1d\n" +
@@ -624,14 +653,18 @@ var file_gateway_proto_goTypes = []any{
 	(*SlowPipelineListReply)(nil),  // 7: hollowbrook.SlowPipelineListReply
 	(*ResendQuery)(nil),            // 8: hollowbrook.ResendQuery
 	(*ResendVerdict)(nil),          // 9: hollowbrook.ResendVerdict
+	(*UserReport)(nil),             // 10: hollowbrook.UserReport
+	(*UserDirective)(nil),          // 11: hollowbrook.UserDirective
 }
 var file_gateway_proto_depIdxs = []int32{
-	6, // 0: hollowbrook.SlowPipelineList.pipelines:type_name -> hollowbrook.SlowPipeline
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	10, // 0: hollowbrook.RegisterGatewayRequest.users:type_name -> hollowbrook.UserReport
+	11, // 1: hollowbrook.GatewayList.users:type_name -> hollowbrook.UserDirective
+	6,  // 2: hollowbrook.SlowPipelineList.pipelines:type_name -> hollowbrook.SlowPipeline
+	3,  // [3:3] is the sub-list for method output_type
+	3,  // [3:3] is the sub-list for method input_type
+	3,  // [3:3] is the sub-list for extension type_name
+	3,  // [3:3] is the sub-list for extension extendee
+	0,  // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_gateway_proto_init() }
@@ -639,6 +672,7 @@ func file_gateway_proto_init() {
 	if File_gateway_proto != nil {
 		return
 	}
+	file_users_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

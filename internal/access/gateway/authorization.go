@@ -1,0 +1,210 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/users"
+)
+
+const (
+	errorWrongPassword   = "WRONGPASS invalid username-password pair or user is disabled."
+	errorNoKeyPermission = "NOPERM No permissions to access a key"
+	// maxThrottleDelay is how long the commands of one read wait for their user's rate. A refusal waits as long, or a
+	// client that repeats it at once would occupy the gateway.
+	maxThrottleDelay = 100 * time.Millisecond
+)
+
+// keylessCommands has the commands without listed keys that a user with prefixes may run. Any other is denied to it.
+// The handlers of scan and watch check their keys themselves.
+var keylessCommands = []string{
+	"auth", "client", "command", "config", "discard", "echo", "exec", "hello", "info", "multi", "ping", "quit", "reset",
+	"role", "scan", "script", "select", "time", "unwatch", "watch",
+}
+
+func (entry *command) hasKeys() bool { return entry.lastKey != 0 || entry.flags&hasKeyCount != 0 }
+
+// unwrapCommand returns the command that an IDEMPOTENT runs, or any other command itself. It returns nil for an
+// IDEMPOTENT that its handler refuses.
+func (entry *command) unwrapCommand(arguments [][]byte) (*command, [][]byte) {
+	if entry.flags&hasIdempotencyKey == 0 {
+		return entry, arguments
+	}
+	_, wrapped := splitIdempotentArguments(arguments)
+	if inner := findCommand(wrapped[0]); inner != nil && inner.hasKeys() && inner.acceptsArgumentCount(len(wrapped)) {
+		return inner, wrapped
+	}
+	return nil, nil
+}
+
+// isWithinPrefixes reports whether a command with a valid number of arguments names only keys in prefixes.
+func (entry *command) isWithinPrefixes(prefixes users.Prefixes, arguments [][]byte) bool {
+	if !prefixes.IsLimited() {
+		return true
+	}
+	switch entry, arguments := entry.unwrapCommand(arguments); {
+	case entry == nil:
+		return true
+	case entry.hasKeys():
+		return containsKeys(prefixes, entry.listKeys(arguments))
+	default:
+		return slices.Contains(keylessCommands, getName(arguments[0]))
+	}
+}
+
+func containsKeys(prefixes users.Prefixes, keys [][]byte) bool {
+	for _, key := range keys {
+		if !prefixes.Contains(key) {
+			return false
+		}
+	}
+	return true
+}
+
+// countOperations returns what a command with a valid number of arguments takes from its user's rate.
+func (entry *command) countOperations(arguments [][]byte) int {
+	switch entry, arguments := entry.unwrapCommand(arguments); {
+	case entry == nil || !entry.hasKeys():
+		return 0
+	case entry.lastKey > 0:
+		return entry.lastKey
+	case entry.flags&hasPairs != 0:
+		return len(arguments) / 2
+	default:
+		return max(len(entry.listKeys(arguments)), 1)
+	}
+}
+
+// authorizeCommand decides on a command of an authenticated client, or one that needs no authentication. It returns
+// false if it has replied with an error.
+func (c *connection) authorizeCommand(entry *command, arguments [][]byte) bool {
+	switch {
+	case entry.role == 0:
+		return true
+	case c.role < entry.role:
+		c.scope.replyNoPermission(getName(arguments[0]))
+	case !entry.isWithinPrefixes(c.login.Prefixes, arguments):
+		c.scope.replyDenial(getName(arguments[0]), errorNoKeyPermission)
+	default:
+		return c.waitForRate(entry.countOperations(arguments))
+	}
+	return false
+}
+
+// authorizeKeys is authorizeCommand for the keys of a command that lists none.
+func (c *connection) authorizeKeys(name string, keys [][]byte) bool {
+	if !containsKeys(c.login.Prefixes, keys) {
+		c.scope.replyDenial(name, errorNoKeyPermission)
+		return false
+	}
+	return c.waitForRate(len(keys))
+}
+
+// waitForRate waits until the user's rate permits count operations. It returns false if it has replied with an error.
+func (c *connection) waitForRate(count int) bool {
+	if count == 0 {
+		return true
+	}
+	if !c.login.HasRate() {
+		c.login.CountAdmitted(count)
+		return true
+	}
+	clock := c.server.platform
+	now := clock.Monotonic()
+	// A command that has waited keeps half of its timeout.
+	deadline := min(c.input.readTime+maxThrottleDelay, c.backlog.getDeadline(now)-c.server.config.Timeout/2)
+	maxDelay := max(deadline-now, 0)
+	delay, isAdmitted := c.login.Reserve(count, now, maxDelay)
+	if !isAdmitted {
+		delay = maxDelay
+	}
+	if delay > 0 {
+		time.Sleep(delay)
+		c.arrivals.advance(clock.Monotonic(), true)
+	}
+	if !isAdmitted {
+		c.scope.replyNotApplied(dispatch.ErrRateExceeded)
+	}
+	return isAdmitted
+}
+
+func (c *scope) replyNoPermission(name string) {
+	c.replyDenial(name, fmt.Sprintf("NOPERM User %s has no permissions to run the '%s' command", c.getLogin().Name, name))
+}
+
+// replyDenial answers the command called name, which the grant does not permit, with message.
+func (c *scope) replyDenial(name, message string) {
+	login := c.getLogin()
+	login.CountDenied()
+	c.server.commandRefusals.Do(func() {
+		c.server.config.Logger.Warn("refused a Redis command", "command", name, "user", login.Name,
+			"role", login.Role.String(), "peer", c.getConnection().socket.RemoteAddr().String())
+	})
+	c.replyError(message)
+}
+
+// setLogin replaces the connection's login. It is nil until the client has authenticated.
+func (c *connection) setLogin(login *users.Login) {
+	c.login.Release()
+	c.login = login
+	c.role = 0
+	if login != nil {
+		c.role = login.Role
+	}
+}
+
+// authenticate logs the connection in, or replies with an error and returns false.
+func (c *connection) authenticate(username string, password []byte) bool {
+	login, err := c.findLogin(username, password)
+	if errors.Is(err, users.ErrNotLoaded) {
+		c.server.registration.refreshGateways(c.server.config.Timeout / 2)
+		login, err = c.findLogin(username, password)
+	}
+	switch {
+	case err == nil:
+		if c.role != 0 && (login.Name != c.login.Name || login.Role != c.role) {
+			c.pipeline.runBatch() // The earlier commands run with the earlier grant.
+		}
+		c.setLogin(login)
+	case errors.Is(err, transport.ErrTooManyConnections):
+		c.replyError("ERR max number of clients reached for user " + username)
+	case errors.Is(err, transport.ErrCredentialRefused):
+		c.refusePassword()
+	default:
+		c.replyError("ERR " + err.Error())
+	}
+	return err == nil
+}
+
+func (c *connection) findLogin(username string, password []byte) (*users.Login, error) {
+	var shared users.SharedPasswords
+	if credentials := c.server.config.Credentials; credentials != nil {
+		shared = credentials
+	} else if username == "default" || username == transport.RoleAdmin.String() {
+		return users.GetRoleLogin(transport.RoleAdmin), nil
+	}
+	return c.server.config.Users.LogIn(username, password, shared, c.login, c.revoke)
+}
+
+func (c *connection) refusePassword() {
+	c.replyError(errorWrongPassword)
+	c.server.passwordRefusals.Do(func() {
+		c.server.config.Logger.Warn("refused a Redis password", "peer", c.socket.RemoteAddr().String())
+	})
+	c.failedLoginCount++
+	if c.failedLoginCount >= maxFailedLogins {
+		c.closeReason = reasonAuthentication
+	}
+}
+
+// revoke ends the connection, whose credential is no longer valid. Any goroutine may call it.
+func (c *connection) revoke() {
+	if !c.isRevoked.Swap(true) {
+		c.server.metrics.disconnects.WithLabelValues(reasonRevoked).Inc()
+		_ = c.rawSocket.Close() // It fails only for a closed socket.
+	}
+}

@@ -1,0 +1,160 @@
+package controller
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/users/usertable"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+)
+
+const (
+	// divisionInterval is the time for which the division of the users' rates is reused.
+	divisionInterval = 250 * time.Millisecond
+	// A server that throttles less than this part of a user's load has as much of the rate as it needs.
+	minThrottledRatio = 0.01
+)
+
+// serverName identifies a node or a gateway.
+type serverName struct {
+	name      string
+	isGateway bool
+}
+
+type serverReport struct {
+	*pb.UserReport
+	receivedAt time.Duration
+}
+
+// userMonitor has the servers' recent reports of users, and divides each user's rate among the servers. Like a
+// [gatewayDirectory], its zero value is ready, and safe for concurrent use.
+type userMonitor struct {
+	mutex   sync.Mutex
+	reports map[serverName]serverReport
+	// Only a leader hears from nodes. It has done so without a pause from firstNodeReportAt to lastNodeReportAt.
+	firstNodeReportAt time.Duration
+	lastNodeReportAt  time.Duration
+	// divisions is by user, and valid until divisionExpiry.
+	divisions      map[string]rateDivision
+	divisionExpiry time.Duration
+}
+
+// rateDivision is the max-min fair division of one user's rate.
+type rateDivision struct {
+	// level is what every server may admit, and unusedRate what no server needs.
+	level      float64
+	unusedRate float64
+}
+
+// getDemand returns the rate that a server needs, which is unknown while it throttles.
+func getDemand(load *pb.UserLoad) float64 {
+	if load.ThrottledRate > minThrottledRatio*load.AdmittedRate {
+		return math.Inf(1)
+	}
+	return load.AdmittedRate
+}
+
+// divideRate gives each of demands, which it sorts, as much as it needs or else an equal part of the rest.
+func divideRate(rate float64, demands []float64) rateDivision {
+	slices.Sort(demands)
+	remainingRate := rate
+	for index, demand := range demands {
+		if level := remainingRate / float64(len(demands)-index); demand >= level {
+			return rateDivision{level: level}
+		}
+		remainingRate -= demand
+	}
+	return rateDivision{level: rate / float64(max(len(demands), 1)), unusedRate: remainingRate}
+}
+
+// getShare returns the rate that a server with load may admit. Any one server can take all of the unused rate.
+func (d rateDivision) getShare(load *pb.UserLoad) float64 {
+	if d.unusedRate == 0 {
+		return d.level
+	}
+	return max(d.level, load.AdmittedRate+d.unusedRate)
+}
+
+// exchangeReport records report, which may be nil, and returns its answer.
+func (m *userMonitor) exchangeReport(
+	server serverName, report *pb.UserReport, table *pb.UserTable, now time.Duration,
+) *pb.UserDirective {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.recordReport(server, report, now)
+	if table == nil {
+		return nil
+	}
+	directive := &pb.UserDirective{Version: table.Version}
+	if table.Version > report.GetVersion() {
+		directive.Table = table
+	}
+	hasHeardFromAll := now-m.lastNodeReportAt < timing.MaxHeartbeatAge &&
+		m.lastNodeReportAt-m.firstNodeReportAt > timing.HeartbeatInterval
+	if !hasHeardFromAll {
+		return directive // The server keeps its shares.
+	}
+	m.updateDivisions(table, now)
+	for _, load := range report.GetLoads() {
+		division, isDivided := m.divisions[load.Name]
+		if rate := usertable.FindUser(table, load.Name).GetRate(); isDivided && rate != 0 {
+			share := &pb.RateShare{Name: load.Name, Ratio: division.getShare(load) / float64(rate)}
+			directive.Shares = append(directive.Shares, share)
+		}
+	}
+	return directive
+}
+
+func (m *userMonitor) recordReport(server serverName, report *pb.UserReport, now time.Duration) {
+	if m.reports == nil {
+		m.reports = map[serverName]serverReport{}
+	}
+	if _, isKnown := m.reports[server]; !isKnown {
+		m.removeOldReports(now)
+	}
+	m.reports[server] = serverReport{report, now}
+	if !server.isGateway {
+		if m.lastNodeReportAt == 0 || now-m.lastNodeReportAt >= timing.MaxHeartbeatAge {
+			m.firstNodeReportAt = now
+		}
+		m.lastNodeReportAt = now
+	}
+}
+
+func (m *userMonitor) removeOldReports(now time.Duration) {
+	maps.DeleteFunc(m.reports, func(_ serverName, report serverReport) bool {
+		return now-report.receivedAt >= timing.MaxHeartbeatAge
+	})
+}
+
+func (m *userMonitor) updateDivisions(table *pb.UserTable, now time.Duration) {
+	if now < m.divisionExpiry {
+		return
+	}
+	m.removeOldReports(now)
+	demands := map[string][]float64{}
+	for _, report := range m.reports {
+		for _, load := range report.GetLoads() {
+			demands[load.Name] = append(demands[load.Name], getDemand(load))
+		}
+	}
+	m.divisions = map[string]rateDivision{}
+	m.divisionExpiry = now + divisionInterval
+	for name, userDemands := range demands {
+		if rate := usertable.FindUser(table, name).GetRate(); rate != 0 {
+			m.divisions[name] = divideRate(float64(rate), userDemands)
+		}
+	}
+}
+
+// listReports returns the recent report of each server.
+func (m *userMonitor) listReports(now time.Duration) map[serverName]serverReport {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.removeOldReports(now)
+	return maps.Clone(m.reports)
+}

@@ -1,0 +1,107 @@
+package controller
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
+	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/users/usertable"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+)
+
+// exchangeUsers answers the users' part of a node's heartbeat. A node that is ahead of the catalog restores the changes
+// that a forced recovery has lost, so that no removed user returns.
+func (r *registrar) exchangeUsers(request *pb.RegisterNodeRequest) *pb.UserDirective {
+	table := r.view.Users()
+	reported := request.GetUsers().GetTable()
+	canAdopt := request.ClusterId == r.view.ClusterID() &&
+		version.NamedUsers.IsEnabled(r.view.Settings().GetClusterVersion())
+	if canAdopt && reported.GetVersion() > table.GetVersion() {
+		command := &pb.CatalogCommand{Action: &pb.CatalogCommand_AdoptUsers{AdoptUsers: reported}}
+		r.proposeOnce(proposalKey{purpose: "restore the users from a node"}, command)
+	}
+	return r.users.exchangeReport(serverName{name: request.GetNode().GetName()}, request.GetUsers(), table, r.now())
+}
+
+func (s *operatorService) planUserChange(change *pb.UserChange) (*pb.CatalogCommand, error) {
+	if _, err := s.view.PreviewUserChange(change); err != nil {
+		return nil, err
+	}
+	var holders []string
+	for server, report := range s.users.listReports(s.now()) {
+		if report.GetVersion() > s.view.Users().GetVersion() && !server.isGateway {
+			return nil, catalog.Errorf(catalog.ErrStaleTerm, "node %s has newer users than the catalog", server.name)
+		}
+		if change.Action == pb.UserChange_REVOKE_CERTIFICATE && report.GetSerial() == change.Serial {
+			holders = append(holders, server.name)
+		}
+	}
+	if len(holders) > 0 {
+		return nil, catalog.Errorf(catalog.ErrConflict, "certificate %s is in use by %s (%d servers in all); renew it "+
+			"with \"hollowbrook cert\", and copy the new file to them first", change.Serial, slices.Min(holders), len(holders))
+	}
+	return &pb.CatalogCommand{Action: &pb.CatalogCommand_ChangeUser{ChangeUser: change}}, nil
+}
+
+func (s *operatorService) describeUsers() documents.UserList {
+	table := s.view.Users()
+	described := documents.UserList{RevokedSerials: table.GetRevokedSerials()}
+	indexes := map[string]int{}
+	for index, user := range usertable.ListUsers(table) {
+		indexes[user.Name] = index
+		described.Users = append(described.Users, describeUser(user))
+	}
+	reports := s.users.listReports(s.now())
+	compareNames := func(a, b serverName) int { return strings.Compare(a.name, b.name) }
+	for _, server := range slices.SortedFunc(maps.Keys(reports), compareNames) {
+		if reports[server].GetVersion() < table.GetVersion() {
+			described.OutdatedServers = append(described.OutdatedServers, server.name)
+		}
+		for _, load := range reports[server].GetLoads() {
+			if index, exists := indexes[load.Name]; exists {
+				user := &described.Users[index]
+				user.Load += load.AdmittedRate
+				user.ThrottledLoad += load.ThrottledRate
+				user.DeniedLoad += load.DeniedRate
+				user.ConnectionCount += int(load.ConnectionCount)
+			}
+		}
+	}
+	if table == nil {
+		return described
+	}
+	for _, address := range s.gateways.listAddresses(s.now()) {
+		if _, hasReported := reports[serverName{name: address, isGateway: true}]; !hasReported {
+			described.SilentServers = append(described.SilentServers, address)
+		}
+	}
+	for _, node := range s.view.ListNodes() {
+		if _, hasReported := reports[serverName{name: node.Name}]; hasReported {
+			continue
+		}
+		if s.nodes.isNodeUnresponsive(node.Name) {
+			described.SilentServers = append(described.SilentServers, node.Name)
+		} else {
+			described.OutdatedServers = append(described.OutdatedServers, node.Name)
+		}
+	}
+	return described
+}
+
+func describeUser(user *pb.User) documents.UserStatus {
+	described := documents.UserStatus{
+		Name:           user.Name,
+		Role:           usertable.FormatRole(user.Role),
+		Rate:           user.Rate,
+		MaxConnections: user.MaxConnections,
+		IsBuiltIn:      usertable.IsBuiltIn(user.Name),
+	}
+	for _, prefix := range user.Prefixes {
+		described.Prefixes = append(described.Prefixes, keyspace.FormatKey(prefix))
+	}
+	return described
+}

@@ -1,0 +1,67 @@
+package users
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// burstDuration is the time for which an unused rate accumulates.
+const burstDuration = time.Second
+
+// rateLimiter is a token bucket. Unlike that of x/time/rate, it admits a request of any size whenever it is not in
+// debt. Small requests thus cannot starve a large one, and no request exceeds the burst of a small share.
+type rateLimiter struct {
+	// isEnabled is set if userRate is not 0.
+	isEnabled atomic.Bool
+
+	mutex    sync.Mutex
+	userRate float64
+	// shareRatio is the part of userRate that this process admits. It is in (0, 1].
+	shareRatio float64
+	// debt is the operations that have been admitted beyond the rate at updatedAt. It is negative while there is credit.
+	debt      float64
+	updatedAt time.Duration
+	isUsed    bool
+}
+
+func (r *rateLimiter) setUserRate(rate uint32) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if float64(rate) != r.userRate {
+		r.userRate = float64(rate)
+		r.isUsed = false
+	}
+	r.isEnabled.Store(rate != 0)
+}
+
+func (r *rateLimiter) setShareRatio(ratio float64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if ratio > 0 {
+		r.shareRatio = min(ratio, 1)
+	}
+}
+
+func (r *rateLimiter) reserve(count int, now, maxDelay time.Duration) (delay time.Duration, isAdmitted bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	rate := r.userRate * r.shareRatio
+	if rate == 0 { // The limit has just been removed.
+		return 0, true
+	}
+	minDebt := -rate * burstDuration.Seconds()
+	now = max(now, r.updatedAt)
+	r.debt = max(r.debt-rate*(now-r.updatedAt).Seconds(), minDebt)
+	if !r.isUsed {
+		r.debt = minDebt
+	}
+	r.updatedAt = now
+	r.isUsed = true
+	delaySeconds := max(r.debt/rate, 0)
+	if delaySeconds > maxDelay.Seconds() {
+		return 0, false
+	}
+	r.debt += float64(count)
+	return time.Duration(delaySeconds * float64(time.Second)), true
+}

@@ -1,0 +1,143 @@
+package users
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+)
+
+// scanKeysPerOperation is the part of a scan's limit that counts as one operation.
+const scanKeysPerOperation = 100
+
+// Login is one authenticated connection. It implements [transport.Login], and is safe for concurrent use.
+type Login struct {
+	Grant
+	// account and user are nil for a server, and for a peer that has only declared its role.
+	account *account
+	user    *pb.User
+	// The other fields are unset for the latter.
+	directory  *Directory
+	credential transport.Credential
+	isCurrent  func() bool
+	disconnect func()
+	// The directory takes these counts for its reports. Each connection has its own, so that cores share no cache line.
+	admittedCount  atomic.Uint64
+	throttledCount atomic.Uint64
+	deniedCount    atomic.Uint64
+}
+
+var roleLogins = func() (logins [transport.RoleNode + 1]Login) {
+	for role := transport.RoleRead; role <= transport.RoleNode; role++ {
+		logins[role].Grant = newRoleGrant(role)
+	}
+	return
+}()
+
+func newRoleGrant(role transport.Role) Grant {
+	return Grant{Name: role.String(), Role: role, CanBackUp: true}
+}
+
+// GetRoleLogin returns the login of a peer that has role and no user. It has no limits, and counts nothing.
+func GetRoleLogin(role transport.Role) *Login { return &roleLogins[role] }
+
+// GetLogin returns the login of peer.
+func GetLogin(peer transport.Peer) *Login {
+	if login, isAuthenticated := peer.Login.(*Login); isAuthenticated {
+		return login
+	}
+	return GetRoleLogin(peer.Role)
+}
+
+// GetRole implements [transport.Login].
+func (l *Login) GetRole() transport.Role { return l.Role }
+
+// Release implements [transport.Login]. l may be nil.
+func (l *Login) Release() {
+	if l != nil && l.directory != nil {
+		l.directory.removeLogin(l)
+	}
+}
+
+// HasRate reports whether the user's rate is limited.
+func (l *Login) HasRate() bool { return l.account != nil && l.account.limiter.isEnabled.Load() }
+
+// Authorize is [Grant.Permits], and counts a denial.
+func (l *Login) Authorize(operation *wire.Operation) bool {
+	isPermitted := l.Permits(operation)
+	if !isPermitted {
+		l.CountDenied()
+	}
+	return isPermitted
+}
+
+// CountDenied counts an operation or command that the grant does not permit.
+func (l *Login) CountDenied() {
+	if l.account != nil {
+		l.deniedCount.Add(1)
+	}
+}
+
+// CountAdmitted counts operations that have passed the user's rate, if it has one.
+func (l *Login) CountAdmitted(count int) {
+	if l.account != nil {
+		l.admittedCount.Add(uint64(count))
+	}
+}
+
+// CountScanOperations returns the number of operations that a scan of up to limit keys counts as.
+func CountScanOperations(limit int) int { return 1 + limit/scanKeysPerOperation }
+
+// countOperations returns the number of operations that a valid one counts as. The cleanup of a transaction is free.
+func countOperations(operation *wire.Operation) int {
+	switch opcode := operation.Opcode; {
+	case opcode == wire.OpScan:
+		return CountScanOperations(int(operation.Limit))
+	case opcode.IsCleanup():
+		return 0
+	case !opcode.HasSteps():
+		return 1
+	}
+	count := 0
+	var step wire.Operation
+	for transaction := operation.GetTransaction(); transaction.NextStep(&step); {
+		count++
+	}
+	return max(count, 1)
+}
+
+// Admit reports whether the user's rate permits a valid operation at the monotonic time now, and counts it.
+func (l *Login) Admit(operation *wire.Operation, now time.Duration) bool {
+	if l.account == nil {
+		return true
+	}
+	// A commit that releases locks may overdraw, or a throttled user would hold them for longer.
+	var maxDelay time.Duration
+	if operation.Opcode == wire.OpCommit && l.HasRate() && !operation.GetTransaction().ID.IsZero() {
+		maxDelay = burstDuration
+	}
+	count := countOperations(operation)
+	if count == 0 {
+		return true
+	}
+	_, isAdmitted := l.Reserve(count, now, maxDelay)
+	return isAdmitted
+}
+
+// Reserve takes count operations from the user's rate at the monotonic time now, and returns the delay after which
+// they may run. If that would exceed maxDelay, it takes nothing and counts them as throttled.
+func (l *Login) Reserve(count int, now, maxDelay time.Duration) (delay time.Duration, isAdmitted bool) {
+	isAdmitted = true
+	if l.HasRate() {
+		delay, isAdmitted = l.account.limiter.reserve(count, now, maxDelay)
+	}
+	if isAdmitted {
+		l.CountAdmitted(count)
+	}
+	if !isAdmitted || delay > 0 {
+		l.throttledCount.Add(uint64(count))
+	}
+	return delay, isAdmitted
+}

@@ -1,0 +1,58 @@
+package datapath
+
+import (
+	"math"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+)
+
+// A user with a rate cannot make a group look busier than that rate: its refused operations and its reports of
+// held-back ones count for nothing, and each attempt that passes counts once.
+
+// authorizeChain refuses chain unless the grant of its connection covers it.
+func (d *dispatcher) authorizeChain(chain *operationChain) (isPermitted bool) {
+	// All operations of a chain have one key, and run in the log.
+	isPermitted = d.login.Permits(&chain.first) && (chain.count == 1 || d.login.CanWrite())
+	if !isPermitted {
+		d.login.CountDenied()
+		d.server.denials.Record(d.server.config.Logger, d.login, d.context.conn)
+		d.refuseChain(chain, wire.StatusPermissionDenied)
+	}
+	return isPermitted
+}
+
+// admitByRate refuses chain if its user has exceeded its rate. That is no overload of the group, so nothing counts it.
+func (d *dispatcher) admitByRate(chain *operationChain) (isAdmitted bool) {
+	switch {
+	case d.context.isRepeated:
+		return true
+	case chain.count == 1:
+		isAdmitted = d.login.Admit(&chain.first, d.now)
+	default:
+		_, isAdmitted = d.login.Reserve(chain.count, d.now, 0)
+	}
+	if !isAdmitted {
+		d.appendRefusals(chain, wire.StatusOverloaded)
+	}
+	return isAdmitted
+}
+
+// mayExceedRate reports whether admitByRate must decide on each operation of run.
+func (d *dispatcher) mayExceedRate(run *operationRun) bool {
+	if !d.login.HasRate() {
+		return false
+	}
+	_, hasCredit := d.login.Reserve(0, d.now, 0)
+	return run.hasScan || !hasCredit
+}
+
+// chargeRun takes an admitted run from its user's rate.
+func (d *dispatcher) chargeRun(run *operationRun) { d.login.Reserve(run.count, d.now, math.MaxInt64) }
+
+// countAttempt is [sampler.Recorder.Record] for an operation that has just passed its user's rate.
+func (d *dispatcher) countAttempt(operation *wire.Operation) float64 {
+	attempt := *operation
+	attempt.Flags &^= wire.FlagCounted
+	attempt.SetLoadWeight(1)
+	return d.recorder.Record(&attempt)
+}

@@ -1,0 +1,162 @@
+package faulttest
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/users/usertable"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+)
+
+// maxUserDelay is the time within which a change of the users must apply everywhere.
+const maxUserDelay = 5 * time.Second
+
+// addUser adds the user of change, whose password is its name, and returns a client of it.
+func (c *cluster) addUser(change *pb.UserChange) *client {
+	change.Action = pb.UserChange_ADD
+	change.SetsPrefixes = true
+	change.Password = usertable.HashPassword(make([]byte, usertable.SaltSize), []byte(change.Name))
+	c.changeUser(change)
+	created := c.newClient()
+	created.process.User = transport.Credential{User: change.Name, Password: []byte(change.Name)}
+	return created
+}
+
+func (c *cluster) changeUser(change *pb.UserChange) {
+	change.RequestId = c.random.Uint64()
+	invoke(c, c.operator.catalog, api.ChangeUser, change)
+	c.runFor(maxUserDelay)
+}
+
+func (k *client) requireDenied(operation wire.Operation) {
+	k.cluster.t.Helper()
+	submitted := k.submit(operation, time.Second, nil)
+	k.cluster.waitUntil("a denial", func() bool { return submitted.isDone })
+	require.ErrorIs(k.cluster.t, submitted.err, dispatch.ErrPermissionDenied)
+}
+
+func TestUsersHoldAfterRestartsWithoutTheCatalog(t *testing.T) {
+	c, _ := startWithValue(t, "0")
+	shop := c.addUser(&pb.UserChange{Name: "shop", Role: pb.User_WRITE, Prefixes: [][]byte{[]byte("seat:")}})
+	former := c.addUser(&pb.UserChange{Name: "former", Role: pb.User_WRITE})
+	shop.execute(newPut("seat:1", "a"))
+	former.execute(newPut("seat:2", "b"))
+	c.changeUser(&pb.UserChange{Action: pb.UserChange_REMOVE, Name: "former"})
+	former.requireDenied(newPut("seat:2", "c"))
+
+	forEach(c.machines, (*machine).powerOff)
+	forEach(c.groups[sourceGroup], (*machine).start)
+	c.waitForLeader(sourceGroup)
+	shop.requireValue("seat:2", "b")
+	shop.requireDenied(newGet(movedKey))
+	former.requireDenied(newGet("seat:2"))
+
+	c.endFaults()
+	c.waitUntilSettled()
+	require.NotNil(t, usertable.FindUser(c.findView().Users(), "shop"))
+}
+
+func TestForcedRecoveryRestoresNoRemovedUser(t *testing.T) {
+	c, _ := startWithValue(t, "0")
+	former := c.addUser(&pb.UserChange{Name: "former", Role: pb.User_WRITE})
+	var shop *client
+	c.loseLogEntries(keyspace.CatalogGroup, func() {
+		c.changeUser(&pb.UserChange{Action: pb.UserChange_REMOVE, Name: "former"})
+		shop = c.addUser(&pb.UserChange{Name: "shop", Role: pb.User_WRITE})
+	})
+	c.recoverCluster()
+	c.addUser(&pb.UserChange{Name: "later", Role: pb.User_READ}).requireValue(movedKey, "0")
+	require.Positive(t, c.logs.getCount("catalog changed"))
+	require.Nil(t, usertable.FindUser(c.findView().Users(), "former"))
+	shop.requireValue(movedKey, "0")
+	former.requireDenied(newGet(movedKey))
+}
+
+// startSteadyLoad submits rate operations a second, whatever becomes of them, and calls observe for each success.
+func (k *client) startSteadyLoad(rate int, drawOperation func() wire.Operation, observe func(latency time.Duration)) {
+	world := k.cluster.world
+	var submitNext func()
+	submitNext = func() {
+		startTime := world.Now()
+		k.submit(drawOperation(), time.Second, func(finished *outcome) {
+			if finished.err == nil {
+				observe(world.Now() - startTime)
+			}
+		})
+		if !k.isStopped {
+			world.After(k.cluster.drawDuration(2*time.Second/time.Duration(rate)), submitNext)
+		}
+	}
+	submitNext()
+}
+
+// Ten times the rate is twice the capacity of each group.
+func TestUserAtTenTimesItsRateDelaysNoOtherAndCausesNoSplit(t *testing.T) {
+	t.Parallel()
+	const rate = 200
+	const period = 8 * time.Second
+	c := startCluster(t, clusterOptions{seed: 1, capacityLimit: 500})
+	c.operator.finishChange(newSplit(newCut(formatKey(50), targetGroup)))
+	c.waitUntilSettled()
+	flooder := c.addUser(&pb.UserChange{Name: "flooder", Role: pb.User_WRITE, Rate: new(uint32(rate))})
+	drawOperation := func() wire.Operation { return newPut(formatKey(c.random.IntN(100)), "v") }
+	var latencies []time.Duration
+	admittedCount := 0
+	measureP99 := func() time.Duration {
+		c.runFor(maxUserDelay)
+		latencies = nil
+		admittedCount = 0
+		c.runFor(period)
+		slices.Sort(latencies)
+		return latencies[len(latencies)*99/100]
+	}
+	other := c.newClient()
+	other.startSteadyLoad(rate, drawOperation, func(latency time.Duration) { latencies = append(latencies, latency) })
+	flooder.startSteadyLoad(rate, drawOperation, func(time.Duration) { admittedCount++ })
+	expectedP99 := measureP99()
+	version := c.findView().Version()
+
+	flooder.startSteadyLoad(9*rate, drawOperation, func(time.Duration) { admittedCount++ })
+	require.Less(t, measureP99(), expectedP99*11/10)
+	require.InEpsilon(t, rate*period.Seconds(), admittedCount, 0.1, "two groups share the rate")
+	require.Equal(t, version, c.findView().Version())
+	require.Empty(t, other.failures)
+	require.ErrorIs(t, flooder.failures[0], dispatch.ErrNotApplied)
+}
+
+func TestOnlyTheBackupRolePausesWrites(t *testing.T) {
+	c, writer := startWithValue(t, "0")
+	pauseLog := func(k *client) (err error) {
+		isDone := false
+		calls := rpc.NewClient(k.process, k.process, k.process.NewExecutor("calls"))
+		request := &pb.PauseLogRequest{
+			Pin: &pb.PinName{Group: uint32(sourceGroup), Id: 1}, TimeoutNanos: int64(api.MaxLogPause),
+		}
+		rpc.Call(calls, c.waitForLeader(sourceGroup).name, api.PauseLog, request, time.Second,
+			func(_ *pb.LogPosition, failure error) {
+				err = failure
+				isDone = true
+			})
+		c.waitUntil("the pause", func() bool { return isDone })
+		return err
+	}
+	for _, change := range []*pb.UserChange{
+		{Name: "reader", Role: pb.User_READ},
+		{Name: "shop", Role: pb.User_WRITE, Prefixes: [][]byte{[]byte("seat:")}},
+	} {
+		require.Equal(t, rpc.CodePermissionDenied, rpc.GetCode(pauseLog(c.addUser(change))))
+		startTime := c.world.Now()
+		writer.execute(newIncrement(movedKey))
+		require.Less(t, c.world.Now()-startTime, api.MaxLogPause/2)
+	}
+	require.NoError(t, pauseLog(c.addUser(&pb.UserChange{Name: "nightly", Role: pb.User_BACKUP})))
+}
