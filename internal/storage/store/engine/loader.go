@@ -159,6 +159,7 @@ func (l *Loader) sortMisses() []miss {
 	if !l.isDiskOpen() {
 		return nil
 	}
+	l.engine.readAhead.recordRound(len(l.misses))
 	slices.SortFunc(l.misses, func(a, b miss) int { return bytes.Compare(a.key, b.key) })
 	return l.misses
 }

@@ -47,6 +47,8 @@ type readAhead struct {
 	maxHotBytes int64
 	// diskReadCount is the random reads of all tables that have waited.
 	diskReadCount atomic.Int64
+	// roundSize is a decaying maximum of the keys of a loader's round. It may lose concurrent changes.
+	roundSize atomic.Int64
 
 	mutex sync.Mutex
 	// refillTime is the time at which the budget is maxHotBytes again.
@@ -74,6 +76,11 @@ func (r *readAhead) watchFile(name string, file vfs.File) func(offset int64, siz
 			})
 		}
 	}
+}
+
+// recordRound precedes the reads of keyCount sorted keys.
+func (r *readAhead) recordRound(keyCount int) {
+	r.roundSize.Store(max(int64(keyCount), r.roundSize.Load()*15/16))
 }
 
 // reserveBytes takes size from the budget, and reports whether it had as much.
@@ -150,7 +157,8 @@ func (f *readAheadFile) recordDiskRead(offset int64, size int, now time.Duration
 	f.diskReadCount++
 	isFrequent := f.diskReadCount >= minDiskReadCount && f.diskReadCount*bytesPerDiskRead >= f.size
 	// Each hot table has at least the part of all waiting reads that it takes of maxHotBytes, so together they fit.
-	readShare := float64(f.diskReadCount) / float64(totalCount-f.earlierReadCount)
+	// A round reads one table after another, so its reads of the later ones count in advance.
+	readShare := float64(f.diskReadCount) / float64(totalCount-f.earlierReadCount+f.readAhead.roundSize.Load())
 	f.isQueued = isFrequent && readShare*float64(f.readAhead.maxHotBytes) >= float64(f.size)
 	return f.isQueued
 }

@@ -140,9 +140,10 @@ func TestKeepWarmReadsTheTablesOfItsSpansEachMinute(t *testing.T) {
 // coldTables is tables of 1 MiB, eight times as many as may be hot, whose reads all wait.
 type coldTables struct {
 	*slowDisk
-	t     *testing.T
-	world *simworld.World
-	files []vfs.File
+	t         *testing.T
+	world     *simworld.World
+	files     []vfs.File
+	readAhead *readAhead
 }
 
 func newColdTables(t *testing.T) *coldTables {
@@ -157,10 +158,10 @@ func newColdTables(t *testing.T) *coldTables {
 	require.NoError(t, err)
 	_, err = file.Write(make([]byte, 1<<20))
 	require.NoError(t, err)
-	r := c.newReadAhead()
+	c.readAhead = c.newReadAhead()
 	for index := range 8 * testHotBytes >> 20 {
 		require.NoError(t, c.Link("table", fmt.Sprint(index)))
-		c.files = append(c.files, c.openWatched(t, r, fmt.Sprint(index)))
+		c.files = append(c.files, c.openWatched(t, c.readAhead, fmt.Sprint(index)))
 	}
 	return c
 }
@@ -191,6 +192,26 @@ func TestOnlyTheHotTablesOfALargeStoreAreReadAhead(t *testing.T) {
 		c.readBlock(random.IntN(hotCount), random.IntN(256))
 	}
 	require.Equal(t, map[string]int{"0": 1, "1": 1, "2": 1, "3": 1}, c.prefetchCounts)
+}
+
+func TestSortedRoundsMakeOnlyATableWithManyOfTheirKeysHot(t *testing.T) {
+	const roundSize, hotIndex = 1500, 70
+	c := newColdTables(t)
+	random := rand.New(rand.NewPCG(1, 0))
+	for _, hotCount := range []int{0, 0, 0, roundSize / 4} {
+		require.Empty(t, c.prefetchCounts)
+		tableIndexes := slices.Repeat([]int{hotIndex}, hotCount)
+		for len(tableIndexes) < roundSize {
+			tableIndexes = append(tableIndexes, random.IntN(len(c.files)))
+		}
+		slices.Sort(tableIndexes)
+		c.readAhead.recordRound(roundSize)
+		for _, tableIndex := range tableIndexes {
+			c.readBlock(tableIndex, random.IntN(256))
+		}
+		c.now += diskReadPeriod
+	}
+	require.Equal(t, map[string]int{fmt.Sprint(hotIndex): 1}, c.prefetchCounts)
 }
 
 func TestSequentialReadsStartNoReadAhead(t *testing.T) {
