@@ -17,9 +17,10 @@ const (
 	// short and soon overwrites its own files, which costs the disk half as much as new blocks.
 	logSizeRatio          = 8
 	minCheckpointLogBytes = 32 << 20
-	// maxReplayReadCount bounds the blocks that a replay reads from a cold disk, to about a second. An operation that
-	// reads one takes at least minOperationBytes of the log, which tells those reads from the ones of gets.
-	maxReplayReadCount = 64 << 10
+	// maxReplayReadCount bounds the blocks that a replay reads from a cold disk, between two checkpoints. At most as
+	// many follow during a write-back. An operation that reads one takes at least minOperationBytes of the log, which
+	// tells those reads from the ones of gets.
+	maxReplayReadCount = 24 << 10
 	minOperationBytes  = 32
 )
 
@@ -65,13 +66,19 @@ func (e *Engine) maintainCache() {
 	size := e.cache.ActiveSize()
 	isLogLong := float64(e.logBytes) >= e.logSizeFactor*float64(max(minCheckpointLogBytes, logSizeRatio*size))
 	hasDelayedDeletes := e.delaysDeletes.Load() && e.logBytes >= minDeleteAllowance/2
-	replayReadCount := min(int(e.lookupCount.Load()-e.checkpointLookupCount), e.logBytes/minOperationBytes)
-	isReplaySlow := float64(replayReadCount) >= e.logSizeFactor*maxReplayReadCount
+	isReplaySlow := e.getReplayShare() >= e.logSizeFactor
 	if size >= e.layerLimit || isLogLong || isReplaySlow || hasDelayedDeletes {
 		e.startCheckpoint()
 	}
 	e.cache.Trim()
 	e.isCacheFull.Store(e.cache.ActiveSize() >= e.layerLimit)
+}
+
+// getReplayShare returns the reads of the entries since the last checkpoint began, relative to maxReplayReadCount. The
+// caller holds the mutex.
+func (e *Engine) getReplayShare() float64 {
+	return float64(min(int(e.lookupCount.Load()-e.checkpointLookupCount), e.logBytes/minOperationBytes)) /
+		maxReplayReadCount
 }
 
 // startCheckpoint freezes the cache, unless a checkpoint is in progress. The caller holds the mutex.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
@@ -28,6 +29,9 @@ const (
 	tablesPerStep = 2
 	// minBytesPerPlan keeps frequent checkpoints from spending all the time on plans.
 	minBytesPerPlan = 64 << 20
+	// A plan is kept for planIntervalRatio times as long as it has taken, up to maxPlanInterval.
+	planIntervalRatio = 8
+	maxPlanInterval   = 2 * time.Second
 	// maxPlansPerRequest bounds the work between two checkpoints if the estimates stay wrong.
 	maxPlansPerRequest = 32
 	// minOutputBytes is the free space below which a rewrite copies no record.
@@ -50,12 +54,14 @@ type compactor struct {
 	garbage atomic.Pointer[garbageEstimate]
 	// policy is that of the last plan.
 	policy atomic.Pointer[planPolicy]
-	// isUnfinished is true if the last run has left garbage, for lack of disk space or of plans.
+	// isUnfinished is true if the last run may have left garbage, for lack of disk space or of plans.
 	isUnfinished atomic.Bool
 
 	// The remaining fields belong to the executor. tiers is the unfinished ones, oldest first.
 	tiers []*lsm.Tier
 	plan  reclamationPlan
+	// nextPlanTime is monotonic.
+	nextPlanTime time.Duration
 	// cursor is where the last rewrite of records has ended.
 	cursor []byte
 	// previousGarbageSize is that of the previous plan when it was made, and growthCount is the plans in a
@@ -117,7 +123,7 @@ func (c *compactor) run() {
 // regions that slow down reads.
 func (c *compactor) runPlan() (stepCount int, err error) {
 	minStepCount := minBytesPerPlan / (tablesPerStep * c.engine.getTableSize())
-	err = c.makePlan()
+	err = errors.Join(c.dropExpiredTables(), c.renewPlan())
 	for err == nil && (stepCount <= minStepCount || !c.isRequested.Load()) {
 		var hasTier bool
 		hasTier, err = c.findTier()
@@ -176,6 +182,19 @@ func (c *compactor) getShare() float64 {
 	return max(min(share, maxReclamationShare), pressure*pressure) * float64(e.config.Platform.CoreCount())
 }
 
+// renewPlan keeps a recent plan that was slow to make, because checkpoints can be frequent and small.
+func (c *compactor) renewPlan() error {
+	getTime := c.engine.config.Platform.Monotonic
+	startTime := getTime()
+	if startTime < c.nextPlanTime && !c.isUrgent() && *c.policy.Load() == c.selectPolicy() {
+		c.isUnfinished.Store(true)
+		return nil
+	}
+	err := c.makePlan()
+	c.nextPlanTime = getTime() + min(planIntervalRatio*(getTime()-startTime), maxPlanInterval)
+	return err
+}
+
 func (c *compactor) makePlan() error {
 	e := c.engine
 	if err := e.BeginUse(); err != nil {
@@ -191,7 +210,7 @@ func (c *compactor) makePlan() error {
 	policy := c.selectPolicy()
 	c.policy.Store(&policy)
 	samples := e.database.lookupIndex.Survey(getStoredExpiry, pause)
-	policy.adjustSamples(samples)
+	policy.adjustSamples(samples, rule)
 	comparisonCount := 0
 	slices.SortFunc(samples, func(a, b lookup.Sample) int {
 		comparisonCount++

@@ -84,3 +84,32 @@ func TestExpiredTablesThatTheRuleRetainsAreKept(t *testing.T) {
 	r.rewriteRecords()
 	require.Equal(t, 1, r.countStoredKeys())
 }
+
+func TestRecordsOfAShortLifetimeAreWrittenOnce(t *testing.T) {
+	t.Parallel()
+	const keyCount, valueSize, liveCheckpointCount = 200, 10_000, 2 * maxFanIn
+	r := newTestReplica(t, withLargeBudget)
+	put := withExpiry(newPut("", strings.Repeat("v", valueSize)), liveCheckpointCount*time.Second)
+	for number := range 3 * liveCheckpointCount {
+		r.advanceTime(time.Second)
+		r.writeSparseCheckpoint(number, keyCount, put)
+	}
+	stats := r.GetStats()
+	require.Zero(t, stats.CompactedBytes)
+	require.EqualValues(t, 2*liveCheckpointCount*keyCount, stats.RemovedExpiredCount)
+	require.Len(t, r.scanAll(), liveCheckpointCount*keyCount)
+}
+
+func TestExpiredTableStaysWhileItHidesALiveRecord(t *testing.T) {
+	r := newTestReplica(t, withLargeBudget)
+	r.compactor.executor.Close()
+	r.commit(newPut("key", "old"))
+	r.writeCheckpoint()
+	r.commit(withExpiry(newPut("key", "new"), time.Minute))
+	r.writeCheckpoint()
+	r.advanceTime(time.Hour)
+	r.writeCheckpoint()
+	require.NoError(t, r.compactor.dropExpiredTables())
+	r.crash()
+	require.Empty(t, r.scanAll())
+}

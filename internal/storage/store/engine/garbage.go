@@ -72,8 +72,8 @@ func (r *region) addSample(sample *lookup.Sample, rule RemovalRule) {
 	r.sampleCount++
 	r.cutSize += float64(sample.ExcisedSize + sample.MinorExcisedSize)
 	r.runBits |= 1 << (sample.RunIndex % 64)
-	r.needsMerge = r.needsMerge || sample.BlocksTiers
-	if !sample.IsInLevel0 { // Tiers merge those more cheaply.
+	r.needsMerge = r.needsMerge || sample.Table.BlocksTiers()
+	if !sample.Table.IsInLevel0() { // Tiers merge those more cheaply.
 		r.fileCount += float64(sample.FileShare)
 	}
 	r.excisedSize += float64(sample.ExcisedSize + sample.ExcessIndexSize)
@@ -131,7 +131,7 @@ func (r *region) endsBetween(previous, next *lookup.Sample, policy planPolicy, t
 	}
 	// Each rewrite cuts a table of every run, which costs more than passing a few dead records.
 	isFull := r.size-r.deadSize/2 >= tablesPerStep*tableSize || r.fileCount >= maxRegionFileCount
-	isMuchSmaller := next.IsFirst && !next.IsInLevel0 &&
+	isMuchSmaller := next.IsFirst && !next.Table.IsInLevel0() &&
 		fileSizeRatio*next.Size/next.FileShare < previous.Size/previous.FileShare
 	return (isFull || isMuchSmaller) && !bytes.Equal(previous.Key, next.Key)
 }
@@ -153,7 +153,7 @@ type planPolicy struct {
 }
 
 // adjustSamples changes samples to what counts under p.
-func (p planPolicy) adjustSamples(samples []lookup.Sample) {
+func (p planPolicy) adjustSamples(samples []lookup.Sample, rule RemovalRule) {
 	var overwrittenSize float64
 	for index := range samples {
 		if samples[index].IsOverwritten {
@@ -164,12 +164,15 @@ func (p planPolicy) adjustSamples(samples []lookup.Sample) {
 		sample := &samples[index]
 		if !p.isDiskLow {
 			sample.IsOverwritten = sample.IsOverwritten && overwrittenSize >= minOverwrittenBytes
+			if canRemove(rule, sample.Key, sample.ExpiresAt) && isExpiringSoon(sample.Table, rule) {
+				sample.ExpiresAt = 0
+			}
 			continue
 		}
 		sample.ExcisedSize += sample.MinorExcisedSize
 		sample.MinorExcisedSize = 0
 		if sample.IsFirst { // Regions then end between tables. Otherwise each rewrite would make garbage for the next.
-			sample.Key = sample.TableStart
+			sample.Key = sample.Table.Span.Start
 		}
 	}
 }

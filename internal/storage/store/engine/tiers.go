@@ -14,9 +14,11 @@ const (
 	// which it exceeds a checkpoint. From fanInDepth on, each two further overlapping tables lower that by one.
 	maxFanIn   = 8
 	minFanIn   = 2
-	fanInDepth = 12
+	fanInDepth = 14
 	// fanInTolerance lets generations of about the same size count as equal.
 	fanInTolerance = 0.5
+	// A table that expires soon needs no merge, unless maxExemptDepth tables overlap.
+	maxExemptDepth = 24
 )
 
 // findTier starts the newest tier that is due, and reports whether one is unfinished.
@@ -43,15 +45,28 @@ func (c *compactor) findTier() (isFound bool, err error) {
 	return len(c.tiers) > 0, err
 }
 
+// selectTier settles for less than maxFanIn only if no tier is unfinished. Smaller merges would otherwise add to the
+// work just when the compactor is behind.
 func (c *compactor) selectTier() *lsm.Tier {
 	d := c.engine.database
 	version := d.Acquire()
 	defer version.Release()
-	excessDepth := max(d.lookupIndex.GetTableSizes().Level0Depth-fanInDepth, 0)
-	fanIn := max(maxFanIn-float64(excessDepth)/2, minFanIn) - fanInTolerance
-	for _, namespace := range layout.RecordNamespaces {
-		if tier := version.SelectTier(keyspace.PrefixSpan([]byte{namespace.Prefix}), fanIn, c.tiers); tier != nil {
-			return tier
+	depth := d.lookupIndex.GetTableSizes().Level0Depth
+	rule := *c.engine.durableRule.Load()
+	options := lsm.TierOptions{IsExempt: func(table *lsm.Table) bool {
+		return depth < maxExemptDepth && isExpiringSoon(table, rule)
+	}}
+	lowestFanIn := maxFanIn
+	if len(c.tiers) == 0 {
+		lowestFanIn = max(maxFanIn-max(depth-fanInDepth, 0)/2, minFanIn)
+	}
+	for fanIn := maxFanIn; fanIn >= lowestFanIn; fanIn-- {
+		options.MinFanIn = float64(fanIn) - fanInTolerance
+		for _, namespace := range layout.RecordNamespaces {
+			options.Span = keyspace.PrefixSpan([]byte{namespace.Prefix})
+			if tier := version.SelectTier(options, c.tiers); tier != nil {
+				return tier
+			}
 		}
 	}
 	return nil

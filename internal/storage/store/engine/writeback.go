@@ -12,7 +12,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 )
 
-// A write-back is paced to end before any of these: the time, the further log, and the part of the
+// A write-back is paced to end before any of these: the time, the further log, its reads, and the part of the
 // next layer.
 const (
 	writeBackDuration   = 2 * time.Second
@@ -160,6 +160,7 @@ func (w *writeBack) getShare(progress float64) float64 {
 	expectedProgress := max(
 		float64(e.config.Platform.Monotonic()-w.startTime)/float64(writeBackDuration),
 		float64(e.logBytes)/float64(min(writeBackLogBytes, w.logBytes/2+minCheckpointLogBytes)),
+		e.getReplayShare(),
 		float64(e.cache.ActiveSize())/(writeBackLayerShare*float64(e.layerLimit)))
 	return gain * (expectedProgress - progress)
 }

@@ -106,8 +106,7 @@ func (x *Index) Refresh(current *lsm.Version, summary *Summary) {
 		for _, listed := range tables {
 			t := x.addTable(listed, previousTables, previousFiles)
 			runs[runIndex] = append(runs[runIndex], t)
-			t.isInLevel0.Store(listed.IsInLevel0())
-			t.blocksTiers.Store(listed.BlocksTiers())
+			t.source.Store(listed)
 			if !listed.IsInLevel0() {
 				t.file.summary = nil
 			} else if previousFiles[listed.File.Number] == nil {

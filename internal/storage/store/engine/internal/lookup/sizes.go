@@ -11,7 +11,7 @@ type TableSizes struct {
 
 func (s *TableSizes) addTable(t *table) {
 	s.Total += int64(t.size)
-	if t.isInLevel0.Load() {
+	if t.source.Load().IsInLevel0() {
 		s.Level0 += int64(t.size)
 	}
 }

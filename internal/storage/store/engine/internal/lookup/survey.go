@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine/internal/lsm"
 )
 
 const (
@@ -36,8 +37,7 @@ type Sample struct {
 	MinorExcisedSize float32
 	// ExcessIndexSize is the bytes by which the file's index is too large for its data, in proportion to the part.
 	ExcessIndexSize float32
-	// TableStart is the first key of the table's span.
-	TableStart []byte
+	Table           *lsm.Table
 	// ExpiresAt is the result of the survey's getExpiry for the sampled pair.
 	ExpiresAt int64
 	// RunIndex is equal only for samples of tables that do not overlap.
@@ -45,8 +45,6 @@ type Sample struct {
 	IsDeletion bool
 	// HasForeignFilter is set for a table of format version 1, in which each lookup reads a block.
 	HasForeignFilter bool
-	// IsInLevel0 and BlocksTiers are those of the [lsm.Table].
-	IsInLevel0, BlocksTiers bool
 	// IsFirst is set for the first sample of a table.
 	IsFirst bool
 	// IsHidden is set if a range deletion of a newer table contains Key.
@@ -112,13 +110,11 @@ func (t *table) appendSamples(
 	tableShare := min(float32(t.size+1)/float32(t.survey.fileSize), 1)
 	for index, sample := range t.survey.samples {
 		sample.HasForeignFilter = t.survey.hasForeignFilter
-		sample.IsInLevel0 = t.isInLevel0.Load()
-		sample.BlocksTiers = t.blocksTiers.Load()
+		sample.Table = t.source.Load()
 		sample.RunIndex = runIndex
 		sample.IsFirst = index == 0
 		sample.FileShare = tableShare * sampleShare
 		sample.ExcessIndexSize = float32(t.survey.excessIndexSize) * sample.FileShare
-		sample.TableStart = t.start
 		// A rewrite of the table cuts its neighbors' files. Counting each cut would rewrite the whole database.
 		if 2*usedSize < fileSize {
 			sample.ExcisedSize = excisedSize * sampleShare

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"sort"
 	"sync/atomic"
+
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine/internal/lsm"
 )
 
 // table is the keys of a file from start up to end. After a cut, several tables share one file.
@@ -12,8 +14,8 @@ type table struct {
 	start, end []byte
 	// size estimates the table's bytes in the file.
 	size uint64
-	// isInLevel0 and blocksTiers are those of the [lsm.Table].
-	isInLevel0, blocksTiers atomic.Bool
+	// source changes if the table moves to another level.
+	source atomic.Pointer[lsm.Table]
 	// survey belongs to the caller of [Index.Survey]. It is nil until the table has been sampled.
 	survey *tableSurvey
 }

@@ -65,7 +65,7 @@ func newVersion(number uint64, runs []run, summaries []*Summary) *version {
 				}
 				v.members = append(v.members, m)
 				overlapSize += int64(tables[0].size)
-				if tables[0].isInLevel0.Load() {
+				if tables[0].source.Load().IsInLevel0() {
 					level0Depth++
 				}
 			}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
 
@@ -52,6 +53,46 @@ func (blocklessCollector) FinishIndexBlock(buffer []byte) ([]byte, error) { retu
 func (blocklessCollector) SupportsSuffixReplacement() bool                { return false }
 func (blocklessCollector) AddCollectedWithSuffixReplacement(_, _, _ []byte) error {
 	return errors.ErrUnsupported
+}
+
+// ExpiresBy reports whether all pairs of the table have expired at logTime. It reads nothing, and is false until the
+// table's file has been read.
+func (t *Table) ExpiresBy(logTime int64) bool {
+	x := t.File.index.Load()
+	return x != nil && x.lastExpiry <= logTime && len(x.rangeDeletions) == 0
+}
+
+// EstimatePairCount returns the pairs of a table whose file has been read, or 0.
+func (t *Table) EstimatePairCount() int {
+	x := t.File.index.Load()
+	if x == nil {
+		return 0
+	}
+	return int(math.Round(float64(x.pairCount) * float64(t.Size) / float64(t.File.Size)))
+}
+
+// DropTables removes the tables for which isExpired holds, if it also holds for all older ones that they overlap. Those
+// hide no live version. It must not be called while a [Merge] is open.
+func (d *DB) DropTables(isExpired func(*Table) bool) (dropped []*Table, err error) {
+	var remaining []Run
+	for _, run := range slices.Backward(d.current.runs) {
+		kept := make(Run, 0, len(run))
+		for _, t := range run {
+			if isExpired(t) && !slices.ContainsFunc(remaining, func(older Run) bool { return older.overlaps(t.Span) }) {
+				dropped = append(dropped, t)
+			} else {
+				kept = append(kept, t)
+			}
+		}
+		remaining = append(remaining, kept)
+	}
+	if len(dropped) == 0 {
+		return nil, nil
+	}
+	if err := d.commit(slices.Concat(remaining...), nil); err != nil {
+		return nil, err
+	}
+	return dropped, nil
 }
 
 // SkipExpiredRuns makes the iterator of m, a merge to the bottom, omit the oldest runs as long as all their pairs have

@@ -28,6 +28,7 @@ func (f *File) ReadLayout(handle vfs.File) (*Layout, error) {
 	if err != nil {
 		return nil, err
 	}
+	f.index.CompareAndSwap(nil, x)
 	layout := &Layout{NamedBlocks: x.namedBlocks, PairCount: int(x.pairCount) - len(x.rangeDeletions)}
 	for _, deletion := range x.rangeDeletions {
 		layout.DeletedSpans = layout.DeletedSpans.Add(deletion.span)

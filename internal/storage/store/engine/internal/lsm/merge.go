@@ -38,9 +38,13 @@ func (v *Version) NewMerge(span keyspace.Span) *Merge {
 func (v *Version) NewTierMerge(tier *Tier, maxBytes int64) *Merge {
 	span := tier.Remaining
 	inputs := slices.DeleteFunc(v.FindTables(span), func(t *Table) bool { return !tier.contains(t) })
-	if len(inputs) == 0 {
+	needed := slices.DeleteFunc(slices.Clone(inputs), tier.isExempt)
+	if len(needed) == 0 {
 		return nil
 	}
+	first := slices.MinFunc(needed, func(a, b *Table) int { return bytes.Compare(a.Span.Start, b.Span.Start) })
+	span = span.Intersect(keyspace.Span{Start: first.Span.Start})
+	inputs = slices.DeleteFunc(inputs, func(t *Table) bool { return !t.Span.Overlaps(span) })
 	slices.SortFunc(inputs, func(a, b *Table) int { return bytes.Compare(a.Span.End, b.Span.End) })
 	for _, t := range inputs {
 		span.End = t.Span.End
@@ -50,8 +54,6 @@ func (v *Version) NewTierMerge(tier *Tier, maxBytes int64) *Merge {
 		}
 	}
 	inputs = slices.DeleteFunc(inputs, func(t *Table) bool { return !t.Span.Overlaps(span) })
-	first := slices.MinFunc(inputs, func(a, b *Table) int { return bytes.Compare(a.Span.Start, b.Span.Start) })
-	span = span.Intersect(keyspace.Span{Start: first.Span.Start})
 	slices.SortFunc(inputs, compareAges)
 	m := &Merge{Span: span, version: v, runs: packRuns(inputs), sequence: tier.lastSequence}
 	m.readRunCount = len(m.runs)

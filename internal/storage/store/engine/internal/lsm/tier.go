@@ -22,6 +22,7 @@ type Tier struct {
 	Remaining keyspace.Span
 
 	firstSequence, lastSequence uint64
+	isExempt                    func(*Table) bool
 }
 
 func (tier *Tier) contains(t *Table) bool {
@@ -37,8 +38,9 @@ type generation struct {
 	size     float64
 }
 
-// listGenerations returns those within span that are newer than all of unfinished, newest first.
-func (v *Version) listGenerations(span keyspace.Span, unfinished []*Tier) (generations []generation) {
+// listGenerations returns those of options that are newer than all of unfinished, newest first.
+func (v *Version) listGenerations(options TierOptions, unfinished []*Tier) (generations []generation) {
+	span := options.Span
 	var maxExcluded uint64
 	for _, tier := range unfinished {
 		if tier.Remaining.Overlaps(span) {
@@ -49,7 +51,7 @@ func (v *Version) listGenerations(span keyspace.Span, unfinished []*Tier) (gener
 		if t.level > 0 || t.lastSequence <= maxExcluded || t.BlocksTiers() {
 			break
 		}
-		if !t.Span.Overlaps(span) {
+		if !t.Span.Overlaps(span) || options.IsExempt(t) {
 			continue
 		}
 		if len(generations) == 0 || generations[len(generations)-1].sequence != t.lastSequence {
@@ -60,13 +62,21 @@ func (v *Version) listGenerations(span keyspace.Span, unfinished []*Tier) (gener
 	return generations
 }
 
-// SelectTier returns the newest generations within span whose merge is worth as much as that of minFanIn equal ones, or
+// TierOptions selects a [Tier].
+type TierOptions struct {
+	Span     keyspace.Span
+	MinFanIn float64
+	// IsExempt reports a table that needs no merge. It is merged only where it overlaps others.
+	IsExempt func(*Table) bool
+}
+
+// SelectTier returns the newest generations whose merge is worth as much as that of MinFanIn equal ones, or
 // nil. unfinished is the tiers that are being merged.
 //
 // The worth is the exponential of the entropy of the generations' sizes. A merge raises the mean logarithm of the size
 // of a byte's generation by exactly that entropy, so no byte is rewritten more often than with equal generations.
-func (v *Version) SelectTier(span keyspace.Span, minFanIn float64, unfinished []*Tier) *Tier {
-	generations := v.listGenerations(span, unfinished)
+func (v *Version) SelectTier(options TierOptions, unfinished []*Tier) *Tier {
+	generations := v.listGenerations(options, unfinished)
 	for index, newest := range generations {
 		var total, weightedLogs float64
 		var fanIns []float64
@@ -76,9 +86,14 @@ func (v *Version) SelectTier(span keyspace.Span, minFanIn float64, unfinished []
 			weightedLogs += size * math.Log(size)
 			fanIns = append(fanIns, total/math.Exp(weightedLogs/total))
 		}
-		if best := slices.Max(fanIns); best >= minFanIn && len(fanIns) > 1 {
+		if best := slices.Max(fanIns); best >= options.MinFanIn && len(fanIns) > 1 {
 			oldest := generations[index+slices.Index(fanIns, best)]
-			return &Tier{Remaining: span, firstSequence: oldest.sequence, lastSequence: newest.sequence}
+			return &Tier{
+				Remaining:     options.Span,
+				firstSequence: oldest.sequence,
+				lastSequence:  newest.sequence,
+				isExempt:      options.IsExempt,
+			}
 		}
 	}
 	return nil
