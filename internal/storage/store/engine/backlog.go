@@ -7,7 +7,7 @@ import "github.com/hollowbrook/hollowbrook/internal/storage/store/engine/interna
 const (
 	// Overwritten versions are a backlog beyond toleratedGarbageRatio of the live data. A sweep over the keys then finds
 	// twice that ratio in each region, so it rewrites the data about once for each time that it is overwritten by half.
-	toleratedGarbageRatio = 0.3
+	toleratedGarbageRatio = 0.28
 	// The limit of that backlog is the inverse of backlogDivisor of the live data, the memory budget or minBacklogLimit.
 	backlogDivisor  = 16
 	minBacklogLimit = 64 << 20

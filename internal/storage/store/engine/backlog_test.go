@@ -19,7 +19,7 @@ func (r *testReplica) setPressure(pressure float64) {
 func TestThrottledRateHalvesWithEachStepOfPressure(t *testing.T) {
 	const entrySize, duration = 16 << 10, 10 * time.Second
 	for pressure, expectedRate := range map[float64]float64{
-		1: maxThrottledRate, 2: maxThrottledRate / 8, 3: maxThrottledRate / 64, 1000: minThrottledRate,
+		1: maxThrottledRate, 2: maxThrottledRate / 4, 3: maxThrottledRate / 16, 1000: minThrottledRate,
 	} {
 		var throttle writeThrottle
 		throttle.setPressure(pressure, 1)
@@ -76,7 +76,7 @@ func TestBacklogFromBeforeARestartCountsOnlyInPart(t *testing.T) {
 	}
 	inheritedRate := getRate(10)
 	require.Greater(t, inheritedRate, int64(maxThrottledRate/4))
-	require.Less(t, getRate(11), inheritedRate/4, "its growth counts")
+	require.Less(t, getRate(11), inheritedRate/2, "its growth counts")
 	require.Zero(t, getRate(0))
 	require.EqualValues(t, minThrottledRate, getRate(10))
 }

@@ -240,26 +240,28 @@ func planReclamation(regions []region, wastedKeys [][]byte, cursor []byte, polic
 	return plan
 }
 
-// getSamplingError returns about two standard deviations of the estimated share of garbage.
-func (r *region) getSamplingError() float64 { return 1 / math.Sqrt(float64(max(r.sampleCount, 1))) }
+// getSamplingError returns at least three standard deviations of the estimated share of garbage.
+func (r *region) getSamplingError() float64 { return 1.5 / math.Sqrt(float64(max(r.sampleCount, 1))) }
 
 func (r *region) isCheap() bool { return r.getPriority() >= minCheapPriority }
 
-// orderRegions puts first the regions that are cheap or slow to read, then those with at least half of the highest
-// priority. Equals continue in key order from cursor: a strict order by priority would follow the noise of the
-// samples, and leave slivers between the rewritten regions that keep whole files on the disk.
+// orderRegions puts first the regions that are cheap or slow to read, and last those that are certainly below the mean
+// priority. Equals continue in key order from cursor: an order by priority would follow the noise of the samples, and
+// leave slivers between the rewritten regions that keep whole files on the disk.
 func orderRegions(regions []region, cursor []byte, policy planPolicy) {
-	var maxPriority float64
+	var totalGain, totalSize float64
 	for _, r := range regions {
-		maxPriority = max(maxPriority, min(r.getPriority(), 1))
+		totalGain += min(r.getPriority(), 1) * r.size
+		totalSize += r.size
 	}
+	meanPriority := totalGain / max(totalSize, 1)
 	getRank := func(r *region) (rank int) {
 		switch {
 		case r.isCheap(), policy.isDiskLow && r.excisedSize > r.size:
 			return -1
 		case r.isSlowToRead() && !policy.isDiskLow:
 			return 0
-		case r.getPriority()+r.getSamplingError() < maxPriority/2 && !policy.isDiskLow:
+		case r.getPriority()+r.getSamplingError() < meanPriority && !policy.isDiskLow:
 			return 3
 		case bytes.Compare(r.span.End, cursor) > 0:
 			return 1

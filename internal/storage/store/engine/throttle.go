@@ -11,7 +11,7 @@ const (
 	// compactions can sustain.
 	maxThrottledRate = 64 << 20
 	// The rate halves with each pressurePerHalving, so it settles at what the compactions achieve, whatever the disk.
-	pressurePerHalving = 1.0 / 3
+	pressurePerHalving = 0.5
 	// minThrottledRate keeps a store whose compactions fail available, until its disk is low.
 	minThrottledRate = 256 << 10
 	// maxThrottleDelay bounds the writes in flight, as a time at the throttled rate. It is well below the timeout of a

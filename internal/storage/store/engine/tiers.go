@@ -17,7 +17,10 @@ const (
 	fanInDepth = 14
 	// fanInTolerance lets generations of about the same size count as equal.
 	fanInTolerance = 0.5
-	// A table that expires soon needs no merge, unless maxExemptDepth tables overlap.
+	// Rewrites sweep over the keys while the inverse of sweptSizeDivisor of the data is overwritten, and soon reach all
+	// of a tier of that size.
+	sweptSizeDivisor = 6
+	// Such a tier needs no merge, and neither does a table that expires soon, unless maxExemptDepth tables overlap.
 	maxExemptDepth = 24
 )
 
@@ -53,9 +56,15 @@ func (c *compactor) selectTier() *lsm.Tier {
 	defer version.Release()
 	depth := d.lookupIndex.GetTableSizes().Level0Depth
 	rule := *c.engine.durableRule.Load()
-	options := lsm.TierOptions{IsExempt: func(table *lsm.Table) bool {
-		return depth < maxExemptDepth && isExpiringSoon(table, rule)
-	}}
+	isShallow := depth < maxExemptDepth
+	options := lsm.TierOptions{
+		MaxSize:  math.Inf(1),
+		IsExempt: func(table *lsm.Table) bool { return isShallow && isExpiringSoon(table, rule) },
+	}
+	if isShallow && c.plan.overwrittenSize > c.plan.liveSize/sweptSizeDivisor {
+		maxCheckpointTierSize := float64(maxFanIn * getMaxCacheSize(c.engine.config.MemoryBudget) / 2)
+		options.MaxSize = max(c.plan.liveSize/sweptSizeDivisor, maxCheckpointTierSize)
+	}
 	lowestFanIn := maxFanIn
 	if len(c.tiers) == 0 {
 		lowestFanIn = max(maxFanIn-max(depth-fanInDepth, 0)/2, minFanIn)

@@ -276,7 +276,7 @@ func (m *model) mergeSpan() {
 func (m *model) mergeTier() {
 	version := m.db.Acquire()
 	defer version.Release()
-	options := TierOptions{Span: allKeys, MinFanIn: 2 + 2*m.random.Float64()}
+	options := TierOptions{Span: allKeys, MinFanIn: 2 + 2*m.random.Float64(), MaxSize: 1 << 30}
 	options.IsExempt = func(t *Table) bool { return t.Number%5 == 0 }
 	if tier := version.SelectTier(options, m.tiers); tier != nil {
 		m.tiers = append(m.tiers, tier)

@@ -66,6 +66,7 @@ func (v *Version) listGenerations(options TierOptions, unfinished []*Tier) (gene
 type TierOptions struct {
 	Span     keyspace.Span
 	MinFanIn float64
+	MaxSize  float64
 	// IsExempt reports a table that needs no merge. It is merged only where it overlaps others.
 	IsExempt func(*Table) bool
 }
@@ -83,10 +84,16 @@ func (v *Version) SelectTier(options TierOptions, unfinished []*Tier) *Tier {
 		for _, g := range generations[index:min(index+maxTierGenerations, len(generations))] {
 			size := max(g.size, minGenerationSize)
 			total += size
+			if total > options.MaxSize {
+				break
+			}
 			weightedLogs += size * math.Log(size)
 			fanIns = append(fanIns, total/math.Exp(weightedLogs/total))
 		}
-		if best := slices.Max(fanIns); best >= options.MinFanIn && len(fanIns) > 1 {
+		if len(fanIns) < 2 {
+			continue
+		}
+		if best := slices.Max(fanIns); best >= options.MinFanIn {
 			oldest := generations[index+slices.Index(fanIns, best)]
 			return &Tier{
 				Remaining:     options.Span,
