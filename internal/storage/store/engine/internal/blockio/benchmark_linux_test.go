@@ -33,6 +33,7 @@ func BenchmarkColdReads(b *testing.B) {
 		isPortable             bool
 	}{
 		{name: "serial", workerCount: 1, batchSize: 1},
+		{name: "serial-direct", workerCount: 1, batchSize: 1, descriptorLimit: 1},
 		{name: "threads", workerCount: 64, batchSize: 1},
 		{name: "portable", workerCount: 2, batchSize: MaxBatchCount, isPortable: true},
 		{name: "buffered", workerCount: 2, batchSize: MaxBatchCount},
