@@ -18,6 +18,7 @@ func (f *missFinder) findEntryMisses(entries [][]byte, includesIdempotency bool)
 	defer f.store.mutex.RUnlock()
 	f.loader.Begin()
 	for _, entry := range entries {
+		_, entry = splitStampFloor(entry)
 		if len(entry) == 0 {
 			continue
 		}

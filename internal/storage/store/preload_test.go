@@ -65,6 +65,16 @@ func TestAnnouncedEntrySearchesNoBlockWhenItIsApplied(t *testing.T) {
 	}
 }
 
+func TestEntryWithAStampFloorIsPreloaded(t *testing.T) {
+	r := newColdReplica(t)
+	var floor EntryBuilder
+	floor.ReserveStampFloor()
+	floor.RaiseStampFloor(1)
+	require.True(t, r.announceEntry(append(floor.buffer, r.encodeNew(newIncrement("key00007", 1))...), 1))
+	r.preloader.runTask(r.preloader.openTask)
+	require.EqualValues(t, 1, r.countSearches())
+}
+
 func TestPreloadedReadsSearchNoBlock(t *testing.T) {
 	r := newColdReplica(t)
 	reads := []wire.Operation{newGet("key00007"), newMultiGet("key00300", "key00900"), newScan(newSpan("a", "b"), 1)}
