@@ -37,7 +37,7 @@ return redis.call("DECR", KEYS[1])`
 for index = 1, tonumber(ARGV[2]) do sum = sum + tonumber(redis.call("GET", ARGV[1] .. index)) end
 return sum`
 	computeScript = `local sum = tonumber(redis.call("GET", KEYS[1]) or "0")
-for index = 1, 5000 do sum = sum + index end
+for index = 1, 10000 do sum = sum + index end
 return redis.call("INCR", KEYS[1])`
 	searchKeyCount = 100
 )

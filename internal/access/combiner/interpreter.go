@@ -28,9 +28,9 @@ const (
 
 // The costs of an evaluation, in puts of 128 bytes. pollCost is that of the Lua between two polls.
 const (
-	callCost = 2
+	callCost = 2.5
 	keyCost  = 0.7
-	pollCost = 0.5
+	pollCost = 0.7
 )
 
 // errDeclined ends a run that a leader cannot evaluate, or a gateway cannot have it evaluate.

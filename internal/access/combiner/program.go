@@ -191,3 +191,12 @@ func (v *View) confirmsPreparedKeys(prepared []preparedKey) bool {
 	}
 	return true
 }
+
+// EncodeProgram returns a program without prepared keys, which has as many of calls as its limits permit.
+func EncodeProgram(calls []Call) []byte {
+	encoder := callEncoder{encoded: []byte{0}}
+	for index := 0; index < len(calls) && encoder.addCall(&calls[index]); {
+		index++
+	}
+	return encoder.encoded
+}

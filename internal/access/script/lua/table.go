@@ -127,6 +127,9 @@ func (t *LTable) findSlot(key LValue) *LValue {
 
 // RawGet returns the value of key, without metamethods.
 func (t *LTable) RawGet(key LValue) LValue {
+	if text, isString := key.(LString); isString {
+		return t.RawGetString(string(text))
+	}
 	if slot := t.findSlot(key); slot != nil {
 		return *slot
 	}
@@ -144,8 +147,19 @@ func (t *LTable) RawGetInt(key int) LValue {
 	return t.RawGet(LNumber(key))
 }
 
-// RawGetString is [LTable.RawGet] for a string.
-func (t *LTable) RawGetString(key string) LValue { return t.RawGet(LString(key)) }
+// RawGetString is [LTable.RawGet] for a string. It allocates no interface value.
+func (t *LTable) RawGetString(key string) LValue {
+	if len(t.nodes) == 0 {
+		return LNil
+	}
+	t.state.limits.CheckInterrupt()
+	for node := &t.nodes[hashString(key)&uint32(len(t.nodes)-1)]; node != nil; node = node.next {
+		if text, isString := node.key.(LString); isString && string(text) == key {
+			return node.value
+		}
+	}
+	return LNil
+}
 
 // RawSet sets the value of key, without metamethods.
 func (t *LTable) RawSet(key, value LValue) { *t.findOrAddSlot(key) = value }
