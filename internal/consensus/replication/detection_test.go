@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
@@ -161,5 +163,24 @@ func TestSteadyGroupSendsNoProbe(t *testing.T) {
 		before := followers[0].replica.counters.LeaderProbeCount
 		g.world.RunFor(5 * time.Second)
 		require.Equal(t, before, followers[0].replica.counters.LeaderProbeCount, "interval %s", interval)
+	}
+}
+
+// A large entry fills the links, and the leader's other frames wait behind it.
+func TestArrivingEntryIsNoSilence(t *testing.T) {
+	for _, reportsProgress := range []bool{true, false} {
+		g := newBusyGroup(t, 1)
+		leader, _ := g.getRoles()
+		before := g.countElections()
+		endTime := g.world.Now() + 400*time.Millisecond
+		g.interceptFrames(func(f *frame) simworld.Fate {
+			if f.from != leader.id {
+				return simworld.Fate{}
+			}
+			isAppend := f.message.GetType() == raftpb.MsgApp
+			return simworld.Fate{Delay: max(endTime-g.world.Now(), 0), ReportsProgress: reportsProgress && isAppend}
+		})
+		g.world.RunFor(time.Second)
+		require.Equal(t, reportsProgress, g.countElections() == before)
 	}
 }

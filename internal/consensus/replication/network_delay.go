@@ -40,7 +40,7 @@ func (m *distanceMeter) addSample(sendTime, roundTrip time.Duration, tick int64)
 	}
 	m.minimums[0] = min(m.minimums[0], roundTrip)
 	m.maxDistance = min(m.maxDistance, 2*roundTrip)
-	if m.probeTime != 0 && sendTime >= m.probeTime {
+	if m.probeTime != 0 && sendTime >= m.probeTime.Truncate(time.Millisecond) { // The encoding truncates sendTime.
 		m.probeTime = 0
 		m.maxDistance = addJitterMargin(roundTrip)
 	}
@@ -80,6 +80,12 @@ func (s *peerSet) getQuorumValue(get func(*distanceMeter) time.Duration) time.Du
 	return values[neededCount-1]
 }
 
+// hasStandingQueue reports whether even the shortest round trips of two ticks exceed what the last probe showed.
+func (s *peerSet) hasStandingQueue() bool {
+	threshold := max(addJitterMargin(s.getQuorumValue((*distanceMeter).getMaxDistance)), minNetworkDelay)
+	return s.getQuorumValue((*distanceMeter).getMinimum) >= threshold
+}
+
 // updateNetworkDelay sets core.networkDelay from the distances, and notes whether they need a probe.
 func (s *peerSet) updateNetworkDelay() {
 	var delay time.Duration
@@ -89,7 +95,7 @@ func (s *peerSet) updateNetworkDelay() {
 		maxDistance := s.getQuorumValue((*distanceMeter).getMaxDistance)
 		threshold := max(addJitterMargin(maxDistance), minNetworkDelay)
 		s.prober.isProbeDue = latest >= threshold && maxDistance < maxNetworkDelay
-		s.prober.isDrainDue = s.prober.isProbeDue && s.getQuorumValue((*distanceMeter).getMinimum) >= threshold &&
+		s.prober.isDrainDue = s.prober.isProbeDue && s.hasStandingQueue() &&
 			s.getQuorumValue((*distanceMeter).getProbeTime) == 0
 		if distance := s.getQuorumValue((*distanceMeter).getDistance); distance >= minNetworkDelay {
 			delay = min(distance, maxNetworkDelay)

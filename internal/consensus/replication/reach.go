@@ -83,7 +83,8 @@ func (m *reachMonitor) tick() {
 	hasCloserVoter := m.isLeader() && m.quorumRoundTrip >= slowRoundTrip && m.hasHealthyVoter(func(voter *peer) bool {
 		return voter.state.quorumRoundTrip != 0 && slowLinkRatio*voter.state.quorumRoundTrip < m.quorumRoundTrip
 	})
-	m.slowLinkTickCount = stepCounter(m.slowLinkTickCount, hasCloserVoter, slowLinkTicks)
+	// A queue of this leader's own entries would follow the leadership. The idle links of its followers have none.
+	m.slowLinkTickCount = stepCounter(m.slowLinkTickCount, hasCloserVoter && !m.peers.hasStandingQueue(), slowLinkTicks)
 }
 
 func (m *reachMonitor) measureLinks() {
