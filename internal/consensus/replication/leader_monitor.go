@@ -4,6 +4,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/election"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
@@ -15,11 +17,14 @@ type leaderMonitor struct {
 	*core
 	peers *peerSet
 	// sendProbe sends a query, which every release answers on its Raft executor.
-	sendProbe func(*peer)
+	sendProbe     func(*peer)
+	handleMessage func(*peer, *raftpb.Message)
 	// nextRequestTime is a time.Duration that limits the rate of requestCheck. Any goroutine may use it.
 	nextRequestTime atomic.Int64
 
 	detector election.Detector
+	// earlyPreVote has arrived since the leader's last message, so Raft has ignored it. It may be nil.
+	earlyPreVote *raftpb.Message
 	// appendProgress shows a large append message that is still arriving.
 	appendProgress transport.ProgressWatch
 	timer          platform.Timer
@@ -32,6 +37,7 @@ func (m *leaderMonitor) handleRoleChange() {
 		leaderID = 0
 	}
 	m.detector.SetLeader(m.now(), leaderID)
+	m.earlyPreVote = nil
 	m.updateTimer()
 }
 
@@ -39,6 +45,7 @@ func (m *leaderMonitor) handleRoleChange() {
 func (m *leaderMonitor) recordMessage() {
 	now := m.now()
 	m.detector.RecordMessage(now)
+	m.earlyPreVote = nil
 	// Under load the timer is left to fire early, which costs less than to replace it for each message. After a
 	// heartbeat of an idle group it is replaced, and so never fires.
 	deadline := m.detector.Deadline()
@@ -51,6 +58,9 @@ func (m *leaderMonitor) recordMessage() {
 func (m *leaderMonitor) recordFrame(f *frame) {
 	if f.from != m.raft.LeaderID {
 		m.detector.RecordFrame(m.now(), f.from)
+		if m.raft.LeaderID != 0 && f.message.GetType() == raftpb.MsgPreVote {
+			m.earlyPreVote = f.message
+		}
 		return
 	}
 	m.detector.RecordRoundTrip(f.sender.quorumRoundTrip)
@@ -92,7 +102,17 @@ func (m *leaderMonitor) checkLeader() {
 		m.counters.LeaderProbeCount++
 		m.sendProbe(leader)
 	case action == election.Suspect:
-		m.forgetLeader("it is unresponsive")
+		m.suspectLeader()
 	}
 	m.updateTimer()
+}
+
+// suspectLeader delivers earlyPreVote again, as the network might. Its sender would repeat it only after 20 ms.
+func (m *leaderMonitor) suspectLeader() {
+	request := m.earlyPreVote
+	m.forgetLeader("it is unresponsive")
+	m.processReady()
+	if candidate := m.peers.find(request.GetFrom()); candidate != nil {
+		m.handleMessage(candidate, request)
+	}
 }

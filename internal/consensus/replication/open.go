@@ -126,7 +126,9 @@ func newReplica(c *core, state wal.State, nonce uint64) *Replica {
 		core: c, peers: r.peers, network: r.network, health: r.health, writer: r.writer, reconfigurer: r.reconfigurer,
 		campaigner: r.campaigner, leader: r.leader, receiver: r.receiver, retention: r.retention, nonce: nonce,
 	}
-	r.leaderMonitor = &leaderMonitor{core: c, peers: r.peers, sendProbe: r.recoverer.sendQuery}
+	r.leaderMonitor = &leaderMonitor{
+		core: c, peers: r.peers, sendProbe: r.recoverer.sendQuery, handleMessage: r.handleMessage,
+	}
 	r.space = &spaceMonitor{
 		core: c, peers: r.peers, writer: r.writer, receiver: r.receiver, retention: r.retention, health: r.health,
 		recoverer: r.recoverer,

@@ -51,7 +51,8 @@ func (d *surgeDetector) observe(now, elapsed time.Duration, cost, capacity float
 
 // extendSurge gives a new scheduler short windows of a surge, or of an overload, that began before its term.
 func (d *surgeDetector) extendSurge(now time.Duration, capacity float64) {
-	if d.isActive || d.average >= capacity {
+	isClimbingFast := d.isClimbing(capacity) && d.average >= warmUtilization*capacity
+	if d.isActive || isClimbingFast || d.average >= capacity {
 		d.extendedUntil = now + averageDecay
 	}
 }
