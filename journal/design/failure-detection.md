@@ -25,9 +25,10 @@ All figures of this section are simulated (`HOLLOWBROOK_FULL_TESTS=1 go test ./i
 
 | Part | Without it | With it |
 | --- | --- | --- |
-| The leader's round trip adds to the timeout | A saturated link of 40 ms had a needless election, and 19,700 writes/s | Over 20,400 writes/s |
-| Refusals do not count as an answer, for a client | A target that was cut off kept refusing, and so kept its clients for 522 ms | 144 ms |
+| The leader's round trip adds to the timeout | A saturated link of 40 ms had a needless election, and 19,700 writes/s | 21,000 to 25,000 writes/s, with the fixes [below](#three-older-faults) |
+| Refusals do not count as an answer, for a client | A target that was cut off kept refusing, and so kept its clients for 522 ms | 140 ms |
 | Forwarded calls are repeated at a change of leader | They waited for the attempt timeout of 250 or 500 ms (from the code) | A paused source delays its handoff by 110 ms |
+| A pre-vote that came just before the timeout is answered at the timeout | 153 ms in the worst of 40 seeds | 140 ms |
 | A term may begin overloaded | The trigger needed 300 ms of evidence | 60 ms |
 
 **The scheduler's first windows.** A new leader first receives what clients have held back, which looks like a step. Clients now mark that backlog as counted.
@@ -35,7 +36,7 @@ Callers in front of a gateway cannot, so the scheduler also requires 1.5 times t
 figure, and it can only delay a split.
 
 **Wrong guess:** that three bins of 20 ms above the capacity would show an overload. Clients report their backlog every 20 ms, so single bins dipped, and the
-split came after up to 500 ms. Then the search for the last step left too few samples for a cut (309 ms). The newer half of the history now serves for both.
+split came after up to 500 ms. Then the search for the last step left too few samples for a cut (309 ms). The newer half of the history now shows the overload, and all but its first window gives the cut.
 
 **Wrong guess:** that twice the response time would end false alarms. Stalls of up to 400 ms that followed the leadership caused up to four elections in 20 s.
 A false alarm now counts double, for a minute. The cost is a failover of up to 520 ms during that minute.
@@ -66,3 +67,16 @@ A leader that pauses for 400 ms is now replaced, which the earlier design avoide
 
 **Found on the way.** A reply to a probe travels on another connection than the leader's requests. On a lossy link it arrived after the handover, cleared the
 sender's impairment, and the successor handed back.
+
+## Three older faults
+
+Two fault tests passed on their own seeds and failed on many others, before this work too. Any change of timing moved them. All figures are simulated.
+
+| Test | Cause | Before | After that fix |
+| --- | --- | --- | --- |
+| A sale across a broken link, with round trips of 130 ms | A target's second for its backlog counted from the split, and the handoff used it up. So it was split again at 43% of its capacity. The time now grows by twice the handoff's delay | 7 of 20 seeds failed | 1 of 20 |
+| | Only successes raised a client's in-flight limit. Once its backlog was as old as the timeout, every call left with less than a round trip to live, and none succeeded again. A call that times out in that way now raises it too | 1 of 20 | 0 of 24 |
+| Saturated links of 40 ms | The echo of a distance probe is truncated to milliseconds, so it never matched. The next heartbeat did, behind the leader's own entries, and their queue counted as distance | 17,000 to 23,800 writes/s; a handover in 12 of 12 seeds | 18,900 to 25,400; 8 of 12 |
+| | The leader handed over to a follower whose links were idle. A standing queue is now no evidence of slow links | | 24,500 to 25,400; none |
+
+**Tried:** a ping that does not wait for a round trip. It made the split 130 ms earlier, but doubled the frames of a distant caller, and 4 of 20 seeds still failed.
