@@ -8,6 +8,9 @@ import (
 // trendBinCount is the number of equal intervals whose mean loads a trend is fitted to.
 const trendBinCount = 8
 
+// minLevelCost is the work from which a loaded group's level is measured. Its counting error is a tenth.
+const minLevelCost = 100
+
 // windowSeries is consecutive windows of one group, oldest first.
 type windowSeries []loadWindow
 
@@ -170,6 +173,11 @@ func (s *Settings) computeForecast(windows windowSeries) (f forecast) {
 	}
 	f.episode = recent.findEpisode(base)
 	f.current = f.episode.getRecent(s.TrendLength / 4)
+	if f.baseline >= capacity/2 {
+		// At a low capacity, a short episode is a few operations, whose counting error would size the relief.
+		minLength := min(time.Duration(minLevelCost/capacity*float64(time.Second)), s.TrendLength/4)
+		f.current = recent.getRecent(max(f.current.getDuration(), minLength))
+	}
 	f.level = f.current.average(getLoad)
 	f.latestLoad = windows.getRecent(s.MaxExcess).average(getLoad)
 	f.throughput = f.level - f.current.average(getUnservedLoad)
