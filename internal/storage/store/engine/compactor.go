@@ -186,7 +186,8 @@ func (c *compactor) getShare() float64 {
 func (c *compactor) renewPlan() error {
 	getTime := c.engine.config.Platform.Monotonic
 	startTime := getTime()
-	if startTime < c.nextPlanTime && !c.isUrgent() && *c.policy.Load() == c.selectPolicy() {
+	policy := c.policy.Load()
+	if startTime < c.nextPlanTime && !c.isUrgent() && policy != nil && *policy == c.selectPolicy() {
 		c.isUnfinished.Store(true)
 		return nil
 	}

@@ -347,3 +347,18 @@ func TestReaderThatOpensDuringARewriteSeesTheRecords(t *testing.T) {
 	isDone.Store(true)
 	require.NoError(t, readers.Wait())
 }
+
+func TestSpaceOfManyShortDeletedSpansReturns(t *testing.T) {
+	t.Parallel()
+	const keyCount, valueSize = 4000, 10_000
+	r := newTestReplica(t, func(config *Config) { config.MemoryBudget = defaultMemoryBudget })
+	r.putInOrder(0, keyCount, newPut("", strings.Repeat("v", valueSize)))
+	r.writeCheckpoint()
+	for first := 0; first < keyCount; first += 200 {
+		r.deleteSpan(newSpan(formatOrderedKey(first), formatOrderedKey(first+80)))
+	}
+	r.writeCheckpoint()
+	_, size := r.measureTables()
+	require.Less(t, int(size), keyCount*valueSize*7/10)
+	require.Equal(t, keyCount*6/10, r.countStoredKeys())
+}

@@ -147,7 +147,7 @@ func (r diskReader) getRecord(key []byte, record *Record) error {
 		return decodeRecordValue(value, record)
 	case result == lookup.Absent:
 		return nil
-	case r.Find(key):
+	case r.Find(key, r.lookups.ListFilesWithout(key)...):
 		return decodeRecordValue(r.Value(), record)
 	default:
 		return classifyError(r.Error())

@@ -154,25 +154,32 @@ type planPolicy struct {
 
 // adjustSamples changes samples to what counts under p.
 func (p planPolicy) adjustSamples(samples []lookup.Sample, rule RemovalRule) {
-	var overwrittenSize float64
-	for index := range samples {
-		if samples[index].IsOverwritten {
-			overwrittenSize += float64(samples[index].Size)
-		}
-	}
+	var totalSize, overwrittenSize, minorExcisedSize float64
 	for index := range samples {
 		sample := &samples[index]
-		if !p.isDiskLow {
-			sample.IsOverwritten = sample.IsOverwritten && overwrittenSize >= minOverwrittenBytes
-			if canRemove(rule, sample.Key, sample.ExpiresAt) && isExpiringSoon(sample.Table, rule) {
-				sample.ExpiresAt = 0
+		totalSize += float64(sample.Size)
+		minorExcisedSize += float64(sample.MinorExcisedSize)
+		if sample.IsOverwritten {
+			overwrittenSize += float64(sample.Size)
+		}
+	}
+	// The deletions of many short spans leave much in all. A sweep over the keys leaves little, so this starts only one.
+	countsEachCut := p.isDiskLow || minorExcisedSize >= max(minGarbageShare*totalSize, minTableSize)
+	for index := range samples {
+		sample := &samples[index]
+		if countsEachCut {
+			sample.ExcisedSize += sample.MinorExcisedSize
+			sample.MinorExcisedSize = 0
+		}
+		if p.isDiskLow {
+			if sample.IsFirst { // Regions then end between tables. Otherwise each rewrite would make garbage for the next.
+				sample.Key = sample.Table.Span.Start
 			}
 			continue
 		}
-		sample.ExcisedSize += sample.MinorExcisedSize
-		sample.MinorExcisedSize = 0
-		if sample.IsFirst { // Regions then end between tables. Otherwise each rewrite would make garbage for the next.
-			sample.Key = sample.Table.Span.Start
+		sample.IsOverwritten = sample.IsOverwritten && overwrittenSize >= minOverwrittenBytes
+		if canRemove(rule, sample.Key, sample.ExpiresAt) && isExpiringSoon(sample.Table, rule) {
+			sample.ExpiresAt = 0
 		}
 	}
 }

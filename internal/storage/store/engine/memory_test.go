@@ -8,6 +8,8 @@ import (
 	"weak"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 )
 
 // The manual advises 4 GiB for a node with 60 GB, of which the store gets half.
@@ -69,4 +71,28 @@ func TestEmptyLayerShedsNoWritesAfterItsLimitHasShrunk(t *testing.T) {
 	e.layerLimit = e.cache.ActiveSize() // The lookup index has taken the memory.
 	e.maintainCache()
 	require.False(t, r.IsOverloaded())
+}
+
+func TestRecordsAndSizesAreRightWhileTheIndexExceedsItsBudget(t *testing.T) {
+	t.Parallel()
+	const keyCount = 10_000
+	r := newTestReplica(t, func(config *Config) { config.MemoryBudget = minMemoryBudget })
+	r.compactor.executor.Close() // Each of many small tables then takes memory.
+	r.putInOrder(0, keyCount, newPut("", strings.Repeat("o", 1000)))
+	for number := 0; number < keyCount; number += 100 {
+		r.commit(newPut(formatOrderedKey(number), "new"))
+	}
+	r.writeCheckpoint()
+	r.crash()
+	r.compactor.executor.Close()
+	for number := 0; number < keyCount; number += 50 {
+		require.Equal(t, number%100 == 0, r.getValue(formatOrderedKey(number)) == "new")
+		require.NotEmpty(t, r.getValue(formatOrderedKey(number+1)))
+	}
+	require.Positive(t, r.GetStats().Tables.UnloadedCount)
+	for first := 0; first < keyCount; first += 1000 {
+		size, err := r.EstimateSize(layout.Data.MapSpan(newSpan(formatOrderedKey(first+10), formatOrderedKey(first+990))))
+		require.NoError(t, err)
+		require.InEpsilon(t, 1_000_000, size, 0.1)
+	}
 }

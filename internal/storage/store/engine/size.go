@@ -55,6 +55,12 @@ func (e *Engine) EstimateMaxSize(spans ...keyspace.Span) (size uint64, err error
 }
 
 func (e *Engine) estimateDiskSize(storageSpan keyspace.Span) (uint64, error) {
+	if storageSpan.IsEmpty() {
+		return 0, nil
+	}
+	if size, isKnown := e.database.lookupIndex.EstimateSize(storageSpan); isKnown {
+		return uint64(size), nil
+	}
 	version := e.database.Acquire()
 	defer version.Release()
 	size, err := version.EstimateSize(storageSpan)

@@ -6,6 +6,8 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine/internal/cache"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine/internal/lookup"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 )
 
 // Writer changes the records, one entry at a time. An engine has one, whose user holds the mutex exclusively from an
@@ -69,15 +71,24 @@ func (w *Writer) Commit(size int, pinID PinID) {
 // Fail ends an entry that may have applied in part, and returns err. It stops the engine.
 func (w *Writer) Fail(err error) error { return w.engine.fail(err) }
 
+// maxProbeSteps is the keys that a [Probe] passes before it seeks, which reads a block of each table.
+const maxProbeSteps = 16
+
 // Probe tests which of many ascending keys have a record, during an entry. The disk rarely has keys among those of an
 // import, so one seek serves most probes. The writer must read nothing else from the disk while it is in use.
 type Probe struct {
-	writer       *Writer
+	writer *Writer
+	stored rangeReader
+	// storedKey is the position of stored, if isPositioned. It is nil at the end.
+	storedKey    []byte
 	isPositioned bool
 }
 
 // NewProbe returns a probe that has seen no key.
-func (w *Writer) NewProbe() (Probe, error) { return Probe{writer: w}, w.OpenDisk() }
+func (w *Writer) NewProbe() (Probe, error) {
+	err := w.OpenDisk()
+	return Probe{writer: w, stored: newRangeReader(w.disk, layout.AllKeys, lookup.Extent{})}, err
+}
 
 // HasRecord reports whether key, which exceeds the earlier ones, has a record, even an expired one.
 func (p *Probe) HasRecord(key Key) (bool, error) {
@@ -85,10 +96,14 @@ func (p *Probe) HasRecord(key Key) (bool, error) {
 	if p.writer.GetCached(key, &record) != Miss {
 		return record.Present, nil
 	}
-	disk := p.writer.disk
-	if !p.isPositioned || (disk.Valid() && bytes.Compare(disk.Key(), key.Bytes) < 0) {
-		disk.SeekGE(key.Bytes)
+	isBehind := func() bool { return p.storedKey != nil && bytes.Compare(p.storedKey, key.Bytes) < 0 }
+	for stepCount := 0; stepCount < maxProbeSteps && isBehind(); stepCount++ {
+		p.storedKey = p.stored.next()
+	}
+	if !p.isPositioned || isBehind() {
+		p.storedKey = p.stored.seek(key.Bytes)
 		p.isPositioned = true
 	}
-	return disk.Valid() && bytes.Equal(disk.Key(), key.Bytes), p.writer.engine.checkCorruption(classifyError(disk.Error()))
+	hasRecord := bytes.Equal(p.storedKey, key.Bytes) && !p.stored.isDeleted
+	return hasRecord, p.writer.engine.checkCorruption(classifyError(p.writer.disk.Error()))
 }

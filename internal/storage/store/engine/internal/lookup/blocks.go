@@ -144,14 +144,10 @@ func (x *blockIndex) estimateEnd(buffer, start []byte, extent Extent) []byte {
 	return append(buffer[:size], x.getSuffix(index)...)
 }
 
-// estimatePairCount returns the pairs in span, which is bounded. It counts the block of span's end only if that is
-// the last, so adjacent spans share no block.
-func (x *blockIndex) estimatePairCount(span keyspace.Span) int {
-	last := x.findBlock(span.End)
-	if last == len(x.abbreviations) {
-		last++
-	}
-	return x.pairCount * (last - x.findBlock(span.Start)) / (len(x.abbreviations) + 1)
+// estimateShare returns the part of the bytes that the blocks which overlap span have. span is bounded.
+func (x *blockIndex) estimateShare(span keyspace.Span) float64 {
+	size := x.offsets[x.findBlock(span.End)+1] - x.offsets[x.findBlock(span.Start)]
+	return float64(size) / float64(x.offsets[len(x.offsets)-1])
 }
 
 func (x *blockIndex) getSize() int {

@@ -1,5 +1,11 @@
 package lookup
 
+import (
+	"bytes"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+)
+
 // TableSizes describes the tables of the database, in bytes.
 type TableSizes struct {
 	Total, Level0 int64
@@ -22,4 +28,27 @@ func (x *Index) GetTableSizes() TableSizes {
 		return v.sizes
 	}
 	return TableSizes{}
+}
+
+// EstimateSize is [lsm.Version.EstimateSize] without a read. isKnown is false if that needs a file that is not loaded.
+func (x *Index) EstimateSize(span keyspace.Span) (size int64, isKnown bool) {
+	for _, tables := range x.version.Load().runs {
+		for _, t := range tables[tables.search(span.Start):] {
+			if bytes.Compare(t.start, span.End) >= 0 {
+				break
+			}
+			bounds := keyspace.Span{Start: t.start, End: t.end}
+			if span.Covers(bounds) {
+				size += int64(t.size)
+				continue
+			}
+			loaded := t.file.metadata.Load()
+			if loaded == nil {
+				return 0, false
+			}
+			share := loaded.blocks.estimateShare(span.Intersect(bounds))
+			size += min(int64(share*float64(t.file.source.Size)), int64(t.size))
+		}
+	}
+	return size, true
 }

@@ -94,7 +94,9 @@ func (i *Iterator) ReleasePassedTables() {
 func (i *Iterator) First() bool { return i.SeekGE(i.span.Start) }
 
 // SeekGE moves to the first key that is not below key, and reports whether there is one.
-func (i *Iterator) SeekGE(key []byte) bool {
+func (i *Iterator) SeekGE(key []byte) bool { return i.seek(key, nil) }
+
+func (i *Iterator) seek(key []byte, excludedFiles []*File) bool {
 	if bytes.Compare(key, i.span.Start) < 0 {
 		key = i.span.Start
 	}
@@ -110,7 +112,7 @@ func (i *Iterator) SeekGE(key []byte) bool {
 		c.age = age
 		c.readAheadSize = 0
 		c.reset(run, key)
-		if !i.isExhausted(c) {
+		if !i.isExhausted(c) && !slices.Contains(excludedFiles, c.tables[0].File) {
 			i.heap = append(i.heap, c)
 		}
 	}
@@ -120,13 +122,13 @@ func (i *Iterator) SeekGE(key []byte) bool {
 	return i.findPair()
 }
 
-// Find moves to key, and reports whether it has a value. It reads no table that is older than the one with key.
-// The next move must be a seek.
-func (i *Iterator) Find(key []byte) bool {
+// Find moves to key, and reports whether it has a value. It reads no table that is older than the one with key, and
+// none of excludedFiles, which must neither have nor delete key. The next move must be a seek.
+func (i *Iterator) Find(key []byte, excludedFiles ...*File) bool {
 	span := i.span
 	defer func() { i.span = span }()
 	i.span = keyspace.Span{Start: key, End: keyspace.NextKey(key)}
-	return i.First()
+	return i.seek(key, excludedFiles)
 }
 
 // Next moves to the next key, and reports whether there is one.
