@@ -2,12 +2,14 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
 func newFeedCommand() *cobra.Command {
@@ -18,21 +20,27 @@ func newFeedCommand() *cobra.Command {
 func newFeedCreateCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "create NAME --prefix PREFIX", Short: "Create a feed, unless an equal one exists", Args: cobra.ExactArgs(1),
-		Example: "  hollowbrook feed create seats --prefix seat/",
+		Example: "  hollowbrook feed create seats --prefix seat/\n" +
+			"  hollowbrook feed create orders --prefix order/ --retention 24h",
 	}
 	keys := addKeyFlags(command)
 	prefix := command.Flags().String("prefix", "", `record the keys that begin with `+"`PREFIX`"+`; "" is all keys`)
+	retention := command.Flags().Duration("retention", 0,
+		"keep the events on disk for this `duration` (default: the last 32 MiB of each group, in memory)")
 	_ = command.MarkFlagRequired("prefix") // It fails only for an unknown flag.
 	return setAdminAction(command, func(ctx context.Context, call adminCall) error {
 		decoded, err := keys.parseArguments(*prefix)
 		if err != nil {
 			return err
 		}
+		if *retention != 0 && (*retention < wire.MinFeedRetention || *retention > wire.MaxFeedRetention) {
+			return fmt.Errorf("--retention %s is outside [%s, %s]", *retention, wire.MinFeedRetention, wire.MaxFeedRetention)
+		}
 		name := call.arguments[0]
-		if err := call.client.CreateFeed(ctx, name, decoded[0], 0); err != nil {
+		if err := call.client.CreateFeed(ctx, name, decoded[0], *retention); err != nil {
 			return err
 		}
-		return call.printLine(documents.NewFeed(name, decoded[0], 0), "feed %s is recording", name)
+		return call.printLine(documents.NewFeed(name, decoded[0], *retention), "feed %s is recording", name)
 	})
 }
 

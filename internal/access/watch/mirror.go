@@ -127,6 +127,7 @@ func (m *Mirror) startSnapshot() {
 			return
 		}
 		m.cursor = snapshot.Cursor.Stamp
+		m.setClusterTime(snapshot.TimeMs)
 		m.reader = startReader(m.config, m.span, snapshot.Cursor, m)
 		m.reader.locateDeadline = 0
 		for _, record := range snapshot.Records {
@@ -144,8 +145,12 @@ func (m *Mirror) planRequest(request *pb.ReadChangesRequest) bool {
 	return true
 }
 
+func (m *Mirror) setClusterTime(timeMs int64) {
+	m.clockOffset = time.Duration(timeMs)*time.Millisecond - m.config.Platform.Monotonic()
+}
+
 func (m *Mirror) takeAnswer(response *pb.ReadChangesResponse) error {
-	m.clockOffset = time.Duration(response.GetNowMs())*time.Millisecond - m.config.Platform.Monotonic()
+	m.setClusterTime(response.GetNowMs())
 	return visitEvents(response.GetBlocks(), func(event *wire.Event) {
 		if event.Stamp > m.cursor {
 			m.config.Stamps.Observe(event.Stamp)

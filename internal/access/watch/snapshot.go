@@ -22,6 +22,8 @@ type Snapshot struct {
 	// Records are in key order.
 	Records []wire.Record
 	Cursor  Cursor
+	// TimeMs is the cluster time up to which expired records are left out, in Unix milliseconds.
+	TimeMs int64
 }
 
 // SnapshotCall takes one snapshot, in these steps:
@@ -194,5 +196,5 @@ func (c *SnapshotCall) finish(cursor Cursor) {
 	slices.SortFunc(records, func(a, b wire.Record) int { return bytes.Compare(a.Key, b.Key) })
 	done := c.done
 	c.Close()
-	done(Snapshot{Records: records, Cursor: cursor}, nil)
+	done(Snapshot{Records: records, Cursor: cursor, TimeMs: c.end.timeMs}, nil)
 }

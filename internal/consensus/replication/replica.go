@@ -90,6 +90,9 @@ func (r *Replica) TransferLeadership(replicaID uint64) {
 	r.submit(func() { r.leader.startTransfer(replicaID) })
 }
 
+// AnnounceCommits makes a leader send its commit index now, instead of with its next entry or heartbeat.
+func (r *Replica) AnnounceCommits() { r.submit(r.network.sendDeferredAppends) }
+
 // CheckLeader tells a follower that a caller has turned to it, as callers do when the leader is silent. In a quiet
 // group it then probes the leader without waiting for the next heartbeat. Repeated calls are cheap.
 func (r *Replica) CheckLeader() { r.leaderMonitor.requestCheck() }

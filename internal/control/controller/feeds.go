@@ -73,3 +73,10 @@ func selectFeed(feeds []*pb.Feed, span keyspace.Span, feedID uint64) *pb.Feed {
 		return cmp.Or(cmp.Compare(a.RetentionMs, b.RetentionMs), cmp.Compare(len(a.Prefix), len(b.Prefix)))
 	})
 }
+
+// mayRetainEvents reports whether the removal of a group without routes could lose events within a feed's retention.
+func (l *leader) mayRetainEvents(id keyspace.GroupID) bool {
+	group := l.groups.getGroup(id)
+	hasRetention := slices.ContainsFunc(l.view.Settings().GetFeeds(), func(feed *pb.Feed) bool { return feed.RetentionMs > 0 })
+	return hasRetention && (group.reportedAt <= group.drainedSince || group.report.GetRetainsEvents())
+}

@@ -48,6 +48,7 @@ func (m *maintainer) drainGroups() {
 		case m.view.HasOldCopies(id):
 		case group.drainedSince == 0:
 			group.drainedSince = m.now()
+		case m.mayRetainEvents(id):
 		case m.now()-group.drainedSince >= drainGracePeriod:
 			m.proposeOnce(proposalKey{purpose: "remove drained group", group: id},
 				planning.NewGroupStateCommand(id, pb.GroupRecord_REMOVED))

@@ -76,6 +76,7 @@ func (s *operatorService) describeGroupStatus(record *pb.GroupRecord) documents.
 		Utilization: load.Utilization, Load: load.Load, Capacity: load.Capacity, SizeBytes: load.Bytes,
 		RouteCount: s.view.CountGroupRoutes(id), Replicas: s.describeReplicas(record),
 		PlacementViolation: s.placementViolations[record.Id], WaitReason: s.nodes.findWaitReason(record),
+		RetainsEvents: s.groups.getRecentReport(id).GetRetainsEvents(),
 		LacksSettings: s.director.lacksSettings(id), NeedsRecovery: s.groups.getRecentReport(id).GetNeedsRecovery(),
 	}
 }

@@ -175,6 +175,9 @@ func (c *Client) DrainGroup(ctx context.Context, id keyspace.GroupID) error {
 		if group.RouteCount == 0 && slices.Contains(status.OldCopyGroups, id) {
 			return "", fmt.Errorf("group %d has no routes, but keeps old copies; its drain ends after %s", id, discard)
 		}
+		if group.RouteCount == 0 && group.RetainsEvents {
+			return fmt.Sprintf("group %d has no routes; it is removed once the retention of its feeds has passed", id), nil
+		}
 		pending := fmt.Sprintf("group %d is draining: %d routes remain, %d handoffs are in progress", id, group.RouteCount,
 			status.PendingHandoffs)
 		if len(status.OldCopyGroups) > 0 && status.PendingHandoffs == 0 {

@@ -242,6 +242,8 @@ type GroupStatus struct {
 	NeedsRecovery bool `json:"needs_recovery,omitempty"`
 	// LacksSettings is set until the group has reported that it applies the current [ClusterSettings].
 	LacksSettings bool `json:"lacks_settings,omitempty"`
+	// RetainsEvents is set while the retention of a feed covers keys that the group has passed on. A drain waits for that.
+	RetainsEvents bool `json:"retains_events,omitempty"`
 	// PlacementViolation says which host or zone rule the replicas break, if any.
 	PlacementViolation string `json:"placement_violation,omitempty"`
 }

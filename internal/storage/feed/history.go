@@ -84,6 +84,14 @@ func (h *History) Trim(feeds Definitions, state *ownership.State, logTime int64)
 	h.moves = kept
 }
 
+// HasRetainedRelease reports whether the retention of a feed still covers a Release at logTime.
+func (h *History) HasRetainedRelease(feeds Definitions, logTime int64) bool {
+	return slices.ContainsFunc(h.moves, func(move Move) bool {
+		retention, _ := feeds.GetRetention(move.Span)
+		return !move.IsAcquire && logTime-move.LogTime < retention.Milliseconds()
+	})
+}
+
 // listMovesAfter returns the moves whose entries follow position.
 func (h *History) listMovesAfter(position wire.Stamp) []Move {
 	return h.moves[sort.Search(len(h.moves), func(index int) bool { return h.moves[index].Stamp > position }):]

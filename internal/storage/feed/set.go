@@ -20,7 +20,10 @@ const (
 // Chunk is consecutive blocks of one feed. It is immutable.
 type Chunk struct {
 	Blocks []byte
-	// Stamp and LogTime are the group's when the chunk was sealed, and Watermark that of all its keys in the feed.
+	// Start is the Stamp of the previous chunk, or the position at which the log has begun.
+	Start wire.Stamp
+	// Stamp and LogTime are the group's when the chunk was sealed, and Watermark that of all its keys in the feed. A
+	// chunk from the disk has no LogTime.
 	Stamp, Watermark wire.Stamp
 	LogTime          int64
 }
@@ -28,15 +31,32 @@ type Chunk struct {
 // eventLog is the blocks of one feed on one replica.
 type eventLog struct {
 	Definition
-	// floor is the position from which the log has all blocks.
-	floor  wire.Stamp
-	sealed []Chunk
+	// floor is the position from which memory has all blocks. sealedStamp is the Start of the next chunk.
+	floor, sealedStamp wire.Stamp
+	sealed             []Chunk
+	// gapStamp is 0, or the stamp of the last entry with a write that has no event.
+	gapStamp wire.Stamp
 	// sealedBytes is the memory of sealed.
 	sealedBytes int
 	// open is the blocks after sealed. A view may share its complete blocks, so its memory is never reused.
 	open []byte
 	// blockStart is the offset in open of the incomplete block, if the set's activeMask has this log.
 	blockStart int
+
+	// The remaining fields need a retention. segments are the chunks from diskFloor to frozenStamp, with diskBytes. Those
+	// up to writtenStamp are durable. unfrozenBytes is the later chunks.
+	segments                             []segment
+	diskFloor, frozenStamp, writtenStamp wire.Stamp
+	diskBytes                            int64
+	unfrozenBytes                        int
+}
+
+// startAt makes l, which has no blocks in memory, continue after position.
+func (l *eventLog) startAt(position wire.Stamp) {
+	l.floor = position
+	l.sealedStamp = position
+	l.frozenStamp = position
+	l.writtenStamp = position
 }
 
 // Owner is the state machine whose writes a [Set] records.
@@ -58,9 +78,11 @@ type Set struct {
 	// activeMask has a bit for each log with an incomplete block. Those have capturedBytes together.
 	activeMask    uint32
 	capturedBytes int
+	// removedIDs are the feeds with a retention that have been removed since the last Freeze.
+	removedIDs []uint64
 }
 
-// NewSet returns a set without feeds. Its sealed chunks take about memoryBudget bytes at most.
+// NewSet returns a set without feeds. Its chunks take about memoryBudget bytes, besides those that await a checkpoint.
 func NewSet(owner Owner, memoryBudget int) *Set {
 	return &Set{owner: owner, memoryBudget: memoryBudget}
 }
@@ -74,13 +96,19 @@ func (s *Set) Configure(definitions Definitions) {
 	for index, definition := range definitions {
 		log := s.findLog(definition.ID)
 		if log == nil {
-			log = &eventLog{Definition: definition, floor: stamp}
+			log = &eventLog{Definition: definition, diskFloor: stamp}
+			log.startAt(stamp)
 		}
 		logs = append(logs, log)
 		for first := range s.candidateMasks {
 			if len(definition.Prefix) == 0 || int(definition.Prefix[0]) == first {
 				s.candidateMasks[first] |= 1 << index
 			}
+		}
+	}
+	for _, log := range s.logs {
+		if log.Retention > 0 && !slices.Contains(logs, log) {
+			s.removedIDs = append(s.removedIDs, log.ID)
 		}
 	}
 	s.logs = logs
@@ -128,6 +156,13 @@ func (s *Set) Capture(selected Selection, event *wire.Event, stamp wire.Stamp) {
 	}
 }
 
+// RecordGap makes the selected feeds refuse the positions before the owner's stamp, because they lack an event.
+func (s *Set) RecordGap(selected Selection) {
+	for mask := uint32(selected); mask != 0; mask &= mask - 1 {
+		s.logs[bits.TrailingZeros32(mask)].gapStamp, _ = s.owner.GetProgress()
+	}
+}
+
 // GetCapturedBytes returns the size of the incomplete blocks. It is equal on all replicas.
 func (s *Set) GetCapturedBytes() int { return s.capturedBytes }
 
@@ -147,21 +182,47 @@ func (s *Set) EndBlocks() {
 }
 
 func (s *Set) sealChunk(log *eventLog) {
-	chunk := Chunk{Blocks: log.open, Watermark: s.owner.GetWatermark(keyspace.PrefixSpan(log.Prefix))}
+	chunk := Chunk{Blocks: log.open, Start: log.sealedStamp}
 	chunk.Stamp, chunk.LogTime = s.owner.GetProgress()
+	chunk.Watermark = s.owner.GetWatermark(keyspace.PrefixSpan(log.Prefix))
 	log.sealed = append(log.sealed, chunk)
+	log.sealedStamp = chunk.Stamp
 	log.sealedBytes += cap(chunk.Blocks)
+	log.unfrozenBytes += len(chunk.Blocks)
 	log.open = nil
-	for log.sealedBytes > maxLogBytes && len(log.sealed) > 1 {
-		log.evictChunk()
-	}
-	for s.GetSize() > s.memoryBudget {
-		largest := slices.MaxFunc(s.logs, func(a, b *eventLog) int { return a.sealedBytes - b.sealedBytes })
-		if len(largest.sealed) == 0 || largest == log && len(log.sealed) == 1 { // No reader has seen the new chunk.
-			break
+	s.evictChunks(log)
+}
+
+// evictChunks enforces the bounds of the memory, on the largest logs first. It keeps the last chunk of latest, which no
+// reader has seen yet.
+func (s *Set) evictChunks(latest *eventLog) {
+	for {
+		var largest *eventLog
+		size := 0
+		for _, log := range s.logs {
+			size += log.sealedBytes + cap(log.open)
+			canEvict := len(log.sealed) > 1 || len(log.sealed) == 1 && log != latest
+			canEvict = canEvict && (log.Retention == 0 || log.sealed[0].Stamp <= log.writtenStamp)
+			if canEvict && (largest == nil || log.sealedBytes > largest.sealedBytes) {
+				largest = log
+			}
+		}
+		// The chunks that await a checkpoint have the budget of the write-back cache.
+		if largest == nil || size-s.getUnwrittenBytes() <= s.memoryBudget && largest.sealedBytes <= maxLogBytes {
+			return
 		}
 		largest.evictChunk()
 	}
+}
+
+// getUnwrittenBytes estimates the memory of the sealed chunks that are not durable yet.
+func (s *Set) getUnwrittenBytes() (size int) {
+	for _, log := range s.logs {
+		if log.Retention > 0 && len(log.sealed) > 0 {
+			size += log.sealedBytes * len(skipChunks(log.sealed, log.writtenStamp)) / len(log.sealed)
+		}
+	}
+	return size
 }
 
 // evictChunk drops the oldest chunk from memory.

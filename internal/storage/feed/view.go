@@ -34,21 +34,31 @@ type Bound struct {
 	Time int64
 }
 
+// ChunkReader calls visit for the stored chunks of a feed whose Stamp exceeds position, in order, until it returns false.
+// The blocks are valid during the call.
+type ChunkReader func(feedID uint64, position wire.Stamp, visit func(Chunk) bool) error
+
+// errChunkReplaced is temporary: the next view has the new floor.
+var errChunkReplaced = errors.New("a checkpoint or a snapshot has replaced the stored events during the read")
+
 // State is what a [View] needs of the state machine.
 type State struct {
 	Ownership *ownership.State
 	History   History
 	// GetBound is called only during [Set.OpenView].
-	GetBound func(span keyspace.Span) Bound
+	GetBound   func(span keyspace.Span) Bound
+	ReadChunks ChunkReader
 }
 
 // View answers one request from the state at one entry. It needs no lock.
 type View struct {
-	prefix    []byte
-	stamp     wire.Stamp
-	floor     wire.Stamp
-	ownership *ownership.State
-	history   History
+	feed  Definition
+	stamp wire.Stamp
+	// The replica has the blocks after floor. Those up to memoryFloor are only on disk.
+	floor, memoryFloor wire.Stamp
+	readChunks         ChunkReader
+	ownership          *ownership.State
+	history            History
 	// chunks has the sealed chunks after the lowest position of pieces, and open the blocks after those.
 	chunks []Chunk
 	open   []byte
@@ -64,13 +74,19 @@ func (s *Set) OpenView(id uint64, pieces []*pb.FeedPiece, state State) *View {
 		return nil
 	}
 	v := &View{
-		prefix:    log.Prefix,
-		floor:     log.floor,
-		ownership: state.Ownership,
-		history:   state.History,
-		open:      log.open,
-		pieces:    pieces,
+		feed:        log.Definition,
+		floor:       log.floor,
+		memoryFloor: log.floor,
+		readChunks:  state.ReadChunks,
+		ownership:   state.Ownership,
+		history:     state.History,
+		open:        log.open,
+		pieces:      pieces,
 	}
+	if log.Retention > 0 {
+		v.floor = min(log.floor, log.diskFloor)
+	}
+	v.floor = max(v.floor, log.gapStamp)
 	v.stamp, _ = s.owner.GetProgress()
 	lowest := v.stamp
 	for _, piece := range pieces {
@@ -97,8 +113,8 @@ func skipChunks(chunks []Chunk, position wire.Stamp) []Chunk {
 func (v *View) Read() (*pb.ReadChangesResponse, error) {
 	var parts, served []*part
 	for index, piece := range v.pieces {
-		if span := piece.GetSpan().Decode(); !keyspace.PrefixSpan(v.prefix).Covers(span) {
-			return nil, fmt.Errorf("%w: the span is %.200s, and the prefix %q", ErrOutsideFeed, span, v.prefix)
+		if span := piece.GetSpan().Decode(); !keyspace.PrefixSpan(v.feed.Prefix).Covers(span) {
+			return nil, fmt.Errorf("%w: the span is %.200s, and the prefix %q", ErrOutsideFeed, span, v.feed.Prefix)
 		}
 		parts = v.appendParts(parts, piece, v.bounds[index])
 	}
@@ -116,6 +132,7 @@ func (v *View) Read() (*pb.ReadChangesResponse, error) {
 	if err != nil {
 		return nil, err
 	}
+	response.IsTruncated = lastChunk != nil
 	for _, p := range parts {
 		if p.isServed {
 			v.advancePart(p, lastChunk)
@@ -133,19 +150,41 @@ func (v *View) copyEvents(served []*part, response *pb.ReadChangesResponse) (las
 		filter.end = max(filter.end, p.end)
 	}
 	searchedBytes := 0
-	for _, chunk := range skipChunks(v.chunks, filter.start) {
+	// copyChunk reports whether the answer may have another chunk.
+	copyChunk := func(chunk Chunk) bool {
 		response.Blocks, err = filter.appendBlocks(response.Blocks, chunk.Blocks)
 		searchedBytes += len(chunk.Blocks)
-		if err != nil || chunk.Stamp >= filter.end {
-			return nil, err
-		}
-		if len(response.Blocks) >= maxAnswerBytes || searchedBytes >= maxSearchedBytes {
-			response.IsTruncated = true
-			return &chunk, nil
+		lastChunk = &chunk
+		return err == nil && chunk.Stamp < filter.end && len(response.Blocks) < maxAnswerBytes &&
+			searchedBytes < maxSearchedBytes
+	}
+	if filter.start < v.memoryFloor {
+		diskErr := v.visitStoredChunks(filter.start, copyChunk)
+		return lastChunk, errors.Join(diskErr, err)
+	}
+	for _, chunk := range skipChunks(v.chunks, filter.start) {
+		if !copyChunk(chunk) {
+			return lastChunk, err
 		}
 	}
 	response.Blocks, err = filter.appendBlocks(response.Blocks, v.open)
 	return nil, err
+}
+
+// visitStoredChunks calls visit for at least one chunk after position. It holds no lock, so the disk may have changed.
+func (v *View) visitStoredChunks(position wire.Stamp, visit func(Chunk) bool) error {
+	end := position
+	err := v.readChunks(v.feed.ID, position, func(chunk Chunk) bool {
+		if chunk.Start > end || chunk.Stamp > v.stamp {
+			return false
+		}
+		end = chunk.Stamp
+		return visit(chunk)
+	})
+	if err == nil && end == position {
+		return errChunkReplaced
+	}
+	return err
 }
 
 // advancePart moves p past the copied blocks.

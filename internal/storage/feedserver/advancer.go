@@ -92,7 +92,10 @@ func (a *advancer) run() {
 	}
 	a.lastRunTime = a.config.Platform.Monotonic()
 	if status.IsLeader {
-		a.config.ProposeFloor(a.getFloor(goal), func() { a.executor.Submit(finish) })
+		a.config.ProposeFloor(a.getFloor(goal), func() {
+			a.config.Log.AnnounceCommits()
+			a.executor.Submit(finish)
+		})
 	} else {
 		rpc.Call(a.calls, status.LeaderAddress, api.AdvanceStamp, goal, api.MaxChangesWait,
 			func(*pb.AdvanceStampResponse, error) { finish() })

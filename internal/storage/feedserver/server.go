@@ -37,12 +37,14 @@ const (
 type Store interface {
 	ReadChanges(feedID uint64, pieces []*pb.FeedPiece) (*pb.ReadChangesResponse, error)
 	Stamp() wire.Stamp
+	GetFeedStamp() wire.Stamp
 	LogTime() int64
 }
 
 // Log is the part of [replication.Replica] that the server uses.
 type Log interface {
 	ReadBarrier(done func(term uint64, err error))
+	AnnounceCommits()
 	Now() int64
 	Status() *replication.Status
 }
@@ -63,10 +65,11 @@ type Config struct {
 
 // Server serves [api.ReadChanges] and [api.AdvanceStamp]. Its methods are safe for concurrent use.
 type Server struct {
-	config   Config
-	executor platform.Executor
-	readers  platform.Executor
-	advancer advancer
+	config    Config
+	executor  platform.Executor
+	readers   platform.Executor
+	advancer  advancer
+	announcer announcer
 	// needsNotification is set while requests wait and no pass is scheduled.
 	needsNotification atomic.Bool
 	isClosed          atomic.Bool
@@ -98,6 +101,7 @@ func Start(config Config) *Server {
 		readers:  config.Platform.NewPool("feed-read", readerCount),
 	}
 	s.advancer = advancer{Server: s, calls: rpc.NewClient(config.Platform, config.Network, s.executor)}
+	s.announcer.Server = s
 	rpc.HandleWithLogin(config.Server, api.ReadChanges, s.readers, s.readChanges)
 	rpc.Handle(config.Server, api.AdvanceStamp, s.executor, s.advancer.serveAdvance)
 	return s
@@ -132,6 +136,11 @@ func (s *Server) ObserveClusterStamp(stamp wire.Stamp) { s.advancer.clusterStamp
 
 // NotifyEntry reports that the store's state has changed. It never blocks.
 func (s *Server) NotifyEntry() {
+	s.announcer.notifyEntry()
+	s.requestPass()
+}
+
+func (s *Server) requestPass() {
 	if s.needsNotification.Load() && s.needsNotification.Swap(false) {
 		s.executor.Submit(s.schedulePass)
 	}
@@ -192,7 +201,7 @@ func (s *Server) awaitEntry(stamp wire.Stamp) {
 	}
 	s.needsNotification.Store(true)
 	if s.config.Store.Stamp() != stamp || s.isClosed.Load() {
-		s.NotifyEntry()
+		s.requestPass()
 	}
 }
 

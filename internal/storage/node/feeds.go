@@ -42,6 +42,10 @@ func (r *replica) checkFeedState() error {
 }
 
 func (r *replica) collectFeeds(out metricWriter) {
+	events := r.store.GetFeedStats()
+	const sizeHelp = "Size of the events that the replica keeps for feeds."
+	out.writeGauge("feed_bytes", sizeHelp, float64(events.MemoryBytes), "medium", "memory")
+	out.writeGauge("feed_bytes", sizeHelp, float64(events.DiskBytes), "medium", "disk")
 	stats := r.feeds.GetStats()
 	out.writeGauge("feed_waiting_readers", "Requests for the events of feeds that wait.", float64(stats.PendingCount))
 	out.writeCounter("feed_sent_bytes_total", "Size of the events that readers of feeds have received.", stats.SentBytes)

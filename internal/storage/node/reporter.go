@@ -224,6 +224,7 @@ func (p *reporter) sendReport() {
 	}
 	report.MaxLatencyNanos = r.node.metrics.maxLatency.takeNanos()
 	report.LogTimeMs = r.store.LogTime()
+	report.RetainsEvents = len(r.store.Settings().Feeds) > 0 && r.store.GetFeedStats().HasRetainedTenure
 	report.Stamp = uint64(r.store.Stamp())
 	report.SettingsRevision = r.store.Settings().Revision
 	state := r.store.Ownership()

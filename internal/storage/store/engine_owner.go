@@ -24,7 +24,12 @@ func (s engineOwner) GetRemovalRule() engine.RemovalRule {
 	return removalRule{s.state.getExpiryRule(), s.state.ownership}
 }
 
-func (s engineOwner) EncodeMetadata() []byte { return s.state.encode() }
+func (s engineOwner) EncodeMetadata() []byte {
+	if feedLogs := s.feeds.AppendDiskState(nil); len(feedLogs) > 0 {
+		return appendSection(s.state.encode(), sectionFeedLogs, feedLogs)
+	}
+	return s.state.encode()
+}
 
 func (s engineOwner) LoadMetadata(encoded []byte) (err error) {
 	loaded := newState(s.config.Group)
@@ -37,10 +42,9 @@ func (s engineOwner) LoadMetadata(encoded []byte) (err error) {
 	s.state = loaded
 	s.scans = &scancache.Cache{}
 	s.removals.reset()
-	s.resetFeeds()
 	s.transactions.Store(loaded.transactions)
 	s.publishState()
-	return nil
+	return s.loadFeeds()
 }
 
 func (s engineOwner) GetCacheSize() int { return s.scans.Size() + s.feeds.GetSize() }
@@ -52,6 +56,7 @@ func (s engineOwner) MaintainCache(budget int) {
 func (s engineOwner) ReleaseResources() {
 	s.preloader.workers.Close()
 	s.pendingCapture.Swap(nil).release()
+	s.feeds.Configure(nil)
 	s.scans = &scancache.Cache{}
 }
 

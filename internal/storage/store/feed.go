@@ -2,6 +2,8 @@ package store
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
@@ -46,10 +48,16 @@ func (s *state) getFeedBound(span keyspace.Span) feed.Bound {
 	return bound
 }
 
-// resetFeeds makes all feeds start at the current stamp. The caller holds the mutex.
-func (s *Store) resetFeeds() {
+// loadFeeds follows the load of a checkpoint, at whose stamp the feeds in memory start. The caller holds the mutex.
+func (s *Store) loadFeeds() error {
 	s.feeds = feed.NewSet(feedOwner{s}, int(s.config.MemoryBudget/feedBudgetDivisor))
 	s.feeds.Configure(s.state.settings.Feeds)
+	err := s.feeds.LoadDiskState(s.state.feedLogs)
+	s.state.feedLogs = nil
+	if err != nil {
+		return fmt.Errorf("%w: decode the logs of the feeds: %w", ErrCorrupt, err)
+	}
+	return nil
 }
 
 // captureWrite records a write of userKey in its feeds.
@@ -67,6 +75,7 @@ func (a *applier) captureWrite(userKey []byte, record *engine.Record) {
 	if !event.IsDelete {
 		event.Record = newExportedRecord(userKey, record)
 	}
+	s.feedStamp = s.stamp
 	a.store.feeds.Capture(selected, &event, s.stamp)
 }
 
@@ -124,19 +133,27 @@ func (s *state) recordMove(effect *ownership.Effect, next *ownership.State, rele
 	default:
 		return
 	}
+	if len(s.settings.Feeds) > 0 {
+		s.feedStamp = s.stamp
+	}
 	s.history.Trim(s.settings.Feeds, next, s.logTime)
 }
 
+// GetFeedStamp returns the stamp of the last entry since the start that concerns readers of feeds. It never blocks.
+func (s *Store) GetFeedStamp() wire.Stamp { return wire.Stamp(s.feedStamp.Load()) }
+
 // ReadChanges answers a request for the disjoint, ordered pieces of a feed from the applied state. It is safe for
-// concurrent use.
+// concurrent use, and may block on the disk.
 func (s *Store) ReadChanges(feedID uint64, pieces []*pb.FeedPiece) (*pb.ReadChangesResponse, error) {
 	s.mutex.RLock()
 	err := s.engine.Err()
-	isKnown := feedID <= s.state.settings.Revision
+	isRemoved := feedID <= s.state.settings.Revision &&
+		!slices.ContainsFunc(s.state.settings.Feeds, func(defined feed.Definition) bool { return defined.ID == feedID })
 	view := s.feeds.OpenView(feedID, pieces, feed.State{
-		Ownership: s.state.ownership,
-		History:   s.state.history,
-		GetBound:  s.state.getFeedBound,
+		Ownership:  s.state.ownership,
+		History:    s.state.history,
+		GetBound:   s.state.getFeedBound,
+		ReadChunks: s.visitStoredChunks,
 	})
 	s.mutex.RUnlock()
 	switch {
@@ -144,7 +161,7 @@ func (s *Store) ReadChanges(feedID uint64, pieces []*pb.FeedPiece) (*pb.ReadChan
 		return nil, err
 	case view != nil:
 		return view.Read()
-	case isKnown:
+	case isRemoved:
 		return &pb.ReadChangesResponse{ExpiryReason: "its feed was removed, or has restarted after a forced recovery"}, nil
 	default:
 		return nil, ErrUnknownFeed

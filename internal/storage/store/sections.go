@@ -28,7 +28,13 @@ const (
 	sectionAttemptHorizon // Omitted if it is empty, as it is without version.FirstAttemptTime.
 	sectionStamp          // Omitted if it is 0, as it is without version.Stamps.
 	sectionReleaseStamp   // Only in a release record. Omitted if it is 0.
-	sectionMoves          // Only in a checkpoint. Omitted if it is empty, as it is without version.Feeds.
+)
+
+// These end a checkpoint, and are omitted if they are empty, as they are without version.Feeds.
+const (
+	sectionMoves sectionTag = iota + 100
+	// sectionFeedLogs describes the stored chunks, so it differs between replicas.
+	sectionFeedLogs
 )
 
 // appendSection appends tag and body. The tags of one format ascend.

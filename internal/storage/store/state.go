@@ -205,6 +205,10 @@ type state struct {
 	// scrubCursor is the start of the last scrub round.
 	scrubCursor []byte
 	history     feed.History
+	// feedStamp is that of the last entry with an event or a move. It is not stored.
+	feedStamp wire.Stamp
+	// feedLogs is the body of [sectionFeedLogs], from a decode until the store has loaded it.
+	feedLogs []byte
 }
 
 func newState(group keyspace.GroupID) state {
@@ -284,6 +288,9 @@ func (s *state) decodeSection(tag sectionTag, body []byte) (err error) {
 			return fmt.Errorf("section %d is missing: %w", sectionSessions, wire.ErrMalformed)
 		}
 		return s.sessions.DecodeMoveState(body)
+	case sectionFeedLogs:
+		s.feedLogs = bytes.Clone(body)
+		return nil
 	case sectionMoves:
 		return s.history.Decode(body)
 	case sectionScrubCursor:

@@ -144,6 +144,7 @@ type Store struct {
 	logTime      atomic.Int64
 	sessionFloor atomic.Int64
 	stamp        atomic.Uint64
+	feedStamp    atomic.Uint64
 
 	// pendingCapture is the scrub round that awaits its digest, or nil.
 	pendingCapture atomic.Pointer[capture]
@@ -171,6 +172,7 @@ func Open(config Config) (*Store, error) {
 		MemoryBudget: config.MemoryBudget,
 		Mutex:        &s.mutex,
 		Logger:       config.Logger,
+		Blobs:        chunkSource{s},
 		OnCorruption: config.OnCorruption,
 	}, engineOwner{s})
 	if err != nil {
@@ -248,6 +250,7 @@ func (s *Store) publishState() {
 	s.settings.Store(s.state.settings)
 	s.logTime.Store(s.state.logTime)
 	s.stamp.Store(uint64(s.state.stamp))
+	s.feedStamp.Store(uint64(s.state.feedStamp))
 	s.sessionFloor.Store(s.state.sessions.Floor())
 }
 

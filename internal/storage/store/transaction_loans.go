@@ -157,6 +157,8 @@ func (t *transactionApplier) finishLoan(intent *transactions.Intent, effects *wi
 		s.revision = max(s.revision, record.Revision)
 		t.current = newStoredRecord(&record)
 		t.storeFinishedWrite(intent, &t.current, t.transaction.CommitStamp)
+	} else if found { // No key in a feed is lent, so such a feed has only just begun.
+		t.store.feeds.RecordGap(t.store.feeds.Select(intent.Key))
 	}
 }
 

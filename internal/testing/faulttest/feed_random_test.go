@@ -6,6 +6,8 @@ import (
 	"maps"
 	"testing"
 	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
 // runRandomFeedFaults runs one seed with a feed that has retention, and returns the counts of its events.
@@ -46,4 +48,11 @@ func runRandomFeedFaults(t *testing.T, seed uint64, retention time.Duration) map
 
 func TestFeedInMemoryUnderRandomFaults(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) map[string]int { return runRandomFeedFaults(t, seed, 0) })
+}
+
+// No fault may make a reader fail, whatever the age of its cursor.
+func TestDurableFeedUnderRandomFaults(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) map[string]int {
+		return runRandomFeedFaults(t, seed, wire.MaxFeedRetention)
+	})
 }

@@ -33,6 +33,9 @@ type checkpoint struct {
 	// logBytes is the size of the entries since the previous checkpoint.
 	logBytes    int
 	isLayerFull bool
+	// blobs adds blobBytes.
+	blobs     BlobChanges
+	blobBytes int
 	// pinID is not 0 if the checkpoint becomes a pin. isBlockingApply is set while a marker waits for
 	// its end. The engine's mutex guards both.
 	pinID           PinID
@@ -63,7 +66,7 @@ func (e *Engine) startDueCheckpoint() {
 
 // maintainCache enforces the cache's budget after a change. The caller holds the mutex.
 func (e *Engine) maintainCache() {
-	size := e.cache.ActiveSize()
+	size := e.getActiveSize()
 	isLogLong := float64(e.logBytes) >= e.logSizeFactor*float64(max(minCheckpointLogBytes, logSizeRatio*size))
 	hasDelayedDeletes := e.delaysDeletes.Load() && e.logBytes >= minDeleteAllowance/2
 	isReplaySlow := e.getReplayShare() >= e.logSizeFactor
@@ -71,7 +74,7 @@ func (e *Engine) maintainCache() {
 		e.startCheckpoint()
 	}
 	e.cache.Trim()
-	e.isCacheFull.Store(e.cache.ActiveSize() >= e.layerLimit)
+	e.isCacheFull.Store(e.getActiveSize() >= e.layerLimit)
 }
 
 // getReplayShare returns the reads of the entries since the last checkpoint began, relative to maxReplayReadCount. The
@@ -94,10 +97,12 @@ func (e *Engine) startCheckpoint() {
 		return // Only reads have filled the layer.
 	}
 	started := &checkpoint{
-		position: e.owner.GetPosition(), layer: layer, encodedState: e.owner.EncodeMetadata(),
+		position: e.owner.GetPosition(), layer: layer,
 		rule: e.owner.GetRemovalRule(), logBytes: logBytes,
 		isLayerFull: layer.Size() >= e.layerLimit,
 	}
+	e.freezeBlobs(started)
+	started.encodedState = e.owner.EncodeMetadata()
 	e.checkpoint = started
 	e.startWriteBack(started)
 }
@@ -154,6 +159,9 @@ func (e *Engine) finishCheckpoint(c *checkpoint) {
 	defer e.mutex.Unlock()
 	e.durablePosition.Store(&position)
 	e.cache.MarkClean(c.layer)
+	if e.config.Blobs != nil {
+		e.config.Blobs.MarkWritten()
+	}
 	e.epoch++
 	e.checkpoint = nil
 	e.resizeCache()

@@ -79,9 +79,9 @@ func (e *Engine) checkDiskSpace() {
 // layer also holds records that were only read, and the log also those that were overwritten, so the smaller
 // size counts. The caller holds the mutex.
 func (e *Engine) estimateUnwrittenBytes() int {
-	size := min(e.cache.ActiveSize(), e.logBytes)
+	size := min(e.cache.ActiveSize(), e.logBytes) + e.getUnfrozenBlobBytes()
 	if c := e.checkpoint; c != nil {
-		size += min(c.layer.Size(), c.logBytes)
+		size += min(c.layer.Size(), c.logBytes) + c.blobBytes
 	}
 	return size
 }

@@ -25,7 +25,7 @@ var (
 	ErrClosed = errors.New("store is closed")
 )
 
-// Config describes an engine. Only OnCorruption may be nil.
+// Config describes an engine. Only Blobs and OnCorruption may be nil.
 type Config struct {
 	Platform platform.Platform
 	FS       vfs.FS
@@ -36,6 +36,7 @@ type Config struct {
 	// Mutex guards the cached records and the owner's state, so that they change together.
 	Mutex  *sync.RWMutex
 	Logger *slog.Logger
+	Blobs  BlobSource
 	// OnCorruption runs once, on any goroutine, and must not block or call the engine.
 	OnCorruption func(error)
 }

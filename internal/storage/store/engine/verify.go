@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 )
 
 // VerifyKeys reads about maxBytes of the stored keys of span, only to verify the checksums of their blocks. end is the
@@ -20,6 +21,9 @@ func (e *Engine) VerifyKeys(span keyspace.Span, maxBytes int) (end []byte, readB
 			break
 		}
 		readBytes += len(disk.Key())
+		if layout.FindNamespace(disk.Key()).Contents == layout.Blobs {
+			readBytes += len(disk.Value())
+		}
 	}
 	return end, readBytes, e.checkCorruption(disk.close())
 }

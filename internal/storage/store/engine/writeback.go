@@ -33,7 +33,9 @@ type writeBack struct {
 
 // writeBackPart is the records of one span of storage keys.
 type writeBackPart struct {
-	span   keyspace.Span
+	span keyspace.Span
+	// blobs replaces span, unless it is nil.
+	blobs  []Blob
 	tables *tableWriter
 	// removedCount is the keys that expired before they were written.
 	removedCount, writtenCount uint64
@@ -49,10 +51,13 @@ func (e *Engine) startWriteBack(c *checkpoint) {
 	cuts := c.selectCuts(e.config.Platform.CoreCount(), tableSize/2)
 	bounds := slices.Concat([][]byte{layout.RecordKeys.Start}, cuts, [][]byte{layout.RecordKeys.End})
 	w.parts = make([]writeBackPart, len(cuts)+1)
+	for index := range w.parts {
+		w.parts[index].span = keyspace.Span{Start: bounds[index], End: bounds[index+1]}
+	}
+	w.addBlobParts()
 	w.remainingCount.Store(int32(len(w.parts)))
 	for index := range w.parts {
 		part := &w.parts[index]
-		part.span = keyspace.Span{Start: bounds[index], End: bounds[index+1]}
 		part.tables = e.newTableWriter(tableSize)
 		part.tables.filterPolicy.Summary = w.summary
 		e.writeBackPool.Submit(func() {
@@ -97,6 +102,10 @@ func (w *writeBack) writePart(part *writeBackPart) {
 		return
 	}
 	defer e.EndUse()
+	if part.blobs != nil {
+		w.writeBlobs(part)
+		return
+	}
 	iterator := w.layer.NewIterator(part.span)
 	nodeCount := w.layer.CountNodes(part.span)
 	tables.pacer = e.newPacer(func() float64 {
@@ -161,7 +170,7 @@ func (w *writeBack) getShare(progress float64) float64 {
 		float64(e.config.Platform.Monotonic()-w.startTime)/float64(writeBackDuration),
 		float64(e.logBytes)/float64(min(writeBackLogBytes, w.logBytes/2+minCheckpointLogBytes)),
 		e.getReplayShare(),
-		float64(e.cache.ActiveSize())/(writeBackLayerShare*float64(e.layerLimit)))
+		float64(e.getActiveSize())/(writeBackLayerShare*float64(e.layerLimit)))
 	return gain * (expectedProgress - progress)
 }
 
@@ -189,7 +198,7 @@ func (w *writeBack) ingestParts() error {
 			return err
 		}
 		metadataSpan := keyspace.Span{Start: layout.MetadataKey, End: keyspace.NextKey(layout.MetadataKey)}
-		deletedSpans := append(slices.Clone(w.layer.DeletedSpans()), metadataSpan)
+		deletedSpans := append(slices.Concat(w.layer.DeletedSpans(), w.blobs.DeletedSpans), metadataSpan)
 		if err := e.database.ingest(last.takeTables(), deletedSpans, w.summary); err != nil {
 			return err
 		}

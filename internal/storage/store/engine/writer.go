@@ -21,7 +21,7 @@ func (e *Engine) NewWriter() Writer { return Writer{Reader{engine: e, purpose: F
 // HasCapacity reports whether the cache can take an entry with changes. If not, a checkpoint is in progress.
 func (w *Writer) HasCapacity() bool {
 	e := w.engine
-	return e.checkpoint == nil || e.cache.ActiveSize() < e.layerLimit+e.layerLimit/4
+	return e.checkpoint == nil || e.getActiveSize() < e.layerLimit+e.layerLimit/4
 }
 
 // PreparePin precedes an entry whose state should become the pin id, and reports whether it can. A pin needs a

@@ -13,6 +13,7 @@ const (
 	DataPrefix        = 'd'
 	IdempotencyPrefix = 'i'
 	MetadataPrefix    = 'm'
+	FeedPrefix        = 's'
 	// ExpiryIndexPrefix begins the keys of an index that only format version 1 wrote.
 	ExpiryIndexPrefix = 'x'
 )
@@ -33,6 +34,8 @@ const (
 	Metadata
 	// Garbage is removed without being read.
 	Garbage
+	// Blobs has large values that differ between replicas. Only snapshots copy them.
+	Blobs
 )
 
 // Namespace describes the storage keys with one first byte. Exports, imports, deletions of spans, size estimates, the
@@ -54,6 +57,7 @@ var namespaces = [256]Namespace{
 		Prefix: IdempotencyPrefix, Contents: AttachedRecords, Section: pb.Section_SECTION_IDEMPOTENCY, BlockSize: 8 << 10,
 	},
 	MetadataPrefix:    {Prefix: MetadataPrefix, Contents: Metadata},
+	FeedPrefix:        {Prefix: FeedPrefix, Contents: Blobs},
 	ExpiryIndexPrefix: {Prefix: ExpiryIndexPrefix, Contents: Garbage},
 }
 

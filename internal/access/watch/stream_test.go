@@ -1,0 +1,92 @@
+package watch
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
+)
+
+// heldSource is one group with a block of 1 MiB for each stamp from 2 to lastStamp. The last block has the finish of a
+// transaction with stamp 2, whose intent holds the watermark back until then.
+type heldSource struct {
+	Source
+	executor  platform.Executor
+	lastStamp wire.Stamp
+}
+
+func (s heldSource) LocateFeed(request *pb.LocateFeedRequest, done func(*pb.LocateFeedResponse, error)) {
+	response := &pb.LocateFeedResponse{Feed: &pb.Feed{Id: 1}, Pieces: []*pb.FeedPiece{{Span: request.Span, Group: 1}}}
+	s.executor.Submit(func() { done(response, nil) })
+}
+
+func (s heldSource) ReadChanges(request *pb.ReadChangesRequest, done func(*pb.ReadChangesResponse, error)) {
+	stamp := wire.Stamp(request.Pieces[0].Position) + 1
+	if stamp > s.lastStamp {
+		return
+	}
+	piece := &pb.FeedPiece{Span: request.Pieces[0].Span, Position: uint64(stamp), Watermark: 1, Group: 1}
+	event := wire.Event{Record: wire.Record{Key: []byte("k"), Value: make([]byte, 1<<20)}, Stamp: stamp}
+	if stamp == s.lastStamp {
+		event.Stamp = 2
+		piece.Watermark = uint64(stamp)
+	}
+	blocks := event.Append(wire.BeginBlock(nil, stamp), stamp)
+	wire.EndBlock(blocks)
+	s.executor.Submit(func() { done(&pb.ReadChangesResponse{Pieces: []*pb.FeedPiece{piece}, Blocks: blocks}, nil) })
+}
+
+func TestStreamPassesAnUndecidedTransactionInBoundedMemory(t *testing.T) {
+	const lastStamp = 100
+	world := simworld.NewWorld(1)
+	process := world.NewProcess("client", transport.RoleRead)
+	executor := process.NewExecutor("watch")
+	config := &Config{
+		Platform: process,
+		Executor: executor,
+		Source:   heldSource{executor: executor, lastStamp: lastStamp},
+		Stamps:   &wire.StampTracker{},
+	}
+	stream := StartStream(config, keyspace.Span{}, Cursor{FeedID: 1, Stamp: 1})
+	var stamps []wire.Stamp
+	var handleBatch func(Batch, error)
+	handleBatch = func(batch Batch, err error) {
+		require.NoError(t, err)
+		for _, event := range batch.Events {
+			stamps = append(stamps, event.Stamp)
+		}
+		executor.Submit(func() { stream.Next(handleBatch) })
+	}
+	stream.Next(handleBatch)
+	for range 2000 {
+		world.RunFor(time.Millisecond)
+		require.LessOrEqual(t, stream.pendingBytes, maxPendingBytes+2<<20)
+	}
+	require.Len(t, stamps, lastStamp-1)
+	require.True(t, slices.IsSorted(stamps))
+	require.Equal(t, []wire.Stamp{2, 2, 3}, stamps[:3])
+	require.Equal(t, wire.Stamp(lastStamp), config.Stamps.Get())
+}
+
+func TestParseCursorRefusesAnyDamage(t *testing.T) {
+	cursor := Cursor{ClusterID: 1 << 63, FeedID: 2, Stamp: 3}
+	text := cursor.String()
+	parsed, err := ParseCursor(text)
+	require.NoError(t, err)
+	require.Equal(t, cursor, parsed)
+	require.Less(t, text, Cursor{ClusterID: 1 << 63, FeedID: 2, Stamp: 1 << 40}.String())
+	for index := range text {
+		for _, damaged := range []string{text[:index] + "v" + text[index+1:], text[index+1:] + "\n", text[:index+1] + text} {
+			_, err := ParseCursor(damaged)
+			require.True(t, err != nil || damaged == text, damaged)
+		}
+	}
+}
