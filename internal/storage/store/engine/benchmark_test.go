@@ -1,13 +1,16 @@
 package engine
 
 import (
+	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/invariants"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
 func disableInvariants(b *testing.B) {
@@ -37,4 +40,25 @@ func BenchmarkAgedReplica(b *testing.B) {
 	b.ReportMetric(float64(count), "tables")
 	b.ReportMetric(float64(size>>20), "MiB")
 	b.ReportMetric(float64(r.countWrittenBytes())/float64(size), "writes/byte")
+}
+
+// BenchmarkOpen reports the time in which a start loads the indexes of 1 GB of records of 170 bytes, from memory.
+func BenchmarkOpen(b *testing.B) {
+	const keyCount = 1_000_000
+	disableInvariants(b)
+	r := newTestReplica(b, func(config *Config) { config.MemoryBudget = defaultMemoryBudget })
+	for range keyCount / 1000 {
+		puts := make([]wire.Operation, 1000)
+		for index := range puts {
+			puts[index] = newPut(fmt.Sprintf("user/%016x%020x", rand.Uint64(), rand.Uint64()), strings.Repeat("v", 129))
+		}
+		r.commit(puts...)
+		clear(r.log[len(r.log)-1:])
+	}
+	r.writeCheckpoint()
+	_, size := r.measureTables()
+	for b.Loop() {
+		r.restartOn(r.disk)
+	}
+	b.ReportMetric(b.Elapsed().Seconds()*1000/float64(b.N)/(float64(size)/1e9), "ms/GB")
 }

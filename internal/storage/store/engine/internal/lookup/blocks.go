@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine/internal/lsm"
 )
 
 // blockIndex finds the data block of a key. Its search reads one array, unless abbreviations tie.
@@ -27,12 +28,12 @@ type blockIndex struct {
 	pairCount int
 }
 
-// newBlockIndex returns the index of the blocks at handles, which have separators.
-func newBlockIndex(separators [][]byte, handles []block.Handle, pairCount int) (*blockIndex, error) {
-	if len(separators) != len(handles) || len(handles) == 0 {
+func newBlockIndex(layout *lsm.Layout) (*blockIndex, error) {
+	handles := layout.DataBlocks
+	if len(handles) == 0 {
 		return nil, errUnsupported
 	}
-	x := &blockIndex{pairCount: pairCount, offsets: make([]uint32, len(handles)+1)}
+	x := &blockIndex{pairCount: layout.PairCount, offsets: make([]uint32, len(handles)+1)}
 	x.offsets[0] = uint32(handles[0].Offset)
 	for index, handle := range handles {
 		if handle.Offset != uint64(x.offsets[index]) {
@@ -40,16 +41,16 @@ func newBlockIndex(separators [][]byte, handles []block.Handle, pairCount int) (
 		}
 		x.offsets[index+1] = uint32(handle.Offset + handle.Length + block.TrailerLen)
 	}
-	separators = separators[:len(separators)-1]
-	if len(separators) > 0 {
-		first := separators[0]
-		x.prefix = bytes.Clone(first[:keyspace.MeasureCommonPrefix(first, separators[len(separators)-1])])
+	separatorCount := len(handles) - 1
+	if separatorCount > 0 {
+		first := layout.GetSeparator(0)
+		x.prefix = bytes.Clone(first[:keyspace.MeasureCommonPrefix(first, layout.GetSeparator(separatorCount-1))])
 	}
-	x.abbreviations = make([]uint64, len(separators))
-	suffixEnds := make([]uint32, len(separators))
+	x.abbreviations = make([]uint64, separatorCount)
+	suffixEnds := make([]uint32, separatorCount)
 	var suffixes []byte
-	for index, separator := range separators {
-		abbreviation, suffix := x.splitKey(separator)
+	for index := range separatorCount {
+		abbreviation, suffix := x.splitKey(layout.GetSeparator(index))
 		suffixes = append(suffixes, suffix...)
 		x.abbreviations[index] = abbreviation
 		suffixEnds[index] = uint32(len(suffixes))

@@ -239,6 +239,7 @@ func (f *file) readMetadata(handle vfs.File, includesFilter bool) (*metadata, er
 	if err != nil {
 		return nil, err
 	}
+	defer layout.Release()
 	filterHandle, hasFilter := layout.NamedBlocks[filterBlockName]
 	m := &metadata{deletedSpans: layout.DeletedSpans, filterHandle: filterHandle, hasForeignFilter: !hasFilter}
 	if includesFilter && hasFilter {
@@ -247,7 +248,7 @@ func (f *file) readMetadata(handle vfs.File, includesFilter bool) (*metadata, er
 			return nil, err
 		}
 	}
-	m.blocks, err = newBlockIndex(layout.Separators, layout.DataBlocks, layout.PairCount)
+	m.blocks, err = newBlockIndex(layout)
 	return m, err
 }
 
