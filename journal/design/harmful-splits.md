@@ -109,21 +109,27 @@ have split groups that only have an artificial limit.
 Recording a checkout takes 0.27 µs instead of 0.16 (`BenchmarkCheckout`, measured, three pairs), about 1% of a leader's time for it. Single-key operations
 are unchanged, except that resent ones are sampled. A window of a group with transactions has up to 24 KiB more, or about 100 KiB with the longest keys.
 
+## Prices with loans and gates
+
+Once a hot key could be the anchor in any order of keys, or be lent, and gates kept 85% of the two-phase goodput in an overload, three rules priced
+costs that were gone. All figures are simulated.
+
+| Change | Before | After |
+| --- | --- | --- |
+| The fixed anchor of an idempotent transaction is deleted. A key set says instead whether it commits on loans, and is then not blocked | Idempotent checkouts on spread seats: hundreds a second; a colocation in a full cluster kept 0.80 | Both keep over 0.95 |
+| The margin of 3 for groups that stay overloaded is deleted | Four random keys at 2.4 times a group's capacity stayed on one of eight groups | Spread; under 5% fail. Four groups still make no change |
+| Congestion without shedding sets no ceiling while a quarter of the load is divided transactions | An idle group counted as 233% loaded | No group counts as overloaded |
+
+Of seeds 2000 to 2199, only 2133 stays below 0.95: 0.92 for 0.77.
+
+- **Loans are judged by commits, not by prepares.** A prepare that asks for a loan can be refused, as for a key in a feed, and looks the same. A second hot
+  key is still not separated from its anchor for load: that costs three times the CPU, and nothing shows beforehand whether it can be lent.
+- **Wrong guess.** In seed 2133 the stocks' group finds no target, because its backlog makes each participant look congested. Admitting idle participants
+  as targets made 140 changes instead of 8, and gained nothing: they spread their prepares among each other.
+
 ## Open
 
-- Reads that need the seats spread, followed by checkouts that lock a counter, have no good placement. The coordinator would have to merge those checkouts.
-- Seed 2133 of the generator is of that kind too, and keeps 0.77 in all: a ramp is spread 200 ms before the checkouts begin. It is the only one of seeds 2000 to 2199 below 0.95.
-- Of 76 simulated shapes with one to five sales, some divided from the start, one kept only 0.80: a colocation of blocked checkouts overloaded its group. It came 40 ms after the
-  step, so its trial probably had too low a baseline. In two others the total rose, but the checkouts alone fell to 0.84 and 0.92.
+- Seed 2133: a ramp is spread 200 ms before the checkouts begin, and their two phases overload the group with all three stocks.
+- Without loans, a colocation of blocked checkouts can overload its group, and keeps 0.82.
 - A harmful move lasts as long as its import.
-- The margins forgo real gains. Transactions on four random keys, at 2.4 times a group's capacity for 8 s, of which 544,000 were scheduled (simulated, one seed):
-
-  | Groups | 4 | 6 | 8 | 12 | 16 |
-  | --- | --- | --- | --- | --- | --- |
-  | Successes with the scheduler on, thousands | 276 | 276 | 276 | 373 | 526 |
-  | Spread evenly beforehand, and paused | 219 | 349 | 544 | 544 | 544 |
-
-  One group alone serves 276. A lower margin was not tried again: it is what prevents the loss on four groups.
-- Waits for a lock count as congestion, so they lower the estimated capacity: an idle group counted as 249% loaded (simulated). The sampler cannot tell why clients
-  hold work back, and the anchor's group sees no lock at all, so a fix needs that cause in the clients' reports.
 - A read across groups arrives in parts, so divided reads are not colocated.

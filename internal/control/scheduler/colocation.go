@@ -114,6 +114,7 @@ func (r *round) findColocation(source *groupState) (planned colocation, found bo
 
 // listBlockedTransactions returns the prepares on source that exceed the rate of their key's lock, and what all groups
 // have sampled of the transactions with the same anchors. Few of those commit, so their key sets may be missing.
+// It returns nil if they commit on loans.
 func (r *round) listBlockedTransactions(source *groupState) (sets keySets) {
 	anchorRoutes := map[keyspace.RouteID]bool{}
 	prepares := source.forecast.current.listPrepares()
@@ -138,6 +139,9 @@ func (r *round) listBlockedTransactions(source *groupState) (sets keySets) {
 				sets = append(sets, set)
 			}
 		}
+	}
+	if slices.ContainsFunc(sets, func(set keySet) bool { return set.HasLoans }) {
+		return nil
 	}
 	return sets
 }

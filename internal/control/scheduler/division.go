@@ -10,8 +10,6 @@ import (
 const (
 	// overheadMargin multiplies the overhead of a division, which also costs the clients time and adds latency.
 	overheadMargin = 1.5
-	// saturatedOverheadMargin replaces it if a group would stay overloaded. Attempts that wait are aborted and repeated.
-	saturatedOverheadMargin = 3
 	// minGainShare is the least part of the moved load by which a division must lower the highest load.
 	minGainShare = 0.25
 	// minGapSampleCount is the number of key sets that a span with load would have to hold if that load were theirs.
@@ -86,17 +84,9 @@ func (p *reliefPlanner) acceptsPrice(pieces []Piece) bool {
 
 // measureGain returns the load by which pieces, with their price, lower that of the fullest group that they affect.
 func (p *reliefPlanner) measureGain(pieces []Piece, price divisionPrice) float64 {
-	highestLoad := p.predictHighestLoad(pieces, price, overheadMargin)
-	if highestLoad > p.capacity {
-		highestLoad = p.predictHighestLoad(pieces, price, saturatedOverheadMargin)
-	}
-	return p.source.load - highestLoad
-}
-
-func (p *reliefPlanner) predictHighestLoad(pieces []Piece, price divisionPrice, margin float64) float64 {
-	highestLoad := p.source.load - sumMovedLoad(pieces, p.source.id) + margin*price.overhead[p.source.id]
+	highestLoad := p.source.load - sumMovedLoad(pieces, p.source.id) + overheadMargin*price.overhead[p.source.id]
 	for _, next := range p.targets {
-		addedLoad := margin * price.overhead[next.id]
+		addedLoad := overheadMargin * price.overhead[next.id]
 		for _, piece := range pieces {
 			if piece.Group == next.id {
 				addedLoad += piece.Load
@@ -106,7 +96,7 @@ func (p *reliefPlanner) predictHighestLoad(pieces []Piece, price divisionPrice, 
 			highestLoad = max(highestLoad, p.getOccupancy(next)*p.capacity+addedLoad/next.speed)
 		}
 	}
-	return highestLoad
+	return p.source.load - highestLoad
 }
 
 func sumMovedLoad(pieces []Piece, source keyspace.GroupID) (sum float64) {

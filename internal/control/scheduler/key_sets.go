@@ -17,7 +17,7 @@ const (
 	commitRecordCost = 1.8
 	// snapshotCost is for each group of a read, which receives two requests and reads its keys twice.
 	snapshotCost = 0.7
-	// maxLockRate is the transactions per second that a prepared key admits. It stays locked for two log rounds.
+	// maxLockRate is the transactions per second that a key admits unless it is lent. It stays locked for two log rounds.
 	maxLockRate = 200
 )
 
@@ -235,7 +235,8 @@ func (p *divisionPrice) add(set keySet, groups []keyspace.GroupID, sign float64)
 		}
 	}
 	switch {
-	case set.IsReadOnly: // Its locks are shared.
+	// Their locks are shared. Whether a hot key can be lent shows only once its transactions are divided.
+	case set.IsReadOnly, set.HasLoans:
 	case set.ChecksRevisions && highestRate > 0:
 		// Scripts on a shared key commit one round at a time, and a second phase doubles the time of a round.
 		p.blockedLoad += sign * set.load * max(0.5, 1-maxLockRate/lockedRate)
@@ -247,9 +248,6 @@ func (p *divisionPrice) add(set keySet, groups []keyspace.GroupID, sign float64)
 // selectAnchorGroup returns the group whose keys a coordinator leaves unlocked: the one with the most contended key,
 // or else with the most keys.
 func (s keySet) selectAnchorGroup(groups []keyspace.GroupID) keyspace.GroupID {
-	if s.HasFixedAnchor {
-		return groups[0]
-	}
 	if highestRate := slices.Max(s.rates); highestRate > maxLockRate {
 		return groups[slices.Index(s.rates, highestRate)]
 	}

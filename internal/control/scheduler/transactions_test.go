@@ -90,8 +90,8 @@ func TestTransactionsThatCrossEveryCutAreDividedOnlyIfTheGroupsCanCarryThat(t *t
 	require.LessOrEqual(t, c.runUntilChange(time.Second), 100*time.Millisecond)
 	require.Less(t, slices.Max(c.measureLoads()), 0.25)
 
-	// With the overhead of two phases, each of these groups would stay overloaded.
-	for _, groupCount := range []int{4, 6} {
+	// With the overhead of two phases, these groups would serve little more than one.
+	for _, groupCount := range []int{3, 4} {
 		c = newCluster(t, groupCount)
 		c.traffic = []traffic{newTransactions(2.4, drawSeats(1))}
 		c.run(3 * time.Second)

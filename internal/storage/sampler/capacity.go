@@ -28,7 +28,8 @@ const (
 	boundPeriodCount = 4
 	boundLifetime    = 30 * time.Second
 	// A period is congested if more than congestedShare of its load was shed or remained unserved.
-	congestedShare = 0.05
+	congestedShare  = 0.05
+	minDividedShare = 0.25
 	// provenUtilization is the highest utilization that a group has while it serves all its load.
 	provenUtilization = 0.85
 )
@@ -37,6 +38,9 @@ const (
 type period struct {
 	offered, throughput float64
 	isCongested         bool
+	// mayWaitElsewhere is set if minDividedShare of the load was divided transactions, and little was shed. Clients hold
+	// those back for a lock or for another group too, so their congestion says nothing about this group's capacity.
+	mayWaitElsewhere bool
 }
 
 // bound is a throughput that the group has shown. The zero value is none.
@@ -124,20 +128,23 @@ func (e *capacityEstimator) updateBounds(now time.Duration) {
 	}
 	copy(e.periods[1:], e.periods[:])
 	e.periods[0] = period{
-		offered:     e.open.getOffered() / elapsed.Seconds(),
-		throughput:  min(e.open.getOffered(), e.open.getServed()) / elapsed.Seconds(),
-		isCongested: max(e.open.shed, e.open.offered-e.open.served) > congestedShare*e.open.offered,
+		offered:          e.open.getOffered() / elapsed.Seconds(),
+		throughput:       min(e.open.getOffered(), e.open.getServed()) / elapsed.Seconds(),
+		isCongested:      max(e.open.shed, e.open.offered-e.open.served) > congestedShare*e.open.offered,
+		mayWaitElsewhere: e.open.divided > minDividedShare*e.open.served && e.open.shed <= congestedShare*e.open.served,
 	}
 	e.open = counters{}
 	e.openedAt = now
 
 	congestedCount := 0
+	mayWaitElsewhere := false
 	lowest := math.Inf(1)
 	highest := 0.0
 	for _, past := range e.periods {
 		if past.isCongested {
 			congestedCount++
 		}
+		mayWaitElsewhere = mayWaitElsewhere || past.mayWaitElsewhere
 		lowest = min(lowest, past.throughput)
 		highest = max(highest, past.throughput)
 	}
@@ -147,6 +154,7 @@ func (e *capacityEstimator) updateBounds(now time.Duration) {
 	switch {
 	case congestedCount == 0:
 		e.maxUncongestedLoad = lowest
+	case mayWaitElsewhere:
 	case e.hasReachedPlateau() && now >= e.settledAt:
 		e.ceiling = bound{load: e.periods[1].throughput, expiresAt: now + boundLifetime}
 	case congestedCount == boundPeriodCount && now >= e.settledAt:

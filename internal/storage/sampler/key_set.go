@@ -34,7 +34,7 @@ type keySet struct {
 	localCost       float64
 	isPrepare       bool
 	isReadOnly      bool
-	hasFixedAnchor  bool
+	hasLoans        bool
 	checksRevisions bool
 }
 
@@ -43,14 +43,18 @@ func newKeySet(operation *wire.Operation) *keySet {
 	if operation.Opcode == wire.OpPrepare {
 		return describePrepare(operation)
 	}
-	set := keySet{
-		cost: readCost, localCost: estimateTransactionCost(operation),
-		isReadOnly: operation.Opcode == wire.OpMultiGet, hasFixedAnchor: len(operation.IdempotencyKey) > 0,
-	}
 	transaction := operation.GetTransaction()
+	set := keySet{
+		cost:       readCost,
+		localCost:  estimateTransactionCost(operation),
+		isReadOnly: operation.Opcode == wire.OpMultiGet,
+		hasLoans:   len(transaction.Loans) > 0,
+	}
 	keys := slices.AppendSeq(make([][]byte, 0, 8), wire.DecodeKeys(transaction.Participants))
 	for _, key := range keys {
-		set.cost += EstimateCost(wire.OpPut, len(key), 0)
+		if !isLent(&transaction, key) { // A lent key has its step in the commit.
+			set.cost += EstimateCost(wire.OpPut, len(key), 0)
+		}
 	}
 	var step wire.Operation
 	for transaction.NextStep(&step) {
@@ -99,7 +103,7 @@ func (k *keySet) encode(localLoad float64) *pb.KeySet {
 	return &pb.KeySet{
 		Keys: slices.AppendSeq([][]byte{[]byte(k.anchor)}, wire.DecodeKeys(k.encodedKeys)),
 		Load: float32(localLoad * k.cost / k.localCost), Cost: float32(k.cost),
-		IsReadOnly: k.isReadOnly, HasFixedAnchor: k.hasFixedAnchor, ChecksRevisions: k.checksRevisions,
+		IsReadOnly: k.isReadOnly, HasLoans: k.hasLoans, ChecksRevisions: k.checksRevisions,
 	}
 }
 

@@ -85,6 +85,7 @@ type Recorder struct {
 	offered  float64
 	shed     float64
 	overhead float64
+	divided  float64
 	sender   uint64
 }
 
@@ -112,6 +113,9 @@ func (r *Recorder) RecordMany(operation *wire.Operation, count float64) (cost fl
 	cost = EstimateOperationCost(operation)
 	if operation.Opcode.IsTransactional() {
 		r.overhead += count * (cost - measureGoodput(operation))
+		if isDivided(operation) {
+			r.divided += count * cost
+		}
 	}
 	origin := originCounted
 	if operation.Flags&wire.FlagCounted == 0 {
@@ -175,6 +179,7 @@ func (r *Recorder) Finish() {
 	s.counters.offered += r.offered
 	s.counters.shed += r.shed
 	s.counters.overhead += r.overhead
+	s.counters.divided += r.divided
 	if r.sender != 0 {
 		s.counters.frameCount++
 		s.senders.add(r.sender)

@@ -115,6 +115,8 @@ type counters struct {
 	frameCount, lookupCount, writtenCount float64
 	// overhead is the cost of the transactional operations that have arrived, less their goodput.
 	overhead float64
+	// divided is the cost of those that are prepares, or commits with participants.
+	divided float64
 }
 
 func (c *counters) add(other counters) {
@@ -124,6 +126,7 @@ func (c *counters) add(other counters) {
 	c.surcharge += other.surcharge
 	c.frameCount += other.frameCount
 	c.overhead += other.overhead
+	c.divided += other.divided
 }
 
 // getSurchargeScale returns the factor that extends the surcharge from the served reads to all offered ones.

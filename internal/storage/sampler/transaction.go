@@ -35,17 +35,9 @@ func measureGoodput(operation *wire.Operation) (goodput float64) {
 		goodput++
 	}
 	var step wire.Operation
-	isLent := func(key []byte) bool {
-		for loan := range wire.DecodeLoans(transaction.Loans) {
-			if bytes.Equal(loan.Record.Key, key) {
-				return true
-			}
-		}
-		return false
-	}
 	for transaction.NextStep(&step) {
 		switch {
-		case isLent(step.Key): // It is a participant too.
+		case isLent(&transaction, step.Key): // It is a participant too.
 		case step.Opcode.IsWrite():
 			goodput++
 		case operation.Opcode == wire.OpMultiGet && step.Condition == wire.ConditionNone: // Not a second round.
@@ -53,6 +45,21 @@ func measureGoodput(operation *wire.Operation) (goodput float64) {
 		}
 	}
 	return goodput
+}
+
+func isLent(transaction *wire.Transaction, key []byte) bool {
+	for loan := range wire.DecodeLoans(transaction.Loans) {
+		if bytes.Equal(loan.Record.Key, key) {
+			return true
+		}
+	}
+	return false
+}
+
+// isDivided reports whether operation is the prepare or the commit of a transaction in two phases.
+func isDivided(operation *wire.Operation) bool {
+	return operation.Opcode == wire.OpPrepare ||
+		operation.Opcode == wire.OpCommit && len(operation.GetTransaction().Participants) > 0
 }
 
 // describeOperation returns a sample of operation without its weight. A transaction is represented by one of its

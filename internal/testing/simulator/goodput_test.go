@@ -217,8 +217,8 @@ func TestIndependentCheckoutsAndNeighborsAreSpread(t *testing.T) {
 	}
 }
 
-// The two counters begin on different groups, where one of them admits a fortieth of the checkouts.
-func TestDividedCountersAreColocated(t *testing.T) {
+// The two counters begin on different groups, where one of them admits a fortieth of the checkouts unless it is lent.
+func TestDividedCountersAreColocatedUnlessOneIsLent(t *testing.T) {
 	t.Parallel()
 	config := newConfig(t, `{duration: 10s,
   datasets: [{name: boundary, key: "shop/{i}", count: 2, presplit: true},
@@ -226,10 +226,13 @@ func TestDividedCountersAreColocated(t *testing.T) {
     {name: stock, key: "shop/0/stock", count: 1, counter: 1}, {name: total, key: "shop/1/total", count: 1, counter: 0}],
   streams: [{name: sale, dataset: seats, operations: {checkout: 1}, block_size: 1, stock_dataset: stock,
     counter_datasets: [total], rate: [[2s, 0], [2s, 0.2]]}]}`, 2)
-	document := run(t, config)
-	require.Zero(t, countFailures(document), describeChanges(document))
-	require.LessOrEqual(t, findLastUncleanSecond(document), 2, describeChanges(document))
-	require.Contains(t, describeChanges(document), string(scheduler.ReasonColocation))
+	for _, config.HasNoLoans = range []bool{false, true} {
+		document := run(t, config)
+		changes := describeChanges(document)
+		require.Zero(t, countFailures(document), changes)
+		require.LessOrEqual(t, findLastUncleanSecond(document), 2, changes)
+		require.Equal(t, config.HasNoLoans, strings.Contains(changes, string(scheduler.ReasonColocation)), changes)
+	}
 }
 
 func TestCheckoutsOnSeatsThatReadsHaveSpreadKeepTheirGoodput(t *testing.T) {
@@ -243,9 +246,19 @@ func TestCheckoutsOnSeatsThatReadsHaveSpreadKeepTheirGoodput(t *testing.T) {
     {name: reads, dataset: seats, operations: {get: 1}, rate: [[1s, 0], [1s, 4]]}]}`, 4)
 	count := run(t, config).Streams[0].Succeeded
 	config.NoAutoSplit = true
+	require.GreaterOrEqual(t, float64(count), minGoodputRatio*float64(run(t, config).Streams[0].Succeeded))
+}
+
+// The seats of that sale are spread just before its checkouts begin, whose stocks then overload one group.
+func TestCheckoutsInTwoPhasesKeepTheGoodputOfOnePhase(t *testing.T) {
+	suite.RequireFull(t)
+	t.Parallel()
+	config := newConfig(t, generateSale(2133, 7), 7)
+	count := run(t, config).Streams[0].Succeeded
+	config.NoAutoSplit = true
 	var violation error
 	if pausedCount := run(t, config).Streams[0].Succeeded; float64(count) < minGoodputRatio*float64(pausedCount) {
 		violation = fmt.Errorf("%d checkouts succeeded, and %d with the scheduler paused", count, pausedCount)
 	}
-	knownbug.ExpectFailure(t, "spread-seats-block-later-checkouts", "with the scheduler paused", violation)
+	knownbug.ExpectFailure(t, "spread-seats-slow-later-checkouts", "with the scheduler paused", violation)
 }

@@ -11,13 +11,13 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/control/scheduler"
 	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
+	"github.com/hollowbrook/hollowbrook/internal/testing/simulator"
 )
 
-// Waits for locks lower the estimated capacity of some groups to 2% of the others'. A route that is quiet on one of
-// the others is then a load for them.
+// Waits for locks make idle groups look congested, and their reliefs exhaust the route budget.
 func TestReclaimedRouteOverloadsNoGroup(t *testing.T) {
 	t.Parallel()
-	document := run(t, newConfig(t, `{seed: 55, duration: 14s,
+	config := newConfig(t, `{seed: 55, duration: 14s,
   datasets: [{name: buyers, key: "buyer/{i:06}", count: 500000, counter: 0},
     {name: total, key: "total", count: 1, counter: 0},
     {name: seats0, key: "ev/0/seat/{n:02}/{i:07}", instances: 2, count: 500000, value_size: 200, presplit: true},
@@ -30,7 +30,9 @@ func TestReclaimedRouteOverloadsNoGroup(t *testing.T) {
     {name: sale1, dataset: seats1, block_size: 1, idempotent: true, operations: {checkout: 1}, stock_dataset: stock1,
       rate: [[3485ms, 0], [3485ms, 0.39024]]},
     {name: stock_reads, dataset: stock1, operations: {get: 1}, rate: [[3485ms, 0], [3485ms, 1]]}],
-  faults: [{at: 7s, action: transfer_leadership, target: hottest_group_leader}]}`, 8))
+  faults: [{at: 7s, action: transfer_leadership, target: hottest_group_leader}]}`, 8)
+	config.HasNoLoans = true
+	document := run(t, config)
 	changes := listChanges(document)
 	for index, change := range changes {
 		for _, earlier := range changes[:index] {
@@ -42,7 +44,7 @@ func TestReclaimedRouteOverloadsNoGroup(t *testing.T) {
 	}
 }
 
-// Half of the second sale contends for a lock. Its colocation overloads one group, where the reads then fail.
+// Without loans, half of the second sale contends for a lock. Its colocation overloads one group, where the reads fail.
 func TestColocationInAFullClusterKeepsTheGoodput(t *testing.T) {
 	t.Parallel()
 	config := newConfig(t, `{seed: 14, duration: 14s,
@@ -56,10 +58,15 @@ func TestColocationInAFullClusterKeepsTheGoodput(t *testing.T) {
       rate: [[5370ms, 0], [5370ms, 0.53659]]},
     {name: reads, dataset: seats1, block_size: 8, operations: {get_block: 1}, rate: [[5370ms, 0], [5370ms, 0.05]]}]}`,
 		2)
-	keyCount := countServedKeys(config.Scenario, run(t, config))
-	config.NoAutoSplit = true
+	measureRatio := func(config simulator.Config) float64 {
+		keyCount := countServedKeys(config.Scenario, run(t, config))
+		config.NoAutoSplit = true
+		return keyCount / countServedKeys(config.Scenario, run(t, config))
+	}
+	require.GreaterOrEqual(t, measureRatio(config), minGoodputRatio)
+	config.HasNoLoans = true
 	var violation error
-	if ratio := keyCount / countServedKeys(config.Scenario, run(t, config)); ratio < minGoodputRatio {
+	if ratio := measureRatio(config); ratio < minGoodputRatio {
 		violation = fmt.Errorf("the goodput is %.2f of that with the scheduler paused", ratio)
 	}
 	knownbug.ExpectFailure(t, "colocation-displaces-other-load", "with the scheduler paused", violation)

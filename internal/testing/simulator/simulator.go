@@ -63,6 +63,9 @@ type Config struct {
 	HandoffCost time.Duration
 	// GroupSpeeds are the factors on GroupCapacity of the first groups, which their estimates do not know.
 	GroupSpeeds []float64
+	// HasNoLoans makes divided transactions lock their hot keys in turn, and those with an idempotency key use their first
+	// key as the anchor. That is how clients of release 0.2.0 run them.
+	HasNoLoans bool
 	// NoAutoSplit pauses the scheduler.
 	NoAutoSplit bool
 	// PauseAt, unless it is 0, is the time from which the scheduler is paused.

@@ -15,13 +15,14 @@ import (
 const (
 	// batchesPerStep is the number of transactions that stand for those of one stream and step.
 	batchesPerStep = 24
-	// lockRate is the transactions per second that a prepared counter admits, if its dataset has at most
+	// lockRate is the transactions per second that a prepared counter admits without a loan, if its dataset has at most
 	// maxContendedKeyCount keys. Other keys never conflict.
 	lockRate             = 500
 	maxContendedKeyCount = 1000
-	// A two-phase commit that has waited for abortDelay costs abortFactor times as much, because attempts are aborted.
+	// A two-phase commit that has waited for abortDelay costs abortFactor times as much. The coordinators' gates keep 85%
+	// of the goodput in an overload.
 	abortDelay  = 250 * time.Millisecond
-	abortFactor = 2
+	abortFactor = 1 / 0.85
 )
 
 // transactionBatch is waiting transactions of one stream and step, which all count as having the same keys.
@@ -42,6 +43,8 @@ type transactionStep struct {
 	wire.Operation
 	isContended bool
 }
+
+func isContended(step transactionStep) bool { return step.isContended }
 
 // groupRequest is one operation of the transaction protocol.
 type groupRequest struct {
@@ -127,7 +130,10 @@ func (s *simulation) planRequests(batch *transactionBatch) {
 		}
 		return
 	}
-	anchorIndex := batch.selectAnchor(groups)
+	anchorIndex := 0
+	if !batch.IsIdempotent || !s.HasNoLoans && slices.ContainsFunc(batch.steps, isContended) {
+		anchorIndex = batch.selectAnchor(groups)
+	}
 	commit := wire.Transaction{Steps: stepsByGroup[groups[anchorIndex]]}
 	for index, prepared := range batch.steps {
 		if groups[index] == groups[anchorIndex] {
@@ -138,8 +144,14 @@ func (s *simulation) planRequests(batch *transactionBatch) {
 		addRequest(index, wire.OpPrepare,
 			wire.Transaction{ID: commit.ID, Anchor: batch.steps[anchorIndex].Key, Steps: prepared.Append(nil)})
 		addRequest(index, wire.OpFinish, wire.Transaction{ID: commit.ID})
-		if prepared.isContended {
+		switch {
+		case !prepared.isContended:
+		case s.HasNoLoans:
 			batch.lockedKeys = append(batch.lockedKeys, string(prepared.Key))
+		default:
+			loan := wire.Loan{ID: commit.ID, Record: wire.Record{Key: prepared.Key}}
+			commit.Loans = loan.Append(commit.Loans)
+			commit.Steps = prepared.Append(commit.Steps)
 		}
 	}
 	addRequest(anchorIndex, wire.OpCommit, commit)
@@ -160,9 +172,6 @@ func encodeChecks(steps []byte) (checks []byte) {
 
 // selectAnchor returns the index of the step whose group a coordinator leaves unlocked. groups holds each step's.
 func (b *transactionBatch) selectAnchor(groups []keyspace.GroupID) (anchorIndex int) {
-	if b.IsIdempotent {
-		return 0
-	}
 	scores := map[keyspace.GroupID]int{}
 	for index, group := range groups {
 		scores[group]++

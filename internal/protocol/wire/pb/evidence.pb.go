@@ -217,8 +217,8 @@ type KeySet struct {
 	Load       float32 `protobuf:"fixed32,2,opt,name=load,proto3" json:"load,omitempty"`
 	Cost       float32 `protobuf:"fixed32,3,opt,name=cost,proto3" json:"cost,omitempty"`
 	IsReadOnly bool    `protobuf:"varint,4,opt,name=is_read_only,json=isReadOnly,proto3" json:"is_read_only,omitempty"`
-	// The coordinator cannot select another anchor, because the operation has an idempotency key.
-	HasFixedAnchor bool `protobuf:"varint,5,opt,name=has_fixed_anchor,json=hasFixedAnchor,proto3" json:"has_fixed_anchor,omitempty"`
+	// The operation commits on loans of its hot keys on other groups, so no lock limits its rate.
+	HasLoans bool `protobuf:"varint,5,opt,name=has_loans,json=hasLoans,proto3" json:"has_loans,omitempty"`
 	// The operation commits only if keys have not changed since an earlier read, as a script does.
 	ChecksRevisions bool `protobuf:"varint,6,opt,name=checks_revisions,json=checksRevisions,proto3" json:"checks_revisions,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -283,9 +283,9 @@ func (x *KeySet) GetIsReadOnly() bool {
 	return false
 }
 
-func (x *KeySet) GetHasFixedAnchor() bool {
+func (x *KeySet) GetHasLoans() bool {
 	if x != nil {
-		return x.HasFixedAnchor
+		return x.HasLoans
 	}
 	return false
 }
@@ -644,14 +644,14 @@ const file_evidence_proto_rawDesc = "" +
 	"\bprepares\x18\x13 \x03(\v2\x13.hollowbrook.KeySetR\bpreparesB\n" +
 	"\n" +
 	"\b_goodputJ\x04\b\n" +
-	"\x10\vJ\x04\b\v\x10\f\"\xbb\x01\n" +
+	"\x10\vJ\x04\b\v\x10\f\"\xae\x01\n" +
 	"\x06KeySet\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x12\n" +
 	"\x04load\x18\x02 \x01(\x02R\x04load\x12\x12\n" +
 	"\x04cost\x18\x03 \x01(\x02R\x04cost\x12 \n" +
 	"\fis_read_only\x18\x04 \x01(\bR\n" +
-	"isReadOnly\x12(\n" +
-	"\x10has_fixed_anchor\x18\x05 \x01(\bR\x0ehasFixedAnchor\x12)\n" +
+	"isReadOnly\x12\x1b\n" +
+	"\thas_loans\x18\x05 \x01(\bR\bhasLoans\x12)\n" +
 	"\x10checks_revisions\x18\x06 \x01(\bR\x0fchecksRevisions\"\x8c\x01\n" +
 	"\tRouteLoad\x12\x19\n" +
 	"\broute_id\x18\x01 \x01(\x04R\arouteId\x12\x1e\n" +
