@@ -9,6 +9,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/storage/handoff"
+	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 )
 
 // startPacedMove returns a move whose sweep is far from its last keys.
@@ -131,4 +132,36 @@ func TestFetchesOfASpanStayOnOneFollower(t *testing.T) {
 	require.True(t, m.world.RunUntil(func() bool { return doneCount == 100 }, time.Second))
 	require.Zero(t, m.source.fetchCounts[0]+m.source.fetchCounts[1])
 	require.Greater(t, m.source.fetchCounts[2], 2)
+}
+
+// startColdMove returns a move whose source has read its disk during the Release.
+func startColdMove(t *testing.T) *move {
+	m := newMove(t, 1, 2048)
+	m.offerLoad(handoff.OperationCounts{Admitted: 1}, 5*time.Second)
+	for delay := range time.Duration(100) {
+		m.world.After(delay*time.Millisecond, func() { m.source.counts.DiskReads += 100 })
+	}
+	m.sendDirective()
+	m.world.RunFor(100 * time.Millisecond)
+	return m
+}
+
+func TestFetchesOfAColdSpanWaitForTheDiskOfOneFollower(t *testing.T) {
+	m := startColdMove(t)
+	home := m.source.processes[2]
+	home.SetStalled("fetch", true)
+	m.world.After(100*time.Millisecond, func() { home.SetStalled("fetch", false) })
+	m.fetch(t, formatKey(2047))
+	require.Equal(t, [3]int{0, 0, 1}, m.source.fetchCounts)
+}
+
+func TestFetchesOfAColdSpanPassAFailedFollowerAfterOneDelay(t *testing.T) {
+	for _, fail := range []func(*simworld.Process){(*simworld.Process).Pause, (*simworld.Process).Kill} {
+		m := startColdMove(t)
+		fail(m.source.processes[2])
+		_, elapsed := m.fetch(t, formatKey(2047))
+		require.Less(t, elapsed, 300*time.Millisecond)
+		_, elapsed = m.fetch(t, formatKey(2046))
+		require.Less(t, elapsed, 40*time.Millisecond)
+	}
 }

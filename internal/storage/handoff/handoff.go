@@ -84,6 +84,8 @@ type OperationCounts struct {
 	Importing uint64
 	// ImportingRoute is the route of the latest of those. It serves as a sample of their routes.
 	ImportingRoute keyspace.RouteID
+	// DiskReads is the reads of the disk that the operations have needed.
+	DiskReads uint64
 }
 
 // Chunk is the result of [Replica.Export].

@@ -12,6 +12,9 @@ import (
 // maxTimeDifference is how far the times of the two groups of a handoff may be apart.
 const maxTimeDifference = time.Minute
 
+// minColdReadCount is the disk reads during a Release from which its span counts as cold.
+const minColdReadCount = 64
+
 // failureLogInterval is the least time between two messages of [Service.logReleaseFailure].
 const failureLogInterval = 2 * time.Second
 
@@ -93,6 +96,7 @@ func (s *Service) handleRelease(request *pb.ReleaseRequest, reply func(*pb.Relea
 		earlierReply(nil, rpc.Errorf(rpc.CodeUnavailable, "a later call has taken over the release of %s", route))
 		return
 	}
+	diskReadCount := s.config.Replica.CountOperations().DiskReads
 	finish := func(releaseRecord []byte, err error) {
 		response, err := s.getReleaseOutcome(route, releaseRecord, err)
 		s.executor.Submit(func() {
@@ -101,6 +105,7 @@ func (s *Service) handleRelease(request *pb.ReleaseRequest, reply func(*pb.Relea
 			s.logReleaseFailure(route, err)
 			if response.GetReleased() {
 				response.SpanBytes = s.outgoingSpans[id].size
+				response.IsCold = s.config.Replica.CountOperations().DiskReads >= diskReadCount+minColdReadCount
 			}
 			newestReply(response, err)
 		})

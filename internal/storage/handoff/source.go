@@ -30,6 +30,10 @@ const (
 	// preferredWeight divides the expected delay of a span's preferred replica. On cold data its fetches then wait for the
 	// read-ahead of one follower, not for that of each.
 	preferredWeight = 8
+	// For warmUpDuration after the Release of a cold span, its preferred replica gets every export unless it has
+	// answered none for maxColdSilence. Another would be as slow, and would read the same tables once more.
+	warmUpDuration = time.Second
+	maxColdSilence = 250 * time.Millisecond
 )
 
 // source is the target's view of a source group.
@@ -38,6 +42,8 @@ type source struct {
 	replicas      []*sourceReplica
 	leader        *rpc.Group
 	leaderTimeout time.Duration
+	// coldTime is when the source has last released a cold span, or 0.
+	coldTime time.Duration
 }
 
 // sourceReplica predicts how long a replica takes for an export.
@@ -49,6 +55,8 @@ type sourceReplica struct {
 	pendingStarts []time.Duration
 	// refusedUntil is set if the replica is down, or has not applied the Release.
 	refusedUntil time.Duration
+	// successTime is that of the last answer without an error.
+	successTime time.Duration
 }
 
 func (r *sourceReplica) getLatency(now time.Duration) time.Duration {
@@ -71,6 +79,8 @@ func (r *sourceReplica) recordAnswer(startTime, now time.Duration, err error) {
 	r.answerTime = now
 	if err != nil {
 		r.refusedUntil = now + retryDelay
+	} else {
+		r.successTime = now
 	}
 }
 
@@ -154,13 +164,20 @@ func (s *source) findPreferredReplica(id keyspace.RouteID) *sourceReplica {
 	return followers[uint64(id)%uint64(len(followers))]
 }
 
+// isWarmingUp reports whether exports wait for preferred, however slow it is.
+func (s *source) isWarmingUp(now time.Duration, preferred *sourceReplica) bool {
+	isCold := s.coldTime > 0 && now < s.coldTime+warmUpDuration
+	return isCold && preferred != nil && now < max(s.coldTime, preferred.successTime)+maxColdSilence
+}
+
 // selectReplica returns the replica with the lowest weighted delay that is not in excluded, or nil.
 func (s *source) selectReplica(
 	now time.Duration, preferred *sourceReplica, excluded []*sourceReplica,
 ) (best *sourceReplica, delay time.Duration) {
 	leader := s.leader.Preferred()
+	isWarmingUp := s.isWarmingUp(now, preferred)
 	for _, replica := range s.replicas {
-		if replica.refusedUntil > now || slices.Contains(excluded, replica) {
+		if replica.refusedUntil > now || slices.Contains(excluded, replica) || isWarmingUp && replica != preferred {
 			continue
 		}
 		estimate := replica.estimateDelay(now)
@@ -243,7 +260,7 @@ func (c *exportCall) hedge(startTime time.Duration, attemptCount int) {
 	service := c.source.service
 	now := service.config.Platform.Monotonic()
 	replica, delay := c.source.selectReplica(now, nil, c.pending)
-	if replica != nil && now-startTime >= hedgeFactor*delay {
+	if replica != nil && now-startTime >= hedgeFactor*delay && !c.source.isWarmingUp(now, c.preferred) {
 		c.startAttempt(c.pending)
 	} else {
 		service.executor.After(minHedgeDelay/2, func() { c.hedge(startTime, attemptCount) })

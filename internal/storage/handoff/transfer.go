@@ -85,6 +85,9 @@ func (t *transfer) requestRelease(state *ownership.State, source *source) {
 		event := "handoff aborted"
 		if response.GetReleased() {
 			t.remainingBytes = int64(response.GetSpanBytes())
+			if response.GetIsCold() {
+				source.coldTime = t.service.config.Platform.Monotonic()
+			}
 			t.budgets.releases.recordAnswer(len(response.GetReleaseRecord()))
 			command.Step = &pb.OwnershipCommand_Acquire{
 				Acquire: &pb.AcquireCommand{Route: route, ReleaseRecord: response.GetReleaseRecord()},

@@ -283,10 +283,13 @@ func (r *replica) EstimateSize(span keyspace.Span) (uint64, error) {
 // CountOperations implements [handoff.Replica].
 func (r *replica) CountOperations() handoff.OperationCounts {
 	stats := r.data.GetStats()
+	diskReadCount, _ := r.store.MeasureDisk()
 	return handoff.OperationCounts{
-		Admitted:  stats.Admitted[admission.Writes] + stats.Admitted[admission.Reads],
-		Shed:      stats.Refused[wire.StatusOverloaded],
-		Importing: stats.ImportingCount, ImportingRoute: stats.ImportingRoute,
+		Admitted:       stats.Admitted[admission.Writes] + stats.Admitted[admission.Reads],
+		Shed:           stats.Refused[wire.StatusOverloaded],
+		Importing:      stats.ImportingCount,
+		ImportingRoute: stats.ImportingRoute,
+		DiskReads:      diskReadCount,
 	}
 }
 

@@ -461,7 +461,9 @@ type ReleaseResponse struct {
 	// The source's deduplication state and high-water marks, in the store's encoding.
 	ReleaseRecord []byte `protobuf:"bytes,2,opt,name=release_record,json=releaseRecord,proto3" json:"release_record,omitempty"`
 	// The estimated size of the span, or 0 if it is unknown or negligible beside target_free_bytes.
-	SpanBytes     uint64 `protobuf:"varint,3,opt,name=span_bytes,json=spanBytes,proto3" json:"span_bytes,omitempty"`
+	SpanBytes uint64 `protobuf:"varint,3,opt,name=span_bytes,json=spanBytes,proto3" json:"span_bytes,omitempty"`
+	// The source's operations have waited for its disk during the Release.
+	IsCold        bool `protobuf:"varint,4,opt,name=is_cold,json=isCold,proto3" json:"is_cold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -515,6 +517,13 @@ func (x *ReleaseResponse) GetSpanBytes() uint64 {
 		return x.SpanBytes
 	}
 	return 0
+}
+
+func (x *ReleaseResponse) GetIsCold() bool {
+	if x != nil {
+		return x.IsCold
+	}
+	return false
 }
 
 type AcquireCommand struct {
@@ -1096,12 +1105,13 @@ const file_handoff_proto_rawDesc = "" +
 	"\x05route\x18\x01 \x01(\v2\x12.hollowbrook.RouteR\x05route\x123\n" +
 	"\x06target\x18\x02 \x01(\v2\x1b.hollowbrook.GroupAddressesR\x06target\x12$\n" +
 	"\x0etarget_time_ms\x18\x03 \x01(\x03R\ftargetTimeMs\x12*\n" +
-	"\x11target_free_bytes\x18\x04 \x01(\x04R\x0ftargetFreeBytes\"s\n" +
+	"\x11target_free_bytes\x18\x04 \x01(\x04R\x0ftargetFreeBytes\"\x8c\x01\n" +
 	"\x0fReleaseResponse\x12\x1a\n" +
 	"\breleased\x18\x01 \x01(\bR\breleased\x12%\n" +
 	"\x0erelease_record\x18\x02 \x01(\fR\rreleaseRecord\x12\x1d\n" +
 	"\n" +
-	"span_bytes\x18\x03 \x01(\x04R\tspanBytes\"a\n" +
+	"span_bytes\x18\x03 \x01(\x04R\tspanBytes\x12\x17\n" +
+	"\ais_cold\x18\x04 \x01(\bR\x06isCold\"a\n" +
 	"\x0eAcquireCommand\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.hollowbrook.RouteR\x05route\x12%\n" +
 	"\x0erelease_record\x18\x02 \x01(\fR\rreleaseRecord\"\xf5\x02\n" +
