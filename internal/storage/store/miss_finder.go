@@ -1,6 +1,10 @@
 package store
 
-import "github.com/hollowbrook/hollowbrook/internal/storage/store/engine"
+import (
+	"math"
+
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine"
+)
 
 // missFinder begins a round of its loader with the records that operations will read. It skips malformed ones.
 type missFinder struct {
@@ -10,10 +14,14 @@ type missFinder struct {
 	steps      stepBuffer
 	record     engine.Record
 	requestKey []byte
+	// remainingCount is the operations that the round may still decode.
+	remainingCount int
 }
 
-// findEntryMisses returns the engine's count of discards. It looks up idempotency records only if includesIdempotency.
-func (f *missFinder) findEntryMisses(entries [][]byte, includesIdempotency bool) (discardCount uint64) {
+// findEntryMisses covers about the first maxCount operations of entries, and their idempotency records only if
+// includesIdempotency. It returns the engine's count of discards.
+func (f *missFinder) findEntryMisses(entries [][]byte, maxCount int, includesIdempotency bool) (discardCount uint64) {
+	f.remainingCount = maxCount
 	f.store.mutex.RLock()
 	defer f.store.mutex.RUnlock()
 	f.loader.Begin()
@@ -23,7 +31,7 @@ func (f *missFinder) findEntryMisses(entries [][]byte, includesIdempotency bool)
 			continue
 		}
 		version, kind, body, err := decodeEntryHeader(entry)
-		for err == nil && kind == kindOperations && len(body) > 0 {
+		for err == nil && kind == kindOperations && len(body) > 0 && f.remainingCount > 0 {
 			var batch batch
 			batch, body, err = decodeBatch(body, version)
 			f.lookUpOperations(batch.operations, includesIdempotency)
@@ -34,6 +42,7 @@ func (f *missFinder) findEntryMisses(entries [][]byte, includesIdempotency bool)
 }
 
 func (f *missFinder) findReadMisses(operations []byte) {
+	f.remainingCount = math.MaxInt
 	f.store.mutex.RLock()
 	defer f.store.mutex.RUnlock()
 	f.loader.Begin()
@@ -43,11 +52,12 @@ func (f *missFinder) findReadMisses(operations []byte) {
 
 func (f *missFinder) lookUpOperations(encoded []byte, includesIdempotency bool) {
 	records := &f.loader.Reader
-	for len(encoded) > 0 {
+	for len(encoded) > 0 && f.remainingCount > 0 {
 		operations, err := f.prefetched.decode(encoded, records)
 		if err != nil {
 			return
 		}
+		f.remainingCount -= len(operations)
 		if includesIdempotency {
 			f.prefetched.prepareBucketKeys(records)
 		}

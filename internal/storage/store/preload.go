@@ -1,6 +1,7 @@
 package store
 
 import (
+	"math"
 	"sync"
 	"sync/atomic"
 
@@ -27,6 +28,9 @@ const (
 	operationsPerDiskRead = 128
 	// maxPreloadCredit is the operations without a lookup after which preloads end.
 	maxPreloadCredit = 16 << 10
+	// Without preloads, the first operations of an entry of minSampledBytes show whether it needs one. Its reads
+	// would otherwise hold the store's mutex for tenths of a second.
+	minSampledBytes = 32 << 10
 )
 
 // preloader reads the records that log entries will need, from their append on, so that those reads overlap with each
@@ -124,7 +128,7 @@ func (p *preloader) runTask(task *preloadTask) {
 		p.mutex.Unlock()
 		finder, _ := p.finders.Get().(*missFinder)
 		defer p.finders.Put(finder)
-		task.discardCount = finder.findEntryMisses(task.entries, p.diskCredit.Load() > 0)
+		task.discardCount = finder.findEntryMisses(task.entries, math.MaxInt, p.diskCredit.Load() > 0)
 		_ = finder.loader.Preload(maxEntryPreloadBytes)
 		task.cost = finder.loader.GetRoundCost()
 		task.entries = nil
@@ -133,7 +137,7 @@ func (p *preloader) runTask(task *preloadTask) {
 
 // prepareEntry returns once the records of entry are cached, if preloads are active. It returns their cost.
 func (p *preloader) prepareEntry(entry *statemachine.Entry) (cost engine.Cost) {
-	if !p.isActive() {
+	if !p.isActive() && (len(entry.Data) < minSampledBytes || !p.isSampleCold(entry.Data)) {
 		return cost
 	}
 	p.mutex.Lock()
@@ -154,6 +158,15 @@ func (p *preloader) prepareEntry(entry *statemachine.Entry) (cost engine.Cost) {
 	p.runTask(task)
 	cost.Add(task.cost)
 	return cost
+}
+
+// isSampleCold preloads the first operations of entry, and reports whether many of them have searched a block.
+func (p *preloader) isSampleCold(entry []byte) bool {
+	finder, _ := p.finders.Get().(*missFinder)
+	defer p.finders.Put(finder)
+	finder.findEntryMisses([][]byte{entry}, prefetchCount, false)
+	_ = finder.loader.Preload(maxEntryPreloadBytes)
+	return finder.loader.GetRoundCost().SearchCount >= prefetchCount/4
 }
 
 // finishEntry follows the application of the entry with index, whose operationCount operations have had cost.

@@ -75,6 +75,19 @@ func TestEntryWithAStampFloorIsPreloaded(t *testing.T) {
 	require.EqualValues(t, 1, r.countSearches())
 }
 
+func TestFirstLargeColdEntryIsPreloaded(t *testing.T) {
+	r := newColdReplica(t)
+	r.preloader.searchCredit.Store(0)
+	var puts []wire.Operation
+	for index := range 1000 {
+		puts = append(puts, newInsert(fmt.Sprintf("key%05d", index), strings.Repeat("v", minSampledBytes/1000)))
+	}
+	r.preloader.prepareEntry(new(r.newEntry(r.encodeNew(puts[:100]...))))
+	require.Zero(t, r.countSearches(), "a small entry")
+	r.preloader.prepareEntry(new(r.newEntry(r.encodeNew(puts...))))
+	require.EqualValues(t, len(puts), r.countSearches())
+}
+
 func TestPreloadedReadsSearchNoBlock(t *testing.T) {
 	r := newColdReplica(t)
 	reads := []wire.Operation{newGet("key00007"), newMultiGet("key00300", "key00900"), newScan(newSpan("a", "b"), 1)}
