@@ -233,6 +233,7 @@ func runCommand(c *connection, arguments [][]byte) {
 	c.isPreparingScripts = c.library.loadsScriptsFirst && string(arguments[0]) == "SCRIPT"
 	c.storeScriptSource(arguments, c.multi.isOpen)
 	entry := findCommand(arguments[0])
+	c.calls.countCall(entry)
 	if entry != nil && (entry.role == transport.RoleWrite || c.multi.isOpen) && c.role >= transport.RoleWrite {
 		c.hasPipelineWrite = true
 		c.resend.recordWrite()

@@ -61,6 +61,7 @@ type connection struct {
 	writer   replyWriter
 	drain    drain
 	resend   resendGuard
+	calls    callCounter
 
 	// login is nil, and role 0, until the client has authenticated. setLogin changes both.
 	login               *users.Login
@@ -84,7 +85,9 @@ type connection struct {
 func newConnection(s *Server, socket net.Conn, slot *connlimit.Slot, id int64) *connection {
 	backendIndex := id % int64(len(s.backends))
 	engine := s.backends[backendIndex].Engine
-	raw := &rawSocket{Conn: socket, clock: s.platform}
+	stats := &s.stats[id%statsShardCount]
+	stats.connectionCount.Add(1)
+	raw := &rawSocket{Conn: socket, clock: s.platform, stats: stats}
 	c := &connection{
 		server:       s,
 		engine:       engine,
@@ -102,6 +105,7 @@ func newConnection(s *Server, socket net.Conn, slot *connlimit.Slot, id int64) *
 	c.library.clientProfile = unknownClient
 	c.arrivals.client = &c.library.clientProfile
 	c.pipeline.initialize(c)
+	c.calls.stats = stats
 	c.output.metrics = s.metrics
 	c.writer = replyWriter{server: s, connection: c}
 	c.drain = drain{server: s, connection: c}
@@ -136,6 +140,7 @@ func (c *connection) serve() {
 		c.pipeline.collectEarlyReplies()
 		c.backlog.checkBacklog()
 		c.resend.checkPipelineEnd()
+		c.output.flushLookups(c.calls.stats)
 		c.writer.writeBetweenReads()
 		c.resend.recordReplies()
 		c.permitEviction()
@@ -208,6 +213,7 @@ func (c *connection) runCommands() {
 			c.pipeline.runBatch()
 		}
 	}
+	c.calls.flushCalls()
 	c.server.metrics.commands.Add(float64(commandCount))
 }
 

@@ -2,47 +2,13 @@ package gateway
 
 import (
 	"bytes"
-	"fmt"
 	"maps"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/resp"
-	"github.com/hollowbrook/hollowbrook/internal/access/script"
-	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 )
-
-func runInfo(c *scope, arguments [][]byte) {
-	// Tools take a reply without a line for db0, or with a count of 0, for an empty database.
-	if slices.ContainsFunc(arguments[1:], func(word []byte) bool { return getName(word) == "keyspace" }) {
-		c.replyError("ERR INFO keyspace is not supported, because the cluster does not count its keys: use SCAN")
-		return
-	}
-	s := c.server
-	sections := [][2]string{
-		{"Server",
-			fmt.Sprintf(
-				"redis_version:%s server_name:hollowbrook hollowbrook_version:%s redis_mode:standalone uptime_in_seconds:%.0f",
-				script.CompatibleVersion, version.Number, s.platform.Monotonic().Seconds())},
-		{"Clients", fmt.Sprintf("connected_clients:%d maxclients:%d", s.getConnectionCount(), s.config.MaxConnections)},
-		{"Memory", "maxmemory:0 maxmemory_policy:noeviction"},
-		{"Persistence", "loading:0"},
-		{"Replication", "role:master"},
-		{"Cluster", "cluster_enabled:0"},
-		{"Keyspace", "db0:keys=unknown,expires=unknown"},
-	}
-	var selected []string
-	for _, section := range sections {
-		names := []string{strings.ToLower(section[0]), "all", "default", "everything"}
-		if len(arguments) == 1 ||
-			slices.ContainsFunc(arguments[1:], func(word []byte) bool { return slices.Contains(names, getName(word)) }) {
-			selected = append(selected, "# "+section[0]+"\r\n"+strings.ReplaceAll(section[1], " ", "\r\n")+"\r\n")
-		}
-	}
-	c.reply().WriteText(strings.Join(selected, "\r\n"))
-}
 
 func runConfig(c *scope, arguments [][]byte) {
 	config := &c.server.config

@@ -5,7 +5,10 @@ import "github.com/hollowbrook/hollowbrook/internal/access/resp"
 // output is the replies that are ready to be written: first the chunks, then the writer's buffer.
 type output struct {
 	resp.Writer
-	chunks [][]byte
+	// hitCount and missCount are the replies with and without a value that flushLookups has not taken yet.
+	hitCount  uint64
+	missCount uint64
+	chunks    [][]byte
 	// chunkBytes is the memory of the chunks, without the values that a batch still holds.
 	chunkBytes int
 	keyCounter keyCounter

@@ -61,8 +61,10 @@ func replyValue(o *output, s *batchOperation) {
 	case s.err != nil:
 		o.writeFailure(s.err)
 	case !s.result.Found:
+		o.missCount++
 		o.WriteNull()
 	default:
+		o.hitCount++
 		o.writeValue(s.result.Value)
 	}
 }

@@ -121,6 +121,7 @@ type Server struct {
 	budget     *budget.Budget
 	cursors    cursorTable
 	metrics    *metrics
+	stats      [statsShardCount]infoStats
 	stageTimes stages.Recorder
 	relay      *relay.Server
 	// relayListener is nil without Config.RelayAddress.
@@ -188,6 +189,9 @@ func Start(config Config) (*Server, error) {
 	s.budget = budget.New(budgetBytes, s.getExternalBytes)
 	s.scripts = s.newScriptPool(2 * s.platform.CoreCount())
 	s.readerScripts = s.newScriptPool(max(s.platform.CoreCount()/2, 2))
+	for index := range s.stats {
+		s.stats[index].initialize()
+	}
 	s.passwordRefusals.Interval = refusalLogInterval
 	s.commandRefusals.Interval = refusalLogInterval
 	s.slowPipelines = newSlowPipelines(s)

@@ -17,6 +17,7 @@ import (
 type rawSocket struct {
 	net.Conn
 	clock platform.Platform
+	stats *infoStats
 	// While isNonblocking is set, Read ignores the deadline, and returns os.ErrDeadlineExceeded instead of waiting.
 	isNonblocking bool
 	// readTime is the monotonic time at which Read last returned data, or 0.
@@ -38,12 +39,14 @@ func (s *rawSocket) Read(buffer []byte) (size int, err error) {
 		s.readTime = s.clock.Monotonic()
 		s.sharedReadTime.Store(int64(s.readTime))
 		s.receivedBytes += size
+		s.stats.inputBytes.Add(uint64(size))
 	}
 	return size, err
 }
 
 func (s *rawSocket) Write(buffer []byte) (size int, err error) {
 	size, err = s.Conn.Write(buffer)
+	s.stats.outputBytes.Add(uint64(size))
 	if err == nil {
 		s.writeEndTime.Store(int64(s.clock.Monotonic()))
 	}
