@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
@@ -31,10 +32,13 @@ func (s *operatorService) planUserChange(change *pb.UserChange) (*pb.CatalogComm
 	if _, err := s.view.PreviewUserChange(change); err != nil {
 		return nil, err
 	}
+	if s.nodes.isAwaitingHeartbeats() { // The checks below need every node's report.
+		return nil, rpc.Errorf(rpc.CodeUnavailable, "its certificate or its users are unknown")
+	}
 	var holders []string
 	for server, report := range s.users.listReports(s.now()) {
 		if report.GetVersion() > s.view.Users().GetVersion() && !server.isGateway {
-			return nil, catalog.Errorf(catalog.ErrStaleTerm, "node %s has newer users than the catalog", server.name)
+			return nil, rpc.Errorf(rpc.CodeUnavailable, "node %s has newer users than the catalog", server.name)
 		}
 		if change.Action == pb.UserChange_REVOKE_CERTIFICATE && report.GetSerial() == change.Serial {
 			holders = append(holders, server.name)

@@ -280,6 +280,7 @@ func (d *Directory) closeWindow(now time.Duration) {
 	for _, name := range slices.Sorted(maps.Keys(d.accounts)) {
 		shared := d.accounts[name]
 		if shared.connectionCount == 0 && shared.admittedCount+shared.throttledCount+shared.deniedCount == 0 {
+			shared.limiter.setShareRatio(1) // No directive would update it.
 			continue
 		}
 		d.loads = append(d.loads, &pb.UserLoad{
