@@ -149,11 +149,23 @@ func (c *scope) replyDenial(name, message string) {
 
 // setLogin replaces the connection's login. It is nil until the client has authenticated.
 func (c *connection) setLogin(login *users.Login) {
+	if c.role != 0 {
+		c.pipeline.finishBatches() // The earlier commands run with the earlier grant.
+	}
 	c.login.Release()
 	c.login = login
 	c.role = 0
-	if login != nil {
-		c.role = login.Role
+	if login == nil {
+		return
+	}
+	c.role = login.Role
+	if login.CanWrite() {
+		c.caller = c.engine.NewCaller(nil)
+	} else {
+		c.caller = c.engine.NewReadRoleCaller()
+	}
+	if c.hasDeparted.Load() {
+		c.caller.MarkDeparted()
 	}
 }
 
@@ -166,9 +178,6 @@ func (c *connection) authenticate(username string, password []byte) bool {
 	}
 	switch {
 	case err == nil:
-		if c.role != 0 && (login.Name != c.login.Name || login.Role != c.role) {
-			c.pipeline.runBatch() // The earlier commands run with the earlier grant.
-		}
 		c.setLogin(login)
 	case errors.Is(err, transport.ErrTooManyConnections):
 		c.replyError("ERR max number of clients reached for user " + username)

@@ -250,7 +250,7 @@ func (b *batch) submitChain(first int, deadline time.Duration, refusal error, to
 	nextToken = token + len(c.pipeline.chain)
 	b.pendingCount.Add(int32(len(c.pipeline.chain)))
 	submit := func() error {
-		return c.getCaller(c.role).SubmitChain(c.pipeline.chain, deadline, b.callback, uint64(token))
+		return c.caller.SubmitChain(c.pipeline.chain, deadline, b.callback, uint64(token))
 	}
 	if refusal != nil {
 		for ; token < nextToken; token++ {

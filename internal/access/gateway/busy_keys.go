@@ -167,7 +167,7 @@ func (p *pipeline) repeatEarly(keyHash uint64) {
 		b.storeOperationResult(s, result, err)
 	}
 	deadline := c.backlog.getRepeatDeadline(busy.repeatTime, s.remainingTimeout)
-	if c.getCaller(c.role).Submit(&s.request, deadline, storeResult, 0) != nil {
+	if c.caller.Submit(&s.request, deadline, storeResult, 0) != nil {
 		s.deferredSize.Store(int32(size))
 		b.releaseValueBytes(size)
 		b.pendingCount.Add(-1)

@@ -36,9 +36,8 @@ const (
 type connection struct {
 	server *Server
 	engine *dispatch.Engine
+	// caller belongs to the current login.
 	caller *dispatch.Caller
-	// readerCaller replaces caller for the read role; see getCaller.
-	readerCaller *dispatch.Caller
 	// coordinator runs transactions on engine.
 	coordinator *coordinator.Coordinator
 	// socket is rawSocket, or TLS on top of it.
@@ -89,17 +88,15 @@ func newConnection(s *Server, socket net.Conn, slot *connlimit.Slot, id int64) *
 	stats.connectionCount.Add(1)
 	raw := &rawSocket{Conn: socket, clock: s.platform, stats: stats}
 	c := &connection{
-		server:       s,
-		engine:       engine,
-		caller:       engine.NewCaller(nil),
-		readerCaller: engine.NewReadRoleCaller(),
-		coordinator:  s.coordinators[backendIndex],
-		socket:       raw,
-		rawSocket:    raw,
-		id:           id,
-		slot:         slot,
+		server:      s,
+		engine:      engine,
+		caller:      engine.NewCaller(nil),
+		coordinator: s.coordinators[backendIndex],
+		socket:      raw,
+		rawSocket:   raw,
+		id:          id,
+		slot:        slot,
 	}
-	c.setLogin(users.GetRoleLogin(transport.RoleAdmin))
 	c.input = input{server: s, connection: c, buffer: make([]byte, 0, initialInputSize)}
 	c.backlog = backlog{server: s, connection: c, isCaughtUp: true}
 	c.library.clientProfile = unknownClient
@@ -116,15 +113,10 @@ func newConnection(s *Server, socket net.Conn, slot *connlimit.Slot, id int64) *
 		c.socket = tls.Server(raw, s.tlsConfig)
 		requireAuthentication(c)
 		_ = socket.SetWriteDeadline(c.authenticationLimit) // It bounds the handshake.
+	} else {
+		c.setLogin(users.GetRoleLogin(transport.RoleAdmin))
 	}
 	return c
-}
-
-func (c *connection) getCaller(role transport.Role) *dispatch.Caller {
-	if role < transport.RoleWrite {
-		return c.readerCaller
-	}
-	return c.caller
 }
 
 func (c *connection) serve() {

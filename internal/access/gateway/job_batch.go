@@ -152,7 +152,7 @@ func (b *batch) findRootJob(index int) int {
 func (b *batch) submitJobs() {
 	c := b.connection
 	role := b.jobs[0].login.Role
-	store := clusterStore{connection: c, caller: c.getCaller(role)}
+	store := clusterStore{connection: c, caller: c.caller}
 	startLimit := c.server.getStartLimit(b.deadline)
 	// Postponed jobs wait for the other requests of b, which may be stalled. A batch with a script has only one.
 	canRenewDeadline := b.hasScript && !c.backlog.isShortPipeline

@@ -9,7 +9,7 @@ import (
 
 func (c *connection) newBulkRequest(deadline time.Duration) coordinator.BulkRequest {
 	return coordinator.BulkRequest{
-		Sender:      c.getCaller(c.role),
+		Sender:      c.caller,
 		Deadline:    deadline,
 		MaxDeadline: c.backlog.getMaxDeadline(),
 	}

@@ -58,7 +58,7 @@ func (b *batch) refuseOperation(token int, deadline time.Duration, refusal error
 		lookup := s.request
 		lookup.SetAttemptAge(wire.MaxAttemptAge) // It exceeds every retention, so no group applies the write.
 		lookupDeadline, hasTime := c.getLookupDeadline(deadline)
-		if hasTime && c.getCaller(c.role).Submit(&lookup, lookupDeadline, b.callback, uint64(token)) == nil {
+		if hasTime && c.caller.Submit(&lookup, lookupDeadline, b.callback, uint64(token)) == nil {
 			return
 		}
 	}

@@ -194,10 +194,10 @@ func (b *batch) submitTransaction(deadline time.Duration, isExpired bool) {
 		for index := range b.operations {
 			b.operations[index].lookupRefusal = refusal
 		}
-		refusal = c.coordinator.SubmitAs(c.getCaller(c.role), &request, deadline, b.storeOutcome, 0)
+		refusal = c.coordinator.SubmitAs(c.caller, &request, deadline, b.storeOutcome, 0)
 	} else if refusal == nil {
 		refusal = c.pipeline.submitWithBackpressure(deadline, func() error {
-			return c.coordinator.SubmitAs(c.getCaller(c.role), &request, deadline, b.storeOutcome, 0)
+			return c.coordinator.SubmitAs(c.caller, &request, deadline, b.storeOutcome, 0)
 		})
 	}
 	if refusal != nil {

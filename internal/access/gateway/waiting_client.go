@@ -40,7 +40,6 @@ func (c *connection) attendToClient() {
 func (c *connection) markDeparted() {
 	c.hasDeparted.Store(true)
 	c.caller.MarkDeparted()
-	c.readerCaller.MarkDeparted()
 }
 
 // writeEarly writes the output while commands are unfinished. A client may close without reading any reply, so a
