@@ -55,6 +55,8 @@ The bucket admits a request of any size unless it is in debt. With `x/time/rate`
 A Redis client that gets an error at once repeats it at once, and would occupy the gateway with refusals. So a command waits up to 100 ms for its turn, and a refusal waits as long.
 A longer wait would reach clients' timeouts, and so their resends. Go clients already back off after an overload.
 
+Counting a script by its keys alone would let a few endless ones a second occupy every interpreter. So its run time is charged afterwards, as debt.
+
 A leader believes nothing that a user with a rate reports about its backlog, and counts each attempt that passes. A commit that holds locks may overdraw by a second, and a cleanup
 is free; otherwise a throttled user would delay others by its locks.
 

@@ -17,6 +17,9 @@ const (
 	// maxThrottleDelay is how long the commands of one read wait for their user's rate. A refusal waits as long, or a
 	// client that repeats it at once would occupy the gateway.
 	maxThrottleDelay = 100 * time.Millisecond
+	// scriptTimePerOperation is the run time that counts as one operation, so that a rate also bounds the interpreters
+	// that a user occupies.
+	scriptTimePerOperation = time.Millisecond
 )
 
 // keylessCommands has the commands without listed keys that a user with prefixes may run. Any other is denied to it.

@@ -101,6 +101,7 @@ func TestNamedUsers(t *testing.T) {
 	t.Run("Go clients", c.testGoClientPrefixes)
 	t.Run("feeds", c.testFeeds)
 	t.Run("limits", c.testLimits)
+	t.Run("script time", c.testScriptTime)
 	t.Run("HTTP", c.testHTTP)
 	t.Run("revocation", c.testRevocation)
 }
@@ -203,6 +204,19 @@ func (c secureCluster) testLimits(t *testing.T) {
 		status, _ := c.runCommandLine("status")
 		return strings.Contains(status, "2 (at most 2 a server)")
 	}, testTimeout, 100*time.Millisecond)
+}
+
+// The calls are too few to be refused for their number alone.
+func (c secureCluster) testScriptTime(t *testing.T) {
+	const rate = 10
+	c.mustRun(t, fmt.Sprint("user add compute --role write --rate ", rate))
+	compute := c.logIn(t, "compute")
+	for callCount := 1; ; callCount++ {
+		require.Less(t, callCount, rate)
+		if strings.Contains(compute.runCommand("EVAL", "for index = 1, 5e6 do end", "0"), "exceeded its rate") {
+			return
+		}
+	}
 }
 
 func (c secureCluster) testHTTP(t *testing.T) {

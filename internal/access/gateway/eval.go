@@ -120,8 +120,10 @@ func newEvalHandler(getScript func(c *scope, argument []byte) *script.Script, is
 				Seed:    outer.job.getScriptSeed(c.scriptCount),
 				Timeout: outer.timeLimit - startTime,
 			}, c.reply()))
+			endTime := c.server.platform.Monotonic()
+			c.getLogin().Charge(int((endTime-startTime)/scriptTimePerOperation), endTime)
 			if outer.view.StartsRound() {
-				pool.slots.recordRunTime(c.server.platform.Monotonic() - startTime)
+				pool.slots.recordRunTime(endTime - startTime)
 			}
 		})
 		if c.run == nil {

@@ -1,6 +1,7 @@
 package users
 
 import (
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -124,6 +125,17 @@ func (l *Login) Admit(operation *wire.Operation, now time.Duration) bool {
 	}
 	_, isAdmitted := l.Reserve(count, now, maxDelay)
 	return isAdmitted
+}
+
+// Charge takes count operations that have run already from the user's rate, whatever is left of it.
+func (l *Login) Charge(count int, now time.Duration) {
+	if count == 0 {
+		return
+	}
+	if l.HasRate() {
+		l.account.limiter.reserve(count, now, math.MaxInt64)
+	}
+	l.CountAdmitted(count)
 }
 
 // Reserve takes count operations from the user's rate at the monotonic time now, and returns the delay after which

@@ -187,7 +187,7 @@ func (d *dispatcher) admitRun(run *operationRun, encoded []byte) bool {
 	}
 	isRecorded := d.recorder.RecordUnlessSampled(run.sampledCost)
 	if isRecorded {
-		d.chargeRun(run)
+		d.login.Charge(run.count, d.now)
 		d.context.credit.addCredit(run.sampledCost)
 		controller.Admit(route, run.class, run.cost)
 		d.enqueueRun(run, encoded)

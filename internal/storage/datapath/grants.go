@@ -1,8 +1,6 @@
 package datapath
 
 import (
-	"math"
-
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
@@ -45,9 +43,6 @@ func (d *dispatcher) mayExceedRate(run *operationRun) bool {
 	_, hasCredit := d.login.Reserve(0, d.now, 0)
 	return run.hasScan || !hasCredit
 }
-
-// chargeRun takes an admitted run from its user's rate.
-func (d *dispatcher) chargeRun(run *operationRun) { d.login.Reserve(run.count, d.now, math.MaxInt64) }
 
 // countAttempt is [sampler.Recorder.Record] for an operation that has just passed its user's rate.
 func (d *dispatcher) countAttempt(operation *wire.Operation) float64 {
