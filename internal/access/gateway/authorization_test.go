@@ -52,6 +52,12 @@ func (c secureCluster) runCommandLine(line string) (string, error) {
 func (c secureCluster) mustRun(t *testing.T, line string) string {
 	output, err := c.runCommandLine(line)
 	require.NoError(t, err, "%s: %s", line, output)
+	if strings.Contains(output, "warning: these servers") { // They have stalled.
+		require.Eventually(t, func() bool {
+			list, err := c.runCommandLine("user list --json")
+			return err == nil && !strings.Contains(list, "servers_with")
+		}, testTimeout, 100*time.Millisecond)
+	}
 	return output
 }
 

@@ -156,5 +156,5 @@ func (m *userMonitor) listReports(now time.Duration) map[serverName]serverReport
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.removeOldReports(now)
-	return maps.Clone(m.reports)
+	return maps.Collect(maps.All(m.reports))
 }

@@ -36,7 +36,13 @@ func (s *operatorService) planUserChange(change *pb.UserChange) (*pb.CatalogComm
 		return nil, rpc.Errorf(rpc.CodeUnavailable, "its certificate or its users are unknown")
 	}
 	var holders []string
-	for server, report := range s.users.listReports(s.now()) {
+	reports := s.users.listReports(s.now())
+	if getSerial := s.config.GetCertificateSerial; getSerial != nil { // After a stall, no report is recent.
+		reports[serverName{name: s.config.Name}] = serverReport{UserReport: &pb.UserReport{
+			Version: s.config.Users.GetTable().GetVersion(), Serial: getSerial(),
+		}}
+	}
+	for server, report := range reports {
 		if report.GetVersion() > s.view.Users().GetVersion() && !server.isGateway {
 			return nil, rpc.Errorf(rpc.CodeUnavailable, "node %s has newer users than the catalog", server.name)
 		}

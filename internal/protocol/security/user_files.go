@@ -27,11 +27,12 @@ func parseUserBundle(text []byte) (*bundle, error) {
 	var authorities [][]byte
 	isInsecure := false
 	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
-		if block.Type == userBlockType {
+		switch block.Type {
+		case userBlockType:
 			parsed.userName = block.Headers["Name"]
 			parsed.password = block.Bytes
 			isInsecure = block.Headers["TLS"] == "off"
-		} else if block.Type == certificateBlockType {
+		case certificateBlockType:
 			authorities = append(authorities, block.Bytes)
 		}
 	}

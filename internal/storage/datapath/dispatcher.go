@@ -176,7 +176,8 @@ func (d *dispatcher) getRoute(span *ownership.SpanState) *admission.Route {
 // admitRun has the effect of admitting each chain of run. It returns false, and has no effect, if one
 // might be sampled, parked or refused.
 func (d *dispatcher) admitRun(run *operationRun, encoded []byte) bool {
-	mayRefuseWrites := !d.login.CanWrite() || d.isDiskFull || !d.hasClusterVersion(run.minClusterVersion) || len(d.server.runs.guards) > 0
+	mayRefuseWrites := !d.login.CanWrite() || d.isDiskFull || !d.hasClusterVersion(run.minClusterVersion) ||
+		len(d.server.runs.guards) > 0
 	if run.span == nil || run.class == admission.Writes && mayRefuseWrites || d.isForced || d.mayExceedRate(run) {
 		return false
 	}
