@@ -56,5 +56,6 @@ func (e *Engine) getCompactionPressure() float64 {
 // throttleWrites sets the rate for pressure. It runs on the background executor, from the compactor's first plan on.
 func (e *Engine) throttleWrites(pressure float64) {
 	e.exemptPressure = min(e.exemptPressure, max(pressure-maxInheritedPressure, 0))
+	e.throttle.measureMerges(e.database.compactedBytes.Load(), pressure)
 	e.throttle.setPressure(pressure-e.exemptPressure, e.config.Platform.CoreCount())
 }

@@ -13,6 +13,7 @@ import (
 // setPressure throttles r as a backlog of pressure would, until the next maintenance.
 func (r *testReplica) setPressure(pressure float64) {
 	r.exemptPressure = 0
+	r.throttle.mergeRate = 0
 	r.throttleWrites(pressure)
 }
 
@@ -78,7 +79,7 @@ func TestBacklogFromBeforeARestartCountsOnlyInPart(t *testing.T) {
 	require.Greater(t, inheritedRate, int64(maxThrottledRate/4))
 	require.Less(t, getRate(11), inheritedRate/2, "its growth counts")
 	require.Zero(t, getRate(0))
-	require.EqualValues(t, minThrottledRate, getRate(10))
+	require.Less(t, getRate(10), int64(maxThrottledRate/mergeRateDivisor))
 }
 
 func TestOverwrittenVersionsThrottleWritesAndEndThePauses(t *testing.T) {

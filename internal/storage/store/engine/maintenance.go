@@ -11,6 +11,7 @@ const maintenanceInterval = 500 * time.Millisecond
 
 func (e *Engine) startMaintenance() {
 	e.exemptPressure = math.Inf(1)
+	e.throttle.mergeRate = maxThrottledRate
 	e.background = e.config.Platform.NewExecutor("store-background")
 	e.writeBackPool = e.config.Platform.NewPool("store-background", e.config.Platform.CoreCount())
 	e.sorter = e.config.Platform.NewExecutor("store-background")

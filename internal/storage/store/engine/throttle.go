@@ -12,6 +12,11 @@ const (
 	maxThrottledRate = 64 << 20
 	// The rate halves with each pressurePerHalving, so it settles at what the compactions achieve, whatever the disk.
 	pressurePerHalving = 0.5
+	// Whatever the pressure, the inverse of mergeRateDivisor of what merges write is admitted. That is well below what
+	// they sustain, so the backlog shrinks, and an estimate that comes late cannot stop the writes.
+	mergeRateDivisor = 16
+	// mergeRateWeight is that of each maintenanceInterval in the mean rate of the merges.
+	mergeRateWeight = 1.0 / 32
 	// minThrottledRate keeps a store whose compactions fail available, until its disk is low.
 	minThrottledRate = 256 << 10
 	// maxThrottleDelay bounds the writes in flight, as a time at the throttled rate. It is well below the timeout of a
@@ -28,13 +33,27 @@ type writeThrottle struct {
 	ownRate, followerRate atomic.Int64
 	// readyTime is the time from which further writes are admitted.
 	readyTime atomic.Int64
+
+	// mergeRate is the bytes per second that merges write while they do not pause, and mergedBytes their total at the last
+	// maintenance. Both belong to the background executor.
+	mergeRate   float64
+	mergedBytes uint64
+}
+
+// measureMerges is called at each maintenance, with the bytes that all merges have written.
+func (t *writeThrottle) measureMerges(mergedBytes uint64, pressure float64) {
+	if pressure >= 1 {
+		t.mergeRate += mergeRateWeight * (float64(mergedBytes-t.mergedBytes)/maintenanceInterval.Seconds() - t.mergeRate)
+	}
+	t.mergedBytes = mergedBytes
 }
 
 // setPressure sets ownRate for the result of [Engine.getCompactionPressure].
 func (t *writeThrottle) setPressure(pressure float64, coreCount int) {
 	var rate float64
 	if pressure >= 1 {
-		rate = max(maxThrottledRate*float64(coreCount)*math.Exp2((1-pressure)/pressurePerHalving), minThrottledRate)
+		rate = maxThrottledRate * float64(coreCount) * math.Exp2((1-pressure)/pressurePerHalving)
+		rate = max(rate, t.mergeRate/mergeRateDivisor, minThrottledRate)
 	}
 	t.ownRate.Store(int64(rate))
 }

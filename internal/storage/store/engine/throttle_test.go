@@ -68,3 +68,16 @@ func TestRateOfTheFollowersThrottlesALeaderWithoutBacklog(t *testing.T) {
 	r.world.RunFor(time.Second / 2)
 	require.False(t, r.IsOverloaded())
 }
+
+func TestRateFollowsTheMergesUnderAnyPressure(t *testing.T) {
+	var throttle writeThrottle
+	var mergedBytes uint64
+	for _, mergeRate := range []float64{160 << 20, 16 << 20, 0} {
+		for range 2 * time.Minute / maintenanceInterval {
+			mergedBytes += uint64(mergeRate * maintenanceInterval.Seconds())
+			throttle.measureMerges(mergedBytes, maxTestPressure)
+			throttle.setPressure(maxTestPressure, 1)
+		}
+		require.InEpsilon(t, max(mergeRate/mergeRateDivisor, minThrottledRate), throttle.getRate(), 0.01)
+	}
+}
