@@ -27,7 +27,7 @@ func expiresWithin(table *lsm.Table, rule RemovalRule, lifetime time.Duration) b
 // dropExpiredTables removes the oldest tables that have only expired records, without reading or writing any.
 func (c *compactor) dropExpiredTables() error {
 	e := c.engine
-	defer e.removeObsoleteFiles()
+	defer c.releaseSpace()
 	return e.changeDisk(func() error {
 		rule := *e.durableRule.Load()
 		dropped, err := e.database.DropTables(func(table *lsm.Table) bool { return expiresWithin(table, rule, 0) })

@@ -10,6 +10,8 @@ import (
 const (
 	// tableBufferSize makes a table reach the disk in steps, so that its final sync does not delay the log's.
 	tableBufferSize = 256 << 10
+	// Each step waits for the previous one, so a job that is behind takes longer ones.
+	urgentSyncBytes = 1 << 20
 )
 
 // tableFile is an sstable that is being written, as an objstorage.Writable. It paces its writer, and buffers because
@@ -36,7 +38,7 @@ func (f *tableFile) Write(data []byte) error {
 		return err
 	}
 	writtenSize := f.size - int64(f.buffer.Buffered())
-	if writtenSize == f.submittedSize {
+	if writtenSize == f.submittedSize || f.pacer.isBehind && writtenSize-f.submittedSize < urgentSyncBytes {
 		return nil
 	}
 	f.submittedSize = writtenSize
@@ -83,6 +85,15 @@ func (e *Engine) removeObsoleteFiles() {
 	e.database.lookupIndex.CloseObsoleteFiles()
 	for pacer := e.newRemovalPacer(); !e.isClosed.Load() && e.database.RemoveObsoleteFile(); {
 		pacer.pause()
+	}
+}
+
+// releaseSpace follows a change of the compactor, whose next step may need the space at once.
+func (c *compactor) releaseSpace() {
+	if c.isUrgent() || c.engine.diskSpace.Load().lacksCompactionSpace {
+		c.engine.removeObsoleteFiles()
+	} else {
+		c.engine.requestFileRemoval()
 	}
 }
 

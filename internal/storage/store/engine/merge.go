@@ -36,7 +36,7 @@ func (c *compactor) rewriteSpan(span keyspace.Span, maxOutputBytes int64) (end [
 // merge. Checkpoints continue meanwhile, because they only add newer tables.
 func (c *compactor) runMerge(maxOutputBytes int64, selectMerge func(*lsm.Version) *lsm.Merge) (end []byte, err error) {
 	e := c.engine
-	defer e.removeObsoleteFiles()
+	defer c.releaseSpace()
 	if err := e.BeginUse(); err != nil {
 		return nil, err
 	}

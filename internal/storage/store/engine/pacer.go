@@ -29,6 +29,8 @@ type pacer struct {
 	// workCredit is the work that the last pause permits. A timer can be a millisecond late, which
 	// would otherwise leave a job a fraction of its share.
 	workCredit time.Duration
+	// isBehind is set while the job needs all of the time.
+	isBehind bool
 	// isCancelled reports that the job must end, for example because the store is closing.
 	isCancelled func() bool
 }
@@ -46,7 +48,9 @@ func (p *pacer) pause() {
 	}
 	workCredit := p.workCredit
 	p.workCredit = 0
-	if share := max(p.getShare(), minShare); share < 1 {
+	share := max(p.getShare(), minShare)
+	p.isBehind = share >= 1
+	if !p.isBehind {
 		pauseRatio := 1/share - 1
 		// Only the work beyond what the last pause permits lengthens this one.
 		time.Sleep(min(time.Duration(float64(max(workTime-workCredit, minWorkTime))*pauseRatio), maxPause))

@@ -14,6 +14,8 @@ import (
 const (
 	readAheadFactor  = 4
 	maxReadAheadSize = 256 << 10
+	// prefetchDistance is how far the kernel is then asked to read beyond that.
+	prefetchDistance = 4 * maxReadAheadSize
 )
 
 // cursor is a position in one run.
@@ -35,7 +37,9 @@ type cursor struct {
 	blocks, blockBuffer []block.Handle
 	hasLastBlock        bool
 	readAheadSize       uint64
-	pairs               rowblk.Iter
+	// prefetchEnd is the offset up to which the kernel has been asked to read.
+	prefetchEnd uint64
+	pairs       rowblk.Iter
 }
 
 func (c *cursor) isOpen() bool { return c.file.handle != nil }
@@ -66,6 +70,7 @@ func (c *cursor) openTable(end []byte) ([]rangeDeletion, error) {
 	c.end = t.Span.Intersect(keyspace.Span{End: end}).End
 	c.partitions = x.partitions[x.findPartition(c.key):]
 	c.blocks = nil
+	c.prefetchEnd = 0
 	c.hasLastBlock = false
 	return x.rangeDeletions, c.loadNextBlock(c.key)
 }
@@ -146,7 +151,10 @@ func (c *cursor) readAhead() error {
 	}
 	end := getBlockEnd(c.blocks[last])
 	if c.readAheadSize == maxReadAheadSize && !c.hasLastBlock { // The disk then works while the buffer is merged.
-		_ = c.file.handle.Prefetch(int64(end), maxReadAheadSize)
+		for c.prefetchEnd = max(c.prefetchEnd, end); c.prefetchEnd < end+prefetchDistance; {
+			_ = c.file.handle.Prefetch(int64(c.prefetchEnd), maxReadAheadSize)
+			c.prefetchEnd += maxReadAheadSize
+		}
 	}
 	c.readAheadSize = min(max(readAheadFactor*(end-start), c.readAheadSize), maxReadAheadSize)
 	return c.file.fillBuffer(start, end)

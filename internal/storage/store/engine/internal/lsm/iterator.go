@@ -17,8 +17,9 @@ type Iterator struct {
 	version *Version
 	runs    []Run
 	span    keyspace.Span
-	// yieldsDeletions is set for a merge.
+	// These are set for a merge. firstReadSize is the read-ahead after a seek.
 	yieldsDeletions bool
+	firstReadSize   uint64
 
 	cursors []cursor // By run.
 	// heap is the cursors that are not exhausted, by key and then newest first.
@@ -110,7 +111,7 @@ func (i *Iterator) seek(key []byte, excludedFiles []*File) bool {
 	for age, run := range i.runs {
 		c := &i.cursors[age]
 		c.age = age
-		c.readAheadSize = 0
+		c.readAheadSize = i.firstReadSize
 		c.reset(run, key)
 		if !i.isExhausted(c) && !slices.Contains(excludedFiles, c.tables[0].File) {
 			i.heap = append(i.heap, c)

@@ -66,5 +66,6 @@ func (m *Merge) NewIterator() *Iterator {
 	i := m.version.NewIterator(m.Span)
 	i.runs = m.runs[:m.readRunCount]
 	i.yieldsDeletions = true
+	i.firstReadSize = maxReadAheadSize
 	return i
 }
