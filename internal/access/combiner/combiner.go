@@ -124,6 +124,7 @@ type Request struct {
 	// owners has an element for each claim of a key by this request.
 	owners          []*keyOwner
 	unfinishedCount int
+	ownKeyCount     int
 	// hasMoved is set once the request has changed its queue.
 	hasMoved bool
 }
@@ -159,6 +160,10 @@ type Combiner struct {
 	// contentions is by key, and suspensions by the digest of a script.
 	contentions map[string]contention
 	suspensions map[string]suspension
+	// writers has the digests of the scripts that have written at a leader.
+	writers map[string]bool
+	// lanes has the queues of each contended key that has them.
+	lanes map[string][]*queue
 }
 
 // New returns a combiner that charges memory for the values that it holds.
@@ -170,6 +175,8 @@ func New(clock platform.Platform, memory *budget.Budget) *Combiner {
 		owners:      map[string]*keyOwner{},
 		contentions: map[string]contention{},
 		suspensions: map[string]suspension{},
+		writers:     map[string]bool{},
+		lanes:       map[string][]*queue{},
 	}
 }
 
@@ -187,12 +194,21 @@ func (c *Combiner) Submit(request *Request) {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	q := c.findQueue(request)
+	q := c.selectLane(request)
 	if q == nil {
-		q = newQueue(c)
-		c.Scheduler.Start(q.runRounds)
+		q = c.findQueue(request)
+	}
+	if q == nil {
+		q = c.startQueue()
 	}
 	c.addRequest(q, request)
+}
+
+// startQueue returns a queue to which the caller adds a request before it releases the mutex.
+func (c *Combiner) startQueue() *queue {
+	q := newQueue(c)
+	c.Scheduler.Start(q.runRounds)
+	return q
 }
 
 func (c *Combiner) findQueue(request *Request) *queue {
@@ -208,6 +224,8 @@ func (c *Combiner) findQueue(request *Request) *queue {
 
 func (c *Combiner) addRequest(q *queue, request *Request) {
 	q.incoming = append(q.incoming, request)
+	request.ownKeyCount = request.countOwnKeys()
+	q.ownKeyCount += request.ownKeyCount
 	q.latestDeadline = max(q.latestDeadline, request.Deadline)
 	for _, job := range request.Jobs {
 		for _, key := range job.ListKeys() {
@@ -229,7 +247,8 @@ func (c *Combiner) claimKey(q *queue, request *Request, key []byte) {
 	}
 }
 
-func (c *Combiner) releaseKeys(request *Request) {
+func (c *Combiner) releaseKeys(q *queue, request *Request) {
+	q.ownKeyCount -= request.ownKeyCount
 	for _, owner := range request.owners {
 		owner.claimCount--
 		if owner.claimCount == 0 {
@@ -246,9 +265,9 @@ func (c *Combiner) followKey(q *queue, request *Request, key []byte, canMove boo
 	defer c.mutex.Unlock()
 	owner := c.owners[string(key)]
 	isForeign := owner != nil && owner.queue != q
-	if canMove && isForeign && !request.hasMoved && owner.queue.canAccept(request) {
+	if canMove && isForeign && !q.isLane && !request.hasMoved && owner.queue.canAccept(request) {
 		request.hasMoved = true
-		c.releaseKeys(request)
+		c.releaseKeys(q, request)
 		c.claimKey(owner.queue, request, key)
 		c.addRequest(owner.queue, request)
 		return true

@@ -55,6 +55,8 @@ type contention struct {
 	endTime time.Duration
 	// spansGroups is set if its scripts also use keys of other groups.
 	spansGroups bool
+	// hasLanes is set while its leader runs them; see lanes.go.
+	hasLanes bool
 }
 
 // suspension keeps a script in the gateway.
@@ -117,12 +119,24 @@ func (q *queue) describeCall(job *queuedJob, call *Call, checkedDigests []string
 // recordContention follows a conflict of a round in the gateway.
 func (q *queue) recordContention(previousKey []byte) {
 	key := q.view.lastConflictKey
-	if q.conflictCount < maxConflictCount || key == nil || !bytes.Equal(key, previousKey) {
-		return
+	if q.conflictCount >= maxConflictCount && key != nil && bytes.Equal(key, previousKey) {
+		q.combiner.startContention(key)
 	}
-	if _, _, isKnown := q.combiner.findContention(key); !isKnown {
-		q.combiner.setContention(key, contention{endTime: q.combiner.platform.Monotonic() + contentionMemory})
+}
+
+func (c *Combiner) startContention(key []byte) {
+	if _, _, isKnown := c.findContention(key); !isKnown {
+		c.setContention(key, contention{endTime: c.platform.Monotonic() + contentionMemory})
 	}
+}
+
+// expectsReads reports whether the round's scripts probably write nothing, and their keys rarely change.
+func (r *delegatedRound) expectsReads() bool {
+	c := r.combiner
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	isWriter := func(digest string) bool { return c.writers[digest] }
+	return r.endTime == 0 && r.failedRunCount == 0 && !slices.ContainsFunc(r.calls.digests, isWriter)
 }
 
 // anchorMissingKey reports whether the job at index, which lacks a key, has got that key as its anchor.
@@ -148,7 +162,8 @@ type delegatedRound struct {
 	leaders LeaderStore
 	anchor  []byte
 	contention
-	calls callEncoder
+	calls        callEncoder
+	mustNotWrite bool
 }
 
 // delegateRound reports whether it has taken the place of a round in the gateway.
@@ -213,7 +228,9 @@ func (r *delegatedRound) runOnOneGroup() {
 	if !canStart {
 		return
 	}
-	value := append(r.view.appendPreparedKeys((&wire.Run{}).Append(nil), nil), r.calls.encoded...)
+	r.mustNotWrite = r.expectsReads()
+	header := wire.Run{MustNotWrite: r.mustNotWrite}
+	value := append(r.view.appendPreparedKeys(header.Append(nil), nil), r.calls.encoded...)
 	results, err := r.leaders.RunOperations([]wire.Operation{{Opcode: wire.OpRun, Key: r.anchor, Value: value}}, deadline)
 	var reply wire.RunReply
 	if err == nil {
@@ -253,7 +270,7 @@ func (r *delegatedRound) finishRun(jobCount int, reply *wire.RunReply, err error
 		r.declineRound()
 	case err != nil:
 		for index := range jobCount {
-			r.jobs[index].hasWritten = r.jobs[index].mayWrite
+			r.jobs[index].hasWritten = r.jobs[index].mayWrite && !r.mustNotWrite
 		}
 		r.finishJobs(jobCount, err)
 	case reply.Outcome == wire.RunCommitted:
@@ -267,10 +284,18 @@ func (r *delegatedRound) finishRun(jobCount int, reply *wire.RunReply, err error
 		r.isBacklogged = count < len(r.jobs)
 		r.failedRunCount = 0
 		r.hasResponse.Store(true)
+		c.setLanes(r.anchor, true)
 		r.recordCommit(count)
 		c.mutex.Lock()
 		delete(c.suspensions, r.calls.digests[0])
 		c.mutex.Unlock()
+	case reply.Outcome == wire.RunWrites:
+		c.mutex.Lock()
+		for _, digest := range r.calls.digests {
+			setHint(c.writers, digest, true)
+		}
+		c.mutex.Unlock()
+		r.failedRunCount++ // The next run may write, even if the hints were emptied.
 	case reply.Outcome == wire.RunSpansGroups && isContended && !r.spansGroups:
 		c.setContention(r.anchor, contention{endTime: r.endTime, spansGroups: true})
 	case reply.Outcome == wire.RunSpansGroups || reply.Outcome == wire.RunDeclined:
@@ -288,5 +313,6 @@ func (r *delegatedRound) finishRun(jobCount int, reply *wire.RunReply, err error
 func (r *delegatedRound) declineRound() {
 	r.failedRunCount = 0
 	r.jobs[0].isDeclined = true
+	r.combiner.setLanes(r.anchor, false)
 	r.combiner.suspendScript(r.calls.digests[0])
 }

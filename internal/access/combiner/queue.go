@@ -42,9 +42,14 @@ type queuedJob struct {
 // queue runs the jobs that share keys. Its fields belong to its goroutine unless they say otherwise.
 type queue struct {
 	combiner *Combiner
-	// The combiner's mutex guards incoming and latestDeadline.
+	// The combiner's mutex guards the first group of fields.
 	incoming       []*Request
 	latestDeadline time.Duration
+	// ownKeyCount is the sum of that of the requests.
+	ownKeyCount int
+	// isLane is set for one of the lanes of laneKey.
+	isLane  bool
+	laneKey string
 
 	jobs []queuedJob
 	// finished has the requests whose keys are not released yet.
@@ -93,7 +98,7 @@ func (q *queue) takeRequests() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, request := range q.finished {
-		c.releaseKeys(request)
+		c.releaseKeys(q, request)
 	}
 	for _, request := range q.incoming {
 		request.unfinishedCount = len(request.Jobs)
@@ -105,6 +110,9 @@ func (q *queue) takeRequests() bool {
 	clear(q.incoming)
 	q.finished = q.finished[:0]
 	q.incoming = q.incoming[:0]
+	if len(q.jobs) == 0 {
+		c.removeLane(q)
+	}
 	return len(q.jobs) > 0
 }
 
@@ -181,6 +189,7 @@ func (q *queue) runRound() {
 	case err != nil:
 		q.finishJobs(jobCount, err)
 	case isCommitted:
+		q.recordFullRound(jobCount)
 		q.recordCommit(jobCount)
 		if q.view.needsLocks() {
 			q.lastLockedKeys = q.view.locks.keys

@@ -23,13 +23,15 @@ type Run struct {
 	ID           TransactionID
 	Participants []byte
 	TimeBounds   TimeBounds
+	// MustNotWrite makes every attempt harmless, so that an OpMultiGet may take the place of the commit.
+	MustNotWrite bool
 	// Program is opaque to the storage layer.
 	Program []byte
 }
 
 // Append appends the encoded run to buffer. The program comes last, so a caller may append it to the result.
 func (r *Run) Append(buffer []byte) []byte {
-	buffer = AppendBytes(r.ID.Append(buffer), r.Participants)
+	buffer = append(AppendBytes(r.ID.Append(buffer), r.Participants), bitIf(r.MustNotWrite, 1))
 	return append(binary.AppendVarint(binary.AppendVarint(buffer, r.TimeBounds.Min), r.TimeBounds.End), r.Program...)
 }
 
@@ -38,6 +40,7 @@ func (r *Run) Decode(encoded []byte) error {
 	reader := NewReader(encoded)
 	r.ID = reader.TransactionID()
 	r.Participants = reader.Bytes()
+	r.MustNotWrite = reader.readMask(1) != 0
 	r.TimeBounds = TimeBounds{Min: reader.Varint(), End: reader.Varint()}
 	r.Program = reader.Rest()
 	return reader.Err()
@@ -64,9 +67,9 @@ func DecidesTwoPhases(run *Operation) bool {
 	return !reader.TransactionID().IsZero()
 }
 
-// hasReply reports whether o is an OpCommit with a [Transaction.Reply].
+// hasReply reports whether o has a [Transaction.Reply].
 func (o *Operation) hasReply() bool {
-	if o.Opcode != OpCommit {
+	if o.Opcode != OpCommit && o.Opcode != OpMultiGet {
 		return false
 	}
 	mask, _ := decodeUvarint(o.Value, 0)
@@ -84,6 +87,8 @@ const (
 	RunBlocked
 	// RunSpansGroups: the first call needs a key of another group that the program lacks.
 	RunSpansGroups
+	// RunWrites: a call would write, which [Run.MustNotWrite] forbids.
+	RunWrites
 	// RunDeclined: the first call uses the time, exceeds a limit of the leader, or contradicts a prepared step.
 	RunDeclined
 )

@@ -120,8 +120,8 @@ type Transaction struct {
 	CommitTime int64
 	// CommitStamp accompanies CommitTime: see [Result.GetCommitStamp]. All writes of the transaction have this stamp.
 	CommitStamp Stamp
-	// Reply, unless it is empty, replaces [TransactionResult.Steps] in the result of a successful OpCommit. The commit
-	// is then deduplicated even if it only reads. See [Run].
+	// Reply, unless it is empty, replaces [TransactionResult.Steps] in the result of a successful OpCommit or OpMultiGet.
+	// A commit is then deduplicated even if it only reads. See [Run].
 	Reply []byte
 	// Loans is a sequence of encoded [Loan] records. An OpCommit uses them, and an OpPrepare waits for their end.
 	Loans []byte

@@ -28,8 +28,9 @@ func (o *Operation) validateTransaction() error {
 		return newInvalidError("opcode %d with commit time %d takes no commit stamp", int64(o.Opcode), transaction.CommitTime)
 	case len(transaction.Reply) > MaxReplySize:
 		return newInvalidError("reply has %d bytes, the limit is %d", int64(len(transaction.Reply)), MaxReplySize)
-	case len(transaction.Reply) > 0 && (o.Opcode != OpCommit || len(o.IdempotencyKey) > 0):
-		return newInvalidError("opcode %d has a reply, which needs a commit without an idempotency key", int64(o.Opcode))
+	case len(transaction.Reply) > 0 && (!o.hasReply() || len(o.IdempotencyKey) > 0):
+		return newInvalidError("opcode %d has a reply, which needs a commit or a multi-get without an idempotency key",
+			int64(o.Opcode))
 	case transaction.CommitTime < 0:
 		return newInvalidError("commit time %d is negative", transaction.CommitTime)
 	}

@@ -7,6 +7,7 @@ package runs
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/semantics"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
@@ -48,8 +49,9 @@ type Evaluator struct {
 	pending     map[string]*pendingRecord
 
 	// These describe the current run. blockedKey accompanies wire.RunBlocked.
-	mustWait   bool
-	blockedKey []byte
+	hasReadPending bool
+	mustWait       bool
+	blockedKey     []byte
 
 	get     []byte
 	outcome store.Outcome
@@ -66,6 +68,7 @@ func (e *Evaluator) Evaluate(operation *wire.Operation) *Proposal {
 	var run wire.Run
 	_ = run.Decode(operation.Value) // Validate has decoded it.
 	e.mustWait = false
+	e.hasReadPending = false
 	e.blockedKey = nil
 	effects := semantics.Effects{Outcome: wire.RunDeclined}
 	if anchor := e.pending[string(operation.Key)]; anchor != nil && anchor.isDraining {
@@ -76,6 +79,9 @@ func (e *Evaluator) Evaluate(operation *wire.Operation) *Proposal {
 	// A later call that must wait only ends the run before it.
 	if effects.Outcome == wire.RunBlocked && e.mustWait || !e.canVerify(effects.Steps) {
 		return nil
+	}
+	if run.MustNotWrite && slices.ContainsFunc(effects.Steps, func(s wire.Operation) bool { return s.Opcode.IsWrite() }) {
+		effects.Outcome = wire.RunWrites
 	}
 	proposal := &Proposal{Outcome: effects.Outcome, Cost: effects.Cost}
 	reply := wire.RunReply{Outcome: effects.Outcome}
@@ -103,6 +109,9 @@ func (e *Evaluator) Evaluate(operation *wire.Operation) *Proposal {
 		Key:        operation.Key,
 		Value:      value,
 		Options:    wire.Options{TimeBounds: run.TimeBounds},
+	}
+	if run.MustNotWrite && run.ID.IsZero() && effects.Outcome == wire.RunCommitted && !e.hasReadPending {
+		proposal.Commit.Opcode = wire.OpMultiGet // It verifies the reads after a quorum round, without the log.
 	}
 	return proposal
 }
@@ -164,6 +173,7 @@ func (e *Evaluator) ReadRecord(key []byte) (record semantics.Record, refusal wir
 		e.mustWait = true
 		return record, wire.RunBlocked
 	} else if written != nil {
+		e.hasReadPending = true
 		return written.record, 0
 	}
 	e.get = (&wire.Operation{Opcode: wire.OpGet, Key: key}).Append(e.get[:0])

@@ -54,6 +54,9 @@ func (r *reader) runMultiGet(operations []byte) (remaining []byte, err error) {
 			m.runner.RefuseStep(&m.step)
 		}
 		result := m.runner.GetResult()
+		if len(transaction.Reply) > 0 && result.Status == wire.StatusOK {
+			result.Value = (&wire.TransactionResult{Time: max(r.logTime, r.now), Steps: transaction.Reply}).Append(nil)
+		}
 		result.Found = result.Status == wire.StatusOK // See [wire.TransactionResult.Time].
 		r.outcome.Results = result.Append(r.outcome.Results)
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/access/script"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/storage/node"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 )
 
@@ -163,12 +164,43 @@ func TestComputedKeysCostNoFurtherRoundTrips(t *testing.T) {
 		k.execute(newPut(keys[index], fmt.Sprint(index)))
 	}
 	frameCount := k.engine.Counters().Frames
+	leader := c.waitForLeader(sourceGroup).server.(*node.Node)
 	counts := parseIntegers(k.runScript(newScriptJob(auditScript, nil, keys...)))
 	require.Len(t, counts, len(keys))
 	for index, count := range counts {
 		require.EqualValues(t, index, count)
 	}
 	require.EqualValues(t, 2, k.engine.Counters().Frames-frameCount)
+	require.Zero(t, leader.GetTransactionStats().Commits[wire.StatusOK], "a script that only reads needs no log")
+
+	writingSource := "redis.call('INCR', 'count') " + auditScript
+	for range 2 {
+		require.Equal(t, counts, parseIntegers(k.runScript(newScriptJob(writingSource, nil, keys...))))
+	}
+	k.requireValue("count", "2")
+	require.Equal(t, 3, k.countLeaderJobs())
+}
+
+// Each script has a key of its own, so a round has at most 127.
+func TestOneGatewayRunsSeveralRoundsOfAKeyAtOnce(t *testing.T) {
+	for _, spansGroups := range []bool{false, true} {
+		t.Run(fmt.Sprint("spansGroups=", spansGroups), func(t *testing.T) {
+			l := startScriptLoad(t, 0, spansGroups)
+			c := l.cluster
+			k := c.newScriptClient()
+			k.execute(newGet(lockedKey))
+			const connectionCount = 4 * wire.MaxTransactionKeyCount
+			for range connectionCount {
+				l.startLoop(k, saleScript)
+			}
+			c.waitUntil("the first runs", func() bool { return k.countLeaderJobs() > 2*connectionCount })
+			require.Greater(t, len(k.scheduler.all), 2, "queues")
+			require.LessOrEqual(t, k.combiner.Counters.Conflicts.Load(), uint64(1), "the first run meets earlier intents")
+			l.isStopped = true
+			k.stopWorkers()
+			k.requireValue(l.counters[0], fmt.Sprint(len(l.sales)))
+		})
+	}
 }
 
 // Random commands run on uncommitted records. A gateway then repeats them one by one, in their order, on other keys.
