@@ -32,7 +32,7 @@ func (s *statusReporter) getReportedWriteRate(id uint64) int64 {
 	return int64(min(peer.lastQuery.GetMaxWriteRate(), maxCounter))
 }
 
-// getFollowerWriteRate returns [Status.FollowerWriteRate]. A learner is left out, because it catches up at its own pace.
+// getFollowerWriteRate returns [Status.FollowerWriteRate]. It omits learners, which are catching up.
 func (s *statusReporter) getFollowerWriteRate() int64 {
 	if !s.leadership.IsLeader {
 		return 0

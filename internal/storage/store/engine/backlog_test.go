@@ -49,7 +49,8 @@ func TestBacklogSlowsWritesWithoutStoppingThem(t *testing.T) {
 	r.putInOrder(4, 4, put)
 	require.True(t, r.IsOverloaded())
 	readyTime := time.Duration(r.throttle.readyTime.Load())
-	require.InEpsilon(t, getTransferTime(4*len(put.Value), minThrottledRate), readyTime-r.Engine.config.Platform.Monotonic(), 0.01)
+	delay := readyTime - r.Engine.config.Platform.Monotonic()
+	require.InEpsilon(t, getTransferTime(4*len(put.Value), minThrottledRate), delay, 0.01)
 	require.False(t, r.throttle.isExhausted(0, func() time.Duration { return readyTime }))
 }
 

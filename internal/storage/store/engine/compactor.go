@@ -40,8 +40,8 @@ const (
 
 // compactor runs all merges, one small step at a time. They change no logical state, so each replica runs its own.
 //
-//   - A tier merges the tables of several checkpoints, or of earlier tiers, and leaves the older ones alone. That bounds
-//     the tables of a key.
+//   - A tier merges the tables of several checkpoints, or of earlier tiers, and leaves the older ones alone. That
+//     bounds the tables of a key.
 //   - A rewrite merges all tables of a region that has many expired, overwritten or deleted records, or many small
 //     tables. That keeps the files in proportion to the live data.
 type compactor struct {

@@ -97,7 +97,7 @@ type Engine struct {
 	pins                                       pinSet
 	compactor                                  compactor
 	throttle                                   writeThrottle
-	// exemptPressure is the part of the pressure at the start that has lasted and slows no write. It belongs to background.
+	// exemptPressure is the part of the pressure at the start that slows no write. It belongs to background.
 	exemptPressure float64
 
 	// useMutex is shared by everything that uses the database, and held exclusively by Close.

@@ -1,10 +1,9 @@
 // Package lookup reads keys and short ranges from the tables of package lsm with one read
 // system call per table.
 //
-// It keeps the filter and the block index of each table in memory, or of those in use if not all fit, and stops at the newest
-// table that has the key. It only
-// saves time: whatever it cannot answer, because of its budget, a range deletion or any error, the
-// caller reads with an [lsm.Iterator].
+// It keeps the filter and the block index of each table in memory, or of those in use if not all fit, and stops at the
+// newest table that has the key. It only saves time: whatever it cannot answer, because of its budget, a range deletion
+// or any error, the caller reads with an [lsm.Iterator].
 package lookup
 
 import (

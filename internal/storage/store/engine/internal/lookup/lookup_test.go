@@ -22,8 +22,8 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
-// testDatabase is Pebble, which writes more kinds of tables than the engine does, its index, and a map with the expected
-// contents.
+// testDatabase is Pebble, which writes more kinds of tables than the engine does, its index, and a map with the
+// expected contents.
 type testDatabase struct {
 	*pebble.DB
 	t        *testing.T

@@ -184,7 +184,8 @@ func (f *openFile) initPairs(pairs *rowblk.Iter, handle block.Handle) error {
 		return err
 	}
 	comparer := pebble.DefaultComparer
-	if err := pairs.Init(comparer.Compare, comparer.ComparePointSuffixes, comparer.Split, data, block.NoTransforms); err != nil {
+	err = pairs.Init(comparer.Compare, comparer.ComparePointSuffixes, comparer.Split, data, block.NoTransforms)
+	if err != nil {
 		return f.newDamageError("block at offset %d: %v", handle.Offset, err)
 	}
 	return nil

@@ -8,7 +8,7 @@ import (
 )
 
 // Merge is the tables of consecutive ages within a span. Its caller writes what [Merge.NewIterator] yields, and passes
-// that to [DB.Replace]. At most one is open at a time, and its version must not be released before its iterator is open.
+// that to [DB.Replace]. At most one is open at a time. It is valid until its version is released.
 type Merge struct {
 	Span keyspace.Span
 	// IsBottom is set if no older table overlaps Span. The output then needs no deletions.

@@ -29,7 +29,7 @@ func newVersion(db *DB, tables []*Table) *Version {
 	return v
 }
 
-// packRuns puts each of tables, which is newest first, into the first run that follows all newer ones which it overlaps.
+// packRuns puts each of tables, which is newest first, into the first run after all newer ones that it overlaps.
 func packRuns(tables []*Table) (runs []Run) {
 	for _, t := range tables {
 		target := len(runs)
