@@ -39,6 +39,39 @@ and there is no TLS. Each figure is the goodput at three times the rate of the p
 These neither confirm nor refute the target of 0.85, and need a quiet machine. The last row shows no overload of the groups: the generator fell seconds behind, and the nodes were half idle.
 With 32,000 callers in a closed loop, that read had 106/s before and 52,600/s with the first version of the gates (one run each).
 
+On a quiet machine, `benchmarks/sales/overload.py` gave these goodputs at three times the peak (measured, TLS, all nodes on one core and the generator on four). The peak is
+the best clean second of a ramp, in steps of a tenth of its end, so a ratio above 1 only shows that step. "After" is the p99 from one second after the burst, at half the peak.
+
+| Request | Three runs of commit b26b21be's first form | After, ms | Release 0.2.0, without its first run |
+| --- | --- | --- | --- |
+| Puts | 1.07, 0.94, 0.70 | 161, 36, 442 | 1.06, 0.82 |
+| Holds | 0.84, 0.92, 0.79 | 309, 74, 130 | 0.89, 0.81 |
+| Transactions on one group | 0.94, 0.91, 0.71 | 549, 25, 110 | 0.93, 0.88 |
+| On two groups | 0.85, 2.26, 1.20 | 1,000, 50, 1,000; some fail | 1.04, 0.92 |
+| Reads of two groups | 1.09, 1.38, 0.50 | 26, 17, 139 | 0.39, 0.31 |
+| Checkouts on three groups | 1.07, 1.41, 0.78 | 58, 42, 54 | Not run |
+
+So neither target is confirmed. Profiles and traces on a busy machine show three causes:
+
+- The nodes' core did useful work throughout: half was apply, and the resolver did not appear. Its capacity falls for a second or two at a time, probably when the replicas that share it write checkpoints.
+- For reads, the generator's threads were saturated. A call that its gate refuses has already been encoded, divided and queued. The later rounds wait behind that work, and the gate takes the delay for the group's.
+- In one of two traces of two-phase writes, one client's limit fell to 5 while the leader kept shedding its commits. It needed a second after the burst to grow again, and its queue expired meanwhile.
+
+### The latency of bulk reads after an overload
+
+Reads of 400 keys cost a tenth of a second each, and the test limits the slowest after the overload to 500 ms. Simulated, with a different set of runs for each row:
+
+| Step | Seeds | Over 500 ms | Slowest, ms | Lowest goodput | Lowest share of a client |
+| --- | --- | --- | --- | --- | --- |
+| Before | 64 | 1 | 774 | 0.91 | 0.33 |
+| A read keeps its slot while operations are shed | 96 | 4 | 1,137 | 0.89 | 0.38 |
+| That, and the newest first after an expiry. Removed | 64 | 1 | 633 | 0.91 | 0.24 |
+| Such a read also lowers the limit at once | 96 | 6 | 675 | 0.90 | 0.62 |
+| **Also lock the often changed keys at once after a shed operation** | 96 | 1 | 560 | 0.84 | 0.62 |
+
+The slowest seeds had a client whose operations were shed, whose slots therefore lapsed, and which started reads that all timed out. The other slow reads were among four or five that arrived together at a third of
+the capacity, and each change of a key cost them another check of all keys. The last step also raises the peak, so its ratio is lower. The test still fails for 4 seeds of 96.
+
 ## Design
 
 An attempt takes a slot in the gate of each of its groups, and waits only at the fullest. A gate lowers its limit after two periods in which fewer than one round in eight

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
+	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
@@ -73,6 +74,7 @@ type bulkRead struct {
 	maxExtension time.Duration
 	// initialShedCount is the submitter's count of shed operations at the start.
 	initialShedCount uint64
+	renewalTimer     platform.Timer
 }
 
 // ReadBulk starts request, and runs done on Config.Executor. It needs Config.BulkLimits. err is nil or a
@@ -107,14 +109,27 @@ func (r *bulkRead) waitAtGate() {
 
 func (r *bulkRead) startAdmitted(int) {
 	r.Deadline += min(r.now()-r.arrivalTime, r.maxExtension)
+	r.keepSlotWhileShed(r.coordinator.countShed())
 	r.fetchValues(r.gets, false, onSuccess(r.fail, func() {
 		r.MaxDeadline = r.Deadline
 		r.markAsBegun()
-		if r.ticket.hasWaited {
+		if r.ticket.hasWaited || r.hasMetOverload() {
 			r.predictChanges()
 		}
 		r.runAttempt()
 	}))
+}
+
+// keepSlotWhileShed reports each period of r in which the count of shed operations rises from shedCount. A client whose
+// operations are shed makes no progress, and would otherwise start further reads that all time out.
+func (r *bulkRead) keepSlotWhileShed(shedCount uint64) {
+	r.renewalTimer = r.coordinator.executor.After(gatePeriod, func() {
+		currentCount := r.coordinator.countShed()
+		if currentCount > shedCount {
+			r.coordinator.reportShedAttempt(r.ticket, r.now())
+		}
+		r.keepSlotWhileShed(currentCount)
+	})
 }
 
 // predictChanges makes the first attempt lock the keys that have often changed during other reads, if they are few. On
@@ -137,6 +152,7 @@ func (r *bulkRead) reportError(err error) { r.done(0, err) }
 func (r *bulkRead) fail(err error) { r.finish(newNotAppliedError(err)) }
 
 func (r *bulkRead) finish(err error) {
+	r.renewalTimer.Stop()
 	r.coordinator.releaseSlots(r.ticket)
 	r.done(r.valueBytes, err)
 }
@@ -175,11 +191,12 @@ func (r *bulkRead) runAttempt() {
 // all keys save round trips, but also on an overloaded group, where their cost would only slow it further.
 func (r *bulkRead) retryAfterChange(duration time.Duration) {
 	r.changeCount++
-	isOverloaded := r.coordinator.countShed() > r.initialShedCount
 	lacksTime := r.Deadline-r.now() < lockCostFactor*duration
-	r.prefersAll = !isOverloaded && (r.changeCount >= maxChangeCount || lacksTime)
+	r.prefersAll = !r.hasMetOverload() && (r.changeCount >= maxChangeCount || lacksTime)
 	r.runAttempt()
 }
+
+func (r *bulkRead) hasMetOverload() bool { return r.coordinator.countShed() > r.initialShedCount }
 
 // selectLockedGets selects all gets if r.prefersAll is set and they can be locked, or else those that need a lock.
 func (r *bulkRead) selectLockedGets() (locked, unlocked []*BulkGet) {

@@ -73,8 +73,8 @@ func (t *twoPhaseCommit) planAroundHotKeys() bool {
 	return true
 }
 
-// canBorrow reports whether the step of p can run on a loan. With several, a failed one could report a revision that the
-// key's own group gives to a later write.
+// canBorrow reports whether the step of p can run on a loan. With several, a failed one could report a revision that
+// the key's own group gives to a later write.
 func (p *participant) canBorrow() bool {
 	var operation wire.Operation
 	size, _ := operation.Decode(p.steps)

@@ -158,6 +158,18 @@ func (c *Coordinator) renewSlots(t *ticket, now time.Duration) {
 	}
 }
 
+// reportShedAttempt keeps the slots of t, which is admitted, and lowers their limits below the load in flight. The
+// latency of t would do that only once it has ended.
+func (c *Coordinator) reportShedAttempt(t *ticket, now time.Duration) {
+	c.renewSlots(t, now)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for index := range t.slots {
+		g := t.slots[index].gate
+		g.limit.value = max(min(g.limit.value, maxReductionFactor*float64(g.getLoad())), minGateLimit)
+	}
+}
+
 // releaseSlots ends the attempt of t, which is admitted.
 func (c *Coordinator) releaseSlots(t *ticket) {
 	now := c.config.Platform.Monotonic()

@@ -4,8 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 )
 
 // Release 0.2.0 cannot decode the time, and needs the age.

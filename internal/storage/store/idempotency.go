@@ -184,7 +184,8 @@ func (a *applier) applyIdempotent() (isFinal bool, err error) {
 		return true, nil
 	}
 	if a.operation.Opcode.IsTransactional() && !a.current.Present {
-		if intent := a.store.state.transactions.FindPendingRecord(a.operation.Key, a.operation.IdempotencyKey); intent != nil {
+		intent := a.store.state.transactions.FindPendingRecord(a.operation.Key, a.operation.IdempotencyKey)
+		if intent != nil {
 			return a.transactions.waitForPendingRecord(intent), nil
 		}
 	}

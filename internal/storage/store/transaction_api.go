@@ -75,7 +75,7 @@ func (s *state) describeTransactions(description *pb.PinDescription) {
 	}
 }
 
-// describePendingRecord returns the idempotency record that a finish of intent would store now, as [Store.ReadPin] would.
+// describePendingRecord returns the idempotency record that a finish of intent would store now, in exported form.
 func (s *state) describePendingRecord(intent *transactions.Intent) *pb.PinnedPendingRecord {
 	pending := &intent.Pending
 	record := engine.Record{Present: true, ExpiresAt: s.getRecordExpiry(pending.FirstAttemptTime)}

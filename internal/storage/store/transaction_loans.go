@@ -8,7 +8,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/storage/transactions"
 )
 
-// This file has both ends of a [wire.Loan]: the prepare and the finish at the key's group, and the commit at the anchor.
+// This file has both ends of a [wire.Loan]: the prepare and the finish at the key's group, and the anchor's commit.
 
 // getAdvice returns that for a conflict of t.operation, or 0.
 func (t *transactionApplier) getAdvice() wire.Advice {

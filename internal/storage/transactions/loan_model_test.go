@@ -110,7 +110,7 @@ func (m *loanModel) isCorrect() bool {
 		}
 	}
 	return returnedValues == 1<<m.commitCount-1 && (m.hasIntent(len(m.transactions)) || m.storedValue == m.commitCount) &&
-		!(m.transactions[0].hasCommitted && m.transactions[1].hasCommitted)
+		(!m.transactions[0].hasCommitted || !m.transactions[1].hasCommitted)
 }
 
 func TestModelOfLoansAndPendingRecords(t *testing.T) {

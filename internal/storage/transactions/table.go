@@ -111,8 +111,8 @@ func (c *CommitRecord) getSize() int {
 // gives their age without a clock, and is not replicated.
 type Serial uint64
 
-// lock is the intents of one key, ordered by ID: one that is exclusive, any number of reads, or those of one loan. It is
-// never empty.
+// lock is the intents of one key, ordered by ID: one that is exclusive, any number of reads, or those of one loan.
+// It is never empty.
 type lock struct {
 	key     []byte
 	intents []*Intent

@@ -17,8 +17,8 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/storage/node"
 )
 
-// checkoutSale checks checkouts that share a stock and a total. Each takes a seat that another may want, and is repeated
-// under its idempotency key until it has an outcome. The total that it returns is its position in the serial order.
+// checkoutSale checks checkouts that share a stock and a total. Each takes a seat that another may want, and is
+// repeated under its idempotency key until it has an outcome. Its total is its position in the serial order.
 type checkoutSale struct {
 	*cluster
 	clients            []*transactionClient
