@@ -36,6 +36,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [failure-detection](design/failure-detection.md): Detecting a silent leader from its traffic
 - [fan-in](design/fan-in.md): Fewer frames on 200 groups
 - [fault-tests](design/fault-tests.md): Deterministic fault tests of whole clusters
+- [feeds](design/feeds.md): Feeds
 - [filters](design/filters.md): Filters that fit the memory
 - [first-attempt-time](design/first-attempt-time.md): The time of a first attempt
 - [follower-reads](design/follower-reads.md): Leader-only against follower reads
@@ -497,6 +498,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [stress-full-disk-manifest-panic](bugs/storage/stress-full-disk-manifest-panic.md): A node panicked if its disk was full when Pebble started its next manifest
 - [stress-large-reads-exceed-memory](bugs/storage/stress-large-reads-exceed-memory.md): Many clients that read one large value took a leader to four times its memory budget
 - [stress-many-imports-exceed-memory](bugs/storage/stress-many-imports-exceed-memory.md): A split of many pieces imported them all at once
+- [throttle-misses-bursts-and-followers](bugs/storage/throttle-misses-bursts-and-followers.md): Bursts of writes, and a follower's backlog, passed the throttle
 
 ## bugs/testing
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/users"
 )
@@ -23,10 +24,11 @@ const (
 )
 
 // keylessCommands has the commands without listed keys that a user with prefixes may run. Any other is denied to it.
-// The handlers of scan and watch check their keys themselves.
+// The handlers of scan, watch, feeds and pub/sub check their keys themselves.
 var keylessCommands = []string{
 	"auth", "client", "command", "config", "discard", "echo", "exec", "hello", "info", "multi", "ping", "quit", "reset",
 	"role", "scan", "script", "select", "time", "unwatch", "watch",
+	"feed.read", "feed.snapshot", "psubscribe", "publish", "pubsub", "punsubscribe", "subscribe", "unsubscribe",
 }
 
 func (entry *command) hasKeys() bool { return entry.lastKey != 0 || entry.flags&hasKeyCount != 0 }
@@ -107,6 +109,15 @@ func (c *connection) authorizeKeys(name string, keys [][]byte) bool {
 	return c.waitForRate(len(keys))
 }
 
+// authorizeSpan is authorizeKeys for the keys or channels of span.
+func (c *connection) authorizeSpan(name string, span keyspace.Span) bool {
+	if !c.login.Prefixes.Covers(span) {
+		c.scope.replyDenial(name, errorNoKeyPermission)
+		return false
+	}
+	return c.waitForRate(1)
+}
+
 // waitForRate waits until the user's rate permits count operations. It returns false if it has replied with an error.
 func (c *connection) waitForRate(count int) bool {
 	if count == 0 {
@@ -154,6 +165,9 @@ func (c *scope) replyDenial(name, message string) {
 func (c *connection) setLogin(login *users.Login) {
 	if c.role != 0 {
 		c.pipeline.finishBatches() // The earlier commands run with the earlier grant.
+		if login == nil || login.Name != c.login.Name || login.Role != c.role {
+			c.subscriber.endSubscriptions()
+		}
 	}
 	c.login.Release()
 	c.login = login

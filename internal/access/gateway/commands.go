@@ -76,6 +76,15 @@ func init() {
 		"watch":   newConnectionCommand(-2, read, notInMulti, runWatch),
 		"unwatch": {arity: 1, role: read, flags: notInScript, run: runUnwatch},
 
+		"publish":       newConnectionCommand(3, write, notInMulti, runPublish),
+		"subscribe":     newConnectionCommand(-2, read, notInMulti, newSubscribeHandler(false)),
+		"psubscribe":    newConnectionCommand(-2, read, notInMulti, newSubscribeHandler(true)),
+		"unsubscribe":   newConnectionCommand(-1, read, notInMulti, newUnsubscribeHandler(false)),
+		"punsubscribe":  newConnectionCommand(-1, read, notInMulti, newUnsubscribeHandler(true)),
+		"pubsub":        newConnectionCommand(-2, read, notInMulti|hasSubcommands, runPubSub),
+		"feed.snapshot": newConnectionCommand(2, read, notInMulti, runFeedSnapshot),
+		"feed.read":     newConnectionCommand(-3, read, notInMulti, runFeedRead),
+
 		"idempotent": {arity: -4, role: write, flags: notInScript | hasIdempotencyKey, run: runIdempotent},
 
 		"eval":       {arity: -3, role: write, flags: scriptFlags, run: newEvalHandler(loadScript, false)},
@@ -252,6 +261,7 @@ func runCommand(c *connection, arguments [][]byte) {
 	case c.role == 0 && entry.role != 0:
 		c.replyError(errorNoAuth)
 	case !c.authorizeCommand(entry, arguments):
+	case c.subscriber.isSubscribed() && !c.output.IsRESP3 && c.interceptSubscribedCommand(arguments):
 	case !c.multi.isOpen || entry.flags&notQueued != 0:
 		entry.runOutsideMulti(c, arguments)
 		return
@@ -275,6 +285,10 @@ var subcommands = map[string]*command{
 	"command|docs":  {arity: -2},
 	"command|info":  {arity: -2},
 	"config|get":    {arity: -3},
+
+	"pubsub|channels": {arity: -2},
+	"pubsub|numpat":   {arity: 2},
+	"pubsub|numsub":   {arity: -2},
 }
 
 // checkSubcommand returns false if it has replied with an error.

@@ -62,6 +62,8 @@ type connection struct {
 	resend   resendGuard
 	calls    callCounter
 
+	subscriber subscriber
+
 	// login is nil, and role 0, until the client has authenticated. setLogin changes both.
 	login               *users.Login
 	role                transport.Role
@@ -108,6 +110,7 @@ func newConnection(s *Server, socket net.Conn, slot *connlimit.Slot, id int64) *
 	c.drain = drain{server: s, connection: c}
 	c.resend.server = s
 	c.resend.connection = c
+	c.subscriber.connection = c
 	c.scope = scope{server: s, connection: c}
 	if s.tlsConfig != nil {
 		c.socket = tls.Server(raw, s.tlsConfig)
@@ -135,12 +138,14 @@ func (c *connection) serve() {
 		c.output.flushLookups(c.calls.stats)
 		c.writer.writeBetweenReads()
 		c.resend.recordReplies()
+		c.subscriber.writePushes()
 		c.permitEviction()
 	}
 	if c.writer.isBroken {
 		c.markDeparted()
 	}
 	c.pipeline.finishBatches()
+	c.subscriber.endSubscriptions()
 	c.writer.writeOutput()
 	if c.writer.isLineFeedWithheld {
 		c.writer.writeChunks()
@@ -157,11 +162,15 @@ func (c *connection) serve() {
 // canRunCommands reports whether the connection starts another command.
 func (c *connection) canRunCommands() bool {
 	isPastCloseLimit := c.writer.hasDeferredFailure && c.backlog.parsedBytes >= maxClosedBacklogSize
-	return c.closeReason == "" && !c.writer.isBroken && !isPastCloseLimit && !c.isRevoked.Load()
+	return c.closeReason == "" && !c.writer.isBroken && !isPastCloseLimit && !c.isRevoked.Load() &&
+		!c.subscriber.isClosed.Load()
 }
 
 // permitEviction marks the connection as idle, if its client would lose nothing by a close.
 func (c *connection) permitEviction() {
+	if c.subscriber.isSubscribed() {
+		return
+	}
 	if len(c.pipeline.queue) == 0 && c.canInterruptPipeline() && (c.input.isBetweenCommands() || c.role == 0) {
 		c.slot.MarkIdle()
 	}

@@ -3,8 +3,10 @@ package gateway
 import (
 	"github.com/hollowbrook/hollowbrook/internal/access/budget"
 	"github.com/hollowbrook/hollowbrook/internal/access/watch"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
 // feedAnswerBytes is the usual bound of one answer with events.
@@ -22,10 +24,16 @@ func (s *Server) startFeeds(network transport.Network) {
 		Stamps:    engine.Stamps(),
 		Timeout:   s.config.Timeout,
 	}
+	s.broker = newBroker(s)
+	s.snapshotSlots = make(chan struct{}, maxSnapshotCount)
 }
 
-// serveFeedReaders passes the calls of Go clients on.
+// serveFeedReaders passes the calls of Go clients on, and answers those of other gateways.
 func (s *Server) serveFeedReaders(server *rpc.Server) {
+	rpc.Handle(server, api.DescribeSubscriptions, s.feeds.Executor,
+		func(request *pb.DescribeSubscriptionsRequest, reply func(*pb.DescribeSubscriptionsResponse, error)) {
+			reply(s.broker.describeSubscriptions(request), nil)
+		})
 	watch.ServeReaders(server, s.feeds.Executor, s.feeds.Source, func() bool {
 		return s.budget.HasCapacity(feedAnswerBytes, budget.Large)
 	})

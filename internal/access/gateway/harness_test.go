@@ -89,7 +89,7 @@ func readReply(reader *bufio.Reader) (reply string, err error) {
 	case kind == '%':
 		length *= 2
 		fallthrough
-	case kind == '*' || kind == '~':
+	case kind == '*' || kind == '~' || kind == '>':
 		for ; length > 0 && err == nil; length-- {
 			var element string
 			element, err = readReply(reader)

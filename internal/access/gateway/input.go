@@ -137,7 +137,7 @@ func (in *input) readInput() bool {
 	for isIdle := false; ; {
 		size, err := in.readSocket(idleLimit)
 		switch {
-		case size > 0 || c.pipeline.hasFinishedBatch() || c.pipeline.hasEarlyReply():
+		case size > 0 || c.pipeline.hasFinishedBatch() || c.pipeline.hasEarlyReply() || c.subscriber.hasPushes.Load():
 			return true
 		case !errors.Is(err, os.ErrDeadlineExceeded):
 			c.markDeparted()
@@ -146,6 +146,8 @@ func (in *input) readInput() bool {
 			return false
 		case time.Now().Before(idleLimit):
 		case c.role != 0 && (len(in.overflow) > 0 || in.probeInput()): // The gateway has stalled, not the client.
+		case c.subscriber.isSubscribed():
+			idleLimit = time.Now().Add(in.server.config.IdleTimeout)
 		case !c.multi.isActive():
 			c.closeReason = reasonIdle
 			return false
@@ -247,7 +249,7 @@ func (in *input) takeOverflow(buffer []byte) (size int) {
 func (in *input) waitForInput(buffer []byte, idleLimit time.Time) (size int, err error) {
 	c := in.connection
 	deadline := idleLimit
-	if len(c.pipeline.queue) > 0 {
+	if len(c.pipeline.queue) > 0 || c.subscriber.isSubscribed() {
 		in.isReadInterruptible.Store(true)
 		defer in.isReadInterruptible.Store(false)
 	}
@@ -266,7 +268,8 @@ func (in *input) waitForInput(buffer []byte, idleLimit time.Time) (size int, err
 		return 0, err
 	}
 	hasShutdownBegun := in.server.draining.Load() != wasDraining
-	if c.pipeline.hasFinishedBatch() || hasShutdownBegun || c.drain.isDrained() || len(in.overflow) > 0 {
+	hasOutput := c.pipeline.hasFinishedBatch() || c.subscriber.hasPushes.Load()
+	if hasOutput || hasShutdownBegun || c.drain.isDrained() || len(in.overflow) > 0 {
 		return 0, os.ErrDeadlineExceeded
 	}
 	return c.socket.Read(buffer)

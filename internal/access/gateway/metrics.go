@@ -19,6 +19,8 @@ const (
 	reasonAuthentication  = "authentication"
 	reasonRevoked         = "revoked"
 	reasonResend          = "resend"
+	reasonSlowSubscriber  = "slow_subscriber"
+	reasonLostMessages    = "lost_messages"
 	reasonQuit            = "quit"
 )
 

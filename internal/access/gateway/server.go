@@ -134,8 +134,11 @@ type Server struct {
 	// passwordRefusals and commandRefusals limit the log lines of each kind.
 	passwordRefusals, commandRefusals rate.Sometimes
 
-	feeds    watch.Config
-	draining atomic.Bool
+	feeds  watch.Config
+	broker *broker
+	// snapshotSlots has an element for each FEED.SNAPSHOT that is being read.
+	snapshotSlots chan struct{}
+	draining      atomic.Bool
 	// drainStart is the monotonic time at which the shutdown began.
 	drainStart   atomic.Int64
 	stalledBytes atomic.Int64

@@ -283,6 +283,8 @@ func FuzzCommands(f *testing.F) {
 		words := strings.Split(line, " ")
 		if name := getName([]byte(words[0])); name == "quit" || name == "post" || name == "host:" {
 			return
+		} else if strings.HasSuffix(name, "subscribe") {
+			words = words[:min(len(words), 2)] // Each channel gets a reply.
 		}
 		c := dial(t, server.Address())
 		c.writeText(encodeCommands(words, []string{"QUIT"}))

@@ -47,6 +47,7 @@ func runQuit(c *connection, _ [][]byte) {
 
 func runReset(c *connection, _ [][]byte) {
 	c.pipeline.finishBatches() // Earlier commands reply in the earlier protocol.
+	c.subscriber.endSubscriptions()
 	c.multi = multiState{}
 	c.output.IsRESP3 = false
 	c.name = ""

@@ -88,8 +88,8 @@ func (s *GatewaySource) Close() {
 	}
 }
 
-// ServeReaders makes a gateway's server pass the calls of its clients to source, which runs on executor. It refuses them
-// while hasCapacity is false.
+// ServeReaders makes a gateway's server pass the calls of its clients to source, which runs on executor. It refuses
+// them while hasCapacity is false.
 func ServeReaders(server *rpc.Server, executor platform.Executor, source Source, hasCapacity func() bool) {
 	rpc.Handle(server, api.LocateFeed, executor,
 		func(request *pb.LocateFeedRequest, reply func(*pb.LocateFeedResponse, error)) {

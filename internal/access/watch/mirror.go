@@ -149,7 +149,7 @@ func (m *Mirror) setClusterTime(timeMs int64) {
 	m.clockOffset = time.Duration(timeMs)*time.Millisecond - m.config.Platform.Monotonic()
 }
 
-func (m *Mirror) takeAnswer(response *pb.ReadChangesResponse) error {
+func (m *Mirror) takeAnswer(_ *pb.ReadChangesRequest, response *pb.ReadChangesResponse) error {
 	m.setClusterTime(response.GetNowMs())
 	return visitEvents(response.GetBlocks(), func(event *wire.Event) {
 		if event.Stamp > m.cursor {
@@ -239,7 +239,8 @@ func (m *Mirror) deliverUpdate() {
 		return
 	}
 	update := Update{IsSnapshot: m.isSnapshot}
-	update.Changes = slices.SortedFunc(maps.Values(m.changes), func(a, b Change) int { return bytes.Compare(a.Key, b.Key) })
+	compareKeys := func(a, b Change) int { return bytes.Compare(a.Key, b.Key) }
+	update.Changes = slices.SortedFunc(maps.Values(m.changes), compareKeys)
 	if update.IsSnapshot {
 		update.Changes = slices.DeleteFunc(update.Changes, func(change Change) bool { return change.IsDelete })
 	}

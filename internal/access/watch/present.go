@@ -34,7 +34,7 @@ func findPresent(config *Config, span keyspace.Span, cursor Cursor, done func(pr
 
 func (*presentSearch) planRequest(*pb.ReadChangesRequest) bool { return true }
 
-func (s *presentSearch) takeAnswer(response *pb.ReadChangesResponse) error {
+func (s *presentSearch) takeAnswer(_ *pb.ReadChangesRequest, response *pb.ReadChangesResponse) error {
 	response.Pieces = slices.DeleteFunc(response.Pieces, func(piece *pb.FeedPiece) bool {
 		s.found.cursor.Stamp = max(s.found.cursor.Stamp, wire.Stamp(piece.GetPosition()))
 		return piece.GetPosition() != 0

@@ -26,11 +26,11 @@ const (
 
 // consumer decides when a [reader] asks which group for what, and takes the answers.
 type consumer interface {
-	// planRequest may set the MinWatermark and MinTimeMs of request, if its pieces have not reached them. It returns
-	// false to send nothing until the next [reader.resume].
+	// planRequest may set the MinWatermark and MinTimeMs of request, if its pieces have not reached them, and
+	// IsLinearizable. It returns false to send nothing until the next [reader.resume].
 	planRequest(request *pb.ReadChangesRequest) bool
 	// takeAnswer runs before the reader takes the pieces of response. It may remove those that need no further request.
-	takeAnswer(response *pb.ReadChangesResponse) error
+	takeAnswer(request *pb.ReadChangesRequest, response *pb.ReadChangesResponse) error
 	// handleProgress runs after the reader has taken them.
 	handleProgress()
 	// handleFailure runs once, and the reader is closed then.
@@ -192,7 +192,7 @@ func (r *reader) poll(p *poller) {
 	switch {
 	case !r.consumer.planRequest(request):
 		return
-	case request.MinWatermark != 0 || request.MinTimeMs != 0:
+	case request.MinWatermark != 0 || request.MinTimeMs != 0 || request.IsLinearizable:
 		p.urgentPoll = request
 	case p.longPoll == nil:
 		p.longPoll = request
@@ -208,13 +208,13 @@ func (r *reader) poll(p *poller) {
 			p.urgentPoll = nil
 		}
 		if !r.isClosed && p.revision == revision {
-			r.handleAnswer(p, response, err)
+			r.handleAnswer(p, request, response, err)
 		}
 		r.resume()
 	})
 }
 
-func (r *reader) handleAnswer(p *poller, response *pb.ReadChangesResponse, err error) {
+func (r *reader) handleAnswer(p *poller, request *pb.ReadChangesRequest, response *pb.ReadChangesResponse, err error) {
 	switch {
 	case rpc.GetCode(err) == rpc.CodeNotFound:
 		r.leaveRemovedGroup(p)
@@ -224,7 +224,7 @@ func (r *reader) handleAnswer(p *poller, response *pb.ReadChangesResponse, err e
 	case response.GetExpiryReason() != "":
 		r.fail(fmt.Errorf("%w: %s", ErrCursorExpired, response.GetExpiryReason()))
 	default:
-		if err := r.consumer.takeAnswer(response); err != nil {
+		if err := r.consumer.takeAnswer(request, response); err != nil {
 			r.fail(err)
 			return
 		}

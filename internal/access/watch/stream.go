@@ -36,6 +36,9 @@ type Stream struct {
 	config *Config
 	// reader searches for the present until cursor is set.
 	reader *reader
+	span   keyspace.Span
+	// search is nil, or that of CatchUp.
+	search *reader
 	// cursor is the stamp up to which all events are delivered.
 	cursor wire.Stamp
 	// pending has the received events after cursor and up to horizon, in the order of their arrival, apart from sorts.
@@ -60,7 +63,8 @@ type Stream struct {
 // StartStream reads the events of span after cursor. After the zero cursor, the first batch has a cursor that precedes
 // every write which begins later, and that follows every write which was acknowledged before this call.
 func StartStream(config *Config, span keyspace.Span, cursor Cursor) *Stream {
-	s := &Stream{config: config, horizon: noHorizon, lowestStamp: noHorizon, lastBatchTime: config.Platform.Monotonic()}
+	s := &Stream{config: config, span: span, horizon: noHorizon, lowestStamp: noHorizon}
+	s.lastBatchTime = config.Platform.Monotonic()
 	begin := func(start Cursor) {
 		s.cursor = start.Stamp
 		s.reader = startReader(config, span, start, s)
@@ -92,6 +96,23 @@ func (s *Stream) Next(done func(Batch, error)) {
 func (s *Stream) Close() {
 	s.done = nil
 	s.reader.close()
+	if s.search != nil {
+		s.search.close()
+	}
+}
+
+// CatchUp makes a batch follow soon, also without events. If it has none, its cursor is past every write that was
+// acknowledged before this call. It may be called once, on a stream that has begun with a cursor.
+func (s *Stream) CatchUp() {
+	s.search = findPresent(s.config, s.span, s.reader.getCursor(0), func(found present, err error) {
+		if err != nil {
+			s.handleFailure(err)
+			return
+		}
+		s.awaitGoal(progress{watermark: found.cursor.Stamp})
+		s.deliverBatch()
+		s.reader.resume()
+	})
 }
 
 // awaitGoal makes the groups reach goal, and a batch follow that.
@@ -115,7 +136,7 @@ func (s *Stream) planRequest(request *pb.ReadChangesRequest) bool {
 	return true
 }
 
-func (s *Stream) takeAnswer(response *pb.ReadChangesResponse) error {
+func (s *Stream) takeAnswer(_ *pb.ReadChangesRequest, response *pb.ReadChangesResponse) error {
 	return visitEvents(response.GetBlocks(), func(event *wire.Event) {
 		// A finish can follow a cursor that its commit precedes.
 		if event.Stamp > s.cursor && event.Stamp <= s.horizon {
@@ -150,7 +171,7 @@ func (s *Stream) deliverBatch() {
 	now := s.config.Platform.Monotonic()
 	cut := min(s.reached.watermark, s.horizon)
 	hasReachedGoal := s.isGoalAwaited && cut >= s.goal.watermark && s.reached.timeMs >= s.goal.timeMs
-	isProgressDue := cut > s.cursor && (now-s.lastBatchTime >= progressInterval || cut == s.horizon)
+	isProgressDue := cut > s.cursor && (now-s.lastBatchTime >= progressInterval && s.search == nil || cut == s.horizon)
 	if cut < s.lowestStamp && !hasReachedGoal && !isProgressDue {
 		if s.err != nil {
 			s.done = nil

@@ -6,7 +6,9 @@ import (
 	"slices"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
@@ -36,6 +38,9 @@ func (c *Controller) locateFeed(request *pb.LocateFeedRequest, reply func(*pb.Lo
 
 func (s *routeSnapshot) locateFeed(span keyspace.Span, feedID uint64) *pb.LocateFeedResponse {
 	response := &pb.LocateFeedResponse{ClusterId: s.clusterID, Feed: selectFeed(s.feeds, span, feedID)}
+	if feedID == wire.MessageFeedID && version.Feeds.IsEnabled(s.clusterVersion) {
+		response.Feed = &pb.Feed{Id: feedID}
+	}
 	for _, id := range slices.Sorted(maps.Keys(s.addresses)) {
 		if id != keyspace.CatalogGroup {
 			response.Groups = append(response.Groups, s.addresses[id])
@@ -77,6 +82,8 @@ func selectFeed(feeds []*pb.Feed, span keyspace.Span, feedID uint64) *pb.Feed {
 // mayRetainEvents reports whether the removal of a group without routes could lose events within a feed's retention.
 func (l *leader) mayRetainEvents(id keyspace.GroupID) bool {
 	group := l.groups.getGroup(id)
-	hasRetention := slices.ContainsFunc(l.view.Settings().GetFeeds(), func(feed *pb.Feed) bool { return feed.RetentionMs > 0 })
+	hasRetention := slices.ContainsFunc(l.view.Settings().GetFeeds(), func(feed *pb.Feed) bool {
+		return feed.RetentionMs > 0
+	})
 	return hasRetention && (group.reportedAt <= group.drainedSince || group.report.GetRetainsEvents())
 }

@@ -34,6 +34,11 @@ var (
 	}
 )
 
+// DescribeSubscriptions is a gateway's call to another.
+var DescribeSubscriptions = rpc.Method[*pb.DescribeSubscriptionsRequest, *pb.DescribeSubscriptionsResponse]{
+	Name: "DescribeSubscriptions", Role: transport.RoleWrite, Audience: rpc.ForServers, SucceedsAnywhere: true,
+}
+
 // AuthorizeChanges validates the spans of request, and decides whether login may read them. Nodes and
 // gateways pass every [ReadChanges] through it, and no other call returns events.
 func AuthorizeChanges(login *users.Login, request *pb.ReadChangesRequest) error {
@@ -44,7 +49,7 @@ func AuthorizeChanges(login *users.Login, request *pb.ReadChangesRequest) error 
 	for index, piece := range request.GetPieces() {
 		span := piece.GetSpan().Decode()
 		if span.IsEmpty() || index > 0 && (len(previousEnd) == 0 || bytes.Compare(span.Start, previousEnd) < 0) {
-			return rpc.Errorf(rpc.CodeInvalidArgument, "piece %d has the span %.200s, which is empty or out of order", index, span)
+			return rpc.Errorf(rpc.CodeInvalidArgument, "the span of piece %d, %.200s, is empty or out of order", index, span)
 		}
 		if !login.Prefixes.Covers(span) {
 			login.CountDenied()
@@ -56,7 +61,8 @@ func AuthorizeChanges(login *users.Login, request *pb.ReadChangesRequest) error 
 	return nil
 }
 
-// NeedsLeader reports whether request asks for the current stamp of a span, which needs a quorum round.
+// NeedsLeader reports whether request asks for the current state of a span, which needs a quorum round.
 func NeedsLeader(request *pb.ReadChangesRequest) bool {
-	return slices.ContainsFunc(request.GetPieces(), func(piece *pb.FeedPiece) bool { return piece.GetPosition() == 0 })
+	return request.GetIsLinearizable() ||
+		slices.ContainsFunc(request.GetPieces(), func(piece *pb.FeedPiece) bool { return piece.GetPosition() == 0 })
 }

@@ -69,7 +69,7 @@ func (p Prefixes) FindFirstOverlap(span keyspace.Span) (overlap keyspace.Span, f
 // whose keys it does not know.
 func (p Prefixes) containsKeysOf(operation *wire.Operation) bool {
 	switch operation.Opcode {
-	case wire.OpGet, wire.OpPut, wire.OpDelete, wire.OpIncrement, wire.OpExpire, wire.OpWatch:
+	case wire.OpGet, wire.OpPut, wire.OpDelete, wire.OpIncrement, wire.OpExpire, wire.OpWatch, wire.OpPublish:
 		// A fencing token stops the other runs of its job on all keys of the group.
 		return p.Contains(operation.Key) && operation.Fence.Job == 0
 	case wire.OpScan:

@@ -13,6 +13,9 @@ const (
 	MaxFeedRetention  = 30 * 24 * time.Hour
 )
 
+// MessageFeedID is the feed of [OpPublish], which is in memory and has all keys. The ID of any other is higher.
+const MessageFeedID = 1
+
 // Event is one write of a key in a feed. A delete has only the Key of its record.
 type Event struct {
 	Record

@@ -29,6 +29,8 @@ func (o *Operation) GetMinClusterVersion() uint32 {
 		return uint32(version.FirstAttemptTime)
 	case o.IsExclusive:
 		return uint32(version.ExclusiveLocks)
+	case o.Opcode == OpPublish:
+		return uint32(version.Feeds)
 	case o.Opcode == OpFinish && o.GetTransaction().CommitStamp != 0:
 		return uint32(version.Stamps)
 	case o.MayLend || o.TakesAdvice || o.Opcode.IsTransactional() && o.UsesLoans():

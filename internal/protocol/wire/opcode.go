@@ -24,6 +24,8 @@ const (
 	OpForget   // Deletes the commit record under the anchor Key.
 
 	OpRun // Evaluates scripts at the leader of Key, and commits their effects. Value is an encoded [Run].
+
+	OpPublish // Stores nothing, and adds Value to the feed [MessageFeedID] as an event of Key, its channel.
 )
 
 // The values of these opcodes occur in no encoding: see shared_encodings.go. A new opcode belongs in the list above.
@@ -99,7 +101,8 @@ var opcodeTable = [256]opcodeProperties{
 	OpScan: {
 		name: "scan", flags: recordFlags, costClass: CostScan, maxKeySize: MaxKeySize + 1, maxValueSize: MaxKeySize + 1,
 	},
-	OpRun: describeOpcode("run", traitWrite, FlagCounted, CostWrite),
+	OpRun:     describeOpcode("run", traitWrite, FlagCounted, CostWrite),
+	OpPublish: describeOpcode("publish", writeTraits, recordFlags, CostWrite),
 
 	OpCommit:       describeTransactional("commit", traitWrite|traitHasSteps|traitTransactionRecord, FlagBulk),
 	OpMultiGet:     describeTransactional("multi_get", traitHasSteps, 0),
@@ -137,7 +140,7 @@ func (o Opcode) IsKnown() bool { return opcodeTable[o].name != "" }
 func (o Opcode) IsWrite() bool { return o.hasTrait(traitWrite) }
 
 // IsSingleKey reports whether the operation works on the record of its key alone. Only such an operation may be part
-// of a chain, or a step of a transaction.
+// of a chain or, apart from OpPublish, a step of a transaction.
 func (o Opcode) IsSingleKey() bool { return o.hasTrait(traitSingleKey) }
 
 // IsTransactional reports whether the operation's Value is an encoded [Transaction].

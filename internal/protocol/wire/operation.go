@@ -167,7 +167,9 @@ func (o *Operation) IsBlindPut() bool {
 }
 
 // NeedsRecord reports whether the operation reads the record of its Key. A transaction reads those of its steps.
-func (o *Operation) NeedsRecord() bool { return o.Opcode.IsSingleKey() && !o.IsBlindPut() }
+func (o *Operation) NeedsRecord() bool {
+	return o.Opcode.IsSingleKey() && !o.IsBlindPut() && o.Opcode != OpPublish
+}
 
 // ErrInvalidOperation wraps the errors of [Operation.Validate].
 var ErrInvalidOperation = errors.New("invalid operation")
@@ -200,6 +202,8 @@ func (o *Operation) Validate() error {
 		return newInvalidError("opcode %d has an exclusive lock, which needs a prepare without a bulk size", int64(o.Opcode))
 	case (o.MayLend || o.TakesAdvice) && o.Opcode != OpPrepare:
 		return newInvalidError("opcode %d asks for a loan or for advice, which needs a prepare", int64(o.Opcode))
+	case o.Opcode == OpPublish && (o.Condition != ConditionNone || o.Expiry != 0):
+		return newInvalidError("a message has condition %d or expiry %d ms", int64(o.Condition), o.Expiry)
 	case o.Opcode == OpScan && (o.Limit == 0 || o.Limit > MaxScanLimit):
 		return newInvalidError("scan limit %d is outside [1, %d]", int64(o.Limit), MaxScanLimit)
 	case properties.traits&traitTransactional != 0:

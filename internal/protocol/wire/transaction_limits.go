@@ -100,7 +100,7 @@ func validateSteps(steps []byte, opcode Opcode, key []byte) error {
 	for rest := steps; len(rest) > 0; count++ {
 		// The opcode is checked first, because decoding a nested transaction would recurse.
 		stepOpcode := Opcode(rest[0])
-		if !stepOpcode.IsSingleKey() || (opcode == OpMultiGet && stepOpcode != OpGet) {
+		if !stepOpcode.IsSingleKey() || stepOpcode == OpPublish || (opcode == OpMultiGet && stepOpcode != OpGet) {
 			return newInvalidError("step %d has opcode %d, which opcode %d does not permit",
 				int64(count), int64(stepOpcode), int64(opcode))
 		}

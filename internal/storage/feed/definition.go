@@ -38,6 +38,11 @@ func NewDefinitions(feeds []*pb.Feed) (definitions Definitions) {
 	return definitions
 }
 
+// withMessages returns d, and then the feed of [wire.OpPublish], which every group has.
+func (d Definitions) withMessages() Definitions {
+	return append(slices.Clip(d), Definition{ID: wire.MessageFeedID})
+}
+
 // Contains reports whether key is in a feed.
 func (d Definitions) Contains(key []byte) bool {
 	return slices.ContainsFunc(d, func(definition Definition) bool { return bytes.HasPrefix(key, definition.Prefix) })

@@ -3,6 +3,7 @@ package feed
 import (
 	"bytes"
 	"encoding/binary"
+	"maps"
 	"slices"
 	"sort"
 	"time"
@@ -16,6 +17,8 @@ import (
 const (
 	// minMoveRetention is how long a move in a feed stays if the feed's own retention is shorter.
 	minMoveRetention = time.Hour
+	// messageMoveRetention applies to any other move. The readers of messages never resume.
+	messageMoveRetention = time.Minute
 	// maxHistoryBytes bounds the moves, which every checkpoint stores.
 	maxHistoryBytes = 1 << 20
 	moveOverhead    = 48
@@ -41,15 +44,17 @@ type Move struct {
 type History struct {
 	// moves ascend by Stamp.
 	moves []Move
-	// horizon is the stamp from which moves is complete.
-	horizon wire.Stamp
+	// horizons has the stamp of each feed's last dropped move. It is replaced as a whole.
+	horizons map[uint64]wire.Stamp
+	// resetStamp is the argument of the last Reset.
+	resetStamp wire.Stamp
 }
 
 // Add appends move, which is the latest.
 func (h *History) Add(move Move) { h.moves = append(h.moves, move) }
 
 // Reset forgets all moves up to stamp, the current one.
-func (h *History) Reset(stamp wire.Stamp) { *h = History{horizon: stamp} }
+func (h *History) Reset(stamp wire.Stamp) { *h = History{resetStamp: stamp} }
 
 // GetReleaseStamp returns the stamp of the Release of span, which must be in phase [ownership.Released], or 0.
 func (h *History) GetReleaseStamp(span keyspace.Span) wire.Stamp {
@@ -64,25 +69,41 @@ func (h *History) GetReleaseStamp(span keyspace.Span) wire.Stamp {
 // Trim drops the moves that no feed needs at logTime, and the oldest beyond maxHistoryBytes. It keeps the Release of a
 // span that state still has, whose release record may be needed again.
 func (h *History) Trim(feeds Definitions, state *ownership.State, logTime int64) {
+	all := feeds.withMessages()
+	horizons := map[uint64]wire.Stamp{}
+	for _, definition := range all {
+		horizons[definition.ID] = h.horizons[definition.ID]
+	}
 	var kept []Move
-	size := 0
+	sizes := map[bool]int{} // The moves that only messages need displace no others.
 	for _, move := range slices.Backward(h.moves) {
 		retention, hasFeed := feeds.GetRetention(move.Span)
-		isRecent := logTime-move.LogTime <= max(retention, minMoveRetention).Milliseconds()
+		if hasFeed {
+			retention = max(retention, minMoveRetention)
+		}
+		isRecent := logTime-move.LogTime <= max(retention, messageMoveRetention).Milliseconds()
 		spanState := state.Find(move.Span.Start)
 		isPending := !move.IsAcquire && spanState.Phase == ownership.Released && spanState.Equal(move.Span)
-		moveSize := moveOverhead + len(move.Span.Start) + len(move.Span.End)
-		switch {
-		case isPending, hasFeed && isRecent && size+moveSize <= maxHistoryBytes:
+		size := sizes[hasFeed] + moveOverhead + len(move.Span.Start) + len(move.Span.End)
+		if isPending || isRecent && size <= maxHistoryBytes {
 			kept = append(kept, move)
-			size += moveSize
-		case hasFeed: // A later feed starts after the move, and so never needs it.
-			h.horizon = max(h.horizon, move.Stamp)
+			sizes[hasFeed] = size
+			continue
+		}
+		for _, definition := range all {
+			if keyspace.PrefixSpan(definition.Prefix).Overlaps(move.Span) {
+				horizons[definition.ID] = max(horizons[definition.ID], move.Stamp)
+			}
 		}
 	}
 	slices.Reverse(kept)
+	maps.DeleteFunc(horizons, func(_ uint64, horizon wire.Stamp) bool { return horizon == 0 })
 	h.moves = kept
+	h.horizons = horizons
 }
+
+// getHorizon returns the stamp from which h has all moves of a feed.
+func (h *History) getHorizon(feedID uint64) wire.Stamp { return max(h.resetStamp, h.horizons[feedID]) }
 
 // HasRetainedRelease reports whether the retention of a feed still covers a Release at logTime.
 func (h *History) HasRetainedRelease(feeds Definitions, logTime int64) bool {
@@ -98,11 +119,16 @@ func (h *History) listMovesAfter(position wire.Stamp) []Move {
 }
 
 // IsEmpty reports whether h is the zero value.
-func (h *History) IsEmpty() bool { return len(h.moves) == 0 && h.horizon == 0 }
+func (h *History) IsEmpty() bool {
+	return len(h.moves) == 0 && len(h.horizons) == 0 && h.resetStamp == 0
+}
 
 // Append appends the encoded history to buffer.
 func (h *History) Append(buffer []byte) []byte {
-	buffer = binary.AppendUvarint(buffer, uint64(h.horizon))
+	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(h.resetStamp)), uint64(len(h.horizons)))
+	for _, id := range slices.Sorted(maps.Keys(h.horizons)) {
+		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, id), uint64(h.horizons[id]))
+	}
 	for _, move := range h.moves {
 		var isAcquire byte
 		if move.IsAcquire {
@@ -119,7 +145,11 @@ func (h *History) Append(buffer []byte) []byte {
 // Decode overwrites h with the result of Append. It does not alias encoded.
 func (h *History) Decode(encoded []byte) error {
 	reader := wire.NewReader(encoded)
-	*h = History{horizon: wire.Stamp(reader.Uvarint())}
+	*h = History{resetStamp: wire.Stamp(reader.Uvarint()), horizons: map[uint64]wire.Stamp{}}
+	for count := reader.Uvarint(); count > 0 && reader.Err() == nil; count-- {
+		id := reader.Uvarint()
+		h.horizons[id] = wire.Stamp(reader.Uvarint())
+	}
 	for len(reader.Rest()) > 0 && reader.Err() == nil {
 		h.Add(Move{
 			Span:      keyspace.Span{Start: bytes.Clone(reader.Bytes()), End: bytes.Clone(reader.Bytes())},

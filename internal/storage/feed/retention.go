@@ -21,8 +21,8 @@ type segment struct {
 	size               int64
 }
 
-// FeedChunks is consecutive chunks of one feed.
-type FeedChunks struct {
+// ChunkSequence is consecutive chunks of one feed.
+type ChunkSequence struct {
 	ID     uint64
 	Chunks []Chunk
 }
@@ -43,9 +43,9 @@ func (s *Set) GetUnfrozenBytes() (size int) {
 	return size
 }
 
-// Freeze returns what a checkpoint at the owner's stamp changes on disk. It deletes what has outlived its retention, and
-// the oldest chunks of any feed up to excessBytes. Each replica decides that for itself. No block may be incomplete.
-func (s *Set) Freeze(excessBytes int64) (added []FeedChunks, deletions []Deletion) {
+// Freeze returns what a checkpoint at the owner's stamp changes on disk. It deletes what has outlived its retention,
+// and the oldest chunks of any feed up to excessBytes. Each replica decides that for itself. No block may be incomplete.
+func (s *Set) Freeze(excessBytes int64) (added []ChunkSequence, deletions []Deletion) {
 	stamp, logTime := s.owner.GetProgress()
 	floors := make([]wire.Stamp, len(s.logs))
 	for index, log := range s.logs {
@@ -65,7 +65,7 @@ func (s *Set) Freeze(excessBytes int64) (added []FeedChunks, deletions []Deletio
 			s.sealChunk(log)
 		}
 		if chunks := slices.Clone(skipChunks(log.sealed, log.frozenStamp)); log.Retention > 0 && len(chunks) > 0 {
-			added = append(added, FeedChunks{ID: log.ID, Chunks: chunks})
+			added = append(added, ChunkSequence{ID: log.ID, Chunks: chunks})
 			log.addToSegments(chunks)
 			log.frozenStamp = chunks[len(chunks)-1].Stamp
 			log.unfrozenBytes = 0

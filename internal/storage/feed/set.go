@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math/bits"
 	"slices"
+	"sync/atomic"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
@@ -38,7 +39,7 @@ type eventLog struct {
 	gapStamp wire.Stamp
 	// sealedBytes is the memory of sealed.
 	sealedBytes int
-	// open is the blocks after sealed. A view may share its complete blocks, so its memory is never reused.
+	// open is the blocks after sealed. A view may share its complete blocks.
 	open []byte
 	// blockStart is the offset in open of the incomplete block, if the set's activeMask has this log.
 	blockStart int
@@ -74,10 +75,13 @@ type Set struct {
 	memoryBudget int
 	logs         []*eventLog
 	// candidateMasks has, for the first byte of a key, a bit for each element of logs that may contain it.
-	candidateMasks [256]uint32
+	candidateMasks [256]uint64
 	// activeMask has a bit for each log with an incomplete block. Those have capturedBytes together.
-	activeMask    uint32
+	activeMask    uint64
 	capturedBytes int
+	// spareBuffer is nil, or the memory of an evicted chunk that no view has. openViewCount is the unread views.
+	spareBuffer   []byte
+	openViewCount atomic.Int64
 	// removedIDs are the feeds with a retention that have been removed since the last Freeze.
 	removedIDs []uint64
 }
@@ -92,8 +96,8 @@ func NewSet(owner Owner, memoryBudget int) *Set {
 func (s *Set) Configure(definitions Definitions) {
 	stamp, _ := s.owner.GetProgress()
 	var logs []*eventLog
-	s.candidateMasks = [256]uint32{}
-	for index, definition := range definitions {
+	s.candidateMasks = [256]uint64{}
+	for index, definition := range definitions.withMessages() {
 		log := s.findLog(definition.ID)
 		if log == nil {
 			log = &eventLog{Definition: definition, diskFloor: stamp}
@@ -101,7 +105,8 @@ func (s *Set) Configure(definitions Definitions) {
 		}
 		logs = append(logs, log)
 		for first := range s.candidateMasks {
-			if len(definition.Prefix) == 0 || int(definition.Prefix[0]) == first {
+			isCandidate := len(definition.Prefix) == 0 || int(definition.Prefix[0]) == first
+			if isCandidate && definition.ID != wire.MessageFeedID {
 				s.candidateMasks[first] |= 1 << index
 			}
 		}
@@ -124,7 +129,7 @@ func (s *Set) findLog(id uint64) *eventLog {
 }
 
 // Selection is the feeds that contain one key. The zero value is none.
-type Selection uint32
+type Selection uint64
 
 // Select returns the feeds that contain key.
 func (s *Set) Select(key []byte) (selected Selection) {
@@ -133,17 +138,20 @@ func (s *Set) Select(key []byte) (selected Selection) {
 		first = key[0]
 	}
 	for mask := s.candidateMasks[first]; mask != 0; mask &= mask - 1 {
-		if index := bits.TrailingZeros32(mask); bytes.HasPrefix(key, s.logs[index].Prefix) {
+		if index := bits.TrailingZeros64(mask); bytes.HasPrefix(key, s.logs[index].Prefix) {
 			selected |= 1 << index
 		}
 	}
 	return selected
 }
 
+// SelectMessages returns the feed of [wire.OpPublish].
+func (s *Set) SelectMessages() Selection { return 1 << (len(s.logs) - 1) }
+
 // Capture appends event to the blocks with stamp, the owner's, of the selected feeds.
 func (s *Set) Capture(selected Selection, event *wire.Event, stamp wire.Stamp) {
-	for mask := uint32(selected); mask != 0; mask &= mask - 1 {
-		index := bits.TrailingZeros32(mask)
+	for mask := uint64(selected); mask != 0; mask &= mask - 1 {
+		index := bits.TrailingZeros64(mask)
 		log := s.logs[index]
 		size := len(log.open)
 		if s.activeMask&(1<<index) == 0 {
@@ -158,8 +166,8 @@ func (s *Set) Capture(selected Selection, event *wire.Event, stamp wire.Stamp) {
 
 // RecordGap makes the selected feeds refuse the positions before the owner's stamp, because they lack an event.
 func (s *Set) RecordGap(selected Selection) {
-	for mask := uint32(selected); mask != 0; mask &= mask - 1 {
-		s.logs[bits.TrailingZeros32(mask)].gapStamp, _ = s.owner.GetProgress()
+	for mask := uint64(selected); mask != 0; mask &= mask - 1 {
+		s.logs[bits.TrailingZeros64(mask)].gapStamp, _ = s.owner.GetProgress()
 	}
 }
 
@@ -170,13 +178,17 @@ func (s *Set) GetCapturedBytes() int { return s.capturedBytes }
 func (s *Set) EndBlocks() {
 	s.capturedBytes = 0
 	for ; s.activeMask != 0; s.activeMask &= s.activeMask - 1 {
-		log := s.logs[bits.TrailingZeros32(s.activeMask)]
+		log := s.logs[bits.TrailingZeros64(s.activeMask)]
 		wire.EndBlock(log.open[log.blockStart:])
 		// A block as large as this one must still fit, or the append would copy the whole chunk.
 		isFull := len(log.open) >= chunkSize/2 && 2*len(log.open)-log.blockStart > cap(log.open)
 		if isFull || len(log.open) >= chunkSize {
 			s.sealChunk(log)
-			log.open = make([]byte, 0, chunkSize+chunkSlack)
+			log.open = s.spareBuffer
+			s.spareBuffer = nil
+			if log.open == nil {
+				log.open = make([]byte, 0, chunkSize+chunkSlack)
+			}
 		}
 	}
 }
@@ -211,7 +223,9 @@ func (s *Set) evictChunks(latest *eventLog) {
 		if largest == nil || size-s.getUnwrittenBytes() <= s.memoryBudget && largest.sealedBytes <= maxLogBytes {
 			return
 		}
-		largest.evictChunk()
+		if buffer := largest.evictChunk(); cap(buffer) == chunkSize+chunkSlack && s.openViewCount.Load() == 0 {
+			s.spareBuffer = buffer[:0]
+		}
 	}
 }
 
@@ -225,12 +239,14 @@ func (s *Set) getUnwrittenBytes() (size int) {
 	return size
 }
 
-// evictChunk drops the oldest chunk from memory.
-func (l *eventLog) evictChunk() {
+// evictChunk drops the oldest chunk from memory, and returns its blocks.
+func (l *eventLog) evictChunk() (blocks []byte) {
+	blocks = l.sealed[0].Blocks
 	l.floor = l.sealed[0].Stamp
 	l.sealedBytes -= cap(l.sealed[0].Blocks)
 	l.sealed[0] = Chunk{}
 	l.sealed = l.sealed[1:]
+	return blocks
 }
 
 // GetSize returns the memory of the blocks.

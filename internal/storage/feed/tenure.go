@@ -83,7 +83,7 @@ func (v *View) findTenure(p *part, moves []*Move) {
 		case p.position < move.Boundary:
 			p.group = move.Peer
 			p.isFormerOwner = true
-			p.isExpired = p.position < v.history.horizon
+			p.isExpired = p.position < v.horizon
 			return
 		default:
 			// No group has an event of p between the Release and the Acquire, so the log need not reach back that far.
@@ -100,7 +100,7 @@ func (v *View) findTenure(p *part, moves []*Move) {
 	}
 	// A Release that preceded the feed is forgotten. The reader would alternate between this group and its target.
 	isBeforeFeed := p.wasSentBack && p.position < v.floor
-	p.isExpired = p.position != 0 && (p.position < v.history.horizon || isBeforeFeed)
+	p.isExpired = p.position != 0 && (p.position < v.horizon || isBeforeFeed)
 	switch {
 	case spanState.Phase == ownership.Prepared: // The reader waits here for the Acquire.
 	case spanState.Group != v.ownership.Group():
@@ -113,5 +113,5 @@ func (v *View) findTenure(p *part, moves []*Move) {
 func (v *View) servePart(p *part, end wire.Stamp) {
 	p.isServed = true
 	p.end = end
-	p.isExpired = p.position < max(v.floor, v.history.horizon)
+	p.isExpired = p.position < max(v.floor, v.horizon)
 }

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"sync/atomic"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
@@ -34,8 +35,8 @@ type Bound struct {
 	Time int64
 }
 
-// ChunkReader calls visit for the stored chunks of a feed whose Stamp exceeds position, in order, until it returns false.
-// The blocks are valid during the call.
+// ChunkReader calls visit for the stored chunks of a feed whose Stamp exceeds position, in order, until it returns
+// false. The blocks are valid during the call.
 type ChunkReader func(feedID uint64, position wire.Stamp, visit func(Chunk) bool) error
 
 // errChunkReplaced is temporary: the next view has the new floor.
@@ -59,6 +60,10 @@ type View struct {
 	readChunks         ChunkReader
 	ownership          *ownership.State
 	history            History
+	// horizon is the stamp up to which history may lack moves of the feed.
+	horizon wire.Stamp
+	// openCount counts the open views of the log, whose buffers are not reused meanwhile.
+	openCount *atomic.Int64
 	// chunks has the sealed chunks after the lowest position of pieces, and open the blocks after those.
 	chunks []Chunk
 	open   []byte
@@ -80,9 +85,12 @@ func (s *Set) OpenView(id uint64, pieces []*pb.FeedPiece, state State) *View {
 		readChunks:  state.ReadChunks,
 		ownership:   state.Ownership,
 		history:     state.History,
+		horizon:     state.History.getHorizon(id),
+		openCount:   &s.openViewCount,
 		open:        log.open,
 		pieces:      pieces,
 	}
+	s.openViewCount.Add(1)
 	if log.Retention > 0 {
 		v.floor = min(log.floor, log.diskFloor)
 	}
@@ -109,8 +117,10 @@ func skipChunks(chunks []Chunk, position wire.Stamp) []Chunk {
 	return chunks[sort.Search(len(chunks), func(index int) bool { return chunks[index].Stamp > position }):]
 }
 
-// Read returns the events after the pieces' positions, and their progress. The result does not alias the blocks.
+// Read returns the events after the pieces' positions, and their progress. The result does not alias the blocks. It
+// must be called exactly once.
 func (v *View) Read() (*pb.ReadChangesResponse, error) {
+	defer v.openCount.Add(-1)
 	var parts, served []*part
 	for index, piece := range v.pieces {
 		if span := piece.GetSpan().Decode(); !keyspace.PrefixSpan(v.feed.Prefix).Covers(span) {

@@ -269,8 +269,10 @@ func (s *Server) searchChanges(p *poll) (*pb.ReadChangesResponse, error) {
 
 // isUseful reports whether response has something that the reader of request waits for.
 func isUseful(request *pb.ReadChangesRequest, response *pb.ReadChangesResponse) bool {
-	hasMoved := slices.ContainsFunc(response.Pieces, func(piece *pb.FeedPiece) bool { return piece.Group != request.Group })
-	hasPosition := api.NeedsLeader(request) &&
+	hasMoved := slices.ContainsFunc(response.Pieces, func(piece *pb.FeedPiece) bool {
+		return piece.Group != request.Group
+	})
+	hasPosition := request.IsLinearizable || api.NeedsLeader(request) &&
 		slices.ContainsFunc(response.Pieces, func(piece *pb.FeedPiece) bool { return piece.Position != 0 })
 	oldWatermark, oldTime := findLowestProgress(request.Pieces)
 	newWatermark, newTime := findLowestProgress(response.Pieces)

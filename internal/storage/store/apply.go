@@ -307,6 +307,10 @@ func (a *applier) appendResult(result *wire.Result) {
 func (a *applier) applyOperation() (err error) {
 	s := &a.store.state
 	operation := a.operation
+	if operation.Opcode == wire.OpPublish {
+		a.applyPublish()
+		return nil
+	}
 	var source engine.Source
 	if operation.IsBlindPut() {
 		a.current = engine.Record{}

@@ -79,6 +79,15 @@ func (a *applier) captureWrite(userKey []byte, record *engine.Record) {
 	a.store.feeds.Capture(selected, &event, s.stamp)
 }
 
+// applyPublish applies a.operation, an OpPublish.
+func (a *applier) applyPublish() {
+	s := &a.store.state
+	message := wire.Event{Record: wire.Record{Key: a.operation.Key, Value: a.operation.Value}, Stamp: s.stamp}
+	s.feedStamp = s.stamp
+	a.store.feeds.Capture(a.store.feeds.SelectMessages(), &message, s.stamp)
+	a.appendStatus(wire.StatusOK)
+}
+
 // storeFinishedWrite stores record, the effect of intent, whose event gets commitStamp. Only a coordinator that has
 // begun before the first feed lacks that. The event then has the entry's stamp, which no watermark has passed either.
 func (t *transactionApplier) storeFinishedWrite(
@@ -103,7 +112,7 @@ func (a *applier) splitLargeBlocks() {
 func (s *Store) endFeedEntry(previous *Settings) {
 	s.feeds.EndBlocks()
 	if state := &s.state; state.settings != previous {
-		if state.stamp == 0 && len(state.settings.Feeds) > 0 { // The settings have also raised the cluster version.
+		if state.stamp == 0 { // If the settings have raised the cluster version, its feeds need a start.
 			state.advanceStamp(0)
 		}
 		s.feeds.Configure(state.settings.Feeds)
@@ -133,9 +142,7 @@ func (s *state) recordMove(effect *ownership.Effect, next *ownership.State, rele
 	default:
 		return
 	}
-	if len(s.settings.Feeds) > 0 {
-		s.feedStamp = s.stamp
-	}
+	s.feedStamp = s.stamp
 	s.history.Trim(s.settings.Feeds, next, s.logTime)
 }
 
@@ -146,7 +153,10 @@ func (s *Store) GetFeedStamp() wire.Stamp { return wire.Stamp(s.feedStamp.Load()
 // concurrent use, and may block on the disk.
 func (s *Store) ReadChanges(feedID uint64, pieces []*pb.FeedPiece) (*pb.ReadChangesResponse, error) {
 	s.mutex.RLock()
-	err := s.engine.Err()
+	if err := s.engine.Err(); err != nil {
+		s.mutex.RUnlock()
+		return nil, err
+	}
 	isRemoved := feedID <= s.state.settings.Revision &&
 		!slices.ContainsFunc(s.state.settings.Feeds, func(defined feed.Definition) bool { return defined.ID == feedID })
 	view := s.feeds.OpenView(feedID, pieces, feed.State{
@@ -157,8 +167,6 @@ func (s *Store) ReadChanges(feedID uint64, pieces []*pb.FeedPiece) (*pb.ReadChan
 	})
 	s.mutex.RUnlock()
 	switch {
-	case err != nil:
-		return nil, err
 	case view != nil:
 		return view.Read()
 	case isRemoved:

@@ -45,7 +45,8 @@ func (c changes) listKeys() (keys []string) {
 
 func (r *testReplica) readChanges(position wire.Stamp) (read changes) {
 	r.t.Helper()
-	response, err := r.ReadChanges(testFeedID, []*pb.FeedPiece{{Span: pb.NewSpan(testFeedSpan), Position: uint64(position)}})
+	pieces := []*pb.FeedPiece{{Span: pb.NewSpan(testFeedSpan), Position: uint64(position)}}
+	response, err := r.ReadChanges(testFeedID, pieces)
 	require.NoError(r.t, err)
 	if response.GetExpiryReason() != "" {
 		return changes{isExpired: true}
@@ -342,4 +343,29 @@ func TestFeedThatBeginsDuringLoansRefusesTheCursorsBeforeAnOvertakenFinish(t *te
 	response, err := l.owner.ReadChanges(testFeedID, pieces)
 	require.NoError(t, err)
 	require.NotEmpty(t, response.GetExpiryReason())
+}
+
+func TestMovesThatOnlyMessagesNeedExpireNoCursorOfAnotherFeed(t *testing.T) {
+	source := newStampedReplica(t, 1)
+	target := newStampedReplica(t, 2)
+	start := source.startFeed(time.Hour)
+	source.write(newPut("k", ""))
+	moveSpan(source, target, keyspace.Span{Start: []byte("x")}, 2)
+	source.advanceTime(10 * time.Minute)
+	source.writeCheckpoint()
+	source.crash(0)
+	require.Equal(t, []string{"k"}, source.readChanges(start).listKeys())
+}
+
+func TestMessageIsNeitherStoredNorInAFeedOfKeys(t *testing.T) {
+	r := newStampedReplica(t, 1)
+	start := r.startFeed(0)
+	r.write(wire.Operation{Opcode: wire.OpPublish, Key: []byte("k"), Value: []byte("message")})
+	require.Empty(t, r.readChanges(start).events)
+	require.Equal(t, wire.StatusOK, r.write(newInsert("k", "value")).Status)
+	pieces := []*pb.FeedPiece{{Span: pb.NewSpan(testFeedSpan), Position: uint64(start)}}
+	response, err := r.ReadChanges(wire.MessageFeedID, pieces)
+	require.NoError(t, err)
+	require.Contains(t, string(response.Blocks), "message")
+	require.NotContains(t, string(response.Blocks), "value")
 }

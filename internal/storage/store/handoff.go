@@ -75,7 +75,7 @@ func (a *applier) applyOwnership(body []byte, isProposer bool) error {
 		a.deleteSpan(effect.Span)
 	}
 	if a.rejection != nil {
-		return nil
+		return nil //nolint:nilerr // A rejection is the entry's result, and no failure of the replica.
 	}
 	s.recordMove(&effect, next, releaseStamp)
 	if isProposer && effect.Action == ownership.ActionRelease {

@@ -58,7 +58,8 @@ func decodeSettings(encoded []byte) (*Settings, error) {
 	}
 	var err error
 	settings.Feeds, err = feed.DecodeDefinitions(reader.Rest())
-	if err != nil || reader.Err() != nil || settings.IdempotencyRetention != limitRetention(settings.IdempotencyRetention) {
+	if err != nil || reader.Err() != nil ||
+		settings.IdempotencyRetention != limitRetention(settings.IdempotencyRetention) {
 		return nil, fmt.Errorf("settings %+v are truncated or out of range: %w", *settings, wire.ErrMalformed)
 	}
 	return settings, nil

@@ -21,7 +21,7 @@ func newStampedReplica(t testingT, group keyspace.GroupID) *testReplica {
 }
 
 // writeAfter is write for a sender whose stamp is floor.
-func (r *testReplica) writeAfter(floor wire.Stamp, operation wire.Operation) wire.Result {
+func (r *testReplica) writeAfter(floor wire.Stamp, operation wire.Operation) {
 	r.sequence++
 	operation.Sequence = r.sequence
 	var builder EntryBuilder
@@ -30,7 +30,7 @@ func (r *testReplica) writeAfter(floor wire.Stamp, operation wire.Operation) wir
 	builder.BeginBatch(r.session, r.sequence)
 	builder.RaiseStampFloor(wire.MinStamp)
 	builder.AppendOperations(encodeOperations(operation))
-	return decodeResults(r.t, r.commit(builder.GetEntry()).Results)[0]
+	require.Equal(r.t, wire.StatusOK, decodeResults(r.t, r.commit(builder.GetEntry()).Results)[0].Status)
 }
 
 func TestStampFollowsLogTimeAndFloorsButNoSlowerClock(t *testing.T) {

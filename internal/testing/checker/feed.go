@@ -142,7 +142,9 @@ func (h *FeedHistory) listEvents(span keyspace.Span, start, end wire.Stamp) (eve
 func (h *FeedHistory) checkBatch(batch *FeedBatch) error {
 	// Groups can have equal stamps, whose events then have no order.
 	sortByKey := func(events []wire.Event) []wire.Event {
-		return slices.SortedStableFunc(slices.Values(events), func(a, b wire.Event) int { return bytes.Compare(a.Key, b.Key) })
+		return slices.SortedStableFunc(slices.Values(events), func(a, b wire.Event) int {
+			return bytes.Compare(a.Key, b.Key)
+		})
 	}
 	expected := h.listEvents(batch.Span, batch.Start, batch.End)
 	isEqual := slices.EqualFunc(sortByKey(expected), sortByKey(batch.Events), func(a, b wire.Event) bool {
@@ -178,7 +180,9 @@ func (h *FeedHistory) checkSnapshot(snapshot *FeedCut, stamps map[*FeedWrite]wir
 			delete(records, string(event.Key))
 		}
 	}
-	maps.DeleteFunc(records, func(key string, record wire.Record) bool { return record.ExpiresAt != 0 && !isInSnapshot[key] })
+	maps.DeleteFunc(records, func(key string, record wire.Record) bool {
+		return record.ExpiresAt != 0 && !isInSnapshot[key]
+	})
 	expected := slices.SortedFunc(maps.Values(records), func(a, b wire.Record) int { return bytes.Compare(a.Key, b.Key) })
 	if !slices.EqualFunc(expected, snapshot.Records, isSameRecord) {
 		return fmt.Errorf("the snapshot of %s at stamp %d has %d records, which differ from the expected %d", snapshot.Span,

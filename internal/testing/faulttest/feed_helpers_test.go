@@ -278,7 +278,8 @@ func (a *feedAudit) isPermitted(err error) bool {
 	return a.mayExpire && errors.Is(err, watch.ErrCursorExpired)
 }
 
-// verify needs a cluster without faults and other writers. If the first reader has lost events, it checks what precedes.
+// verify needs a cluster without faults and other writers. If the first reader has lost events, it checks the
+// earlier ones.
 func (a *feedAudit) verify(writer *client) {
 	c := a.cluster
 	c.t.Helper()
@@ -288,9 +289,10 @@ func (a *feedAudit) verify(writer *client) {
 	a.history.Snapshots = append(a.history.Snapshots,
 		checker.FeedCut{Span: feedSpan, Stamp: final.Cursor.Stamp, CallTime: c.world.Now(), Records: final.Records})
 	c.waitUntil("the mirror", func() bool {
-		return len(a.mirror.records) == len(final.Records) && !slices.ContainsFunc(final.Records, func(record wire.Record) bool {
-			return a.mirror.records[string(record.Key)].Revision != record.Revision
-		})
+		return len(a.mirror.records) == len(final.Records) &&
+			!slices.ContainsFunc(final.Records, func(record wire.Record) bool {
+				return a.mirror.records[string(record.Key)].Revision != record.Revision
+			})
 	})
 	writer.execute(newPut("k/end", "end"))
 	if !a.mayExpire {

@@ -333,9 +333,11 @@ type ReadChangesRequest struct {
 	MinWatermark uint64 `protobuf:"varint,4,opt,name=min_watermark,json=minWatermark,proto3" json:"min_watermark,omitempty"`
 	MinTimeMs    int64  `protobuf:"varint,5,opt,name=min_time_ms,json=minTimeMs,proto3" json:"min_time_ms,omitempty"`
 	// Limits min_watermark like the stamp of that role's requests. Servers set it.
-	IsReadRole    bool `protobuf:"varint,6,opt,name=is_read_role,json=isReadRole,proto3" json:"is_read_role,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsReadRole bool `protobuf:"varint,6,opt,name=is_read_role,json=isReadRole,proto3" json:"is_read_role,omitempty"`
+	// Makes a leader answer at once, from a state that has every write that was acknowledged before the request.
+	IsLinearizable bool `protobuf:"varint,7,opt,name=is_linearizable,json=isLinearizable,proto3" json:"is_linearizable,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReadChangesRequest) Reset() {
@@ -406,6 +408,13 @@ func (x *ReadChangesRequest) GetMinTimeMs() int64 {
 func (x *ReadChangesRequest) GetIsReadRole() bool {
 	if x != nil {
 		return x.IsReadRole
+	}
+	return false
+}
+
+func (x *ReadChangesRequest) GetIsLinearizable() bool {
+	if x != nil {
+		return x.IsLinearizable
 	}
 	return false
 }
@@ -606,6 +615,123 @@ func (*AdvanceStampResponse) Descriptor() ([]byte, []int) {
 	return file_feed_proto_rawDescGZIP(), []int{7}
 }
 
+// Asks a gateway about its Redis subscribers.
+type DescribeSubscriptionsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The channels whose subscribers are counted.
+	Channels [][]byte `protobuf:"bytes,1,rep,name=channels,proto3" json:"channels,omitempty"`
+	// If present, the answer lists the channels with subscribers that match this glob.
+	ChannelPattern []byte `protobuf:"bytes,2,opt,name=channel_pattern,json=channelPattern,proto3,oneof" json:"channel_pattern,omitempty"`
+	ListsPatterns  bool   `protobuf:"varint,3,opt,name=lists_patterns,json=listsPatterns,proto3" json:"lists_patterns,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *DescribeSubscriptionsRequest) Reset() {
+	*x = DescribeSubscriptionsRequest{}
+	mi := &file_feed_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DescribeSubscriptionsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DescribeSubscriptionsRequest) ProtoMessage() {}
+
+func (x *DescribeSubscriptionsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_feed_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DescribeSubscriptionsRequest.ProtoReflect.Descriptor instead.
+func (*DescribeSubscriptionsRequest) Descriptor() ([]byte, []int) {
+	return file_feed_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *DescribeSubscriptionsRequest) GetChannels() [][]byte {
+	if x != nil {
+		return x.Channels
+	}
+	return nil
+}
+
+func (x *DescribeSubscriptionsRequest) GetChannelPattern() []byte {
+	if x != nil {
+		return x.ChannelPattern
+	}
+	return nil
+}
+
+func (x *DescribeSubscriptionsRequest) GetListsPatterns() bool {
+	if x != nil {
+		return x.ListsPatterns
+	}
+	return false
+}
+
+type DescribeSubscriptionsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each of the request's channels.
+	SubscriberCounts []uint32 `protobuf:"varint,1,rep,packed,name=subscriber_counts,json=subscriberCounts,proto3" json:"subscriber_counts,omitempty"`
+	// The listed channels or patterns.
+	Names         [][]byte `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DescribeSubscriptionsResponse) Reset() {
+	*x = DescribeSubscriptionsResponse{}
+	mi := &file_feed_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DescribeSubscriptionsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DescribeSubscriptionsResponse) ProtoMessage() {}
+
+func (x *DescribeSubscriptionsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_feed_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DescribeSubscriptionsResponse.ProtoReflect.Descriptor instead.
+func (*DescribeSubscriptionsResponse) Descriptor() ([]byte, []int) {
+	return file_feed_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *DescribeSubscriptionsResponse) GetSubscriberCounts() []uint32 {
+	if x != nil {
+		return x.SubscriberCounts
+	}
+	return nil
+}
+
+func (x *DescribeSubscriptionsResponse) GetNames() [][]byte {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
 var File_feed_proto protoreflect.FileDescriptor
 
 const file_feed_proto_rawDesc = "" +
@@ -634,7 +760,7 @@ const file_feed_proto_rawDesc = "" +
 	"\twatermark\x18\x03 \x01(\x04R\twatermark\x12\x17\n" +
 	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\x12\x14\n" +
 	"\x05group\x18\x05 \x01(\rR\x05group\x12&\n" +
-	"\x0fis_former_owner\x18\x06 \x01(\bR\risFormerOwner\"\xda\x01\n" +
+	"\x0fis_former_owner\x18\x06 \x01(\bR\risFormerOwner\"\x83\x02\n" +
 	"\x12ReadChangesRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x17\n" +
 	"\afeed_id\x18\x02 \x01(\x04R\x06feedId\x12.\n" +
@@ -642,7 +768,8 @@ const file_feed_proto_rawDesc = "" +
 	"\rmin_watermark\x18\x04 \x01(\x04R\fminWatermark\x12\x1e\n" +
 	"\vmin_time_ms\x18\x05 \x01(\x03R\tminTimeMs\x12 \n" +
 	"\fis_read_role\x18\x06 \x01(\bR\n" +
-	"isReadRole\"\xf0\x01\n" +
+	"isReadRole\x12'\n" +
+	"\x0fis_linearizable\x18\a \x01(\bR\x0eisLinearizable\"\xf0\x01\n" +
 	"\x13ReadChangesResponse\x12.\n" +
 	"\x06pieces\x18\x01 \x03(\v2\x16.hollowbrook.FeedPieceR\x06pieces\x12\x16\n" +
 	"\x06blocks\x18\x02 \x01(\fR\x06blocks\x12!\n" +
@@ -655,7 +782,15 @@ const file_feed_proto_rawDesc = "" +
 	"\x05stamp\x18\x02 \x01(\x04R\x05stamp\x12&\n" +
 	"\x0fread_role_stamp\x18\x03 \x01(\x04R\rreadRoleStamp\x12\x17\n" +
 	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\"\x16\n" +
-	"\x14AdvanceStampResponseB>Z<github.com/hollowbrook/hollowbrook/internal/protocol/wire/pbb\x06proto3"
+	"\x14AdvanceStampResponse\"\xa3\x01\n" +
+	"\x1cDescribeSubscriptionsRequest\x12\x1a\n" +
+	"\bchannels\x18\x01 \x03(\fR\bchannels\x12,\n" +
+	"\x0fchannel_pattern\x18\x02 \x01(\fH\x00R\x0echannelPattern\x88\x01\x01\x12%\n" +
+	"\x0elists_patterns\x18\x03 \x01(\bR\rlistsPatternsB\x12\n" +
+	"\x10_channel_pattern\"b\n" +
+	"\x1dDescribeSubscriptionsResponse\x12+\n" +
+	"\x11subscriber_counts\x18\x01 \x03(\rR\x10subscriberCounts\x12\x14\n" +
+	"\x05names\x18\x02 \x03(\fR\x05namesB>Z<github.com/hollowbrook/hollowbrook/internal/protocol/wire/pbb\x06proto3"
 
 var (
 	file_feed_proto_rawDescOnce sync.Once
@@ -669,32 +804,34 @@ func file_feed_proto_rawDescGZIP() []byte {
 	return file_feed_proto_rawDescData
 }
 
-var file_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_feed_proto_goTypes = []any{
-	(*Feed)(nil),                 // 0: hollowbrook.Feed
-	(*LocateFeedRequest)(nil),    // 1: hollowbrook.LocateFeedRequest
-	(*LocateFeedResponse)(nil),   // 2: hollowbrook.LocateFeedResponse
-	(*FeedPiece)(nil),            // 3: hollowbrook.FeedPiece
-	(*ReadChangesRequest)(nil),   // 4: hollowbrook.ReadChangesRequest
-	(*ReadChangesResponse)(nil),  // 5: hollowbrook.ReadChangesResponse
-	(*AdvanceStampRequest)(nil),  // 6: hollowbrook.AdvanceStampRequest
-	(*AdvanceStampResponse)(nil), // 7: hollowbrook.AdvanceStampResponse
-	(*Span)(nil),                 // 8: hollowbrook.Span
-	(*GroupAddresses)(nil),       // 9: hollowbrook.GroupAddresses
+	(*Feed)(nil),                          // 0: hollowbrook.Feed
+	(*LocateFeedRequest)(nil),             // 1: hollowbrook.LocateFeedRequest
+	(*LocateFeedResponse)(nil),            // 2: hollowbrook.LocateFeedResponse
+	(*FeedPiece)(nil),                     // 3: hollowbrook.FeedPiece
+	(*ReadChangesRequest)(nil),            // 4: hollowbrook.ReadChangesRequest
+	(*ReadChangesResponse)(nil),           // 5: hollowbrook.ReadChangesResponse
+	(*AdvanceStampRequest)(nil),           // 6: hollowbrook.AdvanceStampRequest
+	(*AdvanceStampResponse)(nil),          // 7: hollowbrook.AdvanceStampResponse
+	(*DescribeSubscriptionsRequest)(nil),  // 8: hollowbrook.DescribeSubscriptionsRequest
+	(*DescribeSubscriptionsResponse)(nil), // 9: hollowbrook.DescribeSubscriptionsResponse
+	(*Span)(nil),                          // 10: hollowbrook.Span
+	(*GroupAddresses)(nil),                // 11: hollowbrook.GroupAddresses
 }
 var file_feed_proto_depIdxs = []int32{
-	8, // 0: hollowbrook.LocateFeedRequest.span:type_name -> hollowbrook.Span
-	0, // 1: hollowbrook.LocateFeedResponse.feed:type_name -> hollowbrook.Feed
-	3, // 2: hollowbrook.LocateFeedResponse.pieces:type_name -> hollowbrook.FeedPiece
-	9, // 3: hollowbrook.LocateFeedResponse.groups:type_name -> hollowbrook.GroupAddresses
-	8, // 4: hollowbrook.FeedPiece.span:type_name -> hollowbrook.Span
-	3, // 5: hollowbrook.ReadChangesRequest.pieces:type_name -> hollowbrook.FeedPiece
-	3, // 6: hollowbrook.ReadChangesResponse.pieces:type_name -> hollowbrook.FeedPiece
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	10, // 0: hollowbrook.LocateFeedRequest.span:type_name -> hollowbrook.Span
+	0,  // 1: hollowbrook.LocateFeedResponse.feed:type_name -> hollowbrook.Feed
+	3,  // 2: hollowbrook.LocateFeedResponse.pieces:type_name -> hollowbrook.FeedPiece
+	11, // 3: hollowbrook.LocateFeedResponse.groups:type_name -> hollowbrook.GroupAddresses
+	10, // 4: hollowbrook.FeedPiece.span:type_name -> hollowbrook.Span
+	3,  // 5: hollowbrook.ReadChangesRequest.pieces:type_name -> hollowbrook.FeedPiece
+	3,  // 6: hollowbrook.ReadChangesResponse.pieces:type_name -> hollowbrook.FeedPiece
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_feed_proto_init() }
@@ -703,13 +840,14 @@ func file_feed_proto_init() {
 		return
 	}
 	file_routes_proto_init()
+	file_feed_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_feed_proto_rawDesc), len(file_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

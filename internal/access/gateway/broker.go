@@ -1,0 +1,327 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
+	"github.com/hollowbrook/hollowbrook/internal/access/resp"
+	"github.com/hollowbrook/hollowbrook/internal/access/watch"
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+)
+
+const (
+	// mirrorChannelPrefix begins the channels that mirror the keys with the rest of their name as a prefix.
+	mirrorChannelPrefix = "__mirror__:"
+	// subscriptionOverhead is about the memory of a subscription apart from its name.
+	subscriptionOverhead = 256
+)
+
+// topicName is a channel or a pattern.
+type topicName struct {
+	name      string
+	isPattern bool
+}
+
+// getMirroredPrefix returns the prefix of the keys that n mirrors, if it does.
+func (n topicName) getMirroredPrefix() (prefix string, isMirror bool) {
+	prefix, isMirror = strings.CutPrefix(n.name, mirrorChannelPrefix)
+	return prefix, isMirror && !n.isPattern
+}
+
+// getSpan returns the keys that n mirrors, or else the channels whose messages it may get.
+func (n topicName) getSpan() keyspace.Span {
+	if prefix, isMirror := n.getMirroredPrefix(); isMirror {
+		return keyspace.PrefixSpan([]byte(prefix))
+	} else if n.isPattern {
+		return keyspace.PrefixSpan(getLiteralPrefix([]byte(n.name)))
+	}
+	return keyspace.KeySpan([]byte(n.name))
+}
+
+// topic is the subscribers of one name.
+type topic map[*subscriber]struct{}
+
+// broker has the subscriptions of a gateway. One reader gets the messages of all channels while any has a subscriber,
+// and one mirror serves all subscribers of a prefix. Its methods run on the feeds' executor, unless they say
+// otherwise.
+type broker struct {
+	server *Server
+	// mutex is held to change channels and patterns, and to read them on another goroutine. No topic is empty.
+	mutex              sync.RWMutex
+	channels, patterns map[string]topic
+	// messages is nil unless messageTopicCount is positive or a request waits.
+	messages          *watch.MessageReader
+	messageTopicCount int
+	mirrors           map[string]*sharedMirror
+	requests          map[*subscribeRequest]struct{}
+}
+
+// subscribeRequest is a SUBSCRIBE or PSUBSCRIBE that waits until its topics can deliver. It applies atomically.
+type subscribeRequest struct {
+	subscriber *subscriber
+	names      []topicName
+	// barrier is nil unless it waits for messages.
+	barrier *watch.Barrier
+	mirrors []*sharedMirror
+	done    chan error
+}
+
+func newBroker(s *Server) *broker {
+	return &broker{
+		server:   s,
+		channels: map[string]topic{},
+		patterns: map[string]topic{},
+		mirrors:  map[string]*sharedMirror{},
+		requests: map[*subscribeRequest]struct{}{},
+	}
+}
+
+// run runs task on the executor, and waits for it. It is for the goroutines of connections.
+func (b *broker) run(task func()) {
+	done := make(chan struct{})
+	b.server.feeds.Executor.Submit(func() {
+		defer close(done)
+		task()
+	})
+	<-done
+}
+
+func (b *broker) getTopics(isPattern bool) map[string]topic {
+	if isPattern {
+		return b.patterns
+	}
+	return b.channels
+}
+
+// subscribe waits until s has the topics, and their confirmations in its queue. It is for the goroutine of s.
+func (b *broker) subscribe(s *subscriber, names []topicName) error {
+	request := &subscribeRequest{subscriber: s, names: names, done: make(chan error, 1)}
+	b.server.feeds.Executor.Submit(func() { b.startRequest(request) })
+	select {
+	case err := <-request.done:
+		return err
+	case <-time.After(b.server.config.Timeout):
+		b.run(func() {
+			b.endRequest(request, fmt.Errorf("%w: a group of the channel is unavailable", dispatch.ErrTimeout))
+		})
+		return <-request.done
+	}
+}
+
+func (b *broker) startRequest(request *subscribeRequest) {
+	b.requests[request] = struct{}{}
+	var spans []keyspace.Span
+	for _, name := range request.names {
+		if _, isMirror := name.getMirroredPrefix(); isMirror {
+			request.mirrors = append(request.mirrors, b.acquireMirror(name))
+		} else {
+			spans = append(spans, name.getSpan())
+		}
+	}
+	if len(spans) > 0 {
+		if b.messages == nil {
+			b.messages = watch.StartMessageReader(&b.server.feeds, b.deliverMessage, b.handleMessageLoss)
+		}
+		request.barrier = b.messages.StartBarrier(spans, func() {
+			request.barrier = nil
+			b.continueRequest(request)
+		})
+	}
+	b.continueRequest(request)
+}
+
+// continueRequest applies request, if it waits for nothing.
+func (b *broker) continueRequest(request *subscribeRequest) {
+	if request.barrier != nil || slices.ContainsFunc(request.mirrors, (*sharedMirror).isLoading) {
+		return
+	}
+	s := request.subscriber
+	for _, name := range request.names {
+		isNew := b.addSubscription(s, name)
+		b.confirm(s, "subscribe", name, true)
+		if _, isMirror := name.getMirroredPrefix(); isMirror && isNew {
+			b.queueForOne(s, b.mirrors[name.name].encodeSnapshot())
+		}
+	}
+	b.endRequest(request, nil)
+}
+
+// endRequest does nothing if request has ended.
+func (b *broker) endRequest(request *subscribeRequest, err error) {
+	if _, isWaiting := b.requests[request]; !isWaiting {
+		return
+	}
+	delete(b.requests, request)
+	if request.barrier != nil {
+		request.barrier.Cancel()
+	}
+	for _, mirror := range request.mirrors {
+		mirror.requestCount--
+		mirror.closeIfUnused()
+	}
+	b.closeUnusedReader()
+	request.done <- err
+}
+
+func (b *broker) closeUnusedReader() {
+	if b.messages != nil && b.messageTopicCount == 0 && len(b.requests) == 0 {
+		b.messages.Close()
+		b.messages = nil
+	}
+}
+
+func (b *broker) addSubscription(s *subscriber, name topicName) (isNew bool) {
+	if _, exists := s.topics[name]; exists {
+		return false
+	}
+	if s.topics == nil {
+		s.topics = map[topicName]struct{}{}
+	}
+	s.topics[name] = struct{}{}
+	b.chargeSubscription(name, 1)
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	topics := b.getTopics(name.isPattern)
+	if topics[name.name] == nil {
+		topics[name.name] = topic{}
+	}
+	topics[name.name][s] = struct{}{}
+	return true
+}
+
+func (b *broker) chargeSubscription(name topicName, sign int) {
+	b.server.budget.Add(sign * (subscriptionOverhead + len(name.name)))
+	if _, isMirror := name.getMirroredPrefix(); !isMirror {
+		b.messageTopicCount += sign
+	}
+}
+
+func (b *broker) removeSubscription(s *subscriber, name topicName) {
+	if _, exists := s.topics[name]; !exists {
+		return
+	}
+	delete(s.topics, name)
+	b.chargeSubscription(name, -1)
+	b.mutex.Lock()
+	topics := b.getTopics(name.isPattern)
+	delete(topics[name.name], s)
+	if len(topics[name.name]) == 0 {
+		delete(topics, name.name)
+	}
+	b.mutex.Unlock()
+	if mirror := b.mirrors[name.name]; mirror != nil {
+		mirror.closeIfUnused()
+	}
+	b.closeUnusedReader()
+}
+
+// confirm queues the reply to a subscription or its end. hasName is false for an UNSUBSCRIBE without any channel.
+func (b *broker) confirm(s *subscriber, verb string, name topicName, hasName bool) {
+	writer := resp.Writer{IsRESP3: s.connection.output.IsRESP3}
+	writer.WriteArrayHeader(3)
+	if name.isPattern {
+		verb = "p" + verb
+	}
+	writer.WriteStrings(verb)
+	if hasName {
+		writer.WriteStrings(name.name)
+	} else {
+		writer.WriteNull()
+	}
+	writer.WriteInteger(int64(len(s.topics)))
+	b.queueForOne(s, newPush(writer.Buffer))
+}
+
+func (b *broker) queueForOne(s *subscriber, p *push) { b.queueForAll(topic{s: {}}, p) }
+
+func (b *broker) queueForAll(receivers topic, shared *push) {
+	if len(receivers) == 0 {
+		return
+	}
+	shared.addReceivers(b.server.budget, len(receivers))
+	now := b.server.platform.Monotonic()
+	maxAge := maxPushAge
+	if b.server.budget.IsShort() {
+		maxAge = maxShortPushAge
+	}
+	for s := range receivers {
+		s.queuePush(shared, now, maxAge)
+	}
+}
+
+func encodeMessage(channel string, message []byte) *push {
+	writer := resp.Writer{Buffer: make([]byte, 0, len(channel)+len(message)+48)}
+	writer.WriteArrayHeader(3)
+	writer.WriteStrings("message", channel)
+	writer.WriteBulk(message)
+	return newPush(writer.Buffer)
+}
+
+func (b *broker) deliverMessage(event *wire.Event) {
+	if _, isMirror := (topicName{name: string(event.Key)}).getMirroredPrefix(); isMirror {
+		return
+	}
+	if receivers := b.channels[string(event.Key)]; receivers != nil {
+		b.queueForAll(receivers, encodeMessage(string(event.Key), event.Value))
+	}
+	for pattern, receivers := range b.patterns {
+		if matchGlob([]byte(pattern), event.Key) {
+			var writer resp.Writer
+			writer.WriteArrayHeader(4)
+			writer.WriteStrings("pmessage", pattern)
+			writer.WriteBulk(event.Key)
+			writer.WriteBulk(event.Value)
+			b.queueForAll(receivers, newPush(writer.Buffer))
+		}
+	}
+}
+
+// handleMessageLoss closes the subscribers of messages. Their clients subscribe again, which starts another reader.
+func (b *broker) handleMessageLoss(err error) {
+	b.messages = nil
+	if errors.Is(err, watch.ErrCursorExpired) && b.messageTopicCount == 0 {
+		err = errNoPubSub
+	}
+	for request := range b.requests {
+		if slices.ContainsFunc(request.names, isMessageTopic) {
+			b.endRequest(request, err)
+		}
+	}
+	for _, isPattern := range []bool{false, true} {
+		for name, receivers := range b.getTopics(isPattern) {
+			if isMessageTopic(topicName{name: name, isPattern: isPattern}) {
+				receivers.closeAll()
+			}
+		}
+	}
+}
+
+func isMessageTopic(name topicName) bool {
+	_, isMirror := name.getMirroredPrefix()
+	return !isMirror
+}
+
+func (t topic) closeAll() {
+	for s := range t {
+		s.close(reasonLostMessages)
+	}
+}
+
+// countReceivers returns the subscriptions of this gateway that get a message of channel. Any goroutine may call it.
+func (b *broker) countReceivers(channel []byte) int {
+	b.mutex.RLock()
+	defer b.mutex.RUnlock()
+	count := len(b.channels[string(channel)])
+	for pattern, receivers := range b.patterns {
+		if matchGlob([]byte(pattern), channel) {
+			count += len(receivers)
+		}
+	}
+	return count
+}

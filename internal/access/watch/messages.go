@@ -1,0 +1,98 @@
+package watch
+
+import (
+	"slices"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+)
+
+// MessageReader receives the messages of all channels as they arrive, in the order of each channel. It waits for no
+// group: each piece starts at the present of its own.
+type MessageReader struct {
+	reader *reader
+	// handleMessage gets an event that is valid during the call. handleLoss runs at most once, and ends the reader.
+	handleMessage func(*wire.Event)
+	handleLoss    func(error)
+	barriers      []*Barrier
+}
+
+// Barrier waits for the messages of some channels that were acknowledged before it began.
+type Barrier struct {
+	spans []keyspace.Span
+	// requests were sent for it, and passed is what their answers have covered.
+	requests []*pb.ReadChangesRequest
+	passed   keyspace.Intervals
+	// done is nil once the barrier has ended.
+	done func()
+}
+
+// StartMessageReader returns a reader that calls handleLoss if it has missed messages, or cannot read any.
+func StartMessageReader(config *Config, handleMessage func(*wire.Event), handleLoss func(error)) *MessageReader {
+	m := &MessageReader{handleMessage: handleMessage, handleLoss: handleLoss}
+	m.reader = startReader(config, keyspace.Span{}, Cursor{FeedID: wire.MessageFeedID}, m)
+	return m
+}
+
+// StartBarrier calls done, in a later task, once the reader has passed on every message of spans that was acknowledged
+// before this call. It then gets every message that is published later.
+func (m *MessageReader) StartBarrier(spans []keyspace.Span, done func()) *Barrier {
+	barrier := &Barrier{spans: spans, done: done}
+	m.barriers = append(m.barriers, barrier)
+	m.reader.resume()
+	return barrier
+}
+
+// Cancel keeps done from being called.
+func (b *Barrier) Cancel() { b.done = nil }
+
+// Close ends the reader and its barriers.
+func (m *MessageReader) Close() { m.reader.close() }
+
+// isWaitingFor reports whether span has keys that b has yet to pass.
+func (b *Barrier) isWaitingFor(span keyspace.Span) bool {
+	return b.done != nil && slices.ContainsFunc(b.spans, func(awaited keyspace.Span) bool {
+		shared := awaited.Intersect(span)
+		return !shared.IsEmpty() && len(b.passed.FindGaps(shared)) > 0
+	})
+}
+
+func (m *MessageReader) planRequest(request *pb.ReadChangesRequest) bool {
+	m.barriers = slices.DeleteFunc(m.barriers, func(barrier *Barrier) bool { return barrier.done == nil })
+	for _, barrier := range m.barriers {
+		isAwaited := slices.ContainsFunc(request.Pieces, func(piece *pb.FeedPiece) bool {
+			return barrier.isWaitingFor(piece.GetSpan().Decode())
+		})
+		if isAwaited {
+			request.IsLinearizable = true
+			barrier.requests = append(barrier.requests, request)
+		}
+	}
+	return true
+}
+
+func (m *MessageReader) takeAnswer(request *pb.ReadChangesRequest, response *pb.ReadChangesResponse) error {
+	if !request.IsLinearizable || response.GetIsTruncated() {
+		return visitEvents(response.GetBlocks(), m.handleMessage)
+	}
+	for _, barrier := range m.barriers {
+		for _, piece := range response.GetPieces() {
+			if piece.GetGroup() == request.Group && piece.GetPosition() != 0 && slices.Contains(barrier.requests, request) {
+				barrier.passed = barrier.passed.Add(piece.GetSpan().Decode())
+			}
+		}
+	}
+	return visitEvents(response.GetBlocks(), m.handleMessage)
+}
+
+func (m *MessageReader) handleProgress() {
+	for _, barrier := range slices.Clone(m.barriers) {
+		if done := barrier.done; done != nil && !barrier.isWaitingFor(keyspace.Span{}) {
+			barrier.Cancel()
+			done()
+		}
+	}
+}
+
+func (m *MessageReader) handleFailure(err error) { m.handleLoss(err) }
