@@ -11,7 +11,7 @@ import (
 
 const (
 	loanAnchor = "anchor"
-	lentKey    = "total"
+	lentKey    = "key of the total"
 )
 
 // loanTest has the anchor on one group, and the lent counter on another.
@@ -113,6 +113,17 @@ func TestAnchorNeverFindsALentKeyExpired(t *testing.T) {
 	loan := l.borrow(1)
 	l.anchor.now = l.owner.now + 100
 	require.Equal(t, wire.StatusAborted, l.commit(1, loan).Status)
+}
+
+func TestFeedThatBeginsDuringALoanMissesNoWriteSilently(t *testing.T) {
+	l := newLoanTest(t, newPut(lentKey, "10"))
+	loans := [][]byte{l.borrow(1), l.borrow(2)}
+	position := l.owner.startFeed(0)
+	require.Equal(t, wire.StatusConflict, l.owner.write(l.newBorrow(3, loanAnchor, nil)).Status)
+	first := l.commit(1, loans[0])
+	l.finish(2, l.commit(2, loans[1]))
+	l.finish(1, first)
+	require.True(t, l.owner.readChanges(position).isExpired)
 }
 
 func TestKeyIsLentToOneAnchorAtATime(t *testing.T) {
