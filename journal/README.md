@@ -49,6 +49,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [harmful-splits](design/harmful-splits.md): A split must not make a sale worse
 - [history-checking](design/history-checking.md): Checking histories at millions of operations a second
 - [io-path](design/io-path.md): One I/O path, tuned with TLS
+- [loans](design/loans.md): Loans: transactions that share hot keys
 - [log-format](design/log-format.md): The Raft log's format
 - [mixed-builds](design/mixed-builds.md): Testing the upgrade from release 0.1.0
 - [named-users](design/named-users.md): Named users

@@ -42,7 +42,7 @@ With 32,000 callers in a closed loop, that read had 106/s before and 52,600/s wi
 On a quiet machine, `benchmarks/sales/overload.py` gave these goodputs at three times the peak (measured, TLS, all nodes on one core and the generator on four). The peak is
 the best clean second of a ramp, in steps of a tenth of its end, so a ratio above 1 only shows that step. "After" is the p99 from one second after the burst, at half the peak.
 
-| Request | Three runs of commit b26b21be's first form | After, ms | Release 0.2.0, without its first run |
+| Request | Three runs with [loans](loans.md) | After, ms | Release 0.2.0, without its first run |
 | --- | --- | --- | --- |
 | Puts | 1.07, 0.94, 0.70 | 161, 36, 442 | 1.06, 0.82 |
 | Holds | 0.84, 0.92, 0.79 | 309, 74, 130 | 0.89, 0.81 |
