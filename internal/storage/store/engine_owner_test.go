@@ -76,7 +76,7 @@ func TestScanCountsDeletedRecords(t *testing.T) {
 
 func TestExpiredBucketsOfOneKeyAreRemovedAndLiveOnesStay(t *testing.T) {
 	t.Parallel()
-	const recordCount = 3 << 10 // The reclaimer tries to skip a bucket at each 1,024th record.
+	const recordCount = 3 << 10 // A merge tries to skip a bucket at each 1,024th record.
 	r := newTestReplica(t, 1, func(config *Config) { config.MemoryBudget = 64 << 20 })
 	incrementAll := func(prefix string) {
 		var increments []wire.Operation

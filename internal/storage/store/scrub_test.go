@@ -165,7 +165,7 @@ func TestScrubFindsDamageInEveryBlockOfATableThatIsInMemory(t *testing.T) {
 		r.log = log
 		r.restartOn(cloneCrashed(disk, 0))
 		require.NoError(t, r.runScrubPass())
-		require.Equal(t, 300, r.countStoredKeys(layout.DataPrefix)) // Pebble now caches the blocks.
+		require.Equal(t, 300, r.countStoredKeys(layout.DataPrefix))
 		file, err := r.disk.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 		require.NoError(t, err)
 		var damaged [1]byte
