@@ -72,15 +72,7 @@ five of six runs, old and new, exceeded the time that they were given.
 
 **Wrong guess.** The reclaimer's deferral was thought to be the whole cause. Reading the code for the new-key weight showed the first row.
 
-## What remains
+## What remained
 
-- Level 0 settles at 50 to 60 sublevels under saturation (768 MiB, busy machine), because Pebble lets every level grow in proportion. Reads pay for that.
-- The peak of 1.75 misses the aim of 1.6. Write amplification will be higher at 60 GB, which has another level; nothing above 2 GiB was run.
-- The longest stall exceeds the throttle's 200 ms. It is probably a checkpoint that waits for the disk while the cache is full; that was not isolated.
-- Only a leader sheds, by its own backlog. A follower with a slower disk grows its level 0 until its disk is low, as in release 0.2.0 (`follower-backlog-slows-no-writes`).
-- The bucket forgives all debt beyond 200 ms, and is charged only when an entry applies. Bursts of 4 MiB therefore pass at 20 MiB/s where the rate is 256 KiB/s
-  (simulated, the bucket alone; `write-bursts-exceed-throttle`). Release 0.2.0 stopped such writes. Keeping the debt would shed for 16 s after each burst,
-  so a fix has to bound the bytes in flight at admission.
-- A restart exempts the backlog that it finds, because it cannot tell that from forgotten weights.
-- Gets still read serially and load each table's index on first use. Restarts and rebuilds under load were not measured again.
-- A store whose index exceeds its memory reads through Pebble, and those reads no longer start a read-ahead.
+- Level 0 settled at 50 to 60 sublevels under saturation, and the peak of 1.75 missed the aim of 1.6. [Tiered compaction](tiered-compaction.md) has since replaced Pebble's.
+- [Bursts, and a follower's backlog,](../bugs/storage/throttle-misses-bursts-and-followers.md) passed the throttle.
