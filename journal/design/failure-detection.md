@@ -80,3 +80,25 @@ Two fault tests passed on their own seeds and failed on many others, before this
 | | The leader handed over to a follower whose links were idle. A standing queue is now no evidence of slow links | | 24,500 to 25,400; none |
 
 **Tried:** a ping that does not wait for a round trip. It made the split 130 ms earlier, but doubled the frames of a distant caller, and 4 of 20 seeds still failed.
+
+## On real processes
+
+Measured with `benchmarks/silent/run.py` on a quiet machine, at 400,000 puts/s. Release 0.2.0 had three trials of each case, alternating with three times four of commit 165d62c7.
+The [manual](../../docs/reference/performance.md#silent-faults) has the gaps.
+
+| Case | 0.2.0: new leader, ms; most failures | Now |
+| --- | --- | --- |
+| Leader paused | 590 to 622; 608,969 | at most 100; 0 |
+| Source paused | 530 to 640; 643,665 | at most 99; 106,440 |
+| Target paused | 555 to 604; 104,203 | at most 198; 0 |
+| Leader runs a tenth of the time | none within 2 s; 501,947 | at most 510; 0 |
+| Hot leader paused as a sale of 1,200,000/s opens | split after 855 to 1,066; 1,390,752 | split within 217; 1,064,092 |
+| Catalog's leader paused then | split after 890 to 962; 258,308 | split within 276; 392,391 |
+| CPU of 13 idle processes, ms/s (one trial in each run) | 109 to 119 | 113 to 128 |
+
+**The gap misses 150 ms in most cases, although the election does not.** In one trace on a busy machine, the client found the new leader 4 ms after its election, and had its first
+answers, which were refusals, 20 ms later. So the rest is probably the new leader's first batches on one core, and for a move also its first fetches. That was not profiled.
+An idle target is detected only after up to 180 ms, because nothing is expected of it until a client turns to its followers.
+The sales had no control without a fault, so it is unknown how many of their failures the fault causes.
+
+Not built: a shorter minimum timeout, which would gain 10 to 20 ms and turn more stalls into elections; and a faster reaction to a leader that sends but receives nothing, which still takes about 750 ms (simulated).

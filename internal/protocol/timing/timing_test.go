@@ -22,7 +22,7 @@ func TestInequalities(t *testing.T) {
 		{MaxResponseTimeout, QuorumTimeoutTicks * RaftTick, "a leader steps down although its followers wait for it"},
 		{3 * RaftTick, MaxResponseTimeout, "two late heartbeats cause an election on any network"},
 		{2 * ResendDelay, ConnectionTimeout, "a connection is replaced before a resend can be answered"},
-		{2*RaftTick + MaxResponseTimeout + slowRound, ConnectionTimeout, "an election makes clients replace their connections"},
+		{2*RaftTick + MaxResponseTimeout + slowRound, ConnectionTimeout, "an election makes clients replace connections"},
 		{ResendDelay + slowRound, MinIdleTime, "a full node closes a connection that waits for a result"},
 		{SessionLifetime + 2*MaxStartTimeLead, SessionRetention, "a group whose time is ahead refuses a current session"},
 		{2*HeartbeatInterval + slowRound, MaxHeartbeatAge, "one lost heartbeat makes a node count as down"},

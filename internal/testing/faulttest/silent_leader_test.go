@@ -24,7 +24,7 @@ var silentFaults = map[string]func(c *cluster, leader *machine){
 }
 
 // measureSeeds runs measure with one seed, or with ten in the full suite, and requires each result to be below limit.
-func measureSeeds(t *testing.T, name string, limit time.Duration, measure func(t *testing.T, seed uint64) time.Duration) {
+func measureSeeds(t *testing.T, name string, limit time.Duration, measure func(*testing.T, uint64) time.Duration) {
 	for seed := range uint64(10) {
 		t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
 			if seed > 0 {
