@@ -18,8 +18,6 @@ const (
 	// The delay between rounds of probes grows from the minimum to the maximum.
 	minProbeInterval = 10 * time.Millisecond
 	maxProbeInterval = 40 * time.Millisecond
-	// busyProbeInterval replaces the minimum for an engine with a full batch in flight. Few engines can have one.
-	busyProbeInterval = 3 * time.Millisecond
 	// probeTimeout is how long a probe may stay unanswered before another follows it.
 	probeTimeout = 250 * time.Millisecond
 	// refreshDelay is how long a group may have no leader before the catalog is asked for its addresses.
@@ -79,9 +77,9 @@ func (g *group) isRefusing(now, duration time.Duration) bool {
 
 func (g *group) hasWaitingCalls() bool { return g.ready.count > 0 || len(g.queues) > 0 }
 
-// getProbeDelay grows with the leader's usual response time, because probes would add load to a slow group.
+// getProbeDelay grows with the usual response time, because probes would add load to a slow group or network.
 func (g *group) getProbeDelay() time.Duration {
-	return min(max(timing.MinProbeDelay, 3*g.responseGap), timing.MaxProbeDelay)
+	return min(max(timing.MinProbeDelay, 3*max(g.responseGap, g.latency)), timing.MaxProbeDelay)
 }
 
 // peer is one connection to a replica.
@@ -261,10 +259,9 @@ func (g *group) getProbeInterval(now time.Duration) time.Duration {
 	switch {
 	case g.leader == nil:
 		return min(max((now-g.searchTime)/4, minProbeInterval), maxProbeInterval)
-	case g.inFlight.count >= fullBatchSize && g.leader.isUnresponsive(now, timing.MinProbeDelay):
-		return min(max((now-g.leader.awaitedSince)/32, busyProbeInterval), maxProbeInterval)
 	case g.refusingSince == 0 || g.leader.isUnresponsive(now, timing.MinProbeDelay):
-		return max(min(max((now-g.leader.awaitedSince)/16, minProbeInterval), maxProbeInterval), g.responseGap)
+		interval := min(max((now-g.leader.awaitedSince)/16, minProbeInterval), maxProbeInterval)
+		return max(interval, g.responseGap, g.latency)
 	default:
 		return min((now-g.refusingSince)/5, timing.MaxProbeDelay)
 	}
@@ -273,15 +270,10 @@ func (g *group) getProbeInterval(now time.Duration) time.Duration {
 // probeReplicas sends a round of probes to every replica but the leader, if one is due.
 func (e *Engine) probeReplicas(g *group) {
 	c := g.getPendingCall()
-	if c == nil {
-		return
-	}
-	if e.now < g.nextProbeTime {
-		e.scheduleTimer(g.nextProbeTime)
+	if c == nil || e.now < g.nextProbeTime {
 		return
 	}
 	g.nextProbeTime = e.now + g.getProbeInterval(e.now)
-	e.scheduleTimer(g.nextProbeTime)
 	for _, address := range g.addresses {
 		e.probeReplica(g, address)
 	}
