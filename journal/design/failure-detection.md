@@ -104,5 +104,5 @@ The sales had no control without a fault, so it is unknown how many of their fai
 Not built: a shorter minimum timeout, which would gain 10 to 20 ms and turn more stalls into elections; and a faster reaction to a leader that sends but receives nothing, which still takes about 750 ms (simulated).
 
 **Tried and removed:** probes every 3 ms from a client with a full batch in flight. The figures above include them. They saved at most 7 ms, and congested a link that was short of packets
-(`TestLingerKeepsFramesBelowThePacketLimit`). Probes now also follow the group's latency. That test passed 6 of 10 seeds even without any probe, because a gateway's linger grew by
-only a quarter in 100 ms; it now grows by three quarters.
+(`TestLingerKeepsFramesBelowThePacketLimit`). Probes now also follow the group's latency. That test passed 6 of 10 seeds even without any probe, because a gateway with more frames
+in flight than recorded send times measured no round trip, and so ended its linger. It now takes a lower bound, and 16 of 16 pass. A faster growth of the linger was a wrong guess (7 of 10).

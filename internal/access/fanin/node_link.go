@@ -59,6 +59,12 @@ func (l *nodeLink) measureRoundTrip(frame []byte, now time.Duration) error {
 	defer l.mutex.Unlock()
 	if (l.frameNumber-1-number)%frameNumberCount < sendTimeCount {
 		l.addRoundTrip(now - l.sendTimes[number%sendTimeCount] - response.Stages.Sum())
+		return nil
+	}
+	// The oldest send time gives a lower bound. Without a sample, the linger would end when it is needed most.
+	oldestTime := l.sendTimes[l.frameNumber%sendTimeCount]
+	if lowerBound := now - oldestTime - response.Stages.Sum(); oldestTime != 0 && lowerBound > 0 {
+		l.addRoundTrip(lowerBound)
 	}
 	return nil
 }
