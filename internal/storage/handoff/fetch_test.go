@@ -14,8 +14,7 @@ import (
 
 // startPacedMove returns a move whose sweep is far from its last keys.
 func startPacedMove(t *testing.T) *move {
-	m := newMove(t, 1, 2048)
-	m.offerLoad(handoff.OperationCounts{Admitted: 1}, 5*time.Second)
+	m := newSlowMove(t, 2048)
 	m.sendDirective()
 	m.world.RunFor(100 * time.Millisecond)
 	return m
@@ -136,8 +135,7 @@ func TestFetchesOfASpanStayOnOneFollower(t *testing.T) {
 
 // startColdMove returns a move whose source has read its disk during the Release.
 func startColdMove(t *testing.T) *move {
-	m := newMove(t, 1, 2048)
-	m.offerLoad(handoff.OperationCounts{Admitted: 1}, 5*time.Second)
+	m := newSlowMove(t, 2048)
 	for delay := range time.Duration(100) {
 		m.world.After(delay*time.Millisecond, func() { m.source.counts.DiskReads += 100 })
 	}

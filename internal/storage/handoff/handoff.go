@@ -86,6 +86,8 @@ type OperationCounts struct {
 	ImportingRoute keyspace.RouteID
 	// DiskReads is the reads of the disk that the operations have needed.
 	DiskReads uint64
+	// Utilization is their recent load, relative to the group's capacity.
+	Utilization float64
 }
 
 // Chunk is the result of [Replica.Export].

@@ -252,6 +252,13 @@ func newMove(t *testing.T, seed uint64, keyCount int) *move {
 	return m
 }
 
+// newSlowMove returns a move whose target has no spare capacity.
+func newSlowMove(t *testing.T, keyCount int) *move {
+	m := newMove(t, 1, keyCount)
+	m.target.counts.Utilization = 1
+	return m
+}
+
 func (m *move) sendDirective() {
 	m.source.services[0].HandleDirective(m.directive)
 	m.target.services[0].HandleDirective(m.directive)
@@ -266,7 +273,7 @@ func (m *move) waitForSourceReport(t *testing.T, expected pb.HandoffReport_Phase
 }
 
 func TestPullOvertakesTheSweep(t *testing.T) {
-	m := newMove(t, 1, 2048)
+	m := newSlowMove(t, 2048)
 	m.sendDirective()
 	m.world.RunFor(100 * time.Millisecond)
 	key := formatKey(2000)

@@ -33,7 +33,7 @@ func TestManyPiecesOfLargeValuesAreImportedFewAtATimeAndAtThePace(t *testing.T) 
 	m.sendDirective()
 	require.True(t, m.world.RunUntil(func() bool { return len(m.target.parts) == pieceCount }, time.Minute))
 	require.Less(t, m.target.maxProposedBytes, 10<<20)
-	require.Greater(t, m.world.Now(), 3*time.Second, "an idle target imports 16 MiB a second")
+	require.Greater(t, m.world.Now(), 2*time.Second, "an idle target imports two chunks at a time")
 }
 
 func TestManyLargeReleaseRecordsAreAcquiredFewAtATime(t *testing.T) {
@@ -82,7 +82,7 @@ func TestNewLeaderCountsThePiecesThatItsGroupHasReleased(t *testing.T) {
 
 func TestSweepPausesAtTheDiskReserve(t *testing.T) {
 	const keyCount = 1024 // 16 MiB.
-	m := newMove(t, 1, keyCount)
+	m := newSlowMove(t, keyCount)
 	m.sendDirective()
 	m.world.RunFor(100 * time.Millisecond)
 	m.target.diskBytes = 4 << 20
@@ -137,9 +137,9 @@ func TestRoutesOfSeveralSourcesShareTheSpaceOfTheirTarget(t *testing.T) {
 
 func TestPullsLeaveTheLastReserveToTheLog(t *testing.T) {
 	const keyCount = 1024
-	m := newMove(t, 1, keyCount)
+	m := newSlowMove(t, keyCount)
 	m.sendDirective()
-	m.world.RunFor(100 * time.Millisecond)
+	m.world.RunFor(time.Second)
 	m.target.diskBytes = 0
 	key := formatKey(keyCount - 1)
 	m.target.services[0].Pull(key)
@@ -151,7 +151,7 @@ func TestPullsLeaveTheLastReserveToTheLog(t *testing.T) {
 
 func TestImportingRouteThatDoesNotFitStaysIfItsUpdateFollowsTheCancellation(t *testing.T) {
 	const keyCount = 2048 // 32 MiB.
-	m := newMove(t, 1, keyCount)
+	m := newSlowMove(t, keyCount)
 	m.sendDirective()
 	m.world.RunFor(100 * time.Millisecond)
 	m.target.commitDelay = 100 * time.Millisecond

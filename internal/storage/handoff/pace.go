@@ -7,10 +7,15 @@ import (
 )
 
 const (
-	// The pace of all cold sweeps of one target together, in bytes per second. The busy pace takes about
-	// 5% of the leader's core; 8 MiB/s doubled the p99 of its other keys.
-	idlePace = 16 << 20
-	busyPace = 2 << 20
+	// minPace is the bytes per second that the sweeps of one target may always import together. It takes about 5% of
+	// the leader's core.
+	minPace = 2 << 20
+	// Beyond that, they may fill the time that the target's clients leave below maxUtilization.
+	maxUtilization = 0.8
+	minSpareShare  = 0.01
+	// yieldDuration is how long they keep to minPace after the target has shed an operation, or has had one on a span
+	// that relieves an overload.
+	yieldDuration = time.Second
 	// burstBytes lets a small span move without pauses.
 	burstBytes = 128 << 10
 	// idleDelay is the time without client operations after which a target is idle.
@@ -20,7 +25,7 @@ const (
 	creditPerOperation = 64
 	// overloadCreditPerOperation replaces that during a lasting overload: see [chunkSizer].
 	overloadCreditPerOperation = 1 << 10
-	// drainTime is the time from Prepare in which a hot span keeps the cold pace, so that the backlog which caused
+	// drainTime is the time from Prepare in which a hot span keeps to minPace, so that the backlog which caused
 	// its move gets all capacity.
 	drainTime = 300 * time.Millisecond
 
@@ -40,8 +45,11 @@ type targetPace struct {
 	counts OperationCounts
 	// admitTime and shedTime are when the counts last changed.
 	admitTime, shedTime time.Duration
-	// nextChunkTime is when a sweep without credit may continue.
+	// nextChunkTime is when minPace lets a sweep continue.
 	nextChunkTime time.Duration
+	// nextSpareTime is when the spare capacity does, and spareChunkCount the unfinished chunks that use it.
+	nextSpareTime   time.Duration
+	spareChunkCount int
 }
 
 // update returns the operations on importing spans since the previous call, and the route of the latest.
@@ -51,6 +59,7 @@ func (p *targetPace) update(now time.Duration, counts OperationCounts) (operatio
 	}
 	if counts.Shed != p.counts.Shed {
 		p.shedTime = now
+		p.yieldSpareCapacity(now)
 	}
 	operationCount = int(counts.Importing - p.counts.Importing)
 	p.counts = counts
@@ -59,12 +68,31 @@ func (p *targetPace) update(now time.Duration, counts OperationCounts) (operatio
 
 // charge delays the next chunks for byteCount bytes that were requested at startTime.
 func (p *targetPace) charge(startTime time.Duration, byteCount int) {
-	pace := time.Duration(busyPace)
-	if startTime-p.admitTime >= idleDelay {
-		pace = idlePace
+	earliest := startTime - burstBytes*time.Second/minPace
+	p.nextChunkTime = max(p.nextChunkTime, earliest) + time.Duration(byteCount)*time.Second/minPace
+}
+
+func (p *targetPace) yieldSpareCapacity(now time.Duration) {
+	p.nextSpareTime = max(p.nextSpareTime, now+yieldDuration)
+}
+
+func (p *targetPace) isIdle(now time.Duration) bool { return now-p.admitTime >= idleDelay }
+
+// hasSpareCapacity reports whether a chunk may start beyond minPace. Clients wait behind at most one such chunk.
+func (p *targetPace) hasSpareCapacity(now time.Duration) bool {
+	hasTurn := p.spareChunkCount == 0 || p.isIdle(now) && p.spareChunkCount < maxSweepCount
+	return hasTurn && now >= p.nextSpareTime && p.counts.Utilization < maxUtilization
+}
+
+// endSpareChunk makes the time since startTime the spare share of the time until the next chunk. That time includes the
+// waits behind clients at the source and at the target, so the sweeps slow down as the latency rises.
+func (p *targetPace) endSpareChunk(startTime, now time.Duration) {
+	p.spareChunkCount--
+	if !p.isIdle(now) {
+		share := max(maxUtilization-p.counts.Utilization, minSpareShare)
+		pause := min(float64(now-startTime)*(1/share-1), float64(yieldDuration))
+		p.nextSpareTime = max(p.nextSpareTime, now+time.Duration(pause))
 	}
-	earliest := startTime - burstBytes*time.Second/pace
-	p.nextChunkTime = max(p.nextChunkTime, earliest) + time.Duration(byteCount)*time.Second/pace
 }
 
 // chunkSizer gives a sweep the capacity that clients leave: chunks grow while nobody waits, and halve when

@@ -168,6 +168,10 @@ func (s *Service) updateLoad() {
 		if transfer.route.ID == route {
 			transfer.addCredit(now, operationCount)
 		}
+		isInUse := transfer.route.ID == route && operationCount > 0
+		if (isInUse || transfer.isDraining()) && transfer.isUrgent() {
+			s.pace.yieldSpareCapacity(now)
+		}
 	}
 }
 

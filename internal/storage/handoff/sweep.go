@@ -40,8 +40,9 @@ type sweepChunk struct {
 	part      *keyPart // Nil unless the chunk continues one.
 	size      int
 	startTime time.Duration
-	// isPaced is set if the target's pace allowed the chunk.
+	// isPaced is set if minPace allowed the chunk, and isSpare if the target's spare capacity did.
 	isPaced bool
+	isSpare bool
 }
 
 func (t *transfer) startSweep(source *source) {
@@ -58,10 +59,15 @@ func (t *transfer) startSweep(source *source) {
 		chunk.part = t.parts[len(t.parts)-1]
 		chunk.interval.Start = chunk.part.key
 	}
+	pace := &t.service.pace
+	chunk.isSpare = pace.hasSpareCapacity(now)
 	chunk.size = t.selectChunkSize(chunk)
-	chunk.isPaced = chunk.size == minChunkBytes && now >= t.service.pace.nextChunkTime
+	chunk.isPaced = chunk.size == minChunkBytes && now >= pace.nextChunkTime
 	if chunk.size == 0 {
 		return
+	}
+	if chunk.isSpare {
+		pace.spareChunkCount++
 	}
 	t.sweepCount++
 	t.budgets.sweeps.callCount++
@@ -72,8 +78,7 @@ func (t *transfer) startSweep(source *source) {
 	}
 	source.export(t.service.sweepClient, t.route.ID, request, func(command *pb.ImportCommand, err error) {
 		switch {
-		case t.isRemoved:
-		case err != nil:
+		case t.isRemoved || err != nil:
 			t.isSweepBlocked = false
 			t.endChunk(chunk, err)
 		default:
@@ -120,12 +125,16 @@ func (t *transfer) selectChunkSize(chunk sweepChunk) int {
 		t.creditBytes = 0
 	}
 	switch {
-	case t.hasPullBacklog() || chunk.part != nil && chunk.part.isAwaited:
+	case chunk.isSpare || t.hasPullBacklog() || chunk.part != nil && chunk.part.isAwaited:
 		return size
 	case t.creditBytes >= minChunkBytes || now >= service.pace.nextChunkTime:
 		return min(size, max(t.creditBytes, minChunkBytes))
 	default:
-		service.scheduleRetry(min(service.pace.nextChunkTime-now, retryDelay))
+		delay := min(service.pace.nextChunkTime-now, retryDelay)
+		if spareDelay := service.pace.nextSpareTime - now; spareDelay > 0 {
+			delay = min(delay, spareDelay)
+		}
+		service.scheduleRetry(delay)
 		return 0
 	}
 }
@@ -141,7 +150,9 @@ func (t *transfer) importChunk(chunk sweepChunk, command *pb.ImportCommand) {
 	if !chunk.isPaced { // An unpaced chunk would otherwise delay the other sweeps long after its end.
 		chargedBytes = min(chargedBytes, 2*minChunkBytes)
 	}
-	t.service.pace.charge(chunk.startTime, chargedBytes)
+	if !chunk.isSpare {
+		t.service.pace.charge(chunk.startTime, chargedBytes)
+	}
 	if len(command.GetCursor()) == 0 {
 		t.isSweepBlocked = false
 		t.importInterval(command, func(err error) { t.endChunk(chunk, err) })
@@ -181,7 +192,11 @@ func (t *transfer) getPart(key []byte) *keyPart {
 
 func (t *transfer) endChunk(chunk sweepChunk, err error) {
 	t.sweepCount--
-	if now := t.service.config.Platform.Monotonic(); err == nil {
+	now := t.service.config.Platform.Monotonic()
+	if chunk.isSpare {
+		t.service.pace.endSpareChunk(chunk.startTime, now)
+	}
+	if err == nil {
 		t.sizer.recordChunk(chunk.size, now-chunk.startTime, t.getLastWaitTime(now) > chunk.startTime)
 	}
 	t.service.resume(err)

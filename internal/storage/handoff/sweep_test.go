@@ -11,13 +11,13 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/storage/handoff"
 )
 
-func TestSweepOfAnIdleTargetIsPaced(t *testing.T) {
+func TestSweepOfAnIdleTargetHasNoFixedPace(t *testing.T) {
 	const keyCount = 2048 // 32 MiB.
 	m := newMove(t, 1, keyCount)
 	m.sendDirective()
 	m.waitForSourceReport(t, pb.HandoffReport_DELETED)
 	require.Len(t, m.target.parts, keyCount)
-	require.InDelta(t, 2, m.world.Now().Seconds(), 0.3)
+	require.Less(t, m.world.Now(), 300*time.Millisecond)
 }
 
 // offerLoad makes the target's counts grow by load each millisecond, for duration.
@@ -30,6 +30,38 @@ func (m *move) offerLoad(load handoff.OperationCounts, duration time.Duration) {
 			counts.Shed += load.Shed
 			counts.ImportingRoute = load.ImportingRoute
 		})
+	}
+}
+
+// Each chunk of 1 MiB takes 10 ms.
+func TestSweepFillsTheSpareCapacityUnlessARelievedSaleNeedsIt(t *testing.T) {
+	neighbors := handoff.OperationCounts{Admitted: 1}
+	for name, test := range map[string]struct {
+		load        handoff.OperationCounts
+		utilization float64
+		isUrgent    bool
+		expectedMiB float64 // A second.
+	}{
+		"light load":       {neighbors, 0.1, false, 70},
+		"half load":        {neighbors, 0.5, false, 30},
+		"full load":        {neighbors, 0.8, false, 2},
+		"shedding":         {handoff.OperationCounts{Admitted: 1, Shed: 1}, 0.1, false, 2},
+		"relief in use":    {handoff.OperationCounts{Admitted: 1, Importing: 1, ImportingRoute: 7}, 0.1, true, 2},
+		"relief after use": {neighbors, 0.1, true, 70},
+	} {
+		m := newMove(t, 1, 400)
+		m.source.recordSize = 1 << 20
+		m.target.commitDelay = 10 * time.Millisecond
+		m.target.counts.Utilization = test.utilization
+		if test.isUrgent {
+			m.directive.UrgentRouteIds = []uint64{7}
+		}
+		m.offerLoad(test.load, 4*time.Second)
+		m.sendDirective()
+		m.world.RunFor(1500 * time.Millisecond)
+		earlierCount := len(m.target.parts)
+		m.world.RunFor(2 * time.Second)
+		require.InEpsilon(t, test.expectedMiB, float64(len(m.target.parts)-earlierCount)/2, 0.3, name)
 	}
 }
 
@@ -55,7 +87,7 @@ func TestSweepAdaptsToTheLoadOfTheTarget(t *testing.T) {
 		"hot span":                     {hot, always, 1, 1.4},
 		"lasting overload by the span": {shedding(hot), always, 1, 1.3},
 	} {
-		m := newMove(t, 1, 512) // 8 MiB.
+		m := newSlowMove(t, 512) // 8 MiB.
 		m.target.commitDelay = 8 * time.Millisecond
 		m.offerLoad(test.load, test.duration)
 		m.sendDirective()
@@ -70,7 +102,7 @@ var veryHotLoad = handoff.OperationCounts{Admitted: 10_000, Importing: 10_000, I
 
 func TestHotSweepYieldsUntilTheBacklogHasDrained(t *testing.T) {
 	const drainTime = 600 * time.Millisecond
-	m := newMove(t, 1, 2048)
+	m := newSlowMove(t, 2048)
 	m.offerLoad(handoff.OperationCounts{Shed: 1, ImportingRoute: 7}, drainTime)
 	m.offerLoad(veryHotLoad, 5*time.Second)
 	m.sendDirective()

@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"math"
 	"sync/atomic"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
@@ -290,6 +291,7 @@ func (r *replica) CountOperations() handoff.OperationCounts {
 		Importing:      stats.ImportingCount,
 		ImportingRoute: stats.ImportingRoute,
 		DiskReads:      diskReadCount,
+		Utilization:    math.Float64frombits(r.reporter.utilizationBits.Load()),
 	}
 }
 

@@ -47,6 +47,8 @@ type reporter struct {
 	// capacityBits and oldestHandoffAge are copies for the metrics.
 	capacityBits     atomic.Uint64
 	oldestHandoffAge atomic.Int64
+	// utilizationBits is a copy for the handoffs.
+	utilizationBits atomic.Uint64
 
 	// executor owns the fields below.
 	executor platform.Executor
@@ -154,6 +156,7 @@ func (p *reporter) tick() {
 	p.lastTick = now
 	window := p.sampler.Tick(now)
 	p.capacityBits.Store(math.Float64bits(p.sampler.Capacity()))
+	p.utilizationBits.Store(math.Float64bits(p.sampler.GetUtilization()))
 	oldestStart := now
 	for _, start := range p.handoffStarts {
 		oldestStart = min(oldestStart, start)

@@ -248,6 +248,9 @@ func (s *Sampler) RequestCost() float64 { return s.surge.getRequestCost(s.Capaci
 // Capacity returns the current estimate in cost units per second.
 func (s *Sampler) Capacity() float64 { return s.capacity.estimate() }
 
+// GetUtilization returns the offered load of about the last 200 ms, relative to Capacity.
+func (s *Sampler) GetUtilization() float64 { return s.surge.average / s.Capacity() }
+
 // Tick returns the window that it closes, or nil. now is monotonic.
 func (s *Sampler) Tick(now time.Duration) *pb.LoadWindow {
 	elapsed := now - s.lastTick
