@@ -3,6 +3,7 @@ package handoff
 import (
 	"errors"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
@@ -78,7 +79,9 @@ func (s *Service) checkTargetSpace(request *pb.ReleaseRequest, done func(), fail
 	route := request.GetRoute().Decode()
 	offeredBytes := request.GetTargetFreeBytes()
 	// The relief of an overload would wait for the origin, so a large disk is assumed to fit what is still there.
-	asksOrigin := replica.Ownership().Find(route.Start).HasOrigin() && offeredBytes < minSharedOfferBytes
+	uncounted := s.listUncountedReleases(route.Group)
+	hasOrigin := func(route keyspace.Route) bool { return replica.Ownership().Find(route.Start).HasOrigin() }
+	asksOrigin := offeredBytes < minSharedOfferBytes && (hasOrigin(route) || slices.ContainsFunc(uncounted, hasOrigin))
 	isNegligible := !asksOrigin && offeredBytes/negligibleRatio >= replica.GetMaxDataBytes()
 	if offeredBytes == 0 || isNegligible || !s.isNewRelease(route) {
 		done()
@@ -98,7 +101,7 @@ func (s *Service) checkTargetSpace(request *pb.ReleaseRequest, done func(), fail
 			s.cancelOversizedHandoff(route, size, offeredBytes, done, fail)
 		}
 	}
-	s.countReleasedSpans(s.listUncountedReleases(route.Group), func() { estimate(route.Span, checkSize) }, fail)
+	s.countReleasedSpans(uncounted, estimate, func() { estimate(route.Span, checkSize) }, fail)
 }
 
 // listUncountedReleases returns the routes that are released to target and are no outgoingSpans, such as those that an
@@ -117,27 +120,22 @@ func (s *Service) isCounted(route keyspace.Route) bool {
 	return found
 }
 
-// countReleasedSpans adds routes to outgoingSpans, with the size of this replica's records. It runs done on the
-// executor, unless it has passed an error to fail.
-func (s *Service) countReleasedSpans(routes []keyspace.Route, done func(), fail func(error)) {
+// spanEstimator passes the size of span to done, on the executor.
+type spanEstimator func(span keyspace.Span, done func(size uint64, err error))
+
+// countReleasedSpans adds routes to outgoingSpans. It runs done on the executor, unless it has passed an error to fail.
+func (s *Service) countReleasedSpans(routes []keyspace.Route, estimate spanEstimator, done func(), fail func(error)) {
 	if len(routes) == 0 {
 		done()
 		return
 	}
-	s.fetchPool.Submit(func() {
-		spans := make(map[releaseID]outgoingSpan, len(routes))
-		for _, route := range routes {
-			size, err := s.config.Replica.EstimateSize(route.Span)
-			if err != nil {
-				s.executor.Submit(func() { fail(err) })
-				return
-			}
-			spans[newReleaseID(route)] = outgoingSpan{route, size}
+	estimate(routes[0].Span, func(size uint64, err error) {
+		if err != nil {
+			fail(err)
+			return
 		}
-		s.executor.Submit(func() {
-			maps.Copy(s.outgoingSpans, spans)
-			done()
-		})
+		s.outgoingSpans[newReleaseID(routes[0])] = outgoingSpan{routes[0], size}
+		s.countReleasedSpans(routes[1:], estimate, done, fail)
 	})
 }
 

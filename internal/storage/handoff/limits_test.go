@@ -171,3 +171,36 @@ func TestImportingRouteThatDoesNotFitStaysIfItsUpdateFollowsTheCancellation(t *t
 	require.Equal(t, ownership.Absent, third.state.Find(nil).Phase)
 	require.Len(t, m.target.parts, keyCount)
 }
+
+// Two earlier leaders of group 2 have each released a piece of 4 MiB to group 3, which has no space for the third.
+func TestNewLeaderCountsAPieceThatWasReleasedDuringItsImport(t *testing.T) {
+	for _, importTime := range []time.Duration{20 * time.Millisecond, time.Minute} {
+		m := newSlowMove(t, 768)
+		m.sendDirective()
+		m.world.RunFor(importTime)
+		third := newFakeGroup(t, m.world, 3)
+		third.diskBytes = 10 << 20
+		routes := &pb.RouteSet{
+			Routes: pb.NewRoutes([]keyspace.Route{
+				{ID: 8, Generation: 3, Group: 3, SourceGroup: 2, Span: keyspace.Span{End: formatKey(256)}},
+				{ID: 9, Generation: 3, Group: 3, SourceGroup: 2, Span: keyspace.Span{Start: formatKey(256), End: formatKey(512)}},
+				{ID: 10, Generation: 3, Group: 3, SourceGroup: 2, Span: keyspace.Span{Start: formatKey(512)}},
+			}),
+			Groups: append(m.directive.Routes.Groups, &pb.GroupAddresses{Group: 3, Addresses: third.addresses}),
+		}
+		m.target.services[0].HandleDirective(&pb.GroupDirective{RouteVersion: 3, Routes: routes, Handoffs: routes})
+		m.world.RunFor(10 * time.Millisecond)
+		for _, route := range routes.Routes[1:] {
+			release := &pb.OwnershipCommand_Release{Release: &pb.ReleaseRequest{Route: route}}
+			m.target.state, _ = m.target.state.Apply(&pb.OwnershipCommand{Step: release})
+			require.Equal(t, ownership.Released, m.target.state.Find(route.Start).Phase)
+		}
+		third.services[0].HandleDirective(&pb.GroupDirective{RouteVersion: 3, Routes: routes, Handoffs: routes})
+		m.world.RunFor(time.Minute)
+		for _, spanState := range third.state.SpanStates() {
+			isStopped := spanState.Phase == ownership.Importing && (fakeReplica{third, 0}).GetWritableBytes() <= 0
+			require.False(t, isStopped, "an import has stopped on a full disk after %d keys", len(third.parts))
+		}
+		require.Len(t, third.parts, 512)
+	}
+}

@@ -6,6 +6,6 @@
 - **Fix.** Before it compares the sizes, a leader estimates the spans that its state lists as released to that target, unless it knows them. No log entry changes.
 - **Test.** `TestNewLeaderCountsThePiecesThatItsGroupHasReleased`. The case on real processes passes too.
 - **Cost.** One estimate for each such span and leader.
-- **What remains.** For a span that was released during its own import, that estimate omits what is still at the origin. Asking the origin would let its outage
-  cancel unrelated moves.
-  `TestNewLeaderCountsAPieceThatWasReleasedDuringItsImport` is expected to fail.
+- **A span that was released during its own import** has a part at its origin, which is asked too if the target offers under 16 GiB
+  (`TestNewLeaderCountsAPieceThatWasReleasedDuringItsImport`). An outage of that origin then cancels other moves to the same small disk, which does less harm
+  than a target that refuses writes.
