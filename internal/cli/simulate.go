@@ -28,6 +28,8 @@ The data path is a queueing model, so no cluster is needed and equal arguments g
 		"the groups assume this `multiple` of their capacity until they measure it")
 	command.Flags().IntVar(&config.ClientCount, "clients", 0,
 		"charge for the request frames of this many client processes (default: frames are free)")
+	command.Flags().Float64Var(&config.DiskReadRate, "disk-reads", 0,
+		"every key is cold, and a group's disk serves this many `reads` per second (default: all keys are cached)")
 	command.Flags().BoolVar(&config.NoAutoSplit, "no-auto-split", false, "keep the scheduler paused")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		config.Scenario, err = flags.loadScenario(arguments[0])

@@ -50,3 +50,20 @@ func TestRandomTransactionsAreSpreadIfTheGroupsCanCarryThem(t *testing.T) {
 	sale := document.Streams[0]
 	require.Less(t, float64(sale.Failed), 0.05*float64(sale.Scheduled), describeChanges(document))
 }
+
+// A group's disk serves a sixth of the operations that its core would. The targets have read nothing, so their
+// estimates do not show that.
+func TestSaleOnDiskBoundGroupsIsSpreadByOneChange(t *testing.T) {
+	t.Parallel()
+	for _, rate := range []string{"[[2s, 0], [2s, 0.6]]", "[[1s, 0], [6s, 0.9]]"} {
+		config := newConfig(t, fmt.Sprintf(`{duration: 7s, datasets: [{name: seats, key: "seat/{i:07}", count: 300000}],
+  streams: [{name: sale, dataset: seats, operations: {get: 1, hold: 1}, rate: %s}]}`, rate), 6)
+		config.DiskReadRate = 0.25 * capacity
+		document := run(t, config)
+		require.Zero(t, countFailures(document), describeChanges(document))
+		require.LessOrEqual(t, findLastUncleanTick(document), 24, describeChanges(document))
+		require.Equal(t, 1, countReliefs(document), describeChanges(document))
+		config.NoAutoSplit = true
+		require.Positive(t, countFailures(run(t, config)))
+	}
+}

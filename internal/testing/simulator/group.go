@@ -73,6 +73,7 @@ type group struct {
 	// untickedCost is the load since the sampler's last tick, and requestCost the load at which it wants the next.
 	untickedCost, requestCost float64
 	keyBuffer                 []byte
+	diskReadCount             float64
 	queueState
 	offeredWork float64 // The cost of operations and frames since the document's last sample.
 	recentCost  float64 // A decaying sum over the operations.
@@ -91,6 +92,7 @@ func newGroup(s *simulation, id keyspace.GroupID) *group {
 func (g *group) electLeader(at time.Duration) {
 	g.electedAt = at
 	g.unsampled = nil
+	g.diskReadCount = 0
 	g.fence = sampler.Fence{GroupTerm: g.fence.GroupTerm + 1}
 	// The sampler sees no frames here, so it gets the capacity that is left beside them.
 	capacity := sampler.ConvertWorkToLoad(g.GroupCapacity, 1, float64(g.ClientCount))
@@ -98,6 +100,7 @@ func (g *group) electLeader(at time.Duration) {
 		Group: g.id, Seed: g.random.Uint64(), CoreCapacity: g.EstimateFactor * capacity,
 		MeasureRoute:  func(span keyspace.Span) uint64 { return uint64(g.measureBytes(span)) },
 		FindMiddleKey: g.findMiddleKey,
+		MeasureDisk:   func() (uint64, float64) { return uint64(g.diskReadCount), g.DiskReadRate },
 	})
 	g.sampler.SetRoutes(g.routes)
 	g.sampler.SetFence(g.fence, g.now)

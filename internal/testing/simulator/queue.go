@@ -33,13 +33,13 @@ type operationBatch struct {
 type routeQueue struct {
 	route   keyspace.Route
 	batches []operationBatch
-	cost    float64
+	work    float64
 }
 
 type queueState struct {
 	arrivals []unsampledLoad // Of the current step.
 	queues   []*routeQueue
-	// budget is the cost that the group can still serve in this step. Copying may make it negative.
+	// budget is the work that the group can still serve in this step. Copying may make it negative.
 	budget      float64
 	isImporting bool
 }
@@ -56,23 +56,23 @@ func (s *simulation) serveQueues() {
 }
 
 func (g *group) serveStep() {
-	var arrivedCost, arrivedCount float64
+	var arrivedWork, arrivedCount float64
 	for _, load := range g.arrivals {
-		arrivedCost += float64(load.count) * load.flow.cost
+		arrivedWork += float64(load.count) * load.flow.work
 		arrivedCount += float64(load.count)
 	}
 	// A frame costs the same whether it is served or refused, so many clients lower an overloaded group's goodput.
 	frameWork := sampler.FrameWork * min(arrivedCount, float64(g.ClientCount)*sampler.MaxSenderFrameRate*step.Seconds())
-	g.offeredWork += arrivedCost + frameWork
+	g.offeredWork += arrivedWork + frameWork
 	if g.isAvailable() {
 		g.budget = min(g.budget, 0) + max(g.getStepCapacity()-frameWork, minServingShare*g.getStepCapacity())
 	}
-	if g.isAvailable() && len(g.queues) == 0 && arrivedCost <= g.budget {
-		latency := g.getServiceLatency(arrivedCost + frameWork)
+	if g.isAvailable() && len(g.queues) == 0 && arrivedWork <= g.budget {
+		latency := g.getServiceLatency(arrivedWork + frameWork)
 		for _, load := range g.arrivals {
 			load.flow.recordEnd(g.now, latency, load.count)
+			g.recordServed(load.flow.stream, load.count)
 		}
-		g.sampler.RecordServed(arrivedCost)
 	} else {
 		for _, load := range g.arrivals {
 			g.enqueue(load.flow, load.flow.shares, operationBatch{
@@ -88,8 +88,13 @@ func (g *group) serveStep() {
 	g.isImporting = false
 }
 
-func (g *group) getServiceLatency(stepCost float64) time.Duration {
-	latency := time.Duration(float64(idleLatency) / (1 - 0.9*min(1, stepCost/g.getStepCapacity())))
+func (g *group) recordServed(served *stream, count int64) {
+	g.sampler.RecordServed(float64(count) * served.cost)
+	g.diskReadCount += float64(count) * served.diskReadCount
+}
+
+func (g *group) getServiceLatency(stepWork float64) time.Duration {
+	latency := time.Duration(float64(idleLatency) / (1 - 0.9*min(1, stepWork/g.getStepCapacity())))
 	if g.isImporting {
 		latency += importLatency
 	}
@@ -139,20 +144,20 @@ func (q *routeQueue) push(waiting operationBatch) {
 		index--
 	}
 	q.batches = slices.Insert(q.batches, index, waiting)
-	q.cost += float64(waiting.count) * waiting.cost
+	q.work += float64(waiting.count) * waiting.work
 }
 
 // pop ends count operations of the oldest batch with latency.
-func (q *routeQueue) pop(count int64, latency time.Duration) (cost float64) {
+func (q *routeQueue) pop(count int64, latency time.Duration) (work float64) {
 	oldest := &q.batches[0]
 	oldest.recordEnd(oldest.scheduledAt, latency, count)
-	cost = float64(count) * oldest.cost
-	q.cost -= cost
+	work = float64(count) * oldest.work
+	q.work -= work
 	oldest.count -= count
 	if oldest.count == 0 {
 		q.batches = q.batches[1:]
 	}
-	return cost
+	return work
 }
 
 // expireQueues fails the operations that were scheduled at or before deadline.
@@ -168,19 +173,18 @@ func (g *group) expireQueues(deadline time.Duration) {
 // the production admission control.
 func (g *group) drainQueues() {
 	ordered := slices.Clone(g.queues)
-	slices.SortStableFunc(ordered, func(a, b *routeQueue) int { return cmp.Compare(a.cost, b.cost) })
+	slices.SortStableFunc(ordered, func(a, b *routeQueue) int { return cmp.Compare(a.work, b.work) })
 	latency := g.getServiceLatency(g.budget)
-	var served float64
 	for index, queue := range ordered {
 		for allowance := g.budget / float64(len(ordered)-index); allowance > 0 && len(queue.batches) > 0; {
 			oldest := queue.batches[0]
-			cost := queue.pop(min(oldest.count, int64(math.Ceil(allowance/oldest.cost))), g.now-oldest.scheduledAt+latency)
-			allowance -= cost
-			g.budget -= cost
-			served += cost
+			count := min(oldest.count, int64(math.Ceil(allowance/oldest.work)))
+			work := queue.pop(count, g.now-oldest.scheduledAt+latency)
+			allowance -= work
+			g.budget -= work
+			g.recordServed(oldest.stream, count)
 		}
 	}
-	g.sampler.RecordServed(served)
 	g.queues = slices.DeleteFunc(g.queues, func(queue *routeQueue) bool { return len(queue.batches) == 0 })
 }
 

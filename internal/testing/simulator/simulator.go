@@ -63,6 +63,9 @@ type Config struct {
 	HandoffCost time.Duration
 	// GroupSpeeds are the factors on GroupCapacity of the first groups, which their estimates do not know.
 	GroupSpeeds []float64
+	// DiskReadRate, unless it is 0, is the reads per second of each group's disk. Every key is then cold: each operation
+	// outside a transaction reads the disk once, unless it is an unconditional put.
+	DiskReadRate float64
 	// HasNoLoans makes divided transactions lock their hot keys in turn, and those with an idempotency key use their first
 	// key as the anchor. That is how clients of release 0.2.0 run them.
 	HasNoLoans bool
@@ -83,6 +86,8 @@ func (c *Config) validate() error {
 		return fmt.Errorf("the estimate factor %g is outside [0.01, 100]", c.EstimateFactor)
 	case c.ClientCount < 0:
 		return fmt.Errorf("the client count %d is negative", c.ClientCount)
+	case !(c.DiskReadRate == 0 || c.DiskReadRate >= 1 && c.DiskReadRate <= MaxGroupCapacity):
+		return fmt.Errorf("the disk read rate %g is neither 0 nor in [1, %d]", c.DiskReadRate, MaxGroupCapacity)
 	case c.HandoffCost < 0:
 		return fmt.Errorf("the handoff cost %s is negative", c.HandoffCost)
 	case slices.ContainsFunc(c.GroupSpeeds, func(speed float64) bool { return !(speed > 0) }):

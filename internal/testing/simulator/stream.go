@@ -32,6 +32,8 @@ type stream struct {
 	requests         []request
 	cost, writeShare float64
 	issuedCount      float64
+	// diskReadCount is the mean for such an operation. work is its cost, or its share of the disk if that is more.
+	diskReadCount, work float64
 	// writeRemainder carries the fraction of a write from one recorded outcome to the next.
 	writeRemainder float64
 
@@ -86,6 +88,11 @@ func newStream(s *simulation, described *scenario.Stream) *stream {
 			p.requests = append(p.requests, next)
 			p.cost += next.weight * next.cost
 		}
+	}
+	p.work = p.cost
+	if s.DiskReadRate > 0 {
+		p.diskReadCount = 1 - weights[scenario.Put]
+		p.work = max(p.cost, p.diskReadCount*peakFactor*s.GroupCapacity/s.DiskReadRate)
 	}
 	return p
 }

@@ -237,10 +237,10 @@ func (g *group) getTransactionAllowance() float64 {
 	}
 	otherCost := 0.0
 	for _, load := range g.arrivals {
-		otherCost += float64(load.count) * load.flow.cost
+		otherCost += float64(load.count) * load.flow.work
 	}
 	for _, queue := range g.queues {
-		otherCost += queue.cost
+		otherCost += queue.work
 	}
 	available := g.getStepCapacity() + min(g.budget, 0)
 	return max(available-otherCost, available/2)
