@@ -120,16 +120,16 @@ costs that were gone. All figures are simulated.
 | The margin of 3 for groups that stay overloaded is deleted | Four random keys at 2.4 times a group's capacity stayed on one of eight groups | Spread; under 5% fail. Four groups still make no change |
 | Congestion without shedding sets no ceiling while a quarter of the load is divided transactions | An idle group counted as 233% loaded | No group counts as overloaded |
 
-Of seeds 2000 to 2199, only 2133 stays below 0.95: 0.92 for 0.77.
+Of seeds 2000 to 2199, only 2133 then stayed below 0.95: 0.92 for 0.77.
 
 - **Loans are judged by commits, not by prepares.** A prepare that asks for a loan can be refused, as for a key in a feed, and looks the same. A second hot
   key is still not separated from its anchor for load: that costs three times the CPU, and nothing shows beforehand whether it can be lent.
 - **Wrong guess.** In seed 2133 the stocks' group finds no target, because its backlog makes each participant look congested. Admitting idle participants
   as targets made 140 changes instead of 8, and gained nothing: they spread their prepares among each other.
+  The cause was the simulator, which let no route change during its import. With that modelled none fails, with or without a rule for participants, so there is none.
 
 ## Open
 
-- Seed 2133: a ramp is spread 200 ms before the checkouts begin, and their two phases overload the group with all three stocks.
 - Without loans, a colocation of blocked checkouts can overload its group, and keeps 0.82.
 - A harmful move lasts as long as its import.
 - A read across groups arrives in parts, so divided reads are not colocated.

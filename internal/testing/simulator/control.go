@@ -50,10 +50,17 @@ type handoff struct {
 }
 
 func (s *simulation) getView() planning.SchedulerView {
-	return planning.SchedulerView{Catalog: &s.control.catalog.View,
+	return planning.SchedulerView{
+		Catalog: &s.control.catalog.View,
 		CheckHealth: func(record *pb.GroupRecord) (bool, bool) {
 			return s.now < s.getGroup(keyspace.GroupID(record.Id)).healthyAt, false
-		}}
+		},
+		// The import of a superseded handoff runs to its end, as if all pieces stayed.
+		IsAcquired: func(route keyspace.Route) bool {
+			serving, _ := s.serving.Find(route.Start)
+			return serving.Group == route.Group
+		},
+	}
 }
 
 // runRound delivers windows to the scheduler, answers the leaders, and lets the scheduler plan if

@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/control/scheduler"
-	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 	"github.com/hollowbrook/hollowbrook/internal/testing/result"
 	"github.com/hollowbrook/hollowbrook/internal/testing/scenario"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simulator"
@@ -147,7 +146,10 @@ func requireNoHarm(t *testing.T, config simulator.Config, description string) *r
 func TestSchedulerNeverLowersTheGoodputOfARandomSale(t *testing.T) {
 	suite.RequireFull(t)
 	t.Parallel()
-	seeds := []uint64{5027} // Its orders have random keys, which a partition can fit by chance.
+	seeds := []uint64{
+		2133, // Its stocks overload a group that is still importing them.
+		5027, // Its orders have random keys, which a partition can fit by chance.
+	}
 	for seed := *firstSeed; seed < *firstSeed+2**seedCount; seed++ {
 		seeds = append(seeds, seed)
 	}
@@ -247,18 +249,4 @@ func TestCheckoutsOnSeatsThatReadsHaveSpreadKeepTheirGoodput(t *testing.T) {
 	count := run(t, config).Streams[0].Succeeded
 	config.NoAutoSplit = true
 	require.GreaterOrEqual(t, float64(count), minGoodputRatio*float64(run(t, config).Streams[0].Succeeded))
-}
-
-// The seats of that sale are spread just before its checkouts begin, whose stocks then overload one group.
-func TestCheckoutsInTwoPhasesKeepTheGoodputOfOnePhase(t *testing.T) {
-	suite.RequireFull(t)
-	t.Parallel()
-	config := newConfig(t, generateSale(2133, 7), 7)
-	count := run(t, config).Streams[0].Succeeded
-	config.NoAutoSplit = true
-	var violation error
-	if pausedCount := run(t, config).Streams[0].Succeeded; float64(count) < minGoodputRatio*float64(pausedCount) {
-		violation = fmt.Errorf("%d checkouts succeeded, and %d with the scheduler paused", count, pausedCount)
-	}
-	knownbug.ExpectFailure(t, "spread-seats-slow-later-checkouts", "with the scheduler paused", violation)
 }
