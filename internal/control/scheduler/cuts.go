@@ -41,13 +41,14 @@ func (p *reliefPlanner) cutRoutes(routes []routeLoad) {
 	var plans []*cutPlan
 	var movable, extra float64
 	limit := maxTargetCount
+	sampleCount := p.countSamples(routes)
 	for index, route := range routes {
 		// The rest of the source is low enough, or could go nowhere.
 		rest := (p.source.load - movable) / p.capacity
 		if index > 0 && (len(p.targets) == 0 || route.extra == 0 && rest <= p.goal) {
 			break
 		}
-		plan, skipReason := p.startCut(route, allowance)
+		plan, skipReason := p.startCut(route, allowance, sampleCount)
 		if skipReason != "" {
 			p.skipOrMoveRoute(route, skipReason)
 			continue
@@ -121,7 +122,7 @@ func (p *reliefPlanner) countAllowedRoutes() int {
 }
 
 // startCut returns a plan in which route's indivisible spans have their groups, or why route cannot be cut.
-func (p *reliefPlanner) startCut(route routeLoad, allowance int) (*cutPlan, Reason) {
+func (p *reliefPlanner) startCut(route routeLoad, allowance int, sampleCount float32) (*cutPlan, Reason) {
 	if route.IsSingleKey() {
 		return nil, SkipSingleHotKey
 	}
@@ -137,7 +138,7 @@ func (p *reliefPlanner) startCut(route routeLoad, allowance int) (*cutPlan, Reas
 		return nil, SkipRouteBudget
 	}
 	var skipReason Reason
-	plan.shape, skipReason = p.measureShape(route)
+	plan.shape, skipReason = p.measureShape(route, sampleCount)
 	if skipReason != "" {
 		return nil, skipReason
 	}

@@ -468,3 +468,21 @@ func TestTargetsThatHaveServedTheBacklogOfAReliefReceiveTheNext(t *testing.T) {
 	c.traffic = []traffic{newUniform(2, 500_000, 100_000)}
 	require.LessOrEqual(t, c.runUntilChange(2*time.Second), 200*time.Millisecond)
 }
+
+// A cut of the first route alone would fill all targets, and leave the source overloaded by the second.
+func TestRoutesOfOneSaleAreCutInOneRound(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 6)
+	c.splitManually(&pb.RouteCut{Key: formatKey(500_000), Group: 1})
+	c.run(2 * time.Second)
+	c.editWindow = func(window *pb.LoadWindow) {
+		for index, route := range window.Routes {
+			if route.Detail != nil {
+				route.Detail.SampleCount = 100 / float32(1+index)
+			}
+		}
+	}
+	c.traffic = []traffic{newUniform(2.4, 0, 900_000)}
+	require.LessOrEqual(t, c.runUntilChange(time.Second), 50*time.Millisecond)
+	require.Less(t, slices.Max(c.measureLoads()), 0.6)
+}

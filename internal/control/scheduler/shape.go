@@ -30,14 +30,21 @@ type shape struct {
 	maxPieceCount int
 }
 
-// measureShape returns route's shape, or the reason why no cut would help.
-func (p *reliefPlanner) measureShape(route routeLoad) (measured shape, skipReason Reason) {
+// countSamples returns those that routes have in the source's episode.
+func (p *reliefPlanner) countSamples(routes []routeLoad) (count float32) {
+	for _, route := range routes {
+		for _, window := range p.source.forecast.episode.getSince(route.firstSequence) {
+			count += window.findPart(route.routeEvidence).detail.GetSampleCount()
+		}
+	}
+	return count
+}
+
+// measureShape returns route's shape, or the reason why no cut would help. sampleCount is that of all routes that are
+// cut together. If each waited for its own, the first would take the targets of all.
+func (p *reliefPlanner) measureShape(route routeLoad, sampleCount float32) (measured shape, skipReason Reason) {
 	f := &p.source.forecast
 	episode := f.episode.getSince(route.firstSequence)
-	var sampleCount float32
-	for index := range episode {
-		sampleCount += episode[index].findPart(route.routeEvidence).detail.GetSampleCount()
-	}
 	detail := episode.getLatest().findPart(route.routeEvidence).detail
 	hasScans := detail.GetScanShare() > 0.5
 	if hasScans { // The number of keys that they start at is estimated in each window by itself.

@@ -161,6 +161,20 @@ func TestWindowsAreShortOnlyDuringASurge(t *testing.T) {
 	require.Less(t, len(windows), 30+30)
 }
 
+func TestLookupsShiftNoLoadInASurge(t *testing.T) {
+	l := newLeader(sampler.Config{CapacityLimit: 20_000}, 1)
+	l.listWindows(time.Second, func(time.Duration) float64 { return 0 })
+	windows := l.listWindows(50*time.Millisecond, func(time.Duration) float64 {
+		l.RecordLookup([]byte("stored"), 1000)
+		return 40_000
+	})
+	latest := windows[len(windows)-1]
+	require.EqualValues(t, sampler.SurgeWindow, latest.DurationNanos)
+	for _, frequent := range latest.Routes[0].Detail.FrequentKeys {
+		require.NotEqual(t, "stored", string(frequent.Key))
+	}
+}
+
 func TestSteadyLoadInBurstsIsNoSurge(t *testing.T) {
 	l := newLeader(sampler.Config{CapacityLimit: 20_000}, 1)
 	load := func(now time.Duration) float64 { // Half of the capacity, from a gateway that lingers for 12 ms.

@@ -61,8 +61,10 @@ func (s *Sampler) closeWindow(now, length time.Duration) *pb.LoadWindow {
 			samples[index].weight *= s.window.getSurchargeScale()
 		}
 	}
+	// The store looks a batch up in key order, so the lookups of a short window are those of a few adjacent keys.
+	isShort := now-s.openedAt < TickInterval/2
 	samples = slices.DeleteFunc(s.expandHeldBack(samples), func(taken sample) bool {
-		return taken.weight == 0 || taken.origin == originCounted
+		return taken.weight == 0 || taken.origin == originCounted || taken.origin == originLookup && isShort
 	})
 	if len(samples) == 0 {
 		window.UnlistedLoad = window.OfferedLoad

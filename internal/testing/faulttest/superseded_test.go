@@ -47,12 +47,15 @@ func TestMovingSpanIsCutAndMovesOn(t *testing.T) {
 	client := c.newClient()
 	client.startWorkers(4, 15*time.Millisecond, waitTimeout/2, c.newMixedOperations(stepKeyCount-4))
 	lastKey := formatKey(stepKeyCount - 1)
+	c.setSweepsStalled(true)
 	for group := keyspace.GroupID(2); group <= 4; group++ {
 		client.execute(newIncrement(lastKey))
 		c.operator.commitChange(newSplit(newCut(formatKey(int(group)), group)))
 		c.waitUntil("the acquisition", func() bool { return c.countOrigins(group, lastKey) == int(group)-1 })
+		c.setSweepsStalled(false)
+		c.waitUntil("a part of the import", func() bool { return c.countOrigins(group, formatKey(int(group)+1)) == 0 })
+		c.setSweepsStalled(true)
 	}
-	c.setSweepsStalled(true)
 	client.execute(newIncrement(lastKey))
 	client.requireValue(lastKey, "4")
 	require.Len(t, client.execute(newGet(lastKey+"/bulk")).Value, 512<<10)
