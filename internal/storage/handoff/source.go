@@ -32,7 +32,7 @@ const (
 	preferredWeight = 8
 	// For warmUpDuration after the Release of a cold span, its preferred replica gets every export unless it has
 	// answered none for maxColdSilence. Another would be as slow, and would read the same tables once more.
-	warmUpDuration = time.Second
+	warmUpDuration = 2 * time.Second
 	maxColdSilence = 250 * time.Millisecond
 )
 

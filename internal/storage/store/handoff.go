@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
@@ -25,6 +26,19 @@ var ErrNotReleased = errors.New("span is not released on this replica")
 // EncodeOwnershipCommand returns the log entry of command.
 func EncodeOwnershipCommand(command *pb.OwnershipCommand) ([]byte, error) {
 	return proto.MarshalOptions{}.MarshalAppend(appendEntryHeader(nil, kindOwnership), command)
+}
+
+// releaseField is the only field of a [pb.OwnershipCommand] that is a Release.
+var releaseField = (&pb.OwnershipCommand{}).ProtoReflect().Descriptor().Fields().ByName("release").Number()
+
+// isReleaseEntry decodes only the start of entry, which may be a large import.
+func isReleaseEntry(entry []byte) bool {
+	if len(entry) == 0 {
+		return false
+	}
+	_, kind, body, err := decodeEntryHeader(entry)
+	field, _, _ := protowire.ConsumeTag(body)
+	return err == nil && kind == kindOwnership && field == releaseField
 }
 
 // applyOwnership applies a transition and its effect on the data together, or neither.

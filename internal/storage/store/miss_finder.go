@@ -64,6 +64,9 @@ func (f *missFinder) lookUpOperations(encoded []byte, includesIdempotency bool) 
 		for index := range operations {
 			operation := &operations[index]
 			encoded = encoded[len(operation.encoded):]
+			if !f.store.state.ownership.Find(operation.Key).IsAcquired() {
+				continue
+			}
 			if operation.bucketKey.Bytes != nil {
 				f.lookUpIdempotencyRecord(operation)
 			}

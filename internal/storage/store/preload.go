@@ -47,6 +47,9 @@ type preloader struct {
 
 	mutex        sync.Mutex
 	appliedIndex uint64
+	// releaseIndex is that of the last announced Release. Later entries wait for it, because most of their operations
+	// are then not served, and their reads would keep the whole span's tables in demand.
+	releaseIndex uint64
 	// queued has the unapplied entries of tasks by index, which take queuedBytes.
 	queued      map[uint64]queuedEntry
 	queuedBytes int
@@ -96,6 +99,12 @@ func (s *Store) Preload(id statemachine.EntryID, data []byte) (isAccepted bool) 
 	defer p.mutex.Unlock()
 	if _, isQueued := p.queued[id.Index]; isQueued || id.Index <= p.appliedIndex {
 		return true
+	}
+	if id.Index > p.releaseIndex && p.releaseIndex > p.appliedIndex {
+		return false
+	}
+	if isReleaseEntry(data) {
+		p.releaseIndex = id.Index
 	}
 	_, followsQueued := p.queued[id.Index-1]
 	if p.queuedBytes >= maxQueuedBytes || (!followsQueued && id.Index > p.appliedIndex+maxIndexGap) {

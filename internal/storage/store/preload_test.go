@@ -12,6 +12,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
 // announceEntry preloads data as the entry that is distance ahead of the log's last, as if the disk had been slow.
@@ -86,6 +87,22 @@ func TestFirstLargeColdEntryIsPreloaded(t *testing.T) {
 	require.Zero(t, r.countSearches(), "a small entry")
 	r.preloader.prepareEntry(new(r.newEntry(r.encodeNew(puts...))))
 	require.EqualValues(t, len(puts), r.countSearches())
+}
+
+func TestEntriesBehindAReleaseReadNoRecordOfItsSpan(t *testing.T) {
+	r := newColdReplica(t)
+	moved := prepareHandoff(r, newTestReplica(t, 2), newSpan("key00500", "z"), 2)
+	release, err := EncodeOwnershipCommand(&pb.OwnershipCommand{
+		Step: &pb.OwnershipCommand_Release{Release: &pb.ReleaseRequest{Route: pb.NewRoute(moved.route)}},
+	})
+	require.NoError(t, err)
+	data := r.encodeNew(newIncrement("key00007", 1), newIncrement("key00900", 1))
+	require.True(t, r.announceEntry(release, 1))
+	require.False(t, r.announceEntry(data, 2))
+	require.NotEmpty(t, r.commit(release).releaseRecord)
+	require.True(t, r.announceEntry(data, 1))
+	require.NotEmpty(t, r.commit(data).Unserved)
+	require.EqualValues(t, 1, r.countSearches())
 }
 
 func TestPreloadedReadsSearchNoBlock(t *testing.T) {
