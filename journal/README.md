@@ -65,6 +65,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [redis-resends](design/redis-resends.md): Redis clients must not resend
 - [relay](design/relay.md): Go clients behind gateways
 - [relief](design/relief.md): A shorter handoff
+- [restart](design/restart.md): A restart loads all indexes first, and replays few reads
 - [scan-cache](design/scan-cache.md): Scans among changing holds
 - [script-overload](design/script-overload.md): Scripts and departed clients under overload
 - [script-time](design/script-time.md): The time of a script that writes
@@ -76,6 +77,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [store-formats](design/store-formats.md): The store's formats, and damage that passed unnoticed
 - [superseded-handoffs](design/superseded-handoffs.md): Cutting a route while it moves
 - [tail-latency](design/tail-latency.md): Tail latency with 18 nodes on one disk
+- [tiered-compaction](design/tiered-compaction.md): One compactor with tiers and a sweep, instead of Pebble's levels
 - [transaction-checking](design/transaction-checking.md): Checking transactions
 - [transaction-gates](design/transaction-gates.md): Gates for work of several rounds
 - [transactions](design/transactions.md): Transactions on storage nodes
