@@ -188,6 +188,19 @@ func (c secureCluster) testFeeds(t *testing.T) {
 			require.ErrorIs(t, err, client.ErrPermissionDenied)
 		}
 	}
+	const denied = "-NOPERM .*"
+	reader := c.dial(t, c.RedisAddress)
+	reader.requireReplies("AUTH "+c.readFile(t, "read.password"), ok, "PUBLISH secret x", denied,
+		"FEED.READ se $", `\*2 .*`, "SUBSCRIBE secret", `\*3 .*`, "SUBSCRIBE seat:1", `\*3 .*`)
+	shop := c.logIn(t, "shop")
+	require.Eventually(t, func() bool { return shop.runCommand("PUBSUB", "CHANNELS") == "*1\r\n$6\r\nseat:1\r\n" },
+		testTimeout, 10*time.Millisecond, "PUBSUB CHANNELS lacks the other gateway's channel, or has a forbidden one")
+	shop.requireReplies("FEED.SNAPSHOT se", denied, "FEED.READ se $", denied, "SUBSCRIBE __mirror__:se", denied,
+		"SUBSCRIBE seat:1 secret", denied, "PSUBSCRIBE se*", denied, "PSUBSCRIBE [s]eat:*", denied,
+		"PUBLISH secret x", denied, "PUBSUB NUMSUB secret", denied, "FEED.SNAPSHOT seat:", `\*2 .*`,
+		"PUBLISH seat:1 x", ":0", "HELLO 3", "%7 .*", "PSUBSCRIBE order:*", ">3 .*", "PUBSUB NUMPAT", ":1",
+		"AUTH "+c.readFile(t, "read.password"), ok, "PUBSUB NUMPAT", ":0")
+	reader.requirePushes(`\*3 \$7 message \$6 seat:1 \$1 x`)
 }
 
 func (c secureCluster) testLimits(t *testing.T) {

@@ -48,6 +48,25 @@ func TestFeedsAndMessagesWhileRangesMove(t *testing.T) {
 	t.Run("Socket.IO", func(t *testing.T) {
 		newScriptRunner("testdata/socket_io.js", socketIORuntime)(t, cluster.RedisAddress, server.Address())
 	})
+	t.Run("crash", func(t *testing.T) { testMessagesThroughCrash(t, cluster, server.Address()) })
+}
+
+// testMessagesThroughCrash kills the first leader of the channel's group while messages are in flight.
+func testMessagesThroughCrash(t *testing.T, cluster *localcluster.Cluster, address string) {
+	const messageCount = 2000
+	subscriber := dial(t, address)
+	subscriber.requireReplies("SUBSCRIBE a", `\*3 .*`)
+	publisher := dial(t, address)
+	for index := range messageCount {
+		publisher.writeText(fmt.Sprintf("PUBLISH a %d\r\n", index))
+		if index == messageCount/2 {
+			require.NoError(t, cluster.Kill("node-1-1"))
+		}
+	}
+	for index := range messageCount {
+		require.Equal(t, ":1\r\n", publisher.readReply())
+		subscriber.requirePushes(fmt.Sprintf(`\*3 .* %d`, index))
+	}
 }
 
 func testSubscriptionReplies(t *testing.T, address, _ string) {
