@@ -40,7 +40,7 @@ Roofline: a write is stored by a checkpoint, by one tier (two from about 30 time
 ## Results
 
 On the busy machine, with a shared disk, one run each. The store alone ran as `benchmarks/largedata -data-mib 11000 -memory-mib 600` on one core, in a cgroup of 2,200 MiB.
-Its CPU time includes about 0.5 µs of the benchmark's own.
+Its CPU time includes about 0.5 µs of the benchmark's own, and its sizes omit the tables that are being written.
 
 | Store alone, 11 GB | A, seconds 140 to 190 | B, seconds 130 to 260 |
 | --- | --- | --- |
