@@ -55,6 +55,8 @@ Three real nodes with TLS and one core each, from `benchmarks/largecluster`, wit
 | --- | --- |
 | Overwrites of 1.2 GB that release 0.2.0 had aged to 1.95 times, for 2 minutes | 119,000/s at 73% of the leader's core: the compactors waited for the disk. Tables took 1.52 to 1.60 times the data from the 30th second on. 5,495 writes failed before that; see the last row below |
 | 10,000 operations/s on 1.6 GB during a rebuild; during a backup | None failed; p99 21 ms; 19 ms. The copies ran at 23 and 41 MiB/s |
+| 140,000 holds/s with a TTL of 30 s, for 4 minutes (512 MiB, limit 1 GiB) | None failed, at 78% of the leader's core. In an earlier run of 100 s, 16% failed during 40 s in which another program on the disk also slowed down |
+| One counter at 140,000/s with idempotency keys, for 100 s (the same) | None failed, at 67% of the core |
 | Gets, by a build with Pebble's database, of the directories that B had written | All answers right |
 
 The rebuild had failed clients because of read-ahead, serial reads and the reclaimer. Those changes were not measured one by one. A backup's iterator now continues from page to page, instead of seeking in each table.
@@ -71,6 +73,7 @@ All measured on the busy machine, store alone, one run each.
 | The throttle sees only overwritten versions | The tables reached 1.83 times the data, because cut files kept their size | Their unused parts count too |
 | The rate halves with each third of the limit, from 128 MiB/s | Plans lag by seconds, so the rate swung between 13,000/s and 550,000/s | Each half, from 64 MiB/s |
 | Tiers also merge holds with a TTL of 30 s | 3.7 µs a hold, against 2.7 µs with Pebble, whose level 0 had weights for new keys | Tables that expire within two minutes are exempt, and dropped whole: 1.8 µs against 2.4 µs, and 1.0 GB of disk against 3.0 GB |
+| A table ends only at its size | One with both `hold/` and `user/` keys never expires, and kept the newer ones above it from being dropped: 1.2 GB of tables for 0.76 GB of holds on real nodes | A table also ends where the prefix and the kind of lifetime both change |
 | An index loads at its first lookup | After 40 s of blind writes, conditional puts loaded hundreds of indexes one at a time, and 8,200 failed. One round held its version for seconds, so the tables grew to 1.95 times the data | Every index that fits is loaded with its table. The eviction of idle ones is gone |
 | The rate follows the pressure alone | After the upgrade of a store with much garbage, writes failed as overloaded for some seconds, although the compactor ran at full speed. A late estimate probably took the rate to its minimum | At least a sixteenth of what merges write is admitted |
 

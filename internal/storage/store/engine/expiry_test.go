@@ -1,7 +1,9 @@
 package engine
 
 import (
+	"fmt"
 	"math"
+	"math/rand/v2"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -112,4 +114,35 @@ func TestExpiredTableStaysWhileItHidesALiveRecord(t *testing.T) {
 	require.NoError(t, r.compactor.dropExpiredTables())
 	r.crash()
 	require.Empty(t, r.scanAll())
+}
+
+func TestHoldsBesidePermanentKeysAreDroppedAsWholeTables(t *testing.T) {
+	r := newTestReplica(t, withLargeBudget)
+	for number := range 3 {
+		var puts []wire.Operation
+		for index := range 100 {
+			suffix := fmt.Sprintf("/%03d/%d", index, number)
+			puts = append(puts, newPut("event"+suffix, "v"), newPut("user"+suffix, "v"))
+			puts = append(puts, withExpiry(newPut("hold"+suffix, "v"), time.Minute))
+		}
+		r.commit(puts...)
+		r.writeCheckpoint()
+	}
+	r.advanceTime(time.Hour)
+	r.writeCheckpoint()
+	require.Equal(t, 600, r.countStoredKeys())
+	require.Zero(t, r.GetStats().CompactedBytes)
+}
+
+func TestAlternatingLifetimesEndNoTable(t *testing.T) {
+	r := newTestReplica(t, withLargeBudget)
+	random := rand.New(rand.NewPCG(1, 0))
+	puts := make([]wire.Operation, 10_000)
+	for index := range puts {
+		puts[index] = withExpiry(newPut(fmt.Sprint(random.Uint64()), "v"), time.Duration(random.IntN(2))*time.Hour)
+	}
+	r.commit(puts...)
+	r.writeCheckpoint()
+	count, _ := r.measureTables()
+	require.LessOrEqual(t, count, 3)
 }

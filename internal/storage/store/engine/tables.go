@@ -27,6 +27,8 @@ const (
 	minKeysPerBlock = 16
 	// A table ends after maxOversizedKeyBytes of keys that are over twice too long for its blocks.
 	maxOversizedKeyBytes = 256 << 10
+	// minSeparatePairCount keeps expiring and permanent records that alternate from ending many tables.
+	minSeparatePairCount = 4
 )
 
 // getTableSize returns the size of the tables that a merge writes.
@@ -48,12 +50,13 @@ type tableWriter struct {
 	err      error
 
 	// The remaining fields describe the open table. writer is nil between tables.
-	writer            *sstable.Writer
-	file              *lsm.File
-	output            *tableFile
-	expiries          lsm.ExpiryCollector
-	size              int
-	firstKey, lastKey []byte
+	writer                   *sstable.Writer
+	file                     *lsm.File
+	output                   *tableFile
+	expiries                 lsm.ExpiryCollector
+	size                     int
+	firstKey, lastKey        []byte
+	pairCount, expiringCount int
 	// oversizedKeyBytes is the keys that are too long for blockSize.
 	blockSize, oversizedKeyBytes int
 }
@@ -69,26 +72,24 @@ func (w *tableWriter) set(key, value []byte) {
 
 // setExpiring is set for a caller that knows the expiry in value.
 func (w *tableWriter) setExpiring(key, value []byte, expiresAt int64) {
-	if w.prepareKey(key, len(value)) {
-		w.expiries.AddExpiry(expiresAt)
+	if w.prepareKey(key, len(value), expiresAt) {
 		w.err = w.writer.Set(key, value)
 	}
 }
 
 func (w *tableWriter) delete(key []byte) {
-	if w.prepareKey(key, 0) {
-		w.expiries.AddExpiry(0)
+	if w.prepareKey(key, 0, 0) {
 		w.err = w.writer.Delete(key)
 	}
 }
 
 // prepareKey opens the table that key belongs in. Namespaces get separate tables, so that the
 // metadata does not make a table overlap all the data after its first key.
-func (w *tableWriter) prepareKey(key []byte, valueSize int) bool {
+func (w *tableWriter) prepareKey(key []byte, valueSize int, expiresAt int64) bool {
 	if w.engine.isClosed.Load() {
 		w.err = ErrClosed
 	}
-	if w.err == nil && w.writer != nil && w.shouldEndTable(key) {
+	if w.err == nil && w.writer != nil && w.shouldEndTable(key, expiresAt != 0) {
 		w.err = w.closeTable()
 	}
 	if w.err == nil && w.writer == nil {
@@ -98,13 +99,26 @@ func (w *tableWriter) prepareKey(key []byte, valueSize int) bool {
 		w.oversizedKeyBytes += len(key)
 	}
 	w.size += len(key) + valueSize
+	w.expiries.AddExpiry(expiresAt)
+	w.pairCount++
+	if expiresAt != 0 {
+		w.expiringCount++
+	}
 	w.lastKey = append(w.lastKey[:0], key...)
 	return w.err == nil
 }
 
-func (w *tableWriter) shouldEndTable(key []byte) bool {
+func (w *tableWriter) shouldEndTable(key []byte, isExpiring bool) bool {
 	hasOversizedKeys := w.isOversized(key) && w.oversizedKeyBytes >= maxOversizedKeyBytes
-	return w.size >= w.maxSize || key[0] != w.lastKey[0] || hasOversizedKeys
+	return w.size >= w.maxSize || key[0] != w.lastKey[0] || hasOversizedKeys || w.startsOtherLifetime(key, isExpiring)
+}
+
+// startsOtherLifetime reports whether key begins expiring records after permanent ones, or the reverse, under another
+// prefix. A table with both could not be dropped as a whole, and neither could any newer one that overlaps it.
+func (w *tableWriter) startsOtherLifetime(key []byte, isExpiring bool) bool {
+	isFirstOfItsKind := isExpiring && w.expiringCount == 0 || !isExpiring && w.expiringCount == w.pairCount
+	return isFirstOfItsKind && w.pairCount >= minSeparatePairCount &&
+		keyspace.MeasureCommonPrefix(w.lastKey, key) < keyspace.MeasureCommonPrefix(w.firstKey, w.lastKey)
 }
 
 func (w *tableWriter) isOversized(key []byte) bool { return minKeysPerBlock*len(key) > 2*w.blockSize }
@@ -118,6 +132,8 @@ func (w *tableWriter) openTable(firstKey []byte) error {
 	w.output = newTableFile(file, w.pacer)
 	w.expiries = lsm.ExpiryCollector{}
 	w.size = 0
+	w.pairCount = 0
+	w.expiringCount = 0
 	w.firstKey = bytes.Clone(firstKey)
 	minBlockSize := minKeysPerBlock * len(firstKey)
 	w.blockSize = max(cmp.Or(layout.FindNamespace(firstKey).BlockSize, defaultBlockSize), minBlockSize)
