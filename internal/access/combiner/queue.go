@@ -248,7 +248,8 @@ func (q *queue) runJobs(store Transactor, maxCount int) (jobCount int) {
 				break
 			} else if q.view.missingKey != nil && q.followMissingKey(jobCount) {
 				continue
-			} else if q.anchorMissingKey(jobCount) {
+			}
+			if q.anchorMissingKey(jobCount) {
 				break
 			}
 			err = q.loadRecords(store, jobCount)

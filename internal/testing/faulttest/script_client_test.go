@@ -263,7 +263,8 @@ func (s scriptStore) Transact(
 func (s scriptStore) TransactThrough(
 	operations []wire.Operation, wrap func(combiner.Sender) combiner.Sender, deadline time.Duration,
 ) (combiner.Outcome, error) {
-	outcome, _, err := s.run(&coordinator.Transaction{Operations: operations, CommitSender: wrap(s.client.engine)}, deadline)
+	transaction := coordinator.Transaction{Operations: operations, CommitSender: wrap(s.client.engine)}
+	outcome, _, err := s.run(&transaction, deadline)
 	return outcome, err
 }
 
