@@ -51,3 +51,17 @@ A refusal before the load would save about a third, extrapolated from that profi
   with the third run.
 
 Towards a group, every call of a queue is begun work, except the first of a lone request. A script that releases a polled lock then succeeded in 54 of 62 calls, where none had.
+
+## Refusing before the first run
+
+A lone script now waits in its connection's goroutine once the oldest wait for an interpreter is 20 ms. Every 5 ms a quota of those is admitted, which grows by an eighth while that
+wait is shorter, and shrinks by a quarter otherwise. A refused script has had no job, run, load or poll. A count of scripts in flight was rejected on paper, because those of a
+stalled group would use it up.
+
+| Script, gateway with one core and TLS | Peak | At three times the peak | Before |
+| --- | --- | --- | --- |
+| 0.5 ms, busy host, one run | 1,910–2,020/s | 1,615/s, 82% | 624 of 1,770/s, 35% |
+| 1.1 ms, quiet machine, three runs | 906–954/s | 746, 905 and 919/s: 79%, 95% and 101% | |
+
+So 85% is missed for short scripts, and in one run of three for the longer one. The read and the write of a refusal take about 30 µs with TLS, so two of them for each success leave
+at most 88% to a script of 0.5 ms (extrapolated from a profile). Delegated scripts of 1.4 ms on one key kept their whole peak at five times that (one run).

@@ -38,3 +38,35 @@ one of: the conditions; a refusal that passes the log; a session record for a re
 `TestScriptsUnderRandomFaults` runs the real combiner, interpreter and commands in the seeded simulation, with coroutines in place of the queues' goroutines. The sockets and
 the connections' batches are not in it. Of seven mutants of the code, the simulation found six. The one without the session record needs two attempts in flight
 with a restock between them, and got a directed test.
+
+198 seeds have run. Four of the first 150 failed in the test itself: it asked a dead catalog for its decisions, and left the checker so many increments without a reply that its
+search did not end. Those now get the counts that no reply has had.
+
+## Results
+
+Scripts per second, measured on a quiet machine with TLS, in turn, three runs each; `benchmarks/valkey/scripts.sh` has the setup.
+
+| Load | Gateways | Release 0.2.0 | One queue for each key |
+| --- | --- | --- | --- |
+| Stock | 1 | 74,100–87,700 | 80,300–86,200 |
+| | 16 | 8,000–9,600 | 84,500–93,300 |
+| Checkout on three groups | 1 | | 6,800–8,100 |
+| | 4 | | 16,900–18,500 |
+| | 16 | 3,600–3,700 | 25,800–29,500 |
+| 100 computed keys, median | 1 | | 2.0–2.35 ms |
+
+The rows of one gateway are what forwarding could reach at best: about as much for the stock, and a quarter for the checkout.
+
+| Later change | Gain by itself, measured on a busy host |
+| --- | --- |
+| Several queues for a key, from one full round on | A checkout through one gateway: 3,700 to 15,600/s on three groups (one run each) |
+| Delegating a key whose rounds are full, with those queues | The same on one group: 9,100 to 38,100/s (one run each) |
+| A multi-get in place of the commit of a script that has only read | 100 computed keys: 2.9 to 1.3–2.0 ms |
+| Looking up a string key of a Lua table without an allocation | About 5% of an evaluation, which is within the noise |
+
+The queues gained nothing at first on three groups: a job that lacked the hot key followed it back to the first queue.
+
+**The checkout's roofline.** Its Lua takes 9 µs at the stock's leader, so one core bounds it near 100,000/s. With 16 gateways that leader used 0.85 cores, or 30 µs a checkout, and the
+other two 0.65. In a profile a third of the first was the evaluation. Most of the rest belongs to log and read rounds, whose sends do not depend on their size.
+The closed loop is bound by latency: a script waits for the running round and then for its own, each of which is a load, a prepare and a commit. Loading the next round
+during the commit, or preparing a group's keys as one operation, would shorten that. Neither was tried.

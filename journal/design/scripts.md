@@ -49,7 +49,7 @@ Scripts per second, with plain increments per second in brackets:
 The pauses gain about as much between gateways as they lose beside plain writers, so they were removed. They are in commit b7f1d75.
 
 Each commit carries the scripts of one gateway, so more gateways lower a single key's rate. Forwarding scripts to one gateway for each
-key would fix that, and was not built.
+key would fix that, and was not built. They now [run at the leader](scripts-at-the-leader.md).
 
 A pipeline of scripts on unrelated keys forms rounds of 128 keys, which conflict on a different key each time. Halving a round in that case
 raised four gateways from 6,200/s with a p99 of 880 ms to 10,200/s with 300 ms.
