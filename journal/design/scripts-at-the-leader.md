@@ -39,8 +39,8 @@ one of: the conditions; a refusal that passes the log; a session record for a re
 the connections' batches are not in it. Of seven mutants of the code, the simulation found six. The one without the session record needs two attempts in flight
 with a restock between them, and got a directed test.
 
-198 seeds have run. Four of the first 150 failed in the test itself: it asked a dead catalog for its decisions, and left the checker so many increments without a reply that its
-search did not end. Those now get the counts that no reply has had.
+Four of about 150 early seeds failed in the test itself: it asked a dead catalog for its decisions, and left the checker so many increments without a reply that its
+search did not end. Those now get the counts that no reply has had. Seeds 190 to 253 and 300 to 347 then passed.
 
 ## Results
 
