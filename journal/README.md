@@ -56,6 +56,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [new-keys](design/new-keys.md): Writes of new keys
 - [old-copies](design/old-copies.md): Old copies of a replaced member
 - [operation-fields](design/operation-fields.md): Real fields and opcodes over the old encoding
+- [overlapped-reads](design/overlapped-reads.md): Overlapped disk reads, and a capacity that sees the disk
 - [overload-order](design/overload-order.md): An overload that ends with its cause
 - [pipeline-dependencies](design/pipeline-dependencies.md): Pipelines whose commands depend on each other
 - [placement](design/placement.md): Placing replicas and leaders
