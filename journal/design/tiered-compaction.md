@@ -73,7 +73,7 @@ All measured on the busy machine, store alone, one run each.
 | The throttle sees only overwritten versions | The tables reached 1.83 times the data, because cut files kept their size | Their unused parts count too |
 | The rate halves with each third of the limit, from 128 MiB/s | Plans lag by seconds, so the rate swung between 13,000/s and 550,000/s | Each half, from 64 MiB/s |
 | Tiers also merge holds with a TTL of 30 s | 3.7 µs a hold, against 2.7 µs with Pebble, whose level 0 had weights for new keys | Tables that expire within two minutes are exempt, and dropped whole: 1.8 µs against 2.4 µs, and 1.0 GB of disk against 3.0 GB |
-| A table ends only at its size | One with both `hold/` and `user/` keys never expires, and kept the newer ones above it from being dropped: 1.2 GB of tables for 0.76 GB of holds on real nodes | A table also ends where the prefix and the kind of lifetime both change |
+| A table ends only at its size | One with both `hold/` and `user/` keys never expires, and kept the newer ones above it from being dropped: 1.2 GB of tables for 0.76 GB of holds on real nodes | A table also ends where the prefix and the kind of lifetime both change: 0.85 GB, and 5.0 instead of 5.6 µs on the leader |
 | An index loads at its first lookup | After 40 s of blind writes, conditional puts loaded hundreds of indexes one at a time, and 8,200 failed. One round held its version for seconds, so the tables grew to 1.95 times the data | Every index that fits is loaded with its table. The eviction of idle ones is gone |
 | The rate follows the pressure alone | After the upgrade of a store with much garbage, writes failed as overloaded for some seconds, although the compactor ran at full speed. A late estimate probably took the rate to its minimum | At least a sixteenth of what merges write is admitted |
 
