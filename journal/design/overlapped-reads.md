@@ -91,3 +91,4 @@ Commit cf36693f also has the tiered merges. The host was not quiet: the processo
 - **Conditional puts.** Three replicas read one disk, so the roofline is 32,000/s, and 22,000 is 69% of it. At 25 µs each, the leader's core would allow 40,000/s with a disk of its own (extrapolated).
 - **Cached operations.** The ranges overlap, but the median of puts is 22% lower, with every other change since the release. In a profile of cached puts, this design's functions have 1.2%,
   in the sample of each large entry; in one of cached gets, 0.2%.
+  On the busy machine, three alternating runs of the phase `cached-puts` gave 287,000 to 554,000/s for the release, 348,000 to 523,000 before this design, 282,000 to 487,000 with it, and 299,000 to 588,000 for the latest build.
