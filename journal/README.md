@@ -27,6 +27,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [dashboard](design/dashboard.md): A dashboard that does not hide an overload
 - [defaults](design/defaults.md): Defaults that leak nothing, and nodes that stay out
 - [demotion](design/demotion.md): Serving from two good replicas
+- [detours](design/detours.md): Partial partitions between clients, gateways and leaders
 - [dropping-release-0.1.0](design/dropping-release-0.1.0.md): Dropping release 0.1.0
 - [engine-boundary](design/engine-boundary.md): One mutation path, one table of namespaces, and the engine's boundary
 - [engine](design/engine.md): The client engine under overload, and with many routes

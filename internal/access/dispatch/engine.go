@@ -103,6 +103,7 @@ type Engine struct {
 	sessions   sessionSet
 	forwarded  forwardedCalls
 	crossGroup crossGroupFilter
+	isolation  isolationMonitor
 	groups     map[keyspace.GroupID]*group
 	// groupList has the values of groups in a deterministic order.
 	groupList []*group
@@ -285,6 +286,7 @@ func (e *Engine) handleTimer() {
 	for _, g := range e.groupList {
 		if g.hasWaitingCalls() || g.inFlight.count > 0 {
 			e.checkLeader(g)
+			e.checkIsolation(g)
 			e.markDirty(g)
 		}
 	}

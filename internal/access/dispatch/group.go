@@ -69,6 +69,9 @@ type group struct {
 	// refusingSince is when the first refusal since the leader's last final result was due, or 0. A leader that is
 	// cut off from its followers still refuses calls, so it is never silent.
 	refusingSince time.Duration
+	hint          leaderHint
+	// nextDirectProbeTime applies while leader is a detour.
+	nextDirectProbeTime time.Duration
 }
 
 func (g *group) isRefusing(now, duration time.Duration) bool {
@@ -84,12 +87,14 @@ func (g *group) getProbeDelay() time.Duration {
 
 // peer is one connection to a replica.
 type peer struct {
-	engine   *Engine
-	group    *group
-	address  string
-	conn     ReplicaConn
-	closed   bool
-	dialTime time.Duration
+	engine  *Engine
+	group   *group
+	address string
+	// followerAddress is that of the replica that forwards the frames of a detour, and otherwise "".
+	followerAddress string
+	conn            ReplicaConn
+	closed          bool
+	dialTime        time.Duration
 	// awaited is set if a response has been due since awaitedSince and none has arrived.
 	awaited      bool
 	awaitedSince time.Duration
@@ -147,7 +152,7 @@ func (g *group) setAddresses(addresses []string) {
 
 func (e *Engine) getPeer(g *group, address string) *peer {
 	for _, p := range g.peers {
-		if p.address == address {
+		if p.address == address && !p.isDetour() {
 			return p
 		}
 	}
@@ -189,6 +194,8 @@ func (e *Engine) setLeader(g *group, leader *peer) {
 	}
 	if leader != nil {
 		g.markBacklogCounted()
+		g.closeUnusedDetours()
+		g.hint = leaderHint{}
 	}
 	e.markDirty(g)
 }
@@ -283,21 +290,28 @@ func (e *Engine) probeReplicas(g *group) {
 }
 
 func (e *Engine) probeReplica(g *group, address string) {
-	c := g.getPendingCall()
-	if c == nil {
+	if g.getPendingCall() == nil {
 		return
 	}
-	p := e.getPeer(g, address)
+	if p := e.getPeer(g, address); p != g.leader {
+		p.sendProbe()
+	}
+}
+
+func (p *peer) sendProbe() {
+	e := p.engine
+	g := p.group
+	c := g.getPendingCall()
 	isPending := p.probeSession != wire.SessionID{}
 	switch {
-	case p == g.leader || isPending && e.now-p.probeTime < probeTimeout:
+	case c == nil || isPending && e.now-p.probeTime < probeTimeout:
 		return
 	case isPending && p.isUnresponsive(e.now, timing.ConnectionTimeout):
 		p.drop(errUnresponsive)
 		return
 	case !isPending:
 		p.probeSession = e.newSessionID()
-		p.awaited = false
+		p.awaited = p.awaited && p == g.leader
 	}
 	p.probeTime = e.now
 	p.awaitResponse(e.now)
@@ -342,6 +356,13 @@ func (p *peer) handleProbeResult(status wire.Status, hint []byte) {
 		if address := string(hint); !slices.Contains(g.addresses, address) {
 			p.followHint(address)
 		}
+		p.recordHint(string(hint))
+	case p.isDetour():
+		if p != g.leader && g.isDetourDue(e.now, p.address) {
+			e.setLeader(g, p)
+		}
+	case g.leader != nil && g.leader.isDetour() && g.leader.address == p.address:
+		e.setLeader(g, p)
 	case g.leader == nil, g.leader != p && g.leader.isUnresponsive(e.now, timing.MinProbeDelay):
 		e.setLeader(g, p)
 	case g.leader != p && status.IsFinal() && g.isRefusing(e.now, timing.MinProbeDelay): // A quorum has confirmed p.

@@ -35,6 +35,7 @@ type frameSummary struct {
 // handleResponses processes the responses that p has sent.
 func (p *peer) handleResponses(frame []byte) error {
 	e := p.engine
+	e.isolation.recordResponse(e.now)
 	var summary frameSummary
 	for len(frame) > 0 && !p.closed {
 		size, err := e.response.Decode(frame)
@@ -47,6 +48,9 @@ func (p *peer) handleResponses(frame []byte) error {
 		frame = frame[size:]
 	}
 	g := p.group
+	if p == g.leader || !p.isDetour() && p.address == g.hint.address {
+		g.hint = leaderHint{}
+	}
 	if p.awaited && p == g.leader {
 		g.responseGap += (min(e.now-p.awaitedSince, timing.MaxProbeDelay) - g.responseGap) / latencySmoothing
 	}

@@ -72,6 +72,9 @@ func (e *Engine) flushGroup(g *group) {
 		e.sendBacklogs(g)
 	}
 	e.sendFrame(g)
+	if g.leader.isDetour() {
+		e.probeDirectPath(g)
+	}
 }
 
 func (e *Engine) deactivateEmptyQueues(g *group) {

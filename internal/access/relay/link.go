@@ -128,6 +128,10 @@ func (l *link) handleNotice(received notice, receiveTime, now time.Duration) {
 	switch pending := l.findCall(received.number); {
 	case received.kind == noticeDrain:
 		c.selector.retireLink(l, errDraining, now)
+	case received.kind == noticeIsolated:
+		if c.engine != nil && c.selector.hasOtherPath(l, now) {
+			c.selector.dropLink(l, errIsolated, now)
+		}
 	case received.kind == noticeStamp:
 		c.stamps.Observe(wire.Stamp(received.number))
 	case received.kind == noticeCatalog:

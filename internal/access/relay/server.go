@@ -109,6 +109,7 @@ func NewServer(config ServerConfig) *Server {
 	output := sendlimit.NewLimiter(config.Backends[0].Executor, config.Budget.Limit()/4)
 	s := &Server{config: config, output: output, connections: map[transport.Conn]*connection{}}
 	for _, backend := range config.Backends {
+		backend.Engine.DetectIsolation()
 		s.workers = append(s.workers, &worker{Backend: backend})
 	}
 	return s
@@ -228,6 +229,9 @@ func getSessionTime(engine *dispatch.Engine) int64 {
 func (c *connection) sendNotices(notices []byte) {
 	if c.server.isDraining.Load() {
 		notices = append(notice{kind: noticeDrain}.appendTo(nil), notices...)
+	}
+	if c.worker.Engine.IsIsolated() {
+		notices = notice{kind: noticeIsolated}.appendTo(notices)
 	}
 	immediate := reply{clusterTime: getSessionTime(c.worker.Engine), notices: notices}
 	c.server.output.Send(c.conn, transport.KindRelay, immediate.appendTo(nil))

@@ -17,7 +17,10 @@ const (
 	unlistedRedialDelay = 5 * time.Minute
 )
 
-var errStalled = errors.New("the gateway answers, but gets no results from the cluster")
+var (
+	errStalled  = errors.New("the gateway answers, but gets no results from the cluster")
+	errIsolated = errors.New("the gateway is cut off from the cluster")
+)
 
 // leaderlessPeriod is the latest time span in which a gateway's calls kept failing for lack of a leader.
 type leaderlessPeriod struct{ startTime, endTime time.Duration }
@@ -54,12 +57,7 @@ func (s *pathSelector) leaveStalledLink(l *link, now time.Duration) {
 		s.dropLink(l, errStalled, now)
 		return
 	}
-	hasOtherGateway := slices.ContainsFunc(d.listGateways(), func(address string) bool {
-		return address != l.address && now >= s.getRetryTime(address)
-	})
-	// In a large cluster, the connections of the leaving clients would overload every leader.
-	canGoDirect := d.list.GetGroupCount() < minGroupCount && !d.isCatalogDown
-	if l != s.current || !hasOtherGateway && !canGoDirect {
+	if l != s.current || !s.hasOtherPath(l, now) {
 		return
 	}
 	c.calls.visitCalls(func(pending *call) {
@@ -68,4 +66,14 @@ func (s *pathSelector) leaveStalledLink(l *link, now time.Duration) {
 		}
 	})
 	s.retireLink(l, errStalled, now)
+}
+
+func (s *pathSelector) hasOtherPath(l *link, now time.Duration) bool {
+	d := &s.directory
+	hasOtherGateway := slices.ContainsFunc(d.listGateways(), func(address string) bool {
+		return address != l.address && now >= s.getRetryTime(address)
+	})
+	// In a large cluster, the connections of the leaving clients would overload every leader.
+	canGoDirect := d.list.GetGroupCount() < minGroupCount && !d.isCatalogDown
+	return hasOtherGateway || canGoDirect
 }

@@ -100,8 +100,8 @@ func (d *Detector) recordContact(now time.Duration) {
 	}
 }
 
-// RecordFrame records any frame from senderID. A suspected leader that is heard again soon was only slow.
-func (d *Detector) RecordFrame(now time.Duration, senderID uint64) {
+// RecordLateReply records any reply from senderID. A suspected leader that answers soon was only slow.
+func (d *Detector) RecordLateReply(now time.Duration, senderID uint64) {
 	if senderID != d.suspected.targetID {
 		return
 	}

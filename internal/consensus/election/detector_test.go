@@ -94,7 +94,7 @@ func TestOnlyAFalseAlarmRaisesTheTimeoutForLong(t *testing.T) {
 		f := newFollower(time.Millisecond)
 		f.runUntil(Suspect, 0)
 		f.now += silence
-		f.RecordFrame(f.now, testLeaderID)
+		f.RecordLateReply(f.now, testLeaderID)
 		require.Equal(t, expected, f.GetResponseTimeout(f.now+falseAlarmRetention/2))
 		require.Equal(t, timing.MinResponseTimeout, f.GetResponseTimeout(f.now+falseAlarmRetention))
 	}

@@ -21,6 +21,8 @@ const (
 	moderateDiskTicks   = 30
 	// firstCommitTicks is how long a new leader tries to commit in its term before it renews the term.
 	firstCommitTicks = 3
+	// maxUnansweredHeartbeats is the number of heartbeats that a leader sends on a fast network without hearing a quorum.
+	maxUnansweredHeartbeats = 1
 	// logTransferTicks bounds the term of a replica that is elected although it is disqualified.
 	logTransferTicks = 100
 	// minRenewalInterval keeps a crash-looping replica from starving its group.
@@ -121,7 +123,9 @@ func (l *leader) tick() {
 		return
 	}
 	l.clock.tickLeader()
-	l.raft.SendHeartbeats()
+	if membership.IsQuorum(l.membership, l.isHeardRecently) {
+		l.raft.SendHeartbeats()
+	}
 	l.measureFollowers()
 	isSlow := l.hasApplyBacklog() || l.slowDiskTickCount == slowDiskTicks || l.moderateDiskTickCount >= moderateDiskTicks
 	switch {
@@ -177,6 +181,16 @@ func (l *leader) isOutgoingVoter() bool { return !slices.Contains(l.membership.V
 func (l *leader) isResponsive(id uint64) bool {
 	if peer := l.peers.find(id); peer != nil {
 		return l.tickCount-max(peer.lastResponseTick, l.leaderChangeTick) <= timing.QuorumTimeoutTicks
+	}
+	return id == l.id
+}
+
+// isHeardRecently decides on heartbeats. Those of a leader that receives nothing would keep its followers from replacing
+// it. Without them they probe it, and a leader that does receive answers, and resumes its heartbeats.
+func (l *leader) isHeardRecently(id uint64) bool {
+	if peer := l.peers.find(id); peer != nil {
+		maxTickCount := maxUnansweredHeartbeats + int64(peer.roundTrip.average/(timing.RaftTick/2))
+		return l.tickCount-max(peer.lastHeardTick, l.leaderChangeTick) <= maxTickCount
 	}
 	return id == l.id
 }

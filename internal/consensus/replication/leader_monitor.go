@@ -56,8 +56,11 @@ func (m *leaderMonitor) recordMessage() {
 
 // recordFrame follows each frame of a peer.
 func (m *leaderMonitor) recordFrame(f *frame) {
+	// A heartbeat shows no false alarm, because a leader that receives nothing sends it too.
+	if f.frameType == frameReply {
+		m.detector.RecordLateReply(m.now(), f.from)
+	}
 	if f.from != m.raft.LeaderID {
-		m.detector.RecordFrame(m.now(), f.from)
 		if m.raft.LeaderID != 0 && f.message.GetType() == raftpb.MsgPreVote {
 			m.earlyPreVote = f.message
 		}

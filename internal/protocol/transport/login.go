@@ -24,6 +24,8 @@ type Credential struct {
 	IsServer bool
 	User     string
 	Password []byte
+	// IsDelegated is set if another node has verified the password.
+	IsDelegated bool
 }
 
 // Login is the authentication of one connection.

@@ -33,8 +33,11 @@ const (
 	KindCall    Kind = 3 // Calls and replies (package rpc).
 	KindRelay   Kind = 4 // Operations and results between a client and a gateway (package relay).
 	KindForward Kind = 5 // Requests and responses between two gateways.
+	// KindDetour has a client's requests that a follower forwards, as KindDelegated, to its leader (package detour).
+	KindDetour    Kind = 6
+	KindDelegated Kind = 7
 
-	kindCount = KindForward + 1
+	kindCount = KindDelegated + 1
 )
 
 // Role is what a peer's credential permits. Each role includes the lower ones.

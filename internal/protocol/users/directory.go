@@ -123,7 +123,8 @@ func (d *Directory) findUser(credential transport.Credential) (*pb.User, error) 
 		}
 		return nil, fmt.Errorf("%w: the user %s is removed", transport.ErrCredentialRefused, credential.Role)
 	}
-	if user := usertable.FindUser(d.table, credential.User); usertable.HasPassword(user, credential.Password) {
+	user := usertable.FindUser(d.table, credential.User)
+	if usertable.HasPassword(user, credential.Password) || user != nil && credential.IsDelegated {
 		return user, nil
 	}
 	if !d.isLoaded && credential.User != "default" && !usertable.IsBuiltIn(credential.User) {

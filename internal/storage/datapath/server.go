@@ -177,7 +177,10 @@ func New(config Config) *Server {
 func (s *Server) Start(log Log) { s.log = log }
 
 // HandleFrame implements [transport.Handler].
-func (s *Server) HandleFrame(conn transport.Conn, _ transport.Kind, payload []byte) error {
+func (s *Server) HandleFrame(conn transport.Conn, kind transport.Kind, payload []byte) error {
+	if kind == transport.KindData {
+		s.frameCount.Add(1)
+	}
 	now := s.config.Platform.Monotonic()
 	frame, _ := framePool.Get().(*decodedFrame)
 	defer framePool.Put(frame)
@@ -188,7 +191,6 @@ func (s *Server) HandleFrame(conn transport.Conn, _ transport.Kind, payload []by
 			return err
 		}
 		s.mutex.Lock()
-		s.frameCount.Add(1)
 		err = s.dispatcher.dispatchFrame(frame, now)
 		s.unlockAndSend()
 		if err != nil {
@@ -199,7 +201,7 @@ func (s *Server) HandleFrame(conn transport.Conn, _ transport.Kind, payload []by
 	return nil
 }
 
-// CountFrames returns the number of frames that clients have sent. It never blocks.
+// CountFrames returns the number of frames that clients have sent without a detour. It never blocks.
 func (s *Server) CountFrames() uint64 { return s.frameCount.Load() }
 
 // unlockAndSend releases the mutex, and then sends the refusals that were produced under it.

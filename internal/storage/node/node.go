@@ -17,6 +17,7 @@ const storeDirectory = "store"
 
 // Node is a running storage process. Its methods are safe for concurrent use.
 type Node struct {
+	detours detourServer
 	config  Config
 	process *lifecycle.Process[replica]
 	metrics *metrics

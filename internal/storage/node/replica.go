@@ -86,7 +86,7 @@ func openReplica(n *Node, stored identity.Identity) (*replica, error) {
 		StateMachine: timedStore{r.store, r}, ApplyExecutor: r.applier, Observer: r, Source: r.data,
 		Logger: config.Logger, Limits: config.LogLimits, Holders: n.process.NewHolderStore(),
 		Clock: n.clock, IsDiskImpaired: r.store.IsDiskFull, DelaysDeletes: r.store.DelaysDeletes,
-		IsDiskExhausted: r.store.IsDiskExhausted, CountClientFrames: r.data.CountFrames,
+		IsDiskExhausted: r.store.IsDiskExhausted, CountClientFrames: r.countClientFrames,
 		GetStateSize:    func() int64 { return int64(r.store.GetStats().LiveTableBytes) },
 		GetMaxStateSize: r.store.GetMaxStateSize,
 		GetMaxWriteRate: r.store.GetMaxWriteRate,
@@ -113,6 +113,7 @@ func (r *replica) start() {
 	r.resolver = startTransactionResolver(r)
 	r.reporter.start()
 	r.node.process.Mux.Register(transport.KindData, transport.RoleRead, r.data)
+	r.serveDetours()
 	if r.awaitsRebuild.Load() { // The log must be disqualified before it can campaign.
 		r.startRebuild(errAwaitsRebuild)
 	}

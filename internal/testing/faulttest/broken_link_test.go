@@ -12,7 +12,6 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
-	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
@@ -116,15 +115,14 @@ func (c *cluster) checkReadEnds(reader *client, timeout time.Duration) error {
 	return nil
 }
 
-// The resolver starts after half a second. The anchor's leader hands over only after two.
+// The resolver starts after half a second.
 func TestAbandonedLockIsResolvedAcrossABrokenLink(t *testing.T) {
 	c, k := startTransactionTest(t)
 	k.runPutsToStep(afterCommit)
 	k.crash((*simworld.Process).Kill)
 	c.disconnect([]string{c.waitForLeader(sourceGroup).name}, []string{c.waitForLeader(thirdGroup).name})
 	reader := c.newClient()
-	knownbug.ExpectFailure(t, "data-path-takes-no-detour", "is unanswered", c.checkReadEnds(reader, 1500*time.Millisecond))
-	require.NoError(t, c.checkReadEnds(reader, 3*time.Second))
+	require.NoError(t, c.checkReadEnds(reader, 1500*time.Millisecond))
 	c.endFaults()
 	c.requireBothValues("new")
 	c.verifyTransactions()
@@ -138,5 +136,5 @@ func TestClientReachesALeaderAcrossABrokenLink(t *testing.T) {
 	reader := c.newClient()
 	reader.execute(newGet(lockedKey))
 	c.disconnect([]string{reader.name}, []string{c.waitForLeader(sourceGroup).name})
-	knownbug.ExpectFailure(t, "data-path-takes-no-detour", "is unanswered", c.checkReadEnds(reader, 10*time.Second))
+	require.NoError(t, c.checkReadEnds(reader, 400*time.Millisecond))
 }

@@ -183,7 +183,8 @@ func (k *transactionClient) startTransactionWorkers(
 func hasOpcode(frame simworld.Frame, opcode wire.Opcode) bool {
 	var request wire.Request
 	var operation wire.Operation
-	for payload := frame.Payload; frame.Kind == transport.KindData && len(payload) > 0; {
+	hasRequests := frame.Kind == transport.KindData || frame.Kind == transport.KindDetour
+	for payload := frame.Payload; hasRequests && len(payload) > 0; {
 		size, err := request.Decode(payload)
 		if err != nil {
 			return false

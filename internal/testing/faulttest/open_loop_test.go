@@ -85,7 +85,7 @@ func (l *openLoop) submitOperation(sender *client) {
 		}
 	}
 	l.pendingCount++
-	if err := sender.engine.Submit(&operation, sender.process.Monotonic()+openLoopTimeout, recordOutcome, 0); err != nil {
+	if err := sender.submitter.Submit(&operation, sender.process.Monotonic()+openLoopTimeout, recordOutcome, 0); err != nil {
 		recordOutcome(0, nil, err)
 	}
 }
