@@ -127,9 +127,9 @@ def measure_move(options):
         return play_puts(cluster, options.rate, route_changes=[MOVE])[1]
 
 
-def measure_leader_fault(options, action, target, uses_gateway=False):
+def measure_leader_fault(options, action, target, uses_gateway=False, **links):
     is_handoff = target.startswith("handoff")
-    fault = {"at": f"{FAULT_TIME_S}s", "action": action, "target": target, "duration": f"{FAULT_DURATION_S}s"}
+    fault = {"at": f"{FAULT_TIME_S}s", "action": action, "target": target, "duration": f"{FAULT_DURATION_S}s", **links}
     sections = {"faults": [fault]}
     if is_handoff:
         sections["route_changes"] = [MOVE]
@@ -138,9 +138,22 @@ def measure_leader_fault(options, action, target, uses_gateway=False):
         return play_puts(cluster, options.rate, flags=("--check", "--gateway", gateway), **sections)[1]
 
 
-def measure_sale_opening(options, group):
+def measure_partial_partition(options, **links):
+    return measure_leader_fault(options, "partition", "hottest_group_leader", **links)
+
+
+def measure_slow_links(options, round_trip_ms):
+    fault = {"at": f"{FAULT_TIME_S}s", "action": "delay", "target": "all_nodes", "delay": f"{round_trip_ms // 2}ms",
+             "duration": "1m"}
+    with start_cluster(options, 1) as cluster:
+        return play_puts(cluster, options.rate, faults=[fault], duration="6s")[1]
+
+
+def measure_sale_opening(options, paused_group=None, cut_peers=None):
+    """Opens a sale as the leader of paused_group pauses, after the hot leader has lost cut_peers, or without a fault."""
     with start_cluster(options, 3, is_scheduler_running=True) as cluster:
-        pid = cluster.find_leader_pid(group)
+        pid = None if paused_group is None else cluster.find_leader_pid(paused_group)
+        cut = {"at": "1s", "action": "partition", "target": "hottest_group_leader", "peers": cut_peers, "duration": "1m"}
 
         def pause_leader():
             os.kill(pid, signal.SIGSTOP)
@@ -148,7 +161,7 @@ def measure_sale_opening(options, group):
             os.kill(pid, signal.SIGCONT)
 
         rate = [["0s", 1000], [f"{FAULT_TIME_S}s", 1000], [f"{FAULT_TIME_S}s", options.sale_rate]]
-        result, figures = play_puts(cluster, rate, pause_leader)
+        result, figures = play_puts(cluster, rate, pid and pause_leader, **({"faults": [cut]} if cut_peers else {}))
         times = [decision["at_s"] for decision in result["decisions"] if decision["action"] == "split"]
         return {**figures, "split after, ms": 1000 * (min(times, default=float("inf")) - FAULT_TIME_S)}
 
@@ -192,6 +205,15 @@ CASES = {
     "pause-target": lambda options: measure_leader_fault(options, "pause", "handoff_target_leader"),
     "isolate-source": lambda options: measure_leader_fault(options, "isolate", "handoff_source_leader"),
     "isolate-target": lambda options: measure_leader_fault(options, "isolate", "handoff_target_leader"),
+    "cut-clients": lambda options: measure_partial_partition(options, peers="clients"),
+    "cut-replies": lambda options: measure_partial_partition(options, peers="clients", direction="outbound"),
+    "cut-inbound": lambda options: measure_partial_partition(options, peers="all", direction="inbound"),
+    "cut-gateway": lambda options: measure_leader_fault(options, "isolate", "gateway", True),
+    "delay-30": lambda options: measure_slow_links(options, 30),
+    "delay-60": lambda options: measure_slow_links(options, 60),
+    "sale": measure_sale_opening,
+    "sale-cut-catalog": lambda options: measure_sale_opening(options, cut_peers="catalog_leader"),
+    "sale-cut-targets": lambda options: measure_sale_opening(options, cut_peers="group_leaders"),
     "sale-hot-leader": lambda options: measure_sale_opening(options, 1),
     "sale-catalog": lambda options: measure_sale_opening(options, 0),
     "throttle-50": lambda options: measure_throttled_leader(options, 0.05),

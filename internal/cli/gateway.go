@@ -64,6 +64,7 @@ func newGatewayCommand() *cobra.Command {
 		config.Endpoints = prepared.endpointList
 		config.Credentials = prepared.credentials
 		config.Users = prepared.users
+		config.LinkFaults = watchLinkFaults(false, prepared.logger)
 		config.Logger = prepared.logger
 		config.Registerer = prepared.registry
 		server, err := gateway.Start(config)

@@ -7,7 +7,6 @@ import (
 	"math"
 	"net"
 	"os"
-	"os/signal"
 	"runtime"
 	"runtime/debug"
 	"syscall"
@@ -78,9 +77,7 @@ func (f *replicaFlags) prepareReplica(
 	limitClients(network, getMaxClientCount(), prepared.registry)
 	network.SetLogger(prepared.logger)
 	network.SetAuthenticator(prepared.users)
-	if f.faultSignals {
-		isolateOnSignal(network)
-	}
+	network.SetLinkFaults(watchLinkFaults(f.faultSignals, prepared.logger))
 	syscall.Umask(otherUsersPermissions)
 	config := serverconfig.Config{
 		Platform: platform.New(), Network: network, FS: vfs.Default, Directory: f.directory, Name: f.name,
@@ -92,16 +89,6 @@ func (f *replicaFlags) prepareReplica(
 		config.GetCertificateExpiry = prepared.credentials.GetExpiry
 	}
 	return prepared, config, nil
-}
-
-func isolateOnSignal(network *transport.TCP) {
-	signals := make(chan os.Signal, 2)
-	signal.Notify(signals, syscall.SIGUSR1, syscall.SIGUSR2)
-	go func() {
-		for received := range signals {
-			network.SetIsolated(received == syscall.SIGUSR1)
-		}
-	}()
 }
 
 func newNodeCommand() *cobra.Command {

@@ -96,6 +96,8 @@ type Config struct {
 	MemoryBytes int
 	Logger      *slog.Logger
 	Registerer  prometheus.Registerer
+	// LinkFaults, unless nil, affect all connections but those of Redis clients.
+	LinkFaults *transport.LinkFaults
 	// platform, unless nil, replaces the real one.
 	platform platform.Platform
 }
@@ -189,6 +191,7 @@ func Start(config Config) (*Server, error) {
 	network := config.Credentials.NewNetwork(transport.RoleWrite)
 	network.SetClientLimiter(limiter)
 	network.SetAuthenticator(config.Users)
+	network.SetLinkFaults(config.LinkFaults)
 	s.budget = budget.New(budgetBytes, s.getExternalBytes)
 	s.scripts = s.newScriptPool(2 * s.platform.CoreCount())
 	s.readerScripts = s.newScriptPool(max(s.platform.CoreCount()/2, 2))

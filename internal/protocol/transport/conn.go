@@ -150,16 +150,6 @@ func (c *tcpConn) writeBytes(first, rest []byte) {
 	c.socket.output.flush()
 }
 
-func (c *tcpConn) isIsolated() bool {
-	return c.peerRole == RoleNode && c.network.isolationEnded.Load() != nil
-}
-
-func (c *tcpConn) waitWhileIsolated() {
-	if c.peerRole == RoleNode {
-		c.waitForSignal(c.network.isolationEnded.Load())
-	}
-}
-
 // waitForSignal blocks until signal, if there is one, or the connection is closed.
 func (c *tcpConn) waitForSignal(signal *chan struct{}) {
 	if signal != nil {

@@ -109,7 +109,7 @@ func (r *frameReader) releaseReadSlot() {
 // waitUntilDeliverable blocks, without a read slot, while delivery is stopped.
 func (r *frameReader) waitUntilDeliverable() {
 	c := r.conn
-	c.waitWhileIsolated()
+	r.waitWhileBlocked()
 	if resumed := c.resumed.Load(); resumed != nil {
 		r.releaseReadSlot()
 		c.waitForSignal(resumed)

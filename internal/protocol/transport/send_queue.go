@@ -23,6 +23,8 @@ type sendQueue struct {
 	// backlog is what the socket has not taken, oldest first. It is empty unless isDraining.
 	backlog    []backlogChunk
 	isDraining bool
+	// delayed follows backlog. It is empty without a [LinkFault].
+	delayed []delayedChunk
 	// sentSize is the result of sendOpen, the bound form of a method, which saves an allocation a frame.
 	sentSize int
 	sendOpen func(descriptor uintptr)
@@ -73,7 +75,9 @@ func (q *sendQueue) flush() {
 func (q *sendQueue) flushOpen() {
 	c := q.conn
 	q.sentSize = 0
-	if !q.isDraining && !c.isIsolated() {
+	link := c.getLinkState()
+	isDelayed := link.delay > 0 || len(q.delayed) > 0
+	if !q.isDraining && !isDelayed && !link.blocksOutbound {
 		_ = c.socket.raw.Control(q.sendOpen) // It fails for a closed socket, which drainBacklog then reports.
 	}
 	chunk := backlogChunk{unsent: q.open.bytes[q.sentSize:], buffer: q.open}
@@ -83,10 +87,16 @@ func (q *sendQueue) flushOpen() {
 		chunk.buffer.release()
 		chunk = backlogChunk{unsent: unsent}
 	}
-	if len(chunk.unsent) == 0 {
-		return
+	if isDelayed {
+		q.delayChunk(chunk, link.delay)
+	} else if len(chunk.unsent) > 0 {
+		q.addToBacklog(chunk)
 	}
-	c.queuedBytes.Add(int64(len(chunk.unsent)))
+}
+
+// addToBacklog needs the mutex.
+func (q *sendQueue) addToBacklog(chunk backlogChunk) {
+	q.conn.queuedBytes.Add(int64(len(chunk.unsent)))
 	q.backlog = append(q.backlog, chunk)
 	if !q.isDraining {
 		q.isDraining = true
@@ -114,7 +124,7 @@ func (q *sendQueue) takeChunks() []backlogChunk {
 func (q *sendQueue) drainBacklog() {
 	c := q.conn
 	for chunks := q.takeChunks(); len(chunks) > 0; chunks = q.takeChunks() {
-		c.waitWhileIsolated()
+		q.waitWhileBlocked()
 		buffers := make(net.Buffers, len(chunks))
 		for index, chunk := range chunks {
 			buffers[index] = chunk.unsent

@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/connlimit"
@@ -38,8 +37,8 @@ type TCP struct {
 	clients *connlimit.Limiter
 	// fullAddresses has the addresses that are within fullPeerDelay as its keys.
 	fullAddresses sync.Map
-	// isolationEnded is non-nil while the process is isolated, and is closed when that ends.
-	isolationEnded atomic.Pointer[chan struct{}]
+	// linkFaults is nil outside fault tests.
+	linkFaults *LinkFaults
 }
 
 // NewTCP returns a network for a process with role. With tlsConfig, all connections use mutual TLS
@@ -62,6 +61,7 @@ func (t *TCP) NewGatewayNetwork() *TCP {
 		getUser:       t.getUser,
 		dialsGateways: true,
 		clients:       t.clients,
+		linkFaults:    t.linkFaults,
 	}
 }
 
@@ -70,16 +70,6 @@ func (t *TCP) SetClientLimiter(limiter *connlimit.Limiter) { t.clients = limiter
 
 // SetLogger makes listeners log refused handshakes. It must precede Listen.
 func (t *TCP) SetLogger(logger *slog.Logger) { t.logger = logger }
-
-// SetIsolated holds or releases all traffic with other nodes, as a partition does. Clients are not
-// affected. It serves fault tests.
-func (t *TCP) SetIsolated(isolated bool) {
-	if isolated {
-		t.isolationEnded.CompareAndSwap(nil, new(make(chan struct{})))
-	} else if ended := t.isolationEnded.Swap(nil); ended != nil {
-		close(*ended)
-	}
-}
 
 // Dial implements [Network].
 func (t *TCP) Dial(address string, handler Handler) Conn { return t.DialNode(address, "", handler) }

@@ -96,14 +96,44 @@ func TestClientStaysWithItsFirstCluster(t *testing.T) {
 func TestIsolationHoldsNodeFramesOnly(t *testing.T) {
 	network := newSecureTCP(RoleNode)
 	server := newRecorder()
+	var faults LinkFaults
+	network.SetLinkFaults(&faults)
 	address := listen(t, network, server)
-	network.SetIsolated(true)
+	faults.Set(LinkFault{AffectsNodes: true, BlocksInbound: true, BlocksOutbound: true})
 	newSecureTCP(RoleNode).Dial(address, newRecorder()).Send(KindRaft, []byte("node"))
 	time.Sleep(50 * time.Millisecond)
 	newSecureTCP(RoleWrite).Dial(address, newRecorder()).Send(KindData, []byte("client"))
 	require.Equal(t, "client", string(receive(t, server.frames)))
-	network.SetIsolated(false)
+	faults.Set()
 	require.Equal(t, "node", string(receive(t, server.frames)))
+}
+
+func TestOutboundFaultsKeepTheOrderOfFrames(t *testing.T) {
+	const delay = 50 * time.Millisecond
+	server := newRecorder()
+	network := newSecureTCP(RoleNode)
+	var faults LinkFaults
+	network.SetLinkFaults(&faults)
+	conn := network.Dial(listen(t, newSecureTCP(RoleNode), server), newRecorder())
+	faults.Set(LinkFault{AffectsClients: true, NodeNames: []string{"other"}, BlocksOutbound: true})
+	conn.Send(KindRaft, []byte("unaffected"))
+	require.Equal(t, "unaffected", string(receive(t, server.frames)))
+
+	startTime := time.Now()
+	faults.Set(LinkFault{AffectsNodes: true, Delay: delay})
+	conn.Send(KindRaft, []byte("delayed"))
+	faults.Set()
+	conn.Send(KindRaft, []byte("later"))
+	require.Equal(t, "delayed", string(receive(t, server.frames)))
+	require.GreaterOrEqual(t, time.Since(startTime), delay)
+	require.Equal(t, "later", string(receive(t, server.frames)))
+
+	faults.Set(LinkFault{AffectsNodes: true, BlocksOutbound: true})
+	conn.Send(KindRaft, []byte("blocked"))
+	time.Sleep(delay)
+	require.Empty(t, server.frames)
+	faults.Set()
+	require.Equal(t, "blocked", string(receive(t, server.frames)))
 }
 
 func FuzzDeliverFrames(f *testing.F) {

@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"github.com/google/renameio/v2"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 )
 
 const (
@@ -74,6 +76,10 @@ type Cluster struct {
 	directory string
 	isNew     bool       // Created by this process.
 	mutex     sync.Mutex // Guards each PID and the manifest file.
+
+	// linkFaultMutex guards linkFaults and their files. It precedes mutex.
+	linkFaultMutex sync.Mutex
+	linkFaults     map[string][]*transport.LinkFault
 }
 
 // errNoCluster reports a directory without cluster.json.

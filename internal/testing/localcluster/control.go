@@ -60,12 +60,6 @@ func (c *Cluster) Pause(name string) error { return c.sendSignals(name, syscall.
 // Resume continues the named process.
 func (c *Cluster) Resume(name string) error { return c.sendSignals(name, syscall.SIGCONT) }
 
-// Isolate cuts the named node off from all other nodes. Clients still reach it.
-func (c *Cluster) Isolate(name string) error { return c.sendSignals(name, syscall.SIGUSR1) }
-
-// Heal ends [Cluster.Isolate].
-func (c *Cluster) Heal(name string) error { return c.sendSignals(name, syscall.SIGUSR2) }
-
 // Wipe kills the named process and removes its data directory.
 func (c *Cluster) Wipe(name string) error {
 	process, err := c.FindProcess(name)

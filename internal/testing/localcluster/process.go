@@ -90,8 +90,9 @@ func (c *Cluster) startProcess(process *Process) error {
 		return fmt.Errorf("start %s: %w", process.Name, err)
 	}
 	// The child records its own ID, because this process may be killed at any point after the fork.
-	command := exec.Command("/bin/sh", append([]string{"-c", `printf %s $$ >&3 && exec "$0" "$@"`, executable},
-		c.getArguments(process)...)...)
+	// It ignores the signals of link faults until it handles them.
+	const script = `trap '' USR1 USR2; printf %s $$ >&3 && exec "$0" "$@"`
+	command := exec.Command("/bin/sh", append([]string{"-c", script, executable}, c.getArguments(process)...)...)
 	command.Stdout = log
 	command.Stderr = log
 	command.ExtraFiles = []*os.File{lock}
@@ -100,6 +101,7 @@ func (c *Cluster) startProcess(process *Process) error {
 	command.Env = slices.DeleteFunc(os.Environ(), func(variable string) bool {
 		return strings.HasPrefix(variable, "HOLLOWBROOK_")
 	})
+	command.Env = append(command.Env, LinkFaultsVariable+"="+c.getLinkFaultsPath(process.Name))
 	if err := startOnCPUs(command, c.selectCPUs(process), c.CPUs); err != nil {
 		return fmt.Errorf("start %s: %w", process.Name, err)
 	}

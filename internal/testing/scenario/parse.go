@@ -326,15 +326,18 @@ func (s *Scenario) parsePeriod(fields map[string]field) Period {
 }
 
 func (s *Scenario) parseFault(item field) Fault {
-	fields := item.readMapping("at", "every", "until", "action", "target", "duration")
+	fields := item.readMapping("at", "every", "until", "action", "target", "duration", "peers", "direction", "delay")
 	fault := Fault{
 		Period: s.parsePeriod(fields),
-		Action: readChoice(fields["action"], Kill, Terminate, Wipe, Pause, Isolate, TransferLeadership, Replace),
+		Action: readChoice(fields["action"], Kill, Terminate, Wipe, Pause, Isolate, Partition, Delay,
+			TransferLeadership, Replace),
 		Target: readChoice(fields["target"], CatalogLeader, HottestGroupLeader, RandomGroupLeader, RandomNode,
-			HandoffSourceLeader, HandoffTargetLeader, AllNodes),
+			HandoffSourceLeader, HandoffTargetLeader, Gateway, AllNodes),
 		Duration: readOptional(fields["duration"], 0, field.readDuration, 0, MaxDuration),
 	}
-	if fault.Target == AllNodes && (fault.Action.ErasesReplica() || fault.Action.IsOperatorCommand()) {
+	fault.parseLinks(fields)
+	isReplica := fault.Target != AllNodes && fault.Target != Gateway
+	if !isReplica && (fault.Action.ErasesReplica() || fault.Action.IsOperatorCommand()) {
 		fields["target"].fail("%s cannot be the target of %s", fault.Target, fault.Action)
 	}
 	return fault

@@ -133,6 +133,8 @@ const (
 	Wipe               FaultAction = "wipe"      // SIGKILL, then a restart with an empty disk.
 	Pause              FaultAction = "pause"     // SIGSTOP, then SIGCONT.
 	Isolate            FaultAction = "isolate"   // Cut off from other nodes, not from clients.
+	Partition          FaultAction = "partition" // Cut off from some peers, in one direction or both.
+	Delay              FaultAction = "delay"     // Each frame to some peers arrives later.
 	TransferLeadership FaultAction = "transfer_leadership"
 	Replace            FaultAction = "replace" // A spare takes the replica's role, and the node becomes a spare.
 )
@@ -154,6 +156,7 @@ const (
 	RandomNode          FaultTarget = "random_node"
 	HandoffSourceLeader FaultTarget = "handoff_source_leader"
 	HandoffTargetLeader FaultTarget = "handoff_target_leader"
+	Gateway             FaultTarget = "gateway"   // Only for signals.
 	AllNodes            FaultTarget = "all_nodes" // Every catalog and storage node at once; only for signals.
 )
 
@@ -188,6 +191,10 @@ type Fault struct {
 	Target FaultTarget
 	// Duration is the time until the fault is undone. With 0, it is undone at once.
 	Duration time.Duration
+	// A partition has Peers and Direction, and a delay has Peers and Delay.
+	Peers     Peers
+	Direction Direction
+	Delay     time.Duration
 }
 
 // ScheduleFaults returns every occurrence of every fault in time order, each with its own At and

@@ -123,6 +123,12 @@ func Run(ctx context.Context, config Config) (*result.Document, error) {
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
+	for _, fault := range config.Scenario.Faults {
+		if fault.Peers != "" || fault.Target == scenario.Gateway {
+			return nil, fmt.Errorf("the simulator has no network and no gateway, so it cannot play %s of %s; use workload run",
+				fault.Action, fault.Target)
+		}
+	}
 	s := &simulation{
 		Config: config, random: config.Scenario.NewRandom(randomPurpose),
 		document: result.NewDocument(config.Scenario), faults: config.Scenario.ScheduleFaults(),

@@ -16,6 +16,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
+	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 	"github.com/hollowbrook/hollowbrook/internal/testing/result"
 	"github.com/hollowbrook/hollowbrook/internal/testing/scenario"
 )
@@ -118,8 +119,9 @@ func (r *run) repeat(ctx context.Context, period scenario.Period, action func())
 // injectFault waits until the fault has a process to affect, injects it, and undoes it in the background.
 func (in *injector) injectFault(ctx context.Context, fault scenario.Fault, random *rand.Rand) {
 	var processes []affectedProcess
+	var status documents.Status
 	for interval := targetPollInterval; ; interval = min(interval+time.Millisecond, 4*targetPollInterval) {
-		processes = in.claimProcesses(ctx, fault, random)
+		processes, status = in.claimProcesses(ctx, fault, random)
 		if len(processes) > 0 {
 			break
 		}
@@ -139,7 +141,7 @@ func (in *injector) injectFault(ctx context.Context, fault scenario.Fault, rando
 	in.mutex.Unlock()
 	in.run.printEvent(at, record)
 	in.working.Go(func() {
-		if err := in.injectAndUndo(ctx, fault, processes, at+fault.Duration); err != nil {
+		if err := in.injectAndUndo(ctx, fault, status, processes, at+fault.Duration); err != nil {
 			in.mutex.Lock()
 			defer in.mutex.Unlock()
 			in.fired[position].Error = err.Error()
@@ -149,13 +151,13 @@ func (in *injector) injectFault(ctx context.Context, fault scenario.Fault, rando
 }
 
 func (in *injector) injectAndUndo(
-	ctx context.Context, fault scenario.Fault, processes []affectedProcess, undoAt time.Duration,
+	ctx context.Context, fault scenario.Fault, status documents.Status, processes []affectedProcess, undoAt time.Duration,
 ) error {
 	defer func() {
 		in.mutex.Lock()
 		defer in.mutex.Unlock()
 		for _, v := range processes {
-			delete(in.faulted, v.name)
+			delete(in.faulted, getClaim(fault, v))
 			if fault.Action.ErasesReplica() {
 				in.wipedUntil[v.group] = in.run.getElapsed() + wipeReportDelay
 			}
@@ -178,8 +180,13 @@ func (in *injector) injectAndUndo(
 	steps := map[scenario.FaultAction][2]func(string) error{
 		scenario.Kill: {local.Kill, restart}, scenario.Terminate: {local.Terminate, restart},
 		scenario.Wipe:  {local.Wipe, restart},
-		scenario.Pause: {local.Pause, local.Resume}, scenario.Isolate: {local.Isolate, local.Heal},
+		scenario.Pause: {local.Pause, local.Resume},
 	}[fault.Action]
+	if fault.Action.AffectsLinks() {
+		link := newLinkFault(fault, status)
+		steps[0] = func(name string) error { return local.AddLinkFault(name, link) }
+		steps[1] = func(name string) error { return local.RemoveLinkFault(name, link) }
+	}
 	err := applyToAll(steps[0], processes)
 	_ = sleep(ctx, undoAt-in.run.getElapsed()) // The end of the run undoes the fault early.
 	return errors.Join(err, applyToAll(steps[1], processes))
@@ -203,45 +210,47 @@ func applyToAll(step func(name string) error, processes []affectedProcess) error
 }
 
 // claimProcesses returns the processes for fault and marks them, or returns none if it must wait.
-func (in *injector) claimProcesses(ctx context.Context, fault scenario.Fault, random *rand.Rand) []affectedProcess {
+func (in *injector) claimProcesses(
+	ctx context.Context, fault scenario.Fault, random *rand.Rand,
+) (processes []affectedProcess, status documents.Status) {
 	callContext, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	var handoffs documents.Handoffs
 	if fault.Target.NeedsHandoff() {
 		handoffs, _ = in.run.admin.ListHandoffs(callContext)
 		if len(handoffs.Handoffs) == 0 {
-			return nil
+			return nil, status
 		}
 	}
 	status, err := in.run.admin.GetStatus(callContext)
 	if err != nil {
 		if ctx.Err() != nil || fault.Action.ErasesReplica() || fault.Target == scenario.CatalogLeader {
-			return nil
+			return nil, status
 		}
 		status = *in.run.observer.status.Load()
 	}
-	processes := listCandidates(fault.Target, status, handoffs.Handoffs)
+	processes = listCandidates(fault.Target, status, handoffs.Handoffs)
 	in.mutex.Lock()
 	defer in.mutex.Unlock()
 	candidateCount := len(processes)
 	processes = slices.DeleteFunc(processes, func(v affectedProcess) bool {
 		isUnsafe := fault.Action.ErasesReplica() && !in.canWipe(status, v.group)
 		lacksSpare := fault.Action == scenario.Replace && !hasSpare(status, v.group)
-		return v.name == "" || in.faulted[v.name] || isUnsafe || lacksSpare
+		return v.name == "" || in.faulted[getClaim(fault, v)] || isUnsafe || lacksSpare
 	})
 	switch {
 	case len(processes) == 0 || fault.Target == scenario.AllNodes && len(processes) < candidateCount:
-		return nil
+		return nil, status
 	case fault.Target != scenario.AllNodes:
 		processes = []affectedProcess{processes[random.IntN(len(processes))]}
 	}
 	for _, v := range processes {
-		in.faulted[v.name] = true
+		in.faulted[getClaim(fault, v)] = true
 		if fault.Action.ErasesReplica() {
 			in.wipedUntil[v.group] = scenario.Never
 		}
 	}
-	return processes
+	return processes, status
 }
 
 func (in *injector) canWipe(status documents.Status, id keyspace.GroupID) bool {
@@ -269,6 +278,8 @@ func listCandidates(
 	switch target {
 	case scenario.CatalogLeader:
 		processes = append(processes, affectedProcess{name: status.Catalog.Leader})
+	case scenario.Gateway:
+		processes = append(processes, affectedProcess{name: string(localcluster.RoleGateway)})
 	case scenario.HottestGroupLeader:
 		if len(status.Groups) > 0 {
 			addLeader(slices.MaxFunc(status.Groups, func(a, b documents.GroupStatus) int {
