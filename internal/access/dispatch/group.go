@@ -69,7 +69,9 @@ type group struct {
 	// refusingSince is when the first refusal since the leader's last final result was due, or 0. A leader that is
 	// cut off from its followers still refuses calls, so it is never silent.
 	refusingSince time.Duration
-	hint          leaderHint
+	// usualInFlightCount is the moving average of the calls in flight when results arrive.
+	usualInFlightCount int
+	hint               leaderHint
 	// nextDirectProbeTime applies while leader is a detour.
 	nextDirectProbeTime time.Duration
 }
@@ -193,6 +195,7 @@ func (e *Engine) setLeader(g *group, leader *peer) {
 		e.requeueCall(g.inFlight.first)
 	}
 	if leader != nil {
+		g.restartInFlightLimits(e.now)
 		g.markBacklogCounted()
 		g.closeUnusedDetours()
 		g.hint = leaderHint{}

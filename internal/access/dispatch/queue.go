@@ -84,6 +84,32 @@ func (r *cachedRoute) inheritInFlightLimit(replaced []*cachedRoute) {
 	}
 }
 
+// restartInFlightLimits is the slow start after a change of leader. With the whole backlog of a failover, the new
+// leader would spend its first 50 ms on reading and shedding calls, and its slow first batches would lower its limit.
+func (g *group) restartInFlightLimits(now time.Duration) {
+	groupLimit := max(minMovedInFlightLimit, 2*g.usualInFlightCount)
+	waitingCount := g.ready.count
+	for _, q := range g.queues {
+		waitingCount += q.backlog.callCount
+	}
+	if waitingCount <= 2*groupLimit {
+		return
+	}
+	for c := g.ready.first; c != nil; {
+		next := c.next
+		if !c.route.isReplaced && !c.isExemptFromBacklog() {
+			g.ready.remove(c)
+			c.route.queueCall(c)
+		}
+		c = next
+	}
+	for _, q := range g.queues {
+		share := max(groupLimit*q.backlog.callCount/waitingCount, roundRobinQuantum)
+		q.inFlightLimit = min(q.inFlightLimit, share)
+		q.retryTime = max(q.retryTime, now)
+	}
+}
+
 // hasCapacity reports whether another call of r may be in flight, by the limits that apply without a queue.
 func (r *cachedRoute) hasCapacity() bool {
 	return r.inFlightCount < maxInFlightLimit && r.inFlightBytes < maxRouteInFlightBytes

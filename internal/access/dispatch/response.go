@@ -36,6 +36,7 @@ type frameSummary struct {
 func (p *peer) handleResponses(frame []byte) error {
 	e := p.engine
 	e.isolation.recordResponse(e.now)
+	inFlightCount := p.group.inFlight.count
 	var summary frameSummary
 	for len(frame) > 0 && !p.closed {
 		size, err := e.response.Decode(frame)
@@ -56,6 +57,7 @@ func (p *peer) handleResponses(frame []byte) error {
 	}
 	if p == g.leader && summary.hasLatencySample {
 		g.refusingSince = 0
+		g.usualInFlightCount += (inFlightCount - g.usualInFlightCount) / engineLatencySmoothing
 	} else if p == g.leader && summary.hasRefusal && g.refusingSince == 0 {
 		g.refusingSince = e.now
 		if p.awaited {
