@@ -6,11 +6,13 @@ Example: run.py pause isolate --cpus 0-8 --trials 10
 The first CPUs run one storage node each, and the others the catalog and the load generator.
 """
 import argparse
+import concurrent.futures
 import contextlib
 import datetime
 import json
 import os
 import pathlib
+import random
 import signal
 import statistics
 import subprocess
@@ -93,14 +95,14 @@ def start_cluster(options, group_count, node_cpu_count=None, is_scheduler_runnin
             cluster.run_command("cluster", "stop")
 
 
-def play_puts(cluster, rate, inject_fault=None, flags=("--check",), **sections):
+def play_puts(cluster, rate, inject_fault=None, flags=("--check",), setup_time_s=3, **sections):
     """Plays puts at rate, and returns the result and its figures. inject_fault runs at FAULT_TIME_S."""
     path = cluster.directory.parent / "scenario.yaml"
     path.write_text(json.dumps({
         "name": "silent", "seed": 1, "duration": f"{DURATION_S}s", "timeout": "1s",
         "datasets": [{"name": "seats", "key": "event/0001/seat/{i:06}", "count": 200000, "value_size": 128}],
         "streams": [{"name": "sale", "dataset": "seats", "operations": {"put": 1}, "rate": rate}], **sections}))
-    start_time = int(time.time()) + 3
+    start_time = int(time.time()) + setup_time_s
     generator = cluster.start_command("workload", "run", path, "--start-at", start_time, *flags)
     fault_time = start_time + FAULT_TIME_S
     if inject_fault:
@@ -136,6 +138,38 @@ def measure_leader_fault(options, action, target, uses_gateway=False, **links):
     with start_cluster(options, 2 if is_handoff else 1) as cluster:
         gateway = cluster.processes["gateway"]["relay_address"] if uses_gateway else "none"
         return play_puts(cluster, options.rate, flags=("--check", "--gateway", gateway), **sections)[1]
+
+
+def measure_many_clients(options, client_count, flags, **fault):
+    """Plays a tenth of the rate from client_count clients. From 128 on they use the gateway, unless flags forbid it."""
+    faults = [{"at": f"{FAULT_TIME_S}s", "duration": f"{FAULT_DURATION_S}s", **fault}]
+    with start_cluster(options, 1) as cluster:
+        flags = ("--check", "--clients", client_count, *flags)
+        return play_puts(cluster, options.rate // 10, flags=flags, setup_time_s=8, faults=faults)[1]
+
+
+def measure_direct_clients(options, **fault):
+    return measure_many_clients(options, 1000, ("--gateway", "none"), target="hottest_group_leader", **fault)
+
+
+def measure_cpu_quotas(options):
+    """Lets each replica run for 30 of every 100 ms or so, at a phase of its own."""
+    with start_cluster(options, 1) as cluster:
+        end_time = time.time() + 22
+
+        def throttle_node(pid):
+            while time.time() < end_time:
+                os.kill(pid, signal.SIGSTOP)
+                time.sleep(random.uniform(0.06, 0.08))
+                os.kill(pid, signal.SIGCONT)
+                time.sleep(0.03)
+
+        def throttle_nodes():
+            pids = [process["pid"] for process in cluster.processes.values() if process["role"] == "storage"]
+            with concurrent.futures.ThreadPoolExecutor(len(pids)) as executor:
+                list(executor.map(throttle_node, pids))
+
+        return play_puts(cluster, options.rate // 20, throttle_nodes, duration="20s")[1]
 
 
 def measure_partial_partition(options, **links):
@@ -208,7 +242,10 @@ CASES = {
     "cut-clients": lambda options: measure_partial_partition(options, peers="clients"),
     "cut-replies": lambda options: measure_partial_partition(options, peers="clients", direction="outbound"),
     "cut-inbound": lambda options: measure_partial_partition(options, peers="all", direction="inbound"),
-    "cut-gateway": lambda options: measure_leader_fault(options, "isolate", "gateway", True),
+    "cut-gateway": lambda options: measure_many_clients(options, 200, (), action="isolate", target="gateway"),
+    "pause-many-clients": lambda options: measure_direct_clients(options, action="pause"),
+    "cut-many-clients": lambda options: measure_direct_clients(options, action="partition", peers="clients"),
+    "quotas": measure_cpu_quotas,
     "delay-30": lambda options: measure_slow_links(options, 30),
     "delay-60": lambda options: measure_slow_links(options, 60),
     "sale": measure_sale_opening,
