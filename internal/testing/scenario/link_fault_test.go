@@ -8,7 +8,7 @@ import (
 )
 
 func parseSingleFault(fields string) (Fault, error) {
-	parsed, err := Parse("links.yaml", []byte(`{name: links, duration: 9s, faults: [{at: 1s, ` + fields + `}],
+	parsed, err := Parse("links.yaml", []byte(`{name: links, duration: 9s, faults: [{at: 1s, `+fields+`}],
   datasets: [{name: seats, key: "seat/{i}", count: 9}],
   streams: [{name: sale, dataset: seats, operations: {put: 1}, rate: 1}]}`), Scale{})
 	if err != nil {
