@@ -93,6 +93,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [cores](measurements/cores.md): One group on four cores
 - [correctness-fixes](measurements/correctness-fixes.md): What the fixes for release 0.3.0 cost and gained
 - [data-size](measurements/data-size.md): A group with far more data than memory
+- [feeds](measurements/feeds.md): Feeds
 - [first-figures](measurements/first-figures.md): The figures of commit 20e7920
 - [fleet-release](measurements/fleet-release.md): The release run on 200 groups
 - [fleet](measurements/fleet.md): What broke with 2,000 clients and 50,000 routes

@@ -3,6 +3,7 @@
 //	make build
 //	go run ./benchmarks/feeds -feed durable -node-cpus 0,1,2                          # Saturates one-core nodes.
 //	go run ./benchmarks/feeds -feed memory -watch -rate 300000 -groups 3 -split-every 2s
+//	go run ./benchmarks/feeds -feed memory -subscribers 9900
 //
 // With -watch it checks that each acknowledged put arrives exactly once.
 package main
@@ -37,6 +38,8 @@ var (
 	isWatching = flag.Bool("watch", false, "watch all keys; it needs -rate")
 	isRelayed  = flag.Bool("relay", false, "watch through the gateway")
 	splitEvery = flag.Duration("split-every", 0, "time between two splits, each of which moves a piece to another group")
+
+	subscriberCount = flag.Int("subscribers", 0, "measure only a mirror with this many Redis subscribers on one gateway")
 )
 
 const keyPrefix = "seat/"
@@ -80,6 +83,9 @@ func run(ctx context.Context) (err error) {
 	defer operator.Close()
 	if err := createFeed(ctx, operator); err != nil {
 		return err
+	}
+	if *subscriberCount > 0 {
+		return measureFanOut(cluster.RedisAddress, *subscriberCount)
 	}
 	return measure(ctx, cluster, operator)
 }

@@ -44,4 +44,5 @@ The price is that each gateway with subscribers gets all messages.
 
 - The archive and the standby: a durable feed of all keys has the events that both need.
 - `PUBLISH` within a transaction or a script.
+- The [costs](../measurements/feeds.md) on a quiet machine.
 - A comparison with etcd's watch, and a check of feeds in `workload run`.

@@ -44,7 +44,8 @@ func (s *Set) GetUnfrozenBytes() (size int) {
 }
 
 // Freeze returns what a checkpoint at the owner's stamp changes on disk. It deletes what has outlived its retention,
-// and the oldest chunks of any feed up to excessBytes. Each replica decides that for itself. No block may be incomplete.
+// and the oldest chunks of any feed up to excessBytes. Each replica decides that for itself. No block may be
+// incomplete.
 func (s *Set) Freeze(excessBytes int64) (added []ChunkSequence, deletions []Deletion) {
 	stamp, logTime := s.owner.GetProgress()
 	floors := make([]wire.Stamp, len(s.logs))

@@ -1,0 +1,26 @@
+# Feeds
+
+`benchmarks/feeds` on a 32-core machine that ran other work, with a load of 11 to 26 and a shared disk. The processes had ten cores of their own.
+The spread is larger than the costs that it should show, so these runs need repeating on a quiet machine.
+
+## Cost for writers
+
+One group of one-core nodes, uniform puts of 128 bytes over 100,000 keys, 5 s each, in turn: `-feed KIND -node-cpus A,B,C -duration 5s`.
+
+| Feed | Thousand puts/s | Median | Against none | Target |
+| --- | --- | --- | --- | --- |
+| None | 572, 468, 629, 677, 822 | 629 | | |
+| Of other keys | 522, 728, 620, 639, 666 | 639 | +2% | −3% |
+| In memory | 421, 787, 739, 626, 533 | 626 | 0% | −10% |
+| With a retention | 298, 588, 584, 617, 560 | 584 | −7% | −20% |
+
+Three earlier rounds at a load of about 50 had the medians 564, 579, 600 and 372, so a retention cost 34% there, which misses the target.
+In a profile of that leader, capturing events took 6% of the CPU time and writing them 9%. Events also count towards the next checkpoint, so the records are written back
+more often. Storing chunks between checkpoints would avoid that.
+
+## Latency
+
+| Run | Three results |
+| --- | --- |
+| `Watch` at 300,000 puts/s through four splits, from the acknowledgement: `-feed memory -watch -rate 300000 -groups 3 -split-every 2s -duration 8s` | p50 4.2 ms; p99 18, 39 and 20 ms. Each put arrived once |
+| A mirror with 9,900 subscribers on one gateway, from the submission of a put every 130 ms: `-feed memory -subscribers 9900 -duration 5s` | p50 25, 34 and 27 ms; p99 49, 70 and 54 ms |
