@@ -60,6 +60,28 @@ Counting a script by its keys alone would let a few endless ones a second occupy
 A leader believes nothing that a user with a rate reports about its backlog, and counts each attempt that passes. A commit that holds locks may overdraw by a second, and a cleanup
 is free; otherwise a throttled user would delay others by its locks.
 
+## What the excess costs others
+
+The aim was that a user at ten times its rate raises the others' p99 by under 10%. The simulation meets that, but it models no processor. Real processes have not shown it.
+
+Measured with `go run ./benchmarks/users -dir /dev/shm -rounds 5`: a rate of 20,000, beside another user's 5,000 Redis increments a second on the same leader and gateway. The cluster and both
+loads shared 10 and then 12 cores of a busy machine, and no sync reached a disk. The table has the medians of five alternations, with their ranges.
+
+| Path of the excess | Run | p99 at the rate, ms | At ten times the rate, ms | Change |
+| --- | --- | --- | --- | --- |
+| Direct | 1 | 3.9 (2.1 to 4.5) | 4.2 (3.8 to 5.3) | +8% |
+| | 2 | 4.8 (1.1 to 7.0) | 5.7 (2.3 to 10.8) | +19% |
+| Relay | 1 | 5.2 (2.8 to 32.2) | 5.9 (3.7 to 16.4) | +13% |
+| | 2 | 5.6 (5.4 to 7.8) | 8.0 (6.7 to 14.3) | +43% |
+| Redis | 1 | 3.9 (2.8 to 4.4) | 5.1 (1.6 to 7.8) | +31% |
+| | 2 | 5.0 (4.4 to 7.1) | 5.6 (3.5 to 7.1) | +12% |
+
+The flooder was served within 4% of its rate, no route changed, and the counters' sum was right. The ranges are wider than the changes, but all six rise, so the aim is probably missed.
+The run does not separate the gateway's cost from that of the flooder's own process, and no profile was taken. The relay is the first suspect: a refused operation is copied and passes an engine
+before it fails. Refusing whole requests before they are decoded would avoid that.
+
+`BenchmarkAuthorizeAndAdmit` measured 13 ns for an operation of a user without limits, 36 ns with three prefixes, and 65 ns with a rate too, on the same busy machine.
+
 ## What stayed of the read role's own mechanisms
 
 The checks of the role in the leader, the relay and the gateway are now one grant. The separate quotas of readers' intents and watches stay: they are part of the log's format, and a
