@@ -83,7 +83,8 @@ All measured on the busy machine, store alone, one run each.
 
 - A merge takes about 700 ns for each record that it writes (busy machine). The kernel's page cache has 45% of that, the table writer with its filter 25%, and the iterator 20%.
   Direct I/O should save about a third, and would leave the page cache to reads. It was not built: a store that fits in memory must keep its outputs cached, so it needs a rule to choose.
-- Nothing ran at 60 GB, or for longer than ten minutes.
+- Nothing ran at 60 GB, for longer than five minutes, or on a quiet machine.
+- Cached puts right after aging spent about 7% of a leader's CPU on rewrites (one profile). On a fresh store, `BenchmarkHotPut` took 424 to 600 ns against 431 to 557 ns (four alternating runs).
 - One goroutine merges. Further cores take checkpoints and requests, but no second merge.
 - Tiers rewrite new keys that Pebble's weights left alone for up to 100 checkpoints. In the first two minutes, holds with a TTL of 10 minutes and idempotent writes cost 10% and 13% more CPU in the store.
 - The iterator has no block cache. If the index exceeds its memory, a lookup in a table that is not loaded opens the file and reads two blocks.
