@@ -49,6 +49,9 @@ Its CPU time includes about 0.5 µs of the benchmark's own, and its sizes omit t
 | Tables for each live byte | 1.86 to 1.91, rising | 1.47 to 1.50; 1.52 at the peak |
 | Overlapping tables in level 0 | 47 to 52 | 9 to 19 |
 
+With 5.8 GB and a budget of 200 MiB, which is the ratio of 60 GB to a node of 4 GiB, B had 172,000/s in seconds 100 to 200: 5.2 µs a write, a write amplification of 4.2, and a peak of 1.53.
+A first run of that fell to 36,000/s. Its `GOMEMLIMIT` was below the budget plus the benchmark's own memory.
+
 Three real nodes with TLS and one core each, from `benchmarks/largecluster`, with a memory limit of 320 MiB:
 
 | Load | Result |
