@@ -194,16 +194,15 @@ func (g *group) feedSampler() {
 	for _, load := range g.unsampled {
 		for _, sent := range load.flow.requests {
 			for remaining := math.Floor(float64(load.count)*sent.weight + g.random.Float64()); remaining > 0; {
-				count := min(remaining, math.Ceil(g.sampler.Stride()/batchesPerSample/sent.cost), math.MaxUint32)
+				count := min(remaining, math.Ceil(g.sampler.Stride()/batchesPerSample/sent.cost))
 				data := load.flow.data
 				position := g.drawPosition(load.flow)
 				g.keyBuffer = data.AppendQuantileKey(g.keyBuffer[:0], position)
-				recorder.RecordHeldBack(&wire.HeldBack{
-					Opcode: sent.opcode, Key: g.keyBuffer, Size: sent.size, Count: uint32(count),
-				})
-				if sent.opcode == wire.OpScan {
+				sent.Key = g.keyBuffer
+				recorder.RecordMany(&sent.Operation, count)
+				if sent.Opcode == wire.OpScan {
 					g.sampler.RecordScan(g.keyBuffer, count*sent.cost, func() []byte {
-						return data.AppendQuantileKey(nil, min(position+int64(sent.size), data.KeyCount())-1)
+						return data.AppendQuantileKey(nil, min(position+int64(sent.Limit), data.KeyCount())-1)
 					})
 				}
 				remaining -= count

@@ -42,8 +42,7 @@ type stream struct {
 }
 
 type request struct {
-	opcode       wire.Opcode
-	size         uint32
+	wire.Operation
 	weight, cost float64
 }
 
@@ -72,18 +71,26 @@ func newStream(s *simulation, described *scenario.Stream) *stream {
 	for operation := range weights {
 		weights[operation] /= p.plainShare
 	}
-	valueSize := uint32(p.data.valueSize)
 	p.writeShare = 1 - weights[scenario.Get] - weights[scenario.Scan]
 	for _, next := range []request{
-		{opcode: wire.OpGet, weight: weights[scenario.Get] + weights[scenario.CAS]},
-		{opcode: wire.OpScan, weight: weights[scenario.Scan], size: uint32(p.ScanLimit)},
-		{opcode: wire.OpPut, weight: weights[scenario.Put] + weights[scenario.Hold] + weights[scenario.CAS], size: valueSize},
-		{opcode: wire.OpIncrement, weight: weights[scenario.Delete] + weights[scenario.Increment] + weights[scenario.Take]},
+		{Operation: wire.Operation{Opcode: wire.OpGet}, weight: weights[scenario.Get] + weights[scenario.CAS]},
+		{
+			Operation: wire.Operation{Opcode: wire.OpScan, Options: wire.Options{Limit: uint32(p.ScanLimit)}},
+			weight:    weights[scenario.Scan],
+		},
+		{
+			Operation: wire.Operation{Opcode: wire.OpPut, Value: p.data.getValue()},
+			weight:    weights[scenario.Put] + weights[scenario.Hold] + weights[scenario.CAS],
+		},
+		{
+			Operation: wire.Operation{Opcode: wire.OpIncrement},
+			weight:    weights[scenario.Delete] + weights[scenario.Increment] + weights[scenario.Take],
+		},
 	} {
 		if next.weight > 0 {
-			next.cost = sampler.EstimateCost(next.opcode, p.data.keySize, int(next.size))
-			if next.opcode == wire.OpGet { // A large result counts as several gets.
-				next.weight *= max(1, sampler.MeasureReadCost(int(valueSize), 1)/next.cost)
+			next.cost = sampler.EstimateCost(next.Opcode, p.data.keySize, len(next.Value)+int(next.Limit))
+			if next.Opcode == wire.OpGet { // A large result counts as several gets.
+				next.weight *= max(1, sampler.MeasureReadCost(int(p.data.valueSize), 1)/next.cost)
 			}
 			p.requests = append(p.requests, next)
 			p.cost += next.weight * next.cost
