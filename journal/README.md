@@ -21,6 +21,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [clock-after-reboot](design/clock-after-reboot.md): The time after a reboot of everything
 - [clocks](design/clocks.md): The time that expires keys
 - [cold-reads](design/cold-reads.md): Reads that miss the cache
+- [cold-relief](design/cold-relief.md): Relief of a sale on cold keys
 - [compaction-backlog](design/compaction-backlog.md): Throttling by the backlog of compaction, and read-ahead of hot tables only
 - [connections](design/connections.md): Connection limits
 - [coordinator](design/coordinator.md): The transaction coordinator
@@ -78,6 +79,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [slow-links](design/slow-links.md): Groups whose replicas are far apart
 - [store-formats](design/store-formats.md): The store's formats, and damage that passed unnoticed
 - [superseded-handoffs](design/superseded-handoffs.md): Cutting a route while it moves
+- [sweep-pace](design/sweep-pace.md): A sweep's pace follows the spare capacity
 - [tail-latency](design/tail-latency.md): Tail latency with 18 nodes on one disk
 - [tiered-compaction](design/tiered-compaction.md): One compactor with tiers and a sweep, instead of Pebble's levels
 - [transaction-checking](design/transaction-checking.md): Checking transactions

@@ -127,9 +127,12 @@ Of seeds 2000 to 2199, only 2133 then stayed below 0.95: 0.92 for 0.77.
 - **Wrong guess.** In seed 2133 the stocks' group finds no target, because its backlog makes each participant look congested. Admitting idle participants
   as targets made 140 changes instead of 8, and gained nothing: they spread their prepares among each other.
   The cause was the simulator, which let no route change during its import. With that modelled none fails, with or without a rule for participants, so there is none.
+- **A second fault of the simulator.** It fed single operations to the sampler as held-back reports, which beside checkouts all counted as checkouts. Seed 7151 then
+  spread no reads, and kept 0.94. They are arrivals now. Of seeds 7000 to 7199 none is below 0.95 in all, and one is for its checkouts alone.
 
 ## Open
 
+- Seed 7126: a flood above both groups' capacity is spread to the group of later checkouts. The total rises by 40%, and the checkouts keep 0.84.
 - Without loans, a colocation of blocked checkouts can overload its group, and keeps 0.82.
 - A harmful move lasts as long as its import.
 - A read across groups arrives in parts, so divided reads are not colocated.

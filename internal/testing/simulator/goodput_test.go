@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/control/scheduler"
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 	"github.com/hollowbrook/hollowbrook/internal/testing/result"
 	"github.com/hollowbrook/hollowbrook/internal/testing/scenario"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simulator"
@@ -149,6 +150,7 @@ func TestSchedulerNeverLowersTheGoodputOfARandomSale(t *testing.T) {
 	seeds := []uint64{
 		2133, // Its stocks overload a group that is still importing them.
 		5027, // Its orders have random keys, which a partition can fit by chance.
+		7151, // Its reads need the seats spread, although that divides the checkouts.
 	}
 	for seed := *firstSeed; seed < *firstSeed+2**seedCount; seed++ {
 		seeds = append(seeds, seed)
@@ -249,4 +251,18 @@ func TestCheckoutsOnSeatsThatReadsHaveSpreadKeepTheirGoodput(t *testing.T) {
 	count := run(t, config).Streams[0].Succeeded
 	config.NoAutoSplit = true
 	require.GreaterOrEqual(t, float64(count), minGoodputRatio*float64(run(t, config).Streams[0].Succeeded))
+}
+
+// The puts of that sale exceed both groups, and are spread before its checkouts have load.
+func TestCheckoutsKeepTheirGoodputBesideASpreadFlood(t *testing.T) {
+	suite.RequireFull(t)
+	t.Parallel()
+	config := newConfig(t, generateSale(7126, 2), 2)
+	count := run(t, config).Streams[0].Succeeded
+	config.NoAutoSplit = true
+	var violation error
+	if pausedCount := run(t, config).Streams[0].Succeeded; float64(count) < minGoodputRatio*float64(pausedCount) {
+		violation = fmt.Errorf("%d checkouts succeeded, and %d with the scheduler paused", count, pausedCount)
+	}
+	knownbug.ExpectFailure(t, "spread-flood-slows-later-checkouts", "with the scheduler paused", violation)
 }

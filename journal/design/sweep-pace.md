@@ -1,0 +1,26 @@
+# A sweep's pace follows the spare capacity
+
+A target with any client imported 2 MiB/s, and an idle one 16 MiB/s, so filling a group took nine hours. [handoff.md](handoff.md#the-pace-of-a-cold-move) chose
+that to keep the neighbors' p99 within 20%. The bound is now absolute: no failure, and a p99 under 50 ms.
+
+## Design
+
+A target has one chunk in flight beyond the old pace, or two without clients. After it, the target pauses so that the chunk's time is the share that its clients leave
+below 80% of its capacity. That time runs from the request to the commit, so it includes the waits at the source and in the log that clients have too. Chunks still halve once
+they take 10 ms longer than the fastest. For a second after shedding or an operation on a relief's span, only the old pace applies, so a sale's relief is as before.
+
+Not built: a bound on bytes from the CPU cost of an import, which sees neither the disk nor the source.
+
+## Measured
+
+`benchmarks/move.sh`, 100 MiB, TLS. No operation failed, and every check passed. The load ends 6 to 8 s into the move.
+
+| Machine | Target's load | Before | Now |
+| --- | --- | --- | --- |
+| Shared, two alternating pairs | 45,000/s | 24.3 and 16.9 s; worst second's p99 59 and 44 ms | 7.9 and 10.2 s; 37 and 38 ms |
+| Oversubscribed host, three moves at once, three runs | none | 6.3 s (derived) | 7.1, 4.9 and 2.8 s |
+| The same | 7,500/s | 43 s (derived) | 10.0, 9.4 and 8.1 s; 82, 37 and 31 ms |
+| The same | 60,000/s | not run | 12.8 s; 365, 87 and 140 ms |
+
+That is 10 to 36 MiB/s, far from the 70 that an import's 14 CPU-seconds a GB permit. The likely cause is that syncs which vary by over 10 ms keep the chunks small. The last row misses
+the bound, and has no run without a move to show how much of that is the host's.
