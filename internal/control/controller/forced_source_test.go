@@ -34,9 +34,7 @@ func TestForcedSourceCancelsNoHandoffThatItsTargetHasAcquired(t *testing.T) {
 			}
 			c.kill("n1c")
 			c.RunFor(5 * time.Second)
-			c.split(2, "m")
-			c.RunFor(100 * time.Millisecond)
-			c.blockGroups("1", "2")
+			c.interruptImport("m")
 			require.NoError(t, put("y"))
 			if isCancelling { // The request has lost the race with the source's Release.
 				controller := c.processes[c.getLeader(keyspace.CatalogGroup)].controller

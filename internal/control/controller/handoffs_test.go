@@ -84,6 +84,22 @@ func (c *testCluster) setFreeDiskBytes(group string, size uint64) {
 	}
 }
 
+// interruptImport moves the keys from start on to group 2, and cuts that group off from group 1 during their import.
+func (c *testCluster) interruptImport(start string) {
+	setExportsStalled := func(isStalled bool) {
+		for _, zone := range "abc" {
+			if source := c.processes["n1"+string(zone)]; source != nil {
+				source.SetStalled("export", isStalled)
+			}
+		}
+	}
+	setExportsStalled(true)
+	c.split(2, start)
+	c.RunFor(100 * time.Millisecond)
+	c.blockGroups("1", "2")
+	setExportsStalled(false)
+}
+
 func TestTargetRefusesWritesThatWouldTakeTheSpaceOfAnImport(t *testing.T) {
 	suite.RequireFull(t)
 	t.Parallel()
@@ -94,9 +110,7 @@ func TestTargetRefusesWritesThatWouldTakeTheSpaceOfAnImport(t *testing.T) {
 	}
 	c.setFreeDiskBytes("2", 100<<20)
 	c.RunFor(15 * time.Second)
-	c.split(2, "m")
-	c.RunFor(100 * time.Millisecond)
-	c.blockGroups("1", "2")
+	c.interruptImport("m")
 	require.NoError(t, put("y"))
 	c.setFreeDiskBytes("2", 65<<20)
 	c.RunFor(15 * time.Second)
