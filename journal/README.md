@@ -507,6 +507,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [stress-large-reads-exceed-memory](bugs/storage/stress-large-reads-exceed-memory.md): Many clients that read one large value took a leader to four times its memory budget
 - [stress-many-imports-exceed-memory](bugs/storage/stress-many-imports-exceed-memory.md): A split of many pieces imported them all at once
 - [throttle-misses-bursts-and-followers](bugs/storage/throttle-misses-bursts-and-followers.md): Bursts of writes, and a follower's backlog, passed the throttle
+- [tier-passes-its-namespace](bugs/storage/tier-passes-its-namespace.md): A tier's step reached into the next namespace, and revealed deleted records
 
 ## bugs/testing
 

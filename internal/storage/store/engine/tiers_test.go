@@ -1,8 +1,10 @@
 package engine
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"math"
 	"strings"
 	"testing"
 	"time"
@@ -13,8 +15,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine/internal/lookup"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine/internal/lsm"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 )
 
 // changeWithPebble restarts r, and in between lets Pebble change the tables, as release 0.2.0 does.
@@ -32,6 +37,21 @@ func (r *testReplica) changeWithPebble(change func(*pebble.DB) error) {
 	require.NoError(r.t, err)
 	require.NoError(r.t, errors.Join(change(db), db.Close()))
 	r.open()
+}
+
+// ingestRangeDeletions adds one table that deletes spans, as a checkpoint of release 0.2.0 does.
+func (r *testReplica) ingestRangeDeletions(spans ...keyspace.Span) {
+	r.changeWithPebble(func(db *pebble.DB) error {
+		file, err := r.disk.Create("deletion.sst", vfs.WriteCategoryUnspecified)
+		require.NoError(r.t, err)
+		writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), sstable.WriterOptions{
+			TableFormat: tableFormat, Compression: sstable.NoCompression, FilterPolicy: lookup.FilterPolicy{},
+		})
+		for _, span := range spans {
+			err = errors.Join(err, writer.DeleteRange(span.Start, span.End))
+		}
+		return errors.Join(err, writer.Close(), db.Ingest(context.Background(), []string{"deletion.sst"}))
+	})
 }
 
 type quietLogger struct{ pebble.Logger }
@@ -95,19 +115,44 @@ func TestTierKeepsTheRangeDeletionsOfThePreviousRelease(t *testing.T) {
 	r := newTestReplica(t, withLargeBudget)
 	r.putInOrder(0, 5000, newPut("", strings.Repeat("v", 1000)))
 	r.writeCheckpoint()
-	r.changeWithPebble(func(db *pebble.DB) error {
-		file, err := r.disk.Create("deletion.sst", vfs.WriteCategoryUnspecified)
-		require.NoError(t, err)
-		writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), sstable.WriterOptions{
-			TableFormat: tableFormat, Compression: sstable.NoCompression, FilterPolicy: lookup.FilterPolicy{},
-		})
-		err = writer.DeleteRange(newDataKey(formatOrderedKey(0)), newDataKey(formatOrderedKey(10)))
-		return errors.Join(err, writer.Close(), db.Ingest(t.Context(), []string{"deletion.sst"}))
-	})
+	r.ingestRangeDeletions(keyspace.Span{Start: newDataKey(formatOrderedKey(0)), End: newDataKey(formatOrderedKey(10))})
 	for range maxFanIn {
 		r.putInOrder(2, 1, newPut("", "new"))
 		r.writeCheckpoint()
 	}
 	require.Less(t, r.GetStats().Level0Sublevels, maxFanIn/2)
 	require.Equal(t, 5000-9, r.countStoredKeys())
+}
+
+// After a move, release 0.2.0 writes one table with the range deletions of both namespaces.
+func TestTierOfOneNamespaceRevealsNoDeletedRecordOfAnother(t *testing.T) {
+	r := newTestReplica(t, withLargeBudget)
+	r.compactor.executor.Close()
+	idempotency := layout.FindNamespace([]byte{layout.IdempotencyPrefix})
+	deletedKey := append(idempotency.AppendUserKey(nil, []byte("b")), 0, 1, 'k')
+	for range 2 {
+		r.commitEntry(testEntry{size: 1, apply: func(writer *Writer) error {
+			writer.Put(NewKey(newDataKey("b")), &Record{Present: true})
+			writer.Put(NewKey(deletedKey), &Record{Present: true})
+			return nil
+		}})
+		r.writeCheckpoint()
+	}
+	r.ingestRangeDeletions(layout.Data.MapSpan(newSpan("a", "c")), idempotency.MapSpan(newSpan("a", "c")))
+	r.compactor.executor.Close()
+	version := r.database.Acquire()
+	tier := version.SelectTier(lsm.TierOptions{
+		Span:     layout.Data.MapSpan(keyspace.Span{}),
+		MinFanIn: 2.5,
+		MaxSize:  math.Inf(1),
+		IsExempt: func(*lsm.Table) bool { return false },
+	}, nil)
+	version.Release()
+	require.NotNil(t, tier)
+	for r.compactor.tiers = []*lsm.Tier{tier}; len(r.compactor.tiers) > 0; {
+		require.NoError(t, r.compactor.mergeTier())
+	}
+	disk := r.database.newReader(layout.RecordKeys)
+	require.False(t, disk.First(), "a deleted record has returned")
+	require.NoError(t, disk.close())
 }

@@ -53,6 +53,7 @@ func (v *Version) NewTierMerge(tier *Tier, maxBytes int64) *Merge {
 			break
 		}
 	}
+	span = span.Intersect(tier.Remaining) // A table may reach beyond it, where inputs lacks the tier's other tables.
 	inputs = slices.DeleteFunc(inputs, func(t *Table) bool { return !t.Span.Overlaps(span) })
 	slices.SortFunc(inputs, compareAges)
 	m := &Merge{Span: span, version: v, runs: packRuns(inputs), sequence: tier.lastSequence}

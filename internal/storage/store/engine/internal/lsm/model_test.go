@@ -276,7 +276,9 @@ func (m *model) mergeSpan() {
 func (m *model) mergeTier() {
 	version := m.db.Acquire()
 	defer version.Release()
-	options := TierOptions{Span: allKeys, MinFanIn: 2 + 2*m.random.Float64(), MaxSize: 1 << 30}
+	// Tables cross the bound between these spans, as those of earlier releases cross that of a namespace.
+	spans := []keyspace.Span{{Start: allKeys.Start, End: []byte("b")}, {Start: []byte("b"), End: allKeys.End}}
+	options := TierOptions{Span: spans[m.random.IntN(len(spans))], MinFanIn: 2 + 2*m.random.Float64(), MaxSize: 1 << 30}
 	options.IsExempt = func(t *Table) bool { return t.Number%5 == 0 }
 	if tier := version.SelectTier(options, m.tiers); tier != nil {
 		m.tiers = append(m.tiers, tier)
