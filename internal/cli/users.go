@@ -55,6 +55,9 @@ func (f *grantFlags) newChange(call adminCall, action pb.UserChange_Action) (*pb
 		change.MaxConnections = &f.maxConnections
 	}
 	for _, text := range f.prefixes {
+		if strings.HasSuffix(text, "*") { // Redis ACLs and "user list" write a prefix so.
+			return nil, fmt.Errorf("--prefix %q is no pattern: omit the final *, or write \\x2a for that byte", text)
+		}
 		prefix, err := keyspace.ParseKey(text)
 		if err != nil {
 			return nil, fmt.Errorf("--prefix: %w", err)

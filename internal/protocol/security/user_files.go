@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 )
@@ -85,11 +87,17 @@ func SelectPassword(path string) (string, error) {
 		return rand.Text(), nil
 	}
 	password, err := readText(path)
-	if err == nil && (len(password) < minPasswordSize || len(password) > transport.MaxPasswordSize) {
-		err = fmt.Errorf("%s holds a password of %d bytes, the limits are %d and %d", path, len(password),
+	switch {
+	case err != nil:
+		return "", err
+	case !utf8.ValidString(password) || strings.ContainsFunc(password, unicode.IsControl):
+		return "", fmt.Errorf("%s must hold one line of UTF-8 text; it has several lines, a control character, or "+
+			"another encoding such as UTF-16", path)
+	case len(password) < minPasswordSize || len(password) > transport.MaxPasswordSize:
+		return "", fmt.Errorf("%s holds a password of %d bytes, the limits are %d and %d", path, len(password),
 			minPasswordSize, transport.MaxPasswordSize)
 	}
-	return password, err
+	return password, nil
 }
 
 // ResolveSerial returns the serial number of the first certificate in the file that text names. Without such a file,

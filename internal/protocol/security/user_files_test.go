@@ -4,6 +4,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -33,6 +34,25 @@ func TestDamagedUserFileNeverTurnsTLSOff(t *testing.T) {
 				require.True(t, parsed.usesTLS(), "%s", text)
 			}
 		}
+	}
+}
+
+func TestSelectPasswordAcceptsOnlyOneLineOfUTF8(t *testing.T) {
+	const password = "pässword of the test"
+	path := filepath.Join(t.TempDir(), "password")
+	selectPassword := func(contents string) (string, error) {
+		require.NoError(t, os.WriteFile(path, []byte(contents), 0o600))
+		return SelectPassword(path)
+	}
+	for _, contents := range []string{password, password + "\n", password + "\r\n", "\ufeff" + password + "\r\n\r\n"} {
+		selected, err := selectPassword(contents)
+		require.NoError(t, err)
+		require.Equal(t, password, selected)
+	}
+	utf16Text := strings.Repeat("a\x00", minPasswordSize)
+	for _, contents := range []string{"\xff\xfe" + utf16Text, utf16Text, password + "\n" + password, password + "\xe4"} {
+		_, err := selectPassword(contents)
+		require.ErrorContains(t, err, "one line of UTF-8", "%q", contents)
 	}
 }
 
