@@ -136,12 +136,45 @@ func (s *DirectSource) ReadChanges(request *pb.ReadChangesRequest, done func(*pb
 		address = set.leader
 	}
 	s.callReplica(set, address, request, func(response *pb.ReadChangesResponse, err error) {
-		if response.GetExpiryReason() == "" {
+		isDenied := rpc.GetCode(err) == rpc.CodePermissionDenied
+		if !isDenied && response.GetExpiryReason() == "" {
 			done(response, err)
 			return
 		}
 		others := slices.DeleteFunc(slices.Clone(set.addresses), func(other string) bool { return other == address })
-		s.searchReplicas(set, others, request, response, done)
+		if isDenied {
+			s.confirmDenial(set, others, len(set.addresses)/2, request, err, done)
+		} else {
+			s.searchReplicas(set, others, request, response, done)
+		}
+	})
+}
+
+// confirmDenial asks addresses in turn until one answers, or requiredCount of them repeat denial. One replica's users
+// may be outdated, so only the denial of a majority is final.
+func (s *DirectSource) confirmDenial(
+	set *replicaSet, addresses []string, requiredCount int, request *pb.ReadChangesRequest, denial error,
+	done func(*pb.ReadChangesResponse, error),
+) {
+	if requiredCount == 0 {
+		done(nil, denial)
+		return
+	}
+	if len(addresses) == 0 {
+		done(nil, rpc.Errorf(rpc.CodeUnavailable, "%v", denial))
+		return
+	}
+	s.callReplica(set, addresses[0], request, func(response *pb.ReadChangesResponse, err error) {
+		switch {
+		case response.GetExpiryReason() != "":
+			s.searchReplicas(set, addresses[1:], request, response, done)
+		case err == nil:
+			done(response, nil)
+		case rpc.GetCode(err) == rpc.CodePermissionDenied:
+			s.confirmDenial(set, addresses[1:], requiredCount-1, request, err, done)
+		default:
+			s.confirmDenial(set, addresses[1:], requiredCount, request, denial, done)
+		}
 	})
 }
 

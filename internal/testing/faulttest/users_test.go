@@ -3,6 +3,7 @@
 package faulttest
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -17,6 +18,8 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/users/usertable"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
+	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 )
 
 // maxUserDelay is the time within which a change of the users must apply everywhere.
@@ -81,6 +84,33 @@ func TestForcedRecoveryRestoresNoRemovedUser(t *testing.T) {
 	require.Nil(t, usertable.FindUser(c.findView().Users(), "former"))
 	shop.requireValue(movedKey, "0")
 	former.requireDenied(newGet(movedKey))
+}
+
+func TestWatchOutlastsTheRefusalOfOneOutdatedReplica(t *testing.T) {
+	t.Parallel()
+	for followerIndex := range 2 {
+		c := startCluster(t, clusterOptions{seed: 1})
+		c.operator.createFeed(0)
+		c.waitUntilSettled()
+		outdated := c.getFollowers(sourceGroup)[followerIndex]
+		c.disconnect([]string{outdated.name}, getNames(c.groups[keyspace.CatalogGroup]))
+		shop := c.addUser(&pb.UserChange{Name: "shop", Role: pb.User_WRITE})
+		var readers []*feedReader
+		for range 4 { // Each selects a follower at random.
+			k := c.newFeedClient(transport.RoleRead, "")
+			k.config.Platform.(*simworld.Process).User = shop.process.User
+			readers = append(readers, k.startAtPresent())
+		}
+		shop.execute(newPut(lowKey, "a"))
+		for _, reader := range readers {
+			reader.requireValues("a")
+		}
+		outdated.kill()
+		c.changeUser(&pb.UserChange{Action: pb.UserChange_REMOVE, Name: "shop"})
+		for _, reader := range readers {
+			require.ErrorIs(t, reader.err, dispatch.ErrPermissionDenied)
+		}
+	}
 }
 
 // startSteadyLoad submits rate operations a second, whatever becomes of them, and calls observe for each success.
@@ -161,4 +191,27 @@ func TestOnlyTheBackupRolePausesWrites(t *testing.T) {
 		require.Less(t, c.world.Now()-startTime, api.MaxLogPause/2)
 	}
 	require.NoError(t, pauseLog(c.addUser(&pb.UserChange{Name: "nightly", Role: pb.User_BACKUP})))
+}
+
+// The built-in user read has the role backup until an operator lowers it.
+func TestReadRolesBackupDelaysNoWrite(t *testing.T) {
+	c, client := startWithValue(t, "0")
+	measureWrite := func() time.Duration {
+		startTime := c.world.Now()
+		client.execute(newIncrement(movedKey))
+		return c.world.Now() - startTime
+	}
+	const maxLatency = api.MaxLogPause / 2
+	require.Less(t, measureWrite(), maxLatency)
+
+	process := c.world.NewProcess("reader", transport.RoleRead)
+	calls := rpc.NewClient(process, process, process.NewExecutor("reader"))
+	invoke(c, rpc.NewGroup(calls, getNames(c.groups[sourceGroup]), time.Second), api.PauseLog, &pb.PauseLogRequest{
+		Pin: &pb.PinName{Group: uint32(sourceGroup), Id: 1}, TimeoutNanos: int64(api.MaxLogPause),
+	})
+	var violation error
+	if latency := measureWrite(); latency >= maxLatency {
+		violation = fmt.Errorf("a write waited %s for the read role's pause", latency)
+	}
+	knownbug.ExpectFailure(t, "read-role-pauses-writes", "for the read role's pause", violation)
 }

@@ -11,3 +11,4 @@
   delays writes by up to 100 ms.
 - **Later.** With [users](../../design/named-users.md), taking backups is a role of its own, which has that budget. The role read cannot
   pause at all. `read.pem` keeps the role backup until an operator lowers it. `TestOnlyTheBackupRolePausesWrites`.
+  So the bug stays open by default, which `TestReadRolesBackupDelaysNoWrite` shows.
