@@ -465,12 +465,14 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [ops-changes-without-audit-line](bugs/security/ops-changes-without-audit-line.md): `declare-lost` and `clock accept` logged no operator call
 - [ops-debug-log-holds-keys](bugs/security/ops-debug-log-holds-keys.md): A node's debug log held the bounds of routes, which are users' keys
 - [ops-refused-credentials-replace-passwords](bugs/security/ops-refused-credentials-replace-passwords.md): A refused credentials file replaced the passwords
+- [outdated-replica-ends-watch](bugs/security/outdated-replica-ends-watch.md): One replica with outdated users ended a permitted watch
 - [read-role-exhausts-sessions](bugs/security/read-role-exhausts-sessions.md): The read role could displace the sessions of writers
 - [read-role-locks-delay-writes](bugs/security/read-role-locks-delay-writes.md): Bug: read-role-locks-delay-writes
 - [read-role-pauses-writes](bugs/security/read-role-pauses-writes.md): The read role could pause a group's writes for a fifth of the time
 - [read-role-reports-false-load](bugs/security/read-role-reports-false-load.md): The read role could report any load
 - [reader-finish-discards-intent](bugs/security/reader-finish-discards-intent.md): Bug: reader-finish-discards-intent
 - [reports-credentials-reload-not-retried](bugs/security/reports-credentials-reload-not-retried.md): A failed reload of the credentials was not retried
+- [starting-gateway-serves-removed-user](bugs/security/starting-gateway-serves-removed-user.md): A gateway that started served removed users and revoked certificates
 - [stress-read-role-occupies-interpreters](bugs/security/stress-read-role-occupies-interpreters.md): Scripts of the read role made those of writers fail
 - [stuck-transaction-logs-key](bugs/security/stuck-transaction-logs-key.md): The warning about a stuck transaction held a user's key
 - [tls-loopback-accepts-foreign-host](bugs/security/tls-loopback-accepts-foreign-host.md): An HTTPS listener on loopback accepted any `Host`

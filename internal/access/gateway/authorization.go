@@ -118,10 +118,38 @@ func (c *connection) authorizeSpan(name string, span keyspace.Span) bool {
 	return c.waitForRate(1)
 }
 
-// waitForRate waits until the user's rate permits count operations. It returns false if it has replied with an error.
+// waitForUsers waits until the gateway has received the users, for up to half of the current command's timeout.
+func (c *connection) waitForUsers() {
+	clock := c.server.platform
+	now := clock.Monotonic()
+	select {
+	case <-c.server.config.Users.Loaded():
+	case <-time.After(c.backlog.getDeadline(now) - c.server.config.Timeout/2 - now):
+	}
+	c.arrivals.advance(clock.Monotonic(), true)
+}
+
+// confirmLogin returns false if it has replied with an error.
+func (c *connection) confirmLogin() bool {
+	err := c.login.Confirm()
+	if errors.Is(err, users.ErrNotLoaded) {
+		c.waitForUsers()
+		err = c.login.Confirm()
+	}
+	if err != nil {
+		c.scope.replyNotApplied(err)
+	}
+	return err == nil
+}
+
+// waitForRate waits until the login is confirmed, and its user's rate permits count operations. Every command on keys
+// passes it. It returns false if it has replied with an error.
 func (c *connection) waitForRate(count int) bool {
 	if count == 0 {
 		return true
+	}
+	if !c.confirmLogin() {
+		return false
 	}
 	if !c.login.HasRate() {
 		c.login.CountAdmitted(count)
@@ -165,7 +193,7 @@ func (c *scope) replyDenial(name, message string) {
 func (c *connection) setLogin(login *users.Login) {
 	if c.role != 0 {
 		c.pipeline.finishBatches() // The earlier commands run with the earlier grant.
-		if login == nil || login.Name != c.login.Name || login.Role != c.role {
+		if login == nil || !login.Grant.Equal(&c.login.Grant) {
 			c.subscriber.endSubscriptions()
 		}
 	}
@@ -190,7 +218,7 @@ func (c *connection) setLogin(login *users.Login) {
 func (c *connection) authenticate(username string, password []byte) bool {
 	login, err := c.findLogin(username, password)
 	if errors.Is(err, users.ErrNotLoaded) {
-		c.server.registration.refreshGateways(c.server.config.Timeout / 2)
+		c.waitForUsers()
 		login, err = c.findLogin(username, password)
 	}
 	switch {

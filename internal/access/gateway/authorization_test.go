@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -91,6 +92,38 @@ func waitForClose(t *testing.T, connection *rawClient) {
 	require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
 }
 
+// The catalog may have removed the built-in user, or revoked its certificate. An operation that waited for its route
+// would run before the first heartbeat has told the gateway so.
+func TestGatewayWithoutUsersQueuesNoOperation(t *testing.T) {
+	t.Parallel()
+	secured := testTransport{directory: t.TempDir()}
+	require.NoError(t, security.Create(secured.directory, nil))
+	silentCatalog, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer func() { require.NoError(t, silentCatalog.Close()) }()
+	server, _ := startServer(t, secured.addCredentials(t, Config{
+		Endpoints:    []string{silentCatalog.Addr().String()},
+		Timeout:      200 * time.Millisecond,
+		RelayAddress: "127.0.0.1:0",
+	}))
+	const notLoaded = "-ERR not applied: the server has not received the users .*"
+	secured.dialAsWriter(t, server.Address()).requireReplies("INCR a", notLoaded, "GET a", notLoaded, "SCAN 0", notLoaded,
+		"EVAL return 0", notLoaded, "WATCH a", notLoaded, "SUBSCRIBE a", notLoaded, "FEED.SNAPSHOT a", notLoaded,
+		"PING", `\+PONG`)
+
+	require.NoError(t, server.registration.network.PinCluster(1)) // The first page of routes does that.
+	relayed, err := client.New(client.Config{
+		Gateway:         server.RelayAddress(),
+		CredentialsFile: filepath.Join(secured.directory, "write.pem"),
+		Timeout:         testTimeout,
+	})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, relayed.Close()) }()
+	relayed.IncrementAsync(t.Context(), "a", 1)
+	require.Eventually(t, func() bool { return server.relay.CountRefusals() > 0 }, testTimeout, time.Millisecond)
+	require.Zero(t, server.relay.CountOperations())
+}
+
 func TestNamedUsers(t *testing.T) {
 	t.Parallel()
 	c := secureCluster{Cluster: clustertest.Start(t, localcluster.Options{Groups: 2, NoAutoSplit: true, Secure: true})}
@@ -100,6 +133,9 @@ func TestNamedUsers(t *testing.T) {
 	require.Eventually(t, c.server.Ready, testTimeout, time.Millisecond)
 	c.mustRun(t, "split seat:5 --to-group 2")
 	c.mustRun(t, "put secret 1")
+	output, err := c.runCommandLine("user add shop --role write --prefix seat:*")
+	require.Error(t, err)
+	require.Contains(t, output, "is no pattern")
 	c.mustRun(t, "user add shop --role write --prefix seat: --prefix order:")
 
 	t.Run("Redis commands", c.testRedisPrefixes)

@@ -100,6 +100,10 @@ func ServeReaders(server *rpc.Server, executor platform.Executor, source Source,
 	pendingCount := 0
 	rpc.HandleWithLogin(server, api.ReadChanges, executor,
 		func(login *users.Login, request *pb.ReadChangesRequest, reply func(*pb.ReadChangesResponse, error)) {
+			if err := login.Confirm(); err != nil {
+				reply(nil, rpc.Errorf(rpc.CodeUnavailable, "%v", err))
+				return
+			}
 			err := api.AuthorizeChanges(login, request)
 			if err == nil && (pendingCount >= api.MaxPendingChangesCount || !hasCapacity()) {
 				err = rpc.Errorf(rpc.CodeUnavailable, "the gateway has %d waiting readers, and no capacity", pendingCount)

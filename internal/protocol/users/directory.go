@@ -19,7 +19,7 @@ import (
 // minLoadWindow is the shortest time over which a report measures load.
 const minLoadWindow = 500 * time.Millisecond
 
-// ErrNotLoaded is the temporary refusal of a named user by a process that has no table yet.
+// ErrNotLoaded is the temporary refusal of a process that has no table yet.
 var ErrNotLoaded = errors.New("the server has not received the users from the catalog yet")
 
 // SharedPasswords are those of the built-in users, which come from a file that may change.
@@ -31,6 +31,9 @@ type SharedPasswords interface {
 // Directory is a process's copy of the users, with their connections and load. It implements
 // [transport.Authenticator], and is safe for concurrent use.
 type Directory struct {
+	// loaded is closed when isLoaded is set.
+	loaded chan struct{}
+
 	mutex    sync.Mutex
 	table    *pb.UserTable
 	isLoaded bool
@@ -62,8 +65,11 @@ func (a *account) takeCounts(login *Login) {
 
 // NewDirectory returns a directory that has only the built-in users.
 func NewDirectory() *Directory {
-	return &Directory{logins: map[*Login]struct{}{}, accounts: map[string]*account{}}
+	return &Directory{logins: map[*Login]struct{}{}, accounts: map[string]*account{}, loaded: make(chan struct{})}
 }
+
+// Loaded returns a channel that is closed once the directory has received its first directive.
+func (d *Directory) Loaded() <-chan struct{} { return d.loaded }
 
 // Authenticate implements [transport.Authenticator].
 func (d *Directory) Authenticate(credential transport.Credential, disconnect func()) (transport.Login, error) {
@@ -159,6 +165,7 @@ func (d *Directory) addLogin(login, previous *Login) error {
 		login.user = user
 	}
 	login.directory = d
+	login.isProvisional.Store(!d.isLoaded)
 	d.logins[login] = struct{}{}
 	return nil
 }
@@ -194,7 +201,10 @@ func (d *Directory) GetTable() *pb.UserTable {
 // connections that a new table would not authenticate with the same grant, and reports whether the table is new.
 func (d *Directory) ApplyDirective(directive *pb.UserDirective) (isChanged bool) {
 	d.mutex.Lock()
-	d.isLoaded = true
+	if !d.isLoaded {
+		d.isLoaded = true
+		close(d.loaded)
+	}
 	d.catalogVersion = directive.GetVersion()
 	isChanged = directive.GetTable().GetVersion() > d.table.GetVersion()
 	if isChanged {
@@ -231,6 +241,25 @@ func (d *Directory) CloseInvalidLogins() {
 			login.disconnect()
 		}
 	}
+}
+
+// Confirm checks a login that has preceded its directory's first table against that table, which may have removed or
+// restricted a built-in user, or revoked a certificate. It fails with [ErrNotLoaded] or
+// [transport.ErrCredentialRefused]. A gateway stores no table, so it calls Confirm before it serves any key.
+func (l *Login) Confirm() error {
+	if !l.isProvisional.Load() {
+		return nil
+	}
+	select {
+	case <-l.directory.loaded:
+	default:
+		return ErrNotLoaded
+	}
+	if !l.isValid(l.directory.GetTable()) {
+		return fmt.Errorf("%w: the credential of %s is no longer valid", transport.ErrCredentialRefused, l.Name)
+	}
+	l.isProvisional.Store(false)
+	return nil
 }
 
 func (l *Login) isValid(table *pb.UserTable) bool {

@@ -134,6 +134,12 @@ func newGrant(user *pb.User) Grant {
 	return grant
 }
 
+// Equal reports whether both grants are of one user, and permit the same.
+func (g *Grant) Equal(other *Grant) bool {
+	return g.Name == other.Name && g.Role == other.Role && g.CanBackUp == other.CanBackUp &&
+		slices.EqualFunc(g.Prefixes, other.Prefixes, bytes.Equal)
+}
+
 // CanWrite reports whether the grant permits changes of its keys.
 func (g *Grant) CanWrite() bool { return g.Role >= transport.RoleWrite }
 

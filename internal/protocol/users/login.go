@@ -24,6 +24,8 @@ type Login struct {
 	credential transport.Credential
 	isCurrent  func() bool
 	disconnect func()
+	// isProvisional is set from an authentication without a table until [Login.Confirm] succeeds.
+	isProvisional atomic.Bool
 	// The directory takes these counts for its reports. Each connection has its own, so that cores share no cache line.
 	admittedCount  atomic.Uint64
 	throttledCount atomic.Uint64

@@ -171,6 +171,25 @@ func TestBuiltInUsersHaveNoPasswordInTheTable(t *testing.T) {
 	}
 }
 
+func TestLoginBeforeTheFirstTableNeedsConfirmation(t *testing.T) {
+	for _, test := range []struct {
+		change   *pb.UserChange
+		expected error
+	}{
+		{&pb.UserChange{Action: pb.UserChange_REMOVE, Name: "read"}, nil},
+		{&pb.UserChange{Action: pb.UserChange_REMOVE, Name: "write"}, transport.ErrCredentialRefused},
+		{&pb.UserChange{Action: pb.UserChange_UPDATE, Name: "write", Role: pb.User_READ}, transport.ErrCredentialRefused},
+		{&pb.UserChange{Action: pb.UserChange_REVOKE_CERTIFICATE, Serial: "a1"}, transport.ErrCredentialRefused},
+	} {
+		d := NewDirectory()
+		login, err := d.Authenticate(transport.Credential{Role: transport.RoleWrite, Serial: "a1"}, func() {})
+		require.NoError(t, err)
+		require.ErrorIs(t, login.(*Login).Confirm(), ErrNotLoaded)
+		applyChange(t, d, test.change)
+		require.ErrorIs(t, login.(*Login).Confirm(), test.expected, "%v", test.change)
+	}
+}
+
 func TestConnectionLimitAndLoadReport(t *testing.T) {
 	d := NewDirectory()
 	first := addUser(t, d, &pb.UserChange{MaxConnections: new(uint32(1))})
