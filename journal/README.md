@@ -146,6 +146,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [outvoted-pin-served-after-restart](bugs/backup/outvoted-pin-served-after-restart.md): An outvoted replica served again after a restart
 - [outvoted-replica-serves-pins](bugs/backup/outvoted-replica-serves-pins.md): An outvoted replica served its wrong data to a backup
 - [placeholder-large-del-reports-conflict](bugs/backup/placeholder-large-del-reports-conflict.md): The repeat of a large `DEL` took a placeholder for a lock conflict
+- [previous-release-misses-loans](bugs/backup/previous-release-misses-loans.md): The backup command of release 0.2.0 missed part of a transaction on hot keys
 - [restore-keeps-foreign-idempotency-records](bugs/backup/restore-keeps-foreign-idempotency-records.md): A restore kept idempotency records that were not the backup's
 - [restore-late-bounds](bugs/backup/restore-late-bounds.md): A suspended restore shortened the retention after its resumption had finished
 - [restore-rate-omits-idempotency-records](bugs/backup/restore-rate-omits-idempotency-records.md): A restore wrote idempotency records without its rate limit

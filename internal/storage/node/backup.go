@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
@@ -149,6 +150,13 @@ func (b *backupService) describePin(name *pb.PinName, reply func(*pb.PinDescript
 		return
 	}
 	description, err := r.store.DescribePin(store.PinID(name.GetId()))
+	usesLoans := len(description.GetLoans())+len(description.GetPendingRecords()) > 0
+	if usesLoans && !version.Loans.IsEnabled(name.GetMaxClusterVersion()) { // The caller would ignore both fields.
+		reply(nil, rpc.Errorf(rpc.CodeFailed,
+			"the backup command of release 0.2.0 cannot capture transactions on hot keys; use that of release %s",
+			version.Number))
+		return
+	}
 	reply(description, b.convertStoreError(err))
 }
 

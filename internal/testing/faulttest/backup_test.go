@@ -28,10 +28,12 @@ type backup struct {
 	values    map[string]string
 	// idempotencyRecords holds the distinct records of each key.
 	idempotencyRecords map[string]map[string]bool
-	retryCount         int
-	result             capture.Result
-	isDone             bool
-	err                error
+	// idempotencyPages has those records as a restore gets them.
+	idempotencyPages [][]byte
+	retryCount       int
+	result           capture.Result
+	isDone           bool
+	err              error
 }
 
 // startBackup runs a capture in a process of its own, and then done, unless it is nil.
@@ -58,6 +60,9 @@ func (c *cluster) startBackup(done func(*backup)) *backup {
 }
 
 func (b *backup) addPage(section pb.Section, records []byte) error {
+	if section == pb.Section_SECTION_IDEMPOTENCY {
+		b.idempotencyPages = append(b.idempotencyPages, slices.Clone(records))
+	}
 	for record, err := range wire.DecodeRecords(records) {
 		key := string(record.Key)
 		_, isRepeated := b.values[key]

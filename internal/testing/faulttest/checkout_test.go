@@ -27,6 +27,8 @@ type checkoutSale struct {
 	// seatPrefixes has the beginnings of the seats' keys.
 	seatPrefixes []string
 	checkouts    []*checkout
+	// drawExtraSteps, unless nil, returns further steps of a checkout, which never fail.
+	drawExtraSteps func() []wire.Operation
 	// soldCheckouts has those that are known to have succeeded, by their total.
 	soldCheckouts     map[int64]*checkout
 	acknowledgedTotal int64
@@ -74,6 +76,9 @@ func (s *checkoutSale) newCheckout(seatNumber int, hasTotal bool) *checkout {
 	operations := []wire.Operation{take, seat}
 	if hasTotal {
 		operations = append(operations, newIncrement(s.totalKey))
+	}
+	if s.drawExtraSteps != nil {
+		operations = append(operations, s.drawExtraSteps()...)
 	}
 	s.random.Shuffle(len(operations), func(i, j int) { operations[i], operations[j] = operations[j], operations[i] })
 	added.transaction = coordinator.Transaction{Operations: operations, IdempotencyKey: []byte(added.buyer)}
@@ -276,20 +281,27 @@ func startContendedCluster(t *testing.T, seed uint64) (*cluster, []*transactionC
 	return c, []*transactionClient{c.newTransactionClient(gatewayName), c.newTransactionClient("")}
 }
 
-func runCheckoutSale(t *testing.T, seed uint64) map[string]int {
+// startContendedSale returns a sale whose two counters are on different groups.
+func startContendedSale(t *testing.T, seed uint64) *checkoutSale {
 	c, clients := startContendedCluster(t, seed)
 	counterKeys := []string{formatKey(0) + "/counter", formatKey(randomKeyCount-1) + "/counter"}
 	s := c.openSale(clients, counterKeys[seed/2%2], counterKeys[1-seed/2%2], 100+c.random.Int64N(600))
 	for index := range randomKeyCount {
 		s.seatPrefixes = append(s.seatPrefixes, formatKey(index))
 	}
+	return s
+}
+
+// runUnderFaults returns the counts of the events of s.
+func (s *checkoutSale) runUnderFaults() map[string]int {
+	c := s.cluster
 	s.repeatBursts()
 	checkBackups := s.repeatBackups()
 	c.runFor(time.Second)
-	if seed%5 < 3 {
-		c.disturbCoordinators(clients, &s.isStopped)
+	if c.seed%5 < 3 {
+		c.disturbCoordinators(s.clients, &s.isStopped)
 	}
-	c.injectRandomFaults(newRandom(^seed), faults)
+	c.injectRandomFaults(newRandom(^c.seed), faults)
 	c.endFaults()
 	s.finish()
 	checkBackups()
@@ -299,7 +311,9 @@ func runCheckoutSale(t *testing.T, seed uint64) map[string]int {
 	return s.events
 }
 
-func TestCheckoutsOnHotKeysUnderRandomFaults(t *testing.T) { runSeeds(t, runCheckoutSale) }
+func TestCheckoutsOnHotKeysUnderRandomFaults(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) map[string]int { return startContendedSale(t, seed).runUnderFaults() })
+}
 
 // runMixedHotKeys gives the history checker every kind of step on a few keys, which coordinators find hot.
 func runMixedHotKeys(t *testing.T, seed uint64) map[string]int {

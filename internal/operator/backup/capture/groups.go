@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
@@ -46,9 +47,11 @@ type group struct {
 
 func (c *Capture) newGroup(id keyspace.GroupID, addresses []string, pinID uint64) *group {
 	return &group{
-		id: id, addresses: addresses, pin: &pb.PinName{Group: uint32(id), Id: pinID},
-		leader:   rpc.NewGroup(c.calls, addresses, attemptTimeout),
-		replicas: rpc.NewGroup(c.calls, addresses, pageAttemptTimeout),
+		id:        id,
+		addresses: addresses,
+		pin:       &pb.PinName{Group: uint32(id), Id: pinID, MaxClusterVersion: version.MaxCluster},
+		leader:    rpc.NewGroup(c.calls, addresses, attemptTimeout),
+		replicas:  rpc.NewGroup(c.calls, addresses, pageAttemptTimeout),
 	}
 }
 

@@ -134,11 +134,13 @@ func (PinnedSpan_State) EnumDescriptor() ([]byte, []int) {
 
 // Names the pins of one attempt at a backup in one group.
 type PinName struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	Id            uint64                 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Id    uint64                 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	// The highest cluster version that the caller supports. Release 0.2.0 sends none.
+	MaxClusterVersion uint32 `protobuf:"varint,3,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *PinName) Reset() {
@@ -181,6 +183,13 @@ func (x *PinName) GetGroup() uint32 {
 func (x *PinName) GetId() uint64 {
 	if x != nil {
 		return x.Id
+	}
+	return 0
+}
+
+func (x *PinName) GetMaxClusterVersion() uint32 {
+	if x != nil {
+		return x.MaxClusterVersion
 	}
 	return 0
 }
@@ -1015,10 +1024,11 @@ var File_backup_proto protoreflect.FileDescriptor
 
 const file_backup_proto_rawDesc = "" +
 	"\n" +
-	"\fbackup.proto\x12\vhollowbrook\x1a\froutes.proto\"/\n" +
+	"\fbackup.proto\x12\vhollowbrook\x1a\froutes.proto\"_\n" +
 	"\aPinName\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\x06R\x02id\"^\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\x12.\n" +
+	"\x13max_cluster_version\x18\x03 \x01(\rR\x11maxClusterVersion\"^\n" +
 	"\x0fPauseLogRequest\x12&\n" +
 	"\x03pin\x18\x01 \x01(\v2\x14.hollowbrook.PinNameR\x03pin\x12#\n" +
 	"\rtimeout_nanos\x18\x02 \x01(\x03R\ftimeoutNanos\"7\n" +
