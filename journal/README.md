@@ -219,6 +219,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [reissued-replica-ids-erase-group](bugs/forced-recovery/reissued-replica-ids-erase-group.md): Replacing the nodes of a forced catalog erased a storage group
 - [repair-trusts-reissued-move](bugs/forced-recovery/repair-trusts-reissued-move.md): Repairs still deleted or emptied a range whose move a forced catalog had lost
 - [restored-catalog-reissues-replica-id](bugs/forced-recovery/restored-catalog-reissues-replica-id.md): A restored catalog issued a replica ID again
+- [restored-catalog-reissues-route-version](bugs/forced-recovery/restored-catalog-reissues-route-version.md): A restored catalog issues a route version again (open)
 - [review-forced-catalog-erases-healthy-replicas](bugs/forced-recovery/review-forced-catalog-erases-healthy-replicas.md): review-forced-catalog-erases-healthy-replicas
 - [review-forced-catalog-no-backup](bugs/forced-recovery/review-forced-catalog-no-backup.md): No backup succeeded after a forced recovery of the catalog had lost a move
 - [status-advises-needless-force](bugs/forced-recovery/status-advises-needless-force.md): `status` advised a forced recovery where a declaration loses nothing

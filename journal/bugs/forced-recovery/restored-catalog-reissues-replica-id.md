@@ -14,5 +14,5 @@
 
 - **Cost.** After the catalog's first change of leader, new IDs have 13 digits, as they had after a forced recovery.
 - **Not covered.** Group IDs and route versions, which operators see and expect to be consecutive. A rollback of all disks is outside the fault model. The nodes of a lost group
-  now always show the restore, but a recovery with two groups of one ID is untested.
+  now always show the restore. A [route version](restored-catalog-reissues-route-version.md) can hide it.
 - **Test.** `TestRestoredCatalogIssuesNoReplicaIDAgain` fails without the fix.
