@@ -84,7 +84,9 @@ func (d *dataCommand) newBatchPrinter() batchPrinter {
 	return batchPrinter{command: d, output: bufio.NewWriterSize(d.OutOrStdout(), scanBufferSize)}
 }
 
-func (p batchPrinter) printSnapshot(ctx context.Context, store *client.Client, span client.Span) (client.Cursor, error) {
+func (p batchPrinter) printSnapshot(
+	ctx context.Context, store *client.Client, span client.Span,
+) (client.Cursor, error) {
 	snapshot, err := store.Snapshot(ctx, span)
 	if err != nil {
 		return "", err

@@ -24,7 +24,7 @@ func runRandomFeedFaults(t *testing.T, seed uint64, retention time.Duration) map
 	gatewayName := c.startGateways(1)[0].name
 	clients := []*transactionClient{c.newTransactionClient(gatewayName), c.newTransactionClient("")}
 	for _, k := range clients {
-		k.startTransactionWorkers(1, 100*time.Millisecond, time.Second, c.newMixedTransactions(randomKeyCount))
+		k.startTransactionWorkers(1, 100*time.Millisecond, time.Second, c.newMixedTransactions())
 	}
 	c.newClient().startWorkers(2, 50*time.Millisecond, 3*time.Second, c.newMixedOperations(randomKeyCount))
 	c.runFor(c.drawDuration(100 * time.Millisecond))

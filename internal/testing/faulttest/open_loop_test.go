@@ -85,7 +85,8 @@ func (l *openLoop) submitOperation(sender *client) {
 		}
 	}
 	l.pendingCount++
-	if err := sender.submitter.Submit(&operation, sender.process.Monotonic()+openLoopTimeout, recordOutcome, 0); err != nil {
+	deadline := sender.process.Monotonic() + openLoopTimeout
+	if err := sender.submitter.Submit(&operation, deadline, recordOutcome, 0); err != nil {
 		recordOutcome(0, nil, err)
 	}
 }

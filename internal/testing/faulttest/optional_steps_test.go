@@ -27,7 +27,7 @@ func TestOptionalStepsUnderRandomFaults(t *testing.T) {
 				}
 			}
 		}
-		drawOperations := c.newMixedTransactions(randomKeyCount)
+		drawOperations := c.newMixedTransactions()
 		clients := []*transactionClient{c.newTransactionClient(""), c.newTransactionClient("")}
 		isStopped := false
 		var submitNext func(k *transactionClient)

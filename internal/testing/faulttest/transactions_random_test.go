@@ -20,8 +20,8 @@ import (
 
 // newMixedTransactions returns a source of transactions of every kind on the keys of [cluster.newMixedOperations].
 // Half of those that write also put a new key, which shows for good whether they have committed.
-func (c *cluster) newMixedTransactions(keyCount int) func() []wire.Operation {
-	drawOperation := c.newMixedOperations(keyCount)
+func (c *cluster) newMixedTransactions() func() []wire.Operation {
+	drawOperation := c.newMixedOperations(randomKeyCount)
 	orderCount := 0
 	return func() (operations []wire.Operation) {
 		isReadOnly := c.random.IntN(4) == 0
@@ -44,7 +44,7 @@ func (c *cluster) newMixedTransactions(keyCount int) func() []wire.Operation {
 		}
 		if !isReadOnly && c.random.IntN(2) == 0 {
 			orderCount++
-			key := fmt.Sprintf("%s/order/%x-%d", formatKey(c.random.IntN(keyCount)), c.random.Uint32(), orderCount)
+			key := fmt.Sprintf("%s/order/%x-%d", formatKey(c.random.IntN(randomKeyCount)), c.random.Uint32(), orderCount)
 			operations = append(operations, newPut(key, "ordered"))
 		}
 		return operations
@@ -119,11 +119,11 @@ func runRandomTransactions(t *testing.T, seed uint64, adjustments ...func(*clust
 	}
 	for _, k := range clients {
 		timeout := 20*time.Millisecond + c.drawDuration(3*time.Second)
-		k.startTransactionWorkers(1, 60*time.Millisecond, timeout, c.newMixedTransactions(randomKeyCount))
+		k.startTransactionWorkers(1, 60*time.Millisecond, timeout, c.newMixedTransactions())
 	}
 	// The timeout of this worker ends at one of the steps of its transactions.
 	shortTimeout := 2*time.Millisecond + c.drawDuration(4*time.Millisecond)
-	clients[1].startTransactionWorkers(1, 600*time.Millisecond, shortTimeout, c.newMixedTransactions(randomKeyCount))
+	clients[1].startTransactionWorkers(1, 600*time.Millisecond, shortTimeout, c.newMixedTransactions())
 	c.newClient().startWorkers(3, 50*time.Millisecond, 3*time.Second, c.newMixedOperations(randomKeyCount))
 	b := c.startBank(clients)
 	c.disturbCoordinators(clients, &b.isStopped)
