@@ -182,7 +182,7 @@ func (s *Stream) deliverBatch() {
 	batch := Batch{Events: s.takeEvents(cut)}
 	s.cursor = max(s.cursor, cut)
 	batch.Cursor = s.reader.getCursor(s.cursor)
-	s.config.Stamps.Observe(s.cursor)
+	s.config.Stamps.Observe(cut) // Not s.cursor, which may still be the caller's: no group has confirmed that.
 	if cut == s.horizon {
 		s.horizon = noHorizon
 		s.reached = progress{watermark: cut}

@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -73,6 +74,40 @@ func TestStreamPassesAnUndecidedTransactionInBoundedMemory(t *testing.T) {
 	require.Len(t, stamps, lastStamp-1)
 	require.True(t, slices.IsSorted(stamps))
 	require.Equal(t, []wire.Stamp{2, 2, 3}, stamps[:3])
+	require.Equal(t, wire.Stamp(lastStamp), config.Stamps.Get())
+}
+
+// idleSource is one group without events, whose stamp is lastStamp.
+type idleSource struct{ heldSource }
+
+func (s idleSource) ReadChanges(request *pb.ReadChangesRequest, done func(*pb.ReadChangesResponse, error)) {
+	piece := &pb.FeedPiece{
+		Span:      request.Pieces[0].Span,
+		Position:  max(request.Pieces[0].Position, uint64(s.lastStamp)),
+		Watermark: uint64(s.lastStamp),
+		Group:     1,
+	}
+	s.executor.Submit(func() { done(&pb.ReadChangesResponse{Pieces: []*pb.FeedPiece{piece}}, nil) })
+}
+
+// A gateway sends its stamp with the commands of all connections, and groups refuse one that is far ahead.
+func TestCursorFromTheFutureDoesNotRaiseTheStampOfTheProcess(t *testing.T) {
+	const lastStamp = 100
+	world := simworld.NewWorld(1)
+	process := world.NewProcess("gateway", transport.RoleWrite)
+	executor := process.NewExecutor("watch")
+	config := &Config{
+		Platform: process,
+		Executor: executor,
+		Source:   idleSource{heldSource{executor: executor, lastStamp: lastStamp}},
+		Stamps:   &wire.StampTracker{},
+	}
+	stream := StartStream(config, keyspace.Span{}, Cursor{FeedID: 1, Stamp: math.MaxUint64})
+	isDelivered := false
+	stream.Next(func(_ Batch, err error) { isDelivered = err == nil })
+	stream.CatchUp()
+	world.RunFor(time.Second)
+	require.True(t, isDelivered)
 	require.Equal(t, wire.Stamp(lastStamp), config.Stamps.Get())
 }
 
