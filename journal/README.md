@@ -180,6 +180,11 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [reports-first-nameserver-down](bugs/clients/reports-first-nameserver-down.md): One silent name server prevented every new connection
 - [steady-tls-sender-is-stalled](bugs/clients/steady-tls-sender-is-stalled.md): A steady sender of a large frame was closed as stalled
 
+## bugs/feeds
+
+- [future-cursor-stops-gateway](bugs/feeds/future-cursor-stops-gateway.md): A cursor from the future stopped a gateway
+- [late-finish-becomes-delete](bugs/feeds/late-finish-becomes-delete.md): A late finish turned a put into a delete
+
 ## bugs/forced-recovery
 
 - [abandoned-log-takes-members](bugs/forced-recovery/abandoned-log-takes-members.md): The abandoned log of a forced group took its new members

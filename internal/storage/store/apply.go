@@ -65,6 +65,8 @@ type applier struct {
 
 	// commitStamp is 0, or the stamp of the events of the finish that is being applied.
 	commitStamp wire.Stamp
+	// commitTime is 0, or the instant of the transaction whose write is being stored.
+	commitTime int64
 
 	// The arguments of the entry's Completer.
 	releaseRecord []byte

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -67,7 +68,9 @@ func (a *applier) captureWrite(userKey []byte, record *engine.Record) {
 		return
 	}
 	s := &a.store.state
-	event := wire.Event{Stamp: s.stamp, IsDelete: !record.Present || record.IsExpired(s.logTime)}
+	// A late finish may store a record that has expired since its commit. That is still a put, as on the anchor's group.
+	isDelete := !record.Present || record.IsExpired(cmp.Or(a.commitTime, s.logTime))
+	event := wire.Event{Stamp: s.stamp, IsDelete: isDelete}
 	if a.commitStamp != 0 {
 		event.Stamp = a.commitStamp
 	}

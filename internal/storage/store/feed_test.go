@@ -369,3 +369,19 @@ func TestMessageIsNeitherStoredNorInAFeedOfKeys(t *testing.T) {
 	require.Contains(t, string(response.Blocks), "message")
 	require.NotContains(t, string(response.Blocks), "value")
 }
+
+// The anchor's keys have puts with the same expiry, so a delete would show readers a part of the transaction.
+func TestFinishAfterTheExpiryOfItsRecordIsStillAPut(t *testing.T) {
+	r := newStampedReplica(t, 1)
+	start := r.startFeed(0)
+	r.write(newPrepare(newID(1), withTTL(newPut("k", "held"), 200)))
+	commitTime := r.now
+	commitStamp := r.Stamp() + 1
+	r.advanceTime(time.Second)
+	r.write(newStampedFinish(newID(1), "k", commitTime, commitStamp))
+	events := r.readChanges(start).events
+	require.Len(t, events, 1)
+	require.False(t, events[0].IsDelete)
+	require.Equal(t, "held", string(events[0].Value))
+	require.Equal(t, commitTime+200, events[0].ExpiresAt)
+}

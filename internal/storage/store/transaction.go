@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
@@ -338,7 +339,9 @@ func (t *transactionApplier) commitIntent(intent *transactions.Intent) {
 func (t *transactionApplier) storeWrite(key []byte, record *engine.Record) {
 	t.dataKey = appendDataKey(t.dataKey[:0], key)
 	t.isImported = t.anchorSpan.Phase == ownership.Owned && t.anchorSpan.Contains(key) || t.findSpan(key).CanServe(key)
+	t.commitTime = cmp.Or(t.transaction.CommitTime, t.getInstant())
 	t.storeRecord(engine.NewKey(t.dataKey), record)
+	t.commitTime = 0
 }
 
 // applyCleanup applies a finish, resolve or forget. None needs a record, so none waits for an import.
