@@ -72,20 +72,13 @@ type Config struct {
 // Client is a connection to a cluster.
 type Client struct {
 	platform    platform.Platform
-	engine      submitter
+	engine      watch.Engine
 	coordinator *coordinator.Coordinator
 	timeout     time.Duration
 	closeOnce   sync.Once
 	feeds       watch.Config
 	// closing is closed when Close begins.
 	closing chan struct{}
-}
-
-// submitter is a [dispatch.Engine] or a [relay.Client].
-type submitter interface {
-	dispatch.Submitter
-	Stamps() *wire.StampTracker
-	GetCatalogAddresses() []string
 }
 
 // New returns a client. It connects on first use, and from then on refuses any other cluster.
@@ -121,11 +114,11 @@ func New(config Config) (*Client, error) {
 	c.coordinator = coordinator.New(coordinator.Config{
 		Platform: host, Submitter: c.engine, MaxPendingBytes: config.MaxPendingBytes,
 	})
-	c.startFeeds(config, network)
+	c.feeds = watch.NewClientConfig(host, network, config.Endpoints, c.engine, c.timeout)
 	return c, nil
 }
 
-func newEngine(config Config, host platform.Platform, network *transport.TCP) submitter {
+func newEngine(config Config, host platform.Platform, network *transport.TCP) watch.Engine {
 	if config.Direct {
 		return dispatch.New(dispatch.Config{
 			Platform: host, Network: network, Endpoints: config.Endpoints, MaxPendingBytes: config.MaxPendingBytes,
@@ -142,7 +135,8 @@ func newEngine(config Config, host platform.Platform, network *transport.TCP) su
 // to about half a second, until finished transactions have unlocked their keys. It always returns nil.
 func (c *Client) Close() error {
 	c.closeOnce.Do(func() {
-		c.closeFeeds()
+		close(c.closing)
+		c.feeds.Close()
 		closed := make(chan struct{})
 		c.coordinator.Close(func() { c.engine.Close(func() { close(closed) }) })
 		<-closed

@@ -1,5 +1,5 @@
-# Every operation and transaction, continuous splits, moves and merges, and overlapping faults. Operations fail
-# in this scenario; with --check, none may return a wrong result. It needs a local cluster of at
+# Every operation and transaction, feeds, continuous splits, moves and merges, and overlapping faults. Operations
+# fail in this scenario; with --check, none may return a wrong result. It needs a local cluster of at
 # least two groups, and a spare for the replacements.
 # For a longer run, pass --duration.
 name: chaos
@@ -69,6 +69,13 @@ streams:
     ttl: 200ms
     distribution: {type: uniform}
     rate: 1500
+
+# A feed in memory would lose its cursors in the kill of all nodes. The orders would outgrow a snapshot.
+feeds:
+  - {prefix: item/, retention: 5m}
+  - {prefix: hold/, retention: 5m}
+  - {prefix: counter/, retention: 5m}
+  - {prefix: seat/, retention: 5m}
 
 route_changes:
   - {every: 500ms, dataset: items, actions: [split, move, merge]}

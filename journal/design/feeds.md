@@ -34,6 +34,13 @@ A snapshot needs no stamps on the pages of its scan: it watches from before the 
 | A feed that began during a loan of a shared key could miss that write | The group refuses cursors from before such a Finish |
 | A disk that had not been measured yet counted as full, and lost its events | An unknown size trims nothing |
 
+## Checking a long run
+
+`FeedHistory` keeps every event, which an hour of `scenarios/chaos.yaml` would not fit. `FeedMonitor` instead cancels each event against its acknowledgement, by key, revision and value,
+and against the same event from a second reader. That one replays from snapshot to snapshot with a new client each time, so it needs only the current state, and it resumes old cursors.
+Hashes of all events would be smaller still, but cannot excuse unknown outcomes or name the key. Its first run found a [wrong answer](../bugs/feeds/late-finish-becomes-delete.md).
+It does not check `Mirror`, the stamps of deletes within transactions, or the order of different keys.
+
 ## Messages
 
 A message is a write, so it has the order, the deduplication and the moves of a key, and a hot channel splits off like one. Sending it between gateways would
@@ -45,4 +52,4 @@ The price is that each gateway with subscribers gets all messages.
 - The archive and the standby: a durable feed of all keys has the events that both need.
 - `PUBLISH` within a transaction or a script.
 - The [costs](../measurements/feeds.md) on a quiet machine.
-- A comparison with etcd's watch, and a check of feeds in `workload run`.
+- A comparison with etcd's watch.

@@ -38,10 +38,3 @@ func (s *Server) serveFeedReaders(server *rpc.Server) {
 		return s.budget.HasCapacity(feedAnswerBytes, budget.Large)
 	})
 }
-
-func (s *Server) closeFeeds() {
-	s.feeds.Executor.Submit(func() {
-		s.feeds.Source.Close()
-		s.feeds.Executor.Close()
-	})
-}

@@ -311,7 +311,7 @@ func (s *Server) Shutdown(done func()) {
 
 func (s *Server) closeEngines() {
 	s.peerCalls.Close()
-	s.closeFeeds()
+	s.feeds.Close()
 	var closing sync.WaitGroup
 	for index, backend := range s.backends {
 		closing.Add(1)

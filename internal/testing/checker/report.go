@@ -6,6 +6,7 @@
 //     revisions as the witness order.
 //   - [SerialMonitor] checks that transactions are atomic and strictly serializable across keys.
 //     A History runs one too.
+//   - [FeedHistory] checks the events and snapshots of a short history, and [FeedMonitor] those of any length.
 //   - [CounterTotals] checks that counters are exact.
 //   - [CatalogAudit] checks route versions, decisions and their evidence.
 //
@@ -31,6 +32,7 @@ const (
 	CheckAppliedOnce  Check = "applied_once"
 	CheckEvidence     Check = "evidence"
 	CheckHandoff      Check = "handoff"
+	CheckFeed         Check = "feed"
 	// CheckIncomplete means that a property could not be verified.
 	CheckIncomplete Check = "incomplete"
 )
@@ -54,6 +56,9 @@ type Report struct {
 	// TransactionsChecked counts the transactions with several checked keys.
 	TransactionsChecked int64 `json:"transactions_checked"`
 	OrdersChecked       int64 `json:"orders_checked"`
+	// EventsChecked and SnapshotsChecked are those of feeds.
+	EventsChecked    int64 `json:"events_checked"`
+	SnapshotsChecked int64 `json:"snapshots_checked"`
 	// OperationsSearched counts the checked operations that Porcupine verified.
 	OperationsSearched int64 `json:"operations_searched"`
 	CountersChecked    int64 `json:"counters_checked"`
@@ -83,6 +88,8 @@ func (r *Report) Merge(other *Report) {
 	r.KeysChecked += other.KeysChecked
 	r.TransactionsChecked += other.TransactionsChecked
 	r.OrdersChecked += other.OrdersChecked
+	r.EventsChecked += other.EventsChecked
+	r.SnapshotsChecked += other.SnapshotsChecked
 	r.OperationsSearched += other.OperationsSearched
 	r.CountersChecked += other.CountersChecked
 	r.VersionsChecked += other.VersionsChecked
@@ -105,6 +112,9 @@ func (r *Report) Describe() []string {
 	}
 	if r.OrdersChecked > 0 {
 		lines[0] += fmt.Sprintf(", %d orders", r.OrdersChecked)
+	}
+	if r.SnapshotsChecked > 0 {
+		lines[0] += fmt.Sprintf(", %d events, %d snapshots", r.EventsChecked, r.SnapshotsChecked)
 	}
 	for _, violation := range r.Violations[:min(len(r.Violations), maxDescribedViolations)] {
 		lines = append(lines, fmt.Sprintf("  %s: %s", violation.Check, violation.Message))

@@ -78,7 +78,8 @@ func Parse(fileName string, content []byte, scale Scale) (*Scenario, error) {
 }
 
 func parseScenario(root field, scale Scale) *Scenario {
-	fields := root.readMapping("name", "seed", "duration", "timeout", "datasets", "streams", "faults", "route_changes")
+	fields := root.readMapping("name", "seed", "duration", "timeout", "datasets", "streams", "faults", "route_changes",
+		"feeds")
 	s := &Scenario{
 		Name:     strings.TrimSuffix(filepath.Base(root.decoder.file), filepath.Ext(root.decoder.file)),
 		Seed:     uint64(readOptional(fields["seed"], 1, field.readInteger, math.MinInt64, math.MaxInt64)),
@@ -108,6 +109,9 @@ func parseScenario(root field, scale Scale) *Scenario {
 	}
 	for _, item := range fields["route_changes"].readList(0, MaxListLength) {
 		s.RouteChanges = append(s.RouteChanges, s.parseRouteChanges(item))
+	}
+	for _, item := range fields["feeds"].readList(0, wire.MaxFeedCount) {
+		s.Feeds = append(s.Feeds, parseFeed(item))
 	}
 	return s
 }

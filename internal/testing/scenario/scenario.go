@@ -36,6 +36,7 @@ type Scenario struct {
 	Streams      []*Stream
 	Faults       []Fault
 	RouteChanges []RouteChanges
+	Feeds        []Feed
 }
 
 // Scale holds the adjustments that are applied while a file is read. A zero field changes nothing.

@@ -13,6 +13,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/access/coordinator"
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/access/relay"
+	"github.com/hollowbrook/hollowbrook/internal/access/watch"
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/stages"
@@ -57,7 +58,8 @@ func newClientPool(target Target, threadCount, clientCount int) *clientPool {
 	return pool
 }
 
-func (t Target) newClient(pool *clientPool, executor platform.Executor) dispatch.Submitter {
+// newClient returns a client on executor, or on one of its own if that is nil.
+func (t Target) newClient(pool *clientPool, executor platform.Executor) watch.Engine {
 	if t.Gateway == NoGateway {
 		return dispatch.New(dispatch.Config{
 			Platform: pool.platform, Network: t.Network, Endpoints: t.Endpoints, Executor: executor, Stages: &pool.stageTimes,

@@ -82,6 +82,8 @@ type task struct {
 	// event.Call is valid for every task, and the other fields for a checked key.
 	event   checker.Event
 	checked checkedTransaction
+	// feedWrites are those of the current call. They are empty unless the run checks a feed.
+	feedWrites []feedWrite
 }
 
 func newGenerator(r *run, index int, choosers []*scenario.Chooser) *generator {
@@ -204,6 +206,7 @@ func (g *generator) submit(token uint64, now time.Duration) {
 	if t.keyIndex >= 0 {
 		t.event = newEvent(&g.operation, t.stream.Dataset, now)
 	}
+	g.noteFeedWrites(t, g.operation)
 	if err := t.engine.Submit(&g.operation, g.getDeadline(t), g.callback, token); err != nil {
 		g.handleOutcome(token, nil, err)
 	}

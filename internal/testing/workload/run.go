@@ -2,7 +2,7 @@
 //
 // Arrivals are open loop, and latency counts from the scheduled start, so neither a slow cluster nor
 // a slow generator can hide a delay. The generator reports its own lag. It allocates nothing per
-// successful operation. Whatever a run changes besides data and routes (faults, the scheduler's
+// successful operation. Whatever a run changes besides data and routes (faults, feeds, the scheduler's
 // switch) is undone before it returns, also when its context ends.
 package workload
 
@@ -104,6 +104,8 @@ type run struct {
 	report   *checker.Report
 	// orderTag has orderTagBits random bits.
 	orderTag uint64
+	// createdFeedCount is how many feeds of the scenario may exist.
+	createdFeedCount int
 
 	// start is on the pool's monotonic clock, and startTime the same instant on the calendar.
 	start      time.Duration
@@ -143,6 +145,7 @@ func Run(ctx context.Context, target Target, played *scenario.Scenario, options 
 	ballast := make([]byte,
 		int(min(options.getPeakRate(played)*played.Timeout.Seconds()/2*bytesPerOperation, maxBallastSize)))
 	defer runtime.KeepAlive(ballast)
+	defer r.stopFeeds(ctx)
 	if err := r.prepare(ctx); err != nil {
 		return nil, err
 	}
@@ -219,6 +222,9 @@ func (r *run) prepare(ctx context.Context) (err error) {
 		err = r.connect(ctx)
 	} else {
 		err = setUpAndPrepare(ctx, r.target, r.scenario, r.options.Progress, func() error { return r.connect(ctx) })
+	}
+	if err == nil && r.options.Shard.Index == 0 {
+		err = r.startFeeds(ctx)
 	}
 	if err != nil {
 		return err

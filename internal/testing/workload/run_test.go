@@ -90,6 +90,8 @@ func TestRunOnARealCluster(t *testing.T) {
 		{"every operation is counted and checked", testMixedRun},
 		{"transactions are counted and checked", testTransactions},
 		{"checkouts sell exactly the stock", testCheckouts},
+		{"feeds and snapshots are checked", testFeeds},
+		{"an outside write fails the check of a feed", testOutsideWriteInFeed},
 		{"a lost order fails the check", testLostOrder},
 		{"datasets share some counters", testSharedCounters},
 		{"shards merge", testShards},

@@ -49,6 +49,7 @@ func (g *generator) startTransaction(token uint64, clientIndex int, now time.Dur
 	if t.stream.IsIdempotent && t.Operation.IsWrite() {
 		transaction.IdempotencyKey = g.drawIdempotencyKey()
 	}
+	g.noteFeedWrites(t, transaction.Operations...)
 	err := g.thread.coordinators[clientIndex].Submit(transaction, g.getDeadline(t), g.transactionCallback, token)
 	if err != nil {
 		g.handleTransactionOutcome(token, nil, err)
@@ -161,6 +162,7 @@ func (b *historyBuffer) recordTransaction(t *task, outcome checker.TransactionOu
 		b.orders.add(t.checked.order, outcome, history)
 	}
 	b.countCheckout(t, outcome)
+	b.verifier.recordFeedWrites(t, outcome.Results, outcome.Err, now)
 	if history == nil {
 		return
 	}

@@ -43,6 +43,8 @@ type verifier struct {
 	buffers []*historyBuffer
 	// initialCounters holds the values before the run, which an earlier run may have changed.
 	initialCounters []Counter
+	// feeds is empty except in shard 0.
+	feeds []*feedVerifier
 }
 
 // eventBatch holds every event of one generator with a call before watermark that was not sent yet.
@@ -61,9 +63,13 @@ type transactionBatch struct {
 
 var batchPool = sync.Pool{New: func() any { return &eventBatch{} }}
 
+func (r *run) getCheckerOptions() checker.Options {
+	return checker.Options{ExpiryTolerance: expiryTolerance, HasOtherWriters: r.options.Shard.Count > 1}
+}
+
 func newVerifier(r *run) *verifier {
 	v := &verifier{run: r, sample: selectSample(r.scenario), isExact: findExactCounters(r.scenario)}
-	options := checker.Options{ExpiryTolerance: expiryTolerance, HasOtherWriters: r.options.Shard.Count > 1}
+	options := r.getCheckerOptions()
 	for range min(len(r.pool.threads), maxMonitorCount) {
 		v.monitors = append(v.monitors, checker.NewMonitor(v.sample.keys, options))
 		v.queues = append(v.queues, make(chan *eventBatch, queuedFlushCount*len(r.pool.threads)))
@@ -166,6 +172,9 @@ func (v *verifier) finish(ctx context.Context, report *checker.Report) []Counter
 		report.AddViolation(checker.CheckIncomplete, "%v", err)
 	}
 	v.checking.Wait()
+	for _, feed := range v.feeds {
+		feed.finish(report)
+	}
 	for _, buffer := range v.buffers {
 		reports = append(reports, buffer.report)
 	}
@@ -219,6 +228,11 @@ func (b *historyBuffer) addAccess(access *checker.Access) {
 
 // recordCall records the outcome of the current call of t.
 func (b *historyBuffer) recordCall(t *task, result *wire.Result, err error, now time.Duration) {
+	if err != nil {
+		b.verifier.recordFeedWrites(t, nil, err, now)
+	} else if len(t.feedWrites) > 0 {
+		b.verifier.recordFeedWrites(t, []wire.Result{*result}, nil, now)
+	}
 	isCounterWrite := t.Operation == scenario.Increment || t.Operation == scenario.Take
 	isCounted := isCounterWrite && b.verifier.isExact[t.stream.Dataset.Index]
 	isChecked := t.keyIndex >= 0 || isCounted || t.Operation == scenario.Scan
