@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/budget"
+	"github.com/hollowbrook/hollowbrook/internal/access/resp"
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
@@ -63,7 +64,9 @@ func runPublish(c *connection, arguments [][]byte) {
 		}
 		receiverCount := int64(c.server.broker.countReceivers(channel))
 		publish := wire.Operation{Opcode: wire.OpPublish, Key: channel, Value: arguments[2]}
-		c.scope.queueOperation(&publish, func(o *output, _ *batchOperation) { o.WriteInteger(receiverCount) })
+		c.scope.queueOperation(&publish, newReply(func(output *resp.Writer, _ *batchOperation) {
+			output.WriteInteger(receiverCount)
+		}))
 	}
 }
 

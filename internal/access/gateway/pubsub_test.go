@@ -51,6 +51,11 @@ func TestFeedsAndMessagesWhileRangesMove(t *testing.T) {
 	t.Run("crash", func(t *testing.T) { testMessagesThroughCrash(t, cluster, server.Address()) })
 }
 
+func TestPublishToAnUnreachableClusterFails(t *testing.T) {
+	server, _ := startWithoutCluster(t, Config{Timeout: 30 * time.Millisecond})
+	dial(t, server.Address()).requireReplies("PUBLISH news hello", "-ERR not applied: timed out.*")
+}
+
 // testMessagesThroughCrash kills the first leader of the channel's group while messages are in flight.
 func testMessagesThroughCrash(t *testing.T, cluster *localcluster.Cluster, address string) {
 	const messageCount = 2000
