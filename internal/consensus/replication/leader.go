@@ -60,6 +60,8 @@ type leader struct {
 	// starvationHoldEndTick ends the time after a starved leader in which this one does not hand over for starvation.
 	// The cause may follow the leadership, as a CPU quota does.
 	starvationHoldEndTick int64
+	// queriedStarvedTime is the last starvationMeter.starvedTime after which heartbeats were sent.
+	queriedStarvedTime time.Duration
 	// previousLeaderID is the last replica that has led, or 0.
 	previousLeaderID uint64
 }
@@ -150,9 +152,21 @@ func (l *leader) transferToLessImpaired(impairment Impairment) {
 	}
 }
 
-// handleStarvation does not wait for a tick, which a starved process runs late.
+// handleStarvation does not wait for a tick, which a starved process runs late. An older state of the successor would
+// not show that their common host has stalled, so it asks for a new one first.
 func (l *leader) handleStarvation() {
-	if l.isEstablishedLeader() && l.tickCount >= l.starvationHoldEndTick {
+	meter := l.health.starvation
+	if !l.isEstablishedLeader() || l.tickCount < l.starvationHoldEndTick {
+		return
+	}
+	if l.queriedStarvedTime != meter.starvedTime {
+		l.queriedStarvedTime = meter.starvedTime
+		l.raft.SendHeartbeats()
+	}
+	if meter.deficit < handoverDeficit {
+		return
+	}
+	if successor := l.selectSuccessor(0); successor != nil && successor.state.echoTime >= meter.starvedTime {
 		l.transferToLessImpaired(l.health.getAnnouncedImpairment())
 	}
 }
@@ -185,8 +199,8 @@ func (l *leader) isResponsive(id uint64) bool {
 	return id == l.id
 }
 
-// isHeardRecently decides on heartbeats. Those of a leader that receives nothing would keep its followers from replacing
-// it. Without them they probe it, and a leader that does receive answers, and resumes its heartbeats.
+// isHeardRecently decides on heartbeats. Those of a leader that receives nothing would keep its followers from
+// replacing it. Without them they probe it. A leader that does receive then answers, and resumes its heartbeats.
 func (l *leader) isHeardRecently(id uint64) bool {
 	if peer := l.peers.find(id); peer != nil {
 		maxTickCount := maxUnansweredHeartbeats + int64(peer.roundTrip.average/(timing.RaftTick/2))

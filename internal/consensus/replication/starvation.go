@@ -29,7 +29,7 @@ const (
 // cores is no stall: that load would follow the leadership.
 type starvationMeter struct {
 	*core
-	// handleStarvation runs after each sample from handoverDeficit on.
+	// handleStarvation runs after each sample while isStarved.
 	handleStarvation func()
 
 	// deficit is the stalled time, less runTimeWeight times the running time since.
@@ -37,6 +37,8 @@ type starvationMeter struct {
 	// isStarved is true from starvedDeficit until the deficit is 0.
 	isStarved          bool
 	isSampling, isBusy bool
+	// starvedTime is when isStarved was last set, with the resolution of an echo.
+	starvedTime time.Duration
 	// tickTime and tickFrameCount are of the last tick.
 	tickTime       time.Duration
 	tickFrameCount uint64
@@ -75,6 +77,9 @@ func (m *starvationMeter) recordSample(runTime, stallTime time.Duration) {
 	} else if stallTime >= minStall {
 		m.deficit = min(stallTime, maxStall)
 	}
+	if !m.isStarved {
+		m.starvedTime = m.now().Truncate(time.Millisecond)
+	}
 	m.isStarved = m.deficit >= starvedDeficit || m.isStarved && m.deficit > 0
 	switch {
 	case m.deficit > 0:
@@ -84,7 +89,7 @@ func (m *starvationMeter) recordSample(runTime, stallTime time.Duration) {
 	default:
 		m.isSampling = false
 	}
-	if m.deficit >= handoverDeficit {
+	if m.isStarved {
 		m.handleStarvation()
 	}
 }
