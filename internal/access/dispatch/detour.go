@@ -13,6 +13,8 @@ const (
 	// leaderProbeDelay is how long followers name a silent leader before it is probed itself. By then they have
 	// usually replaced one that has failed.
 	leaderProbeDelay = timing.MinProbeDelay
+	// detourDialInterval is how long a new detour may stay unanswered before another follower is tried.
+	detourDialInterval = 500 * time.Millisecond
 	// directProbeInterval is the time between two probes of the direct path while calls take a detour.
 	directProbeInterval = 500 * time.Millisecond
 )
@@ -60,9 +62,14 @@ func (p *peer) recordHint(address string) {
 	if e.now-g.hint.startTime >= leaderProbeDelay && g.leader != nil {
 		g.leader.sendProbe()
 	}
-	if g.isDetourDue(e.now, address) && g.getPendingCall() != nil {
+	if g.isDetourDue(e.now, address) && g.getPendingCall() != nil && !g.hasRecentDetour(e.now) {
 		p.getDetour(address).sendProbe()
 	}
+}
+
+// hasRecentDetour makes a client try one follower at a time, because the handshakes of many clients delay each other.
+func (g *group) hasRecentDetour(now time.Duration) bool {
+	return slices.ContainsFunc(g.peers, func(p *peer) bool { return p.isDetour() && now-p.dialTime < detourDialInterval })
 }
 
 // getDetour returns the connection through the follower p to the leader at address.

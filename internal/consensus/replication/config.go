@@ -72,6 +72,9 @@ type Config struct {
 	// CountClientFrames returns the number of frames that the process has had from clients, which shows a
 	// leader that is cut off from them. It must not block. The default reports none.
 	CountClientFrames func() uint64
+	// HasManyDetours reports whether this replica forwards for so many clients that a handover is faster than their
+	// handshakes. It may be nil.
+	HasManyDetours func() bool
 	// ApplyExecutor is the serial executor of StateMachine, Observer and all callbacks. The caller
 	// may run its own tasks on it, and closes it after Shutdown.
 	ApplyExecutor platform.Executor

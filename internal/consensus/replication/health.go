@@ -165,5 +165,5 @@ func (h *health) describeSender(f *frame) {
 	f.sender.impairment = h.getAnnouncedImpairment()
 	f.sender.quorumRoundTrip = h.reach.quorumRoundTrip
 	f.sender.hasSlowLinks = h.isLeader() && h.reach.quorumRoundTrip >= slowRoundTrip
-	f.sender.hasClients = h.reach.clientTickCount == cutOffTicks
+	f.sender.hasClients = h.reach.hasClients()
 }

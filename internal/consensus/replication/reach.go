@@ -18,9 +18,10 @@ const (
 	maxRoundTripSample = 6 * slowRoundTrip
 	// roundTripWeight is the inverse of a tick's weight in the moving average.
 	roundTripWeight = 8
-	// A leader is cut off from clients once it has had no frame from one for cutOffTicks, while a follower has
-	// had frames in cutOffTicks more ticks than not. Clients turn to followers only to find the leader.
-	cutOffTicks = 15
+	// A leader is cut off from clients once it has had no frame from one for noClientTicks, while a follower has
+	// had frames in cutOffTicks more ticks than not, or has many detours.
+	noClientTicks = 3
+	cutOffTicks   = 15
 )
 
 // roundTripMeter averages the round trips of the control requests to one peer, with equal weight for each tick.
@@ -129,6 +130,11 @@ func (m *reachMonitor) countClients() {
 	}
 }
 
+// hasClients reports whether clients keep turning to this follower.
+func (m *reachMonitor) hasClients() bool {
+	return m.clientTickCount == cutOffTicks || m.config.HasManyDetours != nil && m.config.HasManyDetours()
+}
+
 func (m *reachMonitor) hasHealthyVoter(condition func(*peer) bool) bool {
 	return slices.ContainsFunc(m.membership.Voters, func(id uint64) bool {
 		return m.peers.isHealthy(id) && condition(m.peers.find(id))
@@ -140,7 +146,7 @@ func (m *reachMonitor) isPoorlyConnected() bool {
 	if !m.isLeader() {
 		return false
 	}
-	hasNoClients := m.tickCount-max(m.lastClientTick, m.leaderChangeTick) > cutOffTicks
+	hasNoClients := m.tickCount-max(m.lastClientTick, m.leaderChangeTick) > noClientTicks
 	isCutOff := hasNoClients && m.hasHealthyVoter(func(voter *peer) bool { return voter.state.hasClients })
 	// If an earlier leader was slow too, the cause is probably a load that follows the leadership, and each
 	// further handover only adds an interruption.

@@ -18,6 +18,9 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/users"
 )
 
+// manyDetoursCount costs a leader on one core some tens of milliseconds of handshakes.
+const manyDetoursCount = 32
+
 // Forwarder is a follower's handler of [transport.KindDetour]. It is safe for concurrent use.
 type Forwarder struct {
 	Network transport.Network
@@ -29,7 +32,11 @@ type Forwarder struct {
 	// leaderConns maps each client's transport.Conn to its connection to the leader.
 	leaderConns sync.Map
 	frameCount  atomic.Uint64
+	openCount   atomic.Int64
 }
+
+// HasManyDetours reports whether at least manyDetoursCount are open. It never blocks.
+func (f *Forwarder) HasManyDetours() bool { return f.openCount.Load() >= manyDetoursCount }
 
 // CountFrames returns the number of frames that clients have sent. It never blocks.
 func (f *Forwarder) CountFrames() uint64 { return f.frameCount.Load() }
@@ -48,12 +55,14 @@ func (f *Forwarder) HandleFrame(client transport.Conn, _ transport.Kind, payload
 	leader := f.Network.Dial(address, responseForwarder{output: f.Output, client: client})
 	leader.Send(transport.KindDelegated, users.EncodeDelegation(client.Peer()))
 	f.leaderConns.Store(client, leader)
+	f.openCount.Add(1)
 	return nil
 }
 
 // HandleClose implements [transport.Handler].
 func (f *Forwarder) HandleClose(client transport.Conn, _ error) {
 	if leader, isOpen := f.leaderConns.LoadAndDelete(client); isOpen {
+		f.openCount.Add(-1)
 		f.Output.Forget(client)
 		leader.(transport.Conn).Close()
 	}

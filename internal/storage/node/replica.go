@@ -87,6 +87,7 @@ func openReplica(n *Node, stored identity.Identity) (*replica, error) {
 		Logger: config.Logger, Limits: config.LogLimits, Holders: n.process.NewHolderStore(),
 		Clock: n.clock, IsDiskImpaired: r.store.IsDiskFull, DelaysDeletes: r.store.DelaysDeletes,
 		IsDiskExhausted: r.store.IsDiskExhausted, CountClientFrames: r.countClientFrames,
+		HasManyDetours:  r.node.detours.forwarder.HasManyDetours,
 		GetStateSize:    func() int64 { return int64(r.store.GetStats().LiveTableBytes) },
 		GetMaxStateSize: r.store.GetMaxStateSize,
 		GetMaxWriteRate: r.store.GetMaxWriteRate,
