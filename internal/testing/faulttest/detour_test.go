@@ -117,3 +117,22 @@ func TestDetourKeepsTheGrantOfItsUser(t *testing.T) {
 	c.changeUser(&pb.UserChange{Action: pb.UserChange_REMOVE, Name: "shop"})
 	user.requireDenied(newIncrement("shop/counter"))
 }
+
+// On real processes, the handshakes of many detours take longer than the handover.
+func TestLeaderThatManyClientsCannotReachHandsOverSoon(t *testing.T) {
+	t.Parallel()
+	measureSeeds(t, "many clients", time.Second, func(t *testing.T, seed uint64) time.Duration {
+		c := startCluster(t, clusterOptions{seed: seed, groupCount: 1})
+		load := c.startOpenLoop(100, 2000)
+		c.runFor(time.Second)
+		leader := c.waitForLeader(sourceGroup)
+		for _, client := range load.clients {
+			c.disconnect([]string{leader.name}, []string{client.name})
+		}
+		startTime := c.world.Now()
+		c.waitUntil("the handover", func() bool { return !leader.server.IsLeader() })
+		handoverDelay := c.world.Now() - startTime
+		require.Zero(t, load.failureCount+load.stop())
+		return handoverDelay
+	})
+}
