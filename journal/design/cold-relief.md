@@ -16,6 +16,9 @@ Measured on a shared machine, from each node's disk reads and CPU time in interv
 
 A warm-up of one second was too short: the backlog had not drained, so fetches spilled to the cold leader and took 100 ms.
 
+The 250 ms first counted from the source's latest cold Release. A drain releases pieces for seconds, so with one follower down, the fetches of half of its pieces waited until
+the last Release: 836 ms for 200 pieces (simulated). They now count from the follower's first export without a result, so its failure costs one delay.
+
 ## Roofline
 
 A replica reads ahead at about 0.7 ms of its core for each MB, and the shared disk gave 1.2 to 1.5 GB/s in all. With six groups the source keeps a sixth, which all

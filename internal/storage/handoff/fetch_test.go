@@ -163,3 +163,23 @@ func TestFetchesOfAColdSpanPassAFailedFollowerAfterOneDelay(t *testing.T) {
 		require.Less(t, elapsed, 40*time.Millisecond)
 	}
 }
+
+// A drain releases its pieces over seconds, and each Release begins a warm-up.
+func TestLaterColdReleasesDoNotWaitForAFailedFollowerAgain(t *testing.T) {
+	const pieceCount, keysPerPiece = 200, 16
+	for _, fail := range []func(*simworld.Process){(*simworld.Process).Pause, (*simworld.Process).Kill} {
+		m := newSlowMove(t, pieceCount*keysPerPiece)
+		m.cutIntoPieces(pieceCount, keysPerPiece)
+		m.source.releaseRecord = make([]byte, 1<<20)
+		m.source.commitDelay = 50 * time.Millisecond
+		for delay := range time.Duration(5000) {
+			m.world.After(delay*time.Millisecond, func() { m.source.counts.DiskReads += 100 })
+		}
+		fail(m.source.processes[2])
+		m.sendDirective()
+		m.world.RunFor(600 * time.Millisecond)
+		_, elapsed := m.fetch(t, formatKey(keysPerPiece-1))
+		require.Less(t, elapsed, 50*time.Millisecond)
+		require.Less(t, m.source.releaseCount, pieceCount)
+	}
+}

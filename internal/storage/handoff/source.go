@@ -55,8 +55,10 @@ type sourceReplica struct {
 	pendingStarts []time.Duration
 	// refusedUntil is set if the replica is down, or has not applied the Release.
 	refusedUntil time.Duration
-	// successTime is that of the last answer without an error.
-	successTime time.Duration
+	// silenceStart begins the current period in which the replica has had exports and has served none.
+	silenceStart time.Duration
+	// hasFailed is set if the last answer was an error.
+	hasFailed bool
 }
 
 func (r *sourceReplica) getLatency(now time.Duration) time.Duration {
@@ -77,11 +79,29 @@ func (r *sourceReplica) recordAnswer(startTime, now time.Duration, err error) {
 	elapsed := now - startTime
 	r.latency = max(elapsed, (r.getLatency(now)+elapsed)/2)
 	r.answerTime = now
+	r.hasFailed = err != nil
 	if err != nil {
 		r.refusedUntil = now + retryDelay
 	} else {
-		r.successTime = now
+		r.silenceStart = now
 	}
+}
+
+// getSilence returns for how long the replica has left its exports pending or has refused them. A refusal counts for
+// warmUpDuration.
+func (r *sourceReplica) getSilence(now time.Duration) time.Duration {
+	isRefusing := r.hasFailed && now < r.answerTime+warmUpDuration
+	if len(r.pendingStarts) == 0 && !isRefusing {
+		return 0
+	}
+	return now - r.silenceStart
+}
+
+func (r *sourceReplica) recordAttempt(now time.Duration) {
+	if r.getSilence(now) == 0 {
+		r.silenceStart = now
+	}
+	r.pendingStarts = append(r.pendingStarts, now)
 }
 
 // connectToSources starts the handshakes with the sources of new handoffs while Prepare commits. A directive
@@ -167,7 +187,7 @@ func (s *source) findPreferredReplica(id keyspace.RouteID) *sourceReplica {
 // isWarmingUp reports whether exports wait for preferred, however slow it is.
 func (s *source) isWarmingUp(now time.Duration, preferred *sourceReplica) bool {
 	isCold := s.coldTime > 0 && now < s.coldTime+warmUpDuration
-	return isCold && preferred != nil && now < max(s.coldTime, preferred.successTime)+maxColdSilence
+	return isCold && preferred != nil && preferred.getSilence(now) < maxColdSilence
 }
 
 // selectReplica returns the replica with the lowest weighted delay that is not in excluded, or nil.
@@ -229,7 +249,7 @@ func (c *exportCall) startAttempt(excluded []*sourceReplica) bool {
 	}
 	c.pending = append(c.pending, replica)
 	c.attemptCount++
-	replica.pendingStarts = append(replica.pendingStarts, startTime)
+	replica.recordAttempt(startTime)
 	attemptCount := c.attemptCount
 	hedgeTimer := service.executor.After(minHedgeDelay, func() { c.hedge(startTime, attemptCount) })
 	handleAnswer := func(command *pb.ImportCommand, err error) {
