@@ -9,6 +9,10 @@ A target has one chunk in flight beyond the old pace, or two without clients. Af
 below 80% of its capacity. That time runs from the request to the commit, so it includes the waits at the source and in the log that clients have too. Chunks still halve once
 they take 10 ms longer than the fastest. For a second after shedding or an operation on a relief's span, only the old pace applies, so a sale's relief is as before.
 
+The old pace also applies while the disk has under 512 MiB beyond the reserves and the remaining imports. Without that rule, 63 MiB reached a disk of 156 MiB within one
+checkpoint, whose tables needed their space beside the log and the reserve for them, and 53 of the target's writes failed as `disk_full` (measured, one run).
+Offering a third of a small disk instead of half would refuse moves that fit.
+
 Not built: a bound on bytes from the CPU cost of an import, which sees neither the disk nor the source.
 
 ## Measured

@@ -15,6 +15,8 @@ const (
 	// A target offers half of its writable disk space, or all but maxImportSlack. The rest is for the log of the
 	// imports and for its own writes.
 	maxImportSlack = 1 << 30
+	// minSpareDiskBytes is what a checkpoint of a sweep beyond minPace may need until the log of its chunks is truncated.
+	minSpareDiskBytes = maxImportSlack / 2
 	// minOfferedBytes exceeds the estimate of an empty span, which may move to any disk.
 	minOfferedBytes = 1 << 20
 	// A source estimates no span while the offer is negligibleRatio times all of its data.
@@ -28,6 +30,11 @@ const (
 // GetIncomingBytes returns the estimated size of what this leader's acquired spans have yet to import. The group
 // must keep that much disk space from its clients' writes.
 func (s *Service) GetIncomingBytes() int64 { return s.incomingBytes.Load() }
+
+// hasSpareDiskSpace reports whether sweeps may exceed minPace without making the group refuse its clients' writes.
+func (s *Service) hasSpareDiskSpace() bool {
+	return s.config.Replica.GetWritableBytes() >= s.GetIncomingBytes()+minSpareDiskBytes
+}
 
 // countIncomingBytes sums the remaining imports, in total and for each source.
 func (s *Service) countIncomingBytes() {

@@ -204,3 +204,14 @@ func TestNewLeaderCountsAPieceThatWasReleasedDuringItsImport(t *testing.T) {
 		require.Len(t, third.parts, 512)
 	}
 }
+
+// A checkpoint of a fast import needs the space for its tables beside the log and the reserve for them.
+func TestSweepOnASmallDiskKeepsToTheMinimumPace(t *testing.T) {
+	const keyCount = 2048 // 32 MiB.
+	m := newMove(t, 1, keyCount)
+	m.target.diskBytes = 80 << 20
+	m.sendDirective()
+	m.waitForSourceReport(t, pb.HandoffReport_DELETED)
+	require.Len(t, m.target.parts, keyCount)
+	require.InDelta(t, 16, m.world.Now().Seconds(), 1)
+}

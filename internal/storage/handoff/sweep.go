@@ -60,7 +60,7 @@ func (t *transfer) startSweep(source *source) {
 		chunk.interval.Start = chunk.part.key
 	}
 	pace := &t.service.pace
-	chunk.isSpare = pace.hasSpareCapacity(now)
+	chunk.isSpare = pace.hasSpareCapacity(now) && t.service.hasSpareDiskSpace()
 	chunk.size = t.selectChunkSize(chunk)
 	chunk.isPaced = chunk.size == minChunkBytes && now >= pace.nextChunkTime
 	if chunk.size == 0 {
