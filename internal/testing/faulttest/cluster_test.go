@@ -65,6 +65,8 @@ type cluster struct {
 	// keys holds every key that a client has named, with the last revision that one has seen.
 	keys map[string]uint64
 	logs countingHandler
+	// importFaultCount is the random faults that have begun while a replica was importing.
+	importFaultCount int
 }
 
 func newRandom(seed uint64) *rand.Rand { return rand.New(rand.NewPCG(seed, 1)) }

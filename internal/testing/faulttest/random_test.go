@@ -96,6 +96,9 @@ func (c *cluster) injectRandomFaults(random *rand.Rand, available map[string]fau
 		name := drawElement(c, names)
 		m := injector.drawMachine()
 		c.trace("fault %q on %s", name, m.name)
+		if len(c.listImportingSpans()) > 0 {
+			c.importFaultCount++
+		}
 		available[name](injector, m)
 		c.runFor(c.drawDuration(drawElement(c, []time.Duration{20 * time.Millisecond, 200 * time.Millisecond, time.Second})))
 		if c.random.IntN(3) > 0 {
@@ -113,6 +116,7 @@ func (c *cluster) countEvents() map[string]int {
 	counts := map[string]int{}
 	counts["finished handoffs"] += c.observer.countHandoffs(pb.HandoffReport_DELETED)
 	counts["cancelled handoffs"] += c.observer.countHandoffs(pb.HandoffReport_CANCELLED)
+	counts["faults during an import"] += c.importFaultCount
 	counts["snapshots"] += c.logs.getCount("installed a snapshot")
 	counts["handoffs back to an earlier owner"] += 0
 	for _, record := range c.observer.handoffs {

@@ -125,8 +125,8 @@ func (c *cluster) startCutsOfImportingSpans() (stop func()) {
 		if isStopped {
 			return
 		}
-		if span, found := c.findImportingSpan(); found && !c.stallsTarget() {
-			c.requestCutInside(span)
+		if spans := c.listImportingSpans(); len(spans) > 0 && !c.stallsTarget() {
+			c.requestCutInside(drawElement(c, spans))
 		}
 		c.setSweepsStalled(c.random.IntN(3) > 0 && !c.stallsTarget())
 		c.world.After(c.drawDuration(300*time.Millisecond), cutNext)
@@ -138,9 +138,8 @@ func (c *cluster) startCutsOfImportingSpans() (stop func()) {
 	}
 }
 
-// findImportingSpan returns a random span that some replica imports.
-func (c *cluster) findImportingSpan() (span keyspace.Span, found bool) {
-	var spans []keyspace.Span
+// listImportingSpans returns the spans that some replica imports.
+func (c *cluster) listImportingSpans() (spans []keyspace.Span) {
 	for _, m := range c.machines {
 		if state := m.getOwnership(); state != nil {
 			for _, spanState := range state.SpanStates() {
@@ -150,10 +149,7 @@ func (c *cluster) findImportingSpan() (span keyspace.Span, found bool) {
 			}
 		}
 	}
-	if len(spans) == 0 {
-		return span, false
-	}
-	return drawElement(c, spans), true
+	return spans
 }
 
 // requestCutInside cuts span shortly after its start, and gives the larger part to a random group.
