@@ -182,6 +182,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 
 ## bugs/feeds
 
+- [events-give-way-too-late](bugs/feeds/events-give-way-too-late.md): A low disk refused writes while it held old events
 - [future-cursor-stops-gateway](bugs/feeds/future-cursor-stops-gateway.md): A cursor from the future stopped a gateway
 - [late-finish-becomes-delete](bugs/feeds/late-finish-becomes-delete.md): A late finish turned a put into a delete
 - [publish-acknowledges-failures](bugs/feeds/publish-acknowledges-failures.md): `PUBLISH` acknowledged messages that had failed

@@ -35,6 +35,8 @@ type chunkSource struct{ *Store }
 
 func (s chunkSource) GetUnfrozenBytes() int { return s.feeds.GetUnfrozenBytes() }
 
+func (s chunkSource) GetStoredBytes() int64 { return s.feeds.GetDiskBytes() }
+
 func (s chunkSource) MarkWritten() { s.feeds.MarkWritten() }
 
 func (s chunkSource) Freeze(excessBytes int64) (changes engine.BlobChanges) {

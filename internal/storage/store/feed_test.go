@@ -311,6 +311,26 @@ func (d *smallDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	return vfs.DiskUsage{TotalBytes: d.totalBytes, AvailBytes: d.totalBytes - min(d.getUsedBytes(), d.totalBytes)}, nil
 }
 
+// Only a checkpoint deletes events, and refused writes would not cause one.
+func TestEventsGiveWayToAnotherUserOfTheDisk(t *testing.T) {
+	disk := &smallDisk{totalBytes: 160 << 20, getUsedBytes: func() uint64 { return 0 }}
+	r := newTestReplica(t, 1, func(config *Config) {
+		disk.FS = config.FS
+		config.FS = disk
+	})
+	start := r.startFeed(time.Hour)
+	for range 500 {
+		r.write(newPut("k", strings.Repeat("v", 100<<10)))
+		r.runBackground()
+	}
+	r.writeCheckpoint()
+	r.write(newPut("j", "outside"))
+	disk.getUsedBytes = func() uint64 { return 105<<20 + r.GetStats().DiskBytes }
+	r.world.RunFor(5 * time.Second)
+	require.False(t, r.IsDiskFull())
+	require.True(t, r.readChanges(start).isExpired)
+}
+
 func TestEventsGiveWayBeforeTheDiskRefusesWrites(t *testing.T) {
 	disk := &smallDisk{totalBytes: 160 << 20, getUsedBytes: func() uint64 { return 0 }}
 	r := newTestReplica(t, 1, func(config *Config) {

@@ -21,6 +21,8 @@ type BlobChanges struct {
 type BlobSource interface {
 	// GetUnfrozenBytes returns the size of the blobs since the last Freeze. It counts as a part of the active layer.
 	GetUnfrozenBytes() int
+	// GetStoredBytes returns the size of the blobs that Freeze can delete.
+	GetStoredBytes() int64
 	// Freeze precedes [Owner.EncodeMetadata]. It should delete excessBytes of old blobs, or else all.
 	Freeze(excessBytes int64) BlobChanges
 	// MarkWritten reports that the result of the last Freeze is durable, and visible to [Engine.VisitBlobs].
@@ -37,11 +39,30 @@ func (e *Engine) getUnfrozenBlobBytes() int {
 	return e.config.Blobs.GetUnfrozenBytes()
 }
 
-// freezeBlobs makes blobs give way while the space for writes is below the base reserve, so before any is refused.
+// getExcessBlobBytes returns by how much the space for writes is below the base reserve. Blobs give way from there on,
+// so before any write is refused.
+func (e *Engine) getExcessBlobBytes() int64 {
+	return 2*e.diskSpace.Load().deleteReserve - e.writableBytes.Load()
+}
+
+// freezeBlobs also makes room for the writes until the next checkpoint has ended, if those are like the ones of c.
 func (e *Engine) freezeBlobs(c *checkpoint) {
 	if e.config.Blobs != nil {
 		c.blobBytes = e.config.Blobs.GetUnfrozenBytes()
-		c.blobs = e.config.Blobs.Freeze(max(2*e.diskSpace.Load().deleteReserve-e.writableBytes.Load(), 0))
+		c.blobs = e.config.Blobs.Freeze(max(e.getExcessBlobBytes()+2*int64(c.blobBytes), 0))
+	}
+}
+
+// deleteExcessBlobs starts a checkpoint if the disk needs the space of blobs, and they are enough to be worth one.
+func (e *Engine) deleteExcessBlobs() {
+	if e.config.Blobs == nil || e.getExcessBlobBytes() <= 0 {
+		return
+	}
+	e.mutex.RLock()
+	storedBytes := e.config.Blobs.GetStoredBytes()
+	e.mutex.RUnlock()
+	if storedBytes > e.diskSpace.Load().deleteReserve/2 {
+		e.RequestCheckpoint()
 	}
 }
 

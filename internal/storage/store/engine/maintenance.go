@@ -22,6 +22,7 @@ func (e *Engine) startMaintenance() {
 	platform.Repeat(e.background, maintenanceInterval, func() {
 		e.startDueCheckpoint()
 		e.checkDiskSpace()
+		e.deleteExcessBlobs()
 		e.pins.expire()
 		e.maintainTables()
 		if e.compactor.scanWaste.hasNewKeys.Load() || e.compactor.needsNewPlan() {
