@@ -103,9 +103,9 @@ func (l *leader) handleNewLeader() {
 }
 
 func (l *leader) recordPredecessor() {
-	wasStarved := l.previousLeaderID == l.id && l.health.starvation.isStarved
+	wasStarved := l.previousLeaderID == l.id && l.tickCount < l.health.starvation.memoryEndTick
 	if previous := l.peers.find(l.previousLeaderID); previous != nil {
-		wasStarved = previous.state.impairment == ImpairmentNetwork
+		wasStarved = l.tickCount < previous.starvationMemoryEndTick
 	}
 	if wasStarved && l.previousLeaderID != l.raft.LeaderID {
 		l.starvationHoldEndTick = l.tickCount + minAvoidanceTicks

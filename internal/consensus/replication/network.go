@@ -183,6 +183,9 @@ func (n *network) recordFrame(conn transport.Conn, peer *peer, f *frame) {
 		if isOvertaken {
 			peer.state.impairment = max(impairment, f.sender.impairment)
 		}
+		if f.sender.impairment == ImpairmentNetwork {
+			peer.starvationMemoryEndTick = n.tickCount + starvationMemoryTicks
+		}
 		peer.wallOffset = time.Duration(f.sender.wallTime)*time.Millisecond - n.now()
 	}
 	// Only these responses are sent in the task that handles their request.

@@ -41,6 +41,8 @@ type peer struct {
 	links         [laneCount]link
 	hasContact    bool
 	lastHeardTick int64
+	// starvationMemoryEndTick follows the last frame that announced ImpairmentNetwork by starvationMemoryTicks.
+	starvationMemoryEndTick int64
 	// hasDisconnected is true if the peer has closed an answered control connection, and answered none since.
 	// isRefusing is true if a dial has been refused since the last frame.
 	hasDisconnected, isRefusing bool

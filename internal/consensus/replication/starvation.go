@@ -22,6 +22,8 @@ const (
 	starvedDeficit  = 60 * time.Millisecond
 	handoverDeficit = 160 * time.Millisecond
 	maxDeficit      = time.Second
+	// A leader counts as starved for starvationMemoryTicks longer, because its deficit may end during its handover.
+	starvationMemoryTicks = 10
 )
 
 // starvationMeter measures the time in which the process is kept from running, as by a CPU quota or a busy host. Round
@@ -38,7 +40,8 @@ type starvationMeter struct {
 	isStarved          bool
 	isSampling, isBusy bool
 	// starvedTime is when isStarved was last set, with the resolution of an echo.
-	starvedTime time.Duration
+	starvedTime   time.Duration
+	memoryEndTick int64
 	// tickTime and tickFrameCount are of the last tick.
 	tickTime       time.Duration
 	tickFrameCount uint64
@@ -90,6 +93,7 @@ func (m *starvationMeter) recordSample(runTime, stallTime time.Duration) {
 		m.isSampling = false
 	}
 	if m.isStarved {
+		m.memoryEndTick = m.tickCount + starvationMemoryTicks
 		m.handleStarvation()
 	}
 }
