@@ -49,6 +49,25 @@ The longest request, over ten seeds (simulated; `HOLLOWBROOK_FULL_TESTS=1 go tes
 
 On the hot path, each frame of responses costs a client two stores and an atomic load, and each frame costs a process one atomic load for the faults of scenarios.
 
+## On real processes
+
+All figures are measured with `benchmarks/silent/run.py`. No quiet machine was available: the one for the first table waited for its host's cores for about half as long as it ran.
+
+| Case, at commit "Try one detour at a time" with a handover after three ticks | Trials | Worst gap, ms | Most failures |
+| --- | --- | --- | --- |
+| `cut-clients`, `cut-replies`, `cut-inbound` at 400,000/s | 12; 9; 9 | 925; 1,075; 409 | 977,716; 1,316,704; 1,299,312 |
+| `cut-gateway` at 40,000/s | 6 | 499 | 28,224, in one trial |
+| `delay-60` at 80,000/s | 9 | 193 | 0 |
+| `sale`, without any fault, at 1,200,000/s | 6 | 497 | 1,885,917 |
+| `sale-cut-catalog`, `sale-cut-targets`, split within 78 ms | 3; 3 | 253 | 1,509,959; 1,473,648 |
+
+Some trials failed more operations than followed the fault, so that host could not carry these rates at all. The [manual](../../docs/reference/performance.md#silent-faults) has lower rates.
+
+**A thousand direct clients** make 2,000 handshakes to probe, and made 4,000 more for their detours, on nodes of one core. 51,000 to 57,000 operations failed.
+A client now tries one follower at a time, and a follower with 32 detours makes a leader without clients hand over: 1,700 to 19,500 fail.
+A handover after three ticks for any client was a wrong guess: one client's delayed frame then moved the leadership (`TestLocksOfASlowAttemptEndAfterACrash`).
+Not built: detours on the probes' connections, with one connection to the leader for all. That would remove the handshakes.
+
 ## Faults in scenarios
 
 Proxies between all processes would add a hop to every run, and need a second address for each node. Traffic control needs root. So the target of a fault holds or delays

@@ -106,3 +106,23 @@ Not built: a shorter minimum timeout, which would gain 10 to 20 ms and turn more
 **Tried and removed:** probes every 3 ms from a client with a full batch in flight. The figures above include them. They saved at most 7 ms, and congested a link that was short of packets
 (`TestLingerKeepsFramesBelowThePacketLimit`). Probes now also follow the group's latency. That test passed 6 of 10 seeds even without any probe, because a gateway with more frames
 in flight than recorded send times measured no round trip, and so ended its linger. It now takes a lower bound, and 16 of 16 pass. A faster growth of the linger was a wrong guess (7 of 10).
+
+## Review
+
+**The noise tests passed only on their ten seeds** (simulated). Over 60, a host that stalls as a whole caused handovers in 16. After two stalls within one tick,
+the leader had its deficit before it had heard of its followers'. It now sends heartbeats when it becomes starved, and needs its successor's answer: 3 of 60.
+Processes that stall independently had four elections in 3 of 60, because a deficit that ended during the handover set no hold. Starvation is now remembered for a second: at most three.
+
+**From the election to the first results** (measured on a busy machine, by a log of each batch). A client finds the leader after 10 to 25 ms.
+Four clients then sent their whole backlogs, 64,000 puts or 10 MB, to a leader that admits 4,000. Its one core read and shed frames for 50 to 75 ms, so its first entries took up to 45 ms,
+which lowered its limit. A client now begins with 1,024 calls, or twice its usual number, and doubles that each round trip.
+
+| `isolate-target`; the last two rows alternate, in 8 trials each at 300,000/s | Before | After |
+| --- | --- | --- |
+| Refusals in the first 100 ms or so, also for `pause-source`, at 400,000/s | 59,000 to 88,000 | 4,000 to 16,000 |
+| Gap, median and worst, ms | 280; 371 | 207; 424 |
+| Trials with failures | 0 | 1, with 124,011 |
+
+So the slow start shortens the usual gap, but **is not shown to prevent failures**. At 400,000/s a group is at 81% of its capacity, and an importing target served
+250,000 to 800,000/s. The traces show two more causes, neither of them fixed: a client halves its limit at each retry delay of a stalled leader, down to 73 calls,
+and the generator itself was late by up to 500 ms. A sale of 1,200,000/s on three groups fails operations [without a fault](detours.md#on-real-processes) too.
