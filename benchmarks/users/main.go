@@ -35,6 +35,7 @@ var (
 	parentDirectory = flag.String("dir", os.TempDir(), "parent of the data directory")
 	pathNames       = flag.String("paths", "direct,relay,redis", "the flooder's paths")
 	flooderRate     = flag.Int("rate", 20_000, "the flooder's rate")
+	flooderCPUs     = flag.String("flooder-cpus", "", "run the flooder on these other CPUs, as in 9-11; needs taskset")
 	isUnlimited     = flag.Bool("unlimited", false, "send the same load without a limit, for comparison")
 	checkoutRate    = flag.Int("checkout-rate", 5000, "the load whose latency is measured")
 	roundCount      = flag.Int("rounds", 3, "alternations for each path")
@@ -136,8 +137,14 @@ func (b *benchmark) comparePath(ctx context.Context, path string) error {
 
 // measureLatency returns the p99 of checkout, and the rate of the flooder's successes.
 func (b *benchmark) measureLatency(ctx context.Context, path string, rate int) (time.Duration, float64, error) {
-	flooder := exec.CommandContext(ctx, os.Args[0], "-flood", b.cluster.Directory(), "-paths", path,
-		"-rate", strconv.Itoa(rate), "-duration", duration.String())
+	arguments := []string{
+		os.Args[0], "-flood", b.cluster.Directory(), "-paths", path, "-rate", strconv.Itoa(rate),
+		"-duration", duration.String(),
+	}
+	if *flooderCPUs != "" {
+		arguments = append([]string{"taskset", "--cpu-list", *flooderCPUs}, arguments...)
+	}
+	flooder := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
 	var output strings.Builder
 	flooder.Stdout = &output
 	flooder.Stderr = os.Stderr

@@ -193,7 +193,7 @@ func (c *scope) replyDenial(name, message string) {
 func (c *connection) setLogin(login *users.Login) {
 	if c.role != 0 {
 		c.pipeline.finishBatches() // The earlier commands run with the earlier grant.
-		if login == nil || !login.Grant.Equal(&c.login.Grant) {
+		if login == nil || !login.Equal(&c.login.Grant) {
 			c.subscriber.endSubscriptions()
 		}
 	}

@@ -204,7 +204,8 @@ func (c *connection) forwardRequest(request *wire.Request) (isAccepted bool, err
 	if c.unansweredCount.Load() <= 0 && len(request.Operations) < targetFrameSize {
 		level = budget.Essential
 	}
-	if s.isDraining.Load() || c.login.Confirm() != nil || !s.config.Budget.HasCapacity(len(request.Operations), level) {
+	isConfirmed := c.login.Confirm() == nil
+	if s.isDraining.Load() || !isConfirmed || !s.config.Budget.HasCapacity(len(request.Operations), level) {
 		return false, nil
 	}
 	operationCount, err := c.caller.Forward(request, c.login)
