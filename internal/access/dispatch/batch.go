@@ -30,32 +30,17 @@ type forwardedBatch struct {
 type forwardedOperation struct {
 	sequence uint64
 	// end is the offset in forwardedBatch.encoded after the operation.
-	end     int32
-	refusal refusal
-}
-
-// refusal says why a forwarded operation does not run, or is 0.
-type refusal uint8
-
-const (
-	refusedByGrant refusal = iota + 1
-	refusedByRate
-)
-
-func findRefusal(login *users.Login, operation *wire.Operation, now time.Duration) refusal {
-	switch {
-	case !login.Authorize(operation):
-		return refusedByGrant
-	case !login.Admit(operation, now):
-		return refusedByRate
-	}
-	return 0
+	end      int32
+	isDenied bool
 }
 
 var batchPool = sync.Pool{New: func() any { return &forwardedBatch{} }}
 
-// takeOperations copies the first operations of encoded into b, which has none, and returns the others.
-func (b *forwardedBatch) takeOperations(encoded []byte, login *users.Login) (rest []byte, err error) {
+// takeOperations copies the first operations of encoded into b, which has none, and returns the others. It passes
+// those beyond the rate of login to throttle instead.
+func (b *forwardedBatch) takeOperations(
+	encoded []byte, login *users.Login, throttle func(sequence uint64),
+) (rest []byte, err error) {
 	var operation wire.Operation
 	end := 0
 	for end < len(encoded) && len(b.operations) < minTurnWork {
@@ -66,10 +51,15 @@ func (b *forwardedBatch) takeOperations(encoded []byte, login *users.Login) (res
 		if operation.Flags&wire.FlagChained != 0 {
 			return nil, fmt.Errorf("%w: forwarded operation %d is chained", wire.ErrInvalidOperation, operation.Sequence)
 		}
-		if end > 0 && end+size > maxBatchSize {
+		if len(b.operations) > 0 && len(b.encoded)+size > maxBatchSize {
 			break
 		}
-		refused := findRefusal(login, &operation, b.submitTime)
+		isDenied := !login.Authorize(&operation)
+		if !isDenied && !login.Admit(&operation, b.submitTime) {
+			throttle(operation.Sequence)
+			end += size
+			continue
+		}
 		if !login.CanWrite() && operation.NeedsReadRoleMark() {
 			operation.MarkReadRole()
 			b.encoded = operation.Append(b.encoded)
@@ -78,7 +68,7 @@ func (b *forwardedBatch) takeOperations(encoded []byte, login *users.Login) (res
 		}
 		end += size
 		b.operations = append(b.operations, forwardedOperation{
-			sequence: operation.Sequence, end: int32(len(b.encoded)), refusal: refused,
+			sequence: operation.Sequence, end: int32(len(b.encoded)), isDenied: isDenied,
 		})
 	}
 	return encoded[end:], nil
@@ -118,7 +108,7 @@ func (f *callFactory) appendCalls(calls []*call, submitted submission) []*call {
 		c.submitTime = b.submitTime
 		c.deadline = b.deadline
 		c.sequence = operation.sequence
-		c.refusal = operation.refusal
+		c.isDenied = operation.isDenied
 		c.isSampled = f.isSampling && f.selector.SelectNext()
 		if isLarge {
 			c.encoded = b.encoded

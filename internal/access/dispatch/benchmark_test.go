@@ -176,7 +176,7 @@ func BenchmarkForward(b *testing.B) {
 			operation.Key[len("user/00")] -= byte(random.IntN(2))
 			request.Operations = operation.Append(request.Operations)
 		}
-		if _, err := callers[requestCount%clientCount].Forward(&request, getLogin(true)); err != nil {
+		if _, err := callers[requestCount%clientCount].Forward(&request, getLogin(true), nil); err != nil {
 			b.Fatal(err)
 		}
 		executor.runTasks()

@@ -58,8 +58,8 @@ type callState struct {
 	wasSent bool
 	// isCounted is set once a group has counted the call as offered load.
 	isCounted bool
-	// refusal is set on a forwarded operation that its client may not run.
-	refusal refusal
+	// isDenied is set on a forwarded operation that its client's grant does not permit.
+	isDenied bool
 	// omitsStamp is set on a forwarded call whose client does not carry stamps. The group must be able to tell.
 	omitsStamp bool
 	// isSampled is set if the stages of the call are recorded.

@@ -149,12 +149,15 @@ func validateChain(operations []wire.Operation) (payloadSize int, err error) {
 
 // Forward copies and queues the operations of a client's request. They reach their groups with the
 // request's session and watermark and their own sequences, so the client may send them again anywhere.
-// Those that login does not permit fail with ErrPermissionDenied or ErrRateExceeded. An operation must have
-// wire.FlagCounted if an earlier attempt may have applied.
+// Those that login does not permit fail with ErrPermissionDenied. An operation must have wire.FlagCounted if an earlier
+// attempt may have applied. One beyond the user's rate is not queued: Forward passes it to throttle, which may be nil
+// if login has no user. So it takes no time of the engine, which other users share.
 //
-// The receiver gets one outcome for each operation, unless Forward returns an error. That error matches
-// ErrOverloaded or ErrClosed if the request was refused before it was decoded. Otherwise it is malformed.
-func (c *Caller) Forward(request *wire.Request, login *users.Login) (operationCount int, err error) {
+// The receiver gets one outcome for each queued operation, unless Forward returns an error. That error matches
+// ErrOverloaded or ErrClosed if the request was refused as a whole. Otherwise it is malformed.
+func (c *Caller) Forward(
+	request *wire.Request, login *users.Login, throttle func(sequence uint64),
+) (operationCount int, err error) {
 	box := &c.engine.inbox
 	now := c.engine.platform.Monotonic()
 	deadline := now + request.Timeout
@@ -181,9 +184,13 @@ func (c *Caller) Forward(request *wire.Request, login *users.Login) (operationCo
 		batch.omitsStamp = request.Stamp == 0
 		batch.submitTime = now
 		batch.deadline = deadline
-		rest, err = batch.takeOperations(rest, login)
+		rest, err = batch.takeOperations(rest, login, throttle)
 		if err != nil {
 			return 0, err
+		}
+		if len(batch.operations) == 0 {
+			batchPool.Put(batch)
+			continue
 		}
 		operationCount += len(batch.operations)
 		submissions = append(submissions, submission{batch: batch, load: batch.getLoad()})

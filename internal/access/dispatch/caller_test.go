@@ -43,7 +43,7 @@ func newIncrementRequest(sessionRandom uint64, keys ...string) *wire.Request {
 
 func (c *testClient) forwardRequest(request *wire.Request, canWrite bool) *recordingReceiver {
 	receiver := &recordingReceiver{}
-	_, err := c.NewCaller(receiver).Forward(request, getLogin(canWrite))
+	_, err := c.NewCaller(receiver).Forward(request, getLogin(canWrite), nil)
 	require.NoError(c.cluster.t, err)
 	return receiver
 }
@@ -107,7 +107,7 @@ func FuzzForwardAnswersEachOperationOrRefusesAll(f *testing.F) {
 		request := newIncrementRequest(1)
 		receiver := &recordingReceiver{}
 		request.Operations = operations
-		operationCount, _ := cluster.newClient(0).NewCaller(receiver).Forward(request, getLogin(true))
+		operationCount, _ := cluster.newClient(0).NewCaller(receiver).Forward(request, getLogin(true), nil)
 		cluster.world.RunFor(2 * time.Second)
 		require.Len(t, receiver.outcomes, operationCount)
 	})

@@ -26,11 +26,8 @@ func (e *Engine) admitCall(c *call) {
 	}
 	e.trackCall(c)
 	switch {
-	case c.refusal == refusedByGrant:
+	case c.isDenied:
 		e.failCall(c, errOutsideGrant)
-		return
-	case c.refusal == refusedByRate:
-		e.failCall(c, ErrRateExceeded)
 		return
 	case c.deadline <= e.now:
 		e.failCall(c, ErrTimeout)

@@ -411,7 +411,7 @@ func (c *Client) sendDirectly(pending *call, now time.Duration) (isTaken bool) {
 		_, err := c.caller.Forward(&wire.Request{
 			Session: pending.session.id, Watermark: pending.session.first.sequence,
 			Timeout: pending.deadline - now, Operations: operation.Append(nil), Stamp: wire.MinStamp,
-		}, users.GetRoleLogin(transport.RoleWrite))
+		}, users.GetRoleLogin(transport.RoleWrite), nil)
 		pending.isWaiting = err != nil
 		return err == nil
 	}

@@ -28,6 +28,8 @@ const (
 	connectionBytes = 16 << 10
 )
 
+var rateExceededDetail = newFailureNotice(0, &dispatch.Error{Cause: dispatch.ErrRateExceeded}).detail
+
 // Backend is an engine and the executor that it runs on.
 type Backend struct {
 	Engine   *dispatch.Engine
@@ -171,6 +173,9 @@ func (s *Server) HandleFrame(conn transport.Conn, _ transport.Kind, frame []byte
 	c := s.getConnection(conn)
 	isPing := len(frame) == 0
 	var refusals []byte
+	throttle := func(sequence uint64) {
+		refusals = notice{kind: noticeNotApplied, number: sequence, detail: rateExceededDetail}.appendTo(refusals)
+	}
 	for len(frame) > 0 {
 		var request wire.Request
 		size, err := request.Decode(frame)
@@ -178,7 +183,8 @@ func (s *Server) HandleFrame(conn transport.Conn, _ transport.Kind, frame []byte
 			return err
 		}
 		frame = frame[size:]
-		isAccepted, err := c.forwardRequest(&request)
+		previousSize := len(refusals)
+		isAccepted, err := c.forwardRequest(&request, throttle)
 		if err != nil {
 			return err
 		}
@@ -188,7 +194,11 @@ func (s *Server) HandleFrame(conn transport.Conn, _ transport.Kind, frame []byte
 				return err
 			}
 			s.refusalCount.Add(1)
-			refusals = notice{kind: noticeRefusal, number: first.Sequence}.appendTo(refusals)
+			refusals = notice{kind: noticeRefusal, number: first.Sequence}.appendTo(refusals[:previousSize])
+		}
+		if len(refusals) >= targetFrameSize {
+			c.sendNotices(refusals)
+			refusals = refusals[:0]
 		}
 	}
 	if isPing || len(refusals) > 0 {
@@ -197,7 +207,7 @@ func (s *Server) HandleFrame(conn transport.Conn, _ transport.Kind, frame []byte
 	return nil
 }
 
-func (c *connection) forwardRequest(request *wire.Request) (isAccepted bool, err error) {
+func (c *connection) forwardRequest(request *wire.Request, throttle func(uint64)) (isAccepted bool, err error) {
 	s := c.server
 	// A client that has nothing in progress is served while others exhaust the budget.
 	level := budget.Large
@@ -208,7 +218,7 @@ func (c *connection) forwardRequest(request *wire.Request) (isAccepted bool, err
 	if s.isDraining.Load() || !isConfirmed || !s.config.Budget.HasCapacity(len(request.Operations), level) {
 		return false, nil
 	}
-	operationCount, err := c.caller.Forward(request, c.login)
+	operationCount, err := c.caller.Forward(request, c.login, throttle)
 	if errors.Is(err, dispatch.ErrOverloaded) || errors.Is(err, dispatch.ErrClosed) {
 		return false, nil
 	}
