@@ -477,6 +477,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [outdated-replica-ends-watch](bugs/security/outdated-replica-ends-watch.md): One replica with outdated users ended a permitted watch
 - [read-role-exhausts-sessions](bugs/security/read-role-exhausts-sessions.md): The read role could displace the sessions of writers
 - [read-role-locks-delay-writes](bugs/security/read-role-locks-delay-writes.md): Bug: read-role-locks-delay-writes
+- [read-role-mark-overfills-batch](bugs/security/read-role-mark-overfills-batch.md): A reader's relayed calls could each get their whole batch
 - [read-role-pauses-writes](bugs/security/read-role-pauses-writes.md): The read role could pause a group's writes for a fifth of the time
 - [read-role-reports-false-load](bugs/security/read-role-reports-false-load.md): The read role could report any load
 - [reader-finish-discards-intent](bugs/security/reader-finish-discards-intent.md): Bug: reader-finish-discards-intent

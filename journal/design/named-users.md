@@ -77,8 +77,23 @@ loads shared 10 and then 12 cores of a busy machine, and no sync reached a disk.
 | | 2 | 5.0 (4.4 to 7.1) | 5.6 (3.5 to 7.1) | +12% |
 
 The flooder was served within 4% of its rate, no route changed, and the counters' sum was right. The ranges are wider than the changes, but all six rise, so the aim is probably missed.
-The run does not separate the gateway's cost from that of the flooder's own process, and no profile was taken. The relay is the first suspect: a refused operation is copied and passes an engine
-before it fails. Refusing whole requests before they are decoded would avoid that.
+That run does not separate the servers' cost from that of the flooder's own process, which triples on the paths of the Go client.
+
+A later run gave the flooder 3 other cores with `-flooder-cpus`, and the rest 9. It used `-duration 3s`, on a machine with a load average above 100, so the figures are noisy.
+
+| Path of the excess | Alternations | p99 at the rate, ms | At ten times the rate, ms | Change |
+| --- | --- | --- | --- | --- |
+| Direct | 5 | 8.9 | 10.2 | +15% |
+| Redis | 5 | 8.8 | 11.0 | +26% |
+| Relay, refused in the engine | 5, and 5 | 7.1, and 8.4 | 19.4, and 18.6 | +175%, and +120% |
+| The same, with a burst of 4 ms | 3 | 6.9 | 9.4 | +36%, but the flooder got two thirds of its rate |
+| **Relay, refused while it is decoded** | 4, and 7 | 7.1, and 6.9 | 7.6, and 8.9 | +7%, and +29% |
+
+In a profile of the gateway, half of the time was the engine's, and over a third of that was failing the refused operations. Other users wait for that engine. The connection's own
+goroutine now answers them with a constant notice. Refusing whole requests would be cheaper still, but would delay the cleanups and commits among them, and so hold locks.
+
+The rest of the rise is not total processor time: on every path the gateway and the replicas together used less at ten times the rate, by 13 to 64%. So the admitted operations
+probably arrive in larger bursts, behind which others wait. Spacing them evenly is the next thing to try.
 
 `BenchmarkAuthorizeAndAdmit` measured 13 ns for an operation of a user without limits, 36 ns with three prefixes, and 65 ns with a rate too, on the same busy machine.
 

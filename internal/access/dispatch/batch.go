@@ -12,7 +12,8 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
-// maxBatchSize bounds the encoded operations of a batch, unless it has only one.
+// maxBatchSize bounds the encoded operations of a batch, unless it has only one. The read role's mark on the last one
+// may exceed it.
 const maxBatchSize = 4 << 10
 
 // forwardedBatch is consecutive operations of a client's request, while they are in the inbox. They become
@@ -97,7 +98,7 @@ func (f *callFactory) appendCalls(calls []*call, submitted submission) []*call {
 	if b == nil {
 		return append(calls, submitted.call)
 	}
-	isLarge := len(b.encoded) > maxBatchSize
+	isLarge := len(b.operations) == 1 && len(b.encoded) > maxBatchSize
 	start := int32(0)
 	for _, operation := range b.operations {
 		c := f.takeCall()

@@ -68,3 +68,21 @@ func TestOperationsBeyondTheRateAreNotCopied(t *testing.T) {
 	require.Equal(t, expected, batch.encoded)
 	require.Len(t, batch.operations, 4)
 }
+
+func TestEachCallOfAFullBatchHasOneOperation(t *testing.T) {
+	body := wire.Transaction{ID: wire.TransactionID{StartTime: 1}}
+	first := wire.Operation{Opcode: wire.OpFinish, Key: []byte("k"), Value: body.Append(nil)}
+	// For some of the sizes, only the read role's marks take the batch beyond maxBatchSize.
+	for keySize := maxBatchSize - 128; keySize < maxBatchSize; keySize++ {
+		second := first
+		second.Key = make([]byte, keySize)
+		batch := &forwardedBatch{}
+		_, err := batch.takeOperations(second.Append(first.Append(nil)), getLogin(false), nil)
+		require.NoError(t, err)
+		for _, c := range new(callFactory).appendCalls(nil, submission{batch: batch}) {
+			size, err := new(wire.Operation).Decode(c.encoded)
+			require.NoError(t, err)
+			require.Equal(t, len(c.encoded), size, "key size %d", keySize)
+		}
+	}
+}
