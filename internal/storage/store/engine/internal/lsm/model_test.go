@@ -33,7 +33,7 @@ var allKeys = keyspace.Span{Start: []byte{0}, End: bytes.Repeat([]byte{0xff}, 10
 type contents map[string]string
 
 // model runs random changes, with errors and power losses, and compares the tables with a map. At times it leaves the
-// directory to Pebble, as a rollback does.
+// directory to Pebble, as a rollback does. Pebble compacts in the background, so a seed does not fix the run.
 type model struct {
 	t        *testing.T
 	random   *rand.Rand
@@ -45,6 +45,8 @@ type model struct {
 	writesUntilFault int
 	isFaultCrash     bool
 	crashedDisk      *vfs.MemFS
+	// hasFailedRemoval is set if a file may remain until the next start.
+	hasFailedRemoval bool
 	eventCounts      map[string]int
 }
 
@@ -63,6 +65,7 @@ func newModel(t *testing.T, seed uint64) *model {
 func (m *model) open() {
 	var err error
 	m.writesUntilFault = 0
+	m.hasFailedRemoval = false
 	m.tiers = nil
 	m.db, err = Open(errorfs.Wrap(m.disk, errorfs.InjectorFunc(m.injectFault)), testDirectory)
 	require.NoError(m.t, err)
@@ -78,6 +81,7 @@ func (m *model) injectFault(operation errorfs.Op) error {
 	case m.isFaultCrash:
 		m.crashedDisk = m.cloneCrashed()
 	default:
+		m.hasFailedRemoval = m.hasFailedRemoval || operation.Kind == errorfs.OpRemove
 		return syscall.ENOSPC
 	}
 	return nil
@@ -214,10 +218,11 @@ func (m *model) runChange(next contents, change func() error) (hasSucceeded bool
 	return err == nil
 }
 
-func (m *model) ingestChanges() {
+// ingestChanges also deletes a span in one of deletionInterval calls.
+func (m *model) ingestChanges(deletionInterval int) {
 	changes := m.generateChanges()
 	var deletedSpans []keyspace.Span
-	if m.random.IntN(8) == 0 {
+	if m.random.IntN(deletionInterval) == 0 {
 		deletedSpans = append(deletedSpans, m.generateSpan())
 	}
 	tables := m.writeTables(changes)
@@ -245,7 +250,7 @@ func (m *model) runMerge(merge *Merge) (end []byte) {
 		return m.runMerge(merge.version.NewMerge(merge.Span))
 	}
 	if db := m.db; m.random.IntN(3) == 0 {
-		m.ingestChanges()
+		m.ingestChanges(3)
 		if m.db != db {
 			return nil
 		}
@@ -392,7 +397,7 @@ func (m *model) checkLink() {
 func (m *model) runStep() {
 	switch choice := m.random.IntN(100); {
 	case choice < 35:
-		m.ingestChanges()
+		m.ingestChanges(8)
 	case choice < 80:
 		m.mergeTier()
 	case choice < 86:
@@ -414,6 +419,9 @@ func (m *model) runStep() {
 // requireNoLeak requires that the directory has exactly the tables of the current version.
 func (m *model) requireNoLeak() {
 	m.db.Close()
+	if m.hasFailedRemoval {
+		m.open()
+	}
 	require.NoError(m.t, m.db.Ingest(nil, nil))
 	for m.db.RemoveObsoleteFile() {
 	}
@@ -438,5 +446,6 @@ func TestTablesMatchMapAndPebble(t *testing.T) {
 			}
 		})
 	}
+	t.Log(totalCounts)
 	require.Len(t, totalCounts, 6, "some event has never occurred: %v", totalCounts)
 }
