@@ -10,9 +10,11 @@ import (
 	"math"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -361,4 +363,34 @@ func TestSpaceOfManyShortDeletedSpansReturns(t *testing.T) {
 	_, size := r.measureTables()
 	require.Less(t, int(size), keyCount*valueSize*7/10)
 	require.Equal(t, keyCount*6/10, r.countStoredKeys())
+}
+
+// A lack of descriptors or of memory is no damage, so the engine continues.
+func TestRewriteThatCannotReadATableLosesNothing(t *testing.T) {
+	const tableCount, keyCount = 3, 400
+	var readsUntilError atomic.Int32
+	r := newTestReplica(t, withLargeBudget, func(config *Config) {
+		config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			isRead := operation.Kind == errorfs.OpOpen || operation.Kind == errorfs.OpFileReadAt
+			if isRead && strings.HasSuffix(operation.Path, ".sst") && readsUntilError.Add(-1) == 0 {
+				return syscall.ENOMEM
+			}
+			return nil
+		}))
+	})
+	r.compactor.executor.Close()
+	for number := range tableCount {
+		r.writeSparseCheckpoint(number, keyCount, newPut("", strings.Repeat("v", 1000)))
+	}
+	for failedRead := int32(1); ; failedRead++ {
+		readsUntilError.Store(failedRead)
+		_, err := r.compactor.rewriteSpan(layout.Data.MapSpan(keyspace.Span{}), math.MaxInt64)
+		readsUntilError.Store(0)
+		require.Equal(t, tableCount*keyCount, r.countStoredKeys(), "after a failure of read %d", failedRead)
+		if err == nil {
+			require.Greater(t, failedRead, int32(2*tableCount))
+			return
+		}
+		require.ErrorIs(t, err, syscall.ENOMEM)
+	}
 }

@@ -87,6 +87,18 @@ func TestExpiredTablesThatTheRuleRetainsAreKept(t *testing.T) {
 	require.Equal(t, 1, r.countStoredKeys())
 }
 
+func TestExpiredTableStaysWhileTheRuleRetainsOneOfItsRecords(t *testing.T) {
+	r := newTestReplica(t, withLargeBudget)
+	r.compactor.executor.Close()
+	r.putInOrder(0, 3, withExpiry(newPut("", "v"), time.Minute))
+	r.writeCheckpoint()
+	r.owner.retainedSpan = layout.Data.MapSpan(newSpan(formatOrderedKey(1), formatOrderedKey(2)))
+	r.advanceTime(2 * time.Minute)
+	r.writeCheckpoint()
+	require.NoError(t, r.compactor.dropExpiredTables())
+	require.Equal(t, 3, r.countStoredKeys())
+}
+
 func TestRecordsOfAShortLifetimeAreWrittenOnce(t *testing.T) {
 	t.Parallel()
 	const keyCount, valueSize, liveCheckpointCount = 200, 10_000, 2 * maxFanIn

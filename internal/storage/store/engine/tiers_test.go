@@ -156,3 +156,18 @@ func TestTierOfOneNamespaceRevealsNoDeletedRecordOfAnother(t *testing.T) {
 	require.False(t, disk.First(), "a deleted record has returned")
 	require.NoError(t, disk.close())
 }
+
+func TestTierWhoseOldestTableHasExpiredRevealsNoOlderVersion(t *testing.T) {
+	r := newTestReplica(t, withLargeBudget)
+	r.putInOrder(0, 5000, newPut("", strings.Repeat("v", 1000)))
+	r.writeCheckpoint()
+	r.putInOrder(1, 2, withExpiry(newPut("", "expiring"), time.Hour))
+	r.writeCheckpoint()
+	r.advanceTime(2 * time.Hour)
+	for range maxFanIn {
+		r.putInOrder(2, 1, newPut("", "new"))
+		r.writeCheckpoint()
+	}
+	require.Less(t, r.GetStats().Level0Sublevels, maxFanIn/2)
+	require.Len(t, r.scanAll(), 5000-1)
+}

@@ -354,6 +354,20 @@ func (m *model) checkPebble(db *pebble.DB) {
 	require.Equal(m.t, m.expected, actual)
 }
 
+// flushChanges adds tables with many sequence numbers to level 0, as a compaction within that level does.
+func (m *model) flushChanges(db *pebble.DB) {
+	changes := m.generateChanges()
+	for _, key := range slices.Sorted(maps.Keys(changes)) {
+		if changes[key] == "" {
+			require.NoError(m.t, db.Delete([]byte(key), pebble.NoSync))
+		} else {
+			require.NoError(m.t, db.Set([]byte(key), []byte(changes[key]), pebble.NoSync))
+		}
+	}
+	require.NoError(m.t, db.Flush())
+	m.expected = m.expected.apply(nil, changes)
+}
+
 // rollBack lets Pebble read and change the directory in all the ways of release 0.2.0.
 func (m *model) rollBack() {
 	m.db.Close()
@@ -362,12 +376,14 @@ func (m *model) rollBack() {
 	snapshot := db.NewSnapshot() // Compactions then keep several versions of a key.
 	for range m.random.IntN(8) {
 		span := m.generateSpan()
-		switch m.random.IntN(6) {
+		switch m.random.IntN(7) {
 		case 0:
 			require.NoError(m.t, db.Compact(m.t.Context(), span.Start, span.End, false))
 		case 1:
 			require.NoError(m.t, db.Excise(m.t.Context(), pebble.KeyRange{Start: span.Start, End: span.End}))
 			m.expected = m.expected.apply([]keyspace.Span{span}, nil)
+		case 2:
+			m.flushChanges(db)
 		default:
 			changes := m.generateChanges()
 			deletedSpans := []keyspace.Span{span}[:m.random.IntN(2)]
