@@ -101,11 +101,13 @@ func TestGatewayWithoutUsersQueuesNoOperation(t *testing.T) {
 	silentCatalog, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer func() { require.NoError(t, silentCatalog.Close()) }()
-	server, _ := startServer(t, secured.addCredentials(t, Config{
+	config := secured.addCredentials(t, Config{
 		Endpoints:    []string{silentCatalog.Addr().String()},
 		Timeout:      200 * time.Millisecond,
 		RelayAddress: "127.0.0.1:0",
-	}))
+	})
+	config.Users = nil
+	server, _ := startServer(t, config)
 	const notLoaded = "-ERR not applied: the server has not received the users .*"
 	secured.dialAsWriter(t, server.Address()).requireReplies("INCR a", notLoaded, "GET a", notLoaded, "SCAN 0", notLoaded,
 		"EVAL return 0", notLoaded, "WATCH a", notLoaded, "SUBSCRIBE a", notLoaded, "FEED.SNAPSHOT a", notLoaded,

@@ -20,6 +20,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/access/resp"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/security"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/users"
 )
 
 const testTimeout = time.Minute
@@ -162,6 +163,9 @@ func (n testTransport) addCredentials(t testing.TB, config Config) Config {
 		var err error
 		config.Credentials, err = security.Load(filepath.Join(n.directory, security.GatewayFile))
 		require.NoError(t, err)
+		// Tests stall operations with an unreachable catalog, and a gateway without users would refuse them instead.
+		config.Users = users.NewDirectory()
+		config.Users.ApplyDirective(nil)
 	}
 	return config
 }
