@@ -130,8 +130,22 @@ Of seeds 2000 to 2199, only 2133 then stayed below 0.95: 0.92 for 0.77.
 - **A second fault of the simulator.** It fed single operations to the sampler as held-back reports, which beside checkouts all counted as checkouts. Seed 7151 then
   spread no reads, and kept 0.94. They are arrivals now. Of seeds 7000 to 7199 none is below 0.95 in all, and one is for its checkouts alone.
 
+### The same prices on real processes
+
+The simulator's overloaded two-phase commits keep 85% instead of 50%. With 50%, only the random transactions' test fails, so they were checked on real processes: measured on a busy machine,
+with `--capacity-limit 4000`, four random keys and 2,700 transactions a second for 12 s. Every check passed.
+
+| Groups | Succeeded, paused | With the scheduler | Spread by hand |
+| --- | --- | --- | --- |
+| 4 | 46% | 46%; no change | Not run |
+| 6 | 46% | 61% | Not run |
+| 8 | 46% | 87% and 91%, with 25 and 40 changes | 100%, and 98% with the scheduler on |
+
+The division gains as priced, but the simulator's 95% on eight groups is too high; with 50% it gives 68%. Checkouts with two counters on different groups all succeeded at 4,000 a second, which needs loans.
+
 ## Open
 
+- Without loans, idempotent checkouts on seats that another load has spread keep 0.31 (simulated).
 - Seed 7126: a flood above both groups' capacity is spread to the group of later checkouts. The total rises by 40%, and the checkouts keep 0.84.
 - Without loans, a colocation of blocked checkouts can overload its group, and keeps 0.82.
 - A harmful move lasts as long as its import.

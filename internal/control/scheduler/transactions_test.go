@@ -90,6 +90,12 @@ func TestTransactionsThatCrossEveryCutAreDividedOnlyIfTheGroupsCanCarryThat(t *t
 	require.LessOrEqual(t, c.runUntilChange(time.Second), 100*time.Millisecond)
 	require.Less(t, slices.Max(c.measureLoads()), 0.25)
 
+	// Six groups stay overloaded, but serve a third more than one.
+	c = newCluster(t, 6)
+	c.traffic = []traffic{newTransactions(2.4, drawSeats(1))}
+	require.LessOrEqual(t, c.runUntilChange(time.Second), 100*time.Millisecond)
+	require.Less(t, slices.Max(c.measureLoads()), 0.55)
+
 	// With the overhead of two phases, these groups would serve little more than one.
 	for _, groupCount := range []int{3, 4} {
 		c = newCluster(t, groupCount)

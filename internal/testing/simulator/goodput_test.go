@@ -248,9 +248,18 @@ func TestCheckoutsOnSeatsThatReadsHaveSpreadKeepTheirGoodput(t *testing.T) {
   streams: [{name: sale, dataset: seats, operations: {checkout: 1}, block_size: 1, stock_dataset: stock,
       idempotent: true, rate: [[3s, 0], [3s, 0.1]]},
     {name: reads, dataset: seats, operations: {get: 1}, rate: [[1s, 0], [1s, 4]]}]}`, 4)
-	count := run(t, config).Streams[0].Succeeded
-	config.NoAutoSplit = true
-	require.GreaterOrEqual(t, float64(count), minGoodputRatio*float64(run(t, config).Streams[0].Succeeded))
+	measureRatio := func(config simulator.Config) float64 {
+		count := run(t, config).Streams[0].Succeeded
+		config.NoAutoSplit = true
+		return float64(count) / float64(run(t, config).Streams[0].Succeeded)
+	}
+	require.GreaterOrEqual(t, measureRatio(config), minGoodputRatio)
+	config.HasNoLoans = true
+	var violation error
+	if ratio := measureRatio(config); ratio < minGoodputRatio {
+		violation = fmt.Errorf("the checkouts' goodput is %.2f of that with the scheduler paused", ratio)
+	}
+	knownbug.ExpectFailure(t, "spread-seats-block-later-checkouts", "with the scheduler paused", violation)
 }
 
 // The puts of that sale exceed both groups, and are spread before its checkouts have load.
