@@ -120,3 +120,19 @@ func TestChunksStayShortOnASlowTarget(t *testing.T) {
 	m.waitForSourceReport(t, pb.HandoffReport_DELETED)
 	require.Less(t, slices.Max(m.target.importedSizes), 256<<10)
 }
+
+func TestFailedChunksReturnTheSpareCapacity(t *testing.T) {
+	m := newMove(t, 1, 2048) // 32 MiB, or 16 s at the minimum pace.
+	m.target.failureRate = 0.3
+	m.sendDirective()
+	m.waitForSourceReport(t, pb.HandoffReport_DELETED)
+	require.Less(t, m.world.Now(), 3*time.Second)
+}
+
+func TestReliefKeepsTheMinimumPaceBeforeItsFirstOperation(t *testing.T) {
+	m := newMove(t, 1, 2048)
+	m.directive.UrgentRouteIds = []uint64{7}
+	m.sendDirective()
+	m.world.RunFor(500 * time.Millisecond)
+	require.InDelta(t, 1<<20, len(m.target.parts)*valueSize, 256<<10)
+}
