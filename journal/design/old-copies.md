@@ -91,6 +91,13 @@ Replicas that have not restarted never wait.
 The catalog's disks never fail in the model. A restored catalog lists no ID above a voter that it does not know, unless it has issued IDs again, and a forced one confirms no storage
 member. `TestGroupServesAfterAPowerLossBesideAnOutdatedCatalog` covers both.
 
+## The list survives a restart
+
+The list was kept only in memory, and the model forgot it at each restart too. On real processes, the catalog answered the kept member, the catalog went down, and that member restarted.
+The three then elected a leader, and an acknowledged write was lost. That was no limit, because `identity.json` already held the list, for its addresses. A replica now starts with it.
+A stored list is one that the replica could equally have kept in memory, so it blocks no other elections. `TestRestartedMemberStillKnowsOfARetirement` fails without that.
+With lists that a restart keeps or loses, the model has 10,124,307 states (simulated, exhaustive). None loses a write while a member knows of the retirement, or blocks replicas that have every entry.
+
 ## What failed
 
 `node declare-lost` ignored a member without a vote, so it did not end the new wait. An ordinary declaration counts as an empty disk, so with one

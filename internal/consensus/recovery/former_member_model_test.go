@@ -178,6 +178,9 @@ func (s replacementState) visitFaults(confirm confirmation, visit func(replaceme
 		}
 		next.restarted |= self
 		next.confirmed[id-1] = 0
+		if s.hasRetiredVoter() && s.knownListed[id-1] == s.listed { // The node has stored the list.
+			visit(next)
+		}
 		next.knownListed[id-1] = 0
 		visit(next)
 		next.restored |= self

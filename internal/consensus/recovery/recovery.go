@@ -88,7 +88,7 @@ func (s *State) RecordReply(id uint64, reply Reply) {
 // RecordConfirmedIDs records the members that, at some time since this start, the catalog had not begun to replace.
 func (s *State) RecordConfirmedIDs(ids []uint64) { s.confirmedIDs = ids }
 
-// RecordListedIDs records the replicas, departing ones too, that the catalog has listed at some time since this start.
+// RecordListedIDs records the replicas, departing ones too, that the catalog has last listed, even before this start.
 func (s *State) RecordListedIDs(ids []uint64) { s.listedIDs = ids }
 
 // GetListedIDs returns the last argument of [State.RecordListedIDs].

@@ -49,8 +49,8 @@ type Config struct {
 	Address string
 	// Holders defaults to a store without a directory ID, whose replica every peer admits.
 	Holders HolderStore
-	// Members tells the replica where to find its group. It is required if the directories may be
-	// empty; otherwise it only supplies addresses.
+	// Members is the catalog's last list of the group's replicas, departing ones too. It supplies addresses, which a
+	// replica with empty directories requires, and shows which voters of an old log are retired.
 	Members      []*pb.Member
 	StateMachine statemachine.StateMachine
 	// GetStateSize returns the approximate bytes of a snapshot, which bound the log that a leader

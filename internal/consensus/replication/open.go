@@ -77,6 +77,7 @@ func Open(config Config) (*Replica, error) {
 	c.executor = config.Platform.NewExecutor("raft")
 	c.snapshotExecutor = config.Platform.NewExecutor("snapshot")
 	c.recovery = recovery.New(c.id, state.Incomplete)
+	c.recovery.RecordListedIDs(membership.ListIDs(config.Members))
 	r := newReplica(c, state, nonce)
 	r.reconfigurer.activate(stored)
 	r.peers.addAddressHints(config.Members)

@@ -197,3 +197,37 @@ func checkReturnOfOldConfiguration(t *testing.T, answeredRoles []string, lastRol
 	spare.start()
 	client.requireValue(movedKey, "new")
 }
+
+// Only the disk of the kept member records the retirement, because it restarts after the catalog has answered it.
+func TestRestartedMemberStillKnowsOfARetirement(t *testing.T) {
+	c, client := startWithValue(t, "old")
+	c.enableBootIDs()
+	old := slices.Clone(c.groups[sourceGroup])
+	replaced := old[0]
+	kept := old[1]
+	old[2].kill()
+	replacedDisk := replaced.copyDisk(true)
+	keptDisk := kept.copyDisk(true)
+	c.runFor(demotionTime)
+	spare := c.operator.startReplacement(replaced)
+	c.waitUntil("the replacement", func() bool {
+		member, _ := c.findView().FindReplica(replaced.name)
+		return member == nil
+	})
+	client.execute(newPut(movedKey, "new"))
+
+	spare.kill()
+	replaced.replaceDisk(replacedDisk)
+	kept.replaceDisk(keptDisk)
+	kept.start()
+	c.runFor(3 * time.Second)
+	forEach(c.groups[keyspace.CatalogGroup], (*machine).kill)
+	kept.kill()
+	forEach(old, (*machine).start)
+	hasLeader := func() bool { return slices.ContainsFunc(old, func(m *machine) bool { return m.server.IsLeader() }) }
+	require.False(t, c.world.RunUntil(hasLeader, 10*time.Second), "an old configuration elected a leader")
+
+	spare.start()
+	forEach(c.groups[keyspace.CatalogGroup], (*machine).start)
+	client.requireValue(movedKey, "new")
+}
