@@ -186,6 +186,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [future-cursor-stops-gateway](bugs/feeds/future-cursor-stops-gateway.md): A cursor from the future stopped a gateway
 - [late-finish-becomes-delete](bugs/feeds/late-finish-becomes-delete.md): A late finish turned a put into a delete
 - [publish-acknowledges-failures](bugs/feeds/publish-acknowledges-failures.md): `PUBLISH` acknowledged messages that had failed
+- [snapshots-exceed-gateway-budget](bugs/feeds/snapshots-exceed-gateway-budget.md): Mirrors took a gateway to five times its memory
 
 ## bugs/forced-recovery
 

@@ -23,6 +23,7 @@ func (s *Server) startFeeds(network transport.Network) {
 		Submitter: engine,
 		Stamps:    engine.Stamps(),
 		Timeout:   s.config.Timeout,
+		Budget:    s.budget,
 	}
 	s.broker = newBroker(s)
 	s.snapshotSlots = make(chan struct{}, maxSnapshotCount)

@@ -15,6 +15,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/hollowbrook/hollowbrook/internal/access/budget"
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
@@ -39,4 +40,7 @@ type Config struct {
 	Stamps *wire.StampTracker
 	// Timeout bounds the wait for the catalog's first answer, and each step of a snapshot.
 	Timeout time.Duration
+	// Budget is nil, or counts the records of running snapshots and the undelivered events of streams. One that exceeds
+	// it fails with [dispatch.ErrOverloaded].
+	Budget *budget.Budget
 }

@@ -184,7 +184,9 @@ func (m *Mirror) handleProgress() {
 // handleFailure leaves what a snapshot can repair to the next tick.
 func (m *Mirror) handleFailure(err error) {
 	m.discardState()
-	isTemporary := errors.Is(err, dispatch.ErrTimeout) || errors.Is(err, dispatch.ErrOverloaded)
+	// The consumer's copy of the previous snapshot may be what exhausts the budget, so a retry might never succeed.
+	isTemporary := errors.Is(err, dispatch.ErrTimeout) ||
+		errors.Is(err, dispatch.ErrOverloaded) && !errors.Is(err, errNoMemory)
 	if !errors.Is(err, ErrCursorExpired) && (!isTemporary || m.cursor == 0) {
 		m.err = err
 		m.deliverUpdate()

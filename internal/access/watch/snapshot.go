@@ -44,6 +44,7 @@ type SnapshotCall struct {
 	changes    map[string]wire.Event
 	// scannedBytes and changedBytes are the keys and values of scanned and changes.
 	scannedBytes, changedBytes int
+	reservation                reservation
 	timer                      platform.Timer
 	// done is nil unless the call runs.
 	done func(Snapshot, error)
@@ -69,6 +70,7 @@ func (c *SnapshotCall) Close() {
 	}
 	c.done = nil
 	c.timer.Stop()
+	c.reservation.release(c.config.Budget)
 	c.stream.Close()
 	if c.search != nil {
 		c.search.close()
@@ -100,6 +102,9 @@ func (c *SnapshotCall) handleBatch(batch Batch, err error) {
 	if err == nil && c.changedBytes > MaxSnapshotBytes {
 		err = ErrSnapshotTooLarge
 	}
+	if err == nil {
+		err = c.reserveMemory()
+	}
 	if err != nil {
 		c.fail(err)
 		return
@@ -118,6 +123,11 @@ func (c *SnapshotCall) handleBatch(batch Batch, err error) {
 		return
 	}
 	c.stream.Next(c.handleBatch)
+}
+
+func (c *SnapshotCall) reserveMemory() error {
+	size := c.scannedBytes + c.changedBytes + eventOverhead*(len(c.scanned)+len(c.changes))
+	return c.reservation.resize(c.config.Budget, size)
 }
 
 // cloneEvent returns a copy of event that keeps no answer in memory.
@@ -147,6 +157,9 @@ func (c *SnapshotCall) scanPage(start []byte, cursor Cursor) {
 }
 
 func (c *SnapshotCall) handlePage(page []byte, cursor Cursor, err error) {
+	if c.done == nil {
+		return
+	}
 	var resumeKey []byte
 	if err == nil {
 		resumeKey, err = dispatch.VisitScanPage(page, func(record *wire.Record) {
@@ -154,8 +167,10 @@ func (c *SnapshotCall) handlePage(page []byte, cursor Cursor, err error) {
 			c.scannedBytes += len(record.Key) + len(record.Value)
 		})
 	}
+	if err == nil {
+		err = c.reserveMemory()
+	}
 	switch {
-	case c.done == nil:
 	case err != nil:
 		c.fail(err)
 	case c.scannedBytes > MaxSnapshotBytes:

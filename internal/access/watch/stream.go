@@ -44,6 +44,7 @@ type Stream struct {
 	// pending has the received events after cursor and up to horizon, in the order of their arrival, apart from sorts.
 	pending      []wire.Event
 	pendingBytes int
+	reservation  reservation
 	// lowestStamp is the lowest stamp of pending, and highestStamp the highest that any event has had.
 	lowestStamp, highestStamp wire.Stamp
 	// horizon is noHorizon unless later events were dropped.
@@ -95,6 +96,7 @@ func (s *Stream) Next(done func(Batch, error)) {
 // Close ends the stream.
 func (s *Stream) Close() {
 	s.done = nil
+	s.reservation.release(s.config.Budget)
 	s.reader.close()
 	if s.search != nil {
 		s.search.close()
@@ -155,6 +157,12 @@ func (s *Stream) handleProgress() {
 	s.deliverBatch()
 	if s.pendingBytes > maxPendingBytes {
 		s.dropLaterEvents()
+	}
+	if s.reader.isClosed { // The consumer may have closed the stream in deliverBatch.
+		return
+	}
+	if err := s.reservation.resize(s.config.Budget, s.pendingBytes); err != nil {
+		s.reader.fail(err)
 	}
 }
 

@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hollowbrook/hollowbrook/internal/access/budget"
+	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
@@ -77,6 +79,27 @@ func TestStreamPassesAnUndecidedTransactionInBoundedMemory(t *testing.T) {
 	require.Equal(t, wire.Stamp(lastStamp), config.Stamps.Get())
 }
 
+func TestStreamBeyondItsBudgetFailsAndReleasesIt(t *testing.T) {
+	world := simworld.NewWorld(1)
+	process := world.NewProcess("gateway", transport.RoleRead)
+	executor := process.NewExecutor("watch")
+	config := &Config{
+		Platform: process,
+		Executor: executor,
+		Source:   heldSource{executor: executor, lastStamp: 100},
+		Stamps:   &wire.StampTracker{},
+		Budget:   budget.New(8<<20, func() int { return 0 }),
+	}
+	stream := StartStream(config, keyspace.Span{}, Cursor{FeedID: 1, Stamp: 1})
+	var failure error
+	stream.Next(func(_ Batch, err error) { failure = err })
+	world.RunFor(time.Second)
+	require.ErrorIs(t, failure, dispatch.ErrOverloaded)
+	require.Less(t, stream.pendingBytes, config.Budget.Limit())
+	stream.Close()
+	require.Zero(t, config.Budget.Used())
+}
+
 // idleSource is one group without events, whose stamp is lastStamp.
 type idleSource struct{ heldSource }
 
@@ -88,6 +111,36 @@ func (s idleSource) ReadChanges(request *pb.ReadChangesRequest, done func(*pb.Re
 		Group:     1,
 	}
 	s.executor.Submit(func() { done(&pb.ReadChangesResponse{Pieces: []*pb.FeedPiece{piece}}, nil) })
+}
+
+// endlessScanner answers each scan with a record of 1 MiB, and a key to resume at.
+type endlessScanner struct{ dispatch.Submitter }
+
+func (endlessScanner) Submit(_ *wire.Operation, _ time.Duration, callback dispatch.Callback, token uint64) error {
+	record := wire.Record{Key: []byte("k"), Value: make([]byte, 1<<20), Revision: 1}
+	page := wire.ScanPage{ResumeKey: []byte("l"), Records: record.Append(nil)}
+	callback(token, &wire.Result{Status: wire.StatusOK, Value: page.Append(nil)}, nil)
+	return nil
+}
+
+func TestMirrorWhoseSnapshotExceedsTheBudgetFailsAndReleasesIt(t *testing.T) {
+	world := simworld.NewWorld(1)
+	process := world.NewProcess("gateway", transport.RoleRead)
+	executor := process.NewExecutor("watch")
+	config := &Config{
+		Platform:  process,
+		Executor:  executor,
+		Source:    idleSource{heldSource{executor: executor, lastStamp: 100}},
+		Submitter: endlessScanner{},
+		Stamps:    &wire.StampTracker{},
+		Timeout:   time.Minute,
+		Budget:    budget.New(8<<20, func() int { return 0 }),
+	}
+	var failure error
+	StartMirror(config, keyspace.Span{}).Next(func(_ Update, err error) { failure = err })
+	world.RunFor(time.Second)
+	require.ErrorIs(t, failure, dispatch.ErrOverloaded)
+	require.Zero(t, config.Budget.Used())
 }
 
 // A gateway sends its stamp with the commands of all connections, and groups refuse one that is far ahead.
