@@ -7,7 +7,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 )
 
-var errNoMemory = fmt.Errorf("%w: the gateway has no memory for these records; see --memory-mib", dispatch.ErrOverloaded)
+var errNoMemory = fmt.Errorf("%w: the gateway has no memory for the records; see --memory-mib", dispatch.ErrOverloaded)
 
 // reservation is the bytes that [Config.Budget] counts for one stream or snapshot.
 type reservation int

@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"

@@ -139,7 +139,7 @@ func (m *FeedMonitor) AddUnknown(key string) {
 // matchPut follows both the acknowledgement of write and its event, which has stamp.
 func (m *FeedMonitor) matchPut(write AcknowledgedWrite, acknowledged *acknowledgement, stamp wire.Stamp) {
 	if acknowledged.stamp != 0 && acknowledged.stamp != stamp {
-		m.report.AddViolation(CheckFeed, "key %q has revision %d at stamp %d, but another key of its transaction has stamp %d",
+		m.report.AddViolation(CheckFeed, "key %q has revision %d at stamp %d, but a key of its transaction has stamp %d",
 			write.Key, write.Revision, stamp, acknowledged.stamp)
 	}
 	acknowledged.stamp = stamp

@@ -76,7 +76,7 @@ func (c *feedClient) close() {
 	closed := make(chan struct{})
 	c.Submitter.Close(func() { close(closed) })
 	<-closed
-	c.Config.Close()
+	c.Close()
 }
 
 // awaitNext runs next on the executor of c, and waits for its result.
