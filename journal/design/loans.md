@@ -39,6 +39,22 @@ The third row was a wrong guess at first. A dip after 450 ms looked like lockers
 
 A key refuses a prepare once it is the anchor of two commit records. One lock on it would otherwise fail every commit of two rounds, for each new client.
 
+### Three or more hot keys
+
+A key that was lent to another anchor used to advise itself. With three counters, each became the anchor in turn, and the coordinators could disagree for seconds. The conflict now has a hash of the loan's anchor, and a
+transaction that has that key adopts it. Simulated checkouts a second, about a second after 32 buyers on four clients begin; four seeds unless there is one figure:
+
+| Hot counters | Locks | The lent key | **The loan's anchor** | The lower of both anchors |
+| --- | --- | --- | --- | --- |
+| Two | 112 | 3,960 | 3,900 to 3,970 | 3,910 to 3,980 |
+| Three | 84 | 96 | 2,950 to 3,660 | 2,950 to 3,660 |
+| Two, and one of three others | | 140 to 2,740 | 3,520 to 3,630 | 2,860 to 3,540 |
+| Two, and a third in half of the checkouts | | 330 to 3,820 | 3,250 to 3,690; one seed 380 | 320 to 3,750; two seeds below 400 |
+| Five, of which two pairs share a group | | | 1,040 to 1,440; one seed 88 | 1,210 to 1,600 |
+
+The lower anchor breaks ties faster, but the other transactions may lack that key. Taking it only on a call's first advice was no better. With three counters, the mean time to 2,000 a second fell from 0.9 to 0.5 s (32 seeds).
+The seeds that stay slow are not traced; the conflict of a commit has no advice, which may matter. With an idempotency key and 20 KB of results the rate was 50, against 90 with locks alone (one seed).
+
 ## Results
 
 Measured on a shared machine with TLS and files in memory: three groups, the stock, the seats and the buyers' counters each on one, and the total with the buyers. The loop is closed, and each run of 2 s

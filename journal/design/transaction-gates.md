@@ -57,6 +57,16 @@ So neither target is confirmed. Profiles and traces on a busy machine show three
 - For reads, the generator's threads were saturated. A call that its gate refuses has already been encoded, divided and queued. The later rounds wait behind that work, and the gate takes the delay for the group's.
 - In one of two traces of two-phase writes, one client's limit fell to 5 while the leader kept shedding its commits. It needed a second after the burst to grow again, and its queue expired meanwhile.
 
+### A starved gate (open)
+
+`starved-gate-opens-slowly`. Two-phase writes failed over a second after the burst in 3 of 17 runs (measured on a busy machine, with a given peak of 12,000 or 13,000/s). A trace of the three clients' gates in one of them shows why:
+
+- One gate had taken the queueing that the others caused for the group's usual latency, because it survived a halving of its own load. Its limit was about 800, and the others' 20 to 130.
+- After the burst the rounds took 20 to 45 ms. Between 25 and 50 ms of delay a limit grows by only 4 in a period, so the starved client kept its queue, and a stall of 250 ms then expired it.
+
+Growing by an eighth for each round within 50 ms kept the simulated goodputs, but closed neither `TestAGateThatOthersHaveStarvedOpensTooSlowlyAfterABurst` nor the real failures: 2 of 8 runs, against 0 of 8 in turn without it. Removed.
+Faster growth would probably let the mistaken gate starve the others more. A leader that reports its own queueing delay would remove the guess, and was not tried.
+
 ### The latency of bulk reads after an overload
 
 Reads of 400 keys cost a tenth of a second each, and the test limits the slowest after the overload to 500 ms. Simulated, with a different set of runs for each row:

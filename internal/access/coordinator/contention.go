@@ -135,7 +135,8 @@ func (t *twoPhaseCommit) learnFromConflicts() (weightiest wire.Advice) {
 		switch {
 		case advice == wire.AdviceRecorded:
 		case advice == wire.AdviceAnchor:
-			c.contendedKeys.preferAnchor(key, v.receiveTime)
+			c.contendedKeys.markHot(key)
+			c.contendedKeys.preferAnchor(t.findAdvisedAnchor(key, v.anchorHash), v.receiveTime)
 		case advice == wire.AdviceBorrow && t.participants[index].wasHot:
 			advice = wire.AdviceRetry // The call has known that, so it needs a backoff.
 			c.contendedKeys.markHot(t.anchor)
@@ -153,6 +154,17 @@ func (t *twoPhaseCommit) learnFromConflicts() (weightiest wire.Advice) {
 		c.hasHadAdvice.Store(true)
 	}
 	return weightiest
+}
+
+// findAdvisedAnchor returns the anchor to which key is lent if t has a step on that, or else key. With three hot keys,
+// each would otherwise become the anchor in turn, because it is lent to the second while t has the third.
+func (t *twoPhaseCommit) findAdvisedAnchor(key, anchorHash []byte) []byte {
+	for index := 0; len(anchorHash) > 0 && index < len(t.steps); index++ {
+		if candidate := t.steps[index].key; bytes.Equal(wire.HashAnchor(candidate), anchorHash) {
+			return candidate
+		}
+	}
+	return key
 }
 
 // retryWithoutLoans continues t after dispatch.ErrOutdatedGateway. No advice passes that gateway.

@@ -12,6 +12,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 )
 
@@ -24,6 +25,7 @@ type queueModel struct {
 	process     *simworld.Process
 	coordinator *Coordinator
 	serviceTime time.Duration
+	timeout     time.Duration
 	// networkDelay is added to the latency of every operation that reaches a group.
 	networkDelay time.Duration
 	// idleTime is when the queue will be empty.
@@ -36,6 +38,7 @@ type queueModel struct {
 
 func newQueueModel(t *testing.T, serviceTime time.Duration) *queueModel {
 	m := &queueModel{t: t, world: simworld.NewWorld(1), serviceTime: serviceTime, outcomeCounts: map[error]int{}}
+	m.timeout = testTimeout
 	m.loadWeights = map[wire.Opcode]int{}
 	m.process = m.world.NewProcess("client", transport.RoleWrite)
 	m.coordinator = New(Config{Platform: m.process, Submitter: m})
@@ -74,7 +77,7 @@ func (m *queueModel) Submit(
 func (m *queueModel) submit(keys string, count int) {
 	transaction := newPuts(keys)
 	for range count {
-		deadline := m.process.Monotonic() + testTimeout
+		deadline := m.process.Monotonic() + m.timeout
 		require.NoError(m.t, m.coordinator.Submit(&transaction, deadline, func(_ uint64, _ *Outcome, err error) {
 			if failure, hasFailed := errors.AsType[*dispatch.Error](err); hasFailed {
 				require.False(m.t, failure.Unknown)
@@ -168,6 +171,31 @@ func TestTheQueueOfAGateIsEmptyASecondAfterAnOverload(t *testing.T) {
 		m.world.RunFor(10 * time.Millisecond)
 	}
 	require.Zero(t, m.coordinator.waitingCount)
+}
+
+// The delays stand for the backlog of other coordinators, and then for the group's work after the burst.
+func TestAGateThatOthersHaveStarvedOpensTooSlowlyAfterABurst(t *testing.T) {
+	const capacity, step = 4000, 10 * time.Millisecond
+	m := newQueueModel(t, time.Second/capacity)
+	m.timeout = time.Second
+	sendLoad := func(rate int, delay, duration time.Duration) {
+		m.networkDelay = delay
+		for range duration / step {
+			m.submit("a b", rate/int(time.Second/step))
+			m.world.RunFor(step)
+		}
+	}
+	sendLoad(capacity/2, 0, gatePeriod)
+	for range 12 {
+		sendLoad(3*capacity, 70*time.Millisecond, gatePeriod)
+		sendLoad(3*capacity, 110*time.Millisecond, gatePeriod)
+	}
+	sendLoad(capacity/2, 30*time.Millisecond, time.Second)
+	var violation error
+	if count := m.coordinator.waitingCount; count > 0 {
+		violation = fmt.Errorf("%d transactions wait a second after the burst, at half of the capacity", count)
+	}
+	knownbug.ExpectFailure(t, "starved-gate-opens-slowly", "wait a second after", violation)
 }
 
 func TestARareConflictLocksNoHotKey(t *testing.T) {

@@ -40,6 +40,8 @@ type vote struct {
 	receiveTime time.Duration
 	// advice accompanies wire.StatusConflict, or is 0.
 	advice wire.Advice
+	// anchorHash is empty, or the [wire.HashAnchor] that accompanies wire.AdviceAnchor.
+	anchorHash []byte
 	// timeEnd is the ExpiresAt of the operation's result.
 	timeEnd int64
 	// responseTime is the group's time after it has applied the operation, for a call that locks.
@@ -126,6 +128,7 @@ func (p *poll) handleVote(index uint64, result *wire.Result, err error) {
 		}
 	case result.Status == wire.StatusConflict:
 		received.advice = wire.Advice(result.Revision)
+		received.anchorHash = bytes.Clone(result.Value)
 		return
 	case !result.Status.IsStepFailure():
 		return

@@ -1,8 +1,11 @@
 package wire
 
 import (
+	"encoding/binary"
 	"fmt"
 	"iter"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // A locked key admits one transaction in two log rounds. Two extensions of [Transaction] keep contended keys free of
@@ -114,11 +117,17 @@ const (
 	AdviceRetry Advice = iota + 1
 	// AdviceBorrow: the holder of the lock has the same anchor, so the two could share a loan.
 	AdviceBorrow
-	// AdviceAnchor: the key should be the anchor. It is that of many commits, or is lent to another anchor.
+	// AdviceAnchor: the key should be the anchor. It is that of many commits, or is lent to another anchor. In the second
+	// case the result's Value is [HashAnchor] of that anchor, and a transaction with both keys should join the loan.
 	AdviceAnchor
 	// AdviceRecorded: the idempotency key has a record.
 	AdviceRecorded
 )
+
+// HashAnchor names anchor to a caller that has the key too. Another caller may lack the right to read it.
+func HashAnchor(anchor []byte) []byte {
+	return binary.LittleEndian.AppendUint64(nil, xxhash.Sum64(anchor))
+}
 
 // UsesLoans reports whether a valid transactional operation has a field that needs version.Loans.
 func (o *Operation) UsesLoans() bool {

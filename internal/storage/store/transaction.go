@@ -152,7 +152,9 @@ func (t *transactionApplier) isBulkPrepare() bool {
 
 // refuseConflict is refuse for StatusConflict, with advice. It sets Found as [wire.Options.BulkSize] describes.
 func (t *transactionApplier) refuseConflict(isFull bool) (isFinal bool) {
-	result := wire.Result{Sequence: t.operation.Sequence, Status: wire.StatusConflict, Revision: uint64(t.getAdvice())}
+	advice, value := t.getAdvice()
+	result := wire.Result{Sequence: t.operation.Sequence, Status: wire.StatusConflict, Revision: uint64(advice)}
+	result.Value = value
 	if t.isBulkPrepare() {
 		holder := t.store.state.transactions.GetOldestIntent(t.operation.Key)
 		result.Found = isFull || holder != nil && holder.BulkSize > 0

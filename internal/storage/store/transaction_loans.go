@@ -10,21 +10,21 @@ import (
 
 // This file has both ends of a [wire.Loan]: the prepare and the finish at the key's group, and the anchor's commit.
 
-// getAdvice returns that for a conflict of t.operation, or 0.
-func (t *transactionApplier) getAdvice() wire.Advice {
+// getAdvice returns that for a conflict of t.operation, or 0, and the value of the result.
+func (t *transactionApplier) getAdvice() (_ wire.Advice, value []byte) {
 	table := t.store.state.transactions
 	if !t.operation.TakesAdvice {
-		return 0
+		return 0, nil
 	}
 	switch holder := table.FindBlocker(t.operation.Key, true, 0); {
 	case t.shouldBeAnchor():
-		return wire.AdviceAnchor
+		return wire.AdviceAnchor, nil
 	case holder != nil && bytes.Equal(holder.Anchor, t.transaction.Anchor):
-		return wire.AdviceBorrow
+		return wire.AdviceBorrow, nil
 	case holder != nil && holder.IsLent():
-		return wire.AdviceAnchor
+		return wire.AdviceAnchor, wire.HashAnchor(holder.Anchor)
 	default:
-		return wire.AdviceRetry
+		return wire.AdviceRetry, nil
 	}
 }
 

@@ -132,6 +132,7 @@ func TestKeyIsLentToOneAnchorAtATime(t *testing.T) {
 	conflict := l.owner.write(l.newBorrow(2, "another", nil))
 	require.Equal(t, wire.StatusConflict, conflict.Status)
 	require.Equal(t, wire.AdviceAnchor, wire.Advice(conflict.Revision))
+	require.Equal(t, wire.HashAnchor([]byte(loanAnchor)), conflict.Value)
 }
 
 func TestRepeatWaitsForAPendingRecord(t *testing.T) {

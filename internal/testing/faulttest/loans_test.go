@@ -3,6 +3,7 @@
 package faulttest
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strconv"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/hollowbrook/hollowbrook/internal/access/coordinator"
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
@@ -106,6 +108,40 @@ func (s *checkoutSale) buySeats() {
 	}
 }
 
+// measureAnchorAgreement returns how long checkouts with three hot counters take to reach 200 in 100 ms, up to
+// maxDuration. With locks, or with coordinators that disagree on the anchor, they have about 10.
+func measureAnchorAgreement(t *testing.T, seed uint64, maxDuration time.Duration) (duration time.Duration) {
+	const period = 100 * time.Millisecond
+	c, first := startThreeGroups(t, clusterOptions{seed: seed, scrubInterval: time.Hour})
+	c.operator.finishChange(newSplit(newCut("t", targetGroup)))
+	s := c.openSale([]*transactionClient{first}, "t/stock", "a/total", 1<<30)
+	for range 3 {
+		s.clients = append(s.clients, c.newTransactionClient(""))
+	}
+	s.seatPrefixes = []string{"a", "t", "z"}
+	s.drawExtraSteps = func() []wire.Operation { return []wire.Operation{newIncrement("z/revenue")} }
+	s.buySeats()
+	for count := 0; count < 200 && duration < maxDuration; duration += period {
+		startCount := len(s.soldCheckouts)
+		c.runFor(period)
+		count = len(s.soldCheckouts) - startCount
+	}
+	s.finish()
+	return duration
+}
+
+// The first conflicts decide much, so one seed can agree at once by chance.
+func TestCheckoutsWithThreeHotCountersAgreeOnAnAnchor(t *testing.T) {
+	t.Parallel()
+	const runCount = 8
+	var meanDuration time.Duration
+	for index := range uint64(runCount) {
+		meanDuration += measureAnchorAgreement(t, *firstSeed+index, 3*time.Second) / runCount
+	}
+	t.Logf("mean duration: %s", meanDuration)
+	require.Less(t, meanDuration, 700*time.Millisecond)
+}
+
 // startInterruptedSale returns a sale whose coordinator has paused for good, and whose leaders end no transaction.
 func startInterruptedSale(t *testing.T) *checkoutSale {
 	c, clients := startTwoCounterCluster(t, *firstSeed)
@@ -190,5 +226,55 @@ func TestRepeatOnHotKeysHasAnUnknownOutcomeAfterAnAbandonedRestore(t *testing.T)
 		s.waitUntil("a repeat", func() bool { return outcome.isDone })
 		require.ErrorIs(t, outcome.err, dispatch.ErrUnknownOutcome, "%q", listKeys(repeated.transaction.Operations))
 		s.isStopped = true
+	}
+}
+
+// The forced log may have the anchor's copy of the lent key, or intents of a loan, from before its lost entries.
+func TestCheckoutsAfterAForcedRecoveryDuringALoanAreAllStored(t *testing.T) {
+	suite.RequireFull(t)
+	for _, group := range []keyspace.GroupID{sourceGroup, targetGroup} {
+		t.Run(fmt.Sprint("group ", group), func(t *testing.T) {
+			t.Parallel()
+			c, clients := startTwoCounterCluster(t, *firstSeed)
+			counterKeys := []string{"a/stock", "t/total"}
+			for _, key := range counterKeys {
+				clients[0].waitForOutcome(clients[0].startTransaction(newPut(key, "0")), wire.StatusOK)
+			}
+			isStopped := false
+			var lastResults []wire.Result
+			var incrementBoth func(*transactionOutcome)
+			incrementBoth = func(previous *transactionOutcome) {
+				if previous != nil && previous.err == nil {
+					lastResults = append(lastResults, previous.Results...)
+				}
+				if !isStopped {
+					operations := []wire.Operation{newIncrement(counterKeys[0]), newIncrement(counterKeys[1])}
+					clients[0].submitUnrecorded(coordinator.Transaction{Operations: operations}, waitTimeout/2, incrementBoth)
+				}
+			}
+			for range saleBuyerCount {
+				incrementBoth(nil)
+			}
+			c.runFor(100 * time.Millisecond)
+			survivors := c.stopFollowers(group)
+			c.runFor(50 * time.Millisecond)
+			c.forceLogs(survivors...)
+			forEach(c.groups[group], (*machine).start)
+			lastResults = nil
+			c.recoverCluster()
+			c.waitUntil("further transactions", func() bool { return len(lastResults) > 2000 })
+			isStopped = true
+			c.waitUntil("the last transaction", func() bool { return len(clients[0].pending) == 0 })
+			for index, stored := range clients[0].readValues(counterKeys...) {
+				var values []int64
+				for position := index; position < len(lastResults); position += len(counterKeys) {
+					values = append(values, parseBalance(string(lastResults[position].Value)))
+				}
+				slices.Sort(values)
+				require.Len(t, slices.Compact(slices.Clone(values)), len(values), "%s has repeated a value", counterKeys[index])
+				require.Equal(t, values[len(values)-1], parseBalance(stored), counterKeys[index])
+			}
+			c.pollUntil(c.describeTransactionState)
+		})
 	}
 }
