@@ -13,3 +13,5 @@
 - **Tests.** `TestNextManifestStartsOnAFullDisk` and `TestManifestWaitsForSpaceThatCannotBeAllocated` both panic without
   the fix. `TestRestartUsesTheSpaceOfTheSpareManifest`.
 - **Cost.** 8 MiB of disk for each replica. A store that is closed during such a wait still ends its process.
+- **Since.** The [own engine](../../design/tiered-compaction.md) has replaced this fix and its tests: a failed write of the manifest is an ordinary error, which `TestChangeThatTheManifestHasNoSpaceForLosesNothing` checks.
+  It replaces a manifest after about 1 MiB of edits, so the original trigger, one of 4 MiB, was not reached. A real node survived a full disk four times with manifests of 1 to 2 MB (measured).
