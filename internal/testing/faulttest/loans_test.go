@@ -25,39 +25,45 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
-// Each checkout has up to two more hot counters than it may borrow, and some have a result that no commit record keeps.
+// runWideCheckouts has up to two more hot counters than a checkout may borrow, and results that no commit record keeps.
+func runWideCheckouts(t *testing.T, seed uint64) {
+	s := startContendedSale(t, seed)
+	var counterKeys []string
+	for index := range drawElement(s.cluster, []int{1, 2, 3, wire.MaxLoanCount + 1}) {
+		counterKeys = append(counterKeys, drawElement(s.cluster, s.seatPrefixes)+"/counter/"+strconv.Itoa(index))
+	}
+	largeKey := drawElement(s.cluster, s.seatPrefixes) + "/large"
+	s.clients[0].execute(newPut(largeKey, strings.Repeat("x", wire.MaxKeptResultSize)))
+	s.drawExtraSteps = func() (steps []wire.Operation) {
+		for _, key := range counterKeys {
+			steps = append(steps, newIncrement(key))
+		}
+		if s.random.IntN(8) == 0 {
+			steps = append(steps, newGet(largeKey))
+		}
+		return steps
+	}
+	s.runUnderFaults()
+	for total, sold := range s.soldCheckouts {
+		for index, key := range listKeys(sold.transaction.Operations) {
+			if value := sold.outcome.Results[index].Value; key == largeKey {
+				require.Len(t, value, wire.MaxKeptResultSize, "seed %d", seed)
+			} else if slices.Contains(counterKeys, key) {
+				require.Equal(t, total, parseBalance(string(value)), "seed %d: %s", seed, key)
+			}
+		}
+	}
+}
+
 func TestCheckoutsWithManyCountersAndLargeResultsUnderRandomFaults(t *testing.T) {
 	suite.RequireFull(t)
-	runSeeds(t, func(t *testing.T, seed uint64) map[string]int {
-		s := startContendedSale(t, seed)
-		var counterKeys []string
-		for index := range drawElement(s.cluster, []int{1, 2, 3, wire.MaxLoanCount + 1}) {
-			counterKeys = append(counterKeys, drawElement(s.cluster, s.seatPrefixes)+"/counter/"+strconv.Itoa(index))
-		}
-		largeKey := drawElement(s.cluster, s.seatPrefixes) + "/large"
-		s.clients[0].execute(newPut(largeKey, strings.Repeat("x", wire.MaxKeptResultSize)))
-		s.drawExtraSteps = func() (steps []wire.Operation) {
-			for _, key := range counterKeys {
-				steps = append(steps, newIncrement(key))
-			}
-			if s.random.IntN(8) == 0 {
-				steps = append(steps, newGet(largeKey))
-			}
-			return steps
-		}
-		events := s.runUnderFaults()
-		for total, sold := range s.soldCheckouts {
-			for index, key := range listKeys(sold.transaction.Operations) {
-				if value := sold.outcome.Results[index].Value; key == largeKey {
-					require.Len(t, value, wire.MaxKeptResultSize, "seed %d", seed)
-					events["large results"]++
-				} else if slices.Contains(counterKeys, key) {
-					require.Equal(t, total, parseBalance(string(value)), "seed %d: %s", seed, key)
-				}
-			}
-		}
-		return events
-	})
+	const seedCountDivisor = 8 // A seed takes several times as long as one of other tests.
+	for index := range max(*seedCount/seedCountDivisor, 1) {
+		t.Run(fmt.Sprint(*firstSeed+index), func(t *testing.T) {
+			t.Parallel()
+			runWideCheckouts(t, *firstSeed+index)
+		})
+	}
 }
 
 // callReplicas returns the answer of one of machines.

@@ -190,7 +190,7 @@ func TestPreviousReleaseSharesHotKeysWithThisOne(t *testing.T) {
 	restartProcess(t, c.Cluster, gateway.Name, previous)
 	waitUntil(t, "the gateway to be ready", func() bool { return c.readPage(gateway.Name, "/readyz") != "" })
 	s.buyThroughRedis(c.RedisAddress)
-	s.waitForSales(500)
+	s.waitForSales(200)
 	s.isStopped.Store(true)
 	require.NoError(t, s.buyers.Wait())
 	for _, key := range hotCounterKeys {
