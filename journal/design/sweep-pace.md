@@ -28,3 +28,20 @@ Not built: a bound on bytes from the CPU cost of an import, which sees neither t
 
 That is 10 to 36 MiB/s, far from the 70 that an import's 14 CPU-seconds a GB permit. The likely cause is that syncs which vary by over 10 ms keep the chunks small. The last row misses
 the bound, and has no run without a move to show how much of that is the host's.
+
+## A span with load of its own
+
+Measured on a busy machine with reserved cores, files in memory and `benchmarks/move.sh 60000`, of 1.44 million operations. Without the move, the load is clean.
+
+| Build | Failed, by run | Worst second's p99 |
+| --- | --- | --- |
+| Release 0.2.0 | 0; 0 | 195 and 237 ms |
+| Fetched records are probed with seeks | 33,000 to 393,000 in five runs | The timeout |
+| The same, with the old pace beside clients | 62,000 | The timeout |
+| The same, and a sweep never stops yielding | 99,000; 0 | The timeout; 766 ms |
+| **Fetched records are probed with lookups** | 0; 0 | 90 and 77 ms |
+
+The pace was a wrong guess. Latency rose with the target's first checkpoint, and a profile had a third of its core in the test whether an imported key has a record. One seek serves a sweep's
+chunk, but a fetch's keys are far apart, so each read a block of every table. A lookup of an absent key rarely reads any. The move still misses 50 ms, and took 17 to 20 s, as with 0.2.0.
+
+A quiet span beside 100,000 to 130,000 operations/s of the target moved in 7 to 9 s without a failure. The worst second's p99 was 38, 64 and 47 ms, against 15 and 22 ms without a move.

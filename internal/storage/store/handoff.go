@@ -185,7 +185,7 @@ func isStorable(record *wire.Record) bool {
 // importRecords stores the records of an import that are in its missing intervals. It skips keys that
 // have a record, even an expired one: see [tombstone].
 func (a *applier) importRecords(effect *ownership.Effect) error {
-	probe, err := a.writer.NewProbe()
+	probe, err := a.writer.NewProbe(effect.IsSparse)
 	if err != nil {
 		return err
 	}

@@ -240,13 +240,15 @@ func (m *engineModel) probeKeys() {
 	}
 	slices.SortFunc(keys, bytes.Compare)
 	m.commitChanges(state.records, 1, []func(*Writer) error{func(writer *Writer) error {
-		probe, err := writer.NewProbe()
-		require.NoError(m.t, err)
-		for _, key := range slices.CompactFunc(slices.Clone(keys), bytes.Equal) {
-			hasRecord, err := probe.HasRecord(NewKey(key))
+		for _, isSparse := range []bool{false, true} {
+			probe, err := writer.NewProbe(isSparse)
 			require.NoError(m.t, err)
-			if expected := state.records[string(key)]; !expected.Present || m.isLive(key, &expected, state.time) {
-				require.Equal(m.t, expected.Present, hasRecord, "key %q", key)
+			for _, key := range slices.CompactFunc(slices.Clone(keys), bytes.Equal) {
+				hasRecord, err := probe.HasRecord(NewKey(key))
+				require.NoError(m.t, err)
+				if expected := state.records[string(key)]; !expected.Present || m.isLive(key, &expected, state.time) {
+					require.Equal(m.t, expected.Present, hasRecord, "key %q, isSparse=%t", key, isSparse)
+				}
 			}
 		}
 		return nil

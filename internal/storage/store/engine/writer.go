@@ -82,11 +82,16 @@ type Probe struct {
 	// storedKey is the position of stored, if isPositioned. It is nil at the end.
 	storedKey    []byte
 	isPositioned bool
+	isSparse     bool
 }
 
-// NewProbe returns a probe that has seen no key.
-func (w *Writer) NewProbe() (Probe, error) {
+// NewProbe returns a probe that has seen no key. With isSparse, it looks each key up, because each would need a seek. A
+// lookup of an absent key rarely reads a block.
+func (w *Writer) NewProbe(isSparse bool) (Probe, error) {
 	err := w.OpenDisk()
+	if isSparse {
+		return Probe{writer: w, isSparse: true}, err
+	}
 	return Probe{writer: w, stored: newRangeReader(w.disk, layout.AllKeys, lookup.Extent{})}, err
 }
 
@@ -95,6 +100,10 @@ func (p *Probe) HasRecord(key Key) (bool, error) {
 	var record Record
 	if p.writer.GetCached(key, &record) != Miss {
 		return record.Present, nil
+	}
+	if p.isSparse {
+		err := p.writer.GetStored(key.Bytes, &record)
+		return record.Present, err
 	}
 	isBehind := func() bool { return p.storedKey != nil && bytes.Compare(p.storedKey, key.Bytes) < 0 }
 	for stepCount := 0; stepCount < maxProbeSteps && isBehind(); stepCount++ {
