@@ -125,7 +125,6 @@ func newConnection(s *Server, socket net.Conn, slot *connlimit.Slot, id int64) *
 func (c *connection) serve() {
 	c.server.budget.Add(connectionBytes)
 	for c.canRunCommands() && c.input.readInput() {
-		c.resend.checkPipeline()
 		c.runCommands()
 		c.pipeline.runBatch()
 		if c.input.wasDrained && c.input.isBetweenCommands() {

@@ -4,9 +4,11 @@ import (
 	"bufio"
 	"fmt"
 	"net"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"strconv"
@@ -138,10 +140,16 @@ func (o resendOutcome) String() string {
 	return fmt.Sprintf("applied %d times in %.2f s, error %.60q", o.appliedCount, o.duration.Seconds(), o.failure)
 }
 
-// hasTimedOut reports whether the run has ended in a timeout, which a busy host can cause in any run.
-func (o resendOutcome) hasTimedOut() bool {
+// skipAfterHostTimeout skips the rest of t if the run has timed out while the host had more runnable threads than cores.
+// On any other host, a timeout is the gateway's.
+func (o resendOutcome) skipAfterHostTimeout(t *testing.T) {
 	isTimeout := regexp.MustCompile("timed out|[Tt]imeout|UNKNOWN").MatchString(o.failure)
-	return isTimeout && o.duration >= DefaultTimeout
+	text, _ := os.ReadFile("/proc/loadavg") // Without it, the load is 0.
+	var load float64
+	_, _ = fmt.Sscan(string(text), &load)
+	if isTimeout && o.duration >= DefaultTimeout && load > float64(runtime.NumCPU()) {
+		t.Skipf("the run has timed out at a load average of %.0f: %s", load, o)
+	}
 }
 
 var resendRunCount atomic.Int64
@@ -183,8 +191,11 @@ func (r resendTrigger) compareServers(
 	t.Run("gateway", func(t *testing.T) { gateway = r.runClient(t, client, startGatewayProcess(t, cluster)) })
 	runs.Wait()
 	t.Logf("%s: Valkey %s; gateway %s", t.Name(), valkey, gateway)
-	assert.True(t, gateway.appliedCount > 0 || gateway.hasTimedOut(), "the first command must apply")
 	assert.LessOrEqual(t, gateway.appliedCount, valkey.appliedCount)
+	if gateway.appliedCount == 0 {
+		gateway.skipAfterHostTimeout(t)
+	}
+	assert.Positive(t, gateway.appliedCount)
 	return valkey, gateway
 }
 
@@ -262,8 +273,8 @@ func TestResendsAgainstValkey(t *testing.T) {
 		for clientName, client := range clients {
 			t.Run(name+"/"+clientName, func(t *testing.T) {
 				_, gateway := resendTrigger{commands: commands}.compareServers(t, client, cluster)
-				// testDependentPipelinesHaveLargeBatches checks the speed, by counting round trips.
-				require.True(t, gateway.failure == "" || gateway.hasTimedOut(), gateway.failure)
+				gateway.skipAfterHostTimeout(t)
+				require.Empty(t, gateway.failure)
 			})
 		}
 	}

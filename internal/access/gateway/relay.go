@@ -54,8 +54,9 @@ func (s *Server) ListGateways() []string {
 	return nil
 }
 
-// stopRelay closes the relay's connections once their operations are answered, or after drainReadTimeout.
-func (s *Server) stopRelay() {
+// drainRelay returns once the relay's operations are answered, or after drainReadTimeout. The port stays open, because
+// other gateways ask about the pipelines that the shutdown still runs.
+func (s *Server) drainRelay() {
 	if s.relayListener == nil {
 		return
 	}
@@ -63,5 +64,4 @@ func (s *Server) stopRelay() {
 		isDrained = s.relay.Drain()
 		time.Sleep(drainPollInterval) // It also lets the last results reach their sockets.
 	}
-	_ = s.relayListener.Close()
 }

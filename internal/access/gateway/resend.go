@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"sync"
@@ -15,8 +16,8 @@ import (
 
 // Some libraries have one timeout for a whole pipeline. They then close the connection and send the pipeline again. No
 // speed prevents that at every size, so the gateway recognizes the resend: for each slow pipeline whose connection is
-// reset, one later pipeline with the same first bytes gets errResend and does not run. That reply is also true if the
-// pipeline is only an equal one. This file has the part of a connection, and slow_pipelines.go that of the gateways.
+// reset, one later pipeline with the same first bytes gets errResend from its first write on. That reply is also true
+// for one that is only equal. This file has the part of a connection, and slow_pipelines.go that of the gateways.
 const (
 	// slowPipelineAge is the age from which a pipeline may be resent. It leaves the announcement time to arrive before
 	// the shortest timeout of a library.
@@ -60,8 +61,8 @@ type resendGuard struct {
 	isWithinPipeline bool
 	// hasStarts is len(starts) > 0.
 	hasStarts bool
-	// mustCheck is set from the first hash of current until checkPipeline.
-	mustCheck bool
+	// uncheckedCount is the number of starts, from the last, that no write has followed.
+	uncheckedCount int
 	// refusalTime is the time since which all commands get errResend, or 0.
 	refusalTime time.Duration
 
@@ -69,7 +70,7 @@ type resendGuard struct {
 	startTime atomic.Int64
 	// hasWrite is set if a write has followed the first of starts.
 	hasWrite atomic.Bool
-	// isChecking is set while checkPipeline waits, during which the connection writes nothing.
+	// isChecking is set while checkStart waits, during which the connection writes nothing.
 	isChecking atomic.Bool
 	// mustReadAhead is set while an equal pipeline waits; see maxFlushTime.
 	mustReadAhead atomic.Bool
@@ -107,7 +108,7 @@ func (g *resendGuard) recordRead(input []byte) {
 		g.starts = append(g.starts, pipelineStart{prefixHasher: g.current})
 		g.hasSocketTimeout = c.library.hasSocketTimeout
 		g.hasStarts = true
-		g.mustCheck = true
+		g.uncheckedCount = min(g.uncheckedCount+1, len(g.starts))
 		g.startTime.Store(int64(c.input.readTime))
 	}
 }
@@ -118,6 +119,7 @@ func (g *resendGuard) forgetStarts() {
 	}
 	if g.hasStarts {
 		g.hasStarts = false
+		g.uncheckedCount = 0
 		g.startTime.Store(0)
 		g.mutex.Lock()
 		defer g.mutex.Unlock()
@@ -125,10 +127,20 @@ func (g *resendGuard) forgetStarts() {
 	}
 }
 
-// recordWrite runs for each command that a resend would apply again.
+// recordWrite runs before each command that a resend would apply again, and starts the refusal if the input is one.
+// The check waits for that command, because the earlier attempt may reach it only after its client has closed.
 func (g *resendGuard) recordWrite() {
+	wasRefusing := g.isRefusing()
+	for ; g.uncheckedCount > 0; g.uncheckedCount-- {
+		if !g.isRefusing() {
+			g.checkStart(&g.starts[len(g.starts)-g.uncheckedCount].prefixHasher)
+		}
+	}
 	if !g.hasWrite.Load() {
 		g.hasWrite.Store(true)
+	}
+	if g.isRefusing() && !wasRefusing {
+		g.server.slowPipelines.addConnection(g.connection) // The refusal too may outlast the client's timeout.
 	}
 }
 
@@ -142,17 +154,13 @@ func (g *resendGuard) recordGap() {
 	}
 }
 
-// markSlow marks each start, and returns false if the pipeline has no write.
-func (g *resendGuard) markSlow() bool {
-	if !g.hasWrite.Load() {
-		return false
-	}
+// markSlow marks each start.
+func (g *resendGuard) markSlow() {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	for index := range g.starts {
 		g.starts[index].isSlow = true
 	}
-	return true
 }
 
 // describeSlowStarts returns the hashes of each slow start. Any goroutine may call it.
@@ -167,43 +175,40 @@ func (g *resendGuard) describeSlowStarts() (hashLists [][]uint64, hasSocketTimeo
 	return hashLists, g.hasSocketTimeout
 }
 
-// checkPipeline starts the refusal if the input is a resend. It runs between a read and its commands.
-func (g *resendGuard) checkPipeline() {
-	if !g.mustCheck {
-		return
-	}
-	g.mustCheck = false
+// checkStart starts the refusal if the input from start on is a resend.
+func (g *resendGuard) checkStart(start *prefixHasher) {
 	c := g.connection
 	index := g.server.slowPipelines.index.Load()
-	if index == nil || (*index)[g.current.hashes[0]] == nil {
+	if index == nil || (*index)[start.hashes[0]] == nil {
 		return
 	}
+	c.pipeline.runBatch() // The earlier commands must not expire during the wait.
 	g.isChecking.Store(true)
 	defer g.isChecking.Store(false)
-	if g.claimResend(*index, g.readPrefixes(*index)) {
+	if g.claimResend(*index, g.readPrefixes(*index, *start)) {
 		g.refusalTime = g.server.platform.Monotonic()
-		c.hasPipelineWrite = true
-		g.recordWrite()
-		g.server.slowPipelines.addConnection(c) // The refusal too may outlast the client's timeout.
 		g.server.metrics.resends.Inc()
 	}
 	c.arrivals.advance(g.server.platform.Monotonic(), false)
 }
 
 // readPrefixes reads ahead for as long as the input may become one of the pipelines of index, and returns its hashes.
-func (g *resendGuard) readPrefixes(index pipelineIndex) []uint64 {
+func (g *resendGuard) readPrefixes(index pipelineIndex, hasher prefixHasher) []uint64 {
 	c := g.connection
 	in := &c.input
-	hasher := g.current
+	hasUnlistedPrefixes := len(index[hasher.hashes[0]].summaryAddresses) > 0
 	for hashedSize, inputTime := 0, g.server.platform.Monotonic(); ; {
 		hasher.addInput(in.overflow[hashedSize:])
 		hashedSize = len(in.overflow)
 		entry := index[hasher.hashes[hasher.hashCount-1]]
-		if entry == nil || !entry.isPrefix || hasher.size >= maxPrefixSize {
+		isPrefix := entry != nil && entry.isPrefix
+		if !isPrefix && !hasUnlistedPrefixes || hasher.size >= maxPrefixSize {
 			return hasher.listHashes()
 		}
-		if !in.growOverflow(2*maxPrefixSize, 0) { // Without memory, the prefix must do.
+		if hasMemory := in.growOverflow(2*maxPrefixSize, 0); !hasMemory && isPrefix { // The prefix must do.
 			return append(hasher.listHashes(), entry.fingerprint)
+		} else if !hasMemory {
+			return hasher.listHashes()
 		}
 		in.readOverflowPart(0)
 		now := g.server.platform.Monotonic()
@@ -242,14 +247,15 @@ func (g *resendGuard) claimResend(index pipelineIndex, hashes []uint64) (isResen
 	s := g.server
 	startTime := s.platform.Monotonic()
 	deadline := startTime + s.config.Timeout + s.getSlowAge()
+	arrivalTime := cmp.Or(time.Duration(g.startTime.Load()), c.input.readTime)
 	for {
 		isUndecided := false
 		isReceiving := false
 		for _, hash := range slices.Backward(hashes) {
-			for _, address := range index.listGateways(hash) {
+			for _, address := range index.listGateways(hashes[0], hash) {
 				verdict := s.slowPipelines.askGateway(address, deadline, &pb.ResendQuery{
 					Fingerprint:    hash,
-					AgeNanoseconds: int64(s.platform.Monotonic() - c.input.readTime),
+					AgeNanoseconds: int64(s.platform.Monotonic() - arrivalTime),
 					MayOverlap:     c.library.hasSocketTimeout,
 				})
 				if verdict.GetIsResend() {
@@ -347,7 +353,7 @@ func (g *resendGuard) recordReplies() {
 // recordEnd runs after the last write of the connection, before the gateway closes it.
 func (g *resendGuard) recordEnd() {
 	c := g.connection
-	if hashLists, _ := g.describeSlowStarts(); len(hashLists) == 0 {
+	if hashLists, _ := g.describeSlowStarts(); len(hashLists) == 0 || !g.hasWrite.Load() {
 		g.server.slowPipelines.removeConnection(c, false)
 		return
 	}

@@ -299,8 +299,12 @@ func (s *Server) Shutdown(done func()) {
 	_ = s.listener.Close()
 	s.visitConnections(func(c *connection) { _ = c.rawSocket.SetReadDeadline(time.Now()) })
 	go func() {
-		s.stopRelay()
+		s.drainRelay()
 		s.goroutines.Wait()
+		s.slowPipelines.waitForResends()
+		if s.relayListener != nil {
+			_ = s.relayListener.Close()
+		}
 		close(s.slowPipelines.done)
 		s.scans.Wait()
 		s.registration.close()

@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -22,13 +23,15 @@ const (
 	announcementTimeout = time.Second
 	// maxAbandonedCount bounds the pipelines that are kept after their connections.
 	maxAbandonedCount = 2 * DefaultMaxConnections
-	// maxAnnouncedCount bounds the pipelines that the other gateways learn of.
+	// maxAnnouncedCount bounds the pipelines of which the other gateways learn more than the first hash.
 	maxAnnouncedCount = 512
+	// minResendDelay is less than the time between the starts of a slow pipeline and its resend.
+	minResendDelay = slowPipelineAge / 2
 	// localAddress stands for this gateway in a pipelineIndex.
 	localAddress = ""
 )
 
-// pipelineRecord is a pipeline with a write that has reached slowPipelineAge.
+// pipelineRecord is a pipeline that has reached slowPipelineAge. It outlasts its connection only if it has a write.
 type pipelineRecord struct {
 	// connection is nil once that has ended.
 	connection *connection
@@ -43,6 +46,8 @@ type pipelineRecord struct {
 	overlapStart time.Duration
 	// startTime is that of the connection at the last scan.
 	startTime time.Duration
+	// arrivalTime is the start of the connection's last slow pipeline.
+	arrivalTime time.Duration
 	// The client has had the connection open at openTime. It has at pendingOpenTime, unless a reset is in transit.
 	openTime        time.Duration
 	pendingOpenTime time.Duration
@@ -50,6 +55,8 @@ type pipelineRecord struct {
 	// isReceiving is set if input was arriving at probeTime.
 	isReceiving bool
 }
+
+func (p *pipelineRecord) hasWrite() bool { return p.connection == nil || p.connection.resend.hasWrite.Load() }
 
 // probeSocket finds out whether the client still has the connection open.
 func (p *pipelineRecord) probeSocket(now time.Duration) {
@@ -77,6 +84,8 @@ func (p *pipelineRecord) probeSocket(now time.Duration) {
 type indexEntry struct {
 	// addresses has the gateways for which the hash is a fingerprint.
 	addresses []string
+	// summaryAddresses has the gateways that have announced it as a first hash, without the others.
+	summaryAddresses []string
 	// isPrefix is set if a pipeline has a longer hashed prefix.
 	isPrefix bool
 	// fingerprint is that of one such pipeline.
@@ -86,20 +95,41 @@ type indexEntry struct {
 // pipelineIndex has the slow pipelines of all gateways by the hashes of their prefixes. It is immutable.
 type pipelineIndex map[uint64]*indexEntry
 
-func (index pipelineIndex) listGateways(fingerprint uint64) (addresses []string) {
+// listGateways returns the gateways that may have a pipeline with fingerprint and firstHash, which is in index.
+func (index pipelineIndex) listGateways(firstHash, fingerprint uint64) []string {
+	addresses := index[firstHash].summaryAddresses
 	if entry := index[fingerprint]; entry != nil {
-		addresses = entry.addresses
+		addresses = slices.Concat(entry.addresses, addresses)
 	}
 	return addresses
 }
 
+func (index pipelineIndex) addEntry(hash uint64) *indexEntry {
+	if index[hash] == nil {
+		index[hash] = &indexEntry{}
+	}
+	return index[hash]
+}
+
+// summarizeList leaves only the first hash of the pipelines beyond maxAnnouncedCount.
+func summarizeList(list *pb.SlowPipelineList) {
+	count := min(len(list.Pipelines), maxAnnouncedCount)
+	for _, pipeline := range list.Pipelines[count:] {
+		list.FirstHashes = append(list.FirstHashes, pipeline.Hashes[0])
+	}
+	slices.Sort(list.FirstHashes)
+	list.FirstHashes = slices.Compact(list.FirstHashes)
+	list.Pipelines = list.Pipelines[:count]
+}
+
 func (index pipelineIndex) addList(address string, list *pb.SlowPipelineList) {
+	for _, hash := range list.FirstHashes {
+		entry := index.addEntry(hash)
+		entry.summaryAddresses = append(entry.summaryAddresses, address)
+	}
 	for _, pipeline := range list.Pipelines {
 		for position, hash := range pipeline.Hashes {
-			if index[hash] == nil {
-				index[hash] = &indexEntry{}
-			}
-			entry := index[hash]
+			entry := index.addEntry(hash)
 			if last := len(pipeline.Hashes) - 1; position < last {
 				entry.isPrefix = true
 				entry.fingerprint = pipeline.Hashes[last]
@@ -137,16 +167,27 @@ func (g *pipelineGroup) probeMembers(now time.Duration) {
 			continue
 		}
 		p.probeSocket(now)
-		if p.isAbandoned {
+		hasWrite := p.hasWrite()
+		if p.isAbandoned && !hasWrite { // It is undecided until it reaches a write or its end.
+			g.minOpenTime = math.MinInt64
+			continue
+		} else if p.isAbandoned {
 			g.abandoned = append(g.abandoned, p)
 			continue
 		}
 		g.isReceiving = g.isReceiving || p.isReceiving
 		g.minOpenTime = min(g.minOpenTime, p.openTime)
-		if p.overlapStart != 0 && p.overlapStart == time.Duration(p.connection.resend.startTime.Load()) {
+		if hasWrite && p.overlapStart != 0 && p.overlapStart == time.Duration(p.connection.resend.startTime.Load()) {
 			g.mayBeOverlapped = true
 		}
 	}
+}
+
+// selectPredecessors returns the group of those members that have a write, or may yet apply one before a pipeline with
+// arrivalTime. So no two pipelines wait for each other.
+func (g *pipelineGroup) selectPredecessors(arrivalTime time.Duration) *pipelineGroup {
+	isTooRecent := func(p *pipelineRecord) bool { return !p.hasWrite() && p.arrivalTime > arrivalTime-minResendDelay }
+	return &pipelineGroup{members: slices.DeleteFunc(slices.Clone(g.members), isTooRecent)}
 }
 
 // slowPipelines knows the pipelines that clients may resend, on all gateways. The gateway that has received a pipeline
@@ -176,17 +217,20 @@ func newSlowPipelines(s *Server) *slowPipelines {
 	}
 }
 
-// addConnection lists the current pipeline of c from the next scan on, if it has a write.
+// addConnection lists the current pipeline of c from the next scan on.
 func (t *slowPipelines) addConnection(c *connection) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	// Checked under the mutex, so that no connection is added after removeConnection.
-	if c.resend.startTime.Load() == 0 || !c.resend.markSlow() {
+	startTime := time.Duration(c.resend.startTime.Load())
+	if startTime == 0 {
 		return
 	}
+	c.resend.markSlow()
 	if t.open[c] == nil {
 		t.open[c] = &pipelineRecord{connection: c}
 	}
+	t.open[c].arrivalTime = startTime
 	t.open[c].expiryTime = t.server.platform.Monotonic() + maxPipelinePause // Its client may still be reading.
 }
 
@@ -200,7 +244,7 @@ func (t *slowPipelines) removeConnection(c *connection, isAbandoned bool) {
 	}
 	delete(t.open, c)
 	p.connection = nil
-	p.isAbandoned = p.isAbandoned || isAbandoned
+	p.isAbandoned = (p.isAbandoned || isAbandoned) && c.resend.hasWrite.Load()
 	if p.isAbandoned && !p.isClaimed {
 		p.hashLists, _ = c.resend.describeSlowStarts()
 		p.expiryTime = t.server.platform.Monotonic() + resendWindow
@@ -220,7 +264,7 @@ func (t *slowPipelines) repeatScans() {
 		case <-ticker.C:
 		}
 		list := t.scanConnections()
-		list.Pipelines = list.Pipelines[:min(len(list.Pipelines), maxAnnouncedCount)]
+		summarizeList(list)
 		isEmpty := len(list.Pipelines) == 0
 		for _, address := range s.ListGateways() {
 			if (!isEmpty || !wasEmpty) && s.advertisedAddress != "" && address != s.advertisedAddress {
@@ -312,6 +356,10 @@ func (t *slowPipelines) claimResend(query *pb.ResendQuery) *pb.ResendVerdict {
 		return &pb.ResendVerdict{}
 	}
 	now := t.server.platform.Monotonic()
+	age := time.Duration(query.AgeNanoseconds)
+	if age >= minResendDelay { // The members may include that pipeline itself, and its own resend.
+		group = group.selectPredecessors(now - age)
+	}
 	group.probeMembers(now)
 	for len(group.abandoned) > 0 {
 		p := group.abandoned[0]
@@ -325,8 +373,22 @@ func (t *slowPipelines) claimResend(query *pb.ResendQuery) *pb.ResendVerdict {
 		return &pb.ResendVerdict{IsResend: true}
 	}
 	return &pb.ResendVerdict{
-		IsUndecided: group.minOpenTime < now-time.Duration(query.AgeNanoseconds),
+		IsUndecided: group.minOpenTime < now-age,
 		IsReceiving: group.isReceiving,
+	}
+}
+
+// waitForResends ends a shutdown. It returns once no abandoned pipeline can be resent to another gateway.
+func (t *slowPipelines) waitForResends() {
+	s := t.server
+	isPeer := func(address string) bool { return address != s.advertisedAddress }
+	mayGetQuery := func() bool {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		return len(t.abandoned) > 0 && s.advertisedAddress != "" && slices.ContainsFunc(s.ListGateways(), isPeer)
+	}
+	for limit := time.Now().Add(resendWindow); mayGetQuery() && time.Now().Before(limit); {
+		time.Sleep(drainPollInterval)
 	}
 }
 

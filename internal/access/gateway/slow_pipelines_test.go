@@ -127,6 +127,16 @@ func TestSlowPipelineAppliesOnce(t *testing.T) {
 		require.NoError(t, second.socket.Close())
 		t.requireRefusal(dial(t, server.Address()))
 	})
+	runCase("shutdown", func(t slowPipelineTest) {
+		stopping, shutDown := startServer(t.T, config)
+		first := dial(t, stopping.Address())
+		t.startAttempt(first, server)
+		go shutDown()
+		require.Eventually(t, stopping.draining.Load, testTimeout, pollInterval)
+		time.Sleep(10 * drainPollInterval) // The relay has drained by then.
+		require.NoError(t, first.socket.Close())
+		t.requireRefusal(dial(t, server.Address()))
+	})
 	runCase("open-connection", func(t slowPipelineTest) {
 		t.startAttempt(dial(t, server.Address()), server)
 		second := dial(t, server.Address())
@@ -196,7 +206,9 @@ func TestAbandonedPipelineExpires(t *testing.T) {
 	runInput(t, c, strings.Repeat("PING\r\n", minPrefixSize))
 	table := server.slowPipelines
 	table.addConnection(c)
+	table.removeConnection(c, true)
 	require.Empty(t, table.scanConnections().Pipelines, "without a write")
+	c.resend.startTime.Store(int64(time.Hour))
 	c.resend.recordWrite()
 	table.addConnection(c)
 	table.removeConnection(c, true)
@@ -205,4 +217,63 @@ func TestAbandonedPipelineExpires(t *testing.T) {
 	clock.now.Add(1)
 	require.Empty(t, table.scanConnections().Pipelines)
 	require.Nil(t, table.index.Load())
+}
+
+// The first attempt reaches its write only after its client has closed and has begun the resend.
+func TestResendIsRefusedAtALateWrite(t *testing.T) {
+	for _, hasFirstWritten := range []bool{true, false} {
+		clock := &manualClock{Platform: platform.New()}
+		clock.now.Store(int64(time.Hour))
+		server, _ := startWithoutCluster(t, Config{platform: clock})
+		table := server.slowPipelines
+		startReads := func() *connection {
+			c, _ := newUnservedConnection(t, server)
+			runInput(t, c, strings.Repeat("PING\r\n", minPrefixSize))
+			require.False(t, c.resend.isRefusing())
+			clock.now.Add(int64(3 * time.Second))
+			table.addConnection(c)
+			table.scanConnections()
+			return c
+		}
+		first := startReads()
+		table.mutex.Lock()
+		table.open[first].isAbandoned = true
+		table.mutex.Unlock()
+		second := startReads()
+		fingerprint := first.resend.current.hashes[first.resend.current.hashCount-1]
+		verdict := table.claimResend(&pb.ResendQuery{Fingerprint: fingerprint, AgeNanoseconds: int64(3 * time.Second)})
+		require.True(t, verdict.IsUndecided && !verdict.IsResend, "while the first attempt runs")
+
+		if hasFirstWritten {
+			first.resend.recordWrite()
+			require.False(t, first.resend.isRefusing())
+		}
+		table.removeConnection(first, true)
+		second.resend.recordWrite()
+		require.Equal(t, hasFirstWritten, second.resend.isRefusing())
+	}
+}
+
+func TestPipelinesBeyondTheAnnouncedCountAreFound(t *testing.T) {
+	server, _ := startWithoutCluster(t, Config{})
+	c, _ := newUnservedConnection(t, server)
+	pipeline := []byte(strings.Repeat("PING\r\n", maxPrefixSize/4))
+	var start, whole prefixHasher
+	start.reset()
+	start.addInput(pipeline[:minPrefixSize])
+	whole.reset()
+	whole.addInput(pipeline)
+	list := &pb.SlowPipelineList{}
+	for hash := range uint64(maxAnnouncedCount) {
+		list.Pipelines = append(list.Pipelines, &pb.SlowPipeline{Hashes: []uint64{hash}})
+	}
+	list.Pipelines = append(list.Pipelines, &pb.SlowPipeline{Hashes: whole.listHashes()})
+	summarizeList(list)
+	require.Len(t, list.Pipelines, maxAnnouncedCount)
+	index := pipelineIndex{}
+	index.addList("peer", list)
+
+	c.input.overflow = pipeline[minPrefixSize:]
+	require.Equal(t, whole.listHashes(), c.resend.readPrefixes(index, start))
+	require.Equal(t, []string{"peer"}, index.listGateways(whole.hashes[0], whole.hashes[maxPrefixCount-1]))
 }

@@ -83,7 +83,18 @@ and none was taken for a resend (both measured once, on a group with a capacity 
 connections runs four times a second. A client that always closes by a reset, as with `SO_LINGER` 0, has an equal pipeline refused if it closes within 6 s of a slow one.
 
 **The time limit of go-redis 9 stays.** It no longer prevents a duplicate in the common case. But it gives each command its exact outcome, where a resend gets `UNKNOWN` for all, and it also holds
-without relay ports and during a shutdown, which closes the relay port first.
+without relay ports.
+
+**Three gaps of the first fix,** found by reading and then measured with go-redis 8 on real processes. Valkey runs these pipelines in milliseconds.
+
+| Case | Applied before | Change | After |
+| --- | --- | --- | --- |
+| 1,200 `SCAN`s and then an `INCR`. The first attempt reaches its write after its client has closed, so it was not listed when the resend began | 4 times | Pipelines are listed with or without a write, and a resend is checked at its first write. It waits for an older, abandoned one to write or end | At most once |
+| SIGTERM during a slow pipeline, whose resend goes to another gateway | Twice, in 6 of 6 | The relay port closes last, once no abandoned pipeline is unclaimed or after 10 s | Once, in 6 of 6 |
+| 700 different slow pipelines, resent to another gateway | Twice, in 188 | Beyond 512, a list has only first hashes. On a match the resend reads its whole prefix, and asks for each hash | Once, in all |
+
+Looking ahead for a write was rejected on paper: fast reads pass any bounded distance before the list arrives. Refusing the resend of every abandoned pipeline would fail
+read-only ones, whose retries work. A write command now pays one more comparison, and a read-only pipeline no longer looks up the index.
 
 **ioredis 5.6 and iovalkey stay unrecognized,** so a busy one delays a shutdown by 7 s. They send no name, and their first command, `info`, has the same bytes as that of a go-redis 8 that
 calls `Info` first. The profile of ioredis would close such a connection within a pipeline, exempt it from the refusal above, and wait 30 s for an idle one to close. A duplicate is worse than that delay.

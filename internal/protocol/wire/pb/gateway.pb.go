@@ -326,9 +326,11 @@ func (x *ScanPosition) GetPageLimit() uint32 {
 
 // The slow Redis pipelines that the gateway at address runs or has lost. It replaces that gateway's earlier list.
 type SlowPipelineList struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
-	Pipelines     []*SlowPipeline        `protobuf:"bytes,2,rep,name=pipelines,proto3" json:"pipelines,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Address   string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Pipelines []*SlowPipeline        `protobuf:"bytes,2,rep,name=pipelines,proto3" json:"pipelines,omitempty"`
+	// The first hashes of further pipelines.
+	FirstHashes   []uint64 `protobuf:"fixed64,3,rep,packed,name=first_hashes,json=firstHashes,proto3" json:"first_hashes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -373,6 +375,13 @@ func (x *SlowPipelineList) GetAddress() string {
 func (x *SlowPipelineList) GetPipelines() []*SlowPipeline {
 	if x != nil {
 		return x.Pipelines
+	}
+	return nil
+}
+
+func (x *SlowPipelineList) GetFirstHashes() []uint64 {
+	if x != nil {
+		return x.FirstHashes
 	}
 	return nil
 }
@@ -612,10 +621,11 @@ const file_gateway_proto_rawDesc = "" +
 	"\n" +
 	"resume_key\x18\x01 \x01(\fR\tresumeKey\x12\x1d\n" +
 	"\n" +
-	"page_limit\x18\x02 \x01(\rR\tpageLimit\"e\n" +
+	"page_limit\x18\x02 \x01(\rR\tpageLimit\"\x88\x01\n" +
 	"\x10SlowPipelineList\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x127\n" +
-	"\tpipelines\x18\x02 \x03(\v2\x19.hollowbrook.SlowPipelineR\tpipelines\"&\n" +
+	"\tpipelines\x18\x02 \x03(\v2\x19.hollowbrook.SlowPipelineR\tpipelines\x12!\n" +
+	"\ffirst_hashes\x18\x03 \x03(\x06R\vfirstHashes\"&\n" +
 	"\fSlowPipeline\x12\x16\n" +
 	"\x06hashes\x18\x01 \x03(\x06R\x06hashes\"\x17\n" +
 	"\x15SlowPipelineListReply\"y\n" +
