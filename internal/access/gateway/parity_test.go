@@ -140,7 +140,7 @@ func (o resendOutcome) String() string {
 	return fmt.Sprintf("applied %d times in %.2f s, error %.60q", o.appliedCount, o.duration.Seconds(), o.failure)
 }
 
-// skipAfterHostTimeout skips the rest of t if the run has timed out while the host had more runnable threads than cores.
+// skipAfterHostTimeout skips the rest of t if the run has timed out at a load average above the number of cores.
 // On any other host, a timeout is the gateway's.
 func (o resendOutcome) skipAfterHostTimeout(t *testing.T) {
 	isTimeout := regexp.MustCompile("timed out|[Tt]imeout|UNKNOWN").MatchString(o.failure)

@@ -201,12 +201,12 @@ func (g *resendGuard) readPrefixes(index pipelineIndex, hasher prefixHasher) []u
 		hasher.addInput(in.overflow[hashedSize:])
 		hashedSize = len(in.overflow)
 		entry := index[hasher.hashes[hasher.hashCount-1]]
-		isPrefix := entry != nil && entry.isPrefix
+		isPrefix := entry != nil && len(entry.longerFingerprints) > 0
 		if !isPrefix && !hasUnlistedPrefixes || hasher.size >= maxPrefixSize {
 			return hasher.listHashes()
 		}
 		if hasMemory := in.growOverflow(2*maxPrefixSize, 0); !hasMemory && isPrefix { // The prefix must do.
-			return append(hasher.listHashes(), entry.fingerprint)
+			return append(hasher.listHashes(), entry.longerFingerprints...)
 		} else if !hasMemory {
 			return hasher.listHashes()
 		}

@@ -37,6 +37,8 @@ type pipelineRecord struct {
 	connection *connection
 	// hashLists has the hashes of each possible start.
 	hashLists [][]uint64
+	// fingerprints has those of hashLists at each scan. A query names an earlier one if more input has been read since.
+	fingerprints []uint64
 	// expiryTime is when the pipeline is forgotten, unless it still has unanswered commands.
 	expiryTime  time.Duration
 	isAbandoned bool
@@ -56,7 +58,9 @@ type pipelineRecord struct {
 	isReceiving bool
 }
 
-func (p *pipelineRecord) hasWrite() bool { return p.connection == nil || p.connection.resend.hasWrite.Load() }
+func (p *pipelineRecord) hasWrite() bool {
+	return p.connection == nil || p.connection.resend.hasWrite.Load()
+}
 
 // probeSocket finds out whether the client still has the connection open.
 func (p *pipelineRecord) probeSocket(now time.Duration) {
@@ -86,10 +90,8 @@ type indexEntry struct {
 	addresses []string
 	// summaryAddresses has the gateways that have announced it as a first hash, without the others.
 	summaryAddresses []string
-	// isPrefix is set if a pipeline has a longer hashed prefix.
-	isPrefix bool
-	// fingerprint is that of one such pipeline.
-	fingerprint uint64
+	// longerFingerprints has those of up to maxPrefixCount pipelines that have a longer hashed prefix.
+	longerFingerprints []uint64
 }
 
 // pipelineIndex has the slow pipelines of all gateways by the hashes of their prefixes. It is immutable.
@@ -130,11 +132,10 @@ func (index pipelineIndex) addList(address string, list *pb.SlowPipelineList) {
 	for _, pipeline := range list.Pipelines {
 		for position, hash := range pipeline.Hashes {
 			entry := index.addEntry(hash)
-			if last := len(pipeline.Hashes) - 1; position < last {
-				entry.isPrefix = true
-				entry.fingerprint = pipeline.Hashes[last]
-			} else {
+			if last := len(pipeline.Hashes) - 1; position == last {
 				entry.addresses = append(entry.addresses, address)
+			} else if len(entry.longerFingerprints) < maxPrefixCount {
+				entry.longerFingerprints = append(entry.longerFingerprints, pipeline.Hashes[last])
 			}
 		}
 	}
@@ -301,12 +302,18 @@ func (t *slowPipelines) scanConnections() *pb.SlowPipelineList {
 	oldestFirst := slices.SortedFunc(maps.Values(t.open), func(a, b *pipelineRecord) int {
 		return cmp.Compare(cmp.Or(a.startTime, now), cmp.Or(b.startTime, now))
 	})
+	isListed := map[uint64]bool{}
 	for _, p := range slices.Concat(t.abandoned, oldestFirst) {
 		for _, hashes := range p.hashLists {
-			fingerprint := hashes[len(hashes)-1]
+			if fingerprint := hashes[len(hashes)-1]; !isListed[fingerprint] {
+				isListed[fingerprint] = true
+				list.Pipelines = append(list.Pipelines, &pb.SlowPipeline{Hashes: hashes})
+			}
+		}
+		p.updateFingerprints()
+		for _, fingerprint := range p.fingerprints {
 			if t.groups[fingerprint] == nil {
 				t.groups[fingerprint] = &pipelineGroup{}
-				list.Pipelines = append(list.Pipelines, &pb.SlowPipeline{Hashes: hashes})
 			}
 			t.groups[fingerprint].members = append(t.groups[fingerprint].members, p)
 		}
@@ -322,6 +329,19 @@ func (t *slowPipelines) scanConnections() *pb.SlowPipelineList {
 		t.index.Store(&index)
 	}
 	return list
+}
+
+// updateFingerprints adds the current fingerprints, and removes those of pipelines that hashLists no longer has.
+func (p *pipelineRecord) updateFingerprints() {
+	var fingerprints []uint64
+	for _, hashes := range p.hashLists {
+		for index, hash := range hashes {
+			if index == len(hashes)-1 || slices.Contains(p.fingerprints, hash) {
+				fingerprints = append(fingerprints, hash)
+			}
+		}
+	}
+	p.fingerprints = fingerprints
 }
 
 // readConnection updates p from its connection, and reports whether the client may still resend it.

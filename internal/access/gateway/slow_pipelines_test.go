@@ -277,3 +277,21 @@ func TestPipelinesBeyondTheAnnouncedCountAreFound(t *testing.T) {
 	require.Equal(t, whole.listHashes(), c.resend.readPrefixes(index, start))
 	require.Equal(t, []string{"peer"}, index.listGateways(whole.hashes[0], whole.hashes[maxPrefixCount-1]))
 }
+
+// The index of a resend can be older than the last read of the first attempt.
+func TestQueryMayNameAnEarlierFingerprint(t *testing.T) {
+	clock := &manualClock{Platform: platform.New()}
+	clock.now.Store(int64(time.Hour))
+	server, _ := startWithoutCluster(t, Config{platform: clock})
+	c, _ := newUnservedConnection(t, server)
+	runInput(t, c, strings.Repeat("PING\r\n", minPrefixSize))
+	c.resend.recordWrite()
+	table := server.slowPipelines
+	table.addConnection(c)
+	hashes := table.scanConnections().Pipelines[0].Hashes
+	c.resend.recordRead([]byte(strings.Repeat("PING\r\n", 4*minPrefixSize)))
+	table.removeConnection(c, true)
+	require.Greater(t, len(table.scanConnections().Pipelines[0].Hashes), len(hashes))
+	require.False(t, table.claimResend(&pb.ResendQuery{Fingerprint: hashes[0]}).IsResend)
+	require.True(t, table.claimResend(&pb.ResendQuery{Fingerprint: hashes[len(hashes)-1]}).IsResend)
+}
