@@ -44,12 +44,19 @@ func startServerProcess(t *testing.T, program string, listArguments func(port st
 		require.NoError(t, listener.Close())
 		p := &serverProcess{address: listener.Addr().String(), exited: make(chan struct{})}
 		p.Cmd = exec.CommandContext(t.Context(), program, listArguments(getPort(p.address))...)
+		var diagnostics strings.Builder
+		p.Stderr = &diagnostics
 		require.NoError(t, p.Start())
 		go func() {
 			_ = p.Wait() // The test's end kills it.
 			close(p.exited)
 		}()
-		t.Cleanup(func() { <-p.exited })
+		t.Cleanup(func() {
+			<-p.exited
+			if t.Failed() {
+				t.Logf("%s has ended with %s: %s", program, p.ProcessState, &diagnostics)
+			}
+		})
 		require.Eventually(t, func() bool { return p.hasExited() || p.isServing() }, testTimeout, pollInterval)
 		if !p.hasExited() {
 			return p

@@ -130,7 +130,6 @@ func (g *resendGuard) forgetStarts() {
 // recordWrite runs before each command that a resend would apply again, and starts the refusal if the input is one.
 // The check waits for that command, because the earlier attempt may reach it only after its client has closed.
 func (g *resendGuard) recordWrite() {
-	wasRefusing := g.isRefusing()
 	for ; g.uncheckedCount > 0; g.uncheckedCount-- {
 		if !g.isRefusing() {
 			g.checkStart(&g.starts[len(g.starts)-g.uncheckedCount].prefixHasher)
@@ -138,9 +137,6 @@ func (g *resendGuard) recordWrite() {
 	}
 	if !g.hasWrite.Load() {
 		g.hasWrite.Store(true)
-	}
-	if g.isRefusing() && !wasRefusing {
-		g.server.slowPipelines.addConnection(g.connection) // The refusal too may outlast the client's timeout.
 	}
 }
 
@@ -185,8 +181,10 @@ func (g *resendGuard) checkStart(start *prefixHasher) {
 	c.pipeline.runBatch() // The earlier commands must not expire during the wait.
 	g.isChecking.Store(true)
 	defer g.isChecking.Store(false)
-	if g.claimResend(*index, g.readPrefixes(*index, *start)) {
+	if fingerprint, isResend := g.claimResend(*index, g.readPrefixes(*index, *start)); isResend {
 		g.refusalTime = g.server.platform.Monotonic()
+		g.hasWrite.Store(true)
+		g.server.slowPipelines.addRefusal(c, fingerprint)
 		g.server.metrics.resends.Inc()
 	}
 	c.arrivals.advance(g.server.platform.Monotonic(), false)
@@ -242,7 +240,7 @@ func (in *input) hasWholeCommands() bool {
 // claimResend asks the gateways that have a slow pipeline with one of hashes whether its client has abandoned it. A
 // close can wait behind unsent input, and then shows only after the next reply, which takes up to the timeout.
 // Without one by then, the pipeline counts as a resend, because a longer wait would make its own client resend.
-func (g *resendGuard) claimResend(index pipelineIndex, hashes []uint64) (isResend bool) {
+func (g *resendGuard) claimResend(index pipelineIndex, hashes []uint64) (fingerprint uint64, isResend bool) {
 	c := g.connection
 	s := g.server
 	startTime := s.platform.Monotonic()
@@ -259,9 +257,12 @@ func (g *resendGuard) claimResend(index pipelineIndex, hashes []uint64) (isResen
 					MayOverlap:     c.library.hasSocketTimeout,
 				})
 				if verdict.GetIsResend() {
-					return true
+					return hash, true
 				}
-				isUndecided = isUndecided || verdict.GetIsUndecided()
+				if verdict.GetIsUndecided() {
+					fingerprint = hash
+					isUndecided = true
+				}
 				isReceiving = isReceiving || verdict.GetIsReceiving()
 			}
 		}
@@ -271,7 +272,7 @@ func (g *resendGuard) claimResend(index pipelineIndex, hashes []uint64) (isResen
 		}
 		mustWait := isUndecided || (isReceiving && now-startTime < maxFlushTime)
 		if !mustWait || now >= deadline {
-			return isUndecided
+			return fingerprint, isUndecided
 		}
 		time.Sleep(probeInterval)
 	}

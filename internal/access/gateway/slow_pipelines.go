@@ -39,6 +39,8 @@ type pipelineRecord struct {
 	hashLists [][]uint64
 	// fingerprints has those of hashLists at each scan. A query names an earlier one if more input has been read since.
 	fingerprints []uint64
+	// claimedFingerprint is 0, or that of the pipeline as whose resend this one is refused.
+	claimedFingerprint uint64
 	// expiryTime is when the pipeline is forgotten, unless it still has unanswered commands.
 	expiryTime  time.Duration
 	isAbandoned bool
@@ -235,6 +237,22 @@ func (t *slowPipelines) addConnection(c *connection) {
 	t.open[c].expiryTime = t.server.platform.Monotonic() + maxPipelinePause // Its client may still be reading.
 }
 
+// addRefusal lists c, whose refusal too may outlast its client's timeout. It joins the group of fingerprint at once,
+// because a gateway that is so slow may not scan before the next resend.
+func (t *slowPipelines) addRefusal(c *connection, fingerprint uint64) {
+	t.addConnection(c)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	p := t.open[c]
+	if p == nil {
+		return
+	}
+	p.claimedFingerprint = fingerprint
+	if group := t.groups[fingerprint]; group != nil && !slices.Contains(group.members, p) {
+		*group = pipelineGroup{members: append(group.members, p)}
+	}
+}
+
 func (t *slowPipelines) removeConnection(c *connection, isAbandoned bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -340,6 +358,9 @@ func (p *pipelineRecord) updateFingerprints() {
 				fingerprints = append(fingerprints, hash)
 			}
 		}
+	}
+	if p.claimedFingerprint != 0 && !slices.Contains(fingerprints, p.claimedFingerprint) {
+		fingerprints = append(fingerprints, p.claimedFingerprint)
 	}
 	p.fingerprints = fingerprints
 }

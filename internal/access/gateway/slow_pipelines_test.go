@@ -95,6 +95,7 @@ func TestSlowPipelineAppliesOnce(t *testing.T) {
 	config := Config{Endpoints: cluster.Endpoints, Timeout: testTimeout, RelayAddress: "127.0.0.1:0", platform: clock}
 	server, _ := startServer(t, config)
 	otherServer, _ := startServer(t, config)
+	stopping, shutDown := startServer(t, config)
 	t.Cleanup(func() { clock.offset.Store(int64(time.Hour)) }) // The shutdown need not wait for the pipelines.
 	runCase := func(name string, test func(t slowPipelineTest)) {
 		t.Run(name, func(t *testing.T) {
@@ -122,13 +123,11 @@ func TestSlowPipelineAppliesOnce(t *testing.T) {
 		second := dial(t, server.Address())
 		second.writeText(t.getPipeline() + "incr")
 		require.Equal(t, resendReply, second.readReply())
-		server.slowPipelines.scanConnections() // A client's timeout takes several scans.
 		require.NoError(t, second.socket.(*net.TCPConn).SetLinger(0))
 		require.NoError(t, second.socket.Close())
 		t.requireRefusal(dial(t, server.Address()))
 	})
 	runCase("shutdown", func(t slowPipelineTest) {
-		stopping, shutDown := startServer(t.T, config)
 		first := dial(t, stopping.Address())
 		t.startAttempt(first, server)
 		go shutDown()

@@ -85,13 +85,18 @@ connections runs four times a second. A client that always closes by a reset, as
 **The time limit of go-redis 9 stays.** It no longer prevents a duplicate in the common case. But it gives each command its exact outcome, where a resend gets `UNKNOWN` for all, and it also holds
 without relay ports.
 
-**Three gaps of the first fix,** found by reading and then measured with go-redis 8 on real processes. Valkey runs these pipelines in milliseconds.
+**Gaps of the first fix,** measured with go-redis 8 on real processes. Valkey runs these pipelines in milliseconds.
 
 | Case | Applied before | Change | After |
 | --- | --- | --- | --- |
 | 1,200 `SCAN`s and then an `INCR`. The first attempt reaches its write after its client has closed, so it was not listed when the resend began | 4 times | Pipelines are listed with or without a write, and a resend is checked at its first write. It waits for an older, abandoned one to write or end | At most once |
 | SIGTERM during a slow pipeline, whose resend goes to another gateway | Twice, in 6 of 6 | The relay port closes last, once no abandoned pipeline is unclaimed or after 10 s | Once, in 6 of 6 |
 | 700 different slow pipelines, resent to another gateway | Twice, in 188 | Beyond 512, a list has only first hashes. On a match the resend reads its whole prefix, and asks for each hash | Once, in all |
+| A resend asks for a fingerprint that a later read of the first attempt has lengthened. That may be the unexplained failure above | Twice, in 1 of 300; the cause is from reading | Earlier fingerprints stay valid | Once, in 300 of 300 |
+| 300 slow pipelines saturate a gateway of 64 MiB and two threads. A refusal times out, and the next resend precedes the scan that lists it | Twice, in up to 208 | A refusal joins the group of the first attempt at once | Twice, in 33 of 2,310 |
+
+In the traces of those that remain, the gateway had not scanned for 3 s, so a waiting attempt was not listed. That is open as `resend-before-scan`. Joining the group before the
+wait would close those traces, but not that of a first attempt.
 
 Looking ahead for a write was rejected on paper: fast reads pass any bounded distance before the list arrives. Refusing the resend of every abandoned pipeline would fail
 read-only ones, whose retries work. A write command now pays one more comparison, and a read-only pipeline no longer looks up the index.
