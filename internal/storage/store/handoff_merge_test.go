@@ -10,6 +10,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
 // supersede moves the span of h on to next, before its import has ended.
@@ -125,4 +126,28 @@ func TestFetchIgnoresAnExpiredRecordOfADeletedCopy(t *testing.T) {
 	handoff = prepareHandoff(first, second, keyspace.Span{}, 4)
 	handoff.transferOwnership()
 	require.Equal(t, "2", string(handoff.supersede(third).writeFetched(order).Value))
+}
+
+// The restart leaves the target's records on its disk only.
+func TestLateFetchOverwritesNoStoredRecord(t *testing.T) {
+	source := newTestReplica(t, 1)
+	source.write(newPut("a", "old"))
+	source.write(newPut("b", "old"))
+	handoff := prepareHandoff(source, newTestReplica(t, 2), keyspace.Span{}, 2)
+	handoff.transferOwnership()
+	target := handoff.target
+	keys := target.ListMissingKeys(encodeOperations(newPut("a", ""), newPut("b", "")))
+	late := &pb.ImportCommand{
+		Generation: uint64(handoff.route.Generation), Interval: pb.NewSpan(handoff.route.Span), IsSparse: true,
+		Data: handoff.fetchKeys(handoff.route.Span, keys, 1<<20).Data,
+	}
+	handoff.writeFetched(newPut("a", "new"))
+	handoff.writeFetched(wire.Operation{Opcode: wire.OpDelete, Key: []byte("b")})
+	target.writeCheckpoint()
+	target.crash(1)
+	tag := target.commitOwnership(&pb.OwnershipCommand{Step: &pb.OwnershipCommand_Import{Import: late}})
+	require.NoError(t, tag.rejection)
+	handoff.importAll(1 << 20)
+	require.Equal(t, "new", target.getValue("a"))
+	require.False(t, target.read(newGet("b")).Found)
 }
