@@ -102,6 +102,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [gateway-cost](measurements/gateway-cost.md): What a gateway's CPU goes to
 - [move-cost](measurements/move-cost.md): Moves that made an overload worse
 - [promise-check](measurements/promise-check.md): An independent check of the guarantees
+- [quiet-comparison](measurements/quiet-comparison.md): Loans, scripts, feeds and the tiered engine on a quiet machine
 - [release-run](measurements/release-run.md): The run for release 0.1.0
 - [sale-figures](measurements/sale-figures.md): The sales of commit 99011d9
 - [second-figures](measurements/second-figures.md): The figures of commit 900638e

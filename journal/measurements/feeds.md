@@ -1,7 +1,7 @@
 # Feeds
 
 `benchmarks/feeds` on a 32-core machine that ran other work, with a load of 11 to 26 and a shared disk. The processes had ten cores of their own.
-The spread is larger than the costs that it should show, so these runs need repeating on a quiet machine.
+The spread is larger than the costs that it should show, and a [quiet machine](quiet-comparison.md) later showed higher costs.
 
 ## Cost for writers
 
