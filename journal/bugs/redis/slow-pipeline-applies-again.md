@@ -98,6 +98,18 @@ without relay ports.
 In the traces of those that remain, the gateway had not scanned for 3 s, so a waiting attempt was not listed. That is open as `resend-before-scan`. Joining the group before the
 wait would close those traces, but not that of a first attempt.
 
+A scan on demand, whenever a check finds the last one too old, would remove only the first of these four causes. Each is from reading; tests with a manual clock showed the second and third.
+
+| Cause | Proposed change |
+| --- | --- |
+| The local index is stale | A check scans first if the last scan began over two intervals before its pipeline; concurrent checks share that scan |
+| The first attempt ends before any scan, so `recordEnd` finds no slow start | `recordEnd` lists the connection by its own age |
+| The first attempt waits in the socket. Its age counts from the read, so it never becomes slow | Count the age from the kernel's receive time |
+| The stalled gateway announces nothing, which its peers take for an empty list | Announce empty lists too, and query a peer whose list is stale |
+
+**The check at the first write opened `resend-write-after-window`.** An abandoned pipeline expires 10 s after its end, even if its resend has arrived and is still running its reads.
+It should stay listed while a pipeline with its first hash, which arrived before the expiry, has not been checked. Announcements do not yet mark such pipelines.
+
 Looking ahead for a write was rejected on paper: fast reads pass any bounded distance before the list arrives. Refusing the resend of every abandoned pipeline would fail
 read-only ones, whose retries work. A write command now pays one more comparison, and a read-only pipeline no longer looks up the index.
 
