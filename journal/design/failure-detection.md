@@ -126,3 +126,11 @@ which lowered its limit. A client now begins with 1,024 calls, or twice its usua
 So the slow start shortens the usual gap, but **is not shown to prevent failures**. At 400,000/s a group is at 81% of its capacity, and an importing target served
 250,000 to 800,000/s. The traces show two more causes, neither of them fixed: a client halves its limit at each retry delay of a stalled leader, down to 73 calls,
 and the generator itself was late by up to 500 ms. A sale of 1,200,000/s on three groups fails operations [without a fault](detours.md#on-real-processes) too.
+
+## A false election and large results
+
+A pipeline of `GET` and `EXPIRE` on a value of 1 MiB once got `ErrResultExpired`, on a starved host whose group had a false election. The results of such a chain exceed
+the 4 MiB that a group stores, so only the reply to the attempt that applied has them. The former leader still sends that reply, but the client took its successor's
+answer to the resend, if that came first (reproduced in the simulation; the log of the real run does not show the order). A client now ignores an expired result while the
+first attempt's connection is open, for at most half of the call's timeout or 10 s. That costs a pointer per call. More stored results would change the log format and
+only move the limit. The error remains if the first connection closes or its reply comes later than that.

@@ -68,6 +68,8 @@ type callState struct {
 	route *cachedRoute
 	// peer is the connection of the current attempt, or nil if the call waits to be sent.
 	peer *peer
+	// firstPeer is the connection of the attempt that last raised openAttempts from 0.
+	firstPeer *peer
 
 	list                     *callList
 	previous, next           *call

@@ -50,6 +50,8 @@ type fakeCluster struct {
 	maxLatency    time.Duration
 	// lookupDelay delays the catalog's replies.
 	lookupDelay time.Duration
+	// responseDelay delays the responses to operations, which apply at once.
+	responseDelay time.Duration
 }
 
 type attemptID struct {
@@ -190,7 +192,11 @@ func (r *fakeReplica) handleRequest(conn transport.Conn, request wire.Request) {
 	if len(redirectedKeys) > 0 {
 		response.Routes, _ = proto.Marshal(newRouteSet(r.routes, redirectedKeys))
 	}
-	if len(response.Results) > 0 && !r.dropResponses {
+	switch {
+	case len(response.Results) == 0 || r.dropResponses:
+	case r.responseDelay > 0:
+		r.world.After(r.responseDelay, func() { conn.Send(transport.KindData, response.Append(nil)) })
+	default:
 		conn.Send(transport.KindData, response.Append(nil))
 	}
 }

@@ -20,6 +20,8 @@ const (
 	latencySmoothing       = 4
 	engineLatencySmoothing = 32
 	maxLatencySample       = 2 * framesInFlight * maxLinger
+	// maxFirstAttemptWait is the age of a call from which an expired result ends it, whatever its timeout.
+	maxFirstAttemptWait = 5 * timing.ConnectionTimeout
 )
 
 var errOutdatedClient = fmt.Errorf("%w: the cluster has a feed, so a transaction on several groups needs a client of "+
@@ -109,6 +111,7 @@ func (p *peer) handleResponse(response *wire.Response, summary *frameSummary) er
 		}
 		switch {
 		case c == nil:
+		case result.Status == wire.StatusUnknown && p.shouldAwaitFirstAttempt(c):
 		case result.Status.IsFinal():
 			if !summary.hasLatencySample && c.peer == p {
 				summary.hasLatencySample = true
@@ -125,6 +128,15 @@ func (p *peer) handleResponse(response *wire.Response, summary *frameSummary) er
 		}
 	}
 	return nil
+}
+
+// shouldAwaitFirstAttempt reports whether another connection than p may still deliver a result of c that the group no
+// longer stores. A former leader answers the entries that it proposed, but possibly after its successor has answered a
+// resend. The wait ends at half of the timeout, so that a later resend can report ErrResultExpired.
+func (p *peer) shouldAwaitFirstAttempt(c *call) bool {
+	now := p.engine.now
+	isOpenElsewhere := c.openAttempts > 1 && c.firstPeer != nil && c.firstPeer != p && !c.firstPeer.closed
+	return isOpenElsewhere && !c.isPastHalfTimeout(now) && now-c.submitTime < maxFirstAttemptWait
 }
 
 // isLeaderRefusal reports whether status says that the node does not lead the request's group.

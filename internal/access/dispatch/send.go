@@ -193,6 +193,9 @@ func (e *Engine) sendCall(c *call) {
 	c.sendTime = e.now
 	c.wasSent = true
 	c.isCounted = true
+	if c.openAttempts == 0 {
+		c.firstPeer = g.leader
+	}
 	c.openAttempts++
 	route.inFlightCount++
 	route.usedSlotCount = route.inFlightCount
