@@ -46,3 +46,15 @@ The new rate was still falling at the end, so the steady rate is not shown.
 
 With `benchmarks/users -rounds 1 -duration 2s`, the other user's p99 of 3 to 10 ms changed by −37%, −38% and +37% beside a direct client, +130%, +61% and +27% beside a relayed one,
 and −12%, +71% and −9% beside a Redis client. Such short runs resolve no 10%, but the relay's rise is in all three.
+
+## Sales (a04cd0f3)
+
+In the first pair of these runs the processors waited for the host for 27% (0.2.0) and 14% of the time that they ran. Every check passed.
+
+| Figure | 0.2.0 | New |
+| --- | --- | --- |
+| A step to 900,000/s on six groups: failed of 3.6 million | 859,744; 0; 0 | 0; 0; 0 |
+| Its relief, ms | None; 300; 200 | 700; 200; 200 |
+| `goodput.sh checkout:110000` for 6 s | | All succeed, with the scheduler on and paused |
+| Write gap with the leader paused at 400,000 puts/s, ms | | 151; 128; 140, and none fails |
+| The same for the source of a move | | 207; 175; 174, and none fails |
