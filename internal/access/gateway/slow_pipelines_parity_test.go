@@ -24,7 +24,8 @@ func TestSlowPipelinesAgainstValkey(t *testing.T) {
 	clients := listPipelineClients(t)
 	asyncClient := append(slices.Clone(clients["redis-py 8"]), "asyncio")
 	value := strings.Repeat("v", 1000)
-	largeSets := make([][]string, 110_000)
+	// The client's send must outlast its timeout, and the gateway and the sockets can buffer over 100 MB.
+	largeSets := make([][]string, 200_000)
 	for index := range largeSets { // The limit counts the commands of a batch on one key once.
 		largeSets[index] = []string{"SET", fmt.Sprint("key:", index%2000), value}
 	}
