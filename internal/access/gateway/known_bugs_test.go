@@ -44,27 +44,3 @@ func TestResendBeforeAScanIsRefused(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "resend-before-scan", "the resend runs", violation)
 }
-
-// The resend arrives within resendWindow, but its reads delay its first write, and so its check, beyond that.
-func TestResendWithAWriteAfterTheWindowIsRefused(t *testing.T) {
-	clock := &manualClock{Platform: platform.New()}
-	clock.now.Store(int64(time.Hour))
-	server, _ := startWithoutCluster(t, Config{platform: clock})
-	runAttempt := func(readDuration time.Duration) *connection {
-		c, _ := newUnservedConnection(t, server)
-		runInput(t, c, strings.Repeat("PING\r\n", minPrefixSize))
-		clock.now.Add(int64(readDuration))
-		server.slowPipelines.addConnection(c)
-		server.slowPipelines.scanConnections()
-		c.resend.recordWrite()
-		return c
-	}
-	first := runAttempt(3 * time.Second)
-	first.writer.isBroken = true
-	first.resend.recordEnd()
-	var violation error
-	if !runAttempt(resendWindow + time.Second).resend.isRefusing() {
-		violation = errors.New("the resend runs")
-	}
-	knownbug.ExpectFailure(t, "resend-write-after-window", "the resend runs", violation)
-}

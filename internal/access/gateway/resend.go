@@ -62,7 +62,7 @@ type resendGuard struct {
 	// hasStarts is len(starts) > 0.
 	hasStarts bool
 	// uncheckedCount is the number of starts, from the last, that no write has followed.
-	uncheckedCount int
+	uncheckedCount atomic.Int64
 	// refusalTime is the time since which all commands get errResend, or 0.
 	refusalTime time.Duration
 
@@ -108,7 +108,7 @@ func (g *resendGuard) recordRead(input []byte) {
 		g.starts = append(g.starts, pipelineStart{prefixHasher: g.current})
 		g.hasSocketTimeout = c.library.hasSocketTimeout
 		g.hasStarts = true
-		g.uncheckedCount = min(g.uncheckedCount+1, len(g.starts))
+		g.uncheckedCount.Store(min(g.uncheckedCount.Load()+1, int64(len(g.starts))))
 		g.startTime.Store(int64(c.input.readTime))
 	}
 }
@@ -119,7 +119,7 @@ func (g *resendGuard) forgetStarts() {
 	}
 	if g.hasStarts {
 		g.hasStarts = false
-		g.uncheckedCount = 0
+		g.uncheckedCount.Store(0)
 		g.startTime.Store(0)
 		g.mutex.Lock()
 		defer g.mutex.Unlock()
@@ -130,9 +130,9 @@ func (g *resendGuard) forgetStarts() {
 // recordWrite runs before each command that a resend would apply again, and starts the refusal if the input is one.
 // The check waits for that command, because the earlier attempt may reach it only after its client has closed.
 func (g *resendGuard) recordWrite() {
-	for ; g.uncheckedCount > 0; g.uncheckedCount-- {
+	for ; g.uncheckedCount.Load() > 0; g.uncheckedCount.Add(-1) {
 		if !g.isRefusing() {
-			g.checkStart(&g.starts[len(g.starts)-g.uncheckedCount].prefixHasher)
+			g.checkStart(&g.starts[len(g.starts)-int(g.uncheckedCount.Load())].prefixHasher)
 		}
 	}
 	if !g.hasWrite.Load() {
@@ -169,6 +169,15 @@ func (g *resendGuard) describeSlowStarts() (hashLists [][]uint64, hasSocketTimeo
 		}
 	}
 	return hashLists, g.hasSocketTimeout
+}
+
+// addUncheckedHashes adds the first hash of each unchecked start to hashSet. Any goroutine may call it.
+func (g *resendGuard) addUncheckedHashes(hashSet map[uint64]bool) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for index := len(g.starts) - int(g.uncheckedCount.Load()); index < len(g.starts); index++ {
+		hashSet[g.starts[index].hashes[0]] = true
+	}
 }
 
 // checkStart starts the refusal if the input from start on is a resend.

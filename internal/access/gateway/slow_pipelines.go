@@ -41,7 +41,7 @@ type pipelineRecord struct {
 	fingerprints []uint64
 	// claimedFingerprint is 0, or that of the pipeline as whose resend this one is refused.
 	claimedFingerprint uint64
-	// expiryTime is when the pipeline is forgotten, unless it still has unanswered commands.
+	// expiryTime is when the pipeline is forgotten, unless it has unanswered commands or an unchecked resend.
 	expiryTime  time.Duration
 	isAbandoned bool
 	// isClaimed is set once its resend has arrived.
@@ -284,7 +284,7 @@ func (t *slowPipelines) repeatScans() {
 		}
 		list := t.scanConnections()
 		summarizeList(list)
-		isEmpty := len(list.Pipelines) == 0
+		isEmpty := len(list.Pipelines) == 0 && len(list.UncheckedHashes) == 0
 		for _, address := range s.ListGateways() {
 			if (!isEmpty || !wasEmpty) && s.advertisedAddress != "" && address != s.advertisedAddress {
 				// The next scan is the retry, and a list expires by itself.
@@ -301,8 +301,14 @@ func (t *slowPipelines) scanConnections() *pb.SlowPipelineList {
 	s := t.server
 	now := s.platform.Monotonic()
 	var slowConnections []*connection
+	uncheckedHashes := map[uint64]bool{}
 	s.visitConnections(func(c *connection) {
-		if startTime := time.Duration(c.resend.startTime.Load()); startTime != 0 && now-startTime >= slowPipelineAge {
+		startTime := time.Duration(c.resend.startTime.Load())
+		if startTime == 0 {
+			return
+		}
+		c.resend.addUncheckedHashes(uncheckedHashes)
+		if now-startTime >= slowPipelineAge {
 			slowConnections = append(slowConnections, c)
 		}
 	})
@@ -313,8 +319,11 @@ func (t *slowPipelines) scanConnections() *pb.SlowPipelineList {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	maps.DeleteFunc(t.open, func(_ *connection, p *pipelineRecord) bool { return !p.readConnection(now) })
-	t.abandoned = slices.DeleteFunc(t.abandoned, func(p *pipelineRecord) bool { return p.isClaimed || now > p.expiryTime })
+	for c := range t.open { // A slow pipeline has no startTime while its sender pauses.
+		c.resend.addUncheckedHashes(uncheckedHashes)
+	}
 	maps.DeleteFunc(t.peerLists, func(_ string, peer peerList) bool { return now-peer.time > resendWindow })
+	t.expireAbandoned(now, uncheckedHashes)
 	list := &pb.SlowPipelineList{Address: s.advertisedAddress}
 	t.groups = map[uint64]*pipelineGroup{}
 	oldestFirst := slices.SortedFunc(maps.Values(t.open), func(a, b *pipelineRecord) int {
@@ -341,12 +350,32 @@ func (t *slowPipelines) scanConnections() *pb.SlowPipelineList {
 	for address, peer := range t.peerLists {
 		index.addList(address, peer.list)
 	}
+	for hash := range uncheckedHashes {
+		if index[hash] != nil {
+			list.UncheckedHashes = append(list.UncheckedHashes, hash)
+		}
+	}
 	if len(index) == 0 {
 		t.index.Store(nil)
 	} else {
 		t.index.Store(&index)
 	}
 	return list
+}
+
+// expireAbandoned removes the claimed and the expired records. It retains an expired one whose first hash is in
+// localHashes or in a peer's UncheckedHashes, because a resend is checked only at its first write.
+func (t *slowPipelines) expireAbandoned(now time.Duration, localHashes map[uint64]bool) {
+	peerHashes := map[uint64]bool{}
+	for _, peer := range t.peerLists {
+		for _, hash := range peer.list.UncheckedHashes {
+			peerHashes[hash] = true
+		}
+	}
+	hasUncheckedResend := func(hashes []uint64) bool { return localHashes[hashes[0]] || peerHashes[hashes[0]] }
+	t.abandoned = slices.DeleteFunc(t.abandoned, func(p *pipelineRecord) bool {
+		return p.isClaimed || (now > p.expiryTime && !slices.ContainsFunc(p.hashLists, hasUncheckedResend))
+	})
 }
 
 // updateFingerprints adds the current fingerprints, and removes those of pipelines that hashLists no longer has.

@@ -294,3 +294,54 @@ func TestQueryMayNameAnEarlierFingerprint(t *testing.T) {
 	require.False(t, table.claimResend(&pb.ResendQuery{Fingerprint: hashes[0]}).IsResend)
 	require.True(t, table.claimResend(&pb.ResendQuery{Fingerprint: hashes[len(hashes)-1]}).IsResend)
 }
+
+// The resend arrives within resendWindow, but its reads delay its first write, and so its check, beyond that.
+func TestResendWithAWriteAfterTheWindowIsRefused(t *testing.T) {
+	clock := &manualClock{Platform: platform.New()}
+	clock.now.Store(int64(time.Hour))
+	server, _ := startWithoutCluster(t, Config{platform: clock})
+	runAttempt := func(readDuration time.Duration) *connection {
+		c, _ := newUnservedConnection(t, server)
+		runInput(t, c, strings.Repeat("PING\r\n", minPrefixSize))
+		clock.now.Add(int64(readDuration))
+		server.slowPipelines.addConnection(c)
+		server.slowPipelines.scanConnections()
+		c.resend.recordWrite()
+		return c
+	}
+	first := runAttempt(3 * time.Second)
+	first.writer.isBroken = true
+	first.resend.recordEnd()
+	require.True(t, runAttempt(resendWindow+time.Second).resend.isRefusing())
+}
+
+func TestUncheckedPipelineOfAPeerRetainsAnAbandonedRecord(t *testing.T) {
+	clock := &manualClock{Platform: platform.New()}
+	clock.now.Store(int64(time.Hour))
+	server, _ := startWithoutCluster(t, Config{platform: clock})
+	peer, _ := startWithoutCluster(t, Config{platform: clock})
+	startAttempt := func(gateway *Server) *connection {
+		c, _ := newUnservedConnection(t, gateway)
+		runInput(t, c, strings.Repeat("PING\r\n", minPrefixSize))
+		gateway.slowPipelines.addConnection(c)
+		return c
+	}
+	announcePeerList := func() {
+		server.slowPipelines.storeList(peer.slowPipelines.scanConnections(), func(*pb.SlowPipelineListReply, error) {})
+	}
+	first := startAttempt(server)
+	first.resend.recordWrite()
+	first.writer.isBroken = true
+	first.resend.recordEnd()
+	second := startAttempt(peer)
+	for range 2 * resendWindow / time.Second {
+		announcePeerList()
+		clock.now.Add(int64(time.Second))
+		peer.slowPipelines.addConnection(second)
+	}
+	require.Len(t, server.slowPipelines.scanConnections().Pipelines, 1)
+
+	second.resend.recordEnd()
+	announcePeerList()
+	require.Empty(t, server.slowPipelines.scanConnections().Pipelines)
+}

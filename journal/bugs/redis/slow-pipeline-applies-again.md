@@ -107,8 +107,11 @@ A scan on demand, whenever a check finds the last one too old, would remove only
 | The first attempt waits in the socket. Its age counts from the read, so it never becomes slow | Count the age from the kernel's receive time |
 | The stalled gateway announces nothing, which its peers take for an empty list | Announce empty lists too, and query a peer whose list is stale |
 
-**The check at the first write opened `resend-write-after-window`.** An abandoned pipeline expires 10 s after its end, even if its resend has arrived and is still running its reads.
-It should stay listed while a pipeline with its first hash, which arrived before the expiry, has not been checked. Announcements do not yet mark such pipelines.
+**The check at the first write opened `resend-write-after-window`, now fixed.** An abandoned pipeline expired 10 s after its end, even if its resend had arrived and was still running its reads.
+It now stays listed while an unchecked pipeline with its first hash runs on any gateway; announcements carry those hashes. The hashes alone of a peer's list would not do:
+two abandoned records would retain each other forever. `maxAbandonedCount` still bounds the records, and a write pays one atomic load. Tests with a manual clock cover both the local and the peer case.
+Arrival times are not compared, because a pause gives a pipeline a later start; so an equal pipeline that arrives during the retention can get the one `UNKNOWN`.
+A peer's announcement takes up to a scan interval, which shortens the window for such a resend by 0.25 s, and a gateway that shuts down still waits only 10 s.
 
 Looking ahead for a write was rejected on paper: fast reads pass any bounded distance before the list arrives. Refusing the resend of every abandoned pipeline would fail
 read-only ones, whose retries work. A write command now pays one more comparison, and a read-only pipeline no longer looks up the index.

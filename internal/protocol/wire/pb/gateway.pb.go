@@ -330,9 +330,11 @@ type SlowPipelineList struct {
 	Address   string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	Pipelines []*SlowPipeline        `protobuf:"bytes,2,rep,name=pipelines,proto3" json:"pipelines,omitempty"`
 	// The first hashes of further pipelines.
-	FirstHashes   []uint64 `protobuf:"fixed64,3,rep,packed,name=first_hashes,json=firstHashes,proto3" json:"first_hashes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FirstHashes []uint64 `protobuf:"fixed64,3,rep,packed,name=first_hashes,json=firstHashes,proto3" json:"first_hashes,omitempty"`
+	// The first hashes of running pipelines that may be resends and have not reached their first write.
+	UncheckedHashes []uint64 `protobuf:"fixed64,4,rep,packed,name=unchecked_hashes,json=uncheckedHashes,proto3" json:"unchecked_hashes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SlowPipelineList) Reset() {
@@ -382,6 +384,13 @@ func (x *SlowPipelineList) GetPipelines() []*SlowPipeline {
 func (x *SlowPipelineList) GetFirstHashes() []uint64 {
 	if x != nil {
 		return x.FirstHashes
+	}
+	return nil
+}
+
+func (x *SlowPipelineList) GetUncheckedHashes() []uint64 {
+	if x != nil {
+		return x.UncheckedHashes
 	}
 	return nil
 }
@@ -621,11 +630,12 @@ const file_gateway_proto_rawDesc = "" +
 	"\n" +
 	"resume_key\x18\x01 \x01(\fR\tresumeKey\x12\x1d\n" +
 	"\n" +
-	"page_limit\x18\x02 \x01(\rR\tpageLimit\"\x88\x01\n" +
+	"page_limit\x18\x02 \x01(\rR\tpageLimit\"\xb3\x01\n" +
 	"\x10SlowPipelineList\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x127\n" +
 	"\tpipelines\x18\x02 \x03(\v2\x19.hollowbrook.SlowPipelineR\tpipelines\x12!\n" +
-	"\ffirst_hashes\x18\x03 \x03(\x06R\vfirstHashes\"&\n" +
+	"\ffirst_hashes\x18\x03 \x03(\x06R\vfirstHashes\x12)\n" +
+	"\x10unchecked_hashes\x18\x04 \x03(\x06R\x0funcheckedHashes\"&\n" +
 	"\fSlowPipeline\x12\x16\n" +
 	"\x06hashes\x18\x01 \x03(\x06R\x06hashes\"\x17\n" +
 	"\x15SlowPipelineListReply\"y\n" +
