@@ -473,6 +473,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 
 ## bugs/security
 
+- [first-users-from-outdated-catalog-node](bugs/security/first-users-from-outdated-catalog-node.md): A starting gateway took its users from an outdated catalog node
 - [ops-changes-without-audit-line](bugs/security/ops-changes-without-audit-line.md): `declare-lost` and `clock accept` logged no operator call
 - [ops-debug-log-holds-keys](bugs/security/ops-debug-log-holds-keys.md): A node's debug log held the bounds of routes, which are users' keys
 - [ops-refused-credentials-replace-passwords](bugs/security/ops-refused-credentials-replace-passwords.md): A refused credentials file replaced the passwords

@@ -119,11 +119,22 @@ func mergeAddresses(first, second []string) []string {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(first, second))))
 }
 
+// acceptsUsers reports whether list.Users may be applied. An outdated first table could restore a removed user, whereas
+// the directory ignores a later table with a lower version. A gateway without credentials admits every client anyway.
+func (r *registration) acceptsUsers(list *pb.GatewayList) bool {
+	select {
+	case <-r.users.Loaded():
+		return true
+	default:
+		return !list.MayHaveOutdatedUsers || r.credentials == nil
+	}
+}
+
 func (r *registration) recordReply(catalogAddress string, list *pb.GatewayList) {
 	if list.ClusterId != r.network.ClusterID() {
 		return
 	}
-	if isChanged := r.users.ApplyDirective(list.Users); isChanged {
+	if r.acceptsUsers(list) && r.users.ApplyDirective(list.Users) {
 		r.sendHeartbeats(func() {}) // An operator waits for the confirmation.
 	}
 	now := r.platform.Monotonic()

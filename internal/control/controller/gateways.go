@@ -101,8 +101,13 @@ func (c *Controller) registerGateway(request *pb.RegisterGatewayRequest, reply f
 		}
 		c.gateways.recordHeartbeat(request, c.config.Platform.Monotonic())
 	}
+	isReady := c.Ready() // Read before the snapshot, which is then at least as new.
 	c.listGateways(&pb.ListGatewaysRequest{}, func(list *pb.GatewayList, err error) {
-		if snapshot := c.routes.Load(); err == nil && snapshot != nil && request.Name != "" {
+		snapshot := c.routes.Load()
+		if err == nil {
+			list.MayHaveOutdatedUsers = !isReady || snapshot == nil
+		}
+		if err == nil && snapshot != nil && request.Name != "" {
 			server := serverName{name: request.Name, isGateway: true}
 			list.Users = c.users.exchangeReport(server, request.Users, snapshot.users, c.config.Platform.Monotonic())
 		}

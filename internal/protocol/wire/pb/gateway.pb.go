@@ -149,9 +149,11 @@ type GatewayList struct {
 	// An estimate of the Go clients with recent operations.
 	ClientCount uint32 `protobuf:"varint,5,opt,name=client_count,json=clientCount,proto3" json:"client_count,omitempty"`
 	// Only in the reply to a registration.
-	Users         *UserDirective `protobuf:"bytes,20,opt,name=users,proto3" json:"users,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Users *UserDirective `protobuf:"bytes,20,opt,name=users,proto3" json:"users,omitempty"`
+	// Set in the reply to a registration if the catalog node has no leader or has not caught up.
+	MayHaveOutdatedUsers bool `protobuf:"varint,21,opt,name=may_have_outdated_users,json=mayHaveOutdatedUsers,proto3" json:"may_have_outdated_users,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *GatewayList) Reset() {
@@ -224,6 +226,13 @@ func (x *GatewayList) GetUsers() *UserDirective {
 		return x.Users
 	}
 	return nil
+}
+
+func (x *GatewayList) GetMayHaveOutdatedUsers() bool {
+	if x != nil {
+		return x.MayHaveOutdatedUsers
+	}
+	return false
 }
 
 type FindCursorRequest struct {
@@ -614,7 +623,7 @@ const file_gateway_proto_rawDesc = "" +
 	"\x04name\x18\x14 \x01(\tR\x04name\x12-\n" +
 	"\x05users\x18\x15 \x01(\v2\x17.hollowbrook.UserReportR\x05users\"2\n" +
 	"\x13ListGatewaysRequest\x12\x1b\n" +
-	"\tclient_id\x18\x01 \x01(\x06R\bclientId\"\xed\x01\n" +
+	"\tclient_id\x18\x01 \x01(\x06R\bclientId\"\xa4\x02\n" +
 	"\vGatewayList\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12+\n" +
 	"\x11catalog_addresses\x18\x02 \x03(\tR\x10catalogAddresses\x12\x1d\n" +
@@ -623,7 +632,8 @@ const file_gateway_proto_rawDesc = "" +
 	"\vgroup_count\x18\x04 \x01(\rR\n" +
 	"groupCount\x12!\n" +
 	"\fclient_count\x18\x05 \x01(\rR\vclientCount\x120\n" +
-	"\x05users\x18\x14 \x01(\v2\x1a.hollowbrook.UserDirectiveR\x05users\"+\n" +
+	"\x05users\x18\x14 \x01(\v2\x1a.hollowbrook.UserDirectiveR\x05users\x125\n" +
+	"\x17may_have_outdated_users\x18\x15 \x01(\bR\x14mayHaveOutdatedUsers\"+\n" +
 	"\x11FindCursorRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\"L\n" +
 	"\fScanPosition\x12\x1d\n" +
