@@ -4,7 +4,7 @@ GOLANGCI_LINT ?= go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v
 VERSION = $(shell go run ./cmd/hollowbrook --version | cut -d" " -f3)
 PLATFORMS ?= linux/amd64 linux/arm64 darwin/arm64
 
-.PHONY: build test race lint generate release
+.PHONY: build test race lint lint-go lint-shell generate release
 
 build:
 	CGO_ENABLED=0 go build -o bin/hollowbrook ./cmd/hollowbrook
@@ -13,13 +13,17 @@ test:
 	go test ./...
 
 race:
-	go test -race -timeout 30m -exec $(CURDIR)/.ci/prioritize ./...
+	go test -race -timeout 30m ./...
 
-lint:
+lint: lint-go lint-shell
+
+lint-go:
 	go vet ./...
 	$(GOLANGCI_LINT) run
-	shellcheck .ci/run .ci/prioritize $$(find benchmarks -name '*.sh')
 	cd benchmarks/etcd && go vet ./... && $(GOLANGCI_LINT) run
+
+lint-shell:
+	shellcheck .ci/run .ci/prioritize $$(find benchmarks -name '*.sh')
 
 generate:
 	$(BUF) generate
@@ -38,7 +42,7 @@ release:
 		CGO_ENABLED=0 GOOS=$${platform%/*} GOARCH=$${platform#*/} \
 			go build -trimpath -o dist/$$name/hollowbrook ./cmd/hollowbrook && \
 		cp -R README.md CHANGELOG.md LICENSE docs deploy scenarios dist/$$name && \
-		rm dist/$$name/scenarios/*.go && cp dist/THIRD_PARTY_LICENSES dist/$$name && \
+		rm dist/$$name/scenarios/*.go dist/$$name/deploy/*.go && cp dist/THIRD_PARTY_LICENSES dist/$$name && \
 		tar -C dist -czf dist/$$name.tar.gz $$name && rm -r dist/$$name || exit 1; \
 	done
 	cd dist && shasum -a 256 *.tar.gz > SHA256SUMS

@@ -119,7 +119,7 @@ func TestWithCluster(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, *localcluster.Cluster, *client.Client){
 		"conditions": testConditions, "expiry": testExpiry, "counters": testCounters, "largest record": testLargestRecord,
 		"idempotency key": testIdempotencyKey, "credentials": testCredentials, "moving ranges": testMovingRanges,
-		"feeds": testFeeds,
+		"feeds": testFeeds, "prefix deletion": testDeletePrefix,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, cluster, connect(t, cluster, "write.pem")) })
 	}

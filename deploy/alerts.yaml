@@ -111,6 +111,18 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} cannot write to its disk."
+      - alert: HollowbrookArchiveLag
+        expr: max(hollowbrook_catalog_archive_lag_seconds) > 60
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The archive lacks the last {{ $value | humanizeDuration }}."
+      - alert: HollowbrookStandbyLag
+        expr: max(hollowbrook_catalog_standby_lag_seconds) > 30
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The standby lacks the last {{ $value | humanizeDuration }}."
       - alert: HollowbrookNoSpares
         expr: max(hollowbrook_catalog_spare_nodes) == 0
         for: 1h

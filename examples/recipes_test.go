@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -37,7 +38,7 @@ func TestRecipesPrintTheDocumentedOutputWhileTheirKeysMove(t *testing.T) {
 	expected := joinMatches(outputPattern, script)
 	require.NotEmpty(t, expected)
 
-	cluster := clustertest.Start(t, localcluster.Options{Groups: 2, NoAutoSplit: true})
+	cluster := clustertest.Start(t, localcluster.Options{Groups: 2, NoAutoSplit: true, GatewayTimeout: time.Minute})
 	clustertest.StartMoving(t, cluster, "event/42/queue/visitor", "event/42/seat/A2", "event/43/stock")
 	_, port, err := net.SplitHostPort(cluster.RedisAddress)
 	require.NoError(t, err)

@@ -9,12 +9,14 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 ## design
 
 - [admission](design/admission.md): Admission under overload
+- [archive](design/archive.md): Archive, point-in-time restore and standby
 - [background-work](design/background-work.md): Background work beside a busy core
 - [backup](design/backup.md): A backup that is one instant
 - [blind-puts](design/blind-puts.md): Whether a blind put waits for its interval's import
 - [bulk-calls](design/bulk-calls.md): Bulk calls in the coordinator
 - [cache-and-checkpoints](design/cache-and-checkpoints.md): The store's cache and checkpoints
 - [capacity](design/capacity.md): Measuring a group's capacity
+- [catalog-lineage](design/catalog-lineage.md): The lineage of the catalog's versions
 - [catalog](design/catalog.md): The catalog: history, directives and bootstrap
 - [client-connections](design/client-connections.md): Serving many small clients on one core
 - [client-flow-control](design/client-flow-control.md): Batching, overload and leader search in the client
@@ -51,36 +53,52 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [harmful-splits](design/harmful-splits.md): A split must not make a sale worse
 - [history-checking](design/history-checking.md): Checking histories at millions of operations a second
 - [io-path](design/io-path.md): One I/O path, tuned with TLS
+- [large-reads](design/large-reads.md): Large reads without locks
 - [loans](design/loans.md): Loans: transactions that share hot keys
 - [log-format](design/log-format.md): The Raft log's format
+- [lone-gets](design/lone-gets.md): Unpipelined GETs
+- [merge-cost](design/merge-cost.md): Merges with an own table writer, past the page cache
+- [merged-reads](design/merged-reads.md): Merged reads
 - [mixed-builds](design/mixed-builds.md): Testing the upgrade from release 0.1.0
+- [moves-by-files](design/moves-by-files.md): Moves by files, as attachments of log entries
 - [named-users](design/named-users.md): Named users
 - [new-keys](design/new-keys.md): Writes of new keys
 - [old-copies](design/old-copies.md): Old copies of a replaced member
+- [on-sale-day](design/on-sale-day.md): The on-sale day
 - [operation-fields](design/operation-fields.md): Real fields and opcodes over the old encoding
 - [overlapped-reads](design/overlapped-reads.md): Overlapped disk reads, and a capacity that sees the disk
+- [overload-fairness](design/overload-fairness.md): Starved clients under overload
 - [overload-order](design/overload-order.md): An overload that ends with its cause
+- [parallel-backup](design/parallel-backup.md): Backups, restores and imports at the speed of the nodes
 - [pipeline-dependencies](design/pipeline-dependencies.md): Pipelines whose commands depend on each other
 - [placement](design/placement.md): Placing replicas and leaders
 - [policy](design/policy.md): The scheduling policy
+- [read-ahead-threshold](design/read-ahead-threshold.md): When a table is worth reading ahead
+- [rebuild-by-files](design/rebuild-by-files.md): A rebuild copies table files, from a follower, at the pace of the clients
 - [reclamation](design/reclamation.md): Files that follow the live data
 - [recovery](design/recovery.md): Recovery: every start is suspect
 - [redis-resends](design/redis-resends.md): Redis clients must not resend
 - [relay](design/relay.md): Go clients behind gateways
 - [relief](design/relief.md): A shorter handoff
 - [restart](design/restart.md): A restart loads all indexes first, and replays few reads
+- [resumed-import](design/resumed-import.md): A resumed import keeps later writes
+- [round-pacing](design/round-pacing.md): Pacing a leader's rounds
 - [scan-cache](design/scan-cache.md): Scans among changing holds
+- [script-checkouts](design/script-checkouts.md): Checkout scripts beside transactions
 - [script-overload](design/script-overload.md): Scripts and departed clients under overload
 - [script-time](design/script-time.md): The time of a script that writes
 - [scripts-at-the-leader](design/scripts-at-the-leader.md): Scripts at the leader
 - [scripts](design/scripts.md): Redis scripts and transactions
 - [scrub](design/scrub.md): Scrub and comparison of replicas
 - [sessions](design/sessions.md): Deduplication of writes
+- [shared-records](design/shared-records.md): A leader shares the records that it has read (removed)
 - [slow-links](design/slow-links.md): Groups whose replicas are far apart
+- [span-deletion](design/span-deletion.md): Deleting a prefix with one write for each route
 - [store-formats](design/store-formats.md): The store's formats, and damage that passed unnoticed
 - [superseded-handoffs](design/superseded-handoffs.md): Cutting a route while it moves
 - [sweep-pace](design/sweep-pace.md): A sweep's pace follows the spare capacity
 - [tail-latency](design/tail-latency.md): Tail latency with 18 nodes on one disk
+- [test-scheduling](design/test-scheduling.md): Scheduling the tests on one machine
 - [tiered-compaction](design/tiered-compaction.md): One compactor with tiers and a sweep, instead of Pebble's levels
 - [transaction-checking](design/transaction-checking.md): Checking transactions
 - [transaction-gates](design/transaction-gates.md): Gates for work of several rounds
@@ -92,24 +110,34 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 
 - [baseline](measurements/baseline.md): Baseline
 - [cold-sale](measurements/cold-sale.md): A sale on cold keys
+- [control-plane-scale](measurements/control-plane-scale.md): The control plane at 1,000 groups
+- [copies-and-reads](measurements/copies-and-reads.md): Copies by files, merged reads and paced rounds on a quiet machine
 - [cores](measurements/cores.md): One group on four cores
 - [correctness-fixes](measurements/correctness-fixes.md): What the fixes for release 0.3.0 cost and gained
 - [data-size](measurements/data-size.md): A group with far more data than memory
+- [earlier-figures](measurements/earlier-figures.md): Figures that the manual had before release 0.3.0
 - [feeds](measurements/feeds.md): Feeds
 - [first-figures](measurements/first-figures.md): The figures of commit 20e7920
+- [fleet-on-sale-day](measurements/fleet-on-sale-day.md): The on-sale day on 200 groups: where the time goes
 - [fleet-release](measurements/fleet-release.md): The release run on 200 groups
 - [fleet](measurements/fleet.md): What broke with 2,000 clients and 50,000 routes
 - [gateway-cost](measurements/gateway-cost.md): What a gateway's CPU goes to
+- [manual-trial](measurements/manual-trial.md): A trial of the manual for 0.3.0
 - [move-cost](measurements/move-cost.md): Moves that made an overload worse
+- [open-bug-searches](measurements/open-bug-searches.md): Seeded searches for the open bugs that had no test
 - [promise-check](measurements/promise-check.md): An independent check of the guarantees
 - [quiet-comparison](measurements/quiet-comparison.md): Loans, scripts, feeds and the tiered engine on a quiet machine
 - [release-run](measurements/release-run.md): The run for release 0.1.0
 - [sale-figures](measurements/sale-figures.md): The sales of commit 99011d9
+- [scheduler-cost](measurements/scheduler-cost.md): What the sampler and the scheduler cost
 - [second-figures](measurements/second-figures.md): The figures of commit 900638e
+- [sixty-gigabytes](measurements/sixty-gigabytes.md): One store of 60 GB, and the remaining gaps of large data
 - [step-trace](measurements/step-trace.md): The bad runs of a step
 - [step](measurements/step.md): The first second of a step
 - [storm](measurements/storm.md): A storm on 200 groups
+- [sustained-large-data](measurements/sustained-large-data.md): Sustained load on large data, and scaling with its size
 - [sustained-load](measurements/sustained-load.md): The store under sustained load
+- [third-release](measurements/third-release.md): The runs for release 0.3.0
 
 ## bugs/backup
 
@@ -203,6 +231,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [drain-of-creating-group-erases-data](bugs/forced-recovery/drain-of-creating-group-erases-data.md): A drain erased a group whose activation a forced catalog had lost
 - [first-route-goes-to-empty-group](bugs/forced-recovery/first-route-goes-to-empty-group.md): A forced catalog that has lost the first route gives all keys to an empty group
 - [force-catalog-of-other-cluster](bugs/forced-recovery/force-catalog-of-other-cluster.md): `node force-recover catalog` forced the catalog of another cluster
+- [force-keeps-stored-member-list](bugs/forced-recovery/force-keeps-stored-member-list.md): A stored list of members outlived a force
 - [force-recover-wrong-group](bugs/forced-recovery/force-recover-wrong-group.md): `node force-recover` forced another group than the named one
 - [force-selects-older-log](bugs/forced-recovery/force-selects-older-log.md): `node force-recover` continued an older log than a running replica had
 - [forced-catalog-before-step](bugs/forced-recovery/forced-catalog-before-step.md): A catalog that was force-recovered from before the upgrade had no guards
@@ -223,14 +252,16 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [preview-reports-false-conflict](bugs/forced-recovery/preview-reports-false-conflict.md): A recovery asked for `--prefer-group` during an ordinary move
 - [recovery-adopts-erased-member](bugs/forced-recovery/recovery-adopts-erased-member.md): A recovery adopts a member that has erased its replica
 - [recovery-forced-catalog-and-group-no-backup](bugs/forced-recovery/recovery-forced-catalog-and-group-no-backup.md): A backup is stale or fails after the catalog and a group have lost the same move
+- [recovery-stops-forced-replica](bugs/forced-recovery/recovery-stops-forced-replica.md): A recovery stopped the replica that a force had kept
 - [reissued-group-id-erases-voters](bugs/forced-recovery/reissued-group-id-erases-voters.md): `group add` under a forced catalog erased voters of the group that it had lost
 - [reissued-ids-prevent-adoption](bugs/forced-recovery/reissued-ids-prevent-adoption.md): A catalog that was forced before the upgrade does not find a group whose voters were all replaced
 - [reissued-replica-ids-erase-group](bugs/forced-recovery/reissued-replica-ids-erase-group.md): Replacing the nodes of a forced catalog erased a storage group
 - [repair-trusts-reissued-move](bugs/forced-recovery/repair-trusts-reissued-move.md): Repairs still deleted or emptied a range whose move a forced catalog had lost
 - [restored-catalog-reissues-replica-id](bugs/forced-recovery/restored-catalog-reissues-replica-id.md): A restored catalog issued a replica ID again
-- [restored-catalog-reissues-route-version](bugs/forced-recovery/restored-catalog-reissues-route-version.md): A restored catalog issues a route version again (open)
+- [restored-catalog-reissues-route-version](bugs/forced-recovery/restored-catalog-reissues-route-version.md): A restored catalog issued a route version again
 - [review-forced-catalog-erases-healthy-replicas](bugs/forced-recovery/review-forced-catalog-erases-healthy-replicas.md): review-forced-catalog-erases-healthy-replicas
 - [review-forced-catalog-no-backup](bugs/forced-recovery/review-forced-catalog-no-backup.md): No backup succeeded after a forced recovery of the catalog had lost a move
+- [snapshot-of-abandoned-log](bugs/forced-recovery/snapshot-of-abandoned-log.md): A replica installed a snapshot of the abandoned log after a forced recovery
 - [status-advises-needless-force](bugs/forced-recovery/status-advises-needless-force.md): `status` advised a forced recovery where a declaration loses nothing
 - [survey-misses-new-group](bugs/forced-recovery/survey-misses-new-group.md): A recovery dropped a group that was created during its survey
 - [unlisted-group-forgotten](bugs/forced-recovery/unlisted-group-forgotten.md): A new catalog leader forgot an unlisted group
@@ -241,7 +272,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 
 - [cancellation-detail-changes-on-replay](bugs/handoffs/cancellation-detail-changes-on-replay.md): An old cancellation replayed with another text
 - [cancelled-target-selected-again](bugs/handoffs/cancelled-target-selected-again.md): A drain selected the target of a cancelled handoff again and again
-- [divided-update-keeps-expired-handoff](bugs/handoffs/divided-update-keeps-expired-handoff.md): A target with over 4 MiB of routes keeps a cancelled handoff (open)
+- [divided-update-keeps-expired-handoff](bugs/handoffs/divided-update-keeps-expired-handoff.md): A target with over 4 MiB of routes kept a cancelled handoff
 - [export-waits-for-silent-replica](bugs/handoffs/export-waits-for-silent-replica.md): An import waits 8 s for a silent replica of its source
 - [forgotten-abort-loses-range](bugs/handoffs/forgotten-abort-loses-range.md): A target reported an aborted move as imported, and then served the range empty
 - [handoff-calls-drained-source](bugs/handoffs/handoff-calls-drained-source.md): handoff-calls-drained-source
@@ -326,6 +357,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [core-large-mget-misses-live-key](bugs/redis/core-large-mget-misses-live-key.md): A large MGET returned nil for a key that PERSIST had saved
 - [empty-read-ahead-buffer-retained](bugs/redis/empty-read-ahead-buffer-retained.md): An idle connection kept an empty read-ahead buffer
 - [expired-backlog-applies-twice](bugs/redis/expired-backlog-applies-twice.md): Refusing an expired backlog outlasted the timeout of go-redis
+- [feed-read-exceeds-budget](bugs/redis/feed-read-exceeds-budget.md): The answers that FEED.READ awaited exceeded the gateway's budget
 - [forgotten-watch-blocks-shutdown](bugs/redis/forgotten-watch-blocks-shutdown.md): A forgotten WATCH keeps a gateway from exiting
 - [full-duplex-stays-expired](bugs/redis/full-duplex-stays-expired.md): An expired full-duplex stream of go-redis stayed expired
 - [full-duplex-stream-expires](bugs/redis/full-duplex-stream-expires.md): A saturated full-duplex stream of go-redis expires on a healthy cluster
@@ -349,6 +381,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [low-disk-refuses-pipelined-reads](bugs/redis/low-disk-refuses-pipelined-reads.md): A low disk refused pipelined reads and deletes of one key
 - [old-go-redis-resends-long-pipeline](bugs/redis/old-go-redis-resends-long-pipeline.md): An old go-redis still resent a long pipeline
 - [ops-redis-refusals-not-logged](bugs/redis/ops-redis-refusals-not-logged.md): Refused Redis passwords and writes were not logged
+- [pause-hides-resend](bugs/redis/pause-hides-resend.md): A resend that paused counted as a shorter pipeline
 - [redis-deferred-get-blocks-healthy-write](bugs/redis/redis-deferred-get-blocks-healthy-write.md): Behind a stall, the GET of a large value failed a later SET
 - [redis-eviction-cuts-paused-pipeline](bugs/redis/redis-eviction-cuts-paused-pipeline.md): Eviction could close a pipeline that had only paused
 - [redis-large-del-not-atomic](bugs/redis/redis-large-del-not-atomic.md): A DEL of over 128 keys was not atomic
@@ -363,6 +396,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [redis-tls-replies-exceed-timeout](bugs/redis/redis-tls-replies-exceed-timeout.md): With TLS, replies took 8 to 16 s
 - [redis-tls-sigterm-cuts-pipeline](bugs/redis/redis-tls-sigterm-cuts-pipeline.md): With TLS, SIGTERM cut a pipeline that had arrived
 - [reports-exec-outcome-differs](bugs/redis/reports-exec-outcome-differs.md): EXEC committed after a malformed subcommand, and aborted after GETEX
+- [resend-before-scan](bugs/redis/resend-before-scan.md): A gateway short of CPU applied a resent pipeline again
 - [review-discarded-multi-applies-commands](bugs/redis/review-discarded-multi-applies-commands.md): The commands of a discarded MULTI applied singly
 - [review-discarded-watch-commits](bugs/redis/review-discarded-watch-commits.md): A discarded WATCH did not fail EXEC
 - [review-evicted-watch-commits](bugs/redis/review-evicted-watch-commits.md): An evicted connection lost its WATCH
@@ -376,6 +410,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [slow-pipeline-applies-again](bugs/redis/slow-pipeline-applies-again.md): A pipeline that outlasts its client's timeout applied again
 - [strict-mget-exhausts-low-disk](bugs/redis/strict-mget-exhausts-low-disk.md): The shared locks of repeated reads fill a low disk
 - [transactions-large-mget-starves-with-latency](bugs/redis/transactions-large-mget-starves-with-latency.md): A large read of changing keys always timed out on a network with latency
+- [unseen-close-hides-resend](bugs/redis/unseen-close-hides-resend.md): A resend ran before the gateway saw the first connection's close
 
 ## bugs/replication
 
@@ -473,6 +508,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 
 ## bugs/security
 
+- [first-users-from-lagging-group](bugs/security/first-users-from-lagging-group.md): A starting gateway takes a removed user from a lagging group
 - [first-users-from-outdated-catalog-node](bugs/security/first-users-from-outdated-catalog-node.md): A starting gateway took its users from an outdated catalog node
 - [ops-changes-without-audit-line](bugs/security/ops-changes-without-audit-line.md): `declare-lost` and `clock accept` logged no operator call
 - [ops-debug-log-holds-keys](bugs/security/ops-debug-log-holds-keys.md): A node's debug log held the bounds of routes, which are users' keys
@@ -540,6 +576,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [sale-check-fails-shared-counters](bugs/testing/sale-check-fails-shared-counters.md): `--check` failed a correct run whose datasets shared some counters
 - [sale-check-passes-partial-transaction](bugs/testing/sale-check-passes-partial-transaction.md): `--check` passed a partial transaction that was first read late
 - [sale-workload-leaves-nodes-paused](bugs/testing/sale-workload-leaves-nodes-paused.md): `workload run` left nodes paused when its output closed
+- [verdict-depends-on-the-host](bugs/testing/verdict-depends-on-the-host.md): Tests whose verdict depended on the host
 - [workload-hides-failed-restart](bugs/testing/workload-hides-failed-restart.md): `workload run` did not say that a node stayed down
 - [workload-merge-mixes-runs](bugs/testing/workload-merge-mixes-runs.md): `workload merge` combined the shards of different runs
 

@@ -24,6 +24,7 @@ type etcdCluster struct {
 	members []*exec.Cmd
 	leader  string
 	clients []*clientv3.Client
+	watch   *etcdWatch // nil without -etcd-watch.
 }
 
 func formatURL(port int) string { return fmt.Sprintf("http://127.0.0.1:%d", port) }
@@ -49,7 +50,11 @@ func startEtcd(ctx context.Context, config settings) (system, error) {
 		}
 		cluster.members = append(cluster.members, member)
 	}
-	if err := cluster.findLeader(ctx); err != nil {
+	err := cluster.findLeader(ctx)
+	if err == nil && config.isWatchingEtcd {
+		cluster.watch, err = startEtcdWatch(ctx, cluster)
+	}
+	if err != nil {
 		return nil, errors.Join(err, cluster.stop())
 	}
 	return cluster, nil
@@ -130,6 +135,9 @@ func holdOnEtcd(ctx context.Context, client *clientv3.Client, firstKey, value st
 }
 
 func (e *etcdCluster) stop() (err error) {
+	if e.watch != nil {
+		err = e.watch.waitForLastWrite()
+	}
 	for _, client := range e.clients {
 		_ = client.Close() // It returns the error of its own cancelled context.
 	}

@@ -32,7 +32,7 @@ type settings struct {
 	hollowbrookPath, etcdPath, directory string
 	coresPerNode                         int
 	cpus                                 cpuLayout
-	secure                               bool
+	secure, isWatchingEtcd               bool
 	duration                             time.Duration
 	inFlightLevels                       []int
 	clientCount                          int
@@ -49,6 +49,7 @@ func main() {
 	flag.StringVar(&config.directory, "dir", os.TempDir(), "parent of the data directories")
 	flag.IntVar(&config.coresPerNode, "cores", 1, "cores of each node")
 	flag.BoolVar(&config.secure, "secure", false, "run Hollowbrook with TLS")
+	flag.BoolVar(&config.isWatchingEtcd, "etcd-watch", false, "watch all keys of etcd, which must deliver every write")
 	flag.DurationVar(&config.duration, "duration", 3*time.Second, "length of each measurement")
 	flag.Func("in-flight", "operations in flight; repeat it to try several levels (default: search)",
 		func(text string) error {

@@ -3,7 +3,9 @@
 //	make build
 //	go run ./benchmarks/feeds -feed durable -node-cpus 0,1,2                          # Saturates one-core nodes.
 //	go run ./benchmarks/feeds -feed memory -watch -rate 300000 -groups 3 -split-every 2s
-//	go run ./benchmarks/feeds -feed memory -subscribers 9900
+//	go run ./benchmarks/feeds -feed memory -subscribers 9900 -node-cpus 0,1,2 -gateway-cpus 3,4
+//	go run ./benchmarks/feeds -feed memory -backlog-readers 500 -groups 3
+//	go run ./benchmarks/feeds -standby -rate 300000 -groups 3 -split-every 2s
 //
 // With -watch it checks that each acknowledged put arrives exactly once.
 package main
@@ -39,7 +41,10 @@ var (
 	isRelayed  = flag.Bool("relay", false, "watch through the gateway")
 	splitEvery = flag.Duration("split-every", 0, "time between two splits, each of which moves a piece to another group")
 
+	hasStandby      = flag.Bool("standby", false, "archive the puts, and measure what the promotion of a standby loses")
 	subscriberCount = flag.Int("subscribers", 0, "measure only a mirror with this many Redis subscribers on one gateway")
+	readerCount     = flag.Int("backlog-readers", 0, "measure only a gateway's memory under this many FEED.READs at once")
+	gatewayCPUs     = flag.String("gateway-cpus", "", "comma-separated CPUs of the gateway; it needs -node-cpus")
 )
 
 const keyPrefix = "seat/"
@@ -58,12 +63,13 @@ func run(ctx context.Context) (err error) {
 		return errors.New("-watch needs -rate")
 	}
 	options := localcluster.Options{Executable: *executable, Groups: *groupCount, NoAutoSplit: true}
-	for text := range strings.FieldsFuncSeq(*nodeCPUs, func(character rune) bool { return character == ',' }) {
-		cpu, err := strconv.Atoi(text)
-		if err != nil {
-			return fmt.Errorf("-node-cpus: %w", err)
-		}
-		options.CPUs = append(options.CPUs, cpu)
+	options.CPUs, err = parseCPUs(*nodeCPUs)
+	if err != nil {
+		return fmt.Errorf("-node-cpus: %w", err)
+	}
+	options.GatewayCPUs, err = parseCPUs(*gatewayCPUs)
+	if err != nil {
+		return fmt.Errorf("-gateway-cpus: %w", err)
 	}
 	options.Directory, err = os.MkdirTemp("", "hollowbrook-feeds")
 	if err != nil {
@@ -87,7 +93,25 @@ func run(ctx context.Context) (err error) {
 	if *subscriberCount > 0 {
 		return measureFanOut(cluster.RedisAddress, *subscriberCount)
 	}
+	if *readerCount > 0 {
+		return measureBacklogReads(ctx, cluster, operator, *readerCount)
+	}
+	if *hasStandby {
+		*feedKind = "of an archive"
+		return measurePromotion(ctx, cluster, operator)
+	}
 	return measure(ctx, cluster, operator)
+}
+
+func parseCPUs(list string) (cpus []int, _ error) {
+	for text := range strings.FieldsFuncSeq(list, func(character rune) bool { return character == ',' }) {
+		cpu, err := strconv.Atoi(text)
+		if err != nil {
+			return nil, err
+		}
+		cpus = append(cpus, cpu)
+	}
+	return cpus, nil
 }
 
 func createFeed(ctx context.Context, operator *admin.Client) error {

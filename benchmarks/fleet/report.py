@@ -1,197 +1,266 @@
 #!/usr/bin/env python3
-"""Summarizes a fleet run: report.py DIRECTORY [PLOT.png]
+"""Summarizes a fleet run: report.py DIRECTORY [PATTERN]
 
-DIRECTORY holds the output files of all hosts, at any depth. The merged result of each phase with
-several generators is written there as JSON and HTML. The plot needs matplotlib.
+DIRECTORY holds the archives of "fleet.sh pack", at any depth. They are unpacked into DIRECTORY/hosts, and the merged
+result of each phase is written to DIRECTORY as JSON and HTML. PATTERN, a regular expression, selects phases.
 """
+import array
+import bisect
 import collections
 import itertools
 import json
-import lzma
+import math
+import multiprocessing
 import pathlib
+import re
 import statistics
 import subprocess
 import sys
+import tarfile
 import tempfile
 
 HOLLOWBROOK = pathlib.Path(__file__).parent / "../../bin/hollowbrook"
 CLEAN_P99_MS = 50
+SLOW_NETWORK_FACTOR = 1.5  # On the background's p99, if that gives a higher limit than CLEAN_P99_MS.
+TICKS_PER_SECOND = 10
+CPU_FIELDS = "user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal"
 
 
-def merge_shards(paths, output_stem):
-    if len(paths) == 1 and "part" not in (document := json.load(lzma.open(paths[0]))):
-        return document  # The only shard of a run needs no merge.
-    with tempfile.TemporaryDirectory() as directory:
-        files = [pathlib.Path(directory, path.stem) for path in paths]
-        for path, file in zip(paths, files):
-            file.write_bytes(lzma.decompress(path.read_bytes()))
-        command = [HOLLOWBROOK, "workload", "merge", "--json", "--report", f"{output_stem}.html", *files]
-        output = subprocess.run(command, stdout=subprocess.PIPE, check=False).stdout  # A failed check exits with 1.
-    pathlib.Path(f"{output_stem}.json").write_bytes(output)
-    return json.loads(output) if output else None
+class Host:
+    """The output of one host."""
+
+    def __init__(self, directory):
+        self.name = directory.name
+        self.role, self.zone, _ = (directory / "role").read_text().split()
+        self.events = [(float(row[0]), *row[1:]) for row in read_rows(directory / "events")]
+        rows = read_rows(directory / "samples.log")
+        self.times = [float(row[0]) for row in rows]
+        changes = collections.defaultdict(lambda: [0] * len(rows))
+        for index, row in enumerate(rows):
+            for pair in row[1:]:
+                name, change = pair.split("=")
+                changes[name][index] = int(change)
+        self.series = {name: array.array("q", itertools.accumulate(values)) for name, values in changes.items()}
+
+    def find_index(self, time):
+        return min(bisect.bisect(self.times, time - 0.5), len(self.times) - 1)
+
+    def get_value(self, name, time):
+        return self.series[name][self.find_index(time)] if name in self.series else 0
+
+    def compute_rate(self, prefix, start, end):
+        """Returns the growth per second of the counter called prefix, or of all its labels. A reset counts as none."""
+        first, last = self.find_index(start), self.find_index(end)
+        growth = sum(max(values[last] - values[first], 0) for name, values in self.series.items() if name.split(".")[0] == prefix)
+        return growth / (self.times[last] - self.times[first] or 1)
+
+    def compute_busy_share(self, start, end):
+        rates = {name: self.compute_rate(name, start, end) for name in CPU_FIELDS}
+        return 1 - (rates["idle"] + rates["iowait"]) / (sum(rates.values()) or 1)
 
 
-def read_metrics(directory):
-    """Returns the samples, as (time, values), of each (host, source)."""
-    series = collections.defaultdict(list)
-    for path in directory.rglob("*-metrics.log*"):
-        with (lzma.open if path.suffix == ".xz" else open)(path, "rt") as lines:
-            for time, source, *pairs in (line.split() for line in lines if line[0].isdigit() and line.endswith("\n")):
-                values = {name: float(value) for name, value in (pair.split("=") for pair in pairs)}
-                series[path.name.split("-metrics")[0], source].append((float(time), values))
-    return series
+def read_rows(path):
+    return [line.split() for line in path.read_text().split("\n")[:-1] if line[:1].isdigit()] if path.exists() else []
 
 
-def compute_rates(metrics, sources, name, start, end):
-    """Returns the growth per second of a counter, by second and (host, source). A restart gives no rate."""
-    rates = collections.defaultdict(dict)
-    for key, samples in metrics.items():
-        if key[1].startswith(sources):
-            for (time, values), (next_time, next_values) in zip(samples, samples[1:]):
-                if start <= time and next_time < end + 1 and 0 < values.get(name, 0) + 1 <= next_values.get(name, -1) + 1:
-                    rates[int(time - start)][key] = (next_values[name] - values.get(name, 0)) / (next_time - time)
-    return rates
+def describe_spread(values, digits=1):
+    """Returns the values that 50%, 90% and all of values do not exceed."""
+    values = sorted(values) or [math.nan]
+    return " / ".join(f"{values[math.ceil(share * len(values)) - 1]:.{digits}f}" for share in (0.5, 0.9, 1))
 
 
-def print_gateway_settings(metrics, start, end):
-    samples = [values for (_, source), series in metrics.items() if source == "7400" for time, values in series if start <= time < end]
+def print_shares(label, hosts, start, end):
+    """Prints the shares of the processors' time, and the mean rates of a host. "other" is the kernel outside the server,
+    a network tunnel, and any load generator."""
+    if not hosts:
+        return
 
-    def describe(name, factor):
-        values = sorted(sample.get(name, 0) * factor for sample in samples) or [0]
-        return f"{statistics.median(values):.1f} ({values[0]:.1f} to {values[-1]:.1f})"
+    def get_mean(name):
+        return statistics.fmean(host.compute_rate(name, start, end) for host in hosts)
 
-    print(f"  gateways: round trip {describe('round_trip_seconds', 1000)} ms, linger {describe('linger_seconds', 1000)} ms,"
-          f" {describe('forwarded_groups', 1)} groups through a home, {describe('slow_homes', 1)} slow homes,"
-          f" {describe('process_resident_memory_bytes', 2 ** -20)} MiB")
-
-
-def print_stages(document):
-    for operation_class, stages in itertools.groupby(document.get("stages", []), lambda stage: stage["class"]):
-        print(f"  mean and p99 of a {operation_class}, ms: " + ", ".join(
-            f"{stage['stage']} {stage['mean_ms']:.1f} {stage['p99_ms']:.0f}" for stage in stages))
-
-
-def print_metrics(metrics, start, end):
-    def get_rates(sources, name):
-        return compute_rates(metrics, sources, name, start + 2, end)
-
-    def get_peak(sources, name):
-        return max((max(second.values()) for second in get_rates(sources, name).values()), default=0)
-
-    def get_mean_total(sources, name):
-        rates = collections.defaultdict(list)  # The processes are not all sampled in the same second.
-        for second in get_rates(sources, name).values():
-            for key, rate in second.items():
-                rates[key].append(rate)
-        return sum(map(statistics.mean, rates.values()))
-
-    catalog_cores = statistics.mean([max(second.values()) for second in get_rates("7000", "process_cpu_seconds_total").values()] or [0])
-    relayed = get_rates("7400", "relayed_total")
-    redirect_share = max((sum(second.values()) / (sum(relayed[at].values()) or 1) for at, second in get_rates("7400", "redirects_total").items()), default=0)
-    # A follower's commit index jumps when it catches up.
-    leader_metrics = {key: [sample for sample in samples if sample[1].get("is_leader")] for key, samples in metrics.items()}
-    commit_rate = max((max(second.values()) for second in compute_rates(leader_metrics, "7000", "commit_index", start, end).values()), default=0)
-    print(f"  worst second: {redirect_share:.2%} redirects, {commit_rate:.0f} catalog commits,"
-          f" {get_peak('7000', 'process_cpu_seconds_total'):.2f} cores of a catalog process (mean of the busiest: {catalog_cores:.2f})")
-    print(f"  frames/s: {get_mean_total('7400', 'frames_total'):.0f} from gateways to leaders, {get_mean_total('7400', 'forward_frames_total'):.0f} between gateways,"
-          f" {get_mean_total('72', 'raft_frames_total'):.0f} of Raft;"
-          f" cores: {get_mean_total('7400', 'process_cpu_seconds_total'):.1f} in gateways, {get_mean_total('72', 'process_cpu_seconds_total'):.1f} in nodes")
-    print_gateway_settings(metrics, start + 2, end)
-    for role in sorted({source for _, source in metrics} & {"storage", "generator"}):
-        print(f"  {role} hosts: {get_mean_total(role, 'busy') / 100:.1f} cores busy, {get_mean_total(role, 'idle') / 100:.1f} idle,"
-              f" {get_mean_total(role, 'steal') / 100:.1f} stolen; worst host: {get_peak(role, 'busy') / 100:.1f} busy,"
-              f" {get_peak(role, 'steal') / 100:.1f} stolen, {get_peak(role, 'segments_in'):.0f} segments/s in")
+    total = sum(map(get_mean, CPU_FIELDS)) or 1
+    shares = {name: get_mean(name) / total for name in ("server_user", "server_system", "recorder", "steal", "iowait", "idle")}
+    shares["other"] = 1 - sum(shares.values())
+    rates = {name: get_mean(name) for name in (
+        "admitted_operations_total", "refused_operations_total", "relayed_total", "commands_total", "merged_reads_total", "retries_total",
+        "frames_total", "forward_frames_total", "raft_frames_total", "log_syncs_total", "segments", "retransmits", "disk_reads", "disk_busy_ms")}
+    print(f"    {len(hosts)} {label}:", ", ".join(f"{name} {share:.0%}" for name, share in shares.items()) +
+          f"; busy % {describe_spread((100 * host.compute_busy_share(start, end) for host in hosts), 0)}")
+    print("      per second:", ", ".join([f"{name.removesuffix('_total')} {rate:.0f}" for name, rate in rates.items() if rate >= 1] + [
+        f"{name} {get_mean(name + '_kib') / 1024:.1f} MiB" for name in ("received", "sent", "disk_read", "disk_written")]))
 
 
-def is_clean(second):
-    return second["failed"] == 0 and second["p99_ms"] <= CLEAN_P99_MS
+def print_all_shares(hosts, start, end, hot_groups=()):
+    classes = collections.defaultdict(list)
+    for host in hosts:
+        label = host.role
+        if host.role in ("storage", "catalog"):
+            label += " leaders" if host.get_value("is_leader", (start + end) / 2) else " followers"
+            label += " of the sale" if host.get_value("group", end) in hot_groups else ""
+        classes["spares" if host.role == "storage" and not host.get_value("group", end) else label].append(host)
+    for label in sorted(classes):
+        print_shares(label, classes[label], start, end)
 
 
-def format_ranges(numbers):
-    """Formats the ascending numbers [1, 2, 3, 7] as "1-3 7"."""
-    runs = [[number for _, number in run] for _, run in itertools.groupby(enumerate(numbers), lambda pair: pair[1] - pair[0])]
-    return " ".join(f"{run[0]}-{run[-1]}" if len(run) > 1 else str(run[0]) for run in runs) or "none"
+def describe_group(hosts, group, start, end):
+    """Describes the replicas of a group, to show why it was late."""
+    def describe(host):
+        speed = next((event[2] for event in host.events if event[1] == "probe"), "?")
+        return (f"{'leader' if host.get_value('is_leader', end) else 'follower'} busy {host.compute_busy_share(start, end):.0%}"
+                f" steal {host.compute_rate('steal', start, end):.0f}% iowait {host.compute_rate('iowait', start, end):.0f}% md5 {speed}")
+
+    replicas = [host for host in hosts if host.get_value("group", end) == group]
+    rate = sum(host.compute_rate("admitted_operations_total", start, end) for host in replicas)
+    return f"group {group}, {rate:.0f} operations/s: " + "; ".join(map(describe, replicas))
+
+
+def print_finish_times(hosts, start, seconds_by_group, hot_groups=()):
+    """Prints when the groups finished, the shares until 90% had, and the last groups."""
+    order = sorted(seconds_by_group, key=seconds_by_group.get)
+    print(f"  50% / 90% / all of {len(order)} groups finished after {describe_spread(seconds_by_group.values())} s")
+    if order:
+        print_all_shares(hosts, start, start + seconds_by_group[order[math.ceil(0.9 * len(order)) - 1]], hot_groups)
+    for group in order[-3:]:
+        print(f"    after {seconds_by_group[group]:.0f} s:", describe_group(hosts, group, start, start + seconds_by_group[group]))
+
+
+def print_load(hosts, events):
+    began = [event[0] for event in events if event[1] == "load-began"]
+    if began:
+        print("load")
+        print_finish_times(hosts, min(began), {int(event[2]) + 1: event[0] - min(began) for event in events if event[1] == "load-ended"})
+
+
+def print_resize(hosts, statuses, start, end, title):
+    during = [status for status in statuses if start - 2 <= status["time"] <= end]
+    sizes = [collections.Counter({group[0]: group[4] for group in status["groups"]}) for status in during]
+    moved_mb = during[-1]["moved_mb"] - during[0]["moved_mb"]
+    print(f"resize {title}: {end - start:.0f} s, {moved_mb} MB moved, {count_new_terms(statuses, start, end)} new terms;"
+          f" MB of a group at the end: {describe_spread(sizes[-1].values(), 0)}")
+    # A group that comes or goes has finished when it is within 50 MB of its final size.
+    print_finish_times(hosts, start, {
+        group: max((status["time"] for status, size in zip(during, sizes) if abs(size[group] - sizes[-1][group]) > 50), default=start) - start
+        for group in sizes[0].keys() ^ sizes[-1].keys()})
+
+
+def count_new_terms(statuses, start, end):
+    terms = collections.defaultdict(list)
+    for status in statuses:
+        if start - 2 <= status["time"] <= end + 2:
+            for group, _, leader, term, *_ in status["groups"] + [[0, "", *status["catalog"]]]:
+                terms[group] += [term] if leader else []
+    return sum(max(values) - min(values) for values in terms.values() if values)
+
+
+def find_relief_seconds(stream, start_second, end_second, limit_ms):
+    """Returns the time from start_second to the first of ten clean ticks in a row, or infinity."""
+    ticks, first = stream["ticks"], int(start_second * TICKS_PER_SECOND)
+    is_clean = [failed == 0 and p99 <= limit_ms for failed, p99 in zip(ticks["failed"], ticks["p99_ms"])]
+    return next(((tick - first) / TICKS_PER_SECOND for tick in range(first, int(end_second - 1) * TICKS_PER_SECOND + 1)
+                 if all(is_clean[tick:tick + TICKS_PER_SECOND])), math.inf)
 
 
 def describe_check(document):
-    check = document["check"]
+    check = document.get("check") or {}
     return ", ".join(f"{name} {value}" for name, value in check.items() if value and name != "violations") + "".join(
-        f"\n    VIOLATION {violation}" for violation in (check.get("violations") or [])[:3])
+        f"\n    VIOLATION {violation}" for violation in {violation["check"]: violation for violation in check.get("violations") or []}.values())
 
 
-def count_overloaded_groups(document):
-    """Returns, for each second that has any, the number of groups whose mean utilization exceeds 1."""
-    utilizations = collections.defaultdict(list)
-    for sample in document["group_load"]:
-        for group, utilization in sample["utilization"].items():
-            utilizations[int(sample["at_s"]), group].append(utilization)
-    return collections.Counter(second for (second, _), values in utilizations.items() if statistics.mean(values) > 1)
+def print_streams(document, shards, event_seconds):
+    calm_seconds = document["streams"][0]["seconds"][3:int(min(event_seconds, default=8))]
+    limit_ms = max(CLEAN_P99_MS, SLOW_NETWORK_FACTOR * statistics.median(second["p99_ms"] for second in calm_seconds))
+    print(f"  a clean p99 is at most {limit_ms:.0f} ms; generators late in {len(document['generator']['limited_seconds'])} seconds")
+    for index, stream in enumerate(document["streams"]):
+        print(f"  {stream['name']}: {stream['failed']} of {stream['scheduled']} failed {stream.get('failure_causes', '')},"
+              f" p50 {stream['p50_ms']:.0f} ms, p99 {stream['p99_ms']:.0f} ms")
+        print("    p99:", *(f"{second['p99_ms']:.0f}" for second in stream["seconds"] if second["scheduled"]))
+        if stream["failed"]:
+            print("    % failed:", *(f"{100 * second['failed'] / second['scheduled']:.2g}" for second in stream["seconds"] if second["scheduled"]))
+        for start, end in zip(event_seconds, event_seconds[1:] + [document["duration_s"]]):
+            print(f"    clean {find_relief_seconds(stream, start, end, limit_ms)} s after second {start:.0f}; by generator",
+                  describe_spread(find_relief_seconds(shard["streams"][index], start, end, limit_ms) for shard in shards))
+    totals = list(zip(*(stream["seconds"] for stream in document["streams"])))
+    print("  million successes:", *(f"{sum(second['succeeded'] for second in seconds) / 1e6:.2f}" for seconds in totals))
+    for operation_class in "write", "read":
+        print(f"  mean and p99 of a {operation_class}, ms:", ", ".join(
+            f"{stage['stage']} {stage['mean_ms']:.1f} {stage['p99_ms']:.0f}" for stage in document.get("stages", []) if stage["class"] == operation_class))
 
 
-def print_result(document):
-    seconds = list(zip(*(stream["seconds"] for stream in document["streams"])))
-    unclean = [index for index, streams in enumerate(seconds) if not all(map(is_clean, streams))]
-    failing = [index for index, streams in enumerate(seconds) if any(second["failed"] for second in streams)]
-    print(f"  {len(seconds) - len(unclean)} of {len(seconds)} seconds clean; not clean: {format_ranges(unclean)}; with failures: {format_ranges(failing)};"
-          f" generator late: {format_ranges(document['generator']['limited_seconds'])}")
-    for stream in document["streams"]:
-        print(f"  {stream['name']}: {stream['failed']} of {stream['scheduled']} failed, p50 {stream['p50_ms']:.1f} ms, p99 {stream['p99_ms']:.0f} ms,"
-              f" worst second {max(second['p99_ms'] for second in stream['seconds']):.0f} ms, {stream['clean_seconds']} clean")
-    print_stages(document)
-    changes = [decision for decision in document["decisions"] if decision["action"] != "skip"]
-    counts = collections.Counter(f"{change['action']}/{change['reason']}" for change in changes)
-    print(f"  changes: {dict(counts)}, first at {[change['at_s'] for change in changes[:4]]}; skips: {document['control_plane']['skips']};"
-          f" {document['control_plane']['routes_start']} routes; {len(document['faults'])} transfers")
-    if overloads := count_overloaded_groups(document):
-        print(f"  up to {max(overloads.values())} groups over their capacity, in seconds {format_ranges(sorted(overloads))}")
+def merge_shards(shards, report_path):
+    """Returns the merged result as JSON text. If shards are missing, it is the result of the others."""
+    if "part" not in shards[0]:
+        return json.dumps(shards[0]).encode()
+    if len(shards) < shards[0]["part"]["shard"]["count"]:
+        print(f"  ONLY {len(shards)} of {shards[0]['part']['shard']['count']} shards have a result")
+    with tempfile.TemporaryDirectory() as directory:
+        paths = [pathlib.Path(directory, str(index)) for index in range(len(shards))]
+        for index, shard in enumerate(sorted(shards, key=lambda shard: shard["part"]["shard"]["index"])):
+            shard["part"]["shard"] = {"index": index, "count": len(shards)}
+            paths[index].write_text(json.dumps(shard))
+        command = [HOLLOWBROOK, "workload", "merge", "--json", "--report", report_path, *paths]
+        return subprocess.run(command, stdout=subprocess.PIPE, check=False).stdout  # A failed check exits with 1.
+
+
+def print_phase(directory, phase, hosts, events, statuses):
+    print(phase)
+    shards = [json.loads(path.read_text()) for path in directory.glob(f"hosts/*/{phase}.shard-*.json")]
+    histories = [json.loads(path.read_text()) for path in directory.glob(f"hosts/*/{phase}.history.json")]
+    merged = merge_shards(shards, directory / f"{phase}.html")
+    (directory / f"{phase}.json").write_bytes(merged)
+    document, start = json.loads(merged), int(phase.split("-")[0])
+    end, steps = start + document["duration_s"], document.get("steps_s", [])
+    faults = [event for event in events if event[1] == "paused" and start <= event[0] < end]
+    print_streams(document, shards, steps + [fault[0] - start for fault in faults])
+    observed = max([document, *histories], key=lambda result: len(result["decisions"]))  # Only shard 0 has decisions.
+    changes = [decision for decision in observed["decisions"] if decision["action"] != "skip"]
+    print(f"  changes: {dict(collections.Counter(change['action'] + '/' + change['reason'] for change in changes))},"
+          f" first at {[change['at_s'] for change in changes[:6]]}; skips: {observed['control_plane']['skips']}")
+    print(f"  {count_new_terms(statuses, start, end)} new terms; paused group and its utilization: {[fault[2:] for fault in faults]}")
     print(f"  check: {describe_check(document)}")
-
-
-def print_host_latencies(paths):
-    streams = [stream for path in paths for stream in json.loads(path.read_text()) if stream["name"] == "background"]
-    for field in "p50_ms", "p99_ms":
-        print(f"  background {field} of each generator host:", *(f"{value:.0f}" for value in sorted(stream[field] for stream in streams)))
-
-
-def plot_phases(documents, path):
-    from matplotlib import pyplot
-
-    column_count = (len(documents) + 1) // 2
-    figure, axes = pyplot.subplots(4, column_count, figsize=(3 * column_count, 9), sharey="row", squeeze=False, layout="constrained")
-    for index, document in enumerate(documents):
-        load, latency = axes[index // column_count * 2:, index % column_count][:2]
-        seconds = list(zip(*(stream["seconds"] for stream in document["streams"])))
-        for field, color in ("scheduled", "silver"), ("succeeded", "tab:blue"), ("failed", "tab:red"):
-            load.plot([sum(second[field] for second in streams) / 1e6 for streams in seconds], color=color, label=field)
-        latency.semilogy([max(1, *(second["p99_ms"] for second in streams)) for streams in seconds], color="tab:blue")
-        latency.axhline(CLEAN_P99_MS, color="tab:red", linestyle=":")
-        latency.set(xlabel="second", ylim=(5, 1200))
-        load.set_title(document["scenario"])
-    for row, label in enumerate(["million operations/s", "p99 of the worst stream, ms"] * 2):
-        axes[row, 0].set_ylabel(label)
-    axes[0, 0].legend()
-    figure.savefig(path, dpi=80)
+    for history in histories:
+        print(f"  full histories: {describe_check(history)}")
+    if not steps:
+        print_all_shares(hosts, start + 3, end)
+        return
+    step, sale_end = start + steps[0], min([fault[0] for fault in faults] + [end])
+    leaders = [host for host in hosts if host.role == "storage" and host.get_value("is_leader", sale_end - 1)]
+    loads = {host.get_value("group", sale_end): sum(host.compute_rate(name + "_operations_total", step, sale_end) for name in ("admitted", "refused"))
+             for host in leaders}
+    usual_load = statistics.median(host.compute_rate("admitted_operations_total", step - 5, step - 1) for host in leaders)
+    hot_groups = {group for group, load in loads.items() if load > 1.5 * usual_load}
+    imports = {host.get_value("group", sale_end): max((time - step for time in host.times if step < time < end and host.get_value(
+        "oldest_handoff_seconds", time)), default=0) for host in leaders if host.get_value("group", sale_end) in hot_groups}
+    print(f"  handoffs of {len(imports)} hot groups ended after {describe_spread(imports.values(), 0)} s. From the step to the fault:")
+    print_all_shares(hosts, step, sale_end, hot_groups)
+    for group in sorted(hot_groups, key=loads.get)[-3:]:
+        print("    hottest:", describe_group(hosts, group, step, sale_end))
 
 
 def main():
-    directory = pathlib.Path(sys.argv[1])
-    metrics, documents = read_metrics(directory), []
-    faults = sorted(line.split(" ", 1) for path in directory.rglob("*.faults") for line in path.read_text().splitlines())
-    for phase in sorted({path.name.split(".")[0] for path in directory.rglob("*.shard-*.json.xz")}):
-        print(phase)
-        document = merge_shards(list(directory.rglob(f"{phase}.shard-*.json.xz")), directory / phase)
-        if document:
-            documents.append(document)
-            start = int(phase.split("-")[0])
-            print_result(document)
-            print_host_latencies(directory.rglob(f"{phase}.shard-*.summary"))
-            for path in directory.rglob(f"{phase}.history.json.xz"):
-                print(f"  full histories: {describe_check(json.load(lzma.open(path)))}")
-            print_metrics(metrics, start, start + document["duration_s"])
-            for time, text in [fault for fault in faults if 0 <= float(fault[0]) - start < document["duration_s"]][:10]:
-                print(f"  {float(time) - start:.1f} s: {text}")
-    if len(sys.argv) > 2:
-        plot_phases([document for document in documents if document["scenario"] != "warm-up"], sys.argv[2])
+    directory, pattern = pathlib.Path(sys.argv[1]), sys.argv[2] if len(sys.argv) > 2 else ""
+    for path in sorted(directory.rglob("*.tar.xz"), key=lambda path: path.stat().st_mtime):
+        with tarfile.open(path) as archive:
+            archive.extractall(directory / "hosts", filter="data")
+    with multiprocessing.Pool(8) as pool:
+        hosts = [host for host in pool.map(Host, sorted(directory.glob("hosts/*"))) if host.times]
+    events = sorted(event for host in hosts for event in host.events)
+    statuses = [json.loads(line) for path in directory.glob("hosts/*/status.log") for line in path.read_text().split("\n")[:-1]]
+    for index, name in enumerate(["MD5, MB/s", "sequential writes, MB/s", "sync, ms"], 2):
+        values = [float(event[index]) for event in events if event[1] == "probe"]
+        print(f"{name}: least {min(values, default=math.nan)}, 50% / 90% / all {describe_spread(values)}")
+    for event in events:
+        if event[1] in ("error", "load-failed"):
+            print(*event[1:])
+        elif event[1] == "rebuilt":
+            print(f"rebuilt {int(event[3]) / 1e6:.0f} MB in {event[0] - float(event[2]):.1f} s")
+    print_load(hosts, events)
+    resizes = [event for event in events if event[1].startswith("resize-")]
+    for began, following in zip(resizes, resizes[1:] + [(statuses[-1]["time"],)]):
+        if began[1] == "resize-began":
+            print_resize(hosts, statuses, began[0], following[0], f"from {began[2]} to {began[3]} groups")
+    for phase in sorted({path.name.split(".")[0] for path in directory.glob("hosts/*/*.shard-*.json")}):
+        if re.search(pattern, phase):
+            print_phase(directory, phase, hosts, events, statuses)
 
 
 if __name__ == "__main__":

@@ -1,131 +1,123 @@
 #!/usr/bin/env bash
-# Prints the scenario of one phase of the fleet benchmark.
+# Prints a scenario of the fleet benchmark: scenarios/on-sale-day.yaml at the target's size, or a part of it.
 #
-#   scenario.sh PHASE GROUPS            the load, which all generators play together
-#   scenario.sh PHASE GROUPS unchecked  the load without the counters among the users, for set-up and simulation
-#   scenario.sh PHASE GROUPS history    a light load on the same ranges, which one process plays and checks in full
-#   scenario.sh PHASE GROUPS event      the middle key of the phase's event
+#   scenario.sh GROUPS placement      cuts the keys into one slice for each group, and loads the buyers
+#   scenario.sh GROUPS slice INDEX    loads one slice: its event, if it has one, and then its users
+#   scenario.sh GROUPS cuts           not a scenario: the keys at which the slices are cut, each after "pinned" or "free"
+#   scenario.sh GROUPS load PHASE     the load, which all generators play together
+#   scenario.sh GROUPS history PHASE TAG
+#                                     a light load on the same ranges, which one process plays and checks in full. Its keys
+#                                     end with TAG, because its check can overlap with the next phase
+#   scenario.sh GROUPS stock PHASE    not a scenario: the key of the stock
 #
-# A phase is NAME or NAME:PEAK. Each group starts with 10,000 users, and by default has 10,000 operations/s of
-# background load. Each phase has its own event, which starts inside one route of users.
+# A PHASE is NAME:PERCENT or NAME:PERCENT:EVENT. PERCENT scales the sale, or the background if there is no sale.
+# EVENT, from 0, selects an event. Each is cold only in the first phase that uses it.
 set -euo pipefail
-phase=$1 name=${1%:*} groups=$2 peak=300000
-[[ $phase != *:* ]] || peak=${phase#*:}
-background=$((groups * ${FLEET_BACKGROUND_PER_GROUP:-10000}))
-phase_hash=$(cksum <<<"$phase" | cut -d' ' -f1)
-datasets=() streams=() faults=()
+group_count=$1 kind=$2
+user_count=${FLEET_USERS_PER_GROUP:-24000000} # Of 182 bytes each.
+seat_count=${FLEET_SEAT_COUNT:-3000000} buyer_count=${FLEET_BUYER_COUNT:-400000} event_count=${FLEET_EVENT_COUNT:-10}
+background_per_group=${FLEET_BACKGROUND_PER_GROUP:-10000}
+step_second=8 # fleet.sh reads it from the first line of the scenario.
+datasets=() streams=() feeds=()
 
-get_event_prefix() { printf 'user/%05d%04d/%s/seat' $(((phase_hash + 7 * $1) % groups)) $((phase_hash / 1000 % 9000 + $1)) "${phase/:/-}"; }
+get_event_slice() { printf %03d $((($1 * 37 + 11) % group_count)); }
 
-# add_stream NAME DATASET_FIELDS STREAM_FIELDS
-add_stream() {
-  datasets+=("{name: $1, $2}")
-  streams+=("{name: $1, dataset: $1, $3}")
+# add_event PREFIX INDEX. The full sale sells out the stock of an even INDEX, and a quarter of it that of an odd one.
+add_event() {
+  datasets+=("{name: seats, key: \"$1/seat/{i:07}\", count: $seat_count, preload: true}"
+    "{name: holds, key: \"$1/seat/{i:07}/hold\", count: $seat_count}"
+    "{name: tickets, key: \"$1/seat/{i:07}/ticket\", count: $seat_count, value_size: 32}"
+    "{name: stock, key: \"$1/stock\", count: 1, counter: $((seat_count * ($2 % 2 ? 1 : 8) / 15))}"
+    "{name: prices, key: \"$1/price/{i}\", count: 4, value_size: 64, preload: true}"
+    "{name: maps, key: \"$1/map/{i:02}\", count: 16, value_size: 4096, preload: true}")
 }
 
-# add_sale INDEX START END: a ramp of 10 s. The counters lie between the seats, so they move with them.
-add_sale() {
-  local prefix
-  prefix=$(get_event_prefix "$1")
-  add_stream "sale-$1" "key: \"$prefix/{i:06}\", count: 200000" \
-    "operations: {put: 1}, rate: [[$2s, 0], [$(($2 + 10))s, $peak], [$3s, $peak], [$3s, 0]]"
-  add_stream "sold-$1" "key: \"$prefix/{i:03}250/sold\", count: 200, counter: 0" \
-    "operations: {increment: 1}, rate: [[$2s, 0], [$(($2 + 10))s, 3000], [$3s, 3000], [$3s, 0]]"
+# add_step NAME RATE FIELDS
+add_step() { streams+=("{name: $1, $3, rate: [[${step_second}s, 0], [${step_second}s, $(($2 * percent / 100))]]}"); }
+
+add_writes() {
+  local hold='dataset: holds, operations: {hold: 1}, ttl: 500ms'
+  add_step holds 860000 "$hold"
+  add_step seats 240000 'dataset: seats, operations: {cas: 1}'
+  add_step redis-holds 20000 "client: redis, $hold"
+  feeds+=("{prefix: $event/seat/000}")
 }
 
-background_rate="[[0s, 0], [2s, $background]]"
-case $name in
-warm-up) duration=15 ;;
-background) duration=30 ;;
-cold-start) duration=20 ;;
-catalog-down) duration=70 ;;
-throughput)
-  duration=32
-  background_rate="[[0s, 0], [2s, $background], [32s, $((background * 4))]]"
+add_checkouts() {
+  local checkout='dataset: tickets, operations: {checkout: 1}, block_size: 1, stock_dataset: stock'
+  datasets+=("{name: buyers, key: \"limit/{i:06}/$event_index\", count: $buyer_count, counter: 0}")
+  add_step checkouts 60000 "$checkout, counter_datasets: [buyers], ttl: 1s"
+  add_step redis-checkouts 20000 "client: redis, $checkout, counter_datasets: [buyers], ttl: 1s"
+}
+
+add_reads() {
+  add_step prices 4460000 'dataset: prices, operations: {get: 10000, put: 1}'
+  add_step maps 500000 'dataset: maps, operations: {get: 1000, put: 1}'
+  add_step redis-prices 40000 'client: redis, dataset: prices, operations: {get: 1}'
+}
+
+# add_background START_PERCENT END_PERCENT: the load of the Go clients changes linearly. Rates are for each slice.
+add_background() {
+  local fields='dataset: users, operations: {get: 1, put: 1}' redis_rate=$((background_per_group / 10))
+  local start_rate=$((background_per_group * $1 / 100 - redis_rate)) end_rate=$((background_per_group * $2 / 100 - redis_rate))
+  datasets+=("{name: users, key: \"user/{n:03}/{i:08}/{u}\", instances: $group_count, count: $user_count}")
+  streams+=("{name: background, $fields, rate: [[0s, 0], [2s, $start_rate], [${duration}s, $end_rate]]}"
+    "{name: redis-background, client: redis, $fields, rate: [[0s, 0], [2s, $redis_rate]]}")
+}
+
+name=$kind duration=1
+case $kind in
+load | history | stock)
+  IFS=: read -r name percent event_index <<<"$3"
+  event=user/$(get_event_slice "${event_index:-0}")/event
+  case $name in
+  background | background-paused) duration=25 ;;
+  long) duration=${FLEET_LONG_SECONDS:-120} ;; # For copies, or a change of the network.
+  ramp) duration=42 ;;                         # From the usual background to PERCENT of it.
+  sale | sale-paused) duration=33 ;;           # fleet.sh pauses a leader in them, or the scheduler too.
+  writes | checkouts | reads) duration=20 ;;
+  steady) duration=68 ;; # The sale without a fault.
+  *) echo "unknown phase $3" >&2 && exit 1 ;;
+  esac
   ;;
-peak | peak-paused) # Four times the load for 30 s.
-  duration=36
-  background_rate="[[0s, 0], [2s, $background], [6s, $((background * 4))]]"
-  ;;
-overload) # Eight times the load for 6 s, and then the usual load.
-  duration=16
-  background_rate="[[0s, 0], [4s, $((background * 8))], [10s, $((background * 8))], [10s, $background]]"
-  ;;
-step)
-  duration=20
-  add_stream sale "key: \"$(get_event_prefix 0)/{i:06}\", count: 200000" "operations: {put: 1}, rate: [[5s, 0], [5s, $peak]]"
-  ;;
-conditional)
-  duration=28
-  add_stream sale "key: \"$(get_event_prefix 0)/{i:06}\", count: 200000" \
-    "operations: {cas: 1}, distribution: {type: zipf, theta: 0.6, scramble: true}, rate: [[3s, 0], [13s, $peak]]"
-  ;;
-real-sale) # Buyers read seats, hold them, and confirm or release them. It opens as a step.
-  duration=30
-  add_stream sale "key: \"$(get_event_prefix 0)/{i:06}\", count: 500000" "operations: {hold: 4, cas: 2, delete: 1, get: 3}, \
-ttl: 5s, distribution: {type: zipf, theta: 0.8, scramble: true}, rate: [[5s, 0], [5s, $peak]]"
-  ;;
-transactions) # Four-seat holds. One in five also writes an order, on another group.
-  duration=30
-  datasets+=("{name: orders, key: \"user/${phase/:/-}/order/{u}\", count: 1000}")
-  add_stream sale "key: \"$(get_event_prefix 0)/{i:07}\", count: 2000000" "operations: {hold_block: 4, order: 1}, \
-order_dataset: orders, ttl: 200ms, rate: [[3s, 0], [13s, $((peak / 4))]]"
-  ;;
-discovery) duration=25 && add_sale 0 3 25 ;; # The clients know only the catalog, and one gateway is killed.
-sale) duration=73 && add_sale 0 3 73 ;;
-sale-paused) duration=25 && add_sale 0 3 25 ;;
-sale-faults)
-  duration=40 && add_sale 0 3 40
-  # For the simulator. On real processes, fleet.sh injects them.
-  [[ ${3:-} != unchecked ]] || faults=("{at: 6s, action: kill, target: catalog_leader, duration: 3s}"
-    "{at: 10s, action: kill, target: hottest_group_leader, duration: 3s}" "{at: 25s, action: pause, target: hottest_group_leader, duration: 15s}")
-  ;;
-hot-key)
-  duration=33
-  add_stream stock "key: \"$(get_event_prefix 0)/{i:03}000/stock\", count: 200, counter: 0" \
-    "operations: {increment: 1}, distribution: {type: hot_keys, indexes: [100], share: 0.8}, rate: [[3s, 0], [13s, 150000]]"
-  ;;
-storm-limited)
-  duration=35 background_rate="[[0s, 0], [2s, $((background / 2))]]"
-  # Three routes on each of half of the groups become hot at second 5.
-  storm="operations: {put: 1}, rate: [[5s, 0], [5s, 3700]]"
-  if [[ ${3:-} == unchecked ]]; then # The simulator would put the whole span of each dataset below on one group.
-    # With 50 keys, each range gets one route from "simulate --routes" at 250 routes a group.
-    add_stream storm "key: \"storm/{n:05}/{i:04}\", instances: $((groups * 3)), count: 50, presplit: true" "instances: [0, $((groups * 3 / 2 - 1))], $storm"
-  else
-    for offset in 1 4 7; do
-      add_stream "storm-$offset" "key: \"user/{n:05}${offset}010/$name/{i:04}\", instances: $((groups / 2)), count: 1000" "$storm"
-    done
-  fi
-  ;;
-churn)
-  duration=300
-  for index in {0..19}; do add_sale "$index" $((index * 15 + 1)) $((index * 15 + 15)); done
-  faults=("{at: 5s, every: 7s, action: transfer_leadership, target: catalog_leader}"
-    "{at: 6s, every: 5s, action: transfer_leadership, target: hottest_group_leader}"
-    "{at: 3s, every: 1s, action: transfer_leadership, target: random_group_leader}")
-  ;;
-*) echo "unknown phase $phase" >&2 && exit 1 ;;
 esac
 
-case ${3:-load} in
-load | unchecked)
-  add_stream background "key: \"user/{i:09}\", count: $((groups * 10000)), preload: true, presplit: true" \
-    "operations: {get: 1, put: 1}, distribution: {type: zipf, theta: 0.7, scramble: true}, rate: $background_rate"
-  # Set-up would put the whole span of these counters on one group.
-  [[ ${3:-} == unchecked ]] || add_stream visits "key: \"user/{i:05}7777/${phase/:/-}/visits\", count: $groups, counter: 0" "operations: {increment: 1}, rate: $((groups * 50))"
+case $kind/$name in
+placement/*)
+  datasets+=("{name: buyers, key: \"limit/{i:06}/{n}\", instances: $event_count, count: $buyer_count, counter: 0, presplit: true}")
+  datasets+=("{name: slices, key: \"user/{n:03}/\", instances: $group_count, count: 1, presplit: true}")
   ;;
-history)
-  datasets=() streams=() faults=()
-  mix="operations: {get: 4, put: 3, cas: 2, delete: 1}, rate: 1000"
-  add_stream hot "key: \"$(get_event_prefix 0)/{i:02}5000/history\", count: 20" "$mix"
-  add_stream cold "key: \"user/{i:05}1010/$name/0500/history-$peak\", count: $groups" "$mix"
+slice/*)
+  slice=$(printf %03d "$3")
+  for ((index = 0; index < event_count; index++)); do
+    [[ $(get_event_slice $index) != "$slice" ]] || { add_event "user/$slice/event" $index && break; }
+  done
+  datasets+=("{name: users, key: \"user/$slice/{i:08}/{u}\", count: $user_count, preload: true, overwrites: 0.05}")
   ;;
-event) echo "$(get_event_prefix 0)/100000" && exit ;;
+# 250 routes a group, as with 60 GB. Small routes would merge, so the first fifth of the users is in 230 pinned ones.
+cuts/*)
+  exec awk -v groups="$group_count" -v users="$user_count" 'BEGIN { for (slice = 0; slice < groups; slice++) {
+    for (i = 0; i < 230; i++) printf "pinned user/%03d/%08d\n", slice, users / 5 * i / 230
+    for (i = 0; i < 20; i++) printf "free user/%03d/%08d\n", slice, users / 5 + users / 25 * i } }'
+  ;;
+stock/*) echo "$event/stock" && exit ;;
+history/*)
+  mix='operations: {get: 4, put: 3, cas: 2, delete: 1}, rate: 1000'
+  datasets+=("{name: hot, key: \"$event/seat/{i:02}50000/history-$4\", count: 30}"
+    "{name: cold, key: \"user/{i:03}/$(printf %08d $((user_count / 2)))/history-$4\", count: $group_count}")
+  streams+=("{name: hot, dataset: hot, $mix}" "{name: cold, dataset: cold, $mix}")
+  ;;
+load/background* | load/long) add_background "$percent" "$percent" ;;
+load/ramp) add_background 100 "$percent" ;;
+load/writes | load/checkouts | load/reads) add_background 100 100 && add_event "$event" "$event_index" && "add_$name" ;;
+load/*) add_background 100 100 && add_event "$event" "$event_index" && add_writes && add_checkouts && add_reads ;;
+*) echo "unknown kind $kind" >&2 && exit 1 ;;
 esac
 
-printf 'name: %s\nduration: %ds\ndatasets:\n' "${phase/:/-}" "$duration"
+# The format requires a stream, also for a set-up.
+((${#streams[@]} > 0)) || streams=("{name: unused, dataset: $([[ $kind == slice ]] && echo users || echo buyers), operations: {get: 1}, rate: 1}")
+printf '# step: %d\nname: %s\nduration: %ds\ndatasets:\n' "$step_second" "$name" "$duration"
 printf '  - %s\n' "${datasets[@]}"
 echo streams:
 printf '  - %s\n' "${streams[@]}"
-[[ ${#faults[@]} == 0 ]] || { echo faults: && printf '  - %s\n' "${faults[@]}"; }
+((${#feeds[@]} == 0)) || printf 'feeds: [%s]\n' "${feeds[0]}"

@@ -130,6 +130,10 @@ func (r record) release(state recordState) { r.dataset.states[r.number].Store(ui
 // finishRead releases the record, and returns err or a wrong answer.
 func (r record) finishRead(result client.Result, err error) error {
 	r.release(r.state)
+	return r.checkRead(result, err)
+}
+
+func (r record) checkRead(result client.Result, err error) error {
 	if err != nil && !errors.Is(err, client.ErrNotFound) {
 		return err
 	}

@@ -35,18 +35,22 @@ type settings struct {
 	parentCgroup     string
 	profileDirectory string
 	scenarioPath     string
-	phases           []string
-	groupCount       int
-	dataMiB          int
-	memoryMiB        int
-	limitMiB         int
-	window           int
-	normalRate       float64
-	saleRate         float64
-	ageRatio         float64
-	duration         time.Duration
-	interval         time.Duration
-	seed             uint64
+	backupStorage    string
+	// The backups go below backupRoot. nodeBackupRoot is that too, or empty.
+	backupRoot, nodeBackupRoot string
+	phases                     []string
+	groupCount                 int
+	dataMiB                    int
+	memoryMiB                  int
+	limitMiB                   int
+	window                     int
+	normalRate                 float64
+	saleRate                   float64
+	ageRatio                   float64
+	duration                   time.Duration
+	interval                   time.Duration
+	faultInterval              time.Duration
+	seed                       uint64
 }
 
 func main() {
@@ -55,11 +59,14 @@ func main() {
 	flag.StringVar(&s.directory, "dir", "", "`directory` of the cluster, which stays (default: a temporary one)")
 	flag.StringVar(&s.parentCgroup, "cgroup", "",
 		"`directory` of the cgroup in which each node gets one (default: this process's memory cgroup)")
-	flag.StringVar(&s.profileDirectory, "profiles", "", "`directory` for the nodes' CPU profiles of each phase")
+	flag.StringVar(&s.profileDirectory, "profiles", "", "`directory` for the nodes' CPU and heap profiles of each phase")
 	flag.StringVar(&s.scenarioPath, "scenario", "scenarios/sales/cold-step.yaml", "`file` that the phase sale plays")
+	flag.StringVar(&s.backupStorage, "backup-storage", "command",
+		"who writes backups where: command (to a directory), nodes (to a directory), or s3 (nodes, to a local SeaweedFS)")
 	phaseList := flag.String("phases", "age,gets,conditional-puts,overwrites,restart,rebuild,backup",
 		"`list` of "+strings.Join(slices.Sorted(maps.Keys(phasesByName)), ", "))
-	flag.IntVar(&s.groupCount, "groups", 1, "number of groups; only the phase sale uses more than the first")
+	flag.IntVar(&s.groupCount, "groups", 1,
+		"number of groups; only the phases sale, double, import, restore and those of moves fill more than one")
 	flag.IntVar(&s.dataMiB, "data-mib", 2000, "size of the live keys and values")
 	flag.IntVar(&s.memoryMiB, "memory-mib", 256, "memory budget of a node")
 	flag.IntVar(&s.limitMiB, "limit-mib", 0,
@@ -71,6 +78,7 @@ func main() {
 	flag.Float64Var(&s.ageRatio, "age-ratio", 0.5, "overwrites of the phase age for each record")
 	flag.DurationVar(&s.duration, "duration", 20*time.Second, "duration of a phase")
 	flag.DurationVar(&s.interval, "interval", 5*time.Second, "time between two lines of progress")
+	flag.DurationVar(&s.faultInterval, "fault-interval", 0, "time between two faults of nodes during moves; 0 is none")
 	flag.Uint64Var(&s.seed, "seed", 0, "seed of the operations (default: the time)")
 	flag.Parse()
 	s.phases = strings.FieldsFunc(*phaseList, func(character rune) bool { return character == ',' })
@@ -99,6 +107,8 @@ func (s *settings) applyDefaults() error {
 	switch {
 	case min(s.dataMiB, s.groupCount, s.window) < 1 || min(s.duration, s.interval) <= 0:
 		return errors.New("-data-mib, -groups, -window, -duration and -interval must be positive")
+	case slices.Contains(s.phases[:max(len(s.phases)-1, 0)], "restore"):
+		return errors.New("no phase may follow restore")
 	case min(s.normalRate, s.saleRate, s.ageRatio) <= 0:
 		return errors.New("-normal-rate, -sale-rate and -age-ratio must be positive")
 	case s.limitMiB > 0 && s.limitMiB < s.memoryMiB:
@@ -118,6 +128,11 @@ func runBenchmark(ctx context.Context, s settings) (err error) {
 		}
 		defer func() { err = errors.Join(err, os.RemoveAll(s.directory)) }()
 	}
+	stopStorage, err := s.startBackupStorage(ctx)
+	if err != nil {
+		return err
+	}
+	defer stopStorage()
 	c, err := startCluster(ctx, s)
 	if err != nil {
 		return err
@@ -129,13 +144,16 @@ func runBenchmark(ctx context.Context, s settings) (err error) {
 	}
 	b := newBenchmark(ctx, s, c, records)
 	defer b.printSummaries()
-	if !isLoaded {
+	if !isLoaded && slices.Index(s.phases, "import") != 0 {
 		if err := b.runPhase("load", (*benchmark).loadRecords); err != nil {
 			return err
 		}
 	}
 	defer func() { err = errors.Join(err, records.save()) }()
 	for _, name := range s.phases {
+		if err := b.preparePhase(name); err != nil {
+			return err
+		}
 		if err := b.runPhase(name, phasesByName[name]); err != nil {
 			return err
 		}

@@ -11,12 +11,15 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/redis/go-redis/v9"
+
 	"github.com/hollowbrook/hollowbrook/client"
 )
 
 const (
 	multiGetKeyCount    = 8
 	transactionKeyCount = 2
+	scanKeyCount        = 100
 	holdTTL             = 30 * time.Second
 	// zipfMultiplier is a prime, which scatters the ranks over the records.
 	zipfMultiplier = 2654435761
@@ -28,6 +31,7 @@ type startOperation func() (finish func() error)
 // generator starts checked operations. It is not safe for concurrent use, but their finish functions are.
 type generator struct {
 	client  *client.Client
+	redis   *redis.Client
 	dataset *dataset
 	random  *rand.Rand
 	// recordCount is the number of records, from the first on, that operations select from.
@@ -61,6 +65,70 @@ func (g generator) startPut() func() error { return g.startPutOf(g.drawRecord(tr
 func (g generator) startConditionalPut() func() error {
 	r := g.drawRecord(true)
 	return g.startPutOf(r, client.IfRevision(r.state.getRevision()))
+}
+
+// startConcurrently starts an operation of several rounds.
+func startConcurrently(run func() error) func() error {
+	outcome := make(chan error, 1)
+	go func() { outcome <- run() }()
+	return func() error { return <-outcome }
+}
+
+// startUpdate reads a record, and then puts it on the condition that it is unchanged.
+func (g generator) startUpdate() func() error {
+	r := g.drawRecord(true)
+	return startConcurrently(func() error {
+		result, err := g.client.Get(context.Background(), r.getKey())
+		if err != nil {
+			return r.finishRead(result, err)
+		}
+		return g.startPutOf(r, client.IfRevision(result.Revision))()
+	})
+}
+
+// startScan must not run beside writes.
+func (g generator) startScan() func() error {
+	first := g.random.IntN(g.recordCount - scanKeyCount)
+	return startConcurrently(func() error {
+		number := first
+		for entry, err := range g.client.Scan(context.Background(), g.dataset.getKey(first), "",
+			client.WithLimit(scanKeyCount)) {
+			r := record{dataset: g.dataset, number: number, state: recordState(g.dataset.states[number].Load())}
+			if err := r.checkRead(client.Result{Value: entry.Value, Revision: entry.Revision}, err); err != nil {
+				return err
+			}
+			number++
+		}
+		if number != first+scanKeyCount {
+			return fmt.Errorf("%w: a scan from record %d has ended at %d", errWrongAnswer, first, number)
+		}
+		return nil
+	})
+}
+
+// readScript declares only the first of its keys, so it runs at the leader.
+var readScript = redis.NewScript(`local values = {redis.call("GET", KEYS[1])}
+for index = 1, #ARGV do values[index + 1] = redis.call("GET", ARGV[index]) end
+return values`)
+
+func (g generator) startScript() func() error {
+	records := make([]record, multiGetKeyCount)
+	var keys []any
+	for index := range records {
+		records[index] = g.drawRecord(false)
+		keys = append(keys, records[index].getKey())
+	}
+	return startConcurrently(func() (joined error) {
+		values, err := readScript.Run(context.Background(), g.redis, []string{records[0].getKey()}, keys[1:]...).StringSlice()
+		for index, r := range records {
+			result := client.Result{Revision: r.state.getRevision()} // Redis has no revisions.
+			if index < len(values) {
+				result.Value = []byte(values[index])
+			}
+			joined = errors.Join(joined, r.finishRead(result, err))
+		}
+		return joined
+	})
 }
 
 func (g generator) newIdempotencyKey() client.Option {

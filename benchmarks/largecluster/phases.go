@@ -8,9 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -18,7 +16,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hollowbrook/hollowbrook/client"
-	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 )
 
 const (
@@ -37,6 +34,10 @@ var phasesByName = map[string]func(*benchmark) error{
 	"conditional-puts": newClosedLoopPhase(generator.startConditionalPut, 1),
 	"idempotent-puts":  newClosedLoopPhase(generator.startIdempotentPut, 1),
 	"transactions":     newClosedLoopPhase(generator.startTransaction, transactionKeyCount),
+	"updates":          newClosedLoopPhase(generator.startUpdate, 1),
+	"scans":            newClosedLoopPhase(generator.startScan, scanKeyCount),
+	"scripts":          (*benchmark).measureScripts,
+	"delete-prefix":    (*benchmark).measurePrefixDeletion,
 	"mix":              newClosedLoopPhase(generator.startNormalOperation, 1),
 	"cached-gets":      newCachedPhase(generator.startGet),
 	"cached-puts":      newCachedPhase(generator.startPut),
@@ -47,7 +48,19 @@ var phasesByName = map[string]func(*benchmark) error{
 	"counter":          (*benchmark).measureCounter,
 	"restart":          (*benchmark).measureRestart,
 	"rebuild":          (*benchmark).measureRebuild,
+	"idle-rebuild":     (*benchmark).measureIdleRebuild,
+	"busy-rebuild":     (*benchmark).measureBusyRebuild,
+	"move":             newMovePhase(false),
+	"loaded-move":      newMovePhase(true),
+	"double":           (*benchmark).measureDoubling,
+	"halve":            (*benchmark).measureHalving,
+	"verify":           (*benchmark).verifyRecords,
 	"backup":           (*benchmark).measureBackup,
+	"idle-backup":      (*benchmark).measureIdleBackup,
+	"busy-backup":      (*benchmark).measureBusyBackup,
+	"restore":          (*benchmark).measureRestore,
+	"import":           (*benchmark).measureImport,
+	"export":           (*benchmark).measureExport,
 	"sale":             (*benchmark).playSale,
 }
 
@@ -59,6 +72,9 @@ type benchmark struct {
 	generator generator
 	phaseName string
 	summaries []string
+	// idleBackup is the location of the last backup without load, and backupCount the backups so far.
+	idleBackup  string
+	backupCount int
 	// reportedLoad describes the group's last report to the catalog.
 	reportedLoad atomic.Pointer[string]
 }
@@ -67,6 +83,7 @@ func newBenchmark(ctx context.Context, s settings, c *cluster, records *dataset)
 	b := &benchmark{ctx: ctx, settings: s, cluster: c}
 	b.generator = generator{
 		client:      c.client,
+		redis:       c.redis,
 		dataset:     records,
 		random:      rand.New(rand.NewPCG(s.seed, 0)),
 		recordCount: len(records.states),
@@ -94,10 +111,11 @@ func (b *benchmark) runPhase(name string, run func(*benchmark) error) error {
 	var observers errgroup.Group
 	observers.Go(func() error { b.pollStatus(ctx); return nil })
 	if directory := b.settings.profileDirectory; directory != "" {
-		for _, node := range b.cluster.nodes {
+		for _, node := range b.cluster.allNodes {
 			observers.Go(func() error {
-				path := filepath.Join(directory, name+"-"+node.Name+".pprof")
-				return b.cluster.saveProfile(node, max(b.settings.duration-time.Second, time.Second), path)
+				path := filepath.Join(directory, name+"-"+node.Name)
+				err := b.cluster.SaveProfile(node, max(b.settings.duration-time.Second, time.Second), path+".pprof")
+				return errors.Join(err, b.cluster.SaveHeapProfile(node, path+".heap"))
 			})
 		}
 	}
@@ -179,6 +197,30 @@ func (b *benchmark) measureOverwrites() error {
 	b.addSummary("a store took up to %.2f times the live data, and a node %d MiB of resident memory",
 		float64(max(m.maxStoreMiB, usage.StoreMiB))/float64(b.settings.dataMiB), usage.PeakMemoryMiB)
 	return err
+}
+
+func (b *benchmark) measureScripts() error {
+	_, err := b.measureLoad(load{start: b.generator.startScript, window: maxScriptCount - 2}) // Two are not in the window.
+	return err
+}
+
+// measurePrefixDeletion deletes all records, so no phase can follow it. It waits until their space has returned.
+func (b *benchmark) measurePrefixDeletion() error {
+	startTime := time.Now()
+	startMiB := b.cluster.MeasureUsage().StoreMiB
+	if err := b.cluster.runCommand(b.ctx, "delete", "acct/", "--prefix"); err != nil {
+		return err
+	}
+	duration := time.Since(startTime)
+	for entry, err := range b.cluster.client.ScanPrefix(b.ctx, "acct/") {
+		return cmp.Or(err, fmt.Errorf("%w: the deleted key %s exists", errWrongAnswer, entry.Key))
+	}
+	for b.cluster.MeasureUsage().StoreMiB > startMiB/10 && time.Since(startTime) < bulkTimeout {
+		time.Sleep(pollInterval)
+	}
+	b.addSummary("took %.1f s; the largest store went from %d to %d MiB in %.0f s", duration.Seconds(), startMiB,
+		b.cluster.MeasureUsage().StoreMiB, time.Since(startTime).Seconds())
+	return nil
 }
 
 func (b *benchmark) newNormalLoad() load {
@@ -280,37 +322,8 @@ func (b *benchmark) measureBeside(task func() error) error {
 	l.isDone = &isDone
 	_, err := b.measureLoad(l)
 	err = errors.Join(err, runner.Wait())
-	b.addSummary("took %.0f s, %.0f MiB/s", duration.Seconds(), float64(b.settings.dataMiB)/duration.Seconds())
+	b.addSummary("took %.0f s, %.0f MiB/s of all data", duration.Seconds(), float64(b.settings.dataMiB)/duration.Seconds())
 	return err
-}
-
-// measureRebuild erases a follower, and plays the normal load until it is a voter again.
-func (b *benchmark) measureRebuild() error {
-	c := b.cluster
-	group, err := c.getGroupStatus(b.ctx)
-	if err != nil {
-		return err
-	}
-	follower := c.nodes[slices.IndexFunc(c.nodes, func(node *localcluster.Process) bool {
-		return node.Name != group.Leader
-	})].Name
-	if err := cmp.Or(c.Wipe(follower), c.Restart(follower)); err != nil {
-		return err
-	}
-	return b.measureBeside(func() error {
-		for _, isExpectedVoter := range [...]bool{false, true} {
-			for b.ctx.Err() == nil && c.isVoter(b.ctx, follower) != isExpectedVoter {
-				time.Sleep(pollInterval)
-			}
-		}
-		return nil
-	})
-}
-
-func (b *benchmark) measureBackup() error {
-	directory := filepath.Join(b.settings.directory, "backup")
-	err := b.measureBeside(func() error { return b.cluster.runCommand(b.ctx, "backup", directory) })
-	return errors.Join(err, os.RemoveAll(directory))
 }
 
 // playSale plays a scenario on a cold cluster, with the scheduler running. Its steps are to twice the rate scale.

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -31,6 +32,13 @@ func getUsage() usage {
 	}
 }
 
+// describeMemory returns the peak resident size, without the benchmark's own versions.
+func (r *replica) describeMemory() string {
+	var used syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &used) // It fails only for invalid arguments.
+	return fmt.Sprintf("peak memory %d MiB", max(used.Maxrss<<10-int64(len(r.versions)), 0)>>20)
+}
+
 func (u usage) subtract(earlier usage) usage {
 	return usage{
 		wallTime:       u.wallTime - earlier.wallTime,
@@ -52,7 +60,7 @@ func (u usage) String() string {
 	if count == 0 {
 		return fmt.Sprintf("0/s, %.1f CPU s and %d MiB read", u.cpuTime.Seconds(), u.readBytes>>20)
 	}
-	return fmt.Sprintf("%.0f/s, %.1f CPU µs and %d bytes read each",
+	return fmt.Sprintf("%.0f/s, %.2f CPU µs and %d bytes read each",
 		u.getRate(), float64(u.cpuTime.Microseconds())/float64(count), u.readBytes/count)
 }
 
@@ -66,7 +74,10 @@ type phase struct {
 	longestStall time.Duration
 }
 
-// measurePhase calls runBatch for about duration, and prints a line for each interval.
+// errPhaseComplete ends a phase before its duration.
+var errPhaseComplete = errors.New("phase is complete")
+
+// measurePhase calls runBatch for about duration or until errPhaseComplete, and prints a line for each interval.
 func measurePhase(s settings, r *replica, name string, duration time.Duration, runBatch func() error) (*phase, error) {
 	p := &phase{name: name, samples: []usage{getUsage()}}
 	var operationCount atomic.Int64
@@ -82,10 +93,13 @@ func measurePhase(s settings, r *replica, name string, duration time.Duration, r
 		}
 		result <- err
 	}()
-	for elapsed := time.Duration(0); elapsed < duration; {
+	for elapsed := time.Duration(0); elapsed < duration && !isDone.Load(); {
 		select {
 		case err := <-result:
-			return nil, fmt.Errorf("%s: %w", name, err)
+			if !errors.Is(err, errPhaseComplete) {
+				return nil, err
+			}
+			isDone.Store(true)
 		case <-time.After(min(s.interval, duration)):
 		}
 		sample := getUsage()
@@ -96,10 +110,13 @@ func measurePhase(s settings, r *replica, name string, duration time.Duration, r
 		spaceAmplification := float64(stats.DiskBytes) / float64(s.dataMiB<<20)
 		p.samples = append(p.samples, sample)
 		p.spaceAmplifications = append(p.spaceAmplifications, spaceAmplification)
-		fmt.Printf("%s %4.0f s: %v; %.0f MiB written, space %.2f, %d sublevels, %d tables\n", name, elapsed.Seconds(),
-			last, float64(last.writtenBytes)/(1<<20), spaceAmplification, stats.Level0Sublevels, stats.Tables.TableCount)
+		fmt.Printf("%s %4.0f s: %v; %.0f MiB written, space %.2f, %d sublevels, %d tables, index %d MiB; %s\n",
+			name, elapsed.Seconds(), last, float64(last.writtenBytes)/(1<<20), spaceAmplification, stats.Level0Sublevels,
+			stats.Tables.TableCount, stats.Tables.MemoryBytes>>20, r.describeMemory())
 	}
-	isDone.Store(true)
+	if isDone.Swap(true) {
+		return p, nil
+	}
 	return p, <-result
 }
 
@@ -108,19 +125,15 @@ func (p *phase) getUsageFrom(first int) usage {
 	return p.samples[len(p.samples)-1].subtract(p.samples[first])
 }
 
-func (p *phase) printReads() { fmt.Printf("%s: %v\n", p.name, p.getUsageFrom(0)) }
-
-// printWrites reports the second half too, because the first postpones compactions.
-func (p *phase) printWrites() {
+// describeWrites reports the second half, because the first postpones compactions.
+func (p *phase) describeWrites() string {
 	var rates []float64
 	for index, sample := range p.samples[1:] {
 		rates = append(rates, sample.subtract(p.samples[index]).getRate())
 	}
-	total := p.getUsageFrom(0)
 	secondHalf := p.getUsageFrom(len(rates) / 2)
-	fmt.Printf("%s: %v; write amplification %.1f\n", p.name, total, total.getWriteAmplification())
-	fmt.Printf("second half: %v; write amplification %.1f\n", secondHalf, secondHalf.getWriteAmplification())
-	fmt.Printf("slowest interval: %.0f/s; longest stall: %.2f s\n", slices.Min(rates), p.longestStall.Seconds())
-	fmt.Printf("space amplification: %.2f at the peak, %.2f at the end\n",
-		slices.Max(p.spaceAmplifications), p.spaceAmplifications[len(rates)-1])
+	return fmt.Sprintf("%.0f/s; second half %v, write amplification %.1f; slowest interval %.0f/s; "+
+		"longest stall %.2f s; space amplification up to %.2f",
+		p.getUsageFrom(0).getRate(), secondHalf, secondHalf.getWriteAmplification(), slices.Min(rates),
+		p.longestStall.Seconds(), slices.Max(p.spaceAmplifications))
 }

@@ -31,7 +31,7 @@ func appendKey(key []byte, number, recordCount int) []byte {
 }
 
 // appendValue appends the random value that record number has at version.
-func appendValue(value []byte, number int, version uint16) []byte {
+func appendValue(value []byte, number int, version uint8) []byte {
 	var random rand.PCG
 	random.Seed(uint64(number), uint64(version))
 	end := len(value) + valueSize

@@ -125,6 +125,9 @@ def measure_kind(options, name):
     seconds = stream["seconds"]
     if options.verbose:
         print("  burst:", [(second["succeeded"], round(second["p99_ms"])) for second in seconds])
+        ticks = stream["ticks"]
+        first_tick = BURST_END_SECOND * 1000 // ticks["interval_ms"]
+        print(f"  p99 of each {ticks['interval_ms']} ms after it:", [round(p99) for p99 in ticks["p99_ms"][first_tick:]][:25])
         print("  failures:", stream.get("failure_causes"), generator)
     # The requests of the burst's first and last second can be served outside it.
     during = seconds[BURST_START_SECOND + 1:BURST_END_SECOND - 1]

@@ -35,6 +35,7 @@ var workloads = map[string]func(ctx context.Context, client *redis.Client, l loa
 	"set": func(_ context.Context, _ *redis.Client, l load) (workload, error) {
 		return setWorkload{l.connectionCount}, nil
 	},
+	"get":      newGetWorkload,
 	"stock":    newStockWorkload,
 	"checkout": newCheckoutWorkload,
 	"search":   newSearchWorkload,
@@ -45,6 +46,10 @@ const (
 	keyCount  = 200_000
 	valueSize = 128
 )
+
+func appendKey(buffer []byte, keyNumber int) []byte {
+	return strconv.AppendInt(append(buffer, "event/1/seat/"...), int64(1_000_000+keyNumber), 10)
+}
 
 type setWorkload struct{ connectionCount int }
 
@@ -64,7 +69,7 @@ type setSender struct {
 
 func (s *setSender) writeCommand(request *resp.Writer) {
 	keyNumber := s.index + s.connectionCount*rand.IntN(keyCount/s.connectionCount)
-	s.key = strconv.AppendInt(append(s.key[:0], "event/1/seat/"...), int64(1_000_000+keyNumber), 10)
+	s.key = appendKey(s.key[:0], keyNumber)
 	for offset := 0; offset < valueSize; offset += 8 {
 		binary.LittleEndian.PutUint64(s.value[offset:], rand.Uint64())
 	}

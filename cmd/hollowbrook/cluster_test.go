@@ -10,9 +10,11 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 func TestFaultIsUndoneAfterTheClustersBinaryIsDeleted(t *testing.T) {
+	suite.RequireFull(t)
 	cluster := clustertest.Start(t, localcluster.Options{})
 	executable := filepath.Join(t.TempDir(), "hollowbrook")
 	scenario := filepath.Join(t.TempDir(), "kill.yaml")

@@ -1,10 +1,10 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"os/exec"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -47,10 +47,11 @@ func mustRunCommand(t *testing.T, cluster *localcluster.Cluster, arguments ...st
 	return output
 }
 
-// runUntilOutput repeats the command until its output contains expected, and kills each run later than the last.
+// runUntilOutput repeats the command until its output matches expected, and kills each run later than the last.
 func runUntilOutput(t *testing.T, cluster *localcluster.Cluster, expected string, arguments ...string) (output []byte) {
 	t.Helper()
-	for timeout := 200 * time.Millisecond; !bytes.Contains(output, []byte(expected)); timeout += timeout / 2 {
+	pattern := regexp.MustCompile(expected)
+	for timeout := 200 * time.Millisecond; !pattern.Match(output); timeout += timeout / 2 {
 		require.Less(t, timeout, time.Minute, "%s", output)
 		ctx, cancel := context.WithTimeout(t.Context(), timeout)
 		output, _ = exec.CommandContext(ctx, cluster.Executable, arguments...).CombinedOutput()
@@ -70,11 +71,12 @@ func TestForcedRecoveryOfTheCatalogAndASourceSurvivesKills(t *testing.T) {
 	clusterID := fmt.Sprintf("%016x", cluster.ReadClusterID())
 	require.Contains(t, force("nothing was changed", "catalog"), clusterID)
 	force("belongs to cluster", "catalog", "--accept-data-loss", "--cluster-id", "1")
-	force("the groups [1] have none", "catalog", "--accept-data-loss", "--cluster-id", clusterID)
+	force(`the groups \[1\] have none`, "catalog", "--accept-data-loss", "--cluster-id", clusterID)
 	require.Contains(t, force("nothing was changed", "1"), `["", "m"): no group with a leader`)
-	force("--group-count", "1", "--accept-data-loss")
-	output := force("old copies", "1", "--accept-data-loss", "--group-count", "2")
-	require.Contains(t, output, "the log of group 1 may lack")
+	require.Contains(t, force("--group-count", "1", "--accept-data-loss"), "the log of group 1 may lack")
+	// A run that is killed after the recovery's last step prints no result, and leaves its repeat nothing to do.
+	force(`(?s)the log of group 1 may lack.*old copies|old copies.*the log of group 1 may lack|needs no recovery`,
+		"1", "--accept-data-loss", "--group-count", "2")
 
 	for _, name := range []string{"catalog-1", "catalog-2", "node-1-1", "node-1-2"} {
 		require.NoError(t, cluster.Restart(name))

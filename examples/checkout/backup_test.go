@@ -10,11 +10,18 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/objectstore"
 	"github.com/hollowbrook/hollowbrook/internal/operator/backup"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
 	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
+
+func openStore(t *testing.T, directory string) objectstore.Store {
+	store, err := objectstore.Open(directory, objectstore.S3Config{})
+	require.NoError(t, err)
+	return store
+}
 
 func newBackupCluster(t *testing.T, cluster *localcluster.Cluster, s *shop) *backup.Cluster {
 	return &backup.Cluster{
@@ -33,7 +40,7 @@ func TestRestoreFromTheMiddleOfASale(t *testing.T) {
 	auditor := connectShop(t, restored, "sale/")
 	directory := t.TempDir()
 	placedBefore, lastIndex := backUpDuringSale(t, original, seller, directory)
-	_, err := newBackupCluster(t, restored, auditor).Restore(t.Context(), directory, false)
+	_, err := newBackupCluster(t, restored, auditor).Restore(t.Context(), openStore(t, directory), false)
 	require.NoError(t, err)
 	orders := auditSale(t, auditor, stockCount)
 	for _, index := range placedBefore {
@@ -101,7 +108,7 @@ func backUpDuringSale(
 	case err := <-saleError:
 		require.FailNow(t, "the sale has ended", "%v", err)
 	}
-	_, err := newBackupCluster(t, cluster, s).CreateBackup(t.Context(), directory)
+	_, err := newBackupCluster(t, cluster, s).CreateBackup(t.Context(), openStore(t, directory))
 	hasEnded.Store(true)
 	require.NoError(t, <-saleError)
 	require.NoError(t, err)

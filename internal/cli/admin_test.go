@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -16,19 +15,13 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 // deployment follows docs/operate/install.md on loopback, with the files in deploy.
 type deployment struct {
 	t                                *testing.T
 	executable, directory, endpoints string
-}
-
-func reserveAddress(t *testing.T) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	require.NoError(t, listener.Close())
-	return listener.Addr().String()
 }
 
 // startProcess overrides all addresses and paths of the role's example file.
@@ -66,7 +59,7 @@ func readDocument[Document any](d *deployment, line string) (document Document) 
 }
 
 func startDeployment(t *testing.T) *deployment {
-	addresses := []string{reserveAddress(t), reserveAddress(t), reserveAddress(t)}
+	addresses := []string{suite.ReserveAddress(t), suite.ReserveAddress(t), suite.ReserveAddress(t)}
 	d := &deployment{t, clustertest.BuildExecutable(t), t.TempDir(), strings.Join(addresses, ",")}
 	require.Zero(t, Run([]string{"cert", filepath.Join(d.directory, "secrets")}, &bytes.Buffer{}, os.Stderr))
 	for index, zone := range []string{"a", "b", "c"} {
@@ -74,7 +67,7 @@ func startDeployment(t *testing.T) *deployment {
 	}
 	d.mustRun("init --no-auto-split --replace-after 1h")
 	for _, name := range []string{"a1", "a2", "a3", "b1", "b2", "c1", "c2"} {
-		d.startProcess("node", "store-"+name, name[:1], reserveAddress(t))
+		d.startProcess("node", "store-"+name, name[:1], suite.ReserveAddress(t))
 	}
 	for deadline := time.Now().Add(time.Minute); len(readDocument[documents.Status](d,
 		"status").Spares) < 7; time.Sleep(50 * time.Millisecond) {
@@ -84,6 +77,8 @@ func startDeployment(t *testing.T) *deployment {
 }
 
 func TestThreeZoneDeployment(t *testing.T) {
+	t.Setenv("AWS_ENDPOINT_URL_S3", "")
+	t.Setenv("AWS_ENDPOINT_URL", "")
 	d := startDeployment(t)
 	requireFailure := func(line, expected string) {
 		t.Helper()
@@ -145,11 +140,23 @@ func TestThreeZoneDeployment(t *testing.T) {
 	requireFailure("split "+strings.Repeat("k", 5000), "the limit is 4097")
 	requireFailure("prepare a --groups 2 --until 1h", "START and --prefix")
 	requireFailure("prepare a b --prefix --groups 2 --until 1h", "START and --prefix")
-	for _, line := range []string{
-		"backup s3://bucket/nightly", "backup s3:/bucket/nightly", "backup -", "restore s3://bucket/nightly", "import -",
-	} {
-		requireFailure(line, "must be a local path")
+	requireFailure("backup gs://bucket/nightly", `unknown scheme "gs"`)
+	requireFailure("restore gs://bucket/nightly", `unknown scheme "gs"`)
+	requireFailure("backup s3:/bucket/nightly", "must have the form s3://BUCKET/PREFIX")
+	for _, command := range []string{"backup", "restore"} {
+		requireFailure(command+" s3://bucket/nightly", "needs AWS_ENDPOINT_URL")
+		requireFailure(command+" -", "not a standard stream")
 	}
+	require.NoDirExists(t, "s3:")
+	requireFailure("import s3://bucket/seats", "must be a local path")
+	requireFailure("export s3://bucket/seats", "must be a local path")
+	exported := filepath.Join(t.TempDir(), "exported.jsonl")
+	d.mustRun("put exported/1 free")
+	require.Contains(t, d.mustRun("export "+exported+" exported/ --prefix"), "Exported 1 key")
+	requireFailure("export "+exported, "exists; name a new file")
+	d.mustRun("delete exported/1")
+	d.mustRun("import " + exported)
+	require.Equal(t, `{"key": "exported/1", "value": "free"}`+"\n", d.mustRun("export - exported/ exported0"))
 	requireFailure("prepare b a --groups 2 --until 1h", "is empty")
 	d.mustRun("prepare row/ --prefix --groups 2 --until 1h --like seat/")
 	d.mustRun("prepare hold/ hold0 --groups 2 --until 1h --pattern hold/{u}")

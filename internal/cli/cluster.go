@@ -35,11 +35,14 @@ func newClusterStartCommand() *cobra.Command {
 	addDirectoryFlag(command, &options.Directory)
 	flags.IntVar(&options.Groups, "groups", 3, "number of three-node storage groups of a new cluster")
 	flags.IntVar(&options.Spares, "spares", 0, "number of spare nodes of a new cluster")
+	flags.IntVar(&options.Gateways, "gateways", 1, "number of gateways of a new cluster")
 	flags.IntVar(&options.BasePort, "base-port", 7000, "first port of a new cluster; 0 selects free ports")
 	flags.BoolVar(&options.NoAutoSplit, "no-auto-split", false, "pause the scheduler")
 	flags.BoolVar(&options.AcceptClock, "accept-clock", false,
 		"after a reboot, expire keys by this machine's clock however long the cluster was stopped")
 	flags.BoolVar(&options.Secure, "secure", false, "give a new cluster credentials and TLS")
+	flags.StringVar(&options.BackupLocation, "backup-location", "",
+		"absolute directory or s3://BUCKET/PREFIX below which the nodes write and read backups themselves")
 	flags.IntVar(&options.CapacityLimit, "capacity-limit", 0,
 		"artificial limit of each group of a new cluster, in operations per second")
 	flags.IntVar(&options.MemoryMiB, "memory-mib", 0, "memory budget of each storage node of a new cluster (default 512)")

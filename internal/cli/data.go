@@ -214,14 +214,18 @@ func newDeleteCommand() *cobra.Command {
 		Example: "  hollowbrook delete seat/A12 --if-value alice --dir /tmp/cluster",
 	})
 	data.addConditionFlags()
-	isPrefix := data.Flags().Bool("prefix", false, "remove every key that begins with KEY, one at a time")
+	isPrefix := data.Flags().Bool("prefix", false, "remove every key that begins with KEY, not atomically")
+	isDryRun := data.Flags().Bool("dry-run", false, "with --prefix, only count the keys that it would remove")
 	return data.setWriteAction(1,
 		func(ctx context.Context, store *client.Client, arguments [][]byte, options []client.Option) error {
 			if *isPrefix && len(options) > 0 {
 				return errors.New("--prefix takes no condition and no idempotency key")
 			}
 			if *isPrefix {
-				return data.deletePrefix(ctx, store, arguments[0])
+				return data.deletePrefix(ctx, store, string(arguments[0]), *isDryRun)
+			}
+			if *isDryRun {
+				return errors.New("--dry-run needs --prefix")
 			}
 			result, err := store.Delete(ctx, string(arguments[0]), options...)
 			text := "the key was absent"

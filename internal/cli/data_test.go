@@ -63,6 +63,8 @@ func TestDataCommands(t *testing.T) {
 		{"put p0 x", "", "stored.*", ""},
 		{"scan p/ --prefix --count", "", "2\n", ""},
 		{"delete p/ --prefix --if-present", "", "", "takes no condition"},
+		{"delete p/1 --dry-run", "", "", "needs --prefix"},
+		{"delete p/ --prefix --dry-run", "", "would delete 2 keys\n", ""},
 		{"delete p/ --prefix", "", "deleted 2 keys\n", ""},
 		{"scan p --prefix --keys-only", "", "p0\n", ""},
 		{"delete a --if-value one", "", "", "condition failed"},
@@ -87,6 +89,18 @@ func runDataCommands(t *testing.T, cluster *localcluster.Cluster, steps []comman
 		require.Regexp(t, "(?s)^"+step.expectedOutput+"$", output.String(), step.commandLine)
 		require.True(t, !strings.Contains(step.commandLine, "--json") || json.Valid([]byte(output.String())),
 			step.commandLine)
+	}
+}
+
+func TestPrefixWithAnAsteriskCausesAWarning(t *testing.T) {
+	for prefix, isWarningExpected := range map[string]bool{"seat/*": true, "user:*:cart": true, "seat/": false} {
+		var stdout, stderr strings.Builder
+		root := newRootCommand()
+		root.SetOut(&stdout)
+		root.SetErr(&stderr)
+		warnOfLiteralAsterisk(root, prefix)
+		require.Equal(t, isWarningExpected, strings.Contains(stderr.String(), "no glob pattern"), prefix)
+		require.Empty(t, stdout.String())
 	}
 }
 

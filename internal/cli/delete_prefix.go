@@ -9,43 +9,42 @@ import (
 	"github.com/hollowbrook/hollowbrook/client"
 )
 
-// deleteBatchSize bounds the deletes in flight, so that they stay below a group's admission limit.
-const deleteBatchSize = 1024
+// maxDeletionCount is the keys that a deletion counts. A scan of more would take far longer than their deletion.
+const maxDeletionCount = 1_000_000
 
-// deletePrefix removes the keys that a scan of prefix finds. After an error, a repeat continues.
-func (d *dataCommand) deletePrefix(ctx context.Context, store *client.Client, prefix []byte) error {
-	if len(prefix) == 0 {
+// deletePrefix counts the keys of prefix, and then removes them unless isDryRun.
+func (d *dataCommand) deletePrefix(ctx context.Context, store *client.Client, prefix string, isDryRun bool) error {
+	if prefix == "" {
 		return errors.New("the prefix is empty, which would remove every key")
 	}
-	deletedCount := 0
-	var pending []*client.Future
-	waitForPending := func() (firstError error) {
-		for _, future := range pending {
-			result, err := future.Wait()
-			if firstError == nil {
-				firstError = err
-			}
-			if result.Found {
-				deletedCount++
-			}
-		}
-		pending = pending[:0]
-		return firstError
+	options := []client.ScanOption{client.KeysOnly()}
+	if !isDryRun {
+		options = append(options, client.WithLimit(maxDeletionCount+1))
 	}
-	for entry, err := range store.ScanPrefix(ctx, string(prefix), client.KeysOnly()) {
-		if err == nil && len(pending) == deleteBatchSize {
-			err = waitForPending()
-		}
-		if err != nil {
-			err = errors.Join(err, waitForPending())
-			return fmt.Errorf("after %d deleted keys: %w", deletedCount, err)
-		}
-		pending = append(pending, store.DeleteAsync(ctx, entry.Key))
+	count, err := countEntries(store.ScanPrefix(ctx, prefix, options...))
+	if err != nil {
+		return err
 	}
-	if err := waitForPending(); err != nil {
-		return fmt.Errorf("after %d deleted keys: %w", deletedCount, err)
+	if count == 0 {
+		warnOfLiteralAsterisk(d.Command, prefix)
 	}
-	return printResult(d.Command, map[string]int{"deleted": deletedCount}, func(output io.Writer) {
-		fmt.Fprintf(output, "deleted %d keys\n", deletedCount)
+	if isDryRun {
+		return printResult(d.Command, map[string]int{"would_delete": count}, func(output io.Writer) {
+			fmt.Fprintf(output, "would delete %d keys\n", count)
+		})
+	}
+	if err := store.DeletePrefix(ctx, prefix); err != nil {
+		return fmt.Errorf("delete the prefix: %w", err)
+	}
+	document := struct {
+		Deleted      int  `json:"deleted"`
+		IsLowerBound bool `json:"is_lower_bound,omitempty"`
+	}{min(count, maxDeletionCount), count > maxDeletionCount}
+	return printResult(d.Command, document, func(output io.Writer) {
+		if document.IsLowerBound {
+			fmt.Fprintf(output, "deleted over %d keys\n", document.Deleted)
+		} else {
+			fmt.Fprintf(output, "deleted %d keys\n", document.Deleted)
+		}
 	})
 }

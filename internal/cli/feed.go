@@ -40,6 +40,7 @@ func newFeedCreateCommand() *cobra.Command {
 		if err := call.client.CreateFeed(ctx, name, decoded[0], *retention); err != nil {
 			return err
 		}
+		warnOfLiteralAsterisk(command, string(decoded[0]))
 		return call.printLine(documents.NewFeed(name, decoded[0], *retention), "feed %s is recording", name)
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"strings"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
@@ -35,6 +36,13 @@ func printResult(command *cobra.Command, document any, printText func(output io.
 // printProgress prints one line on stderr.
 func printProgress(command *cobra.Command, format string, arguments ...any) {
 	fmt.Fprintf(command.ErrOrStderr(), format+"\n", arguments...)
+}
+
+// warnOfLiteralAsterisk prints a warning on stderr if prefix looks like a glob pattern.
+func warnOfLiteralAsterisk(command *cobra.Command, prefix string) {
+	if strings.Contains(prefix, "*") {
+		printProgress(command, "warning: the prefix %q is no glob pattern; its * matches only that character", prefix)
+	}
 }
 
 func newLinePrinter(command *cobra.Command) func(string) {

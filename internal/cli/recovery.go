@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -60,10 +61,20 @@ func newForceRecoverCommand() *cobra.Command {
 			err = errors.Join(err, printResult(command, recovery, func(output io.Writer) { printRecovery(output, recovery) }))
 		}
 		if err == nil && !recovery.Applied {
-			err = errors.New("nothing was changed; repeat the command with --accept-data-loss to recover the group")
+			err = newPreviewError(recovery, options.LostGroups)
 		}
 		return err
 	})
+}
+
+// newPreviewError names the next step after a preview.
+func newPreviewError(preview admin.Recovery, lostGroups []keyspace.GroupID) error {
+	hasLeader := preview.Source == "" && !slices.Contains(lostGroups, preview.Group)
+	if hasLeader && len(preview.AwaitedGroups) > 0 {
+		return fmt.Errorf("nothing was changed; group %d has a leader, but the groups %v have none; for each, start its "+
+			"nodes, or run \"hollowbrook node force-recover\" on it", preview.Group, preview.AwaitedGroups)
+	}
+	return errors.New("nothing was changed; repeat the command with --accept-data-loss to recover the group")
 }
 
 // parseOptions also binds the client of call to --cluster-id.

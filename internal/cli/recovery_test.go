@@ -8,11 +8,22 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
 	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
+
+func TestPreviewAdvisesAcceptingDataLossOnlyForAGroupWithoutALeader(t *testing.T) {
+	preview := admin.Recovery{Group: 1, AwaitedGroups: []keyspace.GroupID{2}}
+	require.ErrorContains(t, newPreviewError(preview, nil), "group 1 has a leader, but the groups [2] have none")
+	require.NotContains(t, newPreviewError(preview, nil).Error(), "--accept-data-loss")
+	require.ErrorContains(t, newPreviewError(preview, []keyspace.GroupID{1}), "--accept-data-loss")
+	preview.Source = "node-1-1:7000"
+	require.ErrorContains(t, newPreviewError(preview, nil), "--accept-data-loss")
+	require.ErrorContains(t, newPreviewError(admin.Recovery{Group: 1}, nil), "--accept-data-loss")
+}
 
 func TestRecoveryCommands(t *testing.T) {
 	suite.RequireFull(t)

@@ -101,7 +101,13 @@ func newNodeCommand() *cobra.Command {
 	memoryMiB := command.Flags().Int64("memory-mib", node.DefaultMemoryBudget>>20, "memory budget in MiB")
 	capacityLimit := command.Flags().Int("capacity-limit", 0,
 		"artificial limit in operations per second, for tests and demonstrations")
+	backupLocations := command.Flags().StringSlice("backup-location", nil,
+		"shared directory or s3://BUCKET/PREFIX below which the node writes and reads backups itself")
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		backupRoots, err := openBackupRoots(*backupLocations)
+		if err != nil {
+			return err
+		}
 		prepared, config, err := flags.prepareReplica(command, func() int {
 			return node.GetMaxClientCount(*memoryMiB << 20)
 		})
@@ -116,6 +122,7 @@ func newNodeCommand() *cobra.Command {
 			Config:         config,
 			MemoryBudget:   *memoryMiB << 20,
 			CapacityLimit:  *capacityLimit,
+			BackupRoots:    backupRoots,
 			NewInterpreter: gateway.NewInterpreter,
 		})
 		if err != nil {

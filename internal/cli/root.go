@@ -115,8 +115,9 @@ func newRootCommand() *cobra.Command {
 		newSettingsCommand(),
 		newFeedCommand(),
 		newBackupCommand(),
+		newArchiveCommand(),
 		newRestoreCommand(),
-		newImportCommand(),
+		newImportCommand(), newExportCommand(),
 	)
 	root.AddCommand(newVersionCommand())
 	addUsageToArgumentErrors(root)

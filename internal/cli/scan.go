@@ -30,13 +30,9 @@ func newScanCommand() *cobra.Command {
 	keysOnly := data.Flags().Bool("keys-only", false, "omit the values")
 	isCount := data.Flags().Bool("count", false, "print only the number of keys; it is not a snapshot")
 	return data.setAction(2, func(ctx context.Context, store *client.Client, arguments [][]byte) error {
-		if *isPrefix && len(arguments) != 1 {
-			return errors.New("--prefix takes START and no END")
-		}
-		arguments = append(arguments, nil, nil)
-		span := keyspace.Span{Start: arguments[0], End: arguments[1]}
-		if *isPrefix {
-			span = keyspace.PrefixSpan(span.Start)
+		span, err := parseSpan(arguments, *isPrefix)
+		if err != nil {
+			return err
 		}
 		var options []client.ScanOption
 		if *limit > 0 {
@@ -53,13 +49,32 @@ func newScanCommand() *cobra.Command {
 	})
 }
 
-func (d *dataCommand) printCount(entries iter.Seq2[client.Entry, error]) error {
-	count := 0
+// parseSpan returns the span of the arguments START and END, which may be omitted.
+func parseSpan(arguments [][]byte, isPrefix bool) (keyspace.Span, error) {
+	if isPrefix && len(arguments) != 1 {
+		return keyspace.Span{}, errors.New("--prefix takes START and no END")
+	}
+	arguments = append(arguments, nil, nil)
+	if isPrefix {
+		return keyspace.PrefixSpan(arguments[0]), nil
+	}
+	return keyspace.Span{Start: arguments[0], End: arguments[1]}, nil
+}
+
+func countEntries(entries iter.Seq2[client.Entry, error]) (count int, err error) {
 	for _, err := range entries {
 		if err != nil {
-			return fmt.Errorf("scan: %w", err)
+			return 0, fmt.Errorf("scan: %w", err)
 		}
 		count++
+	}
+	return count, nil
+}
+
+func (d *dataCommand) printCount(entries iter.Seq2[client.Entry, error]) error {
+	count, err := countEntries(entries)
+	if err != nil {
+		return err
 	}
 	return printResult(d.Command, map[string]int{"count": count}, func(output io.Writer) { fmt.Fprintln(output, count) })
 }

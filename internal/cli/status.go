@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"time"
 
@@ -45,6 +46,15 @@ func printStatusSummary(output io.Writer, status documents.Status) {
 	fmt.Fprintf(output, "routes\t%d (%d moving, %s moved so far)\n", status.RouteCount, status.PendingHandoffs,
 		humanize.IBytes(status.BytesMoved))
 	fmt.Fprintf(output, "scheduler\t%s\nbalance\t%s\n", scheduler, formatBalance(status.Balance))
+	for _, transfer := range status.Transfers {
+		fmt.Fprintf(output, "%s\t%s\n", transfer.Kind, formatTransfer(transfer))
+	}
+	if archive := status.FindArchive(); archive != nil && !archive.ArchivedTime.IsZero() {
+		fmt.Fprintf(output, "archive\tup to %s, lag %.1f s\n", archive.ArchivedTime.Format(time.RFC3339), archive.LagSeconds)
+	}
+	if standby := status.Standby; standby != nil {
+		fmt.Fprintf(output, "standby\tup to %s, lag %.1f s\n", standby.AppliedTime.Format(time.RFC3339), standby.LagSeconds)
+	}
 	fmt.Fprintf(output, "replacement\t%s\n", replacement)
 	if node, found := status.FindFirstExpiry(); found {
 		fmt.Fprintf(output, "certificates\tvalid until %s (%s)\n", node.CertificateExpiresAt.Format(time.DateOnly), node.Name)
@@ -62,6 +72,23 @@ func formatBalance(balance *documents.Balance) string {
 	}
 	return fmt.Sprintf("uneven: %s; quiet routes move until the difference is below %s", sizes,
 		humanize.IBytes(balance.ToleranceBytes))
+}
+
+func formatTransfer(transfer documents.Transfer) string {
+	text := humanize.IBytes(transfer.RemainingBytes) + " left"
+	switch transfer.Kind {
+	case documents.TransferRebuild:
+		text = transfer.Node + ": " + text
+	case documents.TransferDrain:
+		text = fmt.Sprintf("group %d: %s", transfer.Group, text)
+	}
+	if transfer.RemainingSeconds == nil {
+		return text + ", no recent progress"
+	}
+	const maxSeconds = 1e9 // More would overflow a duration.
+	return fmt.Sprintf("%s, about %v at %s/s", text,
+		convertSeconds(math.Ceil(min(*transfer.RemainingSeconds, maxSeconds))),
+		humanize.IBytes(uint64(transfer.BytesPerSecond)))
 }
 
 func printGroups(output io.Writer, groups []documents.GroupStatus) {

@@ -14,13 +14,8 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/testing/workload"
 )
 
-const (
-	// checkpointWait exceeds the store's checkpoint interval. A restart replays the log after the last
-	// checkpoint, which would bring those keys back into the cache.
-	checkpointWait = 33 * time.Second
-	// usageSampleCount is the number of times that a run measures the nodes' memory and disk.
-	usageSampleCount = 10
-)
+// usageSampleCount is the number of times that a run measures the nodes' memory and disk.
+const usageSampleCount = 10
 
 // setMeasurementAction is like setWorkloadAction, and with --groups runs action on a temporary cluster.
 func setMeasurementAction(command *cobra.Command, action func(target workload.Target, arguments []string) error) {
@@ -30,6 +25,7 @@ func setMeasurementAction(command *cobra.Command, action func(target workload.Ta
 	flags := command.Flags()
 	flags.IntVar(&options.Groups, "groups", 0, "use a temporary local cluster of `N` groups, with TLS")
 	flags.IntVar(&options.Spares, "spares", 0, "with --groups: the number of spare nodes")
+	flags.IntVar(&options.Gateways, "gateways", 1, "with --groups: the number of gateways")
 	cpuList := flags.String("cpus", "", "with --groups: pin each storage node to one of these CPUs in turn, as in 0-17")
 	flags.IntVar(&options.CoresPerNode, "cores-per-node", 1, "with --groups: how many of --cpus each storage node gets")
 	flags.IntVar(&options.MemoryMiB, "memory-mib", 0, "with --groups: memory budget of each storage node (default 512)")
@@ -37,7 +33,7 @@ func setMeasurementAction(command *cobra.Command, action func(target workload.Ta
 	command.MarkFlagsMutuallyExclusive("groups", "endpoints", "dir")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		if !flags.Changed("groups") {
-			for _, name := range []string{"spares", "cpus", "cores-per-node", "memory-mib", "no-auto-split"} {
+			for _, name := range []string{"spares", "gateways", "cpus", "cores-per-node", "memory-mib", "no-auto-split"} {
 				if flags.Changed(name) {
 					return fmt.Errorf("--%s describes a temporary cluster, so it needs --groups", name)
 				}
@@ -71,9 +67,9 @@ func setUpCold(command *cobra.Command, target workload.Target, played *scenario.
 	if err := workload.SetUp(ctx, target, played, newLinePrinter(command)); err != nil {
 		return err
 	}
-	printProgress(command, "Waiting %s for a checkpoint, then restarting with empty caches", checkpointWait)
+	printProgress(command, "Waiting %s for a checkpoint, then restarting with empty caches", localcluster.CheckpointWait)
 	select {
-	case <-time.After(checkpointWait):
+	case <-time.After(localcluster.CheckpointWait):
 		return target.Local.RestartCold(ctx)
 	case <-ctx.Done():
 		return ctx.Err()

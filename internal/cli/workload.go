@@ -45,7 +45,9 @@ func (t clusterTarget) newWorkloadTarget() (workload.Target, error) {
 	if t.local != nil {
 		t.local.AvoidPinnedCPUs()
 	}
-	return workload.Target{Endpoints: t.endpoints, Network: network, Local: t.local}, nil
+	return workload.Target{
+		Endpoints: t.endpoints, Network: network, CredentialsFile: t.credentialsFile, Local: t.local,
+	}, nil
 }
 
 func newWorkloadRunCommand() *cobra.Command {
@@ -64,7 +66,9 @@ func newWorkloadRunCommand() *cobra.Command {
 	flags.BoolVar(&options.SkipSetUp, "skip-setup", false,
 		`do not place or preload the datasets, because "workload setup" has`)
 	gateway := flags.String("gateway", "",
-		"use only the gateway with this relay `address`, or \"none\" (default as the Go client chooses)")
+		"give each client one of these relay `addresses`, or \"none\" (default as the Go client chooses)")
+	redisAddresses := flags.StringSlice("redis", nil,
+		"`addresses` of the gateways for Redis clients (default: all gateways of a local cluster)")
 	isCold := flags.Bool("cold", false, "after the set-up, restart the local cluster and drop its page cache")
 	flags.Func("shard", "play part `I/N` of every stream, with I from 0; implies --skip-setup", func(text string) error {
 		if _, err := fmt.Sscanf(text+"\n", "%d/%d\n", &options.Shard.Index, &options.Shard.Count); err != nil ||
@@ -87,6 +91,7 @@ func newWorkloadRunCommand() *cobra.Command {
 			return err
 		}
 		target.Gateway = *gateway
+		target.RedisAddresses = *redisAddresses
 		if *isCold {
 			options.SkipSetUp = true
 			if err := setUpCold(command, target, played); err != nil {

@@ -25,3 +25,7 @@ The scripted tests moved to the simulation too. One of them can now pause a grou
 
 The first version of the random test crashed coordinators at random times, and had no unknown outcome in a run. Crashing within 8 ms of a call's start gave
 123 in 24 seeds. It found no bug in the bulk calls, and one in [a new fetch of idempotency records](first-attempt-time.md#a-write-without-a-time).
+
+## The time of a large `DEL`
+
+One of 1,000 keys of 20 bytes took 8 to 19 ms. One of 65,535 took 0.5 to 1.3 s, once 2.9 s, and others waited for up to 1.5 s (measured: three runs; two groups and two gateways on four cores of a busy host).

@@ -61,7 +61,7 @@ All figures are measured with `benchmarks/silent/run.py`. No quiet machine was a
 | `sale`, without any fault, at 1,200,000/s | 6 | 497 | 1,885,917 |
 | `sale-cut-catalog`, `sale-cut-targets`, split within 78 ms | 3; 3 | 253 | 1,509,959; 1,473,648 |
 
-Some trials failed more operations than followed the fault, so that host could not carry these rates at all. The [manual](../../docs/reference/performance.md#silent-faults) has lower rates.
+Some trials failed more operations than followed the fault, so that host could not carry these rates at all. The [earlier figures](../measurements/earlier-figures.md#silent-faults) have lower rates.
 
 **A thousand direct clients** make 2,000 handshakes to probe, and made 4,000 more for their detours, on nodes of one core. 51,000 to 57,000 operations failed.
 A client now tries one follower at a time, and a follower with 32 detours makes a leader without clients hand over: 1,700 to 19,500 fail.

@@ -84,7 +84,7 @@ Two fault tests passed on their own seeds and failed on many others, before this
 ## On real processes
 
 Measured with `benchmarks/silent/run.py` on a quiet machine, at 400,000 puts/s. Release 0.2.0 had three trials of each case, alternating with three times four of commit 165d62c7.
-The [manual](../../docs/reference/performance.md#silent-faults) has the gaps.
+The [earlier figures](../measurements/earlier-figures.md#silent-faults) have the gaps.
 
 | Case | 0.2.0: new leader, ms; most failures | Now |
 | --- | --- | --- |

@@ -31,7 +31,7 @@ A snapshot needs no stamps on the pages of its scan: it watches from before the 
 | --- | --- |
 | Followers of a quiet group learned of a commit with the next heartbeat, 100 ms late | The leader announces the commit index after an entry with events |
 | An undecided transaction let a reader's memory grow without limit | Beyond 64 MiB it drops events and reads them again |
-| A feed that began during a loan of a shared key could miss that write | The group refuses cursors from before such a Finish |
+| A feed that began during a loan of a shared key could miss that write | At first no key in a feed was lent, and the group refused cursors from before such a Finish. An archive has all keys, so it would have ended all loans: an overtaken Finish now has an event |
 | A disk that had not been measured yet counted as full, and lost its events | An unknown size trims nothing |
 
 ## Checking a long run
@@ -49,7 +49,6 @@ The price is that each gateway with subscribers gets all messages.
 
 ## Left open
 
-- The archive and the standby: a durable feed of all keys has the events that both need.
 - `PUBLISH` within a transaction or a script.
 - The [costs](../measurements/feeds.md) on a quiet machine.
 - A comparison with etcd's watch.

@@ -83,7 +83,6 @@ With three of 16, every key is an anchor and lent in turn. Borrowing in parallel
 
 ## Limits
 
-- A key in a feed is not lent. Finishes arrive in any order, and an overtaken one writes nothing, so it has no event. A feed that begins during a loan reports that as a gap.
 - A lent key has one step. With two, a failed one could report a revision of the anchor's group that the key's own group later assigns.
 - The first loan is taken before all other locks, which costs a round. In parallel, a transaction holds locks and may not wait, so each read of the key would fail all that arrive meanwhile.
 - A reader of the lent key in a closed loop lowers the rate to 0.6 (simulated).

@@ -99,6 +99,7 @@ probably arrive in larger bursts, behind which others wait. Spacing them evenly 
 
 ## What stayed of the read role's own mechanisms
 
-The checks of the role in the leader, the relay and the gateway are now one grant. The separate quotas of readers' intents and watches stay: they are part of the log's format, and a
+The checks of the role in the leader, the relay and the gateway are now one grant. The quotas of readers' intents and watches are one row of a
+[table of classes](../../internal/storage/transactions/quota.go), and a server derives that class from the grant. The limits are part of the log's format, and a
 quota for each user would put users into the replicated state of every group. The readers' script pool and their credit for reports stay too, for readers without a rate.
 A reader's abandoned lock still delays writes of its own keys.

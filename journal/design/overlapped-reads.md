@@ -92,3 +92,15 @@ Commit cf36693f also has the tiered merges. The host was not quiet: the processo
 - **Cached operations.** The ranges overlap, but the median of puts is 22% lower, with every other change since the release. In a profile of cached puts, this design's functions have 1.2%,
   in the sample of each large entry; in one of cached gets, 0.2%.
   On the busy machine, three alternating runs of the phase `cached-puts` gave 287,000 to 554,000/s for the release, 348,000 to 523,000 before this design, 282,000 to 487,000 with it, and 299,000 to 588,000 for the latest build.
+
+## Scans and scripts
+
+Both read their blocks in turn at first. Single runs on a busy machine, with data five times the memory:
+
+| Change | Before | After |
+| --- | --- | --- |
+| The leader evaluates up to 32 waiting scripts without effect, with a guess for each uncached record, and reads those together | 482 scripts of 8 keys a second | 1,077 |
+| A scan submits the first read of each of its tables together | 945 scans of 100 keys a second | 807: no gain |
+
+The scans are bound by the CPU on this disk: each reads about 130 KB from its overlapping tables, and merges take a quarter of the core. The overlap stays for disks with a higher latency, where it is not measured.
+An interpreter that suspends at each miss would spare the repeated evaluations, but those are under 8% of the core.

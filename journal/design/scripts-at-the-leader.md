@@ -66,6 +66,20 @@ The rows of one gateway are what forwarding could reach at best: about as much f
 
 The queues gained nothing at first on three groups: a job that lacked the hot key followed it back to the first queue.
 
+**A key that is computed from the stock.** A script that writes `order/<stock>` on another group makes all concurrent rounds prepare the same key. Each lost
+race named another key, so it counted as chance, and the lanes shrank to one script. Failed scripts, simulated (5 ms round trips, three gateways, a timeout of 1 s,
+seeds 1 to 3, without and with as many transactions on the stock):
+
+| A lost race for an unlisted key | Key from the stock, 100/s for 15 s | Seat from an argument, 1,000/s for 3 s |
+| --- | --- | --- |
+| Counts as chance | 13–30% | 0 |
+| **Spends the anchor's credit** | 0–15% | 0 |
+| The same, and then suspends the script for 10 s | 0–17% | Not run |
+| Suspends it for 10 s at once | 0–12% | 0–74% |
+| No runs at a leader (5 s) | 0 | Not run |
+
+The first guess was wrong: without the lasting reservation, the early lanes or the long suspension, as many scripts failed beside transactions.
+
 **The checkout's roofline.** Its Lua takes 9 µs at the stock's leader, so one core bounds it near 100,000/s. With 16 gateways that leader used 0.85 cores, or 30 µs a checkout, and the
 other two 0.65. In a profile a third of the first was the evaluation. Most of the rest belongs to log and read rounds, whose sends do not depend on their size.
 The closed loop is bound by latency: a script waits for the running round and then for its own, each of which is a load, a prepare and a commit. Loading the next round

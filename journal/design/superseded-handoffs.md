@@ -88,7 +88,7 @@ Such a piece waits for one second.
 
 ## Results
 
-Measured at 99011d9: six groups, one core a node, TLS, defaults, a quiet host and no warm-up. [Performance](../../docs/reference/performance.md#sales) has the commands. The first ramp during a move was the
+Measured at 99011d9: six groups, one core a node, TLS, defaults, a quiet host and no warm-up. [The page of earlier figures](../measurements/earlier-figures.md#sales) has the commands. The first ramp during a move was the
 first load on a new machine. Its history checks passed; the other two scenarios ran without one.
 
 | Ramp | Failed | Worst second's p99, ms | First cut for load |

@@ -114,7 +114,7 @@ The review was by a model that had written none of the code.
 
 ## Speed
 
-Measured at commit 99011d9 on a 32-core virtual machine, with one core a node and TLS; [the manual](../../docs/reference/performance.md#transactions) has the
+Measured at commit 99011d9 on a 32-core virtual machine, with one core a node and TLS; [the page of earlier figures](../measurements/earlier-figures.md#transactions) has the
 commands. In the three runs the processors waited for the host for 14%, 66% and 0.3% of the time that they ran.
 
 | Target | Runs | Verdict |

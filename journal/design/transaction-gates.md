@@ -57,9 +57,9 @@ So neither target is confirmed. Profiles and traces on a busy machine show three
 - For reads, the generator's threads were saturated. A call that its gate refuses has already been encoded, divided and queued. The later rounds wait behind that work, and the gate takes the delay for the group's.
 - In one of two traces of two-phase writes, one client's limit fell to 5 while the leader kept shedding its commits. It needed a second after the burst to grow again, and its queue expired meanwhile.
 
-### A starved gate (open)
+### A starved gate
 
-`starved-gate-opens-slowly`. Two-phase writes failed over a second after the burst in 3 of 17 runs (measured on a busy machine, with a given peak of 12,000 or 13,000/s). A trace of the three clients' gates in one of them shows why:
+[overload-fairness.md](overload-fairness.md) has the later fix. Two-phase writes failed over a second after the burst in 3 of 17 runs (measured on a busy machine, with a given peak of 12,000 or 13,000/s). A trace of the three clients' gates in one of them shows why:
 
 - One gate had taken the queueing that the others caused for the group's usual latency, because it survived a halving of its own load. Its limit was about 800, and the others' 20 to 130.
 - After the burst the rounds took 20 to 45 ms. Between 25 and 50 ms of delay a limit grows by only 4 in a period, so the starved client kept its queue, and a stall of 250 ms then expired it.
@@ -112,3 +112,13 @@ Queueing also makes keys change between the rounds of a read, and the answer to 
 - Once an engine serves its backlog newest first, rounds look prompt and the gate stays open. The engine then sheds by itself; those are the lower figures above.
 - A usual latency above 450 ms counts as congestion.
 - Cost: two clock readings for each part of a round, and two more allocations for each transaction on several groups (21). One on one group pays nothing.
+
+## Commits that time out
+
+On 200 groups, 99% of 80,000 checkouts a second failed for as long as they were offered, 81% of the Go clients' by a timeout. The stock's leader admitted about 190,000 writes a second,
+and four fifths of its time in the state machine went to resolves (one profile). A gate ignored a round that had timed out, as an outage. So once the stock's leader was a timeout behind, every attempt
+started, and left intents whose resolves kept it behind.
+
+Such a commit now counts with its latency. In a queueing model at 60% of the capacity, with two resolves for each abandoned commit, a stall of 1.5 s ended all goodput for good.
+It now fails 3,368 calls, and none from 2.5 s after the stall on (simulated). The price is that a gate also closes in an outage that outlasts the timeout, and has to open again.
+This was not run on many machines. Latency and the number of clients alone are not the cause: with 32 gateways, 32 Go clients and 10 or 25 ms on every link, `mixedSale` failed no transaction and up to 0.4% of its scripts.

@@ -18,6 +18,27 @@ Three earlier rounds at a load of about 50 had the medians 564, 579, 600 and 372
 In a profile of that leader, capturing events took 6% of the CPU time and writing them 9%. Events also count towards the next checkpoint, so the records are written back
 more often. Storing chunks between checkpoints would avoid that.
 
+### Three changes for a retention
+
+The host was busier still, with a load of 38 to 56.
+
+| Change | By itself |
+| --- | --- |
+| A pool for the buffers of chunks | 255 to 110 allocated bytes a put in `BenchmarkHotPutWithAFeed/durable`, and 1,364 and 1,295 ns to 974 and 1,187 |
+| Chunks are written between checkpoints | At first nothing in that benchmark: the unwritten chunks still counted towards the cache's layer. They now have two batches of their own |
+| Their tables bypass the page cache | Not measured alone. With all three and a new table writer, a leader's profile has 5% for writing chunks instead of 17%, and 4% for records instead of 10% |
+
+Four alternating runs of 4 s cannot resolve the targets, because the rate without a feed varied by a factor of two.
+
+| Thousand puts/s | Before | After |
+| --- | --- | --- |
+| No feed | 476, 339, 452, 508 | 313, 445, 532, 596 |
+| Of other keys | | 298, 321, 402, 560 |
+| In memory | | 431, 375, 365, 542 |
+| With a retention | 278, 421, 285, 319: −35% | 340, 360, 381, 356: −27% |
+
+Capturing took 3 to 6% of a leader's CPU time, and was not changed.
+
 ## Latency
 
 | Run | Three results |

@@ -1,6 +1,6 @@
 # The release run on 200 groups
 
-One run of commit 99011d9 with TLS, no tuning flag and no machine left out; [docs/scale.md](../../docs/reference/scale.md) has its figures. "Before" is
+One run of commit 99011d9 with TLS, no tuning flag and no machine left out; docs/scale.md at commit 7002cc0 has its figures. "Before" is
 the last run in [fan-in.md](../design/fan-in.md), at bcfa7b9 and on other machines, which lost about twice as many cores to steal. So a part of each gain is the machines.
 
 | Target | Before | Now | |

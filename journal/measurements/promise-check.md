@@ -313,10 +313,73 @@ Rewrites had dropped five things from the tests, which were restored: the checko
 mismatch of a single write's idempotency key, long plain pipelines in the comparison with Valkey, and one case of an even overload. Three other tests expect new behaviour on purpose: a hot
 sweep is paced, congestion counts again four seconds after a route change, and a flood shortens the queue.
 
+## Sixth check: release 0.3.0
+
+A model that wrote none of the code extended another model's history checker, which is not in this repository. It searches a strictly serializable order for each set of four keys,
+and compares counters, unique inserts, scans and all catalog versions with the recorded requests. Four client processes use Go clients on four paths, and Redis connections that never resend.
+Proxies hold, delay and reset links. Processes are killed, paused and terminated, and routes split, move and merge throughout. No connection uses TLS.
+
+| Addition | Check |
+| --- | --- |
+| Checkouts on one stock, by Go transactions and four scripts, one with `TIME` and one with a computed key. Seats have TTLs from 30 ms | Each has one order and one number, or no effect. No seat has two holders, each refusal has a cause, and a pipeline's commands take effect in order |
+| Bursts of equal reads of a stock, and of a counter of 2 KB | None is older than an earlier reply |
+| A watch that resumes on another client every few seconds, a mirror and snapshots | Each cut has whole checkouts. The watch and the mirror end equal to a scan |
+| Each node on its own ext4 image, which is shut down without a flush after each SIGKILL, also of all nodes | All other checks. An unsynced file was lost each time |
+| Stores of up to 600 MiB of incompressible values for `--memory-mib 256` | All other checks. The page cache had no limit |
+| Forced recoveries of a group from its leader, of a group from an outdated replica, and of an outdated catalog | No loss. In the second case, none outside the named ranges |
+| The rolling upgrade from 7002cc0, with its clients, also with faults and power losses between the steps | All other checks |
+
+When all three disks of a group were rolled back, the checks of checkouts and feeds reported 4,859 violations.
+
+### Results of the sixth check
+
+**No run found a lost or duplicated write, a partial transaction or a wrong answer** (measured, on a shared host with a load average of 60 to 240).
+
+| Code | Runs | Requests | Faults | Power losses of nodes | Checkouts | Scripts at a leader | Merged reads | Imports by files | Feed events |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 27a2094a and 736f317f | 13 | 2.5 million | 829 | 308 | 283,961 | 403,951 | 101,235 | 50 | 542,404 |
+| dbc1d11a, as released | 14 | 3.4 million | 971 | 267 | 348,267 | 459,912 | 165,370 | 340 | 838,755 |
+
+The second row has 45,016 sets of keys, all with a valid order, 30,648 idempotent repeats, 1,061 snapshots and 3,476 catalog versions. No script's `TIME` preceded that of an earlier checkout.
+After one recovery from an outdated replica, some transactions of 40 keys were kept in part, which the guarantee allows. One set lacked 22 keys and had 22 in the named ranges; the other lacked 20, and had 24 there.
+
+Builds of 20e7920, b066fc9 and 7002cc0 each wrote about 38,000 keys with expiries, deletes and moves, took a backup, and were killed. The released code read every value and expiry
+from those directories, again after a move and another SIGKILL, and from the restored backup. Idempotent repeats did not apply again, except that a backup of 20e7920 has no such records.
+
+| Found | State |
+| --- | --- |
+| A paused gateway made unrelated calls of a long script fail with `UNKNOWN`, also on the other gateways | [Fixed](../bugs/redis/pause-hides-resend.md#refusals-of-other-calls-of-a-long-script) |
+| A put that has expired at its commit is a delete event, even of an absent key. The manual said that a write without a change has no event | The manual now says so |
+| An `EVAL` that only reads can get `UNKNOWN` after a timeout | Unchanged: the reply claims nothing false |
+| Without a fault, about 6% of the checkouts timed out while half of them used `TIME`, at 500 a second on three gateways | Unchanged: such scripts [stay in their gateways](../../docs/use/scripts.md#where-a-script-runs) |
+
+### Timing
+
+The checker also requires a Redis reply within 2.2 s, and no failure from 10 s after a fault. All 8 runs that had CPU priority met both; on the released code, no request failed that began over 0.6 s after the faults.
+Of the 19 runs without priority, 14 did not. In those that were traced, a single put took 50 to 2,000 ms instead of 4 ms, also without any fault. The worst run kept failing requests for its whole
+six minutes, and passed with priority. Failures often ended only with a sale whose scripts use `TIME`. An earlier recovery of 14.7 s was not traced, and none like it occurred with priority.
+
+### Reproductions of earlier bugs
+
+159 scripts, written by models and not in this repository, each show one earlier bug on real processes. 151 ran at 27a2094a and on the released code, and 8 on sales only on the latter, with CPU priority.
+There 148 passed at once. The others:
+
+| Script | Cause |
+| --- | --- |
+| `history-redis-resend-applies-twice`, and two of three cases of `history-live-majority-waits` | Documented limits: a resend after a lost connection, and a group that waits for its third replica |
+| `handoff-new-group-refuses-within-retention` | It takes 11 minutes, and was stopped before its end. It passed at 27a2094a |
+| `stress-full-disk-manifest-panic`, `backup-damaged-pin-gives-old-data`, `backup-import-late-puts-win` | Their triggers are gone, as their own entries say |
+| `stress-leader-changes-restart-rebuild` | The rebuild now ends before the first leader change. With one every 0.3 s, it ended after 5 and 7 changes |
+| `handoff-truncated-fetch-livelock` | The move now ends within the script's wait of 45 s for an eviction. Without that wait the transaction applied, but only `TestTruncatedFetchesMakeProgressWithAnEmptyCache` covers the eviction |
+| `stress-cut-off-host-blocks-large-writes` | It failed 3 of 3 runs on the overloaded host, where small writes stalled too, and passed 3 of 3 with priority |
+| `redis-expired-evals-exceed-go-redis-timeout` | Its pipeline took 5.8 s against a limit of 5 s, and 4.3 s in 3 runs with priority |
+| `client-gateway-cut-off` | In 3 runs that shared their cores, too few clients selected the gateway for its trigger. It passed twice on its own cores. A starved build of 27a2094a did the same; the cause was not traced |
+
 ## Not covered
 
 - Wrong clocks: all processes had the same time. The simulated tests cover them. Power loss was tested only on virtual disks, without torn blocks.
-- Five catalog nodes, forced recovery, and the end of the 10 minute retention. One of 10 s was checked, and one run outlasted the 5 minutes of a session.
+- In the sixth check: TLS, users, archives, backups under faults, full disks, wrong clocks, and torn blocks. No metric showed whether a gateway's engines shared a read.
+- Five catalog nodes, and the end of the 10 minute retention. One of 10 s was checked, and one run outlasted the 5 minutes of a session.
 - In the fifth check: transactions near their size limits, a full disk, the death of a Go client's process, and a drain during a chain of handoffs. Only two
   handoffs were cancelled. No deliberate defect tested a late retry whose old session the release record leaves out.
 - Under the race detector and a load average of 110, one probing write took 12 s beside only leader transfers and a gateway's restart. Its cause was not examined.

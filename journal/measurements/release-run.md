@@ -8,7 +8,7 @@ All figures are measured. The measured commit is 99011d9. One change of the prod
 
 Each table is one series of alternating runs on a 32-core virtual machine, with TLS, one core a node and no warm-up. Each commit uses its own
 load generator. The step is the earlier commit's `scenarios/step.yaml` with `--rate-scale 5 --duration 9s --check`: 1 million puts/s on one range of
-six groups. The other rows use [the manual's commands](../../docs/reference/performance.md#peaks-of-one-group). Rates are in thousands a second. Every check passed.
+six groups. The other rows use [these commands](earlier-figures.md#peaks-of-one-group). Rates are in thousands a second. Every check passed.
 
 | | `baseline`, 6efcb96 | 99011d9 |
 | --- | --- | --- |

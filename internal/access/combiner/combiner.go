@@ -127,6 +127,8 @@ type Request struct {
 	ownKeyCount     int
 	// hasMoved is set once the request has changed its queue.
 	hasMoved bool
+	// isDeclined is [queuedJob.isDeclined] of the only job, while that changes its queue.
+	isDeclined bool
 }
 
 // keyOwner directs the requests that use key to one queue.
@@ -164,19 +166,22 @@ type Combiner struct {
 	writers map[string]bool
 	// lanes has the queues of each contended key that has them.
 	lanes map[string][]*queue
+	// raceEndTimes has, for a key other than its anchor that has failed a round, the end of raceMemory.
+	raceEndTimes map[string]time.Duration
 }
 
 // New returns a combiner that charges memory for the values that it holds.
 func New(clock platform.Platform, memory *budget.Budget) *Combiner {
 	return &Combiner{
-		Scheduler:   goroutineScheduler{},
-		platform:    clock,
-		memory:      memory,
-		owners:      map[string]*keyOwner{},
-		contentions: map[string]contention{},
-		suspensions: map[string]suspension{},
-		writers:     map[string]bool{},
-		lanes:       map[string][]*queue{},
+		Scheduler:    goroutineScheduler{},
+		platform:     clock,
+		memory:       memory,
+		owners:       map[string]*keyOwner{},
+		contentions:  map[string]contention{},
+		suspensions:  map[string]suspension{},
+		writers:      map[string]bool{},
+		lanes:        map[string][]*queue{},
+		raceEndTimes: map[string]time.Duration{},
 	}
 }
 
@@ -194,21 +199,16 @@ func (c *Combiner) Submit(request *Request) {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	q := c.selectLane(request)
+	q := c.selectLane(request, nil)
 	if q == nil {
 		q = c.findQueue(request)
 	}
 	if q == nil {
-		q = c.startQueue()
+		q = newQueue(c)
+		c.Scheduler.Start(q.runRounds) // It waits for the mutex.
 	}
 	c.addRequest(q, request)
-}
-
-// startQueue returns a queue to which the caller adds a request before it releases the mutex.
-func (c *Combiner) startQueue() *queue {
-	q := newQueue(c)
-	c.Scheduler.Start(q.runRounds)
-	return q
+	c.startLanes(q, request)
 }
 
 func (c *Combiner) findQueue(request *Request) *queue {

@@ -17,13 +17,23 @@ import (
 const (
 	// contentionMemory is how long a key counts as contended. A round in the gateway then finds out again.
 	contentionMemory = 10 * time.Second
+	// minContendedClaimCount is the number of jobs on a key from which one conflict shows contention.
+	minContendedClaimCount = 4
+	// minOneGroupJobCount is the number of scripts in a row with all keys on one group that end spansGroups.
+	minOneGroupJobCount = 16
 	// maxComputedLoadCount is the number of loads of unlisted keys that a job gets in the gateway.
 	maxComputedLoadCount = 1
 	// maxFailedRunCount is the number of failed runs in a row that count as a refusal.
-	maxFailedRunCount = 4
+	maxFailedRunCount = 8
+	// Each commit earns its anchor one credit, and [delegatedRound.spendCredit] costs failureCredit.
+	failureCredit = 4
+	initialCredit = 2 * failureCredit
+	maxCredit     = 8 * failureCredit
 	// After a refusal, a script stays in the gateway for a time that doubles between these limits.
 	minSuspension = 2 * time.Millisecond
 	maxSuspension = 10 * time.Second
+	// minLastingSuspension applies once an anchor has no credit.
+	minLastingSuspension = 2 * time.Second
 	// maxHintCount bounds each of the contended keys and the suspended scripts.
 	maxHintCount = 256
 )
@@ -55,8 +65,20 @@ type contention struct {
 	endTime time.Duration
 	// spansGroups is set if its scripts also use keys of other groups.
 	spansGroups bool
+	// oneGroupJobCount is the number of its scripts in a row that did not.
+	oneGroupJobCount int
 	// hasLanes is set while its leader runs them; see lanes.go.
 	hasLanes bool
+	// laneKeyCount is the number of keys up to which a new lane collects requests.
+	laneKeyCount float64
+	// credit is at most maxCredit.
+	credit int
+	// otherSharedKeys has those that replace this one if the scripts turn out to write them instead.
+	otherSharedKeys []string
+}
+
+func newContention(now time.Duration) contention {
+	return contention{endTime: now + contentionMemory, laneKeyCount: wire.MaxTransactionKeyCount, credit: initialCredit}
 }
 
 // suspension keeps a script in the gateway.
@@ -73,10 +95,25 @@ func setHint[Hint any](hints map[string]Hint, key string, hint Hint) {
 	hints[key] = hint
 }
 
-func (c *Combiner) setContention(key []byte, state contention) {
+// updateContention runs update, under the mutex, on the state of key if it has one.
+func (c *Combiner) updateContention(key []byte, update func(state *contention)) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	setHint(c.contentions, string(key), state)
+	if state, isFound := c.contentions[string(key)]; isFound {
+		update(&state)
+		c.contentions[string(key)] = state
+	}
+}
+
+// recordGroups notes a round of a contended key that had oneGroupJobCount jobs on one group, or 0 if it spans groups.
+func (c *Combiner) recordGroups(key []byte, oneGroupJobCount int) {
+	c.updateContention(key, func(state *contention) {
+		state.oneGroupJobCount += oneGroupJobCount
+		if oneGroupJobCount == 0 {
+			state.oneGroupJobCount = 0
+		}
+		state.spansGroups = state.oneGroupJobCount < minOneGroupJobCount
+	})
 }
 
 // findContention returns the first of keys that is contended, if isFound.
@@ -98,35 +135,81 @@ func (c *Combiner) isSuspended(digest string) bool {
 	return c.platform.Monotonic() < c.suspensions[digest].endTime
 }
 
-func (c *Combiner) suspendScript(digest string) {
+func (c *Combiner) suspendScript(digest string, minDuration time.Duration) {
 	c.Counters.DeclinedRuns.Add(1)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now := c.platform.Monotonic()
-	if last := c.suspensions[digest]; now >= last.endTime {
-		duration := min(max(2*last.duration, minSuspension), maxSuspension)
+	if last := c.suspensions[digest]; now >= last.endTime || last.duration < minDuration {
+		duration := min(max(2*last.duration, minDuration), maxSuspension)
 		setHint(c.suspensions, digest, suspension{endTime: now + duration, duration: duration})
+	}
+}
+
+// shortenSuspension follows a commit at a leader. A script that suits none may commit there by chance.
+func (c *Combiner) shortenSuspension(digest string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	last := c.suspensions[digest]
+	if c.platform.Monotonic() < last.endTime {
+		return
+	}
+	last.duration -= last.duration / 4
+	if last.duration < minSuspension {
+		delete(c.suspensions, digest)
+	} else {
+		c.suspensions[digest] = last
 	}
 }
 
 // describeCall reports whether job may run at a leader now, and then sets call.
 func (q *queue) describeCall(job *queuedJob, call *Call, checkedDigests []string) bool {
 	script, isScript := job.Job.(ScriptJob)
-	return isScript && job.request.Leaders != nil && !job.isStalled && !job.isDeclined && script.DescribeCall(call) &&
+	return isScript && job.request.Leaders != nil && !job.isDeclined && script.DescribeCall(call) &&
 		(slices.Contains(checkedDigests, call.Digest) || !q.combiner.isSuspended(call.Digest))
 }
 
-// recordContention follows a conflict of a round in the gateway.
+// hasBecomeContended reports whether a leader should run the evaluated round, because a key has become contended during
+// its load. Its commit would probably fail.
+func (q *queue) hasBecomeContended() bool {
+	if !q.view.hasWrite() || q.view.isTimeUsed {
+		return false
+	}
+	_, _, isContended := q.combiner.findContention(q.jobs[0].ListKeys()...)
+	var call Call
+	if !isContended || !q.describeCall(&q.jobs[0], &call, nil) {
+		return false
+	}
+	q.combiner.mutex.Lock()
+	defer q.combiner.mutex.Unlock()
+	return q.combiner.suspensions[call.Digest] == suspension{}
+}
+
+// recordContention follows a conflict of a round in the gateway. One is enough for a key on which others wait, because
+// each further round on several groups would lock it.
 func (q *queue) recordContention(previousKey []byte) {
 	key := q.view.lastConflictKey
-	if q.conflictCount >= maxConflictCount && key != nil && bytes.Equal(key, previousKey) {
+	isRepeated := q.conflictCount >= maxConflictCount && bytes.Equal(key, previousKey)
+	if key != nil && (isRepeated || q.combiner.countClaims(key) >= minContendedClaimCount) {
 		q.combiner.startContention(key)
 	}
 }
 
+// countClaims returns the number of unfinished jobs that use key, in the queue that owns it.
+func (c *Combiner) countClaims(key []byte) int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if owner := c.owners[string(key)]; owner != nil {
+		return owner.claimCount
+	}
+	return 0
+}
+
 func (c *Combiner) startContention(key []byte) {
-	if _, _, isKnown := c.findContention(key); !isKnown {
-		c.setContention(key, contention{endTime: c.platform.Monotonic() + contentionMemory})
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if now := c.platform.Monotonic(); now >= c.contentions[string(key)].endTime {
+		setHint(c.contentions, string(key), newContention(now))
 	}
 }
 
@@ -135,8 +218,19 @@ func (r *delegatedRound) expectsReads() bool {
 	c := r.combiner
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	isWriter := func(digest string) bool { return c.writers[digest] }
-	return r.endTime == 0 && r.failedRunCount == 0 && !slices.ContainsFunc(r.calls.digests, isWriter)
+	return r.endTime == 0 && r.failedRunCount == 0 && !c.hasWriter(r.calls.digests)
+}
+
+// hasWriter needs the mutex.
+func (c *Combiner) hasWriter(digests []string) bool {
+	return slices.ContainsFunc(digests, func(digest string) bool { return c.writers[digest] })
+}
+
+// recordWriters needs the mutex.
+func (c *Combiner) recordWriters(digests []string) {
+	for _, digest := range digests {
+		setHint(c.writers, digest, true)
+	}
 }
 
 // anchorMissingKey reports whether the job at index, which lacks a key, has got that key as its anchor.
@@ -149,7 +243,7 @@ func (q *queue) anchorMissingKey(index int) bool {
 	job.computedLoadCount++
 	_, _, isContended := q.combiner.findContention(key)
 	var call Call
-	if (isContended || job.computedLoadCount > maxComputedLoadCount) && q.describeCall(job, &call, nil) {
+	if (isContended || job.computedLoadCount > maxComputedLoadCount) && !job.isStalled && q.describeCall(job, &call, nil) {
 		job.anchor = key
 		return true
 	}
@@ -186,13 +280,23 @@ func (q *queue) delegateRound() bool {
 	if r.calls.count == 0 {
 		return false
 	}
+	if isContended && !q.isLane {
+		q.combiner.openLanes(r.anchor, r.calls.digests[0])
+		q.moveJobsToLanes()
+		r.collectCalls(r.calls.count, false)
+		if r.calls.count == 0 {
+			return false
+		}
+	}
 	q.conflictCount = 0
 	q.lastLockedKeys = nil
 	q.view.forgetRecords()
-	if r.spansGroups {
+	if r.spansGroups && !q.isOnOneGroup {
 		r.runWithPrepares()
 		q.view.forgetRecords()
 	} else {
+		q.isOnOneGroup = false
+		r.spansGroups = false
 		r.runOnOneGroup()
 	}
 	return true
@@ -209,7 +313,7 @@ func (r *delegatedRound) collectCalls(maxCount int, canPostpone bool) {
 			r.postponeJobs(index)
 			continue
 		}
-		if !r.describeCall(job, &call, r.calls.digests) {
+		if index > 0 && job.isStalled || !r.describeCall(job, &call, r.calls.digests) {
 			return
 		}
 		computesAnchor := bytes.Equal(job.anchor, r.anchor) ||
@@ -267,7 +371,7 @@ func (r *delegatedRound) finishRun(jobCount int, reply *wire.RunReply, err error
 	c := r.combiner
 	switch isContended := r.endTime != 0; {
 	case errors.Is(err, dispatch.ErrDiskFull) && errors.Is(err, dispatch.ErrNotApplied): // Reads still work.
-		r.declineRound()
+		r.declineRound(minSuspension)
 	case err != nil:
 		for index := range jobCount {
 			r.jobs[index].hasWritten = r.jobs[index].mayWrite && !r.mustNotWrite
@@ -284,35 +388,32 @@ func (r *delegatedRound) finishRun(jobCount int, reply *wire.RunReply, err error
 		r.isBacklogged = count < len(r.jobs)
 		r.failedRunCount = 0
 		r.hasResponse.Store(true)
-		c.setLanes(r.anchor, true)
 		r.recordCommit(count)
-		c.mutex.Lock()
-		delete(c.suspensions, r.calls.digests[0])
-		c.mutex.Unlock()
+		c.shortenSuspension(r.calls.digests[0])
+		c.openLanes(r.anchor, r.calls.digests[0])
+		c.growLanes(r.anchor)
 	case reply.Outcome == wire.RunWrites:
 		c.mutex.Lock()
-		for _, digest := range r.calls.digests {
-			setHint(c.writers, digest, true)
-		}
+		c.recordWriters(r.calls.digests)
 		c.mutex.Unlock()
 		r.failedRunCount++ // The next run may write, even if the hints were emptied.
 	case reply.Outcome == wire.RunSpansGroups && isContended && !r.spansGroups:
-		c.setContention(r.anchor, contention{endTime: r.endTime, spansGroups: true})
+		c.recordGroups(r.anchor, 0)
 	case reply.Outcome == wire.RunSpansGroups || reply.Outcome == wire.RunDeclined:
-		r.declineRound()
+		r.declineRound(minSuspension)
 	default:
 		c.Counters.Conflicts.Add(1)
 		r.failedRunCount++
 		if r.failedRunCount >= maxFailedRunCount {
-			r.declineRound()
+			r.declineRound(minSuspension)
 		}
 	}
 }
 
-// declineRound leaves the first job to the gateway, and for some time its script.
-func (r *delegatedRound) declineRound() {
+// declineRound leaves the first job to the gateway, and its script for at least minDuration.
+func (r *delegatedRound) declineRound(minDuration time.Duration) {
 	r.failedRunCount = 0
 	r.jobs[0].isDeclined = true
-	r.combiner.setLanes(r.anchor, false)
-	r.combiner.suspendScript(r.calls.digests[0])
+	r.combiner.updateContention(r.anchor, func(state *contention) { state.hasLanes = false })
+	r.combiner.suspendScript(r.calls.digests[0], minDuration)
 }

@@ -2,6 +2,7 @@ package combiner
 
 import (
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 )
@@ -22,8 +23,10 @@ func (j *expiredJob) Finish(err error) { j.result <- err }
 
 // A gateway must refuse an expired backlog before its client's timeout, so it cannot start a queue for each command.
 func TestExpiredRequestIsRefusedWithoutAQueue(t *testing.T) {
-	job := &expiredJob{result: make(chan error, 1)}
-	newFixture(t, &memoryStore{}).Submit(&Request{Jobs: []Job{job}})
-	require.ErrorIs(t, <-job.result, errExpired)
-	require.False(t, job.isQueued)
+	synctest.Test(t, func(t *testing.T) {
+		job := &expiredJob{result: make(chan error, 1)}
+		newFixture(t, &memoryStore{}).Submit(&Request{Jobs: []Job{job}})
+		require.ErrorIs(t, <-job.result, errExpired)
+		require.False(t, job.isQueued)
+	})
 }

@@ -18,6 +18,10 @@ const (
 	targetEvaluationTime = 2 * time.Millisecond
 	maxCallTime          = 5 * time.Millisecond
 	maxEvaluationTime    = 10 * time.Millisecond
+	// The first maxPreemptionCount intervals of minPreemptionTime between two readings of the clock count for no limit.
+	// A busy leader is often preempted for that long, and a declined round locks its key for all other writers.
+	minPreemptionTime  = time.Millisecond
+	maxPreemptionCount = 3
 	// maxEvaluationCost is about maxEvaluationTime. It also ends a script under a clock that stands still.
 	maxEvaluationCost = 10_000
 	// maxEvaluationBytes bounds the records that are read and written.
@@ -52,9 +56,9 @@ type Interpreter struct {
 // leaderJob is the [Job] of the current call.
 type leaderJob struct {
 	Job
-	clock   platform.Platform
-	runCall CallRunner
-	call    *Call
+	stopwatch stopwatch
+	runCall   CallRunner
+	call      *Call
 	// poll is isInterrupted, bound once.
 	poll      func() bool
 	timeLimit time.Duration
@@ -62,9 +66,29 @@ type leaderJob struct {
 	replies   []byte
 }
 
+// stopwatch measures the time of an evaluation without its preemptions.
+type stopwatch struct {
+	clock             platform.Platform
+	lastTime, elapsed time.Duration
+	preemptionCount   int
+}
+
+func (s *stopwatch) restart() { *s = stopwatch{clock: s.clock, lastTime: s.clock.Monotonic()} }
+
+func (s *stopwatch) getElapsed() time.Duration {
+	now := s.clock.Monotonic()
+	if interval := now - s.lastTime; interval >= minPreemptionTime && s.preemptionCount < maxPreemptionCount {
+		s.preemptionCount++
+	} else {
+		s.elapsed += interval
+	}
+	s.lastTime = now
+	return s.elapsed
+}
+
 // NewInterpreter returns an interpreter that runs each call with runCall.
 func NewInterpreter(clock platform.Platform, runCall CallRunner) *Interpreter {
-	i := &Interpreter{job: leaderJob{clock: clock, runCall: runCall}}
+	i := &Interpreter{job: leaderJob{stopwatch: stopwatch{clock: clock}, runCall: runCall}}
 	// maxEvaluationBytes bounds the view instead.
 	i.view = View{clock: clock, memory: budget.New(math.MaxInt, func() int { return 0 }), isSpeculative: true}
 	i.job.call = &i.decoder.call
@@ -74,7 +98,7 @@ func NewInterpreter(clock platform.Platform, runCall CallRunner) *Interpreter {
 
 func (j *leaderJob) isInterrupted() bool {
 	j.cost += pollCost
-	return j.cost > maxEvaluationCost || j.clock.Monotonic() > j.timeLimit
+	return j.cost > maxEvaluationCost || j.stopwatch.getElapsed() > j.timeLimit
 }
 
 func (j *leaderJob) Run(view *View) error {
@@ -121,28 +145,32 @@ func (i *Interpreter) runCalls(program []byte) wire.RunOutcome {
 	var isValid bool
 	i.prepared, isValid = v.decodePreparedKeys(&d.reader, i.prepared[:0])
 	needsAllCalls := len(i.prepared) > 0
-	startTime := v.clock.Monotonic()
+	i.job.stopwatch.restart()
 	for count := 0; count == 0 || len(d.reader.Rest()) > 0; count++ {
-		now := v.clock.Monotonic()
-		isFull := now-startTime >= targetEvaluationTime || i.job.cost >= maxEvaluationCost/2
+		elapsed := i.job.stopwatch.getElapsed()
+		isFull := elapsed >= targetEvaluationTime || i.job.cost >= maxEvaluationCost/2
 		if count > 0 && isFull && !needsAllCalls {
 			break
 		}
-		if !isValid || count == maxCallCount || now-startTime >= maxEvaluationTime || !d.decodeCall() {
+		if !isValid || count == maxCallCount || !d.decodeCall() {
 			return wire.RunDeclined
+		} else if elapsed >= maxEvaluationTime {
+			return wire.RunDiverged
 		}
-		i.job.timeLimit = min(now+maxCallTime, startTime+maxEvaluationTime)
+		i.job.timeLimit = min(elapsed+maxCallTime, maxEvaluationTime)
 		v.refusal = wire.RunDeclined
-		if err := v.runJob(&i.job, count == 0); err != nil && (count == 0 || needsAllCalls) {
+		switch err := v.runJob(&i.job, count == 0); {
+		case err == nil:
+		case needsAllCalls && v.refusal == wire.RunSpansGroups && containsKey(d.call.Keys, v.missingKey),
+			needsAllCalls && v.refusal == wire.RunDeclined && count > 0:
+			return wire.RunDiverged
+		case count == 0 || needsAllCalls:
 			return v.refusal
-		} else if err != nil {
-			break
+		default:
+			return wire.RunCommitted
 		}
 	}
-	if !v.confirmsPreparedKeys(i.prepared) {
-		return wire.RunDeclined
-	}
-	return wire.RunCommitted
+	return v.comparePreparedKeys(i.prepared)
 }
 
 // readSource makes the key of e available to an operation at a leader, and reports whether it could.
@@ -154,6 +182,7 @@ func (v *View) readSource(e *entry, isRead bool) bool {
 	case e.isPrepared || e.isLoaded:
 	case !e.isUsed() && !v.source.IsOwned(e.key):
 		refusal = wire.RunSpansGroups
+		v.missingKey = e.key
 	case isRead:
 		e.stored, refusal = v.source.ReadRecord(e.key)
 		e.stored.Value = bytes.Clone(e.stored.Value)

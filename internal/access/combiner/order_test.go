@@ -17,13 +17,11 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/semantics"
 )
 
-// bubbleClock follows the time of package synctest.
-type bubbleClock struct {
-	platform.Platform
-	startTime time.Time
-}
+// delayedScheduler starts a task only once the caller has blocked, so that a queue's first round has all requests that
+// were submitted at the same instant.
+type delayedScheduler struct{ goroutineScheduler }
 
-func (c bubbleClock) Monotonic() time.Duration { return time.Since(c.startTime) }
+func (delayedScheduler) Start(task func()) { time.AfterFunc(time.Nanosecond, task) }
 
 // loadedQueue is one key whose jobs take jobTime each, and whose transactions take a millisecond.
 type loadedQueue struct {
@@ -41,7 +39,9 @@ func newLoadedQueue() loadedQueue {
 		time.Sleep(time.Millisecond)
 		return nil
 	}}
-	return loadedQueue{New(bubbleClock{startTime: time.Now()}, budget.New(64<<20, func() int { return 0 })), store}
+	c := New(platform.New(), budget.New(64<<20, func() int { return 0 }))
+	c.Scheduler = delayedScheduler{}
+	return loadedQueue{c, store}
 }
 
 // submitJobs returns the channel of the outcomes.
@@ -160,42 +160,44 @@ func TestLongRequestIsPostponedAndNeverExpires(t *testing.T) {
 
 // All jobs are in one request, so most find a value that the round owns. A third fail after their writes.
 func TestWriteRangeMatchesACopy(t *testing.T) {
-	f := newFixture(t, &memoryStore{})
-	random := rand.New(rand.NewPCG(1, 0))
-	key := []byte("key")
-	errFailed := errors.New("the job fails")
-	var expected []byte
-	var jobs []Job
-	outcomes := make(chan error, 300)
-	for range cap(outcomes) {
-		isFailing := random.IntN(3) == 0
-		value := slices.Clone(expected)
-		offsets := make([]int, random.IntN(2*maxOverwriteCount))
-		patch := slices.Repeat([]byte{byte(random.Uint32())}, 1+random.IntN(9))
-		for index := range offsets {
-			offsets[index] = random.IntN(len(value) + 5)
-			value = append(value, make([]byte, max(offsets[index]+len(patch)-len(value), 0))...)
-			copy(value[offsets[index]:], patch)
-		}
-		if !isFailing {
-			expected = value
-		}
-		jobs = append(jobs, &testJob{keys: [][]byte{key}, outcome: outcomes, run: func(view *View) {
-			for _, offset := range offsets {
-				view.WriteRange(key, offset, patch)
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, &memoryStore{})
+		random := rand.New(rand.NewPCG(1, 0))
+		key := []byte("key")
+		errFailed := errors.New("the job fails")
+		var expected []byte
+		var jobs []Job
+		outcomes := make(chan error, 300)
+		for range cap(outcomes) {
+			isFailing := random.IntN(3) == 0
+			value := slices.Clone(expected)
+			offsets := make([]int, random.IntN(2*maxOverwriteCount))
+			patch := slices.Repeat([]byte{byte(random.Uint32())}, 1+random.IntN(9))
+			for index := range offsets {
+				offsets[index] = random.IntN(len(value) + 5)
+				value = append(value, make([]byte, max(offsets[index]+len(patch)-len(value), 0))...)
+				copy(value[offsets[index]:], patch)
 			}
-			if isFailing {
-				view.Fail(errFailed)
+			if !isFailing {
+				expected = value
 			}
-		}})
-	}
-	f.Submit(&Request{Jobs: jobs, Store: f.store, Deadline: time.Hour, StartLimit: time.Hour})
-	for range jobs {
-		if err := <-outcomes; err != nil {
-			require.ErrorIs(t, err, errFailed)
+			jobs = append(jobs, &testJob{keys: [][]byte{key}, outcome: outcomes, run: func(view *View) {
+				for _, offset := range offsets {
+					view.WriteRange(key, offset, patch)
+				}
+				if isFailing {
+					view.Fail(errFailed)
+				}
+			}})
 		}
-	}
-	require.Equal(t, expected, f.store.getRecord("key").Value)
+		f.Submit(&Request{Jobs: jobs, Store: f.store, Deadline: time.Hour, StartLimit: time.Hour})
+		for range jobs {
+			if err := <-outcomes; err != nil {
+				require.ErrorIs(t, err, errFailed)
+			}
+		}
+		require.Equal(t, expected, f.store.getRecord("key").Value)
+	})
 }
 
 // Each job needs its own round, and the first minTurnLength together exceed the timeout.

@@ -44,22 +44,38 @@ func (r *delegatedRound) runWithPrepares() {
 	}
 	digests := r.calls.digests
 	r.collectCalls(jobCount, false)
-	anchorIndex := slices.IndexFunc(v.used, func(e *entry) bool { return bytes.Equal(e.key, r.anchor) })
-	if jobCount == 0 || r.calls.count < jobCount || anchorIndex < 0 || !v.hasWrite() {
+	if slices.ContainsFunc(r.jobs[:jobCount], func(job queuedJob) bool { return job.isLoneRead }) &&
+		r.calls.count == jobCount {
+		jobCount = r.finishLoneReads(jobCount)
+		if jobCount == 0 {
+			return
+		}
+		r.collectCalls(jobCount, false)
+	}
+	switch {
+	case r.calls.count < jobCount: // A script has been suspended meanwhile.
+		return
+	case jobCount == 0 || !r.hasWriter() || !v.hasCapacityFor(r.anchor):
 		r.calls.digests = digests
-		r.declineRound()
+		r.declineRound(minSuspension)
+		return
+	case r.replaceAnchor():
 		return
 	}
 	deadline, canStart := r.getCommitDeadline(jobCount)
 	if !canStart {
 		return
 	}
-	v.used[0], v.used[anchorIndex] = v.used[anchorIndex], v.used[0]
+	anchor := v.getEntry(r.anchor)
+	v.used = slices.Insert(slices.DeleteFunc(v.used, func(e *entry) bool { return e == anchor }), 0, anchor)
 	sender := &runSender{round: r}
 	outcome, err := r.leaders.TransactThrough(v.listOperations(), sender.wrap, deadline)
 	isOnOneGroup := err == nil && !sender.hasSent && (outcome.Status == wire.StatusOK || outcome.FailedIndex == 0)
 	if isOnOneGroup {
-		r.combiner.setContention(r.anchor, contention{endTime: r.endTime})
+		r.isOnOneGroup = outcome.Status != wire.StatusOK
+		r.combiner.recordGroups(r.anchor, jobCount)
+	} else if sender.hasSent {
+		r.combiner.recordGroups(r.anchor, 0)
 	}
 	switch {
 	case err == nil && outcome.Status == wire.StatusOK && isOnOneGroup: // That was an ordinary commit.
@@ -67,10 +83,110 @@ func (r *delegatedRound) runWithPrepares() {
 		return
 	case err == nil && outcome.Status == wire.StatusOK:
 		v.growRounds()
-	case err == nil && outcome.Status == wire.StatusConditionFailed && outcome.FailedIndex != 0:
-		v.recordConflict(v.used[outcome.FailedIndex].key)
+	case err == nil && outcome.FailedIndex > 0:
+		key := v.used[outcome.FailedIndex].key
+		listsKey := func(job queuedJob) bool { return containsKey(job.ListKeys(), key) }
+		// Concurrent rounds all lose on a second hot key, and on a key that they compute from the anchor's value.
+		mayRecur := bytes.Equal(key, v.lastConflictKey) || !slices.ContainsFunc(r.jobs[:jobCount], listsKey)
+		if mayRecur && !r.spendCredit() {
+			r.declineRound(minLastingSuspension)
+			return
+		} else if !r.combiner.recordRace(key) { // Only one of the jobs has lost a race, so the gateway is no better.
+			r.failedRunCount = 0
+			r.combiner.shrinkLanes(r.anchor, len(v.used))
+		}
+		v.recordConflict(key)
+		r.moveJobsToLanes()
+	case err == nil && (sender.reply.Outcome == wire.RunDeclined || sender.reply.Outcome == wire.RunSpansGroups):
+		if !r.spendCredit() {
+			r.declineRound(minLastingSuspension)
+			return
+		}
+		sender.reply.Outcome = wire.RunDiverged // A prepared value may depend on a race, and a leader may be preempted.
+		fallthrough
+	case err == nil && sender.reply.Outcome == wire.RunDiverged:
+		if jobCount > 1 { // The job that has diverged is unknown.
+			r.failedRunCount = 0
+			r.combiner.shrinkLanes(r.anchor, len(v.used))
+			v.targetKeyCount = len(v.used) / 2
+			r.moveJobsToLanes()
+		}
 	}
 	r.finishRun(jobCount, &sender.reply, err)
+}
+
+// spendCredit follows a failure that the scripts may cause each time. It reports whether the anchor's rounds commit
+// often enough to take it for chance.
+func (r *delegatedRound) spendCredit() (hasCredit bool) {
+	r.combiner.updateContention(r.anchor, func(state *contention) {
+		hasCredit = state.credit >= failureCredit
+		if hasCredit {
+			state.credit -= failureCredit
+		}
+	})
+	return hasCredit
+}
+
+// discardLoneRead removes the last run from the round if it has only read one record that no earlier job has written,
+// and reports whether it did.
+func (v *View) discardLoneRead() bool {
+	if len(v.undoLog) != 1 || v.undoLog[0].entry.isWritten {
+		return false
+	}
+	if record := v.undoLog[0]; !record.previous.isUsed() {
+		record.entry.change = record.previous
+		v.used = v.used[:len(v.used)-1]
+		v.commitBytes -= len(record.entry.key)
+	}
+	return true
+}
+
+// finishLoneReads ends those of the first jobCount jobs that have isLoneRead, and returns the number of the others.
+// Each takes effect at the load of its key, which began after it had arrived.
+func (r *delegatedRound) finishLoneReads(jobCount int) int {
+	remaining := slices.DeleteFunc(r.jobs[:jobCount], func(job queuedJob) bool {
+		if job.isLoneRead {
+			r.combiner.Counters.Jobs.Add(1)
+			r.finishJob(job, nil)
+		}
+		return job.isLoneRead
+	})
+	r.jobs = slices.Delete(r.jobs, len(remaining), jobCount)
+	return len(remaining)
+}
+
+func (v *View) hasCapacityFor(key []byte) bool {
+	return len(v.used) < wire.MaxTransactionKeyCount || v.getEntry(key).isUsed()
+}
+
+// hasWriter reports whether a script of the evaluated round writes, or has written before. Others need no log.
+func (r *delegatedRound) hasWriter() bool {
+	c := r.combiner
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if r.view.hasWrite() {
+		c.recordWriters(r.calls.digests)
+	}
+	return c.hasWriter(r.calls.digests)
+}
+
+// replaceAnchor passes the contention of an anchor that the evaluated round does not write to another shared key that
+// it writes, and reports whether it did.
+func (r *delegatedRound) replaceAnchor() bool {
+	isWritten := func(key string) bool { return r.view.entries[key] != nil && r.view.entries[key].isWritten }
+	index := slices.IndexFunc(r.otherSharedKeys, isWritten)
+	if index < 0 || isWritten(string(r.anchor)) {
+		return false
+	}
+	c := r.combiner
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if state, isFound := c.contentions[string(r.anchor)]; isFound {
+		delete(c.contentions, string(r.anchor))
+		state.otherSharedKeys = nil
+		setHint(c.contentions, r.otherSharedKeys[index], state)
+	}
+	return true
 }
 
 // runSender submits a run in place of each commit of a transaction. It is used only until that has its outcome.

@@ -176,20 +176,23 @@ func (v *View) decodePreparedKeys(reader *wire.Reader, prepared []preparedKey) (
 	return prepared, reader.Err() == nil
 }
 
-// confirmsPreparedKeys reports whether the calls have had exactly the effects that were prepared.
-func (v *View) confirmsPreparedKeys(prepared []preparedKey) bool {
+// comparePreparedKeys returns wire.RunCommitted if the calls have had exactly the effects that were prepared.
+func (v *View) comparePreparedKeys(prepared []preparedKey) wire.RunOutcome {
+	outcome := wire.RunCommitted
 	var buffer []byte
 	for _, key := range prepared {
-		if !key.entry.isWritten && !key.isWrite {
+		if key.entry.isWritten != key.isWrite {
+			return wire.RunDiverged
+		} else if !key.isWrite {
 			continue // The lock of a read holds in any case.
 		}
 		step := v.getOperation(key.entry)
 		buffer = step.Append(buffer[:0])
 		if !bytes.Equal(buffer, key.step) {
-			return false
+			outcome = wire.RunDeclined
 		}
 	}
-	return true
+	return outcome
 }
 
 // EncodeProgram returns a program without prepared keys, which has as many of calls as its limits permit.

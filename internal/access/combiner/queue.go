@@ -35,6 +35,8 @@ type queuedJob struct {
 	isDeclined bool
 	// computedLoadCount counts the runs that have lacked an unlisted key.
 	computedLoadCount int
+	// isLoneRead is set if the last run was speculative, and has only read one stored record.
+	isLoneRead bool
 	// mayWrite is set if the job's last call for a leader was not read-only.
 	mayWrite bool
 }
@@ -50,6 +52,10 @@ type queue struct {
 	// isLane is set for one of the lanes of laneKey.
 	isLane  bool
 	laneKey string
+	// isFull is nil unless the lane collects the requests of its first round. Closing it ends that.
+	isFull chan struct{}
+	// firstDeadline is that of a lane's first request, which bounds the round of all that it collects.
+	firstDeadline time.Duration
 
 	jobs []queuedJob
 	// finished has the requests whose keys are not released yet.
@@ -60,6 +66,8 @@ type queue struct {
 	firstConflictTime time.Duration
 	// failedRunCount counts the runs at a leader since the last that has committed.
 	failedRunCount int
+	// isOnOneGroup is set if the first jobs have turned out to need no prepares.
+	isOnOneGroup bool
 	// lastLockedKeys has the locks of the last round, if that has needed them and has committed.
 	lastLockedKeys [][]byte
 	// isBacklogged is set if the last round had no capacity for all jobs that were waiting.
@@ -85,7 +93,11 @@ func (q *queue) runRounds() {
 	for q.takeRequests() {
 		q.failExpiredJobs()
 		q.orderJobs()
-		if len(q.jobs) > 0 && !q.delegateRound() && len(q.jobs) > 0 {
+		if len(q.jobs) == 0 || q.delegateRound() {
+			continue
+		}
+		q.mergeLane()
+		if len(q.jobs) > 0 {
 			q.runRound()
 		}
 	}
@@ -97,13 +109,14 @@ func (q *queue) takeRequests() bool {
 	c := q.combiner
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	q.isFull = nil
 	for _, request := range q.finished {
 		c.releaseKeys(q, request)
 	}
 	for _, request := range q.incoming {
 		request.unfinishedCount = len(request.Jobs)
 		for position, job := range request.Jobs {
-			q.jobs = append(q.jobs, queuedJob{Job: job, request: request, position: position})
+			q.jobs = append(q.jobs, queuedJob{Job: job, request: request, position: position, isDeclined: request.isDeclined})
 		}
 	}
 	clear(q.finished)
@@ -177,6 +190,9 @@ func (q *queue) runRound() {
 		jobCount = q.runJobs(q.view.selectReader(store, reservation), len(q.jobs))
 	}
 	q.lastLockedKeys = nil
+	if jobCount > 0 && q.hasBecomeContended() {
+		return
+	}
 	jobCount = q.repeatAtInstant(store, reservation, jobCount)
 	q.isBacklogged = jobCount > 0 && jobCount < len(q.jobs) && !q.jobs[jobCount].isStalled
 	deadline, canStart := q.getCommitDeadline(jobCount)
@@ -184,6 +200,7 @@ func (q *queue) runRound() {
 		return
 	}
 	previousConflictKey := q.view.lastConflictKey
+	contendedKeys := q.view.contendedKeys
 	isCommitted, err := q.view.commit(store, reservation, deadline)
 	switch {
 	case err != nil:
@@ -193,6 +210,10 @@ func (q *queue) runRound() {
 		q.recordCommit(jobCount)
 		if q.view.needsLocks() {
 			q.lastLockedKeys = q.view.locks.keys
+		} else if reservation != nil && q.isBacklogged { // Rounds without one would fail again, and add to the backlog.
+			q.view.contendedKeys = contendedKeys
+			q.conflictCount = maxConflictCount
+			q.firstConflictTime = q.combiner.platform.Monotonic()
 		}
 	default:
 		q.combiner.Counters.Conflicts.Add(1)
@@ -262,8 +283,11 @@ func (q *queue) runJobs(store Transactor, maxCount int) (jobCount int) {
 		}
 		switch {
 		case err == nil:
-			q.jobs[jobCount].hasWritten = q.view.hasRunWritten
-			q.jobs[jobCount].request.hasStarted = true
+			job := &q.jobs[jobCount]
+			job.hasWritten = q.view.hasRunWritten
+			isIndependent := len(job.request.Jobs) == 1 && job.anchor == nil
+			job.isLoneRead = q.view.isSpeculative && isIndependent && q.view.discardLoneRead()
+			job.request.hasStarted = true
 			jobCount++
 		case errors.Is(err, ErrPostponed):
 			q.postponeJobs(jobCount)

@@ -115,7 +115,7 @@ type View struct {
 	// overwrites has the bytes that the current run has changed in place.
 	overwrites []overwrite
 	err        error
-	// missingKey accompanies errNotLoaded. It is nil if only the time is missing.
+	// missingKey accompanies errNotLoaded and wire.RunSpansGroups. It is nil if only the time is missing.
 	missingKey []byte
 	evaluation semantics.Evaluation
 }

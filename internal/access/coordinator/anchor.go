@@ -93,6 +93,9 @@ func (c *contendedKeys) selectAnchor(steps []step) (anchor *step) {
 	for index := range steps {
 		previous := scores[steps[index].group]
 		conflictCount := max(previous.conflictCount, c.countConflicts(steps[index].key))
+		if steps[index].mayBeHot {
+			conflictCount = max(conflictCount, 1)
+		}
 		scores[steps[index].group] = score{conflictCount: conflictCount, stepCount: previous.stepCount + 1}
 	}
 	delete(scores, unknownGroup)

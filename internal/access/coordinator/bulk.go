@@ -32,6 +32,9 @@ type BulkConfig struct {
 	Budget *budget.Budget
 	// GetShutdownDeadline, unless it is nil, returns the time up to which a deadline may be extended, or 0 for any.
 	GetShutdownDeadline func() time.Duration
+	// GetClusterVersion, unless it is nil, returns a version that all groups support. Reads take locks below
+	// version.WriteLists.
+	GetClusterVersion func() uint32
 }
 
 // BulkLimits is what the bulk calls of all coordinators of a process share. It is safe for concurrent use.

@@ -3,11 +3,13 @@ package coordinator
 import (
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"slices"
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
@@ -46,11 +48,17 @@ type BulkGet struct {
 	lockedRevision uint64
 	// withheldSize is the size of a value that has to be read again, or 0.
 	withheldSize int
+	// position is that of Result, and nextWithHash another get whose key has the same hash; see [changeTracker].
+	position     wire.WritePosition
+	nextWithHash *BulkGet
 }
 
 // bulkRead runs a [BulkRead].
 //
-// It reads all keys. Each attempt then locks some of them, reads again those whose revision the lock does not confirm,
+// It reads all keys, and a [changeTracker] then finds their instant. The rest serves an earlier cluster version, and
+// a network that is too slow for that.
+//
+// Each attempt locks some of them, reads again those whose revision the lock does not confirm,
 // and releases the locks. The instant is the time at which it held them all. Afterwards it checks that the other keys
 // still have the revisions that they had before. A key that has changed is locked in the next attempt. An absent key
 // has no revision, and may have existed between two reads. Its [wire.Absence] rules that out, and without one it is
@@ -61,6 +69,8 @@ type bulkRead struct {
 	bulkCall
 	gets []*BulkGet
 	done func(valueBytes int, err error)
+	// tracksChanges is set while gets return their positions.
+	tracksChanges bool
 	// valueBytes is the size of the values of gets, which the budget counts.
 	valueBytes int
 	lockQuota  *quota
@@ -89,6 +99,9 @@ func (c *Coordinator) ReadBulk(request BulkRead, done func(valueBytes int, err e
 		maxLockBytes:     wire.MaxBulkSize,
 		initialShedCount: c.countShed(),
 	}
+	if getClusterVersion := limits.config.GetClusterVersion; getClusterVersion != nil {
+		r.tracksChanges = version.WriteLists.IsEnabled(getClusterVersion())
+	}
 	if request.HasReadRole {
 		r.lockQuota = &limits.readerLocks
 		r.maxLockBytes = maxReadLockBytes
@@ -102,6 +115,11 @@ func (c *Coordinator) ReadBulk(request BulkRead, done func(valueBytes int, err e
 // waitAtGate lets a read of many windows wait for longer, as much as they could extend its deadline.
 func (r *bulkRead) waitAtGate() {
 	r.ticket = &ticket{holder: r, weight: min(len(r.gets), windowLength), slots: []slot{{group: bulkReadGroup}}}
+	if len(r.gets) <= maxEqualReadKeyCount {
+		for _, get := range r.gets {
+			r.ticket.keysHash = crc32.Update(r.ticket.keysHash, crc32.IEEETable, get.Key)
+		}
+	}
 	r.arrivalTime = r.now()
 	r.maxExtension = min(time.Duration(len(r.gets)/windowLength)*r.stallThreshold, r.MaxDeadline-r.Deadline)
 	r.coordinator.admit(r.ticket, r.arrivalTime, getLastStartTime(r.Deadline, r.arrivalTime)+r.maxExtension)
@@ -113,6 +131,10 @@ func (r *bulkRead) startAdmitted(int) {
 	r.fetchValues(r.gets, false, onSuccess(r.fail, func() {
 		r.MaxDeadline = r.Deadline
 		r.markAsBegun()
+		if r.tracksChanges {
+			r.trackChanges()
+			return
+		}
 		if r.ticket.hasWaited || r.hasMetOverload() {
 			r.predictChanges()
 		}
@@ -155,6 +177,13 @@ func (r *bulkRead) finish(err error) {
 	r.renewalTimer.Stop()
 	r.coordinator.releaseSlots(r.ticket)
 	r.done(r.valueBytes, err)
+}
+
+// continueWithLocks follows a [changeTracker].
+func (r *bulkRead) continueWithLocks() {
+	r.tracksChanges = false
+	r.prefersAll = true
+	r.runAttempt()
 }
 
 func (r *bulkRead) runAttempt() {

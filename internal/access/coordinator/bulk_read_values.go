@@ -109,6 +109,9 @@ func (r *bulkRead) runGets(gets []*BulkGet, limit int, holdsLocks bool, done fun
 		operation.Limit = uint32(limit)
 		if holdsLocks {
 			operation.Flags = wire.FlagLockHolder
+		} else if r.tracksChanges {
+			operation.Flags = 0
+			operation.ReturnsPosition = true
 		}
 		if get.OmitsValue {
 			operation.Flags |= wire.FlagOmitValues
@@ -117,17 +120,26 @@ func (r *bulkRead) runGets(gets []*BulkGet, limit int, holdsLocks bool, done fun
 	}
 	storeResult := func(get *BulkGet, result *wire.Result) error {
 		get.withheldSize = 0
-		if result.Status == wire.StatusValueTooLarge {
+		switch {
+		case result.Status == wire.StatusValueTooLarge:
 			size, _ := binary.Uvarint(result.Value)
 			get.withheldSize = max(int(size), 1)
 			result = &wire.Result{}
-		} else if holdsLocks && result.Revision != get.lockedRevision {
+		case holdsLocks && result.Revision != get.lockedRevision:
 			result = &wire.Result{}
+		case r.tracksChanges:
+			return r.setTrackedResult(get, *result)
 		}
 		r.setResult(get, result)
 		return nil
 	}
 	runWindows(&r.bulkCall, gets, newGet, storeResult, done)
+}
+
+func (r *bulkRead) setTrackedResult(get *BulkGet, result wire.Result) (err error) {
+	get.position, result.Value, err = wire.CutWritePosition(result.Value)
+	r.setResult(get, &result)
+	return err
 }
 
 func (r *bulkRead) setResult(get *BulkGet, result *wire.Result) {

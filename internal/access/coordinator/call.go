@@ -166,7 +166,7 @@ func (c *Coordinator) startCall(
 
 func (c *call) copyTransaction(transaction *Transaction, payloadSize int) {
 	stepCount := len(transaction.Operations)
-	c.isReadOnly = transaction.IsReadOnly()
+	c.isReadOnly = transaction.IsReadOnly() && transaction.CommitSender == nil // What replaces its commit may write.
 	c.idempotencyKey = append(c.idempotencyKey[:0], transaction.IdempotencyKey...)
 	c.limit = min(cmp.Or(transaction.Limit, wire.MaxTransactionSize), wire.MaxTransactionSize)
 	c.firstAttempt = transaction.FirstAttempt

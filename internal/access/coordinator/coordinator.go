@@ -84,7 +84,8 @@ type Transaction struct {
 	Reservation *Reservation
 	// IsLookup makes the call only read the record of IdempotencyKey. Without one, it fails as not applied.
 	IsLookup bool
-	// CommitSender, unless nil, takes the OpCommit of two phases. The anchor is then the first key.
+	// CommitSender, unless nil, takes the OpCommit of two phases. The anchor is then the first key. If a prepare yields
+	// to a lock, whose holder probably changes that key, the outcome is wire.StatusConflict with a FailedIndex.
 	CommitSender Sender
 }
 

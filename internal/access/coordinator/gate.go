@@ -19,6 +19,9 @@ const (
 	// it gets fewer calls than it starts. The backlog of an overload that has ended would otherwise delay all new calls.
 	overloadMemory  = time.Second
 	maxDrainingWait = 2 * gatePeriod
+	// These bound the reads that start with an equal one, and the keys of each. Larger batches lower the goodput.
+	maxEqualReadCount    = 3
+	maxEqualReadKeyCount = windowLength / 2
 )
 
 // gate limits the attempts of several rounds that use one group, so that a backlog waits here, where it has cost
@@ -153,6 +156,7 @@ func (g *gate) takeAdmitted(now time.Duration) (admitted []*ticket) {
 			*queue = (*queue)[1:]
 			t.occupySlots(now)
 			admitted = append(admitted, t)
+			admitted = append(admitted, g.takeEqualReads(t.keysHash, now)...)
 		}
 	}
 	g.startCount += len(admitted)
@@ -160,6 +164,23 @@ func (g *gate) takeAdmitted(now time.Duration) (admitted []*ticket) {
 		t.loadWeight = min(g.uncountedCount/(len(admitted)-index), wire.MaxLoadWeight)
 		g.uncountedCount -= t.loadWeight
 	}
+	return admitted
+}
+
+// takeEqualReads removes and returns the oldest waiting reads with keysHash during an overload, and gives them slots
+// beyond the limit. The engine merges the gets of reads that start together. Otherwise each costs all of its keys.
+func (g *gate) takeEqualReads(keysHash uint32, now time.Duration) (admitted []*ticket) {
+	if keysHash == 0 || now >= g.overloadEndTime {
+		return nil
+	}
+	g.waiting = slices.DeleteFunc(g.waiting, func(t *ticket) bool {
+		if t.keysHash != keysHash || len(admitted) == maxEqualReadCount {
+			return false
+		}
+		t.occupySlots(now)
+		admitted = append(admitted, t)
+		return true
+	})
 	return admitted
 }
 

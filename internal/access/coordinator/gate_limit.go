@@ -11,6 +11,10 @@ const (
 	// maxQueueingDelay is by how much the latency of a round may exceed that of an idle group. It keeps a leader's own
 	// queue full.
 	maxQueueingDelay = 50 * time.Millisecond
+	// For its first toleratedPeriodCount periods, a congestion reduces no limit until its delay exceeds maxToleratedDelay,
+	// or twice as many attempts start as end. It may be that of other operations, as after a step or a failover.
+	toleratedPeriodCount = 12
+	maxToleratedDelay    = timing.ResolveDelay / 2
 	// maxBaseLatency bounds the latency that counts as that of an idle group. No two-phase commit survives more.
 	maxBaseLatency = timing.ResolveDelay - maxQueueingDelay
 	// A period is congested if fewer than one in promptRoundDivisor rounds have no more delay than that. Rounds that wait
@@ -45,6 +49,13 @@ type gateLimit struct {
 	// sustainableLoad is the weight in flight with which the attempts of this period would have had the highest permitted
 	// delay, by Little's law.
 	sustainableLoad float64
+	// growthStep is what the last period has added to value. It doubles while calls wait and the rounds stay prompt,
+	// so a limit that others have pushed down opens within a few periods after their burst.
+	growthStep float64
+	// congestedPeriodCount counts those since the last prompt one in which no call had waited recently.
+	congestedPeriodCount int
+	// previousLoad is the load at the start of this period, and endedWeight that of the attempts that have ended in it.
+	previousLoad, endedWeight int
 }
 
 // roundSamples describes the rounds of one kind.
@@ -85,6 +96,7 @@ func (s *roundSamples) addRound(latency time.Duration) {
 func (l *gateLimit) addAttempt(
 	latencies [roundKindCount]time.Duration, weight int, duration time.Duration, mustGrow bool,
 ) {
+	l.endedWeight += weight
 	maxDelay := time.Duration(-1)
 	permittedShare := 1.0
 	for kind, latency := range latencies {
@@ -98,9 +110,13 @@ func (l *gateLimit) addAttempt(
 		return
 	}
 	l.sustainableLoad += float64(weight) * permittedShare * float64(duration) / float64(gatePeriod)
-	if mustGrow && maxDelay < maxQueueingDelay/4 {
+	if !mustGrow || maxDelay >= maxQueueingDelay/2 {
+		return
+	}
+	l.growthStep = 0 // Both kinds of growth together would overshoot in a lasting overload.
+	if maxDelay < maxQueueingDelay/4 {
 		l.value += float64(weight)
-	} else if mustGrow && maxDelay < maxQueueingDelay/2 {
+	} else {
 		l.value += float64(weight) / slowGrowthDivisor
 	}
 }
@@ -148,6 +164,14 @@ func (s *roundSamples) endPeriod(load int) periodVerdict {
 // set if a call has waited recently.
 func (l *gateLimit) endPeriod(load int, hasQueue, hasHadQueue bool) {
 	mustReduce := false
+	isTolerated := l.congestedPeriodCount < toleratedPeriodCount && load-l.previousLoad <= l.endedWeight
+	l.previousLoad = load
+	lastStep := l.growthStep
+	if l.endedWeight == 0 { // Such a period counts as prompt, but may be a stall.
+		lastStep = 0
+	}
+	l.growthStep = 0
+	l.endedWeight = 0
 	isPrompt := true
 	restoredValue := 0
 	for kind := range l.rounds {
@@ -156,6 +180,7 @@ func (l *gateLimit) endPeriod(load int, hasQueue, hasHadQueue bool) {
 			continue
 		}
 		verdict := samples.endPeriod(load)
+		isTolerated = isTolerated && samples.minLatency <= samples.baseLatency+maxToleratedDelay
 		mustReduce = mustReduce || verdict == verdictCongested
 		isPrompt = isPrompt && verdict == verdictPrompt
 		if verdict == verdictIndependent {
@@ -163,15 +188,24 @@ func (l *gateLimit) endPeriod(load int, hasQueue, hasHadQueue bool) {
 		}
 	}
 	switch {
+	case mustReduce && isTolerated:
+		l.congestedPeriodCount++
+	case mustReduce:
+		l.congestedPeriodCount = toleratedPeriodCount
+	case isPrompt && !hasHadQueue:
+		l.congestedPeriodCount = 0
+	}
+	switch {
 	case restoredValue > 0:
 		l.value = max(l.value, float64(restoredValue))
-	case mustReduce:
+	case mustReduce && !isTolerated:
 		leastValue := max(min(l.value, float64(load))*minReductionFactor, minGateLimit)
 		l.value = max(min(l.value*maxReductionFactor, l.sustainableLoad), leastValue)
 	case isPrompt && !hasHadQueue && l.value < l.initialValue:
 		l.value = min(2*l.value, l.initialValue)
 	case isPrompt && hasQueue: // Equal steps up and equal factors down give coordinators equal shares.
-		l.value += minGateLimit
+		l.growthStep = min(max(2*lastStep, minGateLimit), l.value)
+		l.value += l.growthStep
 	}
 	l.sustainableLoad = 0
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
-	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 )
 
@@ -28,6 +27,8 @@ type queueModel struct {
 	timeout     time.Duration
 	// networkDelay is added to the latency of every operation that reaches a group.
 	networkDelay time.Duration
+	// resolveTime, unless it is 0, is the work that a commit leaves if it has no answer by its deadline.
+	resolveTime time.Duration
 	// idleTime is when the queue will be empty.
 	idleTime time.Duration
 	// outcomeCounts counts the transactions by the cause of their failure, or nil.
@@ -63,6 +64,9 @@ func (m *queueModel) Submit(
 	case r.body.ID.IsZero():
 		group := uint64(r.listSteps()[1].Key[0])
 		m.world.After(0, func() { r.answer(wire.StatusNotOwned, wire.Result{Sequence: 1, Revision: group}) })
+	case m.resolveTime > 0 && m.idleTime > deadline:
+		m.idleTime += m.resolveTime
+		m.world.After(deadline-now, func() { r.fail(dispatch.ErrTimeout, true) })
 	default:
 		m.idleTime = max(m.idleTime, now) + m.serviceTime
 		answer := r.succeed
@@ -80,7 +84,7 @@ func (m *queueModel) submit(keys string, count int) {
 		deadline := m.process.Monotonic() + m.timeout
 		require.NoError(m.t, m.coordinator.Submit(&transaction, deadline, func(_ uint64, _ *Outcome, err error) {
 			if failure, hasFailed := errors.AsType[*dispatch.Error](err); hasFailed {
-				require.False(m.t, failure.Unknown)
+				require.False(m.t, failure.Unknown && m.resolveTime == 0)
 				err = failure.Cause
 			}
 			m.outcomeCounts[err]++
@@ -94,6 +98,7 @@ func (m *queueModel) requireIdle() {
 }
 
 func TestGoodputSurvivesAnOverload(t *testing.T) {
+	t.Parallel()
 	const capacity, secondCount = 2000, 10
 	m := newQueueModel(t, time.Second/capacity)
 	for range 100 * secondCount {
@@ -106,7 +111,28 @@ func TestGoodputSurvivesAnOverload(t *testing.T) {
 	m.requireIdle()
 }
 
+// The leaders of the participants send the anchor a resolve for each abandoned intent, which it cannot shed.
+func TestAbandonedAttemptsDoNotSustainAnOverload(t *testing.T) {
+	t.Parallel()
+	const capacity, rate = 2000, 1200
+	m := newQueueModel(t, time.Second/capacity)
+	m.timeout = time.Second
+	m.resolveTime = 2 * m.serviceTime
+	for step := range 1000 {
+		switch step {
+		case 100:
+			m.idleTime = m.world.Now() + 1500*time.Millisecond // A stall.
+		case 800:
+			clear(m.outcomeCounts)
+		}
+		m.submit("a b", rate/100)
+		m.world.RunFor(10 * time.Millisecond)
+	}
+	require.InEpsilon(t, 2*rate, m.outcomeCounts[nil], 0.05, "outcomes %v", m.outcomeCounts)
+}
+
 func TestTransactionsAtAGateCountOnceAsOfferedLoad(t *testing.T) {
+	t.Parallel()
 	const capacity, rate = 500, 10_000
 	m := newQueueModel(t, time.Second/capacity)
 	for step := range 500 {
@@ -133,6 +159,7 @@ func TestASilentParticipantDelaysOtherTransactionsOnlyBriefly(t *testing.T) {
 
 // The latency rises for good, but not with the load.
 func TestASlowNetworkIsNoOverload(t *testing.T) {
+	t.Parallel()
 	const rate, secondCount = 2000, 6
 	for _, delay := range []time.Duration{60 * time.Millisecond, 100 * time.Millisecond, 200 * time.Millisecond} {
 		m := newQueueModel(t, time.Microsecond)
@@ -150,8 +177,28 @@ func TestASlowNetworkIsNoOverload(t *testing.T) {
 	}
 }
 
+// The varying delay stands for a step of other operations, which a relief ends.
+func TestAShortCongestionOfOtherOperationsFailsNothing(t *testing.T) {
+	t.Parallel()
+	const rate, step = 4000, 10 * time.Millisecond
+	m := newQueueModel(t, time.Microsecond)
+	m.timeout = time.Second
+	submittedCount := 0
+	for _, delayMs := range []time.Duration{0, 0, 90, 90, 130, 130, 180, 180, 130, 130, 180, 180, 110, 110, 0, 0, 0, 0} {
+		m.networkDelay = delayMs * time.Millisecond
+		for range gatePeriod / step {
+			m.submit("a b", rate/100)
+			submittedCount += rate / 100
+			m.world.RunFor(step)
+		}
+	}
+	m.world.RunFor(m.timeout)
+	require.Equal(t, map[error]int{nil: submittedCount}, m.outcomeCounts)
+}
+
 // The burst takes a third of its timeout.
 func TestABurstFailsNothing(t *testing.T) {
+	t.Parallel()
 	const capacity = 6000
 	m := newQueueModel(t, time.Second/capacity)
 	m.submit("a b", 10_000)
@@ -160,6 +207,7 @@ func TestABurstFailsNothing(t *testing.T) {
 }
 
 func TestTheQueueOfAGateIsEmptyASecondAfterAnOverload(t *testing.T) {
+	t.Parallel()
 	const capacity = 2000
 	m := newQueueModel(t, time.Second/capacity)
 	for step := range 600 {
@@ -174,7 +222,14 @@ func TestTheQueueOfAGateIsEmptyASecondAfterAnOverload(t *testing.T) {
 }
 
 // The delays stand for the backlog of other coordinators, and then for the group's work after the burst.
-func TestAGateThatOthersHaveStarvedOpensTooSlowlyAfterABurst(t *testing.T) {
+func TestAGateThatOthersHaveStarvedOpensWithinASecondOfTheirBurst(t *testing.T) {
+	t.Parallel()
+	for cycleCount := 8; cycleCount <= 12; cycleCount++ {
+		require.Zero(t, countWaitingAfterBurst(t, cycleCount), "after %d cycles", cycleCount)
+	}
+}
+
+func countWaitingAfterBurst(t *testing.T, cycleCount int) int {
 	const capacity, step = 4000, 10 * time.Millisecond
 	m := newQueueModel(t, time.Second/capacity)
 	m.timeout = time.Second
@@ -186,16 +241,12 @@ func TestAGateThatOthersHaveStarvedOpensTooSlowlyAfterABurst(t *testing.T) {
 		}
 	}
 	sendLoad(capacity/2, 0, gatePeriod)
-	for range 12 {
+	for range cycleCount {
 		sendLoad(3*capacity, 70*time.Millisecond, gatePeriod)
 		sendLoad(3*capacity, 110*time.Millisecond, gatePeriod)
 	}
 	sendLoad(capacity/2, 30*time.Millisecond, time.Second)
-	var violation error
-	if count := m.coordinator.waitingCount; count > 0 {
-		violation = fmt.Errorf("%d transactions wait a second after the burst, at half of the capacity", count)
-	}
-	knownbug.ExpectFailure(t, "starved-gate-opens-slowly", "wait a second after", violation)
+	return m.coordinator.waitingCount
 }
 
 func TestARareConflictLocksNoHotKey(t *testing.T) {

@@ -25,6 +25,8 @@ type step struct {
 	isPrepared bool
 	// isLent is set if the step is prepared, and still runs in the commit.
 	isLent bool
+	// mayBeHot is set if a read without locks suggests that others write the key.
+	mayBeHot bool
 }
 
 // participant is a key that is prepared, with all of its steps.

@@ -118,6 +118,9 @@ func (r *snapshotRead) handleValues() {
 	case index < 0:
 		r.checkRevisions(r.parts, r.reportValues)
 	case slices.ContainsFunc(r.parts[index+1:], hasAbsentKey):
+		for index := range r.steps {
+			r.steps[index].mayBeHot = r.results[index].Found
+		}
 		r.continueWithLocks()
 	default:
 		r.parts[0], r.parts[index] = r.parts[index], r.parts[0]
@@ -136,6 +139,9 @@ func (r *snapshotRead) checkRevisions(parts [][]int, next func()) {
 		found, hasObjection := r.poll.findObjection()
 		if !hasObjection {
 			r.bounds.Intersect(r.poll.getTimeBounds())
+		} else if found.failed != nil {
+			markChanged := func(index int, _ wire.Result) { r.steps[index].mayBeHot = true }
+			_ = visitResults(found.failed.getSteps(), len(r.steps), markChanged) // It is only a hint.
 		}
 		r.poll.reset()
 		switch {

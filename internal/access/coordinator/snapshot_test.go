@@ -39,16 +39,17 @@ func TestAbsentKeysOnTwoGroupsAreLocked(t *testing.T) {
 	s.requireValues("- -")
 }
 
-func TestAChangedKeyIsReadAgainUnderLocks(t *testing.T) {
+// The changed key may be hot, so it is the anchor.
+func TestAChangedKeyIsReadAgainUnderLocksOfTheOthers(t *testing.T) {
 	s := newScript(t)
 	s.start(newGets("a b"))
 	s.accept("multi_get a: a", "multi_get b: b")
 	checks := s.expect("multi_get a: a", "multi_get b: b")
 	checks[0].succeed()
 	checks[1].answer(wire.StatusConditionFailed, wire.Result{Sequence: 1})
-	s.expect("prepare b: b")[0].answer(wire.StatusOK, wire.Result{Sequence: 1, Value: []byte("changed")})
-	s.accept("commit a: a")
-	s.accept("discard b")
+	s.accept("prepare a: a")
+	s.expect("commit b: b")[0].answer(wire.StatusOK, wire.Result{Sequence: 1, Value: []byte("changed")})
+	s.accept("discard a")
 	s.requireValues("a changed")
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 )
 
 // ticketHolder is a call whose attempts pass gates.
@@ -24,6 +25,8 @@ type ticket struct {
 	storage [2]slot
 	// weight is the size of each slot.
 	weight int
+	// keysHash is 0, or equal for reads of the same keys. A collision only starts a read early.
+	keysHash uint32
 	// takesLocks makes an admitted attempt part of Coordinator.lockHolderCount.
 	takesLocks bool
 	// hasHadAttempt puts the call ahead of new ones. With skipsQueue it does not wait at all, because it has done work
@@ -65,11 +68,13 @@ func (t *ticket) findSlot(group uint64) *slot {
 }
 
 // recordRound notes a round on group that has ended with err after latency. An outage says nothing about the load that
-// the group can carry.
+// the group can carry, but a commit that has timed out after timing.ResolveDelay counts anyway: its intents cost the
+// anchor's group a resolve each, which it cannot shed, so such attempts would sustain an overload.
 func (t *ticket) recordRound(group uint64, kind roundKind, latency time.Duration, err error) {
+	isAbandoned := kind == commitRound && latency > timing.ResolveDelay && errors.Is(err, dispatch.ErrTimeout)
 	if errors.Is(err, dispatch.ErrOverloaded) {
 		latency = max(latency, 2*gatePeriod)
-	} else if err != nil {
+	} else if err != nil && !isAbandoned {
 		return
 	}
 	if s := t.findSlot(group); s != nil {
@@ -167,6 +172,7 @@ func (c *Coordinator) reportShedAttempt(t *ticket, now time.Duration) {
 	for index := range t.slots {
 		g := t.slots[index].gate
 		g.limit.value = max(min(g.limit.value, maxReductionFactor*float64(g.getLoad())), minGateLimit)
+		g.limit.growthStep = 0
 	}
 }
 

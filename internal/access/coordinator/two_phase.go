@@ -1,9 +1,11 @@
 package coordinator
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
@@ -158,8 +160,11 @@ func (t *twoPhaseCommit) handleVotes() {
 		return
 	}
 	advice := t.learnFromConflicts()
+	lockedIndex := slices.IndexFunc(t.prepares.votes, func(v vote) bool { return v.status == wire.StatusConflict })
 	t.endAttempt(0)
 	switch {
+	case found.retryStatus == wire.StatusConflict && t.commitSender != nil:
+		t.reportLockedKey(t.participants[lockedIndex].firstStep)
 	case found.retryStatus != 0:
 		t.retryAfterAdvice(found.retryStatus, advice)
 	case errors.Is(found.err, dispatch.ErrOutdatedGateway):
@@ -169,6 +174,14 @@ func (t *twoPhaseCommit) handleVotes() {
 	default:
 		t.reportFailure(found)
 	}
+}
+
+// reportLockedKey ends t, which has yielded to the lock on the key of locked.
+func (t *twoPhaseCommit) reportLockedKey(locked *step) {
+	index := slices.IndexFunc(t.steps, func(s step) bool { return bytes.Equal(s.key, locked.key) })
+	t.outcome = Outcome{Status: wire.StatusConflict, FailedIndex: index}
+	t.releaseMemory()
+	t.callback(t.token, &t.outcome, nil)
 }
 
 // reportFailure ends t with found, which has kept it from sending its commit. An earlier call with the same

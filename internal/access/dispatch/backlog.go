@@ -230,7 +230,7 @@ func (b *backlog) endLIFOIfDue(now time.Duration, fail func(*call)) {
 // isAbandoned reports whether the caller of c, which is in a flow, has left after a wait while others still wait.
 func (b *backlog) isAbandoned(c *call, now time.Duration) bool {
 	f := c.list.flow
-	if f == b.continuations || f.key.isTwoPhase || !c.caller.hasDeparted.Load() {
+	if f == b.continuations || f.key.isTwoPhase || !c.caller.HasDeparted() {
 		return false
 	}
 	return b.callCount > f.getCallCount() && now-c.submitTime >= minAbandonedWait

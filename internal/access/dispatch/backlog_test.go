@@ -59,6 +59,7 @@ func countSuccessesWithin(outcomes []*outcome, timeout time.Duration) (count int
 
 // Each connection sends one pipeline, and closes if it has no replies within its timeout.
 func TestOverloadOfManyConnectionsKeepsGoodputAndEnds(t *testing.T) {
+	t.Parallel()
 	suite.RequireFull(t)
 	for _, timeout := range []time.Duration{200 * time.Millisecond, 700 * time.Millisecond, 2 * time.Second} {
 		for _, pipelineLength := range []int{1, 6} {
@@ -91,6 +92,7 @@ func TestOverloadOfManyConnectionsKeepsGoodputAndEnds(t *testing.T) {
 
 // Each connection waits for 60% of its timeout, so only a stall fails it.
 func TestClosedLoopOfManyConnectionsRecoversAndIsFair(t *testing.T) {
+	t.Parallel()
 	c := newLimitedClient(t)
 	connections := make([]*Caller, 600*limitedRate)
 	latest := make([]*outcome, len(connections))

@@ -2,7 +2,6 @@ package dispatch
 
 import (
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 	"unsafe"
@@ -61,6 +60,9 @@ func (b *forwardedBatch) takeOperations(
 			end += size
 			continue
 		}
+		if operation.Opcode == wire.OpDeleteSpan && !isDenied {
+			b.auditSpanDeletion(operation)
+		}
 		if !login.CanWrite() && operation.NeedsReadRoleMark() {
 			operation.MarkReadRole()
 			b.encoded = operation.Append(b.encoded)
@@ -73,6 +75,15 @@ func (b *forwardedBatch) takeOperations(
 		})
 	}
 	return encoded[end:], nil
+}
+
+// auditSpanDeletion takes a copy and is not inlined, so that no other operation escapes to the heap.
+//
+//go:noinline
+func (b *forwardedBatch) auditSpanDeletion(deletion wire.Operation) {
+	if auditor, isAuditor := b.caller.receiver.(Auditor); isAuditor {
+		auditor.AuditSpanDeletion(&deletion)
+	}
 }
 
 // getLoad includes the memory of the calls that b will become.
@@ -128,13 +139,10 @@ func (f *callFactory) appendCalls(calls []*call, submitted submission) []*call {
 }
 
 func (f *callFactory) takeCall() *call {
-	last := len(f.freeCalls) - 1
-	if last < 0 {
+	if len(f.freeCalls) == 0 {
 		return callPool.Get().(*call)
 	}
-	c := f.freeCalls[last]
-	f.freeCalls = slices.Delete(f.freeCalls, last, last+1)
-	return c
+	return takeFree(&f.freeCalls)
 }
 
 // recycleCall makes c available again. Nothing may refer to c afterwards.

@@ -65,6 +65,9 @@ type callState struct {
 	// isSampled is set if the stages of the call are recorded.
 	isSampled bool
 
+	// merged is the request that this call waits for or sends, or nil.
+	merged *mergedRequest
+
 	route *cachedRoute
 	// peer is the connection of the current attempt, or nil if the call waits to be sent.
 	peer *peer

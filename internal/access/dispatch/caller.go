@@ -26,6 +26,11 @@ type Receiver interface {
 	Flush()
 }
 
+// Auditor is a [Receiver] that also gets each permitted [wire.OpDeleteSpan], during [Caller.Forward].
+type Auditor interface {
+	AuditSpanDeletion(deletion *wire.Operation)
+}
+
 // Caller is one source of operations, such as a gateway's connection. Callers get equal shares of an
 // overloaded engine and of an overloaded route. A Caller is safe for concurrent use, and needs no closing.
 type Caller struct {
@@ -37,6 +42,8 @@ type Caller struct {
 	isContinuation bool
 	continuation   atomic.Pointer[Caller]
 	hasDeparted    atomic.Bool
+	// login is that of the first Forward.
+	login atomic.Pointer[users.Login]
 
 	// The calls in the inbox and their totals. inbox.mutex guards these.
 	submissions fifo[submission]
@@ -69,6 +76,9 @@ func (c *Caller) GetContinuation() *Caller {
 // MarkDeparted records that the client has probably gone. Its operations that have waited on an overloaded route
 // then fail with ErrOverloaded while other callers wait there. Continuations and two-phase commits still run.
 func (c *Caller) MarkDeparted() { c.hasDeparted.Store(true) }
+
+// HasDeparted reports whether [Caller.MarkDeparted] was called.
+func (c *Caller) HasDeparted() bool { return c.hasDeparted.Load() }
 
 // GetPayloadSize returns the total size of the byte strings of operation.
 func GetPayloadSize(operation *wire.Operation) int {
@@ -115,15 +125,7 @@ func (c *Caller) SubmitChain(
 		submitted.encoded = operation.Append(submitted.encoded)
 		submitted.endOperation(operation.Opcode)
 	}
-	box := &c.engine.inbox
-	box.mutex.Lock()
-	defer box.mutex.Unlock()
-	if err := box.checkAdmission(c, deadline); err != nil {
-		submitted.recycle()
-		return err
-	}
-	box.addCall(c, submitted)
-	return nil
+	return c.engine.inbox.submitCall(submitted)
 }
 
 func validateChain(operations []wire.Operation) (payloadSize int, err error) {
@@ -151,7 +153,7 @@ func validateChain(operations []wire.Operation) (payloadSize int, err error) {
 // request's session and watermark and their own sequences, so the client may send them again anywhere.
 // Those that login does not permit fail with ErrPermissionDenied. An operation must have wire.FlagCounted if an earlier
 // attempt may have applied. One beyond the user's rate is not queued: Forward passes it to throttle, which may be nil
-// if login has no user. So it takes no time of the engine, which other users share.
+// if login has no user. So it takes no time of the engine, which other users share. All calls of c must have one login.
 //
 // The receiver gets one outcome for each queued operation, unless Forward returns an error. That error matches
 // ErrOverloaded or ErrClosed if the request was refused as a whole. Otherwise it is malformed.
@@ -173,6 +175,7 @@ func (c *Caller) Forward(
 		return 0, fmt.Errorf("%w: stamp %d is too far ahead of the cluster's time", ErrOverloaded, stamp)
 	}
 	c.engine.stamps.Observe(stamp)
+	c.login.CompareAndSwap(nil, login)
 
 	var storage [8]submission
 	submissions := storage[:0]

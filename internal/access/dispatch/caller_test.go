@@ -193,6 +193,7 @@ func (c *testClient) offerLoad(caller *Caller, rate, milliseconds int) []*outcom
 }
 
 func TestOverloadedEngineKeepsItsGoodputAndServesALightCaller(t *testing.T) {
+	t.Parallel()
 	f := newFakeCluster(t, 1)
 	c := f.newSlowClient()
 	heavy := c.NewCaller(nil)
@@ -215,6 +216,7 @@ func TestOverloadedEngineKeepsItsGoodputAndServesALightCaller(t *testing.T) {
 }
 
 func TestBurstAboveTheEnginesCapacityFailsNothing(t *testing.T) {
+	t.Parallel()
 	c := newFakeCluster(t, 1).newSlowClient()
 	for range 6 { // The first bursts teach the engine its speed.
 		burst := c.offerLoad(c.NewCaller(nil), 3*slowEngineRate, 100)

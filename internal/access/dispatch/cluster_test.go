@@ -52,6 +52,8 @@ type fakeCluster struct {
 	lookupDelay time.Duration
 	// responseDelay delays the responses to operations, which apply at once.
 	responseDelay time.Duration
+	// valuePadding is the number of zeros that follow the counter in each result.
+	valuePadding int
 }
 
 type attemptID struct {
@@ -227,7 +229,7 @@ func (f *fakeCluster) applyOnce(session wire.SessionID, operation *wire.Operatio
 		f.counters[string(operation.Key)] += operation.Delta
 		f.results[id] = wire.Result{
 			Sequence: operation.Sequence, Status: wire.StatusOK,
-			Value: strconv.AppendInt(nil, f.counters[string(operation.Key)], 10),
+			Value: append(strconv.AppendInt(nil, f.counters[string(operation.Key)], 10), make([]byte, f.valuePadding)...),
 		}
 	}
 	return f.results[id]
@@ -277,6 +279,15 @@ func (c *testClient) submitChain(key string, length int) []*outcome {
 }
 
 func (c *testClient) submitIncrement(key string) *outcome { return c.submitChain(key, 1)[0] }
+
+func (c *testClient) submitAs(caller *Caller, operation wire.Operation, timeout time.Duration) *outcome {
+	submitted := &outcome{key: string(operation.Key), startTime: c.cluster.world.Now()}
+	c.outcomes = append(c.outcomes, submitted)
+	c.pendingCount++
+	token := uint64(len(c.outcomes) - 1)
+	require.NoError(c.cluster.t, caller.Submit(&operation, c.process.Monotonic()+timeout, c.recordOutcome, token))
+	return submitted
+}
 
 func (c *testClient) recordOutcome(token uint64, result *wire.Result, err error) {
 	o := c.outcomes[token]

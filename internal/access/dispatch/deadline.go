@@ -20,6 +20,8 @@ type deadlineWheel struct {
 	count int
 	// Invariant: no call has a deadline before nextTick*tickInterval.
 	nextTick uint64
+	// nextVisited is the call that visitExpired checks next. A visit may remove other calls than its own.
+	nextVisited *call
 }
 
 func getTick(deadline time.Duration) uint64 { return uint64(max(deadline, 0) / tickInterval) }
@@ -52,7 +54,20 @@ func (w *deadlineWheel) add(c *call) {
 	w.count++
 }
 
+func (w *deadlineWheel) setDeadline(c *call, deadline time.Duration) {
+	if getTick(deadline) == getTick(c.deadline) {
+		c.deadline = deadline
+		return
+	}
+	w.remove(c)
+	c.deadline = deadline
+	w.add(c)
+}
+
 func (w *deadlineWheel) remove(c *call) {
+	if c == w.nextVisited {
+		w.nextVisited = c.wheelNext
+	}
 	if c.wheelPrevious == nil {
 		w.slots[getTick(c.deadline)%wheelSlotCount] = c.wheelNext
 	} else {
@@ -70,12 +85,11 @@ func (w *deadlineWheel) remove(c *call) {
 func (w *deadlineWheel) visitExpired(now time.Duration, visit func(*call)) {
 	lastTick := getTick(now)
 	for tick := w.nextTick; tick <= min(lastTick, w.nextTick+wheelSlotCount-1); tick++ {
-		for c := w.slots[tick%wheelSlotCount]; c != nil; {
-			next := c.wheelNext
+		for c := w.slots[tick%wheelSlotCount]; c != nil; c = w.nextVisited {
+			w.nextVisited = c.wheelNext
 			if c.deadline <= now {
 				visit(c)
 			}
-			c = next
 		}
 	}
 	w.nextTick = lastTick

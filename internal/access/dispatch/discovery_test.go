@@ -60,6 +60,21 @@ func TestIdleEngineFollowsTheCatalogToNewAddresses(t *testing.T) {
 	require.NoError(t, c.runIncrement("x").err)
 }
 
+// No node that the client knows could name the new addresses, and its endpoint does not follow.
+func TestEngineLosesAClusterWhoseAddressesAllChange(t *testing.T) {
+	f := newFakeCluster(t, 1)
+	c := f.newConnectedClient()
+	f.catalog.Kill()
+	for _, replica := range f.replicas {
+		replica.Kill()
+	}
+	f.startCatalog("new-catalog")
+	f.leaders[1] = "new-node"
+	f.startReplica(1, "new-node")
+	f.world.RunFor(time.Minute)
+	require.ErrorContains(t, c.runIncrement("warm").err, "timed out")
+}
+
 // staleNetwork resolves some addresses to others.
 type staleNetwork struct {
 	transport.Network

@@ -9,6 +9,7 @@
 //   - An operation finishes within 10 ms of its deadline.
 //   - An overloaded route delays no other route, and one [Caller]'s backlog starves no other caller.
 //   - Work that the engine cannot start in time is refused at submission, so goodput survives any overload.
+//   - Equal reads share a request only if it is sent after all of them began, so they stay linearizable.
 //   - Memory is bounded by Config.MaxPendingBytes.
 //
 // Separate submissions are concurrent; only a chain is ordered. In the steady state nothing is
@@ -27,6 +28,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/stages"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/users"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
@@ -53,6 +55,8 @@ type Config struct {
 	Stage stages.Stage
 	// Stamps is shared by all engines of a process. If it is nil, the engine has its own.
 	Stamps *wire.StampTracker
+	// Users is the directory of a gateway, and otherwise nil.
+	Users *users.Directory
 }
 
 // Submitter runs operations, as an [Engine] does itself and a relay client through a gateway.
@@ -64,7 +68,8 @@ type Submitter interface {
 }
 
 // Callback receives the outcome of one operation, on the engine's executor: either a result with a
-// final status other than wire.StatusUnknown, or an [*Error]. result is valid only until it returns.
+// final status other than wire.StatusUnknown, or an [*Error]. result is valid only until it returns,
+// and other callbacks may receive the bytes of its value, so it must not modify those.
 // A callback may submit operations, and must not block.
 type Callback func(token uint64, result *wire.Result, err error)
 
@@ -75,6 +80,10 @@ type Counters struct {
 	Redirects, Retries, Shed uint64
 	// Frames counts requests to storage groups, and Lookups those to the catalog.
 	Frames, Lookups uint64
+	// MergedReads counts the reads that have needed no request of their own.
+	MergedReads uint64
+	// DelegatedReads counts the requests that were submitted to another engine: see [ShareHotReads].
+	DelegatedReads uint64
 }
 
 // Engine is one client: its own sessions, connections and route cache. It is safe for concurrent use.
@@ -88,9 +97,10 @@ type Engine struct {
 	stageRecorder   *stages.Recorder
 	stage           stages.Stage
 	stamps          *wire.StampTracker
+	users           *users.Directory
 	inbox           inbox
 	defaultCaller   *Caller
-	counters        struct{ redirects, retries, shed, frames, lookups atomic.Uint64 }
+	counters        struct{ redirects, retries, shed, frames, lookups, mergedReads, delegatedReads atomic.Uint64 }
 	// published holds copies for other goroutines, as of the end of the last task.
 	published      struct{ pendingBytes, latency, clockOffset atomic.Int64 }
 	hasClusterTime atomic.Bool
@@ -104,7 +114,11 @@ type Engine struct {
 	forwarded  forwardedCalls
 	crossGroup crossGroupFilter
 	isolation  isolationMonitor
+	merger     readMerger
+	delegation readDelegation
 	groups     map[keyspace.GroupID]*group
+	// usersSnapshot is from the start of the current task, so that its calls and requests agree on the version.
+	usersSnapshot users.Snapshot
 	// groupList has the values of groups in a deterministic order.
 	groupList []*group
 	// dirtyGroups may have something to send at the end of the current task.
@@ -145,6 +159,7 @@ func New(config Config) *Engine {
 		groups:          map[keyspace.GroupID]*group{},
 		stageRecorder:   config.Stages, stage: config.Stage,
 		stamps:    cmp.Or(config.Stamps, &wire.StampTracker{}),
+		users:     config.Users,
 		forwarded: newForwardedCalls(config.Platform.Random()),
 		factory:   callFactory{isSampling: config.Stages != nil},
 	}
@@ -157,6 +172,8 @@ func New(config Config) *Engine {
 	}
 	e.inbox = inbox{engine: e, process: e.processInbox, workTime: initialWorkTime}
 	e.defaultCaller = e.NewCaller(nil)
+	e.merger.sharedCaller = e.NewCaller(nil).GetContinuation()
+	e.merger.multiplier = e.forwarded.multiplier
 	e.sessions.clockOffset = time.Duration(e.platform.WallTime().UnixNano()) - e.platform.Monotonic()
 	e.published.clockOffset.Store(int64(e.sessions.clockOffset))
 	e.resolver.initialize(e, config.Endpoints)
@@ -188,7 +205,8 @@ func (e *Engine) Counters() Counters {
 	c := &e.counters
 	return Counters{
 		Redirects: c.redirects.Load(), Retries: c.retries.Load(), Shed: c.shed.Load(),
-		Frames: c.frames.Load(), Lookups: c.lookups.Load(),
+		Frames: c.frames.Load(), Lookups: c.lookups.Load(), MergedReads: c.mergedReads.Load(),
+		DelegatedReads: c.delegatedReads.Load(),
 	}
 }
 
@@ -235,6 +253,8 @@ func (e *Engine) runTask(action func()) {
 	}
 	e.now = e.platform.Monotonic()
 	e.wakeTime = noWakeTime
+	e.usersSnapshot = e.users.GetSnapshot()
+	e.merger.fanOut.taskBytes = 0
 	action()
 	for len(e.dirtyGroups) > 0 {
 		last := len(e.dirtyGroups) - 1
@@ -282,6 +302,7 @@ func (e *Engine) handleTimer() {
 	e.timer = nil
 	e.evictionFlow = nil
 	e.deadlines.visitExpired(e.now, e.expireCall)
+	e.releaseOverdueRequests()
 	e.scheduleTimer(e.deadlines.getNextDueTime(deadlineHorizon))
 	for _, g := range e.groupList {
 		if g.hasWaitingCalls() || g.inFlight.count > 0 {

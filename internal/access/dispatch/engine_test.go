@@ -279,6 +279,7 @@ func (f *fakeCluster) limitHotKey() (refillTokens func()) {
 }
 
 func TestOverloadedRoute(t *testing.T) {
+	t.Parallel()
 	const durationMilliseconds = 2000
 	for name, maxPendingBytes := range map[string]int{"default memory": 0, "little memory": 1 << 20} {
 		t.Run(name, func(t *testing.T) {
@@ -357,6 +358,7 @@ func TestDeadlinesAreMetWithoutPeriodicTimer(t *testing.T) {
 }
 
 func TestLatencyRecoversAsSoonAsAnOverloadEnds(t *testing.T) {
+	t.Parallel()
 	f := newFakeCluster(t, 1)
 	c := f.newConnectedClient()
 	refillTokens := f.limitHotKey()
@@ -441,6 +443,7 @@ func (f *fakeCluster) injectRandomFault(generation keyspace.Generation) {
 }
 
 func TestOutcomesAreExactUnderRandomFaults(t *testing.T) {
+	t.Parallel()
 	outcomeCounts := map[error]int{}
 	for seed := range uint64(30) {
 		f := newFakeCluster(t, seed)

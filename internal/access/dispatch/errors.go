@@ -29,6 +29,9 @@ var (
 
 var errOutsideGrant = fmt.Errorf("%w: the user's role or prefixes exclude the operation", ErrPermissionDenied)
 
+var errStandby = fmt.Errorf("%w: the cluster is a standby, or has an unfinished restore of an archive",
+	ErrPermissionDenied)
+
 // ErrRateExceeded is the ErrOverloaded of a user that sends more than its rate.
 var ErrRateExceeded = fmt.Errorf("%w: the user has exceeded its rate", ErrOverloaded)
 

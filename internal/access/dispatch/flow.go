@@ -30,8 +30,8 @@ type flow struct {
 	// that the group has counted as offered load, and the rest.
 	retried, counted, uncounted callList
 	// isLIFO is set when a call fails on an overloaded route, until the backlog is recent again or until lifoEndTime.
-	isLIFO      bool
-	lifoEndTime time.Duration
+	isLIFO                     bool
+	lifoStartTime, lifoEndTime time.Duration
 	// fifoStartTime is when a LIFO period last ended by its limit.
 	fifoStartTime time.Duration
 }
@@ -83,8 +83,16 @@ func (f *flow) recordFailure(c *call, now time.Duration) {
 		f.fifoStartTime = now
 	case !f.isLIFO && c.submitTime >= f.fifoStartTime:
 		f.isLIFO = true
+		f.lifoStartTime = now
 		f.lifoEndTime = now + maxLIFOTimeouts*(c.deadline-c.submitTime)
 	}
+}
+
+// isStale reports whether c, which selectNext has returned, remains from a lasting overload that has ended: LIFO has
+// served all newer calls. The rest would keep the group saturated until its deadlines, and delay other clients' calls.
+func (f *flow) isStale(c *call, now time.Duration) bool {
+	isLasting := f.isLIFO && now-f.lifoStartTime >= c.deadline-c.submitTime
+	return isLasting && !c.isContinuation() && c.isPastHalfTimeout(now)
 }
 
 // selectNext returns the next call of a flow that is not empty. The order is FIFO, so no call fails while
@@ -101,5 +109,10 @@ func (f *flow) selectNext(now time.Duration) *call {
 	if !f.isLIFO {
 		return oldest
 	}
-	return cmp.Or(f.uncounted.last, f.counted.last, f.retried.last)
+	// A new call that was shed must not wait for the backlog of a burst that has ended.
+	newest := cmp.Or(f.uncounted.last, f.counted.last, f.retried.last)
+	if retried := f.retried.last; retried != nil && retried.submitTime > newest.submitTime {
+		return retried
+	}
+	return newest
 }

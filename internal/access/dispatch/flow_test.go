@@ -32,6 +32,7 @@ func runSlowGroup(f *fakeCluster, stall time.Duration, submit func(elapsed time.
 }
 
 func TestClosedLoopRecoversFromOneFailure(t *testing.T) {
+	t.Parallel()
 	// Each call waits for inFlightCount percent of its timeout.
 	for _, inFlightCount := range []int{56, 64, 80} {
 		for _, stall := range []time.Duration{1200 * time.Millisecond, 1700 * time.Millisecond, 12 * time.Second} {
@@ -101,4 +102,22 @@ func TestBacklogOfADistantGroupDrainsAfterAnOverload(t *testing.T) {
 			require.NoError(t, o.err, "the call of %v", o.startTime)
 		}
 	}
+}
+
+func TestBacklogOfALastingOverloadEndsBeforeItsDeadlines(t *testing.T) {
+	f := newFakeCluster(t, 1)
+	c := f.newConnectedClient()
+	refillTokens := f.limitHotKey()
+	sendLoad := func(countPerMillisecond, milliseconds int) {
+		for range milliseconds {
+			refillTokens()
+			for range countPerMillisecond {
+				c.submitIncrement("hot")
+			}
+			f.world.RunFor(time.Millisecond)
+		}
+	}
+	sendLoad(3*capacityPerMillisecond, 2500)
+	sendLoad(capacityPerMillisecond/2, 650)
+	require.Less(t, c.pendingCount, 20*capacityPerMillisecond)
 }

@@ -96,7 +96,8 @@ type submission struct {
 type events struct {
 	peerEvents []peerEvent
 	// frames holds the payloads of peerEvents, in order.
-	frames []byte
+	frames            []byte
+	delegatedOutcomes []delegatedOutcome
 }
 
 // peerEvent is a received frame, or the end of a connection if closeCause is set.
@@ -137,14 +138,21 @@ func (b *inbox) checkAdmission(caller *Caller, deadline time.Duration) error {
 	return errOverloadedRefusal
 }
 
-// addCall needs the mutex.
-func (b *inbox) addCall(caller *Caller, c *call) {
+// submitCall queues c, or recycles it and returns the error that refuses it.
+func (b *inbox) submitCall(c *call) error {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if err := b.checkAdmission(c.caller, c.deadline); err != nil {
+		c.recycle()
+		return err
+	}
 	c.isSampled = b.engine.stageRecorder != nil && b.selector.SelectNext()
 	if c.isSampled {
 		c.submitTime = b.engine.platform.Monotonic()
 	}
 	callLoad := load{work: int32(len(c.operations) + len(c.encoded)/bytesPerWork), bytes: c.size}
-	b.addSubmission(caller, submission{call: c, load: callLoad})
+	b.addSubmission(c.caller, submission{call: c, load: callLoad})
+	return nil
 }
 
 // addSubmission needs the mutex.
@@ -183,6 +191,15 @@ func (b *inbox) addPeerEvent(p *peer, conn transport.Conn, frame []byte, closeCa
 		conn.SetReceiving(false)
 	}
 	b.scheduleTask()
+}
+
+func (b *inbox) addDelegatedOutcome(answer delegatedOutcome) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if !b.isClosed {
+		b.events.delegatedOutcomes = append(b.events.delegatedOutcomes, answer)
+		b.scheduleTask()
+	}
 }
 
 // takeSubmissions appends about maxWork of the inbox to submissions. It needs the mutex.
@@ -248,16 +265,18 @@ func (e *Engine) processInbox() {
 	e.runTask(func() {
 		e.handleEvents(batch)
 		e.admitSubmissions(submissions)
+		e.delegateRequests()
 	})
 	box.byteCount.Add(-int64(taken.bytes) - int64(len(batch.frames)))
 
 	clear(submissions)
 	clear(batch.peerEvents)
+	clear(batch.delegatedOutcomes)
 	if cap(batch.frames) > maxUnprocessedFrameBytes {
 		batch.frames = nil
 	}
 	e.spareSubmissions = submissions[:0]
-	e.spareEvents = events{batch.peerEvents[:0], batch.frames[:0]}
+	e.spareEvents = events{batch.peerEvents[:0], batch.frames[:0], batch.delegatedOutcomes[:0]}
 }
 
 func (e *Engine) admitSubmissions(submissions []submission) {
@@ -287,5 +306,8 @@ func (e *Engine) handleEvents(batch events) {
 			event.peer.drop(fmt.Errorf("decode response: %w", err))
 		}
 		frames = frames[event.frameSize:]
+	}
+	for index := range batch.delegatedOutcomes {
+		e.handleDelegatedOutcome(&batch.delegatedOutcomes[index])
 	}
 }

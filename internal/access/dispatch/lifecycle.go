@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -44,7 +45,9 @@ func (e *Engine) admitCall(c *call) {
 		e.failOverloadedCall(longest.getOldest())
 	}
 	e.scheduleTimer(getDueTime(c.deadline))
-	e.queueOnRoute(c, c.route)
+	if !e.mergeRead(c) {
+		e.queueOnRoute(c, c.route)
+	}
 }
 
 // findLongestFlow returns the flow to evict from, or nil if no route has a backlog.
@@ -78,7 +81,7 @@ func (e *Engine) ReturnUnrouted(
 ) {
 	returnCalls := func() {
 		for _, c := range e.resolver.unrouted.backlog.takeCalls(nil) {
-			if len(c.operations) > 1 || c.wasSent {
+			if len(c.operations) > 1 || c.wasSent || c.merged != nil {
 				e.routeCall(c)
 				continue
 			}
@@ -129,25 +132,39 @@ func (r *cachedRoute) queueCall(c *call) {
 	}
 }
 
-// expireCall fails c with the best explanation of why it missed its deadline.
+// expireCall fails c, which has missed its deadline.
 func (e *Engine) expireCall(c *call) {
-	cause := ErrTimeout
-	switch g := c.route.group; {
-	case g == nil:
-		cause = describeTimeout(e.resolver.timeoutMessage, e.resolver.lastError)
-	case g.leader == nil && errors.Is(g.lastError, transport.ErrCredentialRefused):
-		cause = fmt.Errorf("%w: %w", ErrPermissionDenied, g.lastError)
-	case g.leader == nil:
-		cause = describeTimeout(NoLeaderMessage, g.lastError)
-	case c.list.flow != nil && c.list.flow.queue.isOverloaded(e.now):
-		e.failOverloadedCall(c)
+	if c.isWaiter() {
+		e.failCall(c, e.explainTimeout(cmp.Or(c.merged.call, c)))
 		return
+	}
+	cause := e.explainTimeout(c)
+	switch {
+	case errors.Is(cause, ErrOverloaded) && c.list.flow != nil:
+		c.list.flow.queue.backlog.recordFailure(c, e.now)
 	case c.peer != nil && c.route.queue != nil && c.isPastHalfTimeout(c.sendTime):
 		// The in-flight limit has delayed c, and the group has not refused it. Without growth, a limit that is just too low
 		// would send every call too late for the round trip, and no success would ever raise it.
 		c.route.queue.raiseLimit(e.now)
 	}
 	e.failCall(c, cause)
+}
+
+// explainTimeout returns the best explanation of why c has no result.
+func (e *Engine) explainTimeout(c *call) error {
+	switch g := c.route.group; {
+	case c.list == &e.delegation.pending:
+		return ErrTimeout
+	case g == nil:
+		return describeTimeout(e.resolver.timeoutMessage, e.resolver.lastError)
+	case g.leader == nil && errors.Is(g.lastError, transport.ErrCredentialRefused):
+		return fmt.Errorf("%w: %w", ErrPermissionDenied, g.lastError)
+	case g.leader == nil:
+		return describeTimeout(NoLeaderMessage, g.lastError)
+	case c.list.flow != nil && c.list.flow.queue.isOverloaded(e.now):
+		return ErrOverloaded
+	}
+	return ErrTimeout
 }
 
 // failOverloadedCall fails c, which waits in the backlog of an overloaded route.
@@ -171,6 +188,9 @@ func (e *Engine) finishCall(c *call) {
 		c.route.group.latencyReport.add(e.now-c.submitTime, e.now)
 	}
 	e.detachCall(c)
+	if c.isWaiter() {
+		e.merger.waiterBytes -= int(c.size)
+	}
 	if c.isForwarded() {
 		e.forwarded.remove(c)
 	}

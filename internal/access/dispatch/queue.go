@@ -10,8 +10,10 @@ const (
 	maxRouteInFlightBytes = maxGroupInFlightBytes / 2
 	// successesPerGrowth makes the server shed about one attempt in 16 during a sustained overload.
 	successesPerGrowth = 16
-	// fastGrowthDelay is the time without shedding after which the in-flight limit doubles each round trip.
-	fastGrowthDelay = 50 * time.Millisecond
+	// The in-flight limit doubles each round trip once nothing was shed for both fastGrowthDelay and
+	// fastGrowthRoundTrips. A lasting overload often spares one client for two round trips.
+	fastGrowthDelay      = 50 * time.Millisecond
+	fastGrowthRoundTrips = 3
 	// A group whose replicas are far apart asks for a longer retry delay. Its round trips are as much longer, so each
 	// success then adds one more to the limit for each retryDelayPerGrowth of that delay, up to maxFastGrowth.
 	retryDelayPerGrowth = 8 * time.Millisecond
@@ -148,7 +150,8 @@ func (q *routeQueue) recordShed(now, retryAfter time.Duration, size int) time.Du
 	delay := time.Duration(size) * resendTimePerByte
 	q.lastShedTime = now
 	q.shedRetryAfter = retryAfter
-	q.fastGrowthTime = max(q.fastGrowthTime, now+fastGrowthDelay+4*delay)
+	quietTime := max(fastGrowthDelay, fastGrowthRoundTrips*q.route.group.latency) + 4*delay
+	q.fastGrowthTime = max(q.fastGrowthTime, now+quietTime)
 	return retryAfter + delay
 }
 

@@ -123,7 +123,8 @@ func (r *resolver) startLookup() {
 	}
 	isRefreshDue := len(r.staleKeys) > 0 && e.now >= r.nextRefreshTime
 	isPrefetching := !r.isPrefetchDone.Load() && (r.isPrefetchRequested || len(e.routes.routes) > prefetchThreshold)
-	// After a failure, only another lookup resumes the prefetch, so an idle engine sends little.
+	// After a failure, only the success of another lookup resumes the prefetch, so an idle engine sends little, and
+	// requests no more pages than the catalog's link delivers.
 	isPrefetchDue := isPrefetching && r.lastError == nil
 	isNeeded := r.unrouted.backlog.callCount > 0 || isRefreshDue || isPrefetchDue || r.isCatalogRefreshDue
 	if r.inProgress || !isNeeded {
@@ -140,7 +141,7 @@ func (r *resolver) startLookup() {
 	keys = r.appendUnroutedKeys(keys)
 	request := &pb.LookupRoutesRequest{Limit: 1}
 	switch {
-	case isPrefetching:
+	case isPrefetchDue:
 		request = &pb.LookupRoutesRequest{Start: r.prefetchKey, Limit: prefetchPageSize, ExtraKeys: keys}
 	case len(keys) > 0:
 		request = &pb.LookupRoutesRequest{Start: keys[0], Limit: lookupPageSize, ExtraKeys: keys[1:]}
@@ -151,7 +152,7 @@ func (r *resolver) startLookup() {
 	if isRefreshDue || r.isCatalogRefreshDue {
 		r.crossCheckLookup(request)
 	}
-	r.sendLookup(request, isPrefetching)
+	r.sendLookup(request, isPrefetchDue)
 }
 
 // crossCheckLookup also sends request to another catalog node, and changes to that one if it is ahead. A node

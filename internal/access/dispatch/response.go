@@ -181,6 +181,9 @@ func (e *Engine) handleOutcome(c *call, result *wire.Result) {
 func (p *peer) handleRefusal(c *call, refusal *wire.Result, retryAfter time.Duration) {
 	e := p.engine
 	status := refusal.Status
+	if status == wire.StatusOutdatedUsers {
+		e.adoptUsers(refusal)
+	}
 	c.openAttempts--
 	if c.peer != p {
 		if c.peer == nil && c.openAttempts == 0 {
@@ -189,6 +192,9 @@ func (p *peer) handleRefusal(c *call, refusal *wire.Result, retryAfter time.Dura
 		return
 	}
 	if cause := e.applyFinalRefusal(c, refusal); cause != nil {
+		if status == wire.StatusDiskFull {
+			c.divideRefusedChain()
+		}
 		e.failCall(c, cause)
 		return
 	}
@@ -222,6 +228,8 @@ func (e *Engine) applyFinalRefusal(c *call, refusal *wire.Result) error {
 	case refusal.IsStampRefusal(): // The cluster was upgraded after the last lookup.
 		e.resolver.clusterVersion.Store(max(e.GetClusterVersion(), uint32(version.Stamps)))
 		return nil
+	case refusal.IsRestoreRefusal():
+		return errStandby
 	case status == wire.StatusPermissionDenied:
 		return errOutsideGrant
 	case status != wire.StatusSessionExpired:

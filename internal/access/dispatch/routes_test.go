@@ -2,11 +2,14 @@ package dispatch
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 func formatRouteKey(index int) string { return fmt.Sprintf("%06d", index) }
@@ -36,4 +39,34 @@ func TestChangedRouteDoesNotSlowTheSearchOfOthers(t *testing.T) {
 	}
 	require.NotSame(t, firstIndex, cache.index, "the searches of the changed route have paid for a new index")
 	require.Zero(t, cache.slowFindCount)
+}
+
+// BenchmarkFullRouteCache measures the memory of a cache that holds every route, and the time to fill and index it. The
+// routes arrive in the pages of lookups, in key order or at random.
+func BenchmarkFullRouteCache(b *testing.B) {
+	const routesPerLookup = 64
+	formatKey := func(index int) string { return fmt.Sprintf("event/%08d/seat/", index) }
+	for _, routeCount := range []int{50_000, 250_000} {
+		for _, order := range []string{"sorted", "random"} {
+			b.Run(fmt.Sprintf("routes=%d/%s", routeCount, order), func(b *testing.B) {
+				pages := rand.New(rand.NewPCG(1, 2)).Perm((routeCount + routesPerLookup - 1) / routesPerLookup)
+				if order == "sorted" {
+					slices.Sort(pages)
+				}
+				initialHeapBytes := suite.MeasureHeapBytes()
+				var cache routeCache
+				for b.Loop() {
+					cache = routeCache{}
+					for _, page := range pages {
+						for index := page * routesPerLookup; index < min((page+1)*routesPerLookup, routeCount); index++ {
+							cache.merge(newRoute(formatKey(index), formatKey(index+1), 1, 1))
+						}
+					}
+					cache.buildIndex()
+				}
+				b.ReportMetric(float64(suite.MeasureHeapBytes()-initialHeapBytes)/(1<<20), "heap-MiB")
+				require.Len(b, cache.routes, routeCount)
+			})
+		}
+	}
 }

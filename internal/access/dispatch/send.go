@@ -102,6 +102,8 @@ func (e *Engine) sendReadyCalls(g *group) {
 			route.queueCall(c)
 		case c.isNearDeadline(e.now, sendMargin):
 			e.failCall(c, ErrTimeout)
+		case e.hasInvalidLogin(c):
+			e.failCall(c, errOutsideGrant)
 		default:
 			e.sendCall(c)
 		}
@@ -160,10 +162,13 @@ func (e *Engine) sendQuantum(q *routeQueue) bool {
 			return false
 		}
 		switch c := f.selectNext(e.now); {
-		case q.isOverloaded(e.now) && (c.isNearDeadline(e.now, overloadedSendMargin) || q.backlog.isAbandoned(c, e.now)):
+		case q.isOverloaded(e.now) && (c.isNearDeadline(e.now, overloadedSendMargin) || q.backlog.isAbandoned(c, e.now)),
+			f.isStale(c, e.now):
 			e.failOverloadedCall(c)
 		case c.isNearDeadline(e.now, sendMargin):
 			e.failCall(c, ErrTimeout)
+		case e.hasInvalidLogin(c):
+			e.failCall(c, errOutsideGrant)
 		default:
 			q.backlog.endTurn(f)
 			e.sendCall(c)
@@ -193,6 +198,9 @@ func (e *Engine) sendCall(c *call) {
 	c.sendTime = e.now
 	c.wasSent = true
 	c.isCounted = true
+	if c.merged != nil {
+		c.merged.passesBacklog = false
+	}
 	if c.openAttempts == 0 {
 		c.firstPeer = g.leader
 	}
@@ -307,6 +315,7 @@ func (e *Engine) endRequest(g *group) {
 		Timeout:    min(builder.deadline-e.now+time.Millisecond, timing.SessionLifetime),
 		MaxLatency: g.latencyReport.take(e.now),
 		HeldBack:   builder.heldBack, Operations: builder.operations,
+		UsersVersions: e.usersSnapshot.Versions,
 	}
 	if !builder.omitsStamp {
 		request.Stamp = e.getRequestStamp()

@@ -19,11 +19,7 @@ func newCommit(id wire.TransactionID, keys ...string) wire.Operation {
 }
 
 func (c *testClient) submitOperation(operation wire.Operation) *outcome {
-	c.outcomes = append(c.outcomes, &outcome{startTime: c.cluster.world.Now()})
-	c.pendingCount++
-	token := uint64(len(c.outcomes) - 1)
-	require.NoError(c.cluster.t, c.Submit(&operation, c.process.Monotonic()+time.Second, c.recordOutcome, token))
-	return c.outcomes[token]
+	return c.submitAs(c.defaultCaller, operation, time.Second)
 }
 
 func TestTheCacheRefusesOnlyANewTransactionOnSeveralGroups(t *testing.T) {

@@ -46,6 +46,8 @@ type gatewayLink struct {
 	// progressTime is when progress last showed a slow frame advancing. outbox.mutex guards both.
 	progress     transport.ProgressWatch
 	progressTime time.Duration
+	// hasOfferedForwarding is the offer in the last frame that was sent. outbox.mutex guards it.
+	hasOfferedForwarding bool
 
 	// Hub.mutex guards health.
 	health aggregatorHealth
@@ -55,7 +57,8 @@ func (l *gatewayLink) isClosed() bool { return l.hasEnded.Load() }
 
 func (l *gatewayLink) appendStatus(now time.Duration) {
 	var isAggregator byte
-	if l.hub.isForwarding.Load() {
+	l.hasOfferedForwarding = l.hub.isForwarding.Load()
+	if l.hasOfferedForwarding {
 		isAggregator = 1
 	}
 	var echo time.Duration
@@ -112,7 +115,11 @@ func (l *gatewayLink) addFailure(destinationID uint64) {
 func (l *gatewayLink) keepAlive(now time.Duration) (silence time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if now-l.lastSendTime >= adaptInterval/2 {
+	interval := idleKeepAliveInterval
+	if l.hasOfferedForwarding || l.hub.isForwarding.Load() {
+		interval = adaptInterval / 2
+	}
+	if now-l.lastSendTime >= interval {
 		l.sendFrame(now)
 	}
 	if l.progress.HasAdvanced(l.conn) {

@@ -16,6 +16,7 @@ import (
 )
 
 func TestFastNetworkGetsNoLingerAndNoSecondHop(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, 50*time.Microsecond)
 	c.offerLoad(time.Second)
 	require.Equal(t, gatewayCount, c.countSenders())
@@ -36,6 +37,7 @@ func TestLoneCallerOnASlowNetworkNeverWaits(t *testing.T) {
 }
 
 func TestLingerKeepsFramesBelowThePacketLimit(t *testing.T) {
+	t.Parallel()
 	const packetInterval = 250 * time.Microsecond // The load has over three times as many operations.
 	c := newCluster(t, 1, 250*time.Microsecond)
 	c.gateways = c.gateways[:1]
@@ -85,6 +87,7 @@ func TestSlowAggregatorIsAvoided(t *testing.T) {
 }
 
 func TestLostAggregatorFailsNoOperationOfOtherGateways(t *testing.T) {
+	t.Parallel()
 	suite.RequireFull(t)
 	for name, test := range map[string]struct {
 		injectFault func(*cluster, *simworld.Process)
@@ -110,6 +113,7 @@ func TestLostAggregatorFailsNoOperationOfOtherGateways(t *testing.T) {
 }
 
 func TestOutcomesAreExactUnderRandomFaults(t *testing.T) {
+	t.Parallel()
 	suite.RequireFull(t)
 	for seed := range uint64(3) {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
@@ -158,6 +162,7 @@ func (c *cluster) requireExactOutcomes() {
 
 // The engine takes ErrNotConnected as proof that nothing was sent, which is false for a forwarded request.
 func TestFailedDialAfterAForwardedRequestIsNoProofOfRefusal(t *testing.T) {
+	t.Parallel()
 	c := newForwardingCluster(t, 1)
 	origin := c.gateways[0]
 	n := c.nodes[0]

@@ -17,7 +17,10 @@ const (
 	maxGatewayCount = 128
 	// redialInterval separates the attempts to connect to the listed gateways.
 	redialInterval = time.Second
-	// aggregatorIdleTimeout is how long a gateway may send nothing, although it sends every adaptInterval. It
+	// idleKeepAliveInterval separates the frames of a gateway that offers no forwarding. Their number grows with the
+	// square of the gateways, and each wakes its receiver.
+	idleKeepAliveInterval = timing.ConnectionTimeout / 4
+	// aggregatorIdleTimeout is how long an aggregator may send nothing, although it sends every adaptInterval. It
 	// leaves a resent operation most of a one-second timeout.
 	aggregatorIdleTimeout = 250 * time.Millisecond
 )

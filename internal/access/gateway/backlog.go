@@ -21,7 +21,7 @@ type backlog struct {
 	connection *connection
 	// isCaughtUp is set if no command was waiting when the last replies were written.
 	isCaughtUp bool
-	// isShortPipeline is set if the last read got few commands or at most maxShortPipelineSize bytes, no backlog
+	// isShortPipeline is set if the unparsed input has few commands or at most maxShortPipelineSize bytes, no backlog
 	// precedes or follows them, and their replies have not reached outputFlushSize.
 	isShortPipeline bool
 	// parsedBytes counts the input that was parsed since the connection last had caught up.
@@ -148,7 +148,7 @@ func (l *backlog) isAnsweringExpiredPipeline(now time.Duration) bool {
 	if now-maxPipelineLimit >= deadline { // A pipeline's client has timed out by now, so this is a full-duplex stream.
 		return false
 	}
-	hasUnwrittenReplies := len(c.pipeline.queue) > 0 || len(c.output.Buffer) > 0 || len(c.output.chunks) > 0
+	hasUnwrittenReplies := len(c.pipeline.queue) > 0 || !c.output.isEmpty()
 	return hasUnwrittenReplies && now > min(l.server.getStartLimit(deadline), c.arrivals.getExpiryTime(timeout))
 }
 

@@ -343,12 +343,14 @@ func TestBlockedWriteEndsOnEveryConnection(t *testing.T) {
 	require.True(t, c.writer.isWriteOverdue(shortSilenceTimeout, shortSilenceTimeout))
 }
 
+// Any other client may have overlooked the error, so the guarantees state its null as a limit.
 func TestFailedWatchOfRedisPyWatchesNothing(t *testing.T) {
 	server, _ := startWithoutCluster(t, Config{Timeout: time.Millisecond})
 	for library, expected := range map[string]string{"redis-py(django)": `\*1 \+PONG`, "ioredis": `\*-1`} {
 		dial(t, server.Address()).requireReplies("CLIENT SETINFO LIB-NAME "+library, ok, "WATCH seat", notApplied,
 			"MULTI", ok, "PING", queued, "EXEC", expected)
 	}
+	dial(t, server.Address()).requireReplies("WATCH seat", notApplied, "MULTI", ok, "PING", queued, "EXEC", `\*-1`)
 }
 
 func TestPooledConnectionDelaysNoExitBeyondTheDrainTimeouts(t *testing.T) {

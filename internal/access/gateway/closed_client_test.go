@@ -12,31 +12,35 @@ import (
 )
 
 // The client closes before the first read, so the first reply causes a reset, and each later write fails.
+// Each pipeline has its own key: one that begins like a reset pipeline of slowPipelineAge gets errResend.
 func TestPipelineOfAClosedClientRunsAsFarAsInValkey(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, localcluster.Options{Groups: 1})
 	server, _ := startServer(t, Config{Endpoints: cluster.Endpoints, Timeout: testTimeout})
 	observer := dial(t, server.Address())
-	for name, unit := range map[string][][]string{
-		"plain":   {{"INCR", "key"}},
-		"scripts": {{"EVAL", incrementScript, "1", "key"}},
-		"mixed":   {{"INCR", "key"}, {"EVAL", incrementScript, "1", "key"}},
+	pipelineCount := 0
+	for name, commandsWithoutKey := range map[string][][]string{
+		"plain":   {{"INCR"}},
+		"scripts": {{"EVAL", incrementScript, "1"}},
+		"mixed":   {{"INCR"}, {"EVAL", incrementScript, "1"}},
 	} {
 		for _, inputSize := range []int{3 << 10, maxClosedBacklogSize - 1<<10, maxClosedBacklogSize + 8<<10} {
-			observer.requireReplies("SET key 0", ok)
+			pipelineCount++
+			key := fmt.Sprintf("k%02d", pipelineCount)
+			observer.requireReplies("SET "+key+" 0", ok)
 			var pipeline strings.Builder
 			expectedCount := 0
 			for pipeline.Len() < inputSize {
-				for _, command := range unit {
+				for _, command := range commandsWithoutKey {
 					expectedCount += int(countIf(pipeline.Len() < maxClosedBacklogSize))
-					pipeline.WriteString(encodeCommands(command))
+					pipeline.WriteString(encodeCommands(append(command, key)))
 				}
 			}
 			c, peer := newUnservedConnection(t, server)
 			peer.writeText(pipeline.String())
 			require.NoError(t, peer.socket.Close())
 			c.serve()
-			require.Equal(t, fmt.Sprintf(":%d\r\n", expectedCount), observer.runCommand("INCRBY", "key", "0"),
+			require.Equal(t, fmt.Sprintf(":%d\r\n", expectedCount), observer.runCommand("INCRBY", key, "0"),
 				"%s, %d bytes", name, inputSize)
 		}
 	}

@@ -14,34 +14,32 @@ import (
 	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
 	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
-// TestWhileRangesMove runs against a gateway process while the keys that it uses change groups.
+// TestWhileRangesMove runs against a gateway process while the keys that it uses change groups. Its timeout is
+// long, because the round trips of a pipeline follow the host's speed. TestMovesExpireNoShortPipelineOfALoneClient
+// checks the default timeout in simulated time.
 func TestWhileRangesMove(t *testing.T) {
 	suite.RequireFull(t)
-	cluster := clustertest.Start(t, localcluster.Options{Groups: 2, NoAutoSplit: true})
+	cluster := clustertest.Start(t, localcluster.Options{Groups: 2, NoAutoSplit: true, GatewayTimeout: testTimeout})
 	stopMoving := clustertest.StartMoving(t, cluster, "c", "differential:", "differential:2", "key:", "node-redis",
 		"order", "python", "scan:0500")
 	second, stopSecond := startServer(t, Config{Endpoints: cluster.Endpoints, Timeout: testTimeout})
-	third, stopThird := startServer(t, Config{Endpoints: cluster.Endpoints, Timeout: testTimeout})
 	var longest sync.WaitGroup
 	longest.Go(func() { t.Run("differential", func(t *testing.T) { testDifferential(t, cluster.RedisAddress) }) })
-	// Under the race detector on a busy machine, megabytes of values and contended keys exceed the default timeout.
-	useLongTimeout := func(test func(*testing.T, string)) func(*testing.T, string) {
-		return func(t *testing.T, _ string) { test(t, third.Address()) }
-	}
 	useBothGateways := func(test func(*testing.T, ...string)) func(*testing.T, string) {
-		return useLongTimeout(func(t *testing.T, address string) { test(t, address, second.Address()) })
+		return func(t *testing.T, address string) { test(t, address, second.Address()) }
 	}
 	for name, test := range map[string]func(*testing.T, string){
 		"commands beyond Valkey": testOwnCommands, "same-key order": testSameKeyOrder,
-		"large values": useLongTimeout(testLargeValues), "go-redis": testGoRedis,
+		"large values": testLargeValues, "go-redis": testGoRedis,
 		"command-line clients": testCommandLineClients,
-		"transaction limits":   useLongTimeout(testTransactionLimits), "transaction commands": testTransactionCommands,
+		"transaction limits":   testTransactionLimits, "transaction commands": testTransactionCommands,
 		"transfers": useBothGateways(testTransfers), "contended script": useBothGateways(testContendedScript),
 		"script beside plain writes": useBothGateways(testScriptBesidePlainWrites),
 
@@ -59,15 +57,17 @@ func TestWhileRangesMove(t *testing.T) {
 	require.Eventually(t, func() bool { return second.budget.Used() == 0 }, testTimeout,
 		time.Millisecond, "the gateway still counts memory")
 	stopSecond()
-	stopThird()
 
 	t.Run("shutdown under Go clients", func(t *testing.T) { testShutdownUnderGoClients(t, cluster) })
 	t.Run("cursors", func(t *testing.T) { testCursorsOnOtherGateways(t, cluster) })
 	t.Run("registration", func(t *testing.T) { testRegistration(t, cluster) })
 	t.Run("unknown outcome", func(t *testing.T) {
-		server, _ := startServer(t, Config{Endpoints: cluster.Endpoints, Timeout: time.Second})
+		clock := &slowPlatform{Platform: platform.New()}
+		server, _ := startServer(t, Config{Endpoints: cluster.Endpoints, Timeout: time.Second, platform: clock})
 		c := dial(t, server.Address())
+		clock.setSlow(true)
 		c.requireReplies("INCR unknown", ":1")
+		clock.setSlow(false)
 		for _, process := range cluster.Processes {
 			if process.Role == localcluster.RoleStorage {
 				require.NoError(t, cluster.Pause(process.Name))
@@ -127,7 +127,7 @@ func testLargeValues(t *testing.T, address string) {
 
 func testGoRedis(t *testing.T, address string) {
 	ctx := t.Context()
-	client := redis.NewClient(&redis.Options{Addr: address})
+	client := redis.NewClient(&redis.Options{Addr: address, ReadTimeout: testTimeout})
 	defer func() { require.NoError(t, client.Close()) }()
 	var keys []string
 	pipeline := client.Pipeline()

@@ -245,7 +245,7 @@ func runCommand(c *connection, arguments [][]byte) {
 	c.calls.countCall(entry)
 	if entry != nil && (entry.role == transport.RoleWrite || c.multi.isOpen) && c.role >= transport.RoleWrite {
 		c.hasPipelineWrite = true
-		c.resend.recordWrite()
+		c.resend.recordWrite(arguments)
 	}
 	switch {
 	case c.resend.isRefusing() && c.resend.refuseCommand(entry, arguments[0]):

@@ -42,7 +42,8 @@ type connection struct {
 	coordinator *coordinator.Coordinator
 	// socket is rawSocket, or TLS on top of it.
 	socket    net.Conn
-	rawSocket *rawSocket
+	rawSocket rawSocket
+	loneGets  loneGets
 	id        int64
 	slot      *connlimit.Slot
 	// chargedBytes is what the budget counts for the connection's buffers.
@@ -88,22 +89,23 @@ func newConnection(s *Server, socket net.Conn, slot *connlimit.Slot, id int64) *
 	engine := s.backends[backendIndex].Engine
 	stats := &s.stats[id%statsShardCount]
 	stats.connectionCount.Add(1)
-	raw := &rawSocket{Conn: socket, clock: s.platform, stats: stats}
 	c := &connection{
 		server:      s,
 		engine:      engine,
 		caller:      engine.NewCaller(nil),
 		coordinator: s.coordinators[backendIndex],
-		socket:      raw,
-		rawSocket:   raw,
+		rawSocket:   rawSocket{clock: s.platform, stats: stats},
 		id:          id,
 		slot:        slot,
 	}
+	c.rawSocket.initialize(socket)
+	c.socket = &c.rawSocket
 	c.input = input{server: s, connection: c, buffer: make([]byte, 0, initialInputSize)}
 	c.backlog = backlog{server: s, connection: c, isCaughtUp: true}
 	c.library.clientProfile = unknownClient
 	c.arrivals.client = &c.library.clientProfile
 	c.pipeline.initialize(c)
+	c.loneGets.initialize(c, s.replyExecutors[backendIndex])
 	c.calls.stats = stats
 	c.output.metrics = s.metrics
 	c.writer = replyWriter{server: s, connection: c}
@@ -113,7 +115,7 @@ func newConnection(s *Server, socket net.Conn, slot *connlimit.Slot, id int64) *
 	c.subscriber.connection = c
 	c.scope = scope{server: s, connection: c}
 	if s.tlsConfig != nil {
-		c.socket = tls.Server(raw, s.tlsConfig)
+		c.socket = tls.Server(&c.rawSocket, s.tlsConfig)
 		requireAuthentication(c)
 		_ = socket.SetWriteDeadline(c.authenticationLimit) // It bounds the handshake.
 	} else {

@@ -18,7 +18,7 @@ func testCursorsOnOtherGateways(t *testing.T, cluster *localcluster.Cluster) {
 	var clients []*redis.Client
 	for range 2 {
 		server, _ := startServer(t, Config{Endpoints: cluster.Endpoints, RelayAddress: "127.0.0.1:0", Timeout: testTimeout})
-		client := redis.NewClient(&redis.Options{Addr: server.Address()})
+		client := redis.NewClient(&redis.Options{Addr: server.Address(), ReadTimeout: testTimeout})
 		t.Cleanup(func() { require.NoError(t, client.Close()) })
 		servers = append(servers, server)
 		clients = append(clients, client)

@@ -147,6 +147,7 @@ func TestShutdownMakesGoRedisResendNothingThatApplied(t *testing.T) {
 	incrementKeys := func(keys ...string) error {
 		c, peer := newUnservedConnection(t, server)
 		c.socket = &promptSocket{c.socket, c, newRawClient(t, c.socket)}
+		c.rawSocket.descriptor = nil // Its readiness does not show the input that the promptSocket has buffered.
 		server.goroutines.Go(c.serve)
 		sockets := make(chan net.Conn, 1)
 		sockets <- peer.socket
@@ -263,7 +264,7 @@ func TestOnlyALargeExpiredPipelineWaitsForItsRest(t *testing.T) {
 		for _, size := range []int{maxBurstSize - 1, maxBurstSize} {
 			c := receiveBacklog(t, "go-redis(,go1.26)", backlogAge)
 			c.backlog.recordBurst(size)
-			c.socket = delayedSocket{c.rawSocket}
+			c.socket = delayedSocket{&c.rawSocket}
 			c.backlog.checkBacklog()
 			require.Equal(t, backlogAge < maxPipelineLimit || size < maxBurstSize, c.backlog.isCaughtUp)
 		}

@@ -23,7 +23,8 @@ type faultProxy struct {
 	// bytesPerSecond, unless 0, limits the input of each connection.
 	bytesPerSecond int
 
-	hasInjected atomic.Bool
+	hasInjected     atomic.Bool
+	connectionCount atomic.Int64
 	// hasFirstReply is set once the server has sent an integer or an error.
 	hasFirstReply atomic.Bool
 	// mutex guards upstreamAddress, and holds new connections while the server restarts.
@@ -39,6 +40,7 @@ func (p *faultProxy) start(t *testing.T, upstreamAddress string) string {
 	t.Cleanup(func() { _ = listener.Close() })
 	go func() {
 		for downstream, err := listener.Accept(); err == nil; downstream, err = listener.Accept() {
+			p.connectionCount.Add(1)
 			go p.forwardConnection(downstream)
 		}
 	}()
@@ -55,6 +57,16 @@ func (p *faultProxy) replaceUpstream(replace func() string) {
 // waitForFirstReply returns once the server has run the input before the marker, or after testTimeout.
 func (p *faultProxy) waitForFirstReply() {
 	for limit := time.Now().Add(testTimeout); !p.hasFirstReply.Load() && time.Now().Before(limit); {
+		time.Sleep(pollInterval)
+	}
+	time.Sleep(settleTime)
+}
+
+// waitForResend returns shortly after the client has connected again, or after maxResendDelay. A fixed duration could
+// end just before a timeout of the client in one run, and just after it in the run that is compared with that.
+func (p *faultProxy) waitForResend() {
+	const maxResendDelay = 8 * time.Second // The longest default timeout is 5 s, and ioredis has none.
+	for limit := time.Now().Add(maxResendDelay); p.connectionCount.Load() < 2 && time.Now().Before(limit); {
 		time.Sleep(pollInterval)
 	}
 	time.Sleep(settleTime)

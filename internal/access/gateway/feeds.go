@@ -16,10 +16,13 @@ const feedAnswerBytes = 1 << 20
 func (s *Server) startFeeds(network transport.Network) {
 	executor := s.platform.NewExecutor("watch")
 	engine := s.backends[0].Engine
+	source := watch.NewDirectSource(s.platform, network, executor, s.config.Endpoints, engine.GetCatalogAddresses)
+	source.SetBudget(s.budget)
+	source.SetUsers(s.config.Users)
 	s.feeds = watch.Config{
 		Platform:  s.platform,
 		Executor:  executor,
-		Source:    watch.NewDirectSource(s.platform, network, executor, s.config.Endpoints, engine.GetCatalogAddresses),
+		Source:    source,
 		Submitter: engine,
 		Stamps:    engine.Stamps(),
 		Timeout:   s.config.Timeout,

@@ -14,8 +14,30 @@ const (
 	maxPrefixSize  = minPrefixSize << (maxPrefixCount - 1)
 )
 
-// prefixHasher hashes the prefixes of a pipeline, however it is divided into reads. A copy is independent. The last
-// hash is the pipeline's fingerprint.
+// maxHashedArgumentSize bounds the part of an argument that hashCommand reads.
+const maxHashedArgumentSize = 256
+
+// hashCommand never returns 0. It separates the calls of a long script, whose first bytes are all equal.
+func hashCommand(arguments [][]byte) uint64 {
+	var digest xxhash.Digest
+	digest.Reset()
+	for _, argument := range arguments {
+		_, _ = digest.Write(argument[:min(len(argument), maxHashedArgumentSize)]) // It never fails.
+	}
+	return digest.Sum64() | 1
+}
+
+// fingerprint identifies a pipeline by the hash of a prefix, and by the hashCommand of its first write. A writeHash of
+// 0 stands for any, because the pipeline has not reached its write.
+type fingerprint struct {
+	prefixHash uint64
+	writeHash  uint64
+}
+
+// hashStart identifies a pipeline in the lists that gateways exchange. writeHash is that of its fingerprint.
+func hashStart(firstHash, writeHash uint64) uint64 { return firstHash ^ writeHash }
+
+// prefixHasher hashes the prefixes of a pipeline, however it is divided into reads. A copy is independent.
 type prefixHasher struct {
 	digest    xxhash.Digest
 	size      int

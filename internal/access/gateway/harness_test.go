@@ -126,6 +126,15 @@ func (c *rawClient) requireReplies(script ...string) {
 	}
 }
 
+// closeConnection takes effect at once. A mere Close sends nothing while a child process of a parallel test has a copy
+// of the descriptor, between its fork and its exec.
+func (c *rawClient) closeConnection() {
+	socket := c.socket.(*net.TCPConn)
+	require.NoError(c.t, socket.CloseRead())
+	_ = socket.CloseWrite() // It fails if the kernel has already reset the connection.
+	require.NoError(c.t, socket.Close())
+}
+
 func (c *rawClient) requireClosed() {
 	rest, err := io.ReadAll(c.reader)
 	require.NoError(c.t, err)

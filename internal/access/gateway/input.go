@@ -128,16 +128,16 @@ func (in *input) readInput() bool {
 	if in.skippedCount > 0 || !in.prepareInput() {
 		return true
 	}
-	idleLimit := c.authenticationLimit
-	if c.role != 0 && c.hasPipelineWrite && !c.multi.isActive() { // A close would make the client resend that write.
-		idleLimit = time.Now().Add(max(in.server.config.IdleTimeout, maxPipelinePause))
-	} else if c.role != 0 {
-		idleLimit = time.Now().Add(in.server.config.IdleTimeout)
-	}
+	idleLimit := in.getIdleLimit()
 	for isIdle := false; ; {
+		previousReadTime := in.readTime
 		size, err := in.readSocket(idleLimit)
+		if size == 0 && in.readTime != previousReadTime { // Lone GETs were served meanwhile.
+			idleLimit = in.getIdleLimit().Add(in.readTime - in.server.platform.Monotonic())
+		}
 		switch {
-		case size > 0 || c.pipeline.hasFinishedBatch() || c.pipeline.hasEarlyReply() || c.subscriber.hasPushes.Load():
+		case size > 0 || c.pipeline.hasFinishedBatch() || c.pipeline.hasEarlyReply() || c.subscriber.hasPushes.Load(),
+			c.rawSocket.hasUnsent.Load():
 			return true
 		case !errors.Is(err, os.ErrDeadlineExceeded):
 			c.markDeparted()
@@ -174,41 +174,61 @@ func (in *input) readInput() bool {
 	}
 }
 
+// getIdleLimit returns the time at which a connection that is silent from now on counts as idle.
+func (in *input) getIdleLimit() time.Time {
+	c := in.connection
+	switch {
+	case c.role == 0:
+		return c.authenticationLimit
+	case c.hasPipelineWrite && !c.multi.isActive(): // A close would make the client resend that write.
+		return time.Now().Add(max(in.server.config.IdleTimeout, maxPipelinePause))
+	}
+	return time.Now().Add(in.server.config.IdleTimeout)
+}
+
 // readSocket adds the input that has arrived. Without any, it times out at idleLimit, or earlier for other work.
 func (in *input) readSocket(idleLimit time.Time) (size int, err error) {
 	c := in.connection
 	free := in.buffer[len(in.buffer):cap(in.buffer)]
 	previousSize := len(in.getRest())
 	mayHaveMore := true
+	hasOnlyBufferedInput := false // TLS returns one record for each read.
 	if len(in.overflow) > 0 {
 		size = in.takeOverflow(free)
 	} else {
+		c.rawSocket.wasEmptied = false
 		size, err = in.waitForInput(free, idleLimit)
 		if size == 0 {
 			return 0, err
 		}
+		c.resend.measureSocketDelay(size)
 		mayHaveMore = in.server.tlsConfig != nil || size >= initialInputSize
+		hasOnlyBufferedInput = c.rawSocket.wasEmptied && size < initialInputSize
 	}
 	if c.drain.recordInput() || !c.slot.MarkBusy() {
 		return 0, net.ErrClosed
 	}
 	if mayHaveMore {
+		c.rawSocket.isKnownEmpty = hasOnlyBufferedInput
 		size += in.readAvailable(free[size:])
+		c.rawSocket.isKnownEmpty = false
 	}
 	in.buffer = in.buffer[:len(in.buffer)+size]
 	now := in.server.platform.Monotonic()
 	c.backlog.recordStreamStart(now)
 	in.readTime = now
 	in.wasDrained = size < len(free) || len(in.overflow) == 0 && !in.probeInput()
-	c.backlog.isShortPipeline = c.backlog.isCaughtUp && in.readShortPipeline(size)
+	isWithinFirstCommand := previousSize > 0 && c.backlog.parsedBytes == 0
+	c.backlog.isShortPipeline = (c.backlog.isCaughtUp || isWithinFirstCommand) && in.readShortPipeline()
 	c.resend.recordRead(in.getRest()[previousSize:])
 	c.backlog.recordRead(len(in.getRest()) - previousSize)
 	return size, nil
 }
 
-// readShortPipeline reports whether the input, of which the last read got size bytes, is all of a short pipeline.
-func (in *input) readShortPipeline(size int) bool {
-	return (in.wasDrained && size <= maxShortPipelineSize) || in.readFewCommands()
+// readShortPipeline reports whether the unparsed input, which begins a pipeline, is all of a short one.
+func (in *input) readShortPipeline() bool {
+	size := len(in.getRest())
+	return (in.wasDrained && size <= maxShortPipelineSize) || (size <= pipelineInputSize && in.readFewCommands())
 }
 
 // readFewCommands adds the input that has arrived while the buffer has at most maxFewCommandCount commands. It reports
@@ -271,6 +291,9 @@ func (in *input) waitForInput(buffer []byte, idleLimit time.Time) (size int, err
 	hasOutput := c.pipeline.hasFinishedBatch() || c.subscriber.hasPushes.Load()
 	if hasOutput || hasShutdownBegun || c.drain.isDrained() || len(in.overflow) > 0 {
 		return 0, os.ErrDeadlineExceeded
+	}
+	if !wasDraining && c.loneGets.canServe() {
+		return c.loneGets.readInput(buffer)
 	}
 	return c.socket.Read(buffer)
 }

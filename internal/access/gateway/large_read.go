@@ -7,6 +7,17 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 )
 
+// operationsPerYield is the number of operations of a large read that take about a millisecond to queue or to answer.
+const operationsPerYield = 2048
+
+// yieldPeriodically follows operation number count of a batch. While a goroutine is runnable, Go polls the network only
+// every 10 ms, and each round of another client's transaction would wait as long. So this one sleeps.
+func yieldPeriodically(count int) {
+	if count%operationsPerYield == 0 {
+		time.Sleep(50 * time.Microsecond)
+	}
+}
+
 func (c *connection) newBulkRequest(deadline time.Duration) coordinator.BulkRequest {
 	return coordinator.BulkRequest{
 		Sender:      c.caller,

@@ -17,6 +17,9 @@ const (
 	maxBurstSize = 32 << 10
 	// defaultBufferSize is that of package bufio, which go-redis uses before 9.12.
 	defaultBufferSize = 4 << 10
+	// maxRetryCount is how often a library resends a pipeline, and maxRedisPyRetryCount how often redis-py 8 does.
+	maxRetryCount        = 3
+	maxRedisPyRetryCount = 10
 )
 
 // clientProfile is the behaviour of a client library.
@@ -40,6 +43,21 @@ type clientProfile struct {
 	loadsScriptsFirst bool
 	// raisesErrors is set if its application cannot overlook the error reply of a WATCH.
 	raisesErrors bool
+}
+
+// getPipelineTimeout returns the least time after which the library may resend a pipeline that makes progress, or 0.
+func (p *clientProfile) getPipelineTimeout() time.Duration {
+	if p.waitsForReplies || p.isMultiplexed {
+		return 0
+	}
+	return max(p.pipelineLimit+time.Second, minClientTimeout)
+}
+
+func (p *clientProfile) getRetryCount() uint32 {
+	if p.hasSocketTimeout {
+		return maxRedisPyRetryCount
+	}
+	return maxRetryCount
 }
 
 // libraryVersion is a major and a minor version.

@@ -67,6 +67,8 @@ func newMetrics(s *Server, registerer prometheus.Registerer) *metrics {
 	}
 	addEngineCounter("redirects_total", "Attempts with a stale route.",
 		func(c dispatch.Counters) uint64 { return c.Redirects })
+	addEngineCounter("merged_reads_total", "Reads that shared the request of an equal one.",
+		func(c dispatch.Counters) uint64 { return c.MergedReads })
 	addEngineCounter("retries_total", "Attempts after an operation's first.",
 		func(c dispatch.Counters) uint64 { return c.Retries })
 	addEngineCounter("shed_total", "Attempts that an overloaded group refused.",

@@ -19,6 +19,8 @@ type output struct {
 
 func (o *output) getRetainedBytes() int { return o.chunkBytes + cap(o.Buffer) }
 
+func (o *output) isEmpty() bool { return len(o.Buffer) == 0 && len(o.chunks) == 0 }
+
 // endChunk turns the buffer into a chunk.
 func (o *output) endChunk() {
 	o.chunks = append(o.chunks, o.Buffer)

@@ -14,6 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/users"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
 	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
@@ -50,6 +52,25 @@ func TestSlotsServeBegunWorkFirstAndDepartedClientsLast(t *testing.T) {
 			require.Equal(t, 1, q.freeCount)
 		})
 	}
+}
+
+// Package dispatch checks, in simulated time, that the operations of a departed caller give way to others.
+func TestCloseOfAClientMarksItsCallerAsDeparted(t *testing.T) {
+	t.Parallel()
+	server, _ := startWithoutCluster(t, Config{})
+	c, peer := newUnservedConnection(t, server)
+	c.input.readTime = server.platform.Monotonic() - firstPollInterval
+	c.attendToClient()
+	require.False(t, c.caller.HasDeparted())
+	require.NoError(t, peer.socket.Close())
+	require.Eventually(t, c.rawSocket.hasPeerClosed, testTimeout, time.Millisecond)
+	c.attendToClient()
+	require.True(t, c.caller.HasDeparted())
+
+	previousCaller := c.caller
+	c.setLogin(users.GetRoleLogin(transport.RoleRead))
+	require.NotSame(t, previousCaller, c.caller)
+	require.True(t, c.caller.HasDeparted(), "after a login in the rest of the pipeline")
 }
 
 func countDepartedConnections(server *Server) (count int) {
@@ -97,7 +118,7 @@ func TestSlowCommandsBlockNoSendOfRedisPy(t *testing.T) {
 		c, _ := newUnservedConnection(t, server)
 		runInput(t, c, "CLIENT SETINFO LIB-NAME redis-py\r\nCLIENT SETINFO LIB-VER "+version+"\r\n")
 		c.hasPipelineWrite = true
-		c.socket = countedSocket{bufferedSocket{c.socket, strings.NewReader(input)}, c.rawSocket}
+		c.socket = countedSocket{bufferedSocket{c.socket, strings.NewReader(input)}, &c.rawSocket}
 		readAfter := func(delay time.Duration) (overflowSize int) {
 			clock.now.Add(int64(delay))
 			c.input.keepSendMoving()
@@ -148,11 +169,12 @@ func startOpenLoop(address string, ratePerSecond int, clientTimeout time.Duratio
 				return
 			case <-time.After(time.Until(nextTime)):
 			}
-			isCounted := l.isCounting.Load()
+			window := l.window.Load()
 			l.calls.Go(func() {
-				hasSucceeded := l.callOnce(address, text, clientTimeout)
-				l.callCount.Add(countIf(isCounted))
-				l.successCount.Add(countIf(isCounted && hasSucceeded))
+				if hasSucceeded := l.callOnce(address, text, clientTimeout); window != nil {
+					window.callCount.Add(1)
+					window.successCount.Add(countIf(hasSucceeded))
+				}
 			})
 		}
 	})
@@ -160,12 +182,20 @@ func startOpenLoop(address string, ratePerSecond int, clientTimeout time.Duratio
 }
 
 type openLoop struct {
-	idle         chan net.Conn
-	stopped      chan struct{}
-	calls        sync.WaitGroup
-	isCounting   atomic.Bool
-	callCount    atomic.Int64
-	successCount atomic.Int64
+	idle    chan net.Conn
+	stopped chan struct{}
+	calls   sync.WaitGroup
+	// window, unless nil, counts the calls that begin. It is the last of windows.
+	window  atomic.Pointer[callCounts]
+	windows []*callCounts
+}
+
+type callCounts struct{ callCount, successCount atomic.Int64 }
+
+func (l *openLoop) startWindow() {
+	window := &callCounts{}
+	l.windows = append(l.windows, window)
+	l.window.Store(window)
 }
 
 func (l *openLoop) callOnce(address string, text []byte, timeout time.Duration) (hasSucceeded bool) {
@@ -190,35 +220,43 @@ func (l *openLoop) callOnce(address string, text []byte, timeout time.Duration) 
 	return reply[0] != '-'
 }
 
-// stop returns the share of successes among the calls that began while isCounting was set.
-func (l *openLoop) stop() (successShare float64) {
+// stop returns the share of successes in each window.
+func (l *openLoop) stop() (successShares []float64) {
 	close(l.stopped)
 	l.calls.Wait()
 	for len(l.idle) > 0 {
 		_ = (<-l.idle).Close()
 	}
-	return float64(l.successCount.Load()) / float64(l.callCount.Load())
+	for _, window := range l.windows {
+		successShares = append(successShares, float64(window.successCount.Load())/float64(max(window.callCount.Load(), 1)))
+	}
+	return successShares
 }
 
-// The capacity limit is artificial, so the shares do not depend on the machine's speed.
+// The capacity limit is artificial, so the shares do not depend on the machine's speed. A stall of the machine loses
+// that capacity, so each share is the median of several windows.
 func TestOverloadedGroup(t *testing.T) {
 	suite.RequireFull(t)
-	const capacity = 200
-	cluster := clustertest.Start(t, localcluster.Options{Groups: 1, CapacityLimit: capacity})
+	const capacity, windowCount = 200, 11
+	cluster := clustertest.StartInMemory(t, localcluster.Options{Groups: 1, CapacityLimit: capacity})
 	address := cluster.RedisAddress
 	measureShares := func(loops ...*openLoop) (shares []float64) {
 		time.Sleep(3 * time.Second)
-		for _, loop := range loops {
-			loop.isCounting.Store(true)
+		for range windowCount {
+			for _, loop := range loops {
+				loop.startWindow()
+			}
+			time.Sleep(time.Second)
 		}
-		time.Sleep(4 * time.Second)
 		for _, loop := range loops {
-			loop.isCounting.Store(false)
+			loop.window.Store(nil)
 		}
 		for _, loop := range loops {
-			shares = append(shares, loop.stop())
+			windowShares := loop.stop()
+			t.Logf("%.2f", windowShares)
+			slices.Sort(windowShares)
+			shares = append(shares, windowShares[windowCount/2])
 		}
-		t.Log(shares)
 		return shares
 	}
 	t.Run("clients that leave before the timeout", func(t *testing.T) {

@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"bufio"
+	"cmp"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -34,35 +36,30 @@ type serverProcess struct {
 	exited  chan struct{}
 	// startSuccessor follows a SIGTERM, and returns the address of a server with the same data.
 	startSuccessor func() string
+	// observerAddress, unless empty, is a gateway of the same cluster whose timeout is testTimeout.
+	observerAddress string
 }
 
 // startServerProcess returns once the server answers a GET. listArguments gets a free port.
 func startServerProcess(t *testing.T, program string, listArguments func(port string) []string) *serverProcess {
-	for attemptCount := 1; ; attemptCount++ {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		require.NoError(t, err)
-		require.NoError(t, listener.Close())
-		p := &serverProcess{address: listener.Addr().String(), exited: make(chan struct{})}
-		p.Cmd = exec.CommandContext(t.Context(), program, listArguments(getPort(p.address))...)
-		var diagnostics strings.Builder
-		p.Stderr = &diagnostics
-		require.NoError(t, p.Start())
-		go func() {
-			_ = p.Wait() // The test's end kills it.
-			close(p.exited)
-		}()
-		t.Cleanup(func() {
-			<-p.exited
-			if t.Failed() {
-				t.Logf("%s has ended with %s: %s", program, p.ProcessState, &diagnostics)
-			}
-		})
-		require.Eventually(t, func() bool { return p.hasExited() || p.isServing() }, testTimeout, pollInterval)
-		if !p.hasExited() {
-			return p
+	p := &serverProcess{address: suite.ReserveAddress(t), exited: make(chan struct{})}
+	p.Cmd = exec.CommandContext(t.Context(), program, listArguments(getPort(p.address))...)
+	var diagnostics strings.Builder
+	p.Stderr = &diagnostics
+	require.NoError(t, p.Start())
+	go func() {
+		_ = p.Wait() // The test's end kills it.
+		close(p.exited)
+	}()
+	t.Cleanup(func() {
+		<-p.exited
+		if t.Failed() {
+			t.Logf("%s has ended with %s: %s", program, p.ProcessState, &diagnostics)
 		}
-		require.Less(t, attemptCount, 3, "%s exits, although only another user of its port should cause that", program)
-	}
+	})
+	require.Eventually(t, func() bool { return p.hasExited() || p.isServing() }, testTimeout, pollInterval)
+	require.False(t, p.hasExited(), program)
+	return p
 }
 
 func getPort(address string) string { return address[strings.LastIndexByte(address, ':')+1:] }
@@ -76,6 +73,7 @@ func (p *serverProcess) hasExited() bool {
 	}
 }
 
+// isServing is false if another server has taken the port, because the signals of a test would miss that one.
 func (p *serverProcess) isServing() bool {
 	socket, err := net.Dial("tcp", p.address)
 	if err != nil {
@@ -83,13 +81,28 @@ func (p *serverProcess) isServing() bool {
 	}
 	defer func() { _ = socket.Close() }()
 	_ = socket.SetDeadline(time.Now().Add(testTimeout))
-	_, _ = socket.Write([]byte("GET absent\r\n"))
-	reply, _ := readReply(bufio.NewReader(socket))
-	return reply == "$-1\r\n"
+	_, _ = socket.Write([]byte("GET absent\r\nINFO server\r\n"))
+	reader := bufio.NewReader(socket)
+	value, _ := readReply(reader)
+	info, _ := readReply(reader)
+	return value == "$-1\r\n" && strings.Contains(info, fmt.Sprintf("process_id:%d\r\n", p.Process.Pid))
 }
 
 // sendSignal ignores that the process may have exited.
 func (p *serverProcess) sendSignal(signal syscall.Signal) { _ = p.Process.Signal(signal) }
+
+// pauseProcess returns once all threads have stopped, which a signal alone does not await, or the process has exited.
+// The pause lasts until waitForEnd returns.
+func (p *serverProcess) pauseProcess(waitForEnd func()) {
+	p.sendSignal(syscall.SIGSTOP)
+	for err := error(syscall.EINTR); errors.Is(err, syscall.EINTR); {
+		_, err = syscall.Wait4(p.Process.Pid, nil, syscall.WUNTRACED, nil)
+	}
+	go func() {
+		waitForEnd()
+		p.sendSignal(syscall.SIGCONT)
+	}()
+}
 
 // startValkey starts a Valkey with default settings, which saves its data in directory at a SIGTERM.
 func startValkey(t *testing.T, directory string) *serverProcess {
@@ -108,6 +121,8 @@ func startGatewayProcess(t *testing.T, cluster *localcluster.Cluster) *serverPro
 		return []string{"gateway", "--listen", "127.0.0.1:" + port, "--endpoints", strings.Join(cluster.Endpoints, ",")}
 	})
 	p.startSuccessor = func() string { return cluster.RedisAddress }
+	observer, _ := startServer(t, Config{Endpoints: cluster.Endpoints, Timeout: testTimeout})
+	p.observerAddress = observer.Address()
 	return p
 }
 
@@ -181,7 +196,7 @@ func (r resendTrigger) runClient(t *testing.T, client []string, server *serverPr
 	require.NoError(t, err, "%s", &diagnostics)
 	outcome := resendOutcome{failure: strings.TrimSpace(string(failure)), duration: time.Since(startTime)}
 	time.Sleep(time.Second) // An abandoned attempt may still be running.
-	reply := dial(t, proxy.getUpstreamAddress()).runCommand("INCRBY", prefix+"first", "0")
+	reply := dial(t, cmp.Or(server.observerAddress, proxy.getUpstreamAddress())).runCommand("INCRBY", prefix+"first", "0")
 	outcome.appliedCount, err = strconv.Atoi(strings.Trim(reply, ":\r\n"))
 	require.NoError(t, err)
 	return outcome
@@ -212,9 +227,7 @@ const (
 	settleTime = 300 * time.Millisecond
 )
 
-func newPause(duration time.Duration) func(*faultProxy, *serverProcess) {
-	return func(proxy *faultProxy, _ *serverProcess) { proxy.atMarker = func() { time.Sleep(duration) } }
-}
+func pauseNetwork(proxy *faultProxy, _ *serverProcess) { proxy.atMarker = proxy.waitForResend }
 
 // shutDownBehind sends SIGTERM once the server has run the input before the marker.
 func shutDownBehind(proxy *faultProxy, server *serverProcess) {
@@ -239,12 +252,11 @@ func listFaultTriggers() map[string]resendTrigger {
 	largeSets := slices.Repeat([][]string{{"SET", "key:large", strings.Repeat("v", 1000)}}, 16_000)
 	return map[string]resendTrigger{
 		"lost reply":    {prepare: func(proxy *faultProxy, _ *serverProcess) { proxy.dropsReply = true }},
-		"network pause": {commands: twoParts, prepare: newPause(6 * time.Second)},
+		"network pause": {commands: twoParts, prepare: pauseNetwork},
 		"server pause": {commands: twoParts, prepare: func(proxy *faultProxy, server *serverProcess) {
 			proxy.atMarker = func() {
 				proxy.waitForFirstReply()
-				server.sendSignal(syscall.SIGSTOP)
-				time.AfterFunc(5500*time.Millisecond, func() { server.sendSignal(syscall.SIGCONT) })
+				server.pauseProcess(proxy.waitForResend)
 			}
 		}},
 		"slow link": {commands: largeSets, prepare: func(proxy *faultProxy, _ *serverProcess) {
@@ -256,8 +268,7 @@ func listFaultTriggers() map[string]resendTrigger {
 			proxy.atMarker = func() {
 				shutDownBehind(proxy, server)
 				time.Sleep(retentionTime)
-				server.sendSignal(syscall.SIGSTOP)
-				time.AfterFunc(drainReadTimeout+time.Second, func() { server.sendSignal(syscall.SIGCONT) })
+				server.pauseProcess(func() { time.Sleep(drainReadTimeout + time.Second) })
 			}
 		}},
 	}
@@ -270,7 +281,7 @@ func TestResendsAgainstValkey(t *testing.T) {
 		t.Skip("the clients' timeouts need a gateway without the race detector")
 	}
 	clients := listPipelineClients(t)
-	cluster := clustertest.Start(t, localcluster.Options{Groups: 1})
+	cluster := clustertest.StartInMemory(t, localcluster.Options{Groups: 1})
 	for name, commands := range map[string][][]string{
 		"GET and INCR":    slices.Repeat([][]string{{"INCR", "key:a"}, {"GET", "key:a"}}, 50_000),
 		"INCR and APPEND": slices.Repeat([][]string{{"INCR", "key:a"}, {"APPEND", "key:b", "x"}}, 10_000),

@@ -70,8 +70,7 @@ type pipeline struct {
 	chain            []wire.Operation
 	combining        combiningState
 	// progress is signalled when a batch finishes.
-	progress chan struct{}
-	timer    *time.Timer
+	progress progressSignal
 }
 
 func (p *pipeline) initialize(c *connection) {
@@ -79,9 +78,7 @@ func (p *pipeline) initialize(c *connection) {
 	p.connection = c
 	p.batch = newBatch(c)
 	p.valueLimit = initialValueLimit
-	p.progress = make(chan struct{}, 1)
-	p.timer = time.NewTimer(time.Hour)
-	p.timer.Stop()
+	p.progress.initialize()
 }
 
 // getRetainedBytes returns the memory of the batches, without their values.
@@ -163,14 +160,7 @@ func (p *pipeline) enqueueBatch(mustWait bool) {
 	}
 	p.waitForKeys(b)
 	b.submit()
-	p.queue = append(p.queue, b)
-	p.running = append(p.running, b)
-	p.countQueued(b)
-	p.batch = p.spareBatch
-	p.spareBatch = nil
-	if p.batch == nil {
-		p.batch = newBatch(c)
-	}
+	p.appendToQueue(b)
 	c.settleMemory()
 	if hasScript {
 		p.drainQueue()
@@ -184,6 +174,18 @@ func (p *pipeline) enqueueBatch(mustWait bool) {
 		if b.valueCount >= p.valueLimit {
 			p.adaptValueLimit()
 		}
+	}
+}
+
+// appendToQueue follows the submission of b, which is p.batch.
+func (p *pipeline) appendToQueue(b *batch) {
+	p.queue = append(p.queue, b)
+	p.running = append(p.running, b)
+	p.countQueued(b)
+	p.batch = p.spareBatch
+	p.spareBatch = nil
+	if p.batch == nil {
+		p.batch = newBatch(p.connection)
 	}
 }
 
@@ -363,13 +365,7 @@ func (p *pipeline) waitForProgress(timeout time.Duration) (isSignalled bool) {
 		startTime = p.server.platform.Monotonic()
 	}
 	c.arrivals.advance(startTime, false)
-	p.timer.Reset(timeout)
-	select {
-	case <-p.progress:
-		isSignalled = true
-	case <-p.timer.C:
-	}
-	p.timer.Stop()
+	isSignalled = p.progress.wait(timeout)
 	now := p.server.platform.Monotonic()
 	isStalled := now-p.queue[0].submitTime >= stallAge
 	stalledDelay := c.arrivals.delay + now - startTime
@@ -385,10 +381,7 @@ func (p *pipeline) waitForProgress(timeout time.Duration) (isSignalled bool) {
 // signalProgress wakes the connection's goroutine. Any goroutine may call it.
 func (p *pipeline) signalProgress() {
 	c := p.connection
-	select {
-	case p.progress <- struct{}{}:
-	default:
-	}
+	p.progress.signal()
 	if c.input.isReadInterruptible.Load() {
 		_ = c.socket.SetReadDeadline(time.Now()) // It fails only for a closed socket.
 	}

@@ -171,7 +171,7 @@ func TestShutdownWaitsForTheRestOfAShortPipelineOfGoRedis(t *testing.T) {
 	c.backlog.streamStart -= maxPipelineLimit
 	c.server.drainStart.Store(int64(c.server.platform.Monotonic()))
 	c.server.draining.Store(true)
-	c.socket = delayedSocket{c.rawSocket}
+	c.socket = delayedSocket{&c.rawSocket}
 	c.backlog.checkBacklog()
 	require.False(t, c.drain.isRefusing)
 

@@ -30,7 +30,7 @@ func (c *rawClient) requirePushes(patterns ...string) {
 // TestFeedsAndMessagesWhileRangesMove uses two gateways.
 func TestFeedsAndMessagesWhileRangesMove(t *testing.T) {
 	suite.RequireFull(t)
-	cluster := clustertest.Start(t, localcluster.Options{Groups: 2, NoAutoSplit: true})
+	cluster := clustertest.Start(t, localcluster.Options{Groups: 2, NoAutoSplit: true, GatewayTimeout: testTimeout})
 	require.NoError(t, clustertest.NewAdmin(t, cluster).CreateFeed(t.Context(), "seats", []byte("seat/"), 0))
 	stopMoving := clustertest.StartMoving(t, cluster, "news", "order:1", "seat/b", "socket.io")
 	server, _ := startServer(t, Config{Endpoints: cluster.Endpoints, Timeout: testTimeout, RelayAddress: "127.0.0.1:0"})

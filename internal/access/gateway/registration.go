@@ -79,12 +79,20 @@ func (r *registration) repeatHeartbeats() {
 		return
 	}
 	r.isLoaded.Store(true)
+	if r.users.NeedsConfirmation() {
+		r.requestCurrentUsers()
+	}
 	r.sendHeartbeats(func() {})
 	r.executor.After(timing.GatewayHeartbeatInterval, r.repeatHeartbeats)
 }
 
-// sendHeartbeats calls done once each catalog node has answered or failed.
+// sendHeartbeats calls done once each catalog node has answered or failed, or at once while the users are unknown.
 func (r *registration) sendHeartbeats(done func()) {
+	if r.needsCurrentUsers() {
+		r.requestCurrentUsers()
+		done()
+		return
+	}
 	addresses := mergeAddresses(r.endpoints, r.catalogAddresses)
 	pendingCount := len(addresses)
 	r.request.Users = r.users.NewReport(r.platform.Monotonic(), r.credentials.GetSerial())
@@ -119,14 +127,45 @@ func mergeAddresses(first, second []string) []string {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(first, second))))
 }
 
-// acceptsUsers reports whether list.Users may be applied. An outdated first table could restore a removed user, whereas
-// the directory ignores a later table with a lower version. A gateway without credentials admits every client anyway.
-func (r *registration) acceptsUsers(list *pb.GatewayList) bool {
-	select {
-	case <-r.users.Loaded():
-		return true
-	default:
-		return !list.MayHaveOutdatedUsers || r.credentials == nil
+// needsCurrentUsers reports whether the gateway awaits its first table, which could restore a removed user if it were
+// outdated. The directory ignores a later table with a lower version. A gateway without credentials admits everyone.
+func (r *registration) needsCurrentUsers() bool { return r.credentials != nil && !r.users.IsLoaded() }
+
+// requestCurrentUsers asks each catalog node for the first users, or to confirm those. It does not register the
+// address, because no client must select a gateway that serves no key.
+func (r *registration) requestCurrentUsers() {
+	request := &pb.RegisterGatewayRequest{
+		Name: r.request.Name, NeedsCurrentUsers: true, HasUnconfirmedUsers: r.users.NeedsConfirmation(),
+	}
+	request.Users = r.users.NewReport(r.platform.Monotonic(), r.credentials.GetSerial())
+	for _, address := range mergeAddresses(r.endpoints, r.catalogAddresses) {
+		rpc.Call(r.calls, address, api.RegisterGateway, request, timing.MaxHeartbeatAge,
+			func(list *pb.GatewayList, err error) {
+				if err == nil { // The next heartbeat is the retry.
+					r.recordCurrentUsers(list)
+				}
+			})
+	}
+}
+
+func (r *registration) recordCurrentUsers(list *pb.GatewayList) {
+	isFirst := r.needsCurrentUsers()
+	if list.ClusterId != r.network.ClusterID() {
+		return
+	}
+	r.catalogAddresses = list.CatalogAddresses
+	if list.MayHaveOutdatedUsers {
+		return
+	}
+	if isFirst && list.HasUnconfirmedUsers {
+		r.users.MarkUnconfirmed()
+	}
+	isChanged := r.users.ApplyDirective(list.Users)
+	if !list.HasUnconfirmedUsers {
+		r.users.MarkConfirmed()
+	}
+	if isFirst || isChanged {
+		r.sendHeartbeats(func() {})
 	}
 }
 
@@ -134,7 +173,7 @@ func (r *registration) recordReply(catalogAddress string, list *pb.GatewayList) 
 	if list.ClusterId != r.network.ClusterID() {
 		return
 	}
-	if r.acceptsUsers(list) && r.users.ApplyDirective(list.Users) {
+	if r.users.ApplyDirective(list.Users) {
 		r.sendHeartbeats(func() {}) // An operator waits for the confirmation.
 	}
 	now := r.platform.Monotonic()

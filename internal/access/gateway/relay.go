@@ -27,7 +27,7 @@ func (s *Server) startRelay(network *transport.TCP) (err error) {
 	mux.Register(transport.KindForward, transport.RoleWrite, s.hub)
 	calls := rpc.NewAuditedServer(mux, s.config.Logger)
 	rpc.Handle(calls, api.FindCursor, executor, s.cursors.serveCursor)
-	rpc.Handle(calls, api.AnnounceSlowPipelines, executor, s.slowPipelines.storeList)
+	rpc.Handle(calls, api.ListSlowPipelines, executor, s.slowPipelines.serveList)
 	rpc.Handle(calls, api.ClaimResend, executor, s.slowPipelines.serveQuery)
 	s.serveFeedReaders(calls)
 	s.relayListener, err = network.Listen(s.config.RelayAddress, mux)

@@ -77,6 +77,7 @@ func (b *batch) writeReplies() (isComplete bool) {
 			return false
 		}
 		b.writeNextReply()
+		yieldPeriodically(b.replyIndex)
 	}
 	if literals := b.literals.Buffer[b.literalStart:]; len(literals) > 0 {
 		c.writer.limitOutput()

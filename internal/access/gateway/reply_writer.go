@@ -26,6 +26,7 @@ type replyWriter struct {
 	isLineFeedWithheld bool
 
 	// While a write blocks, stallTimer runs readAhead, which owns the input until it signals stallDone.
+	hasBlocked bool
 	stallTimer *time.Timer
 	stallDone  chan struct{}
 	writeEnded atomic.Bool
@@ -46,7 +47,7 @@ func (w *replyWriter) writeOutput() {
 	c := w.connection
 	o := &c.output
 	size := len(o.Buffer) + o.chunkBytes
-	if size == 0 {
+	if size == 0 && !c.rawSocket.hasUnsent.Load() {
 		return
 	}
 	c.backlog.replyBytes += size
@@ -70,13 +71,12 @@ func (w *replyWriter) writeOutput() {
 func (w *replyWriter) writeChunks() {
 	c := w.connection
 	o := &c.output
-	w.writeEnded.Store(false)
-	if w.stallTimer == nil {
-		w.stallDone = make(chan struct{}, 1)
-		w.stallTimer = time.AfterFunc(time.Hour, w.readAhead)
-	}
 	w.writeTime.Store(int64(w.server.platform.Monotonic()))
-	w.stallTimer.Reset(stallDelay)
+	c.rawSocket.writer = w
+	if c.rawSocket.hasUnsent.Load() {
+		_, err := c.rawSocket.Write(nil)
+		w.recordWriteError(err)
+	}
 	if w.isLineFeedWithheld {
 		w.isLineFeedWithheld = false
 		w.writeBytes([]byte{'\n'})
@@ -93,11 +93,28 @@ func (w *replyWriter) writeChunks() {
 		w.writeBytes(chunk)
 	}
 	w.writeBytes(last)
-	if !w.stallTimer.Stop() {
+	if w.hasBlocked && !w.stallTimer.Stop() {
 		w.writeEnded.Store(true)
 		_ = c.socket.SetReadDeadline(time.Now())
 		<-w.stallDone
 	}
+	w.hasBlocked = false
+	c.rawSocket.writer = nil
+}
+
+// prepareBlockingWrite runs within writeChunks, whenever the socket has not taken all bytes.
+func (w *replyWriter) prepareBlockingWrite() {
+	_ = w.connection.rawSocket.SetWriteDeadline(time.Time{})
+	if w.hasBlocked {
+		return
+	}
+	w.hasBlocked = true
+	w.writeEnded.Store(false)
+	if w.stallTimer == nil {
+		w.stallDone = make(chan struct{}, 1)
+		w.stallTimer = time.AfterFunc(time.Hour, w.readAhead)
+	}
+	w.stallTimer.Reset(stallDelay)
 }
 
 // writeBytes has no timeout of its own: readAhead ends a write that blocks for too long.
@@ -106,13 +123,18 @@ func (w *replyWriter) writeBytes(chunk []byte) {
 	for len(chunk) > 0 && !w.isBroken {
 		part := chunk[:min(len(chunk), maxWriteSize)]
 		chunk = chunk[len(part):]
-		w.writeTime.Store(int64(w.server.platform.Monotonic()))
-		_ = c.socket.SetWriteDeadline(time.Time{})
-		_, err := c.socket.Write(part)
-		w.isBroken = err != nil
-		if errors.Is(err, os.ErrDeadlineExceeded) {
-			c.closeReason = reasonStalled
+		if w.hasBlocked {
+			w.writeTime.Store(int64(w.server.platform.Monotonic()))
 		}
+		_, err := c.socket.Write(part)
+		w.recordWriteError(err)
+	}
+}
+
+func (w *replyWriter) recordWriteError(err error) {
+	w.isBroken = err != nil
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		w.connection.closeReason = reasonStalled
 	}
 }
 

@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,20 +16,28 @@ import (
 )
 
 // Some libraries have one timeout for a whole pipeline. They then close the connection and send the pipeline again. No
-// speed prevents that at every size, so the gateway recognizes the resend: for each slow pipeline whose connection is
-// reset, one later pipeline with the same first bytes gets errResend from its first write on. That reply is also true
-// for one that is only equal. This file has the part of a connection, and slow_pipelines.go that of the gateways.
+// speed prevents that at every size, so the gateway recognizes the resend: after a slow pipeline whose connection is
+// reset, a pipeline with the same first bytes gets errResend from its first write on. That reply is also true for one
+// that is only equal. A close may never show, so a pipeline that is unanswered at its client's timeout needs none.
+//
+// No pause proves that a pipeline has ended. So the beginning of an abandoned pipeline is refused like the whole, a
+// refused connection runs no further write, and its close counts as one more abandoned attempt.
+//
+// This file has the part of a connection, slow_pipelines.go that of its gateway, and peer_pipelines.go that of the
+// other gateways.
 const (
-	// slowPipelineAge is the age from which a pipeline may be resent. It leaves the announcement time to arrive before
-	// the shortest timeout of a library.
+	// slowPipelineAge is the age from which a pipeline may be resent. Its sum with maxListAge and
+	// listPollInterval is below minClientTimeout.
 	slowPipelineAge = time.Second
+	// minClientTimeout is the shortest default timeout of a library that resends.
+	minClientTimeout = 3 * time.Second
+	// transitMargin is the part of a client's timeout that its first bytes and its last replies may spend in transit.
+	transitMargin = 500 * time.Millisecond
 	// resendWindow bounds the time from a reset to the resend: a backoff, a new connection and the encoding.
 	resendWindow = 10 * time.Second
 	// overlapAge is a second below the timeout of a library with hasSocketTimeout. After that timeout, redis.asyncio
 	// keeps sending the pipeline on the old connection while it resends it.
 	overlapAge = 4 * time.Second
-	// minPartSize is the least write buffer of a library. Less input before a pause is a whole pipeline.
-	minPartSize = defaultBufferSize
 	// maxStartCount bounds the possible starts of a pipeline that are kept.
 	maxStartCount = 4
 	// maxRefusalTime bounds the refusal of input that never pauses, and so is a stream and no pipeline.
@@ -37,7 +46,7 @@ const (
 	// while the slow one reads up to maxFlushSize bytes ahead.
 	maxFlushTime = time.Second
 	maxFlushSize = 32 << 20
-	// boundaryPause is the pause after a whole command at which input counts as shorter than a slow pipeline.
+	// boundaryPause is the pause after a whole command at which the check of a pipeline stops waiting for its rest.
 	boundaryPause = 50 * time.Millisecond
 )
 
@@ -47,8 +56,16 @@ var errResend = &dispatch.Error{Unknown: true, Cause: errors.New("an equal pipel
 // pipelineStart is a position in the input at which the connection had caught up.
 type pipelineStart struct {
 	prefixHasher
+	arrivalTime time.Duration
+	// writeHash is the hashCommand of the first write that has followed, or 0.
+	writeHash uint64
 	// isSlow is set once a pipeline that may have begun here has reached slowPipelineAge.
 	isSlow bool
+}
+
+// getFingerprint returns that of the longest hashed prefix.
+func (s *pipelineStart) getFingerprint() fingerprint {
+	return fingerprint{prefixHash: s.hashes[s.hashCount-1], writeHash: s.writeHash}
 }
 
 // resendGuard describes the pipeline of a connection to [slowPipelines], and refuses it if it is a resend.
@@ -61,15 +78,23 @@ type resendGuard struct {
 	isWithinPipeline bool
 	// hasStarts is len(starts) > 0.
 	hasStarts bool
+	// partCount is the number of parts that have begun after the last start.
+	partCount int
 	// uncheckedCount is the number of starts, from the last, that no write has followed.
 	uncheckedCount atomic.Int64
+	// socketDelay is how long the input of the last read had waited in the socket, if that read may begin a pipeline.
+	socketDelay time.Duration
 	// refusalTime is the time since which all commands get errResend, or 0.
 	refusalTime time.Duration
+	// refusalCount is the number of attempts of the pipeline that were refused, with this one.
+	refusalCount atomic.Uint32
 
 	// startTime is that of the last of starts while it has unanswered commands, and otherwise 0.
 	startTime atomic.Int64
 	// hasWrite is set if a write has followed the first of starts.
 	hasWrite atomic.Bool
+	// hasUnansweredInput is set from a read until its commands have their replies. It is valid while startTime is set.
+	hasUnansweredInput atomic.Bool
 	// isChecking is set while checkStart waits, during which the connection writes nothing.
 	isChecking atomic.Bool
 	// mustReadAhead is set while an equal pipeline waits; see maxFlushTime.
@@ -79,37 +104,103 @@ type resendGuard struct {
 	// starts is oldest first. A pipeline whose sender has paused began at an earlier one than the last.
 	starts           []pipelineStart
 	hasSocketTimeout bool
+	// clientTimeout is the least time after which the client resends a pipeline that makes progress, or 0.
+	clientTimeout time.Duration
+	// timeoutTime is the time from which the client may resend the last of starts. It is 0 if the library has no
+	// pipeline timeout, or if that start was answered earlier.
+	timeoutTime time.Duration
 }
 
 func (g *resendGuard) isRefusing() bool { return g.refusalTime != 0 }
 
+// measureSocketDelay runs after a blocking read of size bytes, before another read lets the client send more. A gateway
+// that is short of CPU may read a pipeline only after its client's timeout.
+func (g *resendGuard) measureSocketDelay(size int) {
+	c := g.connection
+	if !g.isWithinPipeline && size >= minPrefixSize && c.rawSocket.readTime-c.input.readTime >= minResendDelay {
+		g.socketDelay = c.rawSocket.getInputAge()
+	}
+}
+
 // recordRead takes the bytes of each read, before their commands run.
 func (g *resendGuard) recordRead(input []byte) {
 	c := g.connection
+	arrivalTime := c.input.readTime - g.socketDelay
+	g.socketDelay = 0
 	if !g.isWithinPipeline {
 		g.isWithinPipeline = true
-		if g.current.size < minPartSize || len(input) < minPrefixSize {
-			g.forgetStarts()
-		}
-		g.current.reset()
+		g.beginPart(input)
 	}
 	hadHash := g.current.hashCount > 0
 	g.current.addInput(input)
-	if g.current.hashCount == 0 || c.role < transport.RoleWrite || c.library.isMultiplexed {
+	if (g.current.hashCount == 0 && !g.hasStarts) || c.role < transport.RoleWrite || c.library.isMultiplexed {
+		return
+	}
+	g.hasUnansweredInput.Store(true)
+	g.mutex.Lock()
+	for index := range g.starts {
+		g.starts[index].addInput(input)
+	}
+	g.mutex.Unlock()
+	if g.isRefusing() { // It may continue after a pause within a transaction.
+		g.startTime.CompareAndSwap(0, int64(g.refusalTime))
+	}
+	if !hadHash && g.current.hashCount > 0 {
+		g.listIfSlow(c.input.readTime)
+		g.addStart(arrivalTime)
+		g.listIfSlow(c.input.readTime)
+	}
+}
+
+// beginPart runs for input that follows a pause, and so is the next call or the next part of a pipeline.
+func (g *resendGuard) beginPart(input []byte) {
+	g.current.reset()
+	g.partCount++
+	if !g.hasStarts || g.partCount >= maxStartCount || isLoneGet(input) {
+		g.forgetStarts()
 		return
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	for index := range g.starts {
-		g.starts[index].addInput(input)
+	g.clientTimeout = 0
+	g.timeoutTime = 0
+}
+
+// isLoneGet reports whether input is one GET. [loneGets] serves those only while a connection has no starts.
+func isLoneGet(input []byte) bool {
+	arguments, isPair := resp.ParsePair(input)
+	var name keyword
+	return isPair && len(input) < minPrefixSize && string(name.fold(arguments[0])) == "get"
+}
+
+func (g *resendGuard) addStart(arrivalTime time.Duration) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.starts = slices.Delete(g.starts, 0, max(len(g.starts)+1-maxStartCount, 0))
+	g.starts = append(g.starts, pipelineStart{prefixHasher: g.current, arrivalTime: arrivalTime})
+	g.hasSocketTimeout = g.connection.library.hasSocketTimeout
+	g.partCount = 0
+	g.clientTimeout = 0
+	g.timeoutTime = 0
+	if timeout := g.connection.library.getPipelineTimeout(); timeout != 0 {
+		g.clientTimeout = max(timeout, g.server.getMinClientTimeout())
+		g.timeoutTime = arrivalTime + g.clientTimeout - transitMargin
 	}
-	if !hadHash {
-		g.starts = slices.Delete(g.starts, 0, max(len(g.starts)+1-maxStartCount, 0))
-		g.starts = append(g.starts, pipelineStart{prefixHasher: g.current})
-		g.hasSocketTimeout = c.library.hasSocketTimeout
-		g.hasStarts = true
-		g.uncheckedCount.Store(min(g.uncheckedCount.Load()+1, int64(len(g.starts))))
-		g.startTime.Store(int64(c.input.readTime))
+	g.hasStarts = true
+	g.uncheckedCount.Store(min(g.uncheckedCount.Load()+1, int64(len(g.starts))))
+	g.startTime.Store(int64(arrivalTime))
+}
+
+// getMinClientTimeout follows the manual, which requires a client's timeout to be a second above that of the gateway.
+func (s *Server) getMinClientTimeout() time.Duration {
+	return max(minClientTimeout, s.config.Timeout+time.Second)
+}
+
+// listIfSlow lists the pipeline if it has slowPipelineAge at now. It runs where a scan could miss that: before
+// startTime is replaced or cleared, and after it is set to the past.
+func (g *resendGuard) listIfSlow(now time.Duration) {
+	if startTime := time.Duration(g.startTime.Load()); startTime != 0 && now-startTime >= slowPipelineAge {
+		g.server.slowPipelines.addConnection(g.connection)
 	}
 }
 
@@ -124,15 +215,57 @@ func (g *resendGuard) forgetStarts() {
 		g.mutex.Lock()
 		defer g.mutex.Unlock()
 		g.starts = g.starts[:0]
+		g.timeoutTime = 0
 	}
+}
+
+// recordAnswer runs once all commands of the last start have their replies.
+func (g *resendGuard) recordAnswer() {
+	now := g.server.platform.Monotonic()
+	g.listIfSlow(now)
+	if g.startTime.Swap(0) == 0 {
+		return
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if now < g.timeoutTime || !g.hasWrite.Load() {
+		g.timeoutTime = 0
+	}
+}
+
+// getTimeoutTime returns timeoutTime, or math.MaxInt64 instead of 0. Any goroutine may call it.
+func (g *resendGuard) getTimeoutTime() time.Duration {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return cmp.Or(g.timeoutTime, math.MaxInt64)
+}
+
+// getUnreadTimeout returns clientTimeout if the last start is slow, has a write and is answered, and otherwise 0. Its
+// client may still time out before it has read the replies. Any goroutine may call it.
+func (g *resendGuard) getUnreadTimeout() time.Duration {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	last := len(g.starts) - 1
+	if last < 0 || !g.starts[last].isSlow || !g.hasWrite.Load() || g.startTime.Load() != 0 {
+		return 0
+	}
+	return g.clientTimeout
 }
 
 // recordWrite runs before each command that a resend would apply again, and starts the refusal if the input is one.
 // The check waits for that command, because the earlier attempt may reach it only after its client has closed.
-func (g *resendGuard) recordWrite() {
+func (g *resendGuard) recordWrite(arguments [][]byte) {
 	for ; g.uncheckedCount.Load() > 0; g.uncheckedCount.Add(-1) {
+		start := &g.starts[len(g.starts)-int(g.uncheckedCount.Load())]
+		g.mutex.Lock()
+		start.writeHash = hashCommand(arguments)
+		isListed := start.isSlow
+		g.mutex.Unlock()
+		if isListed {
+			g.server.slowPipelines.updateConnection(g.connection)
+		}
 		if !g.isRefusing() {
-			g.checkStart(&g.starts[len(g.starts)-int(g.uncheckedCount.Load())].prefixHasher)
+			g.checkStart(start)
 		}
 	}
 	if !g.hasWrite.Load() {
@@ -150,83 +283,97 @@ func (g *resendGuard) recordGap() {
 	}
 }
 
-// markSlow marks each start.
-func (g *resendGuard) markSlow() {
+// markSlow marks each start up to startTime. Any goroutine may call it.
+func (g *resendGuard) markSlow(startTime time.Duration) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	for index := range g.starts {
-		g.starts[index].isSlow = true
+		if g.starts[index].arrivalTime <= startTime {
+			g.starts[index].isSlow = true
+		}
 	}
 }
 
-// describeSlowStarts returns the hashes of each slow start. Any goroutine may call it.
-func (g *resendGuard) describeSlowStarts() (hashLists [][]uint64, hasSocketTimeout bool) {
+// describeSlowStarts returns a copy of each slow start. Any goroutine may call it.
+func (g *resendGuard) describeSlowStarts() (starts []pipelineStart, hasSocketTimeout bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	for index := range g.starts {
 		if g.starts[index].isSlow {
-			hashLists = append(hashLists, g.starts[index].listHashes())
+			starts = append(starts, g.starts[index])
 		}
 	}
-	return hashLists, g.hasSocketTimeout
+	return starts, g.hasSocketTimeout
 }
 
-// addUncheckedHashes adds the first hash of each unchecked start to hashSet. Any goroutine may call it.
-func (g *resendGuard) addUncheckedHashes(hashSet map[uint64]bool) {
+// addUncheckedStarts adds each unchecked start to unchecked. Any goroutine may call it.
+func (g *resendGuard) addUncheckedStarts(unchecked uncheckedStarts) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	for index := len(g.starts) - int(g.uncheckedCount.Load()); index < len(g.starts); index++ {
-		hashSet[g.starts[index].hashes[0]] = true
+		unchecked.addStart(g.starts[index].hashes[0], g.starts[index].arrivalTime)
 	}
 }
 
 // checkStart starts the refusal if the input from start on is a resend.
-func (g *resendGuard) checkStart(start *prefixHasher) {
+func (g *resendGuard) checkStart(start *pipelineStart) {
 	c := g.connection
-	index := g.server.slowPipelines.index.Load()
-	if index == nil || (*index)[start.hashes[0]] == nil {
+	s := g.server
+	arrivalTime := cmp.Or(time.Duration(g.startTime.Load()), c.input.readTime)
+	peers := s.peerPipelines.selectPeers(start.hashes[0], start.writeHash, arrivalTime)
+	if c.backlog.isShortPipeline { // Only a stall makes its client resend, and then also with Valkey.
+		peers = peerSelection{matching: peers.matching}
+	}
+	isLocal := s.slowPipelines.getIndex(arrivalTime - maxScanAge).hasFirstHash(start.hashes[0])
+	if !isLocal && peers.isEmpty() {
 		return
 	}
 	c.pipeline.runBatch() // The earlier commands must not expire during the wait.
 	g.isChecking.Store(true)
 	defer g.isChecking.Store(false)
-	if fingerprint, isResend := g.claimResend(*index, g.readPrefixes(*index, *start)); isResend {
-		g.refusalTime = g.server.platform.Monotonic()
+	verdict := g.claimResend(&prefixReader{pipelineStart: *start, input: &c.input}, peers, arrivalTime)
+	if verdict.IsResend || verdict.IsUndecided {
+		g.refusalTime = s.platform.Monotonic()
+		g.refusalCount.Store(verdict.RefusalCount + 1)
 		g.hasWrite.Store(true)
-		g.server.slowPipelines.addRefusal(c, fingerprint)
-		g.server.metrics.resends.Inc()
+		s.slowPipelines.addConnection(c) // A refusal too may outlast its client's timeout.
+		s.metrics.resends.Inc()
 	}
-	c.arrivals.advance(g.server.platform.Monotonic(), false)
+	c.arrivals.advance(s.platform.Monotonic(), false)
 }
 
-// readPrefixes reads ahead for as long as the input may become one of the pipelines of index, and returns its hashes.
-func (g *resendGuard) readPrefixes(index pipelineIndex, hasher prefixHasher) []uint64 {
-	c := g.connection
-	in := &c.input
-	hasUnlistedPrefixes := len(index[hasher.hashes[0]].summaryAddresses) > 0
-	for hashedSize, inputTime := 0, g.server.platform.Monotonic(); ; {
-		hasher.addInput(in.overflow[hashedSize:])
-		hashedSize = len(in.overflow)
-		entry := index[hasher.hashes[hasher.hashCount-1]]
-		isPrefix := entry != nil && len(entry.longerFingerprints) > 0
-		if !isPrefix && !hasUnlistedPrefixes || hasher.size >= maxPrefixSize {
-			return hasher.listHashes()
+// prefixReader hashes the input ahead of the parser.
+type prefixReader struct {
+	pipelineStart
+	input *input
+	// hashedSize is the hashed part of the input's overflow.
+	hashedSize int
+	// isTruncated is set if the budget had no memory for more input.
+	isTruncated bool
+}
+
+// readPrefixes hashes the input that has arrived. It then waits for more until minSize bytes are hashed, or the input
+// pauses: for lineFeedDelay, or for boundaryPause after a whole command.
+func (r *prefixReader) readPrefixes(minSize int) {
+	in := r.input
+	clock := in.server.platform
+	for inputTime := clock.Monotonic(); ; {
+		r.addInput(in.overflow[r.hashedSize:])
+		r.hashedSize = len(in.overflow)
+		r.isTruncated = r.size < maxPrefixSize && !in.growOverflow(2*maxPrefixSize, 0)
+		if r.size >= maxPrefixSize || r.isTruncated {
+			return
 		}
-		if hasMemory := in.growOverflow(2*maxPrefixSize, 0); !hasMemory && isPrefix { // The prefix must do.
-			return append(hasher.listHashes(), entry.longerFingerprints...)
-		} else if !hasMemory {
-			return hasher.listHashes()
-		}
+		pause := clock.Monotonic() - inputTime // Before the read, so that a wait for the CPU is no pause.
 		in.readOverflowPart(0)
-		now := g.server.platform.Monotonic()
-		if len(in.overflow) > hashedSize {
-			inputTime = now
+		if len(in.overflow) > r.hashedSize {
+			inputTime = clock.Monotonic()
 			in.wasDrained = false
-			c.backlog.isShortPipeline = false
+			in.connection.backlog.isShortPipeline = false
 			continue
 		}
-		if pause := now - inputTime; pause >= lineFeedDelay || (pause >= boundaryPause && in.hasWholeCommands()) {
-			return hasher.listHashes()
+		if r.size >= minSize || pause >= lineFeedDelay || (pause >= boundaryPause && in.hasWholeCommands()) {
+			return
 		}
 		time.Sleep(pollInterval)
 	}
@@ -246,44 +393,64 @@ func (in *input) hasWholeCommands() bool {
 	return true
 }
 
-// claimResend asks the gateways that have a slow pipeline with one of hashes whether its client has abandoned it. A
-// close can wait behind unsent input, and then shows only after the next reply, which takes up to the timeout.
-// Without one by then, the pipeline counts as a resend, because a longer wait would make its own client resend.
-func (g *resendGuard) claimResend(index pipelineIndex, hashes []uint64) (fingerprint uint64, isResend bool) {
+// getMaxCheckTime returns how long a pipeline waits for a verdict. Even a short timeout must allow several probes,
+// because a quiet connection counts as open only after two.
+func (s *Server) getMaxCheckTime() time.Duration {
+	const minProbeCount = 10
+	return max(s.config.Timeout+s.getSlowAge(), minProbeCount*probeInterval)
+}
+
+// claimResend asks this gateway and peers whether a client has abandoned the pipeline that reader reads. A close can
+// wait behind unsent input, and then shows only after the next reply, which takes up to the timeout. Without one by
+// then, the verdict stays undecided, because a longer wait would make the pipeline's own client resend.
+func (g *resendGuard) claimResend(
+	reader *prefixReader, peers peerSelection, arrivalTime time.Duration,
+) *pb.ResendVerdict {
 	c := g.connection
 	s := g.server
+	minSize := 0
+	if len(peers.silent) > 0 {
+		minSize = minBulkSize
+	}
+	reader.readPrefixes(minSize)
+	if reader.size < minBulkSize && !reader.isTruncated {
+		peers.silent = nil
+	}
 	startTime := s.platform.Monotonic()
-	deadline := startTime + s.config.Timeout + s.getSlowAge()
-	arrivalTime := cmp.Or(time.Duration(g.startTime.Load()), c.input.readTime)
-	for {
-		isUndecided := false
-		isReceiving := false
-		for _, hash := range slices.Backward(hashes) {
-			for _, address := range index.listGateways(hashes[0], hash) {
-				verdict := s.slowPipelines.askGateway(address, deadline, &pb.ResendQuery{
-					Fingerprint:    hash,
-					AgeNanoseconds: int64(s.platform.Monotonic() - arrivalTime),
-					MayOverlap:     c.library.hasSocketTimeout,
-				})
-				if verdict.GetIsResend() {
-					return hash, true
-				}
-				if verdict.GetIsUndecided() {
-					fingerprint = hash
-					isUndecided = true
-				}
-				isReceiving = isReceiving || verdict.GetIsReceiving()
-			}
+	deadline := startTime + s.getMaxCheckTime()
+	isOverdue := func() bool {
+		return s.platform.Monotonic()-max(arrivalTime, time.Duration(c.rawSocket.writeEndTime.Load())) >= minClientTimeout
+	}
+	checkID := s.platform.Random() | 1
+	for hasWaitedForRest := false; ; {
+		query := &pb.ResendQuery{
+			CheckId:        checkID,
+			Hashes:         reader.listHashes(),
+			WriteHash:      reader.writeHash,
+			AgeNanoseconds: int64(s.platform.Monotonic() - arrivalTime),
+			MayOverlap:     c.library.hasSocketTimeout,
+			IsTruncated:    reader.isTruncated || hasWaitedForRest,
+			IsOverdue:      isOverdue(),
 		}
+		verdict := s.slowPipelines.claimResend(query)
+		s.peerPipelines.askPeers(peers, query, arrivalTime, verdict)
 		now := s.platform.Monotonic()
 		if now-startTime >= s.getSlowAge() {
 			c.backlog.isShortPipeline = false // The wait must not use up its timeout.
 		}
-		mustWait := isUndecided || (isReceiving && now-startTime < maxFlushTime)
-		if !mustWait || now >= deadline {
-			return fingerprint, isUndecided
+		mustWait := verdict.IsUndecided || (verdict.IsReceiving && now-startTime < maxFlushTime)
+		switch {
+		case verdict.IsResend:
+			return verdict
+		case verdict.IsPrefix && !hasWaitedForRest: // Only different input, and no pause, shows that it is no resend.
+			reader.readPrefixes(maxPrefixSize)
+			hasWaitedForRest = true
+		case !query.IsOverdue && isOverdue() && !verdict.IsUndecided: // The verdict is outdated.
+		case !mustWait || now >= deadline:
+			return verdict
+		default:
+			time.Sleep(probeInterval)
 		}
-		time.Sleep(probeInterval)
 	}
 }
 
@@ -323,56 +490,76 @@ func (g *resendGuard) checkPipelineEnd() {
 	switch {
 	case g.isRefusing() || len(c.pipeline.queue) > 0 || !c.input.isBetweenCommands():
 		g.isWithinPipeline = true
-	case len(c.output.Buffer) == 0 && len(c.output.chunks) == 0:
+	case c.output.isEmpty():
 		g.isWithinPipeline = false
 	default:
-		g.isWithinPipeline = !c.backlog.isCaughtUp || (g.current.size >= minPartSize && c.input.probeInput())
+		g.isWithinPipeline = !c.backlog.isCaughtUp || (g.current.size >= defaultBufferSize && c.input.probeInput())
 	}
 }
 
-// recordReplies runs after the replies of a read are written. A refusal withholds their last byte, so that the client
-// starts no other pipeline, and ends once the input pauses.
+// recordReplies runs after the replies of a read are written.
 func (g *resendGuard) recordReplies() {
 	c := g.connection
 	if !g.hasStarts {
 		return
 	}
-	if g.isRefusing() {
-		if !c.library.waitsForReplies && g.server.platform.Monotonic()-g.refusalTime >= maxRefusalTime {
-			c.closeReason = reasonResend
-			return
-		}
-		if !c.input.isBetweenCommands() || c.input.waitForNextPart(lineFeedDelay) || c.input.probeInput() {
-			c.backlog.isCaughtUp = false
-			return
-		}
-		c.pipeline.finishBatches()
-		c.writer.writeOutput()
-		g.refusalTime = 0
-		c.backlog.isCaughtUp = true
-		if !g.server.draining.Load() { // A shutdown releases the byte by its own rules.
-			c.writer.writeChunks()
-		}
-		g.isWithinPipeline = false
+	g.hasUnansweredInput.Store(len(c.pipeline.queue) > 0 || len(c.input.overflow) > 0)
+	switch {
+	case g.isRefusing():
+		g.closeAtPause()
+	case !g.isWithinPipeline && c.backlog.isCaughtUp:
+		g.recordAnswer()
 	}
-	if !g.isWithinPipeline && c.backlog.isCaughtUp {
-		g.startTime.Store(0)
+}
+
+// closeAtPause ends a refusal. That withholds the last byte of its replies, so that the client starts no other
+// pipeline. Input after a pause may be the rest of the resend or the next call, and a close makes the client send
+// either again from its beginning.
+func (g *resendGuard) closeAtPause() {
+	c := g.connection
+	c.backlog.isCaughtUp = false
+	if !c.library.waitsForReplies && g.server.platform.Monotonic()-g.refusalTime >= maxRefusalTime {
+		c.closeReason = reasonResend
+		return
 	}
+	// The next attempt must find this one in the list of each peer.
+	maxPause := max(lineFeedDelay, g.refusalTime+maxListAge-c.input.readTime)
+	if !c.input.isBetweenCommands() || c.input.waitForNextPart(maxPause) || c.input.probeInput() {
+		return
+	}
+	if !c.holdsWriteTransaction() {
+		c.closeReason = reasonResend
+		return
+	}
+	c.pipeline.finishBatches()
+	c.writer.writeOutput()
+	c.writer.writeChunks() // It releases the byte. The refusal lasts until the transaction has ended.
+	g.recordAnswer()
 }
 
 // recordEnd runs after the last write of the connection, before the gateway closes it.
 func (g *resendGuard) recordEnd() {
 	c := g.connection
-	if hashLists, _ := g.describeSlowStarts(); len(hashLists) == 0 || !g.hasWrite.Load() {
+	now := g.server.platform.Monotonic()
+	g.listIfSlow(now)
+	if starts, _ := g.describeSlowStarts(); len(starts) == 0 || !g.hasWrite.Load() {
 		g.server.slowPipelines.removeConnection(c, false)
 		return
 	}
-	// A client that has closed answers the replies in transit with a reset.
+	mayRetry := g.isRefusing() && g.refusalCount.Load() < c.library.getRetryCount()
+	// A proxy may take all replies and close without a reset. Another library that does so may have run a bulk load.
+	hasTimedOut := !g.isRefusing() && c.library.pipelineLimit != 0 && now >= g.getTimeoutTime()
+	g.server.slowPipelines.removeConnection(c, mayRetry || hasTimedOut || c.waitForReset())
+}
+
+// waitForReset reports whether the client has closed the connection before it had all replies. It then answers those
+// in transit with a reset, which may be lost.
+func (c *connection) waitForReset() (isReset bool) {
 	state := c.rawSocket.getState()
-	for limit := time.Now().Add(lingerTimeout); state.hasUnsentOutput && !state.isReset && time.Now().Before(limit); {
+	limit := time.Now().Add(DefaultTimeout)
+	for state.hasOutputInTransit() && !state.isReset && time.Now().Before(limit) {
 		time.Sleep(pollInterval)
 		state = c.rawSocket.getState()
 	}
-	isAbandoned := state.isReset || c.writer.isBroken || c.writer.hasDeferredFailure
-	g.server.slowPipelines.removeConnection(c, isAbandoned)
+	return state.isReset || state.hasOutputInTransit() || c.writer.isBroken || c.writer.hasDeferredFailure
 }

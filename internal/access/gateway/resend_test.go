@@ -104,13 +104,16 @@ func overloadGroup(t *testing.T, cluster *localcluster.Cluster) (stop func()) {
 func TestFaultyGroup(t *testing.T) {
 	suite.RequireFull(t)
 	t.Parallel()
-	cluster := clustertest.Start(t, localcluster.Options{Groups: 2, NoAutoSplit: true, CapacityLimit: 500})
+	cluster := clustertest.StartInMemory(t, localcluster.Options{Groups: 2, NoAutoSplit: true, CapacityLimit: 500})
 	_, err := clustertest.NewAdmin(t, cluster).Split(t.Context(), []admin.Cut{{Key: []byte("z"), Group: 2}})
 	require.NoError(t, err)
 	store, err := client.New(client.Config{Endpoints: cluster.Endpoints, Timeout: testTimeout})
 	require.NoError(t, err)
 	defer func() { require.NoError(t, store.Close()) }()
-	dial(t, cluster.RedisAddress).requireReplies("SET a:one 1", `\+OK`, "SET z:one 1", `\+OK`)
+	for _, key := range []string{"a:one", "z:one"} {
+		_, err := store.Put(t.Context(), key, []byte("1"))
+		require.NoError(t, err)
+	}
 
 	runClients := func(t *testing.T, fault string) {
 		t.Run(fault, func(t *testing.T) {
@@ -126,8 +129,15 @@ func TestFaultyGroup(t *testing.T) {
 	stop()
 	applyToGroup(t, cluster, cluster.Pause)
 	runClients(t, "stalled")
-	t.Run("timeout from arrival", func(t *testing.T) { testTimeoutFromArrival(t, cluster.RedisAddress) })
-	t.Run("healthy keys", func(t *testing.T) { testHealthyKeysBehindAStall(t, cluster.Endpoints) })
+	// Healthy commands must finish within this timeout also during a stall of the host.
+	slowServer, _ := startServer(t, Config{Endpoints: cluster.Endpoints, Timeout: testTimeout / 6})
+	var cases sync.WaitGroup
+	for name, test := range map[string]func(*testing.T, string){
+		"timeout from arrival": testTimeoutFromArrival, "healthy keys": testHealthyKeysBehindAStall,
+	} {
+		cases.Go(func() { t.Run(name, func(t *testing.T) { test(t, slowServer.Address()) }) })
+	}
+	cases.Wait()
 	applyToGroup(t, cluster, cluster.Resume)
 	applyToGroup(t, cluster, cluster.Kill)
 	runClients(t, "dead")
@@ -151,7 +161,7 @@ func TestFaultyGroup(t *testing.T) {
 // The pipeline has about 200 batches. With a timeout for each, go-redis would send it four times.
 func testTimeoutFromArrival(t *testing.T, address string) {
 	ctx := t.Context()
-	store := redis.NewClient(&redis.Options{Addr: address})
+	store := redis.NewClient(&redis.Options{Addr: address, ReadTimeout: testTimeout / 2})
 	defer func() { require.NoError(t, store.Close()) }()
 	pipeline := store.Pipeline()
 	increment := pipeline.Incr(ctx, "a:long")
@@ -168,9 +178,8 @@ func testTimeoutFromArrival(t *testing.T, address string) {
 	}
 }
 
-func testHealthyKeysBehindAStall(t *testing.T, endpoints []string) {
-	server, _ := startServer(t, Config{Endpoints: endpoints, Timeout: 3 * time.Second})
-	c := dial(t, server.Address())
+func testHealthyKeysBehindAStall(t *testing.T, address string) {
+	c := dial(t, address)
 	const roundCount = 10
 	for round := range roundCount {
 		c.writeText(fmt.Sprintf("GET z:%d\r\nINCR a:order\r\nGET a:order\r\n", round))

@@ -114,8 +114,9 @@ type Server struct {
 	// refusals bounds the TLS connections beyond limiter that are being told so.
 	refusals *connlimit.Limiter
 	backends []relay.Backend
-	// coordinators has an element for each backend.
-	coordinators []*coordinator.Coordinator
+	// These have an element for each backend.
+	coordinators   []*coordinator.Coordinator
+	replyExecutors []platform.Executor
 	// scripts belongs to the write and admin roles.
 	scripts, readerScripts *scriptPool
 
@@ -131,6 +132,7 @@ type Server struct {
 	advertisedAddress string
 	registration      *registration
 	slowPipelines     *slowPipelines
+	peerPipelines     *peerPipelines
 	// peerCalls reaches other gateways.
 	peerCalls *rpc.Client
 	// passwordRefusals and commandRefusals limit the log lines of each kind.
@@ -146,7 +148,7 @@ type Server struct {
 	stalledBytes atomic.Int64
 	// goroutines counts the accept loop and the connections.
 	goroutines  sync.WaitGroup
-	scans       sync.WaitGroup
+	polls       sync.WaitGroup
 	mutex       sync.Mutex
 	connections map[*connection]struct{}
 }
@@ -201,6 +203,7 @@ func Start(config Config) (*Server, error) {
 	s.passwordRefusals.Interval = refusalLogInterval
 	s.commandRefusals.Interval = refusalLogInterval
 	s.slowPipelines = newSlowPipelines(s)
+	s.peerPipelines = newPeerPipelines(s)
 	s.startEngines(network)
 	s.startFeeds(network)
 	if err := s.startRelay(network); err != nil {
@@ -215,7 +218,7 @@ func Start(config Config) (*Server, error) {
 	s.metrics = newMetrics(s, config.Registerer)
 	registerHubMetrics(s.hub, config.Registerer)
 	s.goroutines.Go(s.acceptConnections)
-	s.scans.Go(s.slowPipelines.repeatScans)
+	s.polls.Go(s.peerPipelines.repeatPolls)
 	return s, nil
 }
 
@@ -231,21 +234,26 @@ func (s *Server) startEngines(network *transport.TCP) {
 		StallThreshold:      s.getSlowAge(),
 		Budget:              s.budget,
 		GetShutdownDeadline: s.getShutdownDeadline,
+		GetClusterVersion:   func() uint32 { return s.backends[0].Engine.GetClusterVersion() },
 	})
 	stamps := &wire.StampTracker{}
+	var engines []*dispatch.Engine
 	for index := range engineCount {
 		executor := s.platform.NewExecutor("dispatch")
 		engine := dispatch.New(dispatch.Config{
 			Platform: s.platform, Network: network, Endpoints: s.config.Endpoints, Executor: executor,
 			Replicas: s.hub.GetPort(index), Stages: &s.stageTimes, Stage: stages.Gateway,
-			MaxPendingBytes: maxPendingBytes, Stamps: stamps,
+			MaxPendingBytes: maxPendingBytes, Stamps: stamps, Users: s.config.Users,
 		})
+		engines = append(engines, engine)
 		s.backends = append(s.backends, relay.Backend{Engine: engine, Executor: executor})
+		s.replyExecutors = append(s.replyExecutors, s.platform.NewExecutor("reply"))
 		s.coordinators = append(s.coordinators, coordinator.New(coordinator.Config{
 			Platform: s.platform, Submitter: engine, Executor: executor, MaxPendingBytes: maxPendingBytes,
 			BulkLimits: bulkLimits,
 		}))
 	}
+	dispatch.ShareHotReads(engines)
 }
 
 // getShutdownDeadline returns the time at which backlogs expire because of a shutdown, or 0 without one.
@@ -305,8 +313,8 @@ func (s *Server) Shutdown(done func()) {
 		if s.relayListener != nil {
 			_ = s.relayListener.Close()
 		}
-		close(s.slowPipelines.done)
-		s.scans.Wait()
+		close(s.peerPipelines.done)
+		s.polls.Wait()
 		s.registration.close()
 		s.closeEngines()
 		done()
@@ -322,6 +330,7 @@ func (s *Server) closeEngines() {
 		s.coordinators[index].Close(func() {
 			backend.Engine.Close(func() {
 				backend.Executor.Close()
+				s.replyExecutors[index].Close()
 				closing.Done()
 			})
 		})

@@ -41,7 +41,7 @@ func TestSlowPipelinesAgainstValkey(t *testing.T) {
 	} {
 		runs.Go(func() {
 			t.Run(name, func(t *testing.T) {
-				cluster := clustertest.Start(t, localcluster.Options{Groups: 1, NoAutoSplit: true, CapacityLimit: 4000})
+				cluster := clustertest.StartInMemory(t, localcluster.Options{Groups: 1, NoAutoSplit: true, CapacityLimit: 4000})
 				_, gateway := resendTrigger{commands: test.commands}.compareServers(t, test.client, cluster)
 				require.NotEmpty(t, gateway.failure, "the pipeline must time out")
 			})

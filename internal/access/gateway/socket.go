@@ -1,25 +1,39 @@
 package gateway
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"net"
 	"os"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 )
 
 // rawSocket is a TCP connection whose reads can be non-blocking. TLS returns one record for each read and buffers
 // the others, so only a read through it shows whether input is waiting.
 type rawSocket struct {
 	net.Conn
-	clock platform.Platform
-	stats *infoStats
+	descriptor          syscall.RawConn
+	readCall, writeCall socketCall
+	receiver            transport.Receiver
+	// While keepsUnsent is set, Write never blocks. unsent has what the socket has not taken, for the next Write.
+	keepsUnsent bool
+	unsent      []byte
+	hasUnsent   atomic.Bool
+	// writer is nil unless it is writing.
+	writer *replyWriter
+	clock  platform.Platform
+	stats  *infoStats
 	// While isNonblocking is set, Read ignores the deadline, and returns os.ErrDeadlineExceeded instead of waiting.
 	isNonblocking bool
+	// wasEmptied is set if the last Read has left nothing in the socket. With isKnownEmpty, a nonblocking one trusts it.
+	wasEmptied, isKnownEmpty bool
 	// readTime is the monotonic time at which Read last returned data, or 0.
 	readTime      time.Duration
 	receivedBytes int
@@ -29,11 +43,43 @@ type rawSocket struct {
 	writeEndTime atomic.Int64
 }
 
+// socketCall is the arguments and results of one system call. Its functions are bound once, so none allocates.
+type socketCall struct {
+	buffer []byte
+	size   int
+	err    error
+	run    func(descriptor uintptr)
+	// runUntilReady is run for [syscall.RawConn.Read].
+	runUntilReady func(descriptor uintptr) bool
+}
+
+// initialize accepts a nil conn, and one without a descriptor, whose Read and Write then stay as they are.
+func (s *rawSocket) initialize(conn net.Conn) {
+	s.Conn = conn
+	if socket, isSocket := conn.(syscall.Conn); isSocket {
+		s.descriptor, _ = socket.SyscallConn() // It fails only for a nil connection.
+	}
+	read := &s.readCall
+	s.useDescriptor(func(descriptor uintptr) { s.receiver.Initialize(int(descriptor)) })
+	read.run = func(descriptor uintptr) {
+		read.size, s.wasEmptied, read.err = s.receiver.Receive(int(descriptor), read.buffer)
+	}
+	read.runUntilReady = func(descriptor uintptr) bool {
+		read.run(descriptor)
+		return !errors.Is(read.err, syscall.EAGAIN)
+	}
+	write := &s.writeCall
+	write.run = func(descriptor uintptr) { write.size = transport.SendWithoutBlocking(int(descriptor), write.buffer) }
+}
+
 func (s *rawSocket) Read(buffer []byte) (size int, err error) {
-	if s.isNonblocking {
-		size, err = s.readNonblocking(buffer)
-	} else {
+	switch {
+	case s.descriptor == nil:
 		size, err = s.Conn.Read(buffer)
+	case s.isNonblocking && s.isKnownEmpty:
+		err = os.ErrDeadlineExceeded
+	case len(buffer) > 0:
+		size, err = s.receive(buffer)
 	}
 	if size > 0 {
 		s.readTime = s.clock.Monotonic()
@@ -44,37 +90,70 @@ func (s *rawSocket) Read(buffer []byte) (size int, err error) {
 	return size, err
 }
 
-func (s *rawSocket) Write(buffer []byte) (size int, err error) {
-	size, err = s.Conn.Write(buffer)
-	s.stats.outputBytes.Add(uint64(size))
-	if err == nil {
-		s.writeEndTime.Store(int64(s.clock.Monotonic()))
+func (s *rawSocket) receive(buffer []byte) (size int, err error) {
+	call := &s.readCall
+	call.buffer = buffer
+	if s.isNonblocking {
+		err = s.descriptor.Control(call.run)
+	} else {
+		err = s.descriptor.Read(call.runUntilReady)
 	}
-	return size, err
+	call.buffer = nil
+	switch {
+	case err != nil:
+		return 0, err
+	case call.err == nil && call.size == 0:
+		return 0, io.EOF
+	case call.err == nil:
+		return call.size, nil
+	case errors.Is(call.err, syscall.EAGAIN):
+		return 0, os.ErrDeadlineExceeded
+	}
+	return 0, call.err
+}
+
+// Write needs no deadline and no timer for what the socket takes at once.
+func (s *rawSocket) Write(buffer []byte) (size int, err error) {
+	rest := buffer
+	if len(s.unsent) > 0 {
+		rest = slices.Concat(s.unsent, buffer)
+		s.unsent = nil
+		s.hasUnsent.Store(s.keepsUnsent)
+	} else {
+		rest = rest[s.send(rest):]
+	}
+	switch {
+	case len(rest) == 0:
+	case s.keepsUnsent:
+		s.unsent = bytes.Clone(rest)
+		s.hasUnsent.Store(true)
+	default:
+		if s.writer != nil {
+			s.writer.prepareBlockingWrite()
+		}
+		size, err = s.Conn.Write(rest)
+		if err != nil {
+			return max(len(buffer)-len(rest)+size, 0), err
+		}
+	}
+	s.stats.outputBytes.Add(uint64(len(buffer)))
+	s.writeEndTime.Store(int64(s.clock.Monotonic()))
+	return len(buffer), nil
+}
+
+// send returns how much of buffer the socket has taken without blocking.
+func (s *rawSocket) send(buffer []byte) (size int) {
+	call := &s.writeCall
+	call.buffer = buffer
+	call.size = 0
+	s.useDescriptor(call.run)
+	call.buffer = nil
+	return call.size
 }
 
 // SyscallConn implements [syscall.Conn].
 func (s *rawSocket) SyscallConn() (syscall.RawConn, error) {
 	return s.Conn.(syscall.Conn).SyscallConn()
-}
-
-func (s *rawSocket) readNonblocking(buffer []byte) (size int, err error) {
-	descriptor, err := s.SyscallConn()
-	if err != nil {
-		return 0, err
-	}
-	controlErr := descriptor.Control(func(number uintptr) { size, err = syscall.Read(int(number), buffer) })
-	switch {
-	case controlErr != nil:
-		return 0, controlErr
-	case errors.Is(err, syscall.EAGAIN):
-		return 0, os.ErrDeadlineExceeded
-	case err != nil:
-		return 0, err
-	case size == 0:
-		return 0, io.EOF
-	}
-	return size, nil
 }
 
 // hasPeerClosed reports whether the end of the input has arrived, also behind unread bytes.
@@ -90,7 +169,17 @@ type socketState struct {
 	hasUnreadInput bool
 	// hasUnsentOutput includes output that the peer has not acknowledged.
 	hasUnsentOutput bool
+	// isOutputBlocked is set if all of that waits for the peer's receive window.
+	isOutputBlocked bool
+	// These count the connection's output. writtenSize is an upper bound.
+	writtenSize      uint64
+	acknowledgedSize uint64
+	// segmentCount counts the received segments, also those without data. It is 0 if that is unknown.
+	segmentCount uint32
 }
+
+// hasOutputInTransit reports whether the peer owes an acknowledgement or a reset.
+func (s socketState) hasOutputInTransit() bool { return s.hasUnsentOutput && !s.isOutputBlocked }
 
 // getState never blocks. Any goroutine may call it.
 func (s *rawSocket) getState() (state socketState) {
@@ -98,12 +187,16 @@ func (s *rawSocket) getState() (state socketState) {
 	return state
 }
 
+// getInputAge returns the time since the kernel last received input, or 0 if that is unknown.
+func (s *rawSocket) getInputAge() (age time.Duration) {
+	s.useDescriptor(func(descriptor uintptr) { age = readInputAge(descriptor) })
+	return age
+}
+
 // useDescriptor calls use, unless the gateway has closed the socket.
 func (s *rawSocket) useDescriptor(use func(descriptor uintptr)) {
-	if socket, isSocket := s.Conn.(syscall.Conn); isSocket {
-		if descriptor, err := socket.SyscallConn(); err == nil {
-			_ = descriptor.Control(use)
-		}
+	if s.descriptor != nil {
+		_ = s.descriptor.Control(use)
 	}
 }
 

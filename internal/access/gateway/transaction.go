@@ -146,6 +146,7 @@ func (b *batch) addStep(operation *wire.Operation, reply replyFunc) {
 		return
 	}
 	b.addOperation(operation, reply)
+	yieldPeriodically(len(b.operations))
 	t.keyCount += int(countIf(b.operations[len(b.operations)-1].isChainStart))
 	hasTooManySteps := len(b.operations) > wire.MaxTransactionStepCount
 	isTooLarge := hasTooManySteps || t.keyCount > wire.MaxTransactionKeyCount || b.payloadSize > wire.MaxTransactionSize

@@ -9,6 +9,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 // dialWatcherAndWriter starts a cluster, and returns two connections to it.
@@ -26,6 +27,7 @@ func dialWatcherAndWriter(t *testing.T) (watcher, writer *rawClient) {
 
 // The keys of a script that runs again are never written. Watches for those of 12 scripts would exceed the quota.
 func TestScriptsWithTimeInTheirKeysEvictNoWatch(t *testing.T) {
+	suite.RequireFull(t)
 	const script = `local now = table.concat(redis.call('TIME'), ':') .. ARGV[1]
 		for index = 1, 100 do redis.call('SET', now .. index, 1) end
 		return 1`

@@ -86,6 +86,9 @@ func (l *link) getVersion() uint32 { return uint32(l.conn.Peer().Version) }
 
 // canCarry reports whether the gateway of l can decode the result of [call.appendOperation].
 func (l *link) canCarry(c *call) bool {
+	if wire.Opcode(c.encoded[0]) == wire.OpDeleteSpan {
+		return version.SpanDeletions.IsEnabled(l.getVersion())
+	}
 	if !wire.BeginsWithTransaction(c.encoded) || version.Loans.IsEnabled(l.getVersion()) {
 		return true
 	}

@@ -162,6 +162,31 @@ func TestResentWriteKeepsItsIdentityAndItsOpenAttempt(t *testing.T) {
 	}
 }
 
+// Package dispatch checks that the operations of a departed caller give way to others.
+func TestCloseOfAClientMarksItsCallerAsDeparted(t *testing.T) {
+	world := simworld.NewWorld(1)
+	gateway := world.NewProcess("gateway", transport.RoleWrite)
+	gateway.SetClusterID(1)
+	executor := gateway.NewExecutor("dispatch")
+	engine := dispatch.New(dispatch.Config{Platform: gateway, Network: gateway, Executor: executor})
+	server := NewServer(ServerConfig{
+		Platform: gateway, Network: gateway, Backends: []Backend{{engine, executor}},
+		Budget: budget.New(1<<20, engine.GetPendingBytes), Logger: slog.New(slog.DiscardHandler),
+	})
+	_, err := gateway.Listen("gateway", server)
+	require.NoError(t, err)
+	process := world.NewProcess("client", transport.RoleWrite)
+	client := NewClient(ClientConfig{Platform: process, GatewayNetwork: process, Gateway: "gateway"})
+	require.NoError(t, client.Submit(&testPut, process.Monotonic()+testTimeout, func(uint64, *wire.Result, error) {}, 0))
+	world.RunFor(100 * time.Millisecond)
+	require.Len(t, server.connectionList, 1)
+	caller := server.connectionList[0].caller
+	require.False(t, caller.HasDeparted())
+	process.Kill()
+	world.RunFor(100 * time.Millisecond)
+	require.True(t, caller.HasDeparted())
+}
+
 func TestCredentialsAreCheckedInBothDirections(t *testing.T) {
 	directory := t.TempDir()
 	require.NoError(t, security.Create(directory, nil))

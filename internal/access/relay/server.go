@@ -263,6 +263,11 @@ func (s *Server) HandleClose(conn transport.Conn, _ error) {
 	}
 }
 
+// AuditSpanDeletion implements [dispatch.Auditor]. The leader's audit line names only this gateway.
+func (c *connection) AuditSpanDeletion(deletion *wire.Operation) {
+	users.LogSpanDeletion(c.server.config.Logger, c.conn.Peer(), deletion)
+}
+
 // HandleOutcome implements [dispatch.Receiver].
 func (c *connection) HandleOutcome(_ wire.SessionID, sequence uint64, result *wire.Result, err error) {
 	pending := &c.pending

@@ -362,3 +362,20 @@ func parseEscape(text []byte) (character byte, size int) {
 	}
 	return text[0], 1
 }
+
+// ParsePair returns the arguments of input if that is exactly one array of two bulk strings. It needs no [Parser].
+func ParsePair(input []byte) (arguments [2][]byte, isPair bool) {
+	input, isPair = bytes.CutPrefix(input, []byte("*2\r\n"))
+	for index := 0; isPair && index < len(arguments); index++ {
+		if len(input) == 0 || input[0] != '$' {
+			return arguments, false
+		}
+		size, lineSize, isValid := parseLength(input)
+		if !isValid || lineSize == 0 || size < 0 || size > int64(len(input)-lineSize) {
+			return arguments, false
+		}
+		arguments[index] = input[lineSize:][:size]
+		input, isPair = bytes.CutPrefix(input[lineSize+int(size):], []byte("\r\n"))
+	}
+	return arguments, isPair && len(input) == 0
+}

@@ -126,3 +126,20 @@ func TestErrorTextCannotInjectAReply(t *testing.T) {
 	output.WriteError("ERR a\r\n+OK")
 	require.Equal(t, 1, bytes.Count(output.Buffer, []byte("\n")))
 }
+
+func TestParsePairAcceptsExactlyOneCommand(t *testing.T) {
+	const command = "*2\r\n$3\r\nGET\r\n$4\r\na\r\nb\r\n"
+	arguments, isPair := ParsePair([]byte(command))
+	require.True(t, isPair)
+	require.Equal(t, [2][]byte{[]byte("GET"), []byte("a\r\nb")}, arguments)
+	others := []string{
+		command + "*", command + command, "GET a\r\n", "*2\r\n$3\r\nGET\r\n$-1\r\n", "*2\r\n$3\r\nGET\r\n:1\r\n",
+	}
+	for size := range command {
+		others = append(others, command[:size])
+	}
+	for _, other := range others {
+		_, isPair := ParsePair([]byte(other))
+		require.False(t, isPair, "%q", other)
+	}
+}

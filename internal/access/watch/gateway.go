@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"errors"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -94,7 +95,7 @@ func ServeReaders(server *rpc.Server, executor platform.Executor, source Source,
 	rpc.Handle(server, api.LocateFeed, executor,
 		func(request *pb.LocateFeedRequest, reply func(*pb.LocateFeedResponse, error)) {
 			source.LocateFeed(request, func(response *pb.LocateFeedResponse, err error) {
-				reply(response, hideRejection(err))
+				reply(response, convertGatewayError(err))
 			})
 		})
 	pendingCount := 0
@@ -113,15 +114,20 @@ func ServeReaders(server *rpc.Server, executor platform.Executor, source Source,
 				return
 			}
 			pendingCount++
+			request.UsersVersions = nil // A node would take a client's value for the gateway's.
 			source.ReadChanges(request, func(response *pb.ReadChangesResponse, err error) {
 				pendingCount--
-				reply(response, hideRejection(err))
+				reply(response, convertGatewayError(err))
 			})
 		})
 }
 
-// hideRejection keeps a client from taking the failure of a gateway's handshake for a verdict on its own credential.
-func hideRejection(err error) error {
+// convertGatewayError makes the gateway's own failures temporary. A client would take a failed handshake for a verdict
+// on its own credential.
+func convertGatewayError(err error) error {
+	if errors.Is(err, errNoMemory) {
+		return rpc.Errorf(rpc.CodeUnavailable, "%v", err)
+	}
 	if rpc.IsRejection(err) {
 		return rpc.Errorf(rpc.CodeUnavailable, "the gateway was rejected: %v", err)
 	}

@@ -152,7 +152,7 @@ func (m *Mirror) setClusterTime(timeMs int64) {
 func (m *Mirror) takeAnswer(_ *pb.ReadChangesRequest, response *pb.ReadChangesResponse) error {
 	m.setClusterTime(response.GetNowMs())
 	return visitEvents(response.GetBlocks(), func(event *wire.Event) {
-		if event.Stamp > m.cursor {
+		if event.Stamp > m.cursor && !event.IsOvertaken {
 			m.config.Stamps.Observe(event.Stamp)
 			m.recordChange(Change{Event: cloneEvent(event)})
 		}

@@ -14,6 +14,10 @@ type present struct {
 	cursor Cursor
 	// timeMs is the earliest cluster time of the owners. It follows those reads, as far as the clocks agree.
 	timeMs int64
+	// acceptedMs is the [pb.ReadChangesResponse.AcceptedMs] of the answer with timeMs.
+	acceptedMs int64
+	// owners cover the span, each with the group that has answered for it.
+	owners []*pb.FeedPiece
 }
 
 // presentSearch asks the leader of each owner of a span for its stamp.
@@ -37,9 +41,15 @@ func (*presentSearch) planRequest(*pb.ReadChangesRequest) bool { return true }
 func (s *presentSearch) takeAnswer(_ *pb.ReadChangesRequest, response *pb.ReadChangesResponse) error {
 	response.Pieces = slices.DeleteFunc(response.Pieces, func(piece *pb.FeedPiece) bool {
 		s.found.cursor.Stamp = max(s.found.cursor.Stamp, wire.Stamp(piece.GetPosition()))
+		if piece.GetPosition() != 0 {
+			s.found.owners = append(s.found.owners, &pb.FeedPiece{Span: piece.GetSpan(), Group: piece.GetGroup()})
+		}
 		return piece.GetPosition() != 0
 	})
-	s.found.timeMs = min(s.found.timeMs, response.GetNowMs())
+	if response.GetNowMs() < s.found.timeMs {
+		s.found.timeMs = response.GetNowMs()
+		s.found.acceptedMs = response.GetAcceptedMs()
+	}
 	return nil
 }
 
@@ -53,3 +63,44 @@ func (s *presentSearch) handleProgress() {
 }
 
 func (s *presentSearch) handleFailure(err error) { s.done(present{}, err) }
+
+// PresentFinder finds the present of all keys of one feed repeatedly. It needs the catalog only the first time, and
+// after the removal of a group.
+type PresentFinder struct {
+	config *Config
+	feed   Cursor
+	owners []*pb.FeedPiece
+	// search is nil, or the last one.
+	search *reader
+}
+
+// NewPresentFinder returns a finder for the feed of cursor.
+func NewPresentFinder(config *Config, cursor Cursor) *PresentFinder {
+	return &PresentFinder{config: config, feed: cursor, owners: []*pb.FeedPiece{{Span: &pb.Span{}}}}
+}
+
+// Find calls done once, unless f is closed first. The cut at stamp holds every write that was acknowledged before the
+// call, or before the cluster time timeMs. acceptedMs is the time to which an operator has set the timeline of timeMs,
+// or 0. The previous call must have been answered.
+func (f *PresentFinder) Find(done func(stamp wire.Stamp, timeMs, acceptedMs int64, err error)) {
+	search := &presentSearch{found: present{timeMs: math.MaxInt64}}
+	search.done = func(found present, err error) {
+		if err == nil {
+			f.owners = found.owners
+		}
+		done(found.cursor.Stamp, found.timeMs, found.acceptedMs, err)
+	}
+	search.reader = newReader(f.config, keyspace.Span{}, f.feed, search)
+	for _, owner := range f.owners {
+		search.addPiece(owner)
+	}
+	f.search = search.reader
+	search.resume()
+}
+
+// Close ends a running search.
+func (f *PresentFinder) Close() {
+	if f.search != nil {
+		f.search.close()
+	}
+}

@@ -72,7 +72,15 @@ type poller struct {
 
 // startReader reads span from cursor. The zero cursor gives all pieces the position 0.
 func startReader(config *Config, span keyspace.Span, cursor Cursor, receiver consumer) *reader {
-	r := &reader{
+	r := newReader(config, span, cursor, receiver)
+	r.unlocated = []*pb.FeedPiece{{Span: pb.NewSpan(span), Position: uint64(cursor.Stamp)}}
+	r.locatePieces()
+	return r
+}
+
+// newReader returns a reader without pieces.
+func newReader(config *Config, span keyspace.Span, cursor Cursor, receiver consumer) *reader {
+	return &reader{
 		config:         config,
 		consumer:       receiver,
 		span:           span,
@@ -80,9 +88,6 @@ func startReader(config *Config, span keyspace.Span, cursor Cursor, receiver con
 		feedID:         cursor.FeedID,
 		locateDeadline: config.Platform.Monotonic() + config.Timeout,
 	}
-	r.unlocated = []*pb.FeedPiece{{Span: pb.NewSpan(span), Position: uint64(cursor.Stamp)}}
-	r.locatePieces()
-	return r
 }
 
 // getCursor returns the cursor of stamp in the reader's feed.

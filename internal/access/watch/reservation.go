@@ -9,6 +9,24 @@ import (
 
 var errNoMemory = fmt.Errorf("%w: the gateway has no memory for the records; see --memory-mib", dispatch.ErrOverloaded)
 
+// smallAnswerSize is the size up to which an answer is kept whatever the budget says.
+const smallAnswerSize = 16 << 10
+
+// answerMemory is the [rpc.ResponseMemory] of a budget. The size of an answer is unknown until it arrives, and
+// thousands of idle readers could not each reserve the largest.
+type answerMemory struct{ budget *budget.Budget }
+
+func (m answerMemory) Reserve(size int) error {
+	if size <= smallAnswerSize {
+		m.budget.Add(size)
+	} else if !m.budget.Reserve(size, budget.Large) {
+		return errNoMemory
+	}
+	return nil
+}
+
+func (m answerMemory) Release(size int) { m.budget.Add(-size) }
+
 // reservation is the bytes that [Config.Budget] counts for one stream or snapshot.
 type reservation int
 

@@ -1,13 +1,19 @@
 package watch
 
 import (
+	"errors"
+	"maps"
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/hollowbrook/hollowbrook/internal/access/budget"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/users"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
@@ -41,8 +47,12 @@ type DirectSource struct {
 	// listCatalogAddresses and catalogAddresses add to endpoints. The latter are from the last answer.
 	listCatalogAddresses func() []string
 	catalogAddresses     []string
-	catalog              *rpc.Group
-	groups               map[uint32]*replicaSet
+	// referrers is the replicas of one group, while the catalog does not answer. They name its current nodes.
+	referrers []string
+	catalog   *rpc.Group
+	groups    map[uint32]*replicaSet
+	// users is nil except in a gateway.
+	users *users.Directory
 }
 
 // replicaSet is the addresses of one group.
@@ -76,21 +86,34 @@ func NewDirectSource(
 	}
 }
 
+// SetBudget makes memory count the answers that wait for the executor. A call whose answer exceeds it fails with
+// [dispatch.ErrOverloaded]. It must precede the first call.
+func (s *DirectSource) SetBudget(memory *budget.Budget) {
+	s.calls.SetResponseMemory(answerMemory{memory})
+}
+
+// SetUsers makes the calls of a gateway state the versions of directory. It must precede the first call.
+func (s *DirectSource) SetUsers(directory *users.Directory) { s.users = directory }
+
 // Close implements [Source].
 func (s *DirectSource) Close() { s.calls.Close() }
 
 // LocateFeed implements [Source].
 func (s *DirectSource) LocateFeed(request *pb.LocateFeedRequest, done func(*pb.LocateFeedResponse, error)) {
-	addresses := slices.Concat(s.endpoints, s.listCatalogAddresses(), s.catalogAddresses)
+	addresses := slices.Concat(s.endpoints, s.listCatalogAddresses(), s.catalogAddresses, s.referrers)
 	s.catalog.SetAddresses(slices.Compact(slices.Sorted(slices.Values(addresses))))
 	rpc.CallGroup(s.catalog, api.LocateFeed, request, locateTimeout, func(response *pb.LocateFeedResponse, err error) {
 		if err == nil {
 			err = s.network.PinCluster(response.GetClusterId())
 		}
 		if err != nil {
+			if ids := slices.Sorted(maps.Keys(s.groups)); len(ids) > 0 && rpc.GetCode(err) != rpc.CodePermissionDenied {
+				s.referrers = s.groups[ids[s.platform.Random()%uint64(len(ids))]].addresses
+			}
 			done(nil, err)
 			return
 		}
+		s.referrers = nil
 		s.catalogAddresses = response.GetCatalogAddresses()
 		for _, group := range response.GetGroups() {
 			s.setAddresses(group.GetGroup(), group.GetAddresses())
@@ -188,6 +211,10 @@ func (s *DirectSource) searchReplicas(
 		return
 	}
 	s.callReplica(set, addresses[0], request, func(response *pb.ReadChangesResponse, err error) {
+		if errors.Is(err, errNoMemory) { // The replica has the events.
+			done(nil, err)
+			return
+		}
 		if err != nil || response.GetExpiryReason() != "" {
 			s.searchReplicas(set, addresses[1:], request, expiry, done)
 			return
@@ -201,7 +228,20 @@ func (s *DirectSource) callReplica(
 	set *replicaSet, address string, request *pb.ReadChangesRequest, done func(*pb.ReadChangesResponse, error),
 ) {
 	timeout := api.MaxChangesWait + replyTimeout<<min(set.failureCount/len(set.addresses), maxTimeoutShift)
+	if versions := s.users.GetSnapshot().Versions; versions != nil {
+		request = proto.CloneOf(request)
+		request.UsersVersions = &pb.UsersVersions{Authorized: versions.Authorized, Known: versions.Known}
+	}
 	rpc.Call(s.calls, address, api.ReadChanges, request, timeout, func(response *pb.ReadChangesResponse, err error) {
+		if table := response.GetNewerUsers(); table != nil && s.users != nil {
+			s.users.AdoptTable(table)
+			done(nil, api.ErrOutdatedUsers)
+			return
+		}
+		if errors.Is(err, errNoMemory) { // The replica has not failed.
+			done(nil, err)
+			return
+		}
 		now := s.platform.Monotonic()
 		if err == nil {
 			set.failureCount = 0

@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"bytes"
 	"cmp"
 	"math"
 	"slices"
@@ -96,6 +97,7 @@ func (s *Stream) Next(done func(Batch, error)) {
 // Close ends the stream.
 func (s *Stream) Close() {
 	s.done = nil
+	s.setPending(nil) // Unanswered calls still refer to s.
 	s.reservation.release(s.config.Budget)
 	s.reader.close()
 	if s.search != nil {
@@ -111,10 +113,16 @@ func (s *Stream) CatchUp() {
 			s.handleFailure(err)
 			return
 		}
-		s.awaitGoal(progress{watermark: found.cursor.Stamp})
-		s.deliverBatch()
-		s.reader.resume()
+		s.Advance(found.cursor.Stamp)
 	})
+}
+
+// Advance makes a batch follow whose cursor has reached stamp, also without events. The stream must have begun with a
+// cursor.
+func (s *Stream) Advance(stamp wire.Stamp) {
+	s.awaitGoal(progress{watermark: stamp})
+	s.deliverBatch()
+	s.reader.resume()
 }
 
 // awaitGoal makes the groups reach goal, and a batch follow that.
@@ -215,6 +223,7 @@ func (s *Stream) sortEvents(stamp wire.Stamp) int {
 func (s *Stream) takeEvents(cut wire.Stamp) []wire.Event {
 	count := s.sortEvents(cut)
 	taken := s.pending[:count:count]
+	orderOvertakenEvents(taken)
 	s.setPending(slices.Clone(s.pending[count:]))
 	return taken
 }
@@ -258,4 +267,26 @@ func sortByStamp(events []wire.Event) []wire.Event {
 	}
 	slices.SortStableFunc(runs, compareRuns)
 	return slices.Concat(runs...)
+}
+
+// orderOvertakenEvents orders the events of each lent key by revision within one stamp. events ascend by stamp.
+func orderOvertakenEvents(events []wire.Event) {
+	for index := range events {
+		if !events[index].IsOvertaken {
+			continue
+		}
+		// The earlier events of the key are in order, so this is a step of an insertion sort.
+		moved := &events[index]
+		for earlierIndex := index - 1; earlierIndex >= 0 && events[earlierIndex].Stamp == moved.Stamp; earlierIndex-- {
+			earlier := &events[earlierIndex]
+			if earlier.IsIdempotencyRecord || !bytes.Equal(earlier.Key, moved.Key) {
+				continue
+			}
+			if earlier.Revision < moved.Revision {
+				break
+			}
+			*earlier, *moved = *moved, *earlier
+			moved = earlier
+		}
+	}
 }

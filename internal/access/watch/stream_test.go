@@ -97,6 +97,7 @@ func TestStreamBeyondItsBudgetFailsAndReleasesIt(t *testing.T) {
 	require.ErrorIs(t, failure, dispatch.ErrOverloaded)
 	require.Less(t, stream.pendingBytes, config.Budget.Limit())
 	stream.Close()
+	require.Empty(t, stream.pending)
 	require.Zero(t, config.Budget.Used())
 }
 
@@ -177,4 +178,34 @@ func TestParseCursorRefusesAnyDamage(t *testing.T) {
 			require.True(t, err != nil || damaged == text, damaged)
 		}
 	}
+}
+
+func TestOvertakenEventsAreOrderedByRevisionWithinTheirStamp(t *testing.T) {
+	newEvent := func(key string, revision uint64, isOvertaken bool) wire.Event {
+		return wire.Event{Record: wire.Record{Key: []byte(key), Revision: revision}, Stamp: 5, IsOvertaken: isOvertaken}
+	}
+	record := newEvent("lent", 9, false)
+	record.IsIdempotencyRecord = true
+	other := newEvent("other", 8, false)
+	events := []wire.Event{
+		newEvent("lent", 1, false), newEvent("lent", 4, false), record, newEvent("lent", 3, true), other,
+		newEvent("lent", 2, true), newEvent("lent", 5, false),
+	}
+	orderOvertakenEvents(events)
+	require.Equal(t, []wire.Event{
+		newEvent("lent", 1, false), newEvent("lent", 2, true), record, newEvent("lent", 3, true), other,
+		newEvent("lent", 4, false), newEvent("lent", 5, false),
+	}, events)
+}
+
+func TestMirrorSkipsAnOvertakenEvent(t *testing.T) {
+	process := simworld.NewWorld(1).NewProcess("gateway", transport.RoleRead)
+	mirror := &Mirror{config: &Config{Platform: process, Stamps: &wire.StampTracker{}}}
+	mirror.discardState()
+	newest := wire.Event{Record: wire.Record{Key: []byte("lent"), Revision: 2}, Stamp: 5}
+	overtaken := wire.Event{Record: wire.Record{Key: []byte("lent"), Revision: 1}, Stamp: 4, IsOvertaken: true}
+	block := overtaken.Append(newest.Append(wire.BeginBlock(nil, 6), 6), 6)
+	wire.EndBlock(block)
+	require.NoError(t, mirror.takeAnswer(nil, &pb.ReadChangesResponse{Blocks: block}))
+	require.Equal(t, newest.Revision, mirror.changes["lent"].Revision)
 }

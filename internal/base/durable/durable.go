@@ -3,6 +3,7 @@ package durable
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -14,7 +15,7 @@ func WriteFile(fs vfs.FS, path string, contents []byte) error {
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(contents)
+	_, err = file.Write(slices.Clone(contents)) // A vfs.File may modify its input.
 	return errors.Join(err, file.Sync(), file.Close())
 }
 

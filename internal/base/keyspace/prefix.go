@@ -1,10 +1,19 @@
 package keyspace
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"math/bits"
+)
 
 // MeasureCommonPrefix returns the number of leading bytes that a and b share.
 func MeasureCommonPrefix(a, b []byte) (size int) {
-	for size < min(len(a), len(b)) && a[size] == b[size] {
+	maxSize := min(len(a), len(b))
+	for ; size+8 <= maxSize; size += 8 {
+		if difference := binary.LittleEndian.Uint64(a[size:]) ^ binary.LittleEndian.Uint64(b[size:]); difference != 0 {
+			return size + bits.TrailingZeros64(difference)/8
+		}
+	}
+	for size < maxSize && a[size] == b[size] {
 		size++
 	}
 	return size

@@ -70,6 +70,14 @@ func NewReading(rank, origin, now uint64) Reading {
 	return Reading{Rank: min(rank, MaxRank), Origin: int64(min(origin, MaxTime)), Time: int64(min(now, MaxTime))}
 }
 
+// GetAcceptedTime returns Origin if [Clock.Accept] has begun the timeline, or 0.
+func (r Reading) GetAcceptedTime() int64 {
+	if r.Rank <= rankCatalog {
+		return 0
+	}
+	return r.Origin
+}
+
 func (r Reading) hasTimelineOf(other Reading) bool {
 	return r.Rank == other.Rank && r.Origin == other.Origin
 }

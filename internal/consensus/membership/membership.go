@@ -121,6 +121,9 @@ func Derive(previous *pb.Membership, members []*pb.Member, roles Roles) *pb.Memb
 		Group: previous.Group, Voters: roles.Voters, OutgoingVoters: roles.OutgoingVoters, DemotedId: roles.DemotedID,
 		RemovedIds: slices.Clone(previous.RemovedIds),
 	}
+	next.AbandonedIds = slices.DeleteFunc(slices.Clone(previous.AbandonedIds), func(id uint64) bool {
+		return FindMember(members, id) != nil
+	})
 	next.Forced = previous.Forced && len(ListVoters(next)) == 1
 	for _, member := range members {
 		copied := proto.CloneOf(member)

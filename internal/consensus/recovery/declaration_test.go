@@ -55,10 +55,12 @@ func listNextConfigurations(current *pb.Membership, desiredCount int) map[string
 // Raft is safe if any two quorums of one configuration, or of two consecutive ones, intersect. Each replica may or may
 // not have been told of the declaration, and the declared member may still vote.
 func TestQuorumsIntersectUnderEveryDeclaration(t *testing.T) {
+	t.Parallel()
 	checkConfigurations(t, membership.New(1, replicaSet(0b111).listMembers()), 3)
 }
 
 func TestQuorumsIntersectWhileAForcedGroupGrows(t *testing.T) {
+	t.Parallel()
 	suite.RequireFull(t)
 	checkConfigurations(t, membership.New(1, replicaSet(0b1).listMembers()), 3)
 	checkConfigurations(t, membership.New(1, replicaSet(0b1).listMembers()), 5)

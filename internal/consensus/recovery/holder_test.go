@@ -137,6 +137,7 @@ func searchHolders(replaces func(Claim, Holder) bool) (stateCount int, hasTwoHol
 }
 
 func TestNoTwoDirectoriesJoinUnderOneID(t *testing.T) {
+	t.Parallel()
 	suite.RequireFull(t)
 	stateCount, hasTwoHolders := searchHolders(Claim.Replaces)
 	require.False(t, hasTwoHolders)

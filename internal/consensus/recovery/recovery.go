@@ -106,12 +106,32 @@ func (s *State) ListRetiredVoters(newest *pb.Membership) []uint64 {
 	})
 }
 
+// ListUnknownSuccessors returns the replicas that newest lacks, from each list that shows a retirement. A force of
+// newest must abandon them: the lists outlive it, and would otherwise keep a restarted replica from voting.
+func (s *State) ListUnknownSuccessors(newest *pb.Membership) (ids []uint64) {
+	lists := [][]uint64{s.listedIDs}
+	for _, replies := range s.replies {
+		lists = append(lists, replies.latest.ListedIDs)
+	}
+	memberIDs := membership.ListIDs(newest.Members)
+	for _, listedIDs := range lists {
+		if slices.ContainsFunc(memberIDs, func(id uint64) bool { return showsRetirement(listedIDs, newest, id) }) {
+			ids = append(ids, listedIDs...)
+		}
+	}
+	ids = slices.DeleteFunc(ids, func(id uint64) bool { return slices.Contains(memberIDs, id) })
+	return slices.Compact(slices.Sorted(slices.Values(ids)))
+}
+
 // showsRetirement reports whether the catalog's listedIDs omits the voter id of newest, and is not older than newest.
-// A list is older if id may have been issued since, if it names a removed replica, or if an operator has forced newest.
+// A list is older if id may have been issued since, if it names a removed or abandoned replica, or if an operator has
+// forced newest.
 func showsRetirement(listedIDs []uint64, newest *pb.Membership, id uint64) bool {
 	hasSuccessor := slices.ContainsFunc(listedIDs, func(listedID uint64) bool { return listedID > id })
-	isRemoved := func(listedID uint64) bool { return slices.Contains(newest.RemovedIds, listedID) }
-	return hasSuccessor && !slices.Contains(listedIDs, id) && !slices.ContainsFunc(listedIDs, isRemoved) && !newest.Forced
+	hasLeft := func(listedID uint64) bool {
+		return slices.Contains(newest.RemovedIds, listedID) || slices.Contains(newest.AbandonedIds, listedID)
+	}
+	return hasSuccessor && !slices.Contains(listedIDs, id) && !slices.ContainsFunc(listedIDs, hasLeft) && !newest.Forced
 }
 
 // WaiveDemotedMember records an operator's statement that the disk of the demoted member id is gone. Every commit is on

@@ -148,6 +148,7 @@ func (m waitModel) findLoss(views map[majorityView]bool) (losing majorityView, f
 // restored disk, and then lacks a write. Or it has a voter and the demoted member, and if that one view served, the two
 // voters would lose its write: they would have to wait after a restart instead.
 func TestNoWaitOfAnIntactMajorityCanBeRemoved(t *testing.T) {
+	t.Parallel()
 	for _, size := range []struct {
 		replicaCount                  int
 		waitEntryCount, maxEntryCount uint8

@@ -123,9 +123,9 @@ func (a *applier) announceAppend(entries []*raftpb.Entry) {
 	preloader, canPreload := a.config.StateMachine.(statemachine.Preloader)
 	for index := 0; canPreload && index < len(entries); index++ {
 		entry := entries[index]
-		if data := entry.GetData(); entry.GetType() == raftpb.EntryNormal && len(data) > entryTimeSize {
+		if contents, _ := decodeEntryContents(entry); len(contents.data) > 0 {
 			id := statemachine.EntryID{Index: entry.GetIndex(), Term: entry.GetTerm()}
-			canPreload = preloader.Preload(id, data[entryTimeSize:])
+			canPreload = preloader.Preload(id, contents.data)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/consensus/election"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/membership"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/raftadapter"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/bulk"
 )
 
 const (
@@ -86,5 +87,5 @@ func (l *catchUpLimiter) limitEntries(index uint64, maxBytes int64) int64 {
 	if inflightBytes >= maxCatchUpBytes+l.growthBytes {
 		return -1
 	}
-	return min(maxBytes, snapshotChunkBytes)
+	return min(maxBytes, bulk.MaxChunkSize)
 }

@@ -5,7 +5,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/bulk"
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
@@ -21,6 +24,7 @@ func (g *testGroup) growLog(leader *testNode, totalSize, entrySize int) {
 }
 
 func TestCatchUpLimitsBytesInFlightAndSurvivesTheirLoss(t *testing.T) {
+	t.Parallel()
 	const entrySize = 64 << 10
 	g := newGroup(t, 1, 3, Limits{})
 	leader, followers := g.getRoles()
@@ -44,7 +48,7 @@ func TestCatchUpLimitsBytesInFlightAndSurvivesTheirLoss(t *testing.T) {
 	followers[0].start()
 	g.waitUntilConverged()
 	require.True(t, isReset)
-	require.Less(t, peakBytes, int64(maxCatchUpBytes+snapshotChunkBytes))
+	require.Less(t, peakBytes, int64(maxCatchUpBytes+bulk.MaxChunkSize))
 }
 
 func TestResponseToAnEarlierTermStartsNoSnapshot(t *testing.T) {
@@ -69,6 +73,7 @@ func TestResponseToAnEarlierTermStartsNoSnapshot(t *testing.T) {
 }
 
 func TestRebuiltReplicaIsSuspectUntilItHasTheRecentLog(t *testing.T) {
+	t.Parallel()
 	limits := smallLimits
 	limits.SnapshotBytesPerSecond = 10_000
 	limits.RetainedBytes = 32 << 10
@@ -111,20 +116,18 @@ func TestLeaderRestartDuringARebuildDoesNotWaitForIt(t *testing.T) {
 	require.Zero(t, followers[0].replica.counters.InstalledSnapshotCount)
 }
 
-func TestSlowSnapshotReadsYieldUnlessTheLogGrowsFaster(t *testing.T) {
-	const readTime = 10 * time.Millisecond
+func TestSnapshotFollowsThePacerUnlessTheLogGrowsFaster(t *testing.T) {
+	const pacedTime = 8 * bulk.MaxChunkSize * time.Second / bulk.MinRate
 	measureCopy := func(logBytes int) time.Duration {
 		limits := smallLimits
 		limits.SnapshotBytesPerSecond = 1 << 30
 		g := newGroup(t, 1, 3, limits)
 		leader, followers := g.getRoles()
-		leader.stateBytes = 8 * snapshotChunkBytes
+		leader.stateBytes = 8 * bulk.MaxChunkSize
 		leader.propose(int(leader.stateBytes))
 		g.commit()
 		g.world.RunFor(2 * time.Second)
-		leader.process.TaskDelay = func(executorName string) time.Duration {
-			return map[string]time.Duration{"snapshot": readTime}[executorName]
-		}
+		leader.replica.config.Pacer.Yield(time.Minute)
 		followers[0].restartWith(newDisk())
 		r := followers[0].replica
 		g.waitUntil("the copy starts", time.Second, func() bool { return r.receiver.incoming != nil })
@@ -133,6 +136,7 @@ func TestSlowSnapshotReadsYieldUnlessTheLogGrowsFaster(t *testing.T) {
 		g.waitUntil("the copy ends", time.Second, func() bool { return r.counters.InstalledSnapshotCount == 1 })
 		return g.world.Now() - start
 	}
-	require.Greater(t, measureCopy(0), 8*snapshotPauseFactor*readTime)
-	require.Less(t, measureCopy(5*snapshotChunkBytes), 2*8*readTime)
+	// The first of the eight chunks does not wait, and the pacer permits a burst of 2 ms.
+	require.Greater(t, measureCopy(0), pacedTime*7/8-2*time.Millisecond)
+	require.Less(t, measureCopy(5*bulk.MaxChunkSize), pacedTime/8)
 }

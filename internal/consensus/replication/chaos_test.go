@@ -185,6 +185,7 @@ func runChaosWith(t *testing.T, seed uint64, size int, injectMore func(*chaos)) 
 }
 
 func TestRandomFaults(t *testing.T) {
+	t.Parallel()
 	for seed := range *seedCount {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
@@ -195,5 +196,6 @@ func TestRandomFaults(t *testing.T) {
 }
 
 func TestSeedDeterminesExecution(t *testing.T) {
+	t.Parallel()
 	require.Equal(t, runChaos(t, 1).world.Fingerprint(), runChaos(t, 1).world.Fingerprint())
 }

@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"encoding/binary"
 	"fmt"
 	"slices"
 	"time"
@@ -108,8 +107,8 @@ func (c groupClock) tickFollower() {
 // findLastEntryTime returns the time of the last durable entry that has one, or 0.
 func (c groupClock) findLastEntryTime() int64 {
 	for index := c.storage.LastIndex(); index > c.storage.base.Index; index-- {
-		if data := c.storage.ReadEntry(index).GetData(); len(data) > 0 && !c.storage.isConfiguration(index) {
-			return min(int64(binary.LittleEndian.Uint64(data)), clusterclock.MaxTime)
+		if contents, _ := decodeEntryContents(c.storage.ReadEntry(index)); contents.time != 0 {
+			return min(contents.time, clusterclock.MaxTime)
 		}
 	}
 	return 0

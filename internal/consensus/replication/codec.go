@@ -8,11 +8,13 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/hollowbrook/hollowbrook/internal/consensus/clusterclock"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/membership"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/raftadapter"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/bulk"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
@@ -66,6 +68,8 @@ type frame struct {
 	message *raftpb.Message   // frameMessage.
 	report  *pb.PeerReport    // frameQuery and frameReply.
 	chunk   *pb.SnapshotChunk // frameSnapshotChunk.
+	// maxWindow is in a frameSnapshotAcknowledgement. Release 0.2.0 omits it, and accepts [bulk.MinWindow].
+	maxWindow uint8
 }
 
 // senderState is the part of a frame's header that changes slowly.
@@ -154,6 +158,8 @@ func appendFrame(buffer []byte, f *frame) []byte {
 		return appendProto(buffer, f.report)
 	case frameSnapshotChunk:
 		return appendProto(buffer, f.chunk)
+	case frameSnapshotAcknowledgement:
+		return append(buffer, f.maxWindow)
 	default:
 		return buffer
 	}
@@ -198,9 +204,9 @@ func decodeFrame(payload []byte) (*frame, error) {
 	case frameQuery, frameReply:
 		f.report, err = decodeReport(reader.Rest())
 	case frameSnapshotChunk:
-		f.chunk = &pb.SnapshotChunk{}
-		err = proto.Unmarshal(reader.Rest(), f.chunk)
+		f.chunk, err = decodeChunk(reader.Rest())
 	case frameSnapshotAcknowledgement:
+		f.maxWindow = reader.Byte()
 	default:
 		err = errors.New("unknown type")
 	}
@@ -211,6 +217,19 @@ func decodeFrame(payload []byte) (*frame, error) {
 		return nil, fmt.Errorf("replication frame of type %d from replica %d: %w", f.frameType, f.from, err)
 	}
 	return f, nil
+}
+
+// decodeChunk takes the buffer of the data from package bulk, if that is the first field, as it normally is.
+func decodeChunk(encoded []byte) (*pb.SnapshotChunk, error) {
+	const dataField = 4
+	chunk := &pb.SnapshotChunk{}
+	if number, wireType, tagSize := protowire.ConsumeTag(encoded); number == dataField && wireType == protowire.BytesType {
+		if data, size := protowire.ConsumeBytes(encoded[tagSize:]); size > 0 {
+			chunk.Data = bulk.CloneData(data)
+			encoded = encoded[tagSize+size:]
+		}
+	}
+	return chunk, proto.UnmarshalOptions{Merge: true}.Unmarshal(encoded, chunk)
 }
 
 func decodeReport(encoded []byte) (*pb.PeerReport, error) {

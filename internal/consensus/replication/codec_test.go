@@ -124,6 +124,7 @@ func drawFrame(t *rapid.T, receiver *Replica) []byte {
 
 // A faulty peer can break the guarantees, but must not crash the process.
 func TestPeerFramesNeverPanic(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(property *rapid.T) {
 		g := newGroup(t, rapid.Uint64Range(0, 9).Draw(property, "seed"), 3, Limits{})
 		peer := g.world.NewProcess("faulty-peer", transport.RoleNode)

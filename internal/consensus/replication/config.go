@@ -8,8 +8,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/attachment"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/clusterclock"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/bulk"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
@@ -37,6 +39,8 @@ type Config struct {
 	Network  transport.Network
 	// Clock is the process's cluster time. The default is one that only this group sets.
 	Clock *clusterclock.Clock
+	// Pacer is that of the process, which a leader's caller tells of its clients. The default sees none.
+	Pacer *bulk.Pacer
 	// Mux is the process's listener. Start registers transport.KindRaft on it.
 	Mux *transport.Mux
 	FS  vfs.FS
@@ -53,12 +57,17 @@ type Config struct {
 	// replica with empty directories requires, and shows which voters of an old log are retired.
 	Members      []*pb.Member
 	StateMachine statemachine.StateMachine
+	// Attachments keeps the files of entries, in a subdirectory of Directory. If it is nil, no entry may have any.
+	Attachments *attachment.Service
 	// GetStateSize returns the approximate bytes of a snapshot, which bound the log that a leader
-	// keeps for a follower. It may block on disk. The default reports 0.
+	// keeps for a follower. It must not block on disk. The default reports 0.
 	GetStateSize func() int64
 	// GetMaxStateSize returns the bytes of the largest state that the disk could hold in place of the current one. It
 	// may block on disk. If it is nil, [ErrStateFillsDisk] never occurs.
 	GetMaxStateSize func() int64
+	// CanDelegateSnapshots reports whether all members accept a snapshot from a follower. It may be nil, and must not
+	// block.
+	CanDelegateSnapshots func() bool
 	// IsDiskImpaired reports whether the state machine's disk is full or failing, so that another
 	// replica should lead. It must not block. The default reports false.
 	IsDiskImpaired func() bool
@@ -90,6 +99,13 @@ func (c *Config) isDiskImpaired() bool  { return c.IsDiskImpaired != nil && c.Is
 func (c *Config) delaysDeletes() bool   { return c.DelaysDeletes != nil && c.DelaysDeletes() }
 func (c *Config) isDiskExhausted() bool { return c.IsDiskExhausted != nil && c.IsDiskExhausted() }
 
+func (c *Config) getStateSize() int64 {
+	if c.GetStateSize == nil {
+		return 0
+	}
+	return c.GetStateSize()
+}
+
 // Limits bounds the log and snapshots. A zero field selects its default.
 type Limits struct {
 	// SegmentBytes is the size of a log file. The default is 16 MiB. A small disk lowers it; see smallDiskDivisor.
@@ -102,7 +118,7 @@ type Limits struct {
 	RetainedBytes int64
 	// CacheBytes is the size of the applied entries kept in memory. The default is 8 MiB.
 	CacheBytes int64
-	// SnapshotBytesPerSecond limits each outgoing snapshot. The default is 64 MiB/s.
+	// SnapshotBytesPerSecond limits each outgoing snapshot, for tests. By default, only Config.Pacer does.
 	SnapshotBytesPerSecond int64
 }
 
@@ -112,7 +128,7 @@ func (l Limits) withDefaults() Limits {
 		CheckpointBytes:        cmp.Or(l.CheckpointBytes, 256<<20),
 		RetainedBytes:          cmp.Or(l.RetainedBytes, 64<<20),
 		CacheBytes:             cmp.Or(l.CacheBytes, 8<<20),
-		SnapshotBytesPerSecond: cmp.Or(l.SnapshotBytesPerSecond, 64<<20),
+		SnapshotBytesPerSecond: l.SnapshotBytesPerSecond,
 	}
 }
 
@@ -128,6 +144,8 @@ type Observer interface {
 type Proposal struct {
 	// Data may be empty, which only advances log time. The caller may reuse it after the outcome.
 	Data []byte
+	// Attachments is files that [attachment.Service.Distribute] has staged. They need cluster version 4.
+	Attachments []attachment.Descriptor
 	// Tag may be nil.
 	Tag statemachine.Tag
 	// Term, if not 0, drops the proposal unless its entry would get this term.

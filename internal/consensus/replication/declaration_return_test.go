@@ -57,6 +57,7 @@ func searchSeeds(t *testing.T, search func(t *testing.T, seed uint64)) {
 // One of two voters is declared lost, in half of the runs during a swap of the other. It returns without a restart, and
 // its appends are late. The other voter loses its disk as soon as the status permits that.
 func TestDiskFaultAfterADeclaredVoterReturnsWithoutARestartLosesNoWrite(t *testing.T) {
+	t.Parallel()
 	searchSeeds(t, func(t *testing.T, seed uint64) {
 		g, declared, voter, demoted := startDemotedGroup(t, seed)
 		random := g.world.Rand()
@@ -103,6 +104,7 @@ func TestDiskFaultAfterADeclaredVoterReturnsWithoutARestartLosesNoWrite(t *testi
 // A write is on three disks of five. The first is rolled back, and is told that the second is lost. The second is a
 // voter again before the third loses data, or is declared lost too.
 func TestDeclarationThatOneOfFiveHasKeptLosesNoWrite(t *testing.T) {
+	t.Parallel()
 	searchSeeds(t, func(t *testing.T, seed uint64) {
 		g := newGroup(t, seed, 5, Limits{})
 		random := g.world.Rand()

@@ -146,6 +146,7 @@ func (s *declarationSearch) loseOneDisk() {
 }
 
 func TestOneDiskFaultAfterADeclaredVoterReturnsLosesNoWrite(t *testing.T) {
+	t.Parallel()
 	for seed := range 4 * *seedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

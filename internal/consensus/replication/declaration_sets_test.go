@@ -11,6 +11,7 @@ import (
 // Two of five are cut off, one after the other, and survivors restart before, between and after. Each survivor is
 // told of any subset of the two. The operator then declares only what the replicas advise.
 func TestSurvivorsWithDifferentDeclarationsLoseNoWriteAndNameTheRemedy(t *testing.T) {
+	t.Parallel()
 	searchSeeds(t, func(t *testing.T, seed uint64) {
 		g := newGroup(t, seed, 5, Limits{})
 		random := g.world.Rand()

@@ -12,6 +12,7 @@ import (
 // One of two voters is replaced while the third member is demoted, so the joint configuration has four members, and
 // needs both outgoing voters. The declared one is only cut off, and returns at the end.
 func TestDeclarationEndsTheWaitDuringASwapOfTwoVoters(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(12) {
 		g, leader, replaced, demoted := startDemotedGroup(t, seed)
 		spare := g.addNode()

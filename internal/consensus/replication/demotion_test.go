@@ -52,6 +52,7 @@ func (n *testNode) shutDown() {
 
 // The log of this test has the figures of journal/design/demotion.md.
 func TestEitherVoterRestartsBesideADeadReplica(t *testing.T) {
+	t.Parallel()
 	for name, stop := range map[string]func(*testNode){
 		"kill": (*testNode).kill, "shutdown": (*testNode).shutDown, "power loss": (*testNode).cutPower,
 		"empty disk": func(node *testNode) { node.kill(); node.disk = newDisk() },

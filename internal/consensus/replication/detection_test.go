@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
@@ -126,6 +127,23 @@ func TestNoiseCausesNoSeriesOfElections(t *testing.T) {
 	}
 }
 
+// All replicas stall together, so no other one would be a better leader.
+func TestHostStallsWithShortGapsCauseNoElection(t *testing.T) {
+	suite.RequireFull(t)
+	t.Parallel()
+	violation := knownbug.FindViolation(0, 20, func(seed uint64) error {
+		g := newBusyGroup(t, seed)
+		countBefore := g.countElections()
+		g.stallAtRandom(func() []*testNode { return g.nodes }, 300*time.Millisecond, 100*time.Millisecond)
+		g.world.RunFor(20 * time.Second)
+		if count := g.countElections() - countBefore; count > 0 {
+			return fmt.Errorf("the stalls caused %d elections", count)
+		}
+		return nil
+	})
+	knownbug.ExpectFailure(t, "host-stalls-cause-handovers", "the stalls caused", violation)
+}
+
 // The shorter periods are below the followers' timeout, so the leader must notice them itself.
 func TestLeaderThatRunsATenthOfTheTimeHandsOver(t *testing.T) {
 	t.Parallel()
@@ -157,6 +175,7 @@ func TestLeaderThatRunsATenthOfTheTimeHandsOver(t *testing.T) {
 }
 
 func TestSteadyGroupSendsNoProbe(t *testing.T) {
+	t.Parallel()
 	for _, interval := range []time.Duration{time.Hour, 300 * time.Millisecond, 30 * time.Millisecond, time.Millisecond} {
 		g := newGroup(t, 1, 3, Limits{})
 		_, followers := g.getRoles()

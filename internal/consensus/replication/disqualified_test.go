@@ -36,6 +36,7 @@ func (g *testGroup) requireNoService(disqualified *testNode, duration time.Durat
 }
 
 func TestGroupElectsALeaderIfADisqualifiedReplicaHasTheNewestLog(t *testing.T) {
+	t.Parallel()
 	searchSeeds(t, func(t *testing.T, seed uint64) {
 		g := newGroup(t, seed, 3, Limits{})
 		random := g.world.Rand()

@@ -45,6 +45,7 @@ func TestDisqualifiedReplicaReportsTheWaitForADivergedLog(t *testing.T) {
 // The disqualified replica truncates entries of the first leader, which that has committed in a later term. The other
 // survivor was elected repeatedly in between, and has unreplicated entries at their indexes.
 func TestDisqualifiedReplicaDoesNotCampaignForADivergedLogOfALaterTerm(t *testing.T) {
+	t.Parallel()
 	g := newGroup(t, 1, 3, smallLimits)
 	lost, followers := g.getRoles()
 	disqualified := followers[0]

@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 
@@ -77,7 +76,7 @@ func (r *Replica) tick() {
 		r.clock.tickFollower()
 		r.campaigner.tickFollower()
 		r.space.tick()
-		r.recoverer.reportWriteRate()
+		r.recoverer.exchangeRates()
 	}
 }
 
@@ -128,12 +127,13 @@ func (r *Replica) handleFrame(conn transport.Conn, f *frame) {
 	case frameQuery:
 		r.recoverer.sendReply(conn, peer.id, f.report.Nonce, r.holders.getAdmission(peer))
 		r.recoverer.handleQuery(peer, f.report)
+		r.sender.handleRequest(peer, f.report)
 	case frameReply:
 		r.recoverer.handleReply(peer, f.report)
 	case frameSnapshotChunk:
 		r.receiver.handleChunk(conn, peer.id, f.chunk)
 	case frameSnapshotAcknowledgement:
-		r.sender.handleAcknowledgement(conn, peer)
+		r.sender.handleAcknowledgement(conn, peer, int(f.maxWindow))
 	}
 }
 
@@ -191,7 +191,7 @@ func (r *Replica) admitMessage(peer *peer, message *raftpb.Message) bool {
 			r.leaderMonitor.recordMessage()
 			r.leaderCommitIndex = message.GetCommit()
 		}
-		return !r.writer.isFull() && r.health.admitEntries(message.GetEntries())
+		return !r.writer.isFull() && r.health.admitEntries(message.GetEntries()) && r.admitAttachments(peer, message)
 	case raftpb.MsgHeartbeatResp:
 		if message.GetTerm() == r.raft.Term {
 			peer.lastResponseTick = r.tickCount
@@ -242,6 +242,7 @@ func (r *Replica) handleRoleChange() {
 	r.reads.repeatRound()
 	r.campaigner.handleRoleChange()
 	r.leaderMonitor.handleRoleChange()
+	r.receiver.handleRoleChange()
 	if r.raft.LeaderID == 0 {
 		return
 	}
@@ -269,10 +270,11 @@ func (r *Replica) enqueueEntries(message *raftpb.Message) {
 		if source.GetType() == raftpb.EntryConfChangeV2 {
 			r.reconfigurer.applyEntry(source)
 			r.network.sendDeferredAppends() // A configuration takes effect on a follower when it learns of the commit.
-		} else if data := source.GetData(); len(data) > 0 {
-			entry.Time = int64(binary.LittleEndian.Uint64(data))
-			entry.Data = data[entryTimeSize:]
 		}
+		contents, _ := decodeEntryContents(source)
+		entry.Time = contents.time
+		entry.Data = contents.data
+		entry.AttachmentPaths = r.listAttachmentPaths(contents)
 		entry.Index = source.GetIndex()
 		entry.Term = source.GetTerm()
 		entry.Membership = r.reconfigurer.encoded
@@ -295,7 +297,7 @@ func (r *Replica) setApplied(position statemachine.Position) {
 		r.leader.isRenewing = false
 		r.campaigner.election.RecordCommit()
 	}
-	r.storage.evictEntries(position.Index, r.config.Limits.CacheBytes)
+	r.storage.evictEntries(position.Index, r.raft.CommitIndex, r.config.Limits.CacheBytes)
 	r.recoverer.handleApplied()
 	r.leader.advancePromotion()
 }

@@ -16,6 +16,7 @@ import (
 // All durations in these tests are virtual time, so they do not depend on the machine.
 
 func TestFailoverTime(t *testing.T) {
+	t.Parallel()
 	suite.RequireFull(t)
 	for name, test := range map[string]struct {
 		fault func(*testNode)
@@ -72,6 +73,7 @@ func TestVoteRequestWaitsUntilTermIsDurable(t *testing.T) {
 }
 
 func TestDisturbanceCausesNoElection(t *testing.T) {
+	t.Parallel()
 	for name, disturb := range map[string]func(g *testGroup, leader, follower *testNode){
 		"isolated follower": func(_ *testGroup, _, follower *testNode) { follower.setIsolated(true) },
 		"broken link":       func(_ *testGroup, leader, follower *testNode) { leader.setDisconnected(follower, true) },
@@ -116,6 +118,7 @@ func TestDisturbanceCausesNoElection(t *testing.T) {
 }
 
 func TestElectionConvergesOnSlowDisksAndLinks(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(10) {
 		g := newStoppedGroup(t, seed, 5, Limits{})
 		g.world.MinLatency = 30 * time.Millisecond

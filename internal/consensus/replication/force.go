@@ -82,6 +82,9 @@ func (r *recoverer) planForcedRecovery(previous map[uint64]*pb.PeerReport) (Reco
 		report.Kept = append(report.Kept, member)
 	}
 	report.Warning = report.describeLoss()
+	for _, id := range r.recovery.ListUnknownSuccessors(r.newestMembership) {
+		report.Warning += fmt.Sprintf("; replica %d has joined after this log, and may have later writes", id)
+	}
 	return report, nil
 }
 
@@ -114,6 +117,7 @@ func (r *recoverer) forceRecovery(report RecoveryReport) {
 	}
 	newest := r.newestMembership
 	previous := &pb.Membership{Group: r.config.Group, Members: r.listKnownMembers(), RemovedIds: newest.RemovedIds}
+	previous.AbandonedIds = slices.Concat(newest.AbandonedIds, r.recovery.ListUnknownSuccessors(newest))
 	forced := membership.Derive(previous, report.Kept, membership.Roles{Voters: []uint64{r.id}})
 	forced.Forced = len(previous.Members) > 1 || newest.Forced
 	term := max(r.raft.Term, r.recovery.GetHighestTerm(newest)) + statemachine.ForcedTermGap

@@ -38,6 +38,7 @@ func TestVoterRestartsAfterAGroupHasGrownBesideADeadMember(t *testing.T) {
 
 // The dead member returns with its old configuration, at any point of the change in which it becomes a learner.
 func TestFaultWhileAGroupGrowsBesideADeadMemberLosesNoWrite(t *testing.T) {
+	t.Parallel()
 	searchSeeds(t, func(t *testing.T, seed uint64) {
 		g, running, demoted := startGrowthBesideADeadMember(t, seed)
 		random := g.world.Rand()

@@ -15,6 +15,7 @@ import (
 // Each replaced member stops at a random moment, and keeps its directory. Later they all return, and reach only one
 // current member, whose disk is an old copy.
 func TestUnerasedFormerMembersFormNoGroupWithARolledBackOne(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(60) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		g := newGroup(t, seed, 3, Limits{})
@@ -154,6 +155,7 @@ func TestCopiesOfAllVotersServeTheirOldState(t *testing.T) {
 // Two members return as copies from a random step of a swap, and at most one other with the disk that it had then. They
 // elect a leader only with every voter of a configuration: never in the joint one, but before it without the learner.
 func TestThreeMembersOfASwapNeedEveryVoterOfTheirConfiguration(t *testing.T) {
+	t.Parallel()
 	leaderCount := 0
 	jointCount := 0
 	for seed := range uint64(48) {

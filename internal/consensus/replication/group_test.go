@@ -79,6 +79,8 @@ type testGroup struct {
 	limits     Limits
 	nodes      []*testNode
 	writeCount int
+	// canDelegateSnapshots is the result of Config.CanDelegateSnapshots.
+	canDelegateSnapshots bool
 }
 
 // smallLimits makes a few dozen writes roll segments, checkpoint and truncate.
@@ -163,7 +165,8 @@ func (n *testNode) newConfig() Config {
 		GetMaxWriteRate: func() int64 { return n.maxWriteRate },
 		GetStateSize:    func() int64 { return n.stateBytes }, IsDiskImpaired: func() bool { return n.isDiskImpaired },
 		GetMaxStateSize: func() int64 { return n.maxStateBytes }, IsDiskExhausted: func() bool { return n.isDiskExhausted },
-		DelaysDeletes: func() bool { return n.delaysDeletes },
+		DelaysDeletes:        func() bool { return n.delaysDeletes },
+		CanDelegateSnapshots: func() bool { return n.group.canDelegateSnapshots },
 	}
 }
 

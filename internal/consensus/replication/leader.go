@@ -215,8 +215,9 @@ func (l *leader) measureFollowers() {
 	hasFasterFollower := false
 	for _, peer := range l.peers.all {
 		matchIndex := progress[peer.id].Match
-		peer.isLagging = matchIndex < peer.tickCommitIndex
+		peer.isLagging = matchIndex < peer.tickCommitIndex || election.IsFarBehind(peer.appliedIndex, peer.tickAppliedIndex)
 		peer.tickCommitIndex = l.raft.CommitIndex
+		peer.tickAppliedIndex = l.applied.Index
 		peer.isRedundant = l.isRedundant(peer.id)
 		hasFasterFollower = hasFasterFollower || matchIndex > l.storage.LastIndex()
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/consensus/recovery"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/wal"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/bulk"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
@@ -59,6 +60,9 @@ func Open(config Config) (*Replica, error) {
 	config.Limits = config.Limits.withDefaults()
 	if config.Clock == nil {
 		config.Clock = clusterclock.New(config.Platform, clusterclock.Standalone)
+	}
+	if config.Pacer == nil {
+		config.Pacer = bulk.NewPacer(config.Platform)
 	}
 	logger := cmp.Or(config.Logger, slog.New(slog.DiscardHandler)).
 		With("group", config.Group, "replica", config.ReplicaID)
@@ -127,6 +131,8 @@ func newReplica(c *core, state wal.State, nonce uint64) *Replica {
 		core: c, peers: r.peers, network: r.network, health: r.health, writer: r.writer, reconfigurer: r.reconfigurer,
 		campaigner: r.campaigner, leader: r.leader, receiver: r.receiver, retention: r.retention, nonce: nonce,
 	}
+	r.sender.retention = r.retention
+	r.sender.sendRequest = r.recoverer.requestSnapshot
 	r.leaderMonitor = &leaderMonitor{
 		core: c, peers: r.peers, sendProbe: r.recoverer.sendQuery, handleMessage: r.handleMessage,
 	}
@@ -167,13 +173,13 @@ func (c *core) openLog() (wal.State, error) {
 		FS: c.config.FS, Directory: c.config.Directory, Owner: wal.Owner{Group: c.config.Group, ReplicaID: c.id},
 		SegmentBytes: min(c.config.Limits.SegmentBytes, c.maxSegmentBytes), Random: c.config.Platform.Random,
 	}
-	log, err := wal.Open(options)
+	log, err := c.openCompleteLog(options)
 	if errors.Is(err, wal.ErrDamaged) {
 		c.logger.Error("discarding the damaged log", "error", err)
 		if err := wal.Erase(options.FS, options.Directory); err != nil {
 			return wal.State{}, err
 		}
-		log, err = wal.Open(options)
+		log, err = c.openCompleteLog(options)
 	}
 	if err != nil {
 		return wal.State{}, err
@@ -210,5 +216,8 @@ func (c *core) alignLog(state wal.State) (wal.State, error) {
 		state.Vote = c.id
 	}
 	c.storage.reset(applied)
-	return state, c.storage.log.Write(wal.Batch{State: state, Reset: true})
+	if err := c.storage.log.Write(wal.Batch{State: state, Reset: true}); err != nil {
+		return state, err
+	}
+	return state, c.loadAttachments(c.storage.log) // The files of the discarded entries leave too.
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/consensus/membership"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 // isDeclarationOpen reports whether the declared disk still counts as the group's one faulty disk.
@@ -90,6 +91,8 @@ func (c *chaos) declareLost(lost *testNode) {
 }
 
 func TestRandomFaultsDuringLastingOutages(t *testing.T) {
+	suite.RequireFull(t)
+	t.Parallel()
 	var mutex sync.Mutex
 	events := map[string]int{}
 	t.Run("seeds", func(t *testing.T) {

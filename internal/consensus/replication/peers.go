@@ -61,9 +61,10 @@ type peer struct {
 
 	// leader writes these.
 	lastResponseTick int64 // Of a response to this replica as leader.
-	// isLagging is true if, at the last tick, the peer lacked the tickCommitIndex of the tick before.
-	isLagging       bool
-	tickCommitIndex uint64
+	// isLagging is true if, at the last tick, the peer lacked the tickCommitIndex of the tick before, or had applied
+	// far less than its tickAppliedIndex. As a leader it would hand over again at once.
+	isLagging                         bool
+	tickCommitIndex, tickAppliedIndex uint64
 	// isRedundant is true if, at the last tick, the other healthy voters were a quorum.
 	isRedundant bool
 
@@ -72,6 +73,10 @@ type peer struct {
 
 	// snapshotSender and logRetention write these.
 	snapshot *outgoingSnapshot
+	// delegation is the last request for a snapshot to the peer, until it has caught up. servedRequest is the last one
+	// that this replica has obeyed.
+	delegation    *delegation
+	servedRequest requestID
 	// failedTransferCount is the number of snapshots since the last success that have sent data and failed.
 	failedTransferCount int
 	// catchUpIndex is the index of the last snapshot sent, until the peer has caught up from there.

@@ -1,13 +1,13 @@
 package replication
 
 import (
-	"encoding/binary"
 	"fmt"
 	"slices"
 	"sync/atomic"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/hollowbrook/hollowbrook/internal/consensus/attachment"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 )
 
@@ -171,10 +171,13 @@ func (q *proposalQueue) appendRound(round []Proposal) {
 			q.dropProposal(proposal.Tag, fmt.Errorf("its size is %d bytes, and the limit is %d", size, MaxProposalSize))
 		case proposal.Term != 0 && proposal.Term != q.raft.Term:
 			q.dropProposal(proposal.Tag, ErrNotLeader)
+		case !q.retainAttachments(attachment.Entry{
+			Index: q.raft.Last.Index + 1 + uint64(len(accepted)), Descriptors: proposal.Attachments,
+		}):
+			q.dropProposal(proposal.Tag, ErrMissingAttachment)
 		default:
 			start := len(buffer)
-			buffer = binary.LittleEndian.AppendUint64(buffer, uint64(q.config.Clock.Now()))
-			buffer = append(buffer, proposal.Data...)
+			buffer = appendEntryContents(buffer, entryContents{q.config.Clock.Now(), proposal.Attachments, proposal.Data})
 			accepted = append(accepted, proposal)
 			entries = append(entries, &raftpb.Entry{Data: buffer[start:]})
 		}

@@ -64,6 +64,7 @@ func (g *testGroup) runUnderLoad(duration time.Duration, preferred *testNode) (f
 
 // The log of this test has the figures of journal/design/failover.md.
 func TestOnlyALeaderWithWorseLinksThanItsFollowersHandsOver(t *testing.T) {
+	t.Parallel()
 	suite.RequireFull(t)
 	isAny := func(uint64) bool { return true }
 	constant := func(delay time.Duration) func() time.Duration { return func() time.Duration { return delay } }
@@ -125,6 +126,7 @@ func TestOnlyALeaderWithWorseLinksThanItsFollowersHandsOver(t *testing.T) {
 
 // A winner's first message arrives after the other voters' first vote timeout.
 func TestElectionConvergesAlthoughEachWinnerIsSlow(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(40) {
 		g := newGroup(t, seed, 5, Limits{})
 		g.delayFrames(func(id uint64) bool { return g.nodes[id-1].replica.isLeader() },
@@ -140,6 +142,7 @@ func TestElectionConvergesAlthoughEachWinnerIsSlow(t *testing.T) {
 
 // Whichever replica leads is slow, as under an overload.
 func TestSlownessThatFollowsTheLeadershipCausesOneTransfer(t *testing.T) {
+	t.Parallel()
 	g := newGroup(t, 1, 5, Limits{})
 	leader, _ := g.getRoles()
 	g.delayFrames(func(id uint64) bool { return g.nodes[id-1].replica.isLeader() },

@@ -6,6 +6,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/consensus/membership"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/recovery"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/bulk"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
@@ -49,12 +50,21 @@ func (r *recoverer) sendQuery(peer *peer) {
 	r.network.sendRequest(peer, laneControl, frame{frameType: frameQuery, report: r.newReport(r.nonce)})
 }
 
+func (r *recoverer) requestSnapshot(follower *peer, request *pb.SnapshotRequest) {
+	report := r.newReport(r.nonce)
+	report.SnapshotRequest = request
+	r.network.sendRequest(follower, laneControl, frame{frameType: frameQuery, report: report})
+}
+
 // sendReply includes the newest configuration. Without it, a replica that was restored to a disk from
 // before a promotion would not ask the promoted voter, which may hold the only copy of a write.
 func (r *recoverer) sendReply(conn transport.Conn, to, nonce uint64, admission pb.PeerReport_Admission) {
 	r.reconfigurer.recordLoggedMembership()
 	report := r.newReport(nonce)
 	report.Admission = admission
+	if r.isLeader() {
+		report.PaceSignal = uint32(r.config.Pacer.GetSignal())
+	}
 	report.ListedIds = r.recovery.GetListedIDs()
 	if r.newestMembership.Index > 0 {
 		report.Membership = r.newestMembership
@@ -147,6 +157,7 @@ func (r *recoverer) handleReply(peer *peer, report *pb.PeerReport) {
 		return
 	}
 	peer.lastReply = report
+	r.config.Pacer.ObserveSignal(bulk.Signal(report.PaceSignal))
 	if !report.AwaitsCatalog { // Otherwise the peer may be about to learn that it, or another voter, is retired.
 		r.recovery.RecordReply(peer.id, recovery.Reply{
 			Term: report.Term, Log: getReportedLog(report), IsIncomplete: report.Incomplete,

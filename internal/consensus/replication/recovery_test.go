@@ -249,6 +249,7 @@ func TestFollowerRestartKeepsLeaderAndFailsNoRequest(t *testing.T) {
 }
 
 func TestCrashLoopDoesNotStarveGroup(t *testing.T) {
+	t.Parallel()
 	g := newGroup(t, 1, 3, Limits{})
 	leader, followers := g.getRoles()
 	term := leader.leadership.Term

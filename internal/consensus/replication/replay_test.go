@@ -54,6 +54,7 @@ func TestReplayingReplicaWithTheLongestLogHandsOver(t *testing.T) {
 }
 
 func TestReplayingReplicaThatCampaignsFirstIsNotElected(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(20) {
 		g := newGroup(t, seed, 3, Limits{})
 		leader, followers := g.getRoles()
@@ -75,7 +76,9 @@ func TestReplayingReplicaThatCampaignsFirstIsNotElected(t *testing.T) {
 func TestCampaignDoesNotReadTheUnappliedLog(t *testing.T) {
 	for name, startCampaign := range map[string]func(leader, follower *testNode){
 		"election": func(leader, _ *testNode) { leader.kill() },
-		"transfer": func(leader, follower *testNode) { leader.replica.TransferLeadership(follower.id) },
+		"transfer": func(leader, follower *testNode) { // As a leader that must hand over, and has no other successor.
+			leader.replica.submit(func() { leader.replica.raft.TransferLeadership(follower.id) })
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			g := newGroup(t, 1, 3, Limits{CacheBytes: 1 << 10})
@@ -94,7 +97,19 @@ func TestCampaignDoesNotReadTheUnappliedLog(t *testing.T) {
 	}
 }
 
+func TestFollowerCachesLittleOfItsApplyBacklog(t *testing.T) {
+	const cacheBytes = 1 << 10
+	g := newGroup(t, 1, 3, Limits{CacheBytes: cacheBytes})
+	_, followers := g.getRoles()
+	g.startReplay(followers[0])
+	r := followers[0].replica
+	require.Greater(t, r.storage.getBytesAfter(r.applied.Index), int64(8*cacheBytes))
+	cachedBytes := r.storage.EndBytes(r.raft.CommitIndex) - r.storage.EndBytes(r.storage.getEvictedIndex())
+	require.LessOrEqual(t, cachedBytes, int64(2*cacheBytes))
+}
+
 func TestFollowerCompletesItsLogBeforeItReplays(t *testing.T) {
+	t.Parallel()
 	g := newGroup(t, 1, 3, Limits{})
 	leader, followers := g.getRoles()
 	followers[0].kill()
@@ -113,6 +128,7 @@ func TestFollowerCompletesItsLogBeforeItReplays(t *testing.T) {
 }
 
 func TestFollowerThatCommitsWaitForHasNoCatchUpLimit(t *testing.T) {
+	t.Parallel()
 	const entrySize = 64 << 10
 	g := newGroup(t, 1, 3, Limits{})
 	leader, followers := g.getRoles()
@@ -150,4 +166,30 @@ func TestShutdownDoesNotHandOverToAReplayingReplica(t *testing.T) {
 		g.commit()
 		require.Equal(t, electionCount, replaying.replica.counters.ElectionCount, "seed %d", seed)
 	}
+}
+
+// A rebuilt replica has its log, and thus its vote, before it has applied that log.
+func TestRequestedTransferWaitsForTheReplayOfItsTarget(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, 1, 3, Limits{})
+	leader, followers := g.getRoles()
+	target := followers[0]
+	g.startReplay(target)
+	initial := leader.leadership
+	requestTransfer := func() {
+		leader.replica.TransferLeadership(target.id)
+		g.commitMany(2 * election.MaxApplyLag)
+		g.world.RunFor(timing.RaftTick)
+	}
+	g.world.RunFor(timing.RaftTick)
+	for range 10 {
+		requestTransfer()
+	}
+	require.Equal(t, initial, leader.leadership)
+	target.machine.isBusy = false
+	for range 3 {
+		requestTransfer()
+	}
+	require.True(t, target.leadership.IsLeader)
+	require.Equal(t, initial.Term+1, target.leadership.Term)
 }

@@ -12,6 +12,7 @@ import (
 )
 
 func TestProposalIsDroppedBeforeAppend(t *testing.T) {
+	t.Parallel()
 	g := newGroup(t, 1, 3, Limits{})
 	leader, followers := g.getRoles()
 	onFollower := followers[0].propose(1)
@@ -230,6 +231,7 @@ func TestReadWaitsForStateMachine(t *testing.T) {
 }
 
 func TestMemoryIsBoundedWithoutQuorum(t *testing.T) {
+	t.Parallel()
 	g := newGroup(t, 1, 3, Limits{})
 	leader, _ := g.getRoles()
 	g.interceptFrames(func(f *frame) simworld.Fate { return simworld.Fate{Drop: f.message.GetType() == raftpb.MsgApp} })

@@ -66,9 +66,7 @@ func (l *logRetention) measureDisk() {
 	l.disk.isMeasuring = true
 	var measured diskState
 	l.offload(l.snapshotExecutor, func() error {
-		if l.config.GetStateSize != nil {
-			measured.stateBytes = l.config.GetStateSize()
-		}
+		measured.stateBytes = l.config.getStateSize()
 		if l.config.GetMaxStateSize != nil {
 			measured.maxStateBytes = l.config.GetMaxStateSize()
 		}
@@ -109,6 +107,7 @@ func (l *logRetention) tick(isRenewing bool) {
 	if l.tickCount%diskMeasurementTicks == 0 {
 		l.measureDisk()
 	}
+	l.releaseAttachments()
 	l.trimFreeSegments()
 	l.fillSpareSegment()
 	if isRenewing && !l.isLeader() {
@@ -118,6 +117,8 @@ func (l *logRetention) tick(isRenewing bool) {
 	for _, peer := range l.peers.all {
 		if member, isFollower := progress[peer.id]; isFollower {
 			target = min(target, l.selectRetainedIndex(peer, member.Match))
+		} else if s := peer.snapshot; s != nil && l.canRetain(s.index, true, true) {
+			target = min(target, s.index)
 		}
 		// Any replica may lead by the time that a rebuild needs these entries.
 		index := peer.lastQuery.GetRebuildIndex()
@@ -127,7 +128,7 @@ func (l *logRetention) tick(isRenewing bool) {
 	}
 	count := sort.Search(len(storage.endBytes), func(offset int) bool {
 		index := storage.base.Index + uint64(offset) + 1
-		return index > target || storage.getBytesAfter(index) < l.getMinLogBytes()
+		return index > target || l.getRetainedBytesAfter(index) < l.getMinLogBytes()
 	})
 	if count > 0 {
 		storage.truncate(storage.base.Index + uint64(count))
@@ -162,7 +163,7 @@ func (l *logRetention) selectRetainedIndex(peer *peer, matchIndex uint64) uint64
 // canRetain reports whether the log after index is worth keeping for a follower.
 func (l *logRetention) canRetain(index uint64, isResponsive, isRebuilding bool) bool {
 	retainedBytes := l.config.Limits.RetainedBytes
-	size := l.storage.getBytesAfter(index)
+	size := l.getRetainedBytesAfter(index)
 	count := l.storage.LastIndex() - min(index, l.storage.LastIndex())
 	switch {
 	case index < l.storage.base.Index:

@@ -36,6 +36,7 @@ func (g *testGroup) measureSlowWrites(
 
 // The log of this test has the figures of journal/design/failover.md.
 func TestOnlyAPersistentlySlowDiskCausesATransfer(t *testing.T) {
+	t.Parallel()
 	suite.RequireFull(t)
 	const slowSync = 150 * time.Millisecond
 	selectLeader := func(isFirstLeader bool, _ uint64, _ time.Duration) bool { return isFirstLeader }
@@ -75,6 +76,7 @@ func TestOnlyAPersistentlySlowDiskCausesATransfer(t *testing.T) {
 }
 
 func TestEqualDisksWithJitterCauseNoTransfer(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(10) {
 		g := newGroup(t, seed, 3, Limits{})
 		leader, _ := g.getRoles()

@@ -23,6 +23,7 @@ func (n *testNode) measureLogFiles() (size int64) {
 }
 
 func TestCheckpointedLogTakesLittleOfASmallDisk(t *testing.T) {
+	t.Parallel()
 	const diskBytes = 1 << 20
 	g := newStoppedGroup(t, 1, 3, Limits{CheckpointBytes: smallLimits.CheckpointBytes})
 	for _, node := range g.nodes {
@@ -131,6 +132,7 @@ func TestFullFollowerErasesOnlyAnObsoleteStateForOneThatFits(t *testing.T) {
 
 // At each erasure, a quorum of the other replicas must have stored more than the erased one.
 func TestErasureUnderRandomFaultsLosesNoEntry(t *testing.T) {
+	t.Parallel()
 	suite.RequireFull(t)
 	erasureCount := 0
 	for seed := range uint64(4) {

@@ -2,11 +2,11 @@ package replication
 
 import (
 	"fmt"
-	"hash/crc32"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/durable"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/membership"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/bulk"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
@@ -16,8 +16,10 @@ import (
 type incomingSnapshot struct {
 	conn             transport.Conn
 	senderID         uint64
+	startTerm        uint64 // The receiver's.
 	position         statemachine.Position
 	membership       *pb.Membership
+	progress         SnapshotProgress
 	queuedCount      int
 	receivedLast     bool
 	lastProgressTick int64
@@ -25,8 +27,8 @@ type incomingSnapshot struct {
 	isInstalling bool
 
 	// These belong to the snapshot executor, and to the apply executor during the installation.
-	writer   statemachine.SnapshotWriter
-	checksum uint32
+	writer statemachine.SnapshotWriter
+	chunks bulk.Receiver
 }
 
 // snapshotReceiver stages one snapshot at a time.
@@ -60,23 +62,27 @@ func (r *snapshotReceiver) getRebuildIndex() uint64 {
 
 func (r *snapshotReceiver) handleChunk(conn transport.Conn, senderID uint64, chunk *pb.SnapshotChunk) {
 	if chunk.Index != 0 {
-		r.start(conn, senderID, statemachine.Position{
-			Index: chunk.Index, Term: chunk.Term, Membership: chunk.Membership,
-		})
+		r.start(conn, senderID, chunk)
 		return
 	}
 	s := r.incoming
-	if s == nil || s.conn != conn || s.receivedLast || s.queuedCount > maxUnacknowledgedChunkCount {
+	if s == nil || s.conn != conn || s.receivedLast || s.queuedCount > bulk.MaxWindow {
 		conn.Close()
 		return
 	}
 	s.receivedLast = chunk.Last
-	r.stage(s, chunk.Last, func() error { return s.writeChunk(chunk) })
+	s.progress.ReceivedBytes += uint64(len(chunk.Data))
+	r.stage(s, chunk.Last, func() error {
+		defer bulk.ReleaseData(chunk.Data)
+		return s.writeChunk(chunk)
+	})
 }
 
-func (r *snapshotReceiver) start(conn transport.Conn, senderID uint64, position statemachine.Position) {
+func (r *snapshotReceiver) start(conn transport.Conn, senderID uint64, first *pb.SnapshotChunk) {
+	position := statemachine.Position{Index: first.Index, Term: first.Term, Membership: first.Membership}
+	isRequested := first.LeaderTerm == r.raft.Term && r.raft.LeaderID != 0 && !r.isLeader()
 	decoded, err := membership.Decode(position.Membership)
-	isFromLeader := err == nil && decoded.Group == r.config.Group && senderID == r.raft.LeaderID
+	isFromLeader := err == nil && decoded.Group == r.config.Group && (senderID == r.raft.LeaderID || isRequested)
 	isValid := position.Index <= maxCounter && position.Term > 0 && position.Term <= r.raft.Term
 	isInstalling := r.incoming != nil && r.incoming.isInstalling
 	hasOtherSender := r.isReceiving() && r.incoming.senderID != senderID
@@ -86,12 +92,14 @@ func (r *snapshotReceiver) start(conn transport.Conn, senderID uint64, position 
 	}
 	r.abort()
 	r.logger.Info("receiving a snapshot", "peer", senderID, "index", position.Index)
-	s := &incomingSnapshot{conn: conn, senderID: senderID, position: position, membership: decoded}
+	s := &incomingSnapshot{conn: conn, senderID: senderID, startTerm: r.raft.Term, position: position, membership: decoded}
+	s.progress.TotalBytes = first.TotalBytes
 	r.incoming = s
 	r.stage(s, false, func() error {
 		writer, err := r.config.StateMachine.BeginRestore(position)
 		if err == nil {
 			s.writer = writer
+			s.chunks.Output = writer
 		}
 		return err
 	})
@@ -121,7 +129,7 @@ func (r *snapshotReceiver) stage(s *incomingSnapshot, isLast bool, work func() e
 }
 
 func (r *snapshotReceiver) acknowledgeChunk(s *incomingSnapshot) {
-	r.network.sendFrame(s.conn, s.senderID, frame{frameType: frameSnapshotAcknowledgement})
+	r.network.sendFrame(s.conn, s.senderID, frame{frameType: frameSnapshotAcknowledgement, maxWindow: bulk.MaxWindow})
 }
 
 // offerSnapshot hands a staged snapshot to Raft, as soon as this replica follows any leader.
@@ -167,6 +175,13 @@ func (r *snapshotReceiver) abort() {
 	}
 }
 
+// handleRoleChange ends a snapshot from before a forced recovery, whose log may lack entries that the snapshot has.
+func (r *snapshotReceiver) handleRoleChange() {
+	if s := r.incoming; s != nil && r.raft.Term >= s.startTerm+statemachine.ForcedTermGap/2 {
+		r.abort()
+	}
+}
+
 func (r *snapshotReceiver) handleClose(conn transport.Conn) {
 	if r.incoming != nil && r.incoming.conn == conn {
 		r.abort()
@@ -192,11 +207,7 @@ func (s *incomingSnapshot) writeChunk(chunk *pb.SnapshotChunk) (err error) {
 			s.abortWriter()
 		}
 	}()
-	s.checksum = crc32.Update(s.checksum, castagnoli, chunk.Data)
-	if s.checksum != chunk.Checksum {
-		return fmt.Errorf("chunk has checksum %08x, expected %08x", s.checksum, chunk.Checksum)
-	}
-	if _, err := s.writer.Write(chunk.Data); err != nil || !chunk.Last {
+	if err := s.chunks.WriteChunk(bulk.Chunk{Data: chunk.Data, Checksum: chunk.Checksum}); err != nil || !chunk.Last {
 		return err
 	}
 	return s.writer.Finish()

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hollowbrook/hollowbrook/internal/protocol/bulk"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 )
@@ -79,7 +80,9 @@ func TestInterruptedSnapshotIsRepeated(t *testing.T) {
 				return simworld.Fate{Reset: f.chunk != nil}
 			})
 		},
-		"checksum mismatch": func(_, receiver *testNode) { receiver.replica.receiver.incoming.checksum++ },
+		"checksum mismatch": func(_, receiver *testNode) {
+			_ = receiver.replica.receiver.incoming.chunks.WriteChunk(bulk.Chunk{Data: []byte{1}}) // It writes nothing.
+		},
 		"crash between the installation and the log reset": func(_, receiver *testNode) {
 			receiver.process.SetStalled("log", true)
 			receiver.group.waitUntil("it is installed", settleTimeout, func() bool {
@@ -111,4 +114,15 @@ func TestShutdownReleasesSnapshots(t *testing.T) {
 		})
 	}
 	g.waitUntil("both have shut down", 2*shutdownTimeout, func() bool { return shutdownCount == 2 })
+}
+
+func TestSnapshotIsRepeatedSoonAfterAPowerLossOfItsReceiver(t *testing.T) {
+	g, _, followers := startSlowSnapshot(t)
+	receiver := followers[0]
+	receiver.process.SetStalled("snapshot", true)
+	g.world.RunFor(8 * time.Second) // The sender then only waits for acknowledgements.
+	receiver.process.PowerOff()
+	receiver.start()
+	g.waitUntil("the next copy starts", 3*time.Second, func() bool { return receiver.replica.receiver.incoming != nil })
+	g.waitUntilConverged()
 }

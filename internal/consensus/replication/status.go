@@ -74,10 +74,15 @@ type Status struct {
 	AppendLatency, ApplyLatency time.Duration
 	// NetworkDelay is the round trip from this leader to a quorum without queueing, or 0 on a fast network.
 	NetworkDelay time.Duration
+	// Snapshot is zero unless the replica receives or installs one.
+	Snapshot SnapshotProgress
 	// LogError is the error of the last log write. The write is repeated until it succeeds.
 	LogError error
 	Counters
 }
+
+// SnapshotProgress describes an incoming snapshot. TotalBytes is approximate, and 0 if it is unknown.
+type SnapshotProgress struct{ ReceivedBytes, TotalBytes uint64 }
 
 // Counters count a replica's events since its start.
 type Counters struct {
@@ -187,6 +192,9 @@ func (s *statusReporter) publishStatus() {
 	status.QuorumLacksDiskSpace = s.needsFollowerWith(flagLowDisk)
 	status.QuorumDelaysDeletes = status.QuorumLacksDiskSpace && s.needsFollowerWith(flagDelaysDeletes|flagStalled)
 	status.IsQuorumDiskExhausted = status.QuorumLacksDiskSpace && s.needsFollowerWith(flagExhaustedDisk|flagStalled)
+	if incoming := s.writer.receiver.incoming; incoming != nil {
+		status.Snapshot = incoming.progress
+	}
 	status.FollowerWriteRate = s.getFollowerWriteRate()
 	isStored := membership.IsQuorum(s.newestMembership, s.hasStoredMembership)
 	status.NeedsFormerMembers = status.ChangingMembers || !isStored

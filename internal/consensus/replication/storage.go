@@ -68,7 +68,7 @@ func (s *logStorage) getEvictedIndex() uint64 { return s.LastIndex() - uint64(le
 // appendInfo records an entry without caching it. The caller keeps cachedEntries a suffix of the log.
 func (s *logStorage) appendInfo(info wal.EntryInfo) {
 	s.endBytes = append(s.endBytes, s.EndBytes(s.LastIndex())+int64(info.Size)+entryOverheadBytes)
-	s.kinds.SetFrom(s.LastIndex(), entryKind{info.Term, raftpb.EntryType(info.Type)})
+	s.kinds.SetFrom(s.LastIndex(), entryKind{info.Term, raftpb.EntryType(info.Type &^ attachmentTypeFlag)})
 }
 
 // appendEntries records durable entries, which may replace a suffix.
@@ -103,14 +103,17 @@ func (s *logStorage) evictThrough(index uint64) {
 	s.cachedEntries = s.cachedEntries[count:]
 }
 
-// evictEntries keeps cacheBytes of the entries up to appliedIndex in memory, and a multiple of that
-// of those that wait for the state machine.
-func (s *logStorage) evictEntries(appliedIndex uint64, cacheBytes int64) {
-	const unappliedFactor = 8
+// evictEntries keeps cacheBytes of the entries up to appliedIndex in memory, and multiples of that of those up to
+// commitIndex, and of all. A follower that applies too slowly reads its backlog from the log: the garbage collector's
+// work for a fuller heap would slow it further.
+func (s *logStorage) evictEntries(appliedIndex, commitIndex uint64, cacheBytes int64) {
+	const committedFactor, totalFactor = 2, 8
 	index := s.getEvictedIndex()
 	for ; index < s.LastIndex(); index++ {
 		appliedBytes := s.EndBytes(appliedIndex) - s.EndBytes(index)
-		if appliedBytes <= cacheBytes && s.getBytesAfter(index) <= unappliedFactor*cacheBytes {
+		committedBytes := s.EndBytes(commitIndex) - s.EndBytes(index)
+		if appliedBytes <= cacheBytes && committedBytes <= committedFactor*cacheBytes &&
+			s.getBytesAfter(index) <= totalFactor*cacheBytes {
 			break
 		}
 	}
@@ -133,11 +136,15 @@ func (s *logStorage) ReadEntry(index uint64) *raftpb.Entry {
 	if err != nil {
 		panic(fatalError{err})
 	}
-	return raftadapter.NewEntry(entry.Index, entry.Term, raftpb.EntryType(entry.Type), entry.Data)
+	return raftadapter.NewEntry(entry.Index, entry.Term, raftpb.EntryType(entry.Type&^attachmentTypeFlag), entry.Data)
 }
 
 func newLogEntry(entry *raftpb.Entry) wal.Entry {
-	return wal.Entry{
+	stored := wal.Entry{
 		Index: entry.GetIndex(), Term: entry.GetTerm(), Type: uint8(entry.GetType()), Data: entry.GetData(),
 	}
+	if hasAttachments(entry) {
+		stored.Type |= attachmentTypeFlag
+	}
+	return stored
 }

@@ -3,7 +3,6 @@ package replication
 import (
 	"errors"
 	"fmt"
-	"net"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -16,6 +15,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 type outcomeTag chan error
@@ -60,13 +60,11 @@ func startSystemGroup(t testing.TB) []*Replica {
 	var muxes [3]transport.Mux
 	network := transport.NewTCP(transport.RoleNode, nil)
 	for index := range muxes {
-		reservation, err := net.Listen("tcp", "127.0.0.1:0")
-		require.NoError(t, err)
-		require.NoError(t, reservation.Close())
-		listener, err := network.Listen(reservation.Addr().String(), &muxes[index])
+		address := suite.ReserveAddress(t)
+		listener, err := network.Listen(address, &muxes[index])
 		require.NoError(t, err)
 		t.Cleanup(func() { require.NoError(t, listener.Close()) })
-		members = append(members, &pb.Member{ReplicaId: uint64(index + 1), Address: reservation.Addr().String()})
+		members = append(members, &pb.Member{ReplicaId: uint64(index + 1), Address: address})
 	}
 	var replicas []*Replica
 	for index, member := range members {
@@ -85,10 +83,7 @@ func startSystemGroup(t testing.TB) []*Replica {
 		replica.Start()
 		replicas = append(replicas, replica)
 	}
-	require.Eventually(t, func() bool {
-		replicas[0], replicas[1], replicas[2] = replicas[1], replicas[2], replicas[0]
-		return replicas[0].Status().IsLeader && !replicas[1].Status().Suspect && !replicas[2].Status().Suspect
-	}, time.Minute, time.Millisecond)
+	waitForSystemLeader(t, replicas)
 	t.Cleanup(func() {
 		shutDown(replicas[1])
 		shutDown(replicas[2])
@@ -96,25 +91,48 @@ func startSystemGroup(t testing.TB) []*Replica {
 	return replicas
 }
 
+// waitForSystemLeader moves the leader to the front of replicas, and returns its term.
+func waitForSystemLeader(t testing.TB, replicas []*Replica) (term uint64) {
+	require.Eventually(t, func() bool {
+		replicas[0], replicas[1], replicas[2] = replicas[1], replicas[2], replicas[0]
+		status := replicas[0].Status()
+		term = status.Term
+		return status.IsLeader && !replicas[1].Status().Suspect && !replicas[2].Status().Suspect
+	}, time.Minute, time.Millisecond)
+	return term
+}
+
 // This test gives the race detector real concurrency.
 func TestConcurrentRequestsGetOutcomesThroughShutdown(t *testing.T) {
-	leader := startSystemGroup(t)[0]
+	const minAppliedCount = 200
+	replicas := startSystemGroup(t)
 	var clients sync.WaitGroup
 	var appliedCount atomic.Int64
-	for range 8 {
-		clients.Go(func() {
-			outcome := make(chan error, 2)
-			for err := error(nil); err == nil; appliedCount.Add(1) {
-				leader.Propose(Proposal{Data: make([]byte, 1000), Tag: outcomeTag(outcome)})
-				leader.ReadBarrier(func(_ uint64, err error) { outcome <- err })
-				err = errors.Join(<-outcome, <-outcome)
+	sendUntilError := func(leader *Replica) {
+		outcome := make(chan error, 2)
+		for ; ; appliedCount.Add(1) {
+			leader.Propose(Proposal{Data: make([]byte, 1000), Tag: outcomeTag(outcome)})
+			leader.ReadBarrier(func(_ uint64, err error) { outcome <- err })
+			if errors.Join(<-outcome, <-outcome) != nil {
+				return
 			}
-		})
+		}
 	}
-	require.Eventually(t, func() bool { return appliedCount.Load() > 200 }, time.Minute, time.Millisecond)
-	shutDown(leader)
+	// A stall of this process deposes the leader, which ends its clients. The next leader gets new ones.
+	for appliedCount.Load() <= minAppliedCount {
+		term := waitForSystemLeader(t, replicas)
+		leader := replicas[0]
+		for range 8 {
+			clients.Go(func() { sendUntilError(leader) })
+		}
+		require.Eventually(t, func() bool {
+			status := leader.Status()
+			return appliedCount.Load() > minAppliedCount || !status.IsLeader || status.Term != term
+		}, time.Minute, time.Millisecond)
+	}
+	shutDown(replicas[0])
 	clients.Wait()
-	require.False(t, leader.Status().IsLeader)
+	require.False(t, replicas[0].Status().IsLeader)
 }
 
 // BenchmarkCommit reports the CPU time of all three replicas together.

@@ -10,13 +10,15 @@ import (
 // commit without it. One sick machine must not take a group below its normal load.
 const minRedundantWriteRate = 4 << 20
 
-// reportWriteRate tells the leader, at each tick, the rate that this follower's state machine sustains.
-func (r *recoverer) reportWriteRate() {
+// exchangeRates queries the leader at each tick, if this follower's state machine limits the rate of writes, or its
+// pacer needs the signal of the leader's.
+func (r *recoverer) exchangeRates() {
 	leader := r.peers.find(r.raft.LeaderID)
-	if r.config.GetMaxWriteRate == nil || leader == nil {
-		return
+	var rate int64
+	if r.config.GetMaxWriteRate != nil {
+		rate = r.config.GetMaxWriteRate()
 	}
-	if rate := r.config.GetMaxWriteRate(); rate != 0 {
+	if leader != nil && (rate != 0 || r.config.Pacer.IsInUse()) {
 		report := r.newReport(r.nonce)
 		report.MaxWriteRate = uint64(rate)
 		r.network.sendRequest(leader, laneControl, frame{frameType: frameQuery, report: report})

@@ -178,7 +178,7 @@ func (w *logWriter) completeWrite(group *writeGroup) {
 		w.storage.reset(statemachine.EntryID{Index: state.BaseIndex, Term: state.BaseTerm})
 	}
 	w.storage.appendEntries(group.entries)
-	w.storage.evictEntries(w.applied.Index, w.config.Limits.CacheBytes)
+	w.storage.evictEntries(w.applied.Index, w.raft.CommitIndex, w.config.Limits.CacheBytes)
 	for index, response := range group.responses {
 		switch {
 		case response.GetTo() == w.id:

@@ -48,6 +48,9 @@ type Entry struct {
 	// Data is the proposal's data, and empty for the entries that the replica adds by itself. It is
 	// immutable and may be retained.
 	Data []byte
+	// AttachmentPaths is the synced files of the proposal's attachments. They never change, and a state machine that
+	// keeps one must link or copy it.
+	AttachmentPaths []string
 	// Tag is the proposal's tag on the replica that proposed the entry, and nil elsewhere.
 	Tag Tag
 }

@@ -19,6 +19,14 @@ func CheckFeedUpdate(settings *pb.ClusterSettings, update *pb.SettingsUpdate) er
 	if name := update.GetRemoveFeed(); name != "" && findFeed(settings, name) < 0 {
 		return Errorf(ErrNotFound, "the cluster has no feed %.100q", name)
 	}
+	isProgress := update.GetArchivedTimeMs() != 0 || update.GetStandby() != nil
+	if isProgress && !version.Feeds.IsEnabled(settings.GetClusterVersion()) {
+		return Errorf(ErrInvalid, "archives and standbys need cluster version %d, but the cluster has version %d",
+			version.Feeds, settings.GetClusterVersion())
+	}
+	if update.GetStandby() != nil && settings.GetRestoringBackup() == "" {
+		return Errorf(ErrConflict, "the cluster is no standby")
+	}
 	created := update.GetCreateFeed()
 	if created == nil {
 		return nil
@@ -38,6 +46,10 @@ func CheckFeedUpdate(settings *pb.ClusterSettings, update *pb.SettingsUpdate) er
 		(retentionMs < wire.MinFeedRetention.Milliseconds() || retentionMs > wire.MaxFeedRetention.Milliseconds()):
 		return Errorf(ErrInvalid, "the retention of %d ms is outside [%s, %s]", retentionMs, wire.MinFeedRetention,
 			wire.MaxFeedRetention)
+	case created.GetIsArchive() && (retentionMs == 0 || len(created.GetPrefix()) > 0):
+		return Errorf(ErrInvalid, "the feed of an archive needs all keys and a retention")
+	case index >= 0 && settings.Feeds[index].IsArchive != created.GetIsArchive():
+		return Errorf(ErrConflict, "feed %q exists for another purpose", created.GetName())
 	case index < 0 && len(settings.Feeds) >= wire.MaxFeedCount:
 		return Errorf(ErrConflict, "the cluster has %d feeds, which is the limit", len(settings.Feeds))
 	case index >= 0 && (!bytes.Equal(settings.Feeds[index].Prefix, created.GetPrefix()) ||
@@ -62,8 +74,33 @@ func updateFeeds(settings *pb.ClusterSettings, update *pb.SettingsUpdate) {
 	}
 }
 
+// recordProgress applies update if it only reports progress, and reports whether it did. The revision stays, because
+// no group needs the change.
+func recordProgress(settings *pb.ClusterSettings, update *pb.SettingsUpdate) bool {
+	timeMs := update.GetArchivedTimeMs()
+	for _, feed := range settings.Feeds {
+		if feed.IsArchive && timeMs != 0 {
+			feed.ArchivedTimeMs = timeMs
+		}
+	}
+	switch reported := update.GetStandby(); {
+	case reported.GetGoalStamp() != 0:
+		wasPromoting := settings.Standby.GetIsPromoting()
+		settings.Standby = proto.CloneOf(reported)
+		settings.Standby.IsPromoting = reported.IsPromoting || wasPromoting
+	case reported.GetIsPromoting() && settings.Standby != nil: // The run that still follows owns the stamps.
+		settings.Standby.IsPromoting = true
+	}
+	return timeMs != 0 || update.GetStandby() != nil
+}
+
 // restartFeeds gives each feed a new ID, because a forced recovery may have undone events that readers have seen.
+// It may also have undone the writes of a standby, which must start again at its base.
 func restartFeeds(settings *pb.ClusterSettings) {
+	if settings.Standby != nil {
+		settings.Standby.AppliedStamp = 0
+		settings.RestoreEpoch++
+	}
 	for _, feed := range settings.Feeds {
 		settings.Revision++
 		feed.Id = settings.Revision

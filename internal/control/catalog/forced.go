@@ -51,6 +51,7 @@ func (s *State) skipLostIDs() {
 	s.settings.Revision = max(s.settings.Revision+1, timeMs<<revisionTimeShift)
 	s.settings.RestoreEpoch = max(s.settings.RestoreEpoch, timeMs)
 	s.settings.RestoringBackup = "" // It may have finished, and a resumption would then bring back deleted keys.
+	s.settings.Standby = nil
 	s.settings.ShortestIdempotencyRetentionMs = wire.MinIdempotencyRetention.Milliseconds()
 	for _, record := range s.ListAllGroups() {
 		record = proto.CloneOf(record)

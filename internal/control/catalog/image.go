@@ -26,6 +26,7 @@ func (s *State) Capture() func() *pb.CatalogImage {
 		image.SkippedReplicaIds = s.skippedReplicaIDs
 	}
 	image.UnissuedReplicaIds = s.unissuedReplicaIDs
+	image.Lineage = s.lineage
 	image.Users = s.users
 	image.Recovery = s.recovery.result
 	image.RecoveryAttempt = s.recovery.attempt
@@ -82,6 +83,7 @@ func Restore(image *pb.CatalogImage) (*State, error) {
 	s.lastGroupID = keyspace.GroupID(image.GetLastGroupId())
 	s.lastReplicaID = image.GetLastReplicaId()
 	s.term = image.GetTerm()
+	s.lineage = image.GetLineage()
 	s.users = image.GetUsers()
 	s.minNextVersion = image.GetMinNextVersion()
 	s.unissuedReplicaIDs = image.GetUnissuedReplicaIds()

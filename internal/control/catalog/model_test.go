@@ -13,6 +13,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
 	"github.com/hollowbrook/hollowbrook/internal/control/planning"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 const modelGroupCount = 3
@@ -94,9 +95,16 @@ func listRoutesOf(table keyspace.Table, id keyspace.GroupID) []string {
 	}))
 }
 
-// BenchmarkFullCatalog uses 200 groups, 50,000 routes and a full history.
+// BenchmarkFullCatalog uses 250 routes for each group, and a full history.
 func BenchmarkFullCatalog(b *testing.B) {
-	const groupCount, routeCount = 200, 50_000
+	for _, groupCount := range []int{200, 1000} {
+		b.Run(fmt.Sprintf("groups=%d", groupCount), func(b *testing.B) { measureFullCatalog(b, groupCount) })
+	}
+}
+
+func measureFullCatalog(b *testing.B, groupCount int) {
+	routeCount := 250 * groupCount
+	initialHeapBytes := suite.MeasureHeapBytes()
 	f := newFixture(b, groupCount)
 	formatKey := func(index int) string { return fmt.Sprintf("event/%08d/seat/", index%routeCount) }
 	pieces := []*pb.RoutePiece{{}}
@@ -111,12 +119,13 @@ func BenchmarkFullCatalog(b *testing.B) {
 	f.mustApply(newUpdates(updates...))
 	moveRoute := func() {
 		key := formatKey(int(f.Version()) * 7)
-		f.change(key, newPiece(key, uint32(f.findRoute(key).Group)%groupCount+1))
+		f.change(key, newPiece(key, uint32(int(f.findRoute(key).Group)%groupCount+1)))
 		f.updateHandoff(key, pb.HandoffUpdate_FINISH)
 	}
 	for range catalog.RetainedVersionCount {
 		moveRoute()
 	}
+	heapBytes := suite.MeasureHeapBytes() - initialHeapBytes
 	encoded, err := proto.Marshal(f.Capture()())
 	require.NoError(b, err)
 	for _, benchmark := range []struct {
@@ -127,12 +136,19 @@ func BenchmarkFullCatalog(b *testing.B) {
 		{"OldestVersion", func() { _, _ = f.GetRoutesAt(f.OldestVersion()) }},
 		{"Capture", func() { f.Capture() }},
 		{"Encode", func() { _, _ = proto.Marshal(f.Capture()()) }},
+		{"Restore", func() {
+			image := &pb.CatalogImage{}
+			require.NoError(b, proto.Unmarshal(encoded, image))
+			_, err := catalog.Restore(image)
+			require.NoError(b, err)
+		}},
 	} {
 		b.Run(benchmark.name, func(b *testing.B) {
 			for b.Loop() {
 				benchmark.run()
 			}
 			b.ReportMetric(float64(len(encoded))/(1<<20), "checkpoint-MiB")
+			b.ReportMetric(float64(heapBytes)/(1<<20), "heap-MiB")
 		})
 	}
 }

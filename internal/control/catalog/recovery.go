@@ -304,6 +304,7 @@ func (s *State) replaceRoutes(command *pb.CommitPlan, plan *pb.StagePlan) {
 	s.routeBytes = 0
 	s.table = keyspace.Table{}
 	s.history = nil
+	s.lineage = nil
 	s.version = 0
 	s.minNextVersion = command.Version
 	s.lastRouteID = max(s.lastRouteID, keyspace.RouteID(command.LastRouteId))

@@ -42,6 +42,10 @@ func (s *State) updateSettings(update *pb.SettingsUpdate) error {
 		return err
 	}
 	settings := proto.CloneOf(s.settings)
+	if recordProgress(settings, update) {
+		s.settings = settings
+		return nil
+	}
 	settings.Revision++
 	if update.SchedulerPaused != nil {
 		settings.SchedulerPaused = *update.SchedulerPaused
@@ -71,6 +75,7 @@ func (s *State) updateSettings(update *pb.SettingsUpdate) error {
 	settings.RestoringBackup = cmp.Or(settings.RestoringBackup, update.GetBeginRestore())
 	if settings.RestoringBackup == update.GetFinishRestore() {
 		settings.RestoringBackup = ""
+		settings.Standby = nil
 	}
 	if settings.ClusterVersion >= version.Cluster3 && update.GetBeginRestore()+update.GetFinishRestore() != "" {
 		settings.RestoreEpoch++

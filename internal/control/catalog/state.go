@@ -81,6 +81,9 @@ func (s *State) Apply(command *pb.CatalogCommand, entryTerm uint64, timeMs int64
 	}
 	if s.version != previousVersion {
 		result.Version = s.version
+		if command.GetCommitPlan() == nil {
+			s.recordIssuer(command.IssuerId)
+		}
 	}
 	s.rememberRequest(command.RequestId, result)
 	return result, nil

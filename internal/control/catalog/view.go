@@ -70,9 +70,11 @@ type group struct {
 
 // View is the read-only part of a [State]. It always shows the state's latest command.
 type View struct {
-	clusterID  uint64
-	settings   *pb.ClusterSettings
-	version    uint64
+	clusterID uint64
+	settings  *pb.ClusterSettings
+	version   uint64
+	// lineage has the issuers of the versions since the last recovery.
+	lineage    *pb.Lineage
 	timeMs     int64
 	bytesMoved uint64
 	table      keyspace.Table

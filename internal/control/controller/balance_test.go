@@ -10,6 +10,7 @@ import (
 )
 
 func TestBalanceComparesTheActiveGroups(t *testing.T) {
+	t.Parallel()
 	settings := scheduler.DefaultSettings()
 	groups := []documents.GroupStatus{
 		{State: documents.GroupActive, Capacity: 1, SizeBytes: 723 << 20},

@@ -22,11 +22,20 @@ const timeRecordInterval = clusterclock.MaxSkew / 3
 // twice as much.
 const maxGroupLag = clusterclock.MaxSkew / 2
 
+// timeKeeper records the cluster time in the log, and sets it to the wall time for an operator.
+type timeKeeper struct {
+	*catalogTerm
+	groups *groupMonitor
+	clock  *clusterclock.Clock
+
+	timeRecordedAt time.Duration
+}
+
 // recordTime also appends an entry at the start of a term, so that a reboot does not count an earlier outage again.
-func (m *maintainer) recordTime() {
-	if now := m.now(); m.timeRecordedAt == 0 || now-m.timeRecordedAt >= timeRecordInterval {
-		m.timeRecordedAt = now
-		m.replica.Propose(replication.Proposal{Term: m.term})
+func (k *timeKeeper) recordTime() {
+	if now := k.now(); k.timeRecordedAt == 0 || now-k.timeRecordedAt >= timeRecordInterval {
+		k.timeRecordedAt = now
+		k.replica.Propose(replication.Proposal{Term: k.term})
 	}
 }
 
@@ -55,9 +64,6 @@ func (c *Controller) exchangeClock(request *pb.ClockReading, reply func(*pb.Cloc
 	reply(serverconfig.EncodeClockReading(c.clock.Read()), nil)
 }
 
-// getWallTime returns the median wall time of the catalog's voters in Unix milliseconds.
-func (l *leader) getWallTime() int64 { return (l.now() + l.replica.Status().WallOffset).Milliseconds() }
-
 // acceptClock needs a leader, unless the catalog cannot elect one until its wall clocks are accepted.
 func (c *Controller) acceptClock(request *pb.AcceptClockRequest, reply func(*pb.AcceptClockResponse, error)) {
 	if log := c.process.GetLog(); log != nil && !c.clock.IsSet() {
@@ -77,7 +83,7 @@ func (c *Controller) acceptClock(request *pb.AcceptClockRequest, reply func(*pb.
 				reply(nil, convertError(err))
 				return
 			}
-			response, err := l.acceptJump(request)
+			response, err := l.timeKeeper.acceptJump(request)
 			if err != nil || request.DryRun {
 				reply(response, err)
 				return
@@ -99,29 +105,29 @@ func (c *Controller) acceptOutage(request *pb.AcceptClockRequest, status *replic
 	return &pb.AcceptClockResponse{ClusterTimeMs: status.LastEntryTime, WallTimeMs: wallTime, AwaitsAcceptance: true}
 }
 
-func (l *leader) acceptJump(request *pb.AcceptClockRequest) (*pb.AcceptClockResponse, error) {
-	now := l.clock.Now()
-	wallTime := l.getWallTime()
+func (k *timeKeeper) acceptJump(request *pb.AcceptClockRequest) (*pb.AcceptClockResponse, error) {
+	now := k.clock.Now()
+	wallTime := k.getWallTime()
 	response := &pb.AcceptClockResponse{ClusterTimeMs: now, WallTimeMs: wallTime}
 	if request.DryRun {
 		return response, nil
 	}
-	if ids := l.listLaggingGroups(now, wallTime); len(ids) > 0 && !request.AllowLaggingGroups {
+	if ids := k.listLaggingGroups(now, wallTime); len(ids) > 0 && !request.AllowLaggingGroups {
 		return nil, rpc.Errorf(rpc.CodeConflict, "the groups %v have not reached the cluster time, so after a step back "+
 			"they would share no transaction or move with the others for %s; start them, which expires their keys by the "+
 			"cluster time, and repeat the command, or keep those keys with --allow-lagging-groups",
 			ids, (time.Duration(now-wallTime) * time.Millisecond).Round(time.Second))
 	}
-	l.config.Logger.Warn("setting the cluster time to the wall time", "step_ms", wallTime-now)
-	l.clock.Accept(wallTime)
+	k.config.Logger.Warn("setting the cluster time to the wall time", "step_ms", wallTime-now)
+	k.clock.Accept(wallTime)
 	return response, nil
 }
 
 // listLaggingGroups returns the groups whose log time a step from now to wallTime may leave over maxGroupLag behind
 // another group's. Log time never decreases.
-func (l *leader) listLaggingGroups(now, wallTime int64) (ids []uint32) {
-	for _, record := range l.view.ListGroups() {
-		logTime := l.groups.getRecentReport(keyspace.GroupID(record.Id)).GetLogTimeMs()
+func (k *timeKeeper) listLaggingGroups(now, wallTime int64) (ids []uint32) {
+	for _, record := range k.view.ListGroups() {
+		logTime := k.groups.getRecentReport(keyspace.GroupID(record.Id)).GetLogTimeMs()
 		if now-max(logTime, wallTime) > maxGroupLag.Milliseconds() {
 			ids = append(ids, record.Id)
 		}

@@ -18,6 +18,7 @@ import (
 )
 
 func TestClusterOfMixedBuildsStartsAtTheLowerVersion(t *testing.T) {
+	t.Parallel()
 	c := newEmptyCluster(t, replication.Limits{})
 	oldName := catalogNames[2]
 	c.configure = func(config *serverconfig.Config) { config.MaxClusterVersion = version.MinCluster }
@@ -34,6 +35,7 @@ func TestClusterOfMixedBuildsStartsAtTheLowerVersion(t *testing.T) {
 }
 
 func TestStatusNamesANodeThatCannotStoreTheClusterVersion(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, nil)
 	next := version.MaxCluster + 1
 	isDiskFull := false

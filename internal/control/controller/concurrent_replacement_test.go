@@ -13,6 +13,7 @@ import (
 
 // The catalog commits nothing until it has planned both requests, so both first select the same spare.
 func TestSimultaneousReplacementsGetDifferentSpares(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 2, nil)
 	c.start("first-a", "second-a")
 	c.RunFor(time.Second)

@@ -54,10 +54,7 @@ type Controller struct {
 	routes   atomic.Pointer[routeSnapshot]
 	gateways gatewayDirectory
 	users    userMonitor
-	// replacementErrors holds, by node name, why a replica that should be replaced is not.
-	replacementErrors map[string]string
-	// placementViolations holds, by group ID, the placement rule that the group's members break.
-	placementViolations map[uint32]string
+	problems placementProblems
 }
 
 // Start opens the directory and listens. A node without a replica waits until it is initialized, or
@@ -146,33 +143,7 @@ func (c *Controller) registerMethods(server *rpc.Server) {
 	rpc.Handle(server, api.DescribeProcess, c.executor, c.describeProcess)
 	rpc.Handle(server, api.BootstrapCatalog, c.executor, c.bootstrapCatalog)
 	rpc.Handle(server, api.AcceptClock, c.executor, c.acceptClock)
-
-	handleOnLeader(c, server, api.RegisterNode, (*leader).serveRegistration)
-	handleOnLeader(c, server, api.ReportGroup, (*leader).serveReport)
-
-	handleDocument(c, server, api.GetStatus, (*operatorService).getStatus)
-	handleDocument(c, server, api.ExplainKey, (*operatorService).explainKey)
-	handleDocument(c, server, api.ListHandoffs, (*operatorService).listHandoffs)
-	handleQuery(c, server, api.IssueImportEpoch, (*operatorService).issueImportEpoch)
-	handleConfirmed(c, server, api.CheckSafeToStop, (*operatorService).checkSafeToStop)
-	handleQuery(c, server, api.ListLoadSamples, (*operatorService).listLoadSamples)
-	handleQuery(c, server, api.ListRoutes, (*operatorService).listRoutes)
-	handleQuery(c, server, api.ListVersions, (*operatorService).listVersions)
-	handleQuery(c, server, api.ListDecisions, (*operatorService).listDecisions)
-	handleQuery(c, server, api.GetChangeProgress, (*operatorService).getChangeProgress)
-
-	handleQuery(c, server, api.PlacePieces, (*operatorService).placePieces)
-	handleConfirmed(c, server, api.ChangeManually, (*operatorService).changeManually)
-	handleConfirmed(c, server, api.TransferLeadership, (*operatorService).transferLeadership)
-	handleConfirmed(c, server, api.RecoverCluster, (*operatorService).recoverCluster)
-	handleCommand(c, server, api.DiscardOldCopies, (*operatorService).planDiscard)
-	handleCommand(c, server, api.UpdateSettings, (*operatorService).planSettings)
-	handleCommand(c, server, api.ChangeUser, (*operatorService).planUserChange)
-	handleCommand(c, server, api.AddGroups, (*operatorService).planGroups)
-	handleCommand(c, server, api.DrainGroup, (*operatorService).planDrain)
-	handleCommand(c, server, api.ReplaceNode, (*operatorService).planReplacement)
-	handleCommand(c, server, api.RemoveNode, (*operatorService).planRemoval)
-	handleCommand(c, server, api.DrainHost, (*operatorService).planHostDrain)
+	c.registerLeaderMethods(server)
 }
 
 func (c *Controller) tick() {

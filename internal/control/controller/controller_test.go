@@ -19,6 +19,7 @@ import (
 )
 
 func TestEveryCatalogNodeServesBoundedLookups(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, nil)
 	for keys := range slices.Chunk(formatKeys(2000), 1000) {
 		c.split(0, keys...)
@@ -60,6 +61,7 @@ func TestEveryCatalogNodeServesBoundedLookups(t *testing.T) {
 }
 
 func TestManualChangeAppliesOnceAcrossLeaders(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, nil)
 	request := &pb.ManualChangeRequest{
 		RequestId: 9, Action: &pb.ManualChangeRequest_Split{Split: &pb.SplitRoutes{Cuts: []*pb.RouteCut{{Key: []byte("m")}}}},
@@ -75,6 +77,7 @@ func TestManualChangeAppliesOnceAcrossLeaders(t *testing.T) {
 }
 
 func TestHandoffToADeadTargetIsCancelledDespiteLeaderChurn(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 2, nil)
 	c.kill("n2a", "n2b", "n2c")
 	version := c.split(2, "m")
@@ -98,6 +101,7 @@ func TestHandoffToADeadTargetIsCancelledDespiteLeaderChurn(t *testing.T) {
 }
 
 func TestHandoffOutlastsADeadSource(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 2, nil)
 	c.kill("n1a", "n1b", "n1c")
 	version := c.split(2, "m")
@@ -108,6 +112,7 @@ func TestHandoffOutlastsADeadSource(t *testing.T) {
 }
 
 func TestNewLeaderHearsFromEveryGroupWithinOneHotWindow(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 3, nil)
 	for range 10 {
 		target := c.processes[mustCall(c, api.TransferLeadership, &pb.TransferLeadershipRequest{}).Name].controller
@@ -121,6 +126,7 @@ func TestNewLeaderHearsFromEveryGroupWithinOneHotWindow(t *testing.T) {
 }
 
 func TestDrainWaitsForAHealthyTarget(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 2, &pb.ClusterSettings{SchedulerPaused: true})
 	c.split(0, formatKeys(20)...)
 	c.kill("n2a")
@@ -139,6 +145,7 @@ func TestDrainWaitsForAHealthyTarget(t *testing.T) {
 }
 
 func TestLeadersSpreadOverHosts(t *testing.T) {
+	t.Parallel()
 	const groupCount = 6
 	c := newCluster(t, groupCount, &pb.ClusterSettings{SchedulerPaused: true})
 	countLeaders := func(status documents.Status) (counts [3]int) {
@@ -174,6 +181,7 @@ func TestLeadersSpreadOverHosts(t *testing.T) {
 }
 
 func TestSafeToStop(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 2, nil)
 	listReasons := func(names ...string) string {
 		check := queryDocument[documents.StopCheck](c, api.CheckSafeToStop, &pb.AdminQuery{Names: names})
@@ -190,6 +198,7 @@ func TestSafeToStop(t *testing.T) {
 }
 
 func TestShutdownHandsOverLeadership(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, nil)
 	old := c.processes[c.getLeader(keyspace.CatalogGroup)].controller
 	stopped := false

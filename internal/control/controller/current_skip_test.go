@@ -10,6 +10,7 @@ import (
 )
 
 func TestPauseTakesPrecedenceAmongCurrentSkips(t *testing.T) {
+	t.Parallel()
 	now := time.Unix(1000, 0)
 	explanation := documents.Explanation{Decisions: []documents.Decision{
 		{Action: "skip", Reason: "paused", Time: now},

@@ -69,7 +69,7 @@ func (s *routeSnapshot) locateFeed(span keyspace.Span, feedID uint64) *pb.Locate
 // selectFeed returns the feed with feedID. If that is 0, it returns the feed that keeps the events of span longest.
 func selectFeed(feeds []*pb.Feed, span keyspace.Span, feedID uint64) *pb.Feed {
 	matches := slices.DeleteFunc(slices.Clone(feeds), func(feed *pb.Feed) bool {
-		return feed.Id != feedID && (feedID != 0 || !keyspace.PrefixSpan(feed.Prefix).Covers(span))
+		return feed.Id != feedID && (feedID != 0 || feed.IsArchive || !keyspace.PrefixSpan(feed.Prefix).Covers(span))
 	})
 	if len(matches) == 0 {
 		return nil
@@ -77,13 +77,4 @@ func selectFeed(feeds []*pb.Feed, span keyspace.Span, feedID uint64) *pb.Feed {
 	return slices.MaxFunc(matches, func(a, b *pb.Feed) int {
 		return cmp.Or(cmp.Compare(a.RetentionMs, b.RetentionMs), cmp.Compare(len(a.Prefix), len(b.Prefix)))
 	})
-}
-
-// mayRetainEvents reports whether the removal of a group without routes could lose events within a feed's retention.
-func (l *leader) mayRetainEvents(id keyspace.GroupID) bool {
-	group := l.groups.getGroup(id)
-	hasRetention := slices.ContainsFunc(l.view.Settings().GetFeeds(), func(feed *pb.Feed) bool {
-		return feed.RetentionMs > 0
-	})
-	return hasRetention && (group.reportedAt <= group.drainedSince || group.report.GetRetainsEvents())
 }

@@ -23,6 +23,7 @@ func startReplacementWithDeadSpare(t *testing.T) *testCluster {
 }
 
 func TestReplacementOfADeadSpareEndsAfterAForcedRecovery(t *testing.T) {
+	t.Parallel()
 	c := startReplacementWithDeadSpare(t)
 	c.replaceNode("dead-a", "spare-a")
 	replica, _, _ := c.getStatus().FindReplica("spare-a")
@@ -30,6 +31,7 @@ func TestReplacementOfADeadSpareEndsAfterAForcedRecovery(t *testing.T) {
 }
 
 func TestReplacementWaitsForItsSpareAfterAForcedRecovery(t *testing.T) {
+	t.Parallel()
 	c := startReplacementWithDeadSpare(t)
 	c.start("n1b")
 	c.RunFor(20 * time.Second)
@@ -41,6 +43,7 @@ func TestReplacementWaitsForItsSpareAfterAForcedRecovery(t *testing.T) {
 
 // n1a reaches only the catalog, so it finds no majority that could declare it lost.
 func TestStatusPrefersADeclarationToAForcedRecovery(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, nil)
 	c.kill("n1b", "n1c")
 	for _, name := range []string{"n1b", "n1c"} {

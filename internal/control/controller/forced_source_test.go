@@ -41,7 +41,8 @@ func TestForcedSourceCancelsNoHandoffThatItsTargetHasAcquired(t *testing.T) {
 				command := &pb.UpdateHandoffs{Updates: []*pb.HandoffUpdate{{
 					Kind: pb.HandoffUpdate_REQUEST_CANCEL, Route: controller.View().ListHandoffs()[0].Reference(),
 				}}}
-				controller.leader.propose(&pb.CatalogCommand{Action: &pb.CatalogCommand_UpdateHandoffs{UpdateHandoffs: command}},
+				action := &pb.CatalogCommand_UpdateHandoffs{UpdateHandoffs: command}
+				controller.leader.proposer.propose(&pb.CatalogCommand{Action: action},
 					func(_ *pb.CommandResult, err error) { require.NoError(t, err) })
 			}
 			c.RunFor(time.Second)
@@ -68,6 +69,7 @@ func TestForcedSourceCancelsNoHandoffThatItsTargetHasAcquired(t *testing.T) {
 }
 
 func TestRecoveryEndsAHandoffThatItsTargetHasNotAcquired(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 2, pausedSettings)
 	require.NoError(t, c.newWriter()("y"))
 	c.RunFor(time.Second)

@@ -23,6 +23,7 @@ func (c *testCluster) replaceNode(name, spare string) {
 }
 
 func TestForcedCatalogKeepsTheReplicasThatItDoesNotKnow(t *testing.T) {
+	t.Parallel()
 	for _, leader := range []string{"spare-a", "n1c"} {
 		c := newCluster(t, 1, nil)
 		var firstLostID uint64
@@ -46,6 +47,7 @@ func TestForcedCatalogKeepsTheReplicasThatItDoesNotKnow(t *testing.T) {
 }
 
 func TestForcedCatalogReissuesNoGroupIDOrVersion(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, nil)
 	c.start("n2a", "n2b", "n2c", "n3a", "n3b", "n3c")
 	var lostGroups []uint32
@@ -68,6 +70,7 @@ func TestForcedCatalogReissuesNoGroupIDOrVersion(t *testing.T) {
 }
 
 func TestMemberThatTheForcedSurvivorDoesNotKnowGetsANewID(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, nil)
 	c.kill("n1c")
 	c.replaceNode("n1a", "spare-a")
@@ -81,6 +84,7 @@ func TestMemberThatTheForcedSurvivorDoesNotKnowGetsANewID(t *testing.T) {
 }
 
 func TestRemovedReplicaRejoinsAtANewAddress(t *testing.T) {
+	t.Parallel()
 	for _, names := range [][]string{{"n1a", "n1b", "n1c"}, catalogNames} {
 		c := newCluster(t, 1, nil)
 		c.kill(names[1:]...)
@@ -92,6 +96,7 @@ func TestRemovedReplicaRejoinsAtANewAddress(t *testing.T) {
 }
 
 func TestForcedCatalogResumesAfterARestartOfItsSurvivor(t *testing.T) {
+	t.Parallel()
 	for _, addresses := range []map[string]string{nil, {"catalog-b": "moved"}} {
 		c := newCluster(t, 1, nil)
 		c.kill("catalog-b", "catalog-c")
@@ -104,6 +109,7 @@ func TestForcedCatalogResumesAfterARestartOfItsSurvivor(t *testing.T) {
 }
 
 func TestForcedCatalogTakesTheRetentionOfItsGroups(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, nil)
 	c.loseCatalogChanges(func() {
 		mustCall(c, api.UpdateSettings, &pb.UpdateSettingsRequest{IdempotencyRetentionMs: new(int64(1000))})
@@ -120,6 +126,7 @@ func TestForcedCatalogTakesTheRetentionOfItsGroups(t *testing.T) {
 }
 
 func TestForcedCatalogHasNoRestoreToResume(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, nil)
 	mustCall(c, api.UpdateSettings, &pb.UpdateSettingsRequest{BeginRestore: "hash"})
 	c.RunFor(time.Second)
@@ -128,6 +135,7 @@ func TestForcedCatalogHasNoRestoreToResume(t *testing.T) {
 }
 
 func TestForcedCatalogNoticesItsRecoveryBeforeItsFirstCall(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 2, pausedSettings)
 	c.kill("catalog-a")
 	c.split(2, "m")

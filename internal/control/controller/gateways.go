@@ -101,17 +101,23 @@ func (c *Controller) registerGateway(request *pb.RegisterGatewayRequest, reply f
 		}
 		c.gateways.recordHeartbeat(request, c.config.Platform.Monotonic())
 	}
-	isReady := c.Ready() // Read before the snapshot, which is then at least as new.
 	c.listGateways(&pb.ListGatewaysRequest{}, func(list *pb.GatewayList, err error) {
-		snapshot := c.routes.Load()
-		if err == nil {
-			list.MayHaveOutdatedUsers = !isReady || snapshot == nil
-		}
-		if err == nil && snapshot != nil && request.Name != "" {
+		if snapshot := c.routes.Load(); err == nil && snapshot != nil && request.Name != "" {
 			server := serverName{name: request.Name, isGateway: true}
 			list.Users = c.users.exchangeReport(server, request.Users, snapshot.users, c.config.Platform.Monotonic())
 		}
-		reply(list, err)
+		if err != nil || !request.NeedsCurrentUsers {
+			reply(list, err)
+			return
+		}
+		c.executor.Submit(func() {
+			c.findCurrentUsers(request, func(current *pb.UserDirective, isConfirmed bool) {
+				list.Users = current
+				list.MayHaveOutdatedUsers = current == nil
+				list.HasUnconfirmedUsers = current != nil && !isConfirmed
+				reply(list, nil)
+			})
+		})
 	})
 }
 

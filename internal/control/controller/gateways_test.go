@@ -11,6 +11,7 @@ import (
 )
 
 func TestGatewayDirectoryOmitsSilentAndDrainingGateways(t *testing.T) {
+	t.Parallel()
 	var directory gatewayDirectory
 	require.Empty(t, directory.listAddresses(0))
 	for _, address := range []string{"c:1", "a:1", "b:1"} {
@@ -24,6 +25,7 @@ func TestGatewayDirectoryOmitsSilentAndDrainingGateways(t *testing.T) {
 }
 
 func TestGatewayDirectoryCountsRecentClients(t *testing.T) {
+	t.Parallel()
 	var directory gatewayDirectory
 	for _, clientID := range []uint64{1, 2, 2, 0, 3} {
 		directory.countClients(clientID, 0)

@@ -14,7 +14,8 @@ import (
 
 // groupMonitor holds what the groups have reported in this term.
 type groupMonitor struct {
-	*leader
+	*catalogTerm
+
 	states map[keyspace.GroupID]*groupState
 }
 
@@ -26,8 +27,12 @@ type groupState struct {
 	ledSince time.Duration
 	// avoidedUntil is set when a handoff to this group is cancelled.
 	avoidedUntil time.Duration
+	// fetchingUntil keeps handoffs to this group from counting as stalled while it has yet to fetch their routes.
+	fetchingUntil time.Duration
 	// releasedAt holds when each source last released a route to this group.
 	releasedAt map[keyspace.GroupID]time.Duration
+	// exportRate counts the bytes that other groups import from this one.
+	exportRate rateMeter
 	// shortOfDiskUntil is set when a source has cancelled a handoff because it did not fit on this group's disk.
 	shortOfDiskUntil time.Duration
 	// lastEarlierReplicaID is the last replica ID that was issued before the first report of the group's term.

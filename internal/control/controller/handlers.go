@@ -6,7 +6,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
@@ -38,12 +37,24 @@ func convertError(err error) error {
 	return err
 }
 
-// handleOnLeader serves method on a node that believes that it leads.
-func handleOnLeader[Request, Response proto.Message](
-	c *Controller, server *rpc.Server, method rpc.Method[Request, Response],
+// partBinding directs the calls of server to one part of the current leader.
+type partBinding[Part any] struct {
+	controller *Controller
+	server     *rpc.Server
+	selectPart func(*leader) Part
+}
+
+func bindPart[Part any](c *Controller, server *rpc.Server, selectPart func(*leader) Part) partBinding[Part] {
+	return partBinding[Part]{controller: c, server: server, selectPart: selectPart}
+}
+
+// handleWithLeader serves method on a node that believes that it leads.
+func handleWithLeader[Part any, Request, Response proto.Message](
+	binding partBinding[Part], method rpc.Method[Request, Response],
 	handler func(*leader, Request, func(Response, error)),
 ) {
-	rpc.Handle(server, method, c.executor, func(request Request, reply func(Response, error)) {
+	c := binding.controller
+	rpc.Handle(binding.server, method, c.executor, func(request Request, reply func(Response, error)) {
 		if c.leader == nil || !c.leader.isInitialized() {
 			var none Response
 			reply(none, c.describeMissingLeader())
@@ -53,12 +64,13 @@ func handleOnLeader[Request, Response proto.Message](
 	})
 }
 
-func (l *leader) serveRegistration(request *pb.RegisterNodeRequest, reply func(*pb.NodeAssignment, error)) {
-	l.registrar.registerNode(request, reply)
-}
-
-func (l *leader) serveReport(report *pb.GroupReport, reply func(*pb.GroupDirective, error)) {
-	l.director.reportGroup(report, reply)
+// handleUnconfirmed serves method without a confirmation of the term.
+func handleUnconfirmed[Part any, Request, Response proto.Message](
+	binding partBinding[Part], method rpc.Method[Request, Response], handler func(Part, Request, func(Response, error)),
+) {
+	handleWithLeader(binding, method, func(l *leader, request Request, reply func(Response, error)) {
+		handler(binding.selectPart(l), request, reply)
+	})
 }
 
 func (c *Controller) describeMissingLeader() error {
@@ -74,37 +86,13 @@ func (c *Controller) describeMissingLeader() error {
 	return rpc.NewNotLeaderError(status.LeaderAddress)
 }
 
-// operatorService answers the queries and commands of operators in one term.
-type operatorService struct {
-	*leader
-	// listedRoutes caches the version that an operator is paging through.
-	listedRoutes  keyspace.Table
-	listedVersion uint64
-}
-
-// issueImportEpoch needs no log entry and no clock: a term has one leading process, later terms are higher, and a
-// recovery starts above all that a lost term can have issued.
-func (s *operatorService) issueImportEpoch(*pb.AdminQuery) (*pb.AdminDocument, error) {
-	if s.recoverer.isAwaited() {
-		return nil, catalog.ErrAwaitsRecovery
-	}
-	s.lastImportEpoch = max(s.lastImportEpoch+1, s.view.GetFirstImportEpoch(s.term))
-	return encodeDocument(s.lastImportEpoch)
-}
-
-func (s *operatorService) recoverCluster(
-	request *pb.RecoverClusterRequest, reply func(*pb.RecoverClusterResponse, error),
-) {
-	s.recoverer.recoverCluster(request, reply)
-}
-
 // handleConfirmed serves method once a quorum has confirmed the term, so the handler sees every
 // earlier commit.
-func handleConfirmed[Request, Response proto.Message](
-	c *Controller, server *rpc.Server, method rpc.Method[Request, Response],
-	handler func(*operatorService, Request, func(Response, error)),
+func handleConfirmed[Part any, Request, Response proto.Message](
+	binding partBinding[Part], method rpc.Method[Request, Response],
+	handler func(Part, Request, func(Response, error)),
 ) {
-	handleOnLeader(c, server, method, func(l *leader, request Request, reply func(Response, error)) {
+	handleWithLeader(binding, method, func(l *leader, request Request, reply func(Response, error)) {
 		l.runAfterGroupReports(func() {
 			l.confirmTerm(func(err error) {
 				if err != nil {
@@ -112,26 +100,26 @@ func handleConfirmed[Request, Response proto.Message](
 					reply(none, err)
 					return
 				}
-				handler(l.operator, request, reply)
+				handler(binding.selectPart(l), request, reply)
 			})
 		})
 	})
 }
 
-func handleQuery[Request, Response proto.Message](
-	c *Controller, server *rpc.Server, method rpc.Method[Request, Response],
-	query func(*operatorService, Request) (Response, error),
+func handleQuery[Part any, Request, Response proto.Message](
+	binding partBinding[Part], method rpc.Method[Request, Response],
+	query func(Part, Request) (Response, error),
 ) {
-	handleConfirmed(c, server, method, func(s *operatorService, request Request, reply func(Response, error)) {
-		reply(query(s, request))
+	handleConfirmed(binding, method, func(part Part, request Request, reply func(Response, error)) {
+		reply(query(part, request))
 	})
 }
 
-func handleDocument[Document any](
-	c *Controller, server *rpc.Server, method api.DocumentMethod, query func(*operatorService, *pb.AdminQuery) Document,
+func handleDocument[Part, Document any](
+	binding partBinding[Part], method api.DocumentMethod, query func(Part, *pb.AdminQuery) Document,
 ) {
-	handleQuery(c, server, method, func(s *operatorService, request *pb.AdminQuery) (*pb.AdminDocument, error) {
-		return encodeDocument(query(s, request))
+	handleQuery(binding, method, func(part Part, request *pb.AdminQuery) (*pb.AdminDocument, error) {
+		return encodeDocument(query(part, request))
 	})
 }
 
@@ -146,17 +134,18 @@ type commandRequest interface {
 }
 
 // handleCommand commits the command that plan returns, at most once per request ID.
-func handleCommand[Request commandRequest](
-	c *Controller, server *rpc.Server, method rpc.Method[Request, *pb.CommandResult],
-	plan func(*operatorService, Request) (*pb.CatalogCommand, error),
+func handleCommand[Part any, Request commandRequest](
+	binding partBinding[Part], method rpc.Method[Request, *pb.CommandResult],
+	plan func(Part, Request) (*pb.CatalogCommand, error),
 ) {
-	handleConfirmed(c, server, method, func(s *operatorService, request Request, reply func(*pb.CommandResult, error)) {
-		if result := s.view.GetRequestResult(request.GetRequestId()); result != nil {
+	leaders := bindPart(binding.controller, binding.server, func(l *leader) *leader { return l })
+	handleConfirmed(leaders, method, func(l *leader, request Request, reply func(*pb.CommandResult, error)) {
+		if result := l.view.GetRequestResult(request.GetRequestId()); result != nil {
 			reply(result, nil)
 			return
 		}
-		command, err := plan(s, request)
-		if err != nil && s.nodes.isAwaitingHeartbeats() {
+		command, err := plan(binding.selectPart(l), request)
+		if err != nil && l.nodes.isAwaitingHeartbeats() {
 			err = rpc.Errorf(rpc.CodeUnavailable, "the new catalog leader has not heard from every node yet: %v", err)
 		}
 		if err != nil {
@@ -164,9 +153,9 @@ func handleCommand[Request commandRequest](
 			return
 		}
 		command.RequestId = request.GetRequestId()
-		lastReplicaID := s.view.LastReplicaID()
-		s.propose(command, func(result *pb.CommandResult, err error) {
-			if errors.Is(err, catalog.ErrConflict) && s.view.LastReplicaID() != lastReplicaID {
+		lastReplicaID := l.view.LastReplicaID()
+		l.proposer.propose(command, func(result *pb.CommandResult, err error) {
+			if errors.Is(err, catalog.ErrConflict) && l.view.LastReplicaID() != lastReplicaID {
 				// The caller's retry is planned from the new state.
 				err = rpc.Errorf(rpc.CodeUnavailable, "a concurrent command has assigned spares: %v", err)
 			}

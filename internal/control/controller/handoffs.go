@@ -26,7 +26,12 @@ const (
 
 // handoffTracker follows the handoffs in the groups' reports, and commits their ends.
 type handoffTracker struct {
-	*leader
+	*catalogTerm
+	losses   *lossMonitor
+	proposer *proposer
+	groups   *groupMonitor
+	nodes    *nodeMonitor
+
 	progress     map[keyspace.RouteID]*handoffProgress
 	lastUpdateAt time.Duration
 	isUpdating   bool
@@ -38,15 +43,19 @@ type handoffProgress struct {
 	phase      pb.HandoffReport_Phase
 	phaseSince time.Duration
 	// firstSeen is when this leader learned of the handoff.
-	firstSeen     time.Duration
+	firstSeen time.Duration
+	// importedBytes is the sum of leaderBytes, because each leader of the target counts only its own imports.
 	importedBytes uint64
+	leaderBytes   map[uint64]uint64
 	isCountFinal  bool
+	// totalBytes is the source's estimate, or 0.
+	totalBytes uint64
 }
 
 func (h *handoffTracker) getProgress(route keyspace.Route) *handoffProgress {
 	progress := h.progress[route.ID]
 	if progress == nil || progress.generation != route.Generation {
-		progress = &handoffProgress{generation: route.Generation, firstSeen: h.now()}
+		progress = &handoffProgress{generation: route.Generation, firstSeen: h.now(), leaderBytes: map[uint64]uint64{}}
 		h.progress[route.ID] = progress
 	}
 	return progress
@@ -67,7 +76,7 @@ func (h *handoffTracker) checkTargetHealth(record *pb.GroupRecord) (isDegraded, 
 }
 
 // observeHandoffs records facts from a group's log, which hold whichever term reports them.
-func (h *handoffTracker) observeHandoffs(id keyspace.GroupID, reports []*pb.HandoffReport) {
+func (h *handoffTracker) observeHandoffs(id keyspace.GroupID, leaderID uint64, reports []*pb.HandoffReport) {
 	hasEnded := false
 	for _, report := range reports {
 		route, found := h.view.FindHandoff(report.GetSpan().Decode(), keyspace.Generation(report.GetGeneration()))
@@ -90,7 +99,8 @@ func (h *handoffTracker) observeHandoffs(id keyspace.GroupID, reports []*pb.Hand
 			progress.phase = report.Phase
 			progress.phaseSince = h.now()
 		}
-		progress.importedBytes = max(progress.importedBytes, report.ImportedBytes)
+		h.measureImport(route, leaderID, report.ImportedBytes)
+		progress.totalBytes = max(progress.totalBytes, report.TotalBytes)
 		progress.isCountFinal = progress.isCountFinal || id == route.Group && report.Phase >= pb.HandoffReport_IMPORTED
 		hasEnded = hasEnded || progress.phase >= pb.HandoffReport_DELETED
 	}
@@ -99,9 +109,22 @@ func (h *handoffTracker) observeHandoffs(id keyspace.GroupID, reports []*pb.Hand
 	}
 }
 
+// measureImport takes the count of one leader. Bytes that may precede this term count toward no rate.
+func (h *handoffTracker) measureImport(route catalog.RouteInfo, leaderID, importedBytes uint64) {
+	progress := h.getProgress(route.Route)
+	isInherited := progress.importedBytes == 0 && h.getHandoffAge(route) > h.now()-h.startedAt
+	addedBytes := subtractBytes(importedBytes, progress.leaderBytes[leaderID])
+	progress.leaderBytes[leaderID] += addedBytes
+	progress.importedBytes += addedBytes
+	if isInherited {
+		addedBytes = 0
+	}
+	h.groups.getGroup(route.SourceGroup).exportRate.addBytes(h.now(), addedBytes)
+}
+
 // updateHandoffs commits the ends of handoffs, and asks for the cancellation of stalled ones.
 func (h *handoffTracker) updateHandoffs() {
-	if h.isUpdating || h.recoverer.isAwaited() || h.now()-h.lastUpdateAt < minUpdateInterval {
+	if h.isUpdating || h.losses.awaitsRecovery() || h.now()-h.lastUpdateAt < minUpdateInterval {
 		return
 	}
 	maps.DeleteFunc(h.progress, func(id keyspace.RouteID, _ *handoffProgress) bool {
@@ -120,8 +143,8 @@ func (h *handoffTracker) updateHandoffs() {
 	}
 	h.isUpdating = true
 	h.lastUpdateAt = h.now()
-	h.rounds.countCommit()
-	h.propose(&pb.CatalogCommand{Action: &pb.CatalogCommand_UpdateHandoffs{UpdateHandoffs: command}},
+	h.proposer.countCommit()
+	h.proposer.propose(&pb.CatalogCommand{Action: &pb.CatalogCommand_UpdateHandoffs{UpdateHandoffs: command}},
 		func(*pb.CommandResult, error) { h.isUpdating = false })
 }
 
@@ -150,8 +173,9 @@ func (h *handoffTracker) isStalled(route catalog.RouteInfo) bool {
 		return h.getHandoffAge(route) >= planning.UrgentStallTimeout
 	}
 	// A bulk change queues many releases behind each other. Imports, and the releases of other sources, delay none.
-	releasedAt, hasRelease := h.groups.getGroup(route.Group).releasedAt[route.SourceGroup]
-	isQueued := hasRelease && h.now()-releasedAt < planning.StallTimeout
+	target := h.groups.getGroup(route.Group)
+	releasedAt, hasRelease := target.releasedAt[route.SourceGroup]
+	isQueued := hasRelease && h.now()-releasedAt < planning.StallTimeout || h.now() < target.fetchingUntil
 	return h.getHandoffAge(route) >= planning.StallTimeout && !isQueued
 }
 

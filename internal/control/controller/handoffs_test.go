@@ -28,6 +28,7 @@ func (c *testCluster) blockGroups(source, target string) {
 }
 
 func TestStalledHandoffIsCancelledWhileItsTargetReceivesOtherRoutes(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 3, &pb.ClusterSettings{SchedulerPaused: true})
 	c.split(3, "y")
 	c.waitUntilHealthy()
@@ -42,6 +43,7 @@ func TestStalledHandoffIsCancelledWhileItsTargetReceivesOtherRoutes(t *testing.T
 }
 
 func TestChangeProgressOutlastsTheHistoryRetention(t *testing.T) {
+	t.Parallel()
 	for _, isCancelled := range []bool{false, true} {
 		c := newCluster(t, 2, &pb.ClusterSettings{SchedulerPaused: true, HistoryRetentionMs: 1000})
 		c.blockGroups("2", "1")
@@ -121,6 +123,7 @@ func TestTargetRefusesWritesThatWouldTakeTheSpaceOfAnImport(t *testing.T) {
 }
 
 func TestDrainPassesOverATargetOnWhichItsRouteDoesNotFit(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 3, &pb.ClusterSettings{SchedulerPaused: true})
 	c.split(3, "w", "x", "y", "z") // Group 2 is the emptier target.
 	put := c.newWriter()
@@ -144,6 +147,7 @@ func TestDrainPassesOverATargetOnWhichItsRouteDoesNotFit(t *testing.T) {
 }
 
 func TestDrainAvoidsTheTargetOfACancelledHandoff(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 3, &pb.ClusterSettings{SchedulerPaused: true})
 	c.split(3, formatKeys(5)...)
 	c.waitUntilHealthy()

@@ -13,9 +13,10 @@ import (
 )
 
 func TestHistoryOfLongBoundsIsLimitedInBytes(t *testing.T) {
+	t.Parallel()
 	const maxBytes = 100 << 10
 	c := newCluster(t, 2, &pb.ClusterSettings{SchedulerPaused: true})
-	c.processes[c.getStatus().Catalog.Leader].controller.leader.maintainer.maxHistoryBytes = maxBytes
+	c.processes[c.getStatus().Catalog.Leader].controller.leader.history.maxHistoryBytes = maxBytes
 	for index := range 30 {
 		c.split(0, fmt.Sprintf("%02d", index)+strings.Repeat("x", 4000))
 	}

@@ -30,6 +30,7 @@ func (c *testCluster) startMoved(name string, stopped *testProcess) string {
 }
 
 func TestEmptyNodeAtAFormerAddressIsNoSecondReplica(t *testing.T) {
+	t.Parallel()
 	for _, names := range [][]string{{"n1a", "n1b", "n1c"}, catalogNames} {
 		t.Run(names[1], func(t *testing.T) {
 			c := newCluster(t, 1, nil)
@@ -56,6 +57,7 @@ func TestEmptyNodeAtAFormerAddressIsNoSecondReplica(t *testing.T) {
 }
 
 func TestReplicaMovesBesideAVoterThatCannotStoreItsAddress(t *testing.T) {
+	t.Parallel()
 	for _, names := range [][]string{{"n1a", "n1b", "n1c"}, catalogNames} {
 		c := newCluster(t, 1, nil)
 		isFull := false
@@ -86,6 +88,7 @@ func TestReplicaMovesBesideAVoterThatCannotStoreItsAddress(t *testing.T) {
 }
 
 func TestReplicaThatWasAwayLearnsThatAPeerWasRebuiltAndMoved(t *testing.T) {
+	t.Parallel()
 	for name, isPaused := range map[string]bool{"killed": false, "paused": true} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 1, &pb.ClusterSettings{SchedulerPaused: true})
@@ -117,6 +120,7 @@ func TestReplicaThatWasAwayLearnsThatAPeerWasRebuiltAndMoved(t *testing.T) {
 }
 
 func TestDirectoryIsRefusedAtANewAddressAfterItsReplicaWasRebuilt(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, nil)
 	stopped := c.processes["n1b"]
 	c.wipe("n1b")
@@ -131,6 +135,7 @@ func TestDirectoryIsRefusedAtANewAddressAfterItsReplicaWasRebuilt(t *testing.T) 
 }
 
 func TestOldDiskGivesAReplacedCatalogNodeNoID(t *testing.T) {
+	t.Parallel()
 	for _, isWiped := range []bool{false, true} {
 		c := newCluster(t, 1, nil)
 		c.kill("catalog-c")
@@ -157,6 +162,7 @@ func TestOldDiskGivesAReplacedCatalogNodeNoID(t *testing.T) {
 }
 
 func TestEmptyCatalogVoterRejoinsBesideADeadMember(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, nil)
 	c.kill("catalog-c")
 	c.RunFor(8 * time.Second)
@@ -166,6 +172,7 @@ func TestEmptyCatalogVoterRejoinsBesideADeadMember(t *testing.T) {
 }
 
 func TestEmptyCatalogNodeRejoinsAtAnAddressThatNoCheckpointHas(t *testing.T) {
+	t.Parallel()
 	c, version := newCheckpointedCluster(t)
 	c.kill("catalog-b")
 	c.addresses = map[string]string{"catalog-b": "moved"}
@@ -178,6 +185,7 @@ func TestEmptyCatalogNodeRejoinsAtAnAddressThatNoCheckpointHas(t *testing.T) {
 }
 
 func TestCatalogNodeRecoversFromAnUnreadableCheckpoint(t *testing.T) {
+	t.Parallel()
 	c, version := newCheckpointedCluster(t)
 	c.kill("catalog-a")
 	c.configure = func(config *serverconfig.Config) {
@@ -195,6 +203,7 @@ func TestCatalogNodeRecoversFromAnUnreadableCheckpoint(t *testing.T) {
 }
 
 func TestReplacedNodeErasesItsReplicaOnAFullDisk(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, nil)
 	c.kill("catalog-b")
 	c.start("catalog-new-b")
@@ -217,6 +226,7 @@ func TestReplacedNodeErasesItsReplicaOnAFullDisk(t *testing.T) {
 
 // No catalog puts the new address into the log, and the peer that has moved queries a member only until it is admitted.
 func TestRestartedReplicaFindsAMovedPeerWithoutTheCatalog(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, &pb.ClusterSettings{SchedulerPaused: true})
 	mustCall(c, api.TransferLeadership, &pb.TransferLeadershipRequest{Group: 1, Name: "n1b"})
 	c.RunFor(time.Second)

@@ -11,6 +11,7 @@ import (
 )
 
 func TestReplicasOfALostGroupKeepTheirData(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, nil)
 	c.start("n2a", "n2b", "n2c")
 	c.loseCatalogChanges(func() {
@@ -25,6 +26,7 @@ func TestReplicasOfALostGroupKeepTheirData(t *testing.T) {
 
 // The group is down during the replacement, so only the spare learns of it.
 func TestSpareOfALostReplacementIsUsableAgain(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, nil)
 	c.start("spare-a")
 	c.loseCatalogChanges(func() {

@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"errors"
 	"maps"
 	"slices"
 	"testing"
@@ -17,7 +16,6 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
-	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 )
 
 func (c *testCluster) restart(names ...string) {
@@ -40,6 +38,7 @@ func (c *testCluster) waitForMembers(group uint32, expected ...string) {
 }
 
 func TestRemovedNodeStaysOutUntilItIsAdded(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, &pb.ClusterSettings{ReplacementDelayMs: 3000})
 	c.start("spare-a")
 	c.waitForStatus(func(status documents.Status) bool { return len(status.Spares) == 1 })
@@ -63,6 +62,7 @@ func TestRemovedNodeStaysOutUntilItIsAdded(t *testing.T) {
 }
 
 func TestDrainedHostBecomesAndStaysEmpty(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 2, nil)
 	c.start("idle-a")
 	c.startOnHost("other-host", "s1a")
@@ -87,6 +87,7 @@ func TestDrainedHostBecomesAndStaysEmpty(t *testing.T) {
 }
 
 func TestPlacementViolationIsReportedAndRepaired(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, &pb.ClusterSettings{ReplacementDelayMs: time.Hour.Milliseconds()})
 	c.kill("n1b")
 	c.startOnHost("host-a", "n1b")
@@ -102,6 +103,7 @@ func TestPlacementViolationIsReportedAndRepaired(t *testing.T) {
 }
 
 func TestClusterReturnsWithEveryAddressChanged(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 2, nil)
 	c.split(2, "m")
 	c.waitUntilHealthy()
@@ -124,6 +126,7 @@ func TestClusterReturnsWithEveryAddressChanged(t *testing.T) {
 }
 
 func TestClusterVersionRisesOnceEveryMemberSupportsIt(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, nil)
 	next := version.MaxCluster + 1
 	c.configure = func(config *serverconfig.Config) { config.MaxClusterVersion = next }
@@ -144,6 +147,7 @@ func TestClusterVersionRisesOnceEveryMemberSupportsIt(t *testing.T) {
 
 // Otherwise the previous build could open a directory whose log has entries of the new version.
 func TestClusterVersionRisesOnlyOnceEveryRunningNodeHasStoredIt(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, nil)
 	c.start("spare-a", "spare-b")
 	next := version.MaxCluster + 1
@@ -174,6 +178,7 @@ func TestClusterVersionRisesOnlyOnceEveryRunningNodeHasStoredIt(t *testing.T) {
 }
 
 func TestPartitionedSpareOfThePreviousBuildDelaysTheClusterVersion(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, nil)
 	members := slices.Sorted(maps.Keys(c.processes))
 	c.start("spare-a")
@@ -189,14 +194,15 @@ func TestPartitionedSpareOfThePreviousBuildDelaysTheClusterVersion(t *testing.T)
 		c.SetBlocked(name, "spare-a", true)
 	}
 	c.RunFor(15 * time.Second)
-	var violation error
-	if c.getStatus().ClusterVersion != version.MaxCluster {
-		violation = errors.New("the cluster version rose beside a running spare of the previous build")
-	}
-	knownbug.ExpectFailure(t, "silent-spare-ends-rollback", "the cluster version rose", violation)
+	require.Equal(t, version.MaxCluster, c.getStatus().ClusterVersion)
+
+	// Its silence equals that of a dead spare, which must not prevent the upgrade.
+	c.RunFor(silentSpareTimeout)
+	require.Equal(t, version.MaxCluster+1, c.getStatus().ClusterVersion)
 }
 
 func TestCutKeysLeaveTheHistoryAfterItsRetention(t *testing.T) {
+	t.Parallel()
 	const key = "buyer/alice@example.com"
 	c := newCluster(t, 2, &pb.ClusterSettings{SchedulerPaused: true})
 	_, err := callGroup(c, c.catalog, api.UpdateSettings, &pb.UpdateSettingsRequest{HistoryRetentionMs: new(int64(0))})
@@ -228,6 +234,7 @@ func TestCutKeysLeaveTheHistoryAfterItsRetention(t *testing.T) {
 }
 
 func TestRepeatedGroupTotalAddsNoGroup(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, nil)
 	c.start("n2a", "n2b", "n2c", "n3a", "n3b", "n3c")
 	c.waitForStatus(func(status documents.Status) bool { return len(status.Spares) == 6 })

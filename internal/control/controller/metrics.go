@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -32,6 +33,7 @@ type metrics struct {
 	groups, leaderlessGroups, spares, utilization, diskUsed prometheus.Gauge
 	misplacedGroups, drainedReplicas                        prometheus.Gauge
 	handoffs, handoffAge                                    prometheus.Gauge
+	archiveLag, standbyLag                                  prometheus.Gauge
 	needsRecovery                                           prometheus.Gauge
 	replicas                                                *prometheus.GaugeVec
 	groupHasLeader                                          *prometheus.GaugeVec
@@ -71,6 +73,8 @@ func newMetrics(registerer prometheus.Registerer, getCommitIndex func() float64)
 		misplacedGroups:  newGauge("misplaced_groups", "Groups whose replicas break the host or zone rule."),
 		drainedReplicas:  newGauge("replicas_on_drained_hosts", "Replicas that have yet to leave a drained host."),
 		needsRecovery:    newGauge("needs_recovery", "1 from the force of a log until its recovery has ended."),
+		archiveLag:       newGauge("archive_lag_seconds", "Age of the latest time that the archive restores, or 0."),
+		standbyLag:       newGauge("standby_lag_seconds", "Age of the state that this standby has, or 0."),
 		handoffs:         newGauge("pending_handoffs", "Unfinished handoffs."),
 		handoffAge:       newGauge("oldest_handoff_age_seconds", "Age of the oldest unfinished handoff."),
 		replicas: factory.NewGaugeVec(prometheus.GaugeOpts{
@@ -121,7 +125,7 @@ func (c *Controller) updateMetrics() {
 		for _, route := range l.view.ListHandoffs() {
 			ages = append(ages, l.handoffs.getHandoffAge(route))
 		}
-		m.describeCluster(l.operator.getStatus(nil), ages, len(l.registrar.listSpares(false)))
+		m.describeCluster(l.status.getStatus(nil), ages, len(l.registrar.listSpares(false)))
 	}
 }
 
@@ -160,6 +164,8 @@ func (m *metrics) describeCluster(status documents.Status, handoffAges []time.Du
 		needsRecovery = 1
 	}
 	m.needsRecovery.Set(needsRecovery)
+	m.archiveLag.Set(cmp.Or(status.FindArchive(), &documents.ArchiveFeed{}).LagSeconds)
+	m.standbyLag.Set(cmp.Or(status.Standby, &documents.Standby{}).LagSeconds)
 	m.describeLeaders(status.Groups)
 	m.groups.Set(float64(len(status.Groups)))
 	m.leaderlessGroups.Set(leaderlessCount)

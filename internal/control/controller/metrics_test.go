@@ -13,6 +13,7 @@ import (
 )
 
 func TestSpareGaugeOmitsDrainedHosts(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, nil)
 	c.startOnHost("other-host", "s1a")
 	getSpareCount := func() float64 {

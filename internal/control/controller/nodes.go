@@ -12,14 +12,21 @@ import (
 const (
 	// maxHealthyLag is the lag in entries above which a replica degrades its group.
 	maxHealthyLag = 5000
-	// A node is short of disk if it has less than both of these free.
+	// A node is short of disk if it has less free than minFreeDiskRatio, and than the bytes for its role.
 	minFreeDiskRatio = 0.1
-	minFreeDiskBytes = 16 << 30
+	// minSpareFreeBytes is for a spare, which receives a whole replica.
+	minSpareFreeBytes = 16 << 30
+	// minTargetFreeBytes is for a replica that receives routes. Each handoff also checks that its route fits. It must not
+	// exceed the limit of [documents.Node.IsDiskLow], or a sale could lack targets without a warning.
+	minTargetFreeBytes = 4 << 30
 )
 
 // nodeMonitor derives the health of nodes and replicas from this term's heartbeats and reports.
 type nodeMonitor struct {
-	*leader
+	*catalogTerm
+	proposer *proposer
+	groups   *groupMonitor
+
 	states map[string]nodeState
 }
 
@@ -35,6 +42,7 @@ type nodeState struct {
 	failingSince time.Duration
 	// avoidedUntil keeps a process whose replica has failed from being selected as a spare.
 	avoidedUntil time.Duration
+	rebuildRate  rateMeter
 }
 
 func (n *nodeMonitor) recordMove(name string) {
@@ -76,17 +84,17 @@ func (n *nodeMonitor) updateLiveness() {
 		}
 	}
 	key := proposalKey{purpose: "update the liveness of nodes"}
-	if len(update.DownNodes)+len(update.UpNodes) > 0 && !n.pendingProposals[key] {
+	if len(update.DownNodes)+len(update.UpNodes) > 0 && !n.proposer.isPending(key) {
 		n.config.Logger.Info("the liveness of nodes has changed", "down", update.DownNodes, "up", update.UpNodes)
-		n.rounds.countCommit()
-		n.proposeOnce(key, &pb.CatalogCommand{Action: &pb.CatalogCommand_UpdateLiveness{UpdateLiveness: update}})
+		n.proposer.countCommit()
+		n.proposer.proposeOnce(key, &pb.CatalogCommand{Action: &pb.CatalogCommand_UpdateLiveness{UpdateLiveness: update}})
 	}
 }
 
-func (n *nodeMonitor) isShortOfDisk(name string) bool {
+func (n *nodeMonitor) isShortOfDisk(name string, minFreeBytes float64) bool {
 	heartbeat := n.states[name].heartbeat
 	return float64(heartbeat.GetDiskFreeBytes()) < min(minFreeDiskRatio*float64(heartbeat.GetDiskTotalBytes()),
-		minFreeDiskBytes)
+		minFreeBytes)
 }
 
 // getReplicaState prefers the view of the group's leader to the node's own heartbeat.
@@ -121,7 +129,7 @@ func (n *nodeMonitor) checkHealth(record *pb.GroupRecord) (isDegraded, isShortOf
 	isShortOfDisk = n.now() < n.groups.getGroup(keyspace.GroupID(record.Id)).shortOfDiskUntil
 	for _, member := range record.Members {
 		isDegraded = isDegraded || !n.isReplicaHealthy(record, member)
-		isShortOfDisk = isShortOfDisk || n.isShortOfDisk(member.Name)
+		isShortOfDisk = isShortOfDisk || n.isShortOfDisk(member.Name, minTargetFreeBytes)
 	}
 	return isDegraded, isShortOfDisk
 }

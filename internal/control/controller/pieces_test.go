@@ -13,6 +13,7 @@ import (
 )
 
 func TestPiecesAvoidAGroupWithoutALeader(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 3, &pb.ClusterSettings{SchedulerPaused: true})
 	c.kill("n2a", "n2b", "n2c")
 	c.RunFor(3 * time.Second)
@@ -25,6 +26,7 @@ func TestPiecesAvoidAGroupWithoutALeader(t *testing.T) {
 }
 
 func TestDrainIsRefusedWithoutHeadroom(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 3, &pb.ClusterSettings{SchedulerPaused: true})
 	c.RunFor(time.Second)
 	l := c.processes[c.getLeader(keyspace.CatalogGroup)].controller.leader
@@ -39,6 +41,7 @@ func TestDrainIsRefusedWithoutHeadroom(t *testing.T) {
 }
 
 func TestDrainWaitsUntilALowLoadHasLasted(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 3, &pb.ClusterSettings{SchedulerPaused: true})
 	l := c.processes[c.getLeader(keyspace.CatalogGroup)].controller.leader
 	var sequence uint64
@@ -77,6 +80,7 @@ func TestDrainWaitsUntilALowLoadHasLasted(t *testing.T) {
 }
 
 func TestDirectivesCountTheLeadersOfAHost(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 3, &pb.ClusterSettings{SchedulerPaused: true})
 	for group := range uint32(3) {
 		request := &pb.TransferLeadershipRequest{Group: group + 1, Name: []string{"n1a", "n2a", "n3b"}[group]}

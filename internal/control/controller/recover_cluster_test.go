@@ -27,6 +27,7 @@ import (
 var pausedSettings = &pb.ClusterSettings{SchedulerPaused: true}
 
 func TestForcedCatalogHasNoAuthorityUntilItsPlan(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 2, pausedSettings)
 	c.loseCatalogChanges(func() { c.moveRange(2, "m") })
 	split := &pb.ManualChangeRequest_Split{Split: &pb.SplitRoutes{Cuts: []*pb.RouteCut{{Key: []byte("t")}}}}
@@ -55,6 +56,7 @@ func TestForcedCatalogHasNoAuthorityUntilItsPlan(t *testing.T) {
 }
 
 func TestForcedCatalogFindsTheGroupOfTheFirstRoute(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 0, nil)
 	c.loseCatalogChanges(func() {
 		c.addGroup("n1a", "n1b", "n1c")
@@ -71,6 +73,7 @@ func TestForcedCatalogFindsTheGroupOfTheFirstRoute(t *testing.T) {
 }
 
 func TestForcedCatalogWithoutGroupsCreatesTheFirstRoute(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 0, nil)
 	c.loseCatalogChanges(func() {})
 	require.Contains(t, c.requestRecovery(&pb.RecoverClusterRequest{AcceptsDataLoss: true}).Refusal, "--group-count")
@@ -81,6 +84,7 @@ func TestForcedCatalogWithoutGroupsCreatesTheFirstRoute(t *testing.T) {
 
 // The catalog has lost the creation of group 2 and a move to it, and that group is down.
 func TestLossyPlanOfAForcedCatalogNeedsTheGroupCount(t *testing.T) {
+	t.Parallel()
 	for _, isLost := range []bool{false, true} {
 		c := newCluster(t, 1, pausedSettings)
 		secondNames := []string{"n2a", "n2b", "n2c"}
@@ -128,6 +132,7 @@ func (c *testCluster) requireStopped(names ...string) {
 }
 
 func TestLostGroupIsStoppedAndNeverErased(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 2, pausedSettings)
 	c.moveRange(2, "m")
 	names := []string{"n2a", "n2b", "n2c"}
@@ -149,6 +154,7 @@ func TestLostGroupIsStoppedAndNeverErased(t *testing.T) {
 }
 
 func TestPreviewNamesTheSpansOfALeaderlessGroup(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 2, pausedSettings)
 	c.moveRange(2, "m")
 	c.kill("n2a", "n2b")
@@ -166,6 +172,7 @@ func TestPreviewNamesTheSpansOfALeaderlessGroup(t *testing.T) {
 
 // The source has lost the whole move, so it still stores the range.
 func TestOldCopyStaysUntilItIsDiscarded(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 2, pausedSettings)
 	c.loseEntries("n1c", []string{"n1a", "n1b"}, func() { c.moveRange(2, "m") })
 	c.start("n1a", "n1b")
@@ -183,6 +190,7 @@ func TestOldCopyStaysUntilItIsDiscarded(t *testing.T) {
 
 // The leader dies after the start or after an Install, and nobody repeats the request.
 func TestRecoveryEndsWithoutItsCallerAndItsLeader(t *testing.T) {
+	t.Parallel()
 	for _, awaitsInstall := range []bool{false, true} {
 		c := newCluster(t, 2, pausedSettings)
 		c.moveRange(2, "m")
@@ -207,6 +215,7 @@ func TestRecoveryEndsWithoutItsCallerAndItsLeader(t *testing.T) {
 
 // The two former members reach each other and the storage nodes, but not the survivor.
 func TestFormerCatalogDirectsNobody(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 2, pausedSettings)
 	c.loseCatalogChanges(func() {})
 	c.recoverCluster(&pb.RecoverClusterRequest{})
@@ -231,6 +240,7 @@ func TestFormerCatalogDirectsNobody(t *testing.T) {
 
 // Neither the catalog nor the group knows the two other members any more.
 func TestGroupThatLacksMembersGetsSpares(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, pausedSettings)
 	c.loseCatalogChanges(func() {
 		c.addGroup("n2a", "n2b", "n2c")
@@ -253,6 +263,7 @@ func newClusterOfVersion3(t *testing.T, groupCount int) *testCluster {
 }
 
 func TestCatalogThatWasForcedBeforeTheUpgradeRecoversByItself(t *testing.T) {
+	t.Parallel()
 	c := newClusterOfVersion3(t, 2)
 	c.loseCatalogChanges(func() { c.moveRange(2, "m") })
 	c.start("catalog-b", "catalog-c")
@@ -267,6 +278,7 @@ func TestCatalogThatWasForcedBeforeTheUpgradeRecoversByItself(t *testing.T) {
 }
 
 func TestImportEpochsRiseAcrossTwoForcedCatalogs(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, nil)
 	c.kill("catalog-a")
 	oldDisk := c.processes["catalog-a"].disk.CrashClone(vfs.CrashCloneCfg{})
@@ -284,6 +296,7 @@ func TestImportEpochsRiseAcrossTwoForcedCatalogs(t *testing.T) {
 }
 
 func TestLargePlanKeepsPinsAndManualCuts(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, pausedSettings)
 	var keys []string
 	for _, key := range formatKeys(400) {
@@ -303,6 +316,7 @@ func TestLargePlanKeepsPinsAndManualCuts(t *testing.T) {
 }
 
 func TestCatalogWhoseDisksAreAllOldCopiesCountsAsForced(t *testing.T) {
+	t.Parallel()
 	for name, change := range map[string]func(*testCluster){
 		"move": func(c *testCluster) { c.moveRange(2, "m") },
 		"replacements": func(c *testCluster) {
@@ -335,6 +349,7 @@ func TestCatalogWhoseDisksAreAllOldCopiesCountsAsForced(t *testing.T) {
 
 // The group is down, so nothing but its term tells the catalog that the cluster is not new.
 func TestCatalogThatHasLostItsWholeLogCountsAsForced(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, nil)
 	require.NoError(t, c.newWriter()("m"))
 	c.kill(catalogNames...)
@@ -357,6 +372,7 @@ func TestCatalogThatHasLostItsWholeLogCountsAsForced(t *testing.T) {
 }
 
 func TestOldCopyOnlyKeepsItsRangeFromReturning(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 3, pausedSettings)
 	require.NoError(t, c.newWriter()("y"))
 	c.RunFor(time.Second)

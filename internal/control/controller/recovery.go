@@ -12,8 +12,6 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
 	"github.com/hollowbrook/hollowbrook/internal/control/recoveryplan"
-	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
-	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
@@ -28,11 +26,12 @@ const (
 // plan, installs it in each group, and commits it. The log stores only the request, so after any interruption a new
 // incarnation starts from the survey. [recoveryplan] has the reasons.
 type recoverer struct {
-	*leader
-	// reported has the highest values that a node or group has named.
-	reported issuedValues
-	// nodesKnownAt is when every running node has had the time to name its group.
-	nodesKnownAt time.Duration
+	*catalogTerm
+	losses   *lossMonitor
+	proposer *proposer
+	groups   *groupMonitor
+	nodes    *nodeMonitor
+
 	// needsVersionStep lets the cluster version rise without the nodes that are down.
 	needsVersionStep bool
 	// running is the attempt that this term drives, or nil.
@@ -42,48 +41,6 @@ type recoverer struct {
 	// progress says why the recovery has not ended. It is never nil.
 	progress *pb.RecoverClusterResponse
 }
-
-func newRecoverer(l *leader) *recoverer {
-	return &recoverer{leader: l, nodesKnownAt: l.now() + timing.MaxHeartbeatAge, progress: &pb.RecoverClusterResponse{}}
-}
-
-// issuedValues are counters that only a catalog raises.
-type issuedValues struct{ incarnation, routeVersion, replicaID uint64 }
-
-// observeValues takes what a node or group knows. It fails if this catalog is outdated, so that the caller tries
-// another endpoint.
-func (r *recoverer) observeValues(values issuedValues) error {
-	wasOutdated := r.isOutdated()
-	r.reported.incarnation = max(r.reported.incarnation, values.incarnation)
-	if !r.view.AwaitsRecovery() { // Otherwise the groups may well be ahead.
-		r.reported.routeVersion = max(r.reported.routeVersion, values.routeVersion)
-		if r.view.LacksReplicaID(values.replicaID) {
-			r.reported.replicaID = max(r.reported.replicaID, values.replicaID)
-		}
-	}
-	if !r.isOutdated() {
-		return nil
-	}
-	if !wasOutdated {
-		r.nodesKnownAt = r.now() + timing.MaxHeartbeatAge
-		r.config.Logger.Error("the cluster has seen a later catalog, so this one directs nobody", "incarnation",
-			values.incarnation, "route_version", values.routeVersion, "replica_id", values.replicaID)
-	}
-	return rpc.Errorf(rpc.CodeUnavailable, "the log of catalog node %s lacks changes that the cluster has", r.config.Name)
-}
-
-// isOutdated reports whether the cluster knows what this catalog's log lacks: this leader is deposed, a recovery has
-// removed its members, or all of their disks are old copies. Such a catalog counts as forced.
-func (r *recoverer) isOutdated() bool {
-	isAhead := r.reported.routeVersion > r.view.Version() || r.view.LacksReplicaID(r.reported.replicaID)
-	return r.reported.incarnation > r.view.GetLatestIncarnation() || isAhead && !r.view.IsForced()
-}
-
-// isCatalogForced reports whether the catalog's routes and storage groups are only hints.
-func (r *recoverer) isCatalogForced() bool { return r.view.IsForced() || r.isOutdated() }
-
-// isAwaited reports whether the catalog must direct no group, and commit only what a recovery permits.
-func (r *recoverer) isAwaited() bool { return r.view.AwaitsRecovery() || r.isOutdated() }
 
 // recoverCluster serves [api.RecoverCluster].
 func (r *recoverer) recoverCluster(request *pb.RecoverClusterRequest, reply func(*pb.RecoverClusterResponse, error)) {
@@ -162,15 +119,16 @@ func (r *recoverer) startAttempt(
 			done(response)
 			return
 		}
-		floor := max(r.view.Version(), r.view.GetLatestIncarnation(), r.reported.incarnation, uint64(r.replica.Now()))
+		floor := max(r.view.Version(), r.view.GetLatestIncarnation(), r.losses.reported.incarnation, uint64(r.replica.Now()))
 		begin := &pb.BeginRecovery{
 			Incarnation:        recoveryplan.SelectIncarnation(inventories, floor, r.config.Platform.Random()),
 			Request:            request,
 			ResumedIncarnation: resumedIncarnation,
-			IsCatalogOutdated:  r.isOutdated(),
+			IsCatalogOutdated:  r.losses.isOutdated(),
 		}
-		command := &pb.CatalogCommand_BeginRecovery{BeginRecovery: begin}
-		r.propose(&pb.CatalogCommand{RequestId: request.RequestId, Action: command}, func(_ *pb.CommandResult, err error) {
+		action := &pb.CatalogCommand_BeginRecovery{BeginRecovery: begin}
+		command := &pb.CatalogCommand{RequestId: request.RequestId, Action: action}
+		r.proposer.propose(command, func(_ *pb.CommandResult, err error) {
 			response.WaitReason = "sealing the groups"
 			if err != nil {
 				response.WaitReason = fmt.Sprintf("committing the start of the recovery: %v", err)
@@ -210,7 +168,7 @@ func (r *recoverer) checkNodes() *pb.RecoverClusterResponse {
 				strings.Join(outdatedNames, ", ")),
 		}
 	}
-	if r.nodes.isAwaitingHeartbeats() || r.isCatalogForced() && r.now() < r.nodesKnownAt {
+	if r.nodes.isAwaitingHeartbeats() || r.losses.isCatalogForced() && r.now() < r.losses.nodesKnownAt {
 		return &pb.RecoverClusterResponse{WaitReason: "waiting for the nodes to register"}
 	}
 	return nil
@@ -221,7 +179,7 @@ func (r *recoverer) describeWait() string {
 	const command = "\"hollowbrook node force-recover catalog\""
 	reason := cmp.Or(r.progress.Refusal, r.progress.WaitReason, "starting")
 	switch {
-	case r.isOutdated():
+	case r.losses.isOutdated():
 		return "this catalog lacks changes that the cluster has; stop its nodes, or, if the cluster has no other, run " +
 			command
 	case r.view.GetRecoveryAttempt() != nil:
@@ -234,8 +192,8 @@ func (r *recoverer) describeWait() string {
 	return ""
 }
 
-func (s *operatorService) planDiscard(*pb.DiscardOldCopies) (*pb.CatalogCommand, error) {
-	if len(s.view.ListOldCopies()) == 0 {
+func (r *recoverer) planDiscard(*pb.DiscardOldCopies) (*pb.CatalogCommand, error) {
+	if len(r.view.ListOldCopies()) == 0 {
 		return nil, catalog.Errorf(catalog.ErrNotFound, "no group retains an old copy")
 	}
 	return &pb.CatalogCommand{Action: &pb.CatalogCommand_DiscardOldCopies{DiscardOldCopies: &pb.DiscardOldCopies{}}}, nil

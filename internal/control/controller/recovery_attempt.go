@@ -172,7 +172,7 @@ func (a *recoveryAttempt) commitStages(stages []*pb.StagePlan) {
 		return
 	}
 	done := a.continueWith(func() { a.commitStages(stages[1:]) })
-	a.propose(&pb.CatalogCommand{Action: &pb.CatalogCommand_StagePlan{StagePlan: stages[0]}},
+	a.proposer.propose(&pb.CatalogCommand{Action: &pb.CatalogCommand_StagePlan{StagePlan: stages[0]}},
 		func(_ *pb.CommandResult, err error) { done(err) })
 }
 
@@ -230,7 +230,7 @@ func (a *recoveryAttempt) commitPlan() {
 	if a.view.IsForced() { // It has sent no settings since, so an intact group has the last ones that took effect.
 		command.IdempotencyRetentionMs = newestSettings.GetIdempotencyRetentionMs()
 	}
-	a.propose(&pb.CatalogCommand{Action: &pb.CatalogCommand_CommitPlan{CommitPlan: command}},
+	a.proposer.propose(&pb.CatalogCommand{Action: &pb.CatalogCommand_CommitPlan{CommitPlan: command}},
 		func(_ *pb.CommandResult, err error) {
 			if err != nil {
 				a.continueWith(nil)(err)
@@ -238,7 +238,7 @@ func (a *recoveryAttempt) commitPlan() {
 			}
 			a.running = nil
 			a.needsVersionStep = false
-			a.reported = issuedValues{incarnation: a.reported.incarnation}
+			a.losses.recordRecovery()
 			for _, inventory := range inventories {
 				// The report may be from another forced log, which the operator has stopped.
 				if group := a.groups.getGroup(keyspace.GroupID(inventory.Group)); group.report.GetGroupTerm() > inventory.Term {
@@ -269,10 +269,13 @@ func (a *recoveryAttempt) planGroupRecords(inventories []*pb.GroupInventory) (re
 		isAssigned[name] = true
 		return isFree
 	}
+	keptMembers := selectMemberOfEachNode(inventories, func(name string) uint64 {
+		return a.nodes.states[name].heartbeat.GetReplicaId()
+	})
 	for index, record := range records {
 		for _, member := range a.sortMembers(inventories[index].Members) {
 			switch {
-			case !assignNode(member.Name):
+			case keptMembers[member.Name] != member || !assignNode(member.Name):
 			case len(record.Members) < catalog.GroupSize:
 				record.Members = append(record.Members, member)
 			default:
@@ -289,6 +292,25 @@ func (a *recoveryAttempt) planGroupRecords(inventories []*pb.GroupInventory) (re
 		}
 	}
 	return records
+}
+
+// selectMemberOfEachNode returns the members of inventories by name. Two groups can list a node, if one has been forced
+// from a log before that node's replacement. It then keeps the replica that it has reported, or else a voter.
+func selectMemberOfEachNode(
+	inventories []*pb.GroupInventory, getReportedID func(name string) uint64,
+) map[string]*pb.Member {
+	selected := map[string]*pb.Member{}
+	for _, inventory := range inventories {
+		for _, member := range inventory.Members {
+			other := selected[member.Name]
+			reportedID := getReportedID(member.Name)
+			if other == nil || member.ReplicaId == reportedID ||
+				(other.ReplicaId != reportedID && other.Learner && !member.Learner) {
+				selected[member.Name] = member
+			}
+		}
+	}
+	return selected
 }
 
 // retireAbandonedReplicas returns record without the replica IDs that the forced log of inventory lacks. If they had

@@ -69,7 +69,7 @@ func (g *surveyedGroup) addInventory(next *pb.GroupInventory, source *rpc.Group)
 func (r *recoverer) findUnlistedReplicas() map[keyspace.GroupID][]string {
 	addresses := map[keyspace.GroupID][]string{}
 	for _, node := range r.view.ListNodes() {
-		if id := keyspace.GroupID(node.UnlistedGroup); id != 0 && r.isCatalogForced() {
+		if id := keyspace.GroupID(node.UnlistedGroup); id != 0 && r.losses.isCatalogForced() {
 			addresses[id] = append(addresses[id], node.Address)
 		}
 	}
@@ -199,7 +199,7 @@ func (r *recoverer) evaluateSurvey(
 		return slices.Contains(request.LostGroups, group.id)
 	})
 	inventories := []*pb.GroupInventory{}
-	isNeeded := len(request.LostGroups) > 0 && !r.hasDroppedGroups(request.LostGroups)
+	isNeeded := len(request.LostGroups) > 0 && !r.losses.hasDroppedGroups(request.LostGroups)
 	for _, group := range groups {
 		inventory := group.inventory
 		response.Groups = append(response.Groups,
@@ -212,12 +212,12 @@ func (r *recoverer) evaluateSurvey(
 			continue
 		}
 		// The checks after the loop use the result.
-		_ = r.observeValues(issuedValues{incarnation: inventory.SealedIncarnation, routeVersion: inventory.RouteVersion})
+		_ = r.losses.observeValues(issuedValues{incarnation: inventory.SealedIncarnation, lineage: inventory.Lineage})
 		inventory.IsForced = inventory.IsForced || !inventory.IsLeader
 		isNeeded = isNeeded || inventory.IsForced || inventory.SealedIncarnation > inventory.Installed.GetIncarnation()
 		inventories = append(inventories, inventory)
 	}
-	if request.RequestId == 0 && !request.DryRun && r.isOutdated() {
+	if request.RequestId == 0 && !request.DryRun && r.losses.isOutdated() {
 		response.Refusal = "a group has had a later recovery than this one; repeat the command"
 	}
 	if response.Refusal != "" {
@@ -226,7 +226,7 @@ func (r *recoverer) evaluateSurvey(
 	if waiting := r.checkNodes(); waiting != nil { // The survey may have shown that the catalog is outdated.
 		return waiting, nil
 	}
-	if !isNeeded && !r.isAwaited() {
+	if !isNeeded && !r.losses.awaitsRecovery() {
 		unneeded := r.describeLastRecovery()
 		unneeded.IsUnneeded = true
 		unneeded.Groups = response.Groups
@@ -263,16 +263,11 @@ func markUndecided(spans []*pb.LossySpan) {
 	}
 }
 
-func (r *recoverer) hasDroppedGroups(ids []uint32) bool {
-	dropped := r.view.GetRecoveryResult().GetDroppedGroups()
-	return !slices.ContainsFunc(ids, func(id uint32) bool { return !slices.Contains(dropped, id) })
-}
-
 // checkLostGroups says why the groups of request cannot be lost, or returns "".
 func (r *recoverer) checkLostGroups(request *pb.RecoverClusterRequest, groups []*surveyedGroup) string {
 	for _, id := range request.LostGroups {
 		index := slices.IndexFunc(groups, func(group *surveyedGroup) bool { return group.id == id })
-		isUnknown := index < 0 && !r.isCatalogForced() && !r.hasDroppedGroups([]uint32{id})
+		isUnknown := index < 0 && !r.losses.isCatalogForced() && !r.losses.hasDroppedGroups([]uint32{id})
 		if keyspace.GroupID(id) == keyspace.CatalogGroup || isUnknown {
 			return fmt.Sprintf("storage group %d does not exist; \"hollowbrook status\" lists the groups", id)
 		}
@@ -292,7 +287,7 @@ func (r *recoverer) buildPlan(
 	input := recoveryplan.Input{
 		Incarnation:     incarnation,
 		Inventories:     inventories,
-		LastRouteID:     r.machine.state.LastRouteID(),
+		LastRouteID:     r.state.LastRouteID(),
 		LastImportEpoch: r.view.GetFirstImportEpoch(r.term + 1),
 	}
 	for _, id := range request.PreferredGroups {
@@ -321,7 +316,7 @@ func (r *recoverer) checkLossIsAccepted(request *pb.RecoverClusterRequest, group
 	switch {
 	case !request.AcceptsDataLoss:
 		return "the plan may lose acknowledged writes, so it needs --accept-data-loss"
-	case !r.isCatalogForced():
+	case !r.losses.isCatalogForced():
 		return ""
 	case request.GroupCount == nil:
 		return fmt.Sprintf("the plan may lose acknowledged writes, and the forced catalog may not know every group; it has "+

@@ -26,6 +26,7 @@ import (
 )
 
 func TestOnlyTheInitializedIncarnationsCreateTheCatalog(t *testing.T) {
+	t.Parallel()
 	c := newEmptyCluster(t, replication.Limits{})
 	_, err := callGroup(c, c.catalog, api.GetStatus, &pb.AdminQuery{})
 	require.ErrorContains(t, err, "hollowbrook init")
@@ -49,6 +50,7 @@ func TestOnlyTheInitializedIncarnationsCreateTheCatalog(t *testing.T) {
 }
 
 func TestInitRefusesCatalogNodesOnOneHost(t *testing.T) {
+	t.Parallel()
 	c := newEmptyCluster(t, replication.Limits{})
 	bootstrap := c.newBootstrap(nil)
 	bootstrap.Initialize.Nodes[1].Host = "catalog-a"
@@ -81,6 +83,7 @@ func (c *testCluster) rewriteCheckpoint(name string, change func(contents []byte
 }
 
 func TestCatalogNodeRecoversFromDiskLoss(t *testing.T) {
+	t.Parallel()
 	for name, damage := range map[string]func(*testCluster){
 		"empty disk": func(c *testCluster) { c.wipe("catalog-a") },
 		"damaged checkpoint": func(c *testCluster) {
@@ -106,6 +109,7 @@ func TestCatalogNodeRecoversFromDiskLoss(t *testing.T) {
 }
 
 func TestCheckpointOfAnotherFormatIsRefused(t *testing.T) {
+	t.Parallel()
 	c, _ := newCheckpointedCluster(t)
 	c.kill("catalog-a")
 	c.rewriteCheckpoint("catalog-a", func(contents []byte) {
@@ -132,6 +136,7 @@ func FuzzDecodeCheckpoint(f *testing.F) {
 }
 
 func TestDownReplicaIsReplacedInItsZoneDespiteLeaderChurn(t *testing.T) {
+	t.Parallel()
 	const delay = 20 * time.Second
 	c := newCluster(t, 1, &pb.ClusterSettings{ReplacementDelayMs: delay.Milliseconds()})
 	c.start("spare-a", "spare-b")
@@ -151,6 +156,7 @@ func TestDownReplicaIsReplacedInItsZoneDespiteLeaderChurn(t *testing.T) {
 }
 
 func TestLossAndReturnOfAZoneTakeFewCommits(t *testing.T) {
+	t.Parallel()
 	const groupCount = 12
 	c := newCluster(t, groupCount, &pb.ClusterSettings{})
 	leader := c.processes[c.getStatus().Catalog.Leader].controller
@@ -170,6 +176,7 @@ func TestLossAndReturnOfAZoneTakeFewCommits(t *testing.T) {
 }
 
 func TestReplicaCutOffOnlyFromTheCatalogIsNotReplaced(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, &pb.ClusterSettings{ReplacementDelayMs: 1000})
 	c.start("spare-a", "spare-b", "spare-c")
 	follower := map[bool]string{true: "n1b", false: "n1a"}[c.getLeader(1) == "n1a"]
@@ -181,6 +188,7 @@ func TestReplicaCutOffOnlyFromTheCatalogIsNotReplaced(t *testing.T) {
 }
 
 func TestReplacementThatDiesIsReplacedToo(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, &pb.ClusterSettings{ReplacementDelayMs: 5000})
 	c.start("first-a")
 	c.RunFor(time.Second)
@@ -191,6 +199,7 @@ func TestReplacementThatDiesIsReplacedToo(t *testing.T) {
 }
 
 func TestCatalogLeaderIsReplacedAndBecomesASpare(t *testing.T) {
+	t.Parallel()
 	c, version := newCheckpointedCluster(t)
 	old := c.getLeader(keyspace.CatalogGroup)
 	replacement := "catalog-new-" + old[len(old)-1:]
@@ -207,6 +216,7 @@ func TestCatalogLeaderIsReplacedAndBecomesASpare(t *testing.T) {
 }
 
 func TestForcedRecoveryRestoresThreeVoters(t *testing.T) {
+	t.Parallel()
 	for _, names := range [][]string{catalogNames, {"n1a", "n1b", "n1c"}} {
 		c := newCluster(t, 1, nil)
 		version := c.split(0, "m")
@@ -227,6 +237,7 @@ func TestForcedRecoveryRestoresThreeVoters(t *testing.T) {
 }
 
 func TestStorageNodeReturnsAtAnotherAddress(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, nil)
 	c.kill("n1b")
 	c.addresses = map[string]string{"n1b": "moved"}
@@ -238,6 +249,7 @@ func TestStorageNodeReturnsAtAnotherAddress(t *testing.T) {
 }
 
 func TestRegistrationRefusesAnImpostor(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, nil)
 	for expected, request := range map[string]*pb.RegisterNodeRequest{
 		"may still run at n1a": {Node: &pb.NodeRecord{Name: "n1a", Address: "elsewhere"}},
@@ -260,6 +272,7 @@ func TestRegistrationRefusesAnImpostor(t *testing.T) {
 
 // The erased node still runs as a spare, and an old copy of its directory starts elsewhere.
 func TestCopyOfAReplacedNodeIsErasedAtAnotherAddress(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, nil)
 	c.start("spare")
 	c.waitForStatus(func(status documents.Status) bool { return len(status.Spares) == 1 })
@@ -282,6 +295,7 @@ func TestCopyOfAReplacedNodeIsErasedAtAnotherAddress(t *testing.T) {
 }
 
 func TestDeposedLeaderDoesNotTellANodeToCreateItsGroup(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, nil)
 	c.start("n2a", "n2b", "n2c")
 	c.waitForStatus(func(status documents.Status) bool { return len(status.Spares) == 3 })
@@ -301,6 +315,7 @@ func TestDeposedLeaderDoesNotTellANodeToCreateItsGroup(t *testing.T) {
 }
 
 func TestRestoreBoundsOfAnotherGroupAreRefused(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, nil)
 	_, err := callGroup(c, c.dial(c.getLeader(1)), api.RaiseRevision, &pb.RaiseRevisionRequest{Group: 2, Revision: 9})
 	require.ErrorContains(t, err, "not to group 2")

@@ -20,12 +20,20 @@ import (
 var errRetiredCopy = errors.New("the node has a retired replica")
 
 // registrar answers the nodes' heartbeats: it records them, and assigns, stops or discards their replicas.
-type registrar struct{ *leader }
+type registrar struct {
+	*catalogTerm
+	losses      *lossMonitor
+	proposer    *proposer
+	groups      *groupMonitor
+	nodes       *nodeMonitor
+	versions    *versionRaiser
+	userService *userService
+}
 
 func (r *registrar) registerNode(request *pb.RegisterNodeRequest, reply func(*pb.NodeAssignment, error)) {
 	var errOutdated error
-	if request.ClusterId == r.view.ClusterID() && !r.recoverer.hasDroppedGroups([]uint32{request.Group}) {
-		errOutdated = r.recoverer.observeValues(issuedValues{incarnation: request.Incarnation, replicaID: request.ReplicaId})
+	if request.ClusterId == r.view.ClusterID() && !r.losses.hasDroppedGroups([]uint32{request.Group}) {
+		errOutdated = r.losses.observeValues(issuedValues{incarnation: request.Incarnation, replicaID: request.ReplicaId})
 	}
 	// A deposed leader must not give a wiped node a retired ID, confirm a replaced voter to a restarted one, tell a node
 	// to create a group that is active, or stop a replica that it does not know yet.
@@ -36,7 +44,7 @@ func (r *registrar) registerNode(request *pb.RegisterNodeRequest, reply func(*pb
 		}
 		assignment, err := r.newAssignment(request)
 		if err == nil {
-			assignment.Users = r.exchangeUsers(request)
+			assignment.Users = r.userService.exchangeUsers(request)
 		}
 		reply(assignment, err)
 	}
@@ -65,7 +73,7 @@ func (r *registrar) registerNode(request *pb.RegisterNodeRequest, reply func(*pb
 	switch member, record := r.view.FindReplica(request.Node.Name); {
 	case !proto.Equal(r.view.GetNode(request.Node.Name), request.Node):
 		command := &pb.CatalogCommand{Action: &pb.CatalogCommand_RegisterNode{RegisterNode: request.Node}}
-		r.propose(command, func(_ *pb.CommandResult, err error) { finish(err) })
+		r.proposer.propose(command, func(_ *pb.CommandResult, err error) { finish(err) })
 	case record.GetState() == pb.GroupRecord_CREATING, member != nil && !request.Recovered,
 		member.GetReplicaId() != request.ReplicaId && !request.IsStopped:
 		r.confirmTerm(finish)
@@ -81,7 +89,7 @@ func (r *registrar) renewErasedMember(request *pb.RegisterNodeRequest) {
 	member, record := r.view.FindReplica(name)
 	isErased := member != nil && request.ReplicaId == 0 && member.ReplicaId <= request.RetiredReplicaId
 	if isErased && record.State != pb.GroupRecord_CREATING && findReplicaID(record.Members, member.ReplicaId) >= 0 {
-		r.proposeOnce(proposalKey{purpose: "renew erased replica", group: keyspace.GroupID(record.Id), node: name},
+		r.proposer.proposeOnce(proposalKey{purpose: "renew erased replica", group: keyspace.GroupID(record.Id), node: name},
 			planning.NewReplaceCommand(name, name))
 	}
 }
@@ -118,14 +126,14 @@ func (r *registrar) checkRegistration(request *pb.RegisterNodeRequest) error {
 		return rpc.Errorf(rpc.CodeConflict, "node %q runs with its data at another address; stop this process", name)
 	}
 	// A timeout does not prove that the member has stopped. A retired replica shows that the node has moved.
-	mayHaveMoved := hasReplica || request.ReplicaId != 0 && (r.isReplicaRetired(request) || r.recoverer.isCatalogForced())
+	mayHaveMoved := hasReplica || request.ReplicaId != 0 && (r.isReplicaRetired(request) || r.losses.isCatalogForced())
 	if member != nil && member.Address != request.Node.Address && !mayHaveMoved {
 		return rpc.Errorf(rpc.CodeConflict,
 			"%q is a member of %s at %s, and this node lacks its data; give this node another --name, then run "+
 				"\"hollowbrook node replace\"",
 			name, describeGroup(record), member.Address)
 	}
-	if current := r.maintainer.getRequiredClusterVersion(); request.MaxClusterVersion < current {
+	if current := r.versions.getRequiredClusterVersion(); request.MaxClusterVersion < current {
 		return rpc.Errorf(rpc.CodeConflict, "node %q supports cluster version %d, but the cluster has version %d; upgrade it",
 			name, request.MaxClusterVersion, current)
 	}
@@ -137,12 +145,12 @@ func (r *registrar) newAssignment(request *pb.RegisterNodeRequest) (*pb.NodeAssi
 		ClusterId:        r.view.ClusterID(),
 		CatalogAddresses: listAddresses(catalog.ListReplicas(r.view.GetGroup(keyspace.CatalogGroup))),
 	}
-	assignment.ClusterVersion = r.maintainer.getRequiredClusterVersion()
+	assignment.ClusterVersion = r.versions.getRequiredClusterVersion()
 	member, record := r.view.FindReplica(request.Node.Name)
 	assignment.Incarnation = r.view.GetLatestIncarnation()
 	isUnlisted := request.ReplicaId != 0 && request.ReplicaId != member.GetReplicaId()
 	switch {
-	case !request.Node.Catalog && r.recoverer.isCatalogForced():
+	case !request.Node.Catalog && r.losses.isCatalogForced():
 		assignment.IsProvisional = true
 		if !isUnlisted && request.ReplicaId != 0 {
 			assignment.Members = catalog.ListReplicas(record)
@@ -172,7 +180,7 @@ func (r *registrar) newAssignment(request *pb.RegisterNodeRequest) (*pb.NodeAssi
 // A true result is also correct in every later state.
 func (r *registrar) isReplicaRetired(request *pb.RegisterNodeRequest) bool {
 	id := keyspace.GroupID(request.Group)
-	if !request.Node.Catalog && r.recoverer.isCatalogForced() {
+	if !request.Node.Catalog && r.losses.isCatalogForced() {
 		return false
 	}
 	if group := r.groups.states[id]; r.view.GetGroup(id) != nil && group != nil &&
@@ -194,13 +202,17 @@ func (r *registrar) keepsUnlistedReplica(name string) bool {
 
 // getUnlistedGroup returns [pb.NodeRecord.UnlistedGroup].
 func (r *registrar) getUnlistedGroup(request *pb.RegisterNodeRequest) uint32 {
+	if !r.losses.isCatalogForced() { // IsReplicaRetired reads every group, which is too slow for each heartbeat.
+		return 0
+	}
 	member, record := r.view.FindReplica(request.Node.Name)
 	isListed := member != nil && record.Id == request.Group
-	// The log has retired such an ID before its force, unless an earlier release has issued the ID twice.
+	// The log has retired such an ID before its force, unless an earlier release has issued the ID twice. If its group
+	// still exists, a force of that group may have kept the replica.
 	isRetired := r.view.IsReplicaRetired(request.ReplicaId) && !r.view.Settings().GetMayHaveReissuedVersions() &&
-		r.view.IsForced()
-	isDropped := r.recoverer.hasDroppedGroups([]uint32{request.Group})
-	if !r.recoverer.isCatalogForced() || isListed || isRetired || isDropped || request.IsStopped {
+		r.view.IsForced() && r.view.GetGroup(keyspace.GroupID(request.Group)) == nil
+	isDropped := r.losses.hasDroppedGroups([]uint32{request.Group})
+	if isListed || isRetired || isDropped || request.IsStopped {
 		return 0
 	}
 	return request.Group
@@ -210,8 +222,8 @@ func (r *registrar) getUnlistedGroup(request *pb.RegisterNodeRequest) uint32 {
 func (r *registrar) listSpares(forCatalog bool) []*pb.NodeRecord {
 	return slices.DeleteFunc(r.view.ListNodes(), func(node *pb.NodeRecord) bool {
 		member, _ := r.view.FindReplica(node.Name)
-		isUsable := r.nodes.isNodeUp(node.Name) && !r.nodes.isShortOfDisk(node.Name) && !r.view.IsHostDrained(node.Host) &&
-			r.now() >= r.nodes.states[node.Name].avoidedUntil
+		isUsable := r.nodes.isNodeUp(node.Name) && !r.nodes.isShortOfDisk(node.Name, minSpareFreeBytes) &&
+			!r.view.IsHostDrained(node.Host) && r.now() >= r.nodes.states[node.Name].avoidedUntil
 		return member != nil || node.Catalog != forCatalog || !isUsable || r.keepsUnlistedReplica(node.Name)
 	})
 }

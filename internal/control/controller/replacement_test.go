@@ -13,6 +13,7 @@ import (
 )
 
 func TestReplicaThatStoresNothingIsReplaced(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, &pb.ClusterSettings{ReplacementDelayMs: 5000})
 	c.start("spare-b")
 	c.processes["n1b"].SetStalled("log", true)
@@ -22,6 +23,7 @@ func TestReplicaThatStoresNothingIsReplaced(t *testing.T) {
 }
 
 func TestSpareThatAcceptsNoConnectionIsReplaced(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, &pb.ClusterSettings{ReplacementDelayMs: 5000})
 	c.start("second-b")
 	c.configure = func(config *serverconfig.Config) { config.AdvertiseAddress = "wrong" }
@@ -32,6 +34,7 @@ func TestSpareThatAcceptsNoConnectionIsReplaced(t *testing.T) {
 }
 
 func TestEmptyCatalogVoterWithOutdatedEndpointsRejoins(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, nil)
 	c.kill("catalog-c")
 	c.RunFor(8 * time.Second)
@@ -42,6 +45,7 @@ func TestEmptyCatalogVoterWithOutdatedEndpointsRejoins(t *testing.T) {
 }
 
 func TestPlacementIsRepairedByReplacingEitherReplicaOfAHost(t *testing.T) {
+	t.Parallel()
 	for spare, expected := range map[string][]string{
 		"spare-a": {"spare-a", "n1b", "n1c"}, "spare-c": {"n1a", "n1b", "spare-c"},
 	} {
@@ -57,6 +61,7 @@ func TestPlacementIsRepairedByReplacingEitherReplicaOfAHost(t *testing.T) {
 }
 
 func TestLearnersOfGroupsWithoutALeaderDelayNoOtherReplacement(t *testing.T) {
+	t.Parallel()
 	const lastGroup = maxConcurrentReplacements + 1
 	c := newCluster(t, lastGroup, &pb.ClusterSettings{ReplacementDelayMs: 5000})
 	for group := 1; group < lastGroup; group++ {

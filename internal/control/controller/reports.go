@@ -1,12 +1,18 @@
 package controller
 
 import (
+	"cmp"
 	"slices"
+	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
 	"github.com/hollowbrook/hollowbrook/internal/control/planning"
+	"github.com/hollowbrook/hollowbrook/internal/control/scheduler"
 	"github.com/hollowbrook/hollowbrook/internal/process/serverconfig"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
@@ -19,11 +25,27 @@ const (
 	// maxPushedRouteCount stops the pushes to a group until its next report. Each push repeats all
 	// that is unacknowledged, so a bulk change would otherwise cost quadratic time.
 	maxPushedRouteCount = 1000
+	// maxInlineRouteBytes bounds the routes and handoffs of a reply or a push, which are repeated and forwarded when they
+	// are slow. maxSmallRouteBytes replaces it for a group that needs small directives.
+	maxInlineRouteBytes = 256 << 10
+	maxSmallRouteBytes  = 2 << 10
 )
 
 // director takes the groups' reports, and tells the groups their routes, members, settings and leaders.
 type director struct {
-	*leader
+	*catalogTerm
+	losses        *lossMonitor
+	proposer      *proposer
+	groups        *groupMonitor
+	handoffs      *handoffTracker
+	timeline      *loadTimeline
+	rounds        *schedulerDriver
+	scheduler     *scheduler.Scheduler
+	schedulerView planning.SchedulerView
+	routes        *atomic.Pointer[routeSnapshot]
+	publishRoutes func(groupsChanged bool)
+	replicaID     uint64
+
 	// hostLeaderCounts holds the number of storage leaders on each host.
 	hostLeaderCounts map[string]uint32
 	// highestStamp is the highest that a group has reported in this term.
@@ -36,12 +58,12 @@ func (d *director) reportGroup(report *pb.GroupReport, reply func(*pb.GroupDirec
 	record := d.view.GetGroup(id)
 	values := issuedValues{incarnation: report.Incarnation}
 	if record != nil {
-		values.routeVersion = report.RouteVersion
+		values.lineage = cmp.Or(report.Lineage, &pb.Lineage{LastVersion: report.RouteVersion})
 		for _, replica := range report.Replicas {
 			values.replicaID = max(values.replicaID, replica.ReplicaId)
 		}
 	}
-	if err := d.recoverer.observeValues(values); err != nil {
+	if err := d.losses.observeValues(values); err != nil {
 		reply(nil, err)
 		return
 	}
@@ -60,7 +82,7 @@ func (d *director) reportGroup(report *pb.GroupReport, reply func(*pb.GroupDirec
 	}
 	d.timeline.recordLoad(report)
 	d.highestStamp = max(d.highestStamp, report.Stamp)
-	if d.recoverer.isAwaited() {
+	if d.losses.awaitsRecovery() {
 		reply(nil, catalog.ErrAwaitsRecovery)
 		return
 	}
@@ -73,9 +95,43 @@ func (d *director) reportGroup(report *pb.GroupReport, reply func(*pb.GroupDirec
 		}
 	}
 	if !report.NeedsRecovery { // A forced log may have lost what it reported before.
-		d.handoffs.observeHandoffs(id, report.Handoffs)
+		d.handoffs.observeHandoffs(id, report.LeaderReplicaId, report.Handoffs)
 	}
-	reply(d.newDirective(record, report.RouteVersion), nil)
+	directive := limitDirective(d.newDirective(record, report.RouteVersion), report)
+	if directive.OmitsRoutes && report.RouteVersion < directive.RouteVersion {
+		d.groups.getGroup(id).fetchingUntil = d.now() + planning.StallTimeout
+	}
+	reply(directive, nil)
+}
+
+// limitDirective removes the routes and handoffs of directive if they are too large for the sender of report.
+func limitDirective(directive *pb.GroupDirective, report *pb.GroupReport) *pb.GroupDirective {
+	size := proto.Size(directive.Routes) + proto.Size(directive.Handoffs)
+	canFetch := version.FetchedDirectives.IsEnabled(directive.Settings.GetClusterVersion())
+	if canFetch && size > maxInlineRouteBytes || report.GetNeedsSmallDirectives() && size > maxSmallRouteBytes {
+		directive.OmitsRoutes = true
+		directive.Routes = nil
+		directive.Handoffs = nil
+		directive.Cancels = nil
+		directive.UrgentRouteIds = nil
+	}
+	return directive
+}
+
+// fetchDirective serves [api.FetchDirective].
+func (d *director) fetchDirective(request *pb.FetchDirectiveRequest, reply func(*pb.GroupDirective, error)) {
+	reply(d.getWholeDirective(keyspace.GroupID(request.Group)))
+}
+
+func (d *director) getWholeDirective(id keyspace.GroupID) (*pb.GroupDirective, error) {
+	record := d.view.GetGroup(id)
+	switch {
+	case d.losses.awaitsRecovery():
+		return nil, catalog.ErrAwaitsRecovery
+	case record == nil || id == keyspace.CatalogGroup || d.groups.getGroup(id).report == nil:
+		return nil, catalog.Errorf(catalog.ErrNotFound, "storage group %d has not reported in term %d", id, d.term)
+	}
+	return d.newDirective(record, d.groups.getGroup(id).report.RouteVersion), nil
 }
 
 // reportCatalogGroup lets the catalog's own group share the code of storage groups.
@@ -83,7 +139,7 @@ func (d *director) reportCatalogGroup() {
 	status := d.replica.Status()
 	record := d.view.GetGroup(keyspace.CatalogGroup)
 	d.storeReport(record, &pb.GroupReport{
-		GroupTerm: d.term, LeaderReplicaId: d.process.Directory.Identity().ReplicaID,
+		GroupTerm: d.term, LeaderReplicaId: d.replicaID,
 		Replicas: serverconfig.NewReplicaReports(status), RemovedReplicaIds: status.RemovedIDs, Forced: status.Forced,
 		NeedsFormerMembers: status.NeedsFormerMembers,
 	})
@@ -108,18 +164,18 @@ func (d *director) storeReport(record *pb.GroupRecord, report *pb.GroupReport) {
 		d.publishRoutes(true)
 	}
 	if record.State == pb.GroupRecord_CREATING {
-		d.proposeOnce(proposalKey{purpose: "activate group", group: id},
+		d.proposer.proposeOnce(proposalKey{purpose: "activate group", group: id},
 			planning.NewGroupStateCommand(id, pb.GroupRecord_ACTIVE))
 	}
 	for _, member := range record.Members {
 		if group.needsRenewal(member) {
-			d.proposeOnce(proposalKey{purpose: "renew replica after forced recovery", group: id, node: member.Name},
+			d.proposer.proposeOnce(proposalKey{purpose: "renew replica after forced recovery", group: id, node: member.Name},
 				planning.NewReplaceCommand(member.Name, member.Name))
 		}
 	}
 	if downIDs := d.listDownLearners(record); isReplacing(record) && hasOnlyDesiredVoters(record, report, downIDs) {
 		finish := &pb.FinishReplacement{Group: record.Id, MembershipVersion: record.MembershipVersion, LearnerIds: downIDs}
-		d.proposeOnce(proposalKey{purpose: "finish replacement", group: id}, &pb.CatalogCommand{
+		d.proposer.proposeOnce(proposalKey{purpose: "finish replacement", group: id}, &pb.CatalogCommand{
 			Action: &pb.CatalogCommand_FinishReplacement{FinishReplacement: finish},
 		})
 	}
@@ -191,6 +247,7 @@ func (d *director) newDirective(record *pb.GroupRecord, routeVersion uint64) *pb
 		Members: d.listDesiredVoters(record), MembershipVersion: record.MembershipVersion,
 		Settings: d.view.Settings(), StepRouteVersion: update.StepVersion,
 		Incarnation: d.view.GetLatestIncarnation(), HighestStamp: d.highestStamp,
+		Lineage: d.view.GetLineage(routeVersion, update.Version),
 	}
 	if member := d.groups.findLeader(record); member != nil {
 		directive.HostLeaderCount = d.hostLeaderCounts[d.view.GetNode(member.Name).GetHost()]
@@ -215,7 +272,7 @@ func (d *director) newDirective(record *pb.GroupRecord, routeVersion uint64) *pb
 
 // pushChanges sends a directive to each group whose routes or members have changed.
 func (d *director) pushChanges() {
-	if !d.isInitialized() || d.recoverer.isAwaited() {
+	if !d.isInitialized() || d.losses.awaitsRecovery() {
 		return
 	}
 	for _, record := range d.view.ListGroups() {
@@ -235,7 +292,7 @@ func (d *director) pushChanges() {
 
 // pushDirective calls the group's leader. A lost push costs time only, because the reply to the next report repeats it.
 func (d *director) pushDirective(record *pb.GroupRecord) {
-	if d.recoverer.isAwaited() {
+	if d.losses.awaitsRecovery() {
 		return
 	}
 	id := keyspace.GroupID(record.Id)
@@ -250,9 +307,9 @@ func (d *director) pushDirective(record *pb.GroupRecord) {
 		group.replicas.Prefer(member.Address)
 		routeVersion = group.report.RouteVersion
 	}
-	directive := d.newDirective(record, routeVersion)
+	directive := limitDirective(d.newDirective(record, routeVersion), group.report)
 	directive.Cancels = nil // A forced recipient of release 0.2.0 would obey them.
-	group.pushedRouteCount += len(directive.Routes.Routes) + len(directive.Handoffs.Routes)
+	group.pushedRouteCount += len(directive.Routes.GetRoutes()) + len(directive.Handoffs.GetRoutes())
 	rpc.CallGroupHedged(group.replicas, api.DirectGroup, directive, callTimeout, func(*pb.DirectGroupResponse, error) {})
 }
 

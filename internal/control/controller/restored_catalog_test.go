@@ -13,6 +13,7 @@ import (
 
 // The catalog repeats a replacement that it has lost, while every node that knows of the first one is down.
 func TestRestoredCatalogIssuesNoReplicaIDAgain(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, pausedSettings)
 	require.NoError(t, c.newWriter()("y"))
 	oldDisks := map[string]*vfs.MemFS{}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/control/planning"
+	"github.com/hollowbrook/hollowbrook/internal/control/scheduler"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
@@ -16,10 +17,15 @@ const (
 
 // schedulerDriver paces the scheduler's rounds, and commits their plans.
 type schedulerDriver struct {
-	*leader
+	*catalogTerm
+	losses        *lossMonitor
+	proposer      *proposer
+	timeline      *loadTimeline
+	scheduler     *scheduler.Scheduler
+	schedulerView planning.SchedulerView
+
 	nextRoundAt      time.Duration
 	isRoundScheduled bool
-	commits          planning.CommitLimiter
 }
 
 // requestSchedulerRound runs the scheduler as soon as the reports already queued are counted.
@@ -36,12 +42,10 @@ func (d *schedulerDriver) requestSchedulerRound() {
 	})
 }
 
-func (d *schedulerDriver) countCommit() { d.commits.Count(d.now()) }
-
 // runScheduler decides, then confirms the term, then proposes. In the other order a deposed leader
 // could append a decision and commit it after winning a later term.
 func (d *schedulerDriver) runScheduler() {
-	if d.view.Version() == 0 || d.recoverer.isAwaited() || !d.commits.IsAvailable(d.now()) {
+	if d.view.Version() == 0 || d.losses.awaitsRecovery() || !d.proposer.commits.IsAvailable(d.now()) {
 		return
 	}
 	if d.now() < d.nextRoundAt {
@@ -56,7 +60,7 @@ func (d *schedulerDriver) runScheduler() {
 	if plan.IsEmpty() {
 		return
 	}
-	d.countCommit()
+	d.proposer.countCommit()
 	d.timeline.recordReliefs(plan.Changes)
 	finish := func(_ *pb.CommandResult, err error) {
 		if err == nil {
@@ -75,7 +79,7 @@ func (d *schedulerDriver) runScheduler() {
 			finish(nil, err)
 			return
 		}
-		d.propose(planning.EncodePlan(plan, d.term), finish)
+		d.proposer.propose(planning.EncodePlan(plan, d.term), finish)
 	})
 }
 

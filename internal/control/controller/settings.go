@@ -7,7 +7,6 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
-	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
@@ -17,9 +16,6 @@ const (
 	minRetention        = wire.MinIdempotencyRetention
 	maxHistoryRetention = 10 * 365 * 24 * time.Hour
 )
-
-// historyExpiryBatchCount is the largest number of commands that expire history in one retention period.
-const historyExpiryBatchCount = 100
 
 func newSettingsCommand(update *pb.SettingsUpdate) *pb.CatalogCommand {
 	return &pb.CatalogCommand{Action: &pb.CatalogCommand_UpdateSettings{UpdateSettings: update}}
@@ -33,7 +29,12 @@ func newInitialSettings(requested *pb.ClusterSettings) *pb.ClusterSettings {
 	return settings
 }
 
-func (s *operatorService) planSettings(request *pb.UpdateSettingsRequest) (*pb.CatalogCommand, error) {
+// settingsService validates the changes of the cluster's settings.
+type settingsService struct {
+	*catalogTerm
+}
+
+func (s *settingsService) planSettings(request *pb.UpdateSettingsRequest) (*pb.CatalogCommand, error) {
 	if delayMs := request.GetReplacementDelayMs(); delayMs < 0 {
 		return nil, catalog.Errorf(catalog.ErrInvalid, "the replacement delay of %d ms is negative", delayMs)
 	}
@@ -63,6 +64,18 @@ func (s *operatorService) planSettings(request *pb.UpdateSettingsRequest) (*pb.C
 	return newSettingsCommand(update), nil
 }
 
+func (s *settingsService) planProgress(request *pb.ReportProgressRequest) (*pb.CatalogCommand, error) {
+	if request.GetArchivedTimeMs() == 0 && request.GetStandby() == nil {
+		return nil, catalog.Errorf(catalog.ErrInvalid, "the report has no progress")
+	}
+	update := &pb.SettingsUpdate{
+		ArchivedTimeMs: request.GetArchivedTimeMs(), Standby: request.GetStandby(),
+		ExpectedRestoreEpoch: request.ExpectedRestoreEpoch,
+	}
+	// A replica of release 0.2.0 would ignore the progress instead of refusing the command.
+	return newSettingsCommand(update), catalog.CheckFeedUpdate(s.view.Settings(), update)
+}
+
 func checkRetention(name string, retentionMs *int64, maximum time.Duration) error {
 	if retentionMs == nil || *retentionMs >= minRetention.Milliseconds() && *retentionMs <= maximum.Milliseconds() {
 		return nil
@@ -71,72 +84,23 @@ func checkRetention(name string, retentionMs *int64, maximum time.Duration) erro
 		name, *retentionMs, minRetention, maximum)
 }
 
-func (m *maintainer) getRequiredClusterVersion() uint32 {
-	return max(m.view.Settings().GetClusterVersion(), m.announcedClusterVersion)
-}
-
-// raiseClusterVersion announces the highest version that every member and running spare supports, and commits
-// it once they have stored it. From then on none of them starts or admits an earlier build. A member that is down
-// may return with its old build, so it delays the step until it returns or is replaced, or a recovery needs it.
-func (m *maintainer) raiseClusterVersion() {
-	supported := m.config.MaxClusterVersion
-	stored := supported
-	for _, node := range m.view.ListNodes() {
-		if m.nodes.isNodeUp(node.Name) {
-			heartbeat := m.nodes.states[node.Name].heartbeat
-			supported = min(supported, heartbeat.GetMaxClusterVersion())
-			stored = min(stored, heartbeat.GetStoredClusterVersion())
-		} else if member, _ := m.view.FindReplica(node.Name); member != nil && !m.recoverer.needsVersionStep ||
-			!m.nodes.isNodeUnresponsive(node.Name) {
-			return
-		}
-	}
-	if supported > m.announcedClusterVersion {
-		m.announcedClusterVersion = supported
-		m.announcedAt = m.now()
-	}
-	if stored > m.view.Settings().GetClusterVersion() {
-		command := newSettingsCommand(&pb.SettingsUpdate{ClusterVersion: &stored})
-		m.proposeOnce(proposalKey{purpose: "raise the cluster version"}, command)
-	}
-}
-
-// listVersionBlockers returns the running nodes that have had the time to store the announced version, but have not.
-func (m *maintainer) listVersionBlockers() (names []string) {
-	if m.announcedClusterVersion <= m.view.Settings().GetClusterVersion() {
+// checkLeaderZones returns an error unless the cluster can take zones, which may be nil, as its leader zones.
+func (s *settingsService) checkLeaderZones(zones *pb.ZoneList) error {
+	if zones == nil {
 		return nil
 	}
-	for _, node := range m.view.ListNodes() {
-		state := m.nodes.states[node.Name]
-		if m.nodes.isNodeUp(node.Name) && state.receivedAt-m.announcedAt > timing.MaxHeartbeatAge &&
-			state.heartbeat.GetStoredClusterVersion() < m.announcedClusterVersion {
-			names = append(names, node.Name)
+	if !version.LeaderZones.IsEnabled(s.view.Settings().GetClusterVersion()) {
+		return catalog.Errorf(catalog.ErrConflict, "leader zones need cluster version %d; finish the upgrade",
+			version.LeaderZones)
+	}
+	knownZones := map[string]bool{}
+	for _, node := range s.view.ListNodes() {
+		knownZones[node.Zone] = node.Zone != ""
+	}
+	for _, zone := range zones.Names {
+		if !knownZones[zone] {
+			return catalog.Errorf(catalog.ErrInvalid, "no node is in zone %.64q; \"hollowbrook status\" lists the zones", zone)
 		}
 	}
-	return names
-}
-
-// expireHistory deletes the decisions and old route versions that have outlived their retention, because
-// their bounds contain users' keys.
-func (m *maintainer) expireHistory() {
-	retentionMs := m.view.Settings().GetHistoryRetentionMs()
-	beforeMs := m.replica.Now() - retentionMs
-	if m.view.PlanHistoryExpiry(beforeMs-retentionMs/historyExpiryBatchCount) == nil {
-		return
-	}
-	expiry := &pb.CatalogCommand_ExpireHistory{ExpireHistory: m.view.PlanHistoryExpiry(beforeMs)}
-	m.proposeOnce(proposalKey{purpose: "expire history"}, &pb.CatalogCommand{Action: expiry})
-}
-
-func (m *maintainer) truncateHistory() {
-	if m.measuredVersion == m.view.Version() {
-		return
-	}
-	truncation := m.view.PlanHistoryTruncation(m.maxHistoryBytes)
-	if truncation == nil {
-		m.measuredVersion = m.view.Version()
-		return
-	}
-	expiry := &pb.CatalogCommand_ExpireHistory{ExpireHistory: truncation}
-	m.proposeOnce(proposalKey{purpose: "truncate history"}, &pb.CatalogCommand{Action: expiry})
+	return nil
 }

@@ -34,6 +34,7 @@ func (c *testCluster) startCatalogWithResolver(staleAddresses map[string]string)
 }
 
 func TestEmptyCatalogNodeFindsAPeerWhoseAddressResolvedToAnotherNode(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, nil)
 	c.kill("catalog-b", "catalog-c")
 	c.wipe("catalog-a")
@@ -46,6 +47,7 @@ func TestEmptyCatalogNodeFindsAPeerWhoseAddressResolvedToAnotherNode(t *testing.
 }
 
 func TestStopCheckFindsAMemberWhoseAddressResolvedToAnotherNode(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 2, nil)
 	c.kill(catalogNames...)
 	staleAddresses := map[string]string{"n1b": "n2a"}

@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/control/scheduler"
 	"github.com/hollowbrook/hollowbrook/internal/control/timeline"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
@@ -16,7 +17,10 @@ const retainedSampleCount = 300
 
 // loadTimeline is the recent seconds of one term.
 type loadTimeline struct {
-	*leader
+	*catalogTerm
+	scheduler *scheduler.Scheduler
+	disk      platform.Executor
+
 	// recentLoads holds the load of all groups at each maintenance, newest first.
 	recentLoads [minLowLoadDuration / maintenanceInterval]float64
 	recorder    timeline.Recorder
@@ -69,10 +73,10 @@ func (t *loadTimeline) advanceTimeline() {
 	})
 }
 
-func (s *operatorService) listLoadSamples(request *pb.ListLoadSamplesRequest) (*pb.ListLoadSamplesResponse, error) {
-	response := &pb.ListLoadSamplesResponse{NowMs: s.replica.Now(), Utilizations: s.timeline.utilizations}
+func (t *loadTimeline) listLoadSamples(request *pb.ListLoadSamplesRequest) (*pb.ListLoadSamplesResponse, error) {
+	response := &pb.ListLoadSamplesResponse{NowMs: t.replica.Now(), Utilizations: t.utilizations}
 	size := 0
-	for _, sample := range s.timeline.samples {
+	for _, sample := range t.samples {
 		if sample.StartMs <= request.GetAfterStartMs() {
 			continue
 		}
@@ -84,4 +88,15 @@ func (s *operatorService) listLoadSamples(request *pb.ListLoadSamplesRequest) (*
 		size += proto.Size(sample)
 	}
 	return response, nil
+}
+
+// recordTotalLoad adds the present load of all groups to recentLoads.
+func (t *loadTimeline) recordTotalLoad() {
+	var total float64
+	for _, record := range t.view.ListGroups() {
+		load, _ := t.scheduler.GetGroupLoad(keyspace.GroupID(record.Id), t.readClock())
+		total += load.Load
+	}
+	copy(t.recentLoads[1:], t.recentLoads[:])
+	t.recentLoads[0] = total
 }

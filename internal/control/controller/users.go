@@ -14,21 +14,55 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
-// exchangeUsers answers the users' part of a node's heartbeat. A node that is ahead of the catalog restores the changes
-// that a forced recovery has lost, so that no removed user returns.
-func (r *registrar) exchangeUsers(request *pb.RegisterNodeRequest) *pb.UserDirective {
-	table := r.view.Users()
-	reported := request.GetUsers().GetTable()
-	canAdopt := request.ClusterId == r.view.ClusterID() &&
-		version.NamedUsers.IsEnabled(r.view.Settings().GetClusterVersion())
-	if canAdopt && reported.GetVersion() > table.GetVersion() {
-		command := &pb.CatalogCommand{Action: &pb.CatalogCommand_AdoptUsers{AdoptUsers: reported}}
-		r.proposeOnce(proposalKey{purpose: "restore the users from a node"}, command)
-	}
-	return r.users.exchangeReport(serverName{name: request.GetNode().GetName()}, request.GetUsers(), table, r.now())
+// userService changes and describes the users, and gives them to nodes and starting gateways.
+type userService struct {
+	*catalogTerm
+	losses   *lossMonitor
+	proposer *proposer
+	nodes    *nodeMonitor
+	users    *userMonitor
+	gateways *gatewayDirectory
 }
 
-func (s *operatorService) planUserChange(change *pb.UserChange) (*pb.CatalogCommand, error) {
+// exchangeUsers answers the users' part of a node's heartbeat. A node that is ahead of the catalog restores the changes
+// that a forced recovery has lost, so that no removed user returns.
+func (s *userService) exchangeUsers(request *pb.RegisterNodeRequest) *pb.UserDirective {
+	table := s.view.Users()
+	reported := request.GetUsers().GetTable()
+	canAdopt := request.ClusterId == s.view.ClusterID() &&
+		version.NamedUsers.IsEnabled(s.view.Settings().GetClusterVersion())
+	if canAdopt && reported.GetVersion() > table.GetVersion() {
+		command := &pb.CatalogCommand{Action: &pb.CatalogCommand_AdoptUsers{AdoptUsers: reported}}
+		s.proposer.proposeOnce(proposalKey{purpose: "restore the users from a node"}, command)
+	}
+	return s.users.exchangeReport(serverName{name: request.GetNode().GetName()}, request.GetUsers(), table, s.now())
+}
+
+// readUsers serves [api.ReadUsers]. After a forced recovery, only the nodes may have the latest table.
+func (s *userService) readUsers(_ *pb.ReadUsersRequest, reply func(*pb.UserDirective, error)) {
+	s.confirmTerm(func(err error) {
+		// An outdated catalog takes no users from the nodes.
+		mayLackUsers := s.losses.isOutdated() || (s.view.IsForced() && s.now() < s.losses.nodesKnownAt)
+		if err == nil && mayLackUsers {
+			err = rpc.Errorf(rpc.CodeUnavailable, "the forced catalog may lack users that a node has")
+		}
+		if err == nil {
+			err = s.checkNoNodeHasNewerUsers(s.users.listReports(s.now()))
+		}
+		reply(&pb.UserDirective{Version: s.view.Users().GetVersion(), Table: s.view.Users()}, err)
+	})
+}
+
+func (s *userService) checkNoNodeHasNewerUsers(reports map[serverName]serverReport) error {
+	for server, report := range reports {
+		if report.GetVersion() > s.view.Users().GetVersion() && !server.isGateway {
+			return rpc.Errorf(rpc.CodeUnavailable, "node %s has newer users than the catalog", server.name)
+		}
+	}
+	return nil
+}
+
+func (s *userService) planUserChange(change *pb.UserChange) (*pb.CatalogCommand, error) {
 	if _, err := s.view.PreviewUserChange(change); err != nil {
 		return nil, err
 	}
@@ -42,10 +76,10 @@ func (s *operatorService) planUserChange(change *pb.UserChange) (*pb.CatalogComm
 			Version: s.config.Users.GetTable().GetVersion(), Serial: getSerial(),
 		}}
 	}
+	if err := s.checkNoNodeHasNewerUsers(reports); err != nil {
+		return nil, err
+	}
 	for server, report := range reports {
-		if report.GetVersion() > s.view.Users().GetVersion() && !server.isGateway {
-			return nil, rpc.Errorf(rpc.CodeUnavailable, "node %s has newer users than the catalog", server.name)
-		}
 		if change.Action == pb.UserChange_REVOKE_CERTIFICATE && report.GetSerial() == change.Serial {
 			holders = append(holders, server.name)
 		}
@@ -57,7 +91,7 @@ func (s *operatorService) planUserChange(change *pb.UserChange) (*pb.CatalogComm
 	return &pb.CatalogCommand{Action: &pb.CatalogCommand_ChangeUser{ChangeUser: change}}, nil
 }
 
-func (s *operatorService) describeUsers() documents.UserList {
+func (s *userService) describeUsers() documents.UserList {
 	table := s.view.Users()
 	described := documents.UserList{RevokedSerials: table.GetRevokedSerials()}
 	indexes := map[string]int{}

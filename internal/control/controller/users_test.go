@@ -15,6 +15,7 @@ import (
 
 // Each server reports once in a heartbeat interval, and admits its demand up to its last share.
 func TestSharesOfARateConverge(t *testing.T) {
+	t.Parallel()
 	const rate = 1000
 	table := &pb.UserTable{Version: 1, Users: []*pb.User{{Name: "shop", Rate: rate}}}
 	random := rand.New(rand.NewPCG(1, 1))

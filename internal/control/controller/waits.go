@@ -22,7 +22,8 @@ const spareAvoidancePeriod = 10 * time.Minute
 // recordHeartbeat also counts the starts of the node's replica that ended before it had recovered.
 func (n *nodeMonitor) recordHeartbeat(heartbeat *pb.RegisterNodeRequest) {
 	previous := n.states[heartbeat.Node.Name]
-	state := nodeState{heartbeat: heartbeat, receivedAt: n.now()}
+	previous.recordRebuild(n.now(), heartbeat)
+	state := nodeState{heartbeat: heartbeat, receivedAt: n.now(), rebuildRate: previous.rebuildRate}
 	if heartbeat.StartId == previous.heartbeat.GetStartId() && n.isNodeUp(heartbeat.Node.Name) {
 		state.failingSince = previous.failingSince
 		state.avoidedUntil = previous.avoidedUntil

@@ -12,6 +12,7 @@ import (
 )
 
 func TestReplicasAreToldToWarmPinnedRoutesUntilThePinEnds(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, &pb.ClusterSettings{SchedulerPaused: true})
 	pinEnd := c.processes[catalogNames[0]].controller.process.GetOpenedReplica().Now() + 10_000
 	cuts := []*pb.RouteCut{{Key: []byte("event/"), PinnedUntilMs: pinEnd}, {Key: []byte("event0")}}

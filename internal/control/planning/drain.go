@@ -49,11 +49,26 @@ type DrainPlacement interface {
 	PlaceDrained(route keyspace.Route, maxHandoffs int) (scheduler.Change, bool)
 }
 
+// getMaxDrainHandoffs divides the handoffs of all targets among the draining groups. A few sources would otherwise take
+// them all, and could not export fast enough.
+func getMaxDrainHandoffs(view *catalog.View) int {
+	counts := map[pb.GroupRecord_State]int{}
+	for _, record := range view.ListGroups() {
+		counts[record.State]++
+	}
+	if counts[pb.GroupRecord_DRAINING] <= 1 {
+		return maxDrainHandoffs
+	}
+	share := maxHandoffsPerTarget * counts[pb.GroupRecord_ACTIVE] / counts[pb.GroupRecord_DRAINING]
+	return min(max(share, maxHandoffsPerTarget), maxDrainHandoffs)
+}
+
 // PlanDrain returns the next changes of a draining group. The heaviest routes go first, while the other groups have
 // the most spare capacity. A route that fits on none of them stays.
 func PlanDrain(view *catalog.View, id keyspace.GroupID, placement DrainPlacement) (changes []*pb.RouteChange) {
 	handoffCount := view.CountGroupHandoffs(id)
-	if handoffCount >= maxDrainHandoffs {
+	maxHandoffs := getMaxDrainHandoffs(view)
+	if handoffCount >= maxHandoffs {
 		return nil
 	}
 	type candidate struct {
@@ -71,7 +86,7 @@ func PlanDrain(view *catalog.View, id keyspace.GroupID, placement DrainPlacement
 		slices.Reverse(candidates)
 	}
 	for _, next := range candidates {
-		if handoffCount >= maxDrainHandoffs {
+		if handoffCount >= maxHandoffs {
 			break
 		}
 		if change, found := placement.PlaceDrained(next.route, maxHandoffsPerTarget); found {

@@ -47,6 +47,11 @@ func (r *round) colocateKeySets(source *groupState) bool {
 		}
 		return false
 	}
+	// The attempts that have begun keep their two phases, and look like a load on single keys. Blocked ones last long.
+	holdTime := r.TrendLength / 4
+	if planned.isBlocked {
+		holdTime = 2 * r.TrendLength
+	}
 	for _, route := range planned.routes {
 		if route.Group != target.id {
 			r.addTrial(r.stateByID[route.Group], route.Span, []Piece{{Span: route.Span, Group: target.id}})
@@ -54,8 +59,7 @@ func (r *round) colocateKeySets(source *groupState) bool {
 			r.colocatedRoutes[route.ID] = r.now.Monotonic + r.QuietPeriod
 			r.recentReliefs[string(route.Start)] = recentRelief{at: r.now.Monotonic, isWholeMove: true}
 		}
-		// The attempts that have begun keep their two phases, and look like a load on single keys.
-		r.heldRoutes[route.ID] = r.now.Monotonic + 2*r.TrendLength
+		r.heldRoutes[route.ID] = r.now.Monotonic + holdTime
 	}
 	return true
 }
@@ -94,7 +98,10 @@ func (r *round) findColocation(source *groupState) (planned colocation, found bo
 			price.add(set, r.listGroups(set), 1)
 		}
 		planned.isBlocked = price.blockedLoad > r.MinUtilization*source.getKeySets().getLoad()
-		if len(sets) < minPartSetCount || (!planned.isBlocked && source.trigger != ReasonOverload) {
+		// The first windows of a step understate it. Other load would then need a relief of the same routes.
+		f := &source.forecast
+		isLoadKnown := f.episode.getDuration() >= r.TrendLength/4 || f.level < minFloodRatio*source.getKeySets().getLoad()
+		if len(sets) < minPartSetCount || (!planned.isBlocked && (source.trigger != ReasonOverload || !isLoadKnown)) {
 			return planned, false
 		}
 	}
@@ -191,6 +198,8 @@ func (r *round) selectColocationTarget(planned colocation) (best *groupState) {
 		price := r.priceChange(sets, pieces)
 		isGain := price.blockedLoad <= 0 && (price.dividedLoad < 0 || (planned.isBlocked && price.dividedLoad == 0))
 		load -= r.measureProtocolLoad(planned, price)
+		// A group that stays overloaded by other operations needs a relief instead, which a colocation would hold back.
+		isGain = isGain && (load < r.HighWatermark*candidate.capacity || 2*sets.getLoad() > load)
 		isEligible := !candidate.IsDraining && !candidate.IsShortOfDisk && !candidate.IsAtRouteLimit && !candidate.IsDegraded
 		if utilization := load / candidate.capacity; isEligible && isGain && !movesRouteAgain && utilization < limit {
 			best = candidate

@@ -71,6 +71,19 @@ func newDistribution(points []point, scale float64) (d distribution) {
 	return d
 }
 
+// addLoad returns d with load more on key.
+func (d distribution) addLoad(key []byte, load float64) distribution {
+	index := d.findIndex(key)
+	added := distribution{
+		keys:       slices.Insert(slices.Clone(d.keys), index, key),
+		cumulative: slices.Insert(slices.Clone(d.cumulative), index, d.getLoadBefore(index)),
+	}
+	for ; index < len(added.cumulative); index++ {
+		added.cumulative[index] += load
+	}
+	return added
+}
+
 // getLoadBefore returns the load of keys[:index].
 func (d distribution) getLoadBefore(index int) float64 {
 	if index == 0 {

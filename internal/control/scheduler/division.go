@@ -12,6 +12,8 @@ const (
 	overheadMargin = 1.5
 	// minGainShare is the least part of the moved load by which a division must lower the highest load.
 	minGainShare = 0.25
+	// minFloodRatio is the ratio of a load to that of its key sets from which the other operations are material.
+	minFloodRatio = 1.25
 	// minGapSampleCount is the number of key sets that a span with load would have to hold if that load were theirs.
 	minGapSampleCount = 8
 )
@@ -29,7 +31,8 @@ const (
 )
 
 // relieveWithKeySets is relieve, followed by the alternatives for routes whose change would divide key sets. Those are,
-// in order: a partition that keeps each set whole, a cut of their neighbors, and a division that pays.
+// in order: a partition that keeps each set whole, a cut of their neighbors, and a division that pays. That goes
+// before the neighbors if other operations overload the keys of the sets.
 func (p *reliefPlanner) relieveWithKeySets(routes []routeLoad, isRising bool) {
 	p.relieve(slices.Clone(routes), isRising)
 	routes = slices.DeleteFunc(routes, func(route routeLoad) bool {
@@ -41,21 +44,28 @@ func (p *reliefPlanner) relieveWithKeySets(routes []routeLoad, isRising bool) {
 	}
 	changeCount := len(p.changes)
 	isRelieved := p.hasChange && p.source.load+extra < p.HighWatermark*p.capacity
-	if len(routes) == 0 || isRelieved || p.partitionKeySets(extra) {
+	if len(routes) == 0 || isRelieved {
 		return
 	}
-	p.policy = moveNeighbors
-	p.cutRoutes(slices.DeleteFunc(slices.Clone(routes), p.isMinor))
 	// A margin is not worth a division.
-	if len(p.changes) == changeCount && (p.source.load >= p.source.capacity || p.isCongested(p.source)) {
-		p.policy = permitDivision
-		// The overhead is a demand that needs targets too.
-		dividedShare := min(1, p.source.getKeySets().getLoad()/p.source.forecast.level)
-		divided := slices.Clone(routes)
-		for index := range divided {
-			divided[index].extra += crossingFactor * dividedShare * divided[index].load
-		}
-		p.relieve(divided, isRising)
+	mayDivide := p.source.load >= p.source.capacity || p.isCongested(p.source)
+	dividesFirst := mayDivide && p.hasFloodAmongKeySets(routes)
+	minGain := p.getTolerance() * p.capacity
+	if dividesFirst { // A partition that only takes the flood elsewhere would delay its division.
+		minGain = max(minGain, minGainShare*p.source.load)
+	}
+	if p.partitionKeySets(extra, minGain) {
+		return
+	}
+	if dividesFirst {
+		p.relieveByDivision(routes, isRising)
+	}
+	if len(p.changes) == changeCount {
+		p.policy = moveNeighbors
+		p.cutRoutes(slices.DeleteFunc(slices.Clone(routes), p.isMinor))
+	}
+	if len(p.changes) == changeCount && mayDivide && !dividesFirst {
+		p.relieveByDivision(routes, isRising)
 	}
 	p.policy = avoidDivision
 	for _, route := range routes {
@@ -63,6 +73,31 @@ func (p *reliefPlanner) relieveWithKeySets(routes []routeLoad, isRising bool) {
 			p.outcomes[route.ID] = SkipDividesTransactions
 		}
 	}
+}
+
+func (p *reliefPlanner) relieveByDivision(routes []routeLoad, isRising bool) {
+	p.policy = permitDivision
+	// The overhead is a demand that needs targets too.
+	dividedShare := min(1, p.source.getKeySets().getLoad()/p.source.forecast.level)
+	divided := slices.Clone(routes)
+	for index := range divided {
+		divided[index].extra += crossingFactor * dividedShare * divided[index].load
+	}
+	p.relieve(divided, isRising)
+}
+
+// hasFloodAmongKeySets reports whether routes would overload the source without their neighbors too, partly by other
+// operations than the key sets. A cut of the neighbors would then only delay the division.
+func (p *reliefPlanner) hasFloodAmongKeySets(routes []routeLoad) bool {
+	var remainingLoad float64
+	for _, route := range routes {
+		sampled := measureDistribution(route, p.source.forecast.episode)
+		remainingLoad += route.load
+		for _, neighbor := range p.findNeighbors(route.Span, sampled) {
+			remainingLoad -= sampled.getLoad(neighbor)
+		}
+	}
+	return remainingLoad > max(p.HighWatermark*p.capacity, minFloodRatio*p.source.getKeySets().getLoad())
 }
 
 // acceptsPrice reports whether the policy permits what pieces do to the source's key sets. The loads of the groups
@@ -112,6 +147,10 @@ func sumMovedLoad(pieces []Piece, source keyspace.GroupID) (sum float64) {
 func (p *reliefPlanner) findNeighbors(span keyspace.Span, sampled distribution) (neighbors keyspace.Intervals) {
 	sets := p.source.getKeySets()
 	minLoad := max(p.MinUtilization*p.capacity, minGapSampleCount*sets.getLoad()/float64(len(sets)))
+	// Sets on random keys leave gaps in every sample. Among other load on the same keys, those are material.
+	if count, load := sets.measureRandomKeys(span); load > p.MinUtilization*sets.getLoad() {
+		minLoad = max(minLoad, minGapSampleCount*sampled.getLoad(span)/float64(count))
+	}
 	keys := sets.listKeys(span)
 	for index := range len(keys) + 1 {
 		gap := span

@@ -195,6 +195,20 @@ func (s keySets) listKeys(span keyspace.Span) (keys [][]byte) {
 	return slices.CompactFunc(keys, bytes.Equal)
 }
 
+// measureRandomKeys returns the number of sets with a key in span that few others have, and their load.
+func (s keySets) measureRandomKeys(span keyspace.Span) (count int, load float64) {
+	for _, set := range s {
+		for index, key := range set.Keys {
+			if set.rates[index] == 0 && span.Contains(key) {
+				count++
+				load += set.load
+				break
+			}
+		}
+	}
+	return count, load
+}
+
 // divisionPrice is what key sets cost because their keys are on several groups, or a change of that.
 type divisionPrice struct {
 	// dividedLoad is the load of those sets. blockedLoad is the part of it that contention would leave unserved.

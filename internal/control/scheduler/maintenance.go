@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// A pass examines routesPerPass routes for size, merges and byte balance, and ends at its first change.
+	// A pass examines routesPerPass routes for size and merges, up to its first change, and then balances bytes.
 	// passInterval leaves most of the catalog's commits to relief.
 	routesPerPass = 1000
 	passInterval  = 2 * RoundInterval
@@ -24,6 +24,7 @@ type maintenanceState struct {
 	cursor    []byte
 	dueAt     time.Duration
 	histories map[string]quietHistory // By start key.
+	arrivals  []arrival
 }
 
 // quietHistory carries a quiet period over to the route that a merge, or a move for one, creates.
@@ -43,7 +44,7 @@ type placedRoute struct {
 	owner *groupState
 }
 
-// maintainRoutes examines the next routes in key order.
+// maintainRoutes runs a pass if one is due.
 func (r *round) maintainRoutes() {
 	state := &r.maintenance
 	// Rounds jitter, so one that is nearly due runs the pass.
@@ -54,7 +55,13 @@ func (r *round) maintainRoutes() {
 	maps.DeleteFunc(state.histories, func(_ string, history quietHistory) bool {
 		return r.now.Monotonic >= history.expiresAt
 	})
-	emptiest, meanBytes := r.findEmptiest()
+	r.splitAndMergeRoutes()
+	r.balanceBytes()
+}
+
+// splitAndMergeRoutes examines the next routes in key order.
+func (r *round) splitAndMergeRoutes() {
+	state := &r.maintenance
 	var previous placedRoute
 	start := state.cursor
 	count := 0
@@ -67,9 +74,8 @@ func (r *round) maintainRoutes() {
 			r.skipIfOversized(route)
 		case current.bytes >= r.MaxRouteBytes:
 			r.splitBySize(current)
-		case previous.routeEvidence != nil && r.tryMerge(previous, current):
-		case emptiest != nil:
-			r.balanceBytes(current, emptiest, meanBytes)
+		case previous.routeEvidence != nil:
+			r.tryMerge(previous, current)
 		}
 		previous = current
 		count++
@@ -78,21 +84,6 @@ func (r *round) maintainRoutes() {
 			return
 		}
 	}
-}
-
-// findEmptiest returns the best group for a cold route, if it has been calm for long, and the groups' mean bytes.
-func (r *round) findEmptiest() (emptiest *groupState, meanBytes float64) {
-	for _, state := range r.states {
-		meanBytes += float64(state.bytes) / float64(len(r.states))
-		isCalm := r.now.Monotonic-max(state.overloadedAt, state.congestedAt) >= r.QuietPeriod
-		if !isCalm || !r.isFullyObserved(state) || !r.canReceiveQuietRoute(state) || state.incomingCount > 0 {
-			continue
-		}
-		if emptiest == nil || r.compareGroups(state, emptiest, false) < 0 {
-			emptiest = state
-		}
-	}
-	return emptiest, meanBytes
 }
 
 // canReceiveQuietRoute leaves most of a group's handoffs to relief.
@@ -218,25 +209,24 @@ func (r *round) mayMergeInPlace(route placedRoute) bool {
 	return false
 }
 
-// tryMerge merges adjacent routes, or moves one to the other's group, and reports whether it did.
-func (r *round) tryMerge(left, right placedRoute) bool {
+// tryMerge merges adjacent routes, or moves one to the other's group, if they may merge.
+func (r *round) tryMerge(left, right placedRoute) {
 	source, target, canMerge := r.selectMergeSource(left, right)
 	if !canMerge {
-		return false
+		return
 	}
 	detail := fmt.Sprintf("the load has been low for %s", r.CutRetention)
 	if left.owner != right.owner {
 		cut, _ := r.view.FindRoute(right.ID)
 		if cut.HasManualStart || source.bytes > r.getMaxMergedBytes()/2 || !r.canReceiveQuietRoute(target.owner) ||
 			r.mayMergeInPlace(source) || r.dividesKeySets(source.owner, source.Route, target.owner.id) {
-			return false
+			return
 		}
 		detail += "; the route joins its neighbor's group"
 		r.moveQuietRoute(source, target.owner, r.describeMaintenance(source, ReasonQuiet, detail))
-		return true
+		return
 	}
 	r.mergeRoutes(left, right, detail)
-	return true
 }
 
 // mergeRoutes merges adjacent routes of one group.
@@ -272,19 +262,4 @@ func (r *round) moveQuietRoute(route placedRoute, target *groupState, rationale 
 		Action: ActionMove, Replaced: []keyspace.Route{r.getCurrent(route.ID)},
 		Pieces: []Piece{{Span: route.Span, Group: target.id}}, Rationale: rationale,
 	})
-}
-
-// balanceBytes moves route to target if that brings two uneven groups closer.
-func (r *round) balanceBytes(route placedRoute, target *groupState, meanBytes float64) {
-	source := route.owner
-	minDifference := r.GetBalanceTolerance(meanBytes)
-	isUneven := float64(source.bytes) >= max(meanBytes, float64(target.bytes)+minDifference)
-	isSourceFree := source.outgoingCount == 0 && source.getUtilization() < r.HighWatermark && r.findLimit(source) == ""
-	isMovable := route.bytes > r.getMaxMergedBytes()/2 && r.isQuietFor(route, r.QuietPeriod) && !r.isPinned(route)
-	if !isUneven || !isSourceFree || !isMovable || r.dividesKeySets(source, route.Route, target.id) {
-		return
-	}
-	detail := fmt.Sprintf("group %d has %d MiB and group %d has %d MiB",
-		source.id, source.bytes>>20, target.id, target.bytes>>20)
-	r.moveQuietRoute(route, target, r.describeMaintenance(route, ReasonByteBalance, detail))
 }

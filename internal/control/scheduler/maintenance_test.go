@@ -242,3 +242,34 @@ func TestOversizedRouteIsSkippedWhileItIsImported(t *testing.T) {
 	require.Empty(t, c.changes)
 	require.Contains(t, c.listSkipReasons(), scheduler.SkipHandoffInProgress)
 }
+
+func TestDoublingFillsAllGroupsInParallelAndMovesEachRouteOnce(t *testing.T) {
+	t.Parallel()
+	const oldCount, routesPerGroup = 16, 60
+	c := newCluster(t, 2*oldCount)
+	c.measure = func(span keyspace.Span) uint64 {
+		if bytes.Compare(span.Start, formatKey(oldCount*keysPerGroup)) >= 0 {
+			return 0
+		}
+		return 200 << 20
+	}
+	for group := range oldCount {
+		var cuts []*pb.RouteCut
+		for index := range routesPerGroup - 1 {
+			cuts = append(cuts, &pb.RouteCut{Key: formatKey(group*keysPerGroup + 1 + index)})
+		}
+		c.splitManually(cuts...)
+	}
+	c.runUntilChange(time.Minute)
+	c.run(8 * time.Second) // One move a pass would take over 80 s.
+	moveCount := len(c.changes)
+	c.run(time.Minute)
+	require.Len(t, c.changes, moveCount)
+	for id := range keyspace.GroupID(2 * oldCount) {
+		require.InDelta(t, routesPerGroup/2, c.catalog.CountGroupRoutes(id+1), 3)
+	}
+	for _, change := range c.changes {
+		require.LessOrEqual(t, int(change.Replaced[0].Group), oldCount)
+		require.Greater(t, int(change.Pieces[0].Group), oldCount)
+	}
+}

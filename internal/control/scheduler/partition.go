@@ -38,7 +38,7 @@ type keyRun struct {
 // their lowest keys, consecutive sets go to one group, each with all its keys. So if the keys of a section are in
 // several ranges, such as seat/SECTION/ and stock/SECTION, each range is cut at the same sections. extra is the load
 // that is expected beyond the current one.
-func (p *reliefPlanner) partitionKeySets(extra float64) bool {
+func (p *reliefPlanner) partitionKeySets(extra, minGain float64) bool {
 	sets := slices.DeleteFunc(slices.Clone(p.source.getKeySets()), func(set keySet) bool {
 		return p.isDivided(set) || p.findGroup(set.Keys[0]) != p.source.id
 	})
@@ -67,17 +67,17 @@ func (p *reliefPlanner) partitionKeySets(extra float64) bool {
 			return false
 		}
 		if pieces := listPieces(plans); len(pieces)-len(plans) <= allowance && len(pieces) <= maxTargetCount {
-			return p.commitPartition(plans, pieces)
+			return p.commitPartition(plans, pieces, minGain)
 		}
 		limit = len(quotas)
 	}
 	return false
 }
 
-// commitPartition commits plans, which have pieces, unless they divide key sets or gain too little.
-func (p *reliefPlanner) commitPartition(plans []*cutPlan, pieces []Piece) bool {
+// commitPartition commits plans, which have pieces, unless they divide key sets or gain less than minGain.
+func (p *reliefPlanner) commitPartition(plans []*cutPlan, pieces []Piece, minGain float64) bool {
 	price := p.priceChange(p.source.getKeySets(), pieces)
-	if !p.acceptsPrice(pieces) || p.measureGain(pieces, price) < p.getTolerance()*p.capacity {
+	if !p.acceptsPrice(pieces) || p.measureGain(pieces, price) < minGain {
 		return false
 	}
 	for _, piece := range pieces {

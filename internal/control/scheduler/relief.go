@@ -24,7 +24,11 @@ type reliefPlanner struct {
 	// outcomes holds "" for a route that changes, and otherwise the reason why it does not.
 	outcomes  map[keyspace.RouteID]Reason
 	hasChange bool
-	policy    divisionPolicy
+	// countedAnchor is nil, or a key whose unsampled load has been added to that of the source.
+	countedAnchor []byte
+	// isSourceDraining is true if the backlog may be that of the latest changes. Other routes would not relieve it.
+	isSourceDraining bool
+	policy           divisionPolicy
 }
 
 func (r *round) newReliefPlanner(source *groupState, reason Reason) *reliefPlanner {
@@ -47,6 +51,7 @@ func (r *round) newReliefPlanner(source *groupState, reason Reason) *reliefPlann
 func (p *reliefPlanner) run() {
 	routes := p.source.listRouteLoads()
 	p.detectFlood(routes)
+	p.isSourceDraining = p.isDrainingRelief(routes)
 	rising, steady := p.selectCauses(routes)
 	p.relieveWithKeySets(rising, true)
 	f := &p.source.forecast
@@ -120,7 +125,7 @@ func (p *reliefPlanner) findReliefSkipReason(route routeLoad) Reason {
 	if skipReason := p.findMoveLimit(route); skipReason != "" {
 		return skipReason
 	}
-	if p.isDrainingHandoff(route.ID) || (p.reason != ReasonOverload && p.getCooldown(route.ID) > 0) {
+	if p.isSourceDraining || p.isDrainingHandoff(route.ID) || (p.reason != ReasonOverload && p.getCooldown(route.ID) > 0) {
 		return SkipCooldown
 	}
 	offeredCost := route.load * (p.now.Monotonic - p.source.overloadedSince).Seconds()
@@ -128,6 +133,22 @@ func (p *reliefPlanner) findReliefSkipReason(route routeLoad) Reason {
 		return SkipMoveCost
 	}
 	return ""
+}
+
+// isDrainingRelief reports whether the source, with routes, is below the high watermark, and has either just received
+// a relief, or has most of its load on pieces of one.
+func (p *reliefPlanner) isDrainingRelief(routes []routeLoad) bool {
+	var drainingLoad float64
+	for _, route := range routes {
+		if p.isDrainingHandoff(route.ID) {
+			drainingLoad += route.load
+		}
+	}
+	isIncoming := func(route keyspace.Route) bool {
+		_, isRelief := p.recentReliefs[string(route.Start)]
+		return route.Group == p.source.id && isRelief && p.isDrainingHandoff(route.ID)
+	}
+	return drainingLoad > p.source.forecast.level/2 || slices.ContainsFunc(p.view.MovingRoutes(), isIncoming)
 }
 
 // isDrainingHandoff reports whether the source's only problem may be the backlog that the last change of the route

@@ -7,8 +7,8 @@ import (
 )
 
 // Settings are the constants of the policy. None is an absolute load: a utilization is a share of the
-// capacity that a group has reported. docs/internals/scheduler.md explains each, and the simulator's
-// TestEverySettingIsNeeded has a scenario that fails without it.
+// capacity that a group has reported. docs/internals/scheduler.md explains the policy. For each, the
+// simulator's TestEverySettingIsNeeded has a scenario that fails without it.
 type Settings struct {
 	// HighWatermark is the utilization above which load is excess.
 	HighWatermark float64

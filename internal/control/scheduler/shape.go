@@ -67,6 +67,9 @@ func (p *reliefPlanner) measureShape(route routeLoad, sampleCount float32) (meas
 			measured.indivisible = append(measured.indivisible, keyspace.KeySpan(hot.Key))
 		}
 	}
+	if found, isFound := p.findAnchor(route); isFound {
+		p.isolateAnchor(&measured, found)
+	}
 	isIndivisible := func(next point) bool {
 		return measured.protected.Contains(next.key) ||
 			slices.ContainsFunc(measured.indivisible, func(span keyspace.Span) bool { return span.Contains(next.key) })

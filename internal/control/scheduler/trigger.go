@@ -37,7 +37,8 @@ func (s *Settings) findTrigger(group *groupEvidence) Reason {
 	// has risen, if the group keeps serving only a part of it, or if the history is too short to know.
 	hasNoBaseline := group.windows.getDuration() < s.TrendLength
 	hasBacklog := f.backlog >= s.MaxExcess.Seconds() && (f.isRising || f.isSlow || f.isStarved && hasNoBaseline)
-	hasBacklog = hasBacklog && f.level >= s.getTolerance()*latest.capacity
+	isDraining := f.throughput > f.level
+	hasBacklog = hasBacklog && !isDraining && f.level >= s.getTolerance()*latest.capacity
 	hasExcess := f.excess >= s.MaxExcess.Seconds() && (f.isRising || f.isSustained || s.beginsTermOverloaded(group))
 	// Excess that is not unserved does no harm once its burst has ended.
 	hasExcess = hasExcess && f.latestLoad >= s.HighWatermark*latest.capacity

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -32,6 +33,8 @@ const (
 	minPollInterval    = 5 * time.Millisecond
 	maxPollInterval    = 100 * time.Millisecond
 	progressInterval   = time.Second
+	// catalogRefreshInterval separates the requests of [Client.FollowCatalog].
+	catalogRefreshInterval = 10 * time.Second
 )
 
 // Config configures a [Client].
@@ -53,6 +56,8 @@ type Client struct {
 	calls    *rpc.Client
 	catalog  *rpc.Group
 	progress rate.Sometimes
+	// endpoints has those of config, and the addresses that the catalog has last named.
+	endpoints atomic.Pointer[[]string]
 }
 
 // New returns a client. It connects on first use.
@@ -62,6 +67,7 @@ func New(config Config) *Client {
 	client.executor = client.platform.NewExecutor("admin")
 	client.calls = rpc.NewClient(client.platform, config.Network, client.executor)
 	client.catalog = rpc.NewGroup(client.calls, config.Endpoints, attemptTimeout)
+	client.endpoints.Store(&config.Endpoints)
 	return client
 }
 
@@ -69,6 +75,23 @@ func New(config Config) *Client {
 func (c *Client) Close() {
 	c.calls.Close()
 	c.executor.Close()
+}
+
+// FollowCatalog adds the catalog's current nodes to the endpoints until ctx ends, so that a command outlives their
+// replacement.
+func (c *Client) FollowCatalog(ctx context.Context) {
+	for ctx.Err() == nil {
+		if response, err := callCatalog(ctx, c, api.LookupRoutes, &pb.LookupRoutesRequest{Limit: 1}); err == nil {
+			endpoints := slices.Concat(c.config.Endpoints, response.GetCatalogAddresses())
+			endpoints = slices.Compact(slices.Sorted(slices.Values(endpoints)))
+			c.endpoints.Store(&endpoints)
+			c.catalog.SetAddresses(endpoints)
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(catalogRefreshInterval):
+		}
+	}
 }
 
 // GetStatus returns the state of every group and node.
@@ -208,8 +231,12 @@ func callCatalog[Request, Response proto.Message](
 ) (Response, error) {
 	response, err := rpc.Invoke(ctx, c.catalog, method, request, c.config.CallTimeout)
 	if isTemporary(err) {
-		err = fmt.Errorf("no catalog leader answered at %s within %s; check that a majority of the catalog nodes runs: %w",
-			strings.Join(c.config.Endpoints, ","), c.config.CallTimeout, err)
+		advice := "check that a majority of the catalog nodes runs"
+		if rpc.IsUnknownMethod(err) {
+			advice += " this release, and that the endpoints name those nodes"
+		}
+		err = fmt.Errorf("no catalog leader answered at %s within %s; %s: %w",
+			strings.Join(c.config.Endpoints, ","), c.config.CallTimeout, advice, err)
 	} else if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
 		err = fmt.Errorf("waiting for the catalog at %s: %w", strings.Join(c.config.Endpoints, ","), err)
 	}

@@ -10,10 +10,12 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 // The catalog reports no step, as it does to the repeat of an attempt whose response was lost.
 func TestAcceptClockWaitsForTheAnchorsWithoutAStep(t *testing.T) {
+	suite.RequireFull(t)
 	client := clustertest.NewAdmin(t, clustertest.Start(t, localcluster.Options{Groups: 1, NoAutoSplit: true}))
 	for range 3 {
 		ctx, cancel := context.WithTimeout(t.Context(), timing.AnchorUpdateDelay/4)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -143,15 +142,8 @@ func hasThreeVoters(status documents.Status) bool {
 }
 
 func (c *loadedCluster) startCatalogSpare(t *testing.T, name string) {
-	var addresses []string
-	for range 2 {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		require.NoError(t, err)
-		addresses = append(addresses, listener.Addr().String())
-		require.NoError(t, listener.Close())
-	}
 	c.Processes = append(c.Processes, &localcluster.Process{
-		Name: name, Role: localcluster.RoleCatalog, Address: addresses[0], HTTPAddress: addresses[1],
+		Name: name, Role: localcluster.RoleCatalog, Address: suite.ReserveAddress(t), HTTPAddress: suite.ReserveAddress(t),
 		DataDirectory: filepath.Join(c.Directory(), "data", name), LogFile: filepath.Join(c.Directory(), "logs", name+".log"),
 	})
 	require.NoError(t, c.Restart(name))

@@ -13,7 +13,23 @@ import (
 // CreateFeed adds a feed, unless an equal one exists, and waits until every group records it. Without a retention, its
 // events are only in memory.
 func (c *Client) CreateFeed(ctx context.Context, name string, prefix []byte, retention time.Duration) error {
-	created := &pb.Feed{Name: name, Prefix: prefix, RetentionMs: retention.Milliseconds()}
+	return c.createFeed(ctx, &pb.Feed{Name: name, Prefix: prefix, RetentionMs: retention.Milliseconds()})
+}
+
+// CreateArchiveFeed is CreateFeed for all keys and their idempotency records.
+func (c *Client) CreateArchiveFeed(ctx context.Context, name string, retention time.Duration) error {
+	return c.createFeed(ctx, &pb.Feed{Name: name, RetentionMs: retention.Milliseconds(), IsArchive: true})
+}
+
+// ReportArchivedTime records the cluster time up to which the archive is restorable.
+func (c *Client) ReportArchivedTime(ctx context.Context, archived time.Time) error {
+	request := &pb.ReportProgressRequest{RequestId: c.newRequestID(), ArchivedTimeMs: archived.UnixMilli()}
+	_, err := callCatalog(ctx, c, api.ReportProgress, request)
+	return err
+}
+
+func (c *Client) createFeed(ctx context.Context, created *pb.Feed) error {
+	name := created.Name
 	request := &pb.UpdateSettingsRequest{RequestId: c.newRequestID(), CreateFeed: created}
 	if _, err := callCatalog(ctx, c, api.UpdateSettings, request); err != nil {
 		return err

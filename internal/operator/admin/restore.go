@@ -9,15 +9,19 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
+// jobCallTimeout exceeds the time after which a node reports that its work is pending.
+const jobCallTimeout = 5 * time.Second
+
 // GetConnection returns what another caller needs to reach the same cluster.
 func (c *Client) GetConnection() (network transport.Network, endpoints []string) {
-	return c.config.Network, c.config.Endpoints
+	return c.config.Network, *c.endpoints.Load()
 }
 
 // IssueImportEpoch returns an epoch above that of every earlier run of an import.
@@ -51,6 +55,50 @@ func (c *Client) FinishRestore(ctx context.Context, manifestHash string, epoch u
 		return wire.ErrFenced
 	}
 	return err
+}
+
+// FinishRestoreWithBounds sends bounds, and ends their run. After exclusive ones, the groups admit other writes only
+// once the catalog has ended the restore, because a later run would overwrite those.
+func (c *Client) FinishRestoreWithBounds(ctx context.Context, manifestHash string, bounds RestoreBounds) error {
+	if err := c.SetRestoreBounds(ctx, bounds); err != nil {
+		return err
+	}
+	if err := c.FinishRestore(ctx, manifestHash, bounds.Epoch); err != nil || !bounds.IsExclusive {
+		return err
+	}
+	return c.SetRestoreBounds(ctx, RestoreBounds{Epoch: bounds.Epoch + 1})
+}
+
+// AnnounceRestoreEnd makes all groups fence the runs of a restore that status no longer has, and admit other writes.
+func (c *Client) AnnounceRestoreEnd(ctx context.Context, status documents.Status) error {
+	if status.RestoringBackup != "" || status.RestoreEpoch == 0 {
+		return nil
+	}
+	return c.SetRestoreBounds(ctx, RestoreBounds{Epoch: status.RestoreEpoch})
+}
+
+// ReportStandbyProgress records progress for the run epoch. It fails with [wire.ErrFenced] if a later run has begun.
+// IsPromoting is never reset, and is all that progress without a GoalStamp records.
+func (c *Client) ReportStandbyProgress(ctx context.Context, progress *pb.StandbyProgress, epoch uint64) error {
+	request := &pb.ReportProgressRequest{RequestId: c.newRequestID(), Standby: progress, ExpectedRestoreEpoch: &epoch}
+	_, err := callCatalog(ctx, c, api.ReportProgress, request)
+	if rpc.GetCode(err) == rpc.CodeConflict {
+		return wire.ErrFenced
+	}
+	return err
+}
+
+// VerifyPart makes the node at address compare the part at location with hash, and reports whether it has confirmed
+// that.
+func (c *Client) VerifyPart(ctx context.Context, address, location string, hash []byte) bool {
+	request := &pb.VerifyPartRequest{JobId: c.platform.Random(), Location: location, Sha256: hash}
+	node := rpc.NewGroup(c.calls, []string{address}, jobCallTimeout)
+	for {
+		response, err := rpc.Invoke(ctx, node, api.VerifyPart, request, jobCallTimeout)
+		if !response.GetIsPending() {
+			return err == nil && response.GetRefusal() == ""
+		}
+	}
 }
 
 // RestoreIdempotency stores a page of a backup's idempotency records in the groups that own their keys.

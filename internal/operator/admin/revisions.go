@@ -11,10 +11,20 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
-// SetRestoreBounds makes every revision that the cluster issues afterwards exceed revision, and fences the runs of a
-// restore before epoch. It also tells the groups that the idempotency records of all earlier writes had only
-// retention, unless that is 0. A group that is added later inherits all three with its first handoff.
-func (c *Client) SetRestoreBounds(ctx context.Context, revision uint64, retention time.Duration, epoch uint64) error {
+// RestoreBounds is what each group must know of a restore.
+type RestoreBounds struct {
+	// Revision is below every revision that the cluster issues afterwards.
+	Revision uint64
+	// Retention, unless it is 0, is the only one that the idempotency records of all earlier writes had.
+	Retention time.Duration
+	// Epoch fences the earlier runs.
+	Epoch uint64
+	// IsExclusive refuses all writes but those of the restore, until a later Epoch.
+	IsExclusive bool
+}
+
+// SetRestoreBounds sends bounds to every group. One that is added later inherits them with its first handoff.
+func (c *Client) SetRestoreBounds(ctx context.Context, bounds RestoreBounds) error {
 	hasBounds := map[keyspace.GroupID]bool{}
 	// A group that is added meanwhile may receive keys from one that lacks the bounds.
 	for previousCount := -1; len(hasBounds) > previousCount; {
@@ -28,8 +38,8 @@ func (c *Client) SetRestoreBounds(ctx context.Context, revision uint64, retentio
 				continue
 			}
 			request := &pb.RaiseRevisionRequest{
-				Group: uint32(group.ID), Revision: revision, RestoreEpoch: epoch,
-				MaxIdempotencyRetentionMs: retention.Milliseconds(),
+				Group: uint32(group.ID), Revision: bounds.Revision, RestoreEpoch: bounds.Epoch,
+				MaxIdempotencyRetentionMs: bounds.Retention.Milliseconds(), IsExclusive: bounds.IsExclusive,
 			}
 			if _, err := rpc.Invoke(ctx, rpc.NewGroup(c.calls, group.ListAddresses(), attemptTimeout), api.RaiseRevision,
 				request, c.config.CallTimeout); err != nil {

@@ -32,12 +32,16 @@ func abandonPartialRestore(t *testing.T, firstTag pb.Section) *Cluster {
 	source := startCluster(t, executable, 1)
 	require.NoError(t, incrementOnce(t, source))
 	directory := t.TempDir()
-	_, err := source.CreateBackup(t.Context(), directory)
+	_, err := source.CreateBackup(t.Context(), openStore(t, directory))
 	require.NoError(t, err)
-	contents, err := readManifest(directory)
+	contents, err := openBackup(t.Context(), openStore(t, directory))
 	require.NoError(t, err)
-	sections, err := contents.readDataFile(directory, 0)
-	require.NoError(t, err)
+	var sections []section
+	for index := range contents.countFiles() {
+		fileSections, err := contents.readFile(t.Context(), index)
+		require.NoError(t, err)
+		sections = append(sections, fileSections...)
+	}
 	const burstBytes = 1 << 10
 	largeRecord := wire.Record{Key: []byte("large"), Value: make([]byte, 2*burstBytes)}
 	file := section{pb.Section_SECTION_DATA, largeRecord.Append(nil)}.append(nil)
@@ -54,7 +58,7 @@ func abandonPartialRestore(t *testing.T, firstTag pb.Section) *Cluster {
 	target.Limiter = rate.NewLimiter(rate.Every(time.Hour), burstBytes)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 	t.Cleanup(cancel)
-	_, err = target.Restore(ctx, writeBackup(t, file, 2), false)
+	_, err = target.Restore(ctx, openStore(t, writeBackup(t, file, 2)), false)
 	require.ErrorContains(t, err, "the restore is incomplete")
 	if firstTag == pb.Section_SECTION_DATA {
 		require.Eventually(t, func() bool {
@@ -85,10 +89,10 @@ func TestRepeatAfterAnAbandonedRestoreAppliesOnce(t *testing.T) {
 	require.Equal(t, map[string]string{"sold": "1"}, readAll(t, target))
 
 	directory := t.TempDir()
-	_, err := target.CreateBackup(t.Context(), directory)
+	_, err := target.CreateBackup(t.Context(), openStore(t, directory))
 	require.NoError(t, err)
 	successor := startCluster(t, clustertest.BuildExecutable(t), 1)
-	_, err = successor.Restore(t.Context(), directory, false)
+	_, err = successor.Restore(t.Context(), openStore(t, directory), false)
 	require.NoError(t, err)
 	for _, cluster := range []*Cluster{target, successor} {
 		require.ErrorIs(t, incrementOnce(t, cluster), client.ErrUnknownOutcome)
@@ -102,7 +106,7 @@ func TestResumeStartsNoRestoreAfterAnAbandonDuringItsVerification(t *testing.T) 
 	suite.RequireFull(t)
 	target := startCluster(t, clustertest.BuildExecutable(t), 1)
 	directory := writeSeatBackup(t)
-	contents, err := readManifest(directory)
+	contents, err := openBackup(t.Context(), openStore(t, directory))
 	require.NoError(t, err)
 	_, err = target.Admin.BeginRestore(t.Context(), contents.Hash, 0, 0)
 	require.NoError(t, err)
@@ -111,7 +115,7 @@ func TestResumeStartsNoRestoreAfterAnAbandonDuringItsVerification(t *testing.T) 
 			require.NoError(t, AbandonRestore(t.Context(), target.Admin))
 		}
 	}
-	_, err = target.Restore(t.Context(), directory, true)
+	_, err = target.Restore(t.Context(), openStore(t, directory), true)
 	require.ErrorContains(t, err, "has begun or finished meanwhile")
 	require.Empty(t, readAll(t, target))
 }
@@ -134,7 +138,7 @@ func TestRepeatOfALargeDeleteEndsAtItsPlaceholder(t *testing.T) {
 	source, sourceGateway := startWithGateway()
 	require.NoError(t, sourceGateway.Do(t.Context(), command...).Err())
 	target, targetGateway := startWithGateway()
-	_, err := source.captureInstant(t.Context(), func(ctx context.Context, copied section) error {
+	_, err := source.captureInstant(t.Context(), nil, func(ctx context.Context, copied section) error {
 		_, err := target.restoreIdempotencyRecords(ctx, copied.records, 1, true)
 		return err
 	})

@@ -2,9 +2,13 @@ package backup
 
 import (
 	"context"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -14,7 +18,9 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/client"
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/base/objectstore"
 	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/backuppart"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
@@ -38,6 +44,19 @@ func connectCluster(t *testing.T, local *localcluster.Cluster, config client.Con
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, cluster.Data.Close()) })
 	return cluster
+}
+
+func openStore(t *testing.T, directory string) objectstore.Store {
+	store, err := objectstore.Open(directory, objectstore.S3Config{})
+	require.NoError(t, err)
+	return store
+}
+
+// listBackupFiles returns the paths of the first part and of the manifest.
+func listBackupFiles(t *testing.T, directory string) []string {
+	contents, err := openBackup(t.Context(), openStore(t, directory))
+	require.NoError(t, err)
+	return []string{contents.store.Locate(backuppart.GetName(contents.Parts[0].Hash)), contents.store.Locate(manifestFile)}
 }
 
 func formatKey(index int) string { return fmt.Sprintf("key/%06d", index) }
@@ -77,19 +96,36 @@ func TestImportBackupAndRestore(t *testing.T) {
 	t.Run("an interrupted import resumes", func(t *testing.T) {
 		ctx, interrupt := context.WithCancel(t.Context())
 		defer interrupt()
-		// The interruption follows the first batch, and the limit makes the second batch wait.
-		source.Limiter = NewLimiter(0.5)
+		// The interruption follows the first batch, and the limit makes the others wait.
+		interrupted := &Cluster{Data: source.Data, Admin: source.Admin, Limiter: NewLimiter(0.5), partBytes: 16 << 10}
+		interrupted.Limiter.SetBurst(100)
 		go func() {
 			for ; ctx.Err() == nil; time.Sleep(time.Millisecond) {
-				progress, _ := os.ReadFile(options.ProgressFile)
-				if strings.Contains(string(progress), fmt.Sprint(`"line_count": `, maxBatchKeys)) {
+				if progress, _ := os.ReadFile(options.ProgressFile); strings.Contains(string(progress), "stored_hex") {
 					interrupt()
 				}
 			}
 		}()
-		source.Limiter.SetBurst(100)
-		_, err := source.Import(ctx, path, options)
-		require.ErrorContains(t, err, fmt.Sprint("stopped after line ", maxBatchKeys))
+		interrupted.Progress = source.Progress
+		_, importErr := interrupted.Import(ctx, path, options)
+		var progress importProgress
+		contents, err := os.ReadFile(options.ProgressFile)
+		require.NoError(t, errors.Join(err, json.Unmarshal(contents, &progress)))
+		stored := readAll(t, source)
+		var recordedKeys []string
+		for key, value := range expected {
+			if progress.getStoredKeys().Contains([]byte(key)) {
+				require.Equal(t, value, stored[key], "the progress file records the key %q", key)
+				recordedKeys = append(recordedKeys, key)
+			}
+		}
+		require.NotEmpty(t, recordedKeys)
+		require.Less(t, len(recordedKeys), len(expected))
+		require.ErrorContains(t, importErr, fmt.Sprintf("stopped after %d keys; run it again to resume", len(recordedKeys)))
+		keptKey := slices.Min(recordedKeys)
+		expected[keptKey] = "kept by the next run"
+		_, err = source.Data.Put(t.Context(), keptKey, []byte(expected[keptKey]))
+		require.NoError(t, err)
 		_, err = target.Import(t.Context(), path, options)
 		require.ErrorContains(t, err, "is not the progress of this file and cluster")
 
@@ -130,11 +166,11 @@ func TestImportBackupAndRestore(t *testing.T) {
 		_, err := source.Data.Increment(t.Context(), "stock", 5, client.WithIdempotencyKey("order"))
 		require.NoError(t, err)
 		expected["stock"] = "5"
-		totals, err := source.CreateBackup(t.Context(), directory)
+		totals, err := source.CreateBackup(t.Context(), openStore(t, directory))
 		require.NoError(t, err)
 		require.NoError(t, moves.Wait())
 		require.EqualValues(t, len(expected), totals.KeyCount)
-		for _, path := range []string{getDataPath(directory, 0), filepath.Join(directory, manifestFile)} {
+		for _, path := range listBackupFiles(t, directory) {
 			info, err := os.Stat(path)
 			require.NoError(t, err)
 			require.EqualValues(t, 0o600, info.Mode().Perm())
@@ -142,12 +178,12 @@ func TestImportBackupAndRestore(t *testing.T) {
 	})
 
 	t.Run("a damaged backup is refused", func(t *testing.T) {
-		for _, damagedPath := range []string{getDataPath(directory, 0), filepath.Join(directory, manifestFile)} {
+		for _, damagedPath := range listBackupFiles(t, directory) {
 			contents, err := os.ReadFile(damagedPath)
 			require.NoError(t, err)
 			contents[len(contents)/2] ^= 1
 			require.NoError(t, os.WriteFile(damagedPath, contents, 0o600))
-			_, err = target.Restore(t.Context(), directory, false)
+			_, err = target.Restore(t.Context(), openStore(t, directory), false)
 			require.ErrorContains(t, err, damagedPath+" is damaged")
 			contents[len(contents)/2] ^= 1
 			require.NoError(t, os.WriteFile(damagedPath, contents, 0o600))
@@ -158,7 +194,7 @@ func TestImportBackupAndRestore(t *testing.T) {
 	t.Run("only the interrupted restore resumes", func(t *testing.T) {
 		otherDirectory := t.TempDir()
 		source.Limiter = NewLimiter(0)
-		_, err := source.CreateBackup(t.Context(), otherDirectory)
+		_, err := source.CreateBackup(t.Context(), openStore(t, otherDirectory))
 		require.NoError(t, err)
 		ctx, interrupt := context.WithCancel(t.Context())
 		defer interrupt()
@@ -170,17 +206,17 @@ func TestImportBackupAndRestore(t *testing.T) {
 		}()
 		target.Limiter = NewLimiter(0.001)
 		target.Limiter.SetBurst(100)
-		_, err = target.Restore(ctx, directory, false)
+		_, err = target.Restore(ctx, openStore(t, directory), false)
 		require.ErrorContains(t, err, "run it again with --resume")
 
 		target.Limiter = NewLimiter(0)
-		_, err = target.Restore(t.Context(), directory, false)
+		_, err = target.Restore(t.Context(), openStore(t, directory), false)
 		require.ErrorContains(t, err, "pass --resume")
-		_, err = target.Restore(t.Context(), otherDirectory, true)
+		_, err = target.Restore(t.Context(), openStore(t, otherDirectory), true)
 		require.ErrorContains(t, err, "an unfinished restore of another backup")
 		_, err = target.Admin.BeginRestore(t.Context(), "other", 0, 0)
 		require.ErrorContains(t, err, "another restore")
-		_, err = target.Restore(t.Context(), directory, true)
+		_, err = target.Restore(t.Context(), openStore(t, directory), true)
 		require.NoError(t, err)
 	})
 
@@ -198,12 +234,12 @@ func TestImportBackupAndRestore(t *testing.T) {
 		_, err := target.Data.Delete(t.Context(), "stock")
 		require.NoError(t, err)
 		for _, resume := range []bool{false, true} {
-			_, err = target.Restore(t.Context(), directory, resume)
+			_, err = target.Restore(t.Context(), openStore(t, directory), resume)
 			require.ErrorContains(t, err, "not empty")
 			require.NotContains(t, err.Error(), "--resume")
 		}
 		require.NotContains(t, readAll(t, target), "stock")
-		_, err = source.Restore(t.Context(), directory, true)
+		_, err = source.Restore(t.Context(), openStore(t, directory), true)
 		require.ErrorContains(t, err, "the backup is of this cluster")
 	})
 }
@@ -216,9 +252,9 @@ func TestRestoredClusterRefusesARepeatBeyondTheShortestRetention(t *testing.T) {
 	directory := t.TempDir()
 	require.NoError(t, source.Admin.SetRetentions(t.Context(), new(time.Minute), nil))
 	require.NoError(t, source.Admin.SetRetentions(t.Context(), new(time.Hour), nil))
-	_, err := source.CreateBackup(t.Context(), directory)
+	_, err := source.CreateBackup(t.Context(), openStore(t, directory))
 	require.NoError(t, err)
-	_, err = target.Restore(t.Context(), directory, false)
+	_, err = target.Restore(t.Context(), openStore(t, directory), false)
 	require.NoError(t, err)
 
 	firstAttempt := client.WithFirstAttempt(time.Now().Add(-5 * time.Minute))
@@ -233,13 +269,18 @@ func TestRestoredClusterRefusesARepeatBeyondTheShortestRetention(t *testing.T) {
 	require.Equal(t, wire.DefaultIdempotencyRetention.Seconds(), status.IdempotencyRetentionSeconds)
 }
 
-// writeBackup returns the directory of a backup whose only data file has contents.
+// append encodes s as in a data file of format 2.
+func (s section) append(buffer []byte) []byte {
+	return wire.AppendBytes(binary.AppendUvarint(buffer, uint64(s.tag)), s.records)
+}
+
+// writeBackup returns the directory of a backup of format 2 whose only data file has contents.
 func writeBackup(t *testing.T, contents []byte, keyCount int64) string {
 	directory := t.TempDir()
-	written := manifest{FormatVersion: formatVersion, FileHashes: []string{computeHash(contents)}}
+	written := manifest{FormatVersion: 2, FileHashes: []string{computeHash(contents)}}
 	written.KeyCount = keyCount
 	written.Hash = written.computeHash()
-	require.NoError(t, writePrivateFile(getDataPath(directory, 0), contents))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, getDataFileName(0)), contents, 0o600))
 	require.NoError(t, writeJSON(filepath.Join(directory, manifestFile), written))
 	return directory
 }
@@ -249,7 +290,7 @@ func TestRestoreWaitsForASlowCluster(t *testing.T) {
 	suite.RequireFull(t)
 	local := clustertest.Start(t, localcluster.Options{NoAutoSplit: true})
 	target := connectCluster(t, local, client.Config{MaxPendingBytes: 256 << 10})
-	_, err := target.Restore(t.Context(), writeSeatBackup(t), false)
+	_, err := target.Restore(t.Context(), openStore(t, writeSeatBackup(t)), false)
 	require.NoError(t, err)
 	require.Len(t, readAll(t, target), keyCount)
 }
@@ -265,13 +306,13 @@ func TestRestoreCountsIdempotencyRecordsTowardItsRate(t *testing.T) {
 		require.NoError(t, err)
 	}
 	directory := t.TempDir()
-	_, err := source.CreateBackup(t.Context(), directory)
+	_, err := source.CreateBackup(t.Context(), openStore(t, directory))
 	require.NoError(t, err)
 
 	target := startCluster(t, executable, 1)
 	target.Limiter = NewLimiter(1e-12) // It regains less than one byte during the test.
 	initialTokens := target.Limiter.Tokens()
-	_, err = target.Restore(t.Context(), directory, false)
+	_, err = target.Restore(t.Context(), openStore(t, directory), false)
 	require.NoError(t, err)
 	require.Greater(t, initialTokens-target.Limiter.Tokens(), float64(recordCount*len(key)))
 }
@@ -279,25 +320,30 @@ func TestRestoreCountsIdempotencyRecordsTowardItsRate(t *testing.T) {
 func TestBackupFilesHaveLimits(t *testing.T) {
 	suite.RequireFull(t)
 	directory := writeBackup(t, section{tag: 99}.append(nil), 0)
-	contents, err := readManifest(directory)
+	contents, err := openBackup(t.Context(), openStore(t, directory))
 	require.NoError(t, err)
-	_, err = contents.readDataFile(directory, 0)
+	_, err = contents.readFile(t.Context(), 0)
 	require.ErrorContains(t, err, "unknown tag 99")
 
-	require.NoError(t, os.Truncate(getDataPath(directory, 0), 1<<40))
-	_, err = contents.readDataFile(directory, 0)
+	require.NoError(t, os.Truncate(filepath.Join(directory, getDataFileName(0)), 1<<40))
+	_, err = contents.readFile(t.Context(), 0)
 	require.ErrorContains(t, err, "limit")
 	require.NoError(t, os.Truncate(filepath.Join(directory, manifestFile), 1<<40))
-	_, err = readManifest(directory)
+	_, err = openBackup(t.Context(), openStore(t, directory))
 	require.ErrorContains(t, err, "limit")
 }
 
 func FuzzDecodeSections(f *testing.F) {
 	f.Add(section{pb.Section_SECTION_DATA, (&wire.Record{Key: []byte("key")}).Append(nil)}.append(nil))
 	f.Fuzz(func(t *testing.T, contents []byte) {
-		sections, _ := decodeSections(contents, formatVersion)
+		sections, _ := decodeSections(contents, 2)
 		for _, decoded := range sections {
-			totals, _ := decoded.count()
+			var totals Totals
+			for record, err := range wire.DecodeRecords(decoded.records) {
+				if err == nil {
+					totals.addRecord(&record)
+				}
+			}
 			require.LessOrEqual(t, totals.ByteCount, int64(len(contents)))
 		}
 	})
@@ -309,8 +355,8 @@ func TestSkippedPutReturnsNoExistingValue(t *testing.T) {
 	target := startCluster(t, clustertest.BuildExecutable(t), 1)
 	_, err := target.Data.Put(t.Context(), "key", make([]byte, client.MaxValueSize))
 	require.NoError(t, err)
-	writer := target.newRecordWriter(wire.FencingToken{}, true)
-	result, err := writer.startPut(t.Context(), wire.Record{Key: []byte("key")}).Wait()
+	writer := target.newRecordWriter(wire.FencingToken{})
+	result, err := writer.startWrite(t.Context(), Change{Record: wire.Record{Key: []byte("key")}, IfAbsent: true}).Wait()
 	require.ErrorIs(t, err, client.ErrConditionFailed)
 	require.Zero(t, len(result.Value))
 }

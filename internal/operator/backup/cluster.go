@@ -3,8 +3,10 @@ package backup
 import (
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/hollowbrook/hollowbrook/client"
@@ -27,7 +29,11 @@ type Cluster struct {
 	// Progress receives at most one line a second.
 	Progress func(line string)
 
-	progressPacing rate.Sometimes
+	progressPacing, refusalPacing rate.Sometimes
+	limiterInitialization         sync.Once
+	limiterLock                   *semaphore.Weighted
+	// In tests, partBytes replaces the sizes of parts, batches and runs, and smallBackupBytes [maxSmallBackupBytes].
+	partBytes, smallBackupBytes int
 }
 
 // NewLimiter returns a limiter of mibPerSecond, or no limit for 0.
@@ -45,10 +51,21 @@ func (c *Cluster) reportProgress(format string, arguments ...any) {
 	})
 }
 
+// reportRefusal says once that a node does not use the location of a backup.
+func (c *Cluster) reportRefusal(reason string) {
+	c.refusalPacing.Do(func() { c.Progress("Data passes through this command; " + reason) })
+}
+
 func (c *Cluster) waitForLimiter(ctx context.Context, byteCount int) error {
 	if c.Limiter.Limit() == rate.Inf {
 		return nil
 	}
+	// Batches that waited concurrently would share the rate, and end their waits together in one burst.
+	c.limiterInitialization.Do(func() { c.limiterLock = semaphore.NewWeighted(1) })
+	if err := c.limiterLock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer c.limiterLock.Release(1)
 	for ; byteCount > 0; byteCount -= c.Limiter.Burst() {
 		if err := c.Limiter.WaitN(ctx, min(byteCount, c.Limiter.Burst())); err != nil {
 			return err

@@ -3,6 +3,7 @@ package backup
 import (
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -19,6 +20,7 @@ func TestBackupStartsAgainAfterADrainHasErasedItsPins(t *testing.T) {
 	suite.RequireFull(t)
 	local := clustertest.Start(t, localcluster.Options{Groups: 2, NoAutoSplit: true})
 	source := connectCluster(t, local, client.Config{})
+	source.partBytes = 1
 	status, err := source.Admin.GetStatus(t.Context())
 	require.NoError(t, err)
 	_, err = source.Admin.Split(t.Context(), []admin.Cut{{Key: []byte("key"), Group: 2}})
@@ -36,17 +38,22 @@ func TestBackupStartsAgainAfterADrainHasErasedItsPins(t *testing.T) {
 		_, err := source.Data.Put(t.Context(), "after the drain", nil)
 		assert.NoError(t, err)
 	})
+	var hasStartedAgain atomic.Bool
 	source.Progress = func(line string) {
+		if strings.HasPrefix(line, "Starting again") {
+			hasStartedAgain.Store(true)
+		}
 		if strings.HasPrefix(line, "Copied") { // The next page is read after this call.
 			drain()
 		}
 	}
 	directory := t.TempDir()
-	totals, err := source.CreateBackup(t.Context(), directory)
+	totals, err := source.CreateBackup(t.Context(), openStore(t, directory))
 	require.NoError(t, err)
 	require.EqualValues(t, pageCount+1, totals.KeyCount)
-	contents, err := readManifest(directory)
+	require.True(t, hasStartedAgain.Load())
+	contents, err := openBackup(t.Context(), openStore(t, directory))
 	require.NoError(t, err)
-	_, _, err = source.verifyBackup(t.Context(), directory, contents)
+	_, err = source.verifyBackup(t.Context(), contents, status)
 	require.NoError(t, err)
 }

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/client"
@@ -45,9 +46,9 @@ func TestSuspendedRestoreWritesNothingAfterItsResumption(t *testing.T) {
 	directory := writeSeatBackup(t)
 	var expected map[string]string
 	_, err := target.withPause(func() {
-		_, err := target.CreateBackup(t.Context(), t.TempDir())
+		_, err := target.CreateBackup(t.Context(), openStore(t, t.TempDir()))
 		require.ErrorIs(t, err, capture.ErrRestoring)
-		_, err = target.Restore(t.Context(), directory, true)
+		_, err = target.Restore(t.Context(), openStore(t, directory), true)
 		require.NoError(t, err)
 		for _, index := range []int{0, keyCount - 2} {
 			_, err = target.Data.Put(t.Context(), formatKey(index), []byte("sold"))
@@ -56,7 +57,7 @@ func TestSuspendedRestoreWritesNothingAfterItsResumption(t *testing.T) {
 			require.NoError(t, err)
 		}
 		expected = readAll(t, target)
-	}).Restore(t.Context(), directory, false)
+	}).Restore(t.Context(), openStore(t, directory), false)
 	require.ErrorIs(t, err, wire.ErrFenced)
 	require.Len(t, expected, keyCount-2)
 	require.Equal(t, expected, readAll(t, target))
@@ -68,9 +69,9 @@ func TestAbandonedRestoreAllowsBackupsAndWritesNothing(t *testing.T) {
 	require.ErrorContains(t, AbandonRestore(t.Context(), target.Admin), "no unfinished restore")
 	_, err := target.withPause(func() {
 		require.NoError(t, AbandonRestore(t.Context(), target.Admin))
-	}).Restore(t.Context(), writeSeatBackup(t), false)
+	}).Restore(t.Context(), openStore(t, writeSeatBackup(t)), false)
 	require.ErrorIs(t, err, wire.ErrFenced)
-	totals, err := target.CreateBackup(t.Context(), t.TempDir())
+	totals, err := target.CreateBackup(t.Context(), openStore(t, t.TempDir()))
 	require.NoError(t, err)
 	require.Zero(t, totals.KeyCount)
 }
@@ -87,17 +88,14 @@ func TestAbandonedRestoreStoresNoIdempotencyRecord(t *testing.T) {
 	_, err := source.Data.Delete(t.Context(), "sold") // No refused put ends the run.
 	require.NoError(t, err)
 	directory := t.TempDir()
-	_, err = source.CreateBackup(t.Context(), directory)
-	require.NoError(t, err)
-	contents, err := readManifest(directory)
+	_, err = source.CreateBackup(t.Context(), openStore(t, directory))
 	require.NoError(t, err)
 
 	target := startCluster(t, executable, 1)
-	token := wire.FencingToken{Job: wire.RestoreJob}
-	token.Epoch, err = target.Admin.BeginRestore(t.Context(), contents.Hash, 0, 0)
+	run, err := target.BeginRestore(t.Context(), openStore(t, directory), RestoreOptions{})
 	require.NoError(t, err)
 	require.NoError(t, AbandonRestore(t.Context(), target.Admin))
-	err = target.restoreFiles(t.Context(), directory, contents, []bool{true}, token, false)
+	err = run.writeFiles(t.Context())
 	sendOrder(target)
 	require.Equal(t, map[string]string{"sold": "1"}, readAll(t, target))
 	require.ErrorIs(t, err, wire.ErrFenced)
@@ -123,7 +121,7 @@ func TestRestoreRefusesAClusterWithIdempotencyRecords(t *testing.T) {
 	require.NoError(t, err)
 	_, err = target.Data.Delete(t.Context(), "stock")
 	require.NoError(t, err)
-	_, err = target.Restore(t.Context(), writeSeatBackup(t), false)
+	_, err = target.Restore(t.Context(), openStore(t, writeSeatBackup(t)), false)
 	require.ErrorContains(t, err, "idempotency records of earlier writes")
 	require.Empty(t, readAll(t, target))
 }
@@ -152,8 +150,9 @@ func TestLatePutOfAnInterruptedImportIsRefused(t *testing.T) {
 
 		_, err = target.Import(t.Context(), path, options)
 		require.NoError(t, err)
-		late := target.newRecordWriter(wire.FencingToken{Job: first.Job, Epoch: first.Epoch}, false)
-		require.NoError(t, late.put(t.Context(), wire.Record{Key: []byte(formatKey(0)), Value: []byte("0")}))
+		late := target.newRecordWriter(wire.FencingToken{Job: first.Job, Epoch: first.Epoch})
+		record := wire.Record{Key: []byte(formatKey(0)), Value: []byte("0")}
+		require.NoError(t, late.write(t.Context(), Change{Record: record}))
 		require.ErrorIs(t, late.flush(t.Context()), wire.ErrFenced)
 		require.Equal(t, expected, readAll(t, target))
 		entries, err := os.ReadDir(filepath.Dir(path))
@@ -170,8 +169,9 @@ func TestImportFencesEarlierRunsAfterAFencingError(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, []byte(`{"key": "seat", "value": "free"}`), 0o600))
 	options := ImportOptions{ProgressFile: path + ".progress"}
 	putSeat := func(run importProgress) error {
-		writer := target.newRecordWriter(wire.FencingToken{Job: run.Job, Epoch: run.Epoch}, false)
-		require.NoError(t, writer.put(t.Context(), wire.Record{Key: []byte("seat"), Value: []byte("stale")}))
+		writer := target.newRecordWriter(wire.FencingToken{Job: run.Job, Epoch: run.Epoch})
+		record := wire.Record{Key: []byte("seat"), Value: []byte("stale")}
+		require.NoError(t, writer.write(t.Context(), Change{Record: record}))
 		return writer.flush(t.Context())
 	}
 	var runs []importProgress
@@ -198,7 +198,7 @@ func TestImportFencesEarlierRunsAfterAFencingError(t *testing.T) {
 	require.Equal(t, map[string]string{"seat": "free"}, readAll(t, target))
 }
 
-func TestImportStopsAtAChangeOfItsFile(t *testing.T) {
+func TestImportStoresOnlyWhatItHasValidated(t *testing.T) {
 	suite.RequireFull(t)
 	executable := clustertest.BuildExecutable(t)
 	for name, change := range map[string]func([]byte) []byte{
@@ -207,13 +207,19 @@ func TestImportStopsAtAChangeOfItsFile(t *testing.T) {
 		"rewritten": func(lines []byte) []byte { return bytes.Replace(lines, []byte("key/039999"), []byte("other"), 1) },
 	} {
 		target := startCluster(t, executable, 2)
-		path, _ := writeImportFile(t)
-		_, err := target.withPause(func() {
-			lines, err := os.ReadFile(path)
-			require.NoError(t, err)
-			require.NoError(t, os.WriteFile(path, change(lines), 0o600))
-		}).Import(t.Context(), path, ImportOptions{ProgressFile: path + ".progress"})
+		path, expected := writeImportFile(t)
+		options := ImportOptions{ProgressFile: path + ".progress"}
+		lines, err := os.ReadFile(path)
+		require.NoError(t, err)
+		changeFile := func() { assert.NoError(t, os.WriteFile(path, change(lines), 0o600)) }
+		validating := &Cluster{Data: target.Data, Admin: target.Admin, Progress: func(string) { changeFile() }}
+		_, err = validating.Import(t.Context(), path, options)
 		require.ErrorIs(t, err, errInputChanged, name)
-		require.NotContains(t, readAll(t, target), "other", name)
+		require.Empty(t, readAll(t, target), name)
+
+		require.NoError(t, os.WriteFile(path, lines, 0o600))
+		_, err = target.withPause(changeFile).Import(t.Context(), path, options)
+		require.NoError(t, err, name)
+		require.Equal(t, expected, readAll(t, target), name)
 	}
 }

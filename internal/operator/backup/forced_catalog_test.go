@@ -34,7 +34,7 @@ func TestRestoreThatAForcedCatalogHasClearedCanBeAbandoned(t *testing.T) {
 			return err == nil
 		}, time.Minute, 100*time.Millisecond)
 		require.NoError(t, AbandonRestore(t.Context(), target.Admin))
-	}).Restore(t.Context(), writeSeatBackup(t), false)
+	}).Restore(t.Context(), openStore(t, writeSeatBackup(t)), false)
 	require.ErrorIs(t, err, wire.ErrFenced)
 	require.Empty(t, readAll(t, target))
 }

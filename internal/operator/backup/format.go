@@ -1,42 +1,41 @@
-// Package backup copies data out of and into a running cluster: backup, restore and import.
+// Package backup copies data out of and into a running cluster: backup, restore, import and export.
 //
 // A backup is one instant of the whole cluster: see package capture.
 //
-// A backup directory holds data files, and manifest.json, which is written last and holds their
-// SHA-256 hashes and its own. A data file is a sequence of sections: a [pb.Section] as a varint, and
-// encoded [wire.Record] values with their length. A file of version 1 is the records of one data
-// section, without tag and length.
+// A backup is data files, and manifest.json, which is written last and holds their SHA-256 hashes and its own. A data
+// file of version 3 is a part: see package backuppart. One of version 2 is a sequence of sections: a [pb.Section] as a
+// varint, and encoded [wire.Record] values with their length. One of version 1 is the records of one data section.
 package backup
 
 import (
+	"bytes"
+	"cmp"
+	"context"
 	"crypto/sha256"
-	"encoding/binary"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
-	"path/filepath"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
-	"github.com/google/renameio/v2"
 
-	"github.com/hollowbrook/hollowbrook/internal/base/durable"
-	"github.com/hollowbrook/hollowbrook/internal/base/inputfile"
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/base/objectstore"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/backuppart"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
 const (
 	manifestFile  = "manifest.json"
-	formatVersion = 2
-	// A data file ends with the section that takes it to targetFileSize.
-	targetFileSize, maxFileSize = 16 << 20, 32 << 20
-	// maxManifestSize holds the hashes of 3.7 million files, which are 56 TiB.
-	maxManifestSize = 256 << 20
+	formatVersion = 3
+	// firstPartVersion is the first format whose data files are parts.
+	firstPartVersion = 3
+	// maxManifestSize holds 2.5 million parts, which are 38 TiB.
+	maxManifestSize = 512 << 20
 )
 
 // Totals is the amount of data that a command copied.
@@ -84,10 +83,32 @@ type manifest struct {
 	MaxRevision uint64 `json:"max_revision"`
 	// IdempotencyRetentionSeconds is the shortest retention that the cluster had used at the start of the backup.
 	IdempotencyRetentionSeconds float64 `json:"idempotency_retention_seconds,omitzero"`
-	// FileHashes holds the SHA-256 hash of each data file, by its index.
+	// FileHashes holds the SHA-256 hash of each data file of versions 1 and 2, by its index.
 	FileHashes []string `json:"file_sha256"`
+	// Parts has those of the data section first, in key order.
+	Parts []manifestPart `json:"parts,omitempty"`
 	// Hash is the SHA-256 hash of the compact JSON encoding with an empty Hash.
 	Hash string `json:"sha256"`
+}
+
+type manifestPart struct {
+	Section pb.Section `json:"section"`
+	// Start is at most the first key of a data part, and exceeds all keys of the previous one.
+	Start       hexBytes `json:"start_hex,omitempty"`
+	Hash        hexBytes `json:"sha256"`
+	Size        int64    `json:"size"`
+	RecordCount int64    `json:"record_count"`
+	ByteCount   int64    `json:"byte_count"`
+}
+
+// hexBytes is hexadecimal in JSON.
+type hexBytes []byte
+
+func (h hexBytes) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h), nil }
+
+func (h *hexBytes) UnmarshalText(text []byte) (err error) {
+	*h, err = hex.AppendDecode(nil, text)
+	return err
 }
 
 func computeHash(contents []byte) string {
@@ -101,55 +122,54 @@ func (m manifest) computeHash() string {
 	return computeHash(contents)
 }
 
-func getDataPath(directory string, index int) string {
-	return filepath.Join(directory, fmt.Sprintf("%08d.records", index))
+func getDataFileName(index int) string { return fmt.Sprintf("%08d.records", index) }
+
+// storedBackup is a finished backup.
+type storedBackup struct {
+	manifest
+	store objectstore.Store
 }
 
-// writePrivateFile replaces path atomically with a file that only its owner can read.
-func writePrivateFile(path string, contents []byte) error {
-	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(0o600))
-	if err != nil {
-		return err
-	}
-	defer func() { _ = file.Cleanup() }() // It has no effect after the replacement.
-	if _, err := file.Write(contents); err != nil {
-		return err
-	}
-	return file.CloseAtomicallyReplace()
-}
-
-// writeJSON replaces path atomically, and makes it and the other entries of its directory durable.
-func writeJSON(path string, document any) error {
-	contents, err := json.MarshalIndent(document, "", "  ")
-	if err != nil {
-		return err
-	}
-	if err := writePrivateFile(path, append(contents, '\n')); err != nil {
-		return err
-	}
-	return durable.SyncDirectory(vfs.Default, filepath.Dir(path))
-}
-
-func readManifest(directory string) (contents manifest, err error) {
-	path := filepath.Join(directory, manifestFile)
-	encoded, err := inputfile.Read(path, maxManifestSize)
+func openBackup(ctx context.Context, store objectstore.Store) (*storedBackup, error) {
+	path := store.Locate(manifestFile)
+	encoded, err := objectstore.Read(ctx, store, manifestFile, maxManifestSize)
 	if errors.Is(err, fs.ErrNotExist) {
-		return contents, fmt.Errorf("%s is missing: the directory is not a backup, or the backup did not finish", path)
+		return nil, fmt.Errorf("%s is missing: the location is not a backup, or the backup did not finish", path)
 	}
 	if err != nil {
-		return contents, err
+		return nil, err
 	}
-	err = json.Unmarshal(encoded, &contents)
+	opened := &storedBackup{store: store}
+	err = json.Unmarshal(bytes.TrimPrefix(encoded, []byte(byteOrderMark)), &opened.manifest)
 	switch {
 	case err != nil:
-		return contents, fmt.Errorf("%s is damaged: %.200s", path, err.Error())
-	case contents.FormatVersion < 1 || contents.FormatVersion > formatVersion:
-		return contents, fmt.Errorf("%s has format version %d, but this build reads versions 1 to %d",
-			path, contents.FormatVersion, formatVersion)
-	case contents.Hash != contents.computeHash():
-		return contents, fmt.Errorf("%s is damaged: its checksum does not match", path)
+		return nil, fmt.Errorf("%s is damaged: %.200s", path, err.Error())
+	case opened.FormatVersion < 1 || opened.FormatVersion > formatVersion:
+		return nil, fmt.Errorf("%s has format version %d, but this build reads versions 1 to %d",
+			path, opened.FormatVersion, formatVersion)
+	case opened.Hash != opened.computeHash():
+		return nil, fmt.Errorf("%s is damaged: its checksum does not match", path)
 	}
-	return contents, nil
+	for _, part := range opened.Parts {
+		if err := checkSection(uint64(part.Section)); err != nil {
+			return nil, fmt.Errorf("%s cannot be read: %w", path, err)
+		}
+	}
+	return opened, nil
+}
+
+func (m manifest) countFiles() int { return len(m.FileHashes) + len(m.Parts) }
+
+// getDataSpan returns a span with the keys of the data section of the file at index, and whether it may have one.
+func (m manifest) getDataSpan(index int) (span keyspace.Span, hasData bool) {
+	if m.FormatVersion < firstPartVersion {
+		return span, true
+	}
+	span.Start = m.Parts[index].Start
+	if index+1 < len(m.Parts) {
+		span.End = m.Parts[index+1].Start
+	}
+	return span, m.Parts[index].Section == pb.Section_SECTION_DATA
 }
 
 // section is encoded records of one kind.
@@ -158,26 +178,15 @@ type section struct {
 	records []byte
 }
 
-func (s section) append(buffer []byte) []byte {
-	return wire.AppendBytes(binary.AppendUvarint(buffer, uint64(s.tag)), s.records)
-}
-
-// count returns the totals of s, or an error if a record is malformed.
-func (s section) count() (totals Totals, err error) {
-	for record, err := range wire.DecodeRecords(s.records) {
-		switch {
-		case err != nil:
-			return Totals{}, err
-		case s.tag == pb.Section_SECTION_DATA:
-			totals.addRecord(&record)
-		default:
-			totals.IdempotencyRecordCount++
-		}
+// checkSection refuses a section that this build does not know, because a restore must omit nothing.
+func checkSection(tag uint64) error {
+	if tag != uint64(pb.Section_SECTION_DATA) && tag != uint64(pb.Section_SECTION_IDEMPOTENCY) {
+		return fmt.Errorf("it has a section with the unknown tag %d", tag)
 	}
-	return totals, nil
+	return nil
 }
 
-// decodeSections refuses a section that it does not know, because a restore must omit nothing.
+// decodeSections reads a data file of version 1 or 2.
 func decodeSections(contents []byte, version int) (sections []section, err error) {
 	if version == 1 {
 		return []section{{pb.Section_SECTION_DATA, contents}}, nil
@@ -185,30 +194,85 @@ func decodeSections(contents []byte, version int) (sections []section, err error
 	for reader := wire.NewReader(contents); len(reader.Rest()) > 0; {
 		tag := reader.Uvarint()
 		records := reader.Bytes()
-		if err := reader.Err(); err != nil {
+		if err := cmp.Or(reader.Err(), checkSection(tag)); err != nil {
 			return nil, err
-		}
-		if tag != uint64(pb.Section_SECTION_DATA) && tag != uint64(pb.Section_SECTION_IDEMPOTENCY) {
-			return nil, fmt.Errorf("it has a section with the unknown tag %d", tag)
 		}
 		sections = append(sections, section{pb.Section(tag), records})
 	}
 	return sections, nil
 }
 
-// readDataFile returns the sections of the data file at index, after checking its hash.
-func (m manifest) readDataFile(directory string, index int) ([]section, error) {
-	path := getDataPath(directory, index)
-	contents, err := inputfile.Read(path, maxFileSize)
-	if err != nil {
-		return nil, fmt.Errorf("the backup is damaged: %w", err)
+// readFile returns the sections of the data file at index, after checking its hash.
+func (b *storedBackup) readFile(ctx context.Context, index int) ([]section, error) {
+	if b.FormatVersion >= firstPartVersion {
+		records, err := backuppart.Read(ctx, b.store, b.Parts[index].Hash)
+		return []section{{b.Parts[index].Section, records}}, explainMissingFile(err)
 	}
-	if computeHash(contents) != m.FileHashes[index] {
-		return nil, fmt.Errorf("%s is damaged: its checksum does not match the manifest", path)
-	}
-	sections, err := decodeSections(contents, m.FormatVersion)
+	name := getDataFileName(index)
+	contents, err := objectstore.Read(ctx, b.store, name, backuppart.MaxSize)
 	if err != nil {
-		return nil, fmt.Errorf("%s cannot be read: %w", path, err)
+		return nil, explainMissingFile(err)
+	}
+	if computeHash(contents) != b.FileHashes[index] {
+		return nil, fmt.Errorf("%s is damaged: its checksum does not match the manifest", b.store.Locate(name))
+	}
+	sections, err := decodeSections(contents, b.FormatVersion)
+	if err != nil {
+		return nil, fmt.Errorf("%s cannot be read: %w", b.store.Locate(name), err)
 	}
 	return sections, nil
+}
+
+func explainMissingFile(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("the backup is damaged: %w", err)
+	}
+	return err
+}
+
+// visitRecords calls visit for the records of the file at index.
+func (b *storedBackup) visitRecords(
+	ctx context.Context, index int, visit func(tag pb.Section, record wire.Record) error,
+) error {
+	sections, err := b.readFile(ctx, index)
+	if err != nil {
+		return err
+	}
+	for _, visited := range sections {
+		for record, err := range wire.DecodeRecords(visited.records) {
+			if err != nil {
+				return fmt.Errorf("data file %d of %s is damaged: %w", index, b.store.Locate(""), err)
+			}
+			if err := visit(visited.tag, record); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// VisitBackup calls visit for each key of span in the backup at store, in any order. It verifies each file that it
+// reads before the first call for that file. The records stay valid.
+func VisitBackup(
+	ctx context.Context, store objectstore.Store, span keyspace.Span, visit func(wire.Record) error,
+) error {
+	source, err := openBackup(ctx, store)
+	if err != nil {
+		return err
+	}
+	for index := range source.countFiles() {
+		if fileSpan, hasData := source.getDataSpan(index); !hasData || !fileSpan.Overlaps(span) {
+			continue
+		}
+		err := source.visitRecords(ctx, index, func(tag pb.Section, record wire.Record) error {
+			if tag != pb.Section_SECTION_DATA || !span.Contains(record.Key) {
+				return nil
+			}
+			return visit(record)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -1,26 +1,25 @@
 package backup
 
 import (
+	"cmp"
 	"context"
-	"crypto/sha256"
-	"encoding/hex"
 	"errors"
 	"fmt"
-	"io"
 	"os"
-
-	"golang.org/x/sync/errgroup"
+	"path/filepath"
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
-// A batch ends at either of these.
-const maxBatchKeys, maxBatchBytes = 32 << 10, 8 << 20
+// StandardInput is the path of an import that reads that.
+const StandardInput = "-"
+
+var errInputChanged = errors.New("the file has changed while it was read")
 
 // ImportOptions describes an import.
 type ImportOptions struct {
-	// ProgressFile records the position. It is removed at the end.
+	// ProgressFile records the stored keys, and is removed at the end. Its directory gets the sorted records too.
 	ProgressFile string
 	// IfAbsent leaves existing keys as they are, so the first line of a key wins. Otherwise the last does.
 	IfAbsent bool
@@ -33,15 +32,15 @@ func (c *Cluster) Import(ctx context.Context, path string, options ImportOptions
 	if err != nil {
 		return Totals{}, err
 	}
-	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
-		return Totals{}, fmt.Errorf("an import reads its input twice, so %s must be a regular file", path)
+	file := os.Stdin
+	if path != StandardInput {
+		file, err = os.Open(path)
+		if err != nil {
+			return Totals{}, err
+		}
+		defer func() { _ = file.Close() }() // Nothing was written.
 	}
-	file, err := os.Open(path)
-	if err != nil {
-		return Totals{}, err
-	}
-	defer func() { _ = file.Close() }()
-	importer := &importer{cluster: c, options: options, path: path, input: newVerifiedInput(file)}
+	importer := &importer{cluster: c, options: options}
 	unlock, err := lockProgress(options.ProgressFile)
 	if err != nil {
 		return Totals{}, err
@@ -51,21 +50,27 @@ func (c *Cluster) Import(ctx context.Context, path string, options ImportOptions
 	if err != nil {
 		return Totals{}, err
 	}
-	sample, fileHash, err := importer.validateFile(ctx)
-	if err != nil {
+	importer.input = &inputSorter{
+		path: path, directory: filepath.Dir(options.ProgressFile), runBytes: cmp.Or(c.partBytes, defaultRunBytes),
+		reportProgress: func(totals Totals) { c.reportProgress("Validated %s", totals) },
+	}
+	defer importer.input.close()
+	if err := importer.sortFile(ctx, file); err != nil {
 		return Totals{}, err
 	}
-	if err := importer.loadProgress(ctx, status, fileHash); err != nil {
+	if err := importer.loadProgress(ctx, status, importer.input.hash); err != nil {
 		return Totals{}, err
 	}
-	if err := c.presplit(ctx, sample, status); err != nil {
+	if err := c.presplit(ctx, &importer.input.sample); err != nil {
 		return Totals{}, err
 	}
-	if err := importer.writeFile(ctx); err != nil {
+	if err := importer.writeRecords(ctx); err != nil {
 		return Totals{}, importer.reportFailure(err)
 	}
-	totals := sample.Totals
-	totals.SkippedCount = importer.writer.skippedCount
+	totals := importer.input.sample.Totals
+	if options.IfAbsent {
+		totals.SkippedCount = importer.writer.skippedCount.Load()
+	}
 	if !isFileAtPath(importer.lockInfo, options.ProgressFile+lockSuffix) {
 		return totals, nil // The progress file may belong to another run by now.
 	}
@@ -75,29 +80,23 @@ func (c *Cluster) Import(ctx context.Context, path string, options ImportOptions
 type importer struct {
 	cluster  *Cluster
 	options  ImportOptions
-	path     string
-	input    *verifiedInput
-	writer   *recordWriter
-	progress importProgress
+	input    *inputSorter
+	writer   *importWriter
 	lockInfo os.FileInfo
 }
 
-// validateFile parses and hashes the input, and leaves it at its start.
-func (i *importer) validateFile(ctx context.Context) (sample *keySample, fileHash string, err error) {
-	sample = &keySample{}
-	hash := sha256.New()
-	err = readLines(io.TeeReader(i.input, hash), i.path, 0, func(_ int64, record wire.Record) error {
-		sample.addRecord(&record)
-		if sample.KeyCount%maxBatchKeys != 0 {
-			return nil
-		}
-		i.cluster.reportProgress("Validated %s", sample.Totals)
-		return ctx.Err()
-	})
-	if err == nil {
-		err = i.input.startSecondPass()
+// sortFile fails if another process has written to file meanwhile, because it may then have read a part of it.
+func (i *importer) sortFile(ctx context.Context, file *os.File) error {
+	before, err := file.Stat()
+	if err != nil {
+		return err
 	}
-	return sample, hex.EncodeToString(hash.Sum(nil)), err
+	sortErr := i.input.sortInput(ctx, file)
+	after, err := file.Stat()
+	if err == nil && after.Mode().IsRegular() && (after.Size() != before.Size() || after.ModTime() != before.ModTime()) {
+		return fmt.Errorf("%s: %w", i.input.path, errInputChanged)
+	}
+	return cmp.Or(sortErr, err)
 }
 
 // loadProgress begins a run. That repeats every put that an earlier one may have left unfinished, and so fences it.
@@ -117,11 +116,11 @@ func (i *importer) loadProgress(ctx context.Context, status documents.Status, fi
 		return err
 	}
 	if isResumed {
-		i.cluster.Progress(fmt.Sprintf("Resuming after line %d", progress.LineCount))
+		i.cluster.Progress("Resuming from " + i.options.ProgressFile)
 	}
 	token := wire.FencingToken{Job: progress.Job, Epoch: progress.Epoch}
-	i.progress = progress
-	i.writer = i.cluster.newRecordWriter(token, i.options.IfAbsent)
+	i.writer = &importWriter{loader: i.cluster.newLoader(token, i.options.IfAbsent, status), input: i.input}
+	i.writer.tracker = &progressTracker{progress: progress, writeProgress: i.writeProgress}
 	return nil
 }
 
@@ -134,108 +133,35 @@ func (i *importer) checkLock() error {
 	return nil
 }
 
-func (i *importer) saveProgress() error {
+func (i *importer) writeProgress(progress importProgress) error {
 	if err := i.checkLock(); err != nil {
 		return err
 	}
-	return writeJSON(i.options.ProgressFile, i.progress)
+	return writeJSON(i.options.ProgressFile, progress)
 }
 
 // reportFailure adds to cause, which has stopped the writes, how to continue.
 func (i *importer) reportFailure(cause error) error {
 	advice := "run it again to resume"
-	switch {
-	case errors.Is(cause, errInputChanged):
-		advice = fmt.Sprintf("remove %s to import the new contents of %s", i.options.ProgressFile, i.path)
-	case errors.Is(cause, wire.ErrFenced):
+	if errors.Is(cause, wire.ErrFenced) {
 		// Forced recoveries of the catalog can repeat a term. The epoch of the next run must exceed the group's.
-		i.progress.Epoch = max(i.progress.Epoch, i.writer.fencingEpoch)
-		cause = errors.Join(cause, i.saveProgress())
+		i.writer.tracker.update(func(p *importProgress) { p.Epoch = max(p.Epoch, i.writer.fencingEpoch.Load()) })
+		cause = errors.Join(cause, i.writer.tracker.save())
 		advice = "unless it has been resumed elsewhere, " + advice
 	}
-	return fmt.Errorf("the import stopped after line %d; %s: %w", i.progress.LineCount, advice, cause)
+	return fmt.Errorf("the import stopped after %d keys; %s: %w", i.writer.storedCount.Load(), advice, cause)
 }
 
-// importBatch is the records of consecutive lines. Concurrent puts have no order, so it holds each key once.
-type importBatch struct {
-	records  []wire.Record
-	lastLine int64
-	// repeatCount is the lines that were skipped, because an earlier line of the batch has their key.
-	repeatCount int64
-}
-
-// writeFile parses the next batch while it writes one.
-func (i *importer) writeFile(ctx context.Context) error {
-	tasks, ctx := errgroup.WithContext(ctx)
-	batches := make(chan importBatch)
-	skippedLines := i.progress.LineCount
-	tasks.Go(func() error {
-		defer close(batches)
-		return i.readBatches(skippedLines, func(batch importBatch) error {
-			select {
-			case batches <- batch:
-				return nil
-			case <-ctx.Done():
-				return context.Cause(ctx)
-			}
-		})
-	})
-	tasks.Go(func() error {
-		for batch := range batches {
-			if err := i.writeBatch(ctx, batch); err != nil {
-				return err
-			}
+// writeRecords stores the keys that no earlier run has.
+func (i *importer) writeRecords(ctx context.Context) error {
+	if len(i.writer.tracker.getProgress().Loads) > 0 {
+		status, err := i.cluster.Admin.GetStatus(ctx) // The validation may have taken hours.
+		if err == nil {
+			err = i.writer.settleLoads(ctx, status.Groups)
 		}
-		return nil
-	})
-	return tasks.Wait()
-}
-
-func (i *importer) readBatches(skippedLines int64, emit func(importBatch) error) error {
-	var batch importBatch
-	var memory []byte
-	indexByKey := map[string]int{}
-	err := readLines(i.input, i.path, skippedLines, func(lineNumber int64, record wire.Record) error {
-		keyStart := len(memory)
-		valueStart := len(memory) + len(record.Key)
-		memory = append(append(memory, record.Key...), record.Value...)
-		record.Key = memory[keyStart:valueStart]
-		record.Value = memory[valueStart:]
-		batch.lastLine = lineNumber
-		if index, isRepeat := indexByKey[string(record.Key)]; !isRepeat {
-			indexByKey[string(record.Key)] = len(batch.records)
-			batch.records = append(batch.records, record)
-		} else if i.options.IfAbsent {
-			batch.repeatCount++
-		} else {
-			batch.records[index] = record
-		}
-		if len(memory) < maxBatchBytes && len(batch.records) < maxBatchKeys {
-			return nil
-		}
-		full := batch
-		batch = importBatch{records: make([]wire.Record, 0, len(full.records))}
-		memory = make([]byte, 0, cap(memory))
-		clear(indexByKey)
-		return emit(full)
-	})
-	if err != nil || len(batch.records) == 0 {
-		return err
-	}
-	return emit(batch)
-}
-
-func (i *importer) writeBatch(ctx context.Context, batch importBatch) error {
-	for _, record := range batch.records {
-		if err := i.writer.put(ctx, record); err != nil {
-			return err
+		if err != nil {
+			return fmt.Errorf("%w: %w", errUnsettled, err)
 		}
 	}
-	if err := i.writer.flush(ctx); err != nil {
-		return err
-	}
-	i.writer.skippedCount += batch.repeatCount
-	i.progress.LineCount = batch.lastLine
-	i.cluster.reportProgress("Stored up to line %d", batch.lastLine)
-	return i.saveProgress()
+	return i.writer.writeRemainder(ctx)
 }

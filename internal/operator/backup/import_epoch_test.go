@@ -106,7 +106,7 @@ func TestImportFencesEarlierRunsAfterTheClusterTimeStepsBack(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 		defer cancel()
 		_, err := target.Import(ctx, path, options)
-		require.ErrorContains(t, err, "stopped after line 0")
+		require.ErrorContains(t, err, "stopped after 0 keys")
 		contents, err := os.ReadFile(options.ProgressFile)
 		require.NoError(t, err)
 		var run importProgress
@@ -129,8 +129,8 @@ func TestImportFencesEarlierRunsAfterTheClusterTimeStepsBack(t *testing.T) {
 	_, err = target.Import(t.Context(), path, options)
 	require.NoError(t, err)
 	for _, token := range []wire.FencingToken{first, second} {
-		late := target.newRecordWriter(token, false)
-		require.NoError(t, late.put(t.Context(), wire.Record{Key: []byte("seat"), Value: []byte("stale")}))
+		late := target.newRecordWriter(token)
+		require.NoError(t, late.write(t.Context(), Change{Record: wire.Record{Key: []byte("seat"), Value: []byte("stale")}}))
 		assert.ErrorIs(t, late.flush(t.Context()), wire.ErrFenced)
 	}
 	require.Equal(t, map[string]string{"seat": "free"}, readAll(t, target))
@@ -150,7 +150,7 @@ func TestImportSavesNoProgressInAReplacedDirectory(t *testing.T) {
 		_, err := target.Import(t.Context(), path, options)
 		require.NoError(t, err)
 	}).Import(t.Context(), path, options)
-	require.ErrorContains(t, err, "resumed elsewhere")
+	require.ErrorContains(t, err, "has been removed or replaced")
 	require.NoFileExists(t, options.ProgressFile)
 }
 

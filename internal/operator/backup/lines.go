@@ -1,12 +1,10 @@
 package backup
 
 import (
-	"bufio"
 	"bytes"
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"io"
 	"strconv"
 	"time"
 
@@ -16,44 +14,20 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
+// byteOrderMark is what some editors save at the start of a file.
+const byteOrderMark = "\ufeff"
+
 // maxLineSize holds the largest key and value with every byte escaped, and again in hexadecimal.
 const maxLineSize = 8 << 20
 
 // maxTextExpiryMs is the last time of RFC 3339, which a scan writes as expires_at for any later expiry.
 const maxTextExpiryMs = 253_402_300_799_999
 
-// readLines calls visit for each record after line number skippedLines. The record is valid only during
-// the call. An error names the line.
-func readLines(
-	input io.Reader, path string, skippedLines int64, visit func(lineNumber int64, record wire.Record) error,
-) error {
-	scanner := bufio.NewScanner(input)
-	scanner.Buffer(make([]byte, 1<<20), maxLineSize)
-	var parser lineParser
-	var lineNumber int64
-	for scanner.Scan() {
-		lineNumber++
-		line := bytes.TrimSpace(bytes.TrimPrefix(scanner.Bytes(), []byte("\ufeff")))
-		if lineNumber <= skippedLines || len(line) == 0 {
-			continue
-		}
-		if scanner.Err() != nil { // The line ends at the failed read.
-			break
-		}
-		record, err := parser.parseLine(line)
-		if err != nil {
-			return fmt.Errorf(`%s:%d: %w; each line must be a JSON object such as {"key": "a", "value": "1"}`,
-				path, lineNumber, err)
-		}
-		if err := visit(lineNumber, record); err != nil {
-			return err
-		}
-	}
-	if errors.Is(scanner.Err(), bufio.ErrTooLong) {
-		return fmt.Errorf("%s:%d: the line exceeds %d bytes", path, lineNumber+1, maxLineSize)
-	}
-	return scanner.Err()
-}
+// An expires_at_ms between these is a time in Unix seconds, from 2001 on. Importing it would delete its key.
+const (
+	minUnixSeconds = 1_000_000_000
+	maxUnixSeconds = 100_000_000_000
+)
 
 // lineParser keeps its memory between lines. Unlike encoding/json, its decoder refuses invalid UTF-8 and
 // unpaired surrogates, whose replacement would make distinct keys overwrite each other.
@@ -162,7 +136,8 @@ func (p *lineParser) readField(record *wire.Record) error {
 		p.hasRevision = true
 		return nil
 	default:
-		return fmt.Errorf("unknown field %.40q; the fields are key, key_hex, value, value_hex and expires_at", p.name)
+		return fmt.Errorf("unknown field %.40q; the fields are key, key_hex, value, value_hex, expires_at and expires_at_ms",
+			p.name)
 	}
 	if raw.Kind() == 'n' {
 		return nil
@@ -198,6 +173,10 @@ func (p *lineParser) readExactExpiry(raw jsontext.Value) (err error) {
 	if err != nil || p.exactExpiryMs <= 0 {
 		return fmt.Errorf("expires_at_ms must be a positive integer, not %.40s", raw)
 	}
+	if p.exactExpiryMs >= minUnixSeconds && p.exactExpiryMs < maxUnixSeconds {
+		return fmt.Errorf("expires_at_ms %d is before 1974, so the key would be absent; if it is in seconds, multiply it "+
+			"by 1000", p.exactExpiryMs)
+	}
 	return nil
 }
 
@@ -212,7 +191,7 @@ func unquote(buffer []byte, quoted jsontext.Value) []byte {
 
 func parseExpiry(text []byte) (expiresAt int64, err error) {
 	var expiry time.Time
-	if expiry.UnmarshalText(text) != nil {
+	if expiry.UnmarshalText(bytes.Replace(text, []byte(" "), []byte("T"), 1)) != nil { // RFC 3339 permits a space.
 		return 0, fmt.Errorf("expires_at must be a time such as 2030-06-01T18:00:00Z, not %.40q", text)
 	}
 	if expiry.IsZero() { // Go programs write this for "no expiry".

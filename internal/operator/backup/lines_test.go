@@ -1,22 +1,49 @@
 package backup
 
 import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
-func parseFile(contents string) (records []wire.Record, err error) {
-	err = readLines(strings.NewReader(contents), "data.jsonl", 0, func(_ int64, record wire.Record) error {
-		record.Key = append([]byte{}, record.Key...)
-		record.Value = append([]byte{}, record.Value...)
-		records = append(records, record)
+// sortText returns the sorted runs of contents, of about runBytes each.
+func sortText(directory, contents string, runBytes int) (*inputSorter, error) {
+	sorter := &inputSorter{path: "data.jsonl", directory: directory, runBytes: runBytes, reportProgress: func(Totals) {}}
+	return sorter, sorter.sortInput(context.Background(), strings.NewReader(contents))
+}
+
+// listRecords returns the records of the batches of sorter, without their lines.
+func listRecords(sorter *inputSorter, span keyspace.Span, selection batchSelection) (records []wire.Record, err error) {
+	err = sorter.visitBatches(span, selection, func(batch recordBatch) error {
+		for len(batch.records) > 0 {
+			prefix := batch.takePrefix(putBatchKeyCount, selection.maxBytes/2+1)
+			for record, err := range wire.DecodeRecords(prefix.records) {
+				if err != nil || !prefix.span.Contains(record.Key) {
+					return fmt.Errorf("key %q of the batch %s: %w", record.Key, prefix.span, cmp.Or(err, wire.ErrMalformed))
+				}
+				record.Revision = 0
+				records = append(records, record)
+			}
+		}
 		return nil
 	})
 	return records, err
+}
+
+func parseFile(contents string) ([]wire.Record, error) {
+	sorter, err := sortText("", contents, math.MaxInt)
+	if err != nil {
+		return nil, err
+	}
+	return listRecords(sorter, keyspace.Span{}, batchSelection{maxBytes: 1})
 }
 
 func TestReadLinesAcceptsFilesAsEditorsSaveThem(t *testing.T) {
@@ -38,6 +65,7 @@ func TestReadLinesNamesTheBadLine(t *testing.T) {
 		"expires_at and expires_at_ms differ": `{"key": "a", "value": "", "expires_at_ms": 1,` +
 			`"expires_at": "2030-06-01T18:00:00Z"}`,
 		"expires_at_ms must be":                   `{"key": "a", "value": "", "expires_at_ms": "soon"}`,
+		"if it is in seconds":                     `{"key": "a", "value": "", "expires_at_ms": 1900000000}`,
 		"unknown field":                           `{"key": "a", "value": "", "ttl": 1}`,
 		"text follows the object":                 `{"key": "a", "value": ""}}`,
 		"invalid UTF-8":                           "{\"key\": \"\xff\", \"value\": \"\"}",
@@ -49,6 +77,8 @@ func TestReadLinesNamesTheBadLine(t *testing.T) {
 		`field "nnnn`:                             `{"` + strings.Repeat("n", 5<<20) + `": [[{"a": ]`,
 		"unexpected EOF":                          `{"key": "a", `,
 		"not an object":                           `["a", "1"]`,
+		"UTF-16":                                  "\xff\xfe{\x00",
+		"compressed":                              "\x1f\x8b\x08",
 		"the line exceeds":                        strings.Repeat("x", maxLineSize+1),
 	} {
 		_, err := parseFile("\n" + line)
@@ -56,6 +86,12 @@ func TestReadLinesNamesTheBadLine(t *testing.T) {
 		require.ErrorContains(t, err, message)
 		require.Less(t, len(err.Error()), 300)
 	}
+}
+
+func TestExpiryMayHaveASpaceAfterItsDate(t *testing.T) {
+	records, err := parseFile(`{"key": "a", "value": "", "expires_at": "1970-01-01 01:00:02+01:00"}`)
+	require.NoError(t, err)
+	require.EqualValues(t, 2000, records[0].ExpiresAt)
 }
 
 func TestExactExpiryTakesPrecedence(t *testing.T) {

@@ -7,13 +7,13 @@ import (
 )
 
 func TestDirectoryHasOneWriter(t *testing.T) {
-	directory := t.TempDir()
-	unlock, err := lockDirectory(directory)
+	store := openStore(t, t.TempDir())
+	_, unlock, err := lockStore(t.Context(), store)
 	require.NoError(t, err)
-	_, err = lockDirectory(directory)
+	_, _, err = lockStore(t.Context(), store)
 	require.ErrorContains(t, err, "not empty")
 	unlock()
-	require.NoError(t, writePrivateFile(getDataPath(directory, 0), nil))
-	_, err = lockDirectory(directory)
+	require.NoError(t, store.Create(t.Context(), "other", nil))
+	_, _, err = lockStore(t.Context(), store)
 	require.ErrorContains(t, err, "not empty")
 }

@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
-	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
@@ -20,7 +20,42 @@ const (
 	recordWeight   = 128
 	minPieceWeight = 1000 * recordWeight
 	maxSampledKeys = 1 << 17
+	// leaderTimeout covers an election and the new leader's first report.
+	leaderTimeout = 5 * time.Second
 )
+
+// keyDistribution describes the keys to be written.
+type keyDistribution interface {
+	getTotals() Totals
+	// listSpans returns spans around the keys, the preferred one first.
+	listSpans() []keyspace.Span
+	// listCuts returns the short starts of up to count pieces of equal weight. The first is start.
+	listCuts(start []byte, count int) []admin.Cut
+}
+
+func (t Totals) getTotals() Totals { return t }
+
+func (t Totals) getWeight() int64 { return t.ByteCount + recordWeight*t.KeyCount }
+
+// partDistribution cuts only between the data parts of a backup, so that each goes to one group.
+type partDistribution struct{ manifest }
+
+// listSpans needs no bounds, because a restore that pre-splits has the whole cluster.
+func (partDistribution) listSpans() []keyspace.Span { return []keyspace.Span{{}} }
+
+func (d partDistribution) listCuts(start []byte, count int) []admin.Cut {
+	cuts := []admin.Cut{{Key: start}}
+	pieceWeight := d.getWeight()/int64(count) + 1
+	var weight int64
+	for _, part := range d.Parts {
+		partWeight := Totals{KeyCount: part.RecordCount, ByteCount: part.ByteCount}.getWeight()
+		if len(part.Start) > 0 && len(cuts) < count && weight+partWeight/2 >= int64(len(cuts))*pieceWeight {
+			cuts = append(cuts, admin.Cut{Key: part.Start})
+		}
+		weight += partWeight
+	}
+	return cuts
+}
 
 // keySample is a sample of the keys to be written, with their bounds and totals. Each sampled key stands for
 // stride of weight, so a heavy record may appear several times.
@@ -56,7 +91,10 @@ func (s *keySample) addRecord(record *wire.Record) {
 	}
 }
 
-// listCuts returns the short starts of up to count pieces of equal weight. The first is start.
+func (s *keySample) getSpan() keyspace.Span {
+	return keyspace.Span{Start: s.lowest, End: keyspace.NextKey(s.highest)}
+}
+
 func (s *keySample) listCuts(start []byte, count int) []admin.Cut {
 	slices.SortFunc(s.keys, bytes.Compare)
 	cuts := []admin.Cut{{Key: start}}
@@ -73,6 +111,9 @@ func (s *keySample) listCuts(start []byte, count int) []admin.Cut {
 // listSpans returns two spans around the keys: one with short bounds, and the narrowest. The last key stays
 // outside the latter, because its successor may exceed the key size limit.
 func (s *keySample) listSpans() []keyspace.Span {
+	if bytes.Equal(s.lowest, s.highest) {
+		return nil
+	}
 	size := keyspace.MeasureCommonPrefix(s.lowest, s.highest) + 1
 	short := keyspace.Span{
 		Start: s.lowest[:min(size, len(s.lowest))], End: keyspace.PrefixSpan(s.highest[:min(size, len(s.highest))]).End,
@@ -80,23 +121,42 @@ func (s *keySample) listSpans() []keyspace.Span {
 	return []keyspace.Span{short, {Start: s.lowest, End: s.highest}}
 }
 
-// presplit spreads the span of sample over the groups. It leaves a span that holds data as it is.
-func (c *Cluster) presplit(ctx context.Context, sample *keySample, status documents.Status) error {
-	count := max(int64(status.CountServingGroups()), sample.ByteCount/targetPieceSize)
-	count = min(count, (sample.ByteCount+recordWeight*sample.KeyCount)/minPieceWeight)
-	if count < 2 || bytes.Equal(sample.lowest, sample.highest) {
+// presplit spreads the span of keys over the groups. It leaves a span that holds data as it is.
+func (c *Cluster) presplit(ctx context.Context, keys keyDistribution) error {
+	totals := keys.getTotals()
+	maxCount := totals.getWeight() / minPieceWeight
+	if maxCount < 2 {
 		return nil
 	}
-	for _, span := range sample.listSpans() {
+	groupCount, err := c.countServingGroups(ctx)
+	if err != nil {
+		return err
+	}
+	// A multiple of the groups gives each the same bytes.
+	count := max(groupCount, (totals.ByteCount/targetPieceSize+groupCount-1)/groupCount*groupCount)
+	count = min(count, maxCount)
+	if count < 2 {
+		return nil
+	}
+	for _, span := range keys.listSpans() {
 		isEmpty, err := c.isEmpty(ctx, span)
 		if err != nil {
 			return err
 		}
 		if isEmpty {
-			return c.split(ctx, span, sample.listCuts(span.Start, int(count)), sample.ByteCount)
+			return c.split(ctx, span, keys.listCuts(span.Start, int(count)), totals.ByteCount)
 		}
 	}
 	return nil
+}
+
+// countServingGroups returns at least 1. It waits up to leaderTimeout for the groups that have no leader.
+func (c *Cluster) countServingGroups(ctx context.Context) (int64, error) {
+	waitContext, cancel := context.WithTimeout(ctx, leaderTimeout)
+	defer cancel()
+	_ = c.Admin.WaitUntilServing(waitContext) // The pieces then go to the other groups.
+	status, err := c.Admin.GetStatus(ctx)
+	return max(int64(status.CountServingGroups()), 1), err
 }
 
 // split makes the pieces of span that start at cuts, on the groups that the catalog selects for their bytes.

@@ -1,13 +1,20 @@
 package backup
 
 import (
+	"errors"
 	"fmt"
 	"sort"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hollowbrook/hollowbrook/client"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
+	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 func TestPiecesHaveEqualBytesAndShortBounds(t *testing.T) {
@@ -36,4 +43,29 @@ func TestPiecesHaveEqualBytesAndShortBounds(t *testing.T) {
 	for _, cut := range cuts {
 		require.NotContains(t, string(cut.Key), "@")
 	}
+}
+
+func TestImportSpreadsOverAGroupThatHadNoLeaderAtItsStart(t *testing.T) {
+	suite.RequireFull(t)
+	t.Parallel()
+	local := clustertest.Start(t, localcluster.Options{Groups: 2, NoAutoSplit: true})
+	target := connectCluster(t, local, client.Config{})
+	signalMajority := func(signal func(name string) error) {
+		require.NoError(t, errors.Join(signal("node-2-1"), signal("node-2-2")))
+	}
+	signalMajority(local.Pause)
+	require.Eventually(t, func() bool {
+		status, err := target.Admin.GetStatus(t.Context())
+		return err == nil && status.Groups[1].Leader == ""
+	}, time.Minute, 50*time.Millisecond)
+	target.Progress = func(line string) {
+		if strings.HasPrefix(line, "Validated") {
+			signalMajority(local.Resume)
+			require.NoError(t, target.Admin.WaitUntilServing(t.Context()))
+		}
+	}
+	importSeats(t, target)
+	status, err := target.Admin.GetStatus(t.Context())
+	require.NoError(t, err)
+	require.Positive(t, status.Groups[1].RouteCount)
 }

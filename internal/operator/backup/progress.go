@@ -8,17 +8,22 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/google/renameio/v2"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/durable"
 	"github.com/hollowbrook/hollowbrook/internal/base/inputfile"
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
 const (
 	progressVersion = 1
-	maxProgressSize = 4 << 10
+	maxProgressSize = 256 << 20
 )
 
 // importIdentity is what the runs of one import share.
@@ -32,11 +37,61 @@ type importIdentity struct {
 // importProgress is the contents of an import's progress file.
 type importProgress struct {
 	importIdentity
-	// LineCount is the number of leading lines that are stored.
+	// LineCount is the number of leading lines that a run of release 0.2.0 has stored.
 	LineCount int64 `json:"line_count"`
+	// Stored is the ascending starts and ends of the spans whose keys are stored.
+	Stored []hexSpan `json:"stored_hex,omitempty"`
+	// Loads and Puts may have applied. Loads has at most one of each group.
+	Loads []startedLoad `json:"loads,omitempty"`
+	Puts  []startedPuts `json:"puts,omitempty"`
 	// Job and Epoch are the [wire.FencingToken] of the latest run.
 	Job   uint64 `json:"job,string"`
 	Epoch uint64 `json:"epoch"`
+}
+
+// hexSpan is a start and an end.
+type hexSpan [2]hexBytes
+
+func newHexSpan(span keyspace.Span) hexSpan { return hexSpan{span.Start, span.End} }
+
+func (s hexSpan) decode() keyspace.Span { return keyspace.Span{Start: s[0], End: s[1]} }
+
+// startedLoad identifies a load of tables.
+type startedLoad struct {
+	Span     hexSpan          `json:"span_hex"`
+	Group    keyspace.GroupID `json:"group"`
+	Epoch    uint64           `json:"epoch,string"`
+	Revision uint64           `json:"revision,string"`
+}
+
+// startedPuts is the puts of the input's keys within a span.
+type startedPuts struct {
+	Span hexSpan `json:"span_hex"`
+	// Revisions is those of the keys before the puts, from encodeRevisions.
+	Revisions []byte `json:"revisions,omitempty"`
+}
+
+func (p *importProgress) getStoredKeys() (stored keyspace.Intervals) {
+	for _, span := range p.Stored {
+		stored = append(stored, span.decode())
+	}
+	return stored
+}
+
+func (p *importProgress) addStoredKeys(added keyspace.Span) {
+	stored := p.getStoredKeys().Add(added)
+	p.Stored = nil
+	for _, span := range stored {
+		p.Stored = append(p.Stored, newHexSpan(span))
+	}
+}
+
+// removeLoad returns the load of group, which p must have.
+func (p *importProgress) removeLoad(group keyspace.GroupID) startedLoad {
+	index := slices.IndexFunc(p.Loads, func(load startedLoad) bool { return load.Group == group })
+	removed := p.Loads[index]
+	p.Loads = slices.Concat(p.Loads[:index], p.Loads[index+1:])
+	return removed
 }
 
 // beginRun returns the progress at path, or that of a new import, after it has stored a later epoch there.
@@ -112,4 +167,17 @@ func lockProgress(path string) (unlock func(), err error) {
 		}
 		_ = file.Close() // The previous holder has removed it meanwhile.
 	}
+}
+
+// writeJSON replaces path atomically and durably with a file that only its owner can read.
+func writeJSON(path string, document any) error {
+	contents, err := json.MarshalIndent(document, "", "  ")
+	if err != nil {
+		return err
+	}
+	err = renameio.WriteFile(path, append(contents, '\n'), 0o600, renameio.WithTempDir(filepath.Dir(path)))
+	if err != nil {
+		return err
+	}
+	return durable.SyncDirectory(vfs.Default, filepath.Dir(path))
 }

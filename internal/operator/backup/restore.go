@@ -1,16 +1,19 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/base/objectstore"
 	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
@@ -28,63 +31,116 @@ const (
 
 var errNotEmpty = errors.New("the cluster is not empty, and has no interrupted restore; restore into a new cluster")
 
-// Restore writes the backup in directory to an empty cluster, after verifying all of it. The catalog
-// records an unfinished restore. With resume, one of the same backup continues with the absent keys.
-// It puts every key again, which fences the earlier runs wherever they could write.
-func (c *Cluster) Restore(ctx context.Context, directory string, resume bool) (Totals, error) {
-	contents, err := readManifest(directory)
+// RestoreOptions describes a restore.
+type RestoreOptions struct {
+	// ID, if set, names the restore in the catalog in place of the hash of its manifest.
+	ID string
+	// Resume continues an unfinished restore of the same backup with the absent keys.
+	Resume bool
+	// IsExclusive makes the groups refuse other writes until they learn of a later epoch.
+	IsExclusive bool
+}
+
+// RestoreRun is one run of a restore, which the catalog records until it has finished.
+type RestoreRun struct {
+	// Token fences the earlier runs.
+	Token wire.FencingToken
+	// Totals is the contents of the backup.
+	Totals Totals
+
+	cluster *Cluster
+	options RestoreOptions
+	source  *verifiedBackup
+	status  documents.Status
+}
+
+// Restore writes the backup at store to an empty cluster, after verifying all of it. With resume, it writes every key
+// again unless that exists, which fences the earlier runs wherever they could write.
+func (c *Cluster) Restore(ctx context.Context, store objectstore.Store, resume bool) (Totals, error) {
+	run, err := c.BeginRestore(ctx, store, RestoreOptions{Resume: resume})
 	if err != nil {
 		return Totals{}, err
 	}
-	status, err := c.Admin.GetStatus(ctx)
-	if err != nil {
-		return Totals{}, err
+	err = run.WriteBackup(ctx)
+	if err == nil {
+		err = run.Finish(ctx)
 	}
-	if err := c.checkRestorable(ctx, contents, status, resume); err != nil {
-		return Totals{}, err
-	}
-	sample, hasRecords, err := c.verifyBackup(ctx, directory, contents)
 	if err != nil {
-		return Totals{}, err
+		return Totals{}, ExplainRestoreFailure(err)
+	}
+	return run.Totals, nil
+}
+
+// ExplainRestoreFailure adds to an error of a [RestoreRun] how to continue.
+func ExplainRestoreFailure(cause error) error {
+	if errors.Is(cause, wire.ErrFenced) {
+		return fmt.Errorf("the restore has stopped: %w", wire.ErrFenced)
+	}
+	return fmt.Errorf("the restore is incomplete; run it again with --resume: %w", cause)
+}
+
+// BeginRestore verifies the backup at store and the cluster, and records a run in the catalog.
+func (c *Cluster) BeginRestore(
+	ctx context.Context, store objectstore.Store, options RestoreOptions,
+) (*RestoreRun, error) {
+	source, err := openBackup(ctx, store)
+	if err != nil {
+		return nil, err
+	}
+	options.ID = cmp.Or(options.ID, source.Hash)
+	run := &RestoreRun{Token: wire.FencingToken{Job: wire.RestoreJob}, Totals: source.Totals, cluster: c, options: options}
+	if err := run.checkCluster(ctx, source.ClusterID); err != nil {
+		return nil, err
+	}
+	run.source, err = c.verifyBackup(ctx, source, run.status)
+	if err != nil {
+		return nil, err
 	}
 	// The verification may have taken hours. An abandon or another run during that time takes precedence.
-	initialEpoch := status.RestoreEpoch
-	status, err = c.Admin.GetStatus(ctx)
-	if err != nil {
-		return Totals{}, err
+	initialEpoch := run.status.RestoreEpoch
+	if err := run.checkCluster(ctx, source.ClusterID); err != nil {
+		return nil, err
 	}
-	if err := c.checkRestorable(ctx, contents, status, resume); err != nil {
-		return Totals{}, err
-	}
-	if status.RestoringBackup == "" {
+	if run.status.RestoringBackup == "" {
 		if err := c.checkHasNoRecords(ctx); err != nil {
-			return Totals{}, err
+			return nil, err
 		}
 	}
-	retention := time.Duration(contents.IdempotencyRetentionSeconds * float64(time.Second)).Round(time.Millisecond)
-	token := wire.FencingToken{Job: wire.RestoreJob}
-	token.Epoch, err = c.Admin.BeginRestore(ctx, contents.Hash, initialEpoch, retention)
+	run.Token.Epoch, err = c.Admin.BeginRestore(ctx, options.ID, initialEpoch, run.getRetention())
 	if err != nil {
-		return Totals{}, err
+		return nil, err
 	}
+	return run, nil
+}
+
+func (r *RestoreRun) getRetention() time.Duration {
+	return time.Duration(r.source.IdempotencyRetentionSeconds * float64(time.Second)).Round(time.Millisecond)
+}
+
+// SelectRestoredRevision returns the revision from which a cluster continues data whose highest is maxRevision.
+func SelectRestoredRevision(maxRevision uint64) uint64 {
+	return maxRevision + revisionGap + rand.Uint64N(revisionGap)
+}
+
+// WriteBackup raises the revisions, pre-splits, and stores the contents of the backup.
+func (r *RestoreRun) WriteBackup(ctx context.Context) error {
 	// Without retention, a repeat whose record has expired would count as a first attempt, and apply again.
-	err = c.Admin.SetRestoreBounds(ctx, contents.MaxRevision+revisionGap+rand.Uint64N(revisionGap), retention, token.Epoch)
-	if err == nil {
-		err = c.presplit(ctx, sample, status)
+	bounds := admin.RestoreBounds{
+		Revision: SelectRestoredRevision(r.source.MaxRevision), Retention: r.getRetention(), Epoch: r.Token.Epoch,
+		IsExclusive: r.options.IsExclusive,
 	}
-	if err == nil {
-		err = c.restoreFiles(ctx, directory, contents, hasRecords, token, resume)
+	if err := r.cluster.Admin.SetRestoreBounds(ctx, bounds); err != nil {
+		return err
 	}
-	if err == nil {
-		err = c.Admin.FinishRestore(ctx, contents.Hash, token.Epoch)
+	if err := r.cluster.presplit(ctx, r.source.distribution); err != nil {
+		return err
 	}
-	if errors.Is(err, wire.ErrFenced) {
-		return Totals{}, fmt.Errorf("the restore has stopped: %w", wire.ErrFenced)
-	}
-	if err != nil {
-		return Totals{}, fmt.Errorf("the restore is incomplete; run it again with --resume: %w", err)
-	}
-	return contents.Totals, nil
+	return r.writeFiles(ctx)
+}
+
+// Finish removes the restore from the catalog.
+func (r *RestoreRun) Finish(ctx context.Context) error {
+	return r.cluster.Admin.FinishRestore(ctx, r.options.ID, r.Token.Epoch)
 }
 
 // AbandonRestore ends the cluster's unfinished restore without its backup, and fences its runs. The keys stay.
@@ -93,9 +149,13 @@ func AbandonRestore(ctx context.Context, client *admin.Client) error {
 	if err != nil {
 		return err
 	}
-	// A forced recovery of the catalog clears the record of a restore and raises the epoch, but tells no group.
+	// A forced recovery of the catalog clears the record of a restore and raises the epoch, but tells no group. That of
+	// a group may lose the entry that has ended one.
+	if err := client.AnnounceRestoreEnd(ctx, status); err != nil {
+		return err
+	}
 	if status.RestoringBackup == "" && status.Catalog.Term >= wire.ForcedTermGap && status.RestoreEpoch > 0 {
-		return client.SetRestoreBounds(ctx, 0, 0, status.RestoreEpoch)
+		return nil
 	}
 	if err := checkAbandonable(status); err != nil {
 		return err
@@ -104,15 +164,30 @@ func AbandonRestore(ctx context.Context, client *admin.Client) error {
 	if err != nil {
 		return err
 	}
-	if err := client.SetRestoreBounds(ctx, 0, 0, epoch); err != nil {
-		return err
+	var retention time.Duration
+	if status.Standby != nil {
+		// The fenced run may have begun another window meanwhile. The source has had writes since the last run began.
+		status, err = client.GetStatus(ctx)
+		if err != nil {
+			return err
+		}
+		if err := checkAbandonable(status); err != nil {
+			return err
+		}
+		retention = status.GetShortestRetention()
 	}
-	return client.FinishRestore(ctx, status.RestoringBackup, epoch)
+	bounds := admin.RestoreBounds{Retention: retention, Epoch: epoch, IsExclusive: status.Standby != nil}
+	return client.FinishRestoreWithBounds(ctx, status.RestoringBackup, bounds)
 }
 
 func checkAbandonable(status documents.Status) error {
 	if status.RestoringBackup == "" {
 		return errors.New("the cluster has no unfinished restore")
+	}
+	isOneCut := status.Standby != nil && status.Standby.AppliedStamp == status.Standby.GoalStamp
+	if strings.HasPrefix(status.RestoringBackup, documents.ArchiveRestorePrefix) && !isOneCut {
+		return errors.New("the cluster has the changes of an archive only in part, and so no state that ever existed; " +
+			"finish with --resume or --promote, or restore into a new cluster")
 	}
 	if !status.RestoreHasPlaceholders {
 		return errors.New("the restore began before the upgrade to release 0.3.0, so a restored key may lack its " +
@@ -121,20 +196,26 @@ func checkAbandonable(status documents.Status) error {
 	return nil
 }
 
-func (c *Cluster) checkRestorable(ctx context.Context, contents manifest, status documents.Status, resume bool) error {
-	switch {
-	case status.ClusterID == contents.ClusterID:
+// checkCluster also updates r.status.
+func (r *RestoreRun) checkCluster(ctx context.Context, sourceClusterID string) (err error) {
+	r.status, err = r.cluster.Admin.GetStatus(ctx)
+	switch restoring := r.status.RestoringBackup; {
+	case err != nil:
+		return err
+	case r.status.ClusterID == sourceClusterID:
 		return errors.New("the backup is of this cluster, whose clients would not notice the restore; " +
 			"restore into a new cluster")
-	case status.RestoringBackup == contents.Hash && resume:
+	case restoring == r.options.ID && r.options.Resume:
 		return nil
-	case status.RestoringBackup == contents.Hash:
+	case restoring == r.options.ID:
 		return errors.New("a restore of this backup has not finished; if it was interrupted, pass --resume")
-	case status.RestoringBackup != "":
+	case strings.HasPrefix(restoring, documents.ArchiveRestorePrefix):
+		return errors.New("the cluster has an unfinished restore of an archive, or is a standby; restore into a new cluster")
+	case restoring != "":
 		return fmt.Errorf("the cluster holds an unfinished restore of another backup, whose manifest has the sha256 %s; "+
-			"resume that one, or restore into a new cluster", status.RestoringBackup)
+			"resume that one, or restore into a new cluster", restoring)
 	}
-	isEmpty, err := c.isEmpty(ctx, keyspace.Span{})
+	isEmpty, err := r.cluster.isEmpty(ctx, keyspace.Span{})
 	if err == nil && !isEmpty {
 		return errNotEmpty
 	}
@@ -144,7 +225,7 @@ func (c *Cluster) checkRestorable(ctx context.Context, contents manifest, status
 // checkHasNoRecords also finds the idempotency records of absent keys, which no scan shows. They would answer
 // writes that the restored data does not have.
 func (c *Cluster) checkHasNoRecords(ctx context.Context) error {
-	_, err := c.captureInstant(ctx, func(_ context.Context, found section) error {
+	_, err := c.captureInstant(ctx, nil, func(_ context.Context, found section) error {
 		if found.tag == pb.Section_SECTION_DATA {
 			return errNotEmpty
 		}
@@ -154,50 +235,19 @@ func (c *Cluster) checkHasNoRecords(ctx context.Context) error {
 	return err
 }
 
-// verifyBackup also returns, for each file, whether it has idempotency records.
-func (c *Cluster) verifyBackup(ctx context.Context, directory string, contents manifest) (*keySample, []bool, error) {
-	sample := &keySample{}
-	hasRecords := make([]bool, len(contents.FileHashes))
-	for index := range contents.FileHashes {
-		sections, err := contents.readDataFile(directory, index)
-		err = errors.Join(err, ctx.Err())
-		if err != nil {
-			return nil, nil, err
-		}
-		for _, verified := range sections {
-			hasRecords[index] = hasRecords[index] || verified.tag == pb.Section_SECTION_IDEMPOTENCY
-			for record, err := range wire.DecodeRecords(verified.records) {
-				if err != nil {
-					return nil, nil, fmt.Errorf("%s is damaged: %w", getDataPath(directory, index), err)
-				}
-				if verified.tag == pb.Section_SECTION_DATA {
-					sample.addRecord(&record)
-				}
-			}
-		}
-		c.reportProgress("Verified %d of %d files", index+1, len(contents.FileHashes))
-	}
-	if sample.KeyCount != contents.KeyCount {
-		return nil, nil, fmt.Errorf("the backup is damaged: it has %d keys, and its manifest states %d",
-			sample.KeyCount, contents.KeyCount)
-	}
-	return sample, hasRecords, nil
-}
-
-// restoreFiles stores a placeholder for each idempotency record, then the keys, and then the records. Wherever it
+// writeFiles stores a placeholder for each idempotency record, then the keys, and then the records. Wherever it
 // stops, no repeat applies again to a restored key, and no record acknowledges a write whose effect is absent. Each
 // pass covers all files, because the record of a transaction covers keys of any file.
-func (c *Cluster) restoreFiles(
-	ctx context.Context, directory string, contents manifest, hasRecords []bool, token wire.FencingToken,
-	onlyIfAbsent bool,
-) error {
+func (r *RestoreRun) writeFiles(ctx context.Context) error {
+	c := r.cluster
+	hasRecords := r.source.hasRecords
 	restoreRecords := func(asPlaceholders bool, progressFormat string) error {
 		var writtenCount atomic.Int64
-		return visitFiles(ctx, len(hasRecords), func(ctx context.Context, index int) error {
+		return visitFiles(ctx, len(hasRecords), restoredFileCount, func(ctx context.Context, index int) error {
 			if !hasRecords[index] {
 				return nil
 			}
-			sections, err := contents.readDataFile(directory, index)
+			sections, err := r.source.readFile(ctx, index)
 			if err != nil {
 				return err
 			}
@@ -205,7 +255,7 @@ func (c *Cluster) restoreFiles(
 				if restored.tag != pb.Section_SECTION_IDEMPOTENCY {
 					continue
 				}
-				recordCount, err := c.restoreIdempotencyRecords(ctx, restored.records, token.Epoch, asPlaceholders)
+				recordCount, err := c.restoreIdempotencyRecords(ctx, restored.records, r.Token.Epoch, asPlaceholders)
 				if err != nil {
 					return err
 				}
@@ -217,35 +267,18 @@ func (c *Cluster) restoreFiles(
 	if err := restoreRecords(true, "Stored placeholders for %d idempotency records"); err != nil {
 		return err
 	}
-	var writtenCount atomic.Int64
-	err := visitFiles(ctx, len(hasRecords), func(ctx context.Context, index int) error {
-		sections, err := contents.readDataFile(directory, index)
-		if err != nil {
-			return err
-		}
-		writer := c.newRecordWriter(token, onlyIfAbsent)
-		for _, restored := range sections {
-			if restored.tag == pb.Section_SECTION_IDEMPOTENCY {
-				continue
-			}
-			keyCount, err := restoreKeys(ctx, writer, restored.records)
-			if err != nil {
-				return err
-			}
-			c.reportProgress("Restored %d of %d keys", writtenCount.Add(keyCount), contents.KeyCount)
-		}
-		return writer.flush(ctx)
-	})
-	if err != nil {
+	if err := r.writeKeys(ctx); err != nil {
 		return err
 	}
 	return restoreRecords(false, "Restored %d idempotency records")
 }
 
 // visitFiles calls visit concurrently with each index below fileCount, until a call fails.
-func visitFiles(ctx context.Context, fileCount int, visit func(ctx context.Context, index int) error) error {
+func visitFiles(
+	ctx context.Context, fileCount, concurrency int, visit func(ctx context.Context, index int) error,
+) error {
 	calls, callContext := errgroup.WithContext(ctx)
-	calls.SetLimit(restoredFileCount)
+	calls.SetLimit(concurrency)
 	// Neighboring files may go to one group, so a random order keeps all groups busy.
 	for _, index := range rand.Perm(fileCount) {
 		if callContext.Err() != nil {
@@ -257,19 +290,6 @@ func visitFiles(ctx context.Context, fileCount int, visit func(ctx context.Conte
 		return err
 	}
 	return context.Cause(ctx)
-}
-
-func restoreKeys(ctx context.Context, writer *recordWriter, encoded []byte) (keyCount int64, err error) {
-	for record, err := range wire.DecodeRecords(encoded) {
-		if err == nil {
-			err = writer.put(ctx, record)
-		}
-		if err != nil {
-			return 0, err
-		}
-		keyCount++
-	}
-	return keyCount, nil
 }
 
 func (c *Cluster) restoreIdempotencyRecords(

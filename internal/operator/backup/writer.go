@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/client"
@@ -20,36 +21,63 @@ const (
 type recordWriter struct {
 	cluster      *Cluster
 	token        wire.FencingToken
-	onlyIfAbsent bool
 	pending      []pendingPut // Oldest first.
 	pendingBytes int
-	// skippedCount is the records whose key existed, if onlyIfAbsent is set.
+	// skippedCount is the changes whose condition has failed.
 	skippedCount int64
 	// fencingEpoch is the epoch of the later run, once a put has failed with [wire.ErrFenced].
 	fencingEpoch uint64
 }
 
+// Change is one put or delete.
+type Change struct {
+	wire.Record
+	IsDelete bool
+	// IfAbsent, or an IfRevision other than 0, skips the change unless the key has that state.
+	IfAbsent   bool
+	IfRevision uint64
+	// PermitsAbsent lets an absent key satisfy IfRevision too.
+	PermitsAbsent bool
+}
+
 type pendingPut struct {
-	record wire.Record
+	change Change
 	future *client.Future
 }
 
-func (c *Cluster) newRecordWriter(token wire.FencingToken, onlyIfAbsent bool) *recordWriter {
-	return &recordWriter{cluster: c, token: token, onlyIfAbsent: onlyIfAbsent}
+func (c *Cluster) newRecordWriter(token wire.FencingToken) *recordWriter {
+	return &recordWriter{cluster: c, token: token}
 }
 
-// put starts to write record, whose memory it keeps until the next flush.
-func (w *recordWriter) put(ctx context.Context, record wire.Record) error {
+// writeChanges makes all of changes. After an error, its results are those of the writer so far.
+func (c *Cluster) writeChanges(
+	ctx context.Context, token wire.FencingToken, changes iter.Seq2[Change, error],
+) (skippedCount int64, fencingEpoch uint64, _ error) {
+	writer := c.newRecordWriter(token)
+	for change, err := range changes {
+		if err == nil {
+			err = writer.write(ctx, change)
+		}
+		if err != nil {
+			return writer.skippedCount, writer.fencingEpoch, err
+		}
+	}
+	err := writer.flush(ctx)
+	return writer.skippedCount, writer.fencingEpoch, err
+}
+
+// write starts change, whose memory it keeps until the next flush.
+func (w *recordWriter) write(ctx context.Context, change Change) error {
 	for len(w.pending) >= maxPendingPutCount || w.pendingBytes >= maxPendingPutBytes {
 		if err := w.finishOldest(ctx); err != nil {
 			return err
 		}
 	}
-	size := len(record.Key) + len(record.Value)
+	size := len(change.Key) + len(change.Value)
 	if err := w.cluster.waitForLimiter(ctx, size); err != nil {
 		return err
 	}
-	w.pending = append(w.pending, pendingPut{record, w.startPut(ctx, record)})
+	w.pending = append(w.pending, pendingPut{change, w.startWrite(ctx, change)})
 	w.pendingBytes += size
 	return nil
 }
@@ -64,15 +92,20 @@ func (w *recordWriter) flush(ctx context.Context) error {
 	return nil
 }
 
-func (w *recordWriter) startPut(ctx context.Context, record wire.Record) *client.Future {
+func (w *recordWriter) startWrite(ctx context.Context, change Change) *client.Future {
 	options := append(make([]client.Option, 0, 3), client.Option(option.WithFencingToken(w.token)))
-	if w.onlyIfAbsent {
+	if change.IfAbsent {
 		options = append(options, client.IfAbsent())
+	} else if change.IfRevision != 0 {
+		options = append(options, client.IfRevision(change.IfRevision))
 	}
-	if record.ExpiresAt != 0 {
-		options = append(options, client.WithExpiry(time.UnixMilli(record.ExpiresAt)))
+	if change.IsDelete {
+		return w.cluster.Data.DeleteAsync(ctx, string(change.Key), options...)
 	}
-	return w.cluster.Data.PutAsync(ctx, string(record.Key), record.Value, options...)
+	if change.ExpiresAt != 0 {
+		options = append(options, client.WithExpiry(time.UnixMilli(change.ExpiresAt)))
+	}
+	return w.cluster.Data.PutAsync(ctx, string(change.Key), change.Value, options...)
 }
 
 // finishOldest waits for the oldest put. If the cluster has shed that put, it starts it again instead.
@@ -85,13 +118,17 @@ func (w *recordWriter) finishOldest(ctx context.Context) error {
 	}
 	switch {
 	case errors.Is(err, client.ErrOverloaded) && errors.Is(err, client.ErrNotApplied):
-		w.pending = append(w.pending, pendingPut{oldest.record, w.startPut(ctx, oldest.record)})
+		w.pending = append(w.pending, pendingPut{oldest.change, w.startWrite(ctx, oldest.change)})
+		return nil
+	case errors.Is(err, client.ErrConditionFailed) && oldest.change.PermitsAbsent && !result.Found:
+		change := Change{Record: oldest.change.Record, IfAbsent: true}
+		w.pending = append(w.pending, pendingPut{change, w.startWrite(ctx, change)})
 		return nil
 	case errors.Is(err, client.ErrConditionFailed):
 		w.skippedCount++
 	case err != nil:
-		return fmt.Errorf("put %.200q: %w", oldest.record.Key, err)
+		return fmt.Errorf("write %.200q: %w", oldest.change.Key, err)
 	}
-	w.pendingBytes -= len(oldest.record.Key) + len(oldest.record.Value)
+	w.pendingBytes -= len(oldest.change.Key) + len(oldest.change.Value)
 	return nil
 }

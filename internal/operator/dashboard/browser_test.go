@@ -97,6 +97,30 @@ func TestPageInABrowser(t *testing.T) {
 	require.NotEqual(t, "0", page.Evaluate("scrollY"))
 }
 
+func TestTransfersInABrowser(t *testing.T) {
+	page := browsertest.Open(t)
+	c := newLargeCluster(t)
+	c.transfers = []documents.Transfer{
+		documents.NewTransfer(documents.TransferRebuild, 30<<30, 400<<20),
+		documents.NewTransfer(documents.TransferDrain, 60<<30, 100<<20),
+		documents.NewTransfer(documents.TransferRebalance, 3<<40, 0),
+	}
+	c.transfers[0].Node = "node-7-2"
+	c.transfers[0].Group = 7
+	c.transfers[1].Group = 9
+	c.playSecond(func(*pb.LoadWindow) {})
+	page.Navigate(c.serveDashboard(t).URL, 1400)
+	page.WaitForText("#transfers", "rebuild\tnode-7-2\t30 GiB\t400 MiB/s\t77 s\n"+
+		"drain\tgroup 9\t60 GiB\t100 MiB/s\t10 min\nrebalance\tthe cluster\t3 TiB\t0 B/s\tno recent progress")
+	page.SaveScreenshot("dashboard-transfers")
+	page.Resize(400)
+	page.WaitUntil("document.documentElement.scrollWidth <= 400")
+
+	c.transfers = nil
+	c.playSecond(func(*pb.LoadWindow) {})
+	page.WaitUntil(`document.getElementById("active-transfers").offsetHeight === 0`)
+}
+
 func TestKeysInABrowser(t *testing.T) {
 	page := browsertest.Open(t)
 	c := newLargeCluster(t)

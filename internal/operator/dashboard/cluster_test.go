@@ -49,6 +49,7 @@ type largeCluster struct {
 	samples      []*pb.LoadSample
 	utilizations map[uint32]float32
 	decisions    []documents.Decision
+	transfers    []documents.Transfer
 	failure      error
 	leader       string
 }
@@ -187,6 +188,7 @@ func (c *largeCluster) GetStatus(context.Context) (documents.Status, error) {
 		{Name: "idle", Role: "read"},
 		{Name: "search", Role: "read", Rate: 500, Load: 500, ThrottledLoad: 900, ConnectionCount: 7},
 	}
+	status.Transfers = c.transfers
 	status.Groups[6].Replicas = []documents.ReplicaStatus{
 		{Node: documents.Node{Name: "node-7-2"}, State: documents.ReplicaDown},
 	}

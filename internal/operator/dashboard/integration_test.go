@@ -85,7 +85,7 @@ func (c *realCluster) overloadBriefly(firstRoute, routeCount int) {
 
 func startRealCluster(t *testing.T) *realCluster {
 	options := localcluster.Options{Groups: 2, NoAutoSplit: true, CapacityLimit: capacityLimit}
-	c := &realCluster{Cluster: clustertest.Start(t, options), t: t}
+	c := &realCluster{Cluster: clustertest.StartInMemory(t, options), t: t}
 	var cuts []admin.Cut
 	for index := range routeCount {
 		cuts = append(cuts, admin.Cut{Key: formatKey(index)})

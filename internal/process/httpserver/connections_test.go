@@ -2,19 +2,17 @@ package httpserver
 
 import (
 	"log/slog"
-	"net"
 	"net/http"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 func TestIdleConnectionsDoNotDelayProbes(t *testing.T) {
-	reserved, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	address := reserved.Addr().String()
-	require.NoError(t, reserved.Close())
+	address := suite.ReserveAddress(t)
 	server, err := Start(Config{Address: address, Gatherer: NewRegistry(), Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(t, err)
 	defer func() { require.NoError(t, server.Close()) }()

@@ -43,6 +43,8 @@ func (c *Config) NewRegistration(stored identity.Identity, replica *replication.
 		request.Superseded = status.Superseded
 		request.IsEmpty = status.IsEmpty
 		request.AppliedIndex = status.AppliedIndex
+		request.SnapshotReceivedBytes = status.Snapshot.ReceivedBytes
+		request.SnapshotTotalBytes = status.Snapshot.TotalBytes
 		if status.Wait.NeedsOperator() {
 			request.WaitReason = status.Wait.Reason
 		}

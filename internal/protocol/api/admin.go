@@ -51,6 +51,11 @@ var (
 var TransferLeadership = newOperatorMethod[*pb.TransferLeadershipRequest, *pb.TransferLeadershipResponse](
 	"TransferLeadership")
 
+// ReportProgress is the call of an archive or a standby. It is not logged, because a standby makes several a second.
+var ReportProgress = rpc.Method[*pb.ReportProgressRequest, *pb.CommandResult]{
+	Name: "ReportProgress", Role: transport.RoleAdmin,
+}
+
 // newOperatorMethod returns a method that needs the admin role, and whose calls are logged.
 func newOperatorMethod[Request, Response proto.Message](name string) rpc.Method[Request, Response] {
 	return rpc.Method[Request, Response]{Name: name, Role: transport.RoleAdmin, IsAudited: true}

@@ -35,13 +35,42 @@ var (
 	ReadPin = rpc.Method[*pb.ReadPinRequest, *pb.PinPage]{
 		Name: "backup.ReadPin", Role: transport.RoleRead, Audience: rpc.ForBackups,
 	}
+	// WritePart makes a replica write pages as one file of a backup, and is unavailable like DescribePin.
+	WritePart = rpc.Method[*pb.WritePartRequest, *pb.WritePartResponse]{
+		Name: "backup.WritePart", Role: transport.RoleRead, Audience: rpc.ForBackups,
+	}
 	// ReleasePin ends the attempt's pause and removes its pin, also one that is still being written.
 	ReleasePin = rpc.Method[*pb.PinName, *pb.ReleasePinResponse]{
 		Name: "backup.ReleasePin", Role: transport.RoleRead, Audience: rpc.ForBackups,
 	}
 )
 
+// VerifyPart makes any storage node compare one file of a backup with its hash.
+var VerifyPart = rpc.Method[*pb.VerifyPartRequest, *pb.VerifyPartResponse]{
+	Name: "backup.VerifyPart", Role: transport.RoleAdmin,
+}
+
 // RestoreIdempotency makes a leader commit idempotency records of a backup.
 var RestoreIdempotency = rpc.Method[*pb.RestoreIdempotencyRequest, *pb.RestoreIdempotencyResponse]{
 	Name: "backup.RestoreIdempotency", Role: transport.RoleAdmin,
 }
+
+// The calls by which a restore or an import stores records as table files, in their order.
+var (
+	// BuildTables makes any replica encode the files.
+	BuildTables = rpc.Method[*pb.BuildTablesRequest, *pb.BuildTablesResponse]{
+		Name: "load.BuildTables", Role: transport.RoleAdmin,
+	}
+	// StageTables makes a leader and its voters download them.
+	StageTables = rpc.Method[*pb.StageTablesRequest, *pb.StageTablesResponse]{
+		Name: "load.StageTables", Role: transport.RoleAdmin,
+	}
+	// WithdrawLoad frees their memory on the replica that has built them.
+	WithdrawLoad = rpc.Method[*pb.WithdrawLoadRequest, *pb.WithdrawLoadResponse]{
+		Name: "load.WithdrawLoad", Role: transport.RoleAdmin,
+	}
+	// CommitTables makes a leader commit the entry that stores them.
+	CommitTables = rpc.Method[*pb.CommitTablesRequest, *pb.TableLoadResult]{
+		Name: "load.CommitTables", Role: transport.RoleAdmin,
+	}
+)

@@ -17,6 +17,10 @@ var (
 	RegisterNode = rpc.Method[*pb.RegisterNodeRequest, *pb.NodeAssignment]{Name: "RegisterNode", Role: transport.RoleNode}
 	// ReportGroup delivers a group leader's report. The leader serves it.
 	ReportGroup = rpc.Method[*pb.GroupReport, *pb.GroupDirective]{Name: "ReportGroup", Role: transport.RoleNode}
+	// FetchDirective returns the whole directive for a group's latest report. The leader serves it.
+	FetchDirective = rpc.Method[*pb.FetchDirectiveRequest, *pb.GroupDirective]{
+		Name: "FetchDirective", Role: transport.RoleNode,
+	}
 	// BootstrapCatalog creates the catalog group on an empty catalog node.
 	BootstrapCatalog = newOperatorMethod[*pb.CatalogBootstrap, *pb.BootstrapCatalogResponse]("BootstrapCatalog")
 )

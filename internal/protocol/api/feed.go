@@ -8,6 +8,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/users"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
@@ -20,7 +21,7 @@ const (
 
 // The calls of the readers of feeds. A gateway serves the first two as well, by passing them on.
 var (
-	// LocateFeed is served by any catalog node that knows the feed.
+	// LocateFeed is served by any catalog node that knows the feed. A storage node names a catalog node instead.
 	LocateFeed = rpc.Method[*pb.LocateFeedRequest, *pb.LocateFeedResponse]{
 		Name: "feed.Locate", Role: transport.RoleRead, Audience: rpc.ForAnyUser,
 	}
@@ -58,6 +59,18 @@ func AuthorizeChanges(login *users.Login, request *pb.ReadChangesRequest) error 
 		previousEnd = span.End
 	}
 	request.IsReadRole = request.IsReadRole || !login.CanWrite()
+	request.LacksBackupRole = request.LacksBackupRole || !login.CanBackUp
+	return nil
+}
+
+// ErrOutdatedUsers is [wire.StatusOutdatedUsers] for [ReadChanges].
+var ErrOutdatedUsers = rpc.Errorf(rpc.CodeUnavailable, "the replica has newer users than the gateway")
+
+// GetUsersVersions returns the versions that request states, or nil.
+func GetUsersVersions(request *pb.ReadChangesRequest) *wire.UsersVersions {
+	if versions := request.GetUsersVersions(); versions != nil {
+		return &wire.UsersVersions{Authorized: versions.Authorized, Known: versions.Known}
+	}
 	return nil
 }
 

@@ -18,17 +18,23 @@ var (
 	}
 )
 
+// ReadUsers returns users to a catalog node. The catalog's leader answers by a linearizable read, and a storage node
+// with the table that it enforces.
+var ReadUsers = rpc.Method[*pb.ReadUsersRequest, *pb.UserDirective]{
+	Name: "ReadUsers", Role: transport.RoleNode, Audience: rpc.ForServers,
+}
+
 // FindCursor returns the position of a SCAN cursor that the called gateway has issued.
 var FindCursor = rpc.Method[*pb.FindCursorRequest, *pb.ScanPosition]{
 	Name: "FindCursor", Role: transport.RoleWrite, Audience: rpc.ForServers, SucceedsAnywhere: true,
 }
 
-// AnnounceSlowPipelines tells the called gateway which Redis pipelines may be resent to it.
-var AnnounceSlowPipelines = rpc.Method[*pb.SlowPipelineList, *pb.SlowPipelineListReply]{
-	Name: "AnnounceSlowPipelines", Role: transport.RoleWrite, Audience: rpc.ForServers, SucceedsAnywhere: true,
+// ListSlowPipelines returns the Redis pipelines of the called gateway that clients may resend to another.
+var ListSlowPipelines = rpc.Method[*pb.SlowPipelineListRequest, *pb.SlowPipelineList]{
+	Name: "ListSlowPipelines", Role: transport.RoleWrite, Audience: rpc.ForServers,
 }
 
-// ClaimResend asks whether a new pipeline is the resend of one that the called gateway has announced.
+// ClaimResend asks whether a new pipeline is the resend of a slow one of the called gateway.
 var ClaimResend = rpc.Method[*pb.ResendQuery, *pb.ResendVerdict]{
 	Name: "ClaimResend", Role: transport.RoleWrite, Audience: rpc.ForServers, SucceedsAnywhere: true,
 }

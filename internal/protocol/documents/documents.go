@@ -178,7 +178,8 @@ type Status struct {
 	BytesMoved      uint64 `json:"bytes_moved"`
 	SchedulerPaused bool   `json:"scheduler_paused"`
 	// Balance is nil until every active group has reported its size.
-	Balance *Balance `json:"balance,omitempty"`
+	Balance   *Balance   `json:"balance,omitempty"`
+	Transfers []Transfer `json:"transfers,omitempty"`
 	// ReplacementDelaySeconds is 0 if automatic replacement is disabled.
 	ReplacementDelaySeconds float64 `json:"replacement_delay_seconds"`
 	// ClockSkewSeconds is the time that expires keys minus the catalog nodes' median wall time.

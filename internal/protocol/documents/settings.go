@@ -27,6 +27,8 @@ type ClusterSettings struct {
 	// RestoreHasPlaceholders is set if no key of RestoringBackup can have been stored before its placeholders.
 	RestoreHasPlaceholders bool   `json:"restore_has_placeholders,omitempty"`
 	Feeds                  []Feed `json:"feeds,omitempty"`
+	// Standby is nil unless the unfinished restore follows an archive.
+	Standby *Standby `json:"standby,omitempty"`
 }
 
 // Feed is one feed of the cluster.
@@ -36,6 +38,8 @@ type Feed struct {
 	Prefix string `json:"prefix"`
 	// RetentionSeconds is 0 for a feed in memory.
 	RetentionSeconds float64 `json:"retention_seconds"`
+	// Archive is nil unless the feed is that of an archive.
+	Archive *ArchiveFeed `json:"archive,omitempty"`
 }
 
 // NewFeed returns the JSON form of a feed.
@@ -46,9 +50,21 @@ func NewFeed(name string, prefix []byte, retention time.Duration) Feed {
 func newFeeds(feeds []*pb.Feed) (documents []Feed) {
 	for _, feed := range feeds {
 		retention := time.Duration(feed.GetRetentionMs()) * time.Millisecond
-		documents = append(documents, NewFeed(feed.GetName(), feed.GetPrefix(), retention))
+		document := NewFeed(feed.GetName(), feed.GetPrefix(), retention)
+		if feed.GetIsArchive() {
+			document.Archive = &ArchiveFeed{ID: feed.GetId()}
+		}
+		if timeMs := feed.GetArchivedTimeMs(); feed.GetIsArchive() && timeMs != 0 {
+			document.Archive.ArchivedTime = time.UnixMilli(timeMs).UTC()
+		}
+		documents = append(documents, document)
 	}
 	return documents
+}
+
+// GetShortestRetention returns ShortestIdempotencyRetentionSeconds as a duration.
+func (s *ClusterSettings) GetShortestRetention() time.Duration {
+	return time.Duration(s.ShortestIdempotencyRetentionSeconds * float64(time.Second)).Round(time.Millisecond)
 }
 
 // FindFeed returns the feed called name, or nil.
@@ -68,6 +84,7 @@ func NewClusterSettings(settings *pb.ClusterSettings) ClusterSettings {
 		IdempotencyRetentionSeconds: float64(settings.GetIdempotencyRetentionMs()) / 1000,
 		HistoryRetentionSeconds:     float64(settings.GetHistoryRetentionMs()) / 1000,
 		LeaderZones:                 settings.GetLeaderZones(),
+		Standby:                     newStandby(settings.GetStandby()),
 		RestoringBackup:             settings.GetRestoringBackup(),
 		RestoreEpoch:                settings.GetRestoreEpoch(),
 		RestoreHasPlaceholders:      settings.GetRestoringBackup() != "" && settings.GetRestoreHasPlaceholders(),

@@ -82,7 +82,8 @@ func (s Status) ListWarnings(now time.Time) []string {
 		warnings = append(warnings, fmt.Sprintf("the cluster stays at version %d until %s has stored the next one; "+
 			"check that its disk is writable and has space", s.ClusterVersion, name))
 	}
-	if s.RestoringBackup != "" {
+	warnings = append(warnings, s.listArchiveWarnings()...)
+	if s.RestoringBackup != "" && s.Standby == nil {
 		warnings = append(warnings,
 			"a restore has not finished; if it was interrupted, run it again with --resume, or end it with --abandon")
 	}

@@ -47,10 +47,10 @@ func New(definition Definition) Opaque { return Opaque{definition} }
 // GetDefinition returns the argument of [New].
 func (o Opaque) GetDefinition() Definition { return o.definition }
 
-// WithFencingToken makes a put fail with [wire.ErrFenced] once a later run of token's job has written. A failed
-// condition then returns no value.
+// WithFencingToken makes a put or delete fail with [wire.ErrFenced] once a later run of token's job has written. A
+// failed condition then returns no value.
 func WithFencingToken(token wire.FencingToken) Opaque {
-	return New(Definition{Name: "WithFencingToken", Targets: Put, Apply: func(o *wire.Operation) {
+	return New(Definition{Name: "WithFencingToken", Targets: Put | Delete, Apply: func(o *wire.Operation) {
 		o.Fence = token
 		o.Flags |= wire.FlagOmitValues
 	}})

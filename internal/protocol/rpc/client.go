@@ -24,6 +24,8 @@ type Client struct {
 	platform platform.Platform
 	network  transport.Network
 	executor platform.Executor
+	// memory may be nil.
+	memory ResponseMemory
 
 	mutex sync.Mutex
 	peers map[string]*peer
@@ -37,6 +39,16 @@ type Client struct {
 func NewClient(host platform.Platform, network transport.Network, executor platform.Executor) *Client {
 	return &Client{platform: host, network: network, executor: executor, peers: map[string]*peer{}}
 }
+
+// ResponseMemory counts the responses that wait for a client's executor. Any goroutine may call its methods.
+type ResponseMemory interface {
+	// Reserve returns the error with which the call fails if a response of size bytes must be discarded.
+	Reserve(size int) error
+	Release(size int)
+}
+
+// SetResponseMemory must precede the first call.
+func (c *Client) SetResponseMemory(memory ResponseMemory) { c.memory = memory }
 
 // Close closes the connections. Pending and later calls fail.
 func (c *Client) Close() {
@@ -72,10 +84,21 @@ type completion func(encoded []byte, err error)
 func newCompletion[Response proto.Message](client *Client, done func(Response, error)) completion {
 	return func(encoded []byte, err error) {
 		var response Response
+		size := len(encoded)
+		isReserved := false
+		if err == nil && client.memory != nil {
+			err = client.memory.Reserve(size)
+			isReserved = err == nil
+		}
 		if err == nil {
 			response, err = decodeMessage[Response](encoded)
 		}
-		client.executor.Submit(func() { done(response, err) })
+		client.executor.Submit(func() {
+			if isReserved {
+				client.memory.Release(size)
+			}
+			done(response, err)
+		})
 	}
 }
 

@@ -26,6 +26,10 @@ type leaderPath struct {
 	probeCount int
 }
 
+// IsForwarding reports whether the last hedged call has reached the leader through another replica. It must be called
+// on the client's executor.
+func (g *Group) IsForwarding() bool { return g.path.forwarder != "" }
+
 // getPingDelay returns a round trip plus minPingDelay, within minPingDelay and maxDelay.
 func (p *leaderPath) getPingDelay(maxDelay time.Duration) time.Duration {
 	return max(minPingDelay, min(p.roundTrip+minPingDelay, maxDelay))

@@ -10,6 +10,7 @@ package rpc
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -133,6 +134,14 @@ func IsOtherCluster(err error) bool { return err != nil && convertError(err).isO
 
 // IsRefused reports whether err is the failure of a dial to an address at which no process listens.
 func IsRefused(err error) bool { return err != nil && convertError(err).isRefused }
+
+// unknownMethodMessage is part of the wire format, because release 0.2.0 has no code for that error.
+const unknownMethodMessage = "this process does not serve method"
+
+// IsUnknownMethod reports whether err is the reply of a process that lacks the called method, so far or in its release.
+func IsUnknownMethod(err error) bool {
+	return err != nil && convertError(err).isReply && strings.Contains(err.Error(), unknownMethodMessage)
+}
 
 // convertError returns err as an Error, keeping the text of the errors that wrap it.
 func convertError(err error) *Error {

@@ -141,7 +141,7 @@ func (s *Server) serveMethod(peer transport.Peer, name string, request []byte, r
 	method, found := s.findMethod(name)
 	if !found {
 		// Temporary, because a process registers most methods only once it has joined a group.
-		reply(nil, Errorf(CodeUnavailable, "this process does not serve method %.64q", name))
+		reply(nil, Errorf(CodeUnavailable, "%s %.64q", unknownMethodMessage, name))
 		return
 	}
 	method.serve(peer, request, func(response proto.Message, err error) {

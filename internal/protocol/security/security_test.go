@@ -2,7 +2,6 @@ package security
 
 import (
 	"bytes"
-	"net"
 	"os"
 	"path/filepath"
 	"testing"
@@ -10,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 func createDirectory(t *testing.T) string {
@@ -58,14 +58,12 @@ func (serverOutcome) HandleClose(transport.Conn, error) {}
 
 // connect returns the role that server sees for client, or client's error. Both declare the node role.
 func connect(t *testing.T, client, server *Credentials) any {
-	socket, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	require.NoError(t, socket.Close())
+	address := suite.ReserveAddress(t)
 	result := make(outcome, 3)
-	listener, err := server.NewNetwork(transport.RoleNode).Listen(socket.Addr().String(), serverOutcome{result})
+	listener, err := server.NewNetwork(transport.RoleNode).Listen(address, serverOutcome{result})
 	require.NoError(t, err)
 	defer func() { require.NoError(t, listener.Close()) }()
-	client.NewNetwork(transport.RoleNode).Dial(socket.Addr().String(), result).Send(transport.KindData, nil)
+	client.NewNetwork(transport.RoleNode).Dial(address, result).Send(transport.KindData, nil)
 	return <-result
 }
 

@@ -38,7 +38,7 @@ type backlogChunk struct {
 
 func (q *sendQueue) initialize(conn *tcpConn) {
 	q.conn = conn
-	q.sendOpen = func(descriptor uintptr) { q.sentSize = sendWithoutBlocking(int(descriptor), q.open.bytes) }
+	q.sendOpen = func(descriptor uintptr) { q.sentSize = SendWithoutBlocking(int(descriptor), q.open.bytes) }
 }
 
 func (q *sendQueue) appendBytes(data []byte) {

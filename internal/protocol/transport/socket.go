@@ -30,7 +30,7 @@ type socket struct {
 	// These belong to the goroutine in runReadLoop.
 	descriptor  int
 	mayHaveData bool
-	receiver    receiver
+	receiver    Receiver
 }
 
 func newSocket(conn *net.TCPConn) (*socket, error) {
@@ -50,7 +50,7 @@ func (s *socket) runReadLoop(readAvailable func() error) error {
 		s.descriptor = int(descriptor)
 		if isFirst {
 			isFirst = false
-			s.receiver.initialize(s.descriptor)
+			s.receiver.Initialize(s.descriptor)
 		}
 		s.mayHaveData = true
 		readError = readAvailable()
@@ -70,7 +70,7 @@ func (s *socket) Read(buffer []byte) (int, error) {
 		return 0, errWouldBlock
 	}
 	for {
-		size, isEmpty, err := s.receiver.receive(s.descriptor, buffer)
+		size, isEmpty, err := s.receiver.Receive(s.descriptor, buffer)
 		switch {
 		case errors.Is(err, syscall.EINTR):
 		case err != nil:

@@ -9,8 +9,8 @@ import (
 // These system calls never block, so they bypass Go's scheduler. An ordinary call wakes the runtime's
 // monitor thread, which on a lightly loaded node costs more than the call.
 
-// receiver reads a socket, and learns from the same call whether it is empty (TCP_INQ).
-type receiver struct {
+// Receiver reads a socket, and learns from the same call whether it is empty (TCP_INQ).
+type Receiver struct {
 	header  unix.Msghdr
 	vector  unix.Iovec
 	control struct {
@@ -20,7 +20,8 @@ type receiver struct {
 	}
 }
 
-func (r *receiver) initialize(descriptor int) {
+// Initialize precedes the first Receive on descriptor.
+func (r *Receiver) Initialize(descriptor int) {
 	// Without the option no control message arrives, and the socket never counts as empty.
 	_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_INQ, 1)
 	r.header.Iov = &r.vector
@@ -28,7 +29,8 @@ func (r *receiver) initialize(descriptor int) {
 	r.header.Control = (*byte)(unsafe.Pointer(&r.control))
 }
 
-func (r *receiver) receive(descriptor int, buffer []byte) (size int, isEmpty bool, err error) {
+// Receive reads without blocking. isEmpty is set only if no input, and no end of the stream, is left.
+func (r *Receiver) Receive(descriptor int, buffer []byte) (size int, isEmpty bool, err error) {
 	r.vector.Base = unsafe.SliceData(buffer)
 	r.vector.SetLen(len(buffer))
 	r.header.SetControllen(int(unsafe.Sizeof(r.control)))
@@ -50,8 +52,8 @@ func limitUnsentBytes(descriptor uintptr) {
 	_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentKernelBytes)
 }
 
-// sendWithoutBlocking returns how much of data the socket has taken.
-func sendWithoutBlocking(descriptor int, data []byte) (size int) {
+// SendWithoutBlocking returns how much of data the socket has taken.
+func SendWithoutBlocking(descriptor int, data []byte) (size int) {
 	result, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, uintptr(descriptor),
 		uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)), unix.MSG_NOSIGNAL, 0, 0)
 	if errno != 0 {

@@ -36,8 +36,9 @@ const (
 	// KindDetour has a client's requests that a follower forwards, as KindDelegated, to its leader (package detour).
 	KindDetour    Kind = 6
 	KindDelegated Kind = 7
+	KindBulk      Kind = 8 // Large streams between nodes (package bulk).
 
-	kindCount = KindDelegated + 1
+	kindCount = KindBulk + 1
 )
 
 // Role is what a peer's credential permits. Each role includes the lower ones.

@@ -2,11 +2,13 @@ package users
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -33,13 +35,19 @@ type SharedPasswords interface {
 type Directory struct {
 	// loaded is closed when isLoaded is set.
 	loaded chan struct{}
+	// snapshot is nil until the first publishSnapshot.
+	snapshot atomic.Pointer[Snapshot]
 
 	mutex    sync.Mutex
 	table    *pb.UserTable
 	isLoaded bool
 	// catalogVersion is that of the last directive.
 	catalogVersion uint64
-	logins         map[*Login]struct{}
+	// logins maps each open login to the value of loginCount at its start. That order makes a simulation reproducible.
+	logins     map[*Login]uint64
+	loginCount uint64
+	// unconfirmed is nil unless requests must state their versions.
+	unconfirmed *unconfirmedState
 	// accounts has the existing users that have connected.
 	accounts map[string]*account
 	// loads is that of the window which ended at windowStart.
@@ -65,11 +73,21 @@ func (a *account) takeCounts(login *Login) {
 
 // NewDirectory returns a directory that has only the built-in users.
 func NewDirectory() *Directory {
-	return &Directory{logins: map[*Login]struct{}{}, accounts: map[string]*account{}, loaded: make(chan struct{})}
+	return &Directory{logins: map[*Login]uint64{}, accounts: map[string]*account{}, loaded: make(chan struct{})}
 }
 
 // Loaded returns a channel that is closed once the directory has received its first directive.
 func (d *Directory) Loaded() <-chan struct{} { return d.loaded }
+
+// IsLoaded reports whether the channel of [Directory.Loaded] is closed.
+func (d *Directory) IsLoaded() bool {
+	select {
+	case <-d.loaded:
+		return true
+	default:
+		return false
+	}
+}
 
 // Authenticate implements [transport.Authenticator].
 func (d *Directory) Authenticate(credential transport.Credential, disconnect func()) (transport.Login, error) {
@@ -165,8 +183,10 @@ func (d *Directory) addLogin(login, previous *Login) error {
 		login.user = user
 	}
 	login.directory = d
+	login.validVersion.Store(d.table.GetVersion())
 	login.isProvisional.Store(!d.isLoaded)
-	d.logins[login] = struct{}{}
+	d.loginCount++
+	d.logins[login] = d.loginCount
 	return nil
 }
 
@@ -188,6 +208,10 @@ func (d *Directory) removeLogin(login *Login) {
 		login.account.takeCounts(login)
 	}
 	delete(d.logins, login)
+	if state := d.unconfirmed; state != nil && len(state.invalidLogins) > 0 {
+		delete(state.invalidLogins, login)
+		d.publishSnapshot()
+	}
 }
 
 // GetTable returns the current table, which is nil until a user has been changed.
@@ -216,6 +240,8 @@ func (d *Directory) ApplyDirective(directive *pb.UserDirective) (isChanged bool)
 				delete(d.accounts, name)
 			}
 		}
+		d.recordInvalidLogins()
+		d.publishSnapshot()
 	}
 	for _, share := range directive.GetShares() {
 		if shared := d.accounts[share.Name]; shared != nil {
@@ -234,12 +260,12 @@ func (d *Directory) ApplyDirective(directive *pb.UserDirective) (isChanged bool)
 func (d *Directory) CloseInvalidLogins() {
 	d.mutex.Lock()
 	table := d.table
-	logins := slices.Collect(maps.Keys(d.logins))
+	logins := maps.Clone(d.logins)
 	d.mutex.Unlock()
-	for _, login := range logins {
-		if !login.isValid(table) {
-			login.disconnect()
-		}
+	maps.DeleteFunc(logins, func(login *Login, _ uint64) bool { return login.isValid(table) })
+	compareStarts := func(left, right *Login) int { return cmp.Compare(logins[left], logins[right]) }
+	for _, login := range slices.SortedFunc(maps.Keys(logins), compareStarts) {
+		login.disconnect()
 	}
 }
 
@@ -250,9 +276,7 @@ func (l *Login) Confirm() error {
 	if !l.isProvisional.Load() {
 		return nil
 	}
-	select {
-	case <-l.directory.loaded:
-	default:
+	if !l.directory.IsLoaded() {
 		return ErrNotLoaded
 	}
 	if !l.isValid(l.directory.GetTable()) {

@@ -8,7 +8,7 @@
 //   - calls: the rpc server, by the method's role and audience; the spans of a feed: api.AuthorizeChanges;
 //   - Redis commands: the gateway's authorization.go, also for those of scripts.
 //
-// Nodes and gateways have no user. A leader trusts a gateway to have checked its clients.
+// Nodes and gateways have no user. A leader trusts a gateway to have checked its clients; see also [Snapshot].
 package users
 
 import (
@@ -70,9 +70,9 @@ func (p Prefixes) FindFirstOverlap(span keyspace.Span) (overlap keyspace.Span, f
 func (p Prefixes) containsKeysOf(operation *wire.Operation) bool {
 	switch operation.Opcode {
 	case wire.OpGet, wire.OpPut, wire.OpDelete, wire.OpIncrement, wire.OpExpire, wire.OpWatch, wire.OpPublish:
-		// A fencing token stops the other runs of its job on all keys of the group.
-		return p.Contains(operation.Key) && operation.Fence.Job == 0
-	case wire.OpScan:
+		// A fencing token stops the other runs of its job on all keys of the group, and a list has the writes of all.
+		return p.Contains(operation.Key) && operation.Fence.Job == 0 && !operation.ListsWrites
+	case wire.OpScan, wire.OpDeleteSpan:
 		return p.Covers(keyspace.Span{Start: operation.Key, End: operation.Value})
 	case wire.OpCommit, wire.OpMultiGet, wire.OpPrepare, wire.OpFinish, wire.OpResolve, wire.OpForget, wire.OpRenew,
 		wire.OpLookUpRecord:

@@ -26,6 +26,8 @@ type Login struct {
 	disconnect func()
 	// isProvisional is set from an authentication without a table until [Login.Confirm] succeeds.
 	isProvisional atomic.Bool
+	// validVersion is that of a table in which the login has its grant.
+	validVersion atomic.Uint64
 	// The directory takes these counts for its reports. Each connection has its own, so that cores share no cache line.
 	admittedCount  atomic.Uint64
 	throttledCount atomic.Uint64

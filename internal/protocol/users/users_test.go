@@ -41,6 +41,47 @@ func addUser(t testing.TB, d *Directory, change *pb.UserChange) *Login {
 	return login
 }
 
+func TestAuthorizedVersionRisesOnlyAfterTheReleaseOfInvalidLogins(t *testing.T) {
+	d := NewDirectory()
+	require.Nil(t, d.GetSnapshot().Versions)
+	d.MarkUnconfirmed()
+	require.Equal(t, &wire.UsersVersions{}, d.GetSnapshot().Versions)
+	removed := addUser(t, d, &pb.UserChange{})
+	unchanged, err := d.Authenticate(transport.Credential{Role: transport.RoleWrite}, func() {})
+	require.NoError(t, err)
+	require.Equal(t, &wire.UsersVersions{Authorized: 1, Known: 1}, d.GetSnapshot().Versions)
+
+	applyChange(t, d, &pb.UserChange{Action: pb.UserChange_REMOVE, Name: "shop"})
+	d.MarkConfirmed()
+	require.False(t, d.NeedsConfirmation())
+	require.Equal(t, &wire.UsersVersions{Authorized: 1, Known: 2}, d.GetSnapshot().Versions)
+	removed.Release()
+	require.Nil(t, d.GetSnapshot().Versions)
+	require.False(t, removed.IsValidIn(d.GetTable()))
+	require.True(t, unchanged.(*Login).IsValidIn(d.GetTable()))
+}
+
+func TestOnlyAServerGetsTheNewerTable(t *testing.T) {
+	d := NewDirectory()
+	user := addUser(t, d, &pb.UserChange{})
+	isCurrent, table := user.CheckUsersVersions(&wire.UsersVersions{})
+	require.True(t, isCurrent)
+	require.Nil(t, table)
+
+	server, err := d.Authenticate(transport.Credential{Role: transport.RoleWrite, IsServer: true}, func() {})
+	require.NoError(t, err)
+	for versions, expected := range map[*wire.UsersVersions]struct{ isCurrent, hasTable bool }{
+		nil:                       {isCurrent: true},
+		{}:                        {hasTable: true},
+		{Known: 1}:                {},
+		{Authorized: 1, Known: 1}: {isCurrent: true},
+	} {
+		isCurrent, table := server.(*Login).CheckUsersVersions(versions)
+		require.Equal(t, expected.isCurrent, isCurrent, versions)
+		require.Equal(t, expected.hasTable, table != nil, versions)
+	}
+}
+
 func TestPrefixesAgreeWithASearchOfAll(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	drawKey := func(minSize int) (key []byte) {
@@ -101,6 +142,7 @@ func TestGrantCoversEveryKeyOfAnOperation(t *testing.T) {
 	for name, operation := range map[string]wire.Operation{
 		"unbounded scan": {Opcode: wire.OpScan, Key: own},
 		"long scan":      {Opcode: wire.OpScan, Key: own, Value: []byte("seat;0")},
+		"long deletion":  {Opcode: wire.OpDeleteSpan, Key: own, Value: []byte("seat;0")},
 		"fencing token":  {Opcode: wire.OpPut, Key: own, Options: wire.Options{Fence: wire.FencingToken{Job: 1}}},
 		"run":            {Opcode: wire.OpRun, Key: own},
 		"unknown opcode": {Opcode: 100, Key: own},

@@ -1,8 +1,11 @@
 package wire
 
 import (
+	"bytes"
 	"encoding/binary"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
@@ -39,6 +42,21 @@ func IsTwoPhase(operation []byte) bool {
 
 // IsCounted reports whether a valid encoded operation has [FlagCounted].
 func IsCounted(operation []byte) bool { return Flags(operation[1]).Has(FlagCounted) }
+
+// getTypeFields returns the opcode, the option mask, and the flags that are the same in all attempts.
+func getTypeFields(operation []byte) uint64 {
+	return uint64(operation[0])<<16 | uint64(Flags(operation[1])&^attemptFlags)<<8 | uint64(operation[2])
+}
+
+// HasEqualArguments reports whether two valid encoded operations differ only in the fields of an attempt.
+func HasEqualArguments(a, b []byte) bool {
+	return getTypeFields(a) == getTypeFields(b) && bytes.Equal(a[findKeyField(a):], b[findKeyField(b):])
+}
+
+// HashArguments returns a hash of what [HasEqualArguments] compares.
+func HashArguments(operation []byte) uint64 {
+	return xxhash.Sum64(operation[findKeyField(operation):]) + getTypeFields(operation)
+}
 
 // AppendAttempt appends a copy of a valid encoded operation with the fields that differ between attempts
 // replaced. flags holds only FlagCounted and FlagChained.

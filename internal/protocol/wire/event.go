@@ -20,13 +20,38 @@ const MessageFeedID = 1
 type Event struct {
 	Record
 	// Stamp is that of its block, or that of the commit if it is the effect of an OpFinish.
-	Stamp    Stamp
+	Stamp Stamp
+	// LeadMs is how far the time of Stamp is ahead of the cluster time of the write's entry, or of the log time of its
+	// commit if that is earlier. It is not negative.
+	LeadMs   int64
 	IsDelete bool
+	// IsIdempotencyRecord occurs only in the feed of an archive. The record has the form of a backup, but its Revision
+	// is the idempotency retention of its write, in milliseconds.
+	IsIdempotencyRecord bool
+	// IsOvertaken marks the write of a lent key whose finish has followed that of a later commit. The key has never had
+	// this state in its own group. Only the revisions order the events of such a key that have one stamp.
+	IsOvertaken bool
 }
+
+// An encoded event begins with a varint of these flags and, above them, the distance of its stamp from its block's.
+// A varint of LeadMs follows if eventHasLead is set.
+const (
+	eventIsDelete = 1 << iota
+	eventIsIdempotencyRecord
+	eventIsOvertaken
+	eventHasLead
+	eventFlagCount = iota
+)
 
 // Append appends the encoded event to a block whose stamp, blockStamp, is at least e.Stamp.
 func (e *Event) Append(buffer []byte, blockStamp Stamp) []byte {
-	return e.Record.Append(binary.AppendUvarint(buffer, uint64(blockStamp-e.Stamp)<<1|uint64(bitIf(e.IsDelete, 1))))
+	flags := bitIf(e.IsDelete, eventIsDelete) | bitIf(e.IsIdempotencyRecord, eventIsIdempotencyRecord) |
+		bitIf(e.IsOvertaken, eventIsOvertaken) | bitIf(e.LeadMs != 0, eventHasLead)
+	buffer = binary.AppendUvarint(buffer, uint64(blockStamp-e.Stamp)<<eventFlagCount|uint64(flags))
+	if e.LeadMs != 0 {
+		buffer = binary.AppendVarint(buffer, e.LeadMs)
+	}
+	return e.Record.Append(buffer)
 }
 
 // Decode overwrites e with the first of the encoded events of a block, and returns that event's size.
@@ -35,8 +60,18 @@ func (e *Event) Decode(encoded []byte, blockStamp Stamp) (size int, err error) {
 	if headerSize <= 0 {
 		return 0, ErrMalformed
 	}
-	e.Stamp = blockStamp - Stamp(header>>1)
-	e.IsDelete = header&1 != 0
+	e.Stamp = blockStamp - Stamp(header>>eventFlagCount)
+	e.IsDelete = header&eventIsDelete != 0
+	e.IsIdempotencyRecord = header&eventIsIdempotencyRecord != 0
+	e.IsOvertaken = header&eventIsOvertaken != 0
+	e.LeadMs = 0
+	if header&eventHasLead != 0 {
+		e.LeadMs, size = binary.Varint(encoded[headerSize:])
+		if e.LeadMs <= 0 {
+			return 0, ErrMalformed
+		}
+		headerSize += size
+	}
 	size, err = e.Record.Decode(encoded[headerSize:])
 	return headerSize + size, err
 }

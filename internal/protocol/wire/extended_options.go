@@ -17,8 +17,10 @@ const (
 	hasExclusiveLock
 	hasMayLend
 	hasTakesAdvice
+	hasReturnsPosition
+	hasListsWrites
 
-	allExtendedOptions = hasTakesAdvice<<1 - 1
+	allExtendedOptions = hasListsWrites<<1 - 1
 )
 
 // GetMinClusterVersion returns the cluster version from which every replica can decode o, or 0 if all can. Below that
@@ -27,9 +29,13 @@ func (o *Operation) GetMinClusterVersion() uint32 {
 	switch {
 	case o.FirstAttemptTime != 0:
 		return uint32(version.FirstAttemptTime)
+	case o.ReturnsPosition || o.ListsWrites:
+		return uint32(version.WriteLists)
 	case o.IsExclusive:
 		return uint32(version.ExclusiveLocks)
-	case o.Opcode == OpPublish:
+	case o.Opcode == OpDeleteSpan:
+		return uint32(version.SpanDeletions)
+	case o.Opcode == OpPublish || o.Opcode == OpDelete && o.Fence.Job != 0:
 		return uint32(version.Feeds)
 	case o.Opcode == OpFinish && o.GetTransaction().CommitStamp != 0:
 		return uint32(version.Stamps)
@@ -58,6 +64,7 @@ func (o *Options) getExtendedMask() (mask uint64) {
 	if o.IsExclusive {
 		mask |= hasExclusiveLock
 	}
+	mask |= maskIf(o.ReturnsPosition, hasReturnsPosition) | maskIf(o.ListsWrites, hasListsWrites)
 	return mask | maskIf(o.MayLend, hasMayLend) | maskIf(o.TakesAdvice, hasTakesAdvice)
 }
 
@@ -80,6 +87,8 @@ func (o *Options) decodeExtendedOptions(reader *Reader) {
 	o.IsExclusive = mask&hasExclusiveLock != 0
 	o.MayLend = mask&hasMayLend != 0
 	o.TakesAdvice = mask&hasTakesAdvice != 0
+	o.ReturnsPosition = mask&hasReturnsPosition != 0
+	o.ListsWrites = mask&hasListsWrites != 0
 	if mask&hasAttemptAge != 0 {
 		o.AttemptAge = reader.Uint32()
 	}

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"encoding/binary"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,7 +13,7 @@ import (
 func TestEachOptionOfVersion4WaitsForThatVersion(t *testing.T) {
 	for bit := uint64(hasFence << 1); bit <= allExtendedOptions; bit <<= 1 {
 		var operation Operation
-		reader := NewReader([]byte{byte(bit), 2, 2, 2}) // The mask, and some values for the option.
+		reader := NewReader(append(binary.AppendUvarint(nil, bit), 2, 2, 2)) // The mask, and some values for the option.
 		operation.decodeExtendedOptions(&reader)
 		require.Equal(t, bit, operation.getExtendedMask())
 		require.GreaterOrEqual(t, operation.GetMinClusterVersion(), version.Cluster4, "bit %d of the extended mask", bit)

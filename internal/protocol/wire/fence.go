@@ -28,3 +28,14 @@ func (t FencingToken) Append(buffer []byte) []byte {
 func (r *Reader) FencingToken() FencingToken {
 	return FencingToken{Job: r.Uvarint(), Epoch: r.Uvarint()}
 }
+
+// NewRestoreRefusal returns the answer to a write while the cluster is a standby, or restores an archive. Release 0.2.0
+// takes it for a plain [StatusPermissionDenied].
+func NewRestoreRefusal(sequence uint64) Result {
+	return Result{Sequence: sequence, Status: StatusPermissionDenied, Revision: RestoreJob}
+}
+
+// IsRestoreRefusal reports whether r is from [NewRestoreRefusal].
+func (r *Result) IsRestoreRefusal() bool {
+	return r.Status == StatusPermissionDenied && r.Revision == RestoreJob
+}

@@ -26,6 +26,11 @@ const (
 	OpRun // Evaluates scripts at the leader of Key, and commits their effects. Value is an encoded [Run].
 
 	OpPublish // Stores nothing, and adds Value to the feed [MessageFeedID] as an event of Key, its channel.
+
+	// OpDeleteSpan removes the keys of a first part of [Key, Value). The result's Value is the end of that part, or
+	// empty if it is all of the span. If the result has Found, the part is in a feed and nothing was removed: the
+	// caller deletes its keys one by one, so that each has an event.
+	OpDeleteSpan
 )
 
 // The values of these opcodes occur in no encoding: see shared_encodings.go. A new opcode belongs in the list above.
@@ -47,6 +52,7 @@ const (
 	CostWrite CostClass = iota
 	CostRead
 	CostScan
+	CostSpanDeletion
 )
 
 type opcodeTraits uint16
@@ -97,9 +103,13 @@ var opcodeTable = [256]opcodeProperties{
 	OpIncrement: describeOpcode("increment", writeTraits, recordFlags, CostWrite),
 	OpExpire:    describeOpcode("expire", writeTraits, recordFlags, CostWrite),
 	OpWatch:     describeOpcode("watch", writeTraits, watchFlags, CostWrite),
-	// A scan's bound may be the successor of a key of the maximum size.
+	// A span's bound may be the successor of a key of the maximum size.
 	OpScan: {
 		name: "scan", flags: recordFlags, costClass: CostScan, maxKeySize: MaxKeySize + 1, maxValueSize: MaxKeySize + 1,
+	},
+	OpDeleteSpan: {
+		name: "delete_span", traits: traitWrite, flags: FlagCounted, costClass: CostSpanDeletion,
+		maxKeySize: MaxKeySize + 1, maxValueSize: MaxKeySize + 1,
 	},
 	OpRun:     describeOpcode("run", traitWrite, FlagCounted, CostWrite),
 	OpPublish: describeOpcode("publish", writeTraits, recordFlags, CostWrite),
@@ -155,6 +165,12 @@ func (o Opcode) UsesTransactionRecord() bool { return o.hasTrait(traitTransactio
 // IsCleanup reports whether the operation only ends a two-phase commit. It is then harmless to repeat, and is
 // neither deduplicated nor shed: the locks and records that it removes would otherwise sustain an overload.
 func (o Opcode) IsCleanup() bool { return o.hasTrait(traitCleanup) }
+
+// IsGetOrDelete reports whether a group that is short of disk admits a chain of such operations.
+func (o Opcode) IsGetOrDelete() bool { return o == OpGet || o == OpDelete }
+
+// HasSpan reports whether the operation works on the keys of [Key, Value).
+func (o Opcode) HasSpan() bool { return o == OpScan || o == OpDeleteSpan }
 
 // CostClass returns the class of an operation without steps.
 func (o Opcode) CostClass() CostClass { return opcodeTable[o].costClass }

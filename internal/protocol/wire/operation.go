@@ -106,12 +106,16 @@ type Options struct {
 	// lock would do harm. Both need version.Loans, and may be removed for a receiver that lacks it.
 	MayLend     bool
 	TakesAdvice bool
+	// ReturnsPosition makes the Value of a get begin with a [WritePosition]. With ListsWrites, a get has a [WriteQuery]
+	// and returns a [WriteList]. Both need version.WriteLists, and a get outside chains and transactions.
+	ReturnsPosition bool
+	ListsWrites     bool
 	// FirstAttemptTime is 0, or accompanies AttemptAge: the start of the first attempt in Unix milliseconds, by the
 	// caller's clock. All attempts state the same one. Without a record, a group applies the write only if that time
 	// is later than those of all records that it has forgotten. It needs version.FirstAttemptTime.
 	FirstAttemptTime int64
 	IdempotencyKey   []byte
-	// Fence is only for a put without an idempotency key, outside chains and transactions.
+	// Fence is only for a put or delete without an idempotency key, outside chains and transactions.
 	Fence FencingToken
 	// TimeBounds is only for an OpCommit. If no instant is left, it gets StatusConflict with a [TransactionResult]
 	// whose Time is the earliest possible one.
@@ -195,13 +199,16 @@ func (o *Operation) Validate() error {
 			int64(len(o.IdempotencyKey)), MaxIdempotencyKeySize)
 	case o.Expiry < 0 || o.FirstAttemptTime < 0:
 		return newInvalidError("expiry %d ms or first attempt time %d ms is negative", o.Expiry, o.FirstAttemptTime)
-	case o.Fence.Job != 0 && (o.Opcode != OpPut || o.Flags&FlagChained != 0 || len(o.IdempotencyKey) > 0):
-		return newInvalidError("opcode %d has a fencing token, which needs a single put without an idempotency key",
+	case o.Fence.Job != 0 &&
+		(o.Opcode != OpPut && o.Opcode != OpDelete || o.Flags&FlagChained != 0 || len(o.IdempotencyKey) > 0):
+		return newInvalidError("opcode %d has a fencing token, which needs a single put or delete without an idempotency key",
 			int64(o.Opcode))
 	case o.IsExclusive && (o.Opcode != OpPrepare || o.BulkSize != 0):
 		return newInvalidError("opcode %d has an exclusive lock, which needs a prepare without a bulk size", int64(o.Opcode))
 	case (o.MayLend || o.TakesAdvice) && o.Opcode != OpPrepare:
 		return newInvalidError("opcode %d asks for a loan or for advice, which needs a prepare", int64(o.Opcode))
+	case o.ReturnsPosition || o.ListsWrites:
+		return o.validateWriteListing()
 	case o.Opcode == OpPublish && (o.Condition != ConditionNone || o.Expiry != 0):
 		return newInvalidError("a message has condition %d or expiry %d ms", int64(o.Condition), o.Expiry)
 	case o.Opcode == OpScan && (o.Limit == 0 || o.Limit > MaxScanLimit):
@@ -210,8 +217,21 @@ func (o *Operation) Validate() error {
 		return o.validateTransaction()
 	case o.Opcode == OpRun:
 		return o.validateRun()
+	case o.Opcode == OpDeleteSpan:
+		return o.validateSpanDeletion()
 	case o.Opcode == OpWatch || o.Flags > flagExtended:
 		return o.validateSharedEncoding()
+	}
+	return nil
+}
+
+func (o *Operation) validateSpanDeletion() error {
+	switch {
+	case o.Condition != ConditionNone || o.Expiry != 0 || len(o.IdempotencyKey) > 0:
+		return newInvalidError("a span deletion has condition %d, expiry %d ms or an idempotency key",
+			int64(o.Condition), o.Expiry)
+	case !keyspace.IsBeforeEnd(o.Key, o.Value):
+		return newInvalidError("a span deletion has an empty span")
 	}
 	return nil
 }

@@ -49,10 +49,24 @@ type Request struct {
 	// Stamp is the highest stamp that the sender has received, and at least [MinStamp]. It is 0 if the sender or the
 	// receiver may lack protocol version 4.
 	Stamp Stamp
+	// UsersVersions is nil unless the sender is a gateway whose users the catalog's leader has not confirmed.
+	UsersVersions *UsersVersions
 	// HeldBack is a sequence of encoded [HeldBack] records.
 	HeldBack []byte
 	// Operations is a sequence of encoded [Operation] records.
 	Operations []byte
+}
+
+// UsersVersions are versions of the table of users. A node whose table is newer than Authorized answers
+// StatusOutdatedUsers.
+//
+// A sender with the zero value has no table, so it may reach a node of protocol version 3, which rejects an unknown
+// field. That value is encoded as a present SendTime of 0, which such a node ignores and no other request has.
+type UsersVersions struct {
+	// Authorized is at most the version of the table that has permitted each operation of the request.
+	Authorized uint64
+	// Known is that of the sender's current table.
+	Known uint64
 }
 
 // The optional fields of a request, in the order of their encoding.
@@ -61,14 +75,20 @@ const (
 	requestHasHeldBack
 	requestHasMaxLatency
 	requestHasStamp
+	requestHasUsersVersions
 
-	allRequestFields = requestHasStamp<<1 - 1
+	allRequestFields = requestHasUsersVersions<<1 - 1
 )
 
 // Append appends the request to frame, as one section.
 func (r *Request) Append(frame []byte) []byte {
 	mask := bitIf(r.SendTime >= time.Microsecond, requestHasSendTime) | bitIf(len(r.HeldBack) != 0, requestHasHeldBack)
 	mask |= bitIf(r.MaxLatency >= time.Microsecond, requestHasMaxLatency) | bitIf(r.Stamp != 0, requestHasStamp)
+	if r.UsersVersions != nil && *r.UsersVersions == (UsersVersions{}) && mask&requestHasSendTime == 0 {
+		mask |= requestHasSendTime
+	} else if r.UsersVersions != nil {
+		mask |= requestHasUsersVersions
+	}
 	fields := binary.AppendUvarint(make([]byte, 0, maxFixedFieldsSize), uint64(r.Group))
 	fields = binary.AppendUvarint(r.Session.Append(append(fields, mask)), r.Watermark)
 	fields = binary.AppendUvarint(fields, uint64(max(r.Timeout.Milliseconds(), 0)))
@@ -84,6 +104,9 @@ func (r *Request) Append(frame []byte) []byte {
 	if mask&requestHasStamp != 0 {
 		fields = binary.LittleEndian.AppendUint64(fields, uint64(r.Stamp))
 	}
+	if mask&requestHasUsersVersions != 0 {
+		fields = binary.AppendUvarint(binary.AppendUvarint(fields, r.UsersVersions.Authorized), r.UsersVersions.Known)
+	}
 	return appendSection(frame, r.Channel, fields, r.Operations)
 }
 
@@ -98,6 +121,9 @@ func (r *Request) Decode(frame []byte) (size int, err error) {
 	r.Timeout = time.Duration(reader.Uint32()) * time.Millisecond
 	if mask&requestHasSendTime != 0 {
 		r.SendTime = reader.Microseconds()
+		if r.SendTime == 0 {
+			r.UsersVersions = &UsersVersions{}
+		}
 	}
 	if mask&requestHasHeldBack != 0 {
 		r.HeldBack = reader.Bytes()
@@ -107,6 +133,9 @@ func (r *Request) Decode(frame []byte) (size int, err error) {
 	}
 	if mask&requestHasStamp != 0 {
 		r.Stamp = Stamp(reader.Fixed64())
+	}
+	if mask&requestHasUsersVersions != 0 {
+		r.UsersVersions = &UsersVersions{Authorized: reader.Uvarint(), Known: reader.Uvarint()}
 	}
 	r.Operations = reader.Rest()
 	return len(reader.data), reader.Err()

@@ -4,7 +4,7 @@ package wire
 // run transactions whose steps are all gets.
 func (o *Operation) NeedsWriteRole() bool {
 	if !o.Opcode.IsTransactional() {
-		return o.Opcode.IsWrite() && o.Opcode != OpWatch
+		return o.Opcode.IsWrite() && o.Opcode != OpWatch || o.ListsWrites
 	}
 	transaction := o.GetTransaction()
 	isDecision := len(transaction.Participants) > 0 || transaction.CommitTime != 0 || len(transaction.Reply) > 0

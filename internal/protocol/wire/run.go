@@ -89,8 +89,12 @@ const (
 	RunSpansGroups
 	// RunWrites: a call would write, which [Run.MustNotWrite] forbids.
 	RunWrites
-	// RunDeclined: the first call uses the time, exceeds a limit of the leader, or contradicts a prepared step.
+	// RunDeclined: the first call uses the time or exceeds a limit of the leader, or a call writes another value than
+	// the prepared one.
 	RunDeclined
+	// RunDiverged: a call takes another branch than the prepared one, a prepared record has expired, or the calls that
+	// have prepared keys exceed a limit together. Fewer calls may succeed on current records.
+	RunDiverged
 )
 
 // RunReply is the [Transaction.Reply] of the commit that replaces a [Run].
@@ -110,6 +114,6 @@ func (r *RunReply) Decode(encoded []byte) error {
 	reader := NewReader(encoded)
 	r.Outcome = RunOutcome(reader.Byte())
 	r.Replies = reader.Rest()
-	reader.failed = reader.failed || r.Outcome < RunCommitted || r.Outcome > RunDeclined
+	reader.failed = reader.failed || r.Outcome < RunCommitted || r.Outcome > RunDiverged
 	return reader.Err()
 }

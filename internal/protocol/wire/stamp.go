@@ -28,6 +28,9 @@ func GetTimeStamp(unixMilliseconds int64) Stamp {
 	return Stamp(min(max(unixMilliseconds, 0), maxStampLead/stampsPerMillisecond)) * stampsPerMillisecond
 }
 
+// GetTime returns the latest log time that an entry with s can have, in Unix milliseconds.
+func (s Stamp) GetTime() int64 { return int64(s / stampsPerMillisecond) } //nolint:gosec // It has under 55 bits.
+
 // Limit returns the stamp that a server takes from a request with s at now, in Unix milliseconds. It refuses the
 // request unless isAccepted.
 func (s Stamp) Limit(now int64, canWrite bool) (limited Stamp, isAccepted bool) {

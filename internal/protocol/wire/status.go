@@ -60,6 +60,9 @@ const (
 	// StatusFenced: nothing changed, because a later run of the [FencingToken]'s job has written. The result's
 	// Revision is the epoch of that run.
 	StatusFenced
+	// StatusOutdatedUsers: the node has newer users than Request.UsersVersions. If the sender lacks them, the Value of
+	// one such result for each frame is an encoded pb.UserTable.
+	StatusOutdatedUsers
 
 	// StatusCount exceeds every status. A result's encoding can hold 32.
 	StatusCount
@@ -91,6 +94,7 @@ var statusTable = [StatusCount]struct {
 	StatusAborted:             {"aborted", true},
 	StatusLocked:              {"locked", false},
 	StatusFenced:              {"fenced", true},
+	StatusOutdatedUsers:       {"outdated_users", false},
 }
 
 // IsKnown reports whether this build defines the status.

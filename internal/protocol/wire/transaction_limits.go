@@ -117,6 +117,8 @@ func validateSteps(steps []byte, opcode Opcode, key []byte) error {
 			return newInvalidError("step %d has an idempotency key, a limit or a flag of an attempt", int64(count))
 		case step.Fence.Job != 0 || step.FirstAttemptTime != 0:
 			return newInvalidError("step %d has a fencing token or a first attempt time", int64(count))
+		case step.ReturnsPosition || step.ListsWrites:
+			return newInvalidError("step %d returns a position or lists writes", int64(count))
 		case opcode == OpPrepare && !bytes.Equal(step.Key, key):
 			return newInvalidError("step %d has another key than its prepare", int64(count))
 		}

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"encoding/binary"
 	"encoding/hex"
 	"math"
 	"testing"
@@ -99,7 +100,7 @@ func TestVersion1RecordsDecode(t *testing.T) {
 
 func TestUnknownExtendedOptionIsRefused(t *testing.T) {
 	encoded := (&Operation{Opcode: OpPut, Options: Options{AttemptAge: 1}}).Append(nil)
-	encoded[len(encoded)-2] |= allExtendedOptions + 1
+	encoded = append(binary.AppendUvarint(encoded[:len(encoded)-2], hasAttemptAge|(allExtendedOptions+1)), 1)
 	_, err := new(Operation).Decode(encoded)
 	require.ErrorIs(t, err, ErrMalformed)
 }

@@ -3,7 +3,7 @@
 // It bounds the work in flight by delay: to what the leader has recently completed within
 // 10 to 25 ms, or within a round trip of a slow network. The excess is shed from the routes with the highest offered
 // load first, so that the other routes of an overloaded group keep their latency. Among the clients of a hot route,
-// those that have waited longest are shed last.
+// those with a small share of the admitted load are shed last, and before them those that have waited longest.
 //
 // The package performs no I/O and reads no clock. A [Controller] is not safe for concurrent use.
 package admission
@@ -41,7 +41,10 @@ const (
 	// routes. Otherwise the clients that are served refill the queue, and the others are never admitted.
 	urgencyRange     = 200 * time.Millisecond
 	maxUrgencyFactor = 1.35
-	// continuationFactor is between maxUrgencyFactor and reserveFactor.
+	// A starved sender has starvedFactor times that limit. Of the clients that send their newest calls first, those
+	// that are served reach the older ones, so urgency alone would keep the others starved.
+	starvedFactor = 1.39
+	// continuationFactor is between starvedFactor and reserveFactor.
 	continuationFactor = 1.42
 	// idleCost is the load history below which a route is forgotten.
 	idleCost = 0.01
@@ -97,6 +100,7 @@ type Controller struct {
 	// sum over admitted, weighted by cost.
 	timeLeft, admittedTimeLeft float64
 	urgencyFactor              float64
+	senders                    senderLoads
 
 	syncLatency  time.Duration
 	networkDelay time.Duration
@@ -110,6 +114,7 @@ type Controller struct {
 // New returns a controller with nothing in flight.
 func New(config Config) *Controller {
 	controller := &Controller{routes: map[keyspace.RouteID]*Route{}, capacityLimit: config.CapacityLimit, urgencyFactor: 1}
+	controller.senders.byKey = map[any]*sender{}
 	controller.burst = max(config.CapacityLimit*burstDuration.Seconds(), 1)
 	controller.tokens = controller.burst
 	for class := range controller.queues {
@@ -161,14 +166,19 @@ func (c *Controller) rankRoutes(decay float64) (isFlooded bool) {
 	isFlooded = protectedShare*total > c.admitted && protected > 0 && protected < c.admitted/2
 	c.admitted *= decay
 	c.admittedTimeLeft *= decay
+	c.senders.decayLoads(decay)
 	return isFlooded
 }
 
-// SetTimeLeft sets the time until the deadline of the following operations.
-func (c *Controller) SetTimeLeft(timeLeft time.Duration) {
+// SetRequest sets the sender of the following operations, by a comparable key, and the time until their deadline.
+func (c *Controller) SetRequest(senderKey any, timeLeft time.Duration) {
 	c.timeLeft = timeLeft.Seconds()
 	urgency := (c.admittedTimeLeft/max(c.admitted, idleCost) - c.timeLeft) / urgencyRange.Seconds()
 	c.urgencyFactor = 1 + min(max(urgency, 0), 1)*(maxUrgencyFactor-1)
+	c.senders.selectSender(senderKey)
+	if c.senders.isStarved() {
+		c.urgencyFactor = starvedFactor
+	}
 }
 
 // GetRoute returns the state of route id.
@@ -261,6 +271,7 @@ func (c *Controller) Readmit(class Class, cost Cost) {
 	c.queues[class].addCost(cost)
 	c.admitted += cost
 	c.admittedTimeLeft += cost * c.timeLeft
+	c.senders.addCost(cost)
 	// A scan of an importing span returns many short pages, each at the cost of a full one. So the debt is
 	// at most one second of the capacity limit.
 	c.tokens = max(c.tokens-cost, -c.capacityLimit)

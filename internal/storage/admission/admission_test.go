@@ -245,7 +245,7 @@ func TestOperationsThatWaitedLongestAreShedLast(t *testing.T) {
 	controller.Readmit(Reads, 100)
 	controller.Advance(rankInterval)
 	fillQueue := func(route *Route, timeLeft time.Duration) (admittedCount int) {
-		for controller.SetTimeLeft(timeLeft); controller.Admit(route, Writes, putCost); {
+		for controller.SetRequest("client", timeLeft); controller.Admit(route, Writes, putCost); {
 			admittedCount++
 		}
 		return admittedCount
@@ -258,4 +258,26 @@ func TestOperationsThatWaitedLongestAreShedLast(t *testing.T) {
 	require.Positive(t, fillQueue(hot, 500*time.Millisecond))
 	require.Zero(t, fillQueue(hot, time.Millisecond), "urgency is bounded")
 	require.Positive(t, fillQueue(cold, time.Minute), "a protected route keeps part of the reserve")
+}
+
+func TestStarvedSenderIsShedAfterAnUrgentOne(t *testing.T) {
+	controller := New(Config{MaxMemoryCost: 50_000})
+	hot := controller.GetRoute(1)
+	fillQueue := func(sender string, timeLeft time.Duration) (admittedCount int) {
+		for controller.SetRequest(sender, timeLeft); controller.Admit(hot, Writes, putCost); {
+			admittedCount++
+		}
+		return admittedCount
+	}
+	hot.Offer(1e6)
+	controller.Advance(rankInterval)
+	fillQueue("served", time.Second)
+	controller.Advance(2 * rankInterval)
+	fillQueue("served", time.Millisecond)
+	require.Zero(t, fillQueue("served", time.Millisecond))
+	require.Positive(t, fillQueue("starved", time.Second))
+	require.True(t, controller.AdmitContinuation(hot, Writes, putCost), "a later round is shed after all first rounds")
+
+	controller.Advance(time.Minute)
+	require.Empty(t, controller.senders.byKey, "idle senders are forgotten")
 }

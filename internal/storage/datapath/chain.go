@@ -44,7 +44,8 @@ func (c *operationChain) decode(operations []byte) error {
 		if err != nil {
 			return err
 		}
-		if !bytes.Equal(next.Key, c.first.Key) || !next.Opcode.IsSingleKey() || !c.first.Opcode.IsSingleKey() {
+		if !bytes.Equal(next.Key, c.first.Key) || !next.Opcode.IsSingleKey() || !c.first.Opcode.IsSingleKey() ||
+			c.first.ReturnsPosition || c.first.ListsWrites {
 			return errInvalidChain
 		}
 		if c.count == wire.MaxChainLength {
@@ -71,7 +72,7 @@ func (c *operationChain) needsDiskSpace() bool {
 	if c.count > 1 {
 		storesRecord := false
 		c.visitOperations(func(operation *wire.Operation) {
-			storesRecord = storesRecord || operation.Opcode != wire.OpGet && operation.Opcode != wire.OpDelete
+			storesRecord = storesRecord || !operation.Opcode.IsGetOrDelete()
 		})
 		return storesRecord
 	}
@@ -79,7 +80,7 @@ func (c *operationChain) needsDiskSpace() bool {
 }
 
 func (c *operationChain) isDelete() bool {
-	return c.first.Opcode == wire.OpDelete || c.first.IsBulkDelete()
+	return c.first.Opcode == wire.OpDelete || c.first.Opcode == wire.OpDeleteSpan || c.first.IsBulkDelete()
 }
 
 // usesDeleteReserve reports whether the chain waits while the store delays deletes. That includes the locks and watches

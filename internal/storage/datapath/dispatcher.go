@@ -16,6 +16,8 @@ type dispatchContext struct {
 	origin
 	// isRepeated operations were counted and have waited in a bounded queue, so they are not shed.
 	isRepeated bool
+	// wasHeld is set if a [runGuard] has just released the operations.
+	wasHeld bool
 	// completedFetch is set if the operations have waited for it.
 	completedFetch *fetch
 	// credit is set if the request has just arrived from the read role.
@@ -74,8 +76,7 @@ func (d *dispatcher) begin(now time.Duration) {
 // finish passes the admitted operations to the log. They share its next entry and its next quorum round.
 func (d *dispatcher) finish() {
 	d.recorder.Finish()
-	d.server.notifyLog()
-	d.server.startReadRound()
+	d.server.startRounds(d.now)
 }
 
 // dispatchFrame dispatches all requests of frame, up to an invalid one.
@@ -94,6 +95,8 @@ func (d *dispatcher) dispatchFrame(frame *decodedFrame, now time.Duration) error
 		case !s.isServing():
 			s.log.CheckLeader()
 			err = s.refuseAll(&request.origin, request.operations, wire.StatusNotLeader)
+		case request.hasOutdatedUsers:
+			err = d.refuseOutdatedUsers(request)
 		case !d.limitStamp(&request.origin):
 			err = s.refuseAll(&request.origin, request.operations, wire.StatusRetry)
 		default:
@@ -132,7 +135,13 @@ func (d *dispatcher) dispatchRequest(request *decodedRequest, areRunsCurrent boo
 // redispatch treats validated operations that did not run as if they arrived now. completedFetch may be
 // nil. The caller holds the mutex, and has no dispatch in progress.
 func (s *Server) redispatch(from *origin, operations []byte, completedFetch *fetch) {
+	s.dispatchAgain(dispatchContext{origin: *from, isRepeated: true, completedFetch: completedFetch}, operations)
+}
+
+// dispatchAgain is redispatch with any context that has isRepeated.
+func (s *Server) dispatchAgain(context dispatchContext, operations []byte) {
 	d := &s.dispatcher
+	from := &context.origin
 	switch now := s.config.Platform.Monotonic(); {
 	case !s.isServing():
 		_ = s.refuseAll(from, operations, wire.StatusNotLeader)
@@ -140,7 +149,7 @@ func (s *Server) redispatch(from *origin, operations []byte, completedFetch *fet
 		_ = s.refuseAll(from, operations, wire.StatusRetry)
 	default:
 		d.begin(now)
-		d.beginRequest(dispatchContext{origin: *from, isRepeated: true, completedFetch: completedFetch})
+		d.beginRequest(context)
 		_ = d.dispatchChains(operations)
 		d.finishRequest()
 		d.finish()
@@ -155,7 +164,7 @@ func (d *dispatcher) beginRequest(context dispatchContext) {
 		d.login = users.GetLogin(context.conn.Peer())
 	}
 	d.context = context
-	d.server.admission.SetTimeLeft(context.deadline - d.now)
+	d.server.admission.SetRequest(context.conn, context.deadline-d.now)
 }
 
 func (d *dispatcher) finishRequest() {
@@ -177,7 +186,7 @@ func (d *dispatcher) getRoute(span *ownership.SpanState) *admission.Route {
 // might be sampled, parked or refused.
 func (d *dispatcher) admitRun(run *operationRun, encoded []byte) bool {
 	mayRefuseWrites := !d.login.CanWrite() || d.isDiskFull || !d.hasClusterVersion(run.minClusterVersion) ||
-		len(d.server.runs.guards) > 0
+		len(d.server.runs.guards) > 0 || d.server.pause.isActive(d.now)
 	if run.span == nil || run.class == admission.Writes && mayRefuseWrites || d.isForced || d.mayExceedRate(run) {
 		return false
 	}
@@ -186,7 +195,7 @@ func (d *dispatcher) admitRun(run *operationRun, encoded []byte) bool {
 	if !controller.HasCapacityAfter(route, run.class, run.cost) {
 		return false
 	}
-	isRecorded := d.recorder.RecordUnlessSampled(run.sampledCost)
+	isRecorded := d.recorder.RecordUnlessSampled(run.sampledCost, run.class == admission.Reads)
 	if isRecorded {
 		d.login.Charge(run.count, d.now)
 		d.context.credit.addCredit(run.sampledCost)
@@ -231,6 +240,12 @@ func (d *dispatcher) dispatchChain(chain *operationChain) {
 	span := d.state.Find(first.Key)
 	access := checkArrival(first, span)
 	if (access == ownership.Serve || access == ownership.Wait) && !d.admitByRate(chain) {
+		return
+	}
+	if first.ListsWrites && !d.context.isRepeated {
+		d.updatePause(first)
+	}
+	if access == ownership.Serve && d.parkDuringPause(chain) {
 		return
 	}
 	if first.Opcode == wire.OpRun && (access == ownership.Serve || access == ownership.Wait && span.IsAcquired()) {
@@ -300,8 +315,12 @@ func (d *dispatcher) admitChain(chain *operationChain, span *ownership.SpanState
 		}
 		return
 	}
+	if chain.first.Opcode == wire.OpDeleteSpan {
+		users.LogSpanDeletion(d.server.config.Logger, d.context.conn.Peer(), &chain.first)
+	}
 	run := operationRun{span: span, class: class, count: chain.count, cost: chain.cost}
 	run.hasScan = chain.first.Opcode == wire.OpScan
+	run.isUrgent = d.context.isRepeated || isUrgent(&chain.first)
 	run.scanReserve = sampler.GetScanReserve(&chain.first)
 	d.enqueueRun(&run, chain.encoded)
 	if guard != nil {
@@ -313,9 +332,10 @@ func (d *dispatcher) admitChain(chain *operationChain, span *ownership.SpanState
 	}
 }
 
-// admitCost asks admission for the cost of chain. The commit of a transaction that holds locks goes first.
+// admitCost asks admission for the cost of chain. The later rounds of transactions and large reads go first.
 func (d *dispatcher) admitCost(chain *operationChain, route *admission.Route) bool {
-	if chain.first.Opcode == wire.OpCommit && wire.IsTwoPhase(chain.encoded) {
+	holdsLocks := chain.first.Opcode == wire.OpCommit && wire.IsTwoPhase(chain.encoded)
+	if holdsLocks || chain.first.ListsWrites || wire.ChecksRevisions(chain.encoded) {
 		return d.server.admission.AdmitContinuation(route, chain.getClass(), chain.cost)
 	}
 	return d.server.admission.Admit(route, chain.getClass(), chain.cost)
@@ -343,6 +363,7 @@ func (d *dispatcher) enqueueRun(run *operationRun, encoded []byte) {
 		s.stats.ImportingCount += uint64(run.count)
 		s.stats.ImportingRoute = run.span.ID
 	}
+	s.pacer.addRun(run, len(s.writes.entries)+len(s.reads.tasks) == 0, d.now)
 	if run.class == admission.Writes {
 		s.appendWrites(&d.context, encoded, run.cost, d.now)
 	} else {

@@ -48,6 +48,8 @@ type operationRun struct {
 	class       admission.Class
 	size, count int
 	hasScan     bool
+	// isUrgent operations wait for no [roundPacer].
+	isUrgent bool
 	// minClusterVersion is the highest [wire.Operation.GetMinClusterVersion] of the operations.
 	minClusterVersion uint32
 	// cost is the sum of the chains' costs for admission, and sampledCost that for the sampler.
@@ -62,6 +64,10 @@ type decodedRequest struct {
 	heldBack, operations []byte
 	clientLatency        time.Duration
 	runs                 []operationRun
+	// hasOutdatedUsers is set if the request states an older version of the users than this node has.
+	hasOutdatedUsers bool
+	// newerUsers is the encoded table in the first request of a frame whose sender lacks it, and otherwise nil.
+	newerUsers []byte
 }
 
 // decodedFrame is the requests of a frame, divided into runs. That is most of the work of a dispatch and
@@ -74,6 +80,8 @@ type decodedFrame struct {
 	chain    operationChain
 	// login is that of the frame's connection.
 	login *users.Login
+	// hasNewerUsers is set once a request has newerUsers.
+	hasNewerUsers bool
 }
 
 var framePool = sync.Pool{New: func() any { return &decodedFrame{} }}
@@ -101,6 +109,9 @@ func (f *decodedFrame) decode(
 			origin: from, heldBack: request.HeldBack, operations: request.Operations, runs: f.appendRuns(request.Operations),
 			clientLatency: request.MaxLatency,
 		})
+		if request.UsersVersions != nil {
+			f.checkUsersVersions(&f.requests[len(f.requests)-1], request.UsersVersions)
+		}
 	}
 	return payload, nil
 }
@@ -113,7 +124,8 @@ func (f *decodedFrame) appendRuns(operations []byte) []operationRun {
 	var last *operationRun
 	for len(operations) > 0 && len(f.runs) < maxRunCount {
 		// A transaction costs as much as a run, so its own dispatch is cheaper than decoding it twice.
-		if wire.BeginsWithTransaction(operations) || chain.decode(operations) != nil || first.Opcode == wire.OpRun {
+		if wire.BeginsWithTransaction(operations) || chain.decode(operations) != nil ||
+			first.Opcode == wire.OpRun || first.Opcode == wire.OpDeleteSpan || first.ListsWrites {
 			break
 		}
 		operations = operations[len(chain.encoded):]
@@ -135,6 +147,7 @@ func (f *decodedFrame) appendRuns(operations []byte) []operationRun {
 		last.size += len(chain.encoded)
 		last.count++
 		last.hasScan = last.hasScan || first.Opcode == wire.OpScan
+		last.isUrgent = last.isUrgent || isUrgent(first)
 		last.minClusterVersion = max(last.minClusterVersion, chain.minClusterVersion)
 		last.cost += chain.addMemoryCost(cost) + sampler.GetScanReserve(first)
 		last.sampledCost += cost

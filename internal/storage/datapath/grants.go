@@ -1,6 +1,8 @@
 package datapath
 
 import (
+	"google.golang.org/protobuf/proto"
+
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
@@ -17,6 +19,34 @@ func (d *dispatcher) authorizeChain(chain *operationChain) (isPermitted bool) {
 		d.refuseChain(chain, wire.StatusPermissionDenied)
 	}
 	return isPermitted
+}
+
+// checkUsersVersions sets the fields of request that depend on the versions which it states.
+func (f *decodedFrame) checkUsersVersions(request *decodedRequest, versions *wire.UsersVersions) {
+	isCurrent, newerTable := f.login.CheckUsersVersions(versions)
+	request.hasOutdatedUsers = !isCurrent
+	if newerTable != nil && len(request.operations) > 0 && !f.hasNewerUsers {
+		f.hasNewerUsers = true
+		request.newerUsers, _ = proto.Marshal(newerTable) // It was decoded from this encoding.
+	}
+}
+
+// refuseOutdatedUsers refuses all operations of request. The first result has request.newerUsers.
+func (d *dispatcher) refuseOutdatedUsers(request *decodedRequest) error {
+	defer d.sendRefusals(&request.origin)
+	result := wire.Result{Status: wire.StatusOutdatedUsers, Value: request.newerUsers}
+	for operations := request.operations; len(operations) > 0; operations = operations[len(d.chain.encoded):] {
+		if err := d.chain.decode(operations); err != nil {
+			return err
+		}
+		d.server.stats.Refused[result.Status] += uint64(d.chain.count)
+		d.chain.visitOperations(func(operation *wire.Operation) {
+			result.Sequence = operation.Sequence
+			d.refusals = result.Append(d.refusals)
+			result.Value = nil
+		})
+	}
+	return nil
 }
 
 // admitByRate refuses chain if its user has exceeded its rate. That is no overload of the group, so nothing counts it.

@@ -29,7 +29,8 @@ type handoffWait struct {
 	state          *ownership.State
 	phase          ownership.Phase
 	spanGeneration keyspace.Generation
-	// isScan is true for a scan in an importing span. It is alone in its batch, and waits for a pull.
+	// isScan is true for a scan or a span deletion in an importing span. It is alone in its batch, and waits for a
+	// pull.
 	isScan     bool
 	route      keyspace.RouteID
 	chainCount int
@@ -89,7 +90,7 @@ func (d *dispatcher) dispatchMovingChain(chain *operationChain, span *ownership.
 	s := d.server
 	first := &chain.first
 	isImporting := span.Phase == ownership.Importing
-	isScan := first.Opcode == wire.OpScan
+	isScan := first.Opcode.HasSpan()
 	if isImporting && !isScan && d.canPrecedeImport(chain) {
 		d.admitChain(chain, span)
 		return
@@ -111,11 +112,13 @@ func (d *dispatcher) canPrecedeImport(chain *operationChain) bool {
 	first := &chain.first
 	filter := &d.server.fetchedKeys
 	switch {
-	case chain.count == 1 && first.IsBlindPut(), first.Opcode.IsCleanup():
+	case chain.count == 1 && first.IsBlindPut(), first.Opcode.IsCleanup(), d.context.wasHeld:
 		return true
 	case d.context.completedFetch != nil:
 		filter.add(first.Key)
 		return true
+	case d.context.run != nil: // Its evaluation has read these records, and a wait would fail its conditions.
+		return d.context.run.Outcome != wire.RunBlocked
 	case d.context.isRepeated: // The store may just have returned it.
 		return false
 	default: // A new idempotency key needs a fetch, whatever its key.
@@ -165,7 +168,7 @@ func (d *dispatcher) parkMovingChain(chain *operationChain, span *ownership.Span
 	open := d.importBatch
 	first := &chain.first
 	isImporting := span.Phase == ownership.Importing
-	isScan := isImporting && first.Opcode == wire.OpScan
+	isScan := isImporting && first.Opcode.HasSpan()
 	hasCapacity := open != nil && len(open.operations) < maxImportBatchSize
 	if hasCapacity && !isScan && d.importSpan == span {
 		s.parked.extendBatch(open, chain.encoded)

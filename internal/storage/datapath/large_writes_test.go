@@ -30,11 +30,11 @@ func TestLargeWritesWaitForAdmission(t *testing.T) {
 	require.Equal(t, []wire.Status{0, wire.StatusOverloaded}, slices.Compact(first.getStatuses(1)))
 	require.Greater(t, l.server.GetStats().ParkedBytes, 6*wire.MaxValueSize)
 
-	second.sendLargePuts(1, 0)
+	second.sendLargePuts(2, 0) // The first is admitted, because its sender is starved.
 	second.sendLargePuts(3, wire.FlagCounted)
 	l.serve()
 	require.Equal(t, []wire.Status{wire.StatusOK, wire.StatusOverloaded}, slices.Compact(first.getStatuses(1)))
-	expected := []wire.Status{wire.StatusOverloaded, wire.StatusOK, wire.StatusOK, wire.StatusOverloaded}
+	expected := []wire.Status{wire.StatusOK, wire.StatusOverloaded, wire.StatusOK, wire.StatusOK, wire.StatusOverloaded}
 	require.Equal(t, expected, second.getStatuses(1), "the reserve takes two retries of a connection")
 	require.Zero(t, l.server.GetStats().ParkedBytes)
 }

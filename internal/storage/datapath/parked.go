@@ -35,6 +35,7 @@ const (
 	waitsForAdmission                   // A large write that admission had no capacity for.
 	waitsForLogTime                     // Reads of a key that is due, but not yet by log time.
 	waitsForLock                        // An operation or chain that needs a key which a transaction has locked.
+	waitsForPause                       // A write of keys that a large read has paused.
 	parkReasonCount
 )
 
@@ -95,7 +96,7 @@ func (s *Server) parkBatch(reason parkReason, from *origin, operations []byte) *
 // expireBatchesOf makes the next check drop the batches of conn, which has closed. Otherwise a prepare among them
 // would take a lock that only its timeout releases. Those that wait for a handoff may release locks, and stay.
 func (q *parkedQueue) expireBatchesOf(conn transport.Conn) {
-	for _, reason := range [...]parkReason{waitsForSocket, waitsForAdmission, waitsForLock} {
+	for _, reason := range [...]parkReason{waitsForSocket, waitsForAdmission, waitsForLock, waitsForPause} {
 		for _, batch := range q.lists[reason] {
 			if batch.conn == conn {
 				batch.deadline = 0
@@ -191,11 +192,13 @@ func (s *Server) isResumable(reason parkReason, batch *parkedBatch, state *owner
 		return s.hasHandoffAdvanced(&batch.handoff, state)
 	case waitsForLock:
 		return s.hasLockWaitEnded(batch, state, now)
+	case waitsForPause:
+		return !s.pause.isActive(now)
 	case waitsForSocket:
 		return !s.output.IsCongested(batch.conn)
 	case waitsForAdmission:
 		s.advanceAdmission(now)
-		s.admission.SetTimeLeft(batch.deadline - now)
+		s.admission.SetRequest(batch.conn, batch.deadline-now)
 		return s.admission.HasCapacity(s.admission.GetRoute(state.Find(batch.key).ID), admission.Writes)
 	default:
 		return s.writes.appliedNumber >= batch.entryNumber

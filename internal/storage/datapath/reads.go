@@ -118,7 +118,7 @@ func (s *Server) takeReadTasks(now time.Duration) []*readTask {
 // startReadRound starts a quorum round for all queued reads. The caller holds the mutex.
 func (s *Server) startReadRound() {
 	q := &s.reads
-	if len(q.tasks) == 0 || s.canShareEntry() {
+	if len(q.tasks) == 0 || s.pacer.isDelaying || s.canShareEntry() {
 		return
 	}
 	// The log merges the rounds that it has not started, so a full task gains nothing by waiting here.
@@ -128,6 +128,7 @@ func (s *Server) startReadRound() {
 	q.lastStartTime = s.config.Platform.Monotonic()
 	tasks := s.takeReadTasks(q.lastStartTime)
 	q.pendingRounds++
+	s.pacer.recordRoundStart(q.lastStartTime)
 	s.log.ReadBarrier(func(_ uint64, err error) { s.finishReadRound(tasks, err) })
 }
 

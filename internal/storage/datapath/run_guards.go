@@ -35,6 +35,8 @@ type runGuard struct {
 type heldWrite struct {
 	origin
 	operations []byte
+	// completedFetch is that of its [dispatchContext].
+	completedFetch *fetch
 }
 
 // guardKey starts or extends the guard of key. The caller holds the mutex.
@@ -65,10 +67,13 @@ func (q *runQueue) removeEndedGuards(now time.Duration) {
 func (s *Server) mustWaitForTurn(run *queuedRun, now time.Duration) bool {
 	q := &s.runs
 	guard := q.guards[string(run.operation.Key)]
-	if guard == nil || guard.writeNumber > q.finishedNumber {
-		return guard != nil
+	if guard == nil {
+		return false
+	} else if s.config.Store.GetOldestIntent(run.operation.Key) == nil {
+		return guard.writeNumber > q.finishedNumber
 	}
-	waitsForLock := now-run.arrivalTime < maxRunLockWait && s.config.Store.GetOldestIntent(run.operation.Key) != nil
+	// No write is held for a locked key, so the run must not wait for them: the holder may be waiting for its locks.
+	waitsForLock := now-run.arrivalTime < maxRunLockWait
 	if waitsForLock && !q.hasTimer {
 		q.hasTimer = true
 		q.executor.After(parkTick, func() {
@@ -104,7 +109,8 @@ func (d *dispatcher) findGuard(chain *operationChain) *runGuard {
 // holdWrite reports whether it has held or shed chain, which has been counted. It delays no holder of a lock.
 func (d *dispatcher) holdWrite(chain *operationChain, guard *runGuard) bool {
 	first := &chain.first
-	if d.server.runs.countByKey[guard.key] == 0 || d.context.isRepeated || first.Opcode.IsCleanup() {
+	hasHadTurn := d.context.wasHeld || d.context.isRepeated && d.context.completedFetch == nil
+	if d.server.runs.countByKey[guard.key] == 0 || hasHadTurn || first.Opcode.IsCleanup() {
 		return false
 	}
 	mayBeFromHolder := first.Opcode == wire.OpCommit || first.Flags.Has(wire.FlagReserved)
@@ -119,7 +125,7 @@ func (d *dispatcher) holdWrite(chain *operationChain, guard *runGuard) bool {
 		guard.hasServedRun = false
 	}
 	guard.endTime = d.now + guardDuration
-	guard.held = append(guard.held, heldWrite{d.context.origin, bytes.Clone(chain.encoded)})
+	guard.held = append(guard.held, heldWrite{d.context.origin, bytes.Clone(chain.encoded), d.context.completedFetch})
 	guard.heldBytes += batchOverhead + len(chain.encoded)
 	return true
 }
@@ -133,8 +139,10 @@ func (s *Server) releaseHeldWrites() {
 		held := guard.held
 		guard.held = nil
 		guard.heldBytes = 0
-		for index := range held {
-			s.redispatch(&held[index].origin, held[index].operations, nil)
+		for _, write := range held {
+			context := dispatchContext{origin: write.origin, isRepeated: true, wasHeld: true}
+			context.completedFetch = write.completedFetch
+			s.dispatchAgain(context, write.operations)
 		}
 	}
 }

@@ -15,6 +15,8 @@ import (
 const (
 	// maxRunQueueLength bounds the wait of a run to this many evaluations.
 	maxRunQueueLength = 256
+	// maxPreloadedRunCount is the runs whose disk reads overlap.
+	maxPreloadedRunCount = 32
 	// runQueueDivisor is the ratio of Config.QueueBytes to the memory of the queued runs.
 	runQueueDivisor = 4
 	// After an evaluation of slowRunTime, the next one waits as long, so that other work keeps half of a single core.
@@ -25,6 +27,8 @@ const (
 type queuedRun struct {
 	origin
 	operation wire.Operation
+	// isPreloaded belongs to the executor.
+	isPreloaded bool
 }
 
 // proposedRun is a run whose commit is the only operation of a batch of an entry.
@@ -104,8 +108,11 @@ func (s *Server) evaluateNextRun() {
 	if run == nil {
 		return
 	}
+	if !run.isPreloaded && q.evaluator.ShouldPreload() {
+		s.preloadRuns(run)
+	}
 	startTime := s.config.Platform.Monotonic()
-	proposal := q.evaluator.Evaluate(&run.operation)
+	proposal := q.evaluator.Evaluate(&run.operation, s.log.Now())
 	duration := s.config.Platform.Monotonic() - startTime
 	var commit []byte
 	if proposal != nil {
@@ -123,6 +130,22 @@ func (s *Server) evaluateNextRun() {
 		q.executor.After(min(duration, 2*slowRunTime), s.evaluateNextRun)
 	} else {
 		q.executor.Submit(s.evaluateNextRun)
+	}
+}
+
+// preloadRuns lets the disk reads of next and of the following runs overlap.
+func (s *Server) preloadRuns(next *queuedRun) {
+	q := &s.runs
+	s.mutex.Lock()
+	selected := slices.Concat([]*queuedRun{next}, q.pass, q.waiting)
+	s.mutex.Unlock()
+	selected = slices.DeleteFunc(selected, func(run *queuedRun) bool { return run.isPreloaded })
+	var operations []*wire.Operation
+	for _, run := range selected[:min(len(selected), maxPreloadedRunCount)] {
+		operations = append(operations, &run.operation)
+	}
+	for _, run := range selected[:q.evaluator.Preload(operations)] {
+		run.isPreloaded = true
 	}
 }
 

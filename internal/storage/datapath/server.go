@@ -29,7 +29,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/admission"
 	"github.com/hollowbrook/hollowbrook/internal/storage/handoff"
-	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
+	"github.com/hollowbrook/hollowbrook/internal/storage/runs"
 	"github.com/hollowbrook/hollowbrook/internal/storage/sampler"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store"
 	"github.com/hollowbrook/hollowbrook/internal/storage/transactions"
@@ -51,13 +51,11 @@ type Log interface {
 	Status() *replication.Status
 }
 
-// Store is the part of [store.Store] that the server uses. Only Read and PreloadReads may block or take
+// Store is the part of [store.Store] that the server uses. Only the reads of [runs.Store] may block or take
 // its mutex.
 type Store interface {
+	runs.Store
 	ObserveWork(observer store.WorkObserver)
-	Ownership() *ownership.State
-	Read(operations []byte, now int64, outcome *store.Outcome) (remaining []byte, err error)
-	PreloadReads(operations []byte)
 	GetOldestIntent(key []byte) *transactions.Intent
 	SessionTime(now int64) int64
 	Stamp() wire.Stamp
@@ -135,15 +133,17 @@ type Server struct {
 	admission  *admission.Controller
 	// admittedBytes is the sum of admissionRecord.size over the work in flight, by class.
 	admittedBytes [2]int
-	// unreportedCost is negative while the sampler has counted more than was served, and otherwise 0.
-	unreportedCost admission.Cost
-	stats          Stats
-	dispatcher     dispatcher
-	writes         writeQueue
-	reads          readQueue
-	parked         parkedQueue
-	runs           runQueue
-	fetchedKeys    keyFilter
+	// unreportedCosts is by class, and negative while the sampler has counted more than was served, and otherwise 0.
+	unreportedCosts [2]admission.Cost
+	stats           Stats
+	dispatcher      dispatcher
+	writes          writeQueue
+	reads           readQueue
+	pacer           roundPacer
+	parked          parkedQueue
+	pause           writePause
+	runs            runQueue
+	fetchedKeys     keyFilter
 	// reportCredits has an entry for each connection of the read role that has sent a request.
 	reportCredits map[transport.Conn]*reportCredit
 	// refusals is nil, or the responses of the current critical section.
@@ -314,7 +314,8 @@ func (b *batch) getCostOf(operations []byte) admission.Cost {
 
 // admissionRecord is the accounting of the batches of one entry or read task.
 type admissionRecord struct {
-	cost admission.Cost
+	class admission.Class
+	cost  admission.Cost
 	// size is the memory of the batches in bytes.
 	size int
 	// unservedCost is the part of cost that was parked, dispatched again or refused instead of being run, or that
@@ -333,6 +334,7 @@ func (s *Server) recordBatch(
 ) {
 	if work.cost == 0 {
 		work.firstArrival = now
+		work.class = class
 	}
 	size := batchOverhead + closed.end - closed.start
 	s.admittedBytes[class] += size
@@ -372,11 +374,13 @@ func (s *Server) recordRoundStart(work *admissionRecord) {
 
 // reportServed makes servedCost the total that the sampler has counted for work. The caller holds the mutex.
 func (s *Server) reportServed(work *admissionRecord, servedCost admission.Cost) {
-	s.unreportedCost += servedCost - work.reportedCost
+	cost := s.unreportedCosts[work.class] + servedCost - work.reportedCost
+	s.unreportedCosts[work.class] = min(cost, 0)
 	work.reportedCost = servedCost
-	if s.unreportedCost > 0 {
-		s.config.Sampler.RecordServed(s.unreportedCost)
-		s.unreportedCost = 0
+	if cost > 0 && work.class == admission.Reads {
+		s.config.Sampler.RecordServedReads(cost)
+	} else if cost > 0 {
+		s.config.Sampler.RecordServed(cost)
 	}
 }
 

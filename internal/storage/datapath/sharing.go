@@ -47,5 +47,7 @@ func (s *Server) canShareEntry() bool {
 	if entry.builder.Len() > maxSharedEntrySize || now-entry.firstArrival > maxSharedEntryAge {
 		return false
 	}
-	return s.config.ReadsShareWrites || s.reads.sharing.isWorthwhile(now, s.log.Status().AppendLatency)
+	syncLatency := s.log.Status().AppendLatency
+	return s.config.ReadsShareWrites || s.reads.sharing.isWorthwhile(now, syncLatency) ||
+		s.pacer.isPaced && syncLatency <= maxSharedSyncLatency
 }

@@ -129,7 +129,8 @@ func (s *Server) notifyLog() {
 // as dozens of requests. So entries grow exactly when answering is the bottleneck, without a timer.
 func (s *Server) isEntryWithheld() bool {
 	q := &s.writes
-	return q.unfinishedCount >= s.getMaxUnfinishedEntries() && len(q.entries) == 1 && s.isServing()
+	mustWait := s.pacer.isDelaying || q.unfinishedCount >= s.getMaxUnfinishedEntries()
+	return mustWait && len(q.entries) == 1 && s.isServing()
 }
 
 // getMaxUnfinishedEntries returns the number of entries in the log from which the open one keeps filling.
@@ -157,6 +158,7 @@ func (s *Server) TakeProposal() (replication.Proposal, bool) {
 			entry.startTime = now
 			s.recordRoundStart(&entry.admissionRecord)
 			s.reads.sharing.lastEntryTime = now
+			s.pacer.recordRoundStart(now)
 			s.writes.unfinishedCount++
 			return replication.Proposal{Data: entry.builder.GetEntry(), Tag: entry}, true
 		}

@@ -10,9 +10,12 @@ import (
 // maxImportFenceCount bounds the imports that [Fences] remembers. It is part of the log format.
 const maxImportFenceCount = 1024
 
+// exclusiveJob is no job of a write. Its epoch is that of the last run of a restore that has excluded other writers.
+const exclusiveJob = 0
+
 // Fences is the latest run of each job that has written to a group's keys. The zero value is empty.
 type Fences struct {
-	// tokens is ordered by job, so that of restores is first.
+	// tokens is ordered by job, so those of imports are last.
 	tokens []wire.FencingToken
 }
 
@@ -33,7 +36,7 @@ func (f *Fences) GetEpoch(job uint64) uint64 {
 // GetMaxImportEpoch returns the highest epoch of any job but the restore, or 0.
 func (f *Fences) GetMaxImportEpoch() (epoch uint64) {
 	for _, token := range f.tokens {
-		if token.Job != wire.RestoreJob {
+		if token.Job > wire.RestoreJob {
 			epoch = max(epoch, token.Epoch)
 		}
 	}
@@ -48,15 +51,24 @@ func (f *Fences) Admit(token wire.FencingToken) bool {
 		return f.tokens[index].Epoch == token.Epoch
 	}
 	f.tokens = slices.Insert(f.tokens, index, token)
-	imports := f.tokens
-	if imports[0].Job == wire.RestoreJob {
-		imports = imports[1:]
-	}
+	firstImport, _ := f.findJob(wire.RestoreJob + 1)
+	imports := f.tokens[firstImport:]
 	if len(imports) > maxImportFenceCount { // The epochs of all imports are in the order of their starts.
 		oldest := slices.MinFunc(imports, func(a, b wire.FencingToken) int { return cmp.Compare(a.Epoch, b.Epoch) })
 		f.tokens = slices.DeleteFunc(f.tokens, func(known wire.FencingToken) bool { return known == oldest })
 	}
 	return true
+}
+
+// ExcludeWriters leaves all writes to the run epoch of a restore, until the group admits a later run.
+func (f *Fences) ExcludeWriters(epoch uint64) {
+	f.Admit(wire.FencingToken{Job: exclusiveJob, Epoch: epoch})
+}
+
+// IsExcluded reports whether [Fences.ExcludeWriters] refuses the writes of job, which is 0 for an application.
+func (f *Fences) IsExcluded(job uint64) bool {
+	return len(f.tokens) > 0 && f.tokens[0].Job == exclusiveJob && job != wire.RestoreJob &&
+		f.tokens[0].Epoch == f.GetEpoch(wire.RestoreJob)
 }
 
 // Merge adds the runs of other.

@@ -21,6 +21,8 @@ type Definition struct {
 	ID        uint64
 	Prefix    []byte
 	Retention time.Duration
+	// IsArchive adds the idempotency records of the keys.
+	IsArchive bool
 }
 
 // Definitions is the feeds of the cluster. It is immutable, and has at most [wire.MaxFeedCount] elements.
@@ -33,6 +35,7 @@ func NewDefinitions(feeds []*pb.Feed) (definitions Definitions) {
 			ID:        described.GetId(),
 			Prefix:    described.GetPrefix(),
 			Retention: time.Duration(described.GetRetentionMs()) * time.Millisecond,
+			IsArchive: described.GetIsArchive(),
 		})
 	}
 	return definitions
@@ -43,9 +46,9 @@ func (d Definitions) withMessages() Definitions {
 	return append(slices.Clip(d), Definition{ID: wire.MessageFeedID})
 }
 
-// Contains reports whether key is in a feed.
-func (d Definitions) Contains(key []byte) bool {
-	return slices.ContainsFunc(d, func(definition Definition) bool { return bytes.HasPrefix(key, definition.Prefix) })
+// IsArchive reports whether id is the feed of an archive.
+func (d Definitions) IsArchive(id uint64) bool {
+	return slices.ContainsFunc(d, func(definition Definition) bool { return definition.ID == id && definition.IsArchive })
 }
 
 // GetRetention returns the longest retention of the feeds that overlap span, and whether there is one.
@@ -64,6 +67,10 @@ func (d Definitions) Append(buffer []byte) []byte {
 	for _, definition := range d {
 		buffer = wire.AppendBytes(binary.AppendUvarint(buffer, definition.ID), definition.Prefix)
 		buffer = binary.AppendVarint(buffer, int64(definition.Retention))
+		buffer = append(buffer, 0)
+		if definition.IsArchive {
+			buffer[len(buffer)-1] = 1
+		}
 	}
 	return buffer
 }
@@ -75,10 +82,25 @@ func DecodeDefinitions(encoded []byte) (definitions Definitions, err error) {
 			ID:        reader.Uvarint(),
 			Prefix:    bytes.Clone(reader.Bytes()),
 			Retention: time.Duration(reader.Varint()),
+			IsArchive: reader.Byte() != 0,
 		})
 		if reader.Err() != nil || len(definitions) > wire.MaxFeedCount {
 			return nil, wire.ErrMalformed
 		}
 	}
 	return definitions, nil
+}
+
+// CutAtBound returns a first part of span that lies within one feed or outside all, and reports which.
+func (d Definitions) CutAtBound(span keyspace.Span) (part keyspace.Span, isInFeed bool) {
+	part = span
+	for _, definition := range d {
+		switch recorded := keyspace.PrefixSpan(definition.Prefix); {
+		case recorded.Contains(span.Start):
+			return span.Intersect(recorded), true
+		case recorded.Overlaps(part):
+			part.End = recorded.Start
+		}
+	}
+	return part, false
 }

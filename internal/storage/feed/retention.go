@@ -2,6 +2,7 @@ package feed
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
@@ -12,6 +13,9 @@ const (
 	segmentDivisor  = 64
 	minSegmentBytes = 1 << 20
 )
+
+// MaxChunkStamp exceeds the Stamp of every chunk.
+const MaxChunkStamp wire.Stamp = math.MaxUint64 - 1
 
 // segment is consecutive chunks on disk, which are deleted together.
 type segment struct {
@@ -43,11 +47,10 @@ func (s *Set) GetUnfrozenBytes() (size int) {
 	return size
 }
 
-// Freeze returns what a checkpoint at the owner's stamp changes on disk. It deletes what has outlived its retention,
-// and the oldest chunks of any feed up to excessBytes. Each replica decides that for itself. No block may be
-// incomplete.
-func (s *Set) Freeze(excessBytes int64) (added []ChunkSequence, deletions []Deletion) {
-	stamp, logTime := s.owner.GetProgress()
+// Trim returns what a checkpoint at the owner's stamp deletes on disk: what has outlived its retention, and the oldest
+// chunks of any feed up to excessBytes. Each replica decides that for itself.
+func (s *Set) Trim(excessBytes int64) (deletions []Deletion) {
+	_, logTime := s.owner.GetProgress()
 	floors := make([]wire.Stamp, len(s.logs))
 	for index, log := range s.logs {
 		floors[index] = log.diskFloor
@@ -62,6 +65,17 @@ func (s *Set) Freeze(excessBytes int64) (added []ChunkSequence, deletions []Dele
 		if log.diskFloor != floors[index] {
 			deletions = append(deletions, Deletion{ID: log.ID, EndStamp: log.diskFloor})
 		}
+	}
+	for _, id := range s.removedIDs {
+		deletions = append(deletions, Deletion{ID: id, EndStamp: MaxChunkStamp})
+	}
+	s.removedIDs = nil
+	return deletions
+}
+
+// Freeze returns the chunks since the last call, up to the owner's stamp. No block may be incomplete.
+func (s *Set) Freeze() (added []ChunkSequence) {
+	for _, log := range s.logs {
 		if log.Retention > 0 && len(log.open) > 0 {
 			s.sealChunk(log)
 		}
@@ -72,17 +86,15 @@ func (s *Set) Freeze(excessBytes int64) (added []ChunkSequence, deletions []Dele
 			log.unfrozenBytes = 0
 		}
 	}
-	for _, id := range s.removedIDs {
-		deletions = append(deletions, Deletion{ID: id, EndStamp: stamp})
-	}
-	s.removedIDs = nil
-	return added, deletions
+	return added
 }
 
-// MarkWritten lets the chunks of the last Freeze leave memory.
-func (s *Set) MarkWritten() {
-	for _, log := range s.logs {
-		log.writtenStamp = log.frozenStamp
+// MarkWritten lets the chunks of a result of Freeze leave memory. Those of all earlier results must be written too.
+func (s *Set) MarkWritten(written []ChunkSequence) {
+	for _, sequence := range written {
+		if log := s.findLog(sequence.ID); log != nil {
+			log.writtenStamp = sequence.Chunks[len(sequence.Chunks)-1].Stamp
+		}
 	}
 	s.evictChunks(nil)
 }
@@ -123,7 +135,7 @@ func (l *eventLog) canExtend(last *segment, logTime int64) bool {
 		last.size < max(l.diskBytes/segmentDivisor, minSegmentBytes)
 }
 
-// GetDiskBytes returns the size of the chunks that the checkpoints have stored.
+// GetDiskBytes returns the size of the chunks that Freeze has returned, and Trim has not.
 func (s *Set) GetDiskBytes() (size int64) {
 	for _, log := range s.logs {
 		size += log.diskBytes
@@ -138,7 +150,7 @@ func (s *Set) AppendDiskState(buffer []byte) []byte {
 			continue
 		}
 		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, log.ID), uint64(log.diskFloor))
-		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(log.gapStamp)), uint64(len(log.segments)))
+		buffer = binary.AppendUvarint(buffer, uint64(len(log.segments)))
 		for _, stored := range log.segments {
 			buffer = binary.AppendVarint(binary.AppendUvarint(buffer, uint64(stored.endStamp)), stored.startTime)
 			buffer = binary.AppendVarint(binary.AppendVarint(buffer, stored.endTime), stored.size)
@@ -155,7 +167,6 @@ func (s *Set) LoadDiskState(encoded []byte) error {
 			return wire.ErrMalformed
 		}
 		log.diskFloor = wire.Stamp(reader.Uvarint())
-		log.gapStamp = wire.Stamp(reader.Uvarint())
 		endStamp := log.diskFloor
 		for count := reader.Uvarint(); count > 0 && reader.Err() == nil; count-- {
 			stored := segment{

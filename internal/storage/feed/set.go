@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math/bits"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
@@ -17,6 +18,11 @@ const (
 	// maxLogBytes bounds the memory of one feed.
 	maxLogBytes = 32 << 20
 )
+
+type chunkBuffer [chunkSize + chunkSlack]byte
+
+// chunkBuffers spares the clearing and the page faults of new memory. A write to the disk frees many buffers at once.
+var chunkBuffers = sync.Pool{New: func() any { return new(chunkBuffer) }}
 
 // Chunk is consecutive blocks of one feed. It is immutable.
 type Chunk struct {
@@ -35,8 +41,6 @@ type eventLog struct {
 	// floor is the position from which memory has all blocks. sealedStamp is the Start of the next chunk.
 	floor, sealedStamp wire.Stamp
 	sealed             []Chunk
-	// gapStamp is 0, or the stamp of the last entry with a write that has no event.
-	gapStamp wire.Stamp
 	// sealedBytes is the memory of sealed.
 	sealedBytes int
 	// open is the blocks after sealed. A view may share its complete blocks.
@@ -76,17 +80,18 @@ type Set struct {
 	logs         []*eventLog
 	// candidateMasks has, for the first byte of a key, a bit for each element of logs that may contain it.
 	candidateMasks [256]uint64
+	// archiveMask has a bit for each log with idempotency records.
+	archiveMask uint64
 	// activeMask has a bit for each log with an incomplete block. Those have capturedBytes together.
 	activeMask    uint64
 	capturedBytes int
-	// spareBuffer is nil, or the memory of an evicted chunk that no view has. openViewCount is the unread views.
-	spareBuffer   []byte
+	// openViewCount is the unread views. They may have evicted chunks, whose buffers are then not reused.
 	openViewCount atomic.Int64
-	// removedIDs are the feeds with a retention that have been removed since the last Freeze.
+	// removedIDs are the feeds with a retention that have been removed since the last Trim.
 	removedIDs []uint64
 }
 
-// NewSet returns a set without feeds. Its chunks take about memoryBudget bytes, besides those that await a checkpoint.
+// NewSet returns a set without feeds. Its chunks take about memoryBudget bytes, unless their writes are behind.
 func NewSet(owner Owner, memoryBudget int) *Set {
 	return &Set{owner: owner, memoryBudget: memoryBudget}
 }
@@ -97,6 +102,7 @@ func (s *Set) Configure(definitions Definitions) {
 	stamp, _ := s.owner.GetProgress()
 	var logs []*eventLog
 	s.candidateMasks = [256]uint64{}
+	s.archiveMask = 0
 	for index, definition := range definitions.withMessages() {
 		log := s.findLog(definition.ID)
 		if log == nil {
@@ -104,6 +110,9 @@ func (s *Set) Configure(definitions Definitions) {
 			log.startAt(stamp)
 		}
 		logs = append(logs, log)
+		if definition.IsArchive {
+			s.archiveMask |= 1 << index
+		}
 		for first := range s.candidateMasks {
 			isCandidate := len(definition.Prefix) == 0 || int(definition.Prefix[0]) == first
 			if isCandidate && definition.ID != wire.MessageFeedID {
@@ -145,6 +154,9 @@ func (s *Set) Select(key []byte) (selected Selection) {
 	return selected
 }
 
+// SelectArchives returns the feeds with idempotency records. They contain all keys.
+func (s *Set) SelectArchives() Selection { return Selection(s.archiveMask) }
+
 // SelectMessages returns the feed of [wire.OpPublish].
 func (s *Set) SelectMessages() Selection { return 1 << (len(s.logs) - 1) }
 
@@ -164,13 +176,6 @@ func (s *Set) Capture(selected Selection, event *wire.Event, stamp wire.Stamp) {
 	}
 }
 
-// RecordGap makes the selected feeds refuse the positions before the owner's stamp, because they lack an event.
-func (s *Set) RecordGap(selected Selection) {
-	for mask := uint64(selected); mask != 0; mask &= mask - 1 {
-		s.logs[bits.TrailingZeros64(mask)].gapStamp, _ = s.owner.GetProgress()
-	}
-}
-
 // GetCapturedBytes returns the size of the incomplete blocks. It is equal on all replicas.
 func (s *Set) GetCapturedBytes() int { return s.capturedBytes }
 
@@ -184,11 +189,7 @@ func (s *Set) EndBlocks() {
 		isFull := len(log.open) >= chunkSize/2 && 2*len(log.open)-log.blockStart > cap(log.open)
 		if isFull || len(log.open) >= chunkSize {
 			s.sealChunk(log)
-			log.open = s.spareBuffer
-			s.spareBuffer = nil
-			if log.open == nil {
-				log.open = make([]byte, 0, chunkSize+chunkSlack)
-			}
+			log.open = chunkBuffers.Get().(*chunkBuffer)[:0]
 		}
 	}
 }
@@ -219,12 +220,13 @@ func (s *Set) evictChunks(latest *eventLog) {
 				largest = log
 			}
 		}
-		// The chunks that await a checkpoint have the budget of the write-back cache.
-		if largest == nil || size-s.getUnwrittenBytes() <= s.memoryBudget && largest.sealedBytes <= maxLogBytes {
+		// The unwritten chunks beyond half of the budget have that of the write-back cache.
+		size -= max(s.getUnwrittenBytes()-s.memoryBudget/2, 0)
+		if largest == nil || size <= s.memoryBudget && largest.sealedBytes <= maxLogBytes {
 			return
 		}
-		if buffer := largest.evictChunk(); cap(buffer) == chunkSize+chunkSlack && s.openViewCount.Load() == 0 {
-			s.spareBuffer = buffer[:0]
+		if buffer := largest.evictChunk(); cap(buffer) == len(chunkBuffer{}) && s.openViewCount.Load() == 0 {
+			chunkBuffers.Put((*chunkBuffer)(buffer[:cap(buffer)]))
 		}
 	}
 }

@@ -6,6 +6,7 @@
 package feedserver
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/clusterclock"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
@@ -36,6 +38,7 @@ const (
 // Store is the part of the store that the server uses.
 type Store interface {
 	ReadChanges(feedID uint64, pieces []*pb.FeedPiece) (*pb.ReadChangesResponse, error)
+	IsArchiveFeed(id uint64) bool
 	Stamp() wire.Stamp
 	GetFeedStamp() wire.Stamp
 	LogTime() int64
@@ -57,6 +60,8 @@ type Config struct {
 	Group    keyspace.GroupID
 	Store    Store
 	Log      Log
+	// Clock is that of Log.
+	Clock *clusterclock.Clock
 	// CheckReplica returns an error while the replica's state may be wrong.
 	CheckReplica func() error
 	// ProposeFloor commits an entry whose stamp exceeds floor. It calls done once, on any executor.
@@ -156,9 +161,14 @@ func (s *Server) readChanges(
 		reply:    reply,
 	}
 	pendingCount := s.pendingCount.Add(1)
+	hasCurrentUsers, newerUsers := login.CheckUsersVersions(api.GetUsersVersions(request))
 	switch err := api.AuthorizeChanges(login, request); {
 	case err != nil:
 		s.answer(p, nil, err)
+	case newerUsers != nil:
+		s.answer(p, &pb.ReadChangesResponse{NewerUsers: newerUsers}, nil)
+	case !hasCurrentUsers:
+		s.answer(p, nil, api.ErrOutdatedUsers)
 	case keyspace.GroupID(request.GetGroup()) != s.config.Group:
 		s.answer(p, nil, rpc.Errorf(rpc.CodeUnavailable, "this replica is in group %d, not in group %d",
 			s.config.Group, request.GetGroup()))
@@ -243,7 +253,9 @@ func (s *Server) tryAnswer(p *poll) bool {
 		p.pieces = response.GetPieces()
 		return false
 	}
-	response.NowMs = s.config.Log.Now()
+	clock := s.config.Clock.Read()
+	response.NowMs = cmp.Or(clock.Time, s.config.Log.Now())
+	response.AcceptedMs = clock.GetAcceptedTime()
 	response.PrefersOtherReplica = s.prefersOtherReplica(response.NowMs)
 	s.answer(p, response, nil)
 	return true
@@ -259,6 +271,8 @@ func (s *Server) searchChanges(p *poll) (*pb.ReadChangesResponse, error) {
 		response, err = s.config.Store.ReadChanges(p.request.GetFeedId(), p.pieces)
 	}
 	switch {
+	case p.request.GetLacksBackupRole() && s.config.Store.IsArchiveFeed(p.request.GetFeedId()):
+		return nil, rpc.Errorf(rpc.CodePermissionDenied, "the feed of an archive requires role backup")
 	case errors.Is(err, feed.ErrOutsideFeed):
 		return nil, rpc.Errorf(rpc.CodeInvalidArgument, "%v", err)
 	case err != nil:

@@ -14,7 +14,8 @@ import (
 // term does not matter: its routes are committed.
 func (s *Service) HandleDirective(directive *pb.GroupDirective) {
 	s.executor.Submit(func() {
-		if directive.GetRouteVersion() >= s.directive.Load().GetRouteVersion() {
+		isLatest := directive.GetRouteVersion() >= s.directive.Load().GetRouteVersion()
+		if isLatest && agreesWithDirective(s.config.Replica.Ownership(), directive) {
 			s.directive.Store(directive)
 			s.unfinished = pb.DecodeRoutes(directive.GetHandoffs().GetRoutes())
 			s.forgetEndedHandoffs()
@@ -24,10 +25,17 @@ func (s *Service) HandleDirective(directive *pb.GroupDirective) {
 	})
 }
 
-// getCurrentDirective returns the latest directive, or nil if a recovery is under way or has outdated it. After an
-// Install, the group would count each earlier handoff as imported, and have its source delete the copy.
+func agreesWithDirective(state *ownership.State, directive *pb.GroupDirective) bool {
+	return state.AgreesWith(directive.GetLineage(), keyspace.Generation(directive.GetRouteVersion()))
+}
+
+// getCurrentDirective returns the latest directive, or nil if it is of another lineage, or a recovery is under way or
+// has outdated it. After an Install, the group would count each earlier handoff as imported, and have its source delete
+// the copy.
 func (s *Service) getCurrentDirective(state *ownership.State) *pb.GroupDirective {
-	if directive := s.directive.Load(); !s.awaitsPlan(state) && directive.GetIncarnation() >= state.Incarnation() {
+	directive := s.directive.Load()
+	isOutdated := s.awaitsPlan(state) || directive.GetIncarnation() < state.Incarnation()
+	if !isOutdated && agreesWithDirective(state, directive) {
 		return directive
 	}
 	return nil
@@ -73,6 +81,7 @@ func (s *Service) FillReport(report *pb.GroupReport) {
 	defer s.mutex.Unlock()
 	state := s.config.Replica.Ownership()
 	report.RouteVersion = uint64(state.RouteVersion())
+	report.Lineage = state.DescribeLastVersion()
 	report.StoresSpans = slices.ContainsFunc(state.SpanStates(), (*ownership.SpanState).IsCopy)
 	report.Handoffs = nil
 	for _, route := range pb.DecodeRoutes(s.getCurrentDirective(state).GetHandoffs().GetRoutes()) {
@@ -133,18 +142,23 @@ func (s *Service) listFinalSteps(state *ownership.State, directive *pb.GroupDire
 }
 
 // listExpiredAborts returns Abort for the prepared handoffs whose later routes have left the catalog's history. A list
-// of all of the group's routes, at a version after the group's own, proves their end by omitting them.
+// of all of the group's routes, at a version after the group's own, proves their end by omitting them. So does the list
+// of its handoffs, if a lineage shows that the catalog has not issued that version twice.
 func (s *Service) listExpiredAborts(
 	state *ownership.State, directive *pb.GroupDirective,
 ) (steps []*pb.OwnershipCommand) {
-	if directive.GetBaseRouteVersion() != 0 || directive.GetRouteVersion() <= uint64(state.RouteVersion()) {
+	isConclusive := directive.GetBaseRouteVersion() == 0 || directive.GetLineage() != nil
+	if !isConclusive || directive.GetRouteVersion() <= uint64(state.RouteVersion()) {
 		return nil
 	}
 	routes := slices.Concat(pb.DecodeRoutes(directive.GetRoutes().GetRoutes()), s.unfinished)
+	isUnfinished := make(map[keyspace.RouteID]bool, len(s.unfinished)) // Keeps a bulk change from costing quadratic time.
+	for _, handoff := range s.unfinished {
+		isUnfinished[handoff.ID] = true
+	}
 	for _, spanState := range state.SpanStates() {
-		if spanState.Phase == ownership.Prepared && !slices.ContainsFunc(routes, func(route keyspace.Route) bool {
-			return route.Overlaps(spanState.Span)
-		}) {
+		overlaps := func(route keyspace.Route) bool { return route.Overlaps(spanState.Span) }
+		if spanState.Phase == ownership.Prepared && !isUnfinished[spanState.ID] && !slices.ContainsFunc(routes, overlaps) {
 			steps = append(steps, &pb.OwnershipCommand{Step: &pb.OwnershipCommand_Abort{Abort: pb.NewRoute(spanState.Route)}})
 		}
 	}
@@ -168,6 +182,9 @@ func (s *Service) proposeDirective(state *ownership.State) {
 		commands = append(commands, &pb.OwnershipCommand{Step: &pb.OwnershipCommand_Cancel{Cancel: route}})
 	}
 	for _, command := range commands {
+		if command.GetUpdate() != nil || command.GetCancel() != nil {
+			command.Lineage = directive.GetLineage()
+		}
 		next, _ := state.Apply(command)
 		if next == state {
 			continue

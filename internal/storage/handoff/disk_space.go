@@ -105,7 +105,7 @@ func (s *Service) checkTargetSpace(request *pb.ReleaseRequest, done func(), fail
 		case s.addOutgoingSpan(outgoingSpan{route, size}, offeredBytes):
 			done()
 		default:
-			s.cancelOversizedHandoff(route, size, offeredBytes, done, fail)
+			s.cancelOversizedHandoff(request, size, done, fail)
 		}
 	}
 	s.countReleasedSpans(uncounted, estimate, func() { estimate(route.Span, checkSize) }, fail)
@@ -194,12 +194,12 @@ func (s *Service) addOutgoingSpan(added outgoingSpan, offeredBytes uint64) bool 
 }
 
 // cancelOversizedHandoff makes the following Release a refusal, on which the target aborts.
-func (s *Service) cancelOversizedHandoff(
-	route keyspace.Route, size, offeredBytes uint64, done func(), fail func(error),
-) {
+func (s *Service) cancelOversizedHandoff(request *pb.ReleaseRequest, size uint64, done func(), fail func(error)) {
+	route := request.GetRoute().Decode()
 	s.config.Logger.Warn("handoff cancelled, because the target is short of disk space", "route", route.ID,
-		"target_group", route.Group, "route_bytes", size, "target_free_bytes", offeredBytes)
-	s.propose(&pb.OwnershipCommand{Step: &pb.OwnershipCommand_Cancel{Cancel: pb.NewRoute(route)}}, func(err error) {
+		"target_group", route.Group, "route_bytes", size, "target_free_bytes", request.GetTargetFreeBytes())
+	step := &pb.OwnershipCommand_Cancel{Cancel: request.GetRoute()}
+	s.propose(&pb.OwnershipCommand{Step: step, Lineage: request.GetLineage()}, func(err error) {
 		switch {
 		case err != nil:
 			fail(err)

@@ -24,22 +24,36 @@ type export struct {
 	reply     func(*pb.ImportCommand, error)
 }
 
-func (s *Service) handleExport(request *pb.ExportRequest, reply func(*pb.ImportCommand, error)) {
+// findExportedSpan returns the state of the span of request, if the replica may export it.
+func (s *Service) findExportedSpan(request *pb.ExportRequest) (*ownership.SpanState, error) {
 	route := request.GetRoute().Decode()
 	state := s.config.Replica.Ownership()
+	switch interval := request.GetInterval().Decode(); {
+	case interval.IsEmpty() || !route.Covers(interval):
+		return nil, rpc.Errorf(rpc.CodeInvalidArgument, "the interval is empty or outside %s", route)
+	case s.config.Replica.IsForced(): // Its Release may be one that the lost log has replaced.
+		return nil, rpc.Errorf(rpc.CodeUnavailable, "the log of the source of %s was forced", route)
+	case !state.IsReleased(route):
+		return nil, rpc.Errorf(rpc.CodeUnavailable, "this replica has not applied the release of %s", route)
+	default:
+		return state.Find(route.Start), nil
+	}
+}
+
+func (s *Service) handleExport(request *pb.ExportRequest, reply func(*pb.ImportCommand, error)) {
+	route := request.GetRoute().Decode()
+	spanState, err := s.findExportedSpan(request)
 	e := &export{
-		service: s, request: request, spanState: state.Find(route.Start), interval: request.GetInterval().Decode(),
+		service: s, request: request, spanState: spanState, interval: request.GetInterval().Decode(),
 		maxBytes: int(min(max(request.GetMaxBytes(), 1), maxExportBytes)), reply: reply,
 	}
 	switch {
-	case e.interval.IsEmpty() || !route.Covers(e.interval):
-		reply(nil, rpc.Errorf(rpc.CodeInvalidArgument, "the interval is empty or outside %s", route))
-	case s.config.Replica.IsForced(): // Its Release may be one that the lost log has replaced.
-		reply(nil, rpc.Errorf(rpc.CodeUnavailable, "the log of the source of %s was forced", route))
-	case !state.IsReleased(route):
-		reply(nil, rpc.Errorf(rpc.CodeUnavailable, "this replica has not applied the release of %s", route))
+	case err != nil:
+		reply(nil, err)
 	case len(request.GetKeys()) > 0:
 		s.fetchPool.Submit(e.fetchRecords)
+	case request.GetDividesInterval():
+		s.exportPool.Submit(e.divideInterval)
 	case request.GetIsSize():
 		s.estimateWithOrigins(e.interval, func(size uint64, err error) {
 			e.sendReply(&pb.ImportCommand{IntervalBytes: size}, err)

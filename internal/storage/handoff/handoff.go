@@ -107,6 +107,8 @@ type Config struct {
 	Server  *rpc.Server
 	Replica Replica
 	Logger  *slog.Logger
+	// Tables is nil if all imports go through the log.
+	Tables *TableConfig
 	// RequestReport is called, on the service's executor, when the catalog should get a report
 	// without waiting for the next window.
 	RequestReport func()

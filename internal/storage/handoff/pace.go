@@ -50,6 +50,8 @@ type targetPace struct {
 	// nextSpareTime is when the spare capacity does, and spareChunkCount the unfinished chunks that use it.
 	nextSpareTime   time.Duration
 	spareChunkCount int
+	// yieldEndTime is when the last yield ends.
+	yieldEndTime time.Duration
 }
 
 // update returns the operations on importing spans since the previous call, and the route of the latest.
@@ -73,7 +75,8 @@ func (p *targetPace) charge(startTime time.Duration, byteCount int) {
 }
 
 func (p *targetPace) yieldSpareCapacity(now time.Duration) {
-	p.nextSpareTime = max(p.nextSpareTime, now+yieldDuration)
+	p.yieldEndTime = now + yieldDuration
+	p.nextSpareTime = max(p.nextSpareTime, p.yieldEndTime)
 }
 
 func (p *targetPace) isIdle(now time.Duration) bool { return now-p.admitTime >= idleDelay }

@@ -22,6 +22,10 @@ func (s *Service) registerMethods() {
 	rpc.Handle(s.config.Server, api.ReleaseSpan, s.executor, s.handleRelease)
 	rpc.Handle(s.config.Server, api.DeleteSpan, s.executor, s.handleDelete)
 	rpc.Handle(s.config.Server, api.ExportSpan, s.executor, s.handleExport)
+	if s.config.Tables != nil {
+		rpc.Handle(s.config.Server, api.ExportTables, s.executor, s.handleTableExport)
+		rpc.Handle(s.config.Server, api.WithdrawTables, s.executor, s.handleWithdrawal)
+	}
 }
 
 // proposeAsSource proposes command if this replica leads the source of route. An address can
@@ -91,7 +95,14 @@ func (s *Service) handleRelease(request *pb.ReleaseRequest, reply func(*pb.Relea
 	}
 	id := newReleaseID(route)
 	earlierReply := s.pendingReleases[id]
-	s.pendingReleases[id] = reply
+	s.pendingReleases[id] = func(response *pb.ReleaseResponse, err error) {
+		// The outcome may be that of another lineage's handoff with the same ID.
+		if err == nil && !s.config.Replica.Ownership().AgreesWith(request.GetLineage(), route.Generation) {
+			reply(nil, rpc.Errorf(rpc.CodeConflict, "the source's routes and %s may be from different catalog logs", route))
+			return
+		}
+		reply(response, err)
+	}
 	if earlierReply != nil {
 		earlierReply(nil, rpc.Errorf(rpc.CodeUnavailable, "a later call has taken over the release of %s", route))
 		return
@@ -110,7 +121,8 @@ func (s *Service) handleRelease(request *pb.ReleaseRequest, reply func(*pb.Relea
 			newestReply(response, err)
 		})
 	}
-	command := &pb.OwnershipCommand{Step: &pb.OwnershipCommand_Release{Release: request}}
+	logged := &pb.ReleaseRequest{Route: request.GetRoute(), Target: request.GetTarget()}
+	command := &pb.OwnershipCommand{Step: &pb.OwnershipCommand_Release{Release: logged}, Lineage: request.GetLineage()}
 	s.checkTargetSpace(request, func() { s.proposeAsSource(route, command, finish) }, func(err error) {
 		finish(nil, rpc.Errorf(rpc.CodeUnavailable, "compare the size of %s with the target's disk: %v", route, err))
 	})

@@ -27,7 +27,7 @@ type Service struct {
 	config   Config
 	executor platform.Executor
 	// Fetches have their own workers. Those that wait for the disk would stop the sweep, which ends that wait.
-	exportPool, fetchPool platform.Executor
+	exportPool, fetchPool, tablePool platform.Executor
 	// Sweeps have their own connections, so that they do not delay fences and priority pulls.
 	priorityClient, sweepClient *rpc.Client
 
@@ -47,6 +47,11 @@ type Service struct {
 	sources         map[keyspace.GroupID]*source
 	budgets         map[keyspace.GroupID]*sourceBudgets
 	pace            targetPace
+	tables          tableSchedule
+	// tableExportCount is the exports of tables that are being built or are published, and withdrawalTimers has one for
+	// each of the latter, by its attachments.
+	tableExportCount int
+	withdrawalTimers map[string]platform.Timer
 	// lastOffered is the transfer that has last requested a Release, or nil.
 	lastOffered *transfer
 	// directiveProposalCount is the number of unfinished proposals for directives.
@@ -73,11 +78,14 @@ func Start(config Config) *Service {
 	executor := config.Platform.NewExecutor("handoff")
 	service := &Service{
 		config: config, executor: executor,
-		exportPool:     config.Platform.NewPool("export", exportWorkerCount),
-		fetchPool:      config.Platform.NewPool("fetch", fetchWorkerCount),
-		priorityClient: rpc.NewClient(config.Platform, config.Network, executor),
-		sweepClient:    rpc.NewClient(config.Platform, config.Network, executor),
-		importedBytes:  map[keyspace.RouteID]uint64{}, sources: map[keyspace.GroupID]*source{},
+		exportPool:       config.Platform.NewPool("export", exportWorkerCount),
+		fetchPool:        config.Platform.NewPool("fetch", fetchWorkerCount),
+		tablePool:        config.Platform.NewPool("export", min(config.Platform.CoreCount(), maxTableExportCount)),
+		tables:           tableSchedule{windowBytes: initialWindowBytes},
+		withdrawalTimers: map[string]platform.Timer{},
+		priorityClient:   rpc.NewClient(config.Platform, config.Network, executor),
+		sweepClient:      rpc.NewClient(config.Platform, config.Network, executor),
+		importedBytes:    map[keyspace.RouteID]uint64{}, sources: map[keyspace.GroupID]*source{},
 		transferByStart: map[string]*transfer{},
 		pendingReleases: map[releaseID]releaseReply{},
 		outgoingSpans:   map[releaseID]outgoingSpan{},
@@ -92,6 +100,8 @@ func Start(config Config) *Service {
 // Close stops the service. An export that has started may still be running.
 func (s *Service) Close() {
 	s.config.Server.Unregister(api.ReleaseSpan.Name, api.ExportSpan.Name, api.DeleteSpan.Name)
+	s.config.Server.Unregister(api.ExportTables.Name, api.WithdrawTables.Name)
+	s.tablePool.Close()
 	s.executor.Close()
 	s.exportPool.Close()
 	s.fetchPool.Close()
@@ -171,6 +181,7 @@ func (s *Service) updateLoad() {
 		isInUse := transfer.route.ID == route && operationCount > 0
 		if (isInUse || transfer.isDraining()) && transfer.isUrgent() {
 			s.pace.yieldSpareCapacity(now)
+			s.yieldTableCopies()
 		}
 	}
 }

@@ -59,6 +59,9 @@ type sourceReplica struct {
 	silenceStart time.Duration
 	// hasFailed is set if the last answer was an error.
 	hasFailed bool
+	// tableCount is the replica's unfinished exports of tables. It gets no other before nextTableTime.
+	tableCount    int
+	nextTableTime time.Duration
 }
 
 func (r *sourceReplica) getLatency(now time.Duration) time.Duration {

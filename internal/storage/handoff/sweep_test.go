@@ -9,6 +9,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/storage/handoff"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 func TestSweepOfAnIdleTargetHasNoFixedPace(t *testing.T) {
@@ -35,6 +36,7 @@ func (m *move) offerLoad(load handoff.OperationCounts, duration time.Duration) {
 
 // Each chunk of 1 MiB takes 10 ms.
 func TestSweepFillsTheSpareCapacityUnlessARelievedSaleNeedsIt(t *testing.T) {
+	suite.RequireFull(t)
 	neighbors := handoff.OperationCounts{Admitted: 1}
 	for name, test := range map[string]struct {
 		load        handoff.OperationCounts

@@ -9,6 +9,10 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
 )
 
+// recentIssuerCount bounds the lineage in the first request for a Release. A source that has had no route from any of
+// those issuers needs more, so a repeated request has all.
+const recentIssuerCount = 32
+
 // transfer is the target leader's work in progress for one handoff. Losing it loses only time.
 type transfer struct {
 	service *Service
@@ -27,6 +31,7 @@ type transfer struct {
 	offerTime      time.Duration
 	remainingBytes int64
 	sweepState
+	tableState
 	pullState
 	fetchState
 	resultState
@@ -58,7 +63,9 @@ func (t *transfer) advance(state *ownership.State) {
 			return
 		}
 		t.startPulls(source)
-		t.startSweep(source)
+		if !t.startTableCopies(source) {
+			t.startSweep(source)
+		}
 		t.startResultImport(source)
 	case ownership.Prepared:
 		t.requestRelease(state, source)
@@ -71,6 +78,10 @@ func (t *transfer) requestRelease(state *ownership.State, source *source) {
 	if !t.budgets.releases.hasCapacity() && !t.isUrgent() || t.awaitsOtherOffer() {
 		return
 	}
+	lineage := state.Lineage().SliceRecent(recentIssuerCount, uint64(t.route.Generation))
+	if t.offerTime != 0 {
+		lineage = state.Lineage().Slice(0, uint64(t.route.Generation))
+	}
 	t.service.lastOffered = t
 	t.offerTime = t.service.config.Platform.Monotonic()
 	t.budgets.releases.callCount++
@@ -80,6 +91,7 @@ func (t *transfer) requestRelease(state *ownership.State, source *source) {
 	target := &pb.GroupAddresses{Group: uint32(t.route.Group), Addresses: state.GetAddresses(t.route.Group)}
 	request := &pb.ReleaseRequest{Route: route, Target: target, TargetTimeMs: t.service.config.Replica.Now()}
 	request.TargetFreeBytes = t.getOfferedBytes()
+	request.Lineage = lineage
 	source.release(request, func(response *pb.ReleaseResponse, err error) {
 		command := &pb.OwnershipCommand{Step: &pb.OwnershipCommand_Abort{Abort: route}}
 		event := "handoff aborted"
@@ -146,14 +158,20 @@ func (t *transfer) newExportRequest(interval keyspace.Span, maxBytes int) *pb.Ex
 }
 
 func (t *transfer) proposeImport(command *pb.ImportCommand, done func(error)) {
+	t.service.propose(t.prepareImport(command, 0), done)
+}
+
+// prepareImport returns the step of command, and counts it as imported with attachedBytes.
+func (t *transfer) prepareImport(command *pb.ImportCommand, attachedBytes int64) *pb.OwnershipCommand {
 	service := t.service
 	command.Generation = uint64(t.route.Generation)
 	command.HasUnconfirmedOrigin = command.GetHasUnconfirmedOrigin() && !t.confirmOrigins()
-	t.remainingBytes = max(t.remainingBytes-int64(len(command.GetData())), 0)
+	size := int64(len(command.GetData())) + attachedBytes
+	t.remainingBytes = max(t.remainingBytes-size, 0)
 	service.mutex.Lock()
-	service.importedBytes[t.origin.ID] += uint64(len(command.GetData()))
+	service.importedBytes[t.origin.ID] += uint64(size)
 	service.mutex.Unlock()
-	service.propose(&pb.OwnershipCommand{Step: &pb.OwnershipCommand_Import{Import: command}}, done)
+	return &pb.OwnershipCommand{Step: &pb.OwnershipCommand_Import{Import: command}}
 }
 
 // isUrgent reports whether the handoff relieves an overload.

@@ -23,7 +23,8 @@ const maxBackupPageBytes = 2 << 20
 
 // backupService serves the calls of backups and restores.
 type backupService struct {
-	node *Node
+	node  *Node
+	parts *partService
 	// reader blocks on the disk.
 	reader platform.Executor
 	// barrier never blocks, because every group's writes wait for it. It owns the fields below.
@@ -39,8 +40,10 @@ type backupService struct {
 func startBackupService(n *Node) *backupService {
 	host := n.config.Platform
 	b := &backupService{node: n, reader: host.NewExecutor("backup-read"), barrier: host.NewExecutor("backup")}
+	b.parts = startPartService(b)
+	startLoadService(b.parts)
 	rpc.HandleWithLogin(n.process.Server, api.PauseLog, b.barrier, b.pauseLog)
-	rpc.Handle(n.process.Server, api.MarkLog, b.barrier, b.markLog)
+	rpc.HandleWithLogin(n.process.Server, api.MarkLog, b.barrier, b.markLog)
 	rpc.Handle(n.process.Server, api.ReleasePin, b.barrier, b.releasePin)
 	rpc.Handle(n.process.Server, api.RestoreIdempotency, b.barrier, b.restoreIdempotency)
 	rpc.Handle(n.process.Server, api.DescribePin, b.reader, b.describePin)
@@ -49,6 +52,7 @@ func startBackupService(n *Node) *backupService {
 }
 
 func (b *backupService) close() {
+	b.parts.close()
 	b.reader.Close()
 	b.barrier.Close()
 }
@@ -102,12 +106,16 @@ func (b *backupService) pauseLog(login *users.Login, request *pb.PauseLogRequest
 			if err != nil {
 				err = rpc.NewNotLeaderError("")
 			}
-			reply(&pb.LogPosition{Index: last.Index, Term: last.Term}, err)
+			reply(&pb.LogPosition{
+				Index: last.Index, Term: last.Term, AppliedStamp: uint64(r.store.Stamp()), NowMs: r.log.Now(),
+			}, err)
 		})
 	}
 }
 
-func (b *backupService) markLog(request *pb.MarkLogRequest, reply func(*pb.MarkLogResponse, error)) {
+func (b *backupService) markLog(
+	login *users.Login, request *pb.MarkLogRequest, reply func(*pb.MarkLogResponse, error),
+) {
 	id := store.PinID(request.GetPin().GetId())
 	r, err := b.getLeader(request.GetPin().GetGroup())
 	if err == nil && (id == 0 || id != b.pausedPin) {
@@ -118,13 +126,38 @@ func (b *backupService) markLog(request *pb.MarkLogRequest, reply func(*pb.MarkL
 		return
 	}
 	b.pausedPin = 0
+	last := statemachine.Position{Index: request.GetLast().GetIndex(), Term: request.GetLast().GetTerm()}
+	if request.GetCutStamp() != 0 {
+		markCut(r, login, last, wire.Stamp(request.GetCutStamp()), reply)
+		return
+	}
 	hasFollower := slices.ContainsFunc(r.log.Status().Members, func(member replication.MemberStatus) bool {
 		return member.Member.GetReplicaId() != r.id && !member.Member.GetLearner()
 	})
-	last := statemachine.Position{Index: request.GetLast().GetIndex(), Term: request.GetLast().GetTerm()}
 	r.log.ProposeAfter(last, replication.Proposal{
 		Data: store.Marker{PinID: id, PinsOnProposer: !hasFollower}.Encode(),
 		Tag:  completion(func(_ []byte, err error) { reply(&pb.MarkLogResponse{}, err) }),
+	})
+}
+
+// markCut ends a pause with an entry that separates the stamps up to cut from all higher ones.
+func markCut(
+	r *replica, login *users.Login, last statemachine.Position, cut wire.Stamp, reply func(*pb.MarkLogResponse, error),
+) {
+	if limited, isAccepted := cut.Limit(r.log.Now(), login.CanWrite()); !isAccepted || limited != cut ||
+		r.store.Stamp() == 0 {
+		r.log.ResumeProposals()
+		reply(nil, rpc.Errorf(rpc.CodeInvalidArgument, "group %d refuses the stamp %d of this caller", r.group, cut))
+		return
+	}
+	r.log.ProposeAfter(last, replication.Proposal{
+		Data: store.EncodeStampFloor(cut),
+		Tag: completion(func(_ []byte, err error) {
+			if err == nil && r.store.GetPrecedingStamp() > cut {
+				err = rpc.Errorf(rpc.CodeConflict, "group %d had passed the stamp %d before its pause", r.group, cut)
+			}
+			reply(&pb.MarkLogResponse{}, err)
+		}),
 	})
 }
 
@@ -161,18 +194,24 @@ func (b *backupService) describePin(name *pb.PinName, reply func(*pb.PinDescript
 }
 
 func (b *backupService) readPin(request *pb.ReadPinRequest, reply func(*pb.PinPage, error)) {
+	page, err := b.readPage(request, int(min(request.GetMaxBytes(), maxBackupPageBytes)), nil)
+	if delay := b.node.pacer.Reserve(len(page.GetRecords())); err == nil && delay > 0 {
+		b.parts.executor.After(delay, func() { reply(page, nil) })
+	} else {
+		reply(page, err)
+	}
+}
+
+func (b *backupService) readPage(request *pb.ReadPinRequest, maxBytes int, buffer []byte) (*pb.PinPage, error) {
 	r, err := b.getPinReplica(request.GetPin().GetGroup())
 	if err != nil {
-		reply(nil, err)
-		return
+		return nil, err
 	}
-	id := store.PinID(request.GetPin().GetId())
-	maxBytes := int(min(request.GetMaxBytes(), maxBackupPageBytes))
 	page, err := r.store.ReadPin(
-		id, request.GetSection(), request.GetSpan().Decode(), request.GetCursor(), maxBytes,
-		request.GetIdempotencyExtensions(),
+		store.PinID(request.GetPin().GetId()), request.GetSection(), request.GetSpan().Decode(), request.GetCursor(),
+		maxBytes, request.GetIdempotencyExtensions(), buffer,
 	)
-	reply(page, b.convertStoreError(err))
+	return page, b.convertStoreError(err)
 }
 
 func (b *backupService) restoreIdempotency(

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/objectstore"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/process/serverconfig"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/semantics"
@@ -26,12 +27,17 @@ type Config struct {
 	// tests and the demo overload a group on a small machine. It is off because it only lowers
 	// throughput, and it must stay off for any measurement. See journal/design/admission.md.
 	CapacityLimit int
+	// BackupRoots is the only locations, with those below them, at which the node writes and reads backups.
+	BackupRoots []objectstore.Store
 	// NewInterpreter, unless nil, returns the [datapath.Config.Interpreter] of a replica.
 	NewInterpreter func(platform.Platform) semantics.Interpreter
 	// ReadsShareWrites is [datapath.Config.ReadsShareWrites].
 	ReadsShareWrites bool
 	// ScrubInterval is [scrub.Config.RoundInterval]. Fault tests set it, to compare the replicas often.
 	ScrubInterval time.Duration
+	// TableChunkBytes, unless 0, is [handoff.TableConfig.ChunkBytes], and makes every span that has records move by
+	// files. Fault tests set it, because their spans are small.
+	TableChunkBytes int
 }
 
 // applyDefaults returns the validated configuration with its defaults.

@@ -58,6 +58,7 @@ func TestWritesAreRefusedUnlessAQuorumHasDiskSpace(t *testing.T) {
 	require.Negative(t, leader.GetWritableBytes(), "sweeps must pause")
 	require.True(t, leader.IsDiskExhausted(), "fetches must pause")
 	require.NoError(t, c.runOperation(&wire.Operation{Opcode: wire.OpDelete, Key: []byte("k")}))
+	require.NoError(t, c.runOperation(&wire.Operation{Opcode: wire.OpDeleteSpan, Key: []byte("k"), Value: []byte("l")}))
 
 	fullDisks.Delete(followers[0].name)
 	c.world.RunFor(time.Second)

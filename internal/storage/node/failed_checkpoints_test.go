@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"fmt"
 	"strings"
 	"sync"
@@ -13,6 +14,8 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
+	"github.com/hollowbrook/hollowbrook/internal/testing/smalldisk"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 // tableRejectingFS has space for the log, but for no table, while its disk is critical.
@@ -25,6 +28,7 @@ func (f tableRejectingFS) Create(path string, category vfs.DiskWriteCategory) (v
 	return f.FS.Create(path, category)
 }
 
+// The space that the nodes release never reaches them.
 func TestDeletesContinueIfTwoCheckpointsDoNotFit(t *testing.T) {
 	fullDisks := &sync.Map{}
 	c := startCluster(t, func(config *Config) {
@@ -47,4 +51,30 @@ func TestDeletesContinueIfTwoCheckpointsDoNotFit(t *testing.T) {
 	fullDisks.Delete(c.machines[0].name)
 	c.world.RunFor(5 * time.Second)
 	require.NoError(t, deleteKeys())
+}
+
+func TestDeletesFreeDisksThatAnotherProgramHasFilled(t *testing.T) {
+	suite.RequireFull(t)
+	const keyCount = 3000
+	disks := map[string]*smalldisk.Disk{}
+	c := startCluster(t, func(config *Config) {
+		disks[config.Name] = smalldisk.New(1 << 30)
+		config.FS = disks[config.Name].Mount(config.FS)
+	})
+	getKey := func(index int) []byte { return fmt.Appendf(nil, "%d%01000d", index, 0) }
+	value := bytes.Repeat([]byte("v"), 4<<10)
+	for index := range keyCount {
+		require.NoError(t, c.runOperation(&wire.Operation{Opcode: wire.OpPut, Key: getKey(index), Value: value}))
+	}
+	c.world.RunFor(time.Second)
+	for _, m := range c.machines[:3] {
+		require.Greater(t, m.node.process.GetRunningReplica().store.GetStats().CacheBytes, uint64(keyCount*len(value)))
+		disks[m.name].SetFreeBytes(0)
+	}
+	c.world.RunFor(time.Minute)
+	for index := range keyCount {
+		require.NoError(t, c.runOperation(&wire.Operation{Opcode: wire.OpDelete, Key: getKey(index)}), "key %d", index)
+	}
+	c.world.RunFor(time.Minute)
+	require.Less(t, c.getLeader().node.process.GetRunningReplica().store.GetStats().DiskBytes, uint64(1<<20))
 }

@@ -18,6 +18,7 @@ func (r *replica) startFeedServer() *feedserver.Server {
 		Group:        r.group,
 		Store:        r.store,
 		Log:          r.log,
+		Clock:        r.node.clock,
 		CheckReplica: r.checkFeedState,
 		ProposeFloor: func(floor wire.Stamp, done func()) {
 			r.log.Propose(replication.Proposal{

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
@@ -16,13 +17,29 @@ func (n *Node) registerMethods() {
 	rpc.Handle(n.process.Server, api.DescribeProcess, n.process.Executor, n.describeProcess)
 	rpc.Handle(n.process.Server, api.DirectGroup, n.process.Executor, n.directGroup)
 	rpc.Handle(n.process.Server, api.RaiseRevision, n.process.Executor, n.raiseRevision)
-	rpc.Handle(n.process.Server, api.LookupRoutes, n.process.Executor, n.referToCatalog)
+	rpc.Handle(n.process.Server, api.LookupRoutes, n.process.Executor,
+		func(_ *pb.LookupRoutesRequest, reply func(*pb.LookupRoutesResponse, error)) {
+			reply(nil, n.referToCatalog())
+		})
+	rpc.Handle(n.process.Server, api.LocateFeed, n.process.Executor,
+		func(_ *pb.LocateFeedRequest, reply func(*pb.LocateFeedResponse, error)) {
+			reply(nil, n.referToCatalog())
+		})
+	rpc.Handle(n.process.Server, api.ReadUsers, n.process.Executor, n.readUsers)
+}
+
+// readUsers serves [api.ReadUsers].
+func (n *Node) readUsers(_ *pb.ReadUsersRequest, reply func(*pb.UserDirective, error)) {
+	if !n.config.Users.IsLoaded() {
+		reply(nil, rpc.Errorf(rpc.CodeUnavailable, "node %s has no users yet", n.config.Name))
+		return
+	}
+	table := n.config.Users.GetTable()
+	reply(&pb.UserDirective{Version: table.GetVersion(), Table: table}, nil)
 }
 
 // referToCatalog names the catalog node that answers this node, for a client that has lost the catalog.
-func (n *Node) referToCatalog(_ *pb.LookupRoutesRequest, reply func(*pb.LookupRoutesResponse, error)) {
-	reply(nil, rpc.NewNotLeaderError(n.process.Catalog.Preferred()))
-}
+func (n *Node) referToCatalog() error { return rpc.NewNotLeaderError(n.process.Catalog.Preferred()) }
 
 // getLeadingReplica returns the node's replica, or the error for a caller that needs the leader.
 func (n *Node) getLeadingReplica() (*replica, error) {
@@ -65,6 +82,9 @@ func (n *Node) raiseRevision(request *pb.RaiseRevisionRequest, reply func(*pb.Ra
 	retention := time.Duration(request.GetMaxIdempotencyRetentionMs()) * time.Millisecond
 	if epoch := request.GetRestoreEpoch(); err == nil && (retention > 0 || epoch > 0) {
 		entry = store.EncodeRestoreBounds(request.GetRevision(), retention, epoch)
+		if request.GetIsExclusive() && version.Feeds.IsEnabled(r.store.Settings().ClusterVersion) {
+			entry = store.EncodeExclusiveRestoreBounds(request.GetRevision(), retention, epoch)
+		}
 	}
 	if err != nil {
 		reply(nil, err)

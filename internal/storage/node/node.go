@@ -10,6 +10,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
 	"github.com/hollowbrook/hollowbrook/internal/process/identity"
 	"github.com/hollowbrook/hollowbrook/internal/process/lifecycle"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/bulk"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
 )
 
@@ -23,6 +24,8 @@ type Node struct {
 	metrics *metrics
 	backups *backupService
 	clock   *clusterclock.Clock
+	// pacer limits all rebuilds and moves.
+	pacer *bulk.Pacer
 }
 
 // Start opens the directory and its replica, listens, and begins to register with the catalog.
@@ -32,6 +35,7 @@ func Start(config Config) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{config: config, clock: clusterclock.New(config.Platform, clusterclock.Storage)}
+	n.pacer = bulk.NewPacer(config.Platform)
 	n.process, err = lifecycle.Open(config.Config, lifecycle.Role[replica]{
 		Kind: identity.KindStorage, StateDirectory: storeDirectory, Clock: n.clock,
 		OpenReplica:      func(stored identity.Identity) (*replica, error) { return openReplica(n, stored) },

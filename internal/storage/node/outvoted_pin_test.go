@@ -21,7 +21,7 @@ func TestOutvotedReplicaServesNoPin(t *testing.T) {
 	diverged := c.getFollower()
 	name := &pb.PinName{Group: uint32(diverged.node.process.GetRunningReplica().group), Id: 7}
 	readPin := func() (records string, describeErr, readErr error) {
-		service := &backupService{node: diverged.node}
+		service := diverged.node.backups
 		service.describePin(name, func(_ *pb.PinDescription, err error) { describeErr = err })
 		request := &pb.ReadPinRequest{Pin: name, Section: pb.Section_SECTION_DATA, Cursor: []byte("key050+")}
 		service.readPin(request, func(page *pb.PinPage, err error) {

@@ -8,6 +8,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/attachment"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/process/identity"
@@ -27,22 +28,25 @@ import (
 // replica connects the parts of one running replica. It is the [replication.Observer] and the
 // [handoff.Replica].
 type replica struct {
-	node     *Node
-	id       uint64
-	group    keyspace.GroupID
-	applier  platform.Executor
-	store    *store.Store
-	log      *replication.Replica
-	data     *datapath.Server
-	handoff  *handoff.Service
-	scrub    *scrub.Service
-	feeds    *feedserver.Server
-	reporter *reporter
-	resolver *transactionResolver
+	node        *Node
+	id          uint64
+	group       keyspace.GroupID
+	applier     platform.Executor
+	store       *store.Store
+	log         *replication.Replica
+	attachments *attachment.Service
+	data        *datapath.Server
+	handoff     *handoff.Service
+	scrub       *scrub.Service
+	feeds       *feedserver.Server
+	reporter    *reporter
+	resolver    *transactionResolver
 	// logLeadership is the log's latest report. applier owns it.
 	logLeadership replication.Leadership
 	// leadership is the result of [replica.publishLeadership].
 	leadership atomic.Pointer[replication.Leadership]
+	// activity is the last sample of [replica.getBuildShare], or nil.
+	activity atomic.Pointer[activitySample]
 	// awaitsRebuild is true once the replica is known to hold wrong data.
 	awaitsRebuild atomic.Bool
 	// erasesStore is true once the log has stopped with [replication.ErrStateFillsDisk].
@@ -74,23 +78,27 @@ func openReplica(n *Node, stored identity.Identity) (*replica, error) {
 		Logger:         logger,
 		Pull:           func(key []byte) { r.handoff.Pull(key) },
 		Fetch:          func(request handoff.FetchRequest) { r.handoff.Fetch(request) },
-		ObserveLatency: n.metrics.observeLatency, ObserveClientLatency: n.metrics.maxLatency.record,
+		ObserveLatency: n.observeLatency, ObserveClientLatency: n.metrics.maxLatency.record,
 		QueueBytes: int(config.MemoryBudget * queueBudgetPercent / 100), CapacityLimit: float64(config.CapacityLimit),
 		ReadsShareWrites: config.ReadsShareWrites,
 		Interpreter:      config.NewInterpreter(config.Platform),
 	})
+	r.attachments = r.newAttachmentService(logger)
 	r.log, err = replication.Open(replication.Config{
 		Platform: config.Platform, Network: config.Network, Mux: n.process.Mux, FS: config.FS,
 		Directory: n.process.Directory.Join(lifecycle.LogDirectory),
 		Group:     uint32(r.group), ReplicaID: r.id, Address: config.AdvertiseAddress, Members: stored.Members,
 		StateMachine: timedStore{r.store, r}, ApplyExecutor: r.applier, Observer: r, Source: r.data,
 		Logger: config.Logger, Limits: config.LogLimits, Holders: n.process.NewHolderStore(),
+		Pacer: n.pacer,
 		Clock: n.clock, IsDiskImpaired: r.store.IsDiskFull, DelaysDeletes: r.store.DelaysDeletes,
 		IsDiskExhausted: r.store.IsDiskExhausted, CountClientFrames: r.countClientFrames,
-		HasManyDetours:  r.node.detours.forwarder.HasManyDetours,
-		GetStateSize:    func() int64 { return int64(r.store.GetStats().LiveTableBytes) },
-		GetMaxStateSize: r.store.GetMaxStateSize,
-		GetMaxWriteRate: r.store.GetMaxWriteRate,
+		HasManyDetours:       r.node.detours.forwarder.HasManyDetours,
+		GetStateSize:         r.store.GetSnapshotSize,
+		CanDelegateSnapshots: func() bool { return r.store.Settings().ClusterVersion >= version.Cluster4 },
+		GetMaxStateSize:      r.store.GetMaxStateSize,
+		GetMaxWriteRate:      r.store.GetMaxWriteRate,
+		Attachments:          r.attachments,
 	})
 	if err != nil {
 		return nil, errors.Join(err, r.closeParts())
@@ -100,10 +108,12 @@ func openReplica(n *Node, stored identity.Identity) (*replica, error) {
 
 func (r *replica) start() {
 	config := r.node.config
+	r.attachments.Start()
 	r.data.Start(r.log)
 	r.handoff = handoff.Start(handoff.Config{
 		Platform: config.Platform, Network: config.Network, Server: r.node.process.Server, Replica: r,
 		Logger: config.Logger.With("group", r.group), RequestReport: r.reporter.requestReport,
+		Tables: r.newTableConfig(),
 	})
 	r.scrub = scrub.Start(scrub.Config{
 		Platform: config.Platform, Network: config.Network, Server: r.node.process.Server, ReplicaID: r.id, Store: r.store,
@@ -126,6 +136,7 @@ func (r *replica) stop(done func()) {
 	r.log.Shutdown(func() {
 		r.node.process.Executor.Submit(func() {
 			r.handoff.Close()
+			r.attachments.Close()
 			r.scrub.Close()
 			r.feeds.Close()
 			r.resolver.close()
@@ -299,12 +310,21 @@ func (r *replica) CountOperations() handoff.OperationCounts {
 
 // Propose implements [handoff.Replica].
 func (r *replica) Propose(command *pb.OwnershipCommand, done func(releaseRecord []byte, err error)) {
+	r.ProposeWithTables(command, nil, done)
+}
+
+// ProposeWithTables implements [handoff.TableReplica].
+func (r *replica) ProposeWithTables(
+	command *pb.OwnershipCommand, tables []attachment.Descriptor, done func(releaseRecord []byte, err error),
+) {
 	data, err := store.EncodeOwnershipCommand(command)
 	if err != nil {
 		r.applier.Submit(func() { done(nil, err) })
 		return
 	}
-	r.log.Propose(replication.Proposal{Data: data, Tag: completion(done), IsBackground: command.GetImport() != nil})
+	r.log.Propose(replication.Proposal{
+		Data: data, Attachments: tables, Tag: completion(done), IsBackground: command.GetImport() != nil,
+	})
 }
 
 // ListMissingKeys implements [handoff.Replica].

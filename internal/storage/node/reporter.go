@@ -26,7 +26,7 @@ const (
 	reportTimeout = time.Second
 	// directiveTransferTimeout replaces reportTimeout while a reply is arriving. The largest frame takes 5.4 s at
 	// 100 Mbit/s, and the source and the target of a handoff share the catalog's link.
-	// A report may also take twice as long as the previous one, so that a directive crosses any link eventually.
+	// After a slow report, a directiveFetcher gets the large directives.
 	directiveTransferTimeout = 15 * time.Second
 	// maxReportInterval is the longest time between a leader's reports, with or without windows.
 	maxReportInterval = timing.ColdWindow + sampler.TickInterval
@@ -44,6 +44,7 @@ type reporter struct {
 	sampler  *sampler.Sampler
 	client   *rpc.Client
 	catalog  *rpc.Group
+	fetcher  *directiveFetcher
 	// capacityBits and oldestHandoffAge are copies for the metrics.
 	capacityBits     atomic.Uint64
 	oldestHandoffAge atomic.Int64
@@ -56,15 +57,19 @@ type reporter struct {
 	// requestedTick is the pending tick that the sampler has asked for, or nil.
 	requestedTick platform.Timer
 	lastTick      time.Duration
+	shedding      sheddingMonitor
 	// sampledState is the ownership state whose routes the sampler has.
 	sampledState *ownership.State
 	// handoffStarts holds the time at which each unfinished handoff was first seen.
 	handoffStarts map[keyspace.RouteID]time.Duration
+	exportSizes   exportSizes
 	// windows are confirmed and unsent, oldest first.
 	windows                []*pb.LoadWindow
 	isSending, isRequested bool
 	lastReport             time.Duration
 	membershipVersion      uint64
+	// needsSmallDirectives is [pb.GroupReport.NeedsSmallDirectives].
+	needsSmallDirectives bool
 	// incarnation is that of the last directive. membershipVersion and the scheduler's term belong to it.
 	incarnation uint64
 }
@@ -75,6 +80,7 @@ func newReporter(r *replica, catalogAddresses []string) *reporter {
 	p.client = rpc.NewClient(config.Platform, config.Network, p.executor)
 	p.catalog = rpc.NewGroup(p.client, catalogAddresses, lifecycle.CatalogAttemptTimeout)
 	p.catalog.SetTransferTimeout(directiveTransferTimeout)
+	p.fetcher = &directiveFetcher{reporter: p, client: rpc.NewClient(config.Platform, config.Network, p.executor)}
 	// A size that cannot be measured only delays a split by size; the store reports its own failures.
 	p.sampler = sampler.New(sampler.Config{
 		Group: r.group, Seed: config.Platform.Random(), CoreCount: config.Platform.CoreCount(),
@@ -107,6 +113,7 @@ func (p *reporter) start() {
 func (p *reporter) close() {
 	p.executor.Close()
 	p.client.Close()
+	p.fetcher.client.Close()
 }
 
 func (p *reporter) isLeader() bool { return p.fence.GroupTerm != 0 }
@@ -154,6 +161,7 @@ func (p *reporter) tick() {
 	p.updateRoutes()
 	now := p.platform.Monotonic()
 	p.lastTick = now
+	p.shedding.update(p.replica.data.GetStats(), p.replica.node.pacer)
 	window := p.sampler.Tick(now)
 	p.capacityBits.Store(math.Float64bits(p.sampler.Capacity()))
 	p.utilizationBits.Store(math.Float64bits(p.sampler.GetUtilization()))
@@ -234,15 +242,17 @@ func (p *reporter) sendReport() {
 	report.Incarnation = state.Incarnation()
 	report.AwaitsPlan = state.AwaitsPlan(report.GroupTerm)
 	report.NeedsRecovery = state.IsForced(report.GroupTerm)
+	report.NeedsSmallDirectives = p.needsSmallDirectives
 	r.handoff.FillReport(report)
+	p.exportSizes.fillReports(report.Handoffs, r.store.EstimateSize)
 	p.windows = nil
 	p.isRequested = false
 	p.isSending = true
 	p.lastReport = p.platform.Monotonic()
 	handleReply := func(directive *pb.GroupDirective, err error) {
 		p.isSending = false
-		// Only an advancing reply makes a report last long, so an outage of the catalog does not raise the timeout.
-		p.catalog.SetTransferTimeout(max(directiveTransferTimeout, 2*(p.platform.Monotonic()-p.lastReport)))
+		isSlow := p.platform.Monotonic()-p.lastReport > reportTimeout
+		p.needsSmallDirectives = err != nil || isSlow || directive.GetOmitsRoutes()
 		if err == nil {
 			p.applyDirective(directive)
 		} else {
@@ -265,7 +275,12 @@ func (p *reporter) applyDirective(directive *pb.GroupDirective) {
 		p.membershipVersion = 0
 		p.fence.SchedulerTerm = 0
 	}
-	if !state.AwaitsPlan(max(p.fence.GroupTerm, r.getTerm())) {
+	switch {
+	case state.AwaitsPlan(max(p.fence.GroupTerm, r.getTerm())):
+	case directive.GetOmitsRoutes():
+		r.runAfterSettings(directive.GetSettings(), func() {})
+		p.fetcher.fetchDirective(directive)
+	default:
 		r.runAfterSettings(directive.GetSettings(), func() { r.handoff.HandleDirective(directive) })
 	}
 	r.feeds.ObserveClusterStamp(wire.Stamp(directive.GetHighestStamp()))

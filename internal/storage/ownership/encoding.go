@@ -26,7 +26,7 @@ func (s *State) Encode() *pb.OwnershipState {
 		FormatVersion: formatVersion, Group: uint32(s.group), RouteVersion: uint64(s.routeVersion),
 		Groups: s.encodeAddresses(slices.Sorted(maps.Keys(s.addresses))), ConfirmedTerm: s.confirmedTerm,
 		SealedIncarnation: s.sealedIncarnation, Installed: s.installed, SealedGroups: s.sealedGroups,
-		StagedSpans: s.stagedSpans,
+		StagedSpans: s.stagedSpans, Lineage: s.lineage,
 	}
 	for _, spanState := range s.spanStates {
 		message := &pb.OwnershipSpanState{
@@ -80,6 +80,7 @@ func (s *State) WriteHash(hash hash.Hash) (err error) {
 		Installed:         whole.Installed,
 		SealedGroups:      whole.SealedGroups,
 		StagedSpans:       whole.StagedSpans,
+		Lineage:           whole.Lineage,
 	})
 	return err
 }
@@ -141,6 +142,7 @@ func Decode(encoded *pb.OwnershipState) (*State, error) {
 		installed:         encoded.GetInstalled(),
 		sealedGroups:      encoded.GetSealedGroups(),
 		stagedSpans:       encoded.GetStagedSpans(),
+		lineage:           encoded.GetLineage(),
 	}
 	return state.withSpanStates(spanStates).withUndecidedSpans().withAddresses(encoded.GetGroups()), nil
 }

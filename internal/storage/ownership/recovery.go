@@ -79,6 +79,7 @@ func (s *State) Describe(term uint64, startKey []byte) *pb.GroupInventory {
 		SealedGroups:      s.sealedGroups,
 		Installed:         s.installed,
 		RouteVersion:      uint64(s.routeVersion),
+		Lineage:           s.DescribeLastVersion(),
 	}
 	pageBytes := 0
 	for index, spanState := range s.spanStates[s.FindIndex(startKey):] {
@@ -143,6 +144,7 @@ func (s *State) Install(request *pb.InstallPlanRequest, term uint64) (*State, er
 	}
 	next := s.withSpanStates(spanStates)
 	next.routeVersion = keyspace.Generation(request.GetRouteVersion())
+	next.lineage = nil
 	next.confirmedTerm = term
 	next.installed = request.GetRecord()
 	next.sealedGroups = nil

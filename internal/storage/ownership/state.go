@@ -31,6 +31,8 @@ type State struct {
 	// Invariant: every route of the group with a generation up to routeVersion has been applied or
 	// superseded, so such a route is ignored even if its span state has been forgotten.
 	routeVersion keyspace.Generation
+	// Invariant: lineage covers every generation of the span states and routeVersion. It is nil if none has an issuer.
+	lineage *pb.Lineage
 	// Invariant: the span states are in key order and contain every key exactly once.
 	spanStates []*SpanState
 	// prefixes[i] abbreviates spanStates[i].Start.

@@ -54,10 +54,13 @@ type Effect struct {
 // A command that is malformed or fails its guard has no effect. A sealed group applies only sparse imports, which
 // change no span state: if it ended an import, an unsealed source could delete the copy that the inventory names.
 func (s *State) Apply(command *pb.OwnershipCommand) (*State, Effect) {
-	if s.IsSealed() && !isSparseImport(command.GetImport()) {
+	if s.IsSealed() && !isSparseImport(command.GetImport()) || !s.acceptsLineage(command) {
 		return s, Effect{}
 	}
 	next, effect := s.applyStep(command)
+	if next != s && command.GetLineage() != nil {
+		next = next.withLineage(command.Lineage)
+	}
 	if next != s && (s.hasUndecidedSpan || command.GetRestore() != nil) {
 		next = next.withUndecidedSpans()
 	}

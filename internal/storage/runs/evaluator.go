@@ -19,6 +19,9 @@ import (
 type Store interface {
 	Ownership() *ownership.State
 	Read(operations []byte, now int64, outcome *store.Outcome) (remaining []byte, err error)
+	PreloadReads(operations []byte)
+	PeekRecord(key, buffer []byte) (record semantics.Record, isCached bool)
+	CountDiskReads() uint64
 }
 
 // pendingRecord is what the commits in flight will leave in key.
@@ -47,8 +50,11 @@ type Evaluator struct {
 	store       Store
 	interpreter semantics.Interpreter
 	pending     map[string]*pendingRecord
+	// preloadCredit is the runs that recent disk reads justify preloading.
+	preloadCredit int
 
 	// These describe the current run. blockedKey accompanies wire.RunBlocked.
+	now            int64
 	hasReadPending bool
 	mustWait       bool
 	blockedKey     []byte
@@ -63,16 +69,20 @@ func NewEvaluator(store Store, interpreter semantics.Interpreter) *Evaluator {
 }
 
 // Evaluate returns the commit for a valid OpRun, which the caller must pass to Finish once it has ended or was refused.
-// It returns nil if the run must be evaluated again after such a call.
-func (e *Evaluator) Evaluate(operation *wire.Operation) *Proposal {
+// It returns nil if the run must be evaluated again after such a call. now is the cluster time in Unix milliseconds.
+func (e *Evaluator) Evaluate(operation *wire.Operation, now int64) *Proposal {
 	var run wire.Run
 	_ = run.Decode(operation.Value) // Validate has decoded it.
+	e.preloadCredit = max(e.preloadCredit-1, 0)
+	e.now = now
 	e.mustWait = false
 	e.hasReadPending = false
 	e.blockedKey = nil
 	effects := semantics.Effects{Outcome: wire.RunDeclined}
 	if anchor := e.pending[string(operation.Key)]; anchor != nil && anchor.isDraining {
 		return nil
+	} else if run.TimeBounds.End != 0 && now >= run.TimeBounds.End { // Its commit would also fail all later ones.
+		effects.Outcome = wire.RunDiverged
 	} else if e.interpreter != nil {
 		effects = e.interpreter.Evaluate(run.Program, e)
 	}
@@ -177,7 +187,7 @@ func (e *Evaluator) ReadRecord(key []byte) (record semantics.Record, refusal wir
 		return written.record, 0
 	}
 	e.get = (&wire.Operation{Opcode: wire.OpGet, Key: key}).Append(e.get[:0])
-	// Without a clock, only the log time expires a key, as in the commit.
+	defer e.creditDiskReads(e.store.CountDiskReads())
 	if _, err := e.store.Read(e.get, 0, &e.outcome); err != nil {
 		return record, wire.RunDeclined
 	}
@@ -187,7 +197,11 @@ func (e *Evaluator) ReadRecord(key []byte) (record semantics.Record, refusal wir
 	}
 	var result wire.Result
 	_, _ = result.Decode(e.outcome.Results) // The store has encoded it.
-	return semantics.Record{
+	record = semantics.Record{
 		Present: result.Found, Value: result.Value, Revision: result.Revision, ExpiresAt: result.ExpiresAt,
-	}, 0
+	}
+	if record.IsExpired(e.now) { // The applied log time is a round behind that of the commit.
+		return semantics.Record{}, 0
+	}
+	return record, 0
 }

@@ -62,6 +62,8 @@ func newKeySet(operation *wire.Operation) *keySet {
 		set.cost += EstimateCost(step.Opcode, len(step.Key), len(step.Value))
 		set.checksRevisions = set.checksRevisions || step.Condition == wire.ConditionRevision
 	}
+	// The conditions of a leader's run are from its own records, so no earlier round has to end first.
+	set.checksRevisions = set.checksRevisions && len(transaction.Reply) == 0
 	keys = slices.DeleteFunc(keys, func(key []byte) bool { return bytes.Equal(key, operation.Key) })
 	if len(keys) == 0 {
 		return nil

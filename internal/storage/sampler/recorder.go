@@ -13,6 +13,8 @@ const (
 	scanCost       = 1.5
 	scannedKeyCost = 0.1
 	costPerByte    = 0.25 / 152
+	// spanDeletionCost stands for the merges that repair the tables which a deletion cuts.
+	spanDeletionCost = 256
 	// maxEstimatedScanKeys is the part of a scan's limit that counts before its result is known.
 	maxEstimatedScanKeys = 100
 
@@ -34,6 +36,8 @@ func EstimateCost(opcode wire.Opcode, keySize, size int) float64 {
 		return readCost + costPerByte*float64(keySize)
 	case wire.CostScan:
 		return scanCost + scannedKeyCost*float64(min(size, maxEstimatedScanKeys))
+	case wire.CostSpanDeletion:
+		return spanDeletionCost
 	default:
 		return writeCost + costPerByte*float64(keySize+size)
 	}
@@ -80,13 +84,14 @@ type Recorder struct {
 	sampler *Sampler
 	// gap is the cost until the next sample. Gaps are exponential, so a frame needs no state from
 	// the previous one.
-	gap      float64
-	stride   float64
-	offered  float64
-	shed     float64
-	overhead float64
-	divided  float64
-	sender   uint64
+	gap          float64
+	stride       float64
+	offered      float64
+	offeredReads float64
+	shed         float64
+	overhead     float64
+	divided      float64
+	sender       uint64
 }
 
 // Stride returns the mean cost between two samples.
@@ -120,7 +125,7 @@ func (r *Recorder) RecordMany(operation *wire.Operation, count float64) (cost fl
 	origin := originCounted
 	if operation.Flags&wire.FlagCounted == 0 {
 		origin = originArrival
-		r.add(count * cost * float64(operation.GetLoadWeight()))
+		r.add(count*cost*float64(operation.GetLoadWeight()), !operation.Opcode.IsWrite())
 	} else {
 		r.gap -= count * cost
 	}
@@ -132,7 +137,9 @@ func (r *Recorder) RecordMany(operation *wire.Operation, count float64) (cost fl
 
 // RecordUnlessSampled counts consecutive operations by their total cost. If one of them is to be
 // sampled, it counts nothing and returns false; the caller then passes each to Record.
-func (r *Recorder) RecordUnlessSampled(cost float64) bool { return cost <= r.gap && !r.add(cost) }
+func (r *Recorder) RecordUnlessSampled(cost float64, isRead bool) bool {
+	return cost <= r.gap && !r.add(cost, isRead)
+}
 
 // RecordHeldBack counts operations that a client has not sent.
 func (r *Recorder) RecordHeldBack(held *wire.HeldBack) { r.RecordHeldBackShare(held, 1) }
@@ -140,7 +147,7 @@ func (r *Recorder) RecordHeldBack(held *wire.HeldBack) { r.RecordHeldBackShare(h
 // RecordHeldBackShare is RecordHeldBack for share of the operations.
 func (r *Recorder) RecordHeldBackShare(held *wire.HeldBack, share float64) {
 	cost := share * EstimateCost(held.Opcode, len(held.Key), int(held.Size)) * float64(held.Count)
-	if r.add(cost) {
+	if r.add(cost, !held.Opcode.IsWrite()) {
 		r.takeSample(newSample(held.Opcode, held.Key, int(held.Size)), originHeldBack)
 	}
 }
@@ -149,8 +156,11 @@ func (r *Recorder) RecordHeldBackShare(held *wire.HeldBack, share float64) {
 func (r *Recorder) RecordShed(cost float64) { r.shed += cost }
 
 // add counts cost, and reports whether its operation is sampled. It is small enough to be inlined.
-func (r *Recorder) add(cost float64) bool {
+func (r *Recorder) add(cost float64, isRead bool) bool {
 	r.offered += cost
+	if isRead {
+		r.offeredReads += cost
+	}
 	r.gap -= cost
 	return r.gap < 0
 }
@@ -177,6 +187,7 @@ func (r *Recorder) Finish() {
 	s := r.sampler
 	s.mutex.Lock()
 	s.counters.offered += r.offered
+	s.counters.reads.offered += r.offeredReads
 	s.counters.shed += r.shed
 	s.counters.overhead += r.overhead
 	s.counters.divided += r.divided
@@ -194,13 +205,25 @@ func (s *Sampler) RecordServed(cost float64) {
 	s.mutex.Unlock()
 }
 
+// RecordServedReads is RecordServed for reads.
+func (s *Sampler) RecordServedReads(cost float64) {
+	s.mutex.Lock()
+	s.counters.served += cost
+	s.counters.reads.served += cost
+	s.mutex.Unlock()
+}
+
 // RecordRead counts what the result of operation has cost beyond its estimate, as offered and as served load.
 // visitedCount is the number of records that a scan has passed, including deleted and expired ones.
 // The caller may omit reads that returned a few hundred bytes and passed no dead record.
 func (s *Sampler) RecordRead(operation *wire.Operation, returnedBytes, visitedCount int) {
-	surcharge := MeasureReadCost(returnedBytes, visitedCount) - EstimateOperationCost(operation)
+	estimate := EstimateOperationCost(operation)
+	surcharge := MeasureReadCost(returnedBytes, visitedCount) - estimate
+	if operation.Opcode.IsWrite() {
+		estimate = 0
+	}
 	if surcharge > 0 {
-		s.addSurcharge(surcharge, func() sample { return s.describeOperation(operation) })
+		s.addSurcharge(surcharge, estimate, func() sample { return s.describeOperation(operation) })
 	}
 }
 
@@ -208,20 +231,28 @@ func (s *Sampler) RecordRead(operation *wire.Operation, returnedBytes, visitedCo
 // cross no link, so they cost half as much as those of a put. It does nothing unless this replica leads.
 func (s *Sampler) RecordRewrite(key []byte, size int) {
 	if size >= minRewriteSize && s.isLeading.Load() {
-		s.addSurcharge(costPerByte/2*float64(size), func() sample { return sample{key: string(key)} })
+		s.addSurcharge(costPerByte/2*float64(size), 0, func() sample { return sample{key: string(key)} })
 	}
 }
 
 // addSurcharge counts cost as offered and as served. It calls describe only if the operation is sampled.
-func (s *Sampler) addSurcharge(cost float64, describe func() sample) {
+// readEstimate is the estimated cost of a read, and 0 for any other operation.
+func (s *Sampler) addSurcharge(cost, readEstimate float64, describe func() sample) {
 	if stride := s.Stride(); cost >= stride*s.drawUniform() {
 		taken := describe()
 		taken.weight = max(cost, stride)
-		taken.origin = originSurcharge
+		taken.origin = originWriteSurcharge
+		if readEstimate > 0 {
+			taken.origin = originReadSurcharge
+		}
 		s.addSample(taken)
 	}
 	s.mutex.Lock()
 	s.counters.surcharge += cost
+	if readEstimate > 0 {
+		s.counters.reads.surcharge += cost
+		s.counters.reads.surchargedCost += readEstimate
+	}
 	s.unlockAndRequestTick()
 }
 

@@ -5,8 +5,8 @@
 // the group served it at one generation throughout. The caller's obligations:
 //
 //  1. Call SetFence whenever a term or the nonce is learned, and SetRoutes when the served routes change.
-//  2. For each request frame call StartFrame, Record for each operation, then Finish. Call RecordServed
-//     for each answered batch, and RecordLookup and RecordRewrite for the store's work.
+//  2. For each request frame call StartFrame, Record for each operation, then Finish. Call RecordServed or
+//     RecordServedReads for each answered batch, and RecordLookup and RecordRewrite for the store's work.
 //     These are safe for concurrent use; the other methods need one executor.
 //  3. Call Tick every TickInterval, and after each call of Config.RequestTick, though no sooner than
 //     SurgeWindow after the previous Tick. Call it also FirstWindow after a term has changed. Send each
@@ -42,6 +42,9 @@ const (
 	samplesPerTick  = 2048
 	coldSampleShare = 1.0 / 8
 	maxSampleBytes  = 1 << 20
+
+	// maxWriteSurchargeScale keeps the cost of a few scripts from being extended to a flood of plain writes.
+	maxWriteSurchargeScale = 4
 )
 
 // Config configures a Sampler.
@@ -91,8 +94,9 @@ const (
 	originHeldBack
 	// originCounted is an operation that has counted before. It is no load, but shows what a client has held back.
 	originCounted
-	// originSurcharge is what a served operation has cost beyond its estimate.
-	originSurcharge
+	// These two are what a served operation has cost beyond its estimate.
+	originReadSurcharge
+	originWriteSurcharge
 	// originLookup is a read from the store's tables. The capacity accounts for those, so the sample adds no load. It
 	// only shifts the load's distribution to the keys that cause the work.
 	originLookup
@@ -109,14 +113,22 @@ type sample struct {
 
 // counters are the totals of an interval, in cost units.
 type counters struct {
-	// offered, served and shed hold the operations' estimated costs. surcharge is what the served reads have
+	// offered, served and shed hold the operations' estimated costs. surcharge is what the served ones have
 	// cost beyond that.
 	offered, served, shed, surcharge      float64
 	frameCount, lookupCount, writtenCount float64
+	reads                                 readCounters
 	// overhead is the cost of the transactional operations that have arrived, less their goodput.
 	overhead float64
 	// divided is the cost of those that are prepares, or commits with participants.
 	divided float64
+}
+
+// readCounters are the parts of the [counters] that belong to reads.
+type readCounters struct {
+	offered, served, surcharge float64
+	// surchargedCost is the estimated cost of the reads with a surcharge. Their batch may not count as served yet.
+	surchargedCost float64
 }
 
 func (c *counters) add(other counters) {
@@ -124,20 +136,40 @@ func (c *counters) add(other counters) {
 	c.served += other.served
 	c.shed += other.shed
 	c.surcharge += other.surcharge
+	c.reads.offered += other.reads.offered
+	c.reads.served += other.reads.served
+	c.reads.surcharge += other.reads.surcharge
+	c.reads.surchargedCost += other.reads.surchargedCost
 	c.frameCount += other.frameCount
 	c.overhead += other.overhead
 	c.divided += other.divided
 }
 
-// getSurchargeScale returns the factor that extends the surcharge from the served reads to all offered ones.
-func (c *counters) getSurchargeScale() float64 {
-	if c.served == 0 {
+// getScale returns the factor that extends the weight of a sample with origin from the served operations to the offered
+// ones. Reads have their own, because they are served while the writes of a cold step wait.
+func (c *counters) getScale(origin sampleOrigin) float64 {
+	divide := func(offered, served float64) float64 {
+		if min(offered, served) <= 0 {
+			return 1
+		}
+		return offered / served
+	}
+	switch origin {
+	case originReadSurcharge:
+		return divide(c.reads.offered, max(c.reads.served, c.reads.surchargedCost))
+	case originWriteSurcharge:
+		return min(divide(c.offered-c.reads.offered, c.served-c.reads.served), maxWriteSurchargeScale)
+	case originLookup:
+		return divide(c.offered, c.served)
+	default:
 		return 1
 	}
-	return c.offered / c.served
 }
 
-func (c *counters) getOffered() float64 { return c.offered + c.surcharge*c.getSurchargeScale() }
+func (c *counters) getOffered() float64 {
+	return c.offered + c.reads.surcharge*c.getScale(originReadSurcharge) +
+		(c.surcharge-c.reads.surcharge)*c.getScale(originWriteSurcharge)
+}
 
 func (c *counters) getServed() float64 { return c.served + c.surcharge }
 

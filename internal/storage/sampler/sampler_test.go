@@ -201,7 +201,7 @@ func TestUnservedReadsArePricedLikeTheServedOnes(t *testing.T) {
 	for index := range 300 {
 		if cost := recorder.Record(get); index%3 == 0 {
 			l.RecordRead(get, 32<<10, 1)
-			l.RecordServed(cost)
+			l.RecordServedReads(cost)
 		}
 	}
 	recorder.Finish()

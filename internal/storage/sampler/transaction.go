@@ -83,7 +83,7 @@ func (s *Sampler) describeOperation(operation *wire.Operation) sample {
 
 // RecordRun counts what the evaluation of the scripts of commit has cost, for the keys of commit.
 func (s *Sampler) RecordRun(commit *wire.Operation, cost float64) {
-	s.addSurcharge(cost, func() sample { return s.describeOperation(commit) })
+	s.addSurcharge(cost, 0, func() sample { return s.describeOperation(commit) })
 }
 
 // getSize returns the bytes of the sample's keys.

@@ -187,3 +187,27 @@ func BenchmarkCheckout(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N)/checkoutsPerTick, "ns/checkout")
 }
+
+func TestOnlyAScriptInAGatewayChecksRevisions(t *testing.T) {
+	step := wire.Operation{Opcode: wire.OpPut, Key: []byte("stock")}
+	step.Condition = wire.ConditionRevision
+	transaction := wire.Transaction{Steps: step.Append(nil), Participants: wire.AppendBytes(nil, []byte("seat"))}
+	require.True(t, newKeySet(newCommit(transaction, "stock")).checksRevisions)
+	transaction.Reply = (&wire.RunReply{Outcome: wire.RunCommitted}).Append(nil)
+	require.False(t, newKeySet(newCommit(transaction, "stock")).checksRevisions)
+}
+
+func TestWaitingWritesDoNotMultiplyTheSurchargeOfReads(t *testing.T) {
+	const readCount, putCount, valueSize = 100, 5000, 4 << 10
+	get := &wire.Operation{Opcode: wire.OpGet, Key: []byte("map")}
+	put := &wire.Operation{Opcode: wire.OpPut, Key: []byte("seat")}
+	window := recordWindow(func(s *Sampler, recorder *Recorder) {
+		recorder.RecordMany(put, putCount)
+		for range readCount {
+			s.RecordServedReads(recorder.Record(get))
+			s.RecordRead(get, valueSize, 1)
+		}
+	})
+	expected := putCount*EstimateOperationCost(put) + readCount*MeasureReadCost(valueSize, 1)
+	require.InEpsilon(t, expected, window.OfferedLoad*TickInterval.Seconds(), 1e-6)
+}

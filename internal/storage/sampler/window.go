@@ -57,9 +57,7 @@ func (s *Sampler) closeWindow(now, length time.Duration) *pb.LoadWindow {
 		Goodput: new(s.window.getGoodput() / seconds),
 	}
 	for index := range samples {
-		if origin := samples[index].origin; origin == originSurcharge || origin == originLookup {
-			samples[index].weight *= s.window.getSurchargeScale()
-		}
+		samples[index].weight *= s.window.getScale(samples[index].origin)
 	}
 	// The store looks a batch up in key order, so the lookups of a short window are those of a few adjacent keys.
 	isShort := now-s.openedAt < TickInterval/2

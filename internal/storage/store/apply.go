@@ -39,8 +39,11 @@ type applier struct {
 	idempotencyKey  []byte
 	selectedBuckets []int64
 	recordValue     []byte
+	eventValue      []byte
 	// operationIndex is the index of operation in prefetched.
 	operationIndex int
+	// tables is the attachments of the entry, or nil.
+	tables *engine.Tables
 	// term is that of the entry.
 	term uint64
 	// version is the format version of the entry, and fetchedGeneration is that of the batch.
@@ -63,6 +66,10 @@ type applier struct {
 	// chainValueBytes is the size of the stored values in the results of the current chain.
 	chainValueBytes int
 
+	// entryTime is the cluster time of the entry's proposal. Unlike the log time, it can step back.
+	entryTime int64
+	// precedingStamp is that of the previous entry.
+	precedingStamp wire.Stamp
 	// commitStamp is 0, or the stamp of the events of the finish that is being applied.
 	commitStamp wire.Stamp
 	// commitTime is 0, or the instant of the transaction whose write is being stored.
@@ -92,6 +99,7 @@ func (a *applier) applyEntry(entry []byte, tag statemachine.Tag) (err error) {
 		return err
 	}
 	a.version = version
+	previousOwnership := s.ownership
 	switch kind {
 	case kindOperations:
 		err = a.applyBatches(body)
@@ -109,6 +117,8 @@ func (a *applier) applyEntry(entry []byte, tag statemachine.Tag) (err error) {
 		err = a.restoreIdempotency(body)
 	case kindFencedIdempotency:
 		err = a.restoreFencedIdempotency(body)
+	case kindTableLoad:
+		err = a.applyTableLoad(body)
 	case kindSeal:
 		err = a.applySeal(body)
 	case kindInstall:
@@ -116,6 +126,7 @@ func (a *applier) applyEntry(entry []byte, tag statemachine.Tag) (err error) {
 	default:
 		err = fmt.Errorf("log entry has unknown kind %d", kind)
 	}
+	a.store.writes.observeOwnership(previousOwnership, s.ownership)
 	if kind == kindOperations {
 		a.entryCost.DiskReadCount += a.writer.GetCost().DiskReadCount
 		a.writer.ChargeSearches()
@@ -149,7 +160,7 @@ func (a *applier) applyBatch(batch batch, batchIndex int) error {
 		clientSession = s.sessions.Open(batch.session, batch.watermark, s.logTime)
 	}
 	a.fetchedGeneration = batch.fetchedGeneration
-	canApply := false
+	var canApply, isExcluded bool
 	var blocker *transactions.Intent
 	for rest := batch.operations; len(rest) > 0; {
 		operations, err := a.prefetched.decode(rest, &a.writer.Reader)
@@ -166,6 +177,7 @@ func (a *applier) applyBatch(batch batch, batchIndex int) error {
 					return err
 				}
 				canApply = canApply && a.readBytes < maxEntryReadBytes
+				isExcluded = s.fences.IsExcluded(a.operation.Fence.Job) && a.beginsWriteChain(rest)
 				a.chainValueBytes = 0
 				a.needsNewerSession = s.settings.Enables(version.SessionAgeCheck) && a.mayRepeatForgottenWrite(batch.session, rest)
 				blocker = nil
@@ -195,6 +207,8 @@ func (a *applier) applyBatch(batch batch, batchIndex int) error {
 				a.appendStatus(wire.StatusSessionExpired)
 			case !canApply:
 				a.responses.outcome.Unserved = append(a.responses.outcome.Unserved, a.operation.encoded...)
+			case isExcluded:
+				a.appendResult(new(wire.NewRestoreRefusal(a.operation.Sequence)))
 			case blocker != nil:
 				a.responses.addLocked(blocker.Key, a.operation)
 			case a.operation.Opcode.IsCleanup():
@@ -218,6 +232,12 @@ func (a *applier) applyBatch(batch batch, batchIndex int) error {
 	a.responses.endPart(batchIndex)
 	s.sessions.Trim(s.logTime)
 	return nil
+}
+
+// beginsWriteChain reports whether the first chain of operations, which begins with a.operation, may change a record.
+func (a *applier) beginsWriteChain(operations []byte) bool {
+	first := a.operation
+	return !first.Opcode.IsCleanup() && (first.NeedsWriteRole() || wire.IsChained(operations[len(first.encoded):]))
 }
 
 // confirmBlocker returns blocker, or nil if [applier.applyIdempotent] answers the whole first chain of operations
@@ -309,8 +329,12 @@ func (a *applier) appendResult(result *wire.Result) {
 func (a *applier) applyOperation() (err error) {
 	s := &a.store.state
 	operation := a.operation
-	if operation.Opcode == wire.OpPublish {
+	switch operation.Opcode {
+	case wire.OpPublish:
 		a.applyPublish()
+		return nil
+	case wire.OpDeleteSpan:
+		a.applySpanDeletion()
 		return nil
 	}
 	var source engine.Source

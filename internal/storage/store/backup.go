@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
@@ -72,9 +73,11 @@ func describeSpanState(spanState *ownership.SpanState, x extensions) (spans []*p
 }
 
 // ReadPin returns about maxBytes of the records of span at a marker, or [ErrNoPin]. cursor is that of
-// the previous page, or empty. ownerExtensions is [pb.ReadPinRequest.IdempotencyExtensions]. It may block on the disk.
+// the previous page, or empty. ownerExtensions is [pb.ReadPinRequest.IdempotencyExtensions]. The page uses the memory
+// of buffer, which may be nil. It may block on the disk.
 func (s *Store) ReadPin(
 	id PinID, section pb.Section, span keyspace.Span, cursor []byte, maxBytes int, ownerExtensions []byte,
+	buffer []byte,
 ) (*pb.PinPage, error) {
 	namespace := layout.FindSection(section)
 	if namespace == nil {
@@ -113,6 +116,9 @@ func (s *Store) ReadPin(
 				}
 				value = append(value, record.Value...)
 				record.Value = value
+			}
+			if page.Records == nil {
+				page.Records = slices.Grow(buffer[:0], maxBytes+maxBytes/32)
 			}
 			page.Records = appendExportedRecord(page.Records, layout.GetUserKey(key), record)
 			return len(page.Records) < maxBytes
@@ -229,6 +235,7 @@ func (a *applier) restoreIdempotency(records []byte) error {
 		_, err := a.loadRecord(key)
 		if err == nil && state.shouldRestoreRecord(storageKey, stored, &a.current) {
 			a.mutate(key, stored, mutationCopy)
+			a.captureIdempotencyRecord(storageKey, stored)
 			writeTime := state.logTime
 			if state.settings.Enables(version.RestoredRecords) {
 				writeTime = 0 // The entry of [EncodeRestoreBounds] has accounted for the original write.

@@ -18,8 +18,10 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/invariants"
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/storage/feed"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine"
 )
 
@@ -404,4 +406,19 @@ func BenchmarkScanAmongHolds(b *testing.B) {
 	}
 	b.ReportMetric(float64(r.config.Platform.CPUTime()-startCPUTime)/float64(b.N), "cpu-ns/op")
 	b.ReportMetric(float64(visitedCount)/float64(b.N), "visited/op")
+}
+
+func BenchmarkHotPutWithAFeed(b *testing.B) {
+	for name, defined := range map[string]feed.Definitions{
+		"none":    nil,
+		"outside": {{ID: testFeedID, Prefix: []byte("k~")}},
+		"memory":  {{ID: testFeedID}},
+		"durable": {{ID: testFeedID, Retention: time.Minute}},
+	} {
+		b.Run(name, func(b *testing.B) {
+			r := newBenchmarkReplica(b, 1)
+			r.commit(EncodeSettings(Settings{Revision: testFeedID, ClusterVersion: version.Cluster4, Feeds: defined}))
+			r.measureWrites(b, wire.Operation{Opcode: wire.OpPut, Value: benchmarkValue}, selectUniformly(hotKeyCount))
+		})
+	}
 }

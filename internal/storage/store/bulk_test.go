@@ -32,6 +32,7 @@ func TestPrimaryIntentDefersOnlyBulkResolvesFromVersion3(t *testing.T) {
 
 // Eight gateways each lock 2.5 MiB.
 func TestLocksOfLargeReadsRefuseNoWriter(t *testing.T) {
+	t.Parallel()
 	const size = 2560 << 10
 	r := newTransactionReplica(t, 1)
 	for number := range uint64(8) {

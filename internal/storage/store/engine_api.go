@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
@@ -72,8 +73,14 @@ func listStorageSpans(span keyspace.Span) (storageSpans []keyspace.Span) {
 
 // OpenSnapshot implements [statemachine.StateMachine]. The snapshot is the last checkpoint.
 func (s *Store) OpenSnapshot() (statemachine.SnapshotReader, error) {
-	return s.engine.OpenSnapshot()
+	if s.Settings().ClusterVersion < version.Cluster4 {
+		return s.engine.OpenSnapshot(engine.RecordSnapshot)
+	}
+	return s.engine.OpenSnapshot(engine.TableSnapshot)
 }
+
+// GetSnapshotSize is [engine.Engine.GetSnapshotSize].
+func (s *Store) GetSnapshotSize() int64 { return s.engine.GetSnapshotSize() }
 
 // BeginRestore implements [statemachine.StateMachine].
 func (s *Store) BeginRestore(position statemachine.Position) (statemachine.SnapshotWriter, error) {
@@ -116,6 +123,9 @@ func (s *Store) IsDiskFull() bool { return s.engine.GetDiskStatus().IsFull }
 // GetWritableBytes returns the free disk space beyond the reserves. It is negative while
 // [Store.IsDiskFull]. It never blocks.
 func (s *Store) GetWritableBytes() int64 { return s.engine.GetDiskStatus().WritableBytes }
+
+// GetRewritableBytes returns the free disk space beyond the reserve of the log. It never blocks.
+func (s *Store) GetRewritableBytes() int64 { return s.engine.GetDiskStatus().RewritableBytes }
 
 // IsDiskExhausted reports whether only the reserve of the log is free. It never blocks.
 func (s *Store) IsDiskExhausted() bool { return s.engine.GetDiskStatus().IsExhausted }

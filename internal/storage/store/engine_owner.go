@@ -42,6 +42,7 @@ func (s engineOwner) LoadMetadata(encoded []byte) (err error) {
 	s.state = loaded
 	s.scans = &scancache.Cache{}
 	s.removals.reset()
+	s.writes.reset()
 	s.transactions.Store(loaded.transactions)
 	s.publishState()
 	return s.loadFeeds()

@@ -57,6 +57,7 @@ func TestExpiredRecordsOfAMovingSpanAreKept(t *testing.T) {
 }
 
 func TestScanCountsDeletedRecords(t *testing.T) {
+	t.Parallel()
 	const deletedCount = 3 * maxScanBytes / 16
 	r := newTestReplica(t, 1, func(config *Config) { config.MemoryBudget = 128 << 20 })
 	r.putKeys(deletedCount, newPut("", "v"))

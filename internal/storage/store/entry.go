@@ -26,6 +26,7 @@ const (
 	kindSeal               entryKind = 9  // See [EncodeSeal].
 	kindInstall            entryKind = 10 // See [EncodeInstall].
 	kindStampFloor         entryKind = 11 // See [EntryBuilder.ReserveStampFloor].
+	kindTableLoad          entryKind = 12 // See [EncodeTableLoad].
 )
 
 const batchSizeFieldSize = 4
@@ -131,4 +132,10 @@ func EncodeRaiseRevision(revision uint64) []byte {
 // and needs cluster version 3.
 func EncodeRestoreBounds(revision uint64, retention time.Duration, epoch uint64) []byte {
 	return binary.AppendUvarint(binary.AppendVarint(EncodeRaiseRevision(revision), int64(retention)), epoch)
+}
+
+// EncodeExclusiveRestoreBounds is [EncodeRestoreBounds], and also makes the group refuse all writes but those of the
+// restore until a later epoch. It needs cluster version 4.
+func EncodeExclusiveRestoreBounds(revision uint64, retention time.Duration, epoch uint64) []byte {
+	return append(EncodeRestoreBounds(revision, retention, epoch), 1)
 }

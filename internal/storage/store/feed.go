@@ -13,6 +13,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/storage/feed"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 	"github.com/hollowbrook/hollowbrook/internal/storage/transactions"
 )
 
@@ -70,37 +71,53 @@ func (a *applier) captureWrite(userKey []byte, record *engine.Record) {
 	s := &a.store.state
 	// A late finish may store a record that has expired since its commit. That is still a put, as on the anchor's group.
 	isDelete := !record.Present || record.IsExpired(cmp.Or(a.commitTime, s.logTime))
-	event := wire.Event{Stamp: s.stamp, IsDelete: isDelete}
-	if a.commitStamp != 0 {
-		event.Stamp = a.commitStamp
-	}
+	event := wire.Event{IsDelete: isDelete}
 	event.Key = userKey
 	if !event.IsDelete {
 		event.Record = newExportedRecord(userKey, record)
 	}
+	a.captureEvent(selected, &event)
+}
+
+// captureIdempotencyRecord records the idempotency record under storageKey in the feeds of archives.
+func (a *applier) captureIdempotencyRecord(storageKey []byte, record *engine.Record) {
+	selected := a.store.feeds.SelectArchives()
+	if selected == 0 {
+		return
+	}
+	suffix := storageKey[layout.FindUserKeyEnd(storageKey):]
+	a.eventValue = append(wire.AppendBytes(a.eventValue[:0], suffix), record.Value...)
+	a.captureEvent(selected, &wire.Event{IsIdempotencyRecord: true, Record: wire.Record{
+		Key:       layout.GetUserKey(storageKey),
+		Value:     a.eventValue,
+		Revision:  uint64(a.store.state.settings.IdempotencyRetention.Milliseconds()),
+		ExpiresAt: record.ExpiresAt,
+	}})
+}
+
+// captureEvent sets the stamp of event and its lead, and appends it to the selected feeds.
+func (a *applier) captureEvent(selected feed.Selection, event *wire.Event) {
+	s := &a.store.state
+	event.Stamp = cmp.Or(a.commitStamp, s.stamp)
+	event.LeadMs = max(event.Stamp.GetTime()-min(cmp.Or(a.commitTime, s.logTime), a.entryTime), 0)
 	s.feedStamp = s.stamp
-	a.store.feeds.Capture(selected, &event, s.stamp)
+	a.store.feeds.Capture(selected, event, s.stamp)
 }
 
 // applyPublish applies a.operation, an OpPublish.
 func (a *applier) applyPublish() {
-	s := &a.store.state
-	message := wire.Event{Record: wire.Record{Key: a.operation.Key, Value: a.operation.Value}, Stamp: s.stamp}
-	s.feedStamp = s.stamp
-	a.store.feeds.Capture(a.store.feeds.SelectMessages(), &message, s.stamp)
+	message := wire.Event{Record: wire.Record{Key: a.operation.Key, Value: a.operation.Value}}
+	a.captureEvent(a.store.feeds.SelectMessages(), &message)
 	a.appendStatus(wire.StatusOK)
 }
 
-// storeFinishedWrite stores record, the effect of intent, whose event gets commitStamp. Only a coordinator that has
-// begun before the first feed lacks that. The event then has the entry's stamp, which no watermark has passed either.
-func (t *transactionApplier) storeFinishedWrite(
-	intent *transactions.Intent, record *engine.Record, commitStamp wire.Stamp,
-) {
-	if commitStamp > intent.PrepareStamp {
-		t.commitStamp = min(commitStamp, t.store.state.stamp)
+// getCommitStamp returns the stamp of the events of intent's finish, or 0 for the entry's. Only a coordinator that has
+// begun before the first feed states none. No watermark has passed the entry's stamp either.
+func (t *transactionApplier) getCommitStamp(intent *transactions.Intent) wire.Stamp {
+	if t.transaction.CommitStamp <= intent.PrepareStamp {
+		return 0
 	}
-	t.storeWrite(intent.Key, record)
-	t.commitStamp = 0
+	return min(t.transaction.CommitStamp, t.store.state.stamp)
 }
 
 // splitLargeBlocks runs between the operations of an entry.
@@ -151,6 +168,9 @@ func (s *state) recordMove(effect *ownership.Effect, next *ownership.State, rele
 
 // GetFeedStamp returns the stamp of the last entry since the start that concerns readers of feeds. It never blocks.
 func (s *Store) GetFeedStamp() wire.Stamp { return wire.Stamp(s.feedStamp.Load()) }
+
+// IsArchiveFeed reports whether the feed id has idempotency records. It never blocks.
+func (s *Store) IsArchiveFeed(id uint64) bool { return s.settings.Load().Feeds.IsArchive(id) }
 
 // ReadChanges answers a request for the disjoint, ordered pieces of a feed from the applied state. It is safe for
 // concurrent use, and may block on the disk.

@@ -3,7 +3,6 @@ package store
 import (
 	"encoding/binary"
 	"fmt"
-	"math"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
@@ -37,28 +36,37 @@ func (s chunkSource) GetUnfrozenBytes() int { return s.feeds.GetUnfrozenBytes() 
 
 func (s chunkSource) GetStoredBytes() int64 { return s.feeds.GetDiskBytes() }
 
-func (s chunkSource) MarkWritten() { s.feeds.MarkWritten() }
-
-func (s chunkSource) Freeze(excessBytes int64) (changes engine.BlobChanges) {
-	added, deletions := s.feeds.Freeze(excessBytes)
-	for _, series := range added {
-		var blobs []engine.Blob
-		for _, chunk := range series.Chunks {
-			key := encodeChunkKey(series.ID, chunk.Stamp, chunk.Start, chunk.Watermark)
-			blobs = append(blobs, engine.Blob{Key: key, Value: chunk.Blocks})
+func (s chunkSource) Freeze() engine.BlobBatch {
+	added := s.feeds.Freeze()
+	batch := engine.BlobBatch{MarkWritten: func() { s.feeds.MarkWritten(added) }}
+	for _, sequence := range added {
+		// The chunks that were written after the last checkpoint of an earlier process have other bounds.
+		replaced := getChunkSpan(sequence.ID, sequence.Chunks[0].Start+1, feed.MaxChunkStamp)
+		series := engine.BlobSeries{ReplacedSpan: replaced}
+		for _, chunk := range sequence.Chunks {
+			key := encodeChunkKey(sequence.ID, chunk.Stamp, chunk.Start, chunk.Watermark)
+			series.Blobs = append(series.Blobs, engine.Blob{Key: key, Value: chunk.Blocks})
 		}
-		changes.Series = append(changes.Series, blobs)
+		batch.Series = append(batch.Series, series)
 	}
-	for _, deletion := range deletions {
-		span := keyspace.Span{Start: encodeChunkKey(deletion.ID), End: encodeChunkKey(deletion.ID, deletion.EndStamp+1)}
-		changes.DeletedSpans = append(changes.DeletedSpans, span)
+	return batch
+}
+
+func (s chunkSource) Trim(excessBytes int64) (deletedSpans []keyspace.Span) {
+	for _, deletion := range s.feeds.Trim(excessBytes) {
+		deletedSpans = append(deletedSpans, getChunkSpan(deletion.ID, 0, deletion.EndStamp))
 	}
-	return changes
+	return deletedSpans
+}
+
+// getChunkSpan returns the keys of the chunks of feedID whose Stamp is from first to last.
+func getChunkSpan(feedID uint64, first, last wire.Stamp) keyspace.Span {
+	return keyspace.Span{Start: encodeChunkKey(feedID, first), End: encodeChunkKey(feedID, last+1)}
 }
 
 // visitStoredChunks is a [feed.ChunkReader].
 func (s *Store) visitStoredChunks(feedID uint64, position wire.Stamp, visit func(feed.Chunk) bool) (err error) {
-	span := keyspace.Span{Start: encodeChunkKey(feedID, position+1), End: encodeChunkKey(feedID, math.MaxUint64)}
+	span := getChunkSpan(feedID, position+1, feed.MaxChunkStamp)
 	var keyErr error
 	err = s.engine.VisitBlobs(span, func(blob engine.Blob) bool {
 		if len(blob.Key) != chunkKeySize {

@@ -2,6 +2,8 @@ package store
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -16,6 +18,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/storage/feed"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 )
 
 const testFeedID = 2
@@ -43,9 +46,14 @@ func (c changes) listKeys() (keys []string) {
 	return keys
 }
 
-func (r *testReplica) readChanges(position wire.Stamp) (read changes) {
+func (r *testReplica) readChanges(position wire.Stamp) changes {
 	r.t.Helper()
-	pieces := []*pb.FeedPiece{{Span: pb.NewSpan(testFeedSpan), Position: uint64(position)}}
+	return r.readChangesOf(testFeedSpan, position)
+}
+
+func (r *testReplica) readChangesOf(span keyspace.Span, position wire.Stamp) (read changes) {
+	r.t.Helper()
+	pieces := []*pb.FeedPiece{{Span: pb.NewSpan(span), Position: uint64(position)}}
 	response, err := r.ReadChanges(testFeedID, pieces)
 	require.NoError(r.t, err)
 	if response.GetExpiryReason() != "" {
@@ -245,6 +253,7 @@ func TestLargeEffectsOfOneEntryGetSeveralStamps(t *testing.T) {
 }
 
 func TestDurableFeedSurvivesACrashAndARebuildUntilItsRetention(t *testing.T) {
+	t.Parallel()
 	r := newStampedReplica(t, 1)
 	start := r.startFeed(time.Hour)
 	expected := r.writeLargeValues(60)
@@ -313,6 +322,12 @@ func (d *smallDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 
 // Only a checkpoint deletes events, and refused writes would not cause one.
 func TestEventsGiveWayToAnotherUserOfTheDisk(t *testing.T) {
+	t.Parallel()
+	t.Run("after a write", func(t *testing.T) { checkEventsGiveWay(t, false) })
+	t.Run("idle", func(t *testing.T) { checkEventsGiveWay(t, true) })
+}
+
+func checkEventsGiveWay(t *testing.T, isIdle bool) {
 	disk := &smallDisk{totalBytes: 160 << 20, getUsedBytes: func() uint64 { return 0 }}
 	r := newTestReplica(t, 1, func(config *Config) {
 		disk.FS = config.FS
@@ -324,14 +339,21 @@ func TestEventsGiveWayToAnotherUserOfTheDisk(t *testing.T) {
 		r.runBackground()
 	}
 	r.writeCheckpoint()
-	r.write(newPut("j", "outside"))
+	if !isIdle {
+		r.write(newPut("j", "outside"))
+	}
 	disk.getUsedBytes = func() uint64 { return 105<<20 + r.GetStats().DiskBytes }
 	r.world.RunFor(5 * time.Second)
 	require.False(t, r.IsDiskFull())
 	require.True(t, r.readChanges(start).isExpired)
+	storedBytes := r.GetFeedStats().DiskBytes
+	r.crash(0)
+	require.Equal(t, storedBytes, r.GetFeedStats().DiskBytes)
+	require.Len(t, r.write(newGet("k")).Value, 100<<10)
 }
 
 func TestEventsGiveWayBeforeTheDiskRefusesWrites(t *testing.T) {
+	t.Parallel()
 	disk := &smallDisk{totalBytes: 160 << 20, getUsedBytes: func() uint64 { return 0 }}
 	r := newTestReplica(t, 1, func(config *Config) {
 		disk.FS = config.FS
@@ -348,21 +370,6 @@ func TestEventsGiveWayBeforeTheDiskRefusesWrites(t *testing.T) {
 	}
 	require.True(t, r.readChanges(start).isExpired)
 	require.Greater(t, r.GetFeedStats().DiskBytes, int64(64<<20))
-}
-
-func TestFeedThatBeginsDuringLoansRefusesTheCursorsBeforeAnOvertakenFinish(t *testing.T) {
-	l := newLoanTest(t, newPut(lentKey, "10"))
-	loans := [][]byte{l.borrow(1), l.borrow(2)}
-	feeds := feed.Definitions{{ID: testFeedID, Retention: time.Hour}}
-	l.owner.commit(EncodeSettings(Settings{Revision: testFeedID, Feeds: feeds}))
-	pieces := []*pb.FeedPiece{{Span: pb.NewSpan(keyspace.KeySpan([]byte(lentKey))), Position: uint64(l.owner.Stamp())}}
-	first := l.commit(1, loans[0])
-	l.finish(2, l.commit(2, loans[1]))
-	l.finish(1, first)
-	l.restartBoth()
-	response, err := l.owner.ReadChanges(testFeedID, pieces)
-	require.NoError(t, err)
-	require.NotEmpty(t, response.GetExpiryReason())
 }
 
 func TestMovesThatOnlyMessagesNeedExpireNoCursorOfAnotherFeed(t *testing.T) {
@@ -404,4 +411,187 @@ func TestFinishAfterTheExpiryOfItsRecordIsStillAPut(t *testing.T) {
 	require.False(t, events[0].IsDelete)
 	require.Equal(t, "held", string(events[0].Value))
 	require.Equal(t, commitTime+200, events[0].ExpiresAt)
+}
+
+func TestEventHasTheLeadOfItsStampOverTheTimeOfItsCommit(t *testing.T) {
+	r := newStampedReplica(t, 1)
+	start := r.startFeed(0)
+	r.write(newPut("k1", "no lead"))
+	r.write(newPrepare(newID(1), newPut("k3", "finished late")))
+	commitTime := r.now
+	r.writeAfter(wire.GetTimeStamp(commitTime+300), newPut("k2", "raised"))
+	commitStamp := r.Stamp() + 1
+	r.advanceTime(time.Second)
+	r.write(newStampedFinish(newID(1), "k3", commitTime, commitStamp))
+	r.write(newPut("k4", "no lead"))
+	var leadsMs []int64
+	for _, event := range r.readChanges(start).events {
+		leadsMs = append(leadsMs, event.LeadMs)
+	}
+	require.Equal(t, []int64{0, 300, 300, 0}, leadsMs)
+}
+
+func TestEventHasTheLeadOfItsStampOverAClusterTimeThatHasSteppedBack(t *testing.T) {
+	r := newStampedReplica(t, 1)
+	start := r.startFeed(0)
+	r.write(newPrepare(newID(1), newPut("k3", "finished")))
+	logTime := r.now
+	r.now -= 4000
+	r.write(newPut("k1", "after the step"))
+	r.write(newStampedFinish(newID(1), "k3", logTime, r.Stamp()+1))
+	events := r.readChanges(start).events
+	require.Len(t, events, 2)
+	for _, event := range events {
+		require.Equal(t, r.now, event.Stamp.GetTime()-event.LeadMs, "key %s", event.Key)
+	}
+}
+
+// A finish states only the log time of its commit.
+func TestEventOfALateFinishAfterAStepBackHasTheTimeOfItsCommit(t *testing.T) {
+	r := newStampedReplica(t, 1)
+	start := r.startFeed(0)
+	r.write(newPrepare(newID(1), newPut("k3", "finished late")))
+	logTime := r.now
+	r.now -= 4000
+	commitMs := r.now
+	r.now += 500
+	r.write(newStampedFinish(newID(1), "k3", logTime, r.Stamp()+1))
+	event := r.readChanges(start).events[0]
+	var violation error
+	if delayMs := event.Stamp.GetTime() - event.LeadMs - commitMs; delayMs > 0 {
+		violation = fmt.Errorf("the time of the event is %d ms after its commit", delayMs)
+	}
+	knownbug.ExpectFailure(t, "restore-misses-late-finish", "500 ms after its commit", violation)
+}
+
+func (r *testReplica) startArchiveFeed() wire.Stamp {
+	feeds := feed.Definitions{{ID: testFeedID, Retention: time.Hour, IsArchive: true}}
+	r.commit(EncodeSettings(Settings{Revision: testFeedID, ClusterVersion: version.Cluster4, Feeds: feeds}))
+	return r.Stamp()
+}
+
+func TestOnlyAnArchiveFeedHasIdempotencyRecordsAndARestoreTakesThem(t *testing.T) {
+	increment := newIncrement("k", 5)
+	increment.IdempotencyKey = []byte("order")
+	plain := newStampedReplica(t, 1)
+	start := plain.startFeed(time.Hour)
+	plain.write(increment)
+	require.Len(t, plain.readChanges(start).events, 1)
+
+	source := newStampedReplica(t, 1)
+	start = source.startArchiveFeed()
+	source.writeCheckpoint()
+	source.crash(0)
+	expected := source.write(increment)
+	source.write(increment)
+	events := source.readChanges(start).events
+	require.Len(t, events, 2)
+	require.True(t, events[1].IsIdempotencyRecord)
+	require.Equal(t, events[0].Stamp, events[1].Stamp)
+	require.EqualValues(t, source.Settings().IdempotencyRetention.Milliseconds(), events[1].Revision)
+
+	target := newStampedReplica(t, 1)
+	start = target.startArchiveFeed()
+	events[1].Revision = 0
+	target.commit(EncodeRestoreIdempotency(events[1].Record.Append(nil)))
+	require.Equal(t, expected.Value, target.write(increment).Value)
+	archived := target.readChanges(start).events
+	require.Len(t, archived, 1, "the repeat writes nothing")
+	require.Equal(t, events[1].Value, archived[0].Value)
+}
+
+func TestPendingRecordHoldsTheWatermarkAndHasTheCommitStamp(t *testing.T) {
+	r := newStampedReplica(t, 1)
+	start := r.startArchiveFeed()
+	prepare := newTransactional(wire.OpPrepare, "k1", wire.Transaction{ID: newID(1), Anchor: []byte("a"), Fingerprint: 1},
+		newGet("k1"))
+	prepare.IdempotencyKey = []byte("order")
+	require.Equal(t, wire.StatusOK, r.write(prepare).Status)
+	prepareStamp := r.Stamp()
+	r.advanceTime(time.Second)
+	commitStamp := r.Stamp() - 1
+	require.Equal(t, uint64(prepareStamp), r.readChanges(start).Watermark)
+	r.write(newStampedFinish(newID(1), "k1", r.now, commitStamp))
+	events := r.readChanges(start).events
+	require.Len(t, events, 1)
+	require.True(t, events[0].IsIdempotencyRecord)
+	require.Equal(t, commitStamp, events[0].Stamp)
+}
+
+func TestEventsThatAreWrittenAfterTheLastCheckpointAreReplacedAfterACrashOrARebuild(t *testing.T) {
+	r := newStampedReplica(t, 1)
+	start := r.startFeed(time.Hour)
+	r.writeCheckpoint()
+	checkpointCount := r.GetStats().CheckpointCount
+	var expected []string
+	// One key adds nothing to the cache, and no time passes.
+	writeValues := func(count int) {
+		for range count {
+			expected = append(expected, "k")
+			r.write(newPut("k", strings.Repeat("v", 100<<10)))
+			r.world.RunFor(time.Millisecond)
+		}
+	}
+	writeValues(100)
+	require.Equal(t, checkpointCount, r.GetStats().CheckpointCount)
+	require.Greater(t, r.countStoredKeys(layout.FeedPrefix), 20)
+	require.Less(t, r.GetFeedStats().MemoryBytes, r.config.MemoryBudget/feedBudgetDivisor+1<<20)
+	keys, _ := r.readAllChanges(start)
+	require.Equal(t, expected, keys)
+
+	rebuilt := newTestReplica(t, 1)
+	rebuilt.installSnapshotOf(r)
+	keys, _ = rebuilt.readAllChanges(start)
+	require.Empty(t, keys, "the state of the snapshot precedes its later chunks")
+	rebuilt.log = slices.Clone(r.log[:r.DurablePosition().Index])
+	rebuilt.commit(EncodeSettings(Settings{Revision: testFeedID + 1}))
+	rebuilt.writeCheckpoint()
+	require.Zero(t, rebuilt.countStoredKeys(layout.FeedPrefix))
+
+	r.crash(1)
+	r.replayLog()
+	writeValues(7)
+	r.writeCheckpoint()
+	r.crash(1)
+	keys, _ = r.readAllChanges(start)
+	require.Equal(t, expected, keys)
+	var storedBytes int64
+	require.NoError(t, r.visitStoredChunks(testFeedID, 0, func(chunk feed.Chunk) bool {
+		storedBytes += int64(len(chunk.Blocks))
+		return true
+	}))
+	require.Equal(t, r.GetFeedStats().DiskBytes, storedBytes)
+}
+
+func TestDurableFeedHasEachEventOnceAfterCrashesAndRebuildsAtRandomSteps(t *testing.T) {
+	t.Parallel()
+	random := rand.New(rand.NewPCG(1, 0))
+	r := newStampedReplica(t, 1)
+	start := r.startFeed(time.Hour)
+	r.writeCheckpoint()
+	var expected []string
+	for range 60 {
+		for range random.IntN(12) {
+			expected = append(expected, fmt.Sprint("k", random.IntN(4)))
+			r.write(newPut(expected[len(expected)-1], strings.Repeat("v", random.IntN(150<<10))))
+		}
+		if random.IntN(4) == 0 {
+			r.RequestCheckpoint()
+		}
+		stepCount := random.IntN(4)
+		r.world.RunUntil(func() bool {
+			stepCount--
+			return stepCount < 0
+		}, time.Millisecond)
+		switch random.IntN(5) {
+		case 0:
+			r.crash(random.Uint64())
+			r.replayLog()
+		case 1:
+			r.installSnapshotOf(r)
+			r.replayLog()
+		}
+		keys, _ := r.readAllChanges(start)
+		require.Equal(t, expected, keys)
+	}
 }

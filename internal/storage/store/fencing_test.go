@@ -18,6 +18,7 @@ func newFencedPut(job, epoch uint64) wire.Operation {
 }
 
 func TestFenceSurvivesMovesRestartsAndManyImports(t *testing.T) {
+	t.Parallel()
 	suite.RequireFull(t)
 	source := newReplicaWithRetention(t, 1, time.Hour)
 	target := newReplicaWithRetention(t, 2, time.Hour)
@@ -48,4 +49,25 @@ func TestRestoreBoundsOfAnEarlierRunShortenNoRetention(t *testing.T) {
 	r.commit(EncodeRestoreBounds(1, time.Minute, 1))
 	r.requireStatus(wire.StatusOK, newIdempotentIncrement(1, "order", 20*time.Minute))
 	r.requireStatus(wire.StatusFenced, newFencedPut(wire.RestoreJob, 1))
+}
+
+func TestExclusiveRestoreRefusesOtherWritesUntilALaterEpoch(t *testing.T) {
+	source := newStampedReplica(t, 1)
+	target := newStampedReplica(t, 2)
+	source.commit(EncodeExclusiveRestoreBounds(1, time.Minute, 2))
+	source.commit(EncodeRestoreBounds(1, time.Minute, 1))
+	moveSpan(source, target, keyspace.Span{}, 2)
+	target.writeCheckpoint()
+	target.crash(0)
+	for _, refused := range []wire.Operation{newPut("key", "stray"), newStepDelete("key"), newFencedPut(7, 1)} {
+		result := target.write(refused)
+		require.True(t, result.IsRestoreRefusal(), "%v has status %v", refused.Opcode, result.Status)
+	}
+	require.Empty(t, target.scanAll())
+	require.Zero(t, target.state.fences.GetMaxImportEpoch())
+	target.requireStatus(wire.StatusOK, newFencedPut(wire.RestoreJob, 2))
+
+	target.commit(EncodeRestoreBounds(1, time.Minute, 3))
+	target.commit(EncodeExclusiveRestoreBounds(1, time.Minute, 2))
+	target.requireStatus(wire.StatusOK, newPut("key", "promoted"))
 }

@@ -58,7 +58,7 @@ func (a *applier) checkOwnership(operations []byte) (canApply bool, err error) {
 		return a.transactions.checkImports(spanState)
 	}
 	a.isImported = spanState.CanServe(operation.Key)
-	if a.isImported || spanState.Phase != ownership.Importing {
+	if a.isImported || spanState.Phase != ownership.Importing || operation.Opcode == wire.OpDeleteSpan {
 		return a.isImported, nil
 	}
 	if spanState.Generation == a.fetchedGeneration {

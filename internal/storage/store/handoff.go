@@ -70,6 +70,7 @@ func (a *applier) applyOwnership(body []byte, isProposer bool) error {
 		if lacksResults {
 			next = next.WithMissingResults(effect.Span)
 		}
+		a.writer.PrepareCopy(layout.Data.MapSpan(effect.Span))
 	case ownership.ActionImportResults:
 		a.rejection = s.sessions.MergeResults(effect.Data, effect.Span)
 		s.sessions.Trim(s.logTime)
@@ -80,7 +81,7 @@ func (a *applier) applyOwnership(body []byte, isProposer bool) error {
 	case ownership.ActionImport:
 		a.rejection = visitExport(effect.Data, func(*wire.Record) error { return nil })
 		if a.rejection == nil {
-			if err := a.importRecords(&effect); err != nil {
+			if err := errors.Join(a.copyTables(effect.Missing), a.importRecords(&effect)); err != nil {
 				return err
 			}
 		}
@@ -318,6 +319,19 @@ func (s *Store) exportState(
 func (s *Store) exportRecords(
 	generation keyspace.Generation, interval, storageSpan keyspace.Span, maxBytes int,
 ) (data, resumeKey []byte, err error) {
+	buffer := exportBufferPool.Get().(*[]byte)
+	defer exportBufferPool.Put(buffer)
+	*buffer = append((*buffer)[:0], exportVersion)
+	resumeKey, err = s.visitReleased(generation, interval, storageSpan, maxBytes, func(key []byte, record *engine.Record) {
+		*buffer = appendExportedRecord(*buffer, key, record)
+	})
+	return bytes.Clone(*buffer), resumeKey, err
+}
+
+// visitReleased is exportRecords without the encoding.
+func (s *Store) visitReleased(
+	generation keyspace.Generation, interval, storageSpan keyspace.Span, maxBytes int, visit func([]byte, *engine.Record),
+) (resumeKey []byte, err error) {
 	var view *engine.View
 	s.mutex.RLock()
 	err = s.checkReleased(generation, interval)
@@ -327,23 +341,21 @@ func (s *Store) exportRecords(
 			MaxCount: maxBytes,
 			MaxBytes: maxBytes,
 			LogTime:  s.state.logTime,
+			IsBulk:   maxBytes > maxPieceBytes,
 			// An estimated end lies within the span but need not be a stored key. Only a data key is valid as such.
 			UsesEstimate: layout.FindNamespace(storageSpan.Start).Contents == layout.KeyRecords,
 		})
 	}
 	s.mutex.RUnlock()
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	defer view.Close()
-	buffer := exportBufferPool.Get().(*[]byte)
-	defer exportBufferPool.Put(buffer)
-	*buffer = append((*buffer)[:0], exportVersion)
 	resumeKey, err = view.VisitRecords(func(key []byte, record *engine.Record) bool {
-		*buffer = appendExportedRecord(*buffer, key, record)
+		visit(key, record)
 		return true
 	})
-	return bytes.Clone(*buffer), bytes.Clone(resumeKey), err
+	return bytes.Clone(resumeKey), err
 }
 
 var exportBufferPool = sync.Pool{New: func() any { return new([]byte) }}

@@ -35,6 +35,7 @@ func (h *testHandoff) writeFetched(operation wire.Operation) wire.Result {
 // Each group writes, deletes and imports a part of a span before it passes the span on. The last one must end
 // with the latest state of every key, and with every idempotency record.
 func TestSpanMovesOnBeforeItsImportEnds(t *testing.T) {
+	t.Parallel()
 	keys := []string{"a", "b", "c", "d", "e", "f"}
 	rapid.Check(t, func(draw *rapid.T) {
 		expected := map[string]string{}

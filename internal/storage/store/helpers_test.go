@@ -17,6 +17,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 )
 
@@ -110,6 +111,7 @@ func (r *testReplica) replayLog() {
 }
 
 func (r *testReplica) applyEntry(entry statemachine.Entry) {
+	r.stageAttachments(entry.AttachmentPaths)
 	err := r.Apply(entry)
 	for deadline := time.Now().Add(time.Minute); errors.Is(err, statemachine.ErrBusy) && time.Now().Before(deadline); {
 		r.runBackground()
@@ -144,8 +146,9 @@ func (r *testReplica) newEntry(data []byte) statemachine.Entry {
 	return statemachine.Entry{Position: position, Time: r.now, Data: data}
 }
 
-func (r *testReplica) commit(data []byte) *testTag {
+func (r *testReplica) commit(data []byte, attachmentPaths ...string) *testTag {
 	entry := r.newEntry(data)
+	entry.AttachmentPaths = attachmentPaths
 	tag := &testTag{}
 	r.log = append(r.log, entry)
 	entry.Tag = tag
@@ -281,7 +284,10 @@ func (r *testReplica) countStoredKeys(namespace byte) (count int) {
 	if r.DurablePosition().Index == 0 {
 		return 0
 	}
-	_, snapshot := r.readSnapshot()
+	records, err := r.engine.OpenSnapshot(engine.RecordSnapshot)
+	require.NoError(r.t, err)
+	snapshot, err := io.ReadAll(records)
+	require.NoError(r.t, errors.Join(err, records.Close()))
 	for reader := wire.NewReader(snapshot[1:]); len(reader.Rest()) > 0; reader.Bytes() {
 		if bytes.HasPrefix(reader.Bytes(), []byte{namespace}) {
 			count++
@@ -343,6 +349,9 @@ func (h *testHandoff) importChunk(start []byte, chunk Chunk) error {
 
 // importFrom imports one interval that begins at start, and returns the number of its chunks.
 func (h *testHandoff) importFrom(start []byte, maxBytes int) (covered keyspace.Span, chunkCount int) {
+	if covered := h.tryTableImport(start, maxBytes); covered != nil {
+		return *covered, 1
+	}
 	for cursor := []byte(nil); ; {
 		chunk, err := h.exportChunk(keyspace.Span{Start: start, End: h.route.End}, cursor, maxBytes)
 		require.NoError(h.target.t, err)

@@ -349,6 +349,7 @@ func (a *applier) putRecordInBucket(expiresAt int64) {
 	}
 	record := engine.Record{Present: true, ExpiresAt: expiresAt, Value: a.recordValue}
 	a.mutate(a.operation.bucketKey, &record, mutationWrite)
+	a.captureIdempotencyRecord(storageKey, &record)
 }
 
 // getCachedFetch overwrites record with the answer to a fetch of key, if the cache has one. The caller holds the

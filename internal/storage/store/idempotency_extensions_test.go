@@ -67,6 +67,7 @@ func TestRecordSurvivesAnyNumberOfSteps(t *testing.T) {
 }
 
 func TestRecordsSurviveManyMovesAfterAnOutage(t *testing.T) {
+	t.Parallel()
 	source := newReplicaWithRetention(t, 1, time.Minute)
 	target := newReplicaWithRetention(t, 2, time.Minute)
 	orders := make([]wire.Operation, 400)
@@ -200,6 +201,7 @@ func TestBackupHoldsExtendedIdempotencyRecords(t *testing.T) {
 // Two keys move between two groups, whose log times step at any point of a move. A repeat within the retention of real
 // time must get its first result. Each group has a second replica that removes no expired record, and must agree.
 func TestRecordsSurviveStepsOfLogTimeDuringMoves(t *testing.T) {
+	t.Parallel()
 	suite.RequireFull(t)
 	const retention = time.Minute
 	type order struct {
@@ -295,6 +297,7 @@ func TestRecordsSurviveStepsOfLogTimeDuringMoves(t *testing.T) {
 // Each move from a group after its outage leaves an extension with its bounds. The target could not acquire a span
 // whose release record exceeds a log entry, so the source keeps the span until they have ended.
 func TestReleaseWaitsForOversizedExtensions(t *testing.T) {
+	t.Parallel()
 	suite.RequireFull(t)
 	first := newReplicaWithRetention(t, 1, time.Minute)
 	second := newReplicaWithRetention(t, 2, time.Minute)

@@ -316,7 +316,7 @@ func (m *idempotencyModel) checkBackup(route *modelRoute) (pages [][]byte) {
 	}
 	var results []string
 	for _, holder := range holders {
-		page, err := holder.ReadPin(m.pinID, pb.Section_SECTION_IDEMPOTENCY, route.span, nil, 1<<20, ownerExtensions)
+		page, err := holder.ReadPin(m.pinID, pb.Section_SECTION_IDEMPOTENCY, route.span, nil, 1<<20, ownerExtensions, nil)
 		require.NoError(m.t, err)
 		pages = append(pages, page.GetRecords())
 		require.NoError(m.t, visitIdempotencyRecords(page.GetRecords(), func(_ []byte, stored *engine.Record) error {
@@ -376,6 +376,7 @@ func (m *idempotencyModel) runRandomStep() {
 // expire. Those with one have attempts with any delay and any age, and none may apply twice. Each group has a second
 // replica that removes no expired record, and must agree.
 func TestIdempotencyRecordsMatchModel(t *testing.T) {
+	t.Parallel()
 	suite.RequireFull(t)
 	for seed := range uint64(40) {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {

@@ -64,6 +64,7 @@ func (m *idempotencyModel) restoreBackup(shortestRetention time.Duration) {
 
 // The steps of TestIdempotencyRecordsMatchModel, with restores of backups from any step of any move.
 func TestIdempotencyRecordsMatchModelAcrossRestores(t *testing.T) {
+	t.Parallel()
 	suite.RequireFull(t)
 	supersededCount := 0
 	for _, seed := range []uint64{0, 1, 2, 3, 4, 5, 6, 7, 23, 112, 187, 448} { // Each of the last four has found a bug.

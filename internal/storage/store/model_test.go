@@ -56,6 +56,7 @@ type model struct {
 	lastRevisions map[string]uint64
 	firstResults  map[[2]string]timedResult
 	sent          []sentWrite
+	sentDeletions []sentWrite
 	// localRecords has the records, by key and idempotency key, that the target of handoff has fetched or written.
 	localRecords map[[2]string]bool
 }
@@ -293,6 +294,41 @@ func (m *model) write(t *rapid.T) {
 	m.sent = append(m.sent, sentWrite{clientSession, operation, actual})
 }
 
+// deleteSpan expects the deletion of the part of a span that its first key's owner serves, and no other change.
+func (m *model) deleteSpan(t *rapid.T) {
+	span := keyspace.Span{Start: drawKey(t), End: drawKey(t)}
+	if span.IsEmpty() {
+		return
+	}
+	m.sequence++
+	sent := sentWrite{session: wire.SessionID{StartTime: m.now}, operation: newSpanDeletion(span)}
+	sent.operation.Sequence = m.sequence
+	owner, canServe := m.findOwner(t, span.Start)
+	outcome := owner.commit(encodeFetchedEntry(sent.session, m.generation, sent.operation))
+	if !canServe {
+		require.Equal(t, Outcome{Unserved: encodeOperations(sent.operation)}, outcome.Outcome)
+		return
+	}
+	deleted, _ := owner.Ownership().Find(span.Start).LimitScan(span)
+	sent.result = wire.Result{Status: wire.StatusOK}
+	if !deleted.Equal(span) {
+		sent.result.Value = deleted.End
+	}
+	requireEqualResults(t, sent.result, decodeResults(t, outcome.Results)[0])
+	maps.DeleteFunc(m.records, func(key string, _ modelRecord) bool { return deleted.Contains([]byte(key)) })
+	m.sentDeletions = append(m.sentDeletions, sent)
+}
+
+// resendDeletion expects no effect, wherever the span is by now.
+func (m *model) resendDeletion(t *rapid.T) {
+	if len(m.sentDeletions) > 0 {
+		sent := rapid.SampledFrom(m.sentDeletions).Draw(t, "deletion")
+		if owner, canServe := m.findOwner(t, sent.operation.Key); canServe {
+			m.checkResend(t, owner, 0, sent)
+		}
+	}
+}
+
 func describeArguments(operation wire.Operation) string {
 	operation.Sequence = 0
 	return string(operation.Append(nil))
@@ -304,9 +340,12 @@ func (m *model) resend(t *rapid.T) {
 	}
 	sent := m.sent[len(m.sent)-1-rapid.IntRange(0, len(m.sent)-1).Draw(t, "age")]
 	owner, generation, canRun := m.prepareOperation(t, sent.operation)
-	if !canRun {
-		return
+	if canRun {
+		m.checkResend(t, owner, generation, sent)
 	}
+}
+
+func (m *model) checkResend(t *rapid.T, owner *testReplica, generation keyspace.Generation, sent sentWrite) {
 	actual := decodeResults(t, owner.commit(encodeFetchedEntry(sent.session, generation, sent.operation)).Results)[0]
 	if actual.Status == wire.StatusRetry && owner.Ownership().Find(sent.operation.Key).LacksResults {
 		return
@@ -433,13 +472,20 @@ func (m *model) disturbReplica(t *rapid.T) {
 	}
 }
 
-func TestStoreMatchesMap(t *testing.T) {
+func TestStoreMatchesMap(t *testing.T) { checkModel(t, false) }
+
+func TestSpanDeletionsMatchMap(t *testing.T) { checkModel(t, true) }
+
+func checkModel(t *testing.T, deletesSpans bool) {
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		m := newModel(t)
 		actions := []func(*rapid.T){
 			m.write, m.disturbReplica, m.advanceHandoff, m.write, m.get, m.scan, m.resend, m.advanceTime, m.write,
 			m.preload,
+		}
+		if deletesSpans {
+			actions = append(actions, m.deleteSpan, m.resendDeletion)
 		}
 		for range 150 {
 			actions[rapid.IntRange(0, len(actions)-1).Draw(t, "action")](t)

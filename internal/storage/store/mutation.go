@@ -7,9 +7,12 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 )
 
-// Records change in three ways, and only through this file:
+// Records change in six ways, and only through this file:
 //
 //   - [applier.mutate] replaces one record, in an entry.
+//   - [applier.deleteKeys] deletes the keys of a span, in an entry.
+//   - [applier.copyTables] adds the records of an entry's attachments, each as a [mutationCopy].
+//   - [applier.loadTables] adds them as writes, in a restore or an import.
 //   - [applier.deleteSpan] drops the records of a span that another group now has.
 //   - A record expires with the log time. That writes no entry and calls nothing: readers test [expiryRule], and each
 //     replica drops the record at a time of its own, once [removalRule] permits it.
@@ -29,8 +32,12 @@ const (
 // mutate replaces the record of a storage key. An absent record deletes it.
 func (a *applier) mutate(key engine.Key, record *engine.Record, kind mutationKind) {
 	a.writer.Put(key, record)
+	if key.Bytes[0] != layout.DataPrefix {
+		return
+	}
+	a.store.writes.addWrite(key.Bytes[1:])
 	// A copy changes nothing that a reader has seen: its key was not served here, and keeps the watch of its source.
-	if kind == mutationWrite && key.Bytes[0] == layout.DataPrefix {
+	if kind == mutationWrite {
 		a.publishWrite(key.Bytes[1:], record)
 	}
 }
@@ -53,12 +60,45 @@ func (a *applier) storeRecord(key engine.Key, record *engine.Record) {
 	a.mutate(key, record, mutationWrite)
 }
 
+// deleteKeys is a write that deletes each user key of span, which is in no feed. Idempotency records stay, so a repeat
+// of an earlier write still does not apply. A key that exists has no watch.
+func (a *applier) deleteKeys(span keyspace.Span) {
+	a.store.removals.reset()
+	a.store.writes.reset()
+	a.store.scans.DeleteSpan(span)
+	a.writer.DeleteSpan(layout.Data.MapSpan(span))
+}
+
+// loadTables is a write of each record of the entry's attachments within span whose key is absent. The span is in no
+// feed, and has no intent or watch.
+func (a *applier) loadTables(span keyspace.Span) error {
+	a.store.removals.reset() // A record may have an expiry.
+	a.store.writes.reset()
+	a.store.scans.DeleteSpan(span)
+	return a.copyTables(keyspace.Intervals{span})
+}
+
 // deleteSpan drops the records of the user keys of span, in all namespaces.
 func (a *applier) deleteSpan(span keyspace.Span) {
 	a.store.scans.DeleteSpan(span)
 	for _, namespace := range layout.RecordNamespaces {
 		a.writer.DeleteSpan(namespace.MapSpan(span))
 	}
+}
+
+// copyTables stores those records of the entry's attachments, if it has any, whose user keys are in intervals. It skips
+// a key that has a record, unless that has expired in an owned span. An entry may call it once, before any read.
+func (a *applier) copyTables(intervals keyspace.Intervals) error {
+	if a.tables == nil {
+		return nil
+	}
+	var storageSpans keyspace.Intervals
+	for _, namespace := range layout.RecordNamespaces {
+		for _, interval := range intervals {
+			storageSpans = append(storageSpans, namespace.MapSpan(interval))
+		}
+	}
+	return a.writer.CopyTables(a.tables, storageSpans)
 }
 
 // newStoredRecord returns the record that an export or a backup holds as exported.

@@ -24,7 +24,7 @@ func (r *testReplica) commitMarker(id PinID) {
 func (r *testReplica) readPinned(id PinID, section pb.Section) (records []byte) {
 	var cursor []byte
 	for {
-		page, err := r.ReadPin(id, section, keyspace.Span{}, cursor, 1, nil)
+		page, err := r.ReadPin(id, section, keyspace.Span{}, cursor, 1, nil, nil)
 		require.NoError(r.t, err)
 		records = append(records, page.GetRecords()...)
 		cursor = page.GetCursor()

@@ -208,3 +208,17 @@ func (s *Store) PreloadReads(operations []byte) {
 	r.finder.findReadMisses(operations)
 	_ = r.finder.loader.Preload(maxReadPreloadBytes)
 }
+
+// PeekRecord returns the cached record of key, with its value appended to buffer. It ignores ownership and locks, so
+// the record is only a prediction. It never waits for the disk.
+func (s *Store) PeekRecord(key, buffer []byte) (record engine.Record, isCached bool) {
+	reader := s.engine.NewReader()
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	isCached = reader.GetCached(engine.NewKey(appendDataKey(nil, key)), &record) != engine.Miss
+	if record.IsExpired(s.state.logTime) {
+		record = engine.Record{}
+	}
+	record.Value = append(buffer, record.Value...)
+	return record, isCached
+}

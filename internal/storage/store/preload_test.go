@@ -13,6 +13,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 // announceEntry preloads data as the entry that is distance ahead of the log's last, as if the disk had been slow.
@@ -131,6 +132,7 @@ func TestPreloadsKeepToTheirBounds(t *testing.T) {
 
 // The workers, checkpoints and readers are real goroutines here, and the files are real.
 func TestConcurrentPreloadsLoseNoIncrement(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	const keyCount, roundCount, entrySize, lookahead = 20_000, 4, 250, 8
 	r := newTestReplica(t, 1, func(config *Config) {

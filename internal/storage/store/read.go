@@ -35,10 +35,14 @@ type reader struct {
 	now, logTime int64
 	// removalSequence is that of the state which the gets see.
 	removalSequence uint64
-	ownership       *ownership.State
-	prefetched      prefetchBuffer
-	operation       wire.Operation
-	multiGet        multiGet
+	// writePosition is that of the same state, if one of the gets returns it.
+	writePosition wire.WritePosition
+	ownership     *ownership.State
+	prefetched    prefetchBuffer
+	operation     wire.Operation
+	multiGet      multiGet
+	// value is the buffer of a value that follows its position.
+	value []byte
 	// records and cachedScan are buffers of a scan.
 	records    []byte
 	cachedScan scancache.Result
@@ -105,6 +109,7 @@ func (r *reader) readCache(operations []byte) (remaining []byte, err error) {
 	}
 	r.logTime = s.state.logTime
 	r.removalSequence = s.removals.sequence // Its writers hold the mutex too.
+	r.writePosition = wire.WritePosition{}
 	r.ownership = s.state.ownership
 	hasIntents := s.state.transactions.HasIntents()
 	for count := 0; count < maxGetsPerLock && len(operations) > 0; count += prefetchCount {
@@ -114,11 +119,16 @@ func (r *reader) readCache(operations []byte) (remaining []byte, err error) {
 		}
 		for index := range gets {
 			get := &gets[index]
+			if get.ReturnsPosition && r.writePosition.Log == 0 {
+				r.writePosition = s.writes.getPosition()
+			}
 			switch {
 			case get.Opcode == wire.OpScan || get.Opcode == wire.OpMultiGet || r.isFull():
 				return operations, r.loader.EndLookUps()
 			case get.Opcode != wire.OpGet:
 				return nil, fmt.Errorf("opcode %d is not a read: %w", get.Opcode, wire.ErrInvalidOperation)
+			case get.ListsWrites:
+				r.listWrites(&get.Operation)
 			case !r.ownership.Find(get.Key).IsAcquired():
 				r.outcome.Unserved = append(r.outcome.Unserved, get.encoded...)
 			case hasIntents && r.deferIfLocked(get):
@@ -149,6 +159,9 @@ func (r *reader) answerGet(get *wire.Operation, encoded []byte, record *engine.R
 	if size := len(result.Value); get.Limit != 0 && size > int(get.Limit) {
 		result.Status = wire.StatusValueTooLarge
 		result.Value = binary.AppendUvarint(nil, uint64(size))
+	} else if get.ReturnsPosition {
+		r.value = append(r.writePosition.Append(r.value[:0]), result.Value...)
+		result.Value = r.value
 	} else if !result.Found && get.Flags.Has(wire.FlagReturnAbsence) {
 		removals := &r.store.removals
 		origin := removals.getOrigin()

@@ -91,6 +91,7 @@ func (a *applier) applyInstall(body []byte) error {
 	s.idempotency.updateMoves(s.ownership, &ownership.Effect{}, s.logTime)
 	s.revision = max(s.revision, min(request.GetMinRevision(), MaxRaisedRevision))
 	a.store.removals.reset()
+	a.store.writes.reset()
 	s.history.Reset(s.stamp) // The plan has moved spans without a Release or an Acquire.
 	return nil
 }

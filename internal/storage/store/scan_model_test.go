@@ -133,6 +133,7 @@ func (m *scanModel) applyRandomChange() {
 
 // The keys of [TestStoreMatchesMap] fit one block, so they reach neither read-ahead nor an estimated end.
 func TestScansOfManyBlocksMatchArray(t *testing.T) {
+	t.Parallel()
 	suite.RequireFull(t)
 	for seed := range uint64(9) {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {

@@ -65,7 +65,7 @@ func (a *applier) applyScrubRound(body []byte) error {
 	c.counters = s.state.settings.append(c.counters)
 	c.counters = s.state.sessions.AppendCounters(c.counters)
 	c.counters = s.state.transactions.AppendSpan(c.counters, keyspace.Span{})
-	c.counters = s.state.fences.Append(c.counters)
+	c.counters = s.state.loads.append(s.state.fences.Append(c.counters))
 	if s.state.stamp != 0 {
 		c.counters = s.state.history.Append(binary.AppendUvarint(c.counters, uint64(s.state.stamp)))
 	}

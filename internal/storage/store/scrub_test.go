@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
@@ -54,6 +55,28 @@ func TestDigestDependsOnlyOnTheStateAtItsEntry(t *testing.T) {
 	require.Equal(t, expected.GetHash(), actual.GetHash())
 	_, err := leader.ComputeDigest()
 	require.ErrorIs(t, err, ErrNoCapture)
+}
+
+// The leader applies another value at one index, as after a bit flip in its memory. A write then reads it from disk.
+func TestWrongRecordStaysOnItsReplica(t *testing.T) {
+	leader := newTestReplica(t, 1)
+	follower := newTestReplica(t, 1)
+	leader.commit(EncodeSettings(Settings{Revision: 9, ClusterVersion: version.Cluster4}))
+	leader.write(newPut("key", "20"))
+	entry := &leader.log[len(leader.log)-1]
+	entry.Data = bytes.Replace(entry.Data, []byte("\x0220"), []byte("\x0230"), 1)
+	follower.follow(leader)
+	for _, r := range [...]*testReplica{leader, follower} {
+		r.writeCheckpoint()
+		r.crash(0)
+	}
+
+	leader.write(newIncrement("key", 1))
+	leader.commit(EncodeScrubRound(7, keyspace.Span{}))
+	follower.follow(leader)
+	require.Equal(t, "21", leader.getValue("key"))
+	require.Equal(t, "31", follower.getValue("key"))
+	require.NotEqual(t, leader.computeDigest().GetHash(), follower.computeDigest().GetHash())
 }
 
 func TestDigestCoversEveryFieldOfARecord(t *testing.T) {

@@ -28,6 +28,7 @@ const (
 	sectionAttemptHorizon // Omitted if it is empty, as it is without version.FirstAttemptTime.
 	sectionStamp          // Omitted if it is 0, as it is without version.Stamps.
 	sectionReleaseStamp   // Only in a release record. Omitted if it is 0.
+	sectionLoads          // Only in a checkpoint. Omitted if it is empty, as it is without version.BackupParts.
 )
 
 // These end a checkpoint, and are omitted if they are empty, as they are without version.Feeds.

@@ -104,6 +104,9 @@ func (s *state) applyRestoreBounds(body []byte) error {
 		if isLatest := token.Epoch == 0 || s.fences.Admit(token); isLatest && retention > 0 {
 			s.accountForRestoredWrites(limitRetention(retention))
 		}
+		if len(reader.Rest()) > 0 && reader.Byte() != 0 {
+			s.fences.ExcludeWriters(token.Epoch)
+		}
 	}
 	return reader.Err()
 }

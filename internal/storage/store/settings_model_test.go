@@ -16,6 +16,7 @@ import (
 // A key moves between three groups, which get the catalog's settings late, repeatedly or never. The settings of its
 // owner must not go back, and a repeat must never apply.
 func TestSettingsFollowAMovingKey(t *testing.T) {
+	t.Parallel()
 	retentions := []time.Duration{time.Second, time.Minute, time.Hour}
 	rapid.Check(t, func(t *rapid.T) {
 		groups := []*testReplica{newTestReplica(t, 1), newTestReplica(t, 2), newTestReplica(t, 3)}

@@ -54,3 +54,6 @@ func (h *transferableState) advanceStamp(floor wire.Stamp) {
 // Stamp returns the stamp of the last applied entry, or 0 before [version.Stamps]. It is at least the stamp of every
 // write that an earlier read has seen. It never blocks.
 func (s *Store) Stamp() wire.Stamp { return wire.Stamp(s.stamp.Load()) }
+
+// GetPrecedingStamp returns the stamp before the last applied entry. Only the [Completer] of that entry may call it.
+func (s *Store) GetPrecedingStamp() wire.Stamp { return s.applier.precedingStamp }

@@ -205,6 +205,7 @@ type state struct {
 	// scrubCursor is the start of the last scrub round.
 	scrubCursor []byte
 	history     feed.History
+	loads       loadHistory
 	// feedStamp is that of the last entry with an event or a move. It is not stored.
 	feedStamp wire.Stamp
 	// feedLogs is the body of [sectionFeedLogs], from a decode until the store has loaded it.
@@ -236,6 +237,9 @@ func (s *state) encode() []byte {
 	suffix = appendSection(suffix, sectionScrubCursor, s.scrubCursor)
 	suffix = appendSection(suffix, sectionSessionMoves, s.sessions.AppendMoveState(nil))
 	suffix = s.appendLastSections(suffix, s.transactions.AppendSpan(nil, keyspace.Span{}), 0)
+	if len(s.loads) > 0 {
+		suffix = appendSection(suffix, sectionLoads, s.loads.append(nil))
+	}
 	if !s.history.IsEmpty() {
 		suffix = appendSection(suffix, sectionMoves, s.history.Append(nil))
 	}
@@ -291,6 +295,8 @@ func (s *state) decodeSection(tag sectionTag, body []byte) (err error) {
 	case sectionFeedLogs:
 		s.feedLogs = bytes.Clone(body)
 		return nil
+	case sectionLoads:
+		return s.loads.decode(body)
 	case sectionMoves:
 		return s.history.Decode(body)
 	case sectionScrubCursor:

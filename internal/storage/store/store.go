@@ -135,6 +135,7 @@ type Store struct {
 	applier  applier
 	scans    *scancache.Cache
 	removals removalLog
+	writes   writeLog
 	feeds    *feed.Set
 
 	// Copies of the state for the methods that never block.
@@ -165,6 +166,7 @@ func Open(config Config) (*Store, error) {
 	}
 	s := &Store{config: config}
 	s.removals.getOrigin = sync.OnceValue(func() uint64 { return config.Platform.Random()>>1 + 1 })
+	s.writes.getOrigin = s.removals.getOrigin
 	opened, err := engine.Open(engine.Config{
 		Platform:     config.Platform,
 		FS:           config.FS,
@@ -218,8 +220,14 @@ func (s *Store) applyLocked(entry statemachine.Entry) error {
 	var stampFloor wire.Stamp
 	stampFloor, entry.Data = splitStampFloor(entry.Data)
 	s.applier.entryCost.Add(s.preloader.prepareEntry(&entry))
+	tables, err := s.engine.OpenTables(entry.AttachmentPaths)
+	if err != nil {
+		return err
+	}
+	defer tables.Close()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.applier.tables = tables
 	if len(entry.Data) > 0 && !writer.HasCapacity() {
 		return statemachine.ErrBusy
 	}
@@ -228,6 +236,8 @@ func (s *Store) applyLocked(entry statemachine.Entry) error {
 		return err
 	}
 	s.state.advanceLogTime(entry.Time)
+	s.applier.entryTime = entry.Time
+	s.applier.precedingStamp = s.state.stamp
 	s.state.advanceStamp(stampFloor)
 	s.applier.observeTerm(entry.Term)
 	settings := s.state.settings

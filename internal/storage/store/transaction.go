@@ -322,29 +322,35 @@ func (t *transactionApplier) addIntent(intent transactions.Intent) bool {
 		intent.PrepareStamp = s.stamp
 		intent.PrepareTime = s.logTime
 	}
+	t.store.writes.addWrite(intent.Key) // Its commit may take effect before its finish.
 	return s.transactions.AddIntent(intent)
 }
 
 // commitIntent stores what intent, which has been removed, and the effects of its commit have for its key.
 func (t *transactionApplier) commitIntent(intent *transactions.Intent) {
 	effects := wire.DecodeEffects(t.transaction.Effects)
+	t.commitStamp = t.getCommitStamp(intent)
+	t.commitTime = t.transaction.CommitTime
 	if intent.IsLent() {
 		t.finishLoan(intent, &effects)
 	} else if intent.IsWrite {
 		t.current = intent.GetCommittedRecord(t.transaction.CommitTime)
-		t.storeFinishedWrite(intent, &t.current, t.transaction.CommitStamp)
+		t.storeWrite(intent.Key, &t.current)
 	}
 	if intent.HasPendingRecord() {
 		t.storePendingRecord(intent, &effects)
 	}
+	t.commitStamp = 0
+	t.commitTime = 0
 }
 
 func (t *transactionApplier) storeWrite(key []byte, record *engine.Record) {
 	t.dataKey = appendDataKey(t.dataKey[:0], key)
 	t.isImported = t.anchorSpan.Phase == ownership.Owned && t.anchorSpan.Contains(key) || t.findSpan(key).CanServe(key)
+	previousTime := t.commitTime
 	t.commitTime = cmp.Or(t.transaction.CommitTime, t.getInstant())
 	t.storeRecord(engine.NewKey(t.dataKey), record)
-	t.commitTime = 0
+	t.commitTime = previousTime
 }
 
 // applyCleanup applies a finish, resolve or forget. None needs a record, so none waits for an import.

@@ -41,9 +41,6 @@ func (t *transactionApplier) lendRecord() (isLent bool, err error) {
 	if len(steps) != 1 || !steps[0].CanRunOnLoan() || !t.mayShareLoan(holder, &steps[0].Operation) {
 		return false, nil
 	}
-	if s.settings.Feeds.Contains(t.operation.Key) { // A feed needs every write, and in order.
-		return false, nil
-	}
 	// A blind put has not waited for the import of its record, so replicas may differ in what they have of it.
 	t.isImported = t.anchorSpan.CanServe(t.operation.Key)
 	if !t.isImported && steps[0].IsBlindPut() {
@@ -156,9 +153,9 @@ func (t *transactionApplier) finishLoan(intent *transactions.Intent, effects *wi
 	if found && intent.FinishRevision(record.Revision) {
 		s.revision = max(s.revision, record.Revision)
 		t.current = newStoredRecord(&record)
-		t.storeFinishedWrite(intent, &t.current, t.transaction.CommitStamp)
-	} else if found { // No key in a feed is lent, so such a feed has only just begun.
-		t.store.feeds.RecordGap(t.store.feeds.Select(intent.Key))
+		t.storeWrite(intent.Key, &t.current)
+	} else if selected := t.store.feeds.Select(intent.Key); found && selected != 0 {
+		t.captureEvent(selected, &wire.Event{Record: record, IsOvertaken: true})
 	}
 }
 

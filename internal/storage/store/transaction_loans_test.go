@@ -1,7 +1,9 @@
 package store
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -62,6 +64,7 @@ func (l *loanTest) commit(number uint64, loan []byte) wire.Result {
 func (l *loanTest) finish(number uint64, commit wire.Result) {
 	decision, _ := decodeSteps(l, commit)
 	header := wire.Transaction{ID: l.getID(number), CommitTime: decision.Time, Effects: decision.Effects}
+	header.CommitStamp = commit.GetCommitStamp()
 	require.Equal(l, wire.StatusOK, l.owner.write(newTransactional(wire.OpFinish, lentKey, header)).Status)
 }
 
@@ -115,15 +118,36 @@ func TestAnchorNeverFindsALentKeyExpired(t *testing.T) {
 	require.Equal(t, wire.StatusAborted, l.commit(1, loan).Status)
 }
 
-func TestFeedThatBeginsDuringALoanMissesNoWriteSilently(t *testing.T) {
+func TestFeedThatBeginsDuringALoanHasEachWriteAtItsCommitStamp(t *testing.T) {
+	t.Run("in memory", func(t *testing.T) { checkFeedThatBeginsDuringALoan(t, 0) })
+	t.Run("after a restart", func(t *testing.T) { checkFeedThatBeginsDuringALoan(t, time.Hour) })
+}
+
+func checkFeedThatBeginsDuringALoan(t *testing.T, retention time.Duration) {
 	l := newLoanTest(t, newPut(lentKey, "10"))
 	loans := [][]byte{l.borrow(1), l.borrow(2)}
-	position := l.owner.startFeed(0)
-	require.Equal(t, wire.StatusConflict, l.owner.write(l.newBorrow(3, loanAnchor, nil)).Status)
-	first := l.commit(1, loans[0])
-	l.finish(2, l.commit(2, loans[1]))
-	l.finish(1, first)
-	require.True(t, l.owner.readChanges(position).isExpired)
+	position := l.owner.startFeed(retention)
+	loans = append(loans, l.borrow(3))
+	l.anchor.commit(EncodeStampFloor(l.owner.Stamp()))
+	commits := []wire.Result{l.commit(1, loans[0]), l.commit(2, loans[1]), l.commit(3, loans[2])}
+	l.owner.commit(EncodeStampFloor(l.anchor.Stamp()))
+	span := keyspace.KeySpan([]byte(lentKey))
+	finishOrder := []int{1, 0, 2}
+	for _, index := range finishOrder {
+		require.Less(t, wire.Stamp(l.owner.readChangesOf(span, position).Watermark), commits[index].GetCommitStamp())
+		l.finish(uint64(index+1), commits[index])
+	}
+	if retention > 0 {
+		l.restartBoth()
+	}
+	events := l.owner.readChangesOf(span, position).events
+	require.Len(t, events, len(commits))
+	for eventIndex, index := range finishOrder {
+		event := events[eventIndex]
+		require.Equal(t, fmt.Sprint(11+index), string(event.Value))
+		require.Equal(t, commits[index].GetCommitStamp(), event.Stamp)
+		require.Equal(t, index == 0, event.IsOvertaken)
+	}
 }
 
 func TestKeyIsLentToOneAnchorAtATime(t *testing.T) {

@@ -123,6 +123,7 @@ func TestWatchPassesOnlySharedLocks(t *testing.T) {
 }
 
 func TestReadRoleTakesNoCapacityFromWriters(t *testing.T) {
+	t.Parallel()
 	r := newTransactionReplica(t, 1)
 	commit := newWatchedCommit("0", r.write(wire.NewWatch([]byte("0"))).Revision)
 	padding := strings.Repeat("k", wire.MaxKeySize-8)

@@ -294,6 +294,7 @@ func TestFullTableRefusesNewWorkAndKeepsTheOld(t *testing.T) {
 
 // A released span is frozen, so one whose record fits in no log entry would never be served again.
 func TestSpanWithTheIntentsOfTwoFullTablesWaitsToMoveBeforeClusterVersion3(t *testing.T) {
+	t.Parallel()
 	source := newTestReplica(t, 1)
 	target := newTestReplica(t, 2)
 	moveSpan(source, target, newSpan("m", ""), 2)

@@ -50,3 +50,6 @@ func (a *applier) reportLookups(index uint64) {
 // MeasureDisk returns the disk reads that client operations have caused, and how many a second the disk can serve. It
 // never waits for the disk or for an entry.
 func (s *Store) MeasureDisk() (readCount uint64, maxReadRate float64) { return s.engine.MeasureDisk() }
+
+// CountDiskReads returns the first result of [Store.MeasureDisk], and takes no lock.
+func (s *Store) CountDiskReads() uint64 { return s.engine.CountDiskReads() }

@@ -23,8 +23,8 @@ type reservationKey struct {
 
 // bulkQuota accounts for the intents that have a BulkSize.
 type bulkQuota struct {
-	usedBytes                  map[reservationKey]int
-	reservedBytes, intentBytes int
+	usedBytes     map[reservationKey]int
+	reservedBytes int
 }
 
 func (b *bulkQuota) getFreeBytes(intent *Intent) int {
@@ -40,7 +40,6 @@ func (b *bulkQuota) countIntent(intent *Intent, sign int) {
 	if b.usedBytes[key] == 0 {
 		b.reservedBytes += key.size
 	}
-	b.intentBytes += sign * intent.getSize()
 	b.usedBytes[key] += sign * intent.getSize()
 	if b.usedBytes[key] == 0 {
 		b.reservedBytes -= key.size
@@ -86,7 +85,7 @@ func (t *Table) EstimateBulkBytes(id wire.TransactionID, size int) int {
 	t.lockMutex.Lock()
 	defer t.lockMutex.Unlock()
 	if _, isReserved := t.bulk.usedBytes[reservationKey{id, size}]; isReserved {
-		return max(size, t.bulk.intentBytes)
+		return max(size, t.usages[classBulk].intentBytes)
 	}
 	return t.bulk.reservedBytes + size
 }

@@ -61,12 +61,7 @@ func (t *Table) appendTable(buffer []byte, span keyspace.Span, commits []*Commit
 		buffer = intent.append(buffer)
 	}
 	for _, w := range t.listWatches(span) {
-		tag := byte(tagWatch)
-		if w.hasReadRole {
-			tag = tagReadRoleWatch
-		} else if w.isGuard {
-			tag = tagGuardWatch
-		}
+		tag := quotas[w.class].watchTag
 		timeAndRevision := wire.TransactionID{StartTime: w.time, Random: w.revision}
 		buffer = wire.AppendBytes(timeAndRevision.Append(append(buffer, tag)), w.key)
 	}
@@ -180,10 +175,7 @@ func (t *Table) decodeEntry(reader *wire.Reader) (isValid bool) {
 	case tagWatch, tagReadRoleWatch, tagGuardWatch:
 		key := reader.Bytes()
 		isValid = len(key) <= wire.MaxKeySize
-		t.insertWatch(watch{
-			key: key, revision: id.Random, time: id.StartTime,
-			hasReadRole: tag == tagReadRoleWatch, isGuard: tag == tagGuardWatch,
-		})
+		t.insertWatch(watch{key: key, revision: id.Random, time: id.StartTime, class: decodeWatchClass(tag)})
 	case tagReadIntent, tagReadRoleIntent, tagPutIntent, tagDeleteIntent, tagExclusiveIntent, tagLoanIntent,
 		tagBulk | tagReadIntent, tagBulk | tagPutIntent, tagBulk | tagDeleteIntent:
 		isBulk := tag&tagBulk != 0

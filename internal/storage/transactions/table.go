@@ -22,10 +22,7 @@ import (
 
 // The limits are part of the log format. An acquired span is never refused, so it may take a table beyond them.
 const (
-	maxIntentBytes = 16 << 20
 	maxCommitBytes = 8 << 20
-	// maxReadRoleIntentBytes is in addition to maxIntentBytes, so that the read role takes no capacity from writers.
-	maxReadRoleIntentBytes = 3 << 20
 	// maxMovedBytes bounds the state of one span in a release record. With the sessions, that record must fit in one
 	// log entry of 32 MiB. From cluster version 3, a larger state travels in parts.
 	maxMovedBytes = 20 << 20
@@ -142,31 +139,35 @@ type Table struct {
 	aborts *btree.BTreeG[wire.TransactionID]
 	floor  int64
 
-	watches                                         map[string]*watch
-	writeRoleWatches, readRoleWatches, guardWatches watchQueue
+	watches map[string]*watch
 
-	// readRoleIntentBytes is a part of intentBytes.
-	readRoleIntentBytes                   int
-	intentCount, intentBytes, commitBytes int
-	lastSerial                            Serial
-	// bulk.intentBytes is a part of intentBytes, and bulkCommitBytes of commitBytes.
-	bulk            bulkQuota
+	// intentBytes is the sum of those of usages.
+	usages      [classCount]quotaUsage
+	intentCount int
+	intentBytes int
+	bulk        bulkQuota
+	// bulkCommitBytes is a part of commitBytes.
+	commitBytes     int
 	bulkCommitBytes int
+	lastSerial      Serial
 }
 
 // NewTable returns an empty table.
 func NewTable() *Table {
 	options := btree.Options{NoLocks: true}
-	return &Table{
+	t := &Table{
 		locks:        map[string]*lock{},
 		orderedLocks: btree.NewBTreeGOptions(func(a, b *lock) bool { return bytes.Compare(a.key, b.key) < 0 }, options),
 		commits:      map[wire.TransactionID]*CommitRecord{},
 		commitCounts: map[string]*int{},
 		bulk:         bulkQuota{usedBytes: map[reservationKey]int{}},
-		watches:      map[string]*watch{}, writeRoleWatches: newWatchQueue(), readRoleWatches: newWatchQueue(),
-		guardWatches: newWatchQueue(),
+		watches:      map[string]*watch{},
 		aborts:       btree.NewBTreeGOptions(func(a, b wire.TransactionID) bool { return a.Compare(b) < 0 }, options),
 	}
+	for class := range t.usages {
+		t.usages[class].watches = newWatchQueue()
+	}
+	return t
 }
 
 // HasIntents reports whether any key is locked.
@@ -198,6 +199,20 @@ func (t *Table) FindFirstBlocker(span keyspace.Span, logTime int64) (blocker *In
 	return blocker
 }
 
+// FindFirstIntent returns an intent of the lowest key of span that has one, or nil.
+func (t *Table) FindFirstIntent(span keyspace.Span) (intent *Intent) {
+	t.visitLocks(span, func(l *lock) bool {
+		intent = l.intents[0]
+		return false
+	})
+	return intent
+}
+
+// HasIntentOrWatch reports whether a write of some key of span may have to wait, or to end a watch.
+func (t *Table) HasIntentOrWatch(span keyspace.Span) bool {
+	return t.FindFirstIntent(span) != nil || len(t.listWatches(span)) > 0
+}
+
 // visitLocks calls visit for the locks of span in key order, until it returns false.
 func (t *Table) visitLocks(span keyspace.Span, visit func(*lock) bool) {
 	t.orderedLocks.Ascend(&lock{key: span.Start}, func(l *lock) bool {
@@ -218,10 +233,9 @@ func (t *Table) GetOldestIntent(key []byte) *Intent {
 // AddIntent stores a copy of intent, which has no blocker but an exclusive lock of its own ID. It replaces that, or
 // returns false if the table is full.
 func (t *Table) AddIntent(intent Intent) bool {
-	freeBytes := maxIntentBytes - (t.intentBytes - t.readRoleIntentBytes - t.bulk.intentBytes)
-	if intent.HasReadRole {
-		freeBytes = maxReadRoleIntentBytes - t.readRoleIntentBytes
-	} else if intent.BulkSize > 0 {
+	class := intent.getClass()
+	freeBytes := quotas[class].maxIntentBytes - t.usages[class].intentBytes
+	if class == classBulk {
 		freeBytes = t.bulk.getFreeBytes(&intent)
 	}
 	if intent.getSize() > freeBytes {
@@ -264,9 +278,9 @@ func (t *Table) insertIntent(intent Intent) {
 func (t *Table) countIntent(intent *Intent, sign int) {
 	t.intentCount += sign
 	t.intentBytes += sign * intent.getSize()
-	if intent.HasReadRole {
-		t.readRoleIntentBytes += sign * intent.getSize()
-	} else if intent.BulkSize > 0 {
+	class := intent.getClass()
+	t.usages[class].intentBytes += sign * intent.getSize()
+	if class == classBulk {
 		t.bulk.countIntent(intent, sign)
 	}
 }

@@ -11,13 +11,10 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
-// The limits of the watches are part of the log format. A watch that is dropped counts as a write of its key.
+// These are part of the log format, like [quotas].
 const (
-	maxWatchBytes         = 4 << 20
-	maxReadRoleWatchBytes = 512 << 10
-	maxGuardWatchBytes    = 4 << 20
-	watchOverhead         = 64
-	watchRetention        = time.Hour
+	watchOverhead  = 64
+	watchRetention = time.Hour
 )
 
 // watch is the revision of an absent key that nothing has written since [Table.Watch]. It is immutable.
@@ -26,8 +23,8 @@ type watch struct {
 	revision uint64
 	// time is the log time of the last Watch.
 	time int64
-	// Each of these is set if every Watch of the revision has had that annotation, so at most one is.
-	hasReadRole, isGuard bool
+	// class is classOrdinary unless every Watch of the revision has had one other class.
+	class quotaClass
 }
 
 func (w *watch) getSize() int { return watchOverhead + len(w.key) }
@@ -43,26 +40,14 @@ func newWatchQueue() watchQueue {
 	return watchQueue{watches: btree.NewBTreeGOptions(isOlder, btree.Options{NoLocks: true})}
 }
 
-func (t *Table) getWatchQueue(w *watch) *watchQueue {
-	if w.hasReadRole {
-		return &t.readRoleWatches
-	}
-	if w.isGuard {
-		return &t.guardWatches
-	}
-	return &t.writeRoleWatches
-}
-
 // Watch returns the revision of the absent key of operation. That is unusedRevision unless the key is watched already.
 func (t *Table) Watch(operation *wire.Operation, unusedRevision uint64, logTime int64) uint64 {
-	added := watch{
-		key: operation.Key, revision: unusedRevision, time: logTime,
-		hasReadRole: operation.Flags.Has(wire.FlagReadRole), isGuard: operation.Flags.Has(wire.FlagGuard),
-	}
+	added := watch{key: operation.Key, revision: unusedRevision, time: logTime, class: getWatchClass(operation)}
 	if previous := t.watches[string(added.key)]; previous != nil {
 		added.revision = previous.revision
-		added.hasReadRole = added.hasReadRole && previous.hasReadRole
-		added.isGuard = added.isGuard && previous.isGuard
+		if added.class != previous.class {
+			added.class = classOrdinary
+		}
 	}
 	t.insertWatch(added)
 	t.TrimWatches(logTime)
@@ -73,7 +58,7 @@ func (t *Table) insertWatch(added watch) {
 	t.RemoveWatch(added.key)
 	added.key = bytes.Clone(added.key)
 	t.watches[string(added.key)] = &added
-	queue := t.getWatchQueue(&added)
+	queue := &t.usages[added.class].watches
 	queue.watches.Set(&added)
 	queue.size += added.getSize()
 }
@@ -82,7 +67,7 @@ func (t *Table) insertWatch(added watch) {
 func (t *Table) RemoveWatch(key []byte) {
 	if removed := t.watches[string(key)]; removed != nil {
 		delete(t.watches, string(key))
-		queue := t.getWatchQueue(removed)
+		queue := &t.usages[removed.class].watches
 		queue.watches.Delete(removed)
 		queue.size -= removed.getSize()
 	}
@@ -90,17 +75,15 @@ func (t *Table) RemoveWatch(key []byte) {
 
 // TrimWatches drops the watches that are too old at logTime, or too many.
 func (t *Table) TrimWatches(logTime int64) {
-	trimQueue := func(queue *watchQueue, maxSize int) {
+	for class := range t.usages {
+		queue := &t.usages[class].watches
 		for oldest, found := queue.watches.Min(); found; oldest, found = queue.watches.Min() {
-			if queue.size <= maxSize && oldest.time > logTime-watchRetention.Milliseconds() {
-				return
+			if queue.size <= quotas[class].maxWatchBytes && oldest.time > logTime-watchRetention.Milliseconds() {
+				break
 			}
 			t.RemoveWatch(oldest.key)
 		}
 	}
-	trimQueue(&t.writeRoleWatches, maxWatchBytes)
-	trimQueue(&t.readRoleWatches, maxReadRoleWatchBytes)
-	trimQueue(&t.guardWatches, maxGuardWatchBytes)
 }
 
 // GetAbsenceRevision returns the revision that step sees if its key is absent.
@@ -116,7 +99,8 @@ func (t *Table) GetAbsenceRevision(step *wire.Operation) uint64 {
 }
 
 func (t *Table) listWatches(span keyspace.Span) (watches []*watch) {
-	for _, queue := range [...]*watchQueue{&t.writeRoleWatches, &t.readRoleWatches, &t.guardWatches} {
+	for class := range t.usages {
+		queue := &t.usages[class].watches
 		queue.watches.Scan(func(w *watch) bool {
 			if span.Contains(w.key) {
 				watches = append(watches, w)

@@ -189,6 +189,10 @@ func (o Options) searchKey(key string, events []Event, timeout time.Duration, re
 }
 
 func (o Options) search(events []Event, timeout time.Duration) porcupine.CheckResult {
+	return o.searchAll(removeImpliedReads(events), timeout)
+}
+
+func (o Options) searchAll(events []Event, timeout time.Duration) porcupine.CheckResult {
 	model := porcupine.NondeterministicModel{
 		Init: func() []any { return []any{state{}} },
 		Step: func(before, input, _ any) (after []any) {
@@ -206,6 +210,39 @@ func (o Options) search(events []Event, timeout time.Duration) porcupine.CheckRe
 		}
 	}
 	return porcupine.CheckOperationsTimeout(model.ToModel(), operations, timeout)
+}
+
+// removeImpliedReads returns events without each read whose interval contains that of an equal one. It can take effect
+// at the same instant, so the verdict is the same. The search is exponential in the number of concurrent reads.
+func removeImpliedReads(events []Event) (remaining []Event) {
+	indexes := make([]int, len(events))
+	for index := range indexes {
+		indexes[index] = index
+	}
+	slices.SortStableFunc(indexes, func(a, b int) int {
+		return cmp.Or(cmp.Compare(events[a].Return, events[b].Return), cmp.Compare(events[b].Call, events[a].Call))
+	})
+	isImplied := make([]bool, len(events))
+	latestCalls := map[Event]time.Duration{}
+	for _, index := range indexes {
+		read := events[index]
+		if read.Opcode != wire.OpGet || read.IsInitial {
+			continue
+		}
+		read.Call = 0
+		read.Return = 0
+		latestCall, found := latestCalls[read]
+		isImplied[index] = found && latestCall >= events[index].Call
+		if !isImplied[index] {
+			latestCalls[read] = events[index].Call
+		}
+	}
+	for index, event := range events {
+		if !isImplied[index] {
+			remaining = append(remaining, event)
+		}
+	}
+	return remaining
 }
 
 // cutHistory returns events as they were known at the time end.

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -197,4 +198,48 @@ func TestCounterTotalsBoundTheFinalValue(t *testing.T) {
 		totals.Check("stock", 10, final, report)
 		require.Equal(t, isLegal, report.Passed, "final value %d", final)
 	}
+}
+
+// The reads of each value end together, as merged ones do. Only the last of the old value can be stale.
+func TestSearchOfManyConcurrentEqualReads(t *testing.T) {
+	const readCount, putReturn = 200, time.Second
+	for lastCall, expected := range map[time.Duration]porcupine.CheckResult{
+		putReturn - 1: porcupine.Ok, putReturn + 1: porcupine.Illegal,
+	} {
+		var history History
+		add := func(s step, call, returned time.Duration) { history.Add(&s.operation, call, returned, s.result, nil) }
+		add(newPut("a", 1, wire.Options{}), 0, 1)
+		add(newPut("b", 2, wire.Options{}), 2, putReturn)
+		for index := range time.Duration(readCount) {
+			add(newGet("a", 1), lastCall-2*index, 2*putReturn)
+			add(newGet("b", 2), 2+index, 2*putReturn)
+		}
+		require.Equal(t, expected, Options{}.search(listEvents(&history), 10*time.Second))
+	}
+}
+
+// Each copy of a read gets a random interval near its own, so many are implied and many are stale.
+func TestRemovalOfImpliedReadsChangesNoVerdict(t *testing.T) {
+	t.Parallel()
+	verdictCounts := map[porcupine.CheckResult]int{}
+	for seed := range uint64(3000) {
+		random := rand.New(rand.NewPCG(seed, 5))
+		shape := drawShape(random, 8, 3*time.Millisecond)
+		shape.kinds = append(shape.kinds, "get", "get")
+		events := generateHistory(random, shape)
+		for range 8 {
+			if read := events[random.IntN(len(events))]; read.Opcode == wire.OpGet && !read.isUnknown() {
+				read.Call += time.Duration(random.IntN(9)-4) * time.Millisecond / 2
+				read.Return = read.Call + time.Duration(random.IntN(8))*time.Millisecond/2
+				events = append(events, read)
+			}
+		}
+		options := Options{ExpiryTolerance: time.Duration(random.IntN(2))}
+		expected := options.searchAll(events, time.Minute)
+		require.Equal(t, expected, options.search(events, time.Minute), "seed %d", seed)
+		if len(removeImpliedReads(events)) < len(events) {
+			verdictCounts[expected]++
+		}
+	}
+	require.Greater(t, min(verdictCounts[porcupine.Ok], verdictCounts[porcupine.Illegal]), 300, "%v", verdictCounts)
 }

@@ -24,6 +24,7 @@ func drawShape(random *rand.Rand, length int, maxLatency time.Duration) historyS
 }
 
 func TestMonitorAcceptsLinearizableHistories(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(6000) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		shape := drawShape(random, 10+random.IntN(200), 20*time.Millisecond)
@@ -50,6 +51,7 @@ func TestMonitorAcceptsPartOfAHistoryIfOthersWrite(t *testing.T) {
 }
 
 func TestSearchAcceptsLinearizableHistories(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(1000) {
 		random := rand.New(rand.NewPCG(seed, 3))
 		events := generateHistory(random, drawShape(random, 20, 4*time.Millisecond))
@@ -59,6 +61,7 @@ func TestSearchAcceptsLinearizableHistories(t *testing.T) {
 
 // Without unknown outcomes and TTLs the monitor is exact, so it must agree with the search.
 func TestMonitorAgreesWithSearchOnCorruptedHistories(t *testing.T) {
+	t.Parallel()
 	illegalCount := 0
 	for seed := range uint64(4000) {
 		random := rand.New(rand.NewPCG(seed, 4))
@@ -93,6 +96,7 @@ func TestMonitorAgreesWithSearchOnCorruptedHistories(t *testing.T) {
 }
 
 func TestMonitorChecksAHotKeyInBoundedMemory(t *testing.T) {
+	t.Parallel()
 	// About 2,000 operations are in flight.
 	shape := historyShape{
 		length: 200_000, maxLatency: 2 * time.Second, unknownShare: 0.01, kinds: []string{"get", "put", "cas", "delete"},

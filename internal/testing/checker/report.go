@@ -15,6 +15,7 @@ package checker
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/dustin/go-humanize/english"
@@ -76,9 +77,15 @@ func NewReport() *Report { return &Report{Passed: true, Violations: []Violation{
 func (r *Report) AddViolation(check Check, format string, arguments ...any) {
 	r.Passed = false
 	r.ViolationCount++
-	if len(r.Violations) < maxListedViolations {
+	if r.canList(check) {
 		r.Violations = append(r.Violations, Violation{Check: check, Message: fmt.Sprintf(format, arguments...)})
 	}
+}
+
+// canList is true beyond maxListedViolations for the first violation of check, so that one check hides no other.
+func (r *Report) canList(check Check) bool {
+	return len(r.Violations) < maxListedViolations ||
+		!slices.ContainsFunc(r.Violations, func(listed Violation) bool { return listed.Check == check })
 }
 
 // Merge adds other to r.
@@ -95,8 +102,11 @@ func (r *Report) Merge(other *Report) {
 	r.VersionsChecked += other.VersionsChecked
 	r.DecisionsChecked += other.DecisionsChecked
 	r.ViolationCount += other.ViolationCount
-	r.Violations = append(r.Violations, other.Violations...)
-	r.Violations = r.Violations[:min(len(r.Violations), maxListedViolations)]
+	for _, violation := range other.Violations {
+		if r.canList(violation.Check) {
+			r.Violations = append(r.Violations, violation)
+		}
+	}
 }
 
 // Describe returns a summary line, followed by a line for each of the first violations.

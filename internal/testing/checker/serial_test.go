@@ -280,6 +280,7 @@ func generateTransactions(random *rand.Rand, shape historyShape, keyCount int) (
 }
 
 func TestMonitorsAcceptSerializableHistories(t *testing.T) {
+	t.Parallel()
 	suite.RequireFull(t)
 	for seed := range uint64(4000) {
 		random := rand.New(rand.NewPCG(seed, 7))
@@ -296,6 +297,7 @@ func TestMonitorsAcceptSerializableHistories(t *testing.T) {
 }
 
 func TestHistoryAcceptsSerializableHistories(t *testing.T) {
+	t.Parallel()
 	suite.RequireFull(t)
 	for seed := range uint64(3000) {
 		random := rand.New(rand.NewPCG(seed, 8))
@@ -325,6 +327,7 @@ func hasSerialOrder(store transactionStore, remaining []recordedTransaction) boo
 
 // The store applies the keys of a transaction at separate instants, so each key by itself is linearizable.
 func TestMonitorsAgreeWithAnExhaustiveSearchOnAStoreWithoutIsolation(t *testing.T) {
+	t.Parallel()
 	type pendingAccess struct {
 		time             time.Duration
 		index, operation int
@@ -409,6 +412,7 @@ func TestUnfinishedSearchOfIntervalsIsNotAPass(t *testing.T) {
 
 // About 200 transactions are in flight, and thousands of their reads fit several absences of a key.
 func TestSearchFindsAnOrderOfManyConcurrentAmbiguousReads(t *testing.T) {
+	t.Parallel()
 	for _, kinds := range [][]string{{"get", "hold"}, {"get", "put", "delete"}, {"get", "get", "hold", "delete"}} {
 		shape := historyShape{length: 6000, maxLatency: 200 * time.Millisecond, unknownShare: 0.02, kinds: kinds}
 		recorded := generateTransactions(rand.New(rand.NewPCG(1, 11)), shape, 4)
@@ -504,6 +508,7 @@ func TestMonitorConsumesOneOfTwoDisjointExplanations(t *testing.T) {
 }
 
 func TestSerialMonitorChecksALongHistoryInBoundedMemory(t *testing.T) {
+	t.Parallel()
 	suite.RequireFull(t)
 	const overlap = time.Second
 	shape := historyShape{

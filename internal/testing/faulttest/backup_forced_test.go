@@ -29,6 +29,7 @@ func (c *cluster) requireBackupAfterRecovery(expected string) {
 }
 
 func TestBackupAfterTheCatalogAndTheSourceHaveLostAMove(t *testing.T) {
+	t.Parallel()
 	for name, isTargetDown := range map[string]bool{"target up": false, "target down": true} {
 		t.Run(name, func(t *testing.T) {
 			c, writer := startWithValue(t, "free")
@@ -92,6 +93,7 @@ func TestBackupAfterTheCatalogAndTheSourceHaveLostAMoveToANewGroup(t *testing.T)
 // Every running process has the state that it has if the two logs have lost no move, or one that has not continued.
 // Only the operator knows that a third group exists.
 func TestRecoveryNeedsTheGroupCountIfAnUnlistedGroupIsDown(t *testing.T) {
+	t.Parallel()
 	for name, forced := range map[string]keyspace.GroupID{"source": sourceGroup, "first target": targetGroup} {
 		t.Run(name, func(t *testing.T) {
 			c, writer := startWithValue(t, "free")

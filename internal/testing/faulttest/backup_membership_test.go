@@ -58,6 +58,7 @@ func TestBackupNoticesThatBothFollowersWereReplaced(t *testing.T) {
 }
 
 func TestBackupFindsAMoveThatAForcedCatalogHasLost(t *testing.T) {
+	t.Parallel()
 	for name, losesGroup := range map[string]bool{"the move": false, "the group too": true} {
 		t.Run(name, func(t *testing.T) {
 			c, writer := startWithValue(t, "value")

@@ -40,14 +40,18 @@ type backup struct {
 func (c *cluster) startBackup(done func(*backup)) *backup {
 	b := &backup{startTime: c.world.Now(), values: map[string]string{}, idempotencyRecords: map[string]map[string]bool{}}
 	process := c.world.NewProcess(fmt.Sprintf("backup-%d", b.startTime), transport.RoleRead)
-	capture.Start(capture.Config{
+	config := capture.Config{
 		Platform: process, Network: process, Endpoints: c.endpoints, Timeout: waitTimeout / 4, PageBytes: 2 << 10,
 		WritePage: b.addPage,
 		OnRetry: func(cause error) {
 			c.trace("the backup repeats its attempt: %v", cause)
 			b.retryCount++
 		},
-	}, func(result capture.Result, err error) {
+	}
+	if c.hasPartWriters {
+		c.parts.addDestination(&config)
+	}
+	capture.Start(config, func(result capture.Result, err error) {
 		c.trace("the backup has ended, error %v", err)
 		b.result = result
 		b.isDone = true
@@ -114,6 +118,7 @@ func (c *cluster) startCutWorkload() *cutChecker {
 }
 
 func TestBackupsUnderRandomFaults(t *testing.T) {
+	t.Parallel()
 	suite.RequireFull(t)
 	runSeeds(t, func(t *testing.T, seed uint64) map[string]int {
 		_, events := runRandomBackups(t, seed)
@@ -222,6 +227,7 @@ func TestBackupRepeatsAnAttemptWhosePausesDoNotOverlap(t *testing.T) {
 }
 
 func TestBackupOfAStalledHandoff(t *testing.T) {
+	t.Parallel()
 	isPartlyImported := matchTargetSpanState(func(spanState *ownership.SpanState) bool {
 		return len(spanState.Imported) > 0
 	})

@@ -37,6 +37,7 @@ func (k *client) sendMessage(
 // Each case has a committed transaction whose intents remain, and an undecided one. The span with their intents
 // stalls in one phase of its move.
 func TestBackupDecidesIntentsInEveryPhaseOfAMove(t *testing.T) {
+	t.Parallel()
 	isPartlyImported := matchTargetSpanState(func(spanState *ownership.SpanState) bool {
 		return len(spanState.Imported) > 0
 	})

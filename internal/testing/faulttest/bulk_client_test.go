@@ -15,6 +15,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/access/coordinator"
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
@@ -32,6 +33,8 @@ type bulkClient struct {
 	// shutdownDeadline is the result of [coordinator.BulkConfig.GetShutdownDeadline].
 	shutdownDeadline time.Duration
 	pending          []*bulkOutcome
+	// tracksChanges is false for a gateway of cluster version 3, whose reads take locks.
+	tracksChanges bool
 }
 
 // bulkOutcome is the state of one bulk call.
@@ -62,6 +65,12 @@ func (k *bulkClient) startCoordinator() {
 		StallThreshold:      k.timeout / 4,
 		Budget:              k.budget,
 		GetShutdownDeadline: func() time.Duration { return k.shutdownDeadline },
+		GetClusterVersion: func() uint32 {
+			if k.tracksChanges {
+				return version.Cluster4
+			}
+			return version.Cluster3
+		},
 	})
 	k.coordinator = coordinator.New(coordinator.Config{
 		Platform: k.process, Submitter: k.engine, Executor: k.executor, BulkLimits: limits,

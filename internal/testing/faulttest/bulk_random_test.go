@@ -200,12 +200,25 @@ func (w *bulkWorkload) disturbClient(k *bulkClient) {
 }
 
 func TestBulkCallsUnderRandomFaults(t *testing.T) {
+	t.Parallel()
+	testBulkCallsUnderRandomFaults(t, false)
+}
+
+func TestReadsWithoutLocksUnderRandomFaults(t *testing.T) {
+	t.Parallel()
+	testBulkCallsUnderRandomFaults(t, true)
+}
+
+func testBulkCallsUnderRandomFaults(t *testing.T, tracksChanges bool) {
 	suite.RequireFull(t)
 	runSeeds(t, func(t *testing.T, seed uint64) map[string]int {
 		c := startCluster(t, clusterOptions{seed: seed, groupCount: 2 + int(seed%2), scrubInterval: shortScrubInterval})
 		c.operator.commitChange(newSplit(newCut(formatKey(randomKeyCount/2), targetGroup)))
 		b := c.startBank([]*transactionClient{c.newTransactionClient("")})
 		w := c.startBulkWorkload(b)
+		for _, k := range w.clients {
+			k.tracksChanges = tracksChanges
+		}
 		c.injectRandomFaults(newRandom(^seed), faults)
 		b.verify()
 		c.verifyTransactions()

@@ -312,6 +312,7 @@ func (s *checkoutSale) runUnderFaults() map[string]int {
 }
 
 func TestCheckoutsOnHotKeysUnderRandomFaults(t *testing.T) {
+	t.Parallel()
 	runSeeds(t, func(t *testing.T, seed uint64) map[string]int { return startContendedSale(t, seed).runUnderFaults() })
 }
 
@@ -366,10 +367,14 @@ func runMixedHotKeys(t *testing.T, seed uint64) map[string]int {
 	return events
 }
 
-func TestMixedTransactionsOnHotKeysUnderRandomFaults(t *testing.T) { runSeeds(t, runMixedHotKeys) }
+func TestMixedTransactionsOnHotKeysUnderRandomFaults(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, runMixedHotKeys)
+}
 
 // A lock of one transaction at a time would admit a checkout in two log rounds, whatever the number of buyers.
 func TestCheckoutsOnHotKeysGrowWithTheirBuyers(t *testing.T) {
+	t.Parallel()
 	const clientCount, buyerCount = 16, 64
 	tests := []struct {
 		name               string

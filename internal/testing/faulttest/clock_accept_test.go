@@ -9,9 +9,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hollowbrook/hollowbrook/internal/access/watch"
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
@@ -40,6 +43,50 @@ func TestRestartDoesNotUndoAnAcceptedStepBack(t *testing.T) {
 			require.True(t, client.isFound(heldKeys[1]))
 		})
 	}
+}
+
+func TestPresentStatesTheAcceptedTime(t *testing.T) {
+	c, _ := startWithValue(t, "0")
+	c.startArchiveReader()
+	k := c.newFeedClient(transport.RoleAdmin, "")
+	finder := watch.NewPresentFinder(&k.config, watch.Cursor{FeedID: c.readStatus().Feeds[0].Archive.ID})
+	findAcceptedTime := func() (foundMs int64) {
+		isDone := false
+		finder.Find(func(_ wire.Stamp, _, acceptedMs int64, err error) {
+			require.NoError(t, err)
+			foundMs = acceptedMs
+			isDone = true
+		})
+		c.waitUntil("the present", func() bool { return isDone })
+		return foundMs
+	}
+	require.Zero(t, findAcceptedTime())
+	c.setClockOffsets(c.machines, -10*time.Second)
+	c.runFor(time.Second)
+	step := invoke(c, c.operator.catalog, api.AcceptClock, &pb.AcceptClockRequest{})
+	require.Less(t, step.WallTimeMs, step.ClusterTimeMs)
+	c.runFor(time.Second)
+	require.Equal(t, step.WallTimeMs, findAcceptedTime())
+}
+
+// The new timeline begins at the catalog's last entry, which precedes the first write.
+func TestEventsShowTheStepBackOfARebootUnderSlowClocks(t *testing.T) {
+	c, client := startWithValue(t, "0")
+	reader := c.startArchiveReader()
+	c.runFor(12 * time.Second)
+	client.execute(newPut(movedKey, "before"))
+	c.rebootUnderClockOffset(c.machines, -day)
+	c.waitUntilSettled()
+	client.execute(newPut(movedKey, "after"))
+	timesMs := map[string]int64{}
+	c.waitUntil("both events", func() bool {
+		for _, event := range reader.events {
+			timesMs[string(event.Value)] = event.Stamp.GetTime() - event.LeadMs
+		}
+		return timesMs["after"] != 0 || reader.err != nil
+	})
+	require.NoError(t, reader.err)
+	require.Less(t, timesMs["after"], timesMs["before"])
 }
 
 func TestForcedCatalogWaitsForClockAccept(t *testing.T) {

@@ -168,6 +168,7 @@ func TestAnchorThatContradictsTheWallClocksConfirmsNothing(t *testing.T) {
 
 // The group has no entry with a time yet.
 func TestNewGroupDoesNotConfirmFastClocks(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, clusterOptions{seed: 1})
 	c.enableBootIDs()
 	c.rebootUnderClockOffset(c.machines, day)

@@ -42,6 +42,8 @@ type clusterOptions struct {
 	readsShareWrites bool
 	// scrubInterval, if not 0, is the time between two comparisons of a group's replicas.
 	scrubInterval time.Duration
+	// hasPartWriters makes the nodes write the parts of backups.
+	hasPartWriters bool
 	// beforeFirstGroup, if set, runs once all nodes have registered.
 	beforeFirstGroup func(*cluster)
 }
@@ -65,6 +67,8 @@ type cluster struct {
 	// keys holds every key that a client has named, with the last revision that one has seen.
 	keys map[string]uint64
 	logs countingHandler
+	// parts is the backup location of all nodes.
+	parts partStore
 	// importFaultCount is the random faults that have begun while a replica was importing.
 	importFaultCount int
 }
@@ -240,5 +244,6 @@ func (c *cluster) endFaults() {
 		m.setPaused(false)
 		m.start()
 		m.process.TaskDelay = nil
+		m.lacksAttachmentSpace = false
 	}
 }

@@ -3,7 +3,6 @@
 package faulttest
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -14,7 +13,6 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
-	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
@@ -76,11 +74,7 @@ func TestHandoffEndsAfterItsSourceIsDrainedAndItsHistoryHasExpired(t *testing.T)
 func TestExpiredHandoffEndsOnATargetWithDividedRouteUpdates(t *testing.T) {
 	suite.RequireFull(t)
 	t.Parallel()
-	var violation error
-	if runExpiredHandoff(t, 540) == ownership.Prepared {
-		violation = errors.New("the target is still prepared")
-	}
-	knownbug.ExpectFailure(t, "divided-update-keeps-expired-handoff", "still prepared", violation)
+	require.Equal(t, ownership.Absent, runExpiredHandoff(t, 540))
 }
 
 // runExpiredHandoff returns the final phase of the target, which also has longRouteCount routes with bounds of 4 kB.

@@ -7,7 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 // runRandomFeedFaults runs one seed with a feed that has retention, and returns the counts of its events.
@@ -47,12 +50,48 @@ func runRandomFeedFaults(t *testing.T, seed uint64, retention time.Duration) map
 }
 
 func TestFeedInMemoryUnderRandomFaults(t *testing.T) {
+	t.Parallel()
 	runSeeds(t, func(t *testing.T, seed uint64) map[string]int { return runRandomFeedFaults(t, seed, 0) })
 }
 
 // No fault may make a reader fail, whatever the age of its cursor.
 func TestDurableFeedUnderRandomFaults(t *testing.T) {
+	t.Parallel()
 	runSeeds(t, func(t *testing.T, seed uint64) map[string]int {
 		return runRandomFeedFaults(t, seed, wire.MaxFeedRetention)
+	})
+}
+
+// Each checkout raises the total by one, so its events must have every value, in order.
+func TestFeedHasEachWriteOfALentKeyUnderRandomFaults(t *testing.T) {
+	t.Parallel()
+	suite.RequireFull(t)
+	runSeeds(t, func(t *testing.T, seed uint64) map[string]int {
+		s := startContendedSale(t, seed)
+		s.operator.createFeed(wire.MaxFeedRetention)
+		audit := s.startFeedAudit(nil, "")
+		s.repeatBursts()
+		if seed%2 == 0 {
+			s.disturbCoordinators(s.clients, &s.isStopped)
+		}
+		s.injectRandomFaults(newRandom(^seed), faults)
+		s.endFaults()
+		audit.isStopped = true
+		s.finish()
+		s.verifyTransactions()
+		audit.verify(s.newClient())
+		var total int64
+		overtakenCount := 0
+		for _, event := range audit.history.Events {
+			if string(event.Key) == s.totalKey {
+				total++
+				require.Equal(t, total, parseBalance(string(event.Value)), "seed %d", seed)
+			}
+			if event.IsOvertaken {
+				overtakenCount++
+			}
+		}
+		require.Equal(t, s.acknowledgedTotal, total, "seed %d", seed)
+		return map[string]int{"overtaken events": overtakenCount}
 	})
 }

@@ -5,6 +5,7 @@ package faulttest
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -42,6 +43,7 @@ func (c *cluster) raiseStampOf(key string) {
 }
 
 func TestWriteFollowsWhatItsClientHasRead(t *testing.T) {
+	t.Parallel()
 	for _, path := range []string{"direct", "two gateways"} {
 		t.Run(path, func(t *testing.T) {
 			c, _, reader := startFeedCluster(t, 0)
@@ -65,6 +67,7 @@ func TestWriteFollowsWhatItsClientHasRead(t *testing.T) {
 }
 
 func TestTransactionHasOneStampAndPrecedesTheWritesOfWhatItRead(t *testing.T) {
+	t.Parallel()
 	for name, participant := range map[string]wire.Operation{"put": newPut(lowKey, "both"), "get": newGet(lowKey)} {
 		for _, finisher := range []string{"coordinator", "resolver"} {
 			for _, aheadKey := range []string{lowKey, highKey} {
@@ -251,4 +254,18 @@ func TestForcedRecoveryEndsAllCursors(t *testing.T) {
 	restarted := k.startAtPresent()
 	c.newClient().execute(newPut(highKey, "new"))
 	restarted.requireValues("new")
+}
+
+// The client sends no operation, so its engine does not follow the catalog.
+func TestWatchSurvivesTheReplacementOfTheCatalogAndThenOfAGroup(t *testing.T) {
+	c, _, reader := startFeedCluster(t, time.Hour)
+	for _, m := range slices.Clone(c.groups[keyspace.CatalogGroup]) {
+		c.operator.replaceCatalogNode(m)
+		c.runFor(2 * time.Second)
+	}
+	for _, m := range slices.Clone(c.groups[targetGroup]) {
+		c.operator.finishReplacement(m, c.operator.startReplacement(m))
+	}
+	c.newClient().execute(newPut(highKey, "value"))
+	reader.requireValues("value")
 }

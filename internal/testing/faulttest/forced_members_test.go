@@ -85,6 +85,7 @@ func TestForcedLogDuringAReplacementKeepsThreeVoters(t *testing.T) {
 // The two members that the forced catalog has removed are a majority of the old one. They have either kept their leader
 // behind a partition, or have restarted.
 func TestOldCatalogChangesNothingAfterARecovery(t *testing.T) {
+	t.Parallel()
 	for name, restarts := range map[string]bool{"partitioned": false, "restarted": true} {
 		t.Run(name, func(t *testing.T) {
 			c, client := startWithValue(t, "free")
@@ -259,6 +260,7 @@ func TestOnlyVoterRestartsBetweenSealAndInstall(t *testing.T) {
 // The survivor was being replaced, and the lost entries have removed it, so the missing replicas can elect a leader
 // without it. The catalog still lists two of them as departing. They return before or after the end of the recovery.
 func TestAbandonedLogGetsNoMembers(t *testing.T) {
+	t.Parallel()
 	for name, returnsEarly := range map[string]bool{"before the recovery": true, "after the recovery": false} {
 		t.Run(name, func(t *testing.T) {
 			c, staleClient := startWithValue(t, "free")

@@ -358,6 +358,7 @@ func (o *membershipModel) emptyStoppedNodes() {
 // A node erases only a replica that its own group has removed, or whose group stores nothing. No replica ID is issued
 // twice, no increment is lost outside the named spans, and each group ends with the catalog's three voters.
 func TestRandomForcedRecoveriesOfMembers(t *testing.T) {
+	t.Parallel()
 	suite.RequireFull(t)
 	runSeeds(t, func(t *testing.T, seed uint64) map[string]int {
 		c := startCluster(t, clusterOptions{seed: seed})

@@ -61,6 +61,7 @@ func (c *cluster) checkCounters(bounds *counterBounds, response *pb.RecoverClust
 // Random sets of logs are forced under load and random route changes. No increment applies twice, and none is lost
 // outside the spans that the recovery names.
 func TestRandomForcedRecoveries(t *testing.T) {
+	t.Parallel()
 	suite.RequireFull(t)
 	runSeeds(t, func(t *testing.T, seed uint64) map[string]int {
 		c := startCluster(t, clusterOptions{seed: seed, groupCount: 3})
@@ -109,6 +110,7 @@ func TestRandomForcedRecoveries(t *testing.T) {
 // Each group is forced from its leader, which has every committed entry, and the catalog from an old log. The plans cut
 // through handoffs and transactions in every state, and must change no outcome.
 func TestRecoveriesFromCompleteLogsKeepEveryGuarantee(t *testing.T) {
+	t.Parallel()
 	suite.RequireFull(t)
 	runSeeds(t, func(t *testing.T, seed uint64) map[string]int {
 		c := startCluster(t, clusterOptions{seed: seed, groupCount: 3, scrubInterval: shortScrubInterval})

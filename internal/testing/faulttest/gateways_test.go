@@ -21,6 +21,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/users"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
@@ -32,8 +33,13 @@ type gateway struct {
 	cluster     *cluster
 	name        string
 	process     *simworld.Process
+	engine      *dispatch.Engine
 	server      *relay.Server
 	budget      *budget.Budget
+	// users is nil unless the gateway authenticates its clients.
+	users *users.Directory
+	// extraEngineCount is the engines beside engine, which is the first.
+	extraEngineCount int
 }
 
 func (c *cluster) startGateways(count int) (gateways []*gateway) {
@@ -50,19 +56,34 @@ func (g *gateway) start() {
 	c := g.cluster
 	process := c.world.NewProcess(g.name, transport.RoleWrite)
 	process.ClockOffset = g.clockOffset
-	executor := process.NewExecutor("dispatch")
-	engine := dispatch.New(dispatch.Config{
-		Platform: process, Network: process, Endpoints: c.endpoints, Executor: executor,
-	})
+	if g.users != nil {
+		process.Authenticator = g.users
+		process.User = transport.Credential{User: g.name, Role: transport.RoleWrite, IsServer: true}
+	}
+	var engines []*dispatch.Engine
+	var backends []relay.Backend
+	stamps := &wire.StampTracker{}
+	for range 1 + g.extraEngineCount {
+		executor := process.NewExecutor("dispatch")
+		engine := dispatch.New(dispatch.Config{
+			Platform: process, Network: process, Endpoints: c.endpoints, Executor: executor, Users: g.users, Stamps: stamps,
+		})
+		engines = append(engines, engine)
+		backends = append(backends, relay.Backend{Engine: engine, Executor: executor})
+	}
+	dispatch.ShareHotReads(engines)
+	engine := backends[0].Engine
+	executor := backends[0].Executor
 	g.process = process
+	g.engine = engine
 	g.budget = budget.New(64<<20, engine.GetPendingBytes)
 	g.server = relay.NewServer(relay.ServerConfig{
-		Platform: process, Network: process, Budget: g.budget,
-		Backends: []relay.Backend{{Engine: engine, Executor: executor}},
+		Platform: process, Network: process, Budget: g.budget, Backends: backends,
 	})
 	mux := &transport.Mux{}
 	mux.Register(transport.KindRelay, transport.RoleRead, g.server)
 	source := watch.NewDirectSource(process, process, executor, c.endpoints, engine.GetCatalogAddresses)
+	source.SetUsers(g.users)
 	watch.ServeReaders(rpc.NewServer(mux), executor, source, func() bool { return true })
 	_, err := process.Listen(g.name, mux)
 	require.NoError(c.t, err)
@@ -104,6 +125,7 @@ func (c *cluster) newRelayClient(config relay.ClientConfig, clockOffset time.Dur
 
 // Every outcome is a result, so the history's counters show a write that is lost or applies twice.
 func TestClientContinuesWithoutItsGateway(t *testing.T) {
+	t.Parallel()
 	for name, fault := range gatewayFaults {
 		for gatewayCount := 1; gatewayCount <= 2; gatewayCount++ {
 			t.Run(fmt.Sprintf("%s/%d gateways", name, gatewayCount), func(t *testing.T) {
@@ -337,6 +359,7 @@ func TestClientReturnsToItsGatewayDuringACatalogOutage(t *testing.T) {
 }
 
 func TestRandomFaultsWithGateways(t *testing.T) {
+	t.Parallel()
 	runSeeds(t, func(t *testing.T, seed uint64) map[string]int {
 		c := startCluster(t, clusterOptions{seed: seed})
 		c.loadBulkData(randomKeyCount, 256)

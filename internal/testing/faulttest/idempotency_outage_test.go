@@ -18,6 +18,7 @@ import (
 
 // The stall exceeds the stored expiry of every record.
 func TestBackupHoldsIdempotencyRecordsOfAStalledMove(t *testing.T) {
+	t.Parallel()
 	for name, isReached := range map[string]func(*cluster) bool{
 		"released":        func(c *cluster) bool { return c.observer.hasReached(pb.HandoffReport_RELEASED) },
 		"partly imported": matchTargetSpanState(func(state *ownership.SpanState) bool { return len(state.Imported) > 0 }),
@@ -44,6 +45,7 @@ func TestBackupHoldsIdempotencyRecordsOfAStalledMove(t *testing.T) {
 
 // The second source has imported the large values, which the target copies while the first source is down.
 func TestOutageOfAFirstSourceAgesNoIdempotencyRecord(t *testing.T) {
+	t.Parallel()
 	suite.RequireFull(t)
 	const keyCount = 40
 	for _, hasOutage := range []bool{true, false} {

@@ -22,6 +22,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
@@ -56,6 +57,7 @@ func runWideCheckouts(t *testing.T, seed uint64) {
 }
 
 func TestCheckoutsWithManyCountersAndLargeResultsUnderRandomFaults(t *testing.T) {
+	t.Parallel()
 	suite.RequireFull(t)
 	const seedCountDivisor = 8 // A seed takes several times as long as one of other tests.
 	for index := range max(*seedCount/seedCountDivisor, 1) {
@@ -114,10 +116,8 @@ func (s *checkoutSale) buySeats() {
 	}
 }
 
-// measureAnchorAgreement returns how long checkouts with three hot counters take to reach 200 in 100 ms, up to
-// maxDuration. With locks, or with coordinators that disagree on the anchor, they have about 10.
-func measureAnchorAgreement(t *testing.T, seed uint64, maxDuration time.Duration) (duration time.Duration) {
-	const period = 100 * time.Millisecond
+// startSaleWithHotCounters starts checkouts on three groups that also increment each of extraCounterKeys.
+func startSaleWithHotCounters(t *testing.T, seed uint64, extraCounterKeys ...string) *checkoutSale {
 	c, first := startThreeGroups(t, clusterOptions{seed: seed, scrubInterval: time.Hour})
 	c.operator.finishChange(newSplit(newCut("t", targetGroup)))
 	s := c.openSale([]*transactionClient{first}, "t/stock", "a/total", 1<<30)
@@ -125,11 +125,23 @@ func measureAnchorAgreement(t *testing.T, seed uint64, maxDuration time.Duration
 		s.clients = append(s.clients, c.newTransactionClient(""))
 	}
 	s.seatPrefixes = []string{"a", "t", "z"}
-	s.drawExtraSteps = func() []wire.Operation { return []wire.Operation{newIncrement("z/revenue")} }
+	s.drawExtraSteps = func() (steps []wire.Operation) {
+		for _, key := range extraCounterKeys {
+			steps = append(steps, newIncrement(key))
+		}
+		return steps
+	}
 	s.buySeats()
-	for count := 0; count < 200 && duration < maxDuration; duration += period {
+	return s
+}
+
+// measureAnchorAgreement returns how long s takes to reach minCount checkouts in 100 ms, up to maxDuration, and
+// finishes s. With locks, or with coordinators that disagree on the anchor, it has about 10.
+func (s *checkoutSale) measureAnchorAgreement(minCount int, maxDuration time.Duration) (duration time.Duration) {
+	const period = 100 * time.Millisecond
+	for count := 0; count < minCount && duration < maxDuration; duration += period {
 		startCount := len(s.soldCheckouts)
-		c.runFor(period)
+		s.runFor(period)
 		count = len(s.soldCheckouts) - startCount
 	}
 	s.finish()
@@ -138,14 +150,30 @@ func measureAnchorAgreement(t *testing.T, seed uint64, maxDuration time.Duration
 
 // The first conflicts decide much, so one seed can agree at once by chance.
 func TestCheckoutsWithThreeHotCountersAgreeOnAnAnchor(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	const runCount = 8
 	var meanDuration time.Duration
 	for index := range uint64(runCount) {
-		meanDuration += measureAnchorAgreement(t, *firstSeed+index, 3*time.Second) / runCount
+		s := startSaleWithHotCounters(t, *firstSeed+index, "z/revenue")
+		meanDuration += s.measureAnchorAgreement(200, 3*time.Second) / runCount
 	}
 	t.Logf("mean duration: %s", meanDuration)
 	require.Less(t, meanDuration, 700*time.Millisecond)
+}
+
+func TestCheckoutsWithFourHotCountersAgreeOnAnAnchorWithinASecond(t *testing.T) {
+	suite.RequireFull(t)
+	t.Parallel()
+	const minCount = 50
+	violation := knownbug.FindViolation(20, 48, func(seed uint64) error {
+		s := startSaleWithHotCounters(t, seed, "z/revenue", "a/tax")
+		if duration := s.measureAnchorAgreement(minCount, 3*time.Second); duration > time.Second {
+			return fmt.Errorf("the sale took %s to reach %d checkouts in 100 ms", duration, minCount)
+		}
+		return nil
+	})
+	knownbug.ExpectFailure(t, "hot-keys-agree-on-anchor-late", "to reach", violation)
 }
 
 // startInterruptedSale returns a sale whose coordinator has paused for good, and whose leaders end no transaction.
@@ -237,6 +265,7 @@ func TestRepeatOnHotKeysHasAnUnknownOutcomeAfterAnAbandonedRestore(t *testing.T)
 
 // The forced log may have the anchor's copy of the lent key, or intents of a loan, from before its lost entries.
 func TestCheckoutsAfterAForcedRecoveryDuringALoanAreAllStored(t *testing.T) {
+	t.Parallel()
 	suite.RequireFull(t)
 	for _, group := range []keyspace.GroupID{sourceGroup, targetGroup} {
 		t.Run(fmt.Sprint("group ", group), func(t *testing.T) {

@@ -214,4 +214,7 @@ func runContention(t *testing.T, seed uint64) map[string]int {
 }
 
 // Without faults, a cycle of waits would last until a leader's timeout ends it.
-func TestContendedLocksCauseNoDeadlockOrStarvation(t *testing.T) { runSeeds(t, runContention) }
+func TestContendedLocksCauseNoDeadlockOrStarvation(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, runContention)
+}

@@ -5,6 +5,7 @@ package faulttest
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"os"
 	"sync"
@@ -14,6 +15,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/base/objectstore"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/attachment"
 	"github.com/hollowbrook/hollowbrook/internal/control/controller"
 	"github.com/hollowbrook/hollowbrook/internal/process/serverconfig"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
@@ -48,6 +51,9 @@ type machine struct {
 	server         service // nil while the machine is down.
 	isPaused       bool
 	isShortOfSpace bool
+	// lacksAttachmentSpace fails the writes and the links of attachments.
+	lacksAttachmentSpace bool
+	hasDamagedAttachment bool
 	// observedState is the last state that the observer has checked.
 	observedState *ownership.State
 }
@@ -65,7 +71,7 @@ func (m *machine) start() {
 	m.process.SuspendedTime = m.uptimeOffset
 	config := serverconfig.Config{
 		Platform: m.process, Network: m.process, Directory: "/data",
-		FS:   lowSpaceFS{m.readFaults.wrap(m.syncTrigger.wrapDisk(m.disk)), &m.isShortOfSpace},
+		FS:   lowSpaceFS{m.readFaults.wrap(m.syncTrigger.wrapDisk(m.wrapAttachments(m.disk))), &m.isShortOfSpace},
 		Name: cmp.Or(m.nodeName, m.name), ListenAddress: m.name,
 		Host: m.name, Endpoints: c.endpoints, Logger: m.newLogger(), LogLimits: c.logLimits, OnFailure: m.reportFailure,
 	}
@@ -78,7 +84,8 @@ func (m *machine) start() {
 		m.server, err = node.Start(node.Config{
 			Config: config, MemoryBudget: node.MinMemoryBudget, CapacityLimit: c.capacityLimit,
 			ReadsShareWrites: c.readsShareWrites, ScrubInterval: c.scrubInterval,
-			NewInterpreter: newScriptInterpreter,
+			NewInterpreter: newScriptInterpreter, BackupRoots: []objectstore.Store{&c.parts},
+			TableChunkBytes: c.getTableChunkBytes(),
 		})
 	}
 	require.NoError(c.t, err, "start %s", m.name)
@@ -217,9 +224,9 @@ func (m *machine) getOwnership() *ownership.State {
 	return nil
 }
 
-// reportFailure fails the test, because no injected fault but an unreadable table may stop a replica.
+// reportFailure fails the test, because no injected fault but an unreadable file may stop a replica.
 func (m *machine) reportFailure(err error) {
-	if m.readFaults.isExpectedFailure(err) {
+	if m.readFaults.isExpectedFailure(err) || m.hasDamagedAttachment && errors.Is(err, attachment.ErrDamaged) {
 		return
 	}
 	m.cluster.t.Errorf("seed %d: the replica on %s failed: %v", m.cluster.seed, m.name, err)

@@ -13,6 +13,7 @@ import (
 
 // The commands of an EXEC are optional steps: one that fails leaves the others to commit.
 func TestOptionalStepsUnderRandomFaults(t *testing.T) {
+	t.Parallel()
 	runSeeds(t, func(t *testing.T, seed uint64) map[string]int {
 		c := startCluster(t, clusterOptions{seed: seed, groupCount: 2, logLimits: tinyLogLimits})
 		c.operator.commitChange(newSplit(newCut(formatKey(randomKeyCount/2), targetGroup)))

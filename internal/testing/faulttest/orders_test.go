@@ -159,6 +159,7 @@ func (c *cluster) expireSessions() {
 // TestOrdersUnderRandomFaults adds what TestRandomFaults lacks: idempotency keys, chains, forgotten
 // sessions and a catalog of five nodes.
 func TestOrdersUnderRandomFaults(t *testing.T) {
+	t.Parallel()
 	suite.RequireFull(t)
 	runSeeds(t, func(t *testing.T, seed uint64) map[string]int {
 		_, events := runRandomOrders(t, seed)

@@ -162,6 +162,7 @@ func (m *machine) powerOffBeforeSync(pathPrefix string, skipCount int) bool {
 }
 
 func TestRandomPartialPowerLosses(t *testing.T) {
+	t.Parallel()
 	pathPrefixes := []string{"/data", "/data/log", "/data/store", tableDirectory, tableDirectory + "/MANIFEST"}
 	runSeeds(t, func(t *testing.T, seed uint64) map[string]int {
 		counts := map[string]int{}

@@ -118,6 +118,8 @@ func (c *cluster) countEvents() map[string]int {
 	counts["cancelled handoffs"] += c.observer.countHandoffs(pb.HandoffReport_CANCELLED)
 	counts["faults during an import"] += c.importFaultCount
 	counts["snapshots"] += c.logs.getCount("installed a snapshot")
+	counts["moves by files"] += c.logs.getCount(tableImportMessage)
+	counts["files that a follower has missed"] += c.logs.getCount(missedFileMessage)
 	counts["handoffs back to an earlier owner"] += 0
 	for _, record := range c.observer.handoffs {
 		if record.route.Group == 1 && record.phases[pb.HandoffReport_DELETED] {
@@ -160,6 +162,7 @@ func runSeeds(t *testing.T, run func(t *testing.T, seed uint64) (counts map[stri
 }
 
 func TestRandomFaults(t *testing.T) {
+	t.Parallel()
 	runSeeds(t, func(t *testing.T, seed uint64) map[string]int { return runRandomFaults(t, seed).countEvents() })
 }
 
@@ -174,8 +177,8 @@ func TestSeedReproducesARun(t *testing.T) {
 }
 
 // A reference from a goroutine or a global variable to any killed or stopped node would retain its cluster too.
+// The test is not parallel, because each collection would have to mark the heaps of the others.
 func TestFinishedSeedIsGarbageCollected(t *testing.T) {
-	t.Parallel()
 	var finishedTest *testing.T
 	var reference weak.Pointer[cluster]
 	t.Run("seed", func(t *testing.T) {

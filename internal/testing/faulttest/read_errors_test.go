@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine"
 )
 
 const tableDirectory = "/data/store/pebble"
@@ -28,8 +29,8 @@ type readFaults struct {
 	// isIntermittent fails every second read.
 	isIntermittent atomic.Bool
 	// The remaining fields belong to the test's goroutine.
-	readCount, errorCount, failureCount int
-	hasFailedRepeatedly                 bool
+	readCount, errorCount, failureCount  int
+	hasFailedRepeatedly, hasDamagedBlock bool
 }
 
 func (f *readFaults) wrap(disk vfs.FS) vfs.FS {
@@ -58,7 +59,8 @@ func (f *readFaults) wrap(disk vfs.FS) vfs.FS {
 // isExpectedFailure reports whether an unreadable table explains that a replica stopped with err.
 func (f *readFaults) isExpectedFailure(err error) bool {
 	f.failureCount++
-	return f.hasFailedRepeatedly && errors.Is(err, syscall.EIO)
+	isDamage := f.hasDamagedBlock && errors.Is(err, engine.ErrCorrupt)
+	return isDamage || f.hasFailedRepeatedly && errors.Is(err, syscall.EIO)
 }
 
 // makeTablesUnreadable lasts until the replica has noticed, and counts as the group's one damaged disk.
@@ -74,6 +76,7 @@ func (f *faultInjector) makeTablesUnreadable(m *machine) {
 }
 
 func TestRandomReadErrors(t *testing.T) {
+	t.Parallel()
 	available := map[string]fault{
 		"unreadable tables":  (*faultInjector).makeTablesUnreadable,
 		"intermittent reads": func(_ *faultInjector, m *machine) { m.readFaults.isIntermittent.Store(true) },

@@ -12,7 +12,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
-	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
+	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 )
 
@@ -49,7 +49,7 @@ func startWithRolledBackMove(t *testing.T) *cluster {
 	return c
 }
 
-// The second move has the generation of the first, so sourceGroup answers its Release as a repeat.
+// The second move has the generation of the first, so only its lineage tells sourceGroup that it is no repeat.
 func TestRestoredCatalogGivesNoRangeASecondOwner(t *testing.T) {
 	c := startWithRolledBackMove(t)
 	forEach(c.groups[keyspace.CatalogGroup], (*machine).start)
@@ -60,15 +60,28 @@ func TestRestoredCatalogGivesNoRangeASecondOwner(t *testing.T) {
 	forEach(c.groups[targetGroup], (*machine).start)
 	c.runFor(5 * time.Second)
 	c.pollRecovery(&pb.RecoverClusterRequest{RequestId: c.random.Uint64()})
-
-	var violation error
-	if value := string(c.newClient().execute(newGet(movedKey)).Value); value != "sold" {
-		violation = fmt.Errorf("key %q has the stale value %q", movedKey, value)
-	}
-	knownbug.ExpectFailure(t, "restored-catalog-reissues-route-version", "stale value", violation)
+	c.newClient().requireValue(movedKey, "sold")
 }
 
-// This is the procedure of the manual for a catalog of which only copies remain.
+// The catalog's version passes that of every group, and a later term has not seen the restore begin.
+func TestCatalogDetectsRestoreAfterLaterVersionsAndRestart(t *testing.T) {
+	c := startWithRolledBackMove(t)
+	catalogMachines := c.groups[keyspace.CatalogGroup]
+	forEach(catalogMachines, (*machine).start)
+	for _, suffix := range []string{"", "1", "2", "3"} {
+		c.operator.commitChange(newSplit(newCut(movedKey+suffix, sourceGroup)))
+	}
+	forEach(catalogMachines, (*machine).kill)
+	forEach(c.machines, (*machine).start)
+	c.runFor(5 * time.Second)
+
+	response := c.runRecovery(&pb.RecoverClusterRequest{RequestId: c.random.Uint64()})
+	require.Equal(t, []uint32{uint32(keyspace.CatalogGroup)}, response.GetForcedGroups())
+	require.Empty(t, response.GetLossySpans())
+	c.operator.finishChange(newSplit(newCut(movedKey+"4", thirdGroup)))
+	c.newClient().requireValue(movedKey, "sold")
+}
+
 func TestCatalogThatIsForcedFromOneCopyLosesNoKey(t *testing.T) {
 	c := startWithRolledBackMove(t)
 	c.forceLogs(c.groups[keyspace.CatalogGroup][0])
@@ -117,6 +130,37 @@ func TestRecoveryOfTwoGroupsWithOneIDLosesOnlyWhatItNames(t *testing.T) {
 	preview := c.pollRecovery(&pb.RecoverClusterRequest{RequestId: c.random.Uint64()})
 	require.Contains(t, preview.GetRefusal(), "--accept-data-loss")
 	require.NotEmpty(t, findLossCause(preview, movedKey))
+
+	forEach(duplicate, (*machine).kill)
+	forEach(original, (*machine).start)
+	require.Empty(t, c.runRecovery(&pb.RecoverClusterRequest{RequestId: c.random.Uint64()}).GetLossySpans())
+	c.newClient().requireValue(movedKey, "sold")
+}
+
+// Both moves have the same span, generation and target ID.
+func TestSourceReleasesNothingToSecondGroupWithItsTargetsID(t *testing.T) {
+	c, client := startWithValue(t, "free")
+	c.groups = append(c.groups, nil)
+	var original []*machine
+	c.rollBackCatalog(func() {
+		original = c.createThirdGroup("original-")
+		c.world.Intercept = func(frame simworld.Frame) simworld.Fate {
+			return simworld.Fate{Drop: matchCall(api.DeleteSpan.Name)(c, frame)}
+		}
+		c.operator.commitChange(newSplit(newCut(movedKey, thirdGroup)))
+		c.runFor(2 * time.Second)
+		client.execute(newPut(movedKey, "sold"))
+	})
+	forEach(c.groups[keyspace.CatalogGroup], (*machine).start)
+	forEach(c.groups[targetGroup], (*machine).start)
+	duplicate := c.createThirdGroup("duplicate-")
+	c.operator.commitChange(newSplit(newCut(movedKey, thirdGroup)))
+	c.runFor(time.Second)
+	forEach(c.groups[sourceGroup], (*machine).start)
+	c.runFor(5 * time.Second)
+	for _, m := range duplicate {
+		require.Equal(t, ownership.Prepared, m.getOwnership().Find([]byte(movedKey)).Phase)
+	}
 
 	forEach(duplicate, (*machine).kill)
 	forEach(original, (*machine).start)

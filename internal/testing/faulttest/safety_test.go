@@ -138,6 +138,7 @@ func TestOneWrongClockExpiresNothing(t *testing.T) {
 // A write is on two replicas. One loses it and the other is down, so the two that run must not
 // elect a leader.
 func TestReplicaThatLostAWriteDoesNotElectALeaderWithoutIt(t *testing.T) {
+	t.Parallel()
 	for _, damage := range []string{"wiped", "rolled back"} {
 		t.Run(damage, func(t *testing.T) {
 			c, client := startWithValue(t, "old")

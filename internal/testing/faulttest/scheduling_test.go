@@ -142,6 +142,7 @@ func TestLeaderHandsOverOnlyIfAFollowersDiskIsFaster(t *testing.T) {
 }
 
 func TestNoRoutePausesLongWhileThreeHundredMove(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	const routeCount = 300
 	c := startCluster(t, clusterOptions{seed: 1, groupCount: 4})

@@ -297,6 +297,7 @@ func (s *scriptSale) recordUnknownSales(applied []*sale, counter string, finalCo
 }
 
 func TestScriptsUnderRandomFaults(t *testing.T) {
+	t.Parallel()
 	runSeeds(t, func(t *testing.T, seed uint64) map[string]int {
 		random := newRandom(^seed)
 		options := clusterOptions{seed: seed, groupCount: 2 + int(seed/2%2), scrubInterval: shortScrubInterval}

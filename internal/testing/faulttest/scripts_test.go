@@ -11,10 +11,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	redisgateway "github.com/hollowbrook/hollowbrook/internal/access/gateway"
 	"github.com/hollowbrook/hollowbrook/internal/access/script"
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/node"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 // scriptLoad is closed loops of saleScript, one on each of some clients.
@@ -76,6 +79,7 @@ func (l *scriptLoad) requireNoFailure() {
 }
 
 func TestContendedScriptsDoNotConflict(t *testing.T) {
+	t.Parallel()
 	for _, spansGroups := range []bool{false, true} {
 		t.Run(fmt.Sprint("spansGroups=", spansGroups), func(t *testing.T) {
 			l := startScriptLoad(t, 6, spansGroups)
@@ -89,6 +93,7 @@ func TestContendedScriptsDoNotConflict(t *testing.T) {
 
 // Each entry has a transaction that writes the counter, or each takes its lock.
 func TestRunsTakeTurnsWithOtherWriters(t *testing.T) {
+	t.Parallel()
 	for name, startWriter := range map[string]func(*scriptLoad){
 		"transactions": func(l *scriptLoad) { l.startTransactions(l.cluster.newTransactionClient(""), time.Microsecond) },
 		"locks":        func(l *scriptLoad) { l.startLoop(l.cluster.newScriptClient(), timedSaleScript) },
@@ -110,6 +115,7 @@ func TestRunsTakeTurnsWithOtherWriters(t *testing.T) {
 
 // The replies of committed runs are lost, and the next leader, on another group, evaluates the runs again.
 func TestResentRunGetsItsFirstReplyAfterACrashAndAMove(t *testing.T) {
+	t.Parallel()
 	for _, spansGroups := range []bool{false, true} {
 		t.Run(fmt.Sprint("spansGroups=", spansGroups), func(t *testing.T) {
 			l := startScriptLoad(t, 4, spansGroups)
@@ -183,6 +189,7 @@ func TestComputedKeysCostNoFurtherRoundTrips(t *testing.T) {
 
 // Each script has a key of its own, so a round has at most 127.
 func TestOneGatewayRunsSeveralRoundsOfAKeyAtOnce(t *testing.T) {
+	t.Parallel()
 	for _, spansGroups := range []bool{false, true} {
 		t.Run(fmt.Sprint("spansGroups=", spansGroups), func(t *testing.T) {
 			l := startScriptLoad(t, 0, spansGroups)
@@ -203,8 +210,39 @@ func TestOneGatewayRunsSeveralRoundsOfAKeyAtOnce(t *testing.T) {
 	}
 }
 
+// A script needs a load, a prepare and a commit, but must not wait for those of the previous round too.
+func TestStepOfScriptsOnSlowGroupsWaitsForNoOtherRound(t *testing.T) {
+	const roundTrip, interval = 30 * time.Millisecond, 500 * time.Microsecond
+	l := startScriptLoad(t, 0, true)
+	c := l.cluster
+	clients := []*scriptClient{c.newScriptClient(), c.newScriptClient()}
+	c.delayNodeLinks(roundTrip, roundTrip)
+	c.runFor(2 * time.Second)
+	startTime := c.world.Now()
+	var latencies []time.Duration
+	for index := range int(2 * time.Second / interval) {
+		job := l.newSaleJob(saleScript, 1)
+		record := job.done
+		callTime := c.world.Now()
+		job.done = func(*scriptJob) {
+			record(job)
+			require.NoError(t, job.err)
+			if callTime > startTime+1500*time.Millisecond {
+				latencies = append(latencies, c.world.Now()-callTime)
+			}
+		}
+		clients[index%len(clients)].submitJobs(1500*time.Millisecond, job)
+		c.runFor(interval)
+	}
+	c.runFor(time.Second)
+	slices.Sort(latencies)
+	require.Less(t, latencies[len(latencies)*9/10], 5*roundTrip)
+	clients[0].requireValue(l.counters[0], fmt.Sprint(len(l.sales)))
+}
+
 // Random commands run on uncommitted records. A gateway then repeats them one by one, in their order, on other keys.
 func TestRunsOnUncommittedRecordsMatchASerialOrder(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	const source = `local number = redis.call('INCR', KEYS[1])
 local reply = redis.pcall(ARGV[1], KEYS[2], unpack(ARGV, 2))
@@ -256,4 +294,38 @@ return {number, reply}`
 	for number := 1; number <= jobCount; number++ {
 		require.Equal(t, serial.runScript(twins[number]), jobs[number].reply, "%s", jobs[number].call.Arguments)
 	}
+}
+
+// The commands of a short pipeline share one timeout, and here each waits for the previous one. They take locks, or
+// commit on two groups, while one of their ranges is always moving.
+func TestMovesExpireNoShortPipelineOfALoneClient(t *testing.T) {
+	t.Parallel()
+	const pipelineLength, moveCount = 16, 40
+	c := startCluster(t, clusterOptions{seed: 1, groupCount: 2})
+	keys := []string{formatKey(1), formatKey(2)}
+	c.operator.finishChange(newSplit(newCut(keys[0], 1), newCut(keys[1], 1)))
+	s := &scriptSale{cluster: c, counters: []string{keys[0] + "/counter", keys[1] + "/counter"}}
+	k := c.newScriptClient()
+	var deadline time.Duration
+	var runCommand func(index int)
+	runCommand = func(index int) {
+		if index%pipelineLength == 0 {
+			deadline = c.world.Now() + redisgateway.DefaultTimeout
+		}
+		job := s.newSaleJob(drawElement(c, []string{saleScript, timedSaleScript}), 1+c.random.IntN(2))
+		record := job.done
+		job.done = func(*scriptJob) {
+			record(job)
+			require.NoError(t, job.err, "command %d", index)
+			if !s.isStopped {
+				c.world.After(0, func() { runCommand(index + 1) })
+			}
+		}
+		k.submitJobs(deadline-c.world.Now(), job)
+	}
+	runCommand(0)
+	for index := range moveCount {
+		c.operator.finishChange(newMove(keys[index%2], keyspace.GroupID(2-index/2%2)))
+	}
+	require.Greater(t, s.verify()["committed scripts"], 4*moveCount)
 }

@@ -16,6 +16,7 @@ import (
 
 // A group bounds the time that a repeat has spent in sockets by the start time of its session.
 func TestNoSessionIsBornAfterItsFirstAttempt(t *testing.T) {
+	t.Parallel()
 	const lead = 55 * time.Second
 	for name, newClient := range map[string]func(*cluster) *client{
 		"fast client": func(c *cluster) *client { return c.newClientWithClockOffset(lead) },
@@ -52,6 +53,7 @@ func TestNoSessionIsBornAfterItsFirstAttempt(t *testing.T) {
 // The gateway knows its cluster, but no catalog node has sent it the cluster time. It ends while it holds the client's
 // first write.
 func TestFirstWriteSurvivesAGatewayWithoutClusterTime(t *testing.T) {
+	t.Parallel()
 	for name, canGoDirect := range map[string]bool{"restart": false, "direct": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -44,6 +44,7 @@ func (c *cluster) deposeLeader(leader *machine) {
 
 // This shows that the reads of the tests below do share entries: a quorum round needs no sync.
 func TestSharedReadWaitsForTheSyncOfItsEntry(t *testing.T) {
+	t.Parallel()
 	runSharedReadSeeds(t, func(c *cluster, reader *client, _ *machine) {
 		forEach(c.groups[sourceGroup], func(m *machine) { m.process.SetStalled("log", true) })
 		reader.requireValue(movedKey, "old")
@@ -57,6 +58,7 @@ func TestSharedReadWaitsForTheSyncOfItsEntry(t *testing.T) {
 
 // The seed decides whether the deposed leader's entry is overwritten or abandoned.
 func TestDeposedLeaderServesNoStaleSharedRead(t *testing.T) {
+	t.Parallel()
 	runSharedReadSeeds(t, func(c *cluster, reader *client, deposed *machine) {
 		c.disconnect([]string{deposed.name, reader.name}, c.getOtherNames(deposed))
 		c.deposeLeader(deposed)
@@ -72,6 +74,7 @@ func TestDeposedLeaderServesNoStaleSharedRead(t *testing.T) {
 // The deposed leader commits an entry with acknowledgements from before its pause. That entry must not
 // confirm a read that arrived after it was proposed.
 func TestLateAcknowledgementsConfirmNoLaterSharedRead(t *testing.T) {
+	t.Parallel()
 	runSharedReadSeeds(t, func(c *cluster, reader *client, deposed *machine) {
 		followers := getNames(c.getFollowers(sourceGroup))
 		c.block(followers, []string{deposed.name})
@@ -124,6 +127,7 @@ func (f *faultInjector) partitionLeader(m *machine) {
 // TestSharedReadsUnderRandomFaults has clients that send each get in one frame with a put, and do not
 // wait for the replies.
 func TestSharedReadsUnderRandomFaults(t *testing.T) {
+	t.Parallel()
 	runSeeds(t, func(t *testing.T, seed uint64) map[string]int {
 		c := startCluster(t, clusterOptions{
 			seed: seed, logLimits: tinyLogLimits, readsShareWrites: true, scrubInterval: shortScrubInterval,

@@ -41,6 +41,7 @@ func startWithShortRetention(t *testing.T, hasGateway bool) (*cluster, *gateway,
 }
 
 func TestIdempotentWriteOfAnOldSessionSurvivesALostAttempt(t *testing.T) {
+	t.Parallel()
 	suite.RequireFull(t)
 	for _, fault := range []string{"leader", "leader behind a gateway", "gateway"} {
 		// The first attempt is lost before the log, or its refusal is.
@@ -74,6 +75,7 @@ func TestIdempotentWriteOfAnOldSessionSurvivesALostAttempt(t *testing.T) {
 }
 
 func TestRepeatThatOutlastsItsRecordGetsNoNewSession(t *testing.T) {
+	t.Parallel()
 	for _, hasGateway := range []bool{false, true} {
 		t.Run(strconv.FormatBool(hasGateway), func(t *testing.T) {
 			c, _, k := startWithShortRetention(t, hasGateway)

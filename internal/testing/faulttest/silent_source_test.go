@@ -14,6 +14,7 @@ import (
 
 // One follower of the source is paused. The connections of the exports to the other two replicas are reset briefly.
 func TestMovingKeyIsReadableAfterResetsBesideAPausedSourceReplica(t *testing.T) {
+	t.Parallel()
 	checkRead := func(t *testing.T, isFollowerPaused, resetsExports bool) error {
 		c, reader := startWithValue(t, "free")
 		c.loadBulkData(randomKeyCount, 64<<10)

@@ -106,6 +106,7 @@ func TestOverloadOnSlowLinksIsRelievedByOneChange(t *testing.T) {
 
 // Rounds of writes and reads overlap only on slow links, and calls take detours only around broken ones.
 func TestRandomFaultsOnSlowLinks(t *testing.T) {
+	t.Parallel()
 	runSeeds(t, func(t *testing.T, seed uint64) map[string]int {
 		c := startCluster(t, clusterOptions{seed: seed, logLimits: tinyLogLimits})
 		c.world.MinLatency = 6 * time.Millisecond

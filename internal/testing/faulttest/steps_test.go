@@ -130,6 +130,7 @@ func (c *cluster) runMoveToStep(step step) {
 // After a crash at any step the split is applied exactly once, its handoff finishes or is undone,
 // and no operation fails.
 func TestCrashAtEveryHandoffStep(t *testing.T) {
+	t.Parallel()
 	suite.RequireFull(t)
 	crashTargets := []struct {
 		name  string

@@ -74,6 +74,7 @@ func TestMovingSpanIsCutAndMovesOn(t *testing.T) {
 
 // The seeds take the workloads of the other random tests in turn.
 func TestCutsOfMovingSpansUnderRandomFaults(t *testing.T) {
+	t.Parallel()
 	suite.RequireFull(t)
 	adjust := func(options *clusterOptions) {
 		options.groupCount = 4

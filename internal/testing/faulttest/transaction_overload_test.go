@@ -13,6 +13,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/access/coordinator"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
@@ -37,8 +38,8 @@ type overloadTest struct {
 	maxLatency   time.Duration
 }
 
-func startOverloadTest(t *testing.T) *overloadTest {
-	c := startCluster(t, clusterOptions{seed: *firstSeed, capacityLimit: overloadCapacity})
+func startOverloadTest(t *testing.T, seed uint64) *overloadTest {
+	c := startCluster(t, clusterOptions{seed: seed, capacityLimit: overloadCapacity})
 	c.operator.pauseScheduler()
 	c.operator.finishChange(newSplit(newCut("z", targetGroup)))
 	loader := c.newClient()
@@ -108,6 +109,21 @@ func (o *overloadTest) startArrivals(rate *float64) {
 		o.runRequest(func() {})
 		o.startArrivals(rate)
 	})
+}
+
+// measureOverload offers three times the peak, and then a third of it. leastShare is the ratio of the lowest goodput of
+// a client to the highest. recoveryTime is one second after the overload.
+func (o *overloadTest) measureOverload() (peak, goodput, leastShare float64) {
+	peak = o.measurePeak()
+	rate := 3 * peak
+	o.startArrivals(&rate)
+	o.runFor(2 * time.Second)
+	goodput = o.measureGoodput(6 * time.Second)
+	leastShare = float64(slices.Min(o.successCounts[:])) / float64(slices.Max(o.successCounts[:]))
+	rate = peak / 3
+	o.recoveryTime = o.world.Now() + time.Second
+	o.runFor(4 * time.Second)
+	return peak, goodput, leastShare
 }
 
 func (o *overloadTest) drawKey(prefix string) string {
@@ -204,17 +220,9 @@ func TestGoodputOfTransactionsAtThreeTimesTheCapacity(t *testing.T) {
 				suite.RequireFull(t)
 			}
 			t.Parallel()
-			o := startOverloadTest(t)
+			o := startOverloadTest(t, *firstSeed)
 			setUp(o)
-			peak := o.measurePeak()
-			rate := 3 * peak
-			o.startArrivals(&rate)
-			o.runFor(2 * time.Second)
-			goodput := o.measureGoodput(6 * time.Second)
-			leastShare := float64(slices.Min(o.successCounts[:])) / float64(slices.Max(o.successCounts[:]))
-			rate = peak / 3
-			o.recoveryTime = o.world.Now() + time.Second
-			o.runFor(4 * time.Second)
+			peak, goodput, leastShare := o.measureOverload()
 			t.Logf("%s: peak %.1f/s, goodput %.2f of it, least share %.2f; afterwards latency up to %s",
 				name, peak, goodput/peak, leastShare, o.maxLatency)
 			require.Greater(t, leastShare, 0.25)
@@ -223,4 +231,36 @@ func TestGoodputOfTransactionsAtThreeTimesTheCapacity(t *testing.T) {
 			require.Less(t, o.maxLatency, overloadTimeout/3)
 		})
 	}
+}
+
+func TestLockingBulkReadsHaveALowLatencyOneSecondAfterAnOverload(t *testing.T) {
+	suite.RequireFull(t)
+	t.Parallel()
+	violation := knownbug.FindViolation(6, 6, func(seed uint64) error {
+		o := startOverloadTest(t, seed)
+		o.setBulkReads(450)
+		o.measureOverload()
+		if o.maxLatency >= overloadTimeout/3 {
+			return fmt.Errorf("a read took %s after the overload", o.maxLatency)
+		}
+		return nil
+	})
+	knownbug.ExpectFailure(t, "bulk-reads-recover-slowly", "after the overload", violation)
+}
+
+func TestGoodputOfLargeBulkReadsWithoutLocksAtThreeTimesTheCapacity(t *testing.T) {
+	suite.RequireFull(t)
+	t.Parallel()
+	violation := knownbug.FindViolation(2, 6, func(seed uint64) error {
+		o := startOverloadTest(t, seed)
+		for _, k := range o.bulkClients {
+			k.tracksChanges = true
+		}
+		o.setBulkReads(800)
+		if peak, goodput, _ := o.measureOverload(); goodput <= 0.85*peak {
+			return fmt.Errorf("the goodput is %.2f of the peak of %.1f/s", goodput/peak, peak)
+		}
+		return nil
+	})
+	knownbug.ExpectFailure(t, "overloaded-bulk-reads-lose-goodput", "of the peak", violation)
 }

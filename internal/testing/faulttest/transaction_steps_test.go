@@ -149,6 +149,7 @@ func reachHandoffStepFirst(
 // which of its two steps comes first, and whether leaders take over. Any 16 consecutive values of -first-seed give
 // every case all of those.
 func TestCrashAtEveryStepOfATransactionAndAHandoff(t *testing.T) {
+	t.Parallel()
 	suite.RequireFull(t)
 	caseIndex := uint64(0)
 	for _, at := range transactionSteps {

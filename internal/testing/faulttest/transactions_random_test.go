@@ -161,6 +161,7 @@ func runRandomTransactions(t *testing.T, seed uint64, adjustments ...func(*clust
 }
 
 func TestTransactionsUnderRandomFaults(t *testing.T) {
+	t.Parallel()
 	runSeeds(t, func(t *testing.T, seed uint64) map[string]int {
 		_, events := runRandomTransactions(t, seed)
 		return events

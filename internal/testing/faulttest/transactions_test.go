@@ -62,6 +62,7 @@ func TestCommittedTransactionSurvivesSplitsBeforeItsResolution(t *testing.T) {
 
 // The coordinator asks again after the commit record has been deleted, as a feed did in cockroach issue 119270.
 func TestForgottenCommitIsNeverReportedAsNotApplied(t *testing.T) {
+	t.Parallel()
 	for name, forgetsSession := range map[string]bool{"stored result": false, "forgotten session": true} {
 		t.Run(name, func(t *testing.T) {
 			c, k := startTransactionTest(t)
@@ -96,6 +97,7 @@ func TestForgottenCommitIsNeverReportedAsNotApplied(t *testing.T) {
 // Locks and decisions are replicated state, unlike the read timestamp of tikv issue 8468. They also reach a replica
 // that has missed splits and merges, unlike the events of cockroach issues 43967 and 44878.
 func TestIntentsAndCommitRecordsReachNewLeaders(t *testing.T) {
+	t.Parallel()
 	for name, changeLeader := range map[string]func(*cluster, keyspace.GroupID){
 		"power loss": func(c *cluster, group keyspace.GroupID) {
 			forEach(c.groups[group], (*machine).powerOff)
@@ -229,6 +231,7 @@ func TestBackupsDuringASplitStormHoldWholeTransactions(t *testing.T) {
 }
 
 func TestBackupDecidesAnIntentAtEveryStep(t *testing.T) {
+	t.Parallel()
 	for index, step := range transactionSteps {
 		t.Run(step.String(), func(t *testing.T) {
 			c, k := startTransactionTest(t)
@@ -322,6 +325,7 @@ func TestFinishedIntentDoesNotReturnWithItsKey(t *testing.T) {
 // A transaction has found a key that then expires under its lock. Whoever sees the key absent must see the commit.
 // It commits only if the anchor's time lags, and so still precedes the expiry.
 func TestKeyThatExpiresUnderALockIsNotSeenAbsentBeforeTheCommit(t *testing.T) {
+	t.Parallel()
 	reads := map[string]wire.Operation{
 		"get":  newGet(lockedKey),
 		"scan": {Opcode: wire.OpScan, Key: []byte(lockedKey), Options: wire.Options{Limit: 1}},
@@ -423,6 +427,7 @@ func TestLaggingAnchorShortensNoTimeToLive(t *testing.T) {
 
 // No leader has needed the route of the anchor before the catalog stops.
 func TestAbandonedLocksEndWithoutTheCatalog(t *testing.T) {
+	t.Parallel()
 	for step, expected := range map[transactionStep]string{beforeCommit: "old", afterCommit: "new"} {
 		t.Run(expected, func(t *testing.T) {
 			c, k := startTransactionTest(t)

@@ -11,10 +11,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
+	"github.com/hollowbrook/hollowbrook/internal/access/relay"
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/users"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/users/usertable"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
@@ -84,6 +87,130 @@ func TestForcedRecoveryRestoresNoRemovedUser(t *testing.T) {
 	require.Nil(t, usertable.FindUser(c.findView().Users(), "former"))
 	shop.requireValue(movedKey, "0")
 	former.requireDenied(newGet(movedKey))
+}
+
+func TestForcedCatalogGivesStartingGatewayNoRemovedUser(t *testing.T) {
+	c, _ := startWithValue(t, "0")
+	c.addUser(&pb.UserChange{Name: "former", Role: pb.User_WRITE})
+	survivor := c.stopFollowers(keyspace.CatalogGroup)[0]
+	c.changeUser(&pb.UserChange{Action: pb.UserChange_REMOVE, Name: "former"})
+	c.killGroupsOf([]*machine{survivor})
+	survivor.start()
+	c.runFor(4 * time.Second)
+	survivor.forceLog()
+
+	caller := rpc.NewGroup(c.operator.calls, []string{survivor.name}, time.Second)
+	list := &pb.GatewayList{MayHaveOutdatedUsers: true}
+	for deadline := c.world.Now() + waitTimeout; list.MayHaveOutdatedUsers; {
+		require.Less(t, c.world.Now(), deadline)
+		list = invoke(c, caller, api.RegisterGateway, &pb.RegisterGatewayRequest{Name: "gateway", NeedsCurrentUsers: true})
+	}
+	require.NotNil(t, list.Users.GetTable())
+	require.Nil(t, usertable.FindUser(list.Users.Table, "former"))
+}
+
+// startUnconfirmedGateway returns a gateway with the users from before the removal of former, and a client of shop. The
+// gateway gets no users from the catalog.
+func (c *cluster) startUnconfirmedGateway() (g *gateway, former transport.Credential, shop *client) {
+	former = c.addUser(&pb.UserChange{Name: "former", Role: pb.User_WRITE}).process.User
+	shopCredential := c.addUser(&pb.UserChange{Name: "shop", Role: pb.User_WRITE}).process.User
+	g = &gateway{cluster: c, name: "gateway", users: users.NewDirectory()}
+	g.users.MarkUnconfirmed()
+	g.users.AdoptTable(c.findView().Users())
+	c.changeUser(&pb.UserChange{Action: pb.UserChange_REMOVE, Name: "former"})
+	g.start()
+	c.waitUntil("the gateway's routes", g.engine.LoadRoutes) // They have the time that its clients' sessions need.
+	return g, former, g.newClient(shopCredential)
+}
+
+func (g *gateway) newClient(credential transport.Credential) *client {
+	created := g.cluster.newRelayClient(relay.ClientConfig{Gateway: g.name}, 0)
+	created.process.User = credential
+	return created
+}
+
+func TestUnconfirmedGatewayForwardsNoWriteOfARemovedUser(t *testing.T) {
+	for _, path := range []string{"direct", "detour"} {
+		for _, hasClientEnded := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s/client ended=%t", path, hasClientEnded), func(t *testing.T) {
+				c, _ := startWithValue(t, "0")
+				g, credential, shop := c.startUnconfirmedGateway()
+				former := g.newClient(credential)
+				c.disconnect([]string{g.name}, getNames(c.groups[sourceGroup]))
+				former.start(newIncrement(movedKey))
+				c.waitUntil("the queued write", func() bool { return g.server.CountOperations() > 0 })
+				if hasClientEnded {
+					former.process.Kill()
+					c.waitUntil("the end of its connection", func() bool { return g.server.CountConnections() == 0 })
+				}
+				c.endFaults()
+				if path == "detour" {
+					c.disconnect([]string{g.name}, []string{c.waitForLeader(sourceGroup).name})
+				}
+				shop.execute(newIncrement(movedKey))
+				require.Nil(t, usertable.FindUser(g.users.GetTable(), "former"))
+				g.users.MarkConfirmed()
+				c.runFor(maxUserDelay)
+				shop.requireValue(movedKey, "1")
+			})
+		}
+	}
+}
+
+// The gateway has the built-in users, and its routes from a catalog node that has missed their first change.
+func TestUnconfirmedGatewayWithoutATableForwardsNoWriteOfARemovedUser(t *testing.T) {
+	for _, clusterVersion := range []uint32{version.Cluster3, version.Cluster4} {
+		t.Run(fmt.Sprint("catalog node at version ", clusterVersion), func(t *testing.T) {
+			c, _ := startWithValue(t, "0")
+			reader := c.addUser(&pb.UserChange{Name: "shop", Role: pb.User_READ})
+			routes := invoke(c, c.operator.catalog, api.LookupRoutes, &pb.LookupRoutesRequest{})
+			routes.ClusterVersion = clusterVersion
+			routes.CatalogAddresses = []string{"cut-off-catalog"}
+			mux := &transport.Mux{}
+			process := c.world.NewProcess(routes.CatalogAddresses[0], transport.RoleAdmin)
+			process.SetClusterID(routes.ClusterId)
+			process.Authenticator = users.NewDirectory()
+			rpc.Handle(rpc.NewServer(mux), api.LookupRoutes, process.NewExecutor("lookups"),
+				func(_ *pb.LookupRoutesRequest, reply func(*pb.LookupRoutesResponse, error)) { reply(routes, nil) })
+			_, err := process.Listen(routes.CatalogAddresses[0], mux)
+			require.NoError(t, err)
+			c.changeUser(&pb.UserChange{Action: pb.UserChange_REMOVE, Name: "write"})
+
+			g := &gateway{cluster: c, name: "gateway", users: users.NewDirectory()}
+			g.users.MarkUnconfirmed()
+			g.users.ApplyDirective(&pb.UserDirective{})
+			endpoints := c.endpoints
+			c.endpoints = routes.CatalogAddresses
+			g.start()
+			c.endpoints = endpoints
+			c.waitUntil("the gateway's routes", g.engine.LoadRoutes)
+			former := g.newClient(transport.Credential{User: "write", Role: transport.RoleWrite})
+			write := former.submit(newIncrement(movedKey), time.Second, nil)
+			c.waitUntil("the write's outcome", func() bool { return write.isDone })
+			require.Error(t, write.err)
+			require.NotNil(t, g.users.GetTable())
+			reader.requireValue(movedKey, "0")
+		})
+	}
+}
+
+func TestUnconfirmedGatewayOpensNoFeedForARemovedUser(t *testing.T) {
+	c, writer := startWithValue(t, "0")
+	c.operator.createFeed(0)
+	c.waitUntilSettled()
+	g, former, shop := c.startUnconfirmedGateway()
+	newFeedClient := func(credential transport.Credential) *feedClient {
+		k := c.newFeedClient(transport.RoleRead, g.name)
+		k.config.Platform.(*simworld.Process).User = credential
+		return k
+	}
+	cursor := c.newFeedClient(transport.RoleRead, "").startAtPresent().cursor
+	writer.execute(newPut(lowKey, "a"))
+	denied := newFeedClient(former).startReader(feedSpan, cursor)
+	c.runFor(maxUserDelay)
+	require.Empty(t, denied.events)
+	require.Nil(t, usertable.FindUser(g.users.GetTable(), "former"))
+	newFeedClient(shop.process.User).startReader(feedSpan, cursor).requireValues("a")
 }
 
 func TestWatchOutlastsTheRefusalOfOneOutdatedReplica(t *testing.T) {

@@ -2,6 +2,7 @@
 package knownbug
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 )
@@ -19,4 +20,15 @@ func ExpectFailure(t testing.TB, name, symptom string, violation error) {
 	default:
 		t.Logf("expected failure of known bug %q: %v", name, violation)
 	}
+}
+
+// FindViolation returns the first error of check among seedCount seeds from firstSeed, or nil. It is for a bug that
+// only some seeds show. firstSeed should be one of them; the others run once a change has altered its execution.
+func FindViolation(firstSeed, seedCount uint64, check func(seed uint64) error) error {
+	for index := range seedCount {
+		if err := check(firstSeed + index); err != nil {
+			return fmt.Errorf("seed %d: %w", firstSeed+index, err)
+		}
+	}
+	return nil
 }

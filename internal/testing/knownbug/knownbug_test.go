@@ -30,3 +30,14 @@ func TestExpectFailurePassesOnlyWithTheSymptom(t *testing.T) {
 		require.Equal(t, testCase.isFailureExpected, recorder.hasFailed, "%+v", testCase)
 	}
 }
+
+func TestFindViolationReturnsTheFirstWithinItsSeeds(t *testing.T) {
+	check := func(seed uint64) error {
+		if seed >= 7 {
+			return errors.New("applied twice")
+		}
+		return nil
+	}
+	require.NoError(t, FindViolation(4, 3, check))
+	require.EqualError(t, FindViolation(4, 5, check), "seed 7: applied twice")
+}

@@ -16,10 +16,11 @@ import (
 // relative to internal/.
 var simulatedDirectories = []string{"access", "base", "consensus", "control", "process", "protocol", "storage"}
 
-// systemPackages are the exceptions: they implement the platform, or serve only real sockets.
+// systemPackages are the exceptions: they implement the platform, or serve only real sockets and descriptors.
 var systemPackages = []string{
 	"access/combiner", "access/gateway", "access/resp", "access/script", "base/platform", "process/httpserver",
 	"process/logoutput", "protocol/security", "protocol/transport", "protocol/connlimit",
+	"storage/store/engine/internal/blockio",
 }
 
 var (

@@ -20,7 +20,7 @@ var allowedImports = map[string][]string{
 	"control":   {"base", "protocol", "consensus", "process"},
 	"access":    {"base", "protocol"},
 	"client":    {"base", "protocol", "access/coordinator", "access/dispatch", "access/relay", "access/watch"},
-	"operator":  {"base", "protocol", "client"},
+	"operator":  {"base", "protocol", "client", "access/watch"},
 	"testing":   {"base", "protocol", "storage/sampler", "control", "access", "client", "operator"},
 	"cli": {
 		"base", "protocol", "process", "storage/node", "control", "access/gateway", "client", "operator", "testing",

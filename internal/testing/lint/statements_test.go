@@ -71,7 +71,7 @@ func listCompressedStatements(t *testing.T, filePath string, source any) (violat
 
 func TestEachStatementDoesOneThing(t *testing.T) {
 	var violations []string
-	for _, directory := range []string{"benchmarks", "client", "cmd", "examples", "internal"} {
+	for _, directory := range []string{"benchmarks", "client", "cmd", "deploy", "examples", "internal"} {
 		for _, described := range listPackages(t, directory) {
 			names := slices.Concat(described.GoFiles, described.TestGoFiles, described.XTestGoFiles, described.IgnoredGoFiles)
 			for _, name := range names {

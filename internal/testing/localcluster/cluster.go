@@ -63,7 +63,9 @@ type Cluster struct {
 	CredentialsFile string `json:"credentials_file,omitempty"`
 	Groups          int    `json:"groups"`
 	CPUs            []int  `json:"cpus,omitempty"`
+	GatewayCPUs     []int  `json:"gateway_cpus,omitempty"`
 	CoresPerNode    int    `json:"cores_per_node,omitempty"`
+	BackupLocation  string `json:"backup_location,omitempty"`
 	CapacityLimit   int    `json:"capacity_limit,omitempty"`
 	MemoryMiB       int    `json:"memory_mib,omitempty"`
 	// GatewayTimeout is 0 for the gateway's default.
@@ -139,6 +141,16 @@ func (c *Cluster) FindProcess(name string) (*Process, error) {
 		}
 	}
 	return nil, fmt.Errorf("the cluster in %s has no process named %q", c.directory, name)
+}
+
+// ListGateways returns at least one process. RedisAddress is that of the first.
+func (c *Cluster) ListGateways() (gateways []*Process) {
+	for _, process := range c.Processes {
+		if process.Role == RoleGateway {
+			gateways = append(gateways, process)
+		}
+	}
+	return gateways
 }
 
 func (c *Cluster) saveManifest() error {

@@ -54,12 +54,6 @@ func (c *Cluster) Terminate(name string) error {
 	return c.endProcess(name, syscall.SIGTERM, syscall.SIGCONT)
 }
 
-// Pause suspends the named process.
-func (c *Cluster) Pause(name string) error { return c.sendSignals(name, syscall.SIGSTOP) }
-
-// Resume continues the named process.
-func (c *Cluster) Resume(name string) error { return c.sendSignals(name, syscall.SIGCONT) }
-
 // Wipe kills the named process and removes its data directory.
 func (c *Cluster) Wipe(name string) error {
 	process, err := c.FindProcess(name)
@@ -85,11 +79,13 @@ func (c *Cluster) Restart(name string) error {
 }
 
 // Stop ends all processes. Their data stays.
-func (c *Cluster) Stop() error {
+func (c *Cluster) Stop() error { return c.stopProcesses(func(*Process) bool { return true }) }
+
+func (c *Cluster) stopProcesses(isSelected func(*Process) bool) error {
 	var stopping errgroup.Group
 	for _, process := range c.Processes {
 		stopping.Go(func() error {
-			if c.Terminate(process.Name) != nil {
+			if isSelected(process) && c.Terminate(process.Name) != nil {
 				return c.Kill(process.Name)
 			}
 			return nil

@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	replicaCount = 3
-	maxNodeCount = 3000
+	replicaCount    = 3
+	maxNodeCount    = 3000
+	maxGatewayCount = 128
 )
 
 // createCluster writes the manifest of a new cluster to the empty directory.
@@ -21,6 +22,9 @@ func createCluster(directory string, options Options, registry portRegistry) (*C
 		options.Spares > maxNodeCount-replicaCount*options.Groups {
 		return nil, fmt.Errorf("%d groups and %d spares: a local cluster has at least 1 group and at most %d nodes",
 			options.Groups, options.Spares, maxNodeCount)
+	}
+	if options.Gateways < 0 || options.Gateways > maxGatewayCount {
+		return nil, fmt.Errorf("%d gateways: a local cluster has from 1 to %d", options.Gateways, maxGatewayCount)
 	}
 	entries, _ := os.ReadDir(directory)
 	// An interrupted write of the manifest leaves its temporary file.
@@ -31,7 +35,8 @@ func createCluster(directory string, options Options, registry portRegistry) (*C
 	}
 	cluster := &Cluster{
 		FormatVersion: manifestVersion, Groups: options.Groups, CapacityLimit: options.CapacityLimit,
-		MemoryMiB: options.MemoryMiB, Processes: listProcesses(options), directory: directory, isNew: true,
+		BackupLocation: options.BackupLocation,
+		MemoryMiB:      options.MemoryMiB, Processes: listProcesses(options), directory: directory, isNew: true,
 		GatewayTimeout: options.GatewayTimeout,
 	}
 	if options.Secure {
@@ -57,8 +62,8 @@ func ReassignPorts(directory string) error {
 	return newPortRegistry().reservePorts(cluster.directory, cluster.countPorts(), cluster.saveLayout)
 }
 
-// countPorts includes the last port, which is the gateway's relay.
-func (c *Cluster) countPorts() int { return 2*len(c.Processes) + 1 }
+// countPorts includes the last ports, which are the gateways' relays.
+func (c *Cluster) countPorts() int { return 2*len(c.Processes) + len(c.ListGateways()) }
 
 // saveLayout assigns the addresses, and writes the manifest.
 func (c *Cluster) saveLayout(basePort int) error {
@@ -69,16 +74,14 @@ func (c *Cluster) saveLayout(basePort int) error {
 		if process.Role == RoleCatalog {
 			c.Endpoints = append(c.Endpoints, process.Address)
 		}
-		if process.Role == RoleGateway {
-			c.RedisAddress = process.Address
-			process.RelayAddress = formatAddress(basePort + 2*len(c.Processes))
+	}
+	for index, gateway := range c.ListGateways() {
+		gateway.RelayAddress = formatAddress(basePort + 2*len(c.Processes) + index)
+		if index == 0 {
+			c.RedisAddress = gateway.Address
 		}
 	}
-	scheme := "http"
-	if c.CredentialsFile != "" {
-		scheme = "https"
-	}
-	c.DashboardURL = scheme + "://" + c.Processes[0].HTTPAddress + "/"
+	c.DashboardURL = c.getURL(c.Processes[0], "/")
 	return c.saveManifest()
 }
 
@@ -104,6 +107,9 @@ func listProcesses(options Options) (processes []*Process) {
 		processes = append(processes, &Process{Name: fmt.Sprintf("catalog-%d", replica), Role: RoleCatalog})
 	}
 	processes = append(processes, &Process{Name: "gateway", Role: RoleGateway})
+	for gateway := 2; gateway <= options.Gateways; gateway++ {
+		processes = append(processes, &Process{Name: fmt.Sprintf("gateway-%d", gateway), Role: RoleGateway})
+	}
 	for group := 1; group <= options.Groups; group++ {
 		for replica := 1; replica <= replicaCount; replica++ {
 			processes = append(processes, &Process{

@@ -11,9 +11,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/client"
+	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
@@ -117,6 +119,31 @@ func TestStartRestoresExitedProcesses(t *testing.T) {
 	defer cancel()
 	_, err = localcluster.Start(ctx, localcluster.Options{Directory: cluster.Directory(), Executable: cluster.Executable})
 	require.ErrorIs(t, err, context.DeadlineExceeded)
+}
+
+func TestStartRestoresEmptiedNodesAfterAForcedRecovery(t *testing.T) {
+	suite.RequireFull(t)
+	cluster := clustertest.Start(t, localcluster.Options{Groups: 1})
+	operator, err := cluster.NewAdminClient()
+	require.NoError(t, err)
+	defer operator.Close()
+	require.NoError(t, cluster.Wipe("node-1-1"))
+	require.NoError(t, cluster.Wipe("node-1-2"))
+	require.EventuallyWithT(t, func(collector *assert.CollectT) {
+		recovery, err := operator.ForceRecover(t.Context(), 1, admin.RecoveryOptions{AcceptsDataLoss: true})
+		require.NoError(collector, err)
+		require.True(collector, recovery.Applied)
+	}, 2*time.Minute, 100*time.Millisecond)
+	data := newClient(t, cluster)
+	_, err = data.Put(t.Context(), "key", nil)
+	require.NoError(t, err)
+
+	_, err = localcluster.Start(t.Context(), localcluster.Options{
+		Directory: cluster.Directory(), Executable: cluster.Executable,
+	})
+	require.NoError(t, err)
+	_, err = data.Get(t.Context(), "key")
+	require.NoError(t, err)
 }
 
 func TestStartNamesAPortInUseAndAForeignDirectory(t *testing.T) {

@@ -102,7 +102,7 @@ func (c *Cluster) startProcess(process *Process) error {
 		return strings.HasPrefix(variable, "HOLLOWBROOK_")
 	})
 	command.Env = append(command.Env, LinkFaultsVariable+"="+c.getLinkFaultsPath(process.Name))
-	if err := startOnCPUs(command, c.selectCPUs(process), c.CPUs); err != nil {
+	if err := startOnCPUs(command, c.selectCPUs(process), slices.Concat(c.CPUs, c.GatewayCPUs)); err != nil {
 		return fmt.Errorf("start %s: %w", process.Name, err)
 	}
 	go func() { _ = command.Wait() }() // Reaps the process if it exits before this one.
@@ -112,6 +112,11 @@ func (c *Cluster) startProcess(process *Process) error {
 
 // selectCPUs returns the CPUs that process is pinned to, if any.
 func (c *Cluster) selectCPUs(process *Process) (cpus []int) {
+	if process.Role == RoleGateway && len(c.GatewayCPUs) > 0 {
+		gateways := c.ListGateways()
+		count := max(len(c.GatewayCPUs)/len(gateways), 1)
+		return c.GatewayCPUs[slices.Index(gateways, process)*count%len(c.GatewayCPUs):][:count]
+	}
 	if len(c.CPUs) == 0 || !process.isNode() {
 		return nil
 	}
@@ -143,6 +148,9 @@ func (c *Cluster) getArguments(process *Process) []string {
 		arguments = append([]string{"node"}, replica...)
 		if c.CapacityLimit != 0 {
 			arguments = append(arguments, "--capacity-limit", strconv.Itoa(c.CapacityLimit))
+		}
+		if c.BackupLocation != "" {
+			arguments = append(arguments, "--backup-location", c.BackupLocation)
 		}
 		if c.MemoryMiB != 0 {
 			arguments = append(arguments, "--memory-mib", strconv.Itoa(c.MemoryMiB))

@@ -2,16 +2,12 @@ package localcluster
 
 import (
 	"context"
-	"crypto/tls"
-	"crypto/x509"
 	"net/http"
-	"os"
 	"slices"
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
-	"github.com/hollowbrook/hollowbrook/internal/protocol/security"
 )
 
 // catchUpTimeout bounds the wait for restarted replicas. One that takes longer does not keep its
@@ -64,22 +60,10 @@ func waitForVoters(ctx context.Context, client *admin.Client) error {
 
 // newReadinessCheck returns a function that asks a process's HTTP listener whether it is ready.
 func (c *Cluster) newReadinessCheck() (func(*Process) bool, error) {
-	scheme := "http://"
-	authority := x509.NewCertPool()
-	if c.CredentialsFile != "" {
-		certificate, err := os.ReadFile(c.GetSecretPath(security.AuthorityCertificateFile))
-		if err != nil {
-			return nil, err
-		}
-		scheme = "https://"
-		authority.AppendCertsFromPEM(certificate)
-	}
-	client := &http.Client{
-		Timeout:   time.Second,
-		Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: &tls.Config{RootCAs: authority}},
-	}
+	config, _, err := c.ReadPasswordAccess()
+	client := newHTTPClient(config, time.Second)
 	return func(process *Process) bool {
-		response, err := client.Get(scheme + process.HTTPAddress + "/readyz")
+		response, err := client.Get(c.getURL(process, "/readyz"))
 		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
-	}, nil
+	}, err
 }

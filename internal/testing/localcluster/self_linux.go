@@ -25,12 +25,12 @@ func ListAllowedCPUs() (cpus []int) {
 	return cpus
 }
 
-// AvoidPinnedCPUs moves this process off the CPUs of the storage nodes, if at least two others
+// AvoidPinnedCPUs moves this process off the CPUs of the nodes and gateways, if at least two others
 // remain. It is best effort: a thread that starts or ends meanwhile is ignored.
 func (c *Cluster) AvoidPinnedCPUs() {
 	var remaining unix.CPUSet
 	for _, cpu := range ListAllowedCPUs() {
-		if !slices.Contains(c.CPUs, cpu) {
+		if !slices.Contains(c.CPUs, cpu) && !slices.Contains(c.GatewayCPUs, cpu) {
 			remaining.Set(cpu)
 		}
 	}

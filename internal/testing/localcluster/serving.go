@@ -126,25 +126,39 @@ func (c *Cluster) checkGroupsHaveData(ctx context.Context, client *admin.Client,
 	for _, process := range c.Processes[:replicaCount] {
 		catalog.Replicas = append(catalog.Replicas, documents.ReplicaStatus{Node: documents.Node{Name: process.Name}})
 	}
-	if err := checkGroupHasData(catalog, emptied); err != nil {
+	if err := c.checkGroupHasData(catalog, emptied); err != nil {
 		return err
 	}
 	status, err := client.GetStatus(ctx)
 	for _, group := range status.Groups {
-		err = errors.Join(err, checkGroupHasData(group, emptied))
+		err = errors.Join(err, c.checkGroupHasData(group, emptied))
 	}
 	return err
 }
 
-func checkGroupHasData(group documents.GroupStatus, emptied map[string]bool) error {
+func (c *Cluster) checkGroupHasData(group documents.GroupStatus, emptied map[string]bool) error {
 	var names []string
+	var survivor *Process
 	for _, replica := range group.Replicas {
 		if emptied[replica.Name] {
 			names = append(names, replica.Name)
+		} else if process, err := c.FindProcess(replica.Name); err == nil {
+			survivor = process
 		}
 	}
 	if 2*len(names) <= len(group.Replicas) {
 		return nil
+	}
+	isReady, err := c.newReadinessCheck()
+	if err != nil {
+		return err
+	}
+	// After a forced recovery the survivor leads alone, and the others copy its data.
+	deadline := time.Now().Add(catchUpTimeout)
+	for ; survivor != nil && time.Now().Before(deadline); time.Sleep(pollInterval) {
+		if isReady(survivor) {
+			return nil
+		}
 	}
 	description := fmt.Sprintf("group %d", group.ID)
 	if group.ID == keyspace.CatalogGroup {

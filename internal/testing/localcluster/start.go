@@ -9,17 +9,21 @@ import (
 )
 
 // Options describe a cluster to [Start]. An existing cluster uses only Directory, Executable, CPUs,
-// CoresPerNode, NoAutoSplit and AcceptClock.
+// GatewayCPUs, CoresPerNode, NoAutoSplit and AcceptClock.
 type Options struct {
 	Directory string
 	// Executable is the hollowbrook binary. The default is the running program.
 	Executable     string
 	Groups, Spares int
+	// Gateways is their number. The default is 1.
+	Gateways int
 	// BasePort is the first of the cluster's consecutive ports. 0 selects free ports, which no later
 	// cluster of this user selects until Directory is deleted.
 	BasePort int
 	// CPUs pins each storage node to one of them in turn, and keeps the other processes off them.
 	CPUs []int
+	// GatewayCPUs does the same for the gateways, if CPUs is set. Fewer gateways than CPUs get equal shares.
+	GatewayCPUs []int
 	// CoresPerNode is how many of CPUs each storage node gets. The default is 1.
 	CoresPerNode int
 	// NoAutoSplit pauses the scheduler.
@@ -30,6 +34,8 @@ type Options struct {
 	Secure bool
 	// CapacityLimit and MemoryMiB are passed to each storage node unless they are 0.
 	CapacityLimit, MemoryMiB int
+	// BackupLocation is passed to each storage node unless it is empty.
+	BackupLocation string
 	// GatewayTimeout is passed to the gateway unless it is 0.
 	GatewayTimeout time.Duration
 }
@@ -99,6 +105,7 @@ func openOrCreate(options Options) (*Cluster, error) {
 	}
 	if len(options.CPUs) > 0 {
 		cluster.CPUs = options.CPUs
+		cluster.GatewayCPUs = options.GatewayCPUs
 		cluster.CoresPerNode = options.CoresPerNode
 	}
 	cluster.Executable = options.Executable

@@ -7,7 +7,12 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 )
+
+// CheckpointWait exceeds the store's checkpoint interval. A restart replays the log after the last checkpoint, which
+// would bring those keys back into the cache.
+const CheckpointWait = 33 * time.Second
 
 // Usage is the resources of the storage node that uses most of each.
 type Usage struct {
@@ -34,6 +39,21 @@ func (c *Cluster) MeasureUsage() Usage {
 	return usage
 }
 
+// MeasureCPUTime returns [MeasureCPUTime] of p.
+func (p *Process) MeasureCPUTime() time.Duration { return MeasureCPUTime(p.PID) }
+
+// MeasureCPUTime returns the time that the threads of process pid have run. It is 0 without /proc.
+func MeasureCPUTime(pid int) (total time.Duration) {
+	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/schedstat", pid))
+	for _, path := range paths {
+		var runTime time.Duration
+		contents, _ := os.ReadFile(path)
+		_, _ = fmt.Sscan(string(contents), &runTime) // The thread may have ended.
+		total += runTime
+	}
+	return total
+}
+
 // readStatusField returns the text of /proc/PID/status from the value of the named field on, or "".
 func readStatusField(pid int, name string) string {
 	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
@@ -50,9 +70,9 @@ func visitFiles(directory string, visit func(path string, size int64)) {
 	})
 }
 
-// RestartCold restarts every process, and drops the storage nodes' stores from the page cache.
+// RestartCold restarts the storage nodes, and drops their stores from the page cache.
 func (c *Cluster) RestartCold(ctx context.Context) (err error) {
-	if err := c.Stop(); err != nil {
+	if err := c.stopProcesses((*Process).isNode); err != nil {
 		return err
 	}
 	if _, err := Start(ctx, Options{Directory: c.directory, Executable: c.Executable}); err != nil {

@@ -29,6 +29,9 @@ type Document struct {
 	ControlPlane ControlPlane `json:"control_plane"`
 	Decisions    []Decision   `json:"decisions"`
 	Faults       []Fault      `json:"faults"`
+	// StepsS holds the times at which the rate of a stream rises in a step.
+	StepsS []float64 `json:"steps_s,omitempty"`
+	Growth *Growth   `json:"growth,omitempty"`
 	// Stages divides the latency of all streams together. A simulated run has none.
 	Stages []StageLatency `json:"stages,omitempty"`
 	// GroupLoad holds samples of the groups' load in time order.
@@ -39,7 +42,12 @@ type Document struct {
 
 // NewDocument returns a document in which every list and map is empty, not null.
 func NewDocument(played *scenario.Scenario) *Document {
+	var stepsS []float64
+	for _, at := range played.ListSteps() {
+		stepsS = append(stepsS, RoundSeconds(at))
+	}
 	return &Document{
+		StepsS:   stepsS,
 		Scenario: played.Name, DurationS: played.Duration.Seconds(), Streams: []Stream{}, Decisions: []Decision{},
 		Faults: []Fault{}, GroupLoad: []LoadSample{}, ControlPlane: ControlPlane{Skips: map[string]uint64{}},
 	}
@@ -82,8 +90,10 @@ type Stream struct {
 	FailureCauses map[string]int64 `json:"failure_causes,omitempty"`
 	CleanSeconds  int              `json:"clean_seconds"`
 	Episodes      []Episode        `json:"episodes"`
-	Seconds       []Second         `json:"seconds"`
-	Ticks         Ticks            `json:"ticks"`
+	// Recoveries has one element for each step and each fault of a real run, in time order.
+	Recoveries []Recovery `json:"recoveries,omitempty"`
+	Seconds    []Second   `json:"seconds"`
+	Ticks      Ticks      `json:"ticks"`
 }
 
 // Second is the result of the operations scheduled in one second.
@@ -120,6 +130,16 @@ type Episode struct {
 	// DisturbedMs is the time from the start of the first to the end of the last tick that is not clean.
 	DisturbedMs int64 `json:"disturbed_ms"`
 	Failed      int64 `json:"failed"`
+}
+
+// Growth is the addition of groups during a run.
+type Growth struct {
+	AtS    float64 `json:"at_s"`
+	Groups int     `json:"groups"`
+	// BalancedAfterS is the time until no more bytes had to move. It is null if the run ended first.
+	BalancedAfterS *float64 `json:"balanced_after_s"`
+	// Error is set if the groups were not created.
+	Error string `json:"error,omitempty"`
 }
 
 // ControlPlane counts what the catalog did during the run, set-up excluded.

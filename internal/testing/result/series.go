@@ -153,7 +153,7 @@ func (s *Series) findEpisodes(stream *Stream) []Episode {
 		}
 		firstTick := -1
 		for tick := start * s.ticksPerSecond(); tick < min(end*s.ticksPerSecond(), len(stream.Ticks.Failed)); tick++ {
-			if stream.Ticks.Failed[tick] > 0 || stream.Ticks.P99Ms[tick] > MaxCleanP99Ms {
+			if !stream.Ticks.isClean(tick) {
 				if firstTick < 0 {
 					firstTick = tick
 					episode.StartMs = int64(tick) * stream.Ticks.IntervalMs

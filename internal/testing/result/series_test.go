@@ -81,3 +81,17 @@ func TestLongRunsHaveTicksOfOneSecond(t *testing.T) {
 	played.Duration = time.Hour
 	require.Equal(t, TickInterval, NewScenarioSeries("sale", played).Interval)
 }
+
+func TestRecoveriesDivideTheRunAtStepsAndFaults(t *testing.T) {
+	series := NewSeries("sale", 6*time.Second, time.Second)
+	record(series, 1100*time.Millisecond, 0, Failed, 2)
+	record(series, 1600*time.Millisecond, 60*time.Millisecond, Succeeded, 5)
+	record(series, 5200*time.Millisecond, 0, Failed, 1)
+	document := Document{StepsS: []float64{1}, Faults: []Fault{{AtS: 3.05, Action: "kill"}, {AtS: 5, Action: "pause"}}}
+	document.AddStream(series)
+	require.Equal(t, []Recovery{
+		{Event: "step", AtS: 1, TimeToCleanMs: new(int64(700)), Failed: 2},
+		{Event: "kill", AtS: 3.05, TimeToCleanMs: new(int64(0))},
+		{Event: "pause", AtS: 5, Failed: 1},
+	}, document.Streams[0].Recoveries)
+}

@@ -49,6 +49,9 @@ func (d *Document) Describe() (lines []string) {
 		fmt.Sprintf("Catalog: %d changes; %d routes at the start, %d at the peak, %d at the end; %.1f MB moved; %d redirects",
 			control.CatalogChanges, control.RoutesStart, control.RoutesPeak, control.RoutesEnd, float64(control.BytesMoved)/1e6,
 			control.Redirects))
+	if d.Growth != nil {
+		lines = append(lines, "Growth: "+d.Growth.String())
+	}
 	if len(control.Skips) > 0 {
 		lines = append(lines, "Skips: "+formatCounts(control.Skips))
 	}
@@ -106,4 +109,15 @@ func (f Fault) String() string {
 		text += " failed: " + f.Error
 	}
 	return text
+}
+
+func (g Growth) String() string {
+	text := fmt.Sprintf("add %d groups", g.Groups)
+	switch {
+	case g.Error != "":
+		return text + " failed: " + g.Error
+	case g.BalancedAfterS != nil:
+		return fmt.Sprintf("%s; the bytes were balanced after %.1f s", text, *g.BalancedAfterS)
+	}
+	return text + "; the bytes were not balanced at the end"
 }

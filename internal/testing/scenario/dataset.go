@@ -27,6 +27,8 @@ type Dataset struct {
 	// Preload is true for every counter dataset.
 	Preload  bool
 	Presplit bool
+	// Overwrites is the number of random overwrites that follow the preload, as a multiple of the keys.
+	Overwrites float64
 	// IsCounter is true if the values are integers, preloaded with Counter.
 	IsCounter bool
 	Counter   int64

@@ -26,6 +26,7 @@ const (
 	defaultBlockSize        = 4
 	maxCheckoutCounterCount = 8
 	maxUnscaledCount        = 1000
+	maxOverwrites           = 100
 	maxPointCount           = 100_000
 	minRepeatInterval       = 10 * time.Millisecond
 )
@@ -79,7 +80,7 @@ func Parse(fileName string, content []byte, scale Scale) (*Scenario, error) {
 
 func parseScenario(root field, scale Scale) *Scenario {
 	fields := root.readMapping("name", "seed", "duration", "timeout", "datasets", "streams", "faults", "route_changes",
-		"feeds")
+		"feeds", "growth")
 	s := &Scenario{
 		Name:     strings.TrimSuffix(filepath.Base(root.decoder.file), filepath.Ext(root.decoder.file)),
 		Seed:     uint64(readOptional(fields["seed"], 1, field.readInteger, math.MinInt64, math.MaxInt64)),
@@ -113,6 +114,10 @@ func parseScenario(root field, scale Scale) *Scenario {
 	for _, item := range fields["feeds"].readList(0, wire.MaxFeedCount) {
 		s.Feeds = append(s.Feeds, parseFeed(item))
 	}
+	if fields["growth"].isSet() {
+		growth := fields["growth"].readMapping("at", "groups")
+		s.Growth = Growth{growth["at"].readDuration(0, MaxDuration), int(growth["groups"].readInteger(1, MaxListLength))}
+	}
 	return s
 }
 
@@ -130,7 +135,8 @@ func readName(f field, used map[string]bool) string {
 }
 
 func parseDataset(item field, index int, names map[string]bool, countScale float64) *Dataset {
-	fields := item.readMapping("name", "key", "instances", "count", "value_size", "preload", "presplit", "counter")
+	fields := item.readMapping("name", "key", "instances", "count", "value_size", "preload", "presplit", "counter",
+		"overwrites")
 	d := &Dataset{
 		Name:          readName(fields["name"], names),
 		Index:         index,
@@ -143,6 +149,10 @@ func parseDataset(item field, index int, names map[string]bool, countScale float
 		Counter:       readOptional(fields["counter"], 0, field.readInteger, math.MinInt64, math.MaxInt64),
 	}
 	d.Preload = fields["preload"].readBool() || d.IsCounter
+	d.Overwrites = readOptional(fields["overwrites"], 0, field.readNumber, 0, maxOverwrites)
+	if d.Overwrites > 0 && !d.Preload {
+		fields["overwrites"].fail("only a dataset with preload has overwrites")
+	}
 	count := float64(d.unscaledCount)
 	if count > maxUnscaledCount {
 		count = max(math.Round(count*countScale), 1)
@@ -171,7 +181,7 @@ func (s *Scenario) readDataset(f field) *Dataset {
 
 func (s *Scenario) parseStream(item field, index int, names map[string]bool, rateScale float64) *Stream {
 	fields := item.readMapping("name", "dataset", "instances", "operations", "ttl", "scan_limit", "distribution", "rate",
-		"idempotent", "block_size", "order_dataset", "stock_dataset", "counter_datasets")
+		"idempotent", "block_size", "order_dataset", "stock_dataset", "counter_datasets", "client")
 	stream := &Stream{
 		Name:      readName(fields["name"], names),
 		Index:     index,
@@ -186,9 +196,28 @@ func (s *Scenario) parseStream(item field, index int, names map[string]bool, rat
 	}
 	stream.Weights = parseWeights(fields["operations"], stream.Dataset)
 	s.parseTransactions(fields, stream)
+	stream.Client = parseClient(fields["client"], stream)
 	stream.Distribution = parseDistribution(fields["distribution"], stream.Dataset)
 	stream.Rate = parseRate(fields["rate"], rateScale*float64(stream.InstanceCount()))
 	return stream
+}
+
+// redisOperations are those of a [RedisClient].
+var redisOperations = []Operation{Get, Put, Delete, Hold, Increment, Take, Checkout}
+
+func parseClient(item field, stream *Stream) Client {
+	if !item.isSet() || readChoice(item, GoClient, RedisClient) == GoClient {
+		return GoClient
+	}
+	for operation, weight := range stream.Weights {
+		if weight > 0 && !slices.Contains(redisOperations, Operation(operation)) {
+			item.fail("a Redis client has the operations %v, not %s", redisOperations, Operation(operation))
+		}
+	}
+	if stream.IsIdempotent {
+		item.fail("a Redis client sends no idempotency keys")
+	}
+	return RedisClient
 }
 
 // parseTransactions reads the fields of stream that only its transactions use.

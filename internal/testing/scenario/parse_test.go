@@ -97,6 +97,9 @@ streams:
 
 func TestParseErrorsNameFileLineAndField(t *testing.T) {
 	for _, test := range []struct{ valid, invalid, expected string }{
+		{"seed: 7", "growth: {at: 1s, groups: 0}", ":2: growth.groups: expected an integer from 1"},
+		{"presplit: true", "overwrites: 1", ":9: datasets[0].overwrites: only a dataset with preload"},
+		{"{take: 1}", "{cas: 1}\n    client: redis", ":26: streams[1].client: a Redis client has the operations"},
 		{"seed: 7", "sed: 7", ":2: sed: unknown field"},
 		{"seed: 7", "name: again", ":2: name: the field appears twice"},
 		{"duration: 40s", "duration: 40", ":3: duration: expected a duration with a unit"},

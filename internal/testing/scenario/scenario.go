@@ -37,6 +37,7 @@ type Scenario struct {
 	Faults       []Fault
 	RouteChanges []RouteChanges
 	Feeds        []Feed
+	Growth       Growth
 }
 
 // Scale holds the adjustments that are applied while a file is read. A zero field changes nothing.
@@ -70,8 +71,25 @@ type Stream struct {
 	Distribution    Distribution
 	// IsIdempotent gives each write a new random idempotency key.
 	IsIdempotent bool
+	// Client is the kind of client that sends the operations.
+	Client Client
 	// Rate is the rate of all the stream's instances together.
 	Rate Rate
+}
+
+// Client is a kind of client.
+type Client string
+
+// The kinds of clients.
+const (
+	GoClient    Client = "go"
+	RedisClient Client = "redis" // A Redis library with one command at a time on each connection.
+)
+
+// Growth creates GroupCount groups from spare nodes at a time. The zero value creates none.
+type Growth struct {
+	At         time.Duration
+	GroupCount int
 }
 
 // InstanceCount returns the number of instances that the stream addresses.
@@ -210,6 +228,20 @@ func (s *Scenario) ScheduleFaults() []Fault {
 	}
 	slices.SortStableFunc(schedule, func(a, b Fault) int { return cmp.Compare(a.At, b.At) })
 	return schedule
+}
+
+// ListSteps returns the times at which the rate of a stream rises in a step, in order.
+func (s *Scenario) ListSteps() (times []time.Duration) {
+	for _, stream := range s.Streams {
+		for index, point := range stream.Rate[1:] {
+			previous := stream.Rate[index]
+			if point.Time == previous.Time && point.Value > previous.Value && point.Time < s.Duration {
+				times = append(times, point.Time)
+			}
+		}
+	}
+	slices.Sort(times)
+	return slices.Compact(times)
 }
 
 // RouteAction is a manual change of the routes.

@@ -226,9 +226,10 @@ func TestEqualConfigurationsGiveEqualResults(t *testing.T) {
 
 func TestBadConfigurationsAndCancellationAreErrors(t *testing.T) {
 	for expected, corrupt := range map[string]func(*simulator.Config){
-		"group count":    func(c *simulator.Config) { c.GroupCount = 0 },
-		"route count":    func(c *simulator.Config) { c.RouteCount = simulator.MaxRouteCount + 1 },
-		"group capacity": func(c *simulator.Config) { c.GroupCapacity = -1 },
+		"group count":       func(c *simulator.Config) { c.GroupCount = 0 },
+		"route count":       func(c *simulator.Config) { c.RouteCount = simulator.MaxRouteCount + 1 },
+		"empty group count": func(c *simulator.Config) { c.EmptyGroupCount = c.GroupCount },
+		"group capacity":    func(c *simulator.Config) { c.GroupCapacity = -1 },
 	} {
 		config := loadCase(t, "step")
 		corrupt(&config)

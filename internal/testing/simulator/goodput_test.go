@@ -275,3 +275,42 @@ func TestCheckoutsKeepTheirGoodputBesideASpreadFlood(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "spread-flood-slows-later-checkouts", "with the scheduler paused", violation)
 }
+
+// The holds between the sampled seats of the checkouts are no neighbors, because the next checkouts use those keys.
+// Neither a move of the seat maps nor a colocation of the buyers relieves the holds, and the stock needs no later cut.
+func TestHoldsAmongTheSeatsOfCheckoutsAreSpreadByOneCut(t *testing.T) {
+	t.Parallel()
+	const text = `{duration: 5s,
+  datasets: [{name: seats, key: "event/seat/{i:06}", count: 750000, value_size: 8},
+    {name: stock, key: "event/stock", count: 1, counter: 1}, {name: maps, key: "event/map/{i:04}", count: 1000},
+    {name: buyers, key: "limit/{i:06}", count: 400000, counter: 0, presplit: %t}],
+  streams: [{name: checkouts, dataset: seats, operations: {checkout: 1}, block_size: 1, stock_dataset: stock,
+      counter_datasets: [buyers], rate: [[2s, 0], [2s, %g]]},
+    {name: maps, dataset: maps, operations: {get: 1}, rate: [[2s, 0], [2s, %g]]},
+    {name: holds, dataset: seats, operations: {hold: 1}, rate: [[2s, 0], [2s, %g]]}]}`
+	for _, parameters := range [][]any{{false, 0.06, 0.0, 2.0}, {false, 0.06, 1.0, 2.0}, {true, 0.08, 0.0, 1.4}} {
+		document := run(t, newConfig(t, fmt.Sprintf(text, parameters...), 8))
+		description := fmt.Sprint(parameters, describeChanges(document))
+		require.Zero(t, countFailures(document), description)
+		require.LessOrEqual(t, findLastUncleanSecond(document), 2, description)
+		require.Less(t, document.ControlPlane.RoutesPeak-document.ControlPlane.RoutesStart, 16, description)
+		require.Greater(t, len(listChanges(document)[0].TargetGroups), 2, description)
+		require.Equal(t, 1, countReliefs(document), description)
+	}
+}
+
+// The first windows of the step show a load that one group could serve if the buyers were colocated.
+func TestNoColocationDelaysTheReliefOfAStep(t *testing.T) {
+	t.Parallel()
+	document := run(t, newConfig(t, `{duration: 5s,
+  datasets: [{name: seats, key: "event/seat/{i:06}", count: 750000, value_size: 8},
+    {name: stock, key: "event/stock", count: 1, counter: 1}, {name: maps, key: "event/map/{i:04}", count: 1000},
+    {name: buyers, key: "limit/{i:06}", count: 400000, counter: 0, presplit: true}],
+  streams: [{name: checkouts, dataset: seats, operations: {checkout: 1}, block_size: 1, stock_dataset: stock,
+      counter_datasets: [buyers], rate: [[2s, 0], [2s, 0.12]]},
+    {name: maps, dataset: maps, operations: {get: 1}, rate: [[2s, 0], [2s, 0.6]]},
+    {name: holds, dataset: seats, operations: {hold: 1}, rate: [[2s, 0], [2s, 0.6]]}]}`, 6))
+	changes := describeChanges(document)
+	require.NotContains(t, changes, string(scheduler.ReasonColocation))
+	require.LessOrEqual(t, findLastUncleanSecond(document), 2, changes)
+}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
+	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog/catalogtest"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
@@ -16,6 +17,9 @@ import (
 // fullRouteBytes is the size to which cold bytes fill each route of a run with a RouteCount. Two such
 // routes are too large to merge.
 const fullRouteBytes = 160 << 20
+
+// maxCutsPerCommand keeps a command of the set-up within the catalog's limit on the routes of one version.
+const maxCutsPerCommand = 60_000
 
 // coldBytes are amounts of bytes at single keys.
 type coldBytes struct {
@@ -53,37 +57,21 @@ func (s *simulation) setUp() error {
 	for _, changes := range s.Scenario.RouteChanges {
 		s.routeChangers = append(s.routeChangers, &routeChanger{RouteChanges: changes, times: changes.ListTimes()})
 	}
-	routes := s.Scenario.PlanRoutes(ids)
+	filledGroupCount := s.GroupCount - s.EmptyGroupCount
+	routes := s.Scenario.PlanRoutes(ids[:filledGroupCount])
 	if len(routes) < s.RouteCount {
-		routes = s.subdivide(routes)
+		routes = s.subdivide(routes, filledGroupCount)
 	}
 	settings := &pb.SettingsUpdate{SchedulerPaused: new(s.NoAutoSplit), ClusterVersion: new(version.MaxCluster)}
-	commands := []*pb.CatalogCommand{{Action: &pb.CatalogCommand_UpdateSettings{UpdateSettings: settings}}}
-	if len(routes) > 1 {
-		first, _ := state.FindRoute(nil)
-		change := &pb.RouteChange{Replaced: []*pb.RouteReference{first.Reference()}}
-		for _, route := range routes {
-			change.Pieces = append(change.Pieces, &pb.RoutePiece{
-				Start: route.Start, Group: uint32(route.Group), ManualStart: true,
-			})
-		}
-		commands = append(commands, &pb.CatalogCommand{
-			Action: &pb.CatalogCommand_ChangeRoutes{
-				ChangeRoutes: &pb.ChangeRoutes{Atomic: true, Changes: []*pb.RouteChange{change}},
-			},
-		})
+	update := &pb.CatalogCommand{Action: &pb.CatalogCommand_UpdateSettings{UpdateSettings: settings}}
+	if _, err := state.Apply(update, 0, setUpTime.UnixMilli()); err != nil {
+		return err
 	}
-	for _, command := range commands {
-		if _, err := state.Apply(command, 0, setUpTime.UnixMilli()); err != nil {
+	// The last piece of each command holds the remaining keys, and the next command cuts it.
+	for first := 0; first < len(routes)-1; first += maxCutsPerCommand {
+		if err := cutLastRoute(state, routes[first:min(first+maxCutsPerCommand+1, len(routes))], setUpTime); err != nil {
 			return err
 		}
-	}
-	var finishes []*pb.HandoffUpdate
-	for _, route := range state.ListHandoffs() {
-		finishes = append(finishes, &pb.HandoffUpdate{Kind: pb.HandoffUpdate_FINISH, Route: route.Reference()})
-	}
-	if _, err := state.Apply(newFinishCommand(finishes, 0), 0, setUpTime.UnixMilli()); err != nil {
-		return err
 	}
 	s.control = controlPlane{catalog: state, setUpVersion: state.Version(), setUpSequence: state.LastDecisionSequence()}
 	s.serve(slices.Collect(state.Routes().All()))
@@ -92,9 +80,32 @@ func (s *simulation) setUp() error {
 	return nil
 }
 
-// subdivide returns RouteCount routes. It cuts the presplit datasets evenly, by their bytes, and adds
-// whatever is missing behind all keys that a scenario can name.
-func (s *simulation) subdivide(planned []keyspace.Route) []keyspace.Route {
+// cutLastRoute replaces the last route of state by pieces, and finishes their handoffs.
+func cutLastRoute(state *catalog.State, pieces []keyspace.Route, now time.Time) error {
+	last, _ := state.FindRoute(pieces[0].Start)
+	change := &pb.RouteChange{Replaced: []*pb.RouteReference{last.Reference()}}
+	for _, piece := range pieces {
+		change.Pieces = append(change.Pieces, &pb.RoutePiece{
+			Start: piece.Start, Group: uint32(piece.Group), ManualStart: true,
+		})
+	}
+	command := &pb.CatalogCommand{Action: &pb.CatalogCommand_ChangeRoutes{
+		ChangeRoutes: &pb.ChangeRoutes{Atomic: true, Changes: []*pb.RouteChange{change}},
+	}}
+	if _, err := state.Apply(command, 0, now.UnixMilli()); err != nil {
+		return err
+	}
+	var finishes []*pb.HandoffUpdate
+	for _, route := range state.ListHandoffs() {
+		finishes = append(finishes, &pb.HandoffUpdate{Kind: pb.HandoffUpdate_FINISH, Route: route.Reference()})
+	}
+	_, err := state.Apply(newFinishCommand(finishes, 0), 0, now.UnixMilli())
+	return err
+}
+
+// subdivide returns RouteCount routes on the first groupCount groups. It cuts the presplit datasets evenly, by their
+// bytes, and adds whatever is missing behind all keys that a scenario can name.
+func (s *simulation) subdivide(planned []keyspace.Route, groupCount int) []keyspace.Route {
 	table := keyspace.NewTable(planned...)
 	var totalBytes float64
 	for _, data := range s.datasets {
@@ -109,10 +120,10 @@ func (s *simulation) subdivide(planned []keyspace.Route) []keyspace.Route {
 		share := data.recordBytes * float64(data.KeyCount()) / totalBytes
 		// A multiple of the group count keeps the cuts of the set-up.
 		count := min(data.KeyCount(),
-			int64(share*float64(s.RouteCount-len(planned)+s.GroupCount))/int64(s.GroupCount)*int64(s.GroupCount))
+			int64(share*float64(s.RouteCount-len(planned)+groupCount))/int64(groupCount)*int64(groupCount))
 		for index := int64(1); index < count && table.Len() < s.RouteCount; index++ {
 			key := data.AppendQuantileKey(nil, int64(float64(data.KeyCount())*float64(index)/float64(count)+0.5))
-			if route, _ := table.Find(key); index%max(1, count/int64(s.GroupCount)) != 0 && !bytes.Equal(route.Start, key) {
+			if route, _ := table.Find(key); index%max(1, count/int64(groupCount)) != 0 && !bytes.Equal(route.Start, key) {
 				route.Start = key
 				table = table.Replace(route)
 			}
@@ -121,7 +132,7 @@ func (s *simulation) subdivide(planned []keyspace.Route) []keyspace.Route {
 	missing := s.RouteCount - table.Len()
 	for index := range missing {
 		span := keyspace.Span{Start: fmt.Appendf([]byte{0xff}, "%06d", index)}
-		table = table.Replace(keyspace.Route{Span: span, Group: keyspace.GroupID(1 + index*s.GroupCount/missing)})
+		table = table.Replace(keyspace.Route{Span: span, Group: keyspace.GroupID(1 + index*groupCount/missing)})
 	}
 	routes := slices.Collect(table.All())
 	if s.HasNoColdBytes {

@@ -12,10 +12,12 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/control/scheduler"
 	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simulator"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
 // Waits for locks make idle groups look congested, and their reliefs exhaust the route budget.
 func TestReclaimedRouteOverloadsNoGroup(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	config := newConfig(t, `{seed: 55, duration: 14s,
   datasets: [{name: buyers, key: "buyer/{i:06}", count: 500000, counter: 0},
@@ -46,6 +48,7 @@ func TestReclaimedRouteOverloadsNoGroup(t *testing.T) {
 
 // Without loans, half of the second sale contends for a lock. Its colocation overloads one group, where the reads fail.
 func TestColocationInAFullClusterKeepsTheGoodput(t *testing.T) {
+	suite.RequireFull(t)
 	t.Parallel()
 	config := newConfig(t, `{seed: 14, duration: 14s,
   datasets: [{name: seats0, key: "seat/0/{n:02}/{i:07}", instances: 8, count: 500000, value_size: 8, presplit: true},

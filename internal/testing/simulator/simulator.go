@@ -47,6 +47,8 @@ var startTime = time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC)
 type Config struct {
 	Scenario   *scenario.Scenario
 	GroupCount int
+	// EmptyGroupCount is how many of those groups start without a route, as if they had just been added.
+	EmptyGroupCount int
 	// RouteCount is the least number of routes at the start. If it is above what the scenario's
 	// set-up makes, every route also holds cold bytes that no stream reads.
 	RouteCount int
@@ -74,12 +76,17 @@ type Config struct {
 	// PauseAt, unless it is 0, is the time from which the scheduler is paused.
 	PauseAt  time.Duration
 	Settings scheduler.Settings
+	// WrapRound, unless it is nil, must call runRound once. That delivers the windows of the step that ends at now to
+	// the scheduler, and plans if a round is due.
+	WrapRound func(now time.Duration, runRound func())
 }
 
 func (c *Config) validate() error {
 	switch {
 	case c.GroupCount < 1 || c.GroupCount > MaxGroupCount:
 		return fmt.Errorf("the group count %d is outside [1, %d]", c.GroupCount, MaxGroupCount)
+	case c.EmptyGroupCount < 0 || c.EmptyGroupCount >= c.GroupCount:
+		return fmt.Errorf("the empty group count %d is outside [0, %d]", c.EmptyGroupCount, c.GroupCount-1)
 	case c.RouteCount < 0 || c.RouteCount > MaxRouteCount:
 		return fmt.Errorf("the route count %d is outside [0, %d]", c.RouteCount, MaxRouteCount)
 	case !(c.EstimateFactor >= 0.01 && c.EstimateFactor <= 100):
@@ -120,8 +127,14 @@ type simulation struct {
 // Run plays the scenario and returns its result.
 func Run(ctx context.Context, config Config) (*result.Document, error) {
 	config.EstimateFactor = cmp.Or(config.EstimateFactor, 1)
+	if config.WrapRound == nil {
+		config.WrapRound = func(_ time.Duration, runRound func()) { runRound() }
+	}
 	if err := config.validate(); err != nil {
 		return nil, err
+	}
+	if count := config.Scenario.Growth.GroupCount; count > 0 {
+		return nil, fmt.Errorf("the simulator has no spare nodes, so it cannot add %d groups; use workload run", count)
 	}
 	for _, fault := range config.Scenario.Faults {
 		if fault.Peers != "" || fault.Target == scenario.Gateway {
@@ -151,7 +164,8 @@ func Run(ctx context.Context, config Config) (*result.Document, error) {
 		s.now += step
 		if s.now <= config.Scenario.Duration {
 			isPeriodic := index%stepsPerTick == tickPhase
-			s.runRound(s.closeWindows(isPeriodic), isPeriodic)
+			windows := s.closeWindows(isPeriodic)
+			s.WrapRound(s.now, func() { s.runRound(windows, isPeriodic) })
 		}
 		if s.now%time.Second == 0 {
 			s.recordSecond()

@@ -167,7 +167,7 @@ func (c *conn) establish(target *listener) {
 	}
 	if accepted.Login != nil {
 		accepted.Role = accepted.Login.GetRole()
-		accepted.IsServer = false
+		accepted.IsServer = c.process.User.IsServer
 	}
 	if err != nil {
 		c.closeWithCause(err)

@@ -55,7 +55,10 @@ func (d scanDocument) withoutRevisions() scanDocument {
 	return d
 }
 
-func TestEachFormatOpens(t *testing.T) { runForEachFormat(t, checkArchiveOpens) }
+func TestEachFormatOpens(t *testing.T) {
+	t.Parallel()
+	runForEachFormat(t, checkArchiveOpens)
+}
 
 func checkArchiveOpens(t *testing.T, archive string) {
 	executable := clustertest.BuildExecutable(t)

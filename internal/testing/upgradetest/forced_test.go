@@ -59,6 +59,7 @@ func TestUpgradeRecoversACatalogThatThePreviousReleaseHasForced(t *testing.T) {
 }
 
 func TestRecoveryDuringAnUpgradeNeedsOnlyTheRunningNodes(t *testing.T) {
+	t.Parallel()
 	previous := buildRelease(t, previousReleaseCommit)
 	current := clustertest.BuildExecutable(t)
 	c := mixedCluster{clustertest.Start(t, localcluster.Options{Executable: previous, Groups: 1, NoAutoSplit: true}), t}

@@ -164,6 +164,7 @@ func (c mixedCluster) isBackupRefused(executable string) bool {
 }
 
 func TestPreviousReleaseSharesHotKeysWithThisOne(t *testing.T) {
+	t.Parallel()
 	previous := buildRelease(t, previousReleaseCommit)
 	options := localcluster.Options{Groups: 2, NoAutoSplit: true, GatewayTimeout: waitTimeout / 4}
 	c := mixedCluster{clustertest.Start(t, options), t}

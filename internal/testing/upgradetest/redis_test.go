@@ -56,6 +56,7 @@ func runRequest(t *testing.T, gateway *redis.Client, request string, index int) 
 
 // An idempotency record has a hash of the operations that the gateway has derived from the command.
 func TestRedisWriteOfThePreviousReleaseIsRepeatedAfterTheUpgrade(t *testing.T) {
+	t.Parallel()
 	previous := buildRelease(t, previousReleaseCommit)
 	current := clustertest.BuildExecutable(t)
 	options := localcluster.Options{Executable: previous, Groups: 2, NoAutoSplit: true, GatewayTimeout: waitTimeout / 4}

@@ -16,6 +16,7 @@ import (
 
 // The directory of such a node does not record the cluster version, so only its peers can refuse it.
 func TestPreviousReleaseOnAnOldOrEmptyDiskNeverJoins(t *testing.T) {
+	t.Parallel()
 	previous := buildRelease(t, previousReleaseCommit)
 	current := clustertest.BuildExecutable(t)
 	cluster := clustertest.Start(t, localcluster.Options{Executable: previous})
@@ -57,6 +58,7 @@ func TestPreviousReleaseOnAnOldOrEmptyDiskNeverJoins(t *testing.T) {
 }
 
 func TestUnsupportedReleaseIsRefused(t *testing.T) {
+	t.Parallel()
 	unsupported := buildRelease(t, unsupportedReleaseCommit)
 	cluster := clustertest.Start(t, localcluster.Options{})
 	output, err := exec.Command(unsupported, "put", "seat", "sold", "--dir", cluster.Directory()).CombinedOutput()

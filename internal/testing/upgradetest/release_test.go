@@ -1,8 +1,11 @@
 package upgradetest
 
 import (
+	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
@@ -21,25 +24,46 @@ const unsupportedReleaseCommit = "b066fc9"
 
 const waitTimeout = 2 * time.Minute
 
-// buildRelease builds commit. It skips the test in a source tree without that commit.
+// releaseBuilds holds a function for each commit, which builds it once and returns the path of the executable.
+var releaseBuilds = map[string]func() (string, error){
+	previousReleaseCommit:    sync.OnceValues(func() (string, error) { return buildCommit(previousReleaseCommit) }),
+	unsupportedReleaseCommit: sync.OnceValues(func() (string, error) { return buildCommit(unsupportedReleaseCommit) }),
+}
+
+// buildRelease returns the executable of commit, which all tests share. It skips the test in a source tree without
+// that commit.
 func buildRelease(t *testing.T, commit string) string {
 	suite.RequireFull(t)
 	if err := exec.Command("git", "cat-file", "-e", commit+"^{commit}").Run(); err != nil {
 		t.Skipf("the source tree has no Git history with commit %s: %v", commit, err)
 	}
-	directory := t.TempDir()
+	executable, err := releaseBuilds[commit]()
+	require.NoError(t, err)
+	return executable
+}
+
+func buildCommit(commit string) (executable string, err error) {
+	parentDirectory, err := suite.SuperviseChildren()
+	if err != nil {
+		return "", err
+	}
+	directory := filepath.Join(parentDirectory, commit)
 	archive := filepath.Join(directory, "source.tar")
-	executable := filepath.Join(directory, "hollowbrook")
+	executable = filepath.Join(directory, "hollowbrook")
+	if err := os.Mkdir(directory, 0o700); err != nil {
+		return "", err
+	}
 	for _, command := range [][]string{
 		{"git", "-C", "../../..", "archive", "--output", archive, commit},
 		{"tar", "-xf", archive, "-C", directory},
 		// With -trimpath the build cache serves every run, although directory differs.
 		{"go", "build", "-C", directory, "-trimpath", "-buildvcs=false", "-o", executable, "./cmd/hollowbrook"},
 	} {
-		output, err := exec.Command(command[0], command[1:]...).CombinedOutput()
-		require.NoError(t, err, "%v: %s", command, output)
+		if output, err := exec.Command(command[0], command[1:]...).CombinedOutput(); err != nil {
+			return "", fmt.Errorf("%v: %w: %s", command, err, output)
+		}
 	}
-	return executable
+	return executable, nil
 }
 
 func waitUntil(t *testing.T, description string, condition func() bool) {

@@ -37,6 +37,7 @@ func connectToNewGateway(t *testing.T, cluster *localcluster.Cluster) *redis.Cli
 
 // The previous release has no exclusive locks, so several gateways can lock the key at once.
 func TestScriptOverwritesNoLaterWriteBeforeTheVersionStep(t *testing.T) {
+	t.Parallel()
 	const (
 		gatewayCount      = 3
 		writersPerGateway = 2

@@ -57,7 +57,10 @@ func startSimulation(t *testing.T, archive string) (*simworld.World, *simworld.P
 }
 
 // Idempotency records and decisions expire, so only a simulated clock finds those of the archive.
-func TestRecordsThatExpire(t *testing.T) { runForEachFormat(t, checkRecordsThatExpire) }
+func TestRecordsThatExpire(t *testing.T) {
+	t.Parallel()
+	runForEachFormat(t, checkRecordsThatExpire)
+}
 
 func checkRecordsThatExpire(t *testing.T, archive string) {
 	world, process, endpoints := startSimulation(t, archive)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
+	"github.com/hollowbrook/hollowbrook/internal/testing/result"
 	"github.com/hollowbrook/hollowbrook/internal/testing/scenario"
 )
 
@@ -45,4 +46,29 @@ func (r *run) changeRoute(
 		}
 	}
 	return err
+}
+
+// addGroups plays the scenario's growth, if it has one, and waits until the bytes are balanced or ctx ends.
+func (r *run) addGroups(ctx context.Context) *result.Growth {
+	planned := r.scenario.Growth
+	if planned.GroupCount == 0 || planned.At >= r.scenario.Duration || sleep(ctx, planned.At-r.getElapsed()) != nil {
+		return nil
+	}
+	growth := &result.Growth{AtS: result.RoundSeconds(planned.At), Groups: planned.GroupCount}
+	ids, err := r.admin.AddGroups(ctx, planned.GroupCount)
+	if err != nil {
+		growth.Error = err.Error()
+		r.printEvent(planned.At, growth)
+		return growth
+	}
+	for sleep(ctx, pollInterval) == nil {
+		status := r.observer.status.Load()
+		hasGroups := slices.Contains(listActiveGroups(*status), ids[len(ids)-1])
+		if hasGroups && status.Balance != nil && status.Balance.IsEven && status.PendingHandoffs == 0 {
+			growth.BalancedAfterS = new(result.RoundSeconds(r.getElapsed() - planned.At))
+			r.printEvent(r.getElapsed(), growth)
+			break
+		}
+	}
+	return growth
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -50,7 +51,7 @@ func newClientPool(target Target, threadCount, clientCount int) *clientPool {
 	}
 	for client := range clientCount {
 		owner := pool.threads[client%threadCount]
-		engine := target.newClient(pool, owner.executor)
+		engine := target.newClient(pool, owner.executor, client)
 		owner.engines = append(owner.engines, engine)
 		owner.coordinators = append(owner.coordinators,
 			coordinator.New(coordinator.Config{Platform: pool.platform, Executor: owner.executor, Submitter: engine}))
@@ -58,14 +59,17 @@ func newClientPool(target Target, threadCount, clientCount int) *clientPool {
 	return pool
 }
 
-// newClient returns a client on executor, or on one of its own if that is nil.
-func (t Target) newClient(pool *clientPool, executor platform.Executor) watch.Engine {
+// newClient returns a client on executor, or on one of its own if that is nil. index selects its gateway.
+func (t Target) newClient(pool *clientPool, executor platform.Executor, index int) watch.Engine {
 	if t.Gateway == NoGateway {
 		return dispatch.New(dispatch.Config{
 			Platform: pool.platform, Network: t.Network, Endpoints: t.Endpoints, Executor: executor, Stages: &pool.stageTimes,
 		})
 	}
-	config := relay.ClientConfig{Platform: pool.platform, Gateway: t.Gateway, Executor: executor, Stages: &pool.stageTimes}
+	gateways := strings.Split(t.Gateway, ",")
+	config := relay.ClientConfig{
+		Platform: pool.platform, Gateway: gateways[index%len(gateways)], Executor: executor, Stages: &pool.stageTimes,
+	}
 	if t.Gateway == "" {
 		config.Endpoints = t.Endpoints
 	}

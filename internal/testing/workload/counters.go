@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/hollowbrook/hollowbrook/internal/access/coordinator"
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
@@ -74,9 +75,9 @@ func (b *historyBuffer) countCall(t *task, result *wire.Result) {
 }
 
 // countCheckout counts the changes of the counters of t, which has none unless it is a checkout.
-func (b *historyBuffer) countCheckout(t *task, outcome checker.TransactionOutcome) {
-	isAcknowledged := outcome.Results != nil
-	if !isAcknowledged && !errors.Is(outcome.Err, dispatch.ErrUnknownOutcome) {
+func (b *historyBuffer) countCheckout(t *task, outcome *coordinator.Outcome, err error) {
+	isAcknowledged := err == nil && outcome.Status == wire.StatusOK
+	if !isAcknowledged && !errors.Is(err, dispatch.ErrUnknownOutcome) {
 		return
 	}
 	for position, id := range t.checked.counters {

@@ -279,7 +279,7 @@ func listCandidates(
 	case scenario.CatalogLeader:
 		processes = append(processes, affectedProcess{name: status.Catalog.Leader})
 	case scenario.Gateway:
-		processes = append(processes, affectedProcess{name: string(localcluster.RoleGateway)})
+		processes = append(processes, affectedProcess{name: string(localcluster.RoleGateway)}) // The first.
 	case scenario.HottestGroupLeader:
 		if len(status.Groups) > 0 {
 			addLeader(slices.MaxFunc(status.Groups, func(a, b documents.GroupStatus) int {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sort"
 	"strconv"
 	"sync/atomic"
@@ -68,7 +69,7 @@ func (r *run) newFeedClient() *feedClient {
 	if r.target.Gateway != "" && r.target.Gateway != NoGateway {
 		endpoints = nil
 	}
-	engine := r.target.newClient(r.pool, nil)
+	engine := r.target.newClient(r.pool, nil, 0)
 	return &feedClient{watch.NewClientConfig(r.pool.platform, r.target.Network, endpoints, engine, bulkTimeout)}
 }
 
@@ -237,6 +238,10 @@ type feedWrite struct {
 	value          checker.Value
 }
 
+func (v *verifier) isInFeed(key []byte) bool {
+	return slices.ContainsFunc(v.feeds, func(feed *feedVerifier) bool { return feed.span.Contains(key) })
+}
+
 // noteFeedWrites sets the writes of t to those of operations, if the run checks a feed.
 func (g *generator) noteFeedWrites(t *task, operations ...wire.Operation) {
 	t.feedWrites = t.feedWrites[:0]
@@ -244,7 +249,7 @@ func (g *generator) noteFeedWrites(t *task, operations ...wire.Operation) {
 		return
 	}
 	for index := range operations {
-		if operation := &operations[index]; operation.Opcode.IsWrite() {
+		if operation := &operations[index]; operation.Opcode.IsWrite() && g.history.verifier.isInFeed(operation.Key) {
 			write := feedWrite{index, operation.Opcode, string(operation.Key), checker.NewValue(operation.Value)}
 			t.feedWrites = append(t.feedWrites, write)
 		}

@@ -59,11 +59,12 @@ type interval struct{ from, to time.Duration }
 
 type streamState struct {
 	*scenario.Stream
-	chooser       *scenario.Chooser
-	arrivals      *scenario.Arrivals
-	nextArrival   time.Duration
-	recorder      *result.Recorder
-	failureCauses [len(failureCauses)]int64
+	chooser          *scenario.Chooser
+	arrivals         *scenario.Arrivals
+	nextArrival      time.Duration
+	recorder         *result.Recorder
+	checkedReadShare float64
+	failureCauses    [len(failureCauses)]int64
 }
 
 // task is one scheduled operation, which may take several calls.
@@ -100,7 +101,7 @@ func newGenerator(r *run, index int, choosers []*scenario.Chooser) *generator {
 		arrivals := scenario.NewArrivals(stream.Rate, 1/float64(threadCount*r.options.Shard.Count), played.Duration, g.random)
 		g.streams = append(g.streams, streamState{
 			Stream: stream, chooser: choosers[stream.Index], arrivals: arrivals, nextArrival: arrivals.Next(),
-			recorder: result.NewRecorder(played.Timeout),
+			recorder: result.NewRecorder(played.Timeout), checkedReadShare: getCheckedReadShare(stream),
 		})
 	}
 	if r.verifier != nil {
@@ -207,7 +208,9 @@ func (g *generator) submit(token uint64, now time.Duration) {
 		t.event = newEvent(&g.operation, t.stream.Dataset, now)
 	}
 	g.noteFeedWrites(t, g.operation)
-	if err := t.engine.Submit(&g.operation, g.getDeadline(t), g.callback, token); err != nil {
+	if t.stream.Client == scenario.RedisClient {
+		g.submitToRedis(token)
+	} else if err := t.engine.Submit(&g.operation, g.getDeadline(t), g.callback, token); err != nil {
 		g.handleOutcome(token, nil, err)
 	}
 }

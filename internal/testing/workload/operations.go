@@ -59,7 +59,9 @@ func (g *generator) resetOperation(t *task) {
 func (g *generator) buildFirstCall(t *task) {
 	g.resetOperation(t)
 	t.keyIndex = -1
-	if g.history != nil && t.Operation != scenario.Scan {
+	share := t.stream.checkedReadShare
+	isOmitted := t.Operation == scenario.Scan || t.Operation == scenario.Get && share < 1 && rand.Float64() >= share
+	if g.history != nil && !isOmitted {
 		t.keyIndex = g.history.verifier.sample.findKey(g.key)
 	}
 	switch operation := &g.operation; t.Operation {

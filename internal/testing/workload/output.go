@@ -48,7 +48,7 @@ type Part struct {
 func (o *Output) summarize() {
 	o.Streams = nil
 	for _, series := range o.Part.Streams {
-		o.Streams = append(o.Streams, series.Summarize())
+		o.AddStream(series)
 	}
 	o.Stages = result.SummarizeStages(&o.Part.Stages)
 	lag := o.Part.Lag.Summarize()

@@ -13,11 +13,14 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"os"
 	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/redis/go-redis/v9"
 
 	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
@@ -54,9 +57,13 @@ const NoGateway = "none"
 type Target struct {
 	Endpoints []string
 	Network   *transport.TCP
-	// Gateway is the only relay address that the clients use, or NoGateway. If it is empty, each client
-	// chooses its path as the Go client does.
+	// Gateway is a list of relay addresses, separated by commas, or NoGateway. Each client uses only one of them. If it
+	// is empty, each client chooses its path as the Go client does.
 	Gateway string
+	// RedisAddresses are the gateways of the Redis clients. If it is empty, they use all gateways of Local.
+	RedisAddresses []string
+	// CredentialsFile lies beside the authority and the password for RedisAddresses. It is empty if security is off.
+	CredentialsFile string
 	// Local is nil unless the cluster's processes run on this machine. Faults need it.
 	Local *localcluster.Cluster
 }
@@ -77,6 +84,10 @@ type Options struct {
 	Shard     Shard
 	// StartAt, if set, is when the clock starts.
 	StartAt time.Time
+	// BeforeStart, if set, runs once the clients are connected and the check has read the initial values.
+	BeforeStart func(context.Context) error
+	// AtStart, if set, is called when the clock starts. It must not block.
+	AtStart func()
 	// Progress receives lines for people, one call at a time.
 	Progress func(line string)
 
@@ -99,9 +110,11 @@ type run struct {
 	options  Options
 	admin    *admin.Client
 	pool     *clientPool
-	observer *observer // Nil except in shard 0.
-	verifier *verifier // Nil unless the run is checked.
-	report   *checker.Report
+	// redisClients holds, by stream index, a client of each gateway.
+	redisClients [][]*redis.Client
+	observer     *observer // Nil except in shard 0.
+	verifier     *verifier // Nil unless the run is checked.
+	report       *checker.Report
 	// orderTag has orderTagBits random bits.
 	orderTag uint64
 	// createdFeedCount is how many feeds of the scenario may exist.
@@ -146,6 +159,8 @@ func Run(ctx context.Context, target Target, played *scenario.Scenario, options 
 		int(min(options.getPeakRate(played)*played.Timeout.Seconds()/2*bytesPerOperation, maxBallastSize)))
 	defer runtime.KeepAlive(ballast)
 	defer r.stopFeeds(ctx)
+	defer r.closeRedis()
+	touchHeap(len(ballast))
 	if err := r.prepare(ctx); err != nil {
 		return nil, err
 	}
@@ -163,6 +178,16 @@ func Run(ctx context.Context, target Target, played *scenario.Scenario, options 
 	return output, nil
 }
 
+// touchHeap leaves size bytes of free heap whose pages are mapped. A backlog would otherwise wait for page faults.
+func touchHeap(size int) {
+	garbage := make([]byte, size)
+	for offset := 0; offset < size; offset += os.Getpagesize() {
+		garbage[offset] = 1
+	}
+	runtime.KeepAlive(garbage)
+	runtime.GC()
+}
+
 func (o *Options) normalize(target Target, played *scenario.Scenario) error {
 	o.Shard.Count = cmp.Or(o.Shard.Count, 1)
 	switch {
@@ -176,6 +201,9 @@ func (o *Options) normalize(target Target, played *scenario.Scenario) error {
 	case target.Local == nil && o.Shard.Index == 0 &&
 		slices.ContainsFunc(played.Faults, func(fault scenario.Fault) bool { return !fault.Action.IsOperatorCommand() }):
 		return errors.New("the scenario's faults need a local cluster (--dir)")
+	case target.Local == nil && len(target.RedisAddresses) == 0 &&
+		slices.ContainsFunc(played.Streams, func(stream *scenario.Stream) bool { return stream.Client != scenario.GoClient }):
+		return errors.New("the scenario's Redis clients need a local cluster (--dir), or --redis")
 	}
 	o.SkipSetUp = o.SkipSetUp || o.Shard.Count > 1
 	if o.Threads == 0 {
@@ -204,8 +232,8 @@ func (r *run) connect(ctx context.Context) (err error) {
 	if err := r.pool.warmUp(ctx, keys); err != nil {
 		return fmt.Errorf("connect %d clients: %w", r.options.Clients, err)
 	}
-	if !r.options.Check {
-		return nil
+	if err := r.connectRedis(ctx); err != nil || !r.options.Check {
+		return err
 	}
 	r.report = checker.NewReport()
 	r.verifier = newVerifier(r)
@@ -222,6 +250,9 @@ func (r *run) prepare(ctx context.Context) (err error) {
 		err = r.connect(ctx)
 	} else {
 		err = setUpAndPrepare(ctx, r.target, r.scenario, r.options.Progress, func() error { return r.connect(ctx) })
+	}
+	if err == nil && r.options.BeforeStart != nil {
+		err = r.options.BeforeStart(ctx)
 	}
 	if err == nil && r.options.Shard.Index == 0 {
 		err = r.startFeeds(ctx)
@@ -265,6 +296,9 @@ func (r *run) play(ctx context.Context) *Output {
 	r.start = r.pool.platform.Monotonic()
 	r.startTime = time.Now()
 	output.StartedAt = r.startTime.UTC()
+	if r.options.AtStart != nil {
+		r.options.AtStart()
+	}
 	defer context.AfterFunc(ctx, func() {
 		r.stopTime.Store(int64(r.getElapsed()))
 		r.isStopping.Store(true)
@@ -284,6 +318,7 @@ func (r *run) play(ctx context.Context) *Output {
 	if r.observer != nil {
 		background.Go(func() { r.observer.follow(running) })
 		background.Go(func() { output.Faults, faultNotes = injectFaults(running, r) })
+		background.Go(func() { output.Growth = r.addGroups(running) })
 		for index, changes := range r.scenario.RouteChanges {
 			background.Go(func() { r.changeRoutes(running, changes, r.scenario.NewRandom(purposeRouteChanges-uint64(index))) })
 		}

@@ -57,7 +57,11 @@ route_changes: [{every: 200ms, dataset: seats, actions: [split, move]}]
 
 func startTarget(t *testing.T, options localcluster.Options) Target {
 	t.Helper()
-	cluster := clustertest.Start(t, options)
+	startCluster := clustertest.Start
+	if options.CapacityLimit > 0 { // The test then expects a decision of the scheduler within seconds.
+		startCluster = clustertest.StartInMemory
+	}
+	cluster := startCluster(t, options)
 	return Target{
 		Endpoints: cluster.Endpoints, Network: (*security.Credentials)(nil).NewNetwork(transport.RoleAdmin), Local: cluster,
 	}
@@ -201,10 +205,7 @@ func testLostOrder(t *testing.T, target Target) {
 }
 
 func testGatewayRun(t *testing.T, target Target) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	target.Gateway = listener.Addr().String()
-	require.NoError(t, listener.Close())
+	target.Gateway = suite.ReserveAddress(t)
 	server, err := gateway.Start(gateway.Config{
 		ListenAddress: "127.0.0.1:0", RelayAddress: target.Gateway, Endpoints: target.Endpoints,
 		Logger: slog.New(slog.DiscardHandler),

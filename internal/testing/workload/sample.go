@@ -9,8 +9,12 @@ import (
 
 const (
 	maxColdKeyCount = 10_000
+	// A stream with at most fullSampleKeyCount keys has all of them sampled.
+	fullSampleKeyCount = 64
 	// maxColdRate bounds the expected operations per second on the evenly spaced keys.
 	maxColdRate = 100_000
+	// maxCheckedReadRate bounds the expected gets per second of one stream on sampled keys that enter the history.
+	maxCheckedReadRate = 50_000
 	// Each stream adds its hottest keys in its first instances.
 	hotKeysPerInstance    = 4
 	hotInstancesPerStream = 2
@@ -26,7 +30,9 @@ type keySample struct {
 	isRemovable []bool
 	// isTransactional is true for the keys of datasets on which a stream has transactions.
 	isTransactional []bool
-	maxValueSize    int
+	// redisReadIndexes lists the keys of datasets that Redis clients read.
+	redisReadIndexes []int
+	maxValueSize     int
 }
 
 // findKey returns the index of key, or -1.
@@ -35,6 +41,15 @@ func (s *keySample) findKey(key []byte) int {
 		return int(index)
 	}
 	return -1
+}
+
+// getCheckedReadShare returns the share of the gets of stream that are checked if their keys are sampled. It is below
+// 1 only for a high rate on so few keys that all are sampled.
+func getCheckedReadShare(stream *scenario.Stream) float64 {
+	if int64(stream.InstanceCount())*stream.Dataset.Count > fullSampleKeyCount {
+		return 1
+	}
+	return min(maxCheckedReadRate/(stream.Rate.Peak()*stream.Weights[scenario.Get]), 1)
 }
 
 // listAliasingStreams returns the streams on dataset, or on another dataset that shares a key with it.
@@ -56,7 +71,7 @@ func getHoldShare(stream *scenario.Stream) float64 {
 // selectSample selects, for each stream, its hottest keys and keys spread over all that it uses.
 func selectSample(played *scenario.Scenario) *keySample {
 	sample := &keySample{indexes: map[string]int32{}}
-	type keyTraits struct{ isRemovable, isTransactional bool }
+	type keyTraits struct{ isRemovable, isTransactional, hasRedisReads bool }
 	selected := map[string]keyTraits{}
 	random := played.NewRandom(purposeSample)
 	for _, stream := range played.Streams {
@@ -67,6 +82,8 @@ func selectSample(played *scenario.Scenario) *keySample {
 			removesKeys := other.Weights[scenario.Delete] > 0 || getHoldShare(other) > 0 && other.TTL > 0
 			traits.isRemovable = traits.isRemovable || removesKeys
 			traits.isTransactional = traits.isTransactional || other.GetTransactionShare() > 0
+			hasRedisReads := other.Client == scenario.RedisClient && other.Weights[scenario.Get] > 0
+			traits.hasRedisReads = traits.hasRedisReads || hasRedisReads
 		}
 		for _, other := range played.Streams {
 			traits.isTransactional = traits.isTransactional || slices.ContainsFunc(other.CounterDatasets, dataset.SharesKeys)
@@ -90,6 +107,9 @@ func selectSample(played *scenario.Scenario) *keySample {
 		keyCount := int64(stream.InstanceCount()) * dataset.Count
 		share := min(maxColdRate/streamCount/stream.Rate.Peak()/stream.GetMeanKeyCount(), 1)
 		count := max(int64(min(share*float64(keyCount), maxColdKeyCount/streamCount)), 1)
+		if keyCount <= fullSampleKeyCount {
+			count = keyCount
+		}
 		if count < keyCount { // Otherwise every key starts a run.
 			count = max(count/runLength, 1)
 		}
@@ -106,6 +126,9 @@ func selectSample(played *scenario.Scenario) *keySample {
 		sample.indexes[key] = int32(index)
 		sample.isRemovable = append(sample.isRemovable, selected[key].isRemovable)
 		sample.isTransactional = append(sample.isTransactional, selected[key].isTransactional)
+		if selected[key].hasRedisReads {
+			sample.redisReadIndexes = append(sample.redisReadIndexes, index)
+		}
 	}
 	return sample
 }

@@ -149,9 +149,11 @@ func preload(ctx context.Context, pool *clientPool, dataset *scenario.Dataset, p
 		return nil
 	}
 	values := getValuePool()
-	job := &bulkJob{count: dataset.KeyCount(), valueSize: dataset.MaxValueSize,
+	job := &bulkJob{count: int64(float64(dataset.KeyCount()) * (1 + dataset.Overwrites)), valueSize: dataset.MaxValueSize,
 		build: func(index int64, operation *wire.Operation) {
-			if dataset.Presplit { // On one group, ascending keys need no compaction.
+			if index >= dataset.KeyCount() {
+				index = rand.Int64N(dataset.KeyCount())
+			} else if dataset.Presplit { // On one group, ascending keys need no compaction.
 				index = stripeIndex(index, dataset.KeyCount())
 			}
 			operation.Opcode = wire.OpPut

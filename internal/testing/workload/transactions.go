@@ -50,6 +50,10 @@ func (g *generator) startTransaction(token uint64, clientIndex int, now time.Dur
 		transaction.IdempotencyKey = g.drawIdempotencyKey()
 	}
 	g.noteFeedWrites(t, transaction.Operations...)
+	if t.stream.Client == scenario.RedisClient {
+		g.submitCheckoutToRedis(token)
+		return
+	}
 	err := g.thread.coordinators[clientIndex].Submit(transaction, g.getDeadline(t), g.transactionCallback, token)
 	if err != nil {
 		g.handleTransactionOutcome(token, nil, err)
@@ -137,7 +141,7 @@ func (g *generator) handleTransactionOutcome(token uint64, outcome *coordinator.
 	t := &g.tasks[token]
 	now := g.run.getElapsed()
 	if g.history != nil {
-		g.history.recordTransaction(t, checker.NewTransactionOutcome(outcome, err), now)
+		g.history.recordTransaction(t, outcome, err, now)
 	}
 	switch {
 	case err != nil, !isExpectedStatus(outcome.Status):
@@ -156,12 +160,16 @@ func isExpectedStatus(status wire.Status) bool {
 }
 
 // recordTransaction records the outcome of the transaction of t.
-func (b *historyBuffer) recordTransaction(t *task, outcome checker.TransactionOutcome, now time.Duration) {
+func (b *historyBuffer) recordTransaction(t *task, received *coordinator.Outcome, err error, now time.Duration) {
+	b.countCheckout(t, received, err)
+	if err == nil && t.stream.Client == scenario.RedisClient {
+		err = getRedisWriteError(received.Status)
+	}
+	outcome := checker.NewTransactionOutcome(received, err)
 	history := t.checked.history
 	if t.Operation == scenario.Order {
 		b.orders.add(t.checked.order, outcome, history)
 	}
-	b.countCheckout(t, outcome)
 	b.verifier.recordFeedWrites(t, outcome.Results, outcome.Err, now)
 	if history == nil {
 		return

@@ -32,7 +32,7 @@ const (
 type verifier struct {
 	run      *run
 	sample   *keySample
-	monitors []*checker.Monitor
+	monitors []*checker.RevisionResolver
 	queues   []chan *eventBatch
 	// serialMonitor receives every operation on the keys of transactions, through serialQueue.
 	serialMonitor *checker.SerialMonitor
@@ -71,7 +71,8 @@ func newVerifier(r *run) *verifier {
 	v := &verifier{run: r, sample: selectSample(r.scenario), isExact: findExactCounters(r.scenario)}
 	options := r.getCheckerOptions()
 	for range min(len(r.pool.threads), maxMonitorCount) {
-		v.monitors = append(v.monitors, checker.NewMonitor(v.sample.keys, options))
+		v.monitors = append(v.monitors,
+			checker.NewRevisionResolver(checker.NewMonitor(v.sample.keys, options), v.sample.redisReadIndexes))
 		v.queues = append(v.queues, make(chan *eventBatch, queuedFlushCount*len(r.pool.threads)))
 	}
 	v.serialMonitor = checker.NewSerialMonitor(v.sample.keys, options,
@@ -211,7 +212,7 @@ func (v *verifier) newBuffer(generator int) *historyBuffer {
 func (b *historyBuffer) addEvent(keyIndex int, event checker.Event) {
 	access := checker.Access{KeyIndex: keyIndex, Event: event}
 	b.addAccess(&access)
-	if b.verifier.sample.isTransactional[keyIndex] {
+	if b.verifier.sample.isTransactional[keyIndex] && !event.LacksRevision() {
 		b.transactions = append(b.transactions, &checker.Transaction{Accesses: []checker.Access{access}})
 	}
 }
@@ -226,24 +227,24 @@ func (b *historyBuffer) addAccess(access *checker.Access) {
 	batch.events = append(batch.events, *access)
 }
 
+func hasNoEffect(err error) bool { return err != nil && !errors.Is(err, dispatch.ErrUnknownOutcome) }
+
 // recordCall records the outcome of the current call of t.
 func (b *historyBuffer) recordCall(t *task, result *wire.Result, err error, now time.Duration) {
+	isCounterWrite := t.Operation == scenario.Increment || t.Operation == scenario.Take
+	if isCounterWrite && b.verifier.isExact[t.stream.Dataset.Index] && !hasNoEffect(err) {
+		b.countCall(t, result)
+	}
+	if err == nil && t.stream.Client == scenario.RedisClient && t.Operation.IsWrite() {
+		err = getRedisWriteError(result.Status)
+	}
 	if err != nil {
 		b.verifier.recordFeedWrites(t, nil, err, now)
 	} else if len(t.feedWrites) > 0 {
 		b.verifier.recordFeedWrites(t, []wire.Result{*result}, nil, now)
 	}
-	isCounterWrite := t.Operation == scenario.Increment || t.Operation == scenario.Take
-	isCounted := isCounterWrite && b.verifier.isExact[t.stream.Dataset.Index]
-	isChecked := t.keyIndex >= 0 || isCounted || t.Operation == scenario.Scan
-	hasNoEffect := err != nil && !errors.Is(err, dispatch.ErrUnknownOutcome)
-	if !isChecked || hasNoEffect {
-		return
-	}
-	if isCounted {
-		b.countCall(t, result)
-	}
 	switch {
+	case hasNoEffect(err), err != nil && !t.Operation.IsWrite():
 	case t.Operation == scenario.Scan:
 		scan := wire.Operation{Key: t.scanStart, Options: wire.Options{Limit: t.scanLimit}}
 		if err := checker.SplitScan(&scan, result, t.event.Call, now, b.verifier.sample.keys, b.addEvent); err != nil {

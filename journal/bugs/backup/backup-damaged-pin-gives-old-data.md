@@ -9,3 +9,5 @@
   position. A pin that opens with other metadata is refused, and the command reads the other follower.
 - **Test.** `TestDamagedPinManifestIsRefused`.
 - **Cost.** One more file and sync for each pin.
+- **Since.** The original reproduction, with 6,000 padded values, finds no follower that has its pin open. With 60,000 random values it does. The backup then continued after the
+  flipped bit, and its restore had all 2,000 overwrites (measured).

@@ -13,3 +13,5 @@
 - **Test.** `TestLatePutOfAnInterruptedImportIsRefused`.
 - **Cost.** A group remembers the latest 1,024 imports, 18 kB at most, and sends them with each move. Resuming needs
   cluster version 3. An import with another progress file is another job, and fences nothing.
+- **Since.** The original reproduction, one file with a long and then a short line for each key, now ends before its interruption. With the long lines in the interrupted run, and the
+  short ones in a second run from the same path, none of 10,000 keys had the earlier value (measured).

@@ -1,4 +1,4 @@
-# A restored catalog issues a route version again (open)
+# A restored catalog issued a route version again
 
 - **Found by** reading what identifies a handoff, after [replica IDs](restored-catalog-reissues-replica-id.md) had become unique: its span and generation, but not its target.
 - **Symptom** (simulated). Version 2 moves a range from group 1 to group 2, which takes a write. All of the catalog's disks are restored from copies of version 1.
@@ -7,15 +7,7 @@
 - **Frequency** (simulated). In 400 random histories of such a restore with route changes, none gave a wrong value. In 19, keys stayed unavailable while the recovery counted as unneeded.
 - **Cause.** The only evidence of the restore is a group's route version above the catalog's. Every new version destroys some of it.
 - **Scope.** A rollback of a majority of disks is outside the fault model. But the groups' logs contradict the catalog, so this history does not look like a permitted one, and is no limit.
-
-| Option | Verdict, by reasoning |
-| --- | --- |
-| Versions that follow the log time, like replica IDs | Operators and `routes --version` expect consecutive ones |
-| Compare a group's first report with the version at the start of the term | A second restart of the catalog hides the evidence again, and the target calls the source without the catalog |
-| A repeated Release must name the same target | It ends this history only. The catalog still takes the source's report of the first move for the end of the second |
-| Each group stores the start time of the term that issued its version, and the catalog those of its terms | The likely fix. It changes the replicated state of both, and needs the model of handoffs first |
-
-- **Meanwhile** the manual says to start one copy and force it. A forced catalog changes no route before the recovery.
+- **Fix.** Groups follow one [lineage of versions](../../design/catalog-lineage.md).
 - **Two groups with one ID** give no wrong answer in the eight histories that were tried (simulated). Their replica IDs show the restore, the recovery refuses while both run, and it names the ranges of the stopped one as lost.
   It cannot keep both, so if both store keys, one's remain only in its directories.
-- **Tests.** `TestRestoredCatalogGivesNoRangeASecondOwner` is expected to fail. `TestCatalogThatIsForcedFromOneCopyLosesNoKey` and `TestRecoveryOfTwoGroupsWithOneIDLosesOnlyWhatItNames` pass.
+- **Tests.** `TestRestoredCatalogGivesNoRangeASecondOwner`, `TestCatalogDetectsRestoreAfterLaterVersionsAndRestart`, `TestCatalogThatIsForcedFromOneCopyLosesNoKey`, `TestRecoveryOfTwoGroupsWithOneIDLosesOnlyWhatItNames`.

@@ -16,6 +16,26 @@
   only the old one then finished a replacement within 20 s; that was not examined. A slow reply can now delay a group's next report for longer.
 - **Tests.** `TestHedgedCallWaitsOnlyForAnAdvancingReply` and `TestHandoffEndsIfItsDirectivesTakeOverASecond`. The simulated slow link of the latter now reports
   progress, as TCP connections do. It still fails without the fix. Its cases of 16 and 35 s fail with the fixed limit.
-- **Open.** A model that tested the fix limited the catalog's egress to 5 Mbit/s with a proxy. In 4 of 4 runs of 192 to 352 s, the 1,500 moves did not end. No client operation failed.
-  The cause is not confirmed, nor the proxy's queue ruled out. By reading: pushes continue after their timeout and share the link, a gap of over 500 ms discards a
-  partial reply, and one short report resets the timeout to 15 s. The expected failure `TestHandoffEndsIfItsDirectivesWaitInAQueue` shows that such gaps alone suffice.
+
+## On a saturated link
+
+A model that tested the fix limited the catalog's egress to 5 Mbit/s with a proxy. In 4 of 4 runs of 192 to 352 s, the 1,500 moves did not end. No client operation failed.
+A reply that waits behind other connections shows no progress, so it was discarded, and the next report queued another.
+
+- **Fix.** Replies and pushes omit routes and handoffs of over 256 KiB, or 2 KiB after a slow report. The group fetches them on another connection, one request at a time, with twice
+  the duration of the last fetch as its timeout. That replaces the growing timeout of reports, which now continue during the transfer.
+- **Two further causes** appeared in a simulation with one queue for each catalog node: 150 moves at 1 Mbit/s, then one more, without any sign of progress.
+  Each storage node repeated pages of 256 KiB of the route table after every timeout; a failed prefetch now resumes only after a small lookup has succeeded.
+  And with its reports arriving, a target that still fetched its routes counted as stalled; it no longer does.
+
+| Build (simulated, one seed) | The 150 moves | The next move |
+| --- | --- | --- |
+| Before | 39 s, by pushes | Not within 5 minutes |
+| Fetches only after a slow report | 39 s | Not within 5 minutes |
+| All changes but that of the prefetch | Not within 5 minutes | |
+| All changes | 156 s, none cancelled | 23 s later |
+
+- **Cost.** A directive of over 256 KiB takes one more round trip, and the first moves took four times as long as by pushes, which apply however late they are.
+  If a follower forwards the reports, a fetch is still sent up to four times. Beside a catalog of 0.2.0, a reply has 15 s again.
+- **Not repeated** on real processes.
+- **Tests.** `TestHandoffEndsIfItsDirectivesWaitInAQueue`, `TestManyMovesEndThroughASaturatedCatalogLink`.

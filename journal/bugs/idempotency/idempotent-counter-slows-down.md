@@ -26,8 +26,10 @@
 - **Cause.** A new idempotency key is looked up in each live bucket of its key, and a bucket is added every 63 s until the first of eleven expires. Each costs
   a probe of a filter that misses the CPU's cache, and sometimes a block. That search took 44% of the leader's time just before the first expiry, after
   which the reclaimer rose from 10 to 16%. So the cost of a write peaks when the first records expire, and a rate that fits at first need not fit then.
-- **Status.** Open. The refusals are a true overload of one key, which no split relieves. One filter for several buckets would lower the cost, and was not tried.
+- **Second cause.** Each bucket has about two runs, and the open one up to eight, so a write probed about 30 filters of 0.4% each. With the page cache limited, a tenth of the
+  writes read a block, and from one in 128 on each entry is preloaded, which probes all filters twice. Summaries took up to half of the index, although a tier's output has none.
+- **Mitigation.** Tables of idempotency records store 12 columns instead of 8, and summaries take at most a fifth of the index. The probes still grow with the buckets, but
+  [fewer reach the disk](../../design/merge-cost.md). The run at 120,000/s was not repeated, and [one at 260,000/s](../../measurements/sustained-large-data.md) still slowed down.
 - **Tried, not kept.** With 3 buckets for each retention instead of 10, the test's last 4,000 writes searched 63 blocks instead of 189, so the cost still grew from 19.
   Records also lived longer, and a reused idempotency key got the old result in `TestRecordKeepsTheRetentionOfItsWrite`.
-- **Test.** `TestCostOfAnIdempotentWriteGrowsDuringTheFirstRetention`, marked as expected to fail. It shows the growing search, not the refusals,
-  which depend on the machine's speed.
+- **Test.** `TestFewIdempotentWritesSearchABlockThroughoutTheRetention` bounds the searches in every bucket. `TestCostOfAnIdempotentWriteGrowsDuringTheFirstRetention` still shows their growth, from 0 to 18 in 4,000 writes. It counts no probes of filters, so it is weak evidence of the cost.

@@ -46,6 +46,7 @@ pipeline, loses nothing silently, and no library retries it.
 - A later pipeline with such a prefix reads ahead, and asks the gateway that has the first one. If that connection was reset, the later pipeline is refused.
 - **Each reset permits one refusal,** so a crashed client costs the equal pipelines of others one call, and an application's own retry runs. A refusal that is reset in turn permits the next.
 - A refusal withholds its last byte, and ends at a pause of 0.75 s. So the next pipeline of a pooled connection is not refused.
+  A [later fix](pause-hides-resend.md) changed these two rules.
 
 | Question | Chosen | Rejected |
 | --- | --- | --- |
@@ -95,7 +96,7 @@ without relay ports.
 | A resend asks for a fingerprint that a later read of the first attempt has lengthened. That may be the unexplained failure above | Twice, in 1 of 300; the cause is from reading | Earlier fingerprints stay valid | Once, in 300 of 300 |
 | 300 slow pipelines saturate a gateway of 64 MiB and two threads. A refusal times out, and the next resend precedes the scan that lists it | Twice, in up to 208 | A refusal joins the group of the first attempt at once | Twice, in 33 of 2,310 |
 
-In the traces of those that remain, the gateway had not scanned for 3 s, so a waiting attempt was not listed. That is open as `resend-before-scan`. Joining the group before the
+In the traces of those that remain, the gateway had not scanned for 3 s, so a waiting attempt was not listed. That was `resend-before-scan`, which is [fixed](resend-before-scan.md). Joining the group before the
 wait would close those traces, but not that of a first attempt.
 
 A scan on demand, whenever a check finds the last one too old, would remove only the first of these four causes. Each is from reading; tests with a manual clock showed the second and third.

@@ -8,5 +8,6 @@
   rule, as reads that never lock, in `TestContendedLocksCauseNoDeadlockOrStarvation`. The slowest read of a median seed took 486 ms instead
   of about 100 ms, and in one of 16 seeds a read timed out. So writers would starve readers. A client of release 0.1.0 would also not
   notice its lost lock, and would return a wrong snapshot. A fix needs several versions of each key, which was not tried.
+- **Narrowed:** A read of over 128 keys [takes no locks](../../design/large-reads.md) on a fast network.
 - **Test:** `TestLockOfAReaderDelaysNoWrite`.
 - **Cost:** Up to 3 MiB of state.

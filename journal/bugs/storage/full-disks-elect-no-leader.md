@@ -14,6 +14,10 @@
   reserve, so it mostly takes another program that fills two disks of a group.
   The leader now [refuses writes then](followers-fill-their-disks.md), so the rest of that file is left for an election. On real processes,
   two followers with 0 bytes free then elected a leader and served a read; before that change they did not (one run each).
+  The [ballast](failed-checkpoints-block-deletes.md) also returns space to the log when another program fills the disk.
+- **Not built: votes and reads from memory.** Every start is suspect and takes a term above its peers', so a vote that is only in memory may well be safe here.
+  It does not help: the argument above needs no vote. A leader that A and B elected in memory could serve the write that only A has stored. If all three then restart, and A stays down until
+  it is declared lost or replaced, the write that a reader has seen is gone, although no majority has lost a stored byte.
 - **Not built: a reserved allocation for the vote.** A vote alone serves no read. The new leader must also store an entry of its term on a majority,
   behind every entry that the other voter lacks, and no reserve bounds those.
 - **Test.** `TestUnwritableLogsElectNoLeaderForReads`, marked as expected to fail.

@@ -4,7 +4,8 @@
 - **Symptom.** Every node but one spare was upgraded. After a partition of that spare for 12 s, the cluster version was 3, and no node could
   return to release 0.1.0. The manual promised that return until the last node had started the new build. No data is affected.
 - **Cause.** `raiseClusterVersion` ignores a spare that sends no heartbeats.
-- **Open.** The catalog cannot distinguish that spare from a dead one. If it waited for both, one dead spare would keep a cluster at version 2, without
-  the fixes for lost writes. That was not tried; `TestClusterVersionRisesOnlyOnceEveryRunningNodeHasStoredIt` forbids it.
-  To keep the return possible, upgrade a member last.
-- **Test.** `TestPartitionedSpareOfThePreviousBuildDelaysTheClusterVersion` is expected to fail.
+- **Fix.** A spare delays the version until it has been silent for 45 s instead of 2.5 s, which covers its restart and a short partition. The time counts in the log,
+  so an election does not restart it. A recovery does not wait.
+- **Limit.** A spare that is cut off for good sends the same as a dead one, and a dead one must not keep a cluster from the fixes of the next version. So any rule has a timeout.
+  To keep the return possible for longer, upgrade a member last.
+- **Test.** `TestPartitionedSpareOfThePreviousBuildDelaysTheClusterVersion`.

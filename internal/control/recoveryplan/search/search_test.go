@@ -271,6 +271,7 @@ func (v *visit) followCatalogSteps(incarnation uint8) {
 // At most one group serves the key, with its latest value. A plan without a lossy span loses nothing, no plan omits a
 // write that one of its groups stores, and every handoff ends.
 func TestEveryStateOfARecoveryIsCorrect(t *testing.T) {
+	t.Parallel()
 	suite.RequireFull(t)
 	quick := []bounds{{1, 1, 1, 1}, {2, 0, 1, 1}, {1, 0, 2, 1}}
 	full := []bounds{{1, 2, 1, 1}, {1, 1, 2, 1}, {3, 0, 1, 1}, {2, 0, 2, 1}, {2, 1, 1, 2}}
@@ -285,6 +286,7 @@ func TestEveryStateOfARecoveryIsCorrect(t *testing.T) {
 }
 
 func TestEveryGuardOfARecoveryIsNeeded(t *testing.T) {
+	t.Parallel()
 	suite.RequireFull(t)
 	oneRecovery := bounds{changes: 2, forces: 1, recoveries: 1, writes: 1}
 	twoRecoveries := bounds{changes: 2, recoveries: 2, writes: 1}

@@ -26,15 +26,22 @@ const (
 type attempt struct {
 	capture   *Capture
 	clusterID string
-	// restoreEpoch is the cluster's before the markers.
-	restoreEpoch uint64
-	groups       []*group
+	// restoreEpoch and routeVersion are the cluster's before the markers.
+	restoreEpoch, routeVersion uint64
+	groups                     []*group
+	// hasPartWriters is set if all nodes serve [api.WritePart].
+	hasPartWriters bool
+	// readingCount is the parts that this process is reading. waitingReads begin once it is below readerCount.
+	readingCount int
+	waitingReads []func()
 }
 
 // newAttempt leaves out the groups that store nothing, so that they may be down. If one has acquired
 // a span, the pinned ownership shows that, and the next attempt includes it.
 func newAttempt(c *Capture, status documents.Status) *attempt {
 	a := &attempt{capture: c, clusterID: status.ClusterID, restoreEpoch: status.RestoreEpoch}
+	a.routeVersion = status.Catalog.Version
+	a.hasPartWriters = version.BackupParts.IsEnabled(status.ClusterVersion)
 	pinID := c.config.Platform.Random() | 1
 	// A forced group of release 0.2.0 gives pins. If the catalog was forced too, any group may have its keys.
 	needsAllGroups := status.Catalog.Term >= wire.ForcedTermGap &&
@@ -106,12 +113,18 @@ func (a *attempt) pauseLogs() {
 
 func (a *attempt) markLogs() {
 	c := a.capture
+	var cut Result
+	next := a.describePins
+	if c.config.IsCut {
+		cut = a.selectCut()
+		next = func() { a.confirmCut(cut) }
+	}
 	a.runStep("mark the log", func(g *group, done func(error)) {
-		request := &pb.MarkLogRequest{Pin: g.pin, Last: g.last}
+		request := &pb.MarkLogRequest{Pin: g.pin, Last: g.last, CutStamp: uint64(cut.Stamp)}
 		rpc.Call(c.calls, g.leader.Preferred(), api.MarkLog, request, searchTimeout, func(_ *pb.MarkLogResponse, err error) {
 			done(err)
 		})
-	}, a.describePins, func(cause error) {
+	}, next, func(cause error) {
 		c.pauseTimeout = min(c.pauseTimeout+pauseTimeoutStep, api.MaxLogPause)
 		c.retry(cause)
 	})

@@ -27,6 +27,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
@@ -51,8 +52,15 @@ type Config struct {
 	// Endpoints holds the addresses of catalog nodes.
 	Endpoints []string
 	// WritePage receives encoded wire.Record values, none of which had expired at the instant. It may
-	// block, and is called concurrently. An idempotency record may be received twice.
+	// block, and is called concurrently. An idempotency record may be received twice. The keys of a data page ascend,
+	// and no other page or part has a key between them.
 	WritePage func(section pb.Section, records []byte) error
+	// IsCut pins and reads nothing. The markers only give the instant a stamp, which makes it an exact cut of the feeds.
+	IsCut bool
+	// Destination, if set, is where the nodes that can write the records as parts. The others go to WritePage.
+	Destination *Destination
+	// PartBytes is the approximate size of a part. Consecutive pages are joined up to that size too.
+	PartBytes int
 	// OnRetry, if set, receives the cause of each attempt that is repeated.
 	OnRetry func(cause error)
 	// Timeout bounds the attempts at a barrier, and later the wait for each page. The default is 2 minutes.
@@ -61,11 +69,24 @@ type Config struct {
 	PageBytes int
 }
 
+// Destination is the location of a backup.
+type Destination struct {
+	// Location and Lock are those of [pb.WritePartRequest].
+	Location string
+	Lock     []byte
+	// AddPart receives each part that a node has written. It is called like [Config.WritePage].
+	AddPart func(*pb.BackupPart) error
+	// OnRefusal receives the reason for which a node has written none.
+	OnRefusal func(reason string)
+}
+
 // Result describes a finished capture.
 type Result struct {
 	ClusterID string
-	// LogTime is the latest log time of any marker.
+	// LogTime is the latest log time of any marker, or the cluster time of a cut.
 	LogTime time.Time
+	// Stamp is set for a cut. Exactly the writes before the instant have a stamp up to it.
+	Stamp wire.Stamp
 	// MaxRevision is at least the revision of every write before the instant.
 	MaxRevision uint64
 	// ShortestRetentionSeconds is at most every idempotency retention that the cluster had before the instant.
@@ -86,7 +107,7 @@ type Capture struct {
 	// attempt is nil between attempts.
 	attempt    *attempt
 	isFinished bool
-	// writingCount is the calls of Config.WritePage that have not returned.
+	// writingCount is the calls of Config.WritePage and Destination.AddPart that have not returned.
 	writingCount int
 }
 
@@ -95,6 +116,7 @@ type Capture struct {
 func Start(config Config, done func(Result, error)) *Capture {
 	config.Timeout = cmp.Or(config.Timeout, defaultTimeout)
 	config.PageBytes = cmp.Or(config.PageBytes, defaultPageBytes)
+	config.PartBytes = max(config.PartBytes, 1)
 	host := config.Platform
 	c := &Capture{
 		config: config, done: done, deadline: host.Monotonic() + config.Timeout, pauseTimeout: initialPauseTimeout,

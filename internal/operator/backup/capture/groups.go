@@ -8,6 +8,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
@@ -38,6 +39,12 @@ type group struct {
 	// committed is what the intents of committed transactions write, in key order.
 	committed []wire.Record
 
+	// queue is the streams that no lane has begun.
+	queue []stream
+	lanes []*lane
+	// delegationTime is the monotonic time from which the group's nodes are asked again to write parts.
+	delegationTime time.Duration
+
 	// pendingReadCount is the unanswered reads of pages. isStalled is set if none has ended since the last refresh.
 	pendingReadCount int
 	isStalled        bool
@@ -53,6 +60,43 @@ func (c *Capture) newGroup(id keyspace.GroupID, addresses []string, pinID uint64
 		leader:    rpc.NewGroup(c.calls, addresses, attemptTimeout),
 		replicas:  rpc.NewGroup(c.calls, addresses, pageAttemptTimeout),
 	}
+}
+
+// openLanes divides the lanes among the followers of the marker.
+func (g *group) openLanes(calls *rpc.Client) {
+	followers := slices.DeleteFunc(slices.Clone(g.addresses), func(address string) bool {
+		return address == g.leader.Preferred() && len(g.addresses) > 1
+	})
+	for _, address := range slices.Repeat(followers, lanesPerFollower) {
+		opened := &lane{Group: rpc.NewGroup(calls, g.addresses, pageAttemptTimeout), follower: address}
+		opened.Prefer(address)
+		g.lanes = append(g.lanes, opened)
+	}
+}
+
+// lane copies one stream at a time, from its follower if that can.
+type lane struct {
+	*rpc.Group
+	follower string
+	// hasFollower is set from a successful probe until the next part.
+	isProbing, hasFollower bool
+}
+
+// probeFollower precedes each part. It returns a lane to its follower once that has the pin, which it may make later
+// than the other.
+func (l *lane) probeFollower(calls *rpc.Client, pin *pb.PinName) {
+	if l.hasFollower {
+		l.hasFollower = false
+		l.Prefer(l.follower)
+	}
+	if l.isProbing || l.Preferred() == l.follower {
+		return
+	}
+	l.isProbing = true
+	rpc.Call(calls, l.follower, api.DescribePin, pin, pageAttemptTimeout, func(_ *pb.PinDescription, err error) {
+		l.isProbing = false
+		l.hasFollower = err == nil
+	})
 }
 
 // listLeaderFirst returns the addresses of described.
@@ -93,6 +137,9 @@ func (g *group) updateMembers(described documents.GroupStatus) (hasFollower bool
 	if len(described.Replicas) > 0 {
 		g.addresses = listLeaderFirst(described)
 		g.replicas.SetAddresses(g.addresses)
+		for _, lane := range g.lanes {
+			lane.SetAddresses(g.addresses)
+		}
 	}
 	for _, member := range g.members {
 		isMember := slices.ContainsFunc(described.Replicas, func(replica documents.ReplicaStatus) bool {

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
@@ -98,20 +99,29 @@ func encodePendingRecords(s stream, cursor []byte) (page []byte) {
 // appendCommitted adds the committed records of the page of s that ends at cursor to pages, as the newest one.
 // Only the owner's count: the source of a handoff keeps an intent that the owner may have written and replaced.
 func appendCommitted(pages [][]byte, s stream, cursor []byte) [][]byte {
-	if s.section != pb.Section_SECTION_DATA {
-		return pages
-	}
-	span := s.Intersect(keyspace.Span{Start: s.cursor, End: cursor})
-	committed := s.owner.committed
-	index, _ := slices.BinarySearchFunc(committed, span.Start, func(record wire.Record, key []byte) int {
-		return bytes.Compare(record.Key, key)
-	})
-	var page []byte
-	for ; index < len(committed) && span.Contains(committed[index].Key); index++ {
-		page = committed[index].Append(page)
-	}
+	page, _ := encodeCommitted(s, cursor, math.MaxInt)
 	if len(page) == 0 {
 		return pages
 	}
 	return append(pages, page)
+}
+
+// encodeCommitted returns the committed records of s from its cursor to end. If it stops early at
+// maxBytes, it also returns the key of the next one.
+func encodeCommitted(s stream, end []byte, maxBytes int) (records, nextKey []byte) {
+	if s.section != pb.Section_SECTION_DATA {
+		return nil, nil
+	}
+	span := s.Intersect(keyspace.Span{Start: s.cursor, End: end})
+	committed := s.owner.committed
+	index, _ := slices.BinarySearchFunc(committed, span.Start, func(record wire.Record, key []byte) int {
+		return bytes.Compare(record.Key, key)
+	})
+	for ; index < len(committed) && span.Contains(committed[index].Key); index++ {
+		if len(records) >= maxBytes {
+			return records, committed[index].Key
+		}
+		records = committed[index].Append(records)
+	}
+	return records, nil
 }

@@ -93,6 +93,19 @@ function renderUsers({ status }) {
   ]);
 }
 
+function renderTransfers({ status }) {
+  const items = status.transfers ?? [];
+  getElement("active-transfers").hidden = items.length === 0;
+  const headings = ["job", "of", "bytes left", "rate", "time left"];
+  renderTable("transfers", { items, offset: 0, count: items.length }, headings, (transfer) => [
+    transfer.kind,
+    transfer.node ?? (transfer.group ? `group ${transfer.group}` : "the cluster"),
+    formatBytes(transfer.remaining_bytes),
+    `${formatBytes(transfer.bytes_per_second)}/s`,
+    transfer.remaining_seconds === null ? "no recent progress" : formatDuration(transfer.remaining_seconds),
+  ]);
+}
+
 function renderExplanation({ explanation, explanation_error: error, utilizations }) {
   getElement("found").hidden = !explanation && !error;
   if (!explanation) {
@@ -179,5 +192,6 @@ export function renderPanels(state, getAddress) {
     renderSummary(state);
     renderGroups(state);
     renderUsers(state);
+    renderTransfers(state);
   }
 }

@@ -1083,6 +1083,75 @@ func (x *UpdateSettingsRequest) GetRemoveFeed() string {
 	return ""
 }
 
+// The fields are those of SettingsUpdate. It needs archived_time_ms or standby.
+type ReportProgressRequest struct {
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	RequestId            uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	ArchivedTimeMs       int64                  `protobuf:"varint,2,opt,name=archived_time_ms,json=archivedTimeMs,proto3" json:"archived_time_ms,omitempty"`
+	Standby              *StandbyProgress       `protobuf:"bytes,3,opt,name=standby,proto3" json:"standby,omitempty"`
+	ExpectedRestoreEpoch *uint64                `protobuf:"varint,4,opt,name=expected_restore_epoch,json=expectedRestoreEpoch,proto3,oneof" json:"expected_restore_epoch,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *ReportProgressRequest) Reset() {
+	*x = ReportProgressRequest{}
+	mi := &file_admin_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportProgressRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportProgressRequest) ProtoMessage() {}
+
+func (x *ReportProgressRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportProgressRequest.ProtoReflect.Descriptor instead.
+func (*ReportProgressRequest) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ReportProgressRequest) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *ReportProgressRequest) GetArchivedTimeMs() int64 {
+	if x != nil {
+		return x.ArchivedTimeMs
+	}
+	return 0
+}
+
+func (x *ReportProgressRequest) GetStandby() *StandbyProgress {
+	if x != nil {
+		return x.Standby
+	}
+	return nil
+}
+
+func (x *ReportProgressRequest) GetExpectedRestoreEpoch() uint64 {
+	if x != nil && x.ExpectedRestoreEpoch != nil {
+		return *x.ExpectedRestoreEpoch
+	}
+	return 0
+}
+
 type AddGroupsRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -1098,7 +1167,7 @@ type AddGroupsRequest struct {
 
 func (x *AddGroupsRequest) Reset() {
 	*x = AddGroupsRequest{}
-	mi := &file_admin_proto_msgTypes[17]
+	mi := &file_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1110,7 +1179,7 @@ func (x *AddGroupsRequest) String() string {
 func (*AddGroupsRequest) ProtoMessage() {}
 
 func (x *AddGroupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[17]
+	mi := &file_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1123,7 +1192,7 @@ func (x *AddGroupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddGroupsRequest.ProtoReflect.Descriptor instead.
 func (*AddGroupsRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{17}
+	return file_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AddGroupsRequest) GetRequestId() uint64 {
@@ -1166,7 +1235,7 @@ type DrainGroupRequest struct {
 
 func (x *DrainGroupRequest) Reset() {
 	*x = DrainGroupRequest{}
-	mi := &file_admin_proto_msgTypes[18]
+	mi := &file_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1178,7 +1247,7 @@ func (x *DrainGroupRequest) String() string {
 func (*DrainGroupRequest) ProtoMessage() {}
 
 func (x *DrainGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[18]
+	mi := &file_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1191,7 +1260,7 @@ func (x *DrainGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainGroupRequest.ProtoReflect.Descriptor instead.
 func (*DrainGroupRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{18}
+	return file_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DrainGroupRequest) GetRequestId() uint64 {
@@ -1227,7 +1296,7 @@ type ReplaceNodeRequest struct {
 
 func (x *ReplaceNodeRequest) Reset() {
 	*x = ReplaceNodeRequest{}
-	mi := &file_admin_proto_msgTypes[19]
+	mi := &file_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1239,7 +1308,7 @@ func (x *ReplaceNodeRequest) String() string {
 func (*ReplaceNodeRequest) ProtoMessage() {}
 
 func (x *ReplaceNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[19]
+	mi := &file_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1252,7 +1321,7 @@ func (x *ReplaceNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceNodeRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceNodeRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{19}
+	return file_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReplaceNodeRequest) GetRequestId() uint64 {
@@ -1288,7 +1357,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_admin_proto_msgTypes[20]
+	mi := &file_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1300,7 +1369,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[20]
+	mi := &file_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1313,7 +1382,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{20}
+	return file_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RemoveNodeRequest) GetRequestId() uint64 {
@@ -1349,7 +1418,7 @@ type DrainHostRequest struct {
 
 func (x *DrainHostRequest) Reset() {
 	*x = DrainHostRequest{}
-	mi := &file_admin_proto_msgTypes[21]
+	mi := &file_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1361,7 +1430,7 @@ func (x *DrainHostRequest) String() string {
 func (*DrainHostRequest) ProtoMessage() {}
 
 func (x *DrainHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[21]
+	mi := &file_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1374,7 +1443,7 @@ func (x *DrainHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainHostRequest.ProtoReflect.Descriptor instead.
 func (*DrainHostRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{21}
+	return file_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DrainHostRequest) GetRequestId() uint64 {
@@ -1409,7 +1478,7 @@ type TransferLeadershipRequest struct {
 
 func (x *TransferLeadershipRequest) Reset() {
 	*x = TransferLeadershipRequest{}
-	mi := &file_admin_proto_msgTypes[22]
+	mi := &file_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1421,7 +1490,7 @@ func (x *TransferLeadershipRequest) String() string {
 func (*TransferLeadershipRequest) ProtoMessage() {}
 
 func (x *TransferLeadershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[22]
+	mi := &file_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1434,7 +1503,7 @@ func (x *TransferLeadershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeadershipRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeadershipRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{22}
+	return file_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TransferLeadershipRequest) GetGroup() uint32 {
@@ -1461,7 +1530,7 @@ type TransferLeadershipResponse struct {
 
 func (x *TransferLeadershipResponse) Reset() {
 	*x = TransferLeadershipResponse{}
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1473,7 +1542,7 @@ func (x *TransferLeadershipResponse) String() string {
 func (*TransferLeadershipResponse) ProtoMessage() {}
 
 func (x *TransferLeadershipResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1486,7 +1555,7 @@ func (x *TransferLeadershipResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeadershipResponse.ProtoReflect.Descriptor instead.
 func (*TransferLeadershipResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{23}
+	return file_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TransferLeadershipResponse) GetName() string {
@@ -1581,6 +1650,13 @@ const file_admin_proto_rawDesc = "" +
 	"\x15_replacement_delay_msB\x1b\n" +
 	"\x19_idempotency_retention_msB\x17\n" +
 	"\x15_history_retention_msB\x19\n" +
+	"\x17_expected_restore_epoch\"\xee\x01\n" +
+	"\x15ReportProgressRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\x06R\trequestId\x12(\n" +
+	"\x10archived_time_ms\x18\x02 \x01(\x03R\x0earchivedTimeMs\x126\n" +
+	"\astandby\x18\x03 \x01(\v2\x1c.hollowbrook.StandbyProgressR\astandby\x129\n" +
+	"\x16expected_restore_epoch\x18\x04 \x01(\x04H\x00R\x14expectedRestoreEpoch\x88\x01\x01B\x19\n" +
 	"\x17_expected_restore_epoch\"\x92\x01\n" +
 	"\x10AddGroupsRequest\x12\x1d\n" +
 	"\n" +
@@ -1626,7 +1702,7 @@ func file_admin_proto_rawDescGZIP() []byte {
 	return file_admin_proto_rawDescData
 }
 
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_admin_proto_goTypes = []any{
 	(*AdminDocument)(nil),              // 0: hollowbrook.AdminDocument
 	(*AdminQuery)(nil),                 // 1: hollowbrook.AdminQuery
@@ -1645,38 +1721,41 @@ var file_admin_proto_goTypes = []any{
 	(*GetChangeProgressRequest)(nil),   // 14: hollowbrook.GetChangeProgressRequest
 	(*ChangeProgress)(nil),             // 15: hollowbrook.ChangeProgress
 	(*UpdateSettingsRequest)(nil),      // 16: hollowbrook.UpdateSettingsRequest
-	(*AddGroupsRequest)(nil),           // 17: hollowbrook.AddGroupsRequest
-	(*DrainGroupRequest)(nil),          // 18: hollowbrook.DrainGroupRequest
-	(*ReplaceNodeRequest)(nil),         // 19: hollowbrook.ReplaceNodeRequest
-	(*RemoveNodeRequest)(nil),          // 20: hollowbrook.RemoveNodeRequest
-	(*DrainHostRequest)(nil),           // 21: hollowbrook.DrainHostRequest
-	(*TransferLeadershipRequest)(nil),  // 22: hollowbrook.TransferLeadershipRequest
-	(*TransferLeadershipResponse)(nil), // 23: hollowbrook.TransferLeadershipResponse
-	(*Route)(nil),                      // 24: hollowbrook.Route
-	(*VersionDelta)(nil),               // 25: hollowbrook.VersionDelta
-	(*DecisionRecord)(nil),             // 26: hollowbrook.DecisionRecord
-	(*Span)(nil),                       // 27: hollowbrook.Span
-	(*ZoneList)(nil),                   // 28: hollowbrook.ZoneList
-	(*Feed)(nil),                       // 29: hollowbrook.Feed
-	(*NodeNames)(nil),                  // 30: hollowbrook.NodeNames
+	(*ReportProgressRequest)(nil),      // 17: hollowbrook.ReportProgressRequest
+	(*AddGroupsRequest)(nil),           // 18: hollowbrook.AddGroupsRequest
+	(*DrainGroupRequest)(nil),          // 19: hollowbrook.DrainGroupRequest
+	(*ReplaceNodeRequest)(nil),         // 20: hollowbrook.ReplaceNodeRequest
+	(*RemoveNodeRequest)(nil),          // 21: hollowbrook.RemoveNodeRequest
+	(*DrainHostRequest)(nil),           // 22: hollowbrook.DrainHostRequest
+	(*TransferLeadershipRequest)(nil),  // 23: hollowbrook.TransferLeadershipRequest
+	(*TransferLeadershipResponse)(nil), // 24: hollowbrook.TransferLeadershipResponse
+	(*Route)(nil),                      // 25: hollowbrook.Route
+	(*VersionDelta)(nil),               // 26: hollowbrook.VersionDelta
+	(*DecisionRecord)(nil),             // 27: hollowbrook.DecisionRecord
+	(*Span)(nil),                       // 28: hollowbrook.Span
+	(*ZoneList)(nil),                   // 29: hollowbrook.ZoneList
+	(*Feed)(nil),                       // 30: hollowbrook.Feed
+	(*StandbyProgress)(nil),            // 31: hollowbrook.StandbyProgress
+	(*NodeNames)(nil),                  // 32: hollowbrook.NodeNames
 }
 var file_admin_proto_depIdxs = []int32{
-	24, // 0: hollowbrook.ListRoutesResponse.routes:type_name -> hollowbrook.Route
-	25, // 1: hollowbrook.ListVersionsResponse.deltas:type_name -> hollowbrook.VersionDelta
-	26, // 2: hollowbrook.ListDecisionsResponse.decisions:type_name -> hollowbrook.DecisionRecord
+	25, // 0: hollowbrook.ListRoutesResponse.routes:type_name -> hollowbrook.Route
+	26, // 1: hollowbrook.ListVersionsResponse.deltas:type_name -> hollowbrook.VersionDelta
+	27, // 2: hollowbrook.ListDecisionsResponse.decisions:type_name -> hollowbrook.DecisionRecord
 	9,  // 3: hollowbrook.ManualChangeRequest.split:type_name -> hollowbrook.SplitRoutes
 	10, // 4: hollowbrook.ManualChangeRequest.move:type_name -> hollowbrook.RouteCut
 	10, // 5: hollowbrook.SplitRoutes.cuts:type_name -> hollowbrook.RouteCut
-	27, // 6: hollowbrook.PlacePiecesRequest.span:type_name -> hollowbrook.Span
-	24, // 7: hollowbrook.ChangeProgress.cancelled:type_name -> hollowbrook.Route
-	28, // 8: hollowbrook.UpdateSettingsRequest.leader_zones:type_name -> hollowbrook.ZoneList
-	29, // 9: hollowbrook.UpdateSettingsRequest.create_feed:type_name -> hollowbrook.Feed
-	30, // 10: hollowbrook.AddGroupsRequest.groups:type_name -> hollowbrook.NodeNames
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	28, // 6: hollowbrook.PlacePiecesRequest.span:type_name -> hollowbrook.Span
+	25, // 7: hollowbrook.ChangeProgress.cancelled:type_name -> hollowbrook.Route
+	29, // 8: hollowbrook.UpdateSettingsRequest.leader_zones:type_name -> hollowbrook.ZoneList
+	30, // 9: hollowbrook.UpdateSettingsRequest.create_feed:type_name -> hollowbrook.Feed
+	31, // 10: hollowbrook.ReportProgressRequest.standby:type_name -> hollowbrook.StandbyProgress
+	32, // 11: hollowbrook.AddGroupsRequest.groups:type_name -> hollowbrook.NodeNames
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -1694,13 +1773,14 @@ func file_admin_proto_init() {
 		(*ManualChangeRequest_Merge)(nil),
 	}
 	file_admin_proto_msgTypes[16].OneofWrappers = []any{}
+	file_admin_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

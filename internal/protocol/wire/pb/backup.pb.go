@@ -132,6 +132,72 @@ func (PinnedSpan_State) EnumDescriptor() ([]byte, []int) {
 	return file_backup_proto_rawDescGZIP(), []int{10, 0}
 }
 
+// Of several causes, the first in this list is reported. A repeat of a run's last applied load
+// changes nothing and is LOADED, whatever has happened to its span since.
+type TableLoadResult_Outcome int32
+
+const (
+	TableLoadResult_OUTCOME_UNSPECIFIED TableLoadResult_Outcome = 0
+	// The span is not within one route that the group has completely.
+	TableLoadResult_NOT_OWNED TableLoadResult_Outcome = 1
+	TableLoadResult_FENCED    TableLoadResult_Outcome = 2
+	// The span has a key, a lock, a watch or a feed, or the cluster version has no loads.
+	TableLoadResult_NEEDS_PUTS     TableLoadResult_Outcome = 3
+	TableLoadResult_STALE_REVISION TableLoadResult_Outcome = 4
+	TableLoadResult_LOADED         TableLoadResult_Outcome = 5
+	// So many other jobs have applied loads since that the group cannot tell whether it has applied this one.
+	TableLoadResult_UNKNOWN TableLoadResult_Outcome = 6
+)
+
+// Enum value maps for TableLoadResult_Outcome.
+var (
+	TableLoadResult_Outcome_name = map[int32]string{
+		0: "OUTCOME_UNSPECIFIED",
+		1: "NOT_OWNED",
+		2: "FENCED",
+		3: "NEEDS_PUTS",
+		4: "STALE_REVISION",
+		5: "LOADED",
+		6: "UNKNOWN",
+	}
+	TableLoadResult_Outcome_value = map[string]int32{
+		"OUTCOME_UNSPECIFIED": 0,
+		"NOT_OWNED":           1,
+		"FENCED":              2,
+		"NEEDS_PUTS":          3,
+		"STALE_REVISION":      4,
+		"LOADED":              5,
+		"UNKNOWN":             6,
+	}
+)
+
+func (x TableLoadResult_Outcome) Enum() *TableLoadResult_Outcome {
+	p := new(TableLoadResult_Outcome)
+	*p = x
+	return p
+}
+
+func (x TableLoadResult_Outcome) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (TableLoadResult_Outcome) Descriptor() protoreflect.EnumDescriptor {
+	return file_backup_proto_enumTypes[2].Descriptor()
+}
+
+func (TableLoadResult_Outcome) Type() protoreflect.EnumType {
+	return &file_backup_proto_enumTypes[2]
+}
+
+func (x TableLoadResult_Outcome) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use TableLoadResult_Outcome.Descriptor instead.
+func (TableLoadResult_Outcome) EnumDescriptor() ([]byte, []int) {
+	return file_backup_proto_rawDescGZIP(), []int{21, 0}
+}
+
 // Names the pins of one attempt at a backup in one group.
 type PinName struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -248,9 +314,12 @@ func (x *PauseLogRequest) GetTimeoutNanos() int64 {
 }
 
 type LogPosition struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	// The stamp of the last applied entry, and the cluster time of the pause in Unix milliseconds.
+	AppliedStamp  uint64 `protobuf:"varint,3,opt,name=applied_stamp,json=appliedStamp,proto3" json:"applied_stamp,omitempty"`
+	NowMs         int64  `protobuf:"varint,4,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -299,11 +368,27 @@ func (x *LogPosition) GetTerm() uint64 {
 	return 0
 }
 
+func (x *LogPosition) GetAppliedStamp() uint64 {
+	if x != nil {
+		return x.AppliedStamp
+	}
+	return 0
+}
+
+func (x *LogPosition) GetNowMs() int64 {
+	if x != nil {
+		return x.NowMs
+	}
+	return 0
+}
+
 type MarkLogRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Pin   *PinName               `protobuf:"bytes,1,opt,name=pin,proto3" json:"pin,omitempty"`
 	// The response to PauseLogRequest. The marker follows this entry directly, or is not appended.
-	Last          *LogPosition `protobuf:"bytes,2,opt,name=last,proto3" json:"last,omitempty"`
+	Last *LogPosition `protobuf:"bytes,2,opt,name=last,proto3" json:"last,omitempty"`
+	// Unless it is zero, the marker pins nothing, and its stamp exceeds this. The call fails if that of last does too.
+	CutStamp      uint64 `protobuf:"varint,3,opt,name=cut_stamp,json=cutStamp,proto3" json:"cut_stamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -350,6 +435,13 @@ func (x *MarkLogRequest) GetLast() *LogPosition {
 		return x.Last
 	}
 	return nil
+}
+
+func (x *MarkLogRequest) GetCutStamp() uint64 {
+	if x != nil {
+		return x.CutStamp
+	}
+	return 0
 }
 
 type MarkLogResponse struct {
@@ -913,6 +1005,376 @@ func (x *PinPage) GetCursor() []byte {
 	return nil
 }
 
+// One data file of a backup: records of one section, compressed.
+type BackupPart struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Section Section                `protobuf:"varint,1,opt,name=section,proto3,enum=hollowbrook.Section" json:"section,omitempty"`
+	// The hash and the size of the file.
+	Sha256      []byte `protobuf:"bytes,2,opt,name=sha256,proto3" json:"sha256,omitempty"`
+	Size        uint64 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	RecordCount uint64 `protobuf:"varint,4,opt,name=record_count,json=recordCount,proto3" json:"record_count,omitempty"`
+	// The bytes of keys and values.
+	ByteCount     uint64 `protobuf:"varint,5,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	FirstKey      []byte `protobuf:"bytes,6,opt,name=first_key,json=firstKey,proto3" json:"first_key,omitempty"`
+	LastKey       []byte `protobuf:"bytes,7,opt,name=last_key,json=lastKey,proto3" json:"last_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupPart) Reset() {
+	*x = BackupPart{}
+	mi := &file_backup_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupPart) ProtoMessage() {}
+
+func (x *BackupPart) ProtoReflect() protoreflect.Message {
+	mi := &file_backup_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupPart.ProtoReflect.Descriptor instead.
+func (*BackupPart) Descriptor() ([]byte, []int) {
+	return file_backup_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *BackupPart) GetSection() Section {
+	if x != nil {
+		return x.Section
+	}
+	return Section_SECTION_UNSPECIFIED
+}
+
+func (x *BackupPart) GetSha256() []byte {
+	if x != nil {
+		return x.Sha256
+	}
+	return nil
+}
+
+func (x *BackupPart) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *BackupPart) GetRecordCount() uint64 {
+	if x != nil {
+		return x.RecordCount
+	}
+	return 0
+}
+
+func (x *BackupPart) GetByteCount() uint64 {
+	if x != nil {
+		return x.ByteCount
+	}
+	return 0
+}
+
+func (x *BackupPart) GetFirstKey() []byte {
+	if x != nil {
+		return x.FirstKey
+	}
+	return nil
+}
+
+func (x *BackupPart) GetLastKey() []byte {
+	if x != nil {
+		return x.LastKey
+	}
+	return nil
+}
+
+type WritePartRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A repeat with the same ID awaits the same work.
+	JobId uint64 `protobuf:"fixed64,1,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	// The first page of the part, with the size of the whole part as max_bytes.
+	Read *ReadPinRequest `protobuf:"bytes,2,opt,name=read,proto3" json:"read,omitempty"`
+	// Records that had expired by then are omitted.
+	LogTimeMs int64 `protobuf:"varint,3,opt,name=log_time_ms,json=logTimeMs,proto3" json:"log_time_ms,omitempty"`
+	// Encoded wire.Record values in key order, which replace those of the pin.
+	NewerRecords []byte `protobuf:"bytes,4,opt,name=newer_records,json=newerRecords,proto3" json:"newer_records,omitempty"`
+	// The backup's directory or URL, and the contents of its lock object.
+	Location      string `protobuf:"bytes,5,opt,name=location,proto3" json:"location,omitempty"`
+	Lock          []byte `protobuf:"bytes,6,opt,name=lock,proto3" json:"lock,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WritePartRequest) Reset() {
+	*x = WritePartRequest{}
+	mi := &file_backup_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WritePartRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WritePartRequest) ProtoMessage() {}
+
+func (x *WritePartRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_backup_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WritePartRequest.ProtoReflect.Descriptor instead.
+func (*WritePartRequest) Descriptor() ([]byte, []int) {
+	return file_backup_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *WritePartRequest) GetJobId() uint64 {
+	if x != nil {
+		return x.JobId
+	}
+	return 0
+}
+
+func (x *WritePartRequest) GetRead() *ReadPinRequest {
+	if x != nil {
+		return x.Read
+	}
+	return nil
+}
+
+func (x *WritePartRequest) GetLogTimeMs() int64 {
+	if x != nil {
+		return x.LogTimeMs
+	}
+	return 0
+}
+
+func (x *WritePartRequest) GetNewerRecords() []byte {
+	if x != nil {
+		return x.NewerRecords
+	}
+	return nil
+}
+
+func (x *WritePartRequest) GetLocation() string {
+	if x != nil {
+		return x.Location
+	}
+	return ""
+}
+
+func (x *WritePartRequest) GetLock() []byte {
+	if x != nil {
+		return x.Lock
+	}
+	return nil
+}
+
+type WritePartResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The caller repeats its request.
+	IsPending bool `protobuf:"varint,1,opt,name=is_pending,json=isPending,proto3" json:"is_pending,omitempty"`
+	// Why the node has not written to the location. The caller reads the pages instead.
+	Refusal string `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// Absent if the pages had no live record.
+	Part *BackupPart `protobuf:"bytes,3,opt,name=part,proto3" json:"part,omitempty"`
+	// As in PinPage.
+	Cursor        []byte `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WritePartResponse) Reset() {
+	*x = WritePartResponse{}
+	mi := &file_backup_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WritePartResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WritePartResponse) ProtoMessage() {}
+
+func (x *WritePartResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_backup_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WritePartResponse.ProtoReflect.Descriptor instead.
+func (*WritePartResponse) Descriptor() ([]byte, []int) {
+	return file_backup_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *WritePartResponse) GetIsPending() bool {
+	if x != nil {
+		return x.IsPending
+	}
+	return false
+}
+
+func (x *WritePartResponse) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
+func (x *WritePartResponse) GetPart() *BackupPart {
+	if x != nil {
+		return x.Part
+	}
+	return nil
+}
+
+func (x *WritePartResponse) GetCursor() []byte {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+type VerifyPartRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in WritePartRequest.
+	JobId         uint64 `protobuf:"fixed64,1,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	Location      string `protobuf:"bytes,2,opt,name=location,proto3" json:"location,omitempty"`
+	Sha256        []byte `protobuf:"bytes,3,opt,name=sha256,proto3" json:"sha256,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VerifyPartRequest) Reset() {
+	*x = VerifyPartRequest{}
+	mi := &file_backup_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VerifyPartRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VerifyPartRequest) ProtoMessage() {}
+
+func (x *VerifyPartRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_backup_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VerifyPartRequest.ProtoReflect.Descriptor instead.
+func (*VerifyPartRequest) Descriptor() ([]byte, []int) {
+	return file_backup_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *VerifyPartRequest) GetJobId() uint64 {
+	if x != nil {
+		return x.JobId
+	}
+	return 0
+}
+
+func (x *VerifyPartRequest) GetLocation() string {
+	if x != nil {
+		return x.Location
+	}
+	return ""
+}
+
+func (x *VerifyPartRequest) GetSha256() []byte {
+	if x != nil {
+		return x.Sha256
+	}
+	return nil
+}
+
+type VerifyPartResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in WritePartResponse. If neither is set, the part has its hash.
+	IsPending     bool   `protobuf:"varint,1,opt,name=is_pending,json=isPending,proto3" json:"is_pending,omitempty"`
+	Refusal       string `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VerifyPartResponse) Reset() {
+	*x = VerifyPartResponse{}
+	mi := &file_backup_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VerifyPartResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VerifyPartResponse) ProtoMessage() {}
+
+func (x *VerifyPartResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_backup_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VerifyPartResponse.ProtoReflect.Descriptor instead.
+func (*VerifyPartResponse) Descriptor() ([]byte, []int) {
+	return file_backup_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *VerifyPartResponse) GetIsPending() bool {
+	if x != nil {
+		return x.IsPending
+	}
+	return false
+}
+
+func (x *VerifyPartResponse) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
 type RestoreIdempotencyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -926,7 +1388,7 @@ type RestoreIdempotencyRequest struct {
 
 func (x *RestoreIdempotencyRequest) Reset() {
 	*x = RestoreIdempotencyRequest{}
-	mi := &file_backup_proto_msgTypes[13]
+	mi := &file_backup_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -938,7 +1400,7 @@ func (x *RestoreIdempotencyRequest) String() string {
 func (*RestoreIdempotencyRequest) ProtoMessage() {}
 
 func (x *RestoreIdempotencyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[13]
+	mi := &file_backup_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -951,7 +1413,7 @@ func (x *RestoreIdempotencyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreIdempotencyRequest.ProtoReflect.Descriptor instead.
 func (*RestoreIdempotencyRequest) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{13}
+	return file_backup_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RestoreIdempotencyRequest) GetGroup() uint32 {
@@ -985,7 +1447,7 @@ type RestoreIdempotencyResponse struct {
 
 func (x *RestoreIdempotencyResponse) Reset() {
 	*x = RestoreIdempotencyResponse{}
-	mi := &file_backup_proto_msgTypes[14]
+	mi := &file_backup_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -997,7 +1459,7 @@ func (x *RestoreIdempotencyResponse) String() string {
 func (*RestoreIdempotencyResponse) ProtoMessage() {}
 
 func (x *RestoreIdempotencyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[14]
+	mi := &file_backup_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1010,7 +1472,7 @@ func (x *RestoreIdempotencyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreIdempotencyResponse.ProtoReflect.Descriptor instead.
 func (*RestoreIdempotencyResponse) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{14}
+	return file_backup_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RestoreIdempotencyResponse) GetIsFenced() bool {
@@ -1018,6 +1480,594 @@ func (x *RestoreIdempotencyResponse) GetIsFenced() bool {
 		return x.IsFenced
 	}
 	return false
+}
+
+// The log entry that stores the records of its attached tables, each as a write with one revision.
+type TableLoad struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Span  *Span                  `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
+	// That of the records. It must exceed the group's, and then becomes that. So a load applies at most once.
+	Revision uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	// A wire.FencingToken.
+	Job   uint64 `protobuf:"varint,3,opt,name=job,proto3" json:"job,omitempty"`
+	Epoch uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// If set, a key that exists keeps its record. Otherwise the span must have no key.
+	KeepsExisting bool `protobuf:"varint,5,opt,name=keeps_existing,json=keepsExisting,proto3" json:"keeps_existing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TableLoad) Reset() {
+	*x = TableLoad{}
+	mi := &file_backup_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TableLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TableLoad) ProtoMessage() {}
+
+func (x *TableLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_backup_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TableLoad.ProtoReflect.Descriptor instead.
+func (*TableLoad) Descriptor() ([]byte, []int) {
+	return file_backup_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *TableLoad) GetSpan() *Span {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
+func (x *TableLoad) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *TableLoad) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *TableLoad) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *TableLoad) GetKeepsExisting() bool {
+	if x != nil {
+		return x.KeepsExisting
+	}
+	return false
+}
+
+type TableLoadResult struct {
+	state   protoimpl.MessageState  `protogen:"open.v1"`
+	Outcome TableLoadResult_Outcome `protobuf:"varint,1,opt,name=outcome,proto3,enum=hollowbrook.TableLoadResult_Outcome" json:"outcome,omitempty"`
+	// The group's.
+	Revision uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	// With FENCED, that of the later run.
+	Epoch         uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TableLoadResult) Reset() {
+	*x = TableLoadResult{}
+	mi := &file_backup_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TableLoadResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TableLoadResult) ProtoMessage() {}
+
+func (x *TableLoadResult) ProtoReflect() protoreflect.Message {
+	mi := &file_backup_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TableLoadResult.ProtoReflect.Descriptor instead.
+func (*TableLoadResult) Descriptor() ([]byte, []int) {
+	return file_backup_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *TableLoadResult) GetOutcome() TableLoadResult_Outcome {
+	if x != nil {
+		return x.Outcome
+	}
+	return TableLoadResult_OUTCOME_UNSPECIFIED
+}
+
+func (x *TableLoadResult) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *TableLoadResult) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+type BuildTablesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in WritePartRequest.
+	JobId uint64 `protobuf:"fixed64,1,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	Group uint32 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
+	// The tables have the records within span, with revision.
+	Span     *Span  `protobuf:"bytes,3,opt,name=span,proto3" json:"span,omitempty"`
+	Revision uint64 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The records are those of a part, unless location is empty.
+	Location string `protobuf:"bytes,5,opt,name=location,proto3" json:"location,omitempty"`
+	Sha256   []byte `protobuf:"bytes,6,opt,name=sha256,proto3" json:"sha256,omitempty"`
+	// The size of the encoded wire.Record values, whose keys ascend. Without a location, each repeat of the request has
+	// a piece of them, from the received_size of the last response on.
+	Size          uint64 `protobuf:"varint,7,opt,name=size,proto3" json:"size,omitempty"`
+	PieceOffset   uint64 `protobuf:"varint,8,opt,name=piece_offset,json=pieceOffset,proto3" json:"piece_offset,omitempty"`
+	Piece         []byte `protobuf:"bytes,9,opt,name=piece,proto3" json:"piece,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BuildTablesRequest) Reset() {
+	*x = BuildTablesRequest{}
+	mi := &file_backup_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BuildTablesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BuildTablesRequest) ProtoMessage() {}
+
+func (x *BuildTablesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_backup_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BuildTablesRequest.ProtoReflect.Descriptor instead.
+func (*BuildTablesRequest) Descriptor() ([]byte, []int) {
+	return file_backup_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *BuildTablesRequest) GetJobId() uint64 {
+	if x != nil {
+		return x.JobId
+	}
+	return 0
+}
+
+func (x *BuildTablesRequest) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *BuildTablesRequest) GetSpan() *Span {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
+func (x *BuildTablesRequest) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *BuildTablesRequest) GetLocation() string {
+	if x != nil {
+		return x.Location
+	}
+	return ""
+}
+
+func (x *BuildTablesRequest) GetSha256() []byte {
+	if x != nil {
+		return x.Sha256
+	}
+	return nil
+}
+
+func (x *BuildTablesRequest) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *BuildTablesRequest) GetPieceOffset() uint64 {
+	if x != nil {
+		return x.PieceOffset
+	}
+	return 0
+}
+
+func (x *BuildTablesRequest) GetPiece() []byte {
+	if x != nil {
+		return x.Piece
+	}
+	return nil
+}
+
+type BuildTablesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in WritePartResponse.
+	IsPending    bool   `protobuf:"varint,1,opt,name=is_pending,json=isPending,proto3" json:"is_pending,omitempty"`
+	Refusal      string `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	ReceivedSize uint64 `protobuf:"varint,3,opt,name=received_size,json=receivedSize,proto3" json:"received_size,omitempty"`
+	// Encoded descriptors of attachments, which this node offers until their withdrawal. Empty if the span has no record.
+	Attachments   []byte `protobuf:"bytes,4,opt,name=attachments,proto3" json:"attachments,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BuildTablesResponse) Reset() {
+	*x = BuildTablesResponse{}
+	mi := &file_backup_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BuildTablesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BuildTablesResponse) ProtoMessage() {}
+
+func (x *BuildTablesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_backup_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BuildTablesResponse.ProtoReflect.Descriptor instead.
+func (*BuildTablesResponse) Descriptor() ([]byte, []int) {
+	return file_backup_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *BuildTablesResponse) GetIsPending() bool {
+	if x != nil {
+		return x.IsPending
+	}
+	return false
+}
+
+func (x *BuildTablesResponse) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
+func (x *BuildTablesResponse) GetReceivedSize() uint64 {
+	if x != nil {
+		return x.ReceivedSize
+	}
+	return 0
+}
+
+func (x *BuildTablesResponse) GetAttachments() []byte {
+	if x != nil {
+		return x.Attachments
+	}
+	return nil
+}
+
+type StageTablesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in WritePartRequest.
+	JobId       uint64 `protobuf:"fixed64,1,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	Group       uint32 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
+	Attachments []byte `protobuf:"bytes,3,opt,name=attachments,proto3" json:"attachments,omitempty"`
+	// That of the node which has built them.
+	Address       string `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StageTablesRequest) Reset() {
+	*x = StageTablesRequest{}
+	mi := &file_backup_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StageTablesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StageTablesRequest) ProtoMessage() {}
+
+func (x *StageTablesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_backup_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StageTablesRequest.ProtoReflect.Descriptor instead.
+func (*StageTablesRequest) Descriptor() ([]byte, []int) {
+	return file_backup_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *StageTablesRequest) GetJobId() uint64 {
+	if x != nil {
+		return x.JobId
+	}
+	return 0
+}
+
+func (x *StageTablesRequest) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *StageTablesRequest) GetAttachments() []byte {
+	if x != nil {
+		return x.Attachments
+	}
+	return nil
+}
+
+func (x *StageTablesRequest) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+type StageTablesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IsPending     bool                   `protobuf:"varint,1,opt,name=is_pending,json=isPending,proto3" json:"is_pending,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StageTablesResponse) Reset() {
+	*x = StageTablesResponse{}
+	mi := &file_backup_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StageTablesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StageTablesResponse) ProtoMessage() {}
+
+func (x *StageTablesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_backup_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StageTablesResponse.ProtoReflect.Descriptor instead.
+func (*StageTablesResponse) Descriptor() ([]byte, []int) {
+	return file_backup_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *StageTablesResponse) GetIsPending() bool {
+	if x != nil {
+		return x.IsPending
+	}
+	return false
+}
+
+type WithdrawLoadRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Attachments   []byte                 `protobuf:"bytes,2,opt,name=attachments,proto3" json:"attachments,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WithdrawLoadRequest) Reset() {
+	*x = WithdrawLoadRequest{}
+	mi := &file_backup_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WithdrawLoadRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WithdrawLoadRequest) ProtoMessage() {}
+
+func (x *WithdrawLoadRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_backup_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WithdrawLoadRequest.ProtoReflect.Descriptor instead.
+func (*WithdrawLoadRequest) Descriptor() ([]byte, []int) {
+	return file_backup_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *WithdrawLoadRequest) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *WithdrawLoadRequest) GetAttachments() []byte {
+	if x != nil {
+		return x.Attachments
+	}
+	return nil
+}
+
+type WithdrawLoadResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WithdrawLoadResponse) Reset() {
+	*x = WithdrawLoadResponse{}
+	mi := &file_backup_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WithdrawLoadResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WithdrawLoadResponse) ProtoMessage() {}
+
+func (x *WithdrawLoadResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_backup_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WithdrawLoadResponse.ProtoReflect.Descriptor instead.
+func (*WithdrawLoadResponse) Descriptor() ([]byte, []int) {
+	return file_backup_proto_rawDescGZIP(), []int{27}
+}
+
+type CommitTablesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	// With the revision 0 and no attachments, it only tests whether a load would apply.
+	Load          *TableLoad `protobuf:"bytes,2,opt,name=load,proto3" json:"load,omitempty"`
+	Attachments   []byte     `protobuf:"bytes,3,opt,name=attachments,proto3" json:"attachments,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommitTablesRequest) Reset() {
+	*x = CommitTablesRequest{}
+	mi := &file_backup_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitTablesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitTablesRequest) ProtoMessage() {}
+
+func (x *CommitTablesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_backup_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitTablesRequest.ProtoReflect.Descriptor instead.
+func (*CommitTablesRequest) Descriptor() ([]byte, []int) {
+	return file_backup_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *CommitTablesRequest) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *CommitTablesRequest) GetLoad() *TableLoad {
+	if x != nil {
+		return x.Load
+	}
+	return nil
+}
+
+func (x *CommitTablesRequest) GetAttachments() []byte {
+	if x != nil {
+		return x.Attachments
+	}
+	return nil
 }
 
 var File_backup_proto protoreflect.FileDescriptor
@@ -1031,13 +2081,16 @@ const file_backup_proto_rawDesc = "" +
 	"\x13max_cluster_version\x18\x03 \x01(\rR\x11maxClusterVersion\"^\n" +
 	"\x0fPauseLogRequest\x12&\n" +
 	"\x03pin\x18\x01 \x01(\v2\x14.hollowbrook.PinNameR\x03pin\x12#\n" +
-	"\rtimeout_nanos\x18\x02 \x01(\x03R\ftimeoutNanos\"7\n" +
+	"\rtimeout_nanos\x18\x02 \x01(\x03R\ftimeoutNanos\"s\n" +
 	"\vLogPosition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"f\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12#\n" +
+	"\rapplied_stamp\x18\x03 \x01(\x04R\fappliedStamp\x12\x15\n" +
+	"\x06now_ms\x18\x04 \x01(\x03R\x05nowMs\"\x83\x01\n" +
 	"\x0eMarkLogRequest\x12&\n" +
 	"\x03pin\x18\x01 \x01(\v2\x14.hollowbrook.PinNameR\x03pin\x12,\n" +
-	"\x04last\x18\x02 \x01(\v2\x18.hollowbrook.LogPositionR\x04last\"\x11\n" +
+	"\x04last\x18\x02 \x01(\v2\x18.hollowbrook.LogPositionR\x04last\x12\x1b\n" +
+	"\tcut_stamp\x18\x03 \x01(\x04R\bcutStamp\"\x11\n" +
 	"\x0fMarkLogResponse\"\x14\n" +
 	"\x12ReleasePinResponse\"\xe7\x02\n" +
 	"\x0ePinDescription\x12\x1e\n" +
@@ -1080,13 +2133,97 @@ const file_backup_proto_rawDesc = "" +
 	"\x16idempotency_extensions\x18\x06 \x01(\fR\x15idempotencyExtensions\";\n" +
 	"\aPinPage\x12\x18\n" +
 	"\arecords\x18\x01 \x01(\fR\arecords\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"p\n" +
+	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"\xe2\x01\n" +
+	"\n" +
+	"BackupPart\x12.\n" +
+	"\asection\x18\x01 \x01(\x0e2\x14.hollowbrook.SectionR\asection\x12\x16\n" +
+	"\x06sha256\x18\x02 \x01(\fR\x06sha256\x12\x12\n" +
+	"\x04size\x18\x03 \x01(\x04R\x04size\x12!\n" +
+	"\frecord_count\x18\x04 \x01(\x04R\vrecordCount\x12\x1d\n" +
+	"\n" +
+	"byte_count\x18\x05 \x01(\x04R\tbyteCount\x12\x1b\n" +
+	"\tfirst_key\x18\x06 \x01(\fR\bfirstKey\x12\x19\n" +
+	"\blast_key\x18\a \x01(\fR\alastKey\"\xcf\x01\n" +
+	"\x10WritePartRequest\x12\x15\n" +
+	"\x06job_id\x18\x01 \x01(\x06R\x05jobId\x12/\n" +
+	"\x04read\x18\x02 \x01(\v2\x1b.hollowbrook.ReadPinRequestR\x04read\x12\x1e\n" +
+	"\vlog_time_ms\x18\x03 \x01(\x03R\tlogTimeMs\x12#\n" +
+	"\rnewer_records\x18\x04 \x01(\fR\fnewerRecords\x12\x1a\n" +
+	"\blocation\x18\x05 \x01(\tR\blocation\x12\x12\n" +
+	"\x04lock\x18\x06 \x01(\fR\x04lock\"\x91\x01\n" +
+	"\x11WritePartResponse\x12\x1d\n" +
+	"\n" +
+	"is_pending\x18\x01 \x01(\bR\tisPending\x12\x18\n" +
+	"\arefusal\x18\x02 \x01(\tR\arefusal\x12+\n" +
+	"\x04part\x18\x03 \x01(\v2\x17.hollowbrook.BackupPartR\x04part\x12\x16\n" +
+	"\x06cursor\x18\x04 \x01(\fR\x06cursor\"^\n" +
+	"\x11VerifyPartRequest\x12\x15\n" +
+	"\x06job_id\x18\x01 \x01(\x06R\x05jobId\x12\x1a\n" +
+	"\blocation\x18\x02 \x01(\tR\blocation\x12\x16\n" +
+	"\x06sha256\x18\x03 \x01(\fR\x06sha256\"M\n" +
+	"\x12VerifyPartResponse\x12\x1d\n" +
+	"\n" +
+	"is_pending\x18\x01 \x01(\bR\tisPending\x12\x18\n" +
+	"\arefusal\x18\x02 \x01(\tR\arefusal\"p\n" +
 	"\x19RestoreIdempotencyRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\fR\arecords\x12#\n" +
 	"\rrestore_epoch\x18\x03 \x01(\x04R\frestoreEpoch\"9\n" +
 	"\x1aRestoreIdempotencyResponse\x12\x1b\n" +
-	"\tis_fenced\x18\x01 \x01(\bR\bisFenced*M\n" +
+	"\tis_fenced\x18\x01 \x01(\bR\bisFenced\"\x9d\x01\n" +
+	"\tTableLoad\x12%\n" +
+	"\x04span\x18\x01 \x01(\v2\x11.hollowbrook.SpanR\x04span\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x10\n" +
+	"\x03job\x18\x03 \x01(\x04R\x03job\x12\x14\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12%\n" +
+	"\x0ekeeps_existing\x18\x05 \x01(\bR\rkeepsExisting\"\xff\x01\n" +
+	"\x0fTableLoadResult\x12>\n" +
+	"\aoutcome\x18\x01 \x01(\x0e2$.hollowbrook.TableLoadResult.OutcomeR\aoutcome\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"z\n" +
+	"\aOutcome\x12\x17\n" +
+	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\r\n" +
+	"\tNOT_OWNED\x10\x01\x12\n" +
+	"\n" +
+	"\x06FENCED\x10\x02\x12\x0e\n" +
+	"\n" +
+	"NEEDS_PUTS\x10\x03\x12\x12\n" +
+	"\x0eSTALE_REVISION\x10\x04\x12\n" +
+	"\n" +
+	"\x06LOADED\x10\x05\x12\v\n" +
+	"\aUNKNOWN\x10\x06\"\x85\x02\n" +
+	"\x12BuildTablesRequest\x12\x15\n" +
+	"\x06job_id\x18\x01 \x01(\x06R\x05jobId\x12\x14\n" +
+	"\x05group\x18\x02 \x01(\rR\x05group\x12%\n" +
+	"\x04span\x18\x03 \x01(\v2\x11.hollowbrook.SpanR\x04span\x12\x1a\n" +
+	"\brevision\x18\x04 \x01(\x04R\brevision\x12\x1a\n" +
+	"\blocation\x18\x05 \x01(\tR\blocation\x12\x16\n" +
+	"\x06sha256\x18\x06 \x01(\fR\x06sha256\x12\x12\n" +
+	"\x04size\x18\a \x01(\x04R\x04size\x12!\n" +
+	"\fpiece_offset\x18\b \x01(\x04R\vpieceOffset\x12\x14\n" +
+	"\x05piece\x18\t \x01(\fR\x05piece\"\x95\x01\n" +
+	"\x13BuildTablesResponse\x12\x1d\n" +
+	"\n" +
+	"is_pending\x18\x01 \x01(\bR\tisPending\x12\x18\n" +
+	"\arefusal\x18\x02 \x01(\tR\arefusal\x12#\n" +
+	"\rreceived_size\x18\x03 \x01(\x04R\freceivedSize\x12 \n" +
+	"\vattachments\x18\x04 \x01(\fR\vattachments\"}\n" +
+	"\x12StageTablesRequest\x12\x15\n" +
+	"\x06job_id\x18\x01 \x01(\x06R\x05jobId\x12\x14\n" +
+	"\x05group\x18\x02 \x01(\rR\x05group\x12 \n" +
+	"\vattachments\x18\x03 \x01(\fR\vattachments\x12\x18\n" +
+	"\aaddress\x18\x04 \x01(\tR\aaddress\"4\n" +
+	"\x13StageTablesResponse\x12\x1d\n" +
+	"\n" +
+	"is_pending\x18\x01 \x01(\bR\tisPending\"M\n" +
+	"\x13WithdrawLoadRequest\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12 \n" +
+	"\vattachments\x18\x02 \x01(\fR\vattachments\"\x16\n" +
+	"\x14WithdrawLoadResponse\"y\n" +
+	"\x13CommitTablesRequest\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12*\n" +
+	"\x04load\x18\x02 \x01(\v2\x16.hollowbrook.TableLoadR\x04load\x12 \n" +
+	"\vattachments\x18\x03 \x01(\fR\vattachments*M\n" +
 	"\aSection\x12\x17\n" +
 	"\x13SECTION_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fSECTION_DATA\x10\x01\x12\x17\n" +
@@ -1104,49 +2241,71 @@ func file_backup_proto_rawDescGZIP() []byte {
 	return file_backup_proto_rawDescData
 }
 
-var file_backup_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_backup_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_backup_proto_goTypes = []any{
 	(Section)(0),                       // 0: hollowbrook.Section
 	(PinnedSpan_State)(0),              // 1: hollowbrook.PinnedSpan.State
-	(*PinName)(nil),                    // 2: hollowbrook.PinName
-	(*PauseLogRequest)(nil),            // 3: hollowbrook.PauseLogRequest
-	(*LogPosition)(nil),                // 4: hollowbrook.LogPosition
-	(*MarkLogRequest)(nil),             // 5: hollowbrook.MarkLogRequest
-	(*MarkLogResponse)(nil),            // 6: hollowbrook.MarkLogResponse
-	(*ReleasePinResponse)(nil),         // 7: hollowbrook.ReleasePinResponse
-	(*PinDescription)(nil),             // 8: hollowbrook.PinDescription
-	(*PinnedPendingRecord)(nil),        // 9: hollowbrook.PinnedPendingRecord
-	(*PinnedIntent)(nil),               // 10: hollowbrook.PinnedIntent
-	(*PinnedCommit)(nil),               // 11: hollowbrook.PinnedCommit
-	(*PinnedSpan)(nil),                 // 12: hollowbrook.PinnedSpan
-	(*ReadPinRequest)(nil),             // 13: hollowbrook.ReadPinRequest
-	(*PinPage)(nil),                    // 14: hollowbrook.PinPage
-	(*RestoreIdempotencyRequest)(nil),  // 15: hollowbrook.RestoreIdempotencyRequest
-	(*RestoreIdempotencyResponse)(nil), // 16: hollowbrook.RestoreIdempotencyResponse
-	(*Route)(nil),                      // 17: hollowbrook.Route
-	(*Span)(nil),                       // 18: hollowbrook.Span
+	(TableLoadResult_Outcome)(0),       // 2: hollowbrook.TableLoadResult.Outcome
+	(*PinName)(nil),                    // 3: hollowbrook.PinName
+	(*PauseLogRequest)(nil),            // 4: hollowbrook.PauseLogRequest
+	(*LogPosition)(nil),                // 5: hollowbrook.LogPosition
+	(*MarkLogRequest)(nil),             // 6: hollowbrook.MarkLogRequest
+	(*MarkLogResponse)(nil),            // 7: hollowbrook.MarkLogResponse
+	(*ReleasePinResponse)(nil),         // 8: hollowbrook.ReleasePinResponse
+	(*PinDescription)(nil),             // 9: hollowbrook.PinDescription
+	(*PinnedPendingRecord)(nil),        // 10: hollowbrook.PinnedPendingRecord
+	(*PinnedIntent)(nil),               // 11: hollowbrook.PinnedIntent
+	(*PinnedCommit)(nil),               // 12: hollowbrook.PinnedCommit
+	(*PinnedSpan)(nil),                 // 13: hollowbrook.PinnedSpan
+	(*ReadPinRequest)(nil),             // 14: hollowbrook.ReadPinRequest
+	(*PinPage)(nil),                    // 15: hollowbrook.PinPage
+	(*BackupPart)(nil),                 // 16: hollowbrook.BackupPart
+	(*WritePartRequest)(nil),           // 17: hollowbrook.WritePartRequest
+	(*WritePartResponse)(nil),          // 18: hollowbrook.WritePartResponse
+	(*VerifyPartRequest)(nil),          // 19: hollowbrook.VerifyPartRequest
+	(*VerifyPartResponse)(nil),         // 20: hollowbrook.VerifyPartResponse
+	(*RestoreIdempotencyRequest)(nil),  // 21: hollowbrook.RestoreIdempotencyRequest
+	(*RestoreIdempotencyResponse)(nil), // 22: hollowbrook.RestoreIdempotencyResponse
+	(*TableLoad)(nil),                  // 23: hollowbrook.TableLoad
+	(*TableLoadResult)(nil),            // 24: hollowbrook.TableLoadResult
+	(*BuildTablesRequest)(nil),         // 25: hollowbrook.BuildTablesRequest
+	(*BuildTablesResponse)(nil),        // 26: hollowbrook.BuildTablesResponse
+	(*StageTablesRequest)(nil),         // 27: hollowbrook.StageTablesRequest
+	(*StageTablesResponse)(nil),        // 28: hollowbrook.StageTablesResponse
+	(*WithdrawLoadRequest)(nil),        // 29: hollowbrook.WithdrawLoadRequest
+	(*WithdrawLoadResponse)(nil),       // 30: hollowbrook.WithdrawLoadResponse
+	(*CommitTablesRequest)(nil),        // 31: hollowbrook.CommitTablesRequest
+	(*Route)(nil),                      // 32: hollowbrook.Route
+	(*Span)(nil),                       // 33: hollowbrook.Span
 }
 var file_backup_proto_depIdxs = []int32{
-	2,  // 0: hollowbrook.PauseLogRequest.pin:type_name -> hollowbrook.PinName
-	2,  // 1: hollowbrook.MarkLogRequest.pin:type_name -> hollowbrook.PinName
-	4,  // 2: hollowbrook.MarkLogRequest.last:type_name -> hollowbrook.LogPosition
-	12, // 3: hollowbrook.PinDescription.spans:type_name -> hollowbrook.PinnedSpan
-	10, // 4: hollowbrook.PinDescription.intents:type_name -> hollowbrook.PinnedIntent
-	11, // 5: hollowbrook.PinDescription.commits:type_name -> hollowbrook.PinnedCommit
-	10, // 6: hollowbrook.PinDescription.loans:type_name -> hollowbrook.PinnedIntent
-	9,  // 7: hollowbrook.PinDescription.pending_records:type_name -> hollowbrook.PinnedPendingRecord
-	17, // 8: hollowbrook.PinnedSpan.route:type_name -> hollowbrook.Route
+	3,  // 0: hollowbrook.PauseLogRequest.pin:type_name -> hollowbrook.PinName
+	3,  // 1: hollowbrook.MarkLogRequest.pin:type_name -> hollowbrook.PinName
+	5,  // 2: hollowbrook.MarkLogRequest.last:type_name -> hollowbrook.LogPosition
+	13, // 3: hollowbrook.PinDescription.spans:type_name -> hollowbrook.PinnedSpan
+	11, // 4: hollowbrook.PinDescription.intents:type_name -> hollowbrook.PinnedIntent
+	12, // 5: hollowbrook.PinDescription.commits:type_name -> hollowbrook.PinnedCommit
+	11, // 6: hollowbrook.PinDescription.loans:type_name -> hollowbrook.PinnedIntent
+	10, // 7: hollowbrook.PinDescription.pending_records:type_name -> hollowbrook.PinnedPendingRecord
+	32, // 8: hollowbrook.PinnedSpan.route:type_name -> hollowbrook.Route
 	1,  // 9: hollowbrook.PinnedSpan.state:type_name -> hollowbrook.PinnedSpan.State
-	17, // 10: hollowbrook.PinnedSpan.origin:type_name -> hollowbrook.Route
-	2,  // 11: hollowbrook.ReadPinRequest.pin:type_name -> hollowbrook.PinName
+	32, // 10: hollowbrook.PinnedSpan.origin:type_name -> hollowbrook.Route
+	3,  // 11: hollowbrook.ReadPinRequest.pin:type_name -> hollowbrook.PinName
 	0,  // 12: hollowbrook.ReadPinRequest.section:type_name -> hollowbrook.Section
-	18, // 13: hollowbrook.ReadPinRequest.span:type_name -> hollowbrook.Span
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	33, // 13: hollowbrook.ReadPinRequest.span:type_name -> hollowbrook.Span
+	0,  // 14: hollowbrook.BackupPart.section:type_name -> hollowbrook.Section
+	14, // 15: hollowbrook.WritePartRequest.read:type_name -> hollowbrook.ReadPinRequest
+	16, // 16: hollowbrook.WritePartResponse.part:type_name -> hollowbrook.BackupPart
+	33, // 17: hollowbrook.TableLoad.span:type_name -> hollowbrook.Span
+	2,  // 18: hollowbrook.TableLoadResult.outcome:type_name -> hollowbrook.TableLoadResult.Outcome
+	33, // 19: hollowbrook.BuildTablesRequest.span:type_name -> hollowbrook.Span
+	23, // 20: hollowbrook.CommitTablesRequest.load:type_name -> hollowbrook.TableLoad
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_backup_proto_init() }
@@ -1160,8 +2319,8 @@ func file_backup_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_backup_proto_rawDesc), len(file_backup_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   15,
+			NumEnums:      3,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

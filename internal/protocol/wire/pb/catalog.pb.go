@@ -141,6 +141,8 @@ type CatalogCommand struct {
 	Term uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	// If not zero, a repeat of the command returns the first result and has no effect.
 	RequestId uint64 `protobuf:"fixed64,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// The VersionIssuer.id of a version that the command creates.
+	IssuerId uint64 `protobuf:"fixed64,100,opt,name=issuer_id,json=issuerId,proto3" json:"issuer_id,omitempty"`
 	// Types that are valid to be assigned to Action:
 	//
 	//	*CatalogCommand_Initialize
@@ -209,6 +211,13 @@ func (x *CatalogCommand) GetTerm() uint64 {
 func (x *CatalogCommand) GetRequestId() uint64 {
 	if x != nil {
 		return x.RequestId
+	}
+	return 0
+}
+
+func (x *CatalogCommand) GetIssuerId() uint64 {
+	if x != nil {
+		return x.IssuerId
 	}
 	return 0
 }
@@ -847,6 +856,8 @@ type ClusterSettings struct {
 	RestoreEpoch uint64 `protobuf:"varint,61,opt,name=restore_epoch,json=restoreEpoch,proto3" json:"restore_epoch,omitempty"`
 	// The restore of restoring_backup has begun at a cluster version at which every command stores placeholders.
 	RestoreHasPlaceholders bool `protobuf:"varint,62,opt,name=restore_has_placeholders,json=restoreHasPlaceholders,proto3" json:"restore_has_placeholders,omitempty"`
+	// Present while the restore is that of a standby.
+	Standby *StandbyProgress `protobuf:"bytes,63,opt,name=standby,proto3" json:"standby,omitempty"`
 	// From cluster version 3: the catalog has had a forced recovery below that version. It may then lack a move that a
 	// group has applied, although its route version is no lower.
 	MayHaveReissuedVersions bool    `protobuf:"varint,70,opt,name=may_have_reissued_versions,json=mayHaveReissuedVersions,proto3" json:"may_have_reissued_versions,omitempty"`
@@ -964,6 +975,13 @@ func (x *ClusterSettings) GetRestoreHasPlaceholders() bool {
 	return false
 }
 
+func (x *ClusterSettings) GetStandby() *StandbyProgress {
+	if x != nil {
+		return x.Standby
+	}
+	return nil
+}
+
 func (x *ClusterSettings) GetMayHaveReissuedVersions() bool {
 	if x != nil {
 		return x.MayHaveReissuedVersions
@@ -1047,7 +1065,11 @@ type SettingsUpdate struct {
 	// Adds a feed, unless an equal one has its name. The catalog assigns its ID.
 	CreateFeed *Feed `protobuf:"bytes,80,opt,name=create_feed,json=createFeed,proto3" json:"create_feed,omitempty"`
 	// The name of a feed to remove.
-	RemoveFeed    string `protobuf:"bytes,81,opt,name=remove_feed,json=removeFeed,proto3" json:"remove_feed,omitempty"`
+	RemoveFeed string `protobuf:"bytes,81,opt,name=remove_feed,json=removeFeed,proto3" json:"remove_feed,omitempty"`
+	// Sets that of the archive's feed. The update then changes nothing else.
+	ArchivedTimeMs int64 `protobuf:"varint,82,opt,name=archived_time_ms,json=archivedTimeMs,proto3" json:"archived_time_ms,omitempty"`
+	// Sets that of the unfinished restore. The update then changes nothing else.
+	Standby       *StandbyProgress `protobuf:"bytes,63,opt,name=standby,proto3" json:"standby,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1157,6 +1179,20 @@ func (x *SettingsUpdate) GetRemoveFeed() string {
 		return x.RemoveFeed
 	}
 	return ""
+}
+
+func (x *SettingsUpdate) GetArchivedTimeMs() int64 {
+	if x != nil {
+		return x.ArchivedTimeMs
+	}
+	return 0
+}
+
+func (x *SettingsUpdate) GetStandby() *StandbyProgress {
+	if x != nil {
+		return x.Standby
+	}
+	return nil
 }
 
 // Commits route changes as one catalog version, and logs skips. Skips alone create no version.
@@ -3411,9 +3447,11 @@ type CatalogImage struct {
 	WasForcedBeforeUpgrade bool `protobuf:"varint,47,opt,name=was_forced_before_upgrade,json=wasForcedBeforeUpgrade,proto3" json:"was_forced_before_upgrade,omitempty"`
 	// The replica IDs that changes of the term have left out.
 	UnissuedReplicaIds []*ReplicaIDRange `protobuf:"bytes,48,rep,name=unissued_replica_ids,json=unissuedReplicaIds,proto3" json:"unissued_replica_ids,omitempty"`
-	Users              *UserTable        `protobuf:"bytes,60,opt,name=users,proto3" json:"users,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Only its issuers are set.
+	Lineage       *Lineage   `protobuf:"bytes,49,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	Users         *UserTable `protobuf:"bytes,60,opt,name=users,proto3" json:"users,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CatalogImage) Reset() {
@@ -3642,6 +3680,13 @@ func (x *CatalogImage) GetUnissuedReplicaIds() []*ReplicaIDRange {
 	return nil
 }
 
+func (x *CatalogImage) GetLineage() *Lineage {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
 func (x *CatalogImage) GetUsers() *UserTable {
 	if x != nil {
 		return x.Users
@@ -3654,11 +3699,12 @@ var File_catalog_proto protoreflect.FileDescriptor
 const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"\rcatalog.proto\x12\vhollowbrook\x1a\n" +
-	"feed.proto\x1a\froutes.proto\x1a\vusers.proto\"\xc3\v\n" +
+	"feed.proto\x1a\froutes.proto\x1a\vusers.proto\"\xe0\v\n" +
 	"\x0eCatalogCommand\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x02 \x01(\x06R\trequestId\x12@\n" +
+	"request_id\x18\x02 \x01(\x06R\trequestId\x12\x1b\n" +
+	"\tissuer_id\x18d \x01(\x06R\bissuerId\x12@\n" +
 	"\n" +
 	"initialize\x18\x03 \x01(\v2\x1e.hollowbrook.InitializeCatalogH\x00R\n" +
 	"initialize\x12@\n" +
@@ -3707,7 +3753,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x128\n" +
 	"\bsettings\x18\x02 \x01(\v2\x1c.hollowbrook.ClusterSettingsR\bsettings\x12-\n" +
-	"\x05nodes\x18\x03 \x03(\v2\x17.hollowbrook.NodeRecordR\x05nodes\"\xab\x05\n" +
+	"\x05nodes\x18\x03 \x03(\v2\x17.hollowbrook.NodeRecordR\x05nodes\"\xe3\x05\n" +
 	"\x0fClusterSettings\x12)\n" +
 	"\x10scheduler_paused\x18\x01 \x01(\bR\x0fschedulerPaused\x12,\n" +
 	"\x12allow_shared_hosts\x18\x02 \x01(\bR\x10allowSharedHosts\x120\n" +
@@ -3719,12 +3765,13 @@ const file_catalog_proto_rawDesc = "" +
 	"!shortest_idempotency_retention_ms\x18\b \x01(\x03R\x1eshortestIdempotencyRetentionMs\x12)\n" +
 	"\x10restoring_backup\x18< \x01(\tR\x0frestoringBackup\x12#\n" +
 	"\rrestore_epoch\x18= \x01(\x04R\frestoreEpoch\x128\n" +
-	"\x18restore_has_placeholders\x18> \x01(\bR\x16restoreHasPlaceholders\x12;\n" +
+	"\x18restore_has_placeholders\x18> \x01(\bR\x16restoreHasPlaceholders\x126\n" +
+	"\astandby\x18? \x01(\v2\x1c.hollowbrook.StandbyProgressR\astandby\x12;\n" +
 	"\x1amay_have_reissued_versions\x18F \x01(\bR\x17mayHaveReissuedVersions\x12'\n" +
 	"\x05feeds\x18P \x03(\v2\x11.hollowbrook.FeedR\x05feeds\x12!\n" +
 	"\fleader_zones\x18Z \x03(\tR\vleaderZones\" \n" +
 	"\bZoneList\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\tR\x05names\"\xc4\x05\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"\xa6\x06\n" +
 	"\x0eSettingsUpdate\x12.\n" +
 	"\x10scheduler_paused\x18\x01 \x01(\bH\x00R\x0fschedulerPaused\x88\x01\x01\x125\n" +
 	"\x14replacement_delay_ms\x18\x02 \x01(\x03H\x01R\x12replacementDelayMs\x88\x01\x01\x12,\n" +
@@ -3738,7 +3785,9 @@ const file_catalog_proto_rawDesc = "" +
 	"\vcreate_feed\x18P \x01(\v2\x11.hollowbrook.FeedR\n" +
 	"createFeed\x12\x1f\n" +
 	"\vremove_feed\x18Q \x01(\tR\n" +
-	"removeFeedB\x13\n" +
+	"removeFeed\x12(\n" +
+	"\x10archived_time_ms\x18R \x01(\x03R\x0earchivedTimeMs\x126\n" +
+	"\astandby\x18? \x01(\v2\x1c.hollowbrook.StandbyProgressR\astandbyB\x13\n" +
 	"\x11_scheduler_pausedB\x17\n" +
 	"\x15_replacement_delay_msB\x12\n" +
 	"\x10_cluster_versionB\x1b\n" +
@@ -3949,7 +3998,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\x03 \x01(\fR\n" +
 	"membership\x12/\n" +
-	"\x05image\x18\x04 \x01(\v2\x19.hollowbrook.CatalogImageR\x05image\"\x8c\f\n" +
+	"\x05image\x18\x04 \x01(\v2\x19.hollowbrook.CatalogImageR\x05image\"\xbc\f\n" +
 	"\fCatalogImage\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x128\n" +
@@ -3983,7 +4032,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"old_copies\x18. \x03(\v2\x12.hollowbrook.RouteR\toldCopies\x129\n" +
 	"\x19was_forced_before_upgrade\x18/ \x01(\bR\x16wasForcedBeforeUpgrade\x12M\n" +
-	"\x14unissued_replica_ids\x180 \x03(\v2\x1b.hollowbrook.ReplicaIDRangeR\x12unissuedReplicaIds\x12,\n" +
+	"\x14unissued_replica_ids\x180 \x03(\v2\x1b.hollowbrook.ReplicaIDRangeR\x12unissuedReplicaIds\x12.\n" +
+	"\alineage\x181 \x01(\v2\x14.hollowbrook.LineageR\alineage\x12,\n" +
 	"\x05users\x18< \x01(\v2\x16.hollowbrook.UserTableR\x05users\x1aE\n" +
 	"\x17GroupRouteVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
@@ -4049,10 +4099,12 @@ var file_catalog_proto_goTypes = []any{
 	nil,                           // 42: hollowbrook.CatalogImage.GroupRouteVersionsEntry
 	(*UserChange)(nil),            // 43: hollowbrook.UserChange
 	(*UserTable)(nil),             // 44: hollowbrook.UserTable
-	(*Feed)(nil),                  // 45: hollowbrook.Feed
-	(*Span)(nil),                  // 46: hollowbrook.Span
-	(*Route)(nil),                 // 47: hollowbrook.Route
-	(*Member)(nil),                // 48: hollowbrook.Member
+	(*StandbyProgress)(nil),       // 45: hollowbrook.StandbyProgress
+	(*Feed)(nil),                  // 46: hollowbrook.Feed
+	(*Span)(nil),                  // 47: hollowbrook.Span
+	(*Route)(nil),                 // 48: hollowbrook.Route
+	(*Member)(nil),                // 49: hollowbrook.Member
+	(*Lineage)(nil),               // 50: hollowbrook.Lineage
 }
 var file_catalog_proto_depIdxs = []int32{
 	7,  // 0: hollowbrook.CatalogCommand.initialize:type_name -> hollowbrook.InitializeCatalog
@@ -4077,64 +4129,67 @@ var file_catalog_proto_depIdxs = []int32{
 	44, // 19: hollowbrook.CatalogCommand.adopt_users:type_name -> hollowbrook.UserTable
 	8,  // 20: hollowbrook.InitializeCatalog.settings:type_name -> hollowbrook.ClusterSettings
 	20, // 21: hollowbrook.InitializeCatalog.nodes:type_name -> hollowbrook.NodeRecord
-	45, // 22: hollowbrook.ClusterSettings.feeds:type_name -> hollowbrook.Feed
-	9,  // 23: hollowbrook.SettingsUpdate.leader_zones:type_name -> hollowbrook.ZoneList
-	45, // 24: hollowbrook.SettingsUpdate.create_feed:type_name -> hollowbrook.Feed
-	12, // 25: hollowbrook.ChangeRoutes.changes:type_name -> hollowbrook.RouteChange
-	18, // 26: hollowbrook.ChangeRoutes.skips:type_name -> hollowbrook.DecisionRecord
-	15, // 27: hollowbrook.ChangeRoutes.pins:type_name -> hollowbrook.PinSpan
-	13, // 28: hollowbrook.ChangeRoutes.busy_routes:type_name -> hollowbrook.RouteReference
-	13, // 29: hollowbrook.RouteChange.replaced:type_name -> hollowbrook.RouteReference
-	14, // 30: hollowbrook.RouteChange.pieces:type_name -> hollowbrook.RoutePiece
-	18, // 31: hollowbrook.RouteChange.decision:type_name -> hollowbrook.DecisionRecord
-	46, // 32: hollowbrook.PinSpan.span:type_name -> hollowbrook.Span
-	17, // 33: hollowbrook.UpdateHandoffs.updates:type_name -> hollowbrook.HandoffUpdate
-	0,  // 34: hollowbrook.HandoffUpdate.kind:type_name -> hollowbrook.HandoffUpdate.Kind
-	13, // 35: hollowbrook.HandoffUpdate.route:type_name -> hollowbrook.RouteReference
-	19, // 36: hollowbrook.DecisionRecord.evidence:type_name -> hollowbrook.EvidenceReference
-	46, // 37: hollowbrook.DecisionRecord.span:type_name -> hollowbrook.Span
-	47, // 38: hollowbrook.DecisionRecord.pieces:type_name -> hollowbrook.Route
-	1,  // 39: hollowbrook.GroupRecord.state:type_name -> hollowbrook.GroupRecord.State
-	48, // 40: hollowbrook.GroupRecord.members:type_name -> hollowbrook.Member
-	48, // 41: hollowbrook.GroupRecord.departing:type_name -> hollowbrook.Member
-	23, // 42: hollowbrook.CreateGroups.groups:type_name -> hollowbrook.NodeNames
-	1,  // 43: hollowbrook.SetGroupState.state:type_name -> hollowbrook.GroupRecord.State
-	48, // 44: hollowbrook.AdoptMembers.members:type_name -> hollowbrook.Member
-	28, // 45: hollowbrook.BeginRecovery.request:type_name -> hollowbrook.RecoverClusterRequest
-	38, // 46: hollowbrook.StagePlan.routes:type_name -> hollowbrook.RouteRecord
-	47, // 47: hollowbrook.StagePlan.superseded_handoffs:type_name -> hollowbrook.Route
-	47, // 48: hollowbrook.StagePlan.old_copies:type_name -> hollowbrook.Route
-	31, // 49: hollowbrook.StagePlan.lossy_spans:type_name -> hollowbrook.LossySpan
-	46, // 50: hollowbrook.LossySpan.span:type_name -> hollowbrook.Span
-	21, // 51: hollowbrook.CommitPlan.groups:type_name -> hollowbrook.GroupRecord
-	31, // 52: hollowbrook.RecoveryResult.lossy_spans:type_name -> hollowbrook.LossySpan
-	48, // 53: hollowbrook.RecoveryResult.known_members:type_name -> hollowbrook.Member
-	47, // 54: hollowbrook.VersionDelta.before:type_name -> hollowbrook.Route
-	47, // 55: hollowbrook.VersionDelta.after:type_name -> hollowbrook.Route
-	47, // 56: hollowbrook.RouteRecord.route:type_name -> hollowbrook.Route
-	36, // 57: hollowbrook.RequestRecord.result:type_name -> hollowbrook.CommandResult
-	41, // 58: hollowbrook.CatalogCheckpoint.image:type_name -> hollowbrook.CatalogImage
-	8,  // 59: hollowbrook.CatalogImage.settings:type_name -> hollowbrook.ClusterSettings
-	20, // 60: hollowbrook.CatalogImage.nodes:type_name -> hollowbrook.NodeRecord
-	21, // 61: hollowbrook.CatalogImage.groups:type_name -> hollowbrook.GroupRecord
-	42, // 62: hollowbrook.CatalogImage.group_route_versions:type_name -> hollowbrook.CatalogImage.GroupRouteVersionsEntry
-	38, // 63: hollowbrook.CatalogImage.routes:type_name -> hollowbrook.RouteRecord
-	37, // 64: hollowbrook.CatalogImage.history:type_name -> hollowbrook.VersionDelta
-	18, // 65: hollowbrook.CatalogImage.decisions:type_name -> hollowbrook.DecisionRecord
-	39, // 66: hollowbrook.CatalogImage.requests:type_name -> hollowbrook.RequestRecord
-	38, // 67: hollowbrook.CatalogImage.superseded_handoffs:type_name -> hollowbrook.RouteRecord
-	35, // 68: hollowbrook.CatalogImage.skipped_replica_ids:type_name -> hollowbrook.ReplicaIDRange
-	34, // 69: hollowbrook.CatalogImage.recovery:type_name -> hollowbrook.RecoveryResult
-	29, // 70: hollowbrook.CatalogImage.recovery_attempt:type_name -> hollowbrook.BeginRecovery
-	30, // 71: hollowbrook.CatalogImage.plan_stages:type_name -> hollowbrook.StagePlan
-	47, // 72: hollowbrook.CatalogImage.old_copies:type_name -> hollowbrook.Route
-	35, // 73: hollowbrook.CatalogImage.unissued_replica_ids:type_name -> hollowbrook.ReplicaIDRange
-	44, // 74: hollowbrook.CatalogImage.users:type_name -> hollowbrook.UserTable
-	75, // [75:75] is the sub-list for method output_type
-	75, // [75:75] is the sub-list for method input_type
-	75, // [75:75] is the sub-list for extension type_name
-	75, // [75:75] is the sub-list for extension extendee
-	0,  // [0:75] is the sub-list for field type_name
+	45, // 22: hollowbrook.ClusterSettings.standby:type_name -> hollowbrook.StandbyProgress
+	46, // 23: hollowbrook.ClusterSettings.feeds:type_name -> hollowbrook.Feed
+	9,  // 24: hollowbrook.SettingsUpdate.leader_zones:type_name -> hollowbrook.ZoneList
+	46, // 25: hollowbrook.SettingsUpdate.create_feed:type_name -> hollowbrook.Feed
+	45, // 26: hollowbrook.SettingsUpdate.standby:type_name -> hollowbrook.StandbyProgress
+	12, // 27: hollowbrook.ChangeRoutes.changes:type_name -> hollowbrook.RouteChange
+	18, // 28: hollowbrook.ChangeRoutes.skips:type_name -> hollowbrook.DecisionRecord
+	15, // 29: hollowbrook.ChangeRoutes.pins:type_name -> hollowbrook.PinSpan
+	13, // 30: hollowbrook.ChangeRoutes.busy_routes:type_name -> hollowbrook.RouteReference
+	13, // 31: hollowbrook.RouteChange.replaced:type_name -> hollowbrook.RouteReference
+	14, // 32: hollowbrook.RouteChange.pieces:type_name -> hollowbrook.RoutePiece
+	18, // 33: hollowbrook.RouteChange.decision:type_name -> hollowbrook.DecisionRecord
+	47, // 34: hollowbrook.PinSpan.span:type_name -> hollowbrook.Span
+	17, // 35: hollowbrook.UpdateHandoffs.updates:type_name -> hollowbrook.HandoffUpdate
+	0,  // 36: hollowbrook.HandoffUpdate.kind:type_name -> hollowbrook.HandoffUpdate.Kind
+	13, // 37: hollowbrook.HandoffUpdate.route:type_name -> hollowbrook.RouteReference
+	19, // 38: hollowbrook.DecisionRecord.evidence:type_name -> hollowbrook.EvidenceReference
+	47, // 39: hollowbrook.DecisionRecord.span:type_name -> hollowbrook.Span
+	48, // 40: hollowbrook.DecisionRecord.pieces:type_name -> hollowbrook.Route
+	1,  // 41: hollowbrook.GroupRecord.state:type_name -> hollowbrook.GroupRecord.State
+	49, // 42: hollowbrook.GroupRecord.members:type_name -> hollowbrook.Member
+	49, // 43: hollowbrook.GroupRecord.departing:type_name -> hollowbrook.Member
+	23, // 44: hollowbrook.CreateGroups.groups:type_name -> hollowbrook.NodeNames
+	1,  // 45: hollowbrook.SetGroupState.state:type_name -> hollowbrook.GroupRecord.State
+	49, // 46: hollowbrook.AdoptMembers.members:type_name -> hollowbrook.Member
+	28, // 47: hollowbrook.BeginRecovery.request:type_name -> hollowbrook.RecoverClusterRequest
+	38, // 48: hollowbrook.StagePlan.routes:type_name -> hollowbrook.RouteRecord
+	48, // 49: hollowbrook.StagePlan.superseded_handoffs:type_name -> hollowbrook.Route
+	48, // 50: hollowbrook.StagePlan.old_copies:type_name -> hollowbrook.Route
+	31, // 51: hollowbrook.StagePlan.lossy_spans:type_name -> hollowbrook.LossySpan
+	47, // 52: hollowbrook.LossySpan.span:type_name -> hollowbrook.Span
+	21, // 53: hollowbrook.CommitPlan.groups:type_name -> hollowbrook.GroupRecord
+	31, // 54: hollowbrook.RecoveryResult.lossy_spans:type_name -> hollowbrook.LossySpan
+	49, // 55: hollowbrook.RecoveryResult.known_members:type_name -> hollowbrook.Member
+	48, // 56: hollowbrook.VersionDelta.before:type_name -> hollowbrook.Route
+	48, // 57: hollowbrook.VersionDelta.after:type_name -> hollowbrook.Route
+	48, // 58: hollowbrook.RouteRecord.route:type_name -> hollowbrook.Route
+	36, // 59: hollowbrook.RequestRecord.result:type_name -> hollowbrook.CommandResult
+	41, // 60: hollowbrook.CatalogCheckpoint.image:type_name -> hollowbrook.CatalogImage
+	8,  // 61: hollowbrook.CatalogImage.settings:type_name -> hollowbrook.ClusterSettings
+	20, // 62: hollowbrook.CatalogImage.nodes:type_name -> hollowbrook.NodeRecord
+	21, // 63: hollowbrook.CatalogImage.groups:type_name -> hollowbrook.GroupRecord
+	42, // 64: hollowbrook.CatalogImage.group_route_versions:type_name -> hollowbrook.CatalogImage.GroupRouteVersionsEntry
+	38, // 65: hollowbrook.CatalogImage.routes:type_name -> hollowbrook.RouteRecord
+	37, // 66: hollowbrook.CatalogImage.history:type_name -> hollowbrook.VersionDelta
+	18, // 67: hollowbrook.CatalogImage.decisions:type_name -> hollowbrook.DecisionRecord
+	39, // 68: hollowbrook.CatalogImage.requests:type_name -> hollowbrook.RequestRecord
+	38, // 69: hollowbrook.CatalogImage.superseded_handoffs:type_name -> hollowbrook.RouteRecord
+	35, // 70: hollowbrook.CatalogImage.skipped_replica_ids:type_name -> hollowbrook.ReplicaIDRange
+	34, // 71: hollowbrook.CatalogImage.recovery:type_name -> hollowbrook.RecoveryResult
+	29, // 72: hollowbrook.CatalogImage.recovery_attempt:type_name -> hollowbrook.BeginRecovery
+	30, // 73: hollowbrook.CatalogImage.plan_stages:type_name -> hollowbrook.StagePlan
+	48, // 74: hollowbrook.CatalogImage.old_copies:type_name -> hollowbrook.Route
+	35, // 75: hollowbrook.CatalogImage.unissued_replica_ids:type_name -> hollowbrook.ReplicaIDRange
+	50, // 76: hollowbrook.CatalogImage.lineage:type_name -> hollowbrook.Lineage
+	44, // 77: hollowbrook.CatalogImage.users:type_name -> hollowbrook.UserTable
+	78, // [78:78] is the sub-list for method output_type
+	78, // [78:78] is the sub-list for method input_type
+	78, // [78:78] is the sub-list for extension type_name
+	78, // [78:78] is the sub-list for extension extendee
+	0,  // [0:78] is the sub-list for field type_name
 }
 
 func init() { file_catalog_proto_init() }

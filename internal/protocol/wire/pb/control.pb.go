@@ -300,10 +300,13 @@ type RegisterNodeRequest struct {
 	// The node has obeyed NodeAssignment.stop.
 	IsStopped bool `protobuf:"varint,47,opt,name=is_stopped,json=isStopped,proto3" json:"is_stopped,omitempty"`
 	// The last replica that the node has erased. It joins under no ID up to this one.
-	RetiredReplicaId uint64      `protobuf:"varint,48,opt,name=retired_replica_id,json=retiredReplicaId,proto3" json:"retired_replica_id,omitempty"`
-	Users            *UserReport `protobuf:"bytes,100,opt,name=users,proto3" json:"users,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	RetiredReplicaId uint64 `protobuf:"varint,48,opt,name=retired_replica_id,json=retiredReplicaId,proto3" json:"retired_replica_id,omitempty"`
+	// The progress of the snapshot that the replica receives. The total is approximate, and 0 if it is unknown.
+	SnapshotReceivedBytes uint64      `protobuf:"varint,70,opt,name=snapshot_received_bytes,json=snapshotReceivedBytes,proto3" json:"snapshot_received_bytes,omitempty"`
+	SnapshotTotalBytes    uint64      `protobuf:"varint,71,opt,name=snapshot_total_bytes,json=snapshotTotalBytes,proto3" json:"snapshot_total_bytes,omitempty"`
+	Users                 *UserReport `protobuf:"bytes,100,opt,name=users,proto3" json:"users,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *RegisterNodeRequest) Reset() {
@@ -465,6 +468,20 @@ func (x *RegisterNodeRequest) GetIsStopped() bool {
 func (x *RegisterNodeRequest) GetRetiredReplicaId() uint64 {
 	if x != nil {
 		return x.RetiredReplicaId
+	}
+	return 0
+}
+
+func (x *RegisterNodeRequest) GetSnapshotReceivedBytes() uint64 {
+	if x != nil {
+		return x.SnapshotReceivedBytes
+	}
+	return 0
+}
+
+func (x *RegisterNodeRequest) GetSnapshotTotalBytes() uint64 {
+	if x != nil {
+		return x.SnapshotTotalBytes
 	}
 	return 0
 }
@@ -684,6 +701,10 @@ type GroupReport struct {
 	AwaitsPlan bool `protobuf:"varint,45,opt,name=awaits_plan,json=awaitsPlan,proto3" json:"awaits_plan,omitempty"`
 	// The group is forced, so it also serves nothing until then.
 	NeedsRecovery bool `protobuf:"varint,46,opt,name=needs_recovery,json=needsRecovery,proto3" json:"needs_recovery,omitempty"`
+	// Covers the highest version that the group knows. Release 0.2.0 omits it.
+	Lineage *Lineage `protobuf:"bytes,47,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// Set from a report that has had no reply in time until a directive is small again.
+	NeedsSmallDirectives bool `protobuf:"varint,48,opt,name=needs_small_directives,json=needsSmallDirectives,proto3" json:"needs_small_directives,omitempty"`
 	// The stamp of the group's last applied entry.
 	Stamp uint64 `protobuf:"varint,90,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// The group has events of a feed with a retention, which its removal would lose.
@@ -841,6 +862,20 @@ func (x *GroupReport) GetNeedsRecovery() bool {
 	return false
 }
 
+func (x *GroupReport) GetLineage() *Lineage {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
+func (x *GroupReport) GetNeedsSmallDirectives() bool {
+	if x != nil {
+		return x.NeedsSmallDirectives
+	}
+	return false
+}
+
 func (x *GroupReport) GetStamp() uint64 {
 	if x != nil {
 		return x.Stamp
@@ -862,6 +897,8 @@ type HandoffReport struct {
 	Phase      HandoffReport_Phase    `protobuf:"varint,3,opt,name=phase,proto3,enum=hollowbrook.HandoffReport_Phase" json:"phase,omitempty"`
 	// The bytes that the target has imported so far.
 	ImportedBytes uint64 `protobuf:"varint,4,opt,name=imported_bytes,json=importedBytes,proto3" json:"imported_bytes,omitempty"`
+	// The source's estimate of the span's size, or 0.
+	TotalBytes    uint64 `protobuf:"varint,20,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -920,6 +957,13 @@ func (x *HandoffReport) GetPhase() HandoffReport_Phase {
 func (x *HandoffReport) GetImportedBytes() uint64 {
 	if x != nil {
 		return x.ImportedBytes
+	}
+	return 0
+}
+
+func (x *HandoffReport) GetTotalBytes() uint64 {
+	if x != nil {
+		return x.TotalBytes
 	}
 	return 0
 }
@@ -1066,7 +1110,11 @@ type GroupDirective struct {
 	// version. The reply to the report of that version has the next step.
 	StepRouteVersion uint64 `protobuf:"varint,41,opt,name=step_route_version,json=stepRouteVersion,proto3" json:"step_route_version,omitempty"`
 	// The incarnation of the catalog's last plan. A group that has installed a later one ignores the directive.
-	Incarnation   uint64 `protobuf:"varint,42,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Incarnation uint64 `protobuf:"varint,42,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// From the group's reported route version to route_version. A group of another lineage takes no routes or handoffs.
+	Lineage *Lineage `protobuf:"bytes,43,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// The routes and handoffs are too large, so the group must fetch them.
+	OmitsRoutes   bool `protobuf:"varint,44,opt,name=omits_routes,json=omitsRoutes,proto3" json:"omits_routes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1234,6 +1282,64 @@ func (x *GroupDirective) GetIncarnation() uint64 {
 	return 0
 }
 
+func (x *GroupDirective) GetLineage() *Lineage {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
+func (x *GroupDirective) GetOmitsRoutes() bool {
+	if x != nil {
+		return x.OmitsRoutes
+	}
+	return false
+}
+
+type FetchDirectiveRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FetchDirectiveRequest) Reset() {
+	*x = FetchDirectiveRequest{}
+	mi := &file_control_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FetchDirectiveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FetchDirectiveRequest) ProtoMessage() {}
+
+func (x *FetchDirectiveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FetchDirectiveRequest.ProtoReflect.Descriptor instead.
+func (*FetchDirectiveRequest) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *FetchDirectiveRequest) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
 type DirectGroupResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1242,7 +1348,7 @@ type DirectGroupResponse struct {
 
 func (x *DirectGroupResponse) Reset() {
 	*x = DirectGroupResponse{}
-	mi := &file_control_proto_msgTypes[8]
+	mi := &file_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1254,7 +1360,7 @@ func (x *DirectGroupResponse) String() string {
 func (*DirectGroupResponse) ProtoMessage() {}
 
 func (x *DirectGroupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[8]
+	mi := &file_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1267,7 +1373,7 @@ func (x *DirectGroupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectGroupResponse.ProtoReflect.Descriptor instead.
 func (*DirectGroupResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{8}
+	return file_control_proto_rawDescGZIP(), []int{9}
 }
 
 type DescribeProcessRequest struct {
@@ -1280,7 +1386,7 @@ type DescribeProcessRequest struct {
 
 func (x *DescribeProcessRequest) Reset() {
 	*x = DescribeProcessRequest{}
-	mi := &file_control_proto_msgTypes[9]
+	mi := &file_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1292,7 +1398,7 @@ func (x *DescribeProcessRequest) String() string {
 func (*DescribeProcessRequest) ProtoMessage() {}
 
 func (x *DescribeProcessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[9]
+	mi := &file_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1305,7 +1411,7 @@ func (x *DescribeProcessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeProcessRequest.ProtoReflect.Descriptor instead.
 func (*DescribeProcessRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{9}
+	return file_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DescribeProcessRequest) GetMemberAddress() string {
@@ -1348,7 +1454,7 @@ type ProcessDescription struct {
 
 func (x *ProcessDescription) Reset() {
 	*x = ProcessDescription{}
-	mi := &file_control_proto_msgTypes[10]
+	mi := &file_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1360,7 +1466,7 @@ func (x *ProcessDescription) String() string {
 func (*ProcessDescription) ProtoMessage() {}
 
 func (x *ProcessDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[10]
+	mi := &file_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1373,7 +1479,7 @@ func (x *ProcessDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcessDescription.ProtoReflect.Descriptor instead.
 func (*ProcessDescription) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{10}
+	return file_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ProcessDescription) GetNode() *NodeRecord {
@@ -1501,7 +1607,7 @@ type CatalogBootstrap struct {
 
 func (x *CatalogBootstrap) Reset() {
 	*x = CatalogBootstrap{}
-	mi := &file_control_proto_msgTypes[11]
+	mi := &file_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1513,7 +1619,7 @@ func (x *CatalogBootstrap) String() string {
 func (*CatalogBootstrap) ProtoMessage() {}
 
 func (x *CatalogBootstrap) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[11]
+	mi := &file_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1526,7 +1632,7 @@ func (x *CatalogBootstrap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogBootstrap.ProtoReflect.Descriptor instead.
 func (*CatalogBootstrap) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{11}
+	return file_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CatalogBootstrap) GetInitialize() *InitializeCatalog {
@@ -1551,7 +1657,7 @@ type BootstrapCatalogResponse struct {
 
 func (x *BootstrapCatalogResponse) Reset() {
 	*x = BootstrapCatalogResponse{}
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1563,7 +1669,7 @@ func (x *BootstrapCatalogResponse) String() string {
 func (*BootstrapCatalogResponse) ProtoMessage() {}
 
 func (x *BootstrapCatalogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1576,7 +1682,7 @@ func (x *BootstrapCatalogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapCatalogResponse.ProtoReflect.Descriptor instead.
 func (*BootstrapCatalogResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{12}
+	return file_control_proto_rawDescGZIP(), []int{13}
 }
 
 // Makes a replica proceed without the members that are missing. Acknowledged writes may be lost.
@@ -1590,7 +1696,7 @@ type ForceReplicaRequest struct {
 
 func (x *ForceReplicaRequest) Reset() {
 	*x = ForceReplicaRequest{}
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1602,7 +1708,7 @@ func (x *ForceReplicaRequest) String() string {
 func (*ForceReplicaRequest) ProtoMessage() {}
 
 func (x *ForceReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1615,7 +1721,7 @@ func (x *ForceReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceReplicaRequest.ProtoReflect.Descriptor instead.
 func (*ForceReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{13}
+	return file_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ForceReplicaRequest) GetDryRun() bool {
@@ -1639,7 +1745,7 @@ type ForceReplicaResponse struct {
 
 func (x *ForceReplicaResponse) Reset() {
 	*x = ForceReplicaResponse{}
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1651,7 +1757,7 @@ func (x *ForceReplicaResponse) String() string {
 func (*ForceReplicaResponse) ProtoMessage() {}
 
 func (x *ForceReplicaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1664,7 +1770,7 @@ func (x *ForceReplicaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceReplicaResponse.ProtoReflect.Descriptor instead.
 func (*ForceReplicaResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{14}
+	return file_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ForceReplicaResponse) GetLastIndex() uint64 {
@@ -1722,7 +1828,7 @@ const file_control_proto_rawDesc = "" +
 	"\fextra_routes\x18\x05 \x03(\v2\x12.hollowbrook.RouteR\vextraRoutes\x12+\n" +
 	"\x11gateway_addresses\x182 \x03(\tR\x10gatewayAddresses\x12&\n" +
 	"\x0fcluster_time_ms\x18< \x01(\x03R\rclusterTimeMs\x12'\n" +
-	"\x0fcluster_version\x18= \x01(\rR\x0eclusterVersion\"\x86\x06\n" +
+	"\x0fcluster_version\x18= \x01(\rR\x0eclusterVersion\"\xf0\x06\n" +
 	"\x13RegisterNodeRequest\x12+\n" +
 	"\x04node\x18\x01 \x01(\v2\x17.hollowbrook.NodeRecordR\x04node\x12\x1d\n" +
 	"\n" +
@@ -1748,7 +1854,9 @@ const file_control_proto_rawDesc = "" +
 	"\vincarnation\x18. \x01(\x04R\vincarnation\x12\x1d\n" +
 	"\n" +
 	"is_stopped\x18/ \x01(\bR\tisStopped\x12,\n" +
-	"\x12retired_replica_id\x180 \x01(\x04R\x10retiredReplicaId\x12-\n" +
+	"\x12retired_replica_id\x180 \x01(\x04R\x10retiredReplicaId\x126\n" +
+	"\x17snapshot_received_bytes\x18F \x01(\x04R\x15snapshotReceivedBytes\x120\n" +
+	"\x14snapshot_total_bytes\x18G \x01(\x04R\x12snapshotTotalBytes\x12-\n" +
 	"\x05users\x18d \x01(\v2\x17.hollowbrook.UserReportR\x05users\"\x92\x05\n" +
 	"\x0eNodeAssignment\x12\x1d\n" +
 	"\n" +
@@ -1772,7 +1880,7 @@ const file_control_proto_rawDesc = "" +
 	"\x05users\x18d \x01(\v2\x1a.hollowbrook.UserDirectiveR\x05users\x1a>\n" +
 	"\x10MemberHostsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xf9\x05\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xdf\x06\n" +
 	"\vGroupReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
@@ -1792,16 +1900,20 @@ const file_control_proto_rawDesc = "" +
 	"\vincarnation\x18, \x01(\x04R\vincarnation\x12\x1f\n" +
 	"\vawaits_plan\x18- \x01(\bR\n" +
 	"awaitsPlan\x12%\n" +
-	"\x0eneeds_recovery\x18. \x01(\bR\rneedsRecovery\x12\x14\n" +
+	"\x0eneeds_recovery\x18. \x01(\bR\rneedsRecovery\x12.\n" +
+	"\alineage\x18/ \x01(\v2\x14.hollowbrook.LineageR\alineage\x124\n" +
+	"\x16needs_small_directives\x180 \x01(\bR\x14needsSmallDirectives\x12\x14\n" +
 	"\x05stamp\x18Z \x01(\x04R\x05stamp\x12%\n" +
-	"\x0eretains_events\x18[ \x01(\bR\rretainsEventsJ\x04\b*\x10+\"\xaf\x02\n" +
+	"\x0eretains_events\x18[ \x01(\bR\rretainsEventsJ\x04\b*\x10+\"\xd0\x02\n" +
 	"\rHandoffReport\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12%\n" +
 	"\x04span\x18\x02 \x01(\v2\x11.hollowbrook.SpanR\x04span\x126\n" +
 	"\x05phase\x18\x03 \x01(\x0e2 .hollowbrook.HandoffReport.PhaseR\x05phase\x12%\n" +
-	"\x0eimported_bytes\x18\x04 \x01(\x04R\rimportedBytes\"r\n" +
+	"\x0eimported_bytes\x18\x04 \x01(\x04R\rimportedBytes\x12\x1f\n" +
+	"\vtotal_bytes\x18\x14 \x01(\x04R\n" +
+	"totalBytes\"r\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bPREPARED\x10\x01\x12\f\n" +
@@ -1820,7 +1932,7 @@ const file_control_proto_rawDesc = "" +
 	"lagEntries\x12\x18\n" +
 	"\astalled\x18\x06 \x01(\bR\astalled\x12\x12\n" +
 	"\x04name\x18\a \x01(\tR\x04name\x12\x18\n" +
-	"\aaddress\x18\b \x01(\tR\aaddress\"\xc2\x06\n" +
+	"\aaddress\x18\b \x01(\tR\aaddress\"\x95\a\n" +
 	"\x0eGroupDirective\x12#\n" +
 	"\rhighest_stamp\x18Z \x01(\x04R\fhighestStamp\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12%\n" +
@@ -1842,7 +1954,11 @@ const file_control_proto_rawDesc = "" +
 	"\bsettings\x18\x1e \x01(\v2\x1c.hollowbrook.ClusterSettingsR\bsettings\x12*\n" +
 	"\x11host_leader_count\x18P \x01(\rR\x0fhostLeaderCount\x12,\n" +
 	"\x12step_route_version\x18) \x01(\x04R\x10stepRouteVersion\x12 \n" +
-	"\vincarnation\x18* \x01(\x04R\vincarnationJ\x04\b(\x10)\"\x15\n" +
+	"\vincarnation\x18* \x01(\x04R\vincarnation\x12.\n" +
+	"\alineage\x18+ \x01(\v2\x14.hollowbrook.LineageR\alineage\x12!\n" +
+	"\fomits_routes\x18, \x01(\bR\vomitsRoutesJ\x04\b(\x10)\"-\n" +
+	"\x15FetchDirectiveRequest\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\"\x15\n" +
 	"\x13DirectGroupResponse\"?\n" +
 	"\x16DescribeProcessRequest\x12%\n" +
 	"\x0emember_address\x18\x01 \x01(\tR\rmemberAddress\"\xd1\x04\n" +
@@ -1897,7 +2013,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_control_proto_goTypes = []any{
 	(HandoffReport_Phase)(0),         // 0: hollowbrook.HandoffReport.Phase
 	(*LookupRoutesRequest)(nil),      // 1: hollowbrook.LookupRoutesRequest
@@ -1908,55 +2024,59 @@ var file_control_proto_goTypes = []any{
 	(*HandoffReport)(nil),            // 6: hollowbrook.HandoffReport
 	(*ReplicaReport)(nil),            // 7: hollowbrook.ReplicaReport
 	(*GroupDirective)(nil),           // 8: hollowbrook.GroupDirective
-	(*DirectGroupResponse)(nil),      // 9: hollowbrook.DirectGroupResponse
-	(*DescribeProcessRequest)(nil),   // 10: hollowbrook.DescribeProcessRequest
-	(*ProcessDescription)(nil),       // 11: hollowbrook.ProcessDescription
-	(*CatalogBootstrap)(nil),         // 12: hollowbrook.CatalogBootstrap
-	(*BootstrapCatalogResponse)(nil), // 13: hollowbrook.BootstrapCatalogResponse
-	(*ForceReplicaRequest)(nil),      // 14: hollowbrook.ForceReplicaRequest
-	(*ForceReplicaResponse)(nil),     // 15: hollowbrook.ForceReplicaResponse
-	nil,                              // 16: hollowbrook.NodeAssignment.MemberHostsEntry
-	(*RouteSet)(nil),                 // 17: hollowbrook.RouteSet
-	(*Route)(nil),                    // 18: hollowbrook.Route
-	(*NodeRecord)(nil),               // 19: hollowbrook.NodeRecord
-	(*UserReport)(nil),               // 20: hollowbrook.UserReport
-	(*Member)(nil),                   // 21: hollowbrook.Member
-	(*Span)(nil),                     // 22: hollowbrook.Span
-	(*UserDirective)(nil),            // 23: hollowbrook.UserDirective
-	(*LoadWindow)(nil),               // 24: hollowbrook.LoadWindow
-	(*ClusterSettings)(nil),          // 25: hollowbrook.ClusterSettings
-	(*InitializeCatalog)(nil),        // 26: hollowbrook.InitializeCatalog
+	(*FetchDirectiveRequest)(nil),    // 9: hollowbrook.FetchDirectiveRequest
+	(*DirectGroupResponse)(nil),      // 10: hollowbrook.DirectGroupResponse
+	(*DescribeProcessRequest)(nil),   // 11: hollowbrook.DescribeProcessRequest
+	(*ProcessDescription)(nil),       // 12: hollowbrook.ProcessDescription
+	(*CatalogBootstrap)(nil),         // 13: hollowbrook.CatalogBootstrap
+	(*BootstrapCatalogResponse)(nil), // 14: hollowbrook.BootstrapCatalogResponse
+	(*ForceReplicaRequest)(nil),      // 15: hollowbrook.ForceReplicaRequest
+	(*ForceReplicaResponse)(nil),     // 16: hollowbrook.ForceReplicaResponse
+	nil,                              // 17: hollowbrook.NodeAssignment.MemberHostsEntry
+	(*RouteSet)(nil),                 // 18: hollowbrook.RouteSet
+	(*Route)(nil),                    // 19: hollowbrook.Route
+	(*NodeRecord)(nil),               // 20: hollowbrook.NodeRecord
+	(*UserReport)(nil),               // 21: hollowbrook.UserReport
+	(*Member)(nil),                   // 22: hollowbrook.Member
+	(*Span)(nil),                     // 23: hollowbrook.Span
+	(*UserDirective)(nil),            // 24: hollowbrook.UserDirective
+	(*LoadWindow)(nil),               // 25: hollowbrook.LoadWindow
+	(*Lineage)(nil),                  // 26: hollowbrook.Lineage
+	(*ClusterSettings)(nil),          // 27: hollowbrook.ClusterSettings
+	(*InitializeCatalog)(nil),        // 28: hollowbrook.InitializeCatalog
 }
 var file_control_proto_depIdxs = []int32{
-	17, // 0: hollowbrook.LookupRoutesResponse.routes:type_name -> hollowbrook.RouteSet
-	18, // 1: hollowbrook.LookupRoutesResponse.extra_routes:type_name -> hollowbrook.Route
-	19, // 2: hollowbrook.RegisterNodeRequest.node:type_name -> hollowbrook.NodeRecord
-	20, // 3: hollowbrook.RegisterNodeRequest.users:type_name -> hollowbrook.UserReport
-	21, // 4: hollowbrook.NodeAssignment.members:type_name -> hollowbrook.Member
-	22, // 5: hollowbrook.NodeAssignment.warm_spans:type_name -> hollowbrook.Span
-	16, // 6: hollowbrook.NodeAssignment.member_hosts:type_name -> hollowbrook.NodeAssignment.MemberHostsEntry
-	23, // 7: hollowbrook.NodeAssignment.users:type_name -> hollowbrook.UserDirective
+	18, // 0: hollowbrook.LookupRoutesResponse.routes:type_name -> hollowbrook.RouteSet
+	19, // 1: hollowbrook.LookupRoutesResponse.extra_routes:type_name -> hollowbrook.Route
+	20, // 2: hollowbrook.RegisterNodeRequest.node:type_name -> hollowbrook.NodeRecord
+	21, // 3: hollowbrook.RegisterNodeRequest.users:type_name -> hollowbrook.UserReport
+	22, // 4: hollowbrook.NodeAssignment.members:type_name -> hollowbrook.Member
+	23, // 5: hollowbrook.NodeAssignment.warm_spans:type_name -> hollowbrook.Span
+	17, // 6: hollowbrook.NodeAssignment.member_hosts:type_name -> hollowbrook.NodeAssignment.MemberHostsEntry
+	24, // 7: hollowbrook.NodeAssignment.users:type_name -> hollowbrook.UserDirective
 	6,  // 8: hollowbrook.GroupReport.handoffs:type_name -> hollowbrook.HandoffReport
 	7,  // 9: hollowbrook.GroupReport.replicas:type_name -> hollowbrook.ReplicaReport
-	24, // 10: hollowbrook.GroupReport.windows:type_name -> hollowbrook.LoadWindow
-	22, // 11: hollowbrook.HandoffReport.span:type_name -> hollowbrook.Span
-	0,  // 12: hollowbrook.HandoffReport.phase:type_name -> hollowbrook.HandoffReport.Phase
-	17, // 13: hollowbrook.GroupDirective.routes:type_name -> hollowbrook.RouteSet
-	17, // 14: hollowbrook.GroupDirective.handoffs:type_name -> hollowbrook.RouteSet
-	18, // 15: hollowbrook.GroupDirective.cancels:type_name -> hollowbrook.Route
-	21, // 16: hollowbrook.GroupDirective.members:type_name -> hollowbrook.Member
-	25, // 17: hollowbrook.GroupDirective.settings:type_name -> hollowbrook.ClusterSettings
-	19, // 18: hollowbrook.ProcessDescription.node:type_name -> hollowbrook.NodeRecord
-	21, // 19: hollowbrook.ProcessDescription.members:type_name -> hollowbrook.Member
-	12, // 20: hollowbrook.ProcessDescription.bootstrap:type_name -> hollowbrook.CatalogBootstrap
-	26, // 21: hollowbrook.CatalogBootstrap.initialize:type_name -> hollowbrook.InitializeCatalog
-	21, // 22: hollowbrook.ForceReplicaResponse.kept:type_name -> hollowbrook.Member
-	21, // 23: hollowbrook.ForceReplicaResponse.removed:type_name -> hollowbrook.Member
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	25, // 10: hollowbrook.GroupReport.windows:type_name -> hollowbrook.LoadWindow
+	26, // 11: hollowbrook.GroupReport.lineage:type_name -> hollowbrook.Lineage
+	23, // 12: hollowbrook.HandoffReport.span:type_name -> hollowbrook.Span
+	0,  // 13: hollowbrook.HandoffReport.phase:type_name -> hollowbrook.HandoffReport.Phase
+	18, // 14: hollowbrook.GroupDirective.routes:type_name -> hollowbrook.RouteSet
+	18, // 15: hollowbrook.GroupDirective.handoffs:type_name -> hollowbrook.RouteSet
+	19, // 16: hollowbrook.GroupDirective.cancels:type_name -> hollowbrook.Route
+	22, // 17: hollowbrook.GroupDirective.members:type_name -> hollowbrook.Member
+	27, // 18: hollowbrook.GroupDirective.settings:type_name -> hollowbrook.ClusterSettings
+	26, // 19: hollowbrook.GroupDirective.lineage:type_name -> hollowbrook.Lineage
+	20, // 20: hollowbrook.ProcessDescription.node:type_name -> hollowbrook.NodeRecord
+	22, // 21: hollowbrook.ProcessDescription.members:type_name -> hollowbrook.Member
+	13, // 22: hollowbrook.ProcessDescription.bootstrap:type_name -> hollowbrook.CatalogBootstrap
+	28, // 23: hollowbrook.CatalogBootstrap.initialize:type_name -> hollowbrook.InitializeCatalog
+	22, // 24: hollowbrook.ForceReplicaResponse.kept:type_name -> hollowbrook.Member
+	22, // 25: hollowbrook.ForceReplicaResponse.removed:type_name -> hollowbrook.Member
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -1974,7 +2094,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -29,9 +29,13 @@ type Feed struct {
 	Name   string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	Prefix []byte `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	// How long the events stay on disk. Zero keeps them only in memory.
-	RetentionMs   int64 `protobuf:"varint,4,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RetentionMs int64 `protobuf:"varint,4,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
+	// The feed also has idempotency records. Only an archive reads it, which names its ID and needs the backup role.
+	IsArchive bool `protobuf:"varint,5,opt,name=is_archive,json=isArchive,proto3" json:"is_archive,omitempty"`
+	// The cluster time up to which the archive has reported that it is restorable, in Unix milliseconds, or zero.
+	ArchivedTimeMs int64 `protobuf:"varint,6,opt,name=archived_time_ms,json=archivedTimeMs,proto3" json:"archived_time_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Feed) Reset() {
@@ -88,6 +92,20 @@ func (x *Feed) GetPrefix() []byte {
 func (x *Feed) GetRetentionMs() int64 {
 	if x != nil {
 		return x.RetentionMs
+	}
+	return 0
+}
+
+func (x *Feed) GetIsArchive() bool {
+	if x != nil {
+		return x.IsArchive
+	}
+	return false
+}
+
+func (x *Feed) GetArchivedTimeMs() int64 {
+	if x != nil {
+		return x.ArchivedTimeMs
 	}
 	return 0
 }
@@ -336,8 +354,12 @@ type ReadChangesRequest struct {
 	IsReadRole bool `protobuf:"varint,6,opt,name=is_read_role,json=isReadRole,proto3" json:"is_read_role,omitempty"`
 	// Makes a leader answer at once, from a state that has every write that was acknowledged before the request.
 	IsLinearizable bool `protobuf:"varint,7,opt,name=is_linearizable,json=isLinearizable,proto3" json:"is_linearizable,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Denies the feed of an archive. Servers set it.
+	LacksBackupRole bool `protobuf:"varint,8,opt,name=lacks_backup_role,json=lacksBackupRole,proto3" json:"lacks_backup_role,omitempty"`
+	// Only from a gateway whose users the catalog's leader has not confirmed.
+	UsersVersions *UsersVersions `protobuf:"bytes,9,opt,name=users_versions,json=usersVersions,proto3" json:"users_versions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadChangesRequest) Reset() {
@@ -419,6 +441,20 @@ func (x *ReadChangesRequest) GetIsLinearizable() bool {
 	return false
 }
 
+func (x *ReadChangesRequest) GetLacksBackupRole() bool {
+	if x != nil {
+		return x.LacksBackupRole
+	}
+	return false
+}
+
+func (x *ReadChangesRequest) GetUsersVersions() *UsersVersions {
+	if x != nil {
+		return x.UsersVersions
+	}
+	return nil
+}
+
 type ReadChangesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Cover the keys of the request, in key order.
@@ -432,7 +468,11 @@ type ReadChangesResponse struct {
 	// Another replica should get the next request, because this one may be behind or is the leader.
 	PrefersOtherReplica bool `protobuf:"varint,5,opt,name=prefers_other_replica,json=prefersOtherReplica,proto3" json:"prefers_other_replica,omitempty"`
 	// The cluster time.
-	NowMs         int64 `protobuf:"varint,6,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"`
+	NowMs int64 `protobuf:"varint,6,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"`
+	// The replica's users, if they are newer than users_versions.known. No other field is set then.
+	NewerUsers *UserTable `protobuf:"bytes,7,opt,name=newer_users,json=newerUsers,proto3" json:"newer_users,omitempty"`
+	// The time to which an operator has set the timeline of now_ms, or 0 if a start of the cluster began it.
+	AcceptedMs    int64 `protobuf:"varint,8,opt,name=accepted_ms,json=acceptedMs,proto3" json:"accepted_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -505,6 +545,20 @@ func (x *ReadChangesResponse) GetPrefersOtherReplica() bool {
 func (x *ReadChangesResponse) GetNowMs() int64 {
 	if x != nil {
 		return x.NowMs
+	}
+	return 0
+}
+
+func (x *ReadChangesResponse) GetNewerUsers() *UserTable {
+	if x != nil {
+		return x.NewerUsers
+	}
+	return nil
+}
+
+func (x *ReadChangesResponse) GetAcceptedMs() int64 {
+	if x != nil {
+		return x.AcceptedMs
 	}
 	return 0
 }
@@ -732,17 +786,100 @@ func (x *DescribeSubscriptionsResponse) GetNames() [][]byte {
 	return nil
 }
 
+// How far a standby has replayed an archive. Each key has its state of a cut from applied_stamp to goal_stamp.
+type StandbyProgress struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The feed of the archived cluster.
+	FeedId uint64 `protobuf:"varint,1,opt,name=feed_id,json=feedId,proto3" json:"feed_id,omitempty"`
+	// Zero until the base and the first changes have been written.
+	AppliedStamp uint64 `protobuf:"varint,2,opt,name=applied_stamp,json=appliedStamp,proto3" json:"applied_stamp,omitempty"`
+	GoalStamp    uint64 `protobuf:"varint,3,opt,name=goal_stamp,json=goalStamp,proto3" json:"goal_stamp,omitempty"`
+	// The standby has the writes that were acknowledged before this time of the archived cluster, in Unix milliseconds.
+	AppliedTimeMs int64 `protobuf:"varint,4,opt,name=applied_time_ms,json=appliedTimeMs,proto3" json:"applied_time_ms,omitempty"`
+	IsPromoting   bool  `protobuf:"varint,5,opt,name=is_promoting,json=isPromoting,proto3" json:"is_promoting,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StandbyProgress) Reset() {
+	*x = StandbyProgress{}
+	mi := &file_feed_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StandbyProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StandbyProgress) ProtoMessage() {}
+
+func (x *StandbyProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_feed_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StandbyProgress.ProtoReflect.Descriptor instead.
+func (*StandbyProgress) Descriptor() ([]byte, []int) {
+	return file_feed_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *StandbyProgress) GetFeedId() uint64 {
+	if x != nil {
+		return x.FeedId
+	}
+	return 0
+}
+
+func (x *StandbyProgress) GetAppliedStamp() uint64 {
+	if x != nil {
+		return x.AppliedStamp
+	}
+	return 0
+}
+
+func (x *StandbyProgress) GetGoalStamp() uint64 {
+	if x != nil {
+		return x.GoalStamp
+	}
+	return 0
+}
+
+func (x *StandbyProgress) GetAppliedTimeMs() int64 {
+	if x != nil {
+		return x.AppliedTimeMs
+	}
+	return 0
+}
+
+func (x *StandbyProgress) GetIsPromoting() bool {
+	if x != nil {
+		return x.IsPromoting
+	}
+	return false
+}
+
 var File_feed_proto protoreflect.FileDescriptor
 
 const file_feed_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"feed.proto\x12\vhollowbrook\x1a\froutes.proto\"e\n" +
+	"feed.proto\x12\vhollowbrook\x1a\froutes.proto\x1a\vusers.proto\"\xae\x01\n" +
 	"\x04Feed\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06prefix\x18\x03 \x01(\fR\x06prefix\x12!\n" +
-	"\fretention_ms\x18\x04 \x01(\x03R\vretentionMs\"z\n" +
+	"\fretention_ms\x18\x04 \x01(\x03R\vretentionMs\x12\x1d\n" +
+	"\n" +
+	"is_archive\x18\x05 \x01(\bR\tisArchive\x12(\n" +
+	"\x10archived_time_ms\x18\x06 \x01(\x03R\x0earchivedTimeMs\"z\n" +
 	"\x11LocateFeedRequest\x12%\n" +
 	"\x04span\x18\x01 \x01(\v2\x11.hollowbrook.SpanR\x04span\x12\x17\n" +
 	"\afeed_id\x18\x02 \x01(\x04R\x06feedId\x12%\n" +
@@ -760,7 +897,7 @@ const file_feed_proto_rawDesc = "" +
 	"\twatermark\x18\x03 \x01(\x04R\twatermark\x12\x17\n" +
 	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\x12\x14\n" +
 	"\x05group\x18\x05 \x01(\rR\x05group\x12&\n" +
-	"\x0fis_former_owner\x18\x06 \x01(\bR\risFormerOwner\"\x83\x02\n" +
+	"\x0fis_former_owner\x18\x06 \x01(\bR\risFormerOwner\"\xf2\x02\n" +
 	"\x12ReadChangesRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x17\n" +
 	"\afeed_id\x18\x02 \x01(\x04R\x06feedId\x12.\n" +
@@ -769,14 +906,20 @@ const file_feed_proto_rawDesc = "" +
 	"\vmin_time_ms\x18\x05 \x01(\x03R\tminTimeMs\x12 \n" +
 	"\fis_read_role\x18\x06 \x01(\bR\n" +
 	"isReadRole\x12'\n" +
-	"\x0fis_linearizable\x18\a \x01(\bR\x0eisLinearizable\"\xf0\x01\n" +
+	"\x0fis_linearizable\x18\a \x01(\bR\x0eisLinearizable\x12*\n" +
+	"\x11lacks_backup_role\x18\b \x01(\bR\x0flacksBackupRole\x12A\n" +
+	"\x0eusers_versions\x18\t \x01(\v2\x1a.hollowbrook.UsersVersionsR\rusersVersions\"\xca\x02\n" +
 	"\x13ReadChangesResponse\x12.\n" +
 	"\x06pieces\x18\x01 \x03(\v2\x16.hollowbrook.FeedPieceR\x06pieces\x12\x16\n" +
 	"\x06blocks\x18\x02 \x01(\fR\x06blocks\x12!\n" +
 	"\fis_truncated\x18\x03 \x01(\bR\visTruncated\x12#\n" +
 	"\rexpiry_reason\x18\x04 \x01(\tR\fexpiryReason\x122\n" +
 	"\x15prefers_other_replica\x18\x05 \x01(\bR\x13prefersOtherReplica\x12\x15\n" +
-	"\x06now_ms\x18\x06 \x01(\x03R\x05nowMs\"\x82\x01\n" +
+	"\x06now_ms\x18\x06 \x01(\x03R\x05nowMs\x127\n" +
+	"\vnewer_users\x18\a \x01(\v2\x16.hollowbrook.UserTableR\n" +
+	"newerUsers\x12\x1f\n" +
+	"\vaccepted_ms\x18\b \x01(\x03R\n" +
+	"acceptedMs\"\x82\x01\n" +
 	"\x13AdvanceStampRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x04R\x05stamp\x12&\n" +
@@ -790,7 +933,14 @@ const file_feed_proto_rawDesc = "" +
 	"\x10_channel_pattern\"b\n" +
 	"\x1dDescribeSubscriptionsResponse\x12+\n" +
 	"\x11subscriber_counts\x18\x01 \x03(\rR\x10subscriberCounts\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\fR\x05namesB>Z<github.com/hollowbrook/hollowbrook/internal/protocol/wire/pbb\x06proto3"
+	"\x05names\x18\x02 \x03(\fR\x05names\"\xb9\x01\n" +
+	"\x0fStandbyProgress\x12\x17\n" +
+	"\afeed_id\x18\x01 \x01(\x04R\x06feedId\x12#\n" +
+	"\rapplied_stamp\x18\x02 \x01(\x04R\fappliedStamp\x12\x1d\n" +
+	"\n" +
+	"goal_stamp\x18\x03 \x01(\x04R\tgoalStamp\x12&\n" +
+	"\x0fapplied_time_ms\x18\x04 \x01(\x03R\rappliedTimeMs\x12!\n" +
+	"\fis_promoting\x18\x05 \x01(\bR\visPromotingB>Z<github.com/hollowbrook/hollowbrook/internal/protocol/wire/pbb\x06proto3"
 
 var (
 	file_feed_proto_rawDescOnce sync.Once
@@ -804,7 +954,7 @@ func file_feed_proto_rawDescGZIP() []byte {
 	return file_feed_proto_rawDescData
 }
 
-var file_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_feed_proto_goTypes = []any{
 	(*Feed)(nil),                          // 0: hollowbrook.Feed
 	(*LocateFeedRequest)(nil),             // 1: hollowbrook.LocateFeedRequest
@@ -816,22 +966,27 @@ var file_feed_proto_goTypes = []any{
 	(*AdvanceStampResponse)(nil),          // 7: hollowbrook.AdvanceStampResponse
 	(*DescribeSubscriptionsRequest)(nil),  // 8: hollowbrook.DescribeSubscriptionsRequest
 	(*DescribeSubscriptionsResponse)(nil), // 9: hollowbrook.DescribeSubscriptionsResponse
-	(*Span)(nil),                          // 10: hollowbrook.Span
-	(*GroupAddresses)(nil),                // 11: hollowbrook.GroupAddresses
+	(*StandbyProgress)(nil),               // 10: hollowbrook.StandbyProgress
+	(*Span)(nil),                          // 11: hollowbrook.Span
+	(*GroupAddresses)(nil),                // 12: hollowbrook.GroupAddresses
+	(*UsersVersions)(nil),                 // 13: hollowbrook.UsersVersions
+	(*UserTable)(nil),                     // 14: hollowbrook.UserTable
 }
 var file_feed_proto_depIdxs = []int32{
-	10, // 0: hollowbrook.LocateFeedRequest.span:type_name -> hollowbrook.Span
+	11, // 0: hollowbrook.LocateFeedRequest.span:type_name -> hollowbrook.Span
 	0,  // 1: hollowbrook.LocateFeedResponse.feed:type_name -> hollowbrook.Feed
 	3,  // 2: hollowbrook.LocateFeedResponse.pieces:type_name -> hollowbrook.FeedPiece
-	11, // 3: hollowbrook.LocateFeedResponse.groups:type_name -> hollowbrook.GroupAddresses
-	10, // 4: hollowbrook.FeedPiece.span:type_name -> hollowbrook.Span
+	12, // 3: hollowbrook.LocateFeedResponse.groups:type_name -> hollowbrook.GroupAddresses
+	11, // 4: hollowbrook.FeedPiece.span:type_name -> hollowbrook.Span
 	3,  // 5: hollowbrook.ReadChangesRequest.pieces:type_name -> hollowbrook.FeedPiece
-	3,  // 6: hollowbrook.ReadChangesResponse.pieces:type_name -> hollowbrook.FeedPiece
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	13, // 6: hollowbrook.ReadChangesRequest.users_versions:type_name -> hollowbrook.UsersVersions
+	3,  // 7: hollowbrook.ReadChangesResponse.pieces:type_name -> hollowbrook.FeedPiece
+	14, // 8: hollowbrook.ReadChangesResponse.newer_users:type_name -> hollowbrook.UserTable
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_feed_proto_init() }
@@ -840,6 +995,7 @@ func file_feed_proto_init() {
 		return
 	}
 	file_routes_proto_init()
+	file_users_proto_init()
 	file_feed_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -847,7 +1003,7 @@ func file_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_feed_proto_rawDesc), len(file_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -29,10 +29,14 @@ type RegisterGatewayRequest struct {
 	// Removes the address, because the gateway is shutting down.
 	IsDraining bool `protobuf:"varint,2,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
 	// Equals address, unless that is empty. Release 0.2.0 sends none, and enforces no users.
-	Name          string      `protobuf:"bytes,20,opt,name=name,proto3" json:"name,omitempty"`
-	Users         *UserReport `protobuf:"bytes,21,opt,name=users,proto3" json:"users,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Name  string      `protobuf:"bytes,20,opt,name=name,proto3" json:"name,omitempty"`
+	Users *UserReport `protobuf:"bytes,21,opt,name=users,proto3" json:"users,omitempty"`
+	// Makes the node read the users from the catalog's leader, or else from storage nodes.
+	NeedsCurrentUsers bool `protobuf:"varint,22,opt,name=needs_current_users,json=needsCurrentUsers,proto3" json:"needs_current_users,omitempty"`
+	// Omits the storage nodes from that read, because the gateway has their users.
+	HasUnconfirmedUsers bool `protobuf:"varint,23,opt,name=has_unconfirmed_users,json=hasUnconfirmedUsers,proto3" json:"has_unconfirmed_users,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RegisterGatewayRequest) Reset() {
@@ -93,6 +97,20 @@ func (x *RegisterGatewayRequest) GetUsers() *UserReport {
 	return nil
 }
 
+func (x *RegisterGatewayRequest) GetNeedsCurrentUsers() bool {
+	if x != nil {
+		return x.NeedsCurrentUsers
+	}
+	return false
+}
+
+func (x *RegisterGatewayRequest) GetHasUnconfirmedUsers() bool {
+	if x != nil {
+		return x.HasUnconfirmedUsers
+	}
+	return false
+}
+
 type ListGatewaysRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A random number that identifies a client with recent operations, or 0.
@@ -150,10 +168,12 @@ type GatewayList struct {
 	ClientCount uint32 `protobuf:"varint,5,opt,name=client_count,json=clientCount,proto3" json:"client_count,omitempty"`
 	// Only in the reply to a registration.
 	Users *UserDirective `protobuf:"bytes,20,opt,name=users,proto3" json:"users,omitempty"`
-	// Set in the reply to a registration if the catalog node has no leader or has not caught up.
+	// The answer to needs_current_users if that read has failed.
 	MayHaveOutdatedUsers bool `protobuf:"varint,21,opt,name=may_have_outdated_users,json=mayHaveOutdatedUsers,proto3" json:"may_have_outdated_users,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The answer to needs_current_users is from storage nodes, which may all have missed a change.
+	HasUnconfirmedUsers bool `protobuf:"varint,22,opt,name=has_unconfirmed_users,json=hasUnconfirmedUsers,proto3" json:"has_unconfirmed_users,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *GatewayList) Reset() {
@@ -231,6 +251,13 @@ func (x *GatewayList) GetUsers() *UserDirective {
 func (x *GatewayList) GetMayHaveOutdatedUsers() bool {
 	if x != nil {
 		return x.MayHaveOutdatedUsers
+	}
+	return false
+}
+
+func (x *GatewayList) GetHasUnconfirmedUsers() bool {
+	if x != nil {
+		return x.HasUnconfirmedUsers
 	}
 	return false
 }
@@ -333,22 +360,67 @@ func (x *ScanPosition) GetPageLimit() uint32 {
 	return 0
 }
 
-// The slow Redis pipelines that the gateway at address runs or has lost. It replaces that gateway's earlier list.
+type SlowPipelineListRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The advertised address of the gateway that must answer.
+	Address       string `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SlowPipelineListRequest) Reset() {
+	*x = SlowPipelineListRequest{}
+	mi := &file_gateway_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SlowPipelineListRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SlowPipelineListRequest) ProtoMessage() {}
+
+func (x *SlowPipelineListRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_gateway_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SlowPipelineListRequest.ProtoReflect.Descriptor instead.
+func (*SlowPipelineListRequest) Descriptor() ([]byte, []int) {
+	return file_gateway_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SlowPipelineListRequest) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+// The hashes of the shortest prefixes of a gateway's Redis pipelines.
 type SlowPipelineList struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Address   string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
-	Pipelines []*SlowPipeline        `protobuf:"bytes,2,rep,name=pipelines,proto3" json:"pipelines,omitempty"`
-	// The first hashes of further pipelines.
-	FirstHashes []uint64 `protobuf:"fixed64,3,rep,packed,name=first_hashes,json=firstHashes,proto3" json:"first_hashes,omitempty"`
-	// The first hashes of running pipelines that may be resends and have not reached their first write.
-	UncheckedHashes []uint64 `protobuf:"fixed64,4,rep,packed,name=unchecked_hashes,json=uncheckedHashes,proto3" json:"unchecked_hashes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The slow pipelines that it runs or has lost.
+	FirstHashes []uint64 `protobuf:"fixed64,1,rep,packed,name=first_hashes,json=firstHashes,proto3" json:"first_hashes,omitempty"`
+	// For each first hash, the age of the oldest running pipeline that may be a resend and has not reached a write.
+	UncheckedAgesNanoseconds map[uint64]int64 `protobuf:"bytes,2,rep,name=unchecked_ages_nanoseconds,json=uncheckedAgesNanoseconds,proto3" json:"unchecked_ages_nanoseconds,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// For each slow pipeline, the exclusive or of its first hash and the hash of its first write, if it has reached one.
+	StartHashes   []uint64 `protobuf:"fixed64,3,rep,packed,name=start_hashes,json=startHashes,proto3" json:"start_hashes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SlowPipelineList) Reset() {
 	*x = SlowPipelineList{}
-	mi := &file_gateway_proto_msgTypes[5]
+	mi := &file_gateway_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -360,7 +432,7 @@ func (x *SlowPipelineList) String() string {
 func (*SlowPipelineList) ProtoMessage() {}
 
 func (x *SlowPipelineList) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[5]
+	mi := &file_gateway_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -373,21 +445,7 @@ func (x *SlowPipelineList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlowPipelineList.ProtoReflect.Descriptor instead.
 func (*SlowPipelineList) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *SlowPipelineList) GetAddress() string {
-	if x != nil {
-		return x.Address
-	}
-	return ""
-}
-
-func (x *SlowPipelineList) GetPipelines() []*SlowPipeline {
-	if x != nil {
-		return x.Pipelines
-	}
-	return nil
+	return file_gateway_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SlowPipelineList) GetFirstHashes() []uint64 {
@@ -397,109 +455,44 @@ func (x *SlowPipelineList) GetFirstHashes() []uint64 {
 	return nil
 }
 
-func (x *SlowPipelineList) GetUncheckedHashes() []uint64 {
+func (x *SlowPipelineList) GetUncheckedAgesNanoseconds() map[uint64]int64 {
 	if x != nil {
-		return x.UncheckedHashes
+		return x.UncheckedAgesNanoseconds
 	}
 	return nil
 }
 
-type SlowPipeline struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The hashes of its prefixes, shortest first. The last is its fingerprint.
-	Hashes        []uint64 `protobuf:"fixed64,1,rep,packed,name=hashes,proto3" json:"hashes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SlowPipeline) Reset() {
-	*x = SlowPipeline{}
-	mi := &file_gateway_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SlowPipeline) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SlowPipeline) ProtoMessage() {}
-
-func (x *SlowPipeline) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[6]
+func (x *SlowPipelineList) GetStartHashes() []uint64 {
 	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SlowPipeline.ProtoReflect.Descriptor instead.
-func (*SlowPipeline) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *SlowPipeline) GetHashes() []uint64 {
-	if x != nil {
-		return x.Hashes
+		return x.StartHashes
 	}
 	return nil
 }
 
-type SlowPipelineListReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SlowPipelineListReply) Reset() {
-	*x = SlowPipelineListReply{}
-	mi := &file_gateway_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SlowPipelineListReply) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SlowPipelineListReply) ProtoMessage() {}
-
-func (x *SlowPipelineListReply) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SlowPipelineListReply.ProtoReflect.Descriptor instead.
-func (*SlowPipelineListReply) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{7}
-}
-
-// A new Redis pipeline begins like the slow one with fingerprint.
+// A new Redis pipeline, which may be the resend of a slow one.
 type ResendQuery struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Fingerprint uint64                 `protobuf:"fixed64,1,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The hashes of its prefixes, shortest first.
+	Hashes []uint64 `protobuf:"fixed64,1,rep,packed,name=hashes,proto3" json:"hashes,omitempty"`
 	// The time since the new pipeline arrived.
 	AgeNanoseconds int64 `protobuf:"varint,2,opt,name=age_nanoseconds,json=ageNanoseconds,proto3" json:"age_nanoseconds,omitempty"`
 	// Whether its library may resend a pipeline before it has closed the earlier connection.
-	MayOverlap    bool `protobuf:"varint,3,opt,name=may_overlap,json=mayOverlap,proto3" json:"may_overlap,omitempty"`
+	MayOverlap bool `protobuf:"varint,3,opt,name=may_overlap,json=mayOverlap,proto3" json:"may_overlap,omitempty"`
+	// Whether the caller hashes no more of it, although it may continue. A longer pipeline matches too.
+	IsTruncated bool `protobuf:"varint,4,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
+	// Whether it has had no reply for so long that its own client may have resent it.
+	IsOverdue bool `protobuf:"varint,5,opt,name=is_overdue,json=isOverdue,proto3" json:"is_overdue,omitempty"`
+	// Random, not 0, and equal in all queries about one pipeline. So a query whose verdict is lost may be repeated.
+	CheckId uint64 `protobuf:"fixed64,6,opt,name=check_id,json=checkId,proto3" json:"check_id,omitempty"`
+	// The hash of its first write command.
+	WriteHash     uint64 `protobuf:"fixed64,7,opt,name=write_hash,json=writeHash,proto3" json:"write_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ResendQuery) Reset() {
 	*x = ResendQuery{}
-	mi := &file_gateway_proto_msgTypes[8]
+	mi := &file_gateway_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -511,7 +504,7 @@ func (x *ResendQuery) String() string {
 func (*ResendQuery) ProtoMessage() {}
 
 func (x *ResendQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[8]
+	mi := &file_gateway_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -524,14 +517,14 @@ func (x *ResendQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResendQuery.ProtoReflect.Descriptor instead.
 func (*ResendQuery) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{8}
+	return file_gateway_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *ResendQuery) GetFingerprint() uint64 {
+func (x *ResendQuery) GetHashes() []uint64 {
 	if x != nil {
-		return x.Fingerprint
+		return x.Hashes
 	}
-	return 0
+	return nil
 }
 
 func (x *ResendQuery) GetAgeNanoseconds() int64 {
@@ -548,6 +541,34 @@ func (x *ResendQuery) GetMayOverlap() bool {
 	return false
 }
 
+func (x *ResendQuery) GetIsTruncated() bool {
+	if x != nil {
+		return x.IsTruncated
+	}
+	return false
+}
+
+func (x *ResendQuery) GetIsOverdue() bool {
+	if x != nil {
+		return x.IsOverdue
+	}
+	return false
+}
+
+func (x *ResendQuery) GetCheckId() uint64 {
+	if x != nil {
+		return x.CheckId
+	}
+	return 0
+}
+
+func (x *ResendQuery) GetWriteHash() uint64 {
+	if x != nil {
+		return x.WriteHash
+	}
+	return 0
+}
+
 // No field is set if the pipeline is no resend.
 type ResendVerdict struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -555,14 +576,18 @@ type ResendVerdict struct {
 	// The slow pipeline's connection has not yet proved to be open.
 	IsUndecided bool `protobuf:"varint,2,opt,name=is_undecided,json=isUndecided,proto3" json:"is_undecided,omitempty"`
 	// It still receives input, behind which a proxy may hold its client's close.
-	IsReceiving   bool `protobuf:"varint,3,opt,name=is_receiving,json=isReceiving,proto3" json:"is_receiving,omitempty"`
+	IsReceiving bool `protobuf:"varint,3,opt,name=is_receiving,json=isReceiving,proto3" json:"is_receiving,omitempty"`
+	// A slow pipeline continues beyond the last hash of the query.
+	IsPrefix bool `protobuf:"varint,4,opt,name=is_prefix,json=isPrefix,proto3" json:"is_prefix,omitempty"`
+	// With is_resend, the number of earlier attempts that were refused.
+	RefusalCount  uint32 `protobuf:"varint,5,opt,name=refusal_count,json=refusalCount,proto3" json:"refusal_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ResendVerdict) Reset() {
 	*x = ResendVerdict{}
-	mi := &file_gateway_proto_msgTypes[9]
+	mi := &file_gateway_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -574,7 +599,7 @@ func (x *ResendVerdict) String() string {
 func (*ResendVerdict) ProtoMessage() {}
 
 func (x *ResendVerdict) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[9]
+	mi := &file_gateway_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -587,7 +612,7 @@ func (x *ResendVerdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResendVerdict.ProtoReflect.Descriptor instead.
 func (*ResendVerdict) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{9}
+	return file_gateway_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ResendVerdict) GetIsResend() bool {
@@ -611,19 +636,35 @@ func (x *ResendVerdict) GetIsReceiving() bool {
 	return false
 }
 
+func (x *ResendVerdict) GetIsPrefix() bool {
+	if x != nil {
+		return x.IsPrefix
+	}
+	return false
+}
+
+func (x *ResendVerdict) GetRefusalCount() uint32 {
+	if x != nil {
+		return x.RefusalCount
+	}
+	return 0
+}
+
 var File_gateway_proto protoreflect.FileDescriptor
 
 const file_gateway_proto_rawDesc = "" +
 	"\n" +
-	"\rgateway.proto\x12\vhollowbrook\x1a\vusers.proto\"\x96\x01\n" +
+	"\rgateway.proto\x12\vhollowbrook\x1a\vusers.proto\"\xfa\x01\n" +
 	"\x16RegisterGatewayRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1f\n" +
 	"\vis_draining\x18\x02 \x01(\bR\n" +
 	"isDraining\x12\x12\n" +
 	"\x04name\x18\x14 \x01(\tR\x04name\x12-\n" +
-	"\x05users\x18\x15 \x01(\v2\x17.hollowbrook.UserReportR\x05users\"2\n" +
+	"\x05users\x18\x15 \x01(\v2\x17.hollowbrook.UserReportR\x05users\x12.\n" +
+	"\x13needs_current_users\x18\x16 \x01(\bR\x11needsCurrentUsers\x122\n" +
+	"\x15has_unconfirmed_users\x18\x17 \x01(\bR\x13hasUnconfirmedUsers\"2\n" +
 	"\x13ListGatewaysRequest\x12\x1b\n" +
-	"\tclient_id\x18\x01 \x01(\x06R\bclientId\"\xa4\x02\n" +
+	"\tclient_id\x18\x01 \x01(\x06R\bclientId\"\xd8\x02\n" +
 	"\vGatewayList\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12+\n" +
 	"\x11catalog_addresses\x18\x02 \x03(\tR\x10catalogAddresses\x12\x1d\n" +
@@ -633,31 +674,41 @@ const file_gateway_proto_rawDesc = "" +
 	"groupCount\x12!\n" +
 	"\fclient_count\x18\x05 \x01(\rR\vclientCount\x120\n" +
 	"\x05users\x18\x14 \x01(\v2\x1a.hollowbrook.UserDirectiveR\x05users\x125\n" +
-	"\x17may_have_outdated_users\x18\x15 \x01(\bR\x14mayHaveOutdatedUsers\"+\n" +
+	"\x17may_have_outdated_users\x18\x15 \x01(\bR\x14mayHaveOutdatedUsers\x122\n" +
+	"\x15has_unconfirmed_users\x18\x16 \x01(\bR\x13hasUnconfirmedUsers\"+\n" +
 	"\x11FindCursorRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\"L\n" +
 	"\fScanPosition\x12\x1d\n" +
 	"\n" +
 	"resume_key\x18\x01 \x01(\fR\tresumeKey\x12\x1d\n" +
 	"\n" +
-	"page_limit\x18\x02 \x01(\rR\tpageLimit\"\xb3\x01\n" +
-	"\x10SlowPipelineList\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\x127\n" +
-	"\tpipelines\x18\x02 \x03(\v2\x19.hollowbrook.SlowPipelineR\tpipelines\x12!\n" +
-	"\ffirst_hashes\x18\x03 \x03(\x06R\vfirstHashes\x12)\n" +
-	"\x10unchecked_hashes\x18\x04 \x03(\x06R\x0funcheckedHashes\"&\n" +
-	"\fSlowPipeline\x12\x16\n" +
-	"\x06hashes\x18\x01 \x03(\x06R\x06hashes\"\x17\n" +
-	"\x15SlowPipelineListReply\"y\n" +
-	"\vResendQuery\x12 \n" +
-	"\vfingerprint\x18\x01 \x01(\x06R\vfingerprint\x12'\n" +
+	"page_limit\x18\x02 \x01(\rR\tpageLimit\"3\n" +
+	"\x17SlowPipelineListRequest\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\"\xa0\x02\n" +
+	"\x10SlowPipelineList\x12!\n" +
+	"\ffirst_hashes\x18\x01 \x03(\x06R\vfirstHashes\x12y\n" +
+	"\x1aunchecked_ages_nanoseconds\x18\x02 \x03(\v2;.hollowbrook.SlowPipelineList.UncheckedAgesNanosecondsEntryR\x18uncheckedAgesNanoseconds\x12!\n" +
+	"\fstart_hashes\x18\x03 \x03(\x06R\vstartHashes\x1aK\n" +
+	"\x1dUncheckedAgesNanosecondsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xeb\x01\n" +
+	"\vResendQuery\x12\x16\n" +
+	"\x06hashes\x18\x01 \x03(\x06R\x06hashes\x12'\n" +
 	"\x0fage_nanoseconds\x18\x02 \x01(\x03R\x0eageNanoseconds\x12\x1f\n" +
 	"\vmay_overlap\x18\x03 \x01(\bR\n" +
-	"mayOverlap\"r\n" +
+	"mayOverlap\x12!\n" +
+	"\fis_truncated\x18\x04 \x01(\bR\visTruncated\x12\x1d\n" +
+	"\n" +
+	"is_overdue\x18\x05 \x01(\bR\tisOverdue\x12\x19\n" +
+	"\bcheck_id\x18\x06 \x01(\x06R\acheckId\x12\x1d\n" +
+	"\n" +
+	"write_hash\x18\a \x01(\x06R\twriteHash\"\xb4\x01\n" +
 	"\rResendVerdict\x12\x1b\n" +
 	"\tis_resend\x18\x01 \x01(\bR\bisResend\x12!\n" +
 	"\fis_undecided\x18\x02 \x01(\bR\visUndecided\x12!\n" +
-	"\fis_receiving\x18\x03 \x01(\bR\visReceivingB>Z<github.com/hollowbrook/hollowbrook/internal/protocol/wire/pbb\x06proto3"
+	"\fis_receiving\x18\x03 \x01(\bR\visReceiving\x12\x1b\n" +
+	"\tis_prefix\x18\x04 \x01(\bR\bisPrefix\x12#\n" +
+	"\rrefusal_count\x18\x05 \x01(\rR\frefusalCountB>Z<github.com/hollowbrook/hollowbrook/internal/protocol/wire/pbb\x06proto3"
 
 var (
 	file_gateway_proto_rawDescOnce sync.Once
@@ -673,23 +724,23 @@ func file_gateway_proto_rawDescGZIP() []byte {
 
 var file_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_gateway_proto_goTypes = []any{
-	(*RegisterGatewayRequest)(nil), // 0: hollowbrook.RegisterGatewayRequest
-	(*ListGatewaysRequest)(nil),    // 1: hollowbrook.ListGatewaysRequest
-	(*GatewayList)(nil),            // 2: hollowbrook.GatewayList
-	(*FindCursorRequest)(nil),      // 3: hollowbrook.FindCursorRequest
-	(*ScanPosition)(nil),           // 4: hollowbrook.ScanPosition
-	(*SlowPipelineList)(nil),       // 5: hollowbrook.SlowPipelineList
-	(*SlowPipeline)(nil),           // 6: hollowbrook.SlowPipeline
-	(*SlowPipelineListReply)(nil),  // 7: hollowbrook.SlowPipelineListReply
-	(*ResendQuery)(nil),            // 8: hollowbrook.ResendQuery
-	(*ResendVerdict)(nil),          // 9: hollowbrook.ResendVerdict
-	(*UserReport)(nil),             // 10: hollowbrook.UserReport
-	(*UserDirective)(nil),          // 11: hollowbrook.UserDirective
+	(*RegisterGatewayRequest)(nil),  // 0: hollowbrook.RegisterGatewayRequest
+	(*ListGatewaysRequest)(nil),     // 1: hollowbrook.ListGatewaysRequest
+	(*GatewayList)(nil),             // 2: hollowbrook.GatewayList
+	(*FindCursorRequest)(nil),       // 3: hollowbrook.FindCursorRequest
+	(*ScanPosition)(nil),            // 4: hollowbrook.ScanPosition
+	(*SlowPipelineListRequest)(nil), // 5: hollowbrook.SlowPipelineListRequest
+	(*SlowPipelineList)(nil),        // 6: hollowbrook.SlowPipelineList
+	(*ResendQuery)(nil),             // 7: hollowbrook.ResendQuery
+	(*ResendVerdict)(nil),           // 8: hollowbrook.ResendVerdict
+	nil,                             // 9: hollowbrook.SlowPipelineList.UncheckedAgesNanosecondsEntry
+	(*UserReport)(nil),              // 10: hollowbrook.UserReport
+	(*UserDirective)(nil),           // 11: hollowbrook.UserDirective
 }
 var file_gateway_proto_depIdxs = []int32{
 	10, // 0: hollowbrook.RegisterGatewayRequest.users:type_name -> hollowbrook.UserReport
 	11, // 1: hollowbrook.GatewayList.users:type_name -> hollowbrook.UserDirective
-	6,  // 2: hollowbrook.SlowPipelineList.pipelines:type_name -> hollowbrook.SlowPipeline
+	9,  // 2: hollowbrook.SlowPipelineList.unchecked_ages_nanoseconds:type_name -> hollowbrook.SlowPipelineList.UncheckedAgesNanosecondsEntry
 	3,  // [3:3] is the sub-list for method output_type
 	3,  // [3:3] is the sub-list for method input_type
 	3,  // [3:3] is the sub-list for extension type_name

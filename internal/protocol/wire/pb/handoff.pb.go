@@ -105,7 +105,9 @@ type OwnershipCommand struct {
 	//	*OwnershipCommand_Finish
 	//	*OwnershipCommand_Abort
 	//	*OwnershipCommand_Restore
-	Step          isOwnershipCommand_Step `protobuf_oneof:"step"`
+	Step isOwnershipCommand_Step `protobuf_oneof:"step"`
+	// Covers the generations of an update, release or cancel, which has no effect in a group of another lineage.
+	Lineage       *Lineage `protobuf:"bytes,30,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -224,6 +226,13 @@ func (x *OwnershipCommand) GetRestore() *RestoreCommand {
 		if x, ok := x.Step.(*OwnershipCommand_Restore); ok {
 			return x.Restore
 		}
+	}
+	return nil
+}
+
+func (x *OwnershipCommand) GetLineage() *Lineage {
+	if x != nil {
+		return x.Lineage
 	}
 	return nil
 }
@@ -392,8 +401,10 @@ type ReleaseRequest struct {
 	// The disk space that the target has for imports, or 0 from a build that does not state it. The source's
 	// leader cancels a new handoff that does not fit. It has no effect in the log.
 	TargetFreeBytes uint64 `protobuf:"varint,4,opt,name=target_free_bytes,json=targetFreeBytes,proto3" json:"target_free_bytes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Ends at the route's generation. The log has it in OwnershipCommand.
+	Lineage       *Lineage `protobuf:"bytes,30,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReleaseRequest) Reset() {
@@ -452,6 +463,13 @@ func (x *ReleaseRequest) GetTargetFreeBytes() uint64 {
 		return x.TargetFreeBytes
 	}
 	return 0
+}
+
+func (x *ReleaseRequest) GetLineage() *Lineage {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
 }
 
 type ReleaseResponse struct {
@@ -602,8 +620,10 @@ type ImportCommand struct {
 	// Set by a source that has released the span before its own import ended. The target clears it while the span's
 	// origins answer. From cluster version 3, such an import ages no idempotency record.
 	HasUnconfirmedOrigin bool `protobuf:"varint,11,opt,name=has_unconfirmed_origin,json=hasUnconfirmedOrigin,proto3" json:"has_unconfirmed_origin,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The answer to a request with divides_interval: ascending keys inside interval. They are never in the log.
+	Cuts          [][]byte `protobuf:"bytes,12,rep,name=cuts,proto3" json:"cuts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ImportCommand) Reset() {
@@ -706,6 +726,13 @@ func (x *ImportCommand) GetHasUnconfirmedOrigin() bool {
 	return false
 }
 
+func (x *ImportCommand) GetCuts() [][]byte {
+	if x != nil {
+		return x.Cuts
+	}
+	return nil
+}
+
 type ExportRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Route *Route                 `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
@@ -721,9 +748,12 @@ type ExportRequest struct {
 	// If set, the response holds intents and commit records instead, from cursor on.
 	IsTransactions bool `protobuf:"varint,7,opt,name=is_transactions,json=isTransactions,proto3" json:"is_transactions,omitempty"`
 	// If set, the response holds only the estimated size of interval.
-	IsSize        bool `protobuf:"varint,8,opt,name=is_size,json=isSize,proto3" json:"is_size,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsSize bool `protobuf:"varint,8,opt,name=is_size,json=isSize,proto3" json:"is_size,omitempty"`
+	// If set with is_size, the response divides interval into parts that suit exports of tables of up to max_bytes. Its
+	// size is 0 if the source cannot export tables.
+	DividesInterval bool `protobuf:"varint,9,opt,name=divides_interval,json=dividesInterval,proto3" json:"divides_interval,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ExportRequest) Reset() {
@@ -812,6 +842,149 @@ func (x *ExportRequest) GetIsSize() bool {
 	return false
 }
 
+func (x *ExportRequest) GetDividesInterval() bool {
+	if x != nil {
+		return x.DividesInterval
+	}
+	return false
+}
+
+// The answer to an ExportRequest for tables.
+type TableExport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It lacks the records of attachments. It is unset if the first key needs a cursor.
+	Import *ImportCommand `protobuf:"bytes,1,opt,name=import,proto3" json:"import,omitempty"`
+	// The descriptors of the tables that the source has published, in the encoding of package attachment.
+	Attachments   []byte `protobuf:"bytes,2,opt,name=attachments,proto3" json:"attachments,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TableExport) Reset() {
+	*x = TableExport{}
+	mi := &file_handoff_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TableExport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TableExport) ProtoMessage() {}
+
+func (x *TableExport) ProtoReflect() protoreflect.Message {
+	mi := &file_handoff_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TableExport.ProtoReflect.Descriptor instead.
+func (*TableExport) Descriptor() ([]byte, []int) {
+	return file_handoff_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *TableExport) GetImport() *ImportCommand {
+	if x != nil {
+		return x.Import
+	}
+	return nil
+}
+
+func (x *TableExport) GetAttachments() []byte {
+	if x != nil {
+		return x.Attachments
+	}
+	return nil
+}
+
+type WithdrawRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in TableExport.
+	Attachments   []byte `protobuf:"bytes,1,opt,name=attachments,proto3" json:"attachments,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WithdrawRequest) Reset() {
+	*x = WithdrawRequest{}
+	mi := &file_handoff_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WithdrawRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WithdrawRequest) ProtoMessage() {}
+
+func (x *WithdrawRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_handoff_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WithdrawRequest.ProtoReflect.Descriptor instead.
+func (*WithdrawRequest) Descriptor() ([]byte, []int) {
+	return file_handoff_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *WithdrawRequest) GetAttachments() []byte {
+	if x != nil {
+		return x.Attachments
+	}
+	return nil
+}
+
+type WithdrawResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WithdrawResponse) Reset() {
+	*x = WithdrawResponse{}
+	mi := &file_handoff_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WithdrawResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WithdrawResponse) ProtoMessage() {}
+
+func (x *WithdrawResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_handoff_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WithdrawResponse.ProtoReflect.Descriptor instead.
+func (*WithdrawResponse) Descriptor() ([]byte, []int) {
+	return file_handoff_proto_rawDescGZIP(), []int{10}
+}
+
 type DeleteResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -820,7 +993,7 @@ type DeleteResponse struct {
 
 func (x *DeleteResponse) Reset() {
 	*x = DeleteResponse{}
-	mi := &file_handoff_proto_msgTypes[8]
+	mi := &file_handoff_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -832,7 +1005,7 @@ func (x *DeleteResponse) String() string {
 func (*DeleteResponse) ProtoMessage() {}
 
 func (x *DeleteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_handoff_proto_msgTypes[8]
+	mi := &file_handoff_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -845,7 +1018,7 @@ func (x *DeleteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteResponse.ProtoReflect.Descriptor instead.
 func (*DeleteResponse) Descriptor() ([]byte, []int) {
-	return file_handoff_proto_rawDescGZIP(), []int{8}
+	return file_handoff_proto_rawDescGZIP(), []int{11}
 }
 
 // The encoded form of ownership.State.
@@ -864,13 +1037,14 @@ type OwnershipState struct {
 	SealedGroups      []uint32        `protobuf:"varint,9,rep,packed,name=sealed_groups,json=sealedGroups,proto3" json:"sealed_groups,omitempty"`
 	// The spans of an Install whose last request has not been applied.
 	StagedSpans   []*InstalledSpan `protobuf:"bytes,10,rep,name=staged_spans,json=stagedSpans,proto3" json:"staged_spans,omitempty"`
+	Lineage       *Lineage         `protobuf:"bytes,30,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OwnershipState) Reset() {
 	*x = OwnershipState{}
-	mi := &file_handoff_proto_msgTypes[9]
+	mi := &file_handoff_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -882,7 +1056,7 @@ func (x *OwnershipState) String() string {
 func (*OwnershipState) ProtoMessage() {}
 
 func (x *OwnershipState) ProtoReflect() protoreflect.Message {
-	mi := &file_handoff_proto_msgTypes[9]
+	mi := &file_handoff_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -895,7 +1069,7 @@ func (x *OwnershipState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnershipState.ProtoReflect.Descriptor instead.
 func (*OwnershipState) Descriptor() ([]byte, []int) {
-	return file_handoff_proto_rawDescGZIP(), []int{9}
+	return file_handoff_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *OwnershipState) GetFormatVersion() uint32 {
@@ -968,6 +1142,13 @@ func (x *OwnershipState) GetStagedSpans() []*InstalledSpan {
 	return nil
 }
 
+func (x *OwnershipState) GetLineage() *Lineage {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
 type OwnershipSpanState struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Route        *Route                 `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
@@ -986,7 +1167,7 @@ type OwnershipSpanState struct {
 
 func (x *OwnershipSpanState) Reset() {
 	*x = OwnershipSpanState{}
-	mi := &file_handoff_proto_msgTypes[10]
+	mi := &file_handoff_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -998,7 +1179,7 @@ func (x *OwnershipSpanState) String() string {
 func (*OwnershipSpanState) ProtoMessage() {}
 
 func (x *OwnershipSpanState) ProtoReflect() protoreflect.Message {
-	mi := &file_handoff_proto_msgTypes[10]
+	mi := &file_handoff_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1011,7 +1192,7 @@ func (x *OwnershipSpanState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnershipSpanState.ProtoReflect.Descriptor instead.
 func (*OwnershipSpanState) Descriptor() ([]byte, []int) {
-	return file_handoff_proto_rawDescGZIP(), []int{10}
+	return file_handoff_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *OwnershipSpanState) GetRoute() *Route {
@@ -1079,7 +1260,7 @@ const file_handoff_proto_rawDesc = "" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12*\n" +
 	"\x06routes\x18\x03 \x03(\v2\x12.hollowbrook.RouteR\x06routes\x123\n" +
-	"\x06groups\x18\x04 \x03(\v2\x1b.hollowbrook.GroupAddressesR\x06groups\"\xe5\x03\n" +
+	"\x06groups\x18\x04 \x03(\v2\x1b.hollowbrook.GroupAddressesR\x06groups\"\x95\x04\n" +
 	"\x10OwnershipCommand\x122\n" +
 	"\x06update\x18\x01 \x01(\v2\x18.hollowbrook.RouteUpdateH\x00R\x06update\x127\n" +
 	"\arelease\x18\x02 \x01(\v2\x1b.hollowbrook.ReleaseRequestH\x00R\arelease\x12,\n" +
@@ -1089,7 +1270,8 @@ const file_handoff_proto_rawDesc = "" +
 	"\x06delete\x18\x06 \x01(\v2\x12.hollowbrook.RouteH\x00R\x06delete\x12,\n" +
 	"\x06finish\x18\a \x01(\v2\x12.hollowbrook.RouteH\x00R\x06finish\x12*\n" +
 	"\x05abort\x18\b \x01(\v2\x12.hollowbrook.RouteH\x00R\x05abort\x127\n" +
-	"\arestore\x18\t \x01(\v2\x1b.hollowbrook.RestoreCommandH\x00R\arestoreB\x06\n" +
+	"\arestore\x18\t \x01(\v2\x1b.hollowbrook.RestoreCommandH\x00R\arestore\x12.\n" +
+	"\alineage\x18\x1e \x01(\v2\x14.hollowbrook.LineageR\alineageB\x06\n" +
 	"\x04step\"\xe7\x01\n" +
 	"\x0eRestoreCommand\x12#\n" +
 	"\rroute_version\x18\x01 \x01(\x04R\frouteVersion\x12(\n" +
@@ -1100,12 +1282,13 @@ const file_handoff_proto_rawDesc = "" +
 	"\vis_acquired\x18\x05 \x01(\bR\n" +
 	"isAcquired\x12\x1d\n" +
 	"\n" +
-	"is_aborted\x18\x06 \x01(\bR\tisAborted\"\xc1\x01\n" +
+	"is_aborted\x18\x06 \x01(\bR\tisAborted\"\xf1\x01\n" +
 	"\x0eReleaseRequest\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.hollowbrook.RouteR\x05route\x123\n" +
 	"\x06target\x18\x02 \x01(\v2\x1b.hollowbrook.GroupAddressesR\x06target\x12$\n" +
 	"\x0etarget_time_ms\x18\x03 \x01(\x03R\ftargetTimeMs\x12*\n" +
-	"\x11target_free_bytes\x18\x04 \x01(\x04R\x0ftargetFreeBytes\"\x8c\x01\n" +
+	"\x11target_free_bytes\x18\x04 \x01(\x04R\x0ftargetFreeBytes\x12.\n" +
+	"\alineage\x18\x1e \x01(\v2\x14.hollowbrook.LineageR\alineage\"\x8c\x01\n" +
 	"\x0fReleaseResponse\x12\x1a\n" +
 	"\breleased\x18\x01 \x01(\bR\breleased\x12%\n" +
 	"\x0erelease_record\x18\x02 \x01(\fR\rreleaseRecord\x12\x1d\n" +
@@ -1114,7 +1297,7 @@ const file_handoff_proto_rawDesc = "" +
 	"\ais_cold\x18\x04 \x01(\bR\x06isCold\"a\n" +
 	"\x0eAcquireCommand\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.hollowbrook.RouteR\x05route\x12%\n" +
-	"\x0erelease_record\x18\x02 \x01(\fR\rreleaseRecord\"\xf5\x02\n" +
+	"\x0erelease_record\x18\x02 \x01(\fR\rreleaseRecord\"\x89\x03\n" +
 	"\rImportCommand\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1129,7 +1312,8 @@ const file_handoff_proto_rawDesc = "" +
 	"\x0fis_transactions\x18\t \x01(\bR\x0eisTransactions\x12%\n" +
 	"\x0einterval_bytes\x18\n" +
 	" \x01(\x04R\rintervalBytes\x124\n" +
-	"\x16has_unconfirmed_origin\x18\v \x01(\bR\x14hasUnconfirmedOriginJ\x04\b\x06\x10\a\"\x92\x02\n" +
+	"\x16has_unconfirmed_origin\x18\v \x01(\bR\x14hasUnconfirmedOrigin\x12\x12\n" +
+	"\x04cuts\x18\f \x03(\fR\x04cutsJ\x04\b\x06\x10\a\"\xbd\x02\n" +
 	"\rExportRequest\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.hollowbrook.RouteR\x05route\x12-\n" +
 	"\binterval\x18\x02 \x01(\v2\x11.hollowbrook.SpanR\binterval\x12\x1b\n" +
@@ -1139,8 +1323,15 @@ const file_handoff_proto_rawDesc = "" +
 	"\n" +
 	"is_results\x18\x06 \x01(\bR\tisResults\x12'\n" +
 	"\x0fis_transactions\x18\a \x01(\bR\x0eisTransactions\x12\x17\n" +
-	"\ais_size\x18\b \x01(\bR\x06isSize\"\x10\n" +
-	"\x0eDeleteResponse\"\xde\x03\n" +
+	"\ais_size\x18\b \x01(\bR\x06isSize\x12)\n" +
+	"\x10divides_interval\x18\t \x01(\bR\x0fdividesInterval\"c\n" +
+	"\vTableExport\x122\n" +
+	"\x06import\x18\x01 \x01(\v2\x1a.hollowbrook.ImportCommandR\x06import\x12 \n" +
+	"\vattachments\x18\x02 \x01(\fR\vattachments\"3\n" +
+	"\x0fWithdrawRequest\x12 \n" +
+	"\vattachments\x18\x01 \x01(\fR\vattachments\"\x12\n" +
+	"\x10WithdrawResponse\"\x10\n" +
+	"\x0eDeleteResponse\"\x8e\x04\n" +
 	"\x0eOwnershipState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12#\n" +
@@ -1153,7 +1344,8 @@ const file_handoff_proto_rawDesc = "" +
 	"\tinstalled\x18\b \x01(\v2\x1b.hollowbrook.RecoveryRecordR\tinstalled\x12#\n" +
 	"\rsealed_groups\x18\t \x03(\rR\fsealedGroups\x12=\n" +
 	"\fstaged_spans\x18\n" +
-	" \x03(\v2\x1a.hollowbrook.InstalledSpanR\vstagedSpans\"\xae\x02\n" +
+	" \x03(\v2\x1a.hollowbrook.InstalledSpanR\vstagedSpans\x12.\n" +
+	"\alineage\x18\x1e \x01(\v2\x14.hollowbrook.LineageR\alineage\"\xae\x02\n" +
 	"\x12OwnershipSpanState\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.hollowbrook.RouteR\x05route\x12\x14\n" +
 	"\x05phase\x18\x02 \x01(\rR\x05phase\x12\x1c\n" +
@@ -1176,7 +1368,7 @@ func file_handoff_proto_rawDescGZIP() []byte {
 	return file_handoff_proto_rawDescData
 }
 
-var file_handoff_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_handoff_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_handoff_proto_goTypes = []any{
 	(*RouteUpdate)(nil),        // 0: hollowbrook.RouteUpdate
 	(*OwnershipCommand)(nil),   // 1: hollowbrook.OwnershipCommand
@@ -1186,46 +1378,54 @@ var file_handoff_proto_goTypes = []any{
 	(*AcquireCommand)(nil),     // 5: hollowbrook.AcquireCommand
 	(*ImportCommand)(nil),      // 6: hollowbrook.ImportCommand
 	(*ExportRequest)(nil),      // 7: hollowbrook.ExportRequest
-	(*DeleteResponse)(nil),     // 8: hollowbrook.DeleteResponse
-	(*OwnershipState)(nil),     // 9: hollowbrook.OwnershipState
-	(*OwnershipSpanState)(nil), // 10: hollowbrook.OwnershipSpanState
-	(*Route)(nil),              // 11: hollowbrook.Route
-	(*GroupAddresses)(nil),     // 12: hollowbrook.GroupAddresses
-	(*Span)(nil),               // 13: hollowbrook.Span
-	(*RecoveryRecord)(nil),     // 14: hollowbrook.RecoveryRecord
-	(*InstalledSpan)(nil),      // 15: hollowbrook.InstalledSpan
+	(*TableExport)(nil),        // 8: hollowbrook.TableExport
+	(*WithdrawRequest)(nil),    // 9: hollowbrook.WithdrawRequest
+	(*WithdrawResponse)(nil),   // 10: hollowbrook.WithdrawResponse
+	(*DeleteResponse)(nil),     // 11: hollowbrook.DeleteResponse
+	(*OwnershipState)(nil),     // 12: hollowbrook.OwnershipState
+	(*OwnershipSpanState)(nil), // 13: hollowbrook.OwnershipSpanState
+	(*Route)(nil),              // 14: hollowbrook.Route
+	(*GroupAddresses)(nil),     // 15: hollowbrook.GroupAddresses
+	(*Lineage)(nil),            // 16: hollowbrook.Lineage
+	(*Span)(nil),               // 17: hollowbrook.Span
+	(*RecoveryRecord)(nil),     // 18: hollowbrook.RecoveryRecord
+	(*InstalledSpan)(nil),      // 19: hollowbrook.InstalledSpan
 }
 var file_handoff_proto_depIdxs = []int32{
-	11, // 0: hollowbrook.RouteUpdate.routes:type_name -> hollowbrook.Route
-	12, // 1: hollowbrook.RouteUpdate.groups:type_name -> hollowbrook.GroupAddresses
+	14, // 0: hollowbrook.RouteUpdate.routes:type_name -> hollowbrook.Route
+	15, // 1: hollowbrook.RouteUpdate.groups:type_name -> hollowbrook.GroupAddresses
 	0,  // 2: hollowbrook.OwnershipCommand.update:type_name -> hollowbrook.RouteUpdate
 	3,  // 3: hollowbrook.OwnershipCommand.release:type_name -> hollowbrook.ReleaseRequest
-	11, // 4: hollowbrook.OwnershipCommand.cancel:type_name -> hollowbrook.Route
+	14, // 4: hollowbrook.OwnershipCommand.cancel:type_name -> hollowbrook.Route
 	5,  // 5: hollowbrook.OwnershipCommand.acquire:type_name -> hollowbrook.AcquireCommand
 	6,  // 6: hollowbrook.OwnershipCommand.import:type_name -> hollowbrook.ImportCommand
-	11, // 7: hollowbrook.OwnershipCommand.delete:type_name -> hollowbrook.Route
-	11, // 8: hollowbrook.OwnershipCommand.finish:type_name -> hollowbrook.Route
-	11, // 9: hollowbrook.OwnershipCommand.abort:type_name -> hollowbrook.Route
+	14, // 7: hollowbrook.OwnershipCommand.delete:type_name -> hollowbrook.Route
+	14, // 8: hollowbrook.OwnershipCommand.finish:type_name -> hollowbrook.Route
+	14, // 9: hollowbrook.OwnershipCommand.abort:type_name -> hollowbrook.Route
 	2,  // 10: hollowbrook.OwnershipCommand.restore:type_name -> hollowbrook.RestoreCommand
-	11, // 11: hollowbrook.RestoreCommand.route:type_name -> hollowbrook.Route
-	11, // 12: hollowbrook.ReleaseRequest.route:type_name -> hollowbrook.Route
-	12, // 13: hollowbrook.ReleaseRequest.target:type_name -> hollowbrook.GroupAddresses
-	11, // 14: hollowbrook.AcquireCommand.route:type_name -> hollowbrook.Route
-	13, // 15: hollowbrook.ImportCommand.interval:type_name -> hollowbrook.Span
-	11, // 16: hollowbrook.ExportRequest.route:type_name -> hollowbrook.Route
-	13, // 17: hollowbrook.ExportRequest.interval:type_name -> hollowbrook.Span
-	10, // 18: hollowbrook.OwnershipState.span_states:type_name -> hollowbrook.OwnershipSpanState
-	12, // 19: hollowbrook.OwnershipState.groups:type_name -> hollowbrook.GroupAddresses
-	14, // 20: hollowbrook.OwnershipState.installed:type_name -> hollowbrook.RecoveryRecord
-	15, // 21: hollowbrook.OwnershipState.staged_spans:type_name -> hollowbrook.InstalledSpan
-	11, // 22: hollowbrook.OwnershipSpanState.route:type_name -> hollowbrook.Route
-	13, // 23: hollowbrook.OwnershipSpanState.imported:type_name -> hollowbrook.Span
-	11, // 24: hollowbrook.OwnershipSpanState.origin:type_name -> hollowbrook.Route
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	16, // 11: hollowbrook.OwnershipCommand.lineage:type_name -> hollowbrook.Lineage
+	14, // 12: hollowbrook.RestoreCommand.route:type_name -> hollowbrook.Route
+	14, // 13: hollowbrook.ReleaseRequest.route:type_name -> hollowbrook.Route
+	15, // 14: hollowbrook.ReleaseRequest.target:type_name -> hollowbrook.GroupAddresses
+	16, // 15: hollowbrook.ReleaseRequest.lineage:type_name -> hollowbrook.Lineage
+	14, // 16: hollowbrook.AcquireCommand.route:type_name -> hollowbrook.Route
+	17, // 17: hollowbrook.ImportCommand.interval:type_name -> hollowbrook.Span
+	14, // 18: hollowbrook.ExportRequest.route:type_name -> hollowbrook.Route
+	17, // 19: hollowbrook.ExportRequest.interval:type_name -> hollowbrook.Span
+	6,  // 20: hollowbrook.TableExport.import:type_name -> hollowbrook.ImportCommand
+	13, // 21: hollowbrook.OwnershipState.span_states:type_name -> hollowbrook.OwnershipSpanState
+	15, // 22: hollowbrook.OwnershipState.groups:type_name -> hollowbrook.GroupAddresses
+	18, // 23: hollowbrook.OwnershipState.installed:type_name -> hollowbrook.RecoveryRecord
+	19, // 24: hollowbrook.OwnershipState.staged_spans:type_name -> hollowbrook.InstalledSpan
+	16, // 25: hollowbrook.OwnershipState.lineage:type_name -> hollowbrook.Lineage
+	14, // 26: hollowbrook.OwnershipSpanState.route:type_name -> hollowbrook.Route
+	17, // 27: hollowbrook.OwnershipSpanState.imported:type_name -> hollowbrook.Span
+	14, // 28: hollowbrook.OwnershipSpanState.origin:type_name -> hollowbrook.Route
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_handoff_proto_init() }
@@ -1252,7 +1452,7 @@ func file_handoff_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_handoff_proto_rawDesc), len(file_handoff_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -224,7 +224,9 @@ type GroupInventory struct {
 	// any other group away.
 	SealedGroups []uint32 `protobuf:"varint,17,rep,packed,name=sealed_groups,json=sealedGroups,proto3" json:"sealed_groups,omitempty"`
 	// Not empty if spans is only a page, which ends at this key. DescribeGroup returns the next one.
-	NextKey       []byte `protobuf:"bytes,18,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
+	NextKey []byte `protobuf:"bytes,18,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
+	// As in GroupReport.
+	Lineage       *Lineage `protobuf:"bytes,19,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -381,6 +383,13 @@ func (x *GroupInventory) GetSealedGroups() []uint32 {
 func (x *GroupInventory) GetNextKey() []byte {
 	if x != nil {
 		return x.NextKey
+	}
+	return nil
+}
+
+func (x *GroupInventory) GetLineage() *Lineage {
+	if x != nil {
+		return x.Lineage
 	}
 	return nil
 }
@@ -769,7 +778,7 @@ const file_recovery_proto_rawDesc = "" +
 	"\x10SealGroupRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x16\n" +
-	"\x06groups\x18\x03 \x03(\rR\x06groups\"\xc4\x05\n" +
+	"\x06groups\x18\x03 \x03(\rR\x06groups\"\xf4\x05\n" +
 	"\x0eGroupInventory\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x12\n" +
@@ -789,7 +798,8 @@ const file_recovery_proto_rawDesc = "" +
 	"\fimport_epoch\x18\x0f \x01(\x04R\vimportEpoch\x12\x1a\n" +
 	"\brevision\x18\x10 \x01(\x04R\brevision\x12#\n" +
 	"\rsealed_groups\x18\x11 \x03(\rR\fsealedGroups\x12\x19\n" +
-	"\bnext_key\x18\x12 \x01(\fR\anextKey\"\xc7\x02\n" +
+	"\bnext_key\x18\x12 \x01(\fR\anextKey\x12.\n" +
+	"\alineage\x18\x13 \x01(\v2\x14.hollowbrook.LineageR\alineage\"\xc7\x02\n" +
 	"\rInventorySpan\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.hollowbrook.RouteR\x05route\x126\n" +
 	"\x05phase\x18\x02 \x01(\x0e2 .hollowbrook.InventorySpan.PhaseR\x05phase\x12!\n" +
@@ -851,27 +861,29 @@ var file_recovery_proto_goTypes = []any{
 	(*InstalledSpan)(nil),        // 7: hollowbrook.InstalledSpan
 	(*InstallPlanResponse)(nil),  // 8: hollowbrook.InstallPlanResponse
 	(*Member)(nil),               // 9: hollowbrook.Member
-	(*Route)(nil),                // 10: hollowbrook.Route
-	(*Span)(nil),                 // 11: hollowbrook.Span
-	(*GroupAddresses)(nil),       // 12: hollowbrook.GroupAddresses
+	(*Lineage)(nil),              // 10: hollowbrook.Lineage
+	(*Route)(nil),                // 11: hollowbrook.Route
+	(*Span)(nil),                 // 12: hollowbrook.Span
+	(*GroupAddresses)(nil),       // 13: hollowbrook.GroupAddresses
 }
 var file_recovery_proto_depIdxs = []int32{
 	5,  // 0: hollowbrook.GroupInventory.installed:type_name -> hollowbrook.RecoveryRecord
 	4,  // 1: hollowbrook.GroupInventory.spans:type_name -> hollowbrook.InventorySpan
 	9,  // 2: hollowbrook.GroupInventory.members:type_name -> hollowbrook.Member
-	10, // 3: hollowbrook.InventorySpan.route:type_name -> hollowbrook.Route
-	0,  // 4: hollowbrook.InventorySpan.phase:type_name -> hollowbrook.InventorySpan.Phase
-	11, // 5: hollowbrook.InventorySpan.imported:type_name -> hollowbrook.Span
-	5,  // 6: hollowbrook.InstallPlanRequest.record:type_name -> hollowbrook.RecoveryRecord
-	7,  // 7: hollowbrook.InstallPlanRequest.spans:type_name -> hollowbrook.InstalledSpan
-	12, // 8: hollowbrook.InstallPlanRequest.groups:type_name -> hollowbrook.GroupAddresses
-	10, // 9: hollowbrook.InstalledSpan.route:type_name -> hollowbrook.Route
-	10, // 10: hollowbrook.InstalledSpan.origin:type_name -> hollowbrook.Route
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	10, // 3: hollowbrook.GroupInventory.lineage:type_name -> hollowbrook.Lineage
+	11, // 4: hollowbrook.InventorySpan.route:type_name -> hollowbrook.Route
+	0,  // 5: hollowbrook.InventorySpan.phase:type_name -> hollowbrook.InventorySpan.Phase
+	12, // 6: hollowbrook.InventorySpan.imported:type_name -> hollowbrook.Span
+	5,  // 7: hollowbrook.InstallPlanRequest.record:type_name -> hollowbrook.RecoveryRecord
+	7,  // 8: hollowbrook.InstallPlanRequest.spans:type_name -> hollowbrook.InstalledSpan
+	13, // 9: hollowbrook.InstallPlanRequest.groups:type_name -> hollowbrook.GroupAddresses
+	11, // 10: hollowbrook.InstalledSpan.route:type_name -> hollowbrook.Route
+	11, // 11: hollowbrook.InstalledSpan.origin:type_name -> hollowbrook.Route
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_recovery_proto_init() }

@@ -93,7 +93,9 @@ type Membership struct {
 	Forced bool `protobuf:"varint,8,opt,name=forced,proto3" json:"forced,omitempty"`
 	// The member of a group of three that lost its vote because it was silent, or zero. Unlike a
 	// learner that joins, it votes again as soon as it answers.
-	DemotedId     uint64 `protobuf:"varint,9,opt,name=demoted_id,json=demotedId,proto3" json:"demoted_id,omitempty"`
+	DemotedId uint64 `protobuf:"varint,9,opt,name=demoted_id,json=demotedId,proto3" json:"demoted_id,omitempty"`
+	// Replicas that had joined after the log that a forced recovery continued. Unlike removed ones, they keep their data.
+	AbandonedIds  []uint64 `protobuf:"varint,10,rep,packed,name=abandoned_ids,json=abandonedIds,proto3" json:"abandoned_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -191,6 +193,13 @@ func (x *Membership) GetDemotedId() uint64 {
 	return 0
 }
 
+func (x *Membership) GetAbandonedIds() []uint64 {
+	if x != nil {
+		return x.AbandonedIds
+	}
+	return nil
+}
+
 // What replicas tell each other about themselves, as a query and as its reply.
 type PeerReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -222,8 +231,12 @@ type PeerReport struct {
 	ListedIds []uint64 `protobuf:"varint,15,rep,packed,name=listed_ids,json=listedIds,proto3" json:"listed_ids,omitempty"`
 	// The sender has just started, and still expects that answer, so this reply does not count for a recovery.
 	AwaitsCatalog bool `protobuf:"varint,16,opt,name=awaits_catalog,json=awaitsCatalog,proto3" json:"awaits_catalog,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The bulk.Signal of a leader. Only in replies.
+	PaceSignal uint32 `protobuf:"varint,30,opt,name=pace_signal,json=paceSignal,proto3" json:"pace_signal,omitempty"`
+	// Only in a leader's queries.
+	SnapshotRequest *SnapshotRequest `protobuf:"bytes,31,opt,name=snapshot_request,json=snapshotRequest,proto3" json:"snapshot_request,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PeerReport) Reset() {
@@ -375,6 +388,83 @@ func (x *PeerReport) GetAwaitsCatalog() bool {
 	return false
 }
 
+func (x *PeerReport) GetPaceSignal() uint32 {
+	if x != nil {
+		return x.PaceSignal
+	}
+	return 0
+}
+
+func (x *PeerReport) GetSnapshotRequest() *SnapshotRequest {
+	if x != nil {
+		return x.SnapshotRequest
+	}
+	return nil
+}
+
+// Asks a follower to send a snapshot in its leader's place.
+type SnapshotRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unique within the leader's term.
+	Id         uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	ReceiverId uint64 `protobuf:"varint,2,opt,name=receiver_id,json=receiverId,proto3" json:"receiver_id,omitempty"`
+	// The leader keeps its log after this index.
+	MinIndex      uint64 `protobuf:"varint,3,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotRequest) Reset() {
+	*x = SnapshotRequest{}
+	mi := &file_replication_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotRequest) ProtoMessage() {}
+
+func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_replication_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
+func (*SnapshotRequest) Descriptor() ([]byte, []int) {
+	return file_replication_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SnapshotRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *SnapshotRequest) GetReceiverId() uint64 {
+	if x != nil {
+		return x.ReceiverId
+	}
+	return 0
+}
+
+func (x *SnapshotRequest) GetMinIndex() uint64 {
+	if x != nil {
+		return x.MinIndex
+	}
+	return 0
+}
+
 // One frame of a snapshot connection. The receiver acknowledges each.
 type SnapshotChunk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -384,15 +474,19 @@ type SnapshotChunk struct {
 	Membership []byte `protobuf:"bytes,3,opt,name=membership,proto3" json:"membership,omitempty"`
 	Data       []byte `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
 	// CRC-32C of all data up to and including this frame.
-	Checksum      uint32 `protobuf:"fixed32,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	Last          bool   `protobuf:"varint,6,opt,name=last,proto3" json:"last,omitempty"`
+	Checksum uint32 `protobuf:"fixed32,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Last     bool   `protobuf:"varint,6,opt,name=last,proto3" json:"last,omitempty"`
+	// The approximate size of all data, in the first frame. Release 0.2.0 sends 0.
+	TotalBytes uint64 `protobuf:"varint,7,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
+	// In the first frame of a follower, the term whose leader has requested the snapshot.
+	LeaderTerm    uint64 `protobuf:"varint,8,opt,name=leader_term,json=leaderTerm,proto3" json:"leader_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_replication_proto_msgTypes[2]
+	mi := &file_replication_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -404,7 +498,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[2]
+	mi := &file_replication_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -417,7 +511,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{2}
+	return file_replication_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SnapshotChunk) GetIndex() uint64 {
@@ -462,11 +556,25 @@ func (x *SnapshotChunk) GetLast() bool {
 	return false
 }
 
+func (x *SnapshotChunk) GetTotalBytes() uint64 {
+	if x != nil {
+		return x.TotalBytes
+	}
+	return 0
+}
+
+func (x *SnapshotChunk) GetLeaderTerm() uint64 {
+	if x != nil {
+		return x.LeaderTerm
+	}
+	return 0
+}
+
 var File_replication_proto protoreflect.FileDescriptor
 
 const file_replication_proto_rawDesc = "" +
 	"\n" +
-	"\x11replication.proto\x12\vhollowbrook\x1a\froutes.proto\"\x94\x02\n" +
+	"\x11replication.proto\x12\vhollowbrook\x1a\froutes.proto\"\xb9\x02\n" +
 	"\n" +
 	"Membership\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
@@ -479,7 +587,9 @@ const file_replication_proto_rawDesc = "" +
 	"removedIds\x12\x16\n" +
 	"\x06forced\x18\b \x01(\bR\x06forced\x12\x1d\n" +
 	"\n" +
-	"demoted_id\x18\t \x01(\x04R\tdemotedId\"\x9b\x05\n" +
+	"demoted_id\x18\t \x01(\x04R\tdemotedId\x12#\n" +
+	"\rabandoned_ids\x18\n" +
+	" \x03(\x04R\fabandonedIds\"\x85\x06\n" +
 	"\n" +
 	"PeerReport\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x18\n" +
@@ -506,12 +616,20 @@ const file_replication_proto_rawDesc = "" +
 	"stateBytes\x12\x1d\n" +
 	"\n" +
 	"listed_ids\x18\x0f \x03(\x04R\tlistedIds\x12%\n" +
-	"\x0eawaits_catalog\x18\x10 \x01(\bR\rawaitsCatalog\"A\n" +
+	"\x0eawaits_catalog\x18\x10 \x01(\bR\rawaitsCatalog\x12\x1f\n" +
+	"\vpace_signal\x18\x1e \x01(\rR\n" +
+	"paceSignal\x12G\n" +
+	"\x10snapshot_request\x18\x1f \x01(\v2\x1c.hollowbrook.SnapshotRequestR\x0fsnapshotRequest\"A\n" +
 	"\tAdmission\x12\f\n" +
 	"\bADMITTED\x10\x00\x12\v\n" +
 	"\aPENDING\x10\x01\x12\v\n" +
 	"\aREFUSED\x10\x02\x12\f\n" +
-	"\bUNSTORED\x10\x03\"\x9d\x01\n" +
+	"\bUNSTORED\x10\x03\"_\n" +
+	"\x0fSnapshotRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1f\n" +
+	"\vreceiver_id\x18\x02 \x01(\x04R\n" +
+	"receiverId\x12\x1b\n" +
+	"\tmin_index\x18\x03 \x01(\x04R\bminIndex\"\xdf\x01\n" +
 	"\rSnapshotChunk\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1e\n" +
@@ -520,7 +638,11 @@ const file_replication_proto_rawDesc = "" +
 	"membership\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12\x1a\n" +
 	"\bchecksum\x18\x05 \x01(\aR\bchecksum\x12\x12\n" +
-	"\x04last\x18\x06 \x01(\bR\x04lastB>Z<github.com/hollowbrook/hollowbrook/internal/protocol/wire/pbb\x06proto3"
+	"\x04last\x18\x06 \x01(\bR\x04last\x12\x1f\n" +
+	"\vtotal_bytes\x18\a \x01(\x04R\n" +
+	"totalBytes\x12\x1f\n" +
+	"\vleader_term\x18\b \x01(\x04R\n" +
+	"leaderTermB>Z<github.com/hollowbrook/hollowbrook/internal/protocol/wire/pbb\x06proto3"
 
 var (
 	file_replication_proto_rawDescOnce sync.Once
@@ -535,23 +657,25 @@ func file_replication_proto_rawDescGZIP() []byte {
 }
 
 var file_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_replication_proto_goTypes = []any{
 	(PeerReport_Admission)(0), // 0: hollowbrook.PeerReport.Admission
 	(*Membership)(nil),        // 1: hollowbrook.Membership
 	(*PeerReport)(nil),        // 2: hollowbrook.PeerReport
-	(*SnapshotChunk)(nil),     // 3: hollowbrook.SnapshotChunk
-	(*Member)(nil),            // 4: hollowbrook.Member
+	(*SnapshotRequest)(nil),   // 3: hollowbrook.SnapshotRequest
+	(*SnapshotChunk)(nil),     // 4: hollowbrook.SnapshotChunk
+	(*Member)(nil),            // 5: hollowbrook.Member
 }
 var file_replication_proto_depIdxs = []int32{
-	4, // 0: hollowbrook.Membership.members:type_name -> hollowbrook.Member
+	5, // 0: hollowbrook.Membership.members:type_name -> hollowbrook.Member
 	1, // 1: hollowbrook.PeerReport.membership:type_name -> hollowbrook.Membership
 	0, // 2: hollowbrook.PeerReport.admission:type_name -> hollowbrook.PeerReport.Admission
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	3, // 3: hollowbrook.PeerReport.snapshot_request:type_name -> hollowbrook.SnapshotRequest
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_replication_proto_init() }
@@ -566,7 +690,7 @@ func file_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replication_proto_rawDesc), len(file_replication_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -29,7 +29,9 @@ type RaiseRevisionRequest struct {
 	// From cluster version 3. Unless it is 0, the group fences the runs of a restore with lower epochs.
 	RestoreEpoch uint64 `protobuf:"varint,3,opt,name=restore_epoch,json=restoreEpoch,proto3" json:"restore_epoch,omitempty"`
 	// Unless it is 0, a replica of another group is unavailable for this call.
-	Group         uint32 `protobuf:"varint,4,opt,name=group,proto3" json:"group,omitempty"`
+	Group uint32 `protobuf:"varint,4,opt,name=group,proto3" json:"group,omitempty"`
+	// From cluster version 4. The group refuses all writes but those of the run restore_epoch, until a later epoch.
+	IsExclusive   bool `protobuf:"varint,5,opt,name=is_exclusive,json=isExclusive,proto3" json:"is_exclusive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -92,6 +94,13 @@ func (x *RaiseRevisionRequest) GetGroup() uint32 {
 	return 0
 }
 
+func (x *RaiseRevisionRequest) GetIsExclusive() bool {
+	if x != nil {
+		return x.IsExclusive
+	}
+	return false
+}
+
 type RaiseRevisionResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -132,12 +141,13 @@ var File_restore_proto protoreflect.FileDescriptor
 
 const file_restore_proto_rawDesc = "" +
 	"\n" +
-	"\rrestore.proto\x12\vhollowbrook\"\xae\x01\n" +
+	"\rrestore.proto\x12\vhollowbrook\"\xd1\x01\n" +
 	"\x14RaiseRevisionRequest\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12?\n" +
 	"\x1cmax_idempotency_retention_ms\x18\x02 \x01(\x03R\x19maxIdempotencyRetentionMs\x12#\n" +
 	"\rrestore_epoch\x18\x03 \x01(\x04R\frestoreEpoch\x12\x14\n" +
-	"\x05group\x18\x04 \x01(\rR\x05group\"\x17\n" +
+	"\x05group\x18\x04 \x01(\rR\x05group\x12!\n" +
+	"\fis_exclusive\x18\x05 \x01(\bR\visExclusive\"\x17\n" +
 	"\x15RaiseRevisionResponseB>Z<github.com/hollowbrook/hollowbrook/internal/protocol/wire/pbb\x06proto3"
 
 var (

@@ -336,6 +336,123 @@ func (x *RouteSet) GetGroups() []*GroupAddresses {
 	return nil
 }
 
+// The term of the catalog that has issued the versions from first_version up to those of the next issuer.
+type VersionIssuer struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	FirstVersion uint64                 `protobuf:"varint,1,opt,name=first_version,json=firstVersion,proto3" json:"first_version,omitempty"`
+	// A random number. A term's number would repeat after a restore of the catalog's disks.
+	Id            uint64 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VersionIssuer) Reset() {
+	*x = VersionIssuer{}
+	mi := &file_routes_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VersionIssuer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VersionIssuer) ProtoMessage() {}
+
+func (x *VersionIssuer) ProtoReflect() protoreflect.Message {
+	mi := &file_routes_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VersionIssuer.ProtoReflect.Descriptor instead.
+func (*VersionIssuer) Descriptor() ([]byte, []int) {
+	return file_routes_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *VersionIssuer) GetFirstVersion() uint64 {
+	if x != nil {
+		return x.FirstVersion
+	}
+	return 0
+}
+
+func (x *VersionIssuer) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+// The issuers of the catalog's versions from first_version to last_version. It is immutable. A recovery's versions have
+// no issuer, nor have those below cluster version 4.
+type Lineage struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	FirstVersion uint64                 `protobuf:"varint,1,opt,name=first_version,json=firstVersion,proto3" json:"first_version,omitempty"`
+	LastVersion  uint64                 `protobuf:"varint,2,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
+	// In ascending order of their versions.
+	Issuers       []*VersionIssuer `protobuf:"bytes,3,rep,name=issuers,proto3" json:"issuers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lineage) Reset() {
+	*x = Lineage{}
+	mi := &file_routes_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lineage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lineage) ProtoMessage() {}
+
+func (x *Lineage) ProtoReflect() protoreflect.Message {
+	mi := &file_routes_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
+func (*Lineage) Descriptor() ([]byte, []int) {
+	return file_routes_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Lineage) GetFirstVersion() uint64 {
+	if x != nil {
+		return x.FirstVersion
+	}
+	return 0
+}
+
+func (x *Lineage) GetLastVersion() uint64 {
+	if x != nil {
+		return x.LastVersion
+	}
+	return 0
+}
+
+func (x *Lineage) GetIssuers() []*VersionIssuer {
+	if x != nil {
+		return x.Issuers
+	}
+	return nil
+}
+
 var File_routes_proto protoreflect.FileDescriptor
 
 const file_routes_proto_rawDesc = "" +
@@ -364,7 +481,14 @@ const file_routes_proto_rawDesc = "" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\"k\n" +
 	"\bRouteSet\x12*\n" +
 	"\x06routes\x18\x01 \x03(\v2\x12.hollowbrook.RouteR\x06routes\x123\n" +
-	"\x06groups\x18\x02 \x03(\v2\x1b.hollowbrook.GroupAddressesR\x06groupsB>Z<github.com/hollowbrook/hollowbrook/internal/protocol/wire/pbb\x06proto3"
+	"\x06groups\x18\x02 \x03(\v2\x1b.hollowbrook.GroupAddressesR\x06groups\"D\n" +
+	"\rVersionIssuer\x12#\n" +
+	"\rfirst_version\x18\x01 \x01(\x04R\ffirstVersion\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\"\x87\x01\n" +
+	"\aLineage\x12#\n" +
+	"\rfirst_version\x18\x01 \x01(\x04R\ffirstVersion\x12!\n" +
+	"\flast_version\x18\x02 \x01(\x04R\vlastVersion\x124\n" +
+	"\aissuers\x18\x03 \x03(\v2\x1a.hollowbrook.VersionIssuerR\aissuersB>Z<github.com/hollowbrook/hollowbrook/internal/protocol/wire/pbb\x06proto3"
 
 var (
 	file_routes_proto_rawDescOnce sync.Once
@@ -378,22 +502,25 @@ func file_routes_proto_rawDescGZIP() []byte {
 	return file_routes_proto_rawDescData
 }
 
-var file_routes_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_routes_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_routes_proto_goTypes = []any{
 	(*Span)(nil),           // 0: hollowbrook.Span
 	(*Route)(nil),          // 1: hollowbrook.Route
 	(*Member)(nil),         // 2: hollowbrook.Member
 	(*GroupAddresses)(nil), // 3: hollowbrook.GroupAddresses
 	(*RouteSet)(nil),       // 4: hollowbrook.RouteSet
+	(*VersionIssuer)(nil),  // 5: hollowbrook.VersionIssuer
+	(*Lineage)(nil),        // 6: hollowbrook.Lineage
 }
 var file_routes_proto_depIdxs = []int32{
 	1, // 0: hollowbrook.RouteSet.routes:type_name -> hollowbrook.Route
 	3, // 1: hollowbrook.RouteSet.groups:type_name -> hollowbrook.GroupAddresses
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	5, // 2: hollowbrook.Lineage.issuers:type_name -> hollowbrook.VersionIssuer
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_routes_proto_init() }
@@ -407,7 +534,7 @@ func file_routes_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_routes_proto_rawDesc), len(file_routes_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

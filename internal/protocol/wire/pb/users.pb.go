@@ -732,6 +732,95 @@ func (x *RateShare) GetRatio() float64 {
 	return 0
 }
 
+type ReadUsersRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadUsersRequest) Reset() {
+	*x = ReadUsersRequest{}
+	mi := &file_users_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadUsersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadUsersRequest) ProtoMessage() {}
+
+func (x *ReadUsersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_users_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadUsersRequest.ProtoReflect.Descriptor instead.
+func (*ReadUsersRequest) Descriptor() ([]byte, []int) {
+	return file_users_proto_rawDescGZIP(), []int{8}
+}
+
+// See wire.UsersVersions.
+type UsersVersions struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Authorized    uint64                 `protobuf:"varint,1,opt,name=authorized,proto3" json:"authorized,omitempty"`
+	Known         uint64                 `protobuf:"varint,2,opt,name=known,proto3" json:"known,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsersVersions) Reset() {
+	*x = UsersVersions{}
+	mi := &file_users_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsersVersions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsersVersions) ProtoMessage() {}
+
+func (x *UsersVersions) ProtoReflect() protoreflect.Message {
+	mi := &file_users_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsersVersions.ProtoReflect.Descriptor instead.
+func (*UsersVersions) Descriptor() ([]byte, []int) {
+	return file_users_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *UsersVersions) GetAuthorized() uint64 {
+	if x != nil {
+		return x.Authorized
+	}
+	return 0
+}
+
+func (x *UsersVersions) GetKnown() uint64 {
+	if x != nil {
+		return x.Known
+	}
+	return 0
+}
+
 var File_users_proto protoreflect.FileDescriptor
 
 const file_users_proto_rawDesc = "" +
@@ -803,7 +892,13 @@ const file_users_proto_rawDesc = "" +
 	"\x06shares\x18\x03 \x03(\v2\x16.hollowbrook.RateShareR\x06shares\"5\n" +
 	"\tRateShare\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05ratio\x18\x02 \x01(\x01R\x05ratioB>Z<github.com/hollowbrook/hollowbrook/internal/protocol/wire/pbb\x06proto3"
+	"\x05ratio\x18\x02 \x01(\x01R\x05ratio\"\x12\n" +
+	"\x10ReadUsersRequest\"E\n" +
+	"\rUsersVersions\x12\x1e\n" +
+	"\n" +
+	"authorized\x18\x01 \x01(\x04R\n" +
+	"authorized\x12\x14\n" +
+	"\x05known\x18\x02 \x01(\x04R\x05knownB>Z<github.com/hollowbrook/hollowbrook/internal/protocol/wire/pbb\x06proto3"
 
 var (
 	file_users_proto_rawDescOnce sync.Once
@@ -818,18 +913,20 @@ func file_users_proto_rawDescGZIP() []byte {
 }
 
 var file_users_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_users_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_users_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_users_proto_goTypes = []any{
-	(User_Role)(0),         // 0: hollowbrook.User.Role
-	(UserChange_Action)(0), // 1: hollowbrook.UserChange.Action
-	(*User)(nil),           // 2: hollowbrook.User
-	(*PasswordHash)(nil),   // 3: hollowbrook.PasswordHash
-	(*UserTable)(nil),      // 4: hollowbrook.UserTable
-	(*UserChange)(nil),     // 5: hollowbrook.UserChange
-	(*UserReport)(nil),     // 6: hollowbrook.UserReport
-	(*UserLoad)(nil),       // 7: hollowbrook.UserLoad
-	(*UserDirective)(nil),  // 8: hollowbrook.UserDirective
-	(*RateShare)(nil),      // 9: hollowbrook.RateShare
+	(User_Role)(0),           // 0: hollowbrook.User.Role
+	(UserChange_Action)(0),   // 1: hollowbrook.UserChange.Action
+	(*User)(nil),             // 2: hollowbrook.User
+	(*PasswordHash)(nil),     // 3: hollowbrook.PasswordHash
+	(*UserTable)(nil),        // 4: hollowbrook.UserTable
+	(*UserChange)(nil),       // 5: hollowbrook.UserChange
+	(*UserReport)(nil),       // 6: hollowbrook.UserReport
+	(*UserLoad)(nil),         // 7: hollowbrook.UserLoad
+	(*UserDirective)(nil),    // 8: hollowbrook.UserDirective
+	(*RateShare)(nil),        // 9: hollowbrook.RateShare
+	(*ReadUsersRequest)(nil), // 10: hollowbrook.ReadUsersRequest
+	(*UsersVersions)(nil),    // 11: hollowbrook.UsersVersions
 }
 var file_users_proto_depIdxs = []int32{
 	0,  // 0: hollowbrook.User.role:type_name -> hollowbrook.User.Role
@@ -861,7 +958,7 @@ func file_users_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_users_proto_rawDesc), len(file_users_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

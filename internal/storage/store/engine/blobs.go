@@ -2,6 +2,8 @@ package engine
 
 import (
 	"bytes"
+	"slices"
+	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 )
@@ -9,34 +11,60 @@ import (
 // Blob is a large, immutable pair in a namespace of [layout.Blobs]. It bypasses the cache.
 type Blob struct{ Key, Value []byte }
 
-// BlobChanges is what one checkpoint does to the blobs. It is immutable.
-type BlobChanges struct {
-	// Each element of Series ascends, and follows all stored keys of its series. So it gets tables that overlap no other,
-	// which no tier rewrites.
-	Series       [][]Blob
-	DeletedSpans []keyspace.Span
+// BlobSeries is ascending blobs that follow all others of their series. So they get tables that overlap no other, which
+// no tier rewrites.
+type BlobSeries struct {
+	Blobs []Blob
+	// ReplacedSpan contains Blobs, and is deleted first.
+	ReplacedSpan keyspace.Span
 }
 
-// BlobSource keeps the owner's new blobs until a checkpoint has written them. The engine holds the mutex for all calls.
+// BlobBatch is the blobs that are written together. It is immutable.
+type BlobBatch struct {
+	Series []BlobSeries
+	// MarkWritten reports that Series is durable, and visible to [Engine.VisitBlobs]. The engine holds the mutex.
+	MarkWritten func()
+	byteCount   int
+}
+
+// BlobSource keeps the owner's new blobs until they are written. The engine holds the mutex for all calls.
+//
+// Batches are written in order, also between checkpoints, because a checkpoint for each would write the changed records
+// many times. A checkpoint follows the batches before it, so after a crash the disk may also have later ones.
 type BlobSource interface {
-	// GetUnfrozenBytes returns the size of the blobs since the last Freeze. It counts as a part of the active layer.
+	// GetUnfrozenBytes returns the size of the blobs since the last Freeze.
 	GetUnfrozenBytes() int
-	// GetStoredBytes returns the size of the blobs that Freeze can delete.
+	// GetStoredBytes returns the size of the blobs that Trim can delete.
 	GetStoredBytes() int64
-	// Freeze precedes [Owner.EncodeMetadata]. It should delete excessBytes of old blobs, or else all.
-	Freeze(excessBytes int64) BlobChanges
-	// MarkWritten reports that the result of the last Freeze is durable, and visible to [Engine.VisitBlobs].
-	MarkWritten()
+	// Trim returns what a checkpoint deletes, which should include excessBytes of old blobs, or else all.
+	Trim(excessBytes int64) []keyspace.Span
+	// Freeze returns the next batch. In a checkpoint it follows Trim, and precedes [Owner.EncodeMetadata].
+	Freeze() BlobBatch
 }
 
-// getActiveSize returns the memory that the next checkpoint frees. The caller holds the mutex.
-func (e *Engine) getActiveSize() int { return e.cache.ActiveSize() + e.getUnfrozenBlobBytes() }
+const (
+	// blobBatchDivisor gives the part of the memory budget at which blobs are written without a checkpoint. The owner
+	// has memory for two such batches, and the rest counts as a part of the active layer.
+	blobBatchDivisor = 32
+	// blobBatchDuration is the longest time that the write of a batch is paced to take.
+	blobBatchDuration = 250 * time.Millisecond
+)
 
-func (e *Engine) getUnfrozenBlobBytes() int {
+func (e *Engine) getBlobBatchSize() int { return int(e.config.MemoryBudget / blobBatchDivisor) }
+
+// getActiveSize returns the memory of the cache's budget that the next checkpoint frees. The caller holds the mutex.
+func (e *Engine) getActiveSize() int {
+	return e.cache.ActiveSize() + max(e.getUnwrittenBlobBytes()-2*e.getBlobBatchSize(), 0)
+}
+
+func (e *Engine) getUnwrittenBlobBytes() (size int) {
 	if e.config.Blobs == nil {
 		return 0
 	}
-	return e.config.Blobs.GetUnfrozenBytes()
+	for _, batch := range e.blobBatches {
+		size += batch.byteCount
+	}
+	return size + e.config.Blobs.GetUnfrozenBytes()
 }
 
 // getExcessBlobBytes returns by how much the space for writes is below the base reserve. Blobs give way from there on,
@@ -47,10 +75,36 @@ func (e *Engine) getExcessBlobBytes() int64 {
 
 // freezeBlobs also makes room for the writes until the next checkpoint has ended, if those are like the ones of c.
 func (e *Engine) freezeBlobs(c *checkpoint) {
-	if e.config.Blobs != nil {
-		c.blobBytes = e.config.Blobs.GetUnfrozenBytes()
-		c.blobs = e.config.Blobs.Freeze(max(e.getExcessBlobBytes()+2*int64(c.blobBytes), 0))
+	if e.config.Blobs == nil {
+		return
 	}
+	c.deletedBlobs = e.config.Blobs.Trim(max(e.getExcessBlobBytes()+2*int64(e.getUnwrittenBlobBytes()), 0))
+	c.lastBlobBatch = e.queueBlobBatch()
+}
+
+// queueBlobBatch adds the unfrozen blobs to blobBatches, and returns the last of those or nil. The caller holds the
+// mutex.
+func (e *Engine) queueBlobBatch() *BlobBatch {
+	if byteCount := e.config.Blobs.GetUnfrozenBytes(); byteCount > 0 {
+		batch := e.config.Blobs.Freeze()
+		batch.byteCount = byteCount
+		e.blobBatches = append(e.blobBatches, &batch)
+	}
+	if len(e.blobBatches) == 0 {
+		return nil
+	}
+	return e.blobBatches[len(e.blobBatches)-1]
+}
+
+// startBlobBatch writes the unfrozen blobs if they are many. On a disk that is almost low they wait for a checkpoint,
+// which also deletes others. The caller holds the mutex.
+func (e *Engine) startBlobBatch() {
+	if len(e.blobBatches) > 0 || e.getUnwrittenBlobBytes() <= e.getBlobBatchSize() ||
+		e.getExcessBlobBytes()+2*int64(e.layerLimit) > 0 || e.DurablePosition().Index == 0 {
+		return
+	}
+	last := e.queueBlobBatch()
+	e.blobWriter.Submit(func() { _ = e.writeBlobBatches(last) }) // The next checkpoint repeats a failure, and reports it.
 }
 
 // deleteExcessBlobs starts a checkpoint if the disk needs the space of blobs, and they are enough to be worth one.
@@ -58,34 +112,73 @@ func (e *Engine) deleteExcessBlobs() {
 	if e.config.Blobs == nil || e.getExcessBlobBytes() <= 0 {
 		return
 	}
-	e.mutex.RLock()
-	storedBytes := e.config.Blobs.GetStoredBytes()
-	e.mutex.RUnlock()
-	if storedBytes > e.diskSpace.Load().deleteReserve/2 {
-		e.RequestCheckpoint()
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.config.Blobs.GetStoredBytes() > e.diskSpace.Load().deleteReserve/2 {
+		e.startCheckpointFrom(e.DurablePosition().Index) // That of an idle owner repeats the last index.
 	}
 }
 
-// addBlobParts gives each series of the checkpoint a part.
-func (w *writeBack) addBlobParts() {
-	for _, series := range w.blobs.Series {
-		w.parts = append(w.parts, writeBackPart{blobs: series})
+// writeBlobBatches writes the batches up to last, unless a snapshot has replaced them. It runs on blobWriter.
+func (e *Engine) writeBlobBatches(last *BlobBatch) error {
+	if err := e.BeginUse(); err != nil {
+		return err
+	}
+	defer e.EndUse()
+	for {
+		e.mutex.RLock()
+		batches := e.blobBatches
+		e.mutex.RUnlock()
+		if !slices.Contains(batches, last) {
+			return nil
+		}
+		if err := e.writeBlobBatch(batches[0]); err != nil {
+			return err
+		}
 	}
 }
 
-// writeBlobs is [writeBack.writePart] for a series.
-func (w *writeBack) writeBlobs(part *writeBackPart) {
-	writtenCount := 0
-	part.tables.pacer = w.engine.newPacer(func() float64 {
-		return w.getShare(float64(writtenCount) / float64(len(part.blobs)))
+func (e *Engine) writeBlobBatch(batch *BlobBatch) error {
+	startTime := e.config.Platform.Monotonic()
+	writtenBytes := 0
+	tables := e.newTableWriter(e.getWriteBackTableSize())
+	tables.isCold = true // Readers that keep up find the blobs in memory.
+	defer tables.removeTables()
+	tables.pacer = e.newPacer(func() float64 {
+		e.mutex.RLock()
+		defer e.mutex.RUnlock()
+		expectedProgress := max(float64(e.config.Platform.Monotonic()-startTime)/float64(blobBatchDuration),
+			float64(e.getUnwrittenBlobBytes()-batch.byteCount)/float64(e.getBlobBatchSize()))
+		return pacingGain * (expectedProgress - float64(writtenBytes)/float64(batch.byteCount))
 	})
-	for _, blob := range part.blobs {
-		part.tables.set(blob.Key, blob.Value)
-		writtenCount++
+	var replacedSpans []keyspace.Span
+	for _, series := range batch.Series {
+		replacedSpans = append(replacedSpans, series.ReplacedSpan)
+		for _, blob := range series.Blobs {
+			tables.set(blob.Key, blob.Value)
+			writtenBytes += len(blob.Value)
+		}
+		if err := tables.finish(); err != nil {
+			return err
+		}
 	}
-	if part.tables.finish() != nil {
-		part.tables.removeTables()
-	}
+	return e.changeDisk(func() error {
+		e.mutex.RLock()
+		isCurrent := slices.Contains(e.blobBatches, batch)
+		e.mutex.RUnlock()
+		if !isCurrent {
+			return nil
+		}
+		if err := e.database.ingest(tables.takeTables(), replacedSpans, nil); err != nil {
+			return err
+		}
+		e.mutex.Lock()
+		defer e.mutex.Unlock()
+		e.blobBatches = slices.Clone(e.blobBatches[1:])
+		batch.MarkWritten()
+		e.maintainCache()
+		return nil
+	})
 }
 
 // VisitBlobs calls visit for the stored blobs of span in key order, until it returns false. The value is valid during

@@ -12,8 +12,8 @@ type Epoch uint64
 // GetEpoch returns the current epoch. The caller holds the mutex.
 func (e *Engine) GetEpoch() Epoch { return e.epoch }
 
-// VisitChanges calls visit at least for each key of span that [Writer.Put] has changed in the current epoch, unless a
-// span deletion has followed. The last call for a key has its current record. The caller holds the mutex.
+// VisitChanges calls visit at least for each key of span that [Writer.Put] has changed in the current epoch.
+// The last call for a key has its current record. The caller holds the mutex.
 func (e *Engine) VisitChanges(span keyspace.Span, visit func(key []byte, record *Record)) {
 	var record Record
 	layers := e.cache.GetDirtyLayers()

@@ -5,8 +5,10 @@ import (
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/invariants"
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine/internal/cache"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine/internal/lsm"
 )
 
 const (
@@ -28,14 +30,15 @@ const (
 type checkpoint struct {
 	position     statemachine.Position
 	layer        *cache.Layer
+	addedTables  []*lsm.Table
 	encodedState []byte
 	rule         RemovalRule
 	// logBytes is the size of the entries since the previous checkpoint.
 	logBytes    int
 	isLayerFull bool
-	// blobs adds blobBytes.
-	blobs     BlobChanges
-	blobBytes int
+	// lastBlobBatch is nil, or must be written first.
+	lastBlobBatch *BlobBatch
+	deletedBlobs  []keyspace.Span
 	// pinID is not 0 if the checkpoint becomes a pin. isBlockingApply is set while a marker waits for
 	// its end. The engine's mutex guards both.
 	pinID           PinID
@@ -70,9 +73,10 @@ func (e *Engine) maintainCache() {
 	isLogLong := float64(e.logBytes) >= e.logSizeFactor*float64(max(minCheckpointLogBytes, logSizeRatio*size))
 	hasDelayedDeletes := e.delaysDeletes.Load() && e.logBytes >= minDeleteAllowance/2
 	isReplaySlow := e.getReplayShare() >= e.logSizeFactor
-	if size >= e.layerLimit || isLogLong || isReplaySlow || hasDelayedDeletes {
+	if size >= e.layerLimit || isLogLong || isReplaySlow || hasDelayedDeletes || e.isCheckpointDue {
 		e.startCheckpoint()
 	}
+	e.startBlobBatch()
 	e.cache.Trim()
 	e.isCacheFull.Store(e.getActiveSize() >= e.layerLimit)
 }
@@ -85,7 +89,10 @@ func (e *Engine) getReplayShare() float64 {
 }
 
 // startCheckpoint freezes the cache, unless a checkpoint is in progress. The caller holds the mutex.
-func (e *Engine) startCheckpoint() {
+func (e *Engine) startCheckpoint() { e.startCheckpointFrom(e.DurablePosition().Index + 1) }
+
+// startCheckpointFrom is startCheckpoint, and writes one only if the owner has applied minIndex.
+func (e *Engine) startCheckpointFrom(minIndex uint64) {
 	if e.checkpoint != nil || e.failure.Load() != nil {
 		return
 	}
@@ -93,14 +100,15 @@ func (e *Engine) startCheckpoint() {
 	e.committedLayerSize = e.cache.ActiveSize()
 	logBytes := e.logBytes
 	e.scheduleCheckpoint()
-	if e.owner.GetPosition().Index == e.DurablePosition().Index {
+	if e.owner.GetPosition().Index < minIndex {
 		return // Only reads have filled the layer.
 	}
 	started := &checkpoint{
-		position: e.owner.GetPosition(), layer: layer,
+		position: e.owner.GetPosition(), layer: layer, addedTables: e.addedTables,
 		rule: e.owner.GetRemovalRule(), logBytes: logBytes,
 		isLayerFull: layer.Size() >= e.layerLimit,
 	}
+	e.addedTables = nil
 	e.freezeBlobs(started)
 	started.encodedState = e.owner.EncodeMetadata()
 	e.checkpoint = started
@@ -112,6 +120,7 @@ func (e *Engine) startCheckpoint() {
 func (e *Engine) scheduleCheckpoint() {
 	fraction := float64(e.config.Platform.Random()%1024) / 1024
 	e.logBytes = 0
+	e.isCheckpointDue = false
 	e.checkpointLookupCount = e.lookupCount.Load()
 	e.logSizeFactor = 0.75 + fraction/2
 	advance := maintenanceInterval + time.Duration(fraction*float64(CheckpointInterval/10))
@@ -146,7 +155,7 @@ func (e *Engine) changeDisk(change func() error) error {
 
 func (e *Engine) finishCheckpoint(c *checkpoint) {
 	position := c.position // A pointer into c would keep its layer in memory.
-	if durable := e.DurablePosition(); invariants.Enabled && position.Index <= durable.Index {
+	if durable := e.DurablePosition(); invariants.Enabled && position.Index < durable.Index {
 		invariants.Fail("checkpoint at index %d follows one at index %d", position.Index, durable.Index)
 	}
 	e.durableRule.Store(new(c.rule))
@@ -159,9 +168,6 @@ func (e *Engine) finishCheckpoint(c *checkpoint) {
 	defer e.mutex.Unlock()
 	e.durablePosition.Store(&position)
 	e.cache.MarkClean(c.layer)
-	if e.config.Blobs != nil {
-		e.config.Blobs.MarkWritten()
-	}
 	e.epoch++
 	e.checkpoint = nil
 	e.resizeCache()

@@ -171,7 +171,10 @@ func (c *compactor) getShare() float64 {
 	if c.isUrgent() {
 		return 1
 	}
-	share := c.plan.garbageSize / (c.plan.liveSize + laxGarbageRatio*float64(e.config.MemoryBudget)) / 2
+	// Overwritten versions up to the tolerated ratio cost only space. Their rewrites would slow the reads after a burst.
+	toleratedSize := min(c.plan.overwrittenSize, toleratedGarbageRatio*c.plan.liveSize)
+	excessSize := c.plan.garbageSize - toleratedSize*3/4
+	share := excessSize / (c.plan.liveSize + laxGarbageRatio*float64(e.config.MemoryBudget)) / 2
 	if len(c.plan.regions) > 0 && c.plan.regions[0].isSlowToRead() {
 		share = maxReclamationShare
 	}

@@ -206,7 +206,7 @@ func TestSnapshotStaysWholeWhileGarbageIsRemoved(t *testing.T) {
 	r.putInOrder(0, 3*snapshotReleaseBytes/1000, withExpiry(newPut("", strings.Repeat("v", 1000)), time.Minute))
 	r.writeCheckpoint()
 	_, expected := r.readSnapshot()
-	snapshot, err := r.OpenSnapshot()
+	snapshot, err := r.OpenSnapshot(RecordSnapshot)
 	require.NoError(t, err)
 	r.advanceTime(time.Hour)
 	r.writeCheckpoint()

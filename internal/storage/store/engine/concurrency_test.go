@@ -150,7 +150,7 @@ func (m *concurrentModel) checkView(random *rand.Rand) error {
 
 // checkFiles reads all tables, as a snapshot and a scrub do. Neither may take a removed file for damage.
 func (m *concurrentModel) checkFiles(*rand.Rand) error {
-	snapshot, err := m.OpenSnapshot()
+	snapshot, err := m.OpenSnapshot(RecordSnapshot)
 	if errors.Is(err, statemachine.ErrBusy) {
 		return nil
 	} else if err != nil {

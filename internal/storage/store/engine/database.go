@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/durable"
@@ -21,18 +22,20 @@ const (
 	maxTableDescriptorCount   = 16 << 10
 )
 
-// database is the tables and their index in memory. What can be read from it is durable, and is the state at one log
-// index. The engine's diskMutex is held to change it.
+// database is the tables and their index in memory. Its durable tables are the state at one log index, and the
+// engine's diskMutex is held to change them. Point readers also see the tables that entries have added since.
 type database struct {
 	*lsm.DB
 	lookupIndex *lookup.Index
+	// listMutex keeps lookupIndex from returning to an earlier version. It comes after the engine's locks.
+	listMutex sync.Mutex
 	// ingestedBytes is what checkpoints and snapshots have added, and compactedBytes what merges have.
 	ingestedBytes, compactedBytes atomic.Uint64
 }
 
 func getTableDescriptorCount() int { return platform.TableDescriptors.Limit(maxTableDescriptorCount) }
 
-// getStagingDirectory names a directory that is being erased, or the unfinished tables of release 0.2.0.
+// getStagingDirectory names what a start removes: the ballast, erased tables, or unfinished ones of release 0.2.0.
 func (c Config) getStagingDirectory() string { return c.FS.PathJoin(c.Directory, "staging") }
 
 func (e *Engine) openDatabase() (*database, error) {
@@ -71,15 +74,25 @@ func (d *database) Close() {
 
 // refreshIndex follows each change. summary may be nil, or has all keys that the change has added.
 func (d *database) refreshIndex(summary *lookup.Summary) {
-	version := d.Acquire()
-	defer version.Release()
-	d.lookupIndex.Refresh(version, summary)
+	d.listTables(summary)
 	d.lookupIndex.LoadNewFiles()
 }
 
-// ingest deletes deletedSpans and then adds tables, atomically and durably. summary may be nil, or has all their keys.
-func (d *database) ingest(tables []*lsm.Table, deletedSpans []keyspace.Span, summary *lookup.Summary) error {
-	if err := d.Ingest(tables, deletedSpans); err != nil {
+// listTables is refreshIndex without reads of the disk.
+func (d *database) listTables(summary *lookup.Summary) {
+	d.listMutex.Lock()
+	defer d.listMutex.Unlock()
+	version := d.AcquireWithPending()
+	defer version.Release()
+	d.lookupIndex.Refresh(version, summary)
+}
+
+// ingest keeps pending, deletes deletedSpans and then adds tables, atomically and durably. summary may be nil, or has
+// all keys of tables.
+func (d *database) ingest(
+	tables []*lsm.Table, deletedSpans []keyspace.Span, summary *lookup.Summary, pending ...*lsm.Table,
+) error {
+	if err := d.IngestWithPending(pending, tables, deletedSpans); err != nil {
 		return err
 	}
 	d.ingestedBytes.Add(sumSizes(tables))
@@ -120,18 +133,18 @@ type diskReader struct {
 	lookups *lookup.Reader
 }
 
-// newReader returns a reader of span, whose slices it keeps. It never blocks on the disk.
+// newReader returns a reader of the checkpoint within span, whose slices it keeps. It never blocks.
 func (d *database) newReader(span keyspace.Span) diskReader {
 	version := d.Acquire()
 	defer version.Release()
 	return diskReader{Iterator: version.NewIterator(span)}
 }
 
-// newPointReader returns a reader of all keys whose getRecord is faster.
+// newPointReader returns a reader of all keys, pending tables included, whose getRecord is faster.
 func (d *database) newPointReader() diskReader {
-	reader := d.newReader(layout.AllKeys)
-	reader.lookups = d.lookupIndex.NewReader()
-	return reader
+	version := d.AcquireWithPending()
+	defer version.Release()
+	return diskReader{Iterator: version.NewIterator(layout.AllKeys), lookups: d.lookupIndex.NewReader()}
 }
 
 // getRecord overwrites record with key's. The value is valid until the reader is used again, and

@@ -38,6 +38,8 @@ type diskSpace struct {
 	writableBytes, deleteReserve int64
 	// rewritableBytes is the free space that the compactor may use.
 	rewritableBytes int64
+	// ballastNeed is the space for the next checkpoint and the next merge, or 0 for an empty store.
+	ballastNeed int64
 	// lacksCompactionSpace is set if the tables that an unfinished tier cuts might use up writableBytes.
 	lacksCompactionSpace bool
 	// needsFewerRuns is set if the overlap reserve is about to refuse writes, and merges can lower it cheaply.
@@ -53,7 +55,7 @@ func (e *Engine) checkDiskSpace() {
 	if err != nil {
 		return
 	}
-	freeBytes := int64(usage.AvailBytes)
+	freeBytes := int64(usage.AvailBytes) + e.ballast.size.Load()
 	totalBytes := int64(usage.TotalBytes)
 	tables := e.database.lookupIndex.GetTableSizes()
 	tableSize := int64(e.getTableSize())
@@ -66,8 +68,12 @@ func (e *Engine) checkDiskSpace() {
 	unwrittenBytes := int64(e.estimateUnwrittenBytes())
 	writableBytes := freeBytes - min(maxReserve, totalBytes/10+unwrittenBytes) - extraOverlapReserve
 	e.writableBytes.Store(writableBytes)
+	ballastNeed := unwrittenBytes + min(tables.Total, tablesPerStep*tableSize)
+	if ballastNeed > 0 {
+		ballastNeed += minBallastBytes
+	}
 	e.diskSpace.Store(&diskSpace{
-		freeBytes: freeBytes, writableBytes: writableBytes, deleteReserve: 2 * quarter,
+		freeBytes: freeBytes, writableBytes: writableBytes, deleteReserve: 2 * quarter, ballastNeed: ballastNeed,
 		rewritableBytes:      freeBytes - unwrittenBytes - quarter,
 		lacksCompactionSpace: writableBytes < min(tables.Total, 2*tables.MaxOverlap+tablesPerStep*tableSize),
 		needsFewerRuns:       writableBytes < extraOverlapReserve && maxMergeCostRatio*extraOverlapReserve > tables.Total,
@@ -75,13 +81,19 @@ func (e *Engine) checkDiskSpace() {
 	e.publishDiskState()
 }
 
+// measureFreeBytes returns the free space without regard to the reserves.
+func (e *Engine) measureFreeBytes() int64 {
+	e.checkDiskSpace()
+	return e.diskSpace.Load().freeBytes
+}
+
 // estimateUnwrittenBytes returns the disk space that the changes since the last durable checkpoint need. A
 // layer also holds records that were only read, and the log also those that were overwritten, so the smaller
 // size counts. The caller holds the mutex.
 func (e *Engine) estimateUnwrittenBytes() int {
-	size := min(e.cache.ActiveSize(), e.logBytes) + e.getUnfrozenBlobBytes()
+	size := min(e.cache.ActiveSize(), e.logBytes) + e.getUnwrittenBlobBytes()
 	if c := e.checkpoint; c != nil {
-		size += min(c.layer.Size(), c.logBytes) + c.blobBytes
+		size += min(c.layer.Size(), c.logBytes)
 	}
 	return size
 }

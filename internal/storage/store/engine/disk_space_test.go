@@ -11,6 +11,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
+	"github.com/hollowbrook/hollowbrook/internal/testing/smalldisk"
 	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
@@ -106,9 +107,9 @@ func withSmallBudget(config *Config) { config.MemoryBudget = 8 << 20 }
 func TestDeletesOfScatteredKeysFreeALowDisk(t *testing.T) {
 	suite.RequireFull(t)
 	t.Parallel()
-	disk := newSmallDisk(100 << 20)
-	disk.usedBytes = 35 << 20
-	r := newTestReplica(t, disk.mount, withSmallBudget)
+	disk := smalldisk.New(100 << 20)
+	disk.UsedBytes = 35 << 20
+	r := newTestReplica(t, mountDisk(disk), withSmallBudget)
 	keyCount := r.fillDisk(newPut("", strings.Repeat("v", 200)))
 	for first := 0; first < keyCount; first += scatteredBatchSize {
 		for waitCount := 0; r.GetDiskStatus().DelaysDeletes; waitCount++ {
@@ -121,14 +122,14 @@ func TestDeletesOfScatteredKeysFreeALowDisk(t *testing.T) {
 	r.writeCheckpoint()
 	r.runBackground()
 	require.False(t, r.GetDiskStatus().IsFull)
-	require.Zero(t, disk.failureCount.Load(), "the disk was completely full")
+	require.Zero(t, disk.FailureCount.Load(), "the disk was completely full")
 	require.Empty(t, r.scanAll())
 }
 
 func TestExpiryOfScatteredKeysFreesALowDisk(t *testing.T) {
 	t.Parallel()
-	disk := newSmallDisk(64 << 20)
-	r := newTestReplica(t, disk.mount, withSmallBudget)
+	disk := smalldisk.New(64 << 20)
+	r := newTestReplica(t, mountDisk(disk), withSmallBudget)
 	put := newPut("", strings.Repeat("v", 5000))
 	keyCount := r.fillDisk(put, withExpiry(put, time.Hour))
 	r.advanceTime(2 * time.Hour)
@@ -136,7 +137,7 @@ func TestExpiryOfScatteredKeysFreesALowDisk(t *testing.T) {
 		require.Less(t, waitCount, 100, "the disk stays low")
 		r.writeCheckpoint()
 	}
-	require.Zero(t, disk.failureCount.Load(), "the disk was completely full")
+	require.Zero(t, disk.FailureCount.Load(), "the disk was completely full")
 	require.InDelta(t, keyCount/2, len(r.scanAll()), scatteredBatchSize/2)
 }
 
@@ -155,4 +156,9 @@ func TestCriticalDiskAdmitsDeletesInPortions(t *testing.T) {
 		require.Greater(t, batchCount, 2, "deletes are the only way out, even if the compactor has freed nothing")
 		r.runBackground()
 	}
+}
+
+// mountDisk returns an option of newTestReplica.
+func mountDisk(disk *smalldisk.Disk) func(*Config) {
+	return func(config *Config) { config.FS = disk.Mount(config.FS) }
 }

@@ -11,7 +11,7 @@
 //
 // The interface has five parts:
 //
-//	Write       [Writer]
+//	Write       [Writer], and [TableBuilder] for whole files
 //	Read        [Reader] for single keys, [Loader] for batches of them, [View] for a span
 //	Checkpoint  [Engine.RequestCheckpoint], [Engine.OpenSnapshot], [Engine.BeginRestore]
 //	Pin         [Writer.PreparePin], [Engine.ReadPin], [Engine.ReleasePin]

@@ -3,6 +3,7 @@ package engine
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"strconv"
@@ -99,59 +100,89 @@ func newSnapshotSource(t testingT) *testReplica {
 	return source
 }
 
+var snapshotFormats = []SnapshotFormat{RecordSnapshot, TableSnapshot}
+
+func runForEachSnapshotFormat(t *testing.T, run func(t *testing.T, format SnapshotFormat)) {
+	for _, format := range snapshotFormats {
+		t.Run(fmt.Sprint("format=", format), func(t *testing.T) { run(t, format) })
+	}
+}
+
 func TestSnapshotInstallationIsAtomic(t *testing.T) {
-	position, data := newSnapshotSource(t).readSnapshot()
-	requireAtomicChange(t, func(r *testReplica) {
-		r.commit(newPut("unwritten", "v"))
-		r.RequestCheckpoint() // Must not be written over the snapshot.
-		writer, err := r.stageSnapshot(position, data, 1)
-		require.NoError(t, err)
-		require.NoError(t, writer.Install())
-		r.runBackground()
-		_, installed := r.readSnapshot()
-		require.Equal(t, data, installed)
-		require.Len(t, r.scanAll(), 50)
+	runForEachSnapshotFormat(t, func(t *testing.T, format SnapshotFormat) {
+		source := newSnapshotSource(t)
+		position, data := source.readSnapshotAs(format)
+		_, expected := source.readSnapshot()
+		requireAtomicChange(t, func(r *testReplica) {
+			r.commit(newPut("unwritten", "v"))
+			r.RequestCheckpoint() // Must not be written over the snapshot.
+			writer, err := r.stageSnapshot(position, data, 1)
+			require.NoError(t, err)
+			require.NoError(t, writer.Install())
+			r.runBackground()
+			_, installed := r.readSnapshot()
+			require.Equal(t, expected, installed)
+			require.Len(t, r.scanAll(), 50)
+		})
 	})
 }
 
 func TestOpenSnapshotSurvivesLaterChanges(t *testing.T) {
-	r := newTestReplica(t)
-	_, err := r.OpenSnapshot()
-	require.ErrorIs(t, err, statemachine.ErrBusy)
-	r.putKeys(1000, newPut("", "old"))
-	r.writeCheckpoint()
-	_, expected := r.readSnapshot()
-	snapshot, err := r.OpenSnapshot()
-	require.NoError(t, err)
-	position, data := newSnapshotSource(t).readSnapshot()
-	writer, err := r.stageSnapshot(position, data, 100)
-	require.NoError(t, err)
-	require.NoError(t, writer.Install())
-	actual, err := io.ReadAll(snapshot)
-	require.NoError(t, err)
-	require.Equal(t, expected, actual)
-	require.NoError(t, r.Close())
-	_, err = snapshot.Read(actual)
-	require.ErrorIs(t, err, ErrClosed)
-	require.NoError(t, snapshot.Close())
+	runForEachSnapshotFormat(t, func(t *testing.T, format SnapshotFormat) {
+		r := newTestReplica(t)
+		_, err := r.OpenSnapshot(format)
+		require.ErrorIs(t, err, statemachine.ErrBusy)
+		r.putKeys(1000, newPut("", "old"))
+		r.writeCheckpoint()
+		_, expected := r.readSnapshotAs(format)
+		snapshot, err := r.OpenSnapshot(format)
+		require.NoError(t, err)
+		position, data := newSnapshotSource(t).readSnapshotAs(format)
+		writer, err := r.stageSnapshot(position, data, 100)
+		require.NoError(t, err)
+		require.NoError(t, writer.Install())
+		r.runBackground()
+		actual, err := io.ReadAll(snapshot)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+		require.NoError(t, r.Close())
+		_, err = snapshot.Read(actual)
+		require.ErrorIs(t, err, ErrClosed)
+		require.NoError(t, snapshot.Close())
+	})
 }
 
 func TestDamagedSnapshotIsRefused(t *testing.T) {
-	position, data := newSnapshotSource(t).readSnapshot()
-	r := newTestReplica(t)
-	for expected, damaged := range map[string][]byte{
-		"incomplete":       data[:len(data)-1],
-		"checksum":         bytes.Replace(data, []byte("snapshot"), []byte("snapshoT"), 1),
-		"format version 2": append([]byte{2}, data[1:]...),
-	} {
-		_, err := r.stageSnapshot(position, damaged, 100)
-		require.ErrorContains(t, err, expected)
-	}
-	_, err := r.stageSnapshot(statemachine.Position{Index: 1}, data, 100)
-	require.ErrorContains(t, err, "expected index 1")
+	t.Parallel()
+	runForEachSnapshotFormat(t, func(t *testing.T, format SnapshotFormat) {
+		position, data := newSnapshotSource(t).readSnapshotAs(format)
+		r := newTestReplica(t)
+		for expected, damaged := range map[string][]byte{
+			"incomplete":         data[:len(data)-1],
+			"checksum":           bytes.Replace(data, []byte("snapshot"), []byte("snapshoT"), 1),
+			"format version 3":   append([]byte{3}, data[1:]...),
+			"after its checksum": append(bytes.Clone(data), 1, 'k', 0),
+		} {
+			_, err := r.stageSnapshot(position, damaged, 100)
+			require.ErrorContains(t, err, expected)
+		}
+		for offset := range data {
+			damaged := bytes.Clone(data)
+			damaged[offset] ^= 1 << (offset % 8)
+			_, err := r.stageSnapshot(position, damaged, 1000)
+			require.Error(t, err, "offset %d", offset)
+		}
+		_, err := r.stageSnapshot(statemachine.Position{Index: 1}, data, 100)
+		require.ErrorContains(t, err, "expected index 1")
+		r.requireNoTables()
+		require.NoError(t, r.Err())
+	})
+}
+
+func (r *testReplica) requireNoTables() {
 	names, err := r.disk.List(r.config.getDatabaseDirectory())
-	require.NoError(t, err)
-	require.NotContains(t, strings.Join(names, " "), ".sst")
+	require.NoError(r.t, err)
+	require.NotContains(r.t, strings.Join(names, " "), ".sst")
 }
 
 func TestFullDiskLosesNothingAndBoundsMemory(t *testing.T) {

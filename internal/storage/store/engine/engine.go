@@ -14,6 +14,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine/internal/blockio"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine/internal/cache"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine/internal/lsm"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 )
 
@@ -91,12 +92,16 @@ type Engine struct {
 	// background runs the timers, writeBackPool the parts of a checkpoint, and sorter the cache's sorts. remover
 	// deletes files, with pauses.
 	background, writeBackPool, sorter, remover platform.Executor
-	views                                      sync.Pool
-	readAhead                                  *readAhead
-	warmer                                     warmer
-	pins                                       pinSet
-	compactor                                  compactor
-	throttle                                   writeThrottle
+	// blobWriter writes blobBatches, which the mutex guards, in order.
+	blobWriter  platform.Executor
+	blobBatches []*BlobBatch
+	views       sync.Pool
+	readAhead   *readAhead
+	warmer      warmer
+	ballast     ballast
+	pins        pinSet
+	compactor   compactor
+	throttle    writeThrottle
 	// exemptPressure is the part of the pressure at the start that slows no write. It belongs to background.
 	exemptPressure float64
 
@@ -112,11 +117,16 @@ type Engine struct {
 	// mutex is [Config.Mutex].
 	mutex *sync.RWMutex
 	cache *cache.Cache
-	// cacheGeneration counts the replacements of cache. epoch also counts the finished checkpoints.
+	// cacheGeneration counts the replacements of cache and the added tables. epoch also counts the finished checkpoints
+	// and the span deletions.
 	cacheGeneration uint64
 	epoch           Epoch
 	// layerLimit is the size of the active layer at which a checkpoint starts.
 	layerLimit int
+	// addedTables is those of [Writer.CopyTables] since the last checkpoint began.
+	addedTables []*lsm.Table
+	// isCheckpointDue is set from [Writer.PrepareCopy] until the next checkpoint begins.
+	isCheckpointDue bool
 	// checkpoint is the one that is being written, or nil.
 	checkpoint *checkpoint
 	// logBytes is the size of the entries applied since the last checkpoint began.
@@ -211,6 +221,9 @@ func (e *Engine) Start() {
 
 // loadCheckpoint replaces everything in memory with the database's checkpoint.
 func (e *Engine) loadCheckpoint() error {
+	if e.database.DropPending() {
+		e.database.listTables(nil)
+	}
 	disk := e.database.newReader(layout.AllKeys)
 	metadata, err := disk.readMetadata()
 	if err == nil {
@@ -238,6 +251,8 @@ func (e *Engine) resetCache() {
 	e.cacheGeneration++
 	e.epoch++
 	e.checkpoint = nil
+	e.addedTables = nil
+	e.blobBatches = nil
 }
 
 // Err returns the failure that has stopped the engine, or nil. A read must check it while it holds the mutex: the
@@ -254,7 +269,9 @@ func (e *Engine) BeginUse() error {
 	if err := e.Err(); err != nil {
 		return err
 	}
-	e.useMutex.RLock()
+	if !e.useMutex.TryRLock() { // Only Close waits for the lock, and a nested use must not wait behind it.
+		return ErrClosed
+	}
 	if e.isClosed.Load() {
 		e.useMutex.RUnlock()
 		return ErrClosed
@@ -273,6 +290,7 @@ func (e *Engine) Close() error {
 	e.background.Close()
 	e.writeBackPool.Close()
 	e.sorter.Close()
+	e.blobWriter.Close()
 	e.remover.Close()
 	e.compactor.executor.Close()
 	e.readAhead.workers.Close()

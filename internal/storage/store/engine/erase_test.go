@@ -5,6 +5,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/testing/smalldisk"
 )
 
 func TestErasedStoreStartsEmptyAfterAPowerLoss(t *testing.T) {
@@ -20,27 +22,27 @@ func TestErasedStoreStartsEmptyAfterAPowerLoss(t *testing.T) {
 }
 
 func TestStartUsesTheSpaceOfAnInterruptedSnapshot(t *testing.T) {
-	disk := newSmallDisk(1 << 30)
-	r := newTestReplica(t, disk.mount)
+	disk := smalldisk.New(1 << 30)
+	r := newTestReplica(t, mountDisk(disk))
 	require.NoError(t, r.Close())
 	table, err := disk.Create(disk.PathJoin(r.config.getDatabaseDirectory(), "000100.sst"), vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
 	require.NoError(t, table.Preallocate(0, 10<<20))
 	require.NoError(t, table.Close())
-	disk.setFreeBytes(0)
+	disk.SetFreeBytes(0)
 	r.open()
-	require.Greater(t, disk.capacity-disk.usedBytes, int64(5<<20))
+	require.Greater(t, disk.Capacity-disk.UsedBytes, int64(5<<20))
 }
 
 func TestStoreIsErasedWithoutFreeSpace(t *testing.T) {
-	disk := newSmallDisk(1 << 30)
-	r := newTestReplica(t, disk.mount)
+	disk := smalldisk.New(1 << 30)
+	r := newTestReplica(t, mountDisk(disk))
 	r.commit(newPut("k", "v"))
 	r.writeCheckpoint()
-	disk.setFreeBytes(0)
+	disk.SetFreeBytes(0)
 	require.NoError(t, r.Close())
 	require.NoError(t, Erase(r.config.FS, r.config.Directory))
-	disk.setFreeBytes(1 << 30)
+	disk.SetFreeBytes(1 << 30)
 	r.open()
 	require.Zero(t, r.DurablePosition().Index)
 }

@@ -25,6 +25,7 @@ func (r *testReplica) rewriteRecords() {
 }
 
 func TestRewriteDoesNotReadTheOldestTablesOnceTheyHaveExpired(t *testing.T) {
+	t.Parallel()
 	const keyCount, valueSize = 1000, 2000
 	var readCount atomic.Int32
 	r := newTestReplica(t, withLargeBudget, func(config *Config) {

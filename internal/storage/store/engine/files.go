@@ -3,8 +3,12 @@ package engine
 import (
 	"bufio"
 	"errors"
+	"io"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine/internal/blockio"
 )
 
 const (
@@ -14,48 +18,71 @@ const (
 	urgentSyncBytes = 1 << 20
 )
 
-// tableFile is an sstable that is being written, as an objstorage.Writable. It paces its writer, and buffers because
-// that would make a system call for each block.
+// tableFile is an sstable that is being written. It paces its writer, and buffers because that would make a system call
+// for each block.
 type tableFile struct {
-	file   vfs.File
+	file  vfs.File
+	pacer *pacer
+	// direct takes the bytes instead of buffer, unless it is nil.
+	direct *blockio.Appender
 	buffer *bufio.Writer
-	pacer  *pacer
 	// size is the bytes passed to Write, and submittedSize those that the kernel was told to write.
 	size, submittedSize int64
 }
 
-func newTableFile(file vfs.File, pacer *pacer) *tableFile {
-	return &tableFile{file: file, buffer: bufio.NewWriterSize(file, tableBufferSize), pacer: pacer}
+var tableBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, tableBufferSize) }}
+
+// newTableFile writes the data blocks past the page cache if isCold, and if the system permits that.
+func newTableFile(file vfs.File, pacer *pacer, isCold bool) *tableFile {
+	f := &tableFile{file: file, pacer: pacer, buffer: tableBuffers.Get().(*bufio.Writer)}
+	f.buffer.Reset(file)
+	if isCold {
+		f.direct = blockio.NewAppender(file)
+	}
+	return f
 }
 
-func (f *tableFile) Write(data []byte) error {
+func (f *tableFile) Write(data []byte) (int, error) {
 	if f.pacer.isCancelled() {
-		return ErrClosed
+		return 0, ErrClosed
 	}
 	f.pacer.pause()
 	f.size += int64(len(data))
-	if _, err := f.buffer.Write(data); err != nil {
-		return err
+	if f.direct != nil {
+		return f.direct.Write(data)
 	}
+	count, err := f.buffer.Write(data)
 	writtenSize := f.size - int64(f.buffer.Buffered())
-	if writtenSize == f.submittedSize || f.pacer.isBehind && writtenSize-f.submittedSize < urgentSyncBytes {
-		return nil
+	if err != nil || writtenSize == f.submittedSize || f.pacer.isBehind && writtenSize-f.submittedSize < urgentSyncBytes {
+		return count, err
 	}
 	f.submittedSize = writtenSize
-	_, err := f.file.SyncTo(writtenSize)
-	return err
+	_, err = f.file.SyncTo(writtenSize)
+	return count, err
 }
 
-// Finish starts to write the rest of the table to the disk. syncAndClose must follow it, and Abort too.
-func (f *tableFile) Finish() error {
-	if err := f.buffer.Flush(); err != nil {
-		return err
+// endData lets the page cache have the remaining blocks, which the lookup index reads next.
+func (f *tableFile) endData() error {
+	direct := f.direct
+	if direct == nil {
+		return nil
 	}
-	_, err := f.file.SyncTo(f.size)
-	return err
+	f.direct = nil
+	f.buffer.Reset(io.NewOffsetWriter(f.file, f.size))
+	return direct.Close()
 }
 
-func (*tableFile) Abort() {}
+// finish follows endData, and starts to write the rest of the table to the disk. syncAndClose must follow it.
+func (f *tableFile) finish() error {
+	err := f.buffer.Flush()
+	f.buffer.Reset(nil)
+	tableBuffers.Put(f.buffer)
+	f.buffer = nil
+	if err == nil {
+		_, err = f.file.SyncTo(f.size)
+	}
+	return err
+}
 
 // syncAndClose does nothing for a nil file.
 func (f *tableFile) syncAndClose() error {

@@ -391,8 +391,13 @@ func (r *testReplica) ingestPair(key, value []byte) {
 	require.NoError(r.t, r.database.ingest(writer.takeTables(), nil, nil))
 }
 
+// readSnapshot returns the format whose bytes depend only on the records.
 func (r *testReplica) readSnapshot() (statemachine.Position, []byte) {
-	snapshot, err := r.OpenSnapshot()
+	return r.readSnapshotAs(RecordSnapshot)
+}
+
+func (r *testReplica) readSnapshotAs(format SnapshotFormat) (statemachine.Position, []byte) {
+	snapshot, err := r.OpenSnapshot(format)
 	require.NoError(r.t, err)
 	data, err := io.ReadAll(snapshot)
 	require.NoError(r.t, errors.Join(err, snapshot.Close()))

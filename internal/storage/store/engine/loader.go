@@ -231,9 +231,16 @@ func (l *Loader) fillCache(mayStage bool) {
 			e.cache.Fill(key, &l.record)
 		}
 	}
+	var keys [PrefetchCount]Key
 	for index := 0; index < len(l.fills.records) && (mayStage || e.canFillCache()); index++ {
+		if index%PrefetchCount == 0 {
+			for offset, fill := range l.fills.records[index:min(index+PrefetchCount, len(l.fills.records))] {
+				keys[offset] = cache.NewKey(fill.key)
+			}
+			e.cache.Prefetch(keys[:min(PrefetchCount, len(l.fills.records)-index)])
+		}
 		fill := &l.fills.records[index]
-		switch key := cache.NewKey(fill.key); {
+		switch key := keys[index%PrefetchCount]; {
 		case e.cache.Get(key, &l.record) != cache.Miss:
 		case e.canFillCache():
 			e.cache.Fill(key, &fill.Record)

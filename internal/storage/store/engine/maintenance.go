@@ -15,6 +15,7 @@ func (e *Engine) startMaintenance() {
 	e.background = e.config.Platform.NewExecutor("store-background")
 	e.writeBackPool = e.config.Platform.NewPool("store-background", e.config.Platform.CoreCount())
 	e.sorter = e.config.Platform.NewExecutor("store-background")
+	e.blobWriter = e.config.Platform.NewExecutor("store-background")
 	e.remover = e.config.Platform.NewExecutor("store-background")
 	e.compactor.executor = e.config.Platform.NewExecutor("store-background")
 	e.checkDiskSpace()
@@ -22,6 +23,7 @@ func (e *Engine) startMaintenance() {
 	platform.Repeat(e.background, maintenanceInterval, func() {
 		e.startDueCheckpoint()
 		e.checkDiskSpace()
+		e.maintainBallast()
 		e.deleteExcessBlobs()
 		e.pins.expire()
 		e.maintainTables()

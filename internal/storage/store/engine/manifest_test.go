@@ -10,6 +10,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/durable"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/testing/smalldisk"
 )
 
 const stagedTableCount = 32
@@ -28,15 +29,15 @@ func (r *testReplica) stageLongKeys(first int) *tableWriter {
 func TestChangeThatTheManifestHasNoSpaceForLosesNothing(t *testing.T) {
 	t.Parallel()
 	for _, ignoresAllocation := range []bool{false, true} {
-		disk := newSmallDisk(1 << 30)
-		disk.ignoresAllocation = ignoresAllocation
-		r := newTestReplica(t, disk.mount)
+		disk := smalldisk.New(1 << 30)
+		disk.IgnoresAllocation = ignoresAllocation
+		r := newTestReplica(t, mountDisk(disk))
 		r.writeCheckpoint()
 		tableCount := 0
 		for ; ; tableCount += stagedTableCount {
-			disk.setFreeBytes(2 << 20)
+			disk.SetFreeBytes(2 << 20)
 			writer := r.stageLongKeys(tableCount)
-			disk.setFreeBytes(0)
+			disk.SetFreeBytes(0)
 			if err := r.database.ingest(writer.takeTables(), nil, nil); err != nil {
 				require.True(t, durable.IsOutOfSpace(err), "unexpected error: %v", err)
 				break
@@ -46,7 +47,7 @@ func TestChangeThatTheManifestHasNoSpaceForLosesNothing(t *testing.T) {
 		require.Equal(t, ignoresAllocation, tableCount == 0)
 		require.Equal(t, tableCount, r.countStoredKeys())
 
-		disk.setFreeBytes(1 << 30)
+		disk.SetFreeBytes(1 << 30)
 		require.NoError(t, r.database.ingest(r.stageLongKeys(tableCount).takeTables(), nil, nil))
 		r.crash()
 		require.Equal(t, tableCount+stagedTableCount, r.countStoredKeys())
@@ -54,31 +55,32 @@ func TestChangeThatTheManifestHasNoSpaceForLosesNothing(t *testing.T) {
 }
 
 func TestExpiredTablesFreeADiskWithoutFreeSpace(t *testing.T) {
-	disk := newSmallDisk(1 << 30)
-	r := newTestReplica(t, disk.mount)
+	disk := smalldisk.New(1 << 30)
+	r := newTestReplica(t, mountDisk(disk))
 	r.compactor.executor.Close()
 	r.putInOrder(0, 5000, withExpiry(newPut("", strings.Repeat("v", 1000)), time.Minute))
 	r.writeCheckpoint()
 	r.advanceTime(time.Hour)
 	r.writeCheckpoint()
-	disk.setFreeBytes(0)
+	r.resizeBallast(0)
+	disk.SetFreeBytes(0)
 	r.checkDiskSpace()
 	r.compactor.run()
-	require.Greater(t, disk.capacity-disk.usedBytes, int64(5000*1000))
+	require.Greater(t, disk.Capacity-disk.UsedBytes, int64(5000*1000))
 }
 
 func TestStoreStartsWithoutFreeSpace(t *testing.T) {
-	disk := newSmallDisk(1 << 30)
-	r := newTestReplica(t, disk.mount)
+	disk := smalldisk.New(1 << 30)
+	r := newTestReplica(t, mountDisk(disk))
 	r.commit(newPut("k", "v"))
 	r.writeCheckpoint()
 	for range 2 {
 		require.NoError(t, r.Close())
-		disk.setFreeBytes(0)
+		disk.SetFreeBytes(0)
 		r.open()
 		require.Equal(t, "v", r.getValue("k"))
 	}
-	disk.setFreeBytes(1 << 30)
+	disk.SetFreeBytes(1 << 30)
 	r.commit(newPut("k", "w"))
 	r.writeCheckpoint()
 	r.crash()

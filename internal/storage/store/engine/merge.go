@@ -90,6 +90,7 @@ func (j *mergeJob) copyPairs() (end []byte) {
 	pairs := j.pairs
 	var outputBytes int64
 	pairs.First()
+	j.output.isCold = pairs.IsCold() // A store that fits in the page cache stays there.
 	for index := 0; pairs.Valid() && j.output.err == nil; index++ {
 		j.output.pacer.pauseAt(index)
 		key := pairs.Key()

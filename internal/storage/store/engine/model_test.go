@@ -329,6 +329,7 @@ func (m *engineModel) readView() {
 		MaxBytes:     m.random.IntN(1 << m.random.IntN(20)),
 		UsesEstimate: m.random.IntN(2) == 0,
 		IsScan:       m.random.IntN(2) == 0,
+		IsBulk:       len(m.states)%4 == 0,
 	}
 	view, err := m.openView(options)
 	require.NoError(m.t, err)
@@ -449,7 +450,7 @@ func (m *engineModel) installSnapshot() {
 	if m.DurablePosition().Index == 0 {
 		return
 	}
-	position, data := m.readSnapshot()
+	position, data := m.readSnapshotAs(snapshotFormats[m.random.IntN(len(snapshotFormats))])
 	writer, err := m.stageSnapshot(position, data, pieceSize)
 	require.NoError(m.t, err)
 	require.NoError(m.t, writer.Install())
@@ -477,8 +478,10 @@ func (m *engineModel) failReads() {
 
 func (m *engineModel) runStep() {
 	switch choice := m.random.IntN(200); {
-	case choice < 70:
+	case choice < 60:
 		m.writeRecords()
+	case choice < 70:
+		m.copyTables()
 	case choice < 80:
 		m.probeKeys()
 	case choice < 105:
@@ -539,6 +542,7 @@ func TestEngineMatchesMap(t *testing.T) {
 		t.Log(totalCounts)
 		for _, event := range []string{
 			"busy", "miss", "pin", "failed checkpoint", "crash within a change", "snapshot", "corruption",
+			"added table", "copied table",
 		} {
 			require.True(t, totalCounts[event] > 0 || finishedCount < *modelSeedCount, "no run has had event %q", event)
 		}

@@ -10,9 +10,6 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 )
 
-// pinReadShare is the part of the time for reading the records of a pin. The rest belongs to the log.
-const pinReadShare = 0.5
-
 // PinReader reads a pin during one call of [Engine.ReadPin].
 type PinReader struct {
 	// Attachment is what an earlier reader of the pin has left here, or nil. It saves decoding the metadata again.
@@ -34,7 +31,7 @@ func (r *PinReader) ReadMetadata() ([]byte, error) {
 func (r *PinReader) VisitRecords(
 	span keyspace.Span, visit func(key []byte, record *Record) bool,
 ) (resumeKey []byte, err error) {
-	pacer := r.engine.newPacer(func() float64 { return pinReadShare })
+	pacer := r.engine.newPacer(func() float64 { return 1 }) // It only yields: the caller paces the pages.
 	var record Record
 	r.disk.ContinueIn(keyspace.Span{Start: bytes.Clone(span.Start), End: bytes.Clone(span.End)})
 	continues := true

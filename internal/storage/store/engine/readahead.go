@@ -16,7 +16,7 @@ const (
 	// reads serially, and exports nothing until it has applied the operations before a Release.
 	bytesPerDiskRead = 1 << 20
 	diskReadPeriod   = 400 * time.Millisecond
-	// minDiskReadCount keeps a few reads that meet by chance from making a small table hot.
+	// A table's reads count from number minDiskReadCount of its period on. Among hundreds of tables, fewer meet by chance.
 	minDiskReadCount = 8
 	// The hot tables take at most hotBudgetRatio memory budgets and maxWarmBytes, and as much may be read ahead in each
 	// readAheadRefillTime.
@@ -158,7 +158,9 @@ func (f *readAheadFile) recordDiskRead(offset int64, size int, now time.Duration
 	isFrequent := f.diskReadCount >= minDiskReadCount && f.diskReadCount*bytesPerDiskRead >= f.size
 	// Each hot table has at least the part of all waiting reads that it takes of maxHotBytes, so together they fit.
 	// A round reads one table after another, so its reads of the later ones count in advance.
-	readShare := float64(f.diskReadCount) / float64(totalCount-f.earlierReadCount+f.readAhead.roundSize.Load())
+	const chanceCount = minDiskReadCount - 1
+	periodCount := totalCount - f.earlierReadCount + f.readAhead.roundSize.Load()
+	readShare := float64(f.diskReadCount-chanceCount) / float64(periodCount-chanceCount)
 	f.isQueued = isFrequent && readShare*float64(f.readAhead.maxHotBytes) >= float64(f.size)
 	return f.isQueued
 }

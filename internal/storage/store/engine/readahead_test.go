@@ -194,6 +194,25 @@ func TestOnlyTheHotTablesOfALargeStoreAreReadAhead(t *testing.T) {
 	require.Equal(t, map[string]int{"0": 1, "1": 1, "2": 1, "3": 1}, c.prefetchCounts)
 }
 
+// Among hundreds of tables, a few have several times the mean number of reads at the start of their periods.
+func TestUniformReadsOfManyTablesStartNoReadAhead(t *testing.T) {
+	const tableCount, tableSize, readsPerSecond = 700, 8 << 20, 5000
+	r := &readAhead{maxHotBytes: maxWarmBytes}
+	files := make([]readAheadFile, tableCount)
+	for index := range files {
+		files[index].readAhead = r
+		files[index].size = tableSize
+	}
+	random := rand.New(rand.NewPCG(1, 0))
+	queuedCount := 0
+	for now := time.Duration(0); now < time.Minute; now += time.Second / readsPerSecond {
+		if files[random.IntN(tableCount)].recordDiskRead(0, defaultBlockSize, now) {
+			queuedCount++
+		}
+	}
+	require.Zero(t, queuedCount)
+}
+
 func TestSortedRoundsMakeOnlyATableWithManyOfTheirKeysHot(t *testing.T) {
 	const roundSize, hotIndex = 1500, 70
 	c := newColdTables(t)

@@ -149,5 +149,8 @@ func (e *Engine) MeasureDisk() (readCount uint64, maxReadRate float64) {
 	return e.diskReadCount.Load(), e.disk.GetMaxReadRate()
 }
 
+// CountDiskReads returns the first result of [Engine.MeasureDisk].
+func (e *Engine) CountDiskReads() uint64 { return e.diskReadCount.Load() }
+
 // Close releases the version of the disk, if one is open, and returns the error that stopped a read of it.
 func (r *Reader) Close() error { return r.engine.checkCorruption(r.disk.close()) }

@@ -61,7 +61,7 @@ func (e *Engine) estimateDiskSize(storageSpan keyspace.Span) (uint64, error) {
 	if size, isKnown := e.database.lookupIndex.EstimateSize(storageSpan); isKnown {
 		return uint64(size), nil
 	}
-	version := e.database.Acquire()
+	version := e.database.AcquireWithPending()
 	defer version.Release()
 	size, err := version.EstimateSize(storageSpan)
 	return uint64(size), classifyError(err)
@@ -153,9 +153,9 @@ func findMedianSample(samples []keySample) (median []byte) {
 // findStoredMidpoint is [Engine.FindMidpoint] for the tables, which hold about totalSize bytes of span. It reads few
 // pairs, and takes deletions for keys: it could otherwise have to pass millions.
 func (e *Engine) findStoredMidpoint(span keyspace.Span, totalSize uint64) (midpoint []byte, err error) {
-	version := e.database.Acquire()
+	version := e.database.AcquireWithPending()
 	defer version.Release()
-	pairs := version.NewMerge(span).NewIterator()
+	pairs := version.NewDeletionIterator(span)
 	defer func() { err = classifyError(errors.Join(err, pairs.Close())) }()
 	var samples []keySample
 	addSample := func(key []byte, size int64) { samples = append(samples, keySample{bytes.Clone(key), uint64(size)}) }

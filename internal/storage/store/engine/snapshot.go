@@ -1,74 +1,82 @@
 package engine
 
 import (
-	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 
-	"github.com/cespare/xxhash/v2"
-
-	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine/internal/lsm"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 )
 
-// A snapshot is a version byte, then each storage key and its value with length prefixes, in key
-// order. The last pair has an empty key, and the checksum of all earlier pairs as its value.
+// SnapshotFormat is the first byte of a snapshot.
+type SnapshotFormat byte
+
+// The formats.
 const (
-	snapshotVersion = 1
-	// maxSnapshotPairSize only stops a damaged stream. The metadata record, which is the largest, has the group's
-	// routes, sessions and transactions, and an acquired span may take each beyond its own limit.
-	maxSnapshotPairSize = 1 << 30
-	// snapshotReleaseBytes is how much of a snapshot is read between two releases of the tables that it has passed.
-	snapshotReleaseBytes = 4 << 20
+	// RecordSnapshot is the format of release 0.2.0, for as long as a replica may run that.
+	RecordSnapshot SnapshotFormat = iota + 1
+	// TableSnapshot copies the files. See journal/design/rebuild-by-files.md.
+	TableSnapshot
 )
 
 // snapshotReader streams one checkpoint. It keeps the tables of that version on the disk until it has passed them.
 type snapshotReader struct {
 	engine   *Engine
 	position statemachine.Position
-	disk     diskReader // Closed after release.
-	// iteratedBytes is what disk has returned since it last released tables.
-	iteratedBytes int
-	checksum      *xxhash.Digest
-	buffer        bytes.Buffer
-	isAtEnd       bool
+	encoder  io.ReadCloser // Nil after release.
 }
 
 // OpenSnapshot returns a stream of the last checkpoint, or [statemachine.ErrBusy] if the caller must try again.
-func (e *Engine) OpenSnapshot() (statemachine.SnapshotReader, error) {
+func (e *Engine) OpenSnapshot(format SnapshotFormat) (statemachine.SnapshotReader, error) {
 	if err := e.BeginUse(); err != nil {
 		return nil, err
 	}
 	defer e.EndUse()
-	snapshot := &snapshotReader{engine: e, disk: e.database.newReader(layout.AllKeys), checksum: xxhash.New()}
-	e.snapshotCount.Add(1)
-	if err := snapshot.readPosition(); err != nil {
-		return nil, e.checkCorruption(errors.Join(err, snapshot.release()))
+	version := e.database.Acquire()
+	defer version.Release()
+	position, err := e.readPosition(version.NewIterator(layout.AllKeys))
+	if errors.Is(err, errNoMetadata) {
+		e.RequestCheckpoint()
+		return nil, statemachine.ErrBusy
+	} else if err != nil {
+		return nil, e.checkCorruption(err)
 	}
-	snapshot.buffer.WriteByte(snapshotVersion)
+	snapshot := &snapshotReader{engine: e, position: position}
+	if format == RecordSnapshot {
+		snapshot.encoder = newRecordEncoder(version)
+	} else {
+		snapshot.encoder = newTableEncoder(version)
+	}
+	e.snapshotCount.Add(1)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.snapshots[snapshot] = struct{}{}
 	return snapshot, nil
 }
 
-// readPosition sets position, and leaves disk at the first key.
-func (r *snapshotReader) readPosition() error {
-	metadata, err := r.disk.readMetadata()
-	if err != nil {
-		return err
+// GetSnapshotSize returns the approximate size of a [TableSnapshot], which bounds that of the other. It never blocks.
+func (e *Engine) GetSnapshotSize() int64 {
+	version := e.database.Acquire()
+	defer version.Release()
+	_, size := version.MeasureFiles()
+	return size
+}
+
+var errNoMetadata = errors.New("the tables have no metadata")
+
+// readPosition returns that of the metadata in pairs, and closes them.
+func (e *Engine) readPosition(pairs *lsm.Iterator) (position statemachine.Position, err error) {
+	disk := diskReader{Iterator: pairs}
+	metadata, err := disk.readMetadata()
+	if metadata != nil {
+		position, err = e.owner.DecodePosition(metadata)
+	} else if err == nil {
+		err = errNoMetadata
 	}
-	if metadata == nil {
-		r.engine.RequestCheckpoint()
-		return statemachine.ErrBusy
-	}
-	r.position, err = r.engine.owner.DecodePosition(metadata)
-	r.disk.First()
-	return err
+	return position, errors.Join(err, disk.close())
 }
 
 func (r *snapshotReader) Position() statemachine.Position { return r.position }
@@ -78,41 +86,8 @@ func (r *snapshotReader) Read(output []byte) (int, error) {
 		return 0, err
 	}
 	defer r.engine.EndUse()
-	if r.iteratedBytes >= snapshotReleaseBytes && r.disk.Valid() {
-		r.disk.ReleasePassedTables()
-		r.iteratedBytes = 0
-	}
-	for !r.isAtEnd && r.buffer.Len() < len(output) {
-		if err := r.bufferPair(); err != nil {
-			return 0, r.engine.checkCorruption(classifyError(err))
-		}
-	}
-	if r.buffer.Len() == 0 && r.isAtEnd {
-		return 0, io.EOF
-	}
-	return r.buffer.Read(output)
-}
-
-func (r *snapshotReader) bufferPair() (err error) {
-	var key, value []byte
-	if r.disk.Valid() {
-		key = r.disk.Key()
-		value = r.disk.Value()
-	} else {
-		err = r.disk.Error()
-		value = r.checksum.Sum(nil)
-		r.isAtEnd = err == nil
-	}
-	if err != nil {
-		return err
-	}
-	r.buffer.Grow(len(key) + len(value) + 2*binary.MaxVarintLen64) // The pair is then built in place.
-	pair := wire.AppendBytes(wire.AppendBytes(r.buffer.AvailableBuffer(), key), value)
-	_, _ = r.checksum.Write(pair) // Never fails.
-	r.buffer.Write(pair)
-	r.iteratedBytes += len(pair)
-	r.disk.Next()
-	return nil
+	count, err := r.encoder.Read(output)
+	return count, r.engine.checkCorruption(classifyError(err))
 }
 
 func (r *snapshotReader) Close() error {
@@ -126,110 +101,88 @@ func (r *snapshotReader) Close() error {
 }
 
 func (r *snapshotReader) release() error {
-	if r.disk.Iterator == nil {
+	encoder := r.encoder
+	if encoder == nil {
 		return nil
 	}
+	r.encoder = nil
 	r.engine.snapshotCount.Add(-1)
-	return r.disk.close()
+	return encoder.Close()
 }
 
-// snapshotWriter stages a snapshot as sstables.
-type snapshotWriter struct {
-	engine   *Engine
-	position statemachine.Position
-	tables   *tableWriter
-	checksum *xxhash.Digest
-	// pending is the bytes that do not yet form a pair.
-	pending []byte
+// snapshotDecoder stages the tables of one format in the database's directory, from which a start removes them.
+type snapshotDecoder interface {
+	// Write takes the bytes after the format.
+	io.Writer
+	// finish verifies and syncs the tables, and returns an iterator over them.
+	finish() (*lsm.Iterator, error)
+	// install makes them the database's contents, in one change of its manifest.
+	install() error
+	// removeTables removes them, unless install has been called.
+	removeTables()
+}
 
-	hasVersion, hasState, hasChecksum, isFinished bool
+// snapshotWriter stages a snapshot of either format.
+type snapshotWriter struct {
+	engine     *Engine
+	position   statemachine.Position
+	decoder    snapshotDecoder // Nil before the first byte.
+	isFinished bool
 }
 
 // BeginRestore returns the receiver of a snapshot at position, whose installation replaces all records.
 func (e *Engine) BeginRestore(position statemachine.Position) (statemachine.SnapshotWriter, error) {
-	return &snapshotWriter{
-		engine: e, position: position, tables: e.newTableWriter(maxTableSize), checksum: xxhash.New(),
-	}, nil
+	return &snapshotWriter{engine: e, position: position}, nil
 }
 
-func (w *snapshotWriter) Write(data []byte) (size int, err error) {
-	w.pending = append(w.pending, data...)
-	rest := w.pending
-	if !w.hasVersion && len(rest) > 0 {
-		if rest[0] != snapshotVersion {
-			return 0, fmt.Errorf("snapshot has format version %d, this build reads version %d", rest[0], snapshotVersion)
+func (w *snapshotWriter) Write(data []byte) (int, error) {
+	rest := data
+	if len(data) == 0 {
+		return 0, nil
+	} else if w.decoder == nil {
+		switch SnapshotFormat(data[0]) {
+		case RecordSnapshot:
+			w.decoder = newRecordDecoder(w.engine)
+		case TableSnapshot:
+			w.decoder = &tableDecoder{engine: w.engine}
+		default:
+			return 0, fmt.Errorf("snapshot has format version %d, this build reads up to %d", data[0], TableSnapshot)
 		}
-		rest = rest[1:]
-		w.hasVersion = true
+		rest = data[1:]
 	}
-	for len(rest) > 0 {
-		reader := wire.NewReader(rest)
-		key := reader.Bytes()
-		value := reader.Bytes()
-		if reader.Err() != nil {
-			break
-		}
-		if err := w.writePair(key, value); err != nil {
-			return 0, err
-		}
-		_, _ = w.checksum.Write(rest[:reader.Offset()]) // Never fails.
-		rest = reader.Rest()
+	if _, err := w.decoder.Write(rest); err != nil {
+		return 0, err
 	}
-	if len(rest) > maxSnapshotPairSize {
-		return 0, fmt.Errorf("snapshot has a record of over %d bytes: %w", maxSnapshotPairSize, wire.ErrMalformed)
-	}
-	w.pending = w.pending[:copy(w.pending, rest)]
 	return len(data), nil
 }
 
-func (w *snapshotWriter) writePair(key, value []byte) error {
-	switch {
-	case w.hasChecksum:
-		return fmt.Errorf("snapshot continues after its checksum: %w", wire.ErrMalformed)
-	case len(key) == 0:
-		if len(value) != 8 || binary.BigEndian.Uint64(value) != w.checksum.Sum64() {
-			return fmt.Errorf("snapshot has checksum %x, expected %016x: %w", value, w.checksum.Sum64(), wire.ErrMalformed)
-		}
-		w.hasChecksum = true
-		return nil
-	case bytes.Compare(key, w.tables.lastKey) <= 0 || !layout.AllKeys.Contains(key):
-		return fmt.Errorf("a snapshot key of %d bytes is out of order: %w", len(key), wire.ErrMalformed)
-	case bytes.Equal(key, layout.MetadataKey):
-		if err := w.checkState(value); err != nil {
-			return err
-		}
-	}
-	w.tables.set(key, value)
-	return w.tables.err
-}
+var errIncompleteSnapshot = fmt.Errorf("snapshot is incomplete: %w", wire.ErrMalformed)
 
-func (w *snapshotWriter) checkState(encoded []byte) error {
-	position, err := w.engine.owner.DecodePosition(encoded)
+func (w *snapshotWriter) Finish() error {
+	if w.decoder == nil {
+		return errIncompleteSnapshot
+	}
+	pairs, err := w.decoder.finish()
+	if err != nil {
+		return err
+	}
+	position, err := w.engine.readPosition(pairs)
 	if err != nil {
 		return fmt.Errorf("snapshot metadata: %w", err)
 	}
-	if position.Index != w.position.Index || position.Term != w.position.Term {
+	if position.ID() != w.position.ID() {
 		return fmt.Errorf("snapshot is at index %d of term %d, expected index %d of term %d",
 			position.Index, position.Term, w.position.Index, w.position.Term)
 	}
-	w.hasState = true
+	w.isFinished = true
 	return nil
-}
-
-func (w *snapshotWriter) Finish() error {
-	if !w.hasState || !w.hasChecksum || len(w.pending) > 0 {
-		return fmt.Errorf("snapshot is incomplete: %w", wire.ErrMalformed)
-	}
-	err := w.tables.finish()
-	w.isFinished = err == nil
-	return err
 }
 
 func (w *snapshotWriter) Install() error {
 	if !w.isFinished {
 		return errors.New("snapshot was not finished before its installation")
 	}
-	if err := w.engine.installTables(w.tables); err != nil {
+	if err := w.engine.installTables(w.decoder); err != nil {
 		return err
 	}
 	w.engine.requestFileRemoval()
@@ -239,10 +192,13 @@ func (w *snapshotWriter) Install() error {
 	return nil
 }
 
-func (w *snapshotWriter) Abort() { w.tables.removeTables() }
+func (w *snapshotWriter) Abort() {
+	if w.decoder != nil {
+		w.decoder.removeTables()
+	}
+}
 
-// installTables replaces the database's contents in one change of its manifest.
-func (e *Engine) installTables(writer *tableWriter) error {
+func (e *Engine) installTables(decoder snapshotDecoder) error {
 	if err := e.BeginUse(); err != nil {
 		return err
 	}
@@ -251,7 +207,7 @@ func (e *Engine) installTables(writer *tableWriter) error {
 	defer e.diskMutex.Unlock()
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	err := e.database.ingest(writer.takeTables(), []keyspace.Span{layout.AllKeys}, nil)
+	err := decoder.install()
 	if err == nil {
 		err = e.loadCheckpoint()
 	}

@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"sync"
 
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
@@ -19,7 +19,7 @@ const (
 	// the work of each change of the database.
 	minTableSize     = 8 << 20
 	maxTableSize     = 64 << 20
-	tableSizeDivisor = 1 << 10
+	tableSizeDivisor = 1 << 9
 	// defaultBlockSize is what a cold lookup reads.
 	defaultBlockSize = 4 << 10
 	// A block can hold minKeysPerBlock keys. The index has an entry for each block, which is as long as the common
@@ -39,21 +39,25 @@ func (e *Engine) getTableSize() int {
 // tableWriter writes ascending storage keys into tables that do not overlap. After an
 // error it ignores further keys, and finish returns the error.
 type tableWriter struct {
-	engine       *Engine
-	maxSize      int
+	engine  *Engine
+	maxSize int
+	// maxCount is 0, or limits the tables of a writer of one namespace.
+	maxCount     int
 	pacer        *pacer
+	createFile   func(path string) (vfs.File, error)
 	filterPolicy lookup.FilterPolicy
+	// isCold keeps the next tables out of the page cache.
+	isCold bool
 	// tables is the finished ones.
 	tables []*lsm.Table
 	// unsynced is the file of the last of those, or nil. Its sync takes no time once the next table has been written.
 	unsynced *tableFile
 	err      error
 
-	// The remaining fields describe the open table. writer is nil between tables.
-	writer                   *sstable.Writer
+	// The remaining fields describe the open table. encoder is nil between tables.
+	encoder                  *tableMemory
 	file                     *lsm.File
 	output                   *tableFile
-	expiries                 lsm.ExpiryCollector
 	size                     int
 	firstKey, lastKey        []byte
 	pairCount, expiringCount int
@@ -61,9 +65,20 @@ type tableWriter struct {
 	blockSize, oversizedKeyBytes int
 }
 
+// tableMemory is the memory that one table needs while it is written.
+type tableMemory struct {
+	lsm.FileWriter
+	filter lookup.FilterWriter
+}
+
+var tableMemories = sync.Pool{New: func() any { return &tableMemory{} }}
+
 // newTableWriter returns a writer that does not pause until its pacer is replaced.
 func (e *Engine) newTableWriter(maxSize int) *tableWriter {
-	return &tableWriter{engine: e, maxSize: maxSize, pacer: e.newPacer(func() float64 { return 1 })}
+	return &tableWriter{
+		engine: e, maxSize: maxSize, pacer: e.newPacer(func() float64 { return 1 }),
+		createFile: func(path string) (vfs.File, error) { return e.config.FS.Create(path, vfs.WriteCategoryUnspecified) },
+	}
 }
 
 func (w *tableWriter) set(key, value []byte) {
@@ -73,13 +88,15 @@ func (w *tableWriter) set(key, value []byte) {
 // setExpiring is set for a caller that knows the expiry in value.
 func (w *tableWriter) setExpiring(key, value []byte, expiresAt int64) {
 	if w.prepareKey(key, len(value), expiresAt) {
-		w.err = w.writer.Set(key, value)
+		w.encoder.Set(key, value, expiresAt)
+		w.err = w.encoder.Err()
 	}
 }
 
 func (w *tableWriter) delete(key []byte) {
 	if w.prepareKey(key, 0, 0) {
-		w.err = w.writer.Delete(key)
+		w.encoder.Delete(key)
+		w.err = w.encoder.Err()
 	}
 }
 
@@ -89,26 +106,32 @@ func (w *tableWriter) prepareKey(key []byte, valueSize int, expiresAt int64) boo
 	if w.engine.isClosed.Load() {
 		w.err = ErrClosed
 	}
-	if w.err == nil && w.writer != nil && w.shouldEndTable(key, expiresAt != 0) {
+	if w.err == nil && w.encoder != nil && w.shouldEndTable(key, expiresAt != 0) {
 		w.err = w.closeTable()
 	}
-	if w.err == nil && w.writer == nil {
+	if w.err == nil && w.encoder == nil {
 		w.err = w.openTable(key)
 	}
+	if w.err != nil {
+		return false
+	}
+	w.encoder.filter.AddKey(key)
 	if w.isOversized(key) {
 		w.oversizedKeyBytes += len(key)
 	}
 	w.size += len(key) + valueSize
-	w.expiries.AddExpiry(expiresAt)
 	w.pairCount++
 	if expiresAt != 0 {
 		w.expiringCount++
 	}
 	w.lastKey = append(w.lastKey[:0], key...)
-	return w.err == nil
+	return true
 }
 
 func (w *tableWriter) shouldEndTable(key []byte, isExpiring bool) bool {
+	if len(w.tables)+1 == w.maxCount {
+		return false
+	}
 	hasOversizedKeys := w.isOversized(key) && w.oversizedKeyBytes >= maxOversizedKeyBytes
 	return w.size >= w.maxSize || key[0] != w.lastKey[0] || hasOversizedKeys || w.startsOtherLifetime(key, isExpiring)
 }
@@ -125,12 +148,11 @@ func (w *tableWriter) isOversized(key []byte) bool { return minKeysPerBlock*len(
 
 func (w *tableWriter) openTable(firstKey []byte) error {
 	w.file = w.engine.database.NewFile()
-	file, err := w.engine.config.FS.Create(w.file.Path(), vfs.WriteCategoryUnspecified)
+	file, err := w.createFile(w.file.Path())
 	if err != nil {
 		return err
 	}
-	w.output = newTableFile(file, w.pacer)
-	w.expiries = lsm.ExpiryCollector{}
+	w.output = newTableFile(file, w.pacer, w.isCold)
 	w.size = 0
 	w.pairCount = 0
 	w.expiringCount = 0
@@ -138,31 +160,32 @@ func (w *tableWriter) openTable(firstKey []byte) error {
 	minBlockSize := minKeysPerBlock * len(firstKey)
 	w.blockSize = max(cmp.Or(layout.FindNamespace(firstKey).BlockSize, defaultBlockSize), minBlockSize)
 	w.oversizedKeyBytes = 0
-	w.writer = sstable.NewWriter(w.output, sstable.WriterOptions{
-		TableFormat:    tableFormat,
-		Compression:    sstable.NoCompression,
-		BlockSize:      w.blockSize,
-		IndexBlockSize: max(defaultBlockSize, minBlockSize),
-		FilterPolicy:   w.filterPolicy,
-		BlockPropertyCollectors: []func() sstable.BlockPropertyCollector{
-			func() sstable.BlockPropertyCollector { return &w.expiries },
-		},
-	})
+	w.encoder = tableMemories.Get().(*tableMemory)
+	w.encoder.Reset(w.output, w.blockSize, max(defaultBlockSize, minBlockSize))
+	w.encoder.filter.Policy = w.filterPolicy
+	w.encoder.filter.Policy.IsWide = layout.FindNamespace(firstKey).HasWideFilters
 	return nil
 }
 
 func (w *tableWriter) closeTable() error {
-	err := errors.Join(w.writer.Close(), w.unsynced.syncAndClose())
+	encoder := w.encoder
+	namedBlocks := lookup.EncodeIndex(encoder.EndData(), &encoder.filter)
+	dataErr := w.output.endData()
+	size, err := encoder.Finish(namedBlocks...)
+	err = errors.Join(dataErr, err, w.output.finish(), w.unsynced.syncAndClose())
+	encoder.Reset(nil, 0, 0)
+	encoder.filter.Policy.Summary = nil
+	tableMemories.Put(encoder)
 	w.unsynced = w.output
-	w.writer = nil
+	w.encoder = nil
 	span := keyspace.Span{Start: w.firstKey, End: keyspace.NextKey(w.lastKey)}
-	w.tables = append(w.tables, lsm.NewTable(w.file, w.output.size, span))
+	w.tables = append(w.tables, lsm.NewTable(w.file, size, span))
 	return err
 }
 
 // finish syncs the last table.
 func (w *tableWriter) finish() error {
-	if w.err == nil && w.writer != nil {
+	if w.err == nil && w.encoder != nil {
 		w.err = w.closeTable()
 	}
 	w.err = errors.Join(w.err, w.unsynced.syncAndClose())
@@ -179,7 +202,7 @@ func (w *tableWriter) takeTables() []*lsm.Table {
 
 // removeTables removes the files that have not been taken.
 func (w *tableWriter) removeTables() {
-	if w.writer != nil {
+	if w.encoder != nil {
 		_ = w.closeTable() // The files are discarded.
 	}
 	_ = w.unsynced.syncAndClose()

@@ -45,7 +45,7 @@ func (r *testReplica) ingestRangeDeletions(spans ...keyspace.Span) {
 		file, err := r.disk.Create("deletion.sst", vfs.WriteCategoryUnspecified)
 		require.NoError(r.t, err)
 		writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), sstable.WriterOptions{
-			TableFormat: tableFormat, Compression: sstable.NoCompression, FilterPolicy: lookup.FilterPolicy{},
+			TableFormat: lsm.TableFormat, Compression: sstable.NoCompression, FilterPolicy: lookup.FilterPolicy{},
 		})
 		for _, span := range spans {
 			err = errors.Join(err, writer.DeleteRange(span.Start, span.End))

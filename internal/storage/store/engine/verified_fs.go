@@ -7,17 +7,16 @@ import (
 	"strings"
 	"syscall"
 
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine/internal/lsm"
 )
 
 const (
 	// maxReadAttempts is the number of I/O errors in a row at which a part of a file counts as damaged.
 	// A bad sector fails each read, and so does a checksum mismatch in btrfs, ZFS or dm-integrity.
 	maxReadAttempts = 3
-	// tableFormat is that of all tables. Its footer has no checksum, and ends with a version and a magic
-	// number. Damage to the footer's other fields fails the checksum of a block.
-	tableFormat     = sstable.TableFormatPebblev4
+	// The footer of a table has no checksum, and ends with these. Damage to its other fields fails a block's checksum.
 	tableMagicSize  = 8
 	tableFormatSize = 4 + tableMagicSize
 )
@@ -87,7 +86,7 @@ func (f *verifiedFile) ReadAt(buffer []byte, offset int64) (count int, err error
 	return count, err
 }
 
-// checkTableFormat compares the end of a table with [tableFormat]. Under another version, Pebble's reader would
+// checkTableFormat compares the end of a table with [lsm.TableFormat]. Under another version, Pebble's reader would
 // decode intact blocks wrongly.
 func (f *verifiedFile) checkTableFormat() error {
 	info, err := f.Stat()
@@ -100,7 +99,7 @@ func (f *verifiedFile) checkTableFormat() error {
 			return err
 		}
 	}
-	magic, version := tableFormat.AsTuple()
+	magic, version := lsm.TableFormat.AsTuple()
 	if binary.LittleEndian.Uint32(suffix[:]) != version || string(suffix[tableFormatSize-tableMagicSize:]) != magic {
 		return f.fs.reportDamage(f.name, fmt.Errorf("table ends with %x, expected version %d and %x", suffix, version, magic))
 	}

@@ -11,6 +11,8 @@ import (
 // recordOverhead is what a record counts toward a size limit, beyond its key and value.
 const recordOverhead = 8
 
+const maxBulkChangeBytes = 1 << 20
+
 type keyedRecord struct {
 	key []byte
 	Record
@@ -53,6 +55,9 @@ type ViewOptions struct {
 	// IsScan makes deleted keys count toward MaxBytes, and the engine merge the tables that slow down such views. How
 	// many deleted keys there are differs between replicas.
 	IsScan bool
+	// IsBulk reads cold tables ahead and past the page cache, as a merge does. The view then also ends after
+	// maxBulkChangeBytes of cached records, which are copied under the mutex.
+	IsBulk bool
 }
 
 // View is the first records of a span of storage keys at one entry. It is opened under the
@@ -126,7 +131,12 @@ func (v *View) captureChanges() {
 		}
 		v.copyChanges(layers, maxCount)
 	}
-	v.stored = newRangeReader(v.disk, v.getCapturedSpan(), lookup.Extent{RecordCount: maxCount, ByteCount: maxBytes})
+	disk := v.disk
+	if v.options.IsBulk {
+		disk.lookups = nil
+		disk.ReadInBulk()
+	}
+	v.stored = newRangeReader(disk, v.getCapturedSpan(), lookup.Extent{RecordCount: maxCount, ByteCount: maxBytes})
 }
 
 func (v *View) getCapturedSpan() keyspace.Span {
@@ -148,10 +158,14 @@ func (v *View) copyChanges(layers []*cache.Layer, maxCount int) {
 		defer v.iterators[index].Close()
 		heads[index].key = v.iterators[index].Next(&heads[index].Record)
 	}
+	maxBytes := v.options.MaxBytes
+	if v.options.IsBulk {
+		maxBytes = min(maxBytes, maxBulkChangeBytes)
+	}
 	for liveCount := 0; heads[0].key != nil || heads[1].key != nil; {
 		order := keyspace.CompareEnds(heads[0].key, heads[1].key)
 		head := &heads[max(order, 0)]
-		if liveCount >= maxCount || len(v.changes.bytes)+recordOverhead*len(v.changes.records) >= v.options.MaxBytes {
+		if liveCount >= maxCount || len(v.changes.bytes)+recordOverhead*len(v.changes.records) >= maxBytes {
 			v.changesEnd = bytes.Clone(head.key)
 			return
 		}

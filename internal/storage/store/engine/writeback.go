@@ -20,6 +20,9 @@ const (
 	writeBackLayerShare = 0.8
 )
 
+// With pacingGain, a write that is an eighth behind its schedule does not pause.
+const pacingGain = 8
+
 // writeBack is one attempt to write a checkpoint. Its parts are written in parallel, and the last
 // one to end ingests all tables in one step.
 type writeBack struct {
@@ -29,13 +32,13 @@ type writeBack struct {
 	parts          []writeBackPart
 	remainingCount atomic.Int32
 	summary        *lookup.Summary
+	// blobErr is the result of writing lastBlobBatch, which counts as a part.
+	blobErr error
 }
 
 // writeBackPart is the records of one span of storage keys.
 type writeBackPart struct {
-	span keyspace.Span
-	// blobs replaces span, unless it is nil.
-	blobs  []Blob
+	span   keyspace.Span
 	tables *tableWriter
 	// removedCount is the keys that expired before they were written.
 	removedCount, writtenCount uint64
@@ -43,29 +46,43 @@ type writeBackPart struct {
 	value []byte
 }
 
+func (e *Engine) getWriteBackTableSize() int {
+	return min(e.getTableSize(), int(e.config.MemoryBudget/32))
+}
+
 // startWriteBack divides c into up to one part per core.
 func (e *Engine) startWriteBack(c *checkpoint) {
 	w := &writeBack{checkpoint: c, engine: e, startTime: e.config.Platform.Monotonic()}
 	w.summary = e.database.lookupIndex.ReserveSummary(c.layer.NodeCount())
-	tableSize := min(e.getTableSize(), int(e.config.MemoryBudget/32))
+	tableSize := e.getWriteBackTableSize()
 	cuts := c.selectCuts(e.config.Platform.CoreCount(), tableSize/2)
 	bounds := slices.Concat([][]byte{layout.RecordKeys.Start}, cuts, [][]byte{layout.RecordKeys.End})
 	w.parts = make([]writeBackPart, len(cuts)+1)
 	for index := range w.parts {
 		w.parts[index].span = keyspace.Span{Start: bounds[index], End: bounds[index+1]}
 	}
-	w.addBlobParts()
 	w.remainingCount.Store(int32(len(w.parts)))
+	if c.lastBlobBatch != nil {
+		w.remainingCount.Add(1)
+		e.blobWriter.Submit(func() {
+			w.blobErr = e.writeBlobBatches(c.lastBlobBatch)
+			w.endPart()
+		})
+	}
 	for index := range w.parts {
 		part := &w.parts[index]
 		part.tables = e.newTableWriter(tableSize)
 		part.tables.filterPolicy.Summary = w.summary
 		e.writeBackPool.Submit(func() {
 			w.writePart(part)
-			if w.remainingCount.Add(-1) == 0 {
-				e.endWriteBack(c, w.ingestParts())
-			}
+			w.endPart()
 		})
+	}
+}
+
+func (w *writeBack) endPart() {
+	if w.remainingCount.Add(-1) == 0 {
+		w.engine.endWriteBack(w.checkpoint, w.ingestParts())
 	}
 }
 
@@ -102,10 +119,6 @@ func (w *writeBack) writePart(part *writeBackPart) {
 		return
 	}
 	defer e.EndUse()
-	if part.blobs != nil {
-		w.writeBlobs(part)
-		return
-	}
 	iterator := w.layer.NewIterator(part.span)
 	nodeCount := w.layer.CountNodes(part.span)
 	tables.pacer = e.newPacer(func() float64 {
@@ -159,7 +172,6 @@ func (w *writeBack) writeRecords(part *writeBackPart, records []keyedRecord, sto
 
 // getShare returns the part of the time that a part needs, given how much of it is written.
 func (w *writeBack) getShare(progress float64) float64 {
-	const gain = 8 // A part that is an eighth behind its schedule does not pause.
 	e := w.engine
 	e.mutex.RLock()
 	defer e.mutex.RUnlock()
@@ -171,7 +183,7 @@ func (w *writeBack) getShare(progress float64) float64 {
 		float64(e.logBytes)/float64(min(writeBackLogBytes, w.logBytes/2+minCheckpointLogBytes)),
 		e.getReplayShare(),
 		float64(e.getActiveSize())/(writeBackLayerShare*float64(e.layerLimit)))
-	return gain * (expectedProgress - progress)
+	return pacingGain * (expectedProgress - progress)
 }
 
 // ingestParts adds the metadata, and makes the checkpoint durable.
@@ -181,6 +193,7 @@ func (w *writeBack) ingestParts() error {
 		last := e.newTableWriter(maxTableSize)
 		last.filterPolicy.Summary = w.summary
 		defer last.removeTables()
+		err = w.blobErr
 		for _, part := range w.parts {
 			last.tables = append(last.tables, part.tables.takeTables()...)
 			err = errors.Join(err, part.tables.err)
@@ -198,8 +211,8 @@ func (w *writeBack) ingestParts() error {
 			return err
 		}
 		metadataSpan := keyspace.Span{Start: layout.MetadataKey, End: keyspace.NextKey(layout.MetadataKey)}
-		deletedSpans := append(slices.Concat(w.layer.DeletedSpans(), w.blobs.DeletedSpans), metadataSpan)
-		if err := e.database.ingest(last.takeTables(), deletedSpans, w.summary); err != nil {
+		deletedSpans := append(slices.Concat(w.layer.DeletedSpans(), w.deletedBlobs), metadataSpan)
+		if err := e.database.ingest(last.takeTables(), deletedSpans, w.summary, w.addedTables...); err != nil {
 			return err
 		}
 		for _, part := range w.parts {

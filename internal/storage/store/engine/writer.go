@@ -45,7 +45,10 @@ func (w *Writer) Put(key Key, record *Record) {
 }
 
 // DeleteSpan deletes the records of span, which is bounded and not empty. The engine keeps its slices.
-func (w *Writer) DeleteSpan(span keyspace.Span) { w.engine.cache.DeleteSpan(span) }
+func (w *Writer) DeleteSpan(span keyspace.Span) {
+	w.engine.cache.DeleteSpan(span)
+	w.engine.epoch++
+}
 
 // Retain may cache record, the unchanged state of key, for which GetCached has returned source.
 func (w *Writer) Retain(key Key, record *Record, source Source) {

@@ -47,6 +47,8 @@ type Namespace struct {
 	Section pb.Section
 	// BlockSize is that of the tables, or 0 for the default.
 	BlockSize int
+	// HasWideFilters makes the filters of the tables half as large again, for a sixteenth of the false positives.
+	HasWideFilters bool
 }
 
 // namespaces has a row for every byte. Those with records must precede MetadataPrefix: see [RecordKeys].
@@ -55,6 +57,7 @@ var namespaces = [256]Namespace{
 	// Idempotency records are small, many and hardly ever read, so larger blocks halve their part of the index.
 	IdempotencyPrefix: {
 		Prefix: IdempotencyPrefix, Contents: AttachedRecords, Section: pb.Section_SECTION_IDEMPOTENCY, BlockSize: 8 << 10,
+		HasWideFilters: true, // A new idempotency key is looked up in the tables of every bucket.
 	},
 	MetadataPrefix:    {Prefix: MetadataPrefix, Contents: Metadata},
 	FeedPrefix:        {Prefix: FeedPrefix, Contents: Blobs},

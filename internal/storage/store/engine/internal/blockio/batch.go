@@ -57,7 +57,7 @@ func alignUp(size, alignment int) int { return (size + alignment - 1) / alignmen
 func (b *Batch) Read(file *File, buffer []byte, offset int64) (isCached bool) {
 	queued := read{file: file, offset: offset, size: len(buffer), start: b.Size()}
 	alignment := 1
-	if file.selectDirect() {
+	if file.selectDirect(offset) {
 		queued.direct = file.direct
 		queued.isFromDisk = true
 		alignment = file.direct.alignment
@@ -113,9 +113,14 @@ func (b *Batch) Wait() {
 
 func (b *Batch) growBuffer() {
 	if size := b.Size(); size > len(b.buffer) {
-		memory := make([]byte, size+size/4+maxAlignment)
-		b.buffer = memory[-uintptr(unsafe.Pointer(&memory[0]))%maxAlignment:]
+		b.buffer = allocateAligned(size + size/4)
 	}
+}
+
+// allocateAligned returns at least size bytes that begin at a multiple of maxAlignment.
+func allocateAligned(size int) []byte {
+	memory := make([]byte, size+maxAlignment)
+	return memory[-uintptr(unsafe.Pointer(&memory[0]))%maxAlignment:]
 }
 
 // GetResult returns the data of the read with index, which is valid until Reset, or nil if it has failed.

@@ -16,9 +16,11 @@ const (
 	// directly at maxMissScore, which it keeps while under a third of its reads hit.
 	maxMissScore = 8
 	hitScore     = 2
-	// One in probeInterval reads of such a file is still buffered. That notices when the page cache has the file, and
-	// slowly fills a page cache that is large enough.
-	probeInterval = 128
+	// One in probeInterval reads of such a file is still buffered, unless the page cache is known to lack it. That
+	// notices when the page cache has the file. A buffered miss costs as much as ten direct reads.
+	probeInterval = 64
+	// One in fillInterval is buffered in any case, which slowly fills a page cache that is large enough.
+	fillInterval = 16 * probeInterval
 )
 
 // cacheResult is the outcome of a read that may not block.
@@ -118,9 +120,13 @@ func (f *File) readBlocking(buffer []byte, offset int64, isMiss bool) (count int
 	return count, isFromDisk, err
 }
 
-// selectDirect reports whether the next read should use f.direct.
-func (f *File) selectDirect() bool {
-	if f.missScore.Load() < maxMissScore || f.readCount.Add(1)%probeInterval == 0 {
+// selectDirect reports whether the next read, at offset, should use f.direct.
+func (f *File) selectDirect(offset int64) bool {
+	if f.missScore.Load() < maxMissScore {
+		return false
+	}
+	count := f.readCount.Add(1)
+	if count%fillInterval == 0 || count%probeInterval == 0 && queryPageCache(f.descriptor, offset) != cacheMiss {
 		return false
 	}
 	f.openDirect.Do(func() {

@@ -3,7 +3,9 @@
 package blockio
 
 import (
+	"errors"
 	"fmt"
+	"runtime"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -29,6 +31,19 @@ func readWithoutBlocking(descriptor uintptr, buffer []byte, offset int64) cacheR
 	}
 }
 
+// queryPageCache tells whether the page cache has the byte at offset, and starts no read. It needs Linux 6.5.
+func queryPageCache(descriptor uintptr, offset int64) cacheResult {
+	var status unix.Cachestat_t
+	switch {
+	case unix.Cachestat(uint(descriptor), &unix.CachestatRange{Off: uint64(offset), Len: 1}, &status, 0) != nil:
+		return cacheUnsupported
+	case status.Cache > 0:
+		return cacheHit
+	default:
+		return cacheMiss
+	}
+}
+
 // directFile is a descriptor that bypasses the page cache.
 type directFile struct {
 	descriptor int
@@ -38,10 +53,18 @@ type directFile struct {
 	hasFailed atomic.Bool
 }
 
-// openDirectFile opens the file of descriptor again. It returns nil if the system does not permit that.
-func openDirectFile(descriptor uintptr) *directFile {
+// openDirectFile opens the file of descriptor again, for reads. It returns nil if the system does not permit that.
+func openDirectFile(descriptor uintptr) *directFile { return reopenFile(descriptor, unix.O_RDONLY) }
+
+// openDirectWriter is openDirectFile for writes.
+func openDirectWriter(descriptor uintptr) *directFile { return reopenFile(descriptor, unix.O_WRONLY) }
+
+func reopenFile(descriptor uintptr, mode int) *directFile {
 	path := "/proc/self/fd/" + strconv.Itoa(int(descriptor)) // The file may have been renamed or deleted.
-	opened, err := unix.Open(path, unix.O_RDONLY|unix.O_DIRECT|unix.O_CLOEXEC, 0)
+	opened, err := unix.Open(path, mode|unix.O_DIRECT|unix.O_CLOEXEC|unix.O_NOATIME, 0)
+	if errors.Is(err, unix.EPERM) { // Only the file's owner may omit the access times.
+		opened, err = unix.Open(path, mode|unix.O_DIRECT|unix.O_CLOEXEC, 0)
+	}
 	if err != nil {
 		return nil
 	}
@@ -58,7 +81,27 @@ func openDirectFile(descriptor uintptr) *directFile {
 	return f
 }
 
-func (f *directFile) close() { _ = unix.Close(f.descriptor) } // It was only read.
+func (f *directFile) close() { _ = unix.Close(f.descriptor) } // Each write has reported its own error.
+
+// readAt returns the bytes that it has read, or -1. buffer is on the heap.
+func (f *directFile) readAt(buffer []byte, offset int64) int {
+	return f.transferAt(unix.SYS_PREAD64, buffer, offset)
+}
+
+// writeAt is the inverse of readAt.
+func (f *directFile) writeAt(buffer []byte, offset int64) int {
+	return f.transferAt(unix.SYS_PWRITE64, buffer, offset)
+}
+
+func (f *directFile) transferAt(call uintptr, buffer []byte, offset int64) int {
+	defer runtime.KeepAlive(buffer)
+	count, errno := platform.CallBlocking(
+		call, uintptr(f.descriptor), uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)), uintptr(offset))
+	if errno != 0 {
+		return -1
+	}
+	return int(count)
+}
 
 // controlBlock is struct iocb of linux/aio_abi.h. Its zero opcode is a read.
 type controlBlock struct {

@@ -17,7 +17,7 @@ func (d *testDisk) openDirect() *File {
 	result := file.readCached(make([]byte, 1), 0)
 	file.missScore.Store(maxMissScore)
 	q := acquireQueue()
-	if q == nil || result == cacheUnsupported || !file.selectDirect() {
+	if q == nil || result == cacheUnsupported || !file.selectDirect(0) {
 		d.t.Skip("the file system or the kernel has no direct reads")
 	}
 	q.release()
@@ -52,7 +52,7 @@ func TestFileReturnsToThePageCacheOnceThatHasIt(t *testing.T) {
 		batch.Wait()
 		batch.Reset()
 	}
-	require.False(t, file.selectDirect())
+	require.False(t, file.selectDirect(0))
 }
 
 func TestRefusedDirectReadsAreRepeatedThroughThePageCache(t *testing.T) {

@@ -186,18 +186,23 @@ func (c *Cache) Trim() {
 		if c.ActiveSize()+c.olderSize <= c.budget && len(c.older) < maxLayerCount {
 			break
 		}
-		evicted := c.older[last]
-		c.older[last] = nil
-		c.older = c.older[:last]
-		c.olderSize -= evicted.Size()
-		c.evictionCount++
-		c.trimStaging()
-		evicted.order.finishSorts() // No sort may read a chunk that is reused.
-		c.pool.addChunks(evicted.arena.chunks)
+		c.evictOldestLayer()
 	}
 	for len(c.pool.chunks) > 0 && c.Size() > c.budget {
 		c.pool.getChunk()
 	}
+}
+
+func (c *Cache) evictOldestLayer() {
+	last := len(c.older) - 1
+	evicted := c.older[last]
+	c.older[last] = nil
+	c.older = c.older[:last]
+	c.olderSize -= evicted.Size()
+	c.evictionCount++
+	c.trimStaging()
+	evicted.order.finishSorts() // No sort may read a chunk that is reused.
+	c.pool.addChunks(evicted.arena.chunks)
 }
 
 // EvictionCount returns how many layers have been evicted.

@@ -43,6 +43,7 @@ func writeBack(t require.TestingT, layer *Layer, disk map[string]Record) {
 
 // The cache over a map that stands for the disk must behave like one map.
 func TestCacheMatchesMap(t *testing.T) {
+	t.Parallel()
 	suite.RequireFull(t)
 	rapid.Check(t, func(t *rapid.T) {
 		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
@@ -176,6 +177,7 @@ func TestSeekMatchesSortedKeys(t *testing.T) {
 }
 
 func TestConcurrentSortsLoseNoKey(t *testing.T) {
+	t.Parallel()
 	var sorts sync.WaitGroup
 	defer sorts.Wait()
 	for name, submit := range map[string]func(func()){"concurrent": sorts.Go, "never": func(func()) {}} {

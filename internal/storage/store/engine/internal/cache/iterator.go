@@ -14,11 +14,17 @@ import (
 // has not written by then leave the CPU's cache.
 const maxBatchSize = 256
 
+// A run that has supplied most of a batch offers loadGrowthFactor times as many nodes to the next. Ascending keys make
+// runs that do not interleave, and each batch visits all of them.
+const loadGrowthFactor = 8
+
 // cursor is a position in one run.
 type cursor struct {
 	rest []reference
 	// loadedCount is the nodes at the start of rest that have been loaded.
 	loadedCount int
+	// takenCount is the nodes that the last batch has taken.
+	takenCount int
 }
 
 // runSearch is a binary search whose result lies in [start, start+size].
@@ -38,6 +44,8 @@ type Iterator struct {
 	cursors []cursor
 	// loadCount is the nodes of each run that a batch considers. It is at least 2, so that one precedes the limit.
 	loadCount int
+	// maxLoadCount bounds that of the one run that has supplied most of the last batch.
+	maxLoadCount int
 	// batch is in key order, and its nodes from batchIndex on are yet to be yielded.
 	batch        []reference
 	batchIndex   int
@@ -59,7 +67,8 @@ func (i *Iterator) Seek(s *Layer, span keyspace.Span, expectedCount int) {
 	i.layer = s
 	i.end = span.End
 	i.visitedCount = 0
-	i.loadCount = min(expectedCount, maxBatchSize)/max(len(runs), 1) + 2
+	i.maxLoadCount = min(expectedCount, maxBatchSize)
+	i.loadCount = i.maxLoadCount/max(len(runs), 1) + 2
 	i.batch = i.batch[:0]
 	i.batchIndex = 0
 	i.cursors = i.cursors[:0]
@@ -131,8 +140,12 @@ func (i *Iterator) loadNodes() (limit []byte) {
 	a := &i.layer.arena
 	for index := range i.cursors {
 		c := &i.cursors[index]
-		count := min(i.loadCount, len(c.rest))
-		a.prefetchNodes(c.rest[c.loadedCount:count])
+		count := i.loadCount
+		if 2*c.takenCount > len(i.batch) {
+			count = max(count, min(loadGrowthFactor*c.takenCount, i.maxLoadCount))
+		}
+		count = min(count, len(c.rest))
+		a.prefetchNodes(c.rest[min(c.loadedCount, count):count])
 		c.loadedCount = count
 	}
 	for _, c := range i.cursors {
@@ -156,13 +169,14 @@ func (i *Iterator) fillBatch() {
 	for index := range i.cursors {
 		c := &i.cursors[index]
 		isBeyondLimit := func(offset int) bool { return !keyspace.IsBeforeEnd(a.getKey(c.rest[offset]), limit) }
+		c.takenCount = 0
 		if isBeyondLimit(0) {
 			continue
 		}
-		count := sort.Search(c.loadedCount, isBeyondLimit)
-		i.batch = append(i.batch, c.rest[:count]...)
-		c.rest = c.rest[count:]
-		c.loadedCount -= count
+		c.takenCount = sort.Search(c.loadedCount, isBeyondLimit)
+		i.batch = append(i.batch, c.rest[:c.takenCount]...)
+		c.rest = c.rest[c.takenCount:]
+		c.loadedCount -= c.takenCount
 	}
 	i.cursors = slices.DeleteFunc(i.cursors, func(c cursor) bool { return isLast || len(c.rest) == 0 })
 	i.sorter.sortNodes(a, i.batch, nil)

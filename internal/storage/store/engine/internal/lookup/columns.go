@@ -24,6 +24,7 @@ const (
 type rankedFilter struct {
 	file               *file
 	filter             *filter
+	isNarrow           bool
 	falsePositiveCount uint32
 	benefit            float64
 }
@@ -41,8 +42,7 @@ func (x *Index) resizeFilters(files []*file) {
 	}
 	restoredCount := 0
 	for _, r := range slices.Backward(ranked) {
-		isNarrow := r.filter.columnCount < storedColumnCount
-		if isNarrow && r.falsePositiveCount >= minRestoredFalsePositives && restoredCount < maxRestoredCount {
+		if r.isNarrow && r.falsePositiveCount >= minRestoredFalsePositives && restoredCount < maxRestoredCount {
 			r.file.restoreColumns()
 			restoredCount++
 		}
@@ -67,7 +67,7 @@ func (f *file) restoreColumns() {
 	if loaded == nil {
 		return
 	}
-	if stored, err := readFilter(f.handle, loaded.filterHandle); err == nil {
+	if stored, err := loaded.readFilter(f.handle); err == nil {
 		f.replaceFilter(loaded, stored)
 		f.falsePositiveCount.Store(f.falsePositiveCount.Load() >> (stored.columnCount - loaded.filter.columnCount))
 	}
@@ -94,7 +94,13 @@ func (x *Index) rankFilters(files []*file) (ranked []rankedFilter, totalColumnSi
 		}
 		// Among filters without false positives, the widest are first.
 		estimate := float64(count) + 1/float64(loaded.filter.columnCount)
-		ranked = append(ranked, rankedFilter{f, &loaded.filter, count, estimate / float64(loaded.filter.getColumnSize())})
+		ranked = append(ranked, rankedFilter{
+			file:               f,
+			filter:             &loaded.filter,
+			isNarrow:           loaded.filter.columnCount < loaded.filterFormat.columnCount,
+			falsePositiveCount: count,
+			benefit:            estimate / float64(loaded.filter.getColumnSize()),
+		})
 		totalColumnSize += loaded.filter.getColumnSize()
 	}
 	slices.SortFunc(ranked, func(a, b rankedFilter) int { return cmp.Compare(a.benefit, b.benefit) })

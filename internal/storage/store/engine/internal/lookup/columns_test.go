@@ -9,6 +9,7 @@ import (
 )
 
 func TestIndexThatIsShortOfMemoryNarrowsItsLeastUsefulFilters(t *testing.T) {
+	t.Parallel()
 	const tableCount, keyCount = 8, 20_000
 	// The filters need 1.1 bytes a key with all their columns, and the rest about 0.3.
 	const budget = tableCount * keyCount * 12 / 10
@@ -38,11 +39,11 @@ func TestIndexThatIsShortOfMemoryNarrowsItsLeastUsefulFilters(t *testing.T) {
 		}
 		return columnCount
 	}
-	require.Equal(t, storedColumnCount, runTicks(0))
+	require.Equal(t, ordinaryFormat.columnCount, runTicks(0))
 	reader := d.index.NewReader()
 	defer reader.Close()
-	require.Less(t, reader.version.runs[0][1].file.metadata.Load().filter.columnCount, storedColumnCount)
-	require.Equal(t, storedColumnCount, runTicks(1), "a filter gets its columns back when it needs them")
+	require.Less(t, reader.version.runs[0][1].file.metadata.Load().filter.columnCount, ordinaryFormat.columnCount)
+	require.Equal(t, ordinaryFormat.columnCount, runTicks(1), "a filter gets its columns back when it needs them")
 	require.LessOrEqual(t, d.index.GetStats().MemoryBytes, int64(budget))
 	for number := range tableCount * keyCount {
 		if _, result := reader.Get(formatKey(number/keyCount, number%keyCount*2)); result != Found {

@@ -1,6 +1,8 @@
 package lookup
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -49,12 +51,13 @@ type file struct {
 
 // metadata is the part of a file that stays in memory. It is immutable.
 type metadata struct {
-	filter       filter
+	filter filter
+	// filterFormat is that of the block of filterHandle. It is nil for a table of format version 1.
+	filterFormat *filterFormat
 	filterHandle block.Handle
 	// deletedSpans is the range deletions. An [lsm.Iterator] decides which versions they hide.
-	deletedSpans     keyspace.Intervals
-	blocks           *blockIndex
-	hasForeignFilter bool
+	deletedSpans keyspace.Intervals
+	blocks       *blockIndex
 }
 
 func (m *metadata) getSize() int64 {
@@ -153,6 +156,11 @@ func readExtent(handle vfs.File, extent block.Handle, buffer *[]byte) error {
 	return nil
 }
 
+// prefetchExtent starts the disk read of a later readExtent, so that those of several extents overlap.
+func prefetchExtent(handle vfs.File, extent block.Handle) {
+	_ = handle.Prefetch(int64(extent.Offset), int64(extent.Length)+block.TrailerLen) // It is only a hint.
+}
+
 // verifyBlock returns the contents of the block of handle, with which data begins.
 func verifyBlock(data []byte, handle block.Handle) ([]byte, error) {
 	if !lsm.HasValidChecksum(data[:handle.Length+block.TrailerLen]) {
@@ -230,30 +238,40 @@ func (f *file) borrowMetadata(handle vfs.File, includesFilter bool) (*metadata, 
 	return f.readMetadata(handle, includesFilter)
 }
 
-// readMetadata leaves out the filter, unless includesFilter.
+// readMetadata leaves out the filter, unless includesFilter. A file of [EncodeIndex] mostly needs two reads.
 func (f *file) readMetadata(handle vfs.File, includesFilter bool) (*metadata, error) {
 	if f.source.Size > math.MaxUint32 {
 		return nil, errUnsupported
 	}
-	layout, err := f.source.ReadLayout(handle)
+	reader, err := f.source.NewIndexReader(handle)
 	if err != nil {
 		return nil, err
 	}
-	defer layout.Release()
-	filterHandle, hasFilter := layout.NamedBlocks[filterBlockName]
-	m := &metadata{deletedSpans: layout.DeletedSpans, filterHandle: filterHandle, hasForeignFilter: !hasFilter}
-	if includesFilter && hasFilter {
-		m.filter, err = readFilter(handle, filterHandle)
+	defer reader.Release()
+	m := &metadata{deletedSpans: reader.DeletedSpans}
+	for _, format := range [...]*filterFormat{ordinaryFormat, wideFormat} {
+		if filterHandle, exists := reader.NamedBlocks[filterBlockPrefix+format.name]; exists {
+			m.filterFormat = format
+			m.filterHandle = filterHandle
+		}
+	}
+	if includesFilter && m.filterFormat != nil {
+		last := cmp.Or(reader.NamedBlocks[blockIndexName], m.filterHandle)
+		if err := reader.BufferBlocks(m.filterHandle, last); err != nil {
+			return nil, err
+		}
+		stored, err := reader.ReadBlock(m.filterHandle)
 		if err != nil {
 			return nil, err
 		}
+		m.filter = m.filterFormat.newFilter(bytes.Clone(stored))
 	}
-	m.blocks, err = newBlockIndex(layout)
+	m.blocks, err = readBlockIndex(reader)
 	return m, err
 }
 
-func readFilter(handle vfs.File, extent block.Handle) (filter, error) {
+func (m *metadata) readFilter(handle vfs.File) (filter, error) {
 	var buffer []byte
-	stored, err := readBlock(handle, extent, &buffer)
-	return newFilter(stored), err
+	stored, err := readBlock(handle, m.filterHandle, &buffer)
+	return m.filterFormat.newFilter(stored), err
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
 
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 )
@@ -19,19 +20,31 @@ import (
 // A column thus costs 1.1 bits a key and halves the false positives, for which a Bloom filter needs 1.5 to 2 bits.
 // Any subset of the columns is a filter too, so an index that is short of memory drops some.
 const (
-	filterPolicyName = "hollowbrook.Ribbon"
-	filterBlockName  = "fullfilter." + filterPolicyName
+	filterBlockPrefix = "fullfilter."
 	// A stripe is ribbonWidth rows, stored as one word for each column.
 	ribbonWidth    = 64
 	filterWordSize = 8
-	// storedColumnCount gives 0.4% false positives, and makes a stripe one cache line.
-	storedColumnCount = 8
 	// minColumnCount gives 6% false positives.
 	minColumnCount = 4
-	// With more than keysPerSpareRow keys for each additional row, crowded parts of the matrix match every key.
-	keysPerSpareRow = 11
+	// maxColumnCount is that of the widest format.
+	maxColumnCount = 12
 	// goldenRatio is 2^64 divided by the golden ratio, a multiplier that mixes bits well.
 	goldenRatio = 0x9e3779b97f4a7c15
+)
+
+// filterFormat describes the stored filters with one name.
+type filterFormat struct {
+	name        string
+	columnCount int
+	// With more than keysPerSpareRow keys for each additional row, crowded parts of the matrix match every key.
+	keysPerSpareRow int
+}
+
+var (
+	// ordinaryFormat has 0.4% false positives, and its stripe is one cache line.
+	ordinaryFormat = &filterFormat{name: "hollowbrook.Ribbon", columnCount: 8, keysPerSpareRow: 11}
+	// wideFormat has 0.03%. Release 0.2.0 takes its tables for ones without a filter.
+	wideFormat = &filterFormat{name: "hollowbrook.Ribbon12", columnCount: maxColumnCount, keysPerSpareRow: 8}
 )
 
 // FilterPolicy writes the filters of tables. Unlike Pebble's own filter, it lets a lookup hash its key once for
@@ -39,53 +52,54 @@ const (
 type FilterPolicy struct {
 	// Summary, unless it is nil, receives the keys of each table.
 	Summary *Summary
+	// IsWide is for keys of which a lookup probes dozens of tables, and rarely finds one.
+	IsWide bool
+}
+
+func (p FilterPolicy) getFormat() *filterFormat {
+	if p.IsWide {
+		return wideFormat
+	}
+	return ordinaryFormat
 }
 
 // Name implements [pebble.FilterPolicy]. The name is stored in each table.
-func (FilterPolicy) Name() string { return filterPolicyName }
+func (p FilterPolicy) Name() string { return p.getFormat().name }
 
 // MayContain implements [pebble.FilterPolicy].
-func (FilterPolicy) MayContain(_ pebble.FilterType, data, key []byte) bool {
-	stored := newFilter(data)
+func (p FilterPolicy) MayContain(_ pebble.FilterType, data, key []byte) bool {
+	stored := p.getFormat().newFilter(data)
 	hash := hashKey(key)
 	return stored.locate(hash).matches(getCoefficients(hash))
 }
 
 // NewWriter implements [pebble.FilterPolicy].
 func (p FilterPolicy) NewWriter(pebble.FilterType) pebble.FilterWriter {
-	return &filterWriter{policy: p}
+	return &FilterWriter{Policy: p}
 }
 
-type filterWriter struct {
-	policy   FilterPolicy
-	keyCount int
-	// hashes is in chunks, so that it is not copied as it grows.
-	hashes [][]uint64
+// FilterWriter builds one filter after another, and keeps its memory between them.
+type FilterWriter struct {
+	Policy            FilterPolicy
+	hashes, equations []uint64
 }
 
-func (w *filterWriter) AddKey(key []byte) {
-	const chunkSize = 2 << 10
-	if len(w.hashes) == 0 || len(w.hashes[len(w.hashes)-1]) == chunkSize {
-		w.hashes = append(w.hashes, make([]uint64, 0, chunkSize))
-	}
-	w.keyCount++
-	last := &w.hashes[len(w.hashes)-1]
-	*last = append(*last, hashKey(key))
-}
+// AddKey implements [pebble.FilterWriter].
+func (w *FilterWriter) AddKey(key []byte) { w.hashes = append(w.hashes, hashKey(key)) }
 
-func (w *filterWriter) Finish(buffer []byte) []byte {
+// Finish implements [pebble.FilterWriter].
+func (w *FilterWriter) Finish(buffer []byte) []byte {
+	format := w.Policy.getFormat()
 	// No key starts in the last stripe.
-	stripeCount := (w.keyCount+w.keyCount/keysPerSpareRow)/ribbonWidth + 2
-	equations := make([]uint64, stripeCount*ribbonWidth)
-	for _, chunk := range w.hashes {
-		if w.policy.Summary != nil {
-			w.policy.Summary.addHashes(chunk)
-		}
-		addEquations(equations, chunk)
+	rowCount := ((len(w.hashes)+len(w.hashes)/format.keysPerSpareRow)/ribbonWidth + 2) * ribbonWidth
+	w.equations = slices.Grow(w.equations[:0], rowCount)[:rowCount]
+	clear(w.equations)
+	if w.Policy.Summary != nil {
+		w.Policy.Summary.addHashes(w.hashes)
 	}
-	w.hashes = nil
-	w.keyCount = 0
-	return appendSolution(buffer, equations)
+	addEquations(w.equations, w.hashes)
+	w.hashes = w.hashes[:0]
+	return appendSolution(buffer, w.equations, format.columnCount)
 }
 
 // hashKey is part of the table format.
@@ -129,12 +143,13 @@ func addEquations(equations, hashes []uint64) {
 
 // appendSolution appends the stripes of a matrix that satisfies equations. Rows without an equation are
 // pseudorandom, because zeros would match every key.
-func appendSolution(buffer []byte, equations []uint64) []byte {
-	const stripeSize = storedColumnCount * filterWordSize
+func appendSolution(buffer []byte, equations []uint64, columnCount int) []byte {
+	stripeSize := columnCount * filterWordSize
 	start := len(buffer)
-	buffer = append(buffer, make([]byte, len(equations)/ribbonWidth*stripeSize)...)
+	size := len(equations) / ribbonWidth * stripeSize
+	buffer = slices.Grow(buffer, size+block.TrailerLen)[:start+size]
 	// Bit i of a column is its value at row+i.
-	var columns [storedColumnCount]uint64
+	columns := make([]uint64, columnCount, maxColumnCount)
 	for row, coefficients := range slices.Backward(equations) {
 		randomBits := getCoefficients(uint64(row)*goldenRatio) >> 1 & (coefficients&1 - 1)
 		for index := range columns {
@@ -144,7 +159,7 @@ func appendSolution(buffer []byte, equations []uint64) []byte {
 		}
 		if row%ribbonWidth == 0 {
 			stripe := buffer[start+row/ribbonWidth*stripeSize:]
-			for index, column := range &columns {
+			for index, column := range columns {
 				binary.LittleEndian.PutUint64(stripe[index*filterWordSize:], column)
 			}
 		}
@@ -159,12 +174,12 @@ type filter struct {
 }
 
 // newFilter returns the filter of a filter block, which it keeps.
-func newFilter(stored []byte) filter {
-	stripeCount := len(stored) / (storedColumnCount * filterWordSize)
+func (f *filterFormat) newFilter(stored []byte) filter {
+	stripeCount := len(stored) / (f.columnCount * filterWordSize)
 	if stripeCount < 2 {
 		return filter{}
 	}
-	return filter{stripes: stored, stripeCount: stripeCount, columnCount: storedColumnCount}
+	return filter{stripes: stored, stripeCount: stripeCount, columnCount: f.columnCount}
 }
 
 // getColumnSize returns the bytes of one column.

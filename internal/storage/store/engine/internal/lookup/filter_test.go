@@ -13,17 +13,25 @@ import (
 func formatNumber(number int) []byte { return binary.BigEndian.AppendUint64(nil, uint64(number)) }
 
 func TestFilterOfAnyWidthHasEveryKeyAndFewOthers(t *testing.T) {
+	t.Parallel()
+	checkFilters(t, FilterPolicy{}, 1.11, 0.003)
+	checkFilters(t, FilterPolicy{IsWide: true}, 1.71, 0.0005)
+}
+
+// checkFilters permits maxExcess false positives beyond those of the columns and their deviation, up to 0.3%.
+func checkFilters(t *testing.T, policy FilterPolicy, maxBytesPerKey, maxExcess float64) {
 	const probeCount = 50_000
+	format := policy.getFormat()
 	for _, keyCount := range []int{1, 2, 58, 59, 64, 1000, 100_000} {
-		writer := FilterPolicy{}.NewWriter(pebble.TableFilter)
+		writer := policy.NewWriter(pebble.TableFilter)
 		for number := range keyCount + keyCount/100 { // A table may have several versions of a key.
 			writer.AddKey(formatNumber(number % keyCount))
 		}
 		data := writer.Finish(nil)
-		require.LessOrEqual(t, len(data), keyCount*111/100+128)
-		require.True(t, FilterPolicy{}.MayContain(pebble.TableFilter, data, formatNumber(0)))
-		stored := newFilter(data)
-		for columnCount := storedColumnCount; columnCount >= minColumnCount; columnCount-- {
+		require.LessOrEqual(t, len(data), int(float64(keyCount)*maxBytesPerKey)+2*format.columnCount*filterWordSize)
+		require.True(t, policy.MayContain(pebble.TableFilter, data, formatNumber(0)))
+		stored := format.newFilter(data)
+		for columnCount := format.columnCount; columnCount >= minColumnCount; columnCount-- {
 			stored = stored.copyColumns(columnCount)
 			matchCounts := [2]int{}
 			for number := range keyCount + probeCount {
@@ -32,7 +40,8 @@ func TestFilterOfAnyWidthHasEveryKeyAndFewOthers(t *testing.T) {
 				}
 			}
 			require.Equal(t, keyCount, matchCounts[0])
-			require.Less(t, float64(matchCounts[1])/probeCount, math.Pow(2, -float64(columnCount))+0.003)
+			expected := math.Pow(2, -float64(columnCount))
+			require.Less(t, float64(matchCounts[1])/probeCount, expected+min(maxExcess+4*math.Sqrt(expected/probeCount), 0.003))
 		}
 	}
 }

@@ -9,9 +9,11 @@ import (
 	"sort"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/sstable/rowblk"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine/internal/blockio"
 )
 
 // maxReadAheadSize bounds one read of several blocks, and the buffer that an idle cursor keeps.
@@ -97,6 +99,9 @@ type cursor struct {
 	buffer         []byte
 	bufferOffset   uint64
 	pairs          rowblk.Iter
+	// preloaded is the extent of preloadedFile that buffer has before its first use, unless that file is nil.
+	preloaded     block.Handle
+	preloadedFile *file
 }
 
 // NewIterator returns the reader's only iterator, for the keys before end. The caller expects to
@@ -123,6 +128,7 @@ func (i *Iterator) release() {
 		c := &i.cursors[index]
 		c.tables = nil
 		c.blocks = nil
+		c.preloadedFile = nil
 		if cap(c.buffer) > 2*maxReadAheadSize {
 			*c = cursor{}
 		}
@@ -150,7 +156,50 @@ func (i *Iterator) SeekGE(key []byte) Result {
 		i.order = slices.Insert(i.order, 0, orderedCursor{age: age})
 		i.restoreOrder()
 	}
+	i.preloadTables()
 	return i.Next()
+}
+
+// preloadTables reads the first extent of each table that contains position, with the disk reads in flight at the same
+// time. After any failure, the cursor's own read decides.
+func (i *Iterator) preloadTables() {
+	if len(i.order) < 2 || len(i.order) > blockio.MaxBatchCount || !keyspace.IsBeforeEnd(i.position, i.end) {
+		return
+	}
+	batch := &i.reader.batch
+	var memory [blockio.MaxBatchCount]*cursor
+	queued := memory[:0]
+	for _, ordered := range i.order {
+		c := &i.cursors[ordered.age]
+		c.preloadedFile = nil
+		t := c.tables[0]
+		if bytes.Compare(t.start, i.position) > 0 {
+			continue
+		}
+		loaded := t.file.getMetadata()
+		if loaded == nil {
+			continue
+		}
+		first := loaded.blocks.findBlock(i.position)
+		c.preloaded = loaded.blocks.getExtent(first, i.selectExtentEnd(loaded.blocks, first, loaded.blocks.findBlock(t.end)))
+		switch t.file.readInto(resizeBuffer(&c.buffer, c.preloaded), int64(c.preloaded.Offset), batch) {
+		case readFromMemory:
+			c.preloadedFile = t.file
+		case readQueued:
+			queued = append(queued, c)
+		}
+	}
+	batch.Wait()
+	for index, c := range queued {
+		data, isFromDisk := batch.GetResult(index)
+		if isFromDisk {
+			i.reader.cost.DiskReadCount++
+		}
+		if copy(c.buffer, data) == len(c.buffer) {
+			c.preloadedFile = c.tables[0].file
+		}
+	}
+	batch.Reset()
 }
 
 // Next moves to the next key. Its results are those of [Iterator.SeekGE].
@@ -304,19 +353,26 @@ func (i *Iterator) readAhead(c *cursor) bool {
 	if !keyspace.IsBeforeEnd(i.position, i.readAheadEnd) {
 		i.readAheadEnd = i.reader.EstimateEnd(i.readAheadEnd[:0], i.position, i.extent)
 	}
+	c.bufferedEnd = i.selectExtentEnd(c.blocks, c.blockIndex, c.lastBlockIndex)
+	extent := c.blocks.getExtent(c.blockIndex, c.bufferedEnd)
+	c.bufferOffset = extent.Offset
+	isPreloaded := c.preloadedFile == c.tables[0].file && c.preloaded == extent
+	c.preloadedFile = nil
+	return isPreloaded || i.reader.readBlocks(c.tables[0].file, extent, &c.buffer)
+}
+
+// selectExtentEnd returns the index of the block after those that one read takes, from first up to last.
+func (i *Iterator) selectExtentEnd(blocks *blockIndex, first, last int) int {
 	end := i.end
-	lastIndex := c.lastBlockIndex
 	if keyspace.CompareEnds(i.readAheadEnd, end) < 0 {
 		end = i.readAheadEnd
 	}
 	if len(end) > 0 {
-		lastIndex = min(lastIndex, c.blocks.findBlock(end))
+		last = min(last, blocks.findBlock(end))
 	}
-	c.bufferedEnd = c.blockIndex + 1
-	for c.bufferedEnd <= lastIndex && c.blocks.getExtent(c.blockIndex, c.bufferedEnd+1).Length <= maxReadAheadSize {
-		c.bufferedEnd++
+	next := first + 1
+	for next <= last && blocks.getExtent(first, next+1).Length <= maxReadAheadSize {
+		next++
 	}
-	extent := c.blocks.getExtent(c.blockIndex, c.bufferedEnd)
-	c.bufferOffset = extent.Offset
-	return i.reader.readBlocks(c.tables[0].file, extent, &c.buffer)
+	return next
 }

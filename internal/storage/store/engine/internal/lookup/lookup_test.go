@@ -201,6 +201,7 @@ func (d *testDatabase) exciseBetween(a, b string) {
 }
 
 func TestLookupsMatchAMap(t *testing.T) {
+	t.Parallel()
 	suite.RequireFull(t)
 	for seed := range uint64(8) {
 		d := newTestDatabase(t, seed, 32<<20)
@@ -387,6 +388,7 @@ func TestEstimatedEndFollowsTheExtent(t *testing.T) {
 }
 
 func TestSelectedBucketsIncludeTheStoredOne(t *testing.T) {
+	t.Parallel()
 	d := newTestDatabase(t, 1, 32<<20)
 	buckets := []int64{10, 20, 30, 40}
 	formatKey := func(userKey string, bucket int64, digest []byte) []byte {

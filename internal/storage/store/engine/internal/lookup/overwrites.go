@@ -3,6 +3,7 @@ package lookup
 import (
 	"bytes"
 	"errors"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/sstable/rowblk"
 
@@ -61,7 +62,7 @@ func (t *table) listUncomparedSamples(olderRuns []run) (samples []*Sample) {
 }
 
 // markSamples marks those of samples for whose keys t has a pair. It reads a block for each match of the filter,
-// because the false positives of many overlapping tables would add up.
+// because the false positives of many overlapping tables would add up. It modifies the slice samples.
 func (t *table) markSamples(samples []*Sample) (err error) {
 	handle, err := t.file.open()
 	if err != nil {
@@ -72,12 +73,16 @@ func (t *table) markSamples(samples []*Sample) (err error) {
 	if err != nil {
 		return err
 	}
+	samples = slices.DeleteFunc(samples, func(sample *Sample) bool {
+		hash := hashKey(sample.Key)
+		return !m.filter.locate(hash).matches(getCoefficients(hash))
+	})
+	for _, sample := range samples {
+		prefetchExtent(handle, m.blocks.getHandle(m.blocks.findBlock(sample.Key)))
+	}
 	var buffer []byte
 	var pairs rowblk.Iter
 	for _, sample := range samples {
-		if hash := hashKey(sample.Key); !m.filter.locate(hash).matches(getCoefficients(hash)) {
-			continue
-		}
 		extent := m.blocks.getHandle(m.blocks.findBlock(sample.Key))
 		if err := readExtent(handle, extent, &buffer); err != nil {
 			return err

@@ -38,7 +38,7 @@ func TestCountBelowMatchesABinarySearch(t *testing.T) {
 
 func TestSummaryOfFewRemainingTablesIsDropped(t *testing.T) {
 	d := newTestDatabase(t, 1, 32<<20)
-	for range 2 * minCoverageDivisor {
+	for range summaryIngestionCount {
 		d.summary = d.index.ReserveSummary(minSummaryKeyCount)
 		d.ingestTable(func(writer *sstable.Writer) {
 			for number := range 100 {

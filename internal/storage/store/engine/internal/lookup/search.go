@@ -2,10 +2,12 @@ package lookup
 
 import (
 	"bytes"
+	"math/bits"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/sstable/rowblk"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine/internal/blockio"
 )
 
@@ -122,20 +124,70 @@ func (r *Reader) beginSearches(keys [][]byte) {
 		r.searches[index].candidates = r.candidates[start:end]
 		start = end
 	}
+	r.prefetchBlockIndexes()
 }
 
-// advanceSearch searches the tables of s until it has the answer, and then returns true. With a batch, it adds s to
-// r.waiting instead of waiting for the disk.
-func (r *Reader) advanceSearch(s *search, batch *blockio.Batch) (isDone bool) {
+// indexProbe is a binary search among the abbreviations of blocks, whose result lies in [start, start+size].
+type indexProbe struct {
+	blocks       *blockIndex
+	abbreviation uint64
+	start, size  int
+}
+
+// prefetchBlockIndexes skips the candidates of each search that its filters exclude, and loads into the CPU's cache
+// what it needs of the next one's index. The steps of all searches alternate, so their misses overlap. The result keeps
+// the compiler from removing the loads.
+//
+//go:noinline
+func (r *Reader) prefetchBlockIndexes() (sum uint32) {
+	var memory [MaxKeyCount]indexProbe
+	probes := memory[:0]
+	maxSize := 0
+	for index := range r.searches {
+		s := &r.searches[index]
+		if s.skipExcluded() && s.candidates[0].metadata != nil {
+			x := s.candidates[0].metadata.blocks
+			abbreviation := keyspace.Abbreviate(s.key[min(len(x.prefix), len(s.key)):])
+			probes = append(probes, indexProbe{blocks: x, abbreviation: abbreviation, size: len(x.abbreviations)})
+			maxSize = max(maxSize, len(x.abbreviations))
+		}
+	}
+	for range bits.Len(uint(maxSize)) {
+		for index := range probes {
+			if p := &probes[index]; p.size > 0 {
+				half := p.size / 2
+				_, isBelow := bits.Sub64(p.blocks.abbreviations[p.start+half], p.abbreviation, 0)
+				p.start += (p.size - half) & -int(isBelow)
+				p.size = half
+			}
+		}
+	}
+	for index := range probes {
+		sum += probes[index].blocks.offsets[probes[index].start]
+	}
+	return sum
+}
+
+// skipExcluded drops the first candidates whose filters lack the key, and reports whether one remains.
+func (s *search) skipExcluded() bool {
 	coefficients := getCoefficients(s.hash)
 	for ; len(s.candidates) > 0; s.candidates = s.candidates[1:] {
 		c := &s.candidates[0]
 		if c.metadata != nil && len(c.metadata.deletedSpans) > 0 {
 			s.isInDeletedSpan = s.isInDeletedSpan || c.metadata.deletedSpans.Contains(s.key)
 		}
-		if !c.rows.matches(coefficients) {
-			continue
+		if c.rows.matches(coefficients) {
+			return true
 		}
+	}
+	return false
+}
+
+// advanceSearch searches the tables of s until it has the answer, and then returns true. With a batch, it adds s to
+// r.waiting instead of waiting for the disk.
+func (r *Reader) advanceSearch(s *search, batch *blockio.Batch) (isDone bool) {
+	for ; s.skipExcluded(); s.candidates = s.candidates[1:] {
+		c := &s.candidates[0]
 		s.Cost.SearchCount++
 		if c.metadata == nil || s.isInDeletedSpan {
 			s.Result = Unknown

@@ -8,15 +8,16 @@ import (
 
 const (
 	// maxSummaryCount bounds the summaries that a lookup probes.
-	maxSummaryCount = 8
+	maxSummaryCount = 3
 	// summaryBudgetDivisor is the inverse of the part of the budget that one summary may take.
 	summaryBudgetDivisor = 14
-	// A summary is sized for summaryIngestionCount ingestions like its first.
-	summaryIngestionCount = 32
+	// A summary is sized for summaryIngestionCount ingestions like its first. A tier merges about eight, and no summary
+	// covers its output.
+	summaryIngestionCount = 12
 	// summaryKeysPerWord gives 0.4% false positives.
 	summaryKeysPerWord = 4
 	// A summary is dropped once it covers less than the inverse of minCoverageDivisor of the tables that it once did.
-	minCoverageDivisor = 16
+	minCoverageDivisor = 8
 	// minSummaryKeyCount is the keys of an ingestion below which its own filters stay in the CPU's cache.
 	minSummaryKeyCount = 1 << 10
 )

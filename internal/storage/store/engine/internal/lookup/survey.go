@@ -139,7 +139,7 @@ func (t *table) takeSamples(getExpiry ExpiryDecoder) (_ *tableSurvey, err error)
 		return nil, err
 	}
 	fileSize := t.file.source.Size
-	survey := &tableSurvey{fileSize: uint64(fileSize), hasForeignFilter: m.hasForeignFilter}
+	survey := &tableSurvey{fileSize: uint64(fileSize), hasForeignFilter: m.filterFormat == nil}
 	indexSize := fileSize - int64(m.blocks.offsets[len(m.blocks.offsets)-1])
 	survey.excessIndexSize = max(indexSize-maxIndexBytes-fileSize/maxIndexDivisor, 0)
 	for _, span := range m.deletedSpans {
@@ -166,6 +166,10 @@ func (t *table) sampleBlocks(handle vfs.File, blocks *blockIndex, getExpiry Expi
 	var buffer []byte
 	var pairs rowblk.Iter
 	offsets := blocks.offsets[first : first+blockCount+1]
+	for index := range readCount {
+		blockIndex, _ := selectBlock(offsets, index, readCount)
+		prefetchExtent(handle, blocks.getHandle(first+blockIndex))
+	}
 	for index := range readCount {
 		blockIndex, scale := selectBlock(offsets, index, readCount)
 		extent := blocks.getHandle(first + blockIndex)

@@ -2,6 +2,7 @@ package lookup
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -51,6 +52,7 @@ func (t *table) verifySpan(span keyspace.Span) (err error) {
 	var m *metadata
 	if span.Contains(t.start) {
 		m, err = t.file.readMetadata(handle, true)
+		err = cmp.Or(err, t.file.verifyIndex(handle))
 	} else {
 		m, err = t.file.borrowMetadata(handle, false)
 	}
@@ -59,6 +61,17 @@ func (t *table) verifySpan(span keyspace.Span) (err error) {
 	}
 	span = span.Intersect(keyspace.Span{Start: t.start, End: t.end})
 	return m.blocks.verifyBlocks(handle, m.blocks.findBlock(span.Start), m.blocks.findBlock(span.End))
+}
+
+// verifyIndex checks Pebble's index of the data blocks, which only iterators need.
+func (f *file) verifyIndex(handle vfs.File) error {
+	reader, err := f.source.NewIndexReader(handle)
+	if err != nil {
+		return err
+	}
+	defer reader.Release()
+	_, err = reader.ReadLayout()
+	return err
 }
 
 // verifyBlocks checks the checksums of the blocks from first to last, inclusive.

@@ -8,12 +8,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable/rowblk"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine/internal/blockio"
 )
 
 // A cursor first reads one block. Each further read takes readAheadFactor times as much, up to maxReadAheadSize.
 const (
 	readAheadFactor  = 4
-	maxReadAheadSize = 256 << 10
+	maxReadAheadSize = blockio.MaxExtentSize
 	// prefetchDistance is how far the kernel is then asked to read beyond that.
 	prefetchDistance = 4 * maxReadAheadSize
 )
@@ -27,6 +28,8 @@ type cursor struct {
 	// key is the least key that the cursor may have, if file is closed. Otherwise the other fields describe its pair.
 	key, value []byte
 	trailer    pebble.InternalKeyTrailer
+	// abbreviation is that of key after the prefix of the iterator.
+	abbreviation uint64
 	// end is where the current table ends for the iterator.
 	end []byte
 
@@ -40,13 +43,20 @@ type cursor struct {
 	// prefetchEnd is the offset up to which the kernel has been asked to read.
 	prefetchEnd uint64
 	pairs       rowblk.Iter
+	// sequence is open while a merge reads a table that the page cache lacks.
+	sequence blockio.Sequence
 }
 
 func (c *cursor) isOpen() bool { return c.file.handle != nil }
 
+func (c *cursor) close() {
+	c.sequence.Close()
+	c.file.close()
+}
+
 // reset moves c before the first key of tables from start on.
 func (c *cursor) reset(tables Run, start []byte) {
-	c.file.close()
+	c.close()
 	c.tables = tables[tables.search(start):]
 	c.key = start
 	if len(c.tables) > 0 && bytes.Compare(start, c.tables[0].Span.Start) < 0 {
@@ -57,8 +67,8 @@ func (c *cursor) reset(tables Run, start []byte) {
 func (c *cursor) finishTable() { c.reset(c.tables, c.tables[0].Span.End) }
 
 // openTable moves c to the first pair of its table from key up to end, or before the next table. It returns the
-// range deletions of the table's file.
-func (c *cursor) openTable(end []byte) ([]rangeDeletion, error) {
+// range deletions of the table's file. usage is nil, unless the iterator is that of a merge and so reads up to end.
+func (c *cursor) openTable(end []byte, usage *pageCacheUsage) ([]rangeDeletion, error) {
 	t := c.tables[0]
 	if err := c.file.open(t.File); err != nil {
 		return nil, err
@@ -72,7 +82,38 @@ func (c *cursor) openTable(end []byte) ([]rangeDeletion, error) {
 	c.blocks = nil
 	c.prefetchEnd = 0
 	c.hasLastBlock = false
+	if usage != nil {
+		if err := c.planReads(usage); err != nil {
+			return nil, err
+		}
+	}
 	return x.rangeDeletions, c.loadNextBlock(c.key)
+}
+
+// pageCacheUsage is the bytes of a merge's inputs that the page cache seems to have, and to lack.
+type pageCacheUsage struct{ cachedBytes, coldBytes uint64 }
+
+// planReads lists all blocks up to end with one read of the index, and selects how to read them.
+func (c *cursor) planReads(usage *pageCacheUsage) error {
+	last := 0
+	for last+1 < len(c.partitions) && bytes.Compare(c.partitions[last].separator, c.end) < 0 {
+		last++
+	}
+	err := c.file.fillBuffer(c.partitions[0].handle.Offset, getBlockEnd(c.partitions[last].handle))
+	for err == nil && len(c.partitions) > 0 && !c.hasLastBlock {
+		err = c.loadPartition(c.key)
+	}
+	if err != nil || len(c.blocks) == 0 {
+		return err
+	}
+	size := getBlockEnd(c.blocks[len(c.blocks)-1]) - c.blocks[0].Offset
+	if blockio.IsCold(c.file.handle, int64(c.blocks[len(c.blocks)/2].Offset)) {
+		usage.coldBytes += size
+		c.sequence.Open(c.file.handle)
+	} else {
+		usage.cachedBytes += size
+	}
+	return nil
 }
 
 // advance moves an open cursor to its next pair, or before the next table.
@@ -125,11 +166,11 @@ func (c *cursor) loadNextBlock(start []byte) error {
 	return nil
 }
 
-// loadPartition sets blocks to those of the next partition that may have keys from start up to end.
+// loadPartition extends blocks by those of the next partition that may have keys from start up to end.
 func (c *cursor) loadPartition(start []byte) error {
 	handle := c.partitions[0].handle
 	c.partitions = c.partitions[1:]
-	c.blockBuffer = c.blockBuffer[:0]
+	c.blockBuffer = c.blockBuffer[:len(c.blocks)]
 	err := c.file.visitIndexBlock(handle, start, func(separator []byte, handle block.Handle) bool {
 		c.blockBuffer = append(c.blockBuffer, handle)
 		c.hasLastBlock = bytes.Compare(separator, c.end) >= 0
@@ -144,13 +185,20 @@ func (c *cursor) readAhead() error {
 	if c.file.isBuffered(c.blocks[0]) {
 		return nil
 	}
-	start := c.blocks[0].Offset
-	last := 0
-	for last+1 < len(c.blocks) && getBlockEnd(c.blocks[last+1])-start <= c.readAheadSize {
-		last++
+	start, end, count := selectExtent(c.blocks, c.readAheadSize)
+	if c.sequence.IsOpen() {
+		c.file.buffer = c.sequence.Read(int64(start), int(end-start))
+		c.file.bufferOffset = start
+		if count < len(c.blocks) {
+			nextStart, nextEnd, _ := selectExtent(c.blocks[count:], c.readAheadSize)
+			c.sequence.StartRead(int64(nextStart), int(nextEnd-nextStart))
+		}
+		if c.file.buffer != nil {
+			return nil
+		}
 	}
-	end := getBlockEnd(c.blocks[last])
-	if c.readAheadSize == maxReadAheadSize && !c.hasLastBlock { // The disk then works while the buffer is merged.
+	if c.readAheadSize == maxReadAheadSize && !c.hasLastBlock && !c.sequence.IsOpen() {
+		// The disk then works while the buffer is read.
 		for c.prefetchEnd = max(c.prefetchEnd, end); c.prefetchEnd < end+prefetchDistance; {
 			_ = c.file.handle.Prefetch(int64(c.prefetchEnd), maxReadAheadSize)
 			c.prefetchEnd += maxReadAheadSize
@@ -158,4 +206,14 @@ func (c *cursor) readAhead() error {
 	}
 	c.readAheadSize = min(max(readAheadFactor*(end-start), c.readAheadSize), maxReadAheadSize)
 	return c.file.fillBuffer(start, end)
+}
+
+// selectExtent returns the bytes of the first count of blocks. That is one block, or else at most maxSize.
+func selectExtent(blocks []block.Handle, maxSize uint64) (start, end uint64, count int) {
+	start = blocks[0].Offset
+	count = 1
+	for count < len(blocks) && getBlockEnd(blocks[count])-start <= maxSize {
+		count++
+	}
+	return start, getBlockEnd(blocks[count-1]), count
 }

@@ -36,6 +36,9 @@ type DB struct {
 	mutex         sync.RWMutex
 	current       *Version
 	obsoleteFiles []*File
+	// pending is the tables of [DB.AddPending] that no manifest lists. withPending is nil without any.
+	pending     []*Table
+	withPending *Version
 }
 
 // Open opens or creates the tables of directory, and removes the files of unfinished changes. It needs no free space
@@ -129,7 +132,12 @@ func (d *DB) GetDiskBytes() int64 { return d.diskBytes.Load() }
 // Ingest deletes the pairs of deletedSpans, and then adds tables, which do not overlap, as the newest. Like every
 // change, it takes over their files even if it fails.
 func (d *DB) Ingest(tables []*Table, deletedSpans []keyspace.Span) error {
-	next := slices.Clone(d.current.tables)
+	return d.IngestWithPending(nil, tables, deletedSpans)
+}
+
+// IngestWithPending is [DB.Ingest] that first makes some pending tables durable. After an error they stay pending.
+func (d *DB) IngestWithPending(pending, tables []*Table, deletedSpans []keyspace.Span) error {
+	next := slices.Concat(d.current.tables, pending)
 	for _, span := range deletedSpans {
 		next = d.cutTables(next, span, func(*Table) bool { return true })
 	}
@@ -137,7 +145,7 @@ func (d *DB) Ingest(tables []*Table, deletedSpans []keyspace.Span) error {
 	for _, t := range tables {
 		next = append(next, t.withAge(0, d.lastSequence))
 	}
-	return d.commit(next, tables)
+	return d.commit(next, tables, pending...)
 }
 
 // Replace replaces the inputs of m, up to end, by outputs, which lie within that span and do not overlap.
@@ -215,10 +223,10 @@ func (d *DB) newPart(t *Table, span keyspace.Span) *Table {
 	return &part
 }
 
-// commit makes next the tables. added is those whose files are new.
-func (d *DB) commit(next, added []*Table) error {
+// commit makes next the tables. added is those whose files are new, and pending those that cease to be pending.
+func (d *DB) commit(next, added []*Table, pending ...*Table) error {
 	err := d.prepareManifest()
-	if err == nil && len(added) > 0 {
+	if err == nil && len(added)+len(pending) > 0 {
 		err = durable.SyncDirectory(d.fs, d.directory)
 	}
 	if err != nil {
@@ -235,12 +243,7 @@ func (d *DB) commit(next, added []*Table) error {
 		}
 		return errors.Join(err, d.replaceManifest())
 	}
-	version := newVersion(d, next)
-	d.mutex.Lock()
-	previous := d.current
-	d.current = version
-	d.mutex.Unlock()
-	previous.Release()
+	d.publish(newVersion(d, next), func(all []*Table) []*Table { return subtract(all, pending) })
 	return nil
 }
 

@@ -1,9 +1,9 @@
 // Package lsm is the set of immutable sorted tables that holds a store's records: their order, their manifest, and an
-// iterator over them. It starts no goroutine and no merge. Its caller writes every table, and decides what to merge.
+// iterator over them. It starts no goroutine and no merge. Its caller fills every table, and decides what to merge.
 //
 // The directory has Pebble's format: its tables, its manifest and its markers. Pebble and this package therefore open
-// each other's directories without a migration. Only this package cuts a span from some of the overlapping tables,
-// which is what a tiered merge needs.
+// each other's directories without a migration, until [DB.AddPending] is used. Only this package cuts a span from some
+// of the overlapping tables, which is what a tiered merge needs.
 //
 // It guarantees:
 //

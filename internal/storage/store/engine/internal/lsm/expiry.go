@@ -1,59 +1,18 @@
 package lsm
 
 import (
-	"encoding/binary"
-	"errors"
 	"math"
 	"slices"
-
-	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 )
 
 const (
+	// lastExpiryProperty is the time at which all pairs of a file have expired, or the highest int64.
 	lastExpiryProperty = "hollowbrook.last-expiry"
-	// collectorIDSize is the bytes that precede the value of a collector's property.
+	// collectorIDSize is the bytes that precede that value, because release 0.2.0 wrote it with a property collector.
 	collectorIDSize = 1
 )
-
-// ExpiryCollector stores in a table the time at which all its pairs have expired, if there is one. Pebble's writer
-// passes no values to a collector, so its caller calls AddExpiry.
-type ExpiryCollector struct {
-	blocklessCollector
-	lastExpiry int64
-}
-
-var _ sstable.BlockPropertyCollector = (*ExpiryCollector)(nil)
-
-// AddExpiry must be called for each pair, with 0 for a deletion and for a record that does not expire.
-func (c *ExpiryCollector) AddExpiry(expiresAt int64) {
-	if expiresAt == 0 {
-		expiresAt = math.MaxInt64
-	}
-	c.lastExpiry = max(c.lastExpiry, expiresAt)
-}
-
-// Name implements [sstable.BlockPropertyCollector].
-func (*ExpiryCollector) Name() string { return lastExpiryProperty }
-
-// FinishTable implements [sstable.BlockPropertyCollector].
-func (c *ExpiryCollector) FinishTable(buffer []byte) ([]byte, error) {
-	return binary.BigEndian.AppendUint64(buffer, uint64(c.lastExpiry)), nil
-}
-
-// blocklessCollector is the methods of a [sstable.BlockPropertyCollector] that a table's property has no use for.
-type blocklessCollector struct{}
-
-func (blocklessCollector) AddPointKey(sstable.InternalKey, []byte) error  { return nil }
-func (blocklessCollector) AddRangeKeys(sstable.Span) error                { return nil }
-func (blocklessCollector) FinishDataBlock(buffer []byte) ([]byte, error)  { return buffer, nil }
-func (blocklessCollector) AddPrevDataBlockToIndexBlock()                  {}
-func (blocklessCollector) FinishIndexBlock(buffer []byte) ([]byte, error) { return buffer, nil }
-func (blocklessCollector) SupportsSuffixReplacement() bool                { return false }
-func (blocklessCollector) AddCollectedWithSuffixReplacement(_, _, _ []byte) error {
-	return errors.ErrUnsupported
-}
 
 // ExpiresBy reports whether all pairs of the table have expired at logTime. It reads nothing, and is false until the
 // table's file has been read.

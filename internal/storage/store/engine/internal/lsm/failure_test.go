@@ -24,6 +24,7 @@ func (m *model) requireCrashKeepsContents() {
 // From each write of a merge on, the disk only removes files. The process then starts again without a power loss, so
 // it reads what was never synced. A power loss is tried before each of all those writes.
 func TestMergeOnAFailingDiskSurvivesEachPowerLoss(t *testing.T) {
+	t.Parallel()
 	for firstFailure, hasFailed := 1, true; hasFailed; firstFailure++ {
 		m := newModel(t, 0)
 		m.expected = contents{"a": "1", "b": "2"}

@@ -18,7 +18,7 @@ const (
 	footerSize = 53
 	// tailSize is what one read takes of a file's end. It mostly has the footer, the metaindex, the properties and the
 	// top of the index.
-	tailSize = 8 << 10
+	tailSize = 12 << 10
 
 	propertiesBlockName     = "rocksdb.properties"
 	rangeDeletionsBlockName = "rocksdb.range_del2"
@@ -33,10 +33,12 @@ type fileIndex struct {
 	// partitions is the blocks that index the data blocks. The last has no separator.
 	partitions  []indexEntry
 	namedBlocks map[string]block.Handle
+	// footerBlocks is the metaindex and the top of the index.
+	footerBlocks [2]block.Handle
 	// rangeDeletions is only in the files that Pebble's database has held.
 	rangeDeletions      []rangeDeletion
 	dataSize, pairCount uint64
-	// lastExpiry is that of the file's [ExpiryCollector].
+	// lastExpiry is the file's [lastExpiryProperty].
 	lastExpiry int64
 }
 
@@ -85,9 +87,10 @@ func (f *openFile) readIndex() (*fileIndex, error) {
 		return nil, err
 	}
 	x := &fileIndex{
-		partitions:  []indexEntry{{handle: indexHandle}},
-		namedBlocks: map[string]block.Handle{},
-		lastExpiry:  math.MaxInt64,
+		partitions:   []indexEntry{{handle: indexHandle}},
+		namedBlocks:  map[string]block.Handle{},
+		footerBlocks: [...]block.Handle{metaindexHandle, indexHandle},
+		lastExpiry:   math.MaxInt64,
 	}
 	for name, encoded := range metaindex {
 		x.namedBlocks[name], _ = block.DecodeHandle(encoded)

@@ -20,6 +20,9 @@ type Iterator struct {
 	// These are set for a merge. firstReadSize is the read-ahead after a seek.
 	yieldsDeletions bool
 	firstReadSize   uint64
+	usage           *pageCacheUsage
+	// prefixSize is the bytes that all keys from the last seek up to the end of span share.
+	prefixSize int
 
 	cursors []cursor // By run.
 	// heap is the cursors that are not exhausted, by key and then newest first.
@@ -27,8 +30,9 @@ type Iterator struct {
 	// isValid is set while heap[0] is at the current pair.
 	isValid bool
 	// lastKey is the last key that was yielded or skipped since the seek, if hasLastKey.
-	lastKey    []byte
-	hasLastKey bool
+	lastKey          []byte
+	hasLastKey       bool
+	lastAbbreviation uint64
 	// deletions is the range deletions of the tables that have been opened since the seek.
 	deletions []agedDeletion
 	err       error
@@ -64,7 +68,7 @@ func (i *Iterator) Close() error {
 
 func (i *Iterator) closeCursors() {
 	for index := range i.cursors {
-		i.cursors[index].file.close()
+		i.cursors[index].close()
 	}
 	i.heap = i.heap[:0]
 	i.isValid = false
@@ -105,6 +109,7 @@ func (i *Iterator) seek(key []byte, excludedFiles []*File) bool {
 	i.closeCursors()
 	i.hasLastKey = false
 	i.deletions = nil
+	i.prefixSize = keyspace.MeasureCommonPrefix(key, i.span.End)
 	if i.cursors == nil {
 		i.cursors = make([]cursor, len(i.runs))
 	}
@@ -114,6 +119,7 @@ func (i *Iterator) seek(key []byte, excludedFiles []*File) bool {
 		c.readAheadSize = i.firstReadSize
 		c.reset(run, key)
 		if !i.isExhausted(c) && !slices.Contains(excludedFiles, c.tables[0].File) {
+			c.abbreviation = keyspace.Abbreviate(c.key[i.prefixSize:])
 			i.heap = append(i.heap, c)
 		}
 	}
@@ -158,6 +164,9 @@ func (i *Iterator) IsDeletion() bool {
 // HasRangeDeletions reports whether the tables since the last seek hide more of older tables than their pairs show.
 func (i *Iterator) HasRangeDeletions() bool { return len(i.deletions) > 0 }
 
+// IsCold reports whether the page cache lacks most of the tables that the iterator of a [Merge] has opened.
+func (i *Iterator) IsCold() bool { return i.usage.coldBytes > i.usage.cachedBytes }
+
 // Error returns the error that has stopped the iterator.
 func (i *Iterator) Error() error { return i.err }
 
@@ -171,7 +180,7 @@ func (i *Iterator) findPair() bool {
 			return false
 		case !c.isOpen():
 			i.openTable(c)
-		case i.hasLastKey && bytes.Equal(c.key, i.lastKey):
+		case i.hasLastKey && c.abbreviation == i.lastAbbreviation && bytes.Equal(c.key, i.lastKey):
 			i.err = c.advance()
 			i.restoreOrder()
 		case len(i.deletions) > 0 && i.skipDeletedRange(c):
@@ -195,6 +204,7 @@ func (i *Iterator) hasKeyAfter(key []byte) bool {
 func (i *Iterator) passKey(c *cursor) {
 	i.lastKey = append(i.lastKey[:0], c.key...)
 	i.hasLastKey = true
+	i.lastAbbreviation = c.abbreviation
 	i.err = c.advance()
 	i.restoreOrder()
 }
@@ -202,7 +212,7 @@ func (i *Iterator) passKey(c *cursor) {
 func (i *Iterator) openTable(c *cursor) {
 	span := c.tables[0].Span.Intersect(keyspace.Span{Start: c.key, End: i.span.End})
 	var deletions []rangeDeletion
-	deletions, i.err = c.openTable(i.span.End)
+	deletions, i.err = c.openTable(i.span.End, i.usage)
 	for _, deletion := range deletions {
 		deletion.span = deletion.span.Intersect(span)
 		if !deletion.span.IsEmpty() {
@@ -236,9 +246,12 @@ func (i *Iterator) isExhausted(c *cursor) bool {
 
 // restoreOrder follows a move of the first cursor.
 func (i *Iterator) restoreOrder() {
-	if last := len(i.heap) - 1; i.isExhausted(i.heap[0]) {
+	if c := i.heap[0]; i.isExhausted(c) {
+		last := len(i.heap) - 1
 		i.heap[0] = i.heap[last]
 		i.heap = i.heap[:last]
+	} else if i.err == nil {
+		c.abbreviation = keyspace.Abbreviate(c.key[i.prefixSize:])
 	}
 	i.siftDown(0)
 }
@@ -258,6 +271,13 @@ func (i *Iterator) siftDown(index int) {
 }
 
 func (c *cursor) isBefore(other *cursor) bool {
+	if c.abbreviation != other.abbreviation {
+		return c.abbreviation < other.abbreviation
+	}
+	return c.isBeforeInTie(other)
+}
+
+func (c *cursor) isBeforeInTie(other *cursor) bool {
 	order := bytes.Compare(c.key, other.key)
 	return order < 0 || order == 0 && c.age < other.age
 }

@@ -67,6 +67,12 @@ func (m *Merge) NewIterator() *Iterator {
 	i := m.version.NewIterator(m.Span)
 	i.runs = m.runs[:m.readRunCount]
 	i.yieldsDeletions = true
-	i.firstReadSize = maxReadAheadSize
+	i.ReadInBulk()
 	return i
+}
+
+// ReadInBulk precedes the first seek of an iterator that reads megabytes. Cold tables then bypass the page cache.
+func (i *Iterator) ReadInBulk() {
+	i.firstReadSize = maxReadAheadSize
+	i.usage = &pageCacheUsage{}
 }

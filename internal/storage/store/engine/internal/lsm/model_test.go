@@ -5,10 +5,12 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"io"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -47,7 +49,9 @@ type model struct {
 	crashedDisk      *vfs.MemFS
 	// hasFailedRemoval is set if a file may remain until the next start.
 	hasFailedRemoval bool
-	eventCounts      map[string]int
+	// mayTransfer is set once Pebble no longer opens the directory.
+	mayTransfer bool
+	eventCounts map[string]int
 }
 
 func newModel(t *testing.T, seed uint64) *model {
@@ -136,6 +140,9 @@ func (c contents) apply(deletedSpans []keyspace.Span, changes contents) contents
 func (m *model) writeFile(path string, keys []string, changes contents, deletedSpans []keyspace.Span) (size int64) {
 	file, err := m.disk.Create(path, vfs.WriteCategoryUnspecified)
 	require.NoError(m.t, err)
+	if len(deletedSpans) == 0 && len(keys) > 0 && len(keys)%4 != 0 { // Pebble has written the others.
+		return m.writeOwnFile(file, keys, changes)
+	}
 	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), sstable.WriterOptions{
 		TableFormat: sstable.TableFormatPebblev4, Compression: sstable.NoCompression, BlockSize: 128, IndexBlockSize: 128,
 	})
@@ -153,6 +160,22 @@ func (m *model) writeFile(path string, keys []string, changes contents, deletedS
 	info, err := m.disk.Stat(path)
 	require.NoError(m.t, err)
 	return info.Size()
+}
+
+func (m *model) writeOwnFile(file vfs.File, keys []string, changes contents) (size int64) {
+	var writer FileWriter
+	writer.Reset(file, 128, 128)
+	for _, key := range keys {
+		if changes[key] == "" {
+			writer.Delete([]byte(key))
+		} else {
+			writer.Set([]byte(key), []byte(changes[key]), 0)
+		}
+	}
+	writer.EndData()
+	size, err := writer.Finish(NamedBlock{Name: "unknown", Contents: []byte("contents")})
+	require.NoError(m.t, errors.Join(err, file.Sync(), file.Close()))
+	return size
 }
 
 func (m *model) writeTables(changes contents) (tables []*Table) {
@@ -410,6 +433,24 @@ func (m *model) checkLink() {
 	require.NoError(m.t, errors.Join(db.Close(), m.disk.RemoveAll(directory)))
 }
 
+// transferTables installs a copy of the tables in their place, while tiers are unfinished.
+func (m *model) transferTables() {
+	version := m.db.Acquire()
+	export := version.NewExport()
+	version.Release()
+	imported, err := m.db.NewImport(export.Layout, allKeys)
+	require.NoError(m.t, err)
+	for _, file := range imported.Files {
+		output, err := m.disk.Create(file.Path(), vfs.WriteCategoryUnspecified)
+		require.NoError(m.t, err)
+		_, err = io.CopyN(output, export, file.Size)
+		require.NoError(m.t, errors.Join(err, output.Sync(), output.Close()))
+	}
+	require.NoError(m.t, export.Close())
+	require.Equal(m.t, m.expected, readContents(m.t, imported.NewIterator(allKeys)))
+	m.runChange(m.expected, func() error { return m.db.Install(imported) })
+}
+
 func (m *model) runStep() {
 	switch choice := m.random.IntN(100); {
 	case choice < 35:
@@ -420,6 +461,8 @@ func (m *model) runStep() {
 		m.mergeSpan()
 	case choice < 91:
 		m.sinkTables()
+	case m.mayTransfer && (choice < 93 || choice >= 96):
+		m.transferTables()
 	case choice < 93:
 		m.checkLink()
 	case choice < 96:
@@ -449,19 +492,31 @@ func (m *model) requireNoLeak() {
 }
 
 func TestTablesMatchMapAndPebble(t *testing.T) {
+	t.Parallel()
+	var mutex sync.Mutex
 	totalCounts := map[string]int{}
-	for seed := range uint64(*modelSeedCount) {
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			m := newModel(t, seed)
-			for range 300 {
-				m.runStep()
-			}
-			m.requireNoLeak()
-			for event, count := range m.eventCounts {
-				totalCounts[event] += count
-			}
-		})
-	}
+	t.Run("seed", func(t *testing.T) {
+		for seed := range uint64(*modelSeedCount) {
+			t.Run(fmt.Sprint(seed), func(t *testing.T) {
+				t.Parallel()
+				m := newModel(t, seed)
+				for range 300 {
+					m.runStep()
+				}
+				m.rollBack()
+				m.mayTransfer = true
+				for range 150 {
+					m.runStep()
+				}
+				m.requireNoLeak()
+				mutex.Lock()
+				defer mutex.Unlock()
+				for event, count := range m.eventCounts {
+					totalCounts[event] += count
+				}
+			})
+		}
+	})
 	t.Log(totalCounts)
 	require.Len(t, totalCounts, 6, "some event has never occurred: %v", totalCounts)
 }

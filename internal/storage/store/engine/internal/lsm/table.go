@@ -12,7 +12,8 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 )
 
-// bottomLevel has the oldest tables, which do not overlap. All others that this package adds are in level 0.
+// bottomLevel has the oldest tables, apart from importLevel. They do not overlap. All others that this package adds are
+// in level 0.
 const bottomLevel = 6
 
 // File is one sstable.

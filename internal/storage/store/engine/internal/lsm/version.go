@@ -50,9 +50,13 @@ func (v *Version) Release() {
 		return
 	}
 	for _, t := range v.tables {
-		if t.File.referenceCount.Add(-1) == 0 {
-			v.db.addObsoleteFile(t.File)
-		}
+		v.db.releaseFile(t.File)
+	}
+}
+
+func (d *DB) releaseFile(file *File) {
+	if file.referenceCount.Add(-1) == 0 {
+		d.addObsoleteFile(file)
 	}
 }
 

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package main
+
+import "time"
+
+func sleepUntil(dueTime time.Time) { time.Sleep(time.Until(dueTime)) }

@@ -1,0 +1,23 @@
+package dispatch
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+)
+
+// hasInvalidLogin reports whether c is forwarded for a user that has since been removed or changed. Such a call
+// outlasts its connection for a timeout that its client has chosen.
+func (e *Engine) hasInvalidLogin(c *call) bool {
+	table := e.usersSnapshot.Table
+	return table != nil && c.isForwarded() && !c.caller.login.Load().IsValidIn(table)
+}
+
+// adoptUsers takes the table that refusal, which has wire.StatusOutdatedUsers, may have.
+func (e *Engine) adoptUsers(refusal *wire.Result) {
+	table := &pb.UserTable{}
+	if e.users != nil && len(refusal.Value) > 0 && proto.Unmarshal(refusal.Value, table) == nil {
+		e.users.AdoptTable(table)
+	}
+}

@@ -1,0 +1,77 @@
+package controller
+
+import (
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+)
+
+// silentSpareTimeout is how long a silent spare, which may run the previous build, delays the cluster version.
+const silentSpareTimeout = 45 * time.Second
+
+// versionRaiser raises the cluster version at the end of an upgrade.
+type versionRaiser struct {
+	*catalogTerm
+	proposer  *proposer
+	nodes     *nodeMonitor
+	recoverer *recoverer
+
+	// announcedClusterVersion is the version that nodes store before the cluster's rises to it.
+	announcedClusterVersion uint32
+	announcedAt             time.Duration
+}
+
+func (v *versionRaiser) getRequiredClusterVersion() uint32 {
+	return max(v.view.Settings().GetClusterVersion(), v.announcedClusterVersion)
+}
+
+// raiseClusterVersion announces the highest version that every member and running spare supports, and commits
+// it once they have stored it. From then on none of them starts or admits an earlier build. A member that is down
+// may return with its old build, so it delays the step until it returns or is replaced, or a recovery needs it.
+func (v *versionRaiser) raiseClusterVersion() {
+	supported := v.config.MaxClusterVersion
+	stored := supported
+	for _, node := range v.view.ListNodes() {
+		if v.nodes.isNodeUp(node.Name) {
+			heartbeat := v.nodes.states[node.Name].heartbeat
+			supported = min(supported, heartbeat.GetMaxClusterVersion())
+			stored = min(stored, heartbeat.GetStoredClusterVersion())
+		} else if v.awaitsSilentNode(node) {
+			return
+		}
+	}
+	if supported > v.announcedClusterVersion {
+		v.announcedClusterVersion = supported
+		v.announcedAt = v.now()
+	}
+	if stored > v.view.Settings().GetClusterVersion() {
+		command := newSettingsCommand(&pb.SettingsUpdate{ClusterVersion: &stored})
+		v.proposer.proposeOnce(proposalKey{purpose: "raise the cluster version"}, command)
+	}
+}
+
+// awaitsSilentNode reports whether node, which is not known to be up, delays the next cluster version.
+func (v *versionRaiser) awaitsSilentNode(node *pb.NodeRecord) bool {
+	if !v.nodes.isNodeUnresponsive(node.Name) {
+		return true
+	}
+	member, _ := v.view.FindReplica(node.Name)
+	mayReturn := node.DownSinceMs == 0 || v.replica.Now()-node.DownSinceMs < silentSpareTimeout.Milliseconds()
+	return (member != nil || mayReturn) && !v.recoverer.needsVersionStep
+}
+
+// listVersionBlockers returns the running nodes that have had the time to store the announced version, but have not.
+func (v *versionRaiser) listVersionBlockers() (names []string) {
+	if v.announcedClusterVersion <= v.view.Settings().GetClusterVersion() {
+		return nil
+	}
+	for _, node := range v.view.ListNodes() {
+		state := v.nodes.states[node.Name]
+		if v.nodes.isNodeUp(node.Name) && state.receivedAt-v.announcedAt > timing.MaxHeartbeatAge &&
+			state.heartbeat.GetStoredClusterVersion() < v.announcedClusterVersion {
+			names = append(names, node.Name)
+		}
+	}
+	return names
+}

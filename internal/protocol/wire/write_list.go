@@ -1,0 +1,113 @@
+package wire
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// A read of many keys needs no lock if it learns that none has changed since its get. So a replica lists the hashes of
+// its recent writes. A leader can also pause the writes of a span, which only makes such an instant likely.
+const (
+	// Readers pause writes at the multiples of WritePauseInterval of the cluster's time, so all share one pause.
+	WritePauseInterval = 100 * time.Millisecond
+	MaxWritePause      = 30 * time.Millisecond
+
+	// WriteHashSize is the size of an element of [WriteList.Hashes].
+	WriteHashSize = 4
+)
+
+// HashWrittenKey returns the hash that stands for key in a [WriteList].
+func HashWrittenKey(key []byte) uint32 { return uint32(xxhash.Sum64(key)) }
+
+// WritePosition is a state of one replica. Locks count as writes.
+type WritePosition struct {
+	// Log is not 0. It changes whenever keys may change without being listed, as when they move to another group.
+	Log uint64
+	// Sequence is the number of the last write.
+	Sequence uint64
+}
+
+// Append appends the encoded position to buffer.
+func (p WritePosition) Append(buffer []byte) []byte {
+	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(buffer, p.Log), p.Sequence)
+}
+
+func (r *Reader) readWritePosition() WritePosition {
+	return WritePosition{Log: r.Fixed64(), Sequence: r.Fixed64()}
+}
+
+// CutWritePosition divides the Value of the successful result of a get with [Options.ReturnsPosition].
+func CutWritePosition(encoded []byte) (position WritePosition, value []byte, err error) {
+	reader := NewReader(encoded)
+	position = reader.readWritePosition()
+	return position, reader.Rest(), reader.Err()
+}
+
+// WriteQuery is the Value of a get with [Options.ListsWrites]. The key of that get only selects the group.
+type WriteQuery struct {
+	// Since is the position after which writes are listed, or zero.
+	Since WritePosition
+	// Reader, unless it is 0, joins a pause if PauseTime is set, and otherwise leaves it. A pause ends with its last
+	// reader. It holds the writes of the keys from that of the get up to LastKey, apart from those of two-phase commits
+	// with a start time before PauseTime, whose locks would otherwise stay.
+	Reader    uint64
+	PauseTime int64
+	LastKey   []byte
+}
+
+// Append appends the encoded query to buffer.
+func (q *WriteQuery) Append(buffer []byte) []byte {
+	buffer = binary.AppendVarint(binary.AppendUvarint(q.Since.Append(buffer), q.Reader), q.PauseTime)
+	return AppendBytes(buffer, q.LastKey)
+}
+
+// Decode overwrites q with the query in encoded, which it aliases.
+func (q *WriteQuery) Decode(encoded []byte) error {
+	reader := NewReader(encoded)
+	q.Since = reader.readWritePosition()
+	q.Reader = reader.Uvarint()
+	q.PauseTime = reader.Varint()
+	q.LastKey = reader.Bytes()
+	return reader.Err()
+}
+
+// WriteList is the Value of the result of a [WriteQuery].
+type WriteList struct {
+	// IsComplete is false if the replica has another log, or no longer has all writes since the query's position.
+	IsComplete bool
+	// Time is the replica's log time, in Unix milliseconds.
+	Time int64
+	// Hashes has the little-endian [HashWrittenKey] of each write after the query's position, in order.
+	Hashes []byte
+}
+
+// Append appends the encoded list to buffer. The hashes come last, so a caller may append them to the result.
+func (l *WriteList) Append(buffer []byte) []byte {
+	return append(binary.AppendVarint(append(buffer, bitIf(l.IsComplete, 1)), l.Time), l.Hashes...)
+}
+
+// Decode overwrites l with the list in encoded, which it aliases.
+func (l *WriteList) Decode(encoded []byte) error {
+	reader := NewReader(encoded)
+	l.IsComplete = reader.Byte() != 0
+	l.Time = reader.Varint()
+	l.Hashes = reader.Rest()
+	if len(l.Hashes)%WriteHashSize != 0 {
+		return ErrMalformed
+	}
+	return reader.Err()
+}
+
+func (o *Operation) validateWriteListing() error {
+	var query WriteQuery
+	switch {
+	case o.Opcode != OpGet || o.Flags&^(FlagCounted|FlagOmitValues) != 0 || o.ReturnsPosition && o.ListsWrites:
+		return newInvalidError("opcode %d with flags %d returns a position or lists writes, which needs a plain get",
+			int64(o.Opcode), int64(o.Flags))
+	case o.ListsWrites && (query.Decode(o.Value) != nil || len(query.LastKey) > MaxKeySize):
+		return newInvalidError("the query for writes has %d bytes, and is malformed", int64(len(o.Value)))
+	}
+	return nil
+}

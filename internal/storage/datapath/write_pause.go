@@ -1,0 +1,103 @@
+package datapath
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+)
+
+const (
+	// minPauseInterval bounds the share of the time in which writes pause, whatever the clocks of the readers.
+	minPauseInterval = wire.WritePauseInterval * 3 / 4
+	maxPauseReaders  = 1024
+)
+
+// writePause holds writes back, so that reads of many keys find an instant in which none changes. See
+// [wire.WriteQuery]. Like a [lockQueue], it affects no result.
+type writePause struct {
+	// The pause lasts while it has readers, until endTime at the latest. nextStartTime is that of the next one.
+	readers                map[uint64]struct{}
+	endTime, nextStartTime time.Duration
+	firstKey, lastKey      []byte
+	// minStartTime is the lowest start time of the two-phase commits that are held.
+	minStartTime int64
+}
+
+func (p *writePause) isActive(now time.Duration) bool { return len(p.readers) > 0 && now < p.endTime }
+
+// updatePause lets the reader of get, which lists writes, join or leave the pause.
+func (d *dispatcher) updatePause(get *wire.Operation) {
+	s := d.server
+	p := &s.pause
+	var query wire.WriteQuery
+	_ = query.Decode(get.Value) // The operation is valid.
+	switch {
+	case query.Reader == 0:
+	case query.PauseTime == 0:
+		delete(p.readers, query.Reader)
+		if len(p.readers) == 0 && len(s.parked.lists[waitsForPause]) > 0 {
+			s.timers.Submit(func() {
+				s.mutex.Lock()
+				defer s.unlockAndSend()
+				s.checkParked(waitsForPause)
+			})
+		}
+	case d.now >= p.nextStartTime:
+		*p = writePause{
+			readers: map[uint64]struct{}{query.Reader: {}}, minStartTime: query.PauseTime,
+			endTime: d.now + wire.MaxWritePause, nextStartTime: d.now + minPauseInterval,
+			firstKey: bytes.Clone(get.Key), lastKey: bytes.Clone(query.LastKey),
+		}
+	case p.isActive(d.now) && len(p.readers) < maxPauseReaders:
+		p.readers[query.Reader] = struct{}{}
+		if bytes.Compare(get.Key, p.firstKey) < 0 {
+			p.firstKey = bytes.Clone(get.Key)
+		}
+		if bytes.Compare(query.LastKey, p.lastKey) > 0 {
+			p.lastKey = bytes.Clone(query.LastKey)
+		}
+	}
+}
+
+func (p *writePause) containsKey(key []byte) bool {
+	return bytes.Compare(p.firstKey, key) <= 0 && bytes.Compare(key, p.lastKey) <= 0
+}
+
+func (p *writePause) holdsTransaction(id wire.TransactionID) bool {
+	return id.IsZero() || id.StartTime >= p.minStartTime
+}
+
+// holdsWrite reports whether the pause applies to the chain that begins with first, and has a write.
+func (p *writePause) holdsWrite(first *wire.Operation) bool {
+	switch {
+	case first.Opcode == wire.OpRun: // Its keys are unknown until it has run.
+		var run wire.Run
+		_ = run.Decode(first.Value) // The operation is valid.
+		return !run.MustNotWrite && p.holdsTransaction(run.ID)
+	case first.Opcode.HasSteps():
+		transaction := first.GetTransaction()
+		var step wire.Operation
+		for isHeld := p.holdsTransaction(transaction.ID); isHeld && transaction.NextStep(&step); {
+			if p.containsKey(step.Key) {
+				return true
+			}
+		}
+		return false
+	}
+	return first.Opcode.IsSingleKey() && p.containsKey(first.Key)
+}
+
+// parkDuringPause parks a new chain that the pause applies to, and reports whether it did.
+func (d *dispatcher) parkDuringPause(chain *operationChain) (isParked bool) {
+	s := d.server
+	if !s.pause.isActive(d.now) || !chain.hasWrite || d.context.isRepeated || d.context.run != nil {
+		return false
+	}
+	if !s.pause.holdsWrite(&chain.first) || !s.canPark(len(chain.encoded), s.config.QueueBytes/2) {
+		return false
+	}
+	d.countOffered(chain)
+	s.parkBatch(waitsForPause, &d.context.origin, chain.encoded)
+	return true
+}

@@ -1,0 +1,47 @@
+//go:build !race
+
+package faulttest
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/control/scheduler"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
+)
+
+// The overload ends at the frame that replicates its first skip, so a later leader has no evidence of it.
+func TestCrashOfTheCatalogsLeaderLosesItsRoundInProgress(t *testing.T) {
+	t.Parallel()
+	isSkipLogged := func(crashes bool) bool {
+		c := startCluster(t, clusterOptions{seed: 1, capacityLimit: 200})
+		c.operator.pauseScheduler()
+		leader := c.waitForLeader(keyspace.CatalogGroup)
+		isProposed := false
+		c.world.Intercept = func(frame simworld.Frame) simworld.Fate {
+			isReplication := frame.From == leader.name && c.isMember(frame.To, keyspace.CatalogGroup)
+			isProposed = isProposed || isReplication && bytes.Contains(frame.Payload, []byte(scheduler.SkipPaused))
+			return simworld.Fate{Drop: crashes && isProposed && isReplication}
+		}
+		c.startOverload()
+		c.waitUntil("the proposal of a skip", func() bool { return isProposed })
+		if crashes {
+			leader.powerOff()
+		}
+		c.clients[0].process.Kill()
+		forEach(c.groups[sourceGroup], (*machine).kill)
+		c.runFor(3 * time.Second)
+		c.endFaults()
+		c.runFor(3 * time.Second)
+		isSkip := func(record *pb.DecisionRecord) bool { return record.GetReason() == string(scheduler.SkipPaused) }
+		return slices.ContainsFunc(c.operator.listDecisions(), isSkip)
+	}
+	require.True(t, isSkipLogged(false))
+	require.False(t, isSkipLogged(true), "no other replica has the round")
+}
