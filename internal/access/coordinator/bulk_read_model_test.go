@@ -276,7 +276,7 @@ func searchReads(defect modelDefect, changeCount int) (runCount int, violation e
 	m := &readModel{}
 	limits := NewBulkLimits(BulkConfig{
 		Timeout: time.Minute, Budget: budget.New(1<<30, func() int { return 0 }),
-		GetClusterVersion: func() uint32 { return version.Cluster4 },
+		GetClusterVersion: func() uint32 { return version.Cluster5 },
 	})
 	c := New(Config{Platform: process, Submitter: m, BulkLimits: limits})
 	for path, hasNext := new(choicePath), true; hasNext && violation == nil; hasNext = path.advancePath() {

@@ -5,4 +5,4 @@ const RecordedPlaceholders = Feature(Cluster4)
 
 // BackupParts lets a command ask nodes to write, verify and load the files of a backup, and to load an import's records
 // as tables.
-const BackupParts = Feature(Cluster4)
+const BackupParts = Feature(Cluster5)

@@ -1,4 +1,4 @@
 package version
 
 // SpanDeletions permits the operation that removes the keys of a span.
-const SpanDeletions = Feature(Cluster4)
+const SpanDeletions = Feature(Cluster5)

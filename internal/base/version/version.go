@@ -2,7 +2,7 @@
 package version
 
 // Number is the release that this source tree is, or leads to.
-const Number = "0.3.0"
+const Number = "0.4.0"
 
 // The cluster versions that this build supports. A cluster version names a set of log entries and
 // stored formats. The catalog raises it once every member supports the next one, and only then may a
@@ -15,6 +15,8 @@ const (
 	// release 0.1.0 until its own log has recorded this version.
 	Cluster3 uint32 = 3
 	// Cluster4 is the version of release 0.3.0.
-	Cluster4   uint32 = 4
-	MaxCluster uint32 = 4
+	Cluster4 uint32 = 4
+	// Cluster5 is the version of release 0.4.0.
+	Cluster5   uint32 = 5
+	MaxCluster uint32 = 5
 )

@@ -306,7 +306,7 @@ func (m *modelCluster) runImport(input *inputSorter, epoch uint64, lifetime time
 	})
 	cluster := &Cluster{Limiter: NewLimiter(0), Progress: func(string) {}, partBytes: 200}
 	var status documents.Status
-	status.ClusterVersion = version.Cluster4
+	status.ClusterVersion = version.Cluster5
 	for id := range keyspace.GroupID(modelGroupCount) {
 		replica := documents.ReplicaStatus{Node: documents.Node{Address: "replica"}}
 		status.Groups = append(status.Groups, documents.GroupStatus{ID: id + 1, Replicas: []documents.ReplicaStatus{replica}})

@@ -25,7 +25,7 @@ func newPauseQuery(reader uint64, pauseTime int64) wire.Operation {
 
 func newPausableOwner(t *testing.T) (*leader, *client) {
 	l := newOwner(t)
-	settings := store.Settings{Revision: 1, ClusterVersion: version.Cluster4, IdempotencyRetention: time.Hour}
+	settings := store.Settings{Revision: 1, ClusterVersion: version.Cluster5, IdempotencyRetention: time.Hour}
 	l.apply(replication.Proposal{Data: store.EncodeSettings(settings)})
 	return l, l.connect("client", transport.RoleWrite)
 }

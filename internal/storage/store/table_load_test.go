@@ -123,7 +123,7 @@ func TestLoadIsRefusedWhereItDiffersFromPuts(t *testing.T) {
 			r.requireStatus(wire.StatusOK, newPrepare(newID(1), newGet("k")))
 		}, pb.TableLoadResult_NEEDS_PUTS},
 		"watch": {func(r *testReplica) {
-			r.commit(EncodeSettings(Settings{Revision: 1, ClusterVersion: version.Cluster4}))
+			r.commit(EncodeSettings(Settings{Revision: 1, ClusterVersion: version.Cluster5}))
 			r.requireStatus(wire.StatusOK, wire.Operation{Opcode: wire.OpWatch, Key: []byte("k")})
 		}, pb.TableLoadResult_NEEDS_PUTS},
 		"feed": {func(r *testReplica) { r.startFeed(0) }, pb.TableLoadResult_NEEDS_PUTS},

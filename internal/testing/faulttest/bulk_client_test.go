@@ -67,7 +67,7 @@ func (k *bulkClient) startCoordinator() {
 		GetShutdownDeadline: func() time.Duration { return k.shutdownDeadline },
 		GetClusterVersion: func() uint32 {
 			if k.tracksChanges {
-				return version.Cluster4
+				return version.Cluster5
 			}
 			return version.Cluster3
 		},
