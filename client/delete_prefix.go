@@ -24,19 +24,10 @@ func (c *Client) DeletePrefix(ctx context.Context, prefix string) error {
 		return newInvalidError("the prefix is empty, which would remove every key")
 	}
 	span := keyspace.PrefixSpan([]byte(prefix))
-	// Only a cluster that has span deletions answers with a stamp, and only a gateway that has them passes it on.
-	if c.engine.Stamps().Get() == 0 {
-		if _, _, err := c.readPage(ctx, span, wire.FlagOmitValues, 1); err != nil {
-			return err
-		}
-	}
-	if c.engine.Stamps().Get() == 0 {
-		return markAsPartial(c.deleteEachKey(ctx, span))
-	}
 	for isFirst := true; ; isFirst = false {
 		deletion := wire.Operation{Opcode: wire.OpDeleteSpan, Key: span.Start, Value: span.End}
 		result, err := c.startOperation(ctx, deletion, nil).Wait()
-		if errors.Is(err, dispatch.ErrOutdatedGateway) { // The stamp is from an earlier connection.
+		if errors.Is(err, dispatch.ErrOutdatedGateway) {
 			return markAsPartial(c.deleteEachKey(ctx, span))
 		}
 		if err != nil && isFirst {

@@ -23,7 +23,7 @@ var (
 	// ErrSessionExpired fails only forwarded operations, whose client must start a new session.
 	ErrSessionExpired = errors.New("the group does not accept the session")
 	ErrClosed         = errors.New("the client is closed")
-	// ErrOutdatedGateway fails only the operations of a client that has continued on a gateway of an earlier release.
+	// ErrOutdatedGateway fails only the operations of a client whose gateway is of an earlier release.
 	ErrOutdatedGateway = errors.New("the gateway's release lacks a feature of the operation")
 )
 

@@ -178,8 +178,18 @@ func (e *Engine) sendQuantum(q *routeQueue) bool {
 	return true
 }
 
+// declineSpanDeletion answers c, which a node may be unable to decode. Its caller then deletes each key of the span.
+func (e *Engine) declineSpanDeletion(c *call) {
+	e.reportOutcome(c, 0, &wire.Result{Sequence: c.sequence, Status: wire.StatusOK, Found: true}, nil)
+	e.finishCall(c)
+}
+
 // sendCall adds an attempt of c to the frame under construction.
 func (e *Engine) sendCall(c *call) {
+	if c.getOpcode() == wire.OpDeleteSpan && !version.SpanDeletions.IsEnabled(e.GetClusterVersion()) {
+		e.declineSpanDeletion(c)
+		return
+	}
 	route := c.route
 	g := c.route.group
 	if !c.isForwarded() {

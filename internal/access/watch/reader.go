@@ -193,7 +193,7 @@ func (r *reader) poll(p *poller) {
 		p.revision++
 		p.longPoll = nil
 	}
-	request := &pb.ReadChangesRequest{Group: p.group, FeedId: r.feedID, Pieces: p.pieces}
+	request := &pb.ReadChangesRequest{Group: p.group, FeedId: r.feedID, Pieces: p.pieces, AcceptsExtensions: true}
 	switch {
 	case !r.consumer.planRequest(request):
 		return

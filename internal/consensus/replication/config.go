@@ -144,7 +144,7 @@ type Observer interface {
 type Proposal struct {
 	// Data may be empty, which only advances log time. The caller may reuse it after the outcome.
 	Data []byte
-	// Attachments is files that [attachment.Service.Distribute] has staged. They need cluster version 4.
+	// Attachments is files that [attachment.Service.Distribute] has staged. They need cluster version 5.
 	Attachments []attachment.Descriptor
 	// Tag may be nil.
 	Tag statemachine.Tag

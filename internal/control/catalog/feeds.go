@@ -19,10 +19,10 @@ func CheckFeedUpdate(settings *pb.ClusterSettings, update *pb.SettingsUpdate) er
 	if name := update.GetRemoveFeed(); name != "" && findFeed(settings, name) < 0 {
 		return Errorf(ErrNotFound, "the cluster has no feed %.100q", name)
 	}
-	isProgress := update.GetArchivedTimeMs() != 0 || update.GetStandby() != nil
-	if isProgress && !version.Feeds.IsEnabled(settings.GetClusterVersion()) {
+	isForArchive := update.GetArchivedTimeMs() != 0 || update.GetStandby() != nil || update.GetCreateFeed().GetIsArchive()
+	if isForArchive && !version.Archives.IsEnabled(settings.GetClusterVersion()) {
 		return Errorf(ErrInvalid, "archives and standbys need cluster version %d, but the cluster has version %d",
-			version.Feeds, settings.GetClusterVersion())
+			version.Archives, settings.GetClusterVersion())
 	}
 	if update.GetStandby() != nil && settings.GetRestoringBackup() == "" {
 		return Errorf(ErrConflict, "the cluster is no standby")

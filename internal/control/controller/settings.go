@@ -55,8 +55,9 @@ func (s *settingsService) planSettings(request *pb.UpdateSettingsRequest) (*pb.C
 		ExpectedRestoreEpoch: request.ExpectedRestoreEpoch,
 		CreateFeed:           request.GetCreateFeed(), RemoveFeed: request.GetRemoveFeed(),
 	}
-	// A replica of release 0.2.0 would ignore the feed instead of refusing the command.
-	if !version.Feeds.IsEnabled(s.view.Settings().GetClusterVersion()) {
+	// A replica of an earlier release would ignore the field instead of refusing the command.
+	if current := s.view.Settings().GetClusterVersion(); !version.Feeds.IsEnabled(current) ||
+		update.CreateFeed.GetIsArchive() && !version.Archives.IsEnabled(current) {
 		if err := catalog.CheckFeedUpdate(s.view.Settings(), update); err != nil {
 			return nil, err
 		}
@@ -72,7 +73,7 @@ func (s *settingsService) planProgress(request *pb.ReportProgressRequest) (*pb.C
 		ArchivedTimeMs: request.GetArchivedTimeMs(), Standby: request.GetStandby(),
 		ExpectedRestoreEpoch: request.ExpectedRestoreEpoch,
 	}
-	// A replica of release 0.2.0 would ignore the progress instead of refusing the command.
+	// A replica of an earlier release would ignore the progress instead of refusing the command.
 	return newSettingsCommand(update), catalog.CheckFeedUpdate(s.view.Settings(), update)
 }
 

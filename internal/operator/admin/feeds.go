@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
@@ -16,8 +17,21 @@ func (c *Client) CreateFeed(ctx context.Context, name string, prefix []byte, ret
 	return c.createFeed(ctx, &pb.Feed{Name: name, Prefix: prefix, RetentionMs: retention.Milliseconds()})
 }
 
+// CheckArchiveSupport returns an error below [version.Archives], where a catalog may ignore the fields of archives.
+func (c *Client) CheckArchiveSupport(ctx context.Context) error {
+	status, err := c.GetStatus(ctx)
+	if err == nil && !version.Archives.IsEnabled(status.ClusterVersion) {
+		return fmt.Errorf("archives and standbys need cluster version %d, but the cluster has version %d; "+
+			"finish the upgrade", version.Archives, status.ClusterVersion)
+	}
+	return err
+}
+
 // CreateArchiveFeed is CreateFeed for all keys and their idempotency records.
 func (c *Client) CreateArchiveFeed(ctx context.Context, name string, retention time.Duration) error {
+	if err := c.CheckArchiveSupport(ctx); err != nil {
+		return err
+	}
 	return c.createFeed(ctx, &pb.Feed{Name: name, RetentionMs: retention.Milliseconds(), IsArchive: true})
 }
 

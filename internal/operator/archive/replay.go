@@ -77,6 +77,9 @@ type replay struct {
 func (a *Archive) beginRestore(
 	ctx context.Context, cluster *backup.Cluster, id restoreID, resume bool,
 ) (_ *replay, writeBase func(context.Context) error, _ error) {
+	if err := cluster.Admin.CheckArchiveSupport(ctx); err != nil {
+		return nil, nil, err
+	}
 	options := backup.RestoreOptions{ID: id.String(), Resume: resume, IsExclusive: true}
 	run, err := cluster.BeginRestore(ctx, a.getBaseStore(id.baseID), options)
 	if err != nil {

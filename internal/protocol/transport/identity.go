@@ -13,7 +13,7 @@ import (
 // ProtocolVersion equals the highest cluster version, so a handshake shows which ones a node supports.
 const (
 	MinProtocolVersion = 3
-	ProtocolVersion    = 4
+	ProtocolVersion    = 5
 )
 
 // VersionRange is the protocol versions from Min to Max inclusive.

@@ -1,7 +1,9 @@
 package wire
 
 import (
+	"bytes"
 	"encoding/binary"
+	"errors"
 	"time"
 )
 
@@ -33,47 +35,83 @@ type Event struct {
 	IsOvertaken bool
 }
 
-// An encoded event begins with a varint of these flags and, above them, the distance of its stamp from its block's.
-// A varint of LeadMs follows if eventHasLead is set.
+// An encoded event is a varint of IsDelete and, above that bit, the distance of its stamp from its block's, and then
+// the record. From cluster version 5 an extension may precede it: eventExtensionMark, a byte of the flags below, and a
+// varint of LeadMs if eventHasLead is set.
 const (
-	eventIsDelete = 1 << iota
-	eventIsIdempotencyRecord
+	eventIsIdempotencyRecord = 1 << iota
 	eventIsOvertaken
 	eventHasLead
-	eventFlagCount = iota
 )
+
+// eventExtensionMark is a varint that is longer than its value needs, so no event without an extension begins with it.
+const eventExtensionMark = "\x80\x00"
 
 // Append appends the encoded event to a block whose stamp, blockStamp, is at least e.Stamp.
 func (e *Event) Append(buffer []byte, blockStamp Stamp) []byte {
-	flags := bitIf(e.IsDelete, eventIsDelete) | bitIf(e.IsIdempotencyRecord, eventIsIdempotencyRecord) |
-		bitIf(e.IsOvertaken, eventIsOvertaken) | bitIf(e.LeadMs != 0, eventHasLead)
-	buffer = binary.AppendUvarint(buffer, uint64(blockStamp-e.Stamp)<<eventFlagCount|uint64(flags))
+	flags := bitIf(e.IsIdempotencyRecord, eventIsIdempotencyRecord) | bitIf(e.IsOvertaken, eventIsOvertaken) |
+		bitIf(e.LeadMs != 0, eventHasLead)
+	if flags != 0 {
+		buffer = append(append(buffer, eventExtensionMark...), flags)
+	}
 	if e.LeadMs != 0 {
 		buffer = binary.AppendVarint(buffer, e.LeadMs)
 	}
-	return e.Record.Append(buffer)
+	return e.Record.Append(binary.AppendUvarint(buffer, uint64(blockStamp-e.Stamp)<<1|uint64(bitIf(e.IsDelete, 1))))
 }
 
 // Decode overwrites e with the first of the encoded events of a block, and returns that event's size.
 func (e *Event) Decode(encoded []byte, blockStamp Stamp) (size int, err error) {
-	header, headerSize := binary.Uvarint(encoded)
-	if headerSize <= 0 {
+	reader := NewReader(encoded)
+	var flags byte
+	if bytes.HasPrefix(encoded, []byte(eventExtensionMark)) {
+		reader.Uvarint()
+		flags = reader.Byte()
+	}
+	e.IsIdempotencyRecord = flags&eventIsIdempotencyRecord != 0
+	e.IsOvertaken = flags&eventIsOvertaken != 0
+	e.LeadMs = 0
+	if flags&eventHasLead != 0 {
+		e.LeadMs = reader.Varint()
+	}
+	header := reader.Uvarint()
+	if reader.Err() != nil || flags >= eventHasLead<<1 || flags&eventHasLead != 0 && e.LeadMs <= 0 {
 		return 0, ErrMalformed
 	}
-	e.Stamp = blockStamp - Stamp(header>>eventFlagCount)
-	e.IsDelete = header&eventIsDelete != 0
-	e.IsIdempotencyRecord = header&eventIsIdempotencyRecord != 0
-	e.IsOvertaken = header&eventIsOvertaken != 0
-	e.LeadMs = 0
-	if header&eventHasLead != 0 {
-		e.LeadMs, size = binary.Varint(encoded[headerSize:])
-		if e.LeadMs <= 0 {
-			return 0, ErrMalformed
+	e.Stamp = blockStamp - Stamp(header>>1)
+	e.IsDelete = header&1 != 0
+	size, err = e.Record.Decode(reader.Rest())
+	return reader.Offset() + size, err
+}
+
+// ErrEventNeedsExtension reports an event that a reader without extensions would misinterpret.
+var ErrEventNeedsExtension = errors.New("the feed has an event that needs a gateway and client of release 0.4.0")
+
+// RemoveEventExtensions returns blocks in the encoding of cluster version 4. Only the lead of an event may be omitted.
+func RemoveEventExtensions(blocks []byte) (plain []byte, _ error) {
+	var event Event
+	for len(blocks) > 0 {
+		stamp, events, rest, err := NextBlock(blocks)
+		if err != nil {
+			return nil, err
 		}
-		headerSize += size
+		blocks = rest
+		blockStart := len(plain)
+		plain = BeginBlock(plain, stamp)
+		for len(events) > 0 {
+			size, err := event.Decode(events, stamp)
+			if err != nil {
+				return nil, err
+			} else if event.IsIdempotencyRecord || event.IsOvertaken {
+				return nil, ErrEventNeedsExtension
+			}
+			event.LeadMs = 0
+			plain = event.Append(plain, stamp)
+			events = events[size:]
+		}
+		EndBlock(plain[blockStart:])
 	}
-	size, err = e.Record.Decode(encoded[headerSize:])
-	return headerSize + size, err
+	return plain, nil
 }
 
 // A block is the events of the entry with one stamp, in the order of their effects. It begins with that stamp in 8

@@ -35,7 +35,9 @@ func (o *Operation) GetMinClusterVersion() uint32 {
 		return uint32(version.ExclusiveLocks)
 	case o.Opcode == OpDeleteSpan:
 		return uint32(version.SpanDeletions)
-	case o.Opcode == OpPublish || o.Opcode == OpDelete && o.Fence.Job != 0:
+	case o.Opcode == OpDelete && o.Fence.Job != 0:
+		return uint32(version.Archives)
+	case o.Opcode == OpPublish:
 		return uint32(version.Feeds)
 	case o.Opcode == OpFinish && o.GetTransaction().CommitStamp != 0:
 		return uint32(version.Stamps)

@@ -104,16 +104,26 @@ type RunReply struct {
 	Replies []byte
 }
 
+// encodedDivergence is the reply with [RunDiverged]. A gateway of protocol version 4 takes it for [RunDeclined].
+const encodedDivergence = string(rune(RunDeclined)) + "\x00"
+
 // Append appends the encoded reply to buffer.
 func (r *RunReply) Append(buffer []byte) []byte {
+	if r.Outcome == RunDiverged {
+		return append(buffer, encodedDivergence...)
+	}
 	return append(append(buffer, byte(r.Outcome)), r.Replies...)
 }
 
 // Decode overwrites r with the reply in encoded, which it aliases.
 func (r *RunReply) Decode(encoded []byte) error {
+	if string(encoded) == encodedDivergence {
+		*r = RunReply{Outcome: RunDiverged}
+		return nil
+	}
 	reader := NewReader(encoded)
 	r.Outcome = RunOutcome(reader.Byte())
 	r.Replies = reader.Rest()
-	reader.failed = reader.failed || r.Outcome < RunCommitted || r.Outcome > RunDiverged
+	reader.failed = reader.failed || r.Outcome < RunCommitted || r.Outcome > RunDeclined
 	return reader.Err()
 }

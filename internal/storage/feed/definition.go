@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
@@ -46,6 +47,11 @@ func (d Definitions) withMessages() Definitions {
 	return append(slices.Clip(d), Definition{ID: wire.MessageFeedID})
 }
 
+// Contains reports whether key is in a feed.
+func (d Definitions) Contains(key []byte) bool {
+	return slices.ContainsFunc(d, func(definition Definition) bool { return bytes.HasPrefix(key, definition.Prefix) })
+}
+
 // IsArchive reports whether id is the feed of an archive.
 func (d Definitions) IsArchive(id uint64) bool {
 	return slices.ContainsFunc(d, func(definition Definition) bool { return definition.ID == id && definition.IsArchive })
@@ -62,27 +68,29 @@ func (d Definitions) GetRetention(span keyspace.Span) (retention time.Duration, 
 	return retention, hasFeed
 }
 
-// Append appends the encoded definitions to buffer. None take no bytes.
-func (d Definitions) Append(buffer []byte) []byte {
+// Append appends the definitions to buffer, in the encoding of clusterVersion. None take no bytes.
+func (d Definitions) Append(buffer []byte, clusterVersion uint32) []byte {
 	for _, definition := range d {
 		buffer = wire.AppendBytes(binary.AppendUvarint(buffer, definition.ID), definition.Prefix)
 		buffer = binary.AppendVarint(buffer, int64(definition.Retention))
-		buffer = append(buffer, 0)
-		if definition.IsArchive {
-			buffer[len(buffer)-1] = 1
+		if version.Archives.IsEnabled(clusterVersion) {
+			buffer = append(buffer, 0)
+			if definition.IsArchive {
+				buffer[len(buffer)-1] = 1
+			}
 		}
 	}
 	return buffer
 }
 
 // DecodeDefinitions reverses [Definitions.Append]. The result does not alias encoded.
-func DecodeDefinitions(encoded []byte) (definitions Definitions, err error) {
+func DecodeDefinitions(encoded []byte, clusterVersion uint32) (definitions Definitions, err error) {
 	for reader := wire.NewReader(encoded); len(reader.Rest()) > 0; {
 		definitions = append(definitions, Definition{
 			ID:        reader.Uvarint(),
 			Prefix:    bytes.Clone(reader.Bytes()),
 			Retention: time.Duration(reader.Varint()),
-			IsArchive: reader.Byte() != 0,
+			IsArchive: version.Archives.IsEnabled(clusterVersion) && reader.Byte() != 0,
 		})
 		if reader.Err() != nil || len(definitions) > wire.MaxFeedCount {
 			return nil, wire.ErrMalformed

@@ -150,7 +150,7 @@ func (s *Set) AppendDiskState(buffer []byte) []byte {
 			continue
 		}
 		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, log.ID), uint64(log.diskFloor))
-		buffer = binary.AppendUvarint(buffer, uint64(len(log.segments)))
+		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(log.gapStamp)), uint64(len(log.segments)))
 		for _, stored := range log.segments {
 			buffer = binary.AppendVarint(binary.AppendUvarint(buffer, uint64(stored.endStamp)), stored.startTime)
 			buffer = binary.AppendVarint(binary.AppendVarint(buffer, stored.endTime), stored.size)
@@ -167,6 +167,7 @@ func (s *Set) LoadDiskState(encoded []byte) error {
 			return wire.ErrMalformed
 		}
 		log.diskFloor = wire.Stamp(reader.Uvarint())
+		log.gapStamp = wire.Stamp(reader.Uvarint())
 		endStamp := log.diskFloor
 		for count := reader.Uvarint(); count > 0 && reader.Err() == nil; count-- {
 			stored := segment{

@@ -41,6 +41,8 @@ type eventLog struct {
 	// floor is the position from which memory has all blocks. sealedStamp is the Start of the next chunk.
 	floor, sealedStamp wire.Stamp
 	sealed             []Chunk
+	// gapStamp is 0, or the stamp of the last entry with a write that has no event.
+	gapStamp wire.Stamp
 	// sealedBytes is the memory of sealed.
 	sealedBytes int
 	// open is the blocks after sealed. A view may share its complete blocks.
@@ -173,6 +175,13 @@ func (s *Set) Capture(selected Selection, event *wire.Event, stamp wire.Stamp) {
 		}
 		log.open = event.Append(log.open, stamp)
 		s.capturedBytes += len(log.open) - size
+	}
+}
+
+// RecordGap makes the selected feeds refuse the positions before the owner's stamp, because they lack an event.
+func (s *Set) RecordGap(selected Selection) {
+	for mask := uint64(selected); mask != 0; mask &= mask - 1 {
+		s.logs[bits.TrailingZeros64(mask)].gapStamp, _ = s.owner.GetProgress()
 	}
 }
 

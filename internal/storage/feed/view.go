@@ -94,6 +94,7 @@ func (s *Set) OpenView(id uint64, pieces []*pb.FeedPiece, state State) *View {
 	if log.Retention > 0 {
 		v.floor = min(log.floor, log.diskFloor)
 	}
+	v.floor = max(v.floor, log.gapStamp)
 	v.stamp, _ = s.owner.GetProgress()
 	lowest := v.stamp
 	for _, piece := range pieces {

@@ -270,9 +270,14 @@ func (s *Server) searchChanges(p *poll) (*pb.ReadChangesResponse, error) {
 	if err == nil {
 		response, err = s.config.Store.ReadChanges(p.request.GetFeedId(), p.pieces)
 	}
+	if err == nil && !p.request.GetAcceptsExtensions() {
+		response.Blocks, err = wire.RemoveEventExtensions(response.Blocks)
+	}
 	switch {
 	case p.request.GetLacksBackupRole() && s.config.Store.IsArchiveFeed(p.request.GetFeedId()):
 		return nil, rpc.Errorf(rpc.CodePermissionDenied, "the feed of an archive requires role backup")
+	case errors.Is(err, wire.ErrEventNeedsExtension):
+		return &pb.ReadChangesResponse{ExpiryReason: err.Error()}, nil
 	case errors.Is(err, feed.ErrOutsideFeed):
 		return nil, rpc.Errorf(rpc.CodeInvalidArgument, "%v", err)
 	case err != nil:

@@ -82,9 +82,12 @@ func (n *Node) raiseRevision(request *pb.RaiseRevisionRequest, reply func(*pb.Ra
 	retention := time.Duration(request.GetMaxIdempotencyRetentionMs()) * time.Millisecond
 	if epoch := request.GetRestoreEpoch(); err == nil && (retention > 0 || epoch > 0) {
 		entry = store.EncodeRestoreBounds(request.GetRevision(), retention, epoch)
-		if request.GetIsExclusive() && version.Feeds.IsEnabled(r.store.Settings().ClusterVersion) {
+		if request.GetIsExclusive() {
 			entry = store.EncodeExclusiveRestoreBounds(request.GetRevision(), retention, epoch)
 		}
+	}
+	if err == nil && request.GetIsExclusive() && !version.Archives.IsEnabled(r.store.Settings().ClusterVersion) {
+		err = rpc.Errorf(rpc.CodeUnavailable, "group %d has not applied cluster version %d", r.group, version.Archives)
 	}
 	if err != nil {
 		reply(nil, err)

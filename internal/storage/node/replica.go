@@ -95,7 +95,7 @@ func openReplica(n *Node, stored identity.Identity) (*replica, error) {
 		IsDiskExhausted: r.store.IsDiskExhausted, CountClientFrames: r.countClientFrames,
 		HasManyDetours:       r.node.detours.forwarder.HasManyDetours,
 		GetStateSize:         r.store.GetSnapshotSize,
-		CanDelegateSnapshots: func() bool { return r.store.Settings().ClusterVersion >= version.Cluster5 },
+		CanDelegateSnapshots: func() bool { return version.TableSnapshots.IsEnabled(r.store.Settings().ClusterVersion) },
 		GetMaxStateSize:      r.store.GetMaxStateSize,
 		GetMaxWriteRate:      r.store.GetMaxWriteRate,
 		Attachments:          r.attachments,

@@ -417,7 +417,7 @@ func BenchmarkHotPutWithAFeed(b *testing.B) {
 	} {
 		b.Run(name, func(b *testing.B) {
 			r := newBenchmarkReplica(b, 1)
-			r.commit(EncodeSettings(Settings{Revision: testFeedID, ClusterVersion: version.Cluster4, Feeds: defined}))
+			r.commit(EncodeSettings(Settings{Revision: testFeedID, ClusterVersion: version.MaxCluster, Feeds: defined}))
 			r.measureWrites(b, wire.Operation{Opcode: wire.OpPut, Value: benchmarkValue}, selectUniformly(hotKeyCount))
 		})
 	}

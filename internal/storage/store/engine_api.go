@@ -73,7 +73,7 @@ func listStorageSpans(span keyspace.Span) (storageSpans []keyspace.Span) {
 
 // OpenSnapshot implements [statemachine.StateMachine]. The snapshot is the last checkpoint.
 func (s *Store) OpenSnapshot() (statemachine.SnapshotReader, error) {
-	if s.Settings().ClusterVersion < version.Cluster4 {
+	if !version.TableSnapshots.IsEnabled(s.Settings().ClusterVersion) {
 		return s.engine.OpenSnapshot(engine.RecordSnapshot)
 	}
 	return s.engine.OpenSnapshot(engine.TableSnapshot)

@@ -135,7 +135,7 @@ func EncodeRestoreBounds(revision uint64, retention time.Duration, epoch uint64)
 }
 
 // EncodeExclusiveRestoreBounds is [EncodeRestoreBounds], and also makes the group refuse all writes but those of the
-// restore until a later epoch. It needs cluster version 4.
+// restore until a later epoch. It needs cluster version 5.
 func EncodeExclusiveRestoreBounds(revision uint64, retention time.Duration, epoch uint64) []byte {
 	return append(EncodeRestoreBounds(revision, retention, epoch), 1)
 }

@@ -99,7 +99,9 @@ func (a *applier) captureIdempotencyRecord(storageKey []byte, record *engine.Rec
 func (a *applier) captureEvent(selected feed.Selection, event *wire.Event) {
 	s := &a.store.state
 	event.Stamp = cmp.Or(a.commitStamp, s.stamp)
-	event.LeadMs = max(event.Stamp.GetTime()-min(cmp.Or(a.commitTime, s.logTime), a.entryTime), 0)
+	if s.settings.Enables(version.Archives) {
+		event.LeadMs = max(event.Stamp.GetTime()-min(cmp.Or(a.commitTime, s.logTime), a.entryTime), 0)
+	}
 	s.feedStamp = s.stamp
 	a.store.feeds.Capture(selected, event, s.stamp)
 }

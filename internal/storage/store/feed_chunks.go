@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/feed"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine"
@@ -35,6 +36,10 @@ type chunkSource struct{ *Store }
 func (s chunkSource) GetUnfrozenBytes() int { return s.feeds.GetUnfrozenBytes() }
 
 func (s chunkSource) GetStoredBytes() int64 { return s.feeds.GetDiskBytes() }
+
+func (s chunkSource) MayPrecedeCheckpoint() bool {
+	return s.state.settings.Enables(version.EarlyChunks)
+}
 
 func (s chunkSource) Freeze() engine.BlobBatch {
 	added := s.feeds.Freeze()

@@ -27,6 +27,8 @@ type diskFaults struct {
 	// crashCountdown is the operations before the copy, which is then crashed.
 	crashCountdown int
 	crashed        *vfs.MemFS
+	// hadEarlyChunk is set if disk had events after its checkpoint at the restart.
+	hadEarlyChunk bool
 }
 
 func (f *diskFaults) injectFault(operation errorfs.Op) error {
@@ -53,17 +55,30 @@ func (r *testReplica) restartWithFaults(disk *vfs.MemFS, crashCountdown int) *di
 	require.NoError(r.t, r.Close())
 	r.config.FS = errorfs.Wrap(disk, errorfs.InjectorFunc(faults.injectFault))
 	r.open()
+	require.NoError(r.t, r.visitStoredChunks(testFeedID, r.Stamp(), func(feed.Chunk) bool {
+		faults.hadEarlyChunk = true
+		return false
+	}))
 	r.replayLog()
 	return faults
 }
 
 func TestDurableFeedHasEachEventOnceAfterFailedWritesAndPowerLosses(t *testing.T) {
 	t.Parallel()
+	for _, clusterVersion := range []uint32{version.Cluster4, version.MaxCluster} {
+		t.Run(fmt.Sprint("version ", clusterVersion), func(t *testing.T) { checkDurableFeed(t, clusterVersion) })
+	}
+}
+
+func checkDurableFeed(t *testing.T, clusterVersion uint32) {
+	t.Parallel()
+	hasEarlyChunk := false
 	var crashCount, failedCount int
 	for seed := range uint64(suite.Select(1, 3)) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		r := newStampedReplica(t, 1)
-		r.commit(EncodeSettings(Settings{Revision: testFeedID + 1, ClusterVersion: version.Cluster4, Feeds: feed.Definitions{
+		r := newTestReplica(t, 1)
+		r.commit(EncodeSettings(Settings{Revision: 1, ClusterVersion: clusterVersion}))
+		r.commit(EncodeSettings(Settings{Revision: testFeedID + 1, ClusterVersion: clusterVersion, Feeds: feed.Definitions{
 			{ID: testFeedID, Prefix: testFeedSpan.Start, Retention: time.Hour},
 			{ID: testFeedID + 1, Retention: time.Minute, IsArchive: true},
 		}}))
@@ -84,6 +99,7 @@ func TestDurableFeedHasEachEventOnceAfterFailedWritesAndPowerLosses(t *testing.T
 			case crashed != nil:
 				previous := faults
 				faults = r.restartWithFaults(crashed, 60+random.IntN(200))
+				hasEarlyChunk = hasEarlyChunk || faults.hadEarlyChunk
 				crashCount++
 				failedCount += previous.failedCount
 			case action == 0:
@@ -100,4 +116,6 @@ func TestDurableFeedHasEachEventOnceAfterFailedWritesAndPowerLosses(t *testing.T
 	}
 	require.Greater(t, crashCount, 3)
 	require.Positive(t, failedCount)
+	// A replica of release 0.3.0 would deliver the events of such a chunk twice.
+	require.Equal(t, version.EarlyChunks.IsEnabled(clusterVersion), hasEarlyChunk)
 }

@@ -28,7 +28,7 @@ var testFeedSpan = keyspace.PrefixSpan([]byte("k"))
 // startFeed creates the feed of the keys that begin with "k", and returns its first position.
 func (r *testReplica) startFeed(retention time.Duration) wire.Stamp {
 	feeds := feed.Definitions{{ID: testFeedID, Prefix: testFeedSpan.Start, Retention: retention}}
-	r.commit(EncodeSettings(Settings{Revision: testFeedID, ClusterVersion: version.Cluster4, Feeds: feeds}))
+	r.commit(EncodeSettings(Settings{Revision: testFeedID, ClusterVersion: version.MaxCluster, Feeds: feeds}))
 	return r.Stamp()
 }
 
@@ -466,7 +466,7 @@ func TestEventOfALateFinishAfterAStepBackHasTheTimeOfItsCommit(t *testing.T) {
 
 func (r *testReplica) startArchiveFeed() wire.Stamp {
 	feeds := feed.Definitions{{ID: testFeedID, Retention: time.Hour, IsArchive: true}}
-	r.commit(EncodeSettings(Settings{Revision: testFeedID, ClusterVersion: version.Cluster4, Feeds: feeds}))
+	r.commit(EncodeSettings(Settings{Revision: testFeedID, ClusterVersion: version.MaxCluster, Feeds: feeds}))
 	return r.Stamp()
 }
 

@@ -46,7 +46,7 @@ func limitRetention(retention time.Duration) time.Duration {
 func (s *Settings) append(buffer []byte) []byte {
 	buffer = binary.AppendUvarint(buffer, s.Revision)
 	buffer = binary.AppendUvarint(buffer, uint64(s.ClusterVersion))
-	return s.Feeds.Append(binary.AppendVarint(buffer, int64(s.IdempotencyRetention)))
+	return s.Feeds.Append(binary.AppendVarint(buffer, int64(s.IdempotencyRetention)), s.ClusterVersion)
 }
 
 func decodeSettings(encoded []byte) (*Settings, error) {
@@ -57,7 +57,7 @@ func decodeSettings(encoded []byte) (*Settings, error) {
 		IdempotencyRetention: time.Duration(reader.Varint()),
 	}
 	var err error
-	settings.Feeds, err = feed.DecodeDefinitions(reader.Rest())
+	settings.Feeds, err = feed.DecodeDefinitions(reader.Rest(), settings.ClusterVersion)
 	if err != nil || reader.Err() != nil ||
 		settings.IdempotencyRetention != limitRetention(settings.IdempotencyRetention) {
 		return nil, fmt.Errorf("settings %+v are truncated or out of range: %w", *settings, wire.ErrMalformed)

@@ -16,7 +16,7 @@ var futureStamp = wire.GetTimeStamp(startTime + 24*time.Hour.Milliseconds())
 
 func newStampedReplica(t testingT, group keyspace.GroupID) *testReplica {
 	r := newTestReplica(t, group)
-	r.commit(EncodeSettings(Settings{Revision: 1, ClusterVersion: version.Cluster4}))
+	r.commit(EncodeSettings(Settings{Revision: 1, ClusterVersion: version.MaxCluster}))
 	return r
 }
 

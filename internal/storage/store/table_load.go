@@ -58,7 +58,7 @@ func (b *LoadBuilder) Add(record *wire.Record) error {
 // Finish returns the contents of the files.
 func (b *LoadBuilder) Finish() ([][]byte, error) { return b.tables.Finish() }
 
-// EncodeTableLoad returns the log entry of load, which needs cluster version 4. Its [Completer] receives an encoded
+// EncodeTableLoad returns the log entry of load, which needs cluster version 5. Its [Completer] receives an encoded
 // [pb.TableLoadResult].
 func EncodeTableLoad(load *pb.TableLoad) ([]byte, error) {
 	if load.GetSpan().Decode().IsEmpty() || load.GetJob() == 0 || load.GetRevision() > MaxRaisedRevision {

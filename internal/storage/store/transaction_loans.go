@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine"
 	"github.com/hollowbrook/hollowbrook/internal/storage/transactions"
@@ -39,6 +40,9 @@ func (t *transactionApplier) lendRecord() (isLent bool, err error) {
 	steps := t.steps.getSteps(t.prefetched.operations[t.operationIndex:t.prefetched.count], &t.writer.Reader)
 	holder := s.transactions.FindBlocker(t.operation.Key, true, s.logTime)
 	if len(steps) != 1 || !steps[0].CanRunOnLoan() || !t.mayShareLoan(holder, &steps[0].Operation) {
+		return false, nil
+	}
+	if !s.settings.Enables(version.LoansInFeeds) && s.settings.Feeds.Contains(t.operation.Key) {
 		return false, nil
 	}
 	// A blind put has not waited for the import of its record, so replicas may differ in what they have of it.
@@ -154,7 +158,9 @@ func (t *transactionApplier) finishLoan(intent *transactions.Intent, effects *wi
 		s.revision = max(s.revision, record.Revision)
 		t.current = newStoredRecord(&record)
 		t.storeWrite(intent.Key, &t.current)
-	} else if selected := t.store.feeds.Select(intent.Key); found && selected != 0 {
+	} else if selected := t.store.feeds.Select(intent.Key); found && !s.settings.Enables(version.LoansInFeeds) {
+		t.store.feeds.RecordGap(selected) // The feed has begun during the loan.
+	} else if found && selected != 0 {
 		t.captureEvent(selected, &wire.Event{Record: record, IsOvertaken: true})
 	}
 }

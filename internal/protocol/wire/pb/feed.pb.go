@@ -358,8 +358,10 @@ type ReadChangesRequest struct {
 	LacksBackupRole bool `protobuf:"varint,8,opt,name=lacks_backup_role,json=lacksBackupRole,proto3" json:"lacks_backup_role,omitempty"`
 	// Only from a gateway whose users the catalog's leader has not confirmed.
 	UsersVersions *UsersVersions `protobuf:"bytes,9,opt,name=users_versions,json=usersVersions,proto3" json:"users_versions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The reader decodes the extensions of events. One of protocol version 4 does not.
+	AcceptsExtensions bool `protobuf:"varint,10,opt,name=accepts_extensions,json=acceptsExtensions,proto3" json:"accepts_extensions,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReadChangesRequest) Reset() {
@@ -453,6 +455,13 @@ func (x *ReadChangesRequest) GetUsersVersions() *UsersVersions {
 		return x.UsersVersions
 	}
 	return nil
+}
+
+func (x *ReadChangesRequest) GetAcceptsExtensions() bool {
+	if x != nil {
+		return x.AcceptsExtensions
+	}
+	return false
 }
 
 type ReadChangesResponse struct {
@@ -897,7 +906,7 @@ const file_feed_proto_rawDesc = "" +
 	"\twatermark\x18\x03 \x01(\x04R\twatermark\x12\x17\n" +
 	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\x12\x14\n" +
 	"\x05group\x18\x05 \x01(\rR\x05group\x12&\n" +
-	"\x0fis_former_owner\x18\x06 \x01(\bR\risFormerOwner\"\xf2\x02\n" +
+	"\x0fis_former_owner\x18\x06 \x01(\bR\risFormerOwner\"\xa1\x03\n" +
 	"\x12ReadChangesRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x17\n" +
 	"\afeed_id\x18\x02 \x01(\x04R\x06feedId\x12.\n" +
@@ -908,7 +917,9 @@ const file_feed_proto_rawDesc = "" +
 	"isReadRole\x12'\n" +
 	"\x0fis_linearizable\x18\a \x01(\bR\x0eisLinearizable\x12*\n" +
 	"\x11lacks_backup_role\x18\b \x01(\bR\x0flacksBackupRole\x12A\n" +
-	"\x0eusers_versions\x18\t \x01(\v2\x1a.hollowbrook.UsersVersionsR\rusersVersions\"\xca\x02\n" +
+	"\x0eusers_versions\x18\t \x01(\v2\x1a.hollowbrook.UsersVersionsR\rusersVersions\x12-\n" +
+	"\x12accepts_extensions\x18\n" +
+	" \x01(\bR\x11acceptsExtensions\"\xca\x02\n" +
 	"\x13ReadChangesResponse\x12.\n" +
 	"\x06pieces\x18\x01 \x03(\v2\x16.hollowbrook.FeedPieceR\x06pieces\x12\x16\n" +
 	"\x06blocks\x18\x02 \x01(\fR\x06blocks\x12!\n" +

@@ -30,7 +30,7 @@ type RaiseRevisionRequest struct {
 	RestoreEpoch uint64 `protobuf:"varint,3,opt,name=restore_epoch,json=restoreEpoch,proto3" json:"restore_epoch,omitempty"`
 	// Unless it is 0, a replica of another group is unavailable for this call.
 	Group uint32 `protobuf:"varint,4,opt,name=group,proto3" json:"group,omitempty"`
-	// From cluster version 4. The group refuses all writes but those of the run restore_epoch, until a later epoch.
+	// From cluster version 5. The group refuses all writes but those of the run restore_epoch, until a later epoch.
 	IsExclusive   bool `protobuf:"varint,5,opt,name=is_exclusive,json=isExclusive,proto3" json:"is_exclusive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -391,7 +391,7 @@ func (x *VersionIssuer) GetId() uint64 {
 }
 
 // The issuers of the catalog's versions from first_version to last_version. It is immutable. A recovery's versions have
-// no issuer, nor have those below cluster version 4.
+// no issuer, nor have those below cluster version 5.
 type Lineage struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	FirstVersion uint64                 `protobuf:"varint,1,opt,name=first_version,json=firstVersion,proto3" json:"first_version,omitempty"`

@@ -36,6 +36,8 @@ type BlobSource interface {
 	GetUnfrozenBytes() int
 	// GetStoredBytes returns the size of the blobs that Trim can delete.
 	GetStoredBytes() int64
+	// MayPrecedeCheckpoint is false while the disk and its snapshots must have only the blobs of their checkpoint.
+	MayPrecedeCheckpoint() bool
 	// Trim returns what a checkpoint deletes, which should include excessBytes of old blobs, or else all.
 	Trim(excessBytes int64) []keyspace.Span
 	// Freeze returns the next batch. In a checkpoint it follows Trim, and precedes [Owner.EncodeMetadata].
@@ -80,6 +82,7 @@ func (e *Engine) freezeBlobs(c *checkpoint) {
 	}
 	c.deletedBlobs = e.config.Blobs.Trim(max(e.getExcessBlobBytes()+2*int64(e.getUnwrittenBlobBytes()), 0))
 	c.lastBlobBatch = e.queueBlobBatch()
+	c.includesBlobs = !e.config.Blobs.MayPrecedeCheckpoint()
 }
 
 // queueBlobBatch adds the unfrozen blobs to blobBatches, and returns the last of those or nil. The caller holds the
@@ -100,7 +103,8 @@ func (e *Engine) queueBlobBatch() *BlobBatch {
 // which also deletes others. The caller holds the mutex.
 func (e *Engine) startBlobBatch() {
 	if len(e.blobBatches) > 0 || e.getUnwrittenBlobBytes() <= e.getBlobBatchSize() ||
-		e.getExcessBlobBytes()+2*int64(e.layerLimit) > 0 || e.DurablePosition().Index == 0 {
+		e.getExcessBlobBytes()+2*int64(e.layerLimit) > 0 || e.DurablePosition().Index == 0 ||
+		!e.config.Blobs.MayPrecedeCheckpoint() {
 		return
 	}
 	last := e.queueBlobBatch()
@@ -138,12 +142,11 @@ func (e *Engine) writeBlobBatches(last *BlobBatch) error {
 	}
 }
 
-func (e *Engine) writeBlobBatch(batch *BlobBatch) error {
+// writeBlobTables leaves any error in tables. The caller has called BeginUse.
+func (e *Engine) writeBlobTables(batch *BlobBatch, tables *tableWriter) {
 	startTime := e.config.Platform.Monotonic()
 	writtenBytes := 0
-	tables := e.newTableWriter(e.getWriteBackTableSize())
 	tables.isCold = true // Readers that keep up find the blobs in memory.
-	defer tables.removeTables()
 	tables.pacer = e.newPacer(func() float64 {
 		e.mutex.RLock()
 		defer e.mutex.RUnlock()
@@ -151,16 +154,33 @@ func (e *Engine) writeBlobBatch(batch *BlobBatch) error {
 			float64(e.getUnwrittenBlobBytes()-batch.byteCount)/float64(e.getBlobBatchSize()))
 		return pacingGain * (expectedProgress - float64(writtenBytes)/float64(batch.byteCount))
 	})
-	var replacedSpans []keyspace.Span
 	for _, series := range batch.Series {
-		replacedSpans = append(replacedSpans, series.ReplacedSpan)
 		for _, blob := range series.Blobs {
 			tables.set(blob.Key, blob.Value)
 			writtenBytes += len(blob.Value)
 		}
-		if err := tables.finish(); err != nil {
-			return err
+		if tables.finish() != nil {
+			return
 		}
+	}
+}
+
+// markBlobBatchWritten follows the ingestion of the first of blobBatches. The caller holds the mutex.
+func (e *Engine) markBlobBatchWritten() {
+	e.blobBatches[0].MarkWritten()
+	e.blobBatches = slices.Clone(e.blobBatches[1:])
+}
+
+func (e *Engine) writeBlobBatch(batch *BlobBatch) error {
+	tables := e.newTableWriter(e.getWriteBackTableSize())
+	defer tables.removeTables()
+	e.writeBlobTables(batch, tables)
+	if tables.err != nil {
+		return tables.err
+	}
+	var replacedSpans []keyspace.Span
+	for _, series := range batch.Series {
+		replacedSpans = append(replacedSpans, series.ReplacedSpan)
 	}
 	return e.changeDisk(func() error {
 		e.mutex.RLock()
@@ -174,8 +194,7 @@ func (e *Engine) writeBlobBatch(batch *BlobBatch) error {
 		}
 		e.mutex.Lock()
 		defer e.mutex.Unlock()
-		e.blobBatches = slices.Clone(e.blobBatches[1:])
-		batch.MarkWritten()
+		e.markBlobBatchWritten()
 		e.maintainCache()
 		return nil
 	})

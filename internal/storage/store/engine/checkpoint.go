@@ -36,8 +36,10 @@ type checkpoint struct {
 	// logBytes is the size of the entries since the previous checkpoint.
 	logBytes    int
 	isLayerFull bool
-	// lastBlobBatch is nil, or must be written first.
+	// lastBlobBatch is nil, or must be written first. With includesBlobs it is the only batch, and is ingested with the
+	// records.
 	lastBlobBatch *BlobBatch
+	includesBlobs bool
 	deletedBlobs  []keyspace.Span
 	// pinID is not 0 if the checkpoint becomes a pin. isBlockingApply is set while a marker waits for
 	// its end. The engine's mutex guards both.
@@ -168,6 +170,9 @@ func (e *Engine) finishCheckpoint(c *checkpoint) {
 	defer e.mutex.Unlock()
 	e.durablePosition.Store(&position)
 	e.cache.MarkClean(c.layer)
+	if c.lastBlobBatch != nil && c.includesBlobs {
+		e.markBlobBatchWritten()
+	}
 	e.epoch++
 	e.checkpoint = nil
 	e.resizeCache()

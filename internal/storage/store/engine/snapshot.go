@@ -16,7 +16,7 @@ type SnapshotFormat byte
 
 // The formats.
 const (
-	// RecordSnapshot is the format of release 0.2.0, for as long as a replica may run that.
+	// RecordSnapshot is the format of release 0.3.0, for as long as a replica may run that.
 	RecordSnapshot SnapshotFormat = iota + 1
 	// TableSnapshot copies the files. See journal/design/rebuild-by-files.md.
 	TableSnapshot

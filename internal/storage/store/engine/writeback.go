@@ -38,7 +38,9 @@ type writeBack struct {
 
 // writeBackPart is the records of one span of storage keys.
 type writeBackPart struct {
-	span   keyspace.Span
+	span keyspace.Span
+	// blobs is nil, or what the part has instead of records.
+	blobs  *BlobBatch
 	tables *tableWriter
 	// removedCount is the keys that expired before they were written.
 	removedCount, writtenCount uint64
@@ -61,8 +63,11 @@ func (e *Engine) startWriteBack(c *checkpoint) {
 	for index := range w.parts {
 		w.parts[index].span = keyspace.Span{Start: bounds[index], End: bounds[index+1]}
 	}
+	if c.lastBlobBatch != nil && c.includesBlobs {
+		w.parts = append(w.parts, writeBackPart{blobs: c.lastBlobBatch})
+	}
 	w.remainingCount.Store(int32(len(w.parts)))
-	if c.lastBlobBatch != nil {
+	if c.lastBlobBatch != nil && !c.includesBlobs {
 		w.remainingCount.Add(1)
 		e.blobWriter.Submit(func() {
 			w.blobErr = e.writeBlobBatches(c.lastBlobBatch)
@@ -119,6 +124,10 @@ func (w *writeBack) writePart(part *writeBackPart) {
 		return
 	}
 	defer e.EndUse()
+	if part.blobs != nil {
+		e.writeBlobTables(part.blobs, tables)
+		return
+	}
 	iterator := w.layer.NewIterator(part.span)
 	nodeCount := w.layer.CountNodes(part.span)
 	tables.pacer = e.newPacer(func() float64 {
