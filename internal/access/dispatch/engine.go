@@ -253,7 +253,7 @@ func (e *Engine) runTask(action func()) {
 	}
 	e.now = e.platform.Monotonic()
 	e.wakeTime = noWakeTime
-	e.usersSnapshot = e.users.GetSnapshot()
+	e.loadUsersSnapshot()
 	e.merger.fanOut.taskBytes = 0
 	action()
 	for len(e.dirtyGroups) > 0 {

@@ -65,8 +65,11 @@ func startRegistration(s *Server, network transport.Network) *registration {
 		users:       s.config.Users,
 		credentials: s.config.Credentials,
 		loadRoutes:  s.loadRoutes,
-		request:     &pb.RegisterGatewayRequest{Address: s.advertisedAddress, Name: name},
+		request:     &pb.RegisterGatewayRequest{Address: s.advertisedAddress, Name: name, InstanceId: s.platform.Random()},
 		replies:     map[string]gatewayView{},
+	}
+	if r.credentials != nil {
+		r.users.RequireConfirmation()
 	}
 	platform.Repeat(executor, timing.GatewayHeartbeatInterval, r.users.CloseInvalidLogins)
 	executor.Submit(r.repeatHeartbeats)
@@ -79,7 +82,7 @@ func (r *registration) repeatHeartbeats() {
 		return
 	}
 	r.isLoaded.Store(true)
-	if r.users.NeedsConfirmation() {
+	if r.users.IsLoaded() && r.users.NeedsConfirmation(r.platform.Monotonic()) {
 		r.requestCurrentUsers()
 	}
 	r.sendHeartbeats(func() {})
@@ -95,12 +98,13 @@ func (r *registration) sendHeartbeats(done func()) {
 	}
 	addresses := mergeAddresses(r.endpoints, r.catalogAddresses)
 	pendingCount := len(addresses)
-	r.request.Users = r.users.NewReport(r.platform.Monotonic(), r.credentials.GetSerial())
+	requestTime := r.platform.Monotonic()
+	r.request.Users = r.users.NewReport(requestTime, r.credentials.GetSerial())
 	for _, address := range addresses {
 		rpc.Call(r.calls, address, api.RegisterGateway, r.request, timing.MaxHeartbeatAge,
 			func(list *pb.GatewayList, err error) {
 				if err == nil { // The next heartbeat is the retry.
-					r.recordReply(address, list)
+					r.recordReply(address, list, requestTime)
 				}
 				pendingCount--
 				if pendingCount == 0 {
@@ -135,20 +139,22 @@ func (r *registration) needsCurrentUsers() bool { return r.credentials != nil &&
 // address, because no client must select a gateway that serves no key.
 func (r *registration) requestCurrentUsers() {
 	request := &pb.RegisterGatewayRequest{
-		Name: r.request.Name, NeedsCurrentUsers: true, HasUnconfirmedUsers: r.users.NeedsConfirmation(),
+		Name: r.request.Name, InstanceId: r.request.InstanceId,
+		NeedsCurrentUsers: true, HasUnconfirmedUsers: r.users.IsLoaded(),
 	}
-	request.Users = r.users.NewReport(r.platform.Monotonic(), r.credentials.GetSerial())
+	requestTime := r.platform.Monotonic()
+	request.Users = r.users.NewReport(requestTime, r.credentials.GetSerial())
 	for _, address := range mergeAddresses(r.endpoints, r.catalogAddresses) {
 		rpc.Call(r.calls, address, api.RegisterGateway, request, timing.MaxHeartbeatAge,
 			func(list *pb.GatewayList, err error) {
 				if err == nil { // The next heartbeat is the retry.
-					r.recordCurrentUsers(list)
+					r.recordCurrentUsers(list, requestTime)
 				}
 			})
 	}
 }
 
-func (r *registration) recordCurrentUsers(list *pb.GatewayList) {
+func (r *registration) recordCurrentUsers(list *pb.GatewayList, requestTime time.Duration) {
 	isFirst := r.needsCurrentUsers()
 	if list.ClusterId != r.network.ClusterID() {
 		return
@@ -157,19 +163,16 @@ func (r *registration) recordCurrentUsers(list *pb.GatewayList) {
 	if list.MayHaveOutdatedUsers {
 		return
 	}
-	if isFirst && list.HasUnconfirmedUsers {
-		r.users.MarkUnconfirmed()
-	}
 	isChanged := r.users.ApplyDirective(list.Users)
 	if !list.HasUnconfirmedUsers {
-		r.users.MarkConfirmed()
+		r.users.MarkConfirmed(requestTime, r.platform.Monotonic())
 	}
 	if isFirst || isChanged {
 		r.sendHeartbeats(func() {})
 	}
 }
 
-func (r *registration) recordReply(catalogAddress string, list *pb.GatewayList) {
+func (r *registration) recordReply(catalogAddress string, list *pb.GatewayList, requestTime time.Duration) {
 	if list.ClusterId != r.network.ClusterID() {
 		return
 	}
@@ -177,6 +180,10 @@ func (r *registration) recordReply(catalogAddress string, list *pb.GatewayList) 
 		r.sendHeartbeats(func() {}) // An operator waits for the confirmation.
 	}
 	now := r.platform.Monotonic()
+	// A node's belief that it leads only extends a confirmation. After a longer time, it may have been deposed or forced.
+	if list.IsFromLeader && !r.users.NeedsConfirmation(now) {
+		r.users.MarkConfirmed(requestTime, now)
+	}
 	r.catalogAddresses = list.CatalogAddresses
 	r.replies[catalogAddress] = gatewayView{list.Addresses, now}
 	// A catalog node that has just restarted knows only some gateways, so the result is the union.

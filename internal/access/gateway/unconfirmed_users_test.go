@@ -85,11 +85,44 @@ func TestGatewayWithUsersOfALaggingGroupAppliesNoWriteOfARemovedUser(t *testing.
 	}
 	c.dial(t, c.server.Address()).requireReplies("AUTH former "+c.readFile(t, "former.password"), "-WRONGPASS.*")
 
-	require.NotNil(t, directory.GetSnapshot().Versions)
+	isConfirmed := func() bool { return !directory.NeedsConfirmation(c.server.platform.Monotonic()) }
+	require.False(t, isConfirmed())
 	require.NoError(t, c.RemoveLinkFault("catalog-1", fault))
 	applyToProcesses(c.Restart, "catalog-2 catalog-3")
-	require.Eventually(t, func() bool { return directory.GetSnapshot().Versions == nil }, testTimeout, time.Millisecond)
+	require.Eventually(t, isConfirmed, testTimeout, time.Millisecond)
 	waitForReply(":0\r\n", "EXISTS", "a:relay", "a:plain", "a:script", "a:transaction", "z:transaction")
+}
+
+func TestGatewayWithoutTheCatalogAppliesNoWriteOfARemovedUser(t *testing.T) {
+	t.Parallel()
+	c := secureCluster{Cluster: clustertest.Start(t, localcluster.Options{Groups: 1, NoAutoSplit: true, Secure: true})}
+	c.directory = filepath.Dir(c.CredentialsFile)
+	c.mustRun(t, "user add former --role write --timeout 1m")
+	connect := func(name string) (connection *rawClient) {
+		require.Eventually(t, func() bool {
+			connection = c.dial(t, c.RedisAddress)
+			return connection.runCommand("AUTH", name, c.readFile(t, name+".password")) == "+OK\r\n" &&
+				connection.runCommand("SET", name, "1") == "+OK\r\n"
+		}, testTimeout, 100*time.Millisecond)
+		return connection
+	}
+	former := connect("former")
+	writer := connect("write")
+	require.NoError(t, c.AddLinkFault("gateway", &transport.LinkFault{
+		NodeNames: []string{"catalog-1", "catalog-2", "catalog-3"}, BlocksInbound: true, BlocksOutbound: true,
+	}))
+	c.mustRun(t, "user remove former --timeout 1m")
+
+	former.writeText(encodeCommands([]string{"INCR", "count"}))
+	var reply string
+	require.Eventually(t, func() bool {
+		reply = writer.runCommand("EXISTS", "count")
+		return reply[0] != '-'
+	}, testTimeout, time.Millisecond)
+	require.Equal(t, ":0\r\n", reply)
+	waitForClose(t, former)
+	require.Eventually(t, func() bool { return writer.runCommand("EXISTS", "count") == ":0\r\n" }, testTimeout,
+		time.Millisecond)
 }
 
 // isolateCatalogNode disconnects the node called name from the other catalog nodes, once it has applied all changes.

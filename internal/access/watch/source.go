@@ -228,7 +228,7 @@ func (s *DirectSource) callReplica(
 	set *replicaSet, address string, request *pb.ReadChangesRequest, done func(*pb.ReadChangesResponse, error),
 ) {
 	timeout := api.MaxChangesWait + replyTimeout<<min(set.failureCount/len(set.addresses), maxTimeoutShift)
-	if versions := s.users.GetSnapshot().Versions; versions != nil {
+	if versions := s.users.GetSnapshot(s.platform.Monotonic()).Versions; versions != nil {
 		request = proto.CloneOf(request)
 		request.UsersVersions = &pb.UsersVersions{Authorized: versions.Authorized, Known: versions.Known}
 	}

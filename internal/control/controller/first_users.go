@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
@@ -19,7 +20,8 @@ const maxQueriedGroupCount = 4
 func (c *Controller) findCurrentUsers(
 	request *pb.RegisterGatewayRequest, done func(current *pb.UserDirective, isConfirmed bool),
 ) {
-	rpc.CallGroupHedged(c.process.Catalog, api.ReadUsers, &pb.ReadUsersRequest{}, callTimeout,
+	read := &pb.ReadUsersRequest{KnownVersion: request.GetUsers().GetVersion()}
+	rpc.CallGroupHedged(c.process.Catalog, api.ReadUsers, read, callTimeout,
 		func(current *pb.UserDirective, err error) {
 			switch {
 			case err == nil:
@@ -40,6 +42,8 @@ func (c *Controller) collectStoredUsers(done func(*pb.UserDirective)) {
 		return id == keyspace.CatalogGroup
 	})
 	newest := &pb.UserDirective{Version: snapshot.users.GetVersion(), Table: snapshot.users}
+	// A node of release 0.3.0 lacks the method, but may have a table.
+	hasOnlyBuiltInUsers := !version.NamedUsers.IsEnabled(snapshot.clusterVersion)
 	hasMajority := false
 	pendingCount := 1 // For the loop below.
 	finishCall := func() {
@@ -58,7 +62,7 @@ func (c *Controller) collectStoredUsers(done func(*pb.UserDirective)) {
 		for _, address := range addresses {
 			rpc.Call(c.calls, address, api.ReadUsers, &pb.ReadUsersRequest{}, callTimeout,
 				func(stored *pb.UserDirective, err error) {
-					if err == nil || rpc.IsUnknownMethod(err) { // A node of release 0.2.0 has only the built-in users.
+					if err == nil || rpc.IsUnknownMethod(err) && hasOnlyBuiltInUsers {
 						answerCount++
 						hasMajority = hasMajority || 2*answerCount > len(addresses)
 						if stored.GetVersion() > newest.Version {

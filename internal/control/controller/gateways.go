@@ -103,8 +103,9 @@ func (c *Controller) registerGateway(request *pb.RegisterGatewayRequest, reply f
 	}
 	c.listGateways(&pb.ListGatewaysRequest{}, func(list *pb.GatewayList, err error) {
 		if snapshot := c.routes.Load(); err == nil && snapshot != nil && request.Name != "" {
-			server := serverName{name: request.Name, isGateway: true}
+			server := serverName{name: request.Name, isGateway: true, instanceID: request.InstanceId}
 			list.Users = c.users.exchangeReport(server, request.Users, snapshot.users, c.config.Platform.Monotonic())
+			list.IsFromLeader = c.IsLeader()
 		}
 		if err != nil || !request.NeedsCurrentUsers {
 			reply(list, err)

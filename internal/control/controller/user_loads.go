@@ -23,6 +23,8 @@ const (
 type serverName struct {
 	name      string
 	isGateway bool
+	// instanceID is [pb.RegisterGatewayRequest.InstanceId].
+	instanceID uint64
 }
 
 type serverReport struct {
@@ -89,10 +91,7 @@ func (m *userMonitor) exchangeReport(
 	if table == nil {
 		return nil
 	}
-	directive := &pb.UserDirective{Version: table.Version}
-	if table.Version > report.GetVersion() {
-		directive.Table = table
-	}
+	directive := usertable.NewDirective(table, report.GetVersion())
 	hasHeardFromAll := now-m.lastNodeReportAt < timing.MaxHeartbeatAge &&
 		m.lastNodeReportAt-m.firstNodeReportAt > timing.HeartbeatInterval
 	if !hasHeardFromAll {

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -39,7 +40,7 @@ func (s *userService) exchangeUsers(request *pb.RegisterNodeRequest) *pb.UserDir
 }
 
 // readUsers serves [api.ReadUsers]. After a forced recovery, only the nodes may have the latest table.
-func (s *userService) readUsers(_ *pb.ReadUsersRequest, reply func(*pb.UserDirective, error)) {
+func (s *userService) readUsers(request *pb.ReadUsersRequest, reply func(*pb.UserDirective, error)) {
 	s.confirmTerm(func(err error) {
 		// An outdated catalog takes no users from the nodes.
 		mayLackUsers := s.losses.isOutdated() || (s.view.IsForced() && s.now() < s.losses.nodesKnownAt)
@@ -49,7 +50,7 @@ func (s *userService) readUsers(_ *pb.ReadUsersRequest, reply func(*pb.UserDirec
 		if err == nil {
 			err = s.checkNoNodeHasNewerUsers(s.users.listReports(s.now()))
 		}
-		reply(&pb.UserDirective{Version: s.view.Users().GetVersion(), Table: s.view.Users()}, err)
+		reply(usertable.NewDirective(s.view.Users(), request.KnownVersion), err)
 	})
 }
 
@@ -93,15 +94,21 @@ func (s *userService) planUserChange(change *pb.UserChange) (*pb.CatalogCommand,
 
 func (s *userService) describeUsers() documents.UserList {
 	table := s.view.Users()
-	described := documents.UserList{RevokedSerials: table.GetRevokedSerials()}
+	described := documents.UserList{UsersVersion: table.GetVersion(), RevokedSerials: table.GetRevokedSerials()}
 	indexes := map[string]int{}
 	for index, user := range usertable.ListUsers(table) {
 		indexes[user.Name] = index
 		described.Users = append(described.Users, describeUser(user))
 	}
 	reports := s.users.listReports(s.now())
-	compareNames := func(a, b serverName) int { return strings.Compare(a.name, b.name) }
+	compareNames := func(a, b serverName) int {
+		return cmp.Or(strings.Compare(a.name, b.name), cmp.Compare(a.instanceID, b.instanceID))
+	}
+	reportingGateways := map[string]bool{}
 	for _, server := range slices.SortedFunc(maps.Keys(reports), compareNames) {
+		if server.isGateway {
+			reportingGateways[server.name] = true
+		}
 		if reports[server].GetVersion() < table.GetVersion() {
 			described.OutdatedServers = append(described.OutdatedServers, server.name)
 		}
@@ -119,7 +126,7 @@ func (s *userService) describeUsers() documents.UserList {
 		return described
 	}
 	for _, address := range s.gateways.listAddresses(s.now()) {
-		if _, hasReported := reports[serverName{name: address, isGateway: true}]; !hasReported {
+		if !reportingGateways[address] {
 			described.SilentServers = append(described.SilentServers, address)
 		}
 	}

@@ -48,3 +48,11 @@ func TestSharesOfARateConverge(t *testing.T) {
 		}
 	}
 }
+
+func TestGatewaysWithOneNameHaveSeparateReports(t *testing.T) {
+	var monitor userMonitor
+	for instanceID := range uint64(2) {
+		monitor.exchangeReport(serverName{name: "gateway", isGateway: true, instanceID: instanceID}, nil, nil, time.Second)
+	}
+	require.Len(t, monitor.listReports(time.Second), 2)
+}

@@ -6,8 +6,8 @@
 package httpserver
 
 import (
-	"cmp"
 	"crypto/tls"
+	"errors"
 	"io"
 	"log/slog"
 	"net"
@@ -80,7 +80,10 @@ func Start(config Config) (io.Closer, error) {
 }
 
 func newHandler(config Config) http.Handler {
-	config.Users = cmp.Or(config.Users, users.NewDirectory())
+	if config.Users == nil {
+		config.Users = users.NewDirectory()
+		config.Users.ApplyDirective(nil)
+	}
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /livez", func(writer http.ResponseWriter, _ *http.Request) {
 		_, _ = io.WriteString(writer, "ok\n")
@@ -132,7 +135,7 @@ func requirePassword(config Config, access accessRule, next http.Handler) http.H
 		if _, isShared := config.Credentials.Authenticate([]byte(password)); isShared {
 			name = "default"
 		}
-		grant, _ := config.Users.FindGrant(name, []byte(password), config.Credentials) // It has no role after an error.
+		grant, err := config.Users.FindGrant(name, []byte(password), config.Credentials) // It has no role after an error.
 		isScraper := access.acceptsMetricsPassword && config.Credentials.IsMetricsPassword([]byte(password))
 		if grant.Role >= access.minRole && !grant.Prefixes.IsLimited() || isScraper {
 			next.ServeHTTP(writer, request)
@@ -144,7 +147,11 @@ func requirePassword(config Config, access accessRule, next http.Handler) http.H
 			})
 		}
 		writer.Header().Set("WWW-Authenticate", `Basic realm="Hollowbrook"`)
-		http.Error(writer, "this page requires the password of role "+access.minRole.String(), http.StatusUnauthorized)
+		text := "this page requires the password of role " + access.minRole.String()
+		if errors.Is(err, users.ErrNotLoaded) {
+			text = "this process has no current users from the catalog, so it accepts only the password of the user admin"
+		}
+		http.Error(writer, text, http.StatusUnauthorized)
 	})
 }
 

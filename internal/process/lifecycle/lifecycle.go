@@ -84,6 +84,10 @@ type Process[Replica any] struct {
 	firstStartID            uint64
 	// savedUsersVersion is that of the users that the process has written to its directory, or 0.
 	savedUsersVersion uint64
+	// isRefused is set if the catalog's last answer to a registration was a refusal.
+	isRefused bool
+	// nextUsersReadTime is the monotonic time from which the process may ask its group for the users again.
+	nextUsersReadTime time.Duration
 	// lastRegistrationError is the text of the last logged failure, or empty.
 	lastRegistrationError string
 }

@@ -47,6 +47,7 @@ func (p *Process[Replica]) register() {
 			return
 		}
 		hasNewUsers := err == nil && p.applyUsers(assignment)
+		p.recordUsersSource(err)
 		isCurrent := !p.isStopping() && p.Directory.Identity().ReplicaID == request.GetReplicaId()
 		if log := p.GetLog(); assignment.GetDiscard() && request.GetIsEmpty() { // The catalog may have relied on that.
 			isCurrent = isCurrent && log != nil && log.Status().IsEmpty
@@ -87,10 +88,15 @@ func (p *Process[Replica]) saveClockAnchor() {
 	}
 }
 
+func isCatalogUnavailable(err error) bool {
+	code := rpc.GetCode(err)
+	return code == rpc.CodeUnavailable || code == rpc.CodeNotLeader
+}
+
 // logRegistration logs the start and the end of a run of failures.
 func (p *Process[Replica]) logRegistration(err error) {
 	text := ""
-	if code := rpc.GetCode(err); code == rpc.CodeUnavailable || code == rpc.CodeNotLeader {
+	if isCatalogUnavailable(err) {
 		text = "the catalog is unavailable"
 	} else if err != nil {
 		text = err.Error()

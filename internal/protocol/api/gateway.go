@@ -18,7 +18,7 @@ var (
 	}
 )
 
-// ReadUsers returns users to a catalog node. The catalog's leader answers by a linearizable read, and a storage node
+// ReadUsers returns users to another node. The catalog's leader answers by a linearizable read, and a storage node
 // with the table that it enforces.
 var ReadUsers = rpc.Method[*pb.ReadUsersRequest, *pb.UserDirective]{
 	Name: "ReadUsers", Role: transport.RoleNode, Audience: rpc.ForServers,

@@ -2,6 +2,8 @@ package documents
 
 // UserList describes who may use the cluster.
 type UserList struct {
+	// UsersVersion increases with each change of the users or the revocations.
+	UsersVersion uint64 `json:"users_version,omitempty"`
 	// Users is in name order.
 	Users          []UserStatus `json:"users"`
 	RevokedSerials []string     `json:"revoked_serials,omitempty"`

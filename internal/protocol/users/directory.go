@@ -46,8 +46,10 @@ type Directory struct {
 	// logins maps each open login to the value of loginCount at its start. That order makes a simulation reproducible.
 	logins     map[*Login]uint64
 	loginCount uint64
-	// unconfirmed is nil unless requests must state their versions.
-	unconfirmed *unconfirmedState
+	// confirmation is nil except in a gateway with credentials.
+	confirmation *confirmation
+	// isSuspended is the argument of the last SetSuspended.
+	isSuspended bool
 	// accounts has the existing users that have connected.
 	accounts map[string]*account
 	// loads is that of the window which ended at windowStart.
@@ -118,11 +120,22 @@ func (d *Directory) LogIn(
 	return login, nil
 }
 
-// FindGrant returns the grant of a password, as LogIn would. It counts no connection.
+// SetSuspended says whether the table may be outdated although the catalog is available.
+func (d *Directory) SetSuspended(isSuspended bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.isSuspended = isSuspended
+}
+
+// FindGrant returns the grant of a password, as LogIn would. It counts no connection. Without a table, or with a
+// suspended one, it admits only the built-in user admin, which no table can change.
 func (d *Directory) FindGrant(name string, password []byte, shared SharedPasswords) (Grant, error) {
 	credential := getPasswordCredential(name, password, shared)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	if (!d.isLoaded || d.isSuspended) && credential.Role != transport.RoleAdmin {
+		return Grant{}, ErrNotLoaded
+	}
 	user, err := d.findUser(credential)
 	if err != nil {
 		return Grant{}, err
@@ -208,7 +221,7 @@ func (d *Directory) removeLogin(login *Login) {
 		login.account.takeCounts(login)
 	}
 	delete(d.logins, login)
-	if state := d.unconfirmed; state != nil && len(state.invalidLogins) > 0 {
+	if state := d.confirmation; state != nil && len(state.invalidLogins) > 0 {
 		delete(state.invalidLogins, login)
 		d.publishSnapshot()
 	}
@@ -261,8 +274,15 @@ func (d *Directory) CloseInvalidLogins() {
 	d.mutex.Lock()
 	table := d.table
 	logins := maps.Clone(d.logins)
+	var recorded map[*Login]struct{} // These hold the authorized version back, even if they are valid again.
+	if d.confirmation != nil {
+		recorded = maps.Clone(d.confirmation.invalidLogins)
+	}
 	d.mutex.Unlock()
-	maps.DeleteFunc(logins, func(login *Login, _ uint64) bool { return login.isValid(table) })
+	maps.DeleteFunc(logins, func(login *Login, _ uint64) bool {
+		_, isRecorded := recorded[login]
+		return !isRecorded && login.isValid(table)
+	})
 	compareStarts := func(left, right *Login) int { return cmp.Compare(logins[left], logins[right]) }
 	for _, login := range slices.SortedFunc(maps.Keys(logins), compareStarts) {
 		login.disconnect()

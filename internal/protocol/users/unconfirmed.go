@@ -1,14 +1,21 @@
 package users
 
 import (
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
-// A gateway that starts while the catalog has no leader takes its table from some storage nodes, which may all have
-// missed a removal. Until the catalog's leader confirms the table, the gateway's requests state its version. A node
-// with a newer table refuses them, and sends that table. So the gateway permits nothing that the node would deny.
-// See journal/bugs/security/first-users-from-lagging-group.md.
+// A gateway's table is confirmed for ConfirmationDuration after the catalog's leader has vouched for it. At other
+// times it may lack a removal, so the gateway's requests state its version. A node with a newer table refuses them, and
+// sends that table. So the gateway permits nothing that the node would deny, and needs no catalog to serve.
+// See journal/bugs/security/cut-off-server-keeps-users.md.
+
+// ConfirmationDuration counts from the start of a heartbeat. It ends before the catalog's leader forgets that
+// heartbeat, and so before a change of the users stops waiting for its sender.
+const ConfirmationDuration = timing.MaxHeartbeatAge - timing.GatewayHeartbeatInterval
 
 // Snapshot is the state of a directory at one time. It is immutable.
 type Snapshot struct {
@@ -17,18 +24,28 @@ type Snapshot struct {
 	// Versions is what requests must state, or nil. Each unreleased login is valid in the table of Versions.Authorized
 	// or a newer one. An operation that outlasts its login needs [Login.IsValidIn] with Table before each attempt.
 	Versions *wire.UsersVersions
+	// confirmedUntil is the monotonic time from which Versions applies.
+	confirmedUntil time.Duration
 }
 
-// unconfirmedState lasts until the catalog's leader has answered, and the invalid logins have been released.
-type unconfirmedState struct {
-	hasLeaderAnswered bool
+// confirmation is the part of a gateway's directory that decides what its requests state.
+type confirmation struct {
+	confirmedUntil    time.Duration
 	authorizedVersion uint64
 	// invalidLogins has the unreleased logins that the directory's table would not authenticate with the same grant.
 	invalidLogins map[*Login]struct{}
 }
 
-// GetSnapshot returns the current state without a lock. d may be nil.
-func (d *Directory) GetSnapshot() Snapshot {
+// GetSnapshot returns the state at the monotonic time now, without a lock. d may be nil.
+func (d *Directory) GetSnapshot(now time.Duration) Snapshot {
+	snapshot := d.loadSnapshot()
+	if now < snapshot.confirmedUntil {
+		snapshot.Versions = nil
+	}
+	return snapshot
+}
+
+func (d *Directory) loadSnapshot() Snapshot {
 	if d != nil {
 		if snapshot := d.snapshot.Load(); snapshot != nil {
 			return *snapshot
@@ -37,29 +54,30 @@ func (d *Directory) GetSnapshot() Snapshot {
 	return Snapshot{}
 }
 
-// MarkUnconfirmed must precede a first directive that the catalog's leader has not read.
-func (d *Directory) MarkUnconfirmed() {
+// RequireConfirmation makes d the directory of a gateway, which is unconfirmed at first. It must precede the first
+// directive.
+func (d *Directory) RequireConfirmation() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.unconfirmed = &unconfirmedState{invalidLogins: map[*Login]struct{}{}}
+	d.confirmation = &confirmation{invalidLogins: map[*Login]struct{}{}}
 	d.publishSnapshot()
 }
 
-// MarkConfirmed must follow a directive that the catalog's leader has read.
-func (d *Directory) MarkConfirmed() {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	if d.unconfirmed != nil {
-		d.unconfirmed.hasLeaderAnswered = true
-		d.publishSnapshot()
-	}
+// NeedsConfirmation reports whether requests must state their versions at the monotonic time now.
+func (d *Directory) NeedsConfirmation(now time.Duration) bool {
+	return d.GetSnapshot(now).Versions != nil
 }
 
-// NeedsConfirmation reports whether [Directory.MarkUnconfirmed] awaits its [Directory.MarkConfirmed].
-func (d *Directory) NeedsConfirmation() bool {
+// MarkConfirmed must follow a directive that the catalog's leader has read after the monotonic time requestTime. An
+// expired confirmation stays so while a login is invalid, because a node may have refused a request of that login,
+// whose next attempt would pass without the versions.
+func (d *Directory) MarkConfirmed(requestTime, now time.Duration) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return d.unconfirmed != nil && !d.unconfirmed.hasLeaderAnswered
+	if state := d.confirmation; state != nil && (now < state.confirmedUntil || len(state.invalidLogins) == 0) {
+		state.confirmedUntil = max(state.confirmedUntil, requestTime+ConfirmationDuration)
+		d.publishSnapshot()
+	}
 }
 
 // AdoptTable takes the table of a node's refusal, if it is newer.
@@ -69,27 +87,25 @@ func (d *Directory) AdoptTable(table *pb.UserTable) {
 
 // recordInvalidLogins follows a change of the table. The caller holds the mutex.
 func (d *Directory) recordInvalidLogins() {
-	if d.unconfirmed == nil {
+	if d.confirmation == nil {
 		return
 	}
 	for login := range d.logins {
 		if !login.isValid(d.table) {
-			d.unconfirmed.invalidLogins[login] = struct{}{}
+			d.confirmation.invalidLogins[login] = struct{}{}
 		}
 	}
 }
 
 // publishSnapshot raises the authorized version if no invalid login remains. The caller holds the mutex.
 func (d *Directory) publishSnapshot() {
-	if state := d.unconfirmed; state != nil && len(state.invalidLogins) == 0 {
-		state.authorizedVersion = d.table.GetVersion()
-		if state.hasLeaderAnswered {
-			d.unconfirmed = nil
-		}
-	}
 	snapshot := &Snapshot{Table: d.table}
-	if state := d.unconfirmed; state != nil {
+	if state := d.confirmation; state != nil {
+		if len(state.invalidLogins) == 0 {
+			state.authorizedVersion = d.table.GetVersion()
+		}
 		snapshot.Versions = &wire.UsersVersions{Authorized: state.authorizedVersion, Known: d.table.GetVersion()}
+		snapshot.confirmedUntil = state.confirmedUntil
 	}
 	d.snapshot.Store(snapshot)
 }
@@ -113,7 +129,7 @@ func (l *Login) CheckUsersVersions(versions *wire.UsersVersions) (isCurrent bool
 	if versions == nil || !l.credential.IsServer {
 		return true, nil
 	}
-	switch table := l.directory.GetSnapshot().Table; {
+	switch table := l.directory.loadSnapshot().Table; {
 	case table.GetVersion() <= versions.Authorized:
 		return true, nil
 	case table.GetVersion() <= versions.Known:

@@ -43,22 +43,61 @@ func addUser(t testing.TB, d *Directory, change *pb.UserChange) *Login {
 
 func TestAuthorizedVersionRisesOnlyAfterTheReleaseOfInvalidLogins(t *testing.T) {
 	d := NewDirectory()
-	require.Nil(t, d.GetSnapshot().Versions)
-	d.MarkUnconfirmed()
-	require.Equal(t, &wire.UsersVersions{}, d.GetSnapshot().Versions)
+	require.Nil(t, d.GetSnapshot(0).Versions)
+	d.RequireConfirmation()
+	require.Equal(t, &wire.UsersVersions{}, d.GetSnapshot(0).Versions)
 	removed := addUser(t, d, &pb.UserChange{})
 	unchanged, err := d.Authenticate(transport.Credential{Role: transport.RoleWrite}, func() {})
 	require.NoError(t, err)
-	require.Equal(t, &wire.UsersVersions{Authorized: 1, Known: 1}, d.GetSnapshot().Versions)
+	require.Equal(t, &wire.UsersVersions{Authorized: 1, Known: 1}, d.GetSnapshot(0).Versions)
 
 	applyChange(t, d, &pb.UserChange{Action: pb.UserChange_REMOVE, Name: "shop"})
-	d.MarkConfirmed()
-	require.False(t, d.NeedsConfirmation())
-	require.Equal(t, &wire.UsersVersions{Authorized: 1, Known: 2}, d.GetSnapshot().Versions)
+	d.MarkConfirmed(0, 0)
+	require.Equal(t, &wire.UsersVersions{Authorized: 1, Known: 2}, d.GetSnapshot(0).Versions)
 	removed.Release()
-	require.Nil(t, d.GetSnapshot().Versions)
+	require.Equal(t, &wire.UsersVersions{Authorized: 2, Known: 2}, d.GetSnapshot(0).Versions)
+	d.MarkConfirmed(0, 0)
+	require.Nil(t, d.GetSnapshot(0).Versions)
 	require.False(t, removed.IsValidIn(d.GetTable()))
 	require.True(t, unchanged.(*Login).IsValidIn(d.GetTable()))
+}
+
+func TestConfirmationExpiresUnlessItIsRenewed(t *testing.T) {
+	d := NewDirectory()
+	d.RequireConfirmation()
+	addUser(t, d, &pb.UserChange{})
+	d.MarkConfirmed(time.Second, 2*time.Second)
+	expiry := time.Second + ConfirmationDuration
+	require.False(t, d.NeedsConfirmation(expiry-1))
+	require.True(t, d.NeedsConfirmation(expiry))
+
+	applyChange(t, d, &pb.UserChange{Action: pb.UserChange_REMOVE, Name: "shop"})
+	d.MarkConfirmed(expiry-1, expiry-1)
+	require.False(t, d.NeedsConfirmation(expiry), "an invalid login delays no other while the gateway is confirmed")
+	require.Equal(t, &wire.UsersVersions{Authorized: 1, Known: 2}, d.GetSnapshot(2*expiry).Versions)
+}
+
+// rolePasswords has the name of each role as its password.
+type rolePasswords struct{}
+
+func (rolePasswords) Authenticate(password []byte) (transport.Role, bool) {
+	role, exists := map[string]transport.Role{"read": transport.RoleRead, "admin": transport.RoleAdmin}[string(password)]
+	return role, exists
+}
+
+func TestOnlyTheBuiltInAdminHasAGrantWithoutACurrentTable(t *testing.T) {
+	d := NewDirectory()
+	hasGrant := func(password string) bool {
+		_, err := d.FindGrant("default", []byte(password), rolePasswords{})
+		return err == nil
+	}
+	require.True(t, hasGrant("admin"))
+	require.False(t, hasGrant("read"))
+	d.ApplyDirective(nil)
+	require.True(t, hasGrant("read"))
+	d.SetSuspended(true)
+	require.True(t, hasGrant("admin"))
+	require.False(t, hasGrant("read"))
 }
 
 func TestOnlyAServerGetsTheNewerTable(t *testing.T) {

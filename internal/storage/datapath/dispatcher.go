@@ -3,6 +3,7 @@ package datapath
 import (
 	"time"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/users"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/admission"
@@ -95,7 +96,7 @@ func (d *dispatcher) dispatchFrame(frame *decodedFrame, now time.Duration) error
 		case !s.isServing():
 			s.log.CheckLeader()
 			err = s.refuseAll(&request.origin, request.operations, wire.StatusNotLeader)
-		case request.hasOutdatedUsers:
+		case request.hasOutdatedUsers && d.hasClusterVersion(uint32(version.StatedUsers)):
 			err = d.refuseOutdatedUsers(request)
 		case !d.limitStamp(&request.origin):
 			err = s.refuseAll(&request.origin, request.operations, wire.StatusRetry)

@@ -8,6 +8,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/users/usertable"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store"
 )
@@ -29,13 +30,12 @@ func (n *Node) registerMethods() {
 }
 
 // readUsers serves [api.ReadUsers].
-func (n *Node) readUsers(_ *pb.ReadUsersRequest, reply func(*pb.UserDirective, error)) {
+func (n *Node) readUsers(request *pb.ReadUsersRequest, reply func(*pb.UserDirective, error)) {
 	if !n.config.Users.IsLoaded() {
 		reply(nil, rpc.Errorf(rpc.CodeUnavailable, "node %s has no users yet", n.config.Name))
 		return
 	}
-	table := n.config.Users.GetTable()
-	reply(&pb.UserDirective{Version: table.GetVersion(), Table: table}, nil)
+	reply(usertable.NewDirective(n.config.Users.GetTable(), request.GetKnownVersion()), nil)
 }
 
 // referToCatalog names the catalog node that answers this node, for a client that has lost the catalog.

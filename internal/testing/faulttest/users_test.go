@@ -73,6 +73,43 @@ func TestUsersHoldAfterRestartsWithoutTheCatalog(t *testing.T) {
 	require.NotNil(t, usertable.FindUser(c.findView().Users(), "shop"))
 }
 
+func (m *machine) getUsers() *users.Directory { return m.process.Authenticator.(*users.Directory) }
+
+func TestNodeWithoutTheCatalogTakesTheUsersOfItsGroup(t *testing.T) {
+	c, _ := startWithValue(t, "0")
+	c.addUser(&pb.UserChange{Name: "former", Role: pb.User_WRITE})
+	isolated := c.waitForLeader(sourceGroup)
+	c.disconnect([]string{isolated.name}, getNames(c.groups[keyspace.CatalogGroup]))
+	c.changeUser(&pb.UserChange{Action: pb.UserChange_REMOVE, Name: "former"})
+	require.Nil(t, usertable.FindUser(isolated.getUsers().GetTable(), "former"))
+}
+
+func TestRemovedNodeAdmitsNoUserToItsPages(t *testing.T) {
+	c, _ := startWithValue(t, "0")
+	c.addUser(&pb.UserChange{Name: "analyst", Role: pb.User_READ})
+	spare := c.addMachine("spare", sourceGroup)
+	spare.start()
+	c.runFor(maxUserDelay)
+	hasGrant := func(m *machine) bool {
+		_, err := m.getUsers().FindGrant("analyst", []byte("analyst"), nil)
+		return err == nil
+	}
+	require.True(t, hasGrant(spare))
+	invoke(c, c.operator.catalog, api.RemoveNode, &pb.RemoveNodeRequest{RequestId: c.random.Uint64(), Name: spare.name})
+	c.runFor(maxUserDelay)
+	require.False(t, hasGrant(spare))
+	spare.kill()
+	spare.start()
+	require.False(t, hasGrant(spare), "before its first registration")
+
+	forEach(c.groups[keyspace.CatalogGroup], (*machine).kill)
+	member := c.waitForLeader(sourceGroup)
+	member.kill()
+	member.start()
+	c.runFor(maxUserDelay)
+	require.True(t, hasGrant(member), "during an outage of the catalog")
+}
+
 func TestForcedRecoveryRestoresNoRemovedUser(t *testing.T) {
 	c, _ := startWithValue(t, "0")
 	former := c.addUser(&pb.UserChange{Name: "former", Role: pb.User_WRITE})
@@ -115,7 +152,7 @@ func (c *cluster) startUnconfirmedGateway() (g *gateway, former transport.Creden
 	former = c.addUser(&pb.UserChange{Name: "former", Role: pb.User_WRITE}).process.User
 	shopCredential := c.addUser(&pb.UserChange{Name: "shop", Role: pb.User_WRITE}).process.User
 	g = &gateway{cluster: c, name: "gateway", users: users.NewDirectory()}
-	g.users.MarkUnconfirmed()
+	g.users.RequireConfirmation()
 	g.users.AdoptTable(c.findView().Users())
 	c.changeUser(&pb.UserChange{Action: pb.UserChange_REMOVE, Name: "former"})
 	g.start()
@@ -149,7 +186,7 @@ func TestUnconfirmedGatewayForwardsNoWriteOfARemovedUser(t *testing.T) {
 				}
 				shop.execute(newIncrement(movedKey))
 				require.Nil(t, usertable.FindUser(g.users.GetTable(), "former"))
-				g.users.MarkConfirmed()
+				g.users.MarkConfirmed(g.process.Monotonic(), g.process.Monotonic())
 				c.runFor(maxUserDelay)
 				shop.requireValue(movedKey, "1")
 			})
@@ -177,7 +214,7 @@ func TestUnconfirmedGatewayWithoutATableForwardsNoWriteOfARemovedUser(t *testing
 			c.changeUser(&pb.UserChange{Action: pb.UserChange_REMOVE, Name: "write"})
 
 			g := &gateway{cluster: c, name: "gateway", users: users.NewDirectory()}
-			g.users.MarkUnconfirmed()
+			g.users.RequireConfirmation()
 			g.users.ApplyDirective(&pb.UserDirective{})
 			endpoints := c.endpoints
 			c.endpoints = routes.CatalogAddresses

@@ -23,7 +23,7 @@ run until the client's timeout. So a request must state the version under which 
 ## Fix
 
 1. `GatewayList` says whether the first users came from storage nodes. Such a gateway is *unconfirmed*, and repeats `needs_current_users` until the catalog's leader answers.
-   Other gateways state no version, so their requests are unchanged, and a change of users refuses none of them.
+   Other gateways state no version while their [confirmation lasts](cut-off-server-keeps-users.md).
 2. An unconfirmed gateway puts two versions in an optional field of `wire.Request` and `ReadChangesRequest`: the *authorized* one, and that of its table. Aggregators and
    detours copy the bytes. A node of 0.2.0 rejects the former field, so a gateway without a table [encodes its versions differently](#nodes-of-020).
 3. A node whose table is newer than the authorized version answers `StatusOutdatedUsers`. The first refusal of a frame has the table, unless the gateway already does.

@@ -236,3 +236,12 @@ func checkUser(user *pb.User) error {
 	}
 	return nil
 }
+
+// NewDirective returns the directive that gives table to a server whose own has knownVersion.
+func NewDirective(table *pb.UserTable, knownVersion uint64) *pb.UserDirective {
+	directive := &pb.UserDirective{Version: table.GetVersion()}
+	if directive.Version > knownVersion {
+		directive.Table = table
+	}
+	return directive
+}

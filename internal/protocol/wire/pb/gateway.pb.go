@@ -35,8 +35,10 @@ type RegisterGatewayRequest struct {
 	NeedsCurrentUsers bool `protobuf:"varint,22,opt,name=needs_current_users,json=needsCurrentUsers,proto3" json:"needs_current_users,omitempty"`
 	// Omits the storage nodes from that read, because the gateway has their users.
 	HasUnconfirmedUsers bool `protobuf:"varint,23,opt,name=has_unconfirmed_users,json=hasUnconfirmedUsers,proto3" json:"has_unconfirmed_users,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// A random number of the process. It separates the reports of gateways that have one name.
+	InstanceId    uint64 `protobuf:"fixed64,24,opt,name=instance_id,json=instanceId,proto3" json:"instance_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RegisterGatewayRequest) Reset() {
@@ -111,6 +113,13 @@ func (x *RegisterGatewayRequest) GetHasUnconfirmedUsers() bool {
 	return false
 }
 
+func (x *RegisterGatewayRequest) GetInstanceId() uint64 {
+	if x != nil {
+		return x.InstanceId
+	}
+	return 0
+}
+
 type ListGatewaysRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A random number that identifies a client with recent operations, or 0.
@@ -172,8 +181,10 @@ type GatewayList struct {
 	MayHaveOutdatedUsers bool `protobuf:"varint,21,opt,name=may_have_outdated_users,json=mayHaveOutdatedUsers,proto3" json:"may_have_outdated_users,omitempty"`
 	// The answer to needs_current_users is from storage nodes, which may all have missed a change.
 	HasUnconfirmedUsers bool `protobuf:"varint,22,opt,name=has_unconfirmed_users,json=hasUnconfirmedUsers,proto3" json:"has_unconfirmed_users,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The node leads the catalog, as far as it knows, so a change of the users waits for the registered gateway.
+	IsFromLeader  bool `protobuf:"varint,23,opt,name=is_from_leader,json=isFromLeader,proto3" json:"is_from_leader,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GatewayList) Reset() {
@@ -258,6 +269,13 @@ func (x *GatewayList) GetMayHaveOutdatedUsers() bool {
 func (x *GatewayList) GetHasUnconfirmedUsers() bool {
 	if x != nil {
 		return x.HasUnconfirmedUsers
+	}
+	return false
+}
+
+func (x *GatewayList) GetIsFromLeader() bool {
+	if x != nil {
+		return x.IsFromLeader
 	}
 	return false
 }
@@ -654,7 +672,7 @@ var File_gateway_proto protoreflect.FileDescriptor
 
 const file_gateway_proto_rawDesc = "" +
 	"\n" +
-	"\rgateway.proto\x12\vhollowbrook\x1a\vusers.proto\"\xfa\x01\n" +
+	"\rgateway.proto\x12\vhollowbrook\x1a\vusers.proto\"\x9b\x02\n" +
 	"\x16RegisterGatewayRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1f\n" +
 	"\vis_draining\x18\x02 \x01(\bR\n" +
@@ -662,9 +680,11 @@ const file_gateway_proto_rawDesc = "" +
 	"\x04name\x18\x14 \x01(\tR\x04name\x12-\n" +
 	"\x05users\x18\x15 \x01(\v2\x17.hollowbrook.UserReportR\x05users\x12.\n" +
 	"\x13needs_current_users\x18\x16 \x01(\bR\x11needsCurrentUsers\x122\n" +
-	"\x15has_unconfirmed_users\x18\x17 \x01(\bR\x13hasUnconfirmedUsers\"2\n" +
+	"\x15has_unconfirmed_users\x18\x17 \x01(\bR\x13hasUnconfirmedUsers\x12\x1f\n" +
+	"\vinstance_id\x18\x18 \x01(\x06R\n" +
+	"instanceId\"2\n" +
 	"\x13ListGatewaysRequest\x12\x1b\n" +
-	"\tclient_id\x18\x01 \x01(\x06R\bclientId\"\xd8\x02\n" +
+	"\tclient_id\x18\x01 \x01(\x06R\bclientId\"\xfe\x02\n" +
 	"\vGatewayList\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12+\n" +
 	"\x11catalog_addresses\x18\x02 \x03(\tR\x10catalogAddresses\x12\x1d\n" +
@@ -675,7 +695,8 @@ const file_gateway_proto_rawDesc = "" +
 	"\fclient_count\x18\x05 \x01(\rR\vclientCount\x120\n" +
 	"\x05users\x18\x14 \x01(\v2\x1a.hollowbrook.UserDirectiveR\x05users\x125\n" +
 	"\x17may_have_outdated_users\x18\x15 \x01(\bR\x14mayHaveOutdatedUsers\x122\n" +
-	"\x15has_unconfirmed_users\x18\x16 \x01(\bR\x13hasUnconfirmedUsers\"+\n" +
+	"\x15has_unconfirmed_users\x18\x16 \x01(\bR\x13hasUnconfirmedUsers\x12$\n" +
+	"\x0eis_from_leader\x18\x17 \x01(\bR\fisFromLeader\"+\n" +
 	"\x11FindCursorRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\"L\n" +
 	"\fScanPosition\x12\x1d\n" +

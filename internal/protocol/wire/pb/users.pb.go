@@ -733,7 +733,9 @@ func (x *RateShare) GetRatio() float64 {
 }
 
 type ReadUsersRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The reply omits a table whose version is not higher.
+	KnownVersion  uint64 `protobuf:"varint,1,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -766,6 +768,13 @@ func (x *ReadUsersRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ReadUsersRequest.ProtoReflect.Descriptor instead.
 func (*ReadUsersRequest) Descriptor() ([]byte, []int) {
 	return file_users_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ReadUsersRequest) GetKnownVersion() uint64 {
+	if x != nil {
+		return x.KnownVersion
+	}
+	return 0
 }
 
 // See wire.UsersVersions.
@@ -892,8 +901,9 @@ const file_users_proto_rawDesc = "" +
 	"\x06shares\x18\x03 \x03(\v2\x16.hollowbrook.RateShareR\x06shares\"5\n" +
 	"\tRateShare\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05ratio\x18\x02 \x01(\x01R\x05ratio\"\x12\n" +
-	"\x10ReadUsersRequest\"E\n" +
+	"\x05ratio\x18\x02 \x01(\x01R\x05ratio\"7\n" +
+	"\x10ReadUsersRequest\x12#\n" +
+	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\"E\n" +
 	"\rUsersVersions\x12\x1e\n" +
 	"\n" +
 	"authorized\x18\x01 \x01(\x04R\n" +
