@@ -3,19 +3,48 @@ package raftadapter
 import (
 	"slices"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/hollowbrook/hollowbrook/internal/consensus/membership"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
-// SetConfiguration makes Raft use next. Raft takes one change at a time, and a leader commits under
-// each. So on a leader, next must differ in at most one voter, or enter or leave a joint configuration.
+// SetConfiguration makes Raft use next. Raft takes one change at a time, and a leader commits under each. So a leader
+// steps down first if those changes pass through a third quorum, unless it is the only voter.
 func (n *Node) SetConfiguration(next *pb.Membership) {
-	for _, change := range listConfChanges(n.configuration, next) {
+	previous := n.configuration
+	n.configuration = next
+	if newConfState(previous).Equivalent(newConfState(next)) == nil {
+		return
+	}
+	if !isSingleStep(previous, next) && n.raw.BasicStatus().RaftState == raft.StateLeader {
+		n.StepDown()
+	}
+	for _, change := range listConfChanges(previous, next) {
 		n.raw.ApplyConfChange(change)
 	}
-	n.configuration = next
+}
+
+// isSingleStep reports whether at most one of the changes from previous to next affects the voters.
+func isSingleStep(previous, next *pb.Membership) bool {
+	switch {
+	case membership.IsJoint(previous):
+		return !membership.IsJoint(next) && countDifferences(previous.Voters, next.Voters) == 0
+	case membership.IsJoint(next):
+		return countDifferences(previous.Voters, next.OutgoingVoters) == 0
+	}
+	return countDifferences(previous.Voters, next.Voters) <= 1
+}
+
+// countDifferences returns the number of IDs that only one of first and second has.
+func countDifferences(first, second []uint64) (count int) {
+	for _, id := range slices.Concat(first, second) {
+		if !slices.Contains(first, id) || !slices.Contains(second, id) {
+			count++
+		}
+	}
+	return count
 }
 
 func newConfState(configuration *pb.Membership) *raftpb.ConfState {
