@@ -10,8 +10,8 @@
 //   - A change is atomic, and durable when it returns nil. After an error, a crash leaves the tables of before or
 //     after it, and the next change starts from those of before.
 //   - The files of a [Version] stay until it is released.
-//   - Damage gives [ErrCorrupt], never a wrong pair. Damage at the end of the manifest looks like a torn write, and
-//     gives the tables before an earlier change.
+//   - Damage gives [ErrCorrupt], never a wrong pair. Damage that leaves no later record of the manifest intact looks
+//     like a torn write, and gives the tables before an earlier change.
 package lsm
 
 import "errors"

@@ -1,6 +1,7 @@
 package lsm
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -142,8 +143,13 @@ func readEdits(path string, decoder *editDecoder) (isTorn bool, err error) {
 		return false, classifyReadError(path, err)
 	}
 	defer func() { _ = file.Close() }() // It was only read.
-	for records := record.NewReader(file, 0); ; {
+	data, err := io.ReadAll(file)
+	if err != nil {
+		return false, err
+	}
+	for records := record.NewReader(bytes.NewReader(data), 0); ; {
 		var edit []byte
+		intactSize := int(records.Offset())
 		contents, err := records.Next()
 		if err == nil {
 			edit, err = io.ReadAll(contents)
@@ -151,10 +157,10 @@ func readEdits(path string, decoder *editDecoder) (isTorn bool, err error) {
 		switch {
 		case errors.Is(err, io.EOF):
 			return false, nil
-		case record.IsInvalidRecord(err):
-			return true, nil
+		case err != nil && hasLaterRecord(data, intactSize):
+			return false, fmt.Errorf("%w: %s has an invalid record at offset %d, before its last", ErrCorrupt, path, intactSize)
 		case err != nil:
-			return false, err
+			return true, nil
 		}
 		if err := decoder.applyEdit(edit); err != nil {
 			return false, fmt.Errorf("%w: %s: %w", ErrCorrupt, path, err)
