@@ -44,6 +44,8 @@ type testReplica struct {
 	sequence uint64
 	// termGap is added to the term of the next entry.
 	termGap uint64
+	// isDiskSlow makes the store preload each entry, with its idempotency records.
+	isDiskSlow bool
 }
 
 // newTestReplica returns a replica of group. Group 1 owns every key at generation 1.
@@ -112,6 +114,9 @@ func (r *testReplica) replayLog() {
 
 func (r *testReplica) applyEntry(entry statemachine.Entry) {
 	r.stageAttachments(entry.AttachmentPaths)
+	if r.isDiskSlow {
+		r.preloader.diskCredit.Store(maxPreloadCredit)
+	}
 	err := r.Apply(entry)
 	for deadline := time.Now().Add(time.Minute); errors.Is(err, statemachine.ErrBusy) && time.Now().Before(deadline); {
 		r.runBackground()

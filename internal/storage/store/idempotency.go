@@ -363,8 +363,8 @@ func (f *fetcher) getCachedFetch(s *Store, key engine.Key, record *engine.Record
 	var candidate engine.Record
 	isCached := f.reader.GetCached(key, &candidate) != engine.Miss
 	// The cache then has all later records. The disk may still have earlier ones, which would hide a renewed record at
-	// the origin.
-	isSpanDeleted := isCached && !candidate.Present
+	// the origin. Any other absence of the request key, as a preload caches it, says nothing about the bucket records.
+	isSpanDeleted := !candidate.Present && f.reader.IsInDeletedSpan(key)
 	if isCached && f.expiry.outlives(key.Bytes, &candidate, record) {
 		*record = candidate
 	}

@@ -292,6 +292,21 @@ func (m *idempotencyModel) checkWrite(route *modelRoute, index int, hasAge bool)
 	route.records[index] = &modelWrite{result: string(result.Value), retention: owner.Settings().IdempotencyRetention}
 }
 
+// evictCacheLayers repeats the writes of route between replacements of its owner's cache layers. The preloads of the
+// repeats leave some parts of a record in the cache, and not others.
+func (m *idempotencyModel) evictCacheLayers(route *modelRoute) {
+	if route.releaseRecord != nil {
+		return
+	}
+	for range m.random.IntN(5) {
+		route.owner.writeCheckpoint()
+		for index := range route.records {
+			m.checkWrite(route, index, false)
+		}
+	}
+	route.owner.writeCheckpoint()
+}
+
 // checkBackup requires that the pins of route's copies hold each record within its retention, and no replaced one.
 // It returns the encoded records of each pin.
 func (m *idempotencyModel) checkBackup(route *modelRoute) (pages [][]byte) {
@@ -374,7 +389,7 @@ func (m *idempotencyModel) runRandomStep() {
 // Routes move between three groups, with backups, outages, clock steps and changes of the retention between any two
 // steps of a move. The cluster version rises on the way. Idempotency keys without a time are reused after their records
 // expire. Those with one have attempts with any delay and any age, and none may apply twice. Each group has a second
-// replica that removes no expired record, and must agree.
+// replica that removes no expired record, and must agree. Most seeds preload each entry into a cache that evicts.
 func TestIdempotencyRecordsMatchModel(t *testing.T) {
 	t.Parallel()
 	suite.RequireFull(t)
@@ -383,6 +398,9 @@ func TestIdempotencyRecordsMatchModel(t *testing.T) {
 			m := idempotencyModel{t: t, random: rand.New(rand.NewPCG(seed, 0)), generation: 1}
 			for group := range keyspace.GroupID(3) {
 				m.groups = append(m.groups, newReplicaWithRetention(t, group+1, 20*time.Second))
+			}
+			for _, group := range m.groups {
+				group.isDiskSlow = seed%3 > 0
 			}
 			m.settings = m.groups[0].Settings()
 			for index := range byte(1) << (seed % 5) {
@@ -402,6 +420,9 @@ func TestIdempotencyRecordsMatchModel(t *testing.T) {
 					hashes[scrubbed] = append(hashes[scrubbed], scrubbed.computeDigest().GetHash())
 				}
 				m.importEmptyChunk(m.routes[step%len(m.routes)], step)
+				if step%20 == 5 && seed%3 > 0 {
+					m.evictCacheLayers(m.routes[step/20%len(m.routes)])
+				}
 				if step%100 == 99 {
 					m.runOriginOutage(m.routes[step/50%len(m.routes)], step)
 				}

@@ -160,3 +160,32 @@ func TestConcurrentPreloadsLoseNoIncrement(t *testing.T) {
 	}
 	require.Positive(t, r.GetStats().EvictionCount)
 }
+
+// replaceLayer starts a new layer of the cache, which keeps only the last few.
+func (r *testReplica) replaceLayer() {
+	r.write(newPut("filler", ""))
+	r.writeCheckpoint()
+}
+
+// A preload promotes the absence of a request key into the active layer, and leaves the record in an older one.
+func TestFetchFindsAnEvictedIdempotencyRecordBehindACachedAbsence(t *testing.T) {
+	for layerCount := range 6 {
+		source := newTestReplica(t, 1)
+		target := newTestReplica(t, 2)
+		increment := newIdempotentIncrement(1, "first", 0)
+		source.write(increment)
+		source.state.idempotency.requestKeyExpiry = source.now + 1000 // As after a move.
+		source.isDiskSlow = true
+		for range layerCount {
+			source.replaceLayer()
+			require.Equal(t, "1", string(source.write(increment).Value))
+		}
+		source.replaceLayer()
+		handoff := prepareHandoff(source, target, newSpan("", ""), 2)
+		handoff.transferOwnership()
+		handoff.fetch(1<<20, increment)
+		increment.Sequence = 1
+		results := decodeResults(t, target.commit(encodeFetchedEntry(target.session, 2, increment)).Results)
+		require.Equal(t, "1", string(results[0].Value), "after %d layers", layerCount)
+	}
+}

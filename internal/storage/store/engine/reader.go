@@ -52,6 +52,10 @@ func (r *Reader) Prefetch(keys []Key) { r.engine.cache.Prefetch(keys) }
 // until it releases that or writes key.
 func (r *Reader) GetCached(key Key, record *Record) Source { return r.engine.cache.Get(key, record) }
 
+// IsInDeletedSpan reports whether the cache has the deletion of a span with key. It then has every later record of that
+// span. The caller holds the mutex.
+func (r *Reader) IsInDeletedSpan(key Key) bool { return r.engine.cache.IsInDeletedSpan(key.Bytes) }
+
 // MayHaveChanged is false if the disk has the current record, if there is one, of key in every bucket. A span deletion
 // may still hide that record. The caller holds the mutex.
 func (r *Reader) MayHaveChanged(key Key) bool { return r.engine.cache.MayHaveChanged(key) }

@@ -19,6 +19,11 @@ func (c *Cache) EvictSpanDeletions(span keyspace.Span) bool {
 	return true
 }
 
+// IsInDeletedSpan reports whether a deleted span of some layer contains key.
+func (c *Cache) IsInDeletedSpan(key []byte) bool {
+	return c.active.IsDeleted(key) || slices.ContainsFunc(c.older, func(layer *Layer) bool { return layer.IsDeleted(key) })
+}
+
 // HasActiveDeletion reports whether a deleted span of the active layer overlaps span.
 func (c *Cache) HasActiveDeletion(span keyspace.Span) bool {
 	return slices.ContainsFunc(c.active.deletedSpans, span.Overlaps)
