@@ -10,10 +10,13 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
 )
 
-// The client has learned of span deletions from its first gateway, and the second one cannot decode them.
+// The second gateway cannot decode a span deletion.
 func TestPrefixIsDeletedAfterAChangeToAGatewayOfThePreviousRelease(t *testing.T) {
-	t.Parallel()
-	previous := buildRelease(t, previousReleaseCommit)
+	runForEachRelease(t, checkDeletionAfterGatewayChange)
+}
+
+func checkDeletionAfterGatewayChange(t *testing.T, from release) {
+	previous := from.executable
 	options := localcluster.Options{Groups: 1, NoAutoSplit: true, GatewayTimeout: waitTimeout / 4}
 	c := mixedCluster{clustertest.Start(t, options), t}
 	gateway, err := c.FindProcess("gateway")
@@ -34,4 +37,21 @@ func TestPrefixIsDeletedAfterAChangeToAGatewayOfThePreviousRelease(t *testing.T)
 		keys = append(keys, entry.Key)
 	}
 	require.Equal(t, []string{"event0"}, keys)
+}
+
+func TestPrefixIsDeletedOnNodesOfThePreviousRelease(t *testing.T) {
+	runForEachRelease(t, func(t *testing.T, from release) {
+		options := localcluster.Options{Executable: from.executable, Groups: 1, NoAutoSplit: true}
+		c := mixedCluster{clustertest.Start(t, options), t}
+		gateway, err := c.FindProcess("gateway")
+		require.NoError(t, err)
+		restartProcess(t, c.Cluster, gateway.Name, clustertest.BuildExecutable(t))
+		for _, config := range []client.Config{{Endpoints: c.Endpoints, Direct: true}, {Gateway: gateway.RelayAddress}} {
+			connection := connectClient(t, config)
+			_, err := connection.Put(t.Context(), "event/1", []byte("1"))
+			require.NoError(t, err)
+			require.NoError(t, connection.DeletePrefix(t.Context(), "event/"))
+			require.Empty(t, readEntries(t, c.Cluster))
+		}
+	})
 }

@@ -113,8 +113,11 @@ func (c mixedCluster) requireNoMismatch() {
 var mismatchPattern = regexp.MustCompile(`the replicas hold different data|differs from the others|the replica failed`)
 
 func TestRollingUpgradeFromThePreviousReleaseKeepsReplicasEqual(t *testing.T) {
-	t.Parallel()
-	previous := buildRelease(t, previousReleaseCommit)
+	runForEachRelease(t, checkRollingUpgrade)
+}
+
+func checkRollingUpgrade(t *testing.T, from release) {
+	previous := from.executable
 	current := clustertest.BuildExecutable(t)
 	options := localcluster.Options{Executable: previous, Groups: 2, Spares: 1, NoAutoSplit: true}
 	c := mixedCluster{clustertest.Start(t, options), t}
@@ -132,7 +135,7 @@ func TestRollingUpgradeFromThePreviousReleaseKeepsReplicasEqual(t *testing.T) {
 	c.requireEqualReplicas("node-1-1", "spare-1")
 
 	c.restart(current, c.Terminate, "catalog-2", "catalog-3", "node-1-2", "node-1-3", "node-2-3")
-	require.Equal(t, version.MinCluster, getClusterVersion(t, c.Cluster))
+	require.Equal(t, from.clusterVersion, getClusterVersion(t, c.Cluster))
 	c.restart(current, c.Terminate, "spare-1")
 	waitUntil(t, "the next cluster version", func() bool { return getClusterVersion(t, c.Cluster) == version.MaxCluster })
 	// These replay their logs across the step.

@@ -31,8 +31,11 @@ func readEntries(t *testing.T, cluster *localcluster.Cluster) (entries []client.
 }
 
 func TestSnapshotsPassBetweenThePreviousReleaseAndThisOne(t *testing.T) {
-	t.Parallel()
-	previous := buildRelease(t, previousReleaseCommit)
+	runForEachRelease(t, checkSnapshotsPass)
+}
+
+func checkSnapshotsPass(t *testing.T, from release) {
+	previous := from.executable
 	current := clustertest.BuildExecutable(t)
 	c := mixedCluster{clustertest.Start(t, localcluster.Options{Executable: previous, Groups: 1, NoAutoSplit: true}), t}
 	scenarioPath := filepath.Join(t.TempDir(), "large.yaml")

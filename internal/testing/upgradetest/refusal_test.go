@@ -16,8 +16,11 @@ import (
 
 // The directory of such a node does not record the cluster version, so only its peers can refuse it.
 func TestPreviousReleaseOnAnOldOrEmptyDiskNeverJoins(t *testing.T) {
-	t.Parallel()
-	previous := buildRelease(t, previousReleaseCommit)
+	runForEachRelease(t, checkPreviousReleaseNeverJoins)
+}
+
+func checkPreviousReleaseNeverJoins(t *testing.T, from release) {
+	previous := from.executable
 	current := clustertest.BuildExecutable(t)
 	cluster := clustertest.Start(t, localcluster.Options{Executable: previous})
 	require.NoError(t, cluster.Stop())

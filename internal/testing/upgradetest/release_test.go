@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
@@ -18,6 +19,9 @@ import (
 
 // previousReleaseCommit is release 0.2.0, whose cluster version is 3.
 const previousReleaseCommit = "7002cc0"
+
+// latestReleaseCommit is release 0.3.0, whose cluster version is 4.
+const latestReleaseCommit = "0f65ad04"
 
 // unsupportedReleaseCommit is release 0.1.0, whose cluster version is 2.
 const unsupportedReleaseCommit = "b066fc9"
@@ -27,6 +31,7 @@ const waitTimeout = 2 * time.Minute
 // releaseBuilds holds a function for each commit, which builds it once and returns the path of the executable.
 var releaseBuilds = map[string]func() (string, error){
 	previousReleaseCommit:    sync.OnceValues(func() (string, error) { return buildCommit(previousReleaseCommit) }),
+	latestReleaseCommit:      sync.OnceValues(func() (string, error) { return buildCommit(latestReleaseCommit) }),
 	unsupportedReleaseCommit: sync.OnceValues(func() (string, error) { return buildCommit(unsupportedReleaseCommit) }),
 }
 
@@ -40,6 +45,23 @@ func buildRelease(t *testing.T, commit string) string {
 	executable, err := releaseBuilds[commit]()
 	require.NoError(t, err)
 	return executable
+}
+
+// release is one that upgrades by rolling.
+type release struct {
+	executable     string
+	clusterVersion uint32
+}
+
+func runForEachRelease(t *testing.T, test func(t *testing.T, previous release)) {
+	t.Parallel()
+	commits := map[uint32]string{version.Cluster3: previousReleaseCommit, version.Cluster4: latestReleaseCommit}
+	for clusterVersion := version.MinCluster; clusterVersion < version.MaxCluster; clusterVersion++ {
+		t.Run(fmt.Sprint("version", clusterVersion), func(t *testing.T) {
+			t.Parallel()
+			test(t, release{executable: buildRelease(t, commits[clusterVersion]), clusterVersion: clusterVersion})
+		})
+	}
 }
 
 func buildCommit(commit string) (executable string, err error) {

@@ -30,6 +30,8 @@ grep -rl 'CheckpointBytes, 8<<20' source | xargs sed -i 's/CheckpointBytes, 8<<2
 go build -C source -buildvcs=false -o ../checkpointing ./cmd/hollowbrook
 
 run cluster start --groups 2 --base-port 0 --no-auto-split
+run feed create stocks --prefix z/ --retention 168h
+run snapshot z/ --json | jq -r .cursor > cursor.txt
 seq -w 1 3000 | sed 's|.*|{"key": "m/&", "value": "seat &"}|' > seats.jsonl
 # The import cuts these 24 MB in two. The move of one half takes long enough for a kill.
 seq -w 1 1200 | sed "s|.*|{\"key\": \"n/&\", \"value\": \"&$(printf '%020000d' 0)\"}|" >> seats.jsonl
@@ -56,6 +58,7 @@ run scan --json > backup.json
 run backup backup
 run put n/1199 moving
 run scan --json > scan.json
+timeout 3 "$binary" watch z/ --json --cursor "$(cat cursor.txt)" --dir cluster | jq -s '[.[].events[]?]' > events.json || true
 run put a/last last-entry
 run put z/last last-entry
 run decisions --json > decisions.json
@@ -77,4 +80,4 @@ grep -rq --include='*.sst' checkpointed cluster/data || { echo "no table has the
 find cluster/logs cluster/locks -type f -delete
 jq '.executable = "" | .processes[] |= (.pid = 0 | .data_directory = "" | .log_file = "")' cluster/cluster.json > edited.json
 mv edited.json cluster/cluster.json
-tar --create --sparse --gzip --owner=0 --group=0 --file "$archive" cluster backup backup.json scan.json routes.json decisions.json time.txt
+tar --create --sparse --gzip --owner=0 --group=0 --file "$archive" cluster backup backup.json scan.json routes.json decisions.json time.txt cursor.txt events.json
