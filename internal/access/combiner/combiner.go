@@ -3,7 +3,8 @@
 // A job runs in the gateway, on a [View] of the records that it needs. Its writes are then committed on the
 // condition that those records still have their revisions, and otherwise it runs again. Alone, that would collapse
 // on a contended key. So the jobs that share a key wait in one queue. A round runs many of them, each on the state
-// that the previous one left, and commits their net effect as one transaction.
+// that the previous one left, and commits their net effect as one transaction. A key in a feed gets the write of each
+// job instead; see feeds.go.
 //
 // A queue whose commits keep failing, because others write its keys, reserves those keys for its next round.
 // The requests of a queue take turns, and under overload the newest go first; see order.go.
@@ -24,6 +25,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/access/budget"
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
@@ -46,7 +48,7 @@ type Outcome struct {
 	Status wire.Status
 	// Time is the transaction's instant by the clocks of its groups, in Unix milliseconds.
 	Time int64
-	// Results has an element for each operation if Status is StatusOK. With StatusConditionFailed it has only that
+	// Results has an element for each operation if Status is StatusOK. After the failure of a step it has only that
 	// of operation FailedIndex.
 	Results     []wire.Result
 	FailedIndex int
@@ -153,8 +155,12 @@ type Combiner struct {
 	Counters Counters
 	// Scheduler may be replaced before the first request.
 	Scheduler Scheduler
-	platform  platform.Platform
-	memory    *budget.Budget
+	// GetClusterVersion returns 0 while that is unknown. It may be replaced before the first request.
+	GetClusterVersion func() uint32
+
+	platform platform.Platform
+	memory   *budget.Budget
+	feeds    feedPrefixes
 
 	// mutex also guards the fields of the queues that say so.
 	mutex  sync.Mutex
@@ -182,6 +188,8 @@ func New(clock platform.Platform, memory *budget.Budget) *Combiner {
 		writers:      map[string]bool{},
 		lanes:        map[string][]*queue{},
 		raceEndTimes: map[string]time.Duration{},
+
+		GetClusterVersion: func() uint32 { return version.MaxCluster },
 	}
 }
 

@@ -119,15 +119,16 @@ func (i *Interpreter) Evaluate(program []byte, records semantics.RecordSource) s
 	clear(v.entries)
 	v.beginRound(false)
 	v.source = records
+	v.clusterVersion = records.GetClusterVersion()
 	i.job.cost = 0
 	i.job.replies = i.job.replies[:0]
 	outcome := i.runCalls(program)
 	effects := semantics.Effects{Outcome: outcome, Cost: i.job.cost + keyCost*float64(len(v.entries))}
 	if outcome == wire.RunCommitted {
 		i.steps = i.steps[:0]
-		for _, e := range v.used {
-			if !e.isPrepared {
-				i.steps = append(i.steps, v.getLeaderOperation(e))
+		for _, step := range v.iterateSteps() {
+			if !step.isPrepared {
+				i.steps = append(i.steps, v.getLeaderOperation(step))
 			}
 		}
 		effects.Steps = i.steps
@@ -198,10 +199,11 @@ func (v *View) readSource(e *entry, isRead bool) bool {
 
 // getLeaderOperation is getOperation for a record that may be uncommitted. No script sees a revision, so the value
 // verifies such a record, unless the outcome depends on its expiry.
-func (v *View) getLeaderOperation(e *entry) wire.Operation {
-	operation := v.getOperation(e)
+func (v *View) getLeaderOperation(step commitStep) wire.Operation {
+	e := step.entry
+	operation := v.getOperation(step)
 	operation.Flags |= wire.FlagOmitValues
-	if operation.Opcode == wire.OpPut && !e.isExpirySet {
+	if operation.Opcode == wire.OpPut && !step.getWrite().isExpirySet {
 		operation.Expiry = 0
 		operation.Flags = wire.FlagOmitValues | wire.FlagKeepExpiry
 	}

@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/semantics"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
@@ -39,6 +41,11 @@ func TestLeaderDeclinesASlowScriptButNoPreemptedOne(t *testing.T) {
 			return nil, nil
 		})
 		program := EncodeProgram([]Call{{Source: []byte("return")}})
-		require.Equal(t, test.expected, interpreter.Evaluate(program, nil).Outcome, name)
+		require.Equal(t, test.expected, interpreter.Evaluate(program, emptySource{}).Outcome, name)
 	}
 }
+
+// emptySource serves scripts that use no key.
+type emptySource struct{ semantics.RecordSource }
+
+func (emptySource) GetClusterVersion() uint32 { return version.MaxCluster }

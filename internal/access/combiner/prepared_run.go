@@ -70,6 +70,9 @@ func (r *delegatedRound) runWithPrepares() {
 	v.used = slices.Insert(slices.DeleteFunc(v.used, func(e *entry) bool { return e == anchor }), 0, anchor)
 	sender := &runSender{round: r}
 	outcome, err := r.leaders.TransactThrough(v.listOperations(), sender.wrap, deadline)
+	if err == nil && v.recordFeed(&outcome) {
+		return
+	}
 	isOnOneGroup := err == nil && !sender.hasSent && (outcome.Status == wire.StatusOK || outcome.FailedIndex == 0)
 	if isOnOneGroup {
 		r.isOnOneGroup = outcome.Status != wire.StatusOK
@@ -210,7 +213,7 @@ func (s *runSender) Submit(
 	s.hasSent = true
 	s.reply = wire.RunReply{}
 	transaction := commit.GetTransaction()
-	isPrepared := slices.Repeat([]bool{true}, len(r.view.used))
+	isPrepared := slices.Repeat([]bool{true}, len(r.view.used)+r.view.earlierWriteCount)
 	var successes []byte
 	var step wire.Operation
 	for transaction.NextStep(&step) {

@@ -8,7 +8,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
-// A program is the Program of a [wire.Run]: the number of prepared keys, the step and the record of each, and then
+// A program is the Program of a [wire.Run]: the number of prepared keys, the steps and the record of each, and then
 // calls. Each has the index of its source, which the first call with that index also contains.
 
 // Limits of a program, beyond which a script runs in the gateway.
@@ -122,7 +122,7 @@ func (d *callDecoder) decodeList(list [][]byte) [][]byte {
 // preparedKey is a key of another group, whose step the gateway has prepared.
 type preparedKey struct {
 	entry *entry
-	// step is encoded, with Sequence 0.
+	// step is the result of [View.appendSteps].
 	step    []byte
 	isWrite bool
 }
@@ -136,8 +136,7 @@ func (v *View) appendPreparedKeys(program []byte, isPrepared []bool) []byte {
 			continue
 		}
 		count++
-		step := v.getOperation(e)
-		buffer = step.Append(buffer[:0])
+		buffer = v.appendSteps(buffer[:0], e)
 		encoded = wire.AppendBytes(encoded, buffer)
 		record := wire.Result{Status: wire.StatusOK}
 		if e.isRead {
@@ -163,11 +162,13 @@ func (v *View) decodePreparedKeys(reader *wire.Reader, prepared []preparedKey) (
 	for range count {
 		encodedStep := reader.Bytes()
 		_, recordErr := record.Decode(reader.Bytes())
-		if _, err := step.Decode(encodedStep); err != nil || recordErr != nil {
+		stepSize, err := step.Decode(encodedStep)
+		if err != nil || recordErr != nil {
 			return nil, false
 		}
 		e := v.getEntry(step.Key)
 		e.isPrepared = true
+		e.hasPreparedWrites = stepSize < len(encodedStep)
 		if step.Condition != wire.ConditionNone {
 			e.setStored(&record)
 		}
@@ -186,8 +187,7 @@ func (v *View) comparePreparedKeys(prepared []preparedKey) wire.RunOutcome {
 		} else if !key.isWrite {
 			continue // The lock of a read holds in any case.
 		}
-		step := v.getOperation(key.entry)
-		buffer = step.Append(buffer[:0])
+		buffer = v.appendSteps(buffer[:0], key.entry)
 		if !bytes.Equal(buffer, key.step) {
 			outcome = wire.RunDeclined
 		}

@@ -80,7 +80,7 @@ type queue struct {
 }
 
 func newQueue(c *Combiner) *queue {
-	view := View{memory: c.memory, clock: c.platform, targetKeyCount: wire.MaxTransactionKeyCount}
+	view := View{memory: c.memory, clock: c.platform, feeds: &c.feeds, targetKeyCount: wire.MaxTransactionKeyCount}
 	return &queue{combiner: c, view: view}
 }
 
@@ -262,6 +262,7 @@ func (q *queue) runJobs(store Transactor, maxCount int) (jobCount int) {
 			q.view.missingKey = nil
 			err = errNotLoaded
 		default:
+			q.view.clusterVersion = q.combiner.GetClusterVersion()
 			err = q.view.runJob(job, jobCount == 0)
 		}
 		if errors.Is(err, errNotLoaded) {

@@ -16,8 +16,7 @@ import (
 const (
 	// pendingRevision is the revision of a record that is not committed. It equals no stored one.
 	pendingRevision = math.MaxUint64
-	// pastExpiry is an absolute expiry that precedes every log time.
-	pastExpiry = 1
+	pastExpiry      = wire.PastExpiry
 	// entryBytes is the memory of an entry without its key and values.
 	entryBytes = 256
 	// smallViewBytes is the size up to which a view is kept whatever the budget says.
@@ -41,7 +40,8 @@ type entry struct {
 	// isFresh is set if stored is from the round's instant, and isLate if it is from a later time.
 	isFresh, isLate bool
 	// isPrepared is set, at a leader, for a key of another group that the program contains.
-	isPrepared bool
+	// hasPreparedWrites is set if the program has several steps for it.
+	isPrepared, hasPreparedWrites bool
 	// undoRun is the last run that has saved the entry's change in the undo log.
 	undoRun uint64
 	change
@@ -51,15 +51,24 @@ type entry struct {
 type change struct {
 	// isRead is set if the outcome of a job depends on the stored record.
 	isRead, isWritten bool
-	// pending is the record to commit, if isWritten is set.
-	pending      semantics.Record
-	expiryOrigin expiryOrigin
+	// write is the last one, if isWritten is set.
+	write
+	history
 	// isAbsenceWatched is set if the outcome of a job depends on absenceRevision.
 	isAbsenceWatched bool
-	// isExpiryRead is set if the outcome of a job depends on the stored expiry, and isExpirySet once that is replaced.
-	isExpiryRead, isExpirySet bool
-	// ownsValue is set if the value of pending shares no memory with stored.
+	// isExpiryRead is set if the outcome of a job depends on the stored expiry.
+	isExpiryRead bool
+	// ownsValue is set if the value of pending shares no memory with stored, or with an earlier write that is kept.
 	ownsValue bool
+}
+
+// write is the state in which a job has left a key.
+type write struct {
+	// pending is the record to commit.
+	pending      semantics.Record
+	expiryOrigin expiryOrigin
+	// isExpirySet is set once the stored expiry is replaced.
+	isExpirySet bool
 }
 
 func (c *change) isUsed() bool { return c.isRead || c.isWritten }
@@ -103,6 +112,12 @@ type View struct {
 	// commitBytes is the size of the commit, storedBytes the memory of the entries without their changes, and
 	// chargedBytes what the budget counts for both.
 	commitBytes, storedBytes, chargedBytes int
+
+	// feeds is nil at a leader. clusterVersion is 0 while it is unknown.
+	feeds          *feedPrefixes
+	clusterVersion uint32
+	// earlierWriteCount is the sum of the lengths of the histories.
+	earlierWriteCount int
 
 	// hasTriedCommit is set from the end of the first round that has run jobs.
 	hasTriedCommit bool
@@ -184,7 +199,8 @@ func (v *View) applyOperation(operation *wire.Operation, isValueOwned bool) *wir
 	if v.err == nil && v.evaluation.Evaluate(operation, &current, v.time, pendingRevision) {
 		v.recordWrite(e, operation, &current, isValueOwned)
 	}
-	if len(v.used) > wire.MaxTransactionKeyCount || v.commitBytes > wire.MaxTransactionSize {
+	if len(v.used) > wire.MaxTransactionKeyCount || v.commitBytes > wire.MaxTransactionSize ||
+		v.earlierWriteCount > maxEarlierWriteCount {
 		v.Fail(ErrTooLarge)
 	}
 	return &v.evaluation.Result
@@ -208,6 +224,7 @@ func (v *View) useEntry(operation *wire.Operation) *entry {
 	if e.undoRun != v.runNumber {
 		e.undoRun = v.runNumber
 		v.undoLog = append(v.undoLog, undoRecord{e, e.change})
+		v.prepareHistory(e)
 	}
 	if !e.isUsed() {
 		v.used = append(v.used, e)
@@ -231,6 +248,7 @@ func (v *View) getEntry(key []byte) *entry {
 }
 
 func (v *View) recordWrite(e *entry, operation *wire.Operation, previous *semantics.Record, isValueOwned bool) {
+	v.extendHistory(e)
 	next := v.evaluation.Next
 	if operation.Opcode != wire.OpExpire {
 		e.ownsValue = true
@@ -246,7 +264,7 @@ func (v *View) recordWrite(e *entry, operation *wire.Operation, previous *semant
 		case operation.Flags&wire.FlagAbsoluteExpiry == 0:
 			e.expiryOrigin = expiryRelative
 			next.ExpiresAt = operation.Expiry
-		case next.ExpiresAt == pastExpiry:
+		case next.ExpiresAt == pastExpiry, operation.Opcode == wire.OpExpire && next.IsExpired(v.time):
 			e.expiryOrigin = expiryStored
 			next = semantics.Record{}
 		default:
@@ -273,6 +291,7 @@ func (v *View) beginRound(isRepeat bool) {
 	v.isTimeUsed = false
 	v.hasLoaded = false
 	v.commitBytes = 0
+	v.earlierWriteCount = 0
 	v.storedBytes = 0
 	for key, e := range v.entries {
 		if !e.isUsed() || !isRepeat && (!e.isLoaded || !e.stored.Present) {
@@ -326,6 +345,7 @@ func (v *View) runJob(job Job, isFirst bool) error {
 	v.err = nil
 	usedCount := len(v.used)
 	commitBytes := v.commitBytes
+	earlierWriteCount := v.earlierWriteCount
 	isTimeUsed := v.isTimeUsed
 	startTime := v.clock.Monotonic()
 	err := job.Run(v)
@@ -342,6 +362,7 @@ func (v *View) runJob(job Job, isFirst bool) error {
 		}
 		v.used = v.used[:usedCount]
 		v.commitBytes = commitBytes
+		v.earlierWriteCount = earlierWriteCount
 		v.isTimeUsed = isTimeUsed
 	}
 	return err
@@ -438,11 +459,16 @@ func (v *View) commit(store Store, reservation Reservation, deadline time.Durati
 	transactor := v.prepareCommit(store, reservation)
 	outcome, err := transactor.Transact(v.listOperations(), v.getTimeBounds(), deadline)
 	if err == nil && outcome.Status == wire.StatusOK {
-		for index, e := range v.used {
-			e.recordCommit(&outcome.Results[index])
+		for index, step := range v.iterateSteps() {
+			if step.isLast() {
+				step.recordCommit(&outcome.Results[index])
+			}
 		}
 		v.growRounds()
 		return true, nil
+	} else if err == nil && v.recordFeed(&outcome) {
+		clear(v.entries)
+		return false, nil
 	}
 	if err == nil && outcome.Status == wire.StatusConditionFailed {
 		v.recordConflict(v.used[outcome.FailedIndex].key)
@@ -464,9 +490,9 @@ func (v *View) commit(store Store, reservation Reservation, deadline time.Durati
 
 // listOperations returns the steps of the commit.
 func (v *View) listOperations() []wire.Operation {
-	operations := make([]wire.Operation, len(v.used))
-	for index, e := range v.used {
-		operations[index] = v.getOperation(e)
+	operations := make([]wire.Operation, len(v.used)+v.earlierWriteCount)
+	for index, step := range v.iterateSteps() {
+		operations[index] = v.getOperation(step)
 	}
 	return operations
 }
@@ -510,36 +536,40 @@ func (v *View) recordConflict(key []byte) {
 	}
 }
 
-// getOperation returns the entry's part of the commit.
-func (v *View) getOperation(e *entry) wire.Operation {
-	operation := wire.Operation{Opcode: wire.OpPut, Key: e.key, Value: e.pending.Value}
+// getOperation returns a step of the commit. The first one of a key verifies the stored record.
+func (v *View) getOperation(step commitStep) wire.Operation {
+	e, w := step.entry, step.getWrite()
+	isRead := e.isRead && step.index == 0
+	operation := wire.Operation{Opcode: wire.OpPut, Key: e.key, Value: w.pending.Value}
+	operation.OmitsWrites = e.omitsWrites
+	operation.IsSeparateWrite = step.index > 0
 	switch {
 	case !e.isWritten:
 		operation.Opcode = wire.OpGet
 		operation.Flags = wire.FlagOmitValues
-	case !e.pending.Present && e.isRead && e.stored.Present:
+	case !w.pending.Present && isRead && e.stored.Present:
 		operation.Opcode = wire.OpDelete
-	case !e.pending.Present: // The delete of an absent key is no write, so a watch would miss that it has existed.
+	case !w.pending.Present: // The delete of an absent key is no write, so a watch would miss that it has existed.
 		operation.Expiry = pastExpiry
 		operation.Flags = wire.FlagAbsoluteExpiry
-	case e.pending.ExpiresAt == 0:
-	case e.expiryOrigin == expiryRelative && !v.isTimeUsed:
-		operation.Expiry = e.pending.ExpiresAt
-	case e.expiryOrigin == expiryRelative:
-		operation.Expiry = wire.AddExpiry(v.time, e.pending.ExpiresAt)
+	case w.pending.ExpiresAt == 0:
+	case w.expiryOrigin == expiryRelative && !v.isTimeUsed:
+		operation.Expiry = w.pending.ExpiresAt
+	case w.expiryOrigin == expiryRelative:
+		operation.Expiry = wire.AddExpiry(v.time, w.pending.ExpiresAt)
 		operation.Flags = wire.FlagAbsoluteExpiry
 	default:
-		operation.Expiry = e.pending.ExpiresAt
+		operation.Expiry = w.pending.ExpiresAt
 		operation.Flags = wire.FlagAbsoluteExpiry
 	}
-	if e.isRead {
+	if isRead {
 		operation.Condition = wire.ConditionRevision
 		operation.ExpectedRevision = e.stored.Revision
 		if e.isAbsenceWatched {
 			operation.ExpectedRevision = e.absenceRevision
 		}
 	}
-	if !e.isRead || v.locks.Locks != nil { // Under locks, a result that is too large cannot be requested again.
+	if !isRead || v.locks.Locks != nil { // Under locks, a result that is too large cannot be requested again.
 		operation.Flags |= wire.FlagOmitValues
 	}
 	return operation

@@ -8,6 +8,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/access/combiner"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/semantics"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
@@ -15,7 +16,9 @@ import (
 // stockSource has a large stock in each key that begins with "s", and no other key.
 type stockSource struct{}
 
-func (stockSource) IsOwned([]byte) bool { return true }
+func (stockSource) IsOwned([]byte) bool       { return true }
+func (stockSource) GetClusterVersion() uint32 { return version.MaxCluster }
+func (stockSource) IsInFeed([]byte) bool      { return false }
 
 func (stockSource) ReadRecord(key []byte) (record semantics.Record, _ wire.RunOutcome) {
 	if key[0] == 's' {

@@ -24,12 +24,14 @@ func (s *Server) newScriptPool(concurrency int) *scriptPool {
 		Budget: s.budget, CacheBytes: s.config.MemoryBytes / scriptCacheDivisor, Concurrency: concurrency,
 	}
 	slots := &slotQueue{clock: s.platform, freeCount: concurrency}
-	return &scriptPool{
+	pool := &scriptPool{
 		Engine:    script.NewEngine(config),
 		combiner:  combiner.New(s.platform, s.budget),
 		slots:     slots,
 		admission: scriptAdmission{slots: slots, waiters: slotQueue{clock: s.platform}},
 	}
+	pool.combiner.GetClusterVersion = s.getClusterVersion
+	return pool
 }
 
 func (s *Server) getScriptPool(role transport.Role) *scriptPool {
@@ -45,4 +47,12 @@ func (s *Server) findScript(digest []byte) *script.Script {
 		return compiled
 	}
 	return s.readerScripts.Find(digest)
+}
+
+// getClusterVersion returns the highest that an engine knows, or 0.
+func (s *Server) getClusterVersion() (highest uint32) {
+	for _, backend := range s.backends {
+		highest = max(highest, backend.Engine.GetClusterVersion())
+	}
+	return highest
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/access/combiner"
 	"github.com/hollowbrook/hollowbrook/internal/access/coordinator"
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
@@ -84,6 +85,9 @@ func (t *transaction) setIdempotencyKey(key []byte, firstAttempt coordinator.Fir
 // canJoin reports whether a small part with one operation for each of keys should join the batch's transaction.
 func (b *batch) canJoin(keys [][]byte) bool {
 	t := b.transaction
+	if b.connection.engine.GetClusterVersion() == 0 { // See markSeparateWrites.
+		return false
+	}
 	if t == nil || !t.isJoinable || t.err != nil || len(b.operations) == 0 || b.isFull(&wire.Operation{}) {
 		return false
 	}
@@ -174,6 +178,9 @@ func (b *batch) submitTransaction(deadline time.Duration, isExpired bool) {
 		}
 	}
 	b.indexByToken = b.indexByToken[:len(c.pipeline.chain)]
+	if len(t.earlierParts) > 0 && version.MergedWrites.IsEnabled(c.engine.GetClusterVersion()) {
+		b.markSeparateWrites(c.pipeline.chain)
+	}
 	b.pendingCount.Add(int32(len(c.pipeline.chain)))
 	request := coordinator.Transaction{
 		Operations:     c.pipeline.chain,
@@ -205,6 +212,23 @@ func (b *batch) submitTransaction(deadline time.Duration, isExpired bool) {
 		b.storeOutcome(0, nil, refusal)
 	}
 	clear(c.pipeline.chain)
+}
+
+// markSeparateWrites makes a feed keep the writes of each joined part. steps corresponds to b.indexByToken.
+func (b *batch) markSeparateWrites(steps []wire.Operation) {
+	parts := b.transaction.earlierParts
+	writingParts := map[string]int{}
+	partIndex := 0
+	for token := range steps {
+		for partIndex < len(parts) && int(b.indexByToken[token]) >= parts[partIndex].operationEnd {
+			partIndex++
+		}
+		if step := &steps[token]; step.Opcode.IsWrite() {
+			writingPart, isWritten := writingParts[string(step.Key)]
+			step.IsSeparateWrite = isWritten && writingPart != partIndex
+			writingParts[string(step.Key)] = partIndex
+		}
+	}
 }
 
 // storeOutcome is the coordinator's callback.

@@ -15,13 +15,18 @@ type RecordSource interface {
 	ReadRecord(key []byte) (record Record, refusal wire.RunOutcome)
 	// IsOwned reports whether the group can commit a step on key.
 	IsOwned(key []byte) bool
+	// GetClusterVersion returns the one that the group's log has recorded.
+	GetClusterVersion() uint32
+	// IsInFeed reports whether a step on key with [wire.Options.OmitsWrites] would fail.
+	IsInFeed(key []byte) bool
 }
 
 // Effects is the evaluation of a program.
 type Effects struct {
 	Outcome wire.RunOutcome
-	// Steps and Replies accompany wire.RunCommitted. Each key has one step, which is a get, a put or a delete. One that
-	// expects UncommittedRevision cannot be verified, so the program must be evaluated again after that commit.
+	// Steps and Replies accompany wire.RunCommitted. A step is a get, a put or a delete, and only a key in a feed has
+	// several. One that expects UncommittedRevision cannot be verified, so the program must be evaluated again after
+	// that commit.
 	Steps   []wire.Operation
 	Replies []byte
 	// Cost is the work of the evaluation, in puts of 128 bytes.

@@ -19,14 +19,18 @@ const (
 	hasTakesAdvice
 	hasReturnsPosition
 	hasListsWrites
+	hasOmitsWrites
+	hasSeparateWrite
 
-	allExtendedOptions = hasListsWrites<<1 - 1
+	allExtendedOptions = hasSeparateWrite<<1 - 1
 )
 
 // GetMinClusterVersion returns the cluster version from which every replica can decode o, or 0 if all can. Below that
 // version, a leader refuses o with StatusRetry.
 func (o *Operation) GetMinClusterVersion() uint32 {
 	switch {
+	case o.hasMergedWrite():
+		return uint32(version.MergedWrites)
 	case o.FirstAttemptTime != 0:
 		return uint32(version.FirstAttemptTime)
 	case o.ReturnsPosition || o.ListsWrites:
@@ -67,6 +71,7 @@ func (o *Options) getExtendedMask() (mask uint64) {
 		mask |= hasExclusiveLock
 	}
 	mask |= maskIf(o.ReturnsPosition, hasReturnsPosition) | maskIf(o.ListsWrites, hasListsWrites)
+	mask |= maskIf(o.OmitsWrites, hasOmitsWrites) | maskIf(o.IsSeparateWrite, hasSeparateWrite)
 	return mask | maskIf(o.MayLend, hasMayLend) | maskIf(o.TakesAdvice, hasTakesAdvice)
 }
 
@@ -91,6 +96,8 @@ func (o *Options) decodeExtendedOptions(reader *Reader) {
 	o.TakesAdvice = mask&hasTakesAdvice != 0
 	o.ReturnsPosition = mask&hasReturnsPosition != 0
 	o.ListsWrites = mask&hasListsWrites != 0
+	o.OmitsWrites = mask&hasOmitsWrites != 0
+	o.IsSeparateWrite = mask&hasSeparateWrite != 0
 	if mask&hasAttemptAge != 0 {
 		o.AttemptAge = reader.Uint32()
 	}

@@ -110,6 +110,9 @@ type Options struct {
 	// and returns a [WriteList]. Both need version.WriteLists, and a get outside chains and transactions.
 	ReturnsPosition bool
 	ListsWrites     bool
+	// OmitsWrites and IsSeparateWrite are only for the steps of merged transactions. See merged_writes.go.
+	OmitsWrites     bool
+	IsSeparateWrite bool
 	// FirstAttemptTime is 0, or accompanies AttemptAge: the start of the first attempt in Unix milliseconds, by the
 	// caller's clock. All attempts state the same one. Without a record, a group applies the write only if that time
 	// is later than those of all records that it has forgotten. It needs version.FirstAttemptTime.
@@ -207,6 +210,8 @@ func (o *Operation) Validate() error {
 		return newInvalidError("opcode %d has an exclusive lock, which needs a prepare without a bulk size", int64(o.Opcode))
 	case (o.MayLend || o.TakesAdvice) && o.Opcode != OpPrepare:
 		return newInvalidError("opcode %d asks for a loan or for advice, which needs a prepare", int64(o.Opcode))
+	case o.isMergedWrite() && (!o.Opcode.IsSingleKey() || !o.Opcode.IsWrite()):
+		return newInvalidError("opcode %d is marked as a merged write, which needs a write of one key", int64(o.Opcode))
 	case o.ReturnsPosition || o.ListsWrites:
 		return o.validateWriteListing()
 	case o.Opcode == OpPublish && (o.Condition != ConditionNone || o.Expiry != 0):

@@ -63,6 +63,9 @@ const (
 	// StatusOutdatedUsers: the node has newer users than Request.UsersVersions. If the sender lacks them, the Value of
 	// one such result for each frame is an encoded pb.UserTable.
 	StatusOutdatedUsers
+	// StatusInFeed: nothing changed, because the key of a step with [Options.OmitsWrites] is in a feed. Value is the
+	// prefix of that feed.
+	StatusInFeed
 
 	// StatusCount exceeds every status. A result's encoding can hold 32.
 	StatusCount
@@ -95,6 +98,7 @@ var statusTable = [StatusCount]struct {
 	StatusLocked:              {"locked", false},
 	StatusFenced:              {"fenced", true},
 	StatusOutdatedUsers:       {"outdated_users", false},
+	StatusInFeed:              {"in_feed", true},
 }
 
 // IsKnown reports whether this build defines the status.
@@ -103,8 +107,10 @@ func (s Status) IsKnown() bool { return s >= StatusOK && s < StatusCount }
 // IsFinal reports whether s is the outcome of the operation, not only of one attempt.
 func (s Status) IsFinal() bool { return s < StatusCount && statusTable[s].isFinal }
 
-// IsStepFailure reports whether s says that the key's record did not permit the operation.
-func (s Status) IsStepFailure() bool { return s >= StatusConditionFailed && s <= StatusNotInteger }
+// IsStepFailure reports whether s says that the key's record or feed did not permit the operation.
+func (s Status) IsStepFailure() bool {
+	return s >= StatusConditionFailed && s <= StatusNotInteger || s == StatusInFeed
+}
 
 func (s Status) String() string {
 	if !s.IsKnown() {

@@ -18,6 +18,7 @@ import (
 // Store is the part of [store.Store] that an [Evaluator] uses.
 type Store interface {
 	Ownership() *ownership.State
+	Settings() store.Settings
 	Read(operations []byte, now int64, outcome *store.Outcome) (remaining []byte, err error)
 	PreloadReads(operations []byte)
 	PeekRecord(key, buffer []byte) (record semantics.Record, isCached bool)
@@ -176,6 +177,15 @@ func (e *Evaluator) Finish(proposal *Proposal) {
 
 // IsOwned implements [semantics.RecordSource].
 func (e *Evaluator) IsOwned(key []byte) bool { return e.store.Ownership().Find(key).IsAcquired() }
+
+// GetClusterVersion implements [semantics.RecordSource].
+func (e *Evaluator) GetClusterVersion() uint32 { return e.store.Settings().ClusterVersion }
+
+// IsInFeed implements [semantics.RecordSource].
+func (e *Evaluator) IsInFeed(key []byte) bool {
+	_, isInFeed := e.store.Settings().Feeds.FindWatchedPrefix(key)
+	return isInFeed
+}
 
 // ReadRecord implements [semantics.RecordSource].
 func (e *Evaluator) ReadRecord(key []byte) (record semantics.Record, refusal wire.RunOutcome) {

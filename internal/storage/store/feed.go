@@ -70,10 +70,37 @@ func (a *applier) captureWrite(userKey []byte, record *engine.Record) {
 	}
 	s := &a.store.state
 	// A late finish may store a record that has expired since its commit. That is still a put, as on the anchor's group.
-	isDelete := !record.Present || record.IsExpired(cmp.Or(a.commitTime, s.logTime))
+	isGone := !record.Present || record.IsExpired(cmp.Or(a.commitTime, s.logTime))
+	// A watcher needs the value of every put. An archive must not restore a record that its commit has found expired.
+	isExpiredPut := isGone && !isDeletion(record) && a.operation.Opcode != wire.OpExpire
+	if isExpiredPut && s.settings.Enables(version.ExpiredPuts) {
+		a.captureRecord(a.selectWatchedFeeds(userKey), userKey, record, false)
+		selected &= a.store.feeds.SelectArchives()
+	}
+	a.captureRecord(selected, userKey, record, isGone)
+}
+
+// captureSuperseded records a write of a merged transaction, which a later one of the same commit replaces.
+func (a *applier) captureSuperseded(userKey []byte, record *engine.Record) {
+	a.captureRecord(a.selectWatchedFeeds(userKey), userKey, record, isDeletion(record))
+}
+
+func isDeletion(record *engine.Record) bool {
+	return !record.Present || record.ExpiresAt == wire.PastExpiry
+}
+
+// selectWatchedFeeds returns the feeds of userKey without those of archives.
+func (a *applier) selectWatchedFeeds(userKey []byte) feed.Selection {
+	return a.store.feeds.Select(userKey) &^ a.store.feeds.SelectArchives()
+}
+
+func (a *applier) captureRecord(selected feed.Selection, userKey []byte, record *engine.Record, isDelete bool) {
+	if selected == 0 {
+		return
+	}
 	event := wire.Event{IsDelete: isDelete}
 	event.Key = userKey
-	if !event.IsDelete {
+	if !isDelete {
 		event.Record = newExportedRecord(userKey, record)
 	}
 	a.captureEvent(selected, &event)

@@ -65,6 +65,7 @@ func (t *transactionApplier) runOperation() (isFinal bool, err error) {
 	startReadBytes := t.readBytes
 	t.runner.Begin(&t.operation.Operation, t.getInstant(), revision)
 	t.runner.ClusterVersion = s.settings.ClusterVersion
+	t.runner.Feeds = &s.settings.Feeds
 	t.runner.AddPreparedResults(transaction)
 	blocker, err := t.runSteps()
 	switch {
@@ -291,6 +292,11 @@ func (t *transactionApplier) storeEffects() bool {
 			s.transactions.RemoveExclusiveLock(step.Key, transaction.ID)
 		}
 	}
+	for index := range t.runner.Superseded {
+		if write := &t.runner.Superseded[index]; t.findLoan(write.Key) == nil {
+			t.captureSuperseded(write.Key, &write.Record)
+		}
+	}
 	for index := range t.runner.Writes {
 		write := &t.runner.Writes[index]
 		if loan := t.findLoan(write.Key); loan != nil {
@@ -334,6 +340,9 @@ func (t *transactionApplier) commitIntent(intent *transactions.Intent) {
 	if intent.IsLent() {
 		t.finishLoan(intent, &effects)
 	} else if intent.IsWrite {
+		for record := range intent.IterateSuperseded(t.transaction.CommitTime) {
+			t.captureSuperseded(intent.Key, &record)
+		}
 		t.current = intent.GetCommittedRecord(t.transaction.CommitTime)
 		t.storeWrite(intent.Key, &t.current)
 	}

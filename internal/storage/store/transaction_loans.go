@@ -45,6 +45,9 @@ func (t *transactionApplier) lendRecord() (isLent bool, err error) {
 	if !s.settings.Enables(version.LoansInFeeds) && s.settings.Feeds.Contains(t.operation.Key) {
 		return false, nil
 	}
+	if steps[0].OmitsWrites && t.selectWatchedFeeds(t.operation.Key) != 0 { // The step must fail on this group.
+		return false, nil
+	}
 	// A blind put has not waited for the import of its record, so replicas may differ in what they have of it.
 	t.isImported = t.anchorSpan.CanServe(t.operation.Key)
 	if !t.isImported && steps[0].IsBlindPut() {

@@ -23,6 +23,9 @@ const (
 	// The following exist from cluster version 4. The intent of a loan ends with that loan's state.
 	tagExclusiveIntent
 	tagLoanIntent
+	// tagSuperseded exists from cluster version 5. It has no ID: the superseded records of an intent follow it, and then
+	// the entry of that intent.
+	tagSuperseded
 )
 
 // These are added to the tag of an intent that ends with its BulkSize, and then with its ResolveTime. They exist from
@@ -89,6 +92,9 @@ func (r *CommitRecord) append(buffer []byte) []byte {
 }
 
 func (i *Intent) append(buffer []byte) []byte {
+	if len(i.superseded) > 0 {
+		buffer = wire.AppendBytes(append(buffer, tagSuperseded), i.superseded)
+	}
 	tag := byte(tagReadIntent)
 	switch {
 	case i.IsLent():
@@ -153,6 +159,11 @@ func Decode(encoded []byte) (*Table, error) {
 
 func (t *Table) decodeEntry(reader *wire.Reader) (isValid bool) {
 	tag := reader.Byte()
+	var superseded []byte
+	if tag == tagSuperseded {
+		superseded = reader.Bytes()
+		tag = reader.Byte()
+	}
 	hasResolveTime := tag&tagResolveTime != 0
 	hasStamp := tag&tagStamp != 0
 	hasEffects := tag&tagEffects != 0
@@ -183,6 +194,7 @@ func (t *Table) decodeEntry(reader *wire.Reader) (isValid bool) {
 		intent := Intent{ID: id, Key: reader.Bytes(), Anchor: reader.Bytes(), HasReadRole: tag == tagReadRoleIntent}
 		intent.IsWrite = tag == tagPutIntent || tag == tagDeleteIntent || tag == tagLoanIntent
 		intent.IsExclusive = tag == tagExclusiveIntent
+		intent.superseded = superseded
 		intent.Record.Present = tag == tagPutIntent
 		intent.Record.Value = reader.Bytes()
 		intent.Record.Revision, intent.Record.Type = wire.UnpackRevision(reader.Uvarint())

@@ -22,6 +22,13 @@ type Write struct {
 	Record semantics.Record
 	// hasRelativeExpiry is set if Record.ExpiresAt is a duration after the log time at which the steps ran.
 	hasRelativeExpiry bool
+	// needsEvent is set if the key is in a feed, and Record is the last one of a merged transaction.
+	needsEvent bool
+}
+
+// Feeds is the feeds of the cluster.
+type Feeds interface {
+	FindWatchedPrefix(key []byte) (prefix []byte, isFound bool)
 }
 
 // Runner evaluates the steps of one operation, and collects their results and writes. It changes no record, so a
@@ -33,10 +40,14 @@ type Runner struct {
 	Revision uint64
 	// Writes has one element for each changed key. It aliases the steps.
 	Writes []Write
+	// Superseded has the earlier writes of those keys that need an event, in order. See [wire.Options.IsSeparateWrite].
+	Superseded []Write
 	// TimeBounds has the instants from the log time on at which the steps have the same results.
 	TimeBounds wire.TimeBounds
 	// ClusterVersion selects the rules. The caller sets it after Begin.
 	ClusterVersion uint32
+	// Feeds is needed for the steps of merged writes. The caller sets it after Begin.
+	Feeds Feeds
 
 	evaluation semantics.Evaluation
 	// status is StatusOK, or the reason why the operation has no effect. failedIndex accompanies a step's status.
@@ -60,6 +71,7 @@ func (r *Runner) Begin(operation *wire.Operation, logTime int64, revision uint64
 	r.Revision = revision
 	r.TimeBounds = wire.TimeBounds{Min: logTime}
 	r.Writes = r.Writes[:0]
+	r.Superseded = nil
 	r.status = wire.StatusOK
 	r.results = (&wire.TransactionResult{Time: logTime}).Append(r.results[:0])
 	r.headerSize = len(r.results)
@@ -99,6 +111,9 @@ func (r *Runner) FindWrite(key []byte) *Write {
 // RunStep evaluates step, and reports whether it changes its key. earlier is FindWrite of that key. If it is nil,
 // stored is the key's record, which has not expired, and which need only stay valid during the call.
 func (r *Runner) RunStep(step *wire.Operation, earlier *Write, stored *semantics.Record) (isChanged bool) {
+	if (step.OmitsWrites || step.IsSeparateWrite) && !r.checkMergedWrite(step, earlier) {
+		return false
+	}
 	var current semantics.Record
 	switch {
 	case step.IsBlindPut():
@@ -127,6 +142,20 @@ func (r *Runner) RunStep(step *wire.Operation, earlier *Write, stored *semantics
 	return isChanged
 }
 
+// checkMergedWrite reports whether the feeds permit step. If not, it fails the operation.
+func (r *Runner) checkMergedWrite(step *wire.Operation, earlier *Write) (isPermitted bool) {
+	prefix, isInFeed := r.Feeds.FindWatchedPrefix(step.Key)
+	switch {
+	case !isInFeed || !version.MergedWrites.IsEnabled(r.ClusterVersion):
+	case step.OmitsWrites:
+		r.addResult(&wire.Result{Sequence: step.Sequence, Status: wire.StatusInFeed, Value: prefix}, true)
+		return false
+	case earlier != nil:
+		earlier.needsEvent = true
+	}
+	return true
+}
+
 // stageWrite stores the record that the evaluation of step has produced from current.
 func (r *Runner) stageWrite(step *wire.Operation, earlier *Write, current *semantics.Record) *Write {
 	r.Revision++
@@ -135,11 +164,21 @@ func (r *Runner) stageWrite(step *wire.Operation, earlier *Write, current *seman
 		r.Writes = append(r.Writes, Write{Key: step.Key})
 		write = &r.Writes[len(r.Writes)-1]
 	}
+	// Each event repeats the value, so that the limit of rewritten values must apply to it.
+	isRewrite := step.Opcode == wire.OpExpire && (earlier == nil || write.needsEvent)
+	if write.needsEvent {
+		write.needsEvent = false
+		r.Superseded = append(r.Superseded, *write)
+	}
 	write.Record = r.evaluation.Next
+	isDeletion := step.Opcode == wire.OpExpire && write.Record.IsExpired(r.logTime)
+	if isDeletion && version.ExpiredPuts.IsEnabled(r.ClusterVersion) {
+		write.Record.ExpiresAt = wire.PastExpiry
+	}
 	if semantics.SetsExpiry(step, current, r.logTime) {
 		write.hasRelativeExpiry = step.Expiry != 0 && step.Flags&wire.FlagAbsoluteExpiry == 0
 	}
-	if isTransient := step.Opcode == wire.OpIncrement || step.Opcode == wire.OpExpire && earlier == nil; isTransient {
+	if isTransient := step.Opcode == wire.OpIncrement || isRewrite; isTransient {
 		start := len(r.copies)
 		r.copies = append(r.copies, write.Record.Value...)
 		write.Record.Value = r.copies[start:]
@@ -248,6 +287,11 @@ func (r *Runner) GetIntent(transaction *wire.Transaction, storedExpiry int64) In
 	if intent.IsWrite {
 		intent.Record = r.Writes[0].Record
 		intent.Record.ExpiresAt = r.getPublishedExpiry(&r.Writes[0])
+	}
+	for index := range r.Superseded {
+		record := r.Superseded[index].Record
+		record.ExpiresAt = r.getPublishedExpiry(&r.Superseded[index])
+		intent.superseded = appendSupersededRecord(intent.superseded, &record)
 	}
 	return intent
 }

@@ -60,13 +60,16 @@ type Intent struct {
 	PrepareTime  int64
 	Pending      PendingRecord
 
+	// superseded has the encoded records of [Runner.Superseded], whose expiries are like that of Record.
+	superseded []byte
 	// loan is nil unless the key is lent. IsWrite is then set, and Record is empty.
 	loan   *loan
 	serial Serial
 }
 
 func (i *Intent) getSize() int {
-	return entryOverhead + len(i.Key) + len(i.Anchor) + len(i.Record.Value) + len(i.Pending.IdempotencyKey)
+	return entryOverhead + len(i.Key) + len(i.Anchor) + len(i.Record.Value) + len(i.Pending.IdempotencyKey) +
+		len(i.superseded)
 }
 
 // GetCommittedRecord returns the record of a write intent whose transaction has committed at commitTime.
@@ -254,7 +257,7 @@ func (t *Table) RemoveExclusiveLock(key []byte, id wire.TransactionID) {
 }
 
 func (t *Table) insertIntent(intent Intent) {
-	cloneTogether(&intent.Key, &intent.Anchor, &intent.Record.Value, &intent.Pending.IdempotencyKey)
+	cloneTogether(&intent.Key, &intent.Anchor, &intent.Record.Value, &intent.Pending.IdempotencyKey, &intent.superseded)
 	t.lastSerial++
 	intent.serial = t.lastSerial
 	t.lockMutex.Lock()

@@ -127,6 +127,7 @@ func (k *scriptClient) startCombiner() {
 	k.scheduler = &coroutines{executor: k.process.NewExecutor("combiner")}
 	k.combiner = combiner.New(k.process, budget.New(1<<30, func() int { return 0 }))
 	k.combiner.Scheduler = k.scheduler
+	k.combiner.GetClusterVersion = k.engine.GetClusterVersion
 	k.runCall = redisgateway.NewCallRunner()
 }
 
