@@ -6,6 +6,7 @@
 //	log/SHARD/...    segments with all events of about a second
 //	merged/SHARD/... segments with the last event of each key, which end at the points that begin a merge interval
 //	points/...       empty objects, whose names give stamps a time
+//	restrictions/... the revoked certificates and the built-in users after each change
 //	bases/...        the states of the base backups, whose files are in base-data/
 //
 // Each object is a fact about one feed, and none is ever changed. Segments may overlap, because an event is the whole

@@ -80,7 +80,11 @@ func (a *Archive) beginRestore(
 	if err := cluster.Admin.CheckArchiveSupport(ctx); err != nil {
 		return nil, nil, err
 	}
-	options := backup.RestoreOptions{ID: id.String(), Resume: resume, IsExclusive: true}
+	restrictions, _, err := a.readRestrictions(ctx, "")
+	if err != nil {
+		return nil, nil, err
+	}
+	options := backup.RestoreOptions{ID: id.String(), Resume: resume, IsExclusive: true, Restrictions: restrictions}
 	run, err := cluster.BeginRestore(ctx, a.getBaseStore(id.baseID), options)
 	if err != nil {
 		return nil, nil, err

@@ -86,6 +86,8 @@ func Run(ctx context.Context, cluster *backup.Cluster, store objectstore.Store, 
 		repeatTask("take a base backup", options.SegmentInterval, bases.renewBase)
 		progress := &tracker{archiver: a}
 		repeatTask("report the progress", options.SegmentInterval*reportIntervalFactor, progress.reportProgress)
+		restrictions := &restrictionsRecorder{archiver: a}
+		repeatTask("record the revocations", options.SegmentInterval, restrictions.recordRestrictions)
 		repeatTask("take an exact cut", options.PointInterval, a.addPoint)
 		repeatTask("delete old bases", options.MergeInterval/maintenanceDivisor, a.deleteOldBases)
 	}

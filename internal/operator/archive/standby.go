@@ -35,6 +35,8 @@ type standby struct {
 	starts []wire.Stamp
 	// needsRun is set while a write of the current run may have an unknown outcome.
 	needsRun bool
+	// restrictionsName is the object that applyNewRestrictions has last applied.
+	restrictionsName string
 }
 
 // Follow makes an empty cluster a standby of a, or continues one, until ctx ends or another command takes over. It
@@ -60,7 +62,7 @@ func (a *Archive) Follow(ctx context.Context, cluster *backup.Cluster) error {
 	for ctx.Err() == nil {
 		startTime := time.Now()
 		delay := pollInterval
-		switch err := s.catchUp(ctx); {
+		switch err := cmp.Or(s.catchUp(ctx), s.applyNewRestrictions(ctx)); {
 		case errors.Is(err, wire.ErrFenced):
 			return s.explainTakeover(ctx)
 		case errors.Is(err, ErrGap):
@@ -107,6 +109,9 @@ func (a *Archive) Promote(ctx context.Context, cluster *backup.Cluster) (Result,
 	}
 	if err == nil && s.progress.AppliedStamp != s.progress.GoalStamp {
 		err = errors.New("the archive lacks changes that the standby has applied in part")
+	}
+	if err == nil {
+		err = s.applyNewRestrictions(ctx)
 	}
 	if err == nil {
 		err = s.finishRestore(ctx)

@@ -58,7 +58,11 @@ func (c *Cluster) CreateBackup(ctx context.Context, store objectstore.Store) (To
 		err = writer.checkPartsExist(ctx)
 	}
 	if err == nil {
-		err = writer.writeManifest(ctx, result)
+		// A backup needs no catalog after its start, so the earlier users remain if this call fails.
+		if latest, err := c.Admin.GetStatus(ctx); err == nil && latest.UsersVersion >= status.UsersVersion {
+			status = latest
+		}
+		err = writer.writeManifest(ctx, result, NewRestrictions(status.UserList))
 	}
 	if err != nil {
 		return Totals{}, fmt.Errorf("the backup in %s is incomplete: %w", store.Locate(""), err)
@@ -207,11 +211,11 @@ func (w *backupWriter) checkPartsExist(ctx context.Context) error {
 	return nil
 }
 
-func (w *backupWriter) writeManifest(ctx context.Context, result capture.Result) error {
+func (w *backupWriter) writeManifest(ctx context.Context, result capture.Result, restrictions Restrictions) error {
 	contents := manifest{
 		FormatVersion: formatVersion, ClusterID: result.ClusterID, StartedAt: w.startTime, FinishedAt: time.Now().UTC(),
 		Instant: result.LogTime, Totals: w.totals, MaxRevision: result.MaxRevision,
-		IdempotencyRetentionSeconds: result.ShortestRetentionSeconds,
+		IdempotencyRetentionSeconds: result.ShortestRetentionSeconds, Restrictions: restrictions,
 	}
 	slices.SortFunc(w.parts, func(a, b *pb.BackupPart) int {
 		return cmp.Or(cmp.Compare(a.GetSection(), b.GetSection()), bytes.Compare(a.GetFirstKey(), b.GetFirstKey()))

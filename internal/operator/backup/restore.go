@@ -39,6 +39,8 @@ type RestoreOptions struct {
 	Resume bool
 	// IsExclusive makes the groups refuse other writes until they learn of a later epoch.
 	IsExclusive bool
+	// Restrictions replace those of the backup if they are newer.
+	Restrictions Restrictions
 }
 
 // RestoreRun is one run of a restore, which the catalog records until it has finished.
@@ -79,7 +81,8 @@ func ExplainRestoreFailure(cause error) error {
 	return fmt.Errorf("the restore is incomplete; run it again with --resume: %w", cause)
 }
 
-// BeginRestore verifies the backup at store and the cluster, and records a run in the catalog.
+// BeginRestore verifies the backup at store and the cluster, applies the restrictions, and records a run in the
+// catalog.
 func (c *Cluster) BeginRestore(
 	ctx context.Context, store objectstore.Store, options RestoreOptions,
 ) (*RestoreRun, error) {
@@ -105,6 +108,12 @@ func (c *Cluster) BeginRestore(
 		if err := c.checkHasNoRecords(ctx); err != nil {
 			return nil, err
 		}
+	}
+	if options.Restrictions.UsersVersion <= source.Restrictions.UsersVersion {
+		options.Restrictions = source.Restrictions
+	}
+	if err := c.ApplyRestrictions(ctx, options.Restrictions); err != nil {
+		return nil, err
 	}
 	run.Token.Epoch, err = c.Admin.BeginRestore(ctx, options.ID, initialEpoch, run.getRetention())
 	if err != nil {

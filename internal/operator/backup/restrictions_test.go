@@ -1,0 +1,56 @@
+package backup
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
+)
+
+func TestRestoredClusterHasTheRevocationsAndBuiltInUsersOfItsBackup(t *testing.T) {
+	suite.RequireFull(t)
+	t.Parallel()
+	executable := clustertest.BuildExecutable(t)
+	source := startCluster(t, executable, 1)
+	for _, change := range []*pb.UserChange{
+		{Action: pb.UserChange_REVOKE_CERTIFICATE, Serial: "1a"},
+		{Action: pb.UserChange_REMOVE, Name: "write"},
+		{
+			Action: pb.UserChange_UPDATE, Name: "read", Role: pb.User_READ, Rate: new(uint32(7)), SetsPrefixes: true,
+			Prefixes: [][]byte{[]byte("seat\\\xff")},
+		},
+	} {
+		require.NoError(t, source.Admin.ChangeUser(t.Context(), change))
+	}
+	store := openStore(t, t.TempDir())
+	_, err := source.CreateBackup(t.Context(), store)
+	require.NoError(t, err)
+	target := startCluster(t, executable, 1)
+	_, err = target.Restore(t.Context(), store, false)
+	require.NoError(t, err)
+
+	status, err := target.Admin.GetStatus(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, []string{"1a"}, status.RevokedSerials)
+	require.Equal(t, []RestrictedUser{
+		{Name: "read", Role: "read", Prefixes: []string{`seat\\\xff`}, Rate: 7}, {Name: "write", IsRemoved: true},
+	}, NewRestrictions(status.UserList).BuiltInUsers)
+}
+
+func TestRestrictionsRestoreNoUserAndRaiseNoRole(t *testing.T) {
+	restrictions := Restrictions{
+		RevokedSerials: []string{"1a"},
+		BuiltInUsers:   []RestrictedUser{{Name: "read", Rate: 7}, {Name: "write", Role: "backup"}},
+	}
+	changes, err := restrictions.listChanges(documents.UserList{
+		RevokedSerials: []string{"1a"},
+		Users:          []documents.UserStatus{{Name: "admin", Role: "admin"}, {Name: "write", Role: "read"}},
+	})
+	require.NoError(t, err)
+	require.Empty(t, changes)
+	require.Zero(t, NewRestrictions(documents.UserList{}), "the status of release 0.2.0 has no users")
+}
