@@ -21,6 +21,9 @@ const (
 	// scriptTimePerOperation is the run time that counts as one operation, so that a rate also bounds the interpreters
 	// that a user occupies.
 	scriptTimePerOperation = time.Millisecond
+	// A command of sizedCommands counts one operation for each of these amounts that it has.
+	argumentsPerOperation     = 64
+	argumentBytesPerOperation = 4 << 10
 )
 
 // keylessCommands has the commands without listed keys that a user with prefixes may run. Any other is denied to it.
@@ -30,6 +33,10 @@ var keylessCommands = []string{
 	"role", "scan", "script", "select", "time", "unwatch", "watch",
 	"feed.read", "feed.snapshot", "psubscribe", "publish", "pubsub", "punsubscribe", "subscribe", "unsubscribe",
 }
+
+// sizedCommands has the commands without keys whose work grows with their arguments. Small ones are free, because
+// client libraries send them when they connect.
+var sizedCommands = []string{"client", "command", "config", "info", "pubsub", "punsubscribe", "script", "unsubscribe"}
 
 func (entry *command) hasKeys() bool { return entry.lastKey != 0 || entry.flags&hasKeyCount != 0 }
 
@@ -73,8 +80,10 @@ func containsKeys(prefixes users.Prefixes, keys [][]byte) bool {
 // countOperations returns what a command with a valid number of arguments takes from its user's rate.
 func (entry *command) countOperations(arguments [][]byte) int {
 	switch entry, arguments := entry.unwrapCommand(arguments); {
-	case entry == nil || !entry.hasKeys():
+	case entry == nil:
 		return 0
+	case !entry.hasKeys():
+		return countKeylessOperations(arguments)
 	case entry.lastKey > 0:
 		return entry.lastKey
 	case entry.flags&hasPairs != 0:
@@ -82,6 +91,26 @@ func (entry *command) countOperations(arguments [][]byte) int {
 	default:
 		return max(len(entry.listKeys(arguments)), 1)
 	}
+}
+
+// countKeylessOperations omits the keys, channels and pages that a handler counts itself.
+func countKeylessOperations(arguments [][]byte) (count int) {
+	var buffer keyword
+	name := buffer.fold(arguments[0])
+	if !slices.ContainsFunc(sizedCommands, func(sized string) bool { return sized == string(name) }) {
+		return 0
+	}
+	if string(name) == "pubsub" && getName(arguments[1]) == "numsub" && len(arguments) > 2 {
+		return 0
+	}
+	if string(name) == "pubsub" || string(name) == "script" { // They use what all users share.
+		count = 1
+	}
+	size := 0
+	for _, argument := range arguments {
+		size += len(argument)
+	}
+	return count + len(arguments)/argumentsPerOperation + size/argumentBytesPerOperation
 }
 
 // authorizeCommand decides on a command of an authenticated client, or one that needs no authentication. It returns
@@ -94,6 +123,8 @@ func (c *connection) authorizeCommand(entry *command, arguments [][]byte) bool {
 		c.scope.replyNoPermission(getName(arguments[0]))
 	case !entry.isWithinPrefixes(c.login.Prefixes, arguments):
 		c.scope.replyDenial(getName(arguments[0]), errorNoKeyPermission)
+	case c.multi.isOpen: // EXEC counts the commands together, or the admitted ones of an aborted transaction use the rate.
+		return true
 	default:
 		return c.waitForRate(entry.countOperations(arguments))
 	}
@@ -109,13 +140,15 @@ func (c *connection) authorizeKeys(name string, keys [][]byte) bool {
 	return c.waitForRate(len(keys))
 }
 
-// authorizeSpan is authorizeKeys for the keys or channels of span.
-func (c *connection) authorizeSpan(name string, span keyspace.Span) bool {
-	if !c.login.Prefixes.Covers(span) {
-		c.scope.replyDenial(name, errorNoKeyPermission)
-		return false
+// authorizeSpan is authorizeKeys for the keys or channels of spans.
+func (c *connection) authorizeSpan(name string, spans ...keyspace.Span) bool {
+	for _, span := range spans {
+		if !c.login.Prefixes.Covers(span) {
+			c.scope.replyDenial(name, errorNoKeyPermission)
+			return false
+		}
 	}
-	return c.waitForRate(1)
+	return c.waitForRate(len(spans))
 }
 
 // waitForUsers waits until the gateway has received the users, for up to half of the current command's timeout.
@@ -160,8 +193,12 @@ func (c *connection) waitForRate(count int) bool {
 	// A command that has waited keeps half of its timeout.
 	deadline := min(c.input.readTime+maxThrottleDelay, c.backlog.getDeadline(now)-c.server.config.Timeout/2)
 	maxDelay := max(deadline-now, 0)
-	delay, isAdmitted := c.login.Reserve(count, now, maxDelay)
-	if !isAdmitted {
+	var overdraft time.Duration
+	if len(c.multi.watched) > 0 { // A refusal would waste what the transaction has taken since its WATCH.
+		overdraft = users.MaxOverdraft
+	}
+	delay, isAdmitted := c.login.Reserve(count, now, maxDelay+overdraft)
+	if !isAdmitted || delay > maxDelay {
 		delay = maxDelay
 	}
 	if delay > 0 {
@@ -180,13 +217,24 @@ func (c *scope) replyNoPermission(name string) {
 
 // replyDenial answers the command called name, which the grant does not permit, with message.
 func (c *scope) replyDenial(name, message string) {
+	c.recordDenial(name)
+	c.replyError(message)
+}
+
+// recordDenial counts and logs that the grant does not permit the command called name.
+func (c *scope) recordDenial(name string) {
 	login := c.getLogin()
 	login.CountDenied()
 	c.server.commandRefusals.Do(func() {
 		c.server.config.Logger.Warn("refused a Redis command", "command", name, "user", login.Name,
 			"role", login.Role.String(), "peer", c.getConnection().socket.RemoteAddr().String())
 	})
-	c.replyError(message)
+}
+
+// chargeScriptTime takes the time since the monotonic startTime from the user's rate.
+func (c *scope) chargeScriptTime(startTime time.Duration) {
+	now := c.server.platform.Monotonic()
+	c.getLogin().Charge(int((now-startTime)/scriptTimePerOperation), now)
 }
 
 // setLogin replaces the connection's login. It is nil until the client has authenticated.
@@ -226,6 +274,9 @@ func (c *connection) authenticate(username string, password []byte) bool {
 		c.setLogin(login)
 	case errors.Is(err, transport.ErrTooManyConnections):
 		c.replyError("ERR max number of clients reached for user " + username)
+		c.server.commandRefusals.Do(func() {
+			c.server.config.Logger.Warn("refused a Redis connection", "peer", c.socket.RemoteAddr().String(), "error", err)
+		})
 	case errors.Is(err, transport.ErrCredentialRefused):
 		c.refusePassword()
 	default:

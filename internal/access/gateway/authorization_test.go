@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"crypto/tls"
+	"encoding/json"
 	"fmt"
 	"io"
 	"net"
@@ -17,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/client"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/security"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/users"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
@@ -111,7 +113,7 @@ func TestGatewayWithoutUsersQueuesNoOperation(t *testing.T) {
 	const notLoaded = "-ERR not applied: the server has not received the users .*"
 	secured.dialAsWriter(t, server.Address()).requireReplies("INCR a", notLoaded, "GET a", notLoaded, "SCAN 0", notLoaded,
 		"EVAL return 0", notLoaded, "WATCH a", notLoaded, "SUBSCRIBE a", notLoaded, "FEED.SNAPSHOT a", notLoaded,
-		"PING", `\+PONG`)
+		"SCRIPT FLUSH", notLoaded, "PUBSUB CHANNELS", notLoaded, "PING", `\+PONG`)
 
 	require.NoError(t, server.registration.network.PinCluster(1)) // The first page of routes does that.
 	relayed, err := client.New(client.Config{
@@ -146,6 +148,8 @@ func TestNamedUsers(t *testing.T) {
 	t.Run("feeds", c.testFeeds)
 	t.Run("limits", c.testLimits)
 	t.Run("script time", c.testScriptTime)
+	t.Run("commands without keys", c.testKeylessCommands)
+	t.Run("MULTI at the rate", c.testMultiAtTheRate)
 	t.Run("HTTP", c.testHTTP)
 	t.Run("revocation", c.testRevocation)
 }
@@ -176,13 +180,33 @@ func (c secureCluster) testRedisPrefixes(t *testing.T) {
 }
 
 func (c secureCluster) testComputedKeys(t *testing.T) {
-	shop := c.logIn(t, "shop")
-	require.Regexp(t, noKeyPermission, shop.runCommand("EVAL", "return redis.call('GET', 'sec' .. 'ret')", "0"))
-	const source = "for index = 1, 3 do redis.call('GET', 'order:' .. index) end return redis.pcall('DEL', 'order' .. 1)"
+	c.mustRun(t, "user add report --role write --prefix order:")
+	report := c.logIn(t, "report")
+	const source = "for index = 1, 3 do redis.call('GET', 'order:' .. index) end return redis.pcall('DEL', ARGV[1])"
 	leaderJobs := &c.server.scripts.combiner.Counters.LeaderJobs
 	for start := leaderJobs.Load(); leaderJobs.Load() == start; {
-		require.Regexp(t, noKeyPermission, shop.runCommand("EVAL", source, "0"))
+		require.NotRegexp(t, noKeyPermission, report.runCommand("EVAL", source, "0", "order:absent"))
 	}
+	// Leaders run the script now, but only the gateway can count and log its denial.
+	for deadline := time.Now().Add(testTimeout); c.describeUser(t, "report").DeniedLoad == 0; {
+		require.True(t, time.Now().Before(deadline), "no denial was counted")
+		require.Regexp(t, noKeyPermission, report.runCommand("EVAL", source, "0", "order1"))
+	}
+	require.Regexp(t, noKeyPermission, report.runCommand("EVAL", "return redis.call('GET', 'sec' .. 'ret')", "0"))
+}
+
+// describeUser returns the zero value while the catalog does not answer.
+func (c secureCluster) describeUser(t *testing.T, name string) (described documents.UserStatus) {
+	var list documents.UserList
+	if output, err := c.runCommandLine("user list --json"); err == nil {
+		require.NoError(t, json.Unmarshal([]byte(output), &list))
+	}
+	for _, user := range list.Users {
+		if user.Name == name {
+			described = user
+		}
+	}
+	return described
 }
 
 func (c secureCluster) testGoClientPrefixes(t *testing.T) {
@@ -274,6 +298,35 @@ func (c secureCluster) testScriptTime(t *testing.T) {
 			return
 		}
 	}
+}
+
+const rateExceeded = "-ERR not applied: overloaded: the user has exceeded its rate"
+
+func (c secureCluster) testKeylessCommands(t *testing.T) {
+	c.mustRun(t, "user add keyless --role write --rate 1")
+	keyless := c.logIn(t, "keyless")
+	// The first command overdraws the rate for longer than the test lasts.
+	require.Equal(t, ":0\r\n", keyless.runCommand(append([]string{"EXISTS"}, slices.Repeat([]string{"a"}, 1000)...)...))
+	keyless.requireReplies("SCRIPT LOAD return", rateExceeded, "PUBSUB NUMPAT", rateExceeded, "SCAN 12345", rateExceeded,
+		"CONFIG GET "+strings.Repeat("*", argumentBytesPerOperation), rateExceeded, "COMMAND COUNT", ":[0-9]+")
+}
+
+// The transaction has more operations than the rate admits at once, and leaves a debt for longer than the test lasts.
+func (c secureCluster) testMultiAtTheRate(t *testing.T) {
+	c.mustRun(t, "user add checkout --role write --rate 1")
+	checkout := c.logIn(t, "checkout")
+	const commandCount = 1000
+	queue := func() {
+		checkout.requireReplies("MULTI", `\+OK`)
+		for range commandCount {
+			checkout.requireReplies("SET multi 1", `\+QUEUED`)
+		}
+	}
+	queue()
+	require.Equal(t, fmt.Sprintf("*%d\r\n%s", commandCount, strings.Repeat("+OK\r\n", commandCount)),
+		checkout.runCommand("EXEC"))
+	queue()
+	checkout.requireReplies("EXEC", rateExceeded, "EXEC", "-ERR EXEC without MULTI")
 }
 
 func (c secureCluster) testHTTP(t *testing.T) {

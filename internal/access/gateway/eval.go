@@ -106,6 +106,7 @@ func newEvalHandler(getScript func(c *scope, argument []byte) *script.Script, is
 				return
 			}
 			defer pool.slots.releaseSlot()
+			defer c.chargeScriptTime(c.server.platform.Monotonic())
 			compiled := getScript(c, sourceOrDigest)
 			if compiled == nil {
 				return
@@ -120,10 +121,8 @@ func newEvalHandler(getScript func(c *scope, argument []byte) *script.Script, is
 				Seed:    outer.job.getScriptSeed(c.scriptCount),
 				Timeout: outer.timeLimit - startTime,
 			}, c.reply()))
-			endTime := c.server.platform.Monotonic()
-			c.getLogin().Charge(int((endTime-startTime)/scriptTimePerOperation), endTime)
 			if outer.view.StartsRound() {
-				pool.slots.recordRunTime(endTime - startTime)
+				pool.slots.recordRunTime(c.server.platform.Monotonic() - startTime)
 			}
 		})
 		if c.run == nil {
@@ -187,6 +186,14 @@ func (r *jobRun) runEntry(entry *command, arguments [][]byte) (reply []byte, err
 	case entry.role == transport.RoleWrite && r.isReadOnly:
 		r.output.WriteError("ERR Write commands are not allowed from read-only scripts.")
 	case !entry.isWithinPrefixes(r.job.login.Prefixes, arguments):
+		if r.scope.server == nil { // A leader knows neither the user nor its address.
+			return nil, errNeedsGateway
+		}
+		r.job.deniedCount++
+		if r.job.deniedCount > r.job.recordedDeniedCount { // A repeated run must not count again.
+			r.job.recordedDeniedCount++
+			r.scope.recordDenial(getName(arguments[0]))
+		}
 		r.output.WriteError(errorNoKeyPermission)
 	default:
 		entry.run(&r.scope, arguments)
@@ -222,6 +229,7 @@ func runScriptAdministration(c *scope, arguments [][]byte) {
 			return
 		}
 		defer pool.slots.releaseSlot()
+		defer c.chargeScriptTime(c.server.platform.Monotonic())
 		if compiled := loadScript(c, operands[0]); compiled != nil {
 			c.reply().WriteStrings(compiled.Digest)
 		}

@@ -46,7 +46,10 @@ type job struct {
 	login   *users.Login
 	isRESP3 bool
 	// isFirst is set for the first job of a submission, which must make progress.
-	isFirst  bool
+	isFirst bool
+	// deniedCount is the denied commands of the current run, and recordedDeniedCount the most that any run has had.
+	deniedCount, recordedDeniedCount int32
+
 	runCount int
 	// seed makes math.random repeat its numbers in each run.
 	seed       uint64
@@ -119,6 +122,7 @@ func (j *job) ListKeys() [][]byte { return j.keys }
 func (j *job) Run(view *combiner.View) error {
 	server := j.batch.connection.server
 	j.runCount++
+	j.deniedCount = 0
 	run := newJobRun(j, view)
 	defer run.recycle()
 	run.output.IsRESP3 = j.isRESP3

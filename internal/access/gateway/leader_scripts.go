@@ -26,7 +26,7 @@ const (
 	leaderAllocatedBytes = 1 << 20
 )
 
-var errNeedsGateway = errors.New("a command without keys needs a gateway")
+var errNeedsGateway = errors.New("a denied command, or one without keys, needs a gateway")
 
 // NewInterpreter returns what runs the scripts of gateways in a storage node.
 func NewInterpreter(clock platform.Platform) semantics.Interpreter {

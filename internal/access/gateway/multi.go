@@ -23,6 +23,8 @@ type multiState struct {
 	flags commandFlags
 	// size is the memory of watched and commands.
 	size int
+	// operationCount is what commands take from the user's rate.
+	operationCount int
 }
 
 type watchedKey struct {
@@ -103,6 +105,7 @@ func queueCommand(c *connection, entry *command, arguments [][]byte) {
 		c.chargedBytes += size
 		m.size += size
 		m.flags |= entry.flags
+		m.operationCount += entry.countOperations(arguments)
 		m.commands = append(m.commands, queuedCommand{entry, clones})
 	}
 	c.reply().WriteStatus("QUEUED")
@@ -123,8 +126,10 @@ func runExec(c *connection, _ [][]byte) {
 		c.replyError("ERR EXEC without MULTI")
 		return
 	}
+	isAdmitted := m.hasFailedWatch || c.waitForRate(m.operationCount)
 	c.multi = multiState{}
 	switch {
+	case !isAdmitted:
 	case m.isAborted:
 		c.replyError("EXECABORT Transaction discarded because of previous errors.")
 	case m.hasFailedWatch:

@@ -11,6 +11,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/access/budget"
 	"github.com/hollowbrook/hollowbrook/internal/access/resp"
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
@@ -84,11 +85,13 @@ func newSubscribeHandler(isPattern bool) func(*connection, [][]byte) {
 		}
 		names := listTopicNames(arguments[1:], isPattern)
 		size := 0
-		for _, name := range names {
-			if !c.authorizeSpan(getName(arguments[0]), name.getSpan()) {
-				return
-			}
+		spans := make([]keyspace.Span, len(names))
+		for index, name := range names {
+			spans[index] = name.getSpan()
 			size += 2 * (subscriptionOverhead + len(name.name))
+		}
+		if !c.authorizeSpan(getName(arguments[0]), spans...) {
+			return
 		}
 		err := errNoMemory
 		if c.server.budget.HasCapacity(size, budget.Large) {

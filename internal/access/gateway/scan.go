@@ -68,6 +68,10 @@ func runScan(c *connection, arguments [][]byte) {
 	}
 	options, problem := parseScanOptions(arguments[2:])
 	position := scanPosition{}
+	// This precedes the search for the cursor, which may call every catalog node.
+	if problem == "" && !c.waitForRate(1) {
+		return
+	}
 	if problem == "" && cursor != 0 {
 		position, problem = c.findScanPosition(cursor)
 	}
@@ -84,9 +88,7 @@ func runScan(c *connection, arguments [][]byte) {
 	}
 	count := max(options.count, min(2*int64(position.pageLimit), maxGrownScanCount))
 	limit := min(count, wire.MaxScanLimit, int64(maxMatchCost/(len(options.pattern)+1)))
-	if !c.waitForRate(users.CountScanOperations(int(limit))) {
-		return
-	}
+	c.login.Charge(users.CountScanOperations(int(limit))-1, c.server.platform.Monotonic())
 	page := scanPage{pattern: options.pattern, limit: uint32(limit)}
 	if len(span.End) > 0 {
 		if next, found := c.login.Prefixes.FindFirstOverlap(keyspace.Span{Start: span.End, End: remaining.End}); found {

@@ -27,7 +27,7 @@ var (
 	}
 	// ReadChanges is a long poll of any replica of a storage group.
 	ReadChanges = rpc.Method[*pb.ReadChangesRequest, *pb.ReadChangesResponse]{
-		Name: "feed.ReadChanges", Role: transport.RoleRead, Audience: rpc.ForAnyUser,
+		Name: "feed.ReadChanges", Role: transport.RoleRead, Audience: rpc.ForAnyUser, IsUnmetered: true,
 	}
 	// AdvanceStamp is a follower's call to its leader.
 	AdvanceStamp = rpc.Method[*pb.AdvanceStampRequest, *pb.AdvanceStampResponse]{

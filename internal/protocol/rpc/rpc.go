@@ -26,6 +26,8 @@ type Method[Request, Response proto.Message] struct {
 	Role transport.Role
 	// Audience further restricts the callers.
 	Audience Audience
+	// IsUnmetered exempts the method from [users.Login.AdmitCall], as [ForBackups] does.
+	IsUnmetered bool
 	// IsAudited makes the server log each call with its caller. An operator's changes have it.
 	IsAudited bool
 	// SucceedsAnywhere is set if the method also succeeds on another process than the intended one. Its replies do not

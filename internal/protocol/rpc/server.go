@@ -81,6 +81,10 @@ func HandleWithLogin[Request, Response proto.Message](
 			reply(nil, err)
 			return
 		}
+		if login := users.GetLogin(peer); !method.IsUnmetered && method.Audience != ForBackups && !login.AdmitCall() {
+			reply(nil, Errorf(CodeUnavailable, "the calls of user %s have exceeded its rate", login.Name))
+			return
+		}
 		request, err := decodeMessage[Request](encoded)
 		if err != nil {
 			reply(nil, Errorf(CodeInvalidArgument, "decode %s request: %v", method.Name, err))
@@ -90,6 +94,8 @@ func HandleWithLogin[Request, Response proto.Message](
 			handler(users.GetLogin(peer), request, func(response Response, err error) {
 				if method.IsAudited {
 					server.audit.logCall(peer, method.Name, request, err)
+				} else if GetCode(err) == CodePermissionDenied {
+					server.audit.logRefusal(peer, method.Name)
 				}
 				reply(response, err)
 			})

@@ -146,7 +146,7 @@ func (l *tcpListener) serveConnection(conn *tcpConn, handshake *connlimit.Slot) 
 	if conn.slot != nil {
 		defer conn.slot.Release()
 	}
-	if errors.Is(err, ErrRejected) {
+	if errors.Is(err, ErrRejected) || errors.Is(err, ErrTooManyConnections) {
 		l.refusals.Do(func() {
 			l.network.logger.Warn("refused a connection", "peer", conn.socket.RemoteAddr().String(), "error", err)
 		})

@@ -60,6 +60,8 @@ type Directory struct {
 // account is what the logins of one user share.
 type account struct {
 	limiter rateLimiter
+	// callCount is the calls of methods in the current window.
+	callCount atomic.Uint64
 	// Directory.mutex guards the other fields. The counts are those of the current window.
 	connectionCount uint32
 	admittedCount   uint64
@@ -353,6 +355,7 @@ func (d *Directory) closeWindow(now time.Duration) {
 	d.loads = nil
 	for _, name := range slices.Sorted(maps.Keys(d.accounts)) {
 		shared := d.accounts[name]
+		shared.callCount.Store(0)
 		if shared.connectionCount == 0 && shared.admittedCount+shared.throttledCount+shared.deniedCount == 0 {
 			shared.limiter.setShareRatio(1) // No directive would update it.
 			continue

@@ -35,6 +35,12 @@ func (r *rateLimiter) setUserRate(rate uint32) {
 	r.isEnabled.Store(rate != 0)
 }
 
+func (r *rateLimiter) getUserRate() uint64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return uint64(r.userRate)
+}
+
 func (r *rateLimiter) setShareRatio(ratio float64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

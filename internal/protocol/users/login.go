@@ -13,6 +13,12 @@ import (
 // scanKeysPerOperation is the part of a scan's limit that counts as one operation.
 const scanKeysPerOperation = 100
 
+// MaxOverdraft is how far the later steps of a transaction may exceed their user's rate.
+const MaxOverdraft = burstDuration
+
+// minCallCount is the calls that a user with any rate may make to one process between two of its reports.
+const minCallCount = 100
+
 // Login is one authenticated connection. It implements [transport.Login], and is safe for concurrent use.
 type Login struct {
 	Grant
@@ -121,7 +127,7 @@ func (l *Login) Admit(operation *wire.Operation, now time.Duration) bool {
 	// A commit that releases locks may overdraw, or a throttled user would hold them for longer.
 	var maxDelay time.Duration
 	if operation.Opcode == wire.OpCommit && l.HasRate() && !operation.GetTransaction().ID.IsZero() {
-		maxDelay = burstDuration
+		maxDelay = MaxOverdraft
 	}
 	count := countOperations(operation)
 	if count == 0 {
@@ -129,6 +135,16 @@ func (l *Login) Admit(operation *wire.Operation, now time.Duration) bool {
 	}
 	_, isAdmitted := l.Reserve(count, now, maxDelay)
 	return isAdmitted
+}
+
+// AdmitCall reports whether the user may make another call of a method. Calls have a budget of their own, because a
+// client that has used its rate must still look up routes. Each report renews it, and it is a second of the rate.
+func (l *Login) AdmitCall() bool {
+	if !l.HasRate() || l.account.callCount.Add(1) <= max(l.account.limiter.getUserRate(), minCallCount) {
+		return true
+	}
+	l.throttledCount.Add(1)
+	return false
 }
 
 // Charge takes count operations that have run already from the user's rate, whatever is left of it.

@@ -100,6 +100,18 @@ func TestOnlyTheBuiltInAdminHasAGrantWithoutACurrentTable(t *testing.T) {
 	require.False(t, hasGrant("read"))
 }
 
+func TestCallsHaveABudgetThatEachReportRenews(t *testing.T) {
+	d := NewDirectory()
+	login := addUser(t, d, &pb.UserChange{Rate: new(uint32(1))})
+	login.Charge(1000, 0)
+	for range minCallCount {
+		require.True(t, login.AdmitCall())
+	}
+	require.False(t, login.AdmitCall())
+	d.NewReport(time.Second, "")
+	require.True(t, login.AdmitCall())
+}
+
 func TestOnlyAServerGetsTheNewerTable(t *testing.T) {
 	d := NewDirectory()
 	user := addUser(t, d, &pb.UserChange{})
