@@ -15,7 +15,9 @@ import (
 // the version and the hash. A restore applies the last one, whatever its time, so that no revoked credential returns.
 const restrictionsPrefix = "restrictions/"
 
-func formatHashSuffix(contents []byte) string { return fmt.Sprintf("-%x.json", sha256.Sum256(contents)) }
+func formatHashSuffix(contents []byte) string {
+	return fmt.Sprintf("-%x.json", sha256.Sum256(contents))
+}
 
 // restrictionsRecorder stores each change of the cluster's restrictions.
 type restrictionsRecorder struct {
