@@ -23,7 +23,7 @@ lint-go:
 	cd benchmarks/etcd && go vet ./... && $(GOLANGCI_LINT) run
 
 lint-shell:
-	shellcheck .ci/run .ci/prioritize $$(find benchmarks -name '*.sh')
+	shellcheck .ci/run .ci/isolate $$(find benchmarks -name '*.sh')
 
 generate:
 	$(BUF) generate

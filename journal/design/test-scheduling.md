@@ -40,6 +40,16 @@ Two tests failed in that run. One did not repeat a killed promotion, which fits 
 with the first leader. It now follows the leader. That run had up to 210 runnable threads, so `-parallel` has since
 bounded the searches too.
 
+## Two halves of the machine
+
+CI still refused submissions. In one sampled run, 11 of the 15 packages with real processes ran within the same minute, with up to 161 cluster processes, and the gateway's
+tests waited 3.1 s for a core in each second that they ran. Priorities did not restrain the cluster processes, because each has its own session.
+
+`.ci/run` now pins the simulated packages to one half of the cores and the others to the other half, four at a time, with their files on tmpfs in every pass. `.ci/isolate`
+keeps only the own session of `.ci/prioritize`. Running the real processes after the simulations, two packages at a time, was estimated at 18 minutes without the race detector,
+which leaves no time to repeat a run. No order removes the hypervisor's steal time, so the script prints it. It also continues after a failure, and runs the quick suite, which
+had once stopped passing unnoticed.
+
 ## Rejected
 
 | Option | Reason |

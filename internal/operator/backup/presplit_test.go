@@ -3,6 +3,7 @@ package backup
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sort"
 	"strings"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/client"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
@@ -61,7 +63,12 @@ func TestImportSpreadsOverAGroupThatHadNoLeaderAtItsStart(t *testing.T) {
 	target.Progress = func(line string) {
 		if strings.HasPrefix(line, "Validated") {
 			signalMajority(local.Resume)
-			require.NoError(t, target.Admin.WaitUntilServing(t.Context()))
+			// A group with a replica that is down ranks behind one that has received a piece.
+			require.Eventually(t, func() bool {
+				status, err := target.Admin.GetStatus(t.Context())
+				return err == nil && status.Groups[1].Leader != "" && !slices.ContainsFunc(status.Groups[1].Replicas,
+					func(replica documents.ReplicaStatus) bool { return replica.State != documents.ReplicaVoter })
+			}, time.Minute, 50*time.Millisecond)
 		}
 	}
 	importSeats(t, target)

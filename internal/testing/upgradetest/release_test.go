@@ -79,7 +79,7 @@ func buildCommit(commit string) (executable string, err error) {
 		{"git", "-C", "../../..", "archive", "--output", archive, commit},
 		{"tar", "-xf", archive, "-C", directory},
 		// With -trimpath the build cache serves every run, although directory differs.
-		{"go", "build", "-C", directory, "-trimpath", "-buildvcs=false", "-o", executable, "./cmd/hollowbrook"},
+		{"go", "build", "-C", directory, "-trimpath", "-tags=", "-buildvcs=false", "-o", executable, "./cmd/hollowbrook"},
 	} {
 		if output, err := exec.Command(command[0], command[1:]...).CombinedOutput(); err != nil {
 			return "", fmt.Errorf("%v: %w: %s", command, err, output)
