@@ -74,9 +74,12 @@ func TestForcedRecoveryOfTheCatalogAndASourceSurvivesKills(t *testing.T) {
 	force(`the groups \[1\] have none`, "catalog", "--accept-data-loss", "--cluster-id", clusterID)
 	require.Contains(t, force("nothing was changed", "1"), `["", "m"): no group with a leader`)
 	require.Contains(t, force("--group-count", "1", "--accept-data-loss"), "the log of group 1 may lack")
-	// A run that is killed after the recovery's last step prints no result, and leaves its repeat nothing to do.
-	force(`(?s)the log of group 1 may lack.*old copies|old copies.*the log of group 1 may lack|needs no recovery`,
-		"1", "--accept-data-loss", "--group-count", "2")
+	// A run may be killed after the recovery's last step. Every later one prints the same report.
+	for range 2 {
+		output := force("old copies|needs no recovery|no range", "1", "--accept-data-loss", "--group-count", "2")
+		require.Contains(t, output, `["", "m"): the log of group 1 may lack`)
+		require.NotContains(t, output, "earlier recovery")
+	}
 
 	for _, name := range []string{"catalog-1", "catalog-2", "node-1-1", "node-1-2"} {
 		require.NoError(t, cluster.Restart(name))

@@ -126,6 +126,13 @@ var lossDescriptions = map[string]string{
 	"omitted":      "an interrupted recovery has omitted group GROUP",
 }
 
+func printLossySpans(output io.Writer, label string, spans []admin.LossySpan) {
+	for _, lossy := range spans {
+		groups := strings.NewReplacer("GROUP", fmt.Sprint(lossy.CausingGroup), "OWNER", fmt.Sprint(lossy.Owner))
+		fmt.Fprintf(output, "%s\t%s: %s\n", label, lossy.Decode(), groups.Replace(lossDescriptions[lossy.Cause]))
+	}
+}
+
 func printRecovery(output io.Writer, recovery admin.Recovery) {
 	printRow(output, "cluster", recovery.ClusterID)
 	if recovery.Source != "" {
@@ -138,10 +145,8 @@ func printRecovery(output io.Writer, recovery admin.Recovery) {
 	for _, id := range recovery.AwaitedGroups {
 		fmt.Fprintf(output, "waits for\tgroup %d, which has no leader\n", id)
 	}
-	for _, lossy := range recovery.LossySpans {
-		groups := strings.NewReplacer("GROUP", fmt.Sprint(lossy.CausingGroup), "OWNER", fmt.Sprint(lossy.Owner))
-		fmt.Fprintf(output, "at risk\t%s: %s\n", lossy.Decode(), groups.Replace(lossDescriptions[lossy.Cause]))
-	}
+	printLossySpans(output, "earlier recovery", recovery.EarlierLossySpans)
+	printLossySpans(output, "at risk", recovery.LossySpans)
 	switch {
 	case len(recovery.LossySpans) > 0:
 		printRow(output, "warning", "a transaction with keys inside and outside these ranges may be kept only in part")

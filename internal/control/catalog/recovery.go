@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
@@ -204,6 +205,9 @@ func (s *State) commitPlan(command *pb.CommitPlan) error {
 		LastUnknownReplicaId: previous.GetLastUnknownReplicaId(),
 		KnownMembers:         previous.GetKnownMembers(),
 	}
+	if version.EarlierLosses.IsEnabled(s.settings.GetClusterVersion()) {
+		result.EarlierLossySpans = slices.Concat(previous.GetEarlierLossySpans(), previous.GetLossySpans())
+	}
 	s.lastReplicaID = max(s.lastReplicaID, command.LastReplicaId)
 	if s.IsForced() {
 		result.LastUnknownReplicaId = s.lastReplicaID
@@ -340,8 +344,10 @@ func (s *State) discardOldCopies() {
 
 // expireLossySpans deletes the spans of a recovery from before beforeMs.
 func (s *State) expireLossySpans(beforeMs int64) {
-	if result := s.recovery.result; len(result.GetLossySpans()) > 0 && result.TimeMs < beforeMs {
+	result := s.recovery.result
+	if len(result.GetLossySpans())+len(result.GetEarlierLossySpans()) > 0 && result.TimeMs < beforeMs {
 		s.recovery.result = proto.CloneOf(result)
 		s.recovery.result.LossySpans = nil
+		s.recovery.result.EarlierLossySpans = nil
 	}
 }

@@ -65,10 +65,11 @@ func (r *recoverer) recoverCluster(request *pb.RecoverClusterRequest, reply func
 func (r *recoverer) describeLastRecovery() *pb.RecoverClusterResponse {
 	result := r.view.GetRecoveryResult()
 	return &pb.RecoverClusterResponse{
-		LossySpans:    result.GetLossySpans(),
-		ForcedGroups:  result.GetForcedGroups(),
-		DroppedGroups: result.GetDroppedGroups(),
-		OldCopyCount:  uint32(len(r.view.ListOldCopies())),
+		LossySpans:        result.GetLossySpans(),
+		EarlierLossySpans: result.GetEarlierLossySpans(),
+		ForcedGroups:      result.GetForcedGroups(),
+		DroppedGroups:     result.GetDroppedGroups(),
+		OldCopyCount:      uint32(len(r.view.ListOldCopies())),
 	}
 }
 
@@ -120,10 +121,11 @@ func (r *recoverer) startAttempt(
 			return
 		}
 		floor := max(r.view.Version(), r.view.GetLatestIncarnation(), r.losses.reported.incarnation, uint64(r.replica.Now()))
+		// The end of the current attempt may precede this start in the log, which must then fail: its survey is outdated.
 		begin := &pb.BeginRecovery{
 			Incarnation:        recoveryplan.SelectIncarnation(inventories, floor, r.config.Platform.Random()),
 			Request:            request,
-			ResumedIncarnation: resumedIncarnation,
+			ResumedIncarnation: cmp.Or(resumedIncarnation, r.view.GetRecoveryAttempt().GetIncarnation()),
 			IsCatalogOutdated:  r.losses.isOutdated(),
 		}
 		action := &pb.CatalogCommand_BeginRecovery{BeginRecovery: begin}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
 	"github.com/hollowbrook/hollowbrook/internal/control/recoveryplan"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
@@ -112,7 +113,12 @@ func (r *recoverer) runSurvey(
 	request *pb.RecoverClusterRequest, previousRefusal string,
 	done func([]*surveyedGroup, *pb.RecoverClusterResponse, []*pb.GroupInventory),
 ) {
+	endedIncarnation := r.view.GetRecoveryResult().GetIncarnation()
 	r.surveyGroups(func(groups []*surveyedGroup) {
+		if r.view.GetRecoveryResult().GetIncarnation() != endedIncarnation { // The inventories may precede its Install.
+			r.runSurvey(request, "", done)
+			return
+		}
 		response, sealable := r.evaluateSurvey(request, groups)
 		switch {
 		case response.Refusal == "" || response.Refusal == previousRefusal:
@@ -289,6 +295,8 @@ func (r *recoverer) buildPlan(
 		Inventories:     inventories,
 		LastRouteID:     r.state.LastRouteID(),
 		LastImportEpoch: r.view.GetFirstImportEpoch(r.term + 1),
+		HasStagedLosses: len(r.view.ListStagedLosses()) > 0,
+		CanAbortLoans:   version.AbortedLoans.IsEnabled(r.view.Settings().GetClusterVersion()),
 	}
 	for _, id := range request.PreferredGroups {
 		input.PreferredGroups = append(input.PreferredGroups, keyspace.GroupID(id))

@@ -226,7 +226,6 @@ func (b *builder) isTargetPrepared(released *spanState, interval keyspace.Span) 
 
 // addLossySpan joins lossy with the previous span if they are adjacent and otherwise equal.
 func (b *builder) addLossySpan(lossy LossySpan) {
-	b.findGroup(uint32(lossy.Owner)).ownsLossySpan = true
 	if count := len(b.plan.LossySpans); count > 0 {
 		last := &b.plan.LossySpans[count-1]
 		isAlike := last.Owner == lossy.Owner && last.Cause == lossy.Cause && last.Group == lossy.Group
@@ -240,20 +239,12 @@ func (b *builder) addLossySpan(lossy LossySpan) {
 
 func (b *builder) finishInstalls() {
 	slices.SortStableFunc(b.plan.OldCopies, func(a, c OldCopy) int { return cmp.Compare(a.Generation, c.Generation) })
-	var maxRevision uint64
-	for _, g := range b.groups {
-		maxRevision = max(maxRevision, g.inventory.GetRevision())
-	}
 	for _, g := range b.groups {
 		install := &pb.InstallPlanRequest{
 			Group:        uint32(g.id),
 			Record:       b.plan.Record,
 			SealedTerm:   g.inventory.GetTerm(),
 			RouteVersion: b.plan.Version,
-		}
-		if g.ownsLossySpan {
-			// The incarnation separates two recoveries from equally old logs.
-			install.MinRevision = max(maxRevision+lostRevisionGap, b.plan.Record.Incarnation)
 		}
 		peers := map[keyspace.GroupID]bool{}
 		for index := range g.states {
@@ -311,4 +302,22 @@ func encodeWithoutBounds(route keyspace.Route) *pb.Route {
 	}
 	route.Span = keyspace.Span{}
 	return pb.NewRoute(route)
+}
+
+// fenceLostWrites keeps new writes from reusing the revisions of lost ones, and from continuing a loan whose commits
+// may be lost. That concerns every group, because the group of an anchor gives the keys of others their revisions.
+func (b *builder) fenceLostWrites(canAbortLoans bool) {
+	var maxRevision uint64
+	lastLoanStartTime := int64(1)
+	for _, g := range b.groups {
+		maxRevision = max(maxRevision, g.inventory.GetRevision())
+		lastLoanStartTime = max(lastLoanStartTime, g.inventory.GetLastLoanStartTimeMs())
+	}
+	for _, install := range b.plan.Installs {
+		// The incarnation separates two recoveries from equally old logs.
+		install.MinRevision = max(maxRevision+lostRevisionGap, b.plan.Record.Incarnation)
+		if canAbortLoans {
+			install.AbortedStartTimeMs = lastLoanStartTime
+		}
+	}
 }

@@ -17,8 +17,6 @@ type group struct {
 	states    []spanState
 	// wasOmitted is set if the Seal of an interrupted recovery has not listed the group.
 	wasOmitted bool
-	// ownsLossySpan makes the group skip the revisions that a lost log may have used.
-	ownsLossySpan bool
 }
 
 // spanState is one span of an inventory.

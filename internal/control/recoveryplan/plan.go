@@ -41,6 +41,10 @@ type Input struct {
 	// LastRouteID and LastImportEpoch are the highest values that the catalog may have issued.
 	LastRouteID     keyspace.RouteID
 	LastImportEpoch uint64
+	// HasStagedLosses is set if an interrupted attempt has found a lossy span, which its partial Install may hide.
+	HasStagedLosses bool
+	// CanAbortLoans is set if every replica knows [pb.InstallPlanRequest.AbortedStartTimeMs].
+	CanAbortLoans bool
 }
 
 // Plan is the state from which a new incarnation starts.
@@ -147,6 +151,9 @@ func Build(input Input) (*Plan, error) {
 		return nil, err
 	}
 	b.finishInstalls()
+	if len(b.plan.LossySpans) > 0 || input.HasStagedLosses {
+		b.fenceLostWrites(input.CanAbortLoans)
+	}
 	return b.plan, nil
 }
 
@@ -162,15 +169,16 @@ func DivideInstall(install *pb.InstallPlanRequest, maxBytes int) (requests []*pb
 			continue
 		}
 		requests = append(requests, &pb.InstallPlanRequest{
-			Group:          install.Group,
-			Record:         install.Record,
-			SealedTerm:     install.SealedTerm,
-			RouteVersion:   install.RouteVersion,
-			Spans:          install.Spans[firstIndex : index+1],
-			Groups:         install.Groups,
-			MinRevision:    install.MinRevision,
-			FirstSpanIndex: uint32(firstIndex),
-			HasMoreSpans:   hasMoreSpans,
+			Group:              install.Group,
+			Record:             install.Record,
+			SealedTerm:         install.SealedTerm,
+			RouteVersion:       install.RouteVersion,
+			Spans:              install.Spans[firstIndex : index+1],
+			Groups:             install.Groups,
+			MinRevision:        install.MinRevision,
+			AbortedStartTimeMs: install.AbortedStartTimeMs,
+			FirstSpanIndex:     uint32(firstIndex),
+			HasMoreSpans:       hasMoreSpans,
 		})
 		firstIndex = index + 1
 		byteCount = 0

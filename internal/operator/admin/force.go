@@ -54,6 +54,8 @@ type Recovery struct {
 	Warning string `json:"warning"`
 	// LossySpans may lose, or may have lost, acknowledged writes. It is nil until the catalog has surveyed the groups.
 	LossySpans []LossySpan `json:"lossy_spans"`
+	// EarlierLossySpans are those of the preceding recoveries, until the catalog's history expires.
+	EarlierLossySpans []LossySpan `json:"earlier_lossy_spans,omitempty"`
 	// AwaitedGroups are the other groups without a leader.
 	AwaitedGroups []keyspace.GroupID `json:"awaited_groups,omitempty"`
 	// OldCopyCount is the number of copies that stay until [Client.DiscardOldCopies].
@@ -70,18 +72,25 @@ type LossySpan struct {
 	CausingGroup keyspace.GroupID `json:"causing_group,omitempty"`
 }
 
-func (r *Recovery) setOutcome(response *pb.RecoverClusterResponse) {
-	r.ClusterID = fmt.Sprintf("%016x", response.ClusterId)
-	r.OldCopyCount = response.OldCopyCount
-	r.LossySpans = []LossySpan{}
-	for _, lossy := range response.LossySpans {
-		r.LossySpans = append(r.LossySpans, LossySpan{
+// decodeLossySpans never returns nil.
+func decodeLossySpans(encoded []*pb.LossySpan) []LossySpan {
+	spans := []LossySpan{}
+	for _, lossy := range encoded {
+		spans = append(spans, LossySpan{
 			Span:         documents.NewSpan(lossy.Span.Decode()),
 			Owner:        keyspace.GroupID(lossy.Owner),
 			Cause:        lossy.Cause,
 			CausingGroup: keyspace.GroupID(lossy.Group),
 		})
 	}
+	return spans
+}
+
+func (r *Recovery) setOutcome(response *pb.RecoverClusterResponse) {
+	r.ClusterID = fmt.Sprintf("%016x", response.ClusterId)
+	r.OldCopyCount = response.OldCopyCount
+	r.LossySpans = decodeLossySpans(response.LossySpans)
+	r.EarlierLossySpans = decodeLossySpans(response.EarlierLossySpans)
 	r.AwaitedGroups = nil
 	for _, id := range response.AwaitedGroups {
 		if keyspace.GroupID(id) != r.Group {
@@ -301,9 +310,12 @@ func (r *forcedRecovery) recoverCluster(ctx context.Context) error {
 	return err
 }
 
-// checkIsNeeded fails if there is nothing to recover, unless the call repeats the last recovery.
+// checkIsNeeded fails if there is nothing to recover, unless the call repeats one whose report the catalog has.
 func (r *forcedRecovery) checkIsNeeded(response *pb.RecoverClusterResponse) error {
-	isRepeat := slices.Contains(response.ForcedGroups, uint32(r.document.Group)) || len(r.options.LostGroups) > 0
+	id := uint32(r.document.Group)
+	isCause := func(lossy *pb.LossySpan) bool { return lossy.Group == id && id != uint32(keyspace.CatalogGroup) }
+	isRepeat := slices.Contains(response.ForcedGroups, id) || len(r.options.LostGroups) > 0 ||
+		slices.ContainsFunc(response.EarlierLossySpans, isCause)
 	if !response.IsUnneeded || isRepeat && r.options.AcceptsDataLoss {
 		return nil
 	}

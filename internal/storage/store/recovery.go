@@ -37,6 +37,7 @@ func (s *Store) Describe(term uint64, startKey []byte) *pb.GroupInventory {
 	inventory.RestoreEpoch = s.state.fences.GetEpoch(wire.RestoreJob)
 	inventory.ImportEpoch = s.state.fences.GetMaxImportEpoch()
 	inventory.Revision = s.state.revision
+	inventory.LastLoanStartTimeMs = s.state.transactions.GetLastLoanStartTime()
 	return inventory
 }
 
@@ -90,6 +91,9 @@ func (a *applier) applyInstall(body []byte) error {
 	}
 	s.idempotency.updateMoves(s.ownership, &ownership.Effect{}, s.logTime)
 	s.revision = max(s.revision, min(request.GetMinRevision(), MaxRaisedRevision))
+	if startTime := request.GetAbortedStartTimeMs(); startTime != 0 {
+		s.transactions.AbortLoans(startTime)
+	}
 	a.store.removals.reset()
 	a.store.writes.reset()
 	s.history.Reset(s.stamp) // The plan has moved spans without a Release or an Acquire.

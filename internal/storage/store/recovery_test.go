@@ -42,7 +42,7 @@ func (r *testReplica) install(request *pb.InstallPlanRequest) error {
 func (r *testReplica) isForced() bool { return r.Describe(0, nil).GetIsForced() }
 
 func sealAndPlan(t *testing.T, replicas ...*testReplica) *recoveryplan.Plan {
-	input := recoveryplan.Input{Incarnation: testIncarnation}
+	input := recoveryplan.Input{Incarnation: testIncarnation, CanAbortLoans: true}
 	for _, r := range replicas {
 		require.NoError(t, r.seal(testIncarnation))
 		input.Inventories = append(input.Inventories, r.Describe(0, nil))

@@ -261,7 +261,7 @@ func (s *Store) publishState() {
 	s.logTime.Store(s.state.logTime)
 	s.stamp.Store(uint64(s.state.stamp))
 	s.feedStamp.Store(uint64(s.state.feedStamp))
-	s.sessionFloor.Store(s.state.sessions.Floor())
+	s.sessionFloor.Store(max(s.state.sessions.Floor(), s.state.transactions.GetFloor()))
 }
 
 func (s *Store) notifyOwnership() {
@@ -276,8 +276,8 @@ func (s *Store) Ownership() *ownership.State { return s.ownership.Load() }
 // LogTime returns the applied log time in Unix milliseconds. It never blocks.
 func (s *Store) LogTime() int64 { return s.logTime.Load() }
 
-// SessionTime returns a start time that the group accepts for a new session, given the quorum clock. It
-// never blocks.
+// SessionTime returns a start time that the group accepts for a new session or transaction, given the quorum clock.
+// It never blocks.
 func (s *Store) SessionTime(now int64) int64 {
 	return max(now, s.logTime.Load(), s.sessionFloor.Load()+1)
 }

@@ -142,3 +142,26 @@ func (t *Table) Forget(id wire.TransactionID, logTime int64) {
 		t.removeCommit(id)
 	}
 }
+
+// GetLastLoanStartTime returns the latest start time of the ID of a loan that has intents here, or 0.
+func (t *Table) GetLastLoanStartTime() (startTime int64) {
+	for _, l := range t.locks {
+		if holder := l.intents[0]; holder.IsLent() {
+			startTime = max(startTime, holder.loan.id.StartTime)
+		}
+	}
+	return startTime
+}
+
+// AbortLoans forgets the copies of all loans, and refuses their IDs and each that has started until startTime. After a
+// loss of commits, a copy or a borrowed record may be older than what the key's own group has stored.
+func (t *Table) AbortLoans(startTime int64) {
+	t.floor = max(t.floor, startTime)
+	for _, record := range t.selectCommits((*CommitRecord).IsLoanCopy) {
+		t.floor = max(t.floor, record.ID.StartTime)
+		t.removeCommit(record.ID)
+	}
+}
+
+// GetFloor returns the start time up to which no ID commits.
+func (t *Table) GetFloor() int64 { return t.floor }

@@ -2910,8 +2910,10 @@ type RecoveryResult struct {
 	// A forced catalog cannot know who had the replica IDs up to this one, except for known_members.
 	LastUnknownReplicaId uint64    `protobuf:"varint,10,opt,name=last_unknown_replica_id,json=lastUnknownReplicaId,proto3" json:"last_unknown_replica_id,omitempty"`
 	KnownMembers         []*Member `protobuf:"bytes,11,rep,name=known_members,json=knownMembers,proto3" json:"known_members,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The lossy spans of the preceding recoveries, whose commands may have printed nothing. They expire with lossy_spans.
+	EarlierLossySpans []*LossySpan `protobuf:"bytes,12,rep,name=earlier_lossy_spans,json=earlierLossySpans,proto3" json:"earlier_lossy_spans,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RecoveryResult) Reset() {
@@ -3017,6 +3019,13 @@ func (x *RecoveryResult) GetLastUnknownReplicaId() uint64 {
 func (x *RecoveryResult) GetKnownMembers() []*Member {
 	if x != nil {
 		return x.KnownMembers
+	}
+	return nil
+}
+
+func (x *RecoveryResult) GetEarlierLossySpans() []*LossySpan {
+	if x != nil {
+		return x.EarlierLossySpans
 	}
 	return nil
 }
@@ -3951,7 +3960,7 @@ const file_catalog_proto_rawDesc = "" +
 	" \x01(\x03R\x16idempotencyRetentionMs\"1\n" +
 	"\x10DiscardOldCopies\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x01 \x01(\x06R\trequestId\"\xcd\x03\n" +
+	"request_id\x18\x01 \x01(\x06R\trequestId\"\x95\x04\n" +
 	"\x0eRecoveryResult\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12,\n" +
@@ -3965,7 +3974,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\x0edropped_groups\x18\t \x03(\rR\rdroppedGroups\x125\n" +
 	"\x17last_unknown_replica_id\x18\n" +
 	" \x01(\x04R\x14lastUnknownReplicaId\x128\n" +
-	"\rknown_members\x18\v \x03(\v2\x13.hollowbrook.MemberR\fknownMembers\":\n" +
+	"\rknown_members\x18\v \x03(\v2\x13.hollowbrook.MemberR\fknownMembers\x12F\n" +
+	"\x13earlier_lossy_spans\x18\f \x03(\v2\x16.hollowbrook.LossySpanR\x11earlierLossySpans\":\n" +
 	"\x0eReplicaIDRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\"A\n" +
@@ -4163,33 +4173,34 @@ var file_catalog_proto_depIdxs = []int32{
 	21, // 53: hollowbrook.CommitPlan.groups:type_name -> hollowbrook.GroupRecord
 	31, // 54: hollowbrook.RecoveryResult.lossy_spans:type_name -> hollowbrook.LossySpan
 	49, // 55: hollowbrook.RecoveryResult.known_members:type_name -> hollowbrook.Member
-	48, // 56: hollowbrook.VersionDelta.before:type_name -> hollowbrook.Route
-	48, // 57: hollowbrook.VersionDelta.after:type_name -> hollowbrook.Route
-	48, // 58: hollowbrook.RouteRecord.route:type_name -> hollowbrook.Route
-	36, // 59: hollowbrook.RequestRecord.result:type_name -> hollowbrook.CommandResult
-	41, // 60: hollowbrook.CatalogCheckpoint.image:type_name -> hollowbrook.CatalogImage
-	8,  // 61: hollowbrook.CatalogImage.settings:type_name -> hollowbrook.ClusterSettings
-	20, // 62: hollowbrook.CatalogImage.nodes:type_name -> hollowbrook.NodeRecord
-	21, // 63: hollowbrook.CatalogImage.groups:type_name -> hollowbrook.GroupRecord
-	42, // 64: hollowbrook.CatalogImage.group_route_versions:type_name -> hollowbrook.CatalogImage.GroupRouteVersionsEntry
-	38, // 65: hollowbrook.CatalogImage.routes:type_name -> hollowbrook.RouteRecord
-	37, // 66: hollowbrook.CatalogImage.history:type_name -> hollowbrook.VersionDelta
-	18, // 67: hollowbrook.CatalogImage.decisions:type_name -> hollowbrook.DecisionRecord
-	39, // 68: hollowbrook.CatalogImage.requests:type_name -> hollowbrook.RequestRecord
-	38, // 69: hollowbrook.CatalogImage.superseded_handoffs:type_name -> hollowbrook.RouteRecord
-	35, // 70: hollowbrook.CatalogImage.skipped_replica_ids:type_name -> hollowbrook.ReplicaIDRange
-	34, // 71: hollowbrook.CatalogImage.recovery:type_name -> hollowbrook.RecoveryResult
-	29, // 72: hollowbrook.CatalogImage.recovery_attempt:type_name -> hollowbrook.BeginRecovery
-	30, // 73: hollowbrook.CatalogImage.plan_stages:type_name -> hollowbrook.StagePlan
-	48, // 74: hollowbrook.CatalogImage.old_copies:type_name -> hollowbrook.Route
-	35, // 75: hollowbrook.CatalogImage.unissued_replica_ids:type_name -> hollowbrook.ReplicaIDRange
-	50, // 76: hollowbrook.CatalogImage.lineage:type_name -> hollowbrook.Lineage
-	44, // 77: hollowbrook.CatalogImage.users:type_name -> hollowbrook.UserTable
-	78, // [78:78] is the sub-list for method output_type
-	78, // [78:78] is the sub-list for method input_type
-	78, // [78:78] is the sub-list for extension type_name
-	78, // [78:78] is the sub-list for extension extendee
-	0,  // [0:78] is the sub-list for field type_name
+	31, // 56: hollowbrook.RecoveryResult.earlier_lossy_spans:type_name -> hollowbrook.LossySpan
+	48, // 57: hollowbrook.VersionDelta.before:type_name -> hollowbrook.Route
+	48, // 58: hollowbrook.VersionDelta.after:type_name -> hollowbrook.Route
+	48, // 59: hollowbrook.RouteRecord.route:type_name -> hollowbrook.Route
+	36, // 60: hollowbrook.RequestRecord.result:type_name -> hollowbrook.CommandResult
+	41, // 61: hollowbrook.CatalogCheckpoint.image:type_name -> hollowbrook.CatalogImage
+	8,  // 62: hollowbrook.CatalogImage.settings:type_name -> hollowbrook.ClusterSettings
+	20, // 63: hollowbrook.CatalogImage.nodes:type_name -> hollowbrook.NodeRecord
+	21, // 64: hollowbrook.CatalogImage.groups:type_name -> hollowbrook.GroupRecord
+	42, // 65: hollowbrook.CatalogImage.group_route_versions:type_name -> hollowbrook.CatalogImage.GroupRouteVersionsEntry
+	38, // 66: hollowbrook.CatalogImage.routes:type_name -> hollowbrook.RouteRecord
+	37, // 67: hollowbrook.CatalogImage.history:type_name -> hollowbrook.VersionDelta
+	18, // 68: hollowbrook.CatalogImage.decisions:type_name -> hollowbrook.DecisionRecord
+	39, // 69: hollowbrook.CatalogImage.requests:type_name -> hollowbrook.RequestRecord
+	38, // 70: hollowbrook.CatalogImage.superseded_handoffs:type_name -> hollowbrook.RouteRecord
+	35, // 71: hollowbrook.CatalogImage.skipped_replica_ids:type_name -> hollowbrook.ReplicaIDRange
+	34, // 72: hollowbrook.CatalogImage.recovery:type_name -> hollowbrook.RecoveryResult
+	29, // 73: hollowbrook.CatalogImage.recovery_attempt:type_name -> hollowbrook.BeginRecovery
+	30, // 74: hollowbrook.CatalogImage.plan_stages:type_name -> hollowbrook.StagePlan
+	48, // 75: hollowbrook.CatalogImage.old_copies:type_name -> hollowbrook.Route
+	35, // 76: hollowbrook.CatalogImage.unissued_replica_ids:type_name -> hollowbrook.ReplicaIDRange
+	50, // 77: hollowbrook.CatalogImage.lineage:type_name -> hollowbrook.Lineage
+	44, // 78: hollowbrook.CatalogImage.users:type_name -> hollowbrook.UserTable
+	79, // [79:79] is the sub-list for method output_type
+	79, // [79:79] is the sub-list for method input_type
+	79, // [79:79] is the sub-list for extension type_name
+	79, // [79:79] is the sub-list for extension extendee
+	0,  // [0:79] is the sub-list for field type_name
 }
 
 func init() { file_catalog_proto_init() }

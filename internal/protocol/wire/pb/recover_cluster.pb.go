@@ -45,10 +45,12 @@ type RecoverClusterResponse struct {
 	// With is_done or is_unneeded, the number of copies that wait for DiscardOldCopies.
 	OldCopyCount uint32 `protobuf:"varint,10,opt,name=old_copy_count,json=oldCopyCount,proto3" json:"old_copy_count,omitempty"`
 	// The refusal holds for any options, so no log should be forced.
-	NeedsUpgrade  bool   `protobuf:"varint,11,opt,name=needs_upgrade,json=needsUpgrade,proto3" json:"needs_upgrade,omitempty"`
-	ClusterId     uint64 `protobuf:"fixed64,12,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NeedsUpgrade bool   `protobuf:"varint,11,opt,name=needs_upgrade,json=needsUpgrade,proto3" json:"needs_upgrade,omitempty"`
+	ClusterId    uint64 `protobuf:"fixed64,12,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// With is_done or is_unneeded, as in RecoveryResult.
+	EarlierLossySpans []*LossySpan `protobuf:"bytes,13,rep,name=earlier_lossy_spans,json=earlierLossySpans,proto3" json:"earlier_lossy_spans,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RecoverClusterResponse) Reset() {
@@ -165,6 +167,13 @@ func (x *RecoverClusterResponse) GetClusterId() uint64 {
 	return 0
 }
 
+func (x *RecoverClusterResponse) GetEarlierLossySpans() []*LossySpan {
+	if x != nil {
+		return x.EarlierLossySpans
+	}
+	return nil
+}
+
 type SurveyedGroup struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -229,7 +238,7 @@ var File_recover_cluster_proto protoreflect.FileDescriptor
 
 const file_recover_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x15recover_cluster.proto\x12\vhollowbrook\x1a\rcatalog.proto\"\xd7\x03\n" +
+	"\x15recover_cluster.proto\x12\vhollowbrook\x1a\rcatalog.proto\"\x9f\x04\n" +
 	"\x16RecoverClusterResponse\x12\x17\n" +
 	"\ais_done\x18\x01 \x01(\bR\x06isDone\x12\x1f\n" +
 	"\vis_unneeded\x18\x02 \x01(\bR\n" +
@@ -247,7 +256,8 @@ const file_recover_cluster_proto_rawDesc = "" +
 	" \x01(\rR\foldCopyCount\x12#\n" +
 	"\rneeds_upgrade\x18\v \x01(\bR\fneedsUpgrade\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\f \x01(\x06R\tclusterId\"\\\n" +
+	"cluster_id\x18\f \x01(\x06R\tclusterId\x12F\n" +
+	"\x13earlier_lossy_spans\x18\r \x03(\v2\x16.hollowbrook.LossySpanR\x11earlierLossySpans\"\\\n" +
 	"\rSurveyedGroup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12\x1d\n" +
@@ -275,11 +285,12 @@ var file_recover_cluster_proto_goTypes = []any{
 var file_recover_cluster_proto_depIdxs = []int32{
 	2, // 0: hollowbrook.RecoverClusterResponse.lossy_spans:type_name -> hollowbrook.LossySpan
 	1, // 1: hollowbrook.RecoverClusterResponse.groups:type_name -> hollowbrook.SurveyedGroup
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	2, // 2: hollowbrook.RecoverClusterResponse.earlier_lossy_spans:type_name -> hollowbrook.LossySpan
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_recover_cluster_proto_init() }

@@ -226,9 +226,11 @@ type GroupInventory struct {
 	// Not empty if spans is only a page, which ends at this key. DescribeGroup returns the next one.
 	NextKey []byte `protobuf:"bytes,18,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
 	// As in GroupReport.
-	Lineage       *Lineage `protobuf:"bytes,19,opt,name=lineage,proto3" json:"lineage,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Lineage *Lineage `protobuf:"bytes,19,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// The latest start time of the ID of a loan that the group has made, or 0.
+	LastLoanStartTimeMs int64 `protobuf:"varint,20,opt,name=last_loan_start_time_ms,json=lastLoanStartTimeMs,proto3" json:"last_loan_start_time_ms,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *GroupInventory) Reset() {
@@ -392,6 +394,13 @@ func (x *GroupInventory) GetLineage() *Lineage {
 		return x.Lineage
 	}
 	return nil
+}
+
+func (x *GroupInventory) GetLastLoanStartTimeMs() int64 {
+	if x != nil {
+		return x.LastLoanStartTimeMs
+	}
+	return 0
 }
 
 // One span state of a group.
@@ -562,8 +571,11 @@ type InstallPlanRequest struct {
 	// A large plan takes several requests, in order. The group stores the spans of each, and the last one takes effect.
 	FirstSpanIndex uint32 `protobuf:"varint,8,opt,name=first_span_index,json=firstSpanIndex,proto3" json:"first_span_index,omitempty"`
 	HasMoreSpans   bool   `protobuf:"varint,9,opt,name=has_more_spans,json=hasMoreSpans,proto3" json:"has_more_spans,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// If not zero, the group forgets its copies of lent records, and commits no transaction or loan whose ID has started
+	// until then. It needs cluster version 5 in the catalog.
+	AbortedStartTimeMs int64 `protobuf:"varint,10,opt,name=aborted_start_time_ms,json=abortedStartTimeMs,proto3" json:"aborted_start_time_ms,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *InstallPlanRequest) Reset() {
@@ -657,6 +669,13 @@ func (x *InstallPlanRequest) GetHasMoreSpans() bool {
 		return x.HasMoreSpans
 	}
 	return false
+}
+
+func (x *InstallPlanRequest) GetAbortedStartTimeMs() int64 {
+	if x != nil {
+		return x.AbortedStartTimeMs
+	}
+	return 0
 }
 
 type InstalledSpan struct {
@@ -778,7 +797,7 @@ const file_recovery_proto_rawDesc = "" +
 	"\x10SealGroupRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x16\n" +
-	"\x06groups\x18\x03 \x03(\rR\x06groups\"\xf4\x05\n" +
+	"\x06groups\x18\x03 \x03(\rR\x06groups\"\xaa\x06\n" +
 	"\x0eGroupInventory\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x12\n" +
@@ -799,7 +818,8 @@ const file_recovery_proto_rawDesc = "" +
 	"\brevision\x18\x10 \x01(\x04R\brevision\x12#\n" +
 	"\rsealed_groups\x18\x11 \x03(\rR\fsealedGroups\x12\x19\n" +
 	"\bnext_key\x18\x12 \x01(\fR\anextKey\x12.\n" +
-	"\alineage\x18\x13 \x01(\v2\x14.hollowbrook.LineageR\alineage\"\xc7\x02\n" +
+	"\alineage\x18\x13 \x01(\v2\x14.hollowbrook.LineageR\alineage\x124\n" +
+	"\x17last_loan_start_time_ms\x18\x14 \x01(\x03R\x13lastLoanStartTimeMs\"\xc7\x02\n" +
 	"\rInventorySpan\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.hollowbrook.RouteR\x05route\x126\n" +
 	"\x05phase\x18\x02 \x01(\x0e2 .hollowbrook.InventorySpan.PhaseR\x05phase\x12!\n" +
@@ -817,7 +837,7 @@ const file_recovery_proto_rawDesc = "" +
 	"\x0eRecoveryRecord\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\rR\x06groups\x12,\n" +
-	"\x12first_import_epoch\x18\x03 \x01(\x04R\x10firstImportEpoch\"\xff\x02\n" +
+	"\x12first_import_epoch\x18\x03 \x01(\x04R\x10firstImportEpoch\"\xb2\x03\n" +
 	"\x12InstallPlanRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x123\n" +
 	"\x06record\x18\x02 \x01(\v2\x1b.hollowbrook.RecoveryRecordR\x06record\x12\x1f\n" +
@@ -828,7 +848,9 @@ const file_recovery_proto_rawDesc = "" +
 	"\x06groups\x18\x06 \x03(\v2\x1b.hollowbrook.GroupAddressesR\x06groups\x12!\n" +
 	"\fmin_revision\x18\a \x01(\x04R\vminRevision\x12(\n" +
 	"\x10first_span_index\x18\b \x01(\rR\x0efirstSpanIndex\x12$\n" +
-	"\x0ehas_more_spans\x18\t \x01(\bR\fhasMoreSpans\"\x8b\x01\n" +
+	"\x0ehas_more_spans\x18\t \x01(\bR\fhasMoreSpans\x121\n" +
+	"\x15aborted_start_time_ms\x18\n" +
+	" \x01(\x03R\x12abortedStartTimeMs\"\x8b\x01\n" +
 	"\rInstalledSpan\x12\x10\n" +
 	"\x03cut\x18\x01 \x01(\fR\x03cut\x12(\n" +
 	"\x05route\x18\x02 \x01(\v2\x12.hollowbrook.RouteR\x05route\x12*\n" +
