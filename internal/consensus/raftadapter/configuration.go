@@ -3,7 +3,6 @@ package raftadapter
 import (
 	"slices"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/hollowbrook/hollowbrook/internal/consensus/membership"
@@ -11,14 +10,14 @@ import (
 )
 
 // SetConfiguration makes Raft use next. Raft takes one change at a time, and a leader commits under each. So a leader
-// steps down first if those changes pass through a third quorum, unless it is the only voter.
+// steps down first if it would commit an entry on the way that has no quorum in the previous configuration or in next.
 func (n *Node) SetConfiguration(next *pb.Membership) {
 	previous := n.configuration
 	n.configuration = next
 	if newConfState(previous).Equivalent(newConfState(next)) == nil {
 		return
 	}
-	if !isSingleStep(previous, next) && n.raw.BasicStatus().RaftState == raft.StateLeader {
+	if n.wouldCommitInBetween(previous, next) {
 		n.StepDown()
 	}
 	for _, change := range listConfChanges(previous, next) {
@@ -26,25 +25,37 @@ func (n *Node) SetConfiguration(next *pb.Membership) {
 	}
 }
 
-// isSingleStep reports whether at most one of the changes from previous to next affects the voters.
-func isSingleStep(previous, next *pb.Membership) bool {
-	switch {
-	case membership.IsJoint(previous):
-		return !membership.IsJoint(next) && countDifferences(previous.Voters, next.Voters) == 0
-	case membership.IsJoint(next):
-		return countDifferences(previous.Voters, next.OutgoingVoters) == 0
-	}
-	return countDifferences(previous.Voters, next.Voters) <= 1
-}
-
-// countDifferences returns the number of IDs that only one of first and second has.
-func countDifferences(first, second []uint64) (count int) {
-	for _, id := range slices.Concat(first, second) {
-		if !slices.Contains(first, id) || !slices.Contains(second, id) {
-			count++
+// wouldCommitInBetween reports whether the node leads, and has an uncommitted entry whose holders are a majority only
+// of voters that lie between previous and next.
+func (n *Node) wouldCommitInBetween(previous, next *pb.Membership) bool {
+	status := n.raw.Status() // Only a leader's has the progress.
+	for _, progress := range status.Progress {
+		isHolder := func(id uint64) bool { return status.Progress[id].Match >= progress.Match }
+		if progress.Match <= status.GetCommit() || membership.IsQuorum(previous, isHolder) ||
+			membership.IsQuorum(next, isHolder) {
+			continue
+		}
+		for _, voters := range listIntermediateVoters(previous, next) {
+			if membership.IsMajority(voters, isHolder) {
+				return true
+			}
 		}
 	}
-	return count
+	return false
+}
+
+// listIntermediateVoters returns the voters of each configuration that is not joint, from previous to next.
+func listIntermediateVoters(previous, next *pb.Membership) (sets [][]uint64) {
+	voters := previous.Voters
+	sets = append(sets, voters)
+	for _, change := range listBaseChanges(previous, next) {
+		voters = slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool { return id == change.GetNodeId() })
+		if change.GetType() == raftpb.ConfChangeAddNode {
+			voters = append(voters, change.GetNodeId())
+		}
+		sets = append(sets, voters)
+	}
+	return sets
 }
 
 func newConfState(configuration *pb.Membership) *raftpb.ConfState {
@@ -65,12 +76,7 @@ func listConfChanges(previous, next *pb.Membership) []*raftpb.ConfChangeV2 {
 	if membership.IsJoint(previous) {
 		changes = append(changes, &raftpb.ConfChangeV2{})
 	}
-	baseVoters := next.Voters
-	if membership.IsJoint(next) {
-		baseVoters = next.OutgoingVoters
-	}
-	members := membership.ListIDs(next.Members)
-	for _, change := range listSingleChanges(baseVoters, members, membership.ListIDs(previous.Members)) {
+	for _, change := range listBaseChanges(previous, next) {
 		changes = append(changes, &raftpb.ConfChangeV2{Changes: []*raftpb.ConfChangeSingle{change}})
 	}
 	if membership.IsJoint(next) {
@@ -80,6 +86,15 @@ func listConfChanges(previous, next *pb.Membership) []*raftpb.ConfChangeV2 {
 		})
 	}
 	return changes
+}
+
+// listBaseChanges leads from the incoming voters of previous to next, or to its outgoing voters if it is joint.
+func listBaseChanges(previous, next *pb.Membership) []*raftpb.ConfChangeSingle {
+	baseVoters := next.Voters
+	if membership.IsJoint(next) {
+		baseVoters = next.OutgoingVoters
+	}
+	return listSingleChanges(baseVoters, membership.ListIDs(next.Members), membership.ListIDs(previous.Members))
 }
 
 // listSingleChanges makes voters vote, the rest of members learn, and the rest of candidates leave.

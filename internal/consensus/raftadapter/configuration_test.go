@@ -64,6 +64,7 @@ func TestLeaderKeepsItsRoleThroughTheStepsOfAMembershipChange(t *testing.T) {
 		{Voters: []uint64{1, 2}, OutgoingVoters: []uint64{1, 2, 3}},
 		{Voters: []uint64{1, 2}},
 		{Voters: []uint64{1, 2}},
+		{Voters: []uint64{1, 3}, OutgoingVoters: []uint64{1, 2, 3}}, // From the survivors of a declaration.
 		{Voters: []uint64{1, 2, 3}},
 	} {
 		g[1].SetConfiguration(newConfiguration(roles))

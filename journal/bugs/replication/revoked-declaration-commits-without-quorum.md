@@ -9,10 +9,12 @@ two outgoing voters elected a leader without that put.
 left it and entered it again. Its comment forbade such a change on a leader, and nothing checked that. The survivors of a declaration could
 likewise pass through a sole voter, or through all three voters.
 
-**Fix.** `SetConfiguration` does nothing for an equal configuration. Before any change of more than one step, a leader steps down. An early
-return alone would have left the other transitions to each caller.
+**Fix.** `SetConfiguration` does nothing for an equal configuration. A leader steps down before a change whose steps would commit an entry
+that has no quorum in the previous configuration or the next. An early return alone would have left the other transitions to each caller. The
+first fix stepped down before every change of several steps. That deposed the leader which a declaration had just elected, when it applied a
+pending replacement.
 
-**Cost.** One more election if a declaration ends, or its acting voters change, in the middle of a membership change.
+**Cost.** One more election in that rare case.
 
 **Test.** `TestChangeOfConfigurationCommitsOnlyUnderThePreviousOrTheNext` tries all 1,024 pairs of configurations of three members in which
 the leader votes, each with three sets of acknowledgements.
