@@ -253,7 +253,9 @@ func encodeDeletedCount(count int) []byte {
 
 // reportResult reports the result of a commit or of its idempotency record.
 func (d *bulkDelete) reportResult(result *wire.Result) {
-	if result.Status != wire.StatusOK {
+	if result.Status == wire.StatusIdempotencyMismatch && d.records != nil {
+		d.reportMismatch()
+	} else if result.Status != wire.StatusOK {
 		d.report(BulkDeleteOutcome{Status: result.Status})
 	} else if _, summary, err := decodeSingleStep(result); err != nil || !summary.Found {
 		d.report(BulkDeleteOutcome{Err: errResultExpired})

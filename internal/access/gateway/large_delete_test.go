@@ -40,6 +40,7 @@ func TestLargeDelete(t *testing.T) {
 		"concurrent":     testConcurrentDeletes,
 		"long keys":      testDeleteOfLongKeys,
 		"long first key": testIdempotentDeleteWithALongFirstKey,
+		"key by key":     testRepeatOfSingleDeletes,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, server) })
 	}
@@ -85,4 +86,26 @@ func TestDeleteReportsTheLookupThatUsedItsTimeout(t *testing.T) {
 	server, _ := startWithoutCluster(t, Config{Timeout: 200 * time.Millisecond})
 	command := append([]string{"IDEMPOTENT", "id", "DEL"}, listKeys("k", 200)...)
 	require.Contains(t, dial(t, server.Address()).runCommand(command...), "ERR not applied: timed out")
+}
+
+// Release 0.1.0 ran a large DEL as one delete of each key, with the command's idempotency key.
+func testRepeatOfSingleDeletes(t *testing.T, server *Server) {
+	keys := listKeys("single", wire.MaxTransactionKeyCount+1)
+	c := dial(t, server.Address())
+	deleteSingly := func(keys []string) {
+		for _, key := range keys {
+			c.runCommand("IDEMPOTENT", "single", "DEL", key)
+		}
+	}
+	repeat := slices.Concat([]string{"IDEMPOTENT", "single", "DEL"}, keys)
+	c.requireReplies(fmt.Sprintf("MSET %s 1 %s 1 %s 1", keys[0], keys[1], keys[2]), ok)
+	deleteSingly(keys[:1])
+	require.Contains(t, c.runCommand(repeat...), "other arguments")
+	deleteSingly(keys[1:2])
+	require.Contains(t, c.runCommand(repeat...), "UNKNOWN")
+	c.requireReplies("EXISTS "+keys[2], ":1")
+	deleteSingly(keys[2:])
+	c.requireReplies(fmt.Sprintf("SET %s 2", keys[0]), ok)
+	require.Equal(t, ":3\r\n", c.runCommand(repeat...))
+	c.requireReplies("EXISTS "+keys[0], ":1")
 }
