@@ -72,7 +72,8 @@ type OperationError struct {
 	// Index is the operation's index in the transaction, and Key its key.
 	Index int
 	Key   string
-	// Result describes the key's current record, as after the failure of a single operation.
+	// Result describes the key's current record, as after the failure of a single operation. If an earlier operation
+	// of the transaction has written the key, it is that uncommitted record, whose Revision is 0.
 	Result Result
 	err    error
 }

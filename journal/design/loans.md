@@ -84,6 +84,7 @@ With three of 16, every key is an anchor and lent in turn. Borrowing in parallel
 ## Limits
 
 - A lent key has one step. With two, a failed one could report a revision of the anchor's group that the key's own group later assigns.
+  The opposite direction [was a bug](../bugs/transactions/loan-reuses-reported-revision.md).
 - The first loan is taken before all other locks, which costs a round. In parallel, a transaction holds locks and may not wait, so each read of the key would fail all that arrive meanwhile.
 - A reader of the lent key in a closed loop lowers the rate to 0.6 (simulated).
 - A dead client's intent does not stop the other borrowers, but a reader then waits for it, and they wait for the reader.

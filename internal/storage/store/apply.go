@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/invariants"
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
@@ -90,6 +91,7 @@ func (a *applier) applyEntry(entry []byte, tag statemachine.Tag) (err error) {
 	a.prefetched.count = 0
 	s.trim()
 	s.transactions.ClusterVersion = s.settings.ClusterVersion
+	s.transactions.TimeLead = time.Duration(a.getTimeLead()) * time.Millisecond
 	s.transactions.TrimWatches(s.logTime)
 	if len(entry) == 0 {
 		return nil
@@ -351,7 +353,10 @@ func (a *applier) applyOperation() (err error) {
 			operation.Expiry = 0 // Version 1 ignores it.
 		}
 	}
+	requestedExpiry := operation.Expiry
+	operation.Expiry = a.getStoredExpiry(&operation.Operation)
 	isChanged := a.evaluation.Evaluate(&operation.Operation, &a.current, s.logTime, s.revision+1)
+	operation.Expiry = requestedExpiry // An idempotency record has the hash of the arguments.
 	if operation.Opcode == wire.OpWatch && !a.current.Present && s.settings.Enables(version.Watches) {
 		a.evaluation.Result.Revision = s.transactions.Watch(&operation.Operation, s.revision+1, s.logTime)
 		s.revision = max(s.revision, a.evaluation.Result.Revision)

@@ -230,6 +230,7 @@ func (a *applier) restoreIdempotency(records []byte) error {
 		return nil //nolint:nilerr // The proposer receives the rejection, and the entry has no effect.
 	}
 	return visitIdempotencyRecords(records, func(storageKey []byte, stored *engine.Record) error {
+		storageKey = a.postponeRestoredRecord(storageKey, stored)
 		state.noteRestoredAttemptTime(stored)
 		key := engine.NewKey(storageKey)
 		_, err := a.loadRecord(key)

@@ -135,7 +135,7 @@ func (m *loanModel) endLoan() {
 // failTransaction reports the counter after some increments that never commit.
 func (m *loanModel) failTransaction() {
 	var steps []wire.Operation
-	for range m.random.IntN(1) {
+	for range m.random.IntN(4) {
 		steps = append(steps, newIncrement(lentKey, -1000))
 	}
 	failing := newIncrement(lentKey, 1)

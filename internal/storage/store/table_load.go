@@ -107,7 +107,7 @@ func (a *applier) decideLoad(load *pb.TableLoad) (pb.TableLoadResult_Outcome, er
 	case !s.fences.Admit(wire.FencingToken{Job: load.GetJob(), Epoch: load.GetEpoch()}):
 		return pb.TableLoadResult_FENCED, nil
 	case isInFeed || !outsideFeeds.Equal(span) || s.transactions.HasIntentOrWatch(span),
-		s.fences.IsExcluded(load.GetJob()):
+		s.fences.IsExcluded(load.GetJob()), a.getTimeLead() > 0:
 		return pb.TableLoadResult_NEEDS_PUTS, nil
 	}
 	if !load.GetKeepsExisting() {

@@ -171,6 +171,7 @@ func (t *transactionApplier) runSteps() (blocker *transactions.Intent, err error
 	t.operationCount += len(steps)
 	for index := 0; index < len(steps) && !t.runner.HasFailed(); index++ {
 		step := &steps[index]
+		step.Expiry = t.getStoredExpiry(&step.Operation)
 		if loan := t.findLoan(step.Key); loan != nil {
 			record := newStoredRecord(&loan.Record)
 			t.runner.RunStep(&step.Operation, t.runner.FindWrite(step.Key), &record)

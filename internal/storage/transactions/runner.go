@@ -138,7 +138,11 @@ func (r *Runner) RunStep(step *wire.Operation, earlier *Write, stored *semantics
 	if write != nil && e.Result.ExpiresAt != 0 {
 		e.Result.ExpiresAt = r.getPublishedExpiry(write)
 	}
-	r.addResult(&e.Result, e.Result.Status != wire.StatusOK && step.Flags&wire.FlagOptional == 0)
+	isFailure := e.Result.Status != wire.StatusOK && step.Flags&wire.FlagOptional == 0
+	if isFailure && earlier != nil && version.UncommittedRevisions.IsEnabled(r.ClusterVersion) {
+		e.Result.Revision = 0 // This group cannot reserve the number: during a loan, another assigns the key's revisions.
+	}
+	r.addResult(&e.Result, isFailure)
 	return isChanged
 }
 

@@ -10,6 +10,7 @@ import (
 	"bytes"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/tidwall/btree"
 
@@ -129,6 +130,8 @@ func (l *lock) findIntent(id wire.TransactionID) (index int, found bool) {
 type Table struct {
 	// ClusterVersion selects the rules. It is not encoded: the store sets it for each entry.
 	ClusterVersion uint32
+	// TimeLead is how far the log time is ahead of the cluster time, and so how long it stands still. It is set likewise.
+	TimeLead time.Duration
 
 	// lockMutex is held for changes of locks and of their intents, and by those two methods.
 	lockMutex    sync.Mutex
@@ -431,6 +434,10 @@ func (t *Table) abort(id wire.TransactionID, logTime int64) bool {
 
 // canRaiseFloor reports whether the floor may replace the aborted id at logTime.
 func (t *Table) canRaiseFloor(id wire.TransactionID, logTime int64) bool {
+	// No ID ages while the log time stands still. The group hands out start times above the floor, which need room.
+	if t.TimeLead > minFloorAge && t.aborts.Len() >= maxRecentAbortCount {
+		return id.StartTime <= logTime+timing.MaxStartTimeLead.Milliseconds()/2
+	}
 	if version.RetainedAborts.IsEnabled(t.ClusterVersion) {
 		return id.StartTime <= logTime-minFloorAge.Milliseconds()
 	}

@@ -295,8 +295,9 @@ func TestCheckoutsAfterAForcedRecoveryDuringALoanAreAllStored(t *testing.T) {
 			c.runFor(50 * time.Millisecond)
 			c.forceLogs(survivors...)
 			forEach(c.groups[group], (*machine).start)
+			earlierResults := lastResults
 			lastResults = nil
-			c.recoverCluster()
+			response := c.recoverCluster()
 			c.waitUntil("further transactions", func() bool { return len(lastResults) > 2000 })
 			isStopped = true
 			c.waitUntil("the last transaction", func() bool { return len(clients[0].pending) == 0 })
@@ -308,6 +309,11 @@ func TestCheckoutsAfterAForcedRecoveryDuringALoanAreAllStored(t *testing.T) {
 				slices.Sort(values)
 				require.Len(t, slices.Compact(slices.Clone(values)), len(values), "%s has repeated a value", counterKeys[index])
 				require.Equal(t, values[len(values)-1], parseBalance(stored), counterKeys[index])
+				if findLossCause(response, counterKeys[index]) == "" {
+					// A finish that was due at the loss may be missing, at most one for each buyer.
+					minValue := int64(len(earlierResults)/len(counterKeys) - saleBuyerCount)
+					require.Greater(t, values[0], minValue, "%s is in no lossy span", counterKeys[index])
+				}
 			}
 			c.pollUntil(c.describeTransactionState)
 		})

@@ -1,0 +1,25 @@
+# After a step back of the cluster time, a write with a future expiry deleted its key
+
+**Found by** a model tester of the operator's tools, on real processes.
+
+**Symptom.** After `clock accept` had stepped back by an hour, `SET PXAT` and `PEXPIREAT` with a time ten minutes ahead were acknowledged, and
+the keys were absent. An import and a restore dropped such keys too.
+
+**Cause.** The log time never decreases, so it stays at the former time. An absolute expiry between the two times counted as past.
+
+**Fix.** Each entry has the cluster time of its proposal. From cluster version 5, an expiry after that time is stored as at least the log time
+plus its lead, or plus a minute. The minute covers the other groups, whose log times have stopped up to an idle interval apart. A load of tables
+falls back to puts meanwhile, and a restored idempotency record moves to the current bucket.
+
+| Option | Why not |
+| --- | --- |
+| Refuse the write | No restore could finish until the former time |
+| Let the log time creep on | Keys that were written before the step would expire early |
+| Store one millisecond after the log time | A move to a group whose log time is later would expire the key |
+
+**Cost.** Such a key lives until a minute after the former time, and reports that expiry.
+
+**Open.** Responses still carry the log time. So `TIME` is ahead, a script finds such a key absent after its own write, and `IDEMPOTENT` with a
+time is refused as too old (`log-time-ahead-misleads-gateways`). Responses would need both times.
+
+**Tests.** `TestExpiryAfterTheClusterTimeDeletesNoKey` and `TestRestoreKeepsRecordsThatExpireAfterTheClusterTime`.
