@@ -39,9 +39,13 @@ func (s *Server) canAdmitCleanup() bool {
 	return s.admittedBytes[admission.Writes] < 2*s.config.QueueBytes
 }
 
+// maxLocklessCount is the number of prepares in a row that take no lock after which all waiters of a key resume.
+const maxLocklessCount = 2
+
 // lockQueue orders the operations that wait for one key. It only saves work and prevents starvation: the store
 // checks the locks again. Once the key is free, its waiters resume in their order up to the first prepare, because
-// the later ones would meet its lock. New prepares queue behind them.
+// the later ones would meet its lock. New prepares queue behind them. Prepares on a key that is sold out, or that advises
+// another anchor, take no lock. One in each log round would then be far below their rate, so all resume together.
 type lockQueue struct {
 	key         []byte
 	waiterCount int
@@ -53,6 +57,10 @@ type lockQueue struct {
 	// prepareEntry is the number of the entry with the last prepare that has resumed. If that takes a shared lock,
 	// sharedCheckCount is the check in which the other such prepares resume with it.
 	prepareEntry, sharedCheckCount uint64
+	// locklessCount counts the prepares that have resumed since a check last found a holder. In the check
+	// releaseCheckCount, no waiter waits for prepareEntry.
+	locklessCount     int
+	releaseCheckCount uint64
 	// readDeadline is the time until which prepares wait for the reads that have resumed, which the log does not order.
 	readDeadline time.Duration
 }
@@ -155,6 +163,9 @@ func (s *Server) hasLockWaitEnded(batch *parkedBatch, state *ownership.State, no
 		if intent := s.config.Store.GetOldestIntent(queue.key); intent != nil {
 			queue.holder = intent.ID
 			queue.blocksReads = intent.BlocksReads(s.log.Now())
+			queue.locklessCount = 0
+		} else if queue.locklessCount >= maxLocklessCount && s.writes.appliedNumber >= queue.prepareEntry {
+			queue.releaseCheckCount = s.parked.checkCount
 		}
 	}
 	switch {
@@ -166,7 +177,7 @@ func (s *Server) hasLockWaitEnded(batch *parkedBatch, state *ownership.State, no
 			wire.SetYields(batch.operations)
 		}
 		return mustYield
-	case s.writes.appliedNumber < queue.prepareEntry:
+	case s.writes.appliedNumber < queue.prepareEntry && queue.releaseCheckCount != s.parked.checkCount:
 		return (wait.isShared || wait.mayBorrow) && queue.sharedCheckCount == s.parked.checkCount
 	case wait.opcode != wire.OpPrepare:
 		return wait.claim == nil || s.hasClaimEnded(wait)
@@ -204,6 +215,7 @@ func (s *Server) endLockWait(wait *lockWait, hasResumed bool, now time.Duration)
 		queue.readDeadline = now + parkTick
 	case wait.opcode == wire.OpPrepare:
 		queue.prepareEntry = s.writes.lastNumber
+		queue.locklessCount++
 		if wait.isShared || wait.mayBorrow {
 			queue.sharedCheckCount = s.parked.checkCount
 		}
