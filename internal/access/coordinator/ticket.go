@@ -69,7 +69,7 @@ func (t *ticket) findSlot(group uint64) *slot {
 
 // recordRound notes a round on group that has ended with err after latency. An outage says nothing about the load that
 // the group can carry, but a commit that has timed out after timing.ResolveDelay counts anyway: its intents cost the
-// anchor's group a resolve each, which it cannot shed, so such attempts would sustain an overload.
+// anchor's group a resolve each, so such attempts would sustain an overload.
 func (t *ticket) recordRound(group uint64, kind roundKind, latency time.Duration, err error) {
 	isAbandoned := kind == commitRound && latency > timing.ResolveDelay && errors.Is(err, dispatch.ErrTimeout)
 	if errors.Is(err, dispatch.ErrOverloaded) {

@@ -6,6 +6,7 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
@@ -67,6 +68,13 @@ type callState struct {
 
 	// merged is the request that this call waits for or sends, or nil.
 	merged *mergedRequest
+
+	// roundLimiter has counted the call as a round, or is nil. roundPosition is its count after that, or 0 once the call
+	// has waited for a lock, which says nothing about the capacity.
+	roundLimiter  *startLimiter
+	roundPosition int32
+	// passedGroup is the last group whose [startLimiter] has released the call, or 0.
+	passedGroup keyspace.GroupID
 
 	route *cachedRoute
 	// peer is the connection of the current attempt, or nil if the call waits to be sent.

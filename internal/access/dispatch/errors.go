@@ -44,6 +44,12 @@ const FinalRefusalMessage = "every attempt is refused"
 
 var errFinalRefusal = fmt.Errorf("%w: %s", ErrSessionExpired, FinalRefusalMessage)
 
+// StartRefusalMessage is part of an ErrOverloaded if a transaction has waited for a group without starting. The clients
+// of a gateway match it, and do not repeat the call.
+const StartRefusalMessage = "a group of the transaction has no capacity for it"
+
+var errStartRefused = fmt.Errorf("%w: %s", ErrOverloaded, StartRefusalMessage)
+
 // Error is the failure of an operation.
 type Error struct {
 	Cause error

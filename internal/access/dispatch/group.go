@@ -74,6 +74,7 @@ type group struct {
 	hint               leaderHint
 	// nextDirectProbeTime applies while leader is a detour.
 	nextDirectProbeTime time.Duration
+	starts              startLimiter
 }
 
 func (g *group) isRefusing(now, duration time.Duration) bool {

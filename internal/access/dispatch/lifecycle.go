@@ -70,6 +70,9 @@ func (e *Engine) findLongestFlow() *flow {
 		for _, q := range g.queues {
 			visitQueue(q)
 		}
+		if g.starts.held != nil {
+			visitQueue(g.starts.held)
+		}
 	}
 	return e.evictionFlow
 }
@@ -106,6 +109,9 @@ func (e *Engine) queueOnRoute(c *call, route *cachedRoute) {
 	}
 	if route.group == nil {
 		route.group = e.getGroup(route.ServingGroup())
+	}
+	if c.getOpcode().HasSteps() && c.roundLimiter == nil && !c.wasSent {
+		e.beginRound(c, route.group)
 	}
 	if c.holdsLock() {
 		route.group.hasLockHolder = true
@@ -186,6 +192,9 @@ func (e *Engine) failCall(c *call, cause error) {
 func (e *Engine) finishCall(c *call) {
 	if c.route != nil && c.route.group != nil {
 		c.route.group.latencyReport.add(e.now-c.submitTime, e.now)
+	}
+	if c.roundLimiter != nil {
+		e.endRound(c)
 	}
 	e.detachCall(c)
 	if c.isWaiter() {

@@ -201,6 +201,9 @@ func (p *peer) handleRefusal(c *call, refusal *wire.Result, retryAfter time.Dura
 	if status == wire.StatusRedirect {
 		e.counters.redirects.Add(uint64(len(c.operations)))
 	}
+	if status == wire.StatusLocked {
+		c.roundPosition = 0
+	}
 	// After a redirect to a newer route, the old one is no longer in the cache and needs no delay. A lock is
 	// on one key, and the leader has waited for it.
 	if route := c.route; status == wire.StatusOverloaded {

@@ -1,6 +1,11 @@
 package dispatch
 
-import "github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+import (
+	"slices"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+)
 
 func (c *call) getOpcode() wire.Opcode { return wire.GetOpcode(c.encoded) }
 
@@ -23,10 +28,22 @@ func (c *call) isContinuation() bool {
 
 // crossGroupFilter answers a transaction of one phase whose keys are on several groups by the route cache, as
 // the anchor's group would after a log round. So a coordinator needs no routes, also behind a gateway.
-type crossGroupFilter struct{ value []byte }
+type crossGroupFilter struct {
+	value []byte
+	// limitedRoutes has a route of the current transaction for each group whose [startLimiter] applies to it.
+	limitedRoutes []*cachedRoute
+}
+
+func (f *crossGroupFilter) addIfLimited(route *cachedRoute, now time.Duration) {
+	isOfSameGroup := func(other *cachedRoute) bool { return other.group == route.group }
+	if route.wasShed(now) && route.group.starts.isActive(now) && !slices.ContainsFunc(f.limitedRoutes, isOfSameGroup) {
+		f.limitedRoutes = append(f.limitedRoutes, route)
+	}
+}
 
 // refuseCall finishes c, which is new, with wire.StatusNotOwned if the cache shows the need, and reports whether it
 // did. The Revision of the result is the ID of the anchor's group, and that of each listed step the ID of its own.
+// It also returns true if a [startLimiter] holds c back.
 func (f *crossGroupFilter) refuseCall(e *Engine, c *call) bool {
 	opcode := c.getOpcode()
 	// The status is final, so it must also hold for the attempts that a client has made through other engines.
@@ -39,13 +56,19 @@ func (f *crossGroupFilter) refuseCall(e *Engine, c *call) bool {
 		return false
 	}
 	f.value = f.value[:0]
+	f.limitedRoutes = f.limitedRoutes[:0]
+	f.addIfLimited(c.route, e.now)
 	var step wire.Operation
 	for transaction.NextStep(&step) {
 		if c.route.Contains(step.Key) {
 			continue
 		}
 		route := e.routes.find(step.Key)
-		if route == nil || route.ServingGroup() == c.route.ServingGroup() {
+		if route == nil {
+			continue
+		}
+		f.addIfLimited(route, e.now)
+		if route.ServingGroup() == c.route.ServingGroup() {
 			continue
 		}
 		if len(f.value) == 0 {
@@ -56,6 +79,9 @@ func (f *crossGroupFilter) refuseCall(e *Engine, c *call) bool {
 	}
 	if len(f.value) == 0 {
 		return false
+	}
+	if opcode == wire.OpCommit && !c.isContinuation() && e.holdStart(c, f.limitedRoutes) {
+		return true
 	}
 	// A receiver may ask for the stages of this result.
 	e.answeredCall = c

@@ -153,10 +153,12 @@ func (l *link) handleNotice(received notice, receiveTime, now time.Duration) {
 		c.sender.endAttempt(pending)
 		cause := received.getCause()
 		l.leaderless.recordFailure(cause, pending.sendTime, now)
-		if !errors.Is(cause, dispatch.ErrTimeout) && !errors.Is(cause, dispatch.ErrOverloaded) {
+		isBacklogged := errors.Is(cause, dispatch.ErrOverloaded) &&
+			!strings.Contains(cause.Error(), dispatch.StartRefusalMessage)
+		if !errors.Is(cause, dispatch.ErrTimeout) && !isBacklogged {
 			l.stalledCheckCount = 0
 		}
-		if errors.Is(cause, dispatch.ErrOverloaded) && !pending.isPastHalfTimeout(now) {
+		if isBacklogged && !pending.isPastHalfTimeout(now) {
 			c.sender.deferCall(pending)
 		} else {
 			c.handleFailure(pending, cause, now)

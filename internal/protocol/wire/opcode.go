@@ -163,7 +163,8 @@ func (o Opcode) HasSteps() bool { return o.hasTrait(traitHasSteps) }
 func (o Opcode) UsesTransactionRecord() bool { return o.hasTrait(traitTransactionRecord) }
 
 // IsCleanup reports whether the operation only ends a two-phase commit. It is then harmless to repeat, and is
-// neither deduplicated nor shed: the locks and records that it removes would otherwise sustain an overload.
+// neither deduplicated nor shed: the locks and records that it removes would otherwise sustain an overload. Only an
+// OpResolve is shed, beyond a reserved share of the capacity.
 func (o Opcode) IsCleanup() bool { return o.hasTrait(traitCleanup) }
 
 // IsGetOrDelete reports whether a group that is short of disk admits a chain of such operations.

@@ -46,6 +46,11 @@ const (
 	starvedFactor = 1.39
 	// continuationFactor is between starvedFactor and reserveFactor.
 	continuationFactor = 1.42
+	// Recovery work is admitted beyond the limit while it stays within recoveryShare of the admitted cost, plus
+	// minRecoveryRate a second, with bursts of maxRecoveryCredit.
+	recoveryShare     = 1.0 / 16
+	minRecoveryRate   = 100
+	maxRecoveryCredit = 64
 	// idleCost is the load history below which a route is forgotten.
 	idleCost = 0.01
 	// burstDuration is the depth of the token bucket of Config.CapacityLimit.
@@ -109,6 +114,9 @@ type Controller struct {
 
 	capacityLimit, burst, tokens Cost
 	refillTime                   time.Duration
+
+	// recoveryCredit is the cost that AdmitRecovery admits whatever the limit.
+	recoveryCredit Cost
 }
 
 // New returns a controller with nothing in flight.
@@ -117,6 +125,7 @@ func New(config Config) *Controller {
 	controller.senders.byKey = map[any]*sender{}
 	controller.burst = max(config.CapacityLimit*burstDuration.Seconds(), 1)
 	controller.tokens = controller.burst
+	controller.recoveryCredit = maxRecoveryCredit
 	for class := range controller.queues {
 		controller.queues[class] = newQueue(config.MaxMemoryCost)
 	}
@@ -133,6 +142,7 @@ func (c *Controller) Advance(now time.Duration) {
 	if elapsed := now - c.rankTime; elapsed >= rankInterval {
 		c.rankTime = now
 		c.floodDuration += elapsed
+		c.addRecoveryCredit(minRecoveryRate * elapsed.Seconds())
 		if isFlooded := c.rankRoutes(math.Exp2(-float64(elapsed) / float64(rankInterval))); !isFlooded {
 			c.floodDuration = 0
 		}
@@ -237,8 +247,31 @@ func (c *Controller) Admit(route *Route, class Class, cost Cost) bool {
 // AdmitContinuation is like Admit for a later round of work, whose earlier rounds are wasted if it is shed. On a hot
 // route it is shed after all first rounds.
 func (c *Controller) AdmitContinuation(route *Route, class Class, cost Cost) bool {
+	return c.admitWithFactor(route, class, cost, continuationFactor)
+}
+
+// AdmitRecovery is like Admit for work that ends the effects of a failure, and that any number of senders repeat.
+// A small share of the capacity is reserved for it, so it advances under any overload. Beyond that share it is shed
+// first, so it cannot displace the work whose delay has caused it.
+func (c *Controller) AdmitRecovery(route *Route, class Class, cost Cost) bool {
+	if c.admitWithFactor(route, class, cost, 1) {
+		return true
+	}
+	if c.recoveryCredit <= 0 {
+		return false
+	}
+	c.Readmit(class, cost)
+	c.recoveryCredit -= cost
+	return true
+}
+
+func (c *Controller) addRecoveryCredit(cost Cost) {
+	c.recoveryCredit = min(c.recoveryCredit+cost, maxRecoveryCredit)
+}
+
+func (c *Controller) admitWithFactor(route *Route, class Class, cost Cost, factor float64) bool {
 	urgencyFactor := c.urgencyFactor
-	c.urgencyFactor = continuationFactor
+	c.urgencyFactor = factor
 	isAdmitted := c.Admit(route, class, cost)
 	c.urgencyFactor = urgencyFactor
 	return isAdmitted
@@ -272,6 +305,7 @@ func (c *Controller) Readmit(class Class, cost Cost) {
 	c.admitted += cost
 	c.admittedTimeLeft += cost * c.timeLeft
 	c.senders.addCost(cost)
+	c.addRecoveryCredit(recoveryShare * cost)
 	// A scan of an importing span returns many short pages, each at the cost of a full one. So the debt is
 	// at most one second of the capacity limit.
 	c.tokens = max(c.tokens-cost, -c.capacityLimit)

@@ -300,7 +300,7 @@ func (d *dispatcher) admitChain(chain *operationChain, span *ownership.SpanState
 	if guard != nil && d.holdWrite(chain, guard) {
 		return
 	}
-	isCleanup := chain.first.Opcode.IsCleanup()
+	isCleanup := chain.first.Opcode.IsCleanup() && chain.first.Opcode != wire.OpResolve
 	switch {
 	case d.isDiskFull && chain.needsDiskSpace(), d.lacksBulkDiskSpace(chain):
 		d.refuseChain(chain, wire.StatusDiskFull)
@@ -334,7 +334,11 @@ func (d *dispatcher) admitChain(chain *operationChain, span *ownership.SpanState
 }
 
 // admitCost asks admission for the cost of chain. The later rounds of transactions and large reads go first.
+// A resolve goes last: each intent of a commit that waits causes one, so resolves could otherwise displace all commits.
 func (d *dispatcher) admitCost(chain *operationChain, route *admission.Route) bool {
+	if chain.first.Opcode == wire.OpResolve {
+		return d.server.admission.AdmitRecovery(route, chain.getClass(), chain.cost)
+	}
 	holdsLocks := chain.first.Opcode == wire.OpCommit && wire.IsTwoPhase(chain.encoded)
 	if holdsLocks || chain.first.ListsWrites || wire.ChecksRevisions(chain.encoded) {
 		return d.server.admission.AdmitContinuation(route, chain.getClass(), chain.cost)

@@ -44,8 +44,8 @@ const maxLocklessCount = 2
 
 // lockQueue orders the operations that wait for one key. It only saves work and prevents starvation: the store
 // checks the locks again. Once the key is free, its waiters resume in their order up to the first prepare, because
-// the later ones would meet its lock. New prepares queue behind them. Prepares on a key that is sold out, or that advises
-// another anchor, take no lock. One in each log round would then be far below their rate, so all resume together.
+// the later ones would meet its lock. New prepares queue behind them. Prepares on a key that is sold out, or that
+// advises another anchor, take no lock. One in each log round would be far below their rate, so all resume together.
 type lockQueue struct {
 	key         []byte
 	waiterCount int

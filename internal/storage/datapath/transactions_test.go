@@ -121,6 +121,49 @@ func TestWaitingPreparesResumeOneAtATimeInOrder(t *testing.T) {
 	require.Equal(t, waitCount+1, l.server.GetStats().LockWaitCount, "no prepare has met a lock twice")
 }
 
+func TestWaitingPreparesThatTakeNoLockResumeTogether(t *testing.T) {
+	const waiterCount = 100
+	l := newOwner(t)
+	c := l.connect("client", transport.RoleWrite)
+	c.run(newPrepare(1, newPut(lockedKey, "1")))
+	failing := newPut(lockedKey, "1")
+	failing.Condition = wire.ConditionPresent
+	var prepares []wire.Operation
+	for index := range uint64(waiterCount) {
+		prepares = append(prepares, newOnlyPrepare(2+index, failing))
+	}
+	first := c.send(1, prepares...)
+	l.serve()
+	startIndex := l.index
+	c.run(newFinish(1, 0))
+	l.serve()
+	for _, status := range c.getStatuses(first)[:waiterCount] {
+		require.Equal(t, wire.StatusConditionFailed, status)
+	}
+	require.LessOrEqual(t, l.index-startIndex, uint64(maxLocklessCount+2), "log entries")
+}
+
+func TestResolvesHaveABoundedShareOfAnOverloadedGroup(t *testing.T) {
+	const resolveCount = 1000
+	l := newOwner(t, func(config *Config) { config.CapacityLimit = 1 })
+	c := l.connect("resolver", transport.RoleWrite)
+	var resolves []wire.Operation
+	for index := range uint64(resolveCount) {
+		resolves = append(resolves, newTransactional(wire.OpResolve, "a", newHeader(1+index)))
+	}
+	for range 2 {
+		first := c.send(1, resolves...)
+		l.serve()
+		counts := map[wire.Status]int{}
+		for _, status := range c.getStatuses(first) {
+			counts[status]++
+		}
+		require.Positive(t, counts[wire.StatusOK])
+		require.Greater(t, counts[wire.StatusOverloaded], resolveCount*3/4)
+		l.world.RunFor(timing.ResolveDelay)
+	}
+}
+
 func TestReadersDoNotStarveAWaitingWrite(t *testing.T) {
 	l := newOwner(t)
 	c := l.connect("client", transport.RoleWrite)

@@ -1,0 +1,32 @@
+# With many clients, an overload of checkouts lost most of its goodput
+
+- **Found by** a model tester of the system's limits, on 200 groups with 2,000 clients, and then on one machine.
+- **Symptom.** At 2.5 times the capacity, 200 clients had a third of the goodput of two.
+- **Cause.** Each client's gate starts at 2,048 attempts and never falls below 4, so many gates limit nothing. The attempts took their locks, their commits waited in the gateway, and leaders aborted them.
+- **Fix.** The engine answers the first message of a transaction from its routes, before any lock. Its `startLimiter` now delays that answer while the rounds on one of those routes wait.
+  A gateway's engine sees all of its clients, also those of release 0.3.0, and by default 128 clients or more use gateways.
+- **Test.** `TestGoodputOfCheckoutsAtThreeTimesTheCapacityOfTheirStock`.
+
+Simulated checkouts a second from the third to the sixth second of three times the peak of 500, with an artificial capacity and a timeout of 1 s. One seed; "after" includes [the share of resolves](limits-resolves-starve-commits.md).
+
+| Clients | Before | After |
+| --- | --- | --- |
+| 2, direct | 190 to 420 | 500 to 530 |
+| 40, direct | 40 to 140 | 460 to 520 |
+| 400, direct | 0 | 400 to 480 |
+| 400, one gateway | 0 | 470 to 580 |
+| 2,000, 16 gateways | 0 | 490 to 570 |
+| The same, with 30 ms between replicas | 0 | 410 to 540 |
+| The same, and seats and buyers as scarce as the stock | 100 to 200 | 410 to 520 |
+
+| Option | Result |
+| --- | --- |
+| Each gate earns starts by prompt attempts | The tester's patch. A client that starts one checkout a second has too few samples, and old clients stay unlimited. Not built |
+| The engine earns a start with each round | Not built. Checkouts of a sold seat send no commit, so the credit would leak |
+| Each late round shrinks the window | One old backlog took it to its floor, and the goodput to 2 a second. The window now stays above what Little's law gives for that round |
+| Wait at the scarcest limiter, and owe the others | With three scarce groups the goodput fell to 280 in some seconds. A transaction now passes them in turn |
+| A floor of one start in 2 s | Clients with few calls had refusals for 3 s after the overload. It is two a second |
+
+**Cost.** The engine decodes each Prepare and two-phase Commit once more. During an overload a checkout waits for up to half of its timeout before it starts.
+
+**Limits.** Each direct client may start two checkouts a second, so 400 of them keep only 0.8 of a peak of 500. A client of release 0.3.0 repeats a refused call until half of its timeout has passed.
