@@ -51,14 +51,28 @@ func (l *backlog) recordStreamStart(now time.Duration) {
 	}
 }
 
+// measureSocketDelay returns how long the start of a long pipeline has waited in the socket, as for a gateway that was
+// paused. It runs after a blocking read of size bytes, before another read lets the client send more.
+func (l *backlog) measureSocketDelay(size int) time.Duration {
+	c := l.connection
+	mayTimeOut := c.library.callTimeout != 0 || !c.library.isDecided
+	if !mayTimeOut || !l.isCaughtUp || size < maxLoneGetSize || c.rawSocket.readTime-c.input.readTime < readAheadAge {
+		return 0
+	}
+	return c.rawSocket.getInputAge()
+}
+
 // recordRead runs after a read of size bytes has set the input's readTime and wasDrained.
-func (l *backlog) recordRead(size int) {
+func (l *backlog) recordRead(size int, socketDelay time.Duration) {
 	in := &l.connection.input
 	l.replyBytes = 0
 	l.recordBurst(size)
 	if l.isCaughtUp {
 		l.parsedBytes = 0
 		l.restartArrivals(in.readTime, in.readTime)
+		if !l.isShortPipeline {
+			l.connection.arrivals.backlogStart -= socketDelay
+		}
 	}
 }
 
@@ -73,6 +87,11 @@ func (l *backlog) recordBurst(size int) {
 	if c.input.wasDrained {
 		l.burstSize = 0
 	}
+}
+
+// isStream reports whether the input is that of a full-duplex client, whose commands each have their own timeout.
+func (l *backlog) isStream() bool {
+	return l.boundaryCount >= minStreamBoundaryCount && l.connection.input.readTime-l.boundaryTime < nextPartTimeout
 }
 
 func (l *backlog) hasBurstSince(startTime time.Duration) bool {
@@ -171,6 +190,9 @@ func (l *backlog) getBacklogDeadline(now time.Duration) time.Duration {
 func (l *backlog) getMaxDeadline() time.Duration {
 	c := l.connection
 	s := l.server
+	if c.abort.isStarted() {
+		return c.arrivals.backlogStart
+	}
 	deadline := c.arrivals.limitDeadline(math.MaxInt64, s.config.Timeout)
 	if s.draining.Load() {
 		runLimit := time.Duration(s.drainStart.Load()) + drainRunTimeout

@@ -12,7 +12,6 @@ import (
 )
 
 // The client closes before the first read, so the first reply causes a reset, and each later write fails.
-// Each pipeline has its own key: one that begins like a reset pipeline of slowPipelineAge gets errResend.
 func TestPipelineOfAClosedClientRunsAsFarAsInValkey(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, localcluster.Options{Groups: 1})

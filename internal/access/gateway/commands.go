@@ -238,18 +238,14 @@ func runCommand(c *connection, arguments [][]byte) {
 		c.replyError(errorShutdown)
 		return
 	}
-	c.library.recordCommand(arguments[0])
 	c.isPreparingScripts = c.library.loadsScriptsFirst && string(arguments[0]) == "SCRIPT"
 	c.storeScriptSource(arguments, c.multi.isOpen)
 	entry := findCommand(arguments[0])
 	c.calls.countCall(entry)
 	if entry != nil && (entry.role == transport.RoleWrite || c.multi.isOpen) && c.role >= transport.RoleWrite {
 		c.hasPipelineWrite = true
-		c.resend.recordWrite(arguments)
 	}
 	switch {
-	case c.resend.isRefusing() && c.resend.refuseCommand(entry, arguments[0]):
-		return
 	case entry == nil:
 		refuseUnknownCommand(c, arguments)
 	case !entry.acceptsArgumentCount(len(arguments)) && getName(arguments[0]) == "exec":

@@ -60,7 +60,7 @@ type connection struct {
 	output   output
 	writer   replyWriter
 	drain    drain
-	resend   resendGuard
+	abort    abort
 	calls    callCounter
 
 	subscriber subscriber
@@ -110,8 +110,7 @@ func newConnection(s *Server, socket net.Conn, slot *connlimit.Slot, id int64) *
 	c.output.metrics = s.metrics
 	c.writer = replyWriter{server: s, connection: c}
 	c.drain = drain{server: s, connection: c}
-	c.resend.server = s
-	c.resend.connection = c
+	c.abort = abort{server: s, connection: c}
 	c.subscriber.connection = c
 	c.scope = scope{server: s, connection: c}
 	if s.tlsConfig != nil {
@@ -135,10 +134,8 @@ func (c *connection) serve() {
 		c.pipeline.collectReplies()
 		c.pipeline.collectEarlyReplies()
 		c.backlog.checkBacklog()
-		c.resend.checkPipelineEnd()
 		c.output.flushLookups(c.calls.stats)
 		c.writer.writeBetweenReads()
-		c.resend.recordReplies()
 		c.subscriber.writePushes()
 		c.permitEviction()
 	}
@@ -151,9 +148,12 @@ func (c *connection) serve() {
 	if c.writer.isLineFeedWithheld {
 		c.writer.writeChunks()
 	}
-	c.resend.recordEnd()
 	c.login.Release()
 	c.server.budget.Add(-connectionBytes - c.chargedBytes)
+	if c.abort.isStarted() {
+		c.closeReason = reasonAborted
+		c.input.overflow = nil // The wait for the client's close is outside the budget.
+	}
 	if c.closeReason != "" {
 		c.server.metrics.disconnects.WithLabelValues(c.closeReason).Inc()
 	}
@@ -164,7 +164,7 @@ func (c *connection) serve() {
 func (c *connection) canRunCommands() bool {
 	isPastCloseLimit := c.writer.hasDeferredFailure && c.backlog.parsedBytes >= maxClosedBacklogSize
 	return c.closeReason == "" && !c.writer.isBroken && !isPastCloseLimit && !c.isRevoked.Load() &&
-		!c.subscriber.isClosed.Load()
+		!c.subscriber.isClosed.Load() && !c.abort.isStarted()
 }
 
 // permitEviction marks the connection as idle, if its client would lose nothing by a close.
@@ -209,6 +209,7 @@ func (c *connection) runCommands() {
 			c.scope.replyNotApplied(err)
 		} else if len(arguments) > 0 {
 			commandCount++
+			c.library.recordCommand(arguments[0], rest[0] != '*')
 			runCommand(c, arguments)
 		}
 		if len(c.pipeline.batch.literals.Buffer) >= outputFlushSize {

@@ -108,7 +108,6 @@ func TestPipelineLimitFollowsTheVersionOfGoRedis(t *testing.T) {
 		require.Greater(t, c.backlog.getMaxDeadline(), time.Hour, "another library has no limit")
 		setClientInfo(c, []byte("lib-name"), []byte("go-redis(,go1.26)"))
 		require.Equal(t, expected, c.backlog.getMaxDeadline()-c.arrivals.backlogStart, version)
-		require.Less(t, c.library.getSkipDelay(), expected, version)
 		server.draining.Store(true)
 		c.drain.recordBacklogEnd(expected - lineFeedDelay)
 		require.False(t, c.drain.mustWithholdLineFeed(), version)

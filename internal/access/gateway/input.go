@@ -47,9 +47,6 @@ type input struct {
 	readTime, commandStart time.Duration
 	// wasDrained is set if the last read left nothing in the socket.
 	wasDrained bool
-	// By nextRateCheckTime, the socket should have received minReceivedBytes; see keepSendMoving.
-	nextRateCheckTime time.Duration
-	minReceivedBytes  int
 	// isReadInterruptible is set while a finished batch must end a blocked read.
 	isReadInterruptible atomic.Bool
 }
@@ -191,6 +188,7 @@ func (in *input) readSocket(idleLimit time.Time) (size int, err error) {
 	c := in.connection
 	free := in.buffer[len(in.buffer):cap(in.buffer)]
 	previousSize := len(in.getRest())
+	var socketDelay time.Duration
 	mayHaveMore := true
 	hasOnlyBufferedInput := false // TLS returns one record for each read.
 	if len(in.overflow) > 0 {
@@ -201,7 +199,7 @@ func (in *input) readSocket(idleLimit time.Time) (size int, err error) {
 		if size == 0 {
 			return 0, err
 		}
-		c.resend.measureSocketDelay(size)
+		socketDelay = c.backlog.measureSocketDelay(size)
 		mayHaveMore = in.server.tlsConfig != nil || size >= initialInputSize
 		hasOnlyBufferedInput = c.rawSocket.wasEmptied && size < initialInputSize
 	}
@@ -220,8 +218,7 @@ func (in *input) readSocket(idleLimit time.Time) (size int, err error) {
 	in.wasDrained = size < len(free) || len(in.overflow) == 0 && !in.probeInput()
 	isWithinFirstCommand := previousSize > 0 && c.backlog.parsedBytes == 0
 	c.backlog.isShortPipeline = (c.backlog.isCaughtUp || isWithinFirstCommand) && in.readShortPipeline()
-	c.resend.recordRead(in.getRest()[previousSize:])
-	c.backlog.recordRead(len(in.getRest()) - previousSize)
+	c.backlog.recordRead(len(in.getRest())-previousSize, socketDelay)
 	return size, nil
 }
 

@@ -10,22 +10,25 @@ import (
 // default settings. TestResendsAgainstValkey checks their effect.
 
 const (
+	goRedisTimeout    = 5 * time.Second
+	oldGoRedisTimeout = 3 * time.Second
+	redisPyTimeout    = 5 * time.Second
 	// The pipelineLimit of go-redis leaves it a second of its timeout to read the refusals.
-	maxPipelineLimit        = 4 * time.Second
-	oldGoRedisPipelineLimit = 2 * time.Second
+	maxPipelineLimit        = goRedisTimeout - time.Second
+	oldGoRedisPipelineLimit = oldGoRedisTimeout - time.Second
 	// maxBurstSize is below the smallest receive window, which divides larger writes.
 	maxBurstSize = 32 << 10
 	// defaultBufferSize is that of package bufio, which go-redis uses before 9.12.
 	defaultBufferSize = 4 << 10
-	// maxRetryCount is how often a library resends a pipeline, and maxRedisPyRetryCount how often redis-py 8 does.
-	maxRetryCount        = 3
-	maxRedisPyRetryCount = 10
 )
 
 // clientProfile is the behaviour of a client library.
 type clientProfile struct {
-	// pipelineLimit, unless 0, is how long after the start of a pipeline its commands may start. The library sends the
-	// whole pipeline again unless it has read all replies a second later.
+	// callTimeout, unless 0, is how long the write of a whole pipeline may take before the library sends it again.
+	// redis-py has it only in redis.asyncio, whose handshake is the same.
+	callTimeout time.Duration
+	// pipelineLimit, unless 0, is how long after the start of a pipeline its commands may start. The library has
+	// callTimeout for all replies too.
 	pipelineLimit time.Duration
 	// burstSize is the least input without a pause after which more of the same pipeline may be in transit: the
 	// library's write buffer, up to maxBurstSize.
@@ -34,30 +37,12 @@ type clientProfile struct {
 	isMultiplexed bool
 	// waitsForReplies is set if it starts no pipeline before it has all replies, so that its input always ends.
 	waitsForReplies bool
-	// hasSocketTimeout is set if it resends a pipeline once a single read or write has blocked for 5 s. For
-	// redis.asyncio, whose handshake is the same, the whole pipeline is one write.
-	hasSocketTimeout bool
 	// resendsByFirstReply is set if errorShutdown applies to it.
 	resendsByFirstReply bool
 	// loadsScriptsFirst is set if it sends SCRIPT, and then a pipeline that relies on the reply.
 	loadsScriptsFirst bool
 	// raisesErrors is set if its application cannot overlook the error reply of a WATCH.
 	raisesErrors bool
-}
-
-// getPipelineTimeout returns the least time after which the library may resend a pipeline that makes progress, or 0.
-func (p *clientProfile) getPipelineTimeout() time.Duration {
-	if p.waitsForReplies || p.isMultiplexed {
-		return 0
-	}
-	return max(p.pipelineLimit+time.Second, minClientTimeout)
-}
-
-func (p *clientProfile) getRetryCount() uint32 {
-	if p.hasSocketTimeout {
-		return maxRedisPyRetryCount
-	}
-	return maxRetryCount
 }
 
 // libraryVersion is a major and a minor version.
@@ -71,11 +56,11 @@ func (v libraryVersion) isBefore(other libraryVersion) bool {
 }
 
 // unknownClient applies to each client that has no row in clientProfiles. Those include the libraries that send no
-// CLIENT SETINFO: go-redis 8, redis-py 4, ioredis 5.6, iovalkey and redis-cli.
+// CLIENT SETINFO: redis-py 4, ioredis 5.6, iovalkey and redis-cli.
 var unknownClient = clientProfile{burstSize: maxBurstSize}
 
-// unnamedGoRedis is the name of the row for the handshake of go-redis 9.0, 9.1 and DisableIdentity. No client can
-// announce it, because setName folds the case.
+// unnamedGoRedis is the name of the row for go-redis 8, 9.0, 9.1 and DisableIdentity. No client can announce it,
+// because setName folds the case.
 const unnamedGoRedis = "UNNAMED GO-REDIS"
 
 // clientProfiles has the profiles by the LIB-NAME and LIB-VER of CLIENT SETINFO. The first matching row applies.
@@ -86,20 +71,27 @@ var clientProfiles = []struct {
 	profile    clientProfile
 }{
 	{name: "go-redis", endVersion: libraryVersion{9, 12}, profile: clientProfile{
-		pipelineLimit: oldGoRedisPipelineLimit, burstSize: defaultBufferSize, resendsByFirstReply: true,
+		callTimeout: oldGoRedisTimeout, pipelineLimit: oldGoRedisPipelineLimit,
+		burstSize: defaultBufferSize, resendsByFirstReply: true,
 	}},
 	{name: "go-redis", endVersion: libraryVersion{9, 22}, profile: clientProfile{
-		pipelineLimit: oldGoRedisPipelineLimit, burstSize: maxBurstSize, resendsByFirstReply: true,
+		callTimeout: oldGoRedisTimeout, pipelineLimit: oldGoRedisPipelineLimit,
+		burstSize: maxBurstSize, resendsByFirstReply: true,
 	}},
 	{name: "go-redis", profile: clientProfile{
-		pipelineLimit: maxPipelineLimit, burstSize: maxBurstSize, resendsByFirstReply: true,
+		callTimeout: goRedisTimeout, pipelineLimit: maxPipelineLimit,
+		burstSize: maxBurstSize, resendsByFirstReply: true,
 	}},
-	{name: unnamedGoRedis, profile: clientProfile{pipelineLimit: oldGoRedisPipelineLimit, burstSize: maxBurstSize}},
+	{name: unnamedGoRedis, profile: clientProfile{
+		callTimeout: oldGoRedisTimeout, pipelineLimit: oldGoRedisPipelineLimit,
+		burstSize: maxBurstSize,
+	}},
 	{name: "redis-py", endVersion: libraryVersion{8, 0}, profile: clientProfile{
 		burstSize: maxBurstSize, waitsForReplies: true, loadsScriptsFirst: true, raisesErrors: true,
 	}},
 	{name: "redis-py", profile: clientProfile{
-		burstSize: maxBurstSize, waitsForReplies: true, loadsScriptsFirst: true, raisesErrors: true, hasSocketTimeout: true,
+		callTimeout: redisPyTimeout,
+		burstSize:   maxBurstSize, waitsForReplies: true, loadsScriptsFirst: true, raisesErrors: true,
 	}},
 	{name: "ioredis", profile: clientProfile{burstSize: maxBurstSize, isMultiplexed: true}},
 	{name: "node-redis", profile: clientProfile{burstSize: maxBurstSize, isMultiplexed: true}},
@@ -143,13 +135,13 @@ func (l *library) selectProfile() {
 	l.clientProfile = unknownClient
 }
 
-// recordCommand recognizes unnamedGoRedis by the names of its first commands. Of the common libraries, only ioredis
-// also writes "hello" in lowercase, and it ends its handshake with "info".
-func (l *library) recordCommand(commandName []byte) {
+// recordCommand recognizes unnamedGoRedis by its first commands, which are arrays with lowercase names. Version 8 has
+// no "hello". ioredis also writes in lowercase, and ends its handshake with "info".
+func (l *library) recordCommand(commandName []byte, isInline bool) {
 	if l.isDecided {
 		return
 	}
-	switch string(commandName) {
+	switch name := string(commandName); name {
 	case "hello":
 		l.name = unnamedGoRedis
 	case "auth", "select", "client", "readonly":
@@ -157,6 +149,9 @@ func (l *library) recordCommand(commandName []byte) {
 		l.name = ""
 		l.isDecided = true
 	default:
+		if !isInline && name == getName(commandName) {
+			l.name = unnamedGoRedis
+		}
 		l.isDecided = true
 	}
 	l.selectProfile()
@@ -166,13 +161,4 @@ func (l *library) recordCommand(commandName []byte) {
 // and resends a backlog whose refusal is slow. unnamedGoRedis may be ioredis, which relies on it within MULTI.
 func (l *library) needsStoredSources(isInMulti bool) bool {
 	return l.pipelineLimit == 0 || (l.name == unnamedGoRedis && isInMulti)
-}
-
-// getSkipDelay returns how long both directions may be blocked before commands are skipped. It is 2 s below the
-// timeouts of go-redis and redis-py.
-func (p *clientProfile) getSkipDelay() time.Duration {
-	if p.pipelineLimit != 0 {
-		return min(p.pipelineLimit-time.Second, maxSkipDelay)
-	}
-	return maxSkipDelay
 }

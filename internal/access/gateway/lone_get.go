@@ -13,6 +13,9 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
+// maxLoneGetSize is below initialInputSize, so a lone GET never fills a read.
+const maxLoneGetSize = 512
+
 // loneGets serves the GETs that arrive one at a time on an otherwise idle connection, without ending its wait for
 // input. A batch would cost a second wake-up, two timers, a read that finds nothing, and above all the cache misses of
 // its state. The reply is written on an executor that many connections share.
@@ -71,7 +74,7 @@ func (g *loneGets) initialize(c *connection, executor platform.Executor) {
 func (g *loneGets) canServe() bool {
 	c := g.connection
 	isIdle := len(c.pipeline.queue) == 0 && c.pipeline.batch.isEmpty() && c.input.isBetweenCommands() &&
-		c.backlog.isCaughtUp && !c.resend.isWithinPipeline && !c.resend.hasStarts && c.output.isEmpty() &&
+		c.backlog.isCaughtUp && c.output.isEmpty() &&
 		!c.writer.isLineFeedWithheld && !c.writer.hasDeferredFailure && !c.rawSocket.hasUnsent.Load()
 	isPlain := !c.multi.isOpen && !c.subscriber.isSubscribed() && !c.isPreparingScripts && c.library.isDecided
 	return isIdle && isPlain && c.role >= transport.RoleRead && c.rawSocket.descriptor != nil
@@ -126,7 +129,7 @@ func (g *loneGets) submitGet(input []byte) (isSubmitted bool) {
 	s := c.server
 	arguments, isPair := resp.ParsePair(input)
 	var name keyword
-	if !isPair || len(input) >= minPrefixSize || string(name.fold(arguments[0])) != "get" {
+	if !isPair || len(input) >= maxLoneGetSize || string(name.fold(arguments[0])) != "get" {
 		return false
 	}
 	isPermitted := !c.login.HasRate() && c.login.Prefixes.Contains(arguments[1]) && c.login.Confirm() == nil

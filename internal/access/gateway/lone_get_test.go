@@ -68,9 +68,11 @@ func testLoneGetsOfAClientThatDoesNotRead(t *testing.T, c *rawClient, server *Se
 	value := strings.Repeat("v", smallValueSize)
 	require.Equal(t, "+OK\r\n", c.runCommand("SET", "key", value))
 	var socket *rawSocket
+	var writer *replyWriter
 	server.visitConnections(func(served *connection) {
 		if served.rawSocket.RemoteAddr().String() == c.socket.LocalAddr().String() {
 			socket = &served.rawSocket
+			writer = &served.writer
 		}
 	})
 	require.NoError(t, socket.Conn.(*net.TCPConn).SetWriteBuffer(1))
@@ -80,7 +82,7 @@ func testLoneGetsOfAClientThatDoesNotRead(t *testing.T, c *rawClient, server *Se
 		c.writeText(encodeCommands([]string{"GET", "key"}))
 		for sendTime := time.Now(); !isBlocked && socket.writeEndTime.Load() == previousTime; {
 			time.Sleep(50 * time.Microsecond)
-			isBlocked = time.Since(sendTime) > 2*stallDelay && socket.getState().hasUnsentOutput
+			isBlocked = time.Since(sendTime) > 2*stallDelay && writer.writeTime.Load() > previousTime
 		}
 	}
 	for range count {

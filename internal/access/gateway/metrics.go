@@ -18,7 +18,7 @@ const (
 	reasonHTTP            = "http_request"
 	reasonAuthentication  = "authentication"
 	reasonRevoked         = "revoked"
-	reasonResend          = "resend"
+	reasonAborted         = "aborted_pipeline"
 	reasonSlowSubscriber  = "slow_subscriber"
 	reasonLostMessages    = "lost_messages"
 	reasonQuit            = "quit"
@@ -26,7 +26,6 @@ const (
 
 type metrics struct {
 	commands              prometheus.Counter
-	resends               prometheus.Counter
 	failures, disconnects *prometheus.CounterVec
 	batchSeconds          prometheus.Histogram
 }
@@ -79,9 +78,6 @@ func newMetrics(s *Server, registerer prometheus.Registerer) *metrics {
 	}
 	m := &metrics{
 		commands: factory.NewCounter(prometheus.CounterOpts{Name: prefix + "commands_total", Help: "Commands received."}),
-		resends: factory.NewCounter(prometheus.CounterOpts{
-			Name: prefix + "refused_resends_total", Help: "Pipelines that did not run because an equal one was interrupted.",
-		}),
 		failures: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: prefix + "failures_total", Help: "Replies without a result from the cluster, by error code.",
 		}, []string{"code"}),
@@ -97,5 +93,6 @@ func newMetrics(s *Server, registerer prometheus.Registerer) *metrics {
 	m.failures.WithLabelValues(codeNotApplied)
 	m.failures.WithLabelValues(codeUnknown)
 	m.disconnects.WithLabelValues(reasonConnectionLimit)
+	m.disconnects.WithLabelValues(reasonAborted)
 	return m
 }

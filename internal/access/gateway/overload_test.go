@@ -13,7 +13,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/users"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
@@ -108,32 +107,6 @@ func TestClientThatClosesIsServedByAClusterWithCapacity(t *testing.T) {
 	require.Eventually(t, hasApplied, testTimeout, pollInterval)
 }
 
-// redis-py 8 resends a pipeline if one write blocks for 5 s. That of redis.asyncio is the whole pipeline.
-func TestSlowCommandsBlockNoSendOfRedisPy(t *testing.T) {
-	t.Parallel()
-	clock := &manualClock{Platform: platform.New()}
-	server, _ := startWithoutCluster(t, Config{platform: clock})
-	input := strings.Repeat("\n", maxReadAhead+16*minReadSize)
-	for version, isReadExpected := range map[string]bool{"7.4.0": false, "8.1.0": true} {
-		c, _ := newUnservedConnection(t, server)
-		runInput(t, c, "CLIENT SETINFO LIB-NAME redis-py\r\nCLIENT SETINFO LIB-VER "+version+"\r\n")
-		c.hasPipelineWrite = true
-		c.socket = countedSocket{bufferedSocket{c.socket, strings.NewReader(input)}, &c.rawSocket}
-		readAfter := func(delay time.Duration) (overflowSize int) {
-			clock.now.Add(int64(delay))
-			c.input.keepSendMoving()
-			return len(c.input.overflow)
-		}
-		require.LessOrEqual(t, readAfter(0), minReadSize, "a fast pipeline needs no memory")
-		require.Equal(t, isReadExpected, readAfter(maxSendDelay) >= maxReadAhead, version)
-		for range 4 {
-			readAfter(minReadInterval)
-		}
-		require.Equal(t, isReadExpected, len(c.input.overflow) >= maxReadAhead+4*minReadSize, version)
-		require.Less(t, len(c.input.overflow), len(input))
-	}
-}
-
 func TestTakenOverflowCountsUntilItsArrayIsReplaced(t *testing.T) {
 	server, _ := startWithoutCluster(t, Config{})
 	c := newConnection(server, nil, nil, 0)
@@ -141,20 +114,8 @@ func TestTakenOverflowCountsUntilItsArrayIsReplaced(t *testing.T) {
 	retainedBytes := c.input.getRetainedBytes()
 	c.input.takeOverflow(make([]byte, 3<<18))
 	require.Equal(t, retainedBytes, c.input.getRetainedBytes())
-	require.True(t, c.input.growOverflow(maxReadAhead, 0))
+	require.True(t, c.input.growOverflow(0))
 	require.Equal(t, retainedBytes-1<<19, c.input.getRetainedBytes())
-}
-
-// countedSocket adds its reads to those of raw.
-type countedSocket struct {
-	bufferedSocket
-	raw *rawSocket
-}
-
-func (s countedSocket) Read(buffer []byte) (size int, err error) {
-	size, err = s.bufferedSocket.Read(buffer)
-	s.raw.receivedBytes += size
-	return size, err
 }
 
 // startOpenLoop sends command ratePerSecond times a second, each on its own connection or an idle one. A client closes

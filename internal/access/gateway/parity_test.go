@@ -6,12 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
-	"runtime"
-	"runtime/debug"
 	"slices"
 	"strconv"
 	"strings"
@@ -118,7 +114,10 @@ func startValkey(t *testing.T, directory string) *serverProcess {
 
 func startGatewayProcess(t *testing.T, cluster *localcluster.Cluster) *serverProcess {
 	p := startServerProcess(t, clustertest.BuildExecutable(t), func(port string) []string {
-		return []string{"gateway", "--listen", "127.0.0.1:" + port, "--endpoints", strings.Join(cluster.Endpoints, ",")}
+		return []string{
+			"gateway", "--listen", "127.0.0.1:" + port, "--endpoints", strings.Join(cluster.Endpoints, ","),
+			"--timeout", testTimeout.String(),
+		}
 	})
 	p.startSuccessor = func() string { return cluster.RedisAddress }
 	observer, _ := startServer(t, Config{Endpoints: cluster.Endpoints, Timeout: testTimeout})
@@ -162,18 +161,6 @@ func (o resendOutcome) String() string {
 	return fmt.Sprintf("applied %d times in %.2f s, error %.60q", o.appliedCount, o.duration.Seconds(), o.failure)
 }
 
-// skipAfterHostTimeout skips the rest of t if the run has timed out at a load average above the number of cores.
-// On any other host, a timeout is the gateway's.
-func (o resendOutcome) skipAfterHostTimeout(t *testing.T) {
-	isTimeout := regexp.MustCompile("timed out|[Tt]imeout|UNKNOWN").MatchString(o.failure)
-	text, _ := os.ReadFile("/proc/loadavg") // Without it, the load is 0.
-	var load float64
-	_, _ = fmt.Sscan(string(text), &load)
-	if isTimeout && o.duration >= DefaultTimeout && load > float64(runtime.NumCPU()) {
-		t.Skipf("the run has timed out at a load average of %.0f: %s", load, o)
-	}
-}
-
 var resendRunCount atomic.Int64
 
 func (r resendTrigger) runClient(t *testing.T, client []string, server *serverProcess) resendOutcome {
@@ -214,9 +201,6 @@ func (r resendTrigger) compareServers(
 	runs.Wait()
 	t.Logf("%s: Valkey %s; gateway %s", t.Name(), valkey, gateway)
 	assert.LessOrEqual(t, gateway.appliedCount, valkey.appliedCount)
-	if gateway.appliedCount == 0 {
-		gateway.skipAfterHostTimeout(t)
-	}
 	assert.Positive(t, gateway.appliedCount)
 	return valkey, gateway
 }
@@ -274,12 +258,10 @@ func listFaultTriggers() map[string]resendTrigger {
 	}
 }
 
-// Under the same trigger and default settings, no library applies a command more often than against Valkey.
+// Under the same trigger, no library applies a command more often than against Valkey. No timeout is reached here, so
+// each resend follows a close. The tests of [abort] check the default timeouts on a manual clock.
 func TestResendsAgainstValkey(t *testing.T) {
 	suite.RequireProgram(t, "valkey-server")
-	if info, _ := debug.ReadBuildInfo(); slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
-		t.Skip("the clients' timeouts need a gateway without the race detector")
-	}
 	clients := listPipelineClients(t)
 	cluster := clustertest.StartInMemory(t, localcluster.Options{Groups: 1})
 	for name, commands := range map[string][][]string{
@@ -291,7 +273,6 @@ func TestResendsAgainstValkey(t *testing.T) {
 		for clientName, client := range clients {
 			t.Run(name+"/"+clientName, func(t *testing.T) {
 				_, gateway := resendTrigger{commands: commands}.compareServers(t, client, cluster)
-				gateway.skipAfterHostTimeout(t)
 				require.Empty(t, gateway.failure)
 			})
 		}

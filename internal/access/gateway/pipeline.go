@@ -28,6 +28,7 @@ const (
 	// stalled from stallAge on, and then pollInterval is enough.
 	firstPollInterval = 50 * time.Millisecond
 	pollInterval      = 10 * time.Millisecond
+	maxPollInterval   = 500 * time.Millisecond
 	stallAge          = 100 * time.Millisecond
 	// maxQueuedBytes bounds the batches that wait behind a stalled one.
 	maxQueuedBytes = 32 << 20
@@ -203,8 +204,9 @@ func (p *pipeline) finishBatches() {
 func (p *pipeline) drainQueue() {
 	for p.collectReplies(); len(p.queue) > 0; {
 		interval := firstPollInterval
-		if !p.mayHaveEarlyReply() { // Thousands of connections may wait under overload, when each poll costs goodput.
-			interval = min(max(interval, 2*p.queue[0].getAge()), minReadInterval)
+		// Thousands of connections may wait under overload, when each poll costs goodput.
+		if !p.mayHaveEarlyReply() && !p.connection.abort.isMonitored() {
+			interval = min(max(interval, 2*p.queue[0].getAge()), maxPollInterval)
 		}
 		p.waitForProgress(interval)
 	}
@@ -357,8 +359,10 @@ func (p *pipeline) hasQueueCapacity(size int) bool {
 // must not be empty.
 func (p *pipeline) waitForProgress(timeout time.Duration) (isSignalled bool) {
 	c := p.connection
-	c.input.keepSendMoving()
-	c.resend.readTowardsClose()
+	c.abort.checkPipeline()
+	if c.abort.isStarted() {
+		c.writer.writeOutput()
+	}
 	startTime := p.server.platform.Monotonic()
 	if startTime-c.input.readTime >= maxReplyDelay {
 		c.attendToClient()

@@ -27,8 +27,8 @@ const (
 	maxReadAhead = 64 << 20
 	// maxOverflowGrowth bounds the unused part of the overflow, whose growth needs both arrays for a moment.
 	maxOverflowGrowth = maxReadAhead / 2
-	// maxSkipDelay is how long both directions may be blocked before commands are skipped; see getSkipDelay. An
-	// expired backlog has no such delay, because its commands would be refused anyway.
+	// maxSkipDelay is how long both directions may be blocked before commands are skipped. An expired backlog has no
+	// such delay, because its commands would be refused anyway.
 	maxSkipDelay = 3 * time.Second
 )
 
@@ -61,9 +61,12 @@ func (w *replyWriter) readAhead() {
 		if canRead && isSkipping {
 			canRead = c.input.skipCommands()
 		}
-		if !canRead || !c.input.growOverflow(maxReadAhead, 0) {
+		hasSpace := canRead && c.input.growOverflow(0)
+		c.abort.startIfDue()
+		canRead = canRead && !c.abort.isStarted()
+		if !canRead || !hasSpace {
 			isExpired := now > min(c.backlog.getMaxDeadline(), c.arrivals.getExpiryTime(w.server.config.Timeout))
-			isSkipping = (isExpired || blockedTime >= c.library.getSkipDelay()) && !c.canInterruptPipeline()
+			isSkipping = (isExpired || blockedTime >= maxSkipDelay) && !c.canInterruptPipeline()
 			time.Sleep(stallDelay)
 			continue
 		}
@@ -93,9 +96,21 @@ func (w *replyWriter) isWriteOverdue(blockedTime, silentTime time.Duration) bool
 	}
 }
 
-// growOverflow frees space in the overflow, and reports whether there is any. It grows none that has maxSize bytes, and
-// leaves spareBytes of the optional memory to others.
-func (in *input) growOverflow(maxSize, spareBytes int) bool {
+// readOverflowPart adds input that has arrived to the overflow, and reports whether more may follow. It leaves a
+// quarter of the budget to the work of others.
+func (in *input) readOverflowPart() (hasMore bool) {
+	if len(in.overflow) >= maxReadAhead || !in.growOverflow(in.server.budget.Limit()/4) {
+		return false
+	}
+	free := in.overflow[len(in.overflow):cap(in.overflow)]
+	size := in.readAvailable(free)
+	in.overflow = in.overflow[:len(in.overflow)+size]
+	return size == len(free)
+}
+
+// growOverflow frees space in the overflow, and reports whether there is any. It grows none that has maxReadAhead
+// bytes, and leaves spareBytes of the optional memory to others.
+func (in *input) growOverflow(spareBytes int) bool {
 	overflow := in.overflow
 	if len(overflow) < cap(overflow) {
 		return true
@@ -103,7 +118,7 @@ func (in *input) growOverflow(maxSize, spareBytes int) bool {
 	freeSize := min(max(len(overflow), initialInputSize), maxOverflowGrowth)
 	growth := max(freeSize-in.takenOverflowSize, 0)
 	memory := in.server.budget
-	canGrow := len(overflow) < maxSize && memory.HasCapacity(growth+spareBytes, budget.Optional)
+	canGrow := len(overflow) < maxReadAhead && memory.HasCapacity(growth+spareBytes, budget.Optional)
 	if !canGrow || !memory.Reserve(growth, budget.Optional) {
 		return false
 	}
@@ -118,7 +133,6 @@ func (in *input) growOverflow(maxSize, spareBytes int) bool {
 func (in *input) skipCommands() (isValid bool) {
 	c := in.connection
 	if in.skippedCount == 0 {
-		c.resend.recordGap()
 		in.skippedState = multiState{isOpen: c.multi.isOpen, hasFailedWatch: c.multi.isActive()}
 	}
 	pending := in.overflow
@@ -155,7 +169,7 @@ func (in *input) skipCommands() (isValid bool) {
 // replySkippedCommands refuses the commands that skipCommands has counted, and returns their number.
 func (in *input) replySkippedCommands() (commandCount int) {
 	c := in.connection
-	for in := &c.input; in.skippedCount > 0; commandCount++ {
+	for in := &c.input; in.skippedCount > 0 && !c.abort.isStarted(); commandCount++ {
 		in.skippedCount--
 		c.multi = in.skippedState
 		c.scope.replyNotApplied(errPipelineTooLong)

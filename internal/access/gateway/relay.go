@@ -27,8 +27,6 @@ func (s *Server) startRelay(network *transport.TCP) (err error) {
 	mux.Register(transport.KindForward, transport.RoleWrite, s.hub)
 	calls := rpc.NewAuditedServer(mux, s.config.Logger)
 	rpc.Handle(calls, api.FindCursor, executor, s.cursors.serveCursor)
-	rpc.Handle(calls, api.ListSlowPipelines, executor, s.slowPipelines.serveList)
-	rpc.Handle(calls, api.ClaimResend, executor, s.slowPipelines.serveQuery)
 	s.serveFeedReaders(calls)
 	s.relayListener, err = network.Listen(s.config.RelayAddress, mux)
 	if err != nil {
@@ -55,7 +53,7 @@ func (s *Server) ListGateways() []string {
 }
 
 // drainRelay returns once the relay's operations are answered, or after drainReadTimeout. The port stays open, because
-// other gateways ask about the pipelines that the shutdown still runs.
+// other gateways ask for the cursors and channels of the connections that remain.
 func (s *Server) drainRelay() {
 	if s.relayListener == nil {
 		return

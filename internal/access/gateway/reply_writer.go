@@ -47,7 +47,7 @@ func (w *replyWriter) writeOutput() {
 	c := w.connection
 	o := &c.output
 	size := len(o.Buffer) + o.chunkBytes
-	if size == 0 && !c.rawSocket.hasUnsent.Load() {
+	if size == 0 && !c.rawSocket.hasUnsent.Load() && !c.abort.isStarted() {
 		return
 	}
 	c.backlog.replyBytes += size
@@ -55,7 +55,9 @@ func (w *replyWriter) writeOutput() {
 		c.backlog.isShortPipeline = false // Its later commands wait for the transfer of these replies.
 	}
 	c.settleMemory()
-	if !w.isBroken {
+	c.abort.countOutput(size)
+	c.abort.checkPipeline()
+	if !w.isBroken && !c.abort.isStarted() {
 		w.writeChunks()
 	}
 	o.chunks = nil
@@ -63,6 +65,9 @@ func (w *replyWriter) writeOutput() {
 	o.Buffer = o.Buffer[:0]
 	if cap(o.Buffer) > 4*outputFlushSize {
 		o.Buffer = nil
+	}
+	if c.abort.isStarted() {
+		c.abort.answer()
 	}
 	c.settleMemory()
 }
@@ -86,7 +91,7 @@ func (w *replyWriter) writeChunks() {
 	if len(last) == 0 && len(chunks) > 0 {
 		chunks, last = chunks[:len(chunks)-1], chunks[len(chunks)-1]
 	}
-	if c.drain.mustWithholdLineFeed() || c.resend.isRefusing() {
+	if c.drain.mustWithholdLineFeed() && !c.abort.isStarted() {
 		last, w.isLineFeedWithheld = bytes.CutSuffix(last, []byte{'\n'})
 	}
 	for _, chunk := range chunks {

@@ -14,7 +14,7 @@ import (
 // Each test has input that two histories share, and shows which of them the gateway serves. The guarantees state these
 // limits, and TestResendsAgainstValkey compares their effects.
 
-// No limit may fail a bulk load. For go-redis 8, which looks the same, see TestSlowPipelineAppliesOnce.
+// No limit may fail a bulk load.
 func TestPipelineWithoutAHandshakeHasNoLimit(t *testing.T) {
 	server, _ := startWithoutCluster(t, Config{Timeout: DefaultTimeout})
 	c, _ := newUnservedConnection(t, server)

@@ -74,8 +74,6 @@ func (c *scope) replyNotApplied(cause error) {
 		c.run.view.Fail(cause)
 	case c.isInTransaction:
 		c.connection.pipeline.batch.transaction.refuse(cause)
-	case c.connection.resend.isRefusing(): // The earlier attempt may have applied the command.
-		c.replyError(c.server.metrics.recordFailure(errResend))
 	default:
 		c.replyError(c.server.metrics.recordFailure(&dispatch.Error{Cause: cause}))
 	}

@@ -15,7 +15,7 @@
 // The gateway's own retries apply a write at most once. Redis clients also resend by themselves: after
 // certain error codes, after their own timeout and after a closed connection. Outside a shutdown, the gateway
 // causes none of these. It answers within its timeout, and at a limit it stops reading or replies with an error.
-// A pipeline that still outlasts its client's timeout does not run again; see [resendGuard].
+// It ends a pipeline before that outlasts its client's timeout; see [abort].
 package gateway
 
 import (
@@ -131,8 +131,6 @@ type Server struct {
 	relayListener     io.Closer
 	advertisedAddress string
 	registration      *registration
-	slowPipelines     *slowPipelines
-	peerPipelines     *peerPipelines
 	// peerCalls reaches other gateways.
 	peerCalls *rpc.Client
 	// passwordRefusals and commandRefusals limit the log lines of each kind.
@@ -148,7 +146,6 @@ type Server struct {
 	stalledBytes atomic.Int64
 	// goroutines counts the accept loop and the connections.
 	goroutines  sync.WaitGroup
-	polls       sync.WaitGroup
 	mutex       sync.Mutex
 	connections map[*connection]struct{}
 }
@@ -202,8 +199,6 @@ func Start(config Config) (*Server, error) {
 	}
 	s.passwordRefusals.Interval = refusalLogInterval
 	s.commandRefusals.Interval = refusalLogInterval
-	s.slowPipelines = newSlowPipelines(s)
-	s.peerPipelines = newPeerPipelines(s)
 	s.startEngines(network)
 	s.startFeeds(network)
 	if err := s.startRelay(network); err != nil {
@@ -218,7 +213,6 @@ func Start(config Config) (*Server, error) {
 	s.metrics = newMetrics(s, config.Registerer)
 	registerHubMetrics(s.hub, config.Registerer)
 	s.goroutines.Go(s.acceptConnections)
-	s.polls.Go(s.peerPipelines.repeatPolls)
 	return s, nil
 }
 
@@ -309,12 +303,9 @@ func (s *Server) Shutdown(done func()) {
 	go func() {
 		s.drainRelay()
 		s.goroutines.Wait()
-		s.slowPipelines.waitForResends()
 		if s.relayListener != nil {
 			_ = s.relayListener.Close()
 		}
-		close(s.peerPipelines.done)
-		s.polls.Wait()
 		s.registration.close()
 		s.closeEngines()
 		done()

@@ -35,10 +35,9 @@ type rawSocket struct {
 	// wasEmptied is set if the last Read has left nothing in the socket. With isKnownEmpty, a nonblocking one trusts it.
 	wasEmptied, isKnownEmpty bool
 	// readTime is the monotonic time at which Read last returned data, or 0.
-	readTime      time.Duration
-	receivedBytes int
-	// sharedReadTime is readTime for other goroutines.
-	sharedReadTime atomic.Int64
+	readTime time.Duration
+	// isDiscarding is set once an abort reads from Conn. Read then reports the end of the input.
+	isDiscarding atomic.Bool
 	// writeEndTime is the monotonic time at which Write last succeeded, or 0.
 	writeEndTime atomic.Int64
 }
@@ -74,6 +73,8 @@ func (s *rawSocket) initialize(conn net.Conn) {
 
 func (s *rawSocket) Read(buffer []byte) (size int, err error) {
 	switch {
+	case s.isDiscarding.Load():
+		err = io.EOF
 	case s.descriptor == nil:
 		size, err = s.Conn.Read(buffer)
 	case s.isNonblocking && s.isKnownEmpty:
@@ -83,8 +84,6 @@ func (s *rawSocket) Read(buffer []byte) (size int, err error) {
 	}
 	if size > 0 {
 		s.readTime = s.clock.Monotonic()
-		s.sharedReadTime.Store(int64(s.readTime))
-		s.receivedBytes += size
 		s.stats.inputBytes.Add(uint64(size))
 	}
 	return size, err
@@ -162,29 +161,13 @@ func (s *rawSocket) hasPeerClosed() (hasClosed bool) {
 	return hasClosed
 }
 
-// socketState is what the kernel knows of a connection whose output the gateway has not closed.
-type socketState struct {
-	hasPeerClosed  bool
-	isReset        bool
-	hasUnreadInput bool
-	// hasUnsentOutput includes output that the peer has not acknowledged.
-	hasUnsentOutput bool
-	// isOutputBlocked is set if all of that waits for the peer's receive window.
-	isOutputBlocked bool
-	// These count the connection's output. writtenSize is an upper bound.
-	writtenSize      uint64
-	acknowledgedSize uint64
-	// segmentCount counts the received segments, also those without data. It is 0 if that is unknown.
-	segmentCount uint32
-}
-
-// hasOutputInTransit reports whether the peer owes an acknowledgement or a reset.
-func (s socketState) hasOutputInTransit() bool { return s.hasUnsentOutput && !s.isOutputBlocked }
-
-// getState never blocks. Any goroutine may call it.
-func (s *rawSocket) getState() (state socketState) {
-	s.useDescriptor(func(descriptor uintptr) { state = readSocketState(descriptor) })
-	return state
+// hasUnreadInput never blocks. Any goroutine may call it.
+func (s *rawSocket) hasUnreadInput() (hasInput bool) {
+	s.useDescriptor(func(descriptor uintptr) {
+		size, _, _ := syscall.Recvfrom(int(descriptor), make([]byte, 1), syscall.MSG_PEEK) // A failure has no input.
+		hasInput = size > 0
+	})
+	return hasInput
 }
 
 // getInputAge returns the time since the kernel last received input, or 0 if that is unknown.
@@ -217,7 +200,9 @@ func (c *connection) closeSocket() {
 	if c.server.tlsConfig == nil {
 		socket = c.rawSocket.Conn
 	}
-	if !c.writer.isBroken && socket.(interface{ CloseWrite() error }).CloseWrite() == nil {
+	if c.abort.isStarted() {
+		<-c.abort.discardDone
+	} else if !c.writer.isBroken && socket.(interface{ CloseWrite() error }).CloseWrite() == nil {
 		deadline := time.Now().Add(c.drain.getLingerTime())
 		for isSending, limit := true, deadline.Add(drainWriteTimeout); isSending && time.Now().Before(limit); {
 			_ = socket.SetReadDeadline(deadline)

@@ -12,14 +12,6 @@ const (
 	// maxClosedBacklogSize is how much of its backlog a client can send before a close without reading. It is what Valkey
 	// runs in the two reads before a write fails. More would duplicate more of a pipeline whose client has timed out.
 	maxClosedBacklogSize = 40 << 10
-	// A client with hasSocketTimeout may send its whole pipeline in one write. So from maxSendDelay on, its backlog is
-	// read as it arrives, up to maxReadAhead.
-	maxSendDelay = time.Second
-	// It may also send in parts, and a blocked send continues once about 2 MiB have left the socket buffers. So
-	// minReadSize bytes are read in each minReadInterval, up to maxSlowReadAhead.
-	minReadSize      = 512 << 10
-	minReadInterval  = 500 * time.Millisecond
-	maxSlowReadAhead = 2 * maxReadAhead
 )
 
 // attendToClient runs before each wait of a connection whose commands take longer than maxReplyDelay. It writes the
@@ -64,39 +56,4 @@ func (w *replyWriter) writeBetweenReads() {
 		w.hasDeferredFailure = true
 		c.markDeparted()
 	}
-}
-
-// keepSendMoving runs before each wait. It reads ahead for a client that would otherwise resend its pipeline.
-func (in *input) keepSendMoving() {
-	c := in.connection
-	if !c.library.hasSocketTimeout || !c.hasPipelineWrite {
-		return
-	}
-	now := in.server.platform.Monotonic()
-	memoryLimit := in.server.budget.Limit()
-	if now-c.arrivals.backlogStart >= maxSendDelay {
-		for hasMore := true; hasMore && len(in.overflow) < maxReadAhead; {
-			hasMore = in.readOverflowPart(memoryLimit / 4)
-		}
-	}
-	if now >= in.nextRateCheckTime {
-		for hasMore := true; hasMore && c.rawSocket.receivedBytes < in.minReceivedBytes; {
-			hasMore = in.readOverflowPart(memoryLimit / 8)
-		}
-		in.nextRateCheckTime = now + minReadInterval
-		in.minReceivedBytes = c.rawSocket.receivedBytes + minReadSize
-	}
-}
-
-// readOverflowPart adds up to minReadSize bytes that have arrived to the overflow, and reports whether more may follow.
-// It leaves spareBytes of the optional memory to others.
-func (in *input) readOverflowPart(spareBytes int) (hasMore bool) {
-	if !in.growOverflow(maxSlowReadAhead, spareBytes) {
-		return false
-	}
-	free := in.overflow[len(in.overflow):cap(in.overflow)]
-	free = free[:min(len(free), minReadSize)]
-	size := in.readAvailable(free)
-	in.overflow = in.overflow[:len(in.overflow)+size]
-	return size == len(free)
 }

@@ -28,13 +28,3 @@ var ReadUsers = rpc.Method[*pb.ReadUsersRequest, *pb.UserDirective]{
 var FindCursor = rpc.Method[*pb.FindCursorRequest, *pb.ScanPosition]{
 	Name: "FindCursor", Role: transport.RoleWrite, Audience: rpc.ForServers, SucceedsAnywhere: true,
 }
-
-// ListSlowPipelines returns the Redis pipelines of the called gateway that clients may resend to another.
-var ListSlowPipelines = rpc.Method[*pb.SlowPipelineListRequest, *pb.SlowPipelineList]{
-	Name: "ListSlowPipelines", Role: transport.RoleWrite, Audience: rpc.ForServers,
-}
-
-// ClaimResend asks whether a new pipeline is the resend of a slow one of the called gateway.
-var ClaimResend = rpc.Method[*pb.ResendQuery, *pb.ResendVerdict]{
-	Name: "ClaimResend", Role: transport.RoleWrite, Audience: rpc.ForServers, SucceedsAnywhere: true,
-}

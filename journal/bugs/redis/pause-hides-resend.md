@@ -1,5 +1,7 @@
 # A resend that paused counted as a shorter pipeline
 
+The mechanism of this entry and its tests were [removed later](resend-recognition-fails-other-calls.md).
+
 Fixed: no pause, of any length, makes a recognized resend run. Two pauses still [prevent the recognition](#what-stays-open). The tests are in `resend_pause_test.go`.
 
 ## Problem

@@ -1,5 +1,7 @@
 # A gateway short of CPU applied a resent pipeline again
 
+The mechanism of this entry and its tests were [removed later](resend-recognition-fails-other-calls.md).
+
 Fixed. The tests are `TestResendBeforeAScanIsRefused`, `TestPipelineAgeIncludesItsWaitInTheSocket` and `TestAttemptsAreRefusedInAnyOrderOfTheirChecks`.
 
 ## Problem

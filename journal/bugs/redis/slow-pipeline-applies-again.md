@@ -1,5 +1,7 @@
 # A pipeline that outlasts its client's timeout applied again
 
+The mechanism of this entry and its tests were [removed later](resend-recognition-fails-other-calls.md).
+
 Fixed: the gateway [recognizes the resend](#the-fix) and answers `UNKNOWN`. The tests are `TestSlowPipelineAppliesOnce` and `TestSlowPipelinesAgainstValkey`.
 
 ## Problem

@@ -1,5 +1,7 @@
 # A resend ran before the gateway saw the first connection's close
 
+The mechanism of this entry and its tests were [removed later](resend-recognition-fails-other-calls.md).
+
 Fixed in three steps: by a stricter proof of an open connection, by a rule that needs no close, and by a keep-alive probe.
 
 ## Problem

@@ -1,10 +1,12 @@
-"""Sends the commands on its input, one a line, as one pipeline of redis-py 8 with default settings.
+"""Sends the commands on its input, one a line, as one pipeline of redis-py 8.
 
 The last argument is the port, and "asyncio" before it selects that client.
 It prints the first error, if any. An earlier redis-py gets the defaults and the version of 8.
+The timeout is one that no stall of the host reaches. The variable PASSWORD turns on TLS.
 A command SCRIPT takes the source and the keys of a registered script.
 """
 import asyncio
+import os
 import sys
 
 import redis
@@ -13,11 +15,13 @@ from redis.backoff import ExponentialWithJitterBackoff
 from redis.retry import Retry
 
 is_async = sys.argv[1] == "asyncio"
-options = {}
+options = {"socket_timeout": 120, "socket_connect_timeout": 120}
+if "PASSWORD" in os.environ:
+    options |= {"password": os.environ["PASSWORD"], "ssl": True, "ssl_ca_certs": os.environ["SSL_CERT_FILE"]}
 if redis.VERSION < (8,):
     retry_class = redis.asyncio.retry.Retry if is_async else Retry
     retry = retry_class(ExponentialWithJitterBackoff(base=0.01, cap=1), retries=10)
-    options = {"socket_timeout": 5, "retry": retry, "driver_info": redis.DriverInfo(lib_version="8.0.0")}
+    options |= {"retry": retry, "driver_info": redis.DriverInfo(lib_version="8.0.0")}
 client = (redis.asyncio if is_async else redis).Redis(host="127.0.0.1", port=int(sys.argv[-1]), **options)
 pipeline = client.pipeline(transaction=False)
 for line in sys.stdin:

@@ -378,296 +378,6 @@ func (x *ScanPosition) GetPageLimit() uint32 {
 	return 0
 }
 
-type SlowPipelineListRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The advertised address of the gateway that must answer.
-	Address       string `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SlowPipelineListRequest) Reset() {
-	*x = SlowPipelineListRequest{}
-	mi := &file_gateway_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SlowPipelineListRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SlowPipelineListRequest) ProtoMessage() {}
-
-func (x *SlowPipelineListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SlowPipelineListRequest.ProtoReflect.Descriptor instead.
-func (*SlowPipelineListRequest) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *SlowPipelineListRequest) GetAddress() string {
-	if x != nil {
-		return x.Address
-	}
-	return ""
-}
-
-// The hashes of the shortest prefixes of a gateway's Redis pipelines.
-type SlowPipelineList struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The slow pipelines that it runs or has lost.
-	FirstHashes []uint64 `protobuf:"fixed64,1,rep,packed,name=first_hashes,json=firstHashes,proto3" json:"first_hashes,omitempty"`
-	// For each first hash, the age of the oldest running pipeline that may be a resend and has not reached a write.
-	UncheckedAgesNanoseconds map[uint64]int64 `protobuf:"bytes,2,rep,name=unchecked_ages_nanoseconds,json=uncheckedAgesNanoseconds,proto3" json:"unchecked_ages_nanoseconds,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	// For each slow pipeline, the exclusive or of its first hash and the hash of its first write, if it has reached one.
-	StartHashes   []uint64 `protobuf:"fixed64,3,rep,packed,name=start_hashes,json=startHashes,proto3" json:"start_hashes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SlowPipelineList) Reset() {
-	*x = SlowPipelineList{}
-	mi := &file_gateway_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SlowPipelineList) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SlowPipelineList) ProtoMessage() {}
-
-func (x *SlowPipelineList) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SlowPipelineList.ProtoReflect.Descriptor instead.
-func (*SlowPipelineList) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *SlowPipelineList) GetFirstHashes() []uint64 {
-	if x != nil {
-		return x.FirstHashes
-	}
-	return nil
-}
-
-func (x *SlowPipelineList) GetUncheckedAgesNanoseconds() map[uint64]int64 {
-	if x != nil {
-		return x.UncheckedAgesNanoseconds
-	}
-	return nil
-}
-
-func (x *SlowPipelineList) GetStartHashes() []uint64 {
-	if x != nil {
-		return x.StartHashes
-	}
-	return nil
-}
-
-// A new Redis pipeline, which may be the resend of a slow one.
-type ResendQuery struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The hashes of its prefixes, shortest first.
-	Hashes []uint64 `protobuf:"fixed64,1,rep,packed,name=hashes,proto3" json:"hashes,omitempty"`
-	// The time since the new pipeline arrived.
-	AgeNanoseconds int64 `protobuf:"varint,2,opt,name=age_nanoseconds,json=ageNanoseconds,proto3" json:"age_nanoseconds,omitempty"`
-	// Whether its library may resend a pipeline before it has closed the earlier connection.
-	MayOverlap bool `protobuf:"varint,3,opt,name=may_overlap,json=mayOverlap,proto3" json:"may_overlap,omitempty"`
-	// Whether the caller hashes no more of it, although it may continue. A longer pipeline matches too.
-	IsTruncated bool `protobuf:"varint,4,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
-	// Whether it has had no reply for so long that its own client may have resent it.
-	IsOverdue bool `protobuf:"varint,5,opt,name=is_overdue,json=isOverdue,proto3" json:"is_overdue,omitempty"`
-	// Random, not 0, and equal in all queries about one pipeline. So a query whose verdict is lost may be repeated.
-	CheckId uint64 `protobuf:"fixed64,6,opt,name=check_id,json=checkId,proto3" json:"check_id,omitempty"`
-	// The hash of its first write command.
-	WriteHash     uint64 `protobuf:"fixed64,7,opt,name=write_hash,json=writeHash,proto3" json:"write_hash,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ResendQuery) Reset() {
-	*x = ResendQuery{}
-	mi := &file_gateway_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ResendQuery) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ResendQuery) ProtoMessage() {}
-
-func (x *ResendQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ResendQuery.ProtoReflect.Descriptor instead.
-func (*ResendQuery) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *ResendQuery) GetHashes() []uint64 {
-	if x != nil {
-		return x.Hashes
-	}
-	return nil
-}
-
-func (x *ResendQuery) GetAgeNanoseconds() int64 {
-	if x != nil {
-		return x.AgeNanoseconds
-	}
-	return 0
-}
-
-func (x *ResendQuery) GetMayOverlap() bool {
-	if x != nil {
-		return x.MayOverlap
-	}
-	return false
-}
-
-func (x *ResendQuery) GetIsTruncated() bool {
-	if x != nil {
-		return x.IsTruncated
-	}
-	return false
-}
-
-func (x *ResendQuery) GetIsOverdue() bool {
-	if x != nil {
-		return x.IsOverdue
-	}
-	return false
-}
-
-func (x *ResendQuery) GetCheckId() uint64 {
-	if x != nil {
-		return x.CheckId
-	}
-	return 0
-}
-
-func (x *ResendQuery) GetWriteHash() uint64 {
-	if x != nil {
-		return x.WriteHash
-	}
-	return 0
-}
-
-// No field is set if the pipeline is no resend.
-type ResendVerdict struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	IsResend bool                   `protobuf:"varint,1,opt,name=is_resend,json=isResend,proto3" json:"is_resend,omitempty"`
-	// The slow pipeline's connection has not yet proved to be open.
-	IsUndecided bool `protobuf:"varint,2,opt,name=is_undecided,json=isUndecided,proto3" json:"is_undecided,omitempty"`
-	// It still receives input, behind which a proxy may hold its client's close.
-	IsReceiving bool `protobuf:"varint,3,opt,name=is_receiving,json=isReceiving,proto3" json:"is_receiving,omitempty"`
-	// A slow pipeline continues beyond the last hash of the query.
-	IsPrefix bool `protobuf:"varint,4,opt,name=is_prefix,json=isPrefix,proto3" json:"is_prefix,omitempty"`
-	// With is_resend, the number of earlier attempts that were refused.
-	RefusalCount  uint32 `protobuf:"varint,5,opt,name=refusal_count,json=refusalCount,proto3" json:"refusal_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ResendVerdict) Reset() {
-	*x = ResendVerdict{}
-	mi := &file_gateway_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ResendVerdict) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ResendVerdict) ProtoMessage() {}
-
-func (x *ResendVerdict) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ResendVerdict.ProtoReflect.Descriptor instead.
-func (*ResendVerdict) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *ResendVerdict) GetIsResend() bool {
-	if x != nil {
-		return x.IsResend
-	}
-	return false
-}
-
-func (x *ResendVerdict) GetIsUndecided() bool {
-	if x != nil {
-		return x.IsUndecided
-	}
-	return false
-}
-
-func (x *ResendVerdict) GetIsReceiving() bool {
-	if x != nil {
-		return x.IsReceiving
-	}
-	return false
-}
-
-func (x *ResendVerdict) GetIsPrefix() bool {
-	if x != nil {
-		return x.IsPrefix
-	}
-	return false
-}
-
-func (x *ResendVerdict) GetRefusalCount() uint32 {
-	if x != nil {
-		return x.RefusalCount
-	}
-	return 0
-}
-
 var File_gateway_proto protoreflect.FileDescriptor
 
 const file_gateway_proto_rawDesc = "" +
@@ -703,33 +413,7 @@ const file_gateway_proto_rawDesc = "" +
 	"\n" +
 	"resume_key\x18\x01 \x01(\fR\tresumeKey\x12\x1d\n" +
 	"\n" +
-	"page_limit\x18\x02 \x01(\rR\tpageLimit\"3\n" +
-	"\x17SlowPipelineListRequest\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\"\xa0\x02\n" +
-	"\x10SlowPipelineList\x12!\n" +
-	"\ffirst_hashes\x18\x01 \x03(\x06R\vfirstHashes\x12y\n" +
-	"\x1aunchecked_ages_nanoseconds\x18\x02 \x03(\v2;.hollowbrook.SlowPipelineList.UncheckedAgesNanosecondsEntryR\x18uncheckedAgesNanoseconds\x12!\n" +
-	"\fstart_hashes\x18\x03 \x03(\x06R\vstartHashes\x1aK\n" +
-	"\x1dUncheckedAgesNanosecondsEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xeb\x01\n" +
-	"\vResendQuery\x12\x16\n" +
-	"\x06hashes\x18\x01 \x03(\x06R\x06hashes\x12'\n" +
-	"\x0fage_nanoseconds\x18\x02 \x01(\x03R\x0eageNanoseconds\x12\x1f\n" +
-	"\vmay_overlap\x18\x03 \x01(\bR\n" +
-	"mayOverlap\x12!\n" +
-	"\fis_truncated\x18\x04 \x01(\bR\visTruncated\x12\x1d\n" +
-	"\n" +
-	"is_overdue\x18\x05 \x01(\bR\tisOverdue\x12\x19\n" +
-	"\bcheck_id\x18\x06 \x01(\x06R\acheckId\x12\x1d\n" +
-	"\n" +
-	"write_hash\x18\a \x01(\x06R\twriteHash\"\xb4\x01\n" +
-	"\rResendVerdict\x12\x1b\n" +
-	"\tis_resend\x18\x01 \x01(\bR\bisResend\x12!\n" +
-	"\fis_undecided\x18\x02 \x01(\bR\visUndecided\x12!\n" +
-	"\fis_receiving\x18\x03 \x01(\bR\visReceiving\x12\x1b\n" +
-	"\tis_prefix\x18\x04 \x01(\bR\bisPrefix\x12#\n" +
-	"\rrefusal_count\x18\x05 \x01(\rR\frefusalCountB>Z<github.com/hollowbrook/hollowbrook/internal/protocol/wire/pbb\x06proto3"
+	"page_limit\x18\x02 \x01(\rR\tpageLimitB>Z<github.com/hollowbrook/hollowbrook/internal/protocol/wire/pbb\x06proto3"
 
 var (
 	file_gateway_proto_rawDescOnce sync.Once
@@ -743,30 +427,24 @@ func file_gateway_proto_rawDescGZIP() []byte {
 	return file_gateway_proto_rawDescData
 }
 
-var file_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_gateway_proto_goTypes = []any{
-	(*RegisterGatewayRequest)(nil),  // 0: hollowbrook.RegisterGatewayRequest
-	(*ListGatewaysRequest)(nil),     // 1: hollowbrook.ListGatewaysRequest
-	(*GatewayList)(nil),             // 2: hollowbrook.GatewayList
-	(*FindCursorRequest)(nil),       // 3: hollowbrook.FindCursorRequest
-	(*ScanPosition)(nil),            // 4: hollowbrook.ScanPosition
-	(*SlowPipelineListRequest)(nil), // 5: hollowbrook.SlowPipelineListRequest
-	(*SlowPipelineList)(nil),        // 6: hollowbrook.SlowPipelineList
-	(*ResendQuery)(nil),             // 7: hollowbrook.ResendQuery
-	(*ResendVerdict)(nil),           // 8: hollowbrook.ResendVerdict
-	nil,                             // 9: hollowbrook.SlowPipelineList.UncheckedAgesNanosecondsEntry
-	(*UserReport)(nil),              // 10: hollowbrook.UserReport
-	(*UserDirective)(nil),           // 11: hollowbrook.UserDirective
+	(*RegisterGatewayRequest)(nil), // 0: hollowbrook.RegisterGatewayRequest
+	(*ListGatewaysRequest)(nil),    // 1: hollowbrook.ListGatewaysRequest
+	(*GatewayList)(nil),            // 2: hollowbrook.GatewayList
+	(*FindCursorRequest)(nil),      // 3: hollowbrook.FindCursorRequest
+	(*ScanPosition)(nil),           // 4: hollowbrook.ScanPosition
+	(*UserReport)(nil),             // 5: hollowbrook.UserReport
+	(*UserDirective)(nil),          // 6: hollowbrook.UserDirective
 }
 var file_gateway_proto_depIdxs = []int32{
-	10, // 0: hollowbrook.RegisterGatewayRequest.users:type_name -> hollowbrook.UserReport
-	11, // 1: hollowbrook.GatewayList.users:type_name -> hollowbrook.UserDirective
-	9,  // 2: hollowbrook.SlowPipelineList.unchecked_ages_nanoseconds:type_name -> hollowbrook.SlowPipelineList.UncheckedAgesNanosecondsEntry
-	3,  // [3:3] is the sub-list for method output_type
-	3,  // [3:3] is the sub-list for method input_type
-	3,  // [3:3] is the sub-list for extension type_name
-	3,  // [3:3] is the sub-list for extension extendee
-	0,  // [0:3] is the sub-list for field type_name
+	5, // 0: hollowbrook.RegisterGatewayRequest.users:type_name -> hollowbrook.UserReport
+	6, // 1: hollowbrook.GatewayList.users:type_name -> hollowbrook.UserDirective
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_gateway_proto_init() }
@@ -781,7 +459,7 @@ func file_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gateway_proto_rawDesc), len(file_gateway_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,133 @@
+package gateway
+
+import (
+	"errors"
+	"os"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+)
+
+// Some libraries have one timeout for the write of a whole pipeline, or for all its replies, and then send the pipeline
+// again. No speed prevents that at every size, so the gateway ends such a call before its timeout. The commands of
+// go-redis expire at its pipelineLimit. If their refusals would take too long, or the client cannot finish its write,
+// the gateway aborts the call: it discards the input unparsed, and writes abortLine instead of all further replies.
+const (
+	// abortLine is no valid RESP. So go-redis and redis-py fail the whole call with it, and retry nothing.
+	abortLine = "UNKNOWN outcome: the gateway has ended this pipeline early, and it may have applied in part\r\n"
+	// abortMargin is the part of a client's timeout that remains at the latest abort.
+	abortMargin = 500 * time.Millisecond
+	// From readAheadAge on, a pipeline is read as it arrives, so that its commands do not block its client's write.
+	readAheadAge = 250 * time.Millisecond
+	// minRefusalSize is the output that any expired pipeline may have.
+	minRefusalSize = 64 << 10
+	// maxDiscardTime bounds the wait for the close of a client that never stops sending.
+	maxDiscardTime    = 30 * time.Second
+	discardBufferSize = 64 << 10
+)
+
+// abort ends a call that its client would otherwise send again. Its methods belong to the goroutine that owns the
+// input, which is that of readAhead while a write blocks.
+type abort struct {
+	server     *Server
+	connection *connection
+	// discardDone is closed when discardInput returns.
+	discardDone chan struct{}
+	// isAnswered is set once abortLine has ended the output.
+	isAnswered bool
+	// refusalSize counts the output since the current pipeline has expired.
+	refusalSize int
+}
+
+func (a *abort) isStarted() bool { return a.connection.rawSocket.isDiscarding.Load() }
+
+// isMonitored reports whether the client may time out on its current pipeline, although each command is answered
+// within the gateway's timeout, and then repeat a write.
+func (a *abort) isMonitored() bool {
+	c := a.connection
+	return c.library.callTimeout != 0 && !c.backlog.isShortPipeline && c.role >= transport.RoleWrite &&
+		a.server.config.Timeout <= maxPipelineLimit && !c.subscriber.isSubscribed() && !a.isStarted()
+}
+
+// checkPipeline runs before each wait and each write. It reads ahead, and then aborts the call if that is due.
+func (a *abort) checkPipeline() {
+	c := a.connection
+	if !a.isMonitored() || a.server.platform.Monotonic()-c.arrivals.backlogStart < readAheadAge {
+		return
+	}
+	for c.input.readOverflowPart() {
+	}
+	a.startIfDue()
+}
+
+// countOutput runs before size bytes of replies are written.
+func (a *abort) countOutput(size int) {
+	s := a.server
+	if a.isMonitored() && s.platform.Monotonic() > a.connection.arrivals.getExpiryTime(s.config.Timeout) {
+		a.refusalSize += size
+	} else {
+		a.refusalSize = 0
+	}
+}
+
+func (a *abort) startIfDue() {
+	if a.isMonitored() && a.isDue() {
+		a.start()
+	}
+}
+
+func (a *abort) isDue() bool {
+	c := a.connection
+	in := &c.input
+	age := a.server.platform.Monotonic() - c.arrivals.backlogStart
+	switch {
+	case len(in.overflow) >= maxReadAhead: // The rest has an unknown size, and needs most of the timeout.
+		return age >= c.library.callTimeout/3
+	case c.library.pipelineLimit == 0: // It times out only if the gateway has no memory for the rest of its write.
+		return age >= c.library.callTimeout/2 && len(in.overflow) == cap(in.overflow) && c.rawSocket.hasUnreadInput()
+	case in.isBetweenCommands() && in.wasDrained, c.backlog.isStream():
+		return false
+	default: // Refusals that exceed the input could take longer on the link than the client's write did.
+		return age >= c.library.callTimeout-abortMargin || a.refusalSize > max(c.backlog.parsedBytes, minRefusalSize)
+	}
+}
+
+// start makes the connection run no further command.
+func (a *abort) start() {
+	a.discardDone = make(chan struct{})
+	a.connection.rawSocket.isDiscarding.Store(true)
+	go a.discardInput()
+}
+
+// discardInput lets the client finish its write, and returns once it has closed the connection. An earlier close, even
+// of the output alone, which a proxy may pass on as a whole, would make it send the pipeline again.
+func (a *abort) discardInput() {
+	defer close(a.discardDone)
+	socket := a.connection.rawSocket.Conn
+	clock := a.server.platform
+	buffer := make([]byte, discardBufferSize)
+	startTime := clock.Monotonic()
+	for now, inputTime := startTime, startTime; now-inputTime < maxPipelinePause && now-startTime < maxDiscardTime; {
+		_ = socket.SetReadDeadline(time.Now().Add(time.Second)) // Others shorten it. Read reports a failure.
+		size, err := socket.Read(buffer)
+		if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+			return
+		}
+		now = clock.Monotonic()
+		if size > 0 || a.connection.rawSocket.hasUnreadInput() { // After a stall, a read times out despite input.
+			inputTime = now
+		}
+	}
+}
+
+// answer writes abortLine, once. The output must be empty.
+func (a *abort) answer() {
+	c := a.connection
+	if a.isAnswered || c.writer.isBroken {
+		return
+	}
+	a.isAnswered = true
+	c.output.Buffer = append(c.output.Buffer, abortLine...)
+	c.writer.writeChunks()
+	c.output.Buffer = c.output.Buffer[:0]
+}
