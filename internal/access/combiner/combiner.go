@@ -199,6 +199,7 @@ const maxLateness = 100 * time.Millisecond
 // Submit queues a request that has at least one job. The combiner owns it from then on.
 func (c *Combiner) Submit(request *Request) {
 	request.submitTime = c.platform.Monotonic()
+	request.priority = request.getPriority()      // A caller that has already departed shows no timeout.
 	if request.submitTime >= request.StartLimit { // A queue for each command of an expired backlog takes too long.
 		for _, job := range request.Jobs {
 			job.Finish(&dispatch.Error{Cause: errExpired})

@@ -132,6 +132,26 @@ func TestDepartedCallerGoesLastAndStillRuns(t *testing.T) {
 	})
 }
 
+// A client that has closed only its sending direction still submits the rest of its pipeline.
+func TestCallerThatDepartedEarlierReordersNoOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := newLoadedQueue()
+		var hasDeparted atomic.Bool
+		hasDeparted.Store(true)
+		var outcomes []chan error
+		for range 300 {
+			outcomes = append(outcomes, q.submitJobs(1, nil))
+		}
+		time.Sleep(100 * jobTime)
+		departed := q.submitJobs(1, &hasDeparted)
+		for index, outcome := range outcomes[:200] {
+			require.NoError(t, <-outcome)
+			require.Empty(t, outcomes[len(outcomes)-1], "the newest request has preceded request %d", index)
+		}
+		require.NoError(t, <-departed)
+	})
+}
+
 // The request alone would take several timeouts.
 func TestLongRequestIsPostponedAndNeverExpires(t *testing.T) {
 	for _, hasRival := range []bool{false, true} {

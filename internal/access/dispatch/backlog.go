@@ -55,7 +55,8 @@ func (b *backlog) pushCall(c *call) {
 		f = newFlow(b.continuations.queue, key)
 		f.startTime = c.submitTime
 		b.flows[key] = f
-		b.linkFlow(f, b.isLIFO)
+		f.beganDeparted = c.caller.HasDeparted()
+		b.linkFlow(f, b.isLIFO && !f.beganDeparted)
 		if c.wasSent && !f.isStacked { // A refusal does not cost the caller another round.
 			b.turns.MoveToFront(f.element)
 		}
@@ -184,7 +185,7 @@ func (b *backlog) endTurn(f *flow) {
 func (b *backlog) recordFailure(c *call, now time.Duration) {
 	failed := c.list.flow
 	failed.recordFailure(c, now)
-	if failed == b.continuations || !failed.isShort() || c.submitTime < b.fifoStartTime {
+	if failed == b.continuations || failed.beganDeparted || !failed.isShort() || c.submitTime < b.fifoStartTime {
 		return
 	}
 	b.failureTime = now
@@ -196,7 +197,7 @@ func (b *backlog) recordFailure(c *call, now time.Duration) {
 	b.lifoEndTime = now + maxLIFOTimeouts*b.failedWait
 	b.stackCredit = 0
 	for f := range b.iterateFlows() {
-		if f != b.continuations && f.isShort() {
+		if f != b.continuations && f.isShort() && !f.beganDeparted {
 			b.moveFlow(f, true)
 		}
 	}
@@ -204,25 +205,50 @@ func (b *backlog) recordFailure(c *call, now time.Duration) {
 
 // endLIFOIfDue returns to turns once the stack is recent or has stopped failing. LIFO itself fails the oldest calls
 // of a closed loop that turns would serve in time, so a period also ends at lifoEndTime. It then passes the stacked
-// calls to fail, because the turns would otherwise begin with a round that is too long.
+// calls to fail, because the turns would otherwise begin with a round that is too long. That spares those with
+// hasLongerTimeout.
 func (b *backlog) endLIFOIfDue(now time.Duration, fail func(*call)) {
 	if !b.isLIFO {
 		return
 	}
+	b.trimStack(now, fail)
 	bottom := getFlow(b.stack.Front())
 	hasRecovered := bottom == nil || now-bottom.startTime < b.failedWait/2 || now-b.failureTime > b.failedWait
 	if !hasRecovered && now < b.lifoEndTime {
 		return
 	}
 	b.isLIFO = false
+	if !hasRecovered {
+		b.fifoStartTime = now
+	}
 	for b.stack.Len() > 0 {
 		f := getFlow(b.stack.Back())
-		if hasRecovered {
+		if hasRecovered || b.hasLongerTimeout(f.getOldest()) {
 			b.moveFlow(f, false)
 			b.turns.MoveToFront(f.element)
 		} else {
-			b.fifoStartTime = now
 			fail(f.getOldest())
+		}
+	}
+}
+
+// hasLongerTimeout reports whether the caller of c still waits, and may wait much longer than the last failed one did.
+func (b *backlog) hasLongerTimeout(c *call) bool {
+	return c.deadline-c.submitTime > 2*b.failedWait && !c.caller.HasDeparted()
+}
+
+// trimStack removes the flows that have outlasted failedWait, so that callers with a short timeout starve no others.
+// Those that still wait take turns. The calls of departed ones fail now, before their wait can pass for a timeout.
+func (b *backlog) trimStack(now time.Duration, fail func(*call)) {
+	for f := getFlow(b.stack.Front()); f != nil && now-f.startTime > b.failedWait; f = getFlow(b.stack.Front()) {
+		switch oldest := f.getOldest(); {
+		case b.hasLongerTimeout(oldest):
+			b.moveFlow(f, false)
+		case b.isAbandoned(oldest, now):
+			b.failureTime = now
+			fail(oldest)
+		default:
+			return
 		}
 	}
 }

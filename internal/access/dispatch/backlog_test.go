@@ -196,3 +196,34 @@ func TestDepartedCallerIsServedOnlyWhileNobodyElseWaits(t *testing.T) {
 		}
 	}
 }
+
+// Callers that have closed only their sending direction keep submitting. Others leave 60 ms after their call.
+func TestDepartedCallersFailNoCallerThatWaits(t *testing.T) {
+	for name, isHalfClosed := range map[string]bool{"half-closed": true, "short timeout": false} {
+		t.Run(name, func(t *testing.T) {
+			c := newLimitedClient(t)
+			const waitingCount = 200
+			callers := make([]*Caller, 2*waitingCount)
+			latest := make([]*outcome, len(callers))
+			var awaited []*outcome
+			c.runLoad(5*time.Second, func() {
+				for index, o := range latest {
+					if o != nil && !o.isDone {
+						continue
+					}
+					if callers[index] == nil || (index >= waitingCount && !isHalfClosed) {
+						callers[index] = c.NewCaller(nil)
+					}
+					latest[index] = c.submitFrom(callers[index], "hot")
+					if index < waitingCount {
+						awaited = append(awaited, latest[index])
+					} else {
+						c.cluster.world.After(60*time.Millisecond, callers[index].MarkDeparted)
+					}
+				}
+			})
+			require.Greater(t, len(awaited), 5*waitingCount)
+			require.Zero(t, countFailures(awaited))
+		})
+	}
+}

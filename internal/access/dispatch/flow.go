@@ -23,6 +23,9 @@ type flow struct {
 	// element is in the backlog's stack if isStacked, and otherwise in its turns.
 	element   *list.Element
 	isStacked bool
+	// beganDeparted is set if the caller had departed before the first call. It still submits the rest of its input, so
+	// its failures show no timeout.
+	beganDeparted bool
 	// startTime is when the first call was submitted, and sentCount the number of turns since then.
 	startTime time.Duration
 	sentCount int
