@@ -33,7 +33,8 @@ var (
 	keySeed = maphash.MakeSeed()
 
 	errNoMemory = coordinator.ErrNoMemory
-	// errValueLost is the cause of an unknown outcome, because no reply may look like a refusal of the write.
+	// errValueLost is the cause of an unknown outcome, because no reply may look like a refusal of the write. Only one
+	// with IDEMPOTENT gets it, whose repeat returns the value.
 	errValueLost = errors.New("the write ran, but the gateway has no memory for the value that it returned")
 )
 
@@ -57,6 +58,8 @@ type batchOperation struct {
 	isWrite         bool
 	// isDeferrable is set for a get that may run again later, because nothing is ordered after it.
 	isDeferrable bool
+	// hasReservation is set until the result arrives, if the budget counts the largest value for it; see reserveResult.
+	hasReservation bool
 	// sharedCount is the number of other operations that still need this operation's result for their replies.
 	sharedCount int
 	// lookupRefusal, unless nil, makes the operation a lookup of its idempotency record. It is the error without one.
@@ -198,6 +201,10 @@ func (b *batch) growKeyTable() {
 
 func returnsValue(operation *wire.Operation) bool { return operation.Flags&wire.FlagOmitValues == 0 }
 
+func isWriteWithValue(operation *wire.Operation) bool {
+	return returnsValue(operation) && operation.Opcode.IsWrite() && operation.Opcode != wire.OpPublish
+}
+
 // addOperation appends operation to the chain of its key, unless that is full. A get that directly follows
 // another get shares its result, which keeps a pipeline of reads out of the log.
 func (b *batch) addOperation(operation *wire.Operation, reply replyFunc) (isAdded bool) {
@@ -225,6 +232,12 @@ func (b *batch) addOperation(operation *wire.Operation, reply replyFunc) (isAdde
 			last.chainValueCount = chainValueCount
 			last.sharedCount++
 			source = last.source
+		case b.transaction == nil && !last.isWrite && returnsValue(&last.request):
+			if !b.connection.server.reserveResult() {
+				return false // As the last of its chain, the get can wait for memory, and operation waits for it.
+			}
+			last.hasReservation = true
+			last.next = index
 		default:
 			last.next = index
 		}
@@ -237,6 +250,12 @@ func (b *batch) addOperation(operation *wire.Operation, reply replyFunc) (isAdde
 		chainValueCount: chainValueCount, isChainStart: isChainStart, isWrite: operation.Opcode.IsWrite(),
 	})
 	return true
+}
+
+// reserveResult reserves the memory for a value that could not be read again, and reports whether it did. Such
+// reservations are far larger than most values, so they use only a budget that is three quarters empty.
+func (s *Server) reserveResult() bool {
+	return s.budget.Used() < s.budget.Limit()/4 && s.budget.Reserve(wire.MaxValueSize, budget.Optional)
 }
 
 // submitChain submits the chain that starts at operation first. Unless it is nil, refusal fails it instead.
@@ -301,6 +320,10 @@ func (b *batch) storeOperationResult(s *batchOperation, result *wire.Result, err
 			s.err = &dispatch.Error{Cause: errNoMemory}
 		}
 	}
+	if s.hasReservation {
+		s.hasReservation = false
+		b.connection.server.budget.Add(-wire.MaxValueSize)
+	}
 	if deferredSize > 0 {
 		s.remainingTimeout = b.getRemainingTimeout()
 	}
@@ -340,6 +363,8 @@ func (b *batch) reserveValueBytes(s *batchOperation, valueSize, size int) bool {
 	memory := b.connection.server.budget
 	isReserved := true
 	switch {
+	case s.hasReservation:
+		memory.Add(size)
 	case b.reservedBytes >= valueSize:
 		b.reservedBytes -= valueSize
 		size -= valueSize

@@ -133,3 +133,38 @@ func TestIncompleteEvalsKeepNoMemory(t *testing.T) {
 		"INCR a", queued, "EXEC", "-EXECABORT .*")
 	clients[1].requireReplies("MULTI", ok, "EVALSHA "+computeDigest(sources[1])+" 0", queued, "DISCARD", ok)
 }
+
+// Each pipeline replaces or deletes its values, so no repeat could return them. The budget fills while they are read.
+func TestValuesThatAWriteRemovesAreReturned(t *testing.T) {
+	t.Parallel()
+	cluster := startTwoGroups(t)
+	server, _ := startServer(t, Config{Endpoints: cluster.Endpoints, MemoryBytes: MinMemoryBytes, Timeout: time.Hour})
+	c := dial(t, server.Address())
+	value := strings.Repeat("v", 256<<10)
+	keys := listKeys("z", 12)
+	for _, unit := range []string{
+		"GETDEL key", "GETSET key new", "SET key new GET", "GETEX key PXAT 1", "GET key\r\nDEL key",
+		"PERSIST key\r\nGET key\r\nSET key new",
+	} {
+		var pipeline strings.Builder
+		for _, key := range keys {
+			require.Equal(t, "+OK\r\n", c.runCommand("SET", key, value))
+			pipeline.WriteString(strings.ReplaceAll(unit, "key", key) + "\r\n")
+		}
+		applyToGroup(t, cluster, cluster.Pause)
+		c.writeText(pipeline.String())
+		require.Eventually(t, func() bool { return server.getExternalBytes() > 0 }, testTimeout, time.Millisecond)
+		server.budget.Add(server.budget.Limit())
+		applyToGroup(t, cluster, cluster.Resume)
+		require.Eventually(t, func() bool { return server.getExternalBytes() == 0 }, testTimeout, time.Millisecond)
+		server.budget.Add(-server.budget.Limit())
+		valueCount := 0
+		for range strings.Count(pipeline.String(), "\n") {
+			reply := c.readReply()
+			require.NotEqual(t, byte('-'), reply[0], "%s: %.200s", unit, reply)
+			valueCount += strings.Count(reply, value)
+		}
+		require.Equal(t, len(keys), valueCount, unit)
+	}
+	require.Eventually(t, func() bool { return server.budget.Used() == connectionBytes }, testTimeout, time.Millisecond)
+}

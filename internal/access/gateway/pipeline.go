@@ -126,6 +126,36 @@ func (p *pipeline) queueOperation(operation *wire.Operation, reply replyFunc) {
 	}
 }
 
+// queueWriteWithValue is queueOperation for a write that returns a stored value. It returns false, and queues nothing,
+// unless it can reserve the memory for that value.
+func (p *pipeline) queueWriteWithValue(operation *wire.Operation, reply replyFunc) (isQueued bool) {
+	if !p.server.reserveResult() {
+		if !p.batch.hasReservation() {
+			return false
+		}
+		p.runBatch()
+		if !p.server.reserveResult() {
+			return false
+		}
+	}
+	p.queueOperation(operation, reply)
+	if p.connection.writer.isBroken {
+		p.server.budget.Add(-wire.MaxValueSize)
+	} else {
+		p.batch.operations[len(p.batch.operations)-1].hasReservation = true
+	}
+	return true
+}
+
+func (b *batch) hasReservation() bool {
+	for index := range b.operations {
+		if b.operations[index].hasReservation {
+			return true
+		}
+	}
+	return false
+}
+
 func (b *batch) isFull(next *wire.Operation) bool {
 	c := b.connection
 	if len(b.operations) == dispatch.MaxChainLength || b.valueCount >= c.pipeline.valueLimit {
@@ -239,13 +269,16 @@ func (b *batch) submit() {
 
 func (b *batch) submitChains(deadline time.Duration, isExpired bool) {
 	valueSizeLimit := b.getValueSizeLimit()
+	for index := range b.operations {
+		s := &b.operations[index]
+		s.isDeferrable = s.request.Opcode == wire.OpGet && s.next == 0 && s.source == index
+	}
 	token := 0
 	for index := range b.operations {
 		s := &b.operations[index]
 		if !s.isChainStart {
 			continue
 		}
-		s.isDeferrable = s.request.Opcode == wire.OpGet && s.next == 0
 		if s.isDeferrable {
 			s.request.Limit = valueSizeLimit
 		}
