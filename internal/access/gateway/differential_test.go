@@ -164,8 +164,6 @@ func testDifferential(t *testing.T, address string) {
 			c.runCommand("HELLO", strconv.Itoa(2+int(seed%2)))
 			c.runCommand(append([]string{"DEL"}, wordChoices["key"]...)...)
 		}
-		// The servers run a command at times that differ by at most the duration of its pipeline.
-		var longestDuration time.Duration
 		for round := range 150 {
 			pipeline := generatePipeline(random, templates, round)
 			start := time.Now()
@@ -174,15 +172,30 @@ func testDifferential(t *testing.T, address string) {
 			for index := range pipeline {
 				expected := translateReply(reference.readReply())
 				actual := gateway.readReply()
-				longestDuration = max(longestDuration, time.Since(start))
-				if !isSameReply(pipeline[:index+1], expected, actual, longestDuration+clockTolerance) {
+				// The servers run a command at times that differ by at most the duration of its pipeline so far.
+				if !isSameReply(pipeline[:index+1], expected, actual, time.Since(start)+clockTolerance) {
 					require.Equal(t, expected, actual, "seed %d, after %q", seed, pipeline[:index+1])
 				}
 			}
+			alignExpiryTimes(t, reference, gateway, time.Since(start)+clockTolerance)
 		}
 	}
 	compareScripts(t, reference, gateway)
 	compareScans(t, reference, gateway)
+}
+
+// alignExpiryTimes requires that the expiry times of each key differ by at most maxSkew, and then makes them equal. So
+// a slow pipeline widens the tolerance of no later one.
+func alignExpiryTimes(t *testing.T, reference, gateway *rawClient, maxSkew time.Duration) {
+	for _, key := range wordChoices["key"] {
+		expected := reference.runCommand("PEXPIRETIME", key)
+		actual := gateway.runCommand("PEXPIRETIME", key)
+		require.True(t, isSameElement("PEXPIRETIME", expected, actual, maxSkew), "%s: expected %q, actual %q, tolerance %s",
+			key, expected, actual, maxSkew)
+		if expected != actual {
+			require.Equal(t, ":1\r\n", reference.runCommand("PEXPIREAT", key, strings.Trim(actual, ":\r\n")))
+		}
+	}
 }
 
 // redisTexts are the parts of the replies of Redis 7 that Valkey has changed.

@@ -18,7 +18,8 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
-// resendClients increment the keys "a:" + suffix and "z:" + suffix once each, with default settings.
+// resendClients increment the keys "a:" + suffix and "z:" + suffix once each. Their settings are the
+// defaults, except for timeouts that no stall of the host reaches.
 var resendClients = map[string]func(t *testing.T, address string, suffix ...string){
 	"go-redis":   sendWithGoRedis,
 	"script":     sendScriptWithGoRedis,
@@ -30,7 +31,7 @@ var resendClients = map[string]func(t *testing.T, address string, suffix ...stri
 
 func sendWithGoRedis(t *testing.T, address string, suffix ...string) {
 	ctx := t.Context()
-	store := redis.NewClient(&redis.Options{Addr: address})
+	store := redis.NewClient(&redis.Options{Addr: address, DialTimeout: testTimeout, ReadTimeout: testTimeout})
 	defer func() { require.NoError(t, store.Close()) }()
 	pipeline := store.Pipeline()
 	pipeline.Get(ctx, "z:one")
@@ -48,14 +49,14 @@ func sendWithGoRedis(t *testing.T, address string, suffix ...string) {
 var atomicClients = []string{"script", "MULTI"}
 
 func sendScriptWithGoRedis(t *testing.T, address string, suffix ...string) {
-	store := redis.NewClient(&redis.Options{Addr: address})
+	store := redis.NewClient(&redis.Options{Addr: address, DialTimeout: testTimeout, ReadTimeout: testTimeout})
 	defer func() { require.NoError(t, store.Close()) }()
 	script := redis.NewScript(`redis.call("incr", KEYS[1]) return redis.call("incr", KEYS[2])`)
 	requireOutcome(t, script.Run(t.Context(), store, []string{"a:" + suffix[0], "z:" + suffix[0]}).Err())
 }
 
 func sendTransactionWithGoRedis(t *testing.T, address string, suffix ...string) {
-	store := redis.NewClient(&redis.Options{Addr: address})
+	store := redis.NewClient(&redis.Options{Addr: address, DialTimeout: testTimeout, ReadTimeout: testTimeout})
 	defer func() { require.NoError(t, store.Close()) }()
 	pipeline := store.TxPipeline()
 	pipeline.Incr(t.Context(), "a:"+suffix[0])
@@ -101,6 +102,19 @@ func overloadGroup(t *testing.T, cluster *localcluster.Cluster) (stop func()) {
 	}
 }
 
+// The shortest default timeout of the libraries in the manual is the 2 s of Jedis.
+func TestStalledCommandIsAnsweredBeforeEachDefaultTimeout(t *testing.T) {
+	server, clock := startWithManualClock(t, Config{})
+	for _, command := range []string{"INCR a", "MSET a 1 b 2", "EVAL \"" + incrementScript + "\" 1 a"} {
+		c := dial(t, server.Address())
+		c.writeText(command + "\r\n")
+		require.Eventually(t, func() bool { return server.getExternalBytes() > 0 }, testTimeout, time.Millisecond)
+		clock.advance(2*time.Second - 100*time.Millisecond)
+		require.Regexp(t, notApplied, c.readReply())
+		require.Eventually(t, func() bool { return server.getExternalBytes() == 0 }, testTimeout, time.Millisecond)
+	}
+}
+
 func TestFaultyGroup(t *testing.T) {
 	suite.RequireFull(t)
 	t.Parallel()
@@ -115,11 +129,13 @@ func TestFaultyGroup(t *testing.T) {
 		require.NoError(t, err)
 	}
 
+	// Healthy commands must finish within this timeout also during a stall of the host.
+	slowServer, _ := startServer(t, Config{Endpoints: cluster.Endpoints, Timeout: testTimeout / 6})
 	runClients := func(t *testing.T, fault string) {
 		t.Run(fault, func(t *testing.T) {
 			var clients sync.WaitGroup
 			for name, send := range resendClients {
-				clients.Go(func() { t.Run(name, func(t *testing.T) { send(t, cluster.RedisAddress, fault+":"+name) }) })
+				clients.Go(func() { t.Run(name, func(t *testing.T) { send(t, slowServer.Address(), fault+":"+name) }) })
 			}
 			clients.Wait()
 		})
@@ -129,8 +145,6 @@ func TestFaultyGroup(t *testing.T) {
 	stop()
 	applyToGroup(t, cluster, cluster.Pause)
 	runClients(t, "stalled")
-	// Healthy commands must finish within this timeout also during a stall of the host.
-	slowServer, _ := startServer(t, Config{Endpoints: cluster.Endpoints, Timeout: testTimeout / 6})
 	var cases sync.WaitGroup
 	for name, test := range map[string]func(*testing.T, string){
 		"timeout from arrival": testTimeoutFromArrival, "healthy keys": testHealthyKeysBehindAStall,

@@ -1,9 +1,9 @@
-"""Sends each write once with redis-py at its default settings. The arguments are the port and a key suffix."""
+"""Sends each write once with redis-py with its default retries. The arguments are the port and a key suffix."""
 import sys
 
 import redis
 
-client = redis.Redis(port=int(sys.argv[1]))
+client = redis.Redis(port=int(sys.argv[1]), socket_timeout=60)
 healthy_key, faulty_key = "a:" + sys.argv[2], "z:" + sys.argv[2]
 
 pipeline = client.pipeline(transaction=False)
