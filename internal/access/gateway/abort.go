@@ -127,6 +127,10 @@ func (a *abort) answer() {
 		return
 	}
 	a.isAnswered = true
+	if c.writer.isLineFeedWithheld { // One write, so that a client that reads its last reply also buffers the line.
+		c.writer.isLineFeedWithheld = false
+		c.output.Buffer = append(c.output.Buffer, '\n')
+	}
 	c.output.Buffer = append(c.output.Buffer, abortLine...)
 	c.writer.writeChunks()
 	c.output.Buffer = c.output.Buffer[:0]

@@ -382,11 +382,13 @@ func TestEvictionWaitsForAPipelineWithAWrite(t *testing.T) {
 }
 
 // The input after a reply may continue a pipeline that has only paused, so no pause below lineFeedDelay may end in one.
+// That needs a library whose timeout is known to be longer.
 func TestShutdownCutsNoPipelineAtAShortPause(t *testing.T) {
 	suite.RequireFull(t)
 	t.Parallel()
 	server, shutDown := startWithoutCluster(t, Config{platform: newTickingPlatform(t)})
 	c := dial(t, server.Address())
+	c.requireReplies("CLIENT SETINFO LIB-NAME redis-py", ok)
 	c.writeText("INCR a\r\nPI")
 	require.Regexp(t, notApplied, c.readReply())
 	startShutdown(t, server, shutDown)

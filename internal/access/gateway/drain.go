@@ -11,11 +11,16 @@ import (
 // the client from starting the next pipeline, until the input pauses. If the pipeline has no write, it then closes.
 // Otherwise it releases the byte. Input that follows at once, twice in a row, is from a client that was waiting for it,
 // and so begins a pipeline. Other input may continue one, and runs. A pause within a pipeline can imitate the second
-// time, so go-redis gets errorShutdown instead of that close.
+// time, so go-redis gets errorShutdown instead of that close. A close that may cut a pipeline with a write is an
+// [abort], if the library allows that.
 const (
 	// lineFeedDelay is the pause that ends a pipeline without a write, and maxPipelinePause one with a write.
 	lineFeedDelay    = 750 * time.Millisecond
 	maxPipelinePause = 6 * time.Second
+	// A client that may have a short timeout must not resend while its byte is withheld. These replace lineFeedDelay
+	// after a long and after a short pipeline, which is almost always a whole one.
+	unknownLineFeedDelay = 500 * time.Millisecond
+	shortLineFeedDelay   = 100 * time.Millisecond
 	// promptInputDelay is the time after a release within which input counts as following at once.
 	promptInputDelay    = 100 * time.Millisecond
 	maxPromptInputCount = 2
@@ -47,7 +52,36 @@ type drain struct {
 }
 
 // getPipelinePause returns how long the last byte is withheld after the last input.
-func (s *Server) getPipelinePause() time.Duration { return min(lineFeedDelay, s.config.Timeout/2) }
+func (d *drain) getPipelinePause() time.Duration {
+	c := d.connection
+	pause := lineFeedDelay
+	switch {
+	case !c.library.mayHaveShortTimeout:
+	case d.mayHaveNextPart():
+		pause = unknownLineFeedDelay
+	default:
+		pause = shortLineFeedDelay
+	}
+	return min(pause, d.server.config.Timeout/2)
+}
+
+// mayHaveNextPart reports whether the last input looks like a full write buffer of a library.
+func (d *drain) mayHaveNextPart() bool {
+	backlog := &d.connection.backlog
+	return backlog.parsedBytes >= defaultBufferSize && !backlog.isShortPipeline
+}
+
+// mustAbort reports whether a close now could make the client repeat a write, which abortLine prevents. If the pipeline
+// has ended after all, the library finds unread data and drops the connection. Only redis-py with RESP3 would instead
+// fail its next call.
+func (d *drain) mustAbort() bool {
+	c := d.connection
+	if !d.server.draining.Load() || !c.hasPipelineWrite || !c.library.stopsAtAbort || d.isRefusing {
+		return false
+	}
+	dropsConnection := !c.library.waitsForReplies || !c.output.IsRESP3
+	return !c.input.isBetweenCommands() || c.input.probeInput() || (d.mayHaveNextPart() && dropsConnection)
+}
 
 // mustWithholdLineFeed reports whether the last byte of the output waits for the next write or the close.
 func (d *drain) mustWithholdLineFeed() bool {
@@ -94,7 +128,7 @@ func (d *drain) isDrained() bool {
 	if c.input.readTime == 0 || d.isPastReadLimit() && (!d.mustReadWholePipeline() || d.hasStoppedSending(now)) {
 		return true
 	}
-	pause := s.getPipelinePause()
+	pause := d.getPipelinePause()
 	if (c.hasPipelineWrite || c.isPreparingScripts) && now < time.Duration(s.drainStart.Load())+maxPipelinePause {
 		pause = maxPipelinePause
 	}
@@ -115,11 +149,15 @@ func (d *drain) recordInputPause() {
 			"peer", c.socket.RemoteAddr().String())
 	}
 	// The pause grows from release to release, so that a client's regular pauses cannot match each.
-	pause := s.getPipelinePause() + s.getPipelinePause()/3*time.Duration(d.promptInputCount)
+	pause := d.getPipelinePause() + min(2*promptInputDelay, s.config.Timeout/6)*time.Duration(d.promptInputCount)
 	if !c.input.isBetweenCommands() || len(c.pipeline.queue) > 0 || s.platform.Monotonic()-c.rawSocket.readTime < pause {
 		return
 	}
 	if c.input.probeInput() { // After a stall of the gateway, a read times out although input is waiting.
+		return
+	}
+	if d.promptInputCount == maxPromptInputCount-1 && !c.library.resendsByFirstReply && d.mustAbort() {
+		c.abort.start()
 		return
 	}
 	d.isPaused = true

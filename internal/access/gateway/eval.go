@@ -13,6 +13,8 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 )
 
+const errorNoScript = "NOSCRIPT No matching script."
+
 var (
 	errNoInterpreter = fmt.Errorf("%w: other scripts occupy all interpreters", dispatch.ErrOverloaded)
 	// errLostScript aborts a transaction whose other commands would apply without its script. NOSCRIPT would make ioredis
@@ -54,9 +56,9 @@ func (c *connection) storeDiscardedSource(isInMulti bool) {
 	c.hasLostScript = c.hasLostScript || isLost
 }
 
-// mayNeedLostScript reports whether a command is an EVALSHA of a script that the connection has sent in vain.
-func (c *connection) mayNeedLostScript(arguments [][]byte) bool {
-	if !c.hasLostScript || !strings.HasPrefix(getName(arguments[0]), "evalsha") {
+// isMissingScript reports whether a command is an EVALSHA of a script that the gateway lacks.
+func (c *connection) isMissingScript(arguments [][]byte) bool {
+	if !strings.HasPrefix(getName(arguments[0]), "evalsha") {
 		return false
 	}
 	return c.server.getScriptPool(c.role).FindSource(arguments[1]) == nil && c.server.findScript(arguments[1]) == nil
@@ -81,7 +83,7 @@ func findScript(c *scope, digest []byte) *script.Script {
 	if source != nil {
 		return loadScript(c, source)
 	}
-	c.replyError("NOSCRIPT No matching script.")
+	c.replyError(errorNoScript)
 	return nil
 }
 

@@ -20,6 +20,8 @@ type faultProxy struct {
 	atMarker func()
 	// dropsReply closes the connection instead of forwarding the first integer.
 	dropsReply bool
+	// abortsAfter, unless empty, is the reply that abortLine follows.
+	abortsAfter string
 	// bytesPerSecond, unless 0, limits the input of each connection.
 	bytesPerSecond int
 
@@ -93,7 +95,11 @@ func (p *faultProxy) forwardConnection(downstream net.Conn) {
 		if buffer[0] == ':' || buffer[0] == '-' {
 			p.hasFirstReply.Store(true)
 		}
-		if _, err := downstream.Write(buffer[:size]); err != nil {
+		output := buffer[:size]
+		if p.abortsAfter != "" && string(output) == p.abortsAfter && !p.hasInjected.Swap(true) {
+			output = append(output, abortLine...)
+		}
+		if _, err := downstream.Write(output); err != nil {
 			return
 		}
 	}

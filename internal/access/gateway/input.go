@@ -140,6 +140,9 @@ func (in *input) readInput() bool {
 			c.markDeparted()
 			return false
 		case c.drain.isDrained():
+			if c.drain.mustAbort() {
+				c.abort.start()
+			}
 			return false
 		case time.Now().Before(idleLimit):
 		case c.role != 0 && (len(in.overflow) > 0 || in.probeInput()): // The gateway has stalled, not the client.
@@ -158,6 +161,9 @@ func (in *input) readInput() bool {
 			return true
 		}
 		c.drain.recordInputPause()
+		if c.abort.isStarted() {
+			return false
+		}
 		if c.hasPipelineWrite && in.isBetweenCommands() && c.hasPipelineEnded() {
 			c.hasPipelineWrite = false
 			c.permitEviction()

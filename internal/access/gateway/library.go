@@ -33,6 +33,10 @@ type clientProfile struct {
 	// burstSize is the least input without a pause after which more of the same pipeline may be in transit: the
 	// library's write buffer, up to maxBurstSize.
 	burstSize int
+	// mayHaveShortTimeout is set if the library is not known for certain. The default of redis-rb is 1 s.
+	mayHaveShortTimeout bool
+	// stopsAtAbort is set if abortLine ends its call without a resend.
+	stopsAtAbort bool
 	// isMultiplexed is set if it sends without waiting, and resends no answered command.
 	isMultiplexed bool
 	// waitsForReplies is set if it starts no pipeline before it has all replies, so that its input always ends.
@@ -57,7 +61,7 @@ func (v libraryVersion) isBefore(other libraryVersion) bool {
 
 // unknownClient applies to each client that has no row in clientProfiles. Those include the libraries that send no
 // CLIENT SETINFO: redis-py 4, ioredis 5.6, iovalkey and redis-cli.
-var unknownClient = clientProfile{burstSize: maxBurstSize}
+var unknownClient = clientProfile{burstSize: maxBurstSize, mayHaveShortTimeout: true}
 
 // unnamedGoRedis is the name of the row for go-redis 8, 9.0, 9.1 and DisableIdentity. No client can announce it,
 // because setName folds the case.
@@ -72,26 +76,26 @@ var clientProfiles = []struct {
 }{
 	{name: "go-redis", endVersion: libraryVersion{9, 12}, profile: clientProfile{
 		callTimeout: oldGoRedisTimeout, pipelineLimit: oldGoRedisPipelineLimit,
-		burstSize: defaultBufferSize, resendsByFirstReply: true,
+		burstSize: defaultBufferSize, resendsByFirstReply: true, stopsAtAbort: true,
 	}},
 	{name: "go-redis", endVersion: libraryVersion{9, 22}, profile: clientProfile{
 		callTimeout: oldGoRedisTimeout, pipelineLimit: oldGoRedisPipelineLimit,
-		burstSize: maxBurstSize, resendsByFirstReply: true,
+		burstSize: maxBurstSize, resendsByFirstReply: true, stopsAtAbort: true,
 	}},
 	{name: "go-redis", profile: clientProfile{
 		callTimeout: goRedisTimeout, pipelineLimit: maxPipelineLimit,
-		burstSize: maxBurstSize, resendsByFirstReply: true,
+		burstSize: maxBurstSize, resendsByFirstReply: true, stopsAtAbort: true,
 	}},
 	{name: unnamedGoRedis, profile: clientProfile{
 		callTimeout: oldGoRedisTimeout, pipelineLimit: oldGoRedisPipelineLimit,
-		burstSize: maxBurstSize,
+		burstSize: maxBurstSize, mayHaveShortTimeout: true, stopsAtAbort: true,
 	}},
 	{name: "redis-py", endVersion: libraryVersion{8, 0}, profile: clientProfile{
-		burstSize: maxBurstSize, waitsForReplies: true, loadsScriptsFirst: true, raisesErrors: true,
+		burstSize: maxBurstSize, waitsForReplies: true, loadsScriptsFirst: true, raisesErrors: true, stopsAtAbort: true,
 	}},
 	{name: "redis-py", profile: clientProfile{
 		callTimeout: redisPyTimeout,
-		burstSize:   maxBurstSize, waitsForReplies: true, loadsScriptsFirst: true, raisesErrors: true,
+		burstSize:   maxBurstSize, waitsForReplies: true, loadsScriptsFirst: true, raisesErrors: true, stopsAtAbort: true,
 	}},
 	{name: "ioredis", profile: clientProfile{burstSize: maxBurstSize, isMultiplexed: true}},
 	{name: "node-redis", profile: clientProfile{burstSize: maxBurstSize, isMultiplexed: true}},

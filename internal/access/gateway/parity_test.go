@@ -287,7 +287,7 @@ func TestResendsAgainstValkey(t *testing.T) {
 		runs.Wait()
 	}
 
-	// The client sends its pipeline again, on a server that lacks the script.
+	// The client sends its pipeline again, on a server that lacks the script. It is no transaction.
 	t.Run("script in a shutdown", func(t *testing.T) {
 		valkey, gateway := resendTrigger{
 			commands: [][]string{pauseMarker, {"SCRIPT", incrementScript, "key:a"}},

@@ -63,7 +63,9 @@ func TestShutdownPauseFollowsAShortTimeout(t *testing.T) {
 		DefaultTimeout: lineFeedDelay, 10 * time.Millisecond: 5 * time.Millisecond,
 	} {
 		server, _ := startWithoutCluster(t, Config{Timeout: timeout})
-		require.Equal(t, expected, server.getPipelinePause())
+		c := newConnection(server, nil, nil, 0)
+		c.library.setName([]byte("redis-py"))
+		require.Equal(t, expected, c.drain.getPipelinePause())
 	}
 }
 

@@ -1,6 +1,6 @@
 // Command pipeline sends the commands on its input, one a line, as one pipeline of go-redis. The arguments are the
 // major version and the port. It prints the first error, if any. The settings are the defaults, except for timeouts
-// that no stall of the host reaches. The variable PASSWORD turns on TLS.
+// that no stall of the host reaches. The variable PASSWORD turns on TLS, and CALL_COUNT repeats the pipeline.
 package main
 
 import (
@@ -9,6 +9,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"os"
+	"strconv"
 	"strings"
 	"time"
 
@@ -18,39 +19,57 @@ import (
 
 const timeout = 2 * time.Minute
 
-func queueCommands(queue func(arguments ...any)) {
+func readCommands() (commands [][]any) {
 	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
 		var arguments []any
 		for word := range strings.SplitSeq(lines.Text(), "\t") {
 			arguments = append(arguments, word)
 		}
-		queue(arguments...)
+		commands = append(commands, arguments)
 	}
+	return commands
 }
 
-func main() {
+// newSender returns a function that sends commands as one pipeline.
+func newSender(version, address string) func(commands [][]any) error {
 	ctx := context.Background()
-	address := "127.0.0.1:" + os.Args[2]
 	password := os.Getenv("PASSWORD")
 	var tlsConfig *tls.Config
 	if password != "" {
 		tlsConfig = &tls.Config{ServerName: "127.0.0.1"}
 	}
-	var err error
-	if os.Args[1] == "8" {
+	if version == "8" {
 		pipeline := redis8.NewClient(&redis8.Options{
 			Addr: address, Password: password, TLSConfig: tlsConfig, DialTimeout: timeout, ReadTimeout: timeout,
 		}).Pipeline()
-		queueCommands(func(arguments ...any) { pipeline.Do(ctx, arguments...) })
-		_, err = pipeline.Exec(ctx)
-	} else {
-		pipeline := redis9.NewClient(&redis9.Options{
-			Addr: address, Password: password, TLSConfig: tlsConfig, DialTimeout: timeout, ReadTimeout: timeout,
-		}).Pipeline()
-		queueCommands(func(arguments ...any) { pipeline.Do(ctx, arguments...) })
-		_, err = pipeline.Exec(ctx)
+		return func(commands [][]any) error {
+			for _, arguments := range commands {
+				pipeline.Do(ctx, arguments...)
+			}
+			_, err := pipeline.Exec(ctx)
+			return err
+		}
 	}
-	if err != nil {
-		fmt.Println(err)
+	pipeline := redis9.NewClient(&redis9.Options{
+		Addr: address, Password: password, TLSConfig: tlsConfig, DialTimeout: timeout, ReadTimeout: timeout,
+	}).Pipeline()
+	return func(commands [][]any) error {
+		for _, arguments := range commands {
+			pipeline.Do(ctx, arguments...)
+		}
+		_, err := pipeline.Exec(ctx)
+		return err
+	}
+}
+
+func main() {
+	sendPipeline := newSender(os.Args[1], "127.0.0.1:"+os.Args[2])
+	commands := readCommands()
+	callCount, _ := strconv.Atoi(os.Getenv("CALL_COUNT")) // It is 0 without the variable.
+	for range max(callCount, 1) {
+		if err := sendPipeline(commands); err != nil {
+			fmt.Println(err)
+			return
+		}
 	}
 }
