@@ -140,15 +140,20 @@ func (c *connection) authorizeKeys(name string, keys [][]byte) bool {
 	return c.waitForRate(len(keys))
 }
 
-// authorizeSpan is authorizeKeys for the keys or channels of spans.
-func (c *connection) authorizeSpan(name string, spans ...keyspace.Span) bool {
+// authorizeSpan is authorizeKeys for the keys of span.
+func (c *connection) authorizeSpan(name string, span keyspace.Span) bool {
+	return c.checkSpans(name, span) && c.waitForRate(1)
+}
+
+// checkSpans returns false if it has denied the command called name, because the grant lacks one of spans.
+func (c *connection) checkSpans(name string, spans ...keyspace.Span) bool {
 	for _, span := range spans {
 		if !c.login.Prefixes.Covers(span) {
 			c.scope.replyDenial(name, errorNoKeyPermission)
 			return false
 		}
 	}
-	return c.waitForRate(len(spans))
+	return true
 }
 
 // waitForUsers waits until the gateway has received the users, for up to half of the current command's timeout.
@@ -162,31 +167,36 @@ func (c *connection) waitForUsers() {
 	c.arrivals.advance(clock.Monotonic(), true)
 }
 
-// confirmLogin returns false if it has replied with an error.
-func (c *connection) confirmLogin() bool {
-	err := c.login.Confirm()
-	if errors.Is(err, users.ErrNotLoaded) {
-		c.waitForUsers()
-		err = c.login.Confirm()
-	}
+// waitForRate is [connection.acquireRate], and returns false if it has replied with its error. Every command on keys
+// passes it.
+func (c *connection) waitForRate(count int) bool {
+	err := c.acquireRate(count)
 	if err != nil {
 		c.scope.replyNotApplied(err)
 	}
 	return err == nil
 }
 
-// waitForRate waits until the login is confirmed, and its user's rate permits count operations. Every command on keys
-// passes it. It returns false if it has replied with an error.
-func (c *connection) waitForRate(count int) bool {
-	if count == 0 {
-		return true
+func (c *connection) confirmLogin() error {
+	err := c.login.Confirm()
+	if errors.Is(err, users.ErrNotLoaded) {
+		c.waitForUsers()
+		err = c.login.Confirm()
 	}
-	if !c.confirmLogin() {
-		return false
+	return err
+}
+
+// acquireRate waits until the login is confirmed, and its user's rate permits count operations.
+func (c *connection) acquireRate(count int) error {
+	if count == 0 {
+		return nil
+	}
+	if err := c.confirmLogin(); err != nil {
+		return err
 	}
 	if !c.login.HasRate() {
 		c.login.CountAdmitted(count)
-		return true
+		return nil
 	}
 	clock := c.server.platform
 	now := clock.Monotonic()
@@ -206,9 +216,9 @@ func (c *connection) waitForRate(count int) bool {
 		c.arrivals.advance(clock.Monotonic(), true)
 	}
 	if !isAdmitted {
-		c.scope.replyNotApplied(dispatch.ErrRateExceeded)
+		return dispatch.ErrRateExceeded
 	}
-	return isAdmitted
+	return nil
 }
 
 func (c *scope) replyNoPermission(name string) {
@@ -241,9 +251,7 @@ func (c *scope) chargeScriptTime(startTime time.Duration) {
 func (c *connection) setLogin(login *users.Login) {
 	if c.role != 0 {
 		c.pipeline.finishBatches() // The earlier commands run with the earlier grant.
-		if login == nil || !login.Equal(&c.login.Grant) {
-			c.subscriber.endSubscriptions()
-		}
+		c.subscriber.checkLogin(login)
 	}
 	c.login.Release()
 	c.login = login

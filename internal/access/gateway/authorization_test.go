@@ -112,8 +112,9 @@ func TestGatewayWithoutUsersQueuesNoOperation(t *testing.T) {
 	server, _ := startServer(t, config)
 	const notLoaded = "-ERR not applied: the server has not received the users .*"
 	secured.dialAsWriter(t, server.Address()).requireReplies("INCR a", notLoaded, "GET a", notLoaded, "SCAN 0", notLoaded,
-		"EVAL return 0", notLoaded, "WATCH a", notLoaded, "SUBSCRIBE a", notLoaded, "FEED.SNAPSHOT a", notLoaded,
+		"EVAL return 0", notLoaded, "WATCH a", notLoaded, "FEED.SNAPSHOT a", notLoaded,
 		"SCRIPT FLUSH", notLoaded, "PUBSUB CHANNELS", notLoaded, "PING", `\+PONG`)
+	secured.dialAsWriter(t, server.Address()).requireCloseWithoutReply("SUBSCRIBE a")
 
 	require.NoError(t, server.registration.network.PinCluster(1)) // The first page of routes does that.
 	relayed, err := client.New(client.Config{
@@ -261,8 +262,13 @@ func (c secureCluster) testFeeds(t *testing.T) {
 		"SUBSCRIBE seat:1 secret", denied, "PSUBSCRIBE se*", denied, "PSUBSCRIBE [s]eat:*", denied,
 		"PUBLISH secret x", denied, "PUBSUB NUMSUB secret", denied, "FEED.SNAPSHOT seat:", `\*2 .*`,
 		"PUBLISH seat:1 x", ":0", "HELLO 3", "%7 .*", "PSUBSCRIBE order:*", ">3 .*", "PUBSUB NUMPAT", ":1",
-		"AUTH "+c.readFile(t, "read.password"), ok, "PUBSUB NUMPAT", ":0")
+		"AUTH "+c.readFile(t, "read.password"), ok, "PUBSUB NUMPAT", ":1", "SUBSCRIBE secret", ">3 .*")
 	reader.requirePushes(`\*3 \$7 message \$6 seat:1 \$1 x`)
+	// A subscription outlasts a change of the user, unless the new one may not read it.
+	c.logIn(t, "shop").requireReplies("PUBLISH order:1 kept", ":1")
+	shop.requirePushes(">4 .* kept")
+	shop.requireReplies("AUTH shop "+c.readFile(t, "shop.password"), ok)
+	shop.requireClosed()
 }
 
 func (c secureCluster) testLimits(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/access/resp"
 	"github.com/hollowbrook/hollowbrook/internal/access/watch"
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
@@ -59,16 +60,23 @@ type broker struct {
 	messages          *watch.MessageReader
 	messageTopicCount int
 	mirrors           map[string]*sharedMirror
-	requests          map[*subscribeRequest]struct{}
+	requests          map[*subscriptionRequest]struct{}
+	// removedMirrors counts, by name, the recent removals of a feed that have closed the subscribers of a mirror.
+	removedMirrors map[string]int
+	// pageSlots bounds the calls of describeSubscriptions that list names.
+	pageSlots chan struct{}
 }
 
-// subscribeRequest is a SUBSCRIBE or PSUBSCRIBE that waits until its topics can deliver. It applies atomically.
-type subscribeRequest struct {
+// subscriptionRequest is a change of subscriptions that waits for its topics, and then applies atomically.
+type subscriptionRequest struct {
 	subscriber *subscriber
-	names      []topicName
+	// names are the topics to wait for. A mirror needs a snapshot, and any other the messages that were acknowledged.
+	names []topicName
+	apply func(*subscriptionRequest)
 	// barrier is nil unless it waits for messages.
 	barrier *watch.Barrier
-	mirrors []*sharedMirror
+	// waiters is by the name of the mirror.
+	waiters map[string]*mirrorWaiter
 	done    chan error
 }
 
@@ -78,7 +86,10 @@ func newBroker(s *Server) *broker {
 		channels: map[string]topic{},
 		patterns: map[string]topic{},
 		mirrors:  map[string]*sharedMirror{},
-		requests: map[*subscribeRequest]struct{}{},
+		requests: map[*subscriptionRequest]struct{}{},
+
+		removedMirrors: map[string]int{},
+		pageSlots:      make(chan struct{}, maxNamePageCount),
 	}
 }
 
@@ -99,29 +110,27 @@ func (b *broker) getTopics(isPattern bool) map[string]topic {
 	return b.channels
 }
 
-// subscribe waits until s has the topics, and their confirmations in its queue. It is for the goroutine of s.
-func (b *broker) subscribe(s *subscriber, names []topicName) error {
-	request := &subscribeRequest{subscriber: s, names: names, done: make(chan error, 1)}
+// runRequest waits for request until the monotonic deadline. It is for the goroutine of the subscriber.
+func (b *broker) runRequest(request *subscriptionRequest, deadline time.Duration) error {
+	request.done = make(chan error, 1)
 	b.server.feeds.Executor.Submit(func() { b.startRequest(request) })
-	select {
-	case err := <-request.done:
-		return err
-	case <-time.After(b.server.config.Timeout):
+	if !request.subscriber.writePushesUntil(func() bool { return len(request.done) > 0 }, deadline) {
 		b.run(func() {
 			b.endRequest(request, fmt.Errorf("%w: a group of the channel is unavailable", dispatch.ErrTimeout))
 		})
-		return <-request.done
 	}
+	return <-request.done
 }
 
-func (b *broker) startRequest(request *subscribeRequest) {
+func (b *broker) startRequest(request *subscriptionRequest) {
 	b.requests[request] = struct{}{}
+	request.waiters = map[string]*mirrorWaiter{}
 	var spans []keyspace.Span
 	for _, name := range request.names {
-		if _, isMirror := name.getMirroredPrefix(); isMirror {
-			request.mirrors = append(request.mirrors, b.acquireMirror(name))
-		} else {
+		if isMessageTopic(name) {
 			spans = append(spans, name.getSpan())
+		} else if _, isSubscribed := request.subscriber.topics[name]; !isSubscribed && request.waiters[name.name] == nil {
+			request.waiters[name.name] = b.awaitSnapshot(name, request)
 		}
 	}
 	if len(spans) > 0 {
@@ -137,23 +146,35 @@ func (b *broker) startRequest(request *subscribeRequest) {
 }
 
 // continueRequest applies request, if it waits for nothing.
-func (b *broker) continueRequest(request *subscribeRequest) {
-	if request.barrier != nil || slices.ContainsFunc(request.mirrors, (*sharedMirror).isLoading) {
+func (b *broker) continueRequest(request *subscriptionRequest) {
+	if request.barrier != nil {
 		return
 	}
+	for _, waiter := range request.waiters {
+		if waiter.isWaiting() {
+			return
+		}
+	}
+	request.apply(request)
+	b.endRequest(request, nil)
+}
+
+// addSubscriptions is the apply function of SUBSCRIBE and PSUBSCRIBE.
+func (b *broker) addSubscriptions(request *subscriptionRequest) {
 	s := request.subscriber
 	for _, name := range request.names {
 		isNew := b.addSubscription(s, name)
 		b.confirm(s, "subscribe", name, true)
-		if _, isMirror := name.getMirroredPrefix(); isMirror && isNew {
-			b.queueForOne(s, b.mirrors[name.name].encodeSnapshot())
+		if isNew && !isMessageTopic(name) {
+			for _, p := range request.waiters[name.name].pushes {
+				b.queueForOne(s, p)
+			}
 		}
 	}
-	b.endRequest(request, nil)
 }
 
 // endRequest does nothing if request has ended.
-func (b *broker) endRequest(request *subscribeRequest, err error) {
+func (b *broker) endRequest(request *subscriptionRequest, err error) {
 	if _, isWaiting := b.requests[request]; !isWaiting {
 		return
 	}
@@ -161,12 +182,13 @@ func (b *broker) endRequest(request *subscribeRequest, err error) {
 	if request.barrier != nil {
 		request.barrier.Cancel()
 	}
-	for _, mirror := range request.mirrors {
-		mirror.requestCount--
-		mirror.closeIfUnused()
+	for _, waiter := range request.waiters {
+		delete(waiter.mirror.waiters, waiter)
+		waiter.mirror.closeIfUnused()
 	}
 	b.closeUnusedReader()
 	request.done <- err
+	request.subscriber.connection.pipeline.signalProgress()
 }
 
 func (b *broker) closeUnusedReader() {
@@ -285,7 +307,7 @@ func (b *broker) deliverMessage(event *wire.Event) {
 // handleMessageLoss closes the subscribers of messages. Their clients subscribe again, which starts another reader.
 func (b *broker) handleMessageLoss(err error) {
 	b.messages = nil
-	if errors.Is(err, watch.ErrCursorExpired) && b.messageTopicCount == 0 {
+	if errors.Is(err, watch.ErrCursorExpired) && !version.Feeds.IsEnabled(b.server.getClusterVersion()) {
 		err = errNoPubSub
 	}
 	for request := range b.requests {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/budget"
@@ -57,7 +58,7 @@ func runFeedSnapshot(c *connection, arguments [][]byte) {
 		return
 	}
 	s := c.server
-	snapshot, err := s.takeSnapshot(span)
+	snapshot, err := c.takeSnapshot(span)
 	c.arrivals.advance(s.platform.Monotonic(), true)
 	size := 0
 	for _, record := range snapshot.Records {
@@ -80,6 +81,20 @@ func runFeedSnapshot(c *connection, arguments [][]byte) {
 		c.writer.limitOutput()
 	}
 	c.writer.writeOutput()
+}
+
+func (c *connection) takeSnapshot(span keyspace.Span) (snapshot watch.Snapshot, err error) {
+	if !c.subscriber.isSubscribed() {
+		return c.server.takeSnapshot(span)
+	}
+	var isDone atomic.Bool
+	go func() {
+		snapshot, err = c.server.takeSnapshot(span)
+		isDone.Store(true)
+		c.pipeline.signalProgress()
+	}()
+	c.subscriber.writePushesUntil(isDone.Load, math.MaxInt64)
+	return snapshot, err
 }
 
 func (s *Server) takeSnapshot(span keyspace.Span) (snapshot watch.Snapshot, err error) {
@@ -167,6 +182,7 @@ func (c *connection) readBatch(span keyspace.Span, cursor watch.Cursor, blockTim
 			stream.Next(handleBatch)
 		} else {
 			outcomes <- outcome{batch, err}
+			c.pipeline.signalProgress()
 		}
 	}
 	s.feeds.Executor.Submit(func() {
@@ -174,13 +190,13 @@ func (c *connection) readBatch(span keyspace.Span, cursor watch.Cursor, blockTim
 		stream.Next(handleBatch)
 	})
 	defer s.feeds.Executor.Submit(func() { stream.Close() })
+	hasOutcome := func() bool { return len(outcomes) > 0 }
 	blockEnd := s.platform.Monotonic() + blockTime
 	for s.platform.Monotonic() < blockEnd && cursor.Stamp != 0 && !s.draining.Load() && !c.rawSocket.hasPeerClosed() &&
-		!c.isRevoked.Load() {
-		select {
-		case ended := <-outcomes:
+		!c.isRevoked.Load() && !c.subscriber.isClosed.Load() && !c.writer.isBroken {
+		if c.subscriber.writePushesUntil(hasOutcome, min(blockEnd, s.platform.Monotonic()+blockCheckInterval)) {
+			ended := <-outcomes
 			return ended.batch, ended.err
-		case <-time.After(min(blockEnd-s.platform.Monotonic(), blockCheckInterval)):
 		}
 	}
 	s.feeds.Executor.Submit(func() {
@@ -189,12 +205,11 @@ func (c *connection) readBatch(span keyspace.Span, cursor watch.Cursor, blockTim
 			stream.CatchUp()
 		}
 	})
-	select {
-	case ended := <-outcomes:
-		return ended.batch, ended.err
-	case <-time.After(s.config.Timeout):
+	if !c.subscriber.writePushesUntil(hasOutcome, s.platform.Monotonic()+s.config.Timeout) {
 		return watch.Batch{}, errFeedStalled
 	}
+	ended := <-outcomes
+	return ended.batch, ended.err
 }
 
 var errFeedStalled = fmt.Errorf("%w: waiting for a group of the prefix, or a transaction in it", dispatch.ErrTimeout)

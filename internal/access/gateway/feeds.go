@@ -6,7 +6,6 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
-	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
 // feedAnswerBytes is the usual bound of one answer with events.
@@ -34,10 +33,7 @@ func (s *Server) startFeeds(network transport.Network) {
 
 // serveFeedReaders passes the calls of Go clients on, and answers those of other gateways.
 func (s *Server) serveFeedReaders(server *rpc.Server) {
-	rpc.Handle(server, api.DescribeSubscriptions, s.feeds.Executor,
-		func(request *pb.DescribeSubscriptionsRequest, reply func(*pb.DescribeSubscriptionsResponse, error)) {
-			reply(s.broker.describeSubscriptions(request), nil)
-		})
+	rpc.Handle(server, api.DescribeSubscriptions, s.feeds.Executor, s.broker.serveSubscriptionQuery)
 	watch.ServeReaders(server, s.feeds.Executor, s.feeds.Source, func() bool {
 		return s.budget.HasCapacity(feedAnswerBytes, budget.Large)
 	})

@@ -3,7 +3,6 @@ package gateway
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -11,18 +10,24 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/access/budget"
 	"github.com/hollowbrook/hollowbrook/internal/access/resp"
+	"github.com/hollowbrook/hollowbrook/internal/access/watch"
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
-	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
-	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/users"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
-	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
-// peerQueryTimeout is how long PUBSUB waits for another gateway. The clients of one that is silent subscribe elsewhere.
-const peerQueryTimeout = time.Second
+const (
+	// subscribeRetryDelay separates the attempts of one SUBSCRIBE.
+	subscribeRetryDelay = 100 * time.Millisecond
+	// reasonFailedSubscription labels the disconnect of a client whose SUBSCRIBE has timed out.
+	reasonFailedSubscription = "failed_subscription"
+)
 
-var errNoPubSub = errors.New("pub/sub needs cluster version 4; upgrade all nodes")
+var (
+	errNoPubSub  = errors.New("pub/sub needs cluster version 4; upgrade all nodes")
+	errLostGrant = errors.New("the connection's new user may not read one of its channels")
+)
 
 // subscribedCommands are those that a RESP2 connection may send while it has a subscription, besides PING.
 var subscribedCommands = []string{"subscribe", "psubscribe", "unsubscribe", "punsubscribe", "quit", "reset"}
@@ -84,26 +89,65 @@ func newSubscribeHandler(isPattern bool) func(*connection, [][]byte) {
 			return
 		}
 		names := listTopicNames(arguments[1:], isPattern)
-		size := 0
 		spans := make([]keyspace.Span, len(names))
 		for index, name := range names {
 			spans[index] = name.getSpan()
-			size += 2 * (subscriptionOverhead + len(name.name))
 		}
-		if !c.authorizeSpan(getName(arguments[0]), spans...) {
+		if !c.checkSpans(getName(arguments[0]), spans...) {
 			return
 		}
-		err := errNoMemory
-		if c.server.budget.HasCapacity(size, budget.Large) {
-			c.pipeline.finishBatches()
-			err = c.server.broker.subscribe(&c.subscriber, names)
-			c.arrivals.advance(c.server.platform.Monotonic(), true)
-		}
-		if err != nil {
+		// Libraries subscribe again only after a lost connection, and nothing awaits the reply to that.
+		if err := c.subscriber.subscribe(names); isPermanentFailure(err) {
 			c.replyFeedError(err)
+		} else if err != nil {
+			c.subscriber.closeAfterFailure(reasonFailedSubscription, err)
 		}
+		c.arrivals.advance(c.server.platform.Monotonic(), true)
 		c.subscriber.writePushes()
 	}
+}
+
+// isPermanentFailure reports whether the repeat of a subscription would fail with err too.
+func isPermanentFailure(err error) bool {
+	return errors.Is(err, watch.ErrNoFeed) || errors.Is(err, watch.ErrSnapshotTooLarge) || errors.Is(err, errNoPubSub)
+}
+
+// subscribe waits until s has the topics, and their confirmations in its queue. It repeats a temporary failure until
+// the timeout.
+func (s *subscriber) subscribe(names []topicName) error {
+	c := s.connection
+	b := c.server.broker
+	size := 0
+	for _, name := range names {
+		size += 2 * (subscriptionOverhead + len(name.name))
+	}
+	c.pipeline.finishBatches()
+	deadline := c.server.platform.Monotonic() + c.server.config.Timeout
+	for unpaidCount := len(names); ; {
+		err := c.acquireRate(unpaidCount)
+		if err == nil {
+			unpaidCount = 0
+			err = errNoMemory
+			if c.server.budget.HasCapacity(size, budget.Large) {
+				err = b.runRequest(&subscriptionRequest{subscriber: s, names: names, apply: b.addSubscriptions}, deadline)
+			}
+		}
+		retryTime := c.server.platform.Monotonic() + subscribeRetryDelay
+		if err == nil || isPermanentFailure(err) || retryTime >= deadline || c.server.draining.Load() {
+			return err
+		}
+		s.writePushesUntil(func() bool { return false }, retryTime)
+	}
+}
+
+// closeAfterFailure ends the connection after the earlier replies, and without one for the current command.
+func (s *subscriber) closeAfterFailure(reason string, cause error) {
+	c := s.connection
+	c.closeReason = reason
+	c.server.commandRefusals.Do(func() {
+		c.server.config.Logger.Warn("closed a subscriber", "reason", reason, "user", c.login.Name,
+			"peer", c.socket.RemoteAddr().String(), "error", cause)
+	})
 }
 
 func newUnsubscribeHandler(isPattern bool) func(*connection, [][]byte) {
@@ -115,7 +159,7 @@ func newUnsubscribeHandler(isPattern bool) func(*connection, [][]byte) {
 			names = slices.SortedFunc(maps.Keys(s.topics), func(a, b topicName) int { return strings.Compare(a.name, b.name) })
 			names = slices.DeleteFunc(names, func(name topicName) bool { return name.isPattern != isPattern })
 		}
-		b.run(func() {
+		s.runAfterMessages(names, func() {
 			for _, name := range names {
 				b.removeSubscription(s, name)
 				b.confirm(s, "unsubscribe", name, true)
@@ -124,101 +168,58 @@ func newUnsubscribeHandler(isPattern bool) func(*connection, [][]byte) {
 				b.confirm(s, "unsubscribe", topicName{isPattern: isPattern}, false)
 			}
 		})
-		s.writePushes()
 	}
+}
+
+// runAfterMessages runs task on the broker's executor, once s has each message of names that was acknowledged before
+// this call. If that takes longer than the timeout, it closes the connection instead, and returns false.
+func (s *subscriber) runAfterMessages(names []topicName, task func()) (hasRun bool) {
+	c := s.connection
+	request := &subscriptionRequest{subscriber: s, apply: func(*subscriptionRequest) { task() }}
+	for _, name := range names {
+		if _, isSubscribed := s.topics[name]; isSubscribed && isMessageTopic(name) {
+			request.names = append(request.names, name)
+		}
+	}
+	c.pipeline.finishBatches()
+	err := c.server.broker.runRequest(request, c.server.platform.Monotonic()+c.server.config.Timeout)
+	c.arrivals.advance(c.server.platform.Monotonic(), true)
+	if err != nil {
+		s.closeAfterFailure(reasonLostMessages, err)
+	}
+	s.writePushes()
+	return err == nil
+}
+
+// drainSubscriptions is endSubscriptions after the acknowledged messages. It returns false if it has closed the
+// connection instead.
+func (s *subscriber) drainSubscriptions() (isDrained bool) {
+	return !s.isSubscribed() || s.runAfterMessages(slices.Collect(maps.Keys(s.topics)), s.removeSubscriptions)
 }
 
 // endSubscriptions ends all without a confirmation, and writes the pushes that precede that.
 func (s *subscriber) endSubscriptions() {
-	if !s.isSubscribed() {
-		return
-	}
-	b := s.connection.server.broker
-	b.run(func() {
-		for name := range s.topics {
-			b.removeSubscription(s, name)
-		}
-	})
-	s.writePushes()
-}
-
-func runPubSub(c *connection, arguments [][]byte) {
-	request := &pb.DescribeSubscriptionsRequest{}
-	subcommand := getName(arguments[1])
-	switch {
-	case subcommand == "numsub" && !c.authorizeKeys("pubsub", arguments[2:]):
-		return
-	case subcommand == "numsub":
-		request.Channels = arguments[2:]
-	case len(arguments) > 3:
-		c.replyError(fmt.Sprintf("ERR unknown subcommand or wrong number of arguments for '%s'. Try PUBSUB HELP.",
-			truncateArgument(arguments[1])))
-		return
-	case subcommand == "numpat":
-		request.ListsPatterns = true
-	case len(arguments) == 3:
-		request.ChannelPattern = append([]byte{}, arguments[2]...)
-	default:
-		request.ChannelPattern = []byte("*")
-	}
-	c.pipeline.finishBatches()
-	total := c.server.describeAllSubscriptions(request)
-	c.arrivals.advance(c.server.platform.Monotonic(), true)
-	names := slices.DeleteFunc(total.Names, func(name []byte) bool { return !c.login.Prefixes.Contains(name) })
-	switch output := c.reply(); subcommand {
-	case "numsub":
-		output.WriteArrayHeader(2 * len(request.Channels))
-		for index, channel := range request.Channels {
-			output.WriteBulk(channel)
-			output.WriteInteger(int64(total.SubscriberCounts[index]))
-		}
-	case "numpat":
-		output.WriteInteger(int64(len(names)))
-	default:
-		output.WriteArrayHeader(len(names))
-		for _, name := range names {
-			output.WriteBulk(name)
-		}
+	if s.isSubscribed() {
+		s.connection.server.broker.run(s.removeSubscriptions)
+		s.writePushes()
 	}
 }
 
-// describeAllSubscriptions adds up the answers of this gateway and of the others that answer in time.
-func (s *Server) describeAllSubscriptions(request *pb.DescribeSubscriptionsRequest) *pb.DescribeSubscriptionsResponse {
-	peers := slices.DeleteFunc(slices.Clone(s.ListGateways()), func(address string) bool {
-		return address == s.advertisedAddress
-	})
-	answers := make(chan *pb.DescribeSubscriptionsResponse, len(peers))
-	for _, address := range peers {
-		rpc.Call(s.peerCalls, address, api.DescribeSubscriptions, request, peerQueryTimeout,
-			func(answer *pb.DescribeSubscriptionsResponse, _ error) { answers <- answer })
+// removeSubscriptions runs on the broker's executor.
+func (s *subscriber) removeSubscriptions() {
+	for name := range s.topics {
+		s.connection.server.broker.removeSubscription(s, name)
 	}
-	total := s.broker.describeSubscriptions(request)
-	for range peers {
-		answer := <-answers
-		total.Names = append(total.Names, answer.GetNames()...)
-		for index := range min(len(answer.GetSubscriberCounts()), len(total.SubscriberCounts)) {
-			total.SubscriberCounts[index] += answer.SubscriberCounts[index]
-		}
-	}
-	slices.SortFunc(total.Names, bytes.Compare)
-	total.Names = slices.CompactFunc(total.Names, bytes.Equal)
-	return total
 }
 
-// describeSubscriptions may be called from any goroutine.
-func (b *broker) describeSubscriptions(request *pb.DescribeSubscriptionsRequest) *pb.DescribeSubscriptionsResponse {
-	b.mutex.RLock()
-	defer b.mutex.RUnlock()
-	response := &pb.DescribeSubscriptionsResponse{}
-	for _, channel := range request.GetChannels() {
-		response.SubscriberCounts = append(response.SubscriberCounts, uint32(len(b.channels[string(channel)])))
-	}
-	if request.GetListsPatterns() || request.ChannelPattern != nil {
-		for name := range b.getTopics(request.GetListsPatterns()) {
-			if request.GetListsPatterns() || matchGlob(request.ChannelPattern, []byte(name)) {
-				response.Names = append(response.Names, []byte(name))
-			}
+// checkLogin precedes a change of the connection's login, which may be nil. If that lacks a topic, the connection ends
+// after the current reply.
+func (s *subscriber) checkLogin(login *users.Login) {
+	for name := range s.topics {
+		if login == nil || !login.Prefixes.Covers(name.getSpan()) {
+			s.endSubscriptions()
+			s.closeAfterFailure(reasonLostMessages, errLostGrant)
+			return
 		}
 	}
-	return response
 }

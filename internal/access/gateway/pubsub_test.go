@@ -37,6 +37,8 @@ func TestFeedsAndMessagesWhileRangesMove(t *testing.T) {
 	for name, test := range map[string]func(t *testing.T, address, otherAddress string){
 		"replies": testSubscriptionReplies, "order": testMessageOrder, "mirror": testMirrorChannel,
 		"feed commands": testFeedCommands, "slow subscriber": testSlowSubscriber,
+		"unsubscribe": testMessagesPrecedeTheEndOfASubscription, "later mirror": testLaterSnapshotIsACurrentCut,
+		"blocked read": testMessagesPassABlockedRead,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, server.Address(), cluster.RedisAddress) })
 	}
@@ -45,6 +47,8 @@ func TestFeedsAndMessagesWhileRangesMove(t *testing.T) {
 		"the gateway still counts memory")
 
 	t.Run("PUBSUB", func(t *testing.T) { testSubscriptionCounts(t, cluster.RedisAddress, server.Address()) })
+	t.Run("many channels", func(t *testing.T) { testListOfManyChannels(t, cluster.RedisAddress, server.Address()) })
+	t.Run("removed feed", func(t *testing.T) { testResubscriptionWaitsForTheFeed(t, cluster, server.Address()) })
 	t.Run("Socket.IO", func(t *testing.T) {
 		newScriptRunner("testdata/socket_io.js", socketIORuntime)(t, cluster.RedisAddress, server.Address())
 	})

@@ -41,13 +41,17 @@ func (c *scope) replyWithArgument(argument []byte) {
 }
 
 func runQuit(c *connection, _ [][]byte) {
-	c.reply().WriteStatus("OK")
-	c.closeReason = reasonQuit
+	if c.subscriber.drainSubscriptions() {
+		c.reply().WriteStatus("OK")
+		c.closeReason = reasonQuit
+	}
 }
 
 func runReset(c *connection, _ [][]byte) {
 	c.pipeline.finishBatches() // Earlier commands reply in the earlier protocol.
-	c.subscriber.endSubscriptions()
+	if !c.subscriber.drainSubscriptions() {
+		return
+	}
 	c.multi = multiState{}
 	c.output.IsRESP3 = false
 	c.name = ""

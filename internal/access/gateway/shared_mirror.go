@@ -3,16 +3,25 @@ package gateway
 import (
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"maps"
 	"slices"
+	"time"
 	"unicode/utf8"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/budget"
 	"github.com/hollowbrook/hollowbrook/internal/access/watch"
 )
 
-// mirroredKeyOverhead is about the memory of a mirrored key apart from its bytes.
-const mirroredKeyOverhead = 160
+const (
+	// mirroredKeyOverhead is about the memory of a mirrored key apart from its bytes.
+	mirroredKeyOverhead = 160
+	// removedMirrorLifetime is how long the subscribers of a mirror wait for its feed to be created again.
+	removedMirrorLifetime = 10 * time.Minute
+)
+
+// errFeedRemoved is the temporary form of [watch.ErrNoFeed].
+var errFeedRemoved = errors.New("the feed of the mirror has been removed")
 
 // sharedMirror serves all subscribers of one prefix. It encodes each change once. The executor of feeds owns it.
 type sharedMirror struct {
@@ -25,8 +34,9 @@ type sharedMirror struct {
 	snapshot *push
 	// chargedBytes is what the budget counts for events, and for a snapshot of them.
 	chargedBytes int
-	// requestCount is the waiting requests that name the mirror.
-	requestCount int
+	waiters      map[*mirrorWaiter]struct{}
+	// isRetained keeps a mirror whose requests have timed out during its first snapshot, for their repeats.
+	isRetained bool
 }
 
 // mirrorEvent is the JSON form of a change. A key or value that is not UTF-8 is in the hexadecimal field instead.
@@ -61,22 +71,38 @@ func encodeChange(change *watch.Change) []byte {
 	return encoded
 }
 
-// acquireMirror returns the mirror of name for one more request.
-func (b *broker) acquireMirror(name topicName) *sharedMirror {
-	m := b.mirrors[name.name]
-	if m == nil {
-		m = &sharedMirror{broker: b, name: name.name, mirror: watch.StartMirror(&b.server.feeds, name.getSpan())}
-		b.mirrors[name.name] = m
-		m.mirror.Next(m.handleUpdate)
-	}
-	m.requestCount++
-	return m
+// mirrorWaiter is the part of a request that names one mirror.
+type mirrorWaiter struct {
+	mirror    *sharedMirror
+	request   *subscriptionRequest
+	cutNumber int
+	// pushes is empty until the mirror is at that cut. It then has the snapshot, and the updates that have followed while
+	// the request waits for other topics.
+	pushes []*push
 }
 
-func (m *sharedMirror) isLoading() bool { return m.events == nil }
+func (w *mirrorWaiter) isWaiting() bool { return len(w.pushes) == 0 }
 
+// awaitSnapshot makes request wait for a snapshot of the mirror of name.
+func (b *broker) awaitSnapshot(name topicName, request *subscriptionRequest) *mirrorWaiter {
+	m := b.mirrors[name.name]
+	isNew := m == nil
+	if isNew {
+		m = &sharedMirror{broker: b, name: name.name, waiters: map[*mirrorWaiter]struct{}{}}
+		m.mirror = watch.StartMirror(&b.server.feeds, name.getSpan())
+		b.mirrors[name.name] = m
+	}
+	waiter := &mirrorWaiter{mirror: m, request: request, cutNumber: m.mirror.RequestCut()}
+	m.waiters[waiter] = struct{}{}
+	if isNew {
+		m.mirror.Next(m.handleUpdate)
+	}
+	return waiter
+}
+
+// closeIfUnused lets a first snapshot finish, because its scan may outlast the timeout of each request for it.
 func (m *sharedMirror) closeIfUnused() {
-	if m.requestCount == 0 && m.broker.channels[m.name] == nil {
+	if len(m.waiters) == 0 && m.broker.channels[m.name] == nil && m.events != nil && !m.isRetained {
 		m.close()
 	}
 }
@@ -89,40 +115,60 @@ func (m *sharedMirror) close() {
 	}
 }
 
-// listRequests returns the waiting requests that name m.
-func (m *sharedMirror) listRequests() (requests []*subscribeRequest) {
-	for request := range m.broker.requests {
-		if slices.Contains(request.mirrors, m) {
-			requests = append(requests, request)
-		}
-	}
-	return requests
-}
-
 func (m *sharedMirror) handleUpdate(update watch.Update, err error) {
 	b := m.broker
+	if err == nil && m.events == nil && len(m.waiters) == 0 {
+		m.isRetained = true
+		b.server.feeds.Executor.After(b.server.config.Timeout, func() {
+			m.isRetained = false
+			m.closeIfUnused()
+		})
+	}
 	var message *push
-	if err == nil {
+	if err == nil && (update.IsSnapshot || len(update.Changes) > 0) {
 		message, err = m.applyUpdate(update)
 	}
 	if err != nil {
-		m.close()
-		b.channels[m.name].closeAll()
-		for _, request := range m.listRequests() {
-			b.endRequest(request, err)
-		}
+		m.handleFailure(err)
 		return
 	}
-	b.queueForAll(b.channels[m.name], message)
+	if message != nil {
+		b.queueForAll(b.channels[m.name], message)
+	}
 	b.server.feeds.Executor.Submit(func() {
 		if b.mirrors[m.name] == m {
 			m.mirror.Next(m.handleUpdate)
 		}
 	})
-	if update.IsSnapshot {
-		for _, request := range m.listRequests() {
-			b.continueRequest(request)
+	for waiter := range m.waiters {
+		switch {
+		case !waiter.isWaiting() && message != nil:
+			waiter.pushes = append(waiter.pushes, message)
+		case waiter.isWaiting() && waiter.cutNumber <= update.CutNumber:
+			waiter.pushes = []*push{m.encodeSnapshot()}
+			b.continueRequest(waiter.request)
 		}
+	}
+}
+
+func (m *sharedMirror) handleFailure(err error) {
+	b := m.broker
+	m.close()
+	if errors.Is(err, watch.ErrNoFeed) && b.channels[m.name] != nil {
+		b.removedMirrors[m.name]++
+		b.server.feeds.Executor.After(removedMirrorLifetime, func() {
+			b.removedMirrors[m.name]--
+			if b.removedMirrors[m.name] == 0 {
+				delete(b.removedMirrors, m.name)
+			}
+		})
+	}
+	if errors.Is(err, watch.ErrNoFeed) && b.removedMirrors[m.name] > 0 {
+		err = errFeedRemoved
+	}
+	b.channels[m.name].closeAll()
+	for waiter := range m.waiters {
+		b.endRequest(waiter.request, err)
 	}
 }
 

@@ -123,5 +123,23 @@ func (s *subscriber) writePushes() {
 	}
 }
 
+// writePushesUntil serves the subscriptions while a command waits. It returns false at the monotonic deadline. Whoever
+// makes isDone true must then call [pipeline.signalProgress].
+func (s *subscriber) writePushesUntil(isDone func() bool, deadline time.Duration) bool {
+	c := s.connection
+	for !isDone() {
+		timeout := deadline - c.server.platform.Monotonic()
+		if timeout <= 0 {
+			return false
+		}
+		if s.hasPushes.Load() {
+			s.writePushes() // It may take the signal.
+		} else {
+			c.pipeline.progress.wait(timeout)
+		}
+	}
+	return true
+}
+
 // maxSpareQueueLength bounds the memory that a burst leaves behind.
 const maxSpareQueueLength = 64

@@ -78,7 +78,7 @@ func (m *MessageReader) takeAnswer(request *pb.ReadChangesRequest, response *pb.
 	}
 	for _, barrier := range m.barriers {
 		for _, piece := range response.GetPieces() {
-			if piece.GetGroup() == request.Group && piece.GetPosition() != 0 && slices.Contains(barrier.requests, request) {
+			if isOwnedPiece(request, piece) && slices.Contains(barrier.requests, request) {
 				barrier.passed = barrier.passed.Add(piece.GetSpan().Decode())
 			}
 		}
@@ -96,3 +96,9 @@ func (m *MessageReader) handleProgress() {
 }
 
 func (m *MessageReader) handleFailure(err error) { m.handleLoss(err) }
+
+// isOwnedPiece reports whether the group of request has answered for piece as its owner. The answer must not be
+// truncated.
+func isOwnedPiece(request *pb.ReadChangesRequest, piece *pb.FeedPiece) bool {
+	return piece.GetGroup() == request.GetGroup() && piece.GetPosition() != 0 && !piece.GetAwaitsAcquire()
+}

@@ -18,7 +18,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
-// UpdateInterval is the least time between two updates of a mirror.
+// UpdateInterval is the least time between two updates of a mirror, apart from the cuts that its consumer requests.
 const UpdateInterval = 100 * time.Millisecond
 
 // Change is the latest state of a key. An expiry has IsDelete too, and no Stamp.
@@ -33,6 +33,9 @@ type Update struct {
 	IsSnapshot bool
 	// Changes are in key order.
 	Changes []Change
+	// CutNumber is 0, or the updates up to this one are the cut for that result of [Mirror.RequestCut], and for all lower
+	// ones. Changes may then be empty.
+	CutNumber int
 }
 
 // expiry is the time at which the record of key expires, in Unix milliseconds.
@@ -51,6 +54,9 @@ type Mirror struct {
 	reader   *reader
 	// cursor is that of the last snapshot, or 0 before the first.
 	cursor wire.Stamp
+	// highestStamp is that of cursor and of the events that the mirror has received.
+	highestStamp wire.Stamp
+	cuts         cutRequests
 
 	// changes is the next update. It has changedBytes of keys and values.
 	changes      map[string]Change
@@ -64,6 +70,8 @@ type Mirror struct {
 	clockOffset time.Duration
 	// dueTimeMs is 0, or the latest expiry that is due by that clock and has not been reported.
 	dueTimeMs int64
+	// dueGroups has those that have reached dueTimeMs since the last tick. Only locked keys still wait there.
+	dueGroups map[uint32]bool
 
 	timer platform.Timer
 	// isDue is set once UpdateInterval has passed since the last update.
@@ -75,7 +83,7 @@ type Mirror struct {
 
 // StartMirror returns a mirror of span, whose first update is a snapshot.
 func StartMirror(config *Config, span keyspace.Span) *Mirror {
-	m := &Mirror{config: config, span: span}
+	m := &Mirror{config: config, span: span, dueGroups: map[uint32]bool{}}
 	m.timer = config.Executor.After(UpdateInterval, m.tick)
 	return m
 }
@@ -101,6 +109,7 @@ func (m *Mirror) discardState() {
 	if m.reader != nil {
 		m.reader.close()
 	}
+	m.cuts.discardCut()
 	m.snapshot = nil
 	m.reader = nil
 	m.changes = map[string]Change{}
@@ -119,6 +128,7 @@ func (m *Mirror) startSnapshot() {
 		return
 	}
 	m.discardState()
+	cutNumber := m.cuts.lastNumber
 	m.snapshot = NewSnapshotCall(m.config, m.span)
 	m.snapshot.Next(func(snapshot Snapshot, err error) {
 		m.snapshot = nil
@@ -127,6 +137,7 @@ func (m *Mirror) startSnapshot() {
 			return
 		}
 		m.cursor = snapshot.Cursor.Stamp
+		m.highestStamp = m.cursor
 		m.setClusterTime(snapshot.TimeMs)
 		m.reader = startReader(m.config, m.span, snapshot.Cursor, m)
 		m.reader.locateDeadline = 0
@@ -134,13 +145,24 @@ func (m *Mirror) startSnapshot() {
 			m.recordChange(Change{Event: wire.Event{Record: record, Stamp: m.cursor}})
 		}
 		m.isSnapshot = true
+		m.cuts.endedNumber = cutNumber
 		m.deliverUpdate()
+		m.startCut()
 	})
 }
 
 func (m *Mirror) planRequest(request *pb.ReadChangesRequest) bool {
-	if findProgress(slices.Values(request.Pieces)).timeMs < m.dueTimeMs {
-		request.MinTimeMs = m.dueTimeMs
+	own := findProgress(slices.Values(request.Pieces))
+	goal := m.cuts.getGoal()
+	if own.watermark < goal.watermark {
+		request.MinWatermark = uint64(goal.watermark)
+	}
+	if own.timeMs < goal.timeMs {
+		request.MinTimeMs = goal.timeMs
+	}
+	if own.timeMs < m.dueTimeMs && !m.dueGroups[request.Group] {
+		request.MinTimeMs = max(request.MinTimeMs, m.dueTimeMs)
+		request.ListsLockedSpans = true
 	}
 	return true
 }
@@ -149,14 +171,26 @@ func (m *Mirror) setClusterTime(timeMs int64) {
 	m.clockOffset = time.Duration(timeMs)*time.Millisecond - m.config.Platform.Monotonic()
 }
 
-func (m *Mirror) takeAnswer(_ *pb.ReadChangesRequest, response *pb.ReadChangesResponse) error {
+func (m *Mirror) takeAnswer(request *pb.ReadChangesRequest, response *pb.ReadChangesResponse) error {
 	m.setClusterTime(response.GetNowMs())
-	return visitEvents(response.GetBlocks(), func(event *wire.Event) {
-		if event.Stamp > m.cursor && !event.IsOvertaken {
+	err := visitEvents(response.GetBlocks(), func(event *wire.Event) {
+		if event.Stamp > m.cursor {
 			m.config.Stamps.Observe(event.Stamp)
-			m.recordChange(Change{Event: cloneEvent(event)})
+			m.takeEvent(event)
 		}
 	})
+	if logTimeMs := response.GetLogTimeMs(); err == nil && logTimeMs != 0 {
+		m.dueGroups[request.Group] = logTimeMs >= request.MinTimeMs
+		m.reportUnlockedExpiries(request, response)
+	}
+	return err
+}
+
+func (m *Mirror) takeEvent(event *wire.Event) {
+	m.highestStamp = max(m.highestStamp, event.Stamp)
+	if m.cuts.admitEvent(event) {
+		m.recordChange(Change{Event: cloneEvent(event)})
+	}
 }
 
 func (m *Mirror) recordChange(change Change) {
@@ -197,7 +231,10 @@ func (m *Mirror) tick() {
 	m.timer = m.config.Executor.After(UpdateInterval, m.tick)
 	m.startSnapshot()
 	if m.reader != nil {
-		m.reportExpiries()
+		m.tickCut()
+		if !m.cuts.isDeferringEvents() { // One of those may renew a record.
+			m.reportExpiries()
+		}
 		m.reader.resume()
 	}
 	m.isDue = true
@@ -213,21 +250,47 @@ func (m *Mirror) reportExpiries() {
 	for _, piece := range pieces {
 		nowMs = max(nowMs, piece.GetTimeMs())
 	}
-	var expiredKeys []string
 	m.dueTimeMs = 0
-	m.expiries.Scan(func(due expiry) bool {
-		if due.timeMs > nowMs {
-			return false
-		}
-		index, _ := slices.BinarySearchFunc(pieces, due.key, func(piece *pb.FeedPiece, key string) int {
-			return cmp.Or(strings.Compare(string(piece.GetSpan().GetStart()), key), -1)
-		})
-		if pieces[index-1].GetTimeMs() >= due.timeMs {
-			expiredKeys = append(expiredKeys, due.key)
-		} else {
+	clear(m.dueGroups)
+	m.removeExpired(nowMs, func(due expiry) bool {
+		isExpired := findSpan(pieces, (*pb.FeedPiece).GetSpan, due.key).GetTimeMs() >= due.timeMs
+		if !isExpired {
 			m.dueTimeMs = due.timeMs
 		}
-		return true
+		return isExpired
+	})
+}
+
+// reportUnlockedExpiries removes the expired records of an answer that only the locks of other keys hold back.
+func (m *Mirror) reportUnlockedExpiries(request *pb.ReadChangesRequest, response *pb.ReadChangesResponse) {
+	if m.cuts.isDeferringEvents() {
+		return
+	}
+	m.removeExpired(response.GetLogTimeMs(), func(due expiry) bool {
+		return isOwnedPiece(request, findSpan(response.GetPieces(), (*pb.FeedPiece).GetSpan, due.key)) &&
+			findSpan(response.GetLockedSpans(), func(span *pb.Span) *pb.Span { return span }, due.key) == nil
+	})
+}
+
+// findSpan returns the element whose span contains key, or nil. The spans are disjoint and in key order.
+func findSpan[Element any](elements []*Element, getSpan func(*Element) *pb.Span, key string) *Element {
+	index, _ := slices.BinarySearchFunc(elements, key, func(element *Element, key string) int {
+		return cmp.Or(strings.Compare(string(getSpan(element).GetStart()), key), -1)
+	})
+	if index == 0 || !getSpan(elements[index-1]).Decode().Contains([]byte(key)) {
+		return nil
+	}
+	return elements[index-1]
+}
+
+// removeExpired reports the expiries up to timeMs for which isFinal holds, in their order.
+func (m *Mirror) removeExpired(timeMs int64, isFinal func(expiry) bool) {
+	var expiredKeys []string
+	m.expiries.Scan(func(due expiry) bool {
+		if due.timeMs <= timeMs && isFinal(due) {
+			expiredKeys = append(expiredKeys, due.key)
+		}
+		return due.timeMs <= timeMs
 	})
 	for _, key := range expiredKeys {
 		m.recordChange(Change{Event: wire.Event{Record: wire.Record{Key: []byte(key)}, IsDelete: true}, IsExpiry: true})
@@ -236,7 +299,8 @@ func (m *Mirror) reportExpiries() {
 
 func (m *Mirror) deliverUpdate() {
 	done := m.done
-	hasUpdate := m.isSnapshot || m.isDue && len(m.changes) > 0
+	isCut := done != nil && m.advanceCut()
+	hasUpdate := m.isSnapshot || isCut || m.isDue && len(m.changes) > 0
 	if done == nil || !hasUpdate && m.err == nil {
 		return
 	}
@@ -251,5 +315,11 @@ func (m *Mirror) deliverUpdate() {
 	m.isSnapshot = false
 	m.isDue = false
 	m.done = nil
+	if isCut {
+		m.endCut()
+	}
+	if isCut || update.IsSnapshot {
+		update.CutNumber = m.cuts.endedNumber
+	}
 	done(update, m.err)
 }

@@ -1,10 +1,12 @@
 package watch
 
 import (
+	"iter"
 	"math"
 	"slices"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
@@ -20,11 +22,14 @@ type present struct {
 	owners []*pb.FeedPiece
 }
 
-// presentSearch asks the leader of each owner of a span for its stamp.
+// presentSearch asks the leader of each owner of a span for its stamp. A write intent may belong to a transaction that
+// another group has committed at a later stamp. So the search follows a piece with intents until those have ended.
 type presentSearch struct {
 	*reader
 	found present
-	done  func(present, error)
+	// lockedStamp is 0, or the highest stamp at which a leader has answered for a piece with intents.
+	lockedStamp uint64
+	done        func(present, error)
 }
 
 // findPresent searches in the feed of cursor, or in any for the zero cursor. It calls done once, unless the result is
@@ -36,21 +41,60 @@ func findPresent(config *Config, span keyspace.Span, cursor Cursor, done func(pr
 	return search.reader
 }
 
-func (*presentSearch) planRequest(*pb.ReadChangesRequest) bool { return true }
+// findPresentAt is findPresent without the catalog. hints cover span, each with the group to ask first.
+func findPresentAt(
+	config *Config, span keyspace.Span, cursor Cursor, hints iter.Seq[*pb.FeedPiece], done func(present, error),
+) *reader {
+	search := &presentSearch{found: present{timeMs: math.MaxInt64}, done: done}
+	search.reader = newReader(config, span, cursor, search)
+	for hint := range hints {
+		search.addPiece(&pb.FeedPiece{Span: hint.GetSpan(), Group: hint.GetGroup()})
+	}
+	search.resume()
+	return search.reader
+}
 
-func (s *presentSearch) takeAnswer(_ *pb.ReadChangesRequest, response *pb.ReadChangesResponse) error {
+func (s *presentSearch) planRequest(request *pb.ReadChangesRequest) bool {
+	if !api.NeedsLeader(request) {
+		request.MinWatermark = s.lockedStamp + 1
+	}
+	return true
+}
+
+func (s *presentSearch) takeAnswer(request *pb.ReadChangesRequest, response *pb.ReadChangesResponse) error {
+	isFromLeader := api.NeedsLeader(request)
+	// The anchor of each transaction is within a span of all keys.
+	hasAllAnchors := s.span.Covers(keyspace.Span{})
 	response.Pieces = slices.DeleteFunc(response.Pieces, func(piece *pb.FeedPiece) bool {
-		s.found.cursor.Stamp = max(s.found.cursor.Stamp, wire.Stamp(piece.GetPosition()))
-		if piece.GetPosition() != 0 {
-			s.found.owners = append(s.found.owners, &pb.FeedPiece{Span: piece.GetSpan(), Group: piece.GetGroup()})
+		position := piece.GetPosition()
+		isCurrent := isFromLeader && isOwnedPiece(request, piece) && !response.GetIsTruncated()
+		isUnlocked := isCurrent && piece.GetWatermark() >= position
+		switch {
+		case position == 0:
+			return false
+		case isUnlocked || hasAllAnchors:
+		case isFromLeader && hasZeroPosition(request, piece.GetSpan().Decode()):
+			s.lockedStamp = max(s.lockedStamp, position)
+			return false
+		case piece.GetWatermark() <= s.lockedStamp:
+			return false
 		}
-		return piece.GetPosition() != 0
+		s.found.cursor.Stamp = max(s.found.cursor.Stamp, wire.Stamp(position))
+		s.found.owners = append(s.found.owners, &pb.FeedPiece{Span: piece.GetSpan(), Group: piece.GetGroup()})
+		return true
 	})
-	if response.GetNowMs() < s.found.timeMs {
+	if isFromLeader && response.GetNowMs() < s.found.timeMs {
 		s.found.timeMs = response.GetNowMs()
 		s.found.acceptedMs = response.GetAcceptedMs()
 	}
 	return nil
+}
+
+// hasZeroPosition reports whether request asks for the stamp of a part of span.
+func hasZeroPosition(request *pb.ReadChangesRequest, span keyspace.Span) bool {
+	return slices.ContainsFunc(request.Pieces, func(asked *pb.FeedPiece) bool {
+		return asked.GetPosition() == 0 && asked.GetSpan().Decode().Overlaps(span)
+	})
 }
 
 func (s *presentSearch) handleProgress() {
@@ -83,19 +127,12 @@ func NewPresentFinder(config *Config, cursor Cursor) *PresentFinder {
 // call, or before the cluster time timeMs. acceptedMs is the time to which an operator has set the timeline of timeMs,
 // or 0. The previous call must have been answered.
 func (f *PresentFinder) Find(done func(stamp wire.Stamp, timeMs, acceptedMs int64, err error)) {
-	search := &presentSearch{found: present{timeMs: math.MaxInt64}}
-	search.done = func(found present, err error) {
+	f.search = findPresentAt(f.config, keyspace.Span{}, f.feed, slices.Values(f.owners), func(found present, err error) {
 		if err == nil {
 			f.owners = found.owners
 		}
 		done(found.cursor.Stamp, found.timeMs, found.acceptedMs, err)
-	}
-	search.reader = newReader(f.config, keyspace.Span{}, f.feed, search)
-	for _, owner := range f.owners {
-		search.addPiece(owner)
-	}
-	f.search = search.reader
-	search.resume()
+	})
 }
 
 // Close ends a running search.

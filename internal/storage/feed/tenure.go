@@ -18,6 +18,7 @@ type part struct {
 	time                int64
 	group               keyspace.GroupID
 	isFormerOwner       bool
+	awaitsAcquire       bool
 
 	// wasSentBack is the IsFormerOwner of the request.
 	wasSentBack bool
@@ -102,7 +103,8 @@ func (v *View) findTenure(p *part, moves []*Move) {
 	isBeforeFeed := p.wasSentBack && p.position < v.floor
 	p.isExpired = p.position != 0 && (p.position < v.horizon || isBeforeFeed)
 	switch {
-	case spanState.Phase == ownership.Prepared: // The reader waits here for the Acquire.
+	case spanState.Phase == ownership.Prepared:
+		p.awaitsAcquire = true
 	case spanState.Group != v.ownership.Group():
 		p.group = spanState.Group
 	default:

@@ -33,6 +33,8 @@ type Bound struct {
 	Watermark wire.Stamp
 	// Time is the lowest of the log time and the PrepareTime of each write intent.
 	Time int64
+	// HasIntent is set if the span has a write intent.
+	HasIntent bool
 }
 
 // ChunkReader calls visit for the stored chunks of a feed whose Stamp exceeds position, in order, until it returns
@@ -97,8 +99,13 @@ func (s *Set) OpenView(id uint64, pieces []*pb.FeedPiece, state State) *View {
 	v.floor = max(v.floor, log.gapStamp)
 	v.stamp, _ = s.owner.GetProgress()
 	lowest := v.stamp
+	asksForPresent := slices.ContainsFunc(pieces, func(piece *pb.FeedPiece) bool { return piece.GetPosition() == 0 })
 	for _, piece := range pieces {
-		v.bounds = append(v.bounds, state.GetBound(piece.GetSpan().Decode()))
+		bound := state.GetBound(piece.GetSpan().Decode())
+		if asksForPresent && bound.HasIntent { // Its prepare may be the last entry.
+			bound.Watermark = min(bound.Watermark, v.stamp-1)
+		}
+		v.bounds = append(v.bounds, bound)
 		lowest = min(lowest, v.getPosition(piece))
 	}
 	v.chunks = slices.Clone(skipChunks(log.sealed, lowest))
@@ -220,7 +227,7 @@ func appendPiece(pieces []*pb.FeedPiece, p *part) []*pb.FeedPiece {
 	if len(pieces) > 0 {
 		last := pieces[len(pieces)-1]
 		isAlike := last.Position == uint64(p.position) && last.Group == uint32(p.group) &&
-			last.IsFormerOwner == p.isFormerOwner
+			last.IsFormerOwner == p.isFormerOwner && last.AwaitsAcquire == p.awaitsAcquire
 		if isAlike && bytes.Equal(last.Span.End, p.span.Start) {
 			last.Span.End = p.span.End
 			last.Watermark = min(last.Watermark, uint64(p.watermark))
@@ -235,6 +242,7 @@ func appendPiece(pieces []*pb.FeedPiece, p *part) []*pb.FeedPiece {
 		TimeMs:        p.time,
 		Group:         uint32(p.group),
 		IsFormerOwner: p.isFormerOwner,
+		AwaitsAcquire: p.awaitsAcquire,
 	})
 }
 

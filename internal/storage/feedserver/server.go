@@ -37,7 +37,7 @@ const (
 
 // Store is the part of the store that the server uses.
 type Store interface {
-	ReadChanges(feedID uint64, pieces []*pb.FeedPiece) (*pb.ReadChangesResponse, error)
+	ReadChanges(feedID uint64, pieces []*pb.FeedPiece, listsLockedSpans bool) (*pb.ReadChangesResponse, error)
 	IsArchiveFeed(id uint64) bool
 	Stamp() wire.Stamp
 	GetFeedStamp() wire.Stamp
@@ -268,7 +268,7 @@ func (s *Server) searchChanges(p *poll) (*pb.ReadChangesResponse, error) {
 	}
 	var response *pb.ReadChangesResponse
 	if err == nil {
-		response, err = s.config.Store.ReadChanges(p.request.GetFeedId(), p.pieces)
+		response, err = s.config.Store.ReadChanges(p.request.GetFeedId(), p.pieces, p.request.GetListsLockedSpans())
 	}
 	if err == nil && !p.request.GetAcceptsExtensions() {
 		response.Blocks, err = wire.RemoveEventExtensions(response.Blocks)
@@ -295,7 +295,8 @@ func isUseful(request *pb.ReadChangesRequest, response *pb.ReadChangesResponse) 
 		slices.ContainsFunc(response.Pieces, func(piece *pb.FeedPiece) bool { return piece.Position != 0 })
 	oldWatermark, oldTime := findLowestProgress(request.Pieces)
 	newWatermark, newTime := findLowestProgress(response.Pieces)
-	return len(response.Blocks) > 0 || response.IsTruncated || hasMoved || hasPosition ||
+	hasLogTime := response.LogTimeMs != 0 && response.LogTimeMs >= request.MinTimeMs
+	return len(response.Blocks) > 0 || response.IsTruncated || hasMoved || hasPosition || hasLogTime ||
 		oldWatermark < min(newWatermark, request.MinWatermark) || oldTime < min(newTime, request.MinTimeMs)
 }
 

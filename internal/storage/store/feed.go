@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -23,6 +24,9 @@ const (
 	// maxBlockBytes is the size of an entry's events from which its next operation gets another stamp. A reader takes
 	// whole blocks, and short operations can have large effects. The bound is part of the log format.
 	maxBlockBytes = 1 << 20
+	// maxLockedSpanBytes bounds the locked spans of one answer, each of which counts lockedSpanOverhead and its keys.
+	maxLockedSpanBytes = 128 << 10
+	lockedSpanOverhead = 8
 )
 
 // ErrUnknownFeed reports a feed that is newer than the replica's settings.
@@ -42,12 +46,36 @@ func (s *state) getFeedBound(span keyspace.Span) feed.Bound {
 	bound := feed.Bound{Watermark: s.stamp, Time: s.logTime}
 	s.transactions.VisitWriteIntents(span, func(intent *transactions.Intent) {
 		isEarlier := intent.PrepareStamp < bound.Watermark || intent.PrepareTime < bound.Time
-		if isEarlier && s.ownership.Find(intent.Key).IsAcquired() {
+		if (isEarlier || !bound.HasIntent) && s.ownership.Find(intent.Key).IsAcquired() {
+			bound.HasIntent = true
 			bound.Watermark = min(bound.Watermark, intent.PrepareStamp)
 			bound.Time = min(bound.Time, intent.PrepareTime)
 		}
 	})
 	return bound
+}
+
+// listLockedSpans returns spans with all keys of pieces that hold [feed.Bound.Time] back. Beyond maxLockedSpanBytes,
+// the last one also has the keys in between.
+func (s *state) listLockedSpans(pieces []*pb.FeedPiece) (spans []*pb.Span) {
+	size := 0
+	var lastKey []byte
+	for _, piece := range pieces {
+		s.transactions.VisitWriteIntents(piece.GetSpan().Decode(), func(intent *transactions.Intent) {
+			if intent.PrepareTime >= s.logTime || len(spans) > 0 && bytes.Equal(intent.Key, lastKey) {
+				return
+			}
+			lastKey = intent.Key
+			if size < maxLockedSpanBytes {
+				size += lockedSpanOverhead + 2*len(lastKey)
+				spans = append(spans, pb.NewSpan(keyspace.KeySpan(lastKey)))
+			}
+		})
+	}
+	if len(spans) > 0 {
+		spans[len(spans)-1].End = keyspace.KeySpan(lastKey).End
+	}
+	return spans
 }
 
 // loadFeeds follows the load of a checkpoint, at whose stamp the feeds in memory start. The caller holds the mutex.
@@ -203,7 +231,9 @@ func (s *Store) IsArchiveFeed(id uint64) bool { return s.settings.Load().Feeds.I
 
 // ReadChanges answers a request for the disjoint, ordered pieces of a feed from the applied state. It is safe for
 // concurrent use, and may block on the disk.
-func (s *Store) ReadChanges(feedID uint64, pieces []*pb.FeedPiece) (*pb.ReadChangesResponse, error) {
+func (s *Store) ReadChanges(
+	feedID uint64, pieces []*pb.FeedPiece, listsLockedSpans bool,
+) (*pb.ReadChangesResponse, error) {
 	s.mutex.RLock()
 	if err := s.engine.Err(); err != nil {
 		s.mutex.RUnlock()
@@ -217,10 +247,20 @@ func (s *Store) ReadChanges(feedID uint64, pieces []*pb.FeedPiece) (*pb.ReadChan
 		GetBound:   s.state.getFeedBound,
 		ReadChunks: s.visitStoredChunks,
 	})
+	logTime := s.state.logTime
+	var lockedSpans []*pb.Span
+	if listsLockedSpans {
+		lockedSpans = s.state.listLockedSpans(pieces)
+	}
 	s.mutex.RUnlock()
 	switch {
 	case view != nil:
-		return view.Read()
+		response, err := view.Read()
+		if err == nil && listsLockedSpans && !response.IsTruncated && response.ExpiryReason == "" {
+			response.LogTimeMs = logTime
+			response.LockedSpans = lockedSpans
+		}
+		return response, err
 	case isRemoved:
 		return &pb.ReadChangesResponse{ExpiryReason: "its feed was removed, or has restarted after a forced recovery"}, nil
 	default:

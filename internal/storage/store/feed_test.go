@@ -54,7 +54,7 @@ func (r *testReplica) readChanges(position wire.Stamp) changes {
 func (r *testReplica) readChangesOf(span keyspace.Span, position wire.Stamp) (read changes) {
 	r.t.Helper()
 	pieces := []*pb.FeedPiece{{Span: pb.NewSpan(span), Position: uint64(position)}}
-	response, err := r.ReadChanges(testFeedID, pieces)
+	response, err := r.ReadChanges(testFeedID, pieces, false)
 	require.NoError(r.t, err)
 	if response.GetExpiryReason() != "" {
 		return changes{isExpired: true}
@@ -391,7 +391,7 @@ func TestMessageIsNeitherStoredNorInAFeedOfKeys(t *testing.T) {
 	require.Empty(t, r.readChanges(start).events)
 	require.Equal(t, wire.StatusOK, r.write(newInsert("k", "value")).Status)
 	pieces := []*pb.FeedPiece{{Span: pb.NewSpan(testFeedSpan), Position: uint64(start)}}
-	response, err := r.ReadChanges(wire.MessageFeedID, pieces)
+	response, err := r.ReadChanges(wire.MessageFeedID, pieces, false)
 	require.NoError(t, err)
 	require.Contains(t, string(response.Blocks), "message")
 	require.NotContains(t, string(response.Blocks), "value")

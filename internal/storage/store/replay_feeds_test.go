@@ -39,7 +39,8 @@ func (w *oldLogWriter) hashFeed(span keyspace.Span, position wire.Stamp) int {
 	w.hashState()
 	w.writeCheckpoint()
 	w.crash(0)
-	response, err := w.ReadChanges(testFeedID, []*pb.FeedPiece{{Span: pb.NewSpan(span), Position: uint64(position)}})
+	pieces := []*pb.FeedPiece{{Span: pb.NewSpan(span), Position: uint64(position)}}
+	response, err := w.ReadChanges(testFeedID, pieces, false)
 	require.NoError(w.t, err)
 	_, _ = fmt.Fprintf(w.hash, "%v %v %v", response.Blocks, response.ExpiryReason != "", w.feeds.AppendDiskState(nil))
 	return len(response.Blocks)

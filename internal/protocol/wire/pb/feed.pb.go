@@ -257,7 +257,8 @@ type FeedPiece struct {
 	Span  *Span                  `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
 	// A stamp. Zero asks for that of the span's owner, and only a leader answers it.
 	Position uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
-	// No later block has an event of the span with a stamp up to this.
+	// No later block has an event of the span with a stamp up to this. In the answer to a position of zero, it is below
+	// the position if and only if the span has a write intent.
 	Watermark uint64 `protobuf:"varint,3,opt,name=watermark,proto3" json:"watermark,omitempty"`
 	// No later block renews a record of the span that expires up to this time, in Unix milliseconds.
 	TimeMs int64 `protobuf:"varint,4,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
@@ -265,6 +266,8 @@ type FeedPiece struct {
 	Group uint32 `protobuf:"varint,5,opt,name=group,proto3" json:"group,omitempty"`
 	// The position precedes the move of the span from group, so no later owner has its events.
 	IsFormerOwner bool `protobuf:"varint,6,opt,name=is_former_owner,json=isFormerOwner,proto3" json:"is_former_owner,omitempty"`
+	// The group does not own the span yet, so its answer says nothing about the span's latest events.
+	AwaitsAcquire bool `protobuf:"varint,7,opt,name=awaits_acquire,json=awaitsAcquire,proto3" json:"awaits_acquire,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -341,6 +344,13 @@ func (x *FeedPiece) GetIsFormerOwner() bool {
 	return false
 }
 
+func (x *FeedPiece) GetAwaitsAcquire() bool {
+	if x != nil {
+		return x.AwaitsAcquire
+	}
+	return false
+}
+
 type ReadChangesRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Group  uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -360,8 +370,10 @@ type ReadChangesRequest struct {
 	UsersVersions *UsersVersions `protobuf:"bytes,9,opt,name=users_versions,json=usersVersions,proto3" json:"users_versions,omitempty"`
 	// The reader decodes the extensions of events. One of protocol version 4 does not.
 	AcceptsExtensions bool `protobuf:"varint,10,opt,name=accepts_extensions,json=acceptsExtensions,proto3" json:"accepts_extensions,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Asks for log_time_ms and locked_spans. The answer then follows as soon as the former has reached min_time_ms.
+	ListsLockedSpans bool `protobuf:"varint,11,opt,name=lists_locked_spans,json=listsLockedSpans,proto3" json:"lists_locked_spans,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReadChangesRequest) Reset() {
@@ -464,6 +476,13 @@ func (x *ReadChangesRequest) GetAcceptsExtensions() bool {
 	return false
 }
 
+func (x *ReadChangesRequest) GetListsLockedSpans() bool {
+	if x != nil {
+		return x.ListsLockedSpans
+	}
+	return false
+}
+
 type ReadChangesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Cover the keys of the request, in key order.
@@ -481,7 +500,11 @@ type ReadChangesResponse struct {
 	// The replica's users, if they are newer than users_versions.known. No other field is set then.
 	NewerUsers *UserTable `protobuf:"bytes,7,opt,name=newer_users,json=newerUsers,proto3" json:"newer_users,omitempty"`
 	// The time to which an operator has set the timeline of now_ms, or 0 if a start of the cluster began it.
-	AcceptedMs    int64 `protobuf:"varint,8,opt,name=accepted_ms,json=acceptedMs,proto3" json:"accepted_ms,omitempty"`
+	AcceptedMs int64 `protobuf:"varint,8,opt,name=accepted_ms,json=acceptedMs,proto3" json:"accepted_ms,omitempty"`
+	// Unless it is zero, it replaces time_ms for the keys outside locked_spans, in the pieces that this group owns.
+	LogTimeMs int64 `protobuf:"varint,9,opt,name=log_time_ms,json=logTimeMs,proto3" json:"log_time_ms,omitempty"`
+	// Disjoint and in key order.
+	LockedSpans   []*Span `protobuf:"bytes,10,rep,name=locked_spans,json=lockedSpans,proto3" json:"locked_spans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -570,6 +593,20 @@ func (x *ReadChangesResponse) GetAcceptedMs() int64 {
 		return x.AcceptedMs
 	}
 	return 0
+}
+
+func (x *ReadChangesResponse) GetLogTimeMs() int64 {
+	if x != nil {
+		return x.LogTimeMs
+	}
+	return 0
+}
+
+func (x *ReadChangesResponse) GetLockedSpans() []*Span {
+	if x != nil {
+		return x.LockedSpans
+	}
+	return nil
 }
 
 // Makes a group commit an entry, unless it has reached these values.
@@ -686,8 +723,10 @@ type DescribeSubscriptionsRequest struct {
 	// If present, the answer lists the channels with subscribers that match this glob.
 	ChannelPattern []byte `protobuf:"bytes,2,opt,name=channel_pattern,json=channelPattern,proto3,oneof" json:"channel_pattern,omitempty"`
 	ListsPatterns  bool   `protobuf:"varint,3,opt,name=lists_patterns,json=listsPatterns,proto3" json:"lists_patterns,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// If present, the answer is one page of the names from this one on.
+	StartName     []byte `protobuf:"bytes,4,opt,name=start_name,json=startName,proto3,oneof" json:"start_name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DescribeSubscriptionsRequest) Reset() {
@@ -741,12 +780,21 @@ func (x *DescribeSubscriptionsRequest) GetListsPatterns() bool {
 	return false
 }
 
+func (x *DescribeSubscriptionsRequest) GetStartName() []byte {
+	if x != nil {
+		return x.StartName
+	}
+	return nil
+}
+
 type DescribeSubscriptionsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each of the request's channels.
 	SubscriberCounts []uint32 `protobuf:"varint,1,rep,packed,name=subscriber_counts,json=subscriberCounts,proto3" json:"subscriber_counts,omitempty"`
 	// The listed channels or patterns.
-	Names         [][]byte `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
+	Names [][]byte `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
+	// The start_name of the next page, unless this is the last.
+	NextName      []byte `protobuf:"bytes,3,opt,name=next_name,json=nextName,proto3,oneof" json:"next_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -791,6 +839,13 @@ func (x *DescribeSubscriptionsResponse) GetSubscriberCounts() []uint32 {
 func (x *DescribeSubscriptionsResponse) GetNames() [][]byte {
 	if x != nil {
 		return x.Names
+	}
+	return nil
+}
+
+func (x *DescribeSubscriptionsResponse) GetNextName() []byte {
+	if x != nil {
+		return x.NextName
 	}
 	return nil
 }
@@ -899,14 +954,15 @@ const file_feed_proto_rawDesc = "" +
 	"\x04feed\x18\x02 \x01(\v2\x11.hollowbrook.FeedR\x04feed\x12.\n" +
 	"\x06pieces\x18\x03 \x03(\v2\x16.hollowbrook.FeedPieceR\x06pieces\x123\n" +
 	"\x06groups\x18\x04 \x03(\v2\x1b.hollowbrook.GroupAddressesR\x06groups\x12+\n" +
-	"\x11catalog_addresses\x18\x05 \x03(\tR\x10catalogAddresses\"\xc3\x01\n" +
+	"\x11catalog_addresses\x18\x05 \x03(\tR\x10catalogAddresses\"\xea\x01\n" +
 	"\tFeedPiece\x12%\n" +
 	"\x04span\x18\x01 \x01(\v2\x11.hollowbrook.SpanR\x04span\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1c\n" +
 	"\twatermark\x18\x03 \x01(\x04R\twatermark\x12\x17\n" +
 	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\x12\x14\n" +
 	"\x05group\x18\x05 \x01(\rR\x05group\x12&\n" +
-	"\x0fis_former_owner\x18\x06 \x01(\bR\risFormerOwner\"\xa1\x03\n" +
+	"\x0fis_former_owner\x18\x06 \x01(\bR\risFormerOwner\x12%\n" +
+	"\x0eawaits_acquire\x18\a \x01(\bR\rawaitsAcquire\"\xcf\x03\n" +
 	"\x12ReadChangesRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x17\n" +
 	"\afeed_id\x18\x02 \x01(\x04R\x06feedId\x12.\n" +
@@ -919,7 +975,8 @@ const file_feed_proto_rawDesc = "" +
 	"\x11lacks_backup_role\x18\b \x01(\bR\x0flacksBackupRole\x12A\n" +
 	"\x0eusers_versions\x18\t \x01(\v2\x1a.hollowbrook.UsersVersionsR\rusersVersions\x12-\n" +
 	"\x12accepts_extensions\x18\n" +
-	" \x01(\bR\x11acceptsExtensions\"\xca\x02\n" +
+	" \x01(\bR\x11acceptsExtensions\x12,\n" +
+	"\x12lists_locked_spans\x18\v \x01(\bR\x10listsLockedSpans\"\xa0\x03\n" +
 	"\x13ReadChangesResponse\x12.\n" +
 	"\x06pieces\x18\x01 \x03(\v2\x16.hollowbrook.FeedPieceR\x06pieces\x12\x16\n" +
 	"\x06blocks\x18\x02 \x01(\fR\x06blocks\x12!\n" +
@@ -930,21 +987,30 @@ const file_feed_proto_rawDesc = "" +
 	"\vnewer_users\x18\a \x01(\v2\x16.hollowbrook.UserTableR\n" +
 	"newerUsers\x12\x1f\n" +
 	"\vaccepted_ms\x18\b \x01(\x03R\n" +
-	"acceptedMs\"\x82\x01\n" +
+	"acceptedMs\x12\x1e\n" +
+	"\vlog_time_ms\x18\t \x01(\x03R\tlogTimeMs\x124\n" +
+	"\flocked_spans\x18\n" +
+	" \x03(\v2\x11.hollowbrook.SpanR\vlockedSpans\"\x82\x01\n" +
 	"\x13AdvanceStampRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x04R\x05stamp\x12&\n" +
 	"\x0fread_role_stamp\x18\x03 \x01(\x04R\rreadRoleStamp\x12\x17\n" +
 	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\"\x16\n" +
-	"\x14AdvanceStampResponse\"\xa3\x01\n" +
+	"\x14AdvanceStampResponse\"\xd6\x01\n" +
 	"\x1cDescribeSubscriptionsRequest\x12\x1a\n" +
 	"\bchannels\x18\x01 \x03(\fR\bchannels\x12,\n" +
 	"\x0fchannel_pattern\x18\x02 \x01(\fH\x00R\x0echannelPattern\x88\x01\x01\x12%\n" +
-	"\x0elists_patterns\x18\x03 \x01(\bR\rlistsPatternsB\x12\n" +
-	"\x10_channel_pattern\"b\n" +
+	"\x0elists_patterns\x18\x03 \x01(\bR\rlistsPatterns\x12\"\n" +
+	"\n" +
+	"start_name\x18\x04 \x01(\fH\x01R\tstartName\x88\x01\x01B\x12\n" +
+	"\x10_channel_patternB\r\n" +
+	"\v_start_name\"\x92\x01\n" +
 	"\x1dDescribeSubscriptionsResponse\x12+\n" +
 	"\x11subscriber_counts\x18\x01 \x03(\rR\x10subscriberCounts\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\fR\x05names\"\xb9\x01\n" +
+	"\x05names\x18\x02 \x03(\fR\x05names\x12 \n" +
+	"\tnext_name\x18\x03 \x01(\fH\x00R\bnextName\x88\x01\x01B\f\n" +
+	"\n" +
+	"_next_name\"\xb9\x01\n" +
 	"\x0fStandbyProgress\x12\x17\n" +
 	"\afeed_id\x18\x01 \x01(\x04R\x06feedId\x12#\n" +
 	"\rapplied_stamp\x18\x02 \x01(\x04R\fappliedStamp\x12\x1d\n" +
@@ -993,11 +1059,12 @@ var file_feed_proto_depIdxs = []int32{
 	13, // 6: hollowbrook.ReadChangesRequest.users_versions:type_name -> hollowbrook.UsersVersions
 	3,  // 7: hollowbrook.ReadChangesResponse.pieces:type_name -> hollowbrook.FeedPiece
 	14, // 8: hollowbrook.ReadChangesResponse.newer_users:type_name -> hollowbrook.UserTable
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	11, // 9: hollowbrook.ReadChangesResponse.locked_spans:type_name -> hollowbrook.Span
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_feed_proto_init() }
@@ -1008,6 +1075,7 @@ func file_feed_proto_init() {
 	file_routes_proto_init()
 	file_users_proto_init()
 	file_feed_proto_msgTypes[8].OneofWrappers = []any{}
+	file_feed_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
