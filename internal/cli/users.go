@@ -237,7 +237,7 @@ func newRevokeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if credentials.GetSerial() == serial {
+		if usertable.MatchesSerial(serial, credentials.GetSerial()) {
 			return fmt.Errorf("certificate %s is that of this command; renew it with \"hollowbrook cert\", and pass the "+
 				"new file as --credentials", serial)
 		}

@@ -17,6 +17,10 @@ func (v *View) PreviewUserChange(change *pb.UserChange) (*pb.UserTable, error) {
 		return nil, Errorf(ErrConflict, "users and revocations need cluster version %d, but the cluster has version %d; "+
 			"upgrade all nodes", version.NamedUsers, clusterVersion)
 	}
+	namesIssuer := change.GetAction() == pb.UserChange_REVOKE_CERTIFICATE && usertable.HasIssuer(change.GetSerial())
+	if namesIssuer && !version.RevokedIssuers.IsEnabled(v.settings.GetClusterVersion()) {
+		return nil, Errorf(ErrInvalid, "serial number %.80q is not 1 to 64 hexadecimal digits", change.GetSerial())
+	}
 	table, err := usertable.ApplyChange(v.users, change, v.timeMs)
 	switch {
 	case err == nil:

@@ -64,6 +64,9 @@ func (s *userService) checkNoNodeHasNewerUsers(reports map[serverName]serverRepo
 }
 
 func (s *userService) planUserChange(change *pb.UserChange) (*pb.CatalogCommand, error) {
+	if !version.RevokedIssuers.IsEnabled(s.view.Settings().GetClusterVersion()) {
+		change.Serial = usertable.RemoveIssuer(change.Serial)
+	}
 	if _, err := s.view.PreviewUserChange(change); err != nil {
 		return nil, err
 	}
@@ -81,7 +84,7 @@ func (s *userService) planUserChange(change *pb.UserChange) (*pb.CatalogCommand,
 		return nil, err
 	}
 	for server, report := range reports {
-		if change.Action == pb.UserChange_REVOKE_CERTIFICATE && report.GetSerial() == change.Serial {
+		if change.Action == pb.UserChange_REVOKE_CERTIFICATE && usertable.MatchesSerial(change.Serial, report.GetSerial()) {
 			holders = append(holders, server.name)
 		}
 	}
@@ -104,10 +107,14 @@ func (s *userService) describeUsers() documents.UserList {
 	compareNames := func(a, b serverName) int {
 		return cmp.Or(strings.Compare(a.name, b.name), cmp.Compare(a.instanceID, b.instanceID))
 	}
+	hasIssuers := slices.ContainsFunc(table.GetRevokedSerials(), usertable.HasIssuer)
 	reportingGateways := map[string]bool{}
 	for _, server := range slices.SortedFunc(maps.Keys(reports), compareNames) {
 		if server.isGateway {
 			reportingGateways[server.name] = true
+		}
+		if server.isGateway && server.instanceID == 0 && hasIssuers { // Release 0.3.0 ignores such a revocation.
+			described.SilentServers = append(described.SilentServers, server.name)
 		}
 		if reports[server].GetVersion() < table.GetVersion() {
 			described.OutdatedServers = append(described.OutdatedServers, server.name)

@@ -104,7 +104,7 @@ func SelectPassword(path string) (string, error) {
 // text is itself a serial number in hexadecimal, as logs or openssl print it.
 func ResolveSerial(text string) (string, error) {
 	digits := strings.TrimLeft(strings.ToLower(strings.ReplaceAll(text, ":", "")), "0")
-	if _, err := os.Stat(text); err != nil && digits != "" && strings.Trim(digits, "0123456789abcdef") == "" {
+	if _, err := os.Stat(text); err != nil && digits != "" && strings.Trim(digits, "0123456789abcdef@") == "" {
 		return digits, nil
 	}
 	contents, err := readText(text)

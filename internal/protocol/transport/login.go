@@ -2,10 +2,12 @@ package transport
 
 import (
 	"context"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
 	"net"
+	"slices"
 )
 
 // MaxPasswordSize bounds a password, which is part of a hello.
@@ -49,8 +51,17 @@ func (t *TCP) SetAuthenticator(authenticator Authenticator) { t.authenticator = 
 // SetUser makes dials present the name and password that getUser returns. It must precede all connections.
 func (t *TCP) SetUser(getUser func() (name string, password []byte)) { t.getUser = getUser }
 
-// FormatSerial returns the serial number of certificate in hexadecimal.
-func FormatSerial(certificate *x509.Certificate) string { return certificate.SerialNumber.Text(16) }
+// FormatSerial returns the serial number of certificate in hexadecimal. One that is too short to be random may also
+// occur at another authority, so "@" and a hash of its issuer follow it.
+func FormatSerial(certificate *x509.Certificate) string {
+	const minRandomBitCount, issuerHashSize = 56, 8
+	serial := certificate.SerialNumber.Text(16)
+	if certificate.SerialNumber.BitLen() >= minRandomBitCount {
+		return serial
+	}
+	hash := sha256.Sum256(slices.Concat(certificate.RawIssuer, certificate.AuthorityKeyId))
+	return fmt.Sprintf("%s@%x", serial, hash[:issuerHashSize])
+}
 
 // getPeerCertificate returns nil without TLS, and for a client that has sent none.
 func getPeerCertificate(stream net.Conn) *x509.Certificate {

@@ -43,7 +43,7 @@ var builtInUsers = []*pb.User{
 
 var (
 	namePattern   = regexp.MustCompile(`^[A-Za-z0-9][\w.-]{0,63}$`)
-	serialPattern = regexp.MustCompile(`^[1-9a-f][0-9a-f]{0,63}$`)
+	serialPattern = regexp.MustCompile(`^[1-9a-f][0-9a-f]{0,63}(@[0-9a-f]{16})?$`)
 	// reservedNames have another meaning in AUTH, or name a file of "hollowbrook cert".
 	reservedNames = []string{"default", "gateway", "metrics", "node", "passwords"}
 )
@@ -109,10 +109,26 @@ func ListUsers(table *pb.UserTable) []*pb.User {
 	return slices.DeleteFunc(users, (*pb.User).GetIsRemoved)
 }
 
+// RemoveIssuer returns the serial number alone, whose revocation applies to all authorities. See
+// transport.FormatSerial.
+func RemoveIssuer(serial string) string {
+	number, _, _ := strings.Cut(serial, "@")
+	return number
+}
+
+// HasIssuer reports whether the revocation of serial applies to only one authority.
+func HasIssuer(serial string) bool { return RemoveIssuer(serial) != serial }
+
+// MatchesSerial reports whether the revocation of revoked applies to the certificate with serial.
+func MatchesSerial(revoked, serial string) bool {
+	return revoked == serial || revoked == RemoveIssuer(serial)
+}
+
 // IsRevoked reports whether the certificate with serial is revoked.
 func IsRevoked(table *pb.UserTable, serial string) bool {
-	_, found := slices.BinarySearch(table.GetRevokedSerials(), serial)
-	return found
+	_, hasSerial := slices.BinarySearch(table.GetRevokedSerials(), serial)
+	_, hasNumber := slices.BinarySearch(table.GetRevokedSerials(), RemoveIssuer(serial))
+	return hasSerial || hasNumber
 }
 
 // ApplyChange returns the table after change, which happens at timeMs.

@@ -291,7 +291,7 @@ type UserTable struct {
 	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// In name order. A built-in user appears only once it has been changed.
 	Users []*User `protobuf:"bytes,2,rep,name=users,proto3" json:"users,omitempty"`
-	// The serial numbers of revoked certificates in hexadecimal, sorted.
+	// The serial numbers of revoked certificates in hexadecimal, sorted. See transport.FormatSerial.
 	RevokedSerials []string `protobuf:"bytes,3,rep,name=revoked_serials,json=revokedSerials,proto3" json:"revoked_serials,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
