@@ -15,6 +15,8 @@ import (
 const (
 	// divisionInterval is the time for which the division of the users' rates is reused.
 	divisionInterval = 250 * time.Millisecond
+	// maxGatewayDemandAge is how long a gateway keeps its share without a heartbeat. Its clients have moved by then.
+	maxGatewayDemandAge = 2*timing.GatewayHeartbeatInterval + timing.GatewayHeartbeatInterval/4
 	// A server that throttles less than this part of a user's load has as much of the rate as it needs.
 	minThrottledRatio = 0.01
 )
@@ -136,7 +138,10 @@ func (m *userMonitor) updateDivisions(table *pb.UserTable, now time.Duration) {
 	}
 	m.removeOldReports(now)
 	demands := map[string][]float64{}
-	for _, report := range m.reports {
+	for server, report := range m.reports {
+		if server.isGateway && now-report.receivedAt >= maxGatewayDemandAge {
+			continue
+		}
 		for _, load := range report.GetLoads() {
 			demands[load.Name] = append(demands[load.Name], getDemand(load))
 		}

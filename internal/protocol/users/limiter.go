@@ -56,7 +56,8 @@ func (r *rateLimiter) reserve(count int, now, maxDelay time.Duration) (delay tim
 	if rate == 0 { // The limit has just been removed.
 		return 0, true
 	}
-	minDebt := -rate * burstDuration.Seconds()
+	// Twice the share carries the clients of a failed server until the catalog has given that server's share away.
+	minDebt := -min(2*rate, r.userRate) * burstDuration.Seconds()
 	now = max(now, r.updatedAt)
 	r.debt = max(r.debt-rate*(now-r.updatedAt).Seconds(), minDebt)
 	if !r.isUsed {
