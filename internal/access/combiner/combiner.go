@@ -157,6 +157,8 @@ type Combiner struct {
 	Scheduler Scheduler
 	// GetClusterVersion returns 0 while that is unknown. It may be replaced before the first request.
 	GetClusterVersion func() uint32
+	// GetCatalogTime may be nil. It returns the cluster time by the catalog, in Unix milliseconds, or 0.
+	GetCatalogTime func() int64
 
 	platform platform.Platform
 	memory   *budget.Budget

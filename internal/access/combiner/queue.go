@@ -81,6 +81,7 @@ type queue struct {
 
 func newQueue(c *Combiner) *queue {
 	view := View{memory: c.memory, clock: c.platform, feeds: &c.feeds, targetKeyCount: wire.MaxTransactionKeyCount}
+	view.getCatalogTime = c.GetCatalogTime
 	return &queue{combiner: c, view: view}
 }
 

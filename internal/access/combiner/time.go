@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/semantics"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
@@ -16,6 +17,8 @@ const (
 	// that, so that a slow network still commits.
 	initialCommitDelay = 250 * time.Millisecond
 	maxDoublingCount   = 16
+	// maxClockSkew is how far a round's instant may be ahead of the catalog's time without a step of that time.
+	maxClockSkew = time.Second
 )
 
 // expiryOrigin is where the ExpiresAt of a pending record is from.
@@ -92,10 +95,26 @@ func (v *View) getCurrentRecord(e *entry, operation *wire.Operation) semantics.R
 	}
 	if e.expiryOrigin == expiryRelative {
 		current.ExpiresAt = wire.AddExpiry(v.time, current.ExpiresAt)
-	} else if e.expiryOrigin == expiryAbsolute && current.IsExpired(v.time) {
-		return semantics.Record{}
+	} else if e.expiryOrigin == expiryAbsolute {
+		current.ExpiresAt = v.postponeExpiry(current.ExpiresAt)
+		if current.IsExpired(v.time) {
+			return semantics.Record{}
+		}
 	}
 	return current
+}
+
+// postponeExpiry returns about what the store makes of the absolute expiry expiresAt. After a step back of the cluster
+// time, the store's time is ahead, and it postpones an expiry that lies between the two.
+func (v *View) postponeExpiry(expiresAt int64) int64 {
+	if expiresAt > v.time || v.getCatalogTime == nil {
+		return expiresAt
+	}
+	catalogTime := v.getCatalogTime()
+	if catalogTime == 0 || expiresAt <= catalogTime || v.time-catalogTime <= maxClockSkew.Milliseconds() {
+		return expiresAt
+	}
+	return v.time + min(v.time-catalogTime, timing.MaxStartTimeLead.Milliseconds())
 }
 
 // getTimeBounds returns the instants at which the round may commit.

@@ -80,9 +80,11 @@ type undoRecord struct {
 
 // View is the state on which the jobs of a round run: stored records, and the writes of the earlier jobs.
 type View struct {
-	memory  *budget.Budget
-	clock   platform.Platform
-	entries map[string]*entry
+	memory *budget.Budget
+	clock  platform.Platform
+	// getCatalogTime is [Combiner.GetCatalogTime].
+	getCatalogTime func() int64
+	entries        map[string]*entry
 	// source is nil, except at a leader. refusal is why the last run there has failed.
 	source  semantics.RecordSource
 	refusal wire.RunOutcome
@@ -264,7 +266,7 @@ func (v *View) recordWrite(e *entry, operation *wire.Operation, previous *semant
 		case operation.Flags&wire.FlagAbsoluteExpiry == 0:
 			e.expiryOrigin = expiryRelative
 			next.ExpiresAt = operation.Expiry
-		case next.ExpiresAt == pastExpiry, operation.Opcode == wire.OpExpire && next.IsExpired(v.time):
+		case next.ExpiresAt == pastExpiry, operation.Opcode == wire.OpExpire && v.postponeExpiry(next.ExpiresAt) <= v.time:
 			e.expiryOrigin = expiryStored
 			next = semantics.Record{}
 		default:

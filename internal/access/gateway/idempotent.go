@@ -82,7 +82,18 @@ func runIdempotent(c *scope, arguments [][]byte) {
 // describeFirstAttempt returns the first attempt at unixMilliseconds, with its age by the cluster time.
 func (c *connection) describeFirstAttempt(unixMilliseconds int64) coordinator.FirstAttempt {
 	var options wire.Options
-	age := time.UnixMilli(c.engine.GetClusterTime()).Sub(time.UnixMilli(unixMilliseconds))
+	age := getAttemptAge(unixMilliseconds, c.engine.GetClusterTime(), c.server.registration.getCatalogTime())
 	options.SetFirstAttempt(unixMilliseconds, age)
 	return coordinator.GetFirstAttempt(&options)
+}
+
+// getAttemptAge takes Unix milliseconds. After a step back of the cluster time, groupTime is ahead of catalogTime, and
+// the caller may have attemptTime from either: from TIME, or from a correct clock.
+func getAttemptAge(attemptTime, groupTime, catalogTime int64) time.Duration {
+	maxLead := wire.MaxFirstAttemptLead.Milliseconds()
+	now := groupTime
+	if catalogTime != 0 && groupTime > catalogTime+maxLead && attemptTime <= catalogTime+maxLead {
+		now = catalogTime
+	}
+	return time.UnixMilli(now).Sub(time.UnixMilli(attemptTime))
 }

@@ -37,6 +37,8 @@ type registration struct {
 	isLoaded   atomic.Bool
 	// latest is nil until a catalog node has answered.
 	latest atomic.Pointer[[]string]
+	// clockOffsetMs is 0, or at least the catalog's cluster time minus the monotonic time.
+	clockOffsetMs atomic.Int64
 
 	// The executor owns these fields.
 	request *pb.RegisterGatewayRequest
@@ -184,6 +186,9 @@ func (r *registration) recordReply(catalogAddress string, list *pb.GatewayList, 
 	if list.IsFromLeader && !r.users.NeedsConfirmation(now) {
 		r.users.MarkConfirmed(requestTime, now)
 	}
+	if list.ClusterTimeMs > 0 {
+		r.clockOffsetMs.Store(list.ClusterTimeMs - requestTime.Milliseconds())
+	}
 	r.catalogAddresses = list.CatalogAddresses
 	r.replies[catalogAddress] = gatewayView{list.Addresses, now}
 	// A catalog node that has just restarted knows only some gateways, so the result is the union.
@@ -196,6 +201,15 @@ func (r *registration) recordReply(catalogAddress string, list *pb.GatewayList, 
 		}
 	}
 	r.latest.Store(&union)
+}
+
+// getCatalogTime returns the cluster time in Unix milliseconds, or 0. Unlike the time of the groups' responses, it
+// follows a step back. r may be nil.
+func (r *registration) getCatalogTime() int64 {
+	if r == nil || r.clockOffsetMs.Load() == 0 {
+		return 0
+	}
+	return r.clockOffsetMs.Load() + r.platform.Monotonic().Milliseconds()
 }
 
 // withdraw removes the gateway from the catalog's lists.

@@ -106,6 +106,9 @@ func (c *Controller) registerGateway(request *pb.RegisterGatewayRequest, reply f
 			server := serverName{name: request.Name, isGateway: true, instanceID: request.InstanceId}
 			list.Users = c.users.exchangeReport(server, request.Users, snapshot.users, c.config.Platform.Monotonic())
 			list.IsFromLeader = c.IsLeader()
+			if list.IsFromLeader && c.clock.IsSet() {
+				list.ClusterTimeMs = c.clock.Now()
+			}
 		}
 		if err != nil || !request.NeedsCurrentUsers {
 			reply(list, err)

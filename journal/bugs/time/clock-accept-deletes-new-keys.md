@@ -19,7 +19,10 @@ falls back to puts meanwhile, and a restored idempotency record moves to the cur
 
 **Cost.** Such a key lives until a minute after the former time, and reports that expiry.
 
-**Open.** Responses still carry the log time. So `TIME` is ahead, a script finds such a key absent after its own write, and `IDEMPOTENT` with a
-time is refused as too old (`log-time-ahead-misleads-gateways`). Responses would need both times.
+**The same mistake in gateways.** They know the time from the groups' responses. So a script's `PEXPIREAT` still deleted its key, and
+`IDEMPOTENT` with the right time was refused as too old. The catalog's leader now puts the cluster time into its answer to a gateway's heartbeat.
+The gateway uses it only if the groups' time is ahead of it. Its own wall clock would have been simpler, but must decide no expiry. A gateway
+that has had no such answer since the step, for up to a heartbeat or while it reaches no leader, still uses the groups' time.
 
-**Tests.** `TestExpiryAfterTheClusterTimeDeletesNoKey` and `TestRestoreKeepsRecordsThatExpireAfterTheClusterTime`.
+**Tests.** `TestExpiryAfterTheClusterTimeDeletesNoKey`, `TestRestoreKeepsRecordsThatExpireAfterTheClusterTime`,
+`TestExpiryAfterTheCatalogsTimeHasNotPassed` and `TestAgeOfAFirstAttemptFollowsAStepBack`.

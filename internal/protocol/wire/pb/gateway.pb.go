@@ -182,7 +182,9 @@ type GatewayList struct {
 	// The answer to needs_current_users is from storage nodes, which may all have missed a change.
 	HasUnconfirmedUsers bool `protobuf:"varint,22,opt,name=has_unconfirmed_users,json=hasUnconfirmedUsers,proto3" json:"has_unconfirmed_users,omitempty"`
 	// The node leads the catalog, as far as it knows, so a change of the users waits for the registered gateway.
-	IsFromLeader  bool `protobuf:"varint,23,opt,name=is_from_leader,json=isFromLeader,proto3" json:"is_from_leader,omitempty"`
+	IsFromLeader bool `protobuf:"varint,23,opt,name=is_from_leader,json=isFromLeader,proto3" json:"is_from_leader,omitempty"`
+	// With is_from_leader, the cluster time in Unix milliseconds, or 0.
+	ClusterTimeMs int64 `protobuf:"varint,30,opt,name=cluster_time_ms,json=clusterTimeMs,proto3" json:"cluster_time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -278,6 +280,13 @@ func (x *GatewayList) GetIsFromLeader() bool {
 		return x.IsFromLeader
 	}
 	return false
+}
+
+func (x *GatewayList) GetClusterTimeMs() int64 {
+	if x != nil {
+		return x.ClusterTimeMs
+	}
+	return 0
 }
 
 type FindCursorRequest struct {
@@ -394,7 +403,7 @@ const file_gateway_proto_rawDesc = "" +
 	"\vinstance_id\x18\x18 \x01(\x06R\n" +
 	"instanceId\"2\n" +
 	"\x13ListGatewaysRequest\x12\x1b\n" +
-	"\tclient_id\x18\x01 \x01(\x06R\bclientId\"\xfe\x02\n" +
+	"\tclient_id\x18\x01 \x01(\x06R\bclientId\"\xa6\x03\n" +
 	"\vGatewayList\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12+\n" +
 	"\x11catalog_addresses\x18\x02 \x03(\tR\x10catalogAddresses\x12\x1d\n" +
@@ -406,7 +415,8 @@ const file_gateway_proto_rawDesc = "" +
 	"\x05users\x18\x14 \x01(\v2\x1a.hollowbrook.UserDirectiveR\x05users\x125\n" +
 	"\x17may_have_outdated_users\x18\x15 \x01(\bR\x14mayHaveOutdatedUsers\x122\n" +
 	"\x15has_unconfirmed_users\x18\x16 \x01(\bR\x13hasUnconfirmedUsers\x12$\n" +
-	"\x0eis_from_leader\x18\x17 \x01(\bR\fisFromLeader\"+\n" +
+	"\x0eis_from_leader\x18\x17 \x01(\bR\fisFromLeader\x12&\n" +
+	"\x0fcluster_time_ms\x18\x1e \x01(\x03R\rclusterTimeMs\"+\n" +
 	"\x11FindCursorRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\"L\n" +
 	"\fScanPosition\x12\x1d\n" +
