@@ -95,11 +95,13 @@ func recordProgress(settings *pb.ClusterSettings, update *pb.SettingsUpdate) boo
 }
 
 // restartFeeds gives each feed a new ID, because a forced recovery may have undone events that readers have seen.
-// It may also have undone the writes of a standby, which must start again at its base.
+// It may also have undone the writes of a restore, whose run therefore ends. A standby starts again at its base.
 func restartFeeds(settings *pb.ClusterSettings) {
+	if settings.RestoringBackup != "" && version.Archives.IsEnabled(settings.ClusterVersion) {
+		settings.RestoreEpoch += 2 // A run whose BeginRestore has failed takes the next epoch for its own.
+	}
 	if settings.Standby != nil {
 		settings.Standby.AppliedStamp = 0
-		settings.RestoreEpoch++
 	}
 	for _, feed := range settings.Feeds {
 		settings.Revision++
