@@ -186,6 +186,7 @@ func (c *comparison) writeChange(ctx context.Context, change backup.Change, live
 	change.IfAbsent = live == nil
 	if live != nil {
 		change.IfRevision = live.Revision
+		change.PermitsAbsent = !change.IsDelete && !live.ExpiresAt.IsZero() // Its expiry is no write of a client.
 	}
 	return c.writer.Write(ctx, change)
 }
