@@ -20,6 +20,7 @@ package archive
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -54,6 +55,30 @@ type descriptor struct {
 	ClusterID     string `json:"cluster_id"`
 	// ShardStarts has the first key of each shard, in ascending order. The first is empty.
 	ShardStarts [][]byte `json:"shard_starts"`
+	checksum
+}
+
+// checksum is the last field of a document: the SHA-256 of its encoding with an empty one.
+type checksum struct {
+	SHA256 string `json:"sha256"`
+}
+
+func (c *checksum) getChecksum() *checksum { return c }
+
+type checkedDocument interface{ getChecksum() *checksum }
+
+// encodeCheckedDocument sets the checksum of document, and returns its encoding.
+func encodeCheckedDocument(document checkedDocument) []byte {
+	field := document.getChecksum()
+	field.SHA256 = ""
+	field.SHA256 = fmt.Sprintf("%x", sha256.Sum256(encodeDocument(document)))
+	return encodeDocument(document)
+}
+
+func hasValidChecksum(document checkedDocument) bool {
+	stored := *document.getChecksum()
+	encodeCheckedDocument(document)
+	return stored == *document.getChecksum()
 }
 
 // Archive is an open archive. It is safe for concurrent use.
@@ -74,6 +99,8 @@ func Open(ctx context.Context, store objectstore.Store) (*Archive, error) {
 	case a.FormatVersion != formatVersion:
 		return nil, fmt.Errorf("%s has format version %d, but this build reads version %d", store.Locate(descriptorName),
 			a.FormatVersion, formatVersion)
+	case !hasValidChecksum(&a.descriptor):
+		return nil, fmt.Errorf("%s is damaged: its checksum differs", store.Locate(descriptorName))
 	case !a.hasValidShards():
 		return nil, fmt.Errorf("%s is damaged: its shards do not cover the keys", store.Locate(descriptorName))
 	}

@@ -34,6 +34,7 @@ type base struct {
 	End    wire.Stamp   `json:"end_stamp"`
 	// EndTimeMs is the cluster time of End.
 	EndTimeMs int64 `json:"end_time_ms"`
+	checksum
 }
 
 func (a *Archive) getBaseStore(id string) objectstore.Store { return a.store.Sub(baseDataPrefix + id) }
@@ -60,6 +61,8 @@ func (a *Archive) listBases(ctx context.Context) (bases []base, unusableIDs []st
 			unusableIDs = append(unusableIDs, id)
 		case err != nil:
 			return nil, nil, err
+		case !hasValidChecksum(&b):
+			return nil, nil, fmt.Errorf("%s is damaged: its checksum differs", a.store.Locate(basePrefix+id+baseExtension))
 		case len(b.Starts) != len(a.ShardStarts) || slices.Max(b.Starts) > b.End:
 			return nil, nil, fmt.Errorf("%s is damaged: its stamps do not fit %d shards",
 				a.store.Locate(basePrefix+id+baseExtension), len(a.ShardStarts))

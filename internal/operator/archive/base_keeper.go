@@ -92,7 +92,7 @@ func (k *baseKeeper) createBase(ctx context.Context, created base) error {
 	}
 	created.End = max(end.stamp, slices.Max(created.Starts))
 	created.EndTimeMs = end.timeMs
-	if err := k.writeObject(ctx, basePrefix+created.ID+baseExtension, encodeDocument(created)); err != nil {
+	if err := k.writeObject(ctx, basePrefix+created.ID+baseExtension, encodeCheckedDocument(&created)); err != nil {
 		return err
 	}
 	k.cluster.Progress(fmt.Sprintf("Stored a base backup of %s for the times from %s", totals, formatTime(end.timeMs)))

@@ -102,7 +102,7 @@ func (m *model) addBase() {
 	b.End = m.getStamp()
 	b.EndTimeMs = m.nowMs
 	require.NoError(m, m.writeObject(m.Context(), basePrefix+b.ID+startedExtension, nil))
-	require.NoError(m, m.writeObject(m.Context(), basePrefix+b.ID+baseExtension, encodeDocument(b)))
+	require.NoError(m, m.writeObject(m.Context(), basePrefix+b.ID+baseExtension, encodeCheckedDocument(&b)))
 }
 
 func applyEvent(state map[string]string, event *wire.Event) {
@@ -401,12 +401,39 @@ func TestDamagedOrRenamedSegmentIsRefused(t *testing.T) {
 	}
 }
 
+func TestFlippedBitOfADocumentIsRefusedOrChangesNothing(t *testing.T) {
+	m := newModel(t, 1)
+	m.runSeconds(2)
+	m.addBase()
+	objects := m.store.(*memoryStore).objects
+	expected := descriptor{FormatVersion: formatVersion, ClusterID: "1", ShardStarts: m.ShardStarts}
+	objects[descriptorName] = encodeCheckedDocument(&expected)
+	expectedBases := m.getIndex().bases
+	for _, name := range []string{descriptorName, basePrefix + expectedBases[0].ID + baseExtension} {
+		for bit := range 8 * len(objects[name]) {
+			objects[name][bit/8] ^= 1 << (bit % 8)
+			a, err := Open(t.Context(), m.store)
+			var bases []base
+			if err == nil {
+				bases, _, err = a.listBases(t.Context())
+			}
+			if err == nil {
+				require.Equal(t, expected, a.descriptor)
+				require.Equal(t, expectedBases, bases)
+			} else {
+				require.ErrorContains(t, err, name)
+			}
+			objects[name][bit/8] ^= 1 << (bit % 8)
+		}
+	}
+}
+
 func TestBaseThatFinishesAfterItsDeletionIsUnusable(t *testing.T) {
 	m := newModel(t, 1)
 	m.addBase()
 	b := m.getIndex().bases[0]
 	require.NoError(t, m.deleteBase(t.Context(), b.ID))
-	require.NoError(t, m.writeObject(t.Context(), basePrefix+b.ID+baseExtension, encodeDocument(b)))
+	require.NoError(t, m.writeObject(t.Context(), basePrefix+b.ID+baseExtension, encodeCheckedDocument(&b)))
 	bases, unusableIDs, err := m.listBases(t.Context())
 	require.NoError(t, err)
 	require.Empty(t, bases)

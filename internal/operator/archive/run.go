@@ -172,7 +172,7 @@ func (a *archiver) createArchive(ctx context.Context, store objectstore.Store, s
 	for shard := range a.options.ShardCount {
 		created.ShardStarts = append(created.ShardStarts, routes[shard*len(routes)/a.options.ShardCount].Start)
 	}
-	if err := store.Create(ctx, descriptorName, encodeDocument(created)); !errors.Is(err, fs.ErrExist) {
+	if err := store.Create(ctx, descriptorName, encodeCheckedDocument(&created)); !errors.Is(err, fs.ErrExist) {
 		return err
 	}
 	return nil
