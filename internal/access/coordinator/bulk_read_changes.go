@@ -45,6 +45,8 @@ type changeTracker struct {
 	roundCount       int
 	changedCount     int
 	fastestRoundTime time.Duration
+	// incompleteRoundCount is the rounds with a list that was not complete. The last of them was lastIncompleteRound.
+	incompleteRoundCount, lastIncompleteRound int
 
 	// readerID is 0 until the first pause is scheduled. pauseTimer starts the next one, at the cluster time pauseTime.
 	readerID   uint64
@@ -106,6 +108,7 @@ func (t *changeTracker) getLog(get *BulkGet) *trackedLog {
 
 func (l *trackedLog) newQuery(query wire.WriteQuery) wire.Operation {
 	options := wire.Options{ListsWrites: true}
+	query.LastKey = l.lastKey
 	return wire.Operation{Opcode: wire.OpGet, Key: l.firstKey, Value: query.Append(nil), Options: options}
 }
 
@@ -155,6 +158,10 @@ func (t *changeTracker) appendChanged(changed []*BulkGet, log *trackedLog, list 
 		}
 	}
 	if !list.IsComplete {
+		if t.incompleteRoundCount == 0 || t.lastIncompleteRound != t.roundCount {
+			t.incompleteRoundCount++
+			t.lastIncompleteRound = t.roundCount
+		}
 		for _, get := range t.gets {
 			markIfBefore(get, math.MaxUint64)
 		}
@@ -186,13 +193,14 @@ func (t *changeTracker) readChanged(changed []*BulkGet) {
 	}))
 }
 
-// needsLocks reports whether the network is too slow for a pause, or pauses have failed and the locks would be brief.
+// needsLocks reports whether the network is too slow for a pause, pauses have failed and the locks would be brief, or
+// the changes are of a kind that no pause holds.
 func (t *changeTracker) needsLocks() bool {
 	if t.roundCount < maxUnpausedRoundCount || t.hasMetOverload() {
 		return false
 	}
 	haveFailed := t.pauseCount > maxFailedPauseCount
-	return t.fastestRoundTime >= slowRoundTime ||
+	return t.fastestRoundTime >= slowRoundTime || t.incompleteRoundCount > maxUnpausedRoundCount ||
 		haveFailed && (len(t.gets) <= windowLength || t.fastestRoundTime >= wire.MaxWritePause/10)
 }
 
@@ -257,7 +265,7 @@ func (t *changeTracker) schedulePause(previousTime int64) {
 // sendPauseQueries joins a pause on each group, or leaves it if pauseTime is 0. A failure only costs time.
 func (t *changeTracker) sendPauseQueries(pauseTime int64) {
 	for _, log := range t.logs {
-		query := log.newQuery(wire.WriteQuery{Reader: t.readerID, PauseTime: pauseTime, LastKey: log.lastKey})
+		query := log.newQuery(wire.WriteQuery{Reader: t.readerID, PauseTime: pauseTime})
 		_ = t.Sender.Submit(&query, t.now()+wire.MaxWritePause, func(uint64, *wire.Result, error) {}, 0)
 	}
 }

@@ -45,7 +45,7 @@ func CutWritePosition(encoded []byte) (position WritePosition, value []byte, err
 	return position, reader.Rest(), reader.Err()
 }
 
-// WriteQuery is the Value of a get with [Options.ListsWrites]. The key of that get only selects the group.
+// WriteQuery is the Value of a get with [Options.ListsWrites]. The key of that get is the reader's first on the group.
 type WriteQuery struct {
 	// Since is the position after which writes are listed, or zero.
 	Since WritePosition
@@ -54,7 +54,8 @@ type WriteQuery struct {
 	// with a start time before PauseTime, whose locks would otherwise stay.
 	Reader    uint64
 	PauseTime int64
-	LastKey   []byte
+	// LastKey is the reader's last key on the group.
+	LastKey []byte
 }
 
 // Append appends the encoded query to buffer.
@@ -75,7 +76,8 @@ func (q *WriteQuery) Decode(encoded []byte) error {
 
 // WriteList is the Value of the result of a [WriteQuery].
 type WriteList struct {
-	// IsComplete is false if the replica has another log, or no longer has all writes since the query's position.
+	// IsComplete is false if the replica has another log, no longer has all writes since the query's position, or has
+	// since deleted or loaded a span with keys from that of the get up to LastKey.
 	IsComplete bool
 	// Time is the replica's log time, in Unix milliseconds.
 	Time int64

@@ -64,7 +64,7 @@ func (a *applier) storeRecord(key engine.Key, record *engine.Record) {
 // of an earlier write still does not apply. A key that exists has no watch.
 func (a *applier) deleteKeys(span keyspace.Span) {
 	a.store.removals.reset()
-	a.store.writes.reset()
+	a.store.writes.addSpanWrite(span)
 	a.store.scans.DeleteSpan(span)
 	a.writer.DeleteSpan(layout.Data.MapSpan(span))
 }
@@ -73,7 +73,7 @@ func (a *applier) deleteKeys(span keyspace.Span) {
 // feed, and has no intent or watch.
 func (a *applier) loadTables(span keyspace.Span) error {
 	a.store.removals.reset() // A record may have an expiry.
-	a.store.writes.reset()
+	a.store.writes.addSpanWrite(span)
 	a.store.scans.DeleteSpan(span)
 	return a.copyTables(keyspace.Intervals{span})
 }

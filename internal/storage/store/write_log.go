@@ -5,12 +5,22 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
 )
 
 // writeLogCapacity is the number of writes that a writeLog keeps. Their hashes are as large as a value may be.
 const writeLogCapacity = wire.MaxValueSize / wire.WriteHashSize
+
+// maxSpanWriteCount is the number of writes of whole spans that a writeLog keeps.
+const maxSpanWriteCount = 256
+
+// spanWrite is write number sequence, which may have changed any key of span.
+type spanWrite struct {
+	sequence uint64
+	span     keyspace.Span
+}
 
 // writeLog has the hashes of the keys that were last written or locked, while a reader needs them. It is not
 // replicated. The store's mutex guards it.
@@ -21,6 +31,8 @@ type writeLog struct {
 	sequence   uint64
 	// hashes has write number n at index (n-1) % writeLogCapacity. It is nil unless the log is active.
 	hashes []byte
+	// spanWrites is in the order of the writes.
+	spanWrites []spanWrite
 	// endSequence is the last write to keep: no list for an earlier position would be complete. Readers raise it.
 	endSequence atomic.Uint64
 }
@@ -28,7 +40,21 @@ type writeLog struct {
 func (l *writeLog) isActive() bool { return l.sequence < l.endSequence.Load() }
 
 // reset counts as a write of every key.
-func (l *writeLog) reset() { l.resetCount++ }
+func (l *writeLog) reset() {
+	l.resetCount++
+	l.spanWrites = nil
+}
+
+// addSpanWrite counts as a write of every key of span.
+func (l *writeLog) addSpanWrite(span keyspace.Span) {
+	if !l.isActive() || len(l.spanWrites) == maxSpanWriteCount {
+		l.reset()
+		return
+	}
+	l.addWrite(span.Start)
+	cloned := keyspace.Span{Start: slices.Clone(span.Start), End: slices.Clone(span.End)}
+	l.spanWrites = append(l.spanWrites, spanWrite{sequence: l.sequence, span: cloned})
+}
 
 func (l *writeLog) addWrite(key []byte) {
 	if !l.isActive() {
@@ -64,12 +90,15 @@ func (l *writeLog) getPosition() wire.WritePosition {
 	return wire.WritePosition{Log: l.getOrigin() + l.resetCount, Sequence: l.sequence}
 }
 
-// appendList appends the encoded [wire.WriteList] of the writes after since.
-func (l *writeLog) appendList(buffer []byte, since wire.WritePosition, logTime int64) []byte {
+// appendList appends the encoded [wire.WriteList] of the writes after since, for a reader of keys.
+func (l *writeLog) appendList(buffer []byte, since wire.WritePosition, keys keyspace.Span, logTime int64) []byte {
 	present := l.getPosition()
 	count := present.Sequence - since.Sequence
 	isKept := count == 0 || count <= writeLogCapacity && l.hashes != nil
-	list := wire.WriteList{IsComplete: since.Log == present.Log && isKept, Time: logTime}
+	hasSpanWrite := slices.ContainsFunc(l.spanWrites, func(write spanWrite) bool {
+		return write.sequence > since.Sequence && write.span.Overlaps(keys)
+	})
+	list := wire.WriteList{IsComplete: since.Log == present.Log && isKept && !hasSpanWrite, Time: logTime}
 	buffer = list.Append(buffer)
 	if !list.IsComplete || count == 0 {
 		return buffer
@@ -85,6 +114,7 @@ func (r *reader) listWrites(get *wire.Operation) {
 	var query wire.WriteQuery
 	_ = query.Decode(get.Value) // The operation is valid.
 	result := wire.Result{Sequence: get.Sequence, Status: wire.StatusOK}
-	result.Value = r.store.writes.appendList(nil, query.Since, r.logTime)
+	keys := keyspace.Span{Start: get.Key, End: keyspace.NextKey(query.LastKey)}
+	result.Value = r.store.writes.appendList(nil, query.Since, keys, r.logTime)
 	r.outcome.Results = result.Append(r.outcome.Results)
 }

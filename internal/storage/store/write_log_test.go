@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
@@ -23,7 +24,7 @@ func TestWriteLogListsAllWritesOrNone(t *testing.T) {
 		return hashes
 	}
 	list := func(since wire.WritePosition) (decoded wire.WriteList) {
-		require.NoError(t, decoded.Decode(log.appendList(nil, since, 0)))
+		require.NoError(t, decoded.Decode(log.appendList(nil, since, keyspace.Span{}, 0)))
 		return decoded
 	}
 	write(10)
@@ -48,4 +49,23 @@ func TestWriteLogListsAllWritesOrNone(t *testing.T) {
 	future := log.getPosition()
 	future.Sequence++
 	require.False(t, list(future).IsComplete)
+}
+
+func TestWriteOfASpanEndsOnlyTheListsOfItsKeys(t *testing.T) {
+	log := writeLog{getOrigin: func() uint64 { return 1 }}
+	isComplete := func(since wire.WritePosition, key string) bool {
+		var list wire.WriteList
+		require.NoError(t, list.Decode(log.appendList(nil, since, keyspace.KeySpan([]byte(key)), 0)))
+		return list.IsComplete
+	}
+	before := log.getPosition()
+	log.addSpanWrite(keyspace.PrefixSpan([]byte("cart/")))
+	require.False(t, isComplete(before, "cart/1"))
+	require.True(t, isComplete(before, "seat/1"))
+	after := log.getPosition()
+	require.True(t, isComplete(after, "cart/1"))
+	for range maxSpanWriteCount {
+		log.addSpanWrite(keyspace.PrefixSpan([]byte("cart/")))
+		require.False(t, isComplete(after, "cart/1"))
+	}
 }

@@ -12,6 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
@@ -195,4 +197,32 @@ func TestLargeReadPausesOnlyItsOwnKeys(t *testing.T) {
 	}))
 	require.NoError(t, outcome.Err)
 	knownbug.ExpectFailure(t, "large-read-pauses-other-keys", "pauses the keys", violation)
+}
+
+func TestBulkReadEndsBesideSpanDeletions(t *testing.T) {
+	t.Parallel()
+	for name, prefix := range map[string]string{"before its keys": "a/", "among its keys": "c/"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := startCluster(t, clusterOptions{seed: 1}).newBulkFixture()
+			f.tracksChanges = true
+			keys := slices.Concat(formatKeys("b/", 10_000), formatKeys("d/", 10_000))
+			span := keyspace.PrefixSpan([]byte(prefix))
+			deletion := wire.Operation{Opcode: wire.OpDeleteSpan, Key: span.Start, Value: span.End}
+			f.runUnrecorded(deletion)
+			isRead := false
+			var deleteAgain dispatch.Callback
+			deleteAgain = func(uint64, *wire.Result, error) {
+				if !isRead {
+					require.NoError(t, f.writer.engine.Submit(&deletion, f.writer.process.Monotonic()+time.Second, deleteAgain, 0))
+				}
+			}
+			for range 8 {
+				deleteAgain(0, nil, nil)
+			}
+			outcome := f.startRead(keys, false, func(*bulkOutcome) { isRead = true })
+			f.cluster.waitUntil("the read", func() bool { return isRead })
+			require.NoError(t, outcome.Err)
+		})
+	}
 }
