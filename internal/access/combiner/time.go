@@ -93,9 +93,10 @@ func (v *View) getCurrentRecord(e *entry, operation *wire.Operation) semantics.R
 	if e.expiryOrigin == expiryAbsolute || isCompared && isAbsolute == (e.expiryOrigin == expiryRelative) {
 		v.Time()
 	}
-	if e.expiryOrigin == expiryRelative {
+	switch e.expiryOrigin {
+	case expiryRelative:
 		current.ExpiresAt = wire.AddExpiry(v.time, current.ExpiresAt)
-	} else if e.expiryOrigin == expiryAbsolute {
+	case expiryAbsolute:
 		current.ExpiresAt = v.postponeExpiry(current.ExpiresAt)
 		if current.IsExpired(v.time) {
 			return semantics.Record{}
