@@ -11,4 +11,4 @@ A lent key needs care there: its state at the cut may be in an overtaken event, 
 
 **Cost.** A later subscriber waits for a quorum round and up to 100 ms, and needs all groups of the prefix. A group that stops at that moment delays the other groups' updates once, by about 200 ms.
 
-**Tests.** `TestCutsOfAMirrorUnderRandomFaults`, and `TestFeedsAndMessagesWhileRangesMove/later_mirror`.
+**Tests.** `TestCutsOfAMirrorUnderRandomFaults`, `TestCutHasAnOvertakenEventOnlyIfTheLaterOneIsDeferred`, and `TestFeedsAndMessagesWhileRangesMove/later_mirror`.

@@ -21,4 +21,11 @@ The first version took the cluster version when a request was queued. The simula
 
 **Cost.** A key outside all feeds costs two bytes in a merged step, and a leader decodes the steps of a transaction once more. A round on keys in a feed carries each value, has at most 896 replaced writes, and is refused once in 10 s for each gateway and feed.
 
+Pipelined scripts that increment one key, from 50 connections, in thousands a second (measured alternately, with the whole cluster and its load on four cores of a busy host):
+
+| Key | Before | After |
+| --- | --- | --- |
+| Outside the feed | 107, 127, 129 | 88, 121, 142 |
+| In the feed | 90, 105, 163 | 67, 76, 96 |
+
 **Tests.** `TestFeedHasEachWriteOfMergedScriptsUnderRandomFaults`, `TestFeedHasEachWriteOfAPipeline`, and those in `internal/storage/store/feed_merged_writes_test.go`.

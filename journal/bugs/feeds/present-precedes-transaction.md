@@ -7,8 +7,8 @@ A model tester of feeds found it. After an `MSET` whose anchor was outside the p
 **Fix.** A search follows each piece that has write intents until those have ended, and takes the stamp after that. A watermark below the position shows such a piece. The two were equal if the prepare was the last entry, so a leader now lowers the watermark by one in that answer.
 A span of all keys has every anchor, and waits for nothing. Asking all groups instead would make each reader depend on all of them.
 
-A barrier of messages had a related gap, found by reading: it took the answer of a group that had yet to acquire the channel for that of the owner. A piece now says so. No test reaches that case.
+A barrier of messages had a related gap, found by reading: it took the answer of a group that had yet to acquire the channel for that of the owner. A piece now says so.
 
 **Cost.** The present of a span with intents takes one more request. Its reader had to wait for those intents before too.
 
-**Test.** `TestPresentFollowsATransactionWithAnAnchorOutsideItsSpan`.
+**Tests.** `TestPresentFollowsATransactionWithAnAnchorOutsideItsSpan` and `TestBarrierWaitsForAGroupThatHasYetToAcquireItsChannel`.
