@@ -55,10 +55,12 @@ func (b *forwardedBatch) takeOperations(
 			break
 		}
 		isDenied := !login.Authorize(&operation)
-		if !isDenied && !login.Admit(&operation, b.submitTime) {
-			throttle(operation.Sequence)
-			end += size
-			continue
+		if !isDenied {
+			if _, isAdmitted := login.Admit(&operation, b.submitTime); !isAdmitted {
+				throttle(operation.Sequence)
+				end += size
+				continue
+			}
 		}
 		if operation.Opcode == wire.OpDeleteSpan && !isDenied {
 			b.auditSpanDeletion(operation)

@@ -91,6 +91,9 @@ func (p *peer) handleResponse(response *wire.Response, summary *frameSummary) er
 		}
 		e.applyRoutes(&routes)
 	}
+	if len(response.Results) == 0 {
+		p.group.starts.recordOverdraft(response.RetryAfter, e.now)
+	}
 	ownSession := e.sessions.find(response.Session)
 	result := &e.result
 	for rest := response.Results; len(rest) > 0; {

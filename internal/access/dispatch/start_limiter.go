@@ -53,6 +53,17 @@ type startLimiter struct {
 	uncountedCount int
 	// Held transactions have expired from overloadStartTime to held.lastShedTime, without a long gap.
 	overloadStartTime, promptRefusalEndTime time.Duration
+	// The group has run rounds beyond the rate of the engine's user, which would have delayed them until overdraftEndTime.
+	overdraftEndTime time.Duration
+}
+
+func (l *startLimiter) recordOverdraft(overdraft, now time.Duration) {
+	l.overdraftEndTime = now + overdraft
+}
+
+// isLimiting reports whether the group has recently shed a call of route, or had an overdraft.
+func (l *startLimiter) isLimiting(route *cachedRoute, now time.Duration) bool {
+	return route.wasShed(now) || l.overdraftEndTime != 0 && now-l.overdraftEndTime < limiterMemory
 }
 
 func (l *startLimiter) isActive(now time.Duration) bool { return now < l.endTime }
@@ -132,12 +143,17 @@ func (e *Engine) beginRound(c *call, g *group) {
 // endRound follows the outcome of c, which has a roundLimiter.
 func (e *Engine) endRound(c *call) {
 	l := c.roundLimiter
-	if g := c.route.group; g != nil && l == &g.starts && c.roundPosition > 0 && c.route.wasShed(e.now) {
+	if g := c.route.group; g != nil && l == &g.starts && c.roundPosition > 0 && l.isLimiting(c.route, e.now) {
 		waitEndTime := e.now
 		if c.peer != nil {
 			waitEndTime = c.sendTime
 		}
-		l.adaptWindow(int(c.roundPosition), waitEndTime-c.submitTime, e.now-c.submitTime, e.now)
+		// An overdraft counts as a wait beyond the target. So the user's other operations, which need credit, get some.
+		var overdraftWait time.Duration
+		if l.overdraftEndTime > c.submitTime {
+			overdraftWait = targetRoundWait + l.overdraftEndTime - c.submitTime
+		}
+		l.adaptWindow(int(c.roundPosition), waitEndTime-c.submitTime+overdraftWait, e.now-c.submitTime+overdraftWait, e.now)
 	}
 	l.roundCount--
 }

@@ -36,7 +36,8 @@ type crossGroupFilter struct {
 
 func (f *crossGroupFilter) addIfLimited(route *cachedRoute, now time.Duration) {
 	isOfSameGroup := func(other *cachedRoute) bool { return other.group == route.group }
-	if route.wasShed(now) && route.group.starts.isActive(now) && !slices.ContainsFunc(f.limitedRoutes, isOfSameGroup) {
+	isLimited := route.group != nil && route.group.starts.isActive(now) && route.group.starts.isLimiting(route, now)
+	if isLimited && !slices.ContainsFunc(f.limitedRoutes, isOfSameGroup) {
 		f.limitedRoutes = append(f.limitedRoutes, route)
 	}
 }
@@ -59,7 +60,8 @@ func (f *crossGroupFilter) refuseCall(e *Engine, c *call) bool {
 	f.limitedRoutes = f.limitedRoutes[:0]
 	f.addIfLimited(c.route, e.now)
 	var step wire.Operation
-	for transaction.NextStep(&step) {
+	stepCount := 0
+	for ; transaction.NextStep(&step); stepCount++ {
 		if c.route.Contains(step.Key) {
 			continue
 		}
@@ -82,6 +84,9 @@ func (f *crossGroupFilter) refuseCall(e *Engine, c *call) bool {
 	}
 	if opcode == wire.OpCommit && !c.isContinuation() && e.holdStart(c, f.limitedRoutes) {
 		return true
+	}
+	if c.isForwarded() {
+		c.caller.login.Load().AddPrepaid(stepCount)
 	}
 	// A receiver may ask for the stages of this result.
 	e.answeredCall = c

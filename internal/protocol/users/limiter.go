@@ -9,6 +9,9 @@ import (
 // burstDuration is the time for which an unused rate accumulates.
 const burstDuration = time.Second
 
+// reservedRatio is the part of the rate that other operations keep while transactions overdraw it.
+const reservedRatio = 0.25
+
 // rateLimiter is a token bucket. Unlike that of x/time/rate, it admits a request of any size whenever it is not in
 // debt. Small requests thus cannot starve a large one, and no request exceeds the burst of a small share.
 type rateLimiter struct {
@@ -23,6 +26,8 @@ type rateLimiter struct {
 	debt      float64
 	updatedAt time.Duration
 	isUsed    bool
+	// Until overdraftEndTime the debt is that of an overdraft, which another operation may pass from nextReservedTime.
+	overdraftEndTime, nextReservedTime time.Duration
 }
 
 func (r *rateLimiter) setUserRate(rate uint32) {
@@ -71,4 +76,23 @@ func (r *rateLimiter) reserve(count int, now, maxDelay time.Duration) (delay tim
 	}
 	r.debt += float64(count)
 	return time.Duration(delaySeconds * float64(time.Second)), true
+}
+
+func (r *rateLimiter) recordOverdraft(endTime time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.overdraftEndTime = endTime
+}
+
+// takeReserved reports whether count operations may run although an overdraft has left a debt, and adds them to that.
+func (r *rateLimiter) takeReserved(count int, now time.Duration) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	reservedRate := r.userRate * r.shareRatio * reservedRatio
+	if reservedRate == 0 || now >= r.overdraftEndTime || now < r.nextReservedTime {
+		return false
+	}
+	r.nextReservedTime = now + time.Duration(float64(count)/reservedRate*float64(time.Second))
+	r.debt += float64(count)
+	return true
 }

@@ -16,6 +16,9 @@ const scanKeysPerOperation = 100
 // MaxOverdraft is how far the later steps of a transaction may exceed their user's rate.
 const MaxOverdraft = burstDuration
 
+// maxPrepaidCount bounds the burst that a connection can save up with transactions that it never continues.
+const maxPrepaidCount = wire.MaxTransactionStepCount
+
 // minCallCount is the calls that a user with any rate may make to one process between two of its reports.
 const minCallCount = 100
 
@@ -34,6 +37,8 @@ type Login struct {
 	isProvisional atomic.Bool
 	// validVersion is that of a table in which the login has its grant.
 	validVersion atomic.Uint64
+	// prepaidCount is what remains of [Login.AddPrepaid].
+	prepaidCount atomic.Int64
 	// The directory takes these counts for its reports. Each connection has its own, so that cores share no cache line.
 	admittedCount  atomic.Uint64
 	throttledCount atomic.Uint64
@@ -113,28 +118,76 @@ func countOperations(operation *wire.Operation) int {
 	}
 	count := 0
 	var step wire.Operation
-	for transaction := operation.GetTransaction(); transaction.NextStep(&step); {
+	transaction := operation.GetTransaction()
+	for transaction.NextStep(&step) {
 		count++
+	}
+	if operation.Opcode == wire.OpCommit {
+		for range wire.DecodeLoans(transaction.Loans) { // The prepare of a lent key has counted its step.
+			count--
+		}
 	}
 	return max(count, 1)
 }
 
-// Admit reports whether the user's rate permits a valid operation at the monotonic time now, and counts it.
-func (l *Login) Admit(operation *wire.Operation, now time.Duration) bool {
-	if l.account == nil {
-		return true
+// getMaxOverdraft returns how far a valid operation may exceed the rate. The refusal of a round of a two-phase commit
+// would keep the locks of its other rounds, and a commit releases them.
+func (l *Login) getMaxOverdraft(operation *wire.Operation) time.Duration {
+	if operation.Opcode != wire.OpCommit && operation.Opcode != wire.OpPrepare || !l.HasRate() {
+		return 0
 	}
-	// A commit that releases locks may overdraw, or a throttled user would hold them for longer.
-	var maxDelay time.Duration
-	if operation.Opcode == wire.OpCommit && l.HasRate() && !operation.GetTransaction().ID.IsZero() {
-		maxDelay = MaxOverdraft
+	switch transaction := operation.GetTransaction(); {
+	case transaction.ID.IsZero():
+		return 0
+	case operation.Opcode == wire.OpCommit:
+		return 2 * MaxOverdraft
+	case transaction.HoldsNoLock || operation.BulkSize > 0 || !l.CanWrite(): // No engine paces the latter two.
+		return 0
+	default:
+		return MaxOverdraft
+	}
+}
+
+// Admit reports whether the user's rate permits a valid operation at the monotonic time now, and counts it. overdraft
+// is how much earlier than the rate an admitted one runs.
+func (l *Login) Admit(operation *wire.Operation, now time.Duration) (overdraft time.Duration, isAdmitted bool) {
+	if l.account == nil {
+		return 0, true
 	}
 	count := countOperations(operation)
 	if count == 0 {
-		return true
+		return 0, true
 	}
-	_, isAdmitted := l.Reserve(count, now, maxDelay)
-	return isAdmitted
+	if l.takePrepaid(operation, count) {
+		return 0, true
+	}
+	maxOverdraft := l.getMaxOverdraft(operation)
+	if maxOverdraft == 0 && l.HasRate() && l.account.limiter.takeReserved(count, now) {
+		l.CountAdmitted(count)
+		return 0, true
+	}
+	overdraft, isAdmitted = l.Reserve(count, now, maxOverdraft)
+	if overdraft > 0 {
+		l.account.limiter.recordOverdraft(now + overdraft)
+	}
+	return overdraft, isAdmitted
+}
+
+// AddPrepaid follows a transaction of stepCount steps that has passed the rate as a whole, and that its client must now
+// send in rounds. Those do not count again.
+func (l *Login) AddPrepaid(stepCount int) {
+	if l.account != nil && l.prepaidCount.Load() < maxPrepaidCount {
+		l.prepaidCount.Add(int64(stepCount))
+	}
+}
+
+// takePrepaid reports whether operation is a round whose count operations [Login.AddPrepaid] has covered.
+func (l *Login) takePrepaid(operation *wire.Operation, count int) bool {
+	if l.prepaidCount.Load() < int64(count) || !operation.Opcode.HasSteps() || operation.GetTransaction().ID.IsZero() {
+		return false
+	}
+	l.prepaidCount.Add(-int64(count))
+	return true
 }
 
 // AdmitCall reports whether the user may make another call of a method. Calls have a budget of their own, because a

@@ -310,7 +310,7 @@ func BenchmarkAuthorizeAndAdmit(b *testing.B) {
 			login := addUser(b, NewDirectory(), change)
 			operation := wire.Operation{Opcode: wire.OpGet, Key: []byte("seat:1234567890")}
 			for now := time.Duration(0); b.Loop(); now++ {
-				if !login.Authorize(&operation) || !login.Admit(&operation, now) {
+				if _, isAdmitted := login.Admit(&operation, now); !login.Authorize(&operation) || !isAdmitted {
 					b.Fatal("the operation is refused")
 				}
 			}

@@ -21,7 +21,8 @@ type Response struct {
 	Stamp Stamp
 	// Stages is the time that the node took for these results.
 	Stages NodeStages
-	// RetryAfter accompanies StatusOverloaded, in whole microseconds.
+	// RetryAfter accompanies StatusOverloaded, in whole microseconds. Without Results, it is the time by which a round of
+	// a two-phase commit has exceeded the rate of its user. The round runs, and its result follows.
 	RetryAfter time.Duration
 	// Leader accompanies StatusNotLeader: the leader's address, if known.
 	Leader []byte

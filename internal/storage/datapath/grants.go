@@ -1,6 +1,8 @@
 package datapath
 
 import (
+	"time"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
@@ -55,7 +57,9 @@ func (d *dispatcher) admitByRate(chain *operationChain) (isAdmitted bool) {
 	case d.context.isRepeated:
 		return true
 	case chain.count == 1:
-		isAdmitted = d.login.Admit(&chain.first, d.now)
+		var overdraft time.Duration
+		overdraft, isAdmitted = d.login.Admit(&chain.first, d.now)
+		d.reportOverdraft(overdraft)
 	default:
 		_, isAdmitted = d.login.Reserve(chain.count, d.now, 0)
 	}
@@ -63,6 +67,18 @@ func (d *dispatcher) admitByRate(chain *operationChain) (isAdmitted bool) {
 		d.appendRefusals(chain, wire.StatusOverloaded)
 	}
 	return isAdmitted
+}
+
+// reportOverdraft makes the sender of the current request start fewer transactions, unless overdraft is 0.
+func (d *dispatcher) reportOverdraft(overdraft time.Duration) {
+	if overdraft < time.Microsecond {
+		return
+	}
+	s := d.server
+	if s.refusals == nil {
+		s.refusals = s.newOutbox()
+	}
+	s.refusals.addResponse(&d.context.origin, &wire.Response{RetryAfter: overdraft})
 }
 
 // mayExceedRate reports whether admitByRate must decide on each operation of run.

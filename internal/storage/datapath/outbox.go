@@ -44,9 +44,9 @@ func (s *Server) newOutbox() *outbox {
 	return o
 }
 
-// addResponse completes response from to, and copies it. A response without results is dropped.
+// addResponse completes response from to, and copies it. One without results and RetryAfter is dropped.
 func (o *outbox) addResponse(to *origin, response *wire.Response) {
-	if len(response.Results) == 0 {
+	if len(response.Results) == 0 && response.RetryAfter == 0 {
 		return
 	}
 	response.Channel = to.channel
