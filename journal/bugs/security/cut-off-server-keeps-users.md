@@ -37,4 +37,4 @@ that the cluster has version 5. The reply "unknown method" counts as the built-i
 ## Tests
 
 `TestGatewayWithoutTheCatalogAppliesNoWriteOfARemovedUser`, `TestConfirmationExpiresUnlessItIsRenewed`, `TestNodeWithoutTheCatalogTakesTheUsersOfItsGroup`,
-`TestGatewaysWithOneNameHaveSeparateReports`.
+`TestGatewaysWithOneNameHaveSeparateReports`, `TestUnconfirmedGatewayServesAmongStorageNodesOfTheLatestRelease`.
