@@ -217,13 +217,17 @@ func (q *queue) runRound() {
 			q.firstConflictTime = q.combiner.platform.Monotonic()
 		}
 	default:
-		q.combiner.Counters.Conflicts.Add(1)
-		if q.conflictCount == 0 {
-			q.firstConflictTime = q.combiner.platform.Monotonic()
-		}
-		q.conflictCount++
+		q.countConflict()
 		q.recordContention(previousConflictKey)
 	}
+}
+
+func (q *queue) countConflict() {
+	q.combiner.Counters.Conflicts.Add(1)
+	if q.conflictCount == 0 {
+		q.firstConflictTime = q.combiner.platform.Monotonic()
+	}
+	q.conflictCount++
 }
 
 // getCommitDeadline returns the deadline of the commit of the first jobCount jobs, and whether that may start.
@@ -296,7 +300,7 @@ func (q *queue) runJobs(store Transactor, maxCount int) (jobCount int) {
 		case jobCount > 0, errors.Is(err, errDeclined):
 			return jobCount // The job may succeed as the first of a round, with all of its limits.
 		default:
-			q.finishJobs(1, getRefusal(err))
+			q.finishFailedJob(store, err)
 			return 0 // The others may have expired meanwhile.
 		}
 	}

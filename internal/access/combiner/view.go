@@ -129,6 +129,8 @@ type View struct {
 	// hasRunWritten is set once the current run has changed a key.
 	hasRunWritten bool
 	undoLog       []undoRecord
+	// failedReads has the entries that the last run has read, if that has started its round and exceeded a limit.
+	failedReads []*entry
 	// overwrites has the bytes that the current run has changed in place.
 	overwrites []overwrite
 	err        error
@@ -344,6 +346,7 @@ func (v *View) runJob(job Job, isFirst bool) error {
 	v.runNumber++
 	v.undoLog = v.undoLog[:0]
 	v.overwrites = nil
+	v.failedReads = nil
 	v.err = nil
 	usedCount := len(v.used)
 	commitBytes := v.commitBytes
@@ -354,6 +357,9 @@ func (v *View) runJob(job Job, isFirst bool) error {
 	if err == nil {
 		v.runTime += v.clock.Monotonic() - startTime
 		err = v.settleMemory(0)
+	}
+	if err != nil && isFirst && !errors.Is(err, errNotLoaded) && !errors.Is(err, ErrNoMemory) {
+		v.recordFailedReads()
 	}
 	if err != nil {
 		for _, changed := range slices.Backward(v.overwrites) {
