@@ -3,6 +3,7 @@
 package faulttest
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -82,6 +83,21 @@ func TestNodeWithoutTheCatalogTakesTheUsersOfItsGroup(t *testing.T) {
 	c.disconnect([]string{isolated.name}, getNames(c.groups[keyspace.CatalogGroup]))
 	c.changeUser(&pb.UserChange{Action: pb.UserChange_REMOVE, Name: "former"})
 	require.Nil(t, usertable.FindUser(isolated.getUsers().GetTable(), "former"))
+}
+
+func TestGroupWithoutTheCatalogRefusesARemovedUser(t *testing.T) {
+	c, _ := startWithValue(t, "0")
+	former := c.addUser(&pb.UserChange{Name: "former", Role: pb.User_WRITE})
+	former.requireValue(movedKey, "0")
+	c.disconnect(getNames(c.groups[sourceGroup]), getNames(c.groups[keyspace.CatalogGroup]))
+	c.changeUser(&pb.UserChange{Action: pb.UserChange_REMOVE, Name: "former"})
+	write := former.submit(newIncrement(movedKey), time.Second, nil)
+	c.waitUntil("the write's outcome", func() bool { return write.isDone })
+	var violation error
+	if write.err == nil {
+		violation = errors.New("the removed user has written")
+	}
+	knownbug.ExpectFailure(t, "cut-off-group-keeps-users", "has written", violation)
 }
 
 func TestRemovedNodeAdmitsNoUserToItsPages(t *testing.T) {
