@@ -108,7 +108,7 @@ func (d *director) reportGroup(report *pb.GroupReport, reply func(*pb.GroupDirec
 func limitDirective(directive *pb.GroupDirective, report *pb.GroupReport) *pb.GroupDirective {
 	size := proto.Size(directive.Routes) + proto.Size(directive.Handoffs)
 	canFetch := version.FetchedDirectives.IsEnabled(directive.Settings.GetClusterVersion())
-	if canFetch && size > maxInlineRouteBytes || report.GetNeedsSmallDirectives() && size > maxSmallRouteBytes {
+	if canFetch && (size > maxInlineRouteBytes || report.GetNeedsSmallDirectives() && size > maxSmallRouteBytes) {
 		directive.OmitsRoutes = true
 		directive.Routes = nil
 		directive.Handoffs = nil

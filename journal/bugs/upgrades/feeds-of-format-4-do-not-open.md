@@ -1,6 +1,7 @@
 # Formats had changed within cluster version 4
 
-Found by a model developer, who compared the tree with release 0.3.0 (0f65ad04). Archives, moves by files and their relatives were written while version 4 was
+Found by a model developer, who compared the tree with release 0.3.0 (0f65ad04), and independently by a model tester of the core on real processes:
+with any feed, the upgrade emptied every storage replica, and an old `watch` silently lost 6 of 20 events. That tester's four scripts now pass. Archives, moves by files and their relatives were written while version 4 was
 unreleased, so they used it, and some changed its encodings. No release had these faults.
 
 | Change | Effect beside release 0.3.0 | Now |
@@ -11,6 +12,7 @@ unreleased, so they used it, and some changed its encodings. No release had thes
 | Keys of feeds are lent | One entry lent a key on one replica, and locked it on another | From version 5 |
 | Chunks are stored before their checkpoint | After a snapshot or a return to 0.3.0, that build would store and deliver those events again (by reading) | From version 5; before, both are ingested at once |
 | Tables in entries and snapshots, span deletions, write lists, fenced deletes, exclusive restores, archives, lineage, fetched directives, backup parts | Undecodable, or ignored | From version 5 |
+| A directive omits its routes after a report that has asked for small ones | A later leader of 0.3.0 would apply an empty update (by reading) | From version 5 |
 | The outcome `RunDiverged` | Malformed for a gateway of 0.3.0, also at version 5 | Encoded as `RunDeclined` and one byte, which that gateway ignores |
 | `DeletePrefix` took a stamp for proof of span deletions | It sent an unknown opcode | The engine answers it below version 5, and the client deletes each key |
 
