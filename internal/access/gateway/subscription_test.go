@@ -69,11 +69,11 @@ func testMessagesPassABlockedRead(t *testing.T, address, otherAddress string) {
 	c := dial(t, address)
 	writer := dial(t, otherAddress)
 	c.requireReplies("HELLO 3", "%7 .*", "SUBSCRIBE blocked", ">3 .*")
-	cursor := strings.Split(c.runCommand("FEED.READ", "seat/blocked", "$"), "\r\n")[2]
-	c.requireReplies("PING\r\nFEED.READ seat/blocked "+cursor+" BLOCK 0", `\+PONG`)
+	cursor := strings.Split(c.runCommand("FEED.READ", "seat/waiting", "$"), "\r\n")[2]
+	c.requireReplies("PING\r\nFEED.READ seat/waiting "+cursor+" BLOCK 0", `\+PONG`)
 	writer.requireReplies("PUBLISH blocked hello", `:\d`)
 	c.requirePushes(">3 .* hello")
-	writer.requireReplies("SET seat/blocked done", ok)
+	writer.requireReplies("SET seat/waiting done", ok)
 	c.requirePushes(`\*2 .* done :0`)
 }
 
