@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"crypto/tls"
 	"io"
 	"net"
 	"os"
@@ -341,6 +342,30 @@ func TestBlockedWriteEndsOnEveryConnection(t *testing.T) {
 	require.True(t, c.writer.isWriteOverdue(DefaultIdleTimeout, DefaultIdleTimeout))
 	c.setLogin(users.GetRoleLogin(transport.RoleRead))
 	require.True(t, c.writer.isWriteOverdue(shortSilenceTimeout, shortSilenceTimeout))
+}
+
+// The read of the damaged record waits for the blocked write, because it must send an alert.
+func TestDamagedTLSRecordDisablesNoWriteTimeout(t *testing.T) {
+	t.Parallel()
+	network := newTLSTransport(t)
+	server, clock := startWithManualClock(t, network.addCredentials(t, Config{}))
+	c := network.dialAsWriter(t, server.Address())
+	var served *connection
+	server.visitConnections(func(c *connection) { served = c })
+	require.NoError(t, served.rawSocket.Conn.(*net.TCPConn).SetWriteBuffer(1))
+	require.NoError(t, c.socket.(*tls.Conn).NetConn().(*net.TCPConn).SetReadBuffer(64<<10))
+	c.writeText(encodeCommands([]string{"ECHO", strings.Repeat("v", 2<<20)}))
+	require.Eventually(t, func() bool { return server.stalledBytes.Load() > 0 }, testTimeout, time.Millisecond)
+	clock.advance(1)
+	_, err := c.socket.(*tls.Conn).NetConn().Write(append([]byte{0x17, 3, 3, 0, 32}, make([]byte, 32)...))
+	require.NoError(t, err)
+	hasReadRecord := func() bool { return served.rawSocket.sharedReadTime.Load() == clock.now.Load() }
+	require.Eventually(t, hasReadRecord, testTimeout, time.Millisecond)
+	isClosed := func() bool {
+		clock.advance(writeTimeout)
+		return server.getConnectionCount() == 0
+	}
+	require.Eventually(t, isClosed, testTimeout, pollInterval)
 }
 
 // Any other client may have overlooked the error, so the guarantees state its null as a limit.

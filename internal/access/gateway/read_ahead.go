@@ -37,8 +37,7 @@ var errPipelineTooLong = fmt.Errorf(
 	dispatch.ErrOverloaded)
 
 // readAhead buffers input while a write blocks. Most clients write a whole pipeline before they read, and would
-// otherwise deadlock. If the write stays blocked, it closes the connection. Where that must wait, it skips the
-// commands that it has no capacity for.
+// otherwise deadlock. Where the close of the connection must wait, it skips the commands that it has no capacity for.
 func (w *replyWriter) readAhead() {
 	c := w.connection
 	stalledBytes := int64(c.chargedBytes)
@@ -55,9 +54,6 @@ func (w *replyWriter) readAhead() {
 		}
 		now := w.server.platform.Monotonic()
 		blockedTime := now - time.Duration(w.writeTime.Load())
-		if w.isWriteOverdue(blockedTime, min(blockedTime, now-c.rawSocket.readTime)) {
-			_ = c.socket.SetWriteDeadline(time.Now())
-		}
 		if canRead && isSkipping {
 			canRead = c.input.skipCommands()
 		}
@@ -75,6 +71,14 @@ func (w *replyWriter) readAhead() {
 		c.input.overflow = overflow[:len(overflow)+size]
 		canRead = err == nil || errors.Is(err, os.ErrDeadlineExceeded)
 	}
+}
+
+// hasTimedOut is isWriteOverdue for the current write.
+func (w *replyWriter) hasTimedOut() bool {
+	now := w.server.platform.Monotonic()
+	blockedTime := now - time.Duration(w.writeTime.Load())
+	silentTime := now - time.Duration(w.connection.rawSocket.sharedReadTime.Load())
+	return w.isWriteOverdue(blockedTime, min(blockedTime, silentTime))
 }
 
 // isWriteOverdue reports whether to close a connection whose write has blocked for blockedTime, and whose client has

@@ -109,7 +109,6 @@ func (w *replyWriter) writeChunks() {
 
 // prepareBlockingWrite runs within writeChunks, whenever the socket has not taken all bytes.
 func (w *replyWriter) prepareBlockingWrite() {
-	_ = w.connection.rawSocket.SetWriteDeadline(time.Time{})
 	if w.hasBlocked {
 		return
 	}
@@ -122,7 +121,7 @@ func (w *replyWriter) prepareBlockingWrite() {
 	w.stallTimer.Reset(stallDelay)
 }
 
-// writeBytes has no timeout of its own: readAhead ends a write that blocks for too long.
+// writeBytes fails once a part has blocked for too long; see isWriteOverdue.
 func (w *replyWriter) writeBytes(chunk []byte) {
 	c := w.connection
 	for len(chunk) > 0 && !w.isBroken {

@@ -36,6 +36,8 @@ type rawSocket struct {
 	wasEmptied, isKnownEmpty bool
 	// readTime is the monotonic time at which Read last returned data, or 0.
 	readTime time.Duration
+	// sharedReadTime is readTime for a blocked write, during which another goroutine reads.
+	sharedReadTime atomic.Int64
 	// isDiscarding is set once an abort reads from Conn. Read then reports the end of the input.
 	isDiscarding atomic.Bool
 	// writeEndTime is the monotonic time at which Write last succeeded, or 0.
@@ -84,6 +86,7 @@ func (s *rawSocket) Read(buffer []byte) (size int, err error) {
 	}
 	if size > 0 {
 		s.readTime = s.clock.Monotonic()
+		s.sharedReadTime.Store(int64(s.readTime))
 		s.stats.inputBytes.Add(uint64(size))
 	}
 	return size, err
@@ -127,10 +130,7 @@ func (s *rawSocket) Write(buffer []byte) (size int, err error) {
 		s.unsent = bytes.Clone(rest)
 		s.hasUnsent.Store(true)
 	default:
-		if s.writer != nil {
-			s.writer.prepareBlockingWrite()
-		}
-		size, err = s.Conn.Write(rest)
+		size, err = s.writeBlocking(rest)
 		if err != nil {
 			return max(len(buffer)-len(rest)+size, 0), err
 		}
@@ -138,6 +138,24 @@ func (s *rawSocket) Write(buffer []byte) (size int, err error) {
 	s.stats.outputBytes.Add(uint64(len(buffer)))
 	s.writeEndTime.Store(int64(s.clock.Monotonic()))
 	return len(buffer), nil
+}
+
+// writeBlocking times the writer's output out by itself. A TLS read may wait for this write to send an alert, so the
+// goroutine that reads ahead cannot.
+func (s *rawSocket) writeBlocking(buffer []byte) (size int, err error) {
+	if s.writer == nil {
+		return s.Conn.Write(buffer)
+	}
+	s.writer.prepareBlockingWrite()
+	defer func() { _ = s.SetWriteDeadline(time.Time{}) }()
+	for {
+		_ = s.SetWriteDeadline(time.Now().Add(retentionTime)) // Write reports a failure.
+		partSize, err := s.Conn.Write(buffer[size:])
+		size += partSize
+		if !errors.Is(err, os.ErrDeadlineExceeded) || s.writer.hasTimedOut() {
+			return size, err
+		}
+	}
 }
 
 // send returns how much of buffer the socket has taken without blocking.
