@@ -37,6 +37,8 @@ type abort struct {
 	isAnswered bool
 	// refusalSize counts the output since the current pipeline has expired.
 	refusalSize int
+	// blockedStart is the backlogStart of the last pipeline whose input had to wait for memory.
+	blockedStart time.Duration
 }
 
 func (a *abort) isStarted() bool { return a.connection.rawSocket.isDiscarding.Load() }
@@ -57,13 +59,17 @@ func (a *abort) checkPipeline() {
 	}
 	for c.input.readOverflowPart() {
 	}
+	if c.input.isOverflowFull() {
+		a.blockedStart = c.arrivals.backlogStart
+	}
 	a.startIfDue()
 }
 
 // countOutput runs before size bytes of replies are written.
 func (a *abort) countOutput(size int) {
 	s := a.server
-	if a.isMonitored() && s.platform.Monotonic() > a.connection.arrivals.getExpiryTime(s.config.Timeout) {
+	refusalTime := s.getStartLimit(a.connection.arrivals.getExpiryTime(s.config.Timeout))
+	if a.isMonitored() && s.platform.Monotonic() > refusalTime {
 		a.refusalSize += size
 	} else {
 		a.refusalSize = 0
@@ -84,12 +90,25 @@ func (a *abort) isDue() bool {
 	case len(in.overflow) >= maxReadAhead: // The rest has an unknown size, and needs most of the timeout.
 		return age >= c.library.callTimeout/3
 	case c.library.pipelineLimit == 0: // It times out only if the gateway has no memory for the rest of its write.
-		return age >= c.library.callTimeout/2 && len(in.overflow) == cap(in.overflow) && c.rawSocket.hasUnreadInput()
+		return age >= c.library.callTimeout/2 && in.isOverflowFull() && c.rawSocket.hasUnreadInput()
 	case in.isBetweenCommands() && in.wasDrained, c.backlog.isStream():
 		return false
-	default: // Refusals that exceed the input could take longer on the link than the client's write did.
-		return age >= c.library.callTimeout-abortMargin || a.refusalSize > max(c.backlog.parsedBytes, minRefusalSize)
+	default:
+		return age >= c.library.callTimeout-abortMargin || a.refusalSize > a.getMaxRefusalSize()
 	}
+}
+
+// getMaxRefusalSize returns the output that reaches the client within abortMargin, at the rate at which its input has
+// arrived. The link may be slower towards the client, so the refusals also stay below the input that they answer.
+func (a *abort) getMaxRefusalSize() int {
+	c := a.connection
+	if a.blockedStart == c.arrivals.backlogStart { // The rate was the gateway's own.
+		return max(c.backlog.parsedBytes, minRefusalSize)
+	}
+	inputSize := c.backlog.parsedBytes + len(c.input.getRest()) + len(c.input.overflow)
+	inputTime := max(c.rawSocket.readTime-c.arrivals.backlogStart, abortMargin)
+	transferSize := int(float64(inputSize) * float64(abortMargin) / float64(inputTime))
+	return max(min(transferSize, c.backlog.parsedBytes), minRefusalSize)
 }
 
 // start makes the connection run no further command.

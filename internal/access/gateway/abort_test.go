@@ -121,15 +121,20 @@ func TestRedisPyIsAbortedWithoutMemoryForItsWrite(t *testing.T) {
 	require.True(t, c.abort.isStarted())
 }
 
-// On a slow link, the refusals of small commands would outlast the client's timeout.
-func TestExpiredPipelineGetsNoMoreRefusalsThanItsInput(t *testing.T) {
-	for valueSize, isAbortExpected := range map[int]bool{1: true, 200: false} {
+// On a slow link, the refusals would outlast the client's timeout.
+func TestExpiredPipelineGetsOnlyTheRefusalsThatItsLinkCanCarry(t *testing.T) {
+	for _, test := range []struct {
+		valueSize       int
+		inputTime       time.Duration
+		isAbortExpected bool
+	}{{1, 0, true}, {100, 0, false}, {100, 1500 * time.Millisecond, true}} {
 		server, clock := startWithManualClock(t, Config{})
 		const commandCount = 10_000
-		sets := slices.Repeat([][]string{{"set", "key", strings.Repeat("v", valueSize)}}, commandCount)
+		sets := slices.Repeat([][]string{{"set", "key", strings.Repeat("v", test.valueSize)}}, commandCount)
 		pings := slices.Repeat([][]string{{"ping"}}, initialInputSize)
 		c, peer := receiveStart(t, server, "", encodeCommands(slices.Concat(pings, sets)...))
-		clock.advance(oldGoRedisPipelineLimit + 1)
+		c.rawSocket.readTime = clock.Monotonic() + test.inputTime
+		clock.advance(server.getStartLimit(oldGoRedisPipelineLimit) + 1)
 		server.goroutines.Go(c.serve)
 		refusalCount := 0
 		for range len(pings) + commandCount {
@@ -140,8 +145,8 @@ func TestExpiredPipelineGetsNoMoreRefusalsThanItsInput(t *testing.T) {
 			refusalCount += strings.Count(reply, "-ERR not applied")
 		}
 		peer.closeConnection()
-		if isAbortExpected {
-			require.Less(t, refusalCount, commandCount/10)
+		if test.isAbortExpected {
+			require.Less(t, refusalCount, commandCount*2/3)
 		} else {
 			require.Equal(t, commandCount, refusalCount)
 		}

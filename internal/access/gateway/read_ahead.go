@@ -112,6 +112,8 @@ func (in *input) readOverflowPart() (hasMore bool) {
 	return size == len(free)
 }
 
+func (in *input) isOverflowFull() bool { return len(in.overflow) == cap(in.overflow) }
+
 // growOverflow frees space in the overflow, and reports whether there is any. It grows none that has maxReadAhead
 // bytes, and leaves spareBytes of the optional memory to others.
 func (in *input) growOverflow(spareBytes int) bool {

@@ -24,8 +24,9 @@ A line that is not RESP ends the whole call in go-redis 8 and 9 and in redis-py,
 connection's own pipeline (`abort.go`). The hashes, the lists, the polls and both RPCs are gone.
 
 - **It reads ahead from 250 ms on,** so that its own speed blocks no write of up to 64 MiB. With more waiting it aborts at a third of the timeout, because the rest has an unknown size.
-- **An expired pipeline still gets exact refusals,** as long as they are smaller than its input. The client has sent that input within one timeout, and its read timeout begins afterwards.
-  A refusal has about 80 bytes, so those of 40,000 small commands would need 1.6 s at 2 MB/s.
+- **An expired pipeline still gets exact refusals,** as long as they are smaller than its input, and would take under 0.5 s at the rate at which that arrived.
+  A refusal has about 80 bytes, so those of 40,000 small commands need 1.6 s at 2 MB/s. The first version counted them only from the limit on, although they begin 94 ms earlier,
+  and go-redis applied that pipeline four times. The rate counts only if the read-ahead had memory, because it is otherwise the gateway's own.
 - **It sends no FIN after the line.** A proxy would close both directions, the client's write would fail, and the library would retry.
 - **A pipeline's age includes its wait in the socket,** so a pause of the gateway below the client's timeout causes no resend.
 
@@ -37,6 +38,20 @@ connection's own pipeline (`abort.go`). The hashes, the lists, the polls and bot
 | Give the limit to every client without a name | It fails each `redis-cli --pipe` of over 2 s |
 
 A gateway of 0.3.0 still calls `AnnounceSlowPipelines` and `ClaimResend`. It takes the prompt error for "no resend", so neither method needs a stub.
+
+## With real libraries
+
+These have their default settings; redis-py was 7.4 with the defaults of 8. Each pipeline begins with the `INCR` that is counted. Measured once each, on four cores of a busy machine, with one group.
+Valkey applied each once. The slow links are a proxy that limits both directions.
+
+| Library, pipeline | Link | The gateway |
+| --- | --- | --- |
+| go-redis 8 and 9.24: 20,000 × (`INCR`, `SCAN`) | Direct; 2 MB/s | Once; aborted after 1.9 to 2.1 s, and 4.0 to 4.3 s |
+| The same with keys of 100 bytes | 2 MB/s | Once; aborted after 2.4 and 4.4 s |
+| go-redis 8: 10,000 such pairs | 0.5 MB/s | Once; aborted after 2.3 s |
+| go-redis 8: 40 MB; 9.24 and `redis.asyncio`: 80 MB | 25 MB/s, with and without TLS | Once; success |
+| go-redis 8 and 9.24, `redis.asyncio`: 500 MB | Direct or a proxy, with and without TLS | Once; aborted |
+| redis-py: 200 MB | Direct, with and without TLS | Once; success |
 
 ## Cost
 
