@@ -19,7 +19,7 @@ import (
 func TestForcedSourceCancelsNoHandoffThatItsTargetHasAcquired(t *testing.T) {
 	suite.RequireFull(t)
 	t.Parallel()
-	for index := range uint32(4) {
+	for index := range 2 * (version.MaxCluster - version.MinCluster + 1) {
 		isCancelling := index%2 == 1
 		clusterVersion := version.MinCluster + index/2
 		t.Run(fmt.Sprintf("isCancelling=%t, version %d", isCancelling, clusterVersion), func(t *testing.T) {
@@ -50,7 +50,7 @@ func TestForcedSourceCancelsNoHandoffThatItsTargetHasAcquired(t *testing.T) {
 
 			c.kill("n1a", "n1b", "n2a", "n2b", "n2c")
 			c.Heal()
-			c.configure = nil // At version 3, the failure strikes in the middle of an upgrade.
+			c.configure = nil // Below the last version, the failure strikes in the middle of an upgrade.
 			c.kill(catalogNames...)
 			c.start(catalogNames...)
 			c.start("n1c")
@@ -62,7 +62,11 @@ func TestForcedSourceCancelsNoHandoffThatItsTargetHasAcquired(t *testing.T) {
 			for len(c.getStatus().OldCopyGroups) > 0 {
 				mustCall(c, api.DiscardOldCopies, &pb.DiscardOldCopies{})
 			}
-			require.Equal(t, version.MaxCluster, c.waitUntilHealthy().ClusterVersion)
+			c.waitUntilHealthy()
+			if clusterVersion == version.Cluster4 { // The recovery needs no step, so that follows at its own pace.
+				c.RunFor(5 * time.Second)
+			}
+			require.Equal(t, version.MaxCluster, c.getStatus().ClusterVersion)
 			require.True(t, c.hasKey("y"), "the write that group 2 acknowledged is lost")
 		})
 	}
