@@ -116,6 +116,7 @@ func (l *leader) runAfterGroupReports(task func()) {
 }
 
 func (l *leader) runRound() {
+	l.nodes.recordRound()
 	l.rounds.runScheduler()
 	l.director.reportCatalogGroup()
 	l.recoverer.resumeRecovery()

@@ -19,6 +19,8 @@ const (
 	// minTargetFreeBytes is for a replica that receives routes. Each handoff also checks that its route fits. It must not
 	// exceed the limit of [documents.Node.IsDiskLow], or a sale could lack targets without a warning.
 	minTargetFreeBytes = 4 << 30
+	// maxRoundInterval is the longest time between two rounds of a leader whose process has not stalled.
+	maxRoundInterval = timing.HeartbeatInterval / 4
 )
 
 // nodeMonitor derives the health of nodes and replicas from this term's heartbeats and reports.
@@ -28,12 +30,26 @@ type nodeMonitor struct {
 	groups   *groupMonitor
 
 	states map[string]nodeState
+	// lastRoundAge is the age of the term at its latest round, and lastRoundRunTime its run time then.
+	lastRoundAge, lastRoundRunTime time.Duration
+}
+
+// getRunTime returns the age of the term without the stalls of this process, during which it receives no heartbeats.
+func (n *nodeMonitor) getRunTime() time.Duration {
+	return n.lastRoundRunTime + min(n.now()-n.startedAt-n.lastRoundAge, maxRoundInterval)
+}
+
+func (n *nodeMonitor) recordRound() {
+	n.lastRoundRunTime = n.getRunTime()
+	n.lastRoundAge = n.now() - n.startedAt
 }
 
 // nodeState is a node's latest heartbeat in this term.
 type nodeState struct {
 	heartbeat  *pb.RegisterNodeRequest
 	receivedAt time.Duration
+	// receivedRunTime is the term's run time at receivedAt.
+	receivedRunTime time.Duration
 	// failedStartCount counts the consecutive starts of the replica that ended before it had recovered.
 	failedStartCount int
 	// movingUntil is when the last registration of the replica from a new address expires.
@@ -56,9 +72,10 @@ func (n *nodeMonitor) isNodeUp(name string) bool {
 	return node.heartbeat != nil && n.now()-node.receivedAt <= timing.MaxHeartbeatAge
 }
 
-// isNodeUnresponsive reports whether a node has missed its heartbeats, which a new leader cannot yet tell.
+// isNodeUnresponsive reports whether a node has missed its heartbeats, which a leader cannot tell if it is new or has
+// just stalled.
 func (n *nodeMonitor) isNodeUnresponsive(name string) bool {
-	return n.now()-max(n.states[name].receivedAt, n.startedAt) > timing.MaxHeartbeatAge
+	return n.getRunTime()-n.states[name].receivedRunTime > timing.MaxHeartbeatAge
 }
 
 // isAwaitingHeartbeats reports whether some node is not yet known to be up or down in this term.

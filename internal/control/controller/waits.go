@@ -23,7 +23,9 @@ const spareAvoidancePeriod = 10 * time.Minute
 func (n *nodeMonitor) recordHeartbeat(heartbeat *pb.RegisterNodeRequest) {
 	previous := n.states[heartbeat.Node.Name]
 	previous.recordRebuild(n.now(), heartbeat)
-	state := nodeState{heartbeat: heartbeat, receivedAt: n.now(), rebuildRate: previous.rebuildRate}
+	state := nodeState{
+		heartbeat: heartbeat, receivedAt: n.now(), receivedRunTime: n.getRunTime(), rebuildRate: previous.rebuildRate,
+	}
 	if heartbeat.StartId == previous.heartbeat.GetStartId() && n.isNodeUp(heartbeat.Node.Name) {
 		state.failingSince = previous.failingSince
 		state.avoidedUntil = previous.avoidedUntil
