@@ -2,6 +2,7 @@ package localcluster
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"slices"
 	"time"
@@ -14,18 +15,29 @@ import (
 // group from serving, so that is no error.
 const catchUpTimeout = 15 * time.Second
 
+// waitForProcesses waits until the started processes are ready. It gives up on a node after catchUpTimeout, unless the
+// cluster is new.
+func waitForProcesses(ctx context.Context, started []*Process, isNew bool, isReady func(*Process) bool) error {
+	deadline := time.Now().Add(catchUpTimeout)
+	for _, process := range started {
+		for (isNew || process.Role == RoleGateway || time.Now().Before(deadline)) && !isReady(process) {
+			if ctx.Err() != nil {
+				return fmt.Errorf("%s is not ready: %w", process.Name, context.Cause(ctx))
+			}
+			time.Sleep(pollInterval)
+		}
+	}
+	return nil
+}
+
 // waitUntilReady waits for the started processes, and then until every group has a ready leader.
-func (c *Cluster) waitUntilReady(ctx context.Context, client *admin.Client, started []*Process) error {
+func (c *Cluster) waitUntilReady(ctx context.Context, client *admin.Client, started []*Process, isNew bool) error {
 	isReady, err := c.newReadinessCheck()
 	if err != nil {
 		return err
 	}
-	for deadline := time.Now().Add(catchUpTimeout); len(started) > 0 && time.Now().Before(deadline) && ctx.Err() == nil; {
-		if isReady(started[0]) {
-			started = started[1:]
-		} else {
-			time.Sleep(pollInterval)
-		}
+	if err := waitForProcesses(ctx, started, isNew, isReady); err != nil {
+		return err
 	}
 	// The catalog names a leader until its last report expires, also one that has since lost its data.
 	hasStaleLeader := func(group documents.GroupStatus) bool {
@@ -42,7 +54,7 @@ func (c *Cluster) waitUntilReady(ctx context.Context, client *admin.Client, star
 	}
 }
 
-// waitForVoters waits up to catchUpTimeout until the status lists every replica as a voter. The
+// waitForVoters waits until the status lists every replica as a voter. The
 // status follows the leaders' reports, so it lags behind the replicas' own readiness.
 func waitForVoters(ctx context.Context, client *admin.Client) error {
 	hasNonVoter := func(group documents.GroupStatus) bool {
@@ -50,12 +62,11 @@ func waitForVoters(ctx context.Context, client *admin.Client) error {
 			return replica.State != documents.ReplicaVoter
 		})
 	}
-	for deadline := time.Now().Add(catchUpTimeout); time.Now().Before(deadline); time.Sleep(pollInterval) {
+	for ; ; time.Sleep(pollInterval) {
 		if status, err := client.GetStatus(ctx); err != nil || !slices.ContainsFunc(status.Groups, hasNonVoter) {
 			return err
 		}
 	}
-	return nil
 }
 
 // newReadinessCheck returns a function that asks a process's HTTP listener whether it is ready.

@@ -57,7 +57,7 @@ func (c *Cluster) waitUntilServing(ctx context.Context, started launch, options 
 		err = client.SetSchedulerPaused(ctx, true)
 	}
 	if err == nil {
-		err = c.waitUntilReady(ctx, client, started.processes)
+		err = c.waitUntilReady(ctx, client, started.processes, isNew)
 	}
 	if err == nil && isNew {
 		err = waitForVoters(ctx, client)
