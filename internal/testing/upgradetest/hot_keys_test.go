@@ -13,6 +13,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
@@ -26,6 +27,10 @@ import (
 // hotCounterKeys are on different groups.
 var hotCounterKeys = [...]string{"a/counter", "z/counter"}
 
+// maxSalesPerScript is the number of sales after which the buyers wait for a script. A gateway of release 0.2.0 can
+// starve one for as long as transactions write its keys, so its timeout would measure the host's speed.
+const maxSalesPerScript = 200
+
 // counterSale runs transactions that increment both of hotCounterKeys, and records their results.
 type counterSale struct {
 	t         *testing.T
@@ -35,6 +40,17 @@ type counterSale struct {
 	// ordersByTotal maps each value that the counters have had to its order.
 	ordersByTotal sync.Map
 	soldCount     atomic.Int64
+	// scriptStartCounts maps the order of each running script to the soldCount at its start.
+	scriptStartCounts sync.Map
+}
+
+func (s *counterSale) hasStarvingScript() bool {
+	for _, startCount := range s.scriptStartCounts.Range {
+		if s.soldCount.Load()-startCount.(int64) >= maxSalesPerScript {
+			return true
+		}
+	}
+	return false
 }
 
 // buyFunc runs one order, and returns the values of both counters.
@@ -44,7 +60,9 @@ func (s *counterSale) startBuyers(buyerCount int, buy buyFunc) {
 	for range buyerCount {
 		s.buyers.Go(func() error {
 			for !s.isStopped.Load() {
-				if err := s.runOrder(buy); err != nil {
+				if s.hasStarvingScript() {
+					time.Sleep(time.Millisecond)
+				} else if err := s.runOrder(buy); err != nil {
 					s.isStopped.Store(true)
 					return err
 				}
@@ -76,6 +94,8 @@ func (s *counterSale) buyThroughRedis(address string) {
 	buy := func(order int64) ([2]int64, error) {
 		if order%2 == 0 {
 			const script = "return {redis.call('INCR', KEYS[1]), redis.call('INCR', KEYS[2])}"
+			s.scriptStartCounts.Store(order, s.soldCount.Load())
+			defer s.scriptStartCounts.Delete(order)
 			totals, err := gateway.Eval(ctx, script, hotCounterKeys[:]).Int64Slice()
 			if err != nil {
 				return [2]int64{}, err
