@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -16,6 +17,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/gateway"
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/security"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
@@ -58,7 +61,7 @@ route_changes: [{every: 200ms, dataset: seats, actions: [split, move]}]
 func startTarget(t *testing.T, options localcluster.Options) Target {
 	t.Helper()
 	startCluster := clustertest.Start
-	if options.CapacityLimit > 0 { // The test then expects a decision of the scheduler within seconds.
+	if options.CapacityLimit > 0 { // A stalled disk would hide the overload from the scheduler.
 		startCluster = clustertest.StartInMemory
 	}
 	cluster := startCluster(t, options)
@@ -433,24 +436,41 @@ streams: [{name: sale, dataset: seats, operations: {put: 1}, rate: 1000}]
 `
 )
 
-func TestSaleFailsWithoutTheSchedulerAndIsSpreadWithIt(t *testing.T) {
+// The package faulttest asserts the failures of this sale, and when they end.
+func TestSaleIsSpreadOnlyWithTheScheduler(t *testing.T) {
 	suite.RequireFull(t)
 	t.Parallel()
 	target := startTarget(t, localcluster.Options{Groups: 4, NoAutoSplit: true, CapacityLimit: saleLimit})
 	unsplit := runChecked(t, target, parseScenario(t, saleScenario, 3*time.Second))
-	require.Greater(t, unsplit.Streams[0].Failed, unsplit.Streams[0].Scheduled/5)
+	require.Positive(t, unsplit.Streams[0].Failed)
 	require.Zero(t, unsplit.ControlPlane.CatalogChanges)
 
 	client := target.newAdminClient(nil)
 	defer client.Close()
 	require.NoError(t, client.SetSchedulerPaused(t.Context(), false))
-	split := runChecked(t, target, parseScenario(t, saleScenario, 6*time.Second))
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var isSplitReported atomic.Bool
+	split, err := Run(ctx, target, parseScenario(t, saleScenario, 2*time.Minute), Options{
+		Progress: func(line string) { isSplitReported.CompareAndSwap(false, strings.Contains(line, " s: split")) },
+		handleSecond: func(seconds []result.Second) {
+			if seconds[0].Failed == 0 && isSplitReported.Load() && hasSpreadRoutes(ctx, client) {
+				cancel()
+			}
+		},
+	})
+	require.ErrorIs(t, err, context.Canceled, "no second without failures has followed a split")
 	require.True(t, slices.ContainsFunc(split.Decisions, func(decision result.Decision) bool {
 		return decision.Action == "split" && len(decision.Evidence) > 0 && len(decision.TargetGroups) > 0
 	}), "decisions: %v", split.Decisions)
-	require.True(t, slices.ContainsFunc(split.Streams[0].Seconds, func(second result.Second) bool {
-		return second.Failed == 0
-	}),
-		"seconds: %+v", split.Streams[0].Seconds)
 	require.Positive(t, split.ControlPlane.Redirects)
+	runChecked(t, target, parseScenario(t, saleScenario, 3*time.Second))
+}
+
+// hasSpreadRoutes reports whether a route has finished a move from the first group.
+func hasSpreadRoutes(ctx context.Context, client *admin.Client) bool {
+	routes, _, err := client.ListRoutes(ctx, 0)
+	return err == nil && slices.ContainsFunc(routes, func(route keyspace.Route) bool {
+		return route.Group != 1 && !route.IsMoving()
+	})
 }
