@@ -141,6 +141,7 @@ func TestCallerThatDepartedEarlierReordersNoOthers(t *testing.T) {
 		var outcomes []chan error
 		for range 300 {
 			outcomes = append(outcomes, q.submitJobs(1, nil))
+			time.Sleep(time.Microsecond + time.Nanosecond)
 		}
 		time.Sleep(100 * jobTime)
 		departed := q.submitJobs(1, &hasDeparted)
