@@ -120,3 +120,16 @@ func TestTransactionOfRedisPyDoesNotApplyWithoutItsScript(t *testing.T) {
 		"MULTI", ok, "SCRIPT LOAD 'return 1'", queued, evalSHA, queued, "DISCARD", ok,
 		"SCRIPT LOAD 'return 1'", `\$40 .*`, "MULTI", ok, evalSHA, queued, "DISCARD", ok)
 }
+
+// ioredis has sent the script earlier on the connection, and the gateway has evicted it.
+func TestTransactionOfIORedisDoesNotApplyWithoutItsScript(t *testing.T) {
+	server, _ := startWithoutCluster(t, Config{Timeout: testTimeout})
+	evalSHA := "EVALSHA " + computeDigest("return 1") + " 0"
+	for _, handshake := range []string{"client setinfo LIB-NAME ioredis", "info", "ping"} {
+		c := dial(t, server.Address())
+		c.runCommand(strings.Fields(handshake)...)
+		c.requireReplies("SCRIPT FLUSH", ok, "MULTI", ok, evalSHA, "-ERR not applied: the gateway lacks this script.*",
+			"INCR a", queued, "EXEC", "-EXECABORT .*")
+		c.requireReplies("EVAL 'return 1' 0", ":1", "MULTI", ok, evalSHA, queued, "EXEC", `\*1 :1`)
+	}
+}

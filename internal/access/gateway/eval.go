@@ -20,7 +20,7 @@ var (
 	// errLostScript aborts a transaction whose other commands would apply without its script. NOSCRIPT would make ioredis
 	// run the script alone.
 	errLostScript = errors.New(
-		"the gateway had no memory for a script of this connection; send it with SCRIPT LOAD or EVAL, or reconnect")
+		"the gateway lacks this script, or had no memory for it; send it with SCRIPT LOAD or EVAL, or reconnect")
 )
 
 // splitScriptArguments returns KEYS and ARGV of an EVAL, or the text of an error reply.
@@ -56,12 +56,28 @@ func (c *connection) storeDiscardedSource(isInMulti bool) {
 	c.hasLostScript = c.hasLostScript || isLost
 }
 
-// isMissingScript reports whether a command is an EVALSHA of a script that the gateway lacks.
-func (c *connection) isMissingScript(arguments [][]byte) bool {
-	if !strings.HasPrefix(getName(arguments[0]), "evalsha") {
+// refuseMissingScript answers a queued EVALSHA whose script the client wrongly takes for cached, and reports whether it
+// did. The transaction's other commands must not apply alone.
+func (c *connection) refuseMissingScript(arguments [][]byte) (isRefused bool) {
+	mayLoadScript := c.multi.flags&hasSubcommands != 0
+	isAssumedCached := c.hasLostScript || (!mayLoadScript && (c.library.loadsScriptsFirst || c.library.mayBeIORedis()))
+	if !isAssumedCached || !strings.HasPrefix(getName(arguments[0]), "evalsha") || c.hasScript(arguments[1]) {
 		return false
 	}
-	return c.server.getScriptPool(c.role).FindSource(arguments[1]) == nil && c.server.findScript(arguments[1]) == nil
+	c.pipeline.finishBatches() // An earlier command may load it.
+	switch {
+	case c.hasScript(arguments[1]):
+		return false
+	case c.library.loadsScriptsFirst:
+		c.replyError(errorNoScript)
+	default:
+		c.scope.replyNotApplied(errLostScript)
+	}
+	return true
+}
+
+func (c *connection) hasScript(digest []byte) bool {
+	return c.server.getScriptPool(c.role).FindSource(digest) != nil || c.server.findScript(digest) != nil
 }
 
 // loadScript and findScript return nil if they have replied with an error.

@@ -110,6 +110,8 @@ type library struct {
 	version libraryVersion
 	// isDecided is set once the client has named its library or ended its handshake.
 	isDecided bool
+	// hasReadyCheck is set if its handshake has ended with "info".
+	hasReadyCheck bool
 }
 
 // setName takes the value of LIB-NAME, such as "go-redis(,go1.26)".
@@ -151,6 +153,7 @@ func (l *library) recordCommand(commandName []byte, isInline bool) {
 	case "auth", "select", "client", "readonly":
 	case "info":
 		l.name = ""
+		l.hasReadyCheck = true
 		l.isDecided = true
 	default:
 		if !isInline && name == getName(commandName) {
@@ -159,6 +162,11 @@ func (l *library) recordCommand(commandName []byte, isInline bool) {
 		l.isDecided = true
 	}
 	l.selectProfile()
+}
+
+// mayBeIORedis reports whether the client may send each script only once on a connection, whatever the replies.
+func (l *library) mayBeIORedis() bool {
+	return l.name == "ioredis" || l.name == unnamedGoRedis || l.hasReadyCheck
 }
 
 // needsStoredSources reports whether the client may rely on the script of an EVAL that has not run. go-redis does not,

@@ -86,11 +86,8 @@ func runMulti(c *connection, _ [][]byte) {
 // queueCommand keeps a command for EXEC.
 func queueCommand(c *connection, entry *command, arguments [][]byte) {
 	m := &c.multi
-	// The library has loaded its scripts on an earlier connection, or before an eviction. The other commands must not
-	// apply alone.
-	if c.library.loadsScriptsFirst && !m.isAborted && m.flags&hasSubcommands == 0 && c.isMissingScript(arguments) {
+	if !m.isAborted && c.refuseMissingScript(arguments) {
 		m.abort()
-		c.replyError(errorNoScript)
 		return
 	}
 	if !m.isAborted {
@@ -99,8 +96,6 @@ func queueCommand(c *connection, entry *command, arguments [][]byte) {
 		switch {
 		case len(m.commands) == wire.MaxTransactionStepCount || m.size+size > wire.MaxEncodedTransactionSize:
 			refusal = combiner.ErrTooLarge
-		case c.hasLostScript && c.isMissingScript(arguments):
-			refusal = errLostScript
 		case !c.waitForMemory(size, getLevel(m.size+size)):
 			refusal = errNoMemory
 		}
