@@ -288,6 +288,12 @@ func FuzzCommands(f *testing.F) {
 		}
 		c := dial(t, server.Address())
 		c.writeText(encodeCommands(words, []string{"QUIT"}))
+		if name := getName([]byte(words[0])); name == "subscribe" || name == "psubscribe" {
+			if _, err := c.reader.Peek(1); err != nil { // A subscription that times out closes its connection instead.
+				require.ErrorIs(t, err, io.EOF)
+				return
+			}
+		}
 		c.readReply()
 		require.Equal(t, "+OK\r\n", c.readReply())
 	})
