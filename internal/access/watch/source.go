@@ -25,6 +25,10 @@ const (
 	locateTimeout   = 4 * replyTimeout
 	// failureMemory is how long a replica that has failed gets no call while another is available.
 	failureMemory = 5 * time.Second
+	// A replica that fails may have the events that another has dropped. A cursor expires once it has failed for
+	// expiryGracePeriod, without a gap of maxFailureGap between two failures.
+	expiryGracePeriod = 5 * time.Second
+	maxFailureGap     = time.Minute
 	// refreshInterval is the least time between two requests for the addresses of a group that fails.
 	refreshInterval = time.Second
 )
@@ -62,6 +66,8 @@ type replicaSet struct {
 	current, leader string
 	// retryTimes has the time until which each failed address is avoided.
 	retryTimes map[string]time.Duration
+	// outageStartTimes has the first failure of each address that has not answered since.
+	outageStartTimes map[string]time.Duration
 	// failureCount is the calls that have failed since the last answer.
 	failureCount    int
 	nextRefreshTime time.Duration
@@ -129,7 +135,7 @@ func (s *DirectSource) setAddresses(group uint32, addresses []string) {
 	}
 	set := s.groups[group]
 	if set == nil {
-		set = &replicaSet{retryTimes: map[string]time.Duration{}}
+		set = &replicaSet{retryTimes: map[string]time.Duration{}, outageStartTimes: map[string]time.Duration{}}
 		s.groups[group] = set
 	}
 	set.addresses = addresses
@@ -207,10 +213,16 @@ func (s *DirectSource) searchReplicas(
 	done func(*pb.ReadChangesResponse, error),
 ) {
 	if len(addresses) == 0 {
-		done(expiry, nil)
+		if address, isFound := set.findRecentOutage(s.platform.Monotonic()); isFound {
+			done(nil, rpc.Errorf(rpc.CodeUnavailable, "%s, and replica %s does not answer", expiry.GetExpiryReason(), address))
+		} else {
+			done(expiry, nil)
+		}
 		return
 	}
-	s.callReplica(set, addresses[0], request, func(response *pb.ReadChangesResponse, err error) {
+	followerRequest := proto.CloneOf(request)
+	followerRequest.IsLinearizable = false
+	s.callReplica(set, addresses[0], followerRequest, func(response *pb.ReadChangesResponse, err error) {
 		if errors.Is(err, errNoMemory) { // The replica has the events.
 			done(nil, err)
 			return
@@ -220,8 +232,19 @@ func (s *DirectSource) searchReplicas(
 			return
 		}
 		set.current = addresses[0]
+		response.IsTruncated = response.IsTruncated || request.GetIsLinearizable() // The leader may have later blocks.
 		done(response, nil)
 	})
+}
+
+// findRecentOutage returns an address that has failed for less than expiryGracePeriod.
+func (r *replicaSet) findRecentOutage(now time.Duration) (address string, isFound bool) {
+	for _, address := range r.addresses {
+		if startTime, isFailing := r.outageStartTimes[address]; isFailing && now-startTime < expiryGracePeriod {
+			return address, true
+		}
+	}
+	return "", false
 }
 
 func (s *DirectSource) callReplica(
@@ -245,6 +268,7 @@ func (s *DirectSource) callReplica(
 		now := s.platform.Monotonic()
 		if err == nil {
 			set.failureCount = 0
+			delete(set.outageStartTimes, address)
 		} else {
 			set.recordFailure(address, err, now)
 		}
@@ -266,6 +290,9 @@ func (s *DirectSource) callReplica(
 
 func (r *replicaSet) recordFailure(address string, err error, now time.Duration) {
 	if rpc.GetCode(err) != rpc.CodeNotLeader {
+		if _, isFailing := r.outageStartTimes[address]; !isFailing || now-r.retryTimes[address] > maxFailureGap {
+			r.outageStartTimes[address] = now
+		}
 		r.failureCount++
 		r.retryTimes[address] = now + failureMemory
 	}
