@@ -157,19 +157,25 @@ func (s *Sampler) selectKeySets(samples []sample, isPrepare bool, offeredLoad fl
 }
 
 // expandHeldBack returns samples in which the transactions that clients have held back have all their keys. Otherwise
-// an overload would hide its key sets. A report names only the anchor, so it counts as an arrival with a similar one.
+// an overload would hide its key sets. A report names only the anchor and whether it writes, so it counts as an
+// arrival of that kind with a similar anchor.
 func (s *Sampler) expandHeldBack(samples []sample) []sample {
 	s.keepArrivals(samples)
 	isHeldBack := func(taken sample) bool { return taken.origin == originHeldBack }
 	if len(s.arrivals) == 0 || !slices.ContainsFunc(samples, isHeldBack) {
 		return samples
 	}
-	arrivals := slices.Clone(s.arrivals)
+	return s.matchHeldBack(s.matchHeldBack(samples, true), false)
+}
+
+// matchHeldBack is expandHeldBack for the writes if isWrite, and otherwise for the reads.
+func (s *Sampler) matchHeldBack(samples []sample, isWrite bool) []sample {
+	arrivals := slices.DeleteFunc(slices.Clone(s.arrivals), func(taken sample) bool { return taken.isWrite != isWrite })
 	slices.SortStableFunc(arrivals, func(a, b sample) int { return strings.Compare(a.getAnchor(), b.getAnchor()) })
 	weights := make([]float64, len(arrivals))
 	for index := range samples {
 		held := &samples[index]
-		if !isHeldBack(*held) {
+		if held.origin != originHeldBack || held.isWrite != isWrite {
 			continue
 		}
 		if similarIndex, found := s.findSimilarKeySet(arrivals, held.key); found {

@@ -175,7 +175,7 @@ func (r *Recorder) takeSample(taken sample, origin sampleOrigin) {
 }
 
 func newSample(opcode wire.Opcode, key []byte, size int) sample {
-	taken := sample{key: string(key)}
+	taken := sample{key: string(key), isWrite: opcode.IsWrite()}
 	if opcode == wire.OpScan {
 		taken.scanLimit = uint32(size)
 	}

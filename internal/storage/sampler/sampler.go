@@ -107,6 +107,7 @@ type sample struct {
 	weight    float64
 	scanLimit uint32 // 0 unless the operation is a scan.
 	origin    sampleOrigin
+	isWrite   bool
 	// keySet is nil unless the operation has several keys, of which key is one.
 	keySet *keySet
 }

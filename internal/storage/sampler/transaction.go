@@ -71,14 +71,16 @@ func (s *Sampler) describeOperation(operation *wire.Operation) sample {
 	selectedKey := operation.Key
 	var step wire.Operation
 	totalCost := 0.0
+	isWrite := false
 	for transaction := operation.GetTransaction(); transaction.NextStep(&step); {
+		isWrite = isWrite || step.Opcode != wire.OpGet // As in a client's report.
 		cost := EstimateCost(step.Opcode, len(step.Key), len(step.Value))
 		totalCost += cost
 		if s.drawUniform()*totalCost < cost {
 			selectedKey = step.Key
 		}
 	}
-	return sample{key: string(selectedKey), keySet: newKeySet(operation)}
+	return sample{key: string(selectedKey), isWrite: isWrite, keySet: newKeySet(operation)}
 }
 
 // RecordRun counts what the evaluation of the scripts of commit has cost, for the keys of commit.

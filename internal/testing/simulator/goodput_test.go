@@ -165,6 +165,20 @@ func TestSchedulerNeverLowersTheGoodputOfARandomSale(t *testing.T) {
 	}
 }
 
+// The reads of that sale need the seats spread. Their reports name keys on which checkouts are anchored.
+func TestHeldBackReadsOnTheSeatsOfCheckoutsAreSpread(t *testing.T) {
+	suite.RequireFull(t)
+	t.Parallel()
+	const seed, groupCount = 7151, 2 + 7151%7
+	text := generateSale(seed, groupCount)
+	config := newConfig(t, text, groupCount)
+	arrivedKeyCount := countServedKeys(config.Scenario, run(t, config))
+	config.HoldsBackGets = true
+	document := requireNoHarm(t, config, text)
+	require.GreaterOrEqual(t, countServedKeys(config.Scenario, document), minGoodputRatio*arrivedKeyCount,
+		describeChanges(document))
+}
+
 // The keys of a rate limiter begin with the current second, so each second's load needs new cuts.
 func TestKeysThatBeginWithTheTimeDoNotExhaustTheRouteBudget(t *testing.T) {
 	suite.RequireFull(t)

@@ -199,7 +199,11 @@ func (g *group) feedSampler() {
 				position := g.drawPosition(load.flow)
 				g.keyBuffer = data.AppendQuantileKey(g.keyBuffer[:0], position)
 				sent.Key = g.keyBuffer
-				recorder.RecordMany(&sent.Operation, count)
+				if g.HoldsBackGets && sent.Opcode == wire.OpGet {
+					recorder.RecordHeldBackShare(&wire.HeldBack{Opcode: sent.Opcode, Key: sent.Key, Count: 1}, count)
+				} else {
+					recorder.RecordMany(&sent.Operation, count)
+				}
 				if sent.Opcode == wire.OpScan {
 					g.sampler.RecordScan(g.keyBuffer, count*sent.cost, func() []byte {
 						return data.AppendQuantileKey(nil, min(position+int64(sent.Limit), data.KeyCount())-1)

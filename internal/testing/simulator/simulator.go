@@ -71,6 +71,8 @@ type Config struct {
 	// HasNoLoans makes divided transactions lock their hot keys in turn, and those with an idempotency key use their first
 	// key as the anchor. That is how clients of release 0.2.0 run them.
 	HasNoLoans bool
+	// HoldsBackGets makes the groups learn of gets from held-back reports, as they do if the clients' windows are full.
+	HoldsBackGets bool
 	// NoAutoSplit pauses the scheduler.
 	NoAutoSplit bool
 	// PauseAt, unless it is 0, is the time from which the scheduler is paused.
