@@ -1,13 +1,13 @@
 package dashboard
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"net/http"
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,6 +15,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/client"
 	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
 	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
@@ -162,19 +163,40 @@ func TestDashboardOfARealCluster(t *testing.T) {
 	require.True(t, slices.Equal(overloads, current.Overloads.Items))
 }
 
+// overloadUntilCleanup repeats overloadBriefly until the end of the test.
+func (c *realCluster) overloadUntilCleanup(firstRoute, routeCount int) {
+	var load sync.WaitGroup
+	load.Go(func() {
+		for c.t.Context().Err() == nil {
+			c.overloadBriefly(firstRoute, routeCount)
+		}
+	})
+	c.t.Cleanup(load.Wait)
+}
+
 func TestVerdictOnAHotKeyNamesTheReasonOfItsSkip(t *testing.T) {
 	suite.RequireFull(t)
 	c := startRealCluster(t)
-	var load sync.WaitGroup
-	var isDone atomic.Bool
-	load.Go(func() {
-		for !isDone.Load() {
-			c.overloadBriefly(explainedRoute, 1)
-		}
-	})
-	defer load.Wait()
-	defer isDone.Store(true)
+	c.overloadUntilCleanup(explainedRoute, 1)
 	c.waitForState("the skip of a paused scheduler", func(s state) bool {
 		return s.Explanation != nil && strings.HasPrefix(s.Explanation.Verdict, "skipped (paused): ")
+	})
+}
+
+// No route has 5% of the load, so each round has a skip only for the heaviest, and the others' verdicts say why.
+func TestOverloadOfManyEqualRoutesHasASkipAndVerdicts(t *testing.T) {
+	suite.RequireFull(t)
+	c := startRealCluster(t)
+	c.overloadUntilCleanup(firstHotRoute, hotCount)
+	operator := clustertest.NewAdmin(t, c.Cluster)
+	isSkipOfHotRoute := func(decision documents.Decision) bool {
+		start := decision.Span.Decode().Start
+		return decision.IsSkip() && decision.Reason == "paused" &&
+			bytes.Compare(start, formatKey(firstHotRoute)) >= 0 && bytes.Compare(start, formatKey(firstHotRoute+hotCount)) < 0
+	}
+	c.waitForState("the skip of a hot route, and the verdict on another", func(s state) bool {
+		listed, err := operator.ListDecisions(t.Context(), admin.DecisionFilter{Actions: []string{"skip"}})
+		return err == nil && slices.ContainsFunc(listed.Decisions, isSkipOfHotRoute) && s.Explanation != nil &&
+			strings.HasSuffix(s.Explanation.Verdict, "but the route has less than 5% of that load")
 	})
 }

@@ -27,10 +27,11 @@ import (
 )
 
 // runWideCheckouts has up to two more hot counters than a checkout may borrow, and results that no commit record keeps.
-func runWideCheckouts(t *testing.T, seed uint64) {
+func runWideCheckouts(t *testing.T, seed uint64) (events map[string]int) {
 	s := startContendedSale(t, seed)
+	counterCounts := []int{1, 2, 3, wire.MaxLoanCount + 1}
 	var counterKeys []string
-	for index := range drawElement(s.cluster, []int{1, 2, 3, wire.MaxLoanCount + 1}) {
+	for index := range drawElement(s.cluster, counterCounts) {
 		counterKeys = append(counterKeys, drawElement(s.cluster, s.seatPrefixes)+"/counter/"+strconv.Itoa(index))
 	}
 	largeKey := drawElement(s.cluster, s.seatPrefixes) + "/large"
@@ -44,28 +45,29 @@ func runWideCheckouts(t *testing.T, seed uint64) {
 		}
 		return steps
 	}
-	s.runUnderFaults()
+	events = s.runUnderFaults()
+	events["large results"] = 0
+	for _, count := range counterCounts {
+		events[fmt.Sprintf("sales with %d further counters", count)] = 0
+	}
+	events[fmt.Sprintf("sales with %d further counters", len(counterKeys))] = len(s.soldCheckouts)
 	for total, sold := range s.soldCheckouts {
 		for index, key := range listKeys(sold.transaction.Operations) {
 			if value := sold.outcome.Results[index].Value; key == largeKey {
 				require.Len(t, value, wire.MaxKeptResultSize, "seed %d", seed)
+				events["large results"]++
 			} else if slices.Contains(counterKeys, key) {
 				require.Equal(t, total, parseBalance(string(value)), "seed %d: %s", seed, key)
 			}
 		}
 	}
+	return events
 }
 
 func TestCheckoutsWithManyCountersAndLargeResultsUnderRandomFaults(t *testing.T) {
 	t.Parallel()
 	suite.RequireFull(t)
-	const seedCountDivisor = 8 // A seed takes several times as long as one of other tests.
-	for index := range max(*seedCount/seedCountDivisor, 1) {
-		t.Run(fmt.Sprint(*firstSeed+index), func(t *testing.T) {
-			t.Parallel()
-			runWideCheckouts(t, *firstSeed+index)
-		})
-	}
+	runSeeds(t, runWideCheckouts)
 }
 
 // callReplicas returns the answer of one of machines.
