@@ -3,6 +3,7 @@ package admin_test
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -18,12 +19,17 @@ func TestAcceptClockWaitsForTheAnchorsWithoutAStep(t *testing.T) {
 	suite.RequireFull(t)
 	client := clustertest.NewAdmin(t, clustertest.Start(t, localcluster.Options{Groups: 1, NoAutoSplit: true}))
 	for range 3 {
+		startTime := time.Now()
 		ctx, cancel := context.WithTimeout(t.Context(), timing.AnchorUpdateDelay/4)
 		_, err := client.AcceptClock(ctx, admin.ClockOptions{})
 		cancel()
-		require.Error(t, err)
+		if err == nil { // After a stall of the host, both the timeout and the delay have passed.
+			require.GreaterOrEqual(t, time.Since(startTime), timing.AnchorUpdateDelay)
+		}
 	}
+	startTime := time.Now()
 	change, err := client.AcceptClock(t.Context(), admin.ClockOptions{})
 	require.NoError(t, err)
+	require.GreaterOrEqual(t, time.Since(startTime), timing.AnchorUpdateDelay)
 	require.True(t, change.Applied)
 }

@@ -2,6 +2,7 @@ package workload
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -22,7 +23,7 @@ func testFeeds(t *testing.T, target Target) {
 }
 
 func testOutsideWriteInFeed(t *testing.T, target Target) {
-	outsider, err := client.New(client.Config{Endpoints: target.Endpoints})
+	outsider, err := client.New(client.Config{Endpoints: target.Endpoints, Timeout: time.Minute})
 	require.NoError(t, err)
 	defer func() { require.NoError(t, outsider.Close()) }()
 	writeBeforeCheck := func(line string) {
