@@ -34,12 +34,20 @@ func (c testCluster) newCommand(ctx context.Context, variables []string, argumen
 	return command
 }
 
-// startKilledCommand runs a command again and again, and kills it after a random time that grows.
+// startKilledCommand runs a command again and again, and kills it after a random time that grows. A standby
+// needs one run that outlasts its base and its backlog, so the growth becomes geometric on a host that is slow.
 func (c testCluster) startKilledCommand(t *testing.T, variables []string, arguments ...string) (stop func()) {
 	return startTask(t, func(ctx context.Context) {
 		random := rand.New(rand.NewPCG(uint64(len(arguments)), 0))
-		for count := int64(1); ctx.Err() == nil; count++ {
-			processContext, cancel := context.WithTimeout(ctx, time.Duration(random.Int64N(count*int64(300*time.Millisecond))))
+		const linearStep, maxLinearLimit = 300 * time.Millisecond, 4500 * time.Millisecond
+		for limit := linearStep; ctx.Err() == nil; limit += linearStep {
+			minDuration := time.Duration(0)
+			if limit > maxLinearLimit {
+				minDuration = limit
+				limit += limit / 2
+			}
+			duration := minDuration + time.Duration(random.Int64N(int64(limit-minDuration)))
+			processContext, cancel := context.WithTimeout(ctx, duration)
 			output, err := c.newCommand(processContext, variables, arguments...).CombinedOutput()
 			cancel()
 			t.Logf("%s ended with %v: %s", arguments[0], err, output)
