@@ -1,7 +1,7 @@
 # A test of two releases required that a script of 0.2.0 does not starve
 
 `TestPreviousReleaseSharesHotKeysWithThisOne` failed in one run of `.ci/run`, while the hypervisor took 30% of the processors: `ERR not applied: timed out`.
-Three runs alone passed.
+Three runs alone passed. One with `-race` and freezes of up to 2 s on busy cores failed in the same way.
 
 **Cause.** Forty buyers ran transactions on two keys without an end, beside scripts on those keys in a gateway of 0.2.0. Each load and each commit of such a script
 waits in the keys' lock queues, and then finds changed revisions. So it takes many times the latency of a transaction, which on that host exceeded its timeout of 30 s.
