@@ -58,7 +58,9 @@ func TestLoadAppliesOnceAndSurvivesACrash(t *testing.T) {
 
 	require.Equal(t, pb.TableLoadResult_LOADED, r.commitLoad(newLoad()))
 	require.Greater(t, r.removals.findLastRemoval([]byte("l")), lastRemoval)
-	require.NotEqual(t, position.Log, r.writes.getPosition().Log, "no list of writes has the loaded keys")
+	var writes wire.WriteList
+	require.NoError(t, writes.Decode(r.writes.encodeList(position, keyspace.KeySpan([]byte("l")), 0)))
+	require.False(t, writes.IsComplete, "no list of writes has the loaded keys")
 	for seed := range uint64(2) {
 		require.Equal(t, []string{"j", "k", "l"}, r.listKeys())
 		expected := wire.Result{Status: wire.StatusOK, Found: true, Revision: loadRevision, Value: []byte("loaded")}

@@ -90,8 +90,8 @@ func (l *writeLog) getPosition() wire.WritePosition {
 	return wire.WritePosition{Log: l.getOrigin() + l.resetCount, Sequence: l.sequence}
 }
 
-// appendList appends the encoded [wire.WriteList] of the writes after since, for a reader of keys.
-func (l *writeLog) appendList(buffer []byte, since wire.WritePosition, keys keyspace.Span, logTime int64) []byte {
+// encodeList returns the encoded [wire.WriteList] of the writes after since, for a reader of keys.
+func (l *writeLog) encodeList(since wire.WritePosition, keys keyspace.Span, logTime int64) []byte {
 	present := l.getPosition()
 	count := present.Sequence - since.Sequence
 	isKept := count == 0 || count <= writeLogCapacity && l.hashes != nil
@@ -99,7 +99,7 @@ func (l *writeLog) appendList(buffer []byte, since wire.WritePosition, keys keys
 		return write.sequence > since.Sequence && write.span.Overlaps(keys)
 	})
 	list := wire.WriteList{IsComplete: since.Log == present.Log && isKept && !hasSpanWrite, Time: logTime}
-	buffer = list.Append(buffer)
+	buffer := list.Append(nil)
 	if !list.IsComplete || count == 0 {
 		return buffer
 	}
@@ -115,6 +115,6 @@ func (r *reader) listWrites(get *wire.Operation) {
 	_ = query.Decode(get.Value) // The operation is valid.
 	result := wire.Result{Sequence: get.Sequence, Status: wire.StatusOK}
 	keys := keyspace.Span{Start: get.Key, End: keyspace.NextKey(query.LastKey)}
-	result.Value = r.store.writes.appendList(nil, query.Since, keys, r.logTime)
+	result.Value = r.store.writes.encodeList(query.Since, keys, r.logTime)
 	r.outcome.Results = result.Append(r.outcome.Results)
 }

@@ -24,7 +24,7 @@ func TestWriteLogListsAllWritesOrNone(t *testing.T) {
 		return hashes
 	}
 	list := func(since wire.WritePosition) (decoded wire.WriteList) {
-		require.NoError(t, decoded.Decode(log.appendList(nil, since, keyspace.Span{}, 0)))
+		require.NoError(t, decoded.Decode(log.encodeList(since, keyspace.Span{}, 0)))
 		return decoded
 	}
 	write(10)
@@ -55,7 +55,7 @@ func TestWriteOfASpanEndsOnlyTheListsOfItsKeys(t *testing.T) {
 	log := writeLog{getOrigin: func() uint64 { return 1 }}
 	isComplete := func(since wire.WritePosition, key string) bool {
 		var list wire.WriteList
-		require.NoError(t, list.Decode(log.appendList(nil, since, keyspace.KeySpan([]byte(key)), 0)))
+		require.NoError(t, list.Decode(log.encodeList(since, keyspace.KeySpan([]byte(key)), 0)))
 		return list.IsComplete
 	}
 	before := log.getPosition()
