@@ -73,7 +73,7 @@ type OperationError struct {
 	Index int
 	Key   string
 	// Result describes the key's current record, as after the failure of a single operation. If an earlier operation
-	// of the transaction has written the key, it is that uncommitted record, whose Revision is 0.
+	// of the transaction has written the key, it is that uncommitted record, whose Revision the key will never have.
 	Result Result
 	err    error
 }

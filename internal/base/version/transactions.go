@@ -1,7 +1,7 @@
 package version
 
 const (
-	// UncommittedRevisions gives revision 0 to a failed step whose record an earlier step has written.
+	// UncommittedRevisions marks the revision of a failed step whose record an earlier step has written.
 	UncommittedRevisions = Feature(Cluster5)
 	// TimeLead keeps records from expiring early, and aborted IDs from filling their table, while the log time is ahead of
 	// the cluster time.

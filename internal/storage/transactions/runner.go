@@ -108,6 +108,10 @@ func (r *Runner) FindWrite(key []byte) *Write {
 	return nil
 }
 
+// uncommittedRevisionMark puts a revision above all stored ones, which a restore raises to 2^62 at most. A group cannot
+// reserve the plain number: during a loan, another assigns the key's revisions.
+const uncommittedRevisionMark = 3 << 61
+
 // RunStep evaluates step, and reports whether it changes its key. earlier is FindWrite of that key. If it is nil,
 // stored is the key's record, which has not expired, and which need only stay valid during the call.
 func (r *Runner) RunStep(step *wire.Operation, earlier *Write, stored *semantics.Record) (isChanged bool) {
@@ -139,8 +143,8 @@ func (r *Runner) RunStep(step *wire.Operation, earlier *Write, stored *semantics
 		e.Result.ExpiresAt = r.getPublishedExpiry(write)
 	}
 	isFailure := e.Result.Status != wire.StatusOK && step.Flags&wire.FlagOptional == 0
-	if isFailure && earlier != nil && version.UncommittedRevisions.IsEnabled(r.ClusterVersion) {
-		e.Result.Revision = 0 // This group cannot reserve the number: during a loan, another assigns the key's revisions.
+	if isFailure && earlier != nil && e.Result.Revision != 0 && version.UncommittedRevisions.IsEnabled(r.ClusterVersion) {
+		e.Result.Revision |= uncommittedRevisionMark
 	}
 	r.addResult(&e.Result, isFailure)
 	return isChanged
