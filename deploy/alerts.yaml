@@ -33,7 +33,7 @@ groups:
         for: 30s
         labels: {severity: page}
         annotations:
-          summary: After a reboot of all machines, the wall clocks show a long outage. The cluster serves nothing.
+          summary: After a reboot of all machines, nothing confirms the wall clocks. The cluster serves nothing.
           description: Correct the clocks. If they are right, run "hollowbrook clock accept".
       - alert: HollowbrookProcessDown
         expr: up{job="hollowbrook"} == 0

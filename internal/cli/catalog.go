@@ -11,7 +11,6 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/control/controller"
 	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
 	"github.com/hollowbrook/hollowbrook/internal/operator/dashboard"
-	"github.com/hollowbrook/hollowbrook/internal/process/serverconfig"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 )
 
@@ -25,11 +24,11 @@ func newCatalogCommand() *cobra.Command {
 			"    --http 0.0.0.0:8000 --zone a --endpoints catalog-1:7000,catalog-2:7000,catalog-3:7000 --credentials node.pem",
 	}
 	flags := addReplicaFlags(command, "127.0.0.1:7000")
-	maxOutage := command.Flags().Duration("max-unattended-outage", serverconfig.DefaultMaxUnattendedOutage,
-		"longest outage of all machines after which the cluster serves without \"hollowbrook clock accept\"")
+	maxOutage := command.Flags().Duration("max-unattended-outage", 0,
+		"longest reboot of all machines that needs no \"hollowbrook clock accept\"; fast clocks can expire keys that early")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		if *maxOutage <= 0 {
-			return fmt.Errorf("--max-unattended-outage %s is not positive; with 1ms every outage needs the command", *maxOutage)
+		if *maxOutage < 0 {
+			return fmt.Errorf("--max-unattended-outage %s is negative", *maxOutage)
 		}
 		prepared, config, err := flags.prepareReplica(command, func() int { return transport.MaxClientCount })
 		if err != nil {

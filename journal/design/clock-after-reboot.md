@@ -52,3 +52,7 @@ would need that offset. It was not built.
 
 Nothing on the path of a request. One more catalog entry for each term, and one integer in each group's report. An outage of all machines of over
 15 minutes needs one command, and so does a stored cluster that is opened on another machine.
+
+## The default became 0
+
+The 15 minutes were [a loss with default settings](../bugs/time/short-reboot-expires-early.md), so "always wait after a reboot" is now the default, and the former behaviour an option.

@@ -1,7 +1,7 @@
 // Package clusterclock keeps the time that expires keys: a machine's uptime plus an offset.
 //
 // The wall clocks matter only when a timeline starts, which happens if no running process has one, and then
-// only on the machines that have rebooted. A long step that rests on them alone waits for an operator.
+// only on the machines that have rebooted. A time that rests on them alone waits for an operator.
 // Every other process takes its offset from a reading of that timeline, so a wall clock that jumps
 // changes nothing. Afterwards each process slews towards its source: a follower towards its leader, a
 // group's leader towards the catalog, and the catalog's leader towards its voters' median wall clock.
@@ -114,7 +114,8 @@ type Clock struct {
 	anchorOffset atomic.Int64
 	hasRebooted  atomic.Bool
 	bootID       string
-	// maxUnattendedOutage is the longest step after its last entry that a catalog node takes from wall clocks alone.
+	// maxUnattendedOutage is the longest step after its last entry that a rebooted catalog node takes from wall clocks
+	// alone. If it is 0, the node takes none.
 	maxUnattendedOutage time.Duration
 
 	mutex    sync.Mutex
@@ -130,13 +131,7 @@ type Clock struct {
 
 // New returns a clock that is not set.
 func New(host platform.Platform, role Role) *Clock {
-	return &Clock{
-		platform:            host,
-		role:                role,
-		bootID:              host.BootID(),
-		maxUnattendedOutage: DefaultMaxUnattendedOutage,
-		estimates:           map[string]estimate{},
-	}
+	return &Clock{platform: host, role: role, bootID: host.BootID(), estimates: map[string]estimate{}}
 }
 
 // IsSet reports whether the clock is on a timeline.

@@ -1,6 +1,7 @@
 package clusterclock
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -17,17 +18,18 @@ const (
 	maxEstimateDifference = 10 * ExchangeInterval
 )
 
-// maxUnconfirmedStep bounds the error of a timeline that a storage group starts. Transactions and moves
-// tolerate twice as much between two groups.
+// maxUnconfirmedStep is how far wall clocks may be from an anchor that they confirm. Transactions and moves tolerate
+// twice as much between two groups.
 const maxUnconfirmedStep = MaxSkew / 2
 
-// DefaultMaxUnattendedOutage covers a power loss and the boot of a server. See journal/design/clock-after-reboot.md.
-const DefaultMaxUnattendedOutage = 15 * time.Minute
+// maxOutageWithoutAnchor is the least maximum unattended outage of a catalog node that cannot tell a reboot from a
+// restart, as outside Linux. See journal/design/clock-after-reboot.md.
+const maxOutageWithoutAnchor = 15 * time.Minute
 
 // Anchor ties the cluster time to a machine's uptime, which continues while no process runs.
 type Anchor struct {
 	BootID string `json:"boot_id"`
-	// Offset is the cluster time minus the uptime.
+	// Offset is the cluster time minus the uptime, or 0 if no process of the directory has had that time.
 	Offset time.Duration `json:"offset_ns,string"`
 }
 
@@ -52,7 +54,7 @@ func (c *Clock) HasAnchor() bool { return c.anchorOffset.Load() != 0 }
 func (c *Clock) UpdateAnchor(stored Anchor) Anchor {
 	offset := time.Duration(c.offset.Load())
 	isAccurate := stored.BootID == c.bootID && (stored.Offset-offset).Abs() <= maxAnchorError
-	if offset == 0 || c.bootID == "" || isAccurate {
+	if offset == 0 && stored.BootID != "" || c.bootID == "" || isAccurate {
 		return stored
 	}
 	return Anchor{BootID: c.bootID, Offset: offset}
@@ -90,7 +92,8 @@ func (c *Clock) RecordEstimate(name string, now int64, reading Reading, hasAncho
 	}
 }
 
-// SetMaxUnattendedOutage replaces [DefaultMaxUnattendedOutage]. It must precede every other call.
+// SetMaxUnattendedOutage lets a catalog node trust wall clocks that show an outage of up to duration. It must precede
+// every other call.
 func (c *Clock) SetMaxUnattendedOutage(duration time.Duration) { c.maxUnattendedOutage = duration }
 
 // ConfirmStart reports whether the process may start a timeline, given its voters' medianTime and the time of its last
@@ -98,40 +101,62 @@ func (c *Clock) SetMaxUnattendedOutage(duration time.Duration) { c.maxUnattended
 //
 // A storage node requires that its anchor confirms medianTime, so after a reboot it needs the catalog. One that cannot
 // tell a reboot from a restart uses lastEntryTime. A catalog node requires that any anchor confirms the first time, or
-// that it follows lastEntryTime by at most the maximum unattended outage.
+// that it follows lastEntryTime by at most the maximum unattended outage. An anchor also corrects the time.
 func (c *Clock) ConfirmStart(medianTime, lastEntryTime int64) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	startTime := c.selectStartTimeLocked(medianTime, lastEntryTime)
-	isConfirmed := true
+	offset, isConfirmed := c.findConfirmedOffsetLocked(c.getOffset(startTime))
 	switch {
+	case isConfirmed:
 	case c.role == Catalog:
-		isShortOutage := lastEntryTime != 0 && startTime-lastEntryTime <= c.maxUnattendedOutage.Milliseconds()
-		isConfirmed = isShortOutage || c.matchesAnchor(startTime) || c.matchesEstimateLocked(startTime)
-	case c.role == Storage && c.HasAnchor():
-		isConfirmed = c.matchesAnchor(medianTime)
+		maxOutage := c.getMaxOutage()
+		isConfirmed = maxOutage > 0 && lastEntryTime != 0 && startTime-lastEntryTime <= maxOutage.Milliseconds()
 	case c.role == Storage:
-		isConfirmed = !c.HasRebooted() && (c.getOffset(medianTime)-c.getOffset(lastEntryTime)).Abs() <= maxUnconfirmedStep
+		step := c.getOffset(medianTime) - c.getOffset(lastEntryTime)
+		isConfirmed = !c.knowsBoot() && step.Abs() <= maxUnconfirmedStep
+	default:
+		isConfirmed = true
 	}
 	if isConfirmed {
-		c.confirmedOffset = c.getOffset(startTime)
+		c.confirmedOffset = offset
 	}
 	return isConfirmed
 }
 
-func (c *Clock) matchesAnchor(now int64) bool {
-	return c.HasAnchor() && (c.getOffset(now)-time.Duration(c.anchorOffset.Load())).Abs() <= maxUnconfirmedStep
+// knowsBoot reports whether the directory has had the cluster time in this boot, or is from an earlier boot.
+func (c *Clock) knowsBoot() bool { return c.HasAnchor() || c.HasRebooted() }
+
+func (c *Clock) getMaxOutage() time.Duration {
+	if c.knowsBoot() {
+		return c.maxUnattendedOutage
+	}
+	return max(c.maxUnattendedOutage, maxOutageWithoutAnchor)
 }
 
-// matchesEstimateLocked ignores the storage nodes that have only a wall clock: those share the catalog's time servers.
-func (c *Clock) matchesEstimateLocked(now int64) bool {
-	offset := c.getOffset(now)
+// findConfirmedOffsetLocked reports whether this node's anchor or a storage node's estimate is near proposedOffset. It
+// returns the nearest such offset if that is clearly different, and otherwise proposedOffset. It ignores the storage
+// nodes that have only a wall clock: those share the catalog's time servers.
+func (c *Clock) findConfirmedOffsetLocked(proposedOffset time.Duration) (offset time.Duration, isConfirmed bool) {
+	var differences []time.Duration
+	if c.HasAnchor() {
+		differences = append(differences, proposedOffset-time.Duration(c.anchorOffset.Load()))
+	}
 	for _, estimate := range c.estimates {
-		if (estimate.hasAnchor || estimate.isOfGroup) && (offset-estimate.offset).Abs() <= maxUnconfirmedStep {
-			return true
+		if estimate.hasAnchor || estimate.isOfGroup {
+			differences = append(differences, proposedOffset-estimate.offset)
 		}
 	}
-	return false
+	if len(differences) == 0 {
+		return proposedOffset, false
+	}
+	least := slices.MinFunc(differences, func(a, b time.Duration) int {
+		return cmp.Or(cmp.Compare(a.Abs(), b.Abs()), cmp.Compare(b, a))
+	})
+	if least.Abs() <= maxAnchorDifference || least.Abs() > maxUnconfirmedStep {
+		return proposedOffset, least.Abs() <= maxUnconfirmedStep
+	}
+	return proposedOffset - least, true
 }
 
 // StartConfirmed begins a timeline, unless the clock is set. If medianTime has ceased to be confirmed, as by a jump

@@ -13,11 +13,15 @@ import (
 const lastEntryTime = 1_800_000_000_000
 
 func newCatalogClock() *Clock {
-	return New(simworld.NewWorld(1).NewProcess("catalog", transport.RoleNode), Catalog)
+	process := simworld.NewWorld(1).NewProcess("catalog", transport.RoleNode)
+	process.MachineBootID = "current"
+	return New(process, Catalog)
 }
 
 func TestCatalogConfirmsOnlyAShortOrAnchoredStep(t *testing.T) {
 	clock := newCatalogClock()
+	clock.RestoreAnchor(Anchor{BootID: "former"})
+	require.False(t, clock.ConfirmStart(lastEntryTime, lastEntryTime))
 	clock.SetMaxUnattendedOutage(time.Minute)
 	const limit = lastEntryTime + 60_000
 	require.True(t, clock.ConfirmStart(limit, lastEntryTime))
@@ -36,4 +40,17 @@ func TestStartContinuesTheLastConfirmedTime(t *testing.T) {
 	require.True(t, clock.ConfirmStart(lastEntryTime+1000, lastEntryTime))
 	clock.StartConfirmed(lastEntryTime+time.Hour.Milliseconds(), lastEntryTime)
 	require.EqualValues(t, lastEntryTime+1000, clock.Now())
+}
+
+func TestDirectoryWithoutTheTimeTellsARestartFromAReboot(t *testing.T) {
+	stored := newCatalogClock().UpdateAnchor(Anchor{})
+	restarted := newCatalogClock()
+	restarted.RestoreAnchor(stored)
+	require.True(t, restarted.ConfirmStart(lastEntryTime+1000, lastEntryTime))
+
+	rebooted := newCatalogClock()
+	rebooted.bootID = "next"
+	rebooted.RestoreAnchor(stored)
+	require.False(t, rebooted.ConfirmStart(lastEntryTime+1000, lastEntryTime))
+	require.Equal(t, stored, rebooted.UpdateAnchor(stored))
 }

@@ -13,14 +13,10 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
-	"github.com/hollowbrook/hollowbrook/internal/consensus/clusterclock"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/users"
 )
-
-// DefaultMaxUnattendedOutage is the default of Config.MaxUnattendedOutage.
-const DefaultMaxUnattendedOutage = clusterclock.DefaultMaxUnattendedOutage
 
 // Config describes one process that runs a replica.
 type Config struct {
@@ -43,7 +39,7 @@ type Config struct {
 	// MaxClusterVersion is the highest cluster version that the node offers. The default is [version.MaxCluster].
 	MaxClusterVersion uint32
 	// MaxUnattendedOutage is the longest step of time that a catalog node accepts from wall clocks alone, after a
-	// reboot of all machines. The default is [DefaultMaxUnattendedOutage].
+	// reboot of all machines. By default it accepts none.
 	MaxUnattendedOutage time.Duration
 	// GetCertificateExpiry returns when the node's certificate expires. It is nil without credentials.
 	GetCertificateExpiry func() time.Time
@@ -64,7 +60,6 @@ type Config struct {
 func (c *Config) ApplyDefaults() error {
 	c.AdvertiseAddress = cmp.Or(c.AdvertiseAddress, c.ListenAddress)
 	c.MaxClusterVersion = cmp.Or(c.MaxClusterVersion, version.MaxCluster)
-	c.MaxUnattendedOutage = cmp.Or(c.MaxUnattendedOutage, DefaultMaxUnattendedOutage)
 	c.Users = cmp.Or(c.Users, users.NewDirectory())
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	if c.Registerer == nil {

@@ -11,7 +11,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
-	"github.com/hollowbrook/hollowbrook/internal/consensus/clusterclock"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
@@ -88,6 +87,8 @@ func TestRebootOfEverythingUnderFastClocksExpiresNothingEarly(t *testing.T) {
 			c.requireWaitForClockAccept()
 
 			c.setClockOffsets(c.machines, 0)
+			c.runFor(time.Second)
+			c.operator.acceptClock()
 			c.waitUntilSettled()
 			client.requireTimelyExpiry()
 			c.verify()
@@ -109,6 +110,7 @@ func TestOutageOfADayExpiresKeys(t *testing.T) {
 	}
 
 	c.runFor(time.Second)
+	forEach(c.machines, func(m *machine) { m.maxUnattendedOutage = time.Minute })
 	c.rebootUnderClockOffset(c.machines, day) // The accepted outage does not count again.
 	c.waitUntilSettled()
 	client.requireTimelyExpiry()
@@ -116,15 +118,52 @@ func TestOutageOfADayExpiresKeys(t *testing.T) {
 }
 
 // The processes have the same inputs as after a reboot under clocks that are ahead by the outage.
-func TestShortPowerLossNeedsNoOperator(t *testing.T) {
-	const outage = clusterclock.DefaultMaxUnattendedOutage - time.Minute
+func TestShortPowerLossNeedsNoOperatorIfConfigured(t *testing.T) {
+	const outage = 14 * time.Minute
 	c, client := startWithHoldsAndAnchors(t)
+	forEach(c.machines, func(m *machine) { m.maxUnattendedOutage = outage + time.Minute })
 	client.putWithTTL("a/due", outage-time.Second)
 	c.rebootUnderClockOffset(c.machines, outage)
 	c.waitUntilSettled()
 	require.False(t, client.execute(newGet("a/due")).Found)
 	client.requireTimelyExpiry()
 	c.verify()
+}
+
+func TestRebootUnderSlightlyFastClocksExpiresNothingEarly(t *testing.T) {
+	t.Parallel()
+	for _, offset := range []time.Duration{20 * time.Second, 14 * time.Minute} {
+		t.Run(offset.String(), func(t *testing.T) {
+			c, client := startWithHoldsAndAnchors(t)
+			client.putWithTTL("a/short", offset-time.Second)
+			c.rebootUnderClockOffset(c.machines, offset)
+			c.requireWaitForClockAccept()
+			c.setClockOffsets(c.machines, 0)
+			c.runFor(time.Second)
+			c.operator.acceptClock()
+			require.True(t, client.isFound("a/short"))
+		})
+	}
+}
+
+// The wall clocks are near enough to the only anchor to be confirmed by it.
+func TestAnchorCorrectsTheClocksThatItConfirms(t *testing.T) {
+	t.Parallel()
+	for name, group := range map[string]keyspace.GroupID{"catalog": keyspace.CatalogGroup, "storage": sourceGroup} {
+		t.Run(name, func(t *testing.T) {
+			const offset = 25 * time.Second
+			c, client := startWithHoldsAndAnchors(t)
+			client.putWithTTL("a/short", offset-time.Second)
+			anchored := c.groups[group][0]
+			anchored.kill()
+			isAnchored := func(m *machine) bool { return m == anchored }
+			c.rebootUnderClockOffset(slices.DeleteFunc(slices.Clone(c.machines), isAnchored), offset)
+			anchored.setClockOffset(offset)
+			anchored.start()
+			c.waitUntilSettled()
+			require.True(t, client.isFound("a/short"))
+		})
+	}
 }
 
 func TestAnyAnchorConfirmsAnOutageOfADay(t *testing.T) {

@@ -45,6 +45,8 @@ type machine struct {
 	syncTrigger  syncTrigger
 	clockOffset  time.Duration
 	uptimeOffset time.Duration
+	// maxUnattendedOutage is that of a catalog node.
+	maxUnattendedOutage time.Duration
 	// bootID, if set, makes a restart of the process differ from a reboot.
 	bootID         string
 	process        *simworld.Process
@@ -75,6 +77,7 @@ func (m *machine) start() {
 		Name: cmp.Or(m.nodeName, m.name), ListenAddress: m.name,
 		Host: m.name, Endpoints: c.endpoints, Logger: m.newLogger(), LogLimits: c.logLimits, OnFailure: m.reportFailure,
 	}
+	config.MaxUnattendedOutage = m.maxUnattendedOutage
 	config.Users = users.NewDirectory()
 	m.process.Authenticator = config.Users
 	var err error
