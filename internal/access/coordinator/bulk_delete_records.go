@@ -104,7 +104,8 @@ func (r *deleteRecords) findResult(deadline time.Duration, done func(*wire.Resul
 			awaitedCount = 0
 			done(result, nil)
 		case awaitedCount == 0:
-			if errors.Is(failure, dispatch.ErrTimeout) || r.call.now() >= deadline {
+			isOverloaded := errors.Is(failure, dispatch.ErrOverloaded) && !errors.Is(failure, dispatch.ErrRateExceeded)
+			if isOverloaded || errors.Is(failure, dispatch.ErrTimeout) || r.call.now() >= deadline {
 				r.renewResult()
 			}
 			done(nil, failure)

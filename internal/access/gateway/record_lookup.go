@@ -14,20 +14,16 @@ import (
 // because they must see the write that it reports.
 //
 // A command may time out all the same: no time is left for the lookup, or its chain waits for a lock. Its record is
-// then renewed, so it lasts for as long as repeats keep arriving. A command that states its first attempt needs no
-// renewal, because it is refused once its record has expired.
+// then renewed, as after a refusal for overload, so it lasts for as long as repeats keep arriving. A command that
+// states its first attempt needs no renewal, because it is refused once its record has expired.
 
-// renewRecords renews the idempotency records of the commands of b that have timed out.
+// renewRecords renews the idempotency records of the commands of b that have timed out or were refused as overloaded.
 func (b *batch) renewRecords() {
 	c := b.connection
 	renew := func(key, idempotencyKey []byte, firstAttemptTime int64, err error) {
-		if len(idempotencyKey) == 0 || firstAttemptTime != 0 || !errors.Is(err, dispatch.ErrTimeout) {
-			return
+		if len(idempotencyKey) > 0 && firstAttemptTime == 0 {
+			c.renewRecord(key, idempotencyKey, err)
 		}
-		renewal := wire.NewRecordRenewal(key, idempotencyKey)
-		// All renewals have the engine's own caller, so together they get one connection's share of an overloaded route.
-		deadline := c.server.platform.Monotonic() + c.server.config.Timeout
-		_ = c.engine.Submit(&renewal, deadline, func(uint64, *wire.Result, error) {}, 0) // The next repeat tries again.
 	}
 	if t := b.transaction; t != nil && len(b.operations) > 0 {
 		renew(b.operations[0].request.Key, t.idempotencyKey, t.firstAttempt.Time, t.err)
@@ -35,6 +31,33 @@ func (b *batch) renewRecords() {
 	for index := range b.operations {
 		s := &b.operations[index]
 		renew(s.request.Key, s.request.IdempotencyKey, s.request.FirstAttemptTime, s.err)
+	}
+}
+
+// renewRecord renews the record of key and idempotencyKey, if failure has kept its command from finding it. Operations
+// beyond a user's rate must reach no log.
+func (c *connection) renewRecord(key, idempotencyKey []byte, failure error) {
+	s := c.server
+	finish := func(uint64, *wire.Result, error) {} // The next repeat tries again.
+	switch {
+	case errors.Is(failure, dispatch.ErrTimeout):
+	case errors.Is(failure, dispatch.ErrOverloaded) && !errors.Is(failure, dispatch.ErrRateExceeded):
+		token, isAdmitted := s.renewals.admitRenewal(key, idempotencyKey, s.platform.Monotonic())
+		if !isAdmitted {
+			return
+		}
+		finish = func(_ uint64, _ *wire.Result, err error) {
+			if err != nil {
+				s.renewals.recordFailure(token)
+			}
+		}
+	default:
+		return
+	}
+	renewal := wire.NewRecordRenewal(key, idempotencyKey)
+	// All renewals have the engine's own caller, so together they get one connection's share of an overloaded route.
+	if err := c.engine.Submit(&renewal, s.platform.Monotonic()+s.config.Timeout, finish, 0); err != nil {
+		finish(0, nil, err)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
@@ -127,6 +128,28 @@ func TestRepeatsThatTimeOutKeepTheirRecords(t *testing.T) {
 		require.Equal(t, expected[name], runRefusedCommands(t, server, clock, commands, ""), name)
 	}
 	observer.requireReplies("GET a", `\$3 100`)
+}
+
+// Every repeat is refused as overloaded, for longer than a record lives.
+func TestOverloadedRepeatsKeepTheirRecords(t *testing.T) {
+	suite.RequireFull(t)
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{Groups: 1})
+	setRetention(t, cluster, time.Second)
+	server, _ := startServer(t, Config{Endpoints: cluster.Endpoints, Timeout: testTimeout})
+	observer := dial(t, server.Address())
+	observer.requireReplies("IDEMPOTENT repeated INCR a", ":1", "IDEMPOTENT unrepeated INCR c", ":1")
+	c, _ := newUnservedConnection(t, server)
+	for observer.runCommand("IDEMPOTENT", "unrepeated", "INCR", "c") == ":1\r\n" {
+		repeat := wire.Operation{Opcode: wire.OpIncrement, Key: []byte("a")}
+		repeat.IdempotencyKey = []byte("repeated")
+		b := newBatch(c)
+		b.addOperation(&repeat, replyValue)
+		b.operations[0].err = &dispatch.Error{Cause: dispatch.ErrOverloaded}
+		b.renewRecords()
+		time.Sleep(time.Second)
+	}
+	observer.requireReplies("IDEMPOTENT repeated INCR a", ":1")
 }
 
 func setRetention(t *testing.T, cluster *localcluster.Cluster, retention time.Duration) {

@@ -123,6 +123,7 @@ type Server struct {
 	hub        *fanin.Hub
 	budget     *budget.Budget
 	cursors    cursorTable
+	renewals   renewalLimiter
 	metrics    *metrics
 	stats      [statsShardCount]infoStats
 	stageTimes stages.Recorder
