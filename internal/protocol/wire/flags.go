@@ -32,8 +32,8 @@ const (
 	// FlagReturnAbsence makes the Value of a get of an absent key an [Absence], unless the get runs in the log.
 	FlagReturnAbsence
 	// FlagLockHolder marks a get whose sender holds a shared lock on its key, and needs the value that the lock has
-	// seen. Unless it runs in the log, it waits for no shared lock, and returns an expired record that the replica
-	// still has. The sender must check ExpiresAt itself. It excludes FlagReturnAbsence.
+	// seen. Unless it runs in the log, it waits for no shared lock, and returns an expired record that such a lock
+	// has seen. The sender must check ExpiresAt itself. It excludes FlagReturnAbsence.
 	FlagLockHolder
 	// FlagReadRole marks an OpPrepare, OpFinish or OpWatch of a client that may only read. Such an OpFinish ends only
 	// the intent of such an OpPrepare. See [Operation.MarkReadRole].

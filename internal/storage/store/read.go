@@ -50,6 +50,9 @@ type reader struct {
 	visitedCount int
 	// scanBlocker is the intent for which the current scan must wait, or nil.
 	scanBlocker *transactions.Intent
+	// dueLockedKeys holds the keys of the current gets with [wire.FlagLockHolder] that are expired at logTime, but that a
+	// shared lock has kept every other read from seeing so.
+	dueLockedKeys [][]byte
 }
 
 func (s *Store) newReader() *reader {
@@ -111,6 +114,7 @@ func (r *reader) readCache(operations []byte) (remaining []byte, err error) {
 	r.removalSequence = s.removals.sequence // Its writers hold the mutex too.
 	r.writePosition = wire.WritePosition{}
 	r.ownership = s.state.ownership
+	r.dueLockedKeys = nil
 	hasIntents := s.state.transactions.HasIntents()
 	for count := 0; count < maxGetsPerLock && len(operations) > 0; count += prefetchCount {
 		gets, err := r.prefetched.decode(operations, &r.loader.Reader)
@@ -147,7 +151,7 @@ func (r *reader) answerGet(get *wire.Operation, encoded []byte, record *engine.R
 		return
 	}
 	result := wire.Result{Sequence: get.Sequence, Status: wire.StatusOK}
-	if get.Flags.Has(wire.FlagLockHolder) {
+	if get.Flags.Has(wire.FlagLockHolder) && (!record.IsExpired(r.logTime) || r.isDueAndLocked(get.Key)) {
 		semantics.DescribeRecord(&result, record, get.Flags)
 	} else if !record.IsExpired(r.logTime) {
 		if record.IsExpired(r.now) {

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"errors"
+	"slices"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
@@ -145,9 +146,19 @@ func (r *reader) endAtLock(span keyspace.Span) (prefix keyspace.Span, canServe b
 // deferIfLocked adds get to [Outcome.Locked] if it must wait, and reports whether it did. The caller holds the mutex.
 func (r *reader) deferIfLocked(get *decodedOperation) bool {
 	blocker := r.store.state.transactions.FindBlocker(get.Key, false, r.logTime)
-	if blocker == nil || !blocker.IsWrite && get.Flags.Has(wire.FlagLockHolder) {
+	if blocker == nil {
+		return false
+	}
+	if !blocker.IsWrite && get.Flags.Has(wire.FlagLockHolder) {
+		if blocker.Record.IsExpired(r.logTime) {
+			r.dueLockedKeys = append(r.dueLockedKeys, get.Key)
+		}
 		return false
 	}
 	r.outcome.Locked = append(r.outcome.Locked, LockedOperations{Key: blocker.Key, Operations: get.encoded})
 	return true
+}
+
+func (r *reader) isDueAndLocked(key []byte) bool {
+	return slices.ContainsFunc(r.dueLockedKeys, func(locked []byte) bool { return bytes.Equal(locked, key) })
 }
