@@ -108,3 +108,7 @@ empty voter it would have demanded a forced recovery. For the demoted member it 
 A storage group waits if both voters restart while the third and the catalog are down. The catalog has no other witness, so after a power loss
 beside a dead member it needs `node declare-lost`, as it already did if that member died in the power loss. `TestTwoVotersSurviveAPowerLoss` now
 supplies the confirmation. Each registration of a recovering replica takes a quorum round of the catalog. Requests are unaffected.
+
+## The limit is gone for storage groups
+
+Most voters that have restarted now [wait for the catalog without a timeout](../bugs/replication/restarted-quorum-waits-only-a-second.md), and for the successor of a departing voter.

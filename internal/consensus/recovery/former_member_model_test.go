@@ -80,8 +80,19 @@ func (s replacementState) hasCurrentList(replicas replicaSet) bool {
 
 func (s replacementState) hasRetiredVoter() bool { return s.departing == 0 && s.listed != firstMembers }
 
+// mayAwaitCatalog reports whether most voters have restarted, and one of them lacks the catalog's current answer, or
+// the spare of a replacement is down.
+func (s replacementState) mayAwaitCatalog(running replicaSet) bool {
+	voters := s.getLastEntry().voters
+	restarted := voters & running & s.restarted
+	lacksAnswer := slices.ContainsFunc(restarted.listIDs(), func(id uint64) bool {
+		return s.confirmed[id-1] != s.listed&^s.departing
+	})
+	return 2*restarted.count() > voters.count() && (lacksAnswer || s.departing != 0 && running&spareReplica == 0)
+}
+
 // canServe asks the production code whether the running replicas elect the one with the newest log.
-func (s replacementState) canServe(running replicaSet) bool {
+func (s replacementState) canServe(running replicaSet, requiresCatalog bool) bool {
 	length := s.getLongestLog(running)
 	if length == 0 {
 		return false
@@ -92,11 +103,10 @@ func (s replacementState) canServe(running replicaSet) bool {
 	for _, id := range (entry.members &^ entry.voters).listIDs() {
 		newest.DemotedId = id
 	}
-	return membership.IsQuorum(newest, func(id uint64) bool {
-		if !running.contains(id) || !s.restarted.contains(id) {
-			return running.contains(id)
-		}
+	var confirmed replicaSet
+	newVoter := func(id uint64) *State {
 		voter := New(id, false)
+		voter.SetRequiresCatalog(requiresCatalog)
 		voter.RecordConfirmedIDs(s.confirmed[id-1].listIDs())
 		voter.RecordListedIDs(s.knownListed[id-1].listIDs())
 		for _, peerID := range running.listIDs() {
@@ -105,8 +115,23 @@ func (s replacementState) canServe(running replicaSet) bool {
 			if entry.members.contains(peerID) { // Nothing ensures that the voter queries another replica.
 				reply.ListedIDs = s.knownListed[peerID-1].listIDs()
 			}
+			if confirmed.contains(peerID) {
+				reply.ConfirmedIndex = newest.Index
+			}
 			voter.RecordReply(peerID, reply)
 		}
+		return voter
+	}
+	for _, id := range running.listIDs() {
+		if requiresCatalog && newVoter(id).IsConfirmed(newest) {
+			confirmed |= 1 << (id - 1)
+		}
+	}
+	return membership.IsQuorum(newest, func(id uint64) bool {
+		if !running.contains(id) || !s.restarted.contains(id) {
+			return running.contains(id)
+		}
+		voter := newVoter(id)
 		return voter.CanJoin(newest) && voter.CanVoteFor(newest, statemachine.EntryID{Index: uint64(length)})
 	})
 }
@@ -119,10 +144,11 @@ type electionInput struct {
 	running, restarted     replicaSet
 	logLengths             [4]uint8
 	confirmed, knownListed [4]replicaSet
+	requiresCatalog        bool
 }
 
-func (c electionCache) canServe(s replacementState, running replicaSet) bool {
-	input := electionInput{running: running, restarted: s.restarted & running}
+func (c electionCache) canServe(s replacementState, running replicaSet, requiresCatalog bool) bool {
+	input := electionInput{running: running, restarted: s.restarted & running, requiresCatalog: requiresCatalog}
 	if length := s.getLongestLog(running); length > 0 {
 		input.entry = s.entries[length-1]
 	}
@@ -133,7 +159,7 @@ func (c electionCache) canServe(s replacementState, running replicaSet) bool {
 	}
 	result, isCached := c[input]
 	if !isCached {
-		result = s.canServe(running)
+		result = s.canServe(running, requiresCatalog)
 		c[input] = result
 	}
 	return result
@@ -227,12 +253,13 @@ func (c *lossCounts) record(t *testing.T, s replacementState, entry replacementE
 type replacementRules struct {
 	confirm          confirmation
 	ignoresListedIDs bool
+	requiresCatalog  bool
 	// isDone may be nil. It ends the search early.
 	isDone func(lossCounts) bool
 }
 
 // countLosses searches all states, or until rules.isDone. It fails if the list of retired voters blocks replicas
-// that have every entry.
+// that have every entry, or if they wait for the catalog without a reason.
 func countLosses(t *testing.T, rules replacementRules) (counts lossCounts) {
 	first := replacementState{listed: firstMembers}.withEntry(replacementEntry{firstMembers, firstMembers, firstMembers})
 	visited := map[replacementState]bool{first: true}
@@ -252,9 +279,9 @@ func countLosses(t *testing.T, rules replacementRules) (counts lossCounts) {
 			isCurrent := length == s.entryCount
 			isFinal := isCurrent && length == suite.Select[uint8](3, maxReplacementEntryCount)
 			switch {
-			case running.count() < 2 || isFinal && !s.hasRetiredVoter() || !cache.canServe(s.withoutListedIDs(), running):
-			case !rules.ignoresListedIDs && !cache.canServe(s, running):
-				if isCurrent {
+			case running.count() < 2 || isFinal && !s.hasRetiredVoter() || !cache.canServe(s.withoutListedIDs(), running, false):
+			case !rules.ignoresListedIDs && !cache.canServe(s, running, rules.requiresCatalog):
+				if isCurrent && (!rules.requiresCatalog || !s.mayAwaitCatalog(running)) {
 					t.Fatalf("the replicas %v have every entry, but elect no leader: %+v", running.listIDs(), s)
 				}
 			case isFinal:
@@ -271,10 +298,15 @@ func countLosses(t *testing.T, rules replacementRules) (counts lossCounts) {
 
 func confirmStayingMembers(s replacementState, _ uint64) replicaSet { return s.listed &^ s.departing }
 
-// A write is lost only if all three members of an old configuration run, two of its voters are copies, and none has
-// heard that the catalog has retired one. They have the disks and messages of a restart of those two, after which they
-// must serve without the catalog, and also during a replacement.
-func TestOnlyAWholeOldConfigurationLosesAWrite(t *testing.T) {
+func TestNoOldConfigurationLosesAWrite(t *testing.T) {
+	suite.RequireFull(t)
+	t.Parallel()
+	require.Zero(t, countLosses(t, replacementRules{confirm: confirmStayingMembers, requiresCatalog: true}))
+}
+
+// The catalog's own group does not wait for a witness. A write is then lost only if all three members of an
+// old configuration run, two of its voters are copies, and none has heard that the catalog has retired one.
+func TestOnlyAWholeOldConfigurationLosesAWriteWithoutAWitness(t *testing.T) {
 	suite.RequireFull(t)
 	t.Parallel()
 	counts := countLosses(t, replacementRules{confirm: confirmStayingMembers})

@@ -11,6 +11,8 @@
 //     word that neither voter has been replaced.
 //   - It does not vote in a configuration with a voter that the catalog has retired, whichever peer the catalog has
 //     told. See journal/design/old-copies.md.
+//   - If most voters of a storage group have restarted, it needs the catalog's answer, and while that replaces a voter,
+//     the reply of its successor.
 //
 // Once it has applied an entry of its start term or later, its own log is such a bound again.
 //
@@ -36,6 +38,8 @@ type Reply struct {
 	IsIncomplete, IsSuspect bool
 	// ListedIDs is the peer's [State.GetListedIDs].
 	ListedIDs []uint64
+	// ConfirmedIndex is the index of the configuration for which [State.IsConfirmed] is true on the peer, or 0.
+	ConfirmedIndex uint64
 }
 
 // peerReplies is what remains of one peer's replies.
@@ -61,6 +65,10 @@ type State struct {
 	listedIDs []uint64
 	// waivedID is the argument of WaiveDemotedMember, or 0.
 	waivedID uint64
+	// requiresCatalog is the last argument of SetRequiresCatalog.
+	requiresCatalog bool
+	// waivedSuccessorIDs holds the arguments of WaiveSuccessor.
+	waivedSuccessorIDs []uint64
 }
 
 // New returns the state of the replica id at its start. isIncomplete is true if it knows of a loss of data.
@@ -252,7 +260,7 @@ func (s *State) CanVoteFor(newest *pb.Membership, log statemachine.EntryID) bool
 		return true
 	}
 	if s.HasLostQuorum(newest) || LacksWitness(newest) || s.AwaitsDemotedMember(newest) ||
-		len(s.ListRetiredVoters(newest)) > 0 {
+		len(s.ListRetiredVoters(newest)) > 0 || s.AwaitsCatalog(newest) || len(s.ListAwaitedSuccessors(newest)) > 0 {
 		return false
 	}
 	for _, id := range s.listWitnesses(newest) {

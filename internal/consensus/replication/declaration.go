@@ -52,6 +52,11 @@ func (r *recoverer) declareLost(names []string) (isSettled bool, err error) {
 		}
 		lostIDs = append(lostIDs, member.ReplicaId)
 	}
+	for _, id := range r.recovery.ListAwaitedSuccessors(r.newestMembership) {
+		if peer := r.peers.find(id); peer != nil && slices.Contains(names, peer.hintedName) {
+			r.recovery.WaiveSuccessor(id)
+		}
+	}
 	if demotedID := r.newestMembership.DemotedId; slices.Contains(lostIDs, demotedID) {
 		r.recovery.WaiveDemotedMember(demotedID)
 	}

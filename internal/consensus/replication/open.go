@@ -81,6 +81,7 @@ func Open(config Config) (*Replica, error) {
 	c.executor = config.Platform.NewExecutor("raft")
 	c.snapshotExecutor = config.Platform.NewExecutor("snapshot")
 	c.recovery = recovery.New(c.id, state.Incomplete)
+	c.recovery.SetRequiresCatalog(!config.Clock.IsRoot())
 	c.recovery.RecordListedIDs(membership.ListIDs(config.Members))
 	r := newReplica(c, state, nonce)
 	r.reconfigurer.activate(stored)

@@ -36,6 +36,8 @@ type peer struct {
 	id            uint64
 	addresses     [addressSourceCount]string
 	addressSource int
+	// hintedName is the node's name according to this replica's caller.
+	hintedName string
 
 	// network writes these.
 	links         [laneCount]link
@@ -163,7 +165,11 @@ func (s *peerSet) takeRemoved() (removed []*peer) {
 func (s *peerSet) addAddressHints(members []*pb.Member) {
 	for _, member := range members {
 		peer := s.findOrAdd(member.GetReplicaId())
-		if peer != nil && peer.addresses[addressHinted] != member.GetAddress() {
+		if peer == nil {
+			continue
+		}
+		peer.hintedName = member.GetName()
+		if peer.addresses[addressHinted] != member.GetAddress() {
 			peer.preferAddress(addressHinted, member.GetAddress())
 		}
 	}

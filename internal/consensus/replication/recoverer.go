@@ -68,6 +68,7 @@ func (r *recoverer) sendReply(conn transport.Conn, to, nonce uint64, admission p
 	report.ListedIds = r.recovery.GetListedIDs()
 	if r.newestMembership.Index > 0 {
 		report.Membership = r.newestMembership
+		report.IsConfirmed = r.recovery.IsConfirmed(r.newestMembership)
 	}
 	r.network.sendFrame(conn, to, frame{frameType: frameReply, report: report})
 }
@@ -159,10 +160,14 @@ func (r *recoverer) handleReply(peer *peer, report *pb.PeerReport) {
 	peer.lastReply = report
 	r.config.Pacer.ObserveSignal(bulk.Signal(report.PaceSignal))
 	if !report.AwaitsCatalog { // Otherwise the peer may be about to learn that it, or another voter, is retired.
-		r.recovery.RecordReply(peer.id, recovery.Reply{
+		reply := recovery.Reply{
 			Term: report.Term, Log: getReportedLog(report), IsIncomplete: report.Incomplete,
 			IsSuspect: peer.flags&flagSuspect != 0, ListedIDs: report.ListedIds,
-		})
+		}
+		if report.IsConfirmed {
+			reply.ConfirmedIndex = report.GetMembership().GetIndex()
+		}
+		r.recovery.RecordReply(peer.id, reply)
 	}
 	if r.raft.IsStarted() {
 		r.leader.advancePromotion()

@@ -121,6 +121,12 @@ func (r *Replica) ConfirmMembership(stayingIDs, departingIDs []uint64) {
 	r.submit(func() { r.recoverer.confirmMembership(stayingIDs, departingIDs) })
 }
 
+// WaiveConfirmation states that the catalog has answered, but cannot confirm members until a forced recovery, which
+// needs this group's leader.
+func (r *Replica) WaiveConfirmation() {
+	r.submit(func() { r.recovery.SetRequiresCatalog(false) })
+}
+
 // SetDesiredMembers makes a leader move the group towards the voters members: it updates addresses,
 // adds learners, waits until they have caught up, and swaps the voters atomically. Other replicas
 // only use the addresses, so repeat the call on each new leader until Status shows the result.

@@ -77,7 +77,8 @@ func (w *waitReporter) describeWait() Wait {
 	if missingIDs := w.listMissingIDs(); len(missingIDs) > 0 {
 		return w.describeMissing(missingIDs)
 	}
-	if w.recovery.AwaitsDemotedMember(newest) {
+	awaitsCatalog := w.recovery.AwaitsCatalog(newest)
+	if w.recovery.AwaitsDemotedMember(newest) && !awaitsCatalog {
 		return w.describeDemotedMember()
 	}
 	if retiredIDs := w.recovery.ListRetiredVoters(newest); isSuspect && len(retiredIDs) > 0 {
@@ -90,6 +91,12 @@ func (w *waitReporter) describeWait() Wait {
 	}
 	if w.clock.awaitsSource() {
 		return Wait{Reason: "waiting for the cluster time from the catalog or a running node"}
+	}
+	if awaitsCatalog {
+		return Wait{Reason: "most voters have restarted, and wait for the catalog's leader to confirm that they are members"}
+	}
+	if successorIDs := w.recovery.ListAwaitedSuccessors(newest); len(successorIDs) > 0 {
+		return w.describeSuccessors(successorIDs)
 	}
 	if absentIDs := w.listIDsToDeclareAgain(); len(absentIDs) > 0 {
 		return w.describeMissing(absentIDs)
@@ -105,14 +112,25 @@ func (w *waitReporter) describeWait() Wait {
 }
 
 func (w *waitReporter) describeDemotedMember() Wait {
-	names := w.listMemberNames([]uint64{w.newestMembership.DemotedId})
-	witnesses := names[0]
-	if w.config.Group != 0 {
-		witnesses += " or the catalog"
+	return describeWitnesses("both voters have restarted, and wait for %s to confirm that neither has been replaced",
+		w.listMemberNames([]uint64{w.newestMembership.DemotedId}))
+}
+
+func (w *waitReporter) describeSuccessors(ids []uint64) Wait {
+	var names []string
+	for _, id := range ids {
+		if peer := w.peers.find(id); peer != nil {
+			names = append(names, peer.hintedName)
+		}
 	}
-	command := DeclareLostCommand + " " + names[0]
-	reason := fmt.Sprintf("both voters have restarted, and wait for %s to confirm that neither has been replaced; "+
-		`start it, or if the data there is gone for good, run "%s"`, witnesses, command)
+	return describeWitnesses("most voters have restarted during a replacement, and wait for the new member %s", names)
+}
+
+// describeWitnesses returns the wait for the replicas called names, which have no vote. format has one verb, for names.
+func describeWitnesses(format string, names []string) Wait {
+	command := DeclareLostCommand + " " + strings.Join(names, " ")
+	reason := fmt.Sprintf(`%s; start it, or if the data there is gone for good, run "%s"`,
+		fmt.Sprintf(format, strings.Join(names, " and ")), command)
 	return Wait{Reason: reason, Names: names, Command: command}
 }
 

@@ -91,7 +91,7 @@ func (r *recoverer) surveyGroups(done func([]*surveyedGroup)) {
 		groups = append(groups, group)
 		for _, address := range group.addresses {
 			calls = append(calls, func(done func(error)) {
-				request := &pb.DescribeGroupRequest{Group: group.id}
+				request := &pb.DescribeGroupRequest{Group: group.id, WaivesConfirmation: r.losses.isCatalogForced()}
 				replica := r.dialGroup([]string{address})
 				rpc.CallGroupHedged(replica, api.DescribeGroup, request, describeTimeout,
 					func(inventory *pb.GroupInventory, err error) {

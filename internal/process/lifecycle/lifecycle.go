@@ -1,7 +1,7 @@
 // Package lifecycle is what storage nodes and catalog nodes share: a process that registers with the
 // catalog by name, and runs the replica that the catalog assigns to it. It guarantees:
 //
-//   - A directory that holds a replica starts and serves without the catalog.
+//   - A directory that holds a replica starts without the catalog, and serves unless most of its group has restarted.
 //   - A group is created only on the word of the catalog or of init. An empty directory otherwise joins
 //     as a suspect, and is restored from its group.
 //   - Data is erased only when the catalog or its group says that the replica has left its group permanently. A

@@ -55,8 +55,8 @@ func (p *Process[Replica]) register() {
 		if err == nil && isCurrent {
 			err = p.applyAssignment(assignment)
 		}
-		if err == nil && isCurrent && registeredLog != nil && confirmsMembers(assignment) {
-			registeredLog.ConfirmMembership(listStayingIDs(assignment), assignment.GetDepartingIds())
+		if err == nil && isCurrent && registeredLog != nil {
+			confirmMembers(registeredLog, assignment)
 		}
 		p.logRegistration(err)
 		p.saveClockAnchor()
@@ -69,8 +69,15 @@ func (p *Process[Replica]) register() {
 	rpc.CallGroupHedged(p.Catalog, api.RegisterNode, request, registrationTimeout, handleReply)
 }
 
-func confirmsMembers(assignment *pb.NodeAssignment) bool {
-	return !assignment.GetDiscard() && !assignment.GetStop() && !assignment.GetIsProvisional()
+// confirmMembers passes assignment to log, which was running before the registration that assignment answers.
+func confirmMembers(log *replication.Replica, assignment *pb.NodeAssignment) {
+	switch {
+	case assignment.GetDiscard(), assignment.GetStop():
+	case assignment.GetIsProvisional():
+		log.WaiveConfirmation()
+	default:
+		log.ConfirmMembership(listStayingIDs(assignment), assignment.GetDepartingIds())
+	}
 }
 
 func listStayingIDs(assignment *pb.NodeAssignment) []uint64 {

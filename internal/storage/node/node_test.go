@@ -13,18 +13,27 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
-func TestGroupRestartsWithoutTheCatalog(t *testing.T) {
+func TestOnlyARestartOfMostVotersWaitsForTheCatalog(t *testing.T) {
 	c := startCluster(t, nil)
 	require.Equal(t, 5, c.increment(5))
 	c.catalog.Kill()
+	for index, m := range c.machines[:3] {
+		c.kill(m)
+		c.start(m)
+		c.waitUntilReady(m)
+		require.Equal(t, 6+index, c.increment(1))
+	}
+
 	for _, m := range c.machines {
 		c.kill(m)
 	}
 	for _, m := range c.machines {
 		c.start(m)
 	}
-	require.Equal(t, 6, c.increment(1))
+	require.False(t, c.world.RunUntil(func() bool { return c.getLeader() != nil }, 10*time.Second))
 	require.False(t, c.machines[3].node.Ready(), "only the catalog can say that a node is a spare")
+	c.startCatalog()
+	require.Equal(t, 9, c.increment(1))
 }
 
 func TestWipedNodeRejoins(t *testing.T) {

@@ -48,6 +48,9 @@ func (n *Node) describeGroup(request *pb.DescribeGroupRequest, reply func(*pb.Gr
 		reply(nil, err)
 		return
 	}
+	if request.GetWaivesConfirmation() {
+		r.log.WaiveConfirmation()
+	}
 	var members []*pb.Member
 	for _, status := range r.log.Status().Members {
 		members = append(members, status.Member)

@@ -91,7 +91,6 @@ func TestRebootedGroupWithWrongClocksWaitsForTheCatalog(t *testing.T) {
 			forEach(c.machines[len(c.endpoints):], (*machine).start)
 			c.runFor(5 * time.Second)
 			require.Nil(t, c.findLeader(sourceGroup))
-			require.NotNil(t, c.findLeader(targetGroup), "its wall clocks continue its log")
 			forEach(c.machines, (*machine).start)
 			c.waitUntilSettled()
 			client.requireTimelyExpiry()
@@ -119,12 +118,12 @@ func TestRebootedGroupWhoseClocksStoodStillExpiresNothingEarly(t *testing.T) {
 	require.True(t, client.isFound("a/new"))
 }
 
-func TestGroupRestartsWithoutTheCatalogAlthoughItsNewestLogHasRebooted(t *testing.T) {
+func TestGroupRestartsWithoutTheCatalogsTimeAlthoughItsNewestLogHasRebooted(t *testing.T) {
 	c, client := startWithHolds(t)
 	c.enableBootIDs()
 	require.True(t, client.isFound(heldKeys[0]))
 	leader := c.waitForLeader(sourceGroup)
-	forEach(c.groups[keyspace.CatalogGroup], (*machine).kill)
+	c.dropClockExchanges(sourceGroup)
 	forEach(c.listPeers(leader), (*machine).kill)
 	client.start(newPut("a/unacknowledged", "value"))
 	c.runFor(100 * time.Millisecond)
@@ -136,13 +135,14 @@ func TestGroupRestartsWithoutTheCatalogAlthoughItsNewestLogHasRebooted(t *testin
 	require.True(t, client.isFound(heldKeys[0]))
 }
 
-func TestIdleGroupRestartsWithoutTheCatalogAfterALongTime(t *testing.T) {
+func TestIdleGroupRestartsWithoutTheCatalogsTimeAfterALongTime(t *testing.T) {
 	c, client := startWithHolds(t)
 	c.enableBootIDs()
 	require.True(t, client.isFound(heldKeys[0]))
 	forEach(c.machines, (*machine).kill)
 	c.runFor(10 * time.Minute)
-	forEach(c.groups[sourceGroup], (*machine).start)
+	c.dropClockExchanges(sourceGroup)
+	forEach(c.machines, (*machine).start)
 	require.True(t, client.isFound(heldKeys[0]))
 }
 

@@ -45,12 +45,16 @@ func (o *operator) acceptClock() {
 	invoke(o.cluster, o.catalog, api.AcceptClock, &pb.AcceptClockRequest{})
 }
 
-// restartOnOwnClocks restarts group under wall clocks with offset, and keeps it from exchanging
-// its time with the catalog until the faults end.
-func (c *cluster) restartOnOwnClocks(group keyspace.GroupID, offset time.Duration) {
+// dropClockExchanges keeps group from exchanging its time with the catalog until the faults end.
+func (c *cluster) dropClockExchanges(group keyspace.GroupID) {
 	c.world.Intercept = func(frame simworld.Frame) simworld.Fate {
 		return simworld.Fate{Drop: c.isMember(frame.From, group) && matchCall(api.ExchangeClock.Name)(c, frame)}
 	}
+}
+
+// restartOnOwnClocks restarts group under wall clocks with offset, after [cluster.dropClockExchanges].
+func (c *cluster) restartOnOwnClocks(group keyspace.GroupID, offset time.Duration) {
+	c.dropClockExchanges(group)
 	c.restartUnderClockOffset(c.groups[group], offset)
 }
 

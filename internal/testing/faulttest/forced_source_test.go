@@ -107,9 +107,7 @@ func TestForcedGroupNeedsTheCatalogOnlyOnce(t *testing.T) {
 	c.loseLogEntries(sourceGroup, func() {})
 	c.finishRecovery()
 	c.runFor(30 * time.Second) // A checkpoint has the Install.
-	forEach(c.groups[keyspace.CatalogGroup], (*machine).kill)
-	forEach(c.groups[sourceGroup], (*machine).kill)
-	forEach(c.groups[sourceGroup], (*machine).start)
+	c.restartWithoutCatalog()
 	client.requireValue(movedKey, "free")
 }
 
@@ -132,13 +130,13 @@ func TestForcedSourceReleasesNoMoveThatTheCatalogHasCancelled(t *testing.T) {
 		}
 		c.operator.commitChange(newSplit(newCut(movedKey, targetGroup)))
 		c.waitForPhase(pb.HandoffReport_PREPARED)
-		forEach(c.groups[targetGroup], (*machine).kill)
+		forEach(c.groups[targetGroup], func(m *machine) { m.setPaused(true) })
 		c.runFor(2 * planning.StallTimeout)
 		c.operator.requireOwner(movedKey, sourceGroup)
 		forEach(c.groups[keyspace.CatalogGroup], (*machine).kill)
 		c.world.Intercept = nil
 	})
-	forEach(c.groups[targetGroup], (*machine).start)
+	forEach(c.groups[targetGroup], func(m *machine) { m.setPaused(false) })
 	c.runFor(15 * time.Second)
 	require.False(t, c.findLeader(targetGroup).getOwnership().Find([]byte(movedKey)).IsAcquired())
 	c.endFaults()

@@ -94,8 +94,8 @@ func TestGroupServesAfterAPowerLossBesideAnOutdatedCatalog(t *testing.T) {
 }
 
 // The group has finished the swap, but the catalog has not received its report, and answers every registration. The
-// three have the disks and messages of a power loss at the start of the replacement, after which they must serve.
-func TestOldConfigurationElectsALeaderWhileItsVoterIsDeparting(t *testing.T) {
+// three have the disks and messages of a power loss at the start of the replacement.
+func TestOldConfigurationElectsNoLeaderWhileItsVoterIsDeparting(t *testing.T) {
 	c, client := startWithValue(t, "old")
 	c.enableBootIDs()
 	old := slices.Clone(c.groups[sourceGroup])
@@ -120,7 +120,11 @@ func TestOldConfigurationElectsALeaderWhileItsVoterIsDeparting(t *testing.T) {
 	kept.replaceDisk(keptDisk)
 	forEach(old, (*machine).start)
 	hasLeader := func() bool { return slices.ContainsFunc(old, func(m *machine) bool { return m.server.IsLeader() }) }
-	require.True(t, c.world.RunUntil(hasLeader, 10*time.Second))
+	require.False(t, c.world.RunUntil(hasLeader, 10*time.Second), "an old configuration elected a leader")
+
+	c.world.Intercept = nil
+	spare.start()
+	client.requireValue(movedKey, "new")
 }
 
 // The history of TestFormerMemberThatIsCutOffFromTheCatalogCompletesNoOldConfiguration, except that the third member

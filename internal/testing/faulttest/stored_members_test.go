@@ -25,9 +25,7 @@ func TestGroupServesWithoutTheCatalogAfterItsForcedRecovery(t *testing.T) {
 	c.runFor(3 * time.Second)
 	client.requireValue(movedKey, "sold")
 
-	forEach(c.machines, (*machine).powerOff)
-	forEach(c.groups[sourceGroup], (*machine).start)
-	c.waitForLeader(sourceGroup)
+	c.restartWithoutCatalog()
 	client.requireValue(movedKey, "sold")
 }
 

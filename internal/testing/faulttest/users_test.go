@@ -62,9 +62,7 @@ func TestUsersHoldAfterRestartsWithoutTheCatalog(t *testing.T) {
 	c.changeUser(&pb.UserChange{Action: pb.UserChange_REMOVE, Name: "former"})
 	former.requireDenied(newPut("seat:2", "c"))
 
-	forEach(c.machines, (*machine).powerOff)
-	forEach(c.groups[sourceGroup], (*machine).start)
-	c.waitForLeader(sourceGroup)
+	c.restartWithoutCatalog()
 	shop.requireValue("seat:2", "b")
 	shop.requireDenied(newGet(movedKey))
 	former.requireDenied(newGet("seat:2"))

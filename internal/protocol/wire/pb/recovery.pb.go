@@ -81,9 +81,11 @@ type DescribeGroupRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	// GroupInventory.next_key of the previous page, or empty.
-	StartKey      []byte `protobuf:"bytes,2,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StartKey []byte `protobuf:"bytes,2,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
+	// The catalog has lost entries, so it confirms no member until this recovery, which needs the group's leader.
+	WaivesConfirmation bool `protobuf:"varint,3,opt,name=waives_confirmation,json=waivesConfirmation,proto3" json:"waives_confirmation,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *DescribeGroupRequest) Reset() {
@@ -128,6 +130,13 @@ func (x *DescribeGroupRequest) GetStartKey() []byte {
 		return x.StartKey
 	}
 	return nil
+}
+
+func (x *DescribeGroupRequest) GetWaivesConfirmation() bool {
+	if x != nil {
+		return x.WaivesConfirmation
+	}
+	return false
 }
 
 type SealGroupRequest struct {
@@ -790,10 +799,11 @@ var File_recovery_proto protoreflect.FileDescriptor
 
 const file_recovery_proto_rawDesc = "" +
 	"\n" +
-	"\x0erecovery.proto\x12\vhollowbrook\x1a\froutes.proto\"I\n" +
+	"\x0erecovery.proto\x12\vhollowbrook\x1a\froutes.proto\"z\n" +
 	"\x14DescribeGroupRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1b\n" +
-	"\tstart_key\x18\x02 \x01(\fR\bstartKey\"b\n" +
+	"\tstart_key\x18\x02 \x01(\fR\bstartKey\x12/\n" +
+	"\x13waives_confirmation\x18\x03 \x01(\bR\x12waivesConfirmation\"b\n" +
 	"\x10SealGroupRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x16\n" +

@@ -231,6 +231,8 @@ type PeerReport struct {
 	ListedIds []uint64 `protobuf:"varint,15,rep,packed,name=listed_ids,json=listedIds,proto3" json:"listed_ids,omitempty"`
 	// The sender has just started, and still expects that answer, so this reply does not count for a recovery.
 	AwaitsCatalog bool `protobuf:"varint,16,opt,name=awaits_catalog,json=awaitsCatalog,proto3" json:"awaits_catalog,omitempty"`
+	// Since its start, the sender has found that the group has not left its membership by a replacement. Only in replies.
+	IsConfirmed bool `protobuf:"varint,17,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
 	// The bulk.Signal of a leader. Only in replies.
 	PaceSignal uint32 `protobuf:"varint,30,opt,name=pace_signal,json=paceSignal,proto3" json:"pace_signal,omitempty"`
 	// Only in a leader's queries.
@@ -384,6 +386,13 @@ func (x *PeerReport) GetListedIds() []uint64 {
 func (x *PeerReport) GetAwaitsCatalog() bool {
 	if x != nil {
 		return x.AwaitsCatalog
+	}
+	return false
+}
+
+func (x *PeerReport) GetIsConfirmed() bool {
+	if x != nil {
+		return x.IsConfirmed
 	}
 	return false
 }
@@ -589,7 +598,7 @@ const file_replication_proto_rawDesc = "" +
 	"\n" +
 	"demoted_id\x18\t \x01(\x04R\tdemotedId\x12#\n" +
 	"\rabandoned_ids\x18\n" +
-	" \x03(\x04R\fabandonedIds\"\x85\x06\n" +
+	" \x03(\x04R\fabandonedIds\"\xa8\x06\n" +
 	"\n" +
 	"PeerReport\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x18\n" +
@@ -616,7 +625,8 @@ const file_replication_proto_rawDesc = "" +
 	"stateBytes\x12\x1d\n" +
 	"\n" +
 	"listed_ids\x18\x0f \x03(\x04R\tlistedIds\x12%\n" +
-	"\x0eawaits_catalog\x18\x10 \x01(\bR\rawaitsCatalog\x12\x1f\n" +
+	"\x0eawaits_catalog\x18\x10 \x01(\bR\rawaitsCatalog\x12!\n" +
+	"\fis_confirmed\x18\x11 \x01(\bR\visConfirmed\x12\x1f\n" +
 	"\vpace_signal\x18\x1e \x01(\rR\n" +
 	"paceSignal\x12G\n" +
 	"\x10snapshot_request\x18\x1f \x01(\v2\x1c.hollowbrook.SnapshotRequestR\x0fsnapshotRequest\"A\n" +
