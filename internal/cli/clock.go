@@ -39,6 +39,9 @@ func setClockAction(command *cobra.Command, options *admin.ClockOptions) *cobra.
 		}
 		return printResult(command, change, func(output io.Writer) {
 			step := change.WallTime.Sub(change.ClusterTime)
+			if change.AwaitsAcceptance { // The catalog continues from its last entry at least.
+				step = max(step, 0)
+			}
 			printRow(output, "cluster time", change.ClusterTime.Format(time.RFC3339))
 			printRow(output, "wall time", change.WallTime.Format(time.RFC3339))
 			if change.AwaitsAcceptance && !change.Applied {

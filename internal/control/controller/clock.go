@@ -100,7 +100,7 @@ func (c *Controller) acceptOutage(request *pb.AcceptClockRequest, status *replic
 	wallTime := (c.config.Platform.Monotonic() + status.WallOffset).Milliseconds()
 	if !request.DryRun {
 		c.config.Logger.Warn("accepting the wall time after an outage", "step_ms", wallTime-status.LastEntryTime)
-		c.clock.Start(wallTime)
+		c.clock.Start(max(wallTime, status.LastEntryTime)) // A step back needs the checks of acceptJump.
 	}
 	return &pb.AcceptClockResponse{ClusterTimeMs: status.LastEntryTime, WallTimeMs: wallTime, AwaitsAcceptance: true}
 }

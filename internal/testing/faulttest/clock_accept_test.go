@@ -30,6 +30,7 @@ func TestRestartDoesNotUndoAnAcceptedStepBack(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, client := startWithHoldsAndAnchors(t)
+			forEach(c.machines, func(m *machine) { m.maxUnattendedOutage = 15 * time.Minute })
 			forEach(c.groups[targetGroup], (*machine).kill)
 			c.setClockOffsets(c.machines, day)
 			c.runFor(time.Second)

@@ -146,6 +146,16 @@ func TestRebootUnderSlightlyFastClocksExpiresNothingEarly(t *testing.T) {
 	}
 }
 
+func TestAcceptedRebootUnderSlowClocksDoesNotStopExpiry(t *testing.T) {
+	c, client := startWithHoldsAndAnchors(t)
+	c.rebootUnderClockOffset(c.machines, -day)
+	c.requireWaitForClockAccept()
+	c.operator.acceptClock()
+	c.waitUntilSettled()
+	c.runFor(20 * time.Second)
+	client.requireTimelyExpiry()
+}
+
 // The wall clocks are near enough to the only anchor to be confirmed by it.
 func TestAnchorCorrectsTheClocksThatItConfirms(t *testing.T) {
 	t.Parallel()
