@@ -293,6 +293,10 @@ func TestAbandonedLogGetsNoMembers(t *testing.T) {
 					return simworld.Fate{Drop: isDeparting && matchCall(api.RegisterNode.Name)(c, frame)}
 				}
 				startAbandonedLog()
+				abandoned := slices.Concat(departing, []*machine{spare})
+				c.requireNoLeader(abandoned)
+				c.waiveConfirmations(abandoned) // Replicas of release 0.3.0 do not wait for the catalog.
+				c.runFor(5 * time.Second)
 				spare.kill() // The leader must be one that reaches the catalog.
 				c.world.Intercept = nil
 				c.runFor(5 * time.Second)

@@ -10,6 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/storage/node"
 )
@@ -36,6 +39,16 @@ func (c *cluster) requireNoLeader(machines []*machine) (waitReason string) {
 	hasLeader := func() bool { return slices.ContainsFunc(machines, isLeader) }
 	require.False(c.t, c.world.RunUntil(hasLeader, 10*time.Second), "%v elected a leader", getNames(machines))
 	return machines[0].server.(*node.Node).GetLogStatus().Wait.Reason
+}
+
+// waiveConfirmations sends machines the request of a forced catalog's survey.
+func (c *cluster) waiveConfirmations(machines []*machine) {
+	process := c.world.NewProcess("survey", transport.RoleNode)
+	calls := rpc.NewClient(process, process, process.NewExecutor("survey"))
+	for _, m := range machines {
+		request := &pb.DescribeGroupRequest{Group: uint32(m.group), WaivesConfirmation: true}
+		invoke(c, rpc.NewGroup(calls, []string{m.name}, time.Second), api.DescribeGroup, request)
+	}
 }
 
 func TestGroupServesAfterRestartsInTurnWithoutTheCatalog(t *testing.T) {
