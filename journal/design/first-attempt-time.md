@@ -38,7 +38,7 @@ Cost: 7 bytes an operation, and a binary search over about a dozen steps for eac
 A repeat that reaches a gateway within the retention must keep the promise, even if it cannot be answered. Earlier fixes tried to answer in more and more
 cases, and [one was undone](../bugs/idempotency/lookup-uses-up-extra-time.md) because the waits added up. Now a command that times out sends one lookup that nothing waits for, and
 that lookup renews the record; [no other does](../bugs/idempotency/repeats-renew-records-without-end.md). That covers a chain behind a lock, a lookup without time, and the limits of pipelines and shutdowns at once. A command that is refused
-as overloaded renews nothing, because that would add load. All renewals of an engine share one caller's part of an overloaded route.
+as overloaded renews [at a bounded rate](../bugs/idempotency/overloaded-repeat-renews-nothing.md). All renewals of an engine share one caller's part of an overloaded route.
 
 A renewal leaves two copies of a record, and the model found three mistakes in the fetch of a moving key:
 

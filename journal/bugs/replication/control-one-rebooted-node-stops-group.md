@@ -7,6 +7,6 @@ My [rule for rebooted nodes](../time/core-rebooted-group-with-stopped-clock-expi
 
 **Fix.** A storage replica with an anchor that has had no time for 2.4 s starts the timeline as a follower, if it reaches a quorum whose median confirms the anchor.
 
-**Test.** `TestGroupRestartsWithoutTheCatalogAlthoughItsNewestLogHasRebooted`, which fails without the fix. The original reproduction passes.
+**Test.** `TestGroupRestartsWithoutTheCatalogsTimeAlthoughItsNewestLogHasRebooted`, which fails without the fix. The original reproduction passes.
 
 **Cost.** That start takes 1.2 s longer than others without a catalog.

@@ -10,7 +10,7 @@ must be within a minute of each group's log time. The same start expired the gro
 [anchor](restart-under-fast-clocks.md), or after a reboot with its last entry ([which was wrong](core-rebooted-group-with-stopped-clock-expires-early.md)). Otherwise it waits for the catalog or a running peer. Wall clocks that are behind wait
 too: keys that were written under them would expire when the right time arrives.
 
-**Tests.** `TestRebootedGroupWithWrongClocksWaitsForTheCatalog`, which fails without the fix, and `TestIdleGroupRestartsWithoutTheCatalogAfterALongTime`.
+**Tests.** `TestRebootedGroupWithWrongClocksWaitsForTheCatalog`, which fails without the fix, and `TestIdleGroupRestartsWithoutTheCatalogsTimeAfterALongTime`.
 The original reproduction passes. Two tests of a group whose time is a day ahead now get there through wrong boot clocks. The random suites inject clock jumps also while
 groups have no leader, and two of them no longer raise the idempotency retention to 30 days.
 
