@@ -270,8 +270,12 @@ func TestPrefixReturnsToItsTimeInALiveCluster(t *testing.T) {
 	require.NoError(t, err)
 	emptyTime := takeTime()
 	putValues(t, c.Data, "price/kept", "2", "price/hold", "6", "price/brief", "bad", "price/new", "bad", "sale/2", "new")
-	a, _ := waitForTime(t, store, target.Time.Add(time.Second))
+	a, _ := waitForTime(t, store, emptyTime.Add(time.Second))
 	state, _ := readState(t, a, Target{Time: emptyTime})
+	if !state["price/brief"].ExpiresAt.IsZero() { // It has expired before the deletion, and an expiry has no event.
+		require.Less(t, state["price/brief"].ExpiresAt, emptyTime)
+		delete(state, "price/brief")
+	}
 	require.Len(t, state, 1, "the archive has the deletion of the prefix")
 
 	before := scanEntries(t, c.Data)

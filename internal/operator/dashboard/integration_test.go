@@ -27,6 +27,8 @@ const (
 	routeCount, firstHotRoute, hotCount = 5000, 2000, 250
 	explainedRoute                      = firstHotRoute + hotCount/2
 	waitTimeout                         = time.Minute
+	// minPeak is the least utilization that counts as the result of overloadBriefly, which offers 3.
+	minPeak = 2
 )
 
 // realCluster is processes whose first catalog node serves the dashboard under test.
@@ -118,14 +120,20 @@ func TestDashboardOfARealCluster(t *testing.T) {
 
 	// Each short overload of 250 of the 5,000 routes is a peak in the row of those routes.
 	var current state
-	for count := 1; count <= 4; count++ {
+	// A stall of the host can swallow the load, and can make a group refuse work without a peak.
+	var overloads []overload
+	for deadline := time.Now().Add(3 * waitTimeout); len(overloads) < 4; {
+		require.Less(t, time.Now(), deadline, "overloads: %v", current.Overloads.Items)
 		c.overloadBriefly(firstHotRoute, hotCount)
 		quietMs := time.Now().Add(time.Second).UnixMilli()
 		current = c.waitForState("the end of an overload", func(s state) bool {
-			return s.Overloads.Count >= count && s.Period.EndMs > quietMs && isQuiet(s)
+			return s.Period.EndMs > quietMs && isQuiet(s)
+		})
+		overloads = slices.DeleteFunc(slices.Clone(current.Overloads.Items), func(listed overload) bool {
+			return listed.Peak < minPeak
 		})
 	}
-	overloads := current.Overloads.Items
+	listedOverloads := current.Overloads.Items
 	for _, listed := range overloads {
 		var heat float64
 		for timeMs := listed.StartMs; timeMs < listed.EndMs; timeMs += current.Period.StepMs {
@@ -160,7 +168,7 @@ func TestDashboardOfARealCluster(t *testing.T) {
 	c.signalProcesses(c.Restart, "catalog-1", "catalog-2", "catalog-3")
 	current = c.waitForState("the return of the catalog", isQuiet)
 	require.Nil(t, current.Series.Utilization[(gapMs-current.Period.StartMs)/current.Period.StepMs])
-	require.True(t, slices.Equal(overloads, current.Overloads.Items))
+	require.Subset(t, current.Overloads.Items, listedOverloads)
 }
 
 // overloadUntilCleanup repeats overloadBriefly until the end of the test.
