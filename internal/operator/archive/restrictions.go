@@ -9,11 +9,16 @@ import (
 	"strings"
 
 	"github.com/hollowbrook/hollowbrook/internal/operator/backup"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 )
 
 // restrictionsPrefix begins the objects with the cluster's revocations and built-in users. Their names continue with
 // the version and the hash. A restore applies the last one, whatever its time, so that no revoked credential returns.
 const restrictionsPrefix = "restrictions/"
+
+func formatVersionPrefix(usersVersion uint64) string {
+	return fmt.Sprintf("%s%016x", restrictionsPrefix, usersVersion)
+}
 
 func formatHashSuffix(contents []byte) string {
 	return fmt.Sprintf("-%x.json", sha256.Sum256(contents))
@@ -40,7 +45,7 @@ func (r *restrictionsRecorder) recordRestrictions(ctx context.Context) error {
 	if reflect.DeepEqual(r.recorded, &current) {
 		return nil
 	}
-	name := fmt.Sprintf("%s%016x%s", restrictionsPrefix, status.UsersVersion, formatHashSuffix(contents))
+	name := formatVersionPrefix(status.UsersVersion) + formatHashSuffix(contents)
 	if err := r.writeObject(ctx, name, contents); err != nil {
 		return err
 	}
@@ -57,25 +62,66 @@ func (a *Archive) readRestrictions(
 		return restrictions, "", err
 	}
 	name = objects[len(objects)-1].Name
-	contents, err := a.readObject(ctx, name, maxDocumentSize)
-	if err != nil {
-		return restrictions, "", err
-	}
-	if !strings.HasSuffix(name, formatHashSuffix(contents)) || json.Unmarshal(contents, &restrictions) != nil {
-		return restrictions, "", fmt.Errorf("%s is damaged: its checksum does not match", a.store.Locate(name))
-	}
-	return restrictions, name, nil
+	restrictions, err = a.readRestrictionsObject(ctx, name)
+	return restrictions, name, err
 }
 
-// applyNewRestrictions gives the standby the archive's last restrictions, unless s has done so.
+func (a *Archive) readRestrictionsObject(ctx context.Context, name string) (restrictions backup.Restrictions, _ error) {
+	contents, err := a.readObject(ctx, name, maxDocumentSize)
+	if err != nil {
+		return restrictions, err
+	}
+	if !strings.HasSuffix(name, formatHashSuffix(contents)) || json.Unmarshal(contents, &restrictions) != nil {
+		return restrictions, fmt.Errorf("%s is damaged: its checksum does not match", a.store.Locate(name))
+	}
+	return restrictions, nil
+}
+
+// findFirstUsersVersion returns the [pb.StandbyProgress.UsersVersion] of a standby that begins at its base. recorded is
+// nil for a new one.
+func (a *Archive) findFirstUsersVersion(ctx context.Context, recorded *documents.Standby) (uint64, error) {
+	if recorded != nil {
+		return recorded.UsersVersion, nil
+	}
+	restrictions, _, err := a.readRestrictions(ctx, "")
+	return restrictions.UsersVersion, err
+}
+
+// listSupersededRestrictions returns those before the object lastName that the standby may still have.
+func (s *standby) listSupersededRestrictions(ctx context.Context, lastName string) ([]backup.Restrictions, error) {
+	objects, err := s.listObjects(ctx, restrictionsPrefix, formatVersionPrefix(s.progress.UsersVersion))
+	if err != nil {
+		return nil, err
+	}
+	var superseded []backup.Restrictions
+	for _, object := range objects {
+		if object.Name >= lastName {
+			break
+		}
+		restrictions, err := s.readRestrictionsObject(ctx, object.Name)
+		if err != nil {
+			return nil, err
+		}
+		superseded = append(superseded, restrictions)
+	}
+	return superseded, nil
+}
+
+// applyNewRestrictions gives the standby the archive's last restrictions, unless s has done so. The next report of the
+// progress records their version.
 func (s *standby) applyNewRestrictions(ctx context.Context) error {
 	restrictions, name, err := s.readRestrictions(ctx, s.restrictionsName)
 	if err != nil || name == "" {
 		return err
 	}
-	if err := s.cluster.ApplyRestrictions(ctx, restrictions); err != nil {
+	superseded, err := s.listSupersededRestrictions(ctx, name)
+	if err != nil {
+		return err
+	}
+	if err := s.cluster.ApplyRestrictions(ctx, restrictions, superseded...); err != nil {
 		return err
 	}
 	s.restrictionsName = name
+	s.progress.UsersVersion = restrictions.UsersVersion
 	return nil
 }

@@ -62,7 +62,11 @@ func (a *Archive) Follow(ctx context.Context, cluster *backup.Cluster) error {
 	for ctx.Err() == nil {
 		startTime := time.Now()
 		delay := pollInterval
-		switch err := cmp.Or(s.catchUp(ctx), s.applyNewRestrictions(ctx)); {
+		err := s.catchUp(ctx)
+		if !errors.Is(err, wire.ErrFenced) {
+			err = cmp.Or(err, s.applyNewRestrictions(ctx))
+		}
+		switch {
 		case errors.Is(err, wire.ErrFenced):
 			return s.explainTakeover(ctx)
 		case errors.Is(err, ErrGap):
@@ -141,7 +145,7 @@ func (a *Archive) openStandby(
 			needsRun: true,
 			progress: &pb.StandbyProgress{
 				FeedId: recorded.FeedID, AppliedStamp: recorded.AppliedStamp, GoalStamp: recorded.GoalStamp,
-				AppliedTimeMs: recorded.AppliedTime.UnixMilli(), IsPromoting: isPromoting,
+				AppliedTimeMs: recorded.AppliedTime.UnixMilli(), IsPromoting: isPromoting, UsersVersion: recorded.UsersVersion,
 			},
 		}, nil
 	}
@@ -152,6 +156,10 @@ func (a *Archive) openStandby(
 	s := &standby{starts: b.Starts}
 	s.progress = &pb.StandbyProgress{FeedId: b.FeedID, GoalStamp: uint64(b.End), AppliedTimeMs: b.EndTimeMs}
 	s.progress.IsPromoting = isPromoting
+	s.progress.UsersVersion, err = a.findFirstUsersVersion(ctx, status.Standby)
+	if err != nil {
+		return nil, err
+	}
 	var writeBase func(context.Context) error
 	s.replay, writeBase, err = a.beginRestore(ctx, cluster, restoreID{clusterID: a.ClusterID, baseID: b.ID}, resume)
 	if err == nil {

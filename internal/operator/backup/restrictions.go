@@ -110,13 +110,11 @@ func (u RestrictedUser) newChange(current documents.UserStatus) (*pb.UserChange,
 	}
 	if len(u.Prefixes) > 0 && !slices.Equal(u.Prefixes, current.Prefixes) {
 		change.SetsPrefixes = true
-		for _, text := range u.Prefixes {
-			prefix, err := keyspace.ParseKey(text)
-			if err != nil {
-				return nil, err
-			}
-			change.Prefixes = append(change.Prefixes, prefix)
+		prefixes, err := u.parsePrefixes()
+		if err != nil {
+			return nil, err
 		}
+		change.Prefixes = prefixes
 	}
 	if u.Rate != 0 && u.Rate != current.Rate {
 		change.Rate = &u.Rate
@@ -130,20 +128,36 @@ func (u RestrictedUser) newChange(current documents.UserStatus) (*pb.UserChange,
 	return change, nil
 }
 
+func (u RestrictedUser) parsePrefixes() (prefixes [][]byte, _ error) {
+	for _, text := range u.Prefixes {
+		prefix, err := keyspace.ParseKey(text)
+		if err != nil {
+			return nil, err
+		}
+		prefixes = append(prefixes, prefix)
+	}
+	return prefixes, nil
+}
+
 // ApplyRestrictions gives the cluster restrictions, and waits until its servers enforce them. A change that the catalog
-// refuses, such as the revocation of a running server's certificate, does not prevent the others.
-func (c *Cluster) ApplyRestrictions(ctx context.Context, restrictions Restrictions) error {
-	if err := c.changeUsers(ctx, restrictions); err != nil {
+// refuses, such as the revocation of a running server's certificate, does not prevent the others. It lifts each
+// restriction of a built-in user that the cluster has from superseded, and that restrictions lacks.
+func (c *Cluster) ApplyRestrictions(ctx context.Context, restrictions Restrictions, superseded ...Restrictions) error {
+	if err := c.changeUsers(ctx, restrictions, superseded); err != nil {
 		return fmt.Errorf("apply the revocations and built-in users of the original cluster: %w", err)
 	}
 	return nil
 }
 
-func (c *Cluster) changeUsers(ctx context.Context, restrictions Restrictions) error {
-	if len(restrictions.RevokedSerials) == 0 && len(restrictions.BuiltInUsers) == 0 {
+func (c *Cluster) changeUsers(ctx context.Context, restrictions Restrictions, superseded []Restrictions) error {
+	if len(restrictions.RevokedSerials) == 0 && len(restrictions.BuiltInUsers) == 0 && len(superseded) == 0 {
 		return nil
 	}
 	status, err := c.Admin.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	relaxations, err := restrictions.listRelaxations(status.UserList, superseded)
 	if err != nil {
 		return err
 	}
@@ -151,6 +165,7 @@ func (c *Cluster) changeUsers(ctx context.Context, restrictions Restrictions) er
 	if err != nil {
 		return err
 	}
+	changes = append(relaxations, changes...)
 	var refusals []error
 	for _, change := range changes {
 		switch err := c.Admin.ChangeUser(ctx, change); {

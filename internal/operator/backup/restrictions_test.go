@@ -54,3 +54,30 @@ func TestRestrictionsRestoreNoUserAndRaiseNoRole(t *testing.T) {
 	require.Empty(t, changes)
 	require.Zero(t, NewRestrictions(documents.UserList{}), "the status of release 0.2.0 has no users")
 }
+
+func TestOnlySupersededRestrictionsAreLifted(t *testing.T) {
+	superseded := []Restrictions{
+		{BuiltInUsers: []RestrictedUser{{Name: "write", Role: "read", Prefixes: []string{"a"}, Rate: 5, MaxConnections: 3}}},
+		{BuiltInUsers: []RestrictedUser{{Name: "read", IsRemoved: true}}},
+	}
+	latest := Restrictions{BuiltInUsers: []RestrictedUser{{Name: "read", Rate: 7}}}
+	list := documents.UserList{Users: []documents.UserStatus{
+		{Name: "admin", Role: "admin"}, {Name: "write", Role: "read", Prefixes: []string{"a"}, Rate: 9, MaxConnections: 3},
+	}}
+	changes, err := latest.listRelaxations(list, superseded)
+	require.NoError(t, err)
+	require.EqualExportedValues(t, []*pb.UserChange{
+		{
+			Action: pb.UserChange_ADD, Name: "read", Role: pb.User_BACKUP, SetsPrefixes: true, Rate: new(uint32(7)),
+			MaxConnections: new(uint32(0)),
+		},
+		{
+			Action: pb.UserChange_UPDATE, Name: "write", Role: pb.User_WRITE, SetsPrefixes: true, Rate: new(uint32(9)),
+			MaxConnections: new(uint32(0)),
+		},
+	}, changes)
+
+	changes, err = latest.listRelaxations(list, nil)
+	require.NoError(t, err)
+	require.Empty(t, changes)
+}

@@ -33,6 +33,7 @@ type Standby struct {
 	GoalStamp    uint64    `json:"goal_stamp,string"`
 	AppliedTime  time.Time `json:"applied_time"`
 	IsPromoting  bool      `json:"promoting"`
+	UsersVersion uint64    `json:"users_version,omitempty"`
 	// LagSeconds is the age of AppliedTime. Only [Status] has it.
 	LagSeconds float64 `json:"lag_seconds,omitzero"`
 }
@@ -44,6 +45,7 @@ func newStandby(progress *pb.StandbyProgress) *Standby {
 	return &Standby{
 		FeedID: progress.GetFeedId(), AppliedStamp: progress.GetAppliedStamp(), GoalStamp: progress.GetGoalStamp(),
 		AppliedTime: time.UnixMilli(progress.GetAppliedTimeMs()).UTC(), IsPromoting: progress.GetIsPromoting(),
+		UsersVersion: progress.GetUsersVersion(),
 	}
 }
 

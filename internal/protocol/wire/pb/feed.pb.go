@@ -861,6 +861,8 @@ type StandbyProgress struct {
 	// The standby has the writes that were acknowledged before this time of the archived cluster, in Unix milliseconds.
 	AppliedTimeMs int64 `protobuf:"varint,4,opt,name=applied_time_ms,json=appliedTimeMs,proto3" json:"applied_time_ms,omitempty"`
 	IsPromoting   bool  `protobuf:"varint,5,opt,name=is_promoting,json=isPromoting,proto3" json:"is_promoting,omitempty"`
+	// The standby has applied the archive's restrictions of this version of the users, and possibly later ones.
+	UsersVersion  uint64 `protobuf:"varint,6,opt,name=users_version,json=usersVersion,proto3" json:"users_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -928,6 +930,13 @@ func (x *StandbyProgress) GetIsPromoting() bool {
 		return x.IsPromoting
 	}
 	return false
+}
+
+func (x *StandbyProgress) GetUsersVersion() uint64 {
+	if x != nil {
+		return x.UsersVersion
+	}
+	return 0
 }
 
 var File_feed_proto protoreflect.FileDescriptor
@@ -1010,14 +1019,15 @@ const file_feed_proto_rawDesc = "" +
 	"\x05names\x18\x02 \x03(\fR\x05names\x12 \n" +
 	"\tnext_name\x18\x03 \x01(\fH\x00R\bnextName\x88\x01\x01B\f\n" +
 	"\n" +
-	"_next_name\"\xb9\x01\n" +
+	"_next_name\"\xde\x01\n" +
 	"\x0fStandbyProgress\x12\x17\n" +
 	"\afeed_id\x18\x01 \x01(\x04R\x06feedId\x12#\n" +
 	"\rapplied_stamp\x18\x02 \x01(\x04R\fappliedStamp\x12\x1d\n" +
 	"\n" +
 	"goal_stamp\x18\x03 \x01(\x04R\tgoalStamp\x12&\n" +
 	"\x0fapplied_time_ms\x18\x04 \x01(\x03R\rappliedTimeMs\x12!\n" +
-	"\fis_promoting\x18\x05 \x01(\bR\visPromotingB>Z<github.com/hollowbrook/hollowbrook/internal/protocol/wire/pbb\x06proto3"
+	"\fis_promoting\x18\x05 \x01(\bR\visPromoting\x12#\n" +
+	"\rusers_version\x18\x06 \x01(\x04R\fusersVersionB>Z<github.com/hollowbrook/hollowbrook/internal/protocol/wire/pbb\x06proto3"
 
 var (
 	file_feed_proto_rawDescOnce sync.Once
