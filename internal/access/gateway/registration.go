@@ -166,7 +166,8 @@ func (r *registration) recordCurrentUsers(list *pb.GatewayList, requestTime time
 		return
 	}
 	isChanged := r.users.ApplyDirective(list.Users)
-	if !list.HasUnconfirmedUsers {
+	// A follower's answer is current too, but the leader may lack the report, and would not wait for this gateway.
+	if list.IsFromLeader && !list.HasUnconfirmedUsers {
 		r.users.MarkConfirmed(requestTime, r.platform.Monotonic())
 	}
 	if isFirst || isChanged {

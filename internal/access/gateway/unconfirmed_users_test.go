@@ -4,6 +4,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -13,6 +14,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/users"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/users/usertable"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
@@ -123,6 +125,22 @@ func TestGatewayWithoutTheCatalogAppliesNoWriteOfARemovedUser(t *testing.T) {
 	waitForClose(t, former)
 	require.Eventually(t, func() bool { return writer.runCommand("EXISTS", "count") == ":0\r\n" }, testTimeout,
 		time.Millisecond)
+}
+
+// A change of the users waits only for the gateways whose reports the catalog's leader has.
+func TestOnlyTheCatalogLeaderConfirmsAGateway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := &registration{
+			platform: platform.New(), network: transport.NewTCP(transport.RoleWrite, nil), users: users.NewDirectory(),
+		}
+		r.users.RequireConfirmation()
+		now := r.platform.Monotonic()
+		r.recordCurrentUsers(&pb.GatewayList{}, now)
+		require.True(t, r.users.IsLoaded())
+		require.True(t, r.users.NeedsConfirmation(now))
+		r.recordCurrentUsers(&pb.GatewayList{IsFromLeader: true}, now)
+		require.False(t, r.users.NeedsConfirmation(now))
+	})
 }
 
 // isolateCatalogNode disconnects the node called name from the other catalog nodes, once it has applied all changes.
