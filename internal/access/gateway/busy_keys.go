@@ -142,7 +142,7 @@ func (p *pipeline) repeatEarly(keyHash uint64) {
 	b := busy.batch
 	if t := b.transaction; t != nil {
 		// A part of a joined transaction runs after the earlier parts, and only the front of the queue divides one.
-		isRepeatable := b.pendingCount.Load() == 0 && t.isTooLarge && !t.isPart &&
+		isRepeatable := b.pendingCount.Load() == 0 && t.isTooLarge && !t.isPart && !t.needsSplit &&
 			(!t.isReserved || len(t.earlierParts) == 0)
 		if isRepeatable && p.hasQueueCapacity(wire.MaxTransactionSize) &&
 			p.server.budget.HasCapacity(wire.MaxTransactionSize, budget.Optional) {

@@ -58,6 +58,8 @@ type transaction struct {
 	// still busy.
 	err        error
 	isTooLarge bool
+	// needsSplit accompanies isTooLarge if a larger limit of the results would not help the joined parts.
+	needsSplit bool
 	// remainingTimeout accompanies isTooLarge. It is the part of the timeout that the earlier attempts have left.
 	remainingTimeout time.Duration
 	// instant is the time of the results, in Unix milliseconds.
@@ -238,6 +240,11 @@ func (b *batch) storeOutcome(_ uint64, outcome *coordinator.Outcome, err error) 
 	if refusal != nil && (err != nil || outcome.Status == wire.StatusValueTooLarge) { // A lookup is never run again.
 		err = refusal
 	}
+	if len(b.transaction.earlierParts) > 0 && coordinator.IsRewriteTooLarge(err) { // The limit is that of each part.
+		b.transaction.needsSplit = true
+		b.finishAsTooLarge()
+		return
+	}
 	if err == nil {
 		switch outcome.Status {
 		case wire.StatusOK:
@@ -251,10 +258,7 @@ func (b *batch) storeOutcome(_ uint64, outcome *coordinator.Outcome, err error) 
 			b.finishOperation()
 			return
 		case wire.StatusValueTooLarge:
-			b.transaction.isTooLarge = true
-			b.transaction.remainingTimeout = b.getRemainingTimeout()
-			b.pendingCount.Add(int32(1 - stepCount))
-			b.finishOperation()
+			b.finishAsTooLarge()
 			return
 		case wire.StatusConditionFailed:
 			err = errWatchFailed // The other steps are optional.
@@ -268,6 +272,14 @@ func (b *batch) storeOutcome(_ uint64, outcome *coordinator.Outcome, err error) 
 	for token := range stepCount {
 		b.storeResult(uint64(token), nil, err)
 	}
+}
+
+// finishAsTooLarge ends an attempt without results, and leaves its keys busy for the next.
+func (b *batch) finishAsTooLarge() {
+	b.transaction.isTooLarge = true
+	b.transaction.remainingTimeout = b.getRemainingTimeout()
+	b.pendingCount.Add(int32(1 - len(b.indexByToken)))
+	b.finishOperation()
 }
 
 // repeatTransaction submits a transaction again whose results exceeded their limit. Only one that owns its
