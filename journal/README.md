@@ -145,6 +145,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [abandon-keeps-records-of-absent-keys](bugs/backup/abandon-keeps-records-of-absent-keys.md): An abandoned restore kept the idempotency records of keys that it had not written
 - [abandoned-restore-lacks-records](bugs/backup/abandoned-restore-lacks-records.md): A repeat applied again after an abandoned restore
 - [abandoned-restore-writes-records](bugs/backup/abandoned-restore-writes-records.md): An abandoned restore still stored idempotency records
+- [archive-documents-lack-checksum](bugs/backup/archive-documents-lack-checksum.md): A flipped bit in an archive's JSON restored a wrong state
 - [backup-after-abandon-applies-twice](bugs/backup/backup-after-abandon-applies-twice.md): A backup omitted the retention bound of an abandoned restore
 - [backup-copies-unconfirmed-span](bugs/backup/backup-copies-unconfirmed-span.md): A backup took the old copy of a force-recovered source
 - [backup-damaged-pin-gives-old-data](bugs/backup/backup-damaged-pin-gives-old-data.md): A damaged pin gave a backup old values
@@ -175,6 +176,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [outvoted-pin-served-after-restart](bugs/backup/outvoted-pin-served-after-restart.md): An outvoted replica served again after a restart
 - [outvoted-replica-serves-pins](bugs/backup/outvoted-replica-serves-pins.md): An outvoted replica served its wrong data to a backup
 - [placeholder-large-del-reports-conflict](bugs/backup/placeholder-large-del-reports-conflict.md): The repeat of a large `DEL` took a placeholder for a lock conflict
+- [prefix-restore-skips-expiring-keys](bugs/backup/prefix-restore-skips-expiring-keys.md): `restore --prefix` left keys absent that expired during the command
 - [previous-release-misses-loans](bugs/backup/previous-release-misses-loans.md): The backup command of release 0.2.0 missed part of a transaction on hot keys
 - [restore-keeps-foreign-idempotency-records](bugs/backup/restore-keeps-foreign-idempotency-records.md): A restore kept idempotency records that were not the backup's
 - [restore-late-bounds](bugs/backup/restore-late-bounds.md): A suspended restore shortened the retention after its resumption had finished
@@ -184,6 +186,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [review-backup-misses-lowered-retention](bugs/backup/review-backup-misses-lowered-retention.md): A backup missed a retention that was lowered before its instant
 - [review-drain-fails-backup](bugs/backup/review-drain-fails-backup.md): A drain or a replacement made a running backup fail
 - [review-resumed-restore-keeps-low-retention](bugs/backup/review-resumed-restore-keeps-low-retention.md): A resumed restore left the retention lowered
+- [standby-misses-forced-recovery](bugs/backup/standby-misses-forced-recovery.md): A standby was promoted without archived writes after a forced recovery
 - [unfinished-restore-refuses-backups](bugs/backup/unfinished-restore-refuses-backups.md): An unfinished restore refused every backup for good
 
 ## bugs/clients
@@ -211,11 +214,22 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 
 ## bugs/feeds
 
+- [auth-ends-subscriptions](bugs/feeds/auth-ends-subscriptions.md): `AUTH` as another user ended a connection's subscriptions without notice
+- [blocked-read-closes-subscriber](bugs/feeds/blocked-read-closes-subscriber.md): A RESP3 subscriber got no message during its own `FEED.READ BLOCK`
+- [cursor-expires-in-short-outage](bugs/feeds/cursor-expires-in-short-outage.md): A cursor expired although a replica had its events
 - [events-give-way-too-late](bugs/feeds/events-give-way-too-late.md): A low disk refused writes while it held old events
+- [expired-put-becomes-delete](bugs/feeds/expired-put-becomes-delete.md): A feed had a delete in place of a put whose commit outlasted its TTL
 - [future-cursor-stops-gateway](bugs/feeds/future-cursor-stops-gateway.md): A cursor from the future stopped a gateway
 - [late-finish-becomes-delete](bugs/feeds/late-finish-becomes-delete.md): A late finish turned a put into a delete
+- [later-mirror-snapshot-is-stale](bugs/feeds/later-mirror-snapshot-is-stale.md): The snapshot of a shared mirror lacked acknowledged writes, or held half a transaction
+- [lock-stops-mirror-expiries](bugs/feeds/lock-stops-mirror-expiries.md): One lock kept a mirror from reporting the expiries of all keys of its group
+- [merged-writes-have-no-events](bugs/feeds/merged-writes-have-no-events.md): A feed omitted the writes of transactions that shared a commit
+- [present-precedes-transaction](bugs/feeds/present-precedes-transaction.md): The present of a feed could precede an acknowledged transaction
 - [publish-acknowledges-failures](bugs/feeds/publish-acknowledges-failures.md): `PUBLISH` acknowledged messages that had failed
+- [pubsub-omits-gateways](bugs/feeds/pubsub-omits-gateways.md): `PUBSUB` omitted the channels of another gateway, and one pattern stopped all messages
+- [resubscription-ends-silently](bugs/feeds/resubscription-ends-silently.md): A subscriber that reconnected while its group was down never got another message
 - [snapshots-exceed-gateway-budget](bugs/feeds/snapshots-exceed-gateway-budget.md): Mirrors took a gateway to five times its memory
+- [unsubscribe-drops-messages](bugs/feeds/unsubscribe-drops-messages.md): `UNSUBSCRIBE` discarded messages that had been acknowledged
 
 ## bugs/forced-recovery
 
@@ -234,6 +248,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [force-keeps-stored-member-list](bugs/forced-recovery/force-keeps-stored-member-list.md): A stored list of members outlived a force
 - [force-recover-wrong-group](bugs/forced-recovery/force-recover-wrong-group.md): `node force-recover` forced another group than the named one
 - [force-selects-older-log](bugs/forced-recovery/force-selects-older-log.md): `node force-recover` continued an older log than a running replica had
+- [forced-anchor-rolls-back-lent-key](bugs/forced-recovery/forced-anchor-rolls-back-lent-key.md): A forced recovery of an anchor's group rolled back a lent key on a healthy group
 - [forced-catalog-before-step](bugs/forced-recovery/forced-catalog-before-step.md): A catalog that was force-recovered from before the upgrade had no guards
 - [forced-catalog-notices-late](bugs/forced-recovery/forced-catalog-notices-late.md): A force-recovered catalog answered before it had noticed the recovery
 - [forced-catalog-reopens-restore](bugs/forced-recovery/forced-catalog-reopens-restore.md): A force-recovered catalog reopened a finished restore
@@ -257,6 +272,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [reissued-ids-prevent-adoption](bugs/forced-recovery/reissued-ids-prevent-adoption.md): A catalog that was forced before the upgrade does not find a group whose voters were all replaced
 - [reissued-replica-ids-erase-group](bugs/forced-recovery/reissued-replica-ids-erase-group.md): Replacing the nodes of a forced catalog erased a storage group
 - [repair-trusts-reissued-move](bugs/forced-recovery/repair-trusts-reissued-move.md): Repairs still deleted or emptied a range whose move a forced catalog had lost
+- [repeat-reports-no-loss](bugs/forced-recovery/repeat-reports-no-loss.md): The repeat of an interrupted recovery reported no loss, and erased the true report
 - [restored-catalog-reissues-replica-id](bugs/forced-recovery/restored-catalog-reissues-replica-id.md): A restored catalog issued a replica ID again
 - [restored-catalog-reissues-route-version](bugs/forced-recovery/restored-catalog-reissues-route-version.md): A restored catalog issued a route version again
 - [review-forced-catalog-erases-healthy-replicas](bugs/forced-recovery/review-forced-catalog-erases-healthy-replicas.md): review-forced-catalog-erases-healthy-replicas
@@ -289,6 +305,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 ## bugs/idempotency
 
 - [answered-repeats-overload-client](bugs/idempotency/answered-repeats-overload-client.md): Answered repeats filled a client's memory limit
+- [cached-absence-hides-record](bugs/idempotency/cached-absence-hides-record.md): A cached absence hid an idempotency record from the target of a move
 - [clients-large-del-repeat-after-outage](bugs/idempotency/clients-large-del-repeat-after-outage.md): A repeated large DEL applied again after an outage of its first key's group
 - [core-fast-client-clock-repeat-applies-twice](bugs/idempotency/core-fast-client-clock-repeat-applies-twice.md): A delayed repeat still applied twice if the client's clock was ahead
 - [core-idempotent-pipeline-applies-twice](bugs/idempotency/core-idempotent-pipeline-applies-twice.md): Commands pipelined with an IDEMPOTENT one applied twice
@@ -307,6 +324,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [move-revives-expired-record](bugs/idempotency/move-revives-expired-record.md): A move revived an expired idempotency record
 - [moves-drop-extensions](bugs/idempotency/moves-drop-extensions.md): Many moves after one outage expired idempotency records
 - [outage-refuses-within-retention](bugs/idempotency/outage-refuses-within-retention.md): An outage after a raised retention refuses some first attempts
+- [overloaded-repeat-renews-nothing](bugs/idempotency/overloaded-repeat-renews-nothing.md): A repeat that was always refused as overloaded lost its record
 - [partial-import-loses-renewal](bugs/idempotency/partial-import-loses-renewal.md): A partial import hid the renewal of an idempotency record
 - [participant-outage-ages-record](bugs/idempotency/participant-outage-ages-record.md): The outage of a transaction's second group aged its idempotency record
 - [pipelined-repeats-wait-for-lookups](bugs/idempotency/pipelined-repeats-wait-for-lookups.md): Pipelined repeats each waited half a second for their lookup
@@ -326,6 +344,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 ## bugs/operations
 
 - [calls-to-reused-addresses](bugs/operations/calls-to-reused-addresses.md): Calls reached another process than the one that an address stood for
+- [catalog-stall-makes-nodes-unresponsive](bugs/operations/catalog-stall-makes-nodes-unresponsive.md): After a stall of its own, the catalog's leader took running nodes for down
 - [cli-put-dash-h-exits-zero](bugs/operations/cli-put-dash-h-exits-zero.md): `put KEY -h` exited with 0 and stored nothing
 - [future-sessions-raise-the-floor](bugs/operations/future-sessions-raise-the-floor.md): Sessions with future births displaced all current ones
 - [ops-dashboard-loses-catalog](bugs/operations/ops-dashboard-loses-catalog.md): The dashboard lost the catalog after its nodes were replaced
@@ -355,6 +374,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [clients-without-gateways-go-direct](bugs/redis/clients-without-gateways-go-direct.md): clients-without-gateways-go-direct
 - [closed-client-loses-commands](bugs/redis/closed-client-loses-commands.md): A client that closes without reading lost its commands after 2 KiB
 - [core-large-mget-misses-live-key](bugs/redis/core-large-mget-misses-live-key.md): A large MGET returned nil for a key that PERSIST had saved
+- [delete-prefix-starves-large-mget](bugs/redis/delete-prefix-starves-large-mget.md): Deletions of other prefixes made large `MGET`s fail
 - [empty-read-ahead-buffer-retained](bugs/redis/empty-read-ahead-buffer-retained.md): An idle connection kept an empty read-ahead buffer
 - [expired-backlog-applies-twice](bugs/redis/expired-backlog-applies-twice.md): Refusing an expired backlog outlasted the timeout of go-redis
 - [feed-read-exceeds-budget](bugs/redis/feed-read-exceeds-budget.md): The answers that FEED.READ awaited exceeded the gateway's budget
@@ -362,6 +382,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [full-duplex-stays-expired](bugs/redis/full-duplex-stays-expired.md): An expired full-duplex stream of go-redis stayed expired
 - [full-duplex-stream-expires](bugs/redis/full-duplex-stream-expires.md): A saturated full-duplex stream of go-redis expires on a healthy cluster
 - [full-duplex-stream-fails](bugs/redis/full-duplex-stream-fails.md): A healthy cluster refuses an unsaturated stream of go-redis or unnamed ioredis
+- [getdel-drops-values](bugs/redis/getdel-drops-values.md): `GETDEL` deleted values that the gateway then dropped for lack of memory
 - [go-redis-3s-timeout-applies-twice](bugs/redis/go-redis-3s-timeout-applies-twice.md): go-redis before 9.22 resent a long pipeline
 - [go-redis-blocked-pipeline-applies-four-times](bugs/redis/go-redis-blocked-pipeline-applies-four-times.md): The refusals of an expired pipeline blocked go-redis until it resent
 - [history-large-mget-not-atomic](bugs/redis/history-large-mget-not-atomic.md): An MGET of over 128 keys returned half of an MSET
@@ -369,6 +390,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [history-redis-resend-applies-twice](bugs/redis/history-redis-resend-applies-twice.md): Open: a Redis client's resend after a lost reply applies twice
 - [history-watch-absent-key](bugs/redis/history-watch-absent-key.md): Bug: history-watch-absent-key
 - [idle-timeout-cuts-paused-pipeline](bugs/redis/idle-timeout-cuts-paused-pipeline.md): A short idle timeout cut a paused pipeline
+- [joined-expiries-exceed-limit](bugs/redis/joined-expiries-exceed-limit.md): Pipelined transactions failed for a limit that only their sum exceeded
 - [large-del-exhausts-low-disk](bugs/redis/large-del-exhausts-low-disk.md): One large DEL filled a low disk
 - [large-del-late-commit-applies-twice](bugs/redis/large-del-late-commit-applies-twice.md): A large DEL applies twice if its commit applies long after its record
 - [large-del-reports-wrong-timeout](bugs/redis/large-del-reports-wrong-timeout.md): A large DEL named the wrong cause of its timeout
@@ -397,18 +419,23 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [redis-tls-sigterm-cuts-pipeline](bugs/redis/redis-tls-sigterm-cuts-pipeline.md): With TLS, SIGTERM cut a pipeline that had arrived
 - [reports-exec-outcome-differs](bugs/redis/reports-exec-outcome-differs.md): EXEC committed after a malformed subcommand, and aborted after GETEX
 - [resend-before-scan](bugs/redis/resend-before-scan.md): A gateway short of CPU applied a resent pipeline again
+- [resend-recognition-fails-other-calls](bugs/redis/resend-recognition-fails-other-calls.md): The recognition of resent pipelines failed ordinary calls, and still missed resends
 - [review-discarded-multi-applies-commands](bugs/redis/review-discarded-multi-applies-commands.md): The commands of a discarded MULTI applied singly
 - [review-discarded-watch-commits](bugs/redis/review-discarded-watch-commits.md): A discarded WATCH did not fail EXEC
 - [review-evicted-watch-commits](bugs/redis/review-evicted-watch-commits.md): An evicted connection lost its WATCH
 - [shutdown-interrupts-wait-for-close](bugs/redis/shutdown-interrupts-wait-for-close.md): SIGTERM could still reset a busy ioredis client
 - [shutdown-leaves-hub-open](bugs/redis/shutdown-leaves-hub-open.md): A gateway's shutdown left its fan-in hub open
+- [sigterm-close-causes-resend](bugs/redis/sigterm-close-causes-resend.md): A shutdown closed a paused pipeline, and its client applied it again
 - [sigterm-delays-slow-pipeline](bugs/redis/sigterm-delays-slow-pipeline.md): On a slow link, SIGTERM delays a pipeline beyond the timeout of go-redis
 - [sigterm-delays-slow-transaction](bugs/redis/sigterm-delays-slow-transaction.md): On a slow link, SIGTERM delays an EXEC beyond the timeout of go-redis
+- [sigterm-exceeds-short-timeout](bugs/redis/sigterm-exceeds-short-timeout.md): A shutdown made each busy client with a timeout of 1 s apply a command twice
 - [sigterm-expires-new-commands](bugs/redis/sigterm-expires-new-commands.md): A shutdown expired new commands of go-redis on arrival
 - [sigterm-read-limit-counts-gateway-time](bugs/redis/sigterm-read-limit-counts-gateway-time.md): A shutdown cut a pipeline that had only waited for the gateway
 - [sigterm-splits-short-pipelines](bugs/redis/sigterm-splits-short-pipelines.md): SIGTERM cuts the short pipelines of a busy go-redis on a slow link
 - [slow-pipeline-applies-again](bugs/redis/slow-pipeline-applies-again.md): A pipeline that outlasts its client's timeout applied again
 - [strict-mget-exhausts-low-disk](bugs/redis/strict-mget-exhausts-low-disk.md): The shared locks of repeated reads fill a low disk
+- [tls-alert-blocks-write-timeout](bugs/redis/tls-alert-blocks-write-timeout.md): One damaged TLS record disabled a connection's write timeout, and blocked the shutdown
+- [transaction-applies-without-loaded-script](bugs/redis/transaction-applies-without-loaded-script.md): After a shutdown, a transaction of redis-py applied without its script
 - [transactions-large-mget-starves-with-latency](bugs/redis/transactions-large-mget-starves-with-latency.md): A large read of changing keys always timed out on a network with latency
 - [unseen-close-hides-resend](bugs/redis/unseen-close-hides-resend.md): A resend ran before the gateway saw the first connection's close
 
@@ -437,7 +464,9 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [one-of-five-keeps-declaration](bugs/replication/one-of-five-keeps-declaration.md): A member of five voted under a declaration that the others did not have
 - [ops-placement-repair-tries-one-member](bugs/replication/ops-placement-repair-tries-one-member.md): ops-placement-repair-tries-one-member
 - [replace-erases-needed-voter](bugs/replication/replace-erases-needed-voter.md): replace-erases-needed-voter
+- [restarted-quorum-waits-only-a-second](bugs/replication/restarted-quorum-waits-only-a-second.md): A quorum of restarted replicas served without the catalog, from an old configuration or a lost group
 - [restarted-replica-misses-moved-peer](bugs/replication/restarted-replica-misses-moved-peer.md): restarted-replica-misses-moved-peer
+- [revoked-declaration-commits-without-quorum](bugs/replication/revoked-declaration-commits-without-quorum.md): A leader committed under a configuration that it only passed through
 - [rolled-back-former-member](bugs/replication/rolled-back-former-member.md): rolled-back-former-member
 - [saturated-link-counts-as-distance](bugs/replication/saturated-link-counts-as-distance.md): A saturated link counted as a distant one
 - [slow-recoveries](bugs/replication/slow-recoveries.md): slow-recoveries
@@ -456,6 +485,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [drain-accepted-on-a-dip](bugs/scheduler/drain-accepted-on-a-dip.md): `group drain` was accepted during a short pause of the load
 - [drain-ignores-route-limit](bugs/scheduler/drain-ignores-route-limit.md): Placement ignored the limit of a group's routes
 - [flood-on-many-routes-never-relieved](bugs/scheduler/flood-on-many-routes-never-relieved.md): A group with 30 hot routes was never relieved
+- [held-back-reads-count-as-checkouts](bugs/scheduler/held-back-reads-count-as-checkouts.md): Reads that clients held back counted as checkouts on the same keys
 - [many-small-hot-routes-relieved-late](bugs/scheduler/many-small-hot-routes-relieved-late.md): many-small-hot-routes-relieved-late
 - [ops-no-spares-alert-counts-drained](bugs/scheduler/ops-no-spares-alert-counts-drained.md): `HollowbrookNoSpares` counted spares that could not be used
 - [quiet-route-keeps-its-limit](bugs/scheduler/quiet-route-keeps-its-limit.md): A quiet route kept a low in-flight limit for an hour
@@ -499,6 +529,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [reports-number-conversions-differ](bugs/scripts/reports-number-conversions-differ.md): Four number conversions differed from Valkey's
 - [reports-script-integer-keys-exceed-memory](bugs/scripts/reports-script-integer-keys-exceed-memory.md): A table of four six-digit keys exceeded 32 MiB
 - [reports-xpcall-handler-error-escapes](bugs/scripts/reports-xpcall-handler-error-escapes.md): An error in the handler of `xpcall` ended the script
+- [script-fails-on-mixed-reads](bugs/scripts/script-fails-on-mixed-reads.md): A script got the error of a limit that it had exceeded on records of two instants
 - [script-kept-ttl-counted-twice](bugs/scripts/script-kept-ttl-counted-twice.md): A TTL that a script's later write kept ended 57 years late
 - [script-time-precedes-read](bugs/scripts/script-time-precedes-read.md): A script's TIME preceded a write that it had read
 - [script-waits-for-own-reservation](bugs/scripts/script-waits-for-own-reservation.md): A script waited for its own reservation
@@ -508,22 +539,33 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 
 ## bugs/security
 
+- [cut-off-server-keeps-users](bugs/security/cut-off-server-keeps-users.md): A server that was cut off from the catalog served a removed user without a time limit
 - [first-users-from-lagging-group](bugs/security/first-users-from-lagging-group.md): A starting gateway takes a removed user from a lagging group
 - [first-users-from-outdated-catalog-node](bugs/security/first-users-from-outdated-catalog-node.md): A starting gateway took its users from an outdated catalog node
+- [follower-confirms-unknown-gateway](bugs/security/follower-confirms-unknown-gateway.md): A gateway that a follower had confirmed served a removed user after the removal had returned
 - [ops-changes-without-audit-line](bugs/security/ops-changes-without-audit-line.md): `declare-lost` and `clock accept` logged no operator call
 - [ops-debug-log-holds-keys](bugs/security/ops-debug-log-holds-keys.md): A node's debug log held the bounds of routes, which are users' keys
 - [ops-refused-credentials-replace-passwords](bugs/security/ops-refused-credentials-replace-passwords.md): A refused credentials file replaced the passwords
 - [outdated-replica-ends-watch](bugs/security/outdated-replica-ends-watch.md): One replica with outdated users ended a permitted watch
+- [rate-aborts-every-multi](bugs/security/rate-aborts-every-multi.md): A user that reached its rate from a connection pool committed no `MULTI` transaction
+- [rate-refuses-user-within-it](bugs/security/rate-refuses-user-within-it.md): A user within its rate was refused when a gateway ended
 - [read-role-exhausts-sessions](bugs/security/read-role-exhausts-sessions.md): The read role could displace the sessions of writers
 - [read-role-locks-delay-writes](bugs/security/read-role-locks-delay-writes.md): Bug: read-role-locks-delay-writes
 - [read-role-mark-overfills-batch](bugs/security/read-role-mark-overfills-batch.md): A reader's relayed calls could each get their whole batch
 - [read-role-pauses-writes](bugs/security/read-role-pauses-writes.md): The read role could pause a group's writes for a fifth of the time
 - [read-role-reports-false-load](bugs/security/read-role-reports-false-load.md): The read role could report any load
 - [reader-finish-discards-intent](bugs/security/reader-finish-discards-intent.md): Bug: reader-finish-discards-intent
+- [removed-node-admits-removed-user](bugs/security/removed-node-admits-removed-user.md): A removed catalog node served the live dashboard to users that were removed later
 - [reports-credentials-reload-not-retried](bugs/security/reports-credentials-reload-not-retried.md): A failed reload of the credentials was not retried
+- [restore-readmits-revoked-certificate](bugs/security/restore-readmits-revoked-certificate.md): A restored cluster accepted revoked certificates and removed built-in users
+- [revoked-serial-hits-other-authority](bugs/security/revoked-serial-hits-other-authority.md): The revocation of a certificate also refused that of another authority with the same serial number
+- [script-denials-leave-no-trace](bugs/security/script-denials-leave-no-trace.md): A key that was denied within a script was neither logged nor counted
+- [script-load-bypasses-rate](bugs/security/script-load-bypasses-rate.md): `SCRIPT LOAD` was outside a user's rate, and occupied all interpreters
+- [standby-keeps-lifted-limits](bugs/security/standby-keeps-lifted-limits.md): A promoted standby kept limits and removals of built-in users that the primary had lifted
 - [starting-gateway-serves-removed-user](bugs/security/starting-gateway-serves-removed-user.md): A gateway that started served removed users and revoked certificates
 - [stress-read-role-occupies-interpreters](bugs/security/stress-read-role-occupies-interpreters.md): Scripts of the read role made those of writers fail
 - [stuck-transaction-logs-key](bugs/security/stuck-transaction-logs-key.md): The warning about a stuck transaction held a user's key
+- [throttled-user-holds-hot-key](bugs/security/throttled-user-holds-hot-key.md): A user beyond its rate held a hot key while it was throttled
 - [tls-loopback-accepts-foreign-host](bugs/security/tls-loopback-accepts-foreign-host.md): An HTTPS listener on loopback accepted any `Host`
 
 ## bugs/storage
@@ -541,6 +583,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [full-follower-never-erases](bugs/storage/full-follower-never-erases.md): A follower without a free byte neither erased its store nor started again
 - [handoff-import-fills-disk](bugs/storage/handoff-import-fills-disk.md): An import filled its target's disks, and made the moving keys unreadable
 - [large-read-mistaken-for-damage](bugs/storage/large-read-mistaken-for-damage.md): A large read that was not exactly one block would have discarded good stores
+- [manifest-damage-reads-as-torn-end](bugs/storage/manifest-damage-reads-as-torn-end.md): Damage in the middle of the manifest deleted the newer tables
 - [memory-of-partial-frames-and-queues](bugs/storage/memory-of-partial-frames-and-queues.md): Partial frames and the relay's queue were outside every budget
 - [outvoted-replica-leads-without-progress](bugs/storage/outvoted-replica-leads-without-progress.md): An outvoted replica led repeatedly for a voter that needed a snapshot
 - [outvoted-wait-has-no-warning](bugs/storage/outvoted-wait-has-no-warning.md): `status` did not say why a group with an outvoted replica had no leader
@@ -570,18 +613,30 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [check-search-is-bounded](bugs/testing/check-search-is-bounded.md): Bug: check-search-is-bounded
 - [checker-unknown-write-expires-early](bugs/testing/checker-unknown-write-expires-early.md): The checker's model let an unknown write expire a record early
 - [closed-loop-keeps-failing](bugs/testing/closed-loop-keeps-failing.md): A slow closed loop keeps failing after one overload
+- [departed-client-fails-others](bugs/testing/departed-client-fails-others.md): `TestSlowPipelineAppliesOnce` got "overloaded" because closed connections failed open ones
+- [differential-expiry-tolerance](bugs/testing/differential-expiry-tolerance.md): The differential test failed on slow hosts, and then tolerated any difference of expiry times
 - [gateway-tests-fail-when-starved](bugs/testing/gateway-tests-fail-when-starved.md): Tests of the gateway failed on a starved machine
 - [heap-test-counts-earlier-tests](bugs/testing/heap-test-counts-earlier-tests.md): A memory test counted the heap of earlier tests
+- [import-test-ignores-degraded-group](bugs/testing/import-test-ignores-degraded-group.md): A test of imports expected a piece on a group whose replica was still down
+- [old-gateway-starves-a-script](bugs/testing/old-gateway-starves-a-script.md): A test of two releases required that a script of 0.2.0 does not starve
 - [power-loss-never-partial](bugs/testing/power-loss-never-partial.md): The simulated cluster never lost a part of its unsynced writes
+- [refusal-outlasts-its-test](bugs/testing/refusal-outlasts-its-test.md): `TestSlowPipelineAppliesOnce` got EOF on a slow host
 - [sale-check-fails-shared-counters](bugs/testing/sale-check-fails-shared-counters.md): `--check` failed a correct run whose datasets shared some counters
 - [sale-check-passes-partial-transaction](bugs/testing/sale-check-passes-partial-transaction.md): `--check` passed a partial transaction that was first read late
 - [sale-workload-leaves-nodes-paused](bugs/testing/sale-workload-leaves-nodes-paused.md): `workload run` left nodes paused when its output closed
+- [scheduler-tests-measure-the-host](bugs/testing/scheduler-tests-measure-the-host.md): Four tests asserted the scheduler's decisions after seconds of real time
+- [stall-changes-the-input-of-two-tests](bugs/testing/stall-changes-the-input-of-two-tests.md): A stall of the host changed the input of two tests
+- [standby-is-always-killed-too-early](bugs/testing/standby-is-always-killed-too-early.md): A test killed its standby too early for a slow host
+- [start-ignores-unready-processes](bugs/testing/start-ignores-unready-processes.md): `cluster start` reported success although a process was not ready
+- [timeout-and-delay-end-together](bugs/testing/timeout-and-delay-end-together.md): A test required that a timeout wins over a later timer
 - [verdict-depends-on-the-host](bugs/testing/verdict-depends-on-the-host.md): Tests whose verdict depended on the host
 - [workload-hides-failed-restart](bugs/testing/workload-hides-failed-restart.md): `workload run` did not say that a node stayed down
 - [workload-merge-mixes-runs](bugs/testing/workload-merge-mixes-runs.md): `workload merge` combined the shards of different runs
 
 ## bugs/time
 
+- [clock-accept-deletes-new-keys](bugs/time/clock-accept-deletes-new-keys.md): After a step back of the cluster time, a write with a future expiry deleted its key
+- [clock-accept-stops-transactions](bugs/time/clock-accept-stops-transactions.md): After a step back of the cluster time, aborted IDs filled their table and stopped a group's transactions
 - [core-one-groups-time-blocks-transactions](bugs/time/core-one-groups-time-blocks-transactions.md): core-one-groups-time-blocks-transactions
 - [core-rebooted-group-with-stopped-clock-expires-early](bugs/time/core-rebooted-group-with-stopped-clock-expires-early.md): core-rebooted-group-with-stopped-clock-expires-early
 - [core-restarts-set-cluster-time-back](bugs/time/core-restarts-set-cluster-time-back.md): core-restarts-set-cluster-time-back
@@ -595,6 +650,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [restart-under-fast-clocks](bugs/time/restart-under-fast-clocks.md): restart-under-fast-clocks
 - [review-fast-gateway-clock-blocks-transactions](bugs/time/review-fast-gateway-clock-blocks-transactions.md): Bug: review-fast-gateway-clock-blocks-transactions
 - [review-fast-gateway-clock-deletes-keys](bugs/time/review-fast-gateway-clock-deletes-keys.md): Bug: review-fast-gateway-clock-deletes-keys
+- [short-reboot-expires-early](bugs/time/short-reboot-expires-early.md): Keys expired up to 15 minutes early after a reboot of all machines under fast clocks
 - [txn-lagging-anchor-expires-early](bugs/time/txn-lagging-anchor-expires-early.md): Bug: txn-lagging-anchor-expires-early
 
 ## bugs/transactions
@@ -604,6 +660,11 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [exhausted-leader-blocks-deletes](bugs/transactions/exhausted-leader-blocks-deletes.md): A leader without space for its checkpoint refused deletes that its followers could reclaim
 - [full-disk-refuses-read-locks](bugs/transactions/full-disk-refuses-read-locks.md): Bug: full-disk-refuses-read-locks
 - [history-locks-stay-without-catalog](bugs/transactions/history-locks-stay-without-catalog.md): Bug: history-locks-stay-without-catalog
+- [limits-lock-queue-starves-checkouts](bugs/transactions/limits-lock-queue-starves-checkouts.md): Prepares queued on a stock that was not locked
+- [limits-many-clients-bypass-gates](bugs/transactions/limits-many-clients-bypass-gates.md): With many clients, an overload of checkouts lost most of its goodput
+- [limits-resolves-starve-commits](bugs/transactions/limits-resolves-starve-commits.md): Above a stock's capacity, resolves took its whole group
+- [loan-reuses-reported-revision](bugs/transactions/loan-reuses-reported-revision.md): A lent key received the revision that a failed transaction had reported
+- [lock-holder-reads-expired-key](bugs/transactions/lock-holder-reads-expired-key.md): A get with `FlagLockHolder` returned a key that had been seen expired
 - [operator-full-disk-blocks-new-address](bugs/transactions/operator-full-disk-blocks-new-address.md): operator-full-disk-blocks-new-address
 - [ops-killed-start-blocks-stop](bugs/transactions/ops-killed-start-blocks-stop.md): A killed `cluster start` blocked both `start` and `stop`
 - [outvoted-log-blocks-election](bugs/transactions/outvoted-log-blocks-election.md): An outvoted replica with the newest log blocked the election
@@ -630,7 +691,9 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 
 - [backup-upgrade-replay-diverges](bugs/upgrades/backup-upgrade-replay-diverges.md): After an upgrade from format 1, the scrub erased a healthy replica
 - [backup-upgrade-settings-ignored](bugs/upgrades/backup-upgrade-settings-ignored.md): After an upgrade from format 1, groups ignored new settings
+- [feeds-of-format-4-do-not-open](bugs/upgrades/feeds-of-format-4-do-not-open.md): Formats had changed within cluster version 4
 - [init-on-mixed-builds](bugs/upgrades/init-on-mixed-builds.md): `init` on catalog nodes of two builds started at cluster version 3
+- [large-del-repeat-is-refused](bugs/upgrades/large-del-repeat-is-refused.md): After the upgrade from 0.1.0, the repeat of a large idempotent DEL was refused as another command
 - [new-group-serves-at-old-version](bugs/upgrades/new-group-serves-at-old-version.md): New clusters and groups served by the rules of an earlier version
 - [operator-upgrade-fails-running-backup](bugs/upgrades/operator-upgrade-fails-running-backup.md): A rolling upgrade made a running backup fail
 - [operator-upgrade-repeat-refused](bugs/upgrades/operator-upgrade-repeat-refused.md): After the upgrade, the repeat of an IDEMPOTENT command with GETEX PERSIST was refused
