@@ -14,6 +14,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine/internal/blockio"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine/internal/lsm"
 )
 
 // maxReadAheadSize bounds one read of several blocks, and the buffer that an idle cursor keeps.
@@ -88,7 +89,7 @@ type orderedCursor struct {
 // cursor is a position in one run.
 type cursor struct {
 	tables []*table // The current table and its successors.
-	// blocks is nil until tables[0] is opened. key is then that table's smallest key.
+	// blocks is nil while tables[0] is closed. key is then the least key that the cursor may have.
 	blocks     *blockIndex
 	key, value []byte
 	kind       pebble.InternalKeyKind
@@ -102,6 +103,10 @@ type cursor struct {
 	// preloaded is the extent of preloadedFile that buffer has before its first use, unless that file is nil.
 	preloaded     block.Handle
 	preloadedFile *file
+	// isReopened is set if the cursor has given up its buffer within tables[0]; see detachBuffer.
+	isReopened bool
+	// copies, unless empty, replaces pairs. It is the rest of a result of [lsm.CopySmallPairs].
+	copies []lsm.Pair
 }
 
 // NewIterator returns the reader's only iterator, for the keys before end. The caller expects to
@@ -129,7 +134,8 @@ func (i *Iterator) release() {
 		c.tables = nil
 		c.blocks = nil
 		c.preloadedFile = nil
-		if cap(c.buffer) > 2*maxReadAheadSize {
+		c.copies = nil
+		if c.hasLargeBuffer() {
 			*c = cursor{}
 		}
 	}
@@ -182,6 +188,9 @@ func (i *Iterator) preloadTables() {
 		}
 		first := loaded.blocks.findBlock(i.position)
 		c.preloaded = loaded.blocks.getExtent(first, i.selectExtentEnd(loaded.blocks, first, loaded.blocks.findBlock(t.end)))
+		if c.preloaded.Length > maxReadAheadSize {
+			continue
+		}
 		switch t.file.readInto(resizeBuffer(&c.buffer, c.preloaded), int64(c.preloaded.Offset), batch) {
 		case readFromMemory:
 			c.preloadedFile = t.file
@@ -280,6 +289,8 @@ func (i *Iterator) abbreviate(key []byte) uint64 {
 func (c *cursor) setTables(tables []*table) {
 	c.tables = tables
 	c.blocks = nil
+	c.isReopened = false
+	c.copies = nil
 	if len(tables) > 0 {
 		c.key = tables[0].start
 	}
@@ -298,8 +309,13 @@ func (c *cursor) setPair(key pebble.InternalKey, value []byte) {
 
 // advanceCursor moves c towards position. It returns false if only an [lsm.Iterator] can read c's table.
 func (i *Iterator) advanceCursor(c *cursor) bool {
-	if c.blocks == nil {
-		if !i.openTable(c) {
+	start := i.position
+	if len(c.copies) > 0 {
+		c.takeCopy()
+		return true
+	} else if c.blocks == nil {
+		start = maxKey(start, c.key)
+		if !i.openTable(c, start) {
 			return false
 		}
 	} else if pair := c.pairs.Next(); pair != nil {
@@ -316,7 +332,7 @@ func (i *Iterator) advanceCursor(c *cursor) bool {
 		if initPairs(&c.pairs, c.buffer[handle.Offset-c.bufferOffset:], handle) != nil {
 			return false
 		}
-		if pair := c.pairs.SeekGE(maxKey(i.position, c.tables[0].start), 0); pair != nil {
+		if pair := c.pairs.SeekGE(start, 0); pair != nil {
 			c.setPair(pair.K, pair.InPlaceValue())
 			return true
 		}
@@ -325,15 +341,14 @@ func (i *Iterator) advanceCursor(c *cursor) bool {
 	return true
 }
 
-// openTable selects the block of position in c's table, and notes the table's range deletions.
-func (i *Iterator) openTable(c *cursor) bool {
+// openTable selects the block of start in c's table, and notes the table's range deletions.
+func (i *Iterator) openTable(c *cursor, start []byte) bool {
 	t := c.tables[0]
 	loaded := t.file.getMetadata()
 	if loaded == nil {
 		return false
 	}
 	spans := loaded.deletedSpans
-	start := maxKey(i.position, t.start)
 	index := sort.Search(len(spans), func(index int) bool { return bytes.Compare(start, spans[index].End) < 0 })
 	if index < len(spans) && bytes.Compare(spans[index].Start, t.end) < 0 {
 		if deletedStart := maxKey(spans[index].Start, t.start); keyspace.IsBeforeEnd(deletedStart, i.unknownStart) {
@@ -344,7 +359,9 @@ func (i *Iterator) openTable(c *cursor) bool {
 	c.blockIndex = loaded.blocks.findBlock(start)
 	c.lastBlockIndex = loaded.blocks.findBlock(t.end)
 	c.bufferedEnd = 0
-	i.openedCount++
+	if !c.isReopened {
+		i.openedCount++
+	}
 	return true
 }
 
@@ -358,6 +375,9 @@ func (i *Iterator) readAhead(c *cursor) bool {
 	c.bufferOffset = extent.Offset
 	isPreloaded := c.preloadedFile == c.tables[0].file && c.preloaded == extent
 	c.preloadedFile = nil
+	if extent.Length > maxReadAheadSize {
+		i.limitLargeBuffers(c, int(extent.Length)+block.TrailerLen)
+	}
 	return isPreloaded || i.reader.readBlocks(c.tables[0].file, extent, &c.buffer)
 }
 

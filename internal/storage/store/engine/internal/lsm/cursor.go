@@ -45,11 +45,18 @@ type cursor struct {
 	pairs       rowblk.Iter
 	// sequence is open while a merge reads a table that the page cache lacks.
 	sequence blockio.Sequence
+	// hasLargeBuffer is set if the memory of file has held a large block.
+	hasLargeBuffer bool
+	// isReopened is set once the cursor has given up a buffer, and so may open a table twice.
+	isReopened bool
+	// copies, unless empty, replaces pairs. It is the rest of a result of [CopySmallPairs].
+	copies []Pair
 }
 
 func (c *cursor) isOpen() bool { return c.file.handle != nil }
 
 func (c *cursor) close() {
+	c.copies = nil
 	c.sequence.Close()
 	c.file.close()
 }
@@ -118,6 +125,10 @@ func (c *cursor) planReads(usage *pageCacheUsage) error {
 
 // advance moves an open cursor to its next pair, or before the next table.
 func (c *cursor) advance() error {
+	if len(c.copies) > 0 {
+		c.takeCopy()
+		return nil
+	}
 	pair := c.pairs.Next()
 	if pair == nil {
 		return c.loadNextBlock(nil)
@@ -151,6 +162,7 @@ func (c *cursor) loadNextBlock(start []byte) error {
 		if err := c.file.initPairs(&c.pairs, c.blocks[0]); err != nil {
 			return err
 		}
+		c.hasLargeBuffer = c.hasLargeBuffer || c.blocks[0].Length > largeBlockSize
 		c.blocks = c.blocks[1:]
 		c.pairs.SetHasValuePrefix(true)
 		pair := c.pairs.First()

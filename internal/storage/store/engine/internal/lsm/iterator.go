@@ -35,7 +35,9 @@ type Iterator struct {
 	lastAbbreviation uint64
 	// deletions is the range deletions of the tables that have been opened since the seek.
 	deletions []agedDeletion
-	err       error
+	// spareMemory is a buffer that limitLargeBuffers has taken, for the next table that is opened.
+	spareMemory []byte
+	err         error
 }
 
 type agedDeletion struct {
@@ -211,11 +213,18 @@ func (i *Iterator) passKey(c *cursor) {
 
 func (i *Iterator) openTable(c *cursor) {
 	span := c.tables[0].Span.Intersect(keyspace.Span{Start: c.key, End: i.span.End})
+	if i.spareMemory != nil {
+		c.file.memory, i.spareMemory = i.spareMemory, nil
+		c.hasLargeBuffer = true
+	}
 	var deletions []rangeDeletion
 	deletions, i.err = c.openTable(i.span.End, i.usage)
 	for _, deletion := range deletions {
 		deletion.span = deletion.span.Intersect(span)
-		if !deletion.span.IsEmpty() {
+		isKnown := c.isReopened && slices.ContainsFunc(i.deletions, func(known agedDeletion) bool {
+			return known.age == c.age && known.sequence == deletion.sequence && known.span.Covers(deletion.span)
+		})
+		if !deletion.span.IsEmpty() && !isKnown {
 			i.deletions = append(i.deletions, agedDeletion{rangeDeletion: deletion, age: c.age})
 		}
 	}
@@ -246,7 +255,8 @@ func (i *Iterator) isExhausted(c *cursor) bool {
 
 // restoreOrder follows a move of the first cursor.
 func (i *Iterator) restoreOrder() {
-	if c := i.heap[0]; i.isExhausted(c) {
+	c := i.heap[0]
+	if i.isExhausted(c) {
 		last := len(i.heap) - 1
 		i.heap[0] = i.heap[last]
 		i.heap = i.heap[:last]
@@ -254,6 +264,10 @@ func (i *Iterator) restoreOrder() {
 		c.abbreviation = keyspace.Abbreviate(c.key[i.prefixSize:])
 	}
 	i.siftDown(0)
+	// Merges are few, and a block that they read again would come from the disk.
+	if c.hasLargeBuffer && i.usage == nil && i.err == nil {
+		i.limitLargeBuffers()
+	}
 }
 
 func (i *Iterator) siftDown(index int) {
