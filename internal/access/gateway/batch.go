@@ -172,6 +172,9 @@ func (b *batch) reset() {
 	if cap(values) > smallValueSize {
 		values = nil
 	}
+	if len(b.literals.Buffer) >= largeValueSize { // The output may refer to it; see writeLiterals.
+		b.literals.Buffer = nil
+	}
 	*b = batch{
 		connection: b.connection, callback: b.callback, operations: b.operations[:0], lastByKey: b.lastByKey[:0],
 		indexByToken: b.indexByToken[:0], literals: resp.Writer{Buffer: b.literals.Buffer[:0]}, values: values,

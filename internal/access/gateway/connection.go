@@ -108,7 +108,7 @@ func newConnection(s *Server, socket net.Conn, slot *connlimit.Slot, id int64) *
 	c.loneGets.initialize(c, s.replyExecutors[backendIndex])
 	c.calls.stats = stats
 	c.output.metrics = s.metrics
-	c.writer = replyWriter{server: s, connection: c}
+	c.writer = replyWriter{server: s, connection: c, flushSize: outputFlushSize}
 	c.drain = drain{server: s, connection: c}
 	c.abort = abort{server: s, connection: c}
 	c.subscriber.connection = c
@@ -212,7 +212,7 @@ func (c *connection) runCommands() {
 			c.library.recordCommand(arguments[0], rest[0] != '*')
 			runCommand(c, arguments)
 		}
-		if len(c.pipeline.batch.literals.Buffer) >= outputFlushSize {
+		if size := len(c.pipeline.batch.literals.Buffer); size >= minFlushSize && size >= c.server.getFlushSize() {
 			c.pipeline.runBatch()
 		}
 	}
@@ -220,12 +220,19 @@ func (c *connection) runCommands() {
 	c.server.metrics.commands.Add(float64(commandCount))
 }
 
+// getBufferBytes returns the memory of the connection's buffers that connectionBytes does not include.
+func (c *connection) getBufferBytes() int {
+	size := c.input.getRetainedBytes() + c.output.getRetainedBytes() + c.pipeline.getRetainedBytes() +
+		c.multi.getRetainedBytes()
+	return max(size-includedBufferBytes, 0)
+}
+
 // settleMemory makes the budget count the connection's buffers as they are now.
 func (c *connection) settleMemory() {
-	size := c.input.getRetainedBytes() + c.output.getRetainedBytes() + c.pipeline.getRetainedBytes() + c.multi.size
-	size = max(size-includedBufferBytes, 0)
+	size := c.getBufferBytes()
 	c.server.budget.Add(size - c.chargedBytes)
 	c.chargedBytes = size
+	c.writer.flushSize = c.server.getFlushSize()
 }
 
 // releaseBuffers frees what the connection keeps for its next commands. The batch and the output must

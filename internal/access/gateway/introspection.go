@@ -50,9 +50,13 @@ func runCommandInfo(c *scope, arguments [][]byte) {
 				names = append(names, getName(word))
 			}
 		}
+		replyStart := len(output.Buffer)
 		output.WriteArrayHeader(len(names))
 		for _, name := range names {
 			describeCommand(output, name)
+			if !c.reserveReply(replyStart) {
+				return
+			}
 		}
 	default:
 		c.replyUnknownSubcommand(arguments)

@@ -68,7 +68,7 @@ type jobRun struct {
 	timeLimit time.Duration
 	// isReadOnly is set for the commands of a script that may not write.
 	isReadOnly bool
-	// reservedBytes is what the budget counts for the part of the output that exceeds a transaction.
+	// reservedBytes is what the budget counts for the output.
 	reservedBytes int
 }
 
@@ -95,12 +95,13 @@ func (r *jobRun) recycle() {
 
 // canContinue reports whether the run has not failed. It fails a run whose reply has become too large.
 func (r *jobRun) canContinue() bool {
-	switch excess := len(r.output.Buffer) - wire.MaxEncodedTransactionSize - r.reservedBytes; {
-	case excess <= 0:
-	case r.job.kind != combinedJob: // Outside a job, only memory limits an MGET.
+	size := len(r.output.Buffer)
+	switch growth := cap(r.output.Buffer) - r.reservedBytes; {
+	case size > wire.MaxEncodedTransactionSize && r.job.kind != combinedJob: // Outside a job, only memory limits an MGET.
 		r.view.Fail(errResultsTooLarge)
-	case r.scope.server.budget.Reserve(excess, budget.Large):
-		r.reservedBytes += excess
+	case size < largeValueSize || growth <= 0 || r.scope.server == nil: // A leader has one run for each interpreter.
+	case r.scope.server.budget.Reserve(growth, budget.Large):
+		r.reservedBytes += growth
 	default:
 		r.view.Fail(errNoMemory)
 	}
@@ -135,6 +136,8 @@ func (j *job) Run(view *combiner.View) error {
 		}
 		return view.Err()
 	}
+	server.budget.Add(-run.reservedBytes) // The reply's reservation replaces it.
+	run.reservedBytes = 0
 	return j.storeReply(run.output.Buffer)
 }
 

@@ -38,6 +38,11 @@ type queuedCommand struct {
 	arguments [][]byte
 }
 
+// queuedCommandBytes is the memory of a queued command apart from its arguments, with the spare capacity of its slices.
+const queuedCommandBytes = 48
+
+func (m *multiState) getRetainedBytes() int { return m.size + queuedCommandBytes*len(m.commands) }
+
 // abort makes the EXEC of an open transaction fail.
 func (m *multiState) abort() {
 	if m.isOpen {
@@ -96,7 +101,7 @@ func queueCommand(c *connection, entry *command, arguments [][]byte) {
 		switch {
 		case len(m.commands) == wire.MaxTransactionStepCount || m.size+size > wire.MaxEncodedTransactionSize:
 			refusal = combiner.ErrTooLarge
-		case !c.waitForMemory(size, getLevel(m.size+size)):
+		case !c.waitForMemory(size+queuedCommandBytes, getLevel(m.size+size)):
 			refusal = errNoMemory
 		}
 		if refusal != nil {
@@ -104,7 +109,7 @@ func queueCommand(c *connection, entry *command, arguments [][]byte) {
 			c.scope.replyNotApplied(refusal)
 			return
 		}
-		c.chargedBytes += size
+		c.chargedBytes += size + queuedCommandBytes
 		m.size += size
 		m.flags |= entry.flags
 		m.operationCount += entry.countOperations(arguments)
@@ -194,12 +199,13 @@ func (m *multiState) runOnView(c *scope) {
 }
 
 func (m *multiState) runCommands(c *scope) {
+	replyStart := len(c.reply().Buffer)
 	c.reply().WriteArrayHeader(len(m.commands))
 	for _, queued := range m.commands {
-		if c.run != nil && !c.run.canContinue() {
+		queued.entry.run(c, queued.arguments)
+		if !c.reserveReply(replyStart) {
 			return
 		}
-		queued.entry.run(c, queued.arguments)
 	}
 }
 

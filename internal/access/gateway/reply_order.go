@@ -79,11 +79,23 @@ func (b *batch) writeReplies() (isComplete bool) {
 		b.writeNextReply()
 		yieldPeriodically(b.replyIndex)
 	}
-	if literals := b.literals.Buffer[b.literalStart:]; len(literals) > 0 {
+	if end := len(b.literals.Buffer); end > b.literalStart {
 		c.writer.limitOutput()
-		c.output.Buffer = append(c.output.Buffer, literals...)
+		b.writeLiterals(end)
 	}
 	return true
+}
+
+// writeLiterals moves the literal replies before end to the output. It does not copy large ones, so reset must not
+// reuse their buffer.
+func (b *batch) writeLiterals(end int) {
+	o := &b.connection.output
+	literals := b.literals.Buffer[b.literalStart:end]
+	b.literalStart = end
+	o.writeEncoded(literals)
+	if len(literals) >= largeValueSize {
+		o.chunkBytes += len(literals)
+	}
 }
 
 func (b *batch) writeNextReply() {
@@ -92,8 +104,7 @@ func (b *batch) writeNextReply() {
 	source := &b.operations[s.source]
 	b.hasFailure = b.hasFailure || source.err != nil
 	c.writer.limitOutput()
-	c.output.Buffer = append(c.output.Buffer, b.literals.Buffer[b.literalStart:s.literalEnd]...)
-	b.literalStart = s.literalEnd
+	b.writeLiterals(s.literalEnd)
 	s.reply(&c.output, source)
 	b.releaseValue(source)
 	b.replyIndex++

@@ -18,6 +18,8 @@ const (
 type replyWriter struct {
 	server     *Server
 	connection *connection
+	// flushSize is the result of getFlushSize at the last settleMemory.
+	flushSize int
 	// isBroken is set once a write has failed.
 	isBroken bool
 	// hasDeferredFailure replaces isBroken while the commands of a closed client still run; see writeBetweenReads.
@@ -37,7 +39,7 @@ type replyWriter struct {
 // limitOutput writes the output if it is large. It runs between replies.
 func (w *replyWriter) limitOutput() {
 	c := w.connection
-	if len(c.output.Buffer)+c.output.chunkBytes >= outputFlushSize {
+	if len(c.output.Buffer)+c.output.chunkBytes >= w.flushSize {
 		w.writeOutput()
 	}
 }
