@@ -63,6 +63,8 @@ type broker struct {
 	requests          map[*subscriptionRequest]struct{}
 	// removedMirrors counts, by name, the recent removals of a feed that have closed the subscribers of a mirror.
 	removedMirrors map[string]int
+	// mirrorRefusals has, by name, the errors of the mirrors that have just been found too large.
+	mirrorRefusals map[string]error
 	// pageSlots bounds the calls of describeSubscriptions that list names.
 	pageSlots chan struct{}
 }
@@ -89,6 +91,7 @@ func newBroker(s *Server) *broker {
 		requests: map[*subscriptionRequest]struct{}{},
 
 		removedMirrors: map[string]int{},
+		mirrorRefusals: map[string]error{},
 		pageSlots:      make(chan struct{}, maxNamePageCount),
 	}
 }
@@ -130,7 +133,10 @@ func (b *broker) startRequest(request *subscriptionRequest) {
 		if isMessageTopic(name) {
 			spans = append(spans, name.getSpan())
 		} else if _, isSubscribed := request.subscriber.topics[name]; !isSubscribed && request.waiters[name.name] == nil {
-			request.waiters[name.name] = b.awaitSnapshot(name, request)
+			if err := b.awaitSnapshot(name, request); err != nil {
+				b.endRequest(request, err)
+				return
+			}
 		}
 	}
 	if len(spans) > 0 {
@@ -183,8 +189,7 @@ func (b *broker) endRequest(request *subscriptionRequest, err error) {
 		request.barrier.Cancel()
 	}
 	for _, waiter := range request.waiters {
-		delete(waiter.mirror.waiters, waiter)
-		waiter.mirror.closeIfUnused()
+		waiter.close()
 	}
 	b.closeUnusedReader()
 	request.done <- err

@@ -60,22 +60,15 @@ func runFeedSnapshot(c *connection, arguments [][]byte) {
 	s := c.server
 	snapshot, err := c.takeSnapshot(span)
 	c.arrivals.advance(s.platform.Monotonic(), true)
-	size := 0
-	for _, record := range snapshot.Records {
-		size += mirroredKeyOverhead + len(record.Key) + len(record.Value)
-	}
-	if err == nil && !s.budget.Reserve(size, budget.Large) {
-		err = errNoMemory
-	}
 	if err != nil {
 		c.replyFeedError(err)
 		return
 	}
-	defer s.budget.Add(-size)
+	defer s.budget.Add(-snapshot.Size)
 	c.output.WriteArrayHeader(2)
 	c.output.WriteStrings(snapshot.Cursor.String())
-	c.output.WriteMapHeader(len(snapshot.Records))
-	for _, record := range snapshot.Records {
+	c.output.WriteMapHeader(snapshot.CountRecords())
+	for record := range snapshot.IterateRecords() {
 		c.output.WriteBulk(record.Key)
 		c.output.writeValue(record.Value)
 		c.writer.limitOutput()
@@ -83,7 +76,7 @@ func runFeedSnapshot(c *connection, arguments [][]byte) {
 	c.writer.writeOutput()
 }
 
-func (c *connection) takeSnapshot(span keyspace.Span) (snapshot watch.Snapshot, err error) {
+func (c *connection) takeSnapshot(span keyspace.Span) (snapshot watch.PackedSnapshot, err error) {
 	if !c.subscriber.isSubscribed() {
 		return c.server.takeSnapshot(span)
 	}
@@ -97,7 +90,8 @@ func (c *connection) takeSnapshot(span keyspace.Span) (snapshot watch.Snapshot, 
 	return snapshot, err
 }
 
-func (s *Server) takeSnapshot(span keyspace.Span) (snapshot watch.Snapshot, err error) {
+// takeSnapshot returns a snapshot whose Size the budget counts.
+func (s *Server) takeSnapshot(span keyspace.Span) (snapshot watch.PackedSnapshot, err error) {
 	select {
 	case s.snapshotSlots <- struct{}{}:
 		defer func() { <-s.snapshotSlots }()
@@ -106,7 +100,8 @@ func (s *Server) takeSnapshot(span keyspace.Span) (snapshot watch.Snapshot, err 
 	}
 	done := make(chan struct{})
 	s.feeds.Executor.Submit(func() {
-		watch.NewSnapshotCall(&s.feeds, span).Next(func(taken watch.Snapshot, failure error) {
+		watch.NewSnapshotCall(&s.feeds, span).NextPacked(func(taken watch.PackedSnapshot, failure error) {
+			s.budget.Add(taken.Size)
 			snapshot = taken
 			err = failure
 			close(done)

@@ -109,7 +109,7 @@ func newSubscribeHandler(isPattern bool) func(*connection, [][]byte) {
 
 // isPermanentFailure reports whether the repeat of a subscription would fail with err too.
 func isPermanentFailure(err error) bool {
-	return errors.Is(err, watch.ErrNoFeed) || errors.Is(err, watch.ErrSnapshotTooLarge) || errors.Is(err, errNoPubSub)
+	return errors.Is(err, watch.ErrNoFeed) || isTooLarge(err) || errors.Is(err, errNoPubSub)
 }
 
 // subscribe waits until s has the topics, and their confirmations in its queue. It repeats a temporary failure until

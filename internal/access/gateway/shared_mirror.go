@@ -1,21 +1,16 @@
 package gateway
 
 import (
-	"encoding/hex"
-	"encoding/json"
 	"errors"
-	"maps"
-	"slices"
 	"time"
-	"unicode/utf8"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/budget"
 	"github.com/hollowbrook/hollowbrook/internal/access/watch"
 )
 
 const (
-	// mirroredKeyOverhead is about the memory of a mirrored key apart from its bytes.
-	mirroredKeyOverhead = 160
+	// mirrorOverhead is about the memory of a mirror without keys, with its requests and timers.
+	mirrorOverhead = 8 << 10
 	// removedMirrorLifetime is how long the subscribers of a mirror wait for its feed to be created again.
 	removedMirrorLifetime = 10 * time.Minute
 )
@@ -28,47 +23,14 @@ type sharedMirror struct {
 	broker *broker
 	name   string
 	mirror *watch.Mirror
-	// events has the encoded put of each key, as of the last update. It is nil before the first.
-	events map[string][]byte
-	// snapshot is nil, or the message with all of events.
-	snapshot *push
-	// chargedBytes is what the budget counts for events, and for a snapshot of them.
-	chargedBytes int
-	waiters      map[*mirrorWaiter]struct{}
+	// state belongs to another goroutine while isEncoding, so that a large mirror delays no other reader of feeds.
+	state      mirrorState
+	isEncoding bool
+	// hasSnapshot is set from the first update on.
+	hasSnapshot bool
+	waiters     map[*mirrorWaiter]struct{}
 	// isRetained keeps a mirror whose requests have timed out during its first snapshot, for their repeats.
 	isRetained bool
-}
-
-// mirrorEvent is the JSON form of a change. A key or value that is not UTF-8 is in the hexadecimal field instead.
-type mirrorEvent struct {
-	Kind        string  `json:"kind"`
-	Key         *string `json:"key,omitempty"`
-	KeyHex      *string `json:"key_hex,omitempty"`
-	Value       *string `json:"value,omitempty"`
-	ValueHex    *string `json:"value_hex,omitempty"`
-	ExpiresAtMs int64   `json:"expires_at_ms,omitempty"`
-}
-
-func encodeText(data []byte) (text, hexadecimal *string) {
-	if utf8.Valid(data) {
-		return new(string(data)), nil
-	}
-	return nil, new(hex.EncodeToString(data))
-}
-
-func encodeChange(change *watch.Change) []byte {
-	event := mirrorEvent{Kind: "put", ExpiresAtMs: change.ExpiresAt}
-	event.Key, event.KeyHex = encodeText(change.Key)
-	switch {
-	case change.IsExpiry:
-		event.Kind = "expire"
-	case change.IsDelete:
-		event.Kind = "delete"
-	default:
-		event.Value, event.ValueHex = encodeText(change.Value)
-	}
-	encoded, _ := json.Marshal(event) // It has only strings and an integer.
-	return encoded
 }
 
 // mirrorWaiter is the part of a request that names one mirror.
@@ -77,32 +39,54 @@ type mirrorWaiter struct {
 	request   *subscriptionRequest
 	cutNumber int
 	// pushes is empty until the mirror is at that cut. It then has the snapshot, and the updates that have followed while
-	// the request waits for other topics.
+	// the request waits for other topics. The waiter is a receiver of each.
 	pushes []*push
 }
 
 func (w *mirrorWaiter) isWaiting() bool { return len(w.pushes) == 0 }
 
+func (w *mirrorWaiter) addPush(p *push) {
+	p.addReceivers(w.mirror.state.memory, 1)
+	w.pushes = append(w.pushes, p)
+}
+
+// close follows the end of the waiter's request.
+func (w *mirrorWaiter) close() {
+	for _, p := range w.pushes {
+		p.addReceivers(w.mirror.state.memory, -1)
+	}
+	delete(w.mirror.waiters, w)
+	w.mirror.closeIfUnused()
+}
+
 // awaitSnapshot makes request wait for a snapshot of the mirror of name.
-func (b *broker) awaitSnapshot(name topicName, request *subscriptionRequest) *mirrorWaiter {
+func (b *broker) awaitSnapshot(name topicName, request *subscriptionRequest) error {
 	m := b.mirrors[name.name]
 	isNew := m == nil
 	if isNew {
+		if refusal := b.mirrorRefusals[name.name]; refusal != nil {
+			return refusal
+		}
+		if !b.server.budget.Reserve(mirrorOverhead, budget.Large) {
+			return errNoMemory
+		}
 		m = &sharedMirror{broker: b, name: name.name, waiters: map[*mirrorWaiter]struct{}{}}
+		m.state = mirrorState{channel: name.name, memory: b.server.budget, maxBytes: b.server.config.MemoryBytes / 2}
 		m.mirror = watch.StartMirror(&b.server.feeds, name.getSpan())
 		b.mirrors[name.name] = m
 	}
 	waiter := &mirrorWaiter{mirror: m, request: request, cutNumber: m.mirror.RequestCut()}
 	m.waiters[waiter] = struct{}{}
+	request.waiters[name.name] = waiter
 	if isNew {
-		m.mirror.Next(m.handleUpdate)
+		m.mirror.NextPacked(m.handleUpdate)
 	}
-	return waiter
+	return nil
 }
 
 // closeIfUnused lets a first snapshot finish, because its scan may outlast the timeout of each request for it.
 func (m *sharedMirror) closeIfUnused() {
-	if len(m.waiters) == 0 && m.broker.channels[m.name] == nil && m.events != nil && !m.isRetained {
+	if len(m.waiters) == 0 && m.broker.channels[m.name] == nil && m.hasSnapshot && !m.isRetained {
 		m.close()
 	}
 }
@@ -111,43 +95,106 @@ func (m *sharedMirror) close() {
 	if m.broker.mirrors[m.name] == m {
 		delete(m.broker.mirrors, m.name)
 		m.mirror.Close()
-		m.broker.server.budget.Add(-m.chargedBytes)
+		m.broker.server.budget.Add(-mirrorOverhead)
+		if !m.isEncoding {
+			m.state.clear()
+		}
 	}
 }
 
-func (m *sharedMirror) handleUpdate(update watch.Update, err error) {
+// encodedUpdate is the messages of one update, of each of which it is a receiver.
+type encodedUpdate struct {
+	// message is for the subscribers, or nil.
+	message *push
+	// snapshot is for the waiters up to cutNumber. It is nil without those, or after snapshotErr.
+	snapshot    *push
+	snapshotErr error
+	cutNumber   int
+}
+
+func (m *sharedMirror) handleUpdate(update watch.PackedUpdate, err error) {
+	if err != nil {
+		m.handleFailure(err)
+		return
+	}
+	needsSnapshot := false
+	for waiter := range m.waiters {
+		needsSnapshot = needsSnapshot || waiter.isWaiting() && waiter.cutNumber <= update.CutNumber
+	}
+	m.state.memory.Add(update.GetSize())
+	m.isEncoding = true
+	go func() {
+		encoded, err := encodeUpdate(&m.state, &update, needsSnapshot)
+		m.broker.server.feeds.Executor.Submit(func() { m.finishUpdate(encoded, err) })
+	}()
+}
+
+// encodeUpdate applies update to state, and releases its memory.
+func encodeUpdate(
+	state *mirrorState, update *watch.PackedUpdate, needsSnapshot bool,
+) (encoded encodedUpdate, err error) {
+	encoded.cutNumber = update.CutNumber
+	isSnapshot := update.IsSnapshot
+	if isSnapshot {
+		err = state.applySnapshot(update)
+	} else if len(update.Changes) > 0 {
+		encoded.message, err = state.applyChanges(update)
+	}
+	state.memory.Add(-update.GetSize())
+	*update = watch.PackedUpdate{}
+	if err == nil && isSnapshot {
+		encoded.message, err = state.encodeSnapshot()
+	}
+	if err == nil && needsSnapshot {
+		encoded.snapshot, encoded.snapshotErr = state.encodeSnapshot()
+	}
+	return encoded, err
+}
+
+func (m *sharedMirror) finishUpdate(encoded encodedUpdate, err error) {
 	b := m.broker
-	if err == nil && m.events == nil && len(m.waiters) == 0 {
+	m.isEncoding = false
+	switch {
+	case b.mirrors[m.name] != m:
+		m.state.clear()
+	case err != nil:
+		m.handleFailure(err)
+	default:
+		m.deliverUpdate(&encoded)
+	}
+	for _, p := range []*push{encoded.message, encoded.snapshot} {
+		if p != nil {
+			p.addReceivers(b.server.budget, -1)
+		}
+	}
+}
+
+func (m *sharedMirror) deliverUpdate(encoded *encodedUpdate) {
+	b := m.broker
+	if !m.hasSnapshot && len(m.waiters) == 0 {
 		m.isRetained = true
 		b.server.feeds.Executor.After(b.server.config.Timeout, func() {
 			m.isRetained = false
 			m.closeIfUnused()
 		})
 	}
-	var message *push
-	if err == nil && (update.IsSnapshot || len(update.Changes) > 0) {
-		message, err = m.applyUpdate(update)
+	m.hasSnapshot = true
+	if encoded.message != nil {
+		b.queueForAll(b.channels[m.name], encoded.message)
 	}
-	if err != nil {
-		m.handleFailure(err)
-		return
-	}
-	if message != nil {
-		b.queueForAll(b.channels[m.name], message)
-	}
-	b.server.feeds.Executor.Submit(func() {
-		if b.mirrors[m.name] == m {
-			m.mirror.Next(m.handleUpdate)
-		}
-	})
 	for waiter := range m.waiters {
-		switch {
-		case !waiter.isWaiting() && message != nil:
-			waiter.pushes = append(waiter.pushes, message)
-		case waiter.isWaiting() && waiter.cutNumber <= update.CutNumber:
-			waiter.pushes = []*push{m.encodeSnapshot()}
+		switch isAtCut := waiter.isWaiting() && waiter.cutNumber <= encoded.cutNumber; {
+		case !waiter.isWaiting() && encoded.message != nil:
+			waiter.addPush(encoded.message)
+		case isAtCut && encoded.snapshotErr != nil:
+			b.endRequest(waiter.request, encoded.snapshotErr)
+		case isAtCut:
+			waiter.addPush(encoded.snapshot)
 			b.continueRequest(waiter.request)
 		}
+	}
+	if b.mirrors[m.name] == m {
+		m.mirror.NextPacked(m.handleUpdate)
 	}
 }
 
@@ -166,74 +213,16 @@ func (m *sharedMirror) handleFailure(err error) {
 	if errors.Is(err, watch.ErrNoFeed) && b.removedMirrors[m.name] > 0 {
 		err = errFeedRemoved
 	}
+	if isTooLarge(err) && len(m.waiters) == 0 { // The repeats of the requests that have timed out learn the reason.
+		b.mirrorRefusals[m.name] = err
+		b.server.feeds.Executor.After(b.server.config.Timeout, func() { delete(b.mirrorRefusals, m.name) })
+	}
 	b.channels[m.name].closeAll()
 	for waiter := range m.waiters {
 		b.endRequest(waiter.request, err)
 	}
 }
 
-// applyUpdate returns the message of update.
-func (m *sharedMirror) applyUpdate(update watch.Update) (message *push, err error) {
-	growth := 0
-	if update.IsSnapshot {
-		m.events = map[string][]byte{}
-		growth = -m.chargedBytes
-	}
-	m.snapshot = nil
-	events := make([][]byte, len(update.Changes))
-	for index := range update.Changes {
-		change := &update.Changes[index]
-		key := string(change.Key)
-		events[index] = encodeChange(change)
-		if previous, exists := m.events[key]; exists {
-			growth -= getMirroredSize(key, previous)
-			delete(m.events, key)
-		}
-		if !change.IsDelete {
-			growth += getMirroredSize(key, events[index])
-			m.events[key] = events[index]
-		}
-	}
-	memory := m.broker.server.budget
-	if growth <= 0 {
-		memory.Add(growth)
-	} else if !memory.Reserve(growth, budget.Large) {
-		return nil, errNoMemory
-	}
-	m.chargedBytes += growth
-	message = m.encodeEvents(update.IsSnapshot, events)
-	if update.IsSnapshot {
-		m.snapshot = message
-	}
-	return message, nil
-}
-
-func getMirroredSize(key string, event []byte) int {
-	return mirroredKeyOverhead + len(key) + 2*len(event)
-}
-
-func (m *sharedMirror) encodeEvents(isSnapshot bool, events [][]byte) *push {
-	document := []byte(`{"events":[`)
-	if isSnapshot {
-		document = []byte(`{"snapshot":true,"events":[`)
-	}
-	for index, event := range events {
-		if index > 0 {
-			document = append(document, ',')
-		}
-		document = append(document, event...)
-	}
-	return encodeMessage(m.name, append(document, "]}"...))
-}
-
-// encodeSnapshot returns the first message of a new subscriber. Those until the next update share it.
-func (m *sharedMirror) encodeSnapshot() *push {
-	if m.snapshot == nil {
-		events := make([][]byte, 0, len(m.events))
-		for _, key := range slices.Sorted(maps.Keys(m.events)) {
-			events = append(events, m.events[key])
-		}
-		m.snapshot = m.encodeEvents(true, events)
-	}
-	return m.snapshot
+func isTooLarge(err error) bool {
+	return errors.Is(err, watch.ErrSnapshotTooLarge) || errors.Is(err, errMirrorTooLarge)
 }

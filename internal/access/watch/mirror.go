@@ -21,6 +21,9 @@ import (
 // UpdateInterval is the least time between two updates of a mirror, apart from the cuts that its consumer requests.
 const UpdateInterval = 100 * time.Millisecond
 
+// expiryOverhead is about the memory of a record's expiry, apart from its key.
+const expiryOverhead = 112
+
 // Change is the latest state of a key. An expiry has IsDelete too, and no Stamp.
 type Change struct {
 	wire.Event
@@ -61,11 +64,13 @@ type Mirror struct {
 	// changes is the next update. It has changedBytes of keys and values.
 	changes      map[string]Change
 	changedBytes int
-	isSnapshot   bool
 
-	// expiryTimes and expiries have the records that expire.
+	// expiryTimes and expiries have the records that expire, and take expiryBytes.
 	expiryTimes map[string]int64
 	expiries    *btree.BTreeG[expiry]
+	expiryBytes int
+	// reservation is for changes and the expiries.
+	reservation reservation
 	// clockOffset is the cluster time minus the monotonic time. It only says when to ask for the log time.
 	clockOffset time.Duration
 	// dueTimeMs is 0, or the latest expiry that is due by that clock and has not been reported.
@@ -77,7 +82,7 @@ type Mirror struct {
 	// isDue is set once UpdateInterval has passed since the last update.
 	isDue bool
 	// done is the argument of the unanswered call of Next, or nil.
-	done func(Update, error)
+	done func(PackedUpdate, error)
 	err  error
 }
 
@@ -90,6 +95,11 @@ func StartMirror(config *Config, span keyspace.Span) *Mirror {
 
 // Next is like [Stream.Next].
 func (m *Mirror) Next(done func(Update, error)) {
+	m.NextPacked(func(update PackedUpdate, err error) { done(update.unpack(), err) })
+}
+
+// NextPacked replaces Next for a consumer that shares the executor or has a memory budget.
+func (m *Mirror) NextPacked(done func(PackedUpdate, error)) {
 	m.done = done
 	m.startSnapshot()
 	m.deliverUpdate()
@@ -114,7 +124,8 @@ func (m *Mirror) discardState() {
 	m.reader = nil
 	m.changes = map[string]Change{}
 	m.changedBytes = 0
-	m.isSnapshot = false
+	m.expiryBytes = 0
+	m.reservation.release(m.config.Budget)
 	m.expiryTimes = map[string]int64{}
 	m.expiries = btree.NewBTreeGOptions(func(a, b expiry) bool {
 		return cmp.Or(cmp.Compare(a.timeMs, b.timeMs), strings.Compare(a.key, b.key)) < 0
@@ -130,8 +141,12 @@ func (m *Mirror) startSnapshot() {
 	m.discardState()
 	cutNumber := m.cuts.lastNumber
 	m.snapshot = NewSnapshotCall(m.config, m.span)
-	m.snapshot.Next(func(snapshot Snapshot, err error) {
+	m.snapshot.takePage = m.takePage
+	m.snapshot.NextPacked(func(snapshot PackedSnapshot, err error) {
 		m.snapshot = nil
+		if err == nil {
+			err = m.completeExpiries(&snapshot)
+		}
 		if err != nil {
 			m.handleFailure(err)
 			return
@@ -141,14 +156,38 @@ func (m *Mirror) startSnapshot() {
 		m.setClusterTime(snapshot.TimeMs)
 		m.reader = startReader(m.config, m.span, snapshot.Cursor, m)
 		m.reader.locateDeadline = 0
-		for _, record := range snapshot.Records {
-			m.recordChange(Change{Event: wire.Event{Record: record, Stamp: m.cursor}})
-		}
-		m.isSnapshot = true
 		m.cuts.endedNumber = cutNumber
-		m.deliverUpdate()
+		done := m.done
+		m.done = nil
+		m.isDue = false
+		done(PackedUpdate{Update: Update{IsSnapshot: true, CutNumber: cutNumber}, snapshot: snapshot}, nil)
 		m.startCut()
 	})
+}
+
+// takePage records the expiries of a snapshot page by page, so that no task takes long.
+func (m *Mirror) takePage(page []byte) error {
+	_, err := dispatch.VisitScanPage(page, func(record *wire.Record) {
+		if record.ExpiresAt != 0 {
+			m.setExpiry(string(record.Key), record.ExpiresAt)
+		}
+	})
+	return cmp.Or(err, m.reserveMemory())
+}
+
+// completeExpiries turns the expiries of the pages of snapshot into those of its records.
+func (m *Mirror) completeExpiries(snapshot *PackedSnapshot) error {
+	for index := range snapshot.changes {
+		m.setExpiry(string(snapshot.changes[index].Key), snapshot.changes[index].ExpiresAt)
+	}
+	for first, exists := m.expiries.Min(); exists && first.timeMs <= snapshot.TimeMs; first, exists = m.expiries.Min() {
+		m.setExpiry(first.key, 0)
+	}
+	return m.reserveMemory()
+}
+
+func (m *Mirror) reserveMemory() error {
+	return m.reservation.resize(m.config.Budget, m.expiryBytes+m.changedBytes+changeOverhead*len(m.changes))
 }
 
 func (m *Mirror) planRequest(request *pb.ReadChangesRequest) bool {
@@ -198,13 +237,20 @@ func (m *Mirror) recordChange(change Change) {
 	replaced := m.changes[key]
 	m.changedBytes += len(change.Key) + len(change.Value) - len(replaced.Key) - len(replaced.Value)
 	m.changes[key] = change
-	if timeMs, expires := m.expiryTimes[key]; expires {
+	m.setExpiry(key, change.ExpiresAt)
+}
+
+// setExpiry makes the record of key expire at timeMs, or never if that is 0.
+func (m *Mirror) setExpiry(key string, timeMs int64) {
+	if previousMs, expires := m.expiryTimes[key]; expires {
 		delete(m.expiryTimes, key)
-		m.expiries.Delete(expiry{timeMs, key})
+		m.expiries.Delete(expiry{previousMs, key})
+		m.expiryBytes -= expiryOverhead + len(key)
 	}
-	if change.ExpiresAt != 0 {
-		m.expiryTimes[key] = change.ExpiresAt
-		m.expiries.Set(expiry{change.ExpiresAt, key})
+	if timeMs != 0 {
+		m.expiryTimes[key] = timeMs
+		m.expiries.Set(expiry{timeMs, key})
+		m.expiryBytes += expiryOverhead + len(key)
 	}
 }
 
@@ -212,7 +258,11 @@ func (m *Mirror) handleProgress() {
 	if m.changedBytes > 2*MaxSnapshotBytes { // A snapshot is smaller than what the consumer has missed.
 		m.discardState()
 	}
-	m.deliverUpdate()
+	if err := m.reserveMemory(); err != nil {
+		m.handleFailure(err)
+	} else {
+		m.deliverUpdate()
+	}
 }
 
 // handleFailure leaves what a snapshot can repair to the next tick.
@@ -300,25 +350,20 @@ func (m *Mirror) removeExpired(timeMs int64, isFinal func(expiry) bool) {
 func (m *Mirror) deliverUpdate() {
 	done := m.done
 	isCut := done != nil && m.advanceCut()
-	hasUpdate := m.isSnapshot || isCut || m.isDue && len(m.changes) > 0
+	hasUpdate := isCut || m.isDue && len(m.changes) > 0
 	if done == nil || !hasUpdate && m.err == nil {
 		return
 	}
-	update := Update{IsSnapshot: m.isSnapshot}
+	var update PackedUpdate
 	compareKeys := func(a, b Change) int { return bytes.Compare(a.Key, b.Key) }
 	update.Changes = slices.SortedFunc(maps.Values(m.changes), compareKeys)
-	if update.IsSnapshot {
-		update.Changes = slices.DeleteFunc(update.Changes, func(change Change) bool { return change.IsDelete })
-	}
 	m.changes = map[string]Change{}
 	m.changedBytes = 0
-	m.isSnapshot = false
+	_ = m.reserveMemory() // The next progress repeats a failure.
 	m.isDue = false
 	m.done = nil
 	if isCut {
 		m.endCut()
-	}
-	if isCut || update.IsSnapshot {
 		update.CutNumber = m.cuts.endedNumber
 	}
 	done(update, m.err)

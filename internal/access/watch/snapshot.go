@@ -3,6 +3,7 @@ package watch
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
@@ -15,6 +16,8 @@ const (
 	// MaxSnapshotBytes bounds the keys and values of a snapshot.
 	MaxSnapshotBytes = 64 << 20
 	scanPageLimit    = 4096
+	// changeOverhead is about the memory of an event in a map and in its sorted copy, apart from its key and value.
+	changeOverhead = 3 * eventOverhead
 )
 
 // Snapshot is the records of a span at one cut.
@@ -40,14 +43,16 @@ type SnapshotCall struct {
 	search     *reader
 	end        present
 	isScanning bool
-	scanned    []wire.Record
+	pages      [][]byte
 	changes    map[string]wire.Event
-	// scannedBytes and changedBytes are the keys and values of scanned and changes.
-	scannedBytes, changedBytes int
-	reservation                reservation
-	timer                      platform.Timer
+	// scannedBytes and changedBytes are the keys and values of pages and changes. pageBytes is the memory of pages.
+	scannedBytes, changedBytes, pageBytes int
+	// takePage, unless nil, gets each valid page of the scan. Its error ends the call.
+	takePage    func(page []byte) error
+	reservation reservation
+	timer       platform.Timer
 	// done is nil unless the call runs.
-	done func(Snapshot, error)
+	done func(PackedSnapshot, error)
 }
 
 // NewSnapshotCall returns a call that Next starts.
@@ -57,6 +62,11 @@ func NewSnapshotCall(config *Config, span keyspace.Span) *SnapshotCall {
 
 // Next calls done once, in a later task, unless the call is closed first. It may be called only once.
 func (c *SnapshotCall) Next(done func(Snapshot, error)) {
+	c.NextPacked(func(snapshot PackedSnapshot, err error) { done(snapshot.unpack(), err) })
+}
+
+// NextPacked replaces Next for a caller that shares the executor or has a memory budget.
+func (c *SnapshotCall) NextPacked(done func(PackedSnapshot, error)) {
 	c.done = done
 	c.stream = StartStream(c.config, c.span, Cursor{})
 	c.restartTimer()
@@ -70,6 +80,8 @@ func (c *SnapshotCall) Close() {
 	}
 	c.done = nil
 	c.timer.Stop()
+	c.pages = nil // Unanswered calls still refer to c.
+	c.changes = nil
 	c.reservation.release(c.config.Budget)
 	c.stream.Close()
 	if c.search != nil {
@@ -80,7 +92,7 @@ func (c *SnapshotCall) Close() {
 func (c *SnapshotCall) fail(err error) {
 	if done := c.done; done != nil {
 		c.Close()
-		done(Snapshot{}, err)
+		done(PackedSnapshot{}, err)
 	}
 }
 
@@ -126,7 +138,7 @@ func (c *SnapshotCall) handleBatch(batch Batch, err error) {
 }
 
 func (c *SnapshotCall) reserveMemory() error {
-	size := c.scannedBytes + c.changedBytes + eventOverhead*(len(c.scanned)+len(c.changes))
+	size := c.pageBytes + c.changedBytes + changeOverhead*len(c.changes)
 	return c.reservation.resize(c.config.Budget, size)
 }
 
@@ -163,12 +175,16 @@ func (c *SnapshotCall) handlePage(page []byte, cursor Cursor, err error) {
 	var resumeKey []byte
 	if err == nil {
 		resumeKey, err = dispatch.VisitScanPage(page, func(record *wire.Record) {
-			c.scanned = append(c.scanned, *record)
 			c.scannedBytes += len(record.Key) + len(record.Value)
 		})
 	}
 	if err == nil {
+		c.pages = append(c.pages, page)
+		c.pageBytes += cap(page)
 		err = c.reserveMemory()
+	}
+	if err == nil && c.takePage != nil {
+		err = c.takePage(page)
 	}
 	switch {
 	case err != nil:
@@ -196,20 +212,11 @@ func (c *SnapshotCall) handleEnd(end present, err error) {
 }
 
 func (c *SnapshotCall) finish(cursor Cursor) {
-	records := slices.DeleteFunc(c.scanned, func(record wire.Record) bool {
-		_, isChanged := c.changes[string(record.Key)]
-		return isChanged
+	snapshot := PackedSnapshot{Cursor: cursor, TimeMs: c.end.timeMs, Size: int(c.reservation), pages: c.pages}
+	snapshot.changes = slices.SortedFunc(maps.Values(c.changes), func(a, b wire.Event) int {
+		return bytes.Compare(a.Key, b.Key)
 	})
-	for _, event := range c.changes {
-		if !event.IsDelete {
-			records = append(records, event.Record)
-		}
-	}
-	records = slices.DeleteFunc(records, func(record wire.Record) bool {
-		return record.ExpiresAt != 0 && record.ExpiresAt <= c.end.timeMs
-	})
-	slices.SortFunc(records, func(a, b wire.Record) int { return bytes.Compare(a.Key, b.Key) })
 	done := c.done
 	c.Close()
-	done(Snapshot{Records: records, Cursor: cursor, TimeMs: c.end.timeMs}, nil)
+	done(snapshot, nil)
 }
