@@ -24,11 +24,18 @@ type Budget struct {
 	used  atomic.Int64
 	// getExternalBytes returns the memory that is counted elsewhere.
 	getExternalBytes func() int
+	// parent is nil, or also counts the bytes of this budget.
+	parent *Budget
 }
 
 // New returns a budget of limit bytes, which the result of getExternalBytes also occupies.
 func New(limit int, getExternalBytes func() int) *Budget {
 	return &Budget{limit: int64(limit), getExternalBytes: getExternalBytes}
+}
+
+// NewShare returns a budget of limit bytes, whose reservations must also fit within b.
+func (b *Budget) NewShare(limit int) *Budget {
+	return &Budget{limit: int64(limit), getExternalBytes: func() int { return 0 }, parent: b}
 }
 
 // Limit returns the size of the budget in bytes.
@@ -50,9 +57,14 @@ func (b *Budget) Reserve(size int, level Level) bool {
 	limit := b.limit/8*int64(level) - int64(b.getExternalBytes())
 	// A reservation that fails is never counted, so it cannot make a smaller one fail.
 	for used := b.used.Load(); used+int64(size) <= limit; used = b.used.Load() {
-		if b.used.CompareAndSwap(used, used+int64(size)) {
-			return true
+		if !b.used.CompareAndSwap(used, used+int64(size)) {
+			continue
 		}
+		if b.parent != nil && !b.parent.Reserve(size, level) {
+			b.used.Add(-int64(size))
+			return false
+		}
+		return true
 	}
 	return false
 }
@@ -61,5 +73,8 @@ func (b *Budget) Reserve(size int, level Level) bool {
 func (b *Budget) Add(size int) {
 	if size != 0 {
 		b.used.Add(int64(size))
+		if b.parent != nil {
+			b.parent.Add(size)
+		}
 	}
 }

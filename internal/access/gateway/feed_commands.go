@@ -6,6 +6,7 @@ import (
 	"math"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/budget"
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
@@ -58,7 +59,9 @@ func runFeedSnapshot(c *connection, arguments [][]byte) {
 		return
 	}
 	s := c.server
-	snapshot, err := c.takeSnapshot(span)
+	var snapshot watch.PackedSnapshot
+	var err error
+	c.runWithPushes(func() { snapshot, err = s.takeSnapshot(span) })
 	c.arrivals.advance(s.platform.Monotonic(), true)
 	if err != nil {
 		c.replyFeedError(err)
@@ -76,18 +79,19 @@ func runFeedSnapshot(c *connection, arguments [][]byte) {
 	c.writer.writeOutput()
 }
 
-func (c *connection) takeSnapshot(span keyspace.Span) (snapshot watch.PackedSnapshot, err error) {
+// runWithPushes calls wait, and serves the connection's subscriptions until that returns.
+func (c *connection) runWithPushes(wait func()) {
 	if !c.subscriber.isSubscribed() {
-		return c.server.takeSnapshot(span)
+		wait()
+		return
 	}
 	var isDone atomic.Bool
 	go func() {
-		snapshot, err = c.server.takeSnapshot(span)
+		wait()
 		isDone.Store(true)
 		c.pipeline.signalProgress()
 	}()
 	c.subscriber.writePushesUntil(isDone.Load, math.MaxInt64)
-	return snapshot, err
 }
 
 // takeSnapshot returns a snapshot whose Size the budget counts.
@@ -151,7 +155,7 @@ func runFeedRead(c *connection, arguments [][]byte) {
 		return
 	}
 	defer c.server.budget.Add(-feedReadBytes)
-	batch, err := c.readBatch(span, cursor, blockTime)
+	batch, err := c.readFeed(span, cursor, blockTime)
 	c.arrivals.advance(c.server.platform.Monotonic(), true)
 	if err != nil {
 		c.replyFeedError(err)
@@ -161,7 +165,9 @@ func runFeedRead(c *connection, arguments [][]byte) {
 }
 
 // readBatch returns the first events after cursor. If blockTime passes without any, it returns a current cursor.
-func (c *connection) readBatch(span keyspace.Span, cursor watch.Cursor, blockTime time.Duration) (watch.Batch, error) {
+func (c *connection) readBatch(
+	config *watch.Config, span keyspace.Span, cursor watch.Cursor, blockTime time.Duration,
+) (watch.Batch, error) {
 	type outcome struct {
 		batch watch.Batch
 		err   error
@@ -181,7 +187,7 @@ func (c *connection) readBatch(span keyspace.Span, cursor watch.Cursor, blockTim
 		}
 	}
 	s.feeds.Executor.Submit(func() {
-		stream = watch.StartStream(&s.feeds, span, cursor)
+		stream = watch.StartStream(config, span, cursor)
 		stream.Next(handleBatch)
 	})
 	defer s.feeds.Executor.Submit(func() { stream.Close() })
@@ -212,7 +218,7 @@ var errFeedStalled = fmt.Errorf("%w: waiting for a group of the prefix, or a tra
 func (c *connection) writeBatch(batch watch.Batch) {
 	size := 0
 	for index := range batch.Events {
-		size += len(batch.Events[index].Key) + len(batch.Events[index].Value)
+		size += int(unsafe.Sizeof(wire.Event{})) + len(batch.Events[index].Key) + len(batch.Events[index].Value)
 	}
 	c.server.budget.Add(size)
 	defer c.server.budget.Add(-size)

@@ -15,18 +15,24 @@ const feedAnswerBytes = 1 << 20
 func (s *Server) startFeeds(network transport.Network) {
 	executor := s.platform.NewExecutor("watch")
 	engine := s.backends[0].Engine
-	source := watch.NewDirectSource(s.platform, network, executor, s.config.Endpoints, engine.GetCatalogAddresses)
-	source.SetBudget(s.budget)
-	source.SetUsers(s.config.Users)
+	newSource := func(memory *budget.Budget) watch.Source {
+		source := watch.NewDirectSource(s.platform, network, executor, s.config.Endpoints, engine.GetCatalogAddresses)
+		source.SetBudget(memory)
+		source.SetUsers(s.config.Users)
+		return source
+	}
 	s.feeds = watch.Config{
 		Platform:  s.platform,
 		Executor:  executor,
-		Source:    source,
+		Source:    newSource(s.budget),
 		Submitter: engine,
 		Stamps:    engine.Stamps(),
 		Timeout:   s.config.Timeout,
 		Budget:    s.budget,
 	}
+	s.feedReads = feedReads{firstAttempt: s.feeds, retrySlots: make(chan struct{}, maxFeedRetryCount)}
+	s.feedReads.firstAttempt.Budget = s.budget.NewShare(s.budget.Limit() / firstAttemptDivisor)
+	s.feedReads.firstAttempt.Source = newSource(s.feedReads.firstAttempt.Budget)
 	s.broker = newBroker(s)
 	s.snapshotSlots = make(chan struct{}, maxSnapshotCount)
 }

@@ -137,8 +137,9 @@ type Server struct {
 	// passwordRefusals and commandRefusals limit the log lines of each kind.
 	passwordRefusals, commandRefusals rate.Sometimes
 
-	feeds  watch.Config
-	broker *broker
+	feeds     watch.Config
+	broker    *broker
+	feedReads feedReads
 	// snapshotSlots has an element for each FEED.SNAPSHOT that is being read.
 	snapshotSlots chan struct{}
 	draining      atomic.Bool
@@ -315,6 +316,7 @@ func (s *Server) Shutdown(done func()) {
 
 func (s *Server) closeEngines() {
 	s.peerCalls.Close()
+	s.feeds.Executor.Submit(s.feedReads.firstAttempt.Source.Close)
 	s.feeds.Close()
 	var closing sync.WaitGroup
 	for index, backend := range s.backends {
