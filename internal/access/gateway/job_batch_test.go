@@ -139,7 +139,10 @@ func testCombinedCommandsBehindAStall(t *testing.T, cluster *localcluster.Cluste
 	c := dial(t, server.Address())
 	c.writeText(dependencies + "INCR z\r\n" + strings.Repeat("INCR healthy\r\nAPPEND other 1\r\n", unitCount))
 	c.skipReplies(2 * minDependencyCount)
-	hasApplied := func() bool { return observer.runCommand("STRLEN", "other") == fmt.Sprintf(":%d\r\n", unitCount) }
+	hasApplied := func() bool { // The jobs of the two keys are separate requests, so either may finish first.
+		return observer.runCommand("STRLEN", "other") == fmt.Sprintf(":%d\r\n", unitCount) &&
+			strings.HasSuffix(observer.runCommand("GET", "healthy"), fmt.Sprintf("\n%d\r\n", unitCount))
+	}
 	require.Eventually(t, hasApplied, testTimeout/4, pollInterval)
 
 	plain := dial(t, server.Address())
