@@ -78,9 +78,13 @@ func runPubSub(c *connection, arguments [][]byte) {
 	case "numpat":
 		output.WriteInteger(int64(len(names)))
 	default:
+		replyStart := len(output.Buffer)
 		output.WriteArrayHeader(len(names))
 		for _, name := range names {
 			output.WriteBulk(name)
+			if !c.scope.reserveReply(replyStart) {
+				return
+			}
 		}
 	}
 }

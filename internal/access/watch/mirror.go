@@ -21,8 +21,12 @@ import (
 // UpdateInterval is the least time between two updates of a mirror, apart from the cuts that its consumer requests.
 const UpdateInterval = 100 * time.Millisecond
 
-// expiryOverhead is about the memory of a record's expiry, apart from its key.
-const expiryOverhead = 112
+const (
+	// expiryOverhead is about the memory of a record's expiry, apart from its key.
+	expiryOverhead = 112
+	// maxExpiryCount bounds the expiries that one task reports, unless a cut needs all. The next tick continues.
+	maxExpiryCount = 32 << 10
+)
 
 // Change is the latest state of a key. An expiry has IsDelete too, and no Stamp.
 type Change struct {
@@ -302,7 +306,7 @@ func (m *Mirror) reportExpiries() {
 	}
 	m.dueTimeMs = 0
 	clear(m.dueGroups)
-	m.removeExpired(nowMs, func(due expiry) bool {
+	m.removeExpired(nowMs, maxExpiryCount, func(due expiry) bool {
 		isExpired := findSpan(pieces, (*pb.FeedPiece).GetSpan, due.key).GetTimeMs() >= due.timeMs
 		if !isExpired {
 			m.dueTimeMs = due.timeMs
@@ -316,7 +320,7 @@ func (m *Mirror) reportUnlockedExpiries(request *pb.ReadChangesRequest, response
 	if m.cuts.isDeferringEvents() {
 		return
 	}
-	m.removeExpired(response.GetLogTimeMs(), func(due expiry) bool {
+	m.removeExpired(response.GetLogTimeMs(), maxExpiryCount, func(due expiry) bool {
 		return isOwnedPiece(request, findSpan(response.GetPieces(), (*pb.FeedPiece).GetSpan, due.key)) &&
 			findSpan(response.GetLockedSpans(), func(span *pb.Span) *pb.Span { return span }, due.key) == nil
 	})
@@ -333,14 +337,14 @@ func findSpan[Element any](elements []*Element, getSpan func(*Element) *pb.Span,
 	return elements[index-1]
 }
 
-// removeExpired reports the expiries up to timeMs for which isFinal holds, in their order.
-func (m *Mirror) removeExpired(timeMs int64, isFinal func(expiry) bool) {
+// removeExpired reports the first maxCount expiries up to timeMs for which isFinal holds, in their order.
+func (m *Mirror) removeExpired(timeMs int64, maxCount int, isFinal func(expiry) bool) {
 	var expiredKeys []string
 	m.expiries.Scan(func(due expiry) bool {
 		if due.timeMs <= timeMs && isFinal(due) {
 			expiredKeys = append(expiredKeys, due.key)
 		}
-		return due.timeMs <= timeMs
+		return due.timeMs <= timeMs && len(expiredKeys) < maxCount
 	})
 	for _, key := range expiredKeys {
 		m.recordChange(Change{Event: wire.Event{Record: wire.Record{Key: []byte(key)}, IsDelete: true}, IsExpiry: true})

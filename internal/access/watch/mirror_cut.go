@@ -107,7 +107,7 @@ func (m *Mirror) advanceCut() (isReached bool) {
 		return false
 	}
 	// Each renewal of such a record has preceded the end of step 2.
-	m.removeExpired(cut.goal.timeMs, func(expiry) bool { return true })
+	m.removeExpired(cut.goal.timeMs, m.expiries.Len(), func(expiry) bool { return true })
 	return true
 }
 

@@ -8,7 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/budget"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 )
 
 func encodePage(records ...wire.Record) []byte {
@@ -67,4 +70,17 @@ func TestMirrorCountsTheExpiriesOfItsSnapshot(t *testing.T) {
 	m.config.Budget.Add(-1 << 20)
 	m.discardState()
 	require.Zero(t, m.config.Budget.Used())
+}
+
+func TestMirrorReportsManyExpiriesOverSeveralTicks(t *testing.T) {
+	m := &Mirror{config: &Config{Platform: simworld.NewWorld(1).NewProcess("gateway", transport.RoleRead)}}
+	m.discardState()
+	m.reader = &reader{unlocated: []*pb.FeedPiece{{Span: &pb.Span{}, TimeMs: 100}}}
+	for index := range maxExpiryCount + 1 {
+		m.setExpiry(fmt.Sprint(index), 100)
+	}
+	for _, expectedCount := range []int{maxExpiryCount, maxExpiryCount + 1} {
+		m.reportExpiries()
+		require.Equal(t, expectedCount, len(m.changes))
+	}
 }
