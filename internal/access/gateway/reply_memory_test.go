@@ -95,3 +95,9 @@ func TestPipelineOfLargeRepliesIsAnsweredWhileMemoryIsShort(t *testing.T) {
 		defer occupyBudget(server, budget.Optional, -2<<20)()
 	}
 }
+
+func TestRuntimeLimitLeavesMemoryForCodeAndGarbage(t *testing.T) {
+	for memoryMiB, expectedMiB := range map[int]int64{64: 48, 128: 96, 256: 208, 512: 460} {
+		require.Equal(t, expectedMiB, GetRuntimeMemoryLimit(memoryMiB<<20)>>20, "--memory-mib %d", memoryMiB)
+	}
+}

@@ -65,7 +65,8 @@ const MinMemoryBytes = 64 << 20
 // GetRuntimeMemoryLimit returns the value for [runtime/debug.SetMemoryLimit] that keeps the resident
 // size, which includes the program's code, within memoryBytes.
 func GetRuntimeMemoryLimit(memoryBytes int) int64 {
-	return int64(memoryBytes - max(memoryBytes/10, 16<<20))
+	const codeBytes = 48 << 20 // A smaller gateway needs three quarters for its clients and their garbage.
+	return int64(memoryBytes - max(memoryBytes/10, min(memoryBytes/4, codeBytes)))
 }
 
 // getBudgetBytes returns the part of memoryBytes that clients may occupy. The rest is for the route
