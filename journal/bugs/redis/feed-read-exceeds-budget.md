@@ -30,7 +30,7 @@ a load average above 100.
 
 ## A prototype
 
-**None of these changes is in the product.** They came too late for 0.3.0. Each row includes the one before it. All are measured with that benchmark on a busy host. "Priority" means that the processes had scheduling priority on 20 cores.
+These changes came too late for 0.3.0; [the fix](#the-fix) has some of them. Each row includes the one before it. All are measured with that benchmark on a busy host. "Priority" means that the processes had scheduling priority on 20 cores.
 
 | Change | Peak in MiB, with priority | Without | Failed reads, with priority | Without |
 | --- | --- | --- | --- | --- |
@@ -49,3 +49,19 @@ a load average above 100.
 
 - Without priority, at a load average near 100 on 32 cores, the peak is 11 to 17% above 256 MiB. Collections then take up to 100 ms, and the runtime's limit does not stop allocation meanwhile.
 - With `--memory-mib 128` and priority, the peaks were 203 and 198 MiB, and 30 to 33% of the reads failed. That was not profiled. Code pages and transport buffers do not shrink with the budget.
+
+## The fix
+
+First attempts share an eighth of the budget. Those that exceed it start again, four at a time, and a retry that blocks gives up its slot after a quarter of the timeout. The runtime's limit
+[leaves 48 MiB for code](exec-replies-exceed-budget.md). The smaller prefetch was left out, because it gained only 3 MiB above. The costs are those of the prototype.
+
+Measured with the benchmark on three cores of a busy machine, which also ran the cluster, the clients and tests. Without the fix, all three runs there ended with a read that timed out, and gave no peak.
+
+| Readers | Peak in MiB of 256, with 26 MiB for code | With 48 MiB | Reads that failed as overloaded |
+| --- | --- | --- | --- |
+| 500 | 252, 253, 251 | 253 | 28 to 46% |
+| 5,000 | 278 | 255 | 95 to 98% |
+
+The failed reads had probably found no slot within the timeout of 8 s; that was not counted.
+
+- **Tests.** `TestReadsOfABacklogTakeTurns`, `TestReservationOfAShareMustAlsoFitItsParent`.
