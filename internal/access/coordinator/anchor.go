@@ -1,31 +1,22 @@
 package coordinator
 
 import (
-	"bytes"
-	"cmp"
 	"sync/atomic"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 )
 
 const (
 	// maxConflictCount is the count from which a key is hot. It is also the mask of the count in an entry.
-	maxConflictCount = 1<<5 - 1
-	// preferenceDuration is how long the advice of an anchor holds. A group repeats it while it is needed.
-	preferenceDuration  = time.Second
+	maxConflictCount    = 1<<5 - 1
 	contendedEntryCount = 1024
 )
 
 // contendedKeys counts the conflicts of keys. It is a direct-mapped table, and safe for concurrent use.
-// An entry is the high bits of a key's hash and its count. A wrong or stale one only changes which keys are locked.
+// An entry is the high bits of a key's hash and its count. Two keys may share it, so [hotKeys] keeps those that matter.
 type contendedKeys struct {
 	entries [contendedEntryCount]atomic.Uint64
-	// preferenceEndTimes has, for each entry, the monotonic time until which its key is preferred as the anchor.
-	preferenceEndTimes [contendedEntryCount]atomic.Int64
 }
-
-func getEntryIndex(key []byte) uint64 { return xxhash.Sum64(key) % contendedEntryCount }
 
 // findEntry returns the entry that key may have, and the value of that entry with a count of 0.
 func (c *contendedKeys) findEntry(key []byte) (entry *atomic.Uint64, tag uint64) {
@@ -61,31 +52,8 @@ func (c *contendedKeys) markHot(key []byte) {
 	entry.Store(tag | maxConflictCount)
 }
 
-func (c *contendedKeys) preferAnchor(key []byte, now time.Duration) {
-	c.markHot(key)
-	c.preferenceEndTimes[getEntryIndex(key)].Store(int64(now + preferenceDuration))
-}
-
-// selectHotAnchor returns a step of the hot key that a group has last advised, or else of the lowest, or nil. So
-// transactions agree on an anchor, whatever their coordinators and the order of their keys.
-func (c *contendedKeys) selectHotAnchor(steps []step, now time.Duration) (anchor *step) {
-	var anchorEndTime int64
-	for index := range steps {
-		candidate := &steps[index]
-		if !c.isHot(candidate.key) {
-			continue
-		}
-		endTime := max(c.preferenceEndTimes[getEntryIndex(candidate.key)].Load(), int64(now))
-		if anchor == nil || cmp.Or(cmp.Compare(endTime, anchorEndTime), bytes.Compare(anchor.key, candidate.key)) > 0 {
-			anchor = candidate
-			anchorEndTime = endTime
-		}
-	}
-	return anchor
-}
-
-// selectAnchor returns the first step of the group that is best left unlocked: the one with the most contended key, and
-// then with most steps. A locked key admits one transaction in two log rounds, and any other key thousands. So one lock
+// selectAnchor returns a step of the group that is best left unlocked: the one with the most contended key, and then
+// with most steps. A locked key admits one transaction in two log rounds, and any other key thousands. So one lock
 // on a hot key, taken to spare a key with a single conflict, fails the commits of all other transactions.
 func (c *contendedKeys) selectAnchor(steps []step) (anchor *step) {
 	type score struct{ conflictCount, stepCount int }
@@ -102,7 +70,9 @@ func (c *contendedKeys) selectAnchor(steps []step) (anchor *step) {
 	getRank := func(s *step) int { return scores[s.group].conflictCount*len(steps) + scores[s.group].stepCount }
 	anchor = &steps[0]
 	for index := range steps {
-		if candidate := &steps[index]; getRank(candidate) > getRank(anchor) {
+		candidate := &steps[index]
+		isBetterKey := candidate.group == anchor.group && candidate.getAnchorClass() < anchor.getAnchorClass()
+		if getRank(candidate) > getRank(anchor) || isBetterKey {
 			anchor = candidate
 		}
 	}

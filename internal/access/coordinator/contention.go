@@ -2,7 +2,9 @@ package coordinator
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
+	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
@@ -31,46 +33,67 @@ func (t *twoPhaseCommit) isOrdinaryWrite() bool {
 // planAroundHotKeys sets t.plan so that it locks no hot key for itself. It returns false if there is no such key, or if
 // a process may lack version.Loans.
 func (t *twoPhaseCommit) planAroundHotKeys() bool {
-	keys := &t.coordinator.contendedKeys
 	t.defersRecord = false
-	if !t.isOrdinaryWrite() || !t.coordinator.hasHadAdvice.Load() {
+	if !t.markHotSteps() {
 		return false
 	}
-	anchor := keys.selectHotAnchor(t.steps, t.coordinator.config.Platform.Monotonic())
+	anchor := selectHotAnchor(t.steps, t.coordinator.config.Platform.Monotonic())
 	if anchor == nil {
 		return false
 	}
 	t.plan = newPlan(t.steps, anchor)
 	first := &t.steps[0]
 	hasOtherAnchor := t.isIdempotent() && !bytes.Equal(anchor.key, first.key)
-	loanCount := 0
-	markLoans := func(participants []participant) {
-		for index := range participants {
-			p := &participants[index]
-			p.wasHot = keys.isHot(p.key)
-			if p.wasHot && loanCount < wire.MaxLoanCount && p.canBorrow() {
-				p.mayBorrow = true
-				loanCount++
-			}
-		}
-	}
-	markLoans(t.participants)
+	loanCount := t.markLoans(0)
 	switch {
-	case hasOtherAnchor && loanCount == 0 && first.group == anchor.group:
+	case hasOtherAnchor && loanCount == 0 && !first.isPrepared:
 		t.anchor = first.key
 	case hasOtherAnchor:
 		t.defersRecord = true
 		markedCount := len(t.participants)
 		t.addParticipant(first)
-		markLoans(t.participants[markedCount:])
+		t.markLoans(markedCount)
 		index := slices.IndexFunc(t.participants, func(p participant) bool { return bytes.Equal(p.key, first.key) })
 		t.participants[index].hasPendingRecord = true
 		t.participants[index].isWrite = true
 	}
-	if index := slices.IndexFunc(t.participants, func(p participant) bool { return p.mayBorrow }); index > 0 {
-		t.participants[0], t.participants[index] = t.participants[index], t.participants[0]
+	for index := range t.participants {
+		p, firstBorrower := &t.participants[index], &t.participants[0]
+		if p.mayBorrow && (!firstBorrower.mayBorrow || p.firstStep.needsLoanBefore(firstBorrower.firstStep)) {
+			*p, *firstBorrower = *firstBorrower, *p
+		}
 	}
 	return true
+}
+
+// markHotSteps sets the heat of the steps, and reports whether t may act on it.
+func (t *twoPhaseCommit) markHotSteps() bool {
+	c := t.coordinator
+	mayUseLoans := t.isOrdinaryWrite() && c.hasHadAdvice.Load()
+	if mayUseLoans {
+		c.hotKeys.markSteps(t.steps, c.config.Platform.Monotonic())
+	}
+	return mayUseLoans
+}
+
+// markLoans lets the hot participants from firstIndex on borrow their keys. It returns the number of all that may.
+func (t *twoPhaseCommit) markLoans(firstIndex int) (loanCount int) {
+	for index := range t.participants {
+		p := &t.participants[index]
+		if index >= firstIndex {
+			p.mayBorrow = p.firstStep.isHot() && loanCount < wire.MaxLoanCount && p.canBorrow()
+		}
+		if p.mayBorrow {
+			loanCount++
+		}
+	}
+	return loanCount
+}
+
+// needsLoanBefore reports whether the loan of s should be awaited rather than that of other. Only the first may wait,
+// so it is the one that has failed the call most often, and otherwise the same for all transactions.
+func (s *step) needsLoanBefore(other *step) bool {
+	return cmp.Or(cmp.Compare(other.conflictCount, s.conflictCount), compareAnchors(s, other)) < 0
 }
 
 // canBorrow reports whether the step of p can run on a loan. With several, a failed one could report a revision that
@@ -135,25 +158,63 @@ func (t *twoPhaseCommit) learnFromConflicts() (weightiest wire.Advice) {
 		switch {
 		case advice == wire.AdviceRecorded:
 		case advice == wire.AdviceAnchor:
-			c.contendedKeys.markHot(key)
-			c.contendedKeys.preferAnchor(t.findAdvisedAnchor(key, v.anchorHash), v.receiveTime)
-		case advice == wire.AdviceBorrow && t.participants[index].wasHot:
-			advice = wire.AdviceRetry // The call has known that, so it needs a backoff.
-			c.contendedKeys.markHot(t.anchor)
+			c.markHot(key, 0)
+			c.markHot(t.findAdvisedAnchor(key, v.anchorHash), v.receiveTime+preferenceDuration)
+			if t.keepsAnchor(v.receiveTime) {
+				advice = wire.AdviceRetry // The others will come to this anchor.
+			}
 		case advice == wire.AdviceBorrow:
-			c.contendedKeys.markHot(key)
-			c.contendedKeys.markHot(t.anchor)
+			if t.participants[index].firstStep.isHot() {
+				advice = wire.AdviceRetry // The call has known that, so it needs a backoff.
+			}
+			c.markHot(key, 0)
+			c.markHot(t.anchor, 0)
 		case advice != 0 && t.failureCount > 0 && c.contendedKeys.countConflicts(key) > 0:
-			c.contendedKeys.markHot(key) // A client with few calls would need seconds to count that many conflicts.
+			c.markHot(key, 0) // A client with few calls would need seconds to count that many conflicts.
 		default:
-			c.contendedKeys.add(key)
+			if c.contendedKeys.add(key); c.contendedKeys.isHot(key) {
+				c.markHot(key, 0)
+			}
 		}
+		t.participants[index].firstStep.conflictCount++
 		weightiest = max(weightiest, advice)
 	}
 	if weightiest != 0 && !c.hasHadAdvice.Load() {
 		c.hasHadAdvice.Store(true)
 	}
 	return weightiest
+}
+
+// markHot is [hotKeys.addKey]. It also informs the calls that cannot borrow.
+func (c *Coordinator) markHot(key []byte, minPreferenceTime time.Duration) {
+	c.contendedKeys.markHot(key)
+	c.hotKeys.addKey(key, minPreferenceTime)
+}
+
+// keepsAnchor reports whether another attempt at now would have the same anchor, in spite of the advice.
+func (t *twoPhaseCommit) keepsAnchor(now time.Duration) bool {
+	t.coordinator.hotKeys.markSteps(t.steps, now)
+	anchor := selectHotAnchor(t.steps, now)
+	return anchor != nil && bytes.Equal(anchor.key, t.anchor)
+}
+
+// learnFromCommitConflict follows a commit that has met a lock, and returns the advice for the next attempt, or 0.
+func (t *twoPhaseCommit) learnFromCommitConflict(conflict *wire.Result) wire.Advice {
+	c := t.coordinator
+	advised := t.findAdvisedAnchor(nil, conflict.GetLoanAnchorHash())
+	if advised == nil || !t.isOrdinaryWrite() {
+		return 0
+	}
+	now := c.config.Platform.Monotonic()
+	c.hasHadAdvice.Store(true)
+	c.markHot(advised, now+preferenceDuration)
+	if len(t.loans) > 0 { // Each side has borrowed the anchor of the other. They must not just swap.
+		c.markHot(t.anchor, now+preferenceDuration)
+	}
+	if t.adviceCount >= maxAdviceCount || t.keepsAnchor(now) {
+		return 0
+	}
+	return wire.AdviceAnchor
 }
 
 // findAdvisedAnchor returns the anchor to which key is lent if t has a step on that, or else key. With three hot keys,

@@ -143,6 +143,7 @@ type Coordinator struct {
 	pendingBytes  atomic.Int64
 	isClosed      atomic.Bool
 	contendedKeys contendedKeys
+	hotKeys       hotKeys
 	// hasHadAdvice is set once a group has shown that the cluster has version.Loans.
 	hasHadAdvice atomic.Bool
 	// changingKeys counts the changes that bulk reads have found.

@@ -20,6 +20,8 @@ type plan struct {
 type step struct {
 	key, encoded []byte
 	isWrite      bool
+	// takesStock is set for a decrement with a lower bound.
+	takesStock bool
 	// group is the ID of the key's group, or one of the constants below.
 	group      uint64
 	isPrepared bool
@@ -27,6 +29,10 @@ type step struct {
 	isLent bool
 	// mayBeHot is set if a read without locks suggests that others write the key.
 	mayBeHot bool
+	// conflictCount counts the prepares of the step that have met a lock. One makes it hot for the rest of its call.
+	conflictCount int
+	// heat is the key's entry of [hotKeys] as of the plan, or the zero value.
+	heat hotKey
 }
 
 // participant is a key that is prepared, with all of its steps.
@@ -34,9 +40,7 @@ type participant struct {
 	key, steps []byte
 	firstStep  *step
 	// isWrite is set if the finish stores anything.
-	isWrite bool
-	// wasHot is set if the coordinator knew the key as hot when it made the plan.
-	wasHot           bool
+	isWrite          bool
 	mayBorrow        bool
 	hasPendingRecord bool
 	group            uint64
@@ -62,14 +66,14 @@ func decodeSteps(encodedSteps []byte, stepCount int, group uint64) []step {
 		size, _ := operation.Decode(encodedSteps)
 		steps[index] = step{
 			key: operation.Key, encoded: encodedSteps[:size:size], isWrite: operation.Opcode.IsWrite(),
-			group: group,
+			takesStock: operation.HasLowerBound && operation.Delta < 0, group: group,
 		}
 		encodedSteps = encodedSteps[size:]
 	}
 	return steps
 }
 
-// newPlan prepares the steps outside the group of anchor, which is one of them.
+// newPlan prepares the steps outside the group of anchor, which is one of them. Two unknown groups may differ.
 func newPlan(steps []step, anchor *step) plan {
 	p := plan{steps: steps, anchor: anchor.key, anchorGroup: anchor.group}
 	for index := range steps {
@@ -77,8 +81,8 @@ func newPlan(steps []step, anchor *step) plan {
 		steps[index].isLent = false
 	}
 	for index := range steps {
-		if steps[index].group != anchor.group {
-			p.addParticipant(&steps[index])
+		if s := &steps[index]; s.group != anchor.group || s.group == unknownGroup && !bytes.Equal(s.key, anchor.key) {
+			p.addParticipant(s)
 		}
 	}
 	return p

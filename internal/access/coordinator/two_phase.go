@@ -275,16 +275,22 @@ func (t *twoPhaseCommit) handleCommitResult(_ uint64, result *wire.Result, err e
 		t.endAttempt(0)
 		t.reportNotApplied(err)
 	case result.Status == wire.StatusConflict && !t.hasPassedTimeBounds(result), result.Status == wire.StatusAborted:
+		var advice wire.Advice
 		if result.Status == wire.StatusAborted {
 			t.refusedLoans = t.loans
+		} else {
+			advice = t.learnFromCommitConflict(result)
 		}
 		t.endAttempt(0)
-		t.retry(result.Status)
+		t.retryAfterAdvice(result.Status, advice)
 	case result.Status == wire.StatusNotOwned:
 		if err := t.addRefusedSteps(result); err != nil {
 			t.endAttempt(0)
 			t.reportNotApplied(err)
 			return
+		}
+		if t.markHotSteps() {
+			t.markLoans(len(t.prepares.votes))
 		}
 		t.prepareParticipants()
 	case result.Status == wire.StatusOK:

@@ -23,7 +23,8 @@ import (
 //
 // An idempotent transaction may have another anchor than its first key. The OpPrepare of that key then has the
 // IdempotencyKey, the first attempt and the Fingerprint, and the OpCommit has KeepsResult instead. Until the OpFinish
-// stores the idempotency record, the intent blocks every operation on its key or with its idempotency key.
+// stores the idempotency record, the intent blocks every operation with its idempotency key. Before
+// version.SharedPendingRecords, it also makes the lock of a read exclusive.
 //
 // Pass the Effects of the commit to the OpFinish of each such key, and list the key in Participants if it may change or
 // has a pending record.
@@ -127,6 +128,18 @@ const (
 // HashAnchor names anchor to a caller that has the key too. Another caller may lack the right to read it.
 func HashAnchor(anchor []byte) []byte {
 	return binary.LittleEndian.AppendUint64(nil, xxhash.Sum64(anchor))
+}
+
+// SetLoanAnchor names, in the StatusConflict of a two-phase OpCommit, the anchor of the loan that it has met. It needs
+// version.CommitAdvice.
+func (r *Result) SetLoanAnchor(anchor []byte) { r.Revision = xxhash.Sum64(anchor) }
+
+// GetLoanAnchorHash returns [HashAnchor] of the argument of [Result.SetLoanAnchor], or nil.
+func (r *Result) GetLoanAnchorHash() []byte {
+	if r.Revision == 0 {
+		return nil
+	}
+	return binary.LittleEndian.AppendUint64(nil, r.Revision)
 }
 
 // UsesLoans reports whether a valid transactional operation has a field that needs version.Loans.

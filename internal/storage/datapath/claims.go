@@ -104,7 +104,7 @@ func (s *Server) findClaim(key []byte, isShared bool, maxNumber uint64) *claim {
 func (s *Server) findOldestBlocker(c *claim) (oldest wire.TransactionID) {
 	for _, claimed := range c.keys {
 		intent := s.config.Store.GetOldestIntent(claimed.queue.key)
-		isBlocker := intent != nil && (claimed.isWrite || intent.BlocksReads(s.log.Now())) &&
+		isBlocker := intent != nil && (claimed.isWrite || s.blocksReads(intent)) &&
 			s.config.Store.Ownership().Find(intent.Key).IsAcquired()
 		if isBlocker && (oldest.IsZero() || intent.ID.Compare(oldest) < 0) {
 			oldest = intent.ID

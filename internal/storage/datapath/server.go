@@ -57,6 +57,7 @@ type Store interface {
 	runs.Store
 	ObserveWork(observer store.WorkObserver)
 	GetOldestIntent(key []byte) *transactions.Intent
+	FindPendingRecord(key, idempotencyKey []byte) *transactions.Intent
 	SessionTime(now int64) int64
 	Stamp() wire.Stamp
 	ShedsWrites(admittedBytes int) bool

@@ -5,9 +5,11 @@ import (
 	"math"
 	"time"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/admission"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
+	"github.com/hollowbrook/hollowbrook/internal/storage/transactions"
 )
 
 // checkArrival is [ownership.SpanState.CheckArrival] for all keys that operation needs of span, which has its key.
@@ -42,6 +44,10 @@ func (s *Server) canAdmitCleanup() bool {
 // maxLocklessCount is the number of prepares in a row that take no lock after which all waiters of a key resume.
 const maxLocklessCount = 2
 
+// maxAdvisedAge is the age from which a transaction waits for a lock although advice might spare it that. So one that
+// cannot follow the advice does not starve.
+const maxAdvisedAge = time.Second
+
 // lockQueue orders the operations that wait for one key. It only saves work and prevents starvation: the store
 // checks the locks again. Once the key is free, its waiters resume in their order up to the first prepare, because
 // the later ones would meet its lock. New prepares queue behind them. Prepares on a key that is sold out, or that
@@ -52,6 +58,10 @@ type lockQueue struct {
 	// holder is the oldest transaction with an intent on key, as of the check with the number checkCount.
 	holder     wire.TransactionID
 	checkCount uint64
+	// hasEarlierWaiter is set once that check has left an operation waiting for holder.
+	hasEarlierWaiter bool
+	// loanAnchor is nil unless holder shares a loan.
+	loanAnchor []byte
 	// blocksReads is set if reads must wait for holder.
 	blocksReads bool
 	// prepareEntry is the number of the entry with the last prepare that has resumed. If that takes a shared lock,
@@ -67,13 +77,21 @@ type lockQueue struct {
 
 // lockWait is what a batch of waitsForLock waits for.
 type lockWait struct {
-	queue  *lockQueue
-	opcode wire.Opcode
+	// queue is nil if the operation is a repeat that waits only for the end of pendingRecord. It then holds no prepare
+	// back, because any number of other transactions may share the lock.
+	queue         *lockQueue
+	pendingRecord *transactions.Intent
+	opcode        wire.Opcode
 	// transaction has the fields that decide whether the operation may wait.
 	transaction wire.Transaction
 	isShared    bool
 	// mayBorrow is set for a prepare that may share its lock with the like, although it blocks reads.
-	mayBorrow  bool
+	mayBorrow bool
+	// takesAdvice is set for a prepare whose transaction could share a loan of the key. With that or mayBorrow,
+	// transaction has its Anchor.
+	takesAdvice bool
+	// isUntried is set for a prepare that has queued behind other waiters, and has met no lock itself.
+	isUntried  bool
 	hasYielded bool
 	isRead     bool
 	// passesSharedLocks is set unless the operation writes the key or is a prepare. If it waited for a lock that does
@@ -92,15 +110,23 @@ func (s *Server) parkLocked(from *origin, operations, key []byte) {
 	switch {
 	case !s.isServing():
 		_ = s.refuseAll(from, operations, wire.StatusNotLeader)
-	case !s.parkBehindLock(from, &chain, key):
+	case s.parkBehindLock(from, &chain, key) == nil:
 		_ = s.refuseAll(from, operations, wire.StatusOverloaded)
 	}
 }
 
-// parkBehindLock returns false if there is no capacity. It leaves half of the queue to handoffs and reads.
-func (s *Server) parkBehindLock(from *origin, chain *operationChain, key []byte) bool {
+// parkBehindLock returns nil if there is no capacity. It leaves half of the queue to handoffs and reads.
+func (s *Server) parkBehindLock(from *origin, chain *operationChain, key []byte) *lockWait {
 	if !s.canPark(len(chain.encoded), s.config.QueueBytes/2) {
-		return false
+		return nil
+	}
+	if first := &chain.first; len(first.IdempotencyKey) > 0 && first.Opcode.IsTransactional() {
+		intent := s.config.Store.FindPendingRecord(first.Key, first.IdempotencyKey)
+		if intent != nil && mayWaitFor(first, intent) {
+			wait := &lockWait{pendingRecord: intent}
+			s.parkBatch(waitsForLock, from, chain.encoded).lock = wait
+			return wait
+		}
 	}
 	queue := s.parked.lockQueues[string(key)]
 	if queue == nil {
@@ -113,19 +139,55 @@ func (s *Server) parkBehindLock(from *origin, chain *operationChain, key []byte)
 	if wait.opcode.IsTransactional() && wait.opcode != wire.OpLookUpRecord {
 		transaction := chain.first.GetTransaction()
 		wait.transaction = wire.Transaction{ID: transaction.ID, HoldsNoLock: transaction.HoldsNoLock}
-		wait.isShared = wait.opcode == wire.OpPrepare && takesSharedLock(&chain.first, &transaction)
+		wait.isShared = wait.opcode == wire.OpPrepare && s.takesSharedLock(&chain.first, &transaction)
 		wait.mayBorrow = chain.first.MayLend
+		if wait.takesAdvice = chain.first.TakesAdvice && canRunOnLoan(transaction); wait.takesAdvice || wait.mayBorrow {
+			wait.transaction.Anchor = bytes.Clone(transaction.Anchor)
+		}
 		if wait.opcode != wire.OpPrepare {
 			wait.claim = s.addClaim(transaction, wait.number)
 		}
 	}
 	wait.passesSharedLocks = wait.isRead || wait.claim != nil && !wait.claim.writesKey(key)
 	s.parkBatch(waitsForLock, from, chain.encoded).lock = wait
-	return true
+	return wait
 }
 
-func takesSharedLock(prepare *wire.Operation, transaction *wire.Transaction) bool {
-	return !prepare.IsExclusive && len(prepare.IdempotencyKey) == 0 && !transaction.HasWriteStep()
+func mayWaitFor(operation *wire.Operation, intent *transactions.Intent) bool {
+	if operation.Opcode == wire.OpLookUpRecord {
+		return true
+	}
+	transaction := operation.GetTransaction()
+	return transaction.MayWaitFor(intent.ID)
+}
+
+func canRunOnLoan(prepare wire.Transaction) bool {
+	var step wire.Operation
+	return prepare.NextStep(&step) && step.CanRunOnLoan() && !prepare.NextStep(&step)
+}
+
+// needsAdvice reports whether the prepare of wait could share a loan of its key with another plan. If it waited
+// instead, it would lock a hot key for itself or end the loan of all others, and its coordinator would learn nothing.
+func (s *Server) needsAdvice(wait *lockWait) bool {
+	loanAnchor := wait.queue.loanAnchor
+	hasOtherPlan := !wait.mayBorrow || loanAnchor != nil && !bytes.Equal(loanAnchor, wait.transaction.Anchor)
+	return wait.takesAdvice && hasOtherPlan && s.log.Now()-wait.transaction.ID.StartTime < maxAdvisedAge.Milliseconds()
+}
+
+// canJoinLoan reports whether the prepare of wait has queued only behind operations that have since left.
+func (s *Server) canJoinLoan(wait *lockWait) bool {
+	queue := wait.queue
+	return wait.isUntried && wait.mayBorrow && queue.loanAnchor != nil && !queue.hasEarlierWaiter &&
+		bytes.Equal(queue.loanAnchor, wait.transaction.Anchor) && s.findClaim(queue.key, false, wait.number) == nil
+}
+
+func (s *Server) takesSharedLock(prepare *wire.Operation, transaction *wire.Transaction) bool {
+	return !prepare.IsExclusive && !transaction.HasWriteStep() &&
+		(len(prepare.IdempotencyKey) == 0 || version.SharedPendingRecords.IsEnabled(s.config.Store.Settings().ClusterVersion))
+}
+
+func (s *Server) blocksReads(intent *transactions.Intent) bool {
+	return intent.BlocksReads(s.log.Now(), s.config.Store.Settings().ClusterVersion)
 }
 
 // queuePrepare keeps a new prepare from overtaking the operations that wait for its key. It reports whether it has
@@ -138,7 +200,7 @@ func (d *dispatcher) queuePrepare(chain *operationChain) bool {
 		return false
 	}
 	transaction := chain.first.GetTransaction()
-	isShared := takesSharedLock(&chain.first, &transaction)
+	isShared := s.takesSharedLock(&chain.first, &transaction)
 	if s.parked.lockQueues[string(key)] == nil && s.findClaim(key, isShared, math.MaxUint64) == nil {
 		return false
 	}
@@ -147,7 +209,9 @@ func (d *dispatcher) queuePrepare(chain *operationChain) bool {
 		wire.SetYields(chain.encoded)
 		return false
 	}
-	if !s.parkBehindLock(&d.context.origin, chain, key) {
+	if wait := s.parkBehindLock(&d.context.origin, chain, key); wait != nil {
+		wait.isUntried = true
+	} else {
 		d.refuseChain(chain, wire.StatusOverloaded)
 	}
 	return true
@@ -156,14 +220,23 @@ func (d *dispatcher) queuePrepare(chain *operationChain) bool {
 // hasLockWaitEnded reports whether batch should be dispatched again.
 func (s *Server) hasLockWaitEnded(batch *parkedBatch, state *ownership.State, now time.Duration) bool {
 	wait := batch.lock
+	if awaited := wait.pendingRecord; awaited != nil {
+		return s.config.Store.FindPendingRecord(awaited.Key, awaited.Pending.IdempotencyKey) != awaited ||
+			!state.Find(awaited.Key).IsAcquired()
+	}
 	queue := wait.queue
 	if queue.checkCount != s.parked.checkCount {
 		queue.checkCount = s.parked.checkCount
 		queue.holder = wire.TransactionID{}
+		queue.hasEarlierWaiter = false
 		if intent := s.config.Store.GetOldestIntent(queue.key); intent != nil {
 			queue.holder = intent.ID
-			queue.blocksReads = intent.BlocksReads(s.log.Now())
+			queue.blocksReads = s.blocksReads(intent)
 			queue.locklessCount = 0
+			queue.loanAnchor = nil
+			if intent.IsLent() {
+				queue.loanAnchor = intent.Anchor
+			}
 		} else if queue.locklessCount >= maxLocklessCount && s.writes.appliedNumber >= queue.prepareEntry {
 			queue.releaseCheckCount = s.parked.checkCount
 		}
@@ -172,7 +245,11 @@ func (s *Server) hasLockWaitEnded(batch *parkedBatch, state *ownership.State, no
 	case !state.Find(queue.key).IsAcquired(): // The lock has moved with its key.
 		return true
 	case !queue.holder.IsZero() && (queue.blocksReads || !wait.passesSharedLocks):
-		mustYield := !wait.transaction.MayWaitFor(queue.holder)
+		if s.canJoinLoan(wait) {
+			return true
+		}
+		mustYield := !wait.transaction.MayWaitFor(queue.holder) || s.needsAdvice(wait)
+		queue.hasEarlierWaiter = queue.hasEarlierWaiter || !mustYield
 		if mustYield && wait.opcode == wire.OpPrepare {
 			wire.SetYields(batch.operations)
 		}
@@ -203,6 +280,9 @@ func (s *Server) getOldestHolder(key []byte) wire.TransactionID {
 // endLockWait follows the dispatch or the expiry of a batch.
 func (s *Server) endLockWait(wait *lockWait, hasResumed bool, now time.Duration) {
 	queue := wait.queue
+	if queue == nil {
+		return
+	}
 	queue.waiterCount--
 	if wait.claim != nil {
 		s.removeClaim(wait.claim)

@@ -164,6 +164,28 @@ func TestResolvesHaveABoundedShareOfAnOverloadedGroup(t *testing.T) {
 	}
 }
 
+func TestRepeatThatWaitsForAPendingRecordHoldsNoOtherPrepareBack(t *testing.T) {
+	l := newOwner(t)
+	settings := store.Settings{Revision: 1, ClusterVersion: version.MaxCluster}
+	l.apply(replication.Proposal{Data: store.EncodeSettings(settings)})
+	c := l.connect("client", transport.RoleWrite)
+	newIdempotentRead := func(number uint64, idempotencyKey string) wire.Operation {
+		header := newHeader(number)
+		header.Anchor = []byte("anchor")
+		header.Fingerprint = 1
+		prepare := newTransactional(wire.OpPrepare, lockedKey, header, newGet(lockedKey))
+		prepare.IdempotencyKey = []byte(idempotencyKey)
+		return prepare
+	}
+	require.Equal(t, wire.StatusOK, c.run(newIdempotentRead(1, "first")).Status)
+	lookup := c.send(1, wire.NewRecordLookup([]byte(lockedKey), []byte("first"), 1))
+	l.serve()
+	require.Equal(t, wire.StatusOK, c.run(newIdempotentRead(2, "second")).Status)
+	require.Zero(t, c.results[lookup].Status)
+	c.run(newFinish(1, 0))
+	require.Equal(t, wire.StatusAborted, c.results[lookup].Status, "there is no record")
+}
+
 func TestReadersDoNotStarveAWaitingWrite(t *testing.T) {
 	l := newOwner(t)
 	c := l.connect("client", transport.RoleWrite)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
@@ -71,9 +72,14 @@ func (t *transactionApplier) runOperation() (isFinal bool, err error) {
 	switch {
 	case err != nil:
 		return false, err
-	case blocker != nil && transaction.MayWaitFor(blocker.ID):
+	case blocker != nil && transaction.MayWaitFor(blocker.ID) && !t.locksAnchorOf(blocker):
 		t.responses.addLocked(blocker.Key, t.operation)
 		return false, nil
+	case blocker != nil && blocker.IsLent() && t.takesCommitAdvice():
+		conflict := wire.Result{Sequence: t.operation.Sequence, Status: wire.StatusConflict}
+		conflict.SetLoanAnchor(blocker.Anchor)
+		t.appendFinalResult(&conflict)
+		return true, nil
 	case blocker != nil:
 		return t.refuseConflict(false), nil
 	case t.runner.HasFailed():
@@ -184,16 +190,57 @@ func (t *transactionApplier) runSteps() (blocker *transactions.Intent, err error
 		if !canRun {
 			return nil, t.refuseSteps(steps[index:])
 		}
-		isExclusive := step.Opcode.IsWrite() || t.operation.IsExclusive || t.hasPendingRecord()
+		isExclusive := step.Opcode.IsWrite() || t.operation.IsExclusive ||
+			t.hasPendingRecord() && !s.settings.Enables(version.SharedPendingRecords)
 		blocker := s.transactions.FindBlocker(step.Key, isExclusive, s.logTime)
 		if blocker != nil && !t.replacesLock(blocker) {
-			return blocker, nil
+			return t.refuseBlockedSteps(steps[index:], blocker)
 		}
 		if err := t.runStep(step); err != nil {
 			return nil, err
 		}
 	}
 	return nil, nil
+}
+
+// takesCommitAdvice reports whether t.operation is a two-phase commit that learns how to avoid a lock that it meets.
+func (t *transactionApplier) takesCommitAdvice() bool {
+	return t.operation.Opcode == wire.OpCommit && !t.transaction.ID.IsZero() &&
+		t.store.state.settings.Enables(version.CommitAdvice)
+}
+
+// locksAnchorOf reports whether t.operation is a commit that has prepared the anchor of the loan of blocker. No
+// borrower can then commit, so a wait would last until all have failed.
+func (t *transactionApplier) locksAnchorOf(blocker *transactions.Intent) bool {
+	if blocker.IsLent() && t.takesCommitAdvice() {
+		for key := range wire.DecodeKeys(t.transaction.Participants) {
+			if bytes.Equal(key, blocker.Anchor) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// refuseBlockedSteps returns blocker, which the first of steps has met, unless it answers with steps that need a
+// prepare. A commit that cannot apply here would otherwise hold a loan's borrowers back, or fail again with its plan.
+func (t *transactionApplier) refuseBlockedSteps(
+	steps []decodedOperation, blocker *transactions.Intent,
+) (*transactions.Intent, error) {
+	s := &t.store.state
+	if t.operation.Opcode != wire.OpCommit || !s.settings.Enables(version.CommitAdvice) {
+		return blocker, nil
+	}
+	// Transactions that begin with this key borrow it even from the anchor's group, so all others have to join them.
+	key := steps[0].Key
+	canBorrow := t.takesCommitAdvice() && blocker.IsLentTo(t.operation.Key) && !bytes.Equal(key, t.operation.Key)
+	if canBorrow && s.transactions.HasPendingRecords(key) {
+		t.runner.RefuseStep(&steps[0].Operation)
+	}
+	if err := t.refuseSteps(steps[1:]); err != nil || t.runner.HasFailed() {
+		return nil, err
+	}
+	return blocker, nil
 }
 
 // replacesLock reports whether t.operation passes intent, an exclusive lock of its own transaction.

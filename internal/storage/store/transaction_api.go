@@ -25,6 +25,11 @@ func (s *Store) GetOldestIntent(key []byte) *transactions.Intent {
 	return s.transactions.Load().GetOldestIntent(key)
 }
 
+// FindPendingRecord is [transactions.Table.FindPendingRecord]. It waits neither for an entry nor for the disk.
+func (s *Store) FindPendingRecord(key, idempotencyKey []byte) *transactions.Intent {
+	return s.transactions.Load().FindPendingRecord(key, idempotencyKey)
+}
+
 // EstimateBulkBytes is [transactions.Table.EstimateBulkBytes]. It waits neither for an entry nor for the disk.
 func (s *Store) EstimateBulkBytes(id wire.TransactionID, size int) int {
 	return s.transactions.Load().EstimateBulkBytes(id, size)

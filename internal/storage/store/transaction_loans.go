@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/semantics"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine"
 	"github.com/hollowbrook/hollowbrook/internal/storage/transactions"
@@ -58,6 +59,9 @@ func (t *transactionApplier) lendRecord() (isLent bool, err error) {
 		len(t.current.Value) > wire.MaxLentValueSize {
 		return false, err
 	}
+	if s.settings.Enables(version.EvaluatedLoans) && t.wouldFail(&steps[0].Operation) {
+		return false, nil
+	}
 	intent := transactions.Intent{
 		ID:          t.transaction.ID,
 		Key:         t.operation.Key,
@@ -76,6 +80,16 @@ func (t *transactionApplier) lendRecord() (isLent bool, err error) {
 	t.appendFinalResult(&wire.Result{Sequence: t.operation.Sequence, Status: wire.StatusOK, Value: t.resultValue})
 	t.fillCache(steps[0].dataKey, source)
 	return true, nil
+}
+
+// wouldFail reports whether step fails on t.current. Its prepare then waits for the end of any loan, and reports the
+// failure without a lock. A sold-out stock has no commit records that refuse a loan, and that loan would fail the
+// commits of all transactions that have the stock as their anchor.
+func (t *transactionApplier) wouldFail(step *wire.Operation) bool {
+	var evaluation semantics.Evaluation
+	current := t.current
+	evaluation.Evaluate(step, &current, t.store.state.logTime, t.store.state.revision+1)
+	return evaluation.Result.Status != wire.StatusOK && !step.Flags.Has(wire.FlagOptional)
 }
 
 // mayShareLoan reports whether holder, the oldest intent on the key of step or nil, permits a loan for t.operation.

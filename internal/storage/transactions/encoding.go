@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
@@ -221,7 +222,7 @@ func (t *Table) decodeEntry(reader *wire.Reader) (isValid bool) {
 		}
 		isWithinLimits := max(len(intent.Key), len(intent.Anchor)) <= wire.MaxKeySize &&
 			len(intent.Record.Value) <= wire.MaxValueSize && intent.BulkSize <= wire.MaxBulkSize
-		blocker := t.FindBlocker(intent.Key, intent.excludesReaders(), 0)
+		blocker := t.locks[string(intent.Key)].getBlocker(intent.excludesReaders(), 0, version.MaxCluster)
 		isValid = isWithinLimits && (blocker == nil || intent.IsLent() && blocker.IsLentTo(intent.Anchor))
 		t.insertIntent(intent)
 	}

@@ -18,8 +18,6 @@ type loan struct {
 	id wire.TransactionID
 	// finishedRevision is the highest that a finish has stored, or 0.
 	finishedRevision uint64
-	// pendingRecords has those intents that have one, by its idempotency key.
-	pendingRecords map[string]*Intent
 }
 
 // PendingRecord is the idempotency record that the finish of an intent stores, without its result.
@@ -72,25 +70,32 @@ func (l *lock) shareLoan(intent *Intent) {
 	} else {
 		intent.loan = &loan{id: intent.loan.id, finishedRevision: intent.loan.finishedRevision}
 	}
+}
+
+func (l *lock) addPendingRecord(intent *Intent) {
 	if !intent.HasPendingRecord() {
 		return
 	}
-	if intent.loan.pendingRecords == nil {
-		intent.loan.pendingRecords = map[string]*Intent{}
+	if l.pendingRecords == nil {
+		l.pendingRecords = map[string]*Intent{}
 	}
-	intent.loan.pendingRecords[string(intent.Pending.IdempotencyKey)] = intent
+	l.pendingRecords[string(intent.Pending.IdempotencyKey)] = intent
 }
 
 // FindPendingRecord returns the intent on key that has a pending record with idempotencyKey, or nil.
 func (t *Table) FindPendingRecord(key, idempotencyKey []byte) *Intent {
-	switch holder := t.FindBlocker(key, true, 0); {
-	case holder == nil:
-	case holder.IsLent():
-		return holder.loan.pendingRecords[string(idempotencyKey)]
-	case bytes.Equal(holder.Pending.IdempotencyKey, idempotencyKey):
-		return holder
+	t.lockMutex.Lock()
+	defer t.lockMutex.Unlock()
+	if l := t.locks[string(key)]; l != nil {
+		return l.pendingRecords[string(idempotencyKey)]
 	}
 	return nil
+}
+
+// HasPendingRecords reports whether any intent on key has a pending record.
+func (t *Table) HasPendingRecords(key []byte) bool {
+	l := t.locks[string(key)]
+	return l != nil && len(l.pendingRecords) > 0
 }
 
 // IsBusyAnchor reports whether a lock on key would fail many commits.
@@ -123,6 +128,9 @@ func (t *Table) OpenLoan(borrowed *wire.Loan, logTime int64) (isOpen bool) {
 	if copied == nil {
 		return t.MayCommit(borrowed.ID, logTime)
 	}
+	// Commits that fail, as after a sell-out, store no new copy. The resolver must not end the loan that they still use.
+	t.lastSerial++
+	copied.serial = t.lastSerial
 	effects := wire.DecodeEffects(copied.Effects)
 	borrowed.Record, isOpen = effects.FindRecord(borrowed.Record.Key)
 	return isOpen

@@ -82,11 +82,12 @@ func (i *Intent) GetCommittedRecord(commitTime int64) semantics.Record {
 
 // BlocksReads reports whether a read at logTime must wait. A write may already be acknowledged. A shared lock
 // blocks once its key is due, because a transaction that has seen the key may still commit.
-func (i *Intent) BlocksReads(logTime int64) bool {
-	return i.excludesReaders() || i.Record.IsExpired(logTime)
+func (i *Intent) BlocksReads(logTime int64, clusterVersion uint32) bool {
+	return i.excludesReaders() || i.Record.IsExpired(logTime) ||
+		i.HasPendingRecord() && !version.SharedPendingRecords.IsEnabled(clusterVersion)
 }
 
-func (i *Intent) excludesReaders() bool { return i.IsWrite || i.IsExclusive || i.HasPendingRecord() }
+func (i *Intent) excludesReaders() bool { return i.IsWrite || i.IsExclusive }
 
 // CommitRecord shows that a transaction has committed, until all its intents are written. Its exported fields are
 // immutable.
@@ -117,6 +118,8 @@ type Serial uint64
 type lock struct {
 	key     []byte
 	intents []*Intent
+	// pendingRecords has those intents that have one, by its idempotency key.
+	pendingRecords map[string]*Intent
 }
 
 func (l *lock) findIntent(id wire.TransactionID) (index int, found bool) {
@@ -125,15 +128,15 @@ func (l *lock) findIntent(id wire.TransactionID) (index int, found bool) {
 	})
 }
 
-// Table is the intents, commit records and aborted IDs of one group. Only GetOldestIntent and EstimateBulkBytes
-// may run concurrently with a change.
+// Table is the intents, commit records and aborted IDs of one group. Only GetOldestIntent, FindPendingRecord and
+// EstimateBulkBytes may run concurrently with a change.
 type Table struct {
 	// ClusterVersion selects the rules. It is not encoded: the store sets it for each entry.
 	ClusterVersion uint32
 	// TimeLead is how far the log time is ahead of the cluster time, and so how long it stands still. It is set likewise.
 	TimeLead time.Duration
 
-	// lockMutex is held for changes of locks and of their intents, and by those two methods.
+	// lockMutex is held for changes of locks and of their intents, and by those three methods.
 	lockMutex    sync.Mutex
 	locks        map[string]*lock
 	orderedLocks *btree.BTreeG[*lock]
@@ -184,11 +187,11 @@ func (t *Table) FindBlocker(key []byte, isWrite bool, logTime int64) *Intent {
 	if t.intentCount == 0 {
 		return nil
 	}
-	return t.locks[string(key)].getBlocker(isWrite, logTime)
+	return t.locks[string(key)].getBlocker(isWrite, logTime, t.ClusterVersion)
 }
 
-func (l *lock) getBlocker(isWrite bool, logTime int64) *Intent {
-	if l != nil && (isWrite || l.intents[0].BlocksReads(logTime)) {
+func (l *lock) getBlocker(isWrite bool, logTime int64, clusterVersion uint32) *Intent {
+	if l != nil && (isWrite || l.intents[0].BlocksReads(logTime, clusterVersion)) {
 		return l.intents[0]
 	}
 	return nil
@@ -198,7 +201,7 @@ func (l *lock) getBlocker(isWrite bool, logTime int64) *Intent {
 func (t *Table) FindFirstBlocker(span keyspace.Span, logTime int64) (blocker *Intent) {
 	if t.intentCount > 0 {
 		t.visitLocks(span, func(l *lock) bool {
-			blocker = l.getBlocker(false, logTime)
+			blocker = l.getBlocker(false, logTime, t.ClusterVersion)
 			return blocker == nil
 		})
 	}
@@ -275,6 +278,7 @@ func (t *Table) insertIntent(intent Intent) {
 		if intent.IsLent() {
 			l.shareLoan(&intent)
 		}
+		l.addPendingRecord(&intent)
 		l.intents = slices.Insert(l.intents, index, &intent)
 		t.countIntent(&intent, 1)
 	}
@@ -334,9 +338,7 @@ func (t *Table) RemoveIntent(key []byte, id wire.TransactionID) *Intent {
 	} else {
 		l.intents = slices.Delete(l.intents, index, index+1)
 	}
-	if intent.IsLent() {
-		delete(intent.loan.pendingRecords, string(intent.Pending.IdempotencyKey))
-	}
+	delete(l.pendingRecords, string(intent.Pending.IdempotencyKey))
 	if len(l.intents) == 0 {
 		delete(t.locks, string(key))
 		t.orderedLocks.Delete(l)
