@@ -149,9 +149,10 @@ func (e *Engine) endRound(c *call) {
 			waitEndTime = c.sendTime
 		}
 		// An overdraft counts as a wait beyond the target. So the user's other operations, which need credit, get some.
+		// Without its bound, a long one would take the window to its floor, and leave the rate unused afterwards.
 		var overdraftWait time.Duration
 		if l.overdraftEndTime > c.submitTime {
-			overdraftWait = targetRoundWait + l.overdraftEndTime - c.submitTime
+			overdraftWait = min(targetRoundWait+l.overdraftEndTime-c.submitTime, 2*lateRoundWait)
 		}
 		l.adaptWindow(int(c.roundPosition), waitEndTime-c.submitTime+overdraftWait, e.now-c.submitTime+overdraftWait, e.now)
 	}

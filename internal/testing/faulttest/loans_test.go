@@ -22,7 +22,6 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
-	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
@@ -167,15 +166,11 @@ func TestCheckoutsWithThreeHotCountersAgreeOnAnAnchor(t *testing.T) {
 func TestCheckoutsWithFourHotCountersAgreeOnAnAnchorWithinASecond(t *testing.T) {
 	suite.RequireFull(t)
 	t.Parallel()
-	const minCount = 50
-	violation := knownbug.FindViolation(20, 48, func(seed uint64) error {
+	const minCount, startSeed, runCount = 50, 20, 48
+	for seed := uint64(startSeed); seed < startSeed+runCount; seed++ {
 		s := startSaleWithHotCounters(t, seed, "z/revenue", "a/tax")
-		if duration := s.measureAnchorAgreement(minCount, 3*time.Second); duration > time.Second {
-			return fmt.Errorf("the sale took %s to reach %d checkouts in 100 ms", duration, minCount)
-		}
-		return nil
-	})
-	knownbug.ExpectFailure(t, "hot-keys-agree-on-anchor-late", "to reach", violation)
+		require.LessOrEqual(t, s.measureAnchorAgreement(minCount, 3*time.Second), time.Second, "seed %d", seed)
+	}
 }
 
 // startInterruptedSale returns a sale whose coordinator has paused for good, and whose leaders end no transaction.
