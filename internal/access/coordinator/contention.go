@@ -172,7 +172,8 @@ func (t *twoPhaseCommit) learnFromConflicts() (weightiest wire.Advice) {
 		case advice != 0 && t.failureCount > 0 && c.contendedKeys.countConflicts(key) > 0:
 			c.markHot(key, 0) // A client with few calls would need seconds to count that many conflicts.
 		default:
-			if c.contendedKeys.add(key); c.contendedKeys.isHot(key) {
+			c.contendedKeys.add(key)
+			if c.contendedKeys.isHot(key) {
 				c.markHot(key, 0)
 			}
 		}

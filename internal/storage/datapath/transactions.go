@@ -141,7 +141,8 @@ func (s *Server) parkBehindLock(from *origin, chain *operationChain, key []byte)
 		wait.transaction = wire.Transaction{ID: transaction.ID, HoldsNoLock: transaction.HoldsNoLock}
 		wait.isShared = wait.opcode == wire.OpPrepare && s.takesSharedLock(&chain.first, &transaction)
 		wait.mayBorrow = chain.first.MayLend
-		if wait.takesAdvice = chain.first.TakesAdvice && canRunOnLoan(transaction); wait.takesAdvice || wait.mayBorrow {
+		wait.takesAdvice = chain.first.TakesAdvice && canRunOnLoan(transaction)
+		if wait.takesAdvice || wait.mayBorrow {
 			wait.transaction.Anchor = bytes.Clone(transaction.Anchor)
 		}
 		if wait.opcode != wire.OpPrepare {

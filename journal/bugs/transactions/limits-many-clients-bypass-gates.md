@@ -27,6 +27,17 @@ Simulated checkouts a second from the third to the sixth second of three times t
 | Wait at the scarcest limiter, and owe the others | With three scarce groups the goodput fell to 280 in some seconds. A transaction now passes them in turn |
 | A floor of one start in 2 s | Clients with few calls had refusals for 3 s after the overload. It is two a second |
 
+Measured on a separate machine of 32 cores whose host was contended, in three alternating runs of commit 93907b2d and of a build with these fixes, those of [hot keys](hot-keys-collapse-checkouts.md) and unrelated ones.
+There is no artificial capacity, and the timeout is 1 s. The peak was not measured, so the second row does not confirm the 85%.
+
+| Load | Before | After |
+| --- | --- | --- |
+| 30,000 checkouts/s from 8 clients, p50 in ms; none fails | 9.1; 6.3; 6.0 | 16.5; 6.8; 5.8 |
+| 90,000/s from 2,000 clients on four groups that share two cores: successes a second in the last 4 of 8 s | 40; 3,100; 1,600 | 12,400; 14,700; 10,300 |
+| The same, in the first 2 s | 380; 1,700; 1,800 | 4,400; 4,000; 350 |
+
+So on real processes the backlog of such a step still takes about 3 s to clear.
+
 **Cost.** The engine decodes each Prepare and two-phase Commit once more. During an overload a checkout waits for up to half of its timeout before it starts.
 
 **Limits.** Each direct client may start two checkouts a second, so 400 of them keep only 0.8 of a peak of 500. A client of release 0.3.0 repeats a refused call until half of its timeout has passed.
