@@ -18,9 +18,16 @@ func (r *replica) requestRebuild(cause error) {
 		return
 	}
 	if err := r.store.MarkOutvoted(); err != nil {
-		r.node.config.Logger.Warn("marking the store as outvoted failed; it would serve after a restart", "error", err)
+		r.node.config.Logger.Warn("marking the store as outvoted failed; a restart before a retry forgets that", "error", err)
+		r.node.process.Executor.After(rebuildPollInterval, r.retryOutvotedMark)
 	}
 	r.startRebuild(cause)
+}
+
+func (r *replica) retryOutvotedMark() {
+	if r.node.process.GetRunningReplica() == r && r.store.MarkOutvoted() != nil {
+		r.node.process.Executor.After(rebuildPollInterval, r.retryOutvotedMark)
+	}
 }
 
 func (r *replica) startRebuild(cause error) {

@@ -1,0 +1,68 @@
+package node
+
+import (
+	"errors"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
+)
+
+// markerFaultFS cannot create the file OUTVOTED while isFull is true.
+type markerFaultFS struct {
+	vfs.FS
+	isFull *atomic.Bool
+}
+
+func (f markerFaultFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if f.isFull.Load() && strings.HasSuffix(name, "OUTVOTED") {
+		return nil, syscall.ENOSPC
+	}
+	return f.FS.Create(name, category)
+}
+
+// checkVoteSurvivesRestart outvotes a replica that cannot store that, and cannot be rebuilt because a voter is down.
+func checkVoteSurvivesRestart(t *testing.T, freesSpace bool) error {
+	c := startScrubCluster(t, replication.Limits{})
+	var isFull atomic.Bool
+	isFull.Store(true)
+	configure := c.configure
+	c.configure = func(config *Config) {
+		configure(config)
+		config.FS = markerFaultFS{config.FS, &isFull}
+	}
+	outvoted := c.getFollower()
+	restart := func() *replica {
+		c.kill(outvoted)
+		c.start(outvoted)
+		c.waitUntil(func() bool { return outvoted.node.process.GetRunningReplica() != nil })
+		return outvoted.node.process.GetRunningReplica()
+	}
+	r := restart()
+	c.waitUntilReady(outvoted)
+	c.kill(c.getLeader())
+	c.world.RunFor(2 * time.Second)
+	r.requestRebuild(errAwaitsRebuild)
+	isFull.Store(!freesSpace)
+	c.world.RunFor(time.Second)
+	require.Empty(t, c.failures, "the replica was rebuilt")
+	if !restart().awaitsRebuild.Load() {
+		return errors.New("the replica has forgotten the vote")
+	}
+	return nil
+}
+
+func TestVoteIsStoredOnceTheDiskHasSpace(t *testing.T) {
+	require.NoError(t, checkVoteSurvivesRestart(t, true))
+}
+
+func TestVoteSurvivesARestartOnAFullDisk(t *testing.T) {
+	knownbug.ExpectFailure(t, "full-disk-forgets-scrub-vote", "forgotten", checkVoteSurvivesRestart(t, false))
+}
