@@ -1,10 +1,12 @@
 package recovery
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
@@ -110,13 +112,24 @@ func (m holderModel) hasCurrentHolder() bool {
 // searchHolders visits every order of starts, moves, queries and restarts, with one empty, rolled-back or
 // unwritable voter.
 func searchHolders(replaces func(Claim, Holder) bool) (stateCount int, hasTwoHolders bool) {
-	first := holderModel{voters: [2]modelVoter{firstModelVoter, firstModelVoter}}
-	first.directories[0].lastTerm = 1
-	unwritable := first
+	unwritable := newHolderModel()
 	unwritable.isUnwritable = true
 	unwritable.hasLostDisk = true
-	visited := map[holderModel]bool{first: true, unwritable: true}
-	for queue := []holderModel{first, unwritable}; len(queue) > 0; queue = queue[1:] {
+	return searchHoldersFrom(replaces, newHolderModel(), unwritable)
+}
+
+func newHolderModel() holderModel {
+	first := holderModel{voters: [2]modelVoter{firstModelVoter, firstModelVoter}}
+	first.directories[0].lastTerm = 1
+	return first
+}
+
+func searchHoldersFrom(replaces func(Claim, Holder) bool, queue ...holderModel) (stateCount int, hasTwoHolders bool) {
+	visited := map[holderModel]bool{}
+	for _, first := range queue {
+		visited[first] = true
+	}
+	for ; len(queue) > 0; queue = queue[1:] {
 		joinedCount := 0
 		for _, directory := range queue[0].directories {
 			if directory.hasJoined {
@@ -150,4 +163,16 @@ func TestNoTwoDirectoriesJoinUnderOneID(t *testing.T) {
 		_, hasTwoHolders = searchHolders(replaces)
 		require.True(t, hasTwoHolders, name)
 	}
+}
+
+func TestNoTwoDirectoriesJoinBesideAnUnwritableAndARolledBackVoter(t *testing.T) {
+	t.Parallel()
+	suite.RequireFull(t)
+	first := newHolderModel()
+	first.isUnwritable = true
+	var violation error
+	if _, hasTwoHolders := searchHoldersFrom(Claim.Replaces, first); hasTwoHolders {
+		violation = errors.New("two directories run one replica")
+	}
+	knownbug.ExpectFailure(t, "unwritable-voter-forgets-holder", "two directories", violation)
 }

@@ -15,3 +15,6 @@ With the condition it finds none in 486,888 states. The unwritable disk is the o
 **Tests.** `TestReplicaMovesBesideAVoterThatCannotStoreItsAddress`, which fails without the fix, and `TestNoTwoDirectoriesJoinUnderOneID`. The original reproduction passes.
 
 **Cost.** Such a join takes a second longer. If that voter later restarts and the third voter's disk is also rolled back, an empty node at the former address is admitted.
+
+**Open as `unwritable-voter-forgets-holder`.** The model shows that case (`TestNoTwoDirectoriesJoinBesideAnUnwritableAndARolledBackVoter`, expected to fail). Both voters then have the disks that they had before the move, so no rule
+of theirs can refuse the empty node and admit an emptied one. Not counting the unstored admission restores the outage above. A preallocated file would cover a full disk, but no failing or stuck one; it was not built.
