@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
@@ -49,6 +50,12 @@ func TestRandomTransactionsAreSpreadIfTheGroupsCanCarryThem(t *testing.T) {
 	document := run(t, newConfig(t, fmt.Sprintf(text, false), 8))
 	sale := document.Streams[0]
 	require.Less(t, float64(sale.Failed), 0.05*float64(sale.Scheduled), describeChanges(document))
+	var violation error
+	if sale.Failed > 0 {
+		violation = fmt.Errorf("%d of %d transactions failed; skips: %v", sale.Failed, sale.Scheduled,
+			document.ControlPlane.Skips)
+	}
+	knownbug.ExpectFailure(t, "random-transactions-are-spread-late", "transactions failed", violation)
 }
 
 // A group's disk serves a sixth of the operations that its core would. The targets have read nothing, so their

@@ -15,6 +15,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/control/scheduler"
 	"github.com/hollowbrook/hollowbrook/internal/storage/sampler"
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 	"github.com/hollowbrook/hollowbrook/internal/testing/result"
 	"github.com/hollowbrook/hollowbrook/internal/testing/scenario"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simulator"
@@ -143,6 +144,36 @@ func checkOneSplitPerBurst(t *testing.T, seed uint64) error {
 func TestBurstCausesAtMostOneSplit(t *testing.T) {
 	t.Parallel()
 	require.NoError(t, checkOneSplitPerBurst(t, 204))
+}
+
+// checkChangeCount returns an error if the bursts of seed cause over four changes, or one splits two routes of a group.
+func checkChangeCount(t *testing.T, seed uint64) error {
+	changes := listChanges(runBursts(t, generateBursts(seed)))
+	if len(changes) > 4 {
+		return fmt.Errorf("the bursts caused %d changes", len(changes))
+	}
+	for index, change := range changes {
+		for _, earlier := range changes[:index] {
+			if earlier.Group == change.Group && change.AtS-earlier.AtS < maxBurstSeconds {
+				return fmt.Errorf("one burst caused a further change of its group: %s", change)
+			}
+		}
+	}
+	return nil
+}
+
+// In the first series a burst outgrows its relief, and in the second it overloads two groups.
+func TestBurstCausesOneChangeOfEachGroupThatItOverloads(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{476, 858} {
+		require.NoError(t, checkChangeCount(t, seed), "seed %d", seed)
+	}
+}
+
+// Each of three bursts levels the groups anew, and the later ones must cut several routes for that.
+func TestBurstsAboveTheClusterCapacityCauseFewChanges(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "bursts-cause-repeated-changes", "the bursts caused", checkChangeCount(t, 2421))
 }
 
 // In these series a burst outgrows its relief, overloads two groups, or exceeds the cluster's capacity. Up to each
