@@ -23,3 +23,4 @@ The peak resident size in MiB within 10 s, for 2,000 connections that read nothi
 The first two rows still exceed the budget by up to a fifth. The likely cause, not profiled, is garbage: the runtime's limit does not stop allocation while the collector lacks a core.
 Some small transactions of another client timed out meanwhile, both before and after; none was refused for memory afterwards.
 `PUBSUB CHANNELS` still collects the names of all gateways before it reserves its reply.
+The first case, at 64 MiB, now reaches 109 MiB. That budget leaves only 16 MiB for the code.
