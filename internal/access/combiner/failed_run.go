@@ -8,7 +8,28 @@ import (
 )
 
 // A run that exceeds a limit has no commit to verify its reads. They may be from several loads, so the limit may be
-// that of a state which has never existed.
+// that of a state which has never existed. Such a run gets little time, and is repeated on one load of its keys. If
+// that run needs further loads too, its reads are verified.
+
+// hasUnverifiedRecord reports whether a round without locks has a record that no first load of one instant has read.
+func (v *View) hasUnverifiedRecord() bool {
+	if v.locks.Locks != nil {
+		return false
+	}
+	for _, e := range v.entries {
+		if e.isLoaded && (!e.isFresh || v.isSpeculative) {
+			return true
+		}
+	}
+	return false
+}
+
+func (j *queuedJob) listKeysToLoad() [][]byte {
+	if len(j.failedKeys) == 0 {
+		return j.ListKeys()
+	}
+	return slices.Concat(j.failedKeys, j.ListKeys())
+}
 
 // recordFailedReads precedes the undoing of a run that has failed.
 func (v *View) recordFailedReads() {
@@ -49,6 +70,17 @@ func (v *View) hasFailedOnCurrentRecords(store Transactor, deadline time.Duratio
 
 // finishFailedJob ends the first job with cause, unless it has to run again on current records.
 func (q *queue) finishFailedJob(store Transactor, cause error) {
+	if v := &q.view; v.isProvisional {
+		job := &q.jobs[0]
+		job.hasFullRunTime = true
+		job.isDeclined = job.isDeclined || v.isSpeculative
+		for _, e := range v.failedReads {
+			job.failedKeys = append(job.failedKeys, e.key)
+		}
+		v.isProvisional = false
+		clear(v.entries)
+		return
+	}
 	deadline, _ := getEarliestLimits(q.jobs)
 	switch isCurrent, err := q.view.hasFailedOnCurrentRecords(store, deadline); {
 	case isCurrent:

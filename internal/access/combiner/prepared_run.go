@@ -39,8 +39,8 @@ func (r *delegatedRound) runWithPrepares() {
 	v.isSpeculative = true
 	jobCount := r.runJobs(plainLoader{r.leaders}, r.calls.count)
 	v.isSpeculative = false
-	if len(r.jobs) == 0 || r.jobs[0].Job != first {
-		return // It has ended, or has left the queue.
+	if len(r.jobs) == 0 || r.jobs[0].Job != first || r.jobs[0].isDeclined {
+		return // It has ended, has left the queue, or runs again in the gateway.
 	}
 	digests := r.calls.digests
 	r.collectCalls(jobCount, false)

@@ -39,6 +39,9 @@ type queuedJob struct {
 	isLoneRead bool
 	// mayWrite is set if the job's last call for a leader was not read-only.
 	mayWrite bool
+	// hasFullRunTime is set once a run has succeeded, or a provisional one has failed after reading failedKeys.
+	hasFullRunTime bool
+	failedKeys     [][]byte
 }
 
 // queue runs the jobs that share keys. Its fields belong to its goroutine unless they say otherwise.
@@ -268,6 +271,7 @@ func (q *queue) runJobs(store Transactor, maxCount int) (jobCount int) {
 			err = errNotLoaded
 		default:
 			q.view.clusterVersion = q.combiner.GetClusterVersion()
+			q.view.isProvisional = jobCount == 0 && !job.hasFullRunTime && q.view.hasUnverifiedRecord()
 			err = q.view.runJob(job, jobCount == 0)
 		}
 		if errors.Is(err, errNotLoaded) {
@@ -291,6 +295,7 @@ func (q *queue) runJobs(store Transactor, maxCount int) (jobCount int) {
 		case err == nil:
 			job := &q.jobs[jobCount]
 			job.hasWritten = q.view.hasRunWritten
+			job.hasFullRunTime = true
 			isIndependent := len(job.request.Jobs) == 1 && job.anchor == nil
 			job.isLoneRead = q.view.isSpeculative && isIndependent && q.view.discardLoneRead()
 			job.request.hasStarted = true

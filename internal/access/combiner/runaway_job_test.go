@@ -1,15 +1,12 @@
 package combiner
 
 import (
-	"fmt"
 	"strconv"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 )
 
 // The other jobs of the queue wait during each run.
@@ -32,10 +29,7 @@ func TestRunawayJobOnAChangingKeyGetsItsTimeLimitOnce(t *testing.T) {
 				view.Fail(errTestLimit)
 			}
 		}))
-		var violation error
-		if totalRunTime >= 2*timeLimit {
-			violation = fmt.Errorf("the job has run for %v with a time limit of %v", totalRunTime, timeLimit)
-		}
-		knownbug.ExpectFailure(t, "runaway-script-runs-twice", "the job has run for", violation)
+		require.GreaterOrEqual(t, totalRunTime, timeLimit)
+		require.LessOrEqual(t, totalRunTime, timeLimit+maxRunTime)
 	})
 }

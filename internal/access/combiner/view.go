@@ -131,6 +131,8 @@ type View struct {
 	undoLog       []undoRecord
 	// failedReads has the entries that the last run has read, if that has started its round and exceeded a limit.
 	failedReads []*entry
+	// isProvisional is set if the run starts its round on records of several instants, and may be repeated on one load.
+	isProvisional bool
 	// overwrites has the bytes that the current run has changed in place.
 	overwrites []overwrite
 	err        error
@@ -140,9 +142,9 @@ type View struct {
 }
 
 // LimitRunTime returns how long a run may take that would otherwise have timeout. A run that delays the commit of
-// earlier jobs gets little time. If it fails, it is repeated after that commit.
+// earlier jobs gets little time. If it fails, it is repeated after that commit. So does a provisional one.
 func (v *View) LimitRunTime(timeout time.Duration) time.Duration {
-	if v.isFirstJob {
+	if v.isFirstJob && !v.isProvisional {
 		return timeout
 	}
 	return min(timeout, maxRunTime)
@@ -360,6 +362,8 @@ func (v *View) runJob(job Job, isFirst bool) error {
 	}
 	if err != nil && isFirst && !errors.Is(err, errNotLoaded) && !errors.Is(err, ErrNoMemory) {
 		v.recordFailedReads()
+	} else {
+		v.isProvisional = false
 	}
 	if err != nil {
 		for _, changed := range slices.Backward(v.overwrites) {
@@ -384,7 +388,7 @@ func (v *View) loadRecords(store Transactor, deadline time.Duration, jobs []queu
 	}
 	maxKeyCount := wire.MaxTransactionKeyCount
 	for _, job := range jobs {
-		for _, key := range job.ListKeys() {
+		for _, key := range job.listKeysToLoad() {
 			e := v.entries[string(key)]
 			isNeeded := len(key) <= wire.MaxKeySize && (e == nil || !e.isLoaded && !e.isWritten)
 			isListed := func(get wire.Operation) bool { return bytes.Equal(get.Key, key) }
