@@ -69,8 +69,7 @@ its time is at most that of any archived event that it lacks. The rule needs no 
 | A name does not tell which events of a segment follow a cut inside it, so the rule refused times that `archive status` listed, under leads of 20 s | Those times are unlisted, until each shard has passed that segment |
 | The log of an hourly point is deleted | A merged segment keeps the earliest time of its events |
 
-A Finish has only the log time of its commit, so its event counts from its own entry. The anchor's events have the exact time, which leaves `restore-misses-late-finish` for a commit that writes nothing there.
-Closing it needs another field in the commit record, the result and the Finish. A write without a lead also limits no ordinary point while the log exists, and no cut at the end of a shard whose archiver is down (from reading the code).
+A Finish has only the log time of its commit, and a write without a lead at first limited no cut. [Both are closed](../bugs/backup/restore-misses-late-finish.md).
 
 Each shard ends a segment at the present of all keys, not of its own. An idle shard's stamp would otherwise lag, and with it the cut that all shards have.
 

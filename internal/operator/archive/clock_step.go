@@ -33,6 +33,19 @@ func (x *index) limitToMissingEvents(feedID uint64, stamp wire.Stamp, timeMs int
 	return timeMs
 }
 
+// limitToMissingStamps is limitToMissingEvents for the events without a lead. The stamps of an idle cluster lag, so
+// such an event can follow the cut at stamp, and still precede its time after a step back.
+func (x *index) limitToMissingStamps(feedID uint64, stamp wire.Stamp, timeMs int64) int64 {
+	for _, segments := range x.segments {
+		for _, s := range selectFeed(segments, feedID) {
+			if s.end > stamp && s.firstStampMs != 0 {
+				timeMs = min(timeMs, max(s.firstStampMs, (stamp+1).GetTime()))
+			}
+		}
+	}
+	return timeMs
+}
+
 // stepMarks is what the other segments of a feed show about the times of one.
 type stepMarks struct {
 	// isTimeRevoked is set if the cluster time has since stepped back to before completeMs. stepMs is then the lowest

@@ -237,3 +237,44 @@ func TestExactCutStatesNoTimeThatAnUnstatedStepBackRepeats(t *testing.T) {
 	}
 	checkCut()
 }
+
+// No segment states or contradicts the step, and the write after it has no lead.
+func TestRestoreStatesNoTimeAfterAMissingWriteThatFollowsAnIdlePeriod(t *testing.T) {
+	t.Parallel()
+	for _, stepMs := range []int64{3000, 10_000} {
+		m := newTimeModel(t, 1)
+		m.runWrites(5000, 0, len(m.shards))
+		for range 15 {
+			m.nowMs += 1000
+			m.recordShard(0)
+			m.recordShard(1)
+		}
+		cut := point{feedID: timeModelFeedID, stamp: m.shards[0].end, completeMs: m.nowMs, timeMs: m.nowMs}
+		m.nowMs -= stepMs
+		m.stamps[0] = wire.GetTimeStamp(m.nowMs)
+		m.shards[1].pending = []wire.Event{{Stamp: m.stamps[0]}}
+		m.writes = append(m.writes, modelWrite{m.stamps[0], m.nowMs})
+		m.nowMs += stepMs + 1000
+		m.recordShard(1)
+		for _, points := range [][]point{nil, {cut}} {
+			x := m.getIndex()
+			x.points = points
+			for targetMs := cut.timeMs; targetMs > modelStartMs; targetMs -= 250 {
+				planned, err := x.planTarget(Target{Time: time.UnixMilli(targetMs)})
+				if err != nil && targetMs > cut.timeMs-stepMs+maxTimeError.Milliseconds() {
+					require.ErrorIs(t, err, ErrNotCovered)
+					continue
+				}
+				require.NoError(t, err)
+				require.NoError(t, m.findMissingWrite(planned))
+			}
+		}
+	}
+}
+
+func TestWindowKeepsOnlyTheTimeOfATimeMarker(t *testing.T) {
+	w := window{indexes: map[string]int{}}
+	w.addEvent(&wire.Event{IsIdempotencyRecord: true, Stamp: wire.GetTimeStamp(modelStartMs), LeadMs: 4000})
+	require.Empty(t, w.events)
+	require.EqualValues(t, modelStartMs-4000, w.earliestMs)
+}

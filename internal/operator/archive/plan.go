@@ -129,6 +129,9 @@ func (x *index) planTargetFrom(b base, target Target) (_ plan, isComplete bool) 
 		if p.feedID == b.FeedID && isSuitable(p) {
 			if planned, isComplete := x.planFrom(b, p.stamp, p.completeMs); isComplete {
 				planned.timeMs = x.limitToMissingEvents(b.FeedID, p.stamp, p.completeMs)
+				if !p.isExact { // The marker of an exact cut raises the stamps to its time.
+					planned.timeMs = x.limitToMissingStamps(b.FeedID, p.stamp, planned.timeMs)
+				}
 				return planned, true
 			}
 		}
@@ -182,5 +185,6 @@ func (x *index) findStamp(feedID uint64, timeMs int64) (stamp wire.Stamp, comple
 		completeMs = max(completeMs, findCompleteTime(selectFeed(segments, feedID), stamp))
 	}
 	completeMs = x.limitToMissingEvents(feedID, stamp, min(completeMs, timeMs))
+	completeMs = x.limitToMissingStamps(feedID, stamp, completeMs)
 	return stamp, completeMs, timeMs-completeMs <= maxTimeError.Milliseconds()
 }

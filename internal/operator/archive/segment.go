@@ -15,7 +15,7 @@ import (
 const (
 	logDirectory, mergedDirectory = "log", "merged"
 	// The high half of the end stamp is a directory, which thus has the segments of 72 minutes.
-	segmentNameFormat = "%016x/%08x/%08x-%016x-%016x-%016x-%x-%x-%x-%x.zst"
+	segmentNameFormat = "%016x/%08x/%08x-%016x-%016x-%016x-%x-%x-%x-%x-%x.zst"
 	// maxSegmentSize bounds the decoded size. A writer exceeds its target only by the events of one stamp.
 	maxSegmentSize = 1 << 30
 )
@@ -37,7 +37,9 @@ type segment struct {
 	steps stepMarks
 	// The lead of a merged segment has only firstMs: the earliest time of any event that it replaces, or 0.
 	lead stampLead
-	size int64
+	// firstStampMs is the time of the first event's stamp in a log segment, or 0.
+	firstStampMs int64
+	size         int64
 }
 
 // stampLead summarizes the events whose stamps were ahead of their times. The stamp of a time in (firstMs, lastMs]
@@ -88,7 +90,7 @@ func getShardPrefix(shard int, isMerged bool) string {
 func (s segment) getName() string {
 	return getShardPrefix(s.shard, s.isMerged) + fmt.Sprintf(segmentNameFormat, s.feedID, uint32(s.end>>32),
 		uint32(s.end), uint64(s.start), s.completeMs, s.latestMs, //nolint:gosec // These are the halves of end.
-		s.lead.firstMs, s.lead.lastMs, s.lead.maxMs, s.acceptedMs)
+		s.lead.firstMs, s.lead.lastMs, s.lead.maxMs, s.acceptedMs, s.firstStampMs)
 }
 
 // listSegments returns the segments of shard that end at or after position of feedID, or belong to a later feed. They
@@ -107,7 +109,7 @@ func (a *Archive) listSegments(ctx context.Context, shard int, feedID uint64, po
 			s := segment{shard: shard, isMerged: isMerged, size: object.Size}
 			var high, low wire.Stamp
 			_, err := fmt.Sscanf(object.Name[len(prefix):], segmentNameFormat, &s.feedID, &high, &low, &s.start,
-				&s.completeMs, &s.latestMs, &s.lead.firstMs, &s.lead.lastMs, &s.lead.maxMs, &s.acceptedMs)
+				&s.completeMs, &s.latestMs, &s.lead.firstMs, &s.lead.lastMs, &s.lead.maxMs, &s.acceptedMs, &s.firstStampMs)
 			s.end = high<<32 | low
 			if err != nil || s.getName() != object.Name || s.start > s.end {
 				return nil, fmt.Errorf("%s is not a segment of the archive; remove it", a.store.Locate(object.Name))
@@ -149,10 +151,11 @@ var (
 	})
 )
 
-// writeSegment stores events, which are in stamp order. It sets the lead of a log segment.
+// writeSegment stores events, which are in stamp order. It sets the lead and firstStampMs of a log segment.
 func (a *Archive) writeSegment(ctx context.Context, s segment, events []wire.Event) error {
 	for index := 0; index < len(events) && !s.isMerged; index++ {
 		s.lead.addEvent(&events[index])
+		s.firstStampMs = events[0].Stamp.GetTime()
 	}
 	name := s.getName()
 	size := 2 * len(name)

@@ -29,6 +29,9 @@ type window struct {
 func (w *window) addEvent(event *wire.Event) {
 	timeMs := event.Stamp.GetTime() - event.LeadMs
 	w.earliestMs = min(cmp.Or(w.earliestMs, timeMs), timeMs)
+	if event.IsTimeMarker() {
+		return
+	}
 	index, isReplacement := w.indexes[string(event.Key)]
 	if !isReplacement || event.IsIdempotencyRecord {
 		index = len(w.events)

@@ -35,6 +35,10 @@ type Event struct {
 	IsOvertaken bool
 }
 
+// IsTimeMarker reports whether e only states the cluster time of a commit, in the feed of an archive. It has the form
+// of an idempotency record without a value.
+func (e *Event) IsTimeMarker() bool { return e.IsIdempotencyRecord && len(e.Value) == 0 }
+
 // An encoded event is a varint of IsDelete and, above that bit, the distance of its stamp from its block's, and then
 // the record. From cluster version 5 an extension may precede it: eventExtensionMark, a byte of the flags below, and a
 // varint of LeadMs if eventHasLead is set.

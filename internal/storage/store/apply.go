@@ -197,6 +197,7 @@ func (a *applier) applyBatch(batch batch, batchIndex int) error {
 				}
 			}
 			rest = rest[len(a.operation.encoded):]
+			capturedBytes := a.store.feeds.GetCapturedBytes()
 			needsSession := !hasLazySessions || a.operation.NeedsSession()
 			if needsSession && !hasOpenedSession {
 				hasOpenedSession = true
@@ -224,6 +225,9 @@ func (a *applier) applyBatch(batch batch, batchIndex int) error {
 			}
 			if err != nil {
 				return err
+			}
+			if a.operation.Opcode == wire.OpCommit && a.store.feeds.GetCapturedBytes() == capturedBytes {
+				a.transactions.captureCommitTime()
 			}
 			a.splitLargeBlocks()
 			if a.responses.isPartFull() && len(rest) > 0 {

@@ -150,6 +150,20 @@ func (a *applier) captureIdempotencyRecord(storageKey []byte, record *engine.Rec
 	}})
 }
 
+// captureCommitTime follows t.operation, a commit without an event. The events of its finishes have only its log time,
+// so the archives get its cluster time if that is earlier.
+func (t *transactionApplier) captureCommitTime() {
+	s := &t.store.state
+	selected := t.store.feeds.SelectArchives()
+	if selected == 0 {
+		return
+	}
+	record := s.transactions.FindCommit(t.begin().ID)
+	if record != nil && record.Stamp == s.stamp && record.Time > t.entryTime {
+		t.captureEvent(selected, &wire.Event{IsIdempotencyRecord: true, Record: wire.Record{Key: record.Anchor}})
+	}
+}
+
 // captureEvent sets the stamp of event and its lead, and appends it to the selected feeds.
 func (a *applier) captureEvent(selected feed.Selection, event *wire.Event) {
 	s := &a.store.state

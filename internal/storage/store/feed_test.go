@@ -18,7 +18,6 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/storage/feed"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
-	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 )
 
 const testFeedID = 2
@@ -446,22 +445,21 @@ func TestEventHasTheLeadOfItsStampOverAClusterTimeThatHasSteppedBack(t *testing.
 	}
 }
 
-// A finish states only the log time of its commit.
-func TestEventOfALateFinishAfterAStepBackHasTheTimeOfItsCommit(t *testing.T) {
-	r := newStampedReplica(t, 1)
-	start := r.startFeed(0)
-	r.write(newPrepare(newID(1), newPut("k3", "finished late")))
-	logTime := r.now
-	r.now -= 4000
-	commitMs := r.now
-	r.now += 500
-	r.write(newStampedFinish(newID(1), "k3", logTime, r.Stamp()+1))
-	event := r.readChanges(start).events[0]
-	var violation error
-	if delayMs := event.Stamp.GetTime() - event.LeadMs - commitMs; delayMs > 0 {
-		violation = fmt.Errorf("the time of the event is %d ms after its commit", delayMs)
+// A finish states only the log time of its commit, so an archive needs the cluster time from the anchor's group.
+func TestCommitAfterAStepBackStatesItsTimeWithoutAWriteOnItsGroup(t *testing.T) {
+	for name, step := range map[string]wire.Operation{"get": newGet(anchorKey), "put": newPut(anchorKey, "v")} {
+		r := newStampedReplica(t, 1)
+		start := r.startArchiveFeed()
+		r.requireStatus(wire.StatusOK, newDecision(newID(1), "remote", newGet(anchorKey)))
+		require.Empty(t, r.readChangesOf(keyspace.Span{}, start).events, "the log time is not ahead")
+		r.now -= 4000
+		result := r.write(newDecision(newID(2), "remote", step))
+		events := r.readChangesOf(keyspace.Span{}, start).events
+		require.Len(t, events, 1, name)
+		require.Equal(t, name == "get", events[0].IsTimeMarker())
+		require.Equal(t, result.GetCommitStamp(), events[0].Stamp)
+		require.Equal(t, r.now, events[0].Stamp.GetTime()-events[0].LeadMs)
 	}
-	knownbug.ExpectFailure(t, "restore-misses-late-finish", "500 ms after its commit", violation)
 }
 
 func (r *testReplica) startArchiveFeed() wire.Stamp {

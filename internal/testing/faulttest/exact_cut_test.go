@@ -69,7 +69,7 @@ func (b *backup) addEvents(t *testing.T, reader *feedReader) *backup {
 	require.NoError(t, reader.err)
 	for _, event := range reader.events {
 		switch {
-		case event.Stamp > b.result.Stamp:
+		case event.Stamp > b.result.Stamp, event.IsTimeMarker():
 		case event.IsIdempotencyRecord:
 			require.NoError(t, b.addPage(pb.Section_SECTION_IDEMPOTENCY, event.Record.Append(nil)))
 		case event.IsDelete:
