@@ -42,7 +42,7 @@ type Caller struct {
 	isContinuation bool
 	continuation   atomic.Pointer[Caller]
 	hasDeparted    atomic.Bool
-	// login is that of the first Forward.
+	// login is that of SetLogin, or of the first Forward.
 	login atomic.Pointer[users.Login]
 
 	// The calls in the inbox and their totals. inbox.mutex guards these.
@@ -60,6 +60,9 @@ func (e *Engine) NewCaller(receiver Receiver) *Caller { return &Caller{engine: e
 // and watches take no capacity from those of writers.
 func (e *Engine) NewReadRoleCaller() *Caller { return &Caller{engine: e, hasReadRole: true} }
 
+// SetLogin names the login that has authorized the submitted operations of c. It must precede them.
+func (c *Caller) SetLogin(login *users.Login) { c.login.Store(login) }
+
 // GetContinuation returns the caller for the later rounds of work that c has begun, such as the commit that follows
 // the reads of a script. On an overloaded route they go before the first rounds of all callers.
 func (c *Caller) GetContinuation() *Caller {
@@ -68,6 +71,7 @@ func (c *Caller) GetContinuation() *Caller {
 	}
 	if c.continuation.Load() == nil {
 		created := &Caller{engine: c.engine, receiver: c.receiver, hasReadRole: c.hasReadRole, isContinuation: true}
+		created.login.Store(c.login.Load())
 		c.continuation.CompareAndSwap(nil, created)
 	}
 	return c.continuation.Load()

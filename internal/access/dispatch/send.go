@@ -103,7 +103,7 @@ func (e *Engine) sendReadyCalls(g *group) {
 		case c.isNearDeadline(e.now, sendMargin):
 			e.failCall(c, ErrTimeout)
 		case e.hasInvalidLogin(c):
-			e.failCall(c, errOutsideGrant)
+			e.failInvalidLogin(c)
 		default:
 			e.sendCall(c)
 		}
@@ -168,7 +168,7 @@ func (e *Engine) sendQuantum(q *routeQueue) bool {
 		case c.isNearDeadline(e.now, sendMargin):
 			e.failCall(c, ErrTimeout)
 		case e.hasInvalidLogin(c):
-			e.failCall(c, errOutsideGrant)
+			e.failInvalidLogin(c)
 		default:
 			q.backlog.endTurn(f)
 			e.sendCall(c)

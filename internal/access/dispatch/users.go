@@ -17,11 +17,26 @@ func (e *Engine) loadUsersSnapshot() {
 	}
 }
 
-// hasInvalidLogin reports whether c is forwarded for a user that has since been removed or changed. Such a call
-// outlasts its connection for a timeout that its client has chosen.
+// hasInvalidLogin reports whether c must fail because its user has since been removed or changed. A forwarded call
+// outlasts its connection for a timeout that its client has chosen. Any other keeps its login unreleased, so that nodes
+// refuse all requests that state versions until it ends.
 func (e *Engine) hasInvalidLogin(c *call) bool {
 	table := e.usersSnapshot.Table
-	return table != nil && c.isForwarded() && !c.caller.login.Load().IsValidIn(table)
+	if table == nil || !c.isForwarded() && (e.usersSnapshot.Versions == nil || c.getOpcode().IsCleanup()) {
+		return false
+	}
+	login := c.caller.login.Load()
+	return login != nil && !login.IsValidIn(table)
+}
+
+// failInvalidLogin ends c after hasInvalidLogin. A submitted call may have the scripts of other users too, so it only
+// times out early.
+func (e *Engine) failInvalidLogin(c *call) {
+	if c.isForwarded() {
+		e.failCall(c, errOutsideGrant)
+	} else {
+		e.failCall(c, ErrTimeout)
+	}
 }
 
 // adoptUsers takes the table that refusal, which has wire.StatusOutdatedUsers, may have.

@@ -265,6 +265,7 @@ func (c *connection) setLogin(login *users.Login) {
 	} else {
 		c.caller = c.engine.NewReadRoleCaller()
 	}
+	c.caller.SetLogin(login)
 	if c.hasDeparted.Load() {
 		c.caller.MarkDeparted()
 	}

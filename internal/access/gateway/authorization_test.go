@@ -194,6 +194,13 @@ func (c secureCluster) testComputedKeys(t *testing.T) {
 		require.Regexp(t, noKeyPermission, report.runCommand("EVAL", source, "0", "order1"))
 	}
 	require.Regexp(t, noKeyPermission, report.runCommand("EVAL", "return redis.call('GET', 'sec' .. 'ret')", "0"))
+
+	c.mustRun(t, "user add auditor --role read")
+	auditor := c.logIn(t, "auditor")
+	for deadline := time.Now().Add(testTimeout); c.describeUser(t, "auditor").DeniedLoad == 0; {
+		require.True(t, time.Now().Before(deadline), "no denial of a write was counted")
+		require.Regexp(t, "^-", auditor.runCommand("EVAL_RO", "return redis.call('DEL', 'order:1')", "0"))
+	}
 }
 
 // describeUser returns the zero value while the catalog does not answer.

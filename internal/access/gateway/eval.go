@@ -202,21 +202,29 @@ func (r *jobRun) runEntry(entry *command, arguments [][]byte) (reply []byte, err
 	case entry.flags&notInScript != 0:
 		r.output.WriteError("ERR This command is not allowed from script")
 	case entry.role == transport.RoleWrite && r.isReadOnly:
+		if r.scope.server != nil && !r.job.login.CanWrite() { // No leader runs a script of such a user.
+			r.recordDenial(arguments[0])
+		}
 		r.output.WriteError("ERR Write commands are not allowed from read-only scripts.")
 	case !entry.isWithinPrefixes(r.job.login.Prefixes, arguments):
 		if r.scope.server == nil { // A leader knows neither the user nor its address.
 			return nil, errNeedsGateway
 		}
-		r.job.deniedCount++
-		if r.job.deniedCount > r.job.recordedDeniedCount { // A repeated run must not count again.
-			r.job.recordedDeniedCount++
-			r.scope.recordDenial(getName(arguments[0]))
-		}
+		r.recordDenial(arguments[0])
 		r.output.WriteError(errorNoKeyPermission)
 	default:
 		entry.run(&r.scope, arguments)
 	}
 	return r.output.Buffer, r.view.Err()
+}
+
+// recordDenial is [scope.recordDenial] for a command of a script. A repeated run does not count it again.
+func (r *jobRun) recordDenial(name []byte) {
+	r.job.deniedCount++
+	if r.job.deniedCount > r.job.recordedDeniedCount {
+		r.job.recordedDeniedCount++
+		r.scope.recordDenial(getName(name))
+	}
 }
 
 // mustPrecede reports whether the order of b and a SCRIPT command matters. It does not for scripts that are cached.

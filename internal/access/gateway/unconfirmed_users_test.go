@@ -95,9 +95,11 @@ func TestGatewayWithUsersOfALaggingGroupAppliesNoWriteOfARemovedUser(t *testing.
 	waitForReply(":0\r\n", "EXISTS", "a:relay", "a:plain", "a:script", "a:transaction", "z:transaction")
 }
 
+// The gateway's timeout exceeds the test's, so the other user must not wait for that of the removed one's command.
 func TestGatewayWithoutTheCatalogAppliesNoWriteOfARemovedUser(t *testing.T) {
 	t.Parallel()
-	c := secureCluster{Cluster: clustertest.Start(t, localcluster.Options{Groups: 1, NoAutoSplit: true, Secure: true})}
+	options := localcluster.Options{Groups: 1, NoAutoSplit: true, Secure: true, GatewayTimeout: 3 * testTimeout}
+	c := secureCluster{Cluster: clustertest.Start(t, options)}
 	c.directory = filepath.Dir(c.CredentialsFile)
 	c.mustRun(t, "user add former --role write --timeout 1m")
 	connect := func(name string) (connection *rawClient) {

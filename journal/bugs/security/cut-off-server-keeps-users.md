@@ -30,7 +30,7 @@ that the cluster has version 5. The reply "unknown method" counts as the built-i
 
 ## Cost and limits
 
-- An unconfirmed gateway's requests have up to 12 bytes more. A removal with a command in progress stops a group through such a gateway for up to `--timeout`.
+- An unconfirmed gateway's requests have up to 12 bytes more. A removal with a command in progress [stops such a gateway](removal-stalls-cut-off-gateway.md) until that has failed.
 - A group whose members are all cut off from the catalog still admits a removed user's direct clients. The command names its nodes (`cut-off-group-keeps-users`, open).
   A gateway must not give them the table, because its certificate could then create an admin. A relay through another group's node was not tried.
 - A cut-off gateway without any request learns of nothing, so its `AUTH` and its metrics still accept the password.
