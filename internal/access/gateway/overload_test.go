@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bufio"
+	"fmt"
 	"net"
 	"slices"
 	"strings"
@@ -149,6 +150,8 @@ type openLoop struct {
 	// window, unless nil, counts the calls that begin. It is the last of windows.
 	window  atomic.Pointer[callCounts]
 	windows []*callCounts
+	// replies is the set of the replies that clients have received in time.
+	replies sync.Map
 }
 
 type callCounts struct{ callCount, successCount atomic.Int64 }
@@ -178,6 +181,7 @@ func (l *openLoop) callOnce(address string, text []byte, timeout time.Duration) 
 		return false
 	}
 	l.idle <- socket
+	l.replies.Store(reply, true)
 	return reply[0] != '-'
 }
 
@@ -194,8 +198,17 @@ func (l *openLoop) stop() (successShares []float64) {
 	return successShares
 }
 
-// The capacity limit is artificial, so the shares do not depend on the machine's speed. A stall of the machine loses
-// that capacity, so each share is the median of several windows.
+// countReceivedValues returns how many of count integers from firstValue on were replies that arrived in time.
+func (l *openLoop) countReceivedValues(firstValue, count int) (receivedCount int) {
+	for value := firstValue; value < firstValue+count; value++ {
+		_, isReceived := l.replies.Load(fmt.Sprintf(":%d\r\n", value))
+		receivedCount += int(countIf(isReceived))
+	}
+	return receivedCount
+}
+
+// The capacity limit is artificial. A stall of the machine loses that capacity, so the shares are relative to what the
+// group has served, and each is the median of several windows.
 func TestOverloadedGroup(t *testing.T) {
 	suite.RequireFull(t)
 	const capacity, windowCount = 200, 11
@@ -221,8 +234,21 @@ func TestOverloadedGroup(t *testing.T) {
 		return shares
 	}
 	t.Run("clients that leave before the timeout", func(t *testing.T) {
-		shares := measureShares(startOpenLoop(address, 3*capacity, DefaultTimeout/2, "INCR", "views"))
-		require.Greater(t, shares[0], 0.85/3)
+		// Each value of the counter is one unit of the group's work, and a window is one second's worth of them.
+		const firstValue, endValue = 3 * capacity, (3 + windowCount) * capacity
+		loop := startOpenLoop(address, 3*capacity, DefaultTimeout/2, "INCR", "views")
+		stop := sync.OnceValue(loop.stop)
+		defer stop()
+		require.Eventually(t, func() bool { return loop.countReceivedValues(endValue, 10*capacity) > 0 },
+			3*time.Minute, 100*time.Millisecond)
+		stop()
+		var receivedCounts []int
+		for value := firstValue; value < endValue; value += capacity {
+			receivedCounts = append(receivedCounts, loop.countReceivedValues(value, capacity))
+		}
+		t.Log(receivedCounts)
+		slices.Sort(receivedCounts)
+		require.Greater(t, receivedCounts[windowCount/2], capacity*85/100)
 	})
 	t.Run("script on a polled key", func(t *testing.T) {
 		const release = "if redis.call('GET', KEYS[1]) then return redis.call('DEL', KEYS[1]) end return 0"
