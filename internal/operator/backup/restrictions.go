@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/users"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/users/usertable"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
@@ -67,8 +69,9 @@ func findUser(list documents.UserList, name string) (user documents.UserStatus, 
 	return list.Users[index], true
 }
 
-// listChanges returns what gives r to a cluster that has list. It restores no removed user and raises no role.
-func (r Restrictions) listChanges(list documents.UserList) (changes []*pb.UserChange, _ error) {
+// listChanges returns what gives r to a cluster that has list. It widens no limit of that cluster. It also returns
+// the other changes with an error that matches errDisjointPrefixes.
+func (r Restrictions) listChanges(list documents.UserList) (changes []*pb.UserChange, conflict error) {
 	for _, user := range r.BuiltInUsers {
 		if !usertable.IsBuiltIn(user.Name) {
 			return nil, fmt.Errorf("user %.80q is not built in", user.Name)
@@ -78,7 +81,9 @@ func (r Restrictions) listChanges(list documents.UserList) (changes []*pb.UserCh
 			continue
 		}
 		change, err := user.newChange(current)
-		if err != nil {
+		if errors.Is(err, errDisjointPrefixes) {
+			conflict = errors.Join(conflict, err)
+		} else if err != nil {
 			return nil, fmt.Errorf("user %s: %w", user.Name, err)
 		}
 		if change != nil {
@@ -90,10 +95,24 @@ func (r Restrictions) listChanges(list documents.UserList) (changes []*pb.UserCh
 			changes = append(changes, &pb.UserChange{Action: pb.UserChange_REVOKE_CERTIFICATE, Serial: serial})
 		}
 	}
-	return changes, nil
+	return changes, conflict
 }
 
-// newChange returns nil if current has the restrictions of u.
+var errDisjointPrefixes = errors.New("no key is in both")
+
+// intersectPrefixes returns the prefixes of the keys that are in both first and second. first must be limited.
+func intersectPrefixes(first, second users.Prefixes) (shared users.Prefixes) {
+	shared = slices.DeleteFunc(slices.Concat(first, second), func(prefix []byte) bool {
+		return !first.Contains(prefix) || !second.Contains(prefix)
+	})
+	slices.SortFunc(shared, bytes.Compare)
+	return slices.CompactFunc(shared, bytes.Equal)
+}
+
+// isLowerLimit compares two limits, of which 0 is none.
+func isLowerLimit(limit, current uint32) bool { return limit != 0 && (current == 0 || limit < current) }
+
+// newChange returns nil if current has the restrictions of u, or stricter ones.
 func (u RestrictedUser) newChange(current documents.UserStatus) (*pb.UserChange, error) {
 	if u.IsRemoved {
 		return &pb.UserChange{Action: pb.UserChange_REMOVE, Name: u.Name}, nil
@@ -108,18 +127,26 @@ func (u RestrictedUser) newChange(current documents.UserStatus) (*pb.UserChange,
 			change.Role = role
 		}
 	}
-	if len(u.Prefixes) > 0 && !slices.Equal(u.Prefixes, current.Prefixes) {
-		change.SetsPrefixes = true
+	if len(u.Prefixes) > 0 {
 		prefixes, err := u.parsePrefixes()
 		if err != nil {
 			return nil, err
 		}
-		change.Prefixes = prefixes
+		currentPrefixes, _ := RestrictedUser{Prefixes: current.Prefixes}.parsePrefixes() // The catalog has formatted them.
+		shared := intersectPrefixes(prefixes, currentPrefixes)
+		if len(shared) == 0 {
+			return nil, fmt.Errorf(`user %s has the prefixes %q there and %q here, and %w; change them with "user update"`,
+				u.Name, u.Prefixes, current.Prefixes, errDisjointPrefixes)
+		}
+		if !slices.EqualFunc(shared, currentPrefixes, bytes.Equal) {
+			change.SetsPrefixes = true
+			change.Prefixes = shared
+		}
 	}
-	if u.Rate != 0 && u.Rate != current.Rate {
+	if isLowerLimit(u.Rate, current.Rate) {
 		change.Rate = &u.Rate
 	}
-	if u.MaxConnections != 0 && u.MaxConnections != current.MaxConnections {
+	if isLowerLimit(u.MaxConnections, current.MaxConnections) {
 		change.MaxConnections = &u.MaxConnections
 	}
 	if change.Role == 0 && !change.SetsPrefixes && change.Rate == nil && change.MaxConnections == nil {
@@ -149,6 +176,19 @@ func (c *Cluster) ApplyRestrictions(ctx context.Context, restrictions Restrictio
 	return nil
 }
 
+// applyUserChanges continues after a change that the catalog refuses.
+func (c *Cluster) applyUserChanges(ctx context.Context, changes []*pb.UserChange) (refusals []error, _ error) {
+	for _, change := range changes {
+		switch err := c.Admin.ChangeUser(ctx, change); {
+		case rpc.GetCode(err) == rpc.CodeConflict:
+			refusals = append(refusals, err)
+		case err != nil:
+			return nil, err
+		}
+	}
+	return refusals, nil
+}
+
 func (c *Cluster) changeUsers(ctx context.Context, restrictions Restrictions, superseded []Restrictions) error {
 	if len(restrictions.RevokedSerials) == 0 && len(restrictions.BuiltInUsers) == 0 && len(superseded) == 0 {
 		return nil
@@ -161,23 +201,19 @@ func (c *Cluster) changeUsers(ctx context.Context, restrictions Restrictions, su
 	if err != nil {
 		return err
 	}
-	changes, err := restrictions.listChanges(status.UserList)
+	refusals, err := c.applyUserChanges(ctx, relaxations)
+	if err == nil && len(relaxations) > 0 {
+		status, err = c.Admin.GetStatus(ctx)
+	}
 	if err != nil {
 		return err
 	}
-	changes = append(relaxations, changes...)
-	var refusals []error
-	for _, change := range changes {
-		switch err := c.Admin.ChangeUser(ctx, change); {
-		case rpc.GetCode(err) == rpc.CodeConflict:
-			refusals = append(refusals, err)
-		case err != nil:
-			return err
-		}
+	changes, conflict := restrictions.listChanges(status.UserList)
+	laterRefusals, err := c.applyUserChanges(ctx, changes)
+	if err := errors.Join(err, conflict, errors.Join(refusals...), errors.Join(laterRefusals...)); err != nil {
+		return err
 	}
-	if len(refusals) > 0 {
-		return errors.Join(refusals...)
-	}
+	changes = append(changes, relaxations...)
 	if len(changes) > 0 {
 		c.Progress(fmt.Sprintf("Applied the original cluster's restrictions: %s, and %s",
 			english.Plural(len(restrictions.RevokedSerials), "revoked certificate", ""),

@@ -81,3 +81,30 @@ func TestOnlySupersededRestrictionsAreLifted(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, changes)
 }
+
+func TestRestrictionsWidenNoLimitOfTheNewCluster(t *testing.T) {
+	restrictions := Restrictions{
+		RevokedSerials: []string{"1a"},
+		BuiltInUsers:   []RestrictedUser{{Name: "write", Prefixes: []string{"a", "b:only"}, Rate: 5000, MaxConnections: 3}},
+	}
+	listChanges := func(connectionCount uint32, prefixes ...string) ([]*pb.UserChange, error) {
+		return restrictions.listChanges(documents.UserList{Users: []documents.UserStatus{
+			{Name: "write", Role: "write", Prefixes: prefixes, Rate: 10, MaxConnections: connectionCount},
+		}})
+	}
+	revocation := &pb.UserChange{Action: pb.UserChange_REVOKE_CERTIFICATE, Serial: "1a"}
+	changes, err := listChanges(2, "a:only")
+	require.NoError(t, err)
+	require.EqualExportedValues(t, []*pb.UserChange{revocation}, changes)
+
+	changes, err = listChanges(4, "a:only", "b", "c")
+	require.NoError(t, err)
+	require.EqualExportedValues(t, []*pb.UserChange{{
+		Action: pb.UserChange_UPDATE, Name: "write", SetsPrefixes: true, MaxConnections: new(uint32(3)),
+		Prefixes: [][]byte{[]byte("a:only"), []byte("b:only")},
+	}, revocation}, changes)
+
+	changes, err = listChanges(2, "c")
+	require.ErrorIs(t, err, errDisjointPrefixes)
+	require.EqualExportedValues(t, []*pb.UserChange{revocation}, changes)
+}
