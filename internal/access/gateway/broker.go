@@ -56,6 +56,7 @@ type broker struct {
 	// mutex is held to change channels and patterns, and to read them on another goroutine. No topic is empty.
 	mutex              sync.RWMutex
 	channels, patterns map[string]topic
+	patternIndex       patternIndex
 	// messages is nil unless messageTopicCount is positive or a request waits.
 	messages          *watch.MessageReader
 	messageTopicCount int
@@ -90,6 +91,7 @@ func newBroker(s *Server) *broker {
 		mirrors:  map[string]*sharedMirror{},
 		requests: map[*subscriptionRequest]struct{}{},
 
+		patternIndex:   patternIndex{groupByPrefix: map[string]*prefixGroup{}},
 		removedMirrors: map[string]int{},
 		mirrorRefusals: map[string]error{},
 		pageSlots:      make(chan struct{}, maxNamePageCount),
@@ -212,6 +214,9 @@ func (b *broker) addSubscription(s *subscriber, name topicName) (isNew bool) {
 	}
 	s.topics[name] = struct{}{}
 	b.chargeSubscription(name, 1)
+	if name.isPattern {
+		b.updatePatternSubscription(s, name.name, 1)
+	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	topics := b.getTopics(name.isPattern)
@@ -235,6 +240,9 @@ func (b *broker) removeSubscription(s *subscriber, name topicName) {
 	}
 	delete(s.topics, name)
 	b.chargeSubscription(name, -1)
+	if name.isPattern {
+		b.updatePatternSubscription(s, name.name, -1)
+	}
 	b.mutex.Lock()
 	topics := b.getTopics(name.isPattern)
 	delete(topics[name.name], s)
@@ -297,16 +305,7 @@ func (b *broker) deliverMessage(event *wire.Event) {
 	if receivers := b.channels[string(event.Key)]; receivers != nil {
 		b.queueForAll(receivers, encodeMessage(string(event.Key), event.Value))
 	}
-	for pattern, receivers := range b.patterns {
-		if matchGlob([]byte(pattern), event.Key) {
-			var writer resp.Writer
-			writer.WriteArrayHeader(4)
-			writer.WriteStrings("pmessage", pattern)
-			writer.WriteBulk(event.Key)
-			writer.WriteBulk(event.Value)
-			b.queueForAll(receivers, newPush(writer.Buffer))
-		}
-	}
+	b.queueForPatterns(event)
 }
 
 // handleMessageLoss closes the subscribers of messages. Their clients subscribe again, which starts another reader.
@@ -338,17 +337,4 @@ func (t topic) closeAll() {
 	for s := range t {
 		s.close(reasonLostMessages)
 	}
-}
-
-// countReceivers returns the subscriptions of this gateway that get a message of channel. Any goroutine may call it.
-func (b *broker) countReceivers(channel []byte) int {
-	b.mutex.RLock()
-	defer b.mutex.RUnlock()
-	count := len(b.channels[string(channel)])
-	for pattern, receivers := range b.patterns {
-		if matchGlob([]byte(pattern), channel) {
-			count += len(receivers)
-		}
-	}
-	return count
 }

@@ -160,14 +160,15 @@ func getLiteralPrefix(pattern []byte) (prefix []byte) {
 	return prefix
 }
 
-// matchGlob reports whether text matches a Redis glob pattern, in O(len(pattern)*len(text)). Unlike
-// path.Match, it works on bytes, gives "/" no meaning, and accepts every pattern.
+// matchGlob reports whether text matches a Redis glob pattern. Unlike path.Match, it works on bytes, gives "/" no
+// meaning, and accepts every pattern.
 func matchGlob(pattern, text []byte) bool {
 	if len(text) == 0 { // Valkey matches the empty key with no other pattern, not even "**".
 		return len(pattern) == 0 || string(pattern) == "*"
 	}
 	var starPattern, starText []byte // What follows the last star, and the text that it is tried on.
 	hasStar := false
+	backtrackBytes := 0
 	for len(text) > 0 {
 		if len(pattern) > 0 && pattern[0] == '*' {
 			pattern = pattern[1:]
@@ -178,6 +179,10 @@ func matchGlob(pattern, text []byte) bool {
 			pattern = rest
 			text = text[1:]
 		} else if hasStar {
+			backtrackBytes += len(starPattern) - len(rest)
+			if backtrackBytes > maxBacktrackBytes {
+				return matchGlobByAutomaton(append([]byte("*"), starPattern...), starText)
+			}
 			starText = starText[1:]
 			pattern = starPattern
 			text = starText

@@ -23,6 +23,8 @@ type push struct {
 	// size is the memory of body, which the budget counts while receiverCount is positive.
 	size          int
 	receiverCount atomic.Int32
+	// forPatterns is nil if body is written as it is.
+	forPatterns *patternPush
 }
 
 // newPush returns the push of encoded, an array.
@@ -56,6 +58,8 @@ type subscriber struct {
 	queueTime, writeTime time.Duration
 	// spare is the memory of an earlier queue. It belongs to the connection's goroutine.
 	spare []*push
+	// patterns are those of topics as of the last push that has left queue. They belong to the connection's goroutine.
+	patterns map[string]struct{}
 }
 
 func (s *subscriber) isSubscribed() bool { return len(s.topics) > 0 }
@@ -99,17 +103,14 @@ func (s *subscriber) writePushes() {
 	s.writeTime = s.queueTime
 	s.hasPushes.Store(false)
 	s.mutex.Unlock()
-	arrayType := byte('*')
-	if c.output.IsRESP3 {
-		arrayType = '>'
-	}
 	for index, p := range pushes {
-		c.output.Buffer = append(c.output.Buffer, arrayType)
-		c.output.writeEncoded(p.body)
-		if index == len(pushes)-1 || len(p.body) >= largeValueSize {
-			c.writer.writeOutput()
+		if p.forPatterns != nil {
+			s.applyPatternPush(p)
 		} else {
-			c.writer.limitOutput()
+			s.writeArray(nil, p.body)
+		}
+		if index == len(pushes)-1 {
+			c.writer.writeOutput()
 		}
 		p.addReceivers(c.server.budget, -1)
 	}
@@ -120,6 +121,22 @@ func (s *subscriber) writePushes() {
 	s.spare = nil
 	if cap(pushes) <= maxSpareQueueLength {
 		s.spare = pushes[:0]
+	}
+}
+
+// writeArray writes a push whose encoding, without the first byte, is header and body. It retains neither.
+func (s *subscriber) writeArray(header, body []byte) {
+	c := s.connection
+	arrayType := byte('*')
+	if c.output.IsRESP3 {
+		arrayType = '>'
+	}
+	c.output.Buffer = append(append(c.output.Buffer, arrayType), header...)
+	c.output.writeEncoded(body)
+	if len(body) >= largeValueSize {
+		c.writer.writeOutput()
+	} else {
+		c.writer.limitOutput()
 	}
 }
 

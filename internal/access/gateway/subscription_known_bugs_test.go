@@ -1,14 +1,12 @@
 package gateway
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
@@ -36,28 +34,4 @@ func TestResubscriptionOnAnotherGatewayWaitsForTheFeed(t *testing.T) {
 		violation = fmt.Errorf("the resubscription has the reply %q", reply)
 	}
 	knownbug.ExpectFailure(t, "resubscription-gets-nofeed", "NOFEED", violation)
-}
-
-// A match takes O(len(pattern)*len(channel)), and all subscribers of a gateway share the executor of feeds.
-func TestPatternIsMatchedOutsideTheExecutorOfFeeds(t *testing.T) {
-	server, _ := startWithoutCluster(t, Config{})
-	c, _ := newUnservedConnection(t, server)
-	b, s := server.broker, &c.subscriber
-	channel := strings.Repeat("a", wire.MaxKeySize-1)
-	var hasPushes []bool
-	b.run(func() {
-		b.addSubscription(s, topicName{name: "*" + channel[:len(channel)/2] + "b", isPattern: true})
-		for _, lastByte := range []string{"a", "b"} {
-			var message wire.Event
-			message.Key = []byte(channel + lastByte)
-			b.deliverMessage(&message)
-			hasPushes = append(hasPushes, s.hasPushes.Load())
-		}
-		s.removeSubscriptions()
-	})
-	var violation error
-	if !hasPushes[0] && hasPushes[1] {
-		violation = errors.New("the executor has matched the pattern")
-	}
-	knownbug.ExpectFailure(t, "patterns-delay-other-subscribers", "the executor has matched", violation)
 }
