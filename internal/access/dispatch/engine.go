@@ -189,6 +189,13 @@ func (e *Engine) GetClusterTime() int64 {
 // GetClusterVersion returns a cluster version that every storage node supports, or 0 before the first lookup.
 func (e *Engine) GetClusterVersion() uint32 { return e.resolver.clusterVersion.Load() }
 
+// RaiseClusterVersion records that the cluster has reached clusterVersion. Any goroutine may call it.
+func (e *Engine) RaiseClusterVersion(clusterVersion uint32) {
+	for known := e.GetClusterVersion(); known < clusterVersion; known = e.GetClusterVersion() {
+		e.resolver.clusterVersion.CompareAndSwap(known, clusterVersion)
+	}
+}
+
 // Stamps returns the tracker whose stamp each request carries, and that each response raises before its callbacks run.
 func (e *Engine) Stamps() *wire.StampTracker { return e.stamps }
 

@@ -316,7 +316,7 @@ func (r *resolver) finishLookup(response *pb.LookupRoutesResponse, err error) {
 func (r *resolver) applyResponse(response *pb.LookupRoutesResponse) {
 	e := r.engine
 	r.version = response.GetVersion()
-	r.clusterVersion.Store(max(r.clusterVersion.Load(), response.GetClusterVersion()))
+	e.RaiseClusterVersion(response.GetClusterVersion())
 	if response.GetClusterTimeMs() > 0 && !e.HasClusterTime() {
 		e.setClusterTime(response.GetClusterTimeMs())
 	}

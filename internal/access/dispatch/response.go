@@ -232,7 +232,7 @@ func (e *Engine) applyFinalRefusal(c *call, refusal *wire.Result) error {
 	case refusal.IsStampRefusal() && c.omitsStamp:
 		return errOutdatedClient
 	case refusal.IsStampRefusal(): // The cluster was upgraded after the last lookup.
-		e.resolver.clusterVersion.Store(max(e.GetClusterVersion(), uint32(version.Stamps)))
+		e.RaiseClusterVersion(uint32(version.Stamps))
 		return nil
 	case refusal.IsRestoreRefusal():
 		return errStandby

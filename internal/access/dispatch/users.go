@@ -41,7 +41,7 @@ func (e *Engine) failInvalidLogin(c *call) {
 
 // adoptUsers takes the table that refusal, which has wire.StatusOutdatedUsers, may have.
 func (e *Engine) adoptUsers(refusal *wire.Result) {
-	e.resolver.clusterVersion.Store(max(e.GetClusterVersion(), uint32(version.StatedUsers)))
+	e.RaiseClusterVersion(uint32(version.StatedUsers))
 	table := &pb.UserTable{}
 	if e.users != nil && len(refusal.Value) > 0 && proto.Unmarshal(refusal.Value, table) == nil {
 		e.users.AdoptTable(table)

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hollowbrook/hollowbrook/internal/access/relay"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
@@ -30,6 +31,8 @@ type registration struct {
 	calls     *rpc.Client
 	endpoints []string
 	users     *users.Directory
+	// backends learn the cluster version from each heartbeat, because their own lookups are rare.
+	backends []relay.Backend
 	// credentials may be nil.
 	credentials *security.Credentials
 	// loadRoutes reports whether the gateway can route every key. isLoaded is set once it has.
@@ -65,6 +68,7 @@ func startRegistration(s *Server, network transport.Network) *registration {
 		calls:       rpc.NewClient(s.platform, network, executor),
 		endpoints:   s.config.Endpoints,
 		users:       s.config.Users,
+		backends:    s.backends,
 		credentials: s.config.Credentials,
 		loadRoutes:  s.loadRoutes,
 		request:     &pb.RegisterGatewayRequest{Address: s.advertisedAddress, Name: name, InstanceId: s.platform.Random()},
@@ -178,6 +182,9 @@ func (r *registration) recordCurrentUsers(list *pb.GatewayList, requestTime time
 func (r *registration) recordReply(catalogAddress string, list *pb.GatewayList, requestTime time.Duration) {
 	if list.ClusterId != r.network.ClusterID() {
 		return
+	}
+	for _, backend := range r.backends {
+		backend.Engine.RaiseClusterVersion(list.ClusterVersion)
 	}
 	if r.users.ApplyDirective(list.Users) {
 		r.sendHeartbeats(func() {}) // An operator waits for the confirmation.

@@ -12,6 +12,8 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/client"
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 )
 
@@ -63,6 +65,22 @@ func testShutdownUnderGoClients(t *testing.T, cluster *localcluster.Cluster) {
 func TestGatewayWithoutACatalogIsNotReady(t *testing.T) {
 	server, _ := startWithoutCluster(t, Config{})
 	require.Never(t, server.Ready, 10*loadPollInterval, time.Millisecond)
+}
+
+func TestEachEngineLearnsTheClusterVersionFromAHeartbeat(t *testing.T) {
+	server, _ := startWithoutCluster(t, Config{})
+	r := server.registration
+	done := make(chan struct{})
+	r.executor.Submit(func() {
+		defer close(done)
+		for _, reported := range []uint32{version.Cluster4, version.Cluster5, version.Cluster4, 0} {
+			r.recordReply("catalog", &pb.GatewayList{ClusterId: r.network.ClusterID(), ClusterVersion: reported}, 0)
+		}
+	})
+	<-done
+	for _, backend := range server.backends {
+		require.Equal(t, version.Cluster5, backend.Engine.GetClusterVersion())
+	}
 }
 
 func TestSelectAdvertisedAddress(t *testing.T) {

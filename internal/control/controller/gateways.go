@@ -138,5 +138,6 @@ func (c *Controller) listGateways(request *pb.ListGatewaysRequest, reply func(*p
 	reply(&pb.GatewayList{
 		Addresses: c.gateways.listAddresses(now), CatalogAddresses: catalogAddresses, ClusterId: snapshot.clusterID,
 		GroupCount: uint32(len(snapshot.addresses) - 1), ClientCount: uint32(clientCount),
+		ClusterVersion: snapshot.clusterVersion,
 	}, nil)
 }
