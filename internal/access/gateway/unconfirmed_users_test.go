@@ -38,13 +38,14 @@ func TestGatewayWithUsersOfALaggingGroupAppliesNoWriteOfARemovedUser(t *testing.
 	c.mustRun(t, "split m --to-group 2 --timeout 1m")
 	c.mustRun(t, "user add former --role write --timeout 1m")
 	fault := c.isolateCatalogNode(t, "catalog-1")
-	applyToProcesses(c.Kill, "gateway "+laggingNodes)
+	applyToProcesses(c.Kill, "gateway")
+	applyToProcesses(c.Pause, laggingNodes) // After a restart they would wait for the catalog.
 	for name := range strings.FieldsSeq(currentNodes) {
 		c.removeUserFromNode(t, "former", name)
 	}
 	applyToProcesses(c.Kill, "catalog-2 catalog-3")
 	applyToProcesses(c.Pause, currentNodes)
-	applyToProcesses(c.Restart, laggingNodes)
+	applyToProcesses(c.Resume, laggingNodes)
 
 	config := c.addCredentials(t, Config{Endpoints: c.Endpoints, Timeout: 5 * time.Second, RelayAddress: "127.0.0.1:0"})
 	config.Users = nil
