@@ -40,9 +40,8 @@ monitor's tests. Without unknown outcomes and TTLs, the two agree on 4,000 corru
 ## Limits
 
 - When several sequences of unknown writes could explain a value, the monitor
-  [consumes only what they share](../bugs/testing/check-misses-repeated-unknown-write.md).
-- A key remembers up to 524,288 unknown puts. Beyond that it accepts values that it cannot attribute,
-  and still checks their order.
+  [consumes only what they share](../bugs/testing/check-misses-repeated-unknown-write.md), and [searches the rest at the end](../bugs/testing/check-approximates-unknown-writes.md).
+- A key remembers up to 524,288 unknown puts. Beyond that it still checks the order, and reports a value that it cannot attribute as incomplete.
 - Across generator processes there is no common clock. We considered bounding the clock error, which
   would make the check depend on the thing that the store avoids. Each process instead checks its own
   operations and allows versions that it did not write. Counters stay exact: the tallies add up, and

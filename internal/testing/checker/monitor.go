@@ -23,7 +23,7 @@ const (
 // order of the writes, so no search is needed.
 //
 // It reports no violation in a linearizable history. Where writes with unknown outcomes leave
-// several explanations of a value, it consumes only the writes that all of them need.
+// several explanations of a value, it consumes the writes that all of them need, and Finish searches the rest.
 //
 // A Monitor is not safe for concurrent use.
 type Monitor struct {
@@ -128,6 +128,9 @@ func (m *Monitor) Finish(searchTime time.Duration) *Report {
 	deadline := time.Now().Add(searchTime)
 	for _, key := range m.keys {
 		m.report.KeysChecked++
+		if !key.hasFailed {
+			key.checkChoices()
+		}
 		if !key.hasFailed && len(key.prefix) > 0 && time.Now().Before(deadline) {
 			m.options.searchKey(key.name, cutHistory(key.prefix, key.prefixEnd), prefixSearchTimeout, m.report)
 		}

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/anishathalye/porcupine"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -501,10 +502,42 @@ func TestMonitorCombinesTheExplanationsOfUnknownWrites(t *testing.T) {
 
 // Each fall from 2 to 1 needs the take, or the delete and the increment. So they explain only two.
 func TestMonitorConsumesOneOfTwoDisjointExplanations(t *testing.T) {
-	knownbug.ExpectFailure(t, "check-approximates-unknown-writes", "accepted", checkIllegalHistory(t, []string{
+	require.NoError(t, checkIllegalHistory(t, []string{
 		"0-?: take a", "0-?: delete a", "0-?: increment a", "0-?: put a 100", "1-2: put a 2@10", "3-4: get a 1@15",
 		"5-6: put a 2@20", "7-8: get a 1@25", "9-10: put a 2@30", "11-12: get a 1@35",
 	}))
+}
+
+func TestMonitorReportsATakeOfAnAbsentKeyAndARemovalBeforeItsCall(t *testing.T) {
+	for _, history := range [][]string{
+		{"0-?: take a", "1-2: delete a @1"},
+		{"0-1: put a 5@1", "2-?: take a", "2-?: delete a", "3-4: get a", "5-6: delete a @2"},
+		{"0-1: put a x@1", "2-3: get a", "5-?: delete a", "6-7: hold a y@2"},
+	} {
+		events := parseEvents(t, history, false)
+		require.Equal(t, porcupine.Illegal, Options{}.search(events, time.Minute), history)
+		assert.False(t, monitorHistory(events, Options{}, len(events)).Finish(0).Passed, history)
+	}
+}
+
+func TestMonitorPassesNoValueThatNeedsAForgottenWrite(t *testing.T) {
+	increment := NewEvent(&wire.Operation{Opcode: wire.OpIncrement, Options: wire.Options{Delta: 2}}, 0)
+	events := append(parseEvents(t, []string{"1-2: put a 5@1", "3-4: get a 8@2"}, false), increment)
+	require.NoError(t, monitorHistory([]Event{events[0], increment}, Options{}, 1).Finish(0).Err())
+	report := monitorHistory(events, Options{}, 1).Finish(0)
+	require.Equal(t, CheckIncomplete, report.Violations[0].Check)
+}
+
+// The put with a TTL explains the absence, or revision 3, but not both.
+func TestMonitorConsumesAnExpiringPutOnce(t *testing.T) {
+	events := parseEvents(t, []string{"0-1: put a x@1", "3-4: get a", "5-6: put a y@2", "7-8: delete a @3"}, false)
+	events = append(events, NewEvent(new(buildOperation("put_ttl", 0, 0)), events[0].Return))
+	require.Equal(t, porcupine.Illegal, Options{}.search(events, time.Minute))
+	var violation error
+	if monitorHistory(events, Options{}, len(events)).Finish(0).Passed {
+		violation = errors.New("the illegal history was accepted")
+	}
+	knownbug.ExpectFailure(t, "check-approximates-unknown-writes", "accepted", violation)
 }
 
 func TestSerialMonitorChecksALongHistoryInBoundedMemory(t *testing.T) {

@@ -26,6 +26,8 @@ type unknownWrites struct {
 	creations callPool
 	// overwrites holds those of creations that have no condition.
 	overwrites callPool
+	// insertions holds those of creations that can apply to an absent key, which a take cannot.
+	insertions callPool
 	// expectedRevisions holds the first call of the puts that require each revision.
 	expectedRevisions map[uint64]time.Duration
 	// No increment or decrement has a result outside these bounds. They are valid if hasBounds.
@@ -34,8 +36,13 @@ type unknownWrites struct {
 	// putNumbers lists the numbers among the values of puts and olderPuts, by bucket.
 	putNumbers map[int64][]int64
 	// hasForgotten is set once puts were dropped. From then on any value is accepted.
-	hasForgotten     bool
+	hasForgotten bool
+	// needsForgotten is set once a value was accepted that no remembered write explains.
+	needsForgotten   bool
 	hasOtherRemovers bool
+	// sequences has those that the last explainVersion has merged, and choices the results that had several.
+	sequences []explanation
+	choices   []choice
 }
 
 type unknownPut struct {
@@ -55,9 +62,9 @@ type unknownPut struct {
 type explanation struct {
 	sequenceCount int
 	// Every sequence has at least these writes. put is the zero Value if they share none; the counts exclude it.
-	incrementCount, decrementCount, creationCount, overwriteCount int64
-	hasRemoval                                                    bool
-	put                                                           Value
+	incrementCount, decrementCount, creationCount, overwriteCount, insertionCount int64
+	hasRemoval                                                                    bool
+	put                                                                           Value
 	// allowsAbsence is false if the key is present throughout every sequence.
 	allowsAbsence bool
 	// incrementCountWithAbsence is the fewest increments of the sequences in which the key can be absent.
@@ -72,6 +79,9 @@ func (u *unknownWrites) add(event *Event, earliestExpiry time.Duration) {
 		u.creations.add(event.Call)
 		if !isConditional {
 			u.overwrites.add(event.Call)
+		}
+		if event.Opcode == wire.OpPut || event.Input.Number >= min(event.LowerBound, 0) {
+			u.insertions.add(event.Call)
 		}
 	}
 	if event.Opcode == wire.OpIncrement {
@@ -150,17 +160,23 @@ func (u *unknownWrites) canReplaceRevision(revision uint64, deadline time.Durati
 // next and at most its revision. The empty sequence counts only if allowsNoWrite.
 func (u *unknownWrites) explainVersion(
 	previous, next version, deadline time.Duration, allowsNoWrite bool,
-) (found explanation) {
+) explanation {
 	value := next.value
+	u.sequences = u.sequences[:0]
 	incrementCount := u.increments.countWrites(deadline)
 	decrementCount := u.decrements.countWrites(deadline)
 	hasIncrements := incrementCount+decrementCount > 0
 	hasUnknownBase := !previous.value.IsKnown && !previous.isGone
 	switch {
-	case u.hasForgotten, hasUnknownBase && allowsNoWrite:
+	case hasUnknownBase && allowsNoWrite:
+		return explanation{sequenceCount: 1, allowsAbsence: true}
+	case u.hasForgotten:
+		isUnchanged := allowsNoWrite && !previous.isGone && value == previous.value
+		u.needsForgotten = u.needsForgotten || value.IsKnown && !isUnchanged && u.findPut(value, deadline) == nil
 		return explanation{sequenceCount: 1, allowsAbsence: true}
 	case !value.IsKnown, value.IsNumber && hasUnknownBase && hasIncrements:
-		return u.explainAnyValue(previous, deadline)
+		u.sequences = u.appendAnyValueSequences(u.sequences, previous, deadline)
+		return mergeSequences(u.sequences)
 	case !value.IsNumber:
 		return u.explainPut(previous, value, next.revision, deadline)
 	}
@@ -175,9 +191,11 @@ func (u *unknownWrites) explainVersion(
 		stepCount := start.incrementCount + start.decrementCount
 		start.creationCount += stepCount
 		start.overwriteCount += stepCount
+		start.insertionCount += start.incrementCount
 		isInBounds := stepCount == 0 || value.Number >= u.lowerBound && value.Number <= u.upperBound
-		if isInBounds && start.incrementCount <= incrementCount && start.decrementCount <= decrementCount {
-			found.addSequence(start)
+		isAvailable := start.incrementCount <= incrementCount && start.decrementCount <= decrementCount
+		if start.sequenceCount > 0 && isInBounds && isAvailable {
+			u.sequences = append(u.sequences, start)
 		}
 	}
 	if !previous.isGone && previous.value.IsNumber {
@@ -190,7 +208,7 @@ func (u *unknownWrites) explainVersion(
 			addSequence(u.explainPut(previous, newNumber(number), next.revision, deadline), number, false)
 		}
 	}
-	return found
+	return mergeSequences(u.sequences)
 }
 
 // explainAbsence finds the sequence that ends previous by deadline, and creates no record.
@@ -215,26 +233,37 @@ func (u *unknownWrites) explainPut(
 	case put.expectedRevision == previous.revision && !previous.isGone:
 		found = explanation{sequenceCount: 1}
 	case put.expectedRevision > previous.revision && put.expectedRevision < revision:
-		found = u.explainAnyValue(previous, deadline)
+		found = mergeSequences(u.appendAnyValueSequences(nil, previous, deadline))
 	}
 	found.put = value
 	return found
 }
 
-// explainAnyValue finds the sequences that turn previous into a record whose value nobody has read.
-func (u *unknownWrites) explainAnyValue(previous version, deadline time.Duration) (found explanation) {
-	if u.creations.countWrites(deadline) > 0 {
-		afterAbsence := u.explainAbsence(previous, deadline)
+// appendAnyValueSequences appends the sequences that turn previous into a record whose value nobody has read.
+func (u *unknownWrites) appendAnyValueSequences(
+	sequences []explanation, previous version, deadline time.Duration,
+) []explanation {
+	afterAbsence := u.explainAbsence(previous, deadline)
+	if afterAbsence.sequenceCount > 0 && u.creations.countWrites(deadline) > 0 {
 		afterAbsence.creationCount = 1
-		found.addSequence(afterAbsence)
+		afterAbsence.insertionCount = 1
+		sequences = append(sequences, afterAbsence)
 	}
-	if u.overwrites.countWrites(deadline) > 0 {
-		found.addSequence(explanation{sequenceCount: 1, creationCount: 1, overwriteCount: 1, allowsAbsence: true})
+	if !previous.isGone && u.overwrites.countWrites(deadline) > 0 {
+		overwrite := explanation{sequenceCount: 1, creationCount: 1, overwriteCount: 1, allowsAbsence: true}
+		sequences = append(sequences, overwrite)
 	}
 	if !previous.isGone && u.canReplaceRevision(previous.revision, deadline) {
-		found.addSequence(explanation{sequenceCount: 1, allowsAbsence: true})
+		sequences = append(sequences, explanation{sequenceCount: 1, allowsAbsence: true})
 	}
-	return found
+	return sequences
+}
+
+func mergeSequences(sequences []explanation) (merged explanation) {
+	for _, sequence := range sequences {
+		merged.addSequence(sequence)
+	}
+	return merged
 }
 
 // addSequence keeps the writes that e shares with the sequence of added, if that has one.
@@ -254,6 +283,7 @@ func (e *explanation) addSequence(added explanation) {
 	e.decrementCount = min(e.decrementCount, added.decrementCount)
 	e.creationCount = min(e.creationCount, added.creationCount)
 	e.overwriteCount = min(e.overwriteCount, added.overwriteCount)
+	e.insertionCount = min(e.insertionCount, added.insertionCount)
 	e.hasRemoval = e.hasRemoval && added.hasRemoval
 	e.allowsAbsence = e.allowsAbsence || added.allowsAbsence
 	if e.put != added.put {
@@ -268,7 +298,8 @@ func (u *unknownWrites) takeWrites(found explanation, deadline time.Duration) bo
 	}
 	return u.increments.takeOldest(found.incrementCount, deadline) &&
 		u.decrements.takeOldest(found.decrementCount, deadline) && (!found.hasRemoval || u.takeRemoval(deadline)) &&
-		u.creations.takeNewest(found.creationCount, deadline) && u.overwrites.takeNewest(found.overwriteCount, deadline)
+		u.creations.takeNewest(found.creationCount, deadline) && u.overwrites.takeNewest(found.overwriteCount, deadline) &&
+		u.insertions.takeNewest(found.insertionCount, deadline)
 }
 
 // findPut returns the generation that has a put of value with a call by deadline, or nil.
@@ -291,7 +322,7 @@ func (u *unknownWrites) takePut(value Value, deadline time.Duration) bool {
 	} else {
 		puts[value] = put
 	}
-	return (!put.isCreation || u.creations.takeNewest(1, put.lastCall)) &&
+	return (!put.isCreation || u.creations.takeNewest(1, put.lastCall) && u.insertions.takeNewest(1, put.lastCall)) &&
 		(!put.isRemoval || u.takeRemoval(put.lastCall)) &&
 		(!put.isOverwrite || u.overwrites.takeNewest(1, put.lastCall))
 }
@@ -300,13 +331,21 @@ func (u *unknownWrites) hasRemoval(deadline time.Duration) bool {
 	return u.hasOtherRemovers || u.removals.countWrites(deadline) > 0
 }
 
+// findFirstRemovalTime returns a lower bound of the calls of the remaining removals.
+func (u *unknownWrites) findFirstRemovalTime() time.Duration {
+	if u.hasOtherRemovers || u.removals.oldCount > 0 || u.removals.countCalls(forever) == 0 {
+		return beginning
+	}
+	return u.removals.calls[0]
+}
+
 func (u *unknownWrites) takeRemoval(deadline time.Duration) bool {
 	return u.hasOtherRemovers || u.removals.takeNewest(1, deadline)
 }
 
 // compact forgets the call times before oldestDeadline, which no future deadline precedes.
 func (u *unknownWrites) compact(oldestDeadline time.Duration) {
-	for _, pool := range []*callPool{&u.removals, &u.increments, &u.decrements, &u.creations, &u.overwrites} {
+	for _, pool := range u.listPools() {
 		count := pool.countCalls(oldestDeadline)
 		pool.oldCount += int64(count)
 		pool.calls = pool.calls[count:]

@@ -45,10 +45,14 @@ type version struct {
 // gap is the interval in which one version can have ended and the next not begun.
 type gap struct {
 	from, to time.Duration
+	// revision is that of the next version.
+	revision uint64
 	// absentFrom is when the key can be absent without a further removal, or forever.
 	absentFrom time.Duration
 	// absenceIncrementCount is the further unknown increments that the next version needs if the key was absent.
 	absenceIncrementCount int64
+	// absenceNeedsInsertion is set if the next version then needs an insertion that its explanation has not consumed.
+	absenceNeedsInsertion bool
 }
 
 type orderEntry struct {
@@ -142,6 +146,21 @@ func (w *witness) advance(watermark time.Duration) {
 	w.unknown.compact(oldestCall)
 }
 
+// checkChoices follows the last event.
+func (w *witness) checkChoices() {
+	switch unexplained, isComplete := w.unknown.findUnexplainedChoice(); {
+	case w.unknown.needsForgotten:
+		w.monitor.report.AddViolation(CheckIncomplete,
+			"key %q: a value needs an unknown put from before the last %d, or an unknown increment by more than 1", w.name,
+			maxUnknownPuts)
+	case !isComplete:
+		w.monitor.report.AddViolation(CheckIncomplete,
+			"key %q: the search for the unknown writes of %d results did not finish", w.name, len(w.unknown.choices))
+	case unexplained != nil:
+		w.fail("too few writes with unknown outcomes explain the versions up to revision %d", unexplained.revision)
+	}
+}
+
 // checkEvent checks the next event in witness order, which must take effect by deadline.
 func (w *witness) checkEvent(event *Event, deadline time.Duration) {
 	switch current := &w.current; {
@@ -180,7 +199,7 @@ func getObservedLifetime(event *Event) lifetime {
 // beginVersion checks the transition to the version of event, which is the first to name it.
 func (w *witness) beginVersion(event *Event, deadline time.Duration) {
 	previous := w.current
-	between := gap{from: w.latest.Call, to: deadline, absentFrom: previous.getAbsenceTime()}
+	between := gap{from: w.latest.Call, to: deadline, revision: event.Revision, absentFrom: previous.getAbsenceTime()}
 	w.current = version{revision: event.Revision, value: event.Output, lifetime: getObservedLifetime(event)}
 	isIncrement := event.Opcode == wire.OpIncrement
 	expected := uint64(event.Expected.Number)
@@ -189,6 +208,7 @@ func (w *witness) beginVersion(event *Event, deadline time.Duration) {
 		w.current.lifetime = w.monitor.options.computeLifetime(event)
 	}
 	allowsAbsence := true
+	removalTime := max(between.from, w.unknown.findFirstRemovalTime())
 	explainValue := func(value Value, allowsNoWrite bool) bool {
 		if w.monitor.options.HasOtherWriters {
 			return true
@@ -196,13 +216,16 @@ func (w *witness) beginVersion(event *Event, deadline time.Duration) {
 		found := w.unknown.explainVersion(previous, version{revision: event.Revision, value: value}, deadline, allowsNoWrite)
 		allowsAbsence = found.allowsAbsence
 		between.absenceIncrementCount = found.incrementCountWithAbsence - found.incrementCount
+		between.absenceNeedsInsertion = found.insertionCount == 0 && !found.put.IsKnown && !w.unknown.hasForgotten
 		if found.hasRemoval {
-			between.absentFrom = between.from
+			between.absentFrom = removalTime
 		}
 		if put, exists := w.unknown.findPut(found.put, deadline)[found.put]; exists && !event.createsRecord() {
 			w.current.earliest = put.earliestExpiry
 		}
-		return w.unknown.takeWrites(found, deadline)
+		isExplained := w.unknown.takeWrites(found, deadline)
+		w.unknown.addChoice(found, event.Revision, deadline)
+		return isExplained
 	}
 	switch base := newNumber(event.Output.Number - event.Input.Number); {
 	case !event.createsRecord():
@@ -216,7 +239,7 @@ func (w *witness) beginVersion(event *Event, deadline time.Duration) {
 			w.fail("%v needs an absent key, but revision %d was neither deleted nor due to expire", *event, previous.revision)
 		}
 		if between.absentFrom > deadline {
-			between.absentFrom = between.from
+			between.absentFrom = removalTime
 		}
 	case isIncrement:
 		if !explainValue(base, true) {
@@ -253,15 +276,31 @@ func (w *witness) findGap(call time.Duration) int {
 	return sort.Search(len(w.gaps), func(index int) bool { return w.gaps[index].to >= call })
 }
 
+// checkInsertion consumes the write that has ended the absence that event has found, if that fits only one gap.
+func (w *witness) checkInsertion(event *Event) {
+	gaps := w.gaps[w.findGap(event.Call):]
+	isOnlyGap := len(gaps) > 0 && gaps[0].from <= event.Return && (len(gaps) == 1 || gaps[1].from > event.Return)
+	if !isOnlyGap || w.latest.Call <= event.Return || !gaps[0].absenceNeedsInsertion {
+		return
+	}
+	gaps[0].absenceNeedsInsertion = false
+	w.unknown.removeChoice(gaps[0].revision)
+	if !w.unknown.insertions.takeNewest(1, gaps[0].to) {
+		w.fail("%v found no record, but no write creates one before revision %d", *event, gaps[0].revision)
+	}
+}
+
 // checkAbsence checks an event that found no record. Calls are in the order of Return. If mayDefer is set, it
 // returns false for an event that the caller must pass again later.
 func (w *witness) checkAbsence(event *Event, mayDefer bool) (isChecked bool) {
+	w.checkInsertion(event)
 	var last *gap
 	for index := w.findGap(event.Call); index < len(w.gaps) && w.gaps[index].from <= event.Return; index++ {
 		last = &w.gaps[index]
 		if last.absentFrom <= min(event.Return, last.to) {
 			return true
 		}
+		w.unknown.removeChoice(last.revision)
 	}
 	canFollowCurrent := w.latest.Call <= event.Return
 	switch {

@@ -12,12 +12,28 @@
 - **Tests.** `TestMonitorEvaluatesTheConditionsAndBoundsOfUnknownWrites`, `TestMonitorReportsAnAbsenceBeforeTheExpiry`, `TestMonitorCombinesTheExplanationsOfUnknownWrites`.
 - **Cost.** 16 more bytes for each unknown put, and a map entry for each revision that one requires.
 
+## Second attempt
+
+| Accepted | Change |
+| --- | --- |
+| Explanations that share no write, such as a take, or a delete and an increment, consumed none | Such a result is recorded as a choice. At the end, a search selects an explanation of each within the writes that remained. Its work limit gives `incomplete` |
+| A take created a record that nobody read | After an absence, a version consumes a write that can apply to an absent key |
+| An absence preceded the call of the only removal | The gap is absent from that call on |
+| Beyond 524,288 unknown puts of a key, any value passed | A value that no remembered put has is `incomplete`. Refusing every such key would fail correct runs, because each Redis write counts as unknown |
+
+- **Result.** Of about 40,600 corrupted histories of 12 operations that Porcupine refuses, with 40% unknown writes, the monitor accepted 178, and now accepts 27. The search alone refused none of those;
+  it needs longer histories. No legal one of 300,000 was refused.
+- **Tests.** `TestMonitorConsumesOneOfTwoDisjointExplanations`, `TestMonitorReportsATakeOfAnAbsentKeyAndARemovalBeforeItsCall`, `TestMonitorPassesNoValueThatNeedsAForgottenWrite`.
+- **Cost.** 8 more bytes for each recent unknown write, and about 250 for each choice until the end of the run.
+
 ## Still open
 
-- Where explanations share no write, such as a take, or a delete and an increment, neither is consumed. `TestMonitorConsumesOneOfTwoDisjointExplanations` expects that failure.
-- A version whose value nobody has read consumes any one write. That may be a take of an absent key, or a put that is read later while another remains.
-- Bounds are checked only for the last value of a sequence, and an increment makes a record's expiry unknown.
-- Beyond 524,288 unknown puts of one key, any value is accepted.
+The monitor counts unknown writes in pools, and so loses which one a result has used.
 
-An exact check keeps every combination of consumed writes that no other dominates. Their number grows with each ambiguous result of a hot key, and the monitor must keep up
-with the generator. At any limit it must either merge combinations, as it does now, or fail a correct run.
+- A put with a TTL can explain an absence, and also a version that nobody has read. `TestMonitorConsumesAnExpiringPutOnce` expects that failure.
+- Such a version may be due to a take beyond its bound, or to a put that is read later while another remains.
+- Bounds are checked only for the last value of a sequence, and an increment makes a record's expiry unknown.
+- Beyond 524,288 unknown puts of one key, a remembered put is not consumed.
+
+A pass that is never a guess needs a concrete write for each result. A greedy assignment would make correct runs `incomplete`, and so would that verdict for each unread version,
+because a delete of a Go client after a Redis write has one. A complete search over the writes' identities, conditions and expiry times was not built.
