@@ -100,7 +100,7 @@ func newSubscribeHandler(isPattern bool) func(*connection, [][]byte) {
 		if err := c.subscriber.subscribe(names); isPermanentFailure(err) {
 			c.replyFeedError(err)
 		} else if err != nil {
-			c.subscriber.closeAfterFailure(reasonFailedSubscription, err)
+			c.subscriber.reportFailure(reasonFailedSubscription, err)
 		}
 		c.arrivals.advance(c.server.platform.Monotonic(), true)
 		c.subscriber.writePushes()
@@ -140,6 +140,16 @@ func (s *subscriber) subscribe(names []topicName) error {
 	}
 }
 
+// reportFailure follows a command that has changed no subscription. It is closeAfterFailure, except within WATCH, where
+// the client would then send its EXEC on a new connection without the conditions.
+func (s *subscriber) reportFailure(reason string, cause error) {
+	if c := s.connection; c.holdsWriteTransaction() {
+		c.replyFeedError(cause)
+	} else {
+		s.closeAfterFailure(reason, cause)
+	}
+}
+
 // closeAfterFailure ends the connection after the earlier replies, and without one for the current command.
 func (s *subscriber) closeAfterFailure(reason string, cause error) {
 	c := s.connection
@@ -159,7 +169,7 @@ func newUnsubscribeHandler(isPattern bool) func(*connection, [][]byte) {
 			names = slices.SortedFunc(maps.Keys(s.topics), func(a, b topicName) int { return strings.Compare(a.name, b.name) })
 			names = slices.DeleteFunc(names, func(name topicName) bool { return name.isPattern != isPattern })
 		}
-		s.runAfterMessages(names, func() {
+		err := s.runAfterMessages(names, func() {
 			for _, name := range names {
 				b.removeSubscription(s, name)
 				b.confirm(s, "unsubscribe", name, true)
@@ -168,12 +178,15 @@ func newUnsubscribeHandler(isPattern bool) func(*connection, [][]byte) {
 				b.confirm(s, "unsubscribe", topicName{isPattern: isPattern}, false)
 			}
 		})
+		if err != nil {
+			s.reportFailure(reasonLostMessages, err)
+		}
 	}
 }
 
 // runAfterMessages runs task on the broker's executor, once s has each message of names that was acknowledged before
-// this call. If that takes longer than the timeout, it closes the connection instead, and returns false.
-func (s *subscriber) runAfterMessages(names []topicName, task func()) (hasRun bool) {
+// this call. If that takes longer than the timeout, it returns an error instead.
+func (s *subscriber) runAfterMessages(names []topicName, task func()) error {
 	c := s.connection
 	request := &subscriptionRequest{subscriber: s, apply: func(*subscriptionRequest) { task() }}
 	for _, name := range names {
@@ -184,17 +197,21 @@ func (s *subscriber) runAfterMessages(names []topicName, task func()) (hasRun bo
 	c.pipeline.finishBatches()
 	err := c.server.broker.runRequest(request, c.server.platform.Monotonic()+c.server.config.Timeout)
 	c.arrivals.advance(c.server.platform.Monotonic(), true)
-	if err != nil {
-		s.closeAfterFailure(reasonLostMessages, err)
-	}
 	s.writePushes()
-	return err == nil
+	return err
 }
 
 // drainSubscriptions is endSubscriptions after the acknowledged messages. It returns false if it has closed the
 // connection instead.
 func (s *subscriber) drainSubscriptions() (isDrained bool) {
-	return !s.isSubscribed() || s.runAfterMessages(slices.Collect(maps.Keys(s.topics)), s.removeSubscriptions)
+	if !s.isSubscribed() {
+		return true
+	}
+	err := s.runAfterMessages(slices.Collect(maps.Keys(s.topics)), s.removeSubscriptions)
+	if err != nil {
+		s.closeAfterFailure(reasonLostMessages, err)
+	}
+	return err == nil
 }
 
 // endSubscriptions ends all without a confirmation, and writes the pushes that precede that.

@@ -29,6 +29,22 @@ func TestSubscriptionThatTimesOutClosesItsConnection(t *testing.T) {
 	}
 }
 
+// After a close, ioredis would send its EXEC on a new connection, without the WATCH.
+func TestSubscriptionThatTimesOutKeepsAWatch(t *testing.T) {
+	server, _ := startWithoutCluster(t, Config{Timeout: 30 * time.Millisecond})
+	for _, command := range []string{"SUBSCRIBE sport", "PSUBSCRIBE n*", "UNSUBSCRIBE news"} {
+		c, peer := newUnservedConnection(t, server)
+		c.output.IsRESP3 = true
+		c.subscriber.topics = map[topicName]struct{}{{name: "news"}: {}}
+		c.multi.watched = []watchedKey{{key: []byte("seat")}}
+		answerInput(t, c, command+"\r\n")
+		require.Empty(t, c.closeReason, command)
+		require.Regexp(t, notApplied, peer.readReply())
+		require.Len(t, c.multi.watched, 1)
+		require.Len(t, c.subscriber.topics, 1)
+	}
+}
+
 func TestOversizedPatternOfPubSubIsRefused(t *testing.T) {
 	server, _ := startWithoutCluster(t, Config{})
 	dial(t, server.Address()).requireReplies(
