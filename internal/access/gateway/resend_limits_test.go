@@ -69,6 +69,24 @@ func TestShutdownPauseFollowsAShortTimeout(t *testing.T) {
 	}
 }
 
+// The client has paused within a pipeline, or waits for its last byte and has a timeout that the gateway does not know.
+func TestShutdownPauseOfEachLibrary(t *testing.T) {
+	server, _ := startWithoutCluster(t, Config{Timeout: DefaultTimeout})
+	for handshake, expected := range map[string]struct{ afterShort, afterLong time.Duration }{
+		oldGoRedisHandshake:              {750 * time.Millisecond, 750 * time.Millisecond},
+		goRedisHandshake:                 {750 * time.Millisecond, 750 * time.Millisecond},
+		redisPyHandshake:                 {750 * time.Millisecond, 750 * time.Millisecond},
+		encodeCommands([]string{"ping"}): {100 * time.Millisecond, 500 * time.Millisecond},
+		"PING\r\n":                       {100 * time.Millisecond, 500 * time.Millisecond},
+	} {
+		c, _ := newUnservedConnection(t, server)
+		answerInput(t, c, handshake)
+		require.Equal(t, expected.afterShort, c.drain.getPipelinePause(), handshake)
+		answerInput(t, c, strings.Repeat("PING\r\n", defaultBufferSize/4))
+		require.Equal(t, expected.afterLong, c.drain.getPipelinePause(), handshake)
+	}
+}
+
 // Input is waiting at the read limit. It is the rest of a pipeline, or a stream that never ends.
 func TestShutdownReadsOnlyRedisPyBeyondItsLimit(t *testing.T) {
 	for library, isCloseExpected := range map[string]bool{"redis-py": false, "unknown": true} {

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
@@ -287,10 +288,14 @@ func FuzzCommands(f *testing.F) {
 			words = words[:min(len(words), 2)] // Each channel gets a reply.
 		}
 		c := dial(t, server.Address())
+		failedSubscriptions := server.metrics.disconnects.WithLabelValues(reasonFailedSubscription)
+		previousCount := testutil.ToFloat64(failedSubscriptions)
 		c.writeText(encodeCommands(words, []string{"QUIT"}))
-		if name := getName([]byte(words[0])); name == "subscribe" || name == "psubscribe" {
+		name := getName([]byte(words[0]))
+		if len(words) == 2 && len(words[1]) <= wire.MaxKeySize && (name == "subscribe" || name == "psubscribe") {
 			if _, err := c.reader.Peek(1); err != nil { // A subscription that times out closes its connection instead.
 				require.ErrorIs(t, err, io.EOF)
+				require.Equal(t, previousCount+1, testutil.ToFloat64(failedSubscriptions))
 				return
 			}
 		}
