@@ -21,6 +21,8 @@ const (
 	readAheadAge = 250 * time.Millisecond
 	// minRefusalSize is the output that any expired pipeline may have.
 	minRefusalSize = 64 << 10
+	// A pipeline that has run less than minBulkLoadSize in a third of its client's timeout has slow commands.
+	minBulkLoadSize = 4 << 20
 	// maxDiscardTime bounds the wait for the close of a client that never stops sending.
 	maxDiscardTime    = 30 * time.Second
 	discardBufferSize = 64 << 10
@@ -39,6 +41,9 @@ type abort struct {
 	refusalSize int
 	// blockedStart is the backlogStart of the last pipeline whose input had to wait for memory.
 	blockedStart time.Duration
+	// writeStart is the backlogStart of the last pipeline with a write, and outputSize counts its output since that write.
+	writeStart time.Duration
+	outputSize int
 }
 
 func (a *abort) isStarted() bool { return a.connection.rawSocket.isDiscarding.Load() }
@@ -74,6 +79,43 @@ func (a *abort) countOutput(size int) {
 	} else {
 		a.refusalSize = 0
 	}
+	if a.writeStart == a.connection.arrivals.backlogStart {
+		a.waitForAcknowledgement()
+		a.outputSize += size
+	}
+}
+
+// recordWriteCommand runs for each command that a resend would apply again.
+func (a *abort) recordWriteCommand() {
+	if backlogStart := a.connection.arrivals.backlogStart; a.writeStart != backlogStart {
+		a.writeStart = backlogStart
+		a.outputSize = 0
+	}
+}
+
+// waitForAcknowledgement waits while the send buffer may hold more than the link carries until the latest abort,
+// because abortLine cannot overtake that. It aborts the call once another wait of the same length would end too late.
+func (a *abort) waitForAcknowledgement() {
+	c := a.connection
+	if a.outputSize <= minRefusalSize || c.library.pipelineLimit == 0 || c.backlog.isStream() {
+		return
+	}
+	getAge := func() time.Duration { return a.server.platform.Monotonic() - a.writeStart }
+	startAge := getAge()
+	abortAge := c.library.callTimeout - abortMargin
+	for age := startAge; startAge >= readAheadAge && startAge < abortAge && a.isMonitored(); age = getAge() {
+		queueSize := c.rawSocket.getUnacknowledgedSize()
+		minRate := float64(a.outputSize-queueSize) / age.Seconds()
+		if queueSize <= minRefusalSize || float64(queueSize) <= max(minRate, 0)*(abortAge-age).Seconds() {
+			return
+		}
+		if age+min(age-startAge, abortMargin) >= abortAge {
+			a.start()
+			return
+		}
+		time.Sleep(time.Millisecond)
+		a.checkPipeline()
+	}
 }
 
 func (a *abort) startIfDue() {
@@ -90,12 +132,23 @@ func (a *abort) isDue() bool {
 	case len(in.overflow) >= maxReadAhead: // The rest has an unknown size, and needs most of the timeout.
 		return age >= c.library.callTimeout/3
 	case c.library.pipelineLimit == 0: // It times out only if the gateway has no memory for the rest of its write.
-		return age >= c.library.callTimeout/2 && in.isOverflowFull() && c.rawSocket.hasUnreadInput()
+		if c.backlog.parsedBytes >= minBulkLoadSize { // It may finish, and synchronous redis-py needs no abort.
+			return age >= c.library.callTimeout/2 && a.isWriteBlocked()
+		}
+		return age >= c.library.callTimeout/3 && a.isWriteBlocked()
 	case in.isBetweenCommands() && in.wasDrained, c.backlog.isStream():
 		return false
+	case age >= c.library.callTimeout/3 && a.isWriteBlocked():
+		return true
 	default:
 		return age >= c.library.callTimeout-abortMargin || a.refusalSize > a.getMaxRefusalSize()
 	}
+}
+
+// isWriteBlocked reports whether the client's write may be waiting for the gateway's memory.
+func (a *abort) isWriteBlocked() bool {
+	c := a.connection
+	return c.input.isOverflowFull() && c.rawSocket.hasUnreadInput()
 }
 
 // getMaxRefusalSize returns the output that reaches the client within abortMargin, at the rate at which its input has

@@ -3,6 +3,7 @@ package gateway
 import (
 	"errors"
 	"fmt"
+	"net"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -108,17 +109,63 @@ func TestPipelineIsAbortedBeforeItsClientsTimeout(t *testing.T) {
 	}
 }
 
-func TestRedisPyIsAbortedWithoutMemoryForItsWrite(t *testing.T) {
+// The rest of the client's write needs most of its timeout, even if the gateway discards it.
+func TestPipelineIsAbortedWithoutMemoryForItsWrite(t *testing.T) {
+	for name, test := range map[string]struct {
+		handshake  string
+		parsedSize int
+		abortAge   time.Duration
+	}{
+		"go-redis 8":                {"", minBulkLoadSize, oldGoRedisTimeout / 3},
+		"go-redis 9.24":             {goRedisHandshake, minBulkLoadSize, goRedisTimeout / 3},
+		"slow commands of redis-py": {redisPyHandshake, minBulkLoadSize - 1, redisPyTimeout / 3},
+		"bulk load of redis-py":     {redisPyHandshake, minBulkLoadSize, redisPyTimeout / 2},
+	} {
+		for _, isSocketEmpty := range []bool{false, true} {
+			server, clock := startWithManualClock(t, Config{})
+			server.budget.Add(server.budget.Limit())
+			c, peer := receiveStart(t, server, test.handshake, encodeCommands(slices.Repeat([][]string{{"ping"}}, 10_000)...))
+			c.input.overflow = slices.Clip(c.input.overflow)
+			c.backlog.parsedBytes = test.parsedSize
+			if !isSocketEmpty {
+				peer.writeText("PING\r\n")
+				require.Eventually(t, c.rawSocket.hasUnreadInput, testTimeout, time.Millisecond)
+			}
+			clock.advance(test.abortAge - 1)
+			c.abort.checkPipeline()
+			require.False(t, c.abort.isStarted(), name)
+			clock.advance(1)
+			c.abort.checkPipeline()
+			require.Equal(t, !isSocketEmpty, c.abort.isStarted(), name)
+		}
+	}
+}
+
+// Synchronous redis-py has a timeout for each part of its write, and the handshake of redis.asyncio.
+func TestBulkLoadOfRedisPyOutlastsAShortageOfMemory(t *testing.T) {
 	server, clock := startWithManualClock(t, Config{})
 	server.budget.Add(server.budget.Limit())
 	c, peer := receiveStart(t, server, redisPyHandshake, strings.Repeat("PING\r\n", 10_000))
-	clock.advance(redisPyTimeout / 2)
-	c.abort.checkPipeline()
-	require.False(t, c.abort.isStarted(), "the socket is empty")
+	c.backlog.parsedBytes = maxReadAhead / 2
 	peer.writeText("PING\r\n")
 	require.Eventually(t, c.rawSocket.hasUnreadInput, testTimeout, time.Millisecond)
+	clock.advance(redisPyTimeout / 2)
+	var violation error
 	c.abort.checkPipeline()
-	require.True(t, c.abort.isStarted())
+	if c.abort.isStarted() {
+		violation = errors.New("the pipeline is aborted")
+	}
+	knownbug.ExpectFailure(t, "other-pipelines-abort-redis-py", "aborted", violation)
+}
+
+// The other tests give the libraries long timeouts, and rely on these constants for the default ones.
+func TestProfilesHaveTheDefaultTimeoutsOfGoRedis(t *testing.T) {
+	clients := listPipelineClients(t)
+	for name, timeout := range map[string]time.Duration{"go-redis 8": oldGoRedisTimeout, "go-redis 9": goRedisTimeout} {
+		output, err := exec.CommandContext(t.Context(), clients[name][0], clients[name][1], "timeouts").Output()
+		require.NoError(t, err)
+		require.Equal(t, fmt.Sprintln(timeout, timeout), string(output), "the read and write timeouts of %s", name)
+	}
 }
 
 // On a slow link, the refusals would outlast the client's timeout.
@@ -243,6 +290,39 @@ func TestEqualPipelineOfAnotherConnectionRuns(t *testing.T) {
 		c.closeConnection()
 	}
 }
+
+// A pooled connection of go-redis 8 begins with any command, and the pipeline of another caller follows.
+func TestOldGoRedisIsRecognizedAfterItsFirstCommand(t *testing.T) {
+	server, _ := startWithoutCluster(t, Config{Timeout: time.Nanosecond})
+	lowercase := encodeCommands([]string{"ping"})
+	uppercase := encodeCommands([]string{"ECHO", "a"})
+	for name, test := range map[string]struct {
+		first, pipeline string
+		isLimitExpected bool
+	}{
+		"Info with a section":      {encodeCommands([]string{"info", "server"}), lowercase, true},
+		"Do":                       {uppercase, lowercase, true},
+		"Do within the pipeline":   {uppercase, uppercase + lowercase, true},
+		"uppercase client":         {uppercase, uppercase, false},
+		"late in a bulk load":      {uppercase, strings.Repeat(uppercase, defaultBufferSize) + lowercase, false},
+		"handshake of another":     {encodeCommands([]string{"SELECT", "0"}), lowercase, false},
+		"opt-out with PING":        {encodeCommands([]string{"PING"}), lowercase, false},
+		"name after first command": {uppercase + "CLIENT SETINFO LIB-NAME ioredis\r\n", lowercase, false},
+		"inline commands":          {uppercase, "ping\r\n", false},
+	} {
+		c, _ := newUnservedConnection(t, server)
+		c.socket = discardingSocket{c.socket}
+		runInput(t, c, test.first)
+		c.backlog.checkBacklog()
+		runInput(t, c, test.pipeline)
+		require.Equal(t, test.isLimitExpected, c.library.pipelineLimit != 0, name)
+	}
+}
+
+// discardingSocket accepts all output without blocking.
+type discardingSocket struct{ net.Conn }
+
+func (discardingSocket) Write(buffer []byte) (size int, err error) { return len(buffer), nil }
 
 // go-redis 8 has no handshake, and its Do sends a name as the application has written it.
 func TestOldGoRedisWithAnUppercaseFirstCommandHasAPipelineLimit(t *testing.T) {

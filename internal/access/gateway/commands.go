@@ -244,6 +244,7 @@ func runCommand(c *connection, arguments [][]byte) {
 	c.calls.countCall(entry)
 	if entry != nil && (entry.role == transport.RoleWrite || c.multi.isOpen) && c.role >= transport.RoleWrite {
 		c.hasPipelineWrite = true
+		c.abort.recordWriteCommand()
 	}
 	switch {
 	case entry == nil:

@@ -209,7 +209,7 @@ func (c *connection) runCommands() {
 			c.scope.replyNotApplied(err)
 		} else if len(arguments) > 0 {
 			commandCount++
-			c.library.recordCommand(arguments[0], rest[0] != '*')
+			c.library.recordCommand(arguments, rest[0] != '*', c.backlog.parsedBytes-size)
 			runCommand(c, arguments)
 		}
 		if size := len(c.pipeline.batch.literals.Buffer); size >= minFlushSize && size >= c.server.getFlushSize() {

@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -112,6 +113,8 @@ type library struct {
 	isDecided bool
 	// hasReadyCheck is set if its handshake has ended with "info".
 	hasReadyCheck bool
+	// mayBeGoRedis is set if it has no handshake, so that its first command may be a Do of go-redis 8.
+	mayBeGoRedis bool
 }
 
 // setName takes the value of LIB-NAME, such as "go-redis(,go1.26)".
@@ -119,6 +122,7 @@ func (l *library) setName(value []byte) {
 	name, _, _ := bytes.Cut(value, []byte("("))
 	l.name = getName(name)
 	l.isDecided = true
+	l.mayBeGoRedis = false
 	l.selectProfile()
 }
 
@@ -142,27 +146,43 @@ func (l *library) selectProfile() {
 }
 
 // recordCommand recognizes unnamedGoRedis by its first commands, which are arrays with lowercase names. Version 8 has
-// no "hello". ioredis also writes in lowercase, and ends its handshake with "info".
-func (l *library) recordCommand(commandName []byte, isInline bool) {
-	if l.isDecided {
+// no "hello". ioredis also writes in lowercase, and ends its handshake with an "info" without arguments.
+//
+// A Do of go-redis keeps the case of its name. So without a handshake, a lowercase name near the start of a later
+// pipeline counts too. pipelineOffset is the size of the input that precedes the command in its pipeline.
+func (l *library) recordCommand(arguments [][]byte, isInline bool, pipelineOffset int) {
+	if l.isDecided && (!l.mayBeGoRedis || pipelineOffset >= defaultBufferSize) {
 		return
 	}
-	switch name := string(commandName); name {
-	case "hello":
+	isLowercaseArray := !isInline && bytes.Equal(arguments[0], new(keyword).fold(arguments[0]))
+	if l.isDecided {
+		if isLowercaseArray {
+			l.name = unnamedGoRedis
+			l.mayBeGoRedis = false
+			l.selectProfile()
+		}
+		return
+	}
+	switch name := string(arguments[0]); {
+	case name == "hello":
 		l.name = unnamedGoRedis
-	case "auth", "select", "client", "readonly":
-	case "info":
+	case name == "auth", name == "select", name == "client", name == "readonly":
+	case name == "info" && len(arguments) == 1:
 		l.name = ""
 		l.hasReadyCheck = true
 		l.isDecided = true
+	case isLowercaseArray:
+		l.name = unnamedGoRedis
+		l.isDecided = true
 	default:
-		if !isInline && name == getName(commandName) {
-			l.name = unnamedGoRedis
-		}
+		l.mayBeGoRedis = !isInline && !slices.Contains(handshakeCommands, name)
 		l.isDecided = true
 	}
 	l.selectProfile()
 }
+
+// handshakeCommands are the first commands that show another library than go-redis 8.
+var handshakeCommands = []string{"HELLO", "AUTH", "SELECT", "CLIENT", "PING"}
 
 // mayBeIORedis reports whether the client may send each script only once on a connection, whatever the replies.
 func (l *library) mayBeIORedis() bool {

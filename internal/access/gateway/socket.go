@@ -194,6 +194,12 @@ func (s *rawSocket) getInputAge() (age time.Duration) {
 	return age
 }
 
+// getUnacknowledgedSize returns the size of the output in the kernel's send buffer, or 0 if that is unknown.
+func (s *rawSocket) getUnacknowledgedSize() (size int) {
+	s.useDescriptor(func(descriptor uintptr) { size = readSendQueueSize(descriptor) })
+	return size
+}
+
 // useDescriptor calls use, unless the gateway has closed the socket.
 func (s *rawSocket) useDescriptor(use func(descriptor uintptr)) {
 	if s.descriptor != nil {

@@ -23,3 +23,11 @@ func readInputAge(descriptor uintptr) time.Duration {
 	}
 	return time.Duration(info.Last_data_recv) * time.Millisecond
 }
+
+func readSendQueueSize(descriptor uintptr) int {
+	size, err := unix.IoctlGetUint32(int(descriptor), unix.SIOCOUTQ)
+	if err != nil {
+		return 0
+	}
+	return int(size)
+}

@@ -9,3 +9,6 @@ func pollPeerClose(uintptr) (hasClosed bool) { return false }
 
 // readInputAge needs TCP_INFO.
 func readInputAge(uintptr) time.Duration { return 0 }
+
+// readSendQueueSize needs SIOCOUTQ.
+func readSendQueueSize(uintptr) int { return 0 }

@@ -60,3 +60,4 @@ Valkey applied each once. The slow links are a proxy that limits both directions
 - An aborted call gets one error instead of an outcome for each command.
 - **Open:** `uppercase-go-redis-8-resends`. go-redis 8 has no handshake, and `Do` sends a name as it is written. Such a connection has the bytes of `redis-cli --pipe`.
   The removed mechanism covered it. Limiting only writes other than `SET` would fail the long pipelines of every other client without a name.
+  [A later change](first-command-hides-go-redis-8.md) has narrowed it.

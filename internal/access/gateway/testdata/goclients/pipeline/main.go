@@ -1,6 +1,7 @@
 // Command pipeline sends the commands on its input, one a line, as one pipeline of go-redis. The arguments are the
 // major version and the port. It prints the first error, if any. The settings are the defaults, except for timeouts
 // that no stall of the host reaches. The variable PASSWORD turns on TLS, and CALL_COUNT repeats the pipeline.
+// With "timeouts" instead of a port, it prints the default read and write timeouts.
 package main
 
 import (
@@ -62,7 +63,21 @@ func newSender(version, address string) func(commands [][]any) error {
 	}
 }
 
+func printDefaultTimeouts(version string) {
+	if version == "8" {
+		options := redis8.NewClient(&redis8.Options{}).Options()
+		fmt.Println(options.ReadTimeout, options.WriteTimeout)
+		return
+	}
+	options := redis9.NewClient(&redis9.Options{}).Options()
+	fmt.Println(options.ReadTimeout, options.WriteTimeout)
+}
+
 func main() {
+	if os.Args[2] == "timeouts" {
+		printDefaultTimeouts(os.Args[1])
+		return
+	}
 	sendPipeline := newSender(os.Args[1], "127.0.0.1:"+os.Args[2])
 	commands := readCommands()
 	callCount, _ := strconv.Atoi(os.Getenv("CALL_COUNT")) // It is 0 without the variable.

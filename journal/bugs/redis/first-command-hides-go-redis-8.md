@@ -1,0 +1,16 @@
+# One first command hid go-redis 8 for the life of its connection
+
+- **Found by** the author of the [abort](resend-recognition-fails-other-calls.md), and narrowed by a model tester. The rest is open as `uppercase-go-redis-8-resends`.
+- **Symptom.** A pooled connection began with `Info(ctx, "server")`, or with `Do(ctx, "INCREX", ...)`. A later pipeline of over 3 s on it was resent, and applied again.
+- **Cause.** Only the first command decided the library.
+- **Fix.** An `info` with a section is no ready check of ioredis. And after an uppercase first command that is no handshake, a lowercase array in the first 4 KiB of any pipeline shows go-redis.
+- **Cost.** Another client without a handshake that mixes the cases of its names gets the limit of 2 s. A lowercase name later in a bulk load does not count.
+- **What remains.** Uppercase `Do`s alone are the bytes of `redis-cli --pipe` and redis-py 4, and a bare `Info` followed by typed commands is those of ioredis 5.6. These need no limit, and a limit fails their long pipelines.
+
+| Option | Why not |
+| --- | --- |
+| Notice the close after 3 s, and refuse the resend | That is the removed mechanism: one connection's outcome depends on another's |
+| A reply that only the parser of go-redis 8 rejects | Pushes and attributes also fail the other parsers of RESP2, and a changed status or integer changes their results |
+| The 4 KiB of its writes | The kernel joins segments, and a proxy divides them anew |
+
+The tests are `TestOldGoRedisIsRecognizedAfterItsFirstCommand`, and `TestOldGoRedisWithAnUppercaseFirstCommandHasAPipelineLimit` for the rest.

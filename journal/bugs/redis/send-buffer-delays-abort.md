@@ -1,0 +1,13 @@
+# Output in the send buffer outlasted the timeout of go-redis on a link that is slow towards the client
+
+- **Found by** a model tester of the abort.
+- **Symptom.** With 4 Mbit/s towards the client and default settings, go-redis applied a pipeline four times, and Valkey once. One had 60,000 scripts that cost a round trip. Another had 1.4 s of scripts and then 1 MB of replies.
+- **Cause.** The gateway estimated the link from the rate of the input, and only for refusals. The kernel took megabytes at once, and the line of an abort cannot overtake them.
+- **Fix.** Before each write of a pipeline with a write, the gateway waits until the send buffer has no more than 64 KiB, or than the link carries until the latest abort.
+  The acknowledged output divided by the pipeline's age is a lower bound of that rate. If the wait lasts too long, it aborts.
+- **Options.** Waiting only before refusals missed the second case. A fixed limit for the send buffer would limit every long link to 192 KiB for each round trip.
+  The estimate from the input stays, because a proxy acknowledges what it has not delivered.
+- **Cost.** A pipeline whose replies would arrive in the last 0.5 s of its timeout can be aborted. The wait needs Linux.
+- **Open:** `late-reply-causes-resend`. One write cannot be interrupted, and the rate is unknown before the first large one. Aborting before each late large reply would fail them on fast links too.
+  One reply of 1 MB in the second case still applied the pipeline four times. So can the first 128 KiB of refusals below about 1.5 Mbit/s, by calculation.
+- **Test.** `TestOutputWaitsForTheAcknowledgementOfEarlierOutput`, and `TestLateLargeReplyCausesNoResend` for the rest.
