@@ -81,7 +81,20 @@ func (d *Disk) Link(oldName, newName string) error {
 
 // Rename implements [vfs.FS].
 func (d *Disk) Rename(oldName, newName string) error {
-	return d.setLink(d.setLink(d.FS.Rename(oldName, newName), newName, oldName), oldName, "")
+	err := d.FS.Rename(oldName, newName)
+	if err == nil {
+		d.moveLinks(oldName, newName)
+	}
+	return err
+}
+
+// moveLinks follows the rename of a file, or of a directory with all of its files.
+func (d *Disk) moveLinks(oldName, newName string) {
+	_ = d.setLink(d.setLink(nil, newName, oldName), oldName, "") // It only passes its argument on.
+	names, _ := d.List(newName)                                  // It may be a file.
+	for _, name := range names {
+		d.moveLinks(d.PathJoin(oldName, name), d.PathJoin(newName, name))
+	}
 }
 
 // Remove implements [vfs.FS].
