@@ -24,5 +24,9 @@ falls back to puts meanwhile, and a restored idempotency record moves to the cur
 The gateway uses it only if the groups' time is ahead of it. Its own wall clock would have been simpler, but must decide no expiry. A gateway
 that has had no such answer since the step, for up to a heartbeat or while it reaches no leader, still uses the groups' time.
 
+**Open,** as `gateway-misses-step-back`. A model tester of the store showed that on real processes, with a gateway that was paused during the step and then
+reached no catalog node: a script's `PEXPIREAT` deleted its key. A fix needs the lead in the groups' responses. Leaving the deletion to the store is
+not enough, because the script's later commands would still find no key. `TestGatewayThatMissesAStepBackDeletesNoKey` is expected to fail.
+
 **Tests.** `TestExpiryAfterTheClusterTimeDeletesNoKey`, `TestRestoreKeepsRecordsThatExpireAfterTheClusterTime`,
 `TestExpiryAfterTheCatalogsTimeHasNotPassed` and `TestAgeOfAFirstAttemptFollowsAStepBack`.
