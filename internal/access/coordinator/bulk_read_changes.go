@@ -53,6 +53,8 @@ type changeTracker struct {
 	pauseTimer platform.Timer
 	pauseTime  int64
 	pauseCount int
+	// keyFilter has all keys of the read, from the first pause on.
+	keyFilter wire.KeyFilter
 }
 
 // trackedLog is the writes of one replica.
@@ -236,6 +238,10 @@ func (t *changeTracker) getRoundDelay() time.Duration {
 	}
 	if t.readerID == 0 {
 		t.readerID = t.coordinator.config.Platform.Random() | 1
+		t.keyFilter = make(wire.KeyFilter, wire.KeyFilterSize)
+		for hash := range t.byHash {
+			t.keyFilter.AddHash(hash)
+		}
 		t.schedulePause(t.coordinator.getStartTime())
 	}
 	remaining := t.getTimeUntilPause()
@@ -264,8 +270,12 @@ func (t *changeTracker) schedulePause(previousTime int64) {
 
 // sendPauseQueries joins a pause on each group, or leaves it if pauseTime is 0. A failure only costs time.
 func (t *changeTracker) sendPauseQueries(pauseTime int64) {
+	pause := wire.WriteQuery{Reader: t.readerID, PauseTime: pauseTime}
+	if pauseTime != 0 {
+		pause.Keys = t.keyFilter
+	}
 	for _, log := range t.logs {
-		query := log.newQuery(wire.WriteQuery{Reader: t.readerID, PauseTime: pauseTime})
+		query := log.newQuery(pause)
 		_ = t.Sender.Submit(&query, t.now()+wire.MaxWritePause, func(uint64, *wire.Result, error) {}, 0)
 	}
 }

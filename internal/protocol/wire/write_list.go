@@ -21,6 +21,37 @@ const (
 // HashWrittenKey returns the hash that stands for key in a [WriteList].
 func HashWrittenKey(key []byte) uint32 { return uint32(xxhash.Sum64(key)) }
 
+// KeyFilterSize is the size of a [KeyFilter] that excludes any key.
+const KeyFilterSize = 1 << 16 / 8
+
+// KeyFilter is a Bloom filter with a bit for each half of a [HashWrittenKey]. An empty one contains all keys.
+type KeyFilter []byte
+
+// AddHash adds the keys with hash to f, which has KeyFilterSize bytes.
+func (f KeyFilter) AddHash(hash uint32) {
+	for _, bit := range [...]uint32{hash >> 16, hash & 0xffff} {
+		f[bit/8] |= 1 << (bit % 8)
+	}
+}
+
+// MayContain is true for each added key, and for 1% of the others at 3,500 keys.
+func (f KeyFilter) MayContain(key []byte) bool {
+	hash := HashWrittenKey(key)
+	hasBit := func(bit uint32) bool { return f[bit/8]&(1<<(bit%8)) != 0 }
+	return len(f) == 0 || hasBit(hash>>16) && hasBit(hash&0xffff)
+}
+
+// Merge returns the union of f and other in the memory of f.
+func (f KeyFilter) Merge(other KeyFilter) KeyFilter {
+	if len(other) == 0 {
+		return nil
+	}
+	for index := range f {
+		f[index] |= other[index]
+	}
+	return f
+}
+
 // WritePosition is a state of one replica. Locks count as writes.
 type WritePosition struct {
 	// Log is not 0. It changes whenever keys may change without being listed, as when they move to another group.
@@ -56,12 +87,14 @@ type WriteQuery struct {
 	PauseTime int64
 	// LastKey is the reader's last key on the group.
 	LastKey []byte
+	// Keys limits a pause to the reader's keys.
+	Keys KeyFilter
 }
 
 // Append appends the encoded query to buffer.
 func (q *WriteQuery) Append(buffer []byte) []byte {
 	buffer = binary.AppendVarint(binary.AppendUvarint(q.Since.Append(buffer), q.Reader), q.PauseTime)
-	return AppendBytes(buffer, q.LastKey)
+	return AppendBytes(AppendBytes(buffer, q.LastKey), q.Keys)
 }
 
 // Decode overwrites q with the query in encoded, which it aliases.
@@ -71,6 +104,10 @@ func (q *WriteQuery) Decode(encoded []byte) error {
 	q.Reader = reader.Uvarint()
 	q.PauseTime = reader.Varint()
 	q.LastKey = reader.Bytes()
+	q.Keys = reader.Bytes()
+	if len(q.Keys) != 0 && len(q.Keys) != KeyFilterSize {
+		return ErrMalformed
+	}
 	return reader.Err()
 }
 

@@ -20,6 +20,7 @@ type writePause struct {
 	readers                map[uint64]struct{}
 	endTime, nextStartTime time.Duration
 	firstKey, lastKey      []byte
+	keys                   wire.KeyFilter
 	// minStartTime is the lowest start time of the two-phase commits that are held.
 	minStartTime int64
 }
@@ -47,10 +48,11 @@ func (d *dispatcher) updatePause(get *wire.Operation) {
 		*p = writePause{
 			readers: map[uint64]struct{}{query.Reader: {}}, minStartTime: query.PauseTime,
 			endTime: d.now + wire.MaxWritePause, nextStartTime: d.now + minPauseInterval,
-			firstKey: bytes.Clone(get.Key), lastKey: bytes.Clone(query.LastKey),
+			firstKey: bytes.Clone(get.Key), lastKey: bytes.Clone(query.LastKey), keys: bytes.Clone(query.Keys),
 		}
 	case p.isActive(d.now) && len(p.readers) < maxPauseReaders:
 		p.readers[query.Reader] = struct{}{}
+		p.keys = p.keys.Merge(query.Keys)
 		if bytes.Compare(get.Key, p.firstKey) < 0 {
 			p.firstKey = bytes.Clone(get.Key)
 		}
@@ -61,7 +63,7 @@ func (d *dispatcher) updatePause(get *wire.Operation) {
 }
 
 func (p *writePause) containsKey(key []byte) bool {
-	return bytes.Compare(p.firstKey, key) <= 0 && bytes.Compare(key, p.lastKey) <= 0
+	return bytes.Compare(p.firstKey, key) <= 0 && bytes.Compare(key, p.lastKey) <= 0 && p.keys.MayContain(key)
 }
 
 func (p *writePause) holdsTransaction(id wire.TransactionID) bool {

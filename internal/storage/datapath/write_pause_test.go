@@ -1,6 +1,7 @@
 package datapath
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -12,11 +13,19 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store"
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 )
 
 // newPauseQuery pauses the keys from "b" to "d", or leaves the pause if pauseTime is 0.
-func newPauseQuery(reader uint64, pauseTime int64) wire.Operation {
+// With keys, it pauses only those.
+func newPauseQuery(reader uint64, pauseTime int64, keys ...string) wire.Operation {
 	query := wire.WriteQuery{Reader: reader, PauseTime: pauseTime, LastKey: []byte("d")}
+	if len(keys) > 0 {
+		query.Keys = make(wire.KeyFilter, wire.KeyFilterSize)
+	}
+	for _, key := range keys {
+		query.Keys.AddHash(wire.HashWrittenKey([]byte(key)))
+	}
 	get := newGet("b")
 	get.ListsWrites = true
 	get.Value = query.Append(nil)
@@ -42,6 +51,25 @@ func TestPauseHoldsTheWritesOfItsKeysUntilItsLastReaderLeaves(t *testing.T) {
 	require.Zero(t, l.countPausedWrites())
 	l.serve()
 	require.Equal(t, wire.StatusOK, c.results[sequence+1].Status)
+}
+
+func TestPauseHoldsNoKeyBetweenThoseOfItsReaders(t *testing.T) {
+	l, c := newPausableOwner(t)
+	c.send(1, newPauseQuery(1, l.Now(), "b"), newPauseQuery(2, l.Now(), "d"), newPut("c", "1"))
+	require.Zero(t, l.countPausedWrites())
+	c.send(1, newPut("b", "1"))
+	c.send(1, newPut("d", "1"))
+	require.Equal(t, 2, l.countPausedWrites())
+}
+
+func TestPauseHoldsNoScriptOnOtherKeys(t *testing.T) {
+	l, c := newPausableOwner(t)
+	c.send(1, newPauseQuery(1, l.Now(), "b"))
+	var violation error
+	if l.server.pause.holdsWrite(&wire.Operation{Opcode: wire.OpRun, Key: []byte("z"), Value: (&wire.Run{}).Append(nil)}) {
+		violation = errors.New("the pause holds the script")
+	}
+	knownbug.ExpectFailure(t, "large-read-pauses-other-keys", "holds the script", violation)
 }
 
 func TestPausesAreShortAndRare(t *testing.T) {

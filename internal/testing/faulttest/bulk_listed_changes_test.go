@@ -3,7 +3,6 @@
 package faulttest
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -17,7 +16,6 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
-	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
@@ -184,19 +182,21 @@ func TestLargeReadPausesOnlyItsOwnKeys(t *testing.T) {
 	f := c.newBulkFixture()
 	f.tracksChanges = true
 	endTime := c.world.Now() + time.Second
-	var violation error
+	hasPaused := false
 	outcome := f.runRead([]string{"a", "y"}, true, newSerialScript(func(get *wire.Operation) {
 		var query wire.WriteQuery
 		isPause := get.ListsWrites && query.Decode(get.Value) == nil && query.PauseTime != 0
-		if isPause && string(get.Key) < "m" && "m" < string(query.LastKey) {
-			violation = fmt.Errorf("the read role pauses the keys from %q to %q", get.Key, query.LastKey)
+		if isPause {
+			hasPaused = true
+			require.True(t, query.Keys.MayContain([]byte("a")) && query.Keys.MayContain([]byte("y")))
+			require.False(t, query.Keys.MayContain([]byte("m")))
 		}
-		if violation == nil && c.world.Now() < endTime {
+		if !hasPaused && c.world.Now() < endTime {
 			f.write(newIncrement("a"), newIncrement("y"))
 		}
 	}))
 	require.NoError(t, outcome.Err)
-	knownbug.ExpectFailure(t, "large-read-pauses-other-keys", "pauses the keys", violation)
+	require.True(t, hasPaused)
 }
 
 func TestBulkReadEndsBesideSpanDeletions(t *testing.T) {
