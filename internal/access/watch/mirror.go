@@ -24,7 +24,7 @@ const UpdateInterval = 100 * time.Millisecond
 const (
 	// expiryOverhead is about the memory of a record's expiry, apart from its key.
 	expiryOverhead = 112
-	// maxExpiryCount bounds the expiries that one task reports, unless a cut needs all. The next tick continues.
+	// maxExpiryCount bounds the expiries that one task reports. The next tick continues, or for a cut the next update.
 	maxExpiryCount = 32 << 10
 )
 

@@ -9,7 +9,8 @@ import (
 // A mirror applies events as they arrive, so its state is late and no cut. It makes one without a scan, in these steps:
 //
 //  1. A search finds the present.
-//  2. All pieces reach its stamp and its time. So far the mirror has delayed nothing.
+//  2. All pieces reach its stamp and its time. So far the mirror has delayed nothing. It reports the expiries up to
+//     that time, in updates of a bounded size.
 //  3. All pieces reach the highest stamp of the applied events, while the mirror defers the later ones.
 //
 // If a group stalls step 3, the mirror applies the deferred events, and returns to step 2.
@@ -100,14 +101,22 @@ func (m *Mirror) advanceCut() (isReached bool) {
 	if reached.watermark < cut.goal.watermark || reached.timeMs < cut.goal.timeMs {
 		return false
 	}
+	// Each renewal of a record that expires up to the goal has preceded the end of step 2.
+	isFinal := func(expiry) bool { return true }
+	if cut.deferralEndTime == 0 {
+		m.removeExpired(cut.goal.timeMs, maxExpiryCount, isFinal)
+		if first, exists := m.expiries.Min(); exists && first.timeMs <= cut.goal.timeMs {
+			m.isDue = true // The consumer's next call continues.
+			return false
+		}
+	}
 	if cut.deferralEndTime == 0 && reached.watermark < m.highestStamp {
 		cut.goal.watermark = m.highestStamp
 		cut.deferralEndTime = m.config.Platform.Monotonic() + cut.deferralTime
 		m.config.Executor.Submit(m.reader.resume)
 		return false
 	}
-	// Each renewal of such a record has preceded the end of step 2.
-	m.removeExpired(cut.goal.timeMs, m.expiries.Len(), func(expiry) bool { return true })
+	m.removeExpired(cut.goal.timeMs, m.expiries.Len(), isFinal) // Only the puts of step 3 have added any.
 	return true
 }
 

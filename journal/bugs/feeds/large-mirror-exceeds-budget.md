@@ -8,7 +8,7 @@
   Each mirror reserves 8 KiB.
 - **Options.** Entries in shared chunks would fit 2 million such keys by default, but each change would copy a chunk.
 - **Cost.** Each change is encoded twice, and each update passes through a goroutine. A gateway reports about 330,000 expiries of one mirror a second. A mirror of large values could take 55% of `--memory-mib` before.
-- **Remaining.** The cut for a new subscriber still removes all due expiries in one task.
+- **Later.** The cut for a new subscriber still [removed all due expiries in one task](join-during-mass-expiry.md).
 - **Tests.** `TestMirrorStateReservesBeforeItBuilds`, `TestMirrorBeyondTheLimitIsRefusedAndOthersAreCounted`, `TestMirrorCountsTheExpiriesOfItsSnapshot`, `TestMirrorReportsManyExpiriesOverSeveralTicks`, `TestChangesReplaceThePagesOfAPackedSnapshot`.
 
 Eight subscribers and 512 MiB, measured once each on three cores of a busy machine:
