@@ -307,7 +307,7 @@ func TestRepeatIsAnsweredBehindAStalledTransaction(t *testing.T) {
 	applyToGroup(t, cluster, cluster.Kill)
 	require.Equal(t, expected, runOrders(setupClient, "1"))
 
-	server, _ := startServer(t, Config{Endpoints: cluster.Endpoints})
+	server, _ := startServer(t, Config{Endpoints: cluster.Endpoints, platform: newTickingPlatform(t)})
 	require.Equal(t, expected, runOrders(dial(t, server.Address()), "2", "1"))
 }
 

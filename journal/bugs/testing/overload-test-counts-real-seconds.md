@@ -7,3 +7,6 @@ timeout succeeded, where 28% were required.
 
 **Fix.** The clients increment one counter, so each value is one unit of the group's work. In the median of eleven runs of 200 values, over 85% must have reached a client in time.
 That measured 194 to 200 of 200, with and without freezes. It does not show an idle group: `TestOverloadOfManyConnectionsKeepsGoodputAndEnds` requires 90% of the capacity for such clients, in simulated time.
+
+**In the same run,** `TestRepeatIsAnsweredBehindAStalledTransaction` got `the command waited behind earlier ones of its connection`. It needs the default timeout of 1.5 s, which one freeze
+exceeds. Its gateway now has the clock that omits the process's stalls, and it passed 8 runs under those freezes, without `-race`.
