@@ -6,7 +6,8 @@
 - **Fix.** A write that waits for the gateway's memory is aborted at a third of the timeout too.
 - **Options.** That for every redis-py would abort more bulk loads of the synchronous client, which needs no abort. So one that has run 4 MiB by then keeps half of the timeout.
 - **Cost.** While memory is short, a long pipeline of go-redis is aborted after 1 or 1.7 s, instead of expiring after 2 or 4 s.
+  With the default memory, 10 or 11 of 16 concurrent pipelines of 40,000 distinct scripts are aborted. Before, each got exact refusals.
 - **Limits.** Any blocked time causes a resend if the transfer alone needs nearly the whole timeout, and the size of the rest is unknown. This is by calculation.
-- **Open:** `other-pipelines-abort-redis-py`: of ten concurrent pipelines of 45 MB from synchronous redis-py, one was aborted with the default memory.
+- **Open:** `other-pipelines-abort-redis-py`: of ten concurrent pipelines of 45 MB from synchronous redis-py, one to four were aborted with the default memory.
   In version 7.4, only `redis.asyncio` sends both `CLIENT SETINFO` before it reads, which might tell the two apart.
 - **Test.** `TestPipelineIsAbortedWithoutMemoryForItsWrite`.
