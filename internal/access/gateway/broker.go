@@ -62,8 +62,6 @@ type broker struct {
 	messageTopicCount int
 	mirrors           map[string]*sharedMirror
 	requests          map[*subscriptionRequest]struct{}
-	// removedMirrors counts, by name, the recent removals of a feed that have closed the subscribers of a mirror.
-	removedMirrors map[string]int
 	// mirrorRefusals has, by name, the errors of the mirrors that have just been found too large.
 	mirrorRefusals map[string]error
 	// pageSlots bounds the calls of describeSubscriptions that list names.
@@ -92,7 +90,6 @@ func newBroker(s *Server) *broker {
 		requests: map[*subscriptionRequest]struct{}{},
 
 		patternIndex:   patternIndex{groupByPrefix: map[string]*prefixGroup{}},
-		removedMirrors: map[string]int{},
 		mirrorRefusals: map[string]error{},
 		pageSlots:      make(chan struct{}, maxNamePageCount),
 	}

@@ -85,6 +85,8 @@ func TestMirrorBeyondTheLimitIsRefusedAndOthersAreCounted(t *testing.T) {
 	}
 	c := dial(t, server.Address())
 	c.requireReplies("SUBSCRIBE __mirror__:seat/", "-ERR not applied: the mirror exceeds half .*")
+	c.requireClosed() // A library that has not awaited the error then subscribes again.
+	c = dial(t, server.Address())
 	const mirrorCount = 20
 	for index := range mirrorCount {
 		c.requireReplies(fmt.Sprint("SUBSCRIBE __mirror__:seat/empty/", index), `\*3 \$9 subscribe .*`)

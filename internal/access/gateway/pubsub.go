@@ -10,7 +10,6 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/access/budget"
 	"github.com/hollowbrook/hollowbrook/internal/access/resp"
-	"github.com/hollowbrook/hollowbrook/internal/access/watch"
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/users"
@@ -20,7 +19,7 @@ import (
 const (
 	// subscribeRetryDelay separates the attempts of one SUBSCRIBE.
 	subscribeRetryDelay = 100 * time.Millisecond
-	// reasonFailedSubscription labels the disconnect of a client whose SUBSCRIBE has timed out.
+	// reasonFailedSubscription labels the disconnect of a client whose SUBSCRIBE has failed.
 	reasonFailedSubscription = "failed_subscription"
 )
 
@@ -96,20 +95,18 @@ func newSubscribeHandler(isPattern bool) func(*connection, [][]byte) {
 		if !c.checkSpans(getName(arguments[0]), spans...) {
 			return
 		}
-		// Libraries subscribe again only after a lost connection, and nothing awaits the reply to that.
-		if err := c.subscriber.subscribe(names); isPermanentFailure(err) {
-			c.replyFeedError(err)
-		} else if err != nil {
-			c.subscriber.reportFailure(reasonFailedSubscription, err)
+		if err := c.subscriber.subscribe(names); err != nil {
+			report := c.subscriber.selectFailureReport(err)
+			if report != reportByClose {
+				c.replyFeedError(err)
+			}
+			if report != reportByError {
+				c.subscriber.reportFailure(reasonFailedSubscription, err)
+			}
 		}
 		c.arrivals.advance(c.server.platform.Monotonic(), true)
 		c.subscriber.writePushes()
 	}
-}
-
-// isPermanentFailure reports whether the repeat of a subscription would fail with err too.
-func isPermanentFailure(err error) bool {
-	return errors.Is(err, watch.ErrNoFeed) || isTooLarge(err) || errors.Is(err, errNoPubSub)
 }
 
 // subscribe waits until s has the topics, and their confirmations in its queue. It repeats a temporary failure until
@@ -133,7 +130,7 @@ func (s *subscriber) subscribe(names []topicName) error {
 			}
 		}
 		retryTime := c.server.platform.Monotonic() + subscribeRetryDelay
-		if err == nil || isPermanentFailure(err) || retryTime >= deadline || c.server.draining.Load() {
+		if err == nil || s.selectFailureReport(err) != reportByClose || retryTime >= deadline || c.server.draining.Load() {
 			return err
 		}
 		s.writePushesUntil(func() bool { return false }, retryTime)

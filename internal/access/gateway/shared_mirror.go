@@ -11,18 +11,18 @@ import (
 const (
 	// mirrorOverhead is about the memory of a mirror without keys, with its requests and timers.
 	mirrorOverhead = 8 << 10
-	// removedMirrorLifetime is how long the subscribers of a mirror wait for its feed to be created again.
-	removedMirrorLifetime = 10 * time.Minute
+	// refusalTimeFactor times the scan of a mirror that is too large is the time until its next scan. Libraries repeat
+	// such a subscription without a limit.
+	refusalTimeFactor = 4
 )
-
-// errFeedRemoved is the temporary form of [watch.ErrNoFeed].
-var errFeedRemoved = errors.New("the feed of the mirror has been removed")
 
 // sharedMirror serves all subscribers of one prefix. It encodes each change once. The executor of feeds owns it.
 type sharedMirror struct {
 	broker *broker
 	name   string
 	mirror *watch.Mirror
+	// startTime is on the monotonic clock.
+	startTime time.Duration
 	// state belongs to another goroutine while isEncoding, so that a large mirror delays no other reader of feeds.
 	state      mirrorState
 	isEncoding bool
@@ -72,6 +72,7 @@ func (b *broker) awaitSnapshot(name topicName, request *subscriptionRequest) err
 		}
 		m = &sharedMirror{broker: b, name: name.name, waiters: map[*mirrorWaiter]struct{}{}}
 		m.state = mirrorState{channel: name.name, memory: b.server.budget, maxBytes: b.server.config.MemoryBytes / 2}
+		m.startTime = b.server.platform.Monotonic()
 		m.mirror = watch.StartMirror(&b.server.feeds, name.getSpan())
 		b.mirrors[name.name] = m
 	}
@@ -201,26 +202,26 @@ func (m *sharedMirror) deliverUpdate(encoded *encodedUpdate) {
 func (m *sharedMirror) handleFailure(err error) {
 	b := m.broker
 	m.close()
-	if errors.Is(err, watch.ErrNoFeed) && b.channels[m.name] != nil {
-		b.removedMirrors[m.name]++
-		b.server.feeds.Executor.After(removedMirrorLifetime, func() {
-			b.removedMirrors[m.name]--
-			if b.removedMirrors[m.name] == 0 {
-				delete(b.removedMirrors, m.name)
-			}
-		})
-	}
-	if errors.Is(err, watch.ErrNoFeed) && b.removedMirrors[m.name] > 0 {
-		err = errFeedRemoved
-	}
-	if isTooLarge(err) && len(m.waiters) == 0 { // The repeats of the requests that have timed out learn the reason.
+	if isTooLarge(err) {
 		b.mirrorRefusals[m.name] = err
-		b.server.feeds.Executor.After(b.server.config.Timeout, func() { delete(b.mirrorRefusals, m.name) })
+		b.server.feeds.Executor.After(m.getRefusalTime(), func() { delete(b.mirrorRefusals, m.name) })
 	}
 	b.channels[m.name].closeAll()
 	for waiter := range m.waiters {
 		b.endRequest(waiter.request, err)
 	}
+}
+
+// getRefusalTime returns how long the error of a mirror that is too large answers further requests.
+func (m *sharedMirror) getRefusalTime() (duration time.Duration) {
+	server := m.broker.server
+	if !m.hasSnapshot {
+		duration = refusalTimeFactor * (server.platform.Monotonic() - m.startTime)
+	}
+	if len(m.waiters) == 0 { // The repeats of the requests that have timed out learn the reason.
+		duration = max(duration, server.config.Timeout)
+	}
+	return duration
 }
 
 func isTooLarge(err error) bool {

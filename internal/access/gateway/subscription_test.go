@@ -148,7 +148,7 @@ func testResubscriptionWaitsForTheFeed(t *testing.T, cluster *localcluster.Clust
 	first.requireClosed()
 	second := dial(t, address)
 	second.writeText(subscribe + "\r\n")
-	dial(t, address).requireReplies("SUBSCRIBE __mirror__:again/other", "-NOFEED .*")
+	dial(t, address).requireReplies("SUBSCRIBE __mirror__:against/", "-NOFEED .*")
 	require.NoError(t, admin.CreateFeed(t.Context(), "again", []byte("again/"), 0))
 	second.requirePushes(`\*3 .* :1`, `\*3 .*snapshot.*`)
 }

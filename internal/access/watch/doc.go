@@ -28,6 +28,15 @@ var (
 	ErrSnapshotTooLarge = errors.New("the snapshot exceeds 64 MiB")
 )
 
+// RemovedFeedError is [ErrNoFeed] for a span that has had a feed.
+type RemovedFeedError struct {
+	// Age is the time since the removal.
+	Age time.Duration
+}
+
+func (*RemovedFeedError) Error() string { return ErrNoFeed.Error() }
+func (*RemovedFeedError) Unwrap() error { return ErrNoFeed }
+
 // Config is the environment of streams, snapshots and mirrors.
 type Config struct {
 	Platform platform.Platform

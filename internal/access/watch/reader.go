@@ -319,7 +319,11 @@ func (r *reader) handleLocation(span keyspace.Span, response *pb.LocateFeedRespo
 	case located == nil && r.feedID != 0:
 		r.fail(fmt.Errorf("%w: its feed was removed, or has restarted after a forced recovery", ErrCursorExpired))
 	case located == nil:
-		r.fail(fmt.Errorf(`%w %.200s; see "hollowbrook feed create"`, ErrNoFeed, r.span))
+		cause := ErrNoFeed
+		if response.RemovalAgeMs != nil {
+			cause = &RemovedFeedError{Age: time.Duration(response.GetRemovalAgeMs()) * time.Millisecond}
+		}
+		r.fail(fmt.Errorf(`%w %.200s; see "hollowbrook feed create"`, cause, r.span))
 	case !keyspace.PrefixSpan(located.GetPrefix()).Covers(r.span):
 		r.fail(fmt.Errorf("%w %.200s with this cursor, whose feed has the prefix %q", ErrNoFeed, r.span, located.GetPrefix()))
 	default:

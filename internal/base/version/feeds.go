@@ -11,3 +11,6 @@ const MergedWrites = Feature(Cluster5)
 
 // ExpiredPuts makes the event of a put a put, also if its expiry has passed when it commits.
 const ExpiredPuts = Feature(Cluster5)
+
+// RemovedFeeds makes the catalog keep the prefixes of removed feeds.
+const RemovedFeeds = Feature(Cluster5)

@@ -12,6 +12,8 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
+const maxRemovedFeedCount = 2 * wire.MaxFeedCount
+
 var feedNamePattern = regexp.MustCompile(`^[A-Za-z0-9_.-]{1,64}$`)
 
 // CheckFeedUpdate returns an error if the feeds of settings do not permit update.
@@ -64,14 +66,26 @@ func findFeed(settings *pb.ClusterSettings, name string) int {
 }
 
 // updateFeeds applies the checked update to settings, which have their new revision.
-func updateFeeds(settings *pb.ClusterSettings, update *pb.SettingsUpdate) {
+func updateFeeds(settings *pb.ClusterSettings, update *pb.SettingsUpdate, timeMs int64) {
 	if index := findFeed(settings, update.GetRemoveFeed()); index >= 0 {
+		if removed := settings.Feeds[index]; !removed.IsArchive && version.RemovedFeeds.IsEnabled(settings.ClusterVersion) {
+			recordFeedRemoval(settings, removed.Prefix, timeMs)
+		}
 		settings.Feeds = slices.Delete(settings.Feeds, index, index+1)
 	}
 	if created := proto.CloneOf(update.GetCreateFeed()); created != nil && findFeed(settings, created.Name) < 0 {
 		created.Id = settings.Revision
 		settings.Feeds = append(settings.Feeds, created)
 	}
+}
+
+// recordFeedRemoval lets each gateway distinguish the former subscribers of a feed from a wrong prefix.
+func recordFeedRemoval(settings *pb.ClusterSettings, prefix []byte, timeMs int64) {
+	removals := slices.DeleteFunc(settings.RemovedFeeds, func(earlier *pb.RemovedFeed) bool {
+		return bytes.HasPrefix(earlier.Prefix, prefix)
+	})
+	removals = append(removals, &pb.RemovedFeed{Prefix: prefix, TimeMs: timeMs})
+	settings.RemovedFeeds = removals[max(len(removals)-maxRemovedFeedCount, 0):]
 }
 
 // recordProgress applies update if it only reports progress, and reports whether it did. The revision stays, because

@@ -61,7 +61,7 @@ func (s *State) updateSettings(update *pb.SettingsUpdate) error {
 		// Replicas that loaded different checkpoints of format 1 have different counts. The term exceeds them all.
 		settings.Revision = max(settings.Revision, s.term<<revisionTermShift)
 	}
-	updateFeeds(settings, update)
+	updateFeeds(settings, update, s.timeMs)
 	settings.HistoryRetentionMs = cmp.Or(update.GetHistoryRetentionMs(), settings.HistoryRetentionMs)
 	retentionMs := cmp.Or(update.GetIdempotencyRetentionMs(), settings.IdempotencyRetentionMs)
 	settings.ShortestIdempotencyRetentionMs = min(settings.ShortestIdempotencyRetentionMs, retentionMs)

@@ -32,6 +32,11 @@ func (c *Controller) locateFeed(request *pb.LocateFeedRequest, reply func(*pb.Lo
 			reply(nil, rpc.NewNotLeaderError(status.LeaderAddress))
 			return
 		}
+		for _, removed := range snapshot.removedFeeds {
+			if response.Feed == nil && keyspace.PrefixSpan(removed.Prefix).Covers(span) {
+				response.RemovalAgeMs = new(max(c.clock.Now()-removed.TimeMs, 0))
+			}
+		}
 		reply(response, nil)
 	}
 }

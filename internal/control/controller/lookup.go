@@ -25,6 +25,7 @@ type routeSnapshot struct {
 	table          keyspace.Table
 	users          *pb.UserTable
 	feeds          []*pb.Feed
+	removedFeeds   []*pb.RemovedFeed
 	// term is that of this node's leadership at the time, or 0.
 	term      uint64
 	addresses map[keyspace.GroupID]*pb.GroupAddresses
@@ -40,6 +41,7 @@ func (c *Controller) publishRoutes(groupsChanged bool) {
 		table:          view.Routes(),
 		users:          view.Users(),
 		feeds:          view.Settings().GetFeeds(),
+		removedFeeds:   view.Settings().GetRemovedFeeds(),
 	}
 	if c.leader != nil {
 		snapshot.term = c.leader.term

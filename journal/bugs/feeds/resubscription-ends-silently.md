@@ -9,6 +9,6 @@ A model tester that acts as a user found it. After a power loss the gateway star
 **Fix.** `SUBSCRIBE` repeats a temporary failure until the timeout, and then closes the connection without a reply. Only a denial, a missing feed, a snapshot that is too large and an old cluster get an error.
 A missing feed is temporary for 10 minutes on a gateway where its removal has closed that mirror's subscribers. A mirror's first scan outlives its requests, so that a slow one succeeds on a later attempt.
 
-**Cost.** A first `SUBSCRIBE` during an outage sees a closed connection, whose cause is in the gateway's log. The connection's other subscriptions close with it. A client that reconnects to another gateway while its feed is removed still gets `NOFEED`.
+**Cost.** A first `SUBSCRIBE` during an outage sees a closed connection, whose cause is in the gateway's log. The connection's other subscriptions close with it. A client that reconnected to another gateway while its feed was removed [still got `NOFEED`](resubscription-gets-nofeed.md).
 
 **Tests.** `TestSubscriptionThatTimesOutClosesItsConnection`, and `TestFeedsAndMessagesWhileRangesMove/removed_feed`.

@@ -862,6 +862,8 @@ type ClusterSettings struct {
 	// group has applied, although its route version is no lower.
 	MayHaveReissuedVersions bool    `protobuf:"varint,70,opt,name=may_have_reissued_versions,json=mayHaveReissuedVersions,proto3" json:"may_have_reissued_versions,omitempty"`
 	Feeds                   []*Feed `protobuf:"bytes,80,rep,name=feeds,proto3" json:"feeds,omitempty"`
+	// From cluster version 5: the last removals, oldest first, without those whose keys a later one contains.
+	RemovedFeeds []*RemovedFeed `protobuf:"bytes,81,rep,name=removed_feeds,json=removedFeeds,proto3" json:"removed_feeds,omitempty"`
 	// From cluster version 4: the zones that should have all leaders, sorted. If it is empty, all zones do.
 	LeaderZones   []string `protobuf:"bytes,90,rep,name=leader_zones,json=leaderZones,proto3" json:"leader_zones,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -992,6 +994,13 @@ func (x *ClusterSettings) GetMayHaveReissuedVersions() bool {
 func (x *ClusterSettings) GetFeeds() []*Feed {
 	if x != nil {
 		return x.Feeds
+	}
+	return nil
+}
+
+func (x *ClusterSettings) GetRemovedFeeds() []*RemovedFeed {
+	if x != nil {
+		return x.RemovedFeeds
 	}
 	return nil
 }
@@ -3762,7 +3771,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x128\n" +
 	"\bsettings\x18\x02 \x01(\v2\x1c.hollowbrook.ClusterSettingsR\bsettings\x12-\n" +
-	"\x05nodes\x18\x03 \x03(\v2\x17.hollowbrook.NodeRecordR\x05nodes\"\xe3\x05\n" +
+	"\x05nodes\x18\x03 \x03(\v2\x17.hollowbrook.NodeRecordR\x05nodes\"\xa2\x06\n" +
 	"\x0fClusterSettings\x12)\n" +
 	"\x10scheduler_paused\x18\x01 \x01(\bR\x0fschedulerPaused\x12,\n" +
 	"\x12allow_shared_hosts\x18\x02 \x01(\bR\x10allowSharedHosts\x120\n" +
@@ -3777,7 +3786,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\x18restore_has_placeholders\x18> \x01(\bR\x16restoreHasPlaceholders\x126\n" +
 	"\astandby\x18? \x01(\v2\x1c.hollowbrook.StandbyProgressR\astandby\x12;\n" +
 	"\x1amay_have_reissued_versions\x18F \x01(\bR\x17mayHaveReissuedVersions\x12'\n" +
-	"\x05feeds\x18P \x03(\v2\x11.hollowbrook.FeedR\x05feeds\x12!\n" +
+	"\x05feeds\x18P \x03(\v2\x11.hollowbrook.FeedR\x05feeds\x12=\n" +
+	"\rremoved_feeds\x18Q \x03(\v2\x18.hollowbrook.RemovedFeedR\fremovedFeeds\x12!\n" +
 	"\fleader_zones\x18Z \x03(\tR\vleaderZones\" \n" +
 	"\bZoneList\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\"\xa6\x06\n" +
@@ -4111,10 +4121,11 @@ var file_catalog_proto_goTypes = []any{
 	(*UserTable)(nil),             // 44: hollowbrook.UserTable
 	(*StandbyProgress)(nil),       // 45: hollowbrook.StandbyProgress
 	(*Feed)(nil),                  // 46: hollowbrook.Feed
-	(*Span)(nil),                  // 47: hollowbrook.Span
-	(*Route)(nil),                 // 48: hollowbrook.Route
-	(*Member)(nil),                // 49: hollowbrook.Member
-	(*Lineage)(nil),               // 50: hollowbrook.Lineage
+	(*RemovedFeed)(nil),           // 47: hollowbrook.RemovedFeed
+	(*Span)(nil),                  // 48: hollowbrook.Span
+	(*Route)(nil),                 // 49: hollowbrook.Route
+	(*Member)(nil),                // 50: hollowbrook.Member
+	(*Lineage)(nil),               // 51: hollowbrook.Lineage
 }
 var file_catalog_proto_depIdxs = []int32{
 	7,  // 0: hollowbrook.CatalogCommand.initialize:type_name -> hollowbrook.InitializeCatalog
@@ -4141,66 +4152,67 @@ var file_catalog_proto_depIdxs = []int32{
 	20, // 21: hollowbrook.InitializeCatalog.nodes:type_name -> hollowbrook.NodeRecord
 	45, // 22: hollowbrook.ClusterSettings.standby:type_name -> hollowbrook.StandbyProgress
 	46, // 23: hollowbrook.ClusterSettings.feeds:type_name -> hollowbrook.Feed
-	9,  // 24: hollowbrook.SettingsUpdate.leader_zones:type_name -> hollowbrook.ZoneList
-	46, // 25: hollowbrook.SettingsUpdate.create_feed:type_name -> hollowbrook.Feed
-	45, // 26: hollowbrook.SettingsUpdate.standby:type_name -> hollowbrook.StandbyProgress
-	12, // 27: hollowbrook.ChangeRoutes.changes:type_name -> hollowbrook.RouteChange
-	18, // 28: hollowbrook.ChangeRoutes.skips:type_name -> hollowbrook.DecisionRecord
-	15, // 29: hollowbrook.ChangeRoutes.pins:type_name -> hollowbrook.PinSpan
-	13, // 30: hollowbrook.ChangeRoutes.busy_routes:type_name -> hollowbrook.RouteReference
-	13, // 31: hollowbrook.RouteChange.replaced:type_name -> hollowbrook.RouteReference
-	14, // 32: hollowbrook.RouteChange.pieces:type_name -> hollowbrook.RoutePiece
-	18, // 33: hollowbrook.RouteChange.decision:type_name -> hollowbrook.DecisionRecord
-	47, // 34: hollowbrook.PinSpan.span:type_name -> hollowbrook.Span
-	17, // 35: hollowbrook.UpdateHandoffs.updates:type_name -> hollowbrook.HandoffUpdate
-	0,  // 36: hollowbrook.HandoffUpdate.kind:type_name -> hollowbrook.HandoffUpdate.Kind
-	13, // 37: hollowbrook.HandoffUpdate.route:type_name -> hollowbrook.RouteReference
-	19, // 38: hollowbrook.DecisionRecord.evidence:type_name -> hollowbrook.EvidenceReference
-	47, // 39: hollowbrook.DecisionRecord.span:type_name -> hollowbrook.Span
-	48, // 40: hollowbrook.DecisionRecord.pieces:type_name -> hollowbrook.Route
-	1,  // 41: hollowbrook.GroupRecord.state:type_name -> hollowbrook.GroupRecord.State
-	49, // 42: hollowbrook.GroupRecord.members:type_name -> hollowbrook.Member
-	49, // 43: hollowbrook.GroupRecord.departing:type_name -> hollowbrook.Member
-	23, // 44: hollowbrook.CreateGroups.groups:type_name -> hollowbrook.NodeNames
-	1,  // 45: hollowbrook.SetGroupState.state:type_name -> hollowbrook.GroupRecord.State
-	49, // 46: hollowbrook.AdoptMembers.members:type_name -> hollowbrook.Member
-	28, // 47: hollowbrook.BeginRecovery.request:type_name -> hollowbrook.RecoverClusterRequest
-	38, // 48: hollowbrook.StagePlan.routes:type_name -> hollowbrook.RouteRecord
-	48, // 49: hollowbrook.StagePlan.superseded_handoffs:type_name -> hollowbrook.Route
-	48, // 50: hollowbrook.StagePlan.old_copies:type_name -> hollowbrook.Route
-	31, // 51: hollowbrook.StagePlan.lossy_spans:type_name -> hollowbrook.LossySpan
-	47, // 52: hollowbrook.LossySpan.span:type_name -> hollowbrook.Span
-	21, // 53: hollowbrook.CommitPlan.groups:type_name -> hollowbrook.GroupRecord
-	31, // 54: hollowbrook.RecoveryResult.lossy_spans:type_name -> hollowbrook.LossySpan
-	49, // 55: hollowbrook.RecoveryResult.known_members:type_name -> hollowbrook.Member
-	31, // 56: hollowbrook.RecoveryResult.earlier_lossy_spans:type_name -> hollowbrook.LossySpan
-	48, // 57: hollowbrook.VersionDelta.before:type_name -> hollowbrook.Route
-	48, // 58: hollowbrook.VersionDelta.after:type_name -> hollowbrook.Route
-	48, // 59: hollowbrook.RouteRecord.route:type_name -> hollowbrook.Route
-	36, // 60: hollowbrook.RequestRecord.result:type_name -> hollowbrook.CommandResult
-	41, // 61: hollowbrook.CatalogCheckpoint.image:type_name -> hollowbrook.CatalogImage
-	8,  // 62: hollowbrook.CatalogImage.settings:type_name -> hollowbrook.ClusterSettings
-	20, // 63: hollowbrook.CatalogImage.nodes:type_name -> hollowbrook.NodeRecord
-	21, // 64: hollowbrook.CatalogImage.groups:type_name -> hollowbrook.GroupRecord
-	42, // 65: hollowbrook.CatalogImage.group_route_versions:type_name -> hollowbrook.CatalogImage.GroupRouteVersionsEntry
-	38, // 66: hollowbrook.CatalogImage.routes:type_name -> hollowbrook.RouteRecord
-	37, // 67: hollowbrook.CatalogImage.history:type_name -> hollowbrook.VersionDelta
-	18, // 68: hollowbrook.CatalogImage.decisions:type_name -> hollowbrook.DecisionRecord
-	39, // 69: hollowbrook.CatalogImage.requests:type_name -> hollowbrook.RequestRecord
-	38, // 70: hollowbrook.CatalogImage.superseded_handoffs:type_name -> hollowbrook.RouteRecord
-	35, // 71: hollowbrook.CatalogImage.skipped_replica_ids:type_name -> hollowbrook.ReplicaIDRange
-	34, // 72: hollowbrook.CatalogImage.recovery:type_name -> hollowbrook.RecoveryResult
-	29, // 73: hollowbrook.CatalogImage.recovery_attempt:type_name -> hollowbrook.BeginRecovery
-	30, // 74: hollowbrook.CatalogImage.plan_stages:type_name -> hollowbrook.StagePlan
-	48, // 75: hollowbrook.CatalogImage.old_copies:type_name -> hollowbrook.Route
-	35, // 76: hollowbrook.CatalogImage.unissued_replica_ids:type_name -> hollowbrook.ReplicaIDRange
-	50, // 77: hollowbrook.CatalogImage.lineage:type_name -> hollowbrook.Lineage
-	44, // 78: hollowbrook.CatalogImage.users:type_name -> hollowbrook.UserTable
-	79, // [79:79] is the sub-list for method output_type
-	79, // [79:79] is the sub-list for method input_type
-	79, // [79:79] is the sub-list for extension type_name
-	79, // [79:79] is the sub-list for extension extendee
-	0,  // [0:79] is the sub-list for field type_name
+	47, // 24: hollowbrook.ClusterSettings.removed_feeds:type_name -> hollowbrook.RemovedFeed
+	9,  // 25: hollowbrook.SettingsUpdate.leader_zones:type_name -> hollowbrook.ZoneList
+	46, // 26: hollowbrook.SettingsUpdate.create_feed:type_name -> hollowbrook.Feed
+	45, // 27: hollowbrook.SettingsUpdate.standby:type_name -> hollowbrook.StandbyProgress
+	12, // 28: hollowbrook.ChangeRoutes.changes:type_name -> hollowbrook.RouteChange
+	18, // 29: hollowbrook.ChangeRoutes.skips:type_name -> hollowbrook.DecisionRecord
+	15, // 30: hollowbrook.ChangeRoutes.pins:type_name -> hollowbrook.PinSpan
+	13, // 31: hollowbrook.ChangeRoutes.busy_routes:type_name -> hollowbrook.RouteReference
+	13, // 32: hollowbrook.RouteChange.replaced:type_name -> hollowbrook.RouteReference
+	14, // 33: hollowbrook.RouteChange.pieces:type_name -> hollowbrook.RoutePiece
+	18, // 34: hollowbrook.RouteChange.decision:type_name -> hollowbrook.DecisionRecord
+	48, // 35: hollowbrook.PinSpan.span:type_name -> hollowbrook.Span
+	17, // 36: hollowbrook.UpdateHandoffs.updates:type_name -> hollowbrook.HandoffUpdate
+	0,  // 37: hollowbrook.HandoffUpdate.kind:type_name -> hollowbrook.HandoffUpdate.Kind
+	13, // 38: hollowbrook.HandoffUpdate.route:type_name -> hollowbrook.RouteReference
+	19, // 39: hollowbrook.DecisionRecord.evidence:type_name -> hollowbrook.EvidenceReference
+	48, // 40: hollowbrook.DecisionRecord.span:type_name -> hollowbrook.Span
+	49, // 41: hollowbrook.DecisionRecord.pieces:type_name -> hollowbrook.Route
+	1,  // 42: hollowbrook.GroupRecord.state:type_name -> hollowbrook.GroupRecord.State
+	50, // 43: hollowbrook.GroupRecord.members:type_name -> hollowbrook.Member
+	50, // 44: hollowbrook.GroupRecord.departing:type_name -> hollowbrook.Member
+	23, // 45: hollowbrook.CreateGroups.groups:type_name -> hollowbrook.NodeNames
+	1,  // 46: hollowbrook.SetGroupState.state:type_name -> hollowbrook.GroupRecord.State
+	50, // 47: hollowbrook.AdoptMembers.members:type_name -> hollowbrook.Member
+	28, // 48: hollowbrook.BeginRecovery.request:type_name -> hollowbrook.RecoverClusterRequest
+	38, // 49: hollowbrook.StagePlan.routes:type_name -> hollowbrook.RouteRecord
+	49, // 50: hollowbrook.StagePlan.superseded_handoffs:type_name -> hollowbrook.Route
+	49, // 51: hollowbrook.StagePlan.old_copies:type_name -> hollowbrook.Route
+	31, // 52: hollowbrook.StagePlan.lossy_spans:type_name -> hollowbrook.LossySpan
+	48, // 53: hollowbrook.LossySpan.span:type_name -> hollowbrook.Span
+	21, // 54: hollowbrook.CommitPlan.groups:type_name -> hollowbrook.GroupRecord
+	31, // 55: hollowbrook.RecoveryResult.lossy_spans:type_name -> hollowbrook.LossySpan
+	50, // 56: hollowbrook.RecoveryResult.known_members:type_name -> hollowbrook.Member
+	31, // 57: hollowbrook.RecoveryResult.earlier_lossy_spans:type_name -> hollowbrook.LossySpan
+	49, // 58: hollowbrook.VersionDelta.before:type_name -> hollowbrook.Route
+	49, // 59: hollowbrook.VersionDelta.after:type_name -> hollowbrook.Route
+	49, // 60: hollowbrook.RouteRecord.route:type_name -> hollowbrook.Route
+	36, // 61: hollowbrook.RequestRecord.result:type_name -> hollowbrook.CommandResult
+	41, // 62: hollowbrook.CatalogCheckpoint.image:type_name -> hollowbrook.CatalogImage
+	8,  // 63: hollowbrook.CatalogImage.settings:type_name -> hollowbrook.ClusterSettings
+	20, // 64: hollowbrook.CatalogImage.nodes:type_name -> hollowbrook.NodeRecord
+	21, // 65: hollowbrook.CatalogImage.groups:type_name -> hollowbrook.GroupRecord
+	42, // 66: hollowbrook.CatalogImage.group_route_versions:type_name -> hollowbrook.CatalogImage.GroupRouteVersionsEntry
+	38, // 67: hollowbrook.CatalogImage.routes:type_name -> hollowbrook.RouteRecord
+	37, // 68: hollowbrook.CatalogImage.history:type_name -> hollowbrook.VersionDelta
+	18, // 69: hollowbrook.CatalogImage.decisions:type_name -> hollowbrook.DecisionRecord
+	39, // 70: hollowbrook.CatalogImage.requests:type_name -> hollowbrook.RequestRecord
+	38, // 71: hollowbrook.CatalogImage.superseded_handoffs:type_name -> hollowbrook.RouteRecord
+	35, // 72: hollowbrook.CatalogImage.skipped_replica_ids:type_name -> hollowbrook.ReplicaIDRange
+	34, // 73: hollowbrook.CatalogImage.recovery:type_name -> hollowbrook.RecoveryResult
+	29, // 74: hollowbrook.CatalogImage.recovery_attempt:type_name -> hollowbrook.BeginRecovery
+	30, // 75: hollowbrook.CatalogImage.plan_stages:type_name -> hollowbrook.StagePlan
+	49, // 76: hollowbrook.CatalogImage.old_copies:type_name -> hollowbrook.Route
+	35, // 77: hollowbrook.CatalogImage.unissued_replica_ids:type_name -> hollowbrook.ReplicaIDRange
+	51, // 78: hollowbrook.CatalogImage.lineage:type_name -> hollowbrook.Lineage
+	44, // 79: hollowbrook.CatalogImage.users:type_name -> hollowbrook.UserTable
+	80, // [80:80] is the sub-list for method output_type
+	80, // [80:80] is the sub-list for method input_type
+	80, // [80:80] is the sub-list for extension type_name
+	80, // [80:80] is the sub-list for extension extendee
+	0,  // [0:80] is the sub-list for field type_name
 }
 
 func init() { file_catalog_proto_init() }

@@ -110,6 +110,59 @@ func (x *Feed) GetArchivedTimeMs() int64 {
 	return 0
 }
 
+type RemovedFeed struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Prefix []byte                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// The cluster time of the removal, in Unix milliseconds.
+	TimeMs        int64 `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemovedFeed) Reset() {
+	*x = RemovedFeed{}
+	mi := &file_feed_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemovedFeed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemovedFeed) ProtoMessage() {}
+
+func (x *RemovedFeed) ProtoReflect() protoreflect.Message {
+	mi := &file_feed_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemovedFeed.ProtoReflect.Descriptor instead.
+func (*RemovedFeed) Descriptor() ([]byte, []int) {
+	return file_feed_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RemovedFeed) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+func (x *RemovedFeed) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
 type LocateFeedRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Span  *Span                  `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
@@ -123,7 +176,7 @@ type LocateFeedRequest struct {
 
 func (x *LocateFeedRequest) Reset() {
 	*x = LocateFeedRequest{}
-	mi := &file_feed_proto_msgTypes[1]
+	mi := &file_feed_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -135,7 +188,7 @@ func (x *LocateFeedRequest) String() string {
 func (*LocateFeedRequest) ProtoMessage() {}
 
 func (x *LocateFeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[1]
+	mi := &file_feed_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -148,7 +201,7 @@ func (x *LocateFeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateFeedRequest.ProtoReflect.Descriptor instead.
 func (*LocateFeedRequest) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{1}
+	return file_feed_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *LocateFeedRequest) GetSpan() *Span {
@@ -182,13 +235,15 @@ type LocateFeedResponse struct {
 	// All storage groups.
 	Groups           []*GroupAddresses `protobuf:"bytes,4,rep,name=groups,proto3" json:"groups,omitempty"`
 	CatalogAddresses []string          `protobuf:"bytes,5,rep,name=catalog_addresses,json=catalogAddresses,proto3" json:"catalog_addresses,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Present if feed is absent and a removed feed has contained the span: the time since the last such removal.
+	RemovalAgeMs  *int64 `protobuf:"varint,6,opt,name=removal_age_ms,json=removalAgeMs,proto3,oneof" json:"removal_age_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LocateFeedResponse) Reset() {
 	*x = LocateFeedResponse{}
-	mi := &file_feed_proto_msgTypes[2]
+	mi := &file_feed_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -200,7 +255,7 @@ func (x *LocateFeedResponse) String() string {
 func (*LocateFeedResponse) ProtoMessage() {}
 
 func (x *LocateFeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[2]
+	mi := &file_feed_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -213,7 +268,7 @@ func (x *LocateFeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateFeedResponse.ProtoReflect.Descriptor instead.
 func (*LocateFeedResponse) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{2}
+	return file_feed_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LocateFeedResponse) GetClusterId() uint64 {
@@ -251,6 +306,13 @@ func (x *LocateFeedResponse) GetCatalogAddresses() []string {
 	return nil
 }
 
+func (x *LocateFeedResponse) GetRemovalAgeMs() int64 {
+	if x != nil && x.RemovalAgeMs != nil {
+		return *x.RemovalAgeMs
+	}
+	return 0
+}
+
 // A reader's progress in a span. The reader has received all events of the span in the blocks up to position.
 type FeedPiece struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -274,7 +336,7 @@ type FeedPiece struct {
 
 func (x *FeedPiece) Reset() {
 	*x = FeedPiece{}
-	mi := &file_feed_proto_msgTypes[3]
+	mi := &file_feed_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -286,7 +348,7 @@ func (x *FeedPiece) String() string {
 func (*FeedPiece) ProtoMessage() {}
 
 func (x *FeedPiece) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[3]
+	mi := &file_feed_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -299,7 +361,7 @@ func (x *FeedPiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedPiece.ProtoReflect.Descriptor instead.
 func (*FeedPiece) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{3}
+	return file_feed_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FeedPiece) GetSpan() *Span {
@@ -378,7 +440,7 @@ type ReadChangesRequest struct {
 
 func (x *ReadChangesRequest) Reset() {
 	*x = ReadChangesRequest{}
-	mi := &file_feed_proto_msgTypes[4]
+	mi := &file_feed_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -390,7 +452,7 @@ func (x *ReadChangesRequest) String() string {
 func (*ReadChangesRequest) ProtoMessage() {}
 
 func (x *ReadChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[4]
+	mi := &file_feed_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -403,7 +465,7 @@ func (x *ReadChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChangesRequest.ProtoReflect.Descriptor instead.
 func (*ReadChangesRequest) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{4}
+	return file_feed_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReadChangesRequest) GetGroup() uint32 {
@@ -511,7 +573,7 @@ type ReadChangesResponse struct {
 
 func (x *ReadChangesResponse) Reset() {
 	*x = ReadChangesResponse{}
-	mi := &file_feed_proto_msgTypes[5]
+	mi := &file_feed_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -523,7 +585,7 @@ func (x *ReadChangesResponse) String() string {
 func (*ReadChangesResponse) ProtoMessage() {}
 
 func (x *ReadChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[5]
+	mi := &file_feed_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -536,7 +598,7 @@ func (x *ReadChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChangesResponse.ProtoReflect.Descriptor instead.
 func (*ReadChangesResponse) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{5}
+	return file_feed_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReadChangesResponse) GetPieces() []*FeedPiece {
@@ -623,7 +685,7 @@ type AdvanceStampRequest struct {
 
 func (x *AdvanceStampRequest) Reset() {
 	*x = AdvanceStampRequest{}
-	mi := &file_feed_proto_msgTypes[6]
+	mi := &file_feed_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -635,7 +697,7 @@ func (x *AdvanceStampRequest) String() string {
 func (*AdvanceStampRequest) ProtoMessage() {}
 
 func (x *AdvanceStampRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[6]
+	mi := &file_feed_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -648,7 +710,7 @@ func (x *AdvanceStampRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceStampRequest.ProtoReflect.Descriptor instead.
 func (*AdvanceStampRequest) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{6}
+	return file_feed_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AdvanceStampRequest) GetGroup() uint32 {
@@ -687,7 +749,7 @@ type AdvanceStampResponse struct {
 
 func (x *AdvanceStampResponse) Reset() {
 	*x = AdvanceStampResponse{}
-	mi := &file_feed_proto_msgTypes[7]
+	mi := &file_feed_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -699,7 +761,7 @@ func (x *AdvanceStampResponse) String() string {
 func (*AdvanceStampResponse) ProtoMessage() {}
 
 func (x *AdvanceStampResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[7]
+	mi := &file_feed_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -712,7 +774,7 @@ func (x *AdvanceStampResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceStampResponse.ProtoReflect.Descriptor instead.
 func (*AdvanceStampResponse) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{7}
+	return file_feed_proto_rawDescGZIP(), []int{8}
 }
 
 // Asks a gateway about its Redis subscribers.
@@ -731,7 +793,7 @@ type DescribeSubscriptionsRequest struct {
 
 func (x *DescribeSubscriptionsRequest) Reset() {
 	*x = DescribeSubscriptionsRequest{}
-	mi := &file_feed_proto_msgTypes[8]
+	mi := &file_feed_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +805,7 @@ func (x *DescribeSubscriptionsRequest) String() string {
 func (*DescribeSubscriptionsRequest) ProtoMessage() {}
 
 func (x *DescribeSubscriptionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[8]
+	mi := &file_feed_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +818,7 @@ func (x *DescribeSubscriptionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeSubscriptionsRequest.ProtoReflect.Descriptor instead.
 func (*DescribeSubscriptionsRequest) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{8}
+	return file_feed_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DescribeSubscriptionsRequest) GetChannels() [][]byte {
@@ -801,7 +863,7 @@ type DescribeSubscriptionsResponse struct {
 
 func (x *DescribeSubscriptionsResponse) Reset() {
 	*x = DescribeSubscriptionsResponse{}
-	mi := &file_feed_proto_msgTypes[9]
+	mi := &file_feed_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -813,7 +875,7 @@ func (x *DescribeSubscriptionsResponse) String() string {
 func (*DescribeSubscriptionsResponse) ProtoMessage() {}
 
 func (x *DescribeSubscriptionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[9]
+	mi := &file_feed_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -826,7 +888,7 @@ func (x *DescribeSubscriptionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeSubscriptionsResponse.ProtoReflect.Descriptor instead.
 func (*DescribeSubscriptionsResponse) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{9}
+	return file_feed_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DescribeSubscriptionsResponse) GetSubscriberCounts() []uint32 {
@@ -869,7 +931,7 @@ type StandbyProgress struct {
 
 func (x *StandbyProgress) Reset() {
 	*x = StandbyProgress{}
-	mi := &file_feed_proto_msgTypes[10]
+	mi := &file_feed_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -881,7 +943,7 @@ func (x *StandbyProgress) String() string {
 func (*StandbyProgress) ProtoMessage() {}
 
 func (x *StandbyProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[10]
+	mi := &file_feed_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -894,7 +956,7 @@ func (x *StandbyProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandbyProgress.ProtoReflect.Descriptor instead.
 func (*StandbyProgress) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{10}
+	return file_feed_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StandbyProgress) GetFeedId() uint64 {
@@ -952,18 +1014,23 @@ const file_feed_proto_rawDesc = "" +
 	"\fretention_ms\x18\x04 \x01(\x03R\vretentionMs\x12\x1d\n" +
 	"\n" +
 	"is_archive\x18\x05 \x01(\bR\tisArchive\x12(\n" +
-	"\x10archived_time_ms\x18\x06 \x01(\x03R\x0earchivedTimeMs\"z\n" +
+	"\x10archived_time_ms\x18\x06 \x01(\x03R\x0earchivedTimeMs\">\n" +
+	"\vRemovedFeed\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x17\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"z\n" +
 	"\x11LocateFeedRequest\x12%\n" +
 	"\x04span\x18\x01 \x01(\v2\x11.hollowbrook.SpanR\x04span\x12\x17\n" +
 	"\afeed_id\x18\x02 \x01(\x04R\x06feedId\x12%\n" +
-	"\x0erequired_group\x18\x03 \x01(\rR\rrequiredGroup\"\xec\x01\n" +
+	"\x0erequired_group\x18\x03 \x01(\rR\rrequiredGroup\"\xaa\x02\n" +
 	"\x12LocateFeedResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12%\n" +
 	"\x04feed\x18\x02 \x01(\v2\x11.hollowbrook.FeedR\x04feed\x12.\n" +
 	"\x06pieces\x18\x03 \x03(\v2\x16.hollowbrook.FeedPieceR\x06pieces\x123\n" +
 	"\x06groups\x18\x04 \x03(\v2\x1b.hollowbrook.GroupAddressesR\x06groups\x12+\n" +
-	"\x11catalog_addresses\x18\x05 \x03(\tR\x10catalogAddresses\"\xea\x01\n" +
+	"\x11catalog_addresses\x18\x05 \x03(\tR\x10catalogAddresses\x12)\n" +
+	"\x0eremoval_age_ms\x18\x06 \x01(\x03H\x00R\fremovalAgeMs\x88\x01\x01B\x11\n" +
+	"\x0f_removal_age_ms\"\xea\x01\n" +
 	"\tFeedPiece\x12%\n" +
 	"\x04span\x18\x01 \x01(\v2\x11.hollowbrook.SpanR\x04span\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1c\n" +
@@ -1041,35 +1108,36 @@ func file_feed_proto_rawDescGZIP() []byte {
 	return file_feed_proto_rawDescData
 }
 
-var file_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_feed_proto_goTypes = []any{
 	(*Feed)(nil),                          // 0: hollowbrook.Feed
-	(*LocateFeedRequest)(nil),             // 1: hollowbrook.LocateFeedRequest
-	(*LocateFeedResponse)(nil),            // 2: hollowbrook.LocateFeedResponse
-	(*FeedPiece)(nil),                     // 3: hollowbrook.FeedPiece
-	(*ReadChangesRequest)(nil),            // 4: hollowbrook.ReadChangesRequest
-	(*ReadChangesResponse)(nil),           // 5: hollowbrook.ReadChangesResponse
-	(*AdvanceStampRequest)(nil),           // 6: hollowbrook.AdvanceStampRequest
-	(*AdvanceStampResponse)(nil),          // 7: hollowbrook.AdvanceStampResponse
-	(*DescribeSubscriptionsRequest)(nil),  // 8: hollowbrook.DescribeSubscriptionsRequest
-	(*DescribeSubscriptionsResponse)(nil), // 9: hollowbrook.DescribeSubscriptionsResponse
-	(*StandbyProgress)(nil),               // 10: hollowbrook.StandbyProgress
-	(*Span)(nil),                          // 11: hollowbrook.Span
-	(*GroupAddresses)(nil),                // 12: hollowbrook.GroupAddresses
-	(*UsersVersions)(nil),                 // 13: hollowbrook.UsersVersions
-	(*UserTable)(nil),                     // 14: hollowbrook.UserTable
+	(*RemovedFeed)(nil),                   // 1: hollowbrook.RemovedFeed
+	(*LocateFeedRequest)(nil),             // 2: hollowbrook.LocateFeedRequest
+	(*LocateFeedResponse)(nil),            // 3: hollowbrook.LocateFeedResponse
+	(*FeedPiece)(nil),                     // 4: hollowbrook.FeedPiece
+	(*ReadChangesRequest)(nil),            // 5: hollowbrook.ReadChangesRequest
+	(*ReadChangesResponse)(nil),           // 6: hollowbrook.ReadChangesResponse
+	(*AdvanceStampRequest)(nil),           // 7: hollowbrook.AdvanceStampRequest
+	(*AdvanceStampResponse)(nil),          // 8: hollowbrook.AdvanceStampResponse
+	(*DescribeSubscriptionsRequest)(nil),  // 9: hollowbrook.DescribeSubscriptionsRequest
+	(*DescribeSubscriptionsResponse)(nil), // 10: hollowbrook.DescribeSubscriptionsResponse
+	(*StandbyProgress)(nil),               // 11: hollowbrook.StandbyProgress
+	(*Span)(nil),                          // 12: hollowbrook.Span
+	(*GroupAddresses)(nil),                // 13: hollowbrook.GroupAddresses
+	(*UsersVersions)(nil),                 // 14: hollowbrook.UsersVersions
+	(*UserTable)(nil),                     // 15: hollowbrook.UserTable
 }
 var file_feed_proto_depIdxs = []int32{
-	11, // 0: hollowbrook.LocateFeedRequest.span:type_name -> hollowbrook.Span
+	12, // 0: hollowbrook.LocateFeedRequest.span:type_name -> hollowbrook.Span
 	0,  // 1: hollowbrook.LocateFeedResponse.feed:type_name -> hollowbrook.Feed
-	3,  // 2: hollowbrook.LocateFeedResponse.pieces:type_name -> hollowbrook.FeedPiece
-	12, // 3: hollowbrook.LocateFeedResponse.groups:type_name -> hollowbrook.GroupAddresses
-	11, // 4: hollowbrook.FeedPiece.span:type_name -> hollowbrook.Span
-	3,  // 5: hollowbrook.ReadChangesRequest.pieces:type_name -> hollowbrook.FeedPiece
-	13, // 6: hollowbrook.ReadChangesRequest.users_versions:type_name -> hollowbrook.UsersVersions
-	3,  // 7: hollowbrook.ReadChangesResponse.pieces:type_name -> hollowbrook.FeedPiece
-	14, // 8: hollowbrook.ReadChangesResponse.newer_users:type_name -> hollowbrook.UserTable
-	11, // 9: hollowbrook.ReadChangesResponse.locked_spans:type_name -> hollowbrook.Span
+	4,  // 2: hollowbrook.LocateFeedResponse.pieces:type_name -> hollowbrook.FeedPiece
+	13, // 3: hollowbrook.LocateFeedResponse.groups:type_name -> hollowbrook.GroupAddresses
+	12, // 4: hollowbrook.FeedPiece.span:type_name -> hollowbrook.Span
+	4,  // 5: hollowbrook.ReadChangesRequest.pieces:type_name -> hollowbrook.FeedPiece
+	14, // 6: hollowbrook.ReadChangesRequest.users_versions:type_name -> hollowbrook.UsersVersions
+	4,  // 7: hollowbrook.ReadChangesResponse.pieces:type_name -> hollowbrook.FeedPiece
+	15, // 8: hollowbrook.ReadChangesResponse.newer_users:type_name -> hollowbrook.UserTable
+	12, // 9: hollowbrook.ReadChangesResponse.locked_spans:type_name -> hollowbrook.Span
 	10, // [10:10] is the sub-list for method output_type
 	10, // [10:10] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
@@ -1084,15 +1152,16 @@ func file_feed_proto_init() {
 	}
 	file_routes_proto_init()
 	file_users_proto_init()
-	file_feed_proto_msgTypes[8].OneofWrappers = []any{}
+	file_feed_proto_msgTypes[3].OneofWrappers = []any{}
 	file_feed_proto_msgTypes[9].OneofWrappers = []any{}
+	file_feed_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_feed_proto_rawDesc), len(file_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,58 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/access/watch"
+	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
+	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
+	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
+)
+
+// ioredis does not repeat a subscription that has had an error.
+func TestResubscriptionOnAnotherGatewayWaitsForTheFeed(t *testing.T) {
+	suite.RequireFull(t)
+	const subscribe = "SUBSCRIBE __mirror__:seat/"
+	cluster := clustertest.Start(t, localcluster.Options{Groups: 1, NoAutoSplit: true, GatewayTimeout: testTimeout})
+	admin := clustertest.NewAdmin(t, cluster)
+	require.NoError(t, admin.CreateFeed(t.Context(), "seats", []byte("seat/"), 0))
+	first := dial(t, cluster.RedisAddress)
+	first.requireReplies(subscribe, `\*3 .* :1`)
+	first.requirePushes(`\*3 .*snapshot.*`)
+	require.NoError(t, admin.RemoveFeed(t.Context(), "seats"))
+	first.requireClosed()
+
+	otherGateway, _ := startServer(t, Config{Endpoints: cluster.Endpoints, Timeout: time.Second})
+	second := dial(t, otherGateway.Address())
+	second.writeText(subscribe + "\r\n")
+	second.requireClosed()
+	dial(t, cluster.RedisAddress).requireReplies("SUBSCRIBE __mirror__:seats/", "-NOFEED .*", "PING", `\+PONG`)
+}
+
+func TestFailureOfAPossibleResubscriptionClosesTheConnection(t *testing.T) {
+	server, _ := startWithoutCluster(t, Config{})
+	c, _ := newUnservedConnection(t, server)
+	s := &c.subscriber
+	for _, test := range []struct {
+		err                                    error
+		forIORedis, forGoRedis, whenSubscribed failureReport
+	}{
+		{watch.ErrNoFeed, reportByError, reportByError, reportByError},
+		{errNoPubSub, reportByError, reportByError, reportByError},
+		{errNoMemory, reportByClose, reportByClose, reportByClose},
+		{&watch.RemovedFeedError{Age: time.Minute}, reportByClose, reportByClose, reportByClose},
+		{&watch.RemovedFeedError{Age: time.Hour}, reportByClose, reportByErrorAndClose, reportByError},
+		{errMirrorTooLarge, reportByClose, reportByErrorAndClose, reportByError},
+	} {
+		s.topics = nil
+		c.library.setName([]byte("go-redis"))
+		require.Equal(t, test.forGoRedis, s.selectFailureReport(test.err), "%#v", test.err)
+		c.library.setName([]byte("ioredis"))
+		require.Equal(t, test.forIORedis, s.selectFailureReport(test.err), "%#v", test.err)
+		s.topics = map[topicName]struct{}{{name: "news"}: {}}
+		require.Equal(t, test.whenSubscribed, s.selectFailureReport(test.err), "%#v", test.err)
+	}
+}
