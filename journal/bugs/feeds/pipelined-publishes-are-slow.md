@@ -1,0 +1,8 @@
+# Pipelined messages of one channel take a commit for every eight
+
+- **Found by** a model tester who tried the bug reports of similar systems, on real processes.
+- **Trigger.** One connection pipelines many `PUBLISH`es on one channel.
+- **Symptom.** It sends eight for each commit, 10 to 27 times slower than `SET`s.
+- **Cause.** The operation lacks `FlagOmitValues`, so each message counts as a returned value, and `MaxChainValueCount` ends the batch.
+- **Status.** Open. A possible fix: set that flag in `runPublish`; with it, one run was as fast as `SET`s.
+- **Test.** `TestPipelinedMessagesOfOneChannelTakeFewRoundTrips`, marked as expected to fail.
