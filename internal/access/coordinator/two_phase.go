@@ -28,6 +28,8 @@ type twoPhaseCommit struct {
 	// id is that of the current attempt.
 	id           wire.TransactionID
 	failureCount int
+	// minStartTime is 0, or the time of the response that has refused the last ID. It exceeds that group's floor.
+	minStartTime int64
 	// startTime is that of the current attempt. abortedDuration is that of the last one that leaders have aborted, or 0.
 	startTime, abortedDuration time.Duration
 	ticket                     ticket
@@ -95,7 +97,8 @@ func (t *twoPhaseCommit) startAdmitted(loadWeight int) {
 func (t *twoPhaseCommit) prepareAttempt() {
 	c := t.coordinator
 	if t.id.StartTime == 0 {
-		t.id.StartTime = c.getStartTime()
+		t.id.StartTime = max(c.getStartTime(), t.minStartTime)
+		t.minStartTime = 0 // The refusing group may be too far ahead of the others.
 	}
 	if !t.replacesLocks() {
 		t.id.Random = c.config.Platform.Random()
@@ -377,6 +380,7 @@ func (t *twoPhaseCommit) retry(status wire.Status) {
 	}
 	if status == wire.StatusAborted {
 		t.id.StartTime = 0 // The groups may have refused it. Otherwise it keeps the transaction's priority.
+		t.minStartTime = c.getStartTime()
 		t.abortedDuration = c.config.Platform.Monotonic() - t.startTime
 	}
 	timeLeft := t.deadline - c.config.Platform.Monotonic()

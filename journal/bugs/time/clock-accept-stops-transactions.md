@@ -12,4 +12,8 @@ they do for the floor of sessions.
 
 **Cost.** Each such raise aborts the transactions in progress, which start again.
 
-**Test.** `TestAbortedIDsNeverFillTheTableWhileTheLogTimeIsAhead`.
+**The next attempt.** A coordinator takes its time from the last response, which after an abort is that of a participant's discard. That time could stay
+below the anchor's floor, so that the anchor refused each attempt. The attempt after an abort now starts no earlier than the time at the refusal. That bound
+lasts for one attempt, because the refusing group may be too far ahead of the others.
+
+**Tests.** `TestAbortedIDsNeverFillTheTableWhileTheLogTimeIsAhead` and `TestAttemptAfterAnAbortStartsAtTheTimeOfTheRefusal`.
