@@ -9,4 +9,15 @@
 - **Options.** Waiting for a reservation lets 200 commands on a stalled group take the whole budget. A limit on a plain write changes what a log entry does, and would need a new cluster version.
   A write with `IDEMPOTENT` stays as it was: a transaction has another record, and its repeat returns the value.
 - **Cost.** A batch has at most 80 such commands with the default memory, instead of 256. On a gateway with over a quarter in use, a `GET` and a write of its key take two round trips.
+  The reservations are a limit for the whole gateway, so more connections gain nothing. Pipelines of 500 pairs on one group, in commands a second (measured on 32 quiet cores,
+  three alternating runs of 0332669d and 4218d363, which has other changes too):
+
+  | Pair | 1 connection, before | After | 8 connections, before | After |
+  | --- | --- | --- | --- | --- |
+  | `GET k`, `SET k` | 220,000 to 259,000 | 99,000 to 140,000 | 908,000 to 1,050,000 | 100,000 to 142,000 |
+  | `SET k`, `GETDEL k` | 225,000 to 272,000 | 97,000 to 139,000 | 843,000 to 1,009,000 | 110,000 to 127,000 |
+  | Two `SET`s | 302,000 to 321,000 | 278,000 to 337,000 | 1,117,000 to 1,300,000 | 1,088,000 to 1,409,000 |
+  | Two `GET`s | 226,000 to 274,000 | 246,000 to 298,000 | 1,092,000 to 1,210,000 | 1,033,000 to 1,376,000 |
+
+  A size limit on a chain, at which the group applies nothing more of it, would remove that cost. It changes a log entry, and is not built.
 - **Test.** `TestValuesThatAWriteRemovesAreReturned`.
