@@ -74,3 +74,25 @@ func TestSteadyLoadBelowTheWatermarkChangesNoRoute(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "steady-load-flaps", "changes", violation)
 }
+
+// Each of 36 routes has a key with 13% of a group's capacity, so all groups are at 39% when the sale opens.
+func TestIsolationsOfHotKeysLeaveRoutesForASale(t *testing.T) {
+	suite.RequireFull(t)
+	t.Parallel()
+	checkSale := func(distribution string) error {
+		config := newConfig(t, fmt.Sprintf(`{duration: 10s,
+  datasets: [{name: events, key: "event/{n:04}/item/{i:04}", instances: 36, count: 1000, presplit: true},
+    {name: seats, key: "sale/1/seat/{i:06}", count: 200000}],
+  streams: [{name: events, dataset: events, operations: {put: 1}, distribution: %s, rate: [[2s, 0], [2s, 0.13]]},
+    {name: sale, dataset: seats, operations: {put: 1}, rate: [[5s, 0], [5s, 5]]}]}`, distribution), 12)
+		config.RouteCount = 48
+		document := run(t, config)
+		if sale := document.Streams[1]; sale.Failed > 0 {
+			return fmt.Errorf("%d of %d writes fail; skips: %v", sale.Failed, sale.Scheduled, document.ControlPlane.Skips)
+		}
+		return nil
+	}
+	require.NoError(t, checkSale("{type: uniform}"))
+	violation := checkSale("{type: hot_keys, indexes: [500], share: 1}")
+	knownbug.ExpectFailure(t, "hot-keys-spend-reserved-routes", "route_budget", violation)
+}
