@@ -105,6 +105,9 @@ func (a *Archive) collectState(ctx context.Context, planned plan, span keyspace.
 	})
 }
 
+// maxClockDifference is how far the command's clock may be behind the cluster's.
+const maxClockDifference = 30 * time.Second
+
 // comparison merges a scan of the live keys with the archived ones.
 type comparison struct {
 	cluster   *backup.Cluster
@@ -186,7 +189,10 @@ func (c *comparison) writeChange(ctx context.Context, change backup.Change, live
 	change.IfAbsent = live == nil
 	if live != nil {
 		change.IfRevision = live.Revision
-		change.PermitsAbsent = !change.IsDelete && !live.ExpiresAt.IsZero() // Its expiry is no write of a client.
+		if !change.IsDelete && !live.ExpiresAt.IsZero() { // Its expiry is no write of a client.
+			change.PermitsAbsent = true
+			change.AbsentFrom = live.ExpiresAt.Add(-maxClockDifference)
+		}
 	}
 	return c.writer.Write(ctx, change)
 }

@@ -14,15 +14,20 @@ func TestKeyThatExpiresAfterItsComparisonIsRestored(t *testing.T) {
 	t.Parallel()
 	ctx := t.Context()
 	target := startCluster(t, 1)
-	for _, key := range []string{"expired", "overwritten"} {
+	for _, key := range []string{"expired", "overwritten", "deleted"} {
 		_, err := target.Data.Put(ctx, key, []byte("bad"), client.WithTTL(time.Hour))
 		require.NoError(t, err)
 	}
 	compared := scanEntries(t, target.Data)
-	_, err := target.Data.Put(ctx, "expired", []byte("bad"), client.WithTTL(time.Millisecond))
-	require.NoError(t, err)
+	// A key that has expired on schedule would race with the scan.
+	expired := compared["expired"]
+	expired.ExpiresAt = time.Now()
+	compared["expired"] = expired
+	for _, key := range []string{"expired", "deleted"} {
+		_, err := target.Data.Delete(ctx, key)
+		require.NoError(t, err)
+	}
 	putValues(t, target.Data, "overwritten", "newer")
-	require.Eventually(t, func() bool { return len(scanValues(t, target.Data)) == 1 }, waitTimeout, time.Millisecond)
 
 	c := comparison{cluster: target.Cluster, writer: target.NewWriter(wire.FencingToken{}), startTime: time.Now()}
 	for key, live := range compared {
@@ -30,5 +35,5 @@ func TestKeyThatExpiresAfterItsComparisonIsRestored(t *testing.T) {
 	}
 	require.NoError(t, c.writer.Flush(ctx))
 	require.Equal(t, map[string]string{"expired": "archived", "overwritten": "newer"}, scanValues(t, target.Data))
-	require.EqualValues(t, 1, c.writer.CountSkipped())
+	require.EqualValues(t, 2, c.writer.CountSkipped())
 }

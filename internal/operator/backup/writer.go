@@ -36,8 +36,9 @@ type Change struct {
 	// IfAbsent, or an IfRevision other than 0, skips the change unless the key has that state.
 	IfAbsent   bool
 	IfRevision uint64
-	// PermitsAbsent lets an absent key satisfy IfRevision too.
+	// PermitsAbsent lets an absent key satisfy IfRevision too, from the local time AbsentFrom on.
 	PermitsAbsent bool
+	AbsentFrom    time.Time
 }
 
 type pendingPut struct {
@@ -120,7 +121,8 @@ func (w *recordWriter) finishOldest(ctx context.Context) error {
 	case errors.Is(err, client.ErrOverloaded) && errors.Is(err, client.ErrNotApplied):
 		w.pending = append(w.pending, pendingPut{oldest.change, w.startWrite(ctx, oldest.change)})
 		return nil
-	case errors.Is(err, client.ErrConditionFailed) && oldest.change.PermitsAbsent && !result.Found:
+	case errors.Is(err, client.ErrConditionFailed) && oldest.change.PermitsAbsent && !result.Found &&
+		time.Now().After(oldest.change.AbsentFrom):
 		change := Change{Record: oldest.change.Record, IfAbsent: true}
 		w.pending = append(w.pending, pendingPut{change, w.startWrite(ctx, change)})
 		return nil
