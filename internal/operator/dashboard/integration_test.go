@@ -168,7 +168,8 @@ func TestDashboardOfARealCluster(t *testing.T) {
 	c.signalProcesses(c.Restart, "catalog-1", "catalog-2", "catalog-3")
 	current = c.waitForState("the return of the catalog", isQuiet)
 	require.Nil(t, current.Series.Utilization[(gapMs-current.Period.StartMs)/current.Period.StepMs])
-	require.Subset(t, current.Overloads.Items, listedOverloads)
+	isLater := func(listed overload) bool { return listed.StartMs > listedOverloads[0].StartMs }
+	require.Equal(t, listedOverloads, slices.DeleteFunc(current.Overloads.Items, isLater))
 }
 
 // overloadUntilCleanup repeats overloadBriefly until the end of the test.
