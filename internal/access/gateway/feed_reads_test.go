@@ -8,9 +8,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
 )
+
+func getCursor(reply string) string { return strings.Split(reply, "\r\n")[2] }
 
 // All reads arrive while the retries have no slot, and their backlogs together are twice the budget.
 func TestReadsOfABacklogTakeTurns(t *testing.T) {
@@ -19,7 +23,6 @@ func TestReadsOfABacklogTakeTurns(t *testing.T) {
 	require.NoError(t, clustertest.NewAdmin(t, cluster).CreateFeed(t.Context(), "seats", []byte("seat/"), 0))
 	server, _ := startServer(t, Config{Endpoints: cluster.Endpoints, MemoryBytes: MinMemoryBytes, Timeout: time.Hour})
 	writer := dial(t, server.Address())
-	getCursor := func(reply string) string { return strings.Split(reply, "\r\n")[2] }
 	cursor := getCursor(writer.runCommand("FEED.READ", "seat/", "$"))
 	value := strings.Repeat("v", 1<<20)
 	require.Equal(t, "+OK\r\n", writer.runCommand("SET", "seat/large", value))
@@ -54,4 +57,39 @@ func TestReadsOfABacklogTakeTurns(t *testing.T) {
 	require.Eventually(t, func() bool {
 		return share.Used() == 0 && server.budget.Used() == (len(readers)+1)*connectionBytes
 	}, testTimeout, time.Millisecond)
+}
+
+func TestReadOfAStalledGroupLeavesItsSlotToOthers(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{Groups: 2, NoAutoSplit: true, GatewayTimeout: testTimeout})
+	operator := clustertest.NewAdmin(t, cluster)
+	_, err := operator.Split(t.Context(), []admin.Cut{{Key: []byte("seat/z"), Group: 2}})
+	require.NoError(t, err)
+	require.NoError(t, operator.CreateFeed(t.Context(), "seats", []byte("seat/"), 0))
+	server, _ := startServer(t, Config{Endpoints: cluster.Endpoints, Timeout: time.Hour})
+	healthy := dial(t, server.Address())
+	cursor := getCursor(healthy.runCommand("FEED.READ", "seat/", "$"))
+	applyToGroup(t, cluster, cluster.Pause)
+	defer applyToGroup(t, cluster, cluster.Resume) // The shutdown waits for the stalled read.
+	value := strings.Repeat("v", 512<<10)
+	require.Equal(t, "+OK\r\n", healthy.runCommand("SET", "seat/a", value))
+	require.Eventually(t, func() bool { return server.budget.Used() < len(value) }, testTimeout, time.Millisecond)
+
+	share := server.feedReads.firstAttempt.Budget
+	share.Add(share.Limit())
+	defer share.Add(-share.Limit())
+	for range maxFeedRetryCount - 1 {
+		server.feedReads.retrySlots <- struct{}{}
+	}
+	dial(t, server.Address()).writeText(fmt.Sprintf("FEED.READ seat/ %s BLOCK 0\r\n", cursor))
+	isRetryStalled := func() bool { return server.budget.Used()-share.Used() >= len(value) }
+	require.Eventually(t, isRetryStalled, testTimeout, time.Millisecond)
+
+	healthy.writeText(fmt.Sprintf("FEED.READ seat/a %s BLOCK 0\r\n", cursor))
+	require.NoError(t, healthy.socket.SetReadDeadline(time.Now().Add(time.Second)))
+	_, violation := healthy.reader.Peek(1)
+	<-server.feedReads.retrySlots
+	require.NoError(t, healthy.socket.SetReadDeadline(time.Now().Add(testTimeout)))
+	require.True(t, strings.Contains(healthy.readReply(), value), "the read needs only a slot")
+	knownbug.ExpectFailure(t, "stalled-feed-reads-delay-others", "i/o timeout", violation)
 }
