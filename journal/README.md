@@ -2,7 +2,7 @@
 
 Each file records one decision, measurement or bug as it was understood then: the problem, every option with its
 figures, and the wrong guesses. The [manual](../docs/README.md) describes the product as it is now, and lists the
-[open bugs](../docs/reference/known-issues.md).
+[open bugs](../README.md#known-issues).
 
 `go test ./internal/testing/lint -rewrite-index` generates this index from the files' titles.
 
@@ -172,6 +172,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [import-removes-progress-without-its-lock](bugs/backup/import-removes-progress-without-its-lock.md): An import removed the progress file of another run
 - [import-rewritten-file-reports-success](bugs/backup/import-rewritten-file-reports-success.md): An import succeeded although its file had been rewritten
 - [import-saves-progress-without-its-lock](bugs/backup/import-saves-progress-without-its-lock.md): An import saved its progress in a replaced directory
+- [import-unbalances-prepared-range](bugs/backup/import-unbalances-prepared-range.md): An import into a prepared range undoes the preparation
 - [import-unlocked-during-validation](bugs/backup/import-unlocked-during-validation.md): An import that was suspended during its validation overwrote a later run's keys
 - [outvoted-pin-served-after-restart](bugs/backup/outvoted-pin-served-after-restart.md): An outvoted replica served again after a restart
 - [outvoted-replica-serves-pins](bugs/backup/outvoted-replica-serves-pins.md): An outvoted replica served its wrong data to a backup
@@ -180,6 +181,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [previous-release-misses-loans](bugs/backup/previous-release-misses-loans.md): The backup command of release 0.2.0 missed part of a transaction on hot keys
 - [restore-keeps-foreign-idempotency-records](bugs/backup/restore-keeps-foreign-idempotency-records.md): A restore kept idempotency records that were not the backup's
 - [restore-late-bounds](bugs/backup/restore-late-bounds.md): A suspended restore shortened the retention after its resumption had finished
+- [restore-misses-late-finish](bugs/backup/restore-misses-late-finish.md): After a step back of the time, `restore --at` could print a time after a write that it lacked
 - [restore-rate-omits-idempotency-records](bugs/backup/restore-rate-omits-idempotency-records.md): A restore wrote idempotency records without its rate limit
 - [restore-refuses-early-first-attempts](bugs/backup/restore-refuses-early-first-attempts.md): A restored cluster refuses some repeats within its own retention
 - [resume-restarts-abandoned-restore](bugs/backup/resume-restarts-abandoned-restore.md): A resumed run started a new restore after an abandon
@@ -219,16 +221,32 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [cursor-expires-in-short-outage](bugs/feeds/cursor-expires-in-short-outage.md): A cursor expired although a replica had its events
 - [events-give-way-too-late](bugs/feeds/events-give-way-too-late.md): A low disk refused writes while it held old events
 - [expired-put-becomes-delete](bugs/feeds/expired-put-becomes-delete.md): A feed had a delete in place of a put whose commit outlasted its TTL
+- [feed-events-block-rebuild](bugs/feeds/feed-events-block-rebuild.md): A replica is never rebuilt if its disk holds the keys but not the leader's events
 - [future-cursor-stops-gateway](bugs/feeds/future-cursor-stops-gateway.md): A cursor from the future stopped a gateway
+- [gateway-learns-version-late](bugs/feeds/gateway-learns-version-late.md): A gateway omitted merged writes for up to 10 s after the step to cluster version 5
+- [join-during-mass-expiry](bugs/feeds/join-during-mass-expiry.md): A subscriber that joined a mirror during a mass expiry took the gateway beyond its memory
+- [large-mirror-exceeds-budget](bugs/feeds/large-mirror-exceeds-budget.md): A large mirror took a gateway to twice its memory, and stopped its other subscribers
+- [large-transaction-stalls-gateway-watch](bugs/feeds/large-transaction-stalls-gateway-watch.md): A watch through a gateway stops at a transaction whose events exceed 5 MiB
 - [late-finish-becomes-delete](bugs/feeds/late-finish-becomes-delete.md): A late finish turned a put into a delete
 - [later-mirror-snapshot-is-stale](bugs/feeds/later-mirror-snapshot-is-stale.md): The snapshot of a shared mirror lacked acknowledged writes, or held half a transaction
 - [lock-stops-mirror-expiries](bugs/feeds/lock-stops-mirror-expiries.md): One lock kept a mirror from reporting the expiries of all keys of its group
+- [many-routes-prevent-subscribe](bugs/feeds/many-routes-prevent-subscribe.md): With many routes, a first subscription times out on every attempt
 - [merged-writes-have-no-events](bugs/feeds/merged-writes-have-no-events.md): A feed omitted the writes of transactions that shared a commit
+- [outage-backlog-stops-feed-read](bugs/feeds/outage-backlog-stops-feed-read.md): `FEED.READ` never passes the writes of an outage with an undecided transaction
+- [outbox-feed-tables-never-merge](bugs/feeds/outbox-feed-tables-never-merge.md): A retained feed whose keys are deleted soon gains a table at every checkpoint
+- [patterns-delay-other-subscribers](bugs/feeds/patterns-delay-other-subscribers.md): The patterns of one subscriber delayed all messages of its gateway
+- [pipelined-publishes-are-slow](bugs/feeds/pipelined-publishes-are-slow.md): Pipelined messages of one channel take a commit for every eight
+- [pipelined-subscribes-take-5-ms-each](bugs/feeds/pipelined-subscribes-take-5-ms-each.md): A connection subscribes to at most 200 channels a second, if each has its own SUBSCRIBE
 - [present-precedes-transaction](bugs/feeds/present-precedes-transaction.md): The present of a feed could precede an acknowledged transaction
 - [publish-acknowledges-failures](bugs/feeds/publish-acknowledges-failures.md): `PUBLISH` acknowledged messages that had failed
+- [publish-serializes-its-connection](bugs/feeds/publish-serializes-its-connection.md): A connection that mixes PUBLISH with other commands runs one for each round trip
 - [pubsub-omits-gateways](bugs/feeds/pubsub-omits-gateways.md): `PUBSUB` omitted the channels of another gateway, and one pattern stopped all messages
+- [quiet-prefix-never-catches-up](bugs/feeds/quiet-prefix-never-catches-up.md): `FEED.READ` of a quiet prefix never advances behind a long backlog
 - [resubscription-ends-silently](bugs/feeds/resubscription-ends-silently.md): A subscriber that reconnected while its group was down never got another message
+- [resubscription-gets-nofeed](bugs/feeds/resubscription-gets-nofeed.md): A subscriber that reached another gateway while its feed was replaced got no further message
+- [snapshot-holds-deleted-events](bugs/feeds/snapshot-holds-deleted-events.md): A snapshot keeps the files of deleted events, so its sender drops all events and frees nothing
 - [snapshots-exceed-gateway-budget](bugs/feeds/snapshots-exceed-gateway-budget.md): Mirrors took a gateway to five times its memory
+- [subscribe-needs-catalog](bugs/feeds/subscribe-needs-catalog.md): While the catalog is down, a gateway without subscribers refuses `SUBSCRIBE`
 - [unsubscribe-drops-messages](bugs/feeds/unsubscribe-drops-messages.md): `UNSUBSCRIBE` discarded messages that had been acknowledged
 
 ## bugs/forced-recovery
@@ -300,6 +318,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [handoff-truncated-fetch-livelock](bugs/handoffs/handoff-truncated-fetch-livelock.md): Bug: handoff-truncated-fetch-livelock
 - [large-directive-never-arrives](bugs/handoffs/large-directive-never-arrives.md): A directive that took over a second never arrived
 - [leader-change-overfills-target](bugs/handoffs/leader-change-overfills-target.md): After a change of the source's leader, routes moved to a disk on which they did not fit
+- [move-history-stalls-group](bugs/handoffs/move-history-stalls-group.md): Every handoff rereads all recent moves, so a bulk split stalls its group
 - [stress-route-with-intents-cannot-move](bugs/handoffs/stress-route-with-intents-cannot-move.md): A route with over 20 MiB of intents could not move
 
 ## bugs/idempotency
@@ -334,6 +353,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [refused-large-del-keeps-its-record](bugs/idempotency/refused-large-del-keeps-its-record.md): A large DEL that had not applied kept its idempotency key
 - [repeat-behind-stalled-command](bugs/idempotency/repeat-behind-stalled-command.md): A repeat behind a stalled command of its connection got no answer
 - [repeats-renew-records-without-end](bugs/idempotency/repeats-renew-records-without-end.md): Answered repeats kept an idempotency record without end
+- [restore-omits-future-time](bugs/idempotency/restore-omits-future-time.md): A restore under an earlier cluster time forgets which writes the source refused
 - [restore-under-short-retention](bugs/idempotency/restore-under-short-retention.md): A repeat applied again after a restore
 - [scrub-omits-extended-records](bugs/idempotency/scrub-omits-extended-records.md): The scrub omitted extended idempotency records
 - [source-outage-expires-records](bugs/idempotency/source-outage-expires-records.md): The outage of a move's source aged its idempotency records
@@ -346,6 +366,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [calls-to-reused-addresses](bugs/operations/calls-to-reused-addresses.md): Calls reached another process than the one that an address stood for
 - [catalog-stall-makes-nodes-unresponsive](bugs/operations/catalog-stall-makes-nodes-unresponsive.md): After a stall of its own, the catalog's leader took running nodes for down
 - [cli-put-dash-h-exits-zero](bugs/operations/cli-put-dash-h-exits-zero.md): `put KEY -h` exited with 0 and stored nothing
+- [dashboard-misses-script-latency](bugs/operations/dashboard-misses-script-latency.md): The dashboard omits the time that scripts wait in a gateway
 - [future-sessions-raise-the-floor](bugs/operations/future-sessions-raise-the-floor.md): Sessions with future births displaced all current ones
 - [ops-dashboard-loses-catalog](bugs/operations/ops-dashboard-loses-catalog.md): The dashboard lost the catalog after its nodes were replaced
 - [ops-dir-reaches-other-cluster](bugs/operations/ops-dir-reaches-other-cluster.md): `--dir` of a stopped cluster reached another cluster
@@ -356,6 +377,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [ops-status-silent-on-dead-group](bugs/operations/ops-status-silent-on-dead-group.md): `status` had no warning for a group whose replicas were all down
 - [reports-blocked-log-makes-moved-keys-unreadable](bugs/operations/reports-blocked-log-makes-moved-keys-unreadable.md): A blocked log stopped handoffs and the shutdown
 - [reports-closed-log-pipe-kills-process](bugs/operations/reports-closed-log-pipe-kills-process.md): A process died of SIGPIPE after its log collector exited
+- [safe-to-stop-ignores-lagging-bytes](bugs/operations/safe-to-stop-ignores-lagging-bytes.md): `node safe-to-stop` approves a stop while the remaining follower is half a minute behind
 - [settings-returns-before-groups-apply](bugs/operations/settings-returns-before-groups-apply.md): `settings` returned before the groups had the new retention
 - [status-omits-catalog-advice](bugs/operations/status-omits-catalog-advice.md): `status` omitted what a leaderless catalog waits for
 
@@ -376,8 +398,11 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [core-large-mget-misses-live-key](bugs/redis/core-large-mget-misses-live-key.md): A large MGET returned nil for a key that PERSIST had saved
 - [delete-prefix-starves-large-mget](bugs/redis/delete-prefix-starves-large-mget.md): Deletions of other prefixes made large `MGET`s fail
 - [empty-read-ahead-buffer-retained](bugs/redis/empty-read-ahead-buffer-retained.md): An idle connection kept an empty read-ahead buffer
+- [exec-replies-exceed-budget](bugs/redis/exec-replies-exceed-budget.md): The replies of `EXEC` took a gateway to ten times its memory
 - [expired-backlog-applies-twice](bugs/redis/expired-backlog-applies-twice.md): Refusing an expired backlog outlasted the timeout of go-redis
+- [failed-subscription-drops-watch](bugs/redis/failed-subscription-drops-watch.md): A `SUBSCRIBE` that timed out dropped its connection's `WATCH`
 - [feed-read-exceeds-budget](bugs/redis/feed-read-exceeds-budget.md): The answers that FEED.READ awaited exceeded the gateway's budget
+- [first-command-hides-go-redis-8](bugs/redis/first-command-hides-go-redis-8.md): One first command hid go-redis 8 for the life of its connection
 - [forgotten-watch-blocks-shutdown](bugs/redis/forgotten-watch-blocks-shutdown.md): A forgotten WATCH keeps a gateway from exiting
 - [full-duplex-stays-expired](bugs/redis/full-duplex-stays-expired.md): An expired full-duplex stream of go-redis stayed expired
 - [full-duplex-stream-expires](bugs/redis/full-duplex-stream-expires.md): A saturated full-duplex stream of go-redis expires on a healthy cluster
@@ -401,9 +426,11 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [late-reply-applies-twice](bugs/redis/late-reply-applies-twice.md): A timeout reply is held for 100 ms, and go-redis resends
 - [long-pipeline-expires-behind-itself](bugs/redis/long-pipeline-expires-behind-itself.md): A long pipeline with scripts expired behind its own commands
 - [low-disk-refuses-pipelined-reads](bugs/redis/low-disk-refuses-pipelined-reads.md): A low disk refused pipelined reads and deletes of one key
+- [mixed-pipeline-refuses-exec](bugs/redis/mixed-pipeline-refuses-exec.md): A mixed pipeline refuses an EXEC that changes the expiry of large values
 - [old-go-redis-resends-long-pipeline](bugs/redis/old-go-redis-resends-long-pipeline.md): An old go-redis still resent a long pipeline
 - [ops-redis-refusals-not-logged](bugs/redis/ops-redis-refusals-not-logged.md): Refused Redis passwords and writes were not logged
 - [pause-hides-resend](bugs/redis/pause-hides-resend.md): A resend that paused counted as a shorter pipeline
+- [pipelined-counters-fail-across-gateways](bugs/redis/pipelined-counters-fail-across-gateways.md): Plain increments of shared counters fail if their connection also carries scripts or MGETs
 - [redis-deferred-get-blocks-healthy-write](bugs/redis/redis-deferred-get-blocks-healthy-write.md): Behind a stall, the GET of a large value failed a later SET
 - [redis-eviction-cuts-paused-pipeline](bugs/redis/redis-eviction-cuts-paused-pipeline.md): Eviction could close a pipeline that had only paused
 - [redis-large-del-not-atomic](bugs/redis/redis-large-del-not-atomic.md): A DEL of over 128 keys was not atomic
@@ -423,6 +450,8 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [review-discarded-multi-applies-commands](bugs/redis/review-discarded-multi-applies-commands.md): The commands of a discarded MULTI applied singly
 - [review-discarded-watch-commits](bugs/redis/review-discarded-watch-commits.md): A discarded WATCH did not fail EXEC
 - [review-evicted-watch-commits](bugs/redis/review-evicted-watch-commits.md): An evicted connection lost its WATCH
+- [send-buffer-delays-abort](bugs/redis/send-buffer-delays-abort.md): Output in the send buffer outlasted the timeout of go-redis on a link that is slow towards the client
+- [short-memory-blocks-pipeline-write](bugs/redis/short-memory-blocks-pipeline-write.md): A gateway without memory to read ahead blocked a client's write until its timeout
 - [shutdown-interrupts-wait-for-close](bugs/redis/shutdown-interrupts-wait-for-close.md): SIGTERM could still reset a busy ioredis client
 - [shutdown-leaves-hub-open](bugs/redis/shutdown-leaves-hub-open.md): A gateway's shutdown left its fan-in hub open
 - [sigterm-close-causes-resend](bugs/redis/sigterm-close-causes-resend.md): A shutdown closed a paused pipeline, and its client applied it again
@@ -433,6 +462,8 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [sigterm-read-limit-counts-gateway-time](bugs/redis/sigterm-read-limit-counts-gateway-time.md): A shutdown cut a pipeline that had only waited for the gateway
 - [sigterm-splits-short-pipelines](bugs/redis/sigterm-splits-short-pipelines.md): SIGTERM cuts the short pipelines of a busy go-redis on a slow link
 - [slow-pipeline-applies-again](bugs/redis/slow-pipeline-applies-again.md): A pipeline that outlasts its client's timeout applied again
+- [stalled-feed-reads-delay-others](bugs/redis/stalled-feed-reads-delay-others.md): `FEED.READ`s that wait for a group make those of healthy prefixes fail
+- [stalled-group-fails-healthy-keys](bugs/redis/stalled-group-fails-healthy-keys.md): While one group is down, a multiplexed connection's commands on healthy groups fail
 - [strict-mget-exhausts-low-disk](bugs/redis/strict-mget-exhausts-low-disk.md): The shared locks of repeated reads fill a low disk
 - [tls-alert-blocks-write-timeout](bugs/redis/tls-alert-blocks-write-timeout.md): One damaged TLS record disabled a connection's write timeout, and blocked the shutdown
 - [transaction-applies-without-loaded-script](bugs/redis/transaction-applies-without-loaded-script.md): After a shutdown, a transaction of redis-py applied without its script
@@ -460,6 +491,9 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [history-live-majority-waits](bugs/replication/history-live-majority-waits.md): history-live-majority-waits
 - [identity-read-during-save](bugs/replication/identity-read-during-save.md): identity-read-during-save
 - [idle-learners-stop-replacements](bugs/replication/idle-learners-stop-replacements.md): idle-learners-stop-replacements
+- [large-entry-never-reaches-slow-follower](bugs/replication/large-entry-never-reaches-slow-follower.md): A follower never receives an entry that needs over five seconds on its link
+- [leader-dropping-large-packets-stays](bugs/replication/leader-dropping-large-packets-stays.md): A leader that loses full-size packets commits nothing and never steps down
+- [loaded-leader-keeps-slow-link](bugs/replication/loaded-leader-keeps-slow-link.md): A leader keeps leading once writes fill its slow link
 - [moderately-slow-leader-stays](bugs/replication/moderately-slow-leader-stays.md): moderately-slow-leader-stays
 - [one-of-five-keeps-declaration](bugs/replication/one-of-five-keeps-declaration.md): A member of five voted under a declaration that the others did not have
 - [ops-placement-repair-tries-one-member](bugs/replication/ops-placement-repair-tries-one-member.md): ops-placement-repair-tries-one-member
@@ -469,6 +503,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [revoked-declaration-commits-without-quorum](bugs/replication/revoked-declaration-commits-without-quorum.md): A leader committed under a configuration that it only passed through
 - [rolled-back-former-member](bugs/replication/rolled-back-former-member.md): rolled-back-former-member
 - [saturated-link-counts-as-distance](bugs/replication/saturated-link-counts-as-distance.md): A saturated link counted as a distant one
+- [slow-reads-keep-leader](bugs/replication/slow-reads-keep-leader.md): A leader whose disk is slow only for reads does not hand over
 - [slow-recoveries](bugs/replication/slow-recoveries.md): slow-recoveries
 - [stress-leader-changes-restart-rebuild](bugs/replication/stress-leader-changes-restart-rebuild.md): stress-leader-changes-restart-rebuild
 - [transfer-selects-unhealthy-voter](bugs/replication/transfer-selects-unhealthy-voter.md): `group transfer-leader` failed although a healthy voter could take over
@@ -481,24 +516,30 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [bursts-cause-repeated-changes](bugs/scheduler/bursts-cause-repeated-changes.md): bursts-cause-repeated-changes
 - [bursts-recut-a-spread-sale](bugs/scheduler/bursts-recut-a-spread-sale.md): Bursts cut a sale again that was already spread over all groups
 - [control-drain-moves-without-evidence](bugs/scheduler/control-drain-moves-without-evidence.md): After a leader change, a drain moved a hot route to a full group
+- [cpu-quota-doubles-capacity](bugs/scheduler/cpu-quota-doubles-capacity.md): Under a CPU quota of one core or less, a group reports the capacity of two cores
 - [cuts-in-place-look-like-a-ramp](bugs/scheduler/cuts-in-place-look-like-a-ramp.md): Successive size splits of a steady load looked like a ramp
 - [drain-accepted-on-a-dip](bugs/scheduler/drain-accepted-on-a-dip.md): `group drain` was accepted during a short pause of the load
 - [drain-ignores-route-limit](bugs/scheduler/drain-ignores-route-limit.md): Placement ignored the limit of a group's routes
+- [first-cut-too-small](bugs/scheduler/first-cut-too-small.md): A sale that rises within 500 ms is cut for a sixth of its load
 - [flood-on-many-routes-never-relieved](bugs/scheduler/flood-on-many-routes-never-relieved.md): A group with 30 hot routes was never relieved
 - [held-back-reads-count-as-checkouts](bugs/scheduler/held-back-reads-count-as-checkouts.md): Reads that clients held back counted as checkouts on the same keys
+- [hot-keys-spend-reserved-routes](bugs/scheduler/hot-keys-spend-reserved-routes.md): Harmless hot keys spend the routes that are reserved for saturated groups
 - [many-small-hot-routes-relieved-late](bugs/scheduler/many-small-hot-routes-relieved-late.md): many-small-hot-routes-relieved-late
 - [ops-no-spares-alert-counts-drained](bugs/scheduler/ops-no-spares-alert-counts-drained.md): `HollowbrookNoSpares` counted spares that could not be used
 - [quiet-route-keeps-its-limit](bugs/scheduler/quiet-route-keeps-its-limit.md): A quiet route kept a low in-flight limit for an hour
 - [quiet-route-moves-repeatedly](bugs/scheduler/quiet-route-moves-repeatedly.md): A quiet route moved several times before it merged, and an oversized route had no skip while it moved
+- [route-budget-starves-next-sale](bugs/scheduler/route-budget-starves-next-sale.md): Earlier sales spend the route budget on margins, and the next one gets too few groups
 - [sale-leader-change-merges-early](bugs/scheduler/sale-leader-change-merges-early.md): After a change of the catalog's leader, a sale's cuts merged 31 s into a lull
 - [sale-prefix-scans-never-relieved](bugs/scheduler/sale-prefix-scans-never-relieved.md): A sale of disjoint prefix scans was never relieved
 - [sale-skips-lost-at-leader-change](bugs/scheduler/sale-skips-lost-at-leader-change.md): Skips were lost when the catalog's leader changed
 - [sale-slowed-group-relieved-late](bugs/scheduler/sale-slowed-group-relieved-late.md): A group that slowed under steady load was relieved only after operations had timed out
 - [sale-stalls-cause-splits](bugs/scheduler/sale-stalls-cause-splits.md): Short stalls of evenly loaded groups caused repeated splits
+- [steady-load-flaps](bugs/scheduler/steady-load-flaps.md): A constant load just below the watermark moves ranges back and forth
 - [writer-slows-its-group](bugs/scheduler/writer-slows-its-group.md): writer-slows-its-group
 
 ## bugs/scripts
 
+- [admission-recipe-fails-buyers](bugs/scripts/admission-recipe-fails-buyers.md): The recipe for general admission fails buyers while its group is idle
 - [clients-lua-differences](bugs/scripts/clients-lua-differences.md): Eleven small differences from Valkey's Lua
 - [clients-lua-format-differs](bugs/scripts/clients-lua-format-differs.md): Rare formats and NaNs differed from Valkey
 - [computed-keys-lose-their-locks](bugs/scripts/computed-keys-lose-their-locks.md): Scripts that compute a key timed out under contention
@@ -536,28 +577,34 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [shared-locks-overwrite-later-writes](bugs/scripts/shared-locks-overwrite-later-writes.md): Below cluster version 4, a script overwrote a write with a later time
 - [sigterm-redis-py-script-transaction](bugs/scripts/sigterm-redis-py-script-transaction.md): A shutdown separated a transaction of redis-py from its script
 - [time-scripts-evict-watches](bugs/scripts/time-scripts-evict-watches.md): Scripts with TIME in a key's name evicted watches
+- [two-hot-keys-fail-scripts](bugs/scripts/two-hot-keys-fail-scripts.md): A checkout script on two hot counters fails calls through many gateways
 
 ## bugs/security
 
+- [cert-accepts-utf16-password](bugs/security/cert-accepts-utf16-password.md): The command cert accepts a UTF-16 password file, after which no password of that role works
 - [cut-off-server-keeps-users](bugs/security/cut-off-server-keeps-users.md): A server that was cut off from the catalog served a removed user without a time limit
 - [first-users-from-lagging-group](bugs/security/first-users-from-lagging-group.md): A starting gateway takes a removed user from a lagging group
 - [first-users-from-outdated-catalog-node](bugs/security/first-users-from-outdated-catalog-node.md): A starting gateway took its users from an outdated catalog node
 - [follower-confirms-unknown-gateway](bugs/security/follower-confirms-unknown-gateway.md): A gateway that a follower had confirmed served a removed user after the removal had returned
+- [large-read-pauses-other-keys](bugs/security/large-read-pauses-other-keys.md): A large read paused the writes of other users' keys between its own
 - [ops-changes-without-audit-line](bugs/security/ops-changes-without-audit-line.md): `declare-lost` and `clock accept` logged no operator call
 - [ops-debug-log-holds-keys](bugs/security/ops-debug-log-holds-keys.md): A node's debug log held the bounds of routes, which are users' keys
 - [ops-refused-credentials-replace-passwords](bugs/security/ops-refused-credentials-replace-passwords.md): A refused credentials file replaced the passwords
 - [outdated-replica-ends-watch](bugs/security/outdated-replica-ends-watch.md): One replica with outdated users ended a permitted watch
 - [rate-aborts-every-multi](bugs/security/rate-aborts-every-multi.md): A user that reached its rate from a connection pool committed no `MULTI` transaction
 - [rate-refuses-user-within-it](bugs/security/rate-refuses-user-within-it.md): A user within its rate was refused when a gateway ended
+- [read-only-script-denial-not-logged](bugs/security/read-only-script-denial-not-logged.md): A read user's write inside `EVAL_RO` was refused, but not logged or counted
 - [read-role-exhausts-sessions](bugs/security/read-role-exhausts-sessions.md): The read role could displace the sessions of writers
 - [read-role-locks-delay-writes](bugs/security/read-role-locks-delay-writes.md): Bug: read-role-locks-delay-writes
 - [read-role-mark-overfills-batch](bugs/security/read-role-mark-overfills-batch.md): A reader's relayed calls could each get their whole batch
 - [read-role-pauses-writes](bugs/security/read-role-pauses-writes.md): The read role could pause a group's writes for a fifth of the time
 - [read-role-reports-false-load](bugs/security/read-role-reports-false-load.md): The read role could report any load
 - [reader-finish-discards-intent](bugs/security/reader-finish-discards-intent.md): Bug: reader-finish-discards-intent
+- [removal-stalls-cut-off-gateway](bugs/security/removal-stalls-cut-off-gateway.md): One command of a removed user failed all other users of a gateway that was cut off from the catalog
 - [removed-node-admits-removed-user](bugs/security/removed-node-admits-removed-user.md): A removed catalog node served the live dashboard to users that were removed later
 - [reports-credentials-reload-not-retried](bugs/security/reports-credentials-reload-not-retried.md): A failed reload of the credentials was not retried
 - [restore-readmits-revoked-certificate](bugs/security/restore-readmits-revoked-certificate.md): A restored cluster accepted revoked certificates and removed built-in users
+- [restore-widens-limits](bugs/security/restore-widens-limits.md): A restore widened limits that were set on the new cluster
 - [revoked-serial-hits-other-authority](bugs/security/revoked-serial-hits-other-authority.md): The revocation of a certificate also refused that of another authority with the same serial number
 - [script-denials-leave-no-trace](bugs/security/script-denials-leave-no-trace.md): A key that was denied within a script was neither logged nor counted
 - [script-load-bypasses-rate](bugs/security/script-load-bypasses-rate.md): `SCRIPT LOAD` was outside a user's rate, and occupied all interpreters
@@ -570,15 +617,18 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 
 ## bugs/storage
 
+- [alternating-ttl-multiplies-tables](bugs/storage/alternating-ttl-multiplies-tables.md): Alternating permanent and expiring prefixes get a table for every four keys
 - [cancellation-blames-disk](bugs/storage/cancellation-blames-disk.md): A cancellation after a forced recovery was logged as a full disk
 - [catalog-checkpoint-exceeds-limit](bugs/storage/catalog-checkpoint-exceeds-limit.md): The catalog's history could outgrow its checkpoint
 - [consensus-catalog-leader-stuck-disk](bugs/storage/consensus-catalog-leader-stuck-disk.md): consensus-catalog-leader-stuck-disk
 - [consensus-failed-disk-stays-voter](bugs/storage/consensus-failed-disk-stays-voter.md): consensus-failed-disk-stays-voter
+- [damaged-inode-stops-reads](bugs/storage/damaged-inode-stops-reads.md): A table with a damaged inode fails its reads, and its replica is never rebuilt
 - [empty-layer-sheds-writes](bugs/storage/empty-layer-sheds-writes.md): An empty cache layer could count as full, and shed all writes
 - [failed-checkpoints-block-deletes](bugs/storage/failed-checkpoints-block-deletes.md): Deletes wait while two of three checkpoints do not fit (open)
 - [failed-snapshot-repeats-at-once](bugs/storage/failed-snapshot-repeats-at-once.md): A snapshot that did not fit was sent again at once
 - [follower-with-smaller-disk-fills](bugs/storage/follower-with-smaller-disk-fills.md): A single follower filled its disk, and stayed down although its live data fitted
 - [followers-fill-their-disks](bugs/storage/followers-fill-their-disks.md): A leader with more space filled both followers' disks, and the group never wrote again
+- [full-disk-forgets-scrub-vote](bugs/storage/full-disk-forgets-scrub-vote.md): An outvoted replica that could not create `OUTVOTED` never tried again
 - [full-disks-elect-no-leader](bugs/storage/full-disks-elect-no-leader.md): With a majority of unwritable logs, reads last only while the leader stays
 - [full-follower-never-erases](bugs/storage/full-follower-never-erases.md): A follower without a free byte neither erased its store nor started again
 - [handoff-import-fills-disk](bugs/storage/handoff-import-fills-disk.md): An import filled its target's disks, and made the moving keys unreadable
@@ -587,7 +637,10 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [memory-of-partial-frames-and-queues](bugs/storage/memory-of-partial-frames-and-queues.md): Partial frames and the relay's queue were outside every budget
 - [outvoted-replica-leads-without-progress](bugs/storage/outvoted-replica-leads-without-progress.md): An outvoted replica led repeatedly for a voter that needed a snapshot
 - [outvoted-wait-has-no-warning](bugs/storage/outvoted-wait-has-no-warning.md): `status` did not say why a group with an outvoted replica had no leader
+- [quarantine-blocks-rebuild](bugs/storage/quarantine-blocks-rebuild.md): The quarantined tables of a damaged replica leave no space for its rebuild
 - [review-unreadable-checkpoint-stops-catalog-node](bugs/storage/review-unreadable-checkpoint-stops-catalog-node.md): review-unreadable-checkpoint-stops-catalog-node
+- [samples-miss-expired-records](bugs/storage/samples-miss-expired-records.md): The compactor samples only the middle of each block, and can miss all expired records
+- [scans-of-large-values-exceed-budget](bugs/storage/scans-of-large-values-exceed-budget.md): Scans held a large value of every overlapping table, and exceeded a node's memory
 - [scrub-majority-of-wrong-replicas](bugs/storage/scrub-majority-of-wrong-replicas.md): A diverged replica serves until the scrub reaches it, and two wrong replicas outvote a correct one
 - [storage-concurrent-imports-fill-disk](bugs/storage/storage-concurrent-imports-fill-disk.md): Moves from several groups filled their target's disks
 - [storage-deleted-large-values-stay](bugs/storage/storage-deleted-large-values-stay.md): Deleted large values between small records were never reclaimed
@@ -602,6 +655,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [stress-many-imports-exceed-memory](bugs/storage/stress-many-imports-exceed-memory.md): A split of many pieces imported them all at once
 - [throttle-misses-bursts-and-followers](bugs/storage/throttle-misses-bursts-and-followers.md): Bursts of writes, and a follower's backlog, passed the throttle
 - [tier-passes-its-namespace](bugs/storage/tier-passes-its-namespace.md): A tier's step reached into the next namespace, and revealed deleted records
+- [zero-size-file-system-refuses-writes](bugs/storage/zero-size-file-system-refuses-writes.md): A group on a file system that reports no size refuses every write
 
 ## bugs/testing
 
@@ -619,6 +673,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [heap-test-counts-earlier-tests](bugs/testing/heap-test-counts-earlier-tests.md): A memory test counted the heap of earlier tests
 - [import-test-ignores-degraded-group](bugs/testing/import-test-ignores-degraded-group.md): A test of imports expected a piece on a group whose replica was still down
 - [old-gateway-starves-a-script](bugs/testing/old-gateway-starves-a-script.md): A test of two releases required that a script of 0.2.0 does not starve
+- [overload-test-counts-real-seconds](bugs/testing/overload-test-counts-real-seconds.md): A test of an overloaded gateway required a rate in real time
 - [power-loss-never-partial](bugs/testing/power-loss-never-partial.md): The simulated cluster never lost a part of its unsynced writes
 - [refusal-outlasts-its-test](bugs/testing/refusal-outlasts-its-test.md): `TestSlowPipelineAppliesOnce` got EOF on a slow host
 - [sale-check-fails-shared-counters](bugs/testing/sale-check-fails-shared-counters.md): `--check` failed a correct run whose datasets shared some counters
@@ -628,6 +683,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [stall-changes-the-input-of-two-tests](bugs/testing/stall-changes-the-input-of-two-tests.md): A stall of the host changed the input of two tests
 - [standby-is-always-killed-too-early](bugs/testing/standby-is-always-killed-too-early.md): A test killed its standby too early for a slow host
 - [start-ignores-unready-processes](bugs/testing/start-ignores-unready-processes.md): `cluster start` reported success although a process was not ready
+- [tests-that-became-weaker](bugs/testing/tests-that-became-weaker.md): Five tests had become weaker than the bugs that they were written for
 - [timeout-and-delay-end-together](bugs/testing/timeout-and-delay-end-together.md): A test required that a timeout wins over a later timer
 - [verdict-depends-on-the-host](bugs/testing/verdict-depends-on-the-host.md): Tests whose verdict depended on the host
 - [workload-hides-failed-restart](bugs/testing/workload-hides-failed-restart.md): `workload run` did not say that a node stayed down
@@ -645,6 +701,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [history-equal-ttl-partial-read](bugs/time/history-equal-ttl-partial-read.md): Bug: history-equal-ttl-partial-read
 - [history-gateway-clock-lags](bugs/time/history-gateway-clock-lags.md): Bug: history-gateway-clock-lags
 - [log-time-ahead-fails-transactions](bugs/time/log-time-ahead-fails-transactions.md): log-time-ahead-fails-transactions
+- [move-after-step-back-expires-key](bugs/time/move-after-step-back-expires-key.md): After a step back of the cluster time, a move expires a key with a short TTL
 - [paused-machines-expire-late](bugs/time/paused-machines-expire-late.md): paused-machines-expire-late
 - [reboot-under-fast-clocks](bugs/time/reboot-under-fast-clocks.md): reboot-under-fast-clocks
 - [restart-under-fast-clocks](bugs/time/restart-under-fast-clocks.md): restart-under-fast-clocks
@@ -660,6 +717,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [exhausted-leader-blocks-deletes](bugs/transactions/exhausted-leader-blocks-deletes.md): A leader without space for its checkpoint refused deletes that its followers could reclaim
 - [full-disk-refuses-read-locks](bugs/transactions/full-disk-refuses-read-locks.md): Bug: full-disk-refuses-read-locks
 - [history-locks-stay-without-catalog](bugs/transactions/history-locks-stay-without-catalog.md): Bug: history-locks-stay-without-catalog
+- [hot-keys-collapse-checkouts](bugs/transactions/hot-keys-collapse-checkouts.md): Checkouts timed out far below the capacity, depending on the names and the order of their hot keys
 - [limits-lock-queue-starves-checkouts](bugs/transactions/limits-lock-queue-starves-checkouts.md): Prepares queued on a stock that was not locked
 - [limits-many-clients-bypass-gates](bugs/transactions/limits-many-clients-bypass-gates.md): With many clients, an overload of checkouts lost most of its goodput
 - [limits-resolves-starve-commits](bugs/transactions/limits-resolves-starve-commits.md): Above a stock's capacity, resolves took its whole group

@@ -7,8 +7,8 @@ import (
 	"testing"
 )
 
-// ExpectFailure requires the symptom of the open bug called name, which the page of known
-// issues lists. violation is the result of the test's check of the promise: nil if the promise held. The
+// ExpectFailure requires the symptom of the open bug called name, which the README's known
+// issues list. violation is the result of the test's check of the promise: nil if the promise held. The
 // test fails if violation is nil, or if its text does not contain symptom.
 func ExpectFailure(t testing.TB, name, symptom string, violation error) {
 	t.Helper()

@@ -1,6 +1,7 @@
 package lint
 
 import (
+	"bytes"
 	"flag"
 	"fmt"
 	"maps"
@@ -21,7 +22,7 @@ const journalIntroduction = `# Journal
 
 Each file records one decision, measurement or bug as it was understood then: the problem, every option with its
 figures, and the wrong guesses. The [manual](../docs/README.md) describes the product as it is now, and lists the
-[open bugs](../docs/reference/known-issues.md).
+[open bugs](../README.md#known-issues).
 
 ` + "`go test ./internal/testing/lint -rewrite-index` generates this index from the files' titles.\n"
 
@@ -70,8 +71,9 @@ func joinSources(t *testing.T) string {
 }
 
 func TestKnownIssuesMatchTheExpectedFailures(t *testing.T) {
-	page, err := os.ReadFile(filepath.Join(moduleRoot, "docs/reference/known-issues.md"))
+	page, err := os.ReadFile(filepath.Join(moduleRoot, "README.md"))
 	require.NoError(t, err)
+	_, page, _ = bytes.Cut(page, []byte("\n## Known issues\n"))
 	sources := joinSources(t)
 	var problems []string
 	for _, row := range issueRowPattern.FindAllStringSubmatch(string(page), -1) {
