@@ -8,17 +8,43 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
-// The executor of feeds matches no pattern, because all subscribers share it. It queues a message for each subscriber
-// that has a pattern whose literal prefix begins the channel, and the goroutine of that subscriber does the rest. One
+// All subscribers share the executor of feeds, so it does bounded work for each. It queues a message for each that
+// has a pattern whose literal prefix begins the channel, and the goroutine of that subscriber does the rest. One
 // whose patterns take too long is then closed like any slow subscriber.
+
+// The executor omits a subscriber if it can exclude all its patterns for less than a wakeup costs: those of one prefix
+// are at most maxFilteredPatternCount, and the length of each times that of the channel is at most maxFilterCost.
+const maxFilteredPatternCount, maxFilterCost = 4, 4096
 
 // patternOverhead is about the memory that a pattern takes beyond subscriptionOverhead and its literal prefix.
 const patternOverhead = 512
 
 // prefixGroup is the subscriptions of the patterns with one literal prefix.
 type prefixGroup struct {
-	countByPattern    map[string]int
-	countBySubscriber map[*subscriber]int
+	countByPattern       map[string]int
+	patternsBySubscriber map[*subscriber]prefixPatterns
+}
+
+// prefixPatterns is the patterns of one subscriber with one literal prefix.
+type prefixPatterns struct {
+	count int
+	// listed has all of them only if its length is count.
+	listed [][]byte
+}
+
+func (p *prefixPatterns) update(pattern string, delta int) {
+	p.count += delta
+	if delta < 0 {
+		p.listed = slices.DeleteFunc(p.listed, func(listed []byte) bool { return string(listed) == pattern })
+	} else if len(p.listed) < maxFilteredPatternCount && len(pattern) <= patternOverhead/2 {
+		p.listed = append(p.listed, []byte(pattern))
+	}
+}
+
+func (p *prefixPatterns) mayMatch(channel []byte) bool {
+	return len(p.listed) < p.count || slices.ContainsFunc(p.listed, func(pattern []byte) bool {
+		return len(pattern)*len(channel) > maxFilterCost || matchGlob(pattern, channel)
+	})
 }
 
 // patternIndex finds the patterns that may match a channel. It has the same locking as broker.patterns.
@@ -40,12 +66,17 @@ func (x *patternIndex) updateSubscription(s *subscriber, pattern string, delta i
 	prefix := string(getLiteralPrefix([]byte(pattern)))
 	group := x.groupByPrefix[prefix]
 	if group == nil {
-		group = &prefixGroup{countByPattern: map[string]int{}, countBySubscriber: map[*subscriber]int{}}
+		group = &prefixGroup{countByPattern: map[string]int{}, patternsBySubscriber: map[*subscriber]prefixPatterns{}}
 		x.groupByPrefix[prefix] = group
 		x.groupCounts[len(prefix)]++
 	}
 	addCount(group.countByPattern, pattern, delta)
-	addCount(group.countBySubscriber, s, delta)
+	patterns := group.patternsBySubscriber[s]
+	patterns.update(pattern, delta)
+	group.patternsBySubscriber[s] = patterns
+	if patterns.count == 0 {
+		delete(group.patternsBySubscriber, s)
+	}
 	if len(group.countByPattern) == 0 {
 		delete(x.groupByPrefix, prefix)
 		x.groupCounts[len(prefix)]--
@@ -88,8 +119,10 @@ func (b *broker) updatePatternSubscription(s *subscriber, pattern string, delta 
 func (b *broker) queueForPatterns(message *wire.Event) {
 	receivers := topic{}
 	for group := range b.patternIndex.iterateGroups(message.Key) {
-		for s := range group.countBySubscriber {
-			receivers[s] = struct{}{}
+		for s, patterns := range group.patternsBySubscriber {
+			if patterns.mayMatch(message.Key) {
+				receivers[s] = struct{}{}
+			}
 		}
 	}
 	if len(receivers) == 0 {

@@ -3,6 +3,7 @@ package gateway
 import (
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -28,7 +29,18 @@ func TestPatternIsMatchedOutsideTheExecutorOfFeeds(t *testing.T) {
 	b.run(func() { deliverTestMessage(b, "yb", "1") })
 	require.False(t, s.hasPushes.Load(), "the channel lacks the literal prefix")
 	b.run(func() { deliverTestMessage(b, "xa", "2") })
-	require.True(t, s.hasPushes.Load(), "the executor has matched the pattern")
+	require.False(t, s.hasPushes.Load(), "one short match costs less than the wakeup")
+	b.run(func() { deliverTestMessage(b, "x"+strings.Repeat("a", maxFilterCost/2), "2") })
+	require.True(t, s.hasPushes.Load(), "the executor has matched a long channel")
+	s.writePushes()
+	b.run(func() {
+		for index := range maxFilteredPatternCount {
+			b.addSubscription(s, topicName{name: "x*" + strconv.Itoa(index), isPattern: true})
+		}
+	})
+	s.writePushes()
+	b.run(func() { deliverTestMessage(b, "xa", "2") })
+	require.True(t, s.hasPushes.Load(), "the executor has matched many patterns")
 	s.writePushes()
 	b.run(func() { deliverTestMessage(b, "xb", "3") })
 	s.endSubscriptions()

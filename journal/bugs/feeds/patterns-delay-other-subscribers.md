@@ -8,9 +8,12 @@ A model tester of feeds found it. With 500 patterns of 2 kB, one message on a ch
 Its changes of patterns pass through the same queue, so a message meets the patterns of its delivery. `PUBLISH` releases the lock during each match.
 A match that backtracks over 16 KiB continues in a bit-parallel automaton. The tester's delay is now 0.01 s.
 
+That first fix woke every subscriber of a prefix. A second model tester had 3,000 with `orders:*:<n>`: at 2,000 messages a second, another channel was 2 to 3.5 s late instead of 0.03 s.
+So the executor matches up to four short patterns of a subscriber itself, which costs less than the wakeup.
+
 **Options.** A limit of patterns would break programs, and a user may open more connections. A faster matcher alone leaves the number of patterns unbounded.
 
-**Cost.** Subscribers of one pattern each match it, and a subscriber wakes for each message with its literal prefix. A pattern counts 512 bytes and its name more in the budget.
+**Cost.** Subscribers of one pattern each match it, and one with many or long patterns wakes for each message with their literal prefix. A pattern counts 512 bytes and its name more in the budget.
 `PUBLISH` still matches the patterns whose prefix its channel has, as in Valkey, because its reply counts them. That delays only its own connection, by 0.6 ms for each of the tester's patterns on a loaded host.
 
 **Tests.** `TestPatternIsMatchedOutsideTheExecutorOfFeeds`, `TestQueuedMessageIsMatchedWithThePatternsOfItsDelivery` and `TestGlobAutomatonAgreesWithBacktracking`.
