@@ -41,9 +41,10 @@ type abort struct {
 	refusalSize int
 	// blockedStart is the backlogStart of the last pipeline whose input had to wait for memory.
 	blockedStart time.Duration
-	// writeStart is the backlogStart of the last pipeline with a write, and outputSize counts its output since that write.
-	writeStart time.Duration
-	outputSize int
+	// writeStart is the backlogStart of the last pipeline with a write. outputSize counts the output of the pipeline
+	// whose backlogStart is outputStart.
+	writeStart, outputStart time.Duration
+	outputSize              int
 }
 
 func (a *abort) isStarted() bool { return a.connection.rawSocket.isDiscarding.Load() }
@@ -79,18 +80,30 @@ func (a *abort) countOutput(size int) {
 	} else {
 		a.refusalSize = 0
 	}
-	if a.writeStart == a.connection.arrivals.backlogStart {
+	a.resetEarlierOutput()
+	if a.writeStart == a.outputStart {
 		a.waitForAcknowledgement()
-		a.outputSize += size
+	}
+	a.outputSize += size
+}
+
+func (a *abort) resetEarlierOutput() {
+	if backlogStart := a.connection.arrivals.backlogStart; a.outputStart != backlogStart {
+		a.outputStart = backlogStart
+		a.outputSize = 0
 	}
 }
 
-// recordWriteCommand runs for each command that a resend would apply again.
-func (a *abort) recordWriteCommand() {
-	if backlogStart := a.connection.arrivals.backlogStart; a.writeStart != backlogStart {
-		a.writeStart = backlogStart
-		a.outputSize = 0
+// admitWriteCommand precedes each command that a resend would apply again, and reports whether it may run. The first
+// of a pipeline waits for the output of the earlier reads, which its reply cannot overtake.
+func (a *abort) admitWriteCommand() bool {
+	a.resetEarlierOutput()
+	if a.writeStart == a.outputStart {
+		return true
 	}
+	a.writeStart = a.outputStart
+	a.waitForAcknowledgement()
+	return !a.isStarted()
 }
 
 // waitForAcknowledgement waits while the send buffer may hold more than the link carries until the latest abort,

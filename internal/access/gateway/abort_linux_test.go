@@ -56,6 +56,17 @@ func TestOutputWaitsForTheAcknowledgementOfEarlierOutput(t *testing.T) {
 	}
 }
 
+func TestFirstWriteWaitsForTheAcknowledgementOfEarlierReads(t *testing.T) {
+	for age, isAdmissionExpected := range map[time.Duration]bool{0: true, 1500 * time.Millisecond: false} {
+		c := receiveOldPipeline(t, "get", age)
+		output := make([]byte, maxWriteSize)
+		for size := c.rawSocket.send(output); size > 0; size = c.rawSocket.send(output) {
+			c.abort.countOutput(size)
+		}
+		require.Equal(t, isAdmissionExpected, c.abort.admitWriteCommand(), age)
+	}
+}
+
 // The link's rate is unknown before the first large reply, and abortLine cannot interrupt one.
 func TestLateLargeReplyCausesNoResend(t *testing.T) {
 	c := receiveOldPipeline(t, "incr", 1500*time.Millisecond)

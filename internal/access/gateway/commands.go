@@ -244,7 +244,9 @@ func runCommand(c *connection, arguments [][]byte) {
 	c.calls.countCall(entry)
 	if entry != nil && (entry.role == transport.RoleWrite || c.multi.isOpen) && c.role >= transport.RoleWrite {
 		c.hasPipelineWrite = true
-		c.abort.recordWriteCommand()
+		if !c.abort.admitWriteCommand() {
+			return
+		}
 	}
 	switch {
 	case entry == nil:
