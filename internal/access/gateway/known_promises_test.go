@@ -45,8 +45,7 @@ func TestPipelinedWritesAndMessagesTakeFewRoundTrips(t *testing.T) {
 func TestPipelinedMessagesOfOneChannelTakeFewRoundTrips(t *testing.T) {
 	t.Parallel()
 	require.NoError(t, checkPipelineRoundTrips(t, "SET news 1\r\n"))
-	violation := checkPipelineRoundTrips(t, "PUBLISH news 1\r\n")
-	knownbug.ExpectFailure(t, "pipelined-publishes-are-slow", "round trips", violation)
+	require.NoError(t, checkPipelineRoundTrips(t, "PUBLISH news 1\r\n"))
 }
 
 // idleMessageSource is one group without messages. It never answers a long poll.

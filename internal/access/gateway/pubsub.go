@@ -68,7 +68,7 @@ func runPublish(c *connection, arguments [][]byte) {
 			c.pipeline.finishBatches()
 		}
 		receiverCount := int64(c.server.broker.countReceivers(channel))
-		publish := wire.Operation{Opcode: wire.OpPublish, Key: channel, Value: arguments[2]}
+		publish := wire.Operation{Opcode: wire.OpPublish, Flags: wire.FlagOmitValues, Key: channel, Value: arguments[2]}
 		c.scope.queueOperation(&publish, newReply(func(output *resp.Writer, _ *batchOperation) {
 			output.WriteInteger(receiverCount)
 		}))
