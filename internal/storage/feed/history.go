@@ -40,10 +40,19 @@ type Move struct {
 	Watermark wire.Stamp
 }
 
+// retainedMove is a move with what [History.Trim] derives from the feeds. It is immutable.
+type retainedMove struct {
+	Move
+	retentionMs int64
+	hasFeed     bool
+}
+
 // History is the recent moves of a group. It is replicated state. A copy is not affected by later changes.
 type History struct {
 	// moves ascend by Stamp.
-	moves []Move
+	moves []*retainedMove
+	// feeds are those from which the elements of moves are derived. They are not part of the replicated state.
+	feeds Definitions
 	// horizons has the stamp of each feed's last dropped move. It is replaced as a whole.
 	horizons map[uint64]wire.Stamp
 	// resetStamp is the argument of the last Reset.
@@ -51,7 +60,14 @@ type History struct {
 }
 
 // Add appends move, which is the latest.
-func (h *History) Add(move Move) { h.moves = append(h.moves, move) }
+func (h *History) Add(move Move) {
+	retention, hasFeed := h.feeds.GetRetention(move.Span)
+	if hasFeed {
+		retention = max(retention, minMoveRetention)
+	}
+	retentionMs := max(retention, messageMoveRetention).Milliseconds()
+	h.moves = append(h.moves, &retainedMove{Move: move, retentionMs: retentionMs, hasFeed: hasFeed})
+}
 
 // Reset forgets all moves up to stamp, the current one.
 func (h *History) Reset(stamp wire.Stamp) { *h = History{resetStamp: stamp} }
@@ -68,38 +84,84 @@ func (h *History) GetReleaseStamp(span keyspace.Span) wire.Stamp {
 
 // Trim drops the moves that no feed needs at logTime, and the oldest beyond maxHistoryBytes. It keeps the Release of a
 // span that state still has, whose release record may be needed again.
+//
+// The apply loop calls it for each handoff, so a move that stays costs only a few comparisons.
 func (h *History) Trim(feeds Definitions, state *ownership.State, logTime int64) {
-	all := feeds.withMessages()
-	horizons := map[uint64]wire.Stamp{}
-	for _, definition := range all {
-		horizons[definition.ID] = h.horizons[definition.ID]
+	h.setFeeds(feeds)
+	var droppedIndexes []int
+	var feedBytes, messageBytes int // The moves that only messages need displace no others.
+	for index, move := range slices.Backward(h.moves) {
+		keptBytes := &messageBytes
+		if move.hasFeed {
+			keptBytes = &feedBytes
+		}
+		size := *keptBytes + moveOverhead + len(move.Span.Start) + len(move.Span.End)
+		if logTime-move.LogTime <= move.retentionMs && size <= maxHistoryBytes || move.isPending(state) {
+			*keptBytes = size
+		} else {
+			droppedIndexes = append(droppedIndexes, index)
+		}
 	}
-	var kept []Move
-	sizes := map[bool]int{} // The moves that only messages need displace no others.
-	for _, move := range slices.Backward(h.moves) {
-		retention, hasFeed := feeds.GetRetention(move.Span)
-		if hasFeed {
-			retention = max(retention, minMoveRetention)
-		}
-		isRecent := logTime-move.LogTime <= max(retention, messageMoveRetention).Milliseconds()
-		spanState := state.Find(move.Span.Start)
-		isPending := !move.IsAcquire && spanState.Phase == ownership.Released && spanState.Equal(move.Span)
-		size := sizes[hasFeed] + moveOverhead + len(move.Span.Start) + len(move.Span.End)
-		if isPending || isRecent && size <= maxHistoryBytes {
-			kept = append(kept, move)
-			sizes[hasFeed] = size
-			continue
-		}
-		for _, definition := range all {
-			if keyspace.PrefixSpan(definition.Prefix).Overlaps(move.Span) {
-				horizons[definition.ID] = max(horizons[definition.ID], move.Stamp)
+	slices.Reverse(droppedIndexes)
+	h.raiseHorizons(droppedIndexes)
+	h.removeMoves(droppedIndexes)
+}
+
+func (h *History) setFeeds(feeds Definitions) {
+	isUnchanged := slices.EqualFunc(h.feeds, feeds, func(a, b Definition) bool {
+		return a.ID == b.ID && a.Retention == b.Retention && bytes.Equal(a.Prefix, b.Prefix)
+	})
+	if isUnchanged {
+		return
+	}
+	moves := h.moves
+	h.moves = nil
+	h.feeds = feeds
+	for _, move := range moves {
+		h.Add(move.Move)
+	}
+}
+
+// isPending reports whether m is the Release of a span that state still has.
+func (m *Move) isPending(state *ownership.State) bool {
+	if m.IsAcquire {
+		return false
+	}
+	spanState := state.Find(m.Span.Start)
+	return spanState.Phase == ownership.Released && spanState.Equal(m.Span)
+}
+
+// raiseHorizons records the loss of the moves with droppedIndexes, and forgets the horizons of removed feeds.
+func (h *History) raiseHorizons(droppedIndexes []int) {
+	horizons := map[uint64]wire.Stamp{}
+	for _, definition := range h.feeds.withMessages() {
+		span := keyspace.PrefixSpan(definition.Prefix)
+		horizon := h.horizons[definition.ID]
+		for _, index := range droppedIndexes {
+			if move := h.moves[index]; span.Overlaps(move.Span) {
+				horizon = max(horizon, move.Stamp)
 			}
 		}
+		if horizon != 0 {
+			horizons[definition.ID] = horizon
+		}
 	}
-	slices.Reverse(kept)
-	maps.DeleteFunc(horizons, func(_ uint64, horizon wire.Stamp) bool { return horizon == 0 })
-	h.moves = kept
 	h.horizons = horizons
+}
+
+// removeMoves takes ascending indexes. It copies the other moves only if one of them precedes a removed one.
+func (h *History) removeMoves(indexes []int) {
+	if count := len(indexes); count == 0 || indexes[count-1] == count-1 {
+		h.moves = h.moves[count:]
+		return
+	}
+	kept := make([]*retainedMove, 0, len(h.moves))
+	start := 0
+	for _, index := range indexes {
+		kept = append(kept, h.moves[start:index]...)
+		start = index + 1
+	}
+	h.moves = append(kept, h.moves[start:]...)
 }
 
 // getHorizon returns the stamp from which h has all moves of a feed.
@@ -107,14 +169,14 @@ func (h *History) getHorizon(feedID uint64) wire.Stamp { return max(h.resetStamp
 
 // HasRetainedRelease reports whether the retention of a feed still covers a Release at logTime.
 func (h *History) HasRetainedRelease(feeds Definitions, logTime int64) bool {
-	return slices.ContainsFunc(h.moves, func(move Move) bool {
+	return slices.ContainsFunc(h.moves, func(move *retainedMove) bool {
 		retention, _ := feeds.GetRetention(move.Span)
 		return !move.IsAcquire && logTime-move.LogTime < retention.Milliseconds()
 	})
 }
 
 // listMovesAfter returns the moves whose entries follow position.
-func (h *History) listMovesAfter(position wire.Stamp) []Move {
+func (h *History) listMovesAfter(position wire.Stamp) []*retainedMove {
 	return h.moves[sort.Search(len(h.moves), func(index int) bool { return h.moves[index].Stamp > position }):]
 }
 

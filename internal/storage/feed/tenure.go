@@ -2,7 +2,9 @@ package feed
 
 import (
 	"bytes"
+	"iter"
 	"slices"
+	"sort"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
@@ -33,17 +35,41 @@ type part struct {
 	isExpired bool
 }
 
-// appendParts divides piece at the bounds of later moves and of the span states, and appends the parts in key order.
-func (v *View) appendParts(parts []*part, piece *pb.FeedPiece, bound Bound) []*part {
-	span := piece.GetSpan().Decode()
-	var moves []*Move
-	cuts := [][]byte{span.Start}
-	laterMoves := v.history.listMovesAfter(v.getPosition(piece))
-	for index := range laterMoves {
-		if move := &laterMoves[index]; move.Span.Overlaps(span) {
-			moves = append(moves, move)
-			cuts = append(cuts, move.Span.Start, move.Span.End)
+// listLaterMoves returns, for each piece, the moves that overlap it and follow its position, in their order.
+func (v *View) listLaterMoves() [][]*Move {
+	lowest := v.stamp
+	spans := make([]keyspace.Span, len(v.pieces))
+	for index, piece := range v.pieces {
+		lowest = min(lowest, v.getPosition(piece))
+		spans[index] = piece.GetSpan().Decode()
+	}
+	movesByPiece := make([][]*Move, len(v.pieces))
+	for _, move := range v.history.listMovesAfter(lowest) {
+		for index := range iterateOverlapping(spans, move.Span) {
+			if move.Stamp > v.getPosition(v.pieces[index]) {
+				movesByPiece[index] = append(movesByPiece[index], &move.Move)
+			}
 		}
+	}
+	return movesByPiece
+}
+
+// iterateOverlapping yields the indexes of those of spans that overlap target. spans are disjoint and in key order.
+func iterateOverlapping(spans []keyspace.Span, target keyspace.Span) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		index := sort.Search(len(spans), func(index int) bool { return keyspace.IsBeforeEnd(target.Start, spans[index].End) })
+		for index < len(spans) && keyspace.IsBeforeEnd(spans[index].Start, target.End) && yield(index) {
+			index++
+		}
+	}
+}
+
+// appendParts divides piece at the bounds of its later moves and of the span states, and appends the parts in key order.
+func (v *View) appendParts(parts []*part, piece *pb.FeedPiece, moves []*Move, bound Bound) []*part {
+	span := piece.GetSpan().Decode()
+	cuts := [][]byte{span.Start}
+	for _, move := range moves {
+		cuts = append(cuts, move.Span.Start, move.Span.End)
 	}
 	wasAcquired := false
 	for _, spanState := range v.ownership.FindOverlapping(span) {
@@ -55,9 +81,19 @@ func (v *View) appendParts(parts []*part, piece *pb.FeedPiece, bound Bound) []*p
 	cuts = slices.DeleteFunc(cuts, func(cut []byte) bool { return !span.Contains(cut) })
 	slices.SortFunc(cuts, bytes.Compare)
 	cuts = append(slices.CompactFunc(cuts, bytes.Equal), span.End)
-	for index := range len(cuts) - 1 {
+	spans := make([]keyspace.Span, len(cuts)-1)
+	for index := range spans {
+		spans[index] = keyspace.Span{Start: cuts[index], End: cuts[index+1]}
+	}
+	movesByPart := make([][]*Move, len(spans))
+	for _, move := range moves {
+		for index := range iterateOverlapping(spans, move.Span) {
+			movesByPart[index] = append(movesByPart[index], move)
+		}
+	}
+	for index := range spans {
 		p := &part{
-			span:      keyspace.Span{Start: cuts[index], End: cuts[index+1]},
+			span:      spans[index],
 			position:  wire.Stamp(piece.GetPosition()),
 			watermark: wire.Stamp(piece.GetWatermark()),
 			time:      piece.GetTimeMs(),
@@ -66,7 +102,7 @@ func (v *View) appendParts(parts []*part, piece *pb.FeedPiece, bound Bound) []*p
 
 			wasSentBack: piece.GetIsFormerOwner(),
 		}
-		v.findTenure(p, moves)
+		v.findTenure(p, movesByPart[index])
 		parts = append(parts, p)
 	}
 	return parts
@@ -76,7 +112,6 @@ func (v *View) appendParts(parts []*part, piece *pb.FeedPiece, bound Bound) []*p
 func (v *View) findTenure(p *part, moves []*Move) {
 	for _, move := range moves {
 		switch {
-		case !move.Span.Contains(p.span.Start):
 		case !move.IsAcquire:
 			p.release = move
 			v.servePart(p, move.Stamp)

@@ -129,11 +129,12 @@ func skipChunks(chunks []Chunk, position wire.Stamp) []Chunk {
 func (v *View) Read() (*pb.ReadChangesResponse, error) {
 	defer v.openCount.Add(-1)
 	var parts, served []*part
+	laterMoves := v.listLaterMoves()
 	for index, piece := range v.pieces {
 		if span := piece.GetSpan().Decode(); !keyspace.PrefixSpan(v.feed.Prefix).Covers(span) {
 			return nil, fmt.Errorf("%w: the span is %.200s, and the prefix %q", ErrOutsideFeed, span, v.feed.Prefix)
 		}
-		parts = v.appendParts(parts, piece, v.bounds[index])
+		parts = v.appendParts(parts, piece, laterMoves[index], v.bounds[index])
 	}
 	for _, p := range parts {
 		if p.isExpired {
