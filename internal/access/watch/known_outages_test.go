@@ -98,13 +98,12 @@ func TestGatewayPassesOnTheEventsOfALargeTransaction(t *testing.T) {
 		})
 		return <-outcomes
 	}
-	const symptom = "the limit is"
-	violation := readChanges()
-	// A stall of the host can end a call with a timeout instead.
-	for deadline := time.Now().Add(time.Minute); violation != nil && !strings.Contains(violation.Error(), symptom) &&
+	err = readChanges()
+	// A stall of the host can end a call with a timeout.
+	for deadline := time.Now().Add(time.Minute); err != nil && !strings.Contains(err.Error(), "the limit is") &&
 		time.Now().Before(deadline); {
-		violation = readChanges()
+		err = readChanges()
 	}
 	executor.Submit(source.Close)
-	knownbug.ExpectFailure(t, "large-transaction-stalls-gateway-watch", symptom, violation)
+	require.NoError(t, err)
 }

@@ -188,7 +188,7 @@ func (r *frameReader) releaseBudget() {
 func (r *frameReader) deliverFrames(data []byte) ([]byte, error) {
 	c := r.conn
 	limit := uint32(MaxClientFrameSize)
-	if c.peerRole == RoleNode {
+	if c.peerRole == RoleNode || c.network.dialsGateways { // A gateway passes the answers of nodes on.
 		limit = MaxFrameSize
 	}
 	for len(data) >= frameHeaderSize {

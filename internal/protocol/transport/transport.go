@@ -13,7 +13,7 @@ import (
 	"io"
 )
 
-// MaxFrameSize is the largest payload between nodes, and from a node to a client.
+// MaxFrameSize is the largest payload between nodes, and from a node or a gateway to a client.
 const MaxFrameSize = 64 << 20
 
 // MaxClientFrameSize is the largest payload that a node accepts from a client: an operation or chain
