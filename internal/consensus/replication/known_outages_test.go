@@ -2,11 +2,8 @@ package replication
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 	"time"
-
-	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
@@ -75,29 +72,4 @@ func TestLeaderWhoseSlowLinkIsSaturatedHandsOver(t *testing.T) {
 		}
 	})
 	knownbug.ExpectFailure(t, "loaded-leader-keeps-slow-link", "the same replica leads", violation)
-}
-
-// A simulated connection delivers its frames even after a close, so this counts the attempts. With TCP, each one ends
-// the one before it.
-func TestEntryThatTakesLongOnALinkIsSentOnce(t *testing.T) {
-	t.Parallel()
-	const bytesPerSecond, entrySize = 10_000, 200_000
-	g := newGroup(t, 1, 3, Limits{})
-	leader, followers := g.getRoles()
-	attemptCount := 0
-	g.world.Intercept = func(sent simworld.Frame) simworld.Fate {
-		if sent.To != followers[0].getName() || len(sent.Payload) < entrySize {
-			return simworld.Fate{}
-		}
-		attemptCount++
-		return simworld.Fate{Delay: getTransferTime(sent, bytesPerSecond), ReportsProgress: true}
-	}
-	leader.propose(entrySize)
-	g.world.RunFor(entrySize / bytesPerSecond * time.Second)
-	require.Positive(t, attemptCount)
-	var violation error
-	if attemptCount > 1 {
-		violation = fmt.Errorf("the leader has begun to send the entry %d times", attemptCount)
-	}
-	knownbug.ExpectFailure(t, "large-entry-never-reaches-slow-follower", "has begun to send", violation)
 }

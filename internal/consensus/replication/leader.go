@@ -98,6 +98,7 @@ func (l *leader) handleNewLeader() {
 	for _, peer := range l.peers.all {
 		// These were measured in an earlier term.
 		peer.isLagging = false
+		peer.lag = lagMeter{}
 		peer.isRedundant = false
 	}
 }
@@ -218,8 +219,12 @@ func (l *leader) measureFollowers() {
 		peer.isLagging = matchIndex < peer.tickCommitIndex || election.IsFarBehind(peer.appliedIndex, peer.tickAppliedIndex)
 		peer.tickCommitIndex = l.raft.CommitIndex
 		peer.tickAppliedIndex = l.applied.Index
-		peer.isRedundant = l.isRedundant(peer.id)
+		missingBytes := l.storage.EndBytes(l.raft.CommitIndex) - l.storage.EndBytes(matchIndex)
+		peer.lag.recordTick(l.tickCount, matchIndex, l.raft.CommitIndex, missingBytes)
 		hasFasterFollower = hasFasterFollower || matchIndex > l.storage.LastIndex()
+	}
+	for _, peer := range l.peers.all {
+		peer.isRedundant = l.isRedundant(peer.id)
 	}
 	isSlow := hasFasterFollower && l.writer.average >= slowSyncLatency
 	l.slowDiskTickCount = stepCounter(l.slowDiskTickCount, isSlow, slowDiskTicks)
@@ -246,7 +251,7 @@ func (l *leader) isRedundant(id uint64) bool {
 		if voter == l.id {
 			return !l.health.isStalled()
 		}
-		return voter != id && l.peers.isHealthy(voter)
+		return voter != id && l.peers.isHealthy(voter) && !l.peers.find(voter).lag.isBehind
 	})
 }
 

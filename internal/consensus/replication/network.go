@@ -18,6 +18,8 @@ const (
 	redialInterval = 40 * time.Millisecond
 	// maxRetainedBufferSize is the largest encoding buffer that is kept for reuse.
 	maxRetainedBufferSize = 4 << 20
+	// transferTicks is how long a frame counts as in transit after its last progress.
+	transferTicks = 5
 )
 
 // lane selects one of a peer's connections, so that heartbeats never wait behind entries.
@@ -47,6 +49,10 @@ type link struct {
 	wasAnswered      bool  // A frame has arrived on dialed.
 	waitingSinceTick int64 // The tick after the oldest unanswered request, or 0.
 	nextDialTime     time.Duration
+	// progress shows a slow frame that is advancing on dialed, which counts as a response. It does so until
+	// transferEndTick.
+	progress        transport.ProgressWatch
+	transferEndTick int64
 }
 
 // network sends frames to peers, and keeps their connections.
@@ -126,10 +132,22 @@ func (n *network) sendMessage(peer *peer, message *raftpb.Message) {
 			peer.deferredAppend = message
 			return
 		}
+		// Raft repeats a probing append at each heartbeat response. The copies would queue behind a slow original.
+		isRepeat := end.Term == peer.sentEnd.Term && message.GetIndex() == peer.sentIndex &&
+			min(end.Index, peer.sentEnd.Index) > peer.sentIndex
+		if isRepeat && n.isTransferring(&peer.links[laneAppend]) {
+			return
+		}
+		peer.sentIndex = message.GetIndex()
 		peer.sentEnd = end
 		peer.deferredAppend = nil
 	}
 	n.transmitMessage(peer, message)
+}
+
+// isTransferring reports whether an unanswered request of link is still leaving this process or arriving at the peer.
+func (n *network) isTransferring(link *link) bool {
+	return link.waitingSinceTick != 0 && (link.dialed.QueuedBytes() > 0 || n.tickCount < link.transferEndTick)
 }
 
 // sendDeferredAppends sends the appends without entries that no later append has replaced.
@@ -244,7 +262,12 @@ func (n *network) handleDialedClose(peer *peer, lane lane) {
 
 func (n *network) closeUnresponsiveConnections() {
 	for _, peer := range n.peers.all {
-		for lane, link := range peer.links {
+		for lane := range peer.links {
+			link := &peer.links[lane]
+			if link.waitingSinceTick != 0 && link.progress.HasAdvanced(link.dialed) {
+				link.waitingSinceTick = n.tickCount
+				link.transferEndTick = n.tickCount + transferTicks
+			}
 			if link.waitingSinceTick != 0 && n.tickCount-link.waitingSinceTick >= responseTimeoutTicks[lane] {
 				link.dialed.Close()
 			}

@@ -57,7 +57,8 @@ type peer struct {
 	wallOffset   time.Duration // The peer's wall clock minus Platform.Monotonic.
 	roundTrip    roundTripMeter
 	distance     distanceMeter
-	// sentEnd is the last index of the last append message, and that message's term.
+	// The last append message had the entries after sentIndex up to the index of sentEnd, and the term of sentEnd.
+	sentIndex      uint64
 	sentEnd        statemachine.EntryID
 	deferredAppend *raftpb.Message
 
@@ -67,6 +68,7 @@ type peer struct {
 	// far less than its tickAppliedIndex. As a leader it would hand over again at once.
 	isLagging                         bool
 	tickCommitIndex, tickAppliedIndex uint64
+	lag                               lagMeter
 	// isRedundant is true if, at the last tick, the other healthy voters were a quorum.
 	isRedundant bool
 

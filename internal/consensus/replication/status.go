@@ -98,7 +98,8 @@ type MemberStatus struct {
 	Member *pb.Member
 	// Reachable is true if the member answered within the last second.
 	Reachable bool
-	// Suspect is true while the member is catching up, or is demoted and does not vote again yet.
+	// Suspect is true while the member is catching up after a start or a lag (see [lagMeter]), or is demoted and does
+	// not vote again yet.
 	Suspect bool
 	// Stalled is true if the member's log or state machine makes no progress.
 	Stalled bool
@@ -239,7 +240,7 @@ func (s *statusReporter) describeMembers() (members []MemberStatus) {
 				// The survivors of a declaration change the voters without it. Until it has stored that change, it
 				// would not ask the new voter for the entries that another disk has lost.
 				lacksMembership := max(progress[peer.id].Match, peer.appliedIndex) < s.newestMembership.Index
-				described.Suspect = described.Suspect || described.Reachable && lacksMembership
+				described.Suspect = described.Suspect || described.Reachable && (lacksMembership || peer.lag.isBehind)
 			}
 		}
 		described.Suspect = described.Suspect || membership.AwaitsVote(s.newestMembership, member.ReplicaId)

@@ -8,9 +8,6 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
-	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
-	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
-	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
@@ -126,70 +123,6 @@ func (s *membershipService) transferLeadership(
 		}
 	}
 	reply(&pb.TransferLeadershipResponse{}, nil)
-}
-
-// checkSafeToStop asks the other members directly, because a report may predate their restart. All
-// of them must be healthy: a restarted replica recovers only once it has reached them.
-func (s *membershipService) checkSafeToStop(query *pb.AdminQuery, reply func(*pb.AdminDocument, error)) {
-	for _, name := range query.Names {
-		if _, err := s.view.GetRegisteredNode(name); err != nil {
-			reply(nil, err)
-			return
-		}
-	}
-	s.director.reportCatalogGroup()
-	reasons := []string{}
-	pendingCount := 1
-	finish := func() {
-		pendingCount--
-		if pendingCount == 0 {
-			slices.Sort(reasons)
-			reply(encodeDocument(documents.StopCheck{Safe: len(reasons) == 0, Reasons: reasons}))
-		}
-	}
-	for _, record := range s.view.ListAllGroups() {
-		replicas := catalog.ListReplicas(record)
-		others := slices.DeleteFunc(slices.Clone(replicas), func(member *pb.Member) bool {
-			return slices.Contains(query.Names, member.Name)
-		})
-		if len(others) == len(replicas) {
-			continue
-		}
-		if reason := s.findStopRefusal(record, others); reason != "" {
-			reasons = append(reasons, describeGroup(record)+" "+reason)
-			continue
-		}
-		for _, member := range others {
-			pendingCount++
-			rpc.Call(s.calls, member.Address, api.DescribeProcess, &pb.DescribeProcessRequest{}, callTimeout,
-				func(process *pb.ProcessDescription, err error) {
-					if err != nil || process.Suspect || process.ReplicaId != member.ReplicaId || process.LeaderReplicaId == 0 {
-						reasons = append(reasons,
-							fmt.Sprintf("%s also needs %s, which is down or recovering", describeGroup(record), member.Name))
-					}
-					finish()
-				})
-		}
-	}
-	finish()
-}
-
-// findStopRefusal says why a group cannot continue with only others, or returns "".
-func (s *membershipService) findStopRefusal(record *pb.GroupRecord, others []*pb.Member) string {
-	switch {
-	case isReplacing(record):
-		return "is replacing a replica"
-	case 2*len(others) <= len(record.Members):
-		return fmt.Sprintf("would keep only %d of its %d replicas", len(others), len(record.Members))
-	case s.groups.findLeader(record) == nil:
-		return "has no leader"
-	}
-	for _, member := range others {
-		if !s.nodes.isReplicaHealthy(record, member) {
-			return fmt.Sprintf("also needs %s, which is down, recovering or lagging", member.Name)
-		}
-	}
-	return ""
 }
 
 func describeGroup(record *pb.GroupRecord) string {

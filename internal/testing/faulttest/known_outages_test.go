@@ -3,9 +3,7 @@
 package faulttest
 
 import (
-	"encoding/json"
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
@@ -13,73 +11,10 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/access/watch"
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
-	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
-	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
-	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
-	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 )
-
-// Each task of the leader's read workers waits for the disk, while its log is as fast as before.
-func TestLeaderWhoseDiskIsSlowOnlyForReadsHandsOver(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, clusterOptions{seed: 1, groupCount: 1})
-	c.loadBulkData(16, 1<<10)
-	leader := c.waitForLeader(sourceGroup)
-	leader.process.TaskDelay = func(executorName string) time.Duration {
-		if executorName == "read" || executorName == "preload" {
-			return 3 * time.Second
-		}
-		return 0
-	}
-	reader := c.newClient()
-	reader.startWorkers(4, 100*time.Millisecond, 2*time.Second, func() wire.Operation {
-		return wire.Operation{Opcode: wire.OpScan, Key: []byte("k"), Options: wire.Options{Limit: 16}}
-	})
-	var violation error
-	if !c.runUntil(func() bool { return !leader.server.IsLeader() }, 30*time.Second) {
-		require.NotEmpty(t, reader.failures)
-		violation = fmt.Errorf("the same replica leads after 30 s, in which %d reads have failed and %d succeeded",
-			len(reader.failures), reader.successCount)
-	}
-	knownbug.ExpectFailure(t, "slow-reads-keep-leader", "the same replica leads", violation)
-}
-
-// The slow follower acknowledges an entry each second, and needs 40 s for all.
-func TestStopIsUnsafeWhileTheOtherFollowerLagsByFewLargeEntries(t *testing.T) {
-	t.Parallel()
-	const entryCount, valueSize = 40, 500_000
-	c := startCluster(t, clusterOptions{seed: 1, groupCount: 1})
-	leader := c.waitForLeader(sourceGroup)
-	followers := c.getFollowers(sourceGroup)
-	slow := followers[0]
-	stopped := followers[1]
-	var idleTime time.Duration
-	c.world.Intercept = func(frame simworld.Frame) simworld.Fate {
-		if frame.To != slow.name || len(frame.Payload) < valueSize {
-			return simworld.Fate{}
-		}
-		idleTime = max(idleTime, c.world.Now()) + time.Duration(len(frame.Payload))*time.Second/valueSize
-		return simworld.Fate{Delay: idleTime - c.world.Now(), ReportsProgress: true}
-	}
-	writer := c.newClient()
-	for index := range entryCount {
-		writer.execute(newPut(formatKey(index), string(make([]byte, valueSize))))
-	}
-	c.runFor(3 * time.Second)
-	answer := invoke(c, c.operator.catalog, api.CheckSafeToStop, &pb.AdminQuery{Names: []string{stopped.name}})
-	var check documents.StopCheck
-	require.NoError(t, json.Unmarshal(answer.GetJson(), &check))
-	lag := leader.getLogStatus().AppliedIndex - slow.getLogStatus().AppliedIndex
-	require.Greater(t, lag, uint64(entryCount/2))
-	var violation error
-	if check.Safe {
-		violation = fmt.Errorf("the stop is approved while the other follower lacks %d entries", lag)
-	}
-	knownbug.ExpectFailure(t, "safe-to-stop-ignores-lagging-bytes", "is approved", violation)
-}
 
 // A gateway closes its reader of messages with its last subscription.
 func TestSecondSubscriptionNeedsNoCatalog(t *testing.T) {

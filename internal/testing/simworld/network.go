@@ -32,7 +32,7 @@ type Frame struct {
 type Fate struct {
 	// Delay holds back the frame and those behind it.
 	Delay time.Duration
-	// ReportsProgress makes the receiver count progress during Delay, as on a slow link.
+	// ReportsProgress makes both ends count progress during Delay, as on a slow link.
 	ReportsProgress bool
 	// Reset loses the frame and closes its connection.
 	Reset bool
@@ -202,7 +202,10 @@ func (c *conn) Send(kind transport.Kind, payload []byte) bool {
 		world.After(delay, func() { c.peer.enqueue(packet{kind: kind, payload: bytes.Clone(frame.payload)}, 0) })
 	}
 	for elapsed := progressInterval; fate.ReportsProgress && elapsed < fate.Delay; elapsed += progressInterval {
-		world.After(elapsed, func() { c.peer.progressCount++ })
+		world.After(elapsed, func() {
+			c.progressCount++
+			c.peer.progressCount++
+		})
 	}
 	if fate.Reset {
 		c.closeWithCause(errReset)

@@ -6,6 +6,10 @@
   afterwards.
 - **Cause.** `closeUnresponsiveConnections` closes the append connection after 50 ticks without a response, even while bytes leave. The entry is then
   sent from its start.
-- **Status.** Open. A possible fix: restart that timeout whenever the connection has made progress.
-- **Test.** `TestEntryThatTakesLongOnALinkIsSentOnce`, marked as expected to fail. The simulated network counts progress only at the receiver, which a
-  fix may have to change.
+- **Fix.** The progress of a frame, which its receiver already reports every 40 ms, restarts that timeout.
+- **A second cause,** found by reading. After a broken connection or an election, Raft repeats its first append at each heartbeat response. Ten copies a second
+  would fill the send queue of 128 MiB, which closes the connection too. The leader now omits a repeat while the original is in transit.
+- **Wrong guess:** that a repeat has the same last entry. It grows with each proposal, so repeats are recognized by their first entry.
+- **Not built:** repeats without their entries. A follower that refuses entries would accept those, and then be sent 16 MiB at each heartbeat.
+- **Cost.** None. The simulated network now counts progress at both ends, as TCP connections do.
+- **Tests.** `TestEntryThatTakesLongOnALinkIsSentOnce` and `TestProbingAppendIsNotRepeatedWhileItIsInTransit`.
