@@ -7,10 +7,11 @@ import (
 	"io"
 	"io/fs"
 	"sync"
-	"syscall"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/durable"
 )
 
 // publication is a file in memory. The service's mutex guards useCount.
@@ -156,7 +157,7 @@ func (r *fileReader) Read(output []byte) (size int, err error) {
 
 // classifyReadError wraps [ErrDamaged] around the errors of a missing or unreadable file.
 func classifyReadError(err error) error {
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) {
+	if errors.Is(err, fs.ErrNotExist) || durable.IsDamaged(err) {
 		return fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	return err

@@ -3,6 +3,8 @@ package replication
 import (
 	"math"
 	"sort"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/durable"
 )
 
 const (
@@ -71,7 +73,7 @@ func (l *logRetention) measureDisk() {
 			measured.maxStateBytes = l.config.GetMaxStateSize()
 		}
 		// A file system that reports no usage is found full only by a failed write.
-		if usage, err := l.config.FS.GetDiskUsage(l.config.Directory); err == nil {
+		if usage, isMeasured := durable.MeasureDisk(l.config.FS, l.config.Directory); isMeasured {
 			measured.isLow = usage.AvailBytes < uint64(diskReserveFactor*l.config.Limits.RetainedBytes)
 		}
 		return nil

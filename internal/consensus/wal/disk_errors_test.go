@@ -3,6 +3,7 @@ package wal
 import (
 	"bytes"
 	"math"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -101,4 +102,26 @@ func TestBatchOfAFailedSyncIsDurableAfterOpen(t *testing.T) {
 	log, err = Open(newOptions(disk.CrashClone(vfs.CrashCloneCfg{})))
 	require.NoError(t, err)
 	require.Len(t, log.ListEntries(), 2)
+}
+
+// ext4 returns EBADMSG for each use of an inode whose checksum is wrong, also for its removal.
+func TestLogWithADamagedInodeIsErased(t *testing.T) {
+	isDamaged := false
+	options := newOptions(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isDamaged && (strings.HasSuffix(operation.Path, segmentSuffix) || operation.Kind == errorfs.OpRemoveAll) {
+			return syscall.EBADMSG
+		}
+		return nil
+	})))
+	for range 2 {
+		log, err := Open(options)
+		require.NoError(t, err)
+		require.Empty(t, log.ListEntries())
+		require.NoError(t, log.Write(newSingleEntryBatch(1)))
+		isDamaged = true
+		_, err = Open(options)
+		require.ErrorIs(t, err, ErrDamaged)
+		require.NoError(t, Erase(options.FS, options.Directory))
+		isDamaged = false
+	}
 }

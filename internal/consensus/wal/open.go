@@ -35,7 +35,7 @@ func Open(options Options) (*Log, error) {
 
 // Erase removes the log in directory. If it is interrupted, the remaining log is damaged or older.
 func Erase(fs vfs.FS, directory string) error {
-	if err := fs.RemoveAll(directory); err != nil {
+	if err := durable.RemoveDirectory(fs, directory); err != nil {
 		return err
 	}
 	return createDirectory(fs, directory)
@@ -118,9 +118,19 @@ func (l *Log) loadSegments() error {
 	return errors.Join(durable.WriteAndSync(lastFile, lastBatch, lastBatchOffset), l.syncDirectory())
 }
 
+// openFile reports a damaged inode as [ErrDamaged].
+func (l *Log) openFile(name string) (file vfs.File, err error) {
+	for range readAttemptCount {
+		file, err = l.options.FS.OpenReadWrite(l.getPath(name), vfs.WriteCategoryUnspecified)
+		if !durable.IsDamaged(err) {
+			return file, err
+		}
+	}
+	return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+}
+
 func (l *Log) openSegment(sequence uint64) error {
-	file, err := l.options.FS.OpenReadWrite(l.getPath(formatFileName(sequence, segmentSuffix)),
-		vfs.WriteCategoryUnspecified)
+	file, err := l.openFile(formatFileName(sequence, segmentSuffix))
 	if err != nil {
 		return err
 	}

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -17,7 +16,7 @@ const (
 	// maxFreeSegmentCount bounds the files kept for reuse. Overwriting allocated blocks spares
 	// fdatasync a file system journal commit, and works on a full disk.
 	maxFreeSegmentCount = 20
-	// readAttemptCount is the number of consecutive EIO errors after which data counts as damaged.
+	// readAttemptCount is the number of consecutive I/O errors after which data counts as damaged.
 	readAttemptCount = 3
 )
 
@@ -28,17 +27,16 @@ type segment struct {
 	fileSize int64
 }
 
-// damageReader reports a persistent EIO as [ErrDamaged]. The kernel returns EIO for an unreadable
-// sector, and for a checksum mismatch on btrfs, ZFS and dm-integrity.
+// damageReader reports a persistent error of [durable.IsDamaged] as [ErrDamaged].
 type damageReader struct{ file io.ReaderAt }
 
-// NewDamageReader returns a reader of file that reports a persistent EIO as [ErrDamaged].
+// NewDamageReader returns a reader of file that reports a persistent I/O error as [ErrDamaged].
 func NewDamageReader(file io.ReaderAt) io.ReaderAt { return damageReader{file} }
 
 func (r damageReader) ReadAt(buffer []byte, offset int64) (size int, err error) {
 	for range readAttemptCount {
 		size, err = r.file.ReadAt(buffer, offset)
-		if !errors.Is(err, syscall.EIO) {
+		if !durable.IsDamaged(err) {
 			return size, err
 		}
 	}

@@ -172,12 +172,12 @@ func restrictFile(path string) error {
 
 func (d *Directory) load(identity *Identity) error {
 	file, err := d.fs.Open(d.Join(identityFile))
-	if err != nil {
-		return err
+	var contents []byte
+	if err == nil {
+		contents, err = io.ReadAll(io.LimitReader(file, maxFileSize))
+		err = errors.Join(err, file.Close())
 	}
-	contents, err := io.ReadAll(io.LimitReader(file, maxFileSize))
-	err = errors.Join(err, file.Close())
-	if errors.Is(err, syscall.EIO) {
+	if durable.IsDamaged(err) {
 		return fmt.Errorf("%w; if that repeats, empty the directory, and the node recovers from its group", err)
 	}
 	if err != nil {

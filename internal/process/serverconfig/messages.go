@@ -1,6 +1,7 @@
 package serverconfig
 
 import (
+	"github.com/hollowbrook/hollowbrook/internal/base/durable"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
 	"github.com/hollowbrook/hollowbrook/internal/process/identity"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
@@ -33,7 +34,7 @@ func (c *Config) NewRegistration(stored identity.Identity, replica *replication.
 	if table := c.Users.GetTableAheadOfCatalog(); table != nil {
 		request.Users.Table = table
 	}
-	if usage, err := c.FS.GetDiskUsage(c.Directory); err == nil {
+	if usage, isMeasured := durable.MeasureDisk(c.FS, c.Directory); isMeasured {
 		request.DiskFreeBytes = usage.AvailBytes
 		request.DiskTotalBytes = usage.TotalBytes
 	}

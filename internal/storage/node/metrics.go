@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/durable"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/admission"
@@ -66,7 +67,7 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 	n := m.node
 	out.writeFlag("ready", "The node is a registered spare, or a caught-up replica that knows its leader.", n.Ready())
 	out.writeGauge("memory_budget_bytes", "The configured memory budget.", float64(n.config.MemoryBudget))
-	if usage, err := n.config.FS.GetDiskUsage(n.config.Directory); err == nil {
+	if usage, isMeasured := durable.MeasureDisk(n.config.FS, n.config.Directory); isMeasured {
 		out.writeGauge("disk_free_bytes", "Free space on the data directory's file system.", float64(usage.AvailBytes))
 		out.writeGauge("disk_total_bytes", "Size of the data directory's file system.", float64(usage.TotalBytes))
 	}

@@ -99,7 +99,7 @@ func quarantineDatabase(config Config, cause error) error {
 		return errors.Join(cause, err)
 	}
 	config.Logger.Error("store starts empty", "error", cause, "damaged_files", quarantine)
-	if err := config.FS.RemoveAll(getQuarantineDirectory(config)); err != nil {
+	if err := durable.RemoveDirectory(config.FS, getQuarantineDirectory(config)); err != nil {
 		return err
 	}
 	if err := config.FS.Rename(config.getDatabaseDirectory(), quarantine); err != nil {
@@ -113,7 +113,7 @@ func removeOutvotedPins(config Config) error {
 	if _, err := config.FS.Stat(getOutvotedMarkerPath(config)); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	return errors.Join(config.FS.RemoveAll(getPinRoot(config)), durable.SyncDirectory(config.FS, config.Directory))
+	return errors.Join(durable.RemoveDirectory(config.FS, getPinRoot(config)), durable.SyncDirectory(config.FS, config.Directory))
 }
 
 // selectQuarantineDirectory keeps outvoted files beyond the rebuild, because the other replicas may be the wrong ones.
@@ -131,7 +131,7 @@ func selectQuarantineDirectory(config Config) (string, error) {
 
 // removeQuarantine removes the damaged files of an earlier run, once the database holds the group's state.
 func (e *Engine) removeQuarantine() {
-	if err := e.config.FS.RemoveAll(getQuarantineDirectory(e.config)); err != nil {
+	if err := durable.RemoveDirectory(e.config.FS, getQuarantineDirectory(e.config)); err != nil {
 		e.config.Logger.Warn("damaged files were not removed", "error", err)
 	}
 }

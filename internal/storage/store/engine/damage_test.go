@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -174,4 +175,57 @@ func TestOnlyTheFirstOutvotedFilesAreKept(t *testing.T) {
 	}
 	require.Contains(t, keptNames[0], "copy0")
 	require.ElementsMatch(t, keptNames[0], keptNames[1])
+}
+
+// damagedInodeFS fails each access to the files that have one of names, in any directory, as ext4 does for an inode
+// whose checksum is wrong.
+type damagedInodeFS struct {
+	vfs.FS
+	names *[]string
+}
+
+func (f damagedInodeFS) checkInode(path string) error {
+	if slices.Contains(*f.names, f.PathBase(path)) {
+		return &fs.PathError{Op: "lookup", Path: path, Err: syscall.EBADMSG}
+	}
+	return nil
+}
+
+func (f damagedInodeFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	if _, err := f.Stat(path); err == nil && f.checkInode(path) != nil {
+		return nil, f.checkInode(path)
+	}
+	return f.FS.Open(path, options...)
+}
+
+func (f damagedInodeFS) RemoveAll(directory string) error {
+	names, _ := f.List(directory) // It may not exist.
+	for _, name := range names {
+		if err := f.checkInode(name); err != nil {
+			return err
+		}
+	}
+	return f.FS.RemoveAll(directory)
+}
+
+// The second damage needs the name of the first quarantine, whose file cannot be removed.
+func TestDamagedInodeOfATableIsCorruption(t *testing.T) {
+	t.Parallel()
+	r := newTestReplica(t)
+	var damagedNames []string
+	r.config.FS = damagedInodeFS{r.disk, &damagedNames}
+	for _, value := range []string{"first value", "second value"} {
+		r.commit(newPut("k", value))
+		r.writeCheckpoint()
+		path, _ := r.findFile(value)
+		require.NoError(t, r.Close())
+		damagedNames = append(damagedNames, r.disk.PathBase(path))
+		r.open()
+		require.Zero(t, r.DurablePosition().Index)
+		for range 20 * len(damagedNames) { // The new database then uses none of those names.
+			r.database.NewFile()
+		}
+		r.replayLog()
+		require.Equal(t, value, r.getValue("k"))
+	}
 }

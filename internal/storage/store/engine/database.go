@@ -47,7 +47,7 @@ func (e *Engine) openDatabase() (*database, error) {
 		return nil, err
 	}
 	for _, path := range []string{config.getStagingDirectory(), config.FS.PathJoin(config.Directory, "spare-manifest")} {
-		if err := config.FS.RemoveAll(path); err != nil {
+		if err := durable.RemoveDirectory(config.FS, path); err != nil {
 			return nil, err
 		}
 	}

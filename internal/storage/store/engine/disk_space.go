@@ -51,8 +51,8 @@ var unmeasuredDisk = diskSpace{freeBytes: math.MaxInt64, writableBytes: math.Max
 
 // checkDiskSpace measures the disk.
 func (e *Engine) checkDiskSpace() {
-	usage, err := e.config.FS.GetDiskUsage(e.config.Directory)
-	if err != nil {
+	usage, isMeasured := durable.MeasureDisk(e.config.FS, e.config.Directory)
+	if !isMeasured {
 		return
 	}
 	freeBytes := int64(usage.AvailBytes) + e.ballast.size.Load()

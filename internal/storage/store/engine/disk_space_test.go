@@ -162,3 +162,16 @@ func TestCriticalDiskAdmitsDeletesInPortions(t *testing.T) {
 func mountDisk(disk *smalldisk.Disk) func(*Config) {
 	return func(config *Config) { config.FS = disk.Mount(config.FS) }
 }
+
+// statfs succeeds with 0 blocks on ramfs, and on a tmpfs without a limit.
+func TestFileSystemWithoutASizeIsNotFull(t *testing.T) {
+	t.Parallel()
+	r := newTestReplica(t, func(config *Config) { config.FS = unsizedFileSystem{config.FS} })
+	r.checkDiskSpace()
+	r.commit(newPut("key", "value"))
+	require.False(t, r.GetDiskStatus().IsFull)
+}
+
+type unsizedFileSystem struct{ vfs.FS }
+
+func (unsizedFileSystem) GetDiskUsage(string) (vfs.DiskUsage, error) { return vfs.DiskUsage{}, nil }

@@ -1,16 +1,10 @@
 package engine
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
-	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
@@ -56,26 +50,4 @@ func TestSpaceOfExpiredRecordsAroundPermanentOnesReturns(t *testing.T) {
 		violation = fmt.Errorf("the tables keep %d bytes for %d bytes of live values", size, jobCount*metadataSize)
 	}
 	knownbug.ExpectFailure(t, "samples-miss-expired-records", "the tables keep", violation)
-}
-
-// ext4 returns EBADMSG for an inode whose checksum is wrong.
-func TestDamagedInodeOfATableIsCorruption(t *testing.T) {
-	t.Parallel()
-	r := newTestReplica(t)
-	r.commit(newPut("k", "precious"))
-	r.writeCheckpoint()
-	path, _ := r.findFile("precious")
-	require.NoError(t, r.Close())
-	r.config.FS = errorfs.Wrap(r.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Path == path {
-			return &fs.PathError{Op: "open", Path: path, Err: syscall.EBADMSG}
-		}
-		return nil
-	}))
-	r.open()
-	var violation error
-	if _, err := r.tryGet("k"); err != nil && !errors.Is(err, ErrCorrupt) { // A store that started empty has no error.
-		violation = fmt.Errorf("the store continues after a failed read: %w", err)
-	}
-	knownbug.ExpectFailure(t, "damaged-inode-stops-reads", syscall.EBADMSG.Error(), violation)
 }

@@ -86,7 +86,7 @@ func (p *pinSet) load(e *Engine) error {
 		if id, parseErr := strconv.ParseUint(name, 16, 64); parseErr == nil && !p.isReleased(PinID(id)) {
 			p.byID[PinID(id)] = p.newPin(directory)
 		} else {
-			err = errors.Join(err, fs.RemoveAll(directory))
+			err = errors.Join(err, durable.RemoveDirectory(fs, directory))
 		}
 	}
 	return err

@@ -5,16 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/durable"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine/internal/lsm"
 )
 
 const (
 	// maxReadAttempts is the number of I/O errors in a row at which a part of a file counts as damaged.
-	// A bad sector fails each read, and so does a checksum mismatch in btrfs, ZFS or dm-integrity.
 	maxReadAttempts = 3
 	// The footer of a table has no checksum, and ends with these. Damage to its other fields fails a block's checksum.
 	tableMagicSize  = 8
@@ -51,7 +50,7 @@ func (f verifiedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, erro
 func (f verifiedFS) retryRead(name string, read func() error) (err error) {
 	for range maxReadAttempts {
 		err = read()
-		if err == nil || !errors.Is(err, syscall.EIO) {
+		if !durable.IsDamaged(err) {
 			return err
 		}
 	}

@@ -87,7 +87,8 @@ func (d *DB) removeUnlistedFiles(state storedState) error {
 		}
 		nextNumber = max(nextNumber, number+1)
 		if name != state.manifestName {
-			if err := d.fs.Remove(d.fs.PathJoin(d.directory, name)); err != nil {
+			// A file with a damaged inode cannot be removed. Its number is not used again.
+			if err := d.fs.Remove(d.fs.PathJoin(d.directory, name)); err != nil && !durable.IsDamaged(err) {
 				return err
 			}
 		}

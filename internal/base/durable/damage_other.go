@@ -1,0 +1,7 @@
+//go:build !linux
+
+package durable
+
+import "syscall"
+
+var damageErrors = []syscall.Errno{syscall.EIO, syscall.EBADMSG}
