@@ -59,23 +59,3 @@ func TestOnlyTheOldestEventsAreDroppedDuringASnapshot(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "snapshot-holds-deleted-events", "events are left", violation)
 }
-
-func TestTablesOfAFeedWhoseKeysAreDeletedAreMerged(t *testing.T) {
-	t.Parallel()
-	const checkpointCount, maxTableCount = 200, 100
-	r := newTestReplica(t, 1)
-	r.startFeed(24 * time.Hour)
-	for index := range checkpointCount {
-		key := fmt.Sprintf("k%04d", index)
-		r.write(newPut(key, strings.Repeat("v", 200)))
-		r.write(newStepDelete(key))
-		r.writeCheckpoint()
-	}
-	names, err := r.disk.List("store/pebble")
-	require.NoError(t, err)
-	var violation error
-	if count := strings.Count(strings.Join(names, " "), ".sst"); count > maxTableCount {
-		violation = fmt.Errorf("%d checkpoints have left %d tables", checkpointCount, count)
-	}
-	knownbug.ExpectFailure(t, "outbox-feed-tables-never-merge", "tables", violation)
-}

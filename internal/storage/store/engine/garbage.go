@@ -29,6 +29,9 @@ const (
 	// A table that is fileSizeRatio times smaller than its predecessor starts a region. The small tables of
 	// time-ordered keys thus merge with each other before they merge with a large one.
 	fileSizeRatio = 16
+	// Tables of alternating sizes would then never merge, so that rule ends at maxStepFileCount files in the size of one
+	// merge.
+	maxStepFileCount = 32
 	// Without the disk space for tiers, a region is merged from minDeepRunCount overlapping tables on, or from
 	// minMergedRunCount if their reserve is about to refuse writes.
 	minDeepRunCount   = 15
@@ -66,6 +69,11 @@ type region struct {
 	isStarted bool
 }
 
+// awaitsTier reports whether tiers merge the table of sample, which they do more cheaply than a rewrite.
+func awaitsTier(sample *lookup.Sample) bool {
+	return sample.Table.IsInLevel0() && layout.FindNamespace(sample.Key).HoldsRecords()
+}
+
 func (r *region) addSample(sample *lookup.Sample, rule RemovalRule) {
 	size := float64(sample.Size)
 	r.size += size
@@ -73,7 +81,7 @@ func (r *region) addSample(sample *lookup.Sample, rule RemovalRule) {
 	r.cutSize += float64(sample.ExcisedSize + sample.MinorExcisedSize)
 	r.runBits |= 1 << (sample.RunIndex % 64)
 	r.needsMerge = r.needsMerge || sample.Table.BlocksTiers()
-	if !sample.Table.IsInLevel0() { // Tiers merge those more cheaply.
+	if !awaitsTier(sample) {
 		r.fileCount += float64(sample.FileShare)
 	}
 	r.excisedSize += float64(sample.ExcisedSize + sample.ExcessIndexSize)
@@ -131,7 +139,7 @@ func (r *region) endsBetween(previous, next *lookup.Sample, policy planPolicy, t
 	}
 	// Each rewrite cuts a table of every run, which costs more than passing a few dead records.
 	isFull := r.size-r.deadSize/2 >= tablesPerStep*tableSize || r.fileCount >= maxRegionFileCount
-	isMuchSmaller := next.IsFirst && !next.Table.IsInLevel0() &&
+	isMuchSmaller := next.IsFirst && !awaitsTier(next) &&
 		fileSizeRatio*next.Size/next.FileShare < previous.Size/previous.FileShare
 	return (isFull || isMuchSmaller) && !bytes.Equal(previous.Key, next.Key)
 }
@@ -188,8 +196,8 @@ func (p planPolicy) selectsRegion(r *region) bool {
 	switch {
 	case p.isDiskCritical:
 		return r.needsMerge || r.getGarbageSize() >= minCriticalGarbageShare*r.size
-	case p.isDiskLow: // Rewrites with little space make small tables, which they would otherwise merge without end.
-		return r.needsMerge || r.getGarbageSize() >= minGarbageShare*r.size
+	case p.isDiskLow: // Rewrites with little space make a few small tables, which they must not merge without end.
+		return r.needsMerge || r.getGarbageSize() >= minGarbageShare*r.size || r.fileCount >= maxStepFileCount
 	default:
 		return r.getPriority() >= minGarbageShare
 	}
@@ -211,7 +219,40 @@ func divideIntoRegions(
 		}
 		regions[len(regions)-1].addSample(&samples[index], rule)
 	}
-	return regions
+	if policy.isDiskLow {
+		return regions
+	}
+	return joinSmallRegions(regions, samples, rule, tableSize)
+}
+
+// joinSmallRegions joins adjacent regions that fit in one merge and have maxStepFileCount files together.
+func joinSmallRegions(regions []region, samples []lookup.Sample, rule RemovalRule, tableSize float64) (joined []region) {
+	for len(regions) > 0 {
+		var size, fileCount float64
+		regionCount, sampleCount := 0, 0
+		for _, r := range regions {
+			isFull := size+r.size > tablesPerStep*tableSize || fileCount+r.fileCount > maxRegionFileCount
+			if isFull || r.span.Start[0] != regions[0].span.Start[0] {
+				break
+			}
+			size += r.size
+			fileCount += r.fileCount
+			regionCount++
+			sampleCount += r.sampleCount
+		}
+		next := regions[0]
+		if fileCount < maxStepFileCount || (fileCount-freeFileCount)*fileGarbageBytes < minGarbageShare*size {
+			regionCount, sampleCount = 1, next.sampleCount
+		}
+		next.span.End = regions[regionCount-1].span.End
+		for index := regions[0].sampleCount; index < sampleCount; index++ {
+			next.addSample(&samples[index], rule)
+		}
+		joined = append(joined, next)
+		regions = regions[regionCount:]
+		samples = samples[sampleCount:]
+	}
+	return joined
 }
 
 // reclamationPlan is the regions that are worth a rewrite, in the order of their rewrites.

@@ -32,7 +32,10 @@ func (e *Engine) NewTableBuilder(expectedBytes int, getShare func() float64) *Ta
 	b := &TableBuilder{files: make([][]*memoryFile, len(layout.RecordNamespaces))}
 	pacer := e.newPacer(getShare)
 	for index := range layout.RecordNamespaces {
-		writer := &tableWriter{engine: e, maxSize: maxTableSize, maxCount: maxBuiltTableCount, pacer: pacer}
+		writer := &tableWriter{
+			engine: e, maxSize: maxTableSize, maxCount: maxBuiltTableCount, remainingLifetimeCuts: maxMergeLifetimeCuts,
+			pacer: pacer,
+		}
 		writer.createFile = func(string) (vfs.File, error) {
 			file := &memoryFile{}
 			if index == 0 && len(b.files[index]) == 0 { // It mostly has all records.

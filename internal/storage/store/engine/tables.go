@@ -29,6 +29,11 @@ const (
 	maxOversizedKeyBytes = 256 << 10
 	// minSeparatePairCount keeps expiring and permanent records that alternate from ending many tables.
 	minSeparatePairCount = 4
+	// A writer ends a limited number of tables at changes of the lifetime, because any layout may have any number of
+	// those. The limit of a merge isolates one prefix, and leaves fewer than freeFileCount tables, so that no further
+	// merge is due.
+	maxMergeLifetimeCuts      = 2
+	maxCheckpointLifetimeCuts = 8
 )
 
 // getTableSize returns the size of the tables that a merge writes.
@@ -46,6 +51,8 @@ type tableWriter struct {
 	pacer        *pacer
 	createFile   func(path string) (vfs.File, error)
 	filterPolicy lookup.FilterPolicy
+	// remainingLifetimeCuts is the tables that may still end at a change of the lifetime.
+	remainingLifetimeCuts int
 	// isCold keeps the next tables out of the page cache.
 	isCold bool
 	// tables is the finished ones.
@@ -76,7 +83,8 @@ var tableMemories = sync.Pool{New: func() any { return &tableMemory{} }}
 // newTableWriter returns a writer that does not pause until its pacer is replaced.
 func (e *Engine) newTableWriter(maxSize int) *tableWriter {
 	return &tableWriter{
-		engine: e, maxSize: maxSize, pacer: e.newPacer(func() float64 { return 1 }),
+		engine: e, maxSize: maxSize, remainingLifetimeCuts: maxMergeLifetimeCuts,
+		pacer:      e.newPacer(func() float64 { return 1 }),
 		createFile: func(path string) (vfs.File, error) { return e.config.FS.Create(path, vfs.WriteCategoryUnspecified) },
 	}
 }
@@ -133,7 +141,14 @@ func (w *tableWriter) shouldEndTable(key []byte, isExpiring bool) bool {
 		return false
 	}
 	hasOversizedKeys := w.isOversized(key) && w.oversizedKeyBytes >= maxOversizedKeyBytes
-	return w.size >= w.maxSize || key[0] != w.lastKey[0] || hasOversizedKeys || w.startsOtherLifetime(key, isExpiring)
+	if w.size >= w.maxSize || key[0] != w.lastKey[0] || hasOversizedKeys {
+		return true
+	}
+	if w.remainingLifetimeCuts == 0 || !w.startsOtherLifetime(key, isExpiring) {
+		return false
+	}
+	w.remainingLifetimeCuts--
+	return true
 }
 
 // startsOtherLifetime reports whether key begins expiring records after permanent ones, or the reverse, under another

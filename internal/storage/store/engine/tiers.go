@@ -27,9 +27,9 @@ const (
 // findTier starts the newest tier that is due, and reports whether one is unfinished.
 func (c *compactor) findTier() (isFound bool, err error) {
 	e := c.engine
-	if e.diskSpace.Load().lacksCompactionSpace {
+	lacksSpace := e.diskSpace.Load().lacksCompactionSpace
+	if lacksSpace {
 		c.tiers = nil // The plan then merges the deep regions, and leaves no file cut.
-		return false, nil
 	}
 	if c.selectTier() == nil {
 		return len(c.tiers) > 0, nil
@@ -42,7 +42,7 @@ func (c *compactor) findTier() (isFound bool, err error) {
 		}
 		return err
 	})
-	if tier := c.selectTier(); tier != nil {
+	if tier := c.selectTier(); tier != nil && !lacksSpace {
 		c.tiers = append(c.tiers, tier)
 	}
 	return len(c.tiers) > 0, err

@@ -77,6 +77,7 @@ func (e *Engine) startWriteBack(c *checkpoint) {
 	for index := range w.parts {
 		part := &w.parts[index]
 		part.tables = e.newTableWriter(tableSize)
+		part.tables.remainingLifetimeCuts = maxCheckpointLifetimeCuts
 		part.tables.filterPolicy.Summary = w.summary
 		e.writeBackPool.Submit(func() {
 			w.writePart(part)

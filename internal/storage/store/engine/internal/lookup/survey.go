@@ -3,8 +3,10 @@ package lookup
 import (
 	"bytes"
 	"errors"
+	"math/rand/v2"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/sstable/rowblk"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -127,7 +129,7 @@ func (t *table) appendSamples(
 	return samples
 }
 
-// takeSamples reads evenly spaced blocks of t. It does not load t's file.
+// takeSamples reads a block of each of several equal parts of t. It does not load t's file.
 func (t *table) takeSamples(getExpiry ExpiryDecoder) (_ *tableSurvey, err error) {
 	handle, err := t.file.open()
 	if err != nil {
@@ -166,42 +168,47 @@ func (t *table) sampleBlocks(handle vfs.File, blocks *blockIndex, getExpiry Expi
 	var buffer []byte
 	var pairs rowblk.Iter
 	offsets := blocks.offsets[first : first+blockCount+1]
+	// Fixed offsets would find the same field of each entity in a regular layout. The seed keeps simulations repeatable.
+	random := rand.New(rand.NewPCG(t.file.source.Number, uint64(first)))
+	extents := make([]block.Handle, readCount)
+	scales := make([]float32, readCount)
 	for index := range readCount {
-		blockIndex, _ := selectBlock(offsets, index, readCount)
-		prefetchExtent(handle, blocks.getHandle(first+blockIndex))
+		blockIndex, scale := selectBlock(offsets, index, readCount, random.Float64())
+		extents[index], scales[index] = blocks.getHandle(first+blockIndex), scale
+		prefetchExtent(handle, extents[index])
 	}
-	for index := range readCount {
-		blockIndex, scale := selectBlock(offsets, index, readCount)
-		extent := blocks.getHandle(first + blockIndex)
+	for index, extent := range extents {
 		if err := readExtent(handle, extent, &buffer); err != nil {
 			return nil, err
 		}
 		if err := initPairs(&pairs, buffer, extent); err != nil {
 			return nil, err
 		}
-		samples = t.samplePairs(samples, &pairs, samplesPerTable/readCount, scale, getExpiry)
+		samples = t.samplePairs(samples, &pairs, samplesPerTable/readCount, scales[index], random, getExpiry)
 	}
 	return samples, nil
 }
 
 // selectBlock returns the block for read index of readCount, and the number of such blocks that it stands for. offsets
-// has the bounds of the blocks. Even byte offsets find a few large values among many small blocks.
-func selectBlock(offsets []uint32, index, readCount int) (blockIndex int, scale float32) {
+// has the bounds of the blocks. Each read has an equal part of the bytes, and takes the block at fraction of that part,
+// so it finds a few large values among many small blocks.
+func selectBlock(offsets []uint32, index, readCount int, fraction float64) (blockIndex int, scale float32) {
 	blockCount := len(offsets) - 1
 	if readCount == blockCount {
 		return index, 1
 	}
 	stride := float64(offsets[blockCount]-offsets[0]) / float64(readCount)
-	blockIndex, isStart := slices.BinarySearch(offsets, offsets[0]+uint32((float64(index)+0.5)*stride))
+	offset := min(offsets[0]+uint32((float64(index)+fraction)*stride), offsets[blockCount]-1)
+	blockIndex, isStart := slices.BinarySearch(offsets, offset)
 	if !isStart {
 		blockIndex--
 	}
 	return blockIndex, float32(stride) / float32(offsets[blockIndex+1]-offsets[blockIndex])
 }
 
-// samplePairs appends up to count samples at even byte offsets of a block, which stands for scale blocks.
+// samplePairs samples a random byte in each of count equal parts of a block, which stands for scale blocks.
 func (t *table) samplePairs(
-	samples []Sample, pairs *rowblk.Iter, count int, scale float32, getExpiry ExpiryDecoder,
+	samples []Sample, pairs *rowblk.Iter, count int, scale float32, random *rand.Rand, getExpiry ExpiryDecoder,
 ) []Sample {
 	isInTable := func(key []byte) bool { return bytes.Compare(key, t.end) < 0 }
 	totalSize := 0
@@ -210,10 +217,16 @@ func (t *table) samplePairs(
 	}
 	offset := 0
 	takenCount := 0
+	selectOffset := func(part int) int { return (part*totalSize + random.IntN(max(totalSize, 1))) / count }
+	nextOffset := selectOffset(0)
 	for pair := pairs.SeekGE(t.start, 0); offset < totalSize; pair = pairs.Next() {
 		pairSize := len(pair.K.UserKey) + len(pair.InPlaceValue()) + pairOverhead
 		offset += pairSize
-		dueCount := (2*offset*count + totalSize) / (2 * totalSize)
+		dueCount := takenCount
+		for dueCount < count && nextOffset < offset {
+			dueCount++
+			nextOffset = selectOffset(dueCount)
+		}
 		if dueCount == takenCount {
 			continue
 		}
