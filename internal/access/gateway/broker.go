@@ -21,6 +21,8 @@ const (
 	mirrorChannelPrefix = "__mirror__:"
 	// subscriptionOverhead is about the memory of a subscription apart from its name.
 	subscriptionOverhead = 256
+	// readerLingerTime is how long the reader of messages outlasts a request that has timed out.
+	readerLingerTime = 30 * time.Second
 )
 
 // topicName is a channel or a pattern.
@@ -57,11 +59,11 @@ type broker struct {
 	mutex              sync.RWMutex
 	channels, patterns map[string]topic
 	patternIndex       patternIndex
-	// messages is nil unless messageTopicCount is positive or a request waits.
-	messages          *watch.MessageReader
-	messageTopicCount int
-	mirrors           map[string]*sharedMirror
-	requests          map[*subscriptionRequest]struct{}
+	// messages is nil unless messageTopicCount is positive, a request waits, or one has recently timed out.
+	messages                              *watch.MessageReader
+	messageTopicCount, recentTimeoutCount int
+	mirrors                               map[string]*sharedMirror
+	requests                              map[*subscriptionRequest]struct{}
 	// mirrorRefusals has, by name, the errors of the mirrors that have just been found too large.
 	mirrorRefusals map[string]error
 	// pageSlots bounds the calls of describeSubscriptions that list names.
@@ -117,11 +119,23 @@ func (b *broker) runRequest(request *subscriptionRequest, deadline time.Duration
 	request.done = make(chan error, 1)
 	b.server.feeds.Executor.Submit(func() { b.startRequest(request) })
 	if !request.subscriber.writePushesUntil(func() bool { return len(request.done) > 0 }, deadline) {
-		b.run(func() {
-			b.endRequest(request, fmt.Errorf("%w: a group of the channel is unavailable", dispatch.ErrTimeout))
-		})
+		b.run(func() { b.expireRequest(request) })
 	}
 	return <-request.done
+}
+
+// expireRequest keeps the reader of messages open, so that the client's next attempt continues its work.
+func (b *broker) expireRequest(request *subscriptionRequest) {
+	err := fmt.Errorf("%w: a group of the channel is unavailable", dispatch.ErrTimeout)
+	if request.barrier != nil && b.messages != nil {
+		err = b.messages.NewTimeoutError()
+		b.recentTimeoutCount++
+		b.server.feeds.Executor.After(readerLingerTime, func() {
+			b.recentTimeoutCount--
+			b.closeUnusedReader()
+		})
+	}
+	b.endRequest(request, err)
 }
 
 func (b *broker) startRequest(request *subscriptionRequest) {
@@ -196,7 +210,7 @@ func (b *broker) endRequest(request *subscriptionRequest, err error) {
 }
 
 func (b *broker) closeUnusedReader() {
-	if b.messages != nil && b.messageTopicCount == 0 && len(b.requests) == 0 {
+	if b.messages != nil && b.messageTopicCount == 0 && len(b.requests) == 0 && b.recentTimeoutCount == 0 {
 		b.messages.Close()
 		b.messages = nil
 	}

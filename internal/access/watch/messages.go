@@ -20,10 +20,10 @@ type MessageReader struct {
 
 // Barrier waits for the messages of some channels that were acknowledged before it began.
 type Barrier struct {
-	spans []keyspace.Span
-	// requests were sent for it, and passed is what their answers have covered.
-	requests []*pb.ReadChangesRequest
-	passed   keyspace.Intervals
+	// remaining is the channels that it has yet to pass.
+	remaining spanSet
+	// requests were sent for it, and may be unanswered.
+	requests map[*pb.ReadChangesRequest]struct{}
 	// done is nil once the barrier has ended.
 	done func()
 }
@@ -38,8 +38,13 @@ func StartMessageReader(config *Config, handleMessage func(*wire.Event), handleL
 // StartBarrier calls done, in a later task, once the reader has passed on every message of spans that was acknowledged
 // before this call. It then gets every message that is published later.
 func (m *MessageReader) StartBarrier(spans []keyspace.Span, done func()) *Barrier {
-	barrier := &Barrier{spans: spans, done: done}
+	barrier := &Barrier{remaining: newSpanSet(spans), requests: map[*pb.ReadChangesRequest]struct{}{}, done: done}
 	m.barriers = append(m.barriers, barrier)
+	for _, p := range m.reader.pollers {
+		if barrier.remaining.overlapsPieces(p.pieces) {
+			m.reader.skipPollInterval(p)
+		}
+	}
 	m.reader.resume()
 	return barrier
 }
@@ -50,36 +55,32 @@ func (b *Barrier) Cancel() { b.done = nil }
 // Close ends the reader and its barriers.
 func (m *MessageReader) Close() { m.reader.close() }
 
-// isWaitingFor reports whether span has keys that b has yet to pass.
-func (b *Barrier) isWaitingFor(span keyspace.Span) bool {
-	return b.done != nil && slices.ContainsFunc(b.spans, func(awaited keyspace.Span) bool {
-		shared := awaited.Intersect(span)
-		return !shared.IsEmpty() && len(b.passed.FindGaps(shared)) > 0
-	})
+// NewTimeoutError explains why a barrier has not passed.
+func (m *MessageReader) NewTimeoutError() error {
+	return m.reader.newTimeoutError("a group of the channel")
 }
 
 func (m *MessageReader) planRequest(request *pb.ReadChangesRequest) bool {
 	m.barriers = slices.DeleteFunc(m.barriers, func(barrier *Barrier) bool { return barrier.done == nil })
 	for _, barrier := range m.barriers {
-		isAwaited := slices.ContainsFunc(request.Pieces, func(piece *pb.FeedPiece) bool {
-			return barrier.isWaitingFor(piece.GetSpan().Decode())
-		})
-		if isAwaited {
+		if barrier.remaining.overlapsPieces(request.Pieces) {
 			request.IsLinearizable = true
-			barrier.requests = append(barrier.requests, request)
+			barrier.requests[request] = struct{}{}
 		}
 	}
 	return true
 }
 
 func (m *MessageReader) takeAnswer(request *pb.ReadChangesRequest, response *pb.ReadChangesResponse) error {
-	if !request.IsLinearizable || response.GetIsTruncated() {
-		return visitEvents(response.GetBlocks(), m.handleMessage)
-	}
 	for _, barrier := range m.barriers {
-		for _, piece := range response.GetPieces() {
-			if isOwnedPiece(request, piece) && slices.Contains(barrier.requests, request) {
-				barrier.passed = barrier.passed.Add(piece.GetSpan().Decode())
+		_, isForBarrier := barrier.requests[request]
+		delete(barrier.requests, request)
+		if !isForBarrier || response.GetIsTruncated() {
+			continue
+		}
+		for _, piece := range slices.Collect(barrier.remaining.iterateOverlapping(response.GetPieces())) {
+			if isOwnedPiece(request, piece) {
+				barrier.remaining.remove(piece.GetSpan().Decode())
 			}
 		}
 	}
@@ -88,7 +89,7 @@ func (m *MessageReader) takeAnswer(request *pb.ReadChangesRequest, response *pb.
 
 func (m *MessageReader) handleProgress() {
 	for _, barrier := range slices.Clone(m.barriers) {
-		if done := barrier.done; done != nil && !barrier.isWaitingFor(keyspace.Span{}) {
+		if done := barrier.done; done != nil && barrier.remaining.isEmpty() {
 			barrier.Cancel()
 			done()
 		}

@@ -79,8 +79,9 @@ type Mirror struct {
 	clockOffset time.Duration
 	// dueTimeMs is 0, or the latest expiry that is due by that clock and has not been reported.
 	dueTimeMs int64
-	// dueGroups has those that have reached dueTimeMs since the last tick. Only locked keys still wait there.
-	dueGroups map[uint32]bool
+	// duePollers has, by their first keys, those that have reached dueTimeMs since the last tick. Only locked keys still
+	// wait there.
+	duePollers map[string]bool
 
 	timer platform.Timer
 	// isDue is set once UpdateInterval has passed since the last update.
@@ -92,7 +93,7 @@ type Mirror struct {
 
 // StartMirror returns a mirror of span, whose first update is a snapshot.
 func StartMirror(config *Config, span keyspace.Span) *Mirror {
-	m := &Mirror{config: config, span: span, dueGroups: map[uint32]bool{}}
+	m := &Mirror{config: config, span: span, duePollers: map[string]bool{}}
 	m.timer = config.Executor.After(UpdateInterval, m.tick)
 	return m
 }
@@ -195,7 +196,7 @@ func (m *Mirror) reserveMemory() error {
 }
 
 func (m *Mirror) planRequest(request *pb.ReadChangesRequest) bool {
-	own := findProgress(slices.Values(request.Pieces))
+	own := findProgress(request.Pieces)
 	goal := m.cuts.getGoal()
 	if own.watermark < goal.watermark {
 		request.MinWatermark = uint64(goal.watermark)
@@ -203,7 +204,7 @@ func (m *Mirror) planRequest(request *pb.ReadChangesRequest) bool {
 	if own.timeMs < goal.timeMs {
 		request.MinTimeMs = goal.timeMs
 	}
-	if own.timeMs < m.dueTimeMs && !m.dueGroups[request.Group] {
+	if own.timeMs < m.dueTimeMs && !m.duePollers[string(request.Pieces[0].GetSpan().GetStart())] {
 		request.MinTimeMs = max(request.MinTimeMs, m.dueTimeMs)
 		request.ListsLockedSpans = true
 	}
@@ -223,7 +224,7 @@ func (m *Mirror) takeAnswer(request *pb.ReadChangesRequest, response *pb.ReadCha
 		}
 	})
 	if logTimeMs := response.GetLogTimeMs(); err == nil && logTimeMs != 0 {
-		m.dueGroups[request.Group] = logTimeMs >= request.MinTimeMs
+		m.duePollers[string(request.Pieces[0].GetSpan().GetStart())] = logTimeMs >= request.MinTimeMs
 		m.reportUnlockedExpiries(request, response)
 	}
 	return err
@@ -297,15 +298,17 @@ func (m *Mirror) tick() {
 
 // reportExpiries removes the records whose pieces have passed their expiry, and sets dueTimeMs for the others.
 func (m *Mirror) reportExpiries() {
-	pieces := slices.SortedFunc(m.reader.iteratePieces(), func(a, b *pb.FeedPiece) int {
-		return bytes.Compare(a.GetSpan().GetStart(), b.GetSpan().GetStart())
-	})
+	if m.expiries.Len() == 0 {
+		m.dueTimeMs = 0
+		return
+	}
+	pieces := slices.SortedFunc(m.reader.iteratePieces(), comparePieces)
 	nowMs := (m.config.Platform.Monotonic() + m.clockOffset).Milliseconds()
 	for _, piece := range pieces {
 		nowMs = max(nowMs, piece.GetTimeMs())
 	}
 	m.dueTimeMs = 0
-	clear(m.dueGroups)
+	clear(m.duePollers)
 	m.removeExpired(nowMs, maxExpiryCount, func(due expiry) bool {
 		isExpired := findSpan(pieces, (*pb.FeedPiece).GetSpan, due.key).GetTimeMs() >= due.timeMs
 		if !isExpired {

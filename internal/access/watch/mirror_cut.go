@@ -97,7 +97,7 @@ func (m *Mirror) advanceCut() (isReached bool) {
 	if cut == nil || cut.search != nil {
 		return false
 	}
-	reached := findProgress(m.reader.iteratePieces())
+	reached := m.reader.getProgress()
 	if reached.watermark < cut.goal.watermark || reached.timeMs < cut.goal.timeMs {
 		return false
 	}

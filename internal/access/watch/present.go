@@ -92,8 +92,8 @@ func (s *presentSearch) takeAnswer(request *pb.ReadChangesRequest, response *pb.
 
 // hasZeroPosition reports whether request asks for the stamp of a part of span.
 func hasZeroPosition(request *pb.ReadChangesRequest, span keyspace.Span) bool {
-	return slices.ContainsFunc(request.Pieces, func(asked *pb.FeedPiece) bool {
-		return asked.GetPosition() == 0 && asked.GetSpan().Decode().Overlaps(span)
+	return slices.ContainsFunc(selectOverlapping(request.Pieces, span), func(asked *pb.FeedPiece) bool {
+		return asked.GetPosition() == 0
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
@@ -19,9 +20,13 @@ import (
 const (
 	// pollInterval is the least time between the starts of two requests to a group, unless an answer was truncated.
 	pollInterval = 5 * time.Millisecond
-	// retryDelay follows a failure, and locateInterval separates the requests to the catalog.
+	// retryDelay follows a failure. locateInterval separates two requests to the catalog, unless the second is for later
+	// keys.
 	retryDelay     = 20 * time.Millisecond
 	locateInterval = 100 * time.Millisecond
+	// maxPollerBytes bounds the pieces of one request, each of which counts pieceOverhead and its keys.
+	maxPollerBytes = 512 << 10
+	pieceOverhead  = 48
 )
 
 // consumer decides when a [reader] asks which group for what, and takes the answers.
@@ -51,16 +56,21 @@ type reader struct {
 	isLocating bool
 	// locateDeadline ends the reader, and is 0 once the catalog has answered.
 	locateDeadline, nextLocateTime time.Duration
+	// lastLocated is nil, or the span of the last request that the catalog has answered.
+	lastLocated *keyspace.Span
 	// lastError is the latest temporary failure.
-	lastError error
-	isClosed  bool
+	lastError                   error
+	isResumeScheduled, isClosed bool
 }
 
-// poller is the pieces at one group.
+// poller is some of the pieces at one group: all of them, unless they exceed maxPollerBytes.
 type poller struct {
 	group uint32
 	// pieces are in key order and immutable. arrivals join them in the next request.
 	pieces, arrivals []*pb.FeedPiece
+	// size and lowest are those of pieces and arrivals.
+	size   int
+	lowest progress
 	// revision changes with pieces. An answer to an earlier revision only shows that another request is worthwhile.
 	revision int
 	// longPoll waits for events, and urgentPoll also for progress. They are nil or unanswered. The first cannot be
@@ -68,6 +78,33 @@ type poller struct {
 	longPoll, urgentPoll *pb.ReadChangesRequest
 	nextPollTime         time.Duration
 	timer                platform.Timer
+	// hasFailed is set if the last call has failed.
+	hasFailed bool
+}
+
+func getPieceSize(piece *pb.FeedPiece) int {
+	return pieceOverhead + len(piece.GetSpan().GetStart()) + len(piece.GetSpan().GetEnd())
+}
+
+func (p *poller) canTake(piece *pb.FeedPiece) bool {
+	return p.group == piece.GetGroup() && p.size+getPieceSize(piece) <= maxPollerBytes
+}
+
+// countPiece accompanies the addition of piece to pieces or arrivals.
+func (p *poller) countPiece(piece *pb.FeedPiece) {
+	p.size += getPieceSize(piece)
+	p.lowest = p.lowest.getMinimum(getPieceProgress(piece))
+}
+
+// removePieces leaves only the arrivals.
+func (p *poller) removePieces() {
+	p.pieces = nil
+	p.revision++
+	p.size = 0
+	p.lowest = maxProgress
+	for _, piece := range p.arrivals {
+		p.countPiece(piece)
+	}
 }
 
 // startReader reads span from cursor. The zero cursor gives all pieces the position 0.
@@ -125,13 +162,46 @@ type progress struct {
 	timeMs    int64
 }
 
-func findProgress(pieces iter.Seq[*pb.FeedPiece]) progress {
-	lowest := progress{watermark: math.MaxUint64, timeMs: math.MaxInt64}
-	for piece := range pieces {
-		lowest.watermark = min(lowest.watermark, wire.Stamp(piece.GetWatermark()))
-		lowest.timeMs = min(lowest.timeMs, piece.GetTimeMs())
+// maxProgress is that of no piece.
+var maxProgress = progress{watermark: math.MaxUint64, timeMs: math.MaxInt64}
+
+func getPieceProgress(piece *pb.FeedPiece) progress {
+	return progress{watermark: wire.Stamp(piece.GetWatermark()), timeMs: piece.GetTimeMs()}
+}
+
+func (p progress) getMinimum(other progress) progress {
+	return progress{watermark: min(p.watermark, other.watermark), timeMs: min(p.timeMs, other.timeMs)}
+}
+
+func findProgress(pieces []*pb.FeedPiece) progress {
+	lowest := maxProgress
+	for _, piece := range pieces {
+		lowest = lowest.getMinimum(getPieceProgress(piece))
 	}
 	return lowest
+}
+
+// getProgress returns that of all pieces.
+func (r *reader) getProgress() progress {
+	lowest := findProgress(r.unlocated)
+	for _, p := range r.pollers {
+		lowest = lowest.getMinimum(p.lowest)
+	}
+	return lowest
+}
+
+func comparePieces(a, b *pb.FeedPiece) int {
+	return bytes.Compare(a.GetSpan().GetStart(), b.GetSpan().GetStart())
+}
+
+// selectOverlapping returns those of pieces that overlap span. pieces are disjoint and in key order.
+func selectOverlapping(pieces []*pb.FeedPiece, span keyspace.Span) []*pb.FeedPiece {
+	pieces = pieces[sort.Search(len(pieces), func(index int) bool {
+		return keyspace.IsBeforeEnd(span.Start, pieces[index].GetSpan().GetEnd())
+	}):]
+	return pieces[:sort.Search(len(pieces), func(index int) bool {
+		return !keyspace.IsBeforeEnd(pieces[index].GetSpan().GetStart(), span.End)
+	})]
 }
 
 // rewind reads all pieces again from position, up to which they have delivered all events.
@@ -139,9 +209,8 @@ func (r *reader) rewind(position wire.Stamp) {
 	pieces := slices.Collect(r.iteratePieces())
 	r.unlocated = nil
 	for _, p := range r.pollers {
-		p.pieces = nil
 		p.arrivals = nil
-		p.revision++
+		p.removePieces()
 	}
 	for _, piece := range pieces {
 		r.addPiece(&pb.FeedPiece{
@@ -158,12 +227,13 @@ func (r *reader) addPiece(piece *pb.FeedPiece) {
 		r.unlocated = append(r.unlocated, piece)
 		return
 	}
-	index := slices.IndexFunc(r.pollers, func(p *poller) bool { return p.group == piece.GetGroup() })
+	index := slices.IndexFunc(r.pollers, func(p *poller) bool { return p.canTake(piece) })
 	if index < 0 {
 		index = len(r.pollers)
-		r.pollers = append(r.pollers, &poller{group: piece.GetGroup()})
+		r.pollers = append(r.pollers, &poller{group: piece.GetGroup(), lowest: maxProgress})
 	}
 	r.pollers[index].arrivals = append(r.pollers[index].arrivals, piece)
+	r.pollers[index].countPiece(piece)
 }
 
 // resume sends the requests that are due. It must follow each change of what planRequest answers.
@@ -172,6 +242,30 @@ func (r *reader) resume() {
 		r.poll(p)
 	}
 	r.locatePieces()
+}
+
+// scheduleResume lets the answers that already wait for the executor share one resume, which visits all pieces.
+func (r *reader) scheduleResume() {
+	if r.isResumeScheduled || r.isClosed {
+		return
+	}
+	r.isResumeScheduled = true
+	r.config.Executor.Submit(func() {
+		r.isResumeScheduled = false
+		r.resume()
+	})
+}
+
+// skipPollInterval lets the next resume poll p, unless its group fails.
+func (r *reader) skipPollInterval(p *poller) {
+	if p.hasFailed {
+		return
+	}
+	p.nextPollTime = 0
+	if p.timer != nil {
+		p.timer.Stop()
+		p.timer = nil
+	}
 }
 
 func (r *reader) poll(p *poller) {
@@ -188,7 +282,7 @@ func (r *reader) poll(p *poller) {
 	}
 	if len(p.arrivals) > 0 {
 		p.pieces = slices.Concat(p.pieces, p.arrivals)
-		slices.SortFunc(p.pieces, func(a, b *pb.FeedPiece) int { return bytes.Compare(a.Span.GetStart(), b.Span.GetStart()) })
+		slices.SortFunc(p.pieces, comparePieces)
 		p.arrivals = nil
 		p.revision++
 		p.longPoll = nil
@@ -213,9 +307,10 @@ func (r *reader) poll(p *poller) {
 			p.urgentPoll = nil
 		}
 		if !r.isClosed && p.revision == revision {
+			p.hasFailed = err != nil
 			r.handleAnswer(p, request, response, err)
 		}
-		r.resume()
+		r.scheduleResume()
 	})
 }
 
@@ -236,11 +331,11 @@ func (r *reader) handleAnswer(p *poller, request *pb.ReadChangesRequest, respons
 		if response.GetIsTruncated() {
 			p.nextPollTime = 0
 		}
-		p.pieces = nil
-		p.revision++
+		p.removePieces()
 		for _, piece := range response.GetPieces() {
-			if piece.GetGroup() == p.group {
+			if p.canTake(piece) {
 				p.pieces = append(p.pieces, piece)
+				p.countPiece(piece)
 			} else {
 				r.addPiece(piece)
 			}
@@ -265,6 +360,9 @@ func (r *reader) handleError(err error) {
 
 // newTimeoutError explains that nothing has happened for Config.Timeout while the reader has waited for subject.
 func (r *reader) newTimeoutError(subject string) error {
+	if r.locateDeadline != 0 && len(r.pollers) == 0 {
+		subject = "the catalog"
+	}
 	if r.lastError == nil {
 		return fmt.Errorf("%w: waiting for %s", dispatch.ErrTimeout, subject)
 	}
@@ -278,8 +376,7 @@ func (r *reader) leaveRemovedGroup(p *poller) {
 		return
 	}
 	r.unlocated = append(r.unlocated, p.pieces...)
-	p.pieces = nil
-	p.revision++
+	p.removePieces()
 }
 
 func (r *reader) locatePieces() {
@@ -287,21 +384,41 @@ func (r *reader) locatePieces() {
 		return
 	}
 	r.isLocating = true
+	// An answer reaches as far as its size permits. Continuing from there keeps a piece that its group sends back again
+	// and again from delaying the later ones.
+	if span, isFound := r.findUnlocated(r.lastLocated); isFound && r.lastLocated != nil {
+		r.locateSpan(span)
+		return
+	}
 	r.config.Executor.After(max(r.nextLocateTime-r.config.Platform.Monotonic(), 0), func() {
-		// The answer reaches as far as its size permits, so it must begin with the first piece.
-		span := keyspace.Span{End: r.span.End}
-		for index, piece := range r.unlocated {
-			if start := piece.GetSpan().GetStart(); index == 0 || bytes.Compare(start, span.Start) < 0 {
-				span.Start = start
-			}
+		span, _ := r.findUnlocated(nil)
+		r.locateSpan(span)
+	})
+}
+
+// findUnlocated returns the rest of the reader's span from the first unlocated piece that starts later than previous,
+// which may be nil.
+func (r *reader) findUnlocated(previous *keyspace.Span) (span keyspace.Span, isFound bool) {
+	span = r.span
+	for _, piece := range r.unlocated {
+		start := piece.GetSpan().GetStart()
+		isLater := previous == nil || bytes.Compare(start, previous.Start) > 0
+		if isLater && (!isFound || bytes.Compare(start, span.Start) < 0) {
+			span.Start = start
+			isFound = true
 		}
-		request := &pb.LocateFeedRequest{Span: pb.NewSpan(span), FeedId: r.feedID}
-		r.config.Source.LocateFeed(request, func(response *pb.LocateFeedResponse, err error) {
-			r.isLocating = false
-			r.nextLocateTime = r.config.Platform.Monotonic() + locateInterval
-			r.handleLocation(span, response, err)
-			r.resume()
-		})
+	}
+	return span, isFound
+}
+
+func (r *reader) locateSpan(span keyspace.Span) {
+	request := &pb.LocateFeedRequest{Span: pb.NewSpan(span), FeedId: r.feedID}
+	r.config.Source.LocateFeed(request, func(response *pb.LocateFeedResponse, err error) {
+		r.isLocating = false
+		r.nextLocateTime = r.config.Platform.Monotonic() + locateInterval
+		r.lastLocated = nil
+		r.handleLocation(span, response, err)
+		r.resume()
 	})
 }
 
@@ -330,6 +447,7 @@ func (r *reader) handleLocation(span keyspace.Span, response *pb.LocateFeedRespo
 		r.clusterID = response.GetClusterId()
 		r.feedID = located.GetId()
 		r.locateDeadline = 0
+		r.lastLocated = &span
 		r.assignPieces(span, response.GetPieces())
 	}
 }
@@ -343,16 +461,15 @@ func (r *reader) assignPieces(span keyspace.Span, owners []*pb.FeedPiece) {
 			r.unlocated = append(r.unlocated, piece)
 			continue
 		}
-		for _, owner := range owners {
-			if shared := piece.GetSpan().Decode().Intersect(owner.GetSpan().Decode()); !shared.IsEmpty() {
-				r.addPiece(&pb.FeedPiece{
-					Span:      pb.NewSpan(shared),
-					Position:  piece.GetPosition(),
-					Watermark: piece.GetWatermark(),
-					TimeMs:    piece.GetTimeMs(),
-					Group:     owner.GetGroup(),
-				})
-			}
+		pieceSpan := piece.GetSpan().Decode()
+		for _, owner := range selectOverlapping(owners, pieceSpan) {
+			r.addPiece(&pb.FeedPiece{
+				Span:      pb.NewSpan(pieceSpan.Intersect(owner.GetSpan().Decode())),
+				Position:  piece.GetPosition(),
+				Watermark: piece.GetWatermark(),
+				TimeMs:    piece.GetTimeMs(),
+				Group:     owner.GetGroup(),
+			})
 		}
 	}
 }

@@ -55,8 +55,9 @@ type DirectSource struct {
 	referrers []string
 	catalog   *rpc.Group
 	groups    map[uint32]*replicaSet
-	// users is nil except in a gateway.
+	// users and cache are nil except in a gateway.
 	users *users.Directory
+	cache *LocationCache
 }
 
 // replicaSet is the addresses of one group.
@@ -101,11 +102,28 @@ func (s *DirectSource) SetBudget(memory *budget.Budget) {
 // SetUsers makes the calls of a gateway state the versions of directory. It must precede the first call.
 func (s *DirectSource) SetUsers(directory *users.Directory) { s.users = directory }
 
+// SetLocationCache makes cache answer while the catalog does not. It must precede the first call.
+func (s *DirectSource) SetLocationCache(cache *LocationCache) { s.cache = cache }
+
 // Close implements [Source].
 func (s *DirectSource) Close() { s.calls.Close() }
 
 // LocateFeed implements [Source].
 func (s *DirectSource) LocateFeed(request *pb.LocateFeedRequest, done func(*pb.LocateFeedResponse, error)) {
+	takeAnswer := func(response *pb.LocateFeedResponse, err error) {
+		for _, group := range response.GetGroups() {
+			s.setAddresses(group.GetGroup(), group.GetAddresses())
+		}
+		done(response, err)
+	}
+	if s.cache == nil {
+		s.callCatalog(request, takeAnswer)
+	} else {
+		s.cache.locateFeed(request, s.callCatalog, takeAnswer)
+	}
+}
+
+func (s *DirectSource) callCatalog(request *pb.LocateFeedRequest, done func(*pb.LocateFeedResponse, error)) {
 	addresses := slices.Concat(s.endpoints, s.listCatalogAddresses(), s.catalogAddresses, s.referrers)
 	s.catalog.SetAddresses(slices.Compact(slices.Sorted(slices.Values(addresses))))
 	rpc.CallGroup(s.catalog, api.LocateFeed, request, locateTimeout, func(response *pb.LocateFeedResponse, err error) {
@@ -121,9 +139,6 @@ func (s *DirectSource) LocateFeed(request *pb.LocateFeedRequest, done func(*pb.L
 		}
 		s.referrers = nil
 		s.catalogAddresses = response.GetCatalogAddresses()
-		for _, group := range response.GetGroups() {
-			s.setAddresses(group.GetGroup(), group.GetAddresses())
-		}
 		done(response, nil)
 	})
 }
@@ -223,7 +238,8 @@ func (s *DirectSource) searchReplicas(
 	followerRequest := proto.CloneOf(request)
 	followerRequest.IsLinearizable = false
 	s.callReplica(set, addresses[0], followerRequest, func(response *pb.ReadChangesResponse, err error) {
-		if errors.Is(err, errNoMemory) { // The replica has the events.
+		// The replica may have the events, and findRecentOutage does not know these failures.
+		if errors.Is(err, errNoMemory) || errors.Is(err, api.ErrOutdatedUsers) {
 			done(nil, err)
 			return
 		}

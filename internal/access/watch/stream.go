@@ -132,7 +132,7 @@ func (s *Stream) awaitGoal(goal progress) {
 }
 
 func (s *Stream) planRequest(request *pb.ReadChangesRequest) bool {
-	own := findProgress(slices.Values(request.Pieces))
+	own := findProgress(request.Pieces)
 	isAwaited := s.done != nil && own.watermark <= s.reached.watermark
 	if s.pendingBytes >= prefetchBytes && !isAwaited || own.watermark >= s.horizon {
 		return false
@@ -161,7 +161,7 @@ func (s *Stream) takeAnswer(_ *pb.ReadChangesRequest, response *pb.ReadChangesRe
 func getEventSize(event *wire.Event) int { return eventOverhead + len(event.Key) + len(event.Value) }
 
 func (s *Stream) handleProgress() {
-	s.reached = findProgress(s.reader.iteratePieces())
+	s.reached = s.reader.getProgress()
 	s.deliverBatch()
 	if s.pendingBytes > maxPendingBytes {
 		s.dropLaterEvents()

@@ -65,6 +65,7 @@ func (s *routeSnapshot) locateFeed(span keyspace.Span, feedID uint64) *pb.Locate
 			remainingBytes -= 2 * len(start)
 		}
 		if remainingBytes <= 0 || len(response.Pieces) == maxLookupLimit {
+			last.Group = 0 // The reader asks again from this piece on.
 			break
 		}
 	}
