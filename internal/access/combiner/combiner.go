@@ -157,8 +157,8 @@ type Combiner struct {
 	Scheduler Scheduler
 	// GetClusterVersion returns 0 while that is unknown. It may be replaced before the first request.
 	GetClusterVersion func() uint32
-	// GetCatalogTime may be nil. It returns the cluster time by the catalog, in Unix milliseconds, or 0.
-	GetCatalogTime func() int64
+	// GetTimeLead may be nil. It returns how far the time of the store's last response was ahead of the cluster time.
+	GetTimeLead func() time.Duration
 
 	platform platform.Platform
 	memory   *budget.Budget

@@ -84,7 +84,7 @@ type queue struct {
 
 func newQueue(c *Combiner) *queue {
 	view := View{memory: c.memory, clock: c.platform, feeds: &c.feeds, targetKeyCount: wire.MaxTransactionKeyCount}
-	view.getCatalogTime = c.GetCatalogTime
+	view.getTimeLead = c.GetTimeLead
 	return &queue{combiner: c, view: view}
 }
 

@@ -17,8 +17,6 @@ const (
 	// that, so that a slow network still commits.
 	initialCommitDelay = 250 * time.Millisecond
 	maxDoublingCount   = 16
-	// maxClockSkew is how far a round's instant may be ahead of the catalog's time without a step of that time.
-	maxClockSkew = time.Second
 )
 
 // expiryOrigin is where the ExpiresAt of a pending record is from.
@@ -108,14 +106,14 @@ func (v *View) getCurrentRecord(e *entry, operation *wire.Operation) semantics.R
 // postponeExpiry returns about what the store makes of the absolute expiry expiresAt. After a step back of the cluster
 // time, the store's time is ahead, and it postpones an expiry that lies between the two.
 func (v *View) postponeExpiry(expiresAt int64) int64 {
-	if expiresAt > v.time || v.getCatalogTime == nil {
+	if expiresAt > v.time || v.getTimeLead == nil {
 		return expiresAt
 	}
-	catalogTime := v.getCatalogTime()
-	if catalogTime == 0 || expiresAt <= catalogTime || v.time-catalogTime <= maxClockSkew.Milliseconds() {
+	lead := v.getTimeLead()
+	if expiresAt <= v.time-lead.Milliseconds() {
 		return expiresAt
 	}
-	return v.time + min(v.time-catalogTime, timing.MaxStartTimeLead.Milliseconds())
+	return v.time + min(lead, timing.MaxStartTimeLead).Milliseconds()
 }
 
 // getTimeBounds returns the instants at which the round may commit.

@@ -82,9 +82,9 @@ type undoRecord struct {
 type View struct {
 	memory *budget.Budget
 	clock  platform.Platform
-	// getCatalogTime is [Combiner.GetCatalogTime].
-	getCatalogTime func() int64
-	entries        map[string]*entry
+	// getTimeLead is [Combiner.GetTimeLead].
+	getTimeLead func() time.Duration
+	entries     map[string]*entry
 	// source is nil, except at a leader. refusal is why the last run there has failed.
 	source  semantics.RecordSource
 	refusal wire.RunOutcome

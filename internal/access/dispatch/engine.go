@@ -55,6 +55,8 @@ type Config struct {
 	Stage stages.Stage
 	// Stamps is shared by all engines of a process. If it is nil, the engine has its own.
 	Stamps *wire.StampTracker
+	// TimeLead, unless nil, receives the [wire.Response.TimeLead] of each frame before its callbacks run. Engines may share it.
+	TimeLead *TimeLeadTracker
 	// Users is the directory of a gateway, and otherwise nil.
 	Users *users.Directory
 }
@@ -101,6 +103,8 @@ type Engine struct {
 	inbox           inbox
 	defaultCaller   *Caller
 	counters        struct{ redirects, retries, shed, frames, lookups, mergedReads, delegatedReads atomic.Uint64 }
+	// timeLead is [Config.TimeLead].
+	timeLead *TimeLeadTracker
 	// published holds copies for other goroutines, as of the end of the last task.
 	published      struct{ pendingBytes, latency, clockOffset atomic.Int64 }
 	hasClusterTime atomic.Bool
@@ -158,6 +162,7 @@ func New(config Config) *Engine {
 		maxPendingBytes: cmp.Or(config.MaxPendingBytes, defaultMaxPendingBytes),
 		groups:          map[keyspace.GroupID]*group{},
 		stageRecorder:   config.Stages, stage: config.Stage,
+		timeLead:  config.TimeLead,
 		stamps:    cmp.Or(config.Stamps, &wire.StampTracker{}),
 		users:     config.Users,
 		forwarded: newForwardedCalls(config.Platform.Random()),

@@ -82,6 +82,7 @@ func (p *peer) handleResponse(response *wire.Response, summary *frameSummary) er
 	e := p.engine
 	if response.Time > 0 && !summary.hasLatencySample {
 		e.setClusterTime(response.Time)
+		e.timeLead.observe(response.TimeLead)
 	}
 	e.stamps.Observe(response.Stamp)
 	if len(response.Routes) > 0 {

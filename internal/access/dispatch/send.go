@@ -325,7 +325,7 @@ func (e *Engine) endRequest(g *group) {
 		Timeout:    min(builder.deadline-e.now+time.Millisecond, timing.SessionLifetime),
 		MaxLatency: g.latencyReport.take(e.now),
 		HeldBack:   builder.heldBack, Operations: builder.operations,
-		UsersVersions: e.usersSnapshot.Versions,
+		UsersVersions: e.usersSnapshot.Versions, AcceptsTimeLead: e.acceptsTimeLead(),
 	}
 	if !builder.omitsStamp {
 		request.Stamp = e.getRequestStamp()

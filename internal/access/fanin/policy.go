@@ -220,9 +220,9 @@ func (h *Hub) assignAggregators(ownAddress string, addresses []string, now time.
 	}
 }
 
-// canAggregate is false for a gateway of protocol version 3, through which no stamp passes. It needs Hub.mutex.
+// canAggregate is false for a gateway of a protocol version below 5, which cannot decode each request. It needs Hub.mutex.
 func (l *gatewayLink) canAggregate(now time.Duration) bool {
-	return l.isAggregator.Load() && now >= l.health.slowUntil && version.Stamps.IsEnabled(uint32(l.conn.Peer().Version))
+	return l.isAggregator.Load() && now >= l.health.slowUntil && version.TimeLead.IsEnabled(uint32(l.conn.Peer().Version))
 }
 
 // setAggregator makes d use aggregator, unless that is nil or a direct path is better. It reports whether d does.

@@ -82,7 +82,12 @@ func runIdempotent(c *scope, arguments [][]byte) {
 // describeFirstAttempt returns the first attempt at unixMilliseconds, with its age by the cluster time.
 func (c *connection) describeFirstAttempt(unixMilliseconds int64) coordinator.FirstAttempt {
 	var options wire.Options
-	age := getAttemptAge(unixMilliseconds, c.engine.GetClusterTime(), c.server.registration.getCatalogTime())
+	groupTime := c.engine.GetClusterTime()
+	clusterTime := c.server.registration.getCatalogTime() // An idle gateway has no recent response.
+	if lead := c.server.timeLead.Get(); lead > wire.MaxFirstAttemptLead {
+		clusterTime = groupTime - lead.Milliseconds()
+	}
+	age := getAttemptAge(unixMilliseconds, groupTime, clusterTime)
 	options.SetFirstAttempt(unixMilliseconds, age)
 	return coordinator.GetFirstAttempt(&options)
 }

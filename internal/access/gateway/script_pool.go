@@ -31,7 +31,7 @@ func (s *Server) newScriptPool(concurrency int) *scriptPool {
 		admission: scriptAdmission{slots: slots, waiters: slotQueue{clock: s.platform}},
 	}
 	pool.combiner.GetClusterVersion = s.getClusterVersion
-	pool.combiner.GetCatalogTime = func() int64 { return s.registration.getCatalogTime() }
+	pool.combiner.GetTimeLead = s.timeLead.Get
 	return pool
 }
 

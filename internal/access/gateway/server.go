@@ -133,6 +133,7 @@ type Server struct {
 	relayListener     io.Closer
 	advertisedAddress string
 	registration      *registration
+	timeLead          dispatch.TimeLeadTracker
 	// peerCalls reaches other gateways.
 	peerCalls *rpc.Client
 	// passwordRefusals and commandRefusals limit the log lines of each kind.
@@ -240,7 +241,7 @@ func (s *Server) startEngines(network *transport.TCP) {
 		engine := dispatch.New(dispatch.Config{
 			Platform: s.platform, Network: network, Endpoints: s.config.Endpoints, Executor: executor,
 			Replicas: s.hub.GetPort(index), Stages: &s.stageTimes, Stage: stages.Gateway,
-			MaxPendingBytes: maxPendingBytes, Stamps: stamps, Users: s.config.Users,
+			MaxPendingBytes: maxPendingBytes, Stamps: stamps, TimeLead: &s.timeLead, Users: s.config.Users,
 		})
 		engines = append(engines, engine)
 		s.backends = append(s.backends, relay.Backend{Engine: engine, Executor: executor})

@@ -112,8 +112,11 @@ type Clock struct {
 	offset atomic.Int64
 	// anchorOffset is the offset that an earlier process of this boot has stored, or 0.
 	anchorOffset atomic.Int64
-	hasRebooted  atomic.Bool
-	bootID       string
+	// stepBack is nil unless the timeline has begun with a step back from this clock's former one. It changes only under
+	// mutex.
+	stepBack    atomic.Pointer[stepBack]
+	hasRebooted atomic.Bool
+	bootID      string
 	// maxUnattendedOutage is the longest step after its last entry that a rebooted catalog node takes from wall clocks
 	// alone. If it is 0, the node takes none.
 	maxUnattendedOutage time.Duration
@@ -144,7 +147,11 @@ func (c *Clock) Now() int64 {
 	if offset == 0 {
 		return c.EstimateWallTime()
 	}
-	return (c.platform.Uptime() + offset).Milliseconds()
+	uptime := c.platform.Uptime()
+	if step := c.stepBack.Load(); step != nil && uptime < step.uptime {
+		offset = step.formerOffset
+	}
+	return (uptime + offset).Milliseconds()
 }
 
 // GetSkew returns the cluster time minus this machine's wall time.
@@ -181,7 +188,12 @@ func (c *Clock) readLocked() Reading {
 	if c.rank == rankUnset {
 		return Reading{}
 	}
-	return Reading{Rank: c.rank, Origin: c.origin, Time: c.Now()}
+	return Reading{Rank: c.rank, Origin: c.origin, Time: c.getTimelineTime()}
+}
+
+// getTimelineTime differs from Now while a storage node delays a step back.
+func (c *Clock) getTimelineTime() int64 {
+	return (c.platform.Uptime() + time.Duration(c.offset.Load())).Milliseconds()
 }
 
 // Start begins a timeline at wallTime, in Unix milliseconds, unless the clock is set.
@@ -193,11 +205,17 @@ func (c *Clock) Start(wallTime int64) {
 	}
 }
 
-// Accept begins a timeline at wallTime that supersedes the current one in the whole cluster.
-func (c *Clock) Accept(wallTime int64) {
+// Accept begins a timeline at wallTime that supersedes the current one in the whole cluster. It returns the timeline's
+// Origin, which for a step back is up to finalTimeUnit before wallTime.
+func (c *Clock) Accept(wallTime int64) (origin int64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.setLocked(Reading{Rank: max(c.rank, rankCatalog) + 1, Origin: wallTime, Time: wallTime})
+	origin = wallTime
+	if now := c.getTimelineTime(); c.rank != rankUnset && now > wallTime {
+		origin -= now % finalTimeUnit.Milliseconds()
+	}
+	c.setLocked(Reading{Rank: max(c.rank, rankCatalog) + 1, Origin: origin, Time: wallTime})
+	return origin
 }
 
 // getLowestRank keeps the wrong wall clocks of one group from reaching the others through the catalog.
@@ -250,6 +268,7 @@ func (c *Clock) getOffset(now int64) time.Duration {
 }
 
 func (c *Clock) setLocked(reading Reading) {
+	c.stepBack.Store(c.findStepBackLocked(reading)) // Before the offset, because Now reads them in the other order.
 	c.rank = reading.Rank
 	c.origin = reading.Origin
 	c.estimates = nil

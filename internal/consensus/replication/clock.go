@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/hollowbrook/hollowbrook/internal/consensus/clusterclock"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/membership"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
@@ -105,7 +107,7 @@ func (c groupClock) tickFollower() {
 }
 
 // findLastEntryTime returns the time of the last durable entry that has one, or 0.
-func (c groupClock) findLastEntryTime() int64 {
+func (c *core) findLastEntryTime() int64 {
 	for index := c.storage.LastIndex(); index > c.storage.base.Index; index-- {
 		if contents, _ := decodeEntryContents(c.storage.ReadEntry(index)); contents.time != 0 {
 			return min(contents.time, clusterclock.MaxTime)
@@ -114,7 +116,24 @@ func (c groupClock) findLastEntryTime() int64 {
 	return 0
 }
 
+// appendFinalTime stops the log time at that of all other groups after a step back. It skips a log that lags, whose keys
+// the operator has chosen to keep.
+func (c *core) appendFinalTime() {
+	finalTime := c.config.Clock.GetFinalTime()
+	if finalTime == 0 || finalTime == c.appendedFinalTime || !c.isLeader() {
+		return
+	}
+	if finalTime-c.findLastEntryTime() > (clusterclock.MaxGroupLag + clusterclock.StepBackDelay).Milliseconds() {
+		return
+	}
+	if c.raft.Propose(&raftpb.Entry{Data: appendEntryContents(nil, entryContents{time: finalTime})}) {
+		c.appendedFinalTime = finalTime
+		c.processReady()
+	}
+}
+
 func (c groupClock) tickLeader() {
+	c.appendFinalTime()
 	if clock := c.config.Clock; clock.IsRoot() {
 		clock.FollowWallTime(c.getMedianWallTime())
 	}

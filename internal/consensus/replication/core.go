@@ -55,6 +55,9 @@ type core struct {
 	// networkDelay is [Status.NetworkDelay].
 	networkDelay time.Duration
 
+	// appendedFinalTime is the last result of [clusterclock.Clock.GetFinalTime] that this replica has appended.
+	appendedFinalTime int64
+
 	tickCount int64
 	// leaderChangeTick is when the current leader became known.
 	leaderChangeTick       int64

@@ -51,6 +51,7 @@ func (r *Replica) ResumeProposals() { r.submit(r.proposals.pause.end) }
 func (r *Replica) ProposeAfter(last statemachine.Position, proposal Proposal) {
 	r.submit(func() {
 		r.proposals.pause.end()
+		r.appendFinalTime()
 		switch {
 		case !r.isEstablishedLeader() || r.raft.Term != last.Term:
 			r.proposals.dropProposal(proposal.Tag, ErrNotLeader)

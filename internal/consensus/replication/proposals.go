@@ -162,6 +162,8 @@ func (q *proposalQueue) countUncommitted() int {
 // appendRound appends the entries of round in one step, so that they share messages and a sync.
 func (q *proposalQueue) appendRound(round []Proposal) {
 	q.pacer.lastStartTime = q.now()
+	now := q.config.Clock.Now()
+	q.appendFinalTime() // After the call of Now, so that it precedes every entry with a time that has stepped back.
 	accepted := round[:0]
 	buffer := q.buffer[:0]
 	var entries []*raftpb.Entry
@@ -177,7 +179,7 @@ func (q *proposalQueue) appendRound(round []Proposal) {
 			q.dropProposal(proposal.Tag, ErrMissingAttachment)
 		default:
 			start := len(buffer)
-			buffer = appendEntryContents(buffer, entryContents{q.config.Clock.Now(), proposal.Attachments, proposal.Data})
+			buffer = appendEntryContents(buffer, entryContents{now, proposal.Attachments, proposal.Data})
 			accepted = append(accepted, proposal)
 			entries = append(entries, &raftpb.Entry{Data: buffer[start:]})
 		}

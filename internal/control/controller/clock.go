@@ -18,10 +18,6 @@ import (
 // restarts under slow wall clocks continues from the last one, which is this close to every group's log time.
 const timeRecordInterval = clusterclock.MaxSkew / 3
 
-// maxGroupLag is how far a step back may leave a group's log time behind the others'. Transactions and moves tolerate
-// twice as much.
-const maxGroupLag = clusterclock.MaxSkew / 2
-
 // timeKeeper records the cluster time in the log, and sets it to the wall time for an operator.
 type timeKeeper struct {
 	*catalogTerm
@@ -119,16 +115,16 @@ func (k *timeKeeper) acceptJump(request *pb.AcceptClockRequest) (*pb.AcceptClock
 			ids, (time.Duration(now-wallTime) * time.Millisecond).Round(time.Second))
 	}
 	k.config.Logger.Warn("setting the cluster time to the wall time", "step_ms", wallTime-now)
-	k.clock.Accept(wallTime)
+	response.WallTimeMs = k.clock.Accept(wallTime)
 	return response, nil
 }
 
-// listLaggingGroups returns the groups whose log time a step from now to wallTime may leave over maxGroupLag behind
-// another group's. Log time never decreases.
+// listLaggingGroups returns the groups whose log time a step from now to wallTime may leave over
+// [clusterclock.MaxGroupLag] behind another group's. Log time never decreases.
 func (k *timeKeeper) listLaggingGroups(now, wallTime int64) (ids []uint32) {
 	for _, record := range k.view.ListGroups() {
 		logTime := k.groups.getRecentReport(keyspace.GroupID(record.Id)).GetLogTimeMs()
-		if now-max(logTime, wallTime) > maxGroupLag.Milliseconds() {
+		if now-max(logTime, wallTime) > clusterclock.MaxGroupLag.Milliseconds() {
 			ids = append(ids, record.Id)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/hollowbrook/hollowbrook/internal/consensus/clusterclock"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
@@ -37,13 +38,13 @@ func (c *Client) AcceptClock(ctx context.Context, options ClockOptions) (ClockCh
 	if err != nil {
 		return ClockChange{}, err
 	}
-	// Until the nodes have stored a step back, a restart of all processes would undo it. The response shows no step if
-	// an earlier attempt of this call has taken it.
+	// The storage nodes delay a step back, and until they have stored it, a restart of all processes would undo it. The
+	// response shows no step if an earlier attempt of this call has taken it.
 	if !options.DryRun && !response.AwaitsAcceptance {
 		select {
 		case <-ctx.Done():
 			return ClockChange{}, fmt.Errorf("waiting for the nodes to store the accepted time: %w", ctx.Err())
-		case <-time.After(timing.AnchorUpdateDelay):
+		case <-time.After(max(timing.AnchorUpdateDelay, clusterclock.StepBackDelay+clusterclock.ExchangeInterval)):
 		}
 	}
 	return ClockChange{

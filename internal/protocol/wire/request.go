@@ -51,6 +51,8 @@ type Request struct {
 	Stamp Stamp
 	// UsersVersions is nil unless the sender is a gateway whose users the catalog's leader has not confirmed.
 	UsersVersions *UsersVersions
+	// AcceptsTimeLead asks for [Response.TimeLead]. The receiver and each forwarder need protocol version 5.
+	AcceptsTimeLead bool
 	// HeldBack is a sequence of encoded [HeldBack] records.
 	HeldBack []byte
 	// Operations is a sequence of encoded [Operation] records.
@@ -76,14 +78,16 @@ const (
 	requestHasMaxLatency
 	requestHasStamp
 	requestHasUsersVersions
+	requestAcceptsTimeLead
 
-	allRequestFields = requestHasUsersVersions<<1 - 1
+	allRequestFields = requestAcceptsTimeLead<<1 - 1
 )
 
 // Append appends the request to frame, as one section.
 func (r *Request) Append(frame []byte) []byte {
 	mask := bitIf(r.SendTime >= time.Microsecond, requestHasSendTime) | bitIf(len(r.HeldBack) != 0, requestHasHeldBack)
 	mask |= bitIf(r.MaxLatency >= time.Microsecond, requestHasMaxLatency) | bitIf(r.Stamp != 0, requestHasStamp)
+	mask |= bitIf(r.AcceptsTimeLead, requestAcceptsTimeLead)
 	if r.UsersVersions != nil && *r.UsersVersions == (UsersVersions{}) && mask&requestHasSendTime == 0 {
 		mask |= requestHasSendTime
 	} else if r.UsersVersions != nil {
@@ -116,6 +120,7 @@ func (r *Request) Decode(frame []byte) (size int, err error) {
 	channel, reader := openSection(frame)
 	*r = Request{Channel: channel, Group: keyspace.GroupID(reader.Uint32())}
 	mask := reader.readMask(allRequestFields)
+	r.AcceptsTimeLead = mask&requestAcceptsTimeLead != 0
 	r.Session = reader.SessionID()
 	r.Watermark = reader.Uvarint()
 	r.Timeout = time.Duration(reader.Uint32()) * time.Millisecond

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"encoding/binary"
+	"math"
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
@@ -17,6 +18,9 @@ type Response struct {
 	// Time is the group's time in Unix milliseconds, and a valid start time for a new session. It is 0 with
 	// StatusWrongGroup.
 	Time int64
+	// TimeLead is how far the log time is ahead of the cluster time, in whole milliseconds, as after a step back of that.
+	// It is 0 without [Request.AcceptsTimeLead].
+	TimeLead time.Duration
 	// Stamp is at least that of every write which the results depend on. It is 0 if the request had none.
 	Stamp Stamp
 	// Stages is the time that the node took for these results.
@@ -41,8 +45,9 @@ const (
 	responseHasLeader
 	responseHasRoutes
 	responseHasStamp
+	responseHasTimeLead
 
-	allResponseFields = responseHasStamp<<1 - 1
+	allResponseFields = responseHasTimeLead<<1 - 1
 )
 
 // Append appends the response to frame, as one section.
@@ -51,7 +56,7 @@ func (r *Response) Append(frame []byte) []byte {
 		bitIf(r.Stages != NodeStages{}, responseHasStages) |
 		bitIf(r.RetryAfter >= time.Microsecond, responseHasRetryAfter) |
 		bitIf(len(r.Leader) != 0, responseHasLeader) | bitIf(len(r.Routes) != 0, responseHasRoutes) |
-		bitIf(r.Stamp != 0, responseHasStamp)
+		bitIf(r.Stamp != 0, responseHasStamp) | bitIf(r.TimeLead >= time.Millisecond, responseHasTimeLead)
 	fields := binary.AppendUvarint(make([]byte, 0, maxFixedFieldsSize), uint64(r.Group))
 	fields = binary.AppendVarint(r.Session.Append(append(fields, mask)), r.Time)
 	if mask&responseHasSendTime != 0 {
@@ -71,6 +76,9 @@ func (r *Response) Append(frame []byte) []byte {
 	}
 	if mask&responseHasStamp != 0 {
 		fields = binary.LittleEndian.AppendUint64(fields, uint64(r.Stamp))
+	}
+	if mask&responseHasTimeLead != 0 {
+		fields = binary.AppendUvarint(fields, uint64(r.TimeLead.Milliseconds()))
 	}
 	return appendSection(frame, r.Channel, fields, r.Results)
 }
@@ -100,6 +108,9 @@ func (r *Response) Decode(frame []byte) (size int, err error) {
 	}
 	if mask&responseHasStamp != 0 {
 		r.Stamp = Stamp(reader.Fixed64())
+	}
+	if mask&responseHasTimeLead != 0 {
+		r.TimeLead = time.Duration(min(reader.Uvarint(), uint64(math.MaxInt64/time.Millisecond))) * time.Millisecond
 	}
 	r.Results = reader.Rest()
 	return len(reader.data), reader.Err()

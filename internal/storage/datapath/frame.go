@@ -33,6 +33,8 @@ type origin struct {
 	watermark uint64
 	// stamp is the floor of the entry that gets the operations. It is 0 if the sender does not carry stamps.
 	stamp wire.Stamp
+	// acceptsTimeLead is [wire.Request.AcceptsTimeLead].
+	acceptsTimeLead bool
 	// arrivalTime is monotonic, and so is deadline, after which the client needs no answer.
 	arrivalTime, deadline time.Duration
 	// wasDeferred is set once log time has passed the request's arrival, so it alone expires keys.
@@ -103,7 +105,7 @@ func (f *decodedFrame) decode(
 		from := origin{
 			conn: conn, channel: request.Channel, group: request.Group, session: request.Session,
 			sendTime: request.SendTime, watermark: request.Watermark, arrivalTime: now, deadline: now + request.Timeout,
-			stamp: getRequestStamp(conn, &request),
+			stamp: getRequestStamp(conn, &request), acceptsTimeLead: request.AcceptsTimeLead,
 		}
 		f.requests = append(f.requests, decodedRequest{
 			origin: from, heldBack: request.HeldBack, operations: request.Operations, runs: f.appendRuns(request.Operations),

@@ -3,6 +3,7 @@ package datapath
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
@@ -22,6 +23,8 @@ type outbox struct {
 	server *Server
 	// groupTime is the value of wire.Response.Time.
 	groupTime int64
+	// timeLead is the value of wire.Response.TimeLead.
+	timeLead time.Duration
 	// frames has the buffers of earlier uses between its length and its capacity.
 	frames     []outgoingFrame
 	frameIndex map[transport.Conn]int
@@ -40,7 +43,9 @@ var outboxPool = sync.Pool{New: func() any { return &outbox{frameIndex: map[tran
 func (s *Server) newOutbox() *outbox {
 	o, _ := outboxPool.Get().(*outbox)
 	o.server = s
-	o.groupTime = s.config.Store.SessionTime(s.log.Now())
+	now := s.log.Now()
+	o.groupTime = s.config.Store.SessionTime(now)
+	o.timeLead = time.Duration(s.config.Store.LogTime()-now) * time.Millisecond
 	return o
 }
 
@@ -55,6 +60,9 @@ func (o *outbox) addResponse(to *origin, response *wire.Response) {
 	response.SendTime = to.sendTime
 	if to.group == o.server.config.Group {
 		response.Time = o.groupTime
+		if to.acceptsTimeLead {
+			response.TimeLead = o.timeLead
+		}
 		if to.stamp != 0 {
 			response.Stamp = o.server.config.Store.Stamp()
 		}

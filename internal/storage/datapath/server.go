@@ -59,6 +59,7 @@ type Store interface {
 	GetOldestIntent(key []byte) *transactions.Intent
 	FindPendingRecord(key, idempotencyKey []byte) *transactions.Intent
 	SessionTime(now int64) int64
+	LogTime() int64
 	Stamp() wire.Stamp
 	ShedsWrites(admittedBytes int) bool
 	IsDiskFull() bool

@@ -58,6 +58,8 @@ type Replica interface {
 	ExportTransactions(generation keyspace.Generation, span keyspace.Span, cursor []byte, maxBytes int) (Chunk, error)
 	// Now returns the group's time in Unix milliseconds, which is not below its log time.
 	Now() int64
+	// GetClusterTime is Now, unless the cluster time has stepped back behind the log time.
+	GetClusterTime() int64
 	// ListMissingKeys returns the keys of the records that the encoded operations depend on and that
 	// the replica may lack, or nothing.
 	ListMissingKeys(operations ...[]byte) (encodedKeys []byte)

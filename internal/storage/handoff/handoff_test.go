@@ -195,6 +195,8 @@ func (fakeReplica) ExportTransactions(
 
 func (r fakeReplica) Now() int64 { return (r.world.Now() + r.timeOffset).Milliseconds() }
 
+func (r fakeReplica) GetClusterTime() int64 { return r.Now() }
+
 // ListMissingKeys treats each element of operations as one key.
 func (r fakeReplica) ListMissingKeys(operations ...[]byte) (encodedKeys []byte) {
 	for _, key := range operations {

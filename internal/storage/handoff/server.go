@@ -12,6 +12,9 @@ import (
 // maxTimeDifference is how far the times of the two groups of a handoff may be apart.
 const maxTimeDifference = time.Minute
 
+// maxTimeLead is how far the later of those times may be ahead of the source's cluster time, unless both are equal.
+const maxTimeLead = maxTimeDifference / 2
+
 // minColdReadCount is the disk reads during a Release from which its span counts as cold.
 const minColdReadCount = 64
 
@@ -65,9 +68,13 @@ func (s *Service) isNewRelease(route keyspace.Route) bool {
 // the later time, and expire keys early or refuse the sessions of its clients.
 func (s *Service) checkTargetTime(route keyspace.Route, targetTime int64) error {
 	now := s.config.Replica.Now()
-	if s.isNewRelease(route) && max(now-targetTime, targetTime-now) > maxTimeDifference.Milliseconds() {
+	limit := maxTimeDifference
+	if max(now, targetTime)-s.config.Replica.GetClusterTime() > maxTimeLead.Milliseconds() {
+		limit = 0 // After a step back, the earlier log time does not catch up by itself.
+	}
+	if s.isNewRelease(route) && max(now-targetTime, targetTime-now) > limit.Milliseconds() {
 		return rpc.Errorf(rpc.CodeConflict, "the source's time %s and the target's time %s differ by over %s",
-			time.UnixMilli(now).UTC(), time.UnixMilli(targetTime).UTC(), maxTimeDifference)
+			time.UnixMilli(now).UTC(), time.UnixMilli(targetTime).UTC(), limit)
 	}
 	return nil
 }

@@ -38,6 +38,9 @@ func (n *Node) exchangeClock() {
 // getLogTime returns the log time that the group's next entry would have, in Unix milliseconds.
 func (r *replica) getLogTime() int64 { return max(r.log.Now(), r.store.LogTime()) }
 
+// GetClusterTime implements [handoff.Replica].
+func (r *replica) GetClusterTime() int64 { return r.log.Now() }
+
 func (r *replica) getLogTimeSkew() time.Duration {
 	return time.UnixMilli(r.getLogTime()).Sub(r.node.config.Platform.WallTime())
 }

@@ -24,9 +24,19 @@ falls back to puts meanwhile, and a restored idempotency record moves to the cur
 The gateway uses it only if the groups' time is ahead of it. Its own wall clock would have been simpler, but must decide no expiry. A gateway
 that has had no such answer since the step, for up to a heartbeat or while it reaches no leader, still uses the groups' time.
 
-**Open,** as `gateway-misses-step-back`. A model tester of the store showed that on real processes, with a gateway that was paused during the step and then
-reached no catalog node: a script's `PEXPIREAT` deleted its key. A fix needs the lead in the groups' responses. Leaving the deletion to the store is
-not enough, because the script's later commands would still find no key. `TestGatewayThatMissesAStepBackDeletesNoKey` is expected to fail.
+**`gateway-misses-step-back`.** A model tester of the store showed that on real processes, with a gateway that was paused during the step and then
+reached no catalog node: a script's `PEXPIREAT` deleted its key. From cluster version 5 a gateway's requests ask for the lead of the log time, and
+each response has it. A script loads its keys before it evaluates an expiry, so it now uses only that lead. `IDEMPOTENT` still uses the catalog's time while
+the last response had no lead, because an idle gateway has no recent one. `TestGatewayThatMissesAStepBackDeletesNoKey` fails without the fix.
+
+| Option | Why not |
+| --- | --- |
+| Leave the deletion to the store | The script's later commands would still find no key |
+| Fail such scripts while the catalog's answer is old | They would fail in every outage of the catalog |
+| Infer the step from a group's time that stands still | It shows only after a tolerance, and not the size of the step |
+| Send the lead to each peer of protocol version 5 | Detours and aggregators forward responses unchanged, also to earlier releases |
+
+It costs a bit in a request, and bytes in a response only while there is a lead. An upgraded gateway uses no aggregator of an earlier release.
 
 **Tests.** `TestExpiryAfterTheClusterTimeDeletesNoKey`, `TestRestoreKeepsRecordsThatExpireAfterTheClusterTime`,
 `TestExpiryAfterTheCatalogsTimeHasNotPassed` and `TestAgeOfAFirstAttemptFollowsAStepBack`.
