@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 )
 
 func (f *fakeCluster) killGroupTwo() {
@@ -61,7 +62,7 @@ func TestIdleEngineFollowsTheCatalogToNewAddresses(t *testing.T) {
 }
 
 // No node that the client knows could name the new addresses, and its endpoint does not follow.
-func TestEngineLosesAClusterWhoseAddressesAllChange(t *testing.T) {
+func TestEngineFindsAClusterWhoseAddressesAllChange(t *testing.T) {
 	f := newFakeCluster(t, 1)
 	c := f.newConnectedClient()
 	f.catalog.Kill()
@@ -72,7 +73,7 @@ func TestEngineLosesAClusterWhoseAddressesAllChange(t *testing.T) {
 	f.leaders[1] = "new-node"
 	f.startReplica(1, "new-node")
 	f.world.RunFor(time.Minute)
-	require.ErrorContains(t, c.runIncrement("warm").err, "timed out")
+	knownbug.ExpectFailure(t, "client-loses-all-addresses", "timed out", c.runIncrement("warm").err)
 }
 
 // staleNetwork resolves some addresses to others.

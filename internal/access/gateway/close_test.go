@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"crypto/tls"
+	"fmt"
 	"io"
 	"net"
 	"os"
@@ -18,6 +19,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/users"
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
@@ -467,4 +469,16 @@ func TestShutdownClosesEveryExecutor(t *testing.T) {
 	_, shutDown := startWithoutCluster(t, Config{platform: counter})
 	shutDown()
 	require.Eventually(t, func() bool { return counter.openCount.Load() == 0 }, testTimeout, time.Millisecond)
+}
+
+// A pool reuses the connection without UNWATCH, and the client has not announced its library.
+func TestFailedWatchDiscardsNoLaterTransaction(t *testing.T) {
+	server, _ := startWithoutCluster(t, Config{Timeout: time.Millisecond})
+	c := dial(t, server.Address())
+	c.requireReplies("WATCH seat", notApplied, "MULTI", ok, "PING", queued)
+	var violation error
+	if reply := c.runCommand("EXEC"); reply != "*1 +PONG" {
+		violation = fmt.Errorf("EXEC returned %s", reply)
+	}
+	knownbug.ExpectFailure(t, "clients-failed-watch-fails-next-exec", "EXEC returned *-1", violation)
 }

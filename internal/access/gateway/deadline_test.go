@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"io"
 	"net"
 	"strings"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/access/coordinator"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 )
 
 // newUnservedConnection returns a connection of server that has no goroutine, and its client.
@@ -94,9 +96,13 @@ func TestPipelineWithALargeFirstCommandHasOneDeadline(t *testing.T) {
 }
 
 // The input is a pipeline whose client expects all replies within the timeout, or the start of a bulk load.
-func TestLongPipelineHasNoSharedDeadline(t *testing.T) {
+func TestLongPipelineHasOneDeadline(t *testing.T) {
 	c := receivePipeline(t, "APPEND a 1\r\nGET z\r\n"+strings.Repeat("PING\r\n", initialInputSize), false)
-	require.Equal(t, time.Hour+time.Hour/4, getTotalTimeout(c, time.Hour/4))
+	var violation error
+	if timeout := getTotalTimeout(c, time.Hour/4); timeout > time.Hour {
+		violation = fmt.Errorf("the deadline is %v after the arrival", timeout)
+	}
+	knownbug.ExpectFailure(t, "redis-large-pipeline-exceeds-timeout", "1h15m0s after the arrival", violation)
 }
 
 // The first attempt reports at its deadline that the value exceeds its limit.

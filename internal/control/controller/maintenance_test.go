@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"testing"
@@ -16,6 +17,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 )
 
 func (c *testCluster) restart(names ...string) {
@@ -198,7 +200,11 @@ func TestPartitionedSpareOfThePreviousBuildDelaysTheClusterVersion(t *testing.T)
 
 	// Its silence equals that of a dead spare, which must not prevent the upgrade.
 	c.RunFor(silentSpareTimeout)
-	require.Equal(t, version.MaxCluster+1, c.getStatus().ClusterVersion)
+	var violation error
+	if c.getStatus().ClusterVersion != version.MaxCluster {
+		violation = errors.New("the cluster version rose beside a running spare of the previous build")
+	}
+	knownbug.ExpectFailure(t, "silent-spare-ends-rollback", "the cluster version rose", violation)
 }
 
 func TestCutKeysLeaveTheHistoryAfterItsRetention(t *testing.T) {

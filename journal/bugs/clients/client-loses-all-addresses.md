@@ -8,5 +8,5 @@
   Only the old nodes and the names' servers could have told the client, and they send the same in both. So it dials the same addresses in both, and
   can find every such cluster only by scanning the network. A shorter refresh only shortens the 10 s. Servers cannot dial clients, which do not listen.
   Any remedy is a further source of addresses that outlives the nodes, which is what the endpoints' names are.
-- **Test.** `TestEngineLosesAClusterWhoseAddressesAllChange`. The guarantees state the limit.
+- **Test.** `TestEngineFindsAClusterWhoseAddressesAllChange` is expected to fail. The bug stays **open** in the README, and is no limit of the guarantees.
 - **Cost.** None.

@@ -6,7 +6,7 @@
 - **Cause.** A failed `WATCH` makes the next `EXEC` return null, which protects a client that overlooks the error. redis-py sends
   no `UNWATCH` after it.
 - **Fix.** For a client that announces itself as redis-py, which raises the error, a failed `WATCH` watches nothing.
-- **Limit,** which the guarantees state. Releases of redis-py before 5.0 do not announce themselves. For an unknown client the gateway cannot tell whether the
+- **Open** for other libraries (`TestFailedWatchDiscardsNoLaterTransaction` is expected to fail). Releases of redis-py before 5.0 do not announce themselves. For an unknown client the gateway cannot tell whether the
   error was noticed, and a null that applies nothing is safer than a commit without its condition. A pool's next
   user and a client that has pipelined `WATCH` without reading its reply send the same bytes, so no rule serves both. Forgetting the
   failure after a delay would commit for a slow client, and closing the connection would [do so for

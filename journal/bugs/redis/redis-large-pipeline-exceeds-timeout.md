@@ -14,5 +14,5 @@
 - **Cost.** If such a pipeline needs more than the timeout on a slow cluster, its last commands fail instead of succeeding late. The headers of up to
   17 commands are parsed again, and again for each doubling of the buffer.
 - **Second fix.** The commands are counted again once a first command of over 2 KiB is complete, and so has its memory. The test is `TestPipelineWithALargeFirstCommandHasOneDeadline`.
-- **Limit.** A pipeline with more commands or 128 KiB of replies counts as a bulk load. Its start has the same bytes as that of one, and a load that takes
-  longer than the timeout cannot both succeed and end within it. The guarantees state that, and `TestLongPipelineHasNoSharedDeadline` shows it.
+- **Open.** A pipeline with more commands or 128 KiB of replies counts as a bulk load. Its start has the same bytes as that of one, and a load that takes
+  longer than the timeout cannot both succeed and end within it. `TestLongPipelineHasOneDeadline` is expected to fail.

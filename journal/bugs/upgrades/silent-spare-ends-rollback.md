@@ -6,6 +6,6 @@
 - **Cause.** `raiseClusterVersion` ignores a spare that sends no heartbeats.
 - **Fix.** A spare delays the version until it has been silent for 45 s instead of 2.5 s, which covers its restart and a short partition. The time counts in the log,
   so an election does not restart it. A recovery does not wait.
-- **Limit.** A spare that is cut off for good sends the same as a dead one, and a dead one must not keep a cluster from the fixes of the next version. So any rule has a timeout.
+- **Open** after 45 s. A spare that is cut off for good sends the same as a dead one, and a dead one must not keep a cluster from the fixes of the next version. So any rule has a timeout.
   To keep the return possible for longer, upgrade a member last.
 - **Test.** `TestPartitionedSpareOfThePreviousBuildDelaysTheClusterVersion`.
