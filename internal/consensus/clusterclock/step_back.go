@@ -1,21 +1,23 @@
 package clusterclock
 
-import "time"
+import (
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
+)
 
 // Log time never decreases, so after a step back each group's stands still. A TTL counts from the log time of its key's
 // group, and moves and transactions take the later one of two groups. So all logs must stop at the same time.
 //
-// Each storage node therefore keeps its former timeline for StepBackDelay after the Origin of the new one. The catalog
-// selects an Origin at which the former timeline shows a multiple of finalTimeUnit. So all nodes round their estimates to
-// the same final time, and each leader appends an entry with it.
+// Each storage node therefore keeps its former timeline for [timing.StepBackDelay] after the Origin of the new one. The
+// catalog selects an Origin at which the former timeline shows a multiple of finalTimeUnit. So all nodes round their
+// estimates to the same final time, and each leader appends an entry with it.
 
 const (
 	// MaxGroupLag is how far a step back may leave a group's log time behind the others'. Transactions and moves tolerate
 	// twice as much.
-	MaxGroupLag = MaxSkew / 2
-	// StepBackDelay lets a new timeline reach every storage node before it applies. It is a multiple of finalTimeUnit.
-	StepBackDelay = 4 * ExchangeInterval
-	finalTimeUnit = 500 * time.Millisecond
+	MaxGroupLag   = MaxSkew / 2
+	finalTimeUnit = timing.StepBackDelay / 4
 	// finalTimeLifetime is how long after a step a new leader appends the final time. Later, its group may have stored TTLs
 	// that count from an earlier log time.
 	finalTimeLifetime = 5 * time.Second
@@ -40,7 +42,7 @@ func (c *Clock) findStepBackLocked(next Reading) *stepBack {
 		return nil
 	}
 	originUptime := c.platform.Uptime() - time.Duration(next.Time-next.Origin)*time.Millisecond
-	finalTime := (originUptime + formerOffset).Round(finalTimeUnit) + StepBackDelay
+	finalTime := (originUptime + formerOffset).Round(finalTimeUnit) + timing.StepBackDelay
 	return &stepBack{uptime: finalTime - formerOffset, formerOffset: formerOffset, finalTime: finalTime.Milliseconds()}
 }
 

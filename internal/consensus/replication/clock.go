@@ -123,7 +123,7 @@ func (c *core) appendFinalTime() {
 	if finalTime == 0 || finalTime == c.appendedFinalTime || !c.isLeader() {
 		return
 	}
-	if finalTime-c.findLastEntryTime() > (clusterclock.MaxGroupLag + clusterclock.StepBackDelay).Milliseconds() {
+	if finalTime-c.findLastEntryTime() > (clusterclock.MaxGroupLag + timing.StepBackDelay).Milliseconds() {
 		return
 	}
 	if c.raft.Propose(&raftpb.Entry{Data: appendEntryContents(nil, entryContents{time: finalTime})}) {

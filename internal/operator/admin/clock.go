@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/hollowbrook/hollowbrook/internal/consensus/clusterclock"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
@@ -44,7 +43,7 @@ func (c *Client) AcceptClock(ctx context.Context, options ClockOptions) (ClockCh
 		select {
 		case <-ctx.Done():
 			return ClockChange{}, fmt.Errorf("waiting for the nodes to store the accepted time: %w", ctx.Err())
-		case <-time.After(max(timing.AnchorUpdateDelay, clusterclock.StepBackDelay+clusterclock.ExchangeInterval)):
+		case <-time.After(max(timing.AnchorUpdateDelay, timing.StepBackDelay+timing.HeartbeatInterval)):
 		}
 	}
 	return ClockChange{

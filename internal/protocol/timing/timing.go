@@ -72,6 +72,8 @@ const (
 	HeartbeatInterval = time.Second
 	// AnchorUpdateDelay is how long a node takes to learn a new cluster time, and to store it with its next heartbeat.
 	AnchorUpdateDelay = 2 * HeartbeatInterval
+	// StepBackDelay lets a step back of the cluster time reach every storage node before it applies there.
+	StepBackDelay = 2 * time.Second
 	// MaxHeartbeatAge is the time without a message after which a node counts as down.
 	MaxHeartbeatAge = 2*HeartbeatInterval + HeartbeatInterval/2
 	// ColdWindow is the length of a cold group's load windows, and so the longest time between its reports.
