@@ -1,0 +1,88 @@
+package archive
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/operator/backup"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
+)
+
+// openCurrentStandby makes target a standby that has applied all of a.
+func openCurrentStandby(t *testing.T, a *Archive, target testCluster) *standby {
+	status, err := target.Admin.GetStatus(t.Context())
+	require.NoError(t, err)
+	s, err := a.openStandby(t.Context(), target.Cluster, status, false)
+	require.NoError(t, err)
+	require.NoError(t, s.catchUp(t.Context()))
+	return s
+}
+
+func TestStandbyKeepsItsOwnLimitAfterAStricterOneOfThePrimary(t *testing.T) {
+	t.Parallel()
+	source := startCluster(t, 1)
+	target := startCluster(t, 1)
+	store := openDirectory(t)
+	source.startArchiver(t, store)
+	a, _ := waitForTime(t, store, time.Now())
+	s := openCurrentStandby(t, a, target)
+	setPrefixes := func(c testCluster, prefixes ...[]byte) {
+		change := &pb.UserChange{Action: pb.UserChange_UPDATE, Name: "write", SetsPrefixes: true, Prefixes: prefixes}
+		require.NoError(t, c.Admin.ChangeUser(t.Context(), change))
+	}
+	applySourceRestrictions := func(userCount int) {
+		require.Eventually(t, func() bool {
+			recorded, _, err := a.readRestrictions(t.Context(), "")
+			return err == nil && len(recorded.BuiltInUsers) == userCount
+		}, waitTimeout, 50*time.Millisecond)
+		require.NoError(t, s.applyNewRestrictions(t.Context()))
+	}
+
+	setPrefixes(target, []byte("shop/"))
+	setPrefixes(source, []byte("shop/seat/"))
+	applySourceRestrictions(1)
+	setPrefixes(source)
+	applySourceRestrictions(0)
+
+	status, err := target.Admin.GetStatus(t.Context())
+	require.NoError(t, err)
+	var violation error
+	limited := backup.NewRestrictions(status.UserList).BuiltInUsers
+	if len(limited) != 1 || !slices.Equal(limited[0].Prefixes, []string{"shop/"}) {
+		violation = fmt.Errorf("the standby has the restrictions %v, expected its own prefix shop/", limited)
+	}
+	knownbug.ExpectFailure(t, "standby-drops-own-limits", "has the restrictions []", violation)
+}
+
+func TestStandbyCanEndBeforeADamagedSegment(t *testing.T) {
+	t.Parallel()
+	source := startCluster(t, 1)
+	target := startCluster(t, 1)
+	store := openDirectory(t)
+	stopArchiver := source.startArchiver(t, store)
+	putValues(t, source.Data, "key", "before")
+	a, _ := waitForTime(t, store, time.Now())
+	s := openCurrentStandby(t, a, target)
+	putValues(t, source.Data, "key", "after")
+	waitForTime(t, store, takeTime())
+	stopArchiver()
+	segments, err := a.listSegments(t.Context(), 0, s.progress.FeedId, s.starts[0]+1)
+	require.NoError(t, err)
+	for _, unapplied := range segments {
+		require.NoError(t, os.Truncate(store.Locate(unapplied.getName()), unapplied.size-1))
+	}
+
+	_, violation := a.Promote(t.Context(), target.Cluster)
+	if violation != nil {
+		require.ErrorContains(t, violation, "is damaged")
+		violation = backup.AbandonRestore(t.Context(), target.Admin)
+	}
+	require.Equal(t, map[string]string{"key": "before"}, scanValues(t, target.Data))
+	knownbug.ExpectFailure(t, "damaged-segment-blocks-promotion", "only in part", violation)
+}
