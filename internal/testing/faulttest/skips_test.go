@@ -4,6 +4,7 @@ package faulttest
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -13,13 +14,14 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/control/scheduler"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 )
 
 // The overload ends at the frame that replicates its first skip, so a later leader has no evidence of it.
-func TestCrashOfTheCatalogsLeaderLosesItsRoundInProgress(t *testing.T) {
+func TestSkipSurvivesACrashOfTheCatalogsLeader(t *testing.T) {
 	t.Parallel()
-	isSkipLogged := func(crashes bool) bool {
+	checkSkipIsLogged := func(crashes bool) error {
 		c := startCluster(t, clusterOptions{seed: 1, capacityLimit: 200})
 		c.operator.pauseScheduler()
 		leader := c.waitForLeader(keyspace.CatalogGroup)
@@ -40,8 +42,11 @@ func TestCrashOfTheCatalogsLeaderLosesItsRoundInProgress(t *testing.T) {
 		c.endFaults()
 		c.runFor(3 * time.Second)
 		isSkip := func(record *pb.DecisionRecord) bool { return record.GetReason() == string(scheduler.SkipPaused) }
-		return slices.ContainsFunc(c.operator.listDecisions(), isSkip)
+		if !slices.ContainsFunc(c.operator.listDecisions(), isSkip) {
+			return errors.New("the decision log lacks the skip")
+		}
+		return nil
 	}
-	require.True(t, isSkipLogged(false))
-	require.False(t, isSkipLogged(true), "no other replica has the round")
+	require.NoError(t, checkSkipIsLogged(false))
+	knownbug.ExpectFailure(t, "catalog-crash-loses-uncommitted-skips", "lacks the skip", checkSkipIsLogged(true))
 }

@@ -10,6 +10,6 @@
   Such a round has had no effect, like one that never ran. A crash also loses up to half a second of a logged skip's repeat count.
 - **Tests.** `TestSkipIsNotHeldBehindTheRepeatsOfAnother`, `TestAbandonedSkipsAreReturnedAgain`; `TestRepeatsOfASkipAreFolded` keeps the rate.
 - **Cost.** New skips take commits from the limit of 20 a second.
-- **A limit**, which the guarantees state. `TestCrashOfTheCatalogsLeaderLosesItsRoundInProgress` shows it. A skip must be decided before it
+- **Open** (`catalog-crash-loses-uncommitted-skips`). `TestSkipSurvivesACrashOfTheCatalogsLeader` expects the loss. A skip must be decided before it
   is stored, and a crash can fall between the two. The other replicas then have the same disks and messages as if no round had run, and a new
   leader may not use the old term's evidence. Counting only committed skips as skips would rename the loss.
