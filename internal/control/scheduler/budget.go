@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"math"
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
@@ -19,9 +20,41 @@ const maxSourceEvidenceAge = 3 * RoundInterval / 2
 // maxOverloadHandoffs is the most unfinished handoffs of a source whose operations fail.
 const maxOverloadHandoffs = 512
 
+// maxOverdraftFactor is the multiple of the route budget by which the required cuts of saturated groups may exceed it.
+const maxOverdraftFactor = 4
+
 // countAvailableRoutes returns how many routes cuts for load may add now.
 func (r *round) countAvailableRoutes() int {
 	return int(r.RouteBurst + float64(len(r.viewGroups)) - r.routeDebt)
+}
+
+// countUnreservedRoutes is countAvailableRoutes without the half of RouteBurst that is reserved for saturated groups.
+func (r *round) countUnreservedRoutes() int { return r.countAvailableRoutes() - int(r.RouteBurst)/2 }
+
+// countAllowedRoutes returns the source's share of the routes that may be added, and at least requiredCount. Each
+// saturated group gets enough to isolate a key while they last.
+func (p *reliefPlanner) countAllowedRoutes(requiredCount int) int {
+	if !p.isSaturated() {
+		return p.countUnreservedRoutes() / p.overloadedCount
+	}
+	available := p.countAvailableRoutes()
+	if requiredCount > tightCutCount { // The cuts around the heat are then the smaller part.
+		requiredCount += tightCutCount
+	}
+	return max(available/p.overloadedCount, min(available, 2), requiredCount)
+}
+
+// countRequiredTargets returns the targets without which the source cannot serve its load of the next ReactionHorizon.
+// Cuts for them may overdraw the route budget, because earlier cuts for a margin must not make operations fail.
+func (p *reliefPlanner) countRequiredTargets() int {
+	load := p.source.load + p.imminentExtra
+	if load < p.capacity {
+		return 0
+	}
+	// Further pieces would be too small to be worth a route.
+	limit := int(math.Ceil(load / (2 * p.getTolerance() * p.source.capacity)))
+	credit := p.countAvailableRoutes() + maxOverdraftFactor*(int(p.RouteBurst)+len(p.viewGroups))
+	return len(p.assignQuotas(p.source.load, p.imminentExtra, min(limit, credit/p.overloadedCount)))
 }
 
 // findSkipReason returns why route, which source owns, cannot change now, or "".
@@ -39,10 +72,11 @@ func (r *round) isImporting(route keyspace.Route) bool {
 }
 
 // canRelieveDuringImport reports whether a relief may change the route with id although it is being imported. The
-// target of an earlier relief looks overloaded while it drains the backlog, so that one is given time.
-func (r *round) canRelieveDuringImport(id keyspace.RouteID) bool {
+// target of an earlier relief looks overloaded while it drains the backlog, so that one is given time, unless its load
+// exceeds the plan.
+func (r *round) canRelieveDuringImport(source *groupState, id keyspace.RouteID) bool {
 	route, _ := r.view.FindRoute(id)
-	isDraining := route.IsUrgent && r.getAge(route, r.now) < reliefDrainTime
+	isDraining := route.IsUrgent && r.getAge(route, r.now) < reliefDrainTime && !source.exceedsPlan
 	return !r.isPending(id) && (!route.IsMoving() || route.CanSupersede && !isDraining)
 }
 
@@ -83,6 +117,9 @@ func (s *Settings) getAge(route Route, now Clock) time.Duration {
 type recentRelief struct {
 	at          time.Duration
 	isWholeMove bool
+	// load is what the relief has planned for the piece, and relieved the route that it has replaced.
+	load     float64
+	relieved routeLoad
 }
 
 // getCooldown returns the rest of the route's cooldown. Only a relief starts one, but any change of an earlier

@@ -37,7 +37,8 @@ func (p *cutPlan) countRoutes() int {
 // cutRoutes separates the indivisible spans of the heaviest routes, and spreads their other load. Each route
 // is one change.
 func (p *reliefPlanner) cutRoutes(routes []routeLoad) {
-	allowance := p.countAllowedRoutes()
+	requiredCount := p.countRequiredTargets()
+	allowance := p.countAllowedRoutes(requiredCount)
 	var plans []*cutPlan
 	var movable, extra float64
 	limit := maxTargetCount
@@ -48,7 +49,7 @@ func (p *reliefPlanner) cutRoutes(routes []routeLoad) {
 		if index > 0 && (len(p.targets) == 0 || route.extra == 0 && rest <= p.goal) {
 			break
 		}
-		plan, skipReason := p.startCut(route, allowance, sampleCount)
+		plan, skipReason := p.startCut(route, allowance, requiredCount, sampleCount)
 		if skipReason != "" {
 			p.skipOrMoveRoute(route, skipReason)
 			continue
@@ -111,18 +112,10 @@ func (p *reliefPlanner) newCutPlan(route routeLoad) *cutPlan {
 	}
 }
 
-// countAllowedRoutes returns the source's share of the routes that may be added. Half of RouteBurst is reserved
-// for saturated groups, each of which gets enough to isolate a key while they last.
-func (p *reliefPlanner) countAllowedRoutes() int {
-	available := p.countAvailableRoutes()
-	if !p.isSaturated() {
-		return (available - int(p.RouteBurst)/2) / p.overloadedCount
-	}
-	return max(available/p.overloadedCount, min(available, 2))
-}
-
 // startCut returns a plan in which route's indivisible spans have their groups, or why route cannot be cut.
-func (p *reliefPlanner) startCut(route routeLoad, allowance int, sampleCount float32) (*cutPlan, Reason) {
+func (p *reliefPlanner) startCut(
+	route routeLoad, allowance, requiredCount int, sampleCount float32,
+) (*cutPlan, Reason) {
 	if route.IsSingleKey() {
 		return nil, SkipSingleHotKey
 	}
@@ -130,7 +123,7 @@ func (p *reliefPlanner) startCut(route routeLoad, allowance int, sampleCount flo
 		return nil, limit
 	}
 	plan := p.newCutPlan(route)
-	plan.isTight = allowance > tightCutCount
+	plan.isTight = allowance >= tightCutCount+max(requiredCount, 1)
 	if allowance <= 0 && len(p.targets) == 0 {
 		return nil, p.explainLackOfTargets()
 	}

@@ -155,6 +155,12 @@ type forecast struct {
 
 func (f *forecast) getRise() float64 { return max(0, f.level-f.baseline) }
 
+// projectGrowth returns the load that the trend of f adds within ReactionHorizon. A short trend may be the edge of a
+// step, so it counts only in proportion to its length.
+func (s *Settings) projectGrowth(f *forecast) float64 {
+	return f.slope * s.ReactionHorizon.Seconds() * f.trendLength.Seconds() / s.TrendLength.Seconds()
+}
+
 func (s *Settings) computeForecast(windows windowSeries) (f forecast) {
 	length := windows.getDuration()
 	capacity := windows.getLatest().capacity

@@ -98,7 +98,7 @@ func (r *round) isolateDominantKeys(source *groupState) {
 			skipReason = SkipSingleHotKey
 		case r.isUndone(route.Span):
 			skipReason = SkipUndone
-		case skipReason == "" && r.countAvailableRoutes() < 2:
+		case skipReason == "" && r.countUnreservedRoutes() < 2:
 			skipReason = SkipRouteBudget
 		}
 		if skipReason != "" {

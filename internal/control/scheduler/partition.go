@@ -42,7 +42,7 @@ func (p *reliefPlanner) partitionKeySets(extra, minGain float64) bool {
 	sets := slices.DeleteFunc(slices.Clone(p.source.getKeySets()), func(set keySet) bool {
 		return p.isDivided(set) || p.findGroup(set.Keys[0]) != p.source.id
 	})
-	allowance := p.countAllowedRoutes()
+	allowance := p.countAllowedRoutes(p.countRequiredTargets())
 	limit := min(len(sets)/minPartSetCount-1, allowance)
 	if limit < 1 || p.findLimit(p.source) != "" {
 		return false

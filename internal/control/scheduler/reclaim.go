@@ -15,6 +15,9 @@ const smallRouteShare = 1.0 / 64
 // Quiet is a share of the owner's capacity. For a much weaker group that can be a load, which relief would move again.
 const maxReturnCapacityRatio = 4
 
+// reclaimInterval leaves most of the catalog's commits to relief.
+const reclaimInterval = 5 * RoundInterval
+
 const reclaimDetail = "the load has left, and the route budget is short"
 
 // reliefCut is a route boundary that a relief of this term has added.
@@ -32,9 +35,10 @@ func (r *round) reclaimRoutes() {
 	for len(r.reliefCuts) > 0 && r.now.Monotonic-r.reliefCuts[0].addedAt >= r.CutRetention {
 		r.reliefCuts = r.reliefCuts[1:]
 	}
-	if r.countAvailableRoutes() >= int(r.RouteBurst)/2+tightCutCount || r.view.IsPaused() {
+	if r.countUnreservedRoutes() >= tightCutCount || r.view.IsPaused() || r.now.Monotonic < r.reclaimDueAt {
 		return
 	}
+	r.reclaimDueAt = r.now.Monotonic + reclaimInterval
 	r.reliefCuts = slices.DeleteFunc(r.reliefCuts, func(cut reliefCut) bool {
 		route, _ := r.view.Table().Find(cut.key)
 		return !bytes.Equal(route.Start, cut.key) && !r.isPending(route.ID)

@@ -113,7 +113,7 @@ func (p *reliefPlanner) relieve(routes []routeLoad, isRising bool) {
 // findReliefSkipReason returns why route cannot change now, or "". A move costs in proportion to its bytes,
 // so it waits until the overload has cost the route as much.
 func (p *reliefPlanner) findReliefSkipReason(route routeLoad) Reason {
-	if _, isHeld := p.heldRoutes[route.ID]; isHeld || !p.canRelieveDuringImport(route.ID) {
+	if _, isHeld := p.heldRoutes[route.ID]; isHeld || !p.canRelieveDuringImport(p.source, route.ID) {
 		return SkipHandoffInProgress
 	}
 	if p.now.Monotonic-p.source.receivedAt > maxSourceEvidenceAge {
@@ -160,7 +160,8 @@ func (p *reliefPlanner) isDrainingHandoff(id keyspace.RouteID) bool {
 	if tracked := p.source.routes[id]; tracked != nil {
 		handoffDelay = min(max(age-(p.now.Monotonic-tracked.trackedAt), 0), maxHandoffDelay)
 	}
-	return age < reliefDrainTime+2*handoffDelay && p.source.forecast.level < p.HighWatermark*p.source.capacity
+	return age < reliefDrainTime+2*handoffDelay && p.source.forecast.level < p.HighWatermark*p.source.capacity &&
+		!p.source.exceedsPlan
 }
 
 // moveIfFitting moves route to the best target if that stays within limit, and below sourceLoad, at the
@@ -218,7 +219,9 @@ func (p *reliefPlanner) commit(route routeLoad, pieces []Piece, reason Reason) {
 		change.Action = ActionMove
 	}
 	for _, piece := range pieces {
-		p.recentReliefs[string(piece.Start)] = recentRelief{at: p.now.Monotonic, isWholeMove: len(pieces) == 1}
+		p.recentReliefs[string(piece.Start)] = recentRelief{
+			at: p.now.Monotonic, isWholeMove: len(pieces) == 1, load: piece.Load, relieved: route,
+		}
 		if piece.Group != p.source.id && !p.isMinor(route) && p.source.forecast.level >= p.source.capacity {
 			p.stateByID[piece.Group].reliefEndsAt = p.now.Monotonic + reliefDrainTime + p.TrendLength
 		}

@@ -23,6 +23,7 @@ type Scheduler struct {
 	plannedAt     time.Duration
 	recentReliefs map[string]recentRelief // By the start key of the piece.
 	reliefCuts    []reliefCut             // Oldest first.
+	reclaimDueAt  time.Duration
 	trials        []*trial
 	undoRecords   []*undoRecord
 	// heldRoutes holds the routes of a planned or recent colocation, with the time until which no relief changes them.
@@ -74,6 +75,8 @@ type groupState struct {
 	pinWeight float64
 	// trigger is why the group needs relief, or "".
 	trigger Reason
+	// exceedsPlan is true if a recent relief has left the group far more load than it has planned.
+	exceedsPlan bool
 	// keySets is valid if hasKeySets; see getKeySets.
 	keySets    keySets
 	hasKeySets bool
@@ -154,6 +157,9 @@ func (s *Scheduler) startRound(view View, now Clock) *round {
 		r.stateByID[group.ID] = state
 		r.states = append(r.states, state)
 		totalUtilization += state.getUtilization()
+	}
+	r.detectExceededPlans()
+	for _, state := range r.states {
 		if state.trigger != "" || state.forecast.level >= state.capacity {
 			r.overloadedCount++
 		}

@@ -15,19 +15,26 @@ type demand struct {
 	optimism float64
 	// extra is the load that is expected beyond the current one.
 	extra float64
+	// imminentExtra is the part of extra that is a backlog, or is expected within ReactionHorizon.
+	imminentExtra float64
 }
 
 // sizeDemand returns the demand of source, which needs relief.
 func (r *round) sizeDemand(source *groupState) demand {
 	f := &source.forecast
-	sized := demand{capacity: source.capacity, optimism: 1}
+	sized := demand{capacity: source.capacity, optimism: 1, imminentExtra: r.projectGrowth(f)}
 	sized.extra = f.slope * r.SizingHorizon.Seconds()
+	if source.exceedsPlan { // The arrival of its piece resembles a steep trend.
+		sized.extra = sized.imminentExtra
+	}
 	if f.backlog >= r.MaxExcess.Seconds()/2 {
 		// A stall within the evidence must not make the demand infinite.
 		sized.capacity = min(source.capacity, max(f.throughput, f.level/(2*r.BacklogMargin)))
 		sized.optimism = max(1, f.throughput/source.capacity)
 		// Many overloaded groups share the margin, because capacity and routes are scarce then.
-		sized.extra += f.level * (r.BacklogMargin - 1) / float64(r.overloadedCount)
+		margin := f.level * (r.BacklogMargin - 1) / float64(r.overloadedCount)
+		sized.extra += margin
+		sized.imminentExtra += margin
 	}
 	return sized
 }

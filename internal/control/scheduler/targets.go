@@ -113,11 +113,9 @@ func (p *reliefPlanner) explainLackOfTargets() Reason {
 
 // getOccupancy returns the target's utilization, with the load that has not left it yet and its own trend.
 func (p *reliefPlanner) getOccupancy(next target) float64 {
-	// A short trend may be the edge of a step, so it takes capacity only in proportion to its length.
-	horizon := p.ReactionHorizon.Seconds() * next.forecast.trendLength.Seconds() / p.TrendLength.Seconds()
 	// The level lags behind a burst that has just begun.
 	lag := max(0, next.forecast.latestLoad-next.forecast.level)
-	load := next.load + lag + next.windows.getLatest().leavingLoad + next.forecast.slope*horizon
+	load := next.load + lag + next.windows.getLatest().leavingLoad + p.projectGrowth(&next.forecast)
 	occupancy := load / max(next.capacity, min(p.optimism*next.capacity, p.getFullLoad(next.groupState)))
 	if next.hasSimilarLoad {
 		occupancy = max(occupancy, load/p.capacity/p.optimism)

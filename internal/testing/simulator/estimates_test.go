@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
@@ -48,14 +47,7 @@ func TestRandomTransactionsAreSpreadIfTheGroupsCanCarryThem(t *testing.T) {
     counter_datasets: [c, d], rate: [[1500ms, 0], [1500ms, 0.68]]}]}`
 	require.Zero(t, countFailures(run(t, newConfig(t, fmt.Sprintf(text, true), 8))))
 	document := run(t, newConfig(t, fmt.Sprintf(text, false), 8))
-	sale := document.Streams[0]
-	require.Less(t, float64(sale.Failed), 0.05*float64(sale.Scheduled), describeChanges(document))
-	var violation error
-	if sale.Failed > 0 {
-		violation = fmt.Errorf("%d of %d transactions failed; skips: %v", sale.Failed, sale.Scheduled,
-			document.ControlPlane.Skips)
-	}
-	knownbug.ExpectFailure(t, "random-transactions-are-spread-late", "transactions failed", violation)
+	require.Zero(t, countFailures(document), describeChanges(document))
 }
 
 // A group's disk serves a sixth of the operations that its core would. The targets have read nothing, so their

@@ -95,9 +95,12 @@ var settingCases = map[string]settingCase{
 		},
 	},
 	"Cooldown":   {disabled: time.Duration(0), name: "drift", isMet: hasFewReliefs},
-	"RouteBurst": {disabled: 0.0, name: "skewed-step", isMet: isCleanAfter(30)},
-	"RoutesPerSecond": { // Each step needs further routes, and none becomes quiet.
-		disabled: 0.0, rate: "[[1s, 0], [1s, 2], [5s, 2], [5s, 4.5], [9s, 4.5], [9s, 8]]", isMet: isCleanAfter(100),
+	"RouteBurst": {disabled: 0.0, name: "ramp", isMet: hasReliefs(1)},
+	"RoutesPerSecond": { // The second step takes the pieces above the watermark, but saturates none.
+		disabled: 0.0, rate: "[[1s, 0], [1s, 2], [9s, 2], [9s, 6.6]]",
+		isMet: func(document *result.Document) bool {
+			return document.ControlPlane.Skips[string(scheduler.SkipRouteBudget)] == 0
+		},
 		adjust: func(config *simulator.Config) {
 			config.GroupCount = 12
 			config.Settings.RouteBurst = 0

@@ -5,5 +5,7 @@
 - **Symptom.** On 12 groups, the isolations took the whole budget of 60 routes. The sale got `route_budget`, and usually 8 to 13% of its writes timed out.
 - **Cause.** `isolateDominantKeys` stops only below two available routes. It ignores the reserve that `countAllowedRoutes` applies to every other cut on a
   group that is not saturated.
-- **Status.** Open. A possible fix: apply that reserve there too. With it no write failed, on real processes and in the test.
-- **Test.** `TestIsolationsOfHotKeysLeaveRoutesForASale`, marked as expected to fail.
+- **Fix.** Isolations, other cuts and the reclaiming of routes all use `countUnreservedRoutes`.
+- **Test.** `TestIsolationsOfHotKeysLeaveRoutesForASale`. It also counts the routes before the sale, because
+  [the overdraft](route-budget-starves-next-sale.md) alone would now save that sale.
+- **Cost.** 12 fewer harmless keys are isolated at once; the others follow at 0.75 a second.
