@@ -169,9 +169,41 @@ func (c *Cluster) split(ctx context.Context, span keyspace.Span, cuts []admin.Cu
 		cuts[index].Group = groups[index]
 	}
 	c.Progress(fmt.Sprintf("Splitting into %d pieces", len(cuts)))
+	if cuts, err = c.fitCutsToRoutes(ctx, span, cuts); err != nil {
+		return err
+	}
 	if len(span.End) > 0 {
 		cuts = append(cuts, admin.Cut{Key: span.End})
 	}
 	_, err = c.Admin.Split(ctx, cuts)
 	return err
+}
+
+// fitCutsToRoutes returns cuts, which ascend from the start of span, without those in prepared routes. It adds one for each
+// other existing boundary, because a cut moves keys only up to the next boundary.
+func (c *Cluster) fitCutsToRoutes(ctx context.Context, span keyspace.Span, cuts []admin.Cut) ([]admin.Cut, error) {
+	routes, _, err := c.Admin.ListRoutes(ctx, 0)
+	if err != nil {
+		return nil, fmt.Errorf("list the routes before the split: %w", err)
+	}
+	var fitted []admin.Cut
+	next := 0
+	for route := range keyspace.NewTable(routes...).Overlapping(span) {
+		explanation, err := c.Admin.Explain(ctx, route.Start)
+		if err != nil {
+			return nil, fmt.Errorf("ask whether route %d is prepared: %w", route.ID, err)
+		}
+		first := next
+		for next < len(cuts) && route.Contains(cuts[next].Key) {
+			next++
+		}
+		if !explanation.PinnedUntil.IsZero() {
+			continue
+		}
+		if first > 0 && (first == next || !bytes.Equal(cuts[first].Key, route.Start)) {
+			fitted = append(fitted, admin.Cut{Key: route.Start, Group: cuts[first-1].Group})
+		}
+		fitted = append(fitted, cuts[first:next]...)
+	}
+	return fitted, nil
 }

@@ -99,7 +99,7 @@ func loadOrCreatePasswords(directory string) (blocks []byte, err error) {
 }
 
 func loadOrCreatePassword(path string) (string, error) {
-	password, err := readText(path)
+	password, err := readPassword(path)
 	switch {
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		return "", err

@@ -86,18 +86,25 @@ func SelectPassword(path string) (string, error) {
 	if path == "" {
 		return rand.Text(), nil
 	}
-	password, err := readText(path)
+	password, err := readPassword(path)
 	switch {
 	case err != nil:
 		return "", err
-	case !utf8.ValidString(password) || strings.ContainsFunc(password, unicode.IsControl):
-		return "", fmt.Errorf("%s must hold one line of UTF-8 text; it has several lines, a control character, or "+
-			"another encoding such as UTF-16", path)
 	case len(password) < minPasswordSize || len(password) > transport.MaxPasswordSize:
 		return "", fmt.Errorf("%s holds a password of %d bytes, the limits are %d and %d", path, len(password),
 			minPasswordSize, transport.MaxPasswordSize)
 	}
 	return password, nil
+}
+
+// readPassword refuses a file whose text differs from what its author would send as the password.
+func readPassword(path string) (string, error) {
+	password, err := readText(path)
+	if err == nil && (!utf8.ValidString(password) || strings.ContainsFunc(password, unicode.IsControl)) {
+		return "", fmt.Errorf("%s must hold one line of UTF-8 text; it has several lines, a control character, or "+
+			"another encoding such as UTF-16", path)
+	}
+	return password, err
 }
 
 // ResolveSerial returns the serial number of the first certificate in the file that text names. Without such a file,

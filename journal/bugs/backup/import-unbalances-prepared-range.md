@@ -1,9 +1,9 @@
-# An import into a prepared range undoes the preparation
+# An import into a prepared range gave one group up to three quarters of it
 
-- **Found by** a model tester of the operator's tools, on real processes.
-- **Trigger.** `import` fills an empty range after `prepare --pattern`.
-- **Symptom.** One of four groups can get half or three quarters of the keys, without a warning. Import first, and `prepare` then.
-- **Cause.** `presplit` passes only its own cuts to `Split`, and a cut moves keys only up to the next existing boundary. Its cuts lie a few keys from
-  the prepared ones, so each piece ends on either command's group, at random.
-- **Status.** Open. A possible fix: add a cut for each existing boundary, as `assignPieces` does for `prepare`, and do not pre-split pinned routes.
-- **Test.** `TestImportKeepsAPreparedRangeBalanced`, marked as expected to fail.
+- **Found by** a model tester of the operator's tools, on real processes: 19 of 30 ranges had a group with half of the keys or more.
+- **Cause.** An import or a restore cuts every empty range. A cut moves keys only up to the next existing boundary, and the sampled cuts lay a few keys before or after the prepared ones.
+- **Fix.** A pinned route gets no cut. Each other existing boundary gets one, so that its route follows the piece that contains it.
+- **Rejected.** The second part alone: a small import has fewer pieces than the operator has prepared, and prefers groups by their bytes, not by their load.
+  No split at all if any route is pinned: a load of all events would stay on one group because of one sale.
+- **Tests.** `TestImportKeepsAPreparedRangeBalanced`, `TestImportPlacesItsPiecesAcrossExistingBoundaries`.
+- **Cost.** One call to the catalog for each route of the empty range.

@@ -1,14 +1,11 @@
 package security
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 )
 
 func TestCreateRefusesAUTF16Password(t *testing.T) {
@@ -19,10 +16,5 @@ func TestCreateRefusesAUTF16Password(t *testing.T) {
 		contents = append(contents, character, 0)
 	}
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "write.password"), contents, 0o600))
-	violation := errors.New("the UTF-16 password is accepted")
-	if err := Create(directory, nil); err != nil {
-		require.ErrorContains(t, err, "UTF-16")
-		violation = nil
-	}
-	knownbug.ExpectFailure(t, "cert-accepts-utf16-password", "accepted", violation)
+	require.ErrorContains(t, Create(directory, nil), "UTF-16")
 }

@@ -1,9 +1,9 @@
 package backup
 
 import (
+	"encoding/json"
 	"fmt"
 	"net"
-	"slices"
 	"testing"
 	"time"
 
@@ -13,10 +13,10 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
-	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 )
 
 // routeCatalog is a catalog that only places, cuts and lists routes. Its handoffs end at once.
@@ -24,6 +24,8 @@ type routeCatalog struct {
 	routes keyspace.Table
 	// placement is the answer to PlacePieces.
 	placement []uint32
+	// isPinned applies to all routes.
+	isPinned bool
 }
 
 func (c *routeCatalog) changeManually(request *pb.ManualChangeRequest, reply func(*pb.ManualChangeResponse, error)) {
@@ -48,6 +50,14 @@ func (c *routeCatalog) connect(t *testing.T) *admin.Client {
 		func(_ *pb.PlacePiecesRequest, reply func(*pb.PlacePiecesResponse, error)) {
 			reply(&pb.PlacePiecesResponse{Groups: c.placement}, nil)
 		})
+	rpc.Handle(server, api.ExplainKey, executor, func(_ *pb.AdminQuery, reply func(*pb.AdminDocument, error)) {
+		var explanation documents.Explanation
+		if c.isPinned {
+			explanation.PinnedUntil = time.Now().Add(time.Hour)
+		}
+		encoded, err := json.Marshal(explanation)
+		reply(&pb.AdminDocument{Json: encoded}, err)
+	})
 	rpc.Handle(server, api.ListRoutes, executor,
 		func(_ *pb.ListRoutesRequest, reply func(*pb.ListRoutesResponse, error)) {
 			response := &pb.ListRoutesResponse{}
@@ -70,9 +80,19 @@ func (c *routeCatalog) connect(t *testing.T) *admin.Client {
 
 // The import's cuts come from a sample, so they lie a key before or after the prepared ones.
 func TestImportKeepsAPreparedRangeBalanced(t *testing.T) {
+	require.Equal(t, []int{250, 250, 250, 250}, countKeysAfterPresplit(t, true))
+}
+
+func TestImportPlacesItsPiecesAcrossExistingBoundaries(t *testing.T) {
+	require.Equal(t, []int{248, 252, 251, 249}, countKeysAfterPresplit(t, false))
+}
+
+// countKeysAfterPresplit returns the keys of each group, after the split of an import into a range with four routes.
+func countKeysAfterPresplit(t *testing.T, isPinned bool) []int {
 	const keyCount, groupCount = 1000, 4
 	formatSeat := func(index int) []byte { return fmt.Appendf(nil, "seat/%03d", index) }
 	catalog := &routeCatalog{routes: keyspace.NewTable(keyspace.Route{Group: 1}), placement: []uint32{3, 1, 2, 4}}
+	catalog.isPinned = isPinned
 	target := &Cluster{Admin: catalog.connect(t), Progress: func(string) {}}
 	var preparedCuts, importCuts []admin.Cut
 	for index, offset := range [groupCount]int{0, 1, -1, 1} {
@@ -93,9 +113,5 @@ func TestImportKeepsAPreparedRangeBalanced(t *testing.T) {
 		route, _ := table.Find(formatSeat(index))
 		keyCounts[route.Group-1]++
 	}
-	var violation error
-	if slices.Max(keyCounts) > keyCount/3 {
-		violation = fmt.Errorf("the groups have uneven key counts: %v", keyCounts)
-	}
-	knownbug.ExpectFailure(t, "import-unbalances-prepared-range", "uneven", violation)
+	return keyCounts
 }
