@@ -205,6 +205,20 @@ func TestVoteRequestsWaitForTheirTermAndOverrideAKnownLeader(t *testing.T) {
 	require.Equal(t, []uint64{3, 2}, []uint64{g[3].Term, g[3].LeaderID})
 }
 
+func TestCampaignRequestElectsAFollowerOnlyIfItHasTheCommittedEntries(t *testing.T) {
+	for _, isCommitted := range []bool{false, true} {
+		g := newGroup(t)
+		require.True(t, g[1].Propose(&raftpb.Entry{}))
+		if isCommitted {
+			g.deliverAmong(1, 3)
+		}
+		g[1].takeMessages()
+		require.True(t, g[2].StepPeerMessage(g[1].NewCampaignRequest(2)))
+		g.deliverAmong(1, 2, 3)
+		require.Equal(t, !isCommitted, g[2].Role == raft.StateLeader)
+	}
+}
+
 func TestStartTermCountsAsVoted(t *testing.T) {
 	n := New(Config{ID: 3, Log: &memoryLog{}, Logger: slog.New(slog.DiscardHandler)}, 0, 0)
 	_, err := n.Start(3, 0, threeVoters)

@@ -41,6 +41,12 @@ func (n *Node) Campaign() {
 // although they know a leader.
 func (n *Node) CampaignWithoutPreVote() { n.stepLocal(raftpb.MsgTimeoutNow, 0) }
 
+// NewCampaignRequest returns the message that ends a leader's transfer to id, which Raft sends only once id has the
+// whole log. The receiver requests votes as in CampaignWithoutPreVote, and gets them by the ordinary rule.
+func (n *Node) NewCampaignRequest(id uint64) *raftpb.Message {
+	return &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: new(n.storage.ID), To: &id, Term: new(n.Term)}
+}
+
 // CommitTo raises the commit index of a node that knows no leader, and makes it a follower. Raft does not
 // check the entry's term. The caller must know that the entry at index is committed, and have no write
 // pending: an unstable entry could have replaced it.

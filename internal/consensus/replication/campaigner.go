@@ -33,6 +33,8 @@ type campaigner struct {
 	isConfirmed bool
 	// leaderlessTickCount is the number of ticks since a leader was last known.
 	leaderlessTickCount int64
+	// abstentionEndTick is when this replica may campaign again after a forced transfer, unless a leader is known sooner.
+	abstentionEndTick int64
 	// timer starts the campaign that is due at timerDeadline.
 	timer         platform.Timer
 	timerDeadline time.Duration
@@ -61,6 +63,7 @@ func (c *campaigner) handleRoleChange() {
 	if c.raft.LeaderID != 0 {
 		c.election.RecordLeader(c.raft.LeaderID)
 		c.leaderlessTickCount = 0
+		c.abstentionEndTick = 0
 	} else {
 		isDegradedCandidate := election.IsFarBehind(c.applied.Index, c.raft.CommitIndex) ||
 			c.health.getAnnouncedImpairment() != ImpairmentNone
@@ -98,7 +101,8 @@ func (c *campaigner) commitNewestMembership() {
 
 func (c *campaigner) canCampaign() bool {
 	isEligible := membership.IsVoter(c.membership, c.id) && !c.isRemoved(c.id)
-	canLead := !c.shuttingDown && !c.health.isStorageStalled() && !c.clock.awaitsSource()
+	canLead := !c.shuttingDown && !c.health.isStorageStalled() && !c.clock.awaitsSource() &&
+		c.tickCount >= c.abstentionEndTick
 	return isEligible && canLead && (!c.isDisqualified || c.needsLogTransfer()) && c.canVoteFor(c.raft.Last)
 }
 

@@ -237,6 +237,7 @@ func decodeReport(encoded []byte) (*pb.PeerReport, error) {
 	if err := proto.Unmarshal(encoded, report); err != nil {
 		return nil, err
 	}
+	report.Padding = nil // A peer's last query is retained.
 	if report.Term > maxCounter {
 		return nil, fmt.Errorf("term %d is out of range", report.Term)
 	}

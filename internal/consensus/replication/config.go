@@ -68,6 +68,11 @@ type Config struct {
 	// CanDelegateSnapshots reports whether all members accept a snapshot from a follower. It may be nil, and must not
 	// block.
 	CanDelegateSnapshots func() bool
+	// CanProbeLinks reports whether all members measure their links for a leader whose commits are late. It may be nil,
+	// and must not block.
+	CanProbeLinks func() bool
+	// GetReadProgress shows a leader whose reads are slow or fail. It may be nil, and must not block.
+	GetReadProgress func() ReadProgress
 	// IsDiskImpaired reports whether the state machine's disk is full or failing, so that another
 	// replica should lead. It must not block. The default reports false.
 	IsDiskImpaired func() bool

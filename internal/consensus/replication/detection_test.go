@@ -141,7 +141,7 @@ func TestHostStallsWithShortGapsCauseNoElection(t *testing.T) {
 		}
 		return nil
 	})
-	knownbug.ExpectFailure(t, "host-stalls-cause-handovers", "the stalls caused", violation)
+	require.NoError(t, violation)
 }
 
 // The shorter periods are below the followers' timeout, so the leader must notice them itself.

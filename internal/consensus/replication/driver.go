@@ -129,6 +129,9 @@ func (r *Replica) handleFrame(conn transport.Conn, f *frame) {
 		r.recoverer.handleQuery(peer, f.report)
 		r.sender.handleRequest(peer, f.report)
 	case frameReply:
+		if conn == peer.links[laneProbe].dialed {
+			r.linkProber.recordReply(peer)
+		}
 		r.recoverer.handleReply(peer, f.report)
 	case frameSnapshotChunk:
 		r.receiver.handleChunk(conn, peer.id, f.chunk)
@@ -240,6 +243,7 @@ func (r *Replica) dispatchReady() {
 // handleRoleChange follows each change of term, role or leader.
 func (r *Replica) handleRoleChange() {
 	r.reads.repeatRound()
+	r.health.handleRoleChange()
 	r.campaigner.handleRoleChange()
 	r.leaderMonitor.handleRoleChange()
 	r.receiver.handleRoleChange()

@@ -62,6 +62,7 @@ type testNode struct {
 	freeBytes     uint64
 	totalBytes    uint64
 	syncLatency   time.Duration
+	readProgress  ReadProgress
 	source        ProposalSource
 
 	process    *simworld.Process
@@ -166,6 +167,8 @@ func (n *testNode) newConfig() Config {
 		GetStateSize:    func() int64 { return n.stateBytes }, IsDiskImpaired: func() bool { return n.isDiskImpaired },
 		GetMaxStateSize: func() int64 { return n.maxStateBytes }, IsDiskExhausted: func() bool { return n.isDiskExhausted },
 		DelaysDeletes:        func() bool { return n.delaysDeletes },
+		CanProbeLinks:        func() bool { return true },
+		GetReadProgress:      func() ReadProgress { return n.readProgress },
 		CanDelegateSnapshots: func() bool { return n.group.canDelegateSnapshots },
 	}
 }

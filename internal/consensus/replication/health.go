@@ -19,7 +19,7 @@ const maxExhaustedBytes = 64 << 10
 // probeTicks is the interval of the probes of the apply executor.
 const probeTicks = 5
 
-// A replica that has handed over because of its network avoids leading for minAvoidanceTicks, and for twice
+// A replica that has handed over because of its network or its reads avoids leading for minAvoidanceTicks, and for twice
 // as long after each repeat. It cannot tell from a follower's position whether the cause is gone.
 const (
 	minAvoidanceTicks = 600
@@ -42,7 +42,7 @@ func (i Impairment) String() string {
 		ImpairmentNone:    "none",
 		ImpairmentNetwork: "another voter reached its peers or clients much better",
 		ImpairmentClock:   "its wall clock differs from the cluster time by over a minute",
-		ImpairmentDisk:    "its disk is full or failing",
+		ImpairmentDisk:    "its disk is full, failing or slow to read",
 	}[i]
 }
 
@@ -54,9 +54,12 @@ type health struct {
 	applier    *applier
 	reach      *reachMonitor
 	starvation *starvationMeter
+	commits    *commitMonitor
+	reads      *readMonitor
 
 	impairment Impairment
-	// The replica has ImpairmentNetwork until avoidanceEndTick, which was avoidanceTicks after its cause.
+	// The replica has avoidanceCause until avoidanceEndTick, which was avoidanceTicks after its cause.
+	avoidanceCause                   Impairment
 	avoidanceEndTick, avoidanceTicks int64
 	probe                            latencyMeter
 	// exhaustedBytes is the size of the entries that were admitted since the disk became exhausted.
@@ -77,27 +80,49 @@ func (h *health) tick() {
 	h.probeApplyExecutor()
 	h.reach.tick()
 	h.starvation.tick()
+	h.commits.tick()
+	h.reads.tick()
 	if !h.config.isDiskExhausted() {
 		h.exhaustedBytes = 0
 	}
-	if h.tickCount >= h.avoidanceEndTick && h.reach.isPoorlyConnected() {
-		h.avoidanceTicks = min(max(2*h.avoidanceTicks, minAvoidanceTicks), maxAvoidanceTicks)
-		h.avoidanceEndTick = h.tickCount + h.avoidanceTicks
-	}
-	impairment := ImpairmentNone
+	h.updateAvoidance()
+	impairment := h.avoidanceCause
 	switch {
 	case h.config.isDiskImpaired():
 		impairment = ImpairmentDisk
 	case h.config.Clock.GetSkew().Abs() > clusterclock.MaxSkew:
-		impairment = ImpairmentClock
-	case h.tickCount < h.avoidanceEndTick:
-		impairment = ImpairmentNetwork
+		impairment = max(impairment, ImpairmentClock)
 	}
 	if impairment != h.impairment {
 		h.logger.Warn("the impairment of this replica changed", "impairment", impairment.String(),
 			"previous", h.impairment.String(), "quorum_round_trip", h.reach.quorumRoundTrip)
 	}
 	h.impairment = impairment
+}
+
+func (h *health) updateAvoidance() {
+	if h.tickCount >= h.avoidanceEndTick {
+		h.avoidanceCause = ImpairmentNone
+	}
+	cause := ImpairmentNone
+	switch {
+	case h.reads.delay.needsHandover(h.peers, ImpairmentDisk):
+		cause = ImpairmentDisk
+	case h.commits.delay.isBlocked || h.commits.delay.needsHandover(h.peers, ImpairmentNetwork),
+		h.reach.isPoorlyConnected():
+		cause = ImpairmentNetwork
+	}
+	if cause > h.avoidanceCause {
+		h.avoidanceCause = cause
+		h.avoidanceTicks = min(max(2*h.avoidanceTicks, minAvoidanceTicks), maxAvoidanceTicks)
+		h.avoidanceEndTick = h.tickCount + h.avoidanceTicks
+	}
+}
+
+// handleRoleChange forgets the delays of an earlier term.
+func (h *health) handleRoleChange() {
+	h.commits.reset()
+	h.reads.delay = delayMeter{}
 }
 
 func (h *health) isImpaired() bool { return h.impairment != ImpairmentNone }

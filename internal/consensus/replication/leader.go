@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/hollowbrook/hollowbrook/internal/consensus/election"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/membership"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/raftadapter"
@@ -25,6 +27,8 @@ const (
 	maxUnansweredHeartbeats = 1
 	// logTransferTicks bounds the term of a replica that is elected although it is disqualified.
 	logTransferTicks = 100
+	// abstentionTicks bounds the time after a forced transfer in which this replica does not campaign.
+	abstentionTicks = 30
 	// minRenewalInterval keeps a crash-looping replica from starving its group.
 	minRenewalInterval = 200 * time.Millisecond
 )
@@ -35,6 +39,8 @@ type transfer struct {
 	deadline time.Duration
 	// retryTime is the earliest next transfer after one that timed out.
 	retryTime time.Duration
+	// isForced is true once the target has been told to campaign without the leader's last entries.
+	isForced bool
 }
 
 // leader keeps a leadership, renews its term and hands it over.
@@ -46,6 +52,7 @@ type leader struct {
 	clock        groupClock
 	campaigner   *campaigner
 	reconfigurer *reconfigurer
+	sendMessage  func(*raftpb.Message)
 
 	transfer transfer
 	// isRenewing is true while a leader moves to a new term. Requests wait meanwhile.
@@ -132,7 +139,7 @@ func (l *leader) tick() {
 	l.measureFollowers()
 	isSlow := l.hasApplyBacklog() || l.slowDiskTickCount == slowDiskTicks || l.moderateDiskTickCount >= moderateDiskTicks
 	switch {
-	case l.health.isStalled() || isSlow || l.blocksDeletes():
+	case l.health.isStalled() || l.health.commits.delay.isBlocked || isSlow || l.blocksDeletes():
 		l.startTransfer(0)
 	case l.health.isImpaired():
 		l.transferToLessImpaired(l.health.impairment)
@@ -157,17 +164,16 @@ func (l *leader) transferToLessImpaired(impairment Impairment) {
 // not show that their common host has stalled, so it asks for a new one first.
 func (l *leader) handleStarvation() {
 	meter := l.health.starvation
-	if !l.isEstablishedLeader() || l.tickCount < l.starvationHoldEndTick {
+	if !l.isEstablishedLeader() || l.tickCount < l.starvationHoldEndTick || meter.starvedTime == 0 {
 		return
 	}
 	if l.queriedStarvedTime != meter.starvedTime {
 		l.queriedStarvedTime = meter.starvedTime
 		l.raft.SendHeartbeats()
 	}
-	if meter.deficit < handoverDeficit {
-		return
-	}
-	if successor := l.selectSuccessor(0); successor != nil && successor.state.echoTime >= meter.starvedTime {
+	// Two meters on one host differ by what their samples miss, so the successor's deficit may have ended just before.
+	successor := l.selectSuccessor(0)
+	if successor != nil && successor.state.echoTime >= meter.starvedTime && l.tickCount >= successor.starvationMemoryEndTick {
 		l.transferToLessImpaired(l.health.getAnnouncedImpairment())
 	}
 }
@@ -294,7 +300,8 @@ func (l *leader) selectSuccessor(requestedID uint64) (best *peer) {
 	for _, peer := range candidates {
 		leastImpairment = min(leastImpairment, peer.state.impairment)
 	}
-	canServe := l.isEstablishedLeader() && !l.health.isStalled() && !l.hasApplyBacklog()
+	canServe := l.isEstablishedLeader() && !l.health.isStalled() && !l.hasApplyBacklog() &&
+		!l.health.commits.delay.isBlocked
 	mayStay := canServe && !l.shuttingDown && !l.isOutgoingVoter()
 	if mayStay && leastImpairment > l.health.getAnnouncedImpairment() {
 		return nil
@@ -319,7 +326,8 @@ func (l *leader) canTakeOver(matchIndex uint64) bool {
 	isWaitingForDisk := l.writer.err == nil && l.health.isLogStalled() && l.raft.Last.Index > durableIndex
 	// When all disks are slow alike, a transfer would gain nothing.
 	isAsSlow := isWaitingForDisk && matchIndex <= durableIndex
-	return !isAsSlow && l.storage.getBytesAfter(matchIndex) <= raftadapter.MaxInflightBytes
+	canBeForced := l.health.commits.delay.isLate && matchIndex >= l.raft.CommitIndex
+	return canBeForced || !isAsSlow && l.storage.getBytesAfter(matchIndex) <= raftadapter.MaxInflightBytes
 }
 
 // handOverReplay starts a transfer if this replica was elected while it replays its log, and peer can
@@ -336,13 +344,32 @@ func (l *leader) expireHandover() {
 	if l.isRenewing && now >= l.renewalDeadline {
 		l.isRenewing = false
 	}
-	if l.isTransferring() && now >= l.transfer.deadline {
+	if l.isTransferring() && now >= l.transfer.deadline && !l.tryForceTransfer() {
 		l.logger.Warn("leadership transfer timed out", "target", l.transfer.target)
 		l.transfer = transfer{retryTime: now + 2*timing.HandoverTimeout}
 		if l.isLeader() {
 			l.raft.AbortTransfer()
 		}
 	}
+}
+
+// tryForceTransfer lets a successor campaign without the entries that this leader's links do not deliver. That is an
+// ordinary election, so it loses none that is committed. This replica has the longest log, and would win the next
+// round if the successor lost this one, so it abstains.
+func (l *leader) tryForceTransfer() bool {
+	if !l.isLeader() || l.transfer.isForced || !l.health.commits.delay.isLate {
+		return false
+	}
+	target := l.selectSuccessor(0)
+	if target == nil {
+		return false
+	}
+	l.logger.Warn("handing over without the uncommitted entries, which no follower receives in time",
+		"target", target.id, "term", l.raft.Term, "commit_index", l.raft.CommitIndex, "last_index", l.raft.Last.Index)
+	l.transfer = transfer{target: target.id, deadline: l.now() + timing.HandoverTimeout, isForced: true}
+	l.campaigner.abstentionEndTick = l.tickCount + abstentionTicks
+	l.sendMessage(l.raft.NewCampaignRequest(target.id))
+	return true
 }
 
 // renewTerm makes a leader win requiredTerm or a later one, for a restarted replica that has voided

@@ -28,6 +28,7 @@ type lane int
 const (
 	laneControl lane = iota
 	laneAppend
+	laneProbe // For linkProber.
 	laneCount
 )
 
@@ -40,7 +41,7 @@ func getLane(message *raftpb.Message) lane {
 
 // responseTimeoutTicks is when an unanswered connection is replaced: after a partition, TCP's
 // retransmission backoff would keep it unresponsive for much longer.
-var responseTimeoutTicks = [laneCount]int64{laneControl: 20, laneAppend: 50}
+var responseTimeoutTicks = [laneCount]int64{laneControl: 20, laneAppend: 50, laneProbe: 20}
 
 // link is the pair of connections of one lane. Requests use the connection that this replica
 // dialed, and responses the one that the peer dialed.

@@ -103,6 +103,7 @@ func newReplica(c *core, state wal.State, nonce uint64) *Replica {
 		core: c, peers: r.peers, handler: connectionHandler{r},
 		describeSender: func(f *frame) { r.health.describeSender(f) },
 	}
+	r.linkProber = &linkProber{core: c, peers: r.peers, network: r.network}
 	r.clock = groupClock{core: c, peers: r.peers}
 	r.catchUp = &catchUpLimiter{core: c}
 	r.sender = &snapshotSender{core: c, peers: r.peers, network: r.network}
@@ -118,6 +119,7 @@ func newReplica(c *core, state wal.State, nonce uint64) *Replica {
 	r.retention = &logRetention{core: c, peers: r.peers, writer: r.writer}
 	r.health = &health{
 		core: c, peers: r.peers, writer: r.writer, applier: r.applier, reach: r.reach, starvation: r.starvation,
+		commits: &commitMonitor{core: c, peers: r.peers}, reads: &readMonitor{core: c, peers: r.peers, applier: r.applier},
 	}
 	r.reconfigurer = &reconfigurer{core: c, peers: r.peers, reads: r.reads, writer: r.writer, sender: r.sender}
 	r.campaigner = &campaigner{
@@ -126,12 +128,14 @@ func newReplica(c *core, state wal.State, nonce uint64) *Replica {
 	}
 	r.leader = &leader{
 		core: c, peers: r.peers, health: r.health, writer: r.writer, clock: r.clock, campaigner: r.campaigner,
-		reconfigurer: r.reconfigurer,
+		reconfigurer: r.reconfigurer, sendMessage: r.sendMessage,
 	}
 	r.recoverer = &recoverer{
 		core: c, peers: r.peers, network: r.network, health: r.health, writer: r.writer, reconfigurer: r.reconfigurer,
 		campaigner: r.campaigner, leader: r.leader, receiver: r.receiver, retention: r.retention, nonce: nonce,
+		linkProber: r.linkProber,
 	}
+	r.health.commits.sendQuery = r.recoverer.queryProgress
 	r.sender.retention = r.retention
 	r.sender.sendRequest = r.recoverer.requestSnapshot
 	r.leaderMonitor = &leaderMonitor{

@@ -72,6 +72,9 @@ type peer struct {
 	// isRedundant is true if, at the last tick, the other healthy voters were a quorum.
 	isRedundant bool
 
+	// linkProber writes this.
+	linkProbe linkProbe
+
 	// readQueue writes this.
 	skipsReadRounds bool
 
@@ -204,6 +207,10 @@ func (s *peerSet) isConnected(id uint64) bool {
 // isHealthy reports whether a peer could lead, as far as its last frame shows.
 func (s *peerSet) isHealthy(id uint64) bool {
 	return s.isConnected(id) && s.find(id).flags&(flagSuspect|flagStalled) == 0
+}
+
+func (s *peerSet) hasHealthyVoter(condition func(*peer) bool) bool {
+	return slices.ContainsFunc(s.membership.Voters, func(id uint64) bool { return s.isHealthy(id) && condition(s.find(id)) })
 }
 
 // isBeyondLog reports whether the entries of this replica's log cannot bring peer up to date. A log that has diverged

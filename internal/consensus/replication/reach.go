@@ -81,10 +81,12 @@ func (m *reachMonitor) isProbing() bool {
 func (m *reachMonitor) tick() {
 	m.measureLinks()
 	m.countClients()
-	hasCloserVoter := m.isLeader() && m.quorumRoundTrip >= slowRoundTrip && m.hasHealthyVoter(func(voter *peer) bool {
+	hasSlowLinks := m.isLeader() && m.quorumRoundTrip >= slowRoundTrip
+	hasCloserVoter := hasSlowLinks && m.peers.hasHealthyVoter(func(voter *peer) bool {
 		return voter.state.quorumRoundTrip != 0 && slowLinkRatio*voter.state.quorumRoundTrip < m.quorumRoundTrip
 	})
 	// A queue of this leader's own entries would follow the leadership. The idle links of its followers have none.
+	// commitMonitor judges such a leader by the rates of the links.
 	m.slowLinkTickCount = stepCounter(m.slowLinkTickCount, hasCloserVoter && !m.peers.hasStandingQueue(), slowLinkTicks)
 }
 
@@ -135,22 +137,16 @@ func (m *reachMonitor) hasClients() bool {
 	return m.clientTickCount == cutOffTicks || m.config.HasManyDetours != nil && m.config.HasManyDetours()
 }
 
-func (m *reachMonitor) hasHealthyVoter(condition func(*peer) bool) bool {
-	return slices.ContainsFunc(m.membership.Voters, func(id uint64) bool {
-		return m.peers.isHealthy(id) && condition(m.peers.find(id))
-	})
-}
-
 // isPoorlyConnected reports whether this replica leads, and another voter would serve much better.
 func (m *reachMonitor) isPoorlyConnected() bool {
 	if !m.isLeader() {
 		return false
 	}
 	hasNoClients := m.tickCount-max(m.lastClientTick, m.leaderChangeTick) > noClientTicks
-	isCutOff := hasNoClients && m.hasHealthyVoter(func(voter *peer) bool { return voter.state.hasClients })
+	isCutOff := hasNoClients && m.peers.hasHealthyVoter(func(voter *peer) bool { return voter.state.hasClients })
 	// If an earlier leader was slow too, the cause is probably a load that follows the leadership, and each
 	// further handover only adds an interruption.
-	followsSlowLeader := m.hasHealthyVoter(func(voter *peer) bool {
+	followsSlowLeader := m.peers.hasHealthyVoter(func(voter *peer) bool {
 		return voter.state.impairment == ImpairmentNetwork
 	})
 	return isCutOff || (m.slowLinkTickCount == slowLinkTicks && !followsSlowLeader)

@@ -27,6 +27,7 @@ type recoverer struct {
 	campaigner   *campaigner
 	leader       *leader
 	retention    *logRetention
+	linkProber   *linkProber
 
 	// nonce distinguishes the replies to this start from those to an earlier one.
 	nonce uint64
@@ -50,6 +51,13 @@ func (r *recoverer) sendQuery(peer *peer) {
 	r.network.sendRequest(peer, laneControl, frame{frameType: frameQuery, report: r.newReport(r.nonce)})
 }
 
+// queryProgress is commitMonitor.sendQuery.
+func (r *recoverer) queryProgress(follower *peer, requestsProbe bool) {
+	report := r.newReport(r.nonce)
+	report.RequestsLinkProbe = requestsProbe
+	r.network.sendRequest(follower, laneControl, frame{frameType: frameQuery, report: report})
+}
+
 func (r *recoverer) requestSnapshot(follower *peer, request *pb.SnapshotRequest) {
 	report := r.newReport(r.nonce)
 	report.SnapshotRequest = request
@@ -65,6 +73,7 @@ func (r *recoverer) sendReply(conn transport.Conn, to, nonce uint64, admission p
 	if r.isLeader() {
 		report.PaceSignal = uint32(r.config.Pacer.GetSignal())
 	}
+	report.LinkProbeUs = uint64(r.linkProber.getQuorumDuration().Microseconds())
 	report.ListedIds = r.recovery.GetListedIDs()
 	if r.newestMembership.Index > 0 {
 		report.Membership = r.newestMembership
@@ -139,6 +148,9 @@ func (r *recoverer) handleQuery(peer *peer, query *pb.PeerReport) {
 	isJustConfirmed := r.recovery.IsSuspect() && peer.lastReply.GetAwaitsCatalog() && !query.AwaitsCatalog
 	if hasJustStarted || isJustConfirmed {
 		r.sendQuery(peer)
+	}
+	if query.RequestsLinkProbe && peer.id == r.raft.LeaderID {
+		r.linkProber.startProbes(r.newReport(r.nonce))
 	}
 	if query.Joined && membership.FindMember(r.membership.Members, peer.id) != nil {
 		r.leader.renewTerm(query.Term)

@@ -30,6 +30,7 @@ type Replica struct {
 	reach         *reachMonitor
 	starvation    *starvationMeter
 	network       *network
+	linkProber    *linkProber
 	clock         groupClock
 	catchUp       *catchUpLimiter
 	sender        *snapshotSender

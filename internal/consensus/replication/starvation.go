@@ -22,7 +22,7 @@ const (
 	starvedDeficit  = 60 * time.Millisecond
 	handoverDeficit = 160 * time.Millisecond
 	maxDeficit      = time.Second
-	// A leader counts as starved for starvationMemoryTicks longer, because its deficit may end during its handover.
+	// A replica counts as starved for starvationMemoryTicks longer, because its deficit may end during a handover.
 	starvationMemoryTicks = 10
 )
 
@@ -39,7 +39,8 @@ type starvationMeter struct {
 	// isStarved is true from starvedDeficit until the deficit is 0.
 	isStarved          bool
 	isSampling, isBusy bool
-	// starvedTime is when isStarved was last set, with the resolution of an echo.
+	// starvedTime is when the deficit reached handoverDeficit, with the resolution of an echo. It is 0 before, and once
+	// the deficit is below starvedDeficit.
 	starvedTime   time.Duration
 	memoryEndTick int64
 	// tickTime and tickFrameCount are of the last tick.
@@ -80,10 +81,12 @@ func (m *starvationMeter) recordSample(runTime, stallTime time.Duration) {
 	} else if stallTime >= minStall {
 		m.deficit = min(stallTime, maxStall)
 	}
-	if !m.isStarved {
+	m.isStarved = m.deficit >= starvedDeficit || m.isStarved && m.deficit > 0
+	if m.deficit < starvedDeficit {
+		m.starvedTime = 0
+	} else if m.deficit >= handoverDeficit && m.starvedTime == 0 {
 		m.starvedTime = m.now().Truncate(time.Millisecond)
 	}
-	m.isStarved = m.deficit >= starvedDeficit || m.isStarved && m.deficit > 0
 	switch {
 	case m.deficit > 0:
 		m.startSample(stallSampleInterval)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
 	"github.com/hollowbrook/hollowbrook/internal/control/planning"
@@ -81,6 +82,10 @@ func (c *Controller) openReplica(stored identity.Identity) (*replication.Replica
 		StateMachine: machine, ApplyExecutor: c.executor, Observer: observer{c}, Logger: c.config.Logger,
 		Limits: c.config.LogLimits,
 		Clock:  c.clock, Holders: c.process.NewHolderStore(),
+		CanProbeLinks: func() bool {
+			snapshot := c.routes.Load()
+			return snapshot != nil && version.LinkProbes.IsEnabled(snapshot.clusterVersion)
+		},
 	})
 	if err != nil {
 		return nil, err

@@ -25,6 +25,9 @@ const (
 	// maxInlineReadTime is the longest expected duration of reads that run on the apply executor. A worker
 	// would cost a wake-up, and its results a frame of their own.
 	maxInlineReadTime = 200 * time.Microsecond
+	// maxWorkerWaitTime is the age of an unfinished task from which the disk may be slow, so that no read runs on the
+	// apply executor.
+	maxWorkerWaitTime = 10 * time.Millisecond
 	// initialReadTime is the assumed time for one unit of cost, which keeps the first reads on the workers.
 	initialReadTime = maxInlineReadTime * 4
 )
@@ -177,10 +180,14 @@ func (s *Server) refuseReadTasks(tasks []*readTask, status wire.Status) {
 // runConfirmedReads runs a few quick reads at once and adds their results to responses. It passes any
 // others to the workers. It runs on the apply executor, without the mutex.
 func (s *Server) runConfirmedReads(tasks []*readTask, now time.Duration, responses *outbox) {
+	if len(tasks) == 0 {
+		return
+	}
+	areWorkersWaiting := now-s.running.addTasks(now, len(tasks)) > maxWorkerWaitTime
 	for _, task := range tasks {
 		task.confirmTime = now
 		expectedTime := time.Duration(task.cost * float64(s.readTime.Load()))
-		if len(tasks) == 1 && !task.hasScan && !task.readsDisk && expectedTime <= maxInlineReadTime {
+		if len(tasks) == 1 && !task.hasScan && !task.readsDisk && !areWorkersWaiting && expectedTime <= maxInlineReadTime {
 			s.runReadTask(task, responses)
 			continue
 		}
@@ -199,10 +206,12 @@ func (s *Server) runReadTask(task *readTask, responses *outbox) {
 	if task.readsDisk {
 		s.preloadReads(task, startTime)
 	}
+	isComplete := true // A batch that is skipped takes no time, so it says nothing about readTime.
 	for index := range task.batches {
 		batch := &task.batches[index]
 		operations := task.operations[batch.start:batch.end]
 		if startTime > batch.deadline {
+			isComplete = false
 			runner.unserved.addOperations(batch, operations, causeFailed)
 		} else {
 			runner.runBatch(batch, operations)
@@ -211,8 +220,9 @@ func (s *Server) runReadTask(task *readTask, responses *outbox) {
 	if cap(outcome.Results) <= maxRetainedFrameSize {
 		outcomePool.Put(outcome)
 	}
+	s.running.removeTask(task.confirmTime)
 	s.mutex.Lock()
-	if !task.hasScan {
+	if !task.hasScan && isComplete {
 		readTime := float64(s.config.Platform.Monotonic()-startTime) / task.cost
 		s.readTime.Add((int64(readTime) - s.readTime.Load()) / 8)
 	}
@@ -244,6 +254,7 @@ type readRunner struct {
 	responses *outbox
 	groupTime int64
 	unserved  unservedList
+	hasFailed bool
 }
 
 func (r *readRunner) runBatch(batch *batch, operations []byte) {
@@ -261,8 +272,7 @@ func (r *readRunner) runBatch(batch *batch, operations []byte) {
 		}
 		remaining, err := s.config.Store.Read(operations, groupTime, outcome)
 		if err != nil {
-			s.config.Logger.Error("read failed", "error", err)
-			r.unserved.addOperations(batch, operations, causeFailed)
+			r.handleFailure(batch, operations, err)
 			return
 		}
 		s.priceReads(operations, len(operations)-len(remaining), outcome)
@@ -273,6 +283,35 @@ func (r *readRunner) runBatch(batch *batch, operations []byte) {
 		r.unserved.addOperations(batch, outcome.Deferred, causeDueKey)
 		r.unserved.addLocked(batch, outcome.Locked)
 	}
+}
+
+// handleFailure runs the halves of operations apart, so that only those fail which need the unreadable data.
+func (r *readRunner) handleFailure(batch *batch, operations []byte, err error) {
+	s := r.server
+	if middle := findMiddleBoundary(operations); middle > 0 && s.config.Platform.Monotonic() <= batch.deadline {
+		r.runBatch(batch, operations[:middle])
+		r.runBatch(batch, operations[middle:])
+		return
+	}
+	if !r.hasFailed {
+		r.hasFailed = true
+		s.running.failureCount.Add(1)
+		s.config.Logger.Error("read failed", "error", err)
+	}
+	r.unserved.addOperations(batch, operations, causeFailed)
+}
+
+// findMiddleBoundary returns the offset of an operation near the middle of operations, or 0 if there is only one.
+func findMiddleBoundary(operations []byte) (offset int) {
+	var operation wire.Operation
+	for offset < len(operations)/2 {
+		size, err := operation.Decode(operations[offset:])
+		if err != nil || offset+size == len(operations) {
+			break
+		}
+		offset += size
+	}
+	return offset
 }
 
 func (t *readTask) recycle() {

@@ -124,6 +124,7 @@ type Server struct {
 	output  *sendlimit.Limiter
 	// readTime is the moving average of the nanoseconds that gets take for one unit of cost.
 	readTime atomic.Int64
+	running  runningReads
 	denials  users.DenialLog
 	work     *workObserver
 

@@ -96,6 +96,8 @@ func openReplica(n *Node, stored identity.Identity) (*replica, error) {
 		HasManyDetours:       r.node.detours.forwarder.HasManyDetours,
 		GetStateSize:         r.store.GetSnapshotSize,
 		CanDelegateSnapshots: func() bool { return version.TableSnapshots.IsEnabled(r.store.Settings().ClusterVersion) },
+		CanProbeLinks:        func() bool { return version.LinkProbes.IsEnabled(r.store.Settings().ClusterVersion) },
+		GetReadProgress:      r.data.GetReadProgress,
 		GetMaxStateSize:      r.store.GetMaxStateSize,
 		GetMaxWriteRate:      r.store.GetMaxWriteRate,
 		Attachments:          r.attachments,

@@ -4,7 +4,6 @@ package faulttest
 
 import (
 	"encoding/json"
-	"fmt"
 	"testing"
 	"time"
 
@@ -14,7 +13,6 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
-	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 )
 
@@ -34,13 +32,13 @@ func TestLeaderWhoseDiskIsSlowOnlyForReadsHandsOver(t *testing.T) {
 	reader.startWorkers(4, 100*time.Millisecond, 2*time.Second, func() wire.Operation {
 		return wire.Operation{Opcode: wire.OpScan, Key: []byte("k"), Options: wire.Options{Limit: 16}}
 	})
-	var violation error
-	if !c.runUntil(func() bool { return !leader.server.IsLeader() }, 30*time.Second) {
-		require.NotEmpty(t, reader.failures)
-		violation = fmt.Errorf("the same replica leads after 30 s, in which %d reads have failed and %d succeeded",
-			len(reader.failures), reader.successCount)
-	}
-	knownbug.ExpectFailure(t, "slow-reads-keep-leader", "the same replica leads", violation)
+	require.True(t, c.runUntil(func() bool { return !leader.server.IsLeader() }, 5*time.Second))
+	c.runFor(3 * time.Second)
+	failureCount := len(reader.failures)
+	successCount := reader.successCount
+	c.runFor(10 * time.Second)
+	require.Len(t, reader.failures, failureCount)
+	require.Greater(t, reader.successCount, successCount)
 }
 
 // The slow follower acknowledges an entry each second, and needs 40 s for all. A check right after the writes precedes

@@ -5,6 +5,6 @@
 - **Symptom.** The leader logged a timed-out transfer every 1.2 s, and still led after 30 s.
 - **Cause.** A transfer waits until the successor has the whole log, over the broken link. A leader steps down only without heartbeat responses, which
   are small.
-- **Status.** Open. A possible fix: step down once the oldest uncommitted entry has had no acknowledgement for seconds, or after two failed transfers
-  while impaired.
-- **Test.** `TestLeaderThatLosesLargePacketsIsReplaced`, marked as expected to fail.
+- **Fix.** A leader whose commits are late [compares itself with its followers](../../design/leader-progress.md), and its successor campaigns without the uncommitted entries.
+  In the original case no write failed in the last 15 s (measured).
+- **Tests.** `TestLeaderThatLosesLargePacketsIsReplaced`, `TestEachLeaderThatCommitsNothingIsReplaced` and `TestForcedTransferToTheShorterLogElectsTheOtherFollower`.

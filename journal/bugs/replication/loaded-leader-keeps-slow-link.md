@@ -5,6 +5,6 @@
 - **Symptom.** With the leader limited to 10 Mbit/s, it still led after 30 s, and 81 to 100% of the writes failed.
 - **Cause.** `reachMonitor` ignores a slow link while `hasStandingQueue` holds. A leader that does find itself impaired accepts proposals again before
   its successor has caught up over that link.
-- **Status.** Open. A possible fix: hand over once if a standing queue lasts, and hold proposals or step down if the transfer times out.
-- **Test.** `TestLeaderWhoseSlowLinkIsSaturatedHandsOver`, marked as expected to fail. Its leader finds itself impaired, so it shows the second cause
-  only.
+- **Fix.** The same as for lost packets: the followers [measure the links between them](../../design/leader-progress.md), which tells a slow link from a load that any link would queue.
+  In the original case no write failed in the last 15 s (measured).
+- **Tests.** `TestLeaderWhoseSlowLinkIsSaturatedHandsOver`, and `TestLateCommitsCauseNoHandoverUnlessAFollowerWouldBeFaster` for the opposite.

@@ -5,6 +5,9 @@
 - **Symptom.** At 40 disk reads a second, the leader had not changed after 40 s.
 - **Cause.** `isStorageStalled` and the comparison of disks watch only the log's writes and the apply executor. All read workers wait for the disk,
   and cached keys wait behind them.
-- **Status.** Open. A possible fix: track the age of the oldest pending read, and treat it like that of a log write.
-- **Test.** `TestLeaderWhoseDiskIsSlowOnlyForReadsHandsOver`, marked as expected to fail. It delays the tasks of the read workers, because a simulated
-  file cannot block. A fix that times single disk reads needs another fault.
+- **Fix.** A leader whose reads [wait for 300 ms or fail](../../design/leader-progress.md) hands over. In the original case no operation failed (measured).
+- **Why the puts failed,** from reading. Tasks past their deadline ended at once and lowered the expected time of a read, so cold reads ran on the apply executor.
+  Such tasks no longer count, and no read runs there while an earlier one is 10 ms old.
+- **One failed read failed the rest of its request:** a table with 3% of the keys failed 84% of the gets. The halves of a failed request now run apart, until only the unreadable operations fail.
+- **Tests.** `TestLeaderWhoseDiskIsSlowOnlyForReadsHandsOver`, `TestLeaderWhoseReadsAreLateHandsOver`, `TestLeaderThatAppliesSlowerThanItsFollowersHandsOver`,
+  `TestReadsLeaveTheApplyExecutorWhileTheWorkersWait` and `TestFailedReadFailsNoOtherReadOfItsRequest`.

@@ -237,8 +237,14 @@ type PeerReport struct {
 	PaceSignal uint32 `protobuf:"varint,30,opt,name=pace_signal,json=paceSignal,proto3" json:"pace_signal,omitempty"`
 	// Only in a leader's queries.
 	SnapshotRequest *SnapshotRequest `protobuf:"bytes,31,opt,name=snapshot_request,json=snapshotRequest,proto3" json:"snapshot_request,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The receiver should measure its links to the other followers. Only in a leader's queries, from cluster version 5 on.
+	RequestsLinkProbe bool `protobuf:"varint,32,opt,name=requests_link_probe,json=requestsLinkProbe,proto3" json:"requests_link_probe,omitempty"`
+	// Zeros that make a query such a probe.
+	Padding []byte `protobuf:"bytes,33,opt,name=padding,proto3" json:"padding,omitempty"`
+	// The time in which a recent probe reached a quorum without the leader, or zero. Only in replies.
+	LinkProbeUs   uint64 `protobuf:"varint,34,opt,name=link_probe_us,json=linkProbeUs,proto3" json:"link_probe_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PeerReport) Reset() {
@@ -409,6 +415,27 @@ func (x *PeerReport) GetSnapshotRequest() *SnapshotRequest {
 		return x.SnapshotRequest
 	}
 	return nil
+}
+
+func (x *PeerReport) GetRequestsLinkProbe() bool {
+	if x != nil {
+		return x.RequestsLinkProbe
+	}
+	return false
+}
+
+func (x *PeerReport) GetPadding() []byte {
+	if x != nil {
+		return x.Padding
+	}
+	return nil
+}
+
+func (x *PeerReport) GetLinkProbeUs() uint64 {
+	if x != nil {
+		return x.LinkProbeUs
+	}
+	return 0
 }
 
 // Asks a follower to send a snapshot in its leader's place.
@@ -598,7 +625,7 @@ const file_replication_proto_rawDesc = "" +
 	"\n" +
 	"demoted_id\x18\t \x01(\x04R\tdemotedId\x12#\n" +
 	"\rabandoned_ids\x18\n" +
-	" \x03(\x04R\fabandonedIds\"\xa8\x06\n" +
+	" \x03(\x04R\fabandonedIds\"\x96\a\n" +
 	"\n" +
 	"PeerReport\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x18\n" +
@@ -629,7 +656,10 @@ const file_replication_proto_rawDesc = "" +
 	"\fis_confirmed\x18\x11 \x01(\bR\visConfirmed\x12\x1f\n" +
 	"\vpace_signal\x18\x1e \x01(\rR\n" +
 	"paceSignal\x12G\n" +
-	"\x10snapshot_request\x18\x1f \x01(\v2\x1c.hollowbrook.SnapshotRequestR\x0fsnapshotRequest\"A\n" +
+	"\x10snapshot_request\x18\x1f \x01(\v2\x1c.hollowbrook.SnapshotRequestR\x0fsnapshotRequest\x12.\n" +
+	"\x13requests_link_probe\x18  \x01(\bR\x11requestsLinkProbe\x12\x18\n" +
+	"\apadding\x18! \x01(\fR\apadding\x12\"\n" +
+	"\rlink_probe_us\x18\" \x01(\x04R\vlinkProbeUs\"A\n" +
 	"\tAdmission\x12\f\n" +
 	"\bADMITTED\x10\x00\x12\v\n" +
 	"\aPENDING\x10\x01\x12\v\n" +

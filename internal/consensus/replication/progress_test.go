@@ -1,0 +1,253 @@
+package replication
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
+	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
+)
+
+const maxPacketSize = 1400
+
+func getTransferTime(sent simworld.Frame, bytesPerSecond int) time.Duration {
+	return time.Duration(len(sent.Payload)) * time.Second / time.Duration(bytesPerSecond)
+}
+
+// checkHandover runs runLoad repeatedly for up to 15 s, until another replica than leader leads.
+func (g *testGroup) checkHandover(leader *testNode, runLoad func()) error {
+	for deadline := g.world.Now() + 15*time.Second; g.world.Now() < deadline; runLoad() {
+		if current := g.findLeader(); current != nil && current != leader {
+			return nil
+		}
+	}
+	return errors.New("the same replica leads after 15 s")
+}
+
+// The leader's port drops each full packet, so TCP never delivers its frame or those behind it. Heartbeats pass.
+func TestLeaderThatLosesLargePacketsIsReplaced(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, 1, 3, Limits{})
+	leader, _ := g.getRoles()
+	g.world.Intercept = func(sent simworld.Frame) simworld.Fate {
+		if len(sent.Payload) > maxPacketSize && (sent.From == leader.getName() || sent.To == leader.getName()) {
+			return simworld.Fate{Delay: time.Hour}
+		}
+		return simworld.Fate{}
+	}
+	violation := g.checkHandover(leader, func() {
+		leader.propose(2 * maxPacketSize)
+		g.world.RunFor(100 * time.Millisecond)
+	})
+	require.NoError(t, violation)
+	g.commit()
+}
+
+// Only the leader's link is slow. Its switch queues up to maxQueueDelay, and further entries wait in their sockets.
+func TestLeaderWhoseSlowLinkIsSaturatedHandsOver(t *testing.T) {
+	t.Parallel()
+	const bytesPerSecond, maxQueueDelay = 1_250_000, 120 * time.Millisecond
+	g := newGroup(t, 1, 3, Limits{})
+	leader, _ := g.getRoles()
+	g.world.RunFor(time.Second)
+	var idleTime time.Duration
+	g.world.Intercept = func(sent simworld.Frame) simworld.Fate {
+		if sent.From != leader.getName() {
+			return simworld.Fate{}
+		}
+		idleTime = max(idleTime, g.world.Now()) + getTransferTime(sent, bytesPerSecond)
+		delay := idleTime - g.world.Now()
+		if len(sent.Payload) <= maxPacketSize {
+			delay = min(delay, maxQueueDelay)
+		}
+		return simworld.Fate{Delay: delay, ReportsProgress: true}
+	}
+	writes := make([]*testWrite, 16)
+	violation := g.checkHandover(leader, func() {
+		for index, write := range writes {
+			if write == nil || write.isDone {
+				writes[index] = leader.propose(100_000)
+			}
+			g.world.RunFor(30 * time.Millisecond)
+		}
+	})
+	require.NoError(t, violation)
+	g.commit()
+}
+
+// dropLargePackets blocks each connection of a node that isAffected at its first large frame.
+func (g *testGroup) dropLargePackets(isAffected func(name string) bool) {
+	g.world.Intercept = func(sent simworld.Frame) simworld.Fate {
+		if len(sent.Payload) > maxPacketSize && (isAffected(sent.From) || isAffected(sent.To)) {
+			return simworld.Fate{Delay: time.Hour}
+		}
+		return simworld.Fate{}
+	}
+}
+
+// limitLinks gives each node that isAffected one outgoing link of bytesPerSecond. Small frames wait at most 120 ms.
+func (g *testGroup) limitLinks(isAffected func(name string) bool, bytesPerSecond int) {
+	idleTimes := map[string]time.Duration{}
+	g.world.Intercept = func(sent simworld.Frame) simworld.Fate {
+		if !isAffected(sent.From) {
+			return simworld.Fate{}
+		}
+		idleTimes[sent.From] = max(idleTimes[sent.From], g.world.Now()) + getTransferTime(sent, bytesPerSecond)
+		delay := idleTimes[sent.From] - g.world.Now()
+		if len(sent.Payload) <= maxPacketSize {
+			delay = min(delay, 120*time.Millisecond)
+		}
+		return simworld.Fate{Delay: delay, ReportsProgress: true}
+	}
+}
+
+// countLeaderChanges keeps writeCount writes of size in flight for duration, and calls handleStep every 50 ms.
+func (g *testGroup) countLeaderChanges(duration time.Duration, writeCount, size int, handleStep func()) (count int) {
+	writes := make([]*testWrite, writeCount)
+	previous := g.findLeader()
+	for endTime := g.world.Now() + duration; g.world.Now() < endTime; g.world.RunFor(50 * time.Millisecond) {
+		handleStep()
+		leader := g.findLeader()
+		if leader == nil {
+			continue
+		}
+		if leader != previous {
+			count++
+			previous = leader
+		}
+		for index, write := range writes {
+			if write == nil || write.isDone {
+				writes[index] = leader.propose(size)
+			}
+		}
+	}
+	return count
+}
+
+// The fault moves to each new leader, so the third one has only successors that avoid leading.
+func TestEachLeaderThatCommitsNothingIsReplaced(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		g := newGroup(t, seed, 3+2*int(seed%2), Limits{})
+		for range 4 {
+			leader, _ := g.getRoles()
+			g.dropLargePackets(func(name string) bool { return name == leader.getName() })
+			leader.propose(2 * maxPacketSize)
+			require.Less(t, g.measureOutage(func() {}), 4500*time.Millisecond, "seed %d", seed)
+			require.NotSame(t, leader, g.findLeader())
+			g.world.Intercept = nil
+			g.waitUntilConverged()
+		}
+	}
+}
+
+// One follower receives an uncommitted entry just before the election, and so refuses its vote to the other.
+func TestForcedTransferToTheShorterLogElectsTheOtherFollower(t *testing.T) {
+	t.Parallel()
+	for index := range 2 {
+		g := newGroup(t, 1, 3, Limits{})
+		leader, followers := g.getRoles()
+		ahead := followers[index].replica
+		var firstAppend *raftpb.Message
+		g.interceptFrames(func(f *frame) simworld.Fate {
+			switch {
+			case f.message.GetType() == raftpb.MsgTimeoutNow:
+				ahead.submit(func() { ahead.raft.StepPeerMessage(firstAppend) })
+				return simworld.Fate{Delay: 10 * time.Millisecond}
+			case f.from == leader.id && f.message.GetType() == raftpb.MsgApp:
+				if f.to == ahead.id && firstAppend == nil && len(f.message.GetEntries()) > 0 {
+					firstAppend = f.message
+				}
+				return simworld.Fate{Delay: time.Hour}
+			}
+			return simworld.Fate{Drop: f.to == leader.id && f.message.GetType() == raftpb.MsgAppResp}
+		})
+		leader.propose(2 * maxPacketSize)
+		g.waitUntil("the longer log leads", 3*time.Second, func() bool { return g.findLeader() == followers[index] })
+	}
+}
+
+func TestLateCommitsCauseNoHandoverUnlessAFollowerWouldBeFaster(t *testing.T) {
+	t.Parallel()
+	const bytesPerSecond, writeCount, size = 1_250_000, 8, 100_000
+	isAny := func(string) bool { return true }
+	for name, test := range map[string]struct {
+		injectFault   func(g *testGroup, followers []*testNode)
+		expectedCount int
+	}{
+		"all links are slow":           {func(g *testGroup, _ []*testNode) { g.limitLinks(isAny, bytesPerSecond) }, 0},
+		"all links drop large packets": {func(g *testGroup, _ []*testNode) { g.dropLargePackets(isAny) }, 0},
+		"the followers sync slowly": {func(_ *testGroup, followers []*testNode) {
+			for _, follower := range followers {
+				follower.syncLatency = 800 * time.Millisecond
+			}
+		}, 0},
+		"the followers cannot reach each other": {func(g *testGroup, followers []*testNode) {
+			followers[0].setDisconnected(followers[1], true)
+			leaderName := g.findLeader().getName()
+			g.dropLargePackets(func(name string) bool { return name == leaderName })
+		}, 0},
+		"the link of any leader is busy": {func(g *testGroup, _ []*testNode) {
+			g.limitLinks(func(name string) bool {
+				return g.findLeader() != nil && name == g.findLeader().getName()
+			}, bytesPerSecond)
+		}, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			g := newGroup(t, 1, 3, Limits{})
+			_, followers := g.getRoles()
+			test.injectFault(g, followers)
+			require.Equal(t, test.expectedCount, g.countLeaderChanges(20*time.Second, writeCount, size, func() {}))
+		})
+	}
+}
+
+func TestLeaderWhoseReadsAreLateHandsOver(t *testing.T) {
+	t.Parallel()
+	delayReads := func(delay time.Duration) func(*testNode) {
+		return func(node *testNode) { node.readProgress.OldestStartTime = node.process.Monotonic() - delay }
+	}
+	for name, test := range map[string]struct {
+		updateProgress func(*testNode)
+		// firstCount is the changes if only the first leader is affected, and anyCount if each one is.
+		firstCount, anyCount int
+	}{
+		"reads take 100 ms": {delayReads(100 * time.Millisecond), 0, 0},
+		"reads take 1 s":    {delayReads(time.Second), 1, 1},
+		"reads fail":        {func(node *testNode) { node.readProgress.FailureCount++ }, 1, 2},
+		"a read never ends": {func(node *testNode) { node.readProgress.OldestStartTime = time.Nanosecond }, 1, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for isAnyAffected, expectedCount := range map[bool]int{false: test.firstCount, true: test.anyCount} {
+				g := newGroup(t, 1, 3, Limits{})
+				g.world.RunFor(2 * time.Second)
+				first := g.findLeader()
+				count := g.countLeaderChanges(minAvoidanceTicks*timing.RaftTick, 0, 0, func() {
+					if leader := g.findLeader(); leader == first || isAnyAffected && leader != nil {
+						test.updateProgress(leader)
+					}
+				})
+				require.Equal(t, expectedCount, count, "any leader is affected: %t", isAnyAffected)
+			}
+		})
+	}
+}
+
+func TestLeaderThatAppliesSlowerThanItsFollowersHandsOver(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, 1, 3, Limits{})
+	leader, _ := g.getRoles()
+	leader.process.TaskDelay = func(executorName string) time.Duration {
+		if executorName == "apply" {
+			return 500 * time.Millisecond
+		}
+		return 0
+	}
+	require.Equal(t, 1, g.countLeaderChanges(10*time.Second, 4, 1, func() {}))
+}
