@@ -1,0 +1,37 @@
+package archive
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/client"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
+)
+
+// The put fails before its AbsentFrom, and the writer examines that result after it.
+func TestSlowRestoreKeepsADeleteLongBeforeTheExpiry(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	target := startCluster(t, 1)
+	_, err := target.Data.Put(ctx, "deleted", []byte("bad"), client.WithTTL(time.Hour))
+	require.NoError(t, err)
+	live := scanEntries(t, target.Data)["deleted"]
+	_, err = target.Data.Delete(ctx, live.Key)
+	require.NoError(t, err)
+	const flushDelay = time.Second
+	live.ExpiresAt = time.Now().Add(maxClockDifference + flushDelay)
+
+	c := comparison{cluster: target.Cluster, writer: target.NewWriter(wire.FencingToken{}), startTime: time.Now()}
+	require.NoError(t, c.restoreRecord(ctx, wire.Record{Key: []byte(live.Key), Value: []byte("archived")}, &live))
+	time.Sleep(flushDelay)
+	require.NoError(t, c.writer.Flush(ctx))
+	var violation error
+	if len(scanValues(t, target.Data)) > 0 {
+		violation = errors.New("the key is restored, although it was deleted over maxClockDifference before its expiry")
+	}
+	knownbug.ExpectFailure(t, "prefix-restore-undoes-delete", "the key is restored", violation)
+}
