@@ -1,0 +1,91 @@
+package watch
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
+	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
+)
+
+// resaleSource is one group on which a hold expires in each millisecond, and a write then sets "sale" with that time as
+// its revision. A scan and a search for the present take leaderDelay, and a poll for events takes pollDelay.
+type resaleSource struct {
+	heldSource
+	world *simworld.World
+}
+
+// resaleScanner answers a scan with the holds of source.
+type resaleScanner struct {
+	dispatch.Submitter
+	source resaleSource
+}
+
+const (
+	leaderDelay     = time.Millisecond
+	pollDelay       = 5 * time.Millisecond
+	resaleHoldCount = 1000
+)
+
+func (s resaleSource) ReadChanges(request *pb.ReadChangesRequest, done func(*pb.ReadChangesResponse, error)) {
+	asked, delay := request.Pieces[0], pollDelay
+	if asked.Position == 0 {
+		delay = leaderDelay
+	}
+	s.executor.After(delay, func() {
+		nowMs := s.world.Now().Milliseconds()
+		stamp := uint64(wire.GetTimeStamp(nowMs))
+		piece := &pb.FeedPiece{Span: asked.Span, Position: stamp, Watermark: stamp, TimeMs: nowMs, Group: 1}
+		response := &pb.ReadChangesResponse{Pieces: []*pb.FeedPiece{piece}, NowMs: nowMs}
+		if asked.Position != 0 && asked.Position < stamp {
+			sale := wire.Event{Record: wire.Record{Key: []byte("sale"), Revision: uint64(nowMs)}, Stamp: wire.Stamp(stamp)}
+			response.Blocks = sale.Append(wire.BeginBlock(nil, sale.Stamp), sale.Stamp)
+			wire.EndBlock(response.Blocks)
+		}
+		done(response, nil)
+	})
+}
+
+func (s resaleScanner) Submit(_ *wire.Operation, _ time.Duration, callback dispatch.Callback, token uint64) error {
+	s.source.executor.After(leaderDelay, func() {
+		page := wire.AppendBytes(nil, nil) // The scan has no resume key.
+		for expiryMs := s.source.world.Now().Milliseconds() + 1; expiryMs <= resaleHoldCount; expiryMs++ {
+			hold := wire.Record{Key: fmt.Appendf(nil, "hold/%04d", expiryMs), Revision: 1, ExpiresAt: expiryMs}
+			page = hold.Append(page)
+		}
+		callback(token, &wire.Result{Status: wire.StatusOK, Value: page}, nil)
+	})
+	return nil
+}
+
+func TestSnapshotHasNoRecordThatExpiredBeforeOneOfItsWrites(t *testing.T) {
+	world := simworld.NewWorld(1)
+	process := world.NewProcess("client", transport.RoleRead)
+	source := resaleSource{heldSource: heldSource{executor: process.NewExecutor("watch")}, world: world}
+	config := &Config{
+		Platform: process, Executor: source.executor, Source: source, Submitter: resaleScanner{source: source},
+		Stamps: &wire.StampTracker{}, Timeout: time.Second,
+	}
+	var records []wire.Record
+	NewSnapshotCall(config, keyspace.Span{}).Next(func(snapshot Snapshot, err error) {
+		require.NoError(t, err)
+		records = snapshot.Records
+	})
+	require.True(t, world.RunUntil(func() bool { return len(records) > 0 }, time.Second))
+	firstHold, sale := records[0], records[len(records)-1]
+	require.Equal(t, "sale", string(sale.Key))
+	var violation error
+	if firstHold.ExpiresAt <= int64(sale.Revision) {
+		violation = fmt.Errorf("the snapshot has an expired hold of %d ms, and a write of %d ms",
+			firstHold.ExpiresAt, sale.Revision)
+	}
+	knownbug.ExpectFailure(t, "snapshot-keeps-expired-hold", "has an expired hold", violation)
+}
