@@ -62,6 +62,8 @@ type Config struct {
 	// GetStateSize returns the approximate bytes of a snapshot, which bound the log that a leader
 	// keeps for a follower. It must not block on disk. The default reports 0.
 	GetStateSize func() int64
+	// GetMinStateSize returns the part of that which a receiver must store. The default is GetStateSize.
+	GetMinStateSize func() int64
 	// GetMaxStateSize returns the bytes of the largest state that the disk could hold in place of the current one. It
 	// may block on disk. If it is nil, [ErrStateFillsDisk] never occurs.
 	GetMaxStateSize func() int64

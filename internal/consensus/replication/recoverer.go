@@ -43,7 +43,7 @@ func (r *recoverer) newReport(nonce uint64) *pb.PeerReport {
 		LastTerm: r.raft.Last.Term, DirectoryId: r.config.Holders.DirectoryID,
 		Incomplete: r.recovery.IsIncomplete(), Joined: r.raft.IsStarted(), Leader: r.isLeader(),
 		RebuildIndex: r.receiver.getRebuildIndex(), ReceivesSnapshot: r.receiver.isReceiving(),
-		StateBytes: uint64(r.retention.disk.stateBytes), AwaitsCatalog: r.campaigner.awaitsConfirmation(),
+		StateBytes: uint64(r.retention.disk.minStateBytes), AwaitsCatalog: r.campaigner.awaitsConfirmation(),
 	}
 }
 

@@ -47,8 +47,8 @@ func (c *core) getMinLogBytes() int64 {
 
 // diskState is the latest measurement of the disk.
 type diskState struct {
-	stateBytes, maxStateBytes int64
-	isLow, isMeasuring        bool
+	stateBytes, minStateBytes, maxStateBytes int64
+	isLow, isMeasuring                       bool
 }
 
 // logRetention decides how much of the log is kept.
@@ -69,6 +69,10 @@ func (l *logRetention) measureDisk() {
 	var measured diskState
 	l.offload(l.snapshotExecutor, func() error {
 		measured.stateBytes = l.config.getStateSize()
+		measured.minStateBytes = measured.stateBytes
+		if l.config.GetMinStateSize != nil {
+			measured.minStateBytes = l.config.GetMinStateSize()
+		}
 		if l.config.GetMaxStateSize != nil {
 			measured.maxStateBytes = l.config.GetMaxStateSize()
 		}

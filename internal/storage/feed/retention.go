@@ -187,3 +187,18 @@ func (s *Set) LoadDiskState(encoded []byte) error {
 	}
 	return nil
 }
+
+// SkipMissingChunks follows LoadDiskState, and makes each feed begin with its first stored chunk. findStart returns the
+// Start of the first one after position, or [MaxChunkStamp].
+func (s *Set) SkipMissingChunks(findStart func(id uint64, position wire.Stamp) wire.Stamp) {
+	for _, log := range s.logs {
+		if len(log.segments) == 0 {
+			continue
+		}
+		start := min(findStart(log.ID, log.diskFloor), log.writtenStamp)
+		for len(log.segments) > 0 && log.segments[0].endStamp <= start {
+			log.dropSegment()
+		}
+		log.diskFloor = max(log.diskFloor, start)
+	}
+}

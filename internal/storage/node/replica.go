@@ -95,6 +95,7 @@ func openReplica(n *Node, stored identity.Identity) (*replica, error) {
 		IsDiskExhausted: r.store.IsDiskExhausted, CountClientFrames: r.countClientFrames,
 		HasManyDetours:       r.node.detours.forwarder.HasManyDetours,
 		GetStateSize:         r.store.GetSnapshotSize,
+		GetMinStateSize:      r.store.GetMinSnapshotSize,
 		CanDelegateSnapshots: func() bool { return version.TableSnapshots.IsEnabled(r.store.Settings().ClusterVersion) },
 		CanProbeLinks:        func() bool { return version.LinkProbes.IsEnabled(r.store.Settings().ClusterVersion) },
 		GetReadProgress:      r.data.GetReadProgress,

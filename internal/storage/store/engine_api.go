@@ -82,6 +82,9 @@ func (s *Store) OpenSnapshot() (statemachine.SnapshotReader, error) {
 // GetSnapshotSize is [engine.Engine.GetSnapshotSize].
 func (s *Store) GetSnapshotSize() int64 { return s.engine.GetSnapshotSize() }
 
+// GetMinSnapshotSize is [engine.Engine.GetMinSnapshotSize].
+func (s *Store) GetMinSnapshotSize() int64 { return s.engine.GetMinSnapshotSize() }
+
 // BeginRestore implements [statemachine.StateMachine].
 func (s *Store) BeginRestore(position statemachine.Position) (statemachine.SnapshotWriter, error) {
 	return s.engine.BeginRestore(position)

@@ -15,7 +15,7 @@ import (
 // The key of a chunk is [layout.FeedPrefix], and then its feed's ID, Stamp, Start and Watermark in 8 big-endian bytes
 // each. The value is its blocks.
 const (
-	chunkStampOffset     = 1 + 8
+	chunkStampOffset     = layout.BlobSeriesSize
 	chunkStartOffset     = chunkStampOffset + 8
 	chunkWatermarkOffset = chunkStartOffset + 8
 	chunkKeySize         = chunkWatermarkOffset + 8
@@ -62,6 +62,16 @@ func (s chunkSource) Trim(excessBytes int64) (deletedSpans []keyspace.Span) {
 		deletedSpans = append(deletedSpans, getChunkSpan(deletion.ID, 0, deletion.EndStamp))
 	}
 	return deletedSpans
+}
+
+func (s chunkSource) SkipMissing(findFirstKey func(keyspace.Span) []byte) {
+	s.feeds.SkipMissingChunks(func(feedID uint64, position wire.Stamp) wire.Stamp {
+		key := findFirstKey(getChunkSpan(feedID, position+1, feed.MaxChunkStamp))
+		if len(key) != chunkKeySize {
+			return feed.MaxChunkStamp
+		}
+		return wire.Stamp(binary.BigEndian.Uint64(key[chunkStartOffset:]))
+	})
 }
 
 // getChunkSpan returns the keys of the chunks of feedID whose Stamp is from first to last.

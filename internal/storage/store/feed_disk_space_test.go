@@ -1,12 +1,19 @@
 package store
 
 import (
+	"errors"
 	"fmt"
+	"io"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine"
+	"github.com/hollowbrook/hollowbrook/internal/testing/smalldisk"
 )
 
 func TestTablesOfAFeedWhoseKeysAreDeletedAreMerged(t *testing.T) {
@@ -23,4 +30,129 @@ func TestTablesOfAFeedWhoseKeysAreDeletedAreMerged(t *testing.T) {
 	names, err := r.disk.List("store/pebble")
 	require.NoError(t, err)
 	require.LessOrEqual(t, strings.Count(strings.Join(names, " "), ".sst"), maxTableCount)
+}
+
+// writeLargeEvents overwrites one key with count values of 100 KiB, at 2 MiB a second.
+func (r *testReplica) writeLargeEvents(count int) {
+	for range count {
+		r.write(newPut("k", strings.Repeat("v", 100<<10)))
+		r.world.RunFor(50 * time.Millisecond)
+	}
+}
+
+// requireEventsFromFloor requires that r refuses only the positions before its oldest event, and has one event for each
+// stamp from there to its own. It returns their number.
+func (r *testReplica) requireEventsFromFloor(start wire.Stamp) (count int) {
+	position := start
+	for r.readChanges(position).isExpired {
+		position++
+	}
+	for floor := position; position < r.Stamp(); {
+		read := r.readChanges(position)
+		require.False(r.t, read.isExpired)
+		count += len(read.events)
+		require.Greater(r.t, wire.Stamp(read.Position), position)
+		position = wire.Stamp(read.Position)
+		require.EqualValues(r.t, position-floor, count)
+	}
+	return count
+}
+
+func mountDisk(disk *smalldisk.Disk) func(*Config) {
+	return func(config *Config) { config.FS = disk.Mount(config.FS) }
+}
+
+func TestSnapshotIsInstalledOnADiskThatHoldsOnlyItsKeys(t *testing.T) {
+	t.Parallel()
+	const eventCount = 300
+	source := newTestReplica(t, 1)
+	start := source.startFeed(time.Hour)
+	source.writeLargeEvents(eventCount)
+	source.writeCheckpoint()
+	require.Less(t, source.GetMinSnapshotSize(), source.GetSnapshotSize()/20)
+	position, data := source.readSnapshot()
+	for capacity, minCount := range map[int64]int{4 << 20: 0, 16 << 20: 80, 64 << 20: eventCount} {
+		disk := smalldisk.New(capacity)
+		target := newTestReplica(t, 1, mountDisk(disk))
+		writer, err := target.stageSnapshot(position, data, 1<<20)
+		require.NoError(t, err)
+		require.NoError(t, writer.Install())
+		require.Len(t, target.getValue("k"), 100<<10)
+		count := target.requireEventsFromFloor(start)
+		require.GreaterOrEqual(t, count, minCount)
+		require.Zero(t, disk.FailureCount.Load(), "the snapshot has filled the disk")
+		require.NoError(t, target.Close())
+		target.open()
+		require.Equal(t, count, target.requireEventsFromFloor(start))
+	}
+}
+
+// fillDiskWithEvents returns a replica whose disk has dropped its oldest events, and the start of its feed.
+func fillDiskWithEvents(t *testing.T) (*testReplica, wire.Stamp) {
+	r := newTestReplica(t, 1, mountDisk(smalldisk.New(48<<20)))
+	start := r.startFeed(time.Hour)
+	r.writeLargeEvents(500)
+	r.writeCheckpoint()
+	require.True(t, r.readChanges(start).isExpired, "the events have not filled the disk")
+	require.False(t, r.IsDiskFull())
+	return r, start
+}
+
+// The snapshot's receiver is slow, so the sender has not reached the events.
+func TestOnlyTheOldestEventsAreDroppedDuringASnapshot(t *testing.T) {
+	t.Parallel()
+	require.Positive(t, checkEventsDuringSnapshot(t, 100))
+	require.Zero(t, checkEventsDuringSnapshot(t, 200), "the disk holds 200 events")
+}
+
+// checkEventsDuringSnapshot writes eventCount events before it reads a snapshot, and returns the events of that.
+func checkEventsDuringSnapshot(t *testing.T, eventCount int) int {
+	r, start := fillDiskWithEvents(t)
+	snapshot, err := r.OpenSnapshot()
+	require.NoError(t, err)
+	defer func() { require.NoError(t, snapshot.Close()) }()
+	initialBytes := r.GetFeedStats().DiskBytes
+	initialCount := r.requireEventsFromFloor(start)
+	r.writeLargeEvents(eventCount)
+	require.Greater(t, r.GetFeedStats().DiskBytes, initialBytes/2)
+	require.False(t, r.IsDiskFull())
+
+	data, err := io.ReadAll(snapshot)
+	require.NoError(t, err)
+	target := newTestReplica(t, 1)
+	writer, err := target.stageSnapshot(snapshot.Position(), data, 1000)
+	require.NoError(t, err)
+	require.NoError(t, writer.Install())
+	count := target.requireEventsFromFloor(start)
+	require.Less(t, count, initialCount)
+	return count
+}
+
+func TestOldEventsOfALaggingReplicaGiveWayToASnapshot(t *testing.T) {
+	t.Parallel()
+	target, start := fillDiskWithEvents(t)
+	source := newTestReplica(t, 1)
+	source.startFeed(time.Hour)
+	source.writeLargeEvents(600)
+	source.writeCheckpoint()
+	position, data := source.readSnapshot()
+	writer, err := target.BeginRestore(position)
+	require.NoError(t, err)
+	for piece := range slices.Chunk(data, 1<<20) {
+		_, err = writer.Write(piece)
+		require.NoError(t, err)
+		target.world.RunFor(100 * time.Millisecond)
+	}
+	require.NoError(t, errors.Join(writer.Finish(), writer.Install()))
+	require.Greater(t, target.requireEventsFromFloor(start), 200)
+}
+
+func TestPinHoldsNoEvents(t *testing.T) {
+	t.Parallel()
+	r, _ := fillDiskWithEvents(t)
+	r.commitMarker(1)
+	initialBytes := r.GetFeedStats().DiskBytes
+	r.writeLargeEvents(400)
+	require.Greater(t, r.GetFeedStats().DiskBytes, initialBytes/2)
+	require.NoError(t, r.engine.ReadPin(1, func(*engine.PinReader) error { return nil }))
 }

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"time"
 
@@ -42,6 +43,9 @@ type BlobSource interface {
 	Trim(excessBytes int64) []keyspace.Span
 	// Freeze returns the next batch. In a checkpoint it follows Trim, and precedes [Owner.EncodeMetadata].
 	Freeze() BlobBatch
+	// SkipMissing follows [Owner.LoadMetadata], whose oldest blobs a snapshot may have omitted. findFirstKey returns the
+	// first stored key of a span, or nil.
+	SkipMissing(findFirstKey func(keyspace.Span) []byte)
 }
 
 const (
@@ -69,10 +73,10 @@ func (e *Engine) getUnwrittenBlobBytes() (size int) {
 	return size + e.config.Blobs.GetUnfrozenBytes()
 }
 
-// getExcessBlobBytes returns by how much the space for writes is below the base reserve. Blobs give way from there on,
-// so before any write is refused.
+// getExcessBlobBytes returns by how much the space for writes is below the base reserve, once an incoming snapshot is
+// complete. Blobs give way from there on, so before any write is refused.
 func (e *Engine) getExcessBlobBytes() int64 {
-	return 2*e.diskSpace.Load().deleteReserve - e.writableBytes.Load()
+	return 2*e.diskSpace.Load().deleteReserve + e.incomingBytes.Load() - e.writableBytes.Load()
 }
 
 // freezeBlobs also makes room for the writes until the next checkpoint has ended, if those are like the ones of c.
@@ -198,6 +202,22 @@ func (e *Engine) writeBlobBatch(batch *BlobBatch) error {
 		e.maintainCache()
 		return nil
 	})
+}
+
+// skipMissingBlobs follows the load of the owner's metadata.
+func (e *Engine) skipMissingBlobs() (err error) {
+	if e.config.Blobs == nil {
+		return nil
+	}
+	e.config.Blobs.SkipMissing(func(span keyspace.Span) (key []byte) {
+		disk := e.database.newReader(span)
+		if disk.First() {
+			key = bytes.Clone(disk.Key())
+		}
+		err = errors.Join(err, disk.close())
+		return key
+	})
+	return err
 }
 
 // VisitBlobs calls visit for the stored blobs of span in key order, until it returns false. The value is valid during

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/durable"
 	"github.com/hollowbrook/hollowbrook/internal/base/invariants"
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
@@ -140,6 +141,9 @@ func (e *Engine) endWriteBack(c *checkpoint, err error) {
 			e.config.Logger.Error("checkpoint failed; writes are refused until it succeeds", "index", c.position.Index, "error",
 				err)
 		}
+		if durable.IsOutOfSpace(err) {
+			e.removeQuarantine()
+		}
 		e.background.After(maintenanceInterval, func() { e.startWriteBack(c) })
 	}
 }
@@ -157,10 +161,11 @@ func (e *Engine) changeDisk(change func() error) error {
 
 func (e *Engine) finishCheckpoint(c *checkpoint) {
 	position := c.position // A pointer into c would keep its layer in memory.
-	if durable := e.DurablePosition(); invariants.Enabled && position.Index < durable.Index {
-		invariants.Fail("checkpoint at index %d follows one at index %d", position.Index, durable.Index)
+	if previous := e.DurablePosition(); invariants.Enabled && position.Index < previous.Index {
+		invariants.Fail("checkpoint at index %d follows one at index %d", position.Index, previous.Index)
 	}
 	e.durableRule.Store(new(c.rule))
+	e.omitDeletedBlobs(c.deletedBlobs)
 	e.requestFileRemoval()
 	e.compactor.request()
 	if e.checkpointCount.Add(1) == 1 {

@@ -89,7 +89,7 @@ func checkCorruptionMarker(config Config) error {
 }
 
 // quarantineDatabase renames the database's directory. The files may be the last copy of some data,
-// so they stay until a snapshot, or a checkpoint of the replayed log, has replaced them.
+// so they stay until a snapshot, or a checkpoint of the replayed log, has replaced them or needs their space.
 func quarantineDatabase(config Config, cause error) error {
 	quarantine, err := selectQuarantineDirectory(config)
 	if err == nil {
@@ -129,7 +129,7 @@ func selectQuarantineDirectory(config Config) (string, error) {
 	return getQuarantineDirectory(config), err
 }
 
-// removeQuarantine removes the damaged files of an earlier run, once the database holds the group's state.
+// removeQuarantine removes the damaged files of an earlier run, for which the group has supplied a replacement.
 func (e *Engine) removeQuarantine() {
 	if err := durable.RemoveDirectory(e.config.FS, getQuarantineDirectory(e.config)); err != nil {
 		e.config.Logger.Warn("damaged files were not removed", "error", err)

@@ -81,12 +81,6 @@ func (e *Engine) checkDiskSpace() {
 	e.publishDiskState()
 }
 
-// measureFreeBytes returns the free space without regard to the reserves.
-func (e *Engine) measureFreeBytes() int64 {
-	e.checkDiskSpace()
-	return e.diskSpace.Load().freeBytes
-}
-
 // estimateUnwrittenBytes returns the disk space that the changes since the last durable checkpoint need. A
 // layer also holds records that were only read, and the log also those that were overwritten, so the smaller
 // size counts. The caller holds the mutex.

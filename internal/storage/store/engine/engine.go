@@ -139,6 +139,8 @@ type Engine struct {
 	entryValueBytes int
 	// writableBytes is that of diskSpace, less the entries since its measurement.
 	writableBytes atomic.Int64
+	// incomingBytes is what the staged snapshot has yet to write.
+	incomingBytes atomic.Int64
 	// unreclaimedBytes is the entries on a critical disk whose garbage the compactor has yet to examine.
 	unreclaimedBytes int64
 	// logSizeFactor and checkpointDeadline, a monotonic time, are set by scheduleCheckpoint.
@@ -202,7 +204,11 @@ func openFiles(config Config, owner Owner, readAhead *readAhead) (*Engine, error
 		return nil, err
 	}
 	e.database.refreshIndex(nil) // The replica then neither replays nor leads with a cold index.
-	err = errors.Join(e.loadCheckpoint(), e.pins.load(e))
+	err = e.loadCheckpoint()
+	if err == nil {
+		e.checkDiskSpace() // The margins of the pins depend on it.
+	}
+	err = errors.Join(err, e.pins.load(e))
 	if failure := e.failure.Load(); failure != nil { // Loading an index reports damage only there.
 		err = *failure
 	}
@@ -230,6 +236,9 @@ func (e *Engine) loadCheckpoint() error {
 		err = e.owner.LoadMetadata(metadata)
 	}
 	err = errors.Join(err, disk.close())
+	if err == nil {
+		err = e.skipMissingBlobs()
+	}
 	if err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/durable"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine/internal/lsm"
+	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 )
 
 const (
@@ -105,7 +106,9 @@ func (p *pinSet) create(id PinID) {
 	}
 	version := p.engine.database.Acquire()
 	defer version.Release()
-	err := version.Link(config.FS, directory+temporaryPinSuffix)
+	pinned := version.Narrow(layout.ReplicatedKeys) // No backup reads blobs, whose space the disk may need.
+	defer pinned.Release()
+	err := pinned.Link(config.FS, directory+temporaryPinSuffix)
 	if err == nil {
 		err = config.FS.Rename(directory+temporaryPinSuffix, directory)
 	}

@@ -102,3 +102,14 @@ func TestPinIsDroppedBeforeWritesAreRefused(t *testing.T) {
 	setFreeSpace(130)
 	require.Empty(t, r.listPinDirectories())
 }
+
+func TestPinOnANearlyFullDiskSurvivesARestart(t *testing.T) {
+	r := newTestReplica(t)
+	r.disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 180 << 20, TotalBytes: 1000 << 20})
+	r.runBackground()
+	r.commitMarker(1)
+	r.runBackground()
+	r.restartOn(r.disk)
+	r.runBackground()
+	require.NoError(t, r.usePin(1))
+}

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"math"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -78,4 +79,19 @@ func TestCloseCancelsAMerge(t *testing.T) {
 	r.isClosed.Store(false)
 	r.crash()
 	require.Len(t, r.scanAll(), keyCount)
+}
+
+// An export holds a use while it fetches records, which begins another.
+func TestNestedUseDoesNotDeadlockWithClose(t *testing.T) {
+	r := newTestReplica(t)
+	require.NoError(t, r.BeginUse())
+	closeResults := make(chan error, 1)
+	go func() { closeResults <- r.Close() }()
+	for r.useMutex.TryRLock() { // It fails once Close waits for the lock.
+		r.useMutex.RUnlock()
+		runtime.Gosched()
+	}
+	require.ErrorIs(t, r.BeginUse(), ErrClosed)
+	r.EndUse()
+	require.NoError(t, <-closeResults)
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/durable"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine/internal/lsm"
@@ -151,6 +152,9 @@ func (w *snapshotWriter) Write(data []byte) (int, error) {
 		rest = data[1:]
 	}
 	if _, err := w.decoder.Write(rest); err != nil {
+		if durable.IsOutOfSpace(err) {
+			w.engine.removeQuarantine()
+		}
 		return 0, err
 	}
 	return len(data), nil

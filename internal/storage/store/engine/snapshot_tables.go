@@ -7,10 +7,10 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine/internal/lsm"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
@@ -65,9 +65,15 @@ type tableDecoder struct {
 	// tables is nil until the layout is complete, and after the installation.
 	tables *lsm.Import
 	isCold bool
-	// createdCount files exist. The last is open as output unless it is complete.
-	createdCount int
-	output       *tableFile
+	// createdCount files have begun. remainingSize bytes of the last are yet to come, for output unless that is nil.
+	createdCount  int
+	remainingSize int64
+	output        *tableFile
+	// spans has those of the tables of each file. The files of isOmitted are not stored, and deletedBlobs is the keys
+	// that the snapshot loses with them.
+	spans        [][]keyspace.Span
+	isOmitted    []bool
+	deletedBlobs keyspace.Intervals
 	// unsynced is as in [tableWriter].
 	unsynced *tableFile
 }
@@ -91,7 +97,7 @@ func (w *tableDecoder) Write(data []byte) (size int, err error) {
 }
 
 func (w *tableDecoder) hasAllFiles() bool {
-	return w.tables != nil && w.createdCount == len(w.tables.Files) && w.output == nil
+	return w.tables != nil && w.createdCount == len(w.spans) && w.remainingSize == 0
 }
 
 // writeLayout returns the part of data that follows the layout.
@@ -110,29 +116,51 @@ func (w *tableDecoder) writeLayout(data []byte) (rest []byte, err error) {
 	if err != nil {
 		return nil, err
 	}
-	// A copy that cannot fit would fill the disk at each attempt.
-	if size, free := w.tables.MeasureFiles(), w.engine.measureFreeBytes(); size > free {
-		return nil, fmt.Errorf("snapshot has %d bytes, but only %d are free: %w", size, free, syscall.ENOSPC)
-	}
+	w.spans = w.tables.ListSpans()
+	w.isOmitted = make([]bool, len(w.spans))
 	w.isCold = w.tables.MeasureFiles() > maxWarmBudgetCount*w.engine.config.MemoryBudget
-	return reader.Rest(), nil
+	return reader.Rest(), w.reserveSpace()
+}
+
+// beginFile follows the first byte of the next file.
+func (w *tableDecoder) beginFile(marker byte) error {
+	index := w.createdCount
+	w.createdCount++
+	if marker == lsm.FileOmitted && hasOnlyBlobs(w.spans[index]) {
+		w.omitFile(index)
+		return nil
+	} else if marker != lsm.FileIncluded {
+		return fmt.Errorf("file %d of the snapshot begins with %d: %w", index, marker, wire.ErrMalformed)
+	}
+	w.remainingSize = w.tables.Files[index].Size
+	if w.isOmitted[index] {
+		return nil
+	}
+	file, err := w.engine.config.FS.Create(w.tables.Files[index].Path(), vfs.WriteCategoryUnspecified)
+	if err == nil {
+		w.output = newTableFile(file, w.engine.newPacer(func() float64 { return 1 }), w.isCold)
+	}
+	return err
 }
 
 // writeFile returns the part of data that follows the current file.
 func (w *tableDecoder) writeFile(data []byte) (rest []byte, err error) {
-	if w.output == nil {
-		file, err := w.engine.config.FS.Create(w.tables.Files[w.createdCount].Path(), vfs.WriteCategoryUnspecified)
-		if err != nil {
+	if w.remainingSize == 0 {
+		w.checksum = crc32.Update(w.checksum, castagnoli, data[:1])
+		if err := w.beginFile(data[0]); err != nil {
 			return nil, err
 		}
-		w.createdCount++
-		w.output = newTableFile(file, w.engine.newPacer(func() float64 { return 1 }), w.isCold)
+		data = data[1:]
 	}
-	remainingSize := w.tables.Files[w.createdCount-1].Size - w.output.size
-	size := min(int64(len(data)), remainingSize)
+	size := min(int64(len(data)), w.remainingSize)
+	w.remainingSize -= size
 	w.checksum = crc32.Update(w.checksum, castagnoli, data[:size])
+	if w.output == nil {
+		return data[size:], nil
+	}
+	w.engine.incomingBytes.Add(-size)
 	_, err = w.output.Write(data[:size])
-	if err == nil && size == remainingSize {
+	if err == nil && w.remainingSize == 0 {
 		err = errors.Join(w.output.endData(), w.output.finish(), w.unsynced.syncAndClose())
 		w.unsynced = w.output
 		w.output = nil
@@ -150,10 +178,12 @@ func (w *tableDecoder) finish() (*lsm.Iterator, error) {
 	if err := w.closeFiles(); err != nil {
 		return nil, err
 	}
+	w.engine.database.CutImport(w.tables, w.deletedBlobs)
 	return w.tables.NewIterator(layout.AllKeys), nil
 }
 
 func (w *tableDecoder) closeFiles() error {
+	w.engine.incomingBytes.Store(0)
 	err := w.unsynced.syncAndClose()
 	if w.output != nil {
 		err = errors.Join(err, w.output.endData(), w.output.syncAndClose())
@@ -178,7 +208,7 @@ func (w *tableDecoder) install() error {
 func (w *tableDecoder) removeTables() {
 	_ = w.closeFiles() // The files are discarded.
 	if w.tables != nil {
-		for _, file := range w.tables.Files[:w.createdCount] {
+		for _, file := range w.tables.Files[:min(w.createdCount, len(w.tables.Files))] {
 			_ = w.engine.config.FS.Remove(file.Path()) // The next start removes what remains.
 		}
 	}

@@ -85,7 +85,20 @@ var (
 	AllKeys = keyspace.Span{Start: []byte{0x00}, End: []byte{0xff}}
 	// RecordKeys contains the RecordNamespaces, whose live records are equal on all replicas.
 	RecordKeys = keyspace.Span{Start: AllKeys.Start, End: MetadataKey}
+	// ReplicatedKeys contains RecordKeys and MetadataKey.
+	ReplicatedKeys = keyspace.Span{Start: AllKeys.Start, End: BlobKeys.Start}
+	// BlobKeys is the one namespace of [Blobs].
+	BlobKeys = keyspace.PrefixSpan([]byte{FeedPrefix})
 )
+
+// BlobSeriesSize is the length of the prefix that the keys of one series of [Blobs] share.
+const BlobSeriesSize = 1 + 8
+
+// SplitBlobKey divides a key or bound within [BlobKeys]. Positions ascend with time, also across series.
+func SplitBlobKey(key []byte) (series, position []byte) {
+	size := min(len(key), BlobSeriesSize)
+	return key[:size:size], key[size:]
+}
 
 func listRecordNamespaces() (listed []*Namespace) {
 	for index := range namespaces {

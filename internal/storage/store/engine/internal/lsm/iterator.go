@@ -92,7 +92,7 @@ func (i *Iterator) ContinueIn(span keyspace.Span) bool {
 // ReleasePassedTables lets the files before the current key be removed. No later seek may go below that key.
 func (i *Iterator) ReleasePassedTables() {
 	previous := i.version
-	i.version = previous.narrow(keyspace.Span{Start: i.Key(), End: i.span.End})
+	i.version = previous.Narrow(keyspace.Span{Start: i.Key(), End: i.span.End})
 	i.runs = i.version.runs
 	previous.Release()
 }

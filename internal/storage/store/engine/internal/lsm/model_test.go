@@ -441,6 +441,10 @@ func (m *model) transferTables() {
 	imported, err := m.db.NewImport(export.Layout, allKeys)
 	require.NoError(m.t, err)
 	for _, file := range imported.Files {
+		var marker [1]byte
+		_, err := io.ReadFull(export, marker[:])
+		require.NoError(m.t, err)
+		require.EqualValues(m.t, FileIncluded, marker[0])
 		output, err := m.disk.Create(file.Path(), vfs.WriteCategoryUnspecified)
 		require.NoError(m.t, err)
 		_, err = io.CopyN(output, export, file.Size)

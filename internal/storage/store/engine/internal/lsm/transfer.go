@@ -7,6 +7,7 @@ import (
 	"io"
 	"math"
 	"slices"
+	"sync/atomic"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
@@ -14,6 +15,12 @@ import (
 
 // A version travels to another database as a layout and the bytes of its files. The layout has the sizes of the files,
 // and then the tables, oldest first. It has no file numbers and no sequence numbers, which belong to one directory.
+// Each file begins with one of the following bytes.
+const (
+	// FileOmitted replaces the contents of a file; see [Export.OmitFiles].
+	FileOmitted = iota
+	FileIncluded
+)
 
 // The flags of a table in a layout.
 const (
@@ -28,16 +35,22 @@ type Export struct {
 	// Layout is the argument of [DB.NewImport].
 	Layout []byte
 
-	db *DB
-	// files is those that have not been passed. reader is open on the first if isOpen.
-	files  []*File
-	reader FileReader
-	isOpen bool
+	db    *DB
+	files []*File
+	// spans has those of the tables of each file. isClaimed is set by the one who then owns the file's reference.
+	spans     [][]keyspace.Span
+	isClaimed []atomic.Bool
+	// passedCount files have been read or omitted. reader is open on the next if isOpen.
+	passedCount int
+	reader      FileReader
+	isOpen      bool
 }
 
 // NewExport returns an export of v, which the caller closes. It never blocks.
 func (v *Version) NewExport() *Export {
 	x := &Export{db: v.db, files: v.listFiles()}
+	x.spans = listSpansByFile(x.files, v.tables)
+	x.isClaimed = make([]atomic.Bool, len(x.files))
 	x.Layout = binary.AppendUvarint(nil, uint64(len(x.files)))
 	fileIndexes := make(map[*File]int, len(x.files))
 	for index, file := range x.files {
@@ -63,35 +76,72 @@ func (v *Version) NewExport() *Export {
 	return x
 }
 
+// listSpansByFile returns the spans of tables, by the index of their file in files.
+func listSpansByFile(files []*File, tables []*Table) (spans [][]keyspace.Span) {
+	byFile := make(map[*File][]keyspace.Span, len(files))
+	for _, t := range tables {
+		byFile[t.File] = append(byFile[t.File], t.Span)
+	}
+	for _, file := range files {
+		spans = append(spans, byFile[file])
+	}
+	return spans
+}
+
+// OmitFiles releases the unread files whose tables all lie within one of spans. It may overlap any other call, and
+// never blocks on the disk.
+func (x *Export) OmitFiles(spans []keyspace.Span) {
+	isNeeded := func(table keyspace.Span) bool {
+		return !slices.ContainsFunc(spans, func(span keyspace.Span) bool { return span.Covers(table) })
+	}
+	for index, tables := range x.spans {
+		if !slices.ContainsFunc(tables, isNeeded) && !x.isClaimed[index].Swap(true) {
+			x.db.releaseFile(x.files[index])
+		}
+	}
+}
+
 // Read implements [io.Reader]. No call may follow an error.
 func (x *Export) Read(output []byte) (int, error) {
-	for len(x.files) > 0 {
-		if !x.isOpen {
-			if err := x.reader.open(x.files[0]); err != nil {
-				return 0, err
-			}
-			x.isOpen = true
-		}
+	if x.isOpen {
 		if count, err := x.reader.Read(output); err != io.EOF { //nolint:errorlint // A wrapped one is damage.
 			return count, err
 		}
 		x.releaseFile()
 	}
-	return 0, io.EOF
+	switch {
+	case x.passedCount == len(x.files):
+		return 0, io.EOF
+	case len(output) == 0:
+		return 0, nil
+	case x.isClaimed[x.passedCount].Swap(true):
+		x.passedCount++
+		output[0] = FileOmitted
+		return 1, nil
+	}
+	if err := x.reader.open(x.files[x.passedCount]); err != nil {
+		x.releaseFile()
+		return 0, err
+	}
+	x.isOpen = true
+	output[0] = FileIncluded
+	return 1, nil
 }
 
+// releaseFile passes the next file, which Read has claimed.
 func (x *Export) releaseFile() {
 	_ = x.reader.Close() // Never fails.
 	x.isOpen = false
-	x.db.releaseFile(x.files[0])
-	x.files = x.files[1:]
+	x.db.releaseFile(x.files[x.passedCount])
+	x.passedCount++
 }
 
 // Close implements [io.Closer]. It never fails.
 func (x *Export) Close() error {
-	for len(x.files) > 0 {
+	if x.isOpen {
 		x.releaseFile()
 	}
+	x.OmitFiles([]keyspace.Span{{}})
 	return nil
 }
 
@@ -147,6 +197,22 @@ func (m *Import) MeasureFiles() (size int64) {
 		size += file.Size
 	}
 	return size
+}
+
+// ListSpans returns the spans of the tables of each of Files.
+func (m *Import) ListSpans() [][]keyspace.Span { return listSpansByFile(m.Files, m.tables) }
+
+// CutImport deletes the pairs of spans from m, and removes the files that have no others. Those need not exist, and all
+// others must be complete.
+func (d *DB) CutImport(m *Import, spans keyspace.Intervals) {
+	for _, span := range spans {
+		m.tables = d.cutTables(m.tables, span, func(*Table) bool { return true })
+	}
+	remaining := (&Version{tables: m.tables}).listFiles()
+	for _, file := range subtract(m.Files, remaining) {
+		_ = d.fs.Remove(file.path) // The next start removes what remains.
+	}
+	m.Files = remaining
 }
 
 // NewIterator returns an iterator over span, once the files are complete.

@@ -94,8 +94,8 @@ func (v *Version) listFiles() (files []*File) {
 	return files
 }
 
-// narrow returns a version, with one reference, of the tables that overlap span.
-func (v *Version) narrow(span keyspace.Span) *Version {
+// Narrow returns a version, with one reference, of the tables that overlap span.
+func (v *Version) Narrow(span keyspace.Span) *Version {
 	narrowed := &Version{db: v.db}
 	narrowed.referenceCount.Store(1)
 	for _, run := range v.runs {

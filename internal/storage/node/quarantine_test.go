@@ -11,7 +11,6 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store"
-	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 	"github.com/hollowbrook/hollowbrook/internal/testing/smalldisk"
 	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
@@ -46,11 +45,5 @@ func TestDamagedReplicaIsRebuiltOnADiskThatIsOverHalfFull(t *testing.T) {
 	require.True(t, c.world.RunUntil(func() bool { return len(c.failures) > 0 }, 10*time.Minute))
 	require.ErrorIs(t, c.failures[0], store.ErrCorrupt)
 	c.waitUntil(func() bool { return !damaged.node.Ready() })
-	var violation error
-	if !c.world.RunUntil(damaged.node.Ready, 90*time.Second) {
-		_, err := damaged.disk.Stat("/data/store/corrupt")
-		require.NoError(t, err)
-		violation = fmt.Errorf("the replica is not rebuilt after 90 s, and its disk has %d bytes in use", disk.UsedBytes)
-	}
-	knownbug.ExpectFailure(t, "quarantine-blocks-rebuild", "not rebuilt", violation)
+	require.True(t, c.world.RunUntil(damaged.node.Ready, 90*time.Second), "%d bytes are in use", disk.UsedBytes)
 }
