@@ -222,6 +222,9 @@ func (c *compactor) makePlan() error {
 		return bytes.Compare(a.Key, b.Key)
 	})
 	regions := divideIntoRegions(samples, rule, c.cursor, policy, float64(e.getTableSize()))
+	if e.snapshotCount.Load() > 0 { // It would keep the inputs, for whose space other blobs would be deleted.
+		regions = slices.DeleteFunc(regions, func(r region) bool { return layout.BlobKeys.Covers(r.span) })
+	}
 	c.plan = planReclamation(regions, c.scanWaste.listKeys(), c.cursor, policy)
 	c.growthCount++
 	if c.plan.garbageSize <= c.previousGarbageSize {
