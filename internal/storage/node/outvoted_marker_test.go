@@ -12,17 +12,25 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
-	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 )
 
-// markerFaultFS cannot create the file OUTVOTED while isFull is true.
+// markerFaultFS cannot create the file OUTVOTED or its spare while isFull is true.
 type markerFaultFS struct {
 	vfs.FS
 	isFull *atomic.Bool
+	// failsRenames makes a rename need space too, as on a copy-on-write file system.
+	failsRenames bool
+}
+
+func (f markerFaultFS) Rename(oldName, newName string) error {
+	if f.isFull.Load() && f.failsRenames && strings.HasSuffix(newName, "OUTVOTED") {
+		return syscall.ENOSPC
+	}
+	return f.FS.Rename(oldName, newName)
 }
 
 func (f markerFaultFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if f.isFull.Load() && strings.HasSuffix(name, "OUTVOTED") {
+	if f.isFull.Load() && strings.Contains(name, "OUTVOTED") {
 		return nil, syscall.ENOSPC
 	}
 	return f.FS.Create(name, category)
@@ -36,7 +44,7 @@ func checkVoteSurvivesRestart(t *testing.T, freesSpace bool) error {
 	configure := c.configure
 	c.configure = func(config *Config) {
 		configure(config)
-		config.FS = markerFaultFS{config.FS, &isFull}
+		config.FS = markerFaultFS{FS: config.FS, isFull: &isFull, failsRenames: freesSpace}
 	}
 	outvoted := c.getFollower()
 	restart := func() *replica {
@@ -64,5 +72,5 @@ func TestVoteIsStoredOnceTheDiskHasSpace(t *testing.T) {
 }
 
 func TestVoteSurvivesARestartOnAFullDisk(t *testing.T) {
-	knownbug.ExpectFailure(t, "full-disk-forgets-scrub-vote", "forgotten", checkVoteSurvivesRestart(t, false))
+	require.NoError(t, checkVoteSurvivesRestart(t, false))
 }

@@ -28,13 +28,35 @@ func getOutvotedDirectory(config Config) string {
 	return config.FS.PathJoin(config.Directory, "outvoted")
 }
 
-// writeMarker durably creates the empty file at path, in the database's directory.
-func writeMarker(config Config, path string) error {
-	marker, err := config.FS.Create(path, vfs.WriteCategoryUnspecified)
+// spareMarkerSuffix names the empty file that becomes a marker. A full disk can rename a file, but may create none.
+const spareMarkerSuffix = ".spare"
+
+// createSpareMarkers ignores errors, after which writeMarker creates its file.
+func createSpareMarkers(config Config) {
+	for _, path := range []string{getMarkerPath(config), getOutvotedMarkerPath(config)} {
+		if _, err := config.FS.Stat(path + spareMarkerSuffix); err != nil {
+			_ = createEmptyFile(config, path+spareMarkerSuffix)
+		}
+	}
+	_ = durable.SyncDirectory(config.FS, config.getDatabaseDirectory())
+}
+
+func createEmptyFile(config Config, path string) error {
+	file, err := config.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	return errors.Join(marker.Close(), durable.SyncDirectory(config.FS, config.getDatabaseDirectory()))
+	return file.Close()
+}
+
+// writeMarker makes the empty file at path, in the database's directory, exist durably.
+func writeMarker(config Config, path string) error {
+	if _, err := config.FS.Stat(path); err != nil && config.FS.Rename(path+spareMarkerSuffix, path) != nil {
+		if err := createEmptyFile(config, path); err != nil {
+			return err
+		}
+	}
+	return durable.SyncDirectory(config.FS, config.getDatabaseDirectory())
 }
 
 // MarkOutvoted makes [Engine.IsOutvoted] true across restarts, until the records are discarded. It blocks on the disk.

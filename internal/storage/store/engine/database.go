@@ -56,6 +56,7 @@ func (e *Engine) openDatabase() (*database, error) {
 	if err != nil {
 		return nil, classifyError(err)
 	}
+	createSpareMarkers(config)
 	d := &database{DB: opened}
 	d.lookupIndex = lookup.New(lookup.Config{
 		FS:           fs,
