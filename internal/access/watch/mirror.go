@@ -63,6 +63,8 @@ type Mirror struct {
 	cursor wire.Stamp
 	// highestStamp is that of cursor and of the events that the mirror has received.
 	highestStamp wire.Stamp
+	// latestTimeMs is the latest time of the events and expiries that the mirror has applied since its snapshot.
+	latestTimeMs int64
 	cuts         cutRequests
 
 	// changes is the next update. It has changedBytes of keys and values.
@@ -158,6 +160,7 @@ func (m *Mirror) startSnapshot() {
 		}
 		m.cursor = snapshot.Cursor.Stamp
 		m.highestStamp = m.cursor
+		m.latestTimeMs = 0
 		m.setClusterTime(snapshot.TimeMs)
 		m.reader = startReader(m.config, m.span, snapshot.Cursor, m)
 		m.reader.locateDeadline = 0
@@ -233,6 +236,7 @@ func (m *Mirror) takeAnswer(request *pb.ReadChangesRequest, response *pb.ReadCha
 func (m *Mirror) takeEvent(event *wire.Event) {
 	m.highestStamp = max(m.highestStamp, event.Stamp)
 	if m.cuts.admitEvent(event) {
+		m.latestTimeMs = max(m.latestTimeMs, getEventTime(event))
 		m.recordChange(Change{Event: cloneEvent(event)})
 	}
 }
@@ -346,6 +350,7 @@ func (m *Mirror) removeExpired(timeMs int64, maxCount int, isFinal func(expiry) 
 	m.expiries.Scan(func(due expiry) bool {
 		if due.timeMs <= timeMs && isFinal(due) {
 			expiredKeys = append(expiredKeys, due.key)
+			m.latestTimeMs = max(m.latestTimeMs, due.timeMs)
 		}
 		return due.timeMs <= timeMs && len(expiredKeys) < maxCount
 	})

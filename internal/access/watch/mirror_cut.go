@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
@@ -11,7 +12,8 @@ import (
 //  1. A search finds the present.
 //  2. All pieces reach its stamp and its time. So far the mirror has delayed nothing. It reports the expiries up to
 //     that time, in updates of a bounded size.
-//  3. All pieces reach the highest stamp of the applied events, while the mirror defers the later ones.
+//  3. All pieces reach the highest stamp of the applied events, while the mirror defers the later ones. They also
+//     pass each expiry before an applied event or expiry. A deferred renewal of such a record raises the stamp.
 //
 // If a group stalls step 3, the mirror applies the deferred events, and returns to step 2.
 
@@ -110,14 +112,35 @@ func (m *Mirror) advanceCut() (isReached bool) {
 			return false
 		}
 	}
-	if cut.deferralEndTime == 0 && reached.watermark < m.highestStamp {
-		cut.goal.watermark = m.highestStamp
-		cut.deferralEndTime = m.config.Platform.Monotonic() + cut.deferralTime
-		m.config.Executor.Submit(m.reader.resume)
-		return false
+	if cut.deferralEndTime == 0 {
+		cut.goal.watermark = max(cut.goal.watermark, m.highestStamp)
 	}
-	m.removeExpired(cut.goal.timeMs, m.expiries.Len(), isFinal) // Only the puts of step 3 have added any.
-	return true
+	for {
+		cut.goal.timeMs = max(cut.goal.timeMs, m.findLastExpiry(m.latestTimeMs))
+		if reached.watermark < cut.goal.watermark || reached.timeMs < cut.goal.timeMs {
+			cut.deferralEndTime = cmp.Or(cut.deferralEndTime, m.config.Platform.Monotonic()+cut.deferralTime)
+			m.config.Executor.Submit(m.reader.resume)
+			return false
+		}
+		stamp := findRenewalStamp(cut.deferred, m.expiryTimes, cut.goal.timeMs)
+		if stamp == 0 {
+			m.removeExpired(cut.goal.timeMs, m.expiries.Len(), isFinal) // Step 2 has reported all but the most recent ones.
+			return true
+		}
+		cut.goal.watermark = stamp
+		m.retakeDeferredEvents(cut)
+	}
+}
+
+// findLastExpiry returns the latest expiry up to timeMs, or 0.
+func (m *Mirror) findLastExpiry(timeMs int64) (lastMs int64) {
+	m.expiries.Descend(expiry{timeMs: timeMs + 1}, func(due expiry) bool {
+		if due.timeMs <= timeMs {
+			lastMs = due.timeMs
+		}
+		return lastMs == 0
+	})
+	return lastMs
 }
 
 func (m *Mirror) endCut() {
@@ -128,9 +151,14 @@ func (m *Mirror) endCut() {
 }
 
 func (m *Mirror) applyDeferredEvents(cut *pendingCut) {
+	cut.deferralEndTime = 0
+	m.retakeDeferredEvents(cut)
+}
+
+// retakeDeferredEvents applies those that the cut no longer defers.
+func (m *Mirror) retakeDeferredEvents(cut *pendingCut) {
 	deferred := cut.deferred
 	cut.deferred = nil
-	cut.deferralEndTime = 0
 	for index := range deferred {
 		m.takeEvent(&deferred[index])
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
@@ -35,6 +36,8 @@ type Snapshot struct {
 //  2. A scan reads the span. Each page holds the events up to the stream's start, and waits for any intent.
 //  3. A search finds the present again, which no page exceeds.
 //  4. The stream passes that. The last event of each key replaces what the scan has found.
+//  5. If records expire before the last of those events, the stream passes their expiry. The call defers the later
+//     events, and takes only those up to a renewal.
 type SnapshotCall struct {
 	config *Config
 	span   keyspace.Span
@@ -44,7 +47,13 @@ type SnapshotCall struct {
 	end        present
 	isScanning bool
 	pages      [][]byte
-	changes    map[string]wire.Event
+	// firstExpiryTimes has the earliest expiry of each page, and latestTimeMs is the latest time of changes.
+	firstExpiryTimes []int64
+	latestTimeMs     int64
+	// cut is the zero value before step 5. deferred has the events after it.
+	cut      Cursor
+	deferred []wire.Event
+	changes  map[string]wire.Event
 	// scannedBytes and changedBytes are the keys and values of pages and changes. pageBytes is the memory of pages.
 	scannedBytes, changedBytes, pageBytes int
 	// takePage, unless nil, gets each valid page of the scan. Its error ends the call.
@@ -82,6 +91,7 @@ func (c *SnapshotCall) Close() {
 	c.timer.Stop()
 	c.pages = nil // Unanswered calls still refer to c.
 	c.changes = nil
+	c.deferred = nil
 	c.reservation.release(c.config.Budget)
 	c.stream.Close()
 	if c.search != nil {
@@ -107,9 +117,12 @@ func (c *SnapshotCall) restartTimer() {
 
 func (c *SnapshotCall) handleBatch(batch Batch, err error) {
 	for _, event := range batch.Events {
-		replaced := c.changes[string(event.Key)]
-		c.changedBytes += len(event.Key) + len(event.Value) - len(replaced.Key) - len(replaced.Value)
-		c.changes[string(event.Key)] = cloneEvent(&event)
+		c.changedBytes += len(event.Key) + len(event.Value)
+		if c.cut.Stamp == 0 {
+			c.applyEvent(cloneEvent(&event))
+		} else {
+			c.deferred = append(c.deferred, cloneEvent(&event))
+		}
 	}
 	if err == nil && c.changedBytes > MaxSnapshotBytes {
 		err = ErrSnapshotTooLarge
@@ -131,14 +144,71 @@ func (c *SnapshotCall) handleBatch(batch Batch, err error) {
 		// The records that expire up to the end's time are left out, so the cut must hold the writes that have renewed any.
 		stream.awaitGoal(progress{watermark: stream.highestStamp})
 	default:
-		c.finish(batch.Cursor)
-		return
+		if c.cut.Stamp == 0 {
+			c.cut = batch.Cursor
+		}
+		lastExpiryMs := c.applyRenewals()
+		if lastExpiryMs <= c.end.timeMs {
+			c.finish(c.cut)
+			return
+		}
+		c.end.timeMs = lastExpiryMs
+		stream.awaitGoal(progress{timeMs: lastExpiryMs})
 	}
 	c.stream.Next(c.handleBatch)
 }
 
+// applyEvent takes event, which changedBytes already includes.
+func (c *SnapshotCall) applyEvent(event wire.Event) {
+	replaced := c.changes[string(event.Key)]
+	c.changedBytes -= len(replaced.Key) + len(replaced.Value)
+	c.changes[string(event.Key)] = event
+	c.latestTimeMs = max(c.latestTimeMs, getEventTime(&event))
+}
+
+// applyRenewals raises the cut to each renewal of a record that expires up to the end's time. It returns the last expiry
+// that does not follow the writes of the cut, or 0.
+func (c *SnapshotCall) applyRenewals() (lastExpiryMs int64) {
+	for {
+		expiryTimes := c.listExpiryTimes(max(c.end.timeMs, c.latestTimeMs))
+		stamp := findRenewalStamp(c.deferred, expiryTimes, c.end.timeMs)
+		if stamp == 0 {
+			for _, expiresAt := range expiryTimes {
+				lastExpiryMs = max(lastExpiryMs, expiresAt)
+			}
+			return lastExpiryMs
+		}
+		c.cut.Stamp = stamp
+		for len(c.deferred) > 0 && c.deferred[0].Stamp <= stamp {
+			c.applyEvent(c.deferred[0])
+			c.deferred = c.deferred[1:]
+		}
+	}
+}
+
+// listExpiryTimes returns the expiries up to timeMs of the records of the cut.
+func (c *SnapshotCall) listExpiryTimes(timeMs int64) map[string]int64 {
+	expiryTimes := map[string]int64{}
+	for index, page := range c.pages {
+		if c.firstExpiryTimes[index] > timeMs {
+			continue
+		}
+		_, _ = dispatch.VisitScanPage(page, func(record *wire.Record) { // handlePage has decoded it.
+			if _, isChanged := c.changes[string(record.Key)]; !isChanged && record.ExpiresAt != 0 && record.ExpiresAt <= timeMs {
+				expiryTimes[string(record.Key)] = record.ExpiresAt
+			}
+		})
+	}
+	for key, event := range c.changes {
+		if event.ExpiresAt != 0 && event.ExpiresAt <= timeMs {
+			expiryTimes[key] = event.ExpiresAt
+		}
+	}
+	return expiryTimes
+}
+
 func (c *SnapshotCall) reserveMemory() error {
-	size := c.pageBytes + c.changedBytes + changeOverhead*len(c.changes)
+	size := c.pageBytes + c.changedBytes + changeOverhead*(len(c.changes)+len(c.deferred))
 	return c.reservation.resize(c.config.Budget, size)
 }
 
@@ -173,13 +243,18 @@ func (c *SnapshotCall) handlePage(page []byte, cursor Cursor, err error) {
 		return
 	}
 	var resumeKey []byte
+	firstExpiryMs := int64(math.MaxInt64)
 	if err == nil {
 		resumeKey, err = dispatch.VisitScanPage(page, func(record *wire.Record) {
 			c.scannedBytes += len(record.Key) + len(record.Value)
+			if record.ExpiresAt != 0 {
+				firstExpiryMs = min(firstExpiryMs, record.ExpiresAt)
+			}
 		})
 	}
 	if err == nil {
 		c.pages = append(c.pages, page)
+		c.firstExpiryTimes = append(c.firstExpiryTimes, firstExpiryMs)
 		c.pageBytes += cap(page)
 		err = c.reserveMemory()
 	}

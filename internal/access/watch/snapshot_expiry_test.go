@@ -2,6 +2,7 @@ package watch
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -12,7 +13,6 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
-	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 )
 
@@ -21,6 +21,8 @@ import (
 type resaleSource struct {
 	heldSource
 	world *simworld.World
+	// renewalTimes has, by their keys, the times of the writes that have renewed a hold. It is nil if none does.
+	renewalTimes map[string]int64
 }
 
 // resaleScanner answers a scan with the holds of source.
@@ -33,6 +35,9 @@ const (
 	leaderDelay     = time.Millisecond
 	pollDelay       = 5 * time.Millisecond
 	resaleHoldCount = 1000
+	// A renewal precedes its hold's expiry by a millisecond, but its stamp follows the next requests.
+	renewalLeadMs = 8
+	renewalEndMs  = 200
 )
 
 func (s resaleSource) ReadChanges(request *pb.ReadChangesRequest, done func(*pb.ReadChangesResponse, error)) {
@@ -48,6 +53,13 @@ func (s resaleSource) ReadChanges(request *pb.ReadChangesRequest, done func(*pb.
 		if asked.Position != 0 && asked.Position < stamp {
 			sale := wire.Event{Record: wire.Record{Key: []byte("sale"), Revision: uint64(nowMs)}, Stamp: wire.Stamp(stamp)}
 			response.Blocks = sale.Append(wire.BeginBlock(nil, sale.Stamp), sale.Stamp)
+			if s.renewalTimes != nil && nowMs < renewalEndMs {
+				renewal := wire.Event{Stamp: sale.Stamp, LeadMs: renewalLeadMs}
+				renewal.Key = fmt.Appendf(nil, "hold/%04d", nowMs-renewalLeadMs+1)
+				renewal.Revision = 2
+				s.renewalTimes[string(renewal.Key)] = nowMs - renewalLeadMs
+				response.Blocks = renewal.Append(response.Blocks, sale.Stamp)
+			}
 			wire.EndBlock(response.Blocks)
 		}
 		done(response, nil)
@@ -66,26 +78,36 @@ func (s resaleScanner) Submit(_ *wire.Operation, _ time.Duration, callback dispa
 	return nil
 }
 
-func TestSnapshotHasNoRecordThatExpiredBeforeOneOfItsWrites(t *testing.T) {
+func takeResaleSnapshot(t *testing.T, renewalTimes map[string]int64) (taken Snapshot) {
 	world := simworld.NewWorld(1)
 	process := world.NewProcess("client", transport.RoleRead)
 	source := resaleSource{heldSource: heldSource{executor: process.NewExecutor("watch")}, world: world}
+	source.renewalTimes = renewalTimes
 	config := &Config{
 		Platform: process, Executor: source.executor, Source: source, Submitter: resaleScanner{source: source},
 		Stamps: &wire.StampTracker{}, Timeout: time.Second,
 	}
-	var records []wire.Record
 	NewSnapshotCall(config, keyspace.Span{}).Next(func(snapshot Snapshot, err error) {
 		require.NoError(t, err)
-		records = snapshot.Records
+		taken = snapshot
 	})
-	require.True(t, world.RunUntil(func() bool { return len(records) > 0 }, time.Second))
+	require.True(t, world.RunUntil(func() bool { return len(taken.Records) > 0 }, time.Second))
+	return taken
+}
+
+func TestSnapshotHasNoRecordThatExpiredBeforeOneOfItsWrites(t *testing.T) {
+	records := takeResaleSnapshot(t, nil).Records
 	firstHold, sale := records[0], records[len(records)-1]
 	require.Equal(t, "sale", string(sale.Key))
-	var violation error
-	if firstHold.ExpiresAt <= int64(sale.Revision) {
-		violation = fmt.Errorf("the snapshot has an expired hold of %d ms, and a write of %d ms",
-			firstHold.ExpiresAt, sale.Revision)
+	require.EqualValues(t, sale.Revision+1, firstHold.ExpiresAt)
+}
+
+func TestSnapshotOmitsNoRecordThatALaterStampRenews(t *testing.T) {
+	renewalTimes := map[string]int64{}
+	snapshot := takeResaleSnapshot(t, renewalTimes)
+	require.NotEmpty(t, renewalTimes)
+	for key, timeMs := range renewalTimes {
+		hasKey := func(record wire.Record) bool { return string(record.Key) == key }
+		require.True(t, slices.ContainsFunc(snapshot.Records, hasKey), "%s was renewed at %d ms", key, timeMs)
 	}
-	knownbug.ExpectFailure(t, "snapshot-keeps-expired-hold", "has an expired hold", violation)
 }
