@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"errors"
-	"fmt"
 	"math"
 	"sync/atomic"
 	"time"
@@ -164,10 +163,11 @@ func runFeedRead(c *connection, arguments [][]byte) {
 	c.writeBatch(batch)
 }
 
-// readBatch returns the first events after cursor. If blockTime passes without any, it returns a current cursor.
+// readBatch returns the first events after cursor. If blockTime passes without any, it returns a current cursor. It
+// calls handleStall, on the feeds' executor, if it has events that wait for a group or a transaction.
 func (c *connection) readBatch(
-	config *watch.Config, span keyspace.Span, cursor watch.Cursor, blockTime time.Duration,
-) (watch.Batch, error) {
+	config *watch.Config, span keyspace.Span, cursor watch.Cursor, blockTime time.Duration, handleStall func(),
+) (_ watch.Batch, err error) {
 	type outcome struct {
 		batch watch.Batch
 		err   error
@@ -187,10 +187,19 @@ func (c *connection) readBatch(
 		}
 	}
 	s.feeds.Executor.Submit(func() {
-		stream = watch.StartStream(config, span, cursor)
+		stream = s.feedReads.checkpoints.StartStream(config, span, cursor)
+		stream.SetStallHandler(feedStallTime, func() {
+			if share := s.feedReads.firstAttempt.Budget; share.Used() > share.Limit()/2 || config == &s.feeds {
+				stream.Shrink(feedReadBytes)
+			}
+			handleStall()
+		})
 		stream.Next(handleBatch)
 	})
-	defer s.feeds.Executor.Submit(func() { stream.Close() })
+	defer func() {
+		mayRepeat := errors.Is(err, dispatch.ErrTimeout) || errors.Is(err, dispatch.ErrOverloaded)
+		s.feeds.Executor.Submit(func() { s.feedReads.checkpoints.CloseStream(stream, cursor, mayRepeat) })
+	}()
 	hasOutcome := func() bool { return len(outcomes) > 0 }
 	blockEnd := s.platform.Monotonic() + blockTime
 	for s.platform.Monotonic() < blockEnd && cursor.Stamp != 0 && !s.draining.Load() && !c.rawSocket.hasPeerClosed() &&
@@ -207,13 +216,14 @@ func (c *connection) readBatch(
 		}
 	})
 	if !c.subscriber.writePushesUntil(hasOutcome, s.platform.Monotonic()+s.config.Timeout) {
-		return watch.Batch{}, errFeedStalled
+		s.broker.run(func() { err = stream.NewTimeoutError() })
+		if !hasOutcome() {
+			return watch.Batch{}, err
+		}
 	}
 	ended := <-outcomes
 	return ended.batch, ended.err
 }
-
-var errFeedStalled = fmt.Errorf("%w: waiting for a group of the prefix, or a transaction in it", dispatch.ErrTimeout)
 
 func (c *connection) writeBatch(batch watch.Batch) {
 	size := 0

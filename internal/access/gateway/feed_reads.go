@@ -14,6 +14,10 @@ const (
 	// firstAttemptDivisor is the ratio of the budget to the share of first attempts.
 	firstAttemptDivisor = 8
 	maxFeedRetryCount   = 4
+	// checkpointDivisor is the ratio of the budget to the memory of checkpoints.
+	checkpointDivisor = 16
+	// feedStallTime is how long a read holds memory, or a slot, with events that it cannot deliver.
+	feedStallTime = 50 * time.Millisecond
 )
 
 // feedReads admits the reads of FEED.READ. The size of a backlog is unknown until its answers arrive, and thousands of
@@ -24,13 +28,15 @@ type feedReads struct {
 	firstAttempt watch.Config
 	// retrySlots has an element for each read that has started again.
 	retrySlots chan struct{}
+	// checkpoints lets a read continue where an earlier one of the same prefix and cursor has failed.
+	checkpoints *watch.Checkpoints
 }
 
 // readFeed is readBatch with admission.
 func (c *connection) readFeed(span keyspace.Span, cursor watch.Cursor, blockTime time.Duration) (watch.Batch, error) {
 	s := c.server
 	blockEnd := s.platform.Monotonic() + blockTime
-	batch, err := c.readBatch(&s.feedReads.firstAttempt, span, cursor, blockTime)
+	batch, err := c.readBatch(&s.feedReads.firstAttempt, span, cursor, blockTime, func() {})
 	if !errors.Is(err, dispatch.ErrOverloaded) {
 		return batch, err
 	}
@@ -47,7 +53,7 @@ func (c *connection) readFeed(span keyspace.Span, cursor watch.Cursor, blockTime
 	}
 	releaseSlot := sync.OnceFunc(func() { <-s.feedReads.retrySlots })
 	defer releaseSlot()
-	// A read that blocks, or waits for a stalled group, must not keep the others waiting until their timeouts.
+	// A read that waits without any event must not keep the others waiting until their timeouts.
 	defer time.AfterFunc(s.config.Timeout/4, releaseSlot).Stop()
-	return c.readBatch(&s.feeds, span, cursor, blockEnd-s.platform.Monotonic())
+	return c.readBatch(&s.feeds, span, cursor, blockEnd-s.platform.Monotonic(), releaseSlot)
 }

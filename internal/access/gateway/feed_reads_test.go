@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
-	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
 )
@@ -73,7 +72,6 @@ func TestReadOfAStalledGroupLeavesItsSlotToOthers(t *testing.T) {
 	defer applyToGroup(t, cluster, cluster.Resume) // The shutdown waits for the stalled read.
 	value := strings.Repeat("v", 512<<10)
 	require.Equal(t, "+OK\r\n", healthy.runCommand("SET", "seat/a", value))
-	require.Eventually(t, func() bool { return server.budget.Used() < len(value) }, testTimeout, time.Millisecond)
 
 	share := server.feedReads.firstAttempt.Budget
 	share.Add(share.Limit())
@@ -81,15 +79,22 @@ func TestReadOfAStalledGroupLeavesItsSlotToOthers(t *testing.T) {
 	for range maxFeedRetryCount - 1 {
 		server.feedReads.retrySlots <- struct{}{}
 	}
-	dial(t, server.Address()).writeText(fmt.Sprintf("FEED.READ seat/ %s BLOCK 0\r\n", cursor))
-	isRetryStalled := func() bool { return server.budget.Used()-share.Used() >= len(value) }
-	require.Eventually(t, isRetryStalled, testTimeout, time.Millisecond)
+	// Only the last slot admits these, and a quarter of the timeout would pass before it admitted the next.
+	var stalledReaders []*rawClient
+	for range 3 {
+		stalled := dial(t, server.Address())
+		stalled.writeText(fmt.Sprintf("FEED.READ seat/ %s BLOCK 0\r\n", cursor))
+		stalledReaders = append(stalledReaders, stalled)
+	}
+	for range 10 {
+		require.True(t, strings.Contains(healthy.runCommand("FEED.READ", "seat/a", cursor, "BLOCK", "0"), value))
+	}
+	require.Eventually(t, func() bool {
+		return len(server.feedReads.retrySlots) < maxFeedRetryCount && server.budget.Used()-share.Used() < len(value)
+	}, testTimeout, time.Millisecond, "the stalled reads keep a slot or their events")
 
-	healthy.writeText(fmt.Sprintf("FEED.READ seat/a %s BLOCK 0\r\n", cursor))
-	require.NoError(t, healthy.socket.SetReadDeadline(time.Now().Add(time.Second)))
-	_, violation := healthy.reader.Peek(1)
-	<-server.feedReads.retrySlots
-	require.NoError(t, healthy.socket.SetReadDeadline(time.Now().Add(testTimeout)))
-	require.True(t, strings.Contains(healthy.readReply(), value), "the read needs only a slot")
-	knownbug.ExpectFailure(t, "stalled-feed-reads-delay-others", "i/o timeout", violation)
+	applyToGroup(t, cluster, cluster.Resume)
+	for _, stalled := range stalledReaders {
+		require.True(t, strings.Contains(stalled.readReply(), value))
+	}
 }

@@ -35,6 +35,7 @@ func (s *Server) startFeeds(network transport.Network) {
 	s.feedReads = feedReads{firstAttempt: s.feeds, retrySlots: make(chan struct{}, maxFeedRetryCount)}
 	s.feedReads.firstAttempt.Budget = s.budget.NewShare(s.budget.Limit() / firstAttemptDivisor)
 	s.feedReads.firstAttempt.Source = newSource(s.feedReads.firstAttempt.Budget)
+	s.feedReads.checkpoints = watch.NewCheckpoints(executor, s.budget, s.budget.Limit()/checkpointDivisor)
 	s.broker = newBroker(s)
 	s.snapshotSlots = make(chan struct{}, maxSnapshotCount)
 }

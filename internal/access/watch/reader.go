@@ -127,6 +127,16 @@ func newReader(config *Config, span keyspace.Span, cursor Cursor, receiver consu
 	}
 }
 
+// newLocatedReader is newReader for a cursor and span that the catalog has accepted.
+func newLocatedReader(config *Config, span keyspace.Span, cursor Cursor, receiver consumer) *reader {
+	r := newReader(config, span, cursor, receiver)
+	r.locateDeadline = 0
+	return r
+}
+
+// isLocated reports whether the catalog has accepted the cursor and the span.
+func (r *reader) isLocated() bool { return r.locateDeadline == 0 }
+
 // getCursor returns the cursor of stamp in the reader's feed.
 func (r *reader) getCursor(stamp wire.Stamp) Cursor {
 	return Cursor{ClusterID: r.clusterID, FeedID: r.feedID, Stamp: stamp}
@@ -360,7 +370,7 @@ func (r *reader) handleError(err error) {
 
 // newTimeoutError explains that nothing has happened for Config.Timeout while the reader has waited for subject.
 func (r *reader) newTimeoutError(subject string) error {
-	if r.locateDeadline != 0 && len(r.pollers) == 0 {
+	if !r.isLocated() && len(r.pollers) == 0 {
 		subject = "the catalog"
 	}
 	if r.lastError == nil {
@@ -477,6 +487,11 @@ func (r *reader) assignPieces(span keyspace.Span, owners []*pb.FeedPiece) {
 // visitEvents calls visit for each event of blocks, in their order. The event is valid during the call, and its byte
 // slices alias blocks.
 func visitEvents(blocks []byte, visit func(*wire.Event)) error {
+	return visitBlocks(blocks, func(event *wire.Event, _ wire.Stamp) { visit(event) })
+}
+
+// visitBlocks is visitEvents with the stamp of each event's block.
+func visitBlocks(blocks []byte, visit func(event *wire.Event, blockStamp wire.Stamp)) error {
 	var event wire.Event
 	for len(blocks) > 0 {
 		stamp, events, rest, err := wire.NextBlock(blocks)
@@ -484,7 +499,7 @@ func visitEvents(blocks []byte, visit func(*wire.Event)) error {
 			var size int
 			size, err = event.Decode(events, stamp)
 			if err == nil {
-				visit(&event)
+				visit(&event, stamp)
 				events = events[size:]
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
@@ -17,6 +18,8 @@ const (
 	prefetchBytes = 8 << 20
 	// Beyond maxPendingBytes it drops the later half, and reads that again once it has delivered the earlier one.
 	maxPendingBytes = 64 << 20
+	// maxHeldBytes replaces maxPendingBytes in a backlog whose watermark does not advance.
+	maxHeldBytes = 4 << 20
 	// eventOverhead is the memory of an event apart from its key and value.
 	eventOverhead = 96
 	// progressInterval is the time after which a batch without events delivers a newer cursor.
@@ -32,6 +35,24 @@ type Batch struct {
 	Cursor Cursor
 }
 
+// streamState is what a [checkpoint] keeps of a stream, besides its pieces.
+type streamState struct {
+	// cursor is the stamp up to which all events are delivered.
+	cursor wire.Stamp
+	// pending has the received events after cursor and up to horizon, in the order of their arrival, apart from sorts.
+	pending      []wire.Event
+	pendingBytes int
+	// lowestStamp is the lowest stamp of pending, and highestStamp the highest that any event has had.
+	lowestStamp, highestStamp wire.Stamp
+	// horizon is noHorizon unless later events were dropped.
+	horizon wire.Stamp
+	// delays has the received events after cursor, and those of lookahead, which may be nil.
+	delays    blockDelays
+	lookahead *lookahead
+	// needsLookahead is set if the next rewind should make one.
+	needsLookahead bool
+}
+
 // Stream delivers the events of a span in stamp order.
 type Stream struct {
 	config *Config
@@ -40,21 +61,19 @@ type Stream struct {
 	span   keyspace.Span
 	// search is nil, or that of CatchUp.
 	search *reader
-	// cursor is the stamp up to which all events are delivered.
-	cursor wire.Stamp
-	// pending has the received events after cursor and up to horizon, in the order of their arrival, apart from sorts.
-	pending      []wire.Event
-	pendingBytes int
-	reservation  reservation
-	// lowestStamp is the lowest stamp of pending, and highestStamp the highest that any event has had.
-	lowestStamp, highestStamp wire.Stamp
-	// horizon is noHorizon unless later events were dropped.
-	horizon wire.Stamp
+	streamState
+	reservation reservation
 	// goal is what all pieces must reach, with or without events. A batch reports that if isGoalAwaited.
 	goal          progress
 	isGoalAwaited bool
 	// reached is the progress of all pieces.
 	reached progress
+	// isHeld is set if the last answer was part of a backlog, and has not raised its watermark.
+	isHeld, hasDeliveredEvents bool
+	// stallHandler and stallDelay are the arguments of SetStallHandler. stallTimer is nil, or runs the handler.
+	stallHandler func()
+	stallDelay   time.Duration
+	stallTimer   platform.Timer
 
 	// done is the argument of the unanswered call of Next, or nil.
 	done          func(Batch, error)
@@ -65,14 +84,10 @@ type Stream struct {
 // StartStream reads the events of span after cursor. After the zero cursor, the first batch has a cursor that precedes
 // every write which begins later, and that follows every write which was acknowledged before this call.
 func StartStream(config *Config, span keyspace.Span, cursor Cursor) *Stream {
-	s := &Stream{config: config, span: span, horizon: noHorizon, lowestStamp: noHorizon}
-	s.lastBatchTime = config.Platform.Monotonic()
-	begin := func(start Cursor) {
-		s.cursor = start.Stamp
-		s.reader = startReader(config, span, start, s)
-	}
+	s := newStream(config, span)
 	if cursor.Stamp != 0 {
-		begin(cursor)
+		s.cursor = cursor.Stamp
+		s.reader = startReader(config, span, cursor, s)
 		return s
 	}
 	s.reader = findPresent(config, span, cursor, func(found present, err error) {
@@ -80,10 +95,24 @@ func StartStream(config *Config, span keyspace.Span, cursor Cursor) *Stream {
 			s.handleFailure(err)
 			return
 		}
-		begin(found.cursor)
+		s.cursor = found.cursor.Stamp
+		s.reader = newLocatedReader(config, span, found.cursor, s)
+		for _, owner := range found.owners {
+			s.reader.addPiece(&pb.FeedPiece{Span: owner.GetSpan(), Position: uint64(s.cursor), Group: owner.GetGroup()})
+		}
 		s.awaitGoal(progress{watermark: found.cursor.Stamp})
+		s.reader.resume()
 	})
 	return s
+}
+
+func newStream(config *Config, span keyspace.Span) *Stream {
+	return &Stream{
+		config:        config,
+		span:          span,
+		streamState:   streamState{horizon: noHorizon, lowestStamp: noHorizon},
+		lastBatchTime: config.Platform.Monotonic(),
+	}
 }
 
 // Next calls done once, possibly before it returns, unless the stream is closed first. An error ends the stream. The
@@ -103,18 +132,50 @@ func (s *Stream) Close() {
 	if s.search != nil {
 		s.search.close()
 	}
+	s.stopStallTimer()
+}
+
+func (s *Stream) stopStallTimer() {
+	if s.stallTimer != nil {
+		s.stallTimer.Stop()
+		s.stallTimer = nil
+	}
+}
+
+// SetStallHandler makes handler run once, when Next has events that it cannot deliver, and none of the groups that they
+// wait for has advanced for delay.
+func (s *Stream) SetStallHandler(delay time.Duration, handler func()) {
+	s.stallDelay = delay
+	s.stallHandler = handler
+}
+
+// Shrink keeps at most maxBytes of the undelivered events, and takes no later ones until it has delivered those.
+func (s *Stream) Shrink(maxBytes int) {
+	s.shrinkPending(maxBytes)
+	s.handleProgress()
+	s.reader.resume()
+}
+
+// NewTimeoutError explains why no batch has come.
+func (s *Stream) NewTimeoutError() error {
+	return s.reader.newTimeoutError("a group of the prefix, a transaction in it, or the rest of a backlog")
 }
 
 // CatchUp makes a batch follow soon, also without events. If it has none, its cursor is past every write that was
 // acknowledged before this call. It may be called once, on a stream that has begun with a cursor.
 func (s *Stream) CatchUp() {
-	s.search = findPresent(s.config, s.span, s.reader.getCursor(0), func(found present, err error) {
+	advance := func(found present, err error) {
 		if err != nil {
 			s.handleFailure(err)
 			return
 		}
 		s.Advance(found.cursor.Stamp)
-	})
+	}
+	if s.reader.isLocated() {
+		s.search = findPresentAt(s.config, s.span, s.reader.getCursor(0), s.reader.iteratePieces(), advance)
+	} else {
+		s.search = findPresent(s.config, s.span, s.reader.getCursor(0), advance)
+	}
 }
 
 // Advance makes a batch follow whose cursor has reached stamp, also without events. The stream must have begun with a
@@ -146,10 +207,23 @@ func (s *Stream) planRequest(request *pb.ReadChangesRequest) bool {
 	return true
 }
 
-func (s *Stream) takeAnswer(_ *pb.ReadChangesRequest, response *pb.ReadChangesResponse) error {
-	return visitEvents(response.GetBlocks(), func(event *wire.Event) {
-		// A finish can follow a cursor that its commit precedes.
-		if event.Stamp > s.cursor && event.Stamp <= s.horizon {
+func (s *Stream) takeAnswer(request *pb.ReadChangesRequest, response *pb.ReadChangesResponse) error {
+	if s.lookahead != nil {
+		s.lookahead.raiseWatermarks(response.GetPieces(), s.cursor)
+	}
+	oldWatermark := max(findProgress(request.GetPieces()).watermark, s.cursor)
+	hasAdvanced := findProgress(response.GetPieces()).watermark > oldWatermark
+	s.isHeld = response.GetIsTruncated() && !hasAdvanced
+	if s.isHeld || hasAdvanced && oldWatermark < s.lowestStamp {
+		s.stopStallTimer()
+	}
+	s.needsLookahead = s.needsLookahead || s.isHeld
+	return visitBlocks(response.GetBlocks(), func(event *wire.Event, blockStamp wire.Stamp) {
+		if event.Stamp <= s.cursor { // A finish can follow a cursor that its commit precedes.
+			return
+		}
+		s.delays.recordEvent(event.Stamp, blockStamp, s.cursor)
+		if event.Stamp <= s.horizon {
 			s.pending = append(s.pending, *event)
 			s.pendingBytes += getEventSize(event)
 			s.lowestStamp = min(s.lowestStamp, event.Stamp)
@@ -163,14 +237,22 @@ func getEventSize(event *wire.Event) int { return eventOverhead + len(event.Key)
 func (s *Stream) handleProgress() {
 	s.reached = s.reader.getProgress()
 	s.deliverBatch()
-	if s.pendingBytes > maxPendingBytes {
-		s.dropLaterEvents()
+	if s.isHeld && s.pendingBytes > maxHeldBytes {
+		s.dropLaterEvents(maxHeldBytes / 2)
+	} else if s.pendingBytes > maxPendingBytes {
+		s.dropLaterEvents(maxPendingBytes / 2)
 	}
 	if s.reader.isClosed { // The consumer may have closed the stream in deliverBatch.
 		return
 	}
 	if err := s.reservation.resize(s.config.Budget, s.pendingBytes); err != nil {
 		s.reader.fail(err)
+	} else if s.stallHandler != nil && s.stallTimer == nil && s.done != nil && len(s.pending) > 0 {
+		s.stallTimer = s.config.Executor.After(s.stallDelay, func() {
+			handler := s.stallHandler
+			s.stallHandler = nil
+			handler()
+		})
 	}
 }
 
@@ -187,8 +269,11 @@ func (s *Stream) deliverBatch() {
 	now := s.config.Platform.Monotonic()
 	cut := min(s.reached.watermark, s.horizon)
 	hasReachedGoal := s.isGoalAwaited && cut >= s.goal.watermark && s.reached.timeMs >= s.goal.timeMs
-	isProgressDue := cut > s.cursor && (now-s.lastBatchTime >= progressInterval && s.search == nil || cut == s.horizon)
+	isProgressDue := cut > s.cursor && now-s.lastBatchTime >= progressInterval && s.search == nil
 	if cut < s.lowestStamp && !hasReachedGoal && !isProgressDue {
+		if cut == s.horizon {
+			s.advanceCursor(cut)
+		}
 		if s.err != nil {
 			s.done = nil
 			done(Batch{}, s.err)
@@ -196,18 +281,32 @@ func (s *Stream) deliverBatch() {
 		return
 	}
 	batch := Batch{Events: s.takeEvents(cut)}
-	s.cursor = max(s.cursor, cut)
+	s.hasDeliveredEvents = s.hasDeliveredEvents || len(batch.Events) > 0
+	s.advanceCursor(cut)
 	batch.Cursor = s.reader.getCursor(s.cursor)
 	s.config.Stamps.Observe(cut) // Not s.cursor, which may still be the caller's: no group has confirmed that.
-	if cut == s.horizon {
-		s.horizon = noHorizon
-		s.reached = progress{watermark: cut}
-		s.reader.rewind(cut)
-	}
 	s.isGoalAwaited = s.isGoalAwaited && !hasReachedGoal
 	s.lastBatchTime = now
 	s.done = nil
 	done(batch, nil)
+}
+
+// advanceCursor follows the delivery of all events up to cut. At the horizon, it reads the dropped events again.
+func (s *Stream) advanceCursor(cut wire.Stamp) {
+	s.cursor = max(s.cursor, cut)
+	if s.lookahead != nil && s.cursor >= s.lookahead.end {
+		s.lookahead = nil
+	}
+	if cut < s.horizon {
+		return
+	}
+	if s.needsLookahead {
+		s.needsLookahead = false
+		s.lookahead = newLookahead(s)
+	}
+	s.horizon = noHorizon
+	s.reached = progress{watermark: cut}
+	s.reader.rewind(cut)
 }
 
 // sortEvents returns the number of pending events up to stamp, which it moves to the front.
@@ -242,13 +341,42 @@ func (s *Stream) setPending(sorted []wire.Event) {
 
 // dropLaterEvents bounds the memory while an undecided transaction holds the watermark back. Its event may be in any
 // later block, so the stream cannot stop reading.
-func (s *Stream) dropLaterEvents() {
-	s.sortEvents(0)
-	horizon := s.pending[len(s.pending)/2].Stamp
+func (s *Stream) dropLaterEvents(maxBytes int) {
+	horizon := max(s.findHorizon(maxBytes), s.lowestStamp)
 	if count := s.sortEvents(horizon); count < len(s.pending) {
 		s.horizon = horizon
+		s.needsLookahead = true
 		s.setPending(slices.Clone(s.pending[:count]))
 	}
+}
+
+// shrinkPending sets a horizon unless no event is pending. It keeps no answer in memory. It may drop all
+// events, except behind a held watermark, where the first stamp may have others at the end of a long backlog.
+func (s *Stream) shrinkPending(maxBytes int) {
+	if len(s.pending) == 0 {
+		return
+	}
+	s.horizon = s.findHorizon(maxBytes)
+	if s.needsLookahead {
+		s.horizon = max(s.horizon, s.lowestStamp)
+	}
+	kept := make([]wire.Event, s.sortEvents(s.horizon))
+	for index := range kept {
+		kept[index] = cloneEvent(&s.pending[index])
+	}
+	s.setPending(kept)
+}
+
+// findHorizon returns the highest stamp up to which the pending events take at most maxBytes, but none after the last.
+func (s *Stream) findHorizon(maxBytes int) wire.Stamp {
+	s.pending = sortByStamp(s.pending)
+	for index := range s.pending {
+		maxBytes -= getEventSize(&s.pending[index])
+		if maxBytes < 0 {
+			return s.pending[index].Stamp - 1
+		}
+	}
+	return s.pending[len(s.pending)-1].Stamp
 }
 
 // sortByStamp returns events in a stable order by stamp. It sorts the runs with equal stamps, which are far fewer.

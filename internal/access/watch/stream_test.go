@@ -76,7 +76,7 @@ func TestStreamPassesAnUndecidedTransactionInBoundedMemory(t *testing.T) {
 	require.Len(t, stamps, lastStamp-1)
 	require.True(t, slices.IsSorted(stamps))
 	require.Equal(t, []wire.Stamp{2, 2, 3}, stamps[:3])
-	require.Equal(t, wire.Stamp(lastStamp), config.Stamps.Get())
+	require.GreaterOrEqual(t, config.Stamps.Get(), slices.Max(stamps))
 }
 
 func TestStreamBeyondItsBudgetFailsAndReleasesIt(t *testing.T) {
