@@ -11,6 +11,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/access/relay"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/security"
@@ -42,6 +43,8 @@ type registration struct {
 	latest atomic.Pointer[[]string]
 	// clockOffsetMs is 0, or at least the catalog's cluster time minus the monotonic time.
 	clockOffsetMs atomic.Int64
+	// versionLeaseEnd is the monotonic time until which a cluster with a feed keeps its version.
+	versionLeaseEnd atomic.Int64
 
 	// The executor owns these fields.
 	request *pb.RegisterGatewayRequest
@@ -186,6 +189,10 @@ func (r *registration) recordReply(catalogAddress string, list *pb.GatewayList, 
 	for _, backend := range r.backends {
 		backend.Engine.RaiseClusterVersion(list.ClusterVersion)
 	}
+	// A node that reports no version has the previous build, which prevents a step.
+	if list.IsFromLeader && !list.IsVersionStepDue || list.ClusterVersion == 0 {
+		r.versionLeaseEnd.Store(max(r.versionLeaseEnd.Load(), int64(requestTime+timing.VersionLease)))
+	}
 	if r.users.ApplyDirective(list.Users) {
 		r.sendHeartbeats(func() {}) // An operator waits for the confirmation.
 	}
@@ -218,6 +225,16 @@ func (r *registration) getCatalogTime() int64 {
 		return 0
 	}
 	return r.clockOffsetMs.Load() + r.platform.Monotonic().Milliseconds()
+}
+
+// getMergeVersion returns knownVersion, or 0 if the gateway must merge no writes. Below [version.MergedWrites] it cannot
+// mark them, so a feed would omit some if the cluster had reached that version meanwhile. r may be nil.
+func (r *registration) getMergeVersion(knownVersion uint32) uint32 {
+	needsLease := version.Feeds.IsEnabled(knownVersion) && !version.MergedWrites.IsEnabled(knownVersion)
+	if needsLease && (r == nil || int64(r.platform.Monotonic()) >= r.versionLeaseEnd.Load()) {
+		return 0
+	}
+	return knownVersion
 }
 
 // withdraw removes the gateway from the catalog's lists.

@@ -83,6 +83,33 @@ func TestEachEngineLearnsTheClusterVersionFromAHeartbeat(t *testing.T) {
 	}
 }
 
+func TestGatewayOfClusterVersion4MergesWritesOnlyUnderALease(t *testing.T) {
+	for name, test := range map[string]struct {
+		reply    *pb.GatewayList
+		age      time.Duration
+		expected uint32
+	}{
+		"leader":         {&pb.GatewayList{ClusterVersion: version.Cluster4, IsFromLeader: true}, 0, version.Cluster4},
+		"previous build": {&pb.GatewayList{}, 0, version.Cluster4},
+		"old heartbeat":  {&pb.GatewayList{ClusterVersion: version.Cluster4, IsFromLeader: true}, 2 * time.Hour, 0},
+		"follower":       {&pb.GatewayList{ClusterVersion: version.Cluster4}, 0, 0},
+		"due step":       {&pb.GatewayList{ClusterVersion: version.Cluster4, IsFromLeader: true, IsVersionStepDue: true}, 0, 0},
+		"after the step": {&pb.GatewayList{ClusterVersion: version.Cluster5}, 2 * time.Hour, version.Cluster5},
+	} {
+		server, _ := startWithoutCluster(t, Config{})
+		r := server.registration
+		server.backends[0].Engine.RaiseClusterVersion(version.Cluster4)
+		done := make(chan struct{})
+		r.executor.Submit(func() {
+			defer close(done)
+			// A request time in the future keeps a stall of the host from ending the lease.
+			r.recordReply("catalog", test.reply, r.platform.Monotonic()+time.Hour-test.age)
+		})
+		<-done
+		require.Equal(t, test.expected, server.scripts.combiner.GetClusterVersion(), name)
+	}
+}
+
 func TestSelectAdvertisedAddress(t *testing.T) {
 	for _, test := range []struct{ advertise, bound, endpoint, expected string }{
 		{"", "127.0.0.1", "127.0.0.1:7000", "127.0.0.1:7400"},

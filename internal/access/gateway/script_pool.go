@@ -30,7 +30,7 @@ func (s *Server) newScriptPool(concurrency int) *scriptPool {
 		slots:     slots,
 		admission: scriptAdmission{slots: slots, waiters: slotQueue{clock: s.platform}},
 	}
-	pool.combiner.GetClusterVersion = s.getClusterVersion
+	pool.combiner.GetClusterVersion = func() uint32 { return s.registration.getMergeVersion(s.getClusterVersion()) }
 	pool.combiner.GetTimeLead = s.timeLead.Get
 	return pool
 }

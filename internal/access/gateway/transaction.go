@@ -87,7 +87,7 @@ func (t *transaction) setIdempotencyKey(key []byte, firstAttempt coordinator.Fir
 // canJoin reports whether a small part with one operation for each of keys should join the batch's transaction.
 func (b *batch) canJoin(keys [][]byte) bool {
 	t := b.transaction
-	if b.connection.engine.GetClusterVersion() == 0 { // See markSeparateWrites.
+	if c := b.connection; c.server.registration.getMergeVersion(c.engine.GetClusterVersion()) == 0 {
 		return false
 	}
 	if t == nil || !t.isJoinable || t.err != nil || len(b.operations) == 0 || b.isFull(&wire.Operation{}) {

@@ -1,14 +1,18 @@
 package controller
 
 import (
+	"sync/atomic"
 	"time"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
 // silentSpareTimeout is how long a silent spare, which may run the previous build, delays the cluster version.
 const silentSpareTimeout = 45 * time.Second
+
+var versionStepKey = proposalKey{purpose: "raise the cluster version"}
 
 // versionRaiser raises the cluster version at the end of an upgrade.
 type versionRaiser struct {
@@ -20,6 +24,10 @@ type versionRaiser struct {
 	// announcedClusterVersion is the version that nodes store before the cluster's rises to it.
 	announcedClusterVersion uint32
 	announcedAt             time.Duration
+	// isStepDue denies gateways their leases of the current version, since dueAt. It outlasts the term.
+	isStepDue *atomic.Bool
+	// dueAt is 0 unless this term has set isStepDue.
+	dueAt time.Duration
 }
 
 func (v *versionRaiser) getRequiredClusterVersion() uint32 {
@@ -38,6 +46,7 @@ func (v *versionRaiser) raiseClusterVersion() {
 			supported = min(supported, heartbeat.GetMaxClusterVersion())
 			stored = min(stored, heartbeat.GetStoredClusterVersion())
 		} else if v.awaitsSilentNode(node) {
+			v.cancelStep()
 			return
 		}
 	}
@@ -45,9 +54,32 @@ func (v *versionRaiser) raiseClusterVersion() {
 		v.announcedClusterVersion = supported
 		v.announcedAt = v.now()
 	}
-	if stored > v.view.Settings().GetClusterVersion() {
+	if stored <= v.view.Settings().GetClusterVersion() {
+		v.cancelStep()
+	} else if v.revokeLeases() {
 		command := newSettingsCommand(&pb.SettingsUpdate{ClusterVersion: &stored})
-		v.proposer.proposeOnce(proposalKey{purpose: "raise the cluster version"}, command)
+		v.proposer.proposeOnce(versionStepKey, command)
+	}
+}
+
+// revokeLeases reports whether no gateway can still merge writes that a feed would omit: see [version.MergedWrites].
+func (v *versionRaiser) revokeLeases() (areExpired bool) {
+	settings := v.view.Settings()
+	if version.MergedWrites.IsEnabled(settings.GetClusterVersion()) || len(settings.GetFeeds()) == 0 {
+		return true
+	}
+	if v.dueAt == 0 {
+		v.isStepDue.Store(true)
+		v.dueAt = v.now()
+	}
+	return v.now()-v.dueAt >= timing.VersionLease
+}
+
+// cancelStep lets gateways renew their leases, unless a proposal of the step may still commit.
+func (v *versionRaiser) cancelStep() {
+	if !v.proposer.pendingKeys[versionStepKey] {
+		v.isStepDue.Store(false)
+		v.dueAt = 0
 	}
 }
 

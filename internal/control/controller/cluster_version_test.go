@@ -13,8 +13,10 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
 	"github.com/hollowbrook/hollowbrook/internal/process/serverconfig"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
 func TestClusterOfMixedBuildsStartsAtTheLowerVersion(t *testing.T) {
@@ -62,4 +64,38 @@ func TestStatusNamesANodeThatCannotStoreTheClusterVersion(t *testing.T) {
 	isDiskFull = false
 	status := c.waitForStatus(func(status documents.Status) bool { return status.ClusterVersion == next })
 	require.Empty(t, status.ListWarnings(time.Now()))
+}
+
+func TestClusterWithAFeedRaisesItsVersionOnlyAfterTheLeasesOfGateways(t *testing.T) {
+	t.Parallel()
+	c := newEmptyCluster(t, replication.Limits{})
+	oldName := catalogNames[2]
+	c.configure = func(config *serverconfig.Config) { config.MaxClusterVersion = version.Cluster4 }
+	c.restart(oldName)
+	bootstrap := c.newBootstrap(nil)
+	bootstrap.Initialize.Settings.ClusterVersion = 0
+	require.NoError(t, c.bootstrap(catalogNames[0], bootstrap))
+	c.waitForStatus(func(status documents.Status) bool { return status.ClusterVersion == version.Cluster4 })
+	mustCall(c, api.UpdateSettings, &pb.UpdateSettingsRequest{RequestId: 1, CreateFeed: &pb.Feed{Name: "seats"}})
+
+	c.configure = nil
+	c.restart(oldName)
+	var leaseEnd time.Duration
+	for deadline := c.Now() + time.Minute; ; c.RunFor(timing.GatewayHeartbeatInterval / 10) {
+		require.Less(t, c.Now(), deadline)
+		var list *pb.GatewayList
+		for _, name := range catalogNames {
+			if controller := c.processes[name].controller; controller.IsLeader() {
+				controller.registerGateway(&pb.RegisterGatewayRequest{Name: "gateway"},
+					func(answer *pb.GatewayList, _ error) { list = answer })
+			}
+		}
+		if list.GetClusterVersion() == version.Cluster5 {
+			break
+		} else if list.GetIsFromLeader() && !list.GetIsVersionStepDue() {
+			leaseEnd = c.Now() + timing.VersionLease
+		}
+	}
+	require.NotZero(t, leaseEnd)
+	require.GreaterOrEqual(t, c.Now(), leaseEnd)
 }

@@ -53,8 +53,10 @@ type Controller struct {
 	leader   *leader
 	routes   atomic.Pointer[routeSnapshot]
 	gateways gatewayDirectory
-	users    userMonitor
-	problems placementProblems
+	// isVersionStepDue is [pb.GatewayList.IsVersionStepDue].
+	isVersionStepDue atomic.Bool
+	users            userMonitor
+	problems         placementProblems
 }
 
 // Start opens the directory and listens. A node without a replica waits until it is initialized, or

@@ -101,11 +101,13 @@ func (c *Controller) registerGateway(request *pb.RegisterGatewayRequest, reply f
 		}
 		c.gateways.recordHeartbeat(request, c.config.Platform.Monotonic())
 	}
+	isVersionStepDue := c.isVersionStepDue.Load() // It is cleared only after the list has the new version.
 	c.listGateways(&pb.ListGatewaysRequest{}, func(list *pb.GatewayList, err error) {
 		if snapshot := c.routes.Load(); err == nil && snapshot != nil && request.Name != "" {
 			server := serverName{name: request.Name, isGateway: true, instanceID: request.InstanceId}
 			list.Users = c.users.exchangeReport(server, request.Users, snapshot.users, c.config.Platform.Monotonic())
 			list.IsFromLeader = c.IsLeader()
+			list.IsVersionStepDue = isVersionStepDue
 			if list.IsFromLeader && c.clock.IsSet() {
 				list.ClusterTimeMs = c.clock.Now()
 			}

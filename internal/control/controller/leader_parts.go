@@ -89,7 +89,9 @@ func (l *leader) createDirectors(c *Controller, t *catalogTerm) {
 		nodes:       l.nodes,
 		progress:    &pb.RecoverClusterResponse{},
 	}
-	l.versions = &versionRaiser{catalogTerm: t, proposer: l.proposer, nodes: l.nodes, recoverer: l.recoverer}
+	l.versions = &versionRaiser{
+		catalogTerm: t, proposer: l.proposer, nodes: l.nodes, recoverer: l.recoverer, isStepDue: &c.isVersionStepDue,
+	}
 	l.userService = &userService{
 		catalogTerm: t,
 		losses:      l.losses,

@@ -83,6 +83,8 @@ const (
 	MaxReportAge = 3 * ColdWindow
 	// GatewayHeartbeatInterval is the period at which a gateway registers with every catalog node.
 	GatewayHeartbeatInterval = HeartbeatInterval / 2
+	// VersionLease is how long after a heartbeat a gateway may assume that a cluster with a feed has kept its version.
+	VersionLease = 5 * time.Second
 	// MaxGatewayListInterval is the longest time between a busy Go client's requests for the gateways.
 	MaxGatewayListInterval = 16 * time.Second
 )

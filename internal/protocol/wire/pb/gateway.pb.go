@@ -187,8 +187,10 @@ type GatewayList struct {
 	ClusterTimeMs int64 `protobuf:"varint,30,opt,name=cluster_time_ms,json=clusterTimeMs,proto3" json:"cluster_time_ms,omitempty"`
 	// The cluster version that the node has applied, or 0 from a node of release 0.3.0.
 	ClusterVersion uint32 `protobuf:"varint,31,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With is_from_leader: the cluster has a feed, and its version may rise within timing.VersionLease.
+	IsVersionStepDue bool `protobuf:"varint,32,opt,name=is_version_step_due,json=isVersionStepDue,proto3" json:"is_version_step_due,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GatewayList) Reset() {
@@ -296,6 +298,13 @@ func (x *GatewayList) GetClusterVersion() uint32 {
 		return x.ClusterVersion
 	}
 	return 0
+}
+
+func (x *GatewayList) GetIsVersionStepDue() bool {
+	if x != nil {
+		return x.IsVersionStepDue
+	}
+	return false
 }
 
 type FindCursorRequest struct {
@@ -412,7 +421,7 @@ const file_gateway_proto_rawDesc = "" +
 	"\vinstance_id\x18\x18 \x01(\x06R\n" +
 	"instanceId\"2\n" +
 	"\x13ListGatewaysRequest\x12\x1b\n" +
-	"\tclient_id\x18\x01 \x01(\x06R\bclientId\"\xcf\x03\n" +
+	"\tclient_id\x18\x01 \x01(\x06R\bclientId\"\xfe\x03\n" +
 	"\vGatewayList\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12+\n" +
 	"\x11catalog_addresses\x18\x02 \x03(\tR\x10catalogAddresses\x12\x1d\n" +
@@ -426,7 +435,8 @@ const file_gateway_proto_rawDesc = "" +
 	"\x15has_unconfirmed_users\x18\x16 \x01(\bR\x13hasUnconfirmedUsers\x12$\n" +
 	"\x0eis_from_leader\x18\x17 \x01(\bR\fisFromLeader\x12&\n" +
 	"\x0fcluster_time_ms\x18\x1e \x01(\x03R\rclusterTimeMs\x12'\n" +
-	"\x0fcluster_version\x18\x1f \x01(\rR\x0eclusterVersion\"+\n" +
+	"\x0fcluster_version\x18\x1f \x01(\rR\x0eclusterVersion\x12-\n" +
+	"\x13is_version_step_due\x18  \x01(\bR\x10isVersionStepDue\"+\n" +
 	"\x11FindCursorRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\"L\n" +
 	"\fScanPosition\x12\x1d\n" +
