@@ -76,6 +76,8 @@ type subscriptionRequest struct {
 	// names are the topics to wait for. A mirror needs a snapshot, and any other the messages that were acknowledged.
 	names []topicName
 	apply func(*subscriptionRequest)
+	// run may be nil.
+	run *subscriptionRun
 	// barrier is nil unless it waits for messages.
 	barrier *watch.Barrier
 	// waiters is by the name of the mirror.
@@ -141,25 +143,25 @@ func (b *broker) expireRequest(request *subscriptionRequest) {
 func (b *broker) startRequest(request *subscriptionRequest) {
 	b.requests[request] = struct{}{}
 	request.waiters = map[string]*mirrorWaiter{}
-	var spans []keyspace.Span
 	for _, name := range request.names {
-		if isMessageTopic(name) {
-			spans = append(spans, name.getSpan())
-		} else if _, isSubscribed := request.subscriber.topics[name]; !isSubscribed && request.waiters[name.name] == nil {
+		_, isSubscribed := request.subscriber.topics[name]
+		if !isMessageTopic(name) && !isSubscribed && request.waiters[name.name] == nil {
 			if err := b.awaitSnapshot(name, request); err != nil {
 				b.endRequest(request, err)
 				return
 			}
 		}
 	}
-	if len(spans) > 0 {
+	if spans := listMessageSpans(request.names); len(spans) > 0 {
 		if b.messages == nil {
 			b.messages = watch.StartMessageReader(&b.server.feeds, b.deliverMessage, b.handleMessageLoss)
 		}
-		request.barrier = b.messages.StartBarrier(spans, func() {
-			request.barrier = nil
-			b.continueRequest(request)
-		})
+		if !request.run.hasPassed(b.messages, spans) {
+			request.barrier = b.messages.StartBarrier(spans, func() {
+				request.barrier = nil
+				b.continueRequest(request)
+			})
+		}
 	}
 	b.continueRequest(request)
 }

@@ -202,6 +202,7 @@ func (c *connection) runCommands() {
 		}
 		c.input.offset += size
 		c.backlog.parsedBytes += size
+		c.subscriber.advanceRun(size)
 		c.input.commandStart = 0
 		if err != nil {
 			commandCount++

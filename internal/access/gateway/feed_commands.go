@@ -167,7 +167,7 @@ func runFeedRead(c *connection, arguments [][]byte) {
 // calls handleStall, on the feeds' executor, if it has events that wait for a group or a transaction.
 func (c *connection) readBatch(
 	config *watch.Config, span keyspace.Span, cursor watch.Cursor, blockTime time.Duration, handleStall func(),
-) (_ watch.Batch, err error) {
+) (watch.Batch, error) {
 	type outcome struct {
 		batch watch.Batch
 		err   error
@@ -177,11 +177,20 @@ func (c *connection) readBatch(
 	// These belong to the executor. The zero cursor gets its first batch at once.
 	var stream *watch.Stream
 	isCatchingUp := cursor.Stamp == 0
+	isClosed := false
+	closeStream := func(err error) {
+		if !isClosed {
+			isClosed = true
+			mayRepeat := errors.Is(err, dispatch.ErrTimeout) || errors.Is(err, dispatch.ErrOverloaded)
+			s.feedReads.checkpoints.CloseStream(stream, cursor, mayRepeat)
+		}
+	}
 	var handleBatch func(watch.Batch, error)
 	handleBatch = func(batch watch.Batch, err error) {
 		if err == nil && len(batch.Events) == 0 && !isCatchingUp {
 			stream.Next(handleBatch)
 		} else {
+			closeStream(err)
 			outcomes <- outcome{batch, err}
 			c.pipeline.signalProgress()
 		}
@@ -196,10 +205,6 @@ func (c *connection) readBatch(
 		})
 		stream.Next(handleBatch)
 	})
-	defer func() {
-		mayRepeat := errors.Is(err, dispatch.ErrTimeout) || errors.Is(err, dispatch.ErrOverloaded)
-		s.feeds.Executor.Submit(func() { s.feedReads.checkpoints.CloseStream(stream, cursor, mayRepeat) })
-	}()
 	hasOutcome := func() bool { return len(outcomes) > 0 }
 	blockEnd := s.platform.Monotonic() + blockTime
 	for s.platform.Monotonic() < blockEnd && cursor.Stamp != 0 && !s.draining.Load() && !c.rawSocket.hasPeerClosed() &&
@@ -210,16 +215,17 @@ func (c *connection) readBatch(
 		}
 	}
 	s.feeds.Executor.Submit(func() {
-		if !isCatchingUp {
+		if !isCatchingUp && !isClosed {
 			isCatchingUp = true
 			stream.CatchUp()
 		}
 	})
 	if !c.subscriber.writePushesUntil(hasOutcome, s.platform.Monotonic()+s.config.Timeout) {
-		s.broker.run(func() { err = stream.NewTimeoutError() })
-		if !hasOutcome() {
-			return watch.Batch{}, err
-		}
+		s.feeds.Executor.Submit(func() {
+			if !isClosed {
+				handleBatch(watch.Batch{}, stream.NewTimeoutError())
+			}
+		})
 	}
 	ended := <-outcomes
 	return ended.batch, ended.err

@@ -119,6 +119,7 @@ func (s *subscriber) subscribe(names []topicName) error {
 		size += 2 * (subscriptionOverhead + len(name.name))
 	}
 	c.pipeline.finishBatches()
+	run := s.findRun(names)
 	deadline := c.server.platform.Monotonic() + c.server.config.Timeout
 	for unpaidCount := len(names); ; {
 		err := c.acquireRate(unpaidCount)
@@ -126,7 +127,8 @@ func (s *subscriber) subscribe(names []topicName) error {
 			unpaidCount = 0
 			err = errNoMemory
 			if c.server.budget.HasCapacity(size, budget.Large) {
-				err = b.runRequest(&subscriptionRequest{subscriber: s, names: names, apply: b.addSubscriptions}, deadline)
+				request := &subscriptionRequest{subscriber: s, names: names, apply: b.addSubscriptions, run: run}
+				err = b.runRequest(request, deadline)
 			}
 		}
 		retryTime := c.server.platform.Monotonic() + subscribeRetryDelay
@@ -162,11 +164,14 @@ func newUnsubscribeHandler(isPattern bool) func(*connection, [][]byte) {
 		s := &c.subscriber
 		b := c.server.broker
 		names := listTopicNames(arguments[1:], isPattern)
-		if len(names) == 0 {
+		var run *subscriptionRun
+		if len(names) > 0 {
+			run = s.findRun(names)
+		} else {
 			names = slices.SortedFunc(maps.Keys(s.topics), func(a, b topicName) int { return strings.Compare(a.name, b.name) })
 			names = slices.DeleteFunc(names, func(name topicName) bool { return name.isPattern != isPattern })
 		}
-		err := s.runAfterMessages(names, func() {
+		err := s.runAfterMessages(names, run, func() {
 			for _, name := range names {
 				b.removeSubscription(s, name)
 				b.confirm(s, "unsubscribe", name, true)
@@ -182,10 +187,10 @@ func newUnsubscribeHandler(isPattern bool) func(*connection, [][]byte) {
 }
 
 // runAfterMessages runs task on the broker's executor, once s has each message of names that was acknowledged before
-// this call. If that takes longer than the timeout, it returns an error instead.
-func (s *subscriber) runAfterMessages(names []topicName, task func()) error {
+// this call. If that takes longer than the timeout, it returns an error instead. run may be nil.
+func (s *subscriber) runAfterMessages(names []topicName, run *subscriptionRun, task func()) error {
 	c := s.connection
-	request := &subscriptionRequest{subscriber: s, apply: func(*subscriptionRequest) { task() }}
+	request := &subscriptionRequest{subscriber: s, apply: func(*subscriptionRequest) { task() }, run: run}
 	for _, name := range names {
 		if _, isSubscribed := s.topics[name]; isSubscribed && isMessageTopic(name) {
 			request.names = append(request.names, name)
@@ -204,7 +209,7 @@ func (s *subscriber) drainSubscriptions() (isDrained bool) {
 	if !s.isSubscribed() {
 		return true
 	}
-	err := s.runAfterMessages(slices.Collect(maps.Keys(s.topics)), s.removeSubscriptions)
+	err := s.runAfterMessages(slices.Collect(maps.Keys(s.topics)), nil, s.removeSubscriptions)
 	if err != nil {
 		s.closeAfterFailure(reasonLostMessages, err)
 	}
@@ -213,6 +218,7 @@ func (s *subscriber) drainSubscriptions() (isDrained bool) {
 
 // endSubscriptions ends all without a confirmation, and writes the pushes that precede that.
 func (s *subscriber) endSubscriptions() {
+	s.endRun()
 	if s.isSubscribed() {
 		s.connection.server.broker.run(s.removeSubscriptions)
 		s.writePushes()

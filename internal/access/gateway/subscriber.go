@@ -60,6 +60,8 @@ type subscriber struct {
 	spare []*push
 	// patterns are those of topics as of the last push that has left queue. They belong to the connection's goroutine.
 	patterns map[string]struct{}
+	// run is nil, or has the last command. It belongs to the connection's goroutine.
+	run *subscriptionRun
 }
 
 func (s *subscriber) isSubscribed() bool { return len(s.topics) > 0 }

@@ -20,6 +20,7 @@ type MessageReader struct {
 
 // Barrier waits for the messages of some channels that were acknowledged before it began.
 type Barrier struct {
+	reader *reader
 	// remaining is the channels that it has yet to pass.
 	remaining spanSet
 	// requests were sent for it, and may be unanswered.
@@ -38,7 +39,9 @@ func StartMessageReader(config *Config, handleMessage func(*wire.Event), handleL
 // StartBarrier calls done, in a later task, once the reader has passed on every message of spans that was acknowledged
 // before this call. It then gets every message that is published later.
 func (m *MessageReader) StartBarrier(spans []keyspace.Span, done func()) *Barrier {
-	barrier := &Barrier{remaining: newSpanSet(spans), requests: map[*pb.ReadChangesRequest]struct{}{}, done: done}
+	barrier := &Barrier{
+		reader: m.reader, remaining: newSpanSet(spans), requests: map[*pb.ReadChangesRequest]struct{}{}, done: done,
+	}
 	m.barriers = append(m.barriers, barrier)
 	for _, p := range m.reader.pollers {
 		if barrier.remaining.overlapsPieces(p.pieces) {
@@ -51,6 +54,14 @@ func (m *MessageReader) StartBarrier(spans []keyspace.Span, done func()) *Barrie
 
 // Cancel keeps done from being called.
 func (b *Barrier) Cancel() { b.done = nil }
+
+// HasPassed reports whether b has passed spans, which it has begun with, and its reader is still open.
+func (b *Barrier) HasPassed(spans []keyspace.Span) bool {
+	return !b.reader.isClosed && !slices.ContainsFunc(spans, func(span keyspace.Span) bool {
+		_, isRemaining := b.remaining.findFirstOverlap(span)
+		return isRemaining
+	})
+}
 
 // Close ends the reader and its barriers.
 func (m *MessageReader) Close() { m.reader.close() }

@@ -24,6 +24,8 @@ const (
 	eventOverhead = 96
 	// progressInterval is the time after which a batch without events delivers a newer cursor.
 	progressInterval = 5 * time.Second
+	// catchUpTime is how long a stream expects to end with its CatchUp, and therefore waits for no later event.
+	catchUpTime = 100 * time.Millisecond
 
 	noHorizon wire.Stamp = math.MaxUint64
 )
@@ -61,6 +63,8 @@ type Stream struct {
 	span   keyspace.Span
 	// search is nil, or that of CatchUp.
 	search *reader
+	// catchUpTimer is nil except for catchUpTime after that call.
+	catchUpTimer platform.Timer
 	streamState
 	reservation reservation
 	// goal is what all pieces must reach, with or without events. A batch reports that if isGoalAwaited.
@@ -132,6 +136,9 @@ func (s *Stream) Close() {
 	if s.search != nil {
 		s.search.close()
 	}
+	if s.catchUpTimer != nil {
+		s.catchUpTimer.Stop()
+	}
 	s.stopStallTimer()
 }
 
@@ -164,6 +171,10 @@ func (s *Stream) NewTimeoutError() error {
 // CatchUp makes a batch follow soon, also without events. If it has none, its cursor is past every write that was
 // acknowledged before this call. It may be called once, on a stream that has begun with a cursor.
 func (s *Stream) CatchUp() {
+	s.catchUpTimer = s.config.Executor.After(catchUpTime, func() {
+		s.catchUpTimer = nil
+		s.reader.resume()
+	})
 	advance := func(found present, err error) {
 		if err != nil {
 			s.handleFailure(err)
@@ -204,7 +215,12 @@ func (s *Stream) planRequest(request *pb.ReadChangesRequest) bool {
 	if own.timeMs < s.goal.timeMs {
 		request.MinTimeMs = s.goal.timeMs
 	}
-	return true
+	if s.catchUpTimer == nil || request.MinWatermark != 0 {
+		return true
+	}
+	// A long poll would outlast the stream. Only a piece that has reached the end of its log has a time.
+	request.MinTimeMs = max(request.MinTimeMs, 1)
+	return own.timeMs < request.MinTimeMs
 }
 
 func (s *Stream) takeAnswer(request *pb.ReadChangesRequest, response *pb.ReadChangesResponse) error {

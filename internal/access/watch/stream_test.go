@@ -209,3 +209,38 @@ func TestMirrorSkipsAnOvertakenEvent(t *testing.T) {
 	require.NoError(t, mirror.takeAnswer(nil, &pb.ReadChangesResponse{Blocks: block}))
 	require.Equal(t, newest.Revision, mirror.changes["lent"].Revision)
 }
+
+// waitingSource is an idleSource that answers no long poll.
+type waitingSource struct {
+	idleSource
+	waitingCount int
+}
+
+func (s *waitingSource) ReadChanges(request *pb.ReadChangesRequest, done func(*pb.ReadChangesResponse, error)) {
+	if request.Pieces[0].Position != 0 && request.MinWatermark == 0 && request.MinTimeMs == 0 {
+		s.waitingCount++
+		return
+	}
+	s.idleSource.ReadChanges(request, func(response *pb.ReadChangesResponse, err error) {
+		response.Pieces[0].TimeMs = 1
+		done(response, err)
+	})
+}
+
+func TestStreamThatEndsWithItsCatchUpLeavesNoLongPoll(t *testing.T) {
+	world := simworld.NewWorld(1)
+	process := world.NewProcess("gateway", transport.RoleRead)
+	executor := process.NewExecutor("watch")
+	source := &waitingSource{idleSource: idleSource{heldSource{executor: executor, lastStamp: 100}}}
+	config := &Config{Platform: process, Executor: executor, Source: source, Stamps: &wire.StampTracker{}}
+	stream := StartStream(config, keyspace.Span{}, Cursor{FeedID: 1, Stamp: 1})
+	var cursor Cursor
+	stream.Next(func(batch Batch, _ error) {
+		cursor = batch.Cursor
+		stream.Close()
+	})
+	stream.CatchUp()
+	world.RunFor(time.Second)
+	require.Equal(t, source.lastStamp, cursor.Stamp)
+	require.Zero(t, source.waitingCount)
+}

@@ -15,7 +15,7 @@ import (
 const (
 	// MaxChangesWait is the time after which a replica answers [ReadChanges] without events.
 	MaxChangesWait = 500 * time.Millisecond
-	// MaxPendingChangesCount bounds the unanswered [ReadChanges] calls of one server, which leaves capacity for others.
+	// MaxPendingChangesCount bounds the waiting [ReadChanges] calls of one server, which leaves capacity for others.
 	MaxPendingChangesCount = 4096
 )
 

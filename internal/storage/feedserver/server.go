@@ -35,6 +35,9 @@ const (
 	maxLag = 250 * time.Millisecond
 )
 
+var errTooManyReaders = rpc.Errorf(rpc.CodeUnavailable, "this replica has %d waiting readers; watch through gateways",
+	api.MaxPendingChangesCount)
+
 // Store is the part of the store that the server uses.
 type Store interface {
 	ReadChanges(feedID uint64, pieces []*pb.FeedPiece, listsLockedSpans bool) (*pb.ReadChangesResponse, error)
@@ -172,9 +175,8 @@ func (s *Server) readChanges(
 	case keyspace.GroupID(request.GetGroup()) != s.config.Group:
 		s.answer(p, nil, rpc.Errorf(rpc.CodeUnavailable, "this replica is in group %d, not in group %d",
 			s.config.Group, request.GetGroup()))
-	case pendingCount > api.MaxPendingChangesCount:
-		s.answer(p, nil, rpc.Errorf(rpc.CodeUnavailable, "this replica has %d waiting readers; watch through gateways",
-			api.MaxPendingChangesCount))
+	case pendingCount > 2*api.MaxPendingChangesCount:
+		s.answer(p, nil, errTooManyReaders)
 	case api.NeedsLeader(request):
 		s.config.Log.ReadBarrier(func(_ uint64, err error) {
 			if err != nil {
@@ -190,6 +192,11 @@ func (s *Server) readChanges(
 
 func (s *Server) startPoll(p *poll) {
 	if s.tryAnswer(p) {
+		return
+	}
+	// The readers of many waiting requests may have ended, so those must not block one that needs no wait.
+	if s.pendingCount.Load() > api.MaxPendingChangesCount {
+		s.answer(p, nil, errTooManyReaders)
 		return
 	}
 	s.executor.Submit(func() {
