@@ -72,14 +72,11 @@ func TestClusterWithAFeedRaisesItsVersionOnlyAfterTheLeasesOfGateways(t *testing
 	oldName := catalogNames[2]
 	c.configure = func(config *serverconfig.Config) { config.MaxClusterVersion = version.Cluster4 }
 	c.restart(oldName)
-	bootstrap := c.newBootstrap(nil)
-	bootstrap.Initialize.Settings.ClusterVersion = 0
-	require.NoError(t, c.bootstrap(catalogNames[0], bootstrap))
-	c.waitForStatus(func(status documents.Status) bool { return status.ClusterVersion == version.Cluster4 })
+	c.initializeGroups(1, &pb.ClusterSettings{ClusterVersion: version.Cluster4})
 	mustCall(c, api.UpdateSettings, &pb.UpdateSettingsRequest{RequestId: 1, CreateFeed: &pb.Feed{Name: "seats"}})
 
 	c.configure = nil
-	c.restart(oldName)
+	c.restart(oldName, "n1a", "n1b", "n1c")
 	var leaseEnd time.Duration
 	for deadline := c.Now() + time.Minute; ; c.RunFor(timing.GatewayHeartbeatInterval / 10) {
 		require.Less(t, c.Now(), deadline)
