@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -13,7 +12,6 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/users"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
-	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 )
 
 // The gateway's only heartbeat reaches the first leader, which so confirms its users.
@@ -36,9 +34,5 @@ func TestRemovalAfterAHandoverOutlastsTheConfirmationOfAGateway(t *testing.T) {
 		status = c.getStatus()
 	}
 
-	var violation error
-	if elapsed := c.Now() - confirmedAt; elapsed < users.ConfirmationDuration {
-		violation = fmt.Errorf("no server is outdated %s after the gateway's confirmation", elapsed)
-	}
-	knownbug.ExpectFailure(t, "handover-ends-user-removal-early", "no server is outdated", violation)
+	require.GreaterOrEqual(t, c.Now()-confirmedAt, users.ConfirmationDuration)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/users/usertable"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
@@ -131,6 +132,10 @@ func (s *userService) describeUsers() documents.UserList {
 	}
 	if table == nil {
 		return described
+	}
+	// A gateway that has never reached this leader may still have a confirmation from the former one.
+	if s.now()-s.startedAt < timing.MaxHeartbeatAge {
+		described.OutdatedServers = append(described.OutdatedServers, s.config.Name)
 	}
 	for _, address := range s.gateways.listAddresses(s.now()) {
 		if !reportingGateways[address] {

@@ -24,7 +24,7 @@ func (c *Client) WaitForUsers(ctx context.Context) (silentServers []string, err 
 		if len(status.OutdatedServers) == 0 {
 			return ""
 		}
-		return fmt.Sprintf("the change is stored, but %s has not applied it", status.OutdatedServers[0])
+		return fmt.Sprintf("waiting until %s enforces the change", status.OutdatedServers[0])
 	})
 	return silentServers, err
 }

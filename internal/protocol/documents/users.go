@@ -8,6 +8,7 @@ type UserList struct {
 	Users          []UserStatus `json:"users"`
 	RevokedSerials []string     `json:"revoked_serials,omitempty"`
 	// OutdatedServers are the running nodes and gateways that have not confirmed the last change of the users.
+	// A new leader of the catalog lists itself until it can know all gateways.
 	OutdatedServers []string `json:"servers_with_outdated_users,omitempty"`
 	// SilentServers are the nodes that do not reach the catalog, and enforce the users that they last received, and the
 	// gateways of a release without users.
