@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/client"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
-	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 )
 
 // The put fails before its AbsentFrom, and the writer examines that result after it.
@@ -23,15 +21,12 @@ func TestSlowRestoreKeepsADeleteLongBeforeTheExpiry(t *testing.T) {
 	_, err = target.Data.Delete(ctx, live.Key)
 	require.NoError(t, err)
 	const flushDelay = time.Second
+
 	live.ExpiresAt = time.Now().Add(maxClockDifference + flushDelay)
 
 	c := comparison{cluster: target.Cluster, writer: target.NewWriter(wire.FencingToken{}), startTime: time.Now()}
 	require.NoError(t, c.restoreRecord(ctx, wire.Record{Key: []byte(live.Key), Value: []byte("archived")}, &live))
 	time.Sleep(flushDelay)
 	require.NoError(t, c.writer.Flush(ctx))
-	var violation error
-	if len(scanValues(t, target.Data)) > 0 {
-		violation = errors.New("the key is restored, although it was deleted over maxClockDifference before its expiry")
-	}
-	knownbug.ExpectFailure(t, "prefix-restore-undoes-delete", "the key is restored", violation)
+	require.Empty(t, scanValues(t, target.Data))
 }

@@ -44,6 +44,8 @@ type Change struct {
 type pendingPut struct {
 	change Change
 	future *client.Future
+	// resultTime receives the time at which future has ended. It is nil if the put has started after change.AbsentFrom.
+	resultTime chan time.Time
 }
 
 func (c *Cluster) newRecordWriter(token wire.FencingToken) *recordWriter {
@@ -78,7 +80,7 @@ func (w *recordWriter) write(ctx context.Context, change Change) error {
 	if err := w.cluster.waitForLimiter(ctx, size); err != nil {
 		return err
 	}
-	w.pending = append(w.pending, pendingPut{change, w.startWrite(ctx, change)})
+	w.pending = append(w.pending, w.startPut(ctx, change))
 	w.pendingBytes += size
 	return nil
 }
@@ -91,6 +93,21 @@ func (w *recordWriter) flush(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+func (w *recordWriter) startPut(ctx context.Context, change Change) pendingPut {
+	put := pendingPut{change: change}
+	if time.Now().Before(change.AbsentFrom) {
+		put.resultTime = make(chan time.Time, 1)
+	}
+	put.future = w.startWrite(ctx, change)
+	if put.resultTime != nil { // finishOldest may run minutes later.
+		go func() {
+			<-put.future.Done()
+			put.resultTime <- time.Now()
+		}()
+	}
+	return put
 }
 
 func (w *recordWriter) startWrite(ctx context.Context, change Change) *client.Future {
@@ -119,12 +136,12 @@ func (w *recordWriter) finishOldest(ctx context.Context) error {
 	}
 	switch {
 	case errors.Is(err, client.ErrOverloaded) && errors.Is(err, client.ErrNotApplied):
-		w.pending = append(w.pending, pendingPut{oldest.change, w.startWrite(ctx, oldest.change)})
+		w.pending = append(w.pending, w.startPut(ctx, oldest.change))
 		return nil
 	case errors.Is(err, client.ErrConditionFailed) && oldest.change.PermitsAbsent && !result.Found &&
-		time.Now().After(oldest.change.AbsentFrom):
+		(oldest.resultTime == nil || (<-oldest.resultTime).After(oldest.change.AbsentFrom)):
 		change := Change{Record: oldest.change.Record, IfAbsent: true}
-		w.pending = append(w.pending, pendingPut{change, w.startWrite(ctx, change)})
+		w.pending = append(w.pending, w.startPut(ctx, change))
 		return nil
 	case errors.Is(err, client.ErrConditionFailed):
 		w.skippedCount++
