@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
@@ -56,7 +57,9 @@ type cleanup struct {
 
 // startCleanup sends an OpFinish for each key that the current attempt of t may have locked. commitTime is 0
 // unless the attempt has committed.
-func startCleanup(t *twoPhaseCommit, commitTime int64) {
+func startCleanup(t *twoPhaseCommit, commitTime int64) { newCleanup(t).start(commitTime) }
+
+func newCleanup(t *twoPhaseCommit) *cleanup {
 	// The anchor is copied, because it would keep all of the transaction's values in memory.
 	c := &cleanup{coordinator: t.coordinator, sender: t.sender, id: t.id, anchor: bytes.Clone(t.anchor)}
 	c.commitStamp = t.commitStamp
@@ -69,7 +72,26 @@ func startCleanup(t *twoPhaseCommit, commitTime int64) {
 			c.remainingKeys = append(c.remainingKeys, locked)
 		}
 	}
-	c.start(commitTime)
+	return c
+}
+
+// resolve asks the anchor whether the attempt has committed, and then starts. It leaves the intents to the leaders unless
+// the answer precedes their own attempt.
+func (c *cleanup) resolve() {
+	handleResult := func(_ uint64, result *wire.Result, err error) {
+		var decision wire.TransactionResult
+		if err != nil || result.Status != wire.StatusOK || decision.Decode(result.Value) != nil {
+			c.coordinator.addLockHolders(-1)
+			return
+		}
+		c.commitStamp = result.GetCommitStamp()
+		c.effects = bytes.Clone(decision.Effects)
+		c.start(decision.Time)
+	}
+	c.deadline = c.coordinator.config.Platform.Monotonic() + timing.ResolveDelay
+	if len(c.remainingKeys) == 0 || c.submit(wire.OpResolve, c.anchor, &wire.Transaction{ID: c.id}, handleResult) != nil {
+		c.coordinator.addLockHolders(-1)
+	}
 }
 
 func (c *cleanup) start(commitTime int64) {

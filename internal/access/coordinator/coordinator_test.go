@@ -146,7 +146,8 @@ func TestACommitWithoutAnAnswerKeepsItsIntents(t *testing.T) {
 		s.accept("prepare b: b")
 		s.expect("commit a: a")[0].fail(cause, true)
 		s.world.RunFor(time.Second)
-		s.expect()
+		s.expect("resolve a")[0].fail(dispatch.ErrTimeout, true)
+	s.expect()
 		s.requireErrors(dispatch.ErrUnknownOutcome, cause)
 	}
 }

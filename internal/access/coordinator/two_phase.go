@@ -266,7 +266,7 @@ func (t *twoPhaseCommit) handleCommitResult(_ uint64, result *wire.Result, err e
 	t.ticket.recordRound(t.anchorGroup, commitRound, t.coordinator.config.Platform.Monotonic()-t.commitSendTime, err)
 	switch {
 	case errors.Is(err, dispatch.ErrUnknownOutcome) && !t.isReadOnly:
-		t.abandonAttempt()
+		t.resolveAttempt()
 		t.reportError(err)
 	case errors.Is(err, dispatch.ErrResultExpired):
 		t.endAttempt(0)
@@ -356,6 +356,14 @@ func decodeCommitTime(result *wire.Result) (int64, error) {
 func (t *twoPhaseCommit) endAttempt(commitTime int64) {
 	t.coordinator.releaseSlots(&t.ticket)
 	startCleanup(t, commitTime)
+	t.prepares.reset()
+}
+
+// resolveAttempt ends the intents of an attempt that may have committed. One of them can keep a hot key's loan open, for
+// which a read waits, and behind that all later transactions.
+func (t *twoPhaseCommit) resolveAttempt() {
+	t.coordinator.releaseSlots(&t.ticket)
+	newCleanup(t).resolve()
 	t.prepares.reset()
 }
 
