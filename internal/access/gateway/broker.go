@@ -283,7 +283,9 @@ func (b *broker) confirm(s *subscriber, verb string, name topicName, hasName boo
 		writer.WriteNull()
 	}
 	writer.WriteInteger(int64(len(s.topics)))
-	b.queueForOne(s, newPush(writer.Buffer))
+	confirmation := newPush(writer.Buffer)
+	confirmation.isConfirmation = true
+	b.queueForOne(s, confirmation)
 }
 
 func (b *broker) queueForOne(s *subscriber, p *push) { b.queueForAll(topic{s: {}}, p) }
@@ -335,7 +337,7 @@ func (b *broker) handleMessageLoss(err error) {
 	for _, isPattern := range []bool{false, true} {
 		for name, receivers := range b.getTopics(isPattern) {
 			if isMessageTopic(topicName{name: name, isPattern: isPattern}) {
-				receivers.closeAll()
+				b.closeSubscribers(receivers)
 			}
 		}
 	}
@@ -346,8 +348,18 @@ func isMessageTopic(name topicName) bool {
 	return !isMirror
 }
 
-func (t topic) closeAll() {
-	for s := range t {
-		s.close(reasonLostMessages)
+// closeSubscribers ends the connections of receivers, which have lost messages. One within WATCH gets maxPushAge to
+// finish its transaction.
+func (b *broker) closeSubscribers(receivers topic) {
+	b.queueForAll(receivers, &push{isLoss: true})
+	for s := range receivers {
+		if !s.isClosing {
+			s.isClosing = true
+			b.server.feeds.Executor.After(maxPushAge, func() {
+				if s.isSubscribed() {
+					s.close(reasonLostMessages)
+				}
+			})
+		}
 	}
 }

@@ -212,6 +212,7 @@ func (c *connection) runCommands() {
 			commandCount++
 			c.library.recordCommand(arguments, rest[0] != '*', c.backlog.parsedBytes-size)
 			runCommand(c, arguments)
+			c.subscriber.endAfterLoss()
 		}
 		if size := len(c.pipeline.batch.literals.Buffer); size >= minFlushSize && size >= c.server.getFlushSize() {
 			c.pipeline.runBatch()

@@ -26,6 +26,8 @@ const (
 var (
 	errNoPubSub  = errors.New("pub/sub needs cluster version 4; upgrade all nodes")
 	errLostGrant = errors.New("the connection's new user may not read one of its channels")
+	// errLostMessages occurs only within WATCH or MULTI.
+	errLostMessages = errors.New("the connection has lost messages, and closes after its transaction")
 )
 
 // subscribedCommands are those that a RESP2 connection may send while it has a subscription, besides PING.
@@ -114,6 +116,9 @@ func newSubscribeHandler(isPattern bool) func(*connection, [][]byte) {
 func (s *subscriber) subscribe(names []topicName) error {
 	c := s.connection
 	b := c.server.broker
+	if s.hasLostMessages {
+		return errLostMessages
+	}
 	size := 0
 	for _, name := range names {
 		size += 2 * (subscriptionOverhead + len(name.name))

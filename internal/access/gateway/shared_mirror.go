@@ -206,7 +206,7 @@ func (m *sharedMirror) handleFailure(err error) {
 		b.mirrorRefusals[m.name] = err
 		b.server.feeds.Executor.After(m.getRefusalTime(), func() { delete(b.mirrorRefusals, m.name) })
 	}
-	b.channels[m.name].closeAll()
+	b.closeSubscribers(b.channels[m.name])
 	for waiter := range m.waiters {
 		b.endRequest(waiter.request, err)
 	}

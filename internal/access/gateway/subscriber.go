@@ -25,6 +25,8 @@ type push struct {
 	receiverCount atomic.Int32
 	// forPatterns is nil if body is written as it is.
 	forPatterns *patternPush
+	// isLoss is set, instead of body, if the subscriber misses the next messages. It then writes only confirmations.
+	isLoss, isConfirmation bool
 }
 
 // newPush returns the push of encoded, an array.
@@ -47,6 +49,8 @@ type subscriber struct {
 	connection *connection
 	// topics belongs to the broker's executor. The connection's goroutine may read it between its calls of the broker.
 	topics map[topicName]struct{}
+	// isClosing belongs to that executor too. It is set by [broker.closeSubscribers].
+	isClosing bool
 	// hasPushes is set while queue is not empty.
 	hasPushes atomic.Bool
 	isClosed  atomic.Bool
@@ -60,6 +64,8 @@ type subscriber struct {
 	spare []*push
 	// patterns are those of topics as of the last push that has left queue. They belong to the connection's goroutine.
 	patterns map[string]struct{}
+	// hasLostMessages is set once a push with isLoss has left queue. It belongs to the connection's goroutine.
+	hasLostMessages bool
 	// run is nil, or has the last command. It belongs to the connection's goroutine.
 	run *subscriptionRun
 }
@@ -106,9 +112,13 @@ func (s *subscriber) writePushes() {
 	s.hasPushes.Store(false)
 	s.mutex.Unlock()
 	for index, p := range pushes {
-		if p.forPatterns != nil {
+		switch {
+		case p.isLoss:
+			s.hasLostMessages = true
+		case s.hasLostMessages && !p.isConfirmation:
+		case p.forPatterns != nil:
 			s.applyPatternPush(p)
-		} else {
+		default:
 			s.writeArray(nil, p.body)
 		}
 		if index == len(pushes)-1 {
@@ -123,6 +133,17 @@ func (s *subscriber) writePushes() {
 	s.spare = nil
 	if cap(pushes) <= maxSpareQueueLength {
 		s.spare = pushes[:0]
+	}
+	if s.hasLostMessages && !c.holdsWriteTransaction() && c.closeReason == "" {
+		s.close(reasonLostMessages)
+	}
+}
+
+// endAfterLoss follows each command. A close within WATCH would make the client send its EXEC on a new connection,
+// without the conditions.
+func (s *subscriber) endAfterLoss() {
+	if c := s.connection; s.hasLostMessages && !c.holdsWriteTransaction() && c.closeReason == "" {
+		c.closeReason = reasonLostMessages
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/watch"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
 	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
@@ -55,4 +56,29 @@ func TestFailureOfAPossibleResubscriptionClosesTheConnection(t *testing.T) {
 		s.topics = map[topicName]struct{}{{name: "news"}: {}}
 		require.Equal(t, test.whenSubscribed, s.selectFailureReport(test.err), "%#v", test.err)
 	}
+}
+
+func TestSubscriberThatLosesMessagesFinishesItsTransaction(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{Groups: 1, GatewayTimeout: testTimeout})
+	server, _ := startServer(t, Config{Endpoints: cluster.Endpoints, Timeout: testTimeout})
+	watcher := dial(t, server.Address())
+	idle := dial(t, server.Address())
+	for _, c := range []*rawClient{watcher, idle} {
+		c.runCommand("HELLO", "3")
+		c.requireReplies("SUBSCRIBE news", `>3 .* :1`)
+	}
+	watcher.requireReplies("WATCH seat", `\+OK`)
+	b := server.broker
+	b.run(func() {
+		for s := range b.channels["news"] {
+			s.isClosing = true // No timer, so that a stall of the host closes nothing.
+		}
+		b.messages.Close()
+		b.handleMessageLoss(watch.ErrCursorExpired)
+		b.deliverMessage(&wire.Event{Record: wire.Record{Key: []byte("news"), Value: []byte("after the gap")}})
+	})
+	idle.requireClosed()
+	watcher.requireReplies("MULTI", `\+OK`, "SET seat sold", `\+QUEUED`, "EXEC", `\*1 \+OK`)
+	watcher.requireClosed()
 }
