@@ -4,15 +4,21 @@ A model tester of feeds found it: one second after the step, 100 pipelined `MSET
 
 **Cause.** A gateway [marks merged writes](merged-writes-have-no-events.md) only once it knows that version, and only its lookups reported it, every 10 s.
 
-**Partial fix.** The reply to each heartbeat has the version, so a gateway knows it within 0.5 s. The groups themselves need up to a second, and until then their leaders merge scripts as in release 0.3.0.
-That half second remains, and so does the time in which a gateway reaches groups but no catalog node: the known issue `late-gateway-omits-merged-writes`.
+**First fix.** The reply to each heartbeat has the version, so a gateway knows it within 0.5 s. That left the half second, and the time in which a gateway reaches groups
+but no catalog node, as `late-gateway-omits-merged-writes`.
 
-**Options.** None of these was built.
+**Second fix.** At cluster version 4 a gateway merges writes only under a lease of 5 s, which each heartbeat to the catalog's leader renews. So does a reply from a node of the previous build, which prevents the step.
+A catalog with a feed stops the renewals once all nodes are ready, and raises the version 5 s later. Without a lease, a gateway commits each write of a key by itself, as it does before it knows any version.
+
+**Other options.** None of these was built.
 
 - No merging below version 5 costs a round trip for each write of a hot key, during the whole upgrade.
 - The version in a group's response comes too late for the first commit after the step, which was the tester's.
-- A group could refuse steps that were built for an earlier version. That is exact, but needs a new field in requests, and a new way to rebuild a commit in the coordinator, the combiner and the connection.
+- Gateways could always mark their steps, and leaders below version 5 remove the marks. An old node cannot decode them, and a sender that uses another gateway or a detour does not know the leader's build.
 
-**Cost.** Three bytes in a heartbeat.
+**Cost.** With a feed, the step comes 5 s later. Gateways merge no writes from the end of their leases until they learn the version, for about a second (from the timers), and at version 4 also from 5 s into an outage of the catalog.
 
-**Tests.** `TestEachEngineLearnsTheClusterVersionFromAHeartbeat`. `TestFeedHasEachWriteOfAGatewayThatHasYetToLearnTheVersion` is still expected to fail.
+**Limits.** The groups learn the version up to a second after the catalog, and until then their leaders merge scripts as in release 0.3.0. A cluster without a feed does not wait, so a first feed that is created within 5 s of the step is not covered for a gateway that is cut off from the catalog.
+
+**Tests.** `TestEachEngineLearnsTheClusterVersionFromAHeartbeat`, `TestGatewayOfClusterVersion4MergesWritesOnlyUnderALease`, `TestClusterWithAFeedRaisesItsVersionOnlyAfterTheLeasesOfGateways`, and
+`TestFeedHasEachWriteOfAGatewayThatHasYetToLearnTheVersion`, whose gateway now has no lease.

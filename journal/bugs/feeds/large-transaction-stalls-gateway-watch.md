@@ -5,5 +5,5 @@
 - **Symptom.** After one transaction renewed 60 values of 100 KB, a direct watch got 121 events, and one through a gateway 60.
 - **Cause.** `deliverFrames` accepts over 5 MiB only from a node, and the gateway passes a replica's answer on unchanged. The client takes the closed
   connection as temporary, and asks again.
-- **Status.** Open. A possible fix: accept `MaxFrameSize` from a dialed gateway.
-- **Test.** `TestGatewayPassesOnTheEventsOfALargeTransaction`, marked as expected to fail.
+- **Fix.** A connection that was dialed to a gateway accepts `MaxFrameSize`, like one to a node. Both watches then got 121 events (measured).
+- **Test.** `TestGatewayPassesOnTheEventsOfALargeTransaction`.

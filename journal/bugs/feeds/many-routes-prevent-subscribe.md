@@ -5,5 +5,13 @@
 - **Symptom.** With 18,000 routes on an idle cluster, 9 of 9 commands timed out.
 - **Cause.** A new reader locates its whole span, in answers of 1,024 pieces that are `locateInterval` apart. The gateway closes the reader at the
   timeout, and the next one starts from the first key.
-- **Status.** Open. A possible fix: ask for the next page at once, and locate first what a barrier waits for.
-- **Test.** `TestBarrierOfTheLastOfManyRoutesPassesWithinATimeout`, marked as expected to fail.
+- **Fix.** The reader asks for the next page at once, and continues in key order, so a piece that a group keeps sending back delays no other. A truncated
+  answer names no group for its rest, which used to go to a wrong one. A gateway keeps its reader of messages for 30 s after a timeout.
+- **Elsewhere** (from reading).
+  - The division of pieces among owners, a barrier's set of passed keys, and the search for the present were quadratic in the routes.
+  - Each answer visited all pieces. Pollers now keep their progress, and waiting answers share one pass.
+  - A request had all pieces of its group, and could exceed a frame. It now has at most 512 KiB.
+  - A stream located its span again after the search for the present had done so.
+- **Result.** With 50,000 routes that alternate between two groups, `SUBSCRIBE` took 0.7 to 0.9 s and `FEED.READ` 0.8 to 1.1 s (measured, with the cluster
+  and other tests on four cores, and before the last item). Each `FEED.READ` still costs time in proportion to the routes of its prefix.
+- **Tests.** Those in `internal/access/watch/reader_test.go`, and `TestTruncatedLocationNamesNoGroupForItsRest`.
