@@ -62,3 +62,15 @@ func TestPipelinedSubscriptionsTakeFewRoundTrips(t *testing.T) {
 	c.requireReplies("UNSUBSCRIBE user:0", `\*3 .* :0`)
 	require.Positive(t, source.answerCount.Load(), "a later command needs a later barrier")
 }
+
+func TestReaderOfMessagesOutlastsASubscriptionThatTimesOut(t *testing.T) {
+	t.Parallel()
+	server, _ := startWithoutCluster(t, Config{Timeout: 10 * time.Millisecond})
+	server.broker.run(func() { server.feeds.Timeout = time.Hour })
+	c, _ := newUnservedConnection(t, server)
+	request := &subscriptionRequest{subscriber: &c.subscriber, names: []topicName{{name: "news"}}}
+	require.ErrorContains(t, server.broker.runRequest(request, 0), "waiting for the catalog")
+	isOpen := false
+	server.broker.run(func() { isOpen = server.broker.messages != nil })
+	require.True(t, isOpen)
+}

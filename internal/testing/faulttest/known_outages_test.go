@@ -1,8 +1,0 @@
-//go:build !race
-
-package faulttest
-
-import (
-
-
-)
