@@ -13,6 +13,9 @@ import (
 // SetRequiresCatalog sets whether [State.AwaitsCatalog] and [State.ListAwaitedSuccessors] apply. Initially they do not.
 func (s *State) SetRequiresCatalog(requiresCatalog bool) { s.requiresCatalog = requiresCatalog }
 
+// RequiresCatalog returns the last argument of [State.SetRequiresCatalog].
+func (s *State) RequiresCatalog() bool { return s.requiresCatalog }
+
 // WaiveSuccessor records an operator's statement that the disk of id, of [State.ListAwaitedSuccessors], is gone.
 func (s *State) WaiveSuccessor(id uint64) { s.waivedSuccessorIDs = append(s.waivedSuccessorIDs, id) }
 

@@ -87,6 +87,45 @@ func TestReplicaMovesBesideAVoterThatCannotStoreItsAddress(t *testing.T) {
 	}
 }
 
+// Both other voters return to their disks from before the move, so only the catalog can know of it.
+func TestMoveBesideAnUnwritableVoterSurvivesARollbackOfTheOther(t *testing.T) {
+	t.Parallel()
+	for _, reachesCatalog := range []bool{false, true} {
+		c := newCluster(t, 1, nil)
+		isFull := false
+		c.configure = func(config *serverconfig.Config) {
+			config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if isFull && operation.Kind == errorfs.OpCreate && strings.Contains(operation.Path, "identity") {
+					return syscall.ENOSPC
+				}
+				return nil
+			}))
+		}
+		c.restart("n1a")
+		c.waitUntilHealthy()
+		oldDisk := c.processes["n1c"].disk.CrashClone(vfs.CrashCloneCfg{})
+		isFull = true
+		stopped := c.processes["n1b"]
+		c.wipe("n1b")
+		moved := c.startMoved("n1b", stopped)
+		for _, name := range catalogNames {
+			c.SetBlocked(moved, name, !reachesCatalog)
+		}
+		c.RunFor(5 * time.Second)
+		hasMovedJoined := !c.describe(moved).Suspect
+
+		for _, name := range append([]string{"n1a", "n1c"}, catalogNames...) {
+			c.SetBlocked(moved, name, true)
+		}
+		c.kill("n1a", "n1c")
+		c.processes["n1c"].disk = oldDisk
+		c.start("n1a", "n1b", "n1c")
+		c.RunFor(8 * time.Second)
+		require.NotEqual(t, hasMovedJoined, c.describe("n1b").Term != 0, "exactly one directory must run the replica")
+		require.Equal(t, reachesCatalog, hasMovedJoined)
+	}
+}
+
 func TestReplicaThatWasAwayLearnsThatAPeerWasRebuiltAndMoved(t *testing.T) {
 	t.Parallel()
 	for name, isPaused := range map[string]bool{"killed": false, "paused": true} {

@@ -20,4 +20,6 @@
   it is declared lost or replaced, the write that a reader has seen is gone, although no majority has lost a stored byte.
 - **Not built: a reserved allocation for the vote.** A vote alone serves no read. The new leader must also store an entry of its term on a majority,
   behind every entry that the other voter lacks, and no reserve bounds those.
+- **Not built: reads without a leader while both logs are equal.** If their last entry has their current term, it is committed, and a round between the two could confirm each read.
+  That covers the test, whose disks fill at one instant in an idle group. Under writes two disks fill at different entries, which is the case above. It would be a second protocol for reads, for a rare part of a double fault.
 - **Test.** `TestUnwritableLogsElectNoLeaderForReads`, marked as expected to fail.
