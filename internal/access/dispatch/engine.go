@@ -118,6 +118,7 @@ type Engine struct {
 	forwarded  forwardedCalls
 	crossGroup crossGroupFilter
 	isolation  isolationMonitor
+	silence    silenceMonitor
 	merger     readMerger
 	delegation readDelegation
 	groups     map[keyspace.GroupID]*group
@@ -320,6 +321,7 @@ func (e *Engine) handleTimer() {
 		if g.hasWaitingCalls() || g.inFlight.count > 0 {
 			e.checkLeader(g)
 			e.checkIsolation(g)
+			e.checkSilence(g)
 			e.markDirty(g)
 		}
 	}

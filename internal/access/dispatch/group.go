@@ -75,6 +75,7 @@ type group struct {
 	// nextDirectProbeTime applies while leader is a detour.
 	nextDirectProbeTime time.Duration
 	starts              startLimiter
+	silence             groupSilence
 }
 
 func (g *group) isRefusing(now, duration time.Duration) bool {
@@ -320,18 +321,21 @@ func (p *peer) sendProbe() {
 	p.probeTime = e.now
 	p.awaitResponse(e.now)
 	// A leader parks the read of a locked key, and c may be what unlocks its own. Nothing locks a random neighbor.
-	const suffixSize = 8
-	key := c.getKey()
-	key = slices.Clip(key[:min(len(key), wire.MaxKeySize-suffixSize)])
 	probe := wire.Operation{
 		Sequence: 1, Generation: c.route.Generation, Opcode: wire.OpGet, Flags: wire.FlagCounted | wire.FlagOmitValues,
-		Key: binary.BigEndian.AppendUint64(key, p.probeSession.Random>>8),
+		Key: getNeighborKey(c.getKey(), p.probeSession.Random),
 	}
 	request := wire.Request{
 		Group: g.id, Session: p.probeSession, Watermark: 1, Timeout: timing.ConnectionTimeout, Operations: probe.Append(nil),
 	}
 	p.conn.Send(transport.KindData, request.Append(nil))
 	e.counters.frames.Add(1)
+}
+
+// getNeighborKey returns a random key that is almost always on the route of key.
+func getNeighborKey(key []byte, random uint64) []byte {
+	const suffixSize = 8
+	return binary.BigEndian.AppendUint64(slices.Clip(key[:min(len(key), wire.MaxKeySize-suffixSize)]), random>>8)
 }
 
 // followHint probes the address that the replica p named as its leader.

@@ -150,6 +150,7 @@ func isLeaderRefusal(status wire.Status) bool {
 
 func (e *Engine) recordLatency(g *group, latency time.Duration) {
 	latency = min(latency, maxLatencySample)
+	g.silence.recordResult(e.now)
 	g.latency += (latency - g.latency) / latencySmoothing
 	e.latency += (latency - e.latency) / engineLatencySmoothing
 }

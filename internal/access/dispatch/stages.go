@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"bytes"
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/stages"
@@ -33,6 +34,16 @@ func (r *latencyReport) take(now time.Duration) (latency time.Duration) {
 	}
 	*r = latencyReport{nextSendTime: now + reportInterval}
 	return latency
+}
+
+// ReportLatency adds latency, which includes a wait before any submission, to the reports for the group of key.
+func (e *Engine) ReportLatency(key []byte, latency time.Duration) {
+	key = bytes.Clone(key)
+	e.executor.Submit(func() {
+		if route := e.routes.find(key); route != nil && route.group != nil {
+			route.group.latencyReport.add(latency, e.platform.Monotonic())
+		}
+	})
 }
 
 // GetOutcomeTimes returns the stages of the operation whose result a [Receiver] is handling. Only

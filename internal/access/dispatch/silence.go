@@ -1,0 +1,118 @@
+package dispatch
+
+import (
+	"bytes"
+	"sort"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+)
+
+// minSilence is how long a call waits for a group without any result before that group is silent. The spans of the
+// silent groups are listed at most once in that time.
+const minSilence = 100 * time.Millisecond
+
+const silenceProbeTimeout = 2 * time.Second
+
+// groupSilence is the part of a [group] that shows whether it answers.
+type groupSilence struct {
+	lastResultTime time.Duration
+	// startTime is 0, or the time since which the silent group has owed a result. Any goroutine may read it.
+	startTime atomic.Int64
+
+	// Probes have been outstanding from probeStartTime until probeDeadline. mutex guards both.
+	mutex                         sync.Mutex
+	probeStartTime, probeDeadline time.Duration
+}
+
+func (s *groupSilence) recordResult(now time.Duration) {
+	s.lastResultTime = now
+	if s.startTime.Load() != 0 {
+		s.startTime.Store(0)
+	}
+}
+
+type silentSpan struct {
+	keyspace.Span
+	silence *groupSilence
+}
+
+// silenceMonitor publishes the keys of the silent groups.
+type silenceMonitor struct {
+	// spans is in key order.
+	spans        atomic.Pointer[[]silentSpan]
+	nextListTime time.Duration
+}
+
+// findSilence returns the silence of the group of key, or nil if it has none.
+func (e *Engine) findSilence(key []byte) *groupSilence {
+	published := e.silence.spans.Load()
+	if published == nil {
+		return nil
+	}
+	spans := *published
+	index := sort.Search(len(spans), func(index int) bool { return keyspace.IsBeforeEnd(key, spans[index].End) })
+	if index == len(spans) || bytes.Compare(spans[index].Start, key) > 0 || spans[index].silence.startTime.Load() == 0 {
+		return nil
+	}
+	return spans[index].silence
+}
+
+// MayBeSilent reports whether the group of key has left calls unanswered, and has returned no result since.
+func (e *Engine) MayBeSilent(key []byte) bool { return e.findSilence(key) != nil }
+
+// ProbeSilence returns for how long the group of key has owed a result, or 0. The group may have recovered while it had
+// no calls, or those may wait for a lock. So it sends a read, and isConfirmed is set once that has had no result either.
+func (e *Engine) ProbeSilence(key []byte) (duration time.Duration, isConfirmed bool) {
+	s := e.findSilence(key)
+	if s == nil {
+		return 0, false
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := e.platform.Monotonic()
+	startTime := time.Duration(s.startTime.Load())
+	if startTime == 0 {
+		return 0, false
+	}
+	isProbed := now < s.probeDeadline && s.probeStartTime >= startTime
+	if !isProbed {
+		s.probeStartTime = now
+	}
+	if !isProbed || s.probeDeadline-now < silenceProbeTimeout/2 {
+		s.probeDeadline = now + silenceProbeTimeout
+		probe := wire.Operation{Opcode: wire.OpGet, Flags: wire.FlagOmitValues, Key: getNeighborKey(key, e.platform.Random())}
+		if e.Submit(&probe, s.probeDeadline, func(uint64, *wire.Result, error) {}, 0) != nil {
+			s.probeDeadline = 0
+			return 0, false
+		}
+	}
+	return now - startTime, now-s.probeStartTime >= minSilence
+}
+
+// checkSilence runs periodically for a group with unfinished calls.
+func (e *Engine) checkSilence(g *group) {
+	oldest := g.getPendingCall()
+	if oldest == nil {
+		return
+	}
+	startTime := max(g.silence.lastResultTime, oldest.submitTime)
+	if e.now-startTime < minSilence {
+		return
+	}
+	g.silence.startTime.CompareAndSwap(0, int64(startTime))
+	if e.now < e.silence.nextListTime {
+		return
+	}
+	e.silence.nextListTime = e.now + minSilence
+	var spans []silentSpan
+	for _, route := range e.routes.routes {
+		if owner := e.groups[route.ServingGroup()]; owner != nil && owner.silence.startTime.Load() != 0 {
+			spans = append(spans, silentSpan{route.Span, &owner.silence})
+		}
+	}
+	e.silence.spans.Store(&spans)
+}

@@ -1,0 +1,32 @@
+package dispatch
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestSilenceIsConfirmedOnlyWhileTheGroupAnswersNothing(t *testing.T) {
+	f := newFakeCluster(t, 1, newRoute("m", "x", 2, 2))
+	c := f.newConnectedClient()
+	key := []byte("warm")
+	require.NoError(t, c.runIncrement("a").err)
+	f.dropResponses = true
+	require.Error(t, c.runIncrement("warm").err)
+	require.True(t, c.MayBeSilent(key))
+	require.False(t, c.MayBeSilent([]byte("a")) || c.MayBeSilent([]byte("x")))
+	duration, isConfirmed := c.ProbeSilence(key)
+	require.GreaterOrEqual(t, duration, time.Second)
+	require.False(t, isConfirmed)
+	f.world.RunFor(minSilence)
+	_, isConfirmed = c.ProbeSilence(key)
+	require.True(t, isConfirmed)
+
+	f.world.RunFor(2 * silenceProbeTimeout)
+	f.dropResponses = false
+	_, isConfirmed = c.ProbeSilence(key)
+	require.False(t, isConfirmed, "the group has had no calls since it recovered")
+	f.world.RunFor(minSilence)
+	require.False(t, c.MayBeSilent(key))
+}
