@@ -9,6 +9,8 @@
 // A queue whose commits keep failing, because others write its keys, reserves those keys for its next round.
 // The requests of a queue take turns, and under overload the newest go first; see order.go.
 //
+// A job that needs no record, such as a plain command between scripts, only adds steps to the commit; see direct.go.
+//
 // A round of scripts on a contended key runs at that key's leader instead; see delegation.go.
 //
 // Correctness rests only on the condition of the commit. Queues, cached records and reservations may be wrong or
@@ -18,6 +20,7 @@ package combiner
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -118,6 +121,8 @@ type Request struct {
 	CanRenewDeadline bool
 	// HasDeparted, unless nil, is set once the caller has probably stopped waiting.
 	HasDeparted *atomic.Bool
+	// IsGroupSilent, unless nil, reports whether the group of key has stopped answering.
+	IsGroupSilent func(key []byte) bool
 
 	submitTime time.Duration
 	// hasStarted is set once a job has been a part of a round.
@@ -131,6 +136,8 @@ type Request struct {
 	hasMoved bool
 	// isDeclined is [queuedJob.isDeclined] of the only job, while that changes its queue.
 	isDeclined bool
+	// needsView is set once a job has had to wait for the commit of direct steps.
+	needsView bool
 }
 
 // keyOwner directs the requests that use key to one queue.
@@ -206,6 +213,13 @@ func (c *Combiner) Submit(request *Request) {
 		for _, job := range request.Jobs {
 			job.Finish(&dispatch.Error{Cause: errExpired})
 		}
+		return
+	}
+	if slices.ContainsFunc(request.Jobs, request.hasSilentKey) {
+		q := newQueue(c) // It claims no key, so that no other request waits behind it.
+		q.incoming = []*Request{request}
+		q.latestDeadline = request.Deadline
+		c.Scheduler.Start(q.runRounds)
 		return
 	}
 	c.mutex.Lock()

@@ -43,7 +43,7 @@ func (v *View) releaseLocks() {
 }
 
 func (v *View) hasWrite() bool {
-	return slices.ContainsFunc(v.used, func(e *entry) bool { return e.isWritten })
+	return slices.ContainsFunc(v.used, func(e *entry) bool { return e.isWritten }) || v.direct.hasWrite()
 }
 
 // needsLocks reports whether the round's writes must take effect at its instant.

@@ -42,6 +42,12 @@ type queuedJob struct {
 	// hasFullRunTime is set once a run has succeeded, or a provisional one has failed after reading failedKeys.
 	hasFullRunTime bool
 	failedKeys     [][]byte
+	// isPlain is set if the job may be direct. mode applies to the round with planNumber.
+	isPlain    bool
+	mode       jobMode
+	planNumber uint64
+	// directStepCount is that of the last run.
+	directStepCount int
 }
 
 // queue runs the jobs that share keys. Its fields belong to its goroutine unless they say otherwise.
@@ -64,6 +70,8 @@ type queue struct {
 	// finished has the requests whose keys are not released yet.
 	finished []*Request
 	view     View
+	// maxJobCount bounds a round, after the results of direct steps have exceeded a transaction.
+	maxJobCount int
 	// conflictCount counts the conflicts since the last commit, and firstConflictTime is the time of the first.
 	conflictCount     int
 	firstConflictTime time.Duration
@@ -85,7 +93,7 @@ type queue struct {
 func newQueue(c *Combiner) *queue {
 	view := View{memory: c.memory, clock: c.platform, feeds: &c.feeds, targetKeyCount: wire.MaxTransactionKeyCount}
 	view.getTimeLead = c.GetTimeLead
-	return &queue{combiner: c, view: view}
+	return &queue{combiner: c, view: view, maxJobCount: math.MaxInt}
 }
 
 // canAccept reports whether the earlier requests of q end in time for request.
@@ -120,7 +128,9 @@ func (q *queue) takeRequests() bool {
 	for _, request := range q.incoming {
 		request.unfinishedCount = len(request.Jobs)
 		for position, job := range request.Jobs {
-			q.jobs = append(q.jobs, queuedJob{Job: job, request: request, position: position, isDeclined: request.isDeclined})
+			q.jobs = append(q.jobs, queuedJob{
+				Job: job, request: request, position: position, isDeclined: request.isDeclined, isPlain: isPlainJob(job),
+			})
 		}
 	}
 	clear(q.finished)
@@ -191,7 +201,7 @@ func (q *queue) runRound() {
 	if reservation == nil && q.predictsLocks() {
 		jobCount = q.runUnderPredictedLocks(store)
 	} else {
-		jobCount = q.runJobs(q.view.selectReader(store, reservation), len(q.jobs))
+		jobCount = q.runJobs(q.view.selectReader(store, reservation), q.maxJobCount)
 	}
 	q.lastLockedKeys = nil
 	if jobCount > 0 && q.hasBecomeContended() {
@@ -207,9 +217,12 @@ func (q *queue) runRound() {
 	contendedKeys := q.view.contendedKeys
 	isCommitted, err := q.view.commit(store, reservation, deadline)
 	switch {
+	case errors.Is(err, errDirectResultsTooLarge):
+		q.divideRound(jobCount)
 	case err != nil:
 		q.finishJobs(jobCount, err)
 	case isCommitted:
+		q.setDirectResults(jobCount)
 		q.recordFullRound(jobCount)
 		q.recordCommit(jobCount)
 		if q.view.needsLocks() {
@@ -257,16 +270,18 @@ func (q *queue) runJobs(store Transactor, maxCount int) (jobCount int) {
 	for jobCount < min(len(q.jobs), maxCount) {
 		now := clock.Monotonic()
 		isSlow := now-startTime >= maxRunTime || q.view.isSpeculative && q.view.runTime >= targetEvaluationTime
-		if jobCount > 0 && (len(q.view.used) > q.view.targetKeyCount || isSlow) {
+		if jobCount > 0 && (q.view.countKeys() > q.view.targetKeyCount || isSlow) {
 			break
 		}
 		var err error
+		stepCount := len(q.view.direct.operations)
+		q.view.isDirect = q.selectMode(jobCount)
 		switch job := q.jobs[jobCount]; {
 		case job.hasTurnEnded(q.jobs[len(q.jobs)-1].request, now):
 			err = ErrPostponed
-		case jobCount > 0 && job.isStalled:
+		case jobCount > 0 && (job.isStalled || q.view.isDirect && job.request.hasSilentKey(job.Job)):
 			return jobCount
-		case jobCount > 0 && q.view.needsProbe(job):
+		case jobCount > 0 && !q.view.isDirect && q.view.needsProbe(job):
 			q.view.missingKey = nil
 			err = errNotLoaded
 		default:
@@ -275,7 +290,7 @@ func (q *queue) runJobs(store Transactor, maxCount int) (jobCount int) {
 			err = q.view.runJob(job, jobCount == 0)
 		}
 		if errors.Is(err, errNotLoaded) {
-			if len(q.view.used) >= q.view.targetKeyCount {
+			if q.view.countKeys() >= q.view.targetKeyCount {
 				break
 			} else if q.view.missingKey != nil && q.followMissingKey(jobCount) {
 				continue
@@ -295,6 +310,7 @@ func (q *queue) runJobs(store Transactor, maxCount int) (jobCount int) {
 		case err == nil:
 			job := &q.jobs[jobCount]
 			job.hasWritten = q.view.hasRunWritten
+			job.directStepCount = len(q.view.direct.operations) - stepCount
 			job.hasFullRunTime = true
 			isIndependent := len(job.request.Jobs) == 1 && job.anchor == nil
 			job.isLoneRead = q.view.isSpeculative && isIndependent && q.view.discardLoneRead()
@@ -302,6 +318,9 @@ func (q *queue) runJobs(store Transactor, maxCount int) (jobCount int) {
 			jobCount++
 		case errors.Is(err, ErrPostponed):
 			q.postponeJobs(jobCount)
+		case errors.Is(err, errFollowsDirectStep):
+			q.jobs[jobCount].request.needsView = true // Otherwise each such job would end a round.
+			return jobCount
 		case jobCount > 0, errors.Is(err, errDeclined):
 			return jobCount // The job may succeed as the first of a round, with all of its limits.
 		default:

@@ -32,6 +32,8 @@ const (
 func (v *View) Time() int64 {
 	if v.isSpeculative {
 		v.Fail(errDeclined)
+	} else if len(v.direct.operations) > 0 {
+		v.Fail(errFollowsDirectStep)
 	} else if v.err == nil && !v.hasLoaded {
 		v.missingKey = nil
 		v.err = errNotLoaded

@@ -92,6 +92,11 @@ type View struct {
 	isSpeculative bool
 	// used has the entries that the commit names, in the order of their first use.
 	used []*entry
+	// direct has the steps that follow theirs. isDirect is set if the running job adds to those.
+	direct   directSteps
+	isDirect bool
+	// roundNumber counts from 1.
+	roundNumber uint64
 	// time is the round's instant in Unix milliseconds, and pastExpiry until hasLoaded is set. The store has reached it
 	// at the monotonic instantTime.
 	time                  int64
@@ -196,17 +201,18 @@ func (v *View) Apply(operation *wire.Operation) *wire.Result {
 func (v *View) applyOperation(operation *wire.Operation, isValueOwned bool) *wire.Result {
 	v.evaluation.Result = wire.Result{}
 	v.Fail(operation.Validate())
-	e := v.useEntry(operation)
-	if e == nil {
-		return &v.evaluation.Result
+	if v.isDirect && v.err == nil {
+		v.addDirectStep(operation)
+	} else if e := v.useEntry(operation); e != nil {
+		e.isExpiryRead = e.isExpiryRead || operation.ExpiryCondition != 0 && !e.isExpirySet
+		current := v.getCurrentRecord(e, operation)
+		if v.err == nil && v.evaluation.Evaluate(operation, &current, v.time, pendingRevision) {
+			v.recordWrite(e, operation, &current, isValueOwned)
+		}
 	}
-	e.isExpiryRead = e.isExpiryRead || operation.ExpiryCondition != 0 && !e.isExpirySet
-	current := v.getCurrentRecord(e, operation)
-	if v.err == nil && v.evaluation.Evaluate(operation, &current, v.time, pendingRevision) {
-		v.recordWrite(e, operation, &current, isValueOwned)
-	}
-	if len(v.used) > wire.MaxTransactionKeyCount || v.commitBytes > wire.MaxTransactionSize ||
-		v.earlierWriteCount > maxEarlierWriteCount {
+	stepCount := len(v.used) + v.earlierWriteCount + len(v.direct.operations)
+	if v.countKeys() > wire.MaxTransactionKeyCount || v.commitBytes > wire.MaxTransactionSize ||
+		v.earlierWriteCount > maxEarlierWriteCount || stepCount > wire.MaxTransactionStepCount {
 		v.Fail(ErrTooLarge)
 	}
 	return &v.evaluation.Result
@@ -215,6 +221,9 @@ func (v *View) applyOperation(operation *wire.Operation, isValueOwned bool) *wir
 // useEntry returns the entry that operation runs on, or nil if the run has ended. Every key of a job passes it, in a
 // gateway and at a leader.
 func (v *View) useEntry(operation *wire.Operation) *entry {
+	if v.direct.hasKey(operation.Key) {
+		v.Fail(errFollowsDirectStep)
+	}
 	if v.err != nil {
 		return nil
 	}
@@ -288,6 +297,8 @@ func (v *View) recordWrite(e *entry, operation *wire.Operation, previous *semant
 // beginRound keeps only the records that the last round used, which the commit of this one will verify. It
 // keeps no absence, which a watch may have given a revision since, unless isRepeat says that the jobs are the same.
 func (v *View) beginRound(isRepeat bool) {
+	v.roundNumber++
+	v.direct = directSteps{}
 	v.time = pastExpiry
 	v.instantTime = 0
 	v.runTime = 0
@@ -327,7 +338,7 @@ func (v *View) dropRecords() {
 
 // settleMemory makes the budget count the view as it is now and addedBytes more, unless it has no capacity for that.
 func (v *View) settleMemory(addedBytes int) error {
-	size := v.storedBytes + v.commitBytes + addedBytes
+	size := v.storedBytes + v.commitBytes + len(v.direct.operations)*entryBytes + addedBytes
 	level := budget.Essential
 	if size >= largeViewBytes {
 		level = budget.Large
@@ -351,6 +362,7 @@ func (v *View) runJob(job Job, isFirst bool) error {
 	v.failedReads = nil
 	v.err = nil
 	usedCount := len(v.used)
+	directStepCount := len(v.direct.operations)
 	commitBytes := v.commitBytes
 	earlierWriteCount := v.earlierWriteCount
 	isTimeUsed := v.isTimeUsed
@@ -373,6 +385,7 @@ func (v *View) runJob(job Job, isFirst bool) error {
 			record.entry.change = record.previous
 		}
 		v.used = v.used[:usedCount]
+		v.direct.truncate(directStepCount)
 		v.commitBytes = commitBytes
 		v.earlierWriteCount = earlierWriteCount
 		v.isTimeUsed = isTimeUsed
@@ -387,12 +400,18 @@ func (v *View) loadRecords(store Transactor, deadline time.Duration, jobs []queu
 		gets = append(gets, wire.Operation{Opcode: wire.OpGet, Flags: wire.FlagWatch, Key: v.missingKey})
 	}
 	maxKeyCount := wire.MaxTransactionKeyCount
-	for _, job := range jobs {
+	for index := range jobs {
+		job := &jobs[index]
+		if mode := v.getMode(job); index > 0 && mode == modeUnplanned {
+			break
+		} else if index > 0 && mode == modeDirect {
+			continue
+		}
 		for _, key := range job.listKeysToLoad() {
 			e := v.entries[string(key)]
 			isNeeded := len(key) <= wire.MaxKeySize && (e == nil || !e.isLoaded && !e.isWritten)
 			isListed := func(get wire.Operation) bool { return bytes.Equal(get.Key, key) }
-			if isNeeded && len(v.used)+len(gets) < maxKeyCount && !slices.ContainsFunc(gets, isListed) {
+			if isNeeded && v.countKeys()+len(gets) < maxKeyCount && !slices.ContainsFunc(gets, isListed) {
 				gets = append(gets, wire.Operation{Opcode: wire.OpGet, Flags: wire.FlagWatch, Key: key})
 			}
 		}
@@ -465,7 +484,8 @@ func (e *entry) setStored(result *wire.Result) {
 func (v *View) commit(store Store, reservation Reservation, deadline time.Duration) (isCommitted bool, err error) {
 	v.hasTriedCommit = true
 	// Jobs that only read the result of one load take effect at that load, which began after they had arrived.
-	if !slices.ContainsFunc(v.used, func(e *entry) bool { return e.isWritten || !e.isFresh }) {
+	needsCommit := func(e *entry) bool { return e.isWritten || !e.isFresh }
+	if len(v.direct.operations) == 0 && !slices.ContainsFunc(v.used, needsCommit) {
 		return true, nil
 	}
 	transactor := v.prepareCommit(store, reservation)
@@ -477,7 +497,9 @@ func (v *View) commit(store Store, reservation Reservation, deadline time.Durati
 			}
 		}
 		v.growRounds()
-		return true, nil
+		return true, v.storeDirectResults(&outcome)
+	} else if v.direct.isTooLarge(&outcome, err) {
+		return false, errDirectResultsTooLarge
 	} else if err == nil && v.recordFeed(&outcome) {
 		clear(v.entries)
 		return false, nil
@@ -506,7 +528,7 @@ func (v *View) listOperations() []wire.Operation {
 	for index, step := range v.iterateSteps() {
 		operations[index] = v.getOperation(step)
 	}
-	return operations
+	return append(operations, v.direct.operations...)
 }
 
 // growRounds follows a commit.

@@ -94,11 +94,18 @@ func (p *pipeline) releaseBusyKeys(b *batch) {
 // waitForKeys waits for the earlier operations on the keys of b.
 func (p *pipeline) waitForKeys(b *batch) {
 	hasWaited := false
+	waitForKey := func(key []byte, keyHash uint64) {
+		for p.waitForKey(b, key, keyHash) {
+			hasWaited = true
+		}
+	}
 	for index := 0; index < len(b.operations) && len(p.queue) > 0; index++ {
-		for keyHash := range b.listKeyHashes(index) {
-			for p.waitForKey(b, keyHash) {
-				hasWaited = true
-			}
+		if len(b.jobs) == 0 {
+			waitForKey(b.operations[index].request.Key, b.operations[index].keyHash)
+			continue
+		}
+		for _, key := range b.jobs[index].keys {
+			waitForKey(key, maphash.Bytes(keySeed, key))
 		}
 	}
 	if hasWaited {
@@ -108,8 +115,8 @@ func (p *pipeline) waitForKeys(b *batch) {
 
 // waitForKey waits a short time if the key is busy, and reports whether it did. The waits end once the oldest batch has
 // used half of its timeout. The other half is left to the operations of b on other keys. An operation that began only
-// recently is probably on a healthy group, so it is awaited for longer, while b has a quarter of its timeout left.
-func (p *pipeline) waitForKey(b *batch, keyHash uint64) (hasWaited bool) {
+// recently is awaited for longer, while b has a quarter of its timeout left, unless its group is silent.
+func (p *pipeline) waitForKey(b *batch, key []byte, keyHash uint64) (hasWaited bool) {
 	blocker := b.findBlocker(keyHash)
 	if blocker == nil {
 		return false
@@ -122,9 +129,11 @@ func (p *pipeline) waitForKey(b *batch, keyHash uint64) (hasWaited bool) {
 	timeout := p.server.config.Timeout
 	now := p.server.platform.Monotonic()
 	age := now - startTime
+	isRecent := age < timeout/4 && p.connection.backlog.getDeadline(now)-now > timeout/4
 	switch {
-	case age < timeout/4 && p.connection.backlog.getDeadline(now)-now > timeout/4:
-		// Nothing signals the end of one operation in a batch that has a stalled one.
+	case p.isBlockerSilent(blocker, key, keyHash):
+		return false
+	case isRecent: // Nothing signals the end of one operation in a batch that has a stalled one.
 		p.waitForProgress(min(age+time.Millisecond, pollInterval))
 	case p.queue[0].getAge() < timeout/2:
 		p.waitForProgress(pollInterval)

@@ -169,9 +169,16 @@ func (entry *command) queueAsJob(c *scope, kind jobKind, arguments [][]byte, run
 
 // runOutsideMulti runs a valid command, as a job if its pipeline combines commands.
 func (entry *command) runOutsideMulti(c *connection, arguments [][]byte) {
+	hasKeys := entry.flags&hasKeyCount != 0 || entry.lastKey != 0 && entry.flags&notInScript == 0
+	if c.pipeline.refusalEndTime != 0 && hasKeys && c.pipeline.refuseSilentKeys(entry.listKeys(arguments)) {
+		return
+	}
 	isCombinable := entry.flags&readsClock != 0 || (entry.lastKey != 0 && entry.flags&needsView == 0)
 	if isCombinable && c.pipeline.combining.isActive && c.pipeline.canCombine(len(entry.listKeys(arguments))) {
 		entry.queueAsJob(&c.scope, combinedJob, arguments, entry.run)
+		if entry.flags&readsClock == 0 {
+			c.pipeline.batch.markPlain()
+		}
 	} else {
 		entry.run(&c.scope, arguments)
 	}

@@ -180,6 +180,7 @@ func (c *connection) permitEviction() {
 // runCommands handles the complete commands in the input.
 func (c *connection) runCommands() {
 	commandCount := 0
+	c.pipeline.recordDelay(c.input.readTime)
 	for c.canRunCommands() {
 		commandCount += c.input.replySkippedCommands()
 		rest := c.input.getRest()

@@ -45,6 +45,9 @@ type job struct {
 	kind    jobKind
 	login   *users.Login
 	isRESP3 bool
+	isPlain bool
+	// pendingSteps has the operations of the last run, if that was direct.
+	pendingSteps []pendingStep
 	// isFirst is set for the first job of a submission, which must make progress.
 	isFirst bool
 	// deniedCount is the denied commands of the current run, and recordedDeniedCount the most that any run has had.
@@ -110,7 +113,11 @@ func (r *jobRun) canContinue() bool {
 
 func (r *jobRun) applyOperation(operation *wire.Operation, reply replyFunc) {
 	result := r.view.Apply(operation)
-	if r.canContinue() {
+	switch {
+	case !r.canContinue():
+	case r.view.IsDirect():
+		r.job.pendingSteps = append(r.job.pendingSteps, pendingStep{operation.Delta, reply, len(r.output.Buffer)})
+	default:
 		r.step.request = *operation
 		r.step.result = *result
 		r.step.view = r.view
@@ -124,6 +131,10 @@ func (j *job) Run(view *combiner.View) error {
 	server := j.batch.connection.server
 	j.runCount++
 	j.deniedCount = 0
+	j.pendingSteps = j.pendingSteps[:0]
+	if view.IsDirect() && !j.isFirst && j.batch.valueBytes.Load() > targetValueBytes {
+		return combiner.ErrPostponed // SetResults cannot refuse a reply for its memory.
+	}
 	run := newJobRun(j, view)
 	defer run.recycle()
 	run.output.IsRESP3 = j.isRESP3

@@ -181,6 +181,7 @@ func (b *batch) submitJobs() {
 				StartLimit:       startLimit,
 				CanRenewDeadline: canRenewDeadline,
 				HasDeparted:      &c.hasDeparted,
+				IsGroupSilent:    c.engine.MayBeSilent,
 			}
 			requests = append(requests, requestByRoot[root])
 		}

@@ -141,6 +141,7 @@ func runExec(c *connection, _ [][]byte) {
 		c.replyError("EXECABORT Transaction discarded because of previous errors.")
 	case m.hasFailedWatch:
 		c.reply().WriteNullArray()
+	case c.pipeline.refusalEndTime != 0 && m.flags&hasIdempotencyKey == 0 && c.pipeline.refuseSilentKeys(m.listKeys()):
 	case m.flags&needsView != 0 || m.canCombine(&c.pipeline):
 		kind := keyedJob
 		if m.flags&(hasKeyCount|hasSubcommands) != 0 { // SCRIPT is ordered with the scripts.
@@ -149,6 +150,8 @@ func runExec(c *connection, _ [][]byte) {
 		c.scope.queueJob(kind, m.listKeys(), m.size, m.runOnView)
 		if m.flags&hasSubcommands != 0 {
 			c.pipeline.batch.mayFlushScripts = true
+		} else if m.flags&(needsView|readsClock) == 0 && len(m.watched) == 0 {
+			c.pipeline.batch.markPlain()
 		}
 	default:
 		isJoinable := len(m.watched) == 0 && m.flags&hasIdempotencyKey == 0

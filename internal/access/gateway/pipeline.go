@@ -70,6 +70,8 @@ type pipeline struct {
 	largestValueSize int
 	chain            []wire.Operation
 	combining        combiningState
+	// refusalEndTime is 0, or the time until which commands on silent groups are refused.
+	refusalEndTime time.Duration
 	// progress is signalled when a batch finishes.
 	progress progressSignal
 }
@@ -253,6 +255,7 @@ func (b *batch) submit() {
 		deadline = c.backlog.getRepeatDeadline(b.submitTime, b.transaction.remainingTimeout)
 	}
 	b.deadline = deadline
+	c.pipeline.recordDelay(b.submitTime)
 	startLimit := c.server.getStartLimit(deadline)
 	b.indexByToken = slices.Grow(b.indexByToken[:0], len(b.operations))[:len(b.operations)]
 	b.pendingCount.Store(1)

@@ -5,6 +5,6 @@
 - **Symptom.** An `EXEC` of those `EXPIRE`s is refused as too large. `EXISTS` or `DEL` of 50 MB takes a second, and can time out.
 - **Cause.** The earlier commands start the combining. A view loads each key's whole value, and commits an `EXPIRE` as a put of that value, which
   counts towards the 4 MiB.
-- **Status.** Open. A possible fix: load only metadata for an operation with `FlagOmitValues`, and commit an expiry as `OpExpire`. Running such a
-  command as a plain one would also do, but then the test belongs in package gateway.
-- **Test.** `TestCombinedExpiriesOfLargeValuesCommit`, marked as expected to fail.
+- **Fix.** That of [the shared counters](pipelined-counters-fail-across-gateways.md): such a command loads nothing, and its operations are committed as they are.
+- **What remains.** A script, and a command that shares a key with one, still loads whole values.
+- **Tests.** `TestCombinedExpiriesOfLargeValuesCommit`, `TestPlainCommandsOfCombinedPipelines`.
