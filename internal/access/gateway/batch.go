@@ -58,8 +58,14 @@ type batchOperation struct {
 	isWrite         bool
 	// isDeferrable is set for a get that may run again later, because nothing is ordered after it.
 	isDeferrable bool
-	// hasReservation is set until the result arrives, if the budget counts the largest value for it; see reserveResult.
+	// isRepeatable is set if the whole chain may have to run again; see chains.go.
+	isRepeatable bool
+	// hasReservation is set if the budget has counted the value before its arrival. It stops counting reservedSize bytes
+	// at the result.
 	hasReservation bool
+	reservedSize   int32
+	// token identifies the operation to the engine, and chainStart is the index of the first one on its key.
+	token, chainStart int32
 	// sharedCount is the number of other operations that still need this operation's result for their replies.
 	sharedCount int
 	// lookupRefusal, unless nil, makes the operation a lookup of its idempotency record. It is the error without one.
@@ -72,7 +78,7 @@ type batchOperation struct {
 	clusterTime int64
 	// view is set instead of clusterTime for an operation of a job.
 	view *combiner.View
-	// deferredSize, unless 0, is the size of a value that the get must fetch again, with memory reserved.
+	// deferredSize, unless 0, is the memory with which a get, or the chain that it or a write starts, must run again.
 	deferredSize atomic.Int32
 	// remainingTimeout accompanies deferredSize. It is the part of the timeout that the first attempt has left.
 	remainingTimeout time.Duration
@@ -121,9 +127,10 @@ type batch struct {
 	isRepeated bool
 
 	// While pendingCount is positive, the engine's executor owns the results and the fields below.
-	callback     dispatch.Callback
-	pendingCount atomic.Int32
-	values       []byte
+	callback      dispatch.Callback
+	chainCallback coordinator.Callback
+	pendingCount  atomic.Int32
+	values        []byte
 	// valueBytes is what the budget counts for values. reservedBytes is its unused part.
 	valueBytes    atomic.Int64
 	reservedBytes int
@@ -132,6 +139,7 @@ type batch struct {
 func newBatch(c *connection) *batch {
 	b := &batch{connection: c}
 	b.callback = b.storeResult
+	b.chainCallback = b.storeChainOutcome
 	return b
 }
 
@@ -178,6 +186,7 @@ func (b *batch) reset() {
 	*b = batch{
 		connection: b.connection, callback: b.callback, operations: b.operations[:0], lastByKey: b.lastByKey[:0],
 		indexByToken: b.indexByToken[:0], literals: resp.Writer{Buffer: b.literals.Buffer[:0]}, values: values,
+		chainCallback: b.chainCallback,
 	}
 }
 
@@ -203,10 +212,6 @@ func (b *batch) growKeyTable() {
 }
 
 func returnsValue(operation *wire.Operation) bool { return operation.Flags&wire.FlagOmitValues == 0 }
-
-func isWriteWithValue(operation *wire.Operation) bool {
-	return returnsValue(operation) && operation.Opcode.IsWrite() && operation.Opcode != wire.OpPublish
-}
 
 // addOperation appends operation to the chain of its key, unless that is full. A get that directly follows
 // another get shares its result, which keeps a pipeline of reads out of the log.
@@ -235,12 +240,6 @@ func (b *batch) addOperation(operation *wire.Operation, reply replyFunc) (isAdde
 			last.chainValueCount = chainValueCount
 			last.sharedCount++
 			source = last.source
-		case b.transaction == nil && !last.isWrite && returnsValue(&last.request):
-			if !b.connection.server.reserveResult() {
-				return false // As the last of its chain, the get can wait for memory, and operation waits for it.
-			}
-			last.hasReservation = true
-			last.next = index
 		default:
 			last.next = index
 		}
@@ -253,38 +252,6 @@ func (b *batch) addOperation(operation *wire.Operation, reply replyFunc) (isAdde
 		chainValueCount: chainValueCount, isChainStart: isChainStart, isWrite: operation.Opcode.IsWrite(),
 	})
 	return true
-}
-
-// reserveResult reserves the memory for a value that could not be read again, and reports whether it did. Such
-// reservations are far larger than most values, so they use only a budget that is three quarters empty.
-func (s *Server) reserveResult() bool {
-	return s.budget.Used() < s.budget.Limit()/4 && s.budget.Reserve(wire.MaxValueSize, budget.Optional)
-}
-
-// submitChain submits the chain that starts at operation first. Unless it is nil, refusal fails it instead.
-func (b *batch) submitChain(first int, deadline time.Duration, refusal error, token int) (nextToken int) {
-	c := b.connection
-	c.pipeline.chain = c.pipeline.chain[:0]
-	for index := first; index != 0 || len(c.pipeline.chain) == 0; index = b.operations[index].next {
-		b.indexByToken[token+len(c.pipeline.chain)] = int32(index)
-		c.pipeline.chain = append(c.pipeline.chain, b.operations[index].request)
-	}
-	nextToken = token + len(c.pipeline.chain)
-	b.pendingCount.Add(int32(len(c.pipeline.chain)))
-	submit := func() error {
-		return c.caller.SubmitChain(c.pipeline.chain, deadline, b.callback, uint64(token))
-	}
-	if refusal != nil {
-		for ; token < nextToken; token++ {
-			b.refuseOperation(token, deadline, refusal)
-		}
-	} else if err := c.pipeline.submitWithBackpressure(deadline, submit); err != nil {
-		for ; token < nextToken; token++ {
-			b.storeResult(uint64(token), nil, err)
-		}
-	}
-	clear(c.pipeline.chain)
-	return nextToken
 }
 
 // storeResult is the engine's callback.
@@ -323,10 +290,7 @@ func (b *batch) storeOperationResult(s *batchOperation, result *wire.Result, err
 			s.err = &dispatch.Error{Cause: errNoMemory}
 		}
 	}
-	if s.hasReservation {
-		s.hasReservation = false
-		b.connection.server.budget.Add(-wire.MaxValueSize)
-	}
+	b.releaseReservation(s)
 	if deferredSize > 0 {
 		s.remainingTimeout = b.getRemainingTimeout()
 	}
@@ -408,6 +372,12 @@ func (b *batch) detachInput() {
 	for index := range b.operations {
 		s := &b.operations[index]
 		s.request.IdempotencyKey = bytes.Clone(s.request.IdempotencyKey)
+		if s.isRepeatable {
+			s.request.Key = bytes.Clone(s.request.Key)
+			s.request.Value = bytes.Clone(s.request.Value)
+			s.request.ExpectedValue = bytes.Clone(s.request.ExpectedValue)
+			continue
+		}
 		hasRecord := s.request.IdempotencyKey != nil || (hasTransactionRecord && index == 0)
 		key := s.request.Key
 		s.request.Key = nil

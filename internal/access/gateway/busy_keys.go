@@ -160,12 +160,19 @@ func (p *pipeline) repeatEarly(keyHash uint64) {
 		return
 	}
 	s := busy.operation
+	if head := &b.operations[s.chainStart]; head.isDeferredChain() {
+		s = head
+	}
 	size := int(s.deferredSize.Load())
 	if size == 0 || !p.hasQueueCapacity(size) || !p.server.budget.Reserve(size, getLevel(size)) {
 		return
 	}
 	busy.repeatTime = p.server.platform.Monotonic()
 	p.busyKeys[keyHash] = busy
+	if s.isDeferredChain() {
+		b.repeatChain(int(s.chainStart), busy.repeatTime, nil)
+		return
+	}
 	s.deferredSize.Store(0)
 	s.isDeferrable = false
 	s.request.Limit = 0
@@ -177,6 +184,7 @@ func (p *pipeline) repeatEarly(keyHash uint64) {
 	}
 	deadline := c.backlog.getRepeatDeadline(busy.repeatTime, s.remainingTimeout)
 	if c.caller.Submit(&s.request, deadline, storeResult, 0) != nil {
+		s.isDeferrable = true
 		s.deferredSize.Store(int32(size))
 		b.releaseValueBytes(size)
 		b.pendingCount.Add(-1)

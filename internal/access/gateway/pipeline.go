@@ -128,36 +128,6 @@ func (p *pipeline) queueOperation(operation *wire.Operation, reply replyFunc) {
 	}
 }
 
-// queueWriteWithValue is queueOperation for a write that returns a stored value. It returns false, and queues nothing,
-// unless it can reserve the memory for that value.
-func (p *pipeline) queueWriteWithValue(operation *wire.Operation, reply replyFunc) (isQueued bool) {
-	if !p.server.reserveResult() {
-		if !p.batch.hasReservation() {
-			return false
-		}
-		p.runBatch()
-		if !p.server.reserveResult() {
-			return false
-		}
-	}
-	p.queueOperation(operation, reply)
-	if p.connection.writer.isBroken {
-		p.server.budget.Add(-wire.MaxValueSize)
-	} else {
-		p.batch.operations[len(p.batch.operations)-1].hasReservation = true
-	}
-	return true
-}
-
-func (b *batch) hasReservation() bool {
-	for index := range b.operations {
-		if b.operations[index].hasReservation {
-			return true
-		}
-	}
-	return false
-}
-
 func (b *batch) isFull(next *wire.Operation) bool {
 	c := b.connection
 	if len(b.operations) == dispatch.MaxChainLength || b.valueCount >= c.pipeline.valueLimit {
@@ -268,25 +238,6 @@ func (b *batch) submit() {
 		b.submitChains(deadline, isExpired)
 	}
 	b.pendingCount.Add(-1)
-}
-
-func (b *batch) submitChains(deadline time.Duration, isExpired bool) {
-	valueSizeLimit := b.getValueSizeLimit()
-	for index := range b.operations {
-		s := &b.operations[index]
-		s.isDeferrable = s.request.Opcode == wire.OpGet && s.next == 0 && s.source == index
-	}
-	token := 0
-	for index := range b.operations {
-		s := &b.operations[index]
-		if !s.isChainStart {
-			continue
-		}
-		if s.isDeferrable {
-			s.request.Limit = valueSizeLimit
-		}
-		token = b.submitChain(index, deadline, b.findRefusal(s, isExpired), token)
-	}
 }
 
 // findRefusal returns the error with which s fails instead of running, or nil.

@@ -23,7 +23,7 @@ func (p *pipeline) collectReplies() {
 		case len(b.jobs) > 0:
 			b.repeatPostponedJobs()
 		default:
-			b.repeatDeferredGets()
+			b.repeatDeferredOperations()
 		}
 	}
 }
@@ -64,7 +64,7 @@ func (p *pipeline) collectEarlyReplies() {
 	}
 }
 
-// writeReplies moves the replies of b to the output. It returns false at a deferred get or a postponed job.
+// writeReplies moves the replies of b to the output. It returns false at a deferred operation or a postponed job.
 func (b *batch) writeReplies() (isComplete bool) {
 	c := b.connection
 	if b.transaction != nil && b.transaction.err != nil {
@@ -78,6 +78,9 @@ func (b *batch) writeReplies() (isComplete bool) {
 		}
 		b.writeNextReply()
 		yieldPeriodically(b.replyIndex)
+	}
+	if c.writer.isBroken && b.findDeferredChain() >= 0 { // Later writes of its key must not apply without it.
+		return false
 	}
 	if end := len(b.literals.Buffer); end > b.literalStart {
 		c.writer.limitOutput()
@@ -127,39 +130,63 @@ func (b *batch) releaseValue(s *batchOperation) {
 	}
 }
 
-// repeatDeferredGets frees the output, and submits the next deferred gets of b with memory reserved
+// findDeferredChain returns the index at which the first deferred chain starts, or -1.
+func (b *batch) findDeferredChain() int {
+	for index := range b.operations {
+		if b.operations[index].isDeferredChain() {
+			return index
+		}
+	}
+	return -1
+}
+
+// repeatDeferredOperations frees the output, and submits the next deferred gets and chains of b with memory reserved
 // for their values.
-func (b *batch) repeatDeferredGets() {
+func (b *batch) repeatDeferredOperations() {
 	c := b.connection
 	c.writer.writeOutput()
 	first := b.operations[b.replyIndex].source
+	if b.operations[first].deferredSize.Load() == 0 { // No reply is written any more.
+		first = b.findDeferredChain()
+	}
 	indexes := []int{first}
 	var refusal error
 	if size := int(b.operations[first].deferredSize.Load()); c.waitForMemory(size, getLevel(size)) {
-		for index := first + 1; index < len(b.operations) && size < targetValueBytes; index++ {
-			deferredSize := int(b.operations[index].deferredSize.Load())
+		for index := first + 1; index < len(b.operations); index++ {
+			s := &b.operations[index]
+			deferredSize := int(s.deferredSize.Load())
 			if deferredSize == 0 {
 				continue
 			}
-			if !c.server.budget.Reserve(deferredSize, budget.Optional) {
+			isReserved := size < targetValueBytes && c.server.budget.Reserve(deferredSize, budget.Optional) ||
+				s.isDeferredChain() && c.server.reserveLargestValues(deferredSize)
+			if !isReserved {
 				break
 			}
 			size += deferredSize
 			indexes = append(indexes, index)
 		}
-		b.addValueBytes(size)
-		b.reservedBytes += size
+		for _, index := range indexes {
+			if s := &b.operations[index]; s.isDeferrable {
+				b.addValueBytes(int(s.deferredSize.Load()))
+				b.reservedBytes += int(s.deferredSize.Load())
+			}
+		}
 	} else {
 		refusal = &dispatch.Error{Cause: errNoMemory}
 	}
 	b.submitTime = c.server.platform.Monotonic()
 	b.pendingCount.Store(1)
-	for token, index := range indexes {
+	for _, index := range indexes {
 		s := &b.operations[index]
+		if s.isDeferredChain() {
+			b.repeatChain(index, b.submitTime, refusal)
+			continue
+		}
 		s.deferredSize.Store(0)
 		s.isDeferrable = false
 		s.request.Limit = 0
-		b.submitChain(index, c.backlog.getRepeatDeadline(b.submitTime, s.remainingTimeout), refusal, token)
+		b.submitChain(index, c.backlog.getRepeatDeadline(b.submitTime, s.remainingTimeout), refusal)
 	}
 	b.pendingCount.Add(-1)
 }

@@ -93,16 +93,8 @@ func (c *scope) queueOperation(operation *wire.Operation, reply replyFunc) {
 	case c.isInTransaction:
 		operation.Flags |= wire.FlagOptional // In Redis, a command that fails does not undo the others.
 		c.connection.pipeline.batch.addStep(operation, reply)
-	case !isWriteWithValue(operation) || c.idempotencyKey != nil:
+	default:
 		c.connection.pipeline.queueOperation(operation, reply)
-	case !c.connection.pipeline.queueWriteWithValue(operation, reply):
-		// A group refuses a transaction whose values exceed its limit, and that runs again with memory reserved.
-		owned := *operation
-		fields, size := cloneArguments([][]byte{owned.Key, owned.Value, owned.ExpectedValue})
-		owned.Key = fields[0]
-		owned.Value = fields[1]
-		owned.ExpectedValue = fields[2]
-		c.queueTransaction(fields[:1], size, true, func() { c.queueOperation(&owned, reply) })
 	}
 }
 
