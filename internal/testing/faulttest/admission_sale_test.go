@@ -12,7 +12,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
@@ -38,23 +37,14 @@ func runAdmissionSale(c *cluster, source string) *checkoutOutcomes {
 	return outcomes
 }
 
-func TestAdmissionRecipeSellsAsFastAsWithoutTime(t *testing.T) {
+func TestAdmissionRecipeFailsNoBuyer(t *testing.T) {
 	suite.RequireFull(t)
 	t.Parallel()
 	page, err := os.ReadFile("../../../docs/use/recipes.md")
 	require.NoError(t, err)
 	match := regexp.MustCompile(`(?m)^reserve='([^']+)'`).FindSubmatch(page)
 	require.NotNil(t, match, "recipes.md has no script called reserve")
-	checkSale := func(source string) error {
-		c, _ := startThreeGroups(t, clusterOptions{seed: *firstSeed, scrubInterval: time.Hour})
-		outcomes := runAdmissionSale(c, source)
-		t.Log(outcomes)
-		if outcomes.soldCount < len(outcomes.latencies) {
-			return fmt.Errorf("reservations: %s", outcomes)
-		}
-		return nil
-	}
-	recipe := string(match[1])
-	require.NoError(t, checkSale(strings.ReplaceAll(recipe, `redis.call("TIME")[1]`, "ARGV[3]")))
-	knownbug.ExpectFailure(t, "admission-recipe-fails-buyers", "failed", checkSale(recipe))
+	c, _ := startThreeGroups(t, clusterOptions{seed: *firstSeed, scrubInterval: time.Hour})
+	outcomes := runAdmissionSale(c, string(match[1]))
+	require.Equal(t, len(outcomes.latencies), outcomes.soldCount, "%s", outcomes)
 }
