@@ -123,6 +123,8 @@ type Request struct {
 	HasDeparted *atomic.Bool
 	// IsGroupSilent, unless nil, reports whether the group of key has stopped answering.
 	IsGroupSilent func(key []byte) bool
+	// ReportLatency, unless nil, gets the time from the submission to the end of some slow jobs, and one of their keys.
+	ReportLatency func(key []byte, latency time.Duration)
 
 	submitTime time.Duration
 	// hasStarted is set once a job has been a part of a round.

@@ -18,6 +18,8 @@ const (
 	// maxConflictCount is the number of conflicts in a row after which a queue reserves the key. A reservation
 	// costs all writers of the key a round trip; see journal/design/scripts.md.
 	maxConflictCount = 3
+	// minReportedLatency is the latency from which a job is reported. The groups see about that of a faster one.
+	minReportedLatency = 50 * time.Millisecond
 )
 
 // queuedJob is a job that has not finished.
@@ -84,6 +86,8 @@ type queue struct {
 	// isBacklogged is set if the last round had no capacity for all jobs that were waiting.
 	isBacklogged bool
 	overload     OverloadState
+	// reportedLatency is the longest latency that the current round has reported.
+	reportedLatency time.Duration
 	// isReordered is set while jobs may not be in the order of arrival.
 	isReordered bool
 	// hasResponse is set once the store has answered the queue. Probes set it on their own goroutines.
@@ -103,6 +107,7 @@ func (q *queue) canAccept(request *Request) bool {
 
 func (q *queue) runRounds() {
 	for q.takeRequests() {
+		q.reportedLatency = 0
 		q.failExpiredJobs()
 		q.orderJobs()
 		if len(q.jobs) == 0 || q.delegateRound() {
@@ -159,7 +164,20 @@ func (q *queue) finishJob(job queuedJob, err error) {
 	if err != nil && !job.hasWritten && !errors.Is(err, ErrPostponed) {
 		err = getRefusal(err) // The unknown outcome is that of other jobs of its round.
 	}
+	q.reportLatency(&job)
 	job.Finish(err)
+}
+
+// reportLatency precedes the end of job. It skips one that is not clearly slower than the others of its round.
+func (q *queue) reportLatency(job *queuedJob) {
+	if job.request.ReportLatency == nil {
+		return
+	}
+	latency := q.combiner.platform.Monotonic() - job.request.submitTime
+	if keys := job.ListKeys(); len(keys) > 0 && latency >= q.reportedLatency+minReportedLatency {
+		q.reportedLatency = latency
+		job.request.ReportLatency(keys[0], latency)
+	}
 }
 
 func (q *queue) failExpiredJobs() {

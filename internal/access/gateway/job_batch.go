@@ -182,6 +182,7 @@ func (b *batch) submitJobs() {
 				CanRenewDeadline: canRenewDeadline,
 				HasDeparted:      &c.hasDeparted,
 				IsGroupSilent:    c.engine.MayBeSilent,
+				ReportLatency:    c.engine.ReportLatency,
 			}
 			requests = append(requests, requestByRoot[root])
 		}

@@ -114,6 +114,7 @@ type scriptClient struct {
 	isOutdated bool
 	// These add up the counters of the combiners that have crashed.
 	leaderJobCount, declinedRunCount int
+	reportsLatency                   bool
 }
 
 func (c *cluster) newScriptClient() *scriptClient {
@@ -203,6 +204,9 @@ func (k *scriptClient) submitJobs(timeout time.Duration, jobs ...*scriptJob) {
 	request := &combiner.Request{Store: store, Deadline: deadline, StartLimit: deadline - timeout/16}
 	if version.LeaderRuns.IsEnabled(k.engine.GetClusterVersion()) && !k.isOutdated {
 		request.Leaders = store
+	}
+	if k.reportsLatency {
+		request.ReportLatency = k.engine.ReportLatency
 	}
 	for _, job := range jobs {
 		job.client = k
