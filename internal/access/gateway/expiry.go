@@ -117,6 +117,11 @@ func runGetExpiring(c *scope, arguments [][]byte) {
 	if expiry.isKeyword && !isIdempotent {
 		operation.ExpiryCondition = wire.ExpiryIfSet
 	}
+	if operation.Opcode == wire.OpGet && c.idempotencyKey != nil && !c.isAtomic() { // Only a write has a record.
+		operation.Opcode = wire.OpExpire
+		operation.Flags = wire.FlagReturnPrevious
+		operation.ExpiryCondition = wire.ExpiryIfNone | wire.ExpiryIfSet // It never holds.
+	}
 	if expiry.format.unit == 0 || c.setPositiveExpiry(&operation, arguments[0], expiry.format, expiry.amount) {
 		c.queueOperation(&operation, replyValue)
 	}

@@ -25,6 +25,8 @@ type multiState struct {
 	size int
 	// operationCount is what commands take from the user's rate.
 	operationCount int
+	// record outlasts an abort.
+	record queuedRecord
 }
 
 type watchedKey struct {
@@ -46,7 +48,7 @@ func (m *multiState) getRetainedBytes() int { return m.size + queuedCommandBytes
 // abort makes the EXEC of an open transaction fail.
 func (m *multiState) abort() {
 	if m.isOpen {
-		*m = multiState{isOpen: true, isAborted: true}
+		*m = multiState{isOpen: true, isAborted: true, record: m.record}
 	}
 }
 
@@ -91,6 +93,7 @@ func runMulti(c *connection, _ [][]byte) {
 // queueCommand keeps a command for EXEC.
 func queueCommand(c *connection, entry *command, arguments [][]byte) {
 	m := &c.multi
+	m.record.addCommand(entry, arguments)
 	if !m.isAborted && c.refuseMissingScript(arguments) {
 		m.abort()
 		return
@@ -103,6 +106,7 @@ func queueCommand(c *connection, entry *command, arguments [][]byte) {
 			refusal = combiner.ErrTooLarge
 		case !c.waitForMemory(size+queuedCommandBytes, getLevel(m.size+size)):
 			refusal = errNoMemory
+			m.record.isOverloaded = true
 		}
 		if refusal != nil {
 			m.abort()
@@ -138,6 +142,9 @@ func runExec(c *connection, _ [][]byte) {
 	switch {
 	case !isAdmitted:
 	case m.isAborted:
+		if m.record.isOverloaded {
+			m.record.renew(c)
+		}
 		c.replyError("EXECABORT Transaction discarded because of previous errors.")
 	case m.hasFailedWatch:
 		c.reply().WriteNullArray()
@@ -207,6 +214,9 @@ func (m *multiState) runCommands(c *scope) {
 	for _, queued := range m.commands {
 		queued.entry.run(c, queued.arguments)
 		if !c.reserveReply(replyStart) {
+			if c.run == nil { // The command with IDEMPOTENT may not have run.
+				m.record.renew(c.connection)
+			}
 			return
 		}
 	}

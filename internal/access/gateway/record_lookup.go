@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"errors"
 	"time"
 
@@ -58,6 +59,36 @@ func (c *connection) renewRecord(key, idempotencyKey []byte, failure error) {
 	// All renewals have the engine's own caller, so together they get one connection's share of an overloaded route.
 	if err := c.engine.Submit(&renewal, s.platform.Monotonic()+s.config.Timeout, finish, 0); err != nil {
 		finish(0, nil, err)
+	}
+}
+
+// queuedRecord identifies the idempotency record of a transaction that may be refused before it has operations.
+type queuedRecord struct {
+	// firstKey is nil until a command has a key. idempotencyKey stays nil if the first attempt is stated.
+	firstKey, idempotencyKey []byte
+	// isOverloaded is set once a command has been refused for memory.
+	isOverloaded bool
+}
+
+// addCommand follows each command after MULTI.
+func (r *queuedRecord) addCommand(entry *command, arguments [][]byte) {
+	if entry.flags&hasIdempotencyKey != 0 {
+		timeText, wrapped := splitIdempotentArguments(arguments)
+		if timeText == nil && len(arguments[1]) <= wire.MaxIdempotencyKeySize {
+			r.idempotencyKey = bytes.Clone(arguments[1])
+		}
+		entry, arguments = findCommand(wrapped[0]), wrapped
+	}
+	hasKey := entry != nil && entry.lastKey != 0 && len(arguments) > 1
+	if r.firstKey == nil && hasKey && len(arguments[1]) <= wire.MaxKeySize {
+		r.firstKey = append([]byte{}, arguments[1]...)
+	}
+}
+
+// renew follows a refusal of the transaction for memory.
+func (r *queuedRecord) renew(c *connection) {
+	if r.firstKey != nil && len(r.idempotencyKey) > 0 {
+		c.renewRecord(r.firstKey, r.idempotencyKey, errNoMemory)
 	}
 }
 
