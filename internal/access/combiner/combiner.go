@@ -123,6 +123,8 @@ type Request struct {
 	HasDeparted *atomic.Bool
 	// IsGroupSilent, unless nil, reports whether the group of key has stopped answering.
 	IsGroupSilent func(key []byte) bool
+	// SelectAnsweringKey, unless nil, returns a key of a group that answers.
+	SelectAnsweringKey func() []byte
 	// ReportLatency, unless nil, gets the time from the submission to the end of some slow jobs, and one of their keys.
 	ReportLatency func(key []byte, latency time.Duration)
 

@@ -457,12 +457,14 @@ func (v *View) loadRecords(store Transactor, deadline time.Duration, jobs []queu
 	return v.settleMemory(0)
 }
 
-// selectClockKey returns a key on whose group the round depends anyway, or else the empty key.
-func (v *View) selectClockKey(job Job) []byte {
+// selectClockKey returns a key on whose group the round depends anyway, or else one of any group.
+func (v *View) selectClockKey(job queuedJob) []byte {
 	if keys := job.ListKeys(); len(keys) > 0 && len(keys[0]) <= wire.MaxKeySize {
 		return keys[0]
 	} else if len(v.undoLog) > 0 {
 		return v.undoLog[0].entry.key
+	} else if job.request.SelectAnsweringKey != nil {
+		return job.request.SelectAnsweringKey()
 	}
 	return nil
 }

@@ -45,6 +45,8 @@ type silenceMonitor struct {
 	// spans is in key order.
 	spans        atomic.Pointer[[]silentSpan]
 	nextListTime time.Duration
+	// answeringKey is the start of the first route that was not silent when spans was listed.
+	answeringKey atomic.Pointer[[]byte]
 }
 
 // findSilence returns the silence of the group of key, or nil if it has none.
@@ -63,6 +65,15 @@ func (e *Engine) findSilence(key []byte) *groupSilence {
 
 // MayBeSilent reports whether the group of key has left calls unanswered, and has returned no result since.
 func (e *Engine) MayBeSilent(key []byte) bool { return e.findSilence(key) != nil }
+
+// SelectAnsweringKey returns a key for a read that any group can answer: the empty key, unless its group may be silent.
+// The caller must not modify it.
+func (e *Engine) SelectAnsweringKey() []byte {
+	if key := e.silence.answeringKey.Load(); key != nil && e.MayBeSilent(nil) {
+		return *key
+	}
+	return nil
+}
 
 // ProbeSilence returns for how long the group of key has owed a result, or 0. The group may have recovered while it had
 // no calls, or those may wait for a lock. So it sends a read, and isConfirmed is set once that has had no result either.
@@ -109,10 +120,14 @@ func (e *Engine) checkSilence(g *group) {
 	}
 	e.silence.nextListTime = e.now + minSilence
 	var spans []silentSpan
+	var answeringKey *[]byte
 	for _, route := range e.routes.routes {
 		if owner := e.groups[route.ServingGroup()]; owner != nil && owner.silence.startTime.Load() != 0 {
 			spans = append(spans, silentSpan{route.Span, &owner.silence})
+		} else if answeringKey == nil {
+			answeringKey = new(route.Start)
 		}
 	}
+	e.silence.answeringKey.Store(answeringKey)
 	e.silence.spans.Store(&spans)
 }

@@ -66,7 +66,7 @@ func (p *pipeline) recordBusyKeys(b *batch) {
 	}
 	for index := range b.operations {
 		switch s := &b.operations[index]; {
-		case s.source != index || s.isFinished.Load():
+		case s.source != index || s.isFinished.Load() || s.readsClock():
 		case s.lookupRefusal != nil:
 			p.lookupsByKey[s.keyHash] = append(p.lookupsByKey[s.keyHash], busyKey{batch: b, operation: s})
 		default:

@@ -91,6 +91,9 @@ func (b *batch) submitChains(deadline time.Duration, isExpired bool) {
 		}
 		refusal := b.findRefusal(head, isExpired)
 		switch size := b.getReservationSize(first); {
+		case refusal == nil && head.readsClock():
+			b.submitClockRead(head, deadline)
+			continue
 		case size == 0 || refusal != nil:
 		case b.connection.server.reserveLargestValues(size):
 			b.assignReservation(first)

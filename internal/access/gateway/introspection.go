@@ -94,21 +94,3 @@ func runRole(c *scope, _ [][]byte) {
 	output.WriteInteger(0) // The replication offset.
 	output.WriteArrayHeader(0)
 }
-
-// runTime replies with the clock that expires keys, which it reads from a group.
-func runTime(c *scope, _ [][]byte) {
-	get := getMetadata
-	switch {
-	case c.run != nil:
-		writeTime(c.reply(), c.getView().Time())
-		return
-	case c.isInTransaction:
-		get.Key = c.connection.pipeline.batch.transaction.firstKey // Another key would change the anchor and the key count.
-	}
-	c.queueOperation(&get, newReply(func(output *resp.Writer, s *batchOperation) { writeTime(output, s.clusterTime) }))
-}
-
-func writeTime(output *resp.Writer, now int64) {
-	output.WriteArrayHeader(2)
-	output.WriteStrings(strconv.FormatInt(now/1000, 10), strconv.FormatInt(now%1000*1000, 10))
-}

@@ -175,14 +175,15 @@ func (b *batch) submitJobs() {
 		}
 		if requestByRoot[root] == nil {
 			requestByRoot[root] = &combiner.Request{
-				Store:            store,
-				Leaders:          store.getLeaders(role),
-				Deadline:         b.deadline,
-				StartLimit:       startLimit,
-				CanRenewDeadline: canRenewDeadline,
-				HasDeparted:      &c.hasDeparted,
-				IsGroupSilent:    c.engine.MayBeSilent,
-				ReportLatency:    c.engine.ReportLatency,
+				Store:              store,
+				Leaders:            store.getLeaders(role),
+				Deadline:           b.deadline,
+				StartLimit:         startLimit,
+				CanRenewDeadline:   canRenewDeadline,
+				HasDeparted:        &c.hasDeparted,
+				IsGroupSilent:      c.engine.MayBeSilent,
+				SelectAnsweringKey: c.engine.SelectAnsweringKey,
+				ReportLatency:      c.engine.ReportLatency,
 			}
 			requests = append(requests, requestByRoot[root])
 		}

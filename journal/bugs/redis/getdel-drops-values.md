@@ -3,13 +3,13 @@
 - **Found by** a model tester of the clients.
 - **Symptom.** With `--memory-mib 64` and slow readers, 5 to 15 of 192 values were deleted and answered with `UNKNOWN`. In a pipeline `GET k`, `DEL k`, the read could likewise be refused while the delete applied.
 - **Cause.** The gateway requested a value's memory when the result arrived. A lone read can run again then, but these cannot.
-- **Fix.** Such an operation reserves the largest value, 1 MiB, before it is sent, while under a quarter of the budget is in use. Otherwise:
-  - A write runs as a transaction of one step. The group refuses that unapplied if its value exceeds a limit, and it runs again with memory reserved.
-  - A read ends its batch. It can then wait for memory, and the write waits for it. Any read at the end of a chain may now run again, not only a lone one.
+- **Fix.** Such an operation reserves the largest value, 1 MiB, before it is sent, while under a quarter of the budget is in use. Otherwise its key's chain runs as a transaction
+  that reserves a limit of 16 KiB for each value, or twice the connection's recent values. The group refuses that unapplied if its values exceed the limit, and it runs again once
+  the connection can wait for the memory. A chain with `IDEMPOTENT`, or with two writes before cluster version 5, waits in that way at once. Any read at the end of a chain may run again.
 - **Options.** Waiting for a reservation lets 200 commands on a stalled group take the whole budget. A limit on a plain write changes what a log entry does, and would need a new cluster version.
   A write with `IDEMPOTENT` stays as it was: a transaction has another record, and its repeat returns the value.
-- **Cost.** A batch has at most 80 such commands with the default memory, instead of 256. On a gateway with over a quarter in use, a `GET` and a write of its key take two round trips.
-  The reservations are a limit for the whole gateway, so more connections gain nothing. Pipelines of 500 pairs on one group, in commands a second (measured on 32 quiet cores,
+- **A first form** ended the batch instead, and cost most of the throughput. A batch had at most 80 such commands with the default memory, instead of 256.
+  The reservations were a limit for the whole gateway, so more connections gained nothing. Pipelines of 500 pairs on one group, in commands a second (measured on 32 quiet cores,
   three alternating runs of 0332669d and 4218d363, which has other changes too):
 
   | Pair | 1 connection, before | After | 8 connections, before | After |
@@ -19,5 +19,5 @@
   | Two `SET`s | 302,000 to 321,000 | 278,000 to 337,000 | 1,117,000 to 1,300,000 | 1,088,000 to 1,409,000 |
   | Two `GET`s | 226,000 to 274,000 | 246,000 to 298,000 | 1,092,000 to 1,210,000 | 1,033,000 to 1,376,000 |
 
-  A size limit on a chain, at which the group applies nothing more of it, would remove that cost. It changes a log entry, and is not built.
-- **Test.** `TestValuesThatAWriteRemovesAreReturned`.
+  A size limit on a chain itself would cost a group less than a transaction. It changes a log entry, and is not built.
+- **Tests.** `TestValuesThatAWriteRemovesAreReturned`, `TestChainsWithValuesNeedNoLargeReservation`.
