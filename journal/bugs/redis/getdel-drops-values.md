@@ -19,5 +19,13 @@
   | Two `SET`s | 302,000 to 321,000 | 278,000 to 337,000 | 1,117,000 to 1,300,000 | 1,088,000 to 1,409,000 |
   | Two `GET`s | 226,000 to 274,000 | 246,000 to 298,000 | 1,092,000 to 1,210,000 | 1,033,000 to 1,376,000 |
 
-  A size limit on a chain itself would cost a group less than a transaction. It changes a log entry, and is not built.
+- **Cost now** (measured on 32 quiet cores, three alternating runs of 1b579f2e and of the transactions, with another client program than above):
+
+  | Pair | 1 connection, first form | Now | 8 connections, first form | Now |
+  | --- | --- | --- | --- | --- |
+  | `GET k`, `SET k` | 114,000 to 124,000 | 159,000 to 185,000 | 120,000 to 126,000 | 537,000 to 589,000 |
+  | `SET k`, `GETDEL k` | 116,000 to 122,000 | 162,000 to 183,000 | 100,000 to 121,000 | 509,000 to 636,000 |
+  | Two `SET`s | 236,000 to 323,000 | 296,000 to 361,000 | 935,000 to 1,202,000 | 1,064,000 to 1,242,000 |
+
+  That is about 60% of the rate without any reservation. A size limit on a chain itself would cost a group less than a transaction. It changes a log entry, and is not built.
 - **Tests.** `TestValuesThatAWriteRemovesAreReturned`, `TestChainsWithValuesNeedNoLargeReservation`.

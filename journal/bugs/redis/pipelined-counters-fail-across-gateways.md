@@ -20,6 +20,7 @@
   `INCR`s failed none of 20,000 in two runs, at 317 and 837 ms.
 - **Cost.** A round has at most 1,024 such operations, where a view merged 4,096 into one write. If their results exceed 4 MiB, it is halved and repeated.
 - **What remains.** With 32 connections on those cores, half of whose time the host took, the `MGET`s failed by 35% even with the `INCR`s on other connections. A read
-  of changing keys on several groups takes locks.
+  of changing keys on several groups takes locks. On 32 quiet cores those connections failed nothing at 4,000 requests a second, before or after, at medians of 4 to 8 ms.
+  One of three runs with `TIME` in the script had 208 ms after the change, and none of three before.
 - **Tests.** `TestCombinedIncrementDoesNotConflictWithOtherIncrements`, `TestPlainCommandsOfCombinedPipelines`,
   `TestScriptsFollowThePlainJobsOfTheirRequestInFewRounds`, `TestDirectJobOnASilentGroupJoinsNoEarlierJob`.
