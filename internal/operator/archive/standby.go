@@ -208,12 +208,16 @@ func (s *standby) catchUp(ctx context.Context) error {
 	completeMs = cmp.Or(completeMs, s.progress.AppliedTimeMs) // The cluster time can step back.
 	isReached := uint64(stamp) >= s.progress.GoalStamp
 	if isReached && (uint64(stamp) > s.progress.AppliedStamp || completeMs != s.progress.AppliedTimeMs) {
+		chains := listed.findChains(stamp)
+		if err := s.verifyChains(ctx, chains); err != nil { // No promotion is possible below a recorded goal.
+			return err
+		}
 		s.progress.GoalStamp = uint64(stamp)
 		if err := s.reportProgress(ctx); err != nil {
 			return err
 		}
 		s.needsRun = true
-		if err := s.applyChains(ctx, listed.findChains(stamp)); err != nil {
+		if err := s.applyChains(ctx, chains); err != nil {
 			return err
 		}
 		s.needsRun = false
@@ -230,6 +234,18 @@ func (s *standby) catchUp(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// verifyChains reads all segments of chains.
+func (s *standby) verifyChains(ctx context.Context, chains []chain) error {
+	return s.visitShards(ctx, replayedShardCount, func(ctx context.Context, shard int) error {
+		for _, segment := range chains[shard].segments {
+			if err := s.visitEvents(ctx, segment, func(*wire.Event) {}); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 }
 
 // adoptProgress follows the start of a run. The fenced one may have raised the goal since s has read it.

@@ -78,11 +78,8 @@ func TestStandbyCanEndBeforeADamagedSegment(t *testing.T) {
 		require.NoError(t, os.Truncate(store.Locate(unapplied.getName()), unapplied.size-1))
 	}
 
-	_, violation := a.Promote(t.Context(), target.Cluster)
-	if violation != nil {
-		require.ErrorContains(t, violation, "is damaged")
-		violation = backup.AbandonRestore(t.Context(), target.Admin)
-	}
+	_, err = a.Promote(t.Context(), target.Cluster)
+	require.ErrorContains(t, err, "is damaged")
+	require.NoError(t, backup.AbandonRestore(t.Context(), target.Admin))
 	require.Equal(t, map[string]string{"key": "before"}, scanValues(t, target.Data))
-	knownbug.ExpectFailure(t, "damaged-segment-blocks-promotion", "only in part", violation)
 }
