@@ -1,5 +1,6 @@
 // Command outbox delivers each order to another system, in the order of the purchases. A shop writes an order and its
 // entry under outbox/ in one transaction, and this program prints the entries. relay.go has the logic.
+// Its user needs the prefix "outbox", which includes the key of its cursor.
 //
 //	hollowbrook cluster start --dir /tmp/cluster
 //	hollowbrook feed create outbox --prefix outbox/ --retention 24h --dir /tmp/cluster
