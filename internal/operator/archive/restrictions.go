@@ -10,6 +10,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/operator/backup"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
 // restrictionsPrefix begins the objects with the cluster's revocations and built-in users. Their names continue with
@@ -77,34 +78,63 @@ func (a *Archive) readRestrictionsObject(ctx context.Context, name string) (rest
 	return restrictions, nil
 }
 
-// findFirstUsersVersion returns the [pb.StandbyProgress.UsersVersion] of a standby that begins at its base. recorded is
-// nil for a new one.
-func (a *Archive) findFirstUsersVersion(ctx context.Context, recorded *documents.Standby) (uint64, error) {
-	if recorded != nil {
-		return recorded.UsersVersion, nil
+// beginRestrictions sets the progress of the users for a standby that begins at its base, in a cluster with status.
+func (a *Archive) beginRestrictions(ctx context.Context, status documents.Status, progress *pb.StandbyProgress) error {
+	if recorded := status.Standby; recorded != nil {
+		progress.UsersVersion = recorded.UsersVersion
+		return nil
 	}
 	restrictions, _, err := a.readRestrictions(ctx, "")
-	return restrictions.UsersVersion, err
+	if err != nil {
+		return err
+	}
+	own := backup.FindOwnRestrictions(status.UserList, backup.Restrictions{}, nil)
+	own.UsersVersion = restrictions.UsersVersion
+	progress.UsersVersion = restrictions.UsersVersion
+	progress.OwnRestrictions, err = json.Marshal(own)
+	return err
 }
 
-// listSupersededRestrictions returns those before the object lastName that the standby may still have.
-func (s *standby) listSupersededRestrictions(ctx context.Context, lastName string) ([]backup.Restrictions, error) {
+// listImposedRestrictions returns those that the standby may have, up to the version lastVersion of the users.
+func (s *standby) listImposedRestrictions(ctx context.Context, lastVersion uint64) ([]backup.Restrictions, error) {
 	objects, err := s.listObjects(ctx, restrictionsPrefix, formatVersionPrefix(s.progress.UsersVersion))
 	if err != nil {
 		return nil, err
 	}
-	var superseded []backup.Restrictions
+	var imposed []backup.Restrictions
 	for _, object := range objects {
-		if object.Name >= lastName {
+		if object.Name >= formatVersionPrefix(lastVersion+1) {
 			break
 		}
 		restrictions, err := s.readRestrictionsObject(ctx, object.Name)
 		if err != nil {
 			return nil, err
 		}
-		superseded = append(superseded, restrictions)
+		imposed = append(imposed, restrictions)
 	}
-	return superseded, nil
+	return imposed, nil
+}
+
+// recordOwnRestrictions precedes the application of the version usersVersion, which may hide them.
+func (s *standby) recordOwnRestrictions(ctx context.Context, usersVersion uint64) (own backup.Restrictions, _ error) {
+	var previous backup.Restrictions
+	if err := json.Unmarshal(s.progress.OwnRestrictions, &previous); err != nil {
+		return own, fmt.Errorf("decode the standby's own restrictions: %w", err)
+	}
+	imposed, err := s.listImposedRestrictions(ctx, previous.UsersVersion)
+	if err != nil {
+		return own, err
+	}
+	status, err := s.cluster.Admin.GetStatus(ctx)
+	if err != nil {
+		return own, err
+	}
+	own = backup.FindOwnRestrictions(status.UserList, previous, imposed)
+	own.UsersVersion = usersVersion
+	if s.progress.OwnRestrictions, err = json.Marshal(own); err != nil {
+		return own, err
+	}
+	return own, s.reportProgress(ctx)
 }
 
 // applyNewRestrictions gives the standby the archive's last restrictions, unless s has done so. The next report of the
@@ -114,11 +144,11 @@ func (s *standby) applyNewRestrictions(ctx context.Context) error {
 	if err != nil || name == "" {
 		return err
 	}
-	superseded, err := s.listSupersededRestrictions(ctx, name)
+	own, err := s.recordOwnRestrictions(ctx, restrictions.UsersVersion)
 	if err != nil {
 		return err
 	}
-	if err := s.cluster.ApplyRestrictions(ctx, restrictions, superseded...); err != nil {
+	if err := s.cluster.ApplyRestrictions(ctx, restrictions, &own); err != nil {
 		return err
 	}
 	s.restrictionsName = name

@@ -146,6 +146,7 @@ func (a *Archive) openStandby(
 			progress: &pb.StandbyProgress{
 				FeedId: recorded.FeedID, AppliedStamp: recorded.AppliedStamp, GoalStamp: recorded.GoalStamp,
 				AppliedTimeMs: recorded.AppliedTime.UnixMilli(), IsPromoting: isPromoting, UsersVersion: recorded.UsersVersion,
+				OwnRestrictions: recorded.OwnRestrictions,
 			},
 		}, nil
 	}
@@ -156,8 +157,7 @@ func (a *Archive) openStandby(
 	s := &standby{starts: b.Starts}
 	s.progress = &pb.StandbyProgress{FeedId: b.FeedID, GoalStamp: uint64(b.End), AppliedTimeMs: b.EndTimeMs}
 	s.progress.IsPromoting = isPromoting
-	s.progress.UsersVersion, err = a.findFirstUsersVersion(ctx, status.Standby)
-	if err != nil {
+	if err := a.beginRestrictions(ctx, status, s.progress); err != nil {
 		return nil, err
 	}
 	var writeBase func(context.Context) error
@@ -259,6 +259,7 @@ func (s *standby) adoptProgress(ctx context.Context) error {
 			return wire.ErrFenced
 		}
 		s.progress.GoalStamp = max(s.progress.GoalStamp, recorded.GoalStamp)
+		s.progress.OwnRestrictions = recorded.OwnRestrictions
 	}
 	return s.reportProgress(ctx)
 }

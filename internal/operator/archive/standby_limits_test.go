@@ -1,9 +1,7 @@
 package archive
 
 import (
-	"fmt"
 	"os"
-	"slices"
 	"testing"
 	"time"
 
@@ -11,7 +9,6 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/operator/backup"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
-	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 )
 
 // openCurrentStandby makes target a standby that has applied all of a.
@@ -52,12 +49,8 @@ func TestStandbyKeepsItsOwnLimitAfterAStricterOneOfThePrimary(t *testing.T) {
 
 	status, err := target.Admin.GetStatus(t.Context())
 	require.NoError(t, err)
-	var violation error
-	limited := backup.NewRestrictions(status.UserList).BuiltInUsers
-	if len(limited) != 1 || !slices.Equal(limited[0].Prefixes, []string{"shop/"}) {
-		violation = fmt.Errorf("the standby has the restrictions %v, expected its own prefix shop/", limited)
-	}
-	knownbug.ExpectFailure(t, "standby-drops-own-limits", "has the restrictions []", violation)
+	expected := []backup.RestrictedUser{{Name: "write", Prefixes: []string{"shop/"}}}
+	require.Equal(t, expected, backup.NewRestrictions(status.UserList).BuiltInUsers)
 }
 
 func TestStandbyCanEndBeforeADamagedSegment(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"slices"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/users/usertable"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
@@ -21,18 +22,24 @@ func (r Restrictions) getUser(name string) RestrictedUser {
 	return RestrictedUser{Name: name}
 }
 
-// listRelaxations returns the changes that replace what a cluster with list has taken from superseded by the values of
-// r. Any other restriction is that of the cluster's own operator, and stays.
-func (r Restrictions) listRelaxations(
-	list documents.UserList, superseded []Restrictions,
-) (changes []*pb.UserChange, _ error) {
-	for _, current := range NewRestrictions(list).BuiltInUsers {
-		latest := r.getUser(current.Name)
-		relaxed := current
-		for _, restrictions := range superseded {
-			relaxed = relaxed.replaceFields(restrictions.getUser(current.Name), latest)
+// FindOwnRestrictions returns the limits of built-in users that the operator of a standby with list has set. previous is
+// the last result, and the standby may since have applied any of imposed.
+func FindOwnRestrictions(list documents.UserList, previous Restrictions, imposed []Restrictions) (own Restrictions) {
+	for _, user := range NewRestrictions(list).BuiltInUsers {
+		earlier := previous.getUser(user.Name)
+		for _, restrictions := range imposed {
+			user = user.replaceFields(earlier.selectStricter(restrictions.getUser(user.Name)), earlier)
 		}
-		if latest.IsRemoved || reflect.DeepEqual(relaxed, current) {
+		own.BuiltInUsers = append(own.BuiltInUsers, user)
+	}
+	return own
+}
+
+// listRelaxations returns the changes that leave a cluster with list only the limits of own and r.
+func (r Restrictions) listRelaxations(list documents.UserList, own Restrictions) (changes []*pb.UserChange, _ error) {
+	for _, current := range NewRestrictions(list).BuiltInUsers {
+		relaxed := own.getUser(current.Name).selectStricter(r.getUser(current.Name))
+		if relaxed.IsRemoved || reflect.DeepEqual(relaxed, current) {
 			continue
 		}
 		change, err := relaxed.newReplacement(current)
@@ -42,6 +49,32 @@ func (r Restrictions) listRelaxations(
 		changes = append(changes, change)
 	}
 	return changes, nil
+}
+
+// selectStricter returns u after [RestrictedUser.newChange] of other, or u itself if that fails.
+func (u RestrictedUser) selectStricter(other RestrictedUser) RestrictedUser {
+	if u.IsRemoved || other.IsRemoved {
+		return RestrictedUser{Name: u.Name, IsRemoved: true}
+	}
+	change, _ := other.newChange(documents.UserStatus{
+		Role: u.getRole(), Prefixes: u.Prefixes, Rate: u.Rate, MaxConnections: u.MaxConnections,
+	})
+	if change.GetRole() != 0 {
+		u.Role = other.Role
+	}
+	if change.GetSetsPrefixes() {
+		u.Prefixes = nil
+		for _, prefix := range change.Prefixes {
+			u.Prefixes = append(u.Prefixes, keyspace.FormatKey(prefix))
+		}
+	}
+	u.Rate = cmp.Or(change.GetRate(), u.Rate)
+	u.MaxConnections = cmp.Or(change.GetMaxConnections(), u.MaxConnections)
+	return u
+}
+
+func (u RestrictedUser) getRole() string {
+	return cmp.Or(u.Role, usertable.FormatRole(usertable.FindUser(nil, u.Name).Role))
 }
 
 // replaceFields returns u with the value of latest in each field that has the value of earlier.
@@ -80,7 +113,7 @@ func (u RestrictedUser) newReplacement(current RestrictedUser) (*pb.UserChange, 
 		return nil, err
 	}
 	change.Prefixes = prefixes
-	change.Role, err = usertable.ParseRole(cmp.Or(u.Role, usertable.FormatRole(usertable.FindUser(nil, u.Name).Role)))
+	change.Role, err = usertable.ParseRole(u.getRole())
 	if change.Role == pb.User_BACKUP && len(change.Prefixes) > 0 { // That role permits no prefix.
 		change.Role = pb.User_READ
 	}

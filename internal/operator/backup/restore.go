@@ -112,7 +112,7 @@ func (c *Cluster) BeginRestore(
 	if options.Restrictions.UsersVersion <= source.Restrictions.UsersVersion {
 		options.Restrictions = source.Restrictions
 	}
-	if err := c.ApplyRestrictions(ctx, options.Restrictions); err != nil {
+	if err := c.ApplyRestrictions(ctx, options.Restrictions, nil); err != nil {
 		return nil, err
 	}
 	run.Token.Epoch, err = c.Admin.BeginRestore(ctx, options.ID, initialEpoch, run.getRetention())

@@ -167,10 +167,10 @@ func (u RestrictedUser) parsePrefixes() (prefixes [][]byte, _ error) {
 }
 
 // ApplyRestrictions gives the cluster restrictions, and waits until its servers enforce them. A change that the catalog
-// refuses, such as the revocation of a running server's certificate, does not prevent the others. It lifts each
-// restriction of a built-in user that the cluster has from superseded, and that restrictions lacks.
-func (c *Cluster) ApplyRestrictions(ctx context.Context, restrictions Restrictions, superseded ...Restrictions) error {
-	if err := c.changeUsers(ctx, restrictions, superseded); err != nil {
+// refuses, such as the revocation of a running server's certificate, does not prevent the others. Unless own is nil, it
+// lifts each limit of a built-in user that neither restrictions nor own has.
+func (c *Cluster) ApplyRestrictions(ctx context.Context, restrictions Restrictions, own *Restrictions) error {
+	if err := c.changeUsers(ctx, restrictions, own); err != nil {
 		return fmt.Errorf("apply the revocations and built-in users of the original cluster: %w", err)
 	}
 	return nil
@@ -189,17 +189,19 @@ func (c *Cluster) applyUserChanges(ctx context.Context, changes []*pb.UserChange
 	return refusals, nil
 }
 
-func (c *Cluster) changeUsers(ctx context.Context, restrictions Restrictions, superseded []Restrictions) error {
-	if len(restrictions.RevokedSerials) == 0 && len(restrictions.BuiltInUsers) == 0 && len(superseded) == 0 {
+func (c *Cluster) changeUsers(ctx context.Context, restrictions Restrictions, own *Restrictions) error {
+	if len(restrictions.RevokedSerials) == 0 && len(restrictions.BuiltInUsers) == 0 && own == nil {
 		return nil
 	}
 	status, err := c.Admin.GetStatus(ctx)
 	if err != nil {
 		return err
 	}
-	relaxations, err := restrictions.listRelaxations(status.UserList, superseded)
-	if err != nil {
-		return err
+	var relaxations []*pb.UserChange
+	if own != nil {
+		if relaxations, err = restrictions.listRelaxations(status.UserList, *own); err != nil {
+			return err
+		}
 	}
 	refusals, err := c.applyUserChanges(ctx, relaxations)
 	if err == nil && len(relaxations) > 0 {

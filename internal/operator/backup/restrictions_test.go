@@ -64,7 +64,7 @@ func TestOnlySupersededRestrictionsAreLifted(t *testing.T) {
 	list := documents.UserList{Users: []documents.UserStatus{
 		{Name: "admin", Role: "admin"}, {Name: "write", Role: "read", Prefixes: []string{"a"}, Rate: 9, MaxConnections: 3},
 	}}
-	changes, err := latest.listRelaxations(list, superseded)
+	changes, err := latest.listRelaxations(list, FindOwnRestrictions(list, Restrictions{}, superseded))
 	require.NoError(t, err)
 	require.EqualExportedValues(t, []*pb.UserChange{
 		{
@@ -77,9 +77,22 @@ func TestOnlySupersededRestrictionsAreLifted(t *testing.T) {
 		},
 	}, changes)
 
-	changes, err = latest.listRelaxations(list, nil)
+	changes, err = latest.listRelaxations(list, FindOwnRestrictions(list, Restrictions{}, nil))
 	require.NoError(t, err)
 	require.Empty(t, changes)
+}
+
+func TestOwnRestrictionsOutlastStricterAndEqualOnes(t *testing.T) {
+	previous := Restrictions{BuiltInUsers: []RestrictedUser{
+		{Name: "read", IsRemoved: true}, {Name: "write", Prefixes: []string{"a", "b/"}, Rate: 1000},
+	}}
+	imposed := []Restrictions{{BuiltInUsers: []RestrictedUser{
+		{Name: "read", IsRemoved: true}, {Name: "write", Role: "read", Prefixes: []string{"b"}, Rate: 100},
+	}}}
+	list := documents.UserList{Users: []documents.UserStatus{
+		{Name: "admin", Role: "admin"}, {Name: "write", Role: "read", Prefixes: []string{"b/"}, Rate: 100},
+	}}
+	require.Equal(t, previous, FindOwnRestrictions(list, previous, imposed))
 }
 
 func TestRestrictionsWidenNoLimitOfTheNewCluster(t *testing.T) {

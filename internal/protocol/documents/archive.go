@@ -1,6 +1,7 @@
 package documents
 
 import (
+	"encoding/json"
 	"fmt"
 	"time"
 
@@ -28,12 +29,13 @@ type ArchiveFeed struct {
 
 // Standby is the JSON form of [pb.StandbyProgress].
 type Standby struct {
-	FeedID       uint64    `json:"feed_id,string"`
-	AppliedStamp uint64    `json:"applied_stamp,string"`
-	GoalStamp    uint64    `json:"goal_stamp,string"`
-	AppliedTime  time.Time `json:"applied_time"`
-	IsPromoting  bool      `json:"promoting"`
-	UsersVersion uint64    `json:"users_version,omitempty"`
+	FeedID          uint64          `json:"feed_id,string"`
+	AppliedStamp    uint64          `json:"applied_stamp,string"`
+	GoalStamp       uint64          `json:"goal_stamp,string"`
+	AppliedTime     time.Time       `json:"applied_time"`
+	IsPromoting     bool            `json:"promoting"`
+	UsersVersion    uint64          `json:"users_version,omitempty"`
+	OwnRestrictions json.RawMessage `json:"own_restrictions,omitempty"`
 	// LagSeconds is the age of AppliedTime. Only [Status] has it.
 	LagSeconds float64 `json:"lag_seconds,omitzero"`
 }
@@ -45,7 +47,7 @@ func newStandby(progress *pb.StandbyProgress) *Standby {
 	return &Standby{
 		FeedID: progress.GetFeedId(), AppliedStamp: progress.GetAppliedStamp(), GoalStamp: progress.GetGoalStamp(),
 		AppliedTime: time.UnixMilli(progress.GetAppliedTimeMs()).UTC(), IsPromoting: progress.GetIsPromoting(),
-		UsersVersion: progress.GetUsersVersion(),
+		UsersVersion: progress.GetUsersVersion(), OwnRestrictions: progress.GetOwnRestrictions(),
 	}
 }
 

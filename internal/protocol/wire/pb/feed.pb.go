@@ -924,9 +924,12 @@ type StandbyProgress struct {
 	AppliedTimeMs int64 `protobuf:"varint,4,opt,name=applied_time_ms,json=appliedTimeMs,proto3" json:"applied_time_ms,omitempty"`
 	IsPromoting   bool  `protobuf:"varint,5,opt,name=is_promoting,json=isPromoting,proto3" json:"is_promoting,omitempty"`
 	// The standby has applied the archive's restrictions of this version of the users, and possibly later ones.
-	UsersVersion  uint64 `protobuf:"varint,6,opt,name=users_version,json=usersVersion,proto3" json:"users_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UsersVersion uint64 `protobuf:"varint,6,opt,name=users_version,json=usersVersion,proto3" json:"users_version,omitempty"`
+	// The JSON of the restrictions that the standby's operator has set. Their users_version is the last of the archive
+	// that the standby has begun to apply.
+	OwnRestrictions []byte `protobuf:"bytes,7,opt,name=own_restrictions,json=ownRestrictions,proto3" json:"own_restrictions,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StandbyProgress) Reset() {
@@ -999,6 +1002,13 @@ func (x *StandbyProgress) GetUsersVersion() uint64 {
 		return x.UsersVersion
 	}
 	return 0
+}
+
+func (x *StandbyProgress) GetOwnRestrictions() []byte {
+	if x != nil {
+		return x.OwnRestrictions
+	}
+	return nil
 }
 
 var File_feed_proto protoreflect.FileDescriptor
@@ -1086,7 +1096,7 @@ const file_feed_proto_rawDesc = "" +
 	"\x05names\x18\x02 \x03(\fR\x05names\x12 \n" +
 	"\tnext_name\x18\x03 \x01(\fH\x00R\bnextName\x88\x01\x01B\f\n" +
 	"\n" +
-	"_next_name\"\xde\x01\n" +
+	"_next_name\"\x89\x02\n" +
 	"\x0fStandbyProgress\x12\x17\n" +
 	"\afeed_id\x18\x01 \x01(\x04R\x06feedId\x12#\n" +
 	"\rapplied_stamp\x18\x02 \x01(\x04R\fappliedStamp\x12\x1d\n" +
@@ -1094,7 +1104,8 @@ const file_feed_proto_rawDesc = "" +
 	"goal_stamp\x18\x03 \x01(\x04R\tgoalStamp\x12&\n" +
 	"\x0fapplied_time_ms\x18\x04 \x01(\x03R\rappliedTimeMs\x12!\n" +
 	"\fis_promoting\x18\x05 \x01(\bR\visPromoting\x12#\n" +
-	"\rusers_version\x18\x06 \x01(\x04R\fusersVersionB>Z<github.com/hollowbrook/hollowbrook/internal/protocol/wire/pbb\x06proto3"
+	"\rusers_version\x18\x06 \x01(\x04R\fusersVersion\x12)\n" +
+	"\x10own_restrictions\x18\a \x01(\fR\x0fownRestrictionsB>Z<github.com/hollowbrook/hollowbrook/internal/protocol/wire/pbb\x06proto3"
 
 var (
 	file_feed_proto_rawDescOnce sync.Once
