@@ -54,6 +54,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [history-checking](design/history-checking.md): Checking histories at millions of operations a second
 - [io-path](design/io-path.md): One I/O path, tuned with TLS
 - [large-reads](design/large-reads.md): Large reads without locks
+- [leader-progress](design/leader-progress.md): Judging a leader by its progress
 - [loans](design/loans.md): Loans: transactions that share hot keys
 - [log-format](design/log-format.md): The Raft log's format
 - [lone-gets](design/lone-gets.md): Unpipelined GETs
@@ -162,6 +163,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [backup-restore-refuses-new-idempotent-writes](bugs/backup/backup-restore-refuses-new-idempotent-writes.md): After a restore, new writes got ErrRetentionExceeded
 - [backup-restore-returns-with-lowered-retention](bugs/backup/backup-restore-returns-with-lowered-retention.md): A restore returned before the groups had their retention back
 - [backup-two-backups-one-directory](bugs/backup/backup-two-backups-one-directory.md): Two backups into one directory both reported success
+- [damaged-segment-blocks-promotion](bugs/backup/damaged-segment-blocks-promotion.md): One damaged segment leaves a standby read-only for good
 - [import-accepts-repeated-expiry](bugs/backup/import-accepts-repeated-expiry.md): An import accepted a line with two expiry times
 - [import-changes-its-job](bugs/backup/import-changes-its-job.md): After a fencing error, an import fenced no earlier run
 - [import-epoch-follows-cluster-time](bugs/backup/import-epoch-follows-cluster-time.md): After `clock accept` set the time back, an import fenced no earlier run
@@ -172,12 +174,13 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [import-removes-progress-without-its-lock](bugs/backup/import-removes-progress-without-its-lock.md): An import removed the progress file of another run
 - [import-rewritten-file-reports-success](bugs/backup/import-rewritten-file-reports-success.md): An import succeeded although its file had been rewritten
 - [import-saves-progress-without-its-lock](bugs/backup/import-saves-progress-without-its-lock.md): An import saved its progress in a replaced directory
-- [import-unbalances-prepared-range](bugs/backup/import-unbalances-prepared-range.md): An import into a prepared range undoes the preparation
+- [import-unbalances-prepared-range](bugs/backup/import-unbalances-prepared-range.md): An import into a prepared range gave one group up to three quarters of it
 - [import-unlocked-during-validation](bugs/backup/import-unlocked-during-validation.md): An import that was suspended during its validation overwrote a later run's keys
 - [outvoted-pin-served-after-restart](bugs/backup/outvoted-pin-served-after-restart.md): An outvoted replica served again after a restart
 - [outvoted-replica-serves-pins](bugs/backup/outvoted-replica-serves-pins.md): An outvoted replica served its wrong data to a backup
 - [placeholder-large-del-reports-conflict](bugs/backup/placeholder-large-del-reports-conflict.md): The repeat of a large `DEL` took a placeholder for a lock conflict
 - [prefix-restore-skips-expiring-keys](bugs/backup/prefix-restore-skips-expiring-keys.md): `restore --prefix` left keys absent that expired during the command
+- [prefix-restore-undoes-delete](bugs/backup/prefix-restore-undoes-delete.md): A slow restore of a prefix undoes a delete that came over 30 s before the key's expiry
 - [previous-release-misses-loans](bugs/backup/previous-release-misses-loans.md): The backup command of release 0.2.0 missed part of a transaction on hot keys
 - [restore-keeps-foreign-idempotency-records](bugs/backup/restore-keeps-foreign-idempotency-records.md): A restore kept idempotency records that were not the backup's
 - [restore-late-bounds](bugs/backup/restore-late-bounds.md): A suspended restore shortened the retention after its resumption had finished
@@ -193,6 +196,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 
 ## bugs/clients
 
+- [aggregator-drops-write-results](bugs/clients/aggregator-drops-write-results.md): An aggregator drops the results of writes, so GETDEL loses values
 - [client-failed-calls-retained](bugs/clients/client-failed-calls-retained.md): Failed calls stayed in memory during an outage
 - [client-foreign-gateway](bugs/clients/client-foreign-gateway.md): A client wrote to another cluster's gateway
 - [client-gateway-backlog](bugs/clients/client-gateway-backlog.md): One range's backlog delayed all calls through a gateway
@@ -216,6 +220,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 
 ## bugs/feeds
 
+- [abandoned-polls-refuse-readers](bugs/feeds/abandoned-polls-refuse-readers.md): The long polls of ended `FEED.READ`s could make a replica refuse all readers
 - [auth-ends-subscriptions](bugs/feeds/auth-ends-subscriptions.md): `AUTH` as another user ended a connection's subscriptions without notice
 - [blocked-read-closes-subscriber](bugs/feeds/blocked-read-closes-subscriber.md): A RESP3 subscriber got no message during its own `FEED.READ BLOCK`
 - [cursor-expires-in-short-outage](bugs/feeds/cursor-expires-in-short-outage.md): A cursor expired although a replica had its events
@@ -230,8 +235,11 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [late-finish-becomes-delete](bugs/feeds/late-finish-becomes-delete.md): A late finish turned a put into a delete
 - [later-mirror-snapshot-is-stale](bugs/feeds/later-mirror-snapshot-is-stale.md): The snapshot of a shared mirror lacked acknowledged writes, or held half a transaction
 - [lock-stops-mirror-expiries](bugs/feeds/lock-stops-mirror-expiries.md): One lock kept a mirror from reporting the expiries of all keys of its group
+- [long-patterns-delay-others](bugs/feeds/long-patterns-delay-others.md): Thousands of patterns with one literal prefix still delay other channels, if they contain long IDs
+- [lost-messages-drop-watch](bugs/feeds/lost-messages-drop-watch.md): A subscriber that was closed for lost messages dropped its `WATCH`
 - [many-routes-prevent-subscribe](bugs/feeds/many-routes-prevent-subscribe.md): With many routes, a first subscription times out on every attempt
 - [merged-writes-have-no-events](bugs/feeds/merged-writes-have-no-events.md): A feed omitted the writes of transactions that shared a commit
+- [mirror-snapshot-has-half-a-hold](bugs/feeds/mirror-snapshot-has-half-a-hold.md): The snapshot of a shared mirror has half of a hold that expires
 - [outage-backlog-stops-feed-read](bugs/feeds/outage-backlog-stops-feed-read.md): `FEED.READ` never passes the writes of an outage with an undecided transaction
 - [outbox-feed-tables-never-merge](bugs/feeds/outbox-feed-tables-never-merge.md): A retained feed whose keys are deleted soon gains a table at every checkpoint
 - [patterns-delay-other-subscribers](bugs/feeds/patterns-delay-other-subscribers.md): The patterns of one subscriber delayed all messages of its gateway
@@ -245,6 +253,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [resubscription-ends-silently](bugs/feeds/resubscription-ends-silently.md): A subscriber that reconnected while its group was down never got another message
 - [resubscription-gets-nofeed](bugs/feeds/resubscription-gets-nofeed.md): A subscriber that reached another gateway while its feed was replaced got no further message
 - [snapshot-holds-deleted-events](bugs/feeds/snapshot-holds-deleted-events.md): A snapshot keeps the files of deleted events, so its sender drops all events and frees nothing
+- [snapshot-keeps-expired-hold](bugs/feeds/snapshot-keeps-expired-hold.md): A snapshot has an expired hold beside the sale that followed it
 - [snapshots-exceed-gateway-budget](bugs/feeds/snapshots-exceed-gateway-budget.md): Mirrors took a gateway to five times its memory
 - [subscribe-needs-catalog](bugs/feeds/subscribe-needs-catalog.md): While the catalog is down, a gateway without subscribers refuses `SUBSCRIBE`
 - [unsubscribe-drops-messages](bugs/feeds/unsubscribe-drops-messages.md): `UNSUBSCRIBE` discarded messages that had been acknowledged
@@ -385,6 +394,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 
 - [asyncio-send-times-out](bugs/redis/asyncio-send-times-out.md): redis.asyncio resent a pipeline that the gateway read too slowly
 - [backlog-restarts-within-pipeline](bugs/redis/backlog-restarts-within-pipeline.md): The limit of a go-redis pipeline restarts within it
+- [busy-connection-resends](bugs/redis/busy-connection-resends.md): A pipeline on a busy connection of go-redis is not aborted on a slow link, and applies twice
 - [client-gateway-sigterm-backlog](bugs/redis/client-gateway-sigterm-backlog.md): A gateway's SIGTERM failed a client's backlog
 - [clients-failed-watch-fails-next-exec](bugs/redis/clients-failed-watch-fails-next-exec.md): A failed WATCH discarded a later transaction of a pooled connection
 - [clients-large-mget-of-absent-keys-fails](bugs/redis/clients-large-mget-of-absent-keys-fails.md): Concurrent large MGETs of absent keys failed
@@ -414,11 +424,13 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [history-pipeline-exceeds-timeout](bugs/redis/history-pipeline-exceeds-timeout.md): A small pipeline on a dead group got its last reply after 16 s
 - [history-redis-resend-applies-twice](bugs/redis/history-redis-resend-applies-twice.md): Open: a Redis client's resend after a lost reply applies twice
 - [history-watch-absent-key](bugs/redis/history-watch-absent-key.md): Bug: history-watch-absent-key
+- [idempotent-commands-miss-their-records](bugs/redis/idempotent-commands-miss-their-records.md): Two kinds of `IDEMPOTENT` command did not reach their records
 - [idle-timeout-cuts-paused-pipeline](bugs/redis/idle-timeout-cuts-paused-pipeline.md): A short idle timeout cut a paused pipeline
 - [joined-expiries-exceed-limit](bugs/redis/joined-expiries-exceed-limit.md): Pipelined transactions failed for a limit that only their sum exceeded
 - [large-del-exhausts-low-disk](bugs/redis/large-del-exhausts-low-disk.md): One large DEL filled a low disk
 - [large-del-late-commit-applies-twice](bugs/redis/large-del-late-commit-applies-twice.md): A large DEL applies twice if its commit applies long after its record
 - [large-del-reports-wrong-timeout](bugs/redis/large-del-reports-wrong-timeout.md): A large DEL named the wrong cause of its timeout
+- [large-delete-causes-resend](bugs/redis/large-delete-causes-resend.md): Concurrent large DELs outlast the timeout of redis-py 8, which then resends their pipelines
 - [large-mget-waits-for-own-lock](bugs/redis/large-mget-waits-for-own-lock.md): A large MGET of keys with short TTLs waited for its own lock
 - [large-reads-fill-intent-table](bugs/redis/large-reads-fill-intent-table.md): Large reads on several gateways could refuse the transactions of writers
 - [large-reads-overload-slow-group](bugs/redis/large-reads-overload-slow-group.md): Large reads answered an overload with more load
@@ -465,6 +477,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [stalled-feed-reads-delay-others](bugs/redis/stalled-feed-reads-delay-others.md): `FEED.READ`s that wait for a group make those of healthy prefixes fail
 - [stalled-group-fails-healthy-keys](bugs/redis/stalled-group-fails-healthy-keys.md): While one group is down, a multiplexed connection's commands on healthy groups fail
 - [strict-mget-exhausts-low-disk](bugs/redis/strict-mget-exhausts-low-disk.md): The shared locks of repeated reads fill a low disk
+- [time-needs-first-group](bugs/redis/time-needs-first-group.md): `TIME` failed while the first group was down
 - [tls-alert-blocks-write-timeout](bugs/redis/tls-alert-blocks-write-timeout.md): One damaged TLS record disabled a connection's write timeout, and blocked the shutdown
 - [transaction-applies-without-loaded-script](bugs/redis/transaction-applies-without-loaded-script.md): After a shutdown, a transaction of redis-py applied without its script
 - [transactions-large-mget-starves-with-latency](bugs/redis/transactions-large-mget-starves-with-latency.md): A large read of changing keys always timed out on a network with latency
@@ -489,6 +502,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [declared-voter-lacks-configuration](bugs/replication/declared-voter-lacks-configuration.md): A declared voter counted as a voter before it had the survivors' configuration
 - [different-declarations-wait-silently](bugs/replication/different-declarations-wait-silently.md): Survivors of five with different declarations waited without advice
 - [history-live-majority-waits](bugs/replication/history-live-majority-waits.md): history-live-majority-waits
+- [host-stalls-cause-handovers](bugs/replication/host-stalls-cause-handovers.md): Stalls of a whole host cause needless handovers
 - [identity-read-during-save](bugs/replication/identity-read-during-save.md): identity-read-during-save
 - [idle-learners-stop-replacements](bugs/replication/idle-learners-stop-replacements.md): idle-learners-stop-replacements
 - [large-entry-never-reaches-slow-follower](bugs/replication/large-entry-never-reaches-slow-follower.md): A follower never receives an entry that needs over five seconds on its link
@@ -581,11 +595,12 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 
 ## bugs/security
 
-- [cert-accepts-utf16-password](bugs/security/cert-accepts-utf16-password.md): The command cert accepts a UTF-16 password file, after which no password of that role works
+- [cert-accepts-utf16-password](bugs/security/cert-accepts-utf16-password.md): `cert` accepted a password file in UTF-16, and locked the role out
 - [cut-off-server-keeps-users](bugs/security/cut-off-server-keeps-users.md): A server that was cut off from the catalog served a removed user without a time limit
 - [first-users-from-lagging-group](bugs/security/first-users-from-lagging-group.md): A starting gateway takes a removed user from a lagging group
 - [first-users-from-outdated-catalog-node](bugs/security/first-users-from-outdated-catalog-node.md): A starting gateway took its users from an outdated catalog node
 - [follower-confirms-unknown-gateway](bugs/security/follower-confirms-unknown-gateway.md): A gateway that a follower had confirmed served a removed user after the removal had returned
+- [handover-ends-user-removal-early](bugs/security/handover-ends-user-removal-early.md): After a handover of the catalog, `user remove` returns before a gateway enforces it
 - [large-read-pauses-other-keys](bugs/security/large-read-pauses-other-keys.md): A large read paused the writes of other users' keys between its own
 - [ops-changes-without-audit-line](bugs/security/ops-changes-without-audit-line.md): `declare-lost` and `clock accept` logged no operator call
 - [ops-debug-log-holds-keys](bugs/security/ops-debug-log-holds-keys.md): A node's debug log held the bounds of routes, which are users' keys
@@ -608,6 +623,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [revoked-serial-hits-other-authority](bugs/security/revoked-serial-hits-other-authority.md): The revocation of a certificate also refused that of another authority with the same serial number
 - [script-denials-leave-no-trace](bugs/security/script-denials-leave-no-trace.md): A key that was denied within a script was neither logged nor counted
 - [script-load-bypasses-rate](bugs/security/script-load-bypasses-rate.md): `SCRIPT LOAD` was outside a user's rate, and occupied all interpreters
+- [standby-drops-own-limits](bugs/security/standby-drops-own-limits.md): A standby drops its own limits of a built-in user
 - [standby-keeps-lifted-limits](bugs/security/standby-keeps-lifted-limits.md): A promoted standby kept limits and removals of built-in users that the primary had lifted
 - [starting-gateway-serves-removed-user](bugs/security/starting-gateway-serves-removed-user.md): A gateway that started served removed users and revoked certificates
 - [stress-read-role-occupies-interpreters](bugs/security/stress-read-role-occupies-interpreters.md): Scripts of the read role made those of writers fail
@@ -631,6 +647,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [full-disk-forgets-scrub-vote](bugs/storage/full-disk-forgets-scrub-vote.md): An outvoted replica that could not create `OUTVOTED` never tried again
 - [full-disks-elect-no-leader](bugs/storage/full-disks-elect-no-leader.md): With a majority of unwritable logs, reads last only while the leader stays
 - [full-follower-never-erases](bugs/storage/full-follower-never-erases.md): A follower without a free byte neither erased its store nor started again
+- [full-leader-refuses-before-handover](bugs/storage/full-leader-refuses-before-handover.md): A leader whose disk fills fails all writes until it hands over
 - [handoff-import-fills-disk](bugs/storage/handoff-import-fills-disk.md): An import filled its target's disks, and made the moving keys unreadable
 - [large-read-mistaken-for-damage](bugs/storage/large-read-mistaken-for-damage.md): A large read that was not exactly one block would have discarded good stores
 - [manifest-damage-reads-as-torn-end](bugs/storage/manifest-damage-reads-as-torn-end.md): Damage in the middle of the manifest deleted the newer tables
@@ -731,6 +748,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [slow-transaction-never-commits](bugs/transactions/slow-transaction-never-commits.md): A large transaction never committed on a slow machine
 - [stress-cut-off-host-blocks-large-writes](bugs/transactions/stress-cut-off-host-blocks-large-writes.md): A host that was cut off blocked others' large writes
 - [stress-large-metadata-blocks-rebuild](bugs/transactions/stress-large-metadata-blocks-rebuild.md): A group whose routes took over 64 MiB could never rebuild a replica
+- [timed-out-checkout-stalls-sale](bugs/transactions/timed-out-checkout-stalls-sale.md): One checkout that times out stops all others for half a second
 - [txn-claim-waits-for-shared-lock](bugs/transactions/txn-claim-waits-for-shared-lock.md): Bug: txn-claim-waits-for-shared-lock
 - [txn-cli-drops-conditions](bugs/transactions/txn-cli-drops-conditions.md): `hollowbrook transaction` applied malformed files with another meaning
 - [txn-conflict-gives-up-early](bugs/transactions/txn-conflict-gives-up-early.md): Bug: txn-conflict-gives-up-early

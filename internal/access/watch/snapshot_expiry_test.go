@@ -41,7 +41,8 @@ const (
 )
 
 func (s resaleSource) ReadChanges(request *pb.ReadChangesRequest, done func(*pb.ReadChangesResponse, error)) {
-	asked, delay := request.Pieces[0], pollDelay
+	asked := request.Pieces[0]
+	delay := pollDelay
 	if asked.Position == 0 {
 		delay = leaderDelay
 	}
@@ -100,7 +101,8 @@ func takeResaleSnapshot(t *testing.T, renewalTimes map[string]int64) (taken Snap
 
 func TestSnapshotHasNoRecordThatExpiredBeforeOneOfItsWrites(t *testing.T) {
 	records := takeResaleSnapshot(t, nil).Records
-	firstHold, sale := records[0], records[len(records)-1]
+	firstHold := records[0]
+	sale := records[len(records)-1]
 	require.Equal(t, "sale", string(sale.Key))
 	require.EqualValues(t, sale.Revision+1, firstHold.ExpiresAt)
 }

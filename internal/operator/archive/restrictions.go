@@ -131,7 +131,8 @@ func (s *standby) recordOwnRestrictions(ctx context.Context, usersVersion uint64
 	}
 	own = backup.FindOwnRestrictions(status.UserList, previous, imposed)
 	own.UsersVersion = usersVersion
-	if s.progress.OwnRestrictions, err = json.Marshal(own); err != nil {
+	s.progress.OwnRestrictions, err = json.Marshal(own)
+	if err != nil {
 		return own, err
 	}
 	return own, s.reportProgress(ctx)

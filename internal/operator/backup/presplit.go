@@ -169,7 +169,8 @@ func (c *Cluster) split(ctx context.Context, span keyspace.Span, cuts []admin.Cu
 		cuts[index].Group = groups[index]
 	}
 	c.Progress(fmt.Sprintf("Splitting into %d pieces", len(cuts)))
-	if cuts, err = c.fitCutsToRoutes(ctx, span, cuts); err != nil {
+	cuts, err = c.fitCutsToRoutes(ctx, span, cuts)
+	if err != nil {
 		return err
 	}
 	if len(span.End) > 0 {

@@ -199,7 +199,8 @@ func (c *Cluster) changeUsers(ctx context.Context, restrictions Restrictions, ow
 	}
 	var relaxations []*pb.UserChange
 	if own != nil {
-		if relaxations, err = restrictions.listRelaxations(status.UserList, *own); err != nil {
+		relaxations, err = restrictions.listRelaxations(status.UserList, *own)
+		if err != nil {
 			return err
 		}
 	}
