@@ -43,7 +43,8 @@ type tcpConn struct {
 	// These are set on the connections that a listener has accepted from clients.
 	largeFrames *frameBudget
 	slot        *connlimit.Slot
-	readSlots   chan struct{}
+	// readSlots is set on all accepted connections.
+	readSlots chan struct{}
 
 	// sendMutex keeps each frame's bytes together. It guards earlyFrames, which wait until stream is set.
 	sendMutex   sync.Mutex
@@ -83,7 +84,7 @@ func (c *tcpConn) serve(stream net.Conn, peer Peer, handler Handler) {
 	}
 	c.sendMutex.Unlock()
 
-	reader := frameReader{conn: c, handler: handler}
+	reader := frameReader{conn: c, handler: handler, needsReadSlot: peer.Role != RoleNode}
 	c.cancel(reader.readFrames())
 	handler.HandleClose(c, context.Cause(c.lifetime))
 }

@@ -31,6 +31,8 @@ type frameReader struct {
 	unreservedSize int
 	// progressTime is when the incomplete frame began, or last counted as progress.
 	progressTime time.Time
+	// needsReadSlot is false for a node until it sends an operation.
+	needsReadSlot bool
 	// hasReadSlot is true while the connection holds one of readSlots, in which it has read slotReadSize bytes.
 	hasReadSlot  bool
 	slotReadSize int
@@ -92,7 +94,7 @@ func (r *frameReader) setUnreservedSize(size int) {
 // acquireReadSlot waits until this connection may be read. A large frame needs no slot, because the
 // budget admits only a few at a time.
 func (r *frameReader) acquireReadSlot() {
-	if r.conn.readSlots != nil && !r.hasReadSlot && r.reservedSize == 0 {
+	if r.needsReadSlot && r.conn.readSlots != nil && !r.hasReadSlot && r.reservedSize == 0 {
 		r.conn.readSlots <- struct{}{}
 		r.hasReadSlot = true
 		r.slotReadSize = 0
@@ -209,7 +211,12 @@ func (r *frameReader) deliverFrames(data []byte) ([]byte, error) {
 		if err := c.network.CheckCluster(c.peer.Load()); err != nil {
 			return nil, err
 		}
-		if kind := Kind(data[frameHeaderSize-1]); kind == kindProgress && size == 0 {
+		kind := Kind(data[frameHeaderSize-1])
+		if !r.needsReadSlot && (kind == KindData || kind == KindDelegated) {
+			r.needsReadSlot = true
+			r.acquireReadSlot()
+		}
+		if kind == kindProgress && size == 0 {
 			c.progressCount.Add(1)
 		} else if err := r.handler.HandleFrame(c, kind, data[frameHeaderSize:end:end]); err != nil {
 			return nil, err

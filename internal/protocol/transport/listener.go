@@ -73,7 +73,8 @@ type tcpListener struct {
 	queue        *connlimit.HandshakeQueue
 	waitingSlots chan struct{}
 	// readSlots is a semaphore of the clients that are being read, one fewer than GOMAXPROCS. Otherwise
-	// thousands of them would be runnable at once, and each step of Raft would wait behind all of those.
+	// thousands of them would be runnable at once, and each step of Raft would wait behind all of those. A node
+	// counts as a client on a connection on which it sends operations.
 	readSlots chan struct{}
 	refusals  rate.Sometimes
 }
@@ -154,9 +155,9 @@ func (l *tcpListener) serveConnection(conn *tcpConn, handshake *connlimit.Slot) 
 	if err != nil {
 		return // The handshake has told the peer why.
 	}
+	conn.readSlots = l.readSlots
 	if peer.Role != RoleNode {
 		conn.largeFrames = l.largeFrames
-		conn.readSlots = l.readSlots
 		_ = conn.socket.raw.Control(limitUnsentBytes) // The first read reports a closed socket.
 	}
 	conn.serve(stream, peer, l.handler)

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/connlimit"
 )
 
@@ -19,6 +20,9 @@ const (
 	// fullPeerDelay is how long dials fail at once after a peer has had no slot. Each refusal costs that peer
 	// a TLS handshake, so prompt retries would take its CPU from the clients that it has admitted.
 	fullPeerDelay = 2 * time.Second
+	// maxHandshakeSlotTime is how long a handshake keeps its slot of dialSlots, so that a distant or silent peer delays
+	// the others only that much.
+	maxHandshakeSlotTime = 2 * time.Millisecond
 	// writeTimeout closes a connection whose peer does not read.
 	writeTimeout = 30 * time.Second
 )
@@ -37,6 +41,9 @@ type TCP struct {
 	clients *connlimit.Limiter
 	// fullAddresses has the addresses that are within fullPeerDelay as its keys.
 	fullAddresses sync.Map
+	// dialSlots is a semaphore of the TLS handshakes that a node has begun as the dialer, and otherwise nil. Hundreds at
+	// once would keep Raft's frames waiting for longer than its followers do.
+	dialSlots chan struct{}
 	// linkFaults is nil outside fault tests.
 	linkFaults *LinkFaults
 }
@@ -45,10 +52,14 @@ type TCP struct {
 // and a peer's role comes from its certificate; without, the role that a peer declares is trusted.
 // A client's network stays with the first cluster that it reaches.
 func NewTCP(role Role, tlsConfig *tls.Config) *TCP {
-	return &TCP{
+	network := &TCP{
 		Identity: NewIdentity(role), tls: tlsConfig, clients: NewClientLimiter(MaxClientCount),
 		logger: slog.New(slog.DiscardHandler),
 	}
+	if role == RoleNode && tlsConfig != nil {
+		network.dialSlots = make(chan struct{}, platform.GetMaxProcessorCount())
+	}
+	return network
 }
 
 // NewGatewayNetwork returns a network with the same credentials and cluster whose Dial also accepts a gateway.
@@ -99,6 +110,12 @@ func (t *TCP) connect(conn *tcpConn, address, name string) (net.Conn, Peer, erro
 	}
 	if err != nil {
 		return nil, Peer{}, err
+	}
+	if t.dialSlots != nil {
+		t.dialSlots <- struct{}{}
+		releaseSlot := sync.OnceFunc(func() { <-t.dialSlots })
+		defer releaseSlot()
+		defer time.AfterFunc(maxHandshakeSlotTime, releaseSlot).Stop()
 	}
 	stream, peer, err := t.performDialerHandshake(conn, conn.socket, name)
 	if errors.Is(err, ErrTooManyConnections) {
