@@ -3,6 +3,7 @@ package gateway
 import (
 	"errors"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
@@ -51,10 +52,58 @@ func (a *abort) isStarted() bool { return a.connection.rawSocket.isDiscarding.Lo
 
 // isMonitored reports whether the client may time out on its current pipeline, although each command is answered
 // within the gateway's timeout, and then repeat a write.
-func (a *abort) isMonitored() bool {
+func (a *abort) isMonitored() bool { return !a.connection.backlog.isShortPipeline && a.canStart() }
+
+// canStart reports whether an abort would keep the client from repeating a write after its timeout.
+func (a *abort) canStart() bool {
 	c := a.connection
-	return c.library.callTimeout != 0 && !c.backlog.isShortPipeline && c.role >= transport.RoleWrite &&
+	return c.library.callTimeout != 0 && c.role >= transport.RoleWrite &&
 		a.server.config.Timeout <= maxPipelineLimit && !c.subscriber.isSubscribed() && !a.isStarted()
+}
+
+// monitorWait calls wait, which must not use the connection, for a command that runs outside the batches. Meanwhile it
+// writes the earlier replies, reads ahead, and aborts the call if that is due. Such a command need not end by the
+// deadline of its pipeline, so that also holds for a short one.
+func (a *abort) monitorWait(wait func()) {
+	c := a.connection
+	if !a.canStart() {
+		wait()
+		return
+	}
+	var isDone atomic.Bool
+	go func() {
+		wait()
+		isDone.Store(true)
+		c.pipeline.progress.signal()
+	}()
+	for {
+		if a.server.platform.Monotonic()-c.input.readTime >= maxReplyDelay {
+			c.attendToClient()
+		}
+		a.checkPipeline()
+		if a.canStart() && a.isWriteAboutToRepeat() {
+			a.start()
+		}
+		if a.isStarted() {
+			c.writer.writeOutput()
+		}
+		if c.pipeline.progress.wait(firstPollInterval); isDone.Load() {
+			return
+		}
+	}
+}
+
+// isWriteAboutToRepeat reports whether the current pipeline has a write, and less than abortMargin of its client's
+// timeout. A single command keeps the gateway's timeout.
+func (a *abort) isWriteAboutToRepeat() bool {
+	c := a.connection
+	timerStart := c.arrivals.backlogStart
+	if c.library.pipelineLimit == 0 {
+		timerStart = c.backlog.getSilenceStart()
+	}
+	now := a.server.platform.Monotonic()
+	return a.writeStart == c.arrivals.backlogStart && now >= timerStart+c.library.callTimeout-abortMargin &&
+		now > c.backlog.getEarliestExpiry()
 }
 
 // checkPipeline runs before each wait and each write. It reads ahead, and then aborts the call if that is due.

@@ -67,6 +67,34 @@ func TestFirstWriteWaitsForTheAcknowledgementOfEarlierReads(t *testing.T) {
 	}
 }
 
+// Earlier commands in quick succession are the ordinary traffic of a pooled connection, and show no full-duplex client.
+func TestPipelineOfABusyConnectionWaitsForAcknowledgement(t *testing.T) {
+	isAbortedAfter := func(earlierCommandCount int) bool {
+		server, clock := startWithManualClock(t, Config{})
+		c, peer := newUnservedConnection(t, server)
+		require.NoError(t, peer.socket.(*net.TCPConn).SetReadBuffer(defaultBufferSize))
+		require.NoError(t, c.rawSocket.Conn.(*net.TCPConn).SetWriteBuffer(maxWriteSize))
+		for range earlierCommandCount {
+			runInput(t, c, encodeCommands([]string{"ping"}))
+			c.backlog.checkBacklog()
+			c.output.Buffer = nil
+			clock.advance(time.Millisecond)
+		}
+		runInput(t, c, encodeCommands([]string{"incr"})) // It lacks its key, so it needs no cluster.
+		c.backlog.isShortPipeline = false                // Its replies exceed outputFlushSize.
+		clock.advance(time.Second)
+		c.abort.server = &Server{config: server.config, platform: steppingClock{clock}}
+		output := make([]byte, maxWriteSize)
+		for size := c.rawSocket.send(output); size > 0; size = c.rawSocket.send(output) {
+			c.abort.outputSize += size
+		}
+		c.abort.countOutput(1)
+		return c.abort.isStarted()
+	}
+	require.True(t, isAbortedAfter(1))
+	require.True(t, isAbortedAfter(10))
+}
+
 // The link's rate is unknown before the first large reply, and abortLine cannot interrupt one.
 func TestLateLargeReplyCausesNoResend(t *testing.T) {
 	c := receiveOldPipeline(t, "incr", 1500*time.Millisecond)

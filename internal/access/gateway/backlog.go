@@ -90,8 +90,9 @@ func (l *backlog) recordBurst(size int) {
 }
 
 // isStream reports whether the input is that of a full-duplex client, whose commands each have their own timeout.
+// Successive calls on a pooled connection have the same boundaries, but none while a long call runs.
 func (l *backlog) isStream() bool {
-	return l.boundaryCount >= minStreamBoundaryCount && l.connection.input.readTime-l.boundaryTime < nextPartTimeout
+	return l.boundaryCount >= minStreamBoundaryCount && l.server.platform.Monotonic()-l.boundaryTime < nextPartTimeout
 }
 
 func (l *backlog) hasBurstSince(startTime time.Duration) bool {
@@ -194,11 +195,30 @@ func (l *backlog) getMaxDeadline() time.Duration {
 		return c.arrivals.backlogStart
 	}
 	deadline := c.arrivals.limitDeadline(math.MaxInt64, s.config.Timeout)
+	if limit := c.library.silenceLimit; limit != 0 && s.config.Timeout <= maxPipelineLimit {
+		deadline = min(deadline, max(l.getSilenceStart()+limit, l.getEarliestExpiry()))
+	}
 	if s.draining.Load() {
 		runLimit := time.Duration(s.drainStart.Load()) + drainRunTimeout
 		return min(deadline, max(runLimit, c.arrivals.restartTime+s.config.Timeout))
 	}
 	return deadline
+}
+
+// getSilenceStart returns the earliest time at which the client can have begun to wait for its next reply.
+func (l *backlog) getSilenceStart() time.Duration {
+	c := l.connection
+	return max(c.arrivals.backlogStart, time.Duration(max(c.writer.writeTime.Load(), c.rawSocket.writeEndTime.Load())))
+}
+
+// getEarliestExpiry returns the time up to which the client's timeout ends no command. Unless that timeout covers the
+// whole pipeline, it does not run while a large command arrives.
+func (l *backlog) getEarliestExpiry() time.Duration {
+	c := l.connection
+	if c.library.pipelineLimit == 0 {
+		return c.input.readTime + l.server.config.Timeout
+	}
+	return c.arrivals.backlogStart + l.server.config.Timeout
 }
 
 // getRepeatDeadline returns the deadline of a command that is submitted again at now, with memory for its values.

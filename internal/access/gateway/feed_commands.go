@@ -81,7 +81,7 @@ func runFeedSnapshot(c *connection, arguments [][]byte) {
 // runWithPushes calls wait, and serves the connection's subscriptions until that returns.
 func (c *connection) runWithPushes(wait func()) {
 	if !c.subscriber.isSubscribed() {
-		wait()
+		c.abort.monitorWait(wait)
 		return
 	}
 	var isDone atomic.Bool

@@ -33,7 +33,8 @@ func (c *scope) runLargeDelete(keys [][]byte) {
 	request.LookupDeadline, _ = origin.getLookupDeadline(request.Deadline)
 	outcomes := make(chan coordinator.BulkDeleteOutcome, 1)
 	origin.coordinator.DeleteBulk(request, func(outcome coordinator.BulkDeleteOutcome) { outcomes <- outcome })
-	outcome := <-outcomes
+	var outcome coordinator.BulkDeleteOutcome
+	origin.abort.monitorWait(func() { outcome = <-outcomes })
 	err := cmp.Or(outcome.Err, getIdempotencyError(outcome.Status))
 	now := clock.Monotonic()
 	stallTime := outcome.StallTime // Only that counts towards the timeout of the later commands.

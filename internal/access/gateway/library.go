@@ -31,6 +31,9 @@ type clientProfile struct {
 	// pipelineLimit, unless 0, is how long after the start of a pipeline its commands may start. The library has
 	// callTimeout for all replies too.
 	pipelineLimit time.Duration
+	// silenceLimit, unless 0, is how long after the last reply a command may run. The library has callTimeout for each
+	// reply.
+	silenceLimit time.Duration
 	// burstSize is the least input without a pause after which more of the same pipeline may be in transit: the
 	// library's write buffer, up to maxBurstSize.
 	burstSize int
@@ -95,8 +98,8 @@ var clientProfiles = []struct {
 		burstSize: maxBurstSize, waitsForReplies: true, loadsScriptsFirst: true, raisesErrors: true, stopsAtAbort: true,
 	}},
 	{name: "redis-py", profile: clientProfile{
-		callTimeout: redisPyTimeout,
-		burstSize:   maxBurstSize, waitsForReplies: true, loadsScriptsFirst: true, raisesErrors: true, stopsAtAbort: true,
+		callTimeout: redisPyTimeout, silenceLimit: redisPyTimeout - time.Second,
+		burstSize: maxBurstSize, waitsForReplies: true, loadsScriptsFirst: true, raisesErrors: true, stopsAtAbort: true,
 	}},
 	{name: "ioredis", profile: clientProfile{burstSize: maxBurstSize, isMultiplexed: true}},
 	{name: "node-redis", profile: clientProfile{burstSize: maxBurstSize, isMultiplexed: true}},

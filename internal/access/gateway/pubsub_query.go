@@ -61,7 +61,9 @@ func runPubSub(c *connection, arguments [][]byte) {
 		request.ChannelPattern = []byte("*")
 	}
 	c.pipeline.finishBatches()
-	total, err := c.server.describeAllSubscriptions(request)
+	var total *subscriptionPage
+	var err error
+	c.abort.monitorWait(func() { total, err = c.server.describeAllSubscriptions(request) })
 	c.arrivals.advance(c.server.platform.Monotonic(), true)
 	if err != nil {
 		c.scope.replyNotApplied(err)
