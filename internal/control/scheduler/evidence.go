@@ -51,6 +51,8 @@ type loadWindow struct {
 	// keptLoad is that of the replaced routes whose keys stay on the group.
 	keptLoad float64
 	capacity float64
+	// operationCost is 0 if the leader does not report it.
+	operationCost float64
 	// servedLoad includes the routes that load excludes, so they are the first to account for unserved work.
 	servedLoad float64
 	// offeredLoad is the whole load, whatever has been replaced.
@@ -88,6 +90,8 @@ type groupEvidence struct {
 	// Invariant: windows are all of groupTerm, and forecast is computed from them.
 	windows  windowSeries
 	forecast forecast
+	// excessSum covers the windows since the history or a route has last been replaced.
+	excessSum excessSum
 	// followsTermChange is true while windows begins with the first window of a term.
 	followsTermChange bool
 	// maxHeldBackWork is the previous history's load times the gap since its end. It only delays decisions.
@@ -176,6 +180,7 @@ func (s *Scheduler) Observe(window *pb.LoadWindow, view View, now Clock) (planNo
 		group.forecast.earlier = group.windows[:1]
 		group.forecast.episode = group.windows[1:]
 	}
+	s.observeExcess(group)
 	group.account.observe(group.windows.getLatest())
 	s.recordSizes(group, window, view, now)
 	isShedding := window.ShedLoad > s.MinUtilization*window.OfferedLoad
@@ -189,7 +194,7 @@ func (s *Scheduler) Observe(window *pb.LoadWindow, view View, now Clock) (planNo
 
 func (s *Scheduler) isAcceptable(window *pb.LoadWindow, now Clock) bool {
 	sum := window.GetOfferedLoad() + window.GetUnlistedLoad() + window.GetServedLoad() + window.GetCapacity() +
-		window.GetNominalCapacity() + window.GetGoodput()
+		window.GetNominalCapacity() + window.GetGoodput() + float64(window.GetOperationCost())
 	isFinite := !math.IsNaN(sum) && !math.IsInf(sum, 0)
 	if !isFinite || window.GetDurationNanos() <= 0 || window.Capacity <= 0 || window.NominalCapacity < 0 {
 		return false
@@ -221,6 +226,7 @@ func (s *Scheduler) getEvidence(id keyspace.GroupID) *groupEvidence {
 func (g *groupEvidence) restart(window *pb.LoadWindow, isNewTerm bool, now time.Duration) {
 	g.maxHeldBackWork = g.forecast.level * (now - g.receivedAt).Seconds()
 	g.windows = nil
+	g.excessSum = excessSum{}
 	g.groupTerm = window.GroupTerm
 	g.followsTermChange = isNewTerm
 	g.observedSince = now
@@ -243,7 +249,7 @@ func (s *Scheduler) decodeWindow(group *groupEvidence, window *pb.LoadWindow, vi
 		sequence: window.Sequence, duration: time.Duration(window.DurationNanos), load: window.UnlistedLoad,
 		capacity: window.Capacity, servedLoad: window.ServedLoad, parts: make([]routePart, 0, len(window.Routes)),
 		offeredLoad: window.OfferedLoad, goodput: window.Goodput, keySets: decodeKeySets(window),
-		prepares: selectValidSets(window.Prepares),
+		prepares: selectValidSets(window.Prepares), operationCost: float64(window.OperationCost),
 	}
 	for _, listed := range window.Routes {
 		load := float64(listed.GetLoad())
@@ -357,6 +363,7 @@ func (s *Scheduler) dropStaleParts(group *groupEvidence, view View) {
 			isStale := !s.isCurrent(group, part.route, view)
 			if isStale {
 				window.load = max(0, window.load-part.load)
+				group.excessSum = excessSum{}
 			}
 			if part.route.isKept {
 				window.keptLoad += part.load

@@ -52,7 +52,7 @@ func TestOnlyFencedWindowsAreEvidence(t *testing.T) {
 	}
 }
 
-// At this load the excess takes a second to trigger relief.
+// At this load the excess takes two seconds to exceed its counting error.
 const slightOverload = 0.825
 
 func TestLostWindowRestartsTheCount(t *testing.T) {
@@ -63,7 +63,7 @@ func TestLostWindowRestartsTheCount(t *testing.T) {
 	c.groups[0].isUnreported = true
 	c.run(sampler.TickInterval)
 	c.groups[0].isUnreported = false
-	require.GreaterOrEqual(t, c.runUntilChange(2*time.Second), 900*time.Millisecond)
+	require.GreaterOrEqual(t, c.runUntilChange(3*time.Second), 1900*time.Millisecond)
 	lost := c.groups[0].withheld[0].Sequence
 	for _, reference := range c.changes[0].Evidence {
 		require.Greater(t, reference.WindowSequence, lost)
@@ -80,7 +80,7 @@ func TestManualSplitVoidsTheOpenWindow(t *testing.T) {
 	c.offer(50 * time.Millisecond)
 	c.endTick()
 	generation := c.catalog.Version()
-	require.GreaterOrEqual(t, c.runUntilChange(2*time.Second), 900*time.Millisecond)
+	require.GreaterOrEqual(t, c.runUntilChange(3*time.Second), 1900*time.Millisecond)
 	for _, reference := range c.changes[0].Evidence {
 		require.Equal(t, generation, reference.RouteGeneration)
 	}

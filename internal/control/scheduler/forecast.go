@@ -8,8 +8,8 @@ import (
 // trendBinCount is the number of equal intervals whose mean loads a trend is fitted to.
 const trendBinCount = 8
 
-// minLevelCost is the work from which a loaded group's level is measured. Its counting error is a tenth.
-const minLevelCost = 100
+// minLevelCount is the operations from which a loaded group's level is measured. Their counting error is a tenth.
+const minLevelCount = 100
 
 // windowSeries is consecutive windows of one group, oldest first.
 type windowSeries []loadWindow
@@ -137,6 +137,8 @@ type forecast struct {
 	level, throughput, baseline float64
 	// latestLoad is the offered load of the last MaxExcess, or of the latest window if that is longer.
 	latestLoad float64
+	// operationCost is the mean cost of an operation, weighted by cost. The variance of some work is that multiple of it.
+	operationCost float64
 	// slope is the rise of the load per second during the last trendLength. Both are 0 without a trend.
 	slope       float64
 	trendLength time.Duration
@@ -165,6 +167,7 @@ func (s *Settings) computeForecast(windows windowSeries) (f forecast) {
 	length := windows.getDuration()
 	capacity := windows.getLatest().capacity
 	recent := windows.getRecent(length / 2)
+	f.operationCost = windows.measureOperationCost()
 	f.earlier = windows[:len(windows)-len(recent)]
 	// As a baseline, the windows of a change would make the load of the new routes look like a rise.
 	for len(f.earlier) > 0 && f.earlier[0].isPartial {
@@ -181,7 +184,7 @@ func (s *Settings) computeForecast(windows windowSeries) (f forecast) {
 	f.current = f.episode.getRecent(s.TrendLength / 4)
 	if f.baseline >= capacity/2 {
 		// At a low capacity, a short episode is a few operations, whose counting error would size the relief.
-		minLength := min(time.Duration(minLevelCost/capacity*float64(time.Second)), s.TrendLength/4)
+		minLength := min(time.Duration(minLevelCount*f.operationCost/capacity*float64(time.Second)), s.TrendLength/4)
 		f.current = recent.getRecent(max(f.current.getDuration(), minLength))
 	}
 	f.level = f.current.average(getLoad)
@@ -230,6 +233,7 @@ func (s *Settings) computeForecast(windows windowSeries) (f forecast) {
 	// A slow ramp has little surplus within current, but a stall has no trend.
 	netSurplus := windows.getRecent(f.current.getDuration()+s.TrendLength/2).measureNetSurplus(len(f.current), f.baseline)
 	f.isRising = f.isRising && (f.slope > 0 || netSurplus >= s.getMinSurplus(&f, f.current))
+	s.extendSteadyLevel(&f, windows)
 	return f
 }
 
@@ -237,7 +241,8 @@ func (s *Settings) computeForecast(windows windowSeries) (f forecast) {
 // counting error of random arrivals exceeds MaxExcess.
 func (s *Settings) getMinSurplus(f *forecast, windows windowSeries) float64 {
 	duration := windows.getDuration()
-	variance := f.baseline * duration.Seconds() * (1 + float64(duration)/float64(max(f.earlier.getDuration(), 1)))
+	variance := f.operationCost * f.baseline * duration.Seconds() *
+		(1 + float64(duration)/float64(max(f.earlier.getDuration(), 1)))
 	return max(s.MaxExcess.Seconds()*windows.getLatest().capacity, marginDeviations*math.Sqrt(variance))
 }
 

@@ -44,7 +44,7 @@ func (p *reliefPlanner) selectTargets(movable float64, isRising bool) {
 			groupState: state, speed: min(1, state.nominalCapacity/p.source.nominalCapacity),
 			hasSimilarLoad: (sharesRise || !isRising) && !isFaster && p.isCongested(p.source),
 		}
-		if p.canReceiveLoad(next) && !p.isFilledByBurst(next, sharesRise) {
+		if p.canReceiveLoad(next) && !p.isFilledByBurst(next, sharesRise) && p.isCertainlyEmptier(next) {
 			p.targets = append(p.targets, next)
 		}
 	}

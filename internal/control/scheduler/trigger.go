@@ -41,7 +41,7 @@ func (s *Settings) findTrigger(group *groupEvidence) Reason {
 	hasBacklog = hasBacklog && !isDraining && f.level >= s.getTolerance()*latest.capacity
 	hasExcess := f.excess >= s.MaxExcess.Seconds() && (f.isRising || f.isSustained || s.beginsTermOverloaded(group))
 	// Excess that is not unserved does no harm once its burst has ended.
-	hasExcess = hasExcess && f.latestLoad >= s.HighWatermark*latest.capacity
+	hasExcess = hasExcess && f.latestLoad >= s.HighWatermark*latest.capacity && s.hasSignificantExcess(group)
 	if hasBacklog || hasExcess {
 		return ReasonOverload
 	}

@@ -130,7 +130,7 @@ func (r *Recorder) RecordMany(operation *wire.Operation, count float64) (cost fl
 		r.gap -= count * cost
 	}
 	if r.gap < 0 {
-		r.takeSample(r.sampler.describeOperation(operation), origin)
+		r.takeSample(r.sampler.describeOperation(operation), origin, cost)
 	}
 	return cost
 }
@@ -146,9 +146,9 @@ func (r *Recorder) RecordHeldBack(held *wire.HeldBack) { r.RecordHeldBackShare(h
 
 // RecordHeldBackShare is RecordHeldBack for share of the operations.
 func (r *Recorder) RecordHeldBackShare(held *wire.HeldBack, share float64) {
-	cost := share * EstimateCost(held.Opcode, len(held.Key), int(held.Size)) * float64(held.Count)
-	if r.add(cost, !held.Opcode.IsWrite()) {
-		r.takeSample(newSample(held.Opcode, held.Key, int(held.Size)), originHeldBack)
+	cost := EstimateCost(held.Opcode, len(held.Key), int(held.Size))
+	if r.add(share*cost*float64(held.Count), !held.Opcode.IsWrite()) {
+		r.takeSample(newSample(held.Opcode, held.Key, int(held.Size)), originHeldBack, cost)
 	}
 }
 
@@ -167,7 +167,8 @@ func (r *Recorder) add(cost float64, isRead bool) bool {
 
 // takeSample stores a sample whose weight is one stride plus the operation's cost beyond the
 // sampling point. The expected weight of every operation then equals its cost.
-func (r *Recorder) takeSample(taken sample, origin sampleOrigin) {
+func (r *Recorder) takeSample(taken sample, origin sampleOrigin, cost float64) {
+	taken.cost = float32(cost)
 	taken.origin = origin
 	taken.weight = r.stride - r.gap
 	r.stride = r.sampler.addSample(taken)
@@ -241,6 +242,7 @@ func (s *Sampler) addSurcharge(cost, readEstimate float64, describe func() sampl
 	if stride := s.Stride(); cost >= stride*s.drawUniform() {
 		taken := describe()
 		taken.weight = max(cost, stride)
+		taken.cost = float32(cost)
 		taken.origin = originWriteSurcharge
 		if readEstimate > 0 {
 			taken.origin = originReadSurcharge

@@ -105,7 +105,8 @@ const (
 type sample struct {
 	key       string
 	weight    float64
-	scanLimit uint32 // 0 unless the operation is a scan.
+	cost      float32 // Of the sampled operation, or its surcharge.
+	scanLimit uint32  // 0 unless the operation is a scan.
 	origin    sampleOrigin
 	isWrite   bool
 	// keySet is nil unless the operation has several keys, of which key is one.

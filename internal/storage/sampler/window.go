@@ -68,6 +68,7 @@ func (s *Sampler) closeWindow(now, length time.Duration) *pb.LoadWindow {
 		window.UnlistedLoad = window.OfferedLoad
 	}
 	totalWeight := sumWeights(samples)
+	window.OperationCost = measureOperationCost(samples)
 	isCongested := s.capacity.isCongested()
 	keySetCount := maxKeySetCount
 	if length == timing.ColdWindow && !isCongested {
@@ -103,6 +104,21 @@ func (s *Sampler) closeWindow(now, length time.Duration) *pb.LoadWindow {
 		s.addSizes(window, now)
 	}
 	return window
+}
+
+// measureOperationCost returns the mean cost of the operations of samples, weighted by cost, or 0.
+func measureOperationCost(samples []sample) float32 {
+	var sum, weight float64
+	for _, taken := range samples {
+		if taken.origin != originLookup {
+			sum += taken.weight * float64(taken.cost)
+			weight += taken.weight
+		}
+	}
+	if weight == 0 {
+		return 0
+	}
+	return float32(sum / weight)
 }
 
 // groupByRoute divides samples among the routes that were served throughout the window, heaviest first.

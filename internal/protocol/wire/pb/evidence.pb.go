@@ -54,7 +54,10 @@ type LoadWindow struct {
 	Goodput *float64 `protobuf:"fixed64,18,opt,name=goodput,proto3,oneof" json:"goodput,omitempty"`
 	// A sample of the prepares that write, each with its own cost and two keys: the prepared one, and its anchor. They
 	// show a transaction also while it is too contended to commit.
-	Prepares      []*KeySet `protobuf:"bytes,19,rep,name=prepares,proto3" json:"prepares,omitempty"`
+	Prepares []*KeySet `protobuf:"bytes,19,rep,name=prepares,proto3" json:"prepares,omitempty"`
+	// The mean cost of an operation, weighted by cost. It gives the counting error of the loads. It is 0 without samples,
+	// and in the windows of earlier releases.
+	OperationCost float32 `protobuf:"fixed32,20,opt,name=operation_cost,json=operationCost,proto3" json:"operation_cost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -206,6 +209,13 @@ func (x *LoadWindow) GetPrepares() []*KeySet {
 		return x.Prepares
 	}
 	return nil
+}
+
+func (x *LoadWindow) GetOperationCost() float32 {
+	if x != nil {
+		return x.OperationCost
+	}
+	return 0
 }
 
 // The keys of one sampled operation, which is cheapest while one group has them all.
@@ -620,7 +630,7 @@ var File_evidence_proto protoreflect.FileDescriptor
 
 const file_evidence_proto_rawDesc = "" +
 	"\n" +
-	"\x0eevidence.proto\x12\vhollowbrook\x1a\froutes.proto\"\x84\x05\n" +
+	"\x0eevidence.proto\x12\vhollowbrook\x1a\froutes.proto\"\xab\x05\n" +
 	"\n" +
 	"LoadWindow\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12%\n" +
@@ -641,7 +651,8 @@ const file_evidence_proto_rawDesc = "" +
 	"\x10nominal_capacity\x18\x10 \x01(\x01R\x0fnominalCapacity\x12.\n" +
 	"\bkey_sets\x18\x11 \x03(\v2\x13.hollowbrook.KeySetR\akeySets\x12\x1d\n" +
 	"\agoodput\x18\x12 \x01(\x01H\x00R\agoodput\x88\x01\x01\x12/\n" +
-	"\bprepares\x18\x13 \x03(\v2\x13.hollowbrook.KeySetR\bpreparesB\n" +
+	"\bprepares\x18\x13 \x03(\v2\x13.hollowbrook.KeySetR\bprepares\x12%\n" +
+	"\x0eoperation_cost\x18\x14 \x01(\x02R\roperationCostB\n" +
 	"\n" +
 	"\b_goodputJ\x04\b\n" +
 	"\x10\vJ\x04\b\v\x10\f\"\xae\x01\n" +
