@@ -20,6 +20,8 @@ type Platform interface {
 	CPUTime() time.Duration
 	// CoreCount returns the number of cores that the process may run on.
 	CoreCount() int
+	// CPUQuota returns the CPU time per second that the process may use, in cores. It is infinite without a limit.
+	CPUQuota() float64
 	// MachineCoreCount returns the number of cores that the machine's processes share, or 0 if it is unknown.
 	MachineCoreCount() int
 	// Random returns a uniformly distributed value.

@@ -2,6 +2,7 @@ package platform
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 	"runtime"
 	"runtime/pprof"
@@ -25,7 +26,10 @@ type system struct {
 func (s system) Monotonic() time.Duration { return time.Since(s.start) }
 func (system) WallTime() time.Time        { return time.Now() }
 func (system) Random() uint64             { return rand.Uint64() }
-func (system) CoreCount() int             { return min(runtime.NumCPU(), GetMaxProcessorCount()) }
+
+func (system) CoreCount() int {
+	return int(min(float64(min(runtime.NumCPU(), GetMaxProcessorCount())), math.Ceil(getCPUQuota())))
+}
 
 func (system) CPUTime() time.Duration {
 	var usage syscall.Rusage

@@ -86,6 +86,7 @@ func newReporter(r *replica, catalogAddresses []string) *reporter {
 		Group: r.group, Seed: config.Platform.Random(), CoreCount: config.Platform.CoreCount(),
 		CapacityLimit:    float64(config.CapacityLimit),
 		MachineCoreCount: config.Platform.MachineCoreCount(), RequestTick: p.requestTick,
+		CPUQuota:         config.Platform.CPUQuota(),
 		CountStorageWork: func() (uint64, uint64) { return r.store.CountWork() },
 		MeasureDisk:      func() (uint64, float64) { return r.store.MeasureDisk() },
 		UsesNetworkLink:  !security.IsLoopbackAddress(config.AdvertiseAddress),

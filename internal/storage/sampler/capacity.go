@@ -185,6 +185,9 @@ func (e *capacityEstimator) hasReachedPlateau() bool {
 // getCoreCapacity returns the work per second that the leader's share of the machine's cores serves.
 func (e *capacityEstimator) getCoreCapacity() float64 {
 	coreCount := float64(min(max(e.config.CoreCount, 1), maxParallelism))
+	if e.config.CPUQuota > 0 {
+		coreCount = min(coreCount, e.config.CPUQuota)
+	}
 	if e.config.MachineCoreCount > 0 {
 		coreCount = min(coreCount, float64(e.config.MachineCoreCount)/e.hostLeaderCount)
 	}

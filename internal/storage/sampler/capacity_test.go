@@ -1,6 +1,7 @@
 package sampler_test
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -223,4 +224,11 @@ func TestCongestionUnderAFloodKeepsTheProvenLoad(t *testing.T) {
 	require.InEpsilon(t, 10_000, s.Capacity(), 0.05)
 	s.serve(10_000, 3*time.Second)
 	require.InEpsilon(t, 2000, s.Capacity(), 0.05)
+}
+
+func TestCapacityIsInProportionToACPUQuota(t *testing.T) {
+	for quota, coreCount := range map[float64]float64{0.5: 0.5, 1: 1, 1.5: 1.5, 3: 2, math.Inf(1): 2} {
+		estimate := sampler.New(sampler.Config{CoreCount: 4, CPUQuota: quota}).Capacity()
+		require.InEpsilon(t, coreCount*sampler.DefaultCoreCapacity, estimate, 0.001, "quota %g", quota)
+	}
 }

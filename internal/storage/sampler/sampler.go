@@ -54,6 +54,8 @@ type Config struct {
 	// CoreCount is the number of cores that the process may use, and MachineCoreCount the number that the
 	// machine has, or 0 if that is unknown.
 	CoreCount, MachineCoreCount int
+	// CPUQuota, unless it is 0, limits the process to that many cores, which may be a fraction.
+	CPUQuota float64
 	// CoreCapacity is the work per second that one core serves. The default is DefaultCoreCapacity.
 	CoreCapacity float64
 	// UsesNetworkLink is false if the node is reachable on the loopback interface only.

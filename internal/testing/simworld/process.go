@@ -1,6 +1,7 @@
 package simworld
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -121,6 +122,9 @@ func (p *Process) CPUTime() time.Duration { return p.cpuTime }
 
 // CoreCount implements [platform.Platform].
 func (*Process) CoreCount() int { return 1 }
+
+// CPUQuota implements [platform.Platform].
+func (*Process) CPUQuota() float64 { return math.Inf(1) }
 
 // MachineCoreCount implements [platform.Platform].
 func (*Process) MachineCoreCount() int { return 0 }
