@@ -47,14 +47,13 @@ func (s *Settings) hasSignificantExcess(group *groupEvidence) bool {
 	return sum.isSignificant() || group.excessSum.isSignificant()
 }
 
-// measureOperationCost returns the mean cost of an operation, weighted by cost. It is 1 if no window reports it.
+// measureOperationCost returns the mean cost of an operation, weighted by cost. It is at least 1.
 func (h windowSeries) measureOperationCost() float64 {
 	var sum, work float64
 	for index := range h {
-		if window := &h[index]; window.operationCost > 0 {
-			sum += window.operationCost * window.load * window.duration.Seconds()
-			work += window.load * window.duration.Seconds()
-		}
+		window := &h[index]
+		sum += window.operationCost * window.load * window.duration.Seconds()
+		work += window.load * window.duration.Seconds()
 	}
 	if work == 0 {
 		return 1
@@ -77,6 +76,12 @@ func (s *Settings) extendSteadyLevel(f *forecast, windows windowSeries) {
 		extended := windows.getRecent(length)
 		level := extended.average(getLoad)
 		if !extended[0].isPartial && math.Abs(level-f.level) < marginDeviations*levelError {
+			if len(extended) > len(f.episode) { // Its start was noise too, and a cut needs its samples.
+				f.episode = extended
+			}
+			for len(f.earlier) > 0 && f.earlier.getLatest().sequence >= f.episode[0].sequence {
+				f.earlier = f.earlier[:len(f.earlier)-1]
+			}
 			f.current = extended
 			f.level = level
 			f.latestLoad = min(f.latestLoad, level) // Any more is noise, and no beginning burst.

@@ -51,7 +51,7 @@ type loadWindow struct {
 	// keptLoad is that of the replaced routes whose keys stay on the group.
 	keptLoad float64
 	capacity float64
-	// operationCost is 0 if the leader does not report it.
+	// operationCost is the mean cost of an operation, and at least 1.
 	operationCost float64
 	// servedLoad includes the routes that load excludes, so they are the first to account for unserved work.
 	servedLoad float64
@@ -194,7 +194,7 @@ func (s *Scheduler) Observe(window *pb.LoadWindow, view View, now Clock) (planNo
 
 func (s *Scheduler) isAcceptable(window *pb.LoadWindow, now Clock) bool {
 	sum := window.GetOfferedLoad() + window.GetUnlistedLoad() + window.GetServedLoad() + window.GetCapacity() +
-		window.GetNominalCapacity() + window.GetGoodput() + float64(window.GetOperationCost())
+		window.GetNominalCapacity() + window.GetGoodput()
 	isFinite := !math.IsNaN(sum) && !math.IsInf(sum, 0)
 	if !isFinite || window.GetDurationNanos() <= 0 || window.Capacity <= 0 || window.NominalCapacity < 0 {
 		return false
@@ -249,7 +249,7 @@ func (s *Scheduler) decodeWindow(group *groupEvidence, window *pb.LoadWindow, vi
 		sequence: window.Sequence, duration: time.Duration(window.DurationNanos), load: window.UnlistedLoad,
 		capacity: window.Capacity, servedLoad: window.ServedLoad, parts: make([]routePart, 0, len(window.Routes)),
 		offeredLoad: window.OfferedLoad, goodput: window.Goodput, keySets: decodeKeySets(window),
-		prepares: selectValidSets(window.Prepares), operationCost: float64(window.OperationCost),
+		prepares: selectValidSets(window.Prepares), operationCost: float64(max(window.OperationCost, 1)),
 	}
 	for _, listed := range window.Routes {
 		load := float64(listed.GetLoad())

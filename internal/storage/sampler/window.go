@@ -2,6 +2,7 @@ package sampler
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sort"
 	"strings"
@@ -106,8 +107,9 @@ func (s *Sampler) closeWindow(now, length time.Duration) *pb.LoadWindow {
 	return window
 }
 
-// measureOperationCost returns the mean cost of the operations of samples, weighted by cost, or 0.
-func measureOperationCost(samples []sample) float32 {
+// measureOperationCost returns the mean cost of the operations of samples, weighted by cost, or 0 if that rounds to
+// at most 1.
+func measureOperationCost(samples []sample) uint32 {
 	var sum, weight float64
 	for _, taken := range samples {
 		if taken.origin != originLookup {
@@ -115,10 +117,10 @@ func measureOperationCost(samples []sample) float32 {
 			weight += taken.weight
 		}
 	}
-	if weight == 0 {
+	if sum <= 1.5*weight {
 		return 0
 	}
-	return float32(sum / weight)
+	return uint32(math.Round(sum / weight))
 }
 
 // groupByRoute divides samples among the routes that were served throughout the window, heaviest first.

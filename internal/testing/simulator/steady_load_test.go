@@ -66,7 +66,7 @@ func TestUnevenSteadyLoadIsLevelledAndThenChangesNoRoute(t *testing.T) {
 			document := load.play(t, 60)
 			changes := listChanges(document)
 			require.NotEmpty(t, changes)
-			require.LessOrEqual(t, len(changes), 2, describeChanges(document))
+			require.Less(t, len(changes), load.groupCount, describeChanges(document))
 			require.Less(t, changes[len(changes)-1].AtS, 30.0, describeChanges(document))
 		})
 	}

@@ -55,9 +55,9 @@ type LoadWindow struct {
 	// A sample of the prepares that write, each with its own cost and two keys: the prepared one, and its anchor. They
 	// show a transaction also while it is too contended to commit.
 	Prepares []*KeySet `protobuf:"bytes,19,rep,name=prepares,proto3" json:"prepares,omitempty"`
-	// The mean cost of an operation, weighted by cost. It gives the counting error of the loads. It is 0 without samples,
-	// and in the windows of earlier releases.
-	OperationCost float32 `protobuf:"fixed32,20,opt,name=operation_cost,json=operationCost,proto3" json:"operation_cost,omitempty"`
+	// The mean cost of an operation, weighted by cost. It gives the counting error of the loads. It is rounded, and
+	// omitted if it is at most 1. Earlier releases omit and ignore it.
+	OperationCost uint32 `protobuf:"varint,20,opt,name=operation_cost,json=operationCost,proto3" json:"operation_cost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -211,7 +211,7 @@ func (x *LoadWindow) GetPrepares() []*KeySet {
 	return nil
 }
 
-func (x *LoadWindow) GetOperationCost() float32 {
+func (x *LoadWindow) GetOperationCost() uint32 {
 	if x != nil {
 		return x.OperationCost
 	}
@@ -652,7 +652,7 @@ const file_evidence_proto_rawDesc = "" +
 	"\bkey_sets\x18\x11 \x03(\v2\x13.hollowbrook.KeySetR\akeySets\x12\x1d\n" +
 	"\agoodput\x18\x12 \x01(\x01H\x00R\agoodput\x88\x01\x01\x12/\n" +
 	"\bprepares\x18\x13 \x03(\v2\x13.hollowbrook.KeySetR\bprepares\x12%\n" +
-	"\x0eoperation_cost\x18\x14 \x01(\x02R\roperationCostB\n" +
+	"\x0eoperation_cost\x18\x14 \x01(\rR\roperationCostB\n" +
 	"\n" +
 	"\b_goodputJ\x04\b\n" +
 	"\x10\vJ\x04\b\v\x10\f\"\xae\x01\n" +
