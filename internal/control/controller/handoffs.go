@@ -72,6 +72,10 @@ func (h *handoffTracker) isAcquired(route keyspace.Route) bool {
 func (h *handoffTracker) checkTargetHealth(record *pb.GroupRecord) (isDegraded, isShortOfDisk bool) {
 	isDegraded, isShortOfDisk = h.nodes.checkHealth(record)
 	group := h.groups.getGroup(keyspace.GroupID(record.Id))
+	// A leader that is partly cut off may still report, and knows no fault of its own.
+	if leader := h.groups.findLeader(record); leader != nil && h.view.GetNode(leader.Name).GetDownSinceMs() != 0 {
+		isDegraded = true
+	}
 	return isDegraded || h.now() < group.avoidedUntil || group.report.GetAwaitsPlan(), isShortOfDisk
 }
 

@@ -28,3 +28,29 @@ func TestGroupIsShortOfDiskOnlyIfStatusWarns(t *testing.T) {
 		require.True(t, !isShort || node.IsDiskLow(), "%+v", disk)
 	}
 }
+
+func TestGroupWhoseLeaderIsListedAsDownIsADegradedTarget(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, &pb.ClusterSettings{})
+	name := c.getLeader(1)
+	checkDegraded := func() bool {
+		l := newLeader(c.processes[c.getLeader(keyspace.CatalogGroup)].controller, 1)
+		record := l.view.GetGroup(1)
+		report := &pb.GroupReport{}
+		for _, member := range record.Members {
+			report.Replicas = append(report.Replicas, &pb.ReplicaReport{ReplicaId: member.ReplicaId, Reachable: true})
+			if member.Name == name {
+				report.LeaderReplicaId = member.ReplicaId
+			}
+		}
+		*l.groups.getGroup(1) = groupState{report: report, reportedAt: l.now()}
+		isDegraded, _ := l.handoffs.checkTargetHealth(record)
+		return isDegraded
+	}
+	require.False(t, checkDegraded())
+	c.kill(name)
+	c.waitForStatus(func(documents.Status) bool {
+		return newLeader(c.processes[c.getLeader(keyspace.CatalogGroup)].controller, 1).view.GetNode(name).DownSinceMs != 0
+	})
+	require.True(t, checkDegraded(), "the leader still reports that all replicas are healthy")
+}

@@ -103,14 +103,16 @@ func (r *round) findLimit(source *groupState) Reason {
 // getMaxSourceHandoffs exceeds the limit of a target, because any of three replicas exports, and cheaply.
 func (s *Settings) getMaxSourceHandoffs() int { return 4 * s.MaxHandoffs }
 
-// getAge returns the time since the route's last change. A change time in the far future, from a wrong
-// clock, counts as long ago.
-func (s *Settings) getAge(route Route, now Clock) time.Duration {
-	age := now.Wall.Sub(route.ChangedAt)
-	if age < -s.Cooldown {
-		return s.CutRetention
+// getAge returns the time since the route's last change. That is at least the time for which this term has known the
+// route, because the catalog's time stands still after a step back of the clock.
+func (s *Scheduler) getAge(route Route, now Clock) time.Duration {
+	age := max(now.Wall.Sub(route.ChangedAt), 0)
+	if owner := s.groups[route.Group]; owner != nil {
+		if tracked := owner.routes[route.ID]; tracked != nil && tracked.Generation == route.Generation {
+			age = max(age, now.Monotonic-tracked.trackedAt)
+		}
 	}
-	return min(max(age, 0), max(s.CutRetention, s.Cooldown))
+	return min(age, max(s.CutRetention, s.Cooldown))
 }
 
 // recentRelief is a piece that a relief has made within the cooldown.
@@ -127,7 +129,8 @@ type recentRelief struct {
 func (r *round) getCooldown(id keyspace.RouteID) time.Duration {
 	route, _ := r.view.FindRoute(id)
 	age := r.getAge(route, r.now)
-	if _, isRelief := r.recentReliefs[string(route.Start)]; !isRelief && age < r.now.Monotonic-r.startedAt {
+	isOfThisTerm := age < r.now.Monotonic-r.startedAt && !route.ChangedAt.After(r.now.Wall)
+	if _, isRelief := r.recentReliefs[string(route.Start)]; !isRelief && isOfThisTerm {
 		return 0
 	}
 	return max(0, r.Cooldown-age)

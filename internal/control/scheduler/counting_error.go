@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// Operations arrive at random, so the load of an interval with few of them is far from the true one. At 800 operations a
-// second, 100 ms have an error of 11%. This file keeps such errors from causing changes.
+// Operations arrive at random, so the load of an interval with few of them is far from the true one. At 800 operations
+// a second, 100 ms have an error of 11%. This file keeps such errors from causing changes.
 
 // excessDecay is the time constant of [excessSum].
 const excessDecay = 20 * time.Second

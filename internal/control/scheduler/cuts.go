@@ -152,7 +152,7 @@ func (p *reliefPlanner) placeIndivisible(plan *cutPlan, allowance int) {
 func (p *reliefPlanner) placeSpan(plan *cutPlan, span keyspace.Span) {
 	placed := keyspace.Route{Span: span, Group: p.source.id}
 	load := plan.all.getLoad(span)
-	if best, found := p.selectTarget(load); found {
+	if best, found := p.selectTarget(span, load); found {
 		placed.Group = best.id
 		p.transferFor(plan, best, load)
 	}
@@ -165,13 +165,14 @@ func (p *reliefPlanner) transferFor(plan *cutPlan, next target, load float64) {
 	plan.transfers = append(plan.transfers, quota{target: next, load: load})
 }
 
-// selectTarget returns the target for load that no cut divides. It moves if a target has less other load than the
-// source. If no group can carry it, it moves only to an idle one, where it harms nothing.
-func (p *reliefPlanner) selectTarget(load float64) (best target, found bool) {
+// selectTarget returns the target for the load of span, which no cut divides. It moves if a target has less other load
+// than the source. If no group can carry it, it moves only to an idle one, where it harms nothing.
+func (p *reliefPlanner) selectTarget(span keyspace.Span, load float64) (best target, found bool) {
 	best, found = p.findBestTarget()
 	if !found {
 		return best, false
 	}
+	best.hasSimilarLoad = best.hasSimilarLoad || p.bringsCongestion(span)
 	occupancy := p.getOccupancy(best)
 	gain := p.source.load/p.capacity - occupancy - load/p.capacity/best.speed
 	harmsTarget := load > p.getSpareLoad(best, 1-p.MinUtilization) && occupancy > p.MinUtilization
@@ -187,7 +188,7 @@ func (p *reliefPlanner) skipOrMoveRoute(route routeLoad, skipReason Reason) {
 	}
 	// The route's own reservation is no other load on the source, from which a move would separate it.
 	load := route.load + p.source.getUnreportedLoad(route.Span)
-	best, found := p.selectTarget(load)
+	best, found := p.selectTarget(route.Span, load)
 	if !found {
 		return
 	}

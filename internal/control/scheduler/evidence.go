@@ -33,6 +33,8 @@ type routeEvidence struct {
 	middleKey  []byte
 	// hasSteadyLoad is true if most of the route's load preceded its group's last flood.
 	hasSteadyLoad bool
+	// Until risenUntil, the route's load counts as a cause of its group's overload.
+	risenUntil time.Duration
 	// listIndex is the route's index in the latest list of listRouteLoads, which saves a map.
 	listIndex int
 }

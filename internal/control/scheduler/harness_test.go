@@ -66,9 +66,11 @@ type cluster struct {
 	scheduler *scheduler.Scheduler
 	term      uint64
 	now       time.Duration
-	random    *rand.Rand
-	groups    []*testGroup
-	traffic   []traffic
+	// clockStepBack is subtracted from the wall time.
+	clockStepBack time.Duration
+	random        *rand.Rand
+	groups        []*testGroup
+	traffic       []traffic
 	// measure returns a span's size in bytes.
 	measure func(span keyspace.Span) uint64
 	// editWindow, unless it is nil, changes each window before the scheduler receives it.
@@ -114,7 +116,7 @@ func (c *cluster) newSampler(id int, limit float64) *sampler.Sampler {
 }
 
 func (c *cluster) getClock() scheduler.Clock {
-	return scheduler.Clock{Monotonic: c.now, Wall: time.Unix(1_000_000_000, 0).Add(c.now)}
+	return scheduler.Clock{Monotonic: c.now, Wall: time.Unix(1_000_000_000, 0).Add(c.now - c.clockStepBack)}
 }
 
 func (c *cluster) getView() scheduler.View {

@@ -50,6 +50,11 @@ func (p *reliefPlanner) partitionKeySets(extra, minGain float64) bool {
 	slices.SortStableFunc(sets, func(a, b keySet) int {
 		return bytes.Compare(slices.MinFunc(a.Keys, bytes.Compare), slices.MinFunc(b.Keys, bytes.Compare))
 	})
+	if p.bringsCongestion(keyspace.KeySpan(sets[0].Keys[0])) {
+		for index := range p.targets {
+			p.targets[index].hasSimilarLoad = true
+		}
+	}
 	keys := rankKeys(sets)
 	largest := slices.MaxFunc(sets, func(a, b keySet) int { return len(a.Keys) - len(b.Keys) })
 	for ; limit > 0; limit /= 2 {

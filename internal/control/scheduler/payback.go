@@ -50,6 +50,23 @@ func (r *round) settleAccount(source *groupState) {
 	}
 }
 
+// steadyWaitFactor multiplies the wait of a route whose load has not risen.
+const steadyWaitFactor = 16
+
+// outweighsCopy reports whether the overload has cost route as much as the copy of its bytes will. A route whose load
+// has not risen waits longer, up to QuietPeriod. Its group has become slower then, which is usually over before the
+// copy ends, and until then the copy and the fetches slow that group further.
+func (p *reliefPlanner) outweighsCopy(route routeLoad) bool {
+	duration := p.now.Monotonic - p.source.overloadedSince
+	affordableBytes := p.MoveBytesPerCost * route.load * duration.Seconds()
+	// A new term has not seen how an overload began.
+	mayHaveRisen := p.now.Monotonic < route.risenUntil || p.source.overloadedSince < p.startedAt+p.TrendLength
+	if !mayHaveRisen && duration < p.QuietPeriod {
+		affordableBytes /= steadyWaitFactor
+	}
+	return !(float64(route.bytes) > affordableBytes)
+}
+
 // canAffordMove reports whether the source's account permits a move of route.
 func (p *reliefPlanner) canAffordMove(route routeLoad) bool {
 	if !p.isMinor(route) || p.isPartOfFlood(route) {

@@ -34,14 +34,11 @@ func (r *round) takeBusyRoutes() (routes []keyspace.Route) {
 	return routes
 }
 
-// getRecordAge returns the time since route was made or recorded as busy. A time in the far future, from a wrong
-// clock, counts as long ago.
+// getRecordAge returns the time since route was made or recorded as busy. A time in the future, after a step back of
+// the clock, counts as now.
 func (s *Settings) getRecordAge(route Route, now Clock) time.Duration {
 	maxAge := s.CutRetention + max(s.QuietPeriod, busyInterval)
 	age := min(now.Wall.Sub(route.ChangedAt), now.Wall.Sub(route.BusyAt))
-	if age < -s.Cooldown {
-		return maxAge
-	}
 	return min(max(age, 0), maxAge)
 }
 

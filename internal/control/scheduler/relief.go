@@ -110,8 +110,7 @@ func (p *reliefPlanner) relieve(routes []routeLoad, isRising bool) {
 	}
 }
 
-// findReliefSkipReason returns why route cannot change now, or "". A move costs in proportion to its bytes,
-// so it waits until the overload has cost the route as much.
+// findReliefSkipReason returns why route cannot change now, or "".
 func (p *reliefPlanner) findReliefSkipReason(route routeLoad) Reason {
 	if _, isHeld := p.heldRoutes[route.ID]; isHeld || !p.canRelieveDuringImport(p.source, route.ID) {
 		return SkipHandoffInProgress
@@ -128,8 +127,7 @@ func (p *reliefPlanner) findReliefSkipReason(route routeLoad) Reason {
 	if p.isSourceDraining || p.isDrainingHandoff(route.ID) || (p.reason != ReasonOverload && p.getCooldown(route.ID) > 0) {
 		return SkipCooldown
 	}
-	offeredCost := route.load * (p.now.Monotonic - p.source.overloadedSince).Seconds()
-	if float64(route.bytes) > p.MoveBytesPerCost*offeredCost || !p.canAffordMove(route) {
+	if !p.outweighsCopy(route) || !p.canAffordMove(route) {
 		return SkipMoveCost
 	}
 	return ""
@@ -229,6 +227,7 @@ func (p *reliefPlanner) commit(route routeLoad, pieces []Piece, reason Reason) {
 	for _, piece := range pieces[1:] {
 		p.reliefCuts = append(p.reliefCuts, reliefCut{key: piece.Start, source: p.source.id, addedAt: p.now.Monotonic})
 	}
+	p.recordCongestedOwner(route.Span, pieces)
 	p.addTrial(p.source, route.Span, pieces)
 	f := &p.source.forecast
 	change.Rationale = Rationale{

@@ -19,13 +19,14 @@ type Scheduler struct {
 	// pending holds the changes that the view does not show yet, by replaced route.
 	pending map[keyspace.RouteID]pendingChange
 	// routeDebt is the number of routes added for load, less RoutesPerSecond for each second up to plannedAt.
-	routeDebt     float64
-	plannedAt     time.Duration
-	recentReliefs map[string]recentRelief // By the start key of the piece.
-	reliefCuts    []reliefCut             // Oldest first.
-	reclaimDueAt  time.Duration
-	trials        []*trial
-	undoRecords   []*undoRecord
+	routeDebt       float64
+	plannedAt       time.Duration
+	recentReliefs   map[string]recentRelief // By the start key of the piece.
+	reliefCuts      []reliefCut             // Oldest first.
+	reclaimDueAt    time.Duration
+	trials          []*trial
+	congestedOwners []congestedOwner
+	undoRecords     []*undoRecord
 	// heldRoutes holds the routes of a planned or recent colocation, with the time until which no relief changes them.
 	heldRoutes map[keyspace.RouteID]time.Duration
 	// colocatedRoutes holds the routes that a colocation has moved, with the time until which no other one does.
@@ -132,6 +133,9 @@ func (s *Scheduler) startRound(view View, now Clock) *round {
 	})
 	maps.DeleteFunc(s.recentReliefs, func(_ string, piece recentRelief) bool {
 		return now.Monotonic-piece.at >= s.Cooldown
+	})
+	s.congestedOwners = slices.DeleteFunc(s.congestedOwners, func(owner congestedOwner) bool {
+		return now.Monotonic >= owner.expiresAt
 	})
 	hasExpired := func(_ keyspace.RouteID, until time.Duration) bool { return now.Monotonic >= until }
 	maps.DeleteFunc(s.heldRoutes, hasExpired)

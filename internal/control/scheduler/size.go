@@ -103,6 +103,7 @@ func (p *reliefPlanner) selectCauses(routes []routeLoad) (rising, steady []route
 		switch {
 		case p.isMinor(route) && !areMinorRoutesCause:
 		case f.isRising && route.getRise()*p.RiseContrast > maxRise:
+			route.risenUntil = p.now.Monotonic + p.QuietPeriod
 			rising = append(rising, route)
 			totalRise += route.getRise()
 		default:

@@ -74,3 +74,23 @@ func TestPieceThatExceedsItsPlanIsCutAgainAtOnce(t *testing.T) {
 		require.LessOrEqual(t, c.runUntilChange(2*time.Second), 500*time.Millisecond)
 	})
 }
+
+func TestFloodIsSpreadOverGroupsWithTheirLimitOfSlowMoves(t *testing.T) {
+	t.Parallel()
+	const groupCount = 64
+	c := newCluster(t, groupCount)
+	c.holdHandoff = true
+	c.areHandoffsAcquired = true
+	var cuts []*pb.RouteCut
+	for index := range groupCount {
+		for offset := range c.settings.MaxHandoffs {
+			key := formatKey(index*keysPerGroup + keysPerGroup/2 + offset)
+			cuts = append(cuts, &pb.RouteCut{Key: key, Group: uint32((index+1)%groupCount + 1)})
+		}
+	}
+	c.splitManually(cuts...)
+	c.run(3 * time.Second)
+	c.traffic = []traffic{newUniform(3, 0, 100_000)}
+	c.runUntilChange(300 * time.Millisecond)
+	require.Less(t, slices.Max(c.measureLoads()), 0.8)
+}

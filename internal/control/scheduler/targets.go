@@ -75,12 +75,13 @@ func (p *reliefPlanner) canReceiveLoad(next target) bool {
 }
 
 // getMaxTargetHandoffs returns the limit of a target's unfinished handoffs. In a flood, all groups together may
-// receive as many as the source may start, so that a small cluster can relieve it too.
+// receive as many as the source may start, so that a small cluster can relieve it too. Slow moves of other
+// routes can take at most half of that limit.
 func (p *reliefPlanner) getMaxTargetHandoffs() int {
 	if !p.isFlooded() {
 		return p.MaxHandoffs
 	}
-	return min(max(p.MaxHandoffs, maxOverloadHandoffs/len(p.states)), maxTargetCount/2)
+	return min(max(2*p.MaxHandoffs, maxOverloadHandoffs/len(p.states)), maxTargetCount/2)
 }
 
 func (p *reliefPlanner) findBestTarget() (best target, found bool) {

@@ -45,7 +45,11 @@ type queueState struct {
 }
 
 func (g *group) getStepCapacity() float64 {
-	return peakFactor * g.speed * g.GroupCapacity * step.Seconds()
+	speed := g.speed
+	if g.now < g.SpeedsFrom || g.SpeedsUntil > 0 && g.now >= g.SpeedsUntil {
+		speed = 1
+	}
+	return peakFactor * speed * g.GroupCapacity * step.Seconds()
 }
 
 func (s *simulation) serveQueues() {

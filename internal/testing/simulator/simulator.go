@@ -65,6 +65,8 @@ type Config struct {
 	HandoffCost time.Duration
 	// GroupSpeeds are the factors on GroupCapacity of the first groups, which their estimates do not know.
 	GroupSpeeds []float64
+	// The speeds apply from SpeedsFrom to SpeedsUntil, or to the end if that is 0.
+	SpeedsFrom, SpeedsUntil time.Duration
 	// DiskReadRate, unless it is 0, is the reads per second of each group's disk. Every key is then cold: each operation
 	// outside a transaction reads the disk once, unless it is an unconditional put.
 	DiskReadRate float64
