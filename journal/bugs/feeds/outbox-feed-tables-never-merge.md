@@ -5,5 +5,8 @@
 - **Symptom.** 120 checkpoints of four feeds left 482 tables for 3.8 MiB of events. No operation failed.
 - **Cause.** `addSample` counts small tables as garbage only outside level 0. Tables of events leave that level only with a tier of records, and none
   is ever due.
-- **Status.** Open. A possible fix: ingest those tables at the bottom level, or count them in level 0 too.
-- **Test.** `TestTablesOfAFeedWhoseKeysAreDeletedAreMerged`, marked as expected to fail.
+- **Fix.** Only tables of records are left to tiers; those of events count in any level.
+- **The same kind.** Without the disk space for tiers, no table of records left level 0 either, and the plan for a nearly low disk ignored the number of files:
+  200 small checkpoints left 209 tables (simulated, after the first of these two changes). Tables now leave level 0 in that state too, and that plan merges a region of 32 files.
+- **Result.** 11 tables after the same 120 checkpoints (measured).
+- **Tests.** `TestTablesOfAFeedWhoseKeysAreDeletedAreMerged` and `TestSmallTablesAreMergedWithoutTheSpaceForTiers`.

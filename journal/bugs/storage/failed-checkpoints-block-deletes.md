@@ -8,6 +8,8 @@
 - **Rejected.** Admitting more deletes while the checkpoint fails. They free nothing until it succeeds, and they would fill the logs, after which
   [reads end too](full-disks-elect-no-leader.md). Merging the cached deletes into the tables without a checkpoint: the tables would then be the state at no log index.
   Allocating the whole base reserve: at least 256 MiB for each node, also an empty one.
+  Renaming the ballast and obsolete files into new tables, so that no block ever returns to the file system (considered, not built): the log, the manifest and the directory need blocks too,
+  and deletes would then free nothing that the other program or an operator could see.
 - **What remains.** A program that also takes the released space, a file system on which an allocation holds none (ZFS), and a disk that is filled within half a second of a burst of writes.
   Without free space, no protocol can record deletes without bound.
 - **Tests.** `TestDeletesFreeDisksThatAnotherProgramHasFilled` fills all three simulated disks to the last byte; without the ballast, its 41st delete fails.
