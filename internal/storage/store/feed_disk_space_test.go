@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -11,7 +12,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/storage/feed"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/engine"
 	"github.com/hollowbrook/hollowbrook/internal/testing/smalldisk"
 )
@@ -155,4 +158,58 @@ func TestPinHoldsNoEvents(t *testing.T) {
 	r.writeLargeEvents(400)
 	require.Greater(t, r.GetFeedStats().DiskBytes, initialBytes/2)
 	require.NoError(t, r.engine.ReadPin(1, func(*engine.PinReader) error { return nil }))
+}
+
+// listChunkStamps returns the stamps of the stored chunks of a feed.
+func (r *testReplica) listChunkStamps(feedID uint64) []wire.Stamp {
+	stamps := []wire.Stamp{}
+	require.NoError(r.t, r.visitStoredChunks(feedID, 0, func(chunk feed.Chunk) bool {
+		stamps = append(stamps, chunk.Stamp)
+		return true
+	}))
+	return stamps
+}
+
+// Merges put the chunks of several feeds into one file.
+func TestSnapshotLeavesNoGapInAnyOfSeveralFeeds(t *testing.T) {
+	t.Parallel()
+	random := rand.New(rand.NewPCG(1, 0))
+	source := newTestReplica(t, 1)
+	var feeds feed.Definitions
+	for index := range 4 {
+		feeds = append(feeds, feed.Definition{ID: uint64(10 + index), Prefix: []byte{byte('k' + index)}, Retention: time.Hour})
+	}
+	source.commit(EncodeSettings(Settings{Revision: 20, ClusterVersion: version.MaxCluster, Feeds: feeds}))
+	for range 60 {
+		for index, maxSize := range []int{1 << 10, 800 << 10, 30 << 10, 400 << 10} {
+			source.write(newPut(string(feeds[index].Prefix), strings.Repeat("v", random.IntN(maxSize))))
+		}
+		source.writeCheckpoint()
+	}
+	position, data := source.readSnapshot()
+	previousCount := -1
+	for _, mebibytes := range []int64{6, 20, 36, 80} {
+		target := newTestReplica(t, 1, mountDisk(smalldisk.New(mebibytes<<20)))
+		writer, err := target.stageSnapshot(position, data, 1<<20)
+		require.NoError(t, err)
+		require.NoError(t, writer.Install())
+		count := 0
+		for _, definition := range feeds {
+			all, kept := source.listChunkStamps(definition.ID), target.listChunkStamps(definition.ID)
+			require.Equal(t, all[len(all)-len(kept):], kept, "feed %d on %d MiB", definition.ID, mebibytes)
+			count += len(kept)
+		}
+		require.Greater(t, count, previousCount)
+		previousCount = count
+		target.runBackground()
+		names, err := target.disk.List("store/pebble")
+		require.NoError(t, err)
+		var size int64
+		for _, name := range names {
+			if info, err := target.disk.Stat("store/pebble/" + name); err == nil && strings.HasSuffix(name, ".sst") {
+				size += info.Size()
+			}
+		}
+		require.EqualValues(t, target.GetStats().DiskBytes, size, "a file of no table has stayed")
+	}
 }

@@ -3,6 +3,7 @@ package engine
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -117,10 +118,14 @@ func newKeyLayout(random *rand.Rand) keyLayout {
 	l := keyLayout{
 		tenantCount: []int{1, 1, 5, 40}[random.IntN(4)], isScattered: random.IntN(3) == 0, isFamilyFirst: random.IntN(4) == 0,
 	}
-	for range 2 + random.IntN(4) {
+	// Entities have runs of small keys, or fill about one block, or mix all sizes.
+	shape := random.IntN(3)
+	keyCounts := [][]int{{4, 9}, {1}, {1, 1, 4, 9}}[shape]
+	valueSizes := [][]int{{100, 400, 2000}, {300, 2200, 3400}, {100, 2000, 9000, 100_000}}[shape]
+	for range 2 + random.IntN([]int{4, 2, 4}[shape]) {
 		family := keyFamily{
-			keyCount:  []int{1, 1, 4, 9}[random.IntN(4)],
-			valueSize: []int{100, 400, 2000, 3400, 9000, 100_000}[random.IntN(6)] * (90 + random.IntN(20)) / 100,
+			keyCount:  keyCounts[random.IntN(len(keyCounts))],
+			valueSize: valueSizes[random.IntN(len(valueSizes))] * (90 + random.IntN(20)) / 100,
 			lifetime:  []time.Duration{0, 0, 30 * time.Second, time.Hour, time.Hour, 1000 * time.Hour}[random.IntN(6)],
 		}
 		family.removal = []*wire.Operation{nil, nil, nil, nil, {Opcode: wire.OpDelete}, new(newPut("", "v"))}[random.IntN(6)]
@@ -208,7 +213,11 @@ func checkKeyLayout(t *testing.T, seed uint64) {
 	stats := r.GetStats()
 	t.Logf("%d tables of %d bytes for %d live bytes; %d bytes ingested, %d merged",
 		count, size, liveSize, stats.IngestedBytes, stats.CompactedBytes)
-	require.Less(t, int(size), liveSize*3/2+minOverwrittenBytes)
+	maxIgnoredSize := 1 << 20
+	if slices.ContainsFunc(l.families, func(family keyFamily) bool { return family.removal != nil }) {
+		maxIgnoredSize = minOverwrittenBytes
+	}
+	require.Less(t, int(size), liveSize*3/2+maxIgnoredSize)
 	require.Less(t, stats.CompactedBytes, 10*stats.IngestedBytes)
 	require.Len(t, r.scanAll(), len(liveSizes))
 	r.advanceTime(time.Second)
@@ -218,7 +227,7 @@ func checkKeyLayout(t *testing.T, seed uint64) {
 
 func TestAnyLayoutOfKeysHasFewTablesAndLittleGarbage(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(16) {
+	for seed := range uint64(24) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			if seed >= 4 {
 				suite.RequireFull(t)
