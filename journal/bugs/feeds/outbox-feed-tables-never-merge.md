@@ -9,4 +9,6 @@
 - **The same kind.** Without the disk space for tiers, no table of records left level 0 either, and the plan for a nearly low disk ignored the number of files:
   200 small checkpoints left 209 tables (simulated, after the first of these two changes). Tables now leave level 0 in that state too, and that plan merges a region of 32 files.
 - **Result.** 11 tables after the same 120 checkpoints (measured).
+- **Cost.** Small tables of events are merged sooner than with a tier at every eighth checkpoint. With 32 feeds of 30 KB a checkpoint, merges write 36 instead of 24 MB for each,
+  and with one feed of 300 KB, 2.0 instead of 1.2 MB (simulated). Tables of over 4 MiB are not merged.
 - **Tests.** `TestTablesOfAFeedWhoseKeysAreDeletedAreMerged` and `TestSmallTablesAreMergedWithoutTheSpaceForTiers`.

@@ -12,6 +12,7 @@
   for each small table of each feed (calculated).
 - **Result.** The run above has no failure in 1.44 million writes, and 97 tables (measured). 200 seeded layouts ended with at most 37 tables for up to 70 MB,
   and merges wrote up to 6.5 times the ingested bytes (simulated).
+  A store that already has 60,000 such tables merges them into 5 at its next tier, in 11 s (in memory).
 - **Cost.** Behind the eighth change of lifetime in a part of a checkpoint, expiring records leave by rewrites instead of as whole tables.
 - **Tests.** `TestAlternatingPermanentAndExpiringPrefixesShareTables`, `TestTablesOfAlternatingSizesAreMerged`, and `TestAnyLayoutOfKeysHasFewTablesAndLittleGarbage`,
   which draws prefixes, lifetimes, value sizes, deletes, overwrites and checkpoint sizes.

@@ -229,7 +229,7 @@ func divideIntoRegions(
 func joinSmallRegions(regions []region, samples []lookup.Sample, rule RemovalRule, tableSize float64) (joined []region) {
 	for len(regions) > 0 {
 		var size, fileCount float64
-		regionCount, sampleCount := 0, 0
+		var regionCount, sampleCount int
 		for _, r := range regions {
 			isFull := size+r.size > tablesPerStep*tableSize || fileCount+r.fileCount > maxRegionFileCount
 			if isFull || r.span.Start[0] != regions[0].span.Start[0] {
@@ -242,7 +242,8 @@ func joinSmallRegions(regions []region, samples []lookup.Sample, rule RemovalRul
 		}
 		next := regions[0]
 		if fileCount < maxStepFileCount || (fileCount-freeFileCount)*fileGarbageBytes < minGarbageShare*size {
-			regionCount, sampleCount = 1, next.sampleCount
+			regionCount = 1
+			sampleCount = next.sampleCount
 		}
 		next.span.End = regions[regionCount-1].span.End
 		for index := regions[0].sampleCount; index < sampleCount; index++ {

@@ -2,14 +2,17 @@ package engine
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
@@ -116,4 +119,25 @@ func TestLargeTableSnapshotIsInstalledOnARealDisk(t *testing.T) {
 	require.NoError(t, writer.Install())
 	_, actual := r.readSnapshot()
 	require.True(t, bytes.Equal(expected, actual), "the records differ")
+}
+
+func TestFilesThatAreOmittedDuringAReadAreReleasedOnce(t *testing.T) {
+	t.Parallel()
+	r := newTestReplica(t)
+	r.putKeys(2000, newPut("", strings.Repeat("v", 1000)))
+	r.writeCheckpoint()
+	for range 20 {
+		snapshot, err := r.OpenSnapshot(TableSnapshot)
+		require.NoError(t, err)
+		encoder := snapshot.(*snapshotReader).encoder.(*tableEncoder)
+		var group sync.WaitGroup
+		group.Go(func() { encoder.OmitFiles([]keyspace.Span{layout.RecordKeys}) })
+		_, err = io.Copy(io.Discard, snapshot)
+		require.NoError(t, errors.Join(err, snapshot.Close()))
+		group.Wait()
+	}
+	r.rewriteRecords()
+	r.runBackground()
+	require.Equal(t, r.GetStats().LiveTableBytes, r.GetStats().DiskBytes)
+	require.Len(t, r.scanAll(), 2000)
 }

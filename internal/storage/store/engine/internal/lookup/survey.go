@@ -2,10 +2,11 @@ package lookup
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
-	"math/rand/v2"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/sstable/rowblk"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -160,6 +161,19 @@ func (t *table) takeSamples(getExpiry ExpiryDecoder) (_ *tableSurvey, err error)
 	return survey, nil
 }
 
+// fractionSequence selects the offsets of samples. Fixed ones would find the same field of each entity in a regular
+// layout of keys.
+type fractionSequence struct{ seed, count uint64 }
+
+// drawFraction returns a pseudorandom value in [0, 1).
+func (s *fractionSequence) drawFraction() float64 {
+	s.count++
+	var encoded [16]byte
+	binary.LittleEndian.PutUint64(encoded[:], s.seed)
+	binary.LittleEndian.PutUint64(encoded[8:], s.count)
+	return float64(xxhash.Sum64(encoded[:])>>32) / (1 << 32)
+}
+
 func (t *table) sampleBlocks(handle vfs.File, blocks *blockIndex, getExpiry ExpiryDecoder) ([]Sample, error) {
 	first := blocks.findBlock(t.start)
 	blockCount := blocks.findBlock(t.end) + 1 - first
@@ -168,13 +182,13 @@ func (t *table) sampleBlocks(handle vfs.File, blocks *blockIndex, getExpiry Expi
 	var buffer []byte
 	var pairs rowblk.Iter
 	offsets := blocks.offsets[first : first+blockCount+1]
-	// Fixed offsets would find the same field of each entity in a regular layout. The seed keeps simulations repeatable.
-	random := rand.New(rand.NewPCG(t.file.source.Number, uint64(first)))
+	random := &fractionSequence{seed: t.file.source.Number}
 	extents := make([]block.Handle, readCount)
 	scales := make([]float32, readCount)
 	for index := range readCount {
-		blockIndex, scale := selectBlock(offsets, index, readCount, random.Float64())
-		extents[index], scales[index] = blocks.getHandle(first+blockIndex), scale
+		blockIndex, scale := selectBlock(offsets, index, readCount, random.drawFraction())
+		extents[index] = blocks.getHandle(first + blockIndex)
+		scales[index] = scale
 		prefetchExtent(handle, extents[index])
 	}
 	for index, extent := range extents {
@@ -208,7 +222,7 @@ func selectBlock(offsets []uint32, index, readCount int, fraction float64) (bloc
 
 // samplePairs samples a random byte in each of count equal parts of a block, which stands for scale blocks.
 func (t *table) samplePairs(
-	samples []Sample, pairs *rowblk.Iter, count int, scale float32, random *rand.Rand, getExpiry ExpiryDecoder,
+	samples []Sample, pairs *rowblk.Iter, count int, scale float32, random *fractionSequence, getExpiry ExpiryDecoder,
 ) []Sample {
 	isInTable := func(key []byte) bool { return bytes.Compare(key, t.end) < 0 }
 	totalSize := 0
@@ -217,7 +231,7 @@ func (t *table) samplePairs(
 	}
 	offset := 0
 	takenCount := 0
-	selectOffset := func(part int) int { return (part*totalSize + random.IntN(max(totalSize, 1))) / count }
+	selectOffset := func(part int) int { return (part*totalSize + int(random.drawFraction()*float64(totalSize))) / count }
 	nextOffset := selectOffset(0)
 	for pair := pairs.SeekGE(t.start, 0); offset < totalSize; pair = pairs.Next() {
 		pairSize := len(pair.K.UserKey) + len(pair.InPlaceValue()) + pairOverhead
