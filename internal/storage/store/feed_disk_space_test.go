@@ -180,7 +180,8 @@ func TestSnapshotLeavesNoGapInAnyOfSeveralFeeds(t *testing.T) {
 	source := newTestReplica(t, 1)
 	var feeds feed.Definitions
 	for index := range 4 {
-		feeds = append(feeds, feed.Definition{ID: uint64(10 + index), Prefix: []byte{byte('k' + index)}, Retention: time.Hour})
+		prefix := []byte{byte('k' + index)}
+		feeds = append(feeds, feed.Definition{ID: uint64(10 + index), Prefix: prefix, Retention: time.Hour})
 	}
 	source.commit(EncodeSettings(Settings{Revision: 20, ClusterVersion: version.MaxCluster, Feeds: feeds}))
 	for range 60 {

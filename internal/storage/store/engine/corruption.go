@@ -135,7 +135,8 @@ func removeOutvotedPins(config Config) error {
 	if _, err := config.FS.Stat(getOutvotedMarkerPath(config)); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	return errors.Join(durable.RemoveDirectory(config.FS, getPinRoot(config)), durable.SyncDirectory(config.FS, config.Directory))
+	err := durable.RemoveDirectory(config.FS, getPinRoot(config))
+	return errors.Join(err, durable.SyncDirectory(config.FS, config.Directory))
 }
 
 // selectQuarantineDirectory keeps outvoted files beyond the rebuild, because the other replicas may be the wrong ones.

@@ -226,7 +226,9 @@ func divideIntoRegions(
 }
 
 // joinSmallRegions joins adjacent regions that fit in one merge and have maxStepFileCount files together.
-func joinSmallRegions(regions []region, samples []lookup.Sample, rule RemovalRule, tableSize float64) (joined []region) {
+func joinSmallRegions(
+	regions []region, samples []lookup.Sample, rule RemovalRule, tableSize float64,
+) (joined []region) {
 	for len(regions) > 0 {
 		var size, fileCount float64
 		var regionCount, sampleCount int
