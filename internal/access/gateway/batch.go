@@ -64,6 +64,8 @@ type batchOperation struct {
 	// at the result.
 	hasReservation bool
 	reservedSize   int32
+	// isHeld is set for a message that has yet to be submitted; see held_messages.go.
+	isHeld bool
 	// token identifies the operation to the engine, and chainStart is the index of the first one on its key.
 	token, chainStart int32
 	// sharedCount is the number of other operations that still need this operation's result for their replies.
@@ -105,6 +107,8 @@ type batch struct {
 	literals    resp.Writer
 	payloadSize int
 	valueCount  int
+	// messageCount counts the operations of PUBLISH, and heldCount those with isHeld.
+	messageCount, heldCount int
 	// lastByKey is an open-addressing table of 1 + the index of each key's last operation.
 	lastByKey []int32
 	// indexByToken maps the tokens of the engine to indexes of operations.
@@ -170,9 +174,9 @@ func (b *batch) isPlain() bool { return b.transaction == nil && len(b.jobs) == 0
 
 // reset prepares a finished batch for reuse.
 func (b *batch) reset() {
-	if invariants.Enabled && (b.pendingCount.Load() != 0 || b.valueBytes.Load() < 0) {
+	if invariants.Enabled && (b.pendingCount.Load() != 0 || b.heldCount != 0 || b.valueBytes.Load() < 0) {
 		invariants.Fail("a batch is reused with %d pending operations and %d bytes of values",
-			b.pendingCount.Load(), b.valueBytes.Load())
+			int(b.pendingCount.Load())+b.heldCount, b.valueBytes.Load())
 	}
 	b.releaseValueBytes(int(b.valueBytes.Load()))
 	clear(b.operations)
@@ -221,6 +225,10 @@ func (b *batch) addOperation(operation *wire.Operation, reply replyFunc) (isAdde
 	}
 	index := len(b.operations)
 	keyHash := maphash.Bytes(keySeed, operation.Key)
+	isMessage := operation.Opcode == wire.OpPublish
+	if isMessage {
+		keyHash ^= channelHashMask
+	}
 	slot := b.findSlot(operation.Key, keyHash)
 	isChainStart := *slot == 0
 	source := index
@@ -246,6 +254,7 @@ func (b *batch) addOperation(operation *wire.Operation, reply replyFunc) (isAdde
 	}
 	*slot = int32(source + 1)
 	b.valueCount += int(countIf(returnsValue(operation)))
+	b.messageCount += int(countIf(isMessage))
 	b.payloadSize += dispatch.GetPayloadSize(operation)
 	b.operations = append(b.operations, batchOperation{
 		request: *operation, keyHash: keyHash, reply: reply, literalEnd: len(b.literals.Buffer), source: source,

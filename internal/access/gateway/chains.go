@@ -94,6 +94,8 @@ func (b *batch) submitChains(deadline time.Duration, isExpired bool) {
 		case refusal == nil && head.readsClock():
 			b.submitClockRead(head, deadline)
 			continue
+		case refusal == nil && b.holdChain(first):
+			continue
 		case size == 0 || refusal != nil:
 		case b.connection.server.reserveLargestValues(size):
 			b.assignReservation(first)
@@ -102,6 +104,9 @@ func (b *batch) submitChains(deadline time.Duration, isExpired bool) {
 			continue
 		}
 		b.submitChain(first, deadline, refusal)
+	}
+	if b.heldCount > 0 && !b.connection.pipeline.hasUnfinishedCommands() {
+		b.releaseMessages(b.submitTime)
 	}
 }
 
@@ -147,7 +152,7 @@ func (b *batch) submitLimitedChain(first int, deadline time.Duration, valueSizeL
 		hasWrite = hasWrite || step.Opcode.IsWrite()
 		valueCount += int(countIf(returnsValue(step)))
 		b.ownedBytes += dispatch.GetPayloadSize(step) // See detachInput.
-		isEquivalent = isEquivalent && step.IdempotencyKey == nil && step.Opcode != wire.OpPublish &&
+		isEquivalent = isEquivalent && step.IdempotencyKey == nil &&
 			(!step.IsSeparateWrite || version.MergedWrites.IsEnabled(c.engine.GetClusterVersion()))
 	}
 	// The largest recent value is a better estimate than the batch's share, which a stalled group would hold for long.
@@ -170,7 +175,9 @@ func (b *batch) submitLimitedChain(first int, deadline time.Duration, valueSizeL
 		return
 	}
 	request := coordinator.Transaction{Operations: steps, Limit: uint32(limit + len(steps)*semantics.MaxCounterSize)}
-	submit := func() error { return c.coordinator.SubmitAs(c.caller, &request, deadline, b.chainCallback, uint64(first)) }
+	submit := func() error {
+		return c.coordinator.SubmitAs(c.caller, &request, deadline, b.chainCallback, uint64(first))
+	}
 	if err := c.pipeline.submitWithBackpressure(deadline, submit); err != nil {
 		b.storeChainOutcome(uint64(first), nil, err)
 	}

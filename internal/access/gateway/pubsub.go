@@ -49,14 +49,6 @@ func (c *connection) interceptSubscribedCommand(arguments [][]byte) (isAnswered 
 	return true
 }
 
-// hasUnfinishedOperations reports whether an earlier command other than PUBLISH may not have applied yet.
-func (p *pipeline) hasUnfinishedOperations() bool {
-	isOther := func(b *batch) bool {
-		return !b.isPlain() || len(b.operations) > 0 && b.operations[len(b.operations)-1].request.Opcode != wire.OpPublish
-	}
-	return isOther(p.batch) || slices.ContainsFunc(p.queue, isOther)
-}
-
 func runPublish(c *connection, arguments [][]byte) {
 	channel := arguments[1]
 	switch clusterVersion := c.engine.GetClusterVersion(); {
@@ -66,7 +58,7 @@ func runPublish(c *connection, arguments [][]byte) {
 	case c.server.Ready() && !version.Feeds.IsEnabled(clusterVersion):
 		c.scope.replyNotApplied(errNoPubSub)
 	default:
-		if c.pipeline.hasUnfinishedOperations() { // A message often tells its receivers to read what was just written.
+		if !c.pipeline.batch.isPlain() || c.pipeline.hasUnfinishedCommands() { // See held_messages.go.
 			c.pipeline.finishBatches()
 		}
 		receiverCount := int64(c.server.broker.countReceivers(channel))

@@ -11,9 +11,10 @@ func (p *pipeline) hasFinishedBatch() bool {
 
 // collectReplies moves the replies of the finished batches at the front of the queue to the output.
 func (p *pipeline) collectReplies() {
-	for p.hasFinishedBatch() {
+	for p.releaseDueMessages(); p.hasFinishedBatch(); {
 		b := p.queue[0]
 		switch t := b.transaction; {
+		case p.releaseDueMessages():
 		case t != nil && len(t.earlierParts) > 0 && (t.isTooLarge || t.err != nil):
 			b.splitParts()
 		case t != nil && t.isTooLarge:

@@ -4,5 +4,8 @@
 - **Trigger.** A pipeline or a multiplexed connection alternates `PUBLISH` with other commands.
 - **Symptom.** Each pair takes a round trip, and the connection's later commands wait. Publish on another connection, after the write's reply.
 - **Cause.** `runPublish` calls `finishBatches` whenever an earlier command is unfinished, which blocks the connection.
-- **Status.** Open. A possible fix: submit the other commands of a batch first, and all its messages once those have finished.
-- **Test.** `TestPipelinedWritesAndMessagesTakeFewRoundTrips`, marked as expected to fail.
+- **Fix, for plain commands.** A batch holds its messages back, and submits together those that follow only finished operations. So a later command on a group that is
+  down delays no message. A channel has another chain than the key with its name.
+- **Status.** Open for a `PUBLISH` that follows a transaction, a script, or a command that has stalled. Each of those ends the batch, and the messages of one channel would
+  need one chain across batches. That was not tried.
+- **Tests.** Those in `internal/access/gateway/held_messages_test.go`. `TestPipelinedTransactionsAndMessagesTakeFewRoundTrips` is marked as expected to fail.
