@@ -42,7 +42,8 @@ func (p *pipeline) releaseDueMessages() (hasSubmitted bool) {
 		return false
 	}
 	b := p.queue[0]
-	return (b.pendingCount.Load() == 0 || b.getAge() >= firstPollInterval) && b.releaseMessages(p.server.platform.Monotonic())
+	isDue := b.pendingCount.Load() == 0 || b.getAge() >= firstPollInterval
+	return isDue && b.releaseMessages(p.server.platform.Monotonic())
 }
 
 // releaseMessages submits the held messages that follow no unfinished operation of b. No earlier batch may have

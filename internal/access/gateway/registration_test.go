@@ -93,7 +93,9 @@ func TestGatewayOfClusterVersion4MergesWritesOnlyUnderALease(t *testing.T) {
 		"previous build": {&pb.GatewayList{}, 0, version.Cluster4},
 		"old heartbeat":  {&pb.GatewayList{ClusterVersion: version.Cluster4, IsFromLeader: true}, 2 * time.Hour, 0},
 		"follower":       {&pb.GatewayList{ClusterVersion: version.Cluster4}, 0, 0},
-		"due step":       {&pb.GatewayList{ClusterVersion: version.Cluster4, IsFromLeader: true, IsVersionStepDue: true}, 0, 0},
+		"due step": {
+			&pb.GatewayList{ClusterVersion: version.Cluster4, IsFromLeader: true, IsVersionStepDue: true}, 0, 0,
+		},
 		"after the step": {&pb.GatewayList{ClusterVersion: version.Cluster5}, 2 * time.Hour, version.Cluster5},
 	} {
 		server, _ := startWithoutCluster(t, Config{})

@@ -100,7 +100,8 @@ func isMatchingFeed(feed *pb.Feed, request *pb.LocateFeedRequest) bool {
 
 // selectFeed returns the feed of request, or nil if only the catalog can name it.
 func (c *LocationCache) selectFeed(request *pb.LocateFeedRequest) *pb.Feed {
-	matches := slices.DeleteFunc(slices.Clone(c.feeds), func(known *pb.Feed) bool { return !isMatchingFeed(known, request) })
+	isOther := func(known *pb.Feed) bool { return !isMatchingFeed(known, request) }
+	matches := slices.DeleteFunc(slices.Clone(c.feeds), isOther)
 	switch {
 	case len(matches) > 0:
 		return slices.MaxFunc(matches, func(a, b *pb.Feed) int { return cmp.Compare(a.RetentionMs, b.RetentionMs) })

@@ -40,8 +40,8 @@ func (d *blockDelays) findWatermark(position, cursor wire.Stamp) wire.Stamp {
 	return watermark
 }
 
-// lookahead is what a stream has learned about the events that it has dropped. It is immutable, and holds for any stream
-// of the same span and feed whose cursor has reached start.
+// lookahead is what a stream has learned about the events that it has dropped. It is immutable, and holds for any
+// stream of the same span and feed whose cursor has reached start.
 type lookahead struct {
 	// end is the highest watermark of pieces.
 	start, end wire.Stamp

@@ -39,11 +39,13 @@ func startPagedSource(routeCount, groupCount, boundSize int) (*simworld.World, *
 	var start []byte
 	for index := range routeCount {
 		end := fmt.Appendf(nil, "%0*d", boundSize, index+1)
-		source.routes = append(source.routes, &pb.FeedPiece{Span: &pb.Span{Start: start, End: end}, Group: uint32(1 + index%groupCount)})
+		route := &pb.FeedPiece{Span: &pb.Span{Start: start, End: end}, Group: uint32(1 + index%groupCount)}
+		source.routes = append(source.routes, route)
 		start = end
 	}
 	source.routes[routeCount-1].Span.End = nil
-	return world, source, &Config{Platform: process, Executor: source.executor, Source: source, Timeout: gatewayDefaultTimeout}
+	config := &Config{Platform: process, Executor: source.executor, Source: source, Timeout: gatewayDefaultTimeout}
+	return world, source, config
 }
 
 func (s *pagedSource) LocateFeed(request *pb.LocateFeedRequest, done func(*pb.LocateFeedResponse, error)) {

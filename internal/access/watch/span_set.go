@@ -58,7 +58,8 @@ func (s spanSet) iterateOverlapping(pieces []*pb.FeedPiece) iter.Seq[*pb.FeedPie
 	return func(yield func(*pb.FeedPiece) bool) {
 		if s.spans.Len() < len(pieces) {
 			s.spans.Scan(func(span keyspace.Span) bool {
-				return !slices.ContainsFunc(selectOverlapping(pieces, span), func(piece *pb.FeedPiece) bool { return !yield(piece) })
+				isLast := func(piece *pb.FeedPiece) bool { return !yield(piece) }
+				return !slices.ContainsFunc(selectOverlapping(pieces, span), isLast)
 			})
 			return
 		}

@@ -64,7 +64,7 @@ func iterateOverlapping(spans []keyspace.Span, target keyspace.Span) iter.Seq[in
 	}
 }
 
-// appendParts divides piece at the bounds of its later moves and of the span states, and appends the parts in key order.
+// appendParts divides piece at the bounds of its later moves and of the span states, and appends the parts in order.
 func (v *View) appendParts(parts []*part, piece *pb.FeedPiece, moves []*Move, bound Bound) []*part {
 	span := piece.GetSpan().Decode()
 	cuts := [][]byte{span.Start}
