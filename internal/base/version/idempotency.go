@@ -6,4 +6,6 @@ const (
 	FirstAttemptTime = Feature(Cluster4)
 	// RecordRenewal lets wire.NewRecordRenewal restart the retention of an idempotency record.
 	RecordRenewal = Feature(Cluster4)
+	// RestoredHorizon lets a restore tell the groups up to which first attempt time its source has forgotten records.
+	RestoredHorizon = Feature(Cluster5)
 )

@@ -17,6 +17,8 @@ type RestoreBounds struct {
 	Revision uint64
 	// Retention, unless it is 0, is the only one that the idempotency records of all earlier writes had.
 	Retention time.Duration
+	// ForgottenAttemptTimeMs, unless it is 0, is the latest first attempt whose record the source may have forgotten.
+	ForgottenAttemptTimeMs int64
 	// Epoch fences the earlier runs.
 	Epoch uint64
 	// IsExclusive refuses all writes but those of the restore, until a later Epoch.
@@ -40,6 +42,7 @@ func (c *Client) SetRestoreBounds(ctx context.Context, bounds RestoreBounds) err
 			request := &pb.RaiseRevisionRequest{
 				Group: uint32(group.ID), Revision: bounds.Revision, RestoreEpoch: bounds.Epoch,
 				MaxIdempotencyRetentionMs: bounds.Retention.Milliseconds(), IsExclusive: bounds.IsExclusive,
+				ForgottenAttemptTimeMs: bounds.ForgottenAttemptTimeMs,
 			}
 			if _, err := rpc.Invoke(ctx, rpc.NewGroup(c.calls, group.ListAddresses(), attemptTimeout), api.RaiseRevision,
 				request, c.config.CallTimeout); err != nil {

@@ -216,6 +216,7 @@ func (w *backupWriter) writeManifest(ctx context.Context, result capture.Result,
 		FormatVersion: formatVersion, ClusterID: result.ClusterID, StartedAt: w.startTime, FinishedAt: time.Now().UTC(),
 		Instant: result.LogTime, Totals: w.totals, MaxRevision: result.MaxRevision,
 		IdempotencyRetentionSeconds: result.ShortestRetentionSeconds, Restrictions: restrictions,
+		RestoredAttemptTimeMs: result.RestoredAttemptTimeMs,
 	}
 	slices.SortFunc(w.parts, func(a, b *pb.BackupPart) int {
 		return cmp.Or(cmp.Compare(a.GetSection(), b.GetSection()), bytes.Compare(a.GetFirstKey(), b.GetFirstKey()))

@@ -269,6 +269,35 @@ func TestRestoredClusterRefusesARepeatBeyondTheShortestRetention(t *testing.T) {
 	require.Equal(t, wire.DefaultIdempotencyRetention.Seconds(), status.IdempotencyRetentionSeconds)
 }
 
+// The manifest gets the time of a source that was an hour ahead. The second restore is of a backup of the first.
+func TestRestoredClusterRefusesAFirstAttemptThatAFastSourceHasForgotten(t *testing.T) {
+	suite.RequireFull(t)
+	executable := clustertest.BuildExecutable(t)
+	source := startCluster(t, executable, 1)
+	for _, lead := range []time.Duration{time.Hour, 0} {
+		directory := t.TempDir()
+		_, err := source.CreateBackup(t.Context(), openStore(t, directory))
+		require.NoError(t, err)
+		opened, err := openBackup(t.Context(), openStore(t, directory))
+		require.NoError(t, err)
+		opened.Instant = opened.Instant.Add(lead)
+		opened.Hash = opened.computeHash()
+		require.NoError(t, writeJSON(filepath.Join(directory, manifestFile), opened.manifest))
+		target := startCluster(t, executable, 1)
+		_, err = target.Restore(t.Context(), openStore(t, directory), false)
+		require.NoError(t, err)
+
+		increment := func(idempotencyKey string, attemptTime time.Time) error {
+			_, err := target.Data.Increment(t.Context(), "stock", 1, client.WithIdempotencyKey(idempotencyKey),
+				client.WithFirstAttempt(attemptTime))
+			return err
+		}
+		require.ErrorIs(t, increment("forgotten", time.Now().Add(30*time.Minute)), client.ErrRetentionExceeded)
+		require.NoError(t, increment(fmt.Sprint("new ", lead), time.Now()))
+		source = target
+	}
+}
+
 // append encodes s as in a data file of format 2.
 func (s section) append(buffer []byte) []byte {
 	return wire.AppendBytes(binary.AppendUvarint(buffer, uint64(s.tag)), s.records)

@@ -83,6 +83,8 @@ type manifest struct {
 	MaxRevision uint64 `json:"max_revision"`
 	// IdempotencyRetentionSeconds is the shortest retention that the cluster had used at the start of the backup.
 	IdempotencyRetentionSeconds float64 `json:"idempotency_retention_seconds,omitzero"`
+	// RestoredAttemptTimeMs is set if the cluster was itself restored from a backup whose time is still ahead.
+	RestoredAttemptTimeMs int64 `json:"restored_attempt_time_ms,omitzero"`
 	// Restrictions are those at the end of the backup.
 	Restrictions Restrictions `json:"restrictions,omitzero"`
 	// FileHashes holds the SHA-256 hash of each data file of versions 1 and 2, by its index.

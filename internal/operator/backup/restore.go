@@ -137,6 +137,8 @@ func (r *RestoreRun) WriteBackup(ctx context.Context) error {
 	bounds := admin.RestoreBounds{
 		Revision: SelectRestoredRevision(r.source.MaxRevision), Retention: r.getRetention(), Epoch: r.Token.Epoch,
 		IsExclusive: r.options.IsExclusive,
+		// A record lives for the retention after its first attempt. The zero Instant of format 1 gives a negative time.
+		ForgottenAttemptTimeMs: max(r.source.Instant.Add(-r.getRetention()).UnixMilli(), r.source.RestoredAttemptTimeMs),
 	}
 	if err := r.cluster.Admin.SetRestoreBounds(ctx, bounds); err != nil {
 		return err

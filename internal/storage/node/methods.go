@@ -85,6 +85,10 @@ func (n *Node) raiseRevision(request *pb.RaiseRevisionRequest, reply func(*pb.Ra
 		if request.GetIsExclusive() {
 			entry = store.EncodeExclusiveRestoreBounds(request.GetRevision(), retention, epoch)
 		}
+		forgottenTime := request.GetForgottenAttemptTimeMs()
+		if forgottenTime > 0 && version.RestoredHorizon.IsEnabled(r.store.Settings().ClusterVersion) {
+			entry = store.EncodeRestoredHorizon(request.GetRevision(), retention, epoch, request.GetIsExclusive(), forgottenTime)
+		}
 	}
 	if err == nil && request.GetIsExclusive() && !version.Archives.IsEnabled(r.store.Settings().ClusterVersion) {
 		err = rpc.Errorf(rpc.CodeUnavailable, "group %d has not applied cluster version %d", r.group, version.Archives)

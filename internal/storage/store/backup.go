@@ -28,6 +28,7 @@ func (s *Store) DescribePin(id PinID) (*pb.PinDescription, error) {
 		}
 		description.LogTimeMs = pinned.logTime
 		description.Revision = pinned.revision
+		description.RestoredAttemptTimeMs = pinned.horizon.restoredTime
 		pinned.describeTransactions(description)
 		pinned.idempotency.extendStalledMoves(pinned.logTime)
 		for _, spanState := range pinned.ownership.SpanStates() {

@@ -139,3 +139,15 @@ func EncodeRestoreBounds(revision uint64, retention time.Duration, epoch uint64)
 func EncodeExclusiveRestoreBounds(revision uint64, retention time.Duration, epoch uint64) []byte {
 	return append(EncodeRestoreBounds(revision, retention, epoch), 1)
 }
+
+// EncodeRestoredHorizon is [EncodeRestoreBounds] or [EncodeExclusiveRestoreBounds], and also notes that the source may
+// have forgotten the records with a first attempt up to forgottenTime. It needs cluster version 5.
+func EncodeRestoredHorizon(
+	revision uint64, retention time.Duration, epoch uint64, isExclusive bool, forgottenTime int64,
+) []byte {
+	entry := append(EncodeRestoreBounds(revision, retention, epoch), 0)
+	if isExclusive {
+		entry = EncodeExclusiveRestoreBounds(revision, retention, epoch)
+	}
+	return binary.AppendVarint(entry, forgottenTime)
+}

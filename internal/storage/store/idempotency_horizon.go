@@ -29,6 +29,9 @@ type attemptHorizon struct {
 	forgottenTime int64
 	// pending has the future values of forgottenTime. Both fields ascend strictly.
 	pending []horizonStep
+	// restoredTime is 0, or the forgottenTime of a restore's source whose time was ahead of log time. It applies only to
+	// first attempt times that are ahead too, because it would otherwise refuse every caller with a correct clock.
+	restoredTime int64
 }
 
 // horizonStep raises the horizon to attemptTime once log time reaches dueTime.
@@ -73,6 +76,9 @@ func (h *attemptHorizon) trim(logTime int64) {
 		h.forgottenTime = max(h.forgottenTime, h.pending[0].attemptTime)
 		h.pending = h.pending[1:]
 	}
+	if h.restoredTime <= logTime+maxAgeError.Milliseconds() {
+		h.restoredTime = 0
+	}
 }
 
 // extendRecords accompanies [idempotencyDirectory.extendRecords].
@@ -86,6 +92,7 @@ func (h *attemptHorizon) extendRecords(logTime, step int64) {
 
 func (h *attemptHorizon) merge(other *attemptHorizon) {
 	h.forgottenTime = max(h.forgottenTime, other.forgottenTime)
+	h.restoredTime = max(h.restoredTime, other.restoredTime)
 	for _, step := range other.pending {
 		h.addStep(step)
 	}
@@ -93,15 +100,21 @@ func (h *attemptHorizon) merge(other *attemptHorizon) {
 
 // isAccepted reports whether a write with attemptTime that has no record at logTime is certainly new, and may apply.
 func (h *attemptHorizon) isAccepted(attemptTime, logTime int64) bool {
-	return attemptTime > h.forgottenTime && attemptTime <= logTime+maxAttemptTimeLead.Milliseconds()
+	isForgottenBySource := attemptTime > logTime+maxAgeError.Milliseconds() && attemptTime <= h.restoredTime
+	return attemptTime > h.forgottenTime && attemptTime <= logTime+maxAttemptTimeLead.Milliseconds() && !isForgottenBySource
 }
 
-func (h *attemptHorizon) isEmpty() bool { return h.forgottenTime == 0 && len(h.pending) == 0 }
+func (h *attemptHorizon) isEmpty() bool {
+	return h.forgottenTime == 0 && len(h.pending) == 0 && h.restoredTime == 0
+}
 
 func (h *attemptHorizon) append(buffer []byte) []byte {
 	buffer = binary.AppendVarint(buffer, h.forgottenTime)
 	for _, step := range h.pending {
 		buffer = binary.AppendVarint(binary.AppendVarint(buffer, step.dueTime), step.attemptTime)
+	}
+	if h.restoredTime != 0 { // It needs version.RestoredHorizon.
+		buffer = binary.AppendVarint(buffer, h.restoredTime)
 	}
 	return buffer
 }
@@ -110,7 +123,11 @@ func (h *attemptHorizon) decode(encoded []byte) error {
 	reader := wire.NewReader(encoded)
 	*h = attemptHorizon{forgottenTime: reader.Varint()}
 	for len(reader.Rest()) > 0 && reader.Err() == nil {
-		h.addStep(horizonStep{dueTime: reader.Varint(), attemptTime: reader.Varint()})
+		if next := reader.Varint(); len(reader.Rest()) > 0 {
+			h.addStep(horizonStep{dueTime: next, attemptTime: reader.Varint()})
+		} else {
+			h.restoredTime = next
+		}
 	}
 	if reader.Err() != nil {
 		return fmt.Errorf("step %d of the attempt horizon is truncated: %w", len(h.pending), wire.ErrMalformed)

@@ -1,22 +1,21 @@
 package store
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
-	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 )
 
 // restoreRecords stores the idempotency records of source in r.
 func (r *testReplica) restoreRecords(source *testReplica) {
 	source.commitMarker(1)
 	source.writeCheckpoint()
-	r.commit(EncodeRestoreBounds(1, time.Minute, 1))
+	r.commit(EncodeRestoredHorizon(1, time.Minute, 1, false, source.now-time.Minute.Milliseconds()))
 	r.commit(EncodeRestoreIdempotency(source.readPinned(1, pb.Section_SECTION_IDEMPOTENCY)))
 }
 
@@ -42,9 +41,17 @@ func TestRestoreUnderAnEarlierTimeRefusesAForgottenWrite(t *testing.T) {
 	require.Equal(t, wire.StatusRetentionExceeded, source.write(order).Status)
 	target := newReplicaWithHorizon(t, time.Minute)
 	target.restoreRecords(source)
-	var violation error
-	if target.write(order).Status == wire.StatusOK {
-		violation = errors.New("the write has applied again")
+	target.requireStatus(wire.StatusRetentionExceeded, order)
+	for name, attemptTime := range map[string]int64{
+		"correct clock": target.now, "fast clock": target.now + 15_000, "clock of the source": source.now,
+	} {
+		target.requireStatus(wire.StatusOK, newTimedIncrement(name, attemptTime, 0))
 	}
-	knownbug.ExpectFailure(t, "restore-omits-future-time", "applied again", violation)
+
+	// The release record has the encoding of a checkpoint.
+	nextOwner := newTestReplica(t, 3)
+	moveSpan(target, nextOwner, keyspace.Span{}, 2)
+	nextOwner.requireStatus(wire.StatusRetentionExceeded, order)
+	nextOwner.advanceTime(25 * time.Hour)
+	require.Zero(t, nextOwner.state.horizon.restoredTime)
 }

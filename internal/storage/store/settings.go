@@ -107,6 +107,9 @@ func (s *state) applyRestoreBounds(body []byte) error {
 		if len(reader.Rest()) > 0 && reader.Byte() != 0 {
 			s.fences.ExcludeWriters(token.Epoch)
 		}
+		if len(reader.Rest()) > 0 {
+			s.horizon.restoredTime = max(s.horizon.restoredTime, reader.Varint()+attemptTimePrecision.Milliseconds())
+		}
 	}
 	return reader.Err()
 }

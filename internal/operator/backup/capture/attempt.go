@@ -172,6 +172,7 @@ func (a *attempt) readPins(status documents.Status) {
 	for _, g := range a.groups {
 		logTime = max(logTime, g.description.GetLogTimeMs())
 		result.MaxRevision = max(result.MaxRevision, g.description.GetRevision())
+		result.RestoredAttemptTimeMs = max(result.RestoredAttemptTimeMs, g.description.GetRestoredAttemptTimeMs())
 	}
 	result.LogTime = time.UnixMilli(logTime).UTC()
 	a.capture.executor.After(renewalInterval, a.renewPins)

@@ -89,6 +89,8 @@ type Result struct {
 	Stamp wire.Stamp
 	// MaxRevision is at least the revision of every write before the instant.
 	MaxRevision uint64
+	// RestoredAttemptTimeMs is the highest [pb.PinDescription.RestoredAttemptTimeMs].
+	RestoredAttemptTimeMs int64
 	// ShortestRetentionSeconds is at most every idempotency retention that the cluster had before the instant.
 	ShortestRetentionSeconds float64
 }

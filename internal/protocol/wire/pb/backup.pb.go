@@ -532,8 +532,10 @@ type PinDescription struct {
 	Loans []*PinnedIntent `protobuf:"bytes,7,rep,name=loans,proto3" json:"loans,omitempty"`
 	// In key order.
 	PendingRecords []*PinnedPendingRecord `protobuf:"bytes,8,rep,name=pending_records,json=pendingRecords,proto3" json:"pending_records,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The forgotten_attempt_time_ms of a restore into this cluster while that is ahead of log_time_ms, or else 0.
+	RestoredAttemptTimeMs int64 `protobuf:"varint,9,opt,name=restored_attempt_time_ms,json=restoredAttemptTimeMs,proto3" json:"restored_attempt_time_ms,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *PinDescription) Reset() {
@@ -613,6 +615,13 @@ func (x *PinDescription) GetPendingRecords() []*PinnedPendingRecord {
 		return x.PendingRecords
 	}
 	return nil
+}
+
+func (x *PinDescription) GetRestoredAttemptTimeMs() int64 {
+	if x != nil {
+		return x.RestoredAttemptTimeMs
+	}
+	return 0
 }
 
 // An idempotency record that a finish will store if its transaction commits.
@@ -2092,7 +2101,7 @@ const file_backup_proto_rawDesc = "" +
 	"\x04last\x18\x02 \x01(\v2\x18.hollowbrook.LogPositionR\x04last\x12\x1b\n" +
 	"\tcut_stamp\x18\x03 \x01(\x04R\bcutStamp\"\x11\n" +
 	"\x0fMarkLogResponse\"\x14\n" +
-	"\x12ReleasePinResponse\"\xe7\x02\n" +
+	"\x12ReleasePinResponse\"\xa0\x03\n" +
 	"\x0ePinDescription\x12\x1e\n" +
 	"\vlog_time_ms\x18\x01 \x01(\x03R\tlogTimeMs\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12-\n" +
@@ -2100,7 +2109,8 @@ const file_backup_proto_rawDesc = "" +
 	"\aintents\x18\x04 \x03(\v2\x19.hollowbrook.PinnedIntentR\aintents\x123\n" +
 	"\acommits\x18\x05 \x03(\v2\x19.hollowbrook.PinnedCommitR\acommits\x12/\n" +
 	"\x05loans\x18\a \x03(\v2\x19.hollowbrook.PinnedIntentR\x05loans\x12I\n" +
-	"\x0fpending_records\x18\b \x03(\v2 .hollowbrook.PinnedPendingRecordR\x0ependingRecordsJ\x04\b\x06\x10\a\"q\n" +
+	"\x0fpending_records\x18\b \x03(\v2 .hollowbrook.PinnedPendingRecordR\x0ependingRecords\x127\n" +
+	"\x18restored_attempt_time_ms\x18\t \x01(\x03R\x15restoredAttemptTimeMsJ\x04\b\x06\x10\a\"q\n" +
 	"\x13PinnedPendingRecord\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\fR\rtransactionId\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record\x12\x1b\n" +

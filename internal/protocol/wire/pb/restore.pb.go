@@ -31,9 +31,12 @@ type RaiseRevisionRequest struct {
 	// Unless it is 0, a replica of another group is unavailable for this call.
 	Group uint32 `protobuf:"varint,4,opt,name=group,proto3" json:"group,omitempty"`
 	// From cluster version 5. The group refuses all writes but those of the run restore_epoch, until a later epoch.
-	IsExclusive   bool `protobuf:"varint,5,opt,name=is_exclusive,json=isExclusive,proto3" json:"is_exclusive,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsExclusive bool `protobuf:"varint,5,opt,name=is_exclusive,json=isExclusive,proto3" json:"is_exclusive,omitempty"`
+	// The source may have forgotten the idempotency records with a first attempt up to this time. It is ignored below
+	// cluster version 5.
+	ForgottenAttemptTimeMs int64 `protobuf:"varint,6,opt,name=forgotten_attempt_time_ms,json=forgottenAttemptTimeMs,proto3" json:"forgotten_attempt_time_ms,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *RaiseRevisionRequest) Reset() {
@@ -101,6 +104,13 @@ func (x *RaiseRevisionRequest) GetIsExclusive() bool {
 	return false
 }
 
+func (x *RaiseRevisionRequest) GetForgottenAttemptTimeMs() int64 {
+	if x != nil {
+		return x.ForgottenAttemptTimeMs
+	}
+	return 0
+}
+
 type RaiseRevisionResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -141,13 +151,14 @@ var File_restore_proto protoreflect.FileDescriptor
 
 const file_restore_proto_rawDesc = "" +
 	"\n" +
-	"\rrestore.proto\x12\vhollowbrook\"\xd1\x01\n" +
+	"\rrestore.proto\x12\vhollowbrook\"\x8c\x02\n" +
 	"\x14RaiseRevisionRequest\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12?\n" +
 	"\x1cmax_idempotency_retention_ms\x18\x02 \x01(\x03R\x19maxIdempotencyRetentionMs\x12#\n" +
 	"\rrestore_epoch\x18\x03 \x01(\x04R\frestoreEpoch\x12\x14\n" +
 	"\x05group\x18\x04 \x01(\rR\x05group\x12!\n" +
-	"\fis_exclusive\x18\x05 \x01(\bR\visExclusive\"\x17\n" +
+	"\fis_exclusive\x18\x05 \x01(\bR\visExclusive\x129\n" +
+	"\x19forgotten_attempt_time_ms\x18\x06 \x01(\x03R\x16forgottenAttemptTimeMs\"\x17\n" +
 	"\x15RaiseRevisionResponseB>Z<github.com/hollowbrook/hollowbrook/internal/protocol/wire/pbb\x06proto3"
 
 var (
