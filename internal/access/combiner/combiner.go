@@ -90,6 +90,8 @@ type Reservation interface {
 // Locks is the result of [Store.Lock].
 type Locks interface {
 	Reservation
+	// TransactThrough is that of [LeaderStore]. Its prepares take the place of the locks.
+	TransactThrough(operations []wire.Operation, wrap func(Sender) Sender, deadline time.Duration) (Outcome, error)
 	// AddKeys is [Store.Lock] for further keys. With StatusOK its result has all keys, and replaces these locks. It has
 	// StatusConflict if it would have to wait for an older transaction. After a failure these locks must be released.
 	AddKeys(gets []wire.Operation, deadline time.Duration) (Locks, Outcome, error)
@@ -187,6 +189,7 @@ type Combiner struct {
 	lanes map[string][]*queue
 	// raceEndTimes has, for a key other than its anchor that has failed a round, the end of raceMemory.
 	raceEndTimes map[string]time.Duration
+	racedKeys    map[string]racedKey
 }
 
 // New returns a combiner that charges memory for the values that it holds.
@@ -201,6 +204,7 @@ func New(clock platform.Platform, memory *budget.Budget) *Combiner {
 		writers:      map[string]bool{},
 		lanes:        map[string][]*queue{},
 		raceEndTimes: map[string]time.Duration{},
+		racedKeys:    map[string]racedKey{},
 
 		GetClusterVersion: func() uint32 { return version.MaxCluster },
 	}

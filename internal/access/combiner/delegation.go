@@ -258,6 +258,9 @@ type delegatedRound struct {
 	contention
 	calls        callEncoder
 	mustNotWrite bool
+	// locks is nil, or has lockedKeys.
+	locks      Locks
+	lockedKeys [][]byte
 }
 
 // delegateRound reports whether it has taken the place of a round in the gateway.

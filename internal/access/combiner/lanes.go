@@ -86,6 +86,11 @@ func (c *Combiner) selectLane(request *Request, source *queue) *queue {
 	if index < 0 {
 		return nil
 	}
+	if target := c.findRacedQueue(keys, nil); target != nil && target == source {
+		return nil
+	} else if target != nil && target.canAccept(request) {
+		return target
+	}
 	for _, key := range keys { // The rounds of different lanes would fail each other on a second hot key.
 		if owner := c.owners[string(key)]; owner != nil && now < c.raceEndTimes[string(key)] {
 			if owner.queue == source {

@@ -34,11 +34,27 @@ func (l plainLoader) Transact(gets []wire.Operation, _ wire.TimeBounds, deadline
 }
 
 func (r *delegatedRound) runWithPrepares() {
+	if r.moveToRacedQueue() {
+		return
+	}
 	v := &r.view
-	first := r.jobs[0].Job
 	v.isSpeculative = true
+	defer func() { v.isSpeculative = false }()
+	r.lockRacedKeys()
+	transact := r.leaders.TransactThrough
+	if r.locks != nil {
+		defer r.locks.Release()
+		transact = r.locks.TransactThrough
+	}
+	if r.calls.count == 0 {
+		return
+	}
+	first := r.jobs[0].Job
 	jobCount := r.runJobs(plainLoader{r.leaders}, r.calls.count)
 	v.isSpeculative = false
+	if r.locks == nil && len(r.jobs) > 0 && r.moveToRacedQueue() { // A key may have become raced during the load.
+		return
+	}
 	if len(r.jobs) == 0 || r.jobs[0].Job != first || r.jobs[0].isDeclined {
 		return // It has ended, has left the queue, or runs again in the gateway.
 	}
@@ -69,7 +85,7 @@ func (r *delegatedRound) runWithPrepares() {
 	anchor := v.getEntry(r.anchor)
 	v.used = slices.Insert(slices.DeleteFunc(v.used, func(e *entry) bool { return e == anchor }), 0, anchor)
 	sender := &runSender{round: r}
-	outcome, err := r.leaders.TransactThrough(v.listOperations(), sender.wrap, deadline)
+	outcome, err := transact(v.listOperations(), sender.wrap, deadline)
 	if err == nil && v.recordFeed(&outcome) {
 		return
 	}
@@ -86,18 +102,27 @@ func (r *delegatedRound) runWithPrepares() {
 		return
 	case err == nil && outcome.Status == wire.StatusOK:
 		v.growRounds()
+		r.hasLostRace = false
 	case err == nil && outcome.FailedIndex > 0:
 		key := v.used[outcome.FailedIndex].key
 		listsKey := func(job queuedJob) bool { return containsKey(job.ListKeys(), key) }
 		// Concurrent rounds all lose on a second hot key, and on a key that they compute from the anchor's value.
-		mayRecur := bytes.Equal(key, v.lastConflictKey) || !slices.ContainsFunc(r.jobs[:jobCount], listsKey)
-		if mayRecur && !r.spendCredit() {
+		isListed := slices.ContainsFunc(r.jobs[:jobCount], listsKey)
+		mayRecur := bytes.Equal(key, v.lastConflictKey) || !isListed
+		switch isRepeated := r.combiner.recordRace(key); {
+		case isRepeated && containsKey(r.jobs[0].ListKeys(), key) && !containsKey(r.lockedKeys, key):
+			r.combiner.markRacedKey(key)
+		case mayRecur && !r.spendCredit():
 			r.declineRound(minLastingSuspension)
 			return
-		} else if !r.combiner.recordRace(key) { // Only one of the jobs has lost a race, so the gateway is no better.
+		case !isRepeated: // Only one of the jobs has lost a race, so the gateway is no better.
 			r.failedRunCount = 0
 			r.combiner.shrinkLanes(r.anchor, len(v.used))
 		}
+		if r.locks != nil && !r.hasLostRace { // Each round takes a turn at the locks, so one lost race must not shorten it.
+			v.lastConflictKey = nil
+		}
+		r.hasLostRace = r.locks != nil
 		v.recordConflict(key)
 		r.moveJobsToLanes()
 	case err == nil && (sender.reply.Outcome == wire.RunDeclined || sender.reply.Outcome == wire.RunSpansGroups):
@@ -219,6 +244,11 @@ func (s *runSender) Submit(
 	for transaction.NextStep(&step) {
 		isPrepared[step.Sequence] = false
 		successes = (&wire.Result{Sequence: step.Sequence, Status: wire.StatusOK}).Append(successes)
+	}
+	for index, e := range r.view.used {
+		if isPrepared[index] && containsKey(r.lockedKeys, e.key) { // A key that has joined the anchor needs no lock.
+			r.combiner.markRacedKey(e.key)
+		}
 	}
 	run := wire.Run{ID: transaction.ID, Participants: transaction.Participants, TimeBounds: commit.TimeBounds}
 	run.Program = append(r.view.appendPreparedKeys(nil, isPrepared), r.calls.encoded...)

@@ -60,6 +60,12 @@ type queue struct {
 	latestDeadline time.Duration
 	// ownKeyCount is the sum of that of the requests.
 	ownKeyCount int
+	// roundDeadline is the earliest deadline of the jobs of the current round, or 0 before the first.
+	// hasOlderIncoming is set if incoming may have requests that have arrived before some of jobs.
+	roundDeadline    time.Duration
+	hasOlderIncoming bool
+	// hasEnded is set once the queue takes no more requests.
+	hasEnded bool
 	// isLane is set for one of the lanes of laneKey.
 	isLane  bool
 	laneKey string
@@ -79,6 +85,8 @@ type queue struct {
 	firstConflictTime time.Duration
 	// failedRunCount counts the runs at a leader since the last that has committed.
 	failedRunCount int
+	// hasLocked is set once a round has locked raced keys, and hasLostRace if the last has failed on a prepared key.
+	hasLocked, hasLostRace bool
 	// isOnOneGroup is set if the first jobs have turned out to need no prepares.
 	isOnOneGroup bool
 	// lastLockedKeys has the locks of the last round, if that has needed them and has committed.
@@ -142,7 +150,11 @@ func (q *queue) takeRequests() bool {
 	clear(q.incoming)
 	q.finished = q.finished[:0]
 	q.incoming = q.incoming[:0]
+	q.isReordered = q.isReordered || q.hasOlderIncoming
+	q.hasOlderIncoming = false
+	q.roundDeadline, _ = getEarliestLimits(q.jobs)
 	if len(q.jobs) == 0 {
+		q.hasEnded = true
 		c.removeLane(q)
 	}
 	return len(q.jobs) > 0

@@ -79,7 +79,8 @@ type Transaction struct {
 	TimeBounds wire.TimeBounds
 	// Lock, unless nil, makes the call lock its keys. The outcome then has the reservation.
 	Lock *LockRequest
-	// Reservation, unless nil, includes the first key of a transaction that writes. The commit releases it.
+	// Reservation, unless nil, includes the first key of a transaction that writes, unless that has a CommitSender.
+	// The commit releases it.
 	// A read passes the writers that wait for it, and releases it only if it meets the lock of an older transaction.
 	Reservation *Reservation
 	// IsLookup makes the call only read the record of IdempotencyKey. Without one, it fails as not applied.

@@ -103,9 +103,10 @@ func (c *call) reportReservation(reservation *Reservation) {
 	c.callback(c.token, &c.outcome, nil)
 }
 
-// replacesLocks reports whether c writes under exclusive locks. It then has one attempt, with their ID.
+// replacesLocks reports whether c writes under exclusive locks. It then has one attempt, with their ID. For a call with
+// a commit sender, whose anchor is another key, they are a mere reservation.
 func (c *call) replacesLocks() bool {
-	return c.reservation != nil && c.reservation.isExclusive && !c.isReadOnly
+	return c.reservation != nil && c.reservation.isExclusive && !c.isReadOnly && c.commitSender == nil
 }
 
 // submitUnderLocks starts c, for which replacesLocks is true.

@@ -183,8 +183,22 @@ func TestScriptsWriteTwoHotKeysOnDifferentGroups(t *testing.T) {
 		roundTrip: 5 * time.Millisecond, interval: time.Millisecond, duration: 1500 * time.Millisecond,
 	}
 	var violation error
-	if scripts, _ := sale.run(t, *firstSeed); scripts.failureCount > 0 {
-		violation = fmt.Errorf("scripts: %s", scripts)
+	for seed := *firstSeed; seed < *firstSeed+4 && violation == nil; seed++ { // The load is near the capacity.
+		if scripts, _ := sale.run(t, seed); scripts.failureCount > 0 {
+			violation = fmt.Errorf("scripts: %s", scripts)
+		}
 	}
 	knownbug.ExpectFailure(t, "scripts-on-two-hot-groups", "failed", violation)
+}
+
+// The rounds take turns at the second key, and leave the stock to the transactions.
+func TestScriptsTakeTurnsAtASecondHotKey(t *testing.T) {
+	t.Parallel()
+	sale := mixedSale{
+		source: "redis.call('INCR', KEYS[4]) " + checkoutScript, stock: 1 << 20, keyCount: 600_000,
+		roundTrip: time.Millisecond, interval: time.Millisecond, duration: 1500 * time.Millisecond,
+	}
+	scripts, transactions := sale.run(t, *firstSeed)
+	require.Zero(t, scripts.failureCount+transactions.failureCount)
+	require.Less(t, transactions.getPercentile(50), 20*time.Millisecond)
 }

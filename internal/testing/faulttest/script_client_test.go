@@ -268,7 +268,9 @@ func (s scriptStore) Transact(
 func (s scriptStore) TransactThrough(
 	operations []wire.Operation, wrap func(combiner.Sender) combiner.Sender, deadline time.Duration,
 ) (combiner.Outcome, error) {
-	transaction := coordinator.Transaction{Operations: operations, CommitSender: wrap(s.client.engine)}
+	transaction := coordinator.Transaction{
+		Operations: operations, CommitSender: wrap(s.client.engine), Reservation: s.reservation,
+	}
 	outcome, _, err := s.run(&transaction, deadline)
 	return outcome, err
 }

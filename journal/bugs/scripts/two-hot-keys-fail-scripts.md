@@ -5,5 +5,29 @@
 - **Symptom.** Half of the calls failed on release 0.3.0, and 2% in the latest run. Release 0.2.0 fails almost none.
 - **Cause.** Only the anchor is evaluated at the leader. The total is prepared on the condition of its revision, so the gateways' rounds fail each
   other, and delegation delays the reservation that would end that.
-- **Status.** Open. A possible fix: keep a round in the gateway, with one reservation of both keys, once a prepared key has failed its runs.
-- **Test.** `TestScriptsWriteTwoHotKeysOnDifferentGroups`, marked as expected to fail. The known issues list it as `scripts-on-two-hot-groups`.
+- **Fix.** After two lost races for a listed key within a second, a gateway's rounds lock that key before they run, in one queue. The prepare takes the place of the lock, and
+  keeps its condition, so the lock only orders the rounds. The stock is still evaluated at its leader, and never locked.
+- **Result.** The first case fails none of 5,526 scripts, at 553 a second (measured, one run on four busy cores). Failed scripts beside as many transactions on the stock
+  (simulated: three gateways, a timeout of 1 s, seeds 1 to 5):
+
+  | Round trip; scripts a second | Before | After |
+  | --- | --- | --- |
+  | 1 ms; 1,000 | 61 to 91% | 0 |
+  | 4 ms; 750 | 63 to 90% | 0 to 0.6% |
+  | 5 ms; 1,000 | 68 to 92% | 0 to 6% |
+  | 10 ms; 300 | 59 to 92% | 0 in three seeds, 0.7% and 31% |
+  | 20 ms; 150 | 89 to 90% | 11 to 29% |
+
+- **What failed on the way** (simulated).
+
+  | Form | Outcome |
+  | --- | --- |
+  | Each lane locks the key | Lanes of one script each took a turn: 32 to 37% failed at 5 ms |
+  | Load the key, run, lock and run again | The load waited for the turns of all gateways too, and was then taken for a stalled group |
+  | Halve the round after a lost race for a seat | That gateway fell behind, because a short round takes a whole turn |
+  | Keep a script that has expired during the wait | Its round was dropped, and so was each later one: up to 96% failed at 20 ms |
+
+- **Status.** Open in part, as `scripts-on-two-hot-groups`. A turn takes 8 to 12 round trips for at most 128 keys, so the rate is bounded, and each gateway waits for all others. The lanes that had
+  begun before the first lock each take a turn. Scripts whose other writes depend on the stock are unchanged: at 100 a second, a dependent key fails up to 11% at 4 ms and 25 to 44% at 10 ms,
+  and a dependent value up to 6% at 10 ms. An exclusive lock of the stock, in place of the shared reservation, might serve those; it was not tried.
+- **Tests.** `TestScriptsTakeTurnsAtASecondHotKey`. `TestScriptsWriteTwoHotKeysOnDifferentGroups` is marked as expected to fail.
