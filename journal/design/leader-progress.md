@@ -20,6 +20,16 @@ The leader's oldest uncommitted entry is late if it is 200 ms old, a quorum of f
 **Failed attempt.** At first any backlog counted. `TestDisturbanceCausesNoElection` delays every leader's appends by 3 s, and had an election for one entry of a few bytes.
 A backlog below 512 bytes travels like a heartbeat, so it is now left to the comparison of round trips.
 
+## A slow link behind admission
+
+That rule missed small writes. With 30,000 puts/s and a link of 30 Mbit/s, admission kept commits below 20 ms and shed three quarters of the load, and the leader stayed (measured).
+
+**Failed attempt:** to compare the latency of the fastest commit of each tick, from 20 ms on. Admission removes exactly that latency, and a probe itself took 7 to 18 ms.
+
+So a leader that sheds, uses under half a core and mostly waits for commits compares rates: it is late if a quorum of followers syncs and sends three times faster. The same case then served
+the whole load again after 2 s (measured, one run). At 100 Mbit/s, on cores shared with a second cluster, it did not hand over: probes showed only 55 to 210 Mbit/s there.
+**A probe starts on an idle connection, so it understates a fast link,** and a leader's link above about a third of what it shows is not noticed.
+
 ## Options for late reads
 
 A follower serves no reads. A probe of its disk would need random uncached blocks from the engine, and a burst long enough to exhaust a throttle's allowance. That was not built.
@@ -45,6 +55,6 @@ The old leader does not campaign for 3 s, so that the other follower wins if its
 ## Cost
 
 - A handover takes about 2 s from the fault (simulated). Its uncommitted entries are discarded, and their clients repeat them.
-- While commits are late, the leader sends a query to each follower at each tick, and each follower's probes take about a twentieth of the time on its link.
+- While commits are late, the leader sends a query to each follower at each tick, and each follower's probes take about a tenth of the time on its link.
 - Cold reads that overload equal disks by 300 ms cause one needless handover, and another each time an avoidance ends.
-- Three fields of `PeerReport`. Leaders request probes from cluster version 5 on.
+- Four fields of `PeerReport`. Leaders request probes from cluster version 5 on.

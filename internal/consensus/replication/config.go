@@ -73,6 +73,9 @@ type Config struct {
 	// CanProbeLinks reports whether all members measure their links for a leader whose commits are late. It may be nil,
 	// and must not block.
 	CanProbeLinks func() bool
+	// CountShedOperations returns the number of operations that the caller has refused as an overload. It may be nil,
+	// and must not block.
+	CountShedOperations func() uint64
 	// GetReadProgress shows a leader whose reads are slow or fail. It may be nil, and must not block.
 	GetReadProgress func() ReadProgress
 	// IsDiskImpaired reports whether the state machine's disk is full or failing, so that another

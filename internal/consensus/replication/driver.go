@@ -221,6 +221,7 @@ func (r *Replica) dispatchReady() {
 		if ready.HasRoleChanged {
 			r.handleRoleChange()
 		}
+		r.health.commits.latency.observeLog()
 		if ready.HasVoted {
 			r.campaigner.handleVote()
 		}

@@ -62,6 +62,7 @@ type testNode struct {
 	freeBytes     uint64
 	totalBytes    uint64
 	syncLatency   time.Duration
+	shedCount     uint64
 	readProgress  ReadProgress
 	source        ProposalSource
 
@@ -168,6 +169,7 @@ func (n *testNode) newConfig() Config {
 		GetMaxStateSize: func() int64 { return n.maxStateBytes }, IsDiskExhausted: func() bool { return n.isDiskExhausted },
 		DelaysDeletes:        func() bool { return n.delaysDeletes },
 		CanProbeLinks:        func() bool { return true },
+		CountShedOperations:  func() uint64 { return n.shedCount },
 		GetReadProgress:      func() ReadProgress { return n.readProgress },
 		CanDelegateSnapshots: func() bool { return n.group.canDelegateSnapshots },
 	}

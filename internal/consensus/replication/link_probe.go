@@ -12,9 +12,9 @@ const (
 	linkProbeBytes = 256 << 10
 	// The next probe starts after linkProbeGapFactor times the duration of the last one, within these bounds. So probes
 	// take a small share of a link that is saturated already.
-	linkProbeGapFactor = 20
+	linkProbeGapFactor = 10
 	minLinkProbeGap    = 500 * time.Millisecond
-	maxLinkProbeGap    = 10 * time.Second
+	maxLinkProbeGap    = 3 * time.Second
 	// linkProbeRetention is how long a result counts after the next probe was due.
 	linkProbeRetention = time.Second
 )

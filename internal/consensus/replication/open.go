@@ -119,7 +119,8 @@ func newReplica(c *core, state wal.State, nonce uint64) *Replica {
 	r.retention = &logRetention{core: c, peers: r.peers, writer: r.writer}
 	r.health = &health{
 		core: c, peers: r.peers, writer: r.writer, applier: r.applier, reach: r.reach, starvation: r.starvation,
-		commits: &commitMonitor{core: c, peers: r.peers}, reads: &readMonitor{core: c, peers: r.peers, applier: r.applier},
+		commits: &commitMonitor{core: c, peers: r.peers, starvation: r.starvation, latency: &commitLatencyMeter{core: c}},
+		reads:   &readMonitor{core: c, peers: r.peers, applier: r.applier},
 	}
 	r.reconfigurer = &reconfigurer{core: c, peers: r.peers, reads: r.reads, writer: r.writer, sender: r.sender}
 	r.campaigner = &campaigner{

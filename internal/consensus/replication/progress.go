@@ -17,6 +17,11 @@ const (
 	lateCommitRatio = 3
 	// A backlog below minBacklogBytes fits one packet on any path, like a heartbeat, so reachMonitor judges its delay.
 	minBacklogBytes = 512
+	// Admission keeps the backlog on a slow link short, and sheds the rest. For shedTicks after it has shed, commits are
+	// therefore late too if they take minLinkLatency and minLinkBytes on average, at a third of the followers' rate.
+	shedTicks      = 10
+	minLinkLatency = 5 * time.Millisecond
+	minLinkBytes   = 4 << 10
 	// A read, or the state machine, is late after lateReadTicks.
 	lateReadTicks = 3
 	// A leader is slow once its work has been late in slowLeaderTicks more ticks than not. It is blocked if its
@@ -69,10 +74,16 @@ type logMark struct {
 	lastIndex, commitIndex uint64
 }
 
+func (c *core) getBacklogBytes(mark logMark) int64 {
+	return c.storage.EndBytes(mark.lastIndex) - c.storage.EndBytes(mark.commitIndex)
+}
+
 // commitMonitor judges whether this leader's links delay its commits, while those between its followers would not.
 type commitMonitor struct {
 	*core
-	peers *peerSet
+	peers      *peerSet
+	starvation *starvationMeter
+	latency    *commitLatencyMeter
 	// sendQuery asks a follower for its last index and its linkProber's result.
 	sendQuery func(follower *peer, requestsProbe bool)
 
@@ -80,11 +91,16 @@ type commitMonitor struct {
 	// marks has those whose lastIndex is not committed, oldest first.
 	marks           []logMark
 	tickCommitIndex uint64
+	rateVerdict     commitVerdict
+	// shedCount is the last result of Config.CountShedOperations, which changed shedTicks before shedEndTick.
+	shedCount   uint64
+	shedEndTick int64
 }
 
 func (m *commitMonitor) reset() {
 	m.delay = delayMeter{}
 	m.marks = nil
+	m.rateVerdict = commitsTimely
 }
 
 func (m *commitMonitor) tick() {
@@ -96,17 +112,40 @@ func (m *commitMonitor) tick() {
 	m.marks = slices.DeleteFunc(m.marks, func(mark logMark) bool { return mark.lastIndex <= current.commitIndex })
 	hasProgress := len(m.marks) == 0 || current.commitIndex != m.tickCommitIndex
 	m.tickCommitIndex = current.commitIndex
-	m.delay.recordTick(m.core, len(m.marks) > 0 && m.compareWithFollowers(m.marks[0]), hasProgress)
+	m.rateVerdict = m.judgeRate()
+	verdict := m.rateVerdict
+	if len(m.marks) > 0 {
+		verdict = max(verdict, m.judgeAge(m.marks[0]))
+	}
+	m.delay.recordTick(m.core, verdict == commitsLate, hasProgress)
+	for _, id := range m.membership.Voters {
+		if verdict >= commitsDelayed && m.peers.isHealthy(id) {
+			m.sendQuery(m.peers.find(id), verdict >= commitsAwaitLinks)
+		}
+	}
 	if current.lastIndex > current.commitIndex && len(m.marks) < maxLogMarkCount {
 		m.marks = append(m.marks, current)
 	}
 }
 
-// compareWithFollowers reports whether the entries up to oldest are late, and sends the queries for the next tick.
-func (m *commitMonitor) compareWithFollowers(oldest logMark) (isLate bool) {
+// commitVerdict is the result of one tick. Each value includes the lower ones.
+type commitVerdict int
+
+const (
+	commitsTimely commitVerdict = iota
+	// commitsDelayed needs the followers' reports.
+	commitsDelayed
+	// commitsAwaitLinks is a delay that their disks do not explain. It needs their probes.
+	commitsAwaitLinks
+	// commitsLate is one that a follower would not have.
+	commitsLate
+)
+
+// judgeAge judges the entries up to oldest, which are not committed.
+func (m *commitMonitor) judgeAge(oldest logMark) commitVerdict {
 	ageTicks := m.tickCount - oldest.tick - int64(m.networkDelay/timing.RaftTick)
 	if ageTicks < lateCommitTicks-1 || m.storage.getBytesAfter(m.raft.CommitIndex) < minBacklogBytes {
-		return false
+		return commitsTimely
 	}
 	progress := m.raft.CollectProgress()
 	// A follower that has not acknowledged what it had received a tick ago waits for its own disk.
@@ -117,20 +156,62 @@ func (m *commitMonitor) compareWithFollowers(oldest logMark) (isLate bool) {
 		received := getReportedLog(m.peers.find(id).lastReply)
 		return received.Term != m.raft.Term || received.Index <= progress[id].Match
 	}
-	isQuorumWaiting := ageTicks >= lateCommitTicks && membership.IsQuorum(m.membership, waitsForLeader)
-	for _, id := range m.membership.Voters {
-		if m.peers.isHealthy(id) {
-			m.sendQuery(m.peers.find(id), isQuorumWaiting)
+	if ageTicks < lateCommitTicks || !membership.IsQuorum(m.membership, waitsForLeader) {
+		return commitsDelayed
+	}
+	maxTime := time.Duration(ageTicks) * timing.RaftTick / lateCommitRatio
+	backlogBytes := m.getBacklogBytes(oldest)
+	if m.peers.hasHealthyVoter(func(voter *peer) bool { return m.canSendWithin(voter, 1, backlogBytes, maxTime) }) {
+		return commitsLate
+	}
+	return commitsAwaitLinks
+}
+
+// judgeRate judges the entries that were committed during the last tick, if this leader sheds load although it mostly
+// waits for them. Such short waits are also common on a busy host, so a whole quorum must be faster.
+func (m *commitMonitor) judgeRate() commitVerdict {
+	totals, isCPUBusy := m.latency.takeTotals()
+	if m.config.CountShedOperations != nil {
+		if count := m.config.CountShedOperations(); count != m.shedCount {
+			m.shedCount = count
+			m.shedEndTick = m.tickCount + shedTicks
 		}
 	}
-	// A successor would send the same backlog to each other voter.
-	backlogBytes := m.storage.EndBytes(oldest.lastIndex) - m.storage.EndBytes(oldest.commitIndex)
-	probeCount := 1 + float64(backlogBytes)*float64(len(m.membership.Voters)-1)/linkProbeBytes
-	age := time.Duration(ageTicks) * timing.RaftTick
-	return isQuorumWaiting && m.peers.hasHealthyVoter(func(voter *peer) bool {
-		probeMicroseconds := float64(voter.lastReply.GetLinkProbeUs())
-		return probeMicroseconds > 0 && lateCommitRatio*probeCount*probeMicroseconds < float64(age.Microseconds())
-	})
+	if m.tickCount >= m.shedEndTick || isCPUBusy || m.starvation.isStarved {
+		return commitsTimely
+	}
+	if totals.count == 0 { // The timed entry takes longer than a tick, so the last verdict stands.
+		if m.latency.timed.lastIndex == 0 {
+			return commitsTimely
+		}
+		return m.rateVerdict
+	}
+	meanLatency := totals.latency / time.Duration(totals.count)
+	if totals.latency < timing.RaftTick/2 || meanLatency < minLinkLatency+addJitterMargin(m.networkDelay) ||
+		totals.bytes < minLinkBytes*totals.count {
+		return commitsTimely
+	}
+	hasFastDisk := func(id uint64) bool {
+		maxMicroseconds := uint64(meanLatency.Microseconds() / lateCommitRatio)
+		return m.peers.isHealthy(id) && m.peers.find(id).lastReply.GetSyncLatencyUs() < maxMicroseconds
+	}
+	if !membership.IsQuorum(m.membership, hasFastDisk) {
+		return commitsDelayed
+	}
+	if !membership.IsQuorum(m.membership, func(id uint64) bool {
+		return hasFastDisk(id) && m.canSendWithin(m.peers.find(id), 0, totals.bytes, totals.latency/lateCommitRatio)
+	}) {
+		return commitsAwaitLinks
+	}
+	return commitsLate
+}
+
+// canSendWithin reports whether voter, as the leader, would send size bytes to each other voter within maxTime. It adds
+// the time of marginCount probes.
+func (m *commitMonitor) canSendWithin(voter *peer, marginCount float64, size int64, maxTime time.Duration) bool {
+	probeCount := marginCount + float64(size)*float64(len(m.membership.Voters)-1)/linkProbeBytes
+	probeMicroseconds := float64(voter.lastReply.GetLinkProbeUs())
+	return probeMicroseconds > 0 && probeCount*probeMicroseconds < float64(maxTime.Microseconds())
 }
 
 // ReadProgress describes the reads of the state machine that have passed their barrier.

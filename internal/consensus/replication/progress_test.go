@@ -207,6 +207,39 @@ func TestLateCommitsCauseNoHandoverUnlessAFollowerWouldBeFaster(t *testing.T) {
 	}
 }
 
+// Admission keeps so little in flight that no entry waits for a tick.
+func TestLeaderThatShedsBecauseOfItsSlowLinkHandsOver(t *testing.T) {
+	t.Parallel()
+	const bytesPerSecond, size = 1_250_000, 14_000
+	for name, test := range map[string]struct {
+		isShedding, areAllLinksSlow bool
+		followerSyncLatency         time.Duration
+		expectedCount               int
+	}{
+		"its link is slow":          {isShedding: true, expectedCount: 1},
+		"it sheds nothing":          {},
+		"all links are slow":        {isShedding: true, areAllLinksSlow: true},
+		"the followers sync slowly": {isShedding: true, followerSyncLatency: 30 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			g := newGroup(t, 1, 3, Limits{})
+			leader, followers := g.getRoles()
+			for _, follower := range followers {
+				follower.syncLatency += test.followerSyncLatency
+			}
+			if test.followerSyncLatency == 0 {
+				g.limitLinks(func(name string) bool { return test.areAllLinksSlow || name == leader.getName() }, bytesPerSecond)
+			}
+			require.Equal(t, test.expectedCount, g.countLeaderChanges(10*time.Second, 2, size, func() {
+				if test.isShedding {
+					leader.shedCount++
+				}
+			}))
+		})
+	}
+}
+
 func TestLeaderWhoseReadsAreLateHandsOver(t *testing.T) {
 	t.Parallel()
 	delayReads := func(delay time.Duration) func(*testNode) {

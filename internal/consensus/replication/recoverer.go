@@ -74,6 +74,7 @@ func (r *recoverer) sendReply(conn transport.Conn, to, nonce uint64, admission p
 		report.PaceSignal = uint32(r.config.Pacer.GetSignal())
 	}
 	report.LinkProbeUs = uint64(r.linkProber.getQuorumDuration().Microseconds())
+	report.SyncLatencyUs = uint64(r.writer.getLatency(r.now()).Microseconds())
 	report.ListedIds = r.recovery.GetListedIDs()
 	if r.newestMembership.Index > 0 {
 		report.Membership = r.newestMembership

@@ -98,6 +98,7 @@ func openReplica(n *Node, stored identity.Identity) (*replica, error) {
 		GetMinStateSize:      r.store.GetMinSnapshotSize,
 		CanDelegateSnapshots: func() bool { return version.TableSnapshots.IsEnabled(r.store.Settings().ClusterVersion) },
 		CanProbeLinks:        func() bool { return version.LinkProbes.IsEnabled(r.store.Settings().ClusterVersion) },
+		CountShedOperations:  func() uint64 { return r.data.GetStats().Refused[wire.StatusOverloaded] },
 		GetReadProgress:      r.data.GetReadProgress,
 		GetMaxStateSize:      r.store.GetMaxStateSize,
 		GetMaxWriteRate:      r.store.GetMaxWriteRate,

@@ -242,7 +242,9 @@ type PeerReport struct {
 	// Zeros that make a query such a probe.
 	Padding []byte `protobuf:"bytes,33,opt,name=padding,proto3" json:"padding,omitempty"`
 	// The time in which a recent probe reached a quorum without the leader, or zero. Only in replies.
-	LinkProbeUs   uint64 `protobuf:"varint,34,opt,name=link_probe_us,json=linkProbeUs,proto3" json:"link_probe_us,omitempty"`
+	LinkProbeUs uint64 `protobuf:"varint,34,opt,name=link_probe_us,json=linkProbeUs,proto3" json:"link_probe_us,omitempty"`
+	// The time of the sender's recent log writes. Only in replies.
+	SyncLatencyUs uint64 `protobuf:"varint,35,opt,name=sync_latency_us,json=syncLatencyUs,proto3" json:"sync_latency_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -438,6 +440,13 @@ func (x *PeerReport) GetLinkProbeUs() uint64 {
 	return 0
 }
 
+func (x *PeerReport) GetSyncLatencyUs() uint64 {
+	if x != nil {
+		return x.SyncLatencyUs
+	}
+	return 0
+}
+
 // Asks a follower to send a snapshot in its leader's place.
 type SnapshotRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -625,7 +634,7 @@ const file_replication_proto_rawDesc = "" +
 	"\n" +
 	"demoted_id\x18\t \x01(\x04R\tdemotedId\x12#\n" +
 	"\rabandoned_ids\x18\n" +
-	" \x03(\x04R\fabandonedIds\"\x96\a\n" +
+	" \x03(\x04R\fabandonedIds\"\xbe\a\n" +
 	"\n" +
 	"PeerReport\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x18\n" +
@@ -659,7 +668,8 @@ const file_replication_proto_rawDesc = "" +
 	"\x10snapshot_request\x18\x1f \x01(\v2\x1c.hollowbrook.SnapshotRequestR\x0fsnapshotRequest\x12.\n" +
 	"\x13requests_link_probe\x18  \x01(\bR\x11requestsLinkProbe\x12\x18\n" +
 	"\apadding\x18! \x01(\fR\apadding\x12\"\n" +
-	"\rlink_probe_us\x18\" \x01(\x04R\vlinkProbeUs\"A\n" +
+	"\rlink_probe_us\x18\" \x01(\x04R\vlinkProbeUs\x12&\n" +
+	"\x0fsync_latency_us\x18# \x01(\x04R\rsyncLatencyUs\"A\n" +
 	"\tAdmission\x12\f\n" +
 	"\bADMITTED\x10\x00\x12\v\n" +
 	"\aPENDING\x10\x01\x12\v\n" +
