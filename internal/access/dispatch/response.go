@@ -110,10 +110,14 @@ func (p *peer) handleResponse(response *wire.Response, summary *frameSummary) er
 			c = ownSession.findCall(result.Sequence)
 		case response.Session == p.probeSession:
 			p.handleProbeResult(result.Status, response.Leader)
+			continue
 		default:
 			c = e.forwarded.find(response.Session, result.Sequence, p)
 		}
 		switch {
+		case c == nil && result.Status == wire.StatusNotLeader: // On a slow link, every call may have expired by now.
+			summary.hasLostLeadership = true
+			summary.leaderHint = response.Leader
 		case c == nil:
 		case result.Status == wire.StatusUnknown && p.shouldAwaitFirstAttempt(c):
 		case result.Status.IsFinal():

@@ -7,4 +7,7 @@
   its successor has caught up over that link.
 - **Fix.** The same as for lost packets: the followers [measure the links between them](../../design/leader-progress.md), which tells a slow link from a load that any link would queue.
   In the original case no write failed in the last 15 s (measured).
-- **Tests.** `TestLeaderWhoseSlowLinkIsSaturatedHandsOver`, and `TestLateCommitsCauseNoHandoverUnlessAFollowerWouldBeFaster` for the opposite.
+- **A second cause, in the client.** With a queue of 60 KB, 8 of 21 runs still failed over a tenth of their writes 10 s after the fault. The gateway kept using the former leader:
+  its frames advanced, so it probed no other replica, and each refusal was for a call that had expired, so it was ignored. Such a refusal now starts the search too, and 12 of 12 runs passed (measured).
+- **Tests.** `TestRefusalOfAnExpiredCallEndsTheUseOfAFormerLeader`, `TestLeaderThatShedsBecauseOfItsSlowLinkHandsOver`,
+  `TestLeaderWhoseSlowLinkIsSaturatedHandsOver`, and `TestLateCommitsCauseNoHandoverUnlessAFollowerWouldBeFaster` for the opposite.
