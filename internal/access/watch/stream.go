@@ -239,11 +239,11 @@ func (s *Stream) takeAnswer(request *pb.ReadChangesRequest, response *pb.ReadCha
 			return
 		}
 		s.delays.recordEvent(event.Stamp, blockStamp, s.cursor)
+		s.highestStamp = max(s.highestStamp, event.Stamp)
 		if event.Stamp <= s.horizon {
 			s.pending = append(s.pending, *event)
 			s.pendingBytes += getEventSize(event)
 			s.lowestStamp = min(s.lowestStamp, event.Stamp)
-			s.highestStamp = max(s.highestStamp, event.Stamp)
 		}
 	})
 }

@@ -12,6 +12,6 @@
   - Each answer visited all pieces. Pollers now keep their progress, and waiting answers share one pass.
   - A request had all pieces of its group, and could exceed a frame. It now has at most 512 KiB.
   - A stream located its span again after the search for the present had done so.
-- **Result.** With 50,000 routes that alternate between two groups, `SUBSCRIBE` took 0.7 to 0.9 s and `FEED.READ` 0.8 to 1.1 s (measured, with the cluster
-  and other tests on four cores, and before the last item). Each `FEED.READ` still costs time in proportion to the routes of its prefix.
+- **Result.** With 50,000 routes that alternate between two groups, `SUBSCRIBE` took 0.5 to 0.7 s and `FEED.READ` 0.5 to 0.6 s (measured, with the cluster
+  on four cores). Each `FEED.READ` still costs time in proportion to the routes of its prefix.
 - **Tests.** Those in `internal/access/watch/reader_test.go`, and `TestTruncatedLocationNamesNoGroupForItsRest`.
