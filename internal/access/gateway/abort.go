@@ -46,6 +46,8 @@ type abort struct {
 	// whose backlogStart is outputStart.
 	writeStart, outputStart time.Duration
 	outputSize              int
+	// linkRate is the rate that waitForLinkRate has measured for that pipeline, in bytes per second, or 0.
+	linkRate float64
 }
 
 func (a *abort) isStarted() bool { return a.connection.rawSocket.isDiscarding.Load() }
@@ -102,7 +104,7 @@ func (a *abort) isWriteAboutToRepeat() bool {
 		timerStart = c.backlog.getSilenceStart()
 	}
 	now := a.server.platform.Monotonic()
-	return a.writeStart == c.arrivals.backlogStart && now >= timerStart+c.library.callTimeout-abortMargin &&
+	return a.writeStart == a.outputStart && now >= timerStart+c.library.callTimeout-abortMargin &&
 		now > c.backlog.getEarliestExpiry()
 }
 
@@ -129,24 +131,26 @@ func (a *abort) countOutput(size int) {
 	} else {
 		a.refusalSize = 0
 	}
-	a.resetEarlierOutput()
 	if a.writeStart == a.outputStart {
 		a.waitForAcknowledgement()
+		a.waitForLinkRate(size)
 	}
 	a.outputSize += size
 }
 
+// resetEarlierOutput follows each read. The backlog restarts before its last replies are written, but those still
+// belong to the same pipeline.
 func (a *abort) resetEarlierOutput() {
 	if backlogStart := a.connection.arrivals.backlogStart; a.outputStart != backlogStart {
 		a.outputStart = backlogStart
 		a.outputSize = 0
+		a.linkRate = 0
 	}
 }
 
 // admitWriteCommand precedes each command that a resend would apply again, and reports whether it may run. The first
 // of a pipeline waits for the output of the earlier reads, which its reply cannot overtake.
 func (a *abort) admitWriteCommand() bool {
-	a.resetEarlierOutput()
 	if a.writeStart == a.outputStart {
 		return true
 	}

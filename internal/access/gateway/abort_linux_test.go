@@ -95,7 +95,7 @@ func TestPipelineOfABusyConnectionWaitsForAcknowledgement(t *testing.T) {
 	require.True(t, isAbortedAfter(10))
 }
 
-// The link's rate is unknown before the first large reply, and abortLine cannot interrupt one.
+// The link's rate is unknown before the first large reply, because go-redis 8 accepts no padding.
 func TestLateLargeReplyCausesNoResend(t *testing.T) {
 	c := receiveOldPipeline(t, "incr", 1500*time.Millisecond)
 	c.abort.countOutput(1 << 20)

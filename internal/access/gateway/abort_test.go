@@ -306,7 +306,9 @@ func TestOldGoRedisIsRecognizedAfterItsFirstCommand(t *testing.T) {
 		"uppercase client":         {uppercase, uppercase, false},
 		"late in a bulk load":      {uppercase, strings.Repeat(uppercase, defaultBufferSize) + lowercase, false},
 		"handshake of another":     {encodeCommands([]string{"SELECT", "0"}), lowercase, false},
-		"opt-out with PING":        {encodeCommands([]string{"PING"}), lowercase, false},
+		"name of another":          {encodeCommands([]string{"CLIENT", "SETNAME", "a"}), lowercase, false},
+		"Do with PING":             {encodeCommands([]string{"PING"}), lowercase, true},
+		"Do with CLIENT":           {encodeCommands([]string{"CLIENT", "ID"}), lowercase, true},
 		"name after first command": {uppercase + "CLIENT SETINFO LIB-NAME ioredis\r\n", lowercase, false},
 		"inline commands":          {uppercase, "ping\r\n", false},
 	} {

@@ -74,6 +74,7 @@ func (l *backlog) recordRead(size int, socketDelay time.Duration) {
 			l.connection.arrivals.backlogStart -= socketDelay
 		}
 	}
+	l.connection.abort.resetEarlierOutput()
 }
 
 func (l *backlog) recordBurst(size int) {

@@ -41,6 +41,8 @@ type clientProfile struct {
 	mayHaveShortTimeout bool
 	// stopsAtAbort is set if abortLine ends its call without a resend.
 	stopsAtAbort bool
+	// skipsAttributes is set if it ignores an attribute of RESP3 before any reply or element.
+	skipsAttributes bool
 	// isMultiplexed is set if it sends without waiting, and resends no answered command.
 	isMultiplexed bool
 	// waitsForReplies is set if it starts no pipeline before it has all replies, so that its input always ends.
@@ -80,15 +82,15 @@ var clientProfiles = []struct {
 }{
 	{name: "go-redis", endVersion: libraryVersion{9, 12}, profile: clientProfile{
 		callTimeout: oldGoRedisTimeout, pipelineLimit: oldGoRedisPipelineLimit,
-		burstSize: defaultBufferSize, resendsByFirstReply: true, stopsAtAbort: true,
+		burstSize: defaultBufferSize, resendsByFirstReply: true, stopsAtAbort: true, skipsAttributes: true,
 	}},
 	{name: "go-redis", endVersion: libraryVersion{9, 22}, profile: clientProfile{
 		callTimeout: oldGoRedisTimeout, pipelineLimit: oldGoRedisPipelineLimit,
-		burstSize: maxBurstSize, resendsByFirstReply: true, stopsAtAbort: true,
+		burstSize: maxBurstSize, resendsByFirstReply: true, stopsAtAbort: true, skipsAttributes: true,
 	}},
 	{name: "go-redis", profile: clientProfile{
 		callTimeout: goRedisTimeout, pipelineLimit: maxPipelineLimit,
-		burstSize: maxBurstSize, resendsByFirstReply: true, stopsAtAbort: true,
+		burstSize: maxBurstSize, resendsByFirstReply: true, stopsAtAbort: true, skipsAttributes: true,
 	}},
 	{name: unnamedGoRedis, profile: clientProfile{
 		callTimeout: oldGoRedisTimeout, pipelineLimit: oldGoRedisPipelineLimit,
@@ -178,14 +180,20 @@ func (l *library) recordCommand(arguments [][]byte, isInline bool, pipelineOffse
 		l.name = unnamedGoRedis
 		l.isDecided = true
 	default:
-		l.mayBeGoRedis = !isInline && !slices.Contains(handshakeCommands, name)
+		l.mayBeGoRedis = !isInline && !isHandshakeCommand(arguments)
 		l.isDecided = true
 	}
 	l.selectProfile()
 }
 
-// handshakeCommands are the first commands that show another library than go-redis 8.
-var handshakeCommands = []string{"HELLO", "AUTH", "SELECT", "CLIENT", "PING"}
+// isHandshakeCommand reports whether a first command shows another library than go-redis 8. It changes the state of its
+// connection, so no application sends it to a pool.
+func isHandshakeCommand(arguments [][]byte) bool {
+	if string(arguments[0]) == "CLIENT" && len(arguments) > 1 {
+		return slices.Contains([]string{"setname", "setinfo"}, getName(arguments[1]))
+	}
+	return slices.Contains([]string{"HELLO", "AUTH", "SELECT"}, string(arguments[0]))
+}
 
 // mayBeIORedis reports whether the client may send each script only once on a connection, whatever the replies.
 func (l *library) mayBeIORedis() bool {

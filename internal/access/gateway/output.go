@@ -19,6 +19,15 @@ type output struct {
 
 func (o *output) getRetainedBytes() int { return o.chunkBytes + cap(o.Buffer) }
 
+// getSize returns the number of bytes to write.
+func (o *output) getSize() int {
+	size := len(o.Buffer)
+	for _, chunk := range o.chunks {
+		size += len(chunk)
+	}
+	return size
+}
+
 func (o *output) isEmpty() bool { return len(o.Buffer) == 0 && len(o.chunks) == 0 }
 
 // endChunk turns the buffer into a chunk.

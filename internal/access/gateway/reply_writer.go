@@ -48,7 +48,7 @@ func (w *replyWriter) limitOutput() {
 func (w *replyWriter) writeOutput() {
 	c := w.connection
 	o := &c.output
-	size := len(o.Buffer) + o.chunkBytes
+	size := o.getSize()
 	if size == 0 && !c.rawSocket.hasUnsent.Load() && !c.abort.isStarted() {
 		return
 	}

@@ -4,6 +4,7 @@
 - **Symptom.** A pooled connection began with `Info(ctx, "server")`, or with `Do(ctx, "INCREX", ...)`. A later pipeline of over 3 s on it was resent, and applied again.
 - **Cause.** Only the first command decided the library.
 - **Fix.** An `info` with a section is no ready check of ioredis. And after an uppercase first command that is no handshake, a lowercase array in the first 4 KiB of any pipeline shows go-redis.
+- **Second fix.** An uppercase `PING`, or a `CLIENT` other than `SETNAME` and `SETINFO`, no longer counts as a handshake, because an application may send those to its pool. `SELECT 0` replaces `PING` as the way to avoid the limit.
 - **Cost.** Another client without a handshake that mixes the cases of its names gets the limit of 2 s. A lowercase name later in a bulk load does not count.
 - **What remains.** Uppercase `Do`s alone are the bytes of `redis-cli --pipe` and redis-py 4, and a bare `Info` followed by typed commands is those of ioredis 5.6. These need no limit, and a limit fails their long pipelines.
 
@@ -11,6 +12,8 @@
 | --- | --- |
 | Notice the close after 3 s, and refuse the resend | That is the removed mechanism: one connection's outcome depends on another's |
 | A reply that only the parser of go-redis 8 rejects | Pushes and attributes also fail the other parsers of RESP2, and a changed status or integer changes their results |
+| Let the first bare `info` report `loading:00`, after which only ioredis repeats it | From reading alone: a health check that compares that field would fail, and go-redis may call `Info` twice |
+| Close the connection after a bare `info`, so that the pool replaces it | ioredis would reconnect for ever |
 | The 4 KiB of its writes | The kernel joins segments, and a proxy divides them anew |
 
 The tests are `TestOldGoRedisIsRecognizedAfterItsFirstCommand`, and `TestOldGoRedisWithAnUppercaseFirstCommandHasAPipelineLimit` for the rest.

@@ -10,6 +10,5 @@
 - **Options.** Waiting only before refusals missed the second case. A fixed limit for the send buffer would limit every long link to 192 KiB for each round trip.
   The estimate from the input stays, because a proxy acknowledges what it has not delivered.
 - **Cost.** A pipeline whose replies would arrive in the last 0.5 s of its timeout can be aborted. The wait needs Linux.
-- **Open:** `late-reply-causes-resend`. One write cannot be interrupted, and the rate is unknown before the first large one. Aborting before each late large reply would fail them on fast links too.
-  One reply of 1 MB in the second case still applied the pipeline four times. So can the first 128 KiB of refusals below about 1.5 Mbit/s, by calculation.
-- **Test.** `TestOutputWaitsForTheAcknowledgementOfEarlierOutput`, `TestFirstWriteWaitsForTheAcknowledgementOfEarlierReads`, and `TestLateLargeReplyCausesNoResend` for the rest.
+- **Later.** One write cannot be interrupted, and the rate is unknown before the first large one. That is [fixed only for go-redis 9](late-reply-causes-resend.md).
+- **Test.** `TestOutputWaitsForTheAcknowledgementOfEarlierOutput` and `TestFirstWriteWaitsForTheAcknowledgementOfEarlierReads`.

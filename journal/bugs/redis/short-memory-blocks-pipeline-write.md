@@ -10,4 +10,6 @@
 - **Limits.** Any blocked time causes a resend if the transfer alone needs nearly the whole timeout, and the size of the rest is unknown. This is by calculation.
 - **Open:** `other-pipelines-abort-redis-py`: of ten concurrent pipelines of 45 MB from synchronous redis-py, one to four were aborted with the default memory.
   In version 7.4, only `redis.asyncio` sends both `CLIENT SETINFO` before it reads, which might tell the two apart.
+  That was rejected from its source: those are two writes, between which its event loop may run. So only a delay of the first reply could show the synchronous client, and a busy loop would imitate it.
+  Each mistake would turn an abort into up to 11 applications, and each connection would pay the delay. The handshake of version 8 was not available to check.
 - **Test.** `TestPipelineIsAbortedWithoutMemoryForItsWrite`.
