@@ -164,8 +164,11 @@ func runExec(c *connection, _ [][]byte) {
 		isJoinable := len(m.watched) == 0 && m.flags&hasIdempotencyKey == 0
 		c.scope.queueTransaction(m.listKeys(), m.size, isJoinable, func() {
 			c.pipeline.batch.transaction.isIdempotent = m.flags&hasIdempotencyKey != 0
+			listBytes := queuedCommandBytes * len(m.commands) // Otherwise the reply could use their part of the budget.
+			c.pipeline.batch.ownedBytes += listBytes
 			m.queueChecks(c.pipeline.batch)
 			m.runCommands(&c.scope)
+			c.pipeline.batch.ownedBytes -= listBytes
 		})
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/access/budget"
 	"github.com/hollowbrook/hollowbrook/internal/access/combiner"
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 )
 
 // occupyBudget leaves freeBytes of level, until release is called.
@@ -60,6 +61,48 @@ func TestLargeReplyIsRefusedBeforeItsWritesApply(t *testing.T) {
 	require.Regexp(t, "^-ERR not applied: overloaded", reply[:min(len(reply), 200)])
 	release()
 	require.Eventually(t, func() bool { return server.budget.Used() == connectionBytes }, testTimeout, time.Millisecond)
+}
+
+// The reply is smaller than the list of the queued commands, which stays in memory until it is complete.
+func TestReplyOfExecCannotUseTheMemoryOfItsCommands(t *testing.T) {
+	t.Parallel()
+	server, _ := startWithoutCluster(t, Config{MemoryBytes: MinMemoryBytes, Timeout: time.Hour})
+	c, _ := newUnservedConnection(t, server)
+	runCommand(c, [][]byte{[]byte("MULTI")})
+	for range 1000 {
+		runCommand(c, bytes.Fields([]byte("ECHO 0123456789abcdef")))
+	}
+	c.pipeline.batch.literals.Buffer = nil
+	c.settleMemory()
+	defer occupyBudget(server, budget.Large, 4<<10)()
+	runCommand(c, [][]byte{[]byte("EXEC")})
+	require.ErrorIs(t, c.pipeline.batch.transaction.err, errNoMemory)
+}
+
+func TestLargeReplyLeavesLittleGarbage(t *testing.T) {
+	t.Parallel()
+	server, _ := startWithoutCluster(t, Config{})
+	c, _ := newUnservedConnection(t, server)
+	allocatedBytes, capacity := 0, 0
+	for reply := c.reply(); len(reply.Buffer) < 3<<20; {
+		reply.WriteBulk(make([]byte, 4<<10))
+		require.True(t, c.scope.reserveReply(0))
+		if cap(reply.Buffer) != capacity {
+			capacity = cap(reply.Buffer)
+			allocatedBytes += capacity
+		}
+	}
+	require.Less(t, allocatedBytes, 3*capacity)
+	require.GreaterOrEqual(t, server.budget.Used(), capacity-includedBufferBytes)
+}
+
+func TestSmallestGatewayHasMemoryForItsCode(t *testing.T) {
+	const residentCodeBytes = 48 << 20 // Measured on an idle gateway.
+	var violation error
+	if size := GetRuntimeMemoryLimit(MinMemoryBytes) + residentCodeBytes; size > MinMemoryBytes {
+		violation = fmt.Errorf("the runtime's limit and the code have %d MiB", size>>20)
+	}
+	knownbug.ExpectFailure(t, "gateway-exceeds-small-memory", "the code have", violation)
 }
 
 func TestJobReservesItsReplyWhileItRuns(t *testing.T) {

@@ -182,12 +182,12 @@ func TestScriptsWriteTwoHotKeysOnDifferentGroups(t *testing.T) {
 		source: "redis.call('INCR', KEYS[4]) " + checkoutScript, stock: 1 << 20, keyCount: 600_000,
 		roundTrip: 5 * time.Millisecond, interval: time.Millisecond, duration: 1500 * time.Millisecond,
 	}
-	var violation error
-	for seed := *firstSeed; seed < *firstSeed+4 && violation == nil; seed++ { // The load is near the capacity.
+	violation := knownbug.FindViolation(*firstSeed, 4, func(seed uint64) error { // The load is near the capacity.
 		if scripts, _ := sale.run(t, seed); scripts.failureCount > 0 {
-			violation = fmt.Errorf("scripts: %s", scripts)
+			return fmt.Errorf("scripts: %s", scripts)
 		}
-	}
+		return nil
+	})
 	knownbug.ExpectFailure(t, "scripts-on-two-hot-groups", "failed", violation)
 }
 

@@ -20,7 +20,24 @@ The peak resident size in MiB within 10 s, for 2,000 connections that read nothi
 | `COMMAND INFO` with 6,000 names | 564 | 273 | 253 |
 | Two scripts that return 4 MB | 278 | 274 | 257 |
 
-The first two rows still exceed the budget by up to a fifth. The likely cause, not profiled, is garbage: the runtime's limit does not stop allocation while the collector lacks a core.
+The first two rows still exceeded the budget by up to a fifth.
 Some small transactions of another client timed out meanwhile, both before and after; none was refused for memory afterwards.
 `PUBSUB CHANNELS` still collects the names of all gateways before it reserves its reply.
-The first case, at 64 MiB, now reaches 109 MiB. That budget leaves only 16 MiB for the code.
+
+## Garbage
+
+The runtime's limit does not stop allocation, and `append` grows a large buffer by a quarter, before its reservation. So a reply left four times its size as garbage. It now reserves first, and doubles, by at most 2 MiB.
+The list of the queued commands also stays counted while the reply is built. Peak resident sizes in MiB, measured on four busy cores:
+
+| Form | 200 connections, 64 MiB | 2,000 connections, 256 MiB |
+| --- | --- | --- |
+| Before | 109, 110, 109 | 344 |
+| The list stays counted | 109, 103 | 310 |
+| That, and `COMMAND` sorts its names once, which only makes garbage faster | 137 | 333, 330 |
+| That, and growth waits for a forced collection above the runtime's limit | 120 | 287 |
+| **The list stays counted, and the buffer doubles** | 92, 93 | 250 |
+
+**Open, as `gateway-exceeds-small-memory`.** 49 of those 92 MiB are the pages of the program's file, which an idle gateway has too, and which the kernel shares and can drop. Below 192 MiB the runtime's limit leaves them only a quarter.
+At 64 MiB, subtracting them would leave 16 MiB, less than two of the largest chains need. A higher minimum would stop gateways that run today.
+
+**Tests.** `TestLargeReplyLeavesLittleGarbage`, `TestReplyOfExecCannotUseTheMemoryOfItsCommands`. `TestSmallestGatewayHasMemoryForItsCode` is marked as expected to fail.
