@@ -176,7 +176,7 @@ func (q *queue) selectMode(index int) (isDirect bool) {
 	return q.view.getMode(job) == modeDirect && !slices.ContainsFunc(job.ListKeys(), q.view.needsRecord)
 }
 
-// hasSilentKey reports whether a key of job is on a group that does not answer. No load finds that out for a direct job.
+// hasSilentKey reports whether a key of job is on a group that does not answer. A direct job has no load to show it.
 func (r *Request) hasSilentKey(job Job) bool {
 	return r.IsGroupSilent != nil && slices.ContainsFunc(job.ListKeys(), r.IsGroupSilent)
 }
@@ -201,8 +201,8 @@ func (v *View) storeDirectResults(outcome *Outcome) error {
 	return nil
 }
 
-// divideRound follows a commit of jobCount jobs whose direct steps were too large. A view decides for a lone job, because
-// it can read an MGET in parts.
+// divideRound follows a commit of jobCount jobs whose direct steps were too large. A view decides for a lone job,
+// because it can read an MGET in parts.
 func (q *queue) divideRound(jobCount int) {
 	q.maxJobCount = max(jobCount/2, 1)
 	q.jobs[0].isPlain = q.jobs[0].isPlain && jobCount > 1

@@ -15,7 +15,7 @@ import (
 // racedKey is the state of a key that delegated rounds lock.
 type racedKey struct {
 	endTime time.Duration
-	// queue is nil, or takes all requests for the key. Each other lane would take a turn at the lock, however few its jobs.
+	// queue is nil, or takes all requests for the key. Each other lane would take a whole turn at the lock.
 	queue *queue
 }
 
@@ -63,8 +63,8 @@ func (r *delegatedRound) listRacedKeys() (keys [][]byte) {
 	return keys
 }
 
-// lockRacedKeys precedes the first run of a round. It loads the other keys before, to hold the locks briefly. If it sets
-// r.locks, the caller must release those. After a failure the run's own loads give each job its outcome.
+// lockRacedKeys precedes the first run of a round. It loads the other keys before, to hold the locks briefly. If it
+// sets r.locks, the caller must release those. After a failure the run's own loads give each job its outcome.
 func (r *delegatedRound) lockRacedKeys() {
 	v := &r.view
 	keys := r.listRacedKeys()
@@ -91,7 +91,8 @@ func (r *delegatedRound) lockRacedKeys() {
 		v.forgetRecords()
 		return
 	}
-	r.locks, r.lockedKeys = locks, keys
+	r.locks = locks
+	r.lockedKeys = keys
 	for index, key := range keys {
 		v.getEntry(key).setStored(&outcome.Results[index])
 		v.storedBytes += len(outcome.Results[index].Value)

@@ -30,11 +30,12 @@ const (
 
 // Time returns the round's instant in Unix milliseconds. It is meaningless if [View.Err] is set afterwards.
 func (v *View) Time() int64 {
-	if v.isSpeculative {
+	switch {
+	case v.isSpeculative:
 		v.Fail(errDeclined)
-	} else if len(v.direct.operations) > 0 {
+	case len(v.direct.operations) > 0:
 		v.Fail(errFollowsDirectStep)
-	} else if v.err == nil && !v.hasLoaded {
+	case v.err == nil && !v.hasLoaded:
 		v.missingKey = nil
 		v.err = errNotLoaded
 	}

@@ -492,7 +492,8 @@ func (v *View) commit(store Store, reservation Reservation, deadline time.Durati
 	}
 	transactor := v.prepareCommit(store, reservation)
 	outcome, err := transactor.Transact(v.listOperations(), v.getTimeBounds(), deadline)
-	if err == nil && outcome.Status == wire.StatusOK {
+	switch {
+	case err == nil && outcome.Status == wire.StatusOK:
 		for index, step := range v.iterateSteps() {
 			if step.isLast() {
 				step.recordCommit(&outcome.Results[index])
@@ -500,9 +501,9 @@ func (v *View) commit(store Store, reservation Reservation, deadline time.Durati
 		}
 		v.growRounds()
 		return true, v.storeDirectResults(&outcome)
-	} else if v.direct.isTooLarge(&outcome, err) {
+	case v.direct.isTooLarge(&outcome, err):
 		return false, errDirectResultsTooLarge
-	} else if err == nil && v.recordFeed(&outcome) {
+	case err == nil && v.recordFeed(&outcome):
 		clear(v.entries)
 		return false, nil
 	}

@@ -144,6 +144,7 @@ func (e *Engine) applyRoutes(set *pb.RouteSet) (replaced []*cachedRoute) {
 			replaced = append(replaced, e.routes.merge(route)...)
 		}
 	}
+	e.silence.forgetReplacedRoutes(replaced)
 	var waiting []*call
 	for _, route := range replaced {
 		if route.queue != nil {

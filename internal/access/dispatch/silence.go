@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"bytes"
+	"slices"
 	"sort"
 	"sync"
 	"sync/atomic"
@@ -76,7 +77,7 @@ func (e *Engine) SelectAnsweringKey() []byte {
 }
 
 // ProbeSilence returns for how long the group of key has owed a result, or 0. The group may have recovered while it had
-// no calls, or those may wait for a lock. So it sends a read, and isConfirmed is set once that has had no result either.
+// no calls, or those may wait for a lock. So it sends a read, and isConfirmed is set once that has no result either.
 func (e *Engine) ProbeSilence(key []byte) (duration time.Duration, isConfirmed bool) {
 	s := e.findSilence(key)
 	if s == nil {
@@ -104,6 +105,16 @@ func (e *Engine) ProbeSilence(key []byte) (duration time.Duration, isConfirmed b
 	return now - startTime, now-s.probeStartTime >= minSilence
 }
 
+// forgetReplacedRoutes withdraws the spans if one of them may now be on another group. A group that has lost its keys
+// gets no call that could end its silence.
+func (m *silenceMonitor) forgetReplacedRoutes(replaced []*cachedRoute) {
+	isSilent := func(route *cachedRoute) bool { return route.group != nil && route.group.silence.startTime.Load() != 0 }
+	if slices.ContainsFunc(replaced, isSilent) {
+		m.spans.Store(nil)
+		m.nextListTime = 0
+	}
+}
+
 // checkSilence runs periodically for a group with unfinished calls.
 func (e *Engine) checkSilence(g *group) {
 	oldest := g.getPendingCall()
@@ -123,6 +134,7 @@ func (e *Engine) checkSilence(g *group) {
 	var answeringKey *[]byte
 	for _, route := range e.routes.routes {
 		if owner := e.groups[route.ServingGroup()]; owner != nil && owner.silence.startTime.Load() != 0 {
+			route.group = owner // For forgetReplacedRoutes.
 			spans = append(spans, silentSpan{route.Span, &owner.silence})
 		} else if answeringKey == nil {
 			answeringKey = new(route.Start)

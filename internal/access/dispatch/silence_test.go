@@ -30,3 +30,16 @@ func TestSilenceIsConfirmedOnlyWhileTheGroupAnswersNothing(t *testing.T) {
 	f.world.RunFor(minSilence)
 	require.False(t, c.MayBeSilent(key))
 }
+
+func TestSilenceEndsForKeysThatHaveMoved(t *testing.T) {
+	f := newFakeCluster(t, 1, newRoute("m", "x", 2, 2))
+	c := f.newConnectedClient()
+	f.dropResponses = true
+	require.Error(t, c.runIncrement("warm").err)
+	require.True(t, c.MayBeSilent([]byte("warm")))
+	f.dropResponses = false
+	f.routes = f.routes.Replace(newRoute("m", "x", 3, 3))
+	f.catalogRoutes = f.routes
+	require.NoError(t, c.runIncrement("warm").err)
+	require.False(t, c.MayBeSilent([]byte("warm")))
+}

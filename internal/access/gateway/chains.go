@@ -144,7 +144,9 @@ func (b *batch) submitLimitedChain(first int, deadline time.Duration, valueSizeL
 	c := b.connection
 	steps := b.collectChain(first)
 	defer clear(steps)
-	isEquivalent, hasWrite, valueCount := true, false, 0
+	isEquivalent := true
+	hasWrite := false
+	valueCount := 0
 	for index := range steps {
 		step := &steps[index]
 		step.Flags |= wire.FlagOptional

@@ -185,7 +185,9 @@ func (s clusterStore) RunOperations(operations []wire.Operation, deadline time.D
 func (s clusterStore) TransactThrough(
 	operations []wire.Operation, wrap func(combiner.Sender) combiner.Sender, deadline time.Duration,
 ) (combiner.Outcome, error) {
-	transaction := coordinator.Transaction{Operations: operations, CommitSender: wrap(s.caller), Reservation: s.reservation}
+	transaction := coordinator.Transaction{
+		Operations: operations, CommitSender: wrap(s.caller), Reservation: s.reservation,
+	}
 	outcome, err := s.runTransaction(&transaction, deadline)
 	return outcome.Outcome, err
 }

@@ -18,8 +18,8 @@ type pendingStep struct {
 // pendingStepBytes is the memory of a pendingStep, with the spare capacity of its slice.
 const pendingStepBytes = 2 * int(unsafe.Sizeof(pendingStep{}))
 
-// markPlain says that the last job of b needs no view; see [combiner.PlainJob]. While memory is short it gets one, which
-// reserves its reply before the commit.
+// markPlain says that the last job of b needs no view; see [combiner.PlainJob]. While memory is short it gets one,
+// which reserves its reply before the commit.
 func (b *batch) markPlain() {
 	j := b.jobs[len(b.jobs)-1]
 	j.isPlain = !b.connection.server.budget.IsShort()

@@ -77,7 +77,8 @@ func (r *queuedRecord) addCommand(entry *command, arguments [][]byte) {
 		if timeText == nil && len(arguments[1]) <= wire.MaxIdempotencyKeySize {
 			r.idempotencyKey = bytes.Clone(arguments[1])
 		}
-		entry, arguments = findCommand(wrapped[0]), wrapped
+		entry = findCommand(wrapped[0])
+		arguments = wrapped
 	}
 	hasKey := entry != nil && entry.lastKey != 0 && len(arguments) > 1
 	if r.firstKey == nil && hasKey && len(arguments[1]) <= wire.MaxKeySize {

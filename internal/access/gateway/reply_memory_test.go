@@ -83,7 +83,7 @@ func TestLargeReplyLeavesLittleGarbage(t *testing.T) {
 	t.Parallel()
 	server, _ := startWithoutCluster(t, Config{})
 	c, _ := newUnservedConnection(t, server)
-	allocatedBytes, capacity := 0, 0
+	var allocatedBytes, capacity int
 	for reply := c.reply(); len(reply.Buffer) < 3<<20; {
 		reply.WriteBulk(make([]byte, 4<<10))
 		require.True(t, c.scope.reserveReply(0))

@@ -35,7 +35,8 @@ func runTime(c *scope, _ [][]byte) {
 // submitClockRead submits s to a group that answers. The engine finds a silent one by the first attempt, which
 // gets only a part of the time.
 func (b *batch) submitClockRead(s *batchOperation, deadline time.Duration) {
-	engine, caller := b.connection.engine, b.connection.caller
+	engine := b.connection.engine
+	caller := b.connection.caller
 	submit := func(deadline time.Duration, callback dispatch.Callback) {
 		get := getMetadata
 		get.Key = engine.SelectAnsweringKey()
