@@ -19,8 +19,8 @@ const maxExhaustedBytes = 64 << 10
 // probeTicks is the interval of the probes of the apply executor.
 const probeTicks = 5
 
-// A replica that has handed over because of its network or its reads avoids leading for minAvoidanceTicks, and for twice
-// as long after each repeat. It cannot tell from a follower's position whether the cause is gone.
+// A replica that has handed over because of its network or its reads avoids leading for minAvoidanceTicks, and for
+// twice as long after each repeat. It cannot tell from a follower's position whether the cause is gone.
 const (
 	minAvoidanceTicks = 600
 	maxAvoidanceTicks = 16 * minAvoidanceTicks

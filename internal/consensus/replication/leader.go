@@ -173,7 +173,8 @@ func (l *leader) handleStarvation() {
 	}
 	// Two meters on one host differ by what their samples miss, so the successor's deficit may have ended just before.
 	successor := l.selectSuccessor(0)
-	if successor != nil && successor.state.echoTime >= meter.starvedTime && l.tickCount >= successor.starvationMemoryEndTick {
+	if successor != nil && successor.state.echoTime >= meter.starvedTime &&
+		l.tickCount >= successor.starvationMemoryEndTick {
 		l.transferToLessImpaired(l.health.getAnnouncedImpairment())
 	}
 }

@@ -210,7 +210,9 @@ func (s *peerSet) isHealthy(id uint64) bool {
 }
 
 func (s *peerSet) hasHealthyVoter(condition func(*peer) bool) bool {
-	return slices.ContainsFunc(s.membership.Voters, func(id uint64) bool { return s.isHealthy(id) && condition(s.find(id)) })
+	return slices.ContainsFunc(s.membership.Voters, func(id uint64) bool {
+		return s.isHealthy(id) && condition(s.find(id))
+	})
 }
 
 // isBeyondLog reports whether the entries of this replica's log cannot bring peer up to date. A log that has diverged

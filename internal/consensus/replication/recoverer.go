@@ -168,7 +168,8 @@ func (r *recoverer) handleReply(peer *peer, report *pb.PeerReport) {
 	}
 	peer.hasRefused = report.Admission == pb.PeerReport_REFUSED
 	// If the other voter is rolled back, only the catalog keeps an empty node at the former address from this ID.
-	awaitsListing := report.Admission == pb.PeerReport_UNSTORED && r.recovery.RequiresCatalog() && !r.campaigner.isConfirmed
+	awaitsListing := report.Admission == pb.PeerReport_UNSTORED && r.recovery.RequiresCatalog() &&
+		!r.campaigner.isConfirmed
 	if awaitsListing || !r.peers.isAdmittedBy(report) {
 		return
 	}
