@@ -77,6 +77,6 @@ At 60 ms, 50,000 in flight cannot exceed about 650,000/s. Release 0.2.0 fell to 
 
 ## Still weak
 
-- A sudden delay shows after 100 to 300 ms, because a load of only writes has one heartbeat a tick. Within a second of a rise of the load, the scheduler takes that for an
-  overload, as it does any stall.
+- A sudden delay shows after 100 to 300 ms, because a load of only writes has one heartbeat a tick. Within 400 ms of a rise of the load, the scheduler takes that for an
+  overload, as it does any stall; [later it does not](../bugs/scheduler/delay-after-step-causes-split.md).
 - One client engine has 16,384 operations in flight on a route.

@@ -153,6 +153,8 @@ type forecast struct {
 	isSustained, isStarved bool
 	// isSlow is true if the backlog has kept growing twice as long, although the group has not stalled.
 	isSlow bool
+	// hasServedLevel is true if the group had served a steady level for a quarter of TrendLength when its backlog began.
+	hasServedLevel bool
 }
 
 func (f *forecast) getRise() float64 { return max(0, f.level-f.baseline) }
@@ -212,7 +214,8 @@ func (s *Settings) computeForecast(windows windowSeries) (f forecast) {
 		f.isStarved = f.isStarved && windows.averageBetween(age, age+binLength, getStarvation) > 0
 	}
 	getProgress := func(window *loadWindow) float64 { return window.servedLoad - s.MinUtilization*window.load }
-	f.isSlow = windows.getAfterOnset(getStarvation).getDuration() >= s.TrendLength/2
+	afterOnset := windows.getAfterOnset(getStarvation)
+	f.isSlow = afterOnset.getDuration() >= s.TrendLength/2
 	for age := time.Duration(0); age < s.TrendLength/2; age += s.TrendLength / 4 {
 		f.isSlow = f.isSlow && windows.averageBetween(age, age+s.TrendLength/4, getStarvation) > 0 &&
 			windows.averageBetween(age, age+s.TrendLength/4, getProgress) > 0
@@ -233,6 +236,9 @@ func (s *Settings) computeForecast(windows windowSeries) (f forecast) {
 	// A slow ramp has little surplus within current, but a stall has no trend.
 	netSurplus := windows.getRecent(f.current.getDuration()+s.TrendLength/2).measureNetSurplus(len(f.current), f.baseline)
 	f.isRising = f.isRising && (f.slope > 0 || netSurplus >= s.getMinSurplus(&f, f.current))
+	beforeOnset := windows[:max(0, len(windows)-len(afterOnset)-1)].getRecent(s.TrendLength / 4)
+	f.hasServedLevel = f.slope == 0 && beforeOnset.getDuration() >= s.TrendLength/4 &&
+		beforeOnset.average(getServedLoad) >= (1-s.getTolerance())*f.level
 	s.extendSteadyLevel(&f, windows)
 	return f
 }

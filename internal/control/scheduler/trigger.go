@@ -36,7 +36,10 @@ func (s *Settings) findTrigger(group *groupEvidence) Reason {
 	// Unserved work needs no estimate of the capacity, but a stall causes it too. So it counts only if the load
 	// has risen, if the group keeps serving only a part of it, or if the history is too short to know.
 	hasNoBaseline := group.windows.getDuration() < s.TrendLength
-	hasBacklog := f.backlog >= s.MaxExcess.Seconds() && (f.isRising || f.isSlow || f.isStarved && hasNoBaseline)
+	// After a harmless rise that the group has served, a backlog that stops growing is a stall or a longer round trip.
+	isRiseHarmless := f.hasServedLevel && f.level < s.HighWatermark*latest.capacity
+	followsRise := f.isRising && (!isRiseHarmless || f.isStarved)
+	hasBacklog := f.backlog >= s.MaxExcess.Seconds() && (followsRise || f.isSlow || f.isStarved && hasNoBaseline)
 	isDraining := f.throughput > f.level
 	hasBacklog = hasBacklog && !isDraining && f.level >= s.getTolerance()*latest.capacity
 	hasExcess := f.excess >= s.MaxExcess.Seconds() && (f.isRising || f.isSustained || s.beginsTermOverloaded(group))

@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
@@ -52,7 +51,6 @@ func TestSlowLinksFailNothingAndChangeNoRoute(t *testing.T) {
 			load.readPercent = test.readPercent
 			c.runFor(2 * time.Second)
 			load.rate = rate
-			// Soon after a step, the scheduler takes any stall for an overload, and so a sudden delay too.
 			require.Zero(t, load.measure(2500*time.Millisecond).failureCount)
 			c.delayNodeLinks(test.minRoundTrip, test.maxRoundTrip)
 			require.Zero(t, load.measure(time.Second).failureCount)
@@ -78,11 +76,7 @@ func TestSuddenDelaySoonAfterAStepChangesNoRoute(t *testing.T) {
 	require.Equal(t, version, c.findView().Version())
 	c.delayNodeLinks(60*time.Millisecond, 60*time.Millisecond)
 	require.Zero(t, load.measure(2*time.Second).failureCount)
-	var violation error
-	if c.findView().Version() != version {
-		violation = fmt.Errorf("the scheduler has changed the routes to %d", c.findView().Routes().Len())
-	}
-	knownbug.ExpectFailure(t, "delay-after-step-causes-split", "has changed the routes", violation)
+	require.Equal(t, version, c.findView().Version())
 	load.verify()
 }
 

@@ -29,6 +29,6 @@ Changes on four groups, simulated. Before: four seeds of 90 s. After: two seeds 
 - The first form failed `TestHotBlocksAreSplit`: 16 waiting clients keep a group of 45 transactions a second at 90%, which is within the error. A group that
   serves 95% of its capacity now counts as having an excess, and its cut uses the samples of the whole steady history.
 - The cost was first a float in every window. Those five bytes shifted the seeded `TestGoodputOfTransactionsAtThreeTimesTheCapacity`, whose scheduler is paused: its reads of
-  400 keys then took 679 ms after the overload, against a limit of 500. Without this change 12 of 41 seeds exceed that limit too, for a cause that was not found.
+  400 keys then took 679 ms after the overload, against a limit of 500. Without this change 12 of 41 seeds exceed that limit too, because 1.3 s of reads still wait when the overload ends.
 - Rejected by reasoning: the sample counts of routes as the number of operations, which needs no new field but overstates the error of a fast group 2.4 times; and the
   variance of the history, which a change of routes restarts.
