@@ -98,7 +98,9 @@ type peer struct {
 	followerAddress string
 	conn            ReplicaConn
 	closed          bool
-	dialTime        time.Duration
+	// mayStillAnswer is set if ErrPathChanged has closed the connection.
+	mayStillAnswer bool
+	dialTime       time.Duration
 	// awaited is set if a response has been due since awaitedSince and none has arrived.
 	awaited      bool
 	awaitedSince time.Duration
@@ -173,6 +175,7 @@ func (p *peer) drop(cause error) {
 		return
 	}
 	p.close()
+	p.mayStillAnswer = errors.Is(cause, ErrPathChanged)
 	g := p.group
 	g.peers = slices.DeleteFunc(g.peers, func(other *peer) bool { return other == p })
 	g.lastError = fmt.Errorf("%s: %w", p.address, cause)

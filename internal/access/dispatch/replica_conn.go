@@ -1,9 +1,14 @@
 package dispatch
 
 import (
+	"errors"
+
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 )
+
+// ErrPathChanged ends a [ReplicaConn] whose responses may still arrive, on the next one to the same replica.
+var ErrPathChanged = errors.New("the path to this node has changed")
 
 // ReplicaDialer opens an engine's connections to storage nodes.
 type ReplicaDialer interface {

@@ -138,13 +138,14 @@ func (p *peer) handleResponse(response *wire.Response, summary *frameSummary) er
 	return nil
 }
 
-// shouldAwaitFirstAttempt reports whether another connection than p may still deliver a result of c that the group no
+// shouldAwaitFirstAttempt reports whether the first attempt of c may still deliver a result that the group no
 // longer stores. A former leader answers the entries that it proposed, but possibly after its successor has answered a
-// resend. The wait ends at half of the timeout, so that a later resend can report ErrResultExpired.
+// resend, and a direct resend can overtake an attempt through another gateway.
+// The wait ends at half of the timeout, so that a later resend can report ErrResultExpired.
 func (p *peer) shouldAwaitFirstAttempt(c *call) bool {
 	now := p.engine.now
-	isOpenElsewhere := c.openAttempts > 1 && c.firstPeer != nil && c.firstPeer != p && !c.firstPeer.closed
-	return isOpenElsewhere && !c.isPastHalfTimeout(now) && now-c.submitTime < maxFirstAttemptWait
+	isOpen := c.openAttempts > 1 && c.firstPeer != nil && (!c.firstPeer.closed || c.firstPeer.mayStillAnswer)
+	return isOpen && !c.isPastHalfTimeout(now) && now-c.submitTime < maxFirstAttemptWait
 }
 
 // isLeaderRefusal reports whether status says that the node does not lead the request's group.

@@ -38,6 +38,8 @@ type cluster struct {
 	appliedCounts map[string]int
 	operations    []*operation
 	valueSize     int
+	// storesNoResults makes the nodes answer each resend of an applied operation with wire.StatusUnknown.
+	storesNoResults bool
 }
 
 type operation struct {
@@ -127,11 +129,13 @@ func (n *node) HandleFrame(conn transport.Conn, _ transport.Kind, frame []byte) 
 				return err
 			}
 			rest = rest[size:]
+			result := wire.Result{Sequence: decoded.Sequence, Status: wire.StatusOK, Value: decoded.IdempotencyKey}
 			if id := (attemptID{request.Session, decoded.Sequence}); !n.seen[id] {
 				n.seen[id] = true
 				n.appliedCounts[string(decoded.IdempotencyKey)]++
+			} else if n.storesNoResults {
+				result = wire.Result{Sequence: decoded.Sequence, Status: wire.StatusUnknown}
 			}
-			result := wire.Result{Sequence: decoded.Sequence, Status: wire.StatusOK, Value: decoded.IdempotencyKey}
 			response.Results = result.Append(response.Results)
 		}
 		responses = response.Append(responses)

@@ -7,12 +7,13 @@ import (
 	"sync"
 	"time"
 
+	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 )
 
-// maxQueuedBytes is the unsent data of one connection at which an aggregator stops forwarding to it.
+// maxQueuedBytes is the unsent data of other gateways that any connection of an aggregator may have.
 const maxQueuedBytes = 8 << 20
 
 var errAggregatorLost = errors.New("the gateway that forwarded to this node has lost its connection")
@@ -34,6 +35,8 @@ type destination struct {
 	// lastAggregator has received a request at lastForwardTime, and link at lastDirectTime.
 	lastAggregator                  *gatewayLink
 	lastForwardTime, lastDirectTime time.Duration
+	// mustResendOnFailure is set unless a failure has made the engines resend since lastForwardTime.
+	mustResendOnFailure bool
 	// awaitedSince is the time of the first request after the last response, or 0.
 	awaitedSince time.Duration
 	// directUntil is when an aggregator may be used again after a failure.
@@ -41,6 +44,8 @@ type destination struct {
 	traffic     traffic
 	// progressCount grows with the progress of each link in turn.
 	progressCount uint64
+	// largeFrameCount is that of lastAggregator at the last count of the progress.
+	largeFrameCount uint64
 }
 
 // channel is one engine's connection to a destination.
@@ -79,6 +84,7 @@ func (c *channel) Send(_ transport.Kind, requests []byte) bool {
 	}
 	c.wasForwarded = true
 	d.lastAggregator = d.aggregator
+	d.mustResendOnFailure = true
 	d.lastForwardTime = now
 	return d.aggregator.addRequests(d.id, requests, c.port, now) == nil
 }
@@ -94,13 +100,21 @@ func (c *channel) QueuedBytes() int {
 	return d.link.conn.QueuedBytes()
 }
 
-// CountProgress implements [transport.ProgressCounter].
+// CountProgress implements [transport.ProgressCounter]. An aggregator's large frames count, because this node's responses
+// may be queued behind them. A resend would overtake those, and find that the group no longer stores the results.
 func (c *channel) CountProgress() uint64 {
 	d := c.destination
+	now := d.hub.config.Platform.Monotonic()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.link != nil && d.link.progress.HasAdvanced(d.link.conn) {
 		d.progressCount++
+	}
+	if d.lastAggregator != nil && now-d.lastForwardTime < timing.ConnectionTimeout {
+		if count := d.lastAggregator.largeFrameCount.Load(); count != d.largeFrameCount {
+			d.largeFrameCount = count
+			d.progressCount++
+		}
 	}
 	return d.progressCount
 }
@@ -181,7 +195,7 @@ func (d *destination) handleLinkClose(link *nodeLink, cause error) {
 	}
 }
 
-// handleAggregatorFailure reacts to aggregator having lost requests or responses of this destination.
+// handleAggregatorFailure reacts to aggregator having lost or delayed requests or responses of this destination.
 func (d *destination) handleAggregatorFailure(aggregator *gatewayLink) {
 	now := d.hub.config.Platform.Monotonic()
 	d.mutex.Lock()
@@ -189,10 +203,14 @@ func (d *destination) handleAggregatorFailure(aggregator *gatewayLink) {
 	if d.aggregator == aggregator {
 		d.aggregator = nil
 	}
-	if d.lastAggregator == aggregator && now-d.lastForwardTime < timing.ResendDelay {
-		d.lastAggregator = nil
+	if d.lastAggregator == aggregator && d.mustResendOnFailure && now-d.lastForwardTime < timing.ResendDelay {
+		d.mustResendOnFailure = false
 		d.directUntil = now + aggregatorRetryDelay
-		d.closeChannels(fmt.Errorf("%w: %s", errAggregatorLost, aggregator.address))
+		cause := dispatch.ErrPathChanged
+		if aggregator.isClosed() {
+			cause = errAggregatorLost
+		}
+		d.closeChannels(fmt.Errorf("%w: %s", cause, aggregator.address))
 	}
 }
 
@@ -221,10 +239,12 @@ func (d *destination) forwardRequests(origin *gatewayLink, requests []byte, now 
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	link := d.getLink()
-	if link.conn.QueuedBytes() > maxQueuedBytes {
+	link.forwardedBacklog = min(link.forwardedBacklog, link.conn.QueuedBytes())
+	if link.forwardedBacklog > maxQueuedBytes {
 		origin.addFailure(d.id)
 		return nil
 	}
+	link.forwardedBacklog += len(requests)
 	if !slices.Contains(link.origins, origin) {
 		link.origins = append(slices.DeleteFunc(link.origins, (*gatewayLink).isClosed), origin)
 	}

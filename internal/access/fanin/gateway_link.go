@@ -28,6 +28,13 @@ const (
 // maxForwardedSize bounds the sections of one record, so that a frame is within the limit of a listener.
 const maxForwardedSize = transport.MaxClientFrameSize - 2*fullFrameSize
 
+// maxSharedQueuedBytes is the unsent responses that one link may have, about as a node's connection to a gateway. All links
+// share it for what they have beyond maxQueuedBytes.
+const maxSharedQueuedBytes = transport.MaxQueuedBytes - maxQueuedBytes
+
+// minLargeFrameSize is above the frames of small results, even from a busy node.
+const minLargeFrameSize = 4 * fullFrameSize
+
 // gatewayLink is the connection between two gateways. Each is an aggregator for the other, and requests share
 // frames with responses.
 type gatewayLink struct {
@@ -39,6 +46,8 @@ type gatewayLink struct {
 	// isAggregator is set while the other gateway offers to forward.
 	isAggregator atomic.Bool
 	hasEnded     atomic.Bool
+	// largeFrameCount counts the received frames of at least minLargeFrameSize.
+	largeFrameCount atomic.Uint64
 
 	// peerTime is the time in the frame that arrived at receiveTime, which starts as the link's
 	// creation time. outbox.mutex guards both.
@@ -91,12 +100,69 @@ func (l *gatewayLink) addRequests(destinationID uint64, requests []byte, port ui
 }
 
 // addResponses returns responses to the gateway that sent their requests. If they do not fit, that gateway
-// sends the requests again directly.
+// sends the requests again directly. That is the last resort, because a group may no longer store a write's result.
 func (l *gatewayLink) addResponses(destinationID uint64, responses []byte, now time.Duration) {
-	if len(responses) > maxForwardedSize || l.conn.QueuedBytes() > maxQueuedBytes {
+	switch {
+	case !l.hasQueueCapacity(len(responses)):
 		l.addFailure(destinationID)
-		return
+	case len(responses) <= maxForwardedSize:
+		l.addResponseRecord(destinationID, responses, now)
+	case !l.addResponsesInParts(destinationID, responses, now):
+		l.addFailure(destinationID)
 	}
+}
+
+// hasQueueCapacity reports whether size more bytes may wait for the other gateway.
+func (l *gatewayLink) hasQueueCapacity(size int) bool {
+	if l.conn.QueuedBytes()+size <= maxQueuedBytes {
+		return true
+	}
+	for origin := range l.hub.gateways {
+		if other := l.hub.gateways[origin].Load(); other != nil && other != l {
+			size += max(other.conn.QueuedBytes()-maxQueuedBytes, 0)
+		}
+	}
+	return l.conn.QueuedBytes()+size <= maxSharedQueuedBytes
+}
+
+// addResponsesInParts divides responses between their results. It reports whether all parts were within maxForwardedSize.
+func (l *gatewayLink) addResponsesInParts(destinationID uint64, responses []byte, now time.Duration) bool {
+	var response wire.Response
+	var part []byte
+	for len(responses) > 0 {
+		size, err := response.Decode(responses)
+		if err != nil {
+			return false
+		}
+		responses = responses[size:]
+		for rest, isFirst := response.Results, true; isFirst || len(rest) > 0; isFirst = false {
+			if response.Results, rest, err = cutResults(rest, fullFrameSize); err != nil {
+				return false
+			}
+			if part = response.Append(part[:0]); len(part) > maxForwardedSize {
+				return false
+			}
+			l.addResponseRecord(destinationID, part, now)
+		}
+	}
+	return true
+}
+
+// cutResults divides results after the first one that reaches targetSize.
+func cutResults(results []byte, targetSize int) (first, rest []byte, err error) {
+	var result wire.Result
+	end := 0
+	for end < min(len(results), targetSize) {
+		size, err := result.Decode(results[end:])
+		if err != nil {
+			return nil, nil, err
+		}
+		end += size
+	}
+	return results[:end], results[end:], nil
+}
+
+func (l *gatewayLink) addResponseRecord(destinationID uint64, responses []byte, now time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.frame = append(appendRecordHeader(l.frame, recordResponses, destinationID, len(responses)), responses...)
@@ -131,6 +197,9 @@ func (l *gatewayLink) keepAlive(now time.Duration) (silence time.Duration) {
 // HandleFrame implements [transport.Handler].
 func (l *gatewayLink) HandleFrame(conn transport.Conn, _ transport.Kind, frame []byte) error {
 	now := l.hub.config.Platform.Monotonic()
+	if len(frame) >= minLargeFrameSize {
+		l.largeFrameCount.Add(1)
+	}
 	reader := wire.NewReader(frame)
 	for reader.Offset() < len(frame) && reader.Err() == nil {
 		var err error

@@ -124,15 +124,17 @@ func (h *Hub) dialGateways(ownAddress string, addresses []string) {
 	}
 }
 
-// checkGateways keeps the links alive, and closes the silent ones. It needs the mutex.
+// checkGateways keeps the links alive, avoids the silent ones, and later closes them. It needs the mutex.
 func (h *Hub) checkGateways(now time.Duration) {
 	for _, link := range h.gatewayList {
-		maxSilence := timing.ConnectionTimeout
-		if link.isAggregator.Load() {
-			maxSilence = aggregatorIdleTimeout
-		}
-		if link.keepAlive(now) > maxSilence {
+		switch silence := link.keepAlive(now); {
+		case silence > timing.ConnectionTimeout:
 			link.conn.Close()
+		case silence > aggregatorIdleTimeout && link.isAggregator.Swap(false):
+			// The link stays open, because it may have the only copy of a write's result.
+			for _, d := range h.destinationList {
+				d.handleAggregatorFailure(link)
+			}
 		}
 	}
 }

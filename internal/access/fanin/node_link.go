@@ -17,6 +17,9 @@ type nodeLink struct {
 	// origins have had requests forwarded on this link. destination.mutex guards it and progress.
 	origins  []*gatewayLink
 	progress transport.ProgressWatch
+	// forwardedBacklog is at least the unsent requests of origins, so this gateway's own large writes make none of them
+	// resend. destination.mutex guards it.
+	forwardedBacklog int
 	// frameNumber is that of the frame under construction, and sendTimes holds the times of the frames
 	// before it, by their number modulo sendTimeCount. outbox.mutex guards both.
 	frameNumber uint32
