@@ -198,8 +198,12 @@ func (r *round) selectColocationTarget(planned colocation) (best *groupState) {
 		price := r.priceChange(sets, pieces)
 		isGain := price.blockedLoad <= 0 && (price.dividedLoad < 0 || (planned.isBlocked && price.dividedLoad == 0))
 		load -= r.measureProtocolLoad(planned, price)
-		// A group that stays overloaded by other operations needs a relief instead, which a colocation would hold back.
-		isGain = isGain && (load < r.HighWatermark*candidate.capacity || 2*sets.getLoad() > load)
+		// A group that stays overloaded by load that can be spread needs a relief instead, which a colocation would hold back.
+		indivisibleLoad := sets.getLoad()
+		if !planned.isBlocked && r.sumSpareCapacity(planned.owners) > load {
+			indivisibleLoad = sets.getContendedLoad()
+		}
+		isGain = isGain && (load < r.HighWatermark*candidate.capacity || 2*indivisibleLoad > load)
 		isEligible := !candidate.IsDraining && !candidate.IsShortOfDisk && !candidate.IsAtRouteLimit && !candidate.IsDegraded
 		if utilization := load / candidate.capacity; isEligible && isGain && !movesRouteAgain && utilization < limit {
 			best = candidate
@@ -207,6 +211,26 @@ func (r *round) selectColocationTarget(planned colocation) (best *groupState) {
 		}
 	}
 	return best
+}
+
+// sumSpareCapacity returns that of all groups but excluded.
+func (r *round) sumSpareCapacity(excluded []*groupState) (sum float64) {
+	for _, state := range r.states {
+		if !slices.Contains(excluded, state) && !state.IsDraining {
+			sum += max(state.capacity-state.load, 0)
+		}
+	}
+	return sum
+}
+
+// getContendedLoad returns the load of the sets with a key that has more operations than its lock would admit.
+func (s keySets) getContendedLoad() (sum float64) {
+	for _, set := range s {
+		if slices.ContainsFunc(set.rates, func(rate float64) bool { return rate > maxLockRate }) {
+			sum += set.load
+		}
+	}
+	return sum
 }
 
 // measureProtocolLoad returns the load on the routes of planned that a colocation with price removes. Of blocked
