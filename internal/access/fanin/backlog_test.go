@@ -102,7 +102,8 @@ func TestAggregatorDividesResponsesThatExceedAFrame(t *testing.T) {
 
 func TestStalledGatewaysShareTheBoundOfAnAggregatorsBacklog(t *testing.T) {
 	hub := newCluster(t, 1, time.Millisecond).gateways[0].Hub
-	first, second := newStalledOrigin(t, hub, 1), newStalledOrigin(t, hub, 2)
+	first := newStalledOrigin(t, hub, 1)
+	second := newStalledOrigin(t, hub, 2)
 	responses := encodeLargeResults(1)
 	for _, origin := range []*stalledOrigin{first, second} {
 		for origin.failureCount == 0 {

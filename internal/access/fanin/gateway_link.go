@@ -136,10 +136,9 @@ func (l *gatewayLink) addResponsesInParts(destinationID uint64, responses []byte
 		}
 		responses = responses[size:]
 		for rest, isFirst := response.Results, true; isFirst || len(rest) > 0; isFirst = false {
-			if response.Results, rest, err = cutResults(rest, fullFrameSize); err != nil {
-				return false
-			}
-			if part = response.Append(part[:0]); len(part) > maxForwardedSize {
+			response.Results, rest, err = cutResults(rest, fullFrameSize)
+			part = response.Append(part[:0])
+			if err != nil || len(part) > maxForwardedSize {
 				return false
 			}
 			l.addResponseRecord(destinationID, part, now)

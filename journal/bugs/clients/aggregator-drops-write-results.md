@@ -13,7 +13,7 @@
 | A link was closed after 250 ms of silence, and the direct resend overtook the first result | The link is only avoided until 2 s. For half of its timeout, a call ignores the expired result of a resend | `TestResendsDiscardNoResultThatASilentAggregatorStillDelivers` |
 | A node whose responses were queued behind those of others looked silent | Large frames of its aggregator count as progress | `TestNoRequestIsResentWhileItsAggregatorDeliversLargeResponses` |
 
-Measured on four cores of a busy host, in runs of four bursts: with the first three changes 19 of 192 values were lost, and with the fourth too 17. A wait until the deadline instead of the fifth lost 5, and then none.
+Measured on four cores of a busy host, in runs of four bursts: with the first three changes 19 of 192 values were lost, and with the fourth too 17. A wait until the deadline instead of the fifth lost 5, and then none. With all five, none of 336 was lost in two runs.
 
 - **Rejected.** Sending each write that may return a value directly includes every hold and transaction, which aggregators exist for. Dropping only the responses of reads needs state for each request, or a new field.
 - **Cost.** Up to 120 MiB more in an aggregator, outside its budget. While large frames arrive, a failed leader behind that aggregator is detected up to 2 s later.

@@ -2,6 +2,7 @@
 
 - **Found by** the model that [ran 2,000 clients on 200 groups](../../design/relay.md#2000-clients-that-know-only-the-catalog).
 - **Symptom.** If no gateway accepts connections, all clients go direct. That many connections and small frames overloaded the cluster.
+  400 direct clients keep [a fifth](../transactions/limits-many-clients-bypass-gates.md#the-peak-and-three-times-the-peak-on-real-processes) of a stock's peak of checkouts at three times that peak (measured).
 - **Cause.** Each client decides alone, and has no other path.
 - **Failed attempts.** Two rules in the client ran in the simulation: 210 clients of 32 groups, for 10 s after their only gateway was killed, with one seed.
 

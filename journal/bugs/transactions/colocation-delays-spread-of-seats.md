@@ -9,7 +9,7 @@
 - **Test.** `TestNoColocationOfOrdersDelaysTheSpreadOfTheirSeats`. Its slowest hold takes 14 ms instead of 169 (simulated).
 
 The p99 of the step's first second in ms, with 30% orders and blocks of 2 to 6 seats, in three runs on real processes. The capacity is artificial, so these figures only compare the builds.
-The last column was measured on a contended host, where the later seconds had 24 to 260 ms.
+The last column was measured on a contended host, where the later seconds had 24 to 260 ms. Three more runs there gave 105 to 203 and 118 to 156.
 
 | Holds a second, seats, capacity | 7002cc0 | Before | After |
 | --- | --- | --- | --- |

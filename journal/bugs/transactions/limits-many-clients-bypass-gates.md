@@ -38,6 +38,23 @@ There is no artificial capacity, and the timeout is 1 s. The peak was not measur
 
 So on real processes the backlog of such a step still takes about 3 s to clear.
 
+### The peak and three times the peak on real processes
+
+Five groups on 32 cores, with the stock alone on a group whose three replicas share one core. Successes a second from the third second of the overload on, in three runs, without a check of the history.
+In the last two rows eight busy loops share that core too, so that the machine can offer three times the peak. There the peak is the best two seconds of a ramp, and the host was contended.
+
+| Clients | Peak | At three times the peak | Share |
+| --- | --- | --- | --- |
+| 2, direct | 66,000; 68,000; 48,000, with 8 clients | 54,000; 51,000; 67,000 | 0.82; 0.76; 1.40 |
+| 400, direct | The same | 15,000; 14,000; 11,000 | 0.22; 0.20; 0.22 |
+| 2,000, four gateways. The generator lagged by over 0.5 s | The same | 24,000; 28,000; 30,000 | 0.36; 0.41; 0.63 |
+| 2,000, four gateways, busy loops | 7,100; 5,000; 4,900 | 4,000; 4,700; 6,000 | 0.56; 0.96; 1.21 |
+| 400, direct, busy loops | Under 2,000, where the ramp began | 0 to 300 at 5,000 offered, in two runs | Under 0.2 |
+
+Through gateways the leader used its whole share of the core, aborted no commit, and nearly all of the excess was refused. The scatter is too wide to confirm 85% in each run.
+Hundreds of direct clients do collapse a group whose CPU is the limit. Each sends every operation in its own frame, so a refusal costs about as much as a commit: in one run the leader shed 24,500 attempts a second
+and answered 2,600 probes beside 1,800 commits. The simulation charges nothing for a frame. That remains part of [`clients-without-gateways-go-direct`](../redis/clients-without-gateways-go-direct.md).
+
 **Cost.** The engine decodes each Prepare and two-phase Commit once more. During an overload a checkout waits for up to half of its timeout before it starts.
 
 **Limits.** Each direct client may start two checkouts a second, so 400 of them keep only 0.8 of a peak of 500. A client of release 0.3.0 repeats a refused call until half of its timeout has passed.
