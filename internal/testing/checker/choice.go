@@ -11,7 +11,7 @@ import (
 const maxChoiceStates = 1 << 20
 
 // writeCounts has a number of unknown writes for each of the pools of [unknownWrites.listPools].
-type writeCounts [6]int64
+type writeCounts [7]int64
 
 // alternative is the unknown writes that one explanation of a result needs beyond those that all of them share.
 type alternative struct {
@@ -29,8 +29,10 @@ type choice struct {
 	available writeCounts
 }
 
-func (u *unknownWrites) listPools() [6]*callPool {
-	return [...]*callPool{&u.removals, &u.increments, &u.decrements, &u.creations, &u.overwrites, &u.insertions}
+func (u *unknownWrites) listPools() [7]*callPool {
+	return [...]*callPool{
+		&u.removals, &u.increments, &u.decrements, &u.creations, &u.overwrites, &u.insertions, &u.writes,
+	}
 }
 
 // getCounts is in the order of listPools.
@@ -41,6 +43,7 @@ func (e *explanation) getCounts() writeCounts {
 	}
 	return writeCounts{
 		removalCount, e.incrementCount, e.decrementCount, e.creationCount, e.overwriteCount, e.insertionCount,
+		removalCount + e.creationCount,
 	}
 }
 

@@ -533,6 +533,43 @@ func TestMonitorConsumesAnExpiringPutOnce(t *testing.T) {
 	events := parseEvents(t, []string{"0-1: put a x@1", "3-4: get a", "5-6: put a y@2", "7-8: delete a @3"}, false)
 	events = append(events, NewEvent(new(buildOperation("put_ttl", 0, 0)), events[0].Return))
 	require.Equal(t, porcupine.Illegal, Options{}.search(events, time.Minute))
+	require.False(t, monitorHistory(events, Options{}, len(events)).Finish(0).Passed)
+}
+
+func TestMonitorReportsAnAbsenceBeforeTheExpiryOfAnUnknownPutOrAnIncrementedRecord(t *testing.T) {
+	newEvent := func(kind string, call time.Duration, result *wire.Result) Event {
+		operation := buildOperation(kind, 0, 0)
+		if kind == "put_ttl" {
+			operation.Value = []byte("5")
+			operation.Expiry = time.Hour.Milliseconds()
+		}
+		event := NewEvent(&operation, call)
+		if result != nil {
+			result.Status = wire.StatusOK
+			event.Complete(result, call+1)
+		}
+		return event
+	}
+	absence := newEvent("get", 4, &wire.Result{})
+	for _, events := range [][]Event{
+		{newEvent("put", 0, &wire.Result{Revision: 1}), newEvent("put_ttl", 2, nil), absence},
+		{
+			newEvent("put_ttl", 0, &wire.Result{Revision: 1, ExpiresAt: 1}),
+			newEvent("increment", 2, &wire.Result{Found: true, Revision: 2, ExpiresAt: 1, Value: []byte("6")}), absence,
+		},
+	} {
+		options := Options{ExpiryTolerance: 1}
+		require.Equal(t, porcupine.Illegal, options.search(events, time.Minute))
+		require.NoError(t, monitorHistory(events[:2], options, 2).Finish(0).Err())
+		assert.False(t, monitorHistory(events, options, len(events)).Finish(0).Passed, events)
+	}
+}
+
+// Only the take can have created revision 2, but it would have passed its bound.
+func TestMonitorChecksTheBoundOfATakeWhoseResultNobodyHasRead(t *testing.T) {
+	history := []string{"0-1: put a 0@1", "2-?: take a", "3-4: delete a @2"}
+	events := parseEvents(t, history, false)
+	require.Equal(t, porcupine.Illegal, Options{}.search(events, time.Minute))
 	var violation error
 	if monitorHistory(events, Options{}, len(events)).Finish(0).Passed {
 		violation = errors.New("the illegal history was accepted")

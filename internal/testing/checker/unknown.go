@@ -19,7 +19,7 @@ const (
 // time after its call.
 type unknownWrites struct {
 	puts, olderPuts map[Value]unknownPut
-	// removals holds deletes, and puts with a TTL.
+	// removals holds deletes, and puts with a TTL, whose time in it is their earliest expiry.
 	removals, increments, decrements callPool
 	// creations holds the increments, the decrements and the puts that require no record again. A version whose value
 	// nobody has read can be due to any.
@@ -28,6 +28,8 @@ type unknownWrites struct {
 	overwrites callPool
 	// insertions holds those of creations that can apply to an absent key, which a take cannot.
 	insertions callPool
+	// writes holds all. It keeps a put with a TTL from serving one result as a removal, and another as a creation.
+	writes callPool
 	// expectedRevisions holds the first call of the puts that require each revision.
 	expectedRevisions map[uint64]time.Duration
 	// No increment or decrement has a result outside these bounds. They are valid if hasBounds.
@@ -40,6 +42,8 @@ type unknownWrites struct {
 	// needsForgotten is set once a value was accepted that no remembered write explains.
 	needsForgotten   bool
 	hasOtherRemovers bool
+	// hasIncrementWithTTL is set once an increment can change the expiry.
+	hasIncrementWithTTL bool
 	// sequences has those that the last explainVersion has merged, and choices the results that had several.
 	sequences []explanation
 	choices   []choice
@@ -75,6 +79,7 @@ func (u *unknownWrites) add(event *Event, earliestExpiry time.Duration) {
 	isRemoval := event.Opcode == wire.OpDelete || event.TTL != 0 && !event.requiresAbsent()
 	isConditional := event.Condition != wire.ConditionNone
 	isCreation := event.Opcode == wire.OpIncrement || event.Opcode == wire.OpPut && event.Expected.Number == 0
+	u.writes.add(event.Call)
 	if isCreation {
 		u.creations.add(event.Call)
 		if !isConditional {
@@ -86,6 +91,7 @@ func (u *unknownWrites) add(event *Event, earliestExpiry time.Duration) {
 	}
 	if event.Opcode == wire.OpIncrement {
 		u.widenBounds(event)
+		u.hasIncrementWithTTL = u.hasIncrementWithTTL || event.TTL != 0
 	}
 	switch {
 	case event.Opcode == wire.OpIncrement && event.Input.Number == 1:
@@ -96,6 +102,8 @@ func (u *unknownWrites) add(event *Event, earliestExpiry time.Duration) {
 		return
 	case event.Opcode == wire.OpIncrement:
 		u.hasForgotten = true
+	case isRemoval && event.Opcode == wire.OpPut:
+		u.removals.add(max(event.Call, earliestExpiry))
 	case isRemoval:
 		u.removals.add(event.Call)
 	}
@@ -211,6 +219,13 @@ func (u *unknownWrites) explainVersion(
 	return mergeSequences(u.sequences)
 }
 
+// keepsExpiry reports whether found, the last result of explainVersion, has only increments that keep the expiry of the
+// previous version.
+func (u *unknownWrites) keepsExpiry(found explanation) bool {
+	return len(u.sequences) == 1 && !found.allowsAbsence && !found.put.IsKnown && !u.hasIncrementWithTTL &&
+		!u.hasOtherRemovers
+}
+
 // explainAbsence finds the sequence that ends previous by deadline, and creates no record.
 func (u *unknownWrites) explainAbsence(previous version, deadline time.Duration) explanation {
 	needsRemoval := previous.getAbsenceTime() > deadline
@@ -299,7 +314,7 @@ func (u *unknownWrites) takeWrites(found explanation, deadline time.Duration) bo
 	return u.increments.takeOldest(found.incrementCount, deadline) &&
 		u.decrements.takeOldest(found.decrementCount, deadline) && (!found.hasRemoval || u.takeRemoval(deadline)) &&
 		u.creations.takeNewest(found.creationCount, deadline) && u.overwrites.takeNewest(found.overwriteCount, deadline) &&
-		u.insertions.takeNewest(found.insertionCount, deadline)
+		u.insertions.takeNewest(found.insertionCount, deadline) && u.writes.takeNewest(found.creationCount, deadline)
 }
 
 // findPut returns the generation that has a put of value with a call by deadline, or nil.
@@ -323,7 +338,8 @@ func (u *unknownWrites) takePut(value Value, deadline time.Duration) bool {
 		puts[value] = put
 	}
 	return (!put.isCreation || u.creations.takeNewest(1, put.lastCall) && u.insertions.takeNewest(1, put.lastCall)) &&
-		(!put.isRemoval || u.takeRemoval(put.lastCall)) &&
+		(!put.isRemoval || u.hasOtherRemovers || u.removals.takeNewest(1, max(put.lastCall, put.earliestExpiry))) &&
+		u.writes.takeNewest(1, put.lastCall) &&
 		(!put.isOverwrite || u.overwrites.takeNewest(1, put.lastCall))
 }
 
@@ -340,7 +356,7 @@ func (u *unknownWrites) findFirstRemovalTime() time.Duration {
 }
 
 func (u *unknownWrites) takeRemoval(deadline time.Duration) bool {
-	return u.hasOtherRemovers || u.removals.takeNewest(1, deadline)
+	return u.hasOtherRemovers || u.removals.takeNewest(1, deadline) && u.writes.takeNewest(1, deadline)
 }
 
 // compact forgets the call times before oldestDeadline, which no future deadline precedes.

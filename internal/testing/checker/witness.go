@@ -223,6 +223,13 @@ func (w *witness) beginVersion(event *Event, deadline time.Duration) {
 		if put, exists := w.unknown.findPut(found.put, deadline)[found.put]; exists && !event.createsRecord() {
 			w.current.earliest = put.earliestExpiry
 		}
+		keepsExpiry := !event.createsRecord() || isIncrement && event.TTL == 0
+		if previous.expires && keepsExpiry && w.unknown.keepsExpiry(found) {
+			if event.Call > previous.latest {
+				return false
+			}
+			w.current.lifetime = previous.lifetime
+		}
 		isExplained := w.unknown.takeWrites(found, deadline)
 		w.unknown.addChoice(found, event.Revision, deadline)
 		return isExplained

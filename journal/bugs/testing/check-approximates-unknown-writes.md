@@ -26,13 +26,26 @@
 - **Tests.** `TestMonitorConsumesOneOfTwoDisjointExplanations`, `TestMonitorReportsATakeOfAnAbsentKeyAndARemovalBeforeItsCall`, `TestMonitorPassesNoValueThatNeedsAForgottenWrite`.
 - **Cost.** 8 more bytes for each recent unknown write, and about 250 for each choice until the end of the run.
 
+## Third attempt
+
+| Accepted | Change |
+| --- | --- |
+| A put with a TTL explained an absence, and also a version that nobody had read | Each use also consumes from a pool of all unknown writes |
+| Such a put explained an absence before its own expiry | It is a removal from its earliest expiry on |
+| An increment made a record's expiry unknown | A version that only increments can have made keeps both bounds of its predecessor's expiry |
+
+- **Result.** Of about 3,700 corrupted histories of 12 operations that Porcupine refuses within 3 ms, with 40% unknown writes and exact expiry times, the monitor accepted 41, and now accepts 1.
+  The first change alone removed none of those. No legal one of 30,000 was refused.
+- **Tests.** `TestMonitorConsumesAnExpiringPutOnce`, `TestMonitorReportsAnAbsenceBeforeTheExpiryOfAnUnknownPutOrAnIncrementedRecord`.
+- **Cost.** 8 more bytes for each recent unknown write.
+
 ## Still open
 
 The monitor counts unknown writes in pools, and so loses which one a result has used.
 
-- A put with a TTL can explain an absence, and also a version that nobody has read. `TestMonitorConsumesAnExpiringPutOnce` expects that failure.
-- Such a version may be due to a take beyond its bound, or to a put that is read later while another remains.
-- Bounds are checked only for the last value of a sequence, and an increment makes a record's expiry unknown.
+- A version that nobody has read may be due to a take beyond its bound or after the expiry, or to a put that is read later while another remains.
+  `TestMonitorChecksTheBoundOfATakeWhoseResultNobodyHasRead` expects that failure.
+- Bounds are checked only for the last value of a sequence.
 - Beyond 524,288 unknown puts of one key, a remembered put is not consumed.
 
 A pass that is never a guess needs a concrete write for each result. A greedy assignment would make correct runs `incomplete`, and so would that verdict for each unread version,
