@@ -53,8 +53,6 @@ type changeTracker struct {
 	pauseTimer platform.Timer
 	pauseTime  int64
 	pauseCount int
-	// keyFilter has all keys of the read, from the first pause on.
-	keyFilter wire.KeyFilter
 }
 
 // trackedLog is the writes of one replica.
@@ -63,6 +61,8 @@ type trackedLog struct {
 	position wire.WritePosition
 	// firstKey and lastKey bound the keys of the gets that the replica has answered.
 	firstKey, lastKey []byte
+	// keyFilter has those keys. It is nil until the first pause that the replica takes part in.
+	keyFilter wire.KeyFilter
 }
 
 // trackChanges continues r, all of whose gets have a position.
@@ -87,6 +87,9 @@ func (t *changeTracker) addResults(gets []*BulkGet) {
 		}
 		if log == nil || log.position.Log != get.position.Log {
 			log = t.getLog(get)
+		}
+		if log.keyFilter != nil {
+			log.keyFilter.AddHash(wire.HashWrittenKey(get.Key))
 		}
 		log.position.Sequence = min(log.position.Sequence, get.position.Sequence)
 		if bytes.Compare(get.Key, log.firstKey) < 0 {
@@ -238,10 +241,7 @@ func (t *changeTracker) getRoundDelay() time.Duration {
 	}
 	if t.readerID == 0 {
 		t.readerID = t.coordinator.config.Platform.Random() | 1
-		t.keyFilter = make(wire.KeyFilter, wire.KeyFilterSize)
-		for hash := range t.byHash {
-			t.keyFilter.AddHash(hash)
-		}
+		t.buildKeyFilters()
 		t.schedulePause(t.coordinator.getStartTime())
 	}
 	remaining := t.getTimeUntilPause()
@@ -268,13 +268,34 @@ func (t *changeTracker) schedulePause(previousTime int64) {
 	})
 }
 
+// buildKeyFilters gives a filter to each log that has none.
+func (t *changeTracker) buildKeyFilters() {
+	if !slices.ContainsFunc(t.logs, func(log *trackedLog) bool { return log.keyFilter == nil }) {
+		return
+	}
+	hashesByLog := map[uint64][]uint32{}
+	for _, get := range t.gets {
+		hashesByLog[get.position.Log] = append(hashesByLog[get.position.Log], wire.HashWrittenKey(get.Key))
+	}
+	for _, log := range t.logs {
+		hashes := hashesByLog[log.position.Log]
+		log.keyFilter = wire.NewKeyFilter(len(hashes))
+		for _, hash := range hashes {
+			log.keyFilter.AddHash(hash)
+		}
+	}
+}
+
 // sendPauseQueries joins a pause on each group, or leaves it if pauseTime is 0. A failure only costs time.
 func (t *changeTracker) sendPauseQueries(pauseTime int64) {
 	pause := wire.WriteQuery{Reader: t.readerID, PauseTime: pauseTime}
 	if pauseTime != 0 {
-		pause.Keys = t.keyFilter
+		t.buildKeyFilters()
 	}
 	for _, log := range t.logs {
+		if pauseTime != 0 {
+			pause.Keys = log.keyFilter
+		}
 		query := log.newQuery(pause)
 		_ = t.Sender.Submit(&query, t.now()+wire.MaxWritePause, func(uint64, *wire.Result, error) {}, 0)
 	}

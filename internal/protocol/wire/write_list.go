@@ -1,7 +1,9 @@
 package wire
 
 import (
+	"bytes"
 	"encoding/binary"
+	"math/bits"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -21,33 +23,58 @@ const (
 // HashWrittenKey returns the hash that stands for key in a [WriteList].
 func HashWrittenKey(key []byte) uint32 { return uint32(xxhash.Sum64(key)) }
 
-// KeyFilterSize is the size of a [KeyFilter] that excludes any key.
-const KeyFilterSize = 1 << 16 / 8
+// The size of a [KeyFilter] that excludes any key is a power of two within these bounds.
+const (
+	minKeyFilterSize = 8 << 10
+	maxKeyFilterSize = 512 << 10
+	// keyFilterBytesPerKey lets at most 0.4% of the other keys pass.
+	keyFilterBytesPerKey = 4
+)
 
-// KeyFilter is a Bloom filter with a bit for each half of a [HashWrittenKey]. An empty one contains all keys.
+// KeyFilter is a Bloom filter with two bits for a [HashWrittenKey]. An empty one contains all keys.
 type KeyFilter []byte
 
-// AddHash adds the keys with hash to f, which has KeyFilterSize bytes.
+// NewKeyFilter returns a filter without keys, with a size for keyCount.
+func NewKeyFilter(keyCount int) KeyFilter {
+	size := min(max(keyCount*keyFilterBytesPerKey, minKeyFilterSize), maxKeyFilterSize)
+	return make(KeyFilter, 1<<bits.Len(uint(size-1)))
+}
+
+func (f KeyFilter) isValid() bool {
+	return len(f) == 0 || len(f) >= minKeyFilterSize && len(f) <= maxKeyFilterSize && bits.OnesCount(uint(len(f))) == 1
+}
+
+// getBitIndexes uses the low bits of two numbers, so that a repetition of f contains the same keys.
+func (f KeyFilter) getBitIndexes(hash uint32) [2]uint32 {
+	mask := uint32(len(f)*8 - 1)
+	return [2]uint32{hash & mask, bits.RotateLeft32(hash, 16) & mask}
+}
+
+// AddHash adds the keys with hash to f, a result of [NewKeyFilter].
 func (f KeyFilter) AddHash(hash uint32) {
-	for _, bit := range [...]uint32{hash >> 16, hash & 0xffff} {
+	for _, bit := range f.getBitIndexes(hash) {
 		f[bit/8] |= 1 << (bit % 8)
 	}
 }
 
-// MayContain is true for each added key, and for 1% of the others at 3,500 keys.
+// MayContain is true for each added key.
 func (f KeyFilter) MayContain(key []byte) bool {
-	hash := HashWrittenKey(key)
+	indexes := f.getBitIndexes(HashWrittenKey(key))
 	hasBit := func(bit uint32) bool { return f[bit/8]&(1<<(bit%8)) != 0 }
-	return len(f) == 0 || hasBit(hash>>16) && hasBit(hash&0xffff)
+	return len(f) == 0 || hasBit(indexes[0]) && hasBit(indexes[1])
 }
 
-// Merge returns the union of f and other in the memory of f.
+// Merge returns the union of f and other, with the larger of their sizes. It may use the memory of f.
 func (f KeyFilter) Merge(other KeyFilter) KeyFilter {
-	if len(other) == 0 {
+	if len(f) == 0 || len(other) == 0 {
 		return nil
 	}
-	for index := range f {
-		f[index] |= other[index]
+	if len(f) < len(other) {
+		f = bytes.Repeat(f, len(other)/len(f))
+	}
+	for index := 0; index < len(f); index += 8 {
+		word := binary.LittleEndian.Uint64(other[index&(len(other)-1):])
+		binary.LittleEndian.PutUint64(f[index:], binary.LittleEndian.Uint64(f[index:])|word)
 	}
 	return f
 }
@@ -105,7 +132,7 @@ func (q *WriteQuery) Decode(encoded []byte) error {
 	q.PauseTime = reader.Varint()
 	q.LastKey = reader.Bytes()
 	q.Keys = reader.Bytes()
-	if len(q.Keys) != 0 && len(q.Keys) != KeyFilterSize {
+	if !q.Keys.isValid() {
 		return ErrMalformed
 	}
 	return reader.Err()

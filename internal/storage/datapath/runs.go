@@ -204,7 +204,7 @@ func (s *Server) proposeRun(run *queuedRun, proposal *runs.Proposal, commit []by
 	isProposed := false
 	if !s.isServing() {
 		_ = s.refuseAll(&run.origin, commit, wire.StatusNotLeader)
-	} else {
+	} else if !s.parkEvaluatedRun(run, &proposal.Commit) {
 		d.begin(s.config.Platform.Monotonic())
 		d.recorder.Record(&proposal.Commit)
 		d.beginRequest(dispatchContext{origin: run.origin, isRepeated: true, run: proposal})

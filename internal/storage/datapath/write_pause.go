@@ -73,10 +73,10 @@ func (p *writePause) holdsTransaction(id wire.TransactionID) bool {
 // holdsWrite reports whether the pause applies to the chain that begins with first, and has a write.
 func (p *writePause) holdsWrite(first *wire.Operation) bool {
 	switch {
-	case first.Opcode == wire.OpRun: // Its keys are unknown until it has run.
+	case first.Opcode == wire.OpRun: // Its other keys are unknown until it has run. See [Server.parkEvaluatedRun].
 		var run wire.Run
 		_ = run.Decode(first.Value) // The operation is valid.
-		return !run.MustNotWrite && p.holdsTransaction(run.ID)
+		return !run.MustNotWrite && p.holdsTransaction(run.ID) && p.containsKey(first.Key)
 	case first.Opcode.HasSteps():
 		transaction := first.GetTransaction()
 		var step wire.Operation
@@ -101,5 +101,19 @@ func (d *dispatcher) parkDuringPause(chain *operationChain) (isParked bool) {
 	}
 	d.countOffered(chain)
 	s.parkBatch(waitsForPause, &d.context.origin, chain.encoded)
+	return true
+}
+
+// parkEvaluatedRun parks run if the pause applies to commit, which is its result, and reports whether it did. The run is
+// evaluated again afterwards: its commit would conflict with those of the other parked runs of a key.
+func (s *Server) parkEvaluatedRun(run *queuedRun, commit *wire.Operation) (isParked bool) {
+	if !s.pause.isActive(s.config.Platform.Monotonic()) || !commit.NeedsWriteRole() || !s.pause.holdsWrite(commit) {
+		return false
+	}
+	encoded := run.operation.Append(nil)
+	if !s.canPark(len(encoded), s.config.QueueBytes/2) {
+		return false
+	}
+	s.parkBatch(waitsForPause, &run.origin, encoded)
 	return true
 }

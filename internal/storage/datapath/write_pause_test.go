@@ -1,7 +1,7 @@
 package datapath
 
 import (
-	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -9,11 +9,11 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/semantics"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store"
-	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 )
 
 // newPauseQuery pauses the keys from "b" to "d", or leaves the pause if pauseTime is 0.
@@ -21,7 +21,7 @@ import (
 func newPauseQuery(reader uint64, pauseTime int64, keys ...string) wire.Operation {
 	query := wire.WriteQuery{Reader: reader, PauseTime: pauseTime, LastKey: []byte("d")}
 	if len(keys) > 0 {
-		query.Keys = make(wire.KeyFilter, wire.KeyFilterSize)
+		query.Keys = wire.NewKeyFilter(len(keys))
 	}
 	for _, key := range keys {
 		query.Keys.AddHash(wire.HashWrittenKey([]byte(key)))
@@ -32,8 +32,8 @@ func newPauseQuery(reader uint64, pauseTime int64, keys ...string) wire.Operatio
 	return get
 }
 
-func newPausableOwner(t *testing.T) (*leader, *client) {
-	l := newOwner(t)
+func newPausableOwner(t *testing.T, effects ...semantics.Effects) (*leader, *client) {
+	l := newOwner(t, func(config *Config) { config.Interpreter = (*queuedEffects)(&effects) })
 	settings := store.Settings{Revision: 1, ClusterVersion: version.Cluster5, IdempotencyRetention: time.Hour}
 	l.apply(replication.Proposal{Data: store.EncodeSettings(settings)})
 	return l, l.connect("client", transport.RoleWrite)
@@ -62,14 +62,48 @@ func TestPauseHoldsNoKeyBetweenThoseOfItsReaders(t *testing.T) {
 	require.Equal(t, 2, l.countPausedWrites())
 }
 
+// The first key of each run is "a", so only its evaluation shows whether the pause applies.
 func TestPauseHoldsNoScriptOnOtherKeys(t *testing.T) {
-	l, c := newPausableOwner(t)
-	c.send(1, newPauseQuery(1, l.Now(), "b"))
-	var violation error
-	if l.server.pause.holdsWrite(&wire.Operation{Opcode: wire.OpRun, Key: []byte("z"), Value: (&wire.Run{}).Append(nil)}) {
-		violation = errors.New("the pause holds the script")
+	newEffects := func(steps ...wire.Operation) semantics.Effects {
+		return semantics.Effects{Outcome: wire.RunCommitted, Steps: steps}
 	}
-	knownbug.ExpectFailure(t, "large-read-pauses-other-keys", "holds the script", violation)
+	l, c := newPausableOwner(t, newEffects(newPut("a", "1"), newPut("c", "1")),
+		newEffects(newPut("a", "2"), newPut("b", "discarded")), newEffects(newPut("a", "3"), newPut("b", "3")))
+	c.send(1, newPauseQuery(1, l.Now(), "b"))
+	c.send(1, newRun())
+	require.EqualValues(t, 1, l.server.GetStats().RunCount)
+	require.Zero(t, l.countPausedWrites())
+
+	sequence := c.send(1, newRun())
+	require.Equal(t, 1, l.countPausedWrites())
+	c.send(1, newPauseQuery(1, 0))
+	l.serve()
+	require.Equal(t, wire.StatusOK, c.results[sequence].Status)
+	require.Equal(t, "3", string(c.run(newGet("b")).Value))
+}
+
+func TestPauseOfManyKeysHoldsFewOthers(t *testing.T) {
+	listKeys := func(reader string, count int) (keys []string) {
+		for index := range count {
+			keys = append(keys, fmt.Sprint("c/", reader, index))
+		}
+		return keys
+	}
+	for _, keyCount := range []int{2048, 20_000, 100_000} {
+		l, c := newPausableOwner(t)
+		first, large, last := listKeys("first", 200), listKeys("large", keyCount), listKeys("last", 200)
+		c.send(1, newPauseQuery(1, l.Now(), first...), newPauseQuery(2, l.Now(), large...), newPauseQuery(3, l.Now(), last...))
+		countHeld := func(keys []string) (count int) {
+			for _, key := range keys {
+				if l.server.pause.containsKey([]byte(key)) {
+					count++
+				}
+			}
+			return count
+		}
+		require.Equal(t, keyCount+400, countHeld(first)+countHeld(large)+countHeld(last))
+		require.Less(t, countHeld(listKeys("other", 10_000)), 100, "%d keys", keyCount)
+	}
 }
 
 func TestPausesAreShortAndRare(t *testing.T) {
