@@ -169,11 +169,30 @@ func (r *registrar) newAssignment(request *pb.RegisterNodeRequest) (*pb.NodeAssi
 		assignment.DepartingIds = membership.ListIDs(record.Departing)
 		if request.Node.Catalog {
 			assignment.MemberHosts = r.listMemberHosts(record)
+		} else {
+			assignment.UserRelayAddresses = r.listUserRelayAddresses(record, member)
 		}
 		assignment.Create = record.State == pb.GroupRecord_CREATING
 		assignment.WarmSpans = r.listWarmSpans(keyspace.GroupID(record.Id))
 	}
 	return assignment, nil
+}
+
+// listUserRelayAddresses returns a node of the next group after record, and one of a distant group, so that the users
+// reach every group in few steps. The members of record get different nodes.
+func (r *registrar) listUserRelayAddresses(record *pb.GroupRecord, member *pb.Member) (addresses []string) {
+	groups := r.view.ListGroups()
+	groupIndex := slices.IndexFunc(groups, func(group *pb.GroupRecord) bool { return group.Id == record.Id })
+	if groupIndex < 0 || len(groups) < 2 {
+		return nil
+	}
+	memberIndex := max(slices.Index(listAddresses(catalog.ListReplicas(record)), member.Address), 0)
+	for _, offset := range slices.Compact([]int{1, len(groups) / 2}) {
+		if relays := catalog.ListReplicas(groups[(groupIndex+offset)%len(groups)]); len(relays) > 0 {
+			addresses = append(addresses, relays[memberIndex%len(relays)].Address)
+		}
+	}
+	return addresses
 }
 
 // isReplicaRetired reports whether the replica of request has left its group for good, so that the group has its data.

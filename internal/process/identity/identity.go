@@ -71,6 +71,8 @@ type Identity struct {
 	IsStopped bool `json:"stopped,omitempty"`
 	// Users is the encoded pb.UserTable that the catalog has last named.
 	Users []byte `json:"users,omitempty"`
+	// UserRelayAddresses is [pb.NodeAssignment.UserRelayAddresses].
+	UserRelayAddresses []string `json:"user_relay_addresses,omitempty"`
 	// ClockAnchor gives the cluster time to a process that restarts without a reboot.
 	ClockAnchor clusterclock.Anchor `json:"clock_anchor,omitzero"`
 }

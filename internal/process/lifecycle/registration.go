@@ -151,6 +151,7 @@ func (p *Process[Replica]) applyAssignment(assignment *pb.NodeAssignment) error 
 		stored.IsStopped = false
 		stored.Members = assignment.GetMembers()
 		stored.MemberHosts = assignment.GetMemberHosts()
+		stored.UserRelayAddresses = assignment.GetUserRelayAddresses()
 	}
 	if err := p.saveIdentity(stored); err != nil {
 		return err

@@ -2,6 +2,7 @@ package lifecycle
 
 import (
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -37,7 +38,8 @@ func (p *Process[Replica]) applyUsers(assignment *pb.NodeAssignment) (isChanged 
 }
 
 // recordUsersSource follows each registration, which has ended with err. A node that the catalog refuses learns of no
-// change, so its pages admit no user. One that gets no users from the catalog asks the other members of its group.
+// change, so its pages admit no user. One that gets no users from the catalog asks the other members of its group,
+// and its relays in other groups.
 func (p *Process[Replica]) recordUsersSource(err error) {
 	if !isCatalogUnavailable(err) {
 		p.isRefused = err != nil
@@ -50,11 +52,14 @@ func (p *Process[Replica]) recordUsersSource(err error) {
 	}
 	p.nextUsersReadTime = now + timing.HeartbeatInterval
 	request := &pb.ReadUsersRequest{KnownVersion: p.config.Users.GetTable().GetVersion()}
+	addresses := slices.Clone(stored.UserRelayAddresses)
 	for _, member := range stored.Members {
-		if member.GetReplicaId() == stored.ReplicaID {
-			continue
+		if member.GetReplicaId() != stored.ReplicaID {
+			addresses = append(addresses, member.GetAddress())
 		}
-		rpc.Call(p.Client, member.GetAddress(), api.ReadUsers, request, registrationTimeout,
+	}
+	for _, address := range addresses {
+		rpc.Call(p.Client, address, api.ReadUsers, request, registrationTimeout,
 			func(directive *pb.UserDirective, err error) {
 				isNewer := directive.GetTable().GetVersion() > p.config.Users.GetTable().GetVersion()
 				if err == nil && isNewer && !p.isShuttingDown.Load() { // The next failed registration is the retry.

@@ -3,7 +3,6 @@
 package faulttest
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -89,13 +88,20 @@ func TestGroupWithoutTheCatalogRefusesARemovedUser(t *testing.T) {
 	former.requireValue(movedKey, "0")
 	c.disconnect(getNames(c.groups[sourceGroup]), getNames(c.groups[keyspace.CatalogGroup]))
 	c.changeUser(&pb.UserChange{Action: pb.UserChange_REMOVE, Name: "former"})
-	write := former.submit(newIncrement(movedKey), time.Second, nil)
-	c.waitUntil("the write's outcome", func() bool { return write.isDone })
-	var violation error
-	if write.err == nil {
-		violation = errors.New("the removed user has written")
+	former.requireDenied(newIncrement(movedKey))
+}
+
+func TestGroupThatRestartsWithoutTheCatalogLearnsOfARemovedUser(t *testing.T) {
+	c, _ := startWithValue(t, "0")
+	c.addUser(&pb.UserChange{Name: "former", Role: pb.User_WRITE})
+	isolated := c.groups[sourceGroup]
+	c.disconnect(getNames(isolated), getNames(c.groups[keyspace.CatalogGroup]))
+	forEach(isolated, (*machine).kill)
+	forEach(isolated, (*machine).start)
+	c.changeUser(&pb.UserChange{Action: pb.UserChange_REMOVE, Name: "former"})
+	for _, m := range isolated {
+		require.Nil(t, usertable.FindUser(m.getUsers().GetTable(), "former"), m.name)
 	}
-	knownbug.ExpectFailure(t, "cut-off-group-keeps-users", "has written", violation)
 }
 
 func TestRemovedNodeAdmitsNoUserToItsPages(t *testing.T) {

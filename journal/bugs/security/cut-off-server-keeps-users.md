@@ -13,7 +13,8 @@ leader has answered. Outside that time each request states the table's version, 
 
 - The expiry is in the snapshot that an engine loads for each task. A timer would let a request pass it after a pause of the process.
 - A node's belief that it leads only extends a confirmation. An expired one needs the linearizable read, which a deposed or forced leader fails.
-- A storage node whose registration fails reads the users from the other members of its group, once a second.
+- A storage node whose registration fails reads the users from the other members of its group, once a second. That left a group whose members were all cut off (`cut-off-group-keeps-users`),
+  so it also asks two relays: nodes of the next group and of a distant one, which the catalog names and the node stores.
 - Reports of gateways have a random instance ID. Two gateways with one advertised address had shared a report, so the command had waited for only one.
 
 | Option | Why not |
@@ -31,11 +32,12 @@ that the cluster has version 5. The reply "unknown method" counts as the built-i
 ## Cost and limits
 
 - An unconfirmed gateway's requests have up to 12 bytes more. A removal with a command in progress [stops such a gateway](removal-stalls-cut-off-gateway.md) until that has failed.
-- A group whose members are all cut off from the catalog still admits a removed user's direct clients. The command names its nodes (`cut-off-group-keeps-users`, open).
-  A gateway must not give them the table, because its certificate could then create an admin. A relay through another group's node was not tried.
+- While the catalog is down, each storage node makes two more calls a second.
+- A group that reaches neither the catalog nor a relay still admits a removed user's direct clients, and the command names its nodes. It receives the same as during an outage of the catalog
+  and those relays, which must not stop a sale. A gateway must not give it the table, because its certificate could then create an admin; nor the command, because an admin could then send a version that no removal exceeds.
 - A cut-off gateway without any request learns of nothing, so its `AUTH` and its metrics still accept the password.
 
 ## Tests
 
 `TestGatewayWithoutTheCatalogAppliesNoWriteOfARemovedUser`, `TestConfirmationExpiresUnlessItIsRenewed`, `TestNodeWithoutTheCatalogTakesTheUsersOfItsGroup`,
-`TestGatewaysWithOneNameHaveSeparateReports`, `TestUnconfirmedGatewayServesAmongStorageNodesOfTheLatestRelease`.
+`TestGroupWithoutTheCatalogRefusesARemovedUser`, `TestGroupThatRestartsWithoutTheCatalogLearnsOfARemovedUser`, `TestGatewaysWithOneNameHaveSeparateReports`, `TestUnconfirmedGatewayServesAmongStorageNodesOfTheLatestRelease`.

@@ -524,10 +524,12 @@ type NodeAssignment struct {
 	// operator declares a host lost.
 	MemberHosts map[string]string `protobuf:"bytes,40,rep,name=member_hosts,json=memberHosts,proto3" json:"member_hosts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The replica IDs among members that are being replaced. The group may have removed them already.
-	DepartingIds  []uint64       `protobuf:"varint,80,rep,packed,name=departing_ids,json=departingIds,proto3" json:"departing_ids,omitempty"`
-	Users         *UserDirective `protobuf:"bytes,100,opt,name=users,proto3" json:"users,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DepartingIds []uint64       `protobuf:"varint,80,rep,packed,name=departing_ids,json=departingIds,proto3" json:"departing_ids,omitempty"`
+	Users        *UserDirective `protobuf:"bytes,100,opt,name=users,proto3" json:"users,omitempty"`
+	// Nodes of other groups, from which a storage node reads the users while it cannot reach the catalog.
+	UserRelayAddresses []string `protobuf:"bytes,101,rep,name=user_relay_addresses,json=userRelayAddresses,proto3" json:"user_relay_addresses,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *NodeAssignment) Reset() {
@@ -661,6 +663,13 @@ func (x *NodeAssignment) GetDepartingIds() []uint64 {
 func (x *NodeAssignment) GetUsers() *UserDirective {
 	if x != nil {
 		return x.Users
+	}
+	return nil
+}
+
+func (x *NodeAssignment) GetUserRelayAddresses() []string {
+	if x != nil {
+		return x.UserRelayAddresses
 	}
 	return nil
 }
@@ -1857,7 +1866,7 @@ const file_control_proto_rawDesc = "" +
 	"\x12retired_replica_id\x180 \x01(\x04R\x10retiredReplicaId\x126\n" +
 	"\x17snapshot_received_bytes\x18F \x01(\x04R\x15snapshotReceivedBytes\x120\n" +
 	"\x14snapshot_total_bytes\x18G \x01(\x04R\x12snapshotTotalBytes\x12-\n" +
-	"\x05users\x18d \x01(\v2\x17.hollowbrook.UserReportR\x05users\"\x92\x05\n" +
+	"\x05users\x18d \x01(\v2\x17.hollowbrook.UserReportR\x05users\"\xc4\x05\n" +
 	"\x0eNodeAssignment\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1d\n" +
@@ -1877,7 +1886,8 @@ const file_control_proto_rawDesc = "" +
 	"warm_spans\x18F \x03(\v2\x11.hollowbrook.SpanR\twarmSpans\x12O\n" +
 	"\fmember_hosts\x18( \x03(\v2,.hollowbrook.NodeAssignment.MemberHostsEntryR\vmemberHosts\x12#\n" +
 	"\rdeparting_ids\x18P \x03(\x04R\fdepartingIds\x120\n" +
-	"\x05users\x18d \x01(\v2\x1a.hollowbrook.UserDirectiveR\x05users\x1a>\n" +
+	"\x05users\x18d \x01(\v2\x1a.hollowbrook.UserDirectiveR\x05users\x120\n" +
+	"\x14user_relay_addresses\x18e \x03(\tR\x12userRelayAddresses\x1a>\n" +
 	"\x10MemberHostsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xdf\x06\n" +
