@@ -77,6 +77,8 @@ type estimate struct {
 	// isOfGroup is true if the node is on a timeline, which began at the median of several clocks.
 	isOfGroup bool
 	hasAnchor bool
+	// lastEntryTime is that of the node's log, or 0.
+	lastEntryTime int64
 }
 
 // RecordEstimate records the results of [Clock.Now], [Clock.Read] and [Clock.HasAnchor] on the storage node name.
@@ -92,6 +94,28 @@ func (c *Clock) RecordEstimate(name string, now int64, reading Reading, hasAncho
 	}
 }
 
+// RecordLastEntryTime adds the time of the last entry in its log to the estimate of the storage node name.
+func (c *Clock) RecordLastEntryTime(name string, lastEntryTime int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if recorded, exists := c.estimates[name]; exists {
+		recorded.lastEntryTime = lastEntryTime
+		c.estimates[name] = recorded
+	}
+}
+
+// findLastEntryTimeLocked returns the latest of ownTime and the storage nodes' last entry times. A timeline that began
+// earlier would leave their log times ahead, and unequal. It ignores those that may be from before a step back.
+func (c *Clock) findLastEntryTimeLocked(ownTime int64) int64 {
+	latestTime := ownTime
+	for _, estimate := range c.estimates {
+		if ownTime != 0 && estimate.lastEntryTime <= ownTime+maxUnconfirmedStep.Milliseconds() {
+			latestTime = max(latestTime, estimate.lastEntryTime)
+		}
+	}
+	return latestTime
+}
+
 // SetMaxUnattendedOutage lets a catalog node trust wall clocks that show an outage of up to duration. It must precede
 // every other call.
 func (c *Clock) SetMaxUnattendedOutage(duration time.Duration) { c.maxUnattendedOutage = duration }
@@ -105,6 +129,7 @@ func (c *Clock) SetMaxUnattendedOutage(duration time.Duration) { c.maxUnattended
 func (c *Clock) ConfirmStart(medianTime, lastEntryTime int64) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	lastEntryTime = c.findLastEntryTimeLocked(lastEntryTime)
 	startTime := c.selectStartTimeLocked(medianTime, lastEntryTime)
 	offset, isConfirmed := c.findConfirmedOffsetLocked(c.getOffset(startTime))
 	switch {
@@ -164,6 +189,7 @@ func (c *Clock) findConfirmedOffsetLocked(proposedOffset time.Duration) (offset 
 func (c *Clock) StartConfirmed(medianTime, lastEntryTime int64) {
 	c.ConfirmStart(medianTime, lastEntryTime)
 	c.mutex.Lock()
+	lastEntryTime = c.findLastEntryTimeLocked(lastEntryTime)
 	startTime := c.selectStartTimeLocked(medianTime, lastEntryTime)
 	if c.confirmedOffset != 0 {
 		startTime = max((c.platform.Uptime() + c.confirmedOffset).Milliseconds(), lastEntryTime)

@@ -40,6 +40,9 @@ type Status struct {
 	// QuorumDelaysDeletes is true if it then needs one that delays deletes or is stalled, and IsQuorumDiskExhausted
 	// likewise for an exhausted disk.
 	QuorumLacksDiskSpace, QuorumDelaysDeletes, IsQuorumDiskExhausted bool
+	// OthersHaveDiskSpace is true on a leader whose other voters are a quorum of healthy replicas with unimpaired disks.
+	// If its own disk is full, it hands over to one of them.
+	OthersHaveDiskSpace bool
 	// FollowerWriteRate is, on a leader, the bytes per second of writes that the other voters sustain, or 0 for no limit.
 	FollowerWriteRate int64
 	// CanRebuild is true if the other voters are healthy and a quorum, so that erasing this replica
@@ -48,7 +51,7 @@ type Status struct {
 	// WallOffset is the median of the reachable voters' wall clocks minus Platform.Monotonic.
 	WallOffset time.Duration
 	// LastEntryTime is the time of the last entry in Unix milliseconds. It is set only during a wait for
-	// [AcceptClockCommand].
+	// [AcceptClockCommand], and until the clock is set.
 	LastEntryTime int64
 	// Members is ordered by replica ID. It is empty until an empty replica has a message from a member.
 	Members []MemberStatus
@@ -187,10 +190,14 @@ func (s *statusReporter) publishStatus() {
 		LogError:        s.writer.err,
 		Counters:        s.counters,
 	}
-	if status.Wait.Command == AcceptClockCommand {
+	if status.Wait.Command == AcceptClockCommand || !s.config.Clock.IsSet() {
 		status.LastEntryTime = s.clock.findLastEntryTime()
 	}
 	status.QuorumLacksDiskSpace = s.needsFollowerWith(flagLowDisk)
+	status.OthersHaveDiskSpace = s.leadership.IsLeader && membership.IsQuorum(s.newestMembership, func(id uint64) bool {
+		peer := s.peers.find(id)
+		return peer != nil && s.peers.isHealthy(id) && peer.flags&flagLowDisk == 0 && peer.state.impairment < ImpairmentDisk
+	})
 	status.QuorumDelaysDeletes = status.QuorumLacksDiskSpace && s.needsFollowerWith(flagDelaysDeletes|flagStalled)
 	status.IsQuorumDiskExhausted = status.QuorumLacksDiskSpace && s.needsFollowerWith(flagExhaustedDisk|flagStalled)
 	if incoming := s.writer.receiver.incoming; incoming != nil {

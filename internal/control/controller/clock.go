@@ -52,6 +52,7 @@ func (c *Controller) exchangeClock(request *pb.ClockReading, reply func(*pb.Cloc
 		reading := serverconfig.DecodeClockReading(request)
 		c.clock.Observe(reading)
 		c.clock.RecordEstimate(request.NodeName, request.EstimateMs, reading, request.HasAnchor)
+		c.clock.RecordLastEntryTime(request.NodeName, request.LastEntryTimeMs)
 	}
 	if !isMember || !c.clock.IsSet() {
 		reply(nil, rpc.Errorf(rpc.CodeUnavailable, "%s does not know the cluster time", c.config.Name))

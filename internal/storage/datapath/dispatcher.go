@@ -303,7 +303,7 @@ func (d *dispatcher) admitChain(chain *operationChain, span *ownership.SpanState
 	isCleanup := chain.first.Opcode.IsCleanup() && chain.first.Opcode != wire.OpResolve
 	switch {
 	case d.isDiskFull && chain.needsDiskSpace(), d.lacksBulkDiskSpace(chain):
-		d.refuseChain(chain, wire.StatusDiskFull)
+		d.refuseChain(chain, d.server.getDiskRefusal())
 		return
 	case d.isDiskFull && chain.usesDeleteReserve() && d.server.config.Store.DelaysDeletes():
 		d.refuseChain(chain, wire.StatusOverloaded) // The client repeats it. No split would help, so it is not sampled.

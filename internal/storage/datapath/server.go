@@ -63,6 +63,7 @@ type Store interface {
 	Stamp() wire.Stamp
 	ShedsWrites(admittedBytes int) bool
 	IsDiskFull() bool
+	GetWritableBytes() int64
 	DelaysDeletes() bool
 	EstimateBulkBytes(id wire.TransactionID, size int) int
 	GetBulkDiskBytes() int64

@@ -227,10 +227,20 @@ func (e *Entry) Fail(err error) {
 		e.batches = e.batches[:0]
 		s.refuseEntry(e, wire.StatusNotLeader)
 	case errors.Is(err, replication.ErrLogUnwritable):
-		s.refuseEntry(e, wire.StatusDiskFull)
+		s.refuseEntry(e, s.getDiskRefusal())
 	default:
 		s.refuseEntry(e, getRefusal(err))
 	}
+}
+
+// getDiskRefusal returns the status of a write that lacks disk space. A client takes StatusDiskFull as final, so a
+// leader that is about to hand over to a replica with space asks for a retry.
+func (s *Server) getDiskRefusal() wire.Status {
+	status := s.log.Status()
+	if status.OthersHaveDiskSpace && (status.LogError != nil || s.config.Store.GetWritableBytes() < 0) {
+		return wire.StatusRetry
+	}
+	return wire.StatusDiskFull
 }
 
 // getRefusal returns the status of work that the log has certainly dropped with err.

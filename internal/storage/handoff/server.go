@@ -13,7 +13,8 @@ import (
 const maxTimeDifference = time.Minute
 
 // maxTimeLead is how far the later of those times may be ahead of the source's cluster time, unless both are equal.
-const maxTimeLead = maxTimeDifference / 2
+// It exceeds the error of a node's cluster time, and bounds how early a handoff on one timeline can expire a key.
+const maxTimeLead = time.Second
 
 // minColdReadCount is the disk reads during a Release from which its span counts as cold.
 const minColdReadCount = 64

@@ -22,6 +22,9 @@ func (n *Node) exchangeClock() {
 	request.NodeName = n.config.Name
 	request.EstimateMs = n.clock.Now()
 	request.HasAnchor = n.clock.HasAnchor()
+	if log := n.process.GetLog(); log != nil {
+		request.LastEntryTimeMs = log.Status().LastEntryTime
+	}
 	handleReply := func(reading *pb.ClockReading, err error) {
 		delay := lifecycle.WaitingInterval
 		if err == nil {

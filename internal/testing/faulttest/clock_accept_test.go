@@ -70,13 +70,16 @@ func TestPresentStatesTheAcceptedTime(t *testing.T) {
 	require.Equal(t, step.WallTimeMs, findAcceptedTime())
 }
 
-// The new timeline begins at the catalog's last entry, which precedes the first write.
+// The catalog starts without the written group, so its timeline begins at its own last entry, before the first write.
 func TestEventsShowTheStepBackOfARebootUnderSlowClocks(t *testing.T) {
 	c, client := startWithValue(t, "0")
 	reader := c.startArchiveReader()
 	c.runFor(12 * time.Second)
 	client.execute(newPut(movedKey, "before"))
+	c.dropClockExchanges(sourceGroup)
 	c.rebootUnderClockOffset(c.machines, -day)
+	c.waitForLeader(keyspace.CatalogGroup)
+	c.world.Intercept = nil
 	c.waitUntilSettled()
 	client.execute(newPut(movedKey, "after"))
 	timesMs := map[string]int64{}

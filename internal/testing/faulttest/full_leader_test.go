@@ -3,14 +3,12 @@
 package faulttest
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
-	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 )
 
 func TestNoWriteFailsWhileALeaderThatIsShortOfSpaceHandsOver(t *testing.T) {
@@ -20,6 +18,5 @@ func TestNoWriteFailsWhileALeaderThatIsShortOfSpaceHandsOver(t *testing.T) {
 	leader.isShortOfSpace = true
 	require.True(t, c.runUntil(func() bool { return !leader.server.IsLeader() }, 3*time.Second))
 	c.runFor(100 * time.Millisecond)
-	knownbug.ExpectFailure(t, "full-leader-refuses-before-handover", "until it has disk space",
-		errors.Join(client.failures...))
+	require.Empty(t, client.failures)
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
-	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 )
 
 const shortTTL = time.Second
@@ -88,13 +87,34 @@ func TestGroupThatMissesAStepBackExpiresNoKeyOfAnother(t *testing.T) {
 	}
 }
 
-// The time continues from the catalog's last entry, which precedes that of the busy group.
+// The catalog's last entry precedes that of the busy group.
 func TestMoveAfterARebootUnderSlowClocksExpiresNoKey(t *testing.T) {
 	c, client := startWithHolds(t)
 	client.writeFor("t/busy", 8*time.Second)
 	c.restartUnderClockOffset(c.machines, -day)
-	violation := client.checkShortTTLs(func() { c.operator.finishChange(newMove("a", targetGroup)) })
-	knownbug.ExpectFailure(t, "move-after-step-back-expires-key", "expired before its TTL", violation)
+	require.NoError(t, client.checkShortTTLs(func() { c.operator.finishChange(newMove("a", targetGroup)) }))
+}
+
+// The catalog starts its timeline without the busy group, whose log time is then ahead.
+func TestMoveAfterALateRebootUnderSlowClocksExpiresNoKey(t *testing.T) {
+	t.Parallel()
+	for key, group := range map[string]keyspace.GroupID{"a": targetGroup, "t": sourceGroup} {
+		t.Run(key, func(t *testing.T) {
+			c, client := startWithHolds(t)
+			client.writeFor("t/busy", 15*time.Second)
+			c.dropClockExchanges(targetGroup)
+			forEach(c.machines, (*machine).kill)
+			c.setClockOffsets(c.machines, -day)
+			forEach(c.machines, (*machine).start)
+			c.waitForLeader(sourceGroup)
+			c.world.Intercept = nil
+			c.waitUntilSettled()
+			require.NoError(t, client.checkShortTTLs(func() {
+				c.operator.requestChange(newMove(key, group), time.Second)
+				c.runFor(shortTTL / 2)
+			}))
+		})
+	}
 }
 
 func TestGatewayThatMissesAStepBackDeletesNoKey(t *testing.T) {

@@ -31,9 +31,11 @@ type ClockReading struct {
 	NodeName   string `protobuf:"bytes,4,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
 	EstimateMs int64  `protobuf:"varint,5,opt,name=estimate_ms,json=estimateMs,proto3" json:"estimate_ms,omitempty"`
 	// The sender has not rebooted since it last had the cluster time.
-	HasAnchor     bool `protobuf:"varint,6,opt,name=has_anchor,json=hasAnchor,proto3" json:"has_anchor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasAnchor bool `protobuf:"varint,6,opt,name=has_anchor,json=hasAnchor,proto3" json:"has_anchor,omitempty"`
+	// The time of the last entry in the log of a sender whose clock is not set, or 0.
+	LastEntryTimeMs int64 `protobuf:"varint,7,opt,name=last_entry_time_ms,json=lastEntryTimeMs,proto3" json:"last_entry_time_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ClockReading) Reset() {
@@ -106,6 +108,13 @@ func (x *ClockReading) GetHasAnchor() bool {
 		return x.HasAnchor
 	}
 	return false
+}
+
+func (x *ClockReading) GetLastEntryTimeMs() int64 {
+	if x != nil {
+		return x.LastEntryTimeMs
+	}
+	return 0
 }
 
 type AcceptClockRequest struct {
@@ -229,7 +238,7 @@ var File_clock_proto protoreflect.FileDescriptor
 
 const file_clock_proto_rawDesc = "" +
 	"\n" +
-	"\vclock.proto\x12\vhollowbrook\"\xb5\x01\n" +
+	"\vclock.proto\x12\vhollowbrook\"\xe2\x01\n" +
 	"\fClockReading\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\x04R\x04rank\x12\x1b\n" +
 	"\torigin_ms\x18\x02 \x01(\x04R\boriginMs\x12\x17\n" +
@@ -238,7 +247,8 @@ const file_clock_proto_rawDesc = "" +
 	"\vestimate_ms\x18\x05 \x01(\x03R\n" +
 	"estimateMs\x12\x1d\n" +
 	"\n" +
-	"has_anchor\x18\x06 \x01(\bR\thasAnchor\"_\n" +
+	"has_anchor\x18\x06 \x01(\bR\thasAnchor\x12+\n" +
+	"\x12last_entry_time_ms\x18\a \x01(\x03R\x0flastEntryTimeMs\"_\n" +
 	"\x12AcceptClockRequest\x12\x17\n" +
 	"\adry_run\x18\x01 \x01(\bR\x06dryRun\x120\n" +
 	"\x14allow_lagging_groups\x18\x02 \x01(\bR\x12allowLaggingGroups\"\x8c\x01\n" +
