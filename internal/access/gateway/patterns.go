@@ -13,7 +13,8 @@ import (
 // whose patterns take too long is then closed like any slow subscriber.
 
 // The executor omits a subscriber if it can exclude all its patterns for less than a wakeup costs: those of one prefix
-// are at most maxFilteredPatternCount, and the length of each times that of the channel is at most maxFilterCost.
+// are at most maxFilteredPatternCount, and each has a literal part that the channel lacks, or its length times that of
+// the channel is at most maxFilterCost.
 const maxFilteredPatternCount, maxFilterCost = 4, 4096
 
 // patternOverhead is about the memory that a pattern takes beyond subscriptionOverhead and its literal prefix.
@@ -29,22 +30,25 @@ type prefixGroup struct {
 type prefixPatterns struct {
 	count int
 	// listed has all of them only if its length is count.
-	listed [][]byte
+	listed []patternFilter
 }
 
 func (p *prefixPatterns) update(pattern string, delta int) {
 	p.count += delta
 	if delta < 0 {
-		p.listed = slices.DeleteFunc(p.listed, func(listed []byte) bool { return string(listed) == pattern })
+		p.listed = slices.DeleteFunc(p.listed, func(listed patternFilter) bool { return string(listed.pattern) == pattern })
 	} else if len(p.listed) < maxFilteredPatternCount && len(pattern) <= patternOverhead/2 {
-		p.listed = append(p.listed, []byte(pattern))
+		p.listed = append(p.listed, newPatternFilter([]byte(pattern)))
 	}
 }
 
 func (p *prefixPatterns) mayMatch(channel []byte) bool {
-	return len(p.listed) < p.count || slices.ContainsFunc(p.listed, func(pattern []byte) bool {
-		return len(pattern)*len(channel) > maxFilterCost || matchGlob(pattern, channel)
-	})
+	for index := range p.listed {
+		if p.listed[index].mayMatch(channel) {
+			return true
+		}
+	}
+	return len(p.listed) < p.count
 }
 
 // patternIndex finds the patterns that may match a channel. It has the same locking as broker.patterns.

@@ -24,7 +24,7 @@ func TestPatternIsMatchedOutsideTheExecutorOfFeeds(t *testing.T) {
 	server, _ := startWithoutCluster(t, Config{})
 	c, peer := newUnservedConnection(t, server)
 	b, s := server.broker, &c.subscriber
-	b.run(func() { b.addSubscription(s, topicName{name: "x*b", isPattern: true}) })
+	b.run(func() { b.addSubscription(s, topicName{name: "x*[b]", isPattern: true}) })
 	s.writePushes()
 	b.run(func() { deliverTestMessage(b, "yb", "1") })
 	require.False(t, s.hasPushes.Load(), "the channel lacks the literal prefix")
@@ -44,7 +44,7 @@ func TestPatternIsMatchedOutsideTheExecutorOfFeeds(t *testing.T) {
 	s.writePushes()
 	b.run(func() { deliverTestMessage(b, "xb", "3") })
 	s.endSubscriptions()
-	require.Equal(t, encodeCommands([]string{"pmessage", "x*b", "xb", "3"}), peer.readReply())
+	require.Equal(t, encodeCommands([]string{"pmessage", "x*[b]", "xb", "3"}), peer.readReply())
 }
 
 func TestQueuedMessageIsMatchedWithThePatternsOfItsDelivery(t *testing.T) {
