@@ -89,7 +89,8 @@ func (a *abort) monitorWait(wait func()) {
 		if a.isStarted() {
 			c.writer.writeOutput()
 		}
-		if c.pipeline.progress.wait(firstPollInterval); isDone.Load() {
+		c.pipeline.progress.wait(firstPollInterval)
+		if isDone.Load() {
 			return
 		}
 	}

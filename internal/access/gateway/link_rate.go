@@ -19,8 +19,8 @@ const (
 // paddingBlock is never modified.
 var paddingBlock [16 << 10]byte
 
-// waitForLinkRate precedes a write of size bytes. It returns once the link has shown a rate at which those arrive before
-// the client's timeout, or else aborts the call.
+// waitForLinkRate precedes a write of size bytes. It returns once the link has shown a rate at which those arrive
+// before the client's timeout, or else aborts the call.
 func (a *abort) waitForLinkRate(size int) {
 	c := a.connection
 	if size <= minRefusalSize || !c.library.skipsAttributes || !c.output.IsRESP3 || !a.isMonitored() {
@@ -61,7 +61,8 @@ func (a *abort) waitForLinkRate(size int) {
 // writePadding writes an attribute before the output, which always begins with a reply or an element of one.
 func (a *abort) writePadding(blockCount int) {
 	o := &a.connection.output
-	chunks, buffer := o.chunks, o.Buffer
+	chunks := o.chunks
+	buffer := o.Buffer
 	size := blockCount * len(paddingBlock)
 	o.chunks = [][]byte{fmt.Appendf(nil, "|1\r\n+padding\r\n$%d\r\n", size)}
 	for range blockCount {
@@ -69,6 +70,7 @@ func (a *abort) writePadding(blockCount int) {
 	}
 	o.Buffer = []byte("\r\n")
 	a.connection.writer.writeChunks()
-	o.chunks, o.Buffer = chunks, buffer
+	o.chunks = chunks
+	o.Buffer = buffer
 	a.outputSize += size
 }
