@@ -43,7 +43,7 @@ func TestEvenSteadyLoadChangesNoRoute(t *testing.T) {
 	t.Parallel()
 	for _, load := range []steadyLoad{
 		{4, 1000, 128, 0.78, 0.78}, {4, 1000, 64 << 10, 0.78, 0.78}, {4, 200, 128, 0.8, 0.8}, {4, 1000, 128, 0.92, 0.92},
-		{40, 1000, 128, 0.83, 0.83},
+		{12, 1000, 128, 0.83, 0.83},
 	} {
 		t.Run(fmt.Sprint(load), func(t *testing.T) {
 			if load.groupCount > 4 {

@@ -27,3 +27,5 @@ Simulated on 200 groups, for a sale of 17 C. Each cell has the time that is not 
 - The first form cut an append point a third time, because 150 ms do not show its drift. Load that has only shifted between the pieces now waits 300 ms.
 - With a short route budget, merges took the catalog's commits and delayed the second cut by 250 ms. They now come twice a second.
 - The same wait caused `random-transactions-are-spread-late`. `TestRandomTransactionsAreSpreadIfTheGroupsCanCarryThem` now has no failure instead of 3.9%.
+- On real processes, 16 groups with an artificial capacity of 1,000 do not show the bug. A rise to 9 C in 500 ms failed no write before or after the fix, and was not clean for
+  800, 600 and 1,000 ms against 200, 600 and 1,100 (measured, alternating). The fix has not run on 200 real groups.

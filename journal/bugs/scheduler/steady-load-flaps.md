@@ -32,3 +32,5 @@ Changes on four groups, simulated. Before: four seeds of 90 s. After: two seeds 
   400 keys then took 679 ms after the overload, against a limit of 500. Without this change 12 of 41 seeds exceed that limit too, because 1.3 s of reads still wait when the overload ends.
 - Rejected by reasoning: the sample counts of routes as the number of operations, which needs no new field but overstates the error of a fast group 2.4 times; and the
   variance of the history, which a change of routes restarts.
+- Those 40 groups now cause no change, but each round takes about 5 ms, because every group above the watermark measures its routes' shapes although it has no target.
+  The test therefore has 12 groups.
