@@ -75,8 +75,8 @@ func newCleanup(t *twoPhaseCommit) *cleanup {
 	return c
 }
 
-// resolve asks the anchor whether the attempt has committed, and then starts. It leaves the intents to the leaders unless
-// the answer precedes their own attempt.
+// resolve asks the anchor whether the attempt has committed, and then starts. It leaves the intents to the leaders
+// unless the answer precedes their own attempt.
 func (c *cleanup) resolve() {
 	handleResult := func(_ uint64, result *wire.Result, err error) {
 		var decision wire.TransactionResult

@@ -147,7 +147,7 @@ func TestACommitWithoutAnAnswerKeepsItsIntents(t *testing.T) {
 		s.expect("commit a: a")[0].fail(cause, true)
 		s.world.RunFor(time.Second)
 		s.expect("resolve a")[0].fail(dispatch.ErrTimeout, true)
-	s.expect()
+		s.expect()
 		s.requireErrors(dispatch.ErrUnknownOutcome, cause)
 	}
 }

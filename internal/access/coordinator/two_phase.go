@@ -359,8 +359,8 @@ func (t *twoPhaseCommit) endAttempt(commitTime int64) {
 	t.prepares.reset()
 }
 
-// resolveAttempt ends the intents of an attempt that may have committed. One of them can keep a hot key's loan open, for
-// which a read waits, and behind that all later transactions.
+// resolveAttempt ends the intents of an attempt that may have committed. One of them can keep a hot key's loan open,
+// for which a read waits, and behind that all later transactions.
 func (t *twoPhaseCommit) resolveAttempt() {
 	t.coordinator.releaseSlots(&t.ticket)
 	newCleanup(t).resolve()

@@ -55,7 +55,8 @@ type Config struct {
 	Stage stages.Stage
 	// Stamps is shared by all engines of a process. If it is nil, the engine has its own.
 	Stamps *wire.StampTracker
-	// TimeLead, unless nil, receives the [wire.Response.TimeLead] of each frame before its callbacks run. Engines may share it.
+	// TimeLead, unless nil, receives the [wire.Response.TimeLead] of each frame before its callbacks run. Engines may
+	// share it.
 	TimeLead *TimeLeadTracker
 	// Users is the directory of a gateway, and otherwise nil.
 	Users *users.Directory

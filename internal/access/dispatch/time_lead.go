@@ -7,8 +7,8 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
 )
 
-// TimeLeadTracker has how far the log time of the last response was ahead of the cluster time. It is safe for concurrent
-// use.
+// TimeLeadTracker has how far the log time of the last response was ahead of the cluster time. It is safe for
+// concurrent use.
 type TimeLeadTracker struct{ lead atomic.Int64 }
 
 // Get returns the lead, which is 0 before [version.TimeLead].

@@ -220,7 +220,8 @@ func (h *Hub) assignAggregators(ownAddress string, addresses []string, now time.
 	}
 }
 
-// canAggregate is false for a gateway of a protocol version below 5, which cannot decode each request. It needs Hub.mutex.
+// canAggregate is false for a gateway of a protocol version below 5, which cannot decode each request. It needs
+// Hub.mutex.
 func (l *gatewayLink) canAggregate(now time.Duration) bool {
 	return l.isAggregator.Load() && now >= l.health.slowUntil && version.TimeLead.IsEnabled(uint32(l.conn.Peer().Version))
 }

@@ -32,8 +32,8 @@ func startCutOfTwoGroups() *Mirror {
 	return m
 }
 
-// finishCutOfTwoGroups lets the piece of "b" deliver events and reach expiryTimeMs. It returns whether each changed key of
-// the cut exists.
+// finishCutOfTwoGroups lets the piece of "b" deliver events and reach expiryTimeMs. It returns whether each changed key
+// of the cut exists.
 func finishCutOfTwoGroups(t *testing.T, m *Mirror, events ...wire.Event) (exists map[string]bool) {
 	m.Next(func(update Update, err error) {
 		require.NoError(t, err)
@@ -55,7 +55,8 @@ func finishCutOfTwoGroups(t *testing.T, m *Mirror, events ...wire.Event) (exists
 // newEventAt returns a put at timeMs whose stamp is ahead of that, as after a request from a group with a faster clock.
 func newEventAt(key string, timeMs int64) wire.Event {
 	const leadMs = 20
-	return wire.Event{Record: wire.Record{Key: []byte(key), Revision: 2}, Stamp: wire.GetTimeStamp(timeMs + leadMs), LeadMs: leadMs}
+	record := wire.Record{Key: []byte(key), Revision: 2}
+	return wire.Event{Record: record, Stamp: wire.GetTimeStamp(timeMs + leadMs), LeadMs: leadMs}
 }
 
 func TestCutHasAllOrNoneOfTheKeysWithOneExpiry(t *testing.T) {

@@ -166,8 +166,8 @@ func (c *SnapshotCall) applyEvent(event wire.Event) {
 	c.latestTimeMs = max(c.latestTimeMs, getEventTime(&event))
 }
 
-// applyRenewals raises the cut to each renewal of a record that expires up to the end's time. It returns the last expiry
-// that does not follow the writes of the cut, or 0.
+// applyRenewals raises the cut to each renewal of a record that expires up to the end's time. It returns the last
+// expiry that does not follow the writes of the cut, or 0.
 func (c *SnapshotCall) applyRenewals() (lastExpiryMs int64) {
 	for {
 		expiryTimes := c.listExpiryTimes(max(c.end.timeMs, c.latestTimeMs))

@@ -18,8 +18,8 @@ const (
 	// twice as much.
 	MaxGroupLag   = MaxSkew / 2
 	finalTimeUnit = timing.StepBackDelay / 4
-	// finalTimeLifetime is how long after a step a new leader appends the final time. Later, its group may have stored TTLs
-	// that count from an earlier log time.
+	// finalTimeLifetime is how long after a step a new leader appends the final time. Later, its group may have stored
+	// TTLs that count from an earlier log time.
 	finalTimeLifetime = 5 * time.Second
 )
 
@@ -32,9 +32,11 @@ type stepBack struct {
 	finalTime int64
 }
 
-// findStepBackLocked returns the step from the current timeline to that of next, or nil unless it is an accepted step back.
+// findStepBackLocked returns the step from the current timeline to that of next, or nil unless it is an accepted step
+// back.
 func (c *Clock) findStepBackLocked(next Reading) *stepBack {
-	if step := c.stepBack.Load(); step != nil && next.Time < step.finalTime && c.platform.Uptime() < step.uptime+finalTimeLifetime {
+	step := c.stepBack.Load()
+	if step != nil && next.Time < step.finalTime && c.platform.Uptime() < step.uptime+finalTimeLifetime {
 		return step // The command was repeated.
 	}
 	formerOffset := time.Duration(c.offset.Load())
@@ -46,8 +48,8 @@ func (c *Clock) findStepBackLocked(next Reading) *stepBack {
 	return &stepBack{uptime: finalTime - formerOffset, formerOffset: formerOffset, finalTime: finalTime.Milliseconds()}
 }
 
-// GetFinalTime returns the last time of the former timeline if the clock has just stepped back, or else 0. It is in Unix
-// milliseconds, and takes no lock.
+// GetFinalTime returns the last time of the former timeline if the clock has just stepped back, or else 0. It is in
+// Unix milliseconds, and takes no lock.
 func (c *Clock) GetFinalTime() int64 {
 	step := c.stepBack.Load()
 	if step == nil {

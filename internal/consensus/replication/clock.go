@@ -116,8 +116,8 @@ func (c *core) findLastEntryTime() int64 {
 	return 0
 }
 
-// appendFinalTime stops the log time at that of all other groups after a step back. It skips a log that lags, whose keys
-// the operator has chosen to keep.
+// appendFinalTime stops the log time at that of all other groups after a step back. It skips a log that lags, whose
+// keys the operator has chosen to keep.
 func (c *core) appendFinalTime() {
 	finalTime := c.config.Clock.GetFinalTime()
 	if finalTime == 0 || finalTime == c.appendedFinalTime || !c.isLeader() {

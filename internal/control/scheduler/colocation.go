@@ -198,7 +198,8 @@ func (r *round) selectColocationTarget(planned colocation) (best *groupState) {
 		price := r.priceChange(sets, pieces)
 		isGain := price.blockedLoad <= 0 && (price.dividedLoad < 0 || (planned.isBlocked && price.dividedLoad == 0))
 		load -= r.measureProtocolLoad(planned, price)
-		// A group that stays overloaded by load that can be spread needs a relief instead, which a colocation would hold back.
+		// A group that stays overloaded by load that can be spread needs a relief instead, which a colocation would hold
+		// back.
 		indivisibleLoad := sets.getLoad()
 		if !planned.isBlocked && r.sumSpareCapacity(planned.owners) > load {
 			indivisibleLoad = sets.getContendedLoad()

@@ -180,8 +180,8 @@ func (c *Cluster) split(ctx context.Context, span keyspace.Span, cuts []admin.Cu
 	return err
 }
 
-// fitCutsToRoutes returns cuts, which ascend from the start of span, without those in prepared routes. It adds one for each
-// other existing boundary, because a cut moves keys only up to the next boundary.
+// fitCutsToRoutes returns cuts, which ascend from the start of span, without those in prepared routes. It adds one for
+// each other existing boundary, because a cut moves keys only up to the next boundary.
 func (c *Cluster) fitCutsToRoutes(ctx context.Context, span keyspace.Span, cuts []admin.Cut) ([]admin.Cut, error) {
 	routes, _, err := c.Admin.ListRoutes(ctx, 0)
 	if err != nil {

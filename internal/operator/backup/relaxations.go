@@ -22,8 +22,8 @@ func (r Restrictions) getUser(name string) RestrictedUser {
 	return RestrictedUser{Name: name}
 }
 
-// FindOwnRestrictions returns the limits of built-in users that the operator of a standby with list has set. previous is
-// the last result, and the standby may since have applied any of imposed.
+// FindOwnRestrictions returns the limits of built-in users that the operator of a standby with list has set. previous
+// is the last result, and the standby may since have applied any of imposed.
 func FindOwnRestrictions(list documents.UserList, previous Restrictions, imposed []Restrictions) (own Restrictions) {
 	for _, user := range NewRestrictions(list).BuiltInUsers {
 		earlier := previous.getUser(user.Name)

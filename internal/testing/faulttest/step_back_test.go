@@ -55,7 +55,8 @@ func TestLogTimesStopTogetherAtAStepBack(t *testing.T) {
 				c.operator.acceptClock()
 				client.writeFor(busyKey, 3*time.Second)
 				require.NoError(t, client.checkShortTTLs(func() {
-					submitted := c.newTransactionClient("").startTransaction(newGet("a/short"), newGet("t/short"), newPut("a/key", "value"))
+					submitted := c.newTransactionClient("").startTransaction(
+						newGet("a/short"), newGet("t/short"), newPut("a/key", "value"))
 					c.waitUntil("the transaction", func() bool { return submitted.isDone })
 					require.NoError(t, submitted.err)
 					require.Equal(t, wire.StatusOK, submitted.Status)
