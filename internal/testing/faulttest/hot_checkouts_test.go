@@ -33,11 +33,19 @@ type hotSaleOptions struct {
 	shufflesSteps bool
 	// hasStaleRoutes makes the clients and gateways learn the routes before the splits.
 	hasStaleRoutes bool
-	// boundsTotals makes each total a decrement with a lower bound, so that the steps do not tell the stock.
-	boundsTotals bool
+	boundedSteps   boundedSteps
 	// hotKeys begins with the stock. A suffix tells the step of each other: see newHotStep.
 	hotKeys []string
 }
+
+// boundedSteps names the decrements with a lower bound beside that of the stock. With any, the steps do not tell the stock.
+type boundedSteps int
+
+const (
+	onlyStockBounded boundedSteps = iota
+	totalsBounded
+	buyerBounded
+)
 
 const initialTotal = 1 << 30
 
@@ -83,7 +91,7 @@ func (o *hotSaleOptions) newHotStep(key string, stock int) (step wire.Operation,
 		return step, strconv.Itoa(stock)
 	case "total":
 		step = newIncrement(key)
-		step.Options = wire.Options{Delta: -1, HasLowerBound: o.boundsTotals}
+		step.Options = wire.Options{Delta: -1, HasLowerBound: o.boundedSteps == totalsBounded}
 		return step, strconv.Itoa(initialTotal)
 	case "open":
 		step = newGet(key)
@@ -97,11 +105,11 @@ func (o *hotSaleOptions) newHotStep(key string, stock int) (step wire.Operation,
 }
 
 // runHotSale offers checkouts until well after their stock has sold out, and checks the counters.
-func runHotSale(t *testing.T, seed uint64, boundsTotals bool) (hotSaleOptions, *checkoutCounts) {
+func runHotSale(t *testing.T, seed uint64, bounded boundedSteps) (hotSaleOptions, *checkoutCounts) {
 	const groupCount, rate, duration, timeout = 4, 400, 3 * time.Second, 2 * time.Second
 	c := startCluster(t, clusterOptions{seed: seed, groupCount: groupCount, scrubInterval: time.Hour})
 	options := drawHotSaleOptions(c)
-	options.boundsTotals = boundsTotals
+	options.boundedSteps = bounded
 	stock := options.burstCount + drawElement(c, []int{10, rate / 2, 3 * rate / 2})
 	l := c.newCheckoutLoad(options.clientCount, options.gatewayCount, timeout)
 	for index := 0; options.hasStaleRoutes && index < min(options.clientCount, 100); index++ {
@@ -126,6 +134,9 @@ func runHotSale(t *testing.T, seed uint64, boundsTotals bool) (hotSaleOptions, *
 		seat.Condition = wire.ConditionAbsent
 		buyer := c.random.IntN(options.buyerCount)
 		tickets := newIncrement(fmt.Sprint(hotSalePrefixes[buyer%len(hotSalePrefixes)], "buyer/", buyer))
+		if bounded == buyerBounded {
+			tickets.Options = wire.Options{Delta: -1, HasLowerBound: true, LowerBound: -1000}
+		}
 		steps := slices.Concat(hotSteps, []wire.Operation{seat, tickets})
 		if options.shufflesSteps {
 			order = c.random.Perm(len(steps))
@@ -158,8 +169,8 @@ func runHotSale(t *testing.T, seed uint64, boundsTotals bool) (hotSaleOptions, *
 	return options, counts
 }
 
-func findFailedCheckouts(t *testing.T, seed uint64, boundsTotals bool) error {
-	options, counts := runHotSale(t, seed, boundsTotals)
+func findFailedCheckouts(t *testing.T, seed uint64, bounded boundedSteps) error {
+	options, counts := runHotSale(t, seed, bounded)
 	if counts.refusedCount+counts.timeoutCount > 0 {
 		return fmt.Errorf("seed %d: checkouts have failed: %s; %+v", seed, counts, options)
 	}
@@ -170,7 +181,7 @@ func findFailedCheckouts(t *testing.T, seed uint64, boundsTotals bool) error {
 func TestNoCheckoutTimesOutBelowTheCapacity(t *testing.T) {
 	t.Parallel()
 	runSeeds(t, func(t *testing.T, seed uint64) map[string]int {
-		require.NoError(t, findFailedCheckouts(t, seed, false))
+		require.NoError(t, findFailedCheckouts(t, seed, onlyStockBounded))
 		return nil
 	})
 }
@@ -178,7 +189,14 @@ func TestNoCheckoutTimesOutBelowTheCapacity(t *testing.T) {
 func TestNoCheckoutTimesOutIfSeveralHotKeysLookLikeItsStock(t *testing.T) {
 	suite.RequireFull(t)
 	t.Parallel()
-	violation := knownbug.FindViolation(259, 200, func(seed uint64) error { return findFailedCheckouts(t, seed, true) })
+	violation := knownbug.FindViolation(259, 200, func(seed uint64) error { return findFailedCheckouts(t, seed, totalsBounded) })
+	knownbug.ExpectFailure(t, "hot-keys-agree-on-anchor-late", "checkouts have failed", violation)
+}
+
+func TestNoCheckoutTimesOutIfABuyersBalanceLooksLikeItsStock(t *testing.T) {
+	suite.RequireFull(t)
+	t.Parallel()
+	violation := knownbug.FindViolation(403, 200, func(seed uint64) error { return findFailedCheckouts(t, seed, buyerBounded) })
 	knownbug.ExpectFailure(t, "hot-keys-agree-on-anchor-late", "checkouts have failed", violation)
 }
 

@@ -43,4 +43,14 @@ Afterwards none of 120 unused seeds did, and three had a checkout of over 1 s. A
 - A plan takes one more mutex once its client has had advice. A retry after a conflict may take a loan where it would have waited for a lock.
 - `hot-keys-agree-on-anchor-late` stays open. If all of three or four hot keys are bounded decrements, the order tells nothing until a client knows each of them.
   With hundreds of new clients and 20 to 30 ms between replicas, 5 of the 31 hardest seeds then fail checkouts for the first seconds.
+  The same happens if the buyer's key is a bounded decrement, as a balance is: with it, 1 of 60 seeds timed out 91% of its checkouts for all three seconds
+  (`TestNoCheckoutTimesOutIfABuyersBalanceLooksLikeItsStock`). The rules below only moved the failures between the two cases, so none was kept. A new client cannot tell a hot key from a buyer's, so the groups would have to name the hot keys.
+
+  | Rule | Seeds 259 and 261, with bounded totals | Seeds that fail checkouts, with a balance |
+  | --- | --- | --- |
+  | As now | 393 and 829 time out | 1 of 60 |
+  | The lowest bounded decrement, hot or not | None | 3 of 60 |
+  | That, and all bounded decrements borrow | None | 4 of 60 |
+  | The first, once two of them are hot | None, but one or two in two other seeds | With bounded totals too, seed 403 has 1,242 failures instead of 135, and 261 none instead of 624 |
+
 - Hot keys that share a group are still locked once by each new client, because their commits have no loan to learn from.
