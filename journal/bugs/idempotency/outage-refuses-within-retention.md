@@ -9,3 +9,5 @@
 - **No complete fix exists.** A write is refused if its age plus 30 s exceeds the uptime since the last write whose record has expired.
   That request equals the repeat of that write after a reboot under fast clocks, and the group's states are equal too, so accepting it would apply the repeat twice.
   `TestOutageAfterARaisedRetentionRefusesNoLaterFirstAttempt` runs both histories, and is expected to fail.
+- **Not built.** A group could keep the time of its last idempotent write that stated no first attempt, and apply the check of the age only up to then. That spares groups whose writes all state one,
+  but not the request of that test, nor a group with `IDEMPOTENT` commands. It needs that time in checkpoints, moves and restores, where an error is a duplicate.

@@ -12,3 +12,6 @@
 - **Later.** With [users](../../design/named-users.md), taking backups is a role of its own, which has that budget. The role read cannot
   pause at all. `read.pem` keeps the role backup until an operator lowers it. `TestOnlyTheBackupRolePausesWrites`.
   So the bug stays open by default, which `TestReadRolesBackupDelaysNoWrite` shows.
+- **Tried, not kept.** The role read as the default of `read.pem`. Backups with that certificate are documented, and would fail from the upgrade on, which is worse than a bounded pause.
+  `TestOnlySupersededRestrictionsAreLifted` failed, and `TestReadRolesBackupDelaysNoWrite` still saw the pause; the reason for that was not traced.
+  Lowering it only in new clusters was not built: a restore widens no limit, so the backups of a restored cluster would fail instead.

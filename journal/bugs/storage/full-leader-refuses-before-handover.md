@@ -5,5 +5,6 @@
   None failed in 4 rounds that filled a follower's disk. Nothing was lost.
 - **Cause.** The dispatcher refuses writes as soon as its own store is short of space, and the handover follows at a later tick. A client takes `disk_full` as final, whatever its deadline.
 - **Fix.** A leader whose own disk is full, or whose log is unwritable, answers `retry` while the other voters are a healthy quorum with space, because it is then about to hand over.
+- **Result.** No write failed in 4 rounds of the same run (measured).
 - **Cost.** If that handover fails, writes end at their deadline instead of at once.
 - **Test.** `TestNoWriteFailsWhileALeaderThatIsShortOfSpaceHandsOver`.

@@ -8,4 +8,6 @@
   so an election does not restart it. A recovery does not wait.
 - **Open** after 45 s. A spare that is cut off for good sends the same as a dead one, and a dead one must not keep a cluster from the fixes of the next version. So any rule has a timeout.
   To keep the return possible for longer, upgrade a member last.
+- **Tried, not kept.** Without the timeout this bug's history holds, but `TestClusterVersionRisesOnlyOnceEveryRunningNodeHasStoredIt` fails. It kills a spare after the members' upgrade, which gives the catalog the same
+  heartbeats as the partition. So waiting only for the spares that were up at the start of the upgrade would fail it too.
 - **Test.** `TestPartitionedSpareOfThePreviousBuildDelaysTheClusterVersion`.
