@@ -104,8 +104,8 @@ func (d *dispatcher) parkDuringPause(chain *operationChain) (isParked bool) {
 	return true
 }
 
-// parkEvaluatedRun parks run if the pause applies to commit, which is its result, and reports whether it did. The run is
-// evaluated again afterwards: its commit would conflict with those of the other parked runs of a key.
+// parkEvaluatedRun parks run if the pause applies to commit, which is its result, and reports whether it did. The run
+// is evaluated again afterwards: its commit would conflict with those of the other parked runs of a key.
 func (s *Server) parkEvaluatedRun(run *queuedRun, commit *wire.Operation) (isParked bool) {
 	if !s.pause.isActive(s.config.Platform.Monotonic()) || !commit.NeedsWriteRole() || !s.pause.holdsWrite(commit) {
 		return false

@@ -91,8 +91,13 @@ func TestPauseOfManyKeysHoldsFewOthers(t *testing.T) {
 	}
 	for _, keyCount := range []int{2048, 20_000, 100_000} {
 		l, c := newPausableOwner(t)
-		first, large, last := listKeys("first", 200), listKeys("large", keyCount), listKeys("last", 200)
-		c.send(1, newPauseQuery(1, l.Now(), first...), newPauseQuery(2, l.Now(), large...), newPauseQuery(3, l.Now(), last...))
+		// The merge both enlarges a filter and adds a smaller one.
+		var pausedKeys []string
+		for index, count := range []int{200, keyCount, 200} {
+			keys := listKeys(fmt.Sprint("reader ", index, "/"), count)
+			c.send(1, newPauseQuery(uint64(index+1), l.Now(), keys...))
+			pausedKeys = append(pausedKeys, keys...)
+		}
 		countHeld := func(keys []string) (count int) {
 			for _, key := range keys {
 				if l.server.pause.containsKey([]byte(key)) {
@@ -101,7 +106,7 @@ func TestPauseOfManyKeysHoldsFewOthers(t *testing.T) {
 			}
 			return count
 		}
-		require.Equal(t, keyCount+400, countHeld(first)+countHeld(large)+countHeld(last))
+		require.Equal(t, keyCount+400, countHeld(pausedKeys))
 		require.Less(t, countHeld(listKeys("other", 10_000)), 100, "%d keys", keyCount)
 	}
 }

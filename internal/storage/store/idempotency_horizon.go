@@ -101,7 +101,8 @@ func (h *attemptHorizon) merge(other *attemptHorizon) {
 // isAccepted reports whether a write with attemptTime that has no record at logTime is certainly new, and may apply.
 func (h *attemptHorizon) isAccepted(attemptTime, logTime int64) bool {
 	isForgottenBySource := attemptTime > logTime+maxAgeError.Milliseconds() && attemptTime <= h.restoredTime
-	return attemptTime > h.forgottenTime && attemptTime <= logTime+maxAttemptTimeLead.Milliseconds() && !isForgottenBySource
+	return attemptTime > h.forgottenTime && attemptTime <= logTime+maxAttemptTimeLead.Milliseconds() &&
+		!isForgottenBySource
 }
 
 func (h *attemptHorizon) isEmpty() bool {

@@ -102,7 +102,7 @@ func TestMoveAfterALateRebootUnderSlowClocksExpiresNoKey(t *testing.T) {
 	for key, group := range map[string]keyspace.GroupID{"a": targetGroup, "t": sourceGroup} {
 		t.Run(key, func(t *testing.T) {
 			c, client := startWithHolds(t)
-			client.writeFor("t/busy", 15*time.Second)
+			client.writeFor("t/busy", 8*time.Second)
 			c.dropClockExchanges(targetGroup)
 			forEach(c.machines, (*machine).kill)
 			c.setClockOffsets(c.machines, -day)
