@@ -7,7 +7,8 @@
   other, and delegation delays the reservation that would end that.
 - **Fix.** After two lost races for a listed key within a second, a gateway's rounds lock that key before they run, in one queue. The prepare takes the place of the lock, and
   keeps its condition, so the lock only orders the rounds. The stock is still evaluated at its leader, and never locked.
-- **Result.** The first case fails none of 5,526 scripts, at 553 a second (measured, one run on four busy cores). Failed scripts beside as many transactions on the stock
+- **Result.** The first case failed 0.1, 1.7, 2.0, 7.5 and 11% of its scripts, at 308 to 638 a second (measured, five runs on four busy cores).
+  An earlier form failed none in its only run. Failed scripts beside as many transactions on the stock
   (simulated: three gateways, a timeout of 1 s, seeds 1 to 5):
 
   | Round trip; scripts a second | Before | After |
@@ -27,6 +28,8 @@
   | Halve the round after a lost race for a seat | That gateway fell behind, because a short round takes a whole turn |
   | Keep a script that has expired during the wait | Its round was dropped, and so was each later one: up to 96% failed at 20 ms |
 
+  Two more forms were measured on the first case, and not kept. Locking after the first loss of a key that many scripts share failed 0, 0, 4 and 5%. Also spending no credit on that key failed
+  0, 0, 0, 4 and 14%. Their runs are either fast without a failure, or at most half as fast; the cause of the slow ones is unknown.
 - **Status.** Open in part, as `scripts-on-two-hot-groups`. A turn takes 8 to 12 round trips for at most 128 keys, so the rate is bounded, and each gateway waits for all others. The lanes that had
   begun before the first lock each take a turn. Scripts whose other writes depend on the stock are unchanged: at 100 a second, a dependent key fails up to 11% at 4 ms and 25 to 44% at 10 ms,
   and a dependent value up to 6% at 10 ms. An exclusive lock of the stock, in place of the shared reservation, might serve those; it was not tried.
