@@ -78,7 +78,8 @@ func encodeLargeResults(sequences ...uint64) []byte {
 	response := wire.Response{Channel: testChannel}
 	value := make([]byte, wire.MaxValueSize)
 	for _, sequence := range sequences {
-		response.Results = (&wire.Result{Sequence: sequence, Status: wire.StatusOK, Found: true, Value: value}).Append(response.Results)
+		result := wire.Result{Sequence: sequence, Status: wire.StatusOK, Found: true, Value: value}
+		response.Results = result.Append(response.Results)
 	}
 	return response.Append(nil)
 }

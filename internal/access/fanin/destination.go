@@ -100,8 +100,8 @@ func (c *channel) QueuedBytes() int {
 	return d.link.conn.QueuedBytes()
 }
 
-// CountProgress implements [transport.ProgressCounter]. An aggregator's large frames count, because this node's responses
-// may be queued behind them. A resend would overtake those, and find that the group no longer stores the results.
+// CountProgress implements [transport.ProgressCounter]. An aggregator's large frames count, because this node's
+// responses may be queued behind them. A resend would overtake those, and find that their results have expired.
 func (c *channel) CountProgress() uint64 {
 	d := c.destination
 	now := d.hub.config.Platform.Monotonic()

@@ -28,8 +28,8 @@ const (
 // maxForwardedSize bounds the sections of one record, so that a frame is within the limit of a listener.
 const maxForwardedSize = transport.MaxClientFrameSize - 2*fullFrameSize
 
-// maxSharedQueuedBytes is the unsent responses that one link may have, about as a node's connection to a gateway. All links
-// share it for what they have beyond maxQueuedBytes.
+// maxSharedQueuedBytes is the unsent responses that one link may have, about as a node's connection to a gateway.
+// All links share it for what they have beyond maxQueuedBytes.
 const maxSharedQueuedBytes = transport.MaxQueuedBytes - maxQueuedBytes
 
 // minLargeFrameSize is above the frames of small results, even from a busy node.
@@ -125,7 +125,7 @@ func (l *gatewayLink) hasQueueCapacity(size int) bool {
 	return l.conn.QueuedBytes()+size <= maxSharedQueuedBytes
 }
 
-// addResponsesInParts divides responses between their results. It reports whether all parts were within maxForwardedSize.
+// addResponsesInParts divides responses between their results. It returns false if a part exceeds maxForwardedSize.
 func (l *gatewayLink) addResponsesInParts(destinationID uint64, responses []byte, now time.Duration) bool {
 	var response wire.Response
 	var part []byte

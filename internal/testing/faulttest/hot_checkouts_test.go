@@ -38,7 +38,7 @@ type hotSaleOptions struct {
 	hotKeys []string
 }
 
-// boundedSteps names the decrements with a lower bound beside that of the stock. With any, the steps do not tell the stock.
+// boundedSteps names the decrements with a lower bound beside that of the stock. They look like a stock too.
 type boundedSteps int
 
 const (
@@ -189,14 +189,18 @@ func TestNoCheckoutTimesOutBelowTheCapacity(t *testing.T) {
 func TestNoCheckoutTimesOutIfSeveralHotKeysLookLikeItsStock(t *testing.T) {
 	suite.RequireFull(t)
 	t.Parallel()
-	violation := knownbug.FindViolation(259, 200, func(seed uint64) error { return findFailedCheckouts(t, seed, totalsBounded) })
+	violation := knownbug.FindViolation(259, 200, func(seed uint64) error {
+		return findFailedCheckouts(t, seed, totalsBounded)
+	})
 	knownbug.ExpectFailure(t, "hot-keys-agree-on-anchor-late", "checkouts have failed", violation)
 }
 
 func TestNoCheckoutTimesOutIfABuyersBalanceLooksLikeItsStock(t *testing.T) {
 	suite.RequireFull(t)
 	t.Parallel()
-	violation := knownbug.FindViolation(403, 200, func(seed uint64) error { return findFailedCheckouts(t, seed, buyerBounded) })
+	violation := knownbug.FindViolation(403, 200, func(seed uint64) error {
+		return findFailedCheckouts(t, seed, buyerBounded)
+	})
 	knownbug.ExpectFailure(t, "hot-keys-agree-on-anchor-late", "checkouts have failed", violation)
 }
 

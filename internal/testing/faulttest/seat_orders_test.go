@@ -19,7 +19,9 @@ func TestNoColocationOfOrdersDelaysTheSpreadOfTheirSeats(t *testing.T) {
 	t.Parallel()
 	const seatCount, capacity, rate = 2000, 10_000, 4000
 	for _, orderPercent := range []int{30, 60} {
-		c := startCluster(t, clusterOptions{seed: *firstSeed, groupCount: 6, capacityLimit: capacity, scrubInterval: time.Hour})
+		c := startCluster(t, clusterOptions{
+			seed: *firstSeed, groupCount: 6, capacityLimit: capacity, scrubInterval: time.Hour,
+		})
 		c.operator.finishChange(newSplit(newCut("order/", 2)))
 		l := c.newCheckoutLoad(8, 0, time.Second)
 		l.drawCheckout = func() (hold coordinator.Transaction) {
