@@ -196,7 +196,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 
 ## bugs/clients
 
-- [aggregator-drops-write-results](bugs/clients/aggregator-drops-write-results.md): An aggregator drops the results of writes, so GETDEL loses values
+- [aggregator-drops-write-results](bugs/clients/aggregator-drops-write-results.md): An aggregator dropped the results of writes, so GETDEL lost values
 - [client-failed-calls-retained](bugs/clients/client-failed-calls-retained.md): Failed calls stayed in memory during an outage
 - [client-foreign-gateway](bugs/clients/client-foreign-gateway.md): A client wrote to another cluster's gateway
 - [client-gateway-backlog](bugs/clients/client-gateway-backlog.md): One range's backlog delayed all calls through a gateway
@@ -235,7 +235,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [late-finish-becomes-delete](bugs/feeds/late-finish-becomes-delete.md): A late finish turned a put into a delete
 - [later-mirror-snapshot-is-stale](bugs/feeds/later-mirror-snapshot-is-stale.md): The snapshot of a shared mirror lacked acknowledged writes, or held half a transaction
 - [lock-stops-mirror-expiries](bugs/feeds/lock-stops-mirror-expiries.md): One lock kept a mirror from reporting the expiries of all keys of its group
-- [long-patterns-delay-others](bugs/feeds/long-patterns-delay-others.md): Thousands of patterns with one literal prefix still delay other channels, if they contain long IDs
+- [long-patterns-delay-others](bugs/feeds/long-patterns-delay-others.md): Thousands of patterns with one literal prefix delayed other channels, if they contained long IDs
 - [lost-messages-drop-watch](bugs/feeds/lost-messages-drop-watch.md): A subscriber that was closed for lost messages dropped its `WATCH`
 - [many-routes-prevent-subscribe](bugs/feeds/many-routes-prevent-subscribe.md): With many routes, a first subscription times out on every attempt
 - [merged-writes-have-no-events](bugs/feeds/merged-writes-have-no-events.md): A feed omitted the writes of transactions that shared a commit
@@ -394,7 +394,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 
 - [asyncio-send-times-out](bugs/redis/asyncio-send-times-out.md): redis.asyncio resent a pipeline that the gateway read too slowly
 - [backlog-restarts-within-pipeline](bugs/redis/backlog-restarts-within-pipeline.md): The limit of a go-redis pipeline restarts within it
-- [busy-connection-resends](bugs/redis/busy-connection-resends.md): A pipeline on a busy connection of go-redis is not aborted on a slow link, and applies twice
+- [busy-connection-resends](bugs/redis/busy-connection-resends.md): A pipeline on a busy connection of go-redis was not aborted on a slow link, and applied twice
 - [client-gateway-sigterm-backlog](bugs/redis/client-gateway-sigterm-backlog.md): A gateway's SIGTERM failed a client's backlog
 - [clients-failed-watch-fails-next-exec](bugs/redis/clients-failed-watch-fails-next-exec.md): A failed WATCH discarded a later transaction of a pooled connection
 - [clients-large-mget-of-absent-keys-fails](bugs/redis/clients-large-mget-of-absent-keys-fails.md): Concurrent large MGETs of absent keys failed
@@ -430,12 +430,13 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [large-del-exhausts-low-disk](bugs/redis/large-del-exhausts-low-disk.md): One large DEL filled a low disk
 - [large-del-late-commit-applies-twice](bugs/redis/large-del-late-commit-applies-twice.md): A large DEL applies twice if its commit applies long after its record
 - [large-del-reports-wrong-timeout](bugs/redis/large-del-reports-wrong-timeout.md): A large DEL named the wrong cause of its timeout
-- [large-delete-causes-resend](bugs/redis/large-delete-causes-resend.md): Concurrent large DELs outlast the timeout of redis-py 8, which then resends their pipelines
+- [large-delete-causes-resend](bugs/redis/large-delete-causes-resend.md): Concurrent large DELs outlasted the timeout of redis-py 8, which then resent their pipelines
 - [large-mget-waits-for-own-lock](bugs/redis/large-mget-waits-for-own-lock.md): A large MGET of keys with short TTLs waited for its own lock
 - [large-reads-fill-intent-table](bugs/redis/large-reads-fill-intent-table.md): Large reads on several gateways could refuse the transactions of writers
 - [large-reads-overload-slow-group](bugs/redis/large-reads-overload-slow-group.md): Large reads answered an overload with more load
 - [large-sigterm-during-del-applies-twice](bugs/redis/large-sigterm-during-del-applies-twice.md): A large DEL outlasted a shutdown, which then cut its pipeline
 - [late-reply-applies-twice](bugs/redis/late-reply-applies-twice.md): A timeout reply is held for 100 ms, and go-redis resends
+- [late-reply-causes-resend](bugs/redis/late-reply-causes-resend.md): One late and large reply outlasted the timeout of go-redis on a slow link
 - [long-pipeline-expires-behind-itself](bugs/redis/long-pipeline-expires-behind-itself.md): A long pipeline with scripts expired behind its own commands
 - [low-disk-refuses-pipelined-reads](bugs/redis/low-disk-refuses-pipelined-reads.md): A low disk refused pipelined reads and deletes of one key
 - [mixed-pipeline-refuses-exec](bugs/redis/mixed-pipeline-refuses-exec.md): A mixed pipeline refuses an EXEC that changes the expiry of large values
@@ -509,6 +510,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [leader-dropping-large-packets-stays](bugs/replication/leader-dropping-large-packets-stays.md): A leader that loses full-size packets commits nothing and never steps down
 - [loaded-leader-keeps-slow-link](bugs/replication/loaded-leader-keeps-slow-link.md): A leader keeps leading once writes fill its slow link
 - [moderately-slow-leader-stays](bugs/replication/moderately-slow-leader-stays.md): moderately-slow-leader-stays
+- [node-connections-delay-raft](bugs/replication/node-connections-delay-raft.md): Hundreds of connections between nodes delay Raft, and leaders are lost without a fault
 - [one-of-five-keeps-declaration](bugs/replication/one-of-five-keeps-declaration.md): A member of five voted under a declaration that the others did not have
 - [ops-placement-repair-tries-one-member](bugs/replication/ops-placement-repair-tries-one-member.md): ops-placement-repair-tries-one-member
 - [replace-erases-needed-voter](bugs/replication/replace-erases-needed-voter.md): replace-erases-needed-voter
@@ -527,17 +529,21 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 
 ## bugs/scheduler
 
+- [background-routes-move-in-storms](bugs/scheduler/background-routes-move-in-storms.md): Large background routes moved in storms during a sale
 - [bursts-cause-repeated-changes](bugs/scheduler/bursts-cause-repeated-changes.md): bursts-cause-repeated-changes
 - [bursts-recut-a-spread-sale](bugs/scheduler/bursts-recut-a-spread-sale.md): Bursts cut a sale again that was already spread over all groups
+- [clock-step-back-ends-cooldowns](bugs/scheduler/clock-step-back-ends-cooldowns.md): After a step back of the clock, routes had no cooldown and merged early
 - [control-drain-moves-without-evidence](bugs/scheduler/control-drain-moves-without-evidence.md): After a leader change, a drain moved a hot route to a full group
 - [cpu-quota-doubles-capacity](bugs/scheduler/cpu-quota-doubles-capacity.md): Under a CPU quota of one core or less, a group reports the capacity of two cores
 - [cuts-in-place-look-like-a-ramp](bugs/scheduler/cuts-in-place-look-like-a-ramp.md): Successive size splits of a steady load looked like a ramp
+- [delay-after-step-causes-split](bugs/scheduler/delay-after-step-causes-split.md): A sudden delay soon after a step split routes
 - [drain-accepted-on-a-dip](bugs/scheduler/drain-accepted-on-a-dip.md): `group drain` was accepted during a short pause of the load
 - [drain-ignores-route-limit](bugs/scheduler/drain-ignores-route-limit.md): Placement ignored the limit of a group's routes
 - [first-cut-too-small](bugs/scheduler/first-cut-too-small.md): A sale that rises within 500 ms is cut for a sixth of its load
 - [flood-on-many-routes-never-relieved](bugs/scheduler/flood-on-many-routes-never-relieved.md): A group with 30 hot routes was never relieved
 - [held-back-reads-count-as-checkouts](bugs/scheduler/held-back-reads-count-as-checkouts.md): Reads that clients held back counted as checkouts on the same keys
 - [hot-keys-spend-reserved-routes](bugs/scheduler/hot-keys-spend-reserved-routes.md): Harmless hot keys spend the routes that are reserved for saturated groups
+- [leader-listed-as-down-is-a-target](bugs/scheduler/leader-listed-as-down-is-a-target.md): Routes moved to a group whose leader was listed as down
 - [many-small-hot-routes-relieved-late](bugs/scheduler/many-small-hot-routes-relieved-late.md): many-small-hot-routes-relieved-late
 - [ops-no-spares-alert-counts-drained](bugs/scheduler/ops-no-spares-alert-counts-drained.md): `HollowbrookNoSpares` counted spares that could not be used
 - [quiet-route-keeps-its-limit](bugs/scheduler/quiet-route-keeps-its-limit.md): A quiet route kept a low in-flight limit for an hour
@@ -549,6 +555,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [sale-slowed-group-relieved-late](bugs/scheduler/sale-slowed-group-relieved-late.md): A group that slowed under steady load was relieved only after operations had timed out
 - [sale-stalls-cause-splits](bugs/scheduler/sale-stalls-cause-splits.md): Short stalls of evenly loaded groups caused repeated splits
 - [steady-load-flaps](bugs/scheduler/steady-load-flaps.md): A constant load just below the watermark moves ranges back and forth
+- [stock-moves-repeatedly](bugs/scheduler/stock-moves-repeatedly.md): A stock that overloaded any group moved again and again
 - [writer-slows-its-group](bugs/scheduler/writer-slows-its-group.md): writer-slows-its-group
 
 ## bugs/scripts
@@ -652,6 +659,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [large-read-mistaken-for-damage](bugs/storage/large-read-mistaken-for-damage.md): A large read that was not exactly one block would have discarded good stores
 - [manifest-damage-reads-as-torn-end](bugs/storage/manifest-damage-reads-as-torn-end.md): Damage in the middle of the manifest deleted the newer tables
 - [memory-of-partial-frames-and-queues](bugs/storage/memory-of-partial-frames-and-queues.md): Partial frames and the relay's queue were outside every budget
+- [nested-use-blocks-close](bugs/storage/nested-use-blocks-close.md): An export that overlaps the close of its store could deadlock
 - [outvoted-replica-leads-without-progress](bugs/storage/outvoted-replica-leads-without-progress.md): An outvoted replica led repeatedly for a voter that needed a snapshot
 - [outvoted-wait-has-no-warning](bugs/storage/outvoted-wait-has-no-warning.md): `status` did not say why a group with an outvoted replica had no leader
 - [quarantine-blocks-rebuild](bugs/storage/quarantine-blocks-rebuild.md): The quarantined tables of a damaged replica leave no space for its rebuild
@@ -730,6 +738,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 ## bugs/transactions
 
 - [aborted-move-keeps-transactions](bugs/transactions/aborted-move-keeps-transactions.md): The target of an aborted move kept the transactions that it had imported
+- [colocation-delays-spread-of-seats](bugs/transactions/colocation-delays-spread-of-seats.md): A colocation of orders delayed the spread of their seats
 - [commit-repeats-itself](bugs/transactions/commit-repeats-itself.md): Bug: commit-repeats-itself
 - [exhausted-leader-blocks-deletes](bugs/transactions/exhausted-leader-blocks-deletes.md): A leader without space for its checkpoint refused deletes that its followers could reclaim
 - [full-disk-refuses-read-locks](bugs/transactions/full-disk-refuses-read-locks.md): Bug: full-disk-refuses-read-locks

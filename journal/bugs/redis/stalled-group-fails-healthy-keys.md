@@ -26,6 +26,6 @@
   | `MULTI` across groups, 1,000 keys each | 31 |
   | A script | 2,172, which is the first 1.6 s |
 
-- **What remains.** A command that began before the silence was known holds its keys until its timeout, and a script holds its connection.
+- **Open.** `TestBusyKeyOfAStalledGroupDelaysNoOtherKey` is still expected to fail. A command that began before the silence was known holds its keys until its timeout, and a script holds its connection.
 - **Cost.** After an outage of 0.75 s, a multiplexed connection's commands on that group can be refused although it returns within their timeout.
 - **Tests.** `TestSilentGroupDelaysNoOtherKey`, `TestSilenceIsConfirmedOnlyWhileTheGroupAnswersNothing`.
