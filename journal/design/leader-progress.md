@@ -56,5 +56,5 @@ The old leader does not campaign for 3 s, so that the other follower wins if its
 
 - A handover takes about 2 s from the fault (simulated). Its uncommitted entries are discarded, and their clients repeat them.
 - While commits are late, the leader sends a query to each follower at each tick, and each follower's probes take about a tenth of the time on its link.
-- Cold reads that overload equal disks by 300 ms cause one needless handover, and another each time an avoidance ends.
+- Cold reads that overload equal disks by 300 ms cause needless handovers: two in a burst of 5 s, or one in 140 s of steady overload, at six times the disks' rate (measured). More can follow when an avoidance ends.
 - Four fields of `PeerReport`. Leaders request probes from cluster version 5 on.

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -93,8 +94,22 @@ func (f *frame) hasSenderState() bool {
 	return f.frameType != frameMessage || getLane(f.message) != laneAppend
 }
 
+// impairmentsByCode defines the wire format of an Impairment.
+var impairmentsByCode = [...]Impairment{
+	ImpairmentNone, ImpairmentNetwork, ImpairmentClock, ImpairmentDisk, ImpairmentReads,
+}
+
+// decodeImpairment returns the worst impairment for an unknown code.
+func decodeImpairment(code byte) Impairment {
+	if int(code) >= len(impairmentsByCode) {
+		return ImpairmentDisk
+	}
+	return impairmentsByCode[code]
+}
+
 func appendSenderState(buffer []byte, state *senderState) []byte {
-	buffer = append(buffer, byte(state.impairment), encodeBool(state.hasSlowLinks), encodeBool(state.hasClients))
+	impairmentCode := byte(slices.Index(impairmentsByCode[:], state.impairment))
+	buffer = append(buffer, impairmentCode, encodeBool(state.hasSlowLinks), encodeBool(state.hasClients))
 	clock := state.clock
 	buffer = appendUvarints(buffer, clock.Rank, uint64(clock.Origin), uint64(clock.Time),
 		uint64(max(state.wallTime, 0)))
@@ -109,7 +124,7 @@ func decodeSenderState(reader *wire.Reader) senderState {
 		return time.Duration(min(reader.Uvarint(), clusterclock.MaxTime)) * time.Millisecond
 	}
 	return senderState{
-		impairment:   min(Impairment(reader.Byte()), ImpairmentDisk),
+		impairment:   decodeImpairment(reader.Byte()),
 		hasSlowLinks: reader.Byte() != 0, hasClients: reader.Byte() != 0,
 		clock:    clusterclock.NewReading(reader.Uvarint(), reader.Uvarint(), reader.Uvarint()),
 		wallTime: int64(min(reader.Uvarint(), clusterclock.MaxTime)),

@@ -29,10 +29,12 @@ const (
 // Impairment is why a replica that works should leave the leadership to another. A higher value is worse.
 type Impairment uint8
 
-// The impairments. Their values are part of the wire format.
+// The impairments. An overload also causes ImpairmentReads, which outlasts it, so that ranks below the faults that a
+// replica observes directly.
 const (
 	ImpairmentNone Impairment = iota
 	ImpairmentNetwork
+	ImpairmentReads
 	ImpairmentClock
 	ImpairmentDisk
 )
@@ -41,8 +43,9 @@ func (i Impairment) String() string {
 	return [...]string{
 		ImpairmentNone:    "none",
 		ImpairmentNetwork: "another voter reached its peers or clients much better",
+		ImpairmentReads:   "its reads were slow or failed",
 		ImpairmentClock:   "its wall clock differs from the cluster time by over a minute",
-		ImpairmentDisk:    "its disk is full, failing or slow to read",
+		ImpairmentDisk:    "its disk is full or failing",
 	}[i]
 }
 
@@ -91,7 +94,7 @@ func (h *health) tick() {
 	case h.config.isDiskImpaired():
 		impairment = ImpairmentDisk
 	case h.config.Clock.GetSkew().Abs() > clusterclock.MaxSkew:
-		impairment = max(impairment, ImpairmentClock)
+		impairment = ImpairmentClock
 	}
 	if impairment != h.impairment {
 		h.logger.Warn("the impairment of this replica changed", "impairment", impairment.String(),
@@ -106,8 +109,8 @@ func (h *health) updateAvoidance() {
 	}
 	cause := ImpairmentNone
 	switch {
-	case h.reads.delay.needsHandover(h.peers, ImpairmentDisk):
-		cause = ImpairmentDisk
+	case h.reads.delay.needsHandover(h.peers, ImpairmentReads):
+		cause = ImpairmentReads
 	case h.commits.delay.isBlocked || h.commits.delay.needsHandover(h.peers, ImpairmentNetwork),
 		h.reach.isPoorlyConnected():
 		cause = ImpairmentNetwork
