@@ -115,6 +115,9 @@ func (e *Engine) startBlobBatch() {
 	e.blobWriter.Submit(func() { _ = e.writeBlobBatches(last) }) // The next checkpoint repeats a failure, and reports it.
 }
 
+// getMinBlobDeletion returns the bytes of blobs up to which their deletion is not worth a checkpoint.
+func (s *diskSpace) getMinBlobDeletion() int64 { return s.deleteReserve / 2 }
+
 // deleteExcessBlobs starts a checkpoint if the disk needs the space of blobs, and they are enough to be worth one.
 func (e *Engine) deleteExcessBlobs() {
 	if e.config.Blobs == nil || e.getExcessBlobBytes() <= 0 {
@@ -122,7 +125,7 @@ func (e *Engine) deleteExcessBlobs() {
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if e.config.Blobs.GetStoredBytes() > e.diskSpace.Load().deleteReserve/2 {
+	if e.config.Blobs.GetStoredBytes() > e.diskSpace.Load().getMinBlobDeletion() {
 		e.startCheckpointFrom(e.DurablePosition().Index) // That of an idle owner repeats the last index.
 	}
 }

@@ -135,14 +135,16 @@ func (p *pinSet) listIDs() []PinID { return slices.Sorted(maps.Keys(p.byID)) }
 
 // expire discards the pins whose lease has ended, or for which the disk will soon be low: a backup must fail
 // before the group's writes do. The margin is the base reserve, or half of what was writable if that is less.
+// Blobs are deleted first, so their space counts as writable.
 func (p *pinSet) expire() {
 	config := p.engine.config
 	space := p.engine.diskSpace.Load()
+	blobBytes := max(p.engine.getStoredBlobBytes()-space.getMinBlobDeletion(), 0)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, id := range p.listIDs() {
 		margin := min(2*space.deleteReserve, p.byID[id].initialWritableBytes/2)
-		lacksSpace := space.writableBytes < margin || p.engine.isDiskFull()
+		lacksSpace := space.writableBytes < margin-blobBytes || p.engine.isDiskFull()
 		if lacksSpace || config.Platform.Monotonic()-p.byID[id].lastUse > PinLease {
 			config.Logger.Warn("removing a pin that was not released", "pin", id, "disk_full", lacksSpace)
 			p.discard(id)
