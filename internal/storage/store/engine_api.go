@@ -82,8 +82,13 @@ func (s *Store) OpenSnapshot() (statemachine.SnapshotReader, error) {
 // GetSnapshotSize is [engine.Engine.GetSnapshotSize].
 func (s *Store) GetSnapshotSize() int64 { return s.engine.GetSnapshotSize() }
 
-// GetMinSnapshotSize is [engine.Engine.GetMinSnapshotSize].
-func (s *Store) GetMinSnapshotSize() int64 { return s.engine.GetMinSnapshotSize() }
+// GetMinSnapshotSize is [engine.Engine.GetMinSnapshotSize], except that a [engine.RecordSnapshot] omits no events.
+func (s *Store) GetMinSnapshotSize() int64 {
+	if !version.TableSnapshots.IsEnabled(s.Settings().ClusterVersion) {
+		return s.engine.GetSnapshotSize()
+	}
+	return s.engine.GetMinSnapshotSize()
+}
 
 // BeginRestore implements [statemachine.StateMachine].
 func (s *Store) BeginRestore(position statemachine.Position) (statemachine.SnapshotWriter, error) {
