@@ -40,6 +40,7 @@ type cluster struct {
 	isActive       bool
 	schedulerTerm  uint64
 	clusterVersion uint32
+	feeds          []*pb.Feed
 	reports        []*pb.GroupReport
 
 	clientProcess *simworld.Process
@@ -155,7 +156,7 @@ func (c *cluster) startCatalog() {
 			Group: 1, SchedulerTerm: c.schedulerTerm, SchedulerNonce: uint64(len(c.reports)), RouteVersion: 1,
 			Routes: c.getRoutes(), Members: c.members,
 			Settings: &pb.ClusterSettings{
-				Revision: uint64(c.clusterVersion), ClusterVersion: c.clusterVersion,
+				Revision: uint64(c.clusterVersion), ClusterVersion: c.clusterVersion, Feeds: c.feeds,
 				IdempotencyRetentionMs: wire.DefaultIdempotencyRetention.Milliseconds(),
 			},
 		}, nil)
