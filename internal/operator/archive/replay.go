@@ -72,11 +72,11 @@ type replay struct {
 	isEpochUncertain bool
 }
 
-// beginRestore begins a run of id, and returns the function that writes its base. With resume that keeps the existing
-// keys, which is right because the replay of all changes follows.
+// beginRestore begins a run of id, and returns it with the restore of its base. With resume that keeps the existing
+// keys, which is right because the replay of all changes follows. A standby must apply the restrictions itself.
 func (a *Archive) beginRestore(
 	ctx context.Context, cluster *backup.Cluster, id restoreID, resume bool,
-) (_ *replay, writeBase func(context.Context) error, _ error) {
+) (*replay, *backup.RestoreRun, error) {
 	if err := cluster.Admin.CheckArchiveSupport(ctx); err != nil {
 		return nil, nil, err
 	}
@@ -84,7 +84,9 @@ func (a *Archive) beginRestore(
 	if err != nil {
 		return nil, nil, err
 	}
-	options := backup.RestoreOptions{ID: id.String(), Resume: resume, IsExclusive: true, Restrictions: restrictions}
+	options := backup.RestoreOptions{
+		ID: id.String(), Resume: resume, IsExclusive: true, Restrictions: restrictions, DefersRestrictions: id.stamp == 0,
+	}
 	run, err := cluster.BeginRestore(ctx, a.getBaseStore(id.baseID), options)
 	if err != nil {
 		return nil, nil, err
@@ -92,7 +94,7 @@ func (a *Archive) beginRestore(
 	status, err := cluster.Admin.GetStatus(ctx)
 	r := a.newReplay(cluster, id, status)
 	r.epoch = run.Token.Epoch
-	return r, run.WriteBackup, err
+	return r, run, err
 }
 
 // newReplay returns the replay of the last run that status has.

@@ -68,11 +68,11 @@ func (a *Archive) Resume(ctx context.Context, cluster *backup.Cluster) (Result, 
 func (a *Archive) restorePlan(ctx context.Context, cluster *backup.Cluster, planned plan, resume bool) (Result, error) {
 	cluster.Progress("Restoring the state of " + formatTime(planned.timeMs))
 	id := restoreID{clusterID: a.ClusterID, baseID: planned.base.ID, stamp: planned.stamp, timeMs: planned.timeMs}
-	r, writeBase, err := a.beginRestore(ctx, cluster, id, resume)
+	r, baseRun, err := a.beginRestore(ctx, cluster, id, resume)
 	if err != nil {
 		return Result{}, err
 	}
-	err = writeBase(ctx)
+	err = baseRun.WriteBackup(ctx)
 	if err == nil {
 		err = r.applyChains(ctx, planned.chains)
 	}

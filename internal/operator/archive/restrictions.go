@@ -138,6 +138,18 @@ func (s *standby) recordOwnRestrictions(ctx context.Context, usersVersion uint64
 	return own, s.reportProgress(ctx)
 }
 
+// applyFirstRestrictions precedes the writes of a base, whose restrictions may be newer than the archive's last. It
+// follows a report of the progress, so that no later run takes a limit of the primary for the standby's own.
+func (s *standby) applyFirstRestrictions(ctx context.Context, restrictions backup.Restrictions) error {
+	if err := s.applyNewRestrictions(ctx); err != nil {
+		return err
+	}
+	if s.restrictionsName != "" && restrictions.UsersVersion <= s.progress.UsersVersion {
+		return nil
+	}
+	return s.cluster.ApplyRestrictions(ctx, restrictions, nil)
+}
+
 // applyNewRestrictions gives the standby the archive's last restrictions, unless s has done so. The next report of the
 // progress records their version.
 func (s *standby) applyNewRestrictions(ctx context.Context) error {

@@ -160,13 +160,16 @@ func (a *Archive) openStandby(
 	if err := a.beginRestrictions(ctx, status, s.progress); err != nil {
 		return nil, err
 	}
-	var writeBase func(context.Context) error
-	s.replay, writeBase, err = a.beginRestore(ctx, cluster, restoreID{clusterID: a.ClusterID, baseID: b.ID}, resume)
+	var baseRun *backup.RestoreRun
+	s.replay, baseRun, err = a.beginRestore(ctx, cluster, restoreID{clusterID: a.ClusterID, baseID: b.ID}, resume)
 	if err == nil {
 		err = s.adoptProgress(ctx) // The fenced run may have passed the base meanwhile, which this report revokes.
 	}
 	if err == nil {
-		err = writeBase(ctx)
+		err = s.applyFirstRestrictions(ctx, baseRun.Restrictions)
+	}
+	if err == nil {
+		err = baseRun.WriteBackup(ctx)
 	}
 	return s, err
 }

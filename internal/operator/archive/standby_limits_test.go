@@ -34,10 +34,7 @@ func TestStandbyKeepsItsOwnLimitAfterAStricterOneOfThePrimary(t *testing.T) {
 		require.NoError(t, c.Admin.ChangeUser(t.Context(), change))
 	}
 	applySourceRestrictions := func(userCount int) {
-		require.Eventually(t, func() bool {
-			recorded, _, err := a.readRestrictions(t.Context(), "")
-			return err == nil && len(recorded.BuiltInUsers) == userCount
-		}, waitTimeout, 50*time.Millisecond)
+		waitForRestrictedUsers(t, a, userCount)
 		require.NoError(t, s.applyNewRestrictions(t.Context()))
 	}
 
@@ -51,6 +48,64 @@ func TestStandbyKeepsItsOwnLimitAfterAStricterOneOfThePrimary(t *testing.T) {
 	require.NoError(t, err)
 	expected := []backup.RestrictedUser{{Name: "write", Prefixes: []string{"shop/"}}}
 	require.Equal(t, expected, backup.NewRestrictions(status.UserList).BuiltInUsers)
+}
+
+// waitForRestrictedUsers waits until the last restrictions of a have userCount built-in users.
+func waitForRestrictedUsers(t *testing.T, a *Archive, userCount int) {
+	require.Eventually(t, func() bool {
+		recorded, _, err := a.readRestrictions(t.Context(), "")
+		return err == nil && len(recorded.BuiltInUsers) == userCount
+	}, waitTimeout, 50*time.Millisecond)
+}
+
+// The first run fails for disjoint prefixes, after it has removed the user read. The second ends after its base. The
+// third finds a new limit.
+func TestStandbyLiftsThePrimarysLimitsAfterRepeatedStarts(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	source := startCluster(t, 1)
+	target := startCluster(t, 1)
+	store := openDirectory(t)
+	source.startArchiver(t, store)
+	a, _ := waitForTime(t, store, time.Now())
+	updateWrite := func(c testCluster, rate uint32, prefixes ...[]byte) {
+		require.NoError(t, c.Admin.ChangeUser(ctx, &pb.UserChange{
+			Action: pb.UserChange_UPDATE, Name: "write", SetsPrefixes: true, Prefixes: prefixes, Rate: &rate,
+		}))
+	}
+	openStandby := func() error {
+		status, err := target.Admin.GetStatus(ctx)
+		require.NoError(t, err)
+		_, err = a.openStandby(ctx, target.Cluster, status, false)
+		return err
+	}
+	listTargetUsers := func() []backup.RestrictedUser {
+		status, err := target.Admin.GetStatus(ctx)
+		require.NoError(t, err)
+		return backup.NewRestrictions(status.UserList).BuiltInUsers
+	}
+
+	updateWrite(target, 0, []byte("own/"))
+	updateWrite(source, 0, []byte("shop/"))
+	require.NoError(t, source.Admin.ChangeUser(ctx, &pb.UserChange{Action: pb.UserChange_REMOVE, Name: "read"}))
+	waitForRestrictedUsers(t, a, 2)
+	require.ErrorContains(t, openStandby(), "no key is in both")
+	updateWrite(source, 0)
+	waitForRestrictedUsers(t, a, 1)
+	require.NoError(t, openStandby())
+	updateWrite(source, 100)
+	waitForRestrictedUsers(t, a, 2)
+	s := openCurrentStandby(t, a, target)
+	require.Equal(t, []backup.RestrictedUser{
+		{Name: "read", IsRemoved: true}, {Name: "write", Prefixes: []string{"own/"}, Rate: 100},
+	}, listTargetUsers())
+
+	updateWrite(source, 0)
+	require.NoError(t, source.Admin.ChangeUser(ctx,
+		&pb.UserChange{Action: pb.UserChange_ADD, Name: "read", Role: pb.User_BACKUP, SetsPrefixes: true}))
+	waitForRestrictedUsers(t, a, 0)
+	require.NoError(t, s.applyNewRestrictions(ctx))
+	require.Equal(t, []backup.RestrictedUser{{Name: "write", Prefixes: []string{"own/"}}}, listTargetUsers())
 }
 
 func TestStandbyCanEndBeforeADamagedSegment(t *testing.T) {

@@ -41,6 +41,8 @@ type RestoreOptions struct {
 	IsExclusive bool
 	// Restrictions replace those of the backup if they are newer.
 	Restrictions Restrictions
+	// DefersRestrictions leaves it to the caller to apply [RestoreRun.Restrictions] before it writes a key.
+	DefersRestrictions bool
 }
 
 // RestoreRun is one run of a restore, which the catalog records until it has finished.
@@ -49,6 +51,8 @@ type RestoreRun struct {
 	Token wire.FencingToken
 	// Totals is the contents of the backup.
 	Totals Totals
+	// Restrictions are the newer of the backup's and those of the options.
+	Restrictions Restrictions
 
 	cluster *Cluster
 	options RestoreOptions
@@ -109,11 +113,14 @@ func (c *Cluster) BeginRestore(
 			return nil, err
 		}
 	}
-	if options.Restrictions.UsersVersion <= source.Restrictions.UsersVersion {
-		options.Restrictions = source.Restrictions
+	run.Restrictions = source.Restrictions
+	if options.Restrictions.UsersVersion > source.Restrictions.UsersVersion {
+		run.Restrictions = options.Restrictions
 	}
-	if err := c.ApplyRestrictions(ctx, options.Restrictions, nil); err != nil {
-		return nil, err
+	if !options.DefersRestrictions {
+		if err := c.ApplyRestrictions(ctx, run.Restrictions, nil); err != nil {
+			return nil, err
+		}
 	}
 	run.Token.Epoch, err = c.Admin.BeginRestore(ctx, options.ID, initialEpoch, run.getRetention())
 	if err != nil {
