@@ -14,6 +14,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store"
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 )
 
 // newPauseQuery pauses the keys from "b" to "d", or leaves the pause if pauseTime is 0.
@@ -109,6 +110,26 @@ func TestPauseOfManyKeysHoldsFewOthers(t *testing.T) {
 		require.Equal(t, keyCount+400, countHeld(pausedKeys))
 		require.Less(t, countHeld(listKeys("other", 10_000)), 100, "%d keys", keyCount)
 	}
+}
+
+// The filter of 2,048 keys has the fewest bits for each.
+func TestPauseHoldsNoWriteOfAnotherKey(t *testing.T) {
+	const pausedKeyCount, otherKeyCount = 2048, 10_000
+	l, c := newPausableOwner(t)
+	var keys []string
+	for index := range pausedKeyCount {
+		keys = append(keys, fmt.Sprint("c/read/", index))
+	}
+	c.send(1, newPauseQuery(1, l.Now(), keys...))
+	var violation error
+	for index := 0; index < otherKeyCount && violation == nil; index++ {
+		if key := fmt.Sprint("c/other/", index); l.server.pause.containsKey([]byte(key)) {
+			c.send(1, newPut(key, "1"))
+			require.Equal(t, 1, l.countPausedWrites())
+			violation = fmt.Errorf("the pause holds a write of %s", key)
+		}
+	}
+	knownbug.ExpectFailure(t, "large-read-pauses-other-keys", "holds a write", violation)
 }
 
 func TestPausesAreShortAndRare(t *testing.T) {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 )
 
 // restoreRecords stores the idempotency records of source in r.
@@ -54,4 +56,26 @@ func TestRestoreUnderAnEarlierTimeRefusesAForgottenWrite(t *testing.T) {
 	nextOwner.requireStatus(wire.StatusRetentionExceeded, order)
 	nextOwner.advanceTime(25 * time.Hour)
 	require.Zero(t, nextOwner.state.horizon.restoredTime)
+}
+
+// The repeat is refused until the target's time is within maxAgeError of its first attempt.
+func TestRestoredClusterRefusesAForgottenWriteAtItsStatedTime(t *testing.T) {
+	source := newReplicaWithHorizon(t, time.Minute)
+	source.advanceTime(time.Hour)
+	attemptTime := source.now
+	order := newTimedIncrement("order", attemptTime, 0)
+	source.requireStatus(wire.StatusOK, order)
+	for range 30 {
+		source.advanceTime(10 * time.Second)
+	}
+	target := newReplicaWithHorizon(t, time.Minute)
+	target.restoreRecords(source)
+	target.advanceTime(time.Duration(attemptTime-target.now)*time.Millisecond - 2*maxAgeError)
+	target.requireStatus(wire.StatusRetentionExceeded, order)
+	target.advanceTime(2 * maxAgeError)
+	var violation error
+	if target.write(order).Status == wire.StatusOK {
+		violation = errors.New("the write has applied again")
+	}
+	knownbug.ExpectFailure(t, "restore-omits-future-time", "applied again", violation)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 )
 
 const shortTTL = time.Second
@@ -116,6 +117,37 @@ func TestMoveAfterALateRebootUnderSlowClocksExpiresNoKey(t *testing.T) {
 			}))
 		})
 	}
+}
+
+// The move is in the last second of the busy group's lead, so its source does not refuse it.
+func TestMoveAtTheEndOfALeadExpiresNoKey(t *testing.T) {
+	const lead, ttl = 900 * time.Millisecond, 700 * time.Millisecond
+	c, client := startWithHolds(t)
+	client.writeFor("t/busy", 8*time.Second)
+	c.dropClockExchanges(targetGroup)
+	forEach(c.machines, (*machine).kill)
+	c.setClockOffsets(c.machines, -day)
+	forEach(c.machines, (*machine).start)
+	c.waitForLeader(sourceGroup)
+	c.world.Intercept = nil
+	c.waitUntilSettled()
+	readExpiry := func(key string) int64 {
+		client.putWithTTL(key, ttl)
+		return client.execute(newGet(key)).ExpiresAt
+	}
+	difference := time.Duration(readExpiry("t/probe")-readExpiry("a/probe")) * time.Millisecond
+	require.Greater(t, difference, lead)
+	c.runFor(difference - lead)
+
+	startTime := c.world.Now()
+	client.putWithTTL("a/short", ttl)
+	c.operator.finishChange(newMove("a", targetGroup))
+	var violation error
+	if !client.isFound("a/short") {
+		violation = fmt.Errorf("a key with a TTL of %s expired within %s", ttl, c.world.Now()-startTime)
+	}
+	require.Less(t, c.world.Now()-startTime, ttl)
+	knownbug.ExpectFailure(t, "move-after-step-back-expires-key", "expired within", violation)
 }
 
 func TestGatewayThatMissesAStepBackDeletesNoKey(t *testing.T) {

@@ -3,6 +3,7 @@
 package faulttest
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -89,6 +90,22 @@ func TestGroupWithoutTheCatalogRefusesARemovedUser(t *testing.T) {
 	c.disconnect(getNames(c.groups[sourceGroup]), getNames(c.groups[keyspace.CatalogGroup]))
 	c.changeUser(&pb.UserChange{Action: pb.UserChange_REMOVE, Name: "former"})
 	former.requireDenied(newIncrement(movedKey))
+}
+
+func TestGroupThatReachesNoOtherNodeRefusesARemovedUser(t *testing.T) {
+	c, _ := startWithValue(t, "0")
+	former := c.addUser(&pb.UserChange{Name: "former", Role: pb.User_WRITE})
+	former.requireValue(movedKey, "0")
+	isolated := c.groups[sourceGroup]
+	c.disconnect(getNames(isolated), c.getOtherNames(isolated...))
+	c.changeUser(&pb.UserChange{Action: pb.UserChange_REMOVE, Name: "former"})
+	write := former.submit(newIncrement(movedKey), time.Second, nil)
+	c.waitUntil("the write's outcome", func() bool { return write.isDone })
+	var violation error
+	if write.err == nil {
+		violation = errors.New("the removed user has written")
+	}
+	knownbug.ExpectFailure(t, "cut-off-group-keeps-users", "has written", violation)
 }
 
 func TestGroupThatRestartsWithoutTheCatalogLearnsOfARemovedUser(t *testing.T) {

@@ -8,5 +8,5 @@
   It moves with routes, and a backup of the target carries it on. The target needs cluster version 5.
 - **Cost.** Until the target reaches that time, a caller whose clock is between the two gets `ErrRetentionExceeded`.
 - **No complete fix exists.** When the target's time reaches the stated one, the repeat has the bytes of a new write from a correct clock, and meets the same state. It is accepted from 16 s before then
-  until its age exceeds the retention.
+  until its age exceeds the retention. So `restore-omits-future-time` stays open, and `TestRestoredClusterRefusesAForgottenWriteAtItsStatedTime` is expected to fail.
 - **Tests.** `TestRestoreUnderAnEarlierTimeRefusesAForgottenWrite`, and `TestRestoredClusterRefusesAFirstAttemptThatAFastSourceHasForgotten` on real processes.

@@ -35,6 +35,7 @@ that the cluster has version 5. The reply "unknown method" counts as the built-i
 - While the catalog is down, each storage node makes two more calls a second.
 - A group that reaches neither the catalog nor a relay still admits a removed user's direct clients, and the command names its nodes. It receives the same as during an outage of the catalog
   and those relays, which must not stop a sale. A gateway must not give it the table, because its certificate could then create an admin; nor the command, because an admin could then send a version that no removal exceeds.
+  So `cut-off-group-keeps-users` stays open, and `TestGroupThatReachesNoOtherNodeRefusesARemovedUser` is expected to fail.
 - A cut-off gateway without any request learns of nothing, so its `AUTH` and its metrics still accept the password.
 
 ## Tests

@@ -15,3 +15,4 @@
 - **Rejected.** Holding the commit: those of all waiting scripts of one key would have read the same revision, so only one would apply.
 - **Tests.** `TestPauseHoldsNoScriptOnOtherKeys`, `TestPauseOfManyKeysHoldsFewOthers`.
 - **Cost.** 8 to 512 KiB for each reader, group and pause, and a second evaluation of such a script. Concurrent readers of different keys add their shares, and a group's share grows beyond 131,072 keys of one read.
+- **Still open** (`large-read-pauses-other-keys`) for the keys that pass the filter. `TestPauseHoldsNoWriteOfAnotherKey` is expected to fail.

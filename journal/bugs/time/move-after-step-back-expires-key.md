@@ -35,7 +35,10 @@ refusal from a lead of 1 s, which had been 30 s, concerns only a group that star
 | Start 20 s after the catalog's last entry | A short outage would expire keys early |
 | Step forward when a late group reports | It expires the keys that the other groups have written meanwhile |
 
-**Cost.** A move with such a group is cancelled until its lead has passed. A move in the last second of that lead can still expire a key up to 1 s early: a node's cluster time is not exact enough for a lower bound.
+**Cost.** A move with such a group is cancelled until its lead has passed.
+
+**Open,** as `move-after-step-back-expires-key`. A move in the last second of that lead can still expire a key up to 1 s early: a node's cluster time is not exact enough for a lower bound.
+`TestMoveAtTheEndOfALeadExpiresNoKey` is expected to fail.
 
 **Tests.** `TestLogTimesStopTogetherAtAStepBack`, `TestGroupThatMissesAStepBackExpiresNoKeyOfAnother`, `TestMoveAfterARebootUnderSlowClocksExpiresNoKey` and `TestMoveAfterALateRebootUnderSlowClocksExpiresNoKey`.
 `TestEventsShowTheStepBackOfARebootUnderSlowClocks` needs a step back, so its group now starts without reaching the catalog.
