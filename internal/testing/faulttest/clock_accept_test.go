@@ -72,14 +72,28 @@ func TestPresentStatesTheAcceptedTime(t *testing.T) {
 
 // The catalog starts without the written group, so its timeline begins at its own last entry, before the first write.
 func TestEventsShowTheStepBackOfARebootUnderSlowClocks(t *testing.T) {
+	require.Negative(t, measureEventGapMs(t, func(c *cluster) {
+		c.dropClockExchanges(sourceGroup)
+		c.rebootUnderClockOffset(c.machines, -day)
+		c.waitForLeader(keyspace.CatalogGroup)
+		c.world.Intercept = nil
+	}))
+}
+
+// The catalog hears from the written group, so its timeline begins at that group's last entry.
+func TestEventsShowNoStepBackOfARebootWithAllGroups(t *testing.T) {
+	gapMs := measureEventGapMs(t, func(c *cluster) { c.rebootUnderClockOffset(c.machines, -day) })
+	require.GreaterOrEqual(t, gapMs, int64(0))
+	require.Less(t, gapMs, time.Minute.Milliseconds())
+}
+
+// measureEventGapMs returns the cluster time from the event of a write before reboot to that of a write after it.
+func measureEventGapMs(t *testing.T, reboot func(*cluster)) int64 {
 	c, client := startWithValue(t, "0")
 	reader := c.startArchiveReader()
 	c.runFor(12 * time.Second)
 	client.execute(newPut(movedKey, "before"))
-	c.dropClockExchanges(sourceGroup)
-	c.rebootUnderClockOffset(c.machines, -day)
-	c.waitForLeader(keyspace.CatalogGroup)
-	c.world.Intercept = nil
+	reboot(c)
 	c.waitUntilSettled()
 	client.execute(newPut(movedKey, "after"))
 	timesMs := map[string]int64{}
@@ -90,7 +104,8 @@ func TestEventsShowTheStepBackOfARebootUnderSlowClocks(t *testing.T) {
 		return timesMs["after"] != 0 || reader.err != nil
 	})
 	require.NoError(t, reader.err)
-	require.Less(t, timesMs["after"], timesMs["before"])
+	require.Contains(t, timesMs, "before")
+	return timesMs["after"] - timesMs["before"]
 }
 
 func TestForcedCatalogWaitsForClockAccept(t *testing.T) {

@@ -3,6 +3,7 @@
 package faulttest
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -89,8 +90,10 @@ func TestRebootedGroupWithWrongClocksWaitsForTheCatalog(t *testing.T) {
 			forEach(c.machines, (*machine).powerOff)
 			c.setClockOffsets(c.groups[sourceGroup], offset)
 			forEach(c.machines[len(c.endpoints):], (*machine).start)
+			c.waiveConfirmations(slices.Concat(c.groups[sourceGroup], c.groups[targetGroup])) // Only the clocks can block.
 			c.runFor(5 * time.Second)
 			require.Nil(t, c.findLeader(sourceGroup))
+			require.NotNil(t, c.findLeader(targetGroup), "its wall clocks continue its log")
 			forEach(c.machines, (*machine).start)
 			c.waitUntilSettled()
 			client.requireTimelyExpiry()
@@ -118,32 +121,50 @@ func TestRebootedGroupWhoseClocksStoodStillExpiresNothingEarly(t *testing.T) {
 	require.True(t, client.isFound("a/new"))
 }
 
+// runWithoutCatalogTime runs test with a catalog that answers sourceGroup all but its clock exchanges, and with one that
+// is down. test calls cutOffCatalog at the start of that fault, and startGroup to start the members.
+func runWithoutCatalogTime(t *testing.T, test func(c *cluster, client *client, cutOffCatalog, startGroup func())) {
+	t.Run("no clock exchange", func(t *testing.T) {
+		c, client := startWithHolds(t)
+		test(c, client, func() { c.dropClockExchanges(sourceGroup) }, func() { forEach(c.machines, (*machine).start) })
+	})
+	t.Run("no catalog", func(t *testing.T) {
+		c, client := startWithHolds(t)
+		test(c, client, func() { forEach(c.groups[keyspace.CatalogGroup], (*machine).kill) }, func() {
+			forEach(c.groups[sourceGroup], (*machine).start)
+			c.waiveConfirmations(c.groups[sourceGroup])
+		})
+	})
+}
+
 func TestGroupRestartsWithoutTheCatalogsTimeAlthoughItsNewestLogHasRebooted(t *testing.T) {
-	c, client := startWithHolds(t)
-	c.enableBootIDs()
-	require.True(t, client.isFound(heldKeys[0]))
-	leader := c.waitForLeader(sourceGroup)
-	c.dropClockExchanges(sourceGroup)
-	forEach(c.listPeers(leader), (*machine).kill)
-	client.start(newPut("a/unacknowledged", "value"))
-	c.runFor(100 * time.Millisecond)
-	leader.bootID = "next"
-	leader.powerOff()
-	leader.setClockOffset(day)
-	forEach(c.groups[sourceGroup], (*machine).start)
-	c.waitForLeader(sourceGroup)
-	require.True(t, client.isFound(heldKeys[0]))
+	runWithoutCatalogTime(t, func(c *cluster, client *client, cutOffCatalog, startGroup func()) {
+		c.enableBootIDs()
+		require.True(c.t, client.isFound(heldKeys[0]))
+		leader := c.waitForLeader(sourceGroup)
+		cutOffCatalog()
+		forEach(c.listPeers(leader), (*machine).kill)
+		client.start(newPut("a/unacknowledged", "value"))
+		c.runFor(100 * time.Millisecond)
+		leader.bootID = "next"
+		leader.powerOff()
+		leader.setClockOffset(day)
+		startGroup()
+		c.waitForLeader(sourceGroup)
+		require.True(c.t, client.isFound(heldKeys[0]))
+	})
 }
 
 func TestIdleGroupRestartsWithoutTheCatalogsTimeAfterALongTime(t *testing.T) {
-	c, client := startWithHolds(t)
-	c.enableBootIDs()
-	require.True(t, client.isFound(heldKeys[0]))
-	forEach(c.machines, (*machine).kill)
-	c.runFor(10 * time.Minute)
-	c.dropClockExchanges(sourceGroup)
-	forEach(c.machines, (*machine).start)
-	require.True(t, client.isFound(heldKeys[0]))
+	runWithoutCatalogTime(t, func(c *cluster, client *client, cutOffCatalog, startGroup func()) {
+		c.enableBootIDs()
+		require.True(c.t, client.isFound(heldKeys[0]))
+		forEach(c.machines, (*machine).kill)
+		c.runFor(10 * time.Minute)
+		cutOffCatalog()
+		startGroup()
+		require.True(c.t, client.isFound(heldKeys[0]))
+	})
 }
 
 func TestRestartsUnderCorrectClocksDoNotSetTheTimeBack(t *testing.T) {

@@ -107,6 +107,9 @@ func TestForcedGroupNeedsTheCatalogOnlyOnce(t *testing.T) {
 	c.loseLogEntries(sourceGroup, func() {})
 	c.finishRecovery()
 	c.runFor(30 * time.Second) // A checkpoint has the Install.
+	forEach(c.groups[keyspace.CatalogGroup], (*machine).kill)
+	c.restartAndWaiveConfirmations(sourceGroup)
+	client.requireValue(movedKey, "free")
 	c.restartWithoutCatalog()
 	client.requireValue(movedKey, "free")
 }
@@ -123,6 +126,18 @@ func TestForcedGroupServesAlthoughItIsAheadOfAForcedCatalog(t *testing.T) {
 }
 
 func TestForcedSourceReleasesNoMoveThatTheCatalogHasCancelled(t *testing.T) {
+	t.Run("paused target", func(t *testing.T) {
+		testCancelledMoveOfForcedSource(t, func(m *machine) { m.setPaused(true) }, func(c *cluster) {
+			forEach(c.groups[targetGroup], func(m *machine) { m.setPaused(false) })
+		})
+	})
+	t.Run("killed target", func(t *testing.T) {
+		testCancelledMoveOfForcedSource(t, (*machine).kill, func(c *cluster) { c.restartAndWaiveConfirmations(targetGroup) })
+	})
+}
+
+// stop applies to each member of the target, and resume ends that fault while the catalog is down.
+func testCancelledMoveOfForcedSource(t *testing.T, stop func(*machine), resume func(*cluster)) {
 	c, client := startWithValue(t, "free")
 	c.loseLogEntries(sourceGroup, func() {
 		c.world.Intercept = func(frame simworld.Frame) simworld.Fate {
@@ -130,13 +145,13 @@ func TestForcedSourceReleasesNoMoveThatTheCatalogHasCancelled(t *testing.T) {
 		}
 		c.operator.commitChange(newSplit(newCut(movedKey, targetGroup)))
 		c.waitForPhase(pb.HandoffReport_PREPARED)
-		forEach(c.groups[targetGroup], func(m *machine) { m.setPaused(true) })
+		forEach(c.groups[targetGroup], stop)
 		c.runFor(2 * planning.StallTimeout)
 		c.operator.requireOwner(movedKey, sourceGroup)
 		forEach(c.groups[keyspace.CatalogGroup], (*machine).kill)
 		c.world.Intercept = nil
 	})
-	forEach(c.groups[targetGroup], func(m *machine) { m.setPaused(false) })
+	resume(c)
 	c.runFor(15 * time.Second)
 	require.False(t, c.findLeader(targetGroup).getOwnership().Find([]byte(movedKey)).IsAcquired())
 	c.endFaults()

@@ -51,6 +51,13 @@ func (c *cluster) waiveConfirmations(machines []*machine) {
 	}
 }
 
+// restartAndWaiveConfirmations restarts all members of group together, and lets them vote without the catalog.
+func (c *cluster) restartAndWaiveConfirmations(group keyspace.GroupID) {
+	forEach(c.groups[group], (*machine).kill)
+	forEach(c.groups[group], (*machine).start)
+	c.waiveConfirmations(c.groups[group])
+}
+
 func TestGroupServesAfterRestartsInTurnWithoutTheCatalog(t *testing.T) {
 	c, client := startWithValue(t, "sold")
 	c.restartWithoutCatalog()
