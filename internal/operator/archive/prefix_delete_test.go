@@ -10,8 +10,8 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
-// The put fails before its AbsentFrom, and the writer examines that result after it.
-func TestSlowRestoreKeepsADeleteLongBeforeTheExpiry(t *testing.T) {
+// The put fails before its AbsentFrom.
+func TestRestoreKeepsADeleteLongBeforeTheExpiry(t *testing.T) {
 	t.Parallel()
 	ctx := t.Context()
 	target := startCluster(t, 1)
@@ -20,13 +20,11 @@ func TestSlowRestoreKeepsADeleteLongBeforeTheExpiry(t *testing.T) {
 	live := scanEntries(t, target.Data)["deleted"]
 	_, err = target.Data.Delete(ctx, live.Key)
 	require.NoError(t, err)
-	const flushDelay = time.Second
 
-	live.ExpiresAt = time.Now().Add(maxClockDifference + flushDelay)
+	live.ExpiresAt = time.Now().Add(maxClockDifference + waitTimeout)
 
 	c := comparison{cluster: target.Cluster, writer: target.NewWriter(wire.FencingToken{}), startTime: time.Now()}
 	require.NoError(t, c.restoreRecord(ctx, wire.Record{Key: []byte(live.Key), Value: []byte("archived")}, &live))
-	time.Sleep(flushDelay)
 	require.NoError(t, c.writer.Flush(ctx))
 	require.Empty(t, scanValues(t, target.Data))
 }

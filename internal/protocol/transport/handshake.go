@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/binary"
@@ -129,7 +130,8 @@ func GetCertificateRole(certificate *x509.Certificate) (Role, error) {
 
 // performDialerHandshake authenticates the listener. It returns the stream that carries the frames.
 func (t *TCP) performDialerHandshake(conn *tcpConn, socket net.Conn, expectedName string) (net.Conn, Peer, error) {
-	_ = socket.SetDeadline(time.Now().Add(handshakeTimeout)) // The next call reports a closed socket.
+	timeout := cmp.Or(t.dialerHandshakeTimeout, handshakeTimeout)
+	_ = socket.SetDeadline(time.Now().Add(timeout)) // The next call reports a closed socket.
 	stream := socket
 	if t.tls != nil {
 		stream = tls.Client(socket, t.tls)

@@ -50,6 +50,8 @@ func TestNodePacesItsHandshakesAndWaitsForNoSilentPeer(t *testing.T) {
 	defer func() { require.NoError(t, silent.Close()) }()
 	const roundCount = 8
 	dialer := newSecureTCP(RoleNode)
+	dialer.dialerHandshakeTimeout = time.Hour // No timeout of a handshake frees a slot, however slow the host is.
+	require.Less(t, roundCount*maxHandshakeSlotTime, handshakeTimeout)
 	events := newRecorder()
 	dialCount := roundCount * platform.GetMaxProcessorCount()
 	startTime := time.Now()
@@ -60,9 +62,10 @@ func TestNodePacesItsHandshakesAndWaitsForNoSilentPeer(t *testing.T) {
 		socket, err := silent.Accept()
 		require.NoError(t, err)
 		t.Cleanup(func() { require.NoError(t, socket.Close()) })
+		require.NoError(t, socket.SetReadDeadline(time.Now().Add(testTimeout)))
 		_, err = socket.Read(make([]byte, 1))
-		require.NoError(t, err)
+		require.NoError(t, err, "a handshake waits for the end of another")
 	}
 	require.GreaterOrEqual(t, time.Since(startTime), (roundCount-1)*maxHandshakeSlotTime)
-	require.Empty(t, events.closed, "a handshake has timed out before the last one began")
+	require.Empty(t, events.closed, "a handshake has ended before the last one began")
 }

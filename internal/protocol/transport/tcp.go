@@ -44,6 +44,8 @@ type TCP struct {
 	// dialSlots is a semaphore of the TLS handshakes that a node has begun as the dialer, and otherwise nil. Hundreds at
 	// once would keep Raft's frames waiting for longer than its followers do.
 	dialSlots chan struct{}
+	// dialerHandshakeTimeout replaces handshakeTimeout for Dial. It is 0 outside tests.
+	dialerHandshakeTimeout time.Duration
 	// linkFaults is nil outside fault tests.
 	linkFaults *LinkFaults
 }

@@ -7,4 +7,4 @@
   or at the end of the command, however long before the put has failed.
 - **Fix.** The writer records when the result of such a put arrives, in a goroutine for each.
 - **Rejected.** The time of the put's start: one that a failover delays past the expiry would skip its key again.
-- **Test.** `TestSlowRestoreKeepsADeleteLongBeforeTheExpiry`.
+- **Tests.** `TestRestoreKeepsADeleteLongBeforeTheExpiry` and `TestLateFlushKeepsADeleteThatPrecedesAbsentFrom`.
