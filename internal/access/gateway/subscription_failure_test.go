@@ -31,6 +31,18 @@ func TestResubscriptionOnAnotherGatewayWaitsForTheFeed(t *testing.T) {
 	second.writeText(subscribe + "\r\n")
 	second.requireClosed()
 	dial(t, cluster.RedisAddress).requireReplies("SUBSCRIBE __mirror__:seats/", "-NOFEED .*", "PING", `\+PONG`)
+
+	// Any timeout would have closed the second connection. This gateway has one that a slow host does not reach.
+	newGateway, _ := startServer(t, Config{Endpoints: cluster.Endpoints, Timeout: testTimeout})
+	third := dial(t, newGateway.Address())
+	third.writeText(subscribe + "\r\n")
+	c, _ := newUnservedConnection(t, newGateway)
+	names := listTopicNames([][]byte{[]byte("__mirror__:seat/")}, false)
+	request := &subscriptionRequest{subscriber: &c.subscriber, names: names}
+	err := newGateway.broker.runRequest(request, newGateway.platform.Monotonic()+testTimeout)
+	require.ErrorAs(t, err, new(*watch.RemovedFeedError))
+	require.NoError(t, admin.CreateFeed(t.Context(), "seats", []byte("seat/"), 0))
+	third.requirePushes(`\*3 .* :1`, `\*3 .*snapshot.*`)
 }
 
 func TestFailureOfAPossibleResubscriptionClosesTheConnection(t *testing.T) {

@@ -148,7 +148,10 @@ func testResubscriptionWaitsForTheFeed(t *testing.T, cluster *localcluster.Clust
 	first.requireClosed()
 	second := dial(t, address)
 	second.writeText(subscribe + "\r\n")
+	narrower := dial(t, address)
+	narrower.writeText(subscribe + "other\r\n")
 	dial(t, address).requireReplies("SUBSCRIBE __mirror__:against/", "-NOFEED .*")
 	require.NoError(t, admin.CreateFeed(t.Context(), "again", []byte("again/"), 0))
 	second.requirePushes(`\*3 .* :1`, `\*3 .*snapshot.*`)
+	narrower.requirePushes(`\*3 .* :1`, `\*3 .*snapshot.*`)
 }

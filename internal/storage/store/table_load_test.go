@@ -55,12 +55,18 @@ func TestLoadAppliesOnceAndSurvivesACrash(t *testing.T) {
 	require.Empty(t, r.listKeys())
 	lastRemoval := r.removals.findLastRemoval([]byte("l"))
 	position := r.writes.getPosition()
+	hasCompleteList := func(key string) bool {
+		var writes wire.WriteList
+		require.NoError(t, writes.Decode(r.writes.encodeList(position, keyspace.KeySpan([]byte(key)), 0)))
+		return writes.IsComplete
+	}
+	require.True(t, hasCompleteList("l"))
 
 	require.Equal(t, pb.TableLoadResult_LOADED, r.commitLoad(newLoad()))
 	require.Greater(t, r.removals.findLastRemoval([]byte("l")), lastRemoval)
-	var writes wire.WriteList
-	require.NoError(t, writes.Decode(r.writes.encodeList(position, keyspace.KeySpan([]byte("l")), 0)))
-	require.False(t, writes.IsComplete, "no list of writes has the loaded keys")
+	for _, key := range []string{"j", "k", "l"} {
+		require.False(t, hasCompleteList(key), "no list of writes has the loaded key %s", key)
+	}
 	for seed := range uint64(2) {
 		require.Equal(t, []string{"j", "k", "l"}, r.listKeys())
 		expected := wire.Result{Status: wire.StatusOK, Found: true, Revision: loadRevision, Value: []byte("loaded")}
