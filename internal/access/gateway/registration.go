@@ -230,7 +230,7 @@ func (r *registration) getCatalogTime() int64 {
 // getMergeVersion returns knownVersion, or 0 if the gateway must merge no writes. Below [version.MergedWrites] it
 // cannot mark them, so a feed would omit some if the cluster had reached that version. r may be nil.
 func (r *registration) getMergeVersion(knownVersion uint32) uint32 {
-	needsLease := version.Feeds.IsEnabled(knownVersion) && !version.MergedWrites.IsEnabled(knownVersion)
+	needsLease := !version.MergedWrites.IsEnabled(knownVersion)
 	if needsLease && (r == nil || int64(r.platform.Monotonic()) >= r.versionLeaseEnd.Load()) {
 		return 0
 	}

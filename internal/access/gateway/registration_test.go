@@ -112,6 +112,14 @@ func TestGatewayOfClusterVersion4MergesWritesOnlyUnderALease(t *testing.T) {
 	}
 }
 
+func TestGatewayOfClusterVersion3MergesWritesOnlyUnderALease(t *testing.T) {
+	server, _ := startWithoutCluster(t, Config{})
+	r := server.registration
+	require.Zero(t, r.getMergeVersion(version.Cluster3))
+	r.versionLeaseEnd.Store(int64(r.platform.Monotonic() + time.Hour))
+	require.EqualValues(t, version.Cluster3, r.getMergeVersion(version.Cluster3))
+}
+
 func TestSelectAdvertisedAddress(t *testing.T) {
 	for _, test := range []struct{ advertise, bound, endpoint, expected string }{
 		{"", "127.0.0.1", "127.0.0.1:7000", "127.0.0.1:7400"},

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
@@ -28,6 +29,9 @@ type versionRaiser struct {
 	isStepDue *atomic.Bool
 	// dueAt is 0 unless this term has set isStepDue.
 	dueAt time.Duration
+	// hasAdmittedFeed is set once this term may have proposed a feed, which the view can still lack.
+	hasAdmittedFeed bool
+	routes          *atomic.Pointer[routeSnapshot]
 }
 
 func (v *versionRaiser) getRequiredClusterVersion() uint32 {
@@ -65,7 +69,7 @@ func (v *versionRaiser) raiseClusterVersion() {
 // revokeLeases reports whether no gateway can still merge writes that a feed would omit: see [version.MergedWrites].
 func (v *versionRaiser) revokeLeases() (areExpired bool) {
 	settings := v.view.Settings()
-	if version.MergedWrites.IsEnabled(settings.GetClusterVersion()) || len(settings.GetFeeds()) == 0 {
+	if version.MergedWrites.IsEnabled(settings.GetClusterVersion()) || len(settings.GetFeeds()) == 0 && !v.hasAdmittedFeed {
 		return true
 	}
 	if v.dueAt == 0 {
@@ -73,6 +77,28 @@ func (v *versionRaiser) revokeLeases() (areExpired bool) {
 		v.dueAt = v.now()
 	}
 	return v.now()-v.dueAt >= timing.VersionLease
+}
+
+// admitFeed refuses the first feed while a gateway may have a lease that a step without feeds has not awaited.
+func (v *versionRaiser) admitFeed() error {
+	mayHaveLease := v.proposer.pendingKeys[versionStepKey] || v.now() < v.routes.Load().leaseEndTime
+	if mayHaveLease && len(v.view.Settings().GetFeeds()) == 0 {
+		return rpc.Errorf(rpc.CodeUnavailable, "the first feed can start %s after the step of the cluster version",
+			timing.VersionLease)
+	}
+	v.hasAdmittedFeed = true
+	return nil
+}
+
+// getLeaseEndTime returns the leaseEndTime of the snapshot with clusterVersion that follows previous, which may be nil.
+func getLeaseEndTime(previous *routeSnapshot, clusterVersion uint32, now time.Duration) time.Duration {
+	switch {
+	case previous == nil || previous.clusterVersion == 0:
+		return 0
+	case !version.MergedWrites.IsEnabled(previous.clusterVersion) && version.MergedWrites.IsEnabled(clusterVersion):
+		return now + timing.VersionLease
+	}
+	return previous.leaseEndTime
 }
 
 // cancelStep lets gateways renew their leases, unless a proposal of the step may still commit.

@@ -66,20 +66,21 @@ func TestStatusNamesANodeThatCannotStoreTheClusterVersion(t *testing.T) {
 	require.Empty(t, status.ListWarnings(time.Now()))
 }
 
-func TestClusterWithAFeedRaisesItsVersionOnlyAfterTheLeasesOfGateways(t *testing.T) {
-	t.Parallel()
+// startClusterOfVersion4 returns a cluster whose last catalog node and storage nodes support no later version.
+func startClusterOfVersion4(t *testing.T) *testCluster {
 	c := newEmptyCluster(t, replication.Limits{})
-	oldName := catalogNames[2]
 	c.configure = func(config *serverconfig.Config) { config.MaxClusterVersion = version.Cluster4 }
-	c.restart(oldName)
+	c.restart(catalogNames[2])
 	c.initializeGroups(1, &pb.ClusterSettings{ClusterVersion: version.Cluster4})
-	mustCall(c, api.UpdateSettings, &pb.UpdateSettingsRequest{RequestId: 1, CreateFeed: &pb.Feed{Name: "seats"}})
+	return c
+}
 
+// finishUpgrade runs c until it has cluster version 5, and returns the end of the last lease of version 4.
+func finishUpgrade(c *testCluster) (leaseEnd time.Duration) {
 	c.configure = nil
-	c.restart(oldName, "n1a", "n1b", "n1c")
-	var leaseEnd time.Duration
+	c.restart(catalogNames[2], "n1a", "n1b", "n1c")
 	for deadline := c.Now() + time.Minute; ; c.RunFor(timing.GatewayHeartbeatInterval / 10) {
-		require.Less(t, c.Now(), deadline)
+		require.Less(c.t, c.Now(), deadline)
 		var list *pb.GatewayList
 		for _, name := range catalogNames {
 			if controller := c.processes[name].controller; controller.IsLeader() {
@@ -93,6 +94,28 @@ func TestClusterWithAFeedRaisesItsVersionOnlyAfterTheLeasesOfGateways(t *testing
 			leaseEnd = c.Now() + timing.VersionLease
 		}
 	}
-	require.NotZero(t, leaseEnd)
+	require.NotZero(c.t, leaseEnd)
+	return leaseEnd
+}
+
+func TestClusterWithAFeedRaisesItsVersionOnlyAfterTheLeasesOfGateways(t *testing.T) {
+	t.Parallel()
+	c := startClusterOfVersion4(t)
+	mustCall(c, api.UpdateSettings, &pb.UpdateSettingsRequest{RequestId: 1, CreateFeed: &pb.Feed{Name: "seats"}})
+	leaseEnd := finishUpgrade(c)
 	require.GreaterOrEqual(t, c.Now(), leaseEnd)
+}
+
+func TestFirstFeedWaitsForTheLeasesOfGateways(t *testing.T) {
+	t.Parallel()
+	for _, restartsLeader := range []bool{false, true} {
+		c := startClusterOfVersion4(t)
+		leaseEnd := finishUpgrade(c)
+		require.Less(t, c.Now(), leaseEnd, "a cluster without a feed delays no step")
+		if restartsLeader {
+			c.restart(c.getLeader(keyspace.CatalogGroup))
+		}
+		mustCall(c, api.UpdateSettings, &pb.UpdateSettingsRequest{RequestId: 1, CreateFeed: &pb.Feed{Name: "seats"}})
+		require.GreaterOrEqual(t, c.Now(), leaseEnd)
+	}
 }

@@ -90,7 +90,12 @@ func (l *leader) createDirectors(c *Controller, t *catalogTerm) {
 		progress:    &pb.RecoverClusterResponse{},
 	}
 	l.versions = &versionRaiser{
-		catalogTerm: t, proposer: l.proposer, nodes: l.nodes, recoverer: l.recoverer, isStepDue: &c.isVersionStepDue,
+		catalogTerm: t,
+		proposer:    l.proposer,
+		nodes:       l.nodes,
+		recoverer:   l.recoverer,
+		isStepDue:   &c.isVersionStepDue,
+		routes:      &c.routes,
 	}
 	l.userService = &userService{
 		catalogTerm: t,
@@ -143,7 +148,7 @@ func (l *leader) createMaintainers(c *Controller, t *catalogTerm) {
 
 // createServices creates the parts that only serve operators.
 func (l *leader) createServices(c *Controller, t *catalogTerm) {
-	l.settings = &settingsService{catalogTerm: t}
+	l.settings = &settingsService{catalogTerm: t, versions: l.versions}
 	l.routeService = &routeService{
 		catalogTerm:   t,
 		proposer:      l.proposer,

@@ -3,6 +3,7 @@ package controller
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
@@ -29,6 +30,8 @@ type routeSnapshot struct {
 	// term is that of this node's leadership at the time, or 0.
 	term      uint64
 	addresses map[keyspace.GroupID]*pb.GroupAddresses
+	// leaseEndTime is 0, or the monotonic time until which a gateway may have a lease of the previous cluster version.
+	leaseEndTime time.Duration
 }
 
 // publishRoutes makes the applied state visible to lookups. groupsChanged also refreshes addresses.
@@ -46,7 +49,9 @@ func (c *Controller) publishRoutes(groupsChanged bool) {
 	if c.leader != nil {
 		snapshot.term = c.leader.term
 	}
-	if previous := c.routes.Load(); previous != nil && !groupsChanged {
+	previous := c.routes.Load()
+	snapshot.leaseEndTime = getLeaseEndTime(previous, snapshot.clusterVersion, c.config.Platform.Monotonic())
+	if previous != nil && !groupsChanged {
 		snapshot.addresses = previous.addresses
 	} else {
 		snapshot.addresses = map[keyspace.GroupID]*pb.GroupAddresses{}

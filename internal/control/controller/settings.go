@@ -32,6 +32,7 @@ func newInitialSettings(requested *pb.ClusterSettings) *pb.ClusterSettings {
 // settingsService validates the changes of the cluster's settings.
 type settingsService struct {
 	*catalogTerm
+	versions *versionRaiser
 }
 
 func (s *settingsService) planSettings(request *pb.UpdateSettingsRequest) (*pb.CatalogCommand, error) {
@@ -59,6 +60,11 @@ func (s *settingsService) planSettings(request *pb.UpdateSettingsRequest) (*pb.C
 	if current := s.view.Settings().GetClusterVersion(); !version.Feeds.IsEnabled(current) ||
 		update.CreateFeed.GetIsArchive() && !version.Archives.IsEnabled(current) {
 		if err := catalog.CheckFeedUpdate(s.view.Settings(), update); err != nil {
+			return nil, err
+		}
+	}
+	if update.CreateFeed != nil {
+		if err := s.versions.admitFeed(); err != nil {
 			return nil, err
 		}
 	}
