@@ -38,3 +38,20 @@ func TestSubscriptionsAndFeedReadsNeedNoCatalog(t *testing.T) {
 	require.Contains(t, dial(t, unused.Address()).runCommand("FEED.READ", "seat/", cursor), "seat/z1")
 	require.Contains(t, writer.runCommand("FEED.SNAPSHOT", "seat/"), "seat/z1")
 }
+
+func TestSubscriptionReachesAnUnknownGroupWithoutTheCatalog(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{Groups: 2, NoAutoSplit: true, GatewayTimeout: testTimeout})
+	server, _ := startServer(t, Config{Endpoints: cluster.Endpoints, Timeout: testTimeout})
+	require.Eventually(t, server.Ready, testTimeout, time.Millisecond)
+	// Group 2 gets its first route after the gateway has loaded the routes.
+	_, err := clustertest.NewAdmin(t, cluster).Split(t.Context(), []admin.Cut{{Key: []byte("seat/z"), Group: 2}})
+	require.NoError(t, err)
+	for _, process := range cluster.Processes {
+		if process.Role == localcluster.RoleCatalog {
+			require.NoError(t, cluster.Pause(process.Name))
+			defer func() { require.NoError(t, cluster.Resume(process.Name)) }()
+		}
+	}
+	dial(t, server.Address()).requireReplies("SUBSCRIBE tickets", `\*3 .* :1`)
+}

@@ -15,7 +15,7 @@ const feedAnswerBytes = 1 << 20
 func (s *Server) startFeeds(network transport.Network) {
 	executor := s.platform.NewExecutor("watch")
 	engine := s.backends[0].Engine
-	locations := watch.NewLocationCache(executor, network, engine)
+	locations := watch.NewLocationCache(s.platform, executor, network, engine)
 	newSource := func(memory *budget.Budget) watch.Source {
 		source := watch.NewDirectSource(s.platform, network, executor, s.config.Endpoints, engine.GetCatalogAddresses)
 		source.SetBudget(memory)

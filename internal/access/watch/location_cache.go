@@ -15,25 +15,33 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
-// catalogSilenceTime is how long a call waits for the catalog before a [LocationCache] answers it.
-const catalogSilenceTime = 250 * time.Millisecond
+const (
+	// catalogSilenceTime is how long a call waits for the catalog before a [LocationCache] answers it.
+	catalogSilenceTime = 250 * time.Millisecond
+	// maxSilenceAge is how long the catalog counts as silent after the last call that has shown that.
+	maxSilenceAge = time.Second
+)
 
 // LocationCache locates feeds while the catalog does not answer, from the routes of an engine. Those are only hints: a
 // group redirects a reader that it does not serve, and refuses a removed feed or a span outside the feed.
 type LocationCache struct {
+	platform platform.Platform
 	executor platform.Executor
 	network  transport.Network
 	engine   *dispatch.Engine
 	// feeds are those that the catalog has named, oldest first.
 	feeds []*pb.Feed
-	// isCatalogSilent lasts until the catalog's next answer. Meanwhile it gets one call at a time, if the cache can
-	// answer the others.
-	isCatalogSilent, isProbing bool
+	// silenceEndTime is 0 from the catalog's next answer on. Until that time or the end of a probe, the catalog gets one
+	// call at a time, if the cache can answer the others.
+	silenceEndTime time.Duration
+	isProbing      bool
 }
 
 // NewLocationCache returns a cache for the sources that run on executor.
-func NewLocationCache(executor platform.Executor, network transport.Network, engine *dispatch.Engine) *LocationCache {
-	return &LocationCache{executor: executor, network: network, engine: engine}
+func NewLocationCache(
+	host platform.Platform, executor platform.Executor, network transport.Network, engine *dispatch.Engine,
+) *LocationCache {
+	return &LocationCache{platform: host, executor: executor, network: network, engine: engine}
 }
 
 type locateFunc func(request *pb.LocateFeedRequest, done func(*pb.LocateFeedResponse, error))
@@ -55,9 +63,9 @@ func (c *LocationCache) locateFeed(
 			done(response, err)
 		})
 	}
-	if !c.isCatalogSilent {
+	if c.silenceEndTime == 0 || !c.isProbing && c.platform.Monotonic() >= c.silenceEndTime {
 		timer := c.executor.After(catalogSilenceTime, func() {
-			c.isCatalogSilent = true
+			c.silenceEndTime = c.platform.Monotonic() + maxSilenceAge
 			c.buildAnswer(request, func(cached *pb.LocateFeedResponse) { finish(cached, nil) }, func() {})
 		})
 		askCatalog(func(response *pb.LocateFeedResponse, err error) {
@@ -76,8 +84,10 @@ func (c *LocationCache) locateFeed(
 }
 
 func (c *LocationCache) recordAnswer(request *pb.LocateFeedRequest, response *pb.LocateFeedResponse, err error) {
-	code := rpc.GetCode(err)
-	c.isCatalogSilent = code == rpc.CodeUnavailable || code == rpc.CodeNotLeader
+	c.silenceEndTime = 0
+	if code := rpc.GetCode(err); code == rpc.CodeUnavailable || code == rpc.CodeNotLeader {
+		c.silenceEndTime = c.platform.Monotonic() + maxSilenceAge
+	}
 	if err != nil {
 		return
 	}
@@ -111,8 +121,24 @@ func (c *LocationCache) selectFeed(request *pb.LocateFeedRequest) *pb.Feed {
 	return nil
 }
 
-// buildAnswer calls either handleHit or handleMiss.
+// buildAnswer calls either handleHit or handleMiss. A group that redirects a reader names no addresses, so for an unknown
+// required group the engine first follows the redirects of a scan, which do.
 func (c *LocationCache) buildAnswer(
+	request *pb.LocateFeedRequest, handleHit func(*pb.LocateFeedResponse), handleMiss func(),
+) {
+	c.buildCachedAnswer(request, handleHit, func() {
+		span := request.GetSpan().Decode()
+		scan := wire.Operation{Opcode: wire.OpScan, Key: span.Start, Value: span.End, Options: wire.Options{Limit: 1}}
+		retry := func(uint64, *wire.Result, error) {
+			c.executor.Submit(func() { c.buildCachedAnswer(request, handleHit, handleMiss) })
+		}
+		if request.GetRequiredGroup() == 0 || c.engine.Submit(&scan, c.platform.Monotonic()+replyTimeout, retry, 0) != nil {
+			handleMiss()
+		}
+	})
+}
+
+func (c *LocationCache) buildCachedAnswer(
 	request *pb.LocateFeedRequest, handleHit func(*pb.LocateFeedResponse), handleMiss func(),
 ) {
 	response := &pb.LocateFeedResponse{ClusterId: c.network.ClusterID(), Feed: c.selectFeed(request)}
