@@ -77,6 +77,7 @@ func TestStreamPassesAnUndecidedTransactionInBoundedMemory(t *testing.T) {
 	require.True(t, slices.IsSorted(stamps))
 	require.Equal(t, []wire.Stamp{2, 2, 3}, stamps[:3])
 	require.GreaterOrEqual(t, config.Stamps.Get(), slices.Max(stamps))
+	require.LessOrEqual(t, config.Stamps.Get(), wire.Stamp(lastStamp))
 }
 
 func TestStreamBeyondItsBudgetFailsAndReleasesIt(t *testing.T) {
