@@ -121,8 +121,8 @@ func (c *LocationCache) selectFeed(request *pb.LocateFeedRequest) *pb.Feed {
 	return nil
 }
 
-// buildAnswer calls either handleHit or handleMiss. A group that redirects a reader names no addresses, so for an unknown
-// required group the engine first follows the redirects of a scan, which do.
+// buildAnswer calls either handleHit or handleMiss. A group that redirects a reader names no addresses, so for an
+// unknown required group the engine first follows the redirects of a scan, which do.
 func (c *LocationCache) buildAnswer(
 	request *pb.LocateFeedRequest, handleHit func(*pb.LocateFeedResponse), handleMiss func(),
 ) {

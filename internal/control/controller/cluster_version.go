@@ -69,7 +69,8 @@ func (v *versionRaiser) raiseClusterVersion() {
 // revokeLeases reports whether no gateway can still merge writes that a feed would omit: see [version.MergedWrites].
 func (v *versionRaiser) revokeLeases() (areExpired bool) {
 	settings := v.view.Settings()
-	if version.MergedWrites.IsEnabled(settings.GetClusterVersion()) || len(settings.GetFeeds()) == 0 && !v.hasAdmittedFeed {
+	mayHaveFeed := len(settings.GetFeeds()) > 0 || v.hasAdmittedFeed
+	if version.MergedWrites.IsEnabled(settings.GetClusterVersion()) || !mayHaveFeed {
 		return true
 	}
 	if v.dueAt == 0 {
