@@ -69,8 +69,15 @@ func (s *Server) mustWaitForTurn(run *queuedRun, now time.Duration) bool {
 	guard := q.guards[string(run.operation.Key)]
 	if guard == nil {
 		return false
-	} else if s.config.Store.GetOldestIntent(run.operation.Key) == nil {
+	}
+	holder := s.getOldestHolder(run.operation.Key)
+	if holder.IsZero() {
 		return guard.writeNumber > q.finishedNumber
+	}
+	var header wire.Run
+	_ = header.Decode(run.operation.Value) // It is valid.
+	if !(&wire.Transaction{ID: header.ID}).MayWaitFor(holder) { // An older holder may be waiting for the run's locks.
+		return false
 	}
 	// No write is held for a locked key, so the run must not wait for them: the holder may be waiting for its locks.
 	waitsForLock := now-run.arrivalTime < maxRunLockWait
