@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hollowbrook/hollowbrook/internal/access/budget"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
@@ -113,6 +114,25 @@ func TestStalledGatewaysShareTheBoundOfAnAggregatorsBacklog(t *testing.T) {
 		}
 	}
 	require.InDelta(t, maxQueuedBytes, second.link.conn.QueuedBytes(), 2*wire.MaxValueSize)
+}
+
+func TestAggregatorsBacklogIsWithinItsMemoryBudget(t *testing.T) {
+	const limit = 40 << 20
+	c := newCluster(t, 1, time.Millisecond)
+	hub := c.gateways[0].Hub
+	hub.config.Budget = newBudget(limit)
+	origin := newStalledOrigin(t, hub, 1)
+	responses := encodeLargeResults(1)
+	for origin.failureCount == 0 {
+		origin.link.addResponses(1, responses, 0)
+	}
+	require.Less(t, origin.link.conn.QueuedBytes(), limit)
+	require.Greater(t, hub.config.Budget.Used(), limit/2)
+	require.True(t, hub.config.Budget.HasCapacity(wire.MaxValueSize, budget.Essential))
+
+	hub.removeGateway(origin.link)
+	c.world.RunFor(2 * adaptInterval)
+	require.Zero(t, hub.config.Budget.Used())
 }
 
 func TestAggregatorsOwnBacklogFailsNoForwardedRequest(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hollowbrook/hollowbrook/internal/access/budget"
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
@@ -41,6 +42,8 @@ type cluster struct {
 	// storesNoResults makes the nodes answer each resend of an applied operation with wire.StatusUnknown.
 	storesNoResults bool
 }
+
+func newBudget(limit int) *budget.Budget { return budget.New(limit, func() int { return 0 }) }
 
 type operation struct {
 	gateway            *gateway
@@ -147,7 +150,9 @@ func (n *node) HandleFrame(conn transport.Conn, _ transport.Kind, frame []byte) 
 func (c *cluster) startGateway(name string) *gateway {
 	process := c.world.NewProcess(name, transport.RoleWrite)
 	process.SetClusterID(1)
-	hub := New(Config{Platform: process, Network: process, GatewayNetwork: process, PortCount: portCount})
+	hub := New(Config{
+		Platform: process, Network: process, GatewayNetwork: process, PortCount: portCount, Budget: newBudget(320 << 20),
+	})
 	g := &gateway{Hub: hub, cluster: c, process: process}
 	for index := range portCount {
 		g.engines = append(g.engines, dispatch.New(dispatch.Config{

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hollowbrook/hollowbrook/internal/access/budget"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
@@ -117,12 +118,27 @@ func (l *gatewayLink) hasQueueCapacity(size int) bool {
 	if l.conn.QueuedBytes()+size <= maxQueuedBytes {
 		return true
 	}
+	l.hub.updateUnsentBytes()
+	if !l.hub.config.Budget.HasCapacity(size, budget.Large) {
+		return false
+	}
 	for origin := range l.hub.gateways {
 		if other := l.hub.gateways[origin].Load(); other != nil && other != l {
 			size += max(other.conn.QueuedBytes()-maxQueuedBytes, 0)
 		}
 	}
 	return l.conn.QueuedBytes()+size <= maxSharedQueuedBytes
+}
+
+// updateUnsentBytes counts the current backlogs of all links in the budget.
+func (h *Hub) updateUnsentBytes() {
+	var size int64
+	for origin := range h.gateways {
+		if link := h.gateways[origin].Load(); link != nil {
+			size += int64(link.conn.QueuedBytes())
+		}
+	}
+	h.config.Budget.Add(int(size - h.unsentBytes.Swap(size)))
 }
 
 // addResponsesInParts divides responses between their results. It returns false if a part exceeds maxForwardedSize.

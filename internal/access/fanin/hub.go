@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hollowbrook/hollowbrook/internal/access/budget"
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
@@ -32,6 +33,8 @@ type Config struct {
 	Network, GatewayNetwork transport.Network
 	// PortCount is the number of engines, at most MaxPortCount.
 	PortCount int
+	// Budget counts what other gateways have not read.
+	Budget *budget.Budget
 }
 
 // Directory names the gateways. Its methods must be safe for concurrent use.
@@ -71,6 +74,8 @@ type Hub struct {
 	nodeFrames, gatewayFrames atomic.Uint64
 	// isForwarding is set while this gateway uses aggregators, and offers to be one.
 	isForwarding atomic.Bool
+	// unsentBytes is this hub's part of Config.Budget.
+	unsentBytes atomic.Int64
 
 	mutex           sync.Mutex
 	destinationList []*destination

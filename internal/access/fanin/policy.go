@@ -98,6 +98,7 @@ func (h *Hub) adapt(directory Directory) {
 	if interval < 2*adaptInterval { // After a stall of this process, the others' frames have not been read yet.
 		h.checkGateways(now)
 	}
+	h.updateUnsentBytes()
 
 	var observed survey
 	for _, d := range h.destinationList {

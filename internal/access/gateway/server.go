@@ -224,6 +224,7 @@ func (s *Server) startEngines(network *transport.TCP) {
 	engineCount := getEngineCount(s.platform.CoreCount(), s.config.MemoryBytes)
 	s.hub = fanin.New(fanin.Config{
 		Platform: s.platform, Network: network, GatewayNetwork: network.NewGatewayNetwork(), PortCount: engineCount,
+		Budget: s.budget,
 	})
 	// An engine at its bound fails the longest backlog, which is fairer than a refusal by the budget.
 	maxPendingBytes := s.budget.Limit() / min(2*engineCount, 8)

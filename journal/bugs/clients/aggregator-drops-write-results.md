@@ -16,5 +16,5 @@
 Measured on four cores of a busy host, in runs of four bursts: with the first three changes 19 of 192 values were lost, and with the fourth too 17. A wait until the deadline instead of the fifth lost 5, and then none. With all five, none of 336 was lost in two runs.
 
 - **Rejected.** Sending each write that may return a value directly includes every hold and transaction, which aggregators exist for. Dropping only the responses of reads needs state for each request, or a new field.
-- **Cost.** Up to 120 MiB more in an aggregator, outside its budget. While large frames arrive, a failed leader behind that aggregator is detected up to 2 s later.
-- **Limit.** Results of writes have no flow control on any path. Beyond 128 MiB that a receiver has not read, they are still dropped. Weighing each such write as 1 MiB in flight would permit only 32 holds for each group.
+- **Cost.** Up to 120 MiB more in an aggregator, which [its budget now counts](aggregator-exceeds-memory.md). While large frames arrive, a failed leader behind that aggregator is detected up to 2 s later.
+- **Limit.** Results of writes have no flow control on any path. They are [still dropped](write-results-have-no-flow-control.md) if a receiver stalls. Weighing each such write as 1 MiB in flight would permit only 32 holds for each group.
