@@ -293,6 +293,10 @@ func (c *conn) closeWithCause(cause error) {
 	if c.peer == nil {
 		cause = fmt.Errorf("%w: %w", transport.ErrNotConnected, cause)
 	} else {
+		if c.process.world.DiscardsQueueOnClose && c.QueuedBytes() > 0 && !c.peer.process.killed {
+			c.peer.inbox = nil
+			c.peer.inboxBytes = 0
+		}
 		c.peer.enqueue(packet{}, 0)
 	}
 	c.process.schedule(time.Microsecond, "", func() { c.handler.HandleClose(c, cause) })

@@ -23,6 +23,8 @@ type World struct {
 	MinLatency, MaxLatency time.Duration
 	// Intercept, if set, decides the fate of each frame when it is sent.
 	Intercept func(Frame) Fate
+	// DiscardsQueueOnClose makes a connection lose its QueuedBytes when its sender closes it.
+	DiscardsQueueOnClose bool
 
 	random      *rand.Rand
 	now         atomic.Int64 // A time.Duration. It is atomic because goroutines that a task waits for read the clock.

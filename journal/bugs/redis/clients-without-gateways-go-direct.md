@@ -17,3 +17,6 @@
   of them. That is a new protocol between the groups, and was not built.
 - **Test.** `TestManyClientsOfALargeClusterDoNotAllGoDirect` is expected to fail. It shows the decision, not the overload, because the
   simulation charges nothing for a connection.
+  `TestHundredsOfDirectClientsKeepThePeakOfCheckoutsInAnOverload` is expected to fail too. It limits the stock's leader to 2,500 frames a second, which carries the peak of 400 direct clients.
+  At three times the peak they keep 0.62 of it, and 1.09 through a gateway (simulated). Without that limit they send the leader 5,700 frames a second, and each follower 2,100, where a gateway sends 470 and none.
+  No simulated limit gave the measured fifth: 1,500 frames gave 0.72, and 1,000 that delay no frame of a node 0.70. A frame there takes nothing from the capacity for commits.
