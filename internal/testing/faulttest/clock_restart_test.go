@@ -121,7 +121,7 @@ func TestRebootedGroupWhoseClocksStoodStillExpiresNothingEarly(t *testing.T) {
 	require.True(t, client.isFound("a/new"))
 }
 
-// runWithoutCatalogTime runs test with a catalog that answers sourceGroup all but its clock exchanges, and with one that
+// runWithoutCatalogTime runs test once while the clock exchanges of sourceGroup are dropped, and once while the catalog
 // is down. test calls cutOffCatalog at the start of that fault, and startGroup to start the members.
 func runWithoutCatalogTime(t *testing.T, test func(c *cluster, client *client, cutOffCatalog, startGroup func())) {
 	t.Run("no clock exchange", func(t *testing.T) {
