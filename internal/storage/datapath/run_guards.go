@@ -76,6 +76,7 @@ func (s *Server) mustWaitForTurn(run *queuedRun, now time.Duration) bool {
 	}
 	var header wire.Run
 	_ = header.Decode(run.operation.Value) // It is valid.
+
 	if !(&wire.Transaction{ID: header.ID}).MayWaitFor(holder) { // An older holder may be waiting for the run's locks.
 		return false
 	}
