@@ -1,7 +1,6 @@
 package scheduler
 
 import (
-	"math"
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
@@ -20,8 +19,8 @@ const maxSourceEvidenceAge = 3 * RoundInterval / 2
 // maxOverloadHandoffs is the most unfinished handoffs of a source whose operations fail.
 const maxOverloadHandoffs = 512
 
-// maxOverdraftFactor is the multiple of the route budget by which the required cuts of saturated groups may exceed it.
-const maxOverdraftFactor = 4
+// marginDivisor divides the available routes into the most that one relief takes beyond its required targets.
+const marginDivisor = 6
 
 // countAvailableRoutes returns how many routes cuts for load may add now.
 func (r *round) countAvailableRoutes() int {
@@ -31,30 +30,39 @@ func (r *round) countAvailableRoutes() int {
 // countUnreservedRoutes is countAvailableRoutes without the half of RouteBurst that is reserved for saturated groups.
 func (r *round) countUnreservedRoutes() int { return r.countAvailableRoutes() - int(r.RouteBurst)/2 }
 
-// countAllowedRoutes returns the source's share of the routes that may be added, and at least requiredCount. Each
-// saturated group gets enough to isolate a key while they last.
+// countAllowedRoutes returns the source's share of the routes that may be added. Routes for a margin take only a part
+// of the budget, so that later sales get the targets that they require. A saturated group gets requiredCount targets,
+// and enough routes to isolate a key, while they last.
 func (p *reliefPlanner) countAllowedRoutes(requiredCount int) int {
-	if !p.isSaturated() {
-		return p.countUnreservedRoutes() / p.overloadedCount
-	}
 	available := p.countAvailableRoutes()
+	marginCount := max(available/marginDivisor, int(p.RouteBurst))
+	if !p.isSaturated() {
+		return min(marginCount, p.countUnreservedRoutes()/p.overloadedCount)
+	}
+	// All pieces of a sale that still rises are cut again together, so their margins would multiply.
+	// A moving hot spot overloads one group at a time, and needs the cuts that keep its cold keys there.
+	isPartOfRisingSale := p.source.exceedsPlan && p.source.forecast.slope > 0 && p.overloadedCount > 1
+	if isPartOfRisingSale && p.hasReliefLoadRisen(p.source) {
+		return min(available, max(2, requiredCount))
+	}
 	if requiredCount > tightCutCount { // The cuts around the heat are then the smaller part.
 		requiredCount += tightCutCount
 	}
-	return max(available/p.overloadedCount, min(available, 2), requiredCount)
+	marginCount = min(marginCount, available/(p.overloadedCount+1))
+	return min(available, max(2, requiredCount, marginCount))
 }
 
-// countRequiredTargets returns the targets without which the source cannot serve its load of the next ReactionHorizon.
-// Cuts for them may overdraw the route budget, because earlier cuts for a margin must not make operations fail.
-func (p *reliefPlanner) countRequiredTargets() int {
-	load := p.source.load + p.imminentExtra
-	if load < p.capacity {
+// countRequiredTargets returns the fewest targets with which the source serves its load of the next ReactionHorizon at
+// the high watermark, or 0 if it can serve that alone. Overloaded groups share the growth, because routes are scarce.
+func (p *reliefPlanner) countRequiredTargets() (count int) {
+	extra := p.imminentExtra / float64(p.overloadedCount)
+	if p.source.load+extra < p.capacity {
 		return 0
 	}
-	// Further pieces would be too small to be worth a route.
-	limit := int(math.Ceil(load / (2 * p.getTolerance() * p.source.capacity)))
-	credit := p.countAvailableRoutes() + maxOverdraftFactor*(int(p.RouteBurst)+len(p.viewGroups))
-	return len(p.assignQuotas(p.source.load, p.imminentExtra, min(limit, credit/p.overloadedCount)))
+	for count < len(p.targets) && p.findLevel(p.targets[:count], p.source.load, extra) > p.HighWatermark {
+		count++
+	}
+	return count
 }
 
 // findSkipReason returns why route, which source owns, cannot change now, or "".

@@ -35,18 +35,19 @@ func TestLockWaitsLeaveTheEstimatedCapacity(t *testing.T) {
 }
 
 // Each transaction writes four random keys. Together they are 2.4 times one group's capacity.
-func TestRandomTransactionsAreSpreadIfTheGroupsCanCarryThem(t *testing.T) {
-	suite.RequireFull(t)
-	t.Parallel()
-	const text = `{duration: 4s,
+const randomTransactionsScenario = `{duration: 4s,
   datasets: [{name: a, key: "a/{i:06}", count: 500000, value_size: 8, presplit: %[1]t},
     {name: b, key: "b/{i:06}", count: 500000, counter: 1, presplit: %[1]t},
     {name: c, key: "c/{i:06}", count: 500000, counter: 1, presplit: %[1]t},
     {name: d, key: "d/{i:06}", count: 500000, counter: 1, presplit: %[1]t}],
   streams: [{name: sale, dataset: a, operations: {checkout: 1}, block_size: 1, stock_dataset: b,
     counter_datasets: [c, d], rate: [[1500ms, 0], [1500ms, 0.68]]}]}`
-	require.Zero(t, countFailures(run(t, newConfig(t, fmt.Sprintf(text, true), 8))))
-	document := run(t, newConfig(t, fmt.Sprintf(text, false), 8))
+
+func TestRandomTransactionsAreSpreadIfTheGroupsCanCarryThem(t *testing.T) {
+	suite.RequireFull(t)
+	t.Parallel()
+	require.Zero(t, countFailures(run(t, newConfig(t, fmt.Sprintf(randomTransactionsScenario, true), 8))))
+	document := run(t, newConfig(t, fmt.Sprintf(randomTransactionsScenario, false), 8))
 	require.Zero(t, countFailures(document), describeChanges(document))
 }
 

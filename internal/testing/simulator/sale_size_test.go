@@ -5,9 +5,11 @@ package simulator_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hollowbrook/hollowbrook/internal/control/scheduler"
 	"github.com/hollowbrook/hollowbrook/internal/testing/result"
 	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
@@ -61,11 +63,32 @@ func TestSaleThatRisesWithin500MsIsRelievedLikeAStep(t *testing.T) {
 	}
 }
 
-// The three ramps spend the route budget on their margins. The cluster is 40% loaded in the end.
+// requireRouteBudget checks the routes that a run of duration has added.
+func requireRouteBudget(t *testing.T, document *result.Document, groupCount int, duration time.Duration) {
+	settings := scheduler.DefaultSettings()
+	budget := settings.RouteBurst + float64(groupCount) + settings.RoutesPerSecond*duration.Seconds()
+	require.LessOrEqual(t, float64(document.ControlPlane.RoutesPeak-document.ControlPlane.RoutesStart), budget)
+}
+
+// Half of the groups rise to 1.5 times their capacity within 400 ms, on three routes each.
+func TestRisingStormStaysWithinTheRouteBudget(t *testing.T) {
+	t.Parallel()
+	config := newConfig(t, `{duration: 4s,
+  datasets: [{name: seats, key: "event/{n:04}/{i:04}", instances: 120, count: 1000, presplit: true}],
+  streams: [{name: sales, dataset: seats, instances: [0, 59], operations: {put: 1}, rate: [[2s, 0], [2400ms, 0.5]]}]}`, 40)
+	config.RouteCount = 120
+	document := run(t, config)
+	require.Zero(t, countFailures(document), "skips: %v", document.ControlPlane.Skips)
+	requireRouteBudget(t, document, config.GroupCount, config.Scenario.Duration)
+}
+
+// Without a limit, the margins of the three ramps would spend the route budget. The cluster is 40% loaded in the end.
 func TestEarlierSalesLeaveRoutesForTheNextSales(t *testing.T) {
 	suite.RequireFull(t)
 	t.Parallel()
-	requirePromptRelief(t, runSales(t, 10, 2000, 2000, 2000, 0, 300, 2000))
+	document := runSales(t, 10, 2000, 2000, 2000, 0, 300, 2000)
+	requirePromptRelief(t, document)
+	requireRouteBudget(t, document, 200, 20*time.Second)
 }
 
 // Each of 36 routes has a key with 13% of a group's capacity, so all groups are at 39% when the sale opens.
