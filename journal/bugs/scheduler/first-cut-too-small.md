@@ -10,7 +10,7 @@
   its capacity, is relieved again at once (`correction.go`). The trend of such a group counts for half a second instead of ten.
 - **Tests.** `TestSaleThatRisesWithin500MsIsRelievedLikeAStep`, `TestPieceThatExceedsItsPlanIsCutAgainAtOnce`. `TestPieceOfAReliefIsNotCutWhileItsTargetDrains`
   had required the wait for a lasting load of 1.5 C, which is this bug. It now sends a backlog, and a further test slows the target.
-- **Cost.** Such a sale takes 10 to 20 changes and about twice the routes of a step. Its keys can be in two handoffs at once.
+- **Cost.** Such a sale takes 10 to 20 changes. Its keys can be in two handoffs at once.
 
 ## Options
 
@@ -26,6 +26,7 @@ Simulated on 200 groups, for a sale of 17 C. Each cell has the time that is not 
 - Extrapolating the first rise was clean in the simulator, but spread a sale of 15,000 checkouts/s over 62 real groups, and its one real run was worse.
 - The first form cut an append point a third time, because 150 ms do not show its drift. Load that has only shifted between the pieces now waits 300 ms.
 - With a short route budget, merges took the catalog's commits and delayed the second cut by 250 ms. They now come twice a second.
-- The same wait caused `random-transactions-are-spread-late`. `TestRandomTransactionsAreSpreadIfTheGroupsCanCarryThem` now has no failure instead of 3.9%.
+- **Wrong guess:** that the same wait caused [`random-transactions-are-spread-late`](random-transactions-are-spread-late.md). Only its first seed passes now.
+- The second cuts [have since lost their margin](overdraft-doubles-routes.md), so the two rises add 48 and 59 routes.
 - On real processes, 16 groups with an artificial capacity of 1,000 do not show the bug. A rise to 9 C in 500 ms failed no write before or after the fix, and was not clean for
   800, 600 and 1,000 ms against 200, 600 and 1,100 (measured, alternating). The fix has not run on 200 real groups.

@@ -6,6 +6,5 @@
 - **Cause.** `isolateDominantKeys` stops only below two available routes. It ignores the reserve that `countAllowedRoutes` applies to every other cut on a
   group that is not saturated.
 - **Fix.** Isolations, other cuts and the reclaiming of routes all use `countUnreservedRoutes`.
-- **Test.** `TestIsolationsOfHotKeysLeaveRoutesForASale`. It also counts the routes before the sale, because
-  [the overdraft](route-budget-starves-next-sale.md) alone would now save that sale.
+- **Test.** `TestIsolationsOfHotKeysLeaveRoutesForASale`. It also counts the routes before the sale.
 - **Cost.** 12 fewer harmless keys are isolated at once; the others follow at 0.75 a second.
