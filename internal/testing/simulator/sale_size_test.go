@@ -75,7 +75,8 @@ func TestRisingStormStaysWithinTheRouteBudget(t *testing.T) {
 	t.Parallel()
 	config := newConfig(t, `{duration: 4s,
   datasets: [{name: seats, key: "event/{n:04}/{i:04}", instances: 120, count: 1000, presplit: true}],
-  streams: [{name: sales, dataset: seats, instances: [0, 59], operations: {put: 1}, rate: [[2s, 0], [2400ms, 0.5]]}]}`, 40)
+  streams: [{name: sales, dataset: seats, instances: [0, 59], operations: {put: 1}, rate: [[2s, 0], [2400ms, 0.5]]}]}`,
+		40)
 	config.RouteCount = 120
 	document := run(t, config)
 	require.Zero(t, countFailures(document), "skips: %v", document.ControlPlane.Skips)
