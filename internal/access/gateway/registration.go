@@ -197,7 +197,7 @@ func (r *registration) recordReply(catalogAddress string, list *pb.GatewayList, 
 		r.sendHeartbeats(func() {}) // An operator waits for the confirmation.
 	}
 	now := r.platform.Monotonic()
-	// A node's belief that it leads only extends a confirmation. After a longer time, it may have been deposed or forced.
+	// A heartbeat only extends a confirmation. After a longer time, its leader may be a forced one that lacks users.
 	if list.IsFromLeader && !r.users.NeedsConfirmation(now) {
 		r.users.MarkConfirmed(requestTime, now)
 	}

@@ -81,17 +81,22 @@ func finishUpgrade(c *testCluster) (leaseEnd time.Duration) {
 	c.restart(catalogNames[2], "n1a", "n1b", "n1c")
 	for deadline := c.Now() + time.Minute; ; c.RunFor(timing.GatewayHeartbeatInterval / 10) {
 		require.Less(c.t, c.Now(), deadline)
-		var list *pb.GatewayList
-		for _, name := range catalogNames {
-			if controller := c.processes[name].controller; controller.IsLeader() {
-				controller.registerGateway(&pb.RegisterGatewayRequest{Name: "gateway"},
-					func(answer *pb.GatewayList, _ error) { list = answer })
+		requestTime := c.Now()
+		recordLease := func(list *pb.GatewayList, _ error) {
+			if list.GetClusterVersion() != version.Cluster5 && list.GetIsFromLeader() && !list.GetIsVersionStepDue() {
+				leaseEnd = max(leaseEnd, requestTime+timing.VersionLease)
 			}
 		}
-		if list.GetClusterVersion() == version.Cluster5 {
+		var leaderVersion uint32
+		for _, name := range catalogNames {
+			if controller := c.processes[name].controller; controller.IsLeader() {
+				controller.registerGateway(&pb.RegisterGatewayRequest{Name: "gateway"}, recordLease)
+				controller.listGateways(&pb.ListGatewaysRequest{},
+					func(list *pb.GatewayList, _ error) { leaderVersion = list.GetClusterVersion() })
+			}
+		}
+		if leaderVersion == version.Cluster5 {
 			break
-		} else if list.GetIsFromLeader() && !list.GetIsVersionStepDue() {
-			leaseEnd = c.Now() + timing.VersionLease
 		}
 	}
 	require.NotZero(c.t, leaseEnd)

@@ -112,18 +112,39 @@ func (c *Controller) registerGateway(request *pb.RegisterGatewayRequest, reply f
 				list.ClusterTimeMs = c.clock.Now()
 			}
 		}
-		if err != nil || !request.NeedsCurrentUsers {
-			reply(list, err)
+		if err != nil {
+			reply(nil, err)
 			return
 		}
-		c.executor.Submit(func() {
-			c.findCurrentUsers(request, func(current *pb.UserDirective, isConfirmed bool) {
-				list.Users = current
-				list.MayHaveOutdatedUsers = current == nil
-				list.HasUnconfirmedUsers = current != nil && !isConfirmed
+		c.confirmLeadership(list, func() {
+			if !request.NeedsCurrentUsers {
 				reply(list, nil)
+				return
+			}
+			c.executor.Submit(func() {
+				c.findCurrentUsers(request, func(current *pb.UserDirective, isConfirmed bool) {
+					list.Users = current
+					list.MayHaveOutdatedUsers = current == nil
+					list.HasUnconfirmedUsers = current != nil && !isConfirmed
+					reply(list, nil)
+				})
 			})
 		})
+	})
+}
+
+// confirmLeadership clears list.IsFromLeader unless a quorum confirms it, and calls done. The gateway's leases count
+// from its request, and a successor waits only for those that began before its term.
+func (c *Controller) confirmLeadership(list *pb.GatewayList, done func()) {
+	replica := c.process.GetOpenedReplica()
+	if !list.IsFromLeader || replica == nil {
+		list.IsFromLeader = false
+		done()
+		return
+	}
+	replica.ConfirmTerm(func(_ uint64, err error) {
+		list.IsFromLeader = err == nil
+		c.lookups.Submit(done)
 	})
 }
 

@@ -12,7 +12,7 @@ leader has answered. Outside that time each request states the table's version, 
 `user remove` waits for each gateway that it keeps. So when the command returns, a gateway has the change or states its versions.
 
 - The expiry is in the snapshot that an engine loads for each task. A timer would let a request pass it after a pause of the process.
-- A node's belief that it leads only extends a confirmation. An expired one needs the linearizable read, which a deposed or forced leader fails.
+- A heartbeat only extends a confirmation, once [a quorum has confirmed its leader](deposed-leader-confirms-gateway.md). An expired one needs the linearizable read, which a forced leader fails.
 - A storage node whose registration fails reads the users from the other members of its group, once a second. That left a group whose members were all cut off (`cut-off-group-keeps-users`),
   so it also asks two relays: nodes of the next group and of a distant one, which the catalog names and the node stores.
 - Reports of gateways have a random instance ID. Two gateways with one advertised address had shared a report, so the command had waited for only one.

@@ -181,7 +181,7 @@ type GatewayList struct {
 	MayHaveOutdatedUsers bool `protobuf:"varint,21,opt,name=may_have_outdated_users,json=mayHaveOutdatedUsers,proto3" json:"may_have_outdated_users,omitempty"`
 	// The answer to needs_current_users is from storage nodes, which may all have missed a change.
 	HasUnconfirmedUsers bool `protobuf:"varint,22,opt,name=has_unconfirmed_users,json=hasUnconfirmedUsers,proto3" json:"has_unconfirmed_users,omitempty"`
-	// The node leads the catalog, as far as it knows, so a change of the users waits for the registered gateway.
+	// The node leads the catalog, as a quorum confirms, so a change of the users waits for the registered gateway.
 	IsFromLeader bool `protobuf:"varint,23,opt,name=is_from_leader,json=isFromLeader,proto3" json:"is_from_leader,omitempty"`
 	// With is_from_leader, the cluster time in Unix milliseconds, or 0.
 	ClusterTimeMs int64 `protobuf:"varint,30,opt,name=cluster_time_ms,json=clusterTimeMs,proto3" json:"cluster_time_ms,omitempty"`
