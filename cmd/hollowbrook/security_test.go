@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/types/known/emptypb"
 
@@ -70,16 +71,22 @@ func TestSecureClusterRefusesUnauthorizedRequests(t *testing.T) {
 	require.Equal(t, "1\n", value)
 
 	checkNodeMessagesAreRefused(t, cluster)
-	checkLogsHoldNoPassword(t, cluster)
 	checkLogsNameCallers(t, cluster)
+	checkLogsHoldNoPassword(t, cluster)
 }
 
+// checkLogsNameCallers waits for each line, because a process queues its log while its disk stalls.
 func checkLogsNameCallers(t *testing.T, cluster *localcluster.Cluster) {
-	var logs []byte
-	for _, process := range cluster.Processes {
-		log, err := os.ReadFile(process.LogFile)
-		require.NoError(t, err)
-		logs = append(logs, log...)
+	requireLine := func(pattern string) {
+		require.EventuallyWithT(t, func(collect *assert.CollectT) {
+			var logs []byte
+			for _, process := range cluster.Processes {
+				log, err := os.ReadFile(process.LogFile)
+				require.NoError(collect, err)
+				logs = append(logs, log...)
+			}
+			require.Regexp(collect, pattern, string(logs))
+		}, time.Minute, 10*time.Millisecond)
 	}
 	for _, expected := range []string{
 		`"operator call".*"method":"ChangeManually".*"caller":"127.0.0.1:\d+ \(admin.pem, serial \w+\)","succeeded":true`,
@@ -87,7 +94,7 @@ func checkLogsNameCallers(t *testing.T, cluster *localcluster.Cluster) {
 		`"refused a call".*"role":"write","caller":"127.0.0.1:\d+ \(write.pem`,
 		`"refused a connection".*"peer":"127.0.0.1:\d+"`,
 	} {
-		require.Regexp(t, expected, string(logs))
+		requireLine(expected)
 	}
 }
 
