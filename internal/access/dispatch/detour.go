@@ -96,10 +96,22 @@ func (e *Engine) probeDirectPath(g *group) {
 	}
 }
 
+// retainDetour keeps p open for the results of its calls in flight. A group may not store them for a resend.
+func (e *Engine) retainDetour(p *peer) {
+	p.retentionEndTime = e.now + maxFirstAttemptWait
+	e.executor.After(maxFirstAttemptWait, func() {
+		e.runTask(func() {
+			if p.group.leader != nil {
+				p.group.closeUnusedDetours(e.now)
+			}
+		})
+	})
+}
+
 // closeUnusedDetours frees the connections that followers hold for g.
-func (g *group) closeUnusedDetours() {
+func (g *group) closeUnusedDetours(now time.Duration) {
 	g.peers = slices.DeleteFunc(g.peers, func(p *peer) bool {
-		if p.isDetour() && p != g.leader {
+		if p.isDetour() && p != g.leader && now >= p.retentionEndTime {
 			p.close()
 		}
 		return p.closed

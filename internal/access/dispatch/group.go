@@ -100,6 +100,8 @@ type peer struct {
 	closed          bool
 	// mayStillAnswer is set if ErrPathChanged has closed the connection.
 	mayStillAnswer bool
+	// retentionEndTime is the time before which a detour stays open although it is unused.
+	retentionEndTime time.Duration
 	dialTime       time.Duration
 	// awaited is set if a response has been due since awaitedSince and none has arrived.
 	awaited      bool
@@ -192,6 +194,9 @@ func (p *peer) drop(cause error) {
 
 // setLeader requeues the calls in flight and sends later ones to leader. nil starts a search.
 func (e *Engine) setLeader(g *group, leader *peer) {
+	if former := g.leader; former != nil && former.isDetour() && g.inFlight.count > 0 {
+		e.retainDetour(former)
+	}
 	g.leader = leader
 	g.searchTime = e.now
 	g.refusingSince = 0
@@ -202,7 +207,7 @@ func (e *Engine) setLeader(g *group, leader *peer) {
 	if leader != nil {
 		g.restartInFlightLimits(e.now)
 		g.markBacklogCounted()
-		g.closeUnusedDetours()
+		g.closeUnusedDetours(e.now)
 		g.hint = leaderHint{}
 	}
 	e.markDirty(g)
