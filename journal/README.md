@@ -197,6 +197,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 ## bugs/clients
 
 - [aggregator-drops-write-results](bugs/clients/aggregator-drops-write-results.md): An aggregator dropped the results of writes, so GETDEL lost values
+- [aggregator-exceeds-memory](bugs/clients/aggregator-exceeds-memory.md): A stalled gateway took its aggregator beyond its memory
 - [client-failed-calls-retained](bugs/clients/client-failed-calls-retained.md): Failed calls stayed in memory during an outage
 - [client-foreign-gateway](bugs/clients/client-foreign-gateway.md): A client wrote to another cluster's gateway
 - [client-gateway-backlog](bugs/clients/client-gateway-backlog.md): One range's backlog delayed all calls through a gateway
@@ -214,19 +215,24 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [client-stale-catalog-node](bugs/clients/client-stale-catalog-node.md): Clients kept asking a stale catalog node
 - [client-timeout-overflow](bugs/clients/client-timeout-overflow.md): The longest timeout expired at once
 - [core-gateway-exit-exceeds-10-s](bugs/clients/core-gateway-exit-exceeds-10-s.md): A gateway without an open transaction took 12 s to exit
+- [detour-end-drops-results](bugs/clients/detour-end-drops-results.md): The end of a detour dropped the large results of its writes
 - [group-outage-drops-loopback-gateway](bugs/clients/group-outage-drops-loopback-gateway.md): One group's outage made clients abandon a healthy gateway on loopback
 - [reports-first-nameserver-down](bugs/clients/reports-first-nameserver-down.md): One silent name server prevented every new connection
 - [steady-tls-sender-is-stalled](bugs/clients/steady-tls-sender-is-stalled.md): A steady sender of a large frame was closed as stalled
+- [write-results-have-no-flow-control](bugs/clients/write-results-have-no-flow-control.md): A receiver that stalls loses the large results of its writes
 
 ## bugs/feeds
 
 - [abandoned-polls-refuse-readers](bugs/feeds/abandoned-polls-refuse-readers.md): The long polls of ended `FEED.READ`s could make a replica refuse all readers
 - [auth-ends-subscriptions](bugs/feeds/auth-ends-subscriptions.md): `AUTH` as another user ended a connection's subscriptions without notice
 - [blocked-read-closes-subscriber](bugs/feeds/blocked-read-closes-subscriber.md): A RESP3 subscriber got no message during its own `FEED.READ BLOCK`
+- [cached-locations-are-stale](bugs/feeds/cached-locations-are-stale.md): A gateway's own locations lacked a group, or named a removed feed
 - [cursor-expires-in-short-outage](bugs/feeds/cursor-expires-in-short-outage.md): A cursor expired although a replica had its events
+- [events-displace-backup-pin](bugs/feeds/events-displace-backup-pin.md): A replica drops a backup's pin while it still has events to delete
 - [events-give-way-too-late](bugs/feeds/events-give-way-too-late.md): A low disk refused writes while it held old events
 - [expired-put-becomes-delete](bugs/feeds/expired-put-becomes-delete.md): A feed had a delete in place of a put whose commit outlasted its TTL
 - [feed-events-block-rebuild](bugs/feeds/feed-events-block-rebuild.md): A replica is never rebuilt if its disk holds the keys but not the leader's events
+- [first-feed-omits-merged-writes](bugs/feeds/first-feed-omits-merged-writes.md): The first feed after an upgrade omitted the merged writes of a gateway without the catalog
 - [future-cursor-stops-gateway](bugs/feeds/future-cursor-stops-gateway.md): A cursor from the future stopped a gateway
 - [gateway-learns-version-late](bugs/feeds/gateway-learns-version-late.md): A gateway omitted merged writes for up to 10 s after the step to cluster version 5
 - [join-during-mass-expiry](bugs/feeds/join-during-mass-expiry.md): A subscriber that joined a mirror during a mass expiry took the gateway beyond its memory
@@ -250,9 +256,12 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [publish-serializes-its-connection](bugs/feeds/publish-serializes-its-connection.md): A connection that mixes PUBLISH with other commands runs one for each round trip
 - [pubsub-omits-gateways](bugs/feeds/pubsub-omits-gateways.md): `PUBSUB` omitted the channels of another gateway, and one pattern stopped all messages
 - [quiet-prefix-never-catches-up](bugs/feeds/quiet-prefix-never-catches-up.md): `FEED.READ` of a quiet prefix never advances behind a long backlog
+- [rebuild-copies-fewest-events](bugs/feeds/rebuild-copies-fewest-events.md): A rebuild copies the events of a follower that has deleted some, although the leader has all
+- [record-snapshot-size-omits-events](bugs/feeds/record-snapshot-size-omits-events.md): Below cluster version 5, a leader reports a snapshot's size without its events
 - [resubscription-ends-silently](bugs/feeds/resubscription-ends-silently.md): A subscriber that reconnected while its group was down never got another message
 - [resubscription-gets-nofeed](bugs/feeds/resubscription-gets-nofeed.md): A subscriber that reached another gateway while its feed was replaced got no further message
 - [snapshot-holds-deleted-events](bugs/feeds/snapshot-holds-deleted-events.md): A snapshot keeps the files of deleted events, so its sender drops all events and frees nothing
+- [snapshot-holds-merged-events](bugs/feeds/snapshot-holds-merged-events.md): A snapshot keeps the files of deleted events if they belong to several feeds
 - [snapshot-keeps-expired-hold](bugs/feeds/snapshot-keeps-expired-hold.md): A snapshot has an expired hold beside the sale that followed it
 - [snapshots-exceed-gateway-budget](bugs/feeds/snapshots-exceed-gateway-budget.md): Mirrors took a gateway to five times its memory
 - [subscribe-needs-catalog](bugs/feeds/subscribe-needs-catalog.md): While the catalog is down, a gateway without subscribers refuses `SUBSCRIBE`
@@ -501,12 +510,14 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [declaration-counts-survivor-twice](bugs/replication/declaration-counts-survivor-twice.md): A declaration counted one survivor twice
 - [declare-lost-during-two-voter-swap](bugs/replication/declare-lost-during-two-voter-swap.md): declare-lost-during-two-voter-swap
 - [declared-voter-lacks-configuration](bugs/replication/declared-voter-lacks-configuration.md): A declared voter counted as a voter before it had the survivors' configuration
+- [delayed-probes-keep-slow-leader](bugs/replication/delayed-probes-keep-slow-leader.md): A leader on a link of 100 Mbit/s stays while contended cores delay its followers' probes
 - [different-declarations-wait-silently](bugs/replication/different-declarations-wait-silently.md): Survivors of five with different declarations waited without advice
 - [history-live-majority-waits](bugs/replication/history-live-majority-waits.md): history-live-majority-waits
 - [host-stalls-cause-handovers](bugs/replication/host-stalls-cause-handovers.md): Stalls of a whole host cause needless handovers
 - [identity-read-during-save](bugs/replication/identity-read-during-save.md): identity-read-during-save
 - [idle-learners-stop-replacements](bugs/replication/idle-learners-stop-replacements.md): idle-learners-stop-replacements
 - [large-entry-never-reaches-slow-follower](bugs/replication/large-entry-never-reaches-slow-follower.md): A follower never receives an entry that needs over five seconds on its link
+- [late-reads-keep-full-leader](bugs/replication/late-reads-keep-full-leader.md): A leader with a full disk stays after an overload of cold reads
 - [leader-dropping-large-packets-stays](bugs/replication/leader-dropping-large-packets-stays.md): A leader that loses full-size packets commits nothing and never steps down
 - [loaded-leader-keeps-slow-link](bugs/replication/loaded-leader-keeps-slow-link.md): A leader keeps leading once writes fill its slow link
 - [moderately-slow-leader-stays](bugs/replication/moderately-slow-leader-stays.md): moderately-slow-leader-stays
@@ -545,9 +556,12 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [hot-keys-spend-reserved-routes](bugs/scheduler/hot-keys-spend-reserved-routes.md): Harmless hot keys spend the routes that are reserved for saturated groups
 - [leader-listed-as-down-is-a-target](bugs/scheduler/leader-listed-as-down-is-a-target.md): Routes moved to a group whose leader was listed as down
 - [many-small-hot-routes-relieved-late](bugs/scheduler/many-small-hot-routes-relieved-late.md): many-small-hot-routes-relieved-late
+- [moving-hot-spot-waits-for-import](bugs/scheduler/moving-hot-spot-waits-for-import.md): A large moving hot spot waits for an import (open)
 - [ops-no-spares-alert-counts-drained](bugs/scheduler/ops-no-spares-alert-counts-drained.md): `HollowbrookNoSpares` counted spares that could not be used
+- [overdraft-doubles-routes](bugs/scheduler/overdraft-doubles-routes.md): A rising storm overdraws the route budget and more than doubles the routes
 - [quiet-route-keeps-its-limit](bugs/scheduler/quiet-route-keeps-its-limit.md): A quiet route kept a low in-flight limit for an hour
 - [quiet-route-moves-repeatedly](bugs/scheduler/quiet-route-moves-repeatedly.md): A quiet route moved several times before it merged, and an oversized route had no skip while it moved
+- [random-transactions-are-spread-late](bugs/scheduler/random-transactions-are-spread-late.md): Random transactions are spread late (open)
 - [route-budget-starves-next-sale](bugs/scheduler/route-budget-starves-next-sale.md): Earlier sales spend the route budget on margins, and the next one gets too few groups
 - [sale-leader-change-merges-early](bugs/scheduler/sale-leader-change-merges-early.md): After a change of the catalog's leader, a sale's cuts merged 31 s into a lull
 - [sale-prefix-scans-never-relieved](bugs/scheduler/sale-prefix-scans-never-relieved.md): A sale of disjoint prefix scans was never relieved
@@ -572,6 +586,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [lua-number-arguments-differ](bugs/scripts/lua-number-arguments-differ.md): A number passed to `redis.call` got other digits than in Valkey
 - [lua-syntax-errors-compile](bugs/scripts/lua-syntax-errors-compile.md): Scripts with a syntax error compiled
 - [lua-unusual-numerals-differ](bugs/scripts/lua-unusual-numerals-differ.md): Unusual numerals differ from Valkey
+- [read-of-two-hot-keys-stalls-scripts](bugs/scripts/read-of-two-hot-keys-stalls-scripts.md): A read of two hot keys stalled the scripts that write both
 - [read-only-script-unknown](bugs/scripts/read-only-script-unknown.md): Bug: read-only-script-unknown
 - [recipe-loses-tickets-on-a-bad-argument](bugs/scripts/recipe-loses-tickets-on-a-bad-argument.md): A recipe lost tickets on a bad argument
 - [redis-distinct-scripts-exceed-memory](bugs/scripts/redis-distinct-scripts-exceed-memory.md): Queued EVALs kept evicted scripts in memory
@@ -604,6 +619,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 
 - [cert-accepts-utf16-password](bugs/security/cert-accepts-utf16-password.md): `cert` accepted a password file in UTF-16, and locked the role out
 - [cut-off-server-keeps-users](bugs/security/cut-off-server-keeps-users.md): A server that was cut off from the catalog served a removed user without a time limit
+- [deposed-leader-confirms-gateway](bugs/security/deposed-leader-confirms-gateway.md): A deposed leader of the catalog confirmed a gateway's users after their removal
 - [first-users-from-lagging-group](bugs/security/first-users-from-lagging-group.md): A starting gateway takes a removed user from a lagging group
 - [first-users-from-outdated-catalog-node](bugs/security/first-users-from-outdated-catalog-node.md): A starting gateway took its users from an outdated catalog node
 - [follower-confirms-unknown-gateway](bugs/security/follower-confirms-unknown-gateway.md): A gateway that a follower had confirmed served a removed user after the removal had returned
@@ -625,6 +641,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [removal-stalls-cut-off-gateway](bugs/security/removal-stalls-cut-off-gateway.md): One command of a removed user failed all other users of a gateway that was cut off from the catalog
 - [removed-node-admits-removed-user](bugs/security/removed-node-admits-removed-user.md): A removed catalog node served the live dashboard to users that were removed later
 - [reports-credentials-reload-not-retried](bugs/security/reports-credentials-reload-not-retried.md): A failed reload of the credentials was not retried
+- [restarted-standby-keeps-lifted-limits](bugs/security/restarted-standby-keeps-lifted-limits.md): A standby whose first run was repeated never lifted the primary's limits
 - [restore-readmits-revoked-certificate](bugs/security/restore-readmits-revoked-certificate.md): A restored cluster accepted revoked certificates and removed built-in users
 - [restore-widens-limits](bugs/security/restore-widens-limits.md): A restore widened limits that were set on the new cluster
 - [revoked-serial-hits-other-authority](bugs/security/revoked-serial-hits-other-authority.md): The revocation of a certificate also refused that of another authority with the same serial number
@@ -685,6 +702,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 ## bugs/testing
 
 - [archived-clusters-use-fixed-ports](bugs/testing/archived-clusters-use-fixed-ports.md): archived-clusters-use-fixed-ports
+- [audit-test-reads-a-queued-log](bugs/testing/audit-test-reads-a-queued-log.md): A test read the audit log before it was written
 - [check-accepts-illegal-transactions](bugs/testing/check-accepts-illegal-transactions.md): Bug: check-accepts-illegal-transactions
 - [check-approximates-unknown-writes](bugs/testing/check-approximates-unknown-writes.md): check-approximates-unknown-writes
 - [check-fails-across-version-gap](bugs/testing/check-fails-across-version-gap.md): `workload run --check` fails at the first route change after a catalog's forced recovery
@@ -710,6 +728,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [start-ignores-unready-processes](bugs/testing/start-ignores-unready-processes.md): `cluster start` reported success although a process was not ready
 - [tests-that-became-weaker](bugs/testing/tests-that-became-weaker.md): Five tests had become weaker than the bugs that they were written for
 - [timeout-and-delay-end-together](bugs/testing/timeout-and-delay-end-together.md): A test required that a timeout wins over a later timer
+- [two-tests-race-a-real-deadline](bugs/testing/two-tests-race-a-real-deadline.md): Two tests had to finish a step before a real deadline
 - [verdict-depends-on-the-host](bugs/testing/verdict-depends-on-the-host.md): Tests whose verdict depended on the host
 - [workload-hides-failed-restart](bugs/testing/workload-hides-failed-restart.md): `workload run` did not say that a node stayed down
 - [workload-merge-mixes-runs](bugs/testing/workload-merge-mixes-runs.md): `workload merge` combined the shards of different runs
