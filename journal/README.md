@@ -495,6 +495,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 
 ## bugs/replication
 
+- [cold-overload-causes-handovers](bugs/replication/cold-overload-causes-handovers.md): An overload of cold reads causes handovers between equal disks
 - [consensus-declare-lost-catalog-majority](bugs/replication/consensus-declare-lost-catalog-majority.md): consensus-declare-lost-catalog-majority
 - [consensus-declare-lost-counts-learner](bugs/replication/consensus-declare-lost-counts-learner.md): consensus-declare-lost-counts-learner
 - [consensus-declare-lost-skips-new-voter](bugs/replication/consensus-declare-lost-skips-new-voter.md): consensus-declare-lost-skips-new-voter
