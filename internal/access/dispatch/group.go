@@ -102,7 +102,7 @@ type peer struct {
 	mayStillAnswer bool
 	// retentionEndTime is the time before which a detour stays open although it is unused.
 	retentionEndTime time.Duration
-	dialTime       time.Duration
+	dialTime         time.Duration
 	// awaited is set if a response has been due since awaitedSince and none has arrived.
 	awaited      bool
 	awaitedSince time.Duration
