@@ -40,7 +40,10 @@ func (e *Engine) checkIsolation(g *group) {
 	if !m.isEnabled.Load() || m.isChecking || e.now-m.responseTime < timing.MinProbeDelay {
 		return
 	}
-	hasAnswered := func(p *peer) bool { return !p.isUnresponsive(e.now, timing.MinProbeDelay/2) }
+	hasAnswered := func(p *peer) bool {
+		isUnusedDetour := p.isDetour() && p != g.leader // It may await no response.
+		return !isUnusedDetour && !p.isUnresponsive(e.now, timing.MinProbeDelay/2)
+	}
 	if len(g.peers) >= max(len(g.addresses), 1) && !slices.ContainsFunc(g.peers, hasAnswered) {
 		e.probeCatalog(timing.MinProbeDelay + g.getProbeDelay())
 	}

@@ -3,14 +3,12 @@
 package faulttest
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
-	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 )
 
@@ -44,9 +42,5 @@ func TestRetainedDetourHidesNoIsolation(t *testing.T) {
 	for !client.engine.IsIsolated() && client.pendingCount > 0 {
 		c.runFor(10 * time.Millisecond)
 	}
-	var violation error
-	if elapsed := c.world.Now() - startTime; elapsed >= time.Second {
-		violation = fmt.Errorf("the engine reported no isolation for %s", elapsed)
-	}
-	knownbug.ExpectFailure(t, "retained-detour-hides-isolation", "reported no isolation", violation)
+	require.Less(t, c.world.Now()-startTime, time.Second)
 }
