@@ -218,6 +218,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [detour-end-drops-results](bugs/clients/detour-end-drops-results.md): The end of a detour dropped the large results of its writes
 - [group-outage-drops-loopback-gateway](bugs/clients/group-outage-drops-loopback-gateway.md): One group's outage made clients abandon a healthy gateway on loopback
 - [reports-first-nameserver-down](bugs/clients/reports-first-nameserver-down.md): One silent name server prevented every new connection
+- [retained-detour-hides-isolation](bugs/clients/retained-detour-hides-isolation.md): A retained detour hid that a gateway was cut off
 - [steady-tls-sender-is-stalled](bugs/clients/steady-tls-sender-is-stalled.md): A steady sender of a large frame was closed as stalled
 - [write-results-have-no-flow-control](bugs/clients/write-results-have-no-flow-control.md): A receiver that stalls loses the large results of its writes
 
