@@ -121,6 +121,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [first-figures](measurements/first-figures.md): The figures of commit 20e7920
 - [fleet-on-sale-day](measurements/fleet-on-sale-day.md): The on-sale day on 200 groups: where the time goes
 - [fleet-release](measurements/fleet-release.md): The release run on 200 groups
+- [fleet-sale-speed](measurements/fleet-sale-speed.md): The on-sale day on 200 groups after the fixes of its collapse
 - [fleet](measurements/fleet.md): What broke with 2,000 clients and 50,000 routes
 - [gateway-cost](measurements/gateway-cost.md): What a gateway's CPU goes to
 - [manual-trial](measurements/manual-trial.md): A trial of the manual for 0.3.0

@@ -22,7 +22,8 @@ set -euo pipefail
 : "${FLEET_SECRETS:?the directory that \"hollowbrook cert --hosts 127.0.0.1\" has written}"
 : "${FLEET_GROUPS:?the number of groups; the other storage hosts are spares}"
 host=${FLEET_HOST:-$(hostname)}
-gap_seconds=${FLEET_GAP_SECONDS:-20} # Between two phases. The generators connect in it.
+gap_seconds=${FLEET_GAP_SECONDS:-30}         # Between two phases.
+connect_seconds=${FLEET_CONNECT_SECONDS:-12} # The end of a gap, in which the generators connect and read initial values.
 fault_delay_seconds=15 fault_seconds=3
 directory=$(dirname "$0")
 hollowbrook=${FLEET_HOLLOWBROOK:-$directory/../../bin/hollowbrook}
@@ -114,7 +115,7 @@ play_phase() {
   local step fault=0 name=${1%%:*}
   step=$(($2 + $(print_scenario load "$1" | awk '$2 == "step:" { print $3 }')))
   [[ $name != sale* ]] || fault=$((step + fault_delay_seconds))
-  sleep_until $(($2 - gap_seconds + 1))
+  sleep_until $(($2 - connect_seconds))
   "$directory/host.py" phase "$data" "$output/$2" "$step" "$fault" "$fault_seconds" "$(print_scenario stock "$1")" \
     >>"$output/events" 2>&1 &
   case $role in

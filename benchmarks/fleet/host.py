@@ -28,6 +28,7 @@ METRIC_PATTERN = re.compile(
     r"|log_syncs_total|script_runs_total|(?:admitted|refused)_operations_total|capacity_cost_per_second|oldest_handoff_seconds"
     r"|commit_index|scheduler_round_seconds_sum|pending_handoffs|relayed_total|relay_refusals_total|commands_total"
     r"|(?:forward_)?frames_total|(?:redirects|retries|shed|merged_reads)_total|(?:round_trip|linger)_seconds"
+    r"|(?:elections|applied_entries|lock_waits|transaction_[a-z]+|route_lookups|script_commits)_total|routes|disk_read_capacity_per_second"
     r"|script_(?:jobs|leader_jobs|declined_runs|conflicts)_total)(?:\{.*\})?) (\S+)$", re.MULTILINE)
 BUSY_OPERATIONS_PER_SECOND = 1.5 * int(os.environ.get("FLEET_BACKGROUND_PER_GROUP", 10000))
 PROFILE_SECONDS = 5
@@ -95,7 +96,7 @@ def read_host_counters(server):
     counters.update(disk_reads=int(disk[3]), disk_read_kib=int(disk[5]) // 2, disk_read_ms=int(disk[6]), disk_written_kib=int(disk[9]) // 2,
                     disk_busy_ms=int(disk[12]))
     # A tunnel counts each byte on two interfaces, so the sum of all would be too high.
-    link = max((row for row in read_rows("/proc/net/dev")[2:] if row[0] != "lo:"), key=lambda row: int(row[1]))
+    link = max(read_rows("/proc/net/dev")[2:], key=lambda row: (row[0] != "lo:", int(row[1])))
     counters.update(received_kib=int(link[1]) >> 10, sent_kib=int(link[9]) >> 10)
     tcp = dict(zip(*(row for row in read_rows("/proc/net/snmp") if row[0] == "Tcp:")))
     counters.update(segments=int(tcp["InSegs"]) + int(tcp["OutSegs"]), retransmits=int(tcp["RetransSegs"]))

@@ -5,7 +5,7 @@
 set -euo pipefail
 scripts=$(dirname "$0") directory=$(realpath "$1")
 export FLEET_INVENTORY=$directory/inventory FLEET_DATA=$directory/data FLEET_OUTPUT=$directory/output
-export FLEET_SECRETS=$directory/secrets FLEET_GROUPS=4 FLEET_NODES_PER_HOST=2 FLEET_MEMORY_MIB=256 FLEET_GAP_SECONDS=12 FLEET_THREADS=2
+export FLEET_SECRETS=$directory/secrets FLEET_GROUPS=4 FLEET_NODES_PER_HOST=2 FLEET_MEMORY_MIB=256 FLEET_GAP_SECONDS=13 FLEET_THREADS=2
 export FLEET_USERS_PER_GROUP=100000 FLEET_SEAT_COUNT=30000 FLEET_BUYER_COUNT=4000 FLEET_BACKGROUND_PER_GROUP=500
 
 # run_on_hosts PATTERN ARGUMENT...: runs fleet.sh at once on the hosts whose line of the inventory matches.

@@ -43,6 +43,11 @@ add_writes() {
   feeds+=("{prefix: $event/seat/000}")
 }
 
+add_puts() { add_step puts 1000000 'dataset: seats, operations: {put: 1}'; }
+
+# Every operation needs the seat's record.
+add_mix() { add_step mix 1000000 'dataset: seats, operations: {hold: 4, cas: 2, delete: 1, get: 3}, ttl: 5s'; }
+
 add_checkouts() {
   local checkout='dataset: tickets, operations: {checkout: 1}, block_size: 1, stock_dataset: stock'
   datasets+=("{name: buyers, key: \"limit/{i:06}/$event_index\", count: $buyer_count, counter: 0}")
@@ -75,7 +80,7 @@ load | history | stock)
   long) duration=${FLEET_LONG_SECONDS:-120} ;; # For copies, or a change of the network.
   ramp) duration=42 ;;                         # From the usual background to PERCENT of it.
   sale | sale-paused) duration=33 ;;           # fleet.sh pauses a leader in them, or the scheduler too.
-  writes | checkouts | reads) duration=20 ;;
+  writes | puts | mix | checkouts | reads) duration=20 ;;
   steady) duration=68 ;; # The sale without a fault.
   *) echo "unknown phase $3" >&2 && exit 1 ;;
   esac
@@ -109,7 +114,9 @@ history/*)
   ;;
 load/background* | load/long) add_background "$percent" "$percent" ;;
 load/ramp) add_background 100 "$percent" ;;
-load/writes | load/checkouts | load/reads) add_background 100 100 && add_event "$event" "$event_index" && "add_$name" ;;
+load/writes | load/puts | load/mix | load/checkouts | load/reads)
+  add_background 100 100 && add_event "$event" "$event_index" && "add_$name"
+  ;;
 load/*) add_background 100 100 && add_event "$event" "$event_index" && add_writes && add_checkouts && add_reads ;;
 *) echo "unknown kind $kind" >&2 && exit 1 ;;
 esac
