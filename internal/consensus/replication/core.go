@@ -104,8 +104,8 @@ func (c *core) isRemoved(id uint64) bool {
 
 // forgetLeader lets this replica grant votes and campaign. A false alarm does no harm: the other
 // voters ignore its pre-vote, and the leader's next message ends the campaign.
-func (c *core) forgetLeader(reason string) {
-	c.logger.Info("lost the leader", "leader", c.raft.LeaderID, "term", c.raft.Term, "reason", reason)
+func (c *core) forgetLeader(reason string, attributes ...any) {
+	c.logger.With(attributes...).Info("lost the leader", "leader", c.raft.LeaderID, "term", c.raft.Term, "reason", reason)
 	c.raft.ForgetLeader()
 }
 

@@ -4,6 +4,8 @@ package replication
 
 import (
 	"fmt"
+	"log/slog"
+	"strings"
 	"testing"
 	"time"
 
@@ -172,6 +174,27 @@ func TestLeaderThatRunsATenthOfTheTimeHandsOver(t *testing.T) {
 			t.Logf("period %s: another replica led within %s", period, longest)
 		})
 	}
+}
+
+func TestLeaderLogsALateTimerOnceASecond(t *testing.T) {
+	t.Parallel()
+	g := newBusyGroup(t, 1)
+	leader, _ := g.getRoles()
+	var output strings.Builder
+	leader.replica.logger = slog.New(slog.NewTextHandler(&output, nil))
+	g.world.RunFor(time.Second)
+	require.Empty(t, output.String())
+	for range 3 {
+		for _, node := range g.nodes {
+			node.process.Pause()
+		}
+		g.world.RunFor(200 * time.Millisecond)
+		for _, node := range g.nodes {
+			node.process.Resume()
+		}
+		g.world.RunFor(50 * time.Millisecond)
+	}
+	require.Equal(t, 1, strings.Count(output.String(), "a timer of this leader ran late"))
 }
 
 func TestSteadyGroupSendsNoProbe(t *testing.T) {

@@ -113,7 +113,7 @@ func (m *leaderMonitor) checkLeader() {
 // suspectLeader delivers earlyPreVote again, as the network might. Its sender would repeat it only after 20 ms.
 func (m *leaderMonitor) suspectLeader() {
 	request := m.earlyPreVote
-	m.forgetLeader("it is unresponsive")
+	m.forgetLeader("it is unresponsive", "timeout", m.detector.GetResponseTimeout(m.now()))
 	m.processReady()
 	if candidate := m.peers.find(request.GetFrom()); candidate != nil {
 		m.handleMessage(candidate, request)

@@ -24,6 +24,9 @@ const (
 	maxDeficit      = time.Second
 	// A replica counts as starved for starvationMemoryTicks longer, because its deficit may end during a handover.
 	starvationMemoryTicks = 10
+	// A leader logs a sample that is minLoggedDelay late, at most once in delayLogTicks.
+	minLoggedDelay = timing.MinResponseTimeout
+	delayLogTicks  = 10
 )
 
 // starvationMeter measures the time in which the process is kept from running, as by a CPU quota or a busy host. Round
@@ -43,6 +46,7 @@ type starvationMeter struct {
 	// the deficit is below starvedDeficit.
 	starvedTime   time.Duration
 	memoryEndTick int64
+	nextLogTick   int64
 	// tickTime and tickFrameCount are of the last tick.
 	tickTime       time.Duration
 	tickFrameCount uint64
@@ -70,9 +74,19 @@ func (m *starvationMeter) startSample(interval time.Duration) {
 	startTime := m.now()
 	startCPUTime := host.CPUTime()
 	m.schedule(interval, func() {
-		runTime := max(interval, (host.CPUTime()-startCPUTime)/time.Duration(host.CoreCount()))
+		cpuTime := host.CPUTime() - startCPUTime
+		m.logDelay(m.now()-startTime-interval, cpuTime)
+		runTime := max(interval, cpuTime/time.Duration(host.CoreCount()))
 		m.recordSample(runTime, m.now()-startTime-runTime)
 	})
+}
+
+// logDelay explains an election that delay may cause. A cpuTime near delay shows that the process itself was busy.
+func (m *starvationMeter) logDelay(delay, cpuTime time.Duration) {
+	if m.isLeader() && delay >= minLoggedDelay && m.tickCount >= m.nextLogTick {
+		m.nextLogTick = m.tickCount + delayLogTicks
+		m.logger.Info("a timer of this leader ran late", "delay", delay, "cpu_time", cpuTime)
+	}
 }
 
 func (m *starvationMeter) recordSample(runTime, stallTime time.Duration) {
