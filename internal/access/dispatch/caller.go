@@ -31,6 +31,17 @@ type Auditor interface {
 	AuditSpanDeletion(deletion *wire.Operation)
 }
 
+// CongestionReporter is a [Receiver] whose client can stop reading. While IsCongested, a write that its group asks to
+// send again fails with ErrOverloaded, so that the client repeats it once it has read the earlier results.
+type CongestionReporter interface {
+	IsCongested() bool
+}
+
+func (c *Caller) isCongested() bool {
+	reporter, canReport := c.receiver.(CongestionReporter)
+	return canReport && reporter.IsCongested()
+}
+
 // Caller is one source of operations, such as a gateway's connection. Callers get equal shares of an
 // overloaded engine and of an overloaded route. A Caller is safe for concurrent use, and needs no closing.
 type Caller struct {

@@ -245,6 +245,8 @@ func (e *Engine) applyFinalRefusal(c *call, refusal *wire.Result) error {
 		return errStandby
 	case status == wire.StatusPermissionDenied:
 		return errOutsideGrant
+	case status == wire.StatusRetry && c.isForwarded() && c.hasWrite() && c.caller.isCongested():
+		return ErrOverloaded
 	case status != wire.StatusSessionExpired:
 		return nil
 	case c.isForwarded() && refusal.Found:

@@ -88,6 +88,8 @@ type connection struct {
 
 	// The worker's executor owns these fields.
 	pending reply
+	// pendingWriteSize is the size of the values in pending that are the results of writes.
+	pendingWriteSize int
 	// outcomeCount is what Flush subtracts from unansweredCount. An atomic change for each outcome would wait
 	// for the engine's cache misses.
 	outcomeCount int64
@@ -287,6 +289,9 @@ func (c *connection) HandleOutcome(_ wire.SessionID, sequence uint64, result *wi
 		numbered := *result
 		numbered.Sequence = sequence
 		pending.results = numbered.Append(pending.results)
+		if len(result.Value) > 0 && c.worker.Engine.IsOutcomeOfWrite() {
+			c.pendingWriteSize += len(result.Value)
+		}
 	}
 	c.outcomeCount++
 	if len(pending.notices)+len(pending.results) >= targetFrameSize {
@@ -309,6 +314,9 @@ func (c *connection) hasCapacity(size int, isWrite bool) bool {
 	isCongested := s.output.IsMemoryShort(c.conn) || queuedBytes >= transport.MaxQueuedBytes/4
 	return !isCongested && s.config.Budget.HasCapacity(size, level)
 }
+
+// IsCongested implements [dispatch.CongestionReporter].
+func (c *connection) IsCongested() bool { return c.conn.QueuedBytes() >= sendlimit.CongestedSize }
 
 // Flush implements [dispatch.Receiver].
 func (c *connection) Flush() {
@@ -362,7 +370,9 @@ func (c *connection) sendPending() {
 		c.samples = c.samples[:0]
 		pending.clusterTime = getSessionTime(w.Engine)
 		w.frame = pending.appendTo(w.frame[:0])
-		s.output.Send(c.conn, transport.KindRelay, w.frame) // On failure, the client sees the connection end.
+		// On failure, the client sees the connection end.
+		s.output.SendWriteResults(c.conn, transport.KindRelay, w.frame, c.pendingWriteSize)
+		c.pendingWriteSize = 0
 	}
 	retainedSize := 2 * targetFrameSize
 	if c.unansweredCount.Load() <= 0 {

@@ -25,20 +25,27 @@ const (
 	CheckInterval = 10 * time.Millisecond
 	// maxStalledChecks is how many checks a backlog may fail to shrink while memory is short.
 	maxStalledChecks = 25
+	// minRetainedSize is the unsent size of write results from which a backlog is retained: their group may not store
+	// them for a resend. maxRetainedChecks then replaces maxStalledChecks, and outlasts a client's default timeout.
+	minRetainedSize   = 256 << 10
+	maxRetainedChecks = 600
 )
 
 // Limiter sends responses and tracks their backlogs. From half of maxBytes in total it closes stalled
-// connections. From twice maxBytes, which only the results of writes can reach if the server obeys
-// [Limiter.IsMemoryShort], it closes those with the largest backlogs. It is safe for concurrent use.
+// connections. Retained write results have another maxBytes, so they delay no read of another connection. From twice
+// maxBytes, which a server that obeys [Limiter.IsMemoryShort] and [Limiter.IsWriteMemoryShort] exceeds only by its
+// writes in progress, it closes those with the largest backlogs. It is safe for concurrent use.
 type Limiter struct {
 	executor platform.Executor
 	maxBytes int
 	// totalSize is the tracked backlogs at the last check, plus what was added to them since.
 	totalSize atomic.Int64
+	// retainedSize is the part of totalSize that is retained write results.
+	retainedSize atomic.Int64
 
-	mutex     sync.Mutex
-	backlogs  []backlog
-	isTracked map[transport.Conn]bool
+	mutex         sync.Mutex
+	backlogs      []*backlog
+	backlogByConn map[transport.Conn]*backlog
 	// isChecking is true while a check is scheduled.
 	isChecking bool
 }
@@ -46,6 +53,15 @@ type Limiter struct {
 type backlog struct {
 	conn               transport.Conn
 	size, stalledCount int
+	// writeSize is an upper bound of the unsent write results, and trailingSize the bytes that were sent after them.
+	writeSize, trailingSize int
+}
+
+func (b *backlog) getRetainedSize() int {
+	if b.writeSize < minRetainedSize {
+		return 0
+	}
+	return b.writeSize
 }
 
 // NewLimiter returns a limiter that runs its checks on executor.
@@ -60,8 +76,12 @@ func (l *Limiter) TotalSize() int { return int(l.totalSize.Load()) }
 // maxBytes in total if conn has a backlog, and from maxBytes in any case.
 func (l *Limiter) IsMemoryShort(conn transport.Conn) bool {
 	totalSize := l.TotalSize()
-	return totalSize >= l.maxBytes || totalSize >= l.maxBytes/2 && conn.QueuedBytes() >= trackedSize
+	return totalSize >= l.maxBytes/2 &&
+		(conn.QueuedBytes() >= trackedSize || totalSize-int(l.retainedSize.Load()) >= l.maxBytes)
 }
+
+// IsWriteMemoryShort reports whether the server must refuse the writes that return values.
+func (l *Limiter) IsWriteMemoryShort() bool { return int(l.retainedSize.Load()) >= l.maxBytes }
 
 // IsCongested reports whether memory is short for conn, or its backlog has reached CongestedSize.
 func (l *Limiter) IsCongested(conn transport.Conn) bool {
@@ -70,6 +90,11 @@ func (l *Limiter) IsCongested(conn transport.Conn) bool {
 
 // Send sends frame, unless conn is closed.
 func (l *Limiter) Send(conn transport.Conn, kind transport.Kind, frame []byte) {
+	l.SendWriteResults(conn, kind, frame, 0)
+}
+
+// SendWriteResults is Send for a frame of which writeSize bytes are the results of writes.
+func (l *Limiter) SendWriteResults(conn transport.Conn, kind transport.Kind, frame []byte, writeSize int) {
 	if !conn.Send(kind, frame) || conn.QueuedBytes() < trackedSize {
 		return
 	}
@@ -81,31 +106,42 @@ func (l *Limiter) Send(conn transport.Conn, kind transport.Kind, frame []byte) {
 	}
 	if !l.isChecking {
 		l.isChecking = true
-		l.isTracked = map[transport.Conn]bool{}
+		l.backlogByConn = map[transport.Conn]*backlog{}
 		l.executor.After(CheckInterval, l.checkBacklogs)
 	}
-	if !l.isTracked[conn] {
-		l.isTracked[conn] = true
-		l.backlogs = append(l.backlogs, backlog{conn: conn})
+	tracked := l.backlogByConn[conn]
+	if tracked == nil {
+		tracked = &backlog{conn: conn}
+		l.backlogByConn[conn] = tracked
+		l.backlogs = append(l.backlogs, tracked)
 	}
+	if writeSize == 0 || conn.PeerRole() == transport.RoleRead {
+		tracked.trailingSize += len(frame)
+		return
+	}
+	previousSize := tracked.getRetainedSize()
+	tracked.writeSize += writeSize
+	tracked.trailingSize = 0
+	l.retainedSize.Add(int64(tracked.getRetainedSize() - previousSize))
 }
 
 func (l *Limiter) checkBacklogs() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for index := range l.backlogs {
-		tracked := &l.backlogs[index]
+	for _, tracked := range l.backlogs {
 		size := tracked.conn.QueuedBytes()
 		tracked.stalledCount++
 		if size < tracked.size {
 			tracked.stalledCount = 0
 		}
 		tracked.size = size
+		tracked.writeSize = max(0, min(tracked.writeSize, size-tracked.trailingSize))
 	}
-	slices.SortStableFunc(l.backlogs, func(a, b backlog) int { return cmp.Compare(a.size, b.size) })
-	totalSize := 0
-	l.backlogs = slices.DeleteFunc(l.backlogs, func(tracked backlog) bool {
-		isStalled := tracked.stalledCount > maxStalledChecks
+	slices.SortStableFunc(l.backlogs, func(a, b *backlog) int { return cmp.Compare(a.size, b.size) })
+	var totalSize, retainedSize int
+	l.backlogs = slices.DeleteFunc(l.backlogs, func(tracked *backlog) bool {
+		isStalled := tracked.stalledCount > maxRetainedChecks ||
+			tracked.stalledCount > maxStalledChecks && tracked.getRetainedSize() == 0
 		isMemoryShort := totalSize+tracked.size >= l.maxBytes/2
 		isExcess := totalSize >= 2*l.maxBytes || isStalled && isMemoryShort
 		if isExcess {
@@ -113,13 +149,15 @@ func (l *Limiter) checkBacklogs() {
 		}
 		tracked.conn.SetReceiving(tracked.size < StopSize)
 		if isExcess || tracked.size < trackedSize {
-			delete(l.isTracked, tracked.conn)
+			delete(l.backlogByConn, tracked.conn)
 			return true
 		}
 		totalSize += tracked.size
+		retainedSize += tracked.getRetainedSize()
 		return false
 	})
 	l.totalSize.Store(int64(totalSize))
+	l.retainedSize.Store(int64(retainedSize))
 	l.isChecking = len(l.backlogs) > 0
 	if l.isChecking {
 		l.executor.After(CheckInterval, l.checkBacklogs)
@@ -130,8 +168,8 @@ func (l *Limiter) checkBacklogs() {
 func (l *Limiter) Forget(conn transport.Conn) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.isTracked[conn] {
-		delete(l.isTracked, conn)
-		l.backlogs = slices.DeleteFunc(l.backlogs, func(tracked backlog) bool { return tracked.conn == conn })
+	if l.backlogByConn[conn] != nil {
+		delete(l.backlogByConn, conn)
+		l.backlogs = slices.DeleteFunc(l.backlogs, func(tracked *backlog) bool { return tracked.conn == conn })
 	}
 }

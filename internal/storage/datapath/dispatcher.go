@@ -187,7 +187,7 @@ func (d *dispatcher) getRoute(span *ownership.SpanState) *admission.Route {
 // might be sampled, parked or refused.
 func (d *dispatcher) admitRun(run *operationRun, encoded []byte) bool {
 	mayRefuseWrites := !d.login.CanWrite() || d.isDiskFull || !d.hasClusterVersion(run.minClusterVersion) ||
-		len(d.server.runs.guards) > 0 || d.server.pause.isActive(d.now)
+		len(d.server.runs.guards) > 0 || d.server.pause.isActive(d.now) || d.server.output.IsWriteMemoryShort()
 	if run.span == nil || run.class == admission.Writes && mayRefuseWrites || d.isForced || d.mayExceedRate(run) {
 		return false
 	}
@@ -307,6 +307,9 @@ func (d *dispatcher) admitChain(chain *operationChain, span *ownership.SpanState
 		return
 	case d.isDiskFull && chain.usesDeleteReserve() && d.server.config.Store.DelaysDeletes():
 		d.refuseChain(chain, wire.StatusOverloaded) // The client repeats it. No split would help, so it is not sampled.
+		return
+	case d.server.output.IsWriteMemoryShort() && chain.returnsPreviousValue():
+		d.refuseChain(chain, wire.StatusRetry)
 		return
 	case d.context.isRepeated, isCleanup && d.server.canAdmitCleanup():
 		controller.Readmit(class, chain.cost)

@@ -30,11 +30,15 @@ type outbox struct {
 	frameIndex map[transport.Conn]int
 	// addedBytes is the responses since the last call of sendFrames.
 	addedBytes int
+	// isAddingWrites is set while the added responses are those of a log entry.
+	isAddingWrites bool
 }
 
 type outgoingFrame struct {
 	conn    transport.Conn
 	payload []byte
+	// writeSize is the part of payload that is the results of writes.
+	writeSize int
 }
 
 var outboxPool = sync.Pool{New: func() any { return &outbox{frameIndex: map[transport.Conn]int{}} }}
@@ -69,6 +73,9 @@ func (o *outbox) addResponse(to *origin, response *wire.Response) {
 	}
 	frame := o.getFrame(to.conn)
 	frame.payload = response.Append(frame.payload)
+	if o.isAddingWrites {
+		frame.writeSize += len(response.Results)
+	}
 	o.addedBytes += len(response.Results)
 	if o.addedBytes >= maxRetainedFrameSize/2 {
 		o.sendFrames()
@@ -93,7 +100,8 @@ func (o *outbox) getFrame(conn transport.Conn) *outgoingFrame {
 
 func (o *outbox) sendFrame(frame *outgoingFrame) {
 	if len(frame.payload) > 0 {
-		o.server.output.Send(frame.conn, transport.KindData, frame.payload)
+		o.server.output.SendWriteResults(frame.conn, transport.KindData, frame.payload, frame.writeSize)
+		frame.writeSize = 0
 		frame.payload = frame.payload[:0]
 	}
 }

@@ -10,6 +10,7 @@
 //   - A read runs after a quorum round or an entry that started after it arrived, and the store checks
 //     ownership again when it runs.
 //   - Admitted operations, parked operations and unsent responses are each bounded.
+//   - The operations that follow a client's large write results run only after its resend.
 package datapath
 
 import (

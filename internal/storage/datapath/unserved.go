@@ -11,11 +11,12 @@ import (
 type unservedCause uint8
 
 const (
-	causeNotOwned  unservedCause = iota // See store.Outcome.Unserved.
-	causeDueKey                         // See store.Outcome.Deferred.
-	causeLocked                         // See store.Outcome.Locked.
-	causeCongested                      // Their connection has too many unsent responses.
-	causeFailed                         // Their deadline has passed, or the store has failed.
+	causeNotOwned      unservedCause = iota // See store.Outcome.Unserved.
+	causeDueKey                             // See store.Outcome.Deferred.
+	causeLocked                             // See store.Outcome.Locked.
+	causeCongested                          // Their connection has too many unsent responses.
+	causeFailed                             // Their deadline has passed, or the store has failed.
+	causeUnreadResults                      // See sessionResultSizes.
 )
 
 type unservedOperations struct {
@@ -59,7 +60,7 @@ func (s *Server) requeueUnserved(list unservedList, work *admissionRecord) {
 			s.parkLocked(from, unserved.operations, unserved.lockedKey)
 		case causeCongested:
 			s.parkCongestedReads(from, unserved.operations, cost)
-		case causeFailed:
+		case causeFailed, causeUnreadResults:
 			_ = s.refuseAll(from, unserved.operations, wire.StatusRetry) // The dispatcher has validated them.
 		}
 	}

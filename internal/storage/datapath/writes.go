@@ -36,6 +36,8 @@ type Entry struct {
 	responses *outbox
 	applyTime time.Duration
 	unserved  unservedList
+	// resultSizes is nil until the entry has a large result. It belongs to the apply executor.
+	resultSizes sessionResultSizes
 	// advancesLogTime is true if parked reads wait for this entry, so it is proposed even without operations.
 	advancesLogTime bool
 	// sharingReads arrived before the log took this entry, and run once it is applied.
@@ -180,13 +182,17 @@ func (e *Entry) Respond(batchIndex int, outcome *store.Outcome) {
 	to := &e.batches[batchIndex].origin
 	if e.responses == nil {
 		e.responses = s.newOutbox()
+		e.responses.isAddingWrites = true
 		e.applyTime = s.config.Platform.Monotonic()
 	}
 	e.recordRunResult(batchIndex, outcome.Results)
 	operations := e.builder.Bytes()[e.batches[batchIndex].start:e.batches[batchIndex].end]
 	s.priceReads(operations, min(len(operations), maxPricedWriteRunSize), outcome)
 	e.responses.addResponse(to, &wire.Response{Stages: e.getStages(to, e.applyTime), Results: outcome.Results})
-	e.unserved.addOperations(&e.batches[batchIndex], outcome.Unserved, causeNotOwned)
+	e.resultSizes.addResults(to.session, len(outcome.Results))
+	if len(outcome.Unserved) > 0 {
+		e.unserved.addOperations(&e.batches[batchIndex], outcome.Unserved, e.resultSizes.getUnservedCause(to.session))
+	}
 	e.unserved.addLocked(&e.batches[batchIndex], outcome.Locked)
 }
 
@@ -196,6 +202,7 @@ func (e *Entry) Complete([]byte, error) {
 	if e.responses == nil {
 		e.responses = s.newOutbox()
 	}
+	e.responses.isAddingWrites = false
 	s.runConfirmedReads(e.sharingReads, s.config.Platform.Monotonic(), e.responses)
 	e.responses.flush()
 	s.mutex.Lock()

@@ -3,7 +3,6 @@
 package faulttest
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -11,18 +10,24 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
+	"github.com/hollowbrook/hollowbrook/internal/access/relay"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
-	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 )
 
 // countLostValues deletes large values with FlagReturnPrevious, from a client that then reads nothing for pause.
-func countLostValues(t *testing.T, pause time.Duration) (lostCount int) {
-	const keyCount = 12
+func countLostValues(t *testing.T, pause time.Duration, keyCount int, usesGateway bool) (lostCount int) {
 	c := startCluster(t, clusterOptions{seed: 1, groupCount: 1})
 	c.world.DiscardsQueueOnClose = true
 	client := c.newClient()
+	requestKind := transport.KindData
+	var gateways []*gateway
+	if usesGateway {
+		gateways = c.startGateways(1)
+		client = c.newRelayClient(relay.ClientConfig{Gateway: gateways[0].name, Endpoints: c.endpoints}, 0)
+		requestKind = transport.KindRelay
+	}
 	value := strings.Repeat("x", wire.MaxValueSize)
 	for index := range keyCount {
 		client.execute(newPut(formatKey(index), value))
@@ -35,12 +40,15 @@ func countLostValues(t *testing.T, pause time.Duration) (lostCount int) {
 	}
 	hasSent := false
 	c.world.Intercept = func(frame simworld.Frame) simworld.Fate {
-		hasSent = hasSent || frame.From == client.name && frame.Kind == transport.KindData
+		hasSent = hasSent || frame.From == client.name && frame.Kind == requestKind
 		return simworld.Fate{}
 	}
 	c.waitUntil("the request", func() bool { return hasSent })
 	client.process.Pause()
 	c.runFor(pause)
+	for _, g := range gateways {
+		require.Less(t, g.server.GetUnsentBytes(), 10*wire.MaxValueSize, "only one entry's results wait for the client")
+	}
 	client.process.Resume()
 	c.waitUntil("the deletes", func() bool { return client.pendingCount == 0 })
 	for index, deleted := range deletes {
@@ -55,13 +63,13 @@ func countLostValues(t *testing.T, pause time.Duration) (lostCount int) {
 	return lostCount
 }
 
-// A node closes a connection that reads nothing for 250 ms once the backlogs have 2% of its memory budget.
 func TestClientThatPausesGetsTheValuesOfItsDeletes(t *testing.T) {
 	t.Parallel()
-	require.Zero(t, countLostValues(t, 100*time.Millisecond))
-	var violation error
-	if lostCount := countLostValues(t, 500*time.Millisecond); lostCount > 0 {
-		violation = fmt.Errorf("%d deleted values were not returned", lostCount)
-	}
-	knownbug.ExpectFailure(t, "write-results-have-no-flow-control", "were not returned", violation)
+	require.Zero(t, countLostValues(t, 100*time.Millisecond, 12, false))
+	require.Zero(t, countLostValues(t, 500*time.Millisecond, 12, false))
+}
+
+func TestPausedClientOfAGatewayGetsTheValuesOfItsDeletes(t *testing.T) {
+	t.Parallel()
+	require.Zero(t, countLostValues(t, time.Second, 24, true))
 }

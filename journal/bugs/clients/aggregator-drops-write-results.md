@@ -17,4 +17,4 @@ Measured on four cores of a busy host, in runs of four bursts: with the first th
 
 - **Rejected.** Sending each write that may return a value directly includes every hold and transaction, which aggregators exist for. Dropping only the responses of reads needs state for each request, or a new field.
 - **Cost.** Up to 120 MiB more in an aggregator, which [its budget now counts](aggregator-exceeds-memory.md). While large frames arrive, a failed leader behind that aggregator is detected up to 2 s later.
-- **Limit.** Results of writes have no flow control on any path. They are [still dropped](write-results-have-no-flow-control.md) if a receiver stalls. Weighing each such write as 1 MiB in flight would permit only 32 holds for each group.
+- **Limit.** Results of writes had no flow control on any path, which was [a later fix](write-results-have-no-flow-control.md). Weighing each such write as 1 MiB in flight would permit only 32 holds for each group.
