@@ -37,6 +37,7 @@ type readWorkload struct {
 var readWorkloads = map[string]readWorkload{
 	"get":      {keyCount: 1, valueSize: 128, inFlightDivisor: 1},
 	"large":    {keyCount: 1, valueSize: 32 << 10, inFlightDivisor: 16},
+	"map":      {keyCount: 1, valueSize: 4 << 10, inFlightDivisor: 16},
 	"maps":     {keyCount: 16, valueSize: 4 << 10, inFlightDivisor: 16},
 	"scan":     {keyCount: 60, valueSize: 16, isScan: true, inFlightDivisor: 16},
 	"distinct": {keyCount: 200_000, valueSize: 128, inFlightDivisor: 1},

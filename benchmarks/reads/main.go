@@ -1,7 +1,7 @@
 // Command reads measures the reads of a sale on a local cluster with TLS, one core for each node, and a
 // paused scheduler. Every answer is checked.
 //
-// The workloads get, large, maps, scan and distinct are closed loops of Go clients through the gateways: hot_reads.go.
+// The workloads get, large, map, maps, scan and distinct are closed loops of Go clients through the gateways: hot_reads.go.
 // In report, a Redis client repeats an MGET of all seats during a sale; see report.go.
 package main
 
@@ -25,7 +25,7 @@ const (
 
 var (
 	executable    = flag.String("hollowbrook", "bin/hollowbrook", "the hollowbrook binary")
-	workloadNames = flag.String("workloads", "get,large,maps,scan,distinct,report", "the workloads, in order")
+	workloadNames = flag.String("workloads", "get,large,map,maps,scan,distinct,report", "the workloads, in order")
 	gatewayCount  = flag.Int("gateways", 8, "gateways; report has one for all, or one for its reader and one for the sale")
 	gatewayCores  = flag.Int("gateway-cores", 1, "cores of each gateway")
 	inFlightCount = flag.Int("in-flight", 4096, "gets in flight at each gateway; scans and large gets have 1/16")

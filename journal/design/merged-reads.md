@@ -59,3 +59,27 @@ With round trips of over 5 ms, a gateway sends 200 requests/s for a key at any d
 - **A leader still uses 0.77 to 0.87 cores under a light closed loop** (64 gets in flight at each of 8 gateways; busy host, one run), because it starts a round whenever one ends. Its pacing turns itself off
   when a delay lowers the rate of requests, which is true of merged requests at any demand. A request would have to state its number of readers.
 - Sending a read round to only one follower would halve its messages. It needs a timer for a silent follower, and was not built.
+
+## A hold that follows the latency
+
+On 200 groups a round trip through the gateway's hub takes about 25 ms, so a hold of 5 ms left five requests of a key in flight. For the sale's 16 values of 4 KiB and 32 gateways, that is 410 MB/s from leaders whose
+links carry 160. Its four small keys merged only by engine: 205,000 requests/s from 256 engines. Neither rate fell when the leader slowed down (all derived).
+
+| Option | Result |
+| --- | --- |
+| Hold every request until the earlier one is answered | Not built. It doubles the highest latency of small reads, which cost a leader little |
+| Send the value only if its revision has changed | Not built. The sale changes each value 31 times a second, about as often as it is now requested |
+| Delegate small reads as before, a request for each task | Not built. A task has about one read of each key, so nearly every read would cross to another engine |
+| **Hold for the group's latency times the read's weight, up to one round trip. A delegated request stays open while its owner holds it** | Chosen. An engine delegates once for each request that is sent |
+
+An open delegation is safe by the same rule: the owner sets its flag before the send, so a read that finds the flag unset began before the send. Two cases needed care. A read with a later deadline may join, so a request that fails at its
+owner is then sent again by its own engine. A read with a short timeout must not wait out a hold, so a hold ends two latencies before the earliest deadline.
+
+One client machine's share of the hot reads (155,600/s from 100 clients), through a gateway of five engines, with each node's frames delayed by 6 ms. Measured on a shared machine, one run each:
+
+| | Before | After |
+| --- | --- | --- |
+| Reads/s that reach the leaders | 4,239 | 1,017 |
+| Median latency of the small and the large reads, ms | 37; 39 | 39; 48 |
+
+`TestRequestsOfAHotValueDependOnNeitherEnginesNorDemand` counts the requests and delegations, and `TestDelegatedReadsSeeEveryEarlierWrite` fails if a closed delegation is joined.

@@ -68,6 +68,8 @@ type callState struct {
 
 	// merged is the request that this call waits for or sends, or nil.
 	merged *mergedRequest
+	// delegated is set if the call is the request of another engine.
+	delegated *delegatedRequest
 
 	// roundLimiter has counted the call as a round, or is nil. roundPosition is its count after that, or 0 once the call
 	// has waited for a lock, which says nothing about the capacity.

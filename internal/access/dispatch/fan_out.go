@@ -34,7 +34,7 @@ func (e *Engine) newOutcome(c *call, result *wire.Result, err error) sharedOutco
 
 // getOwnedBytes returns the memory of a pending request's value. Delegated requests share theirs, and own none.
 func (r *mergedRequest) getOwnedBytes() int64 {
-	if r.delegationID != 0 {
+	if r.delegated != nil {
 		return 0
 	}
 	return int64(len(r.outcome.result.Value))

@@ -48,6 +48,9 @@ func (e *Engine) admitCall(c *call) {
 	if !e.mergeRead(c) {
 		e.queueOnRoute(c, c.route)
 	}
+	if c.delegated != nil {
+		e.admitDelegation(c)
+	}
 }
 
 // findLongestFlow returns the flow to evict from, or nil if no route has a backlog.

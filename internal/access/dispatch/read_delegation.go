@@ -3,23 +3,24 @@ package dispatch
 import (
 	"bytes"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
-// A repeated read is delegated for hotResultAge after a result of at least minDelegatedSize. A smaller result costs the
-// leader less than a delegation costs the gateway, and a rarer read would seldom find an equal one.
+// A repeated read is delegated if its own engine would hold it, and for hotResultAge after a result of at least
+// minDelegatedSize. A rarer read would seldom find an equal one. hotResultAge exceeds the longest hold.
 const (
 	minDelegatedSize = 1 << 10
-	hotResultAge     = 20 * time.Millisecond
+	hotResultAge     = 100 * time.Millisecond
 )
 
-// readDelegation lets the engines of one process share the requests of hot reads with large results.
+// readDelegation lets the engines of one process share the requests of hot reads.
 //
 // Each such read has one owner among them. The others submit their merged requests to it as ordinary reads, at the end
-// of the task that created them. No waiter joins afterwards, and the owner merges by the same rule, so the reads stay
-// linearizable. Only the owner holds requests: a second hold would add a round trip.
+// of the task that created them. Further waiters join such a request until the owner closes it, which precedes the
+// send, so the reads stay linearizable. Only the owner holds requests: a second hold would add a round trip.
 type readDelegation struct {
 	// engines is the same in each of them, and empty for a lone engine.
 	engines []*Engine
@@ -37,15 +38,25 @@ type largeResult struct {
 	time time.Duration
 }
 
-// delegatedOutcome is an owner's answer to request, unless that has another delegationID by now.
-type delegatedOutcome struct {
-	request      *mergedRequest
-	delegationID uint64
-	outcome      sharedOutcome
+// delegatedRequest is what an engine shares with the owner of one of its requests.
+type delegatedRequest struct {
+	// readCount is the number of equal reads that the engine had in flight.
+	readCount int
+	// minDeadline and maxDeadline are those of the waiters at the time of the delegation.
+	minDeadline, maxDeadline time.Duration
+	// isClosed is set by the owner before it can send the request.
+	isClosed atomic.Bool
 }
 
-// ShareHotReads makes engines send one request for the equal reads of all of them, if those are frequent and have large
-// results. The engines must have one Config.Stamps and one role, and must not have been used.
+// delegatedOutcome is an owner's answer to request, unless that has another delegated by now.
+type delegatedOutcome struct {
+	request   *mergedRequest
+	delegated *delegatedRequest
+	outcome   sharedOutcome
+}
+
+// ShareHotReads makes engines send one request for the equal reads of all of them, if those are frequent. The engines
+// must have one Config.Stamps and one role, and must not have been used.
 func ShareHotReads(engines []*Engine) {
 	for _, e := range engines {
 		e.delegation.engines = engines
@@ -68,10 +79,11 @@ func (e *Engine) findOwner(read *repeatedRead) *Engine {
 		return e
 	}
 	last := &d.largeResults[e.merger.getBucketIndex(read.hash)]
-	if last.hash != read.hash || e.now-last.time > hotResultAge {
+	if last.hash == read.hash && e.now-last.time <= hotResultAge {
+		read.resultSize = last.size
+	} else if !read.shouldHold(read.readCount) {
 		return e
 	}
-	read.resultSize = last.size
 	return d.engines[(read.hash*d.engines[0].merger.multiplier>>32)%uint64(len(d.engines))]
 }
 
@@ -82,21 +94,41 @@ func (e *Engine) delegateRequests() {
 		d.unsent.unlink(c)
 		request := c.merged
 		owner := request.owner
-		delegationID := e.counters.delegatedReads.Add(1)
-		answer := delegatedOutcome{request: request, delegationID: delegationID}
-		delegated := c.cloneRead(owner.delegation.caller)
-		delegated.callback = func(_ uint64, result *wire.Result, err error) {
+		e.counters.delegatedReads.Add(1)
+		delegated := &delegatedRequest{
+			readCount: request.read.readCount, minDeadline: request.minDeadline, maxDeadline: c.deadline,
+		}
+		answer := delegatedOutcome{request: request, delegated: delegated}
+		clone := c.cloneRead(owner.delegation.caller)
+		clone.delegated = delegated
+		clone.callback = func(_ uint64, result *wire.Result, err error) {
 			answer.outcome = owner.retainOutcome(result, err)
 			e.inbox.addDelegatedOutcome(answer)
 		}
-		if owner.inbox.submitCall(delegated) != nil {
+		if owner.inbox.submitCall(clone) != nil {
 			e.routeCall(c)
 			continue
 		}
-		request.delegationID = delegationID
-		request.read.latest = nil
+		request.delegated = delegated
 		d.pending.link(c)
 	}
+}
+
+// admitDelegation leaves the request of another engine open while c, which stands for it here, is held. It runs
+// in the task that admits c, before any send.
+func (e *Engine) admitDelegation(c *call) {
+	if request := c.merged; request != nil && request.call.list == &e.merger.held {
+		request.heldDelegations = append(request.heldDelegations, c.delegated)
+		return
+	}
+	c.delegated.isClosed.Store(true)
+}
+
+func (r *mergedRequest) closeHeldDelegations() {
+	for _, delegated := range r.heldDelegations {
+		delegated.isClosed.Store(true)
+	}
+	r.heldDelegations = nil
 }
 
 // retainOutcome returns the arguments of the current callback in a form that outlasts it. The waiters of one request
@@ -124,11 +156,12 @@ func (o *sharedOutcome) retainValue() {
 func (e *Engine) handleDelegatedOutcome(answer *delegatedOutcome) {
 	request := answer.request
 	c := request.call
-	if c == nil || request.delegationID != answer.delegationID { // The request has expired.
+	if c == nil || request.delegated != answer.delegated { // The request has expired.
 		return
 	}
-	if errors.Is(answer.outcome.err, ErrClosed) {
-		request.delegationID = 0
+	// The owner does not know the deadlines of the waiters that have joined since the delegation.
+	if err := answer.outcome.err; errors.Is(err, ErrClosed) || err != nil && c.deadline > answer.delegated.maxDeadline {
+		request.delegated = nil
 		e.requeueCall(c)
 		return
 	}

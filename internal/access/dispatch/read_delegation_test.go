@@ -52,34 +52,88 @@ func requireCounters(t *testing.T, expected string, outcomes []*outcome) {
 	}
 }
 
-func TestRequestsOfALargeHotValueDependOnNeitherEnginesNorDemand(t *testing.T) {
-	const duration = 100 * time.Millisecond
-	for _, engineCount := range []int{1, 8} {
-		for _, getCount := range []int{1, 5} {
-			f := newFakeCluster(t, 1)
-			f.valuePadding = 4 << 10
-			f.responseDelay = 10 * time.Millisecond
-			clients := f.newSharingClients(engineCount)
-			var readCount *int
-			for range 2 { // The first period makes the key hot.
-				readCount = f.countReads()
-				for end := f.world.Now() + duration; f.world.Now() < end; f.world.RunFor(time.Millisecond) {
-					for _, c := range clients {
-						c.submitHotGets(getCount, time.Second)
+func TestRequestsOfAHotValueDependOnNeitherEnginesNorDemand(t *testing.T) {
+	const roundTrip, roundTripCount = 40 * time.Millisecond, 10
+	for valueSize, requestsPerRoundTrip := range map[int]int{0: roundTripHoldWeight, 4 << 10: 1} {
+		for _, engineCount := range []int{1, 8} {
+			for _, getCount := range []int{1, 3} {
+				f := newFakeCluster(t, 1)
+				f.valuePadding = valueSize + 1
+				f.responseDelay = roundTrip
+				clients := f.newSharingClients(engineCount)
+				var readCount *int
+				var delegatedCount uint64
+				for range 2 { // The first period makes the key hot.
+					readCount = f.countReads()
+					delegatedCount = countDelegatedReads(clients)
+					for end := f.world.Now() + roundTripCount*roundTrip; f.world.Now() < end; f.world.RunFor(time.Millisecond) {
+						for _, c := range clients {
+							c.submitHotGets(getCount, time.Second)
+						}
 					}
 				}
-			}
-			require.LessOrEqual(t, *readCount, int(duration/maxHoldTime)+1)
-			for _, c := range clients {
-				c.waitForOutcomes()
-				requireCounters(t, "0", c.outcomes[1:])
-				for _, o := range c.outcomes {
-					require.LessOrEqual(t, o.latency, f.responseDelay+2*f.world.MaxLatency+maxHoldTime+maxLinger)
+				maxRequestCount := requestsPerRoundTrip*roundTripCount + 1
+				require.LessOrEqual(t, *readCount, maxRequestCount)
+				require.LessOrEqual(t, int(countDelegatedReads(clients)-delegatedCount), (engineCount-1)*maxRequestCount)
+				for _, c := range clients {
+					c.waitForOutcomes()
+					requireCounters(t, "0", c.outcomes[1:])
+					maxHoldTime := roundTrip/time.Duration(requestsPerRoundTrip) + holdInterval
+					for _, o := range c.outcomes {
+						require.LessOrEqual(t, o.latency, roundTrip+2*f.world.MaxLatency+maxHoldTime+maxLinger)
+					}
+					c.requireNoMergeState()
 				}
-				c.requireNoMergeState()
 			}
 		}
 	}
+}
+
+func countDelegatedReads(clients []*testClient) (count uint64) {
+	for _, c := range clients {
+		count += c.Counters().DelegatedReads
+	}
+	return count
+}
+
+func TestDelegatedReadsSeeEveryEarlierWrite(t *testing.T) {
+	f := newFakeCluster(t, 1)
+	f.responseDelay = 20 * time.Millisecond
+	clients := f.newSharingClients(3)
+	outcomes := make([][]*outcome, 2000)
+	for version := range outcomes {
+		f.counters[hotKey] = int64(version)
+		outcomes[version] = clients[version%len(clients)].submitHotGets(2, time.Second)
+		f.world.RunFor(100 * time.Microsecond)
+	}
+	for _, c := range clients {
+		c.waitForOutcomes()
+	}
+	require.Positive(t, countDelegatedReads(clients))
+	for minVersion := range outcomes {
+		for _, o := range outcomes[minVersion] {
+			version, err := strconv.Atoi(o.value)
+			require.NoError(t, err)
+			require.GreaterOrEqual(t, version, minVersion)
+		}
+	}
+}
+
+func TestWaiterOutlastsTheDeadlineOfItsDelegation(t *testing.T) {
+	f := newFakeCluster(t, 1)
+	c, _ := f.newDelegatingClient()
+	f.responseDelay = 100 * time.Millisecond
+	c.submitHotGets(20, time.Second)
+	f.world.RunFor(time.Millisecond)
+	expired := c.submitHotGets(1, 30*time.Millisecond)
+	f.world.RunFor(time.Millisecond)
+	later := c.submitHotGets(1, time.Second)
+	f.world.RunFor(time.Millisecond)
+	require.Equal(t, 2, c.delegation.pending.count)
+	c.waitForOutcomes()
+	require.ErrorIs(t, expired[0].err, ErrTimeout)
+	requireCounters(t, "0", later)
+	c.requireNoMergeState()
 }
 
 func TestSmallRareAndDistinctReadsAreNotDelegated(t *testing.T) {
@@ -104,7 +158,7 @@ func TestSmallRareAndDistinctReadsAreNotDelegated(t *testing.T) {
 	}
 }
 
-func TestReadJoinsNoRequestThatWasDelegated(t *testing.T) {
+func TestReadJoinsNoDelegatedRequestThatWasSent(t *testing.T) {
 	f := newFakeCluster(t, 1)
 	c, _ := f.newDelegatingClient()
 	delegatedCount := c.Counters().DelegatedReads
@@ -134,8 +188,8 @@ func TestOutcomeOfAnExpiredDelegationAnswersNoLaterRequest(t *testing.T) {
 	c.waitForOutcomes()
 	requireCounters(t, "1", later)
 
-	request := &mergedRequest{call: &call{}, delegationID: 2}
-	c.handleDelegatedOutcome(&delegatedOutcome{request: request, delegationID: 1})
+	request := &mergedRequest{call: &call{}, delegated: &delegatedRequest{}}
+	c.handleDelegatedOutcome(&delegatedOutcome{request: request, delegated: &delegatedRequest{}})
 	require.NotNil(t, request.call)
 	c.requireNoMergeState()
 }
@@ -183,7 +237,7 @@ func TestDelegatedLargeValueReachesItsWaitersInSeveralTasks(t *testing.T) {
 		require.NoError(t, err)
 		f.world.RunFor(50 * time.Microsecond)
 	}
-	require.Greater(t, c.delegation.pending.count, requestCount/2)
+	require.Positive(t, c.delegation.pending.count)
 	f.world.RunFor(100 * time.Millisecond)
 	require.Len(t, receiver.sequences, requestCount)
 	require.Less(t, receiver.maxTaskBytes, 2*maxFanOutBytes)

@@ -13,11 +13,14 @@ const (
 	maxBucketLength = 4
 
 	// A read weighs 1, and 1 more for each bytesPerReadWeight of its operation and result. While equal reads of
-	// minHoldWeight are in flight, the next request is held until they are answered, for at most maxHoldTime. So a few
-	// callers wait for nothing, and any number of them cost the leader one request in a round trip.
+	// minHoldWeight are in flight, the next request is held until they are answered, or until getHoldEnd. So a few
+	// callers wait for nothing, and any number of them cost the leader a few requests in a round trip.
 	bytesPerReadWeight = 1 << 10
 	minHoldWeight      = 8
-	maxHoldTime        = 5 * time.Millisecond
+	// A read of roundTripHoldWeight is held for a whole round trip, and a lighter one for its share of that.
+	roundTripHoldWeight = 4
+	// holdInterval is the resolution of getHoldEnd, and the earliest end of a hold by time.
+	holdInterval = 5 * time.Millisecond
 
 	// Waiters take at most 1/waiterMemoryDivisor of the engine's memory, because they are in no flow to evict from.
 	waiterMemoryDivisor = 4
@@ -33,7 +36,7 @@ type readMerger struct {
 	buckets [1 << readBucketBits]readBucket
 	// multiplier is random and odd, so that no client can choose the bucket of a key.
 	multiplier uint64
-	// held has the calls of the held requests, oldest first.
+	// held has the calls of the held requests, in the order of their holdCheckTime.
 	held callList
 	// sharedCaller is the caller of the requests with several waiters. It never departs, and goes first in a backlog.
 	sharedCaller *Caller
@@ -56,7 +59,7 @@ type repeatedRead struct {
 	next    *repeatedRead
 	// latest is the last request, or nil if that has finished.
 	latest *mergedRequest
-	// requestCount and readCount are the numbers of unfinished requests, and of the reads that have joined them.
+	// requestCount is the number of unfinished requests, and readCount the sum of their readCount.
 	requestCount, readCount int
 	// resultSize is that of the last result's value.
 	resultSize int
@@ -68,15 +71,20 @@ type mergedRequest struct {
 	// call is nil once it has an outcome.
 	call    *call
 	waiters callList
-	// joinCount includes the waiters that have expired.
-	joinCount int
+	// joinCount includes the waiters that have expired. readCount also includes the reads that the waiters from other
+	// engines stand for.
+	joinCount, readCount int
+	// minDeadline is the earliest deadline of the waiters.
+	minDeadline, holdCheckTime time.Duration
+	// heldDelegations belong to waiters from other engines. It is empty unless the request is held.
+	heldDelegations []*delegatedRequest
 	// passesBacklog is set until the next attempt.
 	passesBacklog bool
-	// owner is the engine that sends the request. delegationID is 0 until another engine has accepted it.
-	owner        *Engine
-	delegationID uint64
-	callback     Callback
-	outcome      sharedOutcome
+	// owner is the engine that sends the request. delegated is nil until another engine has accepted it.
+	owner     *Engine
+	delegated *delegatedRequest
+	callback  Callback
+	outcome   sharedOutcome
 }
 
 func (c *call) isMergeable() bool {
@@ -145,9 +153,28 @@ func takeFree[T any](free *[]*T) *T {
 	return taken
 }
 
+func (r *repeatedRead) getWeight() int { return 1 + (len(r.encoded)+r.resultSize)/bytesPerReadWeight }
+
 // shouldHold reports whether a request should wait, while inFlightCount equal reads are in earlier ones.
 func (r *repeatedRead) shouldHold(inFlightCount int) bool {
-	return inFlightCount*(1+(len(r.encoded)+r.resultSize)/bytesPerReadWeight) >= minHoldWeight
+	return inFlightCount*r.getWeight() >= minHoldWeight
+}
+
+// getHoldEnd follows the group's latency. With a fixed hold, a leader whose link is saturated by the results would
+// receive requests at the same rate, and its queue would grow without bound. Each waiter keeps time for two attempts.
+func (r *mergedRequest) getHoldEnd() time.Duration {
+	latency := r.call.route.group.latency
+	weight := time.Duration(min(r.read.getWeight(), roundTripHoldWeight))
+	return min(r.call.submitTime+latency*weight/roundTripHoldWeight, r.minDeadline-2*latency)
+}
+
+// canAddWaiter reports whether every attempt whose result can end r has yet to be sent, and whether the engine that
+// holds r would allow for the deadline of c.
+func (r *mergedRequest) canAddWaiter(c *call) bool {
+	if r.delegated != nil {
+		return c.deadline >= r.delegated.minDeadline && !r.delegated.isClosed.Load()
+	}
+	return r.call.session == nil
 }
 
 // mergeRead makes c, which is tracked and in no list, a waiter if it is a repeated read, and reports whether it did.
@@ -160,14 +187,20 @@ func (e *Engine) mergeRead(c *call) bool {
 	if read == nil {
 		return false
 	}
-	if read.latest == nil || read.latest.call.session != nil {
+	if read.latest == nil || !read.latest.canAddWaiter(c) {
 		e.startMergedRequest(read, c)
 	}
 	request := read.latest
 	c.merged = request
 	request.waiters.link(c)
 	request.joinCount++
-	read.readCount++
+	readCount, deadline := 1, c.deadline
+	if c.delegated != nil {
+		readCount, deadline = c.delegated.readCount, c.delegated.minDeadline
+	}
+	request.minDeadline = min(request.minDeadline, deadline)
+	request.readCount += readCount
+	read.readCount += readCount
 	m.waiterBytes += int(c.size)
 	if c.deadline > request.call.deadline {
 		e.deadlines.setDeadline(request.call, c.deadline)
@@ -191,7 +224,9 @@ func (e *Engine) startMergedRequest(read *repeatedRead, first *call) {
 	c.submitTime = e.now
 	c.route = first.route
 	c.merged = request
-	*request = mergedRequest{read: read, call: c, owner: e.findOwner(read), callback: request.callback}
+	*request = mergedRequest{
+		read: read, call: c, minDeadline: c.deadline, owner: e.findOwner(read), callback: request.callback,
+	}
 	read.latest = request
 	read.requestCount++
 	e.trackCall(c)
@@ -204,8 +239,13 @@ func (e *Engine) startMergedRequest(read *repeatedRead, first *call) {
 		e.delegation.unsent.link(c)
 		return
 	}
-	m.held.link(c)
-	e.scheduleTimer(e.now + maxHoldTime)
+	e.holdRequest(c)
+	e.scheduleTimer(request.holdCheckTime)
+}
+
+func (e *Engine) holdRequest(c *call) {
+	c.merged.holdCheckTime = e.now + holdInterval
+	e.merger.held.link(c)
 }
 
 // promoteRequest follows each doubling of the waiters of request, and gives it an attempt past the backlog of its
@@ -222,17 +262,23 @@ func (e *Engine) promoteRequest(request *mergedRequest) {
 
 func (e *Engine) releaseRequest(c *call) {
 	e.merger.held.unlink(c)
+	c.merged.closeHeldDelegations()
 	e.routeCall(c)
 }
 
-// releaseOverdueRequests ends the holds that have lasted maxHoldTime.
+// releaseOverdueRequests ends the holds that would pass their getHoldEnd before the next check.
 func (e *Engine) releaseOverdueRequests() {
 	held := &e.merger.held
-	for held.first != nil && held.first.submitTime+maxHoldTime <= e.now {
-		e.releaseRequest(held.first)
+	for c := held.first; c != nil && c.merged.holdCheckTime <= e.now; c = held.first {
+		if e.now+holdInterval > c.merged.getHoldEnd() {
+			e.releaseRequest(c)
+			continue
+		}
+		held.unlink(c)
+		e.holdRequest(c)
 	}
 	if held.first != nil {
-		e.scheduleTimer(held.first.submitTime + maxHoldTime)
+		e.scheduleTimer(held.first.merged.holdCheckTime)
 	}
 }
 
@@ -241,7 +287,8 @@ func (e *Engine) finishMergedRequest(request *mergedRequest, outcome sharedOutco
 	m := &e.merger
 	read := request.read
 	read.requestCount--
-	read.readCount -= request.joinCount
+	read.readCount -= request.readCount
+	request.closeHeldDelegations()
 	e.counters.mergedReads.Add(uint64(request.joinCount - 1))
 	if outcome.err == nil {
 		e.recordResultSize(read, len(outcome.result.Value))
@@ -251,7 +298,7 @@ func (e *Engine) finishMergedRequest(request *mergedRequest, outcome sharedOutco
 		m.removeRead(read)
 	case latest == request:
 		read.latest = nil
-	case latest != nil && latest.call.list == &m.held && !read.shouldHold(read.readCount-latest.joinCount):
+	case latest != nil && latest.call.list == &m.held && !read.shouldHold(read.readCount-latest.readCount):
 		e.releaseRequest(latest.call)
 	}
 	request.outcome = outcome

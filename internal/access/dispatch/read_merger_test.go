@@ -110,13 +110,35 @@ func TestHotReadsCostOneRequestInARoundTrip(t *testing.T) {
 			c.submitHotGets(10, time.Second)
 		}
 		c.waitForOutcomes()
-		require.Less(t, *readCount, int(duration/min(2*f.world.MinLatency+responseDelay, maxHoldTime))+minHoldWeight)
+		maxHoldTime := max(holdInterval, responseDelay/roundTripHoldWeight)
+		require.Less(t, *readCount, int(duration/min(2*f.world.MinLatency+responseDelay, holdInterval))+minHoldWeight)
 		for _, o := range c.outcomes {
 			require.NoError(t, o.err)
 			require.LessOrEqual(t, o.latency, responseDelay+2*f.world.MaxLatency+maxHoldTime+maxLinger)
 		}
 		c.requireNoMergeState()
 	}
+}
+
+func TestHoldLeavesTimeForAShortTimeout(t *testing.T) {
+	f := newFakeCluster(t, 1)
+	f.valuePadding = 4 << 10
+	clients := f.newSharingClients(2)
+	f.responseDelay = 60 * time.Millisecond
+	var outcomes []*outcome
+	for index := range 1000 {
+		for _, c := range clients {
+			outcomes = append(outcomes, c.submitHotGets(1, time.Second)...)
+		}
+		if index%37 == 0 {
+			outcomes = append(outcomes, clients[index%2].submitHotGets(1, 90*time.Millisecond)...)
+		}
+		f.world.RunFor(time.Millisecond)
+	}
+	for _, c := range clients {
+		c.waitForOutcomes()
+	}
+	requireCounters(t, "0", outcomes)
 }
 
 func TestFewReadersOfAKeyAreNotHeld(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/invariants"
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
@@ -210,6 +211,9 @@ func (e *Engine) sendCall(c *call) {
 	c.isCounted = true
 	if c.merged != nil {
 		c.merged.passesBacklog = false
+		if invariants.Enabled && len(c.merged.heldDelegations) > 0 {
+			invariants.Fail("a request is sent while %d delegations can still join it", len(c.merged.heldDelegations))
+		}
 	}
 	if c.openAttempts == 0 {
 		c.firstPeer = g.leader
