@@ -248,7 +248,7 @@ func (w *snapshotWriter) Install() error {
 	}
 	m.state = w.state
 	m.applied = w.position
-	m.controller.publishRoutes(true)
+	m.controller.publishCheckpoint()
 	return nil
 }
 

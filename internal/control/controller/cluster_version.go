@@ -91,12 +91,15 @@ func (v *versionRaiser) admitFeed() error {
 	return nil
 }
 
-// getLeaseEndTime returns the leaseEndTime of the snapshot with clusterVersion that follows previous, which may be nil.
+// getLeaseEndTime returns the leaseEndTime of the snapshot with clusterVersion that follows previous, which is nil
+// if the state comes from a checkpoint.
 func getLeaseEndTime(previous *routeSnapshot, clusterVersion uint32, now time.Duration) time.Duration {
-	switch {
+	switch hasMergedWrites := version.MergedWrites.IsEnabled(clusterVersion); {
+	case previous == nil && hasMergedWrites: // The step may directly precede the checkpoint.
+		return now + timing.VersionLease
 	case previous == nil || previous.clusterVersion == 0:
 		return 0
-	case !version.MergedWrites.IsEnabled(previous.clusterVersion) && version.MergedWrites.IsEnabled(clusterVersion):
+	case !version.MergedWrites.IsEnabled(previous.clusterVersion) && hasMergedWrites:
 		return now + timing.VersionLease
 	}
 	return previous.leaseEndTime

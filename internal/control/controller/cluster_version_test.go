@@ -68,7 +68,11 @@ func TestStatusNamesANodeThatCannotStoreTheClusterVersion(t *testing.T) {
 
 // startClusterOfVersion4 returns a cluster whose last catalog node and storage nodes support no later version.
 func startClusterOfVersion4(t *testing.T) *testCluster {
-	c := newEmptyCluster(t, replication.Limits{})
+	return startClusterOfVersion4WithLimits(t, replication.Limits{})
+}
+
+func startClusterOfVersion4WithLimits(t *testing.T, logLimits replication.Limits) *testCluster {
+	c := newEmptyCluster(t, logLimits)
 	c.configure = func(config *serverconfig.Config) { config.MaxClusterVersion = version.Cluster4 }
 	c.restart(catalogNames[2])
 	c.initializeGroups(1, &pb.ClusterSettings{ClusterVersion: version.Cluster4})
@@ -123,4 +127,19 @@ func TestFirstFeedWaitsForTheLeasesOfGateways(t *testing.T) {
 		mustCall(c, api.UpdateSettings, &pb.UpdateSettingsRequest{RequestId: 1, CreateFeed: &pb.Feed{Name: "seats"}})
 		require.GreaterOrEqual(t, c.Now(), leaseEnd)
 	}
+}
+
+// No node applies the step after its restart.
+func TestFirstFeedWaitsForTheLeasesAfterARestartFromACheckpoint(t *testing.T) {
+	t.Parallel()
+	limits := smallLogLimits
+	limits.CheckpointBytes = 1
+	c := startClusterOfVersion4WithLimits(t, limits)
+	leaseEnd := finishUpgrade(c)
+	c.RunFor(time.Second)
+	c.restart(catalogNames...)
+	c.waitUntilHealthy()
+	require.Less(t, c.Now(), leaseEnd)
+	mustCall(c, api.UpdateSettings, &pb.UpdateSettingsRequest{RequestId: 1, CreateFeed: &pb.Feed{Name: "seats"}})
+	require.GreaterOrEqual(t, c.Now(), leaseEnd)
 }

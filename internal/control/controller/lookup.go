@@ -36,6 +36,13 @@ type routeSnapshot struct {
 
 // publishRoutes makes the applied state visible to lookups. groupsChanged also refreshes addresses.
 func (c *Controller) publishRoutes(groupsChanged bool) {
+	c.publishRoutesAfter(c.routes.Load(), groupsChanged)
+}
+
+// publishCheckpoint is publishRoutes for a state that does not follow from the published one by a log entry.
+func (c *Controller) publishCheckpoint() { c.publishRoutesAfter(nil, true) }
+
+func (c *Controller) publishRoutesAfter(previous *routeSnapshot, groupsChanged bool) {
 	view := c.View()
 	snapshot := &routeSnapshot{
 		clusterID:      view.ClusterID(),
@@ -49,7 +56,6 @@ func (c *Controller) publishRoutes(groupsChanged bool) {
 	if c.leader != nil {
 		snapshot.term = c.leader.term
 	}
-	previous := c.routes.Load()
 	snapshot.leaseEndTime = getLeaseEndTime(previous, snapshot.clusterVersion, c.config.Platform.Monotonic())
 	if previous != nil && !groupsChanged {
 		snapshot.addresses = previous.addresses

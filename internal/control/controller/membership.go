@@ -95,7 +95,7 @@ func (c *Controller) openReplica(stored identity.Identity) (*replication.Replica
 }
 
 func (c *Controller) startReplica(replica *replication.Replica) {
-	c.publishRoutes(true)
+	c.publishCheckpoint()
 	replica.Start()
 }
 

@@ -63,9 +63,11 @@ type runQueue struct {
 }
 
 func newRunQueue(config *Config) runQueue {
+	evaluator := runs.NewEvaluator(config.Store, config.Interpreter)
+	evaluator.GetAnnouncedVersion = config.GetAnnouncedVersion
 	return runQueue{
 		executor:   config.Platform.NewExecutor("run"),
-		evaluator:  runs.NewEvaluator(config.Store, config.Interpreter),
+		evaluator:  evaluator,
 		countByKey: map[string]int{},
 		guards:     map[string]*runGuard{},
 	}

@@ -80,6 +80,8 @@ type Config struct {
 	Logger   *slog.Logger
 	// Interpreter evaluates each OpRun. If it is nil, all are declined.
 	Interpreter semantics.Interpreter
+	// GetAnnouncedVersion is that of [runs.Evaluator].
+	GetAnnouncedVersion func() uint32
 	// Pull requests the import of an interval that starts at key.
 	Pull func(key []byte)
 	// Fetch requests the import of the records that some operations depend on.

@@ -80,8 +80,9 @@ func openReplica(n *Node, stored identity.Identity) (*replica, error) {
 		Fetch:          func(request handoff.FetchRequest) { r.handoff.Fetch(request) },
 		ObserveLatency: n.observeLatency, ObserveClientLatency: n.metrics.maxLatency.record,
 		QueueBytes: int(config.MemoryBudget * queueBudgetPercent / 100), CapacityLimit: float64(config.CapacityLimit),
-		ReadsShareWrites: config.ReadsShareWrites,
-		Interpreter:      config.NewInterpreter(config.Platform),
+		ReadsShareWrites:    config.ReadsShareWrites,
+		Interpreter:         config.NewInterpreter(config.Platform),
+		GetAnnouncedVersion: func() uint32 { return n.process.Directory.Identity().ClusterVersion },
 	})
 	r.attachments = r.newAttachmentService(logger)
 	r.log, err = replication.Open(replication.Config{

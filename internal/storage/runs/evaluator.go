@@ -9,6 +9,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/semantics"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/ownership"
@@ -48,6 +49,9 @@ type Proposal struct {
 
 // Evaluator belongs to one executor.
 type Evaluator struct {
+	// GetAnnouncedVersion, if set, returns the highest cluster version that the node has stored.
+	GetAnnouncedVersion func() uint32
+
 	store       Store
 	interpreter semantics.Interpreter
 	pending     map[string]*pendingRecord
@@ -178,8 +182,16 @@ func (e *Evaluator) Finish(proposal *Proposal) {
 // IsOwned implements [semantics.RecordSource].
 func (e *Evaluator) IsOwned(key []byte) bool { return e.store.Ownership().Find(key).IsAcquired() }
 
-// GetClusterVersion implements [semantics.RecordSource].
-func (e *Evaluator) GetClusterVersion() uint32 { return e.store.Settings().ClusterVersion }
+// GetClusterVersion implements [semantics.RecordSource]. It returns 0, so that no writes are merged, if the cluster may
+// have reached [version.MergedWrites] before the group. Each node stores a version before the catalog raises it.
+func (e *Evaluator) GetClusterVersion() uint32 {
+	groupVersion := e.store.Settings().ClusterVersion
+	if !version.MergedWrites.IsEnabled(groupVersion) && e.GetAnnouncedVersion != nil &&
+		version.MergedWrites.IsEnabled(e.GetAnnouncedVersion()) {
+		return 0
+	}
+	return groupVersion
+}
 
 // IsInFeed implements [semantics.RecordSource].
 func (e *Evaluator) IsInFeed(key []byte) bool {

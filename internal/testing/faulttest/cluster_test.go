@@ -35,6 +35,8 @@ type clusterOptions struct {
 	groupCount int
 	// catalogSize is the number of catalog nodes. The default is 3.
 	catalogSize int
+	// maxClusterVersion, if not 0, is the cluster's first version, and the highest that a node supports at its start.
+	maxClusterVersion uint32
 	// capacityLimit, if not 0, turns the scheduler on and limits each group's operations per second.
 	capacityLimit int
 	logLimits     replication.Limits

@@ -78,6 +78,7 @@ func (m *machine) start() {
 		Host: m.name, Endpoints: c.endpoints, Logger: m.newLogger(), LogLimits: c.logLimits, OnFailure: m.reportFailure,
 	}
 	config.MaxUnattendedOutage = m.maxUnattendedOutage
+	config.MaxClusterVersion = c.maxClusterVersion
 	config.Users = users.NewDirectory()
 	m.process.Authenticator = config.Users
 	var err error

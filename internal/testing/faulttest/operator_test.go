@@ -3,6 +3,7 @@
 package faulttest
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -54,7 +55,9 @@ func invoke[Request, Response proto.Message](
 
 func (o *operator) initialize() {
 	c := o.cluster
-	settings := &pb.ClusterSettings{SchedulerPaused: c.capacityLimit == 0, ClusterVersion: version.MaxCluster}
+	settings := &pb.ClusterSettings{
+		SchedulerPaused: c.capacityLimit == 0, ClusterVersion: cmp.Or(c.maxClusterVersion, version.MaxCluster),
+	}
 	bootstrap := &pb.CatalogBootstrap{Initialize: &pb.InitializeCatalog{ClusterId: 1, Settings: settings}}
 	for _, endpoint := range c.endpoints {
 		process := invoke(c, o.newProcessCaller(endpoint), api.DescribeProcess, &pb.DescribeProcessRequest{})

@@ -13,5 +13,5 @@
 - **Fix.** Each version below 5 needs the lease. Each catalog node notes when it has applied the step, and a leader refuses the first feed as unavailable for 5 s after that, and while the step is proposed. The command repeats its request. A step also waits for the leases if its term has admitted a feed that may not be applied yet.
 - **Rejected on paper.** Making every step wait would stop the merging of hot keys in the upgrades of clusters that never have a feed.
 - **Cost.** A first `feed create` or archive within 5 s of the step waits for the rest of that time. At version 3, too, a gateway merges no writes from 5 s into an outage of the catalog.
-- **Limit.** A catalog node that starts from a checkpoint with the step does not know its time. It would have to lead within those 5 s.
-- **Tests.** `TestFirstFeedWaitsForTheLeasesOfGateways`, `TestGatewayOfClusterVersion3MergesWritesOnlyUnderALease`.
+- **Second fix.** A catalog node that started from a checkpoint or a snapshot with the step did not know its time, and admitted the feed 2.4 s early (simulated). It now counts the 5 s from that start, so a first feed also waits then.
+- **Tests.** `TestFirstFeedWaitsForTheLeasesOfGateways`, `TestFirstFeedWaitsForTheLeasesAfterARestartFromACheckpoint`, `TestGatewayOfClusterVersion3MergesWritesOnlyUnderALease`.

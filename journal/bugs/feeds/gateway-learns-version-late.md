@@ -18,7 +18,7 @@ A catalog with a feed stops the renewals once all nodes are ready, and raises th
 
 **Cost.** With a feed, the step comes 5 s later. Gateways merge no writes from the end of their leases until they learn the version, for about a second (from the timers), and at version 4 also from 5 s into an outage of the catalog.
 
-**Limits.** The groups learn the version up to a second after the catalog, and until then their leaders merge scripts as in release 0.3.0. A cluster without a feed does not wait, so [its first feed does](first-feed-omits-merged-writes.md).
+**Limits.** The groups learn the version after the catalog, so [their leaders need a rule too](leader-learns-version-late.md). A cluster without a feed does not wait, so [its first feed does](first-feed-omits-merged-writes.md).
 
 **Tests.** `TestEachEngineLearnsTheClusterVersionFromAHeartbeat`, `TestGatewayOfClusterVersion4MergesWritesOnlyUnderALease`, `TestClusterWithAFeedRaisesItsVersionOnlyAfterTheLeasesOfGateways`, and
 `TestFeedHasEachWriteOfAGatewayThatHasYetToLearnTheVersion`, whose gateway now has no lease.
