@@ -28,6 +28,10 @@ func (s SessionID) Append(buffer []byte) []byte {
 // SessionID reads a session ID.
 func (r *Reader) SessionID() SessionID { return SessionID{StartTime: r.Varint(), Random: r.Fixed64()} }
 
+// ChannelRecipientMask selects the bits of [Request.Channel] that identify the recipient of the responses. A forwarder
+// may vary the others.
+const ChannelRecipientMask = 1<<20 - 1
+
 // Request is some operations of one session for one group. Each operation gets at most one result; the
 // results may arrive in several responses and in any order.
 type Request struct {

@@ -56,7 +56,8 @@ type dispatcher struct {
 	refusals     []byte
 
 	// redirects holds for consecutive requests of one connection and channel, within one critical section.
-	redirects ownership.RedirectSet
+	redirects     ownership.RedirectSet
+	sentNeighbors neighborHistory
 
 	chain operationChain
 }
@@ -72,6 +73,7 @@ func (d *dispatcher) begin(now time.Duration) {
 	d.span = nil
 	s.advanceAdmission(now)
 	s.runs.removeEndedGuards(now)
+	d.sentNeighbors.expire(now)
 }
 
 // finish passes the admitted operations to the log. They share its next entry and its next quorum round.
@@ -259,7 +261,7 @@ func (d *dispatcher) dispatchChain(chain *operationChain) {
 	case ownership.Wait:
 		d.dispatchMovingChain(chain, span)
 	case ownership.Redirect:
-		d.redirects.Add(d.state, first.Key, first.Generation)
+		d.redirects.Add(d.state, first.Key, first.Generation, d.needsNeighbors)
 		d.refuseChain(chain, wire.StatusRedirect)
 	case ownership.Retry:
 		d.refuseChain(chain, wire.StatusRetry)

@@ -59,6 +59,26 @@ func TestEachChannelGetsTheNewRoutesOnceInEachFrame(t *testing.T) {
 	}
 }
 
+func TestRecipientGetsTheNeighborsOfACutOnceAndItsOwnRouteAlways(t *testing.T) {
+	l, _ := newStaleFrame(t)
+	conn := &capturingConn{}
+	countRoutes := func(channel uint32) int {
+		request := l.newRequest(1, 1, newPut("event/0001/seat/000030", "v"))
+		request.Channel = channel
+		conn.frames = nil
+		require.NoError(t, l.server.HandleFrame(conn, transport.KindData, request.Append(nil)))
+		var routes pb.RouteSet
+		require.NoError(t, proto.Unmarshal(decodeResponses(t, conn.frames[0])[0].Routes, &routes))
+		return len(routes.GetRoutes())
+	}
+	require.Equal(t, stalePieceCount, countRoutes(1))
+	require.Equal(t, 1, countRoutes(1))
+	require.Equal(t, 1, countRoutes(1+wire.ChannelRecipientMask+1), "a later frame of the same engine")
+	require.Equal(t, stalePieceCount, countRoutes(2))
+	l.world.RunFor(neighborRetention)
+	require.Equal(t, stalePieceCount, countRoutes(1))
+}
+
 func TestRepeatedRedirectOfOneConnectionRepeatsItsRoutes(t *testing.T) {
 	l, _ := newStaleFrame(t)
 	c := l.connect("client", transport.RoleWrite)

@@ -29,9 +29,18 @@ type RedirectSet struct {
 	encoded []byte
 }
 
-// Add includes the route of key, and the adjacent routes that are newer than generation: the other
-// pieces of the route that the client used. A call with another state than the last one resets the set.
-func (r *RedirectSet) Add(state *State, key []byte, generation keyspace.Generation) {
+// Neighborhood identifies some adjacent routes, all of which are the neighbors of each.
+type Neighborhood struct {
+	staleGeneration, generation keyspace.Generation
+	blockIndex                  int
+}
+
+// Add includes the route of key. If needsNeighbors agrees, it also includes the adjacent routes that are newer than
+// generation: the other pieces of the route that the client used. A call with another state than the last one resets
+// the set.
+func (r *RedirectSet) Add(
+	state *State, key []byte, generation keyspace.Generation, needsNeighbors func(Neighborhood) bool,
+) {
 	spans := state.spanStates
 	if state != r.state {
 		r.Reset()
@@ -47,6 +56,9 @@ func (r *RedirectSet) Add(state *State, key []byte, generation keyspace.Generati
 		return
 	}
 	r.includeIndex(center)
+	if !needsNeighbors(Neighborhood{generation, spans[center].Generation, center / maxRedirectNeighbors}) {
+		return
+	}
 	for _, direction := range [...]int{-1, 1} {
 		for distance := 1; distance <= maxRedirectNeighbors; distance++ {
 			index := center + direction*distance

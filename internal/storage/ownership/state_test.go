@@ -45,7 +45,7 @@ func applyAll(state *ownership.State, commands ...*pb.OwnershipCommand) *ownersh
 
 func decodeRedirect(t *testing.T, state *ownership.State, key string, generation keyspace.Generation) *pb.RouteSet {
 	var redirects ownership.RedirectSet
-	redirects.Add(state, []byte(key), generation)
+	redirects.Add(state, []byte(key), generation, func(ownership.Neighborhood) bool { return true })
 	var routes pb.RouteSet
 	require.NoError(t, proto.Unmarshal(redirects.Encode(), &routes))
 	return &routes
