@@ -166,8 +166,13 @@ func (b *broker) startRequest(request *subscriptionRequest) {
 	b.continueRequest(request)
 }
 
-// continueRequest applies request, if it waits for nothing.
+// continueRequest applies request, if it waits for nothing. After a loss it fails instead, because its confirmation
+// would state that all earlier messages were delivered.
 func (b *broker) continueRequest(request *subscriptionRequest) {
+	if request.subscriber.isClosing {
+		b.endRequest(request, errLostMessages)
+		return
+	}
 	if request.barrier != nil {
 		return
 	}
@@ -283,9 +288,7 @@ func (b *broker) confirm(s *subscriber, verb string, name topicName, hasName boo
 		writer.WriteNull()
 	}
 	writer.WriteInteger(int64(len(s.topics)))
-	confirmation := newPush(writer.Buffer)
-	confirmation.isConfirmation = true
-	b.queueForOne(s, confirmation)
+	b.queueForOne(s, newPush(writer.Buffer))
 }
 
 func (b *broker) queueForOne(s *subscriber, p *push) { b.queueForAll(topic{s: {}}, p) }

@@ -26,7 +26,7 @@ const (
 var (
 	errNoPubSub  = errors.New("pub/sub needs cluster version 4; upgrade all nodes")
 	errLostGrant = errors.New("the connection's new user may not read one of its channels")
-	// errLostMessages occurs only within WATCH or MULTI.
+	// errLostMessages is a reply only within WATCH or MULTI.
 	errLostMessages = errors.New("the connection has lost messages, and closes after its transaction")
 )
 

@@ -25,8 +25,8 @@ type push struct {
 	receiverCount atomic.Int32
 	// forPatterns is nil if body is written as it is.
 	forPatterns *patternPush
-	// isLoss is set, instead of body, if the subscriber misses the next messages. It then writes only confirmations.
-	isLoss, isConfirmation bool
+	// isLoss is set, instead of body, if the subscriber misses the next messages. It then writes no further push.
+	isLoss bool
 }
 
 // newPush returns the push of encoded, an array.
@@ -115,7 +115,7 @@ func (s *subscriber) writePushes() {
 		switch {
 		case p.isLoss:
 			s.hasLostMessages = true
-		case s.hasLostMessages && !p.isConfirmation:
+		case s.hasLostMessages:
 		case p.forPatterns != nil:
 			s.applyPatternPush(p)
 		default:

@@ -94,3 +94,31 @@ func TestSubscriberThatLosesMessagesFinishesItsTransaction(t *testing.T) {
 	watcher.requireReplies("MULTI", `\+OK`, "SET seat sold", `\+QUEUED`, "EXEC", `\*1 \+OK`)
 	watcher.requireClosed()
 }
+
+// A confirmation would state that all acknowledged messages were delivered.
+func TestEndOfASubscriptionIsNotConfirmedAfterLostMessages(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{Groups: 1, GatewayTimeout: testTimeout})
+	server, _ := startServer(t, Config{Endpoints: cluster.Endpoints, Timeout: testTimeout})
+	clients := map[string]*rawClient{}
+	for _, command := range []string{"UNSUBSCRIBE", "RESET", "QUIT"} {
+		c := dial(t, server.Address())
+		c.runCommand("HELLO", "3")
+		c.requireReplies("SUBSCRIBE news", `>3 .* :1`, "WATCH seat", `\+OK`)
+		clients[command] = c
+	}
+	b := server.broker
+	b.run(func() {
+		for s := range b.channels["news"] {
+			s.isClosing = true // No timer, so that a stall of the host closes nothing.
+		}
+		b.messages.Close()
+		b.handleMessageLoss(watch.ErrCursorExpired)
+	})
+	clients["UNSUBSCRIBE"].requireReplies("UNSUBSCRIBE", `-ERR not applied: .*lost messages.*`, "UNWATCH", `\+OK`)
+	clients["RESET"].writeText("RESET\r\n")
+	clients["QUIT"].writeText("QUIT\r\n")
+	for _, c := range clients {
+		c.requireClosed()
+	}
+}
