@@ -13,8 +13,11 @@ import (
 const maxTimeDifference = time.Minute
 
 // maxTimeLead is how far the later of those times may be ahead of the source's cluster time, unless both are equal.
-// It exceeds the error of a node's cluster time, and bounds how early a handoff on one timeline can expire a key.
+// It exceeds the error of a node's cluster time, so a release waits for a shorter lead instead of being refused.
 const maxTimeLead = time.Second
+
+// maxIgnoredTimeLead is the lead up to which a release does not wait. Nodes' cluster times usually differ by less.
+const maxIgnoredTimeLead = 10 * time.Millisecond
 
 // minColdReadCount is the disk reads during a Release from which its span counts as cold.
 const minColdReadCount = 64
@@ -80,6 +83,18 @@ func (s *Service) checkTargetTime(route keyspace.Route, targetTime int64) error 
 	return nil
 }
 
+// runAfterTimeLead runs task once the source's cluster time has reached the later of two unequal times. Each group
+// takes over that time, which would otherwise expire its keys early.
+func (s *Service) runAfterTimeLead(route keyspace.Route, targetTime int64, task func()) {
+	now := s.config.Replica.Now()
+	lead := time.Duration(max(now, targetTime)-s.config.Replica.GetClusterTime()) * time.Millisecond
+	if now == targetTime || lead <= maxIgnoredTimeLead || !s.isNewRelease(route) {
+		task()
+		return
+	}
+	s.executor.After(min(lead, maxTimeLead), task)
+}
+
 // releaseID identifies the Release of one piece.
 type releaseID struct {
 	generation keyspace.Generation
@@ -131,8 +146,10 @@ func (s *Service) handleRelease(request *pb.ReleaseRequest, reply func(*pb.Relea
 	}
 	logged := &pb.ReleaseRequest{Route: request.GetRoute(), Target: request.GetTarget()}
 	command := &pb.OwnershipCommand{Step: &pb.OwnershipCommand_Release{Release: logged}, Lineage: request.GetLineage()}
-	s.checkTargetSpace(request, func() { s.proposeAsSource(route, command, finish) }, func(err error) {
-		finish(nil, rpc.Errorf(rpc.CodeUnavailable, "compare the size of %s with the target's disk: %v", route, err))
+	s.runAfterTimeLead(route, request.GetTargetTimeMs(), func() {
+		s.checkTargetSpace(request, func() { s.proposeAsSource(route, command, finish) }, func(err error) {
+			finish(nil, rpc.Errorf(rpc.CodeUnavailable, "compare the size of %s with the target's disk: %v", route, err))
+		})
 	})
 }
 

@@ -13,7 +13,6 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
-	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 )
 
 const shortTTL = time.Second
@@ -121,7 +120,13 @@ func TestMoveAfterALateRebootUnderSlowClocksExpiresNoKey(t *testing.T) {
 
 // The move is in the last second of the busy group's lead, so its source does not refuse it.
 func TestMoveAtTheEndOfALeadExpiresNoKey(t *testing.T) {
-	const lead, ttl = 900 * time.Millisecond, 700 * time.Millisecond
+	t.Parallel()
+	t.Run("to the group with the lead", func(t *testing.T) { moveAtTheEndOfALead(t, "a", targetGroup) })
+	t.Run("from that group", func(t *testing.T) { moveAtTheEndOfALead(t, "t", sourceGroup) })
+}
+
+func moveAtTheEndOfALead(t *testing.T, key string, group keyspace.GroupID) {
+	const lead, ttl, margin = 900 * time.Millisecond, 700 * time.Millisecond, 50 * time.Millisecond
 	c, client := startWithHolds(t)
 	client.writeFor("t/busy", 8*time.Second)
 	c.dropClockExchanges(targetGroup)
@@ -141,13 +146,14 @@ func TestMoveAtTheEndOfALeadExpiresNoKey(t *testing.T) {
 
 	startTime := c.world.Now()
 	client.putWithTTL("a/short", ttl)
-	c.operator.finishChange(newMove("a", targetGroup))
-	var violation error
-	if !client.isFound("a/short") {
-		violation = fmt.Errorf("a key with a TTL of %s expired within %s", ttl, c.world.Now()-startTime)
+	c.operator.requestChange(newMove(key, group), time.Second)
+	for c.world.Now()-startTime < ttl-margin {
+		require.True(t, client.isFound("a/short"), "the key has expired within %s", c.world.Now()-startTime)
+		c.runFor(margin / 5)
 	}
-	require.Less(t, c.world.Now()-startTime, ttl)
-	knownbug.ExpectFailure(t, "move-after-step-back-expires-key", "expired within", violation)
+	c.waitUntilSettled()
+	route, _ := c.findView().Routes().Find([]byte(key))
+	require.Equal(t, group, route.Group)
 }
 
 func TestGatewayThatMissesAStepBackDeletesNoKey(t *testing.T) {

@@ -37,8 +37,10 @@ refusal from a lead of 1 s, which had been 30 s, concerns only a group that star
 
 **Cost.** A move with such a group is cancelled until its lead has passed.
 
-**Open,** as `move-after-step-back-expires-key`. A move in the last second of that lead can still expire a key up to 1 s early: a node's cluster time is not exact enough for a lower bound.
-`TestMoveAtTheEndOfALeadExpiresNoKey` is expected to fail.
+**The last second of a lead** remained: a move then expired a key with a TTL of 700 ms after 21 ms (simulated). A node's cluster time is not exact enough for a lower bound of the refusal.
+But a short lead can be awaited. The source now delays a release between unequal times until its cluster time has reached the later one, and serves the span meanwhile.
 
-**Tests.** `TestLogTimesStopTogetherAtAStepBack`, `TestGroupThatMissesAStepBackExpiresNoKeyOfAnother`, `TestMoveAfterARebootUnderSlowClocksExpiresNoKey` and `TestMoveAfterALateRebootUnderSlowClocksExpiresNoKey`.
+**Cost.** Such a move starts up to 1 s later, and so does one whose target's cluster time is over 10 ms ahead of the source's, by that difference. A lead of up to 10 ms counts as the error of the cluster time.
+
+**Tests.** `TestLogTimesStopTogetherAtAStepBack`, `TestGroupThatMissesAStepBackExpiresNoKeyOfAnother`, `TestMoveAtTheEndOfALeadExpiresNoKey`, `TestMoveAfterARebootUnderSlowClocksExpiresNoKey` and `TestMoveAfterALateRebootUnderSlowClocksExpiresNoKey`.
 `TestEventsShowTheStepBackOfARebootUnderSlowClocks` needs a step back, so its group now starts without reaching the catalog.
