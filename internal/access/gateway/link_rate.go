@@ -23,7 +23,7 @@ var paddingBlock [16 << 10]byte
 // before the client's timeout, or else aborts the call.
 func (a *abort) waitForLinkRate(size int) {
 	c := a.connection
-	if size <= minRefusalSize || !c.library.skipsAttributes || !c.output.IsRESP3 || !a.isMonitored() {
+	if size <= minRefusalSize || !c.library.skipsAttributes || !a.isMonitored() {
 		return
 	}
 	clock := a.server.platform

@@ -17,3 +17,7 @@
 | The 4 KiB of its writes | The kernel joins segments, and a proxy divides them anew |
 
 The tests are `TestOldGoRedisIsRecognizedAfterItsFirstCommand`, and `TestOldGoRedisWithAnUppercaseFirstCommandHasAPipelineLimit` for the rest.
+
+**No complete fix exists** while a command's outcome depends only on its own connection. Take one pipeline of uppercase commands that needs 4 s. Until 3 s, go-redis 8 and redis-py 4 send the same bytes and read each reply as it comes.
+The gateway must end the call of the first before then, because it has one timeout for all replies, and must complete that of the second. It acts alike for both, so one of them fails.
+The first difference is the close at 3 s, and the resend then comes on another connection. The same holds for a bare `info` and ioredis 5.6.

@@ -1,6 +1,6 @@
 # One late and large reply outlasted the timeout of go-redis on a slow link
 
-Fixed for go-redis 9 with its name and RESP3. `late-reply-causes-resend` stays open for go-redis 8, 9.0, 9.1, `DisableIdentity` and RESP2.
+Fixed for go-redis 9. `late-reply-causes-resend` stays open for go-redis 8.
 
 - **Found by** a model tester of the [abort](send-buffer-delays-abort.md).
 - **Symptom.** A pipeline had an `INCR`, 2 s of scripts and a `GET` of 1 MB. At 2.1 Mbit/s, go-redis 9.24 applied it four times, and Valkey once.
@@ -9,10 +9,12 @@ Fixed for go-redis 9 with its name and RESP3. `late-reply-causes-resend` stays o
   It writes once the measured rate suffices, and otherwise aborts 0.5 s before the client's timeout.
 - **Two more causes,** which also weakened the wait for the send buffer, for every go-redis. The size of a write left out the large values that a batch still held.
   And the last write of a pipeline of several reads counted as that of a new one, because the backlog restarts before it.
+- **Second fix.** At first only a go-redis with its name and RESP3 got attributes. But its parser skips them with RESP2 too, and since 9.0.0, whose handshake has a lowercase `hello`. So those connections get them as well.
+  Another client that begins so, and cannot parse an attribute, fails such a pipeline.
 - **Result.** Measured on loopback with HTB, three pipelines at each rate. At 1.8, 2.1 and 2.6 Mbit/s, each applied once, and was aborted after 4.7 to 4.8 s. At 100 Mbit/s each succeeded. No long round trip was measured.
-- **Cost.** On a fast link, such a pipeline gets about 100 KiB of padding. On a slow one the padding takes time, so a reply that would just have arrived is aborted. A raw reply of go-redis includes the attributes.
+- **Cost.** On a fast link, such a pipeline gets about 100 KiB of padding. On a slow one the padding takes time, so a reply that would just have arrived is aborted. A raw reply of go-redis includes the attributes [within its array](padding-reaches-raw-replies.md).
 - **Limits.** A proxy acknowledges what it has not delivered, and a token bucket may pass more than 64 KiB at once. Both make the link seem faster.
-- **Tests.** `TestLateLargeReplyWaitsForTheRateOfItsLink`, `TestGoRedisSkipsThePaddingBeforeALateLargeReply`, and `TestLateLargeReplyCausesNoResend` for the rest.
+- **Tests.** `TestLateLargeReplyWaitsForTheRateOfItsLink`, `TestLateLargeReplyOfEachGoRedis9WaitsForTheRateOfItsLink`, `TestGoRedisSkipsThePaddingBeforeALateLargeReply`, and `TestLateLargeReplyCausesNoResend` for the rest.
 
 | Option | Why not |
 | --- | --- |
@@ -21,3 +23,7 @@ Fixed for go-redis 9 with its name and RESP3. `late-reply-causes-resend` stays o
 | Leading zeros in a length as padding, which go-redis 8 accepts | Not tried. hiredis rejects them, and with lowercase names it counts as go-redis 8, so its calls would fail on fast links |
 | Abort before each late and large reply | It fails them on fast links too, which are far more common |
 | Close the connection within the reply | go-redis retries after that |
+
+**Why go-redis 8 stays open.** Before the first large write, a fast link and a slow one show the gateway the same bytes and times. Once a value has begun, version 8 reads its stated length and retries after any error of the socket.
+So the gateway must send the value and risk a resend, abort on fast links too, or send padding first. The only padding that version 8 skips is in numbers, and hiredis, whose connections can have the same bytes, rejects it.
+Each choice fails one of these clients.

@@ -36,3 +36,7 @@ The other two rules were not built. The third would lock out a replica whose add
 
 **Not built: a mark that a voter may have forgotten.** A voter could store it at each start, clear it at a clean stop, and refuse new directories while it is set. After a power failure of all three and one
 empty disk, which the fault model tolerates, the group would then wait for an operator.
+
+**No fix among the voters keeps both promises.** If the group commits after the move while one voter is unwritable, only the moved replica and the third voter store anything about it. Roll the third back, and cut the moved one off.
+The three processes that remain then have the disks and messages of a group in which nothing moved, and one replica restarted empty at its address. That group must recover, so this one admits the empty node too.
+The choice is thus between this loss, which needs an unwritable disk, a rolled-back one and an empty node, and an outage from one full disk and one move.
