@@ -153,6 +153,7 @@ func (l *leader) createServices(c *Controller, t *catalogTerm) {
 		catalogTerm:   t,
 		proposer:      l.proposer,
 		groups:        l.groups,
+		nodes:         l.nodes,
 		timeline:      l.timeline,
 		scheduler:     l.scheduler,
 		schedulerView: l.schedulerView,

@@ -8,7 +8,9 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
@@ -23,6 +25,54 @@ func TestPiecesAvoidAGroupWithoutALeader(t *testing.T) {
 	require.ErrorContains(t, err, "2 of the 3 can receive routes; silent: 1")
 	_, err = callGroup(c, c.catalog, api.PlacePieces, &pb.PlacePiecesRequest{Count: maxPlacedPieceCount + 1})
 	require.ErrorContains(t, err, "the piece count is")
+}
+
+// Each node is paused before the reply to a heartbeat, so it sends the next one a whole interval after its return. The
+// group's first load window arrives before that.
+func TestPiecesSpreadOverAGroupThatHasJustReturned(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2, &pb.ClusterSettings{SchedulerPaused: true})
+	l := c.processes[c.getLeader(keyspace.CatalogGroup)].controller.leader
+	names := []string{"n2a", "n2b", "n2c"}
+	for _, name := range names {
+		start := l.now()
+		require.True(t, c.RunUntil(func() bool { return l.nodes.states[name].receivedAt > start }, waitTimeout))
+		c.processes[name].Pause()
+	}
+	c.RunFor(2 * timing.MaxHeartbeatAge)
+	for _, name := range names {
+		c.processes[name].Resume()
+	}
+	c.waitForStatus(isHealthy)
+	placed := mustCall(c, api.PlacePieces, &pb.PlacePiecesRequest{Count: 2, PieceBytes: 1 << 20})
+	require.ElementsMatch(t, []uint32{1, 2}, placed.Groups)
+}
+
+func TestPiecesWaitBrieflyForADegradedGroup(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2, &pb.ClusterSettings{SchedulerPaused: true})
+	follower := c.processes["n2a"]
+	if c.getLeader(2) == "n2a" {
+		follower = c.processes["n2b"]
+	}
+	pauseFollower := func() {
+		follower.Pause()
+		c.waitForStatus(func(status documents.Status) bool { return !isHealthy(status) })
+	}
+	requirePlacement := func(isHot bool, maxDuration time.Duration, expected ...uint32) {
+		start := c.Now()
+		placed := mustCall(c, api.PlacePieces, &pb.PlacePiecesRequest{Count: 2, PieceBytes: 1 << 20, Hot: isHot})
+		require.ElementsMatch(t, expected, placed.Groups)
+		require.Less(t, c.Now()-start, maxDuration)
+	}
+	pauseFollower()
+	c.After(time.Second, follower.Resume)
+	requirePlacement(false, maxHealthDelay, 1, 2)
+
+	pauseFollower()
+	requirePlacement(true, 100*time.Millisecond, 1, 2)
+	requirePlacement(false, maxHealthDelay+time.Second, 1, 1)
+	requirePlacement(false, 100*time.Millisecond, 1, 1)
 }
 
 func TestDrainIsRefusedWithoutHeadroom(t *testing.T) {

@@ -20,14 +20,25 @@ const maxPlacedPieceCount = 1 << 18
 // minLowLoadDuration is below the timeout of an operator's call, so that a drain after the end of a load only waits.
 const minLowLoadDuration = 5 * time.Second
 
+const (
+	// maxHealthDelay is the longest time from the return of a node until the catalog lists it as up.
+	maxHealthDelay = timing.MaxHeartbeatAge + maintenanceInterval
+	// healthWaitInterval is how long placements do not wait again for a degradation that has outlasted maxHealthDelay.
+	healthWaitInterval = 10 * time.Second
+)
+
 // routeService serves the operators' commands that cut and move routes, or drain a group of them.
 type routeService struct {
 	*catalogTerm
 	proposer      *proposer
 	groups        *groupMonitor
+	nodes         *nodeMonitor
 	timeline      *loadTimeline
 	scheduler     *scheduler.Scheduler
 	schedulerView planning.SchedulerView
+
+	// healthWaitEnd is the term's run time until which placements of data wait for degraded groups, or 0.
+	healthWaitEnd time.Duration
 }
 
 // placePieces selects the groups for an operator's pieces. It changes nothing.
@@ -38,6 +49,11 @@ func (s *routeService) placePieces(request *pb.PlacePiecesRequest) (*pb.PlacePie
 	}
 	if err := s.checkLoadsAreKnown(); err != nil {
 		return nil, err
+	}
+	if !request.Hot {
+		if err := s.checkHealthIsSettled(); err != nil {
+			return nil, err
+		}
 	}
 	placement := s.scheduler.NewPlacement(new(request.Span.Decode()), s.schedulerView, s.readClock())
 	var groups []keyspace.GroupID
@@ -68,6 +84,25 @@ func (s *routeService) checkLoadsAreKnown() error {
 		if !isKnown && s.groups.getRecentReport(id) != nil && s.now()-s.groups.getGroup(id).ledSince < timing.MaxReportAge {
 			return rpc.Errorf(rpc.CodeUnavailable, "group %d has not reported its load yet", id)
 		}
+	}
+	return nil
+}
+
+// checkHealthIsSettled returns an error that the caller retries for up to maxHealthDelay while a group is degraded.
+// Data stays where it is placed, so it must not avoid a group that only seems degraded after an election or an outage.
+func (s *routeService) checkHealthIsSettled() error {
+	groups := s.schedulerView.Groups()
+	index := slices.IndexFunc(groups, func(group scheduler.Group) bool { return group.IsDegraded && !group.IsDraining })
+	if index < 0 {
+		s.healthWaitEnd = 0
+		return nil
+	}
+	runTime := s.nodes.getRunTime()
+	if s.healthWaitEnd == 0 || runTime >= s.healthWaitEnd+healthWaitInterval {
+		s.healthWaitEnd = runTime + maxHealthDelay
+	}
+	if runTime < s.healthWaitEnd {
+		return rpc.Errorf(rpc.CodeUnavailable, "group %d is degraded, but may be recovering", groups[index].ID)
 	}
 	return nil
 }
