@@ -16,10 +16,10 @@ import re
 import statistics
 import subprocess
 import sys
-import tarfile
 import tempfile
 
 HOLLOWBROOK = pathlib.Path(__file__).parent / "../../bin/hollowbrook"
+SCENARIO = pathlib.Path(__file__).parent / "scenario.sh"
 CLEAN_P99_MS = 50
 SLOW_NETWORK_FACTOR = 1.5  # On the background's p99, if that gives a higher limit than CLEAN_P99_MS.
 TICKS_PER_SECOND = 10
@@ -201,6 +201,16 @@ def merge_shards(shards, report_path):
         return subprocess.run(command, stdout=subprocess.PIPE, check=False).stdout  # A failed check exits with 1.
 
 
+def print_event_changes(changes, step_second, stock_key):
+    """Prints when the event's routes changed, and how many groups had received a piece by then."""
+    prefix, groups, parts = stock_key.removesuffix("stock"), set(), []
+    for change in changes:
+        if change["at_s"] >= step_second and change["start"] < prefix + "~" and prefix < (change["end"] or "~"):
+            groups.update(change.get("target_groups") or ())
+            parts.append(f"{change['at_s'] - step_second:.2f} s: {len(groups)}" + " (stock)" * (change["start"] == stock_key))
+    print(f"  {len(parts)} changes of the event; targets so far:", ", ".join(parts[:16] + [part for part in parts[16:-1] if "stock" in part] + parts[16:][-1:]))
+
+
 def print_phase(directory, phase, hosts, events, statuses):
     print(phase)
     shards = [json.loads(path.read_text()) for path in directory.glob(f"hosts/*/{phase}.shard-*.json")]
@@ -222,6 +232,8 @@ def print_phase(directory, phase, hosts, events, statuses):
     if not steps:
         print_all_shares(hosts, start + 3, end)
         return
+    stock_key = subprocess.check_output([SCENARIO, str(max(len(status["groups"]) for status in statuses)), "stock", ":".join(phase.split("-", 1)[1].rsplit("-", 2))], text=True)
+    print_event_changes(changes, steps[0], stock_key.strip())
     step, sale_end = start + steps[0], min([fault[0] for fault in faults] + [end])
     leaders = [host for host in hosts if host.role == "storage" and host.get_value("is_leader", sale_end - 1)]
     loads = {host.get_value("group", sale_end): sum(host.compute_rate(name + "_operations_total", step, sale_end) for name in ("admitted", "refused"))
@@ -238,9 +250,9 @@ def print_phase(directory, phase, hosts, events, statuses):
 
 def main():
     directory, pattern = pathlib.Path(sys.argv[1]), sys.argv[2] if len(sys.argv) > 2 else ""
+    (directory / "hosts").mkdir(exist_ok=True)
     for path in sorted(directory.rglob("*.tar.xz"), key=lambda path: path.stat().st_mtime):
-        with tarfile.open(path) as archive:
-            archive.extractall(directory / "hosts", filter="data")
+        subprocess.run(["tar", "-C", directory / "hosts", "-xf", path], check=True)
     with multiprocessing.Pool(8) as pool:
         hosts = [host for host in pool.map(Host, sorted(directory.glob("hosts/*"))) if host.times]
     events = sorted(event for host in hosts for event in host.events)
