@@ -298,6 +298,9 @@ func (d *dispatcher) admitChain(chain *operationChain, span *ownership.SpanState
 	if chain.first.Opcode == wire.OpPrepare && d.queuePrepare(chain) {
 		return
 	}
+	if chain.first.Opcode == wire.OpFinish {
+		d.server.recordDiscard(&chain.first)
+	}
 	guard := d.findGuard(chain)
 	if guard != nil && d.holdWrite(chain, guard) {
 		return

@@ -73,6 +73,9 @@ type lockQueue struct {
 	releaseCheckCount uint64
 	// readDeadline is the time until which prepares wait for the reads that have resumed, which the log does not order.
 	readDeadline time.Duration
+	// newDiscards has the transactions whose discards have arrived since the check checkCount began, and discards those
+	// that it applies.
+	newDiscards, discards map[wire.TransactionID]bool
 }
 
 // lockWait is what a batch of waitsForLock waits for.
@@ -218,6 +221,21 @@ func (d *dispatcher) queuePrepare(chain *operationChain) bool {
 	return true
 }
 
+// recordDiscard makes the next check refuse a waiting prepare that finish discards. Its call has timed out, but its
+// request has the latest deadline of all its operations. It would take a lock that only a resolver releases.
+func (s *Server) recordDiscard(finish *wire.Operation) {
+	queue := s.parked.lockQueues[string(finish.Key)]
+	if queue == nil {
+		return
+	}
+	if transaction := finish.GetTransaction(); transaction.CommitTime == 0 {
+		if queue.newDiscards == nil {
+			queue.newDiscards = map[wire.TransactionID]bool{}
+		}
+		queue.newDiscards[transaction.ID] = true
+	}
+}
+
 // hasLockWaitEnded reports whether batch should be dispatched again.
 func (s *Server) hasLockWaitEnded(batch *parkedBatch, state *ownership.State, now time.Duration) bool {
 	wait := batch.lock
@@ -228,6 +246,7 @@ func (s *Server) hasLockWaitEnded(batch *parkedBatch, state *ownership.State, no
 	queue := wait.queue
 	if queue.checkCount != s.parked.checkCount {
 		queue.checkCount = s.parked.checkCount
+		queue.discards, queue.newDiscards = queue.newDiscards, nil
 		queue.holder = wire.TransactionID{}
 		queue.hasEarlierWaiter = false
 		if intent := s.config.Store.GetOldestIntent(queue.key); intent != nil {
@@ -243,6 +262,10 @@ func (s *Server) hasLockWaitEnded(batch *parkedBatch, state *ownership.State, no
 		}
 	}
 	switch {
+	case wait.opcode == wire.OpPrepare && queue.discards[wait.transaction.ID]:
+		batch.deadline = 0 // Its dispatch refuses it.
+		wait.hasYielded = true
+		return true
 	case !state.Find(queue.key).IsAcquired(): // The lock has moved with its key.
 		return true
 	case !queue.holder.IsZero() && (queue.blocksReads || !wait.passesSharedLocks):
