@@ -79,6 +79,22 @@ its executor. Now a lone operation leaves on the caller's goroutine, results run
 linger is a fifth of the latency, or nothing below 1.5 ms. On 200 groups, a fifth instead of an eighth saved 2.3 of 41
 gateway cores and cost 0.6 ms (measured, one run).
 
+With 100 clients on a gateway's machine, the limit of 3 ms made frames most of the cost: in one machine's share of the sale, sending, receiving and the scheduler took about 60% of the gateway's CPU time, and half of the clients'.
+So an engine with over six busy connections raises the limit by 0.5 ms for each, up to 10 ms, and tells its clients. A reply ends a client's long linger, which saves a timer, a wakeup and TCP's separate acknowledgement.
+The operations of two-phase commits keep the short one at the client.
+
+Measured on a shared machine, alternating: 64 clients, five engines, 171,000 operations/s, and each node's frames delayed by 6 ms. A neighbor disturbed the second pair.
+
+| | Before | After |
+| --- | --- | --- |
+| TCP segments/s, thousands | 39; 21; 42 | 25; 22; 27 |
+| The gateway's CPU time for an operation, µs | 6.6; 5.4; 6.6 | 5.8; 5.6; 5.1 |
+| The load generator's | 8.4; 7.3; 8.1 | 7.7; 7.6; 6.7 |
+| Median latency, ms | 36; 72; 34 | 39; 46; 36 |
+
+**What failed.** At first the client had no notice, and lingered for up to 10 ms unless a reply came. Its bunched requests caused bunched replies, so two clients also lingered long. Counting only the connections of
+the last flush made the limit oscillate. Both showed in `TestOnlyAGatewayWithManyBusyClientsLingersLong`.
+
 ## 2,000 clients that know only the catalog
 
 On their first run on 200 groups, these clients served almost nothing: the leaders admitted 4,000 operations/s of 2 million, while the storage

@@ -3,8 +3,8 @@ package relay
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -36,6 +36,9 @@ type link struct {
 	isClosed            bool
 }
 
+// framePool has the copies of frames that wait for a client's executor.
+var framePool = sync.Pool{New: func() any { return new([]byte) }}
+
 // HandleFrame implements [transport.Handler].
 func (l *link) HandleFrame(_ transport.Conn, _ transport.Kind, payload []byte) error {
 	c := l.client
@@ -45,8 +48,14 @@ func (l *link) HandleFrame(_ transport.Conn, _ transport.Kind, payload []byte) e
 		l.processFrame(payload, receiveTime)
 		return nil
 	}
-	frame := slices.Clone(payload)
-	c.executor.Run(func() { l.processFrame(frame, receiveTime) })
+	frame := framePool.Get().(*[]byte)
+	*frame = append((*frame)[:0], payload...)
+	c.executor.Run(func() {
+		l.processFrame(*frame, receiveTime)
+		if cap(*frame) <= 2*targetFrameSize {
+			framePool.Put(frame)
+		}
+	})
 	return nil
 }
 
@@ -81,6 +90,7 @@ func (l *link) handleReply(frame []byte, receiveTime, now time.Duration) error {
 	}
 	c.lacksClusterTime = decoded.clusterTime == unknownClusterTime
 	c.setClockOffset(time.Duration(decoded.clusterTime)*time.Millisecond-receiveTime, now)
+	c.sender.lingerLimit = shortLinger
 	for reader := wire.NewReader(decoded.notices); len(reader.Rest()) > 0; {
 		received := readNotice(&reader)
 		if err := reader.Err(); err != nil {
@@ -134,6 +144,8 @@ func (l *link) handleNotice(received notice, receiveTime, now time.Duration) {
 		}
 	case received.kind == noticeStamp:
 		c.stamps.Observe(wire.Stamp(received.number))
+	case received.kind == noticeLinger:
+		c.sender.lingerLimit = time.Duration(min(received.number, uint64(maxLinger.Microseconds()))) * time.Microsecond
 	case received.kind == noticeCatalog:
 		c.selector.directory.recordCatalog(strings.Split(string(received.detail), ","))
 	case pending == nil:

@@ -6,6 +6,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/base/invariants"
+	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
@@ -59,8 +60,12 @@ type sender struct {
 	isShedding   bool
 
 	sendTime, latency time.Duration
-	isFlushScheduled  bool
-	runFlush          func()
+	// lingerLimit is that of the last reply.
+	lingerLimit time.Duration
+	// flushTime is when runFlush is due, or noDeadline. flushTimer is nil unless it waits for that time.
+	flushTime  time.Duration
+	flushTimer platform.Timer
+	runFlush   func()
 
 	// The section under construction, whose last call is lastCall.
 	section       wire.Request
@@ -70,10 +75,10 @@ type sender struct {
 }
 
 func (s *sender) initialize(c *Client) {
-	*s = sender{client: c, inFlightLimit: maxInFlightLimit}
+	*s = sender{client: c, inFlightLimit: maxInFlightLimit, lingerLimit: shortLinger, flushTime: noDeadline}
 	flush := func(now time.Duration) {
-		s.isFlushScheduled = false
-		s.flush(now)
+		s.cancelFlush()
+		s.flushIfDue(s.lingerLimit, now)
 	}
 	s.runFlush = func() { c.runTask(flush) }
 }
@@ -177,31 +182,50 @@ func (s *sender) checkProgress(now time.Duration) {
 	s.scheduleFlush(now)
 }
 
-// getSendTime returns the earliest time for the next frame.
-func (s *sender) getSendTime() time.Duration {
+// getSendTime returns the earliest time for the next frame, after a linger of at most lingerLimit.
+func (s *sender) getSendTime(lingerLimit time.Duration) time.Duration {
 	if s.inFlightCount == 0 || s.countQueued() >= maxSectionLength {
 		return s.refusalTime + refusalDelay
 	}
-	return max(s.sendTime+getLinger(s.latency), s.refusalTime+refusalDelay)
+	if len(s.twoPhaseQueue) > 0 {
+		lingerLimit = shortLinger
+	}
+	return max(s.sendTime+getLinger(s.latency, lingerLimit), s.refusalTime+refusalDelay)
 }
 
 func (s *sender) scheduleFlush(now time.Duration) {
 	c := s.client
 	hasPath := c.selector.current != nil && s.inFlightCount < s.inFlightLimit || c.isDirect.Load()
-	if s.countQueued() == 0 || s.isFlushScheduled || !hasPath {
+	if s.countQueued() == 0 || !hasPath {
 		return
 	}
-	s.isFlushScheduled = true
-	if delay := s.getSendTime() - now; delay > 0 {
-		c.executor.After(delay, s.runFlush)
+	flushTime := max(s.getSendTime(s.lingerLimit), now)
+	if s.flushTime <= max(flushTime, s.sendTime+shortLinger) {
+		return
+	}
+	s.cancelFlush()
+	s.flushTime = flushTime
+	if delay := flushTime - now; delay > 0 {
+		s.flushTimer = c.executor.After(delay, s.runFlush)
 	} else {
 		c.executor.Submit(s.runFlush)
 	}
 }
 
-// resume sends the waiting calls, now if they need not wait longer.
-func (s *sender) resume(now time.Duration) {
-	if s.countQueued() > 0 && now >= s.getSendTime() {
+func (s *sender) cancelFlush() {
+	if s.flushTimer != nil {
+		s.flushTimer.Stop()
+	}
+	s.flushTimer = nil
+	s.flushTime = noDeadline
+}
+
+// resume follows a reply or a change of path. A reply ends a long linger, so that one wakeup serves both frames.
+func (s *sender) resume(now time.Duration) { s.flushIfDue(shortLinger, now) }
+
+// flushIfDue sends the waiting calls, now if they need not wait longer.
+func (s *sender) flushIfDue(lingerLimit, now time.Duration) {
+	if s.countQueued() > 0 && now >= s.getSendTime(lingerLimit) {
 		s.flush(now)
 	} else {
 		s.scheduleFlush(now)
@@ -214,6 +238,9 @@ func (s *sender) flush(now time.Duration) {
 	current := c.selector.current
 	if current == nil && !c.isDirect.Load() {
 		return
+	}
+	if s.flushTimer != nil {
+		s.cancelFlush()
 	}
 	s.isShedding = s.isShedding && s.isOverloaded(now)
 	isEmpty := s.flushQueue(&s.twoPhaseQueue, now) && s.flushQueue(&s.queue, now)

@@ -70,6 +70,8 @@ type worker struct {
 	Backend
 	// lingering holds the connections that the scheduled flush sends to.
 	lingering []*connection
+	// busyCount is the recent peak of the length of lingering.
+	busyCount int
 	frame     []byte
 	selector  stages.Selector
 	// connectionCount belongs to Server.mutex.
@@ -323,12 +325,16 @@ func (c *connection) Flush() {
 	c.unansweredCount.Add(-c.outcomeCount)
 	c.outcomeCount = 0
 	w := c.worker
-	linger := getLinger(w.Engine.GetLatency())
-	if c.unansweredCount.Load() <= 0 || c.server.config.Platform.Monotonic() >= c.sendTime+linger {
+	if c.unansweredCount.Load() <= 0 {
 		c.sendPending()
 		return
 	}
 	if c.isLingering {
+		return
+	}
+	linger := w.getLinger()
+	if c.server.config.Platform.Monotonic() >= c.sendTime+linger {
+		c.sendPending()
 		return
 	}
 	c.isLingering = true
@@ -338,11 +344,17 @@ func (c *connection) Flush() {
 	}
 }
 
+func (w *worker) getLinger() time.Duration {
+	limit := min(max(time.Duration(w.busyCount)*lingerPerConnection, shortLinger), maxLinger)
+	return getLinger(w.Engine.GetLatency(), limit)
+}
+
 func (w *worker) flushLingering() {
 	for _, c := range w.lingering {
 		c.isLingering = false
 		c.sendPending()
 	}
+	w.busyCount = min(max(len(w.lingering), w.busyCount-1), int(maxLinger/lingerPerConnection))
 	clear(w.lingering)
 	w.lingering = w.lingering[:0]
 }
@@ -359,6 +371,11 @@ func (c *connection) sendPending() {
 		}
 		if stamp := w.Engine.Stamps().Get(); stamp > wire.MinStamp {
 			pending.notices = notice{kind: noticeStamp, number: uint64(stamp)}.appendTo(pending.notices)
+		}
+		if linger := w.getLinger(); linger > shortLinger {
+			// The margin lets the next reply end the client's linger, which then needs no timer.
+			limit := linger + shortLinger
+			pending.notices = notice{kind: noticeLinger, number: uint64(limit.Microseconds())}.appendTo(pending.notices)
 		}
 		c.sendTime = s.config.Platform.Monotonic()
 		for index := range c.samples {

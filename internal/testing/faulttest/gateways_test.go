@@ -40,6 +40,8 @@ type gateway struct {
 	users *users.Directory
 	// extraEngineCount is the engines beside engine, which is the first.
 	extraEngineCount int
+	// replicas is nil unless a test replaces the engines' dialer.
+	replicas dispatch.ReplicaDialer
 }
 
 func (c *cluster) startGateways(count int) (gateways []*gateway) {
@@ -67,6 +69,7 @@ func (g *gateway) start() {
 		executor := process.NewExecutor("dispatch")
 		engine := dispatch.New(dispatch.Config{
 			Platform: process, Network: process, Endpoints: c.endpoints, Executor: executor, Users: g.users, Stamps: stamps,
+			Replicas: g.replicas,
 		})
 		engines = append(engines, engine)
 		backends = append(backends, relay.Backend{Engine: engine, Executor: executor})
