@@ -110,6 +110,7 @@ func (h delayedHandler) HandleFrame(_ transport.Conn, _ transport.Kind, frame []
 type delayingDialer struct{ responses fifo[delayedResponse] }
 
 func (*delayingDialer) IsLingering() bool { return true }
+func (*delayingDialer) CountSenders() int { return 1 }
 
 func (d *delayingDialer) DialReplica(_ keyspace.GroupID, _ string, handler transport.Handler) ReplicaConn {
 	return &acknowledgingConn{handler: delayedHandler{handler, &d.responses}}

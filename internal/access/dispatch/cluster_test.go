@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -44,6 +45,12 @@ type fakeCluster struct {
 
 	// refuse, if set, returns the status that refuses an operation, or 0.
 	refuse func(keyspace.GroupID, *wire.Operation) wire.Status
+	// senderCount is what the engines of newSharingClients take for that of the cluster.
+	senderCount int
+	// redirectsWithNeighbors adds the other pieces of a cut to a redirect.
+	redirectsWithNeighbors bool
+	// queueFrame, if set, decides when the leader of a group handles a frame.
+	queueFrame func(group keyspace.GroupID, frame []byte, handle func(frame []byte))
 	// dropResponses loses the responses to operations, which still apply.
 	dropResponses bool
 	offeredCount  int
@@ -145,6 +152,15 @@ func (*fakeReplica) HandleClose(transport.Conn, error) {}
 
 func (r *fakeReplica) HandleFrame(conn transport.Conn, _ transport.Kind, frame []byte) error {
 	require.LessOrEqual(r.t, len(frame), transport.MaxClientFrameSize)
+	if r.queueFrame != nil {
+		r.queueFrame(r.group, frame, func(frame []byte) { r.handleRequests(conn, frame) })
+	} else {
+		r.handleRequests(conn, frame)
+	}
+	return nil
+}
+
+func (r *fakeReplica) handleRequests(conn transport.Conn, frame []byte) {
 	for len(frame) > 0 {
 		var request wire.Request
 		size, err := request.Decode(frame)
@@ -152,7 +168,6 @@ func (r *fakeReplica) HandleFrame(conn transport.Conn, _ transport.Kind, frame [
 		r.handleRequest(conn, request)
 		frame = frame[size:]
 	}
-	return nil
 }
 
 func (r *fakeReplica) handleRequest(conn transport.Conn, request wire.Request) {
@@ -188,6 +203,9 @@ func (r *fakeReplica) handleRequest(conn transport.Conn, request wire.Request) {
 			result = r.applyOnce(request.Session, &operation)
 		case wire.StatusRedirect:
 			redirectedKeys = append(redirectedKeys, operation.Key)
+			if r.redirectsWithNeighbors {
+				redirectedKeys = r.appendNewerStarts(redirectedKeys, operation.Generation)
+			}
 		}
 		response.Results = result.Append(response.Results)
 	}
@@ -201,6 +219,15 @@ func (r *fakeReplica) handleRequest(conn transport.Conn, request wire.Request) {
 	default:
 		conn.Send(transport.KindData, response.Append(nil))
 	}
+}
+
+func (f *fakeCluster) appendNewerStarts(keys [][]byte, generation keyspace.Generation) [][]byte {
+	for route := range f.routes.All() {
+		if route.Generation > generation && !slices.ContainsFunc(keys, route.Contains) {
+			keys = append(keys, route.Start)
+		}
+	}
+	return keys
 }
 
 func (r *fakeReplica) getRefusal(request *wire.Request, operation *wire.Operation, now int64) wire.Status {

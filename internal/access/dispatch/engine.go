@@ -131,6 +131,8 @@ type Engine struct {
 	dirtyGroups []*group
 	// answeredCallers have received an outcome in the current task.
 	answeredCallers []*Caller
+	// startLimit is the first in-flight limit of a route, and sampleCount the samples in a report of its backlog.
+	startLimit, sampleCount int
 	// latency is the moving average of the time from a send to its final result, over all groups.
 	latency time.Duration
 
@@ -268,6 +270,7 @@ func (e *Engine) runTask(action func()) {
 	e.now = e.platform.Monotonic()
 	e.wakeTime = noWakeTime
 	e.loadUsersSnapshot()
+	e.divideLimits(e.replicas.CountSenders())
 	e.merger.fanOut.taskBytes = 0
 	action()
 	for len(e.dirtyGroups) > 0 {

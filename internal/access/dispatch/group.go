@@ -205,7 +205,7 @@ func (e *Engine) setLeader(g *group, leader *peer) {
 		e.requeueCall(g.inFlight.first)
 	}
 	if leader != nil {
-		g.restartInFlightLimits(e.now)
+		g.restartInFlightLimits(e.startLimit, e.now)
 		g.markBacklogCounted()
 		g.closeUnusedDetours(e.now)
 		g.hint = leaderHint{}

@@ -49,6 +49,8 @@ type routeQueue struct {
 	// refusedCount is the number of refusals that occupy the in-flight limit until retryTime.
 	refusedCount int
 	retryTime    time.Duration
+	// minRetryDelay is 0 except on a piece that waits for its release.
+	minRetryDelay time.Duration
 	// stallCount is the number of retry delays since the last success.
 	stallCount   int
 	successCount int
@@ -58,6 +60,7 @@ type routeQueue struct {
 	shedRetryAfter time.Duration
 	// fastGrowthTime is when the in-flight limit starts to double each round trip.
 	fastGrowthTime time.Duration
+	start          slowStart
 }
 
 // getQueue returns the queue of r, which it creates if necessary.
@@ -88,8 +91,8 @@ func (r *cachedRoute) inheritInFlightLimit(replaced []*cachedRoute) {
 
 // restartInFlightLimits is the slow start after a change of leader. With the whole backlog of a failover, the new
 // leader would spend its first 50 ms on reading and shedding calls, and its slow first batches would lower its limit.
-func (g *group) restartInFlightLimits(now time.Duration) {
-	groupLimit := max(minMovedInFlightLimit, 2*g.usualInFlightCount)
+func (g *group) restartInFlightLimits(startLimit int, now time.Duration) {
+	groupLimit := max(min(minMovedInFlightLimit, startLimit), 2*g.usualInFlightCount)
 	waitingCount := g.ready.count
 	for _, q := range g.queues {
 		waitingCount += q.backlog.callCount
@@ -138,6 +141,7 @@ func (q *routeQueue) hasCapacity(now time.Duration) bool {
 		q.inFlightLimit = max(q.inFlightLimit-q.refusedCount, q.inFlightLimit/2, 1)
 		q.refusedCount = 0
 	}
+	q.advanceSlowStart(now)
 	return q.countFreeSlots() > 0 && q.route.hasCapacity()
 }
 
@@ -157,9 +161,10 @@ func (q *routeQueue) recordShed(now, retryAfter time.Duration, size int) time.Du
 
 // recordRefusal accounts for a call in flight that the group asked to send again after delay.
 func (q *routeQueue) recordRefusal(now, delay time.Duration) {
+	q.start = slowStart{}
 	if q.refusedCount == 0 {
 		q.inFlightLimit = min(q.inFlightLimit, int(q.route.usedSlotCount))
-		q.retryTime = now + max(delay, min(max(delay, minRetryDelay)<<min(q.stallCount/2, 8), maxRetryDelay))
+		q.retryTime = now + max(delay, q.minRetryDelay, min(max(delay, minRetryDelay)<<min(q.stallCount/2, 8), maxRetryDelay))
 		q.stallCount++
 	}
 	q.refusedCount++

@@ -12,10 +12,19 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
+type countedDialer struct {
+	directDialer
+	senderCount int
+}
+
+func (d countedDialer) IsLingering() bool { return d.senderCount > 1 }
+func (d countedDialer) CountSenders() int { return d.senderCount }
+
 // newSharingClients returns the connected engines of one process.
 func (f *fakeCluster) newSharingClients(count int) (clients []*testClient) {
 	process := f.world.NewProcess("gateway", transport.RoleWrite)
 	config := Config{Platform: process, Network: process, Endpoints: []string{"catalog"}, Stamps: &wire.StampTracker{}}
+	config.Replicas = countedDialer{directDialer{process}, max(f.senderCount, 1)}
 	var engines []*Engine
 	for index := range count {
 		engines = append(engines, New(config))

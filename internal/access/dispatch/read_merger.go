@@ -194,9 +194,11 @@ func (e *Engine) mergeRead(c *call) bool {
 	c.merged = request
 	request.waiters.link(c)
 	request.joinCount++
-	readCount, deadline := 1, c.deadline
+	readCount := 1
+	deadline := c.deadline
 	if c.delegated != nil {
-		readCount, deadline = c.delegated.readCount, c.delegated.minDeadline
+		readCount = c.delegated.readCount
+		deadline = c.delegated.minDeadline
 	}
 	request.minDeadline = min(request.minDeadline, deadline)
 	request.readCount += readCount

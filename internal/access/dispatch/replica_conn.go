@@ -18,6 +18,8 @@ type ReplicaDialer interface {
 	DialReplica(group keyspace.GroupID, address string, handler transport.Handler) ReplicaConn
 	// IsLingering reports whether the connections delay frames to merge them, so that the engine need not.
 	IsLingering() bool
+	// CountSenders returns about how many engines send like this one, including itself.
+	CountSenders() int
 }
 
 // ReplicaConn is the part of a [transport.Conn] that an engine uses.
@@ -34,3 +36,4 @@ func (d directDialer) DialReplica(_ keyspace.GroupID, address string, handler tr
 }
 
 func (directDialer) IsLingering() bool { return false }
+func (directDialer) CountSenders() int { return 1 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
@@ -22,6 +23,8 @@ type cachedRoute struct {
 	// isReplaced is set once the route has left the cache, and isStale while it waits for a lookup.
 	isReplaced, isStale bool
 	keyspace.Route
+	// busyTime is when the calls in flight last exceeded the engine's startLimit, or 0.
+	busyTime time.Duration
 }
 
 // routeCache holds the newest route seen for each key.
@@ -147,6 +150,7 @@ func (e *Engine) applyRoutes(set *pb.RouteSet) (replaced []*cachedRoute) {
 	e.silence.forgetReplacedRoutes(replaced)
 	var waiting []*call
 	for _, route := range replaced {
+		e.limitPieces(route)
 		if route.queue != nil {
 			waiting = route.queue.backlog.takeCalls(waiting)
 		}

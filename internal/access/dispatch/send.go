@@ -28,8 +28,6 @@ const (
 	maxLinger      = 15 * time.Millisecond
 
 	reportInterval = 20 * time.Millisecond
-	// samplesPerReport is the number of samples that stand for one route's held-back calls.
-	samplesPerReport = 64
 
 	// attemptAgeResolution is the wait from which an attempt adds it to its operation's AttemptAge. A group
 	// allows for 30 s, but a call may wait through a longer outage, in which its idempotency record expires.
@@ -92,6 +90,7 @@ func (e *Engine) deactivateEmptyQueues(g *group) {
 func (e *Engine) sendReadyCalls(g *group) {
 	for c := g.ready.first; c != nil; c = g.ready.first {
 		route := c.route
+		e.beginSlowStartIfDue(route)
 		hasCapacity := g.inFlightBytes < maxGroupInFlightBytes && route.queue == nil && route.hasCapacity()
 		canSend := g.leader != nil && (hasCapacity || c.isExemptFromBacklog())
 		switch {
@@ -125,8 +124,12 @@ func (e *Engine) sendBacklogs(g *group) {
 	}
 	if e.now >= g.nextReportTime {
 		g.nextReportTime = e.now + reportInterval
-		for _, q := range g.queues {
-			e.reportHeldBack(q)
+		chunkSize := 1
+		if e.sampleCount < maxSampleCount { // Otherwise nearly every call of a cut's pieces would be a sample.
+			chunkSize = len(g.queues)
+		}
+		for queues := range slices.Chunk(g.queues, chunkSize) {
+			e.reportHeldBack(queues)
 		}
 	}
 }
@@ -221,6 +224,9 @@ func (e *Engine) sendCall(c *call) {
 	c.openAttempts++
 	route.inFlightCount++
 	route.usedSlotCount = route.inFlightCount
+	if int(route.inFlightCount) > e.startLimit {
+		route.busyTime = e.now
+	}
 	route.inFlightBytes += c.size
 	g.inFlightBytes += int(c.size)
 }
@@ -255,17 +261,19 @@ func (e *Engine) appendAttempt(g *group, c *call) {
 	}
 }
 
-// reportHeldBack adds a systematic sample of the uncounted backlog of q to the frame.
-func (e *Engine) reportHeldBack(q *routeQueue) {
+// reportHeldBack adds a systematic sample of the uncounted backlogs of queues to the frame.
+func (e *Engine) reportHeldBack(queues []*routeQueue) {
 	remainingCount := 0
 	var flows []*flow
-	for f := range q.backlog.iterateFlows() {
-		if f.uncounted.count > 0 {
-			flows = append(flows, f)
-			remainingCount += f.uncounted.count
+	for _, q := range queues {
+		for f := range q.backlog.iterateFlows() {
+			if f.uncounted.count > 0 {
+				flows = append(flows, f)
+				remainingCount += f.uncounted.count
+			}
 		}
 	}
-	stride := remainingCount/samplesPerReport + 1
+	stride := remainingCount/e.sampleCount + 1
 	for remainingCount > 0 && len(e.builder.heldBack) < targetFrameSize {
 		callCount := min(stride, remainingCount)
 		remainingCount -= callCount

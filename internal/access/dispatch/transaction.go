@@ -12,7 +12,7 @@ func (c *call) getOpcode() wire.Opcode { return wire.GetOpcode(c.encoded) }
 // isExemptFromBacklog reports whether c passes the backlog of its route. The first attempt of a cleanup does,
 // because the calls in the backlog may be waiting for the lock that it releases. So does a promoted merged request.
 func (c *call) isExemptFromBacklog() bool {
-	return !c.wasSent && c.getOpcode().IsCleanup() || c.merged != nil && c.merged.passesBacklog
+	return !c.wasSent && c.getOpcode().IsCleanup() || c.merged != nil && c.merged.passesBacklog || c.passesSlowStart()
 }
 
 // holdsLock reports whether a key stays locked until c has run.

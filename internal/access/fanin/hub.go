@@ -72,6 +72,8 @@ type Hub struct {
 
 	nodeLinger, gatewayLinger atomic.Int64
 	nodeFrames, gatewayFrames atomic.Uint64
+	// gatewayCount is that of the directory.
+	gatewayCount atomic.Int64
 	// isForwarding is set while this gateway uses aggregators, and offers to be one.
 	isForwarding atomic.Bool
 	// unsentBytes is this hub's part of Config.Budget.
@@ -139,6 +141,11 @@ func (p port) DialReplica(group keyspace.GroupID, address string, handler transp
 
 // IsLingering implements [dispatch.ReplicaDialer].
 func (p port) IsLingering() bool { return p.hub.nodeLinger.Load() > 0 }
+
+// CountSenders implements [dispatch.ReplicaDialer]. It assumes that all gateways have as many engines as this one.
+func (p port) CountSenders() int {
+	return max(int(p.hub.gatewayCount.Load()), 1) * p.hub.config.PortCount
+}
 
 // getDestinationID returns a name of fixed size that every gateway derives alike.
 func getDestinationID(group keyspace.GroupID, address string) uint64 {

@@ -79,6 +79,7 @@ type survey struct {
 func (h *Hub) adapt(directory Directory) {
 	ownAddress := directory.RelayAddress()
 	addresses := directory.ListGateways()
+	h.gatewayCount.Store(int64(len(addresses)))
 	if ownAddress == "" || len(addresses) > maxGatewayCount {
 		addresses = nil
 	}

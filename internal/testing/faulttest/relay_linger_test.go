@@ -24,6 +24,7 @@ func (d immediateDialer) DialReplica(_ keyspace.GroupID, address string, handler
 }
 
 func (immediateDialer) IsLingering() bool { return true }
+func (immediateDialer) CountSenders() int { return 1 }
 
 func TestOnlyAGatewayWithManyBusyClientsLingersLong(t *testing.T) {
 	t.Parallel()
@@ -52,7 +53,8 @@ func TestOnlyAGatewayWithManyBusyClientsLingersLong(t *testing.T) {
 		}
 		callback := func(_ uint64, _ *wire.Result, err error) { require.NoError(t, err) }
 		for range 3 { // The first periods measure the latency.
-			requestCount, replyCount = 0, 0
+			requestCount = 0
+			replyCount = 0
 			for range duration / time.Millisecond {
 				for _, user := range clients {
 					get := wire.Operation{Opcode: wire.OpGet, Key: []byte(formatKey(c.random.IntN(1_000_000)))}
