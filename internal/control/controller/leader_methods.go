@@ -15,7 +15,7 @@ func (c *Controller) registerLeaderMethods(server *rpc.Server) {
 	handleUnconfirmed(groups, api.FetchDirective, (*director).fetchDirective)
 
 	status := bindPart(c, server, func(l *leader) *statusService { return l.status })
-	handleDocument(status, api.GetStatus, (*statusService).getStatus)
+	handleConfirmed(status, api.GetStatus, (*statusService).serveStatus)
 	handleDocument(status, api.ExplainKey, (*statusService).explainKey)
 	handleDocument(status, api.ListHandoffs, (*statusService).listHandoffs)
 	handleQuery(status, api.GetChangeProgress, (*statusService).getChangeProgress)

@@ -125,7 +125,7 @@ func (c *Controller) updateMetrics() {
 		for _, route := range l.view.ListHandoffs() {
 			ages = append(ages, l.handoffs.getHandoffAge(route))
 		}
-		m.describeCluster(l.status.getStatus(nil), ages, len(l.registrar.listSpares(false)))
+		m.describeCluster(l.status.getStatus(), ages, len(l.registrar.listSpares(false)))
 	}
 }
 

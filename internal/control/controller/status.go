@@ -9,6 +9,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/consensus/clusterclock"
+	"github.com/hollowbrook/hollowbrook/internal/consensus/replication"
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
 	"github.com/hollowbrook/hollowbrook/internal/control/planning"
 	"github.com/hollowbrook/hollowbrook/internal/control/scheduler"
@@ -36,9 +37,47 @@ type statusService struct {
 	schedulerView planning.SchedulerView
 	problems      *placementProblems
 	clock         *clusterclock.Clock
+
+	// statusCalls are confirmed, and await the next status.
+	statusCalls []statusCall
 }
 
-func (s *statusService) getStatus(*pb.AdminQuery) documents.Status {
+type statusCall struct {
+	acceptsCompression bool
+	reply              func(*pb.AdminDocument, error)
+}
+
+// serveStatus answers all calls that are confirmed by then with one document. That of 200 groups takes milliseconds and
+// 200 KB, so a plain one for each of hundreds of callers would fill the executor and the link until their attempts time
+// out.
+func (s *statusService) serveStatus(query *pb.AdminQuery, reply func(*pb.AdminDocument, error)) {
+	s.statusCalls = append(s.statusCalls, statusCall{acceptsCompression: query.AcceptsCompression, reply: reply})
+	if len(s.statusCalls) == 1 {
+		s.executor.Submit(s.answerStatusCalls)
+	}
+}
+
+func (s *statusService) answerStatusCalls() {
+	calls := s.statusCalls
+	s.statusCalls = nil
+	var plain, compressed *pb.AdminDocument
+	err := replication.ErrNotLeader
+	if s.isLeading() {
+		plain, err = encodeDocument(s.getStatus())
+	}
+	for _, call := range calls {
+		if err != nil || !call.acceptsCompression {
+			call.reply(plain, err)
+			continue
+		}
+		if compressed == nil {
+			compressed = plain.Compress()
+		}
+		call.reply(compressed, nil)
+	}
+}
+
+func (s *statusService) getStatus() documents.Status {
 	s.director.reportCatalogGroup()
 	status := documents.Status{
 		ClusterID: fmt.Sprintf("%016x", s.view.ClusterID()),

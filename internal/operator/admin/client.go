@@ -96,7 +96,7 @@ func (c *Client) FollowCatalog(ctx context.Context) {
 
 // GetStatus returns the state of every group and node.
 func (c *Client) GetStatus(ctx context.Context) (documents.Status, error) {
-	return queryDocument[documents.Status](ctx, c, api.GetStatus, &pb.AdminQuery{})
+	return queryDocument[documents.Status](ctx, c, api.GetStatus, &pb.AdminQuery{AcceptsCompression: true})
 }
 
 // ListLoadSamples returns a page of the recent seconds that began after afterStartMs.
@@ -261,8 +261,12 @@ func queryDocument[Document any](
 ) (Document, error) {
 	var document Document
 	response, err := callCatalog(ctx, c, method, query)
+	if err != nil {
+		return document, err
+	}
+	encoded, err := response.Decompress()
 	if err == nil {
-		err = json.Unmarshal(response.Json, &document)
+		err = json.Unmarshal(encoded, &document)
 	}
 	return document, err
 }

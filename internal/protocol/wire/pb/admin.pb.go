@@ -23,10 +23,12 @@ const (
 
 // A document of package admin, encoded as JSON.
 type AdminDocument struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Json          []byte                 `protobuf:"bytes,1,opt,name=json,proto3" json:"json,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Json  []byte                 `protobuf:"bytes,1,opt,name=json,proto3" json:"json,omitempty"`
+	// Replaces json, compressed with DEFLATE, if that is large and the query accepts it.
+	CompressedJson []byte `protobuf:"bytes,2,opt,name=compressed_json,json=compressedJson,proto3" json:"compressed_json,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AdminDocument) Reset() {
@@ -66,14 +68,23 @@ func (x *AdminDocument) GetJson() []byte {
 	return nil
 }
 
+func (x *AdminDocument) GetCompressedJson() []byte {
+	if x != nil {
+		return x.CompressedJson
+	}
+	return nil
+}
+
 type AdminQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// ExplainKey: the key.
 	Key []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	// CheckSafeToStop: the nodes that would stop together.
-	Names         []string `protobuf:"bytes,3,rep,name=names,proto3" json:"names,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Names []string `protobuf:"bytes,3,rep,name=names,proto3" json:"names,omitempty"`
+	// GetStatus: the reply may have compressed_json. Earlier releases omit and ignore it.
+	AcceptsCompression bool `protobuf:"varint,4,opt,name=accepts_compression,json=acceptsCompression,proto3" json:"accepts_compression,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *AdminQuery) Reset() {
@@ -118,6 +129,13 @@ func (x *AdminQuery) GetNames() []string {
 		return x.Names
 	}
 	return nil
+}
+
+func (x *AdminQuery) GetAcceptsCompression() bool {
+	if x != nil {
+		return x.AcceptsCompression
+	}
+	return false
 }
 
 type ListRoutesRequest struct {
@@ -1570,13 +1588,15 @@ var File_admin_proto protoreflect.FileDescriptor
 const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"\vadmin.proto\x12\vhollowbrook\x1a\rcatalog.proto\x1a\n" +
-	"feed.proto\x1a\froutes.proto\"#\n" +
+	"feed.proto\x1a\froutes.proto\"L\n" +
 	"\rAdminDocument\x12\x12\n" +
-	"\x04json\x18\x01 \x01(\fR\x04json\":\n" +
+	"\x04json\x18\x01 \x01(\fR\x04json\x12'\n" +
+	"\x0fcompressed_json\x18\x02 \x01(\fR\x0ecompressedJson\"k\n" +
 	"\n" +
 	"AdminQuery\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05names\x18\x03 \x03(\tR\x05namesJ\x04\b\x02\x10\x03\"C\n" +
+	"\x05names\x18\x03 \x03(\tR\x05names\x12/\n" +
+	"\x13accepts_compression\x18\x04 \x01(\bR\x12acceptsCompressionJ\x04\b\x02\x10\x03\"C\n" +
 	"\x11ListRoutesRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\"Z\n" +
