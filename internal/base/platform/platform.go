@@ -24,6 +24,8 @@ type Platform interface {
 	CPUQuota() float64
 	// MachineCoreCount returns the number of cores that the machine's processes share, or 0 if it is unknown.
 	MachineCoreCount() int
+	// SampleCores measures the cores that the process may run on, which takes under a millisecond.
+	SampleCores() CoreSample
 	// Random returns a uniformly distributed value.
 	Random() uint64
 	// NewExecutor returns an executor that runs its tasks one at a time, in submission order.

@@ -134,6 +134,7 @@ func (l *leader) runRound() {
 		l.balancer.moveLeadersIntoZones()
 		l.balancer.balanceLeaders()
 		l.director.countHostLeaders()
+		l.director.updateFloodSampleFactor()
 		l.timeline.recordTotalLoad()
 	}
 	l.drainer.drainGroups()

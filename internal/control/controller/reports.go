@@ -48,6 +48,8 @@ type director struct {
 
 	// hostLeaderCounts holds the number of storage leaders on each host.
 	hostLeaderCounts map[string]uint32
+	// floodSampleFactor is [pb.GroupDirective.FloodSampleFactor].
+	floodSampleFactor uint32
 	// highestStamp is the highest that a group has reported in this term.
 	highestStamp uint64
 }
@@ -235,6 +237,10 @@ func (d *director) countHostLeaders() {
 	}
 }
 
+func (d *director) updateFloodSampleFactor() {
+	d.floodSampleFactor = uint32(scheduler.GetFloodSampleFactor(len(d.view.ListGroups())))
+}
+
 // newDirective returns the directive for a group that has applied the routes up to routeVersion.
 func (d *director) newDirective(record *pb.GroupRecord, routeVersion uint64) *pb.GroupDirective {
 	id := keyspace.GroupID(record.Id)
@@ -247,7 +253,7 @@ func (d *director) newDirective(record *pb.GroupRecord, routeVersion uint64) *pb
 		Members: d.listDesiredVoters(record), MembershipVersion: record.MembershipVersion,
 		Settings: d.view.Settings(), StepRouteVersion: update.StepVersion,
 		Incarnation: d.view.GetLatestIncarnation(), HighestStamp: d.highestStamp,
-		Lineage: d.view.GetLineage(routeVersion, update.Version),
+		Lineage: d.view.GetLineage(routeVersion, update.Version), FloodSampleFactor: d.floodSampleFactor,
 	}
 	if member := d.groups.findLeader(record); member != nil {
 		directive.HostLeaderCount = d.hostLeaderCounts[d.view.GetNode(member.Name).GetHost()]

@@ -21,6 +21,10 @@ type cutPlan struct {
 	// isTight is true if the route budget permits cuts around the heat. Otherwise the moved pieces reach the
 	// route's end, and take its cold keys with them.
 	isTight bool
+	// isWide is true if the plan is for load that the source may not see; see [reliefPlanner.assignWideQuotas].
+	isWide bool
+	// weights is what the cuts divide by quota: the divisible load, or in a wide plan less of that on hot keys.
+	weights distribution
 }
 
 // tightCutCount is the number of cuts that keep the cold keys on the source, in routes of their own.
@@ -63,12 +67,18 @@ func (p *reliefPlanner) cutRoutes(routes []routeLoad) {
 	var quotas []quota
 	if movable > 0 && p.source.load+extra > p.goal*p.capacity {
 		quotas = p.assignQuotas(movable, extra, min(limit, allowance))
+		if wider := p.assignWideQuotas(plans, movable, limit); len(wider) > len(quotas) {
+			p.spreadWidely(plans, wider, movable)
+			p.commitCuts(plans)
+			return
+		}
 	}
 	var movedShare float64
 	for _, next := range quotas {
 		movedShare += next.load / movable
 	}
 	for _, plan := range plans {
+		plan.weights = plan.divisible
 		quotas = p.spread(plan, quotas, min(movedShare, 1))
 	}
 	p.commitCuts(plans)
@@ -204,7 +214,7 @@ func (p *reliefPlanner) skipOrMoveRoute(route routeLoad, skipReason Reason) {
 // spread gives movedShare of the plan's divisible load to the first of quotas, and returns what remains of
 // them. In a tight plan the source keeps both ends of the heat, so the cold bytes beyond them never move.
 func (p *reliefPlanner) spread(plan *cutPlan, quotas []quota, movedShare float64) []quota {
-	total := plan.divisible.getTotal()
+	total := plan.weights.getTotal()
 	position := total * (1 - movedShare) / 2
 	end := total - position
 	if !plan.isTight {
@@ -217,9 +227,9 @@ func (p *reliefPlanner) spread(plan *cutPlan, quotas []quota, movedShare float64
 		next := &quotas[0]
 		load := min(next.load, end-position)
 		if start == nil {
-			start = plan.divisible.findCut(position)
+			start = plan.weights.findCut(position)
 		}
-		cut := plan.divisible.findCut(position + load)
+		cut := plan.weights.findCut(position + load)
 		span := keyspace.Span{Start: start, End: cut}.Intersect(plan.Span)
 		start = slices.MaxFunc([][]byte{start, cut}, bytes.Compare)
 		if !span.IsEmpty() {
@@ -236,6 +246,8 @@ func (p *reliefPlanner) spread(plan *cutPlan, quotas []quota, movedShare float64
 	case len(pieces) == 0:
 	case !plan.isTight:
 		pieces[len(pieces)-1].End = plan.End
+	case plan.isWide:
+		plan.weights.widenEnds(pieces, plan.Span)
 	case movedShare < 1-p.MinUtilization:
 		// Admission sheds by route, so cold neighbors must not share one with the heat that stays.
 		heat := plan.divisible.enclose(p.MinUtilization).Intersect(plan.Span)

@@ -101,6 +101,8 @@ type groupEvidence struct {
 	// observedSince starts the gapless history.
 	receivedAt, observedSince time.Duration
 	capacity, nominalCapacity float64
+	// coreSpeed is 0 if the leader does not report it.
+	coreSpeed float64
 	// congestedAt is when the group last had a backlog or refused a material share of its load.
 	congestedAt time.Duration
 	// Rounds have found that the group needs relief from overloadedSince to overloadedAt, without a long gap.
@@ -176,6 +178,7 @@ func (s *Scheduler) Observe(window *pb.LoadWindow, view View, now Clock) (planNo
 	group.receivedAt = now.Monotonic
 	group.capacity = window.Capacity
 	group.nominalCapacity = cmp.Or(window.NominalCapacity, window.Capacity)
+	group.coreSpeed = float64(window.CoreSpeed)
 	group.append(s.decodeWindow(group, window, view, now), 2*s.TrendLength)
 	group.forecast = s.computeForecast(group.windows)
 	if s.beginsTermOverloaded(group) { // A step within so short a history is noise, and would leave too few samples.
@@ -196,9 +199,10 @@ func (s *Scheduler) Observe(window *pb.LoadWindow, view View, now Clock) (planNo
 
 func (s *Scheduler) isAcceptable(window *pb.LoadWindow, now Clock) bool {
 	sum := window.GetOfferedLoad() + window.GetUnlistedLoad() + window.GetServedLoad() + window.GetCapacity() +
-		window.GetNominalCapacity() + window.GetGoodput()
+		window.GetNominalCapacity() + window.GetGoodput() + float64(window.GetCoreSpeed())
 	isFinite := !math.IsNaN(sum) && !math.IsInf(sum, 0)
-	if !isFinite || window.GetDurationNanos() <= 0 || window.Capacity <= 0 || window.NominalCapacity < 0 {
+	if !isFinite || window.GetDurationNanos() <= 0 || window.Capacity <= 0 || window.NominalCapacity < 0 ||
+		window.CoreSpeed < 0 {
 		return false
 	}
 	nonce := s.Nonce(now)

@@ -42,7 +42,9 @@ func (r *round) compareGroups(a, b *groupState, isHot bool) int {
 		if group.IsDegraded {
 			sum++
 		}
-		if !isHot { // A new route counts for something before its size is known.
+		if isHot { // A slower group has less capacity below the target utilization.
+			sum += r.TargetUtilization * group.lagBehindFast
+		} else { // A new route counts for something before its size is known.
 			sum += float64(group.expectedBytes)/float64(r.MaxRouteBytes) + r.MinUtilization*float64(group.RouteCount)
 		}
 		return sum

@@ -74,6 +74,8 @@ type groupState struct {
 	outgoingCount, incomingCount int
 	// pinWeight is the group's pinned routes, divided by the mean of all groups if that is above 1.
 	pinWeight float64
+	// These are the shares by which the leader's cores are slower than those of the fast groups and of the median one.
+	lagBehindFast, lagBehindMedian float64
 	// trigger is why the group needs relief, or "".
 	trigger Reason
 	// exceedsPlan is true if a recent relief has left the group far more load than it has planned.
@@ -162,6 +164,7 @@ func (s *Scheduler) startRound(view View, now Clock) *round {
 		r.states = append(r.states, state)
 		totalUtilization += state.getUtilization()
 	}
+	r.compareCoreSpeeds()
 	r.detectExceededPlans()
 	for _, state := range r.states {
 		if state.trigger != "" || state.forecast.level >= state.capacity {

@@ -12,7 +12,7 @@ const maxTargetCount = 128
 type target struct {
 	*groupState
 	// speed is the target's nominal capacity relative to the source's, and at most 1: the source's may be low
-	// because of operations that would be as expensive here.
+	// because of operations that would be as expensive here. It is lower still if the target's cores are slow.
 	speed float64
 	// hasSimilarLoad is true if the target's load may be as expensive as the source's.
 	hasSimilarLoad bool
@@ -41,7 +41,7 @@ func (p *reliefPlanner) selectTargets(movable float64, isRising bool) {
 		// source's capacity has shown that it is faster. The source's throughput may be that of a stall.
 		isFaster := state.forecast.throughput > (1+2*p.getTolerance())*p.source.capacity
 		next := target{
-			groupState: state, speed: min(1, state.nominalCapacity/p.source.nominalCapacity),
+			groupState: state, speed: min(1, state.nominalCapacity/p.source.nominalCapacity) * (1 - state.lagBehindMedian),
 			hasSimilarLoad: (sharesRise || !isRising) && !isFaster && p.isCongested(p.source),
 		}
 		if p.canReceiveLoad(next) && !p.isFilledByBurst(next, sharesRise) && p.isCertainlyEmptier(next) {

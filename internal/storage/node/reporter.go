@@ -87,6 +87,7 @@ func newReporter(r *replica, catalogAddresses []string) *reporter {
 		CapacityLimit:    float64(config.CapacityLimit),
 		MachineCoreCount: config.Platform.MachineCoreCount(), RequestTick: p.requestTick,
 		CPUQuota:         config.Platform.CPUQuota(),
+		SampleCores:      config.Platform.SampleCores,
 		CountStorageWork: func() (uint64, uint64) { return r.store.CountWork() },
 		MeasureDisk:      func() (uint64, float64) { return r.store.MeasureDisk() },
 		UsesNetworkLink:  !security.IsLoopbackAddress(config.AdvertiseAddress),
@@ -286,6 +287,7 @@ func (p *reporter) applyDirective(directive *pb.GroupDirective) {
 	}
 	r.feeds.ObserveClusterStamp(wire.Stamp(directive.GetHighestStamp()))
 	p.sampler.SetHostLeaderCount(int(directive.GetHostLeaderCount()))
+	p.sampler.SetFloodSampleFactor(int(directive.GetFloodSampleFactor()))
 	term := directive.GetSchedulerTerm()
 	nonce := directive.GetSchedulerNonce()
 	if term > p.fence.SchedulerTerm || term == p.fence.SchedulerTerm && nonce > p.fence.Nonce {

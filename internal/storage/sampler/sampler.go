@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
@@ -42,6 +43,8 @@ const (
 	samplesPerTick  = 2048
 	coldSampleShare = 1.0 / 8
 	maxSampleBytes  = 1 << 20
+	// maxFloodSampleCount bounds the samples of one window that SetFloodSampleFactor adds to.
+	maxFloodSampleCount = 1024
 
 	// maxWriteSurchargeScale keeps the cost of a few scripts from being extended to a flood of plain writes.
 	maxWriteSurchargeScale = 4
@@ -58,6 +61,8 @@ type Config struct {
 	CPUQuota float64
 	// CoreCapacity is the work per second that one core serves. The default is DefaultCoreCapacity.
 	CoreCapacity float64
+	// SampleCores, unless it is nil, measures the cores. Tick calls it once a second.
+	SampleCores func() platform.CoreSample
 	// UsesNetworkLink is false if the node is reachable on the loopback interface only.
 	UsesNetworkLink bool
 	// CapacityLimit is the node's artificial limit in cost units per second, or 0.
@@ -224,6 +229,8 @@ type Sampler struct {
 	lookupCount, writtenCount uint64
 	surge                     surgeDetector
 	capacity                  capacityEstimator
+	coreSpeed                 coreSpeedMeter
+	floodSampleFactor         float64
 	sizeCursor                []byte
 	// nextSizePassAt is 0 while the scheduler may lack the size of a route.
 	nextSizePassAt time.Duration
@@ -233,7 +240,7 @@ type Sampler struct {
 func New(config Config) *Sampler {
 	config.CoreCapacity = cmp.Or(config.CoreCapacity, DefaultCoreCapacity)
 	s := &Sampler{
-		config: config, changedRoutes: map[keyspace.RouteID]bool{},
+		config: config, changedRoutes: map[keyspace.RouteID]bool{}, floodSampleFactor: 1,
 		capacity: capacityEstimator{config: config, hostLeaderCount: 1},
 	}
 	s.randomState.Store(config.Seed)
@@ -278,6 +285,10 @@ func (s *Sampler) SetRoutes(routes keyspace.Table) {
 // SetHostLeaderCount sets the number of group leaders on this machine, which share its cores and its link.
 func (s *Sampler) SetHostLeaderCount(count int) { s.capacity.hostLeaderCount = float64(max(count, 1)) }
 
+// SetFloodSampleFactor multiplies the samples and quantiles of the windows in which the group falls behind in a surge.
+// On a large cluster, two of those must suffice for dozens of even pieces.
+func (s *Sampler) SetFloodSampleFactor(factor int) { s.floodSampleFactor = float64(max(factor, 1)) }
+
 // RequestCost returns the cost that, recorded since the last Tick, causes Config.RequestTick.
 func (s *Sampler) RequestCost() float64 { return s.surge.getRequestCost(s.Capacity()) }
 
@@ -295,6 +306,9 @@ func (s *Sampler) Tick(now time.Duration) *pb.LoadWindow {
 	s.window.add(interval)
 	s.capacity.observeTraffic(interval, senderCount, elapsed)
 	s.capacity.updateBounds(now)
+	if s.config.CapacityLimit == 0 {
+		s.coreSpeed.update(now, s.config.SampleCores)
+	}
 	capacity := s.Capacity()
 	// The load that a new route brings has had its decision, and short windows would delay its backlog.
 	s.surge.observe(now, elapsed, interval.offered+interval.surcharge, capacity, len(s.changedRoutes) > 0 && s.hasReported)
@@ -302,6 +316,10 @@ func (s *Sampler) Tick(now time.Duration) *pb.LoadWindow {
 	length := timing.ColdWindow
 	sampleShare := coldSampleShare
 	switch {
+	case s.surge.isActive && s.isFallingBehind(capacity):
+		length = SurgeWindow
+		expectedCount := samplesPerTick * interval.offered / (capacity * TickInterval.Seconds())
+		sampleShare = min(max(maxFloodSampleCount/expectedCount, 1), s.floodSampleFactor)
 	case s.surge.isActive:
 		length = SurgeWindow
 		sampleShare = 1

@@ -55,7 +55,7 @@ func (s *Sampler) closeWindow(now, length time.Duration) *pb.LoadWindow {
 		Sequence: s.sequence, Nonce: s.fence.Nonce, DurationNanos: int64(now - s.openedAt),
 		OfferedLoad: s.window.getOffered() / seconds, ServedLoad: s.window.getServed() / seconds,
 		ShedLoad: s.window.getShed() / seconds, Capacity: s.Capacity(), NominalCapacity: s.capacity.getNominal(),
-		Goodput: new(s.window.getGoodput() / seconds),
+		Goodput: new(s.window.getGoodput() / seconds), CoreSpeed: float32(s.coreSpeed.getSpeed()),
 	}
 	for index := range samples {
 		samples[index].weight *= s.window.getScale(samples[index].origin)
@@ -69,6 +69,10 @@ func (s *Sampler) closeWindow(now, length time.Duration) *pb.LoadWindow {
 		window.UnlistedLoad = window.OfferedLoad
 	}
 	totalWeight := sumWeights(samples)
+	maxQuantileCount := float64(quantileCount)
+	if length == SurgeWindow && s.isFallingBehind(window.Capacity) {
+		maxQuantileCount *= s.floodSampleFactor
+	}
 	window.OperationCost = measureOperationCost(samples)
 	isCongested := s.capacity.isCongested()
 	keySetCount := maxKeySetCount
@@ -96,7 +100,7 @@ func (s *Sampler) closeWindow(now, length time.Duration) *pb.LoadWindow {
 			if length == timing.ColdWindow && !isCongested {
 				share = 0
 			}
-			s.addQuantiles(listed.Detail, part, max(minQuantileCount, int(quantileCount*share)))
+			s.addQuantiles(listed.Detail, part, max(minQuantileCount, int(maxQuantileCount*share)))
 			listed.Detail.ScanOverlap = measureScanOverlap(part.route.Span, part.samples, scans)
 		}
 		window.Routes = append(window.Routes, listed)

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/control/scheduler"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/storage/sampler"
@@ -18,6 +20,9 @@ import (
 // batchesPerSample is the number of batches, each standing for several operations on one key, that
 // the sampler is given for each sample that it takes.
 const batchesPerSample = 1.5
+
+// probeTime is that of a group with a speed of 1.
+const probeTime = 10 * time.Microsecond
 
 // routeShare is the part of a stream that one route receives.
 type routeShare struct {
@@ -100,10 +105,19 @@ func (g *group) electLeader(at time.Duration) {
 		Group: g.id, Seed: g.random.Uint64(), CoreCapacity: g.EstimateFactor * capacity,
 		MeasureRoute:  func(span keyspace.Span) uint64 { return uint64(g.measureBytes(span)) },
 		FindMiddleKey: g.findMiddleKey,
+		SampleCores:   g.sampleCores,
 		MeasureDisk:   func() (uint64, float64) { return uint64(g.diskReadCount), g.DiskReadRate },
 	})
+	g.sampler.SetFloodSampleFactor(scheduler.GetFloodSampleFactor(g.GroupCount))
 	g.sampler.SetRoutes(g.routes)
 	g.sampler.SetFence(g.fence, g.now)
+}
+
+func (g *group) sampleCores() (sample platform.CoreSample) {
+	if g.MeasuresSpeeds {
+		sample.ProbeTime = time.Duration(float64(probeTime) / g.getSpeed())
+	}
+	return sample
 }
 
 func (g *group) isAvailable() bool { return g.now >= g.electedAt }
@@ -165,6 +179,7 @@ func (s *simulation) offerLoad() {
 				member.offer(received, drawPoisson(mean, member.random))
 			}
 		}
+		member.readArrivals()
 	}
 }
 
@@ -172,9 +187,27 @@ func (g *group) offer(received *flow, count int64) {
 	received.recorder.RecordStart(g.now, count)
 	g.recentCost += float64(count) * received.cost
 	g.arrivals = append(g.arrivals, unsampledLoad{received, count})
+}
+
+// readArrivals adds the arrivals of the current step to the unsampled load, as far as the leader can read them.
+func (g *group) readArrivals() {
 	if !g.isAvailable() {
 		return
 	}
+	readShare := 1.0
+	if g.IntakeFactor > 0 {
+		var cost float64
+		for _, load := range g.arrivals {
+			cost += float64(load.count) * load.flow.cost
+		}
+		readShare = min(1, g.IntakeFactor*g.getSpeed()*g.GroupCapacity*step.Seconds()/cost)
+	}
+	for _, load := range g.arrivals {
+		g.addUnsampled(load.flow, int64(readShare*float64(load.count)))
+	}
+}
+
+func (g *group) addUnsampled(received *flow, count int64) {
 	g.untickedCost += float64(count) * received.cost
 	for index := range g.unsampled {
 		if g.unsampled[index].flow == received {

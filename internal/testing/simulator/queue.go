@@ -44,10 +44,17 @@ type queueState struct {
 	isImporting bool
 }
 
-func (g *group) getStepCapacity() float64 {
-	speed := g.speed
+func (g *group) getSpeed() float64 {
 	if g.now < g.SpeedsFrom || g.SpeedsUntil > 0 && g.now >= g.SpeedsUntil {
-		speed = 1
+		return 1
+	}
+	return g.speed
+}
+
+func (g *group) getStepCapacity() float64 {
+	speed := g.getSpeed()
+	if g.isImporting {
+		speed *= 1 - g.ImportSlowdown
 	}
 	return peakFactor * speed * g.GroupCapacity * step.Seconds()
 }

@@ -67,6 +67,13 @@ type Config struct {
 	GroupSpeeds []float64
 	// The speeds apply from SpeedsFrom to SpeedsUntil, or to the end if that is 0.
 	SpeedsFrom, SpeedsUntil time.Duration
+	// MeasuresSpeeds makes the leaders measure GroupSpeeds as the speeds of their cores.
+	MeasuresSpeeds bool
+	// IntakeFactor, unless it is 0, is the most load that a leader can read, relative to its capacity. It does not see
+	// the rest, which waits in the clients and the network.
+	IntakeFactor float64
+	// ImportSlowdown is the share of its capacity that a group loses while it imports, in [0, 1).
+	ImportSlowdown float64
 	// DiskReadRate, unless it is 0, is the reads per second of each group's disk. Every key is then cold: each operation
 	// outside a transaction reads the disk once, unless it is an unconditional put.
 	DiskReadRate float64
@@ -99,6 +106,10 @@ func (c *Config) validate() error {
 		return fmt.Errorf("the client count %d is negative", c.ClientCount)
 	case !(c.DiskReadRate == 0 || c.DiskReadRate >= 1 && c.DiskReadRate <= MaxGroupCapacity):
 		return fmt.Errorf("the disk read rate %g is neither 0 nor in [1, %d]", c.DiskReadRate, MaxGroupCapacity)
+	case !(c.IntakeFactor >= 0):
+		return fmt.Errorf("the intake factor %g is negative", c.IntakeFactor)
+	case !(c.ImportSlowdown >= 0 && c.ImportSlowdown < 1):
+		return fmt.Errorf("the import slowdown %g is outside [0, 1)", c.ImportSlowdown)
 	case c.HandoffCost < 0:
 		return fmt.Errorf("the handoff cost %s is negative", c.HandoffCost)
 	case slices.ContainsFunc(c.GroupSpeeds, func(speed float64) bool { return !(speed > 0) }):

@@ -129,6 +129,9 @@ func (*Process) CPUQuota() float64 { return math.Inf(1) }
 // MachineCoreCount implements [platform.Platform].
 func (*Process) MachineCoreCount() int { return 0 }
 
+// SampleCores implements [platform.Platform].
+func (*Process) SampleCores() platform.CoreSample { return platform.CoreSample{} }
+
 // Random implements [platform.Platform].
 func (p *Process) Random() uint64 { return p.world.random.Uint64() }
 

@@ -1115,6 +1115,9 @@ type GroupDirective struct {
 	Settings *ClusterSettings `protobuf:"bytes,30,opt,name=settings,proto3" json:"settings,omitempty"`
 	// The number of storage leaders on the host of the group's leader, or 0 if it is unknown.
 	HostLeaderCount uint32 `protobuf:"varint,80,opt,name=host_leader_count,json=hostLeaderCount,proto3" json:"host_leader_count,omitempty"`
+	// How many times its usual samples the leader takes while it falls behind in a surge. 0 counts as 1. Earlier releases
+	// omit and ignore it.
+	FloodSampleFactor uint32 `protobuf:"varint,81,opt,name=flood_sample_factor,json=floodSampleFactor,proto3" json:"flood_sample_factor,omitempty"`
 	// From cluster version 3. If not zero, routes is one step of a divided update, and brings the group only to this
 	// version. The reply to the report of that version has the next step.
 	StepRouteVersion uint64 `protobuf:"varint,41,opt,name=step_route_version,json=stepRouteVersion,proto3" json:"step_route_version,omitempty"`
@@ -1273,6 +1276,13 @@ func (x *GroupDirective) GetSettings() *ClusterSettings {
 func (x *GroupDirective) GetHostLeaderCount() uint32 {
 	if x != nil {
 		return x.HostLeaderCount
+	}
+	return 0
+}
+
+func (x *GroupDirective) GetFloodSampleFactor() uint32 {
+	if x != nil {
+		return x.FloodSampleFactor
 	}
 	return 0
 }
@@ -1942,7 +1952,7 @@ const file_control_proto_rawDesc = "" +
 	"lagEntries\x12\x18\n" +
 	"\astalled\x18\x06 \x01(\bR\astalled\x12\x12\n" +
 	"\x04name\x18\a \x01(\tR\x04name\x12\x18\n" +
-	"\aaddress\x18\b \x01(\tR\aaddress\"\x95\a\n" +
+	"\aaddress\x18\b \x01(\tR\aaddress\"\xc5\a\n" +
 	"\x0eGroupDirective\x12#\n" +
 	"\rhighest_stamp\x18Z \x01(\x04R\fhighestStamp\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12%\n" +
@@ -1962,7 +1972,8 @@ const file_control_proto_rawDesc = "" +
 	"group_term\x18\r \x01(\x04R\tgroupTerm\x124\n" +
 	"\x16catalog_leader_address\x18\x0e \x01(\tR\x14catalogLeaderAddress\x128\n" +
 	"\bsettings\x18\x1e \x01(\v2\x1c.hollowbrook.ClusterSettingsR\bsettings\x12*\n" +
-	"\x11host_leader_count\x18P \x01(\rR\x0fhostLeaderCount\x12,\n" +
+	"\x11host_leader_count\x18P \x01(\rR\x0fhostLeaderCount\x12.\n" +
+	"\x13flood_sample_factor\x18Q \x01(\rR\x11floodSampleFactor\x12,\n" +
 	"\x12step_route_version\x18) \x01(\x04R\x10stepRouteVersion\x12 \n" +
 	"\vincarnation\x18* \x01(\x04R\vincarnation\x12.\n" +
 	"\alineage\x18+ \x01(\v2\x14.hollowbrook.LineageR\alineage\x12!\n" +

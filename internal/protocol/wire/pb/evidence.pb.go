@@ -58,6 +58,10 @@ type LoadWindow struct {
 	// The mean cost of an operation, weighted by cost. It gives the counting error of the loads. It is rounded, and
 	// omitted if it is at most 1. Earlier releases omit and ignore it.
 	OperationCost uint32 `protobuf:"varint,20,opt,name=operation_cost,json=operationCost,proto3" json:"operation_cost,omitempty"`
+	// The speed of the leader's cores, less what a hypervisor takes of them. Only the ratio of two groups' values has a
+	// meaning. It is omitted if it is unknown, or if an artificial limit sets the capacity. Earlier releases omit and
+	// ignore it.
+	CoreSpeed     float32 `protobuf:"fixed32,21,opt,name=core_speed,json=coreSpeed,proto3" json:"core_speed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -214,6 +218,13 @@ func (x *LoadWindow) GetPrepares() []*KeySet {
 func (x *LoadWindow) GetOperationCost() uint32 {
 	if x != nil {
 		return x.OperationCost
+	}
+	return 0
+}
+
+func (x *LoadWindow) GetCoreSpeed() float32 {
+	if x != nil {
+		return x.CoreSpeed
 	}
 	return 0
 }
@@ -630,7 +641,7 @@ var File_evidence_proto protoreflect.FileDescriptor
 
 const file_evidence_proto_rawDesc = "" +
 	"\n" +
-	"\x0eevidence.proto\x12\vhollowbrook\x1a\froutes.proto\"\xab\x05\n" +
+	"\x0eevidence.proto\x12\vhollowbrook\x1a\froutes.proto\"\xca\x05\n" +
 	"\n" +
 	"LoadWindow\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12%\n" +
@@ -652,7 +663,9 @@ const file_evidence_proto_rawDesc = "" +
 	"\bkey_sets\x18\x11 \x03(\v2\x13.hollowbrook.KeySetR\akeySets\x12\x1d\n" +
 	"\agoodput\x18\x12 \x01(\x01H\x00R\agoodput\x88\x01\x01\x12/\n" +
 	"\bprepares\x18\x13 \x03(\v2\x13.hollowbrook.KeySetR\bprepares\x12%\n" +
-	"\x0eoperation_cost\x18\x14 \x01(\rR\roperationCostB\n" +
+	"\x0eoperation_cost\x18\x14 \x01(\rR\roperationCost\x12\x1d\n" +
+	"\n" +
+	"core_speed\x18\x15 \x01(\x02R\tcoreSpeedB\n" +
 	"\n" +
 	"\b_goodputJ\x04\b\n" +
 	"\x10\vJ\x04\b\v\x10\f\"\xae\x01\n" +

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package platform
+
+func readAffinity() func(core int) bool { return func(int) bool { return true } }
