@@ -238,8 +238,18 @@ func (g *group) getCheckTime(now time.Duration) time.Duration {
 	}
 }
 
+// isResponsive reports whether checkLeader can skip g, whose connection it shares with other engines.
+func (g *group) isResponsive(now time.Duration) bool {
+	oldest := g.inFlight.first
+	isResendDistant := oldest == nil || now-oldest.sendTime < timing.ResendDelay-timing.MaxProbeDelay
+	return g.leader != nil && g.refusingSince == 0 && isResendDistant && !g.leader.isUnresponsive(now, g.getProbeDelay()/2)
+}
+
 // checkLeader reacts to missing responses.
 func (e *Engine) checkLeader(g *group) {
+	if g.isResponsive(e.now) {
+		return
+	}
 	leader := g.leader
 	if leader != nil && leader.progress.HasAdvanced(leader.conn) {
 		leader.awaitedSince = e.now

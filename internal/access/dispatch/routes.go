@@ -31,6 +31,8 @@ type cachedRoute struct {
 type routeCache struct {
 	// Invariant: disjoint, not empty, in key order. There may be gaps.
 	routes []*cachedRoute
+	// servingGroups has that of each of routes. A scan of it reads no route.
+	servingGroups []keyspace.GroupID
 	// index has the starts of indexedRoutes, or is nil. Those are routes as of the last buildIndex, so a change
 	// slows only the searches of its own keys, until slowFindCount pays for a new index.
 	index         *keyIndex
@@ -40,8 +42,13 @@ type routeCache struct {
 	slowFindCount int
 }
 
-// routesPerSlowFind is about the number of routes that are indexed in the time of one search without an index.
-const routesPerSlowFind = 8
+const (
+	// routesPerSlowFind is about the number of routes that are indexed in the time of one search without an index.
+	routesPerSlowFind = 8
+	// While the index covers most routes, the slow searches are mostly those of a hot route's new pieces. They miss no CPU
+	// cache, so hotFindsPerRoute of them take the time of indexing one route.
+	hotFindsPerRoute = 4
+)
 
 // search returns the index of the first route that ends after key.
 func (r *routeCache) search(key []byte) int {
@@ -75,13 +82,20 @@ func (r *routeCache) confirmCandidate(candidate *cachedRoute, key []byte) *cache
 
 func (r *routeCache) findWithoutIndex(key []byte) *cachedRoute {
 	r.slowFindCount++
-	if r.isIndexStale && r.slowFindCount*routesPerSlowFind > len(r.routes) {
+	if r.isIndexStale && r.isIndexDue() {
 		r.buildIndex()
 	}
 	if index := r.search(key); index < len(r.routes) && bytes.Compare(r.routes[index].Start, key) <= 0 {
 		return r.routes[index]
 	}
 	return nil
+}
+
+func (r *routeCache) isIndexDue() bool {
+	if 2*len(r.indexedRoutes) > len(r.routes) {
+		return r.slowFindCount >= hotFindsPerRoute*len(r.routes)
+	}
+	return r.slowFindCount*routesPerSlowFind > len(r.routes)
 }
 
 func (r *routeCache) buildIndex() {
@@ -118,6 +132,7 @@ func (r *routeCache) merge(route keyspace.Route) (replaced []*cachedRoute) {
 		}
 	}
 	var merged []*cachedRoute
+	var servingGroups []keyspace.GroupID
 	for piece := range keyspace.NewTable(slices.Concat(older, []keyspace.Route{route}, current)...).All() {
 		cached := kept[string(piece.Start)]
 		if cached == nil {
@@ -125,8 +140,10 @@ func (r *routeCache) merge(route keyspace.Route) (replaced []*cachedRoute) {
 			cached.inheritInFlightLimit(replaced)
 		}
 		merged = append(merged, cached)
+		servingGroups = append(servingGroups, cached.ServingGroup())
 	}
 	r.routes = slices.Replace(r.routes, first, end, merged...)
+	r.servingGroups = slices.Replace(r.servingGroups, first, end, servingGroups...)
 	r.isIndexStale = true
 	for _, cached := range replaced {
 		cached.isReplaced = true

@@ -34,11 +34,29 @@ func TestChangedRouteDoesNotSlowTheSearchOfOthers(t *testing.T) {
 	require.Zero(t, cache.slowFindCount)
 	require.Same(t, firstIndex, cache.index)
 
-	for range routeCount {
+	for range hotFindsPerRoute * routeCount {
+		require.Same(t, firstIndex, cache.index)
 		require.EqualValues(t, 2, findGroup(0))
 	}
 	require.NotSame(t, firstIndex, cache.index, "the searches of the changed route have paid for a new index")
 	require.Zero(t, cache.slowFindCount)
+}
+
+func TestServingGroupsFollowTheRoutes(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	var cache routeCache
+	for range 500 {
+		start := random.IntN(100)
+		end := start + 1 + random.IntN(10)
+		generation := keyspace.Generation(1 + random.IntN(1000))
+		route := newRoute(formatRouteKey(start), formatRouteKey(end), generation, keyspace.GroupID(1+random.IntN(5)))
+		route.SourceGroup = keyspace.GroupID(random.IntN(2) * 6)
+		cache.merge(route)
+		require.Len(t, cache.servingGroups, len(cache.routes))
+		for index, cached := range cache.routes {
+			require.Equal(t, cached.ServingGroup(), cache.servingGroups[index])
+		}
+	}
 }
 
 // BenchmarkFullRouteCache measures the memory of a cache that holds every route, and the time to fill and index it. The

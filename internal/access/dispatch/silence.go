@@ -16,7 +16,10 @@ import (
 // silent groups are listed at most once in that time.
 const minSilence = 100 * time.Millisecond
 
-const silenceProbeTimeout = 2 * time.Second
+const (
+	silenceProbeTimeout = 2 * time.Second
+	silenceFilterSize   = 1 << 10
+)
 
 // groupSilence is the part of a [group] that shows whether it answers.
 type groupSilence struct {
@@ -130,10 +133,25 @@ func (e *Engine) checkSilence(g *group) {
 		return
 	}
 	e.silence.nextListTime = e.now + minSilence
+	e.listSilentSpans()
+}
+
+// listSilentSpans reads only the routes of silent groups. In a large cluster, some group is nearly always silent.
+func (e *Engine) listSilentSpans() {
+	var mayBeSilent [silenceFilterSize]bool
+	for _, g := range e.groupList {
+		if g.silence.startTime.Load() != 0 {
+			mayBeSilent[g.id%silenceFilterSize] = true
+		}
+	}
 	var spans []silentSpan
 	var answeringKey *[]byte
-	for _, route := range e.routes.routes {
-		if owner := e.groups[route.ServingGroup()]; owner != nil && owner.silence.startTime.Load() != 0 {
+	for index, id := range e.routes.servingGroups {
+		if !mayBeSilent[id%silenceFilterSize] && answeringKey != nil {
+			continue
+		}
+		route := e.routes.routes[index]
+		if owner := e.groups[id]; owner != nil && owner.silence.startTime.Load() != 0 {
 			route.group = owner // For forgetReplacedRoutes.
 			spans = append(spans, silentSpan{route.Span, &owner.silence})
 		} else if answeringKey == nil {

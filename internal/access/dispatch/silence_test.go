@@ -31,6 +31,18 @@ func TestSilenceIsConfirmedOnlyWhileTheGroupAnswersNothing(t *testing.T) {
 	require.False(t, c.MayBeSilent(key))
 }
 
+func TestListOfSilentSpansReadsNoRouteOfAnAnsweringGroup(t *testing.T) {
+	f := newFakeCluster(t, 1, newRoute("m", "x", 2, 2))
+	c := f.newConnectedClient()
+	require.NoError(t, c.runIncrement("a").err)
+	require.NoError(t, c.runIncrement("z").err)
+	c.groups[2].silence.startTime.Store(1)
+	c.routes.routes[2] = nil
+	c.listSilentSpans()
+	require.True(t, c.MayBeSilent([]byte("warm")))
+	require.False(t, c.MayBeSilent([]byte("z")))
+}
+
 func TestSilenceEndsForKeysThatHaveMoved(t *testing.T) {
 	f := newFakeCluster(t, 1, newRoute("m", "x", 2, 2))
 	c := f.newConnectedClient()
