@@ -40,6 +40,7 @@ type generator struct {
 	// tasks holds the unfinished operations; a callback's token is an index into it.
 	tasks          []task
 	freeTasks      []uint64
+	watermark      watermarkTracker
 	operation      wire.Operation
 	key            []byte
 	value          []byte
@@ -72,6 +73,8 @@ type task struct {
 	stream      *streamState // Nil while the task is free.
 	engine      dispatch.Submitter
 	scheduledAt time.Duration
+	// periodNumber is that of generator.watermark.
+	periodNumber int
 	scenario.Draw
 	// isWriting is set in the second call of a compare-and-swap.
 	isWriting bool
@@ -182,6 +185,7 @@ func (g *generator) startTask(stream *streamState, now time.Duration) {
 	t := &g.tasks[token]
 	t.stream = stream
 	t.scheduledAt = scheduledAt
+	t.periodNumber = g.watermark.addTask(now)
 	t.isWriting = false
 	clientIndex := 0
 	if count := len(g.thread.engines); count > 1 {
@@ -246,19 +250,15 @@ func (g *generator) finishTask(token uint64, now time.Duration, outcome result.O
 		}
 		g.lastWrite = now
 	}
+	g.watermark.removeTask(t.periodNumber)
 	t.stream = nil
 	g.freeTasks = append(g.freeTasks, token)
 }
 
 // flush publishes what the generator has recorded. Every arrival before started has been counted.
 func (g *generator) flush(started time.Duration) {
+	watermark := g.watermark.endPeriod(g.run.getElapsed())
 	if g.history != nil {
-		watermark := g.run.getElapsed()
-		for index := range g.tasks {
-			if t := &g.tasks[index]; t.stream != nil {
-				watermark = min(watermark, t.event.Call)
-			}
-		}
 		g.history.flush(watermark)
 	}
 	totals := &g.run.totals
