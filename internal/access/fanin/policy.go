@@ -1,9 +1,11 @@
 package fanin
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
 )
 
@@ -192,34 +194,44 @@ func (h *Hub) shouldForward(observed *survey, gatewayCount int) bool {
 	return gatewayCount > 1 && isNetworkSlow && isBusy && hasManyNodes
 }
 
-// assignAggregators sets the path of each destination. Gateways that have the same addresses and avoid the same
-// aggregators select the same aggregator for a group. It needs the mutex.
+// assignAggregators sets the path of each destination. It needs the mutex.
 func (h *Hub) assignAggregators(ownAddress string, addresses []string, now time.Duration) {
-	// In both lists, nil stands for this gateway.
+	// nil stands for this gateway.
 	aggregators := make([]*gatewayLink, len(addresses))
 	isUsable := make([]bool, len(addresses))
-	var usableAggregators []*gatewayLink
 	for index, address := range addresses {
 		link := h.findGateway(address)
 		aggregators[index] = link
 		isUsable[index] = address == ownAddress || link != nil && link.canAggregate(now)
-		if isUsable[index] {
-			usableAggregators = append(usableAggregators, link)
-		}
 	}
+	hasUsable := slices.Contains(isUsable, true)
 	h.policy.forwardedCount = 0
 	for _, d := range h.destinationList {
 		var aggregator *gatewayLink
-		if group := int(d.group); h.isForwarding.Load() && len(usableAggregators) > 0 {
-			aggregator = aggregators[group%len(aggregators)]
-			if !isUsable[group%len(aggregators)] {
-				aggregator = usableAggregators[(group+group/len(aggregators))%len(usableAggregators)]
-			}
+		if h.isForwarding.Load() && hasUsable {
+			aggregator = aggregators[selectAggregator(d.group, isUsable)]
 		}
 		if d.setAggregator(aggregator, now) {
 			h.policy.forwardedCount++
 		}
 	}
+}
+
+// selectAggregator returns an index at which isUsable is set. Each gateway avoids other aggregators, so the substitute
+// for one comes from rendezvous hashing: two gateways select the same one unless they disagree about that very one.
+func selectAggregator(group keyspace.GroupID, isUsable []bool) int {
+	selected := int(group) % len(isUsable)
+	if isUsable[selected] {
+		return selected
+	}
+	var maxScore uint64
+	for index := range isUsable {
+		if score := rand.NewPCG(uint64(group), uint64(index)).Uint64(); isUsable[index] && score >= maxScore {
+			selected = index
+			maxScore = score
+		}
+	}
+	return selected
 }
 
 // canAggregate is false for a gateway of a protocol version below 5, which cannot decode each request. It needs
