@@ -188,6 +188,28 @@ func TestSweepDoesNotRecheckOperationsThatWaitForAFetch(t *testing.T) {
 	require.Len(t, target.fetches, 1)
 }
 
+func TestPostponedFetchShedsNothingAndEndsWithTheImportOfItsKey(t *testing.T) {
+	source, target := startImport(t)
+	c := target.connect("client", transport.RoleWrite)
+	c.send(2, newGet("a"))
+	target.serve()
+	target.fetches[0].Postpone()
+	target.world.RunFor(maxFetchDelay + settleTime)
+	c.send(2, newGet("z"))
+	target.serve()
+	target.fetches[1].Postpone()
+	require.Empty(t, c.results)
+
+	chunk, err := source.store.Export(2, keyspace.Span{End: []byte("m")}, nil, 1<<20)
+	require.NoError(t, err)
+	imported := &pb.ImportCommand{Generation: 2, Interval: pb.NewSpan(chunk.Covered), Data: chunk.Data}
+	target.applyOwnership(&pb.OwnershipCommand{Step: &pb.OwnershipCommand_Import{Import: imported}})
+	target.serve()
+	require.Equal(t, "old", string(c.results[1].Value))
+	require.Len(t, c.results, 1)
+	require.Len(t, target.fetches, 2)
+}
+
 func TestHoldingEnds(t *testing.T) {
 	for name, test := range map[string]struct {
 		event    func(*leader)

@@ -36,12 +36,16 @@ type handoffWait struct {
 	chainCount int
 	// fetch is set for other operations in such a span.
 	fetch *fetch
+	// isKeyMissing is set if key was not imported. A transaction may wait for its other keys alone.
+	isKeyMissing bool
 }
 
 // fetch is one call of Config.Fetch. Server.mutex guards it.
 type fetch struct {
 	startTime time.Duration
 	isDone    bool
+	// isPostponed is set by [handoff.FetchRequest.Postpone].
+	isPostponed bool
 	// generation is the argument of [handoff.FetchRequest.Done].
 	generation keyspace.Generation
 }
@@ -62,9 +66,13 @@ func (w *handoffWait) getCompletedFetch() *fetch {
 }
 
 // hasHandoffAdvanced reports whether another dispatch of a batch is useful. One with a fetch waits for it
-// until the import ends, because each chunk of the sweep changes the state and releases few operations.
+// until the import ends, because each chunk of the sweep changes the state and releases few operations. If the fetch is
+// postponed, it waits for the import of its first key.
 func (s *Server) hasHandoffAdvanced(wait *handoffWait, state *ownership.State) bool {
 	if wait.getCompletedFetch() != nil {
+		return true
+	}
+	if wait.fetch != nil && wait.fetch.isPostponed && wait.isKeyMissing && state.Find(wait.key).CanServe(wait.key) {
 		return true
 	}
 	if wait.state == state {
@@ -147,7 +155,7 @@ func (s *Server) getMaxFetchDelay() time.Duration {
 
 // recordPendingFetch adds the fetch of wait, if it has an unfinished one, to oldestFetchTimes.
 func (q *parkedQueue) recordPendingFetch(wait *handoffWait) {
-	if wait.fetch == nil || wait.fetch.isDone {
+	if wait.fetch == nil || wait.fetch.isDone || wait.fetch.isPostponed {
 		return
 	}
 	if startTime, found := q.oldestFetchTimes[wait.route]; !found || wait.fetch.startTime < startTime {
@@ -178,7 +186,7 @@ func (d *dispatcher) parkMovingChain(chain *operationChain, span *ownership.Span
 	batch := s.parkBatch(waitsForHandoff, &d.context.origin, chain.encoded)
 	batch.handoff = handoffWait{
 		key: bytes.Clone(first.Key), generation: first.Generation, state: d.state, phase: span.Phase, isScan: isScan,
-		spanGeneration: span.Generation, route: span.ID, chainCount: 1,
+		spanGeneration: span.Generation, route: span.ID, chainCount: 1, isKeyMissing: !span.CanServe(first.Key),
 	}
 	if !isScan {
 		d.closeImportBatch()
@@ -215,6 +223,11 @@ func (d *dispatcher) closeImportBatch() {
 			started.isDone = true
 			started.generation = generation
 			s.queueHandoffCheck()
+		},
+		Postpone: func() {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			started.isPostponed = true
 		},
 	})
 }

@@ -62,8 +62,8 @@ func (s *Service) handleExport(request *pb.ExportRequest, reply func(*pb.ImportC
 		s.fetchPool.Submit(func() {
 			e.finish(s.config.Replica.ExportTransactions(route.Generation, e.interval, request.GetCursor(), e.maxBytes))
 		})
-	case request.GetIsResults():
-		s.exportPool.Submit(func() {
+	case request.GetIsResults(): // A Release may wait for them, so they do not queue behind the chunks of all targets.
+		s.fetchPool.Submit(func() {
 			e.finish(s.config.Replica.ExportResults(route.Generation, e.interval, request.GetCursor(), e.maxBytes))
 		})
 	default:
@@ -129,13 +129,18 @@ func (e *export) callOrigin(keys []byte, merge func(*pb.ImportCommand)) {
 		client = s.priorityClient
 	}
 	source := s.getSource(origin.SourceGroup, s.config.Replica.Ownership().GetAddresses(origin.SourceGroup))
-	source.export(client, e.spanState.ID, request, func(command *pb.ImportCommand, err error) {
+	handleAnswer := func(command *pb.ImportCommand, err error) {
 		if err != nil {
 			e.finish(Chunk{}, err)
 			return
 		}
 		pool.Submit(func() { merge(command) })
-	})
+	}
+	if len(keys) == 0 && e.maxBytes >= firstSpanChunkBytes {
+		source.exportFromAnyReplica(client, request, handleAnswer)
+	} else {
+		source.export(client, e.spanState.ID, request, handleAnswer)
+	}
 }
 
 func (e *export) finishFetch(fetched FetchResult, err error) {

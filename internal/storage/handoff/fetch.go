@@ -31,6 +31,9 @@ type FetchRequest struct {
 	// it may never run. Unless generation is 0, every record that the operations depend on and that the
 	// source of the handoff at generation has is in the applied state.
 	Done func(generation keyspace.Generation)
+	// Postpone, unless it is nil, runs on that executor if the operations wait for the import of their whole span instead.
+	// They are then worth another attempt once their keys are imported, and their wait shows no overload of the target.
+	Postpone func()
 
 	arrivalTime time.Duration
 }
@@ -39,7 +42,8 @@ type FetchRequest struct {
 type fetchState struct {
 	// fetchRequests is oldest first. Only the data path's queue and timing.FetchTimeout bound it.
 	fetchRequests []FetchRequest
-	fetchCount    int
+	// fetchCount is the fetches between request and commit, which are for fetchedOperationCount operations.
+	fetchCount, fetchedOperationCount int
 }
 
 // Fetch imports the records of request ahead of the sweep. It retains the request's slices.
@@ -63,7 +67,8 @@ func (t *transfer) dropExpiredFetches() {
 
 func (t *transfer) startFetches(source *source) {
 	t.dropExpiredFetches()
-	for len(t.fetchRequests) > 0 && t.fetchCount < maxFullFetchCount && t.budgets.fetches.hasCapacity() {
+	isSuspended := t.updateSpanFetch(source)
+	for !isSuspended && len(t.fetchRequests) > 0 && t.fetchCount < maxFullFetchCount && t.budgets.fetches.hasCapacity() {
 		requestCount := 0
 		operationCount := 0
 		for ; requestCount < len(t.fetchRequests) && operationCount < fullFetchOperationCount; requestCount++ {
@@ -72,23 +77,44 @@ func (t *transfer) startFetches(source *source) {
 		if operationCount < fullFetchOperationCount && t.fetchCount >= maxFetchCount {
 			return
 		}
-		requests := slices.Clone(t.fetchRequests[:requestCount])
-		t.fetchRequests = slices.Delete(t.fetchRequests, 0, requestCount)
-		t.fetchRecords(source, requests)
+		keys := t.listMissingKeys(t.fetchRequests[:requestCount])
+		if isSuspended = len(keys) > 0 && t.updateSpanFetch(source); !isSuspended {
+			requests := slices.Clone(t.fetchRequests[:requestCount])
+			t.fetchRequests = slices.Delete(t.fetchRequests, 0, requestCount)
+			t.fetchRecords(source, requests, keys)
+		}
+	}
+	if isSuspended && t.isFetchingSpan() {
+		t.postponeFetches()
 	}
 }
 
-func (t *transfer) fetchRecords(source *source, requests []FetchRequest) {
+// listMissingKeys also sets keysPerOperation.
+func (t *transfer) listMissingKeys(requests []FetchRequest) (encodedKeys []byte) {
 	operations := make([][]byte, len(requests))
 	for index := range requests {
 		operations[index] = requests[index].Operations
 	}
-	keys := t.service.config.Replica.ListMissingKeys(operations...)
+	replica := t.service.config.Replica
+	encodedKeys = replica.ListMissingKeys(operations...)
+	t.keysPerOperation = float64(replica.CountDataKeys(encodedKeys)) / float64(max(countOperations(requests), 1))
+	return encodedKeys
+}
+
+func countOperations(requests []FetchRequest) (operationCount int) {
+	for index := range requests {
+		operationCount += requests[index].OperationCount
+	}
+	return operationCount
+}
+
+func (t *transfer) fetchRecords(source *source, requests []FetchRequest, keys []byte) {
 	if len(keys) == 0 {
 		completeFetchRequests(requests, t.route.Generation)
 		return
 	}
 	t.fetchCount++
+	t.fetchedOperationCount += countOperations(requests)
 	t.budgets.fetches.callCount++
 	message := t.newExportRequest(t.route.Span, maxFetchBytes)
 	message.Keys = keys
@@ -107,6 +133,7 @@ func (t *transfer) fetchRecords(source *source, requests []FetchRequest) {
 
 func (t *transfer) endFetch(requests []FetchRequest, isTruncated bool, err error) {
 	t.fetchCount--
+	t.fetchedOperationCount -= countOperations(requests)
 	switch {
 	case err != nil:
 		t.fetchRequests = slices.Insert(t.fetchRequests, 0, requests...)

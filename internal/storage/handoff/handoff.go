@@ -63,6 +63,8 @@ type Replica interface {
 	// ListMissingKeys returns the keys of the records that the encoded operations depend on and that
 	// the replica may lack, or nothing.
 	ListMissingKeys(operations ...[]byte) (encodedKeys []byte)
+	// CountDataKeys returns how many keys in a result of ListMissingKeys are not those of idempotency records.
+	CountDataKeys(encodedKeys []byte) int
 	// Fetch is like Export for a result of ListMissingKeys.
 	Fetch(generation keyspace.Generation, span keyspace.Span, encodedKeys []byte, maxBytes int) (FetchResult, error)
 	// MergeFetches combines the data of a result of Fetch with that of the fetch of its OriginKeys.

@@ -47,6 +47,11 @@ type fakeGroup struct {
 	releaseCount      int
 	// fetchCounts holds the fetches that each replica has served.
 	fetchCounts [3]int
+	// chunkCounts holds their exports of records, and resultSizes the limit of each export of results.
+	chunkCounts [3]int
+	resultSizes []int
+	// lacksResults makes each acquired span need an import of results.
+	lacksResults bool
 	// diskBytes is the writable disk space without any record.
 	diskBytes int64
 	// recordSize is that of an exported value, and releaseRecord is the answer to each Release.
@@ -125,6 +130,10 @@ func (r fakeReplica) Propose(command *pb.OwnershipCommand, done func([]byte, err
 			r.releaseCount++
 			done(r.releaseRecord, nil)
 			return
+		case ownership.ActionAcquire:
+			if r.lacksResults {
+				r.state = r.state.WithMissingResults(effect.Span)
+			}
 		case ownership.ActionImportTransactions:
 			if effect.Data[0] == 0 {
 				r.transactionParts = nil
@@ -154,6 +163,7 @@ func (g *fakeGroup) importRecords(effect ownership.Effect) {
 func (r fakeReplica) Export(
 	_ keyspace.Generation, interval keyspace.Span, cursor []byte, maxBytes int,
 ) (handoff.Chunk, error) {
+	r.chunkCounts[r.index]++
 	chunk := handoff.Chunk{Covered: interval}
 	for _, key := range slices.Sorted(maps.Keys(r.parts)) {
 		if !interval.Contains([]byte(key)) {
@@ -172,7 +182,10 @@ func (r fakeReplica) Export(
 	return chunk, nil
 }
 
-func (fakeReplica) ExportResults(_ keyspace.Generation, span keyspace.Span, _ []byte, _ int) (handoff.Chunk, error) {
+func (r fakeReplica) ExportResults(
+	_ keyspace.Generation, span keyspace.Span, _ []byte, maxBytes int,
+) (handoff.Chunk, error) {
+	r.resultSizes = append(r.resultSizes, maxBytes)
 	return handoff.Chunk{Covered: span}, nil
 }
 
@@ -205,6 +218,14 @@ func (r fakeReplica) ListMissingKeys(operations ...[]byte) (encodedKeys []byte) 
 		}
 	}
 	return encodedKeys
+}
+
+func (fakeReplica) CountDataKeys(encodedKeys []byte) int {
+	keys := map[string]bool{}
+	for reader := wire.NewReader(encodedKeys); len(reader.Rest()) > 0; {
+		keys[string(reader.Bytes())] = true
+	}
+	return len(keys)
 }
 
 func (fakeReplica) ExportOverOrigin(

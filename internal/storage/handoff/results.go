@@ -18,16 +18,24 @@ func (t *transfer) startResultImport(source *source) {
 		return
 	}
 	// A piece of a superseded handoff may have to be released, which needs the results.
-	if t.isUrgent() && t.isDraining() && !t.isSuperseded() {
+	if t.isUrgent() && (t.isDraining() || t.awaitsSpanChunks()) && !t.isSuperseded() {
 		t.service.scheduleRetry(retryDelay) // The clients have yet to acknowledge most of the results.
 		return
 	}
 	t.isImportingResults = true
 	t.budgets.results.callCount++
-	request := t.newExportRequest(t.route.Span, resultChunkBytes)
+	client := t.service.sweepClient
+	maxBytes := resultChunkBytes
+	if t.isSuperseded() { // The operations of a piece that awaits its Release are still on an overloaded group.
+		maxBytes = maxChunkBytes
+	}
+	if t.isSuperseded() || t.isFetchingSpan() {
+		client = t.service.priorityClient
+	}
+	request := t.newExportRequest(t.route.Span, maxBytes)
 	request.Cursor = t.resultCursor
 	request.IsResults = true
-	source.export(t.service.sweepClient, t.route.ID, request, func(command *pb.ImportCommand, err error) {
+	source.export(client, t.route.ID, request, func(command *pb.ImportCommand, err error) {
 		t.budgets.results.recordAnswer(len(command.GetData()))
 		finish := func(err error) {
 			t.isImportingResults = false

@@ -34,6 +34,12 @@ const (
 	// answered none for maxColdSilence. Another would be as slow, and would read the same tables once more.
 	warmUpDuration = 2 * time.Second
 	maxColdSilence = 250 * time.Millisecond
+	// The chunks of many targets queue at each replica. One goes to a second replica after hedgeFactor times the wait for
+	// the previous one, from maxColdSilence to maxChunkHedgeDelay. Delays below minChunkDelay count as equal.
+	maxChunkHedgeDelay = 2 * time.Second
+	minChunkDelay      = 50 * time.Millisecond
+	// silentWeight leaves a silent replica only the chunks that no other can take.
+	silentWeight = 1000
 )
 
 // source is the target's view of a source group.
@@ -44,6 +50,10 @@ type source struct {
 	leaderTimeout time.Duration
 	// coldTime is when the source has last released a cold span, or 0.
 	coldTime time.Duration
+	// fastestExportTime is the shortest time of a successful export, or 0.
+	fastestExportTime time.Duration
+	// timePerMiB is that of the last answer to [source.exportFromAnyReplica].
+	timePerMiB time.Duration
 }
 
 // sourceReplica predicts how long a replica takes for an export.
@@ -189,8 +199,49 @@ func (s *source) findPreferredReplica(id keyspace.RouteID) *sourceReplica {
 
 // isWarmingUp reports whether exports wait for preferred, however slow it is.
 func (s *source) isWarmingUp(now time.Duration, preferred *sourceReplica) bool {
-	isCold := s.coldTime > 0 && now < s.coldTime+warmUpDuration
-	return isCold && preferred != nil && preferred.getSilence(now) < maxColdSilence
+	return s.isCold(now) && preferred != nil && preferred.getSilence(now) < maxColdSilence
+}
+
+func (s *source) isCold(now time.Duration) bool {
+	return s.coldTime > 0 && now < s.coldTime+warmUpDuration
+}
+
+// isOverloaded reports whether every replica that has lately had an export has kept one waiting for minSourceDelay.
+func (s *source) isOverloaded(now time.Duration) (isOverloaded bool) {
+	maxLatency := s.fastestExportTime + minSourceDelay
+	for _, replica := range s.replicas {
+		hasAnswered := replica.answerTime > 0 && now < replica.answerTime+maxLatency
+		switch {
+		case len(replica.pendingStarts) > 0 && now-replica.pendingStarts[0] >= maxLatency:
+			isOverloaded = true
+		case !hasAnswered || replica.hasFailed:
+		case replica.latency >= maxLatency:
+			isOverloaded = true
+		default:
+			return false
+		}
+	}
+	return isOverloaded
+}
+
+// drawReplica returns a random replica that is not in excluded, or nil. Each one's probability is inverse to its
+// expected delay. If all targets chose the lowest delay, they would move from one replica to the next together.
+func (s *source) drawReplica(now time.Duration, excluded []*sourceReplica) (drawn *sourceReplica) {
+	totalWeight := 0.0
+	for _, replica := range s.replicas {
+		if replica.refusedUntil > now || slices.Contains(excluded, replica) {
+			continue
+		}
+		weight := 1 / max(replica.estimateDelay(now), minChunkDelay).Seconds()
+		if replica.getSilence(now) >= maxColdSilence {
+			weight /= silentWeight
+		}
+		totalWeight += weight
+		if float64(s.service.config.Platform.Random())/math.MaxUint64*totalWeight <= weight {
+			drawn = replica
+		}
+	}
+	return drawn
 }
 
 // selectReplica returns the replica with the lowest weighted delay that is not in excluded, or nil.
@@ -228,6 +279,10 @@ type exportCall struct {
 	// pending holds the replicas that have an unanswered attempt, and failed those whose last attempt has failed.
 	pending, failed []*sourceReplica
 	attemptCount    int
+	// usesAnyReplica is set by [source.exportFromAnyReplica].
+	usesAnyReplica bool
+	// hedgeDelay is the least time between two attempts, unless one fails.
+	hedgeDelay time.Duration
 }
 
 // export runs done once and later, on the service's executor. It waits for no replica that is slow or
@@ -235,10 +290,39 @@ type exportCall struct {
 func (s *source) export(
 	client *rpc.Client, id keyspace.RouteID, request *pb.ExportRequest, done func(*pb.ImportCommand, error),
 ) {
-	call := &exportCall{source: s, client: client, request: request, done: done, preferred: s.findPreferredReplica(id)}
+	s.startCall(&exportCall{
+		source: s, client: client, request: request, done: done, preferred: s.findPreferredReplica(id),
+		hedgeDelay: minHedgeDelay,
+	})
+}
+
+// exportFromAnyReplica is export for a large chunk. That is read in sequence, and so needs no page cache.
+func (s *source) exportFromAnyReplica(
+	client *rpc.Client, request *pb.ExportRequest, done func(*pb.ImportCommand, error),
+) {
+	startTime := s.service.config.Platform.Monotonic()
+	size := time.Duration(request.GetMaxBytes())
+	s.startCall(&exportCall{
+		source: s, client: client, request: request, usesAnyReplica: true,
+		hedgeDelay: min(max(hedgeFactor*s.timePerMiB*size>>20, maxColdSilence), maxChunkHedgeDelay),
+		done: func(command *pb.ImportCommand, err error) {
+			s.timePerMiB = (s.service.config.Platform.Monotonic() - startTime) << 20 / size
+			done(command, err)
+		},
+	})
+}
+
+// estimateSize is export for a request with IsSize, which needs no page cache either.
+func (s *source) estimateSize(request *pb.ExportRequest, done func(*pb.ImportCommand, error)) {
+	s.startCall(&exportCall{
+		source: s, client: s.service.priorityClient, request: request, done: done, hedgeDelay: minHedgeDelay,
+	})
+}
+
+func (s *source) startCall(call *exportCall) {
 	if !call.startAttempt(nil) {
 		err := rpc.Errorf(rpc.CodeUnavailable, "every replica of the source has just refused an export")
-		s.service.executor.After(retryDelay, func() { done(nil, err) })
+		s.service.executor.After(retryDelay, func() { call.done(nil, err) })
 	}
 }
 
@@ -247,6 +331,9 @@ func (c *exportCall) startAttempt(excluded []*sourceReplica) bool {
 	service := c.source.service
 	startTime := service.config.Platform.Monotonic()
 	replica, _ := c.source.selectReplica(startTime, c.preferred, excluded)
+	if c.usesAnyReplica {
+		replica = c.source.drawReplica(startTime, excluded)
+	}
 	if replica == nil {
 		return false
 	}
@@ -254,9 +341,13 @@ func (c *exportCall) startAttempt(excluded []*sourceReplica) bool {
 	c.attemptCount++
 	replica.recordAttempt(startTime)
 	attemptCount := c.attemptCount
-	hedgeTimer := service.executor.After(minHedgeDelay, func() { c.hedge(startTime, attemptCount) })
+	hedgeTimer := service.executor.After(c.hedgeDelay, func() { c.hedge(startTime, attemptCount) })
 	handleAnswer := func(command *pb.ImportCommand, err error) {
-		replica.recordAnswer(startTime, service.config.Platform.Monotonic(), err)
+		now := service.config.Platform.Monotonic()
+		replica.recordAnswer(startTime, now, err)
+		if fastest := &c.source.fastestExportTime; err == nil && (*fastest == 0 || now-startTime < *fastest) {
+			*fastest = now - startTime
+		}
 		c.pending = slices.DeleteFunc(c.pending, func(other *sourceReplica) bool { return other == replica })
 		if err != nil && !slices.Contains(c.failed, replica) {
 			c.failed = append(c.failed, replica)

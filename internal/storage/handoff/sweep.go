@@ -76,7 +76,7 @@ func (t *transfer) startSweep(source *source) {
 	if chunk.part != nil {
 		request.Cursor = chunk.part.cursor
 	}
-	source.export(t.service.sweepClient, t.route.ID, request, func(command *pb.ImportCommand, err error) {
+	handleAnswer := func(command *pb.ImportCommand, err error) {
 		switch {
 		case t.isRemoved || err != nil:
 			t.isSweepBlocked = false
@@ -84,7 +84,12 @@ func (t *transfer) startSweep(source *source) {
 		default:
 			t.importChunk(chunk, command)
 		}
-	})
+	}
+	if t.isFetchingSpan() { // No fetch needs the open connections meanwhile, and new ones would cost the source handshakes.
+		source.exportFromAnyReplica(t.service.priorityClient, request, handleAnswer)
+	} else {
+		source.export(t.service.sweepClient, t.route.ID, request, handleAnswer)
+	}
 }
 
 // addCredit raises the sweep's pace for operationCount operations on its span.
@@ -113,6 +118,8 @@ func (t *transfer) selectChunkSize(chunk sweepChunk) int {
 	case service.config.Replica.GetWritableBytes() < 0: // The reserve is left to the records that operations wait for.
 		service.scheduleRetry(retryDelay)
 		return 0
+	case t.isFetchingSpan() && !service.config.Replica.IsOverloaded():
+		return t.takeSpanChunkSize()
 	case t.sizer.isOverloadLasting(now) && chunk.part == nil: // No cut can divide the key of a part.
 		size = maxChunkBytes
 	case service.config.Replica.IsOverloaded():
@@ -144,6 +151,7 @@ func (t *transfer) selectChunkSize(chunk sweepChunk) int {
 func (t *transfer) importChunk(chunk sweepChunk, command *pb.ImportCommand) {
 	size := len(command.GetData())
 	t.budgets.sweeps.recordAnswer(size)
+	t.missingBytes -= int64(size)
 	usedCredit := min(t.creditBytes, size)
 	t.creditBytes -= usedCredit
 	chargedBytes := size - usedCredit

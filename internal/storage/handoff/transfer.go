@@ -34,6 +34,7 @@ type transfer struct {
 	tableState
 	pullState
 	fetchState
+	spanFetchState
 	resultState
 	originProbe originProbe
 }
@@ -63,7 +64,7 @@ func (t *transfer) advance(state *ownership.State) {
 			return
 		}
 		t.startPulls(source)
-		if !t.startTableCopies(source) {
+		if t.isFetchingSpan() || !t.startTableCopies(source) {
 			t.startSweep(source)
 		}
 		t.startResultImport(source)

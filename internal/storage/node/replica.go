@@ -337,6 +337,9 @@ func (r *replica) ListMissingKeys(operations ...[]byte) []byte {
 	return r.store.ListMissingKeys(operations...)
 }
 
+// CountDataKeys implements [handoff.Replica].
+func (*replica) CountDataKeys(encodedKeys []byte) int { return store.CountDataKeys(encodedKeys) }
+
 // Fetch implements [handoff.Replica].
 func (r *replica) Fetch(
 	generation keyspace.Generation, span keyspace.Span, encodedKeys []byte, maxBytes int,

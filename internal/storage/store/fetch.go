@@ -131,6 +131,16 @@ func (s *Store) ListMissingKeys(operations ...[]byte) (encodedKeys []byte) {
 	return append(encodedKeys, list.newRequestKeys...)
 }
 
+// CountDataKeys returns how many keys in a result of [Store.ListMissingKeys] are not those of idempotency records.
+func CountDataKeys(encodedKeys []byte) (count int) {
+	for reader := wire.NewReader(encodedKeys); len(reader.Rest()) > 0 && reader.Err() == nil; reader.Byte() {
+		if key := reader.Bytes(); len(key) > 0 && !isRequestKey(key) {
+			count++
+		}
+	}
+	return count
+}
+
 // selectMissingKeys returns those of list.required that have no record, or whose record cannot be read.
 func (s *Store) selectMissingKeys(list *keyList) []fetchedKey {
 	if s.engine.BeginUse() != nil {

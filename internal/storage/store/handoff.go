@@ -19,6 +19,9 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/storage/store/layout"
 )
 
+// minBulkExportBytes is the size from which an export reads cold tables past the page cache.
+const minBulkExportBytes = 1 << 20
+
 // ErrNotReleased reports an export from a replica that has not applied the span's Release, or has
 // deleted the span.
 var ErrNotReleased = errors.New("span is not released on this replica")
@@ -333,6 +336,7 @@ func (s *Store) visitReleased(
 	generation keyspace.Generation, interval, storageSpan keyspace.Span, maxBytes int, visit func([]byte, *engine.Record),
 ) (resumeKey []byte, err error) {
 	var view *engine.View
+	hasKeyRecords := layout.FindNamespace(storageSpan.Start).Contents == layout.KeyRecords
 	s.mutex.RLock()
 	err = s.checkReleased(generation, interval)
 	if err == nil {
@@ -341,9 +345,9 @@ func (s *Store) visitReleased(
 			MaxCount: maxBytes,
 			MaxBytes: maxBytes,
 			LogTime:  s.state.logTime,
-			IsBulk:   maxBytes > maxPieceBytes,
+			IsBulk:   maxBytes > maxPieceBytes || hasKeyRecords && maxBytes >= minBulkExportBytes,
 			// An estimated end lies within the span but need not be a stored key. Only a data key is valid as such.
-			UsesEstimate: layout.FindNamespace(storageSpan.Start).Contents == layout.KeyRecords,
+			UsesEstimate: hasKeyRecords,
 		})
 	}
 	s.mutex.RUnlock()
