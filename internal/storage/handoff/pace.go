@@ -34,6 +34,8 @@ const (
 	maxChunkBytes = 1 << 20
 	// maxAddedDelay is how much longer than the fastest one a chunk may take. Clients wait as long behind it.
 	maxAddedDelay = 10 * time.Millisecond
+	// maxIdleAddedDelay replaces that on an idle target. It exceeds the jitter of a commit, and bounds a link's queue.
+	maxIdleAddedDelay = 50 * time.Millisecond
 	// Clients that have had to wait at least every maxOverloadGap for lastingOverloadDuration have more than the
 	// backlog of a split, and more than the sweep has caused.
 	maxOverloadGap          = 200 * time.Millisecond
@@ -111,11 +113,15 @@ type chunkSizer struct {
 
 // recordChunk adjusts the size after a chunk of size that took elapsed. hasWaitingClients says that the
 // target shed operations meanwhile, or has a backlog of fetches.
-func (z *chunkSizer) recordChunk(size int, elapsed time.Duration, hasWaitingClients bool) {
+func (z *chunkSizer) recordChunk(size int, elapsed time.Duration, hasWaitingClients, isIdle bool) {
 	if z.fastestTime == 0 || elapsed < z.fastestTime {
 		z.fastestTime = elapsed
 	}
-	if hasWaitingClients || elapsed > z.fastestTime+maxAddedDelay {
+	addedDelay := maxAddedDelay
+	if isIdle {
+		addedDelay = maxIdleAddedDelay
+	}
+	if hasWaitingClients || elapsed > z.fastestTime+addedDelay {
 		z.size = max(min(z.size, size)/2, minChunkBytes)
 	} else {
 		z.size = min(max(z.size, size+size/4), maxChunkBytes)

@@ -205,7 +205,8 @@ func (t *transfer) endChunk(chunk sweepChunk, err error) {
 		t.service.pace.endSpareChunk(chunk.startTime, now)
 	}
 	if err == nil {
-		t.sizer.recordChunk(chunk.size, now-chunk.startTime, t.getLastWaitTime(now) > chunk.startTime)
+		isIdle := t.service.pace.isIdle(chunk.startTime)
+		t.sizer.recordChunk(chunk.size, now-chunk.startTime, t.getLastWaitTime(now) > chunk.startTime, isIdle)
 	}
 	t.service.resume(err)
 }

@@ -21,6 +21,18 @@ func TestSweepOfAnIdleTargetHasNoFixedPace(t *testing.T) {
 	require.Less(t, m.world.Now(), 300*time.Millisecond)
 }
 
+func TestChunksOfAnIdleTargetGrowAlthoughItsCommitTimeVaries(t *testing.T) {
+	m := newMove(t, 1, 2048) // 32 MiB.
+	for step := range time.Duration(5000) {
+		m.world.After(step*3*time.Millisecond, func() {
+			m.target.commitDelay = time.Duration(2+m.world.Rand().IntN(30)) * time.Millisecond
+		})
+	}
+	m.sendDirective()
+	m.waitForSourceReport(t, pb.HandoffReport_DELETED)
+	require.Less(t, len(m.target.importedSizes), 100)
+}
+
 // offerLoad makes the target's counts grow by load each millisecond, for duration.
 func (m *move) offerLoad(load handoff.OperationCounts, duration time.Duration) {
 	for delay := time.Duration(0); delay < duration; delay += time.Millisecond {
