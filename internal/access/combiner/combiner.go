@@ -161,6 +161,8 @@ type Counters struct {
 	Conflicts atomic.Uint64
 	// LeaderJobs is the part of Jobs that leaders have run. DeclinedRuns counts the rounds that came back instead.
 	LeaderJobs, DeclinedRuns atomic.Uint64
+	// CounterJobs is the part of Jobs that have used a contended key without a run at its leader.
+	CounterJobs atomic.Uint64
 }
 
 // Combiner is safe for concurrent use. It has one goroutine for each queue that is not empty.

@@ -75,6 +75,10 @@ type contention struct {
 	credit int
 	// otherSharedKeys has those that replace this one if the scripts turn out to write them instead.
 	otherSharedKeys []string
+	// loadedRevision is that of the key in the last evaluated round. Until runEndTime, each round needs a run.
+	loadedRevision uint64
+	runEndTime     time.Duration
+	blindKeys      blindKeys
 }
 
 func newContention(now time.Duration) contention {
@@ -388,13 +392,7 @@ func (r *delegatedRound) finishRun(jobCount int, reply *wire.RunReply, err error
 			count++
 		}
 		c.Counters.LeaderJobs.Add(uint64(count))
-		r.isBacklogged = count < len(r.jobs)
-		r.failedRunCount = 0
-		r.hasResponse.Store(true)
-		r.recordCommit(count)
-		c.shortenSuspension(r.calls.digests[0])
-		c.openLanes(r.anchor, r.calls.digests[0])
-		c.growLanes(r.anchor)
+		r.recordDelegatedCommit(count)
 	case reply.Outcome == wire.RunWrites:
 		c.mutex.Lock()
 		c.recordWriters(r.calls.digests)
@@ -411,6 +409,18 @@ func (r *delegatedRound) finishRun(jobCount int, reply *wire.RunReply, err error
 			r.declineRound(minSuspension)
 		}
 	}
+}
+
+// recordDelegatedCommit ends the first jobCount jobs, which have committed at the anchor.
+func (r *delegatedRound) recordDelegatedCommit(jobCount int) {
+	c := r.combiner
+	r.isBacklogged = jobCount < len(r.jobs)
+	r.failedRunCount = 0
+	r.hasResponse.Store(true)
+	r.recordCommit(jobCount)
+	c.shortenSuspension(r.calls.digests[0])
+	c.openLanes(r.anchor, r.calls.digests[0])
+	c.growLanes(r.anchor)
 }
 
 // declineRound leaves the first job to the gateway, and its script for at least minDuration.

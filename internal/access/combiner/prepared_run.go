@@ -49,6 +49,7 @@ func (r *delegatedRound) runWithPrepares() {
 	if r.calls.count == 0 {
 		return
 	}
+	r.assumeBlindKeys()
 	first := r.jobs[0].Job
 	jobCount := r.runJobs(plainLoader{r.leaders}, r.calls.count)
 	v.isSpeculative = false
@@ -84,10 +85,21 @@ func (r *delegatedRound) runWithPrepares() {
 	}
 	anchor := v.getEntry(r.anchor)
 	v.used = slices.Insert(slices.DeleteFunc(v.used, func(e *entry) bool { return e == anchor }), 0, anchor)
-	sender := &runSender{round: r}
-	outcome, err := transact(v.listOperations(), sender.wrap, deadline)
+	sender := &runSender{round: r, keepsCommit: r.needsNoRun(anchor)}
+	if !r.verifyBlindKeys(jobCount, sender.keepsCommit) {
+		r.failedRunCount++
+		return
+	}
+	listOperations := v.listOperations
+	if sender.keepsCommit {
+		listOperations = v.listIncrements
+	}
+	operations := listOperations()
+	outcome, err := transact(operations, sender.wrap, deadline)
 	if err == nil && v.recordFeed(&outcome) {
 		return
+	} else if err == nil && outcome.Status == wire.StatusOK {
+		r.shiftReplies(jobCount, operations, outcome.Results)
 	}
 	isOnOneGroup := err == nil && !sender.hasSent && (outcome.Status == wire.StatusOK || outcome.FailedIndex == 0)
 	if isOnOneGroup {
@@ -103,6 +115,13 @@ func (r *delegatedRound) runWithPrepares() {
 	case err == nil && outcome.Status == wire.StatusOK:
 		v.growRounds()
 		r.hasLostRace = false
+		if sender.keepsCommit {
+			r.combiner.Counters.CounterJobs.Add(uint64(jobCount))
+			r.recordDelegatedCommit(jobCount)
+			return
+		}
+	case err == nil && sender.keepsCommit && outcome.FailedIndex == 0:
+		r.requireRuns(outOfBoundsPause)
 	case err == nil && outcome.FailedIndex > 0:
 		key := v.used[outcome.FailedIndex].key
 		listsKey := func(job queuedJob) bool { return containsKey(job.ListKeys(), key) }
@@ -110,6 +129,8 @@ func (r *delegatedRound) runWithPrepares() {
 		isListed := slices.ContainsFunc(r.jobs[:jobCount], listsKey)
 		mayRecur := bytes.Equal(key, v.lastConflictKey) || !isListed
 		switch isRepeated := r.combiner.recordRace(key); {
+		case sender.keepsCommit && sender.hasSent && (isRepeated || !isListed): // A run reads the keys of its group.
+			r.requireRuns(contentionMemory)
 		case isRepeated && containsKey(r.jobs[0].ListKeys(), key) && !containsKey(r.lockedKeys, key):
 			r.combiner.markRacedKey(key)
 		case mayRecur && !r.spendCredit():
@@ -158,7 +179,7 @@ func (r *delegatedRound) spendCredit() (hasCredit bool) {
 // discardLoneRead removes the last run from the round if it has only read one record that no earlier job has written,
 // and reports whether it did.
 func (v *View) discardLoneRead() bool {
-	if len(v.undoLog) != 1 || v.undoLog[0].entry.isWritten {
+	if len(v.undoLog) != 1 || v.undoLog[0].entry.isWritten || v.undoLog[0].entry.isAssumed {
 		return false
 	}
 	if record := v.undoLog[0]; !record.previous.isUsed() {
@@ -222,6 +243,8 @@ type runSender struct {
 	round   *delegatedRound
 	sender  Sender
 	hasSent bool
+	// keepsCommit makes it submit each commit unchanged.
+	keepsCommit bool
 	// reply is that of the last run.
 	reply wire.RunReply
 }
@@ -236,6 +259,9 @@ func (s *runSender) Submit(
 ) error {
 	r := s.round
 	s.hasSent = true
+	if s.keepsCommit {
+		return s.sender.Submit(commit, deadline, callback, token)
+	}
 	s.reply = wire.RunReply{}
 	transaction := commit.GetTransaction()
 	isPrepared := slices.Repeat([]bool{true}, len(r.view.used)+r.view.earlierWriteCount)

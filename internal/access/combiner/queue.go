@@ -48,8 +48,9 @@ type queuedJob struct {
 	isPlain    bool
 	mode       jobMode
 	planNumber uint64
-	// directStepCount is that of the last run.
+	// directStepCount and counterReply are those of the last run.
 	directStepCount int
+	counterReply    counterReply
 }
 
 // queue runs the jobs that share keys. Its fields belong to its goroutine unless they say otherwise.
@@ -342,6 +343,7 @@ func (q *queue) runJobs(store Transactor, maxCount int) (jobCount int) {
 			job.hasWritten = q.view.hasRunWritten
 			job.directStepCount = len(q.view.direct.operations) - stepCount
 			job.hasFullRunTime = true
+			job.counterReply = q.view.counterReply
 			isIndependent := len(job.request.Jobs) == 1 && job.anchor == nil
 			job.isLoneRead = q.view.isSpeculative && isIndependent && q.view.discardLoneRead()
 			job.request.hasStarted = true

@@ -35,6 +35,8 @@ type entry struct {
 	// stored is the record as the store last reported it, if isLoaded is set.
 	stored   semantics.Record
 	isLoaded bool
+	// isAssumed is set with isLoaded if no load has read the key; see blind_counters.go.
+	isAssumed bool
 	// absenceRevision is 0, or the revision that a watch has given the absent key.
 	absenceRevision uint64
 	// isFresh is set if stored is from the round's instant, and isLate if it is from a later time.
@@ -44,6 +46,7 @@ type entry struct {
 	isPrepared, hasPreparedWrites bool
 	// undoRun is the last run that has saved the entry's change in the undo log.
 	undoRun uint64
+	counter counterUse
 	change
 }
 
@@ -144,6 +147,9 @@ type View struct {
 	// missingKey accompanies errNotLoaded and wire.RunSpansGroups. It is nil if only the time is missing.
 	missingKey []byte
 	evaluation semantics.Evaluation
+	// accessedCounter is nil outside [View.BeginCounterAccess]. counterReply is that of the current run.
+	accessedCounter *entry
+	counterReply    counterReply
 }
 
 // LimitRunTime returns how long a run may take that would otherwise have timeout. A run that delays the commit of
@@ -246,6 +252,8 @@ func (v *View) useEntry(operation *wire.Operation) *entry {
 		v.commitBytes += len(e.key)
 	}
 	e.isRead = e.isRead || isRead
+	e.counter.needsValue = e.counter.needsValue || e != v.accessedCounter
+	e.counter.isRead = e.counter.isRead || isRead && operation.Opcode == wire.OpGet
 	return e
 }
 
@@ -255,7 +263,7 @@ func (v *View) getEntry(key []byte) *entry {
 		if v.entries == nil {
 			v.entries = map[string]*entry{}
 		}
-		e = &entry{key: append([]byte{}, key...)}
+		e = &entry{key: append([]byte{}, key...), counter: unusedCounter}
 		v.entries[string(key)] = e
 		v.storedBytes += entryBytes + 2*len(key)
 	}
@@ -316,6 +324,7 @@ func (v *View) beginRound(isRepeat bool) {
 			continue
 		}
 		e.change = change{}
+		e.counter = unusedCounter
 		e.isFresh = false
 		e.isLate = false
 		v.storedBytes += entryBytes + 2*len(key) + len(e.stored.Value)
@@ -360,6 +369,7 @@ func (v *View) runJob(job Job, isFirst bool) error {
 	v.undoLog = v.undoLog[:0]
 	v.overwrites = nil
 	v.failedReads = nil
+	v.counterReply = counterReply{}
 	v.err = nil
 	usedCount := len(v.used)
 	directStepCount := len(v.direct.operations)

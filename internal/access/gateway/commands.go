@@ -22,6 +22,8 @@ const (
 	notQueued
 	// needsView marks a command that decides what to write from what it reads, and so runs in a job.
 	needsView
+	// returnsCounter marks a plain get or increment of its only key, whose reply is the resulting value.
+	returnsCounter
 	// hasPairs marks a command whose keys alternate with values.
 	hasPairs
 	// hasKeyCount marks a command whose second argument counts the keys that follow it.
@@ -93,7 +95,7 @@ func init() {
 		"evalsha_ro": {arity: -3, role: read, flags: scriptFlags, run: newEvalHandler(findScript, true)},
 		"script":     {arity: -2, role: read, flags: notInScript | hasSubcommands, run: runScriptAdministration},
 
-		"get":      {arity: 2, role: read, lastKey: 1, run: newKeyHandler(getValue, replyValue)},
+		"get":      {arity: 2, role: read, lastKey: 1, flags: returnsCounter, run: newKeyHandler(getValue, replyValue)},
 		"mget":     {arity: -2, role: read, lastKey: -1, run: runMultiGet},
 		"strlen":   {arity: 2, role: read, lastKey: 1, run: newKeyHandler(getValue, replyLength)},
 		"getrange": {arity: 4, role: read, lastKey: 1, run: runGetRange},
@@ -122,10 +124,10 @@ func init() {
 		"delex":   {arity: -2, role: write, lastKey: 1, run: runDeleteExtended},
 		"delifeq": {arity: 3, role: write, lastKey: 1, run: runDeleteIfEqual},
 
-		"incr":   {arity: 2, role: write, lastKey: 1, run: newIncrementHandler(1)},
-		"incrby": {arity: 3, role: write, lastKey: 1, run: newIncrementHandler(1)},
-		"decr":   {arity: 2, role: write, lastKey: 1, run: newIncrementHandler(-1)},
-		"decrby": {arity: 3, role: write, lastKey: 1, run: newIncrementHandler(-1)},
+		"incr":   {arity: 2, role: write, lastKey: 1, flags: returnsCounter, run: newIncrementHandler(1)},
+		"incrby": {arity: 3, role: write, lastKey: 1, flags: returnsCounter, run: newIncrementHandler(1)},
+		"decr":   {arity: 2, role: write, lastKey: 1, flags: returnsCounter, run: newIncrementHandler(-1)},
+		"decrby": {arity: 3, role: write, lastKey: 1, flags: returnsCounter, run: newIncrementHandler(-1)},
 		"increx": {arity: -2, role: write, lastKey: 1, run: runBoundedIncrement},
 
 		"expire":      {arity: -3, role: write, lastKey: 1, run: newExpireHandler(seconds)},

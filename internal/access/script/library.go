@@ -219,6 +219,9 @@ func callToString(s *sandbox, state *lua.LState) int {
 }
 
 func callToNumber(_ *sandbox, state *lua.LState) int {
+	if tracked, isTracked := state.Get(1).(*lua.Tracked); isTracked {
+		return pushResults(state, convertTracked(state, tracked))
+	}
 	number, isValid := state.ConvertNumber(state.CheckAny(1))
 	if base := getOptionalInteger(state, 2, 10); base != 10 {
 		if base < 2 || base > 36 {

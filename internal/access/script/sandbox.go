@@ -65,6 +65,7 @@ func newSandbox(memory *budget.Budget) *sandbox {
 	s.timer.Stop()
 	s.mainFunction = s.state.NewFunction(s.runMain)
 	openLibraries(s, s.state)
+	s.globals.RawGetString("tonumber").(*lua.LFunction).AcceptsTrackedArgument = true
 	s.state.Reset()
 	return s
 }
@@ -125,7 +126,7 @@ func (s *sandbox) runMain(state *lua.LState) int {
 	s.globals.RawSetString("ARGV", s.newStringArray(state, s.call.Arguments))
 	state.Push(state.NewClosure(s.call.Script.prototype))
 	state.Call(0, 1)
-	writeReply(s, state.Get(-1), 0)
+	writeReply(s, untrackReply(state.Get(-1)), 0)
 	return 0
 }
 

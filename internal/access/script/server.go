@@ -78,7 +78,7 @@ func runCommand(s *sandbox, state *lua.LState) lua.LValue {
 		}
 		arguments = append(arguments, buffer[start:len(buffer):len(buffer)])
 	}
-	reply, err := s.call.Host.RunCommand(arguments)
+	reply, counter, err := runOnHost(s, state, arguments)
 	if cap(buffer) <= maxRetainedSize {
 		s.arguments = arguments
 		s.argumentBytes = buffer
@@ -87,6 +87,9 @@ func runCommand(s *sandbox, state *lua.LState) lua.LValue {
 		stopRun(err)
 	}
 	value, _ := parseReply(s, state, reply)
+	if counter != nil {
+		return trackValue(value, counter)
+	}
 	return value
 }
 

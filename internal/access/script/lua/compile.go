@@ -54,6 +54,8 @@ type compiler struct {
 	// gotoAlias is the argument of adaptSource.
 	gotoAlias string
 	constants constantTable
+	// trackedNodes has the expressions that may result in a [Tracked].
+	trackedNodes map[ast.Expr]bool
 }
 
 // Compile returns the function of a chunk, and an estimate of its memory in bytes.
@@ -92,7 +94,7 @@ func (c *compiler) compileFunction(node *ast.FunctionExpr) *FunctionProto {
 	prototype := &FunctionProto{}
 	inner := &compiler{
 		enclosing: c, prototype: prototype, hasVarargs: node.ParList.HasVargs, outerDepth: c.outerDepth + c.depth,
-		gotoAlias: c.gotoAlias, constants: newConstantTable(),
+		gotoAlias: c.gotoAlias, constants: newConstantTable(), trackedNodes: map[ast.Expr]bool{},
 	}
 	prototype.parameters = inner.addLocals(node, node.ParList.Names...)
 	prototype.body = inner.compileBlock(node.Stmts)

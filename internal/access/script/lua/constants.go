@@ -154,6 +154,7 @@ func (c *compiler) storeValue(value LValue) LValue {
 
 // compileCondition compiles an expression whose value is discarded if it is true.
 func (c *compiler) compileCondition(node ast.Expr) expression {
+	c.permitTracked(node)
 	for last := node; ; {
 		c.constants.tested[last] = true
 		logical, isLogical := last.(*ast.LogicalOpExpr)

@@ -50,8 +50,7 @@ func (c *compiler) compileOperator(node ast.Expr) expression {
 	case *ast.ArithmeticOpExpr:
 		return c.compileArithmetic(node)
 	case *ast.RelationalOpExpr:
-		compare := comparisons[node.Operator]
-		return c.compileBinary(node.Lhs, node.Rhs, func(s *LState, x, y LValue) LValue { return LBool(compare(s, x, y)) })
+		return c.compileComparison(node)
 	case *ast.UnaryMinusOpExpr:
 		if c.foldExpression(node).value != nil {
 			return c.compileFolded(node, node.Expr)
@@ -93,8 +92,10 @@ func (c *compiler) compileArithmetic(node *ast.ArithmeticOpExpr) expression {
 
 func (c *compiler) compileName(node *ast.IdentExpr) expression {
 	resolved, isGlobal := c.resolveName(node.Value)
-	if !isGlobal {
+	if !isGlobal && c.trackedNodes[node] {
 		return func(s *LState) LValue { return *s.locateVariable(resolved) }
+	} else if !isGlobal {
+		return func(s *LState) LValue { return Untrack(*s.locateVariable(resolved)) }
 	}
 	name := LValue(LString(node.Value))
 	line := node.Line()
@@ -140,6 +141,10 @@ func (c *compiler) compileLogical(node *ast.LogicalOpExpr) expression {
 	compileLeft := c.compileExpression
 	if isConjunction {
 		compileLeft = c.compileCondition
+	}
+	if c.trackedNodes[node] {
+		c.permitTracked(node.Lhs)
+		c.permitTracked(node.Rhs)
 	}
 	left := compileLeft(node.Lhs)
 	right := c.compileExpression(node.Rhs)
@@ -200,7 +205,8 @@ func (s *LState) pushAdjusted(pushValues expressionList, count int) (start int) 
 func (c *compiler) compileAllValues(node ast.Expr) expressionList {
 	if call, isCall := node.(*ast.FuncCallExpr); isCall {
 		pushCall := c.compileCallOperands(call)
-		return func(s *LState) { s.callAt(pushCall(s)) }
+		acceptsTracked := c.trackedNodes[node]
+		return func(s *LState) { s.callAt(pushCall(s), acceptsTracked) }
 	}
 	if !c.hasVarargs {
 		refuseNode(node, "cannot use '...' outside a vararg function")
@@ -223,6 +229,11 @@ func (c *compiler) compileCallOperands(node *ast.FuncCallExpr) func(s *LState) i
 		calleeNode = node.Receiver
 	}
 	callee := c.compileExpression(calleeNode)
+	name, isName := node.Func.(*ast.IdentExpr)
+	mayTrackArgument := isName && name.Value == "tonumber" && len(node.Args) == 1
+	if mayTrackArgument {
+		c.permitTracked(node.Args[0])
+	}
 	pushArguments := c.compileList(node.Args)
 	line := node.Line()
 	return func(s *LState) int {
@@ -234,6 +245,9 @@ func (c *compiler) compileCallOperands(node *ast.FuncCallExpr) func(s *LState) i
 		}
 		s.Push(value)
 		pushArguments(s)
+		if mayTrackArgument {
+			s.untrackArgument(functionIndex)
+		}
 		s.enterLine(line)
 		return functionIndex
 	}

@@ -57,7 +57,8 @@ type frame struct {
 	line          int
 	tailCallCount int
 	// goStackBytes includes the callers.
-	goStackBytes int
+	goStackBytes         int
+	acceptsTrackedResult bool
 }
 
 // Failure is an error that a script has raised.
@@ -164,7 +165,7 @@ func (s *LState) Call(argumentCount, resultCount int) {
 	}
 	functionIndex := len(s.stack) - argumentCount - 1
 	s.goCallDepth++
-	s.callAt(functionIndex)
+	s.callAt(functionIndex, false)
 	s.goCallDepth--
 	if resultCount != MultRet {
 		s.resizeStack(functionIndex + resultCount)
@@ -215,7 +216,7 @@ func (s *LState) resolveFunction(functionIndex int) *LFunction {
 }
 
 // callAt replaces the function at functionIndex and all values above it by its results.
-func (s *LState) callAt(functionIndex int) {
+func (s *LState) callAt(functionIndex int, acceptsTrackedResult bool) {
 	if len(s.callers) >= maxCallDepth {
 		s.RaiseError("stack overflow")
 	}
@@ -223,6 +224,7 @@ func (s *LState) callAt(functionIndex int) {
 	s.callers = append(s.callers, s.frame)
 	for tailCallCount := 0; ; tailCallCount++ {
 		s.enterFrame(function, functionIndex+1, tailCallCount)
+		s.frame.acceptsTrackedResult = acceptsTrackedResult
 		resultCount, outcome := s.runFrame()
 		s.stack = append(s.stack[:functionIndex], s.stack[len(s.stack)-resultCount:]...)
 		if outcome != flowTailCall {

@@ -68,6 +68,7 @@ func (c *compiler) compileStatement(node ast.Stmt) statement {
 		if call, isCall := node.Expr.(*ast.FuncCallExpr); isCall && call.AdjustRet {
 			refuseNode(node, "a call in parentheses is no statement")
 		}
+		c.permitTracked(node.Expr)
 		pushResults := c.compileAllValues(node.Expr)
 		return func(s *LState) controlFlow {
 			s.pushAdjusted(pushResults, 0)
@@ -108,6 +109,9 @@ func (c *compiler) compileDeclaration(node *ast.LocalAssignStmt) statement {
 			*s.locateVariable(variable{local: local}) = function
 			return flowNext
 		}
+	}
+	for _, value := range node.Exprs {
+		c.permitTracked(value)
 	}
 	pushValues := c.compileList(node.Exprs)
 	locals := c.addLocals(node, node.Names...)
@@ -159,6 +163,9 @@ func (c *compiler) compileTargets(nodes []ast.Expr) []assignmentTarget {
 // compileAssignment evaluates the targets' operands and then the values, and assigns from right to left.
 func (c *compiler) compileAssignment(targetNodes, valueNodes []ast.Expr) statement {
 	targets := c.compileTargets(targetNodes)
+	if targets[0].container == nil && len(targets) == 1 {
+		c.permitTracked(valueNodes[0])
+	}
 	pushValues := c.compileList(valueNodes)
 	line := valueNodes[len(valueNodes)-1].Line()
 	return func(s *LState) controlFlow {
@@ -306,6 +313,9 @@ func (c *compiler) compileGenericFor(node *ast.GenericForStmt) statement {
 
 func (c *compiler) compileReturn(node *ast.ReturnStmt) statement {
 	if len(node.Exprs) == 1 {
+		if isChunk := c.enclosing.enclosing == nil; isChunk {
+			c.permitTracked(node.Exprs[0])
+		}
 		if call, isCall := node.Exprs[0].(*ast.FuncCallExpr); isCall && !call.AdjustRet {
 			return c.compileTailCall(call)
 		}
@@ -320,12 +330,13 @@ func (c *compiler) compileReturn(node *ast.ReturnStmt) statement {
 // compileTailCall keeps the frame while a Go function runs, whose errors name the caller's line.
 func (c *compiler) compileTailCall(node *ast.FuncCallExpr) statement {
 	pushCall := c.compileCallOperands(node)
+	acceptsTracked := c.trackedNodes[node]
 	return func(s *LState) controlFlow {
 		functionIndex := pushCall(s)
 		if s.resolveFunction(functionIndex).prototype != nil {
 			return flowTailCall
 		}
-		s.callAt(functionIndex)
+		s.callAt(functionIndex, acceptsTracked)
 		return flowReturn
 	}
 }

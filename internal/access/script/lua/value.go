@@ -45,6 +45,9 @@ type (
 	// LFunction is either a Go function, or a prototype with its upvalues.
 	LFunction struct {
 		objectID
+		// AcceptsTrackedArgument lets the only argument of a Go function be a [Tracked].
+		AcceptsTrackedArgument bool
+
 		goFunction LGFunction
 		prototype  *FunctionProto
 		upvalues   []*upvalue
