@@ -46,6 +46,8 @@ type cleanup struct {
 
 	// hasRecord is set if the commit has stored a commit record.
 	hasRecord bool
+	// mayDeferForget is set if a later commit may carry the forget of that record.
+	mayDeferForget bool
 	// deadline is that of the current window, and awaitedCount the number of its finishes without a result.
 	deadline     time.Duration
 	awaitedCount atomic.Int32
@@ -64,6 +66,7 @@ func newCleanup(t *twoPhaseCommit) *cleanup {
 	c := &cleanup{coordinator: t.coordinator, sender: t.sender, id: t.id, anchor: bytes.Clone(t.anchor)}
 	c.commitStamp = t.commitStamp
 	c.effects = t.effects
+	c.mayDeferForget = t.mayDeferForget
 	c.remainingKeys = make([]lockedKey, 0, len(t.prepares.votes))
 	for index, prepared := range t.prepares.votes {
 		if prepared.status == wire.StatusOK || errors.Is(prepared.err, dispatch.ErrUnknownOutcome) {
@@ -161,6 +164,9 @@ func (c *cleanup) countFinish() {
 	}
 	end := func(uint64, *wire.Result, error) { c.coordinator.addLockHolders(-1) }
 	canForget := c.hasRecord && !c.hasFailed.Load()
+	if canForget && c.mayDeferForget && c.coordinator.deferForget(c) {
+		return
+	}
 	c.deadline = c.coordinator.config.Platform.Monotonic() + cleanupTimeout
 	if !canForget || c.submit(wire.OpForget, c.anchor, &wire.Transaction{ID: c.id}, end) != nil {
 		end(0, nil, nil)

@@ -158,6 +158,9 @@ type Coordinator struct {
 	lockHolderCount, waitingCount int
 	// gates has the gate of each group that an attempt has used.
 	gates map[uint64]*gate
+	// forgetQueues is by anchor. No forget is deferred before plainForgetsEndTime.
+	forgetQueues        map[string]*forgetQueue
+	plainForgetsEndTime time.Duration
 	// finishClose is set from Close until both counts permit it to run.
 	finishClose    func()
 	isCloseOverdue bool
@@ -167,6 +170,7 @@ type Coordinator struct {
 func New(config Config) *Coordinator {
 	config.MaxPendingBytes = cmp.Or(config.MaxPendingBytes, defaultMaxPendingBytes)
 	c := &Coordinator{config: config, executor: config.Executor, gates: map[uint64]*gate{}}
+	c.forgetQueues = map[string]*forgetQueue{}
 	if c.executor == nil {
 		c.executor = config.Platform.NewExecutor("coordinator")
 	}

@@ -37,6 +37,9 @@ type twoPhaseCommit struct {
 	commitSendTime time.Duration
 	// commitStamp is 0 until an attempt has committed.
 	commitStamp wire.Stamp
+	// carriedForgets has those of the commit in flight. mayDeferForget is set once its result has invited the same.
+	carriedForgets []deferredForget
+	mayDeferForget bool
 	// prepares has a vote for each participant that the current attempt has tried to prepare.
 	prepares poll
 	// preparedResults has the results of the prepared steps, once all votes are for the commit.
@@ -239,6 +242,10 @@ func (t *twoPhaseCommit) commit() {
 		limit = max(limit-uint32(valueSize), 1) // 0 would be no limit.
 	}
 	capacity := maxHeaderSize + len(body.Participants) + len(body.Loans) + len(body.PreparedResults) + len(t.encodedSteps)
+	if capacity < wire.MaxTransactionSize { // Otherwise they might take the commit beyond its limit.
+		t.carryForgets(&body)
+		capacity += len(body.ForgottenIDs)
+	}
 	value := t.appendCommitSteps(body.Append(make([]byte, 0, capacity)))
 	if len(value) > wire.MaxEncodedTransactionSize {
 		t.endAttempt(0)
@@ -264,6 +271,7 @@ func (t *twoPhaseCommit) submitCommit(value []byte, limit uint32, bounds wire.Ti
 
 func (t *twoPhaseCommit) handleCommitResult(_ uint64, result *wire.Result, err error) {
 	t.ticket.recordRound(t.anchorGroup, commitRound, t.coordinator.config.Platform.Monotonic()-t.commitSendTime, err)
+	t.endCarriedForgets(err == nil)
 	switch {
 	case errors.Is(err, dispatch.ErrUnknownOutcome) && !t.isReadOnly:
 		t.resolveAttempt()
@@ -272,6 +280,7 @@ func (t *twoPhaseCommit) handleCommitResult(_ uint64, result *wire.Result, err e
 		t.endAttempt(0)
 		t.retry(wire.StatusAborted)
 	case errors.Is(err, dispatch.ErrOutdatedGateway):
+		t.coordinator.stopCarryingForgets()
 		t.endAttempt(0)
 		t.retryWithoutLoans()
 	case err != nil:
@@ -328,6 +337,7 @@ func (t *twoPhaseCommit) handleCommitted(result *wire.Result) {
 		t.abandonAttempt()
 	} else {
 		t.commitStamp = result.GetCommitStamp()
+		t.mayDeferForget = result.Found && t.commitSender == nil
 		t.copyEffects(result)
 		t.endAttempt(commitTime)
 	}

@@ -89,6 +89,9 @@ func (l *link) canCarry(c *call) bool {
 	if wire.Opcode(c.encoded[0]) == wire.OpDeleteSpan {
 		return version.SpanDeletions.IsEnabled(l.getVersion())
 	}
+	if wire.CarriesForgets(c.encoded) {
+		return version.CarriedForgets.IsEnabled(l.getVersion())
+	}
 	if !wire.BeginsWithTransaction(c.encoded) || version.Loans.IsEnabled(l.getVersion()) {
 		return true
 	}

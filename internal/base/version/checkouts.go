@@ -8,4 +8,6 @@ const (
 	EvaluatedLoans = Feature(Cluster5)
 	// CommitAdvice: a commit that meets a lock names the steps that need a prepare, or the anchor of a loan.
 	CommitAdvice = Feature(Cluster5)
+	// CarriedForgets: a commit may have the forgets of earlier ones, and the result of a hot anchor invites that.
+	CarriedForgets = Feature(Cluster5)
 )

@@ -29,6 +29,8 @@ const (
 // version, a leader refuses o with StatusRetry.
 func (o *Operation) GetMinClusterVersion() uint32 {
 	switch {
+	case o.CarriesForgets():
+		return uint32(version.CarriedForgets)
 	case o.hasMergedWrite():
 		return uint32(version.MergedWrites)
 	case o.FirstAttemptTime != 0:

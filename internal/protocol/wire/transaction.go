@@ -129,6 +129,8 @@ type Transaction struct {
 	KeepsResult bool
 	// Effects is, for OpFinish, [TransactionResult.Effects] of the commit.
 	Effects []byte
+	// ForgottenIDs is, for an OpCommit with Participants, a sequence of encoded IDs. See carried_forgets.go.
+	ForgottenIDs []byte
 }
 
 // The optional fields of a transaction, in the order of their encoding. The steps follow them.
@@ -146,8 +148,9 @@ const (
 	transactionHasLoans
 	transactionKeepsResult
 	transactionHasEffects
+	transactionHasForgottenIDs
 
-	allTransactionFields = transactionHasEffects<<1 - 1
+	allTransactionFields = transactionHasForgottenIDs<<1 - 1
 )
 
 // Append appends the encoded transaction to buffer. The steps come last, so a caller may leave Steps empty and
@@ -165,7 +168,8 @@ func (t *Transaction) Append(buffer []byte) []byte {
 		maskIf(len(t.Reply) != 0, transactionHasReply) |
 		maskIf(len(t.Loans) != 0, transactionHasLoans) |
 		maskIf(t.KeepsResult, transactionKeepsResult) |
-		maskIf(len(t.Effects) != 0, transactionHasEffects)
+		maskIf(len(t.Effects) != 0, transactionHasEffects) |
+		maskIf(len(t.ForgottenIDs) != 0, transactionHasForgottenIDs)
 	buffer = binary.AppendUvarint(buffer, mask)
 	if mask&transactionHasID != 0 {
 		buffer = t.ID.Append(buffer)
@@ -196,6 +200,9 @@ func (t *Transaction) Append(buffer []byte) []byte {
 	}
 	if mask&transactionHasEffects != 0 {
 		buffer = AppendBytes(buffer, t.Effects)
+	}
+	if mask&transactionHasForgottenIDs != 0 {
+		buffer = AppendBytes(buffer, t.ForgottenIDs)
 	}
 	return append(buffer, t.Steps...)
 }
@@ -245,6 +252,10 @@ func (t *Transaction) Decode(encoded []byte) error {
 	t.KeepsResult = mask&transactionKeepsResult != 0
 	if mask&transactionHasEffects != 0 {
 		t.Effects = reader.Bytes()
+	}
+	if mask&transactionHasForgottenIDs != 0 {
+		t.ForgottenIDs = reader.Bytes()
+		reader.failed = reader.failed || len(t.ForgottenIDs) == 0
 	}
 	t.Steps = reader.Rest()
 	return reader.Err()

@@ -44,6 +44,11 @@ func (o *Operation) validateTransaction() error {
 			return err
 		}
 	}
+	if len(transaction.ForgottenIDs) > 0 {
+		if err := transaction.validateForgottenIDs(o.Opcode); err != nil {
+			return err
+		}
+	}
 	maxKeyCount := MaxTransactionKeyCount
 	if o.IsBulkCommit() {
 		maxKeyCount = MaxBulkKeyCount

@@ -205,6 +205,9 @@ func (a *applier) applyBatch(batch batch, batchIndex int) error {
 					clientSession = s.sessions.Open(batch.session, batch.watermark, s.logTime)
 				}
 			}
+			if canApply && a.operation.CarriesForgets() {
+				a.transactions.applyCarriedForgets()
+			}
 			switch {
 			case needsSession && clientSession == nil && !a.operation.Opcode.IsCleanup():
 				a.appendStatus(wire.StatusSessionExpired)

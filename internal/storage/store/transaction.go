@@ -101,6 +101,7 @@ func (t *transactionApplier) runOperation() (isFinal bool, err error) {
 	}
 	if result.Status == wire.StatusOK && len(transaction.Participants) > 0 && t.operation.Opcode == wire.OpCommit {
 		result.SetCommitStamp(s.stamp)
+		result.Found = s.transactions.InvitesCarriedForgets(t.operation.Key)
 		if len(t.effects) > 0 {
 			t.attachEffects(&result)
 		}
@@ -450,6 +451,14 @@ func (t *transactionApplier) applyCleanup() {
 		result.Value = decision.Append(nil)
 	}
 	t.responses.outcome.Results = result.Append(t.responses.outcome.Results)
+}
+
+// applyCarriedForgets applies those of t.operation, a commit. Like an OpForget, they are not deduplicated.
+func (t *transactionApplier) applyCarriedForgets() {
+	s := &t.store.state
+	for id := range wire.DecodeIDs(t.operation.GetTransaction().ForgottenIDs) {
+		s.transactions.Forget(id, s.logTime)
+	}
 }
 
 // checkImports is [applier.checkOwnership] for a transactional operation whose key is in span, which is importing.

@@ -492,13 +492,14 @@ type Backlog struct {
 // LastSerial returns the serial of the newest intent or commit record that the table has ever had.
 func (t *Table) LastSerial() Serial { return t.lastSerial }
 
-// ListBacklog returns what has a serial up to last, and a key or anchor for which isOwned holds.
+// ListBacklog returns what has a serial up to last, and a key or anchor for which isOwned holds. It omits the newer
+// commit records of hot anchors.
 func (t *Table) ListBacklog(last Serial, isOwned func(key []byte) bool) (backlog Backlog) {
 	backlog.Intents = slices.DeleteFunc(t.ListIntents(keyspace.Span{}), func(intent *Intent) bool {
 		return intent.serial > last || !isOwned(intent.Key)
 	})
 	backlog.Commits = t.selectCommits(func(record *CommitRecord) bool {
-		return record.serial <= last && isOwned(record.Anchor)
+		return t.isAbandoned(record, last) && isOwned(record.Anchor)
 	})
 	return backlog
 }
