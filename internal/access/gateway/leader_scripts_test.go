@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -21,15 +22,15 @@ func TestScriptsAtALeader(t *testing.T) {
 	}
 	counters := &servers[0].scripts.combiner.Counters
 	// A stall of the leader makes it decline a run, so each case repeats until it has had one.
-	repeatUntilLeaderRuns := func(run func()) {
-		for start := counters.LeaderJobs.Load(); counters.LeaderJobs.Load() == start; {
+	repeatUntilCounted := func(counter *atomic.Uint64, run func()) {
+		for start := counter.Load(); counter.Load() == start; {
 			run()
 		}
 	}
 
 	const computeKeys = "for index = 1, 3 do redis.call('GET', 'computed' .. index) end "
 	clients[0].runCommand("HELLO", "3")
-	repeatUntilLeaderRuns(func() {
+	repeatUntilCounted(&counters.LeaderJobs, func() {
 		const source = computeKeys + "return {{double = 1.5}, ARGV[1], redis.pcall('SET', 'a', 1)}"
 		require.Equal(t, "*3\r\n,1.5\r\n$1\r\nx\r\n-ERR Write commands are not allowed from read-only scripts.\r\n",
 			clients[0].runCommand("EVAL_RO", source, "0", "x"))
@@ -42,16 +43,24 @@ func TestScriptsAtALeader(t *testing.T) {
 	}
 
 	const sale = "redis.call('SET', KEYS[2], 'paid') return redis.call('INCR', KEYS[1])"
-	for _, receiptPrefix := range []string{"receipt", "z"} {
+	for _, test := range []struct {
+		receiptPrefix, sale string
+		counter             *atomic.Uint64
+	}{
+		{"receipt", sale, &counters.LeaderJobs},
+		{"z", sale + " + 0", &counters.LeaderJobs}, // The sum needs the exact count.
+		{"z/counted", sale, &counters.CounterJobs},
+	} {
+		receiptPrefix := test.receiptPrefix
 		var replies, expected []string
-		repeatUntilLeaderRuns(func() {
+		repeatUntilCounted(test.counter, func() {
 			const pipelineLength = 1000
 			for _, client := range clients {
 				var commands [][]string
 				for range pipelineLength {
 					expected = append(expected, fmt.Sprintf(":%d\r\n", len(expected)+1))
 					commands = append(commands,
-						[]string{"EVAL", sale, "2", "count/" + receiptPrefix, fmt.Sprint(receiptPrefix, len(expected))})
+						[]string{"EVAL", test.sale, "2", "count/" + receiptPrefix, fmt.Sprint(receiptPrefix, len(expected))})
 				}
 				client.writeText(encodeCommands(commands...))
 			}
