@@ -52,22 +52,29 @@ func (c *contendedKeys) markHot(key []byte) {
 	entry.Store(tag | maxConflictCount)
 }
 
-// selectAnchor returns a step of the group that is best left unlocked: the one with the most contended key, and then
-// with most steps. A locked key admits one transaction in two log rounds, and any other key thousands. So one lock
-// on a hot key, taken to spare a key with a single conflict, fails the commits of all other transactions.
+// selectAnchor returns a step of the group that is best left unlocked: the one with the most contended key, then with a
+// stock, and then with most steps. A stock counts as one conflict, so that the new clients of a sale do not each lock it.
+// A locked key admits one transaction in two log rounds, and any other key thousands. So one lock on a hot key, taken to
+// spare a key with a single conflict, fails the commits of all other transactions.
 func (c *contendedKeys) selectAnchor(steps []step) (anchor *step) {
-	type score struct{ conflictCount, stepCount int }
+	type score struct{ conflictCount, stockCount, stepCount int }
 	scores := map[uint64]score{}
 	for index := range steps {
 		previous := scores[steps[index].group]
 		conflictCount := max(previous.conflictCount, c.countConflicts(steps[index].key))
-		if steps[index].mayBeHot {
+		if steps[index].mayBeHot || steps[index].takesStock {
 			conflictCount = max(conflictCount, 1)
 		}
-		scores[steps[index].group] = score{conflictCount: conflictCount, stepCount: previous.stepCount + 1}
+		if steps[index].takesStock {
+			previous.stockCount = 1
+		}
+		scores[steps[index].group] = score{conflictCount, previous.stockCount, previous.stepCount + 1}
 	}
 	delete(scores, unknownGroup)
-	getRank := func(s *step) int { return scores[s.group].conflictCount*len(steps) + scores[s.group].stepCount }
+	getRank := func(s *step) int {
+		group := scores[s.group]
+		return (2*group.conflictCount+group.stockCount)*len(steps) + group.stepCount
+	}
 	anchor = &steps[0]
 	for index := range steps {
 		candidate := &steps[index]

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
 func selectAnchorKey(keys *hotKeys, now time.Duration, names ...string) string {
@@ -48,4 +50,17 @@ func TestLowerAnchorOutranksOtherAdviceOnlyWhileItsOwnIsCurrent(t *testing.T) {
 	require.Equal(t, "a", selectAnchorKey(&keys, time.Second, "b", "a"))
 	require.Equal(t, "b", selectAnchorKey(&keys, time.Second+preferenceDuration, "b", "a"))
 	require.Equal(t, "b", selectAnchorKey(&keys, time.Hour, "b", "a"))
+}
+
+// Each lock on a stock fails its commits for three rounds, and a sale has thousands of new clients.
+func TestNewCoordinatorDoesNotLockAStock(t *testing.T) {
+	s := newScript(t)
+	transaction := newPuts("t1 t2 stock buyer")
+	transaction.Operations[2].Opcode = wire.OpIncrement
+	transaction.Operations[2].Options = wire.Options{Delta: -1, HasLowerBound: true}
+	s.start(transaction)
+	s.accept("prepare t1: t1", "prepare t2: t2", "prepare buyer: buyer")
+	s.accept("commit stock: stock")
+	s.accept("finish t1", "finish t2", "finish buyer")
+	s.accept("forget stock")
 }
