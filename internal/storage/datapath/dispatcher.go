@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/users"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/storage/admission"
@@ -11,6 +13,10 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/storage/runs"
 	"github.com/hollowbrook/hollowbrook/internal/storage/sampler"
 )
+
+// resolverRetryDelay is the retry delay of the resolves of other nodes. There may be hundreds, and each sends a frame for
+// each attempt, which costs as much as several commits.
+const resolverRetryDelay = timing.ResolveDelay / 5
 
 // dispatchContext is the request whose operations are being dispatched, and their history on this node.
 type dispatchContext struct {
@@ -54,6 +60,8 @@ type dispatcher struct {
 	// importBuffer is the memory in which importBatch grows until it is closed.
 	importBuffer []byte
 	refusals     []byte
+	// hasShedResolver is set if refusals has a resolve of another node.
+	hasShedResolver bool
 
 	// redirects holds for consecutive requests of one connection and channel, within one critical section.
 	redirects     ownership.RedirectSet
@@ -388,6 +396,9 @@ func (d *dispatcher) enqueueRun(run *operationRun, encoded []byte) {
 func (d *dispatcher) shedChain(chain *operationChain) {
 	d.recorder.RecordShed(chain.cost - sampler.GetScanReserve(&chain.first))
 	d.refuseChain(chain, wire.StatusOverloaded)
+	if chain.first.Opcode == wire.OpResolve && d.context.conn.Peer().Role == transport.RoleNode {
+		d.hasShedResolver = true
+	}
 }
 
 func (d *dispatcher) refuseChain(chain *operationChain, status wire.Status) {
@@ -409,6 +420,10 @@ func (d *dispatcher) sendRefusals(to *origin) {
 	}
 	s := d.server
 	response := wire.Response{RetryAfter: s.admission.GetRetryDelay(), Routes: d.redirects.Encode(), Results: d.refusals}
+	if d.hasShedResolver {
+		response.RetryAfter = max(response.RetryAfter, resolverRetryDelay)
+		d.hasShedResolver = false
+	}
 	response.Stages.Admission = s.config.Platform.Monotonic() - to.arrivalTime
 	if !s.leadership.IsLeader && to.group == s.config.Group {
 		response.Leader = []byte(s.leadership.LeaderAddress)

@@ -43,6 +43,7 @@ func startTransactionResolver(r *replica) *transactionResolver {
 		IsLeader:    func() bool { return r.leadership.Load().IsLeader && !r.IsForced() },
 		ListBacklog: r.store.ListBacklog, Submit: t.submit,
 		GetClusterTime: r.node.clock.Now,
+		CountShed:      func() uint64 { return t.client.Counters().Shed },
 	})
 	return t
 }

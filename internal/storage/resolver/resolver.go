@@ -46,6 +46,8 @@ type Config struct {
 	// Submit sends a copy of operation to the owner of its key. It calls done once, in a later task of Executor. The
 	// request's stamp is at least the replica's own, and those of all earlier results.
 	Submit func(operation *wire.Operation, deadline time.Duration, done func(*wire.Result, error))
+	// CountShed returns the number of the attempts of those operations that groups have shed.
+	CountShed func() uint64
 }
 
 // Resolver is the service of one replica. Its methods run on Config.Executor.
@@ -58,6 +60,8 @@ type Resolver struct {
 	active map[any]struct{}
 	// attempted has those of the last poll's backlog for which work has ever started.
 	attempted map[any]bool
+	// anchorQueues is by anchor.
+	anchorQueues map[string]*anchorQueue
 	// finishedCounts has, for a commit record of the backlog, the number of its first participants that are finished.
 	finishedCounts map[*transactions.CommitRecord]int
 	// startCount counts the operations since the start of the last poll.
@@ -71,6 +75,7 @@ type Resolver struct {
 // Start returns a resolver that polls until Close. It may be called from any goroutine.
 func Start(config Config) *Resolver {
 	r := &Resolver{config: config, active: map[any]struct{}{}, finishedCounts: map[*transactions.CommitRecord]int{}}
+	r.anchorQueues = map[string]*anchorQueue{}
 	config.Executor.Submit(r.poll)
 	return r
 }
@@ -106,8 +111,10 @@ func (r *Resolver) poll() {
 	attempted := r.attempted
 	r.attempted = nil
 	if count == 0 || !r.config.IsLeader() {
+		r.queueIntents(nil)
 		return
 	}
+	r.queueIntents(backlog.Intents)
 	r.attempted = make(map[any]bool, len(attempted))
 	r.startCount = 0
 	// First attempts precede the others, and the start is random, so that the transactions of an unavailable group do
@@ -123,7 +130,7 @@ func (r *Resolver) poll() {
 		for offset := range count {
 			if index := (start + offset) % count; index < len(backlog.Intents) {
 				if intent := backlog.Intents[index]; isSelected(intent) {
-					r.resolveIntent(intent)
+					r.selectIntent(intent)
 				}
 			} else if record := backlog.Commits[index-len(backlog.Intents)]; isSelected(record) {
 				r.completeCommit(record)
@@ -210,7 +217,8 @@ func (r *Resolver) resolveBulkTransaction(transaction bulkTransaction, keys [][]
 	})
 }
 
-func (r *Resolver) resolveIntent(intent *transactions.Intent) {
+// resolveIntent calls handleAnswer after the resolve, unless intent is active already.
+func (r *Resolver) resolveIntent(intent *transactions.Intent, handleAnswer func(isDecided bool)) {
 	endWork, isNew := r.beginWork(intent)
 	if !isNew {
 		return
@@ -219,6 +227,7 @@ func (r *Resolver) resolveIntent(intent *transactions.Intent) {
 		var decision wire.TransactionResult
 		if result == nil || decision.Decode(result.Value) != nil {
 			endWork()
+			handleAnswer(false)
 			return
 		}
 		body := wire.Transaction{ID: intent.ID, CommitTime: decision.Time, CommitStamp: result.GetCommitStamp()}
@@ -228,6 +237,7 @@ func (r *Resolver) resolveIntent(intent *transactions.Intent) {
 			finish.MarkReadRole() // Its anchor decides nothing about a writer's intent with the same ID.
 		}
 		r.submit(finish, func(*wire.Result) { endWork() })
+		handleAnswer(true)
 	})
 }
 

@@ -27,6 +27,8 @@ type harness struct {
 	resolver *Resolver
 	isLeader bool
 	log      strings.Builder
+	// shedCount is the result of Config.CountShed.
+	shedCount uint64
 	// pending has the unanswered operations by their description.
 	pending map[string]func(*wire.Result, error)
 }
@@ -39,6 +41,7 @@ func newHarness(t *testing.T) *harness {
 	process := h.world.NewProcess("node", transport.RoleNode)
 	h.resolver = Start(Config{
 		Platform: process, Executor: process.NewExecutor("resolver"), Logger: slog.New(slog.NewTextHandler(&h.log, nil)),
+		CountShed:      func() uint64 { return h.shedCount },
 		IsLeader:       func() bool { return h.isLeader },
 		GetClusterTime: func() int64 { return h.world.Now().Milliseconds() },
 		ListBacklog: func(last transactions.Serial) (transactions.Backlog, transactions.Serial) {

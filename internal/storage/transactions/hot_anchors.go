@@ -1,12 +1,15 @@
 package transactions
 
-import "github.com/hollowbrook/hollowbrook/internal/base/version"
+import (
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
+)
 
 const (
 	// minHotCommitCount is the number of commit records from which their anchor is hot: a few thousand commits a second.
 	minHotCommitCount = 64
-	// hotAgeFactor is how many times as long as others the records of a hot anchor are left to their coordinators.
-	hotAgeFactor = 4
+	// maxHotRecordAge is how long the records of a hot anchor are left to their coordinators.
+	maxHotRecordAge = 4 * timing.ResolveDelay
 )
 
 func (t *Table) isHotAnchor(anchor []byte) bool {
@@ -21,13 +24,13 @@ func (t *Table) InvitesCarriedForgets(anchor []byte) bool {
 
 // isAbandoned reports whether the leader should end record, if last is the serial from which it ends intents.
 //
-// No key waits for that, because each intent is resolved by its own leader. But a finish of each participant costs this
-// leader more than the commit, and most records of a hot anchor are late only because it is overloaded. So they get
-// more time while the table keeps receiving others. That ends once it is full, or its coordinators have stopped.
+// No key waits for that, because each intent is resolved by its own leader. But the finishes cost this leader more than
+// the commit, and a connection to each other group, and most records of a hot anchor are late only because it is
+// overloaded. So they get more time, unless the table has stopped receiving others, as it does when it is full.
 func (t *Table) isAbandoned(record *CommitRecord, last Serial) bool {
 	if record.serial > last {
 		return false
 	}
-	isOld := last-record.serial >= (hotAgeFactor-1)*(t.lastSerial-last)
+	isOld := t.lastCommitSerial <= last || t.lastCommitTime-record.Time >= maxHotRecordAge.Milliseconds()
 	return isOld || record.IsLoanCopy() || !t.isHotAnchor(record.Anchor)
 }

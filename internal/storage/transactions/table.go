@@ -159,6 +159,9 @@ type Table struct {
 	commitBytes     int
 	bulkCommitBytes int
 	lastSerial      Serial
+	// These are those of the commit record that the table has received last. They are not replicated.
+	lastCommitSerial Serial
+	lastCommitTime   int64
 }
 
 // NewTable returns an empty table.
@@ -386,6 +389,8 @@ func (t *Table) insertCommit(record CommitRecord) {
 	cloneTogether(&record.Anchor, &record.Participants, &record.Effects)
 	t.lastSerial++
 	record.serial = t.lastSerial
+	t.lastCommitSerial = t.lastSerial
+	t.lastCommitTime = record.Time
 	t.commits[record.ID] = &record
 	t.countCommit(&record, 1)
 }
