@@ -12,7 +12,6 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/access/coordinator"
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
-	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
@@ -49,9 +48,5 @@ func TestGoodputOfCheckoutsAboveTheCapacityOfALockedKey(t *testing.T) {
 	l.waitForOutcomes()
 	t.Logf("sustained: %s; overloaded: %s", sustained, overloaded)
 	require.Zero(t, sustained.refusedCount+sustained.timeoutCount)
-	var violation error
-	if float64(overloaded.soldCount) < 0.85*float64(sustained.soldCount) {
-		violation = fmt.Errorf("the goodput has fallen: %s, against %s", overloaded, sustained)
-	}
-	knownbug.ExpectFailure(t, "locked-hot-key-loses-goodput", "the goodput has fallen", violation)
+	require.GreaterOrEqual(t, float64(overloaded.soldCount), 0.85*float64(sustained.soldCount))
 }
