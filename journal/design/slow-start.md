@@ -41,12 +41,15 @@ A step to 1 million/s that moves to other groups after 200 ms, before and with t
 | All rules, but four samples for each piece | 402 | 396 |
 | All rules | 274 | 133 |
 
+Each piece also needed a redirect of its own for its release, because a redirect added only routes of a newer generation. It now adds the released pieces of the same cut, once for each recipient and quarter of
+the cut. With 75 pieces, and a model that adds them every time, that step was clean after 206 ms instead of 389. If the source first stalls for 100 ms, its other route still takes up to 310 ms either way.
+
 ## Not built
 
 | Option | Why not |
 | --- | --- |
 | Hold calls back once the group answers late | That shows only after a round trip, by when 35,000 calls are on their way |
-| One counter of the calls in flight for all pieces | The first pieces would take its slots, and each piece needs a call to learn of its release |
+| One counter of the calls in flight for all pieces | The first pieces would take its slots, even if their handoffs stall |
 | Share the routes among a gateway's engines | One redirect already carries all pieces of a cut, and no lookup follows it |
 
 **Cost.** A stream that begins abruptly on one route through one engine, and needs more than the first limit, waits one round trip for each doubling. That happens once, unless the route is quiet for 5 s.

@@ -223,7 +223,8 @@ func (r *fakeReplica) handleRequest(conn transport.Conn, request wire.Request) {
 
 func (f *fakeCluster) appendNewerStarts(keys [][]byte, generation keyspace.Generation) [][]byte {
 	for route := range f.routes.All() {
-		if route.Generation > generation && !slices.ContainsFunc(keys, route.Contains) {
+		isNewer := route.Generation > generation || route.Generation == generation && !route.IsMoving()
+		if isNewer && !slices.ContainsFunc(keys, route.Contains) {
 			keys = append(keys, route.Start)
 		}
 	}

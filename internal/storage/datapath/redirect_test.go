@@ -79,6 +79,31 @@ func TestRecipientGetsTheNeighborsOfACutOnceAndItsOwnRouteAlways(t *testing.T) {
 	require.Equal(t, stalePieceCount, countRoutes(1))
 }
 
+func TestRedirectOfAReleasedPieceHasTheOtherReleasedOnes(t *testing.T) {
+	const pieceCount = 16
+	l := newOwner(t)
+	getKey := func(index int) []byte { return fmt.Appendf(nil, "seat/%02d", index) }
+	pieces := make([]keyspace.Route, pieceCount)
+	for index := range pieces {
+		span := keyspace.Span{Start: getKey(index), End: getKey(index + 1)}
+		pieces[index] = keyspace.Route{Span: span, ID: keyspace.RouteID(2 + index), Generation: 2, Group: 2, SourceGroup: 1}
+	}
+	l.applyRoutes(pieces...)
+	c := l.connect("client", transport.RoleWrite)
+	var routeCounts []int
+	for _, piece := range pieces {
+		l.release(piece)
+		c.send(2, newGet(string(getKey(0))))
+		var routes pb.RouteSet
+		require.NoError(t, proto.Unmarshal(c.lastResponse.Routes, &routes))
+		for _, route := range pb.DecodeRoutes(routes.GetRoutes()) {
+			require.False(t, route.IsMoving())
+		}
+		routeCounts = append(routeCounts, len(routes.GetRoutes()))
+	}
+	require.Equal(t, []int{1, 2, 1, 4, 1, 1, 1, 8, 1, 1, 1, 12, 1, 1, 1, 16}, routeCounts)
+}
+
 func TestRepeatedRedirectOfOneConnectionRepeatsItsRoutes(t *testing.T) {
 	l, _ := newStaleFrame(t)
 	c := l.connect("client", transport.RoleWrite)

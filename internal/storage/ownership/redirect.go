@@ -9,8 +9,12 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// maxRedirectNeighbors bounds the routes that a redirect adds on each side of a key.
-const maxRedirectNeighbors = 64
+const (
+	// maxRedirectNeighbors bounds the routes that a redirect adds on each side of a key.
+	maxRedirectNeighbors = 64
+	// The released pieces of a cut are another [Neighborhood] each time 1/releaseStepCount more of it is released.
+	releaseStepCount = 4
+)
 
 // RedirectSet collects the routes for the redirected operations of one recipient. The zero value is empty.
 //
@@ -32,12 +36,12 @@ type RedirectSet struct {
 // Neighborhood identifies some adjacent routes, all of which are the neighbors of each.
 type Neighborhood struct {
 	staleGeneration, generation keyspace.Generation
-	blockIndex                  int
+	blockIndex, releaseStep     int
 }
 
 // Add includes the route of key. If needsNeighbors agrees, it also includes the adjacent routes that are newer than
-// generation: the other pieces of the route that the client used. A call with another state than the last one resets
-// the set.
+// generation: the other pieces of the route that the client used. For a client that knows them, it includes those that
+// are released. A call with another state than the last one resets the set.
 func (r *RedirectSet) Add(
 	state *State, key []byte, generation keyspace.Generation, needsNeighbors func(Neighborhood) bool,
 ) {
@@ -56,7 +60,12 @@ func (r *RedirectSet) Add(
 		return
 	}
 	r.includeIndex(center)
-	if !needsNeighbors(Neighborhood{generation, spans[center].Generation, center / maxRedirectNeighbors}) {
+	neighborhood := Neighborhood{generation, spans[center].Generation, center / maxRedirectNeighbors, 0}
+	if generation == spans[center].Generation {
+		r.includeReleasedPieces(center, neighborhood, needsNeighbors)
+		return
+	}
+	if !needsNeighbors(neighborhood) {
 		return
 	}
 	for _, direction := range [...]int{-1, 1} {
@@ -65,6 +74,33 @@ func (r *RedirectSet) Add(
 			if index < 0 || index == len(spans) || spans[index].Generation <= generation {
 				break
 			}
+			r.includeIndex(index)
+		}
+	}
+}
+
+// includeReleasedPieces saves a client one redirect for each piece, all of which the overloaded source would answer.
+func (r *RedirectSet) includeReleasedPieces(
+	center int, neighborhood Neighborhood, needsNeighbors func(Neighborhood) bool,
+) {
+	spans := r.state.spanStates
+	start := center
+	for start > max(center-maxRedirectNeighbors, 0) && spans[start-1].Generation == neighborhood.generation {
+		start--
+	}
+	end := start
+	releasedCount := 0
+	for ; end < min(center+1+maxRedirectNeighbors, len(spans)) && spans[end].Generation == neighborhood.generation; end++ {
+		if spans[end].Phase == Released {
+			releasedCount++
+		}
+	}
+	neighborhood.releaseStep = releaseStepCount * releasedCount / (end - start)
+	if releasedCount <= 1 || !needsNeighbors(neighborhood) {
+		return
+	}
+	for index := start; index < end; index++ {
+		if spans[index].Phase == Released {
 			r.includeIndex(index)
 		}
 	}
