@@ -47,7 +47,7 @@ func (c *cluster) countKeyEvents(reader *feedReader, key string) (eventCount int
 	return eventCount
 }
 
-// The gateways and the group are cut off from the catalog at the step, so the leader evaluates the scripts at cluster version 4.
+// The gateways and the group are cut off from the catalog at the step, so the leader evaluates scripts at version 4.
 func TestFeedHasEachWriteOfALeaderThatHasYetToLearnTheVersion(t *testing.T) {
 	t.Parallel()
 	const scriptCount = 64
