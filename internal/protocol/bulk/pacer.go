@@ -102,6 +102,13 @@ func (p *Pacer) Yield(duration time.Duration) {
 	p.rate = MinRate
 }
 
+// IsYielding reports whether the duration of a [Pacer.Yield] has not ended.
+func (p *Pacer) IsYielding() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.platform.Monotonic() < p.yieldEndTime
+}
+
 // Reserve returns how long the caller waits before it copies byteCount bytes.
 func (p *Pacer) Reserve(byteCount int) time.Duration {
 	p.mutex.Lock()

@@ -9,7 +9,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/storage/datapath"
 )
 
-// Bulk copies yield for sheddingYieldTime after a leader has shed more than one in sheddingDivisor operations.
+// Bulk copies and merges yield for sheddingYieldTime after a leader has shed over one in sheddingDivisor operations.
 const (
 	sheddingDivisor   = 100
 	sheddingYieldTime = 500 * time.Millisecond

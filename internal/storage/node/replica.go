@@ -65,7 +65,7 @@ func openReplica(n *Node, stored identity.Identity) (*replica, error) {
 		Platform: config.Platform, FS: config.FS, Directory: n.process.Directory.Join(storeDirectory), Group: r.group,
 		MemoryBudget: getStoreBudget(config.MemoryBudget), Logger: logger,
 		OnOwnershipChange: r.handleOwnershipChange, OnCorruption: r.HandleFailure,
-		OnScrubRound: func() { r.scrub.NotifyRound() },
+		OnScrubRound: func() { r.scrub.NotifyRound() }, IsOverloaded: n.pacer.IsYielding,
 	})
 	if err != nil {
 		return nil, err

@@ -73,6 +73,8 @@ type Config struct {
 	OnCorruption func(error)
 	// OnScrubRound, if set, runs while the store is locked, once [Store.ComputeDigest] has a round to read.
 	OnScrubRound func()
+	// IsOverloaded is [engine.Config.IsOverloaded].
+	IsOverloaded func() bool
 }
 
 // Outcome is what became of some operations. Its slices are reused by the next call.
@@ -176,6 +178,7 @@ func Open(config Config) (*Store, error) {
 		Logger:       config.Logger,
 		Blobs:        chunkSource{s},
 		OnCorruption: config.OnCorruption,
+		IsOverloaded: config.IsOverloaded,
 	}, engineOwner{s})
 	if err != nil {
 		return nil, fmt.Errorf("open store in %s: %w", config.Directory, err)

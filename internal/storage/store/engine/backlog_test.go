@@ -97,7 +97,7 @@ func TestOverwrittenVersionsThrottleWritesAndEndThePauses(t *testing.T) {
 		r.runBackground()
 	}
 	require.NotZero(t, r.GetMaxWriteRate())
-	require.GreaterOrEqual(t, r.compactor.getShare(), 1.0)
+	require.GreaterOrEqual(t, r.compactor.getShare(0), 1.0)
 	r.compactor.run()
 	r.runBackground()
 	require.Zero(t, r.GetMaxWriteRate())

@@ -68,6 +68,7 @@ type compactor struct {
 	// row that exceeded their predecessors.
 	previousGarbageSize float64
 	growthCount         int
+	deferral            mergeDeferral
 }
 
 // request makes the compactor examine the tables. It never blocks.
@@ -164,9 +165,17 @@ func (c *compactor) hasRegion() bool {
 	return isNeeded || c.engine.snapshotCount.Load() == 0
 }
 
-// getShare returns the part of the time that the compactor needs. Waiting lets the regions fill with
+// getShare returns the part of the time that a step takes. It is at least lowestShare, unless the step is deferred.
+func (c *compactor) getShare(lowestShare float64) float64 {
+	if c.isDeferred() {
+		return minShare
+	}
+	return max(c.getNeededShare(), lowestShare)
+}
+
+// getNeededShare returns the part of the time that the compactor needs. Waiting lets the regions fill with
 // garbage, which makes their rewrites cheaper.
-func (c *compactor) getShare() float64 {
+func (c *compactor) getNeededShare() float64 {
 	e := c.engine
 	if c.isUrgent() {
 		return 1
@@ -206,7 +215,7 @@ func (c *compactor) makePlan() error {
 	}
 	defer e.EndUse()
 	rule := *e.durableRule.Load()
-	pacer := e.newPacer(func() float64 { return max(c.getShare(), minPlanShare) })
+	pacer := e.newPacer(func() float64 { return c.getShare(minPlanShare) })
 	pause := func() bool {
 		pacer.pause()
 		return !e.isClosed.Load()

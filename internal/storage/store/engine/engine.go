@@ -26,7 +26,7 @@ var (
 	ErrClosed = errors.New("store is closed")
 )
 
-// Config describes an engine. Only Blobs and OnCorruption may be nil.
+// Config describes an engine. Only Blobs, OnCorruption and IsOverloaded may be nil.
 type Config struct {
 	Platform platform.Platform
 	FS       vfs.FS
@@ -40,6 +40,8 @@ type Config struct {
 	Blobs  BlobSource
 	// OnCorruption runs once, on any goroutine, and must not block or call the engine.
 	OnCorruption func(error)
+	// IsOverloaded reports whether clients need the time of the merges. It must not block.
+	IsOverloaded func() bool
 }
 
 func (c Config) getDatabaseDirectory() string { return c.FS.PathJoin(c.Directory, "pebble") }

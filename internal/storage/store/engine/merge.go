@@ -51,7 +51,7 @@ func (c *compactor) runMerge(maxOutputBytes int64, selectMerge func(*lsm.Version
 		return nil, nil
 	}
 	job.output = e.newTableWriter(e.getTableSize())
-	job.output.pacer = e.newPacer(c.getShare)
+	job.output.pacer = e.newPacer(func() float64 { return c.getShare(minShare) })
 	defer job.output.removeTables()
 	end, err = job.writeOutput()
 	if err != nil || bytes.Equal(end, job.Span.Start) {
