@@ -36,6 +36,8 @@ type bundle struct {
 	password []byte
 	// expiresAt is when the certificate or its authority expires, whichever is first.
 	expiresAt time.Time
+	// verified has the peers' chains. A reload replaces it together with authorities.
+	verified chainCache
 }
 
 // authoritySet is the authorities that a holder trusts.
@@ -148,9 +150,7 @@ func parseBundle(text []byte) (*bundle, error) {
 	if err != nil {
 		return nil, err
 	}
-	parsed.expiresAt = slices.MinFunc(chain, func(a, b *x509.Certificate) int {
-		return a.NotAfter.Compare(b.NotAfter)
-	}).NotAfter
+	parsed.expiresAt = getValidity(chain).notAfter
 	parsed.role, err = transport.GetCertificateRole(certificate.Leaf)
 	return parsed, err
 }
@@ -234,8 +234,7 @@ func (c *Credentials) newPeerTLS() *tls.Config {
 			if len(state.PeerCertificates) == 0 {
 				return nil // Only a client can omit its certificate. The transport then requires a password.
 			}
-			_, err := c.bundle.getContents().verifyChain(state.PeerCertificates)
-			return err
+			return c.bundle.getContents().verifyPeer(state.PeerCertificates)
 		},
 	}
 }
