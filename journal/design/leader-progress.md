@@ -33,7 +33,7 @@ the whole load again after 2 s (measured, one run). At 100 Mbit/s, on cores shar
 ## Options for late reads
 
 A follower serves no reads. A probe of its disk would need random uncached blocks from the engine, and a burst long enough to exhaust a throttle's allowance. That was not built.
-So a leader hands over once, if its reads wait for 300 ms or fail, or if it applies that slowly behind a follower.
+So a leader hands over once, if its reads wait for 300 ms or fail, or if it applies that slowly behind a follower. A disk that still finishes 2,000 reads/s is [exempt](../bugs/replication/cold-overload-causes-handovers.md).
 
 ## One rule for both
 
@@ -56,5 +56,5 @@ The old leader does not campaign for 3 s, so that the other follower wins if its
 
 - A handover takes about 2 s from the fault (simulated). Its uncommitted entries are discarded, and their clients repeat them.
 - While commits are late, the leader sends a query to each follower at each tick, and each follower's probes take about a tenth of the time on its link.
-- Cold reads that overload equal disks by 300 ms cause needless handovers: two in a burst of 5 s, or one in 140 s of steady overload, at six times the disks' rate (measured). More can follow when an avoidance ends.
+- Cold reads that overload equal disks of under 2,000 reads/s by 300 ms cause needless handovers: two in a burst of 5 s, or one in 140 s of steady overload, at six times the disks' rate (measured). More can follow when an avoidance ends.
 - Four fields of `PeerReport`. Leaders request probes from cluster version 5 on.

@@ -24,6 +24,9 @@ const (
 	minLinkBytes   = 4 << 10
 	// A read, or the state machine, is late after lateReadTicks.
 	lateReadTicks = 3
+	// A disk that finishes healthyDiskReadCount reads in a tick, about what a small network disk allows, is not at fault.
+	// Reads that wait for it are an overload, which would follow the leadership.
+	healthyDiskReadCount = 200
 	// A leader is slow once its work has been late in slowLeaderTicks more ticks than not. It is blocked if its
 	// oldest work has then not changed for blockedTicks.
 	slowLeaderTicks = 10
@@ -220,6 +223,8 @@ type ReadProgress struct {
 	OldestStartTime time.Duration
 	// FailureCount is the number of those that have ended with an error of the state machine.
 	FailureCount uint64
+	// DiskReadCount is the number of reads that the disk has finished for them, and for entries.
+	DiskReadCount uint64
 }
 
 // readMonitor judges whether this leader's disk delays or fails its reads. A follower serves none, so only a
@@ -250,9 +255,10 @@ func (m *readMonitor) tick() {
 	}
 	isFailing := m.tickCount < m.failureEndTick
 	hasProgress := !isFailing && (current.OldestStartTime == 0 || current.OldestStartTime != m.previous.OldestStartTime)
+	isOverloaded := hasProgress && current.DiskReadCount-m.previous.DiskReadCount >= healthyDiskReadCount
 	m.previous = current
 	if m.isLeader() {
-		m.delay.recordTick(m.core, isWaiting || isFailing || m.appliesLate(), hasProgress)
+		m.delay.recordTick(m.core, !isOverloaded && (isWaiting || isFailing || m.appliesLate()), hasProgress)
 	}
 }
 

@@ -133,6 +133,15 @@ func TestLeaderWhoseReadsAreLateHandsOver(t *testing.T) {
 	delayReads := func(delay time.Duration) func(*testNode) {
 		return func(node *testNode) { node.readProgress.OldestStartTime = node.process.Monotonic() - delay }
 	}
+	// withDiskReads adds a rate of disk reads. A step takes 50 ms.
+	withDiskReads := func(readsPerSecond uint64, updateProgress func(*testNode)) func(*testNode) {
+		return func(node *testNode) {
+			updateProgress(node)
+			node.readProgress.DiskReadCount += readsPerSecond / 20
+		}
+	}
+	failRead := func(node *testNode) { node.readProgress.FailureCount++ }
+	blockRead := func(node *testNode) { node.readProgress.OldestStartTime = time.Nanosecond }
 	for name, test := range map[string]struct {
 		updateProgress func(*testNode)
 		// firstCount is the changes if only the first leader is affected, and anyCount if each one is.
@@ -140,8 +149,13 @@ func TestLeaderWhoseReadsAreLateHandsOver(t *testing.T) {
 	}{
 		"reads take 100 ms": {delayReads(100 * time.Millisecond), 0, 0},
 		"reads take 1 s":    {delayReads(time.Second), 1, 1},
-		"reads fail":        {func(node *testNode) { node.readProgress.FailureCount++ }, 1, 2},
-		"a read never ends": {func(node *testNode) { node.readProgress.OldestStartTime = time.Nanosecond }, 1, 2},
+		"reads fail":        {failRead, 1, 2},
+		"a read never ends": {blockRead, 1, 2},
+
+		"reads take 1 s on a slow disk":    {withDiskReads(1000, delayReads(time.Second)), 1, 1},
+		"reads take 1 s on a fast disk":    {withDiskReads(3000, delayReads(time.Second)), 0, 0},
+		"reads fail on a fast disk":        {withDiskReads(3000, failRead), 1, 2},
+		"a read never ends on a fast disk": {withDiskReads(3000, blockRead), 1, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
