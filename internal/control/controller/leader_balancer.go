@@ -19,13 +19,17 @@ type leaderBalancer struct {
 	groups   *groupMonitor
 	nodes    *nodeMonitor
 	director *director
+
+	lost lostLeaders
 }
 
 // balanceLeaders moves one leader to a host or zone that leads fewer groups.
 func (b *leaderBalancer) balanceLeaders() {
+	b.observeLeaders()
 	if b.view.Settings().GetSchedulerPaused() || b.losses.awaitsRecovery() {
 		return
 	}
+	avoidedHosts := b.findAvoidedHosts()
 	var locations []planning.LeaderLocation
 	for _, record := range b.view.ListGroups() {
 		id := keyspace.GroupID(record.Id)
@@ -40,7 +44,7 @@ func (b *leaderBalancer) balanceLeaders() {
 		location := planning.LeaderLocation{Group: id, Leader: b.view.GetNode(current.Name)}
 		if b.isLeaderMovable(record) {
 			location.Alternatives = slices.DeleteFunc(b.listMemberNodes(record), func(node *pb.NodeRecord) bool {
-				return !b.isInLeaderZone(node)
+				return !b.isInLeaderZone(node) || avoidedHosts[node.Host]
 			})
 		}
 		locations = append(locations, location)
