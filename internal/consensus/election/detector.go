@@ -18,7 +18,8 @@ const (
 	// response, which loses half of its weight in responseHalfLife.
 	responseFactor   = 2
 	responseHalfLife = 3 * time.Second
-	// A response that has exceeded that timeout counts falseAlarmWeight times, for falseAlarmRetention.
+	// A response that has exceeded that timeout counts falseAlarmWeight times, for falseAlarmRetention. It counts only
+	// for the replica that gave it, until a second one shows that the cause follows the leadership, or is this follower.
 	falseAlarmWeight    = 2
 	falseAlarmRetention = time.Minute
 	// A response timeout elapses in at least minStepCount steps. A follower that stalls itself thus reads the
@@ -55,8 +56,9 @@ type Detector struct {
 	roundTrip time.Duration
 	// slowestResponse was measured at slowestResponseTime.
 	slowestResponse, slowestResponseTime time.Duration
-	// falseAlarmResponse counts until falseAlarmEndTime.
+	// falseAlarmResponse counts until falseAlarmEndTime, for the leader falseAlarmID, or for any if that is 0.
 	falseAlarmResponse, falseAlarmEndTime time.Duration
+	falseAlarmID                          uint64
 }
 
 // probe is an unanswered request. Its zero value is none.
@@ -95,7 +97,7 @@ func (d *Detector) recordContact(now time.Duration) {
 	d.contactTime = now
 	if d.probe.targetID != 0 {
 		d.advanceProbe(now)
-		d.recordResponseTime(now, d.probe.waitTime)
+		d.recordResponseTime(now, d.probe.targetID, d.probe.waitTime)
 		d.probe = probe{}
 	}
 }
@@ -106,7 +108,7 @@ func (d *Detector) RecordLateReply(now time.Duration, senderID uint64) {
 		return
 	}
 	if responseTime := d.suspected.waitTime + now - d.suspected.checkTime; responseTime < timing.MaxResponseTimeout {
-		d.recordResponseTime(now, responseTime)
+		d.recordResponseTime(now, senderID, responseTime)
 	}
 	d.suspected = probe{}
 }
@@ -121,10 +123,16 @@ func (d *Detector) RecordRoundTrip(roundTrip time.Duration) {
 // ExpectTraffic shortens the wait for the next probe, because a caller is looking for the leader.
 func (d *Detector) ExpectTraffic() { d.meanGap = 0 }
 
-func (d *Detector) recordResponseTime(now, responseTime time.Duration) {
+func (d *Detector) recordResponseTime(now time.Duration, senderID uint64, responseTime time.Duration) {
 	slowest := d.getSlowestResponse(now)
+	if now >= d.falseAlarmEndTime {
+		d.falseAlarmResponse = 0
+		d.falseAlarmID = senderID
+	} else if senderID != d.falseAlarmID && responseTime >= d.scaleToTimeout(0) {
+		d.falseAlarmID = 0
+	}
 	if responseTime >= d.scaleToTimeout(slowest) {
-		d.falseAlarmResponse = max(d.getFalseAlarmResponse(now), falseAlarmWeight*responseTime)
+		d.falseAlarmResponse = max(d.falseAlarmResponse, falseAlarmWeight*responseTime)
 		d.falseAlarmEndTime = now + falseAlarmRetention
 	}
 	d.slowestResponse = max(slowest, responseTime)
@@ -137,7 +145,8 @@ func (d *Detector) getSlowestResponse(now time.Duration) time.Duration {
 }
 
 func (d *Detector) getFalseAlarmResponse(now time.Duration) time.Duration {
-	if now >= d.falseAlarmEndTime {
+	isOtherLeader := d.falseAlarmID != 0 && d.leaderID != 0 && d.leaderID != d.falseAlarmID
+	if now >= d.falseAlarmEndTime || isOtherLeader {
 		return 0
 	}
 	return d.falseAlarmResponse

@@ -99,3 +99,28 @@ func TestOnlyAFalseAlarmRaisesTheTimeoutForLong(t *testing.T) {
 		require.Equal(t, timing.MinResponseTimeout, f.GetResponseTimeout(f.now+falseAlarmRetention))
 	}
 }
+
+func TestFalseAlarmCountsForOtherLeadersOnlyOnceTwoHaveBeenLate(t *testing.T) {
+	const secondID, thirdID = testLeaderID + 1, testLeaderID + 2
+	f := newFollower(time.Millisecond)
+	getLaterTimeout := func(leaderID uint64) time.Duration {
+		f.SetLeader(f.now, leaderID)
+		return f.GetResponseTimeout(f.now + falseAlarmRetention/2)
+	}
+	answerProbe := func(leaderID uint64, stepCount int) {
+		f.SetLeader(f.now, leaderID)
+		f.runUntil(Probe, 0)
+		for range stepCount {
+			f.runUntil(Wait, 0)
+		}
+		f.RecordReply(f.now)
+	}
+	f.runUntil(Suspect, 0)
+	f.now += 40 * time.Millisecond
+	f.RecordLateReply(f.now, testLeaderID)
+	require.Equal(t, 400*time.Millisecond, getLaterTimeout(testLeaderID))
+	answerProbe(secondID, 1)
+	require.Equal(t, timing.MinResponseTimeout, getLaterTimeout(thirdID))
+	answerProbe(secondID, 2)
+	require.Equal(t, 400*time.Millisecond, getLaterTimeout(thirdID))
+}

@@ -48,6 +48,8 @@ type Contender struct {
 	ID           uint64
 	Log          statemachine.EntryID
 	AppliedIndex uint64
+	// Impairment is 0, or ranks why the replica would hand over at once. A higher value is worse.
+	Impairment uint8
 }
 
 // Voter describes the replica that evaluates a pre-vote.
@@ -173,8 +175,12 @@ func (v Voter) outranks(candidate Contender) bool {
 		return candidate.Log.IsBefore(v.Log)
 	case IsFarBehind(candidate.AppliedIndex, v.AppliedIndex):
 		return true
+	case IsFarBehind(v.AppliedIndex, candidate.AppliedIndex):
+		return false
+	case candidate.Impairment != v.Impairment:
+		return v.Impairment < candidate.Impairment
 	default:
-		return v.IsPreCandidate && v.ID < candidate.ID && !IsFarBehind(v.AppliedIndex, candidate.AppliedIndex)
+		return v.IsPreCandidate && v.ID < candidate.ID
 	}
 }
 

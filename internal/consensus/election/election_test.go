@@ -6,9 +6,37 @@ import (
 	"time"
 
 	"github.com/cockroachdb/datadriven"
+	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 )
+
+// Two pre-candidates that granted each other's requests would split the vote, and two that refused would delay it.
+func TestExactlyOneOfTwoPreCandidatesOutranksTheOther(t *testing.T) {
+	var contenders []Contender
+	for _, logIndex := range []uint64{100, 101} {
+		for _, appliedIndex := range []uint64{10, 90, 100} {
+			for impairment := range uint8(3) {
+				log := statemachine.EntryID{Index: logIndex}
+				contenders = append(contenders, Contender{Log: log, AppliedIndex: appliedIndex, Impairment: impairment})
+			}
+		}
+	}
+	outranks := func(voter, candidate Contender) bool {
+		return Voter{Contender: voter, CanCampaign: true, IsPreCandidate: true}.outranks(candidate)
+	}
+	for _, first := range contenders {
+		for _, second := range contenders {
+			first.ID = 1
+			second.ID = 2
+			require.NotEqual(t, outranks(first, second), outranks(second, first), "%+v and %+v", first, second)
+			isEqual := first.Log == second.Log && first.AppliedIndex == second.AppliedIndex
+			if first.Log.IsBefore(second.Log) || isEqual && first.Impairment > second.Impairment {
+				require.True(t, outranks(second, first))
+			}
+		}
+	}
+}
 
 // TestScripts runs the scripts in testdata on replica 2 of three, at a fixed time and without jitter.
 // Its flag -rewrite records their output.

@@ -156,10 +156,14 @@ func (c *campaigner) admitVoteRequest(candidate *peer, request *raftpb.Message) 
 		c.raft.AdoptTerm(request.GetTerm() - 1)
 	}
 	voter := election.Voter{
-		Contender:   election.Contender{ID: c.id, Log: c.raft.Last, AppliedIndex: c.applied.Index},
+		Contender: election.Contender{
+			ID: c.id, Log: c.raft.Last, AppliedIndex: c.applied.Index, Impairment: uint8(c.health.getAnnouncedImpairment()),
+		},
 		CanCampaign: c.canCampaign(), IsPreCandidate: c.raft.Role == raft.StatePreCandidate,
 	}
-	contender := election.Contender{ID: candidate.id, Log: log, AppliedIndex: candidate.appliedIndex}
+	contender := election.Contender{
+		ID: candidate.id, Log: log, AppliedIndex: candidate.appliedIndex, Impairment: uint8(candidate.state.impairment),
+	}
 	verdict := c.election.EvaluatePreVote(c.getTiming(), voter, contender)
 	c.updateTimer()
 	if verdict == election.IgnoreAndCampaign {

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
@@ -173,6 +174,54 @@ func TestLeaderThatRunsATenthOfTheTimeHandsOver(t *testing.T) {
 			}
 			t.Logf("period %s: another replica led within %s", period, longest)
 		})
+	}
+}
+
+// causeFalseAlarm makes only follower lose leader, so that no election follows.
+func (g *testGroup) causeFalseAlarm(leader, follower *testNode) {
+	endTime := g.world.Now() + 200*time.Millisecond
+	g.interceptFrames(func(f *frame) simworld.Fate {
+		if f.from == leader.id && f.to == follower.id {
+			return simworld.Fate{Delay: max(endTime-g.world.Now(), 0)}
+		}
+		return simworld.Fate{}
+	})
+	g.world.RunFor(time.Second)
+	timeout := follower.replica.leaderMonitor.detector.GetResponseTimeout(follower.process.Monotonic())
+	require.Equal(g.t, timing.MaxResponseTimeout, timeout)
+}
+
+func TestFalseAlarmsOfAFormerLeaderDelayNoFailover(t *testing.T) {
+	t.Parallel()
+	for seed := range countSeeds() {
+		g := newBusyGroup(t, seed)
+		first, followers := g.getRoles()
+		for _, follower := range followers {
+			g.causeFalseAlarm(first, follower)
+		}
+		first.replica.TransferLeadership(0)
+		g.world.RunFor(12 * time.Second) // The slow responses have decayed.
+		second := g.findLeader()
+		require.NotEqual(t, first, second)
+		outage := g.measureOutage(second.process.Pause)
+		t.Logf("seed %d: %s", seed, outage)
+		require.Less(t, outage, 150*time.Millisecond)
+	}
+}
+
+// The impaired voter loses the leader first, and would hand over at once if it won.
+func TestHealthyVoterWinsAgainstAnEarlierImpairedOne(t *testing.T) {
+	t.Parallel()
+	for impairedIndex := range 2 {
+		g := newBusyGroup(t, 1)
+		leader, followers := g.getRoles()
+		followers[impairedIndex].isDiskImpaired = true
+		g.causeFalseAlarm(leader, followers[1-impairedIndex])
+		before := g.countElections()
+		leader.process.Pause()
+		g.world.RunFor(2 * time.Second)
+		require.Equal(t, followers[1-impairedIndex], g.findLeader())
+		require.Equal(t, before+1, g.countElections())
 	}
 }
 
