@@ -17,7 +17,8 @@ type congestedOwner struct {
 
 // recordCongestedOwner notes the throughput of the source, if it is congested and pieces of span leave it.
 func (p *reliefPlanner) recordCongestedOwner(span keyspace.Span, pieces []Piece) {
-	if p.isCongested(p.source) && sumMovedLoad(pieces, p.source.id) > 0 {
+	isCongested := p.isCongested(p.source) || p.source.forecast.level > p.capacity
+	if isCongested && sumMovedLoad(pieces, p.source.id) > 0 {
 		p.congestedOwners = append(p.congestedOwners, congestedOwner{
 			span: span, group: p.source.id, throughput: p.source.forecast.throughput,
 			expiresAt: p.now.Monotonic + 2*p.QuietPeriod,
@@ -25,11 +26,36 @@ func (p *reliefPlanner) recordCongestedOwner(span keyspace.Span, pieces []Piece)
 	}
 }
 
+// minImporterCount is the least number of targets from which a common delay shows that their source is the bottleneck.
+const minImporterCount = 4
+
+// awaitsSharedExport reports whether the route with id is being imported by a group with a low load, and most targets
+// of the same source serve under half of such a load. They wait for that source, as those of another cut would.
+func (p *reliefPlanner) awaitsSharedExport(id keyspace.RouteID) bool {
+	hasLowLoad := func(group *groupState) bool { return group.forecast.level < p.TargetUtilization*group.peakCapacity }
+	imported := p.getCurrent(id)
+	if !imported.IsMoving() || !hasLowLoad(p.source) {
+		return false
+	}
+	var importerCount, starvedCount int
+	for _, route := range p.view.MovingRoutes() {
+		if importer := p.stateByID[route.Group]; importer != nil && route.SourceGroup == imported.SourceGroup {
+			importerCount++
+			if hasLowLoad(importer) && importer.forecast.throughput < importer.forecast.level/2 {
+				starvedCount++
+			}
+		}
+	}
+	return importerCount >= minImporterCount && 2*starvedCount > importerCount
+}
+
 // bringsCongestion reports whether span has recently congested another group that served about as much as the source,
-// or less. The source is not slow then, and the next group would be no faster, whatever its estimate.
+// or less, or whether the source has some of the fastest cores. The source is not slow then, and the next group would be
+// no faster, whatever its estimate.
 func (p *reliefPlanner) bringsCongestion(span keyspace.Span) bool {
+	isFast := p.source.coreSpeed > 0 && p.source.lagBehindFast < 2*p.getTolerance()
 	return slices.ContainsFunc(p.congestedOwners, func(earlier congestedOwner) bool {
 		return earlier.group != p.source.id && earlier.span.Overlaps(span) &&
-			p.source.forecast.throughput >= (1-2*p.getTolerance())*earlier.throughput
+			(isFast || p.source.forecast.throughput >= (1-2*p.getTolerance())*earlier.throughput)
 	})
 }

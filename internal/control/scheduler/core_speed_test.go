@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
@@ -39,4 +40,47 @@ func TestSlowGroupThatServesItsLoadNeedsNoRelief(t *testing.T) {
 	c.traffic = []traffic{newUniform(0.6, 400_000, 5000)}
 	c.run(5 * time.Second)
 	require.Empty(t, c.changes)
+}
+
+// The key's second owner serves less than the first, as it does after the first one's burst.
+func TestOverloadedKeyLeavesItsSecondGroupOnlyIfThatIsSlow(t *testing.T) {
+	t.Parallel()
+	countMoves := func(laterSpeed float32) (count int) {
+		c := newCluster(t, 4)
+		for _, group := range c.groups {
+			group.limit = 0.3 * capacity
+		}
+		c.groups[0].limit = 0.6 * capacity
+		c.editWindow = func(window *pb.LoadWindow) {
+			window.CoreSpeed = 100
+			if route, _ := c.catalog.Routes().Find(formatKey(7)); window.Group == uint32(route.Group) && route.Group != 1 {
+				window.CoreSpeed = laterSpeed
+			}
+		}
+		c.traffic = []traffic{newUniform(0.8, 7, 1), newUniform(0.4, 0, 4*keysPerGroup)}
+		c.run(8 * time.Second)
+		for _, change := range c.changes {
+			for _, piece := range change.Pieces {
+				if piece.Contains(formatKey(7)) && piece.Group != change.Replaced[0].Group {
+					count++
+				}
+			}
+		}
+		return count
+	}
+	require.Equal(t, 1, countMoves(100))
+	require.Equal(t, 2, countMoves(50))
+}
+
+func TestGroupWithAHotKeyIsALaterTargetThanAFullerOne(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	key := formatKey(keysPerGroup + 7)
+	c.splitManually(&pb.RouteCut{Key: key}, &pb.RouteCut{Key: keyspace.NextKey(key)})
+	c.traffic = []traffic{newUniform(0.08, keysPerGroup+7, 1), newUniform(0.15, 2*keysPerGroup, 5000)}
+	c.run(3 * time.Second)
+	c.traffic = append(c.traffic, newUniform(0.3, 0, 5000), newUniform(0.6, 7, 1))
+	c.runUntilChange(2 * time.Second)
+	route, _ := c.catalog.Routes().Find(formatKey(7))
+	require.EqualValues(t, 3, route.Group)
 }

@@ -164,6 +164,7 @@ func (p *reliefPlanner) placeSpan(plan *cutPlan, span keyspace.Span) {
 	load := plan.all.getLoad(span)
 	if best, found := p.selectTarget(span, load); found {
 		placed.Group = best.id
+		best.hasHotKey = best.hasHotKey || span.IsSingleKey()
 		p.transferFor(plan, best, load)
 	}
 	plan.placed = append(plan.placed, placed)
@@ -182,11 +183,15 @@ func (p *reliefPlanner) selectTarget(span keyspace.Span, load float64) (best tar
 	if !found {
 		return best, false
 	}
-	best.hasSimilarLoad = best.hasSimilarLoad || p.bringsCongestion(span)
+	minGain := p.MinUtilization
+	if p.bringsCongestion(span) { // A move interrupts its operations, and a small difference is the loads' error.
+		best.hasSimilarLoad = true
+		minGain = 2 * p.getTolerance()
+	}
 	occupancy := p.getOccupancy(best)
 	gain := p.source.load/p.capacity - occupancy - load/p.capacity/best.speed
 	harmsTarget := load > p.getSpareLoad(best, 1-p.MinUtilization) && occupancy > p.MinUtilization
-	return best, gain >= p.MinUtilization && !harmsTarget
+	return best, gain >= minGain && !harmsTarget
 }
 
 // skipOrMoveRoute handles a route that skipReason keeps from being cut.
@@ -293,4 +298,7 @@ func (p *reliefPlanner) finishCut(plan *cutPlan) {
 		reason = ReasonHotKey
 	}
 	p.commit(plan.routeLoad, pieces, reason)
+	if plan.isWide {
+		p.recordUnseenLoads(pieces)
+	}
 }

@@ -14,6 +14,9 @@ import (
 // longAgo precedes every monotonic time.
 const longAgo = math.MinInt64 / 2
 
+// peakCapacityDecay is the time constant of [groupEvidence.peakCapacity].
+const peakCapacityDecay = 10 * time.Minute
+
 // routeEvidence is what one group has reported about one generation of a route.
 type routeEvidence struct {
 	keyspace.Route
@@ -101,6 +104,8 @@ type groupEvidence struct {
 	// observedSince starts the gapless history.
 	receivedAt, observedSince time.Duration
 	capacity, nominalCapacity float64
+	// peakCapacity is a slowly decaying maximum of capacity.
+	peakCapacity float64
 	// coreSpeed is 0 if the leader does not report it.
 	coreSpeed float64
 	// congestedAt is when the group last had a backlog or refused a material share of its load.
@@ -178,6 +183,8 @@ func (s *Scheduler) Observe(window *pb.LoadWindow, view View, now Clock) (planNo
 	group.receivedAt = now.Monotonic
 	group.capacity = window.Capacity
 	group.nominalCapacity = cmp.Or(window.NominalCapacity, window.Capacity)
+	decay := math.Exp(-float64(window.DurationNanos) / float64(peakCapacityDecay))
+	group.peakCapacity = max(decay*group.peakCapacity, window.Capacity)
 	group.coreSpeed = float64(window.CoreSpeed)
 	group.append(s.decodeWindow(group, window, view, now), 2*s.TrendLength)
 	group.forecast = s.computeForecast(group.windows)

@@ -39,6 +39,9 @@ func (r *round) hasDrainedRelief(group *groupState) bool {
 func (r *round) compareGroups(a, b *groupState, isHot bool) int {
 	score := func(group *groupState) float64 {
 		sum := group.getUtilization() + r.TargetUtilization*group.pinWeight
+		if group.hasHotKey { // Its load may grow, and no cut would divide it.
+			sum += r.TargetUtilization / 2
+		}
 		if group.IsDegraded {
 			sum++
 		}

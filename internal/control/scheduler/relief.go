@@ -112,7 +112,8 @@ func (p *reliefPlanner) relieve(routes []routeLoad, isRising bool) {
 
 // findReliefSkipReason returns why route cannot change now, or "".
 func (p *reliefPlanner) findReliefSkipReason(route routeLoad) Reason {
-	if _, isHeld := p.heldRoutes[route.ID]; isHeld || !p.canRelieveDuringImport(p.source, route.ID) {
+	_, isHeld := p.heldRoutes[route.ID]
+	if isHeld || !p.canRelieveDuringImport(p.source, route.ID) || p.awaitsSharedExport(route.ID) {
 		return SkipHandoffInProgress
 	}
 	if p.now.Monotonic-p.source.receivedAt > maxSourceEvidenceAge {

@@ -8,7 +8,7 @@ import (
 
 // unseenLoadFactor is the ratio of a sale's demand to what its source may see of it on the rising edge. A saturated
 // leader reads only a part of the requests, and the capacity for cold keys is not known yet either.
-const unseenLoadFactor = 8
+const unseenLoadFactor = 10
 
 // maxWeightIncrease bounds the factor by which the other keys get more pieces beside hot ones. They may be few samples.
 const maxWeightIncrease = 4
@@ -26,27 +26,29 @@ func GetFloodSampleFactor(groupCount int) int {
 // isOnRisingEdge reports whether a step has just saturated the source, so that its size is unknown.
 func (p *reliefPlanner) isOnRisingEdge() bool {
 	f := &p.source.forecast
-	isYoung := p.now.Monotonic-p.source.overloadedSince < p.TrendLength/4
+	isYoung := f.episode.getDuration() < p.TrendLength/2 && f.trendLength < p.TrendLength
 	// Below the high watermark, a stall or a cold cache is the likelier cause of a backlog.
 	isHigh := f.level >= p.HighWatermark*p.source.capacity*(1-p.source.lagBehindMedian)
-	isBehind := f.level > p.capacity && f.backlog >= p.MaxExcess.Seconds()/2
-	return isYoung && f.isRising && isHigh && isBehind && !p.source.exceedsPlan && p.overloadedCount == 1
+	// A leader that reads too slowly may serve all that it sees, so a backlog is not required.
+	isSaturated := f.level > p.capacity && !p.isSlowed()
+	return isYoung && f.isRising && isHigh && isSaturated && !p.source.exceedsPlan && p.overloadedCount == 1
 }
 
 // assignWideQuotas returns the quotas for movable, the divisible load of plans, and for what the source may not see of
 // it, or nil. A second cut would move keys that are still being imported, which costs far more than unused routes. The
-// guess takes at most the better half of the targets, and leaves a third of the route budget.
+// guess takes at most the best three quarters of the targets, and leaves a third of the route budget.
 func (p *reliefPlanner) assignWideQuotas(plans []*cutPlan, movable float64, limit int) []quota {
 	if !p.isOnRisingEdge() || movable < max(p.source.forecast.level/p.RiseContrast, p.source.getKeySets().getLoad()) {
 		return nil
 	}
 	budgetSize := int(p.RouteBurst) + len(p.viewGroups)
 	allowance := (p.countAvailableRoutes() - budgetSize/3) / 2
-	for _, plan := range plans {
-		allowance -= plan.countRoutes()
+	for _, plan := range plans { // The source keeps no heat, which saves two cuts.
+		allowance -= plan.countRoutes() - tightCutCount/2
 	}
-	limit = min(limit, allowance, len(p.targets)/2)
-	if limit <= 0 || slices.ContainsFunc(plans, func(plan *cutPlan) bool { return !plan.isTight }) {
+	limit = min(limit, allowance, len(p.targets)*3/4)
+	isExcluded := func(plan *cutPlan) bool { return !plan.isTight || p.getCooldown(plan.ID) > 0 }
+	if limit <= 0 || slices.ContainsFunc(plans, isExcluded) {
 		return nil
 	}
 	quotas := p.assignQuotas(movable, (unseenLoadFactor-1)*movable, limit)
@@ -83,6 +85,17 @@ func (p *reliefPlanner) spreadWidely(plans []*cutPlan, quotas []quota, movable f
 	for _, plan := range plans {
 		plan.isWide = true
 		quotas = p.spread(plan, quotas, 1)
+	}
+}
+
+// recordUnseenLoads adds the load that the source may not have seen to the plan of pieces, so that its arrival causes
+// no second cut during their import. A piece that takes a group beyond the target utilization still does.
+func (p *reliefPlanner) recordUnseenLoads(pieces []Piece) {
+	maxLoad := p.TargetUtilization * p.source.peakCapacity / minExceededPlanRatio
+	for _, piece := range pieces {
+		planned := p.recentReliefs[string(piece.Start)]
+		planned.load = max(piece.Load, min(unseenLoadFactor*piece.Load, maxLoad))
+		p.recentReliefs[string(piece.Start)] = planned
 	}
 }
 

@@ -76,6 +76,8 @@ type groupState struct {
 	pinWeight float64
 	// These are the shares by which the leader's cores are slower than those of the fast groups and of the median one.
 	lagBehindFast, lagBehindMedian float64
+	// hasHotKey is true if the group has, or is about to receive, a route of one key with material load.
+	hasHotKey bool
 	// trigger is why the group needs relief, or "".
 	trigger Reason
 	// exceedsPlan is true if a recent relief has left the group far more load than it has planned.
@@ -97,10 +99,10 @@ type round struct {
 	viewGroups []Group
 	// goal is the utilization that relief aims for: TargetUtilization, or more on a busy cluster.
 	goal float64
-	// overloadedCount is the number of groups that need relief or are about to, and at least 1.
-	overloadedCount int
-	hasPinWeights   bool
-	changes         []Change
+	// overloadedLevels holds the loads of the groups that need relief or are about to.
+	overloadedLevels []float64
+	hasPinWeights    bool
+	changes          []Change
 	// drainedPieces holds the changes that a [Placement] has returned, by replaced route.
 	drainedPieces map[keyspace.RouteID][]Piece
 	// keySetsByRoute is nil before the first call of listRouteKeySets.
@@ -160,6 +162,9 @@ func (s *Scheduler) startRound(view View, now Clock) *round {
 			expectedBytes: evidence.bytes, trigger: s.findTrigger(evidence),
 		})
 		state := &states[len(states)-1]
+		state.hasHotKey = slices.ContainsFunc(evidence.windows.getLatest().parts, func(part routePart) bool {
+			return part.load >= s.MinUtilization*evidence.capacity && part.route.IsSingleKey()
+		})
 		r.stateByID[group.ID] = state
 		r.states = append(r.states, state)
 		totalUtilization += state.getUtilization()
@@ -168,10 +173,9 @@ func (s *Scheduler) startRound(view View, now Clock) *round {
 	r.detectExceededPlans()
 	for _, state := range r.states {
 		if state.trigger != "" || state.forecast.level >= state.capacity {
-			r.overloadedCount++
+			r.overloadedLevels = append(r.overloadedLevels, state.forecast.level)
 		}
 	}
-	r.overloadedCount = max(r.overloadedCount, 1)
 	meanUtilization := totalUtilization / float64(max(len(states), 1))
 	r.goal = max(s.TargetUtilization, min(meanUtilization+s.getTolerance(), s.HighWatermark-s.getTolerance()))
 	for _, route := range view.MovingRoutes() {

@@ -17,12 +17,26 @@ type demand struct {
 	extra float64
 	// imminentExtra is the part of extra that is a backlog, or is expected within ReactionHorizon.
 	imminentExtra float64
+	// overloadedCount is the number of groups that share the spare capacity and the routes, including the source.
+	overloadedCount int
+}
+
+// countOverloadedPeers returns the number of overloaded groups whose load is comparable to that of source, and at least
+// 1. Among hundreds of groups, some are always too slow for their background.
+func (r *round) countOverloadedPeers(source *groupState) (count int) {
+	for _, level := range r.overloadedLevels {
+		if level*r.RiseContrast > source.forecast.level {
+			count++
+		}
+	}
+	return max(count, 1)
 }
 
 // sizeDemand returns the demand of source, which needs relief.
 func (r *round) sizeDemand(source *groupState) demand {
 	f := &source.forecast
 	sized := demand{capacity: source.capacity, optimism: 1, imminentExtra: r.projectGrowth(f)}
+	sized.overloadedCount = r.countOverloadedPeers(source)
 	sized.extra = f.slope * r.SizingHorizon.Seconds()
 	if source.exceedsPlan { // The arrival of its piece resembles a steep trend.
 		sized.extra = sized.imminentExtra
@@ -32,7 +46,7 @@ func (r *round) sizeDemand(source *groupState) demand {
 		sized.capacity = min(source.capacity, max(f.throughput, f.level/(2*r.BacklogMargin)))
 		sized.optimism = max(1, f.throughput/source.capacity)
 		// Many overloaded groups share the margin, because capacity and routes are scarce then.
-		margin := f.level * (r.BacklogMargin - 1) / float64(r.overloadedCount)
+		margin := f.level * (r.BacklogMargin - 1) / float64(sized.overloadedCount)
 		sized.extra += margin
 		sized.imminentExtra += margin
 	}
@@ -103,7 +117,10 @@ func (p *reliefPlanner) selectCauses(routes []routeLoad) (rising, steady []route
 		switch {
 		case p.isMinor(route) && !areMinorRoutesCause:
 		case f.isRising && route.getRise()*p.RiseContrast > maxRise:
-			route.risenUntil = p.now.Monotonic + p.QuietPeriod
+			// The bursts in which a slowed group catches up raise all of its routes a little.
+			if !p.isSlowed() || route.getRise()*p.RiseContrast > f.level {
+				route.risenUntil = p.now.Monotonic + p.QuietPeriod
+			}
 			rising = append(rising, route)
 			totalRise += route.getRise()
 		default:
@@ -119,6 +136,12 @@ func (p *reliefPlanner) selectCauses(routes []routeLoad) (rising, steady []route
 		}
 	}
 	return rising, steady
+}
+
+// isSlowed reports whether the source's overload is a fall of its estimate, at a load that used to be low for it.
+func (p *reliefPlanner) isSlowed() bool {
+	peak := p.source.peakCapacity
+	return p.source.capacity < peak/2 && p.source.forecast.level < p.TargetUtilization*peak
 }
 
 // isMinor reports whether route has a small share of the capacity, or of an overload. A flood does not make

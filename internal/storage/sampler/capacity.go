@@ -32,6 +32,9 @@ const (
 	minDividedShare = 0.25
 	// provenUtilization is the highest utilization that a group has while it serves all its load.
 	provenUtilization = 0.85
+	// recoveredUtilization is the same under a ceiling, and needs no relief. A few slow seconds leave a ceiling at about
+	// the usual load.
+	recoveredUtilization = 0.7
 )
 
 // period is what a leader has served during one timing.ColdWindow.
@@ -154,6 +157,9 @@ func (e *capacityEstimator) updateBounds(now time.Duration) {
 	switch {
 	case congestedCount == 0:
 		e.maxUncongestedLoad = lowest
+		if e.ceiling.load > 0 {
+			e.ceiling.load = max(e.ceiling.load, lowest/recoveredUtilization)
+		}
 	case mayWaitElsewhere:
 	case e.hasReachedPlateau() && now >= e.settledAt:
 		e.ceiling = bound{load: e.periods[1].throughput, expiresAt: now + boundLifetime}

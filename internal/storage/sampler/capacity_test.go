@@ -11,6 +11,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/storage/sampler"
 )
 
@@ -231,4 +232,33 @@ func TestCapacityIsInProportionToACPUQuota(t *testing.T) {
 		estimate := sampler.New(sampler.Config{CoreCount: 4, CPUQuota: quota}).Capacity()
 		require.InEpsilon(t, coreCount*sampler.DefaultCoreCapacity, estimate, 0.001, "quota %g", quota)
 	}
+}
+
+func TestUsualLoadNeedsNoReliefOnceItIsServedAgain(t *testing.T) {
+	s := newServer(sampler.Config{})
+	s.serve(7000, 3*time.Second)
+	s.limit = 7500
+	s.serve(9000, 3*time.Second)
+	require.InEpsilon(t, 7500, s.Capacity(), 0.01)
+	s.serve(7000, 3*time.Second)
+	require.InEpsilon(t, 0.7, 7000/s.Capacity(), 0.01)
+}
+
+// The first route's few operations are served from the disk, while the flood on the second waits.
+func TestLookupsCreditNoRouteWithAnotherOnesFlood(t *testing.T) {
+	l := newLeader(sampler.Config{CapacityLimit: 100_000}, 2)
+	var window *pb.LoadWindow
+	for range 10 {
+		recorder := l.StartFrame()
+		for index := range 1000 {
+			l.RecordLookup(formatKey(index), 1)
+			recorder.RecordHeldBack(&wire.HeldBack{Opcode: wire.OpPut, Key: formatKey(index), Size: 128, Count: 1})
+			recorder.RecordHeldBack(&wire.HeldBack{Opcode: wire.OpPut, Key: formatKey(keyCount - 1), Size: 128, Count: 19})
+		}
+		recorder.Finish()
+		l.RecordServed(1000)
+		window = l.tick()
+	}
+	require.EqualValues(t, 2, window.Routes[0].RouteId)
+	require.InEpsilon(t, 10_000, window.Routes[1].Load, 0.5)
 }

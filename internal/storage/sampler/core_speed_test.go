@@ -52,9 +52,8 @@ func TestCoreSpeedIsOmittedIfUnknownOrLimited(t *testing.T) {
 	require.Zero(t, speed)
 }
 
-func TestFloodSampleFactorAppliesOnlyWhileTheGroupFallsBehind(t *testing.T) {
-	const putCount = 1500
-	measureDetail := func(factor int, servedShare float64) (detail *pb.RouteDetail) {
+func TestFloodSampleFactorAppliesOnlyToAnOverload(t *testing.T) {
+	measureDetail := func(factor, putCount int, servedShare float64) (detail *pb.RouteDetail) {
 		l := newLeader(sampler.Config{CapacityLimit: 100_000}, 1)
 		l.SetFloodSampleFactor(factor)
 		for range 10 {
@@ -62,15 +61,16 @@ func TestFloodSampleFactorAppliesOnlyWhileTheGroupFallsBehind(t *testing.T) {
 		}
 		for range 3 {
 			l.put(putCount, 0)
-			l.RecordServed(servedShare * putCount)
+			l.RecordServed(servedShare * float64(putCount))
 			l.now += sampler.SurgeWindow
 			detail = l.Tick(l.now).Routes[0].Detail
 		}
 		return detail
 	}
-	usual := measureDetail(0, 0.3)
-	dense := measureDetail(4, 0.3)
+	usual := measureDetail(0, 1500, 0.3)
+	dense := measureDetail(4, 1500, 0.3)
 	require.Greater(t, dense.SampleCount, 2*usual.SampleCount)
 	require.Len(t, dense.KeySuffixes, 4*len(usual.KeySuffixes))
-	require.Len(t, measureDetail(4, 1).KeySuffixes, len(usual.KeySuffixes))
+	require.Len(t, measureDetail(4, 1500, 1).KeySuffixes, len(dense.KeySuffixes))
+	require.Len(t, measureDetail(4, 900, 1).KeySuffixes, len(usual.KeySuffixes))
 }

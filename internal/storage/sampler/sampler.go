@@ -169,7 +169,9 @@ func (c *counters) getScale(origin sampleOrigin) float64 {
 	case originWriteSurcharge:
 		return min(divide(c.offered-c.reads.offered, c.served-c.reads.served), maxWriteSurchargeScale)
 	case originLookup:
-		return divide(c.offered, c.served)
+		// Lookups describe only what is served. In an overload that is mostly the other routes' load, which would
+		// otherwise be credited with the overload.
+		return min(1, divide(c.served, c.offered))
 	default:
 		return 1
 	}
@@ -285,7 +287,7 @@ func (s *Sampler) SetRoutes(routes keyspace.Table) {
 // SetHostLeaderCount sets the number of group leaders on this machine, which share its cores and its link.
 func (s *Sampler) SetHostLeaderCount(count int) { s.capacity.hostLeaderCount = float64(max(count, 1)) }
 
-// SetFloodSampleFactor multiplies the samples and quantiles of the windows in which the group falls behind in a surge.
+// SetFloodSampleFactor multiplies the samples and quantiles of a surge that overloads the group.
 // On a large cluster, two of those must suffice for dozens of even pieces.
 func (s *Sampler) SetFloodSampleFactor(factor int) { s.floodSampleFactor = float64(max(factor, 1)) }
 
@@ -316,7 +318,7 @@ func (s *Sampler) Tick(now time.Duration) *pb.LoadWindow {
 	length := timing.ColdWindow
 	sampleShare := coldSampleShare
 	switch {
-	case s.surge.isActive && s.isFallingBehind(capacity):
+	case s.surge.isActive && s.isFlooded(capacity, now):
 		length = SurgeWindow
 		expectedCount := samplesPerTick * interval.offered / (capacity * TickInterval.Seconds())
 		sampleShare = min(max(maxFloodSampleCount/expectedCount, 1), s.floodSampleFactor)
@@ -349,6 +351,11 @@ func (s *Sampler) Tick(now time.Duration) *pb.LoadWindow {
 func (s *Sampler) isFallingBehind(capacity float64) bool {
 	unserved := s.window.offered - s.window.served
 	return s.capacity.served > 0 && unserved > max(congestedShare*s.window.offered, surgeWork.Seconds()*capacity)
+}
+
+// isFlooded reports whether the group falls behind, or the open window exceeds capacity.
+func (s *Sampler) isFlooded(capacity float64, now time.Duration) bool {
+	return s.isFallingBehind(capacity) || s.window.offered > capacity*(now-s.openedAt).Seconds()
 }
 
 func (s *Sampler) setStride(sampleShare float64) {

@@ -70,7 +70,7 @@ func (s *Sampler) closeWindow(now, length time.Duration) *pb.LoadWindow {
 	}
 	totalWeight := sumWeights(samples)
 	maxQuantileCount := float64(quantileCount)
-	if length == SurgeWindow && s.isFallingBehind(window.Capacity) {
+	if length == SurgeWindow && s.isFlooded(window.Capacity, now) {
 		maxQuantileCount *= s.floodSampleFactor
 	}
 	window.OperationCost = measureOperationCost(samples)

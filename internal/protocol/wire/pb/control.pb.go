@@ -1115,7 +1115,7 @@ type GroupDirective struct {
 	Settings *ClusterSettings `protobuf:"bytes,30,opt,name=settings,proto3" json:"settings,omitempty"`
 	// The number of storage leaders on the host of the group's leader, or 0 if it is unknown.
 	HostLeaderCount uint32 `protobuf:"varint,80,opt,name=host_leader_count,json=hostLeaderCount,proto3" json:"host_leader_count,omitempty"`
-	// How many times its usual samples the leader takes while it falls behind in a surge. 0 counts as 1. Earlier releases
+	// How many times its usual samples the leader takes in a surge that overloads it. 0 counts as 1. Earlier releases
 	// omit and ignore it.
 	FloodSampleFactor uint32 `protobuf:"varint,81,opt,name=flood_sample_factor,json=floodSampleFactor,proto3" json:"flood_sample_factor,omitempty"`
 	// From cluster version 3. If not zero, routes is one step of a divided update, and brings the group only to this
