@@ -26,16 +26,24 @@ func (p *reliefPlanner) recordCongestedOwner(span keyspace.Span, pieces []Piece)
 	}
 }
 
-// minImporterCount is the least number of targets from which a common delay shows that their source is the bottleneck.
-const minImporterCount = 4
+const (
+	// minImporterCount is the least number of targets whose common delay shows that their source is the bottleneck.
+	minImporterCount = 4
+	// wideImportTime is how long a source may take to export all pieces of a wide cut.
+	wideImportTime = 3 * time.Second
+)
 
-// awaitsSharedExport reports whether the route with id is being imported by a group with a low load, and most targets
-// of the same source serve under half of such a load. They wait for that source, as those of another cut would.
+// awaitsSharedExport reports whether the route with id is being imported by a group with a low load, and is a piece of a
+// recent wide cut, or most targets of its source serve under half of such a load. They wait for that source then, as
+// those of another cut would.
 func (p *reliefPlanner) awaitsSharedExport(id keyspace.RouteID) bool {
 	hasLowLoad := func(group *groupState) bool { return group.forecast.level < p.TargetUtilization*group.peakCapacity }
 	imported := p.getCurrent(id)
 	if !imported.IsMoving() || !hasLowLoad(p.source) {
 		return false
+	}
+	if piece := p.recentReliefs[string(imported.Start)]; piece.isWide && p.now.Monotonic-piece.at < wideImportTime {
+		return true
 	}
 	var importerCount, starvedCount int
 	for _, route := range p.view.MovingRoutes() {

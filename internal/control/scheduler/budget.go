@@ -127,6 +127,8 @@ func (s *Scheduler) getAge(route Route, now Clock) time.Duration {
 type recentRelief struct {
 	at          time.Duration
 	isWholeMove bool
+	// isWide is [cutPlan.isWide].
+	isWide bool
 	// load is what the relief has planned for the piece, and relieved the route that it has replaced.
 	load     float64
 	relieved routeLoad

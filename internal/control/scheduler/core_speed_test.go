@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
+	"github.com/hollowbrook/hollowbrook/internal/control/scheduler"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
@@ -57,11 +58,14 @@ func TestOverloadedKeyLeavesItsSecondGroupOnlyIfThatIsSlow(t *testing.T) {
 				window.CoreSpeed = laterSpeed
 			}
 		}
-		c.traffic = []traffic{newUniform(0.8, 7, 1), newUniform(0.4, 0, 4*keysPerGroup)}
+		c.traffic = []traffic{newUniform(0.4, 0, 4*keysPerGroup)}
+		c.run(3 * time.Second)
+		c.traffic = append(c.traffic, newUniform(0.8, 7, 1))
 		c.run(8 * time.Second)
 		for _, change := range c.changes {
+			isUndo := change.Reason == scheduler.ReasonUndo // The first owner really is faster.
 			for _, piece := range change.Pieces {
-				if piece.Contains(formatKey(7)) && piece.Group != change.Replaced[0].Group {
+				if piece.Contains(formatKey(7)) && piece.Group != change.Replaced[0].Group && !isUndo {
 					count++
 				}
 			}

@@ -67,7 +67,7 @@ func (p *reliefPlanner) cutRoutes(routes []routeLoad) {
 	var quotas []quota
 	if movable > 0 && p.source.load+extra > p.goal*p.capacity {
 		quotas = p.assignQuotas(movable, extra, min(limit, allowance))
-		if wider := p.assignWideQuotas(plans, movable, limit); len(wider) > len(quotas) {
+		if wider := p.assignWideQuotas(plans, movable, len(quotas), limit); len(wider) >= max(len(quotas), 1) {
 			p.spreadWidely(plans, wider, movable)
 			p.commitCuts(plans)
 			return
@@ -184,9 +184,9 @@ func (p *reliefPlanner) selectTarget(span keyspace.Span, load float64) (best tar
 		return best, false
 	}
 	minGain := p.MinUtilization
-	if p.bringsCongestion(span) { // A move interrupts its operations, and a small difference is the loads' error.
+	if p.bringsCongestion(span) { // A move interrupts its operations, and every group has minor routes.
 		best.hasSimilarLoad = true
-		minGain = 2 * p.getTolerance()
+		minGain = p.getTolerance() + p.minorLoad/p.capacity
 	}
 	occupancy := p.getOccupancy(best)
 	gain := p.source.load/p.capacity - occupancy - load/p.capacity/best.speed

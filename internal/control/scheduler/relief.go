@@ -24,6 +24,8 @@ type reliefPlanner struct {
 	// outcomes holds "" for a route that changes, and otherwise the reason why it does not.
 	outcomes  map[keyspace.RouteID]Reason
 	hasChange bool
+	// minorLoad is that of the source's minor routes.
+	minorLoad float64
 	// countedAnchor is nil, or a key whose unsampled load has been added to that of the source.
 	countedAnchor []byte
 	// isSourceDraining is true if the backlog may be that of the latest changes. Other routes would not relieve it.

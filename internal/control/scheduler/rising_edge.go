@@ -36,8 +36,8 @@ func (p *reliefPlanner) isOnRisingEdge() bool {
 
 // assignWideQuotas returns the quotas for movable, the divisible load of plans, and for what the source may not see of
 // it, or nil. A second cut would move keys that are still being imported, which costs far more than unused routes. The
-// guess takes at most the best three quarters of the targets, and leaves a third of the route budget.
-func (p *reliefPlanner) assignWideQuotas(plans []*cutPlan, movable float64, limit int) []quota {
+// guess exceeds usualCount only within the best three quarters of the targets, and leaves a third of the route budget.
+func (p *reliefPlanner) assignWideQuotas(plans []*cutPlan, movable float64, usualCount, limit int) []quota {
 	if !p.isOnRisingEdge() || movable < max(p.source.forecast.level/p.RiseContrast, p.source.getKeySets().getLoad()) {
 		return nil
 	}
@@ -46,7 +46,7 @@ func (p *reliefPlanner) assignWideQuotas(plans []*cutPlan, movable float64, limi
 	for _, plan := range plans { // The source keeps no heat, which saves two cuts.
 		allowance -= plan.countRoutes() - tightCutCount/2
 	}
-	limit = min(limit, allowance, len(p.targets)*3/4)
+	limit = max(min(limit, allowance, len(p.targets)*3/4), usualCount)
 	isExcluded := func(plan *cutPlan) bool { return !plan.isTight || p.getCooldown(plan.ID) > 0 }
 	if limit <= 0 || slices.ContainsFunc(plans, isExcluded) {
 		return nil
@@ -95,6 +95,7 @@ func (p *reliefPlanner) recordUnseenLoads(pieces []Piece) {
 	for _, piece := range pieces {
 		planned := p.recentReliefs[string(piece.Start)]
 		planned.load = max(piece.Load, min(unseenLoadFactor*piece.Load, maxLoad))
+		planned.isWide = true
 		p.recentReliefs[string(piece.Start)] = planned
 	}
 }

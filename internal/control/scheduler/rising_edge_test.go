@@ -48,8 +48,9 @@ func countCutsDuringImport(t *testing.T, starvedCount int, duration time.Duratio
 
 func TestPiecesThatAllWaitForTheirSourceAreNotCutAgain(t *testing.T) {
 	t.Parallel()
-	require.Zero(t, countCutsDuringImport(t, wideGroupCount, 2500*time.Millisecond))
-	require.Positive(t, countCutsDuringImport(t, 2, 2500*time.Millisecond))
+	require.Zero(t, countCutsDuringImport(t, wideGroupCount, 4*time.Second))
+	require.Zero(t, countCutsDuringImport(t, 2, 2500*time.Millisecond))
+	require.Positive(t, countCutsDuringImport(t, 2, 4*time.Second))
 }
 
 // The estimate has fallen to a tenth. The group has 20 routes of 175 MiB, and catches up after a stall.

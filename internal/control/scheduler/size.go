@@ -102,16 +102,15 @@ func (g *groupEvidence) listRouteLoads() []routeLoad {
 // otherwise each move would copy a whole route for next to nothing.
 func (p *reliefPlanner) selectCauses(routes []routeLoad) (rising, steady []routeLoad) {
 	f := &p.source.forecast
-	minorLoad := 0.0
 	maxRise := 0.0
 	for _, route := range routes {
 		if p.isMinor(route) {
-			minorLoad += route.load
+			p.minorLoad += route.load
 		}
 		maxRise = max(maxRise, route.getRise())
 	}
 	// They are also the background that every group has, so a backlog alone, which may be a stall, moves none.
-	areMinorRoutesCause := minorLoad >= max(f.level/2, p.TargetUtilization*p.source.capacity)
+	areMinorRoutesCause := p.minorLoad >= max(f.level/2, p.TargetUtilization*p.source.capacity)
 	var totalRise float64
 	for _, route := range routes {
 		switch {
