@@ -26,7 +26,7 @@ func (c *Client) DeletePrefix(ctx context.Context, prefix string) error {
 	span := keyspace.PrefixSpan([]byte(prefix))
 	for isFirst := true; ; isFirst = false {
 		deletion := wire.Operation{Opcode: wire.OpDeleteSpan, Key: span.Start, Value: span.End}
-		result, err := c.startOperation(ctx, deletion, nil).Wait()
+		result, err := c.startOperation(ctx, string(deletion.Key), deletion, nil).Wait()
 		if errors.Is(err, dispatch.ErrOutdatedGateway) {
 			return markAsPartial(c.deleteEachKey(ctx, span))
 		}

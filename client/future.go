@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
@@ -39,6 +40,11 @@ type completion struct {
 
 // waitUntilDone returns nil once done is closed, or an error if the context is cancelled first.
 func (c *completion) waitUntilDone(isWrite bool) error {
+	select {
+	case <-c.done: // The next select would lock the context's channel, which all goroutines may share.
+		return nil
+	default:
+	}
 	select {
 	case <-c.done:
 		return nil
@@ -86,23 +92,23 @@ func (f *Future) Wait() (Result, error) {
 
 // GetAsync starts [Client.Get].
 func (c *Client) GetAsync(ctx context.Context, key string) *Future {
-	return c.startOperation(ctx, wire.Operation{Opcode: wire.OpGet, Key: []byte(key)}, nil)
+	return c.startOperation(ctx, key, wire.Operation{Opcode: wire.OpGet}, nil)
 }
 
 // PutAsync starts [Client.Put]. It copies value before it returns.
 func (c *Client) PutAsync(ctx context.Context, key string, value []byte, options ...Option) *Future {
-	return c.startOperation(ctx, wire.Operation{Opcode: wire.OpPut, Key: []byte(key), Value: value}, options)
+	return c.startOperation(ctx, key, wire.Operation{Opcode: wire.OpPut, Value: value}, options)
 }
 
 // DeleteAsync starts [Client.Delete].
 func (c *Client) DeleteAsync(ctx context.Context, key string, options ...Option) *Future {
-	return c.startOperation(ctx, wire.Operation{Opcode: wire.OpDelete, Key: []byte(key)}, options)
+	return c.startOperation(ctx, key, wire.Operation{Opcode: wire.OpDelete}, options)
 }
 
 // IncrementAsync starts [Client.Increment].
 func (c *Client) IncrementAsync(ctx context.Context, key string, delta int64, options ...Option) *Future {
-	return c.startOperation(ctx,
-		wire.Operation{Opcode: wire.OpIncrement, Key: []byte(key), Options: wire.Options{Delta: delta}}, options)
+	return c.startOperation(ctx, key,
+		wire.Operation{Opcode: wire.OpIncrement, Options: wire.Options{Delta: delta}}, options)
 }
 
 // ExpireAsync starts [Client.Expire].
@@ -112,20 +118,31 @@ func (c *Client) ExpireAsync(ctx context.Context, key string, ttl time.Duration,
 
 // PersistAsync starts [Client.Persist].
 func (c *Client) PersistAsync(ctx context.Context, key string, options ...Option) *Future {
-	return c.startOperation(ctx, wire.Operation{Opcode: wire.OpExpire, Key: []byte(key)}, options)
+	return c.startOperation(ctx, key, wire.Operation{Opcode: wire.OpExpire}, options)
 }
 
-func (c *Client) startOperation(ctx context.Context, operation wire.Operation, options []Option) *Future {
-	future := &Future{completion: completion{ctx: ctx, done: make(chan struct{})}, opcode: operation.Opcode}
+// operationPool has operations that are empty except for the capacity of their keys. An engine copies what it is given.
+var operationPool = sync.Pool{New: func() any { return new(wire.Operation) }}
+
+// startOperation submits arguments with key as their Key.
+func (c *Client) startOperation(ctx context.Context, key string, arguments wire.Operation, options []Option) *Future {
+	future := &Future{completion: completion{ctx: ctx, done: make(chan struct{})}, opcode: arguments.Opcode}
+	operation := operationPool.Get().(*wire.Operation)
+	arguments.Key = append(operation.Key, key...)
+	*operation = arguments
 	deadline, err := c.getDeadline(ctx)
 	if len(options) > 0 {
-		err = cmp.Or(applyOptions(&operation, 1<<operation.Opcode, options), err)
+		err = cmp.Or(applyOptions(operation, 1<<operation.Opcode, options), err)
 	}
 	if err == nil {
-		err = c.engine.Submit(&operation, deadline, future.complete, 0)
+		err = c.engine.Submit(operation, deadline, future.complete, 0)
 	}
 	if err != nil {
 		future.complete(0, nil, err)
+	}
+	if len(key) <= wire.MaxKeySize {
+		*operation = wire.Operation{Key: arguments.Key[:0]}
+		operationPool.Put(operation)
 	}
 	return future
 }

@@ -98,7 +98,7 @@ func (c *Client) readPage(
 	operation := wire.Operation{
 		Opcode: wire.OpScan, Flags: flags, Key: span.Start, Value: span.End, Options: wire.Options{Limit: uint32(limit)},
 	}
-	result, err := c.startOperation(ctx, operation, nil).Wait()
+	result, err := c.startOperation(ctx, string(operation.Key), operation, nil).Wait()
 	if err != nil {
 		return nil, nil, err
 	}
