@@ -128,7 +128,8 @@ var operationPool = sync.Pool{New: func() any { return new(wire.Operation) }}
 func (c *Client) startOperation(ctx context.Context, key string, arguments wire.Operation, options []Option) *Future {
 	future := &Future{completion: completion{ctx: ctx, done: make(chan struct{})}, opcode: arguments.Opcode}
 	operation := operationPool.Get().(*wire.Operation)
-	arguments.Key = append(operation.Key, key...)
+	arguments.Key = operation.Key
+	arguments.Key = append(arguments.Key, key...)
 	*operation = arguments
 	deadline, err := c.getDeadline(ctx)
 	if len(options) > 0 {

@@ -1,8 +1,8 @@
 // Command reads measures the reads of a sale on a local cluster with TLS, one core for each node, and a
 // paused scheduler. Every answer is checked.
 //
-// The workloads get, large, map, maps, scan and distinct are closed loops of Go clients through the gateways: hot_reads.go.
-// In report, a Redis client repeats an MGET of all seats during a sale; see report.go.
+// The workloads get, large, map, maps, scan and distinct are closed loops of Go clients through the gateways:
+// hot_reads.go. In report, a Redis client repeats an MGET of all seats during a sale; see report.go.
 package main
 
 import (

@@ -53,7 +53,7 @@ The linger between a client and its gateway trades CPU for latency. An eighth of
 in its two stages. It is a fifth, and at most 3 ms.
 
 **Substitutes.** On 32 gateways, eight of whose machines lost over 40% to steal, the healthy gateways sent 3,300 to 4,300 frames/s to leaders, where their six groups need 750 (measured). The substitute for an avoided aggregator
-was an index into each gateway's own list of usable ones, so one disagreement changed all substitutes. It now comes from rendezvous hashing. With four slow and six borderline gateways, 200 groups have 291 senders instead of 556 (simulated).
+was an index into each gateway's own list of usable ones, so one disagreement changed all substitutes. It now comes from rendezvous hashing. With four slow and six borderline gateways, 200 groups have 287 senders instead of 556 (simulated).
 That this explains the frames is inferred. The direct path after a silence of 200 ms is another candidate: it also gives a slow leader a sender for each gateway.
 
 Shorter lingers were not tried again. In that run they were 8 to 12 ms on the healthy machines, and so about 12 ms of the 44 that an operation spent between gateway and leader. A machine's median latency followed its steal: 35 ms at none, and 181 at 61%.

@@ -82,4 +82,17 @@ One client machine's share of the hot reads (155,600/s from 100 clients), throug
 | Reads/s that reach the leaders | 4,239 | 1,017 |
 | Median latency of the small and the large reads, ms | 37; 39 | 39; 48 |
 
+On a quiet machine of 32 cores, three alternating runs each, measured. The later build also has the [longer lingers](relay.md#lingers) of the relay, which explain most of the CPU time.
+
+| | Before | After |
+| --- | --- | --- |
+| One client machine's share of the whole sale (251,600 operations/s, 100 clients, eight engines, the same delay): hot reads/s at the leaders | 9,121; 8,839; 8,743 | 1,754; 1,460; 1,597 |
+| The gateway's CPU time for an operation, µs | 8.4; 8.7; 8.0 | 6.3; 6.0; 6.2 |
+| The load generator's | 9.5; 9.7; 9.0 | 7.3; 6.8; 7.2 |
+| Median latency of the background, the small and the large reads, ms (the middle run) | 29; 34; 34 | 32; 36; 46 |
+| `benchmarks/reads -workloads map -gateways 4`: thousands of reads/s of one changing 4 KiB value | 267; 268; 286 | 262; 267; 288 |
+| `-workloads get -gateways 4 -gateway-cores 3 -in-flight 12288`: millions of reads/s | 2.76; 2.63; 2.84 | 2.80; 2.61; 2.93 |
+
+Four one-core gateways thus met the target of 250,000 already before. They spend 10 to 12 µs on such a read, and the leader serves 3,300/s. The small gets use half of the gateways' cores, so the clients probably limit them.
+
 `TestRequestsOfAHotValueDependOnNeitherEnginesNorDemand` counts the requests and delegations, and `TestDelegatedReadsSeeEveryEarlierWrite` fails if a closed delegation is joined.

@@ -57,7 +57,8 @@ func (f *fakeCluster) limitGroups(readRate, serviceRate int, stall time.Duration
 func (f *fakeCluster) cutHotRoute(pieceCount int) {
 	f.redirectsWithNeighbors = true
 	for index := range pieceCount {
-		piece := newRoute(fmt.Sprintf("hot%02d", index), fmt.Sprintf("hot%02d", index+1), 3, keyspace.GroupID(min(2+index, 3)))
+		target := keyspace.GroupID(min(2+index, 3))
+		piece := newRoute(fmt.Sprintf("hot%02d", index), fmt.Sprintf("hot%02d", index+1), 3, target)
 		moving := piece
 		moving.SourceGroup = 1
 		f.routes = f.routes.Replace(moving)

@@ -1,9 +1,11 @@
 package fanin
 
 import (
-	"math/rand/v2"
+	"encoding/binary"
 	"slices"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
@@ -225,8 +227,10 @@ func selectAggregator(group keyspace.GroupID, isUsable []bool) int {
 		return selected
 	}
 	var maxScore uint64
+	var pair [8]byte
 	for index := range isUsable {
-		if score := rand.NewPCG(uint64(group), uint64(index)).Uint64(); isUsable[index] && score >= maxScore {
+		binary.LittleEndian.PutUint64(pair[:], uint64(group)<<32|uint64(index))
+		if score := xxhash.Sum64(pair[:]); isUsable[index] && score >= maxScore {
 			selected = index
 			maxScore = score
 		}

@@ -19,7 +19,9 @@ import (
 // immediateDialer makes an engine send after each task, so that its results arrive continuously.
 type immediateDialer struct{ gateway *gateway }
 
-func (d immediateDialer) DialReplica(_ keyspace.GroupID, address string, handler transport.Handler) dispatch.ReplicaConn {
+func (d immediateDialer) DialReplica(
+	_ keyspace.GroupID, address string, handler transport.Handler,
+) dispatch.ReplicaConn {
 	return d.gateway.process.Dial(address, handler)
 }
 
