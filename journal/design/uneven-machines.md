@@ -38,8 +38,10 @@ Simulated by `newUnevenFleet`: a step to 30 times the median group's capacity, w
 | A wide cut, if the load exceeds the estimate | 6; 2; 25 | 87; 74; 142 | 0 |
 | Also from the watermark on, and no share for the source | 8; 5; 11 | 93; 87; 108 | 0; 0; 6,917 |
 | Four times the samples in a flood | 3; 3; 5 | 78; 79; 86 | 0; 0; 17,089 |
+| As committed | 3; 2; 4 | 83; 81; 86 | 0; 0; 18,162 |
 
 The third seed's failures are background operations on a slow source. The model lets 70 exports take all its time, whereas real followers serve most of them.
+In two seeds the largest pieces slightly overload their groups, so the p99 stays above 50 ms for the 3 s of the run.
 
 - With the usual samples, the largest of 70 pieces had 1.7 to 2.6 times the mean load. Waiting for 1,800 samples gave 1.4 to 1.8, but took 20 to 80 ms, in which the source's backlog
   grows. More quantiles alone gave 1.6 to 2.5. Denser samples give 1.4 to 1.8 without a delay. Clusters under 64 groups do not take them: they gain nothing there, and changed three seeded tests.

@@ -35,7 +35,7 @@ func (system) SampleCores() CoreSample {
 	return sample
 }
 
-// sumCoreTimes returns the times that statistics, the content of /proc/stat, lists for the cores that isAllowed accepts.
+// sumCoreTimes returns the times that statistics, the content of /proc/stat, lists for the allowed cores.
 func sumCoreTimes(statistics string, isAllowed func(core int) bool) (sum CoreSample) {
 	// The columns are user, nice, system, idle, iowait, irq, softirq and steal.
 	columns := [...]*time.Duration{

@@ -33,8 +33,8 @@ const (
 	wideImportTime = 3 * time.Second
 )
 
-// awaitsSharedExport reports whether the route with id is being imported by a group with a low load, and is a piece of a
-// recent wide cut, or most targets of its source serve under half of such a load. They wait for that source then, as
+// awaitsSharedExport reports whether the route with id is being imported by a group with a low load, and is a piece of
+// a recent wide cut, or most targets of its source serve under half of such a load. They wait for that source then, as
 // those of another cut would.
 func (p *reliefPlanner) awaitsSharedExport(id keyspace.RouteID) bool {
 	hasLowLoad := func(group *groupState) bool { return group.forecast.level < p.TargetUtilization*group.peakCapacity }
@@ -58,8 +58,8 @@ func (p *reliefPlanner) awaitsSharedExport(id keyspace.RouteID) bool {
 }
 
 // bringsCongestion reports whether span has recently congested another group that served about as much as the source,
-// or less, or whether the source has some of the fastest cores. The source is not slow then, and the next group would be
-// no faster, whatever its estimate.
+// or less, or whether the source has some of the fastest cores. The source is not slow then, and the next group would
+// be no faster, whatever its estimate.
 func (p *reliefPlanner) bringsCongestion(span keyspace.Span) bool {
 	isFast := p.source.coreSpeed > 0 && p.source.lagBehindFast < 2*p.getTolerance()
 	return slices.ContainsFunc(p.congestedOwners, func(earlier congestedOwner) bool {

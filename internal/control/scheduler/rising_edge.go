@@ -13,8 +13,8 @@ const unseenLoadFactor = 10
 // maxWeightIncrease bounds the factor by which the other keys get more pieces beside hot ones. They may be few samples.
 const maxWeightIncrease = 4
 
-// GetFloodSampleFactor returns how many times their usual samples the leaders of groupCount groups need in a flood, or 0
-// if those suffice. With the usual ones, the largest of 70 pieces has twice the mean load.
+// GetFloodSampleFactor returns how many times their usual samples the leaders of groupCount groups need in a flood, or
+// 0 if those suffice. With the usual ones, the largest of 70 pieces has twice the mean load.
 func GetFloodSampleFactor(groupCount int) int {
 	const groupsPerFactor, maxFactor = 32, 4
 	if groupCount < 2*groupsPerFactor {
@@ -65,8 +65,8 @@ func sumQuotas(quotas []quota) (sum float64) {
 	return sum
 }
 
-// spreadWidely divides all the divisible load of plans among quotas. The source keeps no share, because it redirects the
-// backlog and exports the keys. A key counts for at most one quota, so that hot reads leave the others to the writes.
+// spreadWidely divides all the divisible load of plans among quotas. The source keeps no share, because it redirects
+// the backlog and exports the keys. A key counts for at most one quota, so that hot reads leave the others to writes.
 func (p *reliefPlanner) spreadWidely(plans []*cutPlan, quotas []quota, movable float64) {
 	minKeyLoad := movable / float64(len(quotas)) / maxWeightIncrease
 	totalWeight := movable

@@ -16,7 +16,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
-// newUnevenFleet returns 200 groups like those of journal/design/uneven-machines.md, on which saleStreams open after 3 s.
+// newUnevenFleet returns 200 groups like those of journal/design/uneven-machines.md, with saleStreams from 3 s on.
 // The median group serves a third of its estimate, and a tenth of them about half of that.
 func newUnevenFleet(t *testing.T, seed uint64, saleStreams string) simulator.Config {
 	config := newConfig(t, fmt.Sprintf(`{duration: 6s, seed: %d,
