@@ -40,6 +40,22 @@ type handoffWait struct {
 	isKeyMissing bool
 }
 
+// openImport is the open batch of operations that wait for a handoff in span, unless batch is nil.
+type openImport struct {
+	batch *parkedBatch
+	span  *ownership.SpanState
+	// buffer is the memory in which batch grows until it is closed.
+	buffer []byte
+}
+
+// selectOpenImport returns the batch that chain may join.
+func (d *dispatcher) selectOpenImport(chain *operationChain) *openImport {
+	if chain.first.Opcode == wire.OpPut && chain.first.Condition == wire.ConditionAbsent {
+		return &d.absenceImport
+	}
+	return &d.recordImport
+}
+
 // fetch is one call of Config.Fetch. Server.mutex guards it.
 type fetch struct {
 	startTime time.Duration
@@ -139,7 +155,7 @@ func (d *dispatcher) canFetch(chain *operationChain, span *ownership.SpanState) 
 	s := d.server
 	route := d.getRoute(span)
 	route.Offer(chain.cost)
-	if d.importBatch != nil && d.importSpan == span {
+	if open := d.selectOpenImport(chain); open.batch != nil && open.span == span {
 		return true // The first chain of the batch has been admitted.
 	}
 	if startTime, found := s.parked.oldestFetchTimes[span.ID]; found && d.now-startTime >= s.getMaxFetchDelay() {
@@ -173,14 +189,14 @@ func (s *Server) forgetFetchedKeys() {
 
 func (d *dispatcher) parkMovingChain(chain *operationChain, span *ownership.SpanState) {
 	s := d.server
-	open := d.importBatch
+	open := d.selectOpenImport(chain)
 	first := &chain.first
 	isImporting := span.Phase == ownership.Importing
 	isScan := isImporting && first.Opcode.HasSpan()
-	hasCapacity := open != nil && len(open.operations) < maxImportBatchSize
-	if hasCapacity && !isScan && d.importSpan == span {
-		s.parked.extendBatch(open, chain.encoded)
-		open.handoff.chainCount++
+	hasCapacity := open.batch != nil && len(open.batch.operations) < maxImportBatchSize
+	if hasCapacity && !isScan && open.span == span {
+		s.parked.extendBatch(open.batch, chain.encoded)
+		open.batch.handoff.chainCount++
 		return
 	}
 	batch := s.parkBatch(waitsForHandoff, &d.context.origin, chain.encoded)
@@ -189,23 +205,23 @@ func (d *dispatcher) parkMovingChain(chain *operationChain, span *ownership.Span
 		spanGeneration: span.Generation, route: span.ID, chainCount: 1, isKeyMissing: !span.CanServe(first.Key),
 	}
 	if !isScan {
-		d.closeImportBatch()
-		batch.operations = append(d.importBuffer[:0], batch.operations...)
-		d.importBatch = batch
-		d.importSpan = span
+		d.closeImportBatch(open)
+		batch.operations = append(open.buffer[:0], batch.operations...)
+		open.batch = batch
+		open.span = span
 	}
 }
 
 // closeImportBatch ends the open batch, and requests its records if its span is importing.
-func (d *dispatcher) closeImportBatch() {
+func (d *dispatcher) closeImportBatch(open *openImport) {
 	s := d.server
-	batch := d.importBatch
-	d.importBatch = nil
+	batch := open.batch
+	open.batch = nil
 	if batch == nil {
 		return
 	}
 	if cap(batch.operations) <= 4*maxImportBatchSize {
-		d.importBuffer = batch.operations
+		open.buffer = batch.operations
 	}
 	batch.operations = bytes.Clone(batch.operations)
 	if batch.handoff.phase != ownership.Importing {
@@ -216,7 +232,7 @@ func (d *dispatcher) closeImportBatch() {
 	s.parked.recordPendingFetch(&batch.handoff)
 	s.config.Fetch(handoff.FetchRequest{
 		Key: batch.handoff.key, Operations: batch.operations, OperationCount: batch.handoff.chainCount,
-		Generation: batch.handoff.spanGeneration,
+		Generation: batch.handoff.spanGeneration, ExpectsAbsence: open == &d.absenceImport,
 		Done: func(generation keyspace.Generation) {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
