@@ -54,9 +54,12 @@ type dispatcher struct {
 	// These hold for one request.
 	context dispatchContext
 	login   *users.Login
-	// The operations that wait for a handoff are in two batches: see [handoff.FetchRequest.ExpectsAbsence].
-	recordImport, absenceImport openImport
-	refusals                    []byte
+	// importBatch is the open batch of operations that wait for a handoff in importSpan, or nil.
+	importBatch *parkedBatch
+	importSpan  *ownership.SpanState
+	// importBuffer is the memory in which importBatch grows until it is closed.
+	importBuffer []byte
+	refusals     []byte
 	// hasShedResolver is set if refusals has a resolve of another node.
 	hasShedResolver bool
 
@@ -178,8 +181,7 @@ func (d *dispatcher) beginRequest(context dispatchContext) {
 func (d *dispatcher) finishRequest() {
 	d.server.closeWriteBatch(d.now)
 	d.server.closeReadBatch(d.now)
-	d.closeImportBatch(&d.recordImport)
-	d.closeImportBatch(&d.absenceImport)
+	d.closeImportBatch()
 	d.sendRefusals(&d.context.origin)
 }
 

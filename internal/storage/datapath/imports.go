@@ -40,22 +40,6 @@ type handoffWait struct {
 	isKeyMissing bool
 }
 
-// openImport is the open batch of operations that wait for a handoff in span, unless batch is nil.
-type openImport struct {
-	batch *parkedBatch
-	span  *ownership.SpanState
-	// buffer is the memory in which batch grows until it is closed.
-	buffer []byte
-}
-
-// selectOpenImport returns the batch that chain may join.
-func (d *dispatcher) selectOpenImport(chain *operationChain) *openImport {
-	if chain.first.Opcode == wire.OpPut && chain.first.Condition == wire.ConditionAbsent {
-		return &d.absenceImport
-	}
-	return &d.recordImport
-}
-
 // fetch is one call of Config.Fetch. Server.mutex guards it.
 type fetch struct {
 	startTime time.Duration
@@ -155,7 +139,7 @@ func (d *dispatcher) canFetch(chain *operationChain, span *ownership.SpanState) 
 	s := d.server
 	route := d.getRoute(span)
 	route.Offer(chain.cost)
-	if open := d.selectOpenImport(chain); open.batch != nil && open.span == span {
+	if d.importBatch != nil && d.importSpan == span {
 		return true // The first chain of the batch has been admitted.
 	}
 	if startTime, found := s.parked.oldestFetchTimes[span.ID]; found && d.now-startTime >= s.getMaxFetchDelay() {
@@ -189,14 +173,14 @@ func (s *Server) forgetFetchedKeys() {
 
 func (d *dispatcher) parkMovingChain(chain *operationChain, span *ownership.SpanState) {
 	s := d.server
-	open := d.selectOpenImport(chain)
+	open := d.importBatch
 	first := &chain.first
 	isImporting := span.Phase == ownership.Importing
 	isScan := isImporting && first.Opcode.HasSpan()
-	hasCapacity := open.batch != nil && len(open.batch.operations) < maxImportBatchSize
-	if hasCapacity && !isScan && open.span == span {
-		s.parked.extendBatch(open.batch, chain.encoded)
-		open.batch.handoff.chainCount++
+	hasCapacity := open != nil && len(open.operations) < maxImportBatchSize
+	if hasCapacity && !isScan && d.importSpan == span {
+		s.parked.extendBatch(open, chain.encoded)
+		open.handoff.chainCount++
 		return
 	}
 	batch := s.parkBatch(waitsForHandoff, &d.context.origin, chain.encoded)
@@ -205,23 +189,23 @@ func (d *dispatcher) parkMovingChain(chain *operationChain, span *ownership.Span
 		spanGeneration: span.Generation, route: span.ID, chainCount: 1, isKeyMissing: !span.CanServe(first.Key),
 	}
 	if !isScan {
-		d.closeImportBatch(open)
-		batch.operations = append(open.buffer[:0], batch.operations...)
-		open.batch = batch
-		open.span = span
+		d.closeImportBatch()
+		batch.operations = append(d.importBuffer[:0], batch.operations...)
+		d.importBatch = batch
+		d.importSpan = span
 	}
 }
 
 // closeImportBatch ends the open batch, and requests its records if its span is importing.
-func (d *dispatcher) closeImportBatch(open *openImport) {
+func (d *dispatcher) closeImportBatch() {
 	s := d.server
-	batch := open.batch
-	open.batch = nil
+	batch := d.importBatch
+	d.importBatch = nil
 	if batch == nil {
 		return
 	}
 	if cap(batch.operations) <= 4*maxImportBatchSize {
-		open.buffer = batch.operations
+		d.importBuffer = batch.operations
 	}
 	batch.operations = bytes.Clone(batch.operations)
 	if batch.handoff.phase != ownership.Importing {
@@ -232,7 +216,7 @@ func (d *dispatcher) closeImportBatch(open *openImport) {
 	s.parked.recordPendingFetch(&batch.handoff)
 	s.config.Fetch(handoff.FetchRequest{
 		Key: batch.handoff.key, Operations: batch.operations, OperationCount: batch.handoff.chainCount,
-		Generation: batch.handoff.spanGeneration, ExpectsAbsence: open == &d.absenceImport,
+		Generation: batch.handoff.spanGeneration,
 		Done: func(generation keyspace.Generation) {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()

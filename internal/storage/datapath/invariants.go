@@ -10,8 +10,7 @@ func (s *Server) checkInvariants() {
 			parkedSize += parkedBatchOverhead + len(batch.operations)
 		}
 	}
-	hasOpenBatch := s.writes.open != nil || s.reads.open != nil ||
-		s.dispatcher.recordImport.batch != nil || s.dispatcher.absenceImport.batch != nil
+	hasOpenBatch := s.writes.open != nil || s.reads.open != nil || s.dispatcher.importBatch != nil
 	switch {
 	case parkedSize != s.parked.size || parkedSize > s.config.QueueBytes:
 		invariants.Fail("the parked batches have %d bytes, their count is %d and the limit %d",

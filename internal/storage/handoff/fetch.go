@@ -27,8 +27,6 @@ type FetchRequest struct {
 	// Key is that of the first operation, and Generation that of the span.
 	Key        []byte
 	Generation keyspace.Generation
-	// ExpectsAbsence is set if the operations are puts on the condition that their keys are absent, such as holds.
-	ExpectsAbsence bool
 	// Done runs on the service's executor once the operations are worth another attempt. After a failure,
 	// it may never run. Unless generation is 0, every record that the operations depend on and that the
 	// source of the handoff at generation has is in the applied state.
@@ -80,8 +78,7 @@ func (t *transfer) startFetches(source *source) {
 			return
 		}
 		keys := t.listMissingKeys(t.fetchRequests[:requestCount])
-		isSuspended = len(keys) > 0 && t.updateSpanFetch(source)
-		if !isSuspended {
+		if isSuspended = len(keys) > 0 && t.updateSpanFetch(source); !isSuspended {
 			requests := slices.Clone(t.fetchRequests[:requestCount])
 			t.fetchRequests = slices.Delete(t.fetchRequests, 0, requestCount)
 			t.fetchRecords(source, requests, keys)
@@ -89,7 +86,6 @@ func (t *transfer) startFetches(source *source) {
 	}
 	if isSuspended && t.isFetchingSpan() {
 		t.postponeFetches()
-		t.startAbsenceFetch(source)
 	}
 }
 
@@ -122,12 +118,8 @@ func (t *transfer) fetchRecords(source *source, requests []FetchRequest, keys []
 	t.budgets.fetches.callCount++
 	message := t.newExportRequest(t.route.Span, maxFetchBytes)
 	message.Keys = keys
-	isAbsenceFetch := t.isFetchingSpan()
 	source.export(t.service.priorityClient, t.route.ID, message, func(command *pb.ImportCommand, err error) {
 		t.budgets.fetches.recordAnswer(len(command.GetData()))
-		if isAbsenceFetch {
-			t.absence.recordAnswer(len(keys), len(command.GetData()))
-		}
 		finish := func(err error) { t.endFetch(requests, command.GetIsTruncated(), err) }
 		switch {
 		case t.isRemoved:

@@ -11,8 +11,8 @@ import (
 // costs the source a block, and a swept one a fifth of that CPU time and none of its random reads. The targets of a
 // wide split share one source, whose capacity their fetches would exceed. See journal/design/span-fetches.md.
 const (
-	// It starts once one key waits for each maxBytesPerWaitingKey of the rest, which is every eighth block.
-	maxBytesPerWaitingKey = 32 << 10
+	// It starts once one key waits for each maxBytesPerWaitingKey of the rest, which is every fourth block.
+	maxBytesPerWaitingKey = 16 << 10
 	// maxSpanFetchBytes takes a target about half a second to import.
 	maxSpanFetchBytes = 32 << 20
 	// minWaitingKeyCount is the waiting keys from which the span's size is worth a call.
@@ -22,7 +22,7 @@ const (
 	// firstSpanChunkBytes is small, so that the source's speed is known before a long wait for it.
 	firstSpanChunkBytes = 256 << 10
 	// maxSpanFetchTime bounds the time without fetches of keys, for example on a narrow link.
-	maxSpanFetchTime = 8 * time.Second
+	maxSpanFetchTime = 4 * time.Second
 )
 
 type spanFetchPhase uint8
@@ -46,7 +46,6 @@ type spanFetchState struct {
 	spanChunkBytes int
 	// keysPerOperation is the missing keys of the latest fetch, relative to its operations. Hot keys make it small.
 	keysPerOperation float64
-	absence          absenceFetches
 }
 
 func (t *transfer) isFetchingSpan() bool { return t.spanFetchPhase == spanFetchActive }
@@ -125,12 +124,8 @@ func (t *transfer) requestSpanSize(source *source, now time.Duration) {
 // postponeFetches tells the data path which operations wait for the span fetch. They are the last ones in the queue.
 func (t *transfer) postponeFetches() {
 	for index := len(t.fetchRequests) - 1; index >= 0 && t.fetchRequests[index].Postpone != nil; index-- {
-		request := &t.fetchRequests[index]
-		request.Postpone()
-		request.Postpone = nil
-		if request.ExpectsAbsence {
-			t.absence.operationCount += request.OperationCount
-		}
+		t.fetchRequests[index].Postpone()
+		t.fetchRequests[index].Postpone = nil
 	}
 }
 
@@ -138,7 +133,6 @@ func (t *transfer) postponeFetches() {
 func (t *transfer) takeSpanChunkSize() (size int) {
 	size = t.spanChunkBytes
 	t.spanChunkBytes = maxChunkBytes
-	t.absence.recordChunkRequest(size)
 	return size
 }
 
