@@ -78,7 +78,8 @@ func (t *transfer) startFetches(source *source) {
 			return
 		}
 		keys := t.listMissingKeys(t.fetchRequests[:requestCount])
-		if isSuspended = len(keys) > 0 && t.updateSpanFetch(source); !isSuspended {
+		isSuspended = len(keys) > 0 && t.updateSpanFetch(source)
+		if !isSuspended {
 			requests := slices.Clone(t.fetchRequests[:requestCount])
 			t.fetchRequests = slices.Delete(t.fetchRequests, 0, requestCount)
 			t.fetchRecords(source, requests, keys)

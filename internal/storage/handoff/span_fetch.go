@@ -22,7 +22,7 @@ const (
 	// firstSpanChunkBytes is small, so that the source's speed is known before a long wait for it.
 	firstSpanChunkBytes = 256 << 10
 	// maxSpanFetchTime bounds the time without fetches of keys, for example on a narrow link.
-	maxSpanFetchTime = 4 * time.Second
+	maxSpanFetchTime = 6 * time.Second
 )
 
 type spanFetchPhase uint8

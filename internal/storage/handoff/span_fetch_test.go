@@ -144,7 +144,7 @@ func TestQueuedChunksOfASpanFetchGoToOneReplicaEach(t *testing.T) {
 func TestKeysAreFetchedWhileASpanFetchCannotProceed(t *testing.T) {
 	for name, stop := range map[string]func(*relief){
 		"low disk":     func(r *relief) { r.target.diskBytes = int64(len(r.target.parts)*valueSize) - 1 },
-		"slow exports": func(r *relief) { r.stallSourcePool("export", true); r.world.RunFor(4 * time.Second) },
+		"slow exports": func(r *relief) { r.stallSourcePool("export", true); r.world.RunFor(6 * time.Second) },
 	} {
 		r := newRelief(t, smallSpanKeyCount)
 		r.acquire(t, true)
