@@ -27,6 +27,15 @@ func GetKey(operation []byte) []byte {
 	return operation[start : start+int(size)]
 }
 
+// PeekKey is [GetKey] for an operation that may be invalid. It returns nil if the key is truncated.
+func PeekKey(operation []byte) []byte {
+	size, start := decodeUvarint(operation, findKeyField(operation))
+	if start > len(operation) || size > uint64(len(operation)-start) {
+		return nil
+	}
+	return operation[start : start+int(size)]
+}
+
 // GetValue returns the value of a valid encoded operation.
 func GetValue(operation []byte) []byte {
 	keySize, keyStart := decodeUvarint(operation, findKeyField(operation))

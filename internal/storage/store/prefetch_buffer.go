@@ -108,18 +108,14 @@ func (b *prefetchBuffer) prefetchDisk(records *engine.Reader, buckets []int64) {
 func (b *prefetchBuffer) prefetchBatches(body []byte, version byte, records *engine.Reader, sessions *dedup.Table) {
 	var ids [prefetchCount]wire.SessionID
 	count := 0
-	operation := &b.operations[0]
 	b.count = 0
 	for b.keyBytes = b.keyBytes[:0]; count < prefetchCount && len(body) > 0; count++ {
 		batch, rest, err := decodeBatch(body, version)
-		if err == nil {
-			_, err = operation.Decode(batch.operations)
-		}
 		if err != nil {
 			return // The application of the batch reports it.
 		}
 		start := len(b.keyBytes)
-		b.keyBytes = appendDataKey(b.keyBytes, operation.Key)
+		b.keyBytes = appendDataKey(b.keyBytes, wire.PeekKey(batch.operations))
 		ids[count] = batch.session
 		b.keys[count] = engine.NewKey(b.keyBytes[start:])
 		body = rest

@@ -87,3 +87,48 @@ func BenchmarkTwoPhases(b *testing.B) {
 		send(wire.OpForget, wire.Transaction{ID: id})
 	})
 }
+
+// BenchmarkCheckoutsOfManyClients is the work of a stock's group for one checkout whose other keys are elsewhere. Each
+// operation is a batch of its own.
+func BenchmarkCheckoutsOfManyClients(b *testing.B) {
+	const sessionCount, recordCount = 3200, 8000
+	participants := wire.AppendBytes(nil, []byte("user/011/event/seat/1234567/ticket"))
+	participants = wire.AppendBytes(participants, []byte("limit/123456/0"))
+	take := newIncrement("user/011/event/stock", -1)
+	steps := take.Append(nil)
+	for name, carriesForgets := range map[string]bool{"separate forgets": false, "carried forgets": true} {
+		b.Run(name, func(b *testing.B) {
+			r := newBenchmarkReplica(b, 1)
+			var ids [recordCount]wire.TransactionID
+			var value, forgottenID []byte
+			addBatch := func(opcode wire.Opcode, message wire.Transaction) {
+				session := r.session
+				session.Random += rand.Uint64N(sessionCount)
+				value = message.Append(value[:0])
+				r.encoded = r.encoded[:0]
+				r.builder.BeginBatch(session, r.sequence)
+				r.appendNew(&wire.Operation{Opcode: opcode, Key: take.Key, Value: value})
+				r.builder.AppendOperations(r.encoded)
+			}
+			for count := 0; count < b.N; {
+				r.builder.Reset(r.builder.Bytes())
+				for range holdsPerEntry {
+					finished := ids[count%recordCount]
+					commit := wire.Transaction{Participants: participants, Steps: steps}
+					commit.ID = wire.TransactionID{StartTime: r.now, Random: rand.Uint64()}
+					ids[count%recordCount] = commit.ID
+					if count >= recordCount && carriesForgets {
+						forgottenID = finished.Append(forgottenID[:0])
+						commit.ForgottenIDs = forgottenID
+					} else if count >= recordCount {
+						addBatch(wire.OpForget, wire.Transaction{ID: finished})
+					}
+					addBatch(wire.OpCommit, commit)
+					count++
+				}
+				r.now++
+				r.applyWithBackpressure(r.newEntry(r.builder.Bytes()))
+			}
+		})
+	}
+}

@@ -52,6 +52,9 @@ func (i *Intent) IsSecondary() bool { return i.BulkSize > 0 && !bytes.Equal(i.Ke
 
 // isBulk reports whether c has more participants than an ordinary transaction can.
 func (c *CommitRecord) isBulk() bool {
+	if len(c.Participants) <= wire.MaxTransactionKeyCount { // Each key has at least one byte.
+		return false
+	}
 	count := 0
 	for range wire.DecodeKeys(c.Participants) {
 		count++
