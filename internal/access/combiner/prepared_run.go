@@ -128,8 +128,9 @@ func (r *delegatedRound) runWithPrepares() {
 		// Concurrent rounds all lose on a second hot key, and on a key that they compute from the anchor's value.
 		isListed := slices.ContainsFunc(r.jobs[:jobCount], listsKey)
 		mayRecur := bytes.Equal(key, v.lastConflictKey) || !isListed
+		hasFailedCommit := sender.keepsCommit && sender.hasSent && outcome.Status != wire.StatusConflict
 		switch isRepeated := r.combiner.recordRace(key); {
-		case sender.keepsCommit && sender.hasSent && (isRepeated || !isListed): // A run reads the keys of its group.
+		case hasFailedCommit && (isRepeated || !isListed): // A run reads the keys of its group.
 			r.requireRuns(contentionMemory)
 		case isRepeated && containsKey(r.jobs[0].ListKeys(), key) && !containsKey(r.lockedKeys, key):
 			r.combiner.markRacedKey(key)

@@ -18,6 +18,9 @@ const (
 	// maxConflictCount is the number of conflicts in a row after which a queue reserves the key. A reservation
 	// costs all writers of the key a round trip; see journal/design/scripts.md.
 	maxConflictCount = 3
+	// maxRepeatedRunCount is how often a delegated round repeats a provisional run. A busy machine is often preempted for
+	// maxRunTime, and a job that then returned to the gateway would lock the contended key for all other writers.
+	maxRepeatedRunCount = 2
 	// minReportedLatency is the latency from which a job is reported. The groups see about that of a faster one.
 	minReportedLatency = 50 * time.Millisecond
 )
@@ -44,6 +47,8 @@ type queuedJob struct {
 	// hasFullRunTime is set once a run has succeeded, or a provisional one has failed after reading failedKeys.
 	hasFullRunTime bool
 	failedKeys     [][]byte
+	// repeatedRunCount counts the provisional runs that have failed in delegated rounds.
+	repeatedRunCount int
 	// isPlain is set if the job may be direct. mode applies to the round with planNumber.
 	isPlain    bool
 	mode       jobMode
@@ -355,6 +360,8 @@ func (q *queue) runJobs(store Transactor, maxCount int) (jobCount int) {
 			return jobCount
 		case jobCount > 0, errors.Is(err, errDeclined):
 			return jobCount // The job may succeed as the first of a round, with all of its limits.
+		case q.view.isSpeculative && q.view.isProvisional && q.jobs[0].repeatedRunCount < maxRepeatedRunCount:
+			q.jobs[0].repeatedRunCount++
 		default:
 			q.finishFailedJob(store, err)
 			return 0 // The others may have expired meanwhile.
