@@ -17,6 +17,17 @@ Each two-phase commit cost its anchor's group two operations. With thousands of 
 The invitation is the `Found` bit of a commit's result, from 64 records of that anchor on and below half of the table. Without a commit in 125 ms, or after an error of that commit, the forget is sent as before.
 `TestModelOfBulkTransaction` already lets a forget apply at any time after the last finish, any number of times, or never, which covers a carried one.
 
+## Figures
+
+Measured on a shared machine, in three alternating runs of `BenchmarkCheckoutsOfManyClients`: µs of one replica's store for a checkout. A leader also saves the request and the response of the forget.
+
+| | Separate forgets | Carried forgets |
+| --- | --- | --- |
+| As before | 5.6; 5.2; 5.1 | 4.5; 4.2; 4.3 |
+| The prefetch of a batch no longer decodes its operation, and a short record's keys are not counted | 4.7; 4.6; 4.7 | 4.1; 3.5; 3.8 |
+
+The stock's leader admits 1.1 writes for a checkout instead of 2.0 to 2.1, with 400 clients.
+
 **Tests.** `TestCommitsOfAHotStockCarryTheirForgets`, `TestHotAnchorInvitesForgetsAndAppliesThemAlsoWithAFailedCommit` and `forgets_test.go`.
 
 **Cost.** A record of a hot anchor lasts up to 125 ms longer. A client behind a gateway of release 0.3.0 repeats one attempt a minute.

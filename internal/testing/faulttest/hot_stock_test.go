@@ -34,6 +34,8 @@ type hotStockSale struct {
 	*cluster
 	initialStock int64
 	orders       []*hotStockOrder
+	// preemptionCount is that of each new script.
+	preemptionCount int
 }
 
 type hotStockOrder struct {
@@ -59,6 +61,7 @@ func (s *hotStockSale) addOrder() *hotStockOrder {
 func (s *hotStockSale) submitScript(k *scriptClient, source string) {
 	order := s.addOrder()
 	job := newScriptJob(source, []string{order.ticketKey, hotStockKey, order.buyerKey})
+	job.preemptionCount = s.preemptionCount
 	job.done = func(*scriptJob) {
 		order.err = job.err
 		if job.err == nil {
@@ -170,9 +173,11 @@ func TestScriptsOnAHotStockNeedNoRunAndNoLoadOfTheirBuyers(t *testing.T) {
 	for name, test := range map[string]struct {
 		source                 string
 		stock                  int64
+		preemptionCount        int
 		needsRuns, loadsBuyers bool
 	}{
 		"in stock":     {source: takeStockScript, stock: 1 << 20},
+		"preempted":    {source: takeStockScript, stock: 1 << 20, preemptionCount: 1},
 		"sold out":     {source: takeStockScript, stock: 200},
 		"exact stock":  {source: usesExactStock + takeStockScript, stock: 1 << 20, needsRuns: true, loadsBuyers: true},
 		"buyers' rule": {source: readsBuyer + takeStockScript, stock: 1 << 20, loadsBuyers: true},
@@ -186,6 +191,7 @@ func TestScriptsOnAHotStockNeedNoRunAndNoLoadOfTheirBuyers(t *testing.T) {
 			for step := range 900 {
 				if step == 700 {
 					clear(counts)
+					s.preemptionCount = test.preemptionCount
 				}
 				s.submitScript(gateways[step%2], test.source)
 				s.submitTransaction(client)
@@ -193,6 +199,7 @@ func TestScriptsOnAHotStockNeedNoRunAndNoLoadOfTheirBuyers(t *testing.T) {
 			}
 			require.Equal(t, test.needsRuns, counts["run a"] > 0, counts)
 			require.Equal(t, test.loadsBuyers, counts["get z"] > 0, counts)
+			require.Zero(t, counts["prepare a"], "locks on the stock")
 			events := s.verify()
 			require.Equal(t, len(s.orders), events["sold"]+events["sold out"])
 		})

@@ -159,6 +159,8 @@ type scriptJob struct {
 	err    error
 	isDone bool
 	done   func(*scriptJob)
+	// preemptionCount is the number of complete runs that exceed their time limit.
+	preemptionCount int
 }
 
 func newScriptJob(source string, keys []string, arguments ...string) *scriptJob {
@@ -185,6 +187,10 @@ func (j *scriptJob) Run(view *combiner.View) error {
 	pollCount := 0
 	reply, err := j.client.runCall(&j.call, view, func() bool { pollCount++; return pollCount > maxPollCount })
 	j.SetReply(reply)
+	if err == nil && j.preemptionCount > 0 {
+		j.preemptionCount--
+		return errors.New("the run was preempted")
+	}
 	return err
 }
 
