@@ -63,12 +63,13 @@ func requireCounters(t *testing.T, expected string, outcomes []*outcome) {
 
 func TestRequestsOfAHotValueDependOnNeitherEnginesNorDemand(t *testing.T) {
 	const roundTrip, roundTripCount = 40 * time.Millisecond, 10
-	for valueSize, requestsPerRoundTrip := range map[int]int{0: roundTripHoldWeight, 4 << 10: 1} {
+	for valueSize, requestsPerRoundTrip := range map[int]int{0: int(roundTrip / holdInterval), roundTripHoldSize: 1} {
 		for _, engineCount := range []int{1, 8} {
 			for _, getCount := range []int{1, 3} {
 				f := newFakeCluster(t, 1)
 				f.valuePadding = valueSize + 1
 				f.responseDelay = roundTrip
+				f.senderCount = 2 // The dialer lingers, as a gateway's does on such a network.
 				clients := f.newSharingClients(engineCount)
 				var readCount *int
 				var delegatedCount uint64

@@ -14,11 +14,11 @@ const (
 
 	// A read weighs 1, and 1 more for each bytesPerReadWeight of its operation and result. While equal reads of
 	// minHoldWeight are in flight, the next request is held until they are answered, or until getHoldEnd. So a few
-	// callers wait for nothing, and any number of them cost the leader a few requests in a round trip.
+	// callers wait for nothing, and any number of them cost the leader a bounded rate of requests.
 	bytesPerReadWeight = 1 << 10
 	minHoldWeight      = 8
-	// A read of roundTripHoldWeight is held for a whole round trip, and a lighter one for its share of that.
-	roundTripHoldWeight = 4
+	// A result of roundTripHoldSize is held for a whole round trip, and a smaller one for its share of that.
+	roundTripHoldSize = 4 << 10
 	// holdInterval is the resolution of getHoldEnd, and the earliest end of a hold by time.
 	holdInterval = 5 * time.Millisecond
 
@@ -153,19 +153,17 @@ func takeFree[T any](free *[]*T) *T {
 	return taken
 }
 
-func (r *repeatedRead) getWeight() int { return 1 + (len(r.encoded)+r.resultSize)/bytesPerReadWeight }
-
 // shouldHold reports whether a request should wait, while inFlightCount equal reads are in earlier ones.
 func (r *repeatedRead) shouldHold(inFlightCount int) bool {
-	return inFlightCount*r.getWeight() >= minHoldWeight
+	return inFlightCount*(1+(len(r.encoded)+r.resultSize)/bytesPerReadWeight) >= minHoldWeight
 }
 
 // getHoldEnd follows the group's latency. With a fixed hold, a leader whose link is saturated by the results would
 // receive requests at the same rate, and its queue would grow without bound. Each waiter keeps time for two attempts.
 func (r *mergedRequest) getHoldEnd() time.Duration {
 	latency := r.call.route.group.latency
-	weight := time.Duration(min(r.read.getWeight(), roundTripHoldWeight))
-	return min(r.call.submitTime+latency*weight/roundTripHoldWeight, r.minDeadline-2*latency)
+	holdTime := latency * time.Duration(min(r.read.resultSize, roundTripHoldSize)) / roundTripHoldSize
+	return min(r.call.submitTime+holdTime, r.minDeadline-2*latency)
 }
 
 // canAddWaiter reports whether every attempt whose result can end r has yet to be sent, and whether the engine that

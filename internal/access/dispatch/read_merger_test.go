@@ -110,11 +110,10 @@ func TestHotReadsCostOneRequestInARoundTrip(t *testing.T) {
 			c.submitHotGets(10, time.Second)
 		}
 		c.waitForOutcomes()
-		maxHoldTime := max(holdInterval, responseDelay/roundTripHoldWeight)
 		require.Less(t, *readCount, int(duration/min(2*f.world.MinLatency+responseDelay, holdInterval))+minHoldWeight)
 		for _, o := range c.outcomes {
 			require.NoError(t, o.err)
-			require.LessOrEqual(t, o.latency, responseDelay+2*f.world.MaxLatency+maxHoldTime+maxLinger)
+			require.LessOrEqual(t, o.latency, responseDelay+2*f.world.MaxLatency+holdInterval+maxLinger)
 		}
 		c.requireNoMergeState()
 	}
