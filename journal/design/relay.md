@@ -105,4 +105,8 @@ When the load ended, the leaders handed over 352 times, because their followers 
 A client now waits for the catalog's first answer, without which the direct path has no routes either. From 32 groups on it waits 600 ms for a gateway.
 The next run, with a sale and one gateway killed, failed 6 of 53 million operations: all of that gateway's clients, while a hot group was overloaded.
 
+In a later sale on 200 groups, with client machines 93% busy, the catalog sent about 500 whole route tables within ten seconds (measured). Probably that many clients had found three gateways silent for 600 ms, and gone direct (inferred).
+So a client that has used a gateway waits 600 ms for each listed one, up to four: `TestClientOfALargeClusterOutwaitsASilenceOfSeveralGateways`. If all gateways hang at once, its operations pause for 2.6 s instead of 0.8.
+Never going direct while a gateway is listed was rejected, because a client that is cut off only from the gateways would then fail for good.
+
 If every gateway of such a cluster refuses connections, its clients still go direct. That has not been run.

@@ -32,6 +32,9 @@ const (
 	// connections to every leader would then take minutes.
 	maxPathWait      = 150 * time.Millisecond
 	maxLargePathWait = 600 * time.Millisecond
+	// A client of such a cluster that has used a gateway waits that long for each listed one, up to maxAwaitedGateways.
+	// If several seem silent at once, its own machine is probably overloaded, and the direct path would make that worse.
+	maxAwaitedGateways = 4
 	// A gateway that has failed is not dialed for redialDelay. If the client can do without it, the delay
 	// doubles with each failure, from minRedialBackoff to maxRedialBackoff.
 	redialDelay      = 2 * checkInterval
@@ -61,6 +64,7 @@ type pathSelector struct {
 	lastError error
 	// waitStart is when calls began to wait for a path, or noDeadline.
 	waitStart        time.Duration
+	hasUsedGateway   bool
 	isCheckScheduled bool
 }
 
@@ -104,7 +108,7 @@ func (s *pathSelector) selectPath(now time.Duration) {
 		s.waitStart = min(s.waitStart, now)
 		maxWait := maxPathWait
 		if s.directory.list.GetGroupCount() >= minGroupCount {
-			maxWait = maxLargePathWait
+			maxWait = s.getLargePathWait()
 		}
 		if len(s.candidates) == 0 || now-s.waitStart >= maxWait {
 			c.isDirect.Store(true)
@@ -112,6 +116,13 @@ func (s *pathSelector) selectPath(now time.Duration) {
 		}
 	}
 	s.scheduleCheck()
+}
+
+func (s *pathSelector) getLargePathWait() time.Duration {
+	if !s.hasUsedGateway {
+		return maxLargePathWait
+	}
+	return maxLargePathWait * time.Duration(min(max(len(s.directory.list.GetAddresses()), 1), maxAwaitedGateways))
 }
 
 func (s *pathSelector) listActiveLinks() []*link {
@@ -165,6 +176,7 @@ func (s *pathSelector) recordReply(l *link) {
 			}
 		}
 		s.current = l
+		s.hasUsedGateway = true
 		s.candidates = nil
 		s.waitStart = noDeadline
 		if c := s.client; c.isDirect.Swap(false) {

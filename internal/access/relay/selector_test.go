@@ -61,6 +61,35 @@ func TestClientOfALargeClusterGoesDirectIfNoGatewayAnswers(t *testing.T) {
 	require.True(t, g.world.RunUntil(g.client.IsDirect, 700*time.Millisecond))
 }
 
+// Each client that goes direct reads the whole route table, and dials every leader.
+func TestClientOfALargeClusterOutwaitsASilenceOfSeveralGateways(t *testing.T) {
+	for _, silence := range []time.Duration{1500 * time.Millisecond, 3 * time.Second} {
+		g, gatewayProcess := newDiscoveringClient(t, 0)
+		gatewayProcess.Resume()
+		g.submit(t, testPut)
+		g.world.RunFor(100 * time.Millisecond)
+		g.answerLast()
+		directory := &g.client.selector.directory
+		directory.isRequesting = true // This list stays.
+		for index := range 2 * maxAwaitedGateways {
+			address := fmt.Sprint("gateway-", index)
+			_, err := gatewayProcess.Listen(address, g)
+			require.NoError(t, err)
+			directory.list.Addresses = append(directory.list.Addresses, address)
+		}
+		gatewayProcess.Pause()
+		g.submit(t, testPut)
+		isDirect := g.world.RunUntil(g.client.IsDirect, silence)
+		require.Equal(t, silence > maxAwaitedGateways*maxLargePathWait, isDirect)
+		if !isDirect {
+			gatewayProcess.Resume()
+			g.world.RunFor(100 * time.Millisecond)
+			require.NotEmpty(t, g.client.GetGateway())
+			require.Zero(t, g.client.Counters().Lookups)
+		}
+	}
+}
+
 func TestClientLeavesAGatewayThatReachesOnlySomeGroups(t *testing.T) {
 	g, gatewayProcess := newDiscoveringClient(t, 0)
 	gatewayProcess.Resume()
