@@ -39,6 +39,7 @@ After a pause or a partition, the leaders stay uneven for ten minutes.
 ## What stands in the way
 
 A stalled machine and a lost one look the same until the stall ends. A leader that has itself caused a false alarm in the last minute is still replaced only after up to 500 ms,
-and a shorter timeout would turn more of the 143 single suspicions into elections. So "no election" and "clean after 300 ms" exclude each other on machines that stall for 100 ms.
+and a shorter timeout would turn more of the 143 single suspicions into elections. Of 40 deposed leaders, 15 were heard again within 60 ms of the first suspicion, and 35 within 150 ms. On 36 groups with little steal, six idle leaders were deposed in three phases.
+Five of them logged no late timer, and suspicions in different groups coincided, so their network probably stalled. So "no election" and "clean after 300 ms" exclude each other on machines that stall for 100 ms.
 
 Not built: detecting steal directly, and handing over for it. The rule for late commits already does so by accident.

@@ -12,8 +12,8 @@ import (
 const neighborRetention = time.Second
 
 // neighborHistory is the recipients that have recently been sent the neighbors of a redirected key. Those are a hundred
-// times the size of the key's own route, and each recipient has thousands of stale requests in flight after a cut. Every
-// redirect still has its own route, so a recipient that has missed the neighbors only needs more redirects.
+// times the size of the key's own route, and each recipient has thousands of stale requests in flight after a cut.
+// Every redirect still has its own route, so a recipient that has missed the neighbors only needs more redirects.
 type neighborHistory struct {
 	sent map[sentNeighborhood]struct{}
 	// endTime is when sent is emptied.
