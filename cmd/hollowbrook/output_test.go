@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"os"
 	"os/exec"
+	"os/signal"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -73,6 +74,11 @@ func TestProcessOutlivesTheReaderOfItsLog(t *testing.T) {
 
 func TestWorkloadUndoesItsFaultsWhenItsTerminalOrPipeCloses(t *testing.T) {
 	suite.RequireFull(t)
+	// Under nohup(1), a command would inherit that SIGHUP is ignored. A handler is reset to the default action instead.
+	if signal.Ignored(syscall.SIGHUP) {
+		signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP)
+		defer signal.Ignore(syscall.SIGHUP)
+	}
 	for _, fault := range []string{"terminal", "pipe"} {
 		t.Run(fault, func(t *testing.T) {
 			cluster := clustertest.Start(t, localcluster.Options{})
