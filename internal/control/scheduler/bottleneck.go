@@ -15,9 +15,9 @@ type congestedOwner struct {
 	expiresAt  time.Duration
 }
 
-// recordCongestedOwner notes the throughput of the source, if it is congested and pieces of span leave it.
+// recordCongestedOwner notes the throughput of the source, if it is congested or saturated and pieces of span leave it.
 func (p *reliefPlanner) recordCongestedOwner(span keyspace.Span, pieces []Piece) {
-	isCongested := p.isCongested(p.source) || p.source.forecast.level > p.capacity
+	isCongested := p.isCongested(p.source) || p.source.forecast.level >= (1-p.getTolerance())*p.capacity
 	if isCongested && sumMovedLoad(pieces, p.source.id) > 0 {
 		p.congestedOwners = append(p.congestedOwners, congestedOwner{
 			span: span, group: p.source.id, throughput: p.source.forecast.throughput,

@@ -88,3 +88,24 @@ func TestGroupWithAHotKeyIsALaterTargetThanAFullerOne(t *testing.T) {
 	route, _ := c.catalog.Routes().Find(formatKey(7))
 	require.EqualValues(t, 3, route.Group)
 }
+
+// The first owner has not fallen behind when the key leaves it. The second has more load on minor routes than the rest.
+func TestKeyThatHasSaturatedAGroupDoesNotLeaveMinorRoutes(t *testing.T) {
+	t.Parallel()
+	c := newClusterWithSpeeds(t, 100, 100, 100)
+	var cuts []*pb.RouteCut
+	for index := 1; index < 30; index++ {
+		cuts = append(cuts, &pb.RouteCut{Key: formatKey(index * keysPerGroup / 10)})
+	}
+	c.splitManually(cuts...)
+	c.traffic = []traffic{newUniform(0.15, 0, keysPerGroup)}
+	c.run(3 * time.Second)
+	c.traffic = append(c.traffic, newUniform(0.8, 7, 1))
+	c.runUntilChange(2 * time.Second)
+	moved, _ := c.catalog.Routes().Find(formatKey(7))
+	require.NotEqualValues(t, 1, moved.Group)
+	c.traffic = append(c.traffic, newUniform(0.15, int(moved.Group-1)*keysPerGroup, keysPerGroup))
+	c.run(8 * time.Second)
+	later, _ := c.catalog.Routes().Find(formatKey(7))
+	require.Equal(t, moved.Group, later.Group)
+}
