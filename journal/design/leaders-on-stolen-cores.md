@@ -9,7 +9,7 @@ On 200 groups, with a mean steal of 11 to 20% and over 40% on a tenth of the mac
 | A handover that no fault of the leader explains: nearly all for balance, two a second | 157 | 133 | 4 |
 | A handover for slow links or late commits | 119 | 36 | 63 |
 | A handover for late reads; for starvation | 5; 6 | 1; 0 | 3; 3 |
-| An election after a silence | 41 | 19 | 15 |
+| An election after a silence, one of them the planned pause | 41 | 19 | 15 |
 | One follower lost the leader, without an election | 143 | 79 | 43 |
 
 **Wrong guess:** that a saturated process causes the elections. A leader on half a core, offered three times its capacity, was never silent for over 47 ms (measured on one machine), and most lost leaders were partly idle.
@@ -18,7 +18,7 @@ Of the 19 with little steal, several had 25 to 76 retransmissions in that second
 Two effects were the design's own:
 
 1. **Balancing undid the handovers.** A stalling host lost its leaders, and so led the fewest groups. Balancing then gave it others, or the same one after its minute of avoidance.
-2. **A failover took 1.05 s.** One follower lost the paused leader after 122 ms. The other waited for 507 ms, because of a false alarm about the *previous* leader. Then that previous leader won, although it was impaired, and handed over again.
+2. **A failover took 1.05 s.** One follower lost the paused leader after 122 ms. The other waited for 507 ms, because of a false alarm about the *previous* leader (inferred from the logs). Then that previous leader won, although it was impaired, and handed over again.
 
 ## Changes
 
@@ -39,7 +39,7 @@ After a pause or a partition, the leaders stay uneven for ten minutes.
 ## What stands in the way
 
 A stalled machine and a lost one look the same until the stall ends. A leader that has itself caused a false alarm in the last minute is still replaced only after up to 500 ms,
-and a shorter timeout would turn more of the 143 single suspicions into elections. Of 40 deposed leaders, 15 were heard again within 60 ms of the first suspicion, and 35 within 150 ms. On 36 groups with little steal, six idle leaders were deposed in three phases.
-Five of them logged no late timer, and suspicions in different groups coincided, so their network probably stalled. So "no election" and "clean after 300 ms" exclude each other on machines that stall for 100 ms.
+and a shorter timeout would turn more of the 143 single suspicions into elections. Of 40 deposed leaders, 15 were heard again within 60 ms of the first suspicion, and 35 within 150 ms. On 36 groups with little steal, five partly idle leaders were deposed without a fault.
+Four of them logged no late timer, and suspicions in different groups coincided, so their network probably stalled. So "no election" and "clean after 300 ms" exclude each other on machines that stall for 100 ms.
 
 Not built: detecting steal directly, and handing over for it. The rule for late commits already does so by accident.

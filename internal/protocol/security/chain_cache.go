@@ -29,8 +29,8 @@ func getValidity(chain []*x509.Certificate) validity {
 // chainDigest identifies the certificates that a peer has presented.
 type chainDigest [sha256.Size]byte
 
-// chainCache has the presented certificates that lead to a trusted authority. Checking their signatures again would be a
-// quarter of each handshake. TLS still makes each peer prove that it has the key. It is safe for concurrent use.
+// chainCache has the presented certificates that lead to a trusted authority. Checking their signatures again would be
+// a quarter of each handshake. TLS still makes each peer prove that it has the key. It is safe for concurrent use.
 type chainCache struct {
 	mutex  sync.Mutex
 	chains map[chainDigest]validity

@@ -39,7 +39,9 @@ func (r *runningReads) removeTask(confirmTime time.Duration) {
 // GetReadProgress is [replication.Config.GetReadProgress].
 func (s *Server) GetReadProgress() replication.ReadProgress {
 	r := &s.running
-	progress := replication.ReadProgress{FailureCount: r.failureCount.Load(), DiskReadCount: s.config.Store.CountDiskReads()}
+	progress := replication.ReadProgress{
+		FailureCount: r.failureCount.Load(), DiskReadCount: s.config.Store.CountDiskReads(),
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if len(r.confirmTimes) > 0 {
