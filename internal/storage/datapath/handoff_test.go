@@ -210,6 +210,16 @@ func TestPostponedFetchShedsNothingAndEndsWithTheImportOfItsKey(t *testing.T) {
 	require.Len(t, target.fetches, 2)
 }
 
+func TestFetchRequestCountsItsHolds(t *testing.T) {
+	_, target := startImport(t)
+	hold := newPut("b", "held")
+	hold.Condition = wire.ConditionAbsent
+	target.connect("client", transport.RoleWrite).send(2, hold, newGet("a"), hold)
+	target.serve()
+	require.Equal(t, 3, target.fetches[0].OperationCount)
+	require.Equal(t, 2, target.fetches[0].HoldCount)
+}
+
 func TestHoldingEnds(t *testing.T) {
 	for name, test := range map[string]struct {
 		event    func(*leader)

@@ -34,6 +34,8 @@ type handoffWait struct {
 	isScan     bool
 	route      keyspace.RouteID
 	chainCount int
+	// holdCount is the chains that begin with a put on the condition that the key is absent.
+	holdCount int
 	// fetch is set for other operations in such a span.
 	fetch *fetch
 	// isKeyMissing is set if key was not imported. A transaction may wait for its other keys alone.
@@ -72,9 +74,6 @@ func (s *Server) hasHandoffAdvanced(wait *handoffWait, state *ownership.State) b
 	if wait.getCompletedFetch() != nil {
 		return true
 	}
-	if wait.fetch != nil && wait.fetch.isPostponed && wait.isKeyMissing && state.Find(wait.key).CanServe(wait.key) {
-		return true
-	}
 	if wait.state == state {
 		return false
 	}
@@ -84,7 +83,7 @@ func (s *Server) hasHandoffAdvanced(wait *handoffWait, state *ownership.State) b
 	case span.Phase != wait.phase || span.Generation != wait.spanGeneration:
 		return true
 	case wait.fetch != nil:
-		return false
+		return wait.fetch.isPostponed && wait.isKeyMissing && span.CanServe(wait.key)
 	case span.CheckArrival(wait.key, wait.generation) != ownership.Wait:
 		return true
 	case wait.isScan:
@@ -177,16 +176,22 @@ func (d *dispatcher) parkMovingChain(chain *operationChain, span *ownership.Span
 	first := &chain.first
 	isImporting := span.Phase == ownership.Importing
 	isScan := isImporting && first.Opcode.HasSpan()
+	holdCount := 0
+	if first.Opcode == wire.OpPut && first.Condition == wire.ConditionAbsent {
+		holdCount = 1
+	}
 	hasCapacity := open != nil && len(open.operations) < maxImportBatchSize
 	if hasCapacity && !isScan && d.importSpan == span {
 		s.parked.extendBatch(open, chain.encoded)
 		open.handoff.chainCount++
+		open.handoff.holdCount += holdCount
 		return
 	}
 	batch := s.parkBatch(waitsForHandoff, &d.context.origin, chain.encoded)
 	batch.handoff = handoffWait{
 		key: bytes.Clone(first.Key), generation: first.Generation, state: d.state, phase: span.Phase, isScan: isScan,
-		spanGeneration: span.Generation, route: span.ID, chainCount: 1, isKeyMissing: !span.CanServe(first.Key),
+		spanGeneration: span.Generation, route: span.ID, chainCount: 1, holdCount: holdCount,
+		isKeyMissing: !span.CanServe(first.Key),
 	}
 	if !isScan {
 		d.closeImportBatch()
@@ -216,7 +221,7 @@ func (d *dispatcher) closeImportBatch() {
 	s.parked.recordPendingFetch(&batch.handoff)
 	s.config.Fetch(handoff.FetchRequest{
 		Key: batch.handoff.key, Operations: batch.operations, OperationCount: batch.handoff.chainCount,
-		Generation: batch.handoff.spanGeneration,
+		Generation: batch.handoff.spanGeneration, HoldCount: batch.handoff.holdCount,
 		Done: func(generation keyspace.Generation) {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
@@ -228,6 +233,7 @@ func (d *dispatcher) closeImportBatch() {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
 			started.isPostponed = true
+			batch.handoff.state = nil // A chunk may have imported its key already.
 		},
 	})
 }

@@ -24,6 +24,8 @@ type FetchRequest struct {
 	// Operations is OperationCount encoded operations or chains, which are no scans and are in one span.
 	Operations     []byte
 	OperationCount int
+	// HoldCount of them are puts on the condition that the key is absent.
+	HoldCount int
 	// Key is that of the first operation, and Generation that of the span.
 	Key        []byte
 	Generation keyspace.Generation
@@ -42,8 +44,8 @@ type FetchRequest struct {
 type fetchState struct {
 	// fetchRequests is oldest first. Only the data path's queue and timing.FetchTimeout bound it.
 	fetchRequests []FetchRequest
-	// fetchCount is the fetches between request and commit, which are for fetchedOperationCount operations.
-	fetchCount, fetchedOperationCount int
+	// fetchCount is the fetches between request and commit, and fetchedWeight the [sumWeights] of their requests.
+	fetchCount, fetchedWeight int
 }
 
 // Fetch imports the records of request ahead of the sweep. It retains the request's slices.
@@ -115,7 +117,7 @@ func (t *transfer) fetchRecords(source *source, requests []FetchRequest, keys []
 		return
 	}
 	t.fetchCount++
-	t.fetchedOperationCount += countOperations(requests)
+	t.fetchedWeight += sumWeights(requests)
 	t.budgets.fetches.callCount++
 	message := t.newExportRequest(t.route.Span, maxFetchBytes)
 	message.Keys = keys
@@ -134,7 +136,7 @@ func (t *transfer) fetchRecords(source *source, requests []FetchRequest, keys []
 
 func (t *transfer) endFetch(requests []FetchRequest, isTruncated bool, err error) {
 	t.fetchCount--
-	t.fetchedOperationCount -= countOperations(requests)
+	t.fetchedWeight -= sumWeights(requests)
 	switch {
 	case err != nil:
 		t.fetchRequests = slices.Insert(t.fetchRequests, 0, requests...)

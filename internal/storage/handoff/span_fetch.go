@@ -11,10 +11,12 @@ import (
 // costs the source a block, and a swept one a fifth of that CPU time and none of its random reads. The targets of a
 // wide split share one source, whose capacity their fetches would exceed. See journal/design/span-fetches.md.
 const (
-	// It starts once one key waits for each maxBytesPerWaitingKey of the rest, which is every fourth block.
-	maxBytesPerWaitingKey = 16 << 10
-	// maxSpanFetchBytes takes a target about half a second to import.
-	maxSpanFetchBytes = 32 << 20
+	// It starts once one key waits for each maxBytesPerWaitingKey of the rest, which is every third block.
+	maxBytesPerWaitingKey = 12 << 10
+	// holdsPerKey holds count as one key, because theirs are mostly absent and then cost no block.
+	holdsPerKey = 4
+	// maxSpanFetchBytes takes a busy target most of a client's timeout to import.
+	maxSpanFetchBytes = 20 << 20
 	// minWaitingKeyCount is the waiting keys from which the span's size is worth a call.
 	minWaitingKeyCount = 64
 	// minSourceDelay is how much longer than the fastest one an export must take for the source to count as overloaded.
@@ -92,11 +94,20 @@ func (t *transfer) updateSpanFetch(source *source) (suspendsFetches bool) {
 // countWaitingKeys estimates the distinct keys that operations wait for. It returns 0 unless the handoff relieves an
 // overload, and its source is cold or overloaded.
 func (t *transfer) countWaitingKeys(source *source, now time.Duration) int64 {
-	operationCount := t.fetchedOperationCount + countOperations(t.fetchRequests)
+	operationCount := (t.fetchedWeight + sumWeights(t.fetchRequests)) / holdsPerKey
 	if operationCount < minWaitingKeyCount || !t.isUrgent() || !source.isCold(now) && !source.isOverloaded(now) {
 		return 0
 	}
 	return int64(float64(operationCount) * t.keysPerOperation)
+}
+
+// sumWeights counts a hold as 1, and each other operation as holdsPerKey.
+func sumWeights(requests []FetchRequest) (weight int) {
+	for index := range requests {
+		request := &requests[index]
+		weight += request.HoldCount + holdsPerKey*(request.OperationCount-request.HoldCount)
+	}
+	return weight
 }
 
 // requestSpanSize suspends the fetches for up to maxColdSilence. Those of all targets would otherwise start the

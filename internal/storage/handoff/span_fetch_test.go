@@ -22,6 +22,8 @@ const smallSpanKeyCount = 1024
 type relief struct {
 	*move
 	doneCount, postponedCount int
+	// holdCount is that of each request.
+	holdCount int
 }
 
 func newRelief(t *testing.T, keyCount int) *relief {
@@ -46,7 +48,7 @@ func (r *relief) requestKeys(operationCount, keyCount int) {
 	for index := range operationCount {
 		key := fmt.Appendf(nil, "unused%d", index%keyCount)
 		r.target.services[0].Fetch(handoff.FetchRequest{
-			Key: key, Generation: 2, Operations: key, OperationCount: 1,
+			Key: key, Generation: 2, Operations: key, OperationCount: 1, HoldCount: r.holdCount,
 			Done: func(keyspace.Generation) { r.doneCount++ }, Postpone: func() { r.postponedCount++ },
 		})
 	}
@@ -90,16 +92,18 @@ func TestDenseFetchesFromAnOverloadedSourceBecomeLargeChunks(t *testing.T) {
 
 func TestKeysAreFetchedUnlessTheSpanIsCheaper(t *testing.T) {
 	for name, test := range map[string]struct {
-		spanKeyCount, waitingKeyCount int
-		isWarm, isPlainMove           bool
+		spanKeyCount, waitingKeyCount, holdCount int
+		isWarm, isPlainMove                      bool
 	}{
 		"hot keys":         {spanKeyCount: smallSpanKeyCount, waitingKeyCount: 10},
 		"few waiting keys": {spanKeyCount: smallSpanKeyCount, waitingKeyCount: 100},
-		"large span":       {spanKeyCount: 3 * smallSpanKeyCount, waitingKeyCount: 4000},
+		"holds":            {spanKeyCount: smallSpanKeyCount, waitingKeyCount: 4000, holdCount: 1},
+		"large span":       {spanKeyCount: 2 * smallSpanKeyCount, waitingKeyCount: 4000},
 		"fast source":      {spanKeyCount: smallSpanKeyCount, waitingKeyCount: 4000, isWarm: true},
 		"no overload":      {spanKeyCount: smallSpanKeyCount, waitingKeyCount: 4000, isPlainMove: true},
 	} {
 		r := newRelief(t, test.spanKeyCount)
+		r.holdCount = test.holdCount
 		if test.isPlainMove {
 			r.directive.UrgentRouteIds = nil
 		}
