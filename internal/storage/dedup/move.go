@@ -25,6 +25,9 @@ const deferredAge = timing.SessionLifetime + timing.SessionLifetime/4
 // maxVisitedSessionCount bounds the time for which one [Table.AppendResults] keeps the log from applying.
 const maxVisitedSessionCount = 16 << 10
 
+// prefetchedSessionCount sessions have enough pages to keep a core's loads from memory in flight.
+const prefetchedSessionCount = 16
+
 // spanFloor is the floor of the group that a span came from, while it is above the table's.
 type spanFloor struct {
 	span  keyspace.Span
@@ -51,7 +54,10 @@ func (t *Table) AppendSpan(buffer []byte, span keyspace.Span) []byte {
 	flagOffset := len(buffer)
 	buffer = binary.AppendVarint(append(slices.Grow(buffer, len(sessions)*typicalSessionSize), 0), floor)
 	var pages []*page
-	for _, session := range sessions {
+	for index, session := range sessions {
+		if index%prefetchedSessionCount == 0 {
+			prefetchPages(sessions[index:min(index+prefetchedSessionCount, len(sessions))])
+		}
 		pages = session.appendPagesOf(pages[:0], span)
 		hasMore = hasMore || len(pages) > 0
 		buffer = session.appendHeader(buffer, len(pages))
@@ -63,6 +69,19 @@ func (t *Table) AppendSpan(buffer []byte, span keyspace.Span) []byte {
 		buffer[flagOffset] = 1
 	}
 	return buffer
+}
+
+// prefetchPages makes the cache misses of the pages of sessions overlap. The result keeps the compiler from removing
+// the loads.
+//
+//go:noinline
+func prefetchPages(sessions []*Session) (sum uint8) {
+	for _, session := range sessions {
+		for _, page := range session.pages {
+			sum += page.keyPrefix[0] + page.keyPrefixSize
+		}
+	}
+	return sum
 }
 
 // appendPagesOf appends the pages that may have an operation on span.

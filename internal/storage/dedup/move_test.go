@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"runtime"
 	"slices"
 	"testing"
@@ -262,4 +263,27 @@ func BenchmarkMoveFleetSpan(b *testing.B) {
 		}
 		b.ReportMetric(float64(size), "bytes")
 	})
+}
+
+// BenchmarkReleaseSaleSpan releases one of 100 pieces of an event, for which each of 4,000 sessions has 12 unanswered
+// pages. Other work empties the CPU's caches between two releases.
+func BenchmarkReleaseSaleSpan(b *testing.B) {
+	const sessionCount, pagesPerSession = 4000, 12
+	table := NewTable()
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, index := range random.Perm(sessionCount * pagesPerSession) {
+		session := table.Open(wire.SessionID{StartTime: startTime, Random: uint64(index % sessionCount)}, 0, startTime)
+		sequence := uint64(index/sessionCount) << pageShift
+		session.Record(sequence, fmt.Appendf(nil, "seat/%07d", random.IntN(10_000_000)), encodeResult(sequence, 0))
+	}
+	table.Trim(startTime)
+	otherMemory := make([]byte, 128<<20)
+	for b.Loop() {
+		b.StopTimer()
+		for offset := 0; offset < len(otherMemory); offset += 64 {
+			otherMemory[offset]++
+		}
+		b.StartTimer()
+		table.AppendSpan(nil, keyspace.PrefixSpan([]byte("seat/42")))
+	}
 }
