@@ -73,6 +73,9 @@ func (c *contendedKeys) selectAnchor(steps []step) (anchor *step) {
 	delete(scores, unknownGroup)
 	getRank := func(s *step) int {
 		group := scores[s.group]
+		if s.group == unknownGroup && s.takesStock { // Just after a cut, only the refusing group is known.
+			group = score{conflictCount: 1, stockCount: 1}
+		}
 		return (2*group.conflictCount+group.stockCount)*len(steps) + group.stepCount
 	}
 	anchor = &steps[0]

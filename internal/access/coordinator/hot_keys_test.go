@@ -54,13 +54,21 @@ func TestLowerAnchorOutranksOtherAdviceOnlyWhileItsOwnIsCurrent(t *testing.T) {
 
 // Each lock on a stock fails its commits for three rounds, and a sale has thousands of new clients.
 func TestNewCoordinatorDoesNotLockAStock(t *testing.T) {
-	s := newScript(t)
-	transaction := newPuts("t1 t2 stock buyer")
-	transaction.Operations[2].Opcode = wire.OpIncrement
-	transaction.Operations[2].Options = wire.Options{Delta: -1, HasLowerBound: true}
-	s.start(transaction)
-	s.accept("prepare t1: t1", "prepare t2: t2", "prepare buyer: buyer")
-	s.accept("commit stock: stock")
-	s.accept("finish t1", "finish t2", "finish buyer")
-	s.accept("forget stock")
+	for _, areGroupsKnown := range []bool{true, false} {
+		s := newScript(t)
+		transaction := newPuts("t1 t2 stock buyer")
+		transaction.Operations[2].Opcode = wire.OpIncrement
+		transaction.Operations[2].Options = wire.Options{Delta: -1, HasLowerBound: true}
+		if areGroupsKnown {
+			s.start(transaction)
+		} else {
+			require.NoError(t, s.submit(transaction))
+			whole := s.expect("commit t1: t1 t2 stock buyer")[0]
+			whole.answer(wire.StatusNotOwned, wire.Result{Sequence: 2}, wire.Result{Sequence: 3})
+		}
+		s.accept("prepare t1: t1", "prepare t2: t2", "prepare buyer: buyer")
+		s.accept("commit stock: stock")
+		s.accept("finish t1", "finish t2", "finish buyer")
+		s.accept("forget stock")
+	}
 }
