@@ -49,7 +49,17 @@ In two seeds the largest pieces slightly overload their groups, so the p99 stays
 - Frames carry their send time, so a growing delay could show the unseen load. Within 30 ms, steal would hide that. Not built.
 
 With the speeds and the first form of the wide cut, a step to 370,000 puts/s on 36 groups took one round of cuts, and none failed (measured, one run, little steal, no comparison).
-The other changes have not run on 200 real groups.
+Later runs on those groups, one each and with other changes of the handoffs and the clients (measured):
+
+| Phases: 40,000 checkouts/s; whole sale; cold mix | First form | With the changes for the background, the imports and the stock |
+| --- | --- | --- |
+| Background routes that moved for load | 5; 84; 6 | 1; 5; 0 |
+| Moves of the stock after its cut, in the first phase | 2 | 0 |
+| Changes of the event's routes in the mix | 8 | 2 |
+
+The whole sale still failed half of its holds for 2 s. Its first cut had 17 targets, probably because the guess took only half of a depleted budget; it may now take 48 routes.
+Eight of those targets went to the seat maps, whose load fell to a third within 2 s as the gateways merged the reads. Nothing on the rising edge shows that.
+Its second window also came 40 to 190 ms after the first instead of 10, from a leader whose only core was full.
 
 ## Costs
 

@@ -42,7 +42,8 @@ func (p *reliefPlanner) assignWideQuotas(plans []*cutPlan, movable float64, usua
 		return nil
 	}
 	budgetSize := int(p.RouteBurst) + len(p.viewGroups)
-	allowance := (p.countAvailableRoutes() - budgetSize/3) / 2
+	spareCount := p.countAvailableRoutes() - budgetSize/3
+	allowance := max(spareCount/2, min(spareCount, int(p.RouteBurst)))
 	for _, plan := range plans { // The source keeps no heat, which saves two cuts.
 		allowance -= plan.countRoutes() - tightCutCount/2
 	}

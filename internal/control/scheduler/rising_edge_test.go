@@ -73,3 +73,18 @@ func TestBurstOfASlowedGroupMovesNoLargeRoute(t *testing.T) {
 	c.run(1500 * time.Millisecond)
 	require.Empty(t, c.changes)
 }
+
+func TestSecondStepIsCutWidelyWithTheRoutesBeyondAThirdOfTheBudget(t *testing.T) {
+	t.Parallel()
+	const groupCount = 2 * wideGroupCount
+	c := newCluster(t, groupCount)
+	for _, first := range []int{400_000, keysPerGroup + 400_000} {
+		c.traffic = []traffic{newUniform(1.8, first, 5000)}
+		c.runUntilChange(time.Second)
+		require.Greater(t, len(c.changes[len(c.changes)-1].Pieces), 30)
+		c.traffic = nil
+		c.run(2 * time.Second)
+	}
+	addedCount := float64(c.catalog.Routes().Len() - groupCount)
+	require.LessOrEqual(t, addedCount, (c.settings.RouteBurst+groupCount)*2/3+3*c.settings.RoutesPerSecond)
+}
