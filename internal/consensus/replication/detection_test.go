@@ -203,7 +203,12 @@ func TestFalseAlarmsOfAFormerLeaderDelayNoFailover(t *testing.T) {
 		g.world.RunFor(12 * time.Second) // The slow responses have decayed.
 		second := g.findLeader()
 		require.NotEqual(t, first, second)
+		var output strings.Builder
+		for _, node := range g.nodes {
+			node.replica.logger = slog.New(slog.NewTextHandler(&output, nil))
+		}
 		outage := g.measureOutage(second.process.Pause)
+		require.Equal(t, 2, strings.Count(output.String(), "timeout=6"), output.String())
 		t.Logf("seed %d: %s", seed, outage)
 		require.Less(t, outage, 150*time.Millisecond)
 	}

@@ -100,20 +100,21 @@ func (m *leaderMonitor) checkLeader() {
 	if leader != nil && m.appendProgress.HasAdvanced(leader.links[laneAppend].accepted) {
 		m.detector.RecordMessage(m.now())
 	}
+	timeout := m.detector.GetResponseTimeout(m.now()) // A suspicion changes it.
 	switch action := m.detector.Check(m.now()); {
 	case action == election.Probe && leader != nil:
 		m.counters.LeaderProbeCount++
 		m.sendProbe(leader)
 	case action == election.Suspect:
-		m.suspectLeader()
+		m.suspectLeader(timeout)
 	}
 	m.updateTimer()
 }
 
 // suspectLeader delivers earlyPreVote again, as the network might. Its sender would repeat it only after 20 ms.
-func (m *leaderMonitor) suspectLeader() {
+func (m *leaderMonitor) suspectLeader(timeout time.Duration) {
 	request := m.earlyPreVote
-	m.forgetLeader("it is unresponsive", "timeout", m.detector.GetResponseTimeout(m.now()))
+	m.forgetLeader("it is unresponsive", "timeout", timeout)
 	m.processReady()
 	if candidate := m.peers.find(request.GetFrom()); candidate != nil {
 		m.handleMessage(candidate, request)
