@@ -96,4 +96,7 @@ On a quiet machine of 32 cores, three alternating runs each, measured. The later
 
 Four one-core gateways thus met the target of 250,000 already before. They spend 10 to 12 µs on such a read, and the leader serves 3,300/s. The small gets use half of the gateways' cores, so the clients probably limit them.
 
+The Go client then stopped allocating each operation and its key, and `Wait` no longer locks the context's channel for a finished future. Together, in four alternating runs of the last row, that raised 2.95, 2.09, 2.28 and 2.20 million
+reads/s to 3.68, 2.94, 3.21 and 2.92 (measured; the host took more CPU time than above). `TestGetAllocatesOnlyItsFutureAndValue` counts the allocations.
+
 `TestRequestsOfAHotValueDependOnNeitherEnginesNorDemand` counts the requests and delegations, and `TestDelegatedReadsSeeEveryEarlierWrite` fails if a closed delegation is joined.

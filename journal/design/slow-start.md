@@ -44,6 +44,10 @@ A step to 1 million/s that moves to other groups after 200 ms, before and with t
 Each piece also needed a redirect of its own for its release, because a redirect added only routes of a newer generation. It now adds the released pieces of the same cut, once for each recipient and quarter of
 the cut. With 75 pieces, and a model that adds them every time, that step was clean after 206 ms instead of 389. If the source first stalls for 100 ms, its other route still takes up to 310 ms either way.
 
+**On one machine it gains nothing.** Measured on 32 cores, alternating: `scenarios/sales/step.yaml` at 400,000/s, on six groups with six gateways. Nothing failed, and the p99 of the first second was 261, 172, 139 and 214 ms before,
+and 251, 225, 244 and 122 ms after. An earlier series lost up to a quarter of its CPU time to the host, unevenly. There the sale failed 529,000, 0, 0 and 297,000 operations before, and 100,000, 104,000, 671 and 42,000 after;
+its background 2,059, 0, 0 and 134 before, and none after. On 36 groups with 12 gateways on separate machines, a step to 370,000 puts/s failed nothing (one run, with other changes too).
+
 ## Not built
 
 | Option | Why not |
