@@ -4,7 +4,7 @@ The [previous tables](fleet-on-sale-day.md) led to fixes of the checkouts' gates
 An earlier set of patches had helped on 16 groups and not at all on 200. So these questions need separate machines:
 
 1. **200 groups:** what still fails at full size, and where does its time go?
-2. **About 24 groups:** does each change against that help on real round trips, slow cores and cold data?
+2. **36 groups, and 100 with the full load on each gateway:** does each change against that help on real round trips, slow cores and cold data?
 3. **200 groups:** what do the changes gain together?
 
 ## Before: commit 4b932b49
