@@ -16,6 +16,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [bulk-calls](design/bulk-calls.md): Bulk calls in the coordinator
 - [cache-and-checkpoints](design/cache-and-checkpoints.md): The store's cache and checkpoints
 - [capacity](design/capacity.md): Measuring a group's capacity
+- [carried-forgets](design/carried-forgets.md): Forgets that ride on commits
 - [catalog-lineage](design/catalog-lineage.md): The lineage of the catalog's versions
 - [catalog](design/catalog.md): The catalog: history, directives and bootstrap
 - [client-connections](design/client-connections.md): Serving many small clients on one core
@@ -29,6 +30,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [coordinator](design/coordinator.md): The transaction coordinator
 - [dashboard](design/dashboard.md): A dashboard that does not hide an overload
 - [defaults](design/defaults.md): Defaults that leak nothing, and nodes that stay out
+- [deferred-merges](design/deferred-merges.md): A leader's capacity on one core, and merges during an overload
 - [demotion](design/demotion.md): Serving from two good replicas
 - [detours](design/detours.md): Partial partitions between clients, gateways and leaders
 - [dropping-release-0.1.0](design/dropping-release-0.1.0.md): Dropping release 0.1.0
@@ -50,11 +52,14 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [gateway-memory](design/gateway-memory.md): One memory budget for a gateway
 - [gateway](design/gateway.md): Connections of the Redis gateway
 - [handoff](design/handoff.md): Handoff: ownership first, data on demand
+- [handshake-cost](design/handshake-cost.md): The cost of a TLS handshake
 - [harmful-splits](design/harmful-splits.md): A split must not make a sale worse
 - [history-checking](design/history-checking.md): Checking histories at millions of operations a second
 - [io-path](design/io-path.md): One I/O path, tuned with TLS
 - [large-reads](design/large-reads.md): Large reads without locks
+- [large-route-tables](design/large-route-tables.md): An engine's work for 50,000 routes
 - [leader-progress](design/leader-progress.md): Judging a leader by its progress
+- [leaders-on-stolen-cores](design/leaders-on-stolen-cores.md): Leaders on machines that stall
 - [loans](design/loans.md): Loans: transactions that share hot keys
 - [log-format](design/log-format.md): The Raft log's format
 - [lone-gets](design/lone-gets.md): Unpipelined GETs
@@ -78,6 +83,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [rebuild-by-files](design/rebuild-by-files.md): A rebuild copies table files, from a follower, at the pace of the clients
 - [reclamation](design/reclamation.md): Files that follow the live data
 - [recovery](design/recovery.md): Recovery: every start is suspect
+- [redirect-size](design/redirect-size.md): The size of a redirect
 - [redis-resends](design/redis-resends.md): Redis clients must not resend
 - [relay](design/relay.md): Go clients behind gateways
 - [relief](design/relief.md): A shorter handoff
@@ -86,6 +92,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [round-pacing](design/round-pacing.md): Pacing a leader's rounds
 - [scan-cache](design/scan-cache.md): Scans among changing holds
 - [script-checkouts](design/script-checkouts.md): Checkout scripts beside transactions
+- [script-counters](design/script-counters.md): Checkout scripts without a run at the leader
 - [script-overload](design/script-overload.md): Scripts and departed clients under overload
 - [script-time](design/script-time.md): The time of a script that writes
 - [scripts-at-the-leader](design/scripts-at-the-leader.md): Scripts at the leader
@@ -94,7 +101,9 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [sessions](design/sessions.md): Deduplication of writes
 - [shared-records](design/shared-records.md): A leader shares the records that it has read (removed)
 - [slow-links](design/slow-links.md): Groups whose replicas are far apart
+- [slow-start](design/slow-start.md): A slow start for the engines of many gateways
 - [span-deletion](design/span-deletion.md): Deleting a prefix with one write for each route
+- [span-fetches](design/span-fetches.md): Span fetches: the targets of a wide split share one source
 - [store-formats](design/store-formats.md): The store's formats, and damage that passed unnoticed
 - [superseded-handoffs](design/superseded-handoffs.md): Cutting a route while it moves
 - [sweep-pace](design/sweep-pace.md): A sweep's pace follows the spare capacity
@@ -105,11 +114,13 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [transaction-gates](design/transaction-gates.md): Gates for work of several rounds
 - [transactions](design/transactions.md): Transactions on storage nodes
 - [transport](design/transport.md): Transport: framed TCP for data and control
+- [uneven-machines](design/uneven-machines.md): Relief on hundreds of uneven machines
 - [wire-format](design/wire-format.md): Version 2 of the wire format
 
 ## measurements
 
 - [baseline](measurements/baseline.md): Baseline
+- [checkouts-on-one-core](measurements/checkouts-on-one-core.md): Checkouts on one stock whose leader has one core
 - [cold-sale](measurements/cold-sale.md): A sale on cold keys
 - [control-plane-scale](measurements/control-plane-scale.md): The control plane at 1,000 groups
 - [copies-and-reads](measurements/copies-and-reads.md): Copies by files, merged reads and paced rounds on a quiet machine
@@ -221,7 +232,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [reports-first-nameserver-down](bugs/clients/reports-first-nameserver-down.md): One silent name server prevented every new connection
 - [retained-detour-hides-isolation](bugs/clients/retained-detour-hides-isolation.md): A retained detour hid that a gateway was cut off
 - [steady-tls-sender-is-stalled](bugs/clients/steady-tls-sender-is-stalled.md): A steady sender of a large frame was closed as stalled
-- [write-results-have-no-flow-control](bugs/clients/write-results-have-no-flow-control.md): A receiver that stalls loses the large results of its writes
+- [write-results-have-no-flow-control](bugs/clients/write-results-have-no-flow-control.md): A receiver that stalled lost the large results of its writes
 
 ## bugs/feeds
 
@@ -242,6 +253,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [large-transaction-stalls-gateway-watch](bugs/feeds/large-transaction-stalls-gateway-watch.md): A watch through a gateway stops at a transaction whose events exceed 5 MiB
 - [late-finish-becomes-delete](bugs/feeds/late-finish-becomes-delete.md): A late finish turned a put into a delete
 - [later-mirror-snapshot-is-stale](bugs/feeds/later-mirror-snapshot-is-stale.md): The snapshot of a shared mirror lacked acknowledged writes, or held half a transaction
+- [leader-learns-version-late](bugs/feeds/leader-learns-version-late.md): A leader omitted merged writes after the step to cluster version 5
 - [lock-stops-mirror-expiries](bugs/feeds/lock-stops-mirror-expiries.md): One lock kept a mirror from reporting the expiries of all keys of its group
 - [long-patterns-delay-others](bugs/feeds/long-patterns-delay-others.md): Thousands of patterns with one literal prefix delayed other channels, if they contained long IDs
 - [lost-messages-drop-watch](bugs/feeds/lost-messages-drop-watch.md): A subscriber that was closed for lost messages dropped its `WATCH`
@@ -268,6 +280,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [snapshots-exceed-gateway-budget](bugs/feeds/snapshots-exceed-gateway-budget.md): Mirrors took a gateway to five times its memory
 - [subscribe-needs-catalog](bugs/feeds/subscribe-needs-catalog.md): While the catalog is down, a gateway without subscribers refuses `SUBSCRIBE`
 - [unsubscribe-drops-messages](bugs/feeds/unsubscribe-drops-messages.md): `UNSUBSCRIBE` discarded messages that had been acknowledged
+- [unsubscribe-hides-lost-messages](bugs/feeds/unsubscribe-hides-lost-messages.md): The end of a subscription was confirmed after lost messages
 
 ## bugs/forced-recovery
 
@@ -386,6 +399,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [calls-to-reused-addresses](bugs/operations/calls-to-reused-addresses.md): Calls reached another process than the one that an address stood for
 - [catalog-stall-makes-nodes-unresponsive](bugs/operations/catalog-stall-makes-nodes-unresponsive.md): After a stall of its own, the catalog's leader took running nodes for down
 - [cli-put-dash-h-exits-zero](bugs/operations/cli-put-dash-h-exits-zero.md): `put KEY -h` exited with 0 and stored nothing
+- [concurrent-status-calls-stall-the-catalog](bugs/operations/concurrent-status-calls-stall-the-catalog.md): Two hundred concurrent commands stall the catalog
 - [dashboard-misses-script-latency](bugs/operations/dashboard-misses-script-latency.md): The dashboard omits the time that scripts wait in a gateway
 - [future-sessions-raise-the-floor](bugs/operations/future-sessions-raise-the-floor.md): Sessions with future births displaced all current ones
 - [ops-dashboard-loses-catalog](bugs/operations/ops-dashboard-loses-catalog.md): The dashboard lost the catalog after its nodes were replaced
@@ -453,6 +467,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [mixed-pipeline-refuses-exec](bugs/redis/mixed-pipeline-refuses-exec.md): A mixed pipeline refuses an EXEC that changes the expiry of large values
 - [old-go-redis-resends-long-pipeline](bugs/redis/old-go-redis-resends-long-pipeline.md): An old go-redis still resent a long pipeline
 - [ops-redis-refusals-not-logged](bugs/redis/ops-redis-refusals-not-logged.md): Refused Redis passwords and writes were not logged
+- [padding-reaches-raw-replies](bugs/redis/padding-reaches-raw-replies.md): A raw reply of go-redis contains the padding that measures its link
 - [pause-hides-resend](bugs/redis/pause-hides-resend.md): A resend that paused counted as a shorter pipeline
 - [pipelined-counters-fail-across-gateways](bugs/redis/pipelined-counters-fail-across-gateways.md): Plain increments of shared counters fail if their connection also carries scripts or MGETs
 - [redis-deferred-get-blocks-healthy-write](bugs/redis/redis-deferred-get-blocks-healthy-write.md): Behind a stall, the GET of a large value failed a later SET
@@ -562,6 +577,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [moving-hot-spot-waits-for-import](bugs/scheduler/moving-hot-spot-waits-for-import.md): A large moving hot spot waits for an import (open)
 - [ops-no-spares-alert-counts-drained](bugs/scheduler/ops-no-spares-alert-counts-drained.md): `HollowbrookNoSpares` counted spares that could not be used
 - [overdraft-doubles-routes](bugs/scheduler/overdraft-doubles-routes.md): A rising storm overdraws the route budget and more than doubles the routes
+- [placement-avoids-a-returned-group](bugs/scheduler/placement-avoids-a-returned-group.md): An import put no data on a group that had just returned from an outage
 - [quiet-route-keeps-its-limit](bugs/scheduler/quiet-route-keeps-its-limit.md): A quiet route kept a low in-flight limit for an hour
 - [quiet-route-moves-repeatedly](bugs/scheduler/quiet-route-moves-repeatedly.md): A quiet route moved several times before it merged, and an oversized route had no skip while it moved
 - [random-transactions-are-spread-late](bugs/scheduler/random-transactions-are-spread-late.md): Random transactions are spread late (open)
@@ -729,6 +745,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [stall-changes-the-input-of-two-tests](bugs/testing/stall-changes-the-input-of-two-tests.md): A stall of the host changed the input of two tests
 - [standby-is-always-killed-too-early](bugs/testing/standby-is-always-killed-too-early.md): A test killed its standby too early for a slow host
 - [start-ignores-unready-processes](bugs/testing/start-ignores-unready-processes.md): `cluster start` reported success although a process was not ready
+- [terminal-test-fails-under-nohup](bugs/testing/terminal-test-fails-under-nohup.md): The test of a closed terminal failed under nohup
 - [tests-that-became-weaker](bugs/testing/tests-that-became-weaker.md): Five tests had become weaker than the bugs that they were written for
 - [timeout-and-delay-end-together](bugs/testing/timeout-and-delay-end-together.md): A test required that a timeout wins over a later timer
 - [two-tests-race-a-real-deadline](bugs/testing/two-tests-race-a-real-deadline.md): Two tests had to finish a step before a real deadline
@@ -771,11 +788,14 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [limits-resolves-starve-commits](bugs/transactions/limits-resolves-starve-commits.md): Above a stock's capacity, resolves took its whole group
 - [loan-reuses-reported-revision](bugs/transactions/loan-reuses-reported-revision.md): A lent key received the revision that a failed transaction had reported
 - [lock-holder-reads-expired-key](bugs/transactions/lock-holder-reads-expired-key.md): A get with `FlagLockHolder` returned a key that had been seen expired
+- [new-clients-lock-the-stock](bugs/transactions/new-clients-lock-the-stock.md): After a cut, each new client locked the stock
 - [operator-full-disk-blocks-new-address](bugs/transactions/operator-full-disk-blocks-new-address.md): operator-full-disk-blocks-new-address
 - [ops-killed-start-blocks-stop](bugs/transactions/ops-killed-start-blocks-stop.md): A killed `cluster start` blocked both `start` and `stop`
 - [outvoted-log-blocks-election](bugs/transactions/outvoted-log-blocks-election.md): An outvoted replica with the newest log blocked the election
 - [reports-unreachable-spare-blocks-replacement](bugs/transactions/reports-unreachable-spare-blocks-replacement.md): reports-unreachable-spare-blocks-replacement
+- [resolvers-flood-a-hot-anchor](bugs/transactions/resolvers-flood-a-hot-anchor.md): On 200 groups, the resolvers took the stock's leader although it shed them
 - [sale-transaction-backlog-unreported](bugs/transactions/sale-transaction-backlog-unreported.md): The scheduler did not see the backlog of transactions on several groups
+- [short-deadlines-starve-snapshots](bugs/transactions/short-deadlines-starve-snapshots.md): Writers with short deadlines starved snapshots
 - [slow-transaction-never-commits](bugs/transactions/slow-transaction-never-commits.md): A large transaction never committed on a slow machine
 - [stress-cut-off-host-blocks-large-writes](bugs/transactions/stress-cut-off-host-blocks-large-writes.md): A host that was cut off blocked others' large writes
 - [stress-large-metadata-blocks-rebuild](bugs/transactions/stress-large-metadata-blocks-rebuild.md): A group whose routes took over 64 MiB could never rebuild a replica
