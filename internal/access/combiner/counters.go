@@ -10,9 +10,10 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
-// Most scripts on a contended key only compare it with numbers, increment it, and return its value. Such a round has the
-// same effects for a whole interval of stored values. So it commits an increment with that interval as its bounds, and
-// no leader runs it again. Its other counters lose no race for a revision either. See journal/design/script-counters.md.
+// Most scripts on a contended key only compare it with numbers, increment it, and return its value. Such a round has
+// the same effects for a whole interval of stored values. So it commits an increment with that interval as its bounds,
+// and no leader runs it again. Its other counters lose no race for a revision either. See
+// journal/design/script-counters.md.
 
 const (
 	// maxCounterMagnitude bounds a stored value and its shift, so that no increment overflows and Lua adds exactly.
@@ -27,7 +28,8 @@ type counterUse struct {
 	needsValue bool
 	// isRead is set if they depend on its existence.
 	isRead bool
-	// Without needsValue, they have the same effects on any integer from maxDecrease below the stored one to maxIncrease above it.
+	// Without needsValue, they have the same effects on any integer from maxDecrease below the stored one to maxIncrease
+	// above it.
 	maxDecrease, maxIncrease int64
 }
 

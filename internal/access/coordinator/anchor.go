@@ -53,9 +53,9 @@ func (c *contendedKeys) markHot(key []byte) {
 }
 
 // selectAnchor returns a step of the group that is best left unlocked: the one with the most contended key, then with a
-// stock, and then with most steps. A stock counts as one conflict, so that the new clients of a sale do not each lock it.
-// A locked key admits one transaction in two log rounds, and any other key thousands. So one lock on a hot key, taken to
-// spare a key with a single conflict, fails the commits of all other transactions.
+// stock, and then with most steps. A stock counts as one conflict, so that the new clients of a sale do not each lock
+// it. A locked key admits one transaction in two log rounds, and any other key thousands. So one lock on a hot key,
+// taken to spare a key with a single conflict, fails the commits of all other transactions.
 func (c *contendedKeys) selectAnchor(steps []step) (anchor *step) {
 	type score struct{ conflictCount, stockCount, stepCount int }
 	scores := map[uint64]score{}

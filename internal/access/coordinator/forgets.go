@@ -24,8 +24,8 @@ type deferredForget struct {
 	dueTime time.Duration
 }
 
-// forgetQueue is the deferred forgets of one anchor, oldest first. Coordinator.mutex guards it. It has a timer as long as
-// it is in Coordinator.forgetQueues.
+// forgetQueue is the deferred forgets of one anchor, oldest first. Coordinator.mutex guards it. It has a timer as long
+// as it is in Coordinator.forgetQueues.
 type forgetQueue struct {
 	anchor  []byte
 	forgets []deferredForget

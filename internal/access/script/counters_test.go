@@ -78,7 +78,7 @@ func TestCommonCheckoutsHoldForAnIntervalOfStocks(t *testing.T) {
 		"if tonumber(redis.call('GET', 'c')) < 1 then return -1 end redis.call('DECR', 'c') return 0",
 		"if tonumber(redis.call('GET', 'c') or 0) <= 0 then return -1 end return redis.call('DECR', 'c')",
 		"local s = redis.call('GET', 'c') if not s or 1 > tonumber(s) then return 'only ' .. s end redis.call('DECR', 'c')",
-		"local s = redis.pcall('GET', 'c') s = tonumber(s) if s ~= nil and s >= 0.5 then return (redis.call('DECR', 'c')) end",
+		"local s = redis.pcall('GET', 'c') s = tonumber(s) if s ~= nil and s >= .5 then return (redis.call('DECR', 'c')) end",
 		"local left = redis.call('DECR', 'c') if left < 0 then error(left) end return left",
 	} {
 		host, _ := runOnCounter(t, engine, source, 100)
@@ -100,7 +100,8 @@ func drawCounterExpression(random *rand.Rand, depth int) string {
 			"(@ or @)", "(@ and @)", "(not @)", "tonumber(@)", "tonumber(@)", "(@)", "tonumber(@, 16)", "tostring(@)",
 			"(@ + 1)", "(-@)", "(@ .. '')", "#(@)", "type(@)", "rawequal(@, 3)", "({@})[1]", "({[3] = 7})[@]", "({x = @}).x",
 			"select(2, pcall(redis.call, 'GET', 'c'))", "select(2, pcall(function() return @ end))", "identity(@)",
-			"(function() return a end)()", "(function() return b < 3 end)()", "(function(tonumber) return tonumber(@) end)(type)",
+			"(function() return a end)()", "(function() return b < 3 end)()",
+			"(function(tonumber) return tonumber(@) end)(type)",
 			"(function() return redis.call('DECR', 'c') end)()", "cjson.encode(@)", "(@ and 1 or 1) + 2", "(@):len()",
 		}
 	}
@@ -113,12 +114,14 @@ func drawCounterExpression(random *rand.Rand, depth int) string {
 
 func drawCounterScript(random *rand.Rand) string {
 	statements := []string{
-		"local a = @", "local a, b = @, @", "a = @", "a, b = @, @", "t.x = @", "redis.call('DECR', 'c')", "redis.call('SET', @)",
+		"local a = @", "local a, b = @, @", "a = @", "a, b = @, @", "t.x = @", "redis.call('DECR', 'c')",
+		"redis.call('SET', @)",
 		"if @ then redis.call('SET', 'then') else redis.call('SET', 'else') end", "if @ then return @ end",
 		"while @ do redis.call('SET', 'loop') break end", "repeat local b = @ until b or true", "if @ then error(@) end",
 		"for index = 1, @ do redis.call('SET', index) if index > 5 then break end end",
 	}
-	source := "local function identity(x) return x end local t = {} local a = redis.call('GET', 'c') local b = tonumber(a)\n"
+	source := "local function identity(x) return x end local t = {} " +
+		"local a = redis.call('GET', 'c') local b = tonumber(a)\n"
 	for range random.IntN(4) {
 		source += statements[random.IntN(len(statements))] + ";\n"
 	}

@@ -3,8 +3,8 @@ package wire
 import "iter"
 
 // From version.CarriedForgets, the successful commit of a hot anchor has Found set. Its coordinator may then put the ID
-// into [Transaction.ForgottenIDs] of a later commit with the same anchor, instead of an OpForget. The group applies those
-// whatever the outcome of that commit.
+// into [Transaction.ForgottenIDs] of a later commit with the same anchor, instead of an OpForget. The group applies
+// those whatever the outcome of that commit.
 
 // MaxCarriedForgetCount bounds [Transaction.ForgottenIDs].
 const MaxCarriedForgetCount = 128
@@ -37,7 +37,8 @@ func DecodeIDs(encoded []byte) iter.Seq[TransactionID] {
 	}
 }
 
-// validateForgottenIDs checks those of t, the transaction of an operation with opcode. Participants need the write role.
+// validateForgottenIDs checks those of t, the transaction of an operation with opcode. Participants need the write
+// role.
 func (t *Transaction) validateForgottenIDs(opcode Opcode) error {
 	if opcode != OpCommit || len(t.Participants) == 0 {
 		return newInvalidError("opcode %d has forgotten IDs, which need a commit with participants", int64(opcode))

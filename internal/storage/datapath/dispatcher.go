@@ -14,8 +14,8 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/storage/sampler"
 )
 
-// resolverRetryDelay is the retry delay of the resolves of other nodes. There may be hundreds, and each sends a frame for
-// each attempt, which costs as much as several commits.
+// resolverRetryDelay is the retry delay of the resolves of other nodes. There may be hundreds, and each sends a frame
+// for each attempt, which costs as much as several commits.
 const resolverRetryDelay = timing.ResolveDelay / 5
 
 // dispatchContext is the request whose operations are being dispatched, and their history on this node.

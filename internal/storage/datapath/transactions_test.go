@@ -164,6 +164,21 @@ func TestResolvesHaveABoundedShareOfAnOverloadedGroup(t *testing.T) {
 	}
 }
 
+func TestOnlyNodesWaitLongAfterAShedResolve(t *testing.T) {
+	for role, waitsLong := range map[transport.Role]bool{transport.RoleNode: true, transport.RoleWrite: false} {
+		l := newOwner(t, func(config *Config) { config.CapacityLimit = 1 })
+		c := l.connect("resolver", role)
+		resolves := make([]wire.Operation, 1000)
+		for index := range resolves {
+			resolves[index] = newTransactional(wire.OpResolve, "a", newHeader(uint64(1+index)))
+		}
+		first := c.send(1, resolves...)
+		l.world.RunFor(5 * time.Millisecond) // The log applies nothing, so only the refusals arrive.
+		require.Contains(t, c.getStatuses(first), wire.StatusOverloaded)
+		require.Equal(t, waitsLong, c.lastResponse.RetryAfter == resolverRetryDelay)
+	}
+}
+
 func TestRepeatThatWaitsForAPendingRecordHoldsNoOtherPrepareBack(t *testing.T) {
 	l := newOwner(t)
 	settings := store.Settings{Revision: 1, ClusterVersion: version.MaxCluster}

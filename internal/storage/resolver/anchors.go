@@ -7,9 +7,9 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/storage/transactions"
 )
 
-// If a hot anchor's group is overloaded, the intents of live coordinators become old on every other group. A resolve for
-// each would cost that group more than the commits, even if it sheds them. So the resolves of one anchor begin with one,
-// and multiply only while none is shed. See journal/bugs/transactions/resolvers-flood-a-hot-anchor.md.
+// If a hot anchor's group is overloaded, the intents of live coordinators become old on every other group. A resolve
+// for each would cost that group more than the commits, even if it sheds them. So the resolves of one anchor begin with
+// one, and multiply only while none is shed. See journal/bugs/transactions/resolvers-flood-a-hot-anchor.md.
 
 // resolveGrowthFactor is the number of resolves that follow one which was not shed.
 const resolveGrowthFactor = 4

@@ -6,7 +6,7 @@
   for 2 s, in small frames, also after the coordinator had ended the intent. The stock's leader in turn dialed every group to finish its late commit records, which their coordinators were doing too.
 - **Fix.** A leader begins with one resolve for each anchor, and sends four more after each that was not shed. A shed one waits for 100 ms. The records of an anchor that has 64 are left to their coordinators
   for 2 s while others arrive; no key waits for those.
-- **Tests.** `TestResolvesOfOneAnchorMultiplyOnlyWhileNoneIsShed` and `TestLateRecordsOfAHotAnchorAreLeftToTheirCoordinatorsWhileCommitsArrive`.
+- **Tests.** `TestResolvesOfOneAnchorMultiplyOnlyWhileNoneIsShed`, `TestOnlyNodesWaitLongAfterAShedResolve` and `TestLateRecordsOfAHotAnchorAreLeftToTheirCoordinatorsWhileCommitsArrive`.
   `TestGoodputOfCheckoutsAboveTheCapacityOfALockedKey` was an expected failure, and now holds on six seeds.
 - **Cost.** The 85th abandoned intent of one anchor on one group ends three round trips later. Each other leader still makes one connection to the anchor's.
 

@@ -8,8 +8,8 @@ import (
 )
 
 // A run may stay valid for other values of a counter than the one that it has read. To show that, a Go function returns
-// such a value as a [Tracked], which only these uses accept: a condition, a comparison, tonumber, a variable, the result
-// of the chunk, and a call statement. Every other expression gets the plain value, and tells the [Tracker] so.
+// such a value as a [Tracked], which only these uses accept: a condition, a comparison, tonumber, a variable, the
+// result of the chunk, and a call statement. Every other expression gets the plain value, and tells the [Tracker] so.
 
 // MaxTrackedMagnitude bounds a tracked integer, so that a number still represents the sum of several exactly.
 const MaxTrackedMagnitude = 1 << 50
