@@ -48,7 +48,6 @@ func TestCheckout(t *testing.T) {
 	}{
 		{"program", testProgram}, {"steps", testSteps}, {"unknown outcome", testUnknownOutcome},
 		{"sell-out", testSellOut}, {"sale", testSale}, {"empty order", testEmptyOrder},
-		{"failed lookup", testFailedLookup},
 	} {
 		t.Run(test.name, func(t *testing.T) { test.run(t, cluster, connectShop(t, cluster, test.name+"/")) })
 	}
@@ -169,22 +168,31 @@ func testUnknownOutcome(t *testing.T, cluster *localcluster.Cluster, s *shop) {
 	require.ErrorIs(t, err, client.ErrUnknownOutcome)
 }
 
-// An order takes the last ticket. Its repeat is refused by the stock, while the group of the order does not answer.
-func testFailedLookup(t *testing.T, cluster *localcluster.Cluster, s *shop) {
-	cuts := []admin.Cut{{Key: []byte(s.prefix), Group: 1}, {Key: []byte(s.getStockKey()), Group: 2}}
+// An order takes the last ticket of the stock and of its buyer. Its repeat is refused, while the group of the order does
+// not answer. The other two keys are on separate groups, so one of them refuses a prepare, whichever is the anchor.
+func TestFailedLookupOfAnOrderHasAnUnknownOutcome(t *testing.T) {
+	suite.RequireFull(t)
+	cluster := clustertest.Start(t, localcluster.Options{Groups: 3, NoAutoSplit: true})
+	s := connectShop(t, cluster, "event/")
+	s.purchaseLimit = 1
+	cuts := []admin.Cut{
+		{Key: []byte(s.prefix), Group: 3}, {Key: []byte(s.getOrderKey("")), Group: 1},
+		{Key: []byte(s.getStockKey()), Group: 2},
+	}
 	_, err := clustertest.NewAdmin(t, cluster).Split(t.Context(), cuts)
 	require.NoError(t, err)
 	require.NoError(t, s.openStock(t.Context(), 1))
 	purchase := order{ID: "order", Buyer: "alice", AdmissionCount: 1}
 	require.NoError(t, s.buyAdmission(t.Context(), purchase))
 	require.Equal(t, "0", readValues(t, s, s.getStockKey())[""], "the lock of the stock has ended")
+	require.Equal(t, "1", readValues(t, s, s.getBuyerKey(""))["alice"], "the lock of the buyer has ended")
 	for _, process := range cluster.Processes {
 		if process.Role == localcluster.RoleStorage && process.Group == 1 {
 			require.NoError(t, cluster.Pause(process.Name))
 			t.Cleanup(func() { require.NoError(t, cluster.Resume(process.Name)) })
 		}
 	}
-	// On a slow machine, the deadline may pass before the stock has answered.
+	// On a slow machine, the deadline may pass before the refusal.
 	err = client.ErrNotApplied
 	for timeout := time.Second; errors.Is(err, client.ErrNotApplied) && timeout < 20*time.Second; timeout *= 2 {
 		ctx, cancel := context.WithTimeout(t.Context(), timeout)
