@@ -17,6 +17,9 @@ Each replica of the stock's group has its own core, which busy loops share in so
 
 The busy loops caused an election in several runs of both builds. In the first row the generator's p99 lag was 141 to 226 ms. With 2,000 clients it was 170 to 810 ms, so those runs measured the generator.
 
+On separate machines with TLS and the background, 100 groups served 30,000 checkouts a second from Go and 10,000 from Redis. 0.7 and 6.4% failed (one run, with one starved client machine and with other changes).
+The stock's leader was idle for 9 to 26% of each second, and ran at most five runs of scripts a second. 80,000 a second were not offered to that build.
+
 ## What stands in the way
 
 | Obstacle | Measurement |
