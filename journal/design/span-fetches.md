@@ -21,7 +21,7 @@ emulated their logs and 1 million uniform operations/s with a timeout of 1 s. Th
 
 ## Design
 
-A target imports the whole rest of a span instead of fetching keys, if the span is small and a key waits for every fourth block. [Splits](../../docs/internals/splits.md) has the rule.
+A target imports the whole rest of a span instead of fetching keys, if the span is small and a key waits for every sixth block. [Splits](../../docs/internals/splits.md) has the rule.
 The calls and the log entries are those of the sweep, so the protocol is unchanged.
 
 - The first chunk has 256 KiB and the others 1 MiB. Each goes to a random replica, weighted by its last delay, on the connections that the fetches would use.
@@ -51,9 +51,12 @@ Acquire took 0.2 to 0.3 s of those times. In the bold rows, only operations of t
 | 31 groups on one machine with an artificial capacity of 40,000/s, the source on two cores, 600,000/s for 6 s, a first cut onto 8 to 16 groups. The processors waited up to 96 s for their host. Three alternating runs | 76, 56 and 68% failed | 69, 50 and 43% |
 | 36 groups on separate machines, 370,000/s on seats, a first cut onto 8 to 10 groups. One run each, and other changes between them | 51, 18, 10, 7% by second; half of the first cut's handoffs ended after 8.7 s | 52, 14, 7, 3%; 2.0 s |
 | The same, holds in the sale | 24, 14, 7, 2% | **58, 36, 37, 25%** |
+| The same two, with later builds: 24 pieces on 13 groups; the seats of the sale on 6 groups | | Seats 34, 0.6, 0%; holds 54, 55, 34, 11% |
+| 100 groups on separate machines, 500,000/s on seats, 20 pieces on 10 groups. One run | | 25% in the first second, then under 0.01%. Acquire after 0.33 s; half of the handoffs ended after 1.6 s |
 
-In the last row the cut came 0.15 s later, and the pieces had 30 MB. Their busy targets imported them in about 2 s, while the source had idle time and could have answered the holds' fetches. Hence today's 20 MiB,
-and holds as a quarter of a key. That rule has not run on separate machines.
+**Wrong guess:** that span fetches caused the bold row, because its pieces of 30 MB took their busy targets 2 s while the source had idle time. The limit became 20 MiB for a while. But the next sale had almost no span fetch
+and failed as much, after a narrow first cut, and the pieces of the last row had 22 MB. So the limit is 32 MiB again. What remains of that guess is that four holds count as one key, with 24 KiB for each key:
+the same threshold for the seats' mix, and a higher one for the sale. That weight has not run on separate machines. The emulated runs had 12 KiB; their pieces exceed either threshold.
 
 ## Tried without success: fetching the keys of holds meanwhile
 
@@ -83,6 +86,6 @@ The second may explain imports at 2 MiB/s on an idle cluster, but only those tha
 ## What stands in the way
 
 - The source's leader spends about 1 ms on each target's TLS handshake, and 3 ms or more on each release record, before any import.
-- Pieces of over 20 MiB are still fetched by key, so the first cut must be wide.
+- Pieces of over 32 MiB are still fetched by key, so the first cut must be wide.
 - A piece that is cut again waits for its results before its Release, each of its parts imports them separately, and its chunks pass through two groups. Such waits still occurred on 36 groups.
 - Holds could be served at once if the source sent the filters of its tables, about 4 MB for the event. That changes the protocol, and needs a model. It was not built.

@@ -11,12 +11,12 @@ import (
 // costs the source a block, and a swept one a fifth of that CPU time and none of its random reads. The targets of a
 // wide split share one source, whose capacity their fetches would exceed. See journal/design/span-fetches.md.
 const (
-	// It starts once one key waits for each maxBytesPerWaitingKey of the rest, which is every third block.
-	maxBytesPerWaitingKey = 12 << 10
+	// It starts once one key waits for each maxBytesPerWaitingKey of the rest, which is every sixth block.
+	maxBytesPerWaitingKey = 24 << 10
 	// holdsPerKey holds count as one key, because theirs are mostly absent and then cost no block.
 	holdsPerKey = 4
-	// maxSpanFetchBytes takes a busy target most of a client's timeout to import.
-	maxSpanFetchBytes = 20 << 20
+	// maxSpanFetchBytes takes a busy target about a second to import.
+	maxSpanFetchBytes = 32 << 20
 	// minWaitingKeyCount is the waiting keys from which the span's size is worth a call.
 	minWaitingKeyCount = 64
 	// minSourceDelay is how much longer than the fastest one an export must take for the source to count as overloaded.

@@ -43,9 +43,9 @@ func (r *relief) acquire(t *testing.T, isCold bool) {
 	}, time.Second))
 }
 
-// requestKeys requests operationCount fetches, which take turns among keyCount absent keys.
-func (r *relief) requestKeys(operationCount, keyCount int) {
-	for index := range operationCount {
+// requestKeys requests 2,000 fetches, which take turns among keyCount absent keys.
+func (r *relief) requestKeys(keyCount int) {
+	for index := range 2000 {
 		key := fmt.Appendf(nil, "unused%d", index%keyCount)
 		r.target.services[0].Fetch(handoff.FetchRequest{
 			Key: key, Generation: 2, Operations: key, OperationCount: 1, HoldCount: r.holdCount,
@@ -68,7 +68,7 @@ func (r *relief) stallSourcePool(name string, isStalled bool) {
 func TestDenseFetchesOfAColdSpanBecomeLargeChunksFromAllReplicas(t *testing.T) {
 	r := newRelief(t, smallSpanKeyCount)
 	r.acquire(t, true)
-	r.requestKeys(2000, 2000)
+	r.requestKeys(2000)
 	r.waitForImport(t, 300*time.Millisecond)
 	require.Zero(t, r.source.fetchCounts)
 	require.Equal(t, 2000, r.postponedCount)
@@ -81,12 +81,12 @@ func TestDenseFetchesFromAnOverloadedSourceBecomeLargeChunks(t *testing.T) {
 	r := newRelief(t, smallSpanKeyCount)
 	r.acquire(t, false)
 	r.stallSourcePool("fetch", true)
-	r.requestKeys(2000, 2000)
+	r.requestKeys(2000)
 	r.world.RunFor(100 * time.Millisecond)
-	r.requestKeys(2000, 2000)
+	r.requestKeys(2000)
 	r.world.RunFor(time.Millisecond)
 	r.stallSourcePool("fetch", false)
-	r.requestKeys(2000, 2000)
+	r.requestKeys(2000)
 	r.waitForImport(t, 300*time.Millisecond)
 }
 
@@ -97,10 +97,10 @@ func TestKeysAreFetchedUnlessTheSpanIsCheaper(t *testing.T) {
 	}{
 		"hot keys":         {spanKeyCount: smallSpanKeyCount, waitingKeyCount: 10},
 		"few waiting keys": {spanKeyCount: smallSpanKeyCount, waitingKeyCount: 100},
-		"holds":            {spanKeyCount: smallSpanKeyCount, waitingKeyCount: 4000, holdCount: 1},
-		"large span":       {spanKeyCount: 2 * smallSpanKeyCount, waitingKeyCount: 4000},
-		"fast source":      {spanKeyCount: smallSpanKeyCount, waitingKeyCount: 4000, isWarm: true},
-		"no overload":      {spanKeyCount: smallSpanKeyCount, waitingKeyCount: 4000, isPlainMove: true},
+		"holds":            {spanKeyCount: smallSpanKeyCount, waitingKeyCount: 2000, holdCount: 1},
+		"large span":       {spanKeyCount: (32<<20)/valueSize + 200, waitingKeyCount: 2000},
+		"fast source":      {spanKeyCount: smallSpanKeyCount, waitingKeyCount: 2000, isWarm: true},
+		"no overload":      {spanKeyCount: smallSpanKeyCount, waitingKeyCount: 2000, isPlainMove: true},
 	} {
 		r := newRelief(t, test.spanKeyCount)
 		r.holdCount = test.holdCount
@@ -108,9 +108,9 @@ func TestKeysAreFetchedUnlessTheSpanIsCheaper(t *testing.T) {
 			r.directive.UrgentRouteIds = nil
 		}
 		r.acquire(t, !test.isWarm)
-		r.requestKeys(4000, test.waitingKeyCount)
+		r.requestKeys(test.waitingKeyCount)
 		r.world.RunFor(30 * time.Millisecond)
-		require.Equal(t, 4000, r.doneCount, name)
+		require.Equal(t, 2000, r.doneCount, name)
 		require.Zero(t, r.postponedCount, name)
 	}
 }
@@ -121,7 +121,7 @@ func TestSpanFetchPassesAFailedReplica(t *testing.T) {
 			r := newRelief(t, smallSpanKeyCount)
 			r.acquire(t, true)
 			fail(r.source.processes[failedIndex])
-			r.requestKeys(2000, 2000)
+			r.requestKeys(2000)
 			r.waitForImport(t, time.Second)
 		}
 	}
@@ -132,7 +132,7 @@ func TestQueuedChunksOfASpanFetchGoToOneReplicaEach(t *testing.T) {
 	r.acquire(t, true)
 	r.world.RunFor(5 * time.Millisecond)
 	r.source.chunkCounts = [3]int{}
-	r.requestKeys(2000, 2000)
+	r.requestKeys(2000)
 	r.world.RunFor(5 * time.Millisecond)
 	for range 30 {
 		r.stallSourcePool("export", true)
@@ -152,7 +152,7 @@ func TestKeysAreFetchedWhileASpanFetchCannotProceed(t *testing.T) {
 	} {
 		r := newRelief(t, smallSpanKeyCount)
 		r.acquire(t, true)
-		r.requestKeys(2000, 2000)
+		r.requestKeys(2000)
 		require.True(t, r.world.RunUntil(func() bool { return r.postponedCount > 0 }, time.Second), name)
 		stop(r)
 		generation, _ := r.fetch(t, []byte("unused"))

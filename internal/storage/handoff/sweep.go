@@ -85,7 +85,7 @@ func (t *transfer) startSweep(source *source) {
 			t.importChunk(chunk, command)
 		}
 	}
-	if t.isFetchingSpan() { // No fetch needs the open connections meanwhile, and new ones would cost the source handshakes.
+	if t.isFetchingSpan() { // No fetch needs the open connections, and new ones would cost the source handshakes.
 		source.exportFromAnyReplica(t.service.priorityClient, request, handleAnswer)
 	} else {
 		source.export(t.service.sweepClient, t.route.ID, request, handleAnswer)
