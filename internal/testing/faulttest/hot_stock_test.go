@@ -199,7 +199,7 @@ func TestScriptsOnAHotStockNeedNoRunAndNoLoadOfTheirBuyers(t *testing.T) {
 			}
 			require.Equal(t, test.needsRuns, counts["run a"] > 0, counts)
 			require.Equal(t, test.loadsBuyers, counts["get z"] > 0, counts)
-			require.Zero(t, counts["prepare a"], "locks on the stock")
+			require.Zero(t, counts["prepare a"]+counts["multi_get a"], "rounds in a gateway, or locks on the stock: %v", counts)
 			events := s.verify()
 			require.Equal(t, len(s.orders), events["sold"]+events["sold out"])
 		})
