@@ -61,6 +61,12 @@ The whole sale still failed half of its holds for 2 s. Its first cut had 17 targ
 Eight of those targets went to the seat maps, whose load fell to a third within 2 s as the gateways merged the reads. Nothing on the rising edge shows that.
 Its second window also came 40 to 190 ms after the first instead of 10, from a leader whose only core was full.
 
+On 100 groups (measured, one run), a step to 500,000 puts/s took 45 targets after 0.07 s and was clean, and one background route moved in four phases. Two decisions were wrong:
+
+- The stock left a leader that was one second old, which cost two more seconds of failures. A new leader's throughput now counts only after 5 s.
+- The whole sale got 18 targets. After the previous phase, the check had read all buyers in key order, and that burst of a second had spent 118 of the budget's 148 routes. **This remains.**
+  Merging unused pieces earlier would return them, but the pieces of a wide cut can be quiet during their sale too. Not built.
+
 ## Costs
 
 - A step just above one group's capacity takes 25 to 80 routes of 200 groups instead of about 10. Such guesses leave a third of the route budget.

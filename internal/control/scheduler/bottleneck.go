@@ -62,8 +62,10 @@ func (p *reliefPlanner) awaitsSharedExport(id keyspace.RouteID) bool {
 // be no faster, whatever its estimate.
 func (p *reliefPlanner) bringsCongestion(span keyspace.Span) bool {
 	isFast := p.source.coreSpeed > 0 && p.source.lagBehindFast < 2*p.getTolerance()
+	// A new leader serves less at first, so its throughput does not show that it is slow.
+	isNew := p.now.Monotonic-p.source.observedSince < p.Cooldown
 	return slices.ContainsFunc(p.congestedOwners, func(earlier congestedOwner) bool {
 		return earlier.group != p.source.id && earlier.span.Overlaps(span) &&
-			(isFast || p.source.forecast.throughput >= (1-2*p.getTolerance())*earlier.throughput)
+			(isFast || isNew || p.source.forecast.throughput >= (1-2*p.getTolerance())*earlier.throughput)
 	})
 }

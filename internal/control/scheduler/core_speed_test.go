@@ -109,3 +109,26 @@ func TestKeyThatHasSaturatedAGroupDoesNotLeaveMinorRoutes(t *testing.T) {
 	later, _ := c.catalog.Routes().Find(formatKey(7))
 	require.Equal(t, moved.Group, later.Group)
 }
+
+func TestOverloadedKeyStaysWithANewLeader(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	c.traffic = []traffic{newUniform(0.4, 0, 4*keysPerGroup)}
+	c.run(3 * time.Second)
+	c.traffic = append(c.traffic, newUniform(0.7, 7, 1), newUniform(0.25, 0, keysPerGroup))
+	findOwner := func() keyspace.GroupID {
+		route, _ := c.catalog.Routes().Find(formatKey(7))
+		return route.Group
+	}
+	c.run(10 * time.Second)
+	owner := findOwner()
+	require.NotEqualValues(t, 1, owner)
+	c.groups[owner-1].term++
+	c.groups[owner-1].limit = 0.4 * capacity
+	traffic := c.traffic
+	c.traffic = traffic[:1] // The key's clients take a while to find the new leader.
+	c.run(time.Second)
+	c.traffic = traffic
+	c.run(3 * time.Second)
+	require.Equal(t, owner, findOwner())
+}
