@@ -33,11 +33,14 @@ At saturation the profile is flat: apply 18%, the checkpoint 15%, sending 14%, d
 
 ## Result
 
-After 10 to 14 s of overwrites, 140,000 mixed operations/s were offered for 5 s, with 384 MiB of memory (measured on a shared machine and disk, in no strict alternation).
+After 14 s of 130,000 overwrites/s, 210,000 mixed operations/s were offered for 5 s, with 384 MiB of memory. The builds alternated on an idle machine (measured).
 
-| | Admitted, thousands/s | The merges' share of the CPU time, % |
+| Thousands a second | Admitted | Of those, without a failed condition |
 | --- | --- | --- |
-| Not deferred | 51, 49, 31, 17, 17, 37 | 3.6, 4.1, 3.3, 5.5, 7.2, 5.7 |
-| Deferred | 70, 46, 73, 61, 55, 27 | 3.5, 7.3, 3.2, 3.0, 3.5, 4.1 |
+| Not deferred | 95, 95, 106, 91 | 58, 59, 62, 57 |
+| Deferred | 118, 126, 143, 143 | 66, 70, 75, 75 |
 
-The ranges overlap, so these runs prove no gain. **Wrong guess:** that merges take a fifth of a saturated core. Their pacer counts the wait for the core as work, so they already get only 3 to 7%.
+The holds contend for 30,000 seats, so the further ones mostly fail their condition, which is cheap. The second column is the safer gain: about a quarter.
+
+On a shared machine and disk, nine runs of each at a lower rate admitted 5,000 to 51,000/s and 20,000 to 73,000/s, which proves nothing. There the merges took only 3 to 12% of the CPU time in either build.
+The busiest leaders on 200 groups spent 4 to 7% on merges without the deferral, so the gain there is probably smaller than above.
