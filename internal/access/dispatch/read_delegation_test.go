@@ -240,6 +240,7 @@ func TestDelegatedLargeValueReachesItsWaitersInSeveralTasks(t *testing.T) {
 	caller := c.NewCaller(receiver)
 	for index := range uint64(requestCount) {
 		request := newIncrementRequest(1)
+		request.Timeout -= time.Duration(index) * time.Millisecond // An earlier deadline joins no open delegation.
 		operation := newGet(hotKey)
 		operation.Sequence = index + 1
 		request.Operations = operation.Append(nil)
@@ -247,7 +248,7 @@ func TestDelegatedLargeValueReachesItsWaitersInSeveralTasks(t *testing.T) {
 		require.NoError(t, err)
 		f.world.RunFor(50 * time.Microsecond)
 	}
-	require.Positive(t, c.delegation.pending.count)
+	require.Greater(t, c.delegation.pending.count, requestCount/2)
 	f.world.RunFor(100 * time.Millisecond)
 	require.Len(t, receiver.sequences, requestCount)
 	require.Less(t, receiver.maxTaskBytes, 2*maxFanOutBytes)
