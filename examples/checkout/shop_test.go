@@ -168,7 +168,7 @@ func testUnknownOutcome(t *testing.T, cluster *localcluster.Cluster, s *shop) {
 	require.ErrorIs(t, err, client.ErrUnknownOutcome)
 }
 
-// An order takes the last ticket of the stock and of its buyer. Its repeat is refused, while the group of the order does
+// An order takes the last ticket of the stock and of its buyer. Its repeat is refused, while the order's group does
 // not answer. The other two keys are on separate groups, so one of them refuses a prepare, whichever is the anchor.
 func TestFailedLookupOfAnOrderHasAnUnknownOutcome(t *testing.T) {
 	suite.RequireFull(t)
