@@ -61,6 +61,36 @@ func requireCounters(t *testing.T, expected string, outcomes []*outcome) {
 	}
 }
 
+func TestRequestsOfALargeHotValueDependOnNeitherEnginesNorDemand(t *testing.T) {
+	const duration = 100 * time.Millisecond
+	for _, engineCount := range []int{1, 8} {
+		for _, getCount := range []int{1, 5} {
+			f := newFakeCluster(t, 1)
+			f.valuePadding = 4 << 10
+			f.responseDelay = 10 * time.Millisecond
+			clients := f.newSharingClients(engineCount)
+			var readCount *int
+			for range 2 { // The first period makes the key hot.
+				readCount = f.countReads()
+				for end := f.world.Now() + duration; f.world.Now() < end; f.world.RunFor(time.Millisecond) {
+					for _, c := range clients {
+						c.submitHotGets(getCount, time.Second)
+					}
+				}
+			}
+			require.LessOrEqual(t, *readCount, int(duration/holdInterval)+1)
+			for _, c := range clients {
+				c.waitForOutcomes()
+				requireCounters(t, "0", c.outcomes[1:])
+				for _, o := range c.outcomes {
+					require.LessOrEqual(t, o.latency, f.responseDelay+2*f.world.MaxLatency+holdInterval+maxLinger)
+				}
+				c.requireNoMergeState()
+			}
+		}
+	}
+}
+
 func TestRequestsOfAHotValueDependOnNeitherEnginesNorDemand(t *testing.T) {
 	const roundTrip, roundTripCount = 40 * time.Millisecond, 10
 	for valueSize, requestsPerRoundTrip := range map[int]int{0: int(roundTrip / holdInterval), roundTripHoldSize: 1} {

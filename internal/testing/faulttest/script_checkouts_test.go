@@ -182,10 +182,13 @@ func TestScriptsWriteTwoHotKeysOnDifferentGroups(t *testing.T) {
 		source: "redis.call('INCR', KEYS[4]) " + checkoutScript, stock: 1 << 20, keyCount: 600_000,
 		roundTrip: 5 * time.Millisecond, interval: time.Millisecond, duration: 1500 * time.Millisecond,
 	}
-	scripts, transactions := sale.run(t, *firstSeed)
-	require.Zero(t, scripts.failureCount+transactions.failureCount)
+	const seedCount = 4 // The load is near the capacity.
+	for index := range uint64(seedCount) {
+		scripts, transactions := sale.run(t, *firstSeed+index)
+		require.Zero(t, scripts.failureCount+transactions.failureCount, "seed %d", *firstSeed+index)
+	}
 	sale.roundTrip = 20 * time.Millisecond
-	violation := knownbug.FindViolation(*firstSeed, 4, func(seed uint64) error {
+	violation := knownbug.FindViolation(*firstSeed, seedCount, func(seed uint64) error {
 		if scripts, _ := sale.run(t, seed); scripts.failureCount > 0 {
 			return fmt.Errorf("scripts: %s", scripts)
 		}

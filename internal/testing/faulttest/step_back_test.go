@@ -127,6 +127,7 @@ func TestMoveAtTheEndOfALeadExpiresNoKey(t *testing.T) {
 
 func moveAtTheEndOfALead(t *testing.T, key string, group keyspace.GroupID) {
 	const lead, ttl, margin = 900 * time.Millisecond, 700 * time.Millisecond, 50 * time.Millisecond
+	const longTTL = lead - margin/2 // A move expires it early unless it waits for nearly the whole lead.
 	c, client := startWithHolds(t)
 	client.writeFor("t/busy", 8*time.Second)
 	c.dropClockExchanges(targetGroup)
@@ -146,11 +147,16 @@ func moveAtTheEndOfALead(t *testing.T, key string, group keyspace.GroupID) {
 
 	startTime := c.world.Now()
 	client.putWithTTL("a/short", ttl)
+	client.putWithTTL("a/long", longTTL)
 	c.operator.requestChange(newMove(key, group), time.Second)
-	for c.world.Now()-startTime < ttl-margin {
-		require.True(t, client.isFound("a/short"), "the key has expired within %s", c.world.Now()-startTime)
-		c.runFor(margin / 5)
+	requireFoundFor := func(expiringKey string, duration time.Duration) {
+		for c.world.Now()-startTime < duration {
+			require.True(t, client.isFound(expiringKey), "%s has expired within %s", expiringKey, c.world.Now()-startTime)
+			c.runFor(margin / 5)
+		}
 	}
+	requireFoundFor("a/short", ttl-margin)
+	requireFoundFor("a/long", longTTL-margin)
 	c.waitUntilSettled()
 	route, _ := c.findView().Routes().Find([]byte(key))
 	require.Equal(t, group, route.Group)
