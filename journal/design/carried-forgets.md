@@ -26,7 +26,7 @@ Measured on a shared machine, in three alternating runs of `BenchmarkCheckoutsOf
 | As before | 5.6; 5.2; 5.1 | 4.5; 4.2; 4.3 |
 | The prefetch of a batch no longer decodes its operation, and a short record's keys are not counted | 4.7; 4.6; 4.7 | 4.1; 3.5; 3.8 |
 
-The stock's leader admits 1.1 writes for a checkout instead of 2.0 to 2.1, with 400 clients.
+The stock's leader admits 1.1 writes for a checkout instead of 2.0 to 2.1, with 400 clients (measured).
 
 **Tests.** `TestCommitsOfAHotStockCarryTheirForgets`, `TestHotAnchorInvitesForgetsAndAppliesThemAlsoWithAFailedCommit` and `forgets_test.go`.
 

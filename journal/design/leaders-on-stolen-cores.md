@@ -32,13 +32,13 @@ The last one only orders pre-votes, and Raft's rule still decides each vote. An 
 An earlier build ignores the impairment, so a mixed pair may refuse each other for three rounds, about 100 ms.
 
 On 36 groups, a follower with such an earlier false alarm then lost a paused leader after 79 ms, and the successor served after 311 ms (measured, one run).
-On 100 groups the successor served after 164 ms (one run). From the second suspicion to the successor's first message, three failovers took 70, 73 and 141 ms, and most needless elections under 25 ms.
+On 100 groups the successor served after 164 ms (measured, one run). From the second suspicion to the successor's first message, three failovers took 70, 73 and 141 ms, and most needless elections under 25 ms.
 A likely cause, not tested: the successor first dials its append connection, whose handshake queues among those of the clients that look for a leader. Dialing it in advance is the next thing to try.
 
 **Cost.** If every leader stalls for up to 400 ms, 60 seeds have a mean of 1.85 elections in 20 s instead of 1.73, and three have four, where none had over three (simulated).
 After a pause or a partition, the leaders stay uneven for ten minutes.
 
-**Tried and removed:** a deposed leader counts its own late timer as a false alarm. That gave 1.9 elections. Counted as a slow response too, it gave 2.2, because it hid the next false alarm.
+**Tried and removed:** a deposed leader counts its own late timer as a false alarm. That gave 1.9 elections (simulated). Counted as a slow response too, it gave 2.2, because it hid the next false alarm.
 
 ## What stands in the way
 

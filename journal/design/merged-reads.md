@@ -68,7 +68,7 @@ links carry 160. Its four small keys merged only by engine: 205,000 requests/s f
 | Option | Result |
 | --- | --- |
 | Hold every request until the earlier one is answered | Not built. It doubles the highest latency of small reads, which cost a leader little |
-| Hold small reads for a quarter of a round trip | Built first, and the figures below are of that build. With 60 ms between the nodes, the p99 of `TestSlowLinksFailNothingAndChangeNoRoute` rose to 92 ms, above its 90. The sale's small keys now cost 25,600 requests/s (derived) |
+| Hold small reads for a quarter of a round trip | Built first, and the figures below are of that build. With 60 ms between the nodes, the p99 of `TestSlowLinksFailNothingAndChangeNoRoute` rose to 92 ms (simulated), above its 90. The sale's small keys now cost 25,600 requests/s (derived) |
 | Send the value only if its revision has changed | Not built. The sale changes each value 31 times a second, about as often as it is now requested |
 | Delegate small reads as before, a request for each task | Not built. A task has about one read of each key, so nearly every read would cross to another engine |
 | **Hold for a quarter of the group's latency for each KiB, from 5 ms to one round trip. A delegated request stays open while its owner holds it** | Chosen. An engine delegates once for each request that is sent |

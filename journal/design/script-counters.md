@@ -36,7 +36,7 @@ the run is the same. If nothing needs the exact value, the round commits an incr
 | A key is only incremented, as a buyer's count is | Its step has no revision. Later rounds skip the load at that index of `KEYS`, and evaluate again if a script needs it after all |
 | The gateway is preempted during a run | It repeats that run twice, before the script returns to the gateway |
 
-**What failed first.** On four overloaded cores with 32,000 checkouts a second offered, 36 to 39% of the scripts failed, and 7,900 to 8,400 checkouts succeeded (two runs, shared machine). A trace showed two causes.
+**What failed first.** On four overloaded cores with 32,000 checkouts a second offered, 36 to 39% of the scripts failed, and 7,900 to 8,400 checkouts succeeded (measured, two runs, shared machine). A trace showed two causes.
 A run that was preempted for 20 ms returned its script to the gateway, which failed three times and then locked the stock. And a buyer's key that was locked twice counted as a changing key of the anchor's group,
 which started 10 s of runs. Without both, 0 to 0.3% failed, and 16,800 to 18,000 succeeded (two runs, not alternating).
 

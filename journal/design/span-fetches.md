@@ -44,7 +44,7 @@ The set-up above, for 5 s, in three alternating runs on the shared machine. The 
 
 Acquire took 0.2 to 0.3 s of those times. In the bold rows, only operations of the first 0.25 s failed, except in one run with 10% in the third quarter second. Two earlier single runs of that build, beside more load, failed 198,000 and 360,000.
 
-**Whole clusters gained far less,** with an earlier rule: spans of up to 32 MiB, a key for each 16 KiB, and holds as whole keys.
+**Whole clusters gained far less,** with an earlier rule: spans of up to 32 MiB, a key for each 16 KiB, and holds as whole keys. Measured:
 
 | Cluster | Before | After |
 | --- | --- | --- |
@@ -61,7 +61,7 @@ the same threshold for the seats' mix, and a higher one for the sale. That weigh
 ## Tried without success: fetching the keys of holds meanwhile
 
 An absent key costs the source 0.85 µs, so such fetches could continue beside the chunks. The commit "Fetch the keys of holds during a span fetch" has the third variant. The source's three replicas shared one core,
-and 78% of the keys were absent. Thousands of failures, in single noisy runs:
+and 78% of the keys were absent. Thousands of failures, measured in single noisy runs of the emulator:
 
 | Variant | 27 targets, 400,000/s | 100 targets, 1.1 million/s |
 | --- | --- | --- |
@@ -78,7 +78,7 @@ exports a third of the pieces in each round. **The cost that remains** is in the
 
 | Change | Before | After |
 | --- | --- | --- |
-| A release record prefetches its sessions' pages. `BenchmarkReleaseSaleSpan`, three alternating runs | 7.7 to 8.2 ms | 3.5 to 3.7 ms |
+| A release record prefetches its sessions' pages. `BenchmarkReleaseSaleSpan`, three alternating runs (measured) | 7.7 to 8.2 ms | 3.5 to 3.7 ms |
 | The chunks of an idle target shrink only beyond 50 ms of added delay, not 10. Commits of 2 to 31 ms, no files (simulated) | 3 MiB/s | 61 MiB/s |
 
 The second may explain imports at 2 MiB/s on an idle cluster, but only those that could not use files. A disk with under 512 MiB beyond its imports and reserves also keeps that pace. The logs of that run were not examined.

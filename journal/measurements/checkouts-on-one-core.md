@@ -1,6 +1,6 @@
 # Checkouts on one stock whose leader has one core
 
-Measured on a separate machine of 32 cores, alternating commit a407bde0 with later builds, three runs each. There are five groups, eight gateways, no TLS, a paused scheduler and a timeout of 1 s.
+Measured on one machine of 32 cores, alternating commit a407bde0 with later builds, three runs each. There are five groups, eight gateways, no TLS, a paused scheduler and a timeout of 1 s.
 Each replica of the stock's group has its own core, which busy loops share in some rows. Successes a second are from the third to the seventh second.
 
 "After" has [script counters](../design/script-counters.md), [carried forgets](../design/carried-forgets.md), the [limit of resolves](../bugs/transactions/resolvers-flood-a-hot-anchor.md) and the

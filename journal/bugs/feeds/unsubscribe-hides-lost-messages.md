@@ -5,4 +5,5 @@
 - **Symptom.** Each was confirmed after 0 of 10 acknowledged messages, and after `UNSUBSCRIBE` the connection stayed open (measured). So the client did not learn of the loss.
 - **Cause.** A subscriber that had lost messages still wrote confirmations. Its request waited only for a new reader, which starts at the present.
 - **Fix.** The broker fails each request of such a subscriber. `UNSUBSCRIBE` gets `ERR not applied`, and the other two close the connection without a reply. Confirmations no longer pass the marker of the loss.
+- **Cost.** Such a subscriber gets an error or a closed connection instead of its confirmation.
 - **Test.** `TestEndOfASubscriptionIsNotConfirmedAfterLostMessages`.

@@ -33,4 +33,5 @@
 - **Status.** Open in part, as `scripts-on-two-hot-groups`. A turn takes 8 to 12 round trips for at most 128 keys, so the rate is bounded, and each gateway waits for all others. The lanes that had
   begun before the first lock each take a turn. Scripts whose other writes depend on the stock are unchanged: at 100 a second, a dependent key fails up to 11% at 4 ms and 25 to 44% at 10 ms,
   and a dependent value up to 6% at 10 ms. An exclusive lock of the stock, in place of the shared reservation, might serve those; it was not tried.
-- **Tests.** `TestScriptsTakeTurnsAtASecondHotKey`. `TestScriptsWriteTwoHotKeysOnDifferentGroups` is marked as expected to fail.
+- **Tests.** `TestScriptsTakeTurnsAtASecondHotKey`. Since [script counters](../../design/script-counters.md), `TestScriptsWriteTwoHotKeysOnDifferentGroups` requires that none of 1,000 scripts a second fails
+  at 5 ms, on four seeds. At 20 ms it is expected to fail: 61% of them did (simulated, one seed).

@@ -6,3 +6,5 @@
 and never reached the lookup.
 
 **Fix.** `TestFailedLookupOfAnOrderHasAnUnknownOutcome` has the same timeouts and assertions. The buyer's limit is reached too, on a third group, so a prepare is refused with either anchor.
+
+**Cost.** The test starts a cluster of its own.

@@ -39,6 +39,7 @@ refusal from a lead of 1 s, which had been 30 s, concerns only a group that star
 
 **The last second of a lead** remained: a move then expired a key with a TTL of 700 ms after 21 ms (simulated). A node's cluster time is not exact enough for a lower bound of the refusal.
 But a short lead can be awaited. The source now delays a release between unequal times until its cluster time has reached the later one, and serves the span meanwhile.
+The first test of that had only this key, and passed with a wait of 680 ms for a lead of 900. It now has a second key whose TTL is nearly the lead.
 
 **Cost.** Such a move starts up to 1 s later, and so does one whose target's cluster time is over 10 ms ahead of the source's, by that difference. A lead of up to 10 ms counts as the error of the cluster time.
 

@@ -7,7 +7,8 @@
 - **Fix.** A leader begins with one resolve for each anchor, and sends four more after each that was not shed. A shed one waits for 100 ms. The records of an anchor that has 64 are left to their coordinators
   for 2 s while others arrive; no key waits for those.
 - **Tests.** `TestResolvesOfOneAnchorMultiplyOnlyWhileNoneIsShed`, `TestOnlyNodesWaitLongAfterAShedResolve` and `TestLateRecordsOfAHotAnchorAreLeftToTheirCoordinatorsWhileCommitsArrive`.
-  `TestGoodputOfCheckoutsAboveTheCapacityOfALockedKey` was an expected failure, and now holds on six seeds.
+  `TestGoodputOfCheckoutsAboveTheCapacityOfALockedKey` was the expected failure `locked-hot-key-loses-goodput`, and now holds on six seeds (simulated). That load was not repeated on real processes.
+  There, an overloaded stock [keeps 0.4 to 0.8 of its peak](../../measurements/checkouts-on-one-core.md#what-stands-in-the-way).
 - **Cost.** The 85th abandoned intent of one anchor on one group ends three round trips later. Each other leader still makes one connection to the anchor's.
 
 | Option | Result |
