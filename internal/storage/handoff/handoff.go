@@ -8,6 +8,7 @@ package handoff
 
 import (
 	"log/slog"
+	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
@@ -37,6 +38,8 @@ type Replica interface {
 	// a worker pool and may block on the disk.
 	EstimateSize(span keyspace.Span) (uint64, error)
 	CountOperations() OperationCounts
+	// GetNetworkDelay returns the round trip from this leader to a quorum without queueing, or 0 on a fast network.
+	GetNetworkDelay() time.Duration
 	// Propose appends command to the log, ahead of queued client operations or, for an import, with
 	// the next ones. It calls done exactly once, on any executor: with an error, or after Ownership
 	// reflects command. releaseRecord is set if the command's effect was [ownership.ActionRelease].

@@ -40,7 +40,9 @@ type fakeGroup struct {
 	failureRate float64
 	counts      handoff.OperationCounts
 	commitDelay time.Duration
-	timeOffset  time.Duration
+	// networkDelay is only reported, and delays nothing.
+	networkDelay time.Duration
+	timeOffset   time.Duration
 	// commitDelayPerMiB adds to commitDelay, and importedSizes holds the size of each import.
 	commitDelayPerMiB time.Duration
 	importedSizes     []int
@@ -92,6 +94,7 @@ func newFakeGroup(t *testing.T, world *simworld.World, id keyspace.GroupID) *fak
 func (r fakeReplica) Ownership() *ownership.State              { return r.state }
 func (fakeReplica) IsOverloaded() bool                         { return false }
 func (r fakeReplica) CountOperations() handoff.OperationCounts { return r.counts }
+func (r fakeReplica) GetNetworkDelay() time.Duration           { return r.networkDelay }
 func (r fakeReplica) GetLeader() (bool, string)                { return r.index == 0, r.addresses[0] }
 
 func (r fakeReplica) IsForced() bool          { return false }

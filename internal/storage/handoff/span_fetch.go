@@ -17,6 +17,8 @@ const (
 	holdsPerKey = 4
 	// maxSpanFetchBytes takes a busy target about a second to import.
 	maxSpanFetchBytes = 32 << 20
+	// maxSpanNetworkTime bounds the sum of the chunks' round trips, all of which the last key waits for.
+	maxSpanNetworkTime = 300 * time.Millisecond
 	// minWaitingKeyCount is the waiting keys from which the span's size is worth a call.
 	minWaitingKeyCount = 64
 	// minSourceDelay is how much longer than the fastest one an export must take for the source to count as overloaded.
@@ -72,7 +74,7 @@ func (t *transfer) updateSpanFetch(source *source) (suspendsFetches bool) {
 		}
 	case spanSizeKnown:
 		keyCount := t.countWaitingKeys(source, now)
-		if keyCount >= minWaitingKeyCount && t.missingBytes <= min(keyCount*maxBytesPerWaitingKey, maxSpanFetchBytes) {
+		if keyCount >= minWaitingKeyCount && t.missingBytes <= min(keyCount*maxBytesPerWaitingKey, t.getMaxSpanBytes()) {
 			t.spanFetchPhase = spanFetchActive
 			t.spanFetchEndTime = now + maxSpanFetchTime
 			t.spanChunkBytes = firstSpanChunkBytes
@@ -89,6 +91,15 @@ func (t *transfer) updateSpanFetch(source *source) (suspendsFetches bool) {
 		s.scheduleRetry(retryDelay)
 	}
 	return suspendsFetches
+}
+
+// getMaxSpanBytes is lower if the replicas are far apart. Each chunk then takes a round trip, as does a fetch of keys.
+func (t *transfer) getMaxSpanBytes() int64 {
+	networkDelay := t.service.config.Replica.GetNetworkDelay()
+	if networkDelay == 0 {
+		return maxSpanFetchBytes
+	}
+	return min(int64(maxSpanNetworkTime/networkDelay)*maxChunkBytes, maxSpanFetchBytes)
 }
 
 // countWaitingKeys estimates the distinct keys that operations wait for. It returns 0 unless the handoff relieves an

@@ -115,6 +115,19 @@ func TestKeysAreFetchedUnlessTheSpanIsCheaper(t *testing.T) {
 	}
 }
 
+func TestKeysAreFetchedIfTheChunksWouldTakeManyLongRoundTrips(t *testing.T) {
+	for networkDelay, expectedPostponedCount := range map[time.Duration]int{
+		10 * time.Millisecond: 2000, 60 * time.Millisecond: 0,
+	} {
+		r := newRelief(t, smallSpanKeyCount)
+		r.target.networkDelay = networkDelay
+		r.acquire(t, true)
+		r.requestKeys(2000)
+		r.world.RunFor(30 * time.Millisecond)
+		require.Equal(t, expectedPostponedCount, r.postponedCount, networkDelay)
+	}
+}
+
 func TestSpanFetchPassesAFailedReplica(t *testing.T) {
 	for _, fail := range []func(*simworld.Process){(*simworld.Process).Pause, (*simworld.Process).Kill} {
 		for failedIndex := range 3 {

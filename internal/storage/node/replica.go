@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 	"sync/atomic"
+	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
@@ -312,6 +313,9 @@ func (r *replica) CountOperations() handoff.OperationCounts {
 		Utilization:    math.Float64frombits(r.reporter.utilizationBits.Load()),
 	}
 }
+
+// GetNetworkDelay implements [handoff.Replica].
+func (r *replica) GetNetworkDelay() time.Duration { return r.log.Status().NetworkDelay }
 
 // Propose implements [handoff.Replica].
 func (r *replica) Propose(command *pb.OwnershipCommand, done func(releaseRecord []byte, err error)) {
