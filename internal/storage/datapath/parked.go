@@ -36,6 +36,7 @@ const (
 	waitsForLogTime                     // Reads of a key that is due, but not yet by log time.
 	waitsForLock                        // An operation or chain that needs a key which a transaction has locked.
 	waitsForPause                       // A write of keys that a large read has paused.
+	waitsForResults                     // A write that returns a value, while the unsent results of writes fill their memory.
 	parkReasonCount
 )
 
@@ -96,7 +97,7 @@ func (s *Server) parkBatch(reason parkReason, from *origin, operations []byte) *
 // expireBatchesOf makes the next check drop the batches of conn, which has closed. Otherwise a prepare among them
 // would take a lock that only its timeout releases. Those that wait for a handoff may release locks, and stay.
 func (q *parkedQueue) expireBatchesOf(conn transport.Conn) {
-	for _, reason := range [...]parkReason{waitsForSocket, waitsForAdmission, waitsForLock, waitsForPause} {
+	for _, reason := range [...]parkReason{waitsForSocket, waitsForAdmission, waitsForLock, waitsForPause, waitsForResults} {
 		for _, batch := range q.lists[reason] {
 			if batch.conn == conn {
 				batch.deadline = 0
@@ -196,6 +197,8 @@ func (s *Server) isResumable(reason parkReason, batch *parkedBatch, state *owner
 		return !s.pause.isActive(now)
 	case waitsForSocket:
 		return !s.output.IsCongested(batch.conn)
+	case waitsForResults:
+		return !s.output.IsWriteMemoryShort() && !s.output.IsCongested(batch.conn)
 	case waitsForAdmission:
 		s.advanceAdmission(now)
 		s.admission.SetRequest(batch.conn, batch.deadline-now)
@@ -210,7 +213,7 @@ func (s *Server) expireBatch(reason parkReason, batch *parkedBatch) {
 	switch reason {
 	case waitsForAdmission:
 		status = wire.StatusOverloaded
-	case waitsForLock:
+	case waitsForLock, waitsForResults:
 		status = wire.StatusLocked
 	}
 	s.recordShed(batch.cost)

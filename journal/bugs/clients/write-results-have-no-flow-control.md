@@ -11,7 +11,7 @@
 | The leader refuses the rest of an entry for each session that has 1 MiB of results in it | The refusal follows the results on every hop, also through an aggregator or a detour, so only a client that has read them sends the rest again |
 | A gateway passes that refusal to a Go client whose connection is congested | The gateway does not resend for a stalled client |
 | A backlog with 256 KiB of write results is kept for 6 s, and delays no read of another connection | It outlasts the default timeouts |
-| While such backlogs have 4% of a node's memory, it refuses writes that return the previous value | They stay within the bound that writes had before |
+| While such backlogs have 4% of a node's memory, it [delays](waiting-write-delays-its-route.md) writes that return the previous value | They stay within the bound that writes had before |
 
 No message or log entry has changed, so earlier clients get the same protection.
 
