@@ -149,6 +149,9 @@ type Engine struct {
 
 	timer     platform.Timer
 	timerTime time.Duration
+	// timerDueTime is timerTime, or the start of timer if that is later. resumeTime is when a timer has last run
+	// minPauseDuration after that, or 0.
+	timerDueTime, resumeTime time.Duration
 	// wakeTime is the earliest time that the current task has passed to scheduleTimer.
 	wakeTime time.Duration
 	builder  frameBuilder
@@ -312,11 +315,15 @@ func (e *Engine) startTimer() {
 		e.timer.Stop()
 	}
 	e.timerTime = e.wakeTime
+	e.timerDueTime = max(e.wakeTime, e.now)
 	e.timer = e.executor.After(e.wakeTime-e.now, func() { e.runTask(e.handleTimer) })
 }
 
 func (e *Engine) handleTimer() {
 	e.timer = nil
+	if e.now-e.timerDueTime >= minPauseDuration {
+		e.resumeTime = e.now
+	}
 	e.evictionFlow = nil
 	e.deadlines.visitExpired(e.now, e.expireCall)
 	e.releaseOverdueRequests()

@@ -26,6 +26,9 @@ const (
 	redialDelay = 250 * time.Millisecond
 	// maxAddressCount bounds the addresses that leader hints add to a group.
 	maxAddressCount = 8
+	// minPauseDuration is the delay of the engine's timer that shows a pause of its process. For as long after that, a
+	// leader's connection stays open, because its socket may hold the only copies of results.
+	minPauseDuration = timing.ConnectionTimeout / 4
 )
 
 var (
@@ -257,7 +260,8 @@ func (e *Engine) checkLeader(g *group) {
 	}
 	switch {
 	case leader == nil:
-	case g.inFlight.count > 0 && leader.isUnresponsive(e.now, timing.ConnectionTimeout):
+	case g.inFlight.count > 0 && leader.isUnresponsive(e.now, timing.ConnectionTimeout) &&
+		e.now-e.resumeTime >= minPauseDuration:
 		leader.drop(errUnresponsive)
 	case g.inFlight.count > 0 && leader.isUnresponsive(e.now, g.getProbeDelay()), g.isRefusing(e.now, g.getProbeDelay()):
 		e.probeReplicas(g)

@@ -1,0 +1,98 @@
+//go:build !race
+
+package faulttest
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
+)
+
+func newReturningDelete(key string) wire.Operation {
+	return wire.Operation{Opcode: wire.OpDelete, Flags: wire.FlagReturnPrevious, Key: []byte(key)}
+}
+
+// stallReceivers starts clientCount clients, one in each interval. Each deletes keyCount large values with
+// FlagReturnPrevious, and is paused once it has sent them.
+func (c *cluster) stallReceivers(
+	clientCount, keyCount int, interval time.Duration,
+) (stalled []*client, deletes []*outcome) {
+	c.world.DiscardsQueueOnClose = true
+	value := strings.Repeat("x", wire.MaxValueSize)
+	for clientIndex := range clientCount {
+		stalled = append(stalled, c.newClient())
+		for index := range keyCount {
+			stalled[clientIndex].execute(newPut(formatKey(clientIndex*keyCount+index), value))
+		}
+	}
+	for clientIndex, receiver := range stalled {
+		for index := range keyCount {
+			operation := newReturningDelete(formatKey(clientIndex*keyCount + index))
+			deletes = append(deletes, receiver.submit(operation, 10*time.Second, nil))
+		}
+		hasSent := false
+		c.world.Intercept = func(frame simworld.Frame) simworld.Fate {
+			hasSent = hasSent || frame.From == receiver.name && frame.Kind == transport.KindData
+			return simworld.Fate{}
+		}
+		c.waitUntil("the request", func() bool { return hasSent })
+		receiver.process.Pause()
+		c.runFor(interval)
+	}
+	return stalled, deletes
+}
+
+// An engine that is asked to retry an operation delays all others of its route.
+func TestWriteThatWaitsForStalledReceiversDelaysNoOtherOperation(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterOptions{seed: 1, groupCount: 1})
+	prompt := c.newClient()
+	prompt.execute(newPut("seat", "free"))
+	stalled, _ := c.stallReceivers(4, 8, 50*time.Millisecond)
+	waiting := prompt.submit(newReturningDelete("seat"), 5*time.Second, nil)
+	for range 10 {
+		c.runFor(100 * time.Millisecond)
+		put := prompt.submit(newPut("other", "1"), 100*time.Millisecond, nil)
+		get := prompt.submit(newGet("seat"), 100*time.Millisecond, nil)
+		c.waitUntil("the put and the get", func() bool { return prompt.pendingCount <= 1 })
+		require.NoError(t, put.err)
+		require.NoError(t, get.err)
+		require.True(t, get.result.Found, "the delete waits")
+	}
+	for _, receiver := range stalled {
+		receiver.process.Resume()
+	}
+	c.waitUntil("the delete", func() bool { return prompt.pendingCount == 0 })
+	require.NoError(t, waiting.err)
+	require.Equal(t, "free", string(waiting.result.Value))
+}
+
+// The results arrive after the engine's overdue timer has run, as they do if a socket's reader is scheduled later.
+func TestClientKeepsItsConnectionAfterItsOwnPause(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterOptions{seed: 1, groupCount: 1})
+	stalled, deletes := c.stallReceivers(1, 8, 0)
+	receiver := stalled[0]
+	const pause = timing.ConnectionTimeout + time.Second
+	arrivalTime := c.world.Now() + pause + time.Millisecond
+	c.world.Intercept = func(frame simworld.Frame) simworld.Fate {
+		if frame.To == receiver.name {
+			return simworld.Fate{Delay: max(arrivalTime-c.world.Now(), 0)}
+		}
+		return simworld.Fate{}
+	}
+	c.runFor(pause)
+	receiver.process.Resume()
+	c.waitUntil("the deletes", func() bool { return receiver.pendingCount == 0 })
+	for index, deleted := range deletes {
+		require.NoError(t, deleted.err, "delete %d", index)
+		require.Len(t, deleted.result.Value, wire.MaxValueSize)
+	}
+}
