@@ -36,7 +36,7 @@ const (
 	waitsForLogTime                     // Reads of a key that is due, but not yet by log time.
 	waitsForLock                        // An operation or chain that needs a key which a transaction has locked.
 	waitsForPause                       // A write of keys that a large read has paused.
-	waitsForResults                     // A write that returns a value, while the unsent results of writes fill their memory.
+	waitsForResults                     // A write that returns a value, while unsent write results fill their memory.
 	parkReasonCount
 )
 
@@ -97,7 +97,8 @@ func (s *Server) parkBatch(reason parkReason, from *origin, operations []byte) *
 // expireBatchesOf makes the next check drop the batches of conn, which has closed. Otherwise a prepare among them
 // would take a lock that only its timeout releases. Those that wait for a handoff may release locks, and stay.
 func (q *parkedQueue) expireBatchesOf(conn transport.Conn) {
-	for _, reason := range [...]parkReason{waitsForSocket, waitsForAdmission, waitsForLock, waitsForPause, waitsForResults} {
+	reasons := [...]parkReason{waitsForSocket, waitsForAdmission, waitsForLock, waitsForPause, waitsForResults}
+	for _, reason := range reasons {
 		for _, batch := range q.lists[reason] {
 			if batch.conn == conn {
 				batch.deadline = 0
