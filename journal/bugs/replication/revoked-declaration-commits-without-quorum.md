@@ -18,3 +18,7 @@ pending replacement.
 
 **Test.** `TestChangeOfConfigurationCommitsOnlyUnderThePreviousOrTheNext` tries all 1,024 pairs of configurations of three members in which
 the leader votes, each with three sets of acknowledgements.
+
+The scenario on real processes no longer reaches its trigger since [leaders hand over for late commits](../../design/leader-progress.md): the election after the
+declaration does not end as it needs. So only that test covers the fix now. Measured, two runs each: release 0.3.0 lost a put, the commit before those
+rules acknowledged none, and their commit 37e24e1e and a later build did not reach the trigger.
