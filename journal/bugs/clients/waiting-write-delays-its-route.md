@@ -6,5 +6,6 @@
 - **Cause.** The leader refused that write with `StatusRetry`. An engine takes this for a fault of the route: it lowers the route's in-flight limit to one, which the oldest call fills again after each delay.
 - **Fix.** The leader parks the write until its result has memory, and answers `StatusLocked` after 400 ms. Every client repeats that without a delay of the route.
 - **Result.** Measured with the same stall: no `GET` or `SET` failed, and the slowest took 0.6 s on a busy host.
+- **Cost.** Such writes can take half of the memory for parked operations, which locks and handoffs share.
 - **Limit.** Once half of the parked operations' memory is used, such writes get `StatusRetry` as before.
 - **Test.** `TestWriteThatWaitsForStalledReceiversDelaysNoOtherOperation`.
