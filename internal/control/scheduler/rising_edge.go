@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
@@ -48,7 +49,9 @@ func (p *reliefPlanner) assignWideQuotas(plans []*cutPlan, movable float64, usua
 		allowance -= plan.countRoutes() - tightCutCount/2
 	}
 	limit = max(min(limit, allowance, len(p.targets)*3/4), usualCount)
-	isExcluded := func(plan *cutPlan) bool { return !plan.isTight || p.getCooldown(plan.ID) > 0 }
+	isExcluded := func(plan *cutPlan) bool {
+		return !plan.isTight || p.getCooldown(plan.ID) > 0 || p.followsRelievedNeighbor(plan.Span)
+	}
 	if limit <= 0 || slices.ContainsFunc(plans, isExcluded) {
 		return nil
 	}
@@ -57,6 +60,24 @@ func (p *reliefPlanner) assignWideQuotas(plans []*cutPlan, movable float64, usua
 		return nil
 	}
 	return quotas
+}
+
+// followsRelievedNeighbor reports whether a route next to span has had a relief for a comparable load, within
+// reliefDrainTime and before the source's step. The load then moves along the keys, as a read in key order does, and
+// would cause a guess on each group.
+func (p *reliefPlanner) followsRelievedNeighbor(span keyspace.Span) bool {
+	isBefore := func(left, right keyspace.Span) bool { return len(left.End) > 0 && bytes.Equal(left.End, right.Start) }
+	for _, recent := range p.recentReliefs {
+		neighbor := recent.relieved
+		age := p.now.Monotonic - recent.at
+		// One step on both routes has begun before that relief.
+		isEarlier := age > p.source.forecast.episode.getDuration() && age < reliefDrainTime
+		if isEarlier && neighbor.load*p.RiseContrast > p.source.forecast.level &&
+			(isBefore(neighbor.Span, span) || isBefore(span, neighbor.Span)) {
+			return true
+		}
+	}
+	return false
 }
 
 func sumQuotas(quotas []quota) (sum float64) {

@@ -88,3 +88,22 @@ func TestSecondStepIsCutWidelyWithTheRoutesBeyondAThirdOfTheBudget(t *testing.T)
 	addedCount := float64(c.catalog.Routes().Len() - groupCount)
 	require.LessOrEqual(t, addedCount, (c.settings.RouteBurst+groupCount)*2/3+3*c.settings.RoutesPerSecond)
 }
+
+// countPiecesOfSecondStep returns the pieces of the cut for a step on the group with groupIndex, which begins 200 ms
+// after the cut for a step on the first group.
+func countPiecesOfSecondStep(t *testing.T, groupIndex int) int {
+	c := newCluster(t, 2*wideGroupCount)
+	c.traffic = []traffic{newUniform(1.8, 400_000, 5000)}
+	c.runUntilChange(time.Second)
+	c.traffic = nil
+	c.run(200 * time.Millisecond)
+	c.traffic = []traffic{newUniform(1.8, groupIndex*keysPerGroup+400_000, 5000)}
+	c.runUntilChange(time.Second)
+	return len(c.changes[len(c.changes)-1].Pieces)
+}
+
+func TestLoadThatMovesOnToTheNextRouteIsNotCutWidelyAgain(t *testing.T) {
+	t.Parallel()
+	require.Less(t, countPiecesOfSecondStep(t, 1), 20)
+	require.Greater(t, countPiecesOfSecondStep(t, 2), 30)
+}

@@ -14,4 +14,20 @@
 | Option | Result |
 | --- | --- |
 | A [wide cut](../../design/uneven-machines.md) may take 48 routes beyond the last third of the budget | Committed. It does not help once less than that third remains |
+| No wide cut of a route whose neighbor was relieved in the second before its step | Committed; see below. The usual margins still spend the budget |
 | Merge unused pieces earlier | The pieces of a wide cut can be quiet during their sale too. Not built |
+
+## Wide cuts made it worse
+
+A model tester of the scheduler's changes found that the sweep got a wide cut on one group after another: 32 pieces each instead of 8. The table has four sweeps of 9 to 30 times a
+group's capacity with three seeds each, on 100 groups whose leaders see all of their load (simulated).
+
+| Build | Runs in which the sale is not clean for over 200 ms | Mean added routes | Mean changes |
+| --- | --- | --- | --- |
+| Before wide cuts (0ef2edf9) | 0 | 122 | 56 |
+| With them | 4 | 146 | 157 |
+| No wide cut for a second after a neighbor's relief | 0 | 132 | 76 |
+| **Only if that relief precedes the step** | 0 | 140 | 109 |
+
+The last form keeps the wide cut for a sale on two adjacent routes whose leaders report at different times. Its cost is that a sale which reaches the second route later, but within a
+second, gets the usual margin there. `TestLoadThatMovesOnToTheNextRouteIsNotCutWidelyAgain` fails without it. It has not run on a large real cluster.
