@@ -32,3 +32,57 @@ In five phases the only kind of violation was a handoff that was open two minute
 - **The scheduler was busy without a sale.** It moved 95 background routes for overload in 25 s, and 159 GiB in five minutes. The stopped load left 22 GiB to rebalance, which is a part of that.
 - **270 followers lost an unresponsive leader,** and only one leader had been paused.
 - **200 simultaneous `workload setup` commands all failed** with "no catalog leader answered", and the catalog changed its leader twice. The data was then loaded with a build whose `setup` only writes.
+
+## The changes, on 36 and 100 groups
+
+Each column is one measured run from empty disks, with 1.1 GB a replica, `--memory-mib 768`, and 10,000 background operations/s a group. 36 groups had 12 gateways and 37% of the sale;
+100 groups had 16 gateways and half of it. The builds are cumulative, so this is not each change by itself: the linked files have those figures, from one machine or the simulator.
+
+| Failed | 36: 156311d9 | 36: 6d04fd60 | 36: df3090c5 | 100: ac5e878c |
+| --- | --- | --- | --- | --- |
+| New in this build | [Slow start](../design/slow-start.md), [merged reads](../design/merged-reads.md), a [wide first cut](../design/uneven-machines.md) | [Span fetches](../design/span-fetches.md), [carried forgets](../design/carried-forgets.md), [counters in scripts](../design/script-counters.md), [fewer resolves](../bugs/transactions/resolvers-flood-a-hot-anchor.md) | The stock and the background stay; [failover](../design/leaders-on-stolen-cores.md), [deferred merges](../design/deferred-merges.md) | [Scripts stay at the anchor](checkouts-on-one-core.md) |
+| Step of puts | 0 | Not run | Not run | 0.1%, none in the first 4 s |
+| 40,000 checkouts/s: Go; Redis | 36%; 58% | 4.4%; 30% | 1.6%; 3.9% | 0.7%; 6.4% |
+| 80,000 checkouts/s | Not run | 38%; 90% | 59%; 95% | Not run |
+| The mix, in its first three seconds | 51, 18, 10% | 52, 14, 7% | 34, 0.6, 0% | 25, 0, 0% |
+| The sale's holds, in their first three seconds | 24, 14, 7% | 58, 36, 37% | 54, 55, 34% | 45, 31, 20% |
+| The sale's checkouts: Go; Redis | 12%; 48% | 18%; 50% | 20%; 66% | 15%; 37% |
+| The sale's hot reads | 0 | 1% | 0 | 2%, on a starved client machine |
+
+**The sale's holds became worse after the first column, and stayed so.** The later runs played the sale right after checkouts, whose check reads all buyers. On 100 groups that sweep spent 118 of the budget's 148 routes,
+and the sale got 18 targets instead of 45. Span fetches of large pieces on few, busy targets are a second cause. The two were not separated.
+
+## After: commit 7aa4a81a
+
+The same phases in the same order on a new cluster, and then a second background and a second sale. **Its machines were worse again:** client machines lost 20 to 33% to steal on average and up to 72%,
+leaders 12%, and the least round trip was 3 ms instead of 2. One run on different machines shows large differences only; the [alternating runs](#against-release-030) compare builds.
+
+| Phase | Took | Limit | Finished, s | p50; p99, ms | Failed (before) | Computing, calls, sending, disk, steal, waiting, % | Waiting for | Why the last were last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Load | Over 265 s | 96 s, at 287 MB/s | 113 groups ended, half of them after 217 | | 0; no `setup` failed | 24, 16, 21, 2, 10, 27 | As before | Not isolated |
+| Background, first and second | 62 and 70 ms an operation | 6.2 ms | | 62; 1,000 and 70; 516 | 7.8% and 0.3% (0.3%) | 20, 14, 9, 5, 12, 40 | Requests: 57 ms for two hops and their lingers | Slower machines: after 5 s, 27 client machines failed under 0.2%, and the one with 72% steal 96% |
+| Step to 1 million puts/s | 4.9 s until none failed | 0.2 s | 1.2; 1.3; 4.9 | 58; 1,000 | 1.6% (5.8%); 13% in the first second | 26, 15, 9, 4, 4, 43 | The cut, onto 79 groups after 0.21 s | A slower machine: a client machine with 66% steal |
+| 80,000 checkouts/s | No relief; 18,400/s succeeded (1,300) | As before | Never | 1,000; 1,000 | 71% (98%); 95% from Redis | The stock's leader: 62, 20, 13, 0, 1, 4 | That one core | More work: see below |
+| The sale's writes, first and second | No relief | 0.9 s | Never | 177 and 216; 1,000 | 20% and 22% (47%); about 90, 80, 60 and 45% in the first four seconds | 34, 17, 11, 3, 6, 29 | The source's leader, 99% busy, and a second round of cuts: 42 and 44 targets after 0.1 and 0.2 s, and about 70 after 3.3 s | Slower machines: after 5 s, client machines with up to 10% steal failed 0.8 to 2% of their holds, and those with 50% or more 22 to 76% |
+| Their hot reads | No relief | 0.05 s | 1.6 and 2.2 for half | 208 and 178; 1,000 | 23% and 14% (23%) | The same | Client machines, 89% busy. The generators never sent 4 to 5% | The same. In the first, half failed for 7 s; not isolated |
+| Their checkouts | No relief | As before | Never | 1,000; 1,000 | 81% and 97% (99%); over 99% from Redis | The stock's leaders were 73 to 80% busy | Refusals of the stock's group | Not isolated: it committed 14,600 and 3,500 a second |
+| The mix | About 5 s | 0.9 s | Not clean on most | 101; 1,000 | 18% (52%); 76, 70, 43, 9% by second | 29, 15, 12, 4, 3, 37 | Targets: 15 after 0.14 s, and 64 after 1.3 s, 50 s after a sale | Slower client machines |
+| 20,000 checkouts/s | No relief | 0.2 s | 6.6; never | 395; 1,000 | 38% (32%); 77% from Redis (96%) | The stock's leader was 78% busy | Refusals of the stock's group | Slower machines: after 5 s, from 0.5% failed on a client machine with 11% steal, to 53% on one with 53% |
+
+**Every check passed,** in all eight phases: sampled keys, complete histories, counters, feeds and the catalog. No stock sold out, because too few checkouts succeeded; one does [on one machine](checkouts-on-one-core.md).
+The scheduler moved 48 GB in seven minutes, cancelled no handoff, and left each stock on the group of its first cut. Followers lost a leader 263 times, and two leaders had been paused.
+
+## What stands in the way
+
+| Target | Result | Measurement |
+| --- | --- | --- |
+| A step of puts is clean after 0.4 s | Met on 36 and 100 groups; 1.2 s on 200 | On 200 groups the cut came after 0.21 s, and a write took 58 ms before the step. 13% of the first second failed |
+| The mix is clean after 0.5 s | 1 s on 36 and 100 groups; about 5 s on 200 | The import of a piece takes 0.9 to 1.2 s with a wide cut. The first cut had only 15 targets, probably because the previous sale had spent the route budget |
+| The whole sale fails nothing | A fifth of the writes fail | The first cut has 44 targets where about 90 are used in the end, and a piece is not cut again in the first 3 s of its import. Client machines are 89% busy, of which 20 points are steal |
+| 50,000 and then 80,000 checkouts/s | 72,000 to 80,000/s on one quiet machine without TLS; 39,000/s on 100 groups; 18,400/s on 200 | At 80,000/s the stock's leader was 96% busy for 21,400 commits/s. It also admitted 4,500 resolves and about 20,000 other operations a second, of which up to 10,000 are its cold background, and refused 10,800 |
+| An overload keeps 85% of the peak | About half | On 36 groups, 38,800/s succeeded at 40,000/s, and 25,400 at 80,000/s |
+| Redis checkouts fail as rarely as Go's | They fail far more | A pool has connections for 250 ms of the rate. Above that latency its queue grows, and committed scripts count as timeouts |
+| Clean 300 ms after a silent leader | A successor served after 164 and 311 ms on 100 and 36 groups | 77% of that second's Go checkouts failed on 100 groups. On 200 it is not separable from the overload |
+| No election in ten minutes | 8 to 43 new terms in each phase | Most followed stalls of machines with high steal in the earlier run; this run's were not classified |
+
+Even 20,000 checkouts/s fail by a third on 200 groups, with a leader that is not saturated. That is the largest unexplained gap. Commits that arrive late from starved client machines, and the resolves that they cause, are a guess.
