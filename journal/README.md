@@ -229,9 +229,11 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [core-gateway-exit-exceeds-10-s](bugs/clients/core-gateway-exit-exceeds-10-s.md): A gateway without an open transaction took 12 s to exit
 - [detour-end-drops-results](bugs/clients/detour-end-drops-results.md): The end of a detour dropped the large results of its writes
 - [group-outage-drops-loopback-gateway](bugs/clients/group-outage-drops-loopback-gateway.md): One group's outage made clients abandon a healthy gateway on loopback
+- [paused-client-discards-results](bugs/clients/paused-client-discards-results.md): A client that had been paused discarded the results of its writes
 - [reports-first-nameserver-down](bugs/clients/reports-first-nameserver-down.md): One silent name server prevented every new connection
 - [retained-detour-hides-isolation](bugs/clients/retained-detour-hides-isolation.md): A retained detour hid that a gateway was cut off
 - [steady-tls-sender-is-stalled](bugs/clients/steady-tls-sender-is-stalled.md): A steady sender of a large frame was closed as stalled
+- [waiting-write-delays-its-route](bugs/clients/waiting-write-delays-its-route.md): A write that waited for stalled receivers delayed all operations of its route
 - [write-results-have-no-flow-control](bugs/clients/write-results-have-no-flow-control.md): A receiver that stalled lost the large results of its writes
 
 ## bugs/feeds
@@ -352,6 +354,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [large-directive-never-arrives](bugs/handoffs/large-directive-never-arrives.md): A directive that took over a second never arrived
 - [leader-change-overfills-target](bugs/handoffs/leader-change-overfills-target.md): After a change of the source's leader, routes moved to a disk on which they did not fit
 - [move-history-stalls-group](bugs/handoffs/move-history-stalls-group.md): Every handoff rereads all recent moves, so a bulk split stalls its group
+- [span-fetch-waits-for-long-round-trips](bugs/handoffs/span-fetch-waits-for-long-round-trips.md): A span fetch failed a sale's operations on a cluster across regions
 - [stress-route-with-intents-cannot-move](bugs/handoffs/stress-route-with-intents-cannot-move.md): A route with over 20 MiB of intents could not move
 
 ## bugs/idempotency
@@ -581,6 +584,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [quiet-route-keeps-its-limit](bugs/scheduler/quiet-route-keeps-its-limit.md): A quiet route kept a low in-flight limit for an hour
 - [quiet-route-moves-repeatedly](bugs/scheduler/quiet-route-moves-repeatedly.md): A quiet route moved several times before it merged, and an oversized route had no skip while it moved
 - [random-transactions-are-spread-late](bugs/scheduler/random-transactions-are-spread-late.md): Random transactions are spread late (open)
+- [read-sweep-spends-route-budget](bugs/scheduler/read-sweep-spends-route-budget.md): A read sweep spends the route budget of the next sale (open)
 - [route-budget-starves-next-sale](bugs/scheduler/route-budget-starves-next-sale.md): Earlier sales spend the route budget on margins, and the next one gets too few groups
 - [sale-leader-change-merges-early](bugs/scheduler/sale-leader-change-merges-early.md): After a change of the catalog's leader, a sale's cuts merged 31 s into a lull
 - [sale-prefix-scans-never-relieved](bugs/scheduler/sale-prefix-scans-never-relieved.md): A sale of disjoint prefix scans was never relieved
@@ -734,6 +738,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [gateway-tests-fail-when-starved](bugs/testing/gateway-tests-fail-when-starved.md): Tests of the gateway failed on a starved machine
 - [heap-test-counts-earlier-tests](bugs/testing/heap-test-counts-earlier-tests.md): A memory test counted the heap of earlier tests
 - [import-test-ignores-degraded-group](bugs/testing/import-test-ignores-degraded-group.md): A test of imports expected a piece on a group whose replica was still down
+- [lookup-test-depends-on-the-anchor](bugs/testing/lookup-test-depends-on-the-anchor.md): A test of the checkout example depended on the choice of the anchor
 - [old-gateway-starves-a-script](bugs/testing/old-gateway-starves-a-script.md): A test of two releases required that a script of 0.2.0 does not starve
 - [overload-test-counts-real-seconds](bugs/testing/overload-test-counts-real-seconds.md): A test of an overloaded gateway required a rate in real time
 - [power-loss-never-partial](bugs/testing/power-loss-never-partial.md): The simulated cluster never lost a part of its unsynced writes

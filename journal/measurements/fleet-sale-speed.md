@@ -11,7 +11,8 @@ An earlier set of patches had helped on 16 groups and not at all on 200. So thes
 
 All figures are measured, in one run of each phase, in the order of the table. The machines and the load are those of [the manual](../../docs/reference/scale.md#method-and-limits).
 An operation fails after 1 s. The shares are from `/proc`, for the core of a storage leader with sale load: **computing** is the server's user time, **calls** its system time,
-**sending** the network's tunnel and interrupts, **disk** iowait, and **waiting** is idle. "Finished" is for 50%, 90% and all of the groups or client machines.
+**sending** the network's tunnel and interrupts, **disk** iowait, and **waiting** is idle. "Finished" is for 50%, 90% and all of the groups or client machines:
+for a stream, the start of its first second without a failure and with at most 1.5 times the background's p99.
 
 | Phase | Took | Limit, and how it is counted | Finished, s | p50; p99, ms | Failed | Computing, calls, sending, disk, steal, waiting, % | Waiting for | Why the last were last |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -78,9 +79,9 @@ The scheduler moved 48 GB in seven minutes, cancelled no handoff, and left each 
 | --- | --- | --- |
 | A step of puts is clean after 0.4 s | Met on 36 and 100 groups; 1.2 s on 200 | On 200 groups the cut came after 0.21 s, and a write took 58 ms before the step. 13% of the first second failed |
 | The mix is clean after 0.5 s | 1 s on 36 and 100 groups; about 5 s on 200 | The import of a piece takes 0.9 to 1.2 s with a wide cut. The first cut had only 15 targets, probably because the previous sale had spent the route budget |
-| The whole sale fails nothing | A fifth of the writes fail | The first cut has 44 targets where about 90 are used in the end, and a piece is not cut again in the first 3 s of its import. Client machines are 89% busy, of which 20 points are steal |
+| The whole sale fails nothing | A fifth of the writes fail | The first cut has 44 targets where about 90 are used in the end, and a lightly loaded piece is not cut again in the first 3 s of its import. Client machines are 89% busy, of which 20 points are steal |
 | 50,000 and then 80,000 checkouts/s | 72,000 to 80,000/s on one quiet machine without TLS; 39,000/s on 100 groups; 18,400/s on 200 | At 80,000/s the stock's leader was 96% busy for 21,400 commits/s. It also admitted 4,500 resolves and about 20,000 other operations a second, of which up to 10,000 are its cold background, and refused 10,800 |
-| An overload keeps 85% of the peak | About half | On 36 groups, 38,800/s succeeded at 40,000/s, and 25,400 at 80,000/s |
+| An overload keeps 85% of the peak | At most 65% | On 36 groups, 39,100/s succeeded at 40,000/s, and 25,400 at 80,000/s |
 | Redis checkouts fail as rarely as Go's | They fail far more | A pool has connections for 250 ms of the rate. Above that latency its queue grows, and committed scripts count as timeouts |
 | Clean 300 ms after a silent leader | A successor served after 164 and 311 ms on 100 and 36 groups | 77% of that second's Go checkouts failed on 100 groups. On 200 it is not separable from the overload |
 | No election in ten minutes | 8 to 43 new terms in each phase | Most followed stalls of machines with high steal in the earlier run; this run's were not classified |
