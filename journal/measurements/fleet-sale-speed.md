@@ -73,6 +73,10 @@ leaders 12%, and the least round trip was 3 ms instead of 2. One run on differen
 **Every check passed,** in all eight phases: sampled keys, complete histories, counters, feeds and the catalog. No stock sold out, because too few checkouts succeeded; one does [on one machine](checkouts-on-one-core.md).
 The scheduler moved 48 GB in seven minutes, cancelled no handoff, and left each stock on the group of its first cut. Followers lost a leader 263 times, and two leaders had been paused.
 
+## Against release 0.3.0
+
+The servers and gateways of commit 0f65ad04 and of 41ebf0a1 ran in turn on the same machines, from empty disks: 36 groups and 12 gateways, as above. Both had the load generator and Go client of 41ebf0a1.
+
 ## What stands in the way
 
 | Target | Result | Measurement |
