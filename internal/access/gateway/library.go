@@ -116,8 +116,6 @@ type library struct {
 	version libraryVersion
 	// isDecided is set once the client has named its library or ended its handshake.
 	isDecided bool
-	// hasHello is set if its handshake has a lowercase "hello", as that of go-redis 9 has.
-	hasHello bool
 	// hasReadyCheck is set if its handshake has ended with "info".
 	hasReadyCheck bool
 	// mayBeGoRedis is set if it has no handshake, so that its first command may be a Do of go-redis 8.
@@ -146,7 +144,6 @@ func (l *library) selectProfile() {
 		isEarlier := l.version != libraryVersion{} && l.version.isBefore(row.endVersion)
 		if row.name == l.name && (row.endVersion == libraryVersion{} || isEarlier) {
 			l.clientProfile = row.profile
-			l.skipsAttributes = l.skipsAttributes || l.name == unnamedGoRedis && l.hasHello
 			return
 		}
 	}
@@ -173,7 +170,6 @@ func (l *library) recordCommand(arguments [][]byte, isInline bool, pipelineOffse
 	}
 	switch name := string(arguments[0]); {
 	case name == "hello":
-		l.hasHello = true
 		l.name = unnamedGoRedis
 	case name == "auth", name == "select", name == "client", name == "readonly":
 	case name == "info" && len(arguments) == 1:
