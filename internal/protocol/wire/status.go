@@ -54,8 +54,8 @@ const (
 	// StatusAborted: nothing changed, because the transaction's ID was resolved as aborted, or its start time is outside
 	// the accepted interval. A new ID can use Response.Time.
 	StatusAborted
-	// StatusLocked: the operation has waited in vain for a transaction's lock, or for the memory of its result. The
-	// route is healthy, and the next attempt needs no delay.
+	// StatusLocked: the operation has waited in vain for a transaction's lock. The route is healthy, and the next
+	// attempt needs no delay.
 	StatusLocked
 	// StatusFenced: nothing changed, because a later run of the [FencingToken]'s job has written. The result's
 	// Revision is the epoch of that run.

@@ -322,7 +322,7 @@ func (d *dispatcher) admitChain(chain *operationChain, span *ownership.SpanState
 		d.refuseChain(chain, wire.StatusOverloaded) // The client repeats it. No split would help, so it is not sampled.
 		return
 	case d.server.output.IsWriteMemoryShort() && chain.returnsPreviousValue():
-		d.parkReturningWrite(chain)
+		d.refuseChain(chain, wire.StatusRetry)
 		return
 	case d.context.isRepeated, isCleanup && d.server.canAdmitCleanup():
 		controller.Readmit(class, chain.cost)

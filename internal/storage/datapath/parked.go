@@ -36,7 +36,6 @@ const (
 	waitsForLogTime                     // Reads of a key that is due, but not yet by log time.
 	waitsForLock                        // An operation or chain that needs a key which a transaction has locked.
 	waitsForPause                       // A write of keys that a large read has paused.
-	waitsForResults                     // A write that returns a value, while unsent write results fill their memory.
 	parkReasonCount
 )
 
@@ -97,8 +96,7 @@ func (s *Server) parkBatch(reason parkReason, from *origin, operations []byte) *
 // expireBatchesOf makes the next check drop the batches of conn, which has closed. Otherwise a prepare among them
 // would take a lock that only its timeout releases. Those that wait for a handoff may release locks, and stay.
 func (q *parkedQueue) expireBatchesOf(conn transport.Conn) {
-	reasons := [...]parkReason{waitsForSocket, waitsForAdmission, waitsForLock, waitsForPause, waitsForResults}
-	for _, reason := range reasons {
+	for _, reason := range [...]parkReason{waitsForSocket, waitsForAdmission, waitsForLock, waitsForPause} {
 		for _, batch := range q.lists[reason] {
 			if batch.conn == conn {
 				batch.deadline = 0
@@ -198,8 +196,6 @@ func (s *Server) isResumable(reason parkReason, batch *parkedBatch, state *owner
 		return !s.pause.isActive(now)
 	case waitsForSocket:
 		return !s.output.IsCongested(batch.conn)
-	case waitsForResults:
-		return !s.output.IsWriteMemoryShort() && !s.output.IsCongested(batch.conn)
 	case waitsForAdmission:
 		s.advanceAdmission(now)
 		s.admission.SetRequest(batch.conn, batch.deadline-now)
@@ -214,7 +210,7 @@ func (s *Server) expireBatch(reason parkReason, batch *parkedBatch) {
 	switch reason {
 	case waitsForAdmission:
 		status = wire.StatusOverloaded
-	case waitsForLock, waitsForResults:
+	case waitsForLock:
 		status = wire.StatusLocked
 	}
 	s.recordShed(batch.cost)

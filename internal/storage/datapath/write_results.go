@@ -40,14 +40,3 @@ func (c *operationChain) returnsPreviousValue() (returnsValue bool) {
 	})
 	return returnsValue
 }
-
-// parkReturningWrite parks a chain with [wire.FlagReturnPrevious] while its result would have no memory. It then gets
-// [wire.StatusLocked], because [wire.StatusRetry] would make its sender delay all other operations of the route.
-func (d *dispatcher) parkReturningWrite(chain *operationChain) {
-	s := d.server
-	if !s.canPark(len(chain.encoded), s.config.QueueBytes/2) { // The other half is for locks and handoffs.
-		d.refuseChain(chain, wire.StatusRetry)
-		return
-	}
-	s.parkBatch(waitsForResults, &d.context.origin, chain.encoded)
-}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
@@ -58,9 +57,7 @@ func TestUnreadWriteResultsAreBoundedAndDelayNoRead(t *testing.T) {
 	require.InDelta(t, l.server.config.QueueBytes, l.server.output.TotalSize(), wire.MaxValueSize)
 	require.Equal(t, wire.StatusOK, prompt.run(newPut("b", "1")).Status)
 	require.Equal(t, "1", string(prompt.run(newGet("b")).Value))
-	sequence := prompt.send(1, newReturningDelete("b"))
-	l.world.RunFor(timing.MaxParkTime + 2*parkTick)
-	require.Equal(t, wire.StatusLocked, prompt.results[sequence].Status)
+	require.Equal(t, wire.StatusRetry, prompt.run(newReturningDelete("b")).Status)
 
 	stalled[0].process.Resume()
 	l.serve()

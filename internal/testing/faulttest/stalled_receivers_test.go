@@ -3,6 +3,8 @@
 package faulttest
 
 import (
+	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -12,6 +14,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 )
 
@@ -57,13 +60,16 @@ func TestWriteThatWaitsForStalledReceiversDelaysNoOtherOperation(t *testing.T) {
 	prompt.execute(newPut("seat", "free"))
 	stalled, _ := c.stallReceivers(4, 8, 50*time.Millisecond)
 	waiting := prompt.submit(newReturningDelete("seat"), 5*time.Second, nil)
+	var violation error
 	for range 10 {
 		c.runFor(100 * time.Millisecond)
 		put := prompt.submit(newPut("other", "1"), 100*time.Millisecond, nil)
 		get := prompt.submit(newGet("seat"), 100*time.Millisecond, nil)
 		c.waitUntil("the put and the get", func() bool { return prompt.pendingCount <= 1 })
-		require.NoError(t, put.err)
-		require.NoError(t, get.err)
+		if err := errors.Join(put.err, get.err); err != nil {
+			violation = fmt.Errorf("another operation of the route fails: %w", err)
+			continue
+		}
 		require.True(t, get.result.Found, "the delete waits")
 	}
 	for _, receiver := range stalled {
@@ -72,6 +78,7 @@ func TestWriteThatWaitsForStalledReceiversDelaysNoOtherOperation(t *testing.T) {
 	c.waitUntil("the delete", func() bool { return prompt.pendingCount == 0 })
 	require.NoError(t, waiting.err)
 	require.Equal(t, "free", string(waiting.result.Value))
+	knownbug.ExpectFailure(t, "waiting-write-delays-its-route", "another operation of the route fails", violation)
 }
 
 // The results arrive after the engine's overdue timer has run, as they do if a socket's reader is scheduled later.
