@@ -470,6 +470,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [mixed-pipeline-refuses-exec](bugs/redis/mixed-pipeline-refuses-exec.md): A mixed pipeline refuses an EXEC that changes the expiry of large values
 - [old-go-redis-resends-long-pipeline](bugs/redis/old-go-redis-resends-long-pipeline.md): An old go-redis still resent a long pipeline
 - [ops-redis-refusals-not-logged](bugs/redis/ops-redis-refusals-not-logged.md): Refused Redis passwords and writes were not logged
+- [padding-reaches-other-clients](bugs/redis/padding-reaches-other-clients.md): The padding for go-redis reached clients that cannot parse it
 - [padding-reaches-raw-replies](bugs/redis/padding-reaches-raw-replies.md): A raw reply of go-redis contains the padding that measures its link
 - [pause-hides-resend](bugs/redis/pause-hides-resend.md): A resend that paused counted as a shorter pipeline
 - [pipelined-counters-fail-across-gateways](bugs/redis/pipelined-counters-fail-across-gateways.md): Plain increments of shared counters fail if their connection also carries scripts or MGETs
