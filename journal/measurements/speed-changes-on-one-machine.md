@@ -1,7 +1,7 @@
 # The changes for the sale's speed, on one machine
 
 All figures are measured on 32-core AMD EPYC virtual machines that ran nothing else, with one disk, TLS but for the Redis rows, and one core a node. Each series had a new machine.
-Builds took turns after unmeasured warm-up sales. Each list is in the order of its runs, no run is left out, and every check of answers passed.
+Builds took turns after an unmeasured warm-up. Each list is in the order of its runs, no run is left out, and every check of answers passed.
 Steal is the mean number of cores that waited for the host. Each build used its own load generator, unless a row says otherwise.
 
 | Name | Command |
@@ -69,7 +69,14 @@ One build's runs differ by up to 1.7 times without any steal, so these series ca
 
 The steal was at most 0.4 outside the sales, which it makes incomparable. The reads met their target of 250,000 in two of three runs; the first had that steal of 0.4.
 
-**An overloaded stock fails more checkouts than on 0.3.0,** in all three pairs above and in six more rounds at 260,000/s, in a random order and without steal:
+The peak of puts is below the 785,000 and 804,000 of [an earlier day](third-release.md), but so is that of 0.3.0 in turn with it:
+
+| Build | Puts, in thousands a second | Median | Steal |
+| --- | --- | --- | --- |
+| 0f65ad04 | 594; 446; 349; 587; 684; 520 | 554 | 0; 0.6; 1.9; 0.1; 0; 0.5 |
+| 75d08e59 | 700; 413; 419; 735; 528; 597 | 563 | 0; 1.1; 1.5; 0; 0.3; 0.2 |
+
+**An overloaded stock fails more checkouts than on 0.3.0,** in all three pairs at 260,000/s and in six more rounds, in a random order and without steal:
 
 | Build | Failed, in thousands of 1,303 | Median | Successes in the worst second at the full rate, in thousands |
 | --- | --- | --- | --- |
