@@ -246,6 +246,9 @@ func (e *Engine) applyFinalRefusal(c *call, refusal *wire.Result) error {
 	case status == wire.StatusPermissionDenied:
 		return errOutsideGrant
 	case status == wire.StatusRetry && c.isForwarded() && c.hasWrite() && c.caller.isCongested():
+		if c.openAttempts > 0 { // Ending c would discard the result of that attempt.
+			return nil
+		}
 		return ErrOverloaded
 	case status != wire.StatusSessionExpired:
 		return nil

@@ -18,4 +18,4 @@ A model tester of that fix stopped five direct clients for 3 s, each with 16 del
 | `StatusRetry`, as now | 1 of 14 | 9 |
 
 The likely cause, which was not traced: the client has no unread result while its writes are parked, so it is not congested. They then resume together, and their results exceed the gateway's queue for one connection.
-After `StatusRetry`, the route's low in-flight limit spaces them. The remaining loss is a [limit of the flow control](write-results-have-no-flow-control.md).
+After `StatusRetry`, the route's low in-flight limit spaces them. The remaining loss may have had [a second cause](write-results-have-no-flow-control.md), which is fixed.

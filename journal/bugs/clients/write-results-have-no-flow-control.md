@@ -27,3 +27,12 @@ No message or log entry has changed, so earlier clients get the same protection.
 | Weigh each such write as 1 MiB in flight | 32 small `GETDEL`s for each round trip |
 
 **Tests.** `TestClientThatPausesGetsTheValuesOfItsDeletes`, `TestPausedClientOfAGatewayGetsTheValuesOfItsDeletes`, `TestWritesAfterLargeResultsWaitForAResend` and `TestUnreadWriteResultsAreBoundedAndDelayNoRead`.
+
+**A second cause.** A model tester stopped a Go client of a gateway for 4 s, and it [lost 9 values in 1 of 14 stops](waiting-write-delays-its-route.md) (measured).
+
+- **Cause,** found by reading and simulation; that stop was not traced. A gateway resends a write after 600 ms without a response. The leader refuses the first attempt, as the rest of an entry, and applies the second.
+  At that refusal, `applyFinalRefusal` ended the call of a congested client although an attempt was open, so the gateway discarded the result. The client's resend found that the group no longer stores it.
+- **Fix.** Such a call ends only if no attempt is open. **Cost:** until then, the gateway resends it for a stalled client.
+- **Test.** `TestGatewayKeepsTheResultOfAResentWriteForAPausedClient` lost 8 of 24 values without the fix (simulated).
+  On real processes, 0 of 16 stops lost a value, without the tester's pacing of the deletes. That is too few to show that this was the cause of the measured loss.
+- **Without a test.** The limit above: full memory of an aggregator or a gateway, and a connection that ends.
