@@ -145,6 +145,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [scheduler-cost](measurements/scheduler-cost.md): What the sampler and the scheduler cost
 - [second-figures](measurements/second-figures.md): The figures of commit 900638e
 - [sixty-gigabytes](measurements/sixty-gigabytes.md): One store of 60 GB, and the remaining gaps of large data
+- [speed-changes-on-one-machine](measurements/speed-changes-on-one-machine.md): The changes for the sale's speed, on one machine
 - [step-trace](measurements/step-trace.md): The bad runs of a step
 - [step](measurements/step.md): The first second of a step
 - [storm](measurements/storm.md): A storm on 200 groups
