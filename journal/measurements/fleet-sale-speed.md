@@ -76,13 +76,29 @@ The scheduler moved 48 GB in seven minutes, cancelled no handoff, and left each 
 ## Against release 0.3.0
 
 The servers and gateways of commit 0f65ad04 and of 41ebf0a1 ran in turn on the same machines, from empty disks: 36 groups and 12 gateways, as above. Both had the load generator and Go client of 41ebf0a1.
+The release ran three times and the new build twice; a third run was planned and not made. The mean steal was 6 to 10% on storage machines, and 15 to 22% on client machines, most in the new build's runs.
+
+| Failed, %, measured | 0f65ad04 | 41ebf0a1 |
+| --- | --- | --- |
+| 40,000 checkouts/s: Go | 13; 35; 41 | 0; 0 |
+| Redis | 100; 99.6; 100 | 0; 0.003 |
+| The background beside them | 0; 0.03; 0.003 | 0.11; 0 |
+| 37% of the sale: writes | 8.9; 7.4; 8.3 | 2.8; 6.6 |
+| Hot reads | 37; 46; 41 | 0; 0.5 |
+| Go checkouts | 57; 32; 29 | 13; 9 |
+| Redis checkouts | 100; 99.7; 99.3 | 49; 61 |
+| The background | 1.0; 0.4; 2.0 | 0.01; 0.2 |
+| 37% of the mix | 7.1; 3.0; 5.4 | 0.6; 5.3 |
+
+**Checkouts and hot reads gain clearly, the sale's writes a little, and the mix is not shown to gain at this size.** A step of puts failed nothing on either build, in one run each.
+Every check of the first four runs passed. In the release's last run, one client machine gave no result for the sale and the mix. So the sale's counters did not add up, and its other violations were not examined.
 
 ## What stands in the way
 
 | Target | Result | Measurement |
 | --- | --- | --- |
 | A step of puts is clean after 0.4 s | Met on 36 and 100 groups; 1.2 s on 200 | On 200 groups the cut came after 0.21 s, and a write took 58 ms before the step. 13% of the first second failed |
-| The mix is clean after 0.5 s | 1 s on 36 and 100 groups; about 5 s on 200 | The import of a piece takes 0.9 to 1.2 s with a wide cut. The first cut had only 15 targets, probably because the previous sale had spent the route budget |
+| The mix is clean after 0.5 s | At best 1 s on 36 and 100 groups; about 5 s on 200 | The import of a piece takes 0.9 to 1.2 s with a wide cut. The first cut had only 15 targets, probably because the previous sale had spent the route budget |
 | The whole sale fails nothing | A fifth of the writes fail | The first cut has 44 targets where about 90 are used in the end, and a lightly loaded piece is not cut again in the first 3 s of its import. Client machines are 89% busy, of which 20 points are steal |
 | 50,000 and then 80,000 checkouts/s | 72,000 to 80,000/s on one quiet machine without TLS; 39,000/s on 100 groups; 18,400/s on 200 | At 80,000/s the stock's leader was 96% busy for 21,400 commits/s. It also admitted 4,500 resolves and about 20,000 other operations a second, of which up to 10,000 are its cold background, and refused 10,800 |
 | An overload keeps 85% of the peak | At most 65% | On 36 groups, 39,100/s succeeded at 40,000/s, and 25,400 at 80,000/s |
