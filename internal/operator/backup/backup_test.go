@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"encoding/json"
@@ -21,6 +22,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/base/objectstore"
 	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/backuppart"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
@@ -344,6 +346,36 @@ func TestRestoreCountsIdempotencyRecordsTowardItsRate(t *testing.T) {
 	_, err = target.Restore(t.Context(), openStore(t, directory), false)
 	require.NoError(t, err)
 	require.Greater(t, initialTokens-target.Limiter.Tokens(), float64(recordCount*len(key)))
+}
+
+// The records are in one part, and exceed what a node accepts in one request.
+func TestRestoreDividesTheIdempotencyRecordsOfALargePart(t *testing.T) {
+	const valueSize = wire.MaxValueSize / 2
+	const recordCount = transport.MaxClientFrameSize/valueSize + 2
+	formatValue := func(index int) []byte { return bytes.Repeat([]byte{byte(index)}, valueSize) }
+	replaceValues := func(cluster *Cluster) {
+		for index := range recordCount {
+			result, err := cluster.Data.Put(t.Context(), "seat", formatValue(index+1), client.ReturnPrevious(),
+				client.WithIdempotencyKey(fmt.Sprint(index)))
+			require.NoError(t, err)
+			require.True(t, bytes.Equal(formatValue(index), result.Value), "put %d has another previous value", index)
+		}
+	}
+	executable := clustertest.BuildExecutable(t)
+	source := startCluster(t, executable, 1)
+	_, err := source.Data.Put(t.Context(), "seat", formatValue(0))
+	require.NoError(t, err)
+	replaceValues(source)
+	directory := t.TempDir()
+	_, err = source.CreateBackup(t.Context(), openStore(t, directory))
+	require.NoError(t, err)
+
+	target := startCluster(t, executable, 1)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	_, err = target.Restore(ctx, openStore(t, directory), false)
+	require.NoError(t, err)
+	replaceValues(target)
 }
 
 func TestBackupFilesHaveLimits(t *testing.T) {

@@ -8,9 +8,6 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
 
-// idempotencyPageBytes is the size from which ApplyEvents sends its idempotency records.
-const idempotencyPageBytes = 1 << 20
-
 // TakeExactCut pauses the writes like a backup, and returns the stamp and the time of that instant.
 func (c *Cluster) TakeExactCut(ctx context.Context, timeout time.Duration) (capture.Result, error) {
 	return c.runCapture(ctx, capture.Config{IsCut: true, Timeout: timeout})
@@ -47,18 +44,13 @@ func (c *Cluster) ApplyEvents(ctx context.Context, token wire.FencingToken, even
 	if err := writer.Flush(ctx); err != nil {
 		return err
 	}
-	var page []byte
-	for index, event := range events {
+	var records []byte
+	for _, event := range events {
 		if event.IsIdempotencyRecord {
 			event.Revision = 0
-			page = event.Record.Append(page)
-		}
-		if len(page) >= idempotencyPageBytes || index == len(events)-1 {
-			if _, err := c.restoreIdempotencyRecords(ctx, page, token.Epoch, false); err != nil {
-				return err
-			}
-			page = nil
+			records = event.Record.Append(records)
 		}
 	}
-	return nil
+	_, err := c.restoreIdempotencyRecords(ctx, records, token.Epoch, false)
+	return err
 }

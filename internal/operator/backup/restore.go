@@ -310,10 +310,16 @@ func visitFiles(
 	return context.Cause(ctx)
 }
 
+// idempotencyPageBytes is the size of keys and values from which idempotency records are sent. A group accepts 4 MiB
+// in one request, which leaves space for their encoding and for a last record of about 1 MiB.
+const idempotencyPageBytes = 1 << 20
+
+// restoreIdempotencyRecords accepts encoded records of any size.
 func (c *Cluster) restoreIdempotencyRecords(
 	ctx context.Context, encoded []byte, epoch uint64, asPlaceholders bool,
-) (int64, error) {
-	var records []wire.Record
+) (recordCount int64, _ error) {
+	var page []wire.Record
+	pageBytes := 0
 	for record, err := range wire.DecodeRecords(encoded) {
 		if err == nil && asPlaceholders {
 			record, err = wire.NewPlaceholder(record)
@@ -324,7 +330,16 @@ func (c *Cluster) restoreIdempotencyRecords(
 		if err != nil {
 			return 0, err
 		}
-		records = append(records, record)
+		recordCount++
+		page = append(page, record)
+		pageBytes += len(record.Key) + len(record.Value)
+		if pageBytes >= idempotencyPageBytes {
+			if err := c.Admin.RestoreIdempotency(ctx, page, epoch); err != nil {
+				return 0, err
+			}
+			page = page[:0]
+			pageBytes = 0
+		}
 	}
-	return int64(len(records)), c.Admin.RestoreIdempotency(ctx, records, epoch)
+	return recordCount, c.Admin.RestoreIdempotency(ctx, page, epoch)
 }
