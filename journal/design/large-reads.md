@@ -40,6 +40,6 @@ Simulated, 1,000 checkouts/s on two groups beside three readers of 4,000 seats: 
 allocates tens of megabytes, and Go polls the network only every 10 ms while a goroutine is runnable. A sleep after every 2,048 keys gave 38, 148 and 151 ms, against 65, 140 and 177 without it,
 which is within the noise of that host. Garbage collection is the probable rest; that was not traced.
 
-A pause [holds the keys of a filter](../bugs/security/large-read-pauses-other-keys.md), and the scripts that write and use one of them.
+A pause [holds only the keys of its readers](../bugs/security/large-read-pauses-other-keys.md), and the scripts that write and use one of them.
 
 Equal large reads are not merged. Reads of up to 128 keys on several groups still take shared locks after a change, so `read-role-locks-delay-writes` stays open.

@@ -61,8 +61,8 @@ type trackedLog struct {
 	position wire.WritePosition
 	// firstKey and lastKey bound the keys of the gets that the replica has answered.
 	firstKey, lastKey []byte
-	// keyFilter has those keys. It is nil until the first pause that the replica takes part in.
-	keyFilter wire.KeyFilter
+	// keys has those keys. It is nil until the first pause that the replica takes part in, and after it has gained one.
+	keys wire.KeySet
 }
 
 // trackChanges continues r, all of whose gets have a position.
@@ -88,8 +88,8 @@ func (t *changeTracker) addResults(gets []*BulkGet) {
 		if log == nil || log.position.Log != get.position.Log {
 			log = t.getLog(get)
 		}
-		if log.keyFilter != nil {
-			log.keyFilter.AddHash(wire.HashWrittenKey(get.Key))
+		if log.keys != nil && !log.keys.Contains(wire.DigestKey(get.Key)) {
+			log.keys = nil
 		}
 		log.position.Sequence = min(log.position.Sequence, get.position.Sequence)
 		if bytes.Compare(get.Key, log.firstKey) < 0 {
@@ -241,7 +241,7 @@ func (t *changeTracker) getRoundDelay() time.Duration {
 	}
 	if t.readerID == 0 {
 		t.readerID = t.coordinator.config.Platform.Random() | 1
-		t.buildKeyFilters()
+		t.buildKeySets()
 		t.schedulePause(t.coordinator.getStartTime())
 	}
 	remaining := t.getTimeUntilPause()
@@ -268,36 +268,37 @@ func (t *changeTracker) schedulePause(previousTime int64) {
 	})
 }
 
-// buildKeyFilters gives a filter to each log that has none.
-func (t *changeTracker) buildKeyFilters() {
-	if !slices.ContainsFunc(t.logs, func(log *trackedLog) bool { return log.keyFilter == nil }) {
+// buildKeySets gives a set to each log that has none.
+func (t *changeTracker) buildKeySets() {
+	if !slices.ContainsFunc(t.logs, func(log *trackedLog) bool { return log.keys == nil }) {
 		return
 	}
-	hashesByLog := map[uint64][]uint32{}
+	digestsByLog := map[uint64][]uint64{}
 	for _, get := range t.gets {
-		hashesByLog[get.position.Log] = append(hashesByLog[get.position.Log], wire.HashWrittenKey(get.Key))
+		digestsByLog[get.position.Log] = append(digestsByLog[get.position.Log], wire.DigestKey(get.Key))
 	}
 	for _, log := range t.logs {
-		hashes := hashesByLog[log.position.Log]
-		log.keyFilter = wire.NewKeyFilter(len(hashes))
-		for _, hash := range hashes {
-			log.keyFilter.AddHash(hash)
-		}
+		log.keys = wire.NewKeySet(digestsByLog[log.position.Log])
 	}
 }
 
 // sendPauseQueries joins a pause on each group, or leaves it if pauseTime is 0. A failure only costs time.
 func (t *changeTracker) sendPauseQueries(pauseTime int64) {
-	pause := wire.WriteQuery{Reader: t.readerID, PauseTime: pauseTime}
-	if pauseTime != 0 {
-		t.buildKeyFilters()
-	}
-	for _, log := range t.logs {
-		if pauseTime != 0 {
-			pause.Keys = log.keyFilter
-		}
-		query := log.newQuery(pause)
+	sendQuery := func(log *trackedLog, keys wire.KeySet) {
+		query := log.newQuery(wire.WriteQuery{Reader: t.readerID, PauseTime: pauseTime, Keys: keys})
 		_ = t.Sender.Submit(&query, t.now()+wire.MaxWritePause, func(uint64, *wire.Result, error) {}, 0)
+	}
+	if pauseTime == 0 {
+		for _, log := range t.logs {
+			sendQuery(log, nil)
+		}
+		return
+	}
+	t.buildKeySets()
+	for _, log := range t.logs {
+		for keys := range slices.Chunk(log.keys, wire.MaxKeySetSize) {
+			sendQuery(log, keys)
+		}
 	}
 }
 

@@ -2,15 +2,18 @@ package wire
 
 import (
 	"bytes"
+	"cmp"
+	"crypto/sha256"
 	"encoding/binary"
-	"math/bits"
+	"slices"
+	"sort"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 )
 
 // A read of many keys needs no lock if it learns that none has changed since its get. So a replica lists the hashes of
-// its recent writes. A leader can also pause the writes of a span, which only makes such an instant likely.
+// its recent writes. A leader can also pause the writes of its keys, which only makes such an instant likely.
 const (
 	// Readers pause writes at the multiples of WritePauseInterval of the cluster's time, so all share one pause.
 	WritePauseInterval = 100 * time.Millisecond
@@ -23,60 +26,60 @@ const (
 // HashWrittenKey returns the hash that stands for key in a [WriteList].
 func HashWrittenKey(key []byte) uint32 { return uint32(xxhash.Sum64(key)) }
 
-// The size of a [KeyFilter] that excludes any key is a power of two within these bounds.
 const (
-	minKeyFilterSize = 8 << 10
-	maxKeyFilterSize = 512 << 10
-	// keyFilterBytesPerKey lets at most 0.4% of the other keys pass.
-	keyFilterBytesPerKey = 4
+	keyDigestSize = 8
+	// MaxKeySetSize is the size of the longest [KeySet] of a [WriteQuery]. Any part of a set at a multiple of it is a set.
+	MaxKeySetSize = MaxValueSize / 2
 )
 
-// KeyFilter is a Bloom filter with two bits for a [HashWrittenKey]. An empty one contains all keys.
-type KeyFilter []byte
-
-// NewKeyFilter returns a filter without keys, with a size for keyCount.
-func NewKeyFilter(keyCount int) KeyFilter {
-	size := min(max(keyCount*keyFilterBytesPerKey, minKeyFilterSize), maxKeyFilterSize)
-	return make(KeyFilter, 1<<bits.Len(uint(size-1)))
+// DigestKey returns the number that stands for key in a [KeySet]. It is a cryptographic hash, so that no user can
+// choose a key with the digest of another user's key.
+func DigestKey(key []byte) uint64 {
+	digest := sha256.Sum256(key)
+	return binary.LittleEndian.Uint64(digest[:])
 }
 
-func (f KeyFilter) isValid() bool {
-	return len(f) == 0 || len(f) >= minKeyFilterSize && len(f) <= maxKeyFilterSize && bits.OnesCount(uint(len(f))) == 1
-}
+// KeySet has the little-endian [DigestKey] of each of its keys, in ascending order. No method modifies it.
+type KeySet []byte
 
-// getBitIndexes uses the low bits of two numbers, so that a repetition of f contains the same keys.
-func (f KeyFilter) getBitIndexes(hash uint32) [2]uint32 {
-	mask := uint32(len(f)*8 - 1)
-	return [2]uint32{hash & mask, bits.RotateLeft32(hash, 16) & mask}
-}
-
-// AddHash adds the keys with hash to f, a result of [NewKeyFilter].
-func (f KeyFilter) AddHash(hash uint32) {
-	for _, bit := range f.getBitIndexes(hash) {
-		f[bit/8] |= 1 << (bit % 8)
+// NewKeySet returns the set of digests, which it reorders.
+func NewKeySet(digests []uint64) KeySet {
+	slices.Sort(digests)
+	set := make(KeySet, 0, len(digests)*keyDigestSize)
+	for _, digest := range slices.Compact(digests) {
+		set = binary.LittleEndian.AppendUint64(set, digest)
 	}
+	return set
 }
 
-// MayContain is true for each added key.
-func (f KeyFilter) MayContain(key []byte) bool {
-	indexes := f.getBitIndexes(HashWrittenKey(key))
-	hasBit := func(bit uint32) bool { return f[bit/8]&(1<<(bit%8)) != 0 }
-	return len(f) == 0 || hasBit(indexes[0]) && hasBit(indexes[1])
+// isValid omits the order. A set in another order only lacks some of its keys.
+func (s KeySet) isValid() bool { return len(s)%keyDigestSize == 0 && len(s) <= MaxKeySetSize }
+
+// Contains reports whether s has the key with digest.
+func (s KeySet) Contains(digest uint64) bool {
+	_, found := sort.Find(len(s)/keyDigestSize, func(index int) int {
+		return cmp.Compare(digest, binary.LittleEndian.Uint64(s[index*keyDigestSize:]))
+	})
+	return found
 }
 
-// Merge returns the union of f and other, with the larger of their sizes. It may use the memory of f.
-func (f KeyFilter) Merge(other KeyFilter) KeyFilter {
-	if len(f) == 0 || len(other) == 0 {
-		return nil
+// Merge returns the union of s and other, which may be s itself. It never aliases other.
+func (s KeySet) Merge(other KeySet) KeySet {
+	if bytes.Equal(s, other) {
+		return s
 	}
-	if len(f) < len(other) {
-		f = bytes.Repeat(f, len(other)/len(f))
+	union := make(KeySet, 0, len(s)+len(other))
+	for len(s) > 0 && len(other) > 0 {
+		left, right := binary.LittleEndian.Uint64(s), binary.LittleEndian.Uint64(other)
+		union = binary.LittleEndian.AppendUint64(union, min(left, right))
+		if left <= right {
+			s = s[keyDigestSize:]
+		}
+		if right <= left {
+			other = other[keyDigestSize:]
+		}
 	}
-	for index := 0; index < len(f); index += 8 {
-		word := binary.LittleEndian.Uint64(other[index&(len(other)-1):])
-		binary.LittleEndian.PutUint64(f[index:], binary.LittleEndian.Uint64(f[index:])|word)
-	}
-	return f
+	return append(append(union, s...), other...)
 }
 
 // WritePosition is a state of one replica. Locks count as writes.
@@ -108,14 +111,14 @@ type WriteQuery struct {
 	// Since is the position after which writes are listed, or zero.
 	Since WritePosition
 	// Reader, unless it is 0, joins a pause if PauseTime is set, and otherwise leaves it. A pause ends with its last
-	// reader. It holds the writes of the keys from that of the get up to LastKey, apart from those of two-phase commits
-	// with a start time before PauseTime, whose locks would otherwise stay.
+	// reader. It holds the writes of Keys, apart from those of two-phase commits with a start time before PauseTime,
+	// whose locks would otherwise stay.
 	Reader    uint64
 	PauseTime int64
 	// LastKey is the reader's last key on the group.
 	LastKey []byte
-	// Keys limits a pause to the reader's keys.
-	Keys KeyFilter
+	// Keys lie between the key of the get and LastKey. A reader may join a pause repeatedly, to add further ones.
+	Keys KeySet
 }
 
 // Append appends the encoded query to buffer.

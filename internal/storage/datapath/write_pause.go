@@ -2,6 +2,7 @@ package datapath
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
@@ -11,6 +12,8 @@ const (
 	// minPauseInterval bounds the share of the time in which writes pause, whatever the clocks of the readers.
 	minPauseInterval = wire.WritePauseInterval * 3 / 4
 	maxPauseReaders  = 1024
+	// maxPausedKeyBytes bounds the key sets of a pause, at about a million keys.
+	maxPausedKeyBytes = 8 << 20
 )
 
 // writePause holds writes back, so that reads of many keys find an instant in which none changes. See
@@ -20,7 +23,8 @@ type writePause struct {
 	readers                map[uint64]struct{}
 	endTime, nextStartTime time.Duration
 	firstKey, lastKey      []byte
-	keys                   wire.KeyFilter
+	// keySets has the readers' keys. Each set is under half as long as the previous one, so a lookup searches few.
+	keySets []wire.KeySet
 	// minStartTime is the lowest start time of the two-phase commits that are held.
 	minStartTime int64
 }
@@ -37,6 +41,9 @@ func (d *dispatcher) updatePause(get *wire.Operation) {
 	case query.Reader == 0:
 	case query.PauseTime == 0:
 		delete(p.readers, query.Reader)
+		if len(p.readers) == 0 {
+			p.keySets = nil
+		}
 		if len(p.readers) == 0 && len(s.parked.lists[waitsForPause]) > 0 {
 			s.timers.Submit(func() {
 				s.mutex.Lock()
@@ -48,11 +55,12 @@ func (d *dispatcher) updatePause(get *wire.Operation) {
 		*p = writePause{
 			readers: map[uint64]struct{}{query.Reader: {}}, minStartTime: query.PauseTime,
 			endTime: d.now + wire.MaxWritePause, nextStartTime: d.now + minPauseInterval,
-			firstKey: bytes.Clone(get.Key), lastKey: bytes.Clone(query.LastKey), keys: bytes.Clone(query.Keys),
+			firstKey: bytes.Clone(get.Key), lastKey: bytes.Clone(query.LastKey),
 		}
+		p.addKeys(query.Keys)
 	case p.isActive(d.now) && len(p.readers) < maxPauseReaders:
 		p.readers[query.Reader] = struct{}{}
-		p.keys = p.keys.Merge(query.Keys)
+		p.addKeys(query.Keys)
 		if bytes.Compare(get.Key, p.firstKey) < 0 {
 			p.firstKey = bytes.Clone(get.Key)
 		}
@@ -62,8 +70,29 @@ func (d *dispatcher) updatePause(get *wire.Operation) {
 	}
 }
 
+// addKeys copies keys into the pause, unless that is full. Their reader then needs a later pause.
+func (p *writePause) addKeys(keys wire.KeySet) {
+	size := len(keys)
+	for _, set := range p.keySets {
+		size += len(set)
+	}
+	if len(keys) == 0 || size > maxPausedKeyBytes {
+		return
+	}
+	keys = bytes.Clone(keys)
+	for last := len(p.keySets) - 1; last >= 0 && len(p.keySets[last]) <= 2*len(keys); last-- {
+		keys = p.keySets[last].Merge(keys)
+		p.keySets = slices.Delete(p.keySets, last, last+1)
+	}
+	p.keySets = append(p.keySets, keys)
+}
+
 func (p *writePause) containsKey(key []byte) bool {
-	return bytes.Compare(p.firstKey, key) <= 0 && bytes.Compare(key, p.lastKey) <= 0 && p.keys.MayContain(key)
+	if bytes.Compare(key, p.firstKey) < 0 || bytes.Compare(key, p.lastKey) > 0 {
+		return false
+	}
+	digest := wire.DigestKey(key)
+	return slices.ContainsFunc(p.keySets, func(set wire.KeySet) bool { return set.Contains(digest) })
 }
 
 func (p *writePause) holdsTransaction(id wire.TransactionID) bool {

@@ -2,6 +2,7 @@ package datapath
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -14,19 +15,18 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/storage/store"
-	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 )
 
-// newPauseQuery pauses the keys from "b" to "d", or leaves the pause if pauseTime is 0.
-// With keys, it pauses only those.
+// newPauseQuery pauses keys, by default "b", "c" and "d", or leaves the pause if pauseTime is 0.
 func newPauseQuery(reader uint64, pauseTime int64, keys ...string) wire.Operation {
-	query := wire.WriteQuery{Reader: reader, PauseTime: pauseTime, LastKey: []byte("d")}
-	if len(keys) > 0 {
-		query.Keys = wire.NewKeyFilter(len(keys))
+	if len(keys) == 0 {
+		keys = []string{"b", "c", "d"}
 	}
+	var digests []uint64
 	for _, key := range keys {
-		query.Keys.AddHash(wire.HashWrittenKey([]byte(key)))
+		digests = append(digests, wire.DigestKey([]byte(key)))
 	}
+	query := wire.WriteQuery{Reader: reader, PauseTime: pauseTime, LastKey: []byte("d"), Keys: wire.NewKeySet(digests)}
 	get := newGet("b")
 	get.ListsWrites = true
 	get.Value = query.Append(nil)
@@ -83,53 +83,49 @@ func TestPauseHoldsNoScriptOnOtherKeys(t *testing.T) {
 	require.Equal(t, "3", string(c.run(newGet("b")).Value))
 }
 
-func TestPauseOfManyKeysHoldsFewOthers(t *testing.T) {
-	listKeys := func(reader string, count int) (keys []string) {
-		for index := range count {
-			keys = append(keys, fmt.Sprint("c/", reader, index))
-		}
-		return keys
+func listPausableKeys(name string, count int) (keys []string) {
+	for index := range count {
+		keys = append(keys, fmt.Sprint("c/", name, "/", index))
 	}
-	for _, keyCount := range []int{2048, 20_000, 100_000} {
+	return keys
+}
+
+func (l *leader) countPausedKeys(keys []string) (count int) {
+	for _, key := range keys {
+		if l.server.pause.containsKey([]byte(key)) {
+			count++
+		}
+	}
+	return count
+}
+
+func TestPauseHoldsNoWriteOfAnotherKey(t *testing.T) {
+	for _, keyCount := range []int{2048, 20_000, 64 << 10} {
 		l, c := newPausableOwner(t)
-		// The merge both enlarges a filter and adds a smaller one.
+		// The sets are smaller and larger than the previous one, equal to it, and parts of it.
 		var pausedKeys []string
-		for index, count := range []int{200, keyCount, 200} {
-			keys := listKeys(fmt.Sprint("reader ", index, "/"), count)
+		for index, count := range []int{200, keyCount, keyCount, keyCount * 3 / 4, 200, 150} {
+			keys := listPausableKeys(fmt.Sprint("reader ", min(index, 1)+index/4), count)
 			c.send(1, newPauseQuery(uint64(index+1), l.Now(), keys...))
 			pausedKeys = append(pausedKeys, keys...)
 		}
-		countHeld := func(keys []string) (count int) {
-			for _, key := range keys {
-				if l.server.pause.containsKey([]byte(key)) {
-					count++
-				}
-			}
-			return count
-		}
-		require.Equal(t, keyCount+400, countHeld(pausedKeys))
-		require.Less(t, countHeld(listKeys("other", 10_000)), 100, "%d keys", keyCount)
+		require.Equal(t, len(pausedKeys), l.countPausedKeys(pausedKeys))
+		require.Zero(t, l.countPausedKeys(listPausableKeys("other", 10_000)), "%d keys", keyCount)
 	}
 }
 
-// The filter of 2,048 keys has the fewest bits for each.
-func TestPauseHoldsNoWriteOfAnotherKey(t *testing.T) {
-	const pausedKeyCount, otherKeyCount = 2048, 10_000
-	l, c := newPausableOwner(t)
-	var keys []string
-	for index := range pausedKeyCount {
-		keys = append(keys, fmt.Sprint("c/read/", index))
-	}
-	c.send(1, newPauseQuery(1, l.Now(), keys...))
-	var violation error
-	for index := 0; index < otherKeyCount && violation == nil; index++ {
-		if key := fmt.Sprint("c/other/", index); l.server.pause.containsKey([]byte(key)) {
-			c.send(1, newPut(key, "1"))
-			require.Equal(t, 1, l.countPausedWrites())
-			violation = fmt.Errorf("the pause holds a write of %s", key)
+func TestPauseBoundsItsKeySets(t *testing.T) {
+	var pause writePause
+	const digestCount = 10_000
+	for reader := range 200 {
+		digests := make([]uint64, digestCount-reader)
+		for index := range digests {
+			digests[index] = uint64(reader*digestCount + index)
 		}
+		pause.addKeys(wire.NewKeySet(digests))
+		require.LessOrEqual(t, len(pause.keySets), 8)
 	}
-	knownbug.ExpectFailure(t, "large-read-pauses-other-keys", "holds a write", violation)
+	require.InDelta(t, maxPausedKeyBytes-8*digestCount/2, len(slices.Concat(pause.keySets...)), 8*digestCount/2)
 }
 
 func TestPausesAreShortAndRare(t *testing.T) {

@@ -188,8 +188,9 @@ func TestLargeReadPausesOnlyItsOwnKeys(t *testing.T) {
 		isPause := get.ListsWrites && query.Decode(get.Value) == nil && query.PauseTime != 0
 		if isPause {
 			hasPaused = true
-			require.True(t, query.Keys.MayContain([]byte("a")) && query.Keys.MayContain([]byte("y")))
-			require.False(t, query.Keys.MayContain([]byte("m")))
+			require.True(t, query.Keys.Contains(wire.DigestKey([]byte("a"))))
+			require.True(t, query.Keys.Contains(wire.DigestKey([]byte("y"))))
+			require.False(t, query.Keys.Contains(wire.DigestKey([]byte("m"))))
 		}
 		if !hasPaused && c.world.Now() < endTime {
 			f.write(newIncrement("a"), newIncrement("y"))

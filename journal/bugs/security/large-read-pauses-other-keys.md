@@ -13,6 +13,15 @@
 - **Fix.** Each group gets a filter of its own keys, with 32 to 64 bits for each, so at most 0.4% of the others pass, by calculation. Sizes are powers of two, and a merge repeats the smaller filter.
   A script waits if its first key is paused, or if its evaluation shows another paused key. The leader then discards the result, and runs the script again after the pause.
 - **Rejected.** Holding the commit: those of all waiting scripts of one key would have read the same revision, so only one would apply.
-- **Tests.** `TestPauseHoldsNoScriptOnOtherKeys`, `TestPauseOfManyKeysHoldsFewOthers`.
+- **Tests.** `TestPauseHoldsNoScriptOnOtherKeys`.
 - **Cost.** 8 to 512 KiB for each reader, group and pause, and a second evaluation of such a script. Concurrent readers of different keys add their shares, and a group's share grows beyond 131,072 keys of one read.
-- **Still open** (`large-read-pauses-other-keys`) for the keys that pass the filter. `TestPauseHoldsNoWriteOfAnotherKey` is expected to fail.
+
+## Third fix
+
+- **Symptom.** The keys that passed the filter still waited, also outside the reader's prefixes.
+- **Fix.** The filter is gone. A pause has the sorted 64-bit SHA-256 digests of its keys, so a key outside a pause of a million has a chance of 5 in 10<sup>14</sup>.
+  A leader merges sets of similar length, so a lookup searches a logarithmic number of them, whatever the number of readers.
+- **Rejected.** The keys themselves: they can be many times longer, and are sent for each pause. xxHash: a user could compute a key of its own with the hash of another's.
+- **Tests.** `TestPauseHoldsNoWriteOfAnotherKey`, `TestPauseBoundsItsKeySets`.
+- **Cost.** 8 bytes for each key and pause instead of 4 to 8, without the minimum of 8 KiB. A gateway hashes and sorts a read's keys before its first pause.
+  A leader merges under its mutex, and keeps at most 8 MiB: a reader beyond about a million different keys of one group needs a later pause.
