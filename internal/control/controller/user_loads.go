@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -19,6 +20,8 @@ const (
 	maxGatewayDemandAge = 2*timing.GatewayHeartbeatInterval + timing.GatewayHeartbeatInterval/4
 	// A server that throttles less than this part of a user's load has as much of the rate as it needs.
 	minThrottledRatio = 0.01
+	// maxDemandGrowth is the multiple of its demand that a server may admit after a [rateExhaustion].
+	maxDemandGrowth = 1.25
 )
 
 // serverName identifies a node or a gateway.
@@ -45,6 +48,29 @@ type userMonitor struct {
 	// divisions is by user, and valid until divisionExpiry.
 	divisions      map[string]rateDivision
 	divisionExpiry time.Duration
+	// exhaustions is by user. Each is younger than [timing.RateShareRetention].
+	exhaustions map[string]rateExhaustion
+}
+
+// rateExhaustion is the last division that left none of a user's rate unused. After it, no server gets what the others
+// leave unless it throttles: at the end of a dip in the user's load, all of them would take that at once.
+type rateExhaustion struct {
+	dividedAt time.Duration
+	// serverCount is the most servers of any such division without a gap of [timing.RateShareRetention].
+	serverCount int
+}
+
+// getMaxShare returns the part of rate for a server with load, whose previous report had previousLoads. The division
+// may be older than load, so it has not accounted for a rise.
+func (e rateExhaustion) getMaxShare(rate float64, load *pb.UserLoad, previousLoads []*pb.UserLoad) float64 {
+	demand := getDemand(load)
+	index, found := slices.BinarySearchFunc(previousLoads, load.Name, func(previous *pb.UserLoad, name string) int {
+		return strings.Compare(previous.Name, name)
+	})
+	if found && !math.IsInf(demand, 1) {
+		demand = min(demand, previousLoads[index].AdmittedRate)
+	}
+	return max(rate/float64(e.serverCount), maxDemandGrowth*demand)
 }
 
 // rateDivision is the max-min fair division of one user's rate.
@@ -89,6 +115,7 @@ func (m *userMonitor) exchangeReport(
 ) *pb.UserDirective {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	previousLoads := m.reports[server].GetLoads()
 	m.recordReport(server, report, now)
 	if table == nil {
 		return nil
@@ -103,8 +130,11 @@ func (m *userMonitor) exchangeReport(
 	for _, load := range report.GetLoads() {
 		division, isDivided := m.divisions[load.Name]
 		if rate := usertable.FindUser(table, load.Name).GetRate(); isDivided && rate != 0 {
-			share := &pb.RateShare{Name: load.Name, Ratio: division.getShare(load) / float64(rate)}
-			directive.Shares = append(directive.Shares, share)
+			share := division.getShare(load)
+			if exhaustion, isExhausted := m.exhaustions[load.Name]; isExhausted {
+				share = min(share, exhaustion.getMaxShare(float64(rate), load, previousLoads))
+			}
+			directive.Shares = append(directive.Shares, &pb.RateShare{Name: load.Name, Ratio: share / float64(rate)})
 		}
 	}
 	return directive
@@ -113,6 +143,7 @@ func (m *userMonitor) exchangeReport(
 func (m *userMonitor) recordReport(server serverName, report *pb.UserReport, now time.Duration) {
 	if m.reports == nil {
 		m.reports = map[serverName]serverReport{}
+		m.exhaustions = map[string]rateExhaustion{}
 	}
 	if _, isKnown := m.reports[server]; !isKnown {
 		m.removeOldReports(now)
@@ -151,8 +182,15 @@ func (m *userMonitor) updateDivisions(table *pb.UserTable, now time.Duration) {
 	for name, userDemands := range demands {
 		if rate := usertable.FindUser(table, name).GetRate(); rate != 0 {
 			m.divisions[name] = divideRate(float64(rate), userDemands)
+			if m.divisions[name].unusedRate == 0 {
+				serverCount := max(len(userDemands), m.exhaustions[name].serverCount)
+				m.exhaustions[name] = rateExhaustion{dividedAt: now, serverCount: serverCount}
+			}
 		}
 	}
+	maps.DeleteFunc(m.exhaustions, func(_ string, exhaustion rateExhaustion) bool {
+		return now-exhaustion.dividedAt >= timing.RateShareRetention
+	})
 }
 
 // listReports returns the recent report of each server.
