@@ -15,3 +15,5 @@
 - **Tried, not kept.** The role read as the default of `read.pem`. Backups with that certificate are documented, and would fail from the upgrade on, which is worse than a bounded pause.
   `TestOnlySupersededRestrictionsAreLifted` failed, and `TestReadRolesBackupDelaysNoWrite` still saw the pause; the reason for that was not traced.
   Lowering it only in new clusters was not built: a restore widens no limit, so the backups of a restored cluster would fail instead.
+- **Second attempt.** The test's process had no user, so it had the role's login without limits, whatever the default. It now logs in as `read`, and with the lowered default its pause is denied.
+  That default is still not kept. An upgrade would end the scheduled backups of everyone who missed the step, and old and new catalog nodes would apply `user update read --rate N` differently.

@@ -34,7 +34,7 @@ A transaction waits for the rate before it starts, and never afterwards.
 A user's first burst of transactions may be two seconds of its rate. A direct client of release 0.3.0 does not slow down for an overdraft, so it can reach the limit and hold locks as before. It passed the reproduction, whose first prepare holds no lock.
 So can one with more separate processes than the rate permits transactions in a second.
 
-With 1,000 callers the used rate oscillates. After a dip every leader may take all of the unused rate, and a transaction uses all of them at once. Over 8 s, a rate of 600 then admitted 607 to 796 a second in 12 seeds, two of them over 720.
-Counting an overdraft as at most 200 ms of wait gives 596 to 742, with one over 720, which is no cure. A bound of 100 ms gave 774 to 932, and an eighth of the window's growth 780 to 986 (four seeds each, all simulated).
+With 1,000 callers the used rate oscillates, and it [exceeded the rate](bursts-exceed-rate.md) after each dip. Changes of the client were no cure: over 8 s, a rate of 600 admitted 607 to 796 a second in 12 seeds, and
+596 to 742 if an overdraft counted as at most 200 ms of wait. A bound of 100 ms gave 774 to 932, and an eighth of the window's growth 780 to 986 (four seeds each, all simulated).
 
 **Test.** `TestThrottledUserHoldsNoHotKey`.
