@@ -9,7 +9,7 @@ A limit is a bound of the design, or a case in which no more evidence can be had
 | So does one whose catalog node lags | [Fixed](../bugs/security/first-users-from-outdated-catalog-node.md) | |
 | A server that is cut off from the catalog keeps a removed user | [Fixed](../bugs/security/cut-off-server-keeps-users.md), but for `cut-off-group-keeps-users` | The group cannot tell that from an outage of the catalog, which must not stop a sale. It stays a bug, because the command or a gateway may still reach the group |
 | Clients trust a revoked server | Bug: [`clients-trust-revoked-server`](../bugs/security/clients-trust-revoked-server.md) | A running Go client could be told. A first connection has no such evidence |
-| A gateway of 0.2.0 enforces no revocation or limit | Limit | That release has no users, and nodes do not see a gateway's clients. The command names such a gateway, and its certificate can be revoked |
+| A gateway of 0.2.0 enforces no revocation or limit | Limit | That release has no users, and nodes do not see a gateway's clients. Its certificate can be revoked |
 | A `write` certificate with `serverAuth` has no limits | Limit | That is the definition of a gateway's certificate, and only its authority can issue one |
 | The bounds of routes show others' keys | Bug: [`route-bounds-show-other-keys`](../bugs/security/route-bounds-show-other-keys.md) | |
 | A writer without a rate reports any load, or occupies the interpreters | Limit | The rate is the bound. With one, its reports are ignored and its scripts are charged |

@@ -70,7 +70,8 @@ func (s KeySet) Merge(other KeySet) KeySet {
 	}
 	union := make(KeySet, 0, len(s)+len(other))
 	for len(s) > 0 && len(other) > 0 {
-		left, right := binary.LittleEndian.Uint64(s), binary.LittleEndian.Uint64(other)
+		left := binary.LittleEndian.Uint64(s)
+		right := binary.LittleEndian.Uint64(other)
 		union = binary.LittleEndian.AppendUint64(union, min(left, right))
 		if left <= right {
 			s = s[keyDigestSize:]
