@@ -35,11 +35,24 @@ type Auditor interface {
 // send again fails with ErrOverloaded, so that the client repeats it once it has read the earlier results.
 type CongestionReporter interface {
 	IsCongested() bool
+	// IsWriteMemoryShort reports that the results of further writes may have to be dropped. It implies IsCongested.
+	// Meanwhile a write that returns the previous value fails with ErrOverloaded instead of being sent.
+	IsWriteMemoryShort() bool
 }
 
 func (c *Caller) isCongested() bool {
 	reporter, canReport := c.receiver.(CongestionReporter)
 	return canReport && reporter.IsCongested()
+}
+
+// lacksResultMemory reports whether c must not be sent, because it could apply and then lose its value. A call of which
+// an attempt may have applied is sent, because it fetches that attempt's result.
+func (c *call) lacksResultMemory() bool {
+	if !c.isForwarded() || !wire.ReturnsPrevious(c.encoded) || c.openAttempts > 0 || wire.IsCounted(c.encoded) {
+		return false
+	}
+	reporter, canReport := c.caller.receiver.(CongestionReporter)
+	return canReport && reporter.IsWriteMemoryShort()
 }
 
 // Caller is one source of operations, such as a gateway's connection. Callers get equal shares of an

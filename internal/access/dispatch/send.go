@@ -194,6 +194,10 @@ func (e *Engine) sendCall(c *call) {
 		e.declineSpanDeletion(c)
 		return
 	}
+	if c.lacksResultMemory() {
+		e.failCall(c, ErrOverloaded)
+		return
+	}
 	route := c.route
 	g := c.route.group
 	if !c.isForwarded() {

@@ -318,7 +318,15 @@ func (c *connection) hasCapacity(size int, isWrite bool) bool {
 }
 
 // IsCongested implements [dispatch.CongestionReporter].
-func (c *connection) IsCongested() bool { return c.conn.QueuedBytes() >= sendlimit.CongestedSize }
+func (c *connection) IsCongested() bool {
+	return c.conn.QueuedBytes() >= sendlimit.CongestedSize || c.IsWriteMemoryShort()
+}
+
+// IsWriteMemoryShort implements [dispatch.CongestionReporter]. The budget above [budget.Large] is left for the results
+// of the writes in progress.
+func (c *connection) IsWriteMemoryShort() bool {
+	return c.server.output.IsWriteMemoryShort() || !c.server.config.Budget.HasCapacity(0, budget.Large)
+}
 
 // Flush implements [dispatch.Receiver].
 func (c *connection) Flush() {

@@ -52,6 +52,9 @@ func IsTwoPhase(operation []byte) bool {
 // IsCounted reports whether a valid encoded operation has [FlagCounted].
 func IsCounted(operation []byte) bool { return Flags(operation[1]).Has(FlagCounted) }
 
+// ReturnsPrevious reports whether an encoded operation has [FlagReturnPrevious].
+func ReturnsPrevious(operation []byte) bool { return Flags(operation[1]).Has(FlagReturnPrevious) }
+
 // getTypeFields returns the opcode, the option mask, and the flags that are the same in all attempts.
 func getTypeFields(operation []byte) uint64 {
 	return uint64(operation[0])<<16 | uint64(Flags(operation[1])&^attemptFlags)<<8 | uint64(operation[2])

@@ -16,7 +16,7 @@ const (
 	causeLocked                             // See store.Outcome.Locked.
 	causeCongested                          // Their connection has too many unsent responses.
 	causeFailed                             // Their deadline has passed, or the store has failed.
-	causeUnreadResults                      // See sessionResultSizes.
+	causeUnreadResults                      // See connResultSizes.
 )
 
 type unservedOperations struct {

@@ -1,33 +1,37 @@
 package datapath
 
-import "github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+import (
+	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
+)
 
 const (
 	// minCountedResultSize is above the results of a batch of writes that return no values.
 	minCountedResultSize = 16 << 10
-	// maxUnreadResultSize is the size of a session's results in one entry from which its client must read them before
-	// its unserved operations run.
+	// maxUnreadResultSize is the size of a connection's results in one entry from which its peer must read them
+	// before its unserved operations run.
 	maxUnreadResultSize = 1 << 20
 )
 
-// sessionResultSizes is the flow control of write results, which may be the only copies of their values. The store
+// connResultSizes is the flow control of write results, which may be the only copies of their values. The store
 // leaves the rest of an entry unserved once it has read a bounded size of values. If the leader dispatched that rest
 // again, one request could cause any amount of results. A refusal follows the results on each hop, so the client's
-// resend shows that it has read them.
-type sessionResultSizes map[wire.SessionID]int
+// resend shows that it has read them. The sessions of a connection count together, because they share a gateway's
+// memory.
+type connResultSizes map[transport.Conn]int
 
-func (s *sessionResultSizes) addResults(session wire.SessionID, size int) {
+func (s *connResultSizes) addResults(conn transport.Conn, size int) {
 	if size < minCountedResultSize {
 		return
 	}
 	if *s == nil {
-		*s = sessionResultSizes{}
+		*s = connResultSizes{}
 	}
-	(*s)[session] += size
+	(*s)[conn] += size
 }
 
-func (s *sessionResultSizes) getUnservedCause(session wire.SessionID) unservedCause {
-	if (*s)[session] >= maxUnreadResultSize {
+func (s *connResultSizes) getUnservedCause(conn transport.Conn) unservedCause {
+	if (*s)[conn] >= maxUnreadResultSize {
 		return causeUnreadResults
 	}
 	return causeNotOwned

@@ -37,7 +37,7 @@ type Entry struct {
 	applyTime time.Duration
 	unserved  unservedList
 	// resultSizes is nil until the entry has a large result. It belongs to the apply executor.
-	resultSizes sessionResultSizes
+	resultSizes connResultSizes
 	// advancesLogTime is true if parked reads wait for this entry, so it is proposed even without operations.
 	advancesLogTime bool
 	// sharingReads arrived before the log took this entry, and run once it is applied.
@@ -189,9 +189,9 @@ func (e *Entry) Respond(batchIndex int, outcome *store.Outcome) {
 	operations := e.builder.Bytes()[e.batches[batchIndex].start:e.batches[batchIndex].end]
 	s.priceReads(operations, min(len(operations), maxPricedWriteRunSize), outcome)
 	e.responses.addResponse(to, &wire.Response{Stages: e.getStages(to, e.applyTime), Results: outcome.Results})
-	e.resultSizes.addResults(to.session, len(outcome.Results))
+	e.resultSizes.addResults(to.conn, len(outcome.Results))
 	if len(outcome.Unserved) > 0 {
-		e.unserved.addOperations(&e.batches[batchIndex], outcome.Unserved, e.resultSizes.getUnservedCause(to.session))
+		e.unserved.addOperations(&e.batches[batchIndex], outcome.Unserved, e.resultSizes.getUnservedCause(to.conn))
 	}
 	e.unserved.addLocked(&e.batches[batchIndex], outcome.Locked)
 }

@@ -4,7 +4,8 @@
 // either remembers that it applied, or knows from the session's watermark that the client no
 // longer sends it, or has forgotten the session and refuses all of it. Memory is bounded in two
 // steps that preserve this: results are dropped first, which leaves one bit per operation, and then
-// the floor rises. A table is deterministic and not safe for concurrent use. See journal/design/sessions.md.
+// the floor rises. A table is deterministic, except for its [overflow], and not safe for concurrent use.
+// See journal/design/sessions.md.
 package dedup
 
 import (
@@ -59,16 +60,27 @@ func (p *page) getLastSequence() uint64 {
 	return p.number<<pageShift + uint64(bits.Len64(p.applied)) - 1
 }
 
-// visitResults calls visit for each stored result until it returns false.
-func (p *page) visitResults(visit func(sequence uint64, encoded []byte) bool) {
+// visitResults calls visit for each of the encoded results until it returns false.
+func visitResults(results []byte, visit func(sequence uint64, encoded []byte) bool) {
 	var result wire.Result
-	for rest := p.results; len(rest) > 0; {
+	for rest := results; len(rest) > 0; {
 		size, err := result.Decode(rest)
 		if err != nil || !visit(result.Sequence, rest[:size]) {
 			return
 		}
 		rest = rest[size:]
 	}
+}
+
+// findResult returns the one of the encoded results that has sequence, or nil.
+func findResult(results []byte, sequence uint64) (result []byte) {
+	visitResults(results, func(storedSequence uint64, encoded []byte) bool {
+		if storedSequence == sequence {
+			result = encoded
+		}
+		return result == nil
+	})
+	return result
 }
 
 // Session is the state of one client session in one group.
@@ -84,7 +96,8 @@ type Session struct {
 }
 
 // Lookup reports whether the operation with sequence must not apply, because it has applied or is
-// below the watermark. result is then its encoded result, or nil if that is no longer stored.
+// below the watermark. result is then its encoded result, or nil if that is no longer stored. Whether it is nil
+// differs between replicas.
 func (s *Session) Lookup(sequence uint64) (result []byte, isDuplicate bool) {
 	if s.IsAnswered(sequence) {
 		return nil, true
@@ -93,12 +106,9 @@ func (s *Session) Lookup(sequence uint64) (result []byte, isDuplicate bool) {
 	if !found || s.pages[index].applied&getBit(sequence) == 0 {
 		return nil, false
 	}
-	s.pages[index].visitResults(func(storedSequence uint64, encoded []byte) bool {
-		if storedSequence == sequence {
-			result = encoded
-		}
-		return result == nil
-	})
+	if result = findResult(s.pages[index].results, sequence); result == nil {
+		result = s.table.overflow.findResult(s.pages[index], sequence)
+	}
 	return result, true
 }
 
@@ -112,7 +122,9 @@ func (s *Session) Record(sequence uint64, key, result []byte) {
 	if !isKnown {
 		s.table.byPrefix.addKey(s, key)
 	}
-	s.table.appendResult(page, result)
+	if !s.table.appendResult(page, result) {
+		s.table.overflow.addResults(page, result, s.watermark, s.table.trimTime)
+	}
 }
 
 func (s *Session) findPage(number uint64) (index int, found bool) {
@@ -145,6 +157,7 @@ func (s *Session) raiseWatermark(watermark uint64) {
 	obsoleteCount := 0
 	for _, page := range s.pages {
 		if page.getLastSequence() >= watermark {
+			s.table.overflow.removeAnswered(page, watermark)
 			break
 		}
 		s.table.releasePage(page)
@@ -167,7 +180,7 @@ func (s *Session) mergePage(source *page, keyPrefix []byte) {
 		return
 	}
 	missing := source.applied
-	target.visitResults(func(sequence uint64, _ []byte) bool {
+	visitResults(target.results, func(sequence uint64, _ []byte) bool {
 		missing &^= getBit(sequence)
 		return true
 	})

@@ -1,6 +1,7 @@
 package dedup
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -46,6 +47,7 @@ type Table struct {
 	buffers       bufferPool
 	pageCount     int
 	freePages     []*page
+	overflow      overflow
 }
 
 // NewTable returns an empty table.
@@ -121,6 +123,7 @@ func (t *Table) getSession(id wire.SessionID) *Session {
 // limits. The caller runs it at the same points of the log on every replica.
 func (t *Table) Trim(logTime int64) {
 	t.trimTime = logTime
+	t.overflow.removeExpired(logTime)
 	t.raiseFloor(logTime - timing.SessionRetention.Milliseconds())
 	for t.pageCount > t.limits.pageCount || len(t.sessions) > t.limits.sessionCount {
 		oldest, _ := t.byStartTime.Min()
@@ -155,6 +158,7 @@ func (t *Table) dropResults(targetBytes int) {
 		t.byStartTime.Scan(func(session *Session) bool {
 			for _, page := range session.pages {
 				if len(page.results) >= minPageBytes && t.resultBytes > targetBytes {
+					t.overflow.addResults(page, page.results, session.watermark, t.trimTime)
 					t.releaseResults(page)
 				}
 			}
@@ -164,16 +168,18 @@ func (t *Table) dropResults(targetBytes int) {
 }
 
 // appendResult stores result in p, unless one batch has already taken the table far past its limit.
-func (t *Table) appendResult(p *page, result []byte) {
-	if t.resultBytes < 2*t.limits.resultBytes+t.importedBytes {
-		p.results = t.buffers.append(p.results, result)
-		t.resultBytes += len(result)
+func (t *Table) appendResult(p *page, result []byte) (isStored bool) {
+	if t.resultBytes >= 2*t.limits.resultBytes+t.importedBytes {
+		return false
 	}
+	p.results = t.buffers.append(p.results, result)
+	t.resultBytes += len(result)
+	return true
 }
 
 // copyResults stores in target those results of source whose bits are in selected.
 func (t *Table) copyResults(target, source *page, selected uint64) {
-	source.visitResults(func(sequence uint64, encoded []byte) bool {
+	visitResults(source.results, func(sequence uint64, encoded []byte) bool {
 		if selected&getBit(sequence) != 0 {
 			t.appendResult(target, encoded)
 		}
@@ -201,6 +207,7 @@ func (t *Table) allocatePage(number uint64) *page {
 
 func (t *Table) releasePage(p *page) {
 	t.pageCount--
+	t.overflow.removeAnswered(p, math.MaxUint64)
 	t.releaseResults(p)
 	if len(t.freePages) < maxFreePageCount {
 		t.freePages = append(t.freePages, p)
@@ -211,6 +218,7 @@ func (t *Table) releasePage(p *page) {
 func (t *Table) checkInvariants() {
 	pageCount := 0
 	resultBytes := 0
+	overflowPageCount := 0
 	for id, session := range t.sessions {
 		if id.StartTime <= t.floor {
 			invariants.Fail("session %v is not above floor %d", id, t.floor)
@@ -218,10 +226,15 @@ func (t *Table) checkInvariants() {
 		pageCount += len(session.pages)
 		for _, page := range session.pages {
 			resultBytes += len(page.results)
+			overflowPageCount += min(len(t.overflow.chunksByPage[page]), 1)
 		}
 	}
 	if pageCount != t.pageCount || resultBytes != t.resultBytes {
 		invariants.Fail("the table has %d pages with %d bytes, and counts %d with %d",
 			pageCount, resultBytes, t.pageCount, t.resultBytes)
+	}
+	if overflowPageCount != len(t.overflow.chunksByPage) {
+		invariants.Fail("the overflow has %d pages, of which the table has %d",
+			len(t.overflow.chunksByPage), overflowPageCount)
 	}
 }

@@ -25,6 +25,9 @@ const maxEntryReadBytes = 8 << 20
 // part. Later results with such a value become [wire.StatusUnknown]. The bound is part of log format version 2.
 const maxChainValueBytes = 8 << 20
 
+// overflowBudgetDivisor gives the argument of [dedup.Table.SetOverflowLimit], as a part of the memory budget.
+const overflowBudgetDivisor = 8
+
 // applier applies log entries. It runs with the store's mutex held, and keeps its buffers between
 // entries, so that an operation allocates nothing.
 type applier struct {

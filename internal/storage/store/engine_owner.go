@@ -39,6 +39,7 @@ func (s engineOwner) LoadMetadata(encoded []byte) (err error) {
 			return err
 		}
 	}
+	loaded.sessions.SetOverflowLimit(int(s.config.MemoryBudget / overflowBudgetDivisor))
 	s.state = loaded
 	s.scans = &scancache.Cache{}
 	s.removals.reset()
