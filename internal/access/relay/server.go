@@ -26,6 +26,9 @@ const (
 	maxRetainedSize = 4 << 10
 	// connectionBytes is what the budget counts for a connection's goroutine, TLS state and idle buffers.
 	connectionBytes = 16 << 10
+	// maxResendWait is how long the resend of a write whose result was dropped may delay other writes that return values.
+	// It outlasts a client's default timeout.
+	maxResendWait = 6 * time.Second
 )
 
 var rateExceededDetail = newFailureNotice(0, &dispatch.Error{Cause: dispatch.ErrRateExceeded}).detail
@@ -58,6 +61,8 @@ type Server struct {
 	operationCount, refusalCount atomic.Uint64
 	isDraining                   atomic.Bool
 	denials                      users.DenialLog
+	// droppedWriteCount is the total length of the connections' droppedWrites.
+	droppedWriteCount atomic.Int64
 
 	mutex       sync.RWMutex
 	connections map[transport.Conn]*connection
@@ -92,6 +97,8 @@ type connection struct {
 	pending reply
 	// pendingWriteSize is the size of the values in pending that are the results of writes.
 	pendingWriteSize int
+	// droppedWrites has the sequences of the writes whose results were dropped, until a resend has an outcome.
+	droppedWrites map[uint64]bool
 	// outcomeCount is what Flush subtracts from unansweredCount. An atomic change for each outcome would wait
 	// for the engine's cache misses.
 	outcomeCount int64
@@ -275,13 +282,21 @@ func (c *connection) AuditSpanDeletion(deletion *wire.Operation) {
 // HandleOutcome implements [dispatch.Receiver].
 func (c *connection) HandleOutcome(_ wire.SessionID, sequence uint64, result *wire.Result, err error) {
 	pending := &c.pending
+	isDropped := err == nil && len(result.Value) > smallResultSize &&
+		!c.hasCapacity(len(result.Value), c.worker.Engine.IsOutcomeOfWrite())
+	if !isDropped {
+		c.endResendWait(sequence)
+	}
 	switch {
 	case err != nil:
 		if errors.Is(err, dispatch.ErrPermissionDenied) {
 			c.server.denials.Record(c.server.config.Logger, c.login, c.conn)
 		}
 		pending.notices = newFailureNotice(sequence, err).appendTo(pending.notices)
-	case len(result.Value) > smallResultSize && !c.hasCapacity(len(result.Value), c.worker.Engine.IsOutcomeOfWrite()):
+	case isDropped:
+		if c.worker.Engine.IsOutcomeOfWrite() {
+			c.beginResendWait(sequence)
+		}
 		pending.notices = notice{kind: noticeDropped, number: sequence}.appendTo(pending.notices)
 	default:
 		if c.worker.selector.SelectNext() {
@@ -301,12 +316,33 @@ func (c *connection) HandleOutcome(_ wire.SessionID, sequence uint64, result *wi
 	}
 }
 
+// beginResendWait stops the writes that return values, whose results would displace that of sequence in its group.
+// A slow client reads the notice of the drop only after its backlog.
+func (c *connection) beginResendWait(sequence uint64) {
+	if c.droppedWrites[sequence] {
+		return
+	}
+	if c.droppedWrites == nil {
+		c.droppedWrites = map[uint64]bool{}
+	}
+	c.droppedWrites[sequence] = true
+	c.server.droppedWriteCount.Add(1)
+	c.worker.Executor.After(maxResendWait, func() { c.endResendWait(sequence) })
+}
+
+func (c *connection) endResendWait(sequence uint64) {
+	if len(c.droppedWrites) > 0 && c.droppedWrites[sequence] {
+		delete(c.droppedWrites, sequence)
+		c.server.droppedWriteCount.Add(-1)
+	}
+}
+
 // hasCapacity reports whether a result of size bytes may wait for the client to read it. Otherwise the client
 // sends the operation again, which makes a write's outcome unknown if its group has dropped the result.
 func (c *connection) hasCapacity(size int, isWrite bool) bool {
 	s := c.server
-	if isWrite {
-		return s.config.Budget.HasCapacity(size, budget.Essential)
+	if isWrite { // A closed connection would also lose the older results, which a group drops first.
+		return s.output.HasCapacity(size) && s.config.Budget.HasCapacity(size, budget.Essential)
 	}
 	queuedBytes := c.conn.QueuedBytes()
 	level := budget.Optional
@@ -325,7 +361,8 @@ func (c *connection) IsCongested() bool {
 // IsWriteMemoryShort implements [dispatch.CongestionReporter]. The budget above [budget.Large] is left for the results
 // of the writes in progress.
 func (c *connection) IsWriteMemoryShort() bool {
-	return c.server.output.IsWriteMemoryShort() || !c.server.config.Budget.HasCapacity(0, budget.Large)
+	s := c.server
+	return s.droppedWriteCount.Load() > 0 || s.output.IsWriteMemoryShort() || !s.config.Budget.HasCapacity(0, budget.Large)
 }
 
 // Flush implements [dispatch.Receiver].

@@ -83,6 +83,9 @@ func (l *Limiter) IsMemoryShort(conn transport.Conn) bool {
 // IsWriteMemoryShort reports whether the server must refuse the writes that return values.
 func (l *Limiter) IsWriteMemoryShort() bool { return int(l.retainedSize.Load()) >= l.maxBytes }
 
+// HasCapacity reports whether size more bytes keep the backlogs below the total from which connections are closed.
+func (l *Limiter) HasCapacity(size int) bool { return l.TotalSize()+size < 2*l.maxBytes }
+
 // IsCongested reports whether memory is short for conn, or its backlog has reached CongestedSize.
 func (l *Limiter) IsCongested(conn transport.Conn) bool {
 	return conn.QueuedBytes() >= CongestedSize || l.IsMemoryShort(conn)

@@ -66,3 +66,34 @@ func TestUnreadWriteResultsAreBoundedAndDelayNoRead(t *testing.T) {
 	require.Less(t, l.server.output.TotalSize(), l.server.config.QueueBytes/2, "stalled connections are closed")
 	require.Equal(t, "1", string(prompt.run(newReturningDelete("b")).Value))
 }
+
+func TestSessionsOfAConnectionShareItsWindowOfResults(t *testing.T) {
+	l := newOwner(t)
+	deletes := putLargeValues(t, l.connect("writer", transport.RoleWrite), "a", 9)
+	gateway := l.connect("gateway", transport.RoleWrite)
+	gateway.send(1, deletes[:8]...)
+	gateway.earlierSession = gateway.session
+	gateway.session.Random++
+	gateway.send(1, deletes[8])
+	l.serve()
+	require.Len(t, gateway.results[8].Value, wire.MaxValueSize)
+	require.Equal(t, wire.StatusRetry, gateway.results[9].Status)
+}
+
+func TestResendsInOneEntryHaveBoundedResults(t *testing.T) {
+	l := newOwner(t)
+	deletes := putLargeValues(t, l.connect("writer", transport.RoleWrite), "a", 1)
+	deleter := l.connect("deleter", transport.RoleWrite)
+	deleter.run(deletes[0])
+	resendOnConnections := func(count int) (last *client) {
+		for index := range count {
+			last = l.connect(fmt.Sprint("gateway-", count, "-", index), transport.RoleWrite)
+			last.session = deleter.session
+			last.send(1, deletes...)
+		}
+		l.serve()
+		return last
+	}
+	require.Equal(t, wire.StatusRetry, resendOnConnections(33).results[1].Status)
+	require.Len(t, resendOnConnections(2).results[1].Value, wire.MaxValueSize)
+}

@@ -25,6 +25,10 @@ const maxEntryReadBytes = 8 << 20
 // part. Later results with such a value become [wire.StatusUnknown]. The bound is part of log format version 2.
 const maxChainValueBytes = 8 << 20
 
+// maxEntryRepeatedBytes is the size of the stored results that one entry returns to resends, from which it asks the
+// other resends to retry. It is far above maxEntryReadBytes, because new results displace those that wait for a retry.
+const maxEntryRepeatedBytes = 32 << 20
+
 // overflowBudgetDivisor gives the argument of [dedup.Table.SetOverflowLimit], as a part of the memory budget.
 const overflowBudgetDivisor = 8
 
@@ -69,6 +73,10 @@ type applier struct {
 	readBytes int
 	// chainValueBytes is the size of the stored values in the results of the current chain.
 	chainValueBytes int
+	// repeatedBytes is the size of the stored results that the entry has returned, which differs between replicas.
+	// refusesRepeats is set if it had reached maxEntryRepeatedBytes before the current chain.
+	repeatedBytes  int
+	refusesRepeats bool
 
 	// entryTime is the cluster time of the entry's proposal. Unlike the log time, it can step back.
 	entryTime int64
@@ -90,6 +98,7 @@ func (a *applier) applyEntry(entry []byte, tag statemachine.Tag) (err error) {
 	a.releaseRecord = nil
 	a.rejection = nil
 	a.readBytes = 0
+	a.repeatedBytes = 0
 	a.responses.reset()
 	a.prefetched.count = 0
 	s.trim()
@@ -184,6 +193,7 @@ func (a *applier) applyBatch(batch batch, batchIndex int) error {
 				canApply = canApply && a.readBytes < maxEntryReadBytes
 				isExcluded = s.fences.IsExcluded(a.operation.Fence.Job) && a.beginsWriteChain(rest)
 				a.chainValueBytes = 0
+				a.refusesRepeats = a.repeatedBytes >= maxEntryRepeatedBytes
 				a.needsNewerSession = s.settings.Enables(version.SessionAgeCheck) && a.mayRepeatForgottenWrite(batch.session, rest)
 				blocker = nil
 				if s.transactions.HasIntents() && !a.operation.Opcode.IsTransactional() {
@@ -295,7 +305,11 @@ func (a *applier) applyOnce(clientSession *dedup.Session) (err error) {
 	isFinal := true
 	stored, isDuplicate := clientSession.Lookup(operation.Sequence)
 	switch {
+	case isDuplicate && a.refusesRepeats:
+		a.appendStatus(wire.StatusRetry)
+		return nil
 	case stored != nil:
+		a.repeatedBytes += len(stored)
 		a.responses.outcome.Results = append(a.responses.outcome.Results, stored...)
 		return nil
 	case (isDuplicate || clientSession.MayBeDeferred(a.store.state.logTime)) &&

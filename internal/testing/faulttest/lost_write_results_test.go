@@ -154,3 +154,31 @@ func TestEndOfManyConnectionsLosesNoDeletedValue(t *testing.T) {
 	deletes.submitDeletes()
 	knownbug.ExpectFailure(t, "lost-replies-exceed-kept-results", "deleted values are lost", deletes.checkValues())
 }
+
+// The first client learns of the drop a second late. Meanwhile the other's results would displace its own in the group.
+func TestDroppedResultOfASlowClientIsNotDisplaced(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterOptions{seed: 1, groupCount: 1})
+	g := c.startGateways(1)[0]
+	deletes := c.prepareLargeDeletes(g, 1, 24)
+	slow := c.newRelayClient(relay.ClientConfig{Gateway: g.name}, 0)
+	slow.execute(newPut("slow", strings.Repeat("x", wire.MaxValueSize)))
+	c.world.Intercept = func(frame simworld.Frame) simworld.Fate {
+		if frame.To == g.name && len(frame.Payload) >= wire.MaxValueSize {
+			c.world.Intercept = nil
+			g.budget.Add(g.budget.Limit())
+			slow.process.Pause()
+		}
+		return simworld.Fate{}
+	}
+	dropped := slow.submit(newReturningDelete("slow"), 10*time.Second, nil)
+	c.runFor(100 * time.Millisecond)
+	g.budget.Add(-g.budget.Limit())
+	deletes.submitDeletes()
+	c.runFor(time.Second)
+	slow.process.Resume()
+	c.waitUntil("the resend", func() bool { return slow.pendingCount == 0 })
+	require.NoError(t, dropped.err)
+	require.Equal(t, wire.MaxValueSize, len(dropped.result.Value))
+	require.NoError(t, deletes.checkValues())
+}
