@@ -155,14 +155,14 @@ func TestEndOfManyConnectionsLosesNoDeletedValue(t *testing.T) {
 	knownbug.ExpectFailure(t, "lost-replies-exceed-kept-results", "deleted values are lost", deletes.checkValues())
 }
 
-// The first client learns of the drop a second late. Meanwhile the other's results would displace its own in the group.
+// The first client learns of the drop a second late. Meanwhile the others' results would displace its own in the group.
 func TestDroppedResultOfASlowClientIsNotDisplaced(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clusterOptions{seed: 1, groupCount: 1})
 	g := c.startGateways(1)[0]
-	deletes := c.prepareLargeDeletes(g, 1, 24)
 	slow := c.newRelayClient(relay.ClientConfig{Gateway: g.name}, 0)
 	slow.execute(newPut("slow", strings.Repeat("x", wire.MaxValueSize)))
+	deletes := c.prepareLargeDeletes(g, 24, 1)
 	c.world.Intercept = func(frame simworld.Frame) simworld.Fate {
 		if frame.To == g.name && len(frame.Payload) >= wire.MaxValueSize {
 			c.world.Intercept = nil
