@@ -43,6 +43,8 @@ type fakeGroup struct {
 	// networkDelay is only reported, and delays nothing.
 	networkDelay time.Duration
 	timeOffset   time.Duration
+	// logTime exceeds the cluster time after a step back of that.
+	logTime int64
 	// commitDelayPerMiB adds to commitDelay, and importedSizes holds the size of each import.
 	commitDelayPerMiB time.Duration
 	importedSizes     []int
@@ -209,9 +211,9 @@ func (fakeReplica) ExportTransactions(
 	return chunk, nil
 }
 
-func (r fakeReplica) Now() int64 { return (r.world.Now() + r.timeOffset).Milliseconds() }
+func (r fakeReplica) Now() int64 { return max(r.GetClusterTime(), r.logTime) }
 
-func (r fakeReplica) GetClusterTime() int64 { return r.Now() }
+func (r fakeReplica) GetClusterTime() int64 { return (r.world.Now() + r.timeOffset).Milliseconds() }
 
 // ListMissingKeys treats each element of operations as one key.
 func (r fakeReplica) ListMissingKeys(operations ...[]byte) (encodedKeys []byte) {
@@ -361,5 +363,23 @@ func TestSourceReleasesNothingWhileTheTimesDisagree(t *testing.T) {
 		require.Equal(t, ownership.Owned, m.source.state.Find(nil).Phase)
 		m.source.timeOffset = 0
 		m.waitForSourceReport(t, pb.HandoffReport_DELETED)
+	}
+}
+
+// Both groups take over the later log time, so an earlier release would expire the keys of the other one early.
+func TestSourceReleasesNothingBeforeTheLaterLogTime(t *testing.T) {
+	for lead := range int64(15) {
+		for _, isSourceAhead := range []bool{false, true} {
+			m := newMove(t, 1, 1)
+			m.source.commitDelay = 0
+			ahead := m.target
+			if isSourceAhead {
+				ahead = m.source
+			}
+			ahead.logTime = m.world.Now().Milliseconds() + lead
+			m.sendDirective()
+			require.True(t, m.world.RunUntil(func() bool { return m.source.releaseCount > 0 }, time.Second))
+			require.GreaterOrEqual(t, m.world.Now().Milliseconds(), ahead.logTime, "lead of %d ms", lead)
+		}
 	}
 }

@@ -16,9 +16,6 @@ const maxTimeDifference = time.Minute
 // It exceeds the error of a node's cluster time, so a release waits for a shorter lead instead of being refused.
 const maxTimeLead = time.Second
 
-// maxIgnoredTimeLead is the lead up to which a release does not wait. Nodes' cluster times usually differ by less.
-const maxIgnoredTimeLead = 10 * time.Millisecond
-
 // minColdReadCount is the disk reads during a Release from which its span counts as cold.
 const minColdReadCount = 64
 
@@ -88,7 +85,7 @@ func (s *Service) checkTargetTime(route keyspace.Route, targetTime int64) error 
 func (s *Service) runAfterTimeLead(route keyspace.Route, targetTime int64, task func()) {
 	now := s.config.Replica.Now()
 	lead := time.Duration(max(now, targetTime)-s.config.Replica.GetClusterTime()) * time.Millisecond
-	if now == targetTime || lead <= maxIgnoredTimeLead || !s.isNewRelease(route) {
+	if now == targetTime || lead <= 0 || !s.isNewRelease(route) {
 		task()
 		return
 	}

@@ -41,7 +41,10 @@ refusal from a lead of 1 s, which had been 30 s, concerns only a group that star
 But a short lead can be awaited. The source now delays a release between unequal times until its cluster time has reached the later one, and serves the span meanwhile.
 The first test of that had only this key, and passed with a wait of 680 ms for a lead of 900. It now has a second key whose TTL is nearly the lead.
 
-**Cost.** Such a move starts up to 1 s later, and so does one whose target's cluster time is over 10 ms ahead of the source's, by that difference. A lead of up to 10 ms counts as the error of the cluster time.
+**Cost.** Such a move starts up to 1 s later, and so does one whose target's cluster time is ahead of the source's, by that difference.
 
-**Tests.** `TestLogTimesStopTogetherAtAStepBack`, `TestGroupThatMissesAStepBackExpiresNoKeyOfAnother`, `TestMoveAtTheEndOfALeadExpiresNoKey`, `TestMoveAfterARebootUnderSlowClocksExpiresNoKey` and `TestMoveAfterALateRebootUnderSlowClocksExpiresNoKey`.
+**The last 10 ms of a lead** first counted as the error of the cluster time, and were not awaited, so a move could expire a key that much early. A model reviewer of the guarantees found that. The exemption is removed.
+What remains is that error itself: a reading arrives late by its time on the network, so the node that serves a key after an election or a move can be that much ahead of the one that set its expiry.
+
+**Tests.** `TestLogTimesStopTogetherAtAStepBack`, `TestGroupThatMissesAStepBackExpiresNoKeyOfAnother`, `TestMoveAtTheEndOfALeadExpiresNoKey`, `TestSourceReleasesNothingBeforeTheLaterLogTime`, `TestMoveAfterARebootUnderSlowClocksExpiresNoKey` and `TestMoveAfterALateRebootUnderSlowClocksExpiresNoKey`.
 `TestEventsShowTheStepBackOfARebootUnderSlowClocks` needs a step back, so its group now starts without reaching the catalog.
