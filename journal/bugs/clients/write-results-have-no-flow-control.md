@@ -18,7 +18,7 @@ No message or log entry has changed, so earlier clients get the same protection.
 - **Result.** Measured with the same stall: none of 256 values was lost in eight bursts. Each took 0.8 to 1.2 s, including the stall.
 - **Cost.** A round trip and a retry delay for each 8 MiB of one client's write results. Receivers that stall with 4% of a node's memory delay the `GETDEL`s and `SET ... GET`s of others on that group, for up to 6 s.
   Other writes pay an atomic load for each run of operations.
-- **Limit.** The window is for each entry and group, so an aggregator or a gateway whose memory is already full can still drop a result. So can a connection that ends. Both give `ErrResultExpired`, as the guarantees state.
+- **Limit.** The window is for each entry and group, so an aggregator or a gateway whose memory is already full can still drop a result. So can a connection that ends. That was [a further bug](lost-replies-lose-write-results.md).
 
 | Option | Why not |
 | --- | --- |
@@ -35,4 +35,3 @@ No message or log entry has changed, so earlier clients get the same protection.
 - **Fix.** Such a call ends only if no attempt is open. **Cost:** until then, the gateway resends it for a stalled client.
 - **Test.** `TestGatewayKeepsTheResultOfAResentWriteForAPausedClient` lost 8 of 24 values without the fix (simulated).
   On real processes, 0 of 16 stops lost a value, without the tester's pacing of the deletes. That is too few to show that this was the cause of the measured loss.
-- **Without a test.** The limit above: full memory of an aggregator or a gateway, and a connection that ends.
