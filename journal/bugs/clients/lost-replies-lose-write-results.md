@@ -18,18 +18,18 @@ Measured with one group and that gateway, on three busy cores:
 
 | Clients | Bursts with a loss before (values in each) | After |
 | --- | --- | --- |
-| 30 with 4 deletes each, on links of 4 MB/s | 9 of 9 (3 to 59 of 120) | AFTER_SLOW |
-| 100 with 2 deletes each, on links of 2 MB/s | 4 of 4 (34 to 57 of 200) | AFTER_MANY |
-| One with 24 deletes, whose connection is reset once | 7 of 7 (9 to 23 of 24) | AFTER_RESET |
+| 30 with 4 deletes each, on links of 4 MB/s | 9 of 9 (3 to 59 of 120) | 0 of 8 |
+| 100 with 2 deletes each, on links of 2 MB/s | 4 of 4 (34 to 57 of 200) | 0 of 4 |
+| One with 24 deletes, whose connection is reset once | 7 of 7 (9 to 23 of 24) | 0 of 8 |
 
 An aggregator still drops responses when its memory is full. The resend then finds them as after a reset; that path was not run on real processes.
 
 **Cost.** Up to 32 MiB of a default node's memory, and one more copy of each such result on every replica. While a gateway is short of memory, writes with `ReturnPrevious` wait, and fail as overloaded at half of their timeout.
-The first of those bursts took 2.4 to 4.4 s instead of 1.4 to 2.4 s.
+The first of those bursts took 2.4 to 5.0 s instead of 1.4 to 2.4 s.
 
 | Option | Why not |
 | --- | --- |
-| The first three changes alone | Built. 4 of 8 bursts still lost one or two values: a slow client reads the notice of a drop a second late, and the others' results displace its own meanwhile |
+| No wait for the fetch of a dropped result | Built. 4 of 8 bursts still lost one or two values: a slow client reads the notice of a drop a second late, and the others' results displace its own meanwhile |
 | A window of 4 MiB for resends | Built. New writes of the same entries displaced the results that waited for their turn, and 4 of 24 were lost (simulated) |
 | Never drop a result in the gateway | Its memory would grow with the number of groups |
 | Refuse writes while a replica's kept results fill their memory | A client acknowledges a result only with its next request, so a few dozen that delete one value each would stop all others |

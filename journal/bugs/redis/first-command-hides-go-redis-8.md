@@ -14,6 +14,8 @@
 | A reply that only the parser of go-redis 8 rejects | Pushes and attributes also fail the other parsers of RESP2, and a changed status or integer changes their results |
 | Let the first bare `info` report `loading:00`, after which only ioredis repeats it | From reading alone: a health check that compares that field would fail, and go-redis may call `Info` twice |
 | Close the connection after a bare `info`, so that the pool replaces it | ioredis would reconnect for ever |
+| The limit for every connection that has not shown another library | Built. `redis-cli --pipe` with 2,000,000 `INCR`s then failed after applying a part, and otherwise succeeds in 8.5 s (measured once each). The manual promises such a bulk load |
+| After a bare `info`, end a late reply with another byte than a line feed, which ioredis does not check | From reading alone: it is no valid RESP, so it fails proxies and every other parser, and go-redis reads it only after its whole write |
 | The 4 KiB of its writes | The kernel joins segments, and a proxy divides them anew |
 
 The tests are `TestOldGoRedisIsRecognizedAfterItsFirstCommand`, and `TestOldGoRedisWithAnUppercaseFirstCommandHasAPipelineLimit` for the rest.

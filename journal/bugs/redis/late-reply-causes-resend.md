@@ -21,6 +21,7 @@ Fixed for go-redis 9 with its name. `late-reply-causes-resend` stays open for go
 | As much padding in transit as arrives before the client's timeout | The line came after 4.97 s or later, and one of two pipelines at 2.1 Mbit/s applied twice |
 | Leading zeros in a length as padding, which go-redis 8 accepts | Not tried. hiredis rejects them, and with lowercase names it counts as go-redis 8, so its calls would fail on fast links |
 | Attributes for each connection that begins with a lowercase `hello`, as go-redis 9 does | Built and undone: it [broke other clients](padding-reaches-other-clients.md) on fast links |
+| Attributes after a lowercase `client maint_notifications`, which go-redis 9.24 sends also with `DisableIdentity` | From reading alone: after the first error reply, the other connections of its pool omit it |
 | Abort before each late and large reply | It fails them on fast links too, which are far more common |
 | Close the connection within the reply | go-redis retries after that |
 
