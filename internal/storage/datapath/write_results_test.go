@@ -82,7 +82,7 @@ func TestSessionsOfAConnectionShareItsWindowOfResults(t *testing.T) {
 
 func TestResendsInOneEntryHaveBoundedResults(t *testing.T) {
 	l := newOwner(t)
-	deletes := putLargeValues(t, l.connect("writer", transport.RoleWrite), "a", 1)
+	deletes := putLargeValues(t, l.connect("writer", transport.RoleWrite), "b", 1)
 	deleter := l.connect("deleter", transport.RoleWrite)
 	deleter.run(deletes[0])
 	resendOnConnections := func(count int) (last *client) {

@@ -25,7 +25,8 @@ func recordLargeResults(table *Table, count, batchSize uint64) *Session {
 
 func TestOverflowKeepsResultsAndChangesNoEncoding(t *testing.T) {
 	for _, batchSize := range []uint64{1, 12} {
-		table, control := NewTable(), NewTable()
+		table := NewTable()
+		control := NewTable()
 		table.SetOverflowLimit(13 * overflowValueSize)
 		session := recordLargeResults(table, 12, batchSize)
 		stored, _ := recordLargeResults(control, 12, batchSize).Lookup(1)

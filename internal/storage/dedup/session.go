@@ -106,7 +106,8 @@ func (s *Session) Lookup(sequence uint64) (result []byte, isDuplicate bool) {
 	if !found || s.pages[index].applied&getBit(sequence) == 0 {
 		return nil, false
 	}
-	if result = findResult(s.pages[index].results, sequence); result == nil {
+	result = findResult(s.pages[index].results, sequence)
+	if result == nil {
 		result = s.table.overflow.findResult(s.pages[index], sequence)
 	}
 	return result, true

@@ -16,6 +16,10 @@ const maxTimeDifference = time.Minute
 // It exceeds the error of a node's cluster time, so a release waits for a shorter lead instead of being refused.
 const maxTimeLead = time.Second
 
+// maxClockDifference is the lead of the target's time for which a release does not wait. Nodes' cluster times usually
+// differ by less, and a target awaits the lead of its own log time before it asks.
+const maxClockDifference = 10 * time.Millisecond
+
 // minColdReadCount is the disk reads during a Release from which its span counts as cold.
 const minColdReadCount = 64
 
@@ -80,12 +84,19 @@ func (s *Service) checkTargetTime(route keyspace.Route, targetTime int64) error 
 	return nil
 }
 
+// getLogTimeLead returns how far this group's log time is ahead of its cluster time. It is not positive without a lead.
+func (s *Service) getLogTimeLead() time.Duration {
+	now := s.config.Replica.Now()
+	return time.Duration(now-s.config.Replica.GetClusterTime()) * time.Millisecond
+}
+
 // runAfterTimeLead runs task once the source's cluster time has reached the later of two unequal times. Each group
 // takes over that time, which would otherwise expire its keys early.
 func (s *Service) runAfterTimeLead(route keyspace.Route, targetTime int64, task func()) {
 	now := s.config.Replica.Now()
 	lead := time.Duration(max(now, targetTime)-s.config.Replica.GetClusterTime()) * time.Millisecond
-	if now == targetTime || lead <= 0 || !s.isNewRelease(route) {
+	hasLead := lead > maxClockDifference || s.getLogTimeLead() > 0
+	if now == targetTime || !hasLead || !s.isNewRelease(route) {
 		task()
 		return
 	}

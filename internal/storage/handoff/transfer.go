@@ -79,6 +79,10 @@ func (t *transfer) requestRelease(state *ownership.State, source *source) {
 	if !t.budgets.releases.hasCapacity() && !t.isUrgent() || t.awaitsOtherOffer() {
 		return
 	}
+	if lead := t.service.getLogTimeLead(); lead > 0 && lead <= maxTimeLead { // The source decides about a longer one.
+		t.service.scheduleRetry(lead)
+		return
+	}
 	lineage := state.Lineage().SliceRecent(recentIssuerCount, uint64(t.route.Generation))
 	if t.offerTime != 0 {
 		lineage = state.Lineage().Slice(0, uint64(t.route.Generation))

@@ -41,10 +41,13 @@ refusal from a lead of 1 s, which had been 30 s, concerns only a group that star
 But a short lead can be awaited. The source now delays a release between unequal times until its cluster time has reached the later one, and serves the span meanwhile.
 The first test of that had only this key, and passed with a wait of 680 ms for a lead of 900. It now has a second key whose TTL is nearly the lead.
 
-**Cost.** Such a move starts up to 1 s later, and so does one whose target's cluster time is ahead of the source's, by that difference.
+**Cost.** Such a move starts up to 1 s later, and so does one whose target's cluster time is over 10 ms ahead of the source's, by that difference.
 
-**The last 10 ms of a lead** first counted as the error of the cluster time, and were not awaited, so a move could expire a key that much early. A model reviewer of the guarantees found that. The exemption is removed.
-What remains is that error itself: a reading arrives late by its time on the network, so the node that serves a key after an election or a move can be that much ahead of the one that set its expiry.
+**The last 10 ms of a lead** first counted as the error of the cluster time, and were not awaited, so a move could expire a key that much early. A model reviewer of the guarantees found that.
+Each group knows the lead of its own log time exactly, and now awaits it: the target before it asks for the release, and the source before it releases.
+A wait for every difference of the two times was built first. It also delayed ordinary moves by a millisecond, which changed 2 of 16 seeded runs of `TestGroupWithAStalledDiskCarriesWhatTheOthersCannot`, and failed its own.
+That test's bound also fails in 2 of those 16 seeds without any change.
+What remains is the error of the cluster time: a reading arrives late by its time on the network, so the node that serves a key after an election or a move can be that much ahead of the one that set its expiry.
 
 **Tests.** `TestLogTimesStopTogetherAtAStepBack`, `TestGroupThatMissesAStepBackExpiresNoKeyOfAnother`, `TestMoveAtTheEndOfALeadExpiresNoKey`, `TestSourceReleasesNothingBeforeTheLaterLogTime`, `TestMoveAfterARebootUnderSlowClocksExpiresNoKey` and `TestMoveAfterALateRebootUnderSlowClocksExpiresNoKey`.
 `TestEventsShowTheStepBackOfARebootUnderSlowClocks` needs a step back, so its group now starts without reaching the catalog.
