@@ -7,8 +7,8 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
-// This file holds the rule for a storage group in which most voters are suspect. Their disks cannot show that the group
-// has left their configuration, or that a forced recovery has dropped it. See journal/design/old-copies.md.
+// This file holds the rule for a storage group in which most members are suspect. Their disks cannot show that the
+// group has left their configuration, or that a forced recovery has dropped it. See journal/design/old-copies.md.
 
 // SetRequiresCatalog sets whether [State.AwaitsCatalog] and [State.ListAwaitedSuccessors] apply. Initially they do not.
 func (s *State) SetRequiresCatalog(requiresCatalog bool) { s.requiresCatalog = requiresCatalog }
@@ -19,13 +19,26 @@ func (s *State) RequiresCatalog() bool { return s.requiresCatalog }
 // WaiveSuccessor records an operator's statement that the disk of id, of [State.ListAwaitedSuccessors], is gone.
 func (s *State) WaiveSuccessor(id uint64) { s.waivedSuccessorIDs = append(s.waivedSuccessorIDs, id) }
 
-// mayBeObsolete reports whether a majority of the voters of newest may have forgotten a later configuration, if those
-// whose latest reply meets isExempt have not.
+// mayBeObsolete reports whether enough members of newest to have left it may have forgotten that, if those whose latest
+// reply meets isExempt have not. That is a majority of the voters, or one of two and the demoted member, who can
+// replace the other after a declaration.
 func (s *State) mayBeObsolete(newest *pb.Membership, isExempt func(Reply) bool) bool {
-	return s.requiresCatalog && s.isSuspect && membership.IsAnyMajority(newest, func(id uint64) bool {
+	if !s.requiresCatalog || !s.isSuspect {
+		return false
+	}
+	mayHaveForgotten := func(id uint64) bool {
 		replies, _ := s.getReplies(id)
 		return replies.latest.IsSuspect && !isExempt(replies.latest)
-	})
+	}
+	if membership.IsAnyMajority(newest, mayHaveForgotten) {
+		return true
+	}
+	voterIDs := membership.ListVoters(newest)
+	if newest.DemotedId == 0 || len(voterIDs) != 2 || !slices.Contains(voterIDs, s.id) {
+		return false
+	}
+	_, hasAnswered := s.getReplies(newest.DemotedId)
+	return !hasAnswered || mayHaveForgotten(newest.DemotedId)
 }
 
 // IsConfirmed reports whether the catalog has answered since this start, and so has each successor of a voter of

@@ -23,6 +23,8 @@ const (
 	firstMembers             replicaSet = 0b0111
 	spareReplica             replicaSet = 0b1000
 	maxReplacementEntryCount            = 4
+	// maxDeclaredEntryCount bounds the log that ends with the swap of a declared voter.
+	maxDeclaredEntryCount = 3
 )
 
 type replacementEntry struct{ holders, voters, members replicaSet }
@@ -80,15 +82,16 @@ func (s replacementState) hasCurrentList(replicas replicaSet) bool {
 
 func (s replacementState) hasRetiredVoter() bool { return s.departing == 0 && s.listed != firstMembers }
 
-// mayAwaitCatalog reports whether most voters have restarted, and one of them lacks the catalog's current answer, or
-// the spare of a replacement is down.
+// mayAwaitCatalog reports whether most members have restarted or are demoted and down, and a restarted voter lacks the
+// catalog's current answer, or the spare of a replacement is down.
 func (s replacementState) mayAwaitCatalog(running replicaSet) bool {
 	voters := s.getLastEntry().voters
 	restarted := voters & running & s.restarted
 	lacksAnswer := slices.ContainsFunc(restarted.listIDs(), func(id uint64) bool {
 		return s.confirmed[id-1] != s.listed&^s.departing
 	})
-	return 2*restarted.count() > voters.count() && (lacksAnswer || s.departing != 0 && running&spareReplica == 0)
+	unreliableDemoted := s.getLastEntry().members &^ voters &^ (running &^ s.restarted)
+	return (restarted | unreliableDemoted).count() >= 2 && (lacksAnswer || s.departing != 0 && running&spareReplica == 0)
 }
 
 // canServe asks the production code whether the running replicas elect the one with the newest log.
@@ -177,6 +180,17 @@ func (s replacementState) visitCommits(running replicaSet, visit func(replacemen
 	}
 }
 
+// visitDeclaredSwap calls visit with the state in which one of two voters was declared lost, and the other and the
+// demoted member have replaced it. The declared voter may still run, and knows of neither step.
+func (s replacementState) visitDeclaredSwap(visit func(replacementState)) {
+	last := s.getLastEntry()
+	survivor := last.voters &^ s.departing
+	if survivor.count() == 1 && s.getLongestLog(survivor) == s.entryCount && s.entryCount < maxDeclaredEntryCount {
+		next := last.members&^s.departing | spareReplica
+		visit(s.withEntry(replacementEntry{next, next, next}))
+	}
+}
+
 // visitFaults calls visit with the state after each step of the catalog, restart and restore.
 func (s replacementState) visitFaults(confirm confirmation, visit func(replacementState)) {
 	if s.departing != 0 && s.departing&s.getLastEntry().members == 0 {
@@ -254,6 +268,7 @@ type replacementRules struct {
 	confirm          confirmation
 	ignoresListedIDs bool
 	requiresCatalog  bool
+	hasDeclarations  bool
 	// isDone may be nil. It ends the search early.
 	isDone func(lossCounts) bool
 }
@@ -274,6 +289,9 @@ func countLosses(t *testing.T, rules replacementRules) (counts lossCounts) {
 	for ; len(queue) > 0 && (rules.isDone == nil || !rules.isDone(counts)); queue = queue[1:] {
 		s := queue[0]
 		s.visitFaults(rules.confirm, addState)
+		if rules.hasDeclarations {
+			s.visitDeclaredSwap(addState)
+		}
 		for running := range (firstMembers | spareReplica) + 1 {
 			length := s.getLongestLog(running)
 			isCurrent := length == s.entryCount
@@ -301,7 +319,8 @@ func confirmStayingMembers(s replacementState, _ uint64) replicaSet { return s.l
 func TestNoOldConfigurationLosesAWrite(t *testing.T) {
 	suite.RequireFull(t)
 	t.Parallel()
-	require.Zero(t, countLosses(t, replacementRules{confirm: confirmStayingMembers, requiresCatalog: true}))
+	rules := replacementRules{confirm: confirmStayingMembers, requiresCatalog: true, hasDeclarations: true}
+	require.Zero(t, countLosses(t, rules))
 }
 
 // The catalog's own group does not wait for a witness. A write is then lost only if all three members of an

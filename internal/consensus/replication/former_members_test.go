@@ -216,8 +216,8 @@ func TestThreeMembersOfASwapNeedEveryVoterOfTheirConfiguration(t *testing.T) {
 	t.Logf("%d histories have a leader, and %d a joint configuration", leaderCount, jointCount)
 }
 
-// The two have the same state and messages as after an ordinary restart of one voter beside a demoted member, which
-// they must survive without the catalog.
+// This group has no witness, like the catalog's. The two have the same state and messages as after an ordinary restart
+// of one voter beside a demoted member, which they must survive.
 func TestDeclaredVoterThatStillRunsElectsALeaderWithACopyOfTheOther(t *testing.T) {
 	g, kept, declared, demoted := startDemotedGroup(t, 1)
 	keptDisk := kept.clone()

@@ -93,7 +93,8 @@ func (w *waitReporter) describeWait() Wait {
 		return Wait{Reason: "waiting for the cluster time from the catalog or a running node"}
 	}
 	if awaitsCatalog {
-		return Wait{Reason: "most voters have restarted, and wait for the catalog's leader to confirm that they are members"}
+		return Wait{Reason: "most members have restarted or are down, " +
+			"so the voters wait for the catalog's leader to confirm that they are members"}
 	}
 	if successorIDs := w.recovery.ListAwaitedSuccessors(newest); len(successorIDs) > 0 {
 		return w.describeSuccessors(successorIDs)
@@ -123,7 +124,7 @@ func (w *waitReporter) describeSuccessors(ids []uint64) Wait {
 			names = append(names, peer.hintedName)
 		}
 	}
-	return describeWitnesses("most voters have restarted during a replacement, and wait for the new member %s", names)
+	return describeWitnesses("after a restart during a replacement, the voters wait for the new member %s", names)
 }
 
 // describeWitnesses returns the wait for the replicas called names, which have no vote. format has one verb, for names.

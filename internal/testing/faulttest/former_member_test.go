@@ -11,6 +11,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 	"github.com/hollowbrook/hollowbrook/internal/testing/simworld"
 )
 
@@ -132,4 +133,57 @@ func TestFormerMemberThatIsCutOffFromTheCatalogCompletesNoOldConfiguration(t *te
 
 	spare.start()
 	client.requireValue(movedKey, "new")
+}
+
+// One of two voters is cut off, declared lost and replaced, but never stops. The other then starts from a copy of that
+// time, which is the only faulty disk among the current members.
+func TestDeclaredVoterThatStillRunsElectsNobodyWithACopyOfTheOther(t *testing.T) {
+	c, client := startWithValue(t, "old")
+	c.enableBootIDs()
+	members := slices.Clone(c.groups[sourceGroup])
+	declared := members[0]
+	kept := members[1]
+	demoted := members[2]
+	demoted.kill()
+	c.runFor(demotionTime)
+	keptDisk := kept.copyDisk(true)
+	isIsolated := true
+	c.world.Intercept = func(frame simworld.Frame) simworld.Fate {
+		return simworld.Fate{Drop: isIsolated && (frame.From == declared.name || frame.To == declared.name)}
+	}
+	demoted.start()
+	c.runFor(demotionTime)
+	c.operator.declareLost(members[1:], &pb.DeclareLostRequest{Names: []string{declared.name}})
+	spare := c.operator.startReplacement(declared)
+	c.waitUntil("the replacement", func() bool {
+		member, _ := c.findView().FindReplica(declared.name)
+		return member == nil
+	})
+	client.execute(newPut(movedKey, "new"))
+
+	forEach([]*machine{demoted, spare}, (*machine).kill)
+	forEach(c.groups[keyspace.CatalogGroup], (*machine).kill)
+	kept.replaceDisk(keptDisk)
+	kept.start()
+	isIsolated = false
+	require.Contains(t, c.requireNoLeader([]*machine{kept, declared}), "wait for the catalog's leader")
+
+	forEach([]*machine{demoted, spare}, (*machine).start)
+	forEach(c.groups[keyspace.CatalogGroup], (*machine).start)
+	client.requireValue(movedKey, "new")
+}
+
+// The restarted voter needs a witness: the catalog, or the demoted member.
+func TestOneOfTwoVotersRestartsOnceTheCatalogAnswers(t *testing.T) {
+	c, client := startWithValue(t, "value")
+	c.enableBootIDs()
+	members := c.groups[sourceGroup]
+	members[2].kill()
+	c.runFor(demotionTime)
+	forEach(c.groups[keyspace.CatalogGroup], (*machine).kill)
+	members[0].kill()
+	members[0].start()
+	c.runFor(3 * time.Second)
+	forEach(c.groups[keyspace.CatalogGroup], (*machine).start)
+	client.requireValue(movedKey, "value")
 }

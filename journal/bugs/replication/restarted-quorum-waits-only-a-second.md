@@ -16,3 +16,4 @@
   `TestDeclarationEndsTheWaitForASuccessor` fail without the fix. `TestOnlyARestartOfMostVotersWaitsForTheCatalog` shows that restarts in turn need no catalog.
 - **Cost.** A group in which most voters restart together serves nothing while the catalog has no leader. During a replacement it also needs the new member, or a declaration.
 - **What stays.** The catalog's own group has no witness. One voter that restarts beside a replaced one that has never stopped still waits only a second, because a single restart must not need the catalog.
+  That was [fixed later](declared-voter-elects-old-copy.md).
