@@ -335,7 +335,7 @@ func TestBlockedWriteEndsOnEveryConnection(t *testing.T) {
 	c.hasPipelineWrite = true
 	require.False(t, c.writer.isWriteOverdue(time.Hour, time.Second), "the client is still sending its pipeline")
 	require.False(t, c.writer.isWriteOverdue(shortSilenceTimeout, shortSilenceTimeout))
-	require.True(t, c.writer.isWriteOverdue(silenceTimeout, silenceTimeout))
+	require.True(t, c.writer.isWriteOverdue(DefaultIdleTimeout, DefaultIdleTimeout))
 	server.budget.Add(server.budget.Limit())
 	require.False(t, c.writer.isWriteOverdue(shortWriteTimeout, shortWriteTimeout))
 	require.True(t, c.writer.isWriteOverdue(shortSilenceTimeout, shortSilenceTimeout))
@@ -344,6 +344,19 @@ func TestBlockedWriteEndsOnEveryConnection(t *testing.T) {
 	require.True(t, c.writer.isWriteOverdue(DefaultIdleTimeout, DefaultIdleTimeout))
 	c.setLogin(users.GetRoleLogin(transport.RoleRead))
 	require.True(t, c.writer.isWriteOverdue(shortSilenceTimeout, shortSilenceTimeout))
+}
+
+// The client has only paused, and would resend its pipeline after a close. Valkey keeps such a connection.
+func TestUnreadRepliesOfAWriteCauseNoCloseBeforeTheIdleTimeout(t *testing.T) {
+	for idleTimeout, expected := range map[time.Duration]time.Duration{
+		DefaultIdleTimeout: DefaultIdleTimeout, time.Second: silenceTimeout,
+	} {
+		server, _ := startWithoutCluster(t, Config{IdleTimeout: idleTimeout})
+		c := newConnection(server, nil, nil, 0)
+		c.hasPipelineWrite = true
+		require.False(t, c.writer.isWriteOverdue(expected-1, expected-1))
+		require.True(t, c.writer.isWriteOverdue(expected, expected))
+	}
 }
 
 // The read of the damaged record waits for the blocked write, because it must send an alert.

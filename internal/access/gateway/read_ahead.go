@@ -19,8 +19,8 @@ const (
 	// short.
 	writeTimeout      = 30 * time.Second
 	shortWriteTimeout = 6 * time.Second
-	// silenceTimeout and shortSilenceTimeout replace them for a pipeline with a write, which a client that resumes would
-	// resend. They also require that it has sent nothing.
+	// The idle timeout, but at least silenceTimeout, and shortSilenceTimeout replace them for a pipeline with a write,
+	// which a client that resumes would resend. They also require that it has sent nothing.
 	silenceTimeout      = 90 * time.Second
 	shortSilenceTimeout = 30 * time.Second
 	// maxReadAhead bounds the commands that a client can send before it reads any reply.
@@ -86,9 +86,10 @@ func (w *replyWriter) hasTimedOut() bool {
 func (w *replyWriter) isWriteOverdue(blockedTime, silentTime time.Duration) bool {
 	c := w.connection
 	isShort := w.server.budget.IsShort()
+	isIdle := silentTime >= max(w.server.config.IdleTimeout, silenceTimeout)
 	switch {
 	case c.holdsWriteTransaction():
-		return silentTime >= max(w.server.config.IdleTimeout, silenceTimeout)
+		return isIdle
 	case c.drain.isPastReadLimit() && c.drain.mustReadWholePipeline():
 		return silentTime >= shortSilenceTimeout
 	case c.drain.isPastReadLimit():
@@ -96,7 +97,7 @@ func (w *replyWriter) isWriteOverdue(blockedTime, silentTime time.Duration) bool
 	case c.canInterruptPipeline():
 		return blockedTime >= writeTimeout || isShort && blockedTime >= shortWriteTimeout
 	default:
-		return silentTime >= silenceTimeout || isShort && silentTime >= shortSilenceTimeout
+		return isIdle || isShort && silentTime >= shortSilenceTimeout
 	}
 }
 

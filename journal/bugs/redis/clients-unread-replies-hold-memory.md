@@ -9,4 +9,4 @@
   Within a writer's `WATCH` or `MULTI` that time is `--idle-timeout`.
 - **Test.** `TestBlockedWriteEndsOnEveryConnection`.
 - **Cost.** A client that resumes after such a pause finds its connection lost, and may resend. Large commands can fail for 30 s
-  instead of 6 s.
+  instead of 6 s. The 90 s [became the idle timeout](paused-client-resends.md).
