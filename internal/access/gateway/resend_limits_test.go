@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"math"
 	"strings"
 	"testing"
@@ -9,10 +10,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 )
 
-// Each test has input that two histories share, and shows which of them the gateway serves. The guarantees state these
-// limits, and TestResendsAgainstValkey compares their effects.
+// Each test has input that two histories share, and shows which of them the gateway serves. The guarantees or the known
+// issues state each, and TestResendsAgainstValkey compares their effects.
 
 // No limit may fail a bulk load.
 func TestPipelineWithoutAHandshakeHasNoLimit(t *testing.T) {
@@ -22,11 +24,18 @@ func TestPipelineWithoutAHandshakeHasNoLimit(t *testing.T) {
 	require.EqualValues(t, math.MaxInt64, c.backlog.getMaxDeadline())
 }
 
-// The network has paused between two commands of a pipeline, or that has ended.
+// The network has paused between two commands of a pipeline, or that has ended. The gateway assumes the second, so the
+// rest of a paused pipeline can outlast its client's timeout, where Valkey would have finished it.
 func TestEmptySocketRestartsThePipelineLimit(t *testing.T) {
 	c := receiveBacklog(t, "go-redis(,go1.26)", maxPipelineLimit/2)
+	clientDeadline := c.arrivals.backlogStart + c.library.callTimeout
 	c.backlog.checkBacklog()
 	require.Equal(t, c.input.readTime+maxPipelineLimit, c.backlog.getMaxDeadline())
+	var violation error
+	if excess := c.backlog.getMaxDeadline() - clientDeadline; excess > 0 {
+		violation = fmt.Errorf("the pipeline may run until %v after its client's timeout", excess)
+	}
+	knownbug.ExpectFailure(t, "backlog-restarts-within-pipeline", "after its client's timeout", violation)
 }
 
 // The input is a saturated full-duplex stream, or a pipeline that its client is about to resend.

@@ -24,6 +24,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
@@ -327,14 +328,48 @@ func (m *modelCluster) runImport(input *inputSorter, epoch uint64, lifetime time
 	return w.writeRemainder(ctx)
 }
 
-func TestResumedImportUndoesNoWriteOfAClient(t *testing.T) {
-	t.Parallel()
+func newModelInput(t *testing.T) *inputSorter {
 	var lines []byte
 	for index := range modelKeyCount {
 		lines = appendLine(lines, wire.Record{Key: []byte(formatKey(index)), Value: []byte(importedValue)})
 	}
 	input := &inputSorter{runBytes: defaultRunBytes}
 	require.NoError(t, input.sortInput(t.Context(), bytes.NewReader(lines)))
+	return input
+}
+
+// After each interrupted run, a client deletes every key that has been imported.
+func TestResumedImportRecreatesNoDeletedKey(t *testing.T) {
+	t.Parallel()
+	input := newModelInput(t)
+	violation := knownbug.FindViolation(0, 30, func(seed uint64) (err error) {
+		synctest.Test(t, func(t *testing.T) {
+			m := newModelCluster(t, seed, map[string]int{})
+			m.progressFile = []byte("{}")
+			for epoch := uint64(1); m.runImport(input, epoch, time.Duration(m.drawNumber(int(time.Second)))) != nil; epoch++ {
+				require.Less(t, epoch, uint64(1000), "the import makes no progress")
+				m.delayed.Wait()
+				for _, stored := range m.keys {
+					if stored.importCount > 0 {
+						stored.revision = 0
+					}
+				}
+			}
+			m.delayed.Wait()
+			for key, stored := range m.keys {
+				if stored.importCount > 1 {
+					err = fmt.Errorf("the import has recreated the deleted key %s", key)
+				}
+			}
+		})
+		return err
+	})
+	knownbug.ExpectFailure(t, "resumed-import-recreates-deleted-key", "has recreated", violation)
+}
+
+func TestResumedImportUndoesNoWriteOfAClient(t *testing.T) {
+	t.Parallel()
+	input := newModelInput(t)
 	counts := map[string]int{}
 	for seed := range uint64(suite.Select(30, 300)) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {

@@ -3,6 +3,7 @@ package workload
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"log/slog"
 	"net"
 	"os"
@@ -16,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/access/gateway"
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
@@ -23,6 +25,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/testing/checker"
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
 	"github.com/hollowbrook/hollowbrook/internal/testing/result"
@@ -100,6 +103,7 @@ func TestRunOnARealCluster(t *testing.T) {
 		{"feeds and snapshots are checked", testFeeds},
 		{"an outside write fails the check of a feed", testOutsideWriteInFeed},
 		{"a lost order fails the check", testLostOrder},
+		{"an order without its seats fails the check", testOrderWithoutSeats},
 		{"datasets share some counters", testSharedCounters},
 		{"shards merge", testShards},
 		{"clients share a gateway", testGatewayRun},
@@ -205,6 +209,39 @@ func testLostOrder(t *testing.T, target Target) {
 	output, err := Run(t.Context(), target, played, Options{Check: true, Progress: deleteOrder})
 	require.NoError(t, err)
 	require.ErrorContains(t, output.Check.Err(), "stored orders")
+}
+
+// The order of a transaction with an unknown outcome is stored, but its seat, which has no TTL, never was.
+func testOrderWithoutSeats(t *testing.T, target Target) {
+	played := parseScenario(t, strings.NewReplacer("seat/", "partial-seat/", "order/", "partial-order/").
+		Replace(transactionScenario), 0)
+	r := &run{scenario: played, pool: newClientPool(target, 1, 1)}
+	defer r.pool.close()
+	v := newVerifier(r)
+	require.NoError(t, v.readSample(t.Context(), true))
+	require.True(t, v.sample.isTransactional[0])
+
+	stream := played.Streams[0]
+	hold := wire.Operation{Opcode: wire.OpPut, Value: make([]byte, uniquePrefixSize)}
+	hold.Value[0] = 1
+	event := newEvent(&hold, stream.Dataset, r.pool.platform.Monotonic())
+	seats := &checker.Transaction{Accesses: []checker.Access{{Event: event}}}
+	orderKey := stream.OrderDataset.AppendNewKey(nil, 0, scenario.UUID{})
+	require.NoError(t, r.pool.runBulk(t.Context(), &bulkJob{count: 1, build: func(_ int64, operation *wire.Operation) {
+		*operation = wire.Operation{Opcode: wire.OpPut, Key: orderKey, Value: hold.Value}
+	}}))
+	v.newBuffer(0).orders.add(hashOrder(orderKey, hold.Value), checker.TransactionOutcome{Err: dispatch.ErrUnknownOutcome},
+		seats)
+	v.monitors[0].Add(0, &event)
+	v.serialMonitor.Add(seats)
+
+	report := checker.NewReport()
+	v.finish(t.Context(), report)
+	var violation error
+	if report.Err() == nil {
+		violation = errors.New("the check has accepted a partial transaction")
+	}
+	knownbug.ExpectFailure(t, "check-passes-order-without-seats", "has accepted", violation)
 }
 
 func testGatewayRun(t *testing.T, target Target) {

@@ -8,4 +8,4 @@
   The catalog's log time stands still after a step back, so two runs would be equal.
 - **Test.** `TestImportFencesEarlierRunsAfterTheClusterTimeStepsBack`.
 - **Cost.** One method of the catalog, from cluster version 3. It stores nothing.
-- **Limit.** Two forced recoveries of the catalog from equally old disks can repeat a term. A run that is fenced for that reason saves the epoch that its successor must exceed.
+- **Second fix.** Two forced recoveries of the catalog from equally old disks can repeat a term. Each recovery now continues the epochs above those of the groups (`TestImportEpochsRiseAcrossTwoForcedCatalogs`).

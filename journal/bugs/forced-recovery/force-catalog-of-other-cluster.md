@@ -8,5 +8,5 @@
   nodes never described themselves. The test's nodes had no ID in their handshakes, and hid that.
 - **Test.** `TestCatalogRecoveryRefusesEndpointsOfTwoClusters`.
 - **Cost.** The forced recovery takes up to a second longer.
-- **Limit.** If only the other cluster's node answers, the endpoints name that cluster. Only TLS tells the two apart then.
-- **Open.** That includes a survivor that is silent for over a second. `TestCatalogRecoveryForcesNoOtherClusterWhileTheSurvivorIsPaused` is expected to fail.
+- **Second fix.** If only the other cluster's node answered, as while the survivor was paused, the endpoints named that cluster. The command now needs `--cluster-id` unless the
+  [endpoints identify the catalog](../../design/forced-catalog.md) (`TestCatalogRecoveryForcesNoOtherClusterWhileTheSurvivorIsPaused`).

@@ -30,7 +30,9 @@
 ## Open
 
 The limit still restarts if the network itself pauses between two commands: outside a burst, or until the gateway has answered all that it has.
-It is a [stated limit](../../../docs/reference/guarantees.md#resends-of-redis-clients), which `TestEmptySocketRestartsThePipelineLimit` shows.
+The guarantees called that a limit that Valkey shares, but Valkey finishes the rest in time. On real processes, go-redis 9.24 with its defaults sent one `INCR` and 20,000 × (`INCR`, `SCAN`)
+through a proxy that paused after the second command. With a pause of 1.5 or 2 s, the first `INCR` applied twice in 4 of 4 runs, and once on Valkey. With none or 0.5 s it applied once, in one run each.
+So it is an open bug, and `TestEmptySocketRestartsThePipelineLimit` is expected to fail.
 
-No server can fix that completely. The rest of a pipeline that arrives after the earlier replies has the same bytes and times as the next pipeline of a busy client.
+An abort is true in both histories, but no rule was found that spares healthy clients. The rest of a pipeline that arrives after the earlier replies has the same bytes and times as the next pipeline of a busy client.
 A gateway that keeps the limit for the first fails the second after 4 s. Input that arrives before those replies can likewise be a full-duplex stream.

@@ -9,5 +9,5 @@
   The connection now stays open for the first 6 s of the shutdown, like one with a write.
 - **Tests.** `TestShutdownWithholdsNoScriptReplyFromRedisPy`, `TestShutdownWaitsForThePipelineAfterAScriptReply`.
 - **Cost.** A shutdown takes 6 s if the last command of an idle redis-py connection was `SCRIPT`.
-- **Limit.** A pipeline that starts later than that still reaches the next gateway without its script.
-  That is a [stated limit](../../../docs/reference/guarantees.md#resends-of-redis-clients), which `TestLateShutdownClosesAtAPauseAfterAScriptReply` shows.
+- **What stays.** A pipeline that starts later than that still reaches the next gateway without its script (`TestLateShutdownClosesAtAPauseAfterAScriptReply`).
+  Its transaction is then [aborted](../redis/transaction-applies-without-loaded-script.md).
