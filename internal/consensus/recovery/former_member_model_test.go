@@ -91,7 +91,7 @@ func (s replacementState) mayAwaitCatalog(running replicaSet) bool {
 		return s.confirmed[id-1] != s.listed&^s.departing
 	})
 	unreliableDemoted := s.getLastEntry().members &^ voters &^ (running &^ s.restarted)
-	return (restarted | unreliableDemoted).count() >= 2 && (lacksAnswer || s.departing != 0 && running&spareReplica == 0)
+	return (restarted|unreliableDemoted).count() >= 2 && (lacksAnswer || s.departing != 0 && running&spareReplica == 0)
 }
 
 // canServe asks the production code whether the running replicas elect the one with the newest log.
