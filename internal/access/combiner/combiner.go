@@ -227,6 +227,7 @@ func (c *Combiner) Submit(request *Request) {
 	}
 	if slices.ContainsFunc(request.Jobs, request.hasSilentKey) {
 		q := newQueue(c) // It claims no key, so that no other request waits behind it.
+		q.isIsolated = true
 		q.incoming = []*Request{request}
 		q.latestDeadline = request.Deadline
 		c.Scheduler.Start(q.runRounds)

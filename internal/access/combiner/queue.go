@@ -80,6 +80,9 @@ type queue struct {
 	// firstDeadline is that of a lane's first request, which bounds the round of all that it collects.
 	firstDeadline time.Duration
 
+	// isIsolated is set if the only request has a key on a silent group. It then joins no other queue, and claims no key.
+	isIsolated bool
+
 	jobs []queuedJob
 	// finished has the requests whose keys are not released yet.
 	finished []*Request
@@ -372,6 +375,9 @@ func (q *queue) runJobs(store Transactor, maxCount int) (jobCount int) {
 
 // followMissingKey reports whether the job at index has left for the queue of the key that it lacks.
 func (q *queue) followMissingKey(index int) (hasMoved bool) {
+	if q.isIsolated {
+		return false
+	}
 	request := q.jobs[index].request
 	// The jobs of one request stay together, to keep their order.
 	hasMoved = q.combiner.followKey(q, request, q.view.missingKey, len(request.Jobs) == 1)

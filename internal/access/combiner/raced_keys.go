@@ -104,6 +104,9 @@ func (r *delegatedRound) lockRacedKeys() {
 
 // moveToRacedQueue reports whether jobs have left for the queue of a raced key of the first one.
 func (r *delegatedRound) moveToRacedQueue() (hasMoved bool) {
+	if r.isIsolated {
+		return false
+	}
 	c := r.combiner
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -181,7 +181,7 @@ func (b *batch) submitJobs() {
 				StartLimit:         startLimit,
 				CanRenewDeadline:   canRenewDeadline,
 				HasDeparted:        &c.hasDeparted,
-				IsGroupSilent:      c.engine.MayBeSilent,
+				IsGroupSilent:      c.isGroupSilent,
 				SelectAnsweringKey: c.engine.SelectAnsweringKey,
 				ReportLatency:      c.engine.ReportLatency,
 			}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
+	"github.com/hollowbrook/hollowbrook/internal/access/relay"
 )
 
 // A command on a group that is down makes later commands of its connection wait: those on its keys, and scripts. In a
@@ -14,6 +15,18 @@ import (
 
 var errGroupSilent = fmt.Errorf("%w: the group of a key does not answer, and other commands of the connection wait",
 	dispatch.ErrTimeout)
+
+// minSharedSilence is the silence from which one engine's observation counts for the connections of all engines.
+const minSharedSilence = 250 * time.Millisecond
+
+// isGroupSilent implements combiner.Request.IsGroupSilent. A round uses the engine of its first job, so that of c may
+// not have sent its own keys. The probe ends a silence that an engine without further calls would keep.
+func (c *connection) isGroupSilent(key []byte) bool {
+	return c.engine.MayBeSilent(key) || slices.ContainsFunc(c.server.backends, func(backend relay.Backend) bool {
+		duration, _ := backend.Engine.ProbeSilence(key)
+		return duration >= minSharedSilence
+	})
+}
 
 // recordDelay precedes the commands of each read, and each batch.
 func (p *pipeline) recordDelay(now time.Duration) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/platform"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
@@ -70,4 +71,38 @@ func TestSilentGroupDelaysNoOtherKey(t *testing.T) {
 	require.False(t, isRefused(true, "IDEMPOTENT id INCR z"), "a repeat must reach its record")
 	applyToGroup(t, cluster, cluster.Resume)
 	require.Eventually(t, func() bool { return !isRefused(true, "MGET a z") }, testTimeout, pollInterval)
+}
+
+// twoCorePlatform gives a gateway two engines.
+type twoCorePlatform struct{ platform.Platform }
+
+func (twoCorePlatform) CoreCount() int { return 2 }
+
+// One engine has sent nothing to the paused group when a script on it arrives, whose timeout is an hour.
+func TestScriptOnAGroupThatAnotherEngineFindsSilentDelaysNoOtherScript(t *testing.T) {
+	t.Parallel()
+	cluster := startTwoGroups(t)
+	server, _ := startServer(t, Config{
+		Endpoints: cluster.Endpoints, Timeout: time.Hour, platform: twoCorePlatform{platform.New()},
+	})
+	clients := []*rawClient{dial(t, server.Address()), dial(t, server.Address())}
+	for _, client := range clients {
+		client.requireReplies("SET stock 0", `\+OK`, "GET z", `\$-1`)
+	}
+	applyToGroup(t, cluster, cluster.Pause)
+	defer applyToGroup(t, cluster, cluster.Resume)
+	get := wire.Operation{Opcode: wire.OpGet, Key: []byte("z")}
+	informed := server.backends[1].Engine // Connection IDs count from 1, so this serves clients[0].
+	uninformed := server.backends[0].Engine
+	deadline := server.platform.Monotonic() + time.Hour
+	require.NoError(t, informed.Submit(&get, deadline, func(uint64, *wire.Result, error) {}, 0))
+	require.Eventually(t, func() bool {
+		duration, _ := informed.ProbeSilence(get.Key)
+		return duration >= minSharedSilence
+	}, testTimeout, pollInterval)
+
+	const source = "redis.call('INCR', KEYS[1]) return redis.call('INCR', KEYS[2])"
+	clients[1].writeText(encodeCommands([]string{"EVAL", source, "2", "stock", "z"}))
+	require.Eventually(t, func() bool { return uninformed.MayBeSilent(get.Key) }, testTimeout, pollInterval)
+	require.Equal(t, ":1\r\n", clients[0].runCommand("EVAL", source, "2", "stock", "buyer"))
 }
