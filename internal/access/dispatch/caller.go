@@ -45,14 +45,14 @@ func (c *Caller) isCongested() bool {
 	return canReport && reporter.IsCongested()
 }
 
-// lacksResultMemory reports whether c must not be sent, because it could apply and then lose its value. A call of which
-// an attempt may have applied is sent, because it fetches that attempt's result.
-func (c *call) lacksResultMemory() bool {
+// mayLoseValue reports whether c must not be sent, because its value would have no memory or no connection. A call of
+// which an attempt may have applied is sent, because it fetches that attempt's result.
+func (c *call) mayLoseValue() bool {
 	if !c.isForwarded() || !wire.ReturnsPrevious(c.encoded) || c.openAttempts > 0 || wire.IsCounted(c.encoded) {
 		return false
 	}
 	reporter, canReport := c.caller.receiver.(CongestionReporter)
-	return canReport && reporter.IsWriteMemoryShort()
+	return canReport && (c.caller.HasDeparted() || reporter.IsWriteMemoryShort())
 }
 
 // Caller is one source of operations, such as a gateway's connection. Callers get equal shares of an

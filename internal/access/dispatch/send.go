@@ -194,7 +194,7 @@ func (e *Engine) sendCall(c *call) {
 		e.declineSpanDeletion(c)
 		return
 	}
-	if c.lacksResultMemory() {
+	if c.mayLoseValue() {
 		e.failCall(c, ErrOverloaded)
 		return
 	}

@@ -260,7 +260,7 @@ func (c *connection) sendNotices(notices []byte) {
 }
 
 // HandleClose implements [transport.Handler]. The connection's operations still run, unless others need their
-// capacity.
+// capacity, or they return the previous value.
 func (s *Server) HandleClose(conn transport.Conn, _ error) {
 	s.output.Forget(conn)
 	s.mutex.Lock()

@@ -182,3 +182,24 @@ func TestDroppedResultOfASlowClientIsNotDisplaced(t *testing.T) {
 	require.Equal(t, wire.MaxValueSize, len(dropped.result.Value))
 	require.NoError(t, deletes.checkValues())
 }
+
+// The connection is reset at its first value, and the client connects again half a second later.
+func TestEndOfAConnectionToAGatewayLosesNoDeletedValue(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterOptions{seed: 1, groupCount: 1})
+	g := c.startGateways(1)[0]
+	deletes := c.prepareLargeDeletes(g, 1, 24)
+	deleter := deletes.clients[0]
+	c.world.Intercept = func(frame simworld.Frame) simworld.Fate {
+		isLost := frame.To == deleter.name && len(frame.Payload) >= wire.MaxValueSize
+		if isLost {
+			c.world.Intercept = nil
+			deleter.process.Pause()
+		}
+		return simworld.Fate{Reset: isLost}
+	}
+	deletes.submitDeletes()
+	c.runFor(500 * time.Millisecond)
+	deleter.process.Resume()
+	require.NoError(t, deletes.checkValues())
+}
