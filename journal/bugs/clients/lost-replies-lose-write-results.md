@@ -12,6 +12,7 @@ Fixed within the memory of a replica. The rest is open as `lost-replies-exceed-k
 | The leader's window of results covers all sessions of a connection | `TestSessionsOfAConnectionShareItsWindowOfResults` |
 | A gateway sends no Go client's write with `ReturnPrevious` while unread results have a quarter of its budget, or seven eighths of that are in use. The client repeats it | `TestGatewayWhoseMemoryFillsLosesNoDeletedValue`, `TestManyPausedClientsOfAGatewayGetTheValuesOfTheirDeletes` |
 | It drops a new result rather than close a connection with older ones, and sends no such write until the client has fetched that result, for up to 6 s | `TestDroppedResultOfASlowClientIsNotDisplaced` |
+| Nor does it send one for a connection that has closed, whose rest it used to apply and discard. A model tester of the clients lost 40 of 40 values after a pause of a gateway, probably for this reason | `TestEndOfAConnectionToAGatewayLosesNoDeletedValue` |
 | One entry returns at most 32 MiB to resends, which had no bound | `TestResendsInOneEntryHaveBoundedResults` |
 
 Measured with one group and that gateway, on three busy cores:

@@ -19,3 +19,13 @@ A model tester of that fix stopped five direct clients for 3 s, each with 16 del
 
 The likely cause, which was not traced: the client has no unread result while its writes are parked, so it is not congested. They then resume together, and their results exceed the gateway's queue for one connection.
 After `StatusRetry`, the route's low in-flight limit spaces them. The remaining loss may have had [a second cause](write-results-have-no-flow-control.md), which is fixed.
+
+**A second attempt** followed [the fix that keeps results for resends](lost-replies-lose-write-results.md). Nine direct clients were stopped, the gateway had `--memory-mib 64`, and its client sent a delete every 2 ms.
+
+| Build | Stops with a loss (measured, three busy cores) | Values lost in such a stop |
+| --- | --- | --- |
+| Parked writes | 3 of 8 | 7 to 33 |
+| `StatusLocked` after 100 ms, without a resumption at the leader | 6 of 16 | 1 to 11 |
+| `StatusRetry`, as now | 0 of 24 | |
+
+These losses were not traced either. So `StatusRetry` stays.
