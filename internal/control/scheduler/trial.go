@@ -25,7 +25,11 @@ type trial struct {
 	baselines map[keyspace.GroupID]baseline
 	// minDifference is the least difference in goodput that counts.
 	minDifference float64
-	changedAt     time.Duration
+	// spareLoad is the capacity that the sources had left, which bounds what the groups could gain without the changes.
+	spareLoad float64
+	// hasGained is true once the groups have gained more than spareLoad. A later fall has another cause, such as a stall.
+	hasGained bool
+	changedAt time.Duration
 	// settledAt is when the last handoff of owners was seen unfinished.
 	settledAt time.Duration
 	// undone is nil unless the changes have been undone. The trial then measures the result of that.
@@ -91,6 +95,7 @@ func (r *round) addTrial(source *groupState, span keyspace.Span, pieces []Piece)
 		added.pieces = added.pieces.Replace(keyspace.Route{Span: piece.Span, Group: piece.Group})
 	}
 	added.minDifference = r.MinUtilization * max(added.baselines[source.id].goodput, r.getTolerance()*source.capacity)
+	added.spareLoad = max(0, source.capacity-added.baselines[source.id].servedLoad)
 	r.trials = slices.DeleteFunc(r.trials, added.absorb)
 	// More spans could not be restored at once.
 	if added.owners.Len() <= maxTargetCount {
@@ -109,6 +114,7 @@ func (t *trial) absorb(earlier *trial) bool {
 			t.owners = t.owners.Replace(slices.Collect(earlier.owners.All())...)
 			t.pieces = earlier.pieces.Replace(slices.Collect(t.pieces.All())...)
 			t.minDifference = max(t.minDifference, earlier.minDifference)
+			t.spareLoad += earlier.spareLoad
 		}
 		return true
 	}
@@ -129,6 +135,8 @@ func (r *round) evaluateTrial(t *trial) (hasEnded bool) {
 			return true
 		}
 	}
+	goodput, loss := r.measureTrial(t)
+	t.hasGained = t.hasGained || goodput > t.sumBaselines().goodput+t.spareLoad+t.minDifference
 	// Keys cannot return to a group before their import has ended.
 	if r.hasHandoff(t.owners) {
 		t.settledAt = r.now.Monotonic
@@ -138,7 +146,6 @@ func (r *round) evaluateTrial(t *trial) (hasEnded bool) {
 	if age < r.TrendLength+timing.ColdWindow {
 		return false
 	}
-	goodput, loss := r.measureTrial(t)
 	if t.undone != nil {
 		t.undone.isRefuted = goodput < t.undone.goodput+t.minDifference
 		return true
@@ -162,15 +169,20 @@ func (r *round) hasHandoff(spans keyspace.Table) bool {
 	return false
 }
 
+// sumBaselines adds in the order of the group IDs, so that its rounding is deterministic.
+func (t *trial) sumBaselines() (sum baseline) {
+	for _, id := range slices.Sorted(maps.Keys(t.baselines)) {
+		sum.goodput += t.baselines[id].goodput
+		sum.servedLoad += t.baselines[id].servedLoad
+	}
+	return sum
+}
+
 // measureTrial returns the recent goodput of the groups of t, and how far it has stayed below what they would have
 // served of their present load before the changes. So a load that has fallen by itself is no loss.
 func (r *round) measureTrial(t *trial) (goodput, loss float64) {
 	ids := slices.Sorted(maps.Keys(t.baselines))
-	var before baseline
-	for _, id := range ids {
-		before.goodput += t.baselines[id].goodput
-		before.servedLoad += t.baselines[id].servedLoad
-	}
+	before := t.sumBaselines()
 	if before.servedLoad == 0 {
 		return 0, 0
 	}
@@ -196,6 +208,9 @@ func (r *round) measureTrial(t *trial) (goodput, loss float64) {
 func (r *round) findUndoObstacle(t *trial) string {
 	if r.view.IsPaused() {
 		return skipDetails[SkipPaused]
+	}
+	if t.hasGained {
+		return "they had first raised it beyond the capacity of their sources"
 	}
 	for original := range t.owners.All() {
 		isRefuted := slices.ContainsFunc(r.undoRecords, func(record *undoRecord) bool {
