@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"syscall"
@@ -14,6 +15,7 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/process/serverconfig"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 )
 
 // startMoved starts the disk of the stopped node name at another address, and returns that address.
@@ -156,6 +158,44 @@ func TestReplicaThatWasAwayLearnsThatAPeerWasRebuiltAndMoved(t *testing.T) {
 			c.waitUntilHealthy()
 		})
 	}
+}
+
+// The replica that was away catches up from the leader, but does not reach the moved one until all restart.
+func TestGroupRestartsAfterAReplicaHasMissedARebuildAndAMove(t *testing.T) {
+	t.Parallel()
+	hasRecovered := func(isLinkBlocked bool) bool {
+		c := newCluster(t, 1, &pb.ClusterSettings{SchedulerPaused: true})
+		c.kill("n1c")
+		c.RunFor(7 * time.Second)
+		c.wipe("n1a")
+		c.start("n1a")
+		c.RunFor(3 * time.Second)
+		c.addresses = map[string]string{"n1a": "moved"}
+		c.restart("n1a")
+		c.RunFor(6 * time.Second)
+		mustCall(c, api.TransferLeadership, &pb.TransferLeadershipRequest{Group: 1, Name: "n1b"})
+		c.RunFor(time.Second)
+		c.SetBlocked("n1a", "n1c", isLinkBlocked)
+		c.SetBlocked("n1c", "n1a", isLinkBlocked)
+		c.start("n1c")
+		c.waitUntilHealthy()
+
+		c.kill("n1a", "n1b", "n1c")
+		c.Heal()
+		c.start("n1a", "n1b", "n1c")
+		c.RunFor(20 * time.Second)
+		isServing := !c.describe("n1b").Suspect
+		c.wipe("n1c") // That removes its outdated record.
+		c.start("n1c")
+		c.waitUntilHealthy()
+		return isServing
+	}
+	require.True(t, hasRecovered(false))
+	var violation error
+	if !hasRecovered(true) {
+		violation = errors.New("the group has no leader")
+	}
+	knownbug.ExpectFailure(t, "returned-replica-refuses-moved-peer", "no leader", violation)
 }
 
 func TestDirectoryIsRefusedAtANewAddressAfterItsReplicaWasRebuilt(t *testing.T) {

@@ -1,6 +1,6 @@
 # A raised retention refused first attempts within both retentions
 
-**A stated limit since 0.3.0.** For a write with a time, the margin is 17 s instead of 30 s; see [first-attempt-time](../../design/first-attempt-time.md). What follows describes 0.2.0.
+**Open,** because the last fix below is complete. `TestRaisedRetentionCoversAFirstAttemptDirectlyAfterIt` is expected to fail. For a write with a time, the margin is 17 s instead of 30 s; see [first-attempt-time](../../design/first-attempt-time.md). What follows describes 0.2.0.
 
 - **Found by** a model that checked recorded histories.
 - **Symptom.** After a change from 10 s to 1 h, new writes with a first attempt 8 s earlier got `ErrRetentionExceeded`.

@@ -12,3 +12,8 @@ followers exchange nothing afterwards.
 
 **Cost.** Up to ten dials a second to a member that has been down since the replica's start. The refusal remains possible if the two cannot reach each other between that
 return and the restart; emptying the directory of the replica that was away removes its record.
+
+## Open: `returned-replica-refuses-moved-peer`
+
+That refusal is a bug, because the third replica knows the present holder. `TestGroupRestartsAfterAReplicaHasMissedARebuildAndAMove` is expected to fail.
+Admitting the address of the membership was rejected on paper: the holder may have moved again, and an empty node may run there. Passing on the holder with its order needs a new model.

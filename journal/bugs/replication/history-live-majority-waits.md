@@ -39,3 +39,8 @@ The original reproduction still fails in its second and third case. `node declar
 
 **Cost.** A restart that takes over half a second now costs four configuration entries, and the replica votes two syncs later. A firewall that rejects connections
 looks like an ended process.
+
+## Open: `early-restart-stops-group`
+
+The first case is no limit if only B's process restarts. Its machine's memory is a witness outside the disk: a file on tmpfs could hold the last vote and the last synced entry. A start counter would not
+suffice, because a copy from the same run has the same one. That changes the voting rule, and was not built. `TestVoterProcessRestartsBeforeASilentOneIsDemoted` is expected to fail.

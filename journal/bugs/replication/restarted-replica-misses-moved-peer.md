@@ -9,7 +9,7 @@ of the log and the catalog after its restart.
 
 **Test.** `TestRestartedReplicaFindsAMovedPeerWithoutTheCatalog`, which fails without the fix.
 
-**Cost.** None known. Two replicas that have each moved while the other was down still need the catalog to find each other.
+**Cost.** None known. Two replicas that have each moved while the other was down [still need the catalog](moved-replicas-need-catalog.md) to find each other.
 
 **A related lead is no bug.** The only member that a forced recovery has left needs another one if it restarts before it has a second member. Its disk could be a copy from
 before the group grew again: see `TestCopyOfTheSoleVoterOfAForcedRecoveryDoesNotLead`.

@@ -32,3 +32,8 @@ By Little's law, distance and a full buffer look alike while the load lasts. Onl
 
 On links that are both distant and saturated, the followers' empty links look closer, so the leader hands over after 3 s. In the second that began 1 s after the overload, the p99 was 99 ms instead of 60.
 At 100 kB/s the leader changed even with a delay of 0.
+
+## Open: `saturated-links-cause-handovers`
+
+At 400 kB/s the leader now stays, with round trips of up to 60 ms. At 100 kB/s it changed within 4 s in nine of nine runs, although all links are equal (simulated). The cause is not established.
+`TestSaturatedNarrowLinksCauseNoHandover` is expected to fail.

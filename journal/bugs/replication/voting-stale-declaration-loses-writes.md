@@ -27,3 +27,9 @@ between those runs; the present test also fails without the fix.
 **Not covered.** By the code, an empty replica that has joined under a declaration keeps it until it recovers or restarts, so its
 group may wait. Two losses needed their own fixes: [a declared replica that never restarted](declared-voter-lacks-configuration.md), and
 [a group of five](one-of-five-keeps-declaration.md).
+
+## Open: `empty-replica-keeps-declaration`
+
+The wait occurs. During the demotion of C, A restarts and B is emptied, and an operator declares C lost, which `status` does not advise. C returns, but each quorum needs B, which still counts two lost disks
+and advises a forced recovery. A restart of B ends the wait without a loss. `TestEmptyReplicaRevokesADeclarationWhenTheMemberReturns` is expected to fail.
+B may not simply revoke, because its start term ignores that of C. It would have to join again, which was not built.

@@ -52,3 +52,8 @@ fix that: 89 routes moved, and 3,534,000 operations failed instead of 5,745,000.
 Measured on six real groups with an artificial limit of 10,000, and 300 empty routes of 1% each: none of 149,912 puts failed in five runs, against 86,107 with
 release 0.2.0 (one run). Most routes moved within 70 ms, and nearly all others within 700 ms. With a limit of 1,000, where a route has ten operations a second, the
 relief took two seconds and 4% failed. Full routes were not run on real processes.
+
+## Open: `large-flood-of-routes-stays-overloaded`
+
+In the last row, about 12,000 of 3 million operations fail in each second to the end of the run, with the skips `handoff_in_progress`, `move_cost` and `no_gain`. Sixty routes with 400 ms for each handoff fail at a similar rate.
+The cause is not established. `TestLargeFloodOnHundredsOfRoutesIsRelievedWithinASecond` is expected to fail.

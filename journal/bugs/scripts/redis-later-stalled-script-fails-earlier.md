@@ -12,3 +12,7 @@
 - **Test.** `TestLaterStalledJobFailsNoEarlierOne`.
 - **Cost.** A pipeline of scripts that only write, each on its own keys, takes one more read for each commit. The earlier script
   is answered about 400 ms late.
+
+## Open: `stalled-script-fails-earlier-ones`
+
+`TestLaterWriteOfAnUndeclaredStalledKeyFailsNoEarlierJob` shows the second case, and is expected to fail.

@@ -12,3 +12,7 @@
 - **Cost.** Most Releases of a large store now follow an estimate of the span's size. On a small disk, one may wait for another source's answer.
 - **What remains.** Only the leader that acquired a span knows its size, and only until the span is cut. If the disk fills after that, or another
   program fills it, the keys that are not imported wait for space. Serving them without an import would end that, and was not tried.
+
+## Open: `full-target-blocks-moved-keys`
+
+That wait is a bug, because the source still has the keys. An import that pauses for [small followers](followers-fill-their-disks.md) has the same effect. `TestMovedKeyIsReadableOnAFullTarget` is expected to fail.

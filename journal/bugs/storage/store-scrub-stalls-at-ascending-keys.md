@@ -11,3 +11,8 @@
 - **Tests.** `TestScrubPassEndsWhileAscendingKeysAreWritten`, `TestLargeStoreIsReadInADay`.
 - **Cost.** A store of 60 GB is read at 1.1 MiB/s instead of 0.7. After overtaking a writer, the pass ends at that speed, at most 25 MiB/s.
   A writer of ascending keys that stays faster than the shortest interval allows still holds the pass, until it slows or its route is split.
+
+## Open: `ascending-writes-hold-scrub`
+
+Above 25 MiB/s the pass does not end within the promised day. Each round waits for a commit and three digests, so a shorter interval would gain little. Larger rounds would change what an entry does.
+`TestPassOvertakesAFastWriterOfAscendingKeys` computes such a pass from the production intervals, and is expected to fail.

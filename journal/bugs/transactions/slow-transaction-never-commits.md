@@ -10,3 +10,8 @@
 - **Tests.** `TestTransactionCommitsAlthoughEveryAttemptIsSlow`, `TestLocksOfASlowAttemptEndAfterACrash`, `TestResolveTimeDelaysAResolveWithinItsLimit`.
 - **Cost.** If a client dies during such an attempt, its locks stay until that time. It needs cluster version 3. The read role gets no more time, because it could
   delay writes with it.
+
+## Open: `slow-attempt-keeps-locks`
+
+That cost is a bug: a closed connection, or renewals on a connection of their own, would tell a dead client from a slow one. Neither was built.
+`TestLocksOfASlowAttemptEndAsSoonAsOthers` is expected to fail.

@@ -12,3 +12,8 @@ from its last progress, so a slow frame can finish.
 
 **Cost.** Each 20 MiB of dead frames still delays large writes by 400 ms, and slow senders that make progress keep their
 part. A client that stalls while the budget is contended has to resend.
+
+## Open: `slow-senders-block-large-writes`
+
+A frame reserves its whole size at its start, so four slow senders of the largest size hold the budget until they finish. Closing them for a waiter was rejected on paper, because slow clients
+would then close each other for ever. Reserving bytes as they arrive can deadlock. `TestSlowFramesLeaveBudgetForAFastOne` is expected to fail.
