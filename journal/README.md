@@ -60,6 +60,9 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [large-route-tables](design/large-route-tables.md): An engine's work for 50,000 routes
 - [leader-progress](design/leader-progress.md): Judging a leader by its progress
 - [leaders-on-stolen-cores](design/leaders-on-stolen-cores.md): Leaders on machines that stall
+- [limits-and-bugs-of-access](design/limits-and-bugs-of-access.md): Limits and bugs of access control
+- [limits-and-bugs-of-answers](design/limits-and-bugs-of-answers.md): Limits and bugs: losses, duplicates and wrong answers
+- [limits-and-bugs-of-availability](design/limits-and-bugs-of-availability.md): Limits and bugs of availability
 - [loans](design/loans.md): Loans: transactions that share hot keys
 - [log-format](design/log-format.md): The Raft log's format
 - [lone-gets](design/lone-gets.md): Unpipelined GETs
@@ -195,12 +198,14 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [prefix-restore-skips-expiring-keys](bugs/backup/prefix-restore-skips-expiring-keys.md): `restore --prefix` left keys absent that expired during the command
 - [prefix-restore-undoes-delete](bugs/backup/prefix-restore-undoes-delete.md): A slow restore of a prefix undoes a delete that came over 30 s before the key's expiry
 - [previous-release-misses-loans](bugs/backup/previous-release-misses-loans.md): The backup command of release 0.2.0 missed part of a transaction on hot keys
+- [restore-hangs-on-many-idempotency-records](bugs/backup/restore-hangs-on-many-idempotency-records.md): A restore never finished if a part had over 5 MiB of idempotency records
 - [restore-keeps-foreign-idempotency-records](bugs/backup/restore-keeps-foreign-idempotency-records.md): A restore kept idempotency records that were not the backup's
 - [restore-late-bounds](bugs/backup/restore-late-bounds.md): A suspended restore shortened the retention after its resumption had finished
 - [restore-misses-late-finish](bugs/backup/restore-misses-late-finish.md): After a step back of the time, `restore --at` could print a time after a write that it lacked
 - [restore-rate-omits-idempotency-records](bugs/backup/restore-rate-omits-idempotency-records.md): A restore wrote idempotency records without its rate limit
 - [restore-refuses-early-first-attempts](bugs/backup/restore-refuses-early-first-attempts.md): A restored cluster refuses some repeats within its own retention
 - [resume-restarts-abandoned-restore](bugs/backup/resume-restarts-abandoned-restore.md): A resumed run started a new restore after an abandon
+- [resumed-import-recreates-deleted-key](bugs/backup/resumed-import-recreates-deleted-key.md): A resumed import recreates a key that a client has deleted
 - [review-backup-misses-lowered-retention](bugs/backup/review-backup-misses-lowered-retention.md): A backup missed a retention that was lowered before its instant
 - [review-drain-fails-backup](bugs/backup/review-drain-fails-backup.md): A drain or a replacement made a running backup fail
 - [review-resumed-restore-keeps-low-retention](bugs/backup/review-resumed-restore-keeps-low-retention.md): A resumed restore left the retention lowered
@@ -230,6 +235,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [core-gateway-exit-exceeds-10-s](bugs/clients/core-gateway-exit-exceeds-10-s.md): A gateway without an open transaction took 12 s to exit
 - [detour-end-drops-results](bugs/clients/detour-end-drops-results.md): The end of a detour dropped the large results of its writes
 - [group-outage-drops-loopback-gateway](bugs/clients/group-outage-drops-loopback-gateway.md): One group's outage made clients abandon a healthy gateway on loopback
+- [lost-replies-lose-write-results](bugs/clients/lost-replies-lose-write-results.md): A gateway without memory, or a connection that ended, lost the values of applied writes
 - [paused-client-discards-results](bugs/clients/paused-client-discards-results.md): A client that had been paused discarded the results of its writes
 - [reports-first-nameserver-down](bugs/clients/reports-first-nameserver-down.md): One silent name server prevented every new connection
 - [retained-detour-hides-isolation](bugs/clients/retained-detour-hides-isolation.md): A retained detour hid that a gateway was cut off
@@ -474,6 +480,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [padding-reaches-other-clients](bugs/redis/padding-reaches-other-clients.md): The padding for go-redis reached clients that cannot parse it
 - [padding-reaches-raw-replies](bugs/redis/padding-reaches-raw-replies.md): A raw reply of go-redis contains the padding that measures its link
 - [pause-hides-resend](bugs/redis/pause-hides-resend.md): A resend that paused counted as a shorter pipeline
+- [paused-client-resends](bugs/redis/paused-client-resends.md): A client that paused for 90 s applied its pipeline twice
 - [pipelined-counters-fail-across-gateways](bugs/redis/pipelined-counters-fail-across-gateways.md): Plain increments of shared counters fail if their connection also carries scripts or MGETs
 - [redis-deferred-get-blocks-healthy-write](bugs/redis/redis-deferred-get-blocks-healthy-write.md): Behind a stall, the GET of a large value failed a later SET
 - [redis-eviction-cuts-paused-pipeline](bugs/redis/redis-eviction-cuts-paused-pipeline.md): Eviction could close a pipeline that had only paused
@@ -508,6 +515,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [slow-pipeline-applies-again](bugs/redis/slow-pipeline-applies-again.md): A pipeline that outlasts its client's timeout applied again
 - [stalled-feed-reads-delay-others](bugs/redis/stalled-feed-reads-delay-others.md): `FEED.READ`s that wait for a group make those of healthy prefixes fail
 - [stalled-group-fails-healthy-keys](bugs/redis/stalled-group-fails-healthy-keys.md): While one group is down, a multiplexed connection's commands on healthy groups fail
+- [stalled-group-fails-other-checkouts](bugs/redis/stalled-group-fails-other-checkouts.md): While one group was down, checkout scripts on healthy groups kept failing
 - [strict-mget-exhausts-low-disk](bugs/redis/strict-mget-exhausts-low-disk.md): The shared locks of repeated reads fill a low disk
 - [time-needs-first-group](bugs/redis/time-needs-first-group.md): `TIME` failed while the first group was down
 - [tls-alert-blocks-write-timeout](bugs/redis/tls-alert-blocks-write-timeout.md): One damaged TLS record disabled a connection's write timeout, and blocked the shutdown
@@ -532,6 +540,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [control-returned-replica-refuses-moved-peer](bugs/replication/control-returned-replica-refuses-moved-peer.md): control-returned-replica-refuses-moved-peer
 - [declaration-counts-survivor-twice](bugs/replication/declaration-counts-survivor-twice.md): A declaration counted one survivor twice
 - [declare-lost-during-two-voter-swap](bugs/replication/declare-lost-during-two-voter-swap.md): declare-lost-during-two-voter-swap
+- [declared-voter-elects-old-copy](bugs/replication/declared-voter-elects-old-copy.md): A voter that was declared lost and replaced elected a leader with an old copy of the other
 - [declared-voter-lacks-configuration](bugs/replication/declared-voter-lacks-configuration.md): A declared voter counted as a voter before it had the survivors' configuration
 - [delayed-probes-keep-slow-leader](bugs/replication/delayed-probes-keep-slow-leader.md): A leader on a link of 100 Mbit/s stays while contended cores delay its followers' probes
 - [different-declarations-wait-silently](bugs/replication/different-declarations-wait-silently.md): Survivors of five with different declarations waited without advice
@@ -544,6 +553,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [leader-dropping-large-packets-stays](bugs/replication/leader-dropping-large-packets-stays.md): A leader that loses full-size packets commits nothing and never steps down
 - [loaded-leader-keeps-slow-link](bugs/replication/loaded-leader-keeps-slow-link.md): A leader keeps leading once writes fill its slow link
 - [moderately-slow-leader-stays](bugs/replication/moderately-slow-leader-stays.md): moderately-slow-leader-stays
+- [moved-replicas-need-catalog](bugs/replication/moved-replicas-need-catalog.md): Two replicas that had moved did not find each other without the catalog
 - [node-connections-delay-raft](bugs/replication/node-connections-delay-raft.md): Hundreds of connections between nodes delay Raft, and leaders are lost without a fault
 - [one-of-five-keeps-declaration](bugs/replication/one-of-five-keeps-declaration.md): A member of five voted under a declaration that the others did not have
 - [ops-placement-repair-tries-one-member](bugs/replication/ops-placement-repair-tries-one-member.md): ops-placement-repair-tries-one-member
@@ -575,8 +585,10 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [drain-ignores-route-limit](bugs/scheduler/drain-ignores-route-limit.md): Placement ignored the limit of a group's routes
 - [first-cut-too-small](bugs/scheduler/first-cut-too-small.md): A sale that rises within 500 ms is cut for a sixth of its load
 - [flood-on-many-routes-never-relieved](bugs/scheduler/flood-on-many-routes-never-relieved.md): A group with 30 hot routes was never relieved
+- [full-link-is-noticed-late](bugs/scheduler/full-link-is-noticed-late.md): A limit that the estimate does not know is found only by an overload (open)
 - [held-back-reads-count-as-checkouts](bugs/scheduler/held-back-reads-count-as-checkouts.md): Reads that clients held back counted as checkouts on the same keys
 - [hot-keys-spend-reserved-routes](bugs/scheduler/hot-keys-spend-reserved-routes.md): Harmless hot keys spend the routes that are reserved for saturated groups
+- [large-sale-is-relieved-late](bugs/scheduler/large-sale-is-relieved-late.md): A sale on 200 uneven groups is not clean for seconds (open)
 - [leader-listed-as-down-is-a-target](bugs/scheduler/leader-listed-as-down-is-a-target.md): Routes moved to a group whose leader was listed as down
 - [many-small-hot-routes-relieved-late](bugs/scheduler/many-small-hot-routes-relieved-late.md): many-small-hot-routes-relieved-late
 - [moving-hot-spot-waits-for-import](bugs/scheduler/moving-hot-spot-waits-for-import.md): A large moving hot spot waits for an import (open)
@@ -593,6 +605,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [sale-skips-lost-at-leader-change](bugs/scheduler/sale-skips-lost-at-leader-change.md): Skips were lost when the catalog's leader changed
 - [sale-slowed-group-relieved-late](bugs/scheduler/sale-slowed-group-relieved-late.md): A group that slowed under steady load was relieved only after operations had timed out
 - [sale-stalls-cause-splits](bugs/scheduler/sale-stalls-cause-splits.md): Short stalls of evenly loaded groups caused repeated splits
+- [stall-undoes-relief](bugs/scheduler/stall-undoes-relief.md): A stall after a relief returned the sale to one group for a minute
 - [steady-load-flaps](bugs/scheduler/steady-load-flaps.md): A constant load just below the watermark moves ranges back and forth
 - [stock-moves-repeatedly](bugs/scheduler/stock-moves-repeatedly.md): A stock that overloaded any group moved again and again
 - [writer-slows-its-group](bugs/scheduler/writer-slows-its-group.md): writer-slows-its-group
@@ -642,7 +655,9 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 
 ## bugs/security
 
+- [bursts-exceed-rate](bugs/security/bursts-exceed-rate.md): A user whose load rose and fell exceeded its rate
 - [cert-accepts-utf16-password](bugs/security/cert-accepts-utf16-password.md): `cert` accepted a password file in UTF-16, and locked the role out
+- [clients-trust-revoked-server](bugs/security/clients-trust-revoked-server.md): A client sends its password to a server with a revoked certificate
 - [cut-off-server-keeps-users](bugs/security/cut-off-server-keeps-users.md): A server that was cut off from the catalog served a removed user without a time limit
 - [deposed-leader-confirms-gateway](bugs/security/deposed-leader-confirms-gateway.md): A deposed leader of the catalog confirmed a gateway's users after their removal
 - [first-users-from-lagging-group](bugs/security/first-users-from-lagging-group.md): A starting gateway takes a removed user from a lagging group
@@ -670,6 +685,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [restore-readmits-revoked-certificate](bugs/security/restore-readmits-revoked-certificate.md): A restored cluster accepted revoked certificates and removed built-in users
 - [restore-widens-limits](bugs/security/restore-widens-limits.md): A restore widened limits that were set on the new cluster
 - [revoked-serial-hits-other-authority](bugs/security/revoked-serial-hits-other-authority.md): The revocation of a certificate also refused that of another authority with the same serial number
+- [route-bounds-show-other-keys](bugs/security/route-bounds-show-other-keys.md): The bounds of routes show keys outside a user's prefixes
 - [script-denials-leave-no-trace](bugs/security/script-denials-leave-no-trace.md): A key that was denied within a script was neither logged nor counted
 - [script-load-bypasses-rate](bugs/security/script-load-bypasses-rate.md): `SCRIPT LOAD` was outside a user's rate, and occupied all interpreters
 - [standby-drops-own-limits](bugs/security/standby-drops-own-limits.md): A standby drops its own limits of a built-in user
@@ -679,6 +695,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [stuck-transaction-logs-key](bugs/security/stuck-transaction-logs-key.md): The warning about a stuck transaction held a user's key
 - [throttled-user-holds-hot-key](bugs/security/throttled-user-holds-hot-key.md): A user beyond its rate held a hot key while it was throttled
 - [tls-loopback-accepts-foreign-host](bugs/security/tls-loopback-accepts-foreign-host.md): An HTTPS listener on loopback accepted any `Host`
+- [writer-displaces-sessions](bugs/security/writer-displaces-sessions.md): A writer within its rate displaces the sessions of other users
 
 ## bugs/storage
 
@@ -732,6 +749,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [check-approximates-unknown-writes](bugs/testing/check-approximates-unknown-writes.md): check-approximates-unknown-writes
 - [check-fails-across-version-gap](bugs/testing/check-fails-across-version-gap.md): `workload run --check` fails at the first route change after a catalog's forced recovery
 - [check-misses-repeated-unknown-write](bugs/testing/check-misses-repeated-unknown-write.md): Bug: check-misses-repeated-unknown-write
+- [check-passes-order-without-seats](bugs/testing/check-passes-order-without-seats.md): `--check` passes an order without its seats
 - [check-search-is-bounded](bugs/testing/check-search-is-bounded.md): Bug: check-search-is-bounded
 - [checker-unknown-write-expires-early](bugs/testing/checker-unknown-write-expires-early.md): The checker's model let an unknown write expire a record early
 - [closed-loop-keeps-failing](bugs/testing/closed-loop-keeps-failing.md): A slow closed loop keeps failing after one overload
