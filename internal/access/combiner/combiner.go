@@ -140,6 +140,8 @@ type Request struct {
 	ownKeyCount     int
 	// hasMoved is set once the request has changed its queue.
 	hasMoved bool
+	// isIsolated is set while a key is on a silent group, as of the last check.
+	isIsolated bool
 	// isDeclined is [queuedJob.isDeclined] of the only job, while that changes its queue.
 	isDeclined bool
 	// needsView is set once a job has had to wait for the commit of direct steps.
@@ -180,8 +182,8 @@ type Combiner struct {
 	feeds    feedPrefixes
 
 	// mutex also guards the fields of the queues that say so.
-	mutex  sync.Mutex
-	owners map[string]*keyOwner
+	mutex                  sync.Mutex
+	owners, isolatedOwners map[string]*keyOwner
 	// contentions is by key, and suspensions by the digest of a script.
 	contentions map[string]contention
 	suspensions map[string]suspension
@@ -208,6 +210,7 @@ func New(clock platform.Platform, memory *budget.Budget) *Combiner {
 		raceEndTimes: map[string]time.Duration{},
 		racedKeys:    map[string]racedKey{},
 
+		isolatedOwners:    map[string]*keyOwner{},
 		GetClusterVersion: func() uint32 { return version.MaxCluster },
 	}
 }
@@ -225,32 +228,36 @@ func (c *Combiner) Submit(request *Request) {
 		}
 		return
 	}
-	if slices.ContainsFunc(request.Jobs, request.hasSilentKey) {
-		q := newQueue(c) // It claims no key, so that no other request waits behind it.
-		q.isIsolated = true
-		q.incoming = []*Request{request}
-		q.latestDeadline = request.Deadline
-		c.Scheduler.Start(q.runRounds)
-		return
-	}
+	silentIndex := slices.IndexFunc(request.Jobs, request.hasSilentKey)
+	request.isIsolated = silentIndex >= 0
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	q := c.selectLane(request, nil)
-	if q == nil {
+	if q == nil && silentIndex <= 0 { // Otherwise its first jobs can run, and must not wait in an isolated queue.
 		q = c.findQueue(request)
 	}
 	if q == nil {
 		q = newQueue(c)
+		q.isIsolated = request.isIsolated
 		c.Scheduler.Start(q.runRounds) // It waits for the mutex.
 	}
 	c.addRequest(q, request)
 	c.startLanes(q, request)
 }
 
+// getOwners returns the owners of keys among the isolated queues, or among the others.
+func (c *Combiner) getOwners(isIsolated bool) map[string]*keyOwner {
+	if isIsolated {
+		return c.isolatedOwners
+	}
+	return c.owners
+}
+
 func (c *Combiner) findQueue(request *Request) *queue {
+	owners := c.getOwners(request.isIsolated)
 	for _, job := range request.Jobs {
 		for _, key := range job.ListKeys() {
-			if owner := c.owners[string(key)]; owner != nil && owner.queue.canAccept(request) {
+			if owner := owners[string(key)]; owner != nil && owner.queue.canAccept(request) {
 				return owner.queue
 			}
 		}
@@ -272,10 +279,11 @@ func (c *Combiner) addRequest(q *queue, request *Request) {
 
 // claimKey makes q the owner of key until request ends, unless another queue is.
 func (c *Combiner) claimKey(q *queue, request *Request, key []byte) {
-	owner := c.owners[string(key)]
+	owners := c.getOwners(q.isIsolated)
+	owner := owners[string(key)]
 	if owner == nil {
 		owner = &keyOwner{key: string(key), queue: q}
-		c.owners[owner.key] = owner
+		owners[owner.key] = owner
 	}
 	if owner.queue == q {
 		owner.claimCount++
@@ -288,7 +296,7 @@ func (c *Combiner) releaseKeys(q *queue, request *Request) {
 	for _, owner := range request.owners {
 		owner.claimCount--
 		if owner.claimCount == 0 {
-			delete(c.owners, owner.key)
+			delete(c.getOwners(q.isIsolated), owner.key)
 		}
 	}
 	request.owners = nil
@@ -299,7 +307,7 @@ func (c *Combiner) releaseKeys(q *queue, request *Request) {
 func (c *Combiner) followKey(q *queue, request *Request, key []byte, canMove bool) (hasMoved bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	owner := c.owners[string(key)]
+	owner := c.getOwners(q.isIsolated)[string(key)]
 	isForeign := owner != nil && owner.queue != q
 	if canMove && isForeign && !q.isLane && !request.hasMoved && owner.queue.canAccept(request) {
 		request.hasMoved = true

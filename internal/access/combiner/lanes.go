@@ -35,7 +35,9 @@ func (r *Request) countOwnKeys() (count int) {
 }
 
 // canUseLanes reports whether the first job of r may run at a leader, and has more than one key.
-func (r *Request) canUseLanes() bool { return r.Leaders != nil && len(r.Jobs[0].ListKeys()) > 1 }
+func (r *Request) canUseLanes() bool {
+	return !r.isIsolated && r.Leaders != nil && len(r.Jobs[0].ListKeys()) > 1
+}
 
 // startLanes gives lanes to a key on which many jobs wait in q, if request is a script with other keys too. It does
 // not wait for the round of q, which needs locks to read a key that keeps changing. The caller holds the mutex.
@@ -154,6 +156,11 @@ func (c *Combiner) moveToLane(q *queue, request *Request) bool {
 
 // moveJobsToLanes divides the jobs of q after the first.
 func (q *queue) moveJobsToLanes() {
+	for _, job := range q.jobs[1:] {
+		if request := job.request; request.isIsolated && len(request.Jobs) == 1 {
+			request.isIsolated = request.hasSilentKey(job.Job)
+		}
+	}
 	c := q.combiner
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

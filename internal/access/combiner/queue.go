@@ -61,6 +61,9 @@ type queuedJob struct {
 // queue runs the jobs that share keys. Its fields belong to its goroutine unless they say otherwise.
 type queue struct {
 	combiner *Combiner
+	// isIsolated is constant, and set if the requests have keys on silent groups. They share queues only with each other:
+	// they would fail the rounds of others, and with a queue each they would contend for a hot key after the silence.
+	isIsolated bool
 	// The combiner's mutex guards the first group of fields.
 	incoming       []*Request
 	latestDeadline time.Duration
@@ -79,9 +82,6 @@ type queue struct {
 	isFull chan struct{}
 	// firstDeadline is that of a lane's first request, which bounds the round of all that it collects.
 	firstDeadline time.Duration
-
-	// isIsolated is set if the only request has a key on a silent group. It then joins no other queue, and claims no key.
-	isIsolated bool
 
 	jobs []queuedJob
 	// finished has the requests whose keys are not released yet.
@@ -375,9 +375,6 @@ func (q *queue) runJobs(store Transactor, maxCount int) (jobCount int) {
 
 // followMissingKey reports whether the job at index has left for the queue of the key that it lacks.
 func (q *queue) followMissingKey(index int) (hasMoved bool) {
-	if q.isIsolated {
-		return false
-	}
 	request := q.jobs[index].request
 	// The jobs of one request stay together, to keep their order.
 	hasMoved = q.combiner.followKey(q, request, q.view.missingKey, len(request.Jobs) == 1)
