@@ -28,7 +28,7 @@ connection's own pipeline (`abort.go`). The hashes, the lists, the polls and bot
   A refusal has about 80 bytes, so those of 40,000 small commands need 1.6 s at 2 MB/s. The first version counted them only from the limit on, although they begin 94 ms earlier,
   and go-redis applied that pipeline four times. The rate counts only if the read-ahead had memory, because it is otherwise the gateway's own.
 - **It sends no FIN after the line.** A proxy would close both directions, the client's write would fail, and the library would retry.
-- **A pipeline's age includes its wait in the socket,** so a pause of the gateway below the client's timeout causes no resend.
+- **A pipeline's age includes its wait in the socket,** so a pause of the gateway that ends before the client's timeout causes no resend. [One across it](gateway-pause-causes-resend.md) does.
 
 | Option | Why not |
 | --- | --- |
