@@ -7,7 +7,7 @@ Open: `gateway-pause-causes-resend`.
   It applied once without a pause, with that pause at 1 s, and against Valkey with a pause of 2 s at 5 ms or at 3.5 s. Measured on real processes.
 - **Cause.** The gateway [ends a pipeline](resend-recognition-fails-other-calls.md) 0.5 to 1 s before its client's timeout. A stopped process cannot, so any stall that covers this margin suffices.
   Valkey has answered long before, and needs a stall of the whole timeout. The guarantee had claimed the same for the gateway.
-- **The checker's other duplicates** were its own: its client used only uppercase names, so it got no time limit, and it ignored the line of an abort.
+- **The checker's own duplicates** were those of `uppercase-go-redis-8-resends`: its client sent only uppercase names, and so had no time limit. Without any fault, both of its slow pipelines applied again, and with lowercase names none of three.
 - **Test.** `TestPauseAcrossTheClientsTimeoutCausesNoResend`.
 
 | Option, on paper | Why not |
