@@ -22,6 +22,11 @@ const (
 	minThrottledRatio = 0.01
 	// maxDemandGrowth is the multiple of its demand that a server may admit after a [rateExhaustion].
 	maxDemandGrowth = 1.25
+	// A report has up to a heartbeat interval of operations at once, so a user within its rate has at most that debt.
+	toleratedRateDebt = timing.HeartbeatInterval
+	maxRateDebt       = 3 * toleratedRateDebt
+	// exhaustionRetention is how long a [rateExhaustion] lasts.
+	exhaustionRetention = 10 * timing.HeartbeatInterval
 )
 
 // serverName identifies a node or a gateway.
@@ -48,15 +53,19 @@ type userMonitor struct {
 	// divisions is by user, and valid until divisionExpiry.
 	divisions      map[string]rateDivision
 	divisionExpiry time.Duration
-	// exhaustions is by user. Each is younger than [timing.RateShareRetention].
+	// debtEndTimes has, for each user, the time at which its rate covers the operations that the servers have admitted.
+	debtEndTimes map[string]time.Duration
+	// exhaustions is by user. Each is younger than exhaustionRetention.
 	exhaustions map[string]rateExhaustion
 }
 
-// rateExhaustion is the last division that left none of a user's rate unused. After it, no server gets what the others
+// rateExhaustion is the last division at which a user had exceeded its rate. After it, no server gets what the others
 // leave unless it throttles: at the end of a dip in the user's load, all of them would take that at once.
+//
+// The demands are no evidence of an excess. A load that moves counts on two servers, or is throttled on the second.
 type rateExhaustion struct {
 	dividedAt time.Duration
-	// serverCount is the most servers of any such division without a gap of [timing.RateShareRetention].
+	// serverCount is the most servers of any such division without a gap of exhaustionRetention.
 	serverCount int
 }
 
@@ -64,11 +73,8 @@ type rateExhaustion struct {
 // may be older than load, so it has not accounted for a rise.
 func (e rateExhaustion) getMaxShare(rate float64, load *pb.UserLoad, previousLoads []*pb.UserLoad) float64 {
 	demand := getDemand(load)
-	index, found := slices.BinarySearchFunc(previousLoads, load.Name, func(previous *pb.UserLoad, name string) int {
-		return strings.Compare(previous.Name, name)
-	})
-	if found && !math.IsInf(demand, 1) {
-		demand = min(demand, previousLoads[index].AdmittedRate)
+	if previous := findLoad(previousLoads, load.Name); previous != nil && !math.IsInf(demand, 1) {
+		demand = min(demand, previous.AdmittedRate)
 	}
 	return max(rate/float64(e.serverCount), maxDemandGrowth*demand)
 }
@@ -115,7 +121,7 @@ func (m *userMonitor) exchangeReport(
 ) *pb.UserDirective {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	previousLoads := m.reports[server].GetLoads()
+	previous := m.reports[server]
 	m.recordReport(server, report, now)
 	if table == nil {
 		return nil
@@ -126,23 +132,55 @@ func (m *userMonitor) exchangeReport(
 	if !hasHeardFromAll {
 		return directive // The server keeps its shares.
 	}
+	if previous.UserReport != nil {
+		m.addDebts(report, min(now-previous.receivedAt, timing.HeartbeatInterval), table, now)
+	}
 	m.updateDivisions(table, now)
 	for _, load := range report.GetLoads() {
 		division, isDivided := m.divisions[load.Name]
 		if rate := usertable.FindUser(table, load.Name).GetRate(); isDivided && rate != 0 {
 			share := division.getShare(load)
 			if exhaustion, isExhausted := m.exhaustions[load.Name]; isExhausted {
-				share = min(share, exhaustion.getMaxShare(float64(rate), load, previousLoads))
+				share = min(share, exhaustion.getMaxShare(float64(rate), load, previous.GetLoads()))
 			}
 			directive.Shares = append(directive.Shares, &pb.RateShare{Name: load.Name, Ratio: share / float64(rate)})
+		}
+	}
+	// A server without a connection of a user would return to the whole rate.
+	for _, name := range slices.Sorted(maps.Keys(m.exhaustions)) {
+		if findLoad(report.GetLoads(), name) == nil {
+			share := &pb.RateShare{Name: name, Ratio: 1 / float64(m.exhaustions[name].serverCount)}
+			directive.Shares = append(directive.Shares, share)
 		}
 	}
 	return directive
 }
 
+// addDebts counts the operations that the server of report has admitted in the last duration.
+func (m *userMonitor) addDebts(report *pb.UserReport, duration time.Duration, table *pb.UserTable, now time.Duration) {
+	for _, load := range report.GetLoads() {
+		if rate := usertable.FindUser(table, load.Name).GetRate(); rate != 0 {
+			debt := float64(max(m.debtEndTimes[load.Name]-now, 0)) + float64(duration)*load.AdmittedRate/float64(rate)
+			m.debtEndTimes[load.Name] = now + time.Duration(min(debt, float64(maxRateDebt)))
+		}
+	}
+}
+
+// findLoad returns the load of the user with name, or nil. loads is sorted by name.
+func findLoad(loads []*pb.UserLoad, name string) *pb.UserLoad {
+	index, found := slices.BinarySearchFunc(loads, name, func(load *pb.UserLoad, name string) int {
+		return strings.Compare(load.Name, name)
+	})
+	if !found {
+		return nil
+	}
+	return loads[index]
+}
+
 func (m *userMonitor) recordReport(server serverName, report *pb.UserReport, now time.Duration) {
 	if m.reports == nil {
 		m.reports = map[serverName]serverReport{}
+		m.debtEndTimes = map[string]time.Duration{}
 		m.exhaustions = map[string]rateExhaustion{}
 	}
 	if _, isKnown := m.reports[server]; !isKnown {
@@ -182,14 +220,15 @@ func (m *userMonitor) updateDivisions(table *pb.UserTable, now time.Duration) {
 	for name, userDemands := range demands {
 		if rate := usertable.FindUser(table, name).GetRate(); rate != 0 {
 			m.divisions[name] = divideRate(float64(rate), userDemands)
-			if m.divisions[name].unusedRate == 0 {
+			if m.debtEndTimes[name]-now > toleratedRateDebt {
 				serverCount := max(len(userDemands), m.exhaustions[name].serverCount)
 				m.exhaustions[name] = rateExhaustion{dividedAt: now, serverCount: serverCount}
 			}
 		}
 	}
+	maps.DeleteFunc(m.debtEndTimes, func(_ string, endTime time.Duration) bool { return endTime <= now })
 	maps.DeleteFunc(m.exhaustions, func(_ string, exhaustion rateExhaustion) bool {
-		return now-exhaustion.dividedAt >= timing.RateShareRetention
+		return now-exhaustion.dividedAt >= exhaustionRetention
 	})
 }
 

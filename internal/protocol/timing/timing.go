@@ -81,8 +81,6 @@ const (
 	// MaxReportAge is the time without a report after which a group counts as having no leader, and its load as
 	// unknown. It also bounds the time from a window's nonce to its arrival: a longer window spans a pause.
 	MaxReportAge = 3 * ColdWindow
-	// RateShareRetention is how long a user's pause leaves the division of its rate among the servers in force.
-	RateShareRetention = 10 * HeartbeatInterval
 	// GatewayHeartbeatInterval is the period at which a gateway registers with every catalog node.
 	GatewayHeartbeatInterval = HeartbeatInterval / 2
 	// VersionLease is how long after a heartbeat a gateway may assume that a cluster with a feed has kept its version.

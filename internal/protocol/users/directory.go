@@ -13,7 +13,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/users/usertable"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
@@ -68,8 +67,6 @@ type account struct {
 	admittedCount   uint64
 	throttledCount  uint64
 	deniedCount     uint64
-	// lastReportedAt is the end of the last window in which the user had a connection or a load.
-	lastReportedAt time.Duration
 }
 
 func (a *account) takeCounts(login *Login) {
@@ -360,12 +357,9 @@ func (d *Directory) closeWindow(now time.Duration) {
 		shared := d.accounts[name]
 		shared.callCount.Store(0)
 		if shared.connectionCount == 0 && shared.admittedCount+shared.throttledCount+shared.deniedCount == 0 {
-			if now-shared.lastReportedAt >= timing.RateShareRetention {
-				shared.limiter.setShareRatio(1) // No directive would update it.
-			}
+			shared.limiter.setShareRatio(1) // No directive would update it.
 			continue
 		}
-		shared.lastReportedAt = now
 		d.loads = append(d.loads, &pb.UserLoad{
 			Name:            name,
 			AdmittedRate:    float64(shared.admittedCount) / seconds,

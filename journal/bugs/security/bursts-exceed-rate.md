@@ -5,8 +5,8 @@
   for one second in four kept 423 a second.
 - **Cause.** The catalog gave each server whatever the others left of the rate. After a dip, all of them took that at once: three leaders each had 491 of 600.
   A server without a connection of the user returned to the whole rate after one report.
-- **Fix.** For 10 s after a user has needed its whole rate, a server that does not throttle gets an equal part, or 1.25 times the lower of its last two loads if that is more.
-  A server keeps its share for 10 s after the user's last connection.
+- **Fix.** For 10 s after a user has [exceeded its rate](rate-refuses-user-after-gateway-failures.md), a server that does not throttle gets an equal part, or 1.25 times the lower of its last two loads if that is more.
+  So does a server without a connection of the user.
 - **Tests.** `TestRepeatedBurstsOnManyServersStayWithinTheRate`, which admitted 2.5 times the rate before. `TestThrottledUserHoldsNoHotKey` is unchanged.
 - **Cost.** If such a user's load moves to one server, that has only an equal part until its next report shows that it throttles, for about a second. The user on six gateways now gets 231 a second, because
   a server saves up only two seconds of its share.
