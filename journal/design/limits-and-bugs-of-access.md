@@ -11,7 +11,7 @@ A limit is a bound of the design, or a case in which no more evidence can be had
 | Clients trust a revoked server | Bug: [`clients-trust-revoked-server`](../bugs/security/clients-trust-revoked-server.md) | A running Go client could be told. A first connection has no such evidence |
 | A gateway of 0.2.0 enforces no revocation or limit | Limit | That release has no users, and nodes do not see a gateway's clients. Its certificate can be revoked |
 | A `write` certificate with `serverAuth` has no limits | Limit | That is the definition of a gateway's certificate, and only its authority can issue one |
-| The bounds of routes show others' keys | Bug: [`route-bounds-show-other-keys`](../bugs/security/route-bounds-show-other-keys.md) | |
+| The bounds of routes show others' keys | [Fixed](../bugs/security/route-bounds-show-other-keys.md) | |
 | A writer without a rate reports any load, or occupies the interpreters | Limit | The rate is the bound. With one, its reports are ignored and its scripts are charged |
 | A writer exhausts the session table | Bug: [`writer-displaces-sessions`](../bugs/security/writer-displaces-sessions.md) | A rate does not prevent it |
 | A rate counts no size, feed or backup | Limit | Its unit is an operation. A value has a size limit, and backups have a budget of their own |

@@ -121,7 +121,8 @@ func (r *routeCache) merge(route keyspace.Route) (replaced []*cachedRoute) {
 	for ; end < len(r.routes) && r.routes[end].Overlaps(route.Span); end++ {
 		cached := r.routes[end]
 		switch {
-		case route.IsNewerThan(cached.Route):
+		// Generation 0 stands for keys outside the user's prefixes. It follows a group of the user, which denies them.
+		case route.IsNewerThan(cached.Route), cached.Generation == 0 && route.Group != cached.Group:
 			older = append(older, cached.Route)
 			replaced = append(replaced, cached)
 		case cached.Covers(route.Span):

@@ -92,8 +92,16 @@ func (s *GatewaySource) Close() {
 // ServeReaders makes a gateway's server pass the calls of its clients to source, which runs on executor. It refuses
 // them while hasCapacity is false.
 func ServeReaders(server *rpc.Server, executor platform.Executor, source Source, hasCapacity func() bool) {
-	rpc.Handle(server, api.LocateFeed, executor,
-		func(request *pb.LocateFeedRequest, reply func(*pb.LocateFeedResponse, error)) {
+	rpc.HandleWithLogin(server, api.LocateFeed, executor,
+		func(login *users.Login, request *pb.LocateFeedRequest, reply func(*pb.LocateFeedResponse, error)) {
+			if err := login.Confirm(); err != nil {
+				reply(nil, rpc.Errorf(rpc.CodeUnavailable, "%v", err))
+				return
+			}
+			if span := request.GetSpan().Decode(); !login.Prefixes.Covers(span) {
+				reply(nil, api.DenySpan(login, span)) // The bounds of its pieces are keys.
+				return
+			}
 			source.LocateFeed(request, func(response *pb.LocateFeedResponse, err error) {
 				reply(response, convertGatewayError(err))
 			})

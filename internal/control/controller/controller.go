@@ -138,8 +138,8 @@ func (c *Controller) closeExecutors() {
 }
 
 func (c *Controller) registerMethods(server *rpc.Server) {
-	rpc.Handle(server, api.LookupRoutes, c.lookups, c.lookupRoutes)
-	rpc.Handle(server, api.LocateFeed, c.lookups, c.locateFeed)
+	rpc.HandleWithLogin(server, api.LookupRoutes, c.lookups, c.lookupRoutes)
+	rpc.HandleWithLogin(server, api.LocateFeed, c.lookups, c.locateFeed)
 	rpc.Handle(server, api.ExchangeClock, c.lookups, c.exchangeClock)
 	c.registerGatewayMethods(server)
 	rpc.Handle(server, api.DescribeProcess, c.executor, c.describeProcess)

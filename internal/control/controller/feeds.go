@@ -7,19 +7,25 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/users"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
 // locateFeed answers like lookupRoutes. Only the leader says that a feed or a group does not exist.
-func (c *Controller) locateFeed(request *pb.LocateFeedRequest, reply func(*pb.LocateFeedResponse, error)) {
+func (c *Controller) locateFeed(
+	login *users.Login, request *pb.LocateFeedRequest, reply func(*pb.LocateFeedResponse, error),
+) {
 	snapshot := c.routes.Load()
 	replica := c.process.GetOpenedReplica()
 	span := request.GetSpan().Decode()
 	switch {
 	case span.IsEmpty():
 		reply(nil, rpc.Errorf(rpc.CodeInvalidArgument, "the span %.200s is empty", span))
+	case !login.Prefixes.Covers(span):
+		reply(nil, api.DenySpan(login, span))
 	case snapshot == nil || replica == nil || replica.Status().Suspect || replica.Status().Removed ||
 		snapshot.version == 0:
 		reply(nil, rpc.Errorf(rpc.CodeUnavailable, "catalog node %s is recovering, or has no routes yet", c.config.Name))

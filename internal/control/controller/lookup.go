@@ -2,12 +2,14 @@ package controller
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/control/catalog"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/users"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
@@ -113,7 +115,9 @@ func (p *routePage) add(route keyspace.Route) bool {
 	return p.remainingBytes > 0
 }
 
-func (c *Controller) lookupRoutes(request *pb.LookupRoutesRequest, reply func(*pb.LookupRoutesResponse, error)) {
+func (c *Controller) lookupRoutes(
+	login *users.Login, request *pb.LookupRoutesRequest, reply func(*pb.LookupRoutesResponse, error),
+) {
 	c.metrics.lookups.Inc()
 	snapshot := c.routes.Load()
 	replica := c.process.GetOpenedReplica()
@@ -127,7 +131,7 @@ func (c *Controller) lookupRoutes(request *pb.LookupRoutesRequest, reply func(*p
 	case snapshot.version == 0:
 		reply(nil, rpc.Errorf(rpc.CodeUnavailable, "the cluster has no storage group yet; see \"hollowbrook group add\""))
 	default:
-		response := snapshot.lookUp(request)
+		response := snapshot.lookUp(request, login.Prefixes)
 		response.GatewayAddresses = c.gateways.listAddresses(c.config.Platform.Monotonic())
 		if c.clock.IsSet() {
 			response.ClusterTimeMs = c.clock.Now()
@@ -136,10 +140,37 @@ func (c *Controller) lookupRoutes(request *pb.LookupRoutesRequest, reply func(*p
 	}
 }
 
-func (s *routeSnapshot) lookUp(request *pb.LookupRoutesRequest) *pb.LookupRoutesResponse {
+// findVisibleRoute returns the route of key for a user with prefixes. Bounds are keys, so it has none outside those.
+// The keys between two prefixes have one route of generation 0, to a group of the user, which denies them. Any real
+// route replaces that one in a client whose user gains a prefix.
+func (s *routeSnapshot) findVisibleRoute(key []byte, prefixes users.Prefixes) keyspace.Route {
+	span, isPermitted := prefixes.FindEnclosingSpan(key)
+	if !isPermitted {
+		route, _ := s.table.Find(prefixes[0])
+		return keyspace.Route{Span: span, Group: route.Group}
+	}
+	route, _ := s.table.Find(key)
+	route.Span = route.Intersect(span)
+	return route
+}
+
+// iterateVisibleRoutes yields the results of findVisibleRoute, from that of start to the last one.
+func (s *routeSnapshot) iterateVisibleRoutes(start []byte, prefixes users.Prefixes) iter.Seq[keyspace.Route] {
+	if !prefixes.IsLimited() {
+		return s.table.Overlapping(keyspace.Span{Start: start})
+	}
+	return func(yield func(keyspace.Route) bool) {
+		route := s.findVisibleRoute(start, prefixes)
+		for yield(route) && len(route.End) > 0 {
+			route = s.findVisibleRoute(route.End, prefixes)
+		}
+	}
+}
+
+func (s *routeSnapshot) lookUp(request *pb.LookupRoutesRequest, prefixes users.Prefixes) *pb.LookupRoutesResponse {
 	limit := int(min(cmp.Or(request.Limit, defaultLookupLimit), maxLookupLimit))
 	page := routePage{remainingBytes: maxLookupBytes}
-	for route := range s.table.Overlapping(keyspace.Span{Start: request.Start}) {
+	for route := range s.iterateVisibleRoutes(request.Start, prefixes) {
 		if !page.add(route) || len(page.routes) == limit || keyspace.CompareEnds(route.End, request.End) >= 0 {
 			break
 		}
@@ -148,7 +179,7 @@ func (s *routeSnapshot) lookUp(request *pb.LookupRoutesRequest) *pb.LookupRoutes
 	adjacentSpan := keyspace.Span{Start: page.routes[0].Start, End: page.routes[adjacentCount-1].End}
 	extraStarts := make(map[string]bool, len(request.ExtraKeys))
 	for _, key := range request.ExtraKeys {
-		route, _ := s.table.Find(key)
+		route := s.findVisibleRoute(key, prefixes)
 		if page.remainingBytes > 0 && !adjacentSpan.Covers(route.Span) && !extraStarts[string(route.Start)] {
 			extraStarts[string(route.Start)] = true
 			page.add(route)

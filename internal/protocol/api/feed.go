@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/users"
@@ -53,14 +54,19 @@ func AuthorizeChanges(login *users.Login, request *pb.ReadChangesRequest) error 
 			return rpc.Errorf(rpc.CodeInvalidArgument, "the span of piece %d, %.200s, is empty or out of order", index, span)
 		}
 		if !login.Prefixes.Covers(span) {
-			login.CountDenied()
-			return rpc.Errorf(rpc.CodePermissionDenied, "the span %.200s is not within one prefix of user %s", span, login.Name)
+			return DenySpan(login, span)
 		}
 		previousEnd = span.End
 	}
 	request.IsReadRole = request.IsReadRole || !login.CanWrite()
 	request.LacksBackupRole = request.LacksBackupRole || !login.CanBackUp
 	return nil
+}
+
+// DenySpan counts a call for span, which the prefixes of login do not cover, and returns its error.
+func DenySpan(login *users.Login, span keyspace.Span) error {
+	login.CountDenied()
+	return rpc.Errorf(rpc.CodePermissionDenied, "the span %.200s is not within one prefix of user %s", span, login.Name)
 }
 
 // ErrOutdatedUsers is [wire.StatusOutdatedUsers] for [ReadChanges].

@@ -52,6 +52,21 @@ func (p Prefixes) Covers(span keyspace.Span) bool {
 	return prefix != nil && keyspace.PrefixSpan(prefix).Covers(span)
 }
 
+// FindEnclosingSpan returns the span of the prefix of key, or else all keys between the prefixes before and after key.
+func (p Prefixes) FindEnclosingSpan(key []byte) (span keyspace.Span, isPermitted bool) {
+	if prefix := p.findPrefix(key); prefix != nil || !p.IsLimited() {
+		return keyspace.PrefixSpan(prefix), true
+	}
+	index, _ := slices.BinarySearchFunc(p, key, bytes.Compare)
+	if index > 0 {
+		span.Start = keyspace.PrefixSpan(p[index-1]).End
+	}
+	if index < len(p) {
+		span.End = p[index]
+	}
+	return span, false
+}
+
 // FindFirstOverlap returns the first part of span that lies within one prefix.
 func (p Prefixes) FindFirstOverlap(span keyspace.Span) (overlap keyspace.Span, found bool) {
 	if !p.IsLimited() {

@@ -269,6 +269,7 @@ func (d *dispatcher) dispatchChain(chain *operationChain) {
 	case ownership.Wait:
 		d.dispatchMovingChain(chain, span)
 	case ownership.Redirect:
+		d.redirects.Prefixes = d.login.Prefixes
 		d.redirects.Add(d.state, first.Key, first.Generation, d.needsNeighbors)
 		d.refuseChain(chain, wire.StatusRedirect)
 	case ownership.Retry:

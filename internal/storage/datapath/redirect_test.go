@@ -9,6 +9,7 @@ import (
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/users"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
@@ -136,4 +137,27 @@ func BenchmarkStaleFrame(b *testing.B) {
 		conn.frames = nil
 		require.NoError(b, l.server.HandleFrame(conn, transport.KindData, frame))
 	}
+}
+
+func TestRedirectShowsNoBoundOutsideAUsersPrefixes(t *testing.T) {
+	l, _ := newStaleFrame(t)
+	unlimited := l.connect("unlimited", transport.RoleWrite)
+	prefixes := [][]byte{[]byte("a"), []byte("event/0001/seat/00001"), []byte("f")}
+	limited := l.connectAs(&pb.User{Role: pb.User_WRITE, Prefixes: prefixes})
+	listSpans := func(c *client) (spans []keyspace.Span) {
+		require.Equal(t, wire.StatusRedirect, c.run(newGet("a")).Status)
+		var routes pb.RouteSet
+		require.NoError(t, proto.Unmarshal(c.lastResponse.Routes, &routes))
+		for _, route := range pb.DecodeRoutes(routes.GetRoutes()) {
+			spans = append(spans, route.Span)
+		}
+		return spans
+	}
+	spans := listSpans(limited)
+	require.Len(t, spans, 13, "a, f, ten pieces, and the keys of the second prefix before its first piece")
+	require.Equal(t, keyspace.PrefixSpan([]byte("a")), spans[0])
+	for _, span := range spans {
+		require.True(t, users.Prefixes(prefixes).Covers(span), span)
+	}
+	require.Len(t, listSpans(unlimited), stalePieceCount)
 }

@@ -21,6 +21,9 @@ const (
 // A gateway's frame has hundreds of requests of one operation, and after a cut all of them are redirected
 // to the same hundred routes. So each route is encoded once for a state, and sent once until Reset.
 type RedirectSet struct {
+	// Prefixes are those of the recipient's user, if it has any. Bounds are keys, so Encode clips the routes to them.
+	Prefixes [][]byte
+
 	state *State
 	// isIncluded marks the indexes in state of the routes since Reset, and pending those since Encode.
 	isIncluded []bool
@@ -124,13 +127,27 @@ func (r *RedirectSet) Reset() {
 func (r *RedirectSet) Encode() []byte {
 	r.encoded = r.encoded[:0]
 	r.groups = r.groups[:0]
+	var prefixSpans []keyspace.Span
+	if len(r.pending) > 0 {
+		for _, prefix := range r.Prefixes {
+			prefixSpans = append(prefixSpans, keyspace.PrefixSpan(prefix))
+		}
+	}
 	slices.Sort(r.pending)
 	for _, index := range r.pending {
 		route := r.state.spanStates[index].getClientRoute(r.state.group)
-		if r.encodedRoutes[index] == nil {
-			r.encodedRoutes[index] = marshalRouteSet(&pb.RouteSet{Routes: []*pb.Route{pb.NewRoute(route)}})
+		if len(r.Prefixes) == 0 {
+			r.appendRoute(index, route)
 		}
-		r.encoded = append(r.encoded, r.encodedRoutes[index]...)
+		for _, prefixSpan := range prefixSpans {
+			if prefixSpan.Covers(route.Span) {
+				r.appendRoute(index, route)
+			} else if prefixSpan.Overlaps(route.Span) {
+				clipped := route
+				clipped.Span = route.Intersect(prefixSpan)
+				r.encoded = append(r.encoded, marshalRoute(clipped)...)
+			}
+		}
 		r.groups = append(r.groups, route.Group, route.SourceGroup)
 	}
 	r.pending = r.pending[:0]
@@ -144,6 +161,18 @@ func (r *RedirectSet) Encode() []byte {
 		r.encoded = append(r.encoded, addresses...)
 	}
 	return r.encoded
+}
+
+// appendRoute adds route, which is the whole span at index in the state, to the result of Encode.
+func (r *RedirectSet) appendRoute(index int, route keyspace.Route) {
+	if r.encodedRoutes[index] == nil {
+		r.encodedRoutes[index] = marshalRoute(route)
+	}
+	r.encoded = append(r.encoded, r.encodedRoutes[index]...)
+}
+
+func marshalRoute(route keyspace.Route) []byte {
+	return marshalRouteSet(&pb.RouteSet{Routes: []*pb.Route{pb.NewRoute(route)}})
 }
 
 func marshalRouteSet(set *pb.RouteSet) []byte {

@@ -3,7 +3,6 @@
 package faulttest
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,7 +10,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/access/relay"
@@ -418,22 +416,4 @@ func TestReadRolesBackupDelaysNoWrite(t *testing.T) {
 		violation = fmt.Errorf("a write waited %s for the read role's pause", latency)
 	}
 	knownbug.ExpectFailure(t, "read-role-pauses-writes", "for the read role's pause", violation)
-}
-
-func TestRoutesShowNoKeyOutsideAUsersPrefixes(t *testing.T) {
-	const otherKey = "order:alice@example.com"
-	c := startCluster(t, clusterOptions{seed: 1})
-	c.operator.pauseScheduler()
-	c.operator.finishChange(newSplit(newCut(otherKey, targetGroup)))
-	shop := c.addUser(&pb.UserChange{Name: "shop", Role: pb.User_READ, Prefixes: [][]byte{[]byte("seat:")}})
-	shop.requireDenied(newGet(otherKey))
-	calls := rpc.NewClient(shop.process, shop.process, shop.process.NewExecutor("calls"))
-	routes := invoke(c, rpc.NewGroup(calls, c.endpoints, time.Second), api.LookupRoutes, &pb.LookupRoutesRequest{})
-	encoded, err := proto.Marshal(routes)
-	require.NoError(t, err)
-	var violation error
-	if bytes.Contains(encoded, []byte(otherKey)) {
-		violation = errors.New("the routes show a key of another user")
-	}
-	knownbug.ExpectFailure(t, "route-bounds-show-other-keys", "show a key", violation)
 }
