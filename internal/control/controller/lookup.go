@@ -167,6 +167,22 @@ func (s *routeSnapshot) iterateVisibleRoutes(start []byte, prefixes users.Prefix
 	}
 }
 
+// listClippedKeys returns a key of each visible route that a bound of prefixes may have clipped. Every lookup has those
+// routes, so that a client needs the catalog for no key that a whole route would have covered.
+func (s *routeSnapshot) listClippedKeys(prefixes users.Prefixes) (keys [][]byte) {
+	for _, prefix := range prefixes {
+		span := keyspace.PrefixSpan(prefix)
+		keys = append(keys, span.Start, span.End)
+		if last, _ := s.table.Find(span.End); last.Overlaps(span) {
+			keys = append(keys, last.Intersect(span).Start)
+		}
+	}
+	if prefixes.IsLimited() {
+		keys = append(keys, nil)
+	}
+	return keys
+}
+
 func (s *routeSnapshot) lookUp(request *pb.LookupRoutesRequest, prefixes users.Prefixes) *pb.LookupRoutesResponse {
 	limit := int(min(cmp.Or(request.Limit, defaultLookupLimit), maxLookupLimit))
 	page := routePage{remainingBytes: maxLookupBytes}
@@ -178,7 +194,7 @@ func (s *routeSnapshot) lookUp(request *pb.LookupRoutesRequest, prefixes users.P
 	adjacentCount := len(page.routes)
 	adjacentSpan := keyspace.Span{Start: page.routes[0].Start, End: page.routes[adjacentCount-1].End}
 	extraStarts := make(map[string]bool, len(request.ExtraKeys))
-	for _, key := range request.ExtraKeys {
+	for _, key := range slices.Concat(request.ExtraKeys, s.listClippedKeys(prefixes)) {
 		route := s.findVisibleRoute(key, prefixes)
 		if page.remainingBytes > 0 && !adjacentSpan.Covers(route.Span) && !extraStarts[string(route.Start)] {
 			extraStarts[string(route.Start)] = true

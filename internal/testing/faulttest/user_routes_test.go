@@ -95,6 +95,18 @@ func TestClippedRoutesFollowMovesAndNewPrefixes(t *testing.T) {
 	}
 }
 
+func TestOneLookupHasAllPartsOfAClippedRoute(t *testing.T) {
+	c, shop := startWithForeignBounds(t)
+	c.operator.finishChange(newSplit(newCut("ticket:c", 3)))
+	prefixes := [][]byte{[]byte("ticket:"), []byte("venue:")}
+	c.changeUser(&pb.UserChange{Action: pb.UserChange_UPDATE, Name: "shop", SetsPrefixes: true, Prefixes: prefixes})
+	shop.execute(newPut("venue:1", "1"))
+	c.disconnect([]string{shop.name}, getNames(c.groups[keyspace.CatalogGroup]))
+	shop.execute(newPut("ticket:carol", "1"))
+	shop.requireDenied(newGet("a"))
+	shop.requireDenied(newGet("user"))
+}
+
 func TestUserIsDeniedAfterItsGroupHasLostAllRoutesAndStopped(t *testing.T) {
 	c, shop := startWithForeignBounds(t)
 	shop.requireDenied(newGet(otherUsersKey))
