@@ -2,7 +2,7 @@
 
 - **Found by** a model tester of scripts, on real processes.
 - **Trigger.** Scripts take from one stock and only increment a buyer's key. The group of some buyers is down.
-- **Symptom.** For as long as the outage lasted, whole rounds of the other buyers timed out with that group's error: 49 to 118 scripts after the first 2 s of 20, among 60,000 to 83,000.
+- **Symptom.** For as long as the outage lasted, whole rounds of the other buyers timed out with that group's error: 49 to 99 scripts after the first 2 s of 20, among 60,000 to 83,000.
   With a `GET` of the buyer's key, none did.
 - **Cause.** A round [does not load such a key](../../design/script-counters.md), so no probe keeps its script out of the commit. A request on a silent group should instead be isolated, which had two gaps:
   - At its first missing key, the request moved to the queue that owned the stock, or claimed the stock itself.
