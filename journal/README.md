@@ -361,6 +361,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [large-directive-never-arrives](bugs/handoffs/large-directive-never-arrives.md): A directive that took over a second never arrived
 - [leader-change-overfills-target](bugs/handoffs/leader-change-overfills-target.md): After a change of the source's leader, routes moved to a disk on which they did not fit
 - [move-history-stalls-group](bugs/handoffs/move-history-stalls-group.md): Every handoff rereads all recent moves, so a bulk split stalls its group
+- [span-fetch-stalls-on-narrow-link](bugs/handoffs/span-fetch-stalls-on-narrow-link.md): A span fetch failed a sale's operations on a narrow link
 - [span-fetch-waits-for-long-round-trips](bugs/handoffs/span-fetch-waits-for-long-round-trips.md): A span fetch failed a sale's operations on a cluster across regions
 - [stress-route-with-intents-cannot-move](bugs/handoffs/stress-route-with-intents-cannot-move.md): A route with over 20 MiB of intents could not move
 
@@ -452,6 +453,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [full-duplex-stays-expired](bugs/redis/full-duplex-stays-expired.md): An expired full-duplex stream of go-redis stayed expired
 - [full-duplex-stream-expires](bugs/redis/full-duplex-stream-expires.md): A saturated full-duplex stream of go-redis expires on a healthy cluster
 - [full-duplex-stream-fails](bugs/redis/full-duplex-stream-fails.md): A healthy cluster refuses an unsaturated stream of go-redis or unnamed ioredis
+- [gateway-pause-causes-resend](bugs/redis/gateway-pause-causes-resend.md): A short pause of a gateway let go-redis resend a slow pipeline
 - [getdel-drops-values](bugs/redis/getdel-drops-values.md): `GETDEL` deleted values that the gateway then dropped for lack of memory
 - [go-redis-3s-timeout-applies-twice](bugs/redis/go-redis-3s-timeout-applies-twice.md): go-redis before 9.22 resent a long pipeline
 - [go-redis-blocked-pipeline-applies-four-times](bugs/redis/go-redis-blocked-pipeline-applies-four-times.md): The refusals of an expired pipeline blocked go-redis until it resent
@@ -503,6 +505,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [review-evicted-watch-commits](bugs/redis/review-evicted-watch-commits.md): An evicted connection lost its WATCH
 - [send-buffer-delays-abort](bugs/redis/send-buffer-delays-abort.md): Output in the send buffer outlasted the timeout of go-redis on a link that is slow towards the client
 - [short-memory-blocks-pipeline-write](bugs/redis/short-memory-blocks-pipeline-write.md): A gateway without memory to read ahead blocked a client's write until its timeout
+- [short-stall-fails-timed-scripts](bugs/redis/short-stall-fails-timed-scripts.md): After a stall of half a second, scripts that use the time failed on a hot key
 - [shutdown-interrupts-wait-for-close](bugs/redis/shutdown-interrupts-wait-for-close.md): SIGTERM could still reset a busy ioredis client
 - [shutdown-leaves-hub-open](bugs/redis/shutdown-leaves-hub-open.md): A gateway's shutdown left its fan-in hub open
 - [sigterm-close-causes-resend](bugs/redis/sigterm-close-causes-resend.md): A shutdown closed a paused pipeline, and its client applied it again
@@ -670,6 +673,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [ops-refused-credentials-replace-passwords](bugs/security/ops-refused-credentials-replace-passwords.md): A refused credentials file replaced the passwords
 - [outdated-replica-ends-watch](bugs/security/outdated-replica-ends-watch.md): One replica with outdated users ended a permitted watch
 - [rate-aborts-every-multi](bugs/security/rate-aborts-every-multi.md): A user that reached its rate from a connection pool committed no `MULTI` transaction
+- [rate-refuses-user-after-gateway-failures](bugs/security/rate-refuses-user-after-gateway-failures.md): A user within its rate was refused after a gateway had failed
 - [rate-refuses-user-within-it](bugs/security/rate-refuses-user-within-it.md): A user within its rate was refused when a gateway ended
 - [read-only-script-denial-not-logged](bugs/security/read-only-script-denial-not-logged.md): A read user's write inside `EVAL_RO` was refused, but not logged or counted
 - [read-role-exhausts-sessions](bugs/security/read-role-exhausts-sessions.md): The read role could displace the sessions of writers
