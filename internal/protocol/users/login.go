@@ -116,14 +116,10 @@ func countOperations(operation *wire.Operation) int {
 	case !opcode.HasSteps():
 		return 1
 	}
-	count := 0
-	var step wire.Operation
-	transaction := operation.GetTransaction()
-	for transaction.NextStep(&step) {
-		count++
-	}
-	if operation.Opcode == wire.OpCommit {
-		for range wire.DecodeLoans(transaction.Loans) { // The prepare of a lent key has counted its step.
+	steps := operation.SummarizeSteps()
+	count := int(steps.WriteCount + steps.GetCount)
+	if operation.Opcode == wire.OpCommit && operation.UsesLoans() {
+		for range wire.DecodeLoans(operation.GetTransaction().Loans) { // The prepare of a lent key has counted its step.
 			count--
 		}
 	}

@@ -21,11 +21,5 @@ func (o *Operation) hasMergedWrite() bool {
 	if !o.Opcode.HasSteps() {
 		return o.isMergedWrite()
 	}
-	var step Operation
-	for transaction := o.GetTransaction(); transaction.NextStep(&step); {
-		if step.isMergedWrite() {
-			return true
-		}
-	}
-	return false
+	return o.SummarizeSteps().hasMergedWrite
 }

@@ -130,6 +130,8 @@ type Options struct {
 	// It counts up to MaxBulkSize. A group reserves that much with the first intent. If it cannot, or if the conflict
 	// is with another bulk transaction, it answers StatusConflict with Found set.
 	BulkSize int
+	// stepSummary belongs to [Operation.CacheStepSummary].
+	stepSummary StepSummary
 }
 
 // MaxAttemptAge is the largest age that [Options.AttemptAge] represents, about 49 days.

@@ -35,6 +35,7 @@ func (c *operationChain) decode(operations []byte) error {
 	if c.first.Flags&wire.FlagChained != 0 {
 		return errInvalidChain
 	}
+	c.first.CacheStepSummary() // The cluster version, the user's rate and the sampler all need it.
 	c.count = 1
 	c.hasWrite = c.first.Opcode.IsWrite()
 	c.minClusterVersion = c.first.GetMinClusterVersion()

@@ -17,11 +17,8 @@ func estimateTransactionCost(operation *wire.Operation) float64 {
 	if operation.Opcode == wire.OpPrepare || len(transaction.Participants) > 0 {
 		cost += intentCost
 	}
-	var step wire.Operation
-	for transaction.NextStep(&step) {
-		cost += EstimateCost(step.Opcode, len(step.Key), len(step.Value))
-	}
-	return cost
+	steps := operation.SummarizeSteps()
+	return cost + writeCost*float64(steps.WriteCount) + readCost*float64(steps.GetCount) + costPerByte*float64(steps.Size)
 }
 
 // measureGoodput returns what a transactional operation adds to the goodput. The sum over a transaction's operations
@@ -34,14 +31,15 @@ func measureGoodput(operation *wire.Operation) (goodput float64) {
 	for range wire.DecodeKeys(transaction.Participants) {
 		goodput++
 	}
+	steps := operation.SummarizeSteps()
+	if operation.Opcode == wire.OpMultiGet {
+		return goodput + readCost*float64(steps.GetCount-steps.CheckCount) // Checks are a second round.
+	}
+	goodput += float64(steps.WriteCount)
 	var step wire.Operation
-	for transaction.NextStep(&step) {
-		switch {
-		case isLent(&transaction, step.Key): // It is a participant too.
-		case step.Opcode.IsWrite():
-			goodput++
-		case operation.Opcode == wire.OpMultiGet && step.Condition == wire.ConditionNone: // Not a second round.
-			goodput += readCost
+	for len(transaction.Loans) > 0 && transaction.NextStep(&step) {
+		if step.Opcode.IsWrite() && isLent(&transaction, step.Key) { // It is a participant too.
+			goodput--
 		}
 	}
 	return goodput
