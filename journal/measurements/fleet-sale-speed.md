@@ -106,4 +106,4 @@ Every check of the first four runs passed. In the release's last run, one client
 | Clean 300 ms after a silent leader | A successor served after 164 and 311 ms on 100 and 36 groups | 77% of that second's Go checkouts failed on 100 groups. On 200 it is not separable from the overload |
 | No election in ten minutes | 8 to 43 new terms in each phase | Most followed stalls of machines with high steal in the earlier run; this run's were not classified |
 
-Even 20,000 checkouts/s fail by a third on 200 groups, with a leader that is not saturated. That is the largest unexplained gap. Commits that arrive late from starved client machines, and the resolves that they cause, are a guess.
+Even 20,000 checkouts/s fail by a third on 200 groups, with a leader that is not saturated. That is the largest unexplained gap. Commits that arrive late from starved client machines, and the resolves that they cause, were a guess, which [one machine did not confirm](../bugs/transactions/overloaded-stock-loses-goodput.md).

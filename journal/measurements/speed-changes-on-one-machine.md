@@ -84,7 +84,7 @@ The peak of puts is below the 785,000 and 804,000 of [an earlier day](third-rele
 | 0ef2edf9 | 466; 330; 463; 264; 406; 323 | 368 | 75; 131; 81; 104; 98; 111 |
 | aebefba6 | 369; 496; 479; 406; 295; 375 | 391 | 119; 50; 52; 82; 80; 102 |
 
-Most of the difference precedes the changes for speed. Its commit is not located, and nothing was profiled. The generator, which differs between the builds, is not excluded:
+Most of the difference precedes the changes for speed. A [later profile](../bugs/transactions/steps-decoded-five-times.md) found a cause. The generator, which differs between the builds, is not excluded:
 it was late for one second in two runs of each later build.
 
 ## Against the first working version

@@ -28,15 +28,21 @@ type checkoutOverloadOptions struct {
 	nodeDelay                       time.Duration
 	// takenPercent of the checkouts fail the condition of their seat.
 	takenPercent int
+	// hasNoCapacityLimit removes checkoutCapacity.
+	hasNoCapacityLimit bool
 }
 
 // startCheckoutOverload has the stock alone on group 1.
 func startCheckoutOverload(t *testing.T, options checkoutOverloadOptions) *checkoutLoad {
 	const routesPerGroup = 4
 	groupCount := 1 + options.seatGroupCount + options.buyerGroupCount
-	c := startCluster(t, clusterOptions{
+	limits := clusterOptions{
 		seed: *firstSeed, groupCount: groupCount, capacityLimit: checkoutCapacity, scrubInterval: time.Hour,
-	})
+	}
+	if options.hasNoCapacityLimit {
+		limits.capacityLimit = 0
+	}
+	c := startCluster(t, limits)
 	c.operator.pauseScheduler()
 	var prefixes []string
 	for index := range (groupCount - 1) * routesPerGroup {
