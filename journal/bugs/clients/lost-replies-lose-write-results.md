@@ -25,7 +25,7 @@ Measured with one group and that gateway, on three busy cores:
 
 An aggregator still drops responses when its memory is full. The resend then finds them as after a reset; that path was not run on real processes.
 
-**Cost.** Up to 32 MiB of a default node's memory, and one more copy of each such result on every replica. While a gateway is short of memory, writes with `ReturnPrevious` wait, and fail as overloaded at half of their timeout.
+**Cost.** Up to 32 MiB of a default node's memory, and one more copy of each such result on every replica. While a gateway is short of memory, writes with `ReturnPrevious` wait, and fail as overloaded at half of their timeout, [also those of other clients](unread-results-block-other-clients.md).
 The first of those bursts took 2.4 to 5.0 s instead of 1.4 to 2.4 s.
 
 | Option | Why not |
