@@ -39,7 +39,7 @@ It has no joint configuration and no declaration, and at first it did not record
 | --- | --- |
 | Three of the four members of a swap return with disks from one of its steps, 48 seeds | No leader in the 18 in which they know the joint configuration, because a suspect needs all four voters. 7 elect one in a plain configuration whose voters all run, so the limit now says voters, not members |
 | All three voters run, two from copies, and the catalog answers all but the replaced one | **A leader without the later writes,** although the limit required a silent catalog. Fixed if all three have restarted |
-| One of two voters is cut off, declared lost and replaced, and never stops. The other starts from a copy | A leader without the later writes. The inputs equal those of a restart of one voter, which must not wait for the catalog, so it is a second limit |
+| One of two voters is cut off, declared lost and replaced, and never stops. The other starts from a copy | A leader without the later writes. The inputs equal those of a restart of one voter, which must not wait for the catalog, so it is a second limit. It was [fixed later](../bugs/replication/declared-voter-elects-old-copy.md) |
 
 The confirmation only ended a wait, whatever it listed. The first fix: while all replicas that answer are suspect, none votes in a configuration with a voter that the catalog has retired.
 That voter stops as soon as it reaches the catalog, and the others would then wait for it too, so the rule adds no new kind of outage. An ID above all listed ones is not retired: the list may be older than it.

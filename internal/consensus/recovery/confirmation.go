@@ -20,8 +20,8 @@ func (s *State) RequiresCatalog() bool { return s.requiresCatalog }
 func (s *State) WaiveSuccessor(id uint64) { s.waivedSuccessorIDs = append(s.waivedSuccessorIDs, id) }
 
 // mayBeObsolete reports whether enough members of newest to have left it may have forgotten that, if those whose latest
-// reply meets isExempt have not. That is a majority of the voters, or one of two and the demoted member, who can
-// replace the other after a declaration.
+// reply meets isExempt have not. That is a majority of the voters, or one of two and the demoted member or a learner,
+// who can replace the other after a declaration.
 func (s *State) mayBeObsolete(newest *pb.Membership, isExempt func(Reply) bool) bool {
 	if !s.requiresCatalog || !s.isSuspect {
 		return false
@@ -34,11 +34,17 @@ func (s *State) mayBeObsolete(newest *pb.Membership, isExempt func(Reply) bool) 
 		return true
 	}
 	voterIDs := membership.ListVoters(newest)
-	if newest.DemotedId == 0 || len(voterIDs) != 2 || !slices.Contains(voterIDs, s.id) {
+	if len(voterIDs) != 2 || !slices.Contains(voterIDs, s.id) {
 		return false
 	}
-	_, hasAnswered := s.getReplies(newest.DemotedId)
-	return !hasAnswered || mayHaveForgotten(newest.DemotedId)
+	isUnreliable := func(id uint64) bool {
+		_, hasAnswered := s.getReplies(id)
+		return !hasAnswered || mayHaveForgotten(id)
+	}
+	// The other voter may have acknowledged a learner's promotion, without learning that it is committed.
+	isUnreliableLearner := func(member *pb.Member) bool { return member.Learner && isUnreliable(member.ReplicaId) }
+	return newest.DemotedId != 0 && isUnreliable(newest.DemotedId) ||
+		slices.ContainsFunc(newest.Members, isUnreliableLearner)
 }
 
 // IsConfirmed reports whether the catalog has answered since this start, and so has each successor of a voter of

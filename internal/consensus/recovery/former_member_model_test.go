@@ -34,6 +34,8 @@ type replacementState struct {
 	entryCount          uint8
 	logLengths          [4]uint8
 	restarted, restored replicaSet
+	// learnerLogLength is 0, or the length of the logs whose configuration has the spare as a learner.
+	learnerLogLength uint8
 	// listed holds the catalog's members, and departing the one among them that it replaces.
 	listed, departing replicaSet
 	// confirmed holds what the catalog has told each replica since its start.
@@ -106,6 +108,9 @@ func (s replacementState) canServe(running replicaSet, requiresCatalog bool) boo
 	for _, id := range (entry.members &^ entry.voters).listIDs() {
 		newest.DemotedId = id
 	}
+	if length == s.learnerLogLength {
+		newest.Members = []*pb.Member{{ReplicaId: spareReplica.listIDs()[0], Learner: true}}
+	}
 	var confirmed replicaSet
 	newVoter := func(id uint64) *State {
 		voter := New(id, false)
@@ -148,12 +153,14 @@ type electionInput struct {
 	logLengths             [4]uint8
 	confirmed, knownListed [4]replicaSet
 	requiresCatalog        bool
+	hasLearner             bool
 }
 
 func (c electionCache) canServe(s replacementState, running replicaSet, requiresCatalog bool) bool {
 	input := electionInput{running: running, restarted: s.restarted & running, requiresCatalog: requiresCatalog}
 	if length := s.getLongestLog(running); length > 0 {
 		input.entry = s.entries[length-1]
+		input.hasLearner = length == s.learnerLogLength
 	}
 	for _, id := range running.listIDs() {
 		input.logLengths[id-1] = s.logLengths[id-1]
@@ -180,14 +187,19 @@ func (s replacementState) visitCommits(running replicaSet, visit func(replacemen
 	}
 }
 
-// visitDeclaredSwap calls visit with the state in which one of two voters was declared lost, and the other and the
-// demoted member have replaced it. The declared voter may still run, and knows of neither step.
+// visitDeclaredSwap calls visit with the states in which one of two voters was declared lost, and the other has
+// replaced it. The declared voter may still run, and knows of neither step. If it has acknowledged the learner and the
+// joint configuration first, the demoted member has no part in the swap.
 func (s replacementState) visitDeclaredSwap(visit func(replacementState)) {
 	last := s.getLastEntry()
 	survivor := last.voters &^ s.departing
 	if survivor.count() == 1 && s.getLongestLog(survivor) == s.entryCount && s.entryCount < maxDeclaredEntryCount {
 		next := last.members&^s.departing | spareReplica
 		visit(s.withEntry(replacementEntry{next, next, next}))
+		if s.getLongestLog(s.departing) == s.entryCount {
+			s.learnerLogLength = s.entryCount
+			visit(s.withEntry(replacementEntry{survivor | spareReplica, next, next}))
+		}
 	}
 }
 

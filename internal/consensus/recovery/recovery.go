@@ -12,7 +12,7 @@
 //   - It does not vote in a configuration with a voter that the catalog has retired, whichever peer the catalog has
 //     told. See journal/design/old-copies.md.
 //   - If most voters of a storage group have restarted, it needs the catalog's answer, and while that replaces a voter,
-//     the reply of its successor. So does one of two voters, unless the demoted member has answered and is not suspect.
+//     the reply of its successor. So does one of two voters, if the demoted member or a learner is silent or suspect.
 //
 // Once it has applied an entry of its start term or later, its own log is such a bound again.
 //

@@ -3,11 +3,13 @@
 package faulttest
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/api"
@@ -169,6 +171,55 @@ func TestDeclaredVoterThatStillRunsElectsNobodyWithACopyOfTheOther(t *testing.T)
 	require.Contains(t, c.requireNoLeader([]*machine{kept, declared}), "wait for the catalog's leader")
 
 	forEach([]*machine{demoted, spare}, (*machine).start)
+	forEach(c.groups[keyspace.CatalogGroup], (*machine).start)
+	client.requireValue(movedKey, "new")
+}
+
+// The declared voter has stored the joint configuration of its replacement, but never learns that it is committed. The
+// other voter and the new member finish without the demoted member, which is cut off and never stops either.
+func TestDeclarationDuringASwapLeavesNoQuorumForACopy(t *testing.T) {
+	c, client := startWithValue(t, "old")
+	c.enableBootIDs()
+	kept := c.waitForLeader(sourceGroup)
+	followers := c.getFollowers(sourceGroup)
+	declared := followers[0]
+	demoted := followers[1]
+	getID := func(m *machine) uint64 {
+		member, _ := c.findView().FindReplica(m.name)
+		return member.GetReplicaId()
+	}
+	outgoingIDs := slices.Sorted(slices.Values([]uint64{getID(kept), getID(declared)}))
+	outgoingField, err := proto.Marshal(&pb.Membership{OutgoingVoters: outgoingIDs})
+	require.NoError(t, err)
+	isolatedNames := []string{demoted.name}
+	hasSentSwap := false
+	c.world.Intercept = func(frame simworld.Frame) simworld.Fate {
+		isLost := slices.Contains(isolatedNames, frame.From) || slices.Contains(isolatedNames, frame.To)
+		if frame.From == kept.name && frame.To == declared.name {
+			isLost = isLost || hasSentSwap
+			hasSentSwap = hasSentSwap || bytes.Contains(frame.Payload, outgoingField)
+		}
+		return simworld.Fate{Drop: isLost}
+	}
+	c.runFor(demotionTime)
+	keptDisk := kept.copyDisk(true)
+	spare := c.operator.startReplacement(declared)
+	c.waitUntil("the swap", func() bool { return kept.getLogStatus().ChangingMembers })
+	isolatedNames = append(isolatedNames, declared.name)
+	c.runFor(demotionTime)
+	require.True(t, kept.getLogStatus().ChangingMembers)
+	require.False(t, declared.getLogStatus().ChangingMembers)
+	c.operator.declareLost([]*machine{kept, spare}, &pb.DeclareLostRequest{Names: []string{declared.name}})
+	client.execute(newPut(movedKey, "new"))
+
+	spare.kill()
+	forEach(c.groups[keyspace.CatalogGroup], (*machine).kill)
+	kept.replaceDisk(keptDisk)
+	kept.start()
+	c.world.Intercept = nil
+	require.Contains(t, c.requireNoLeader([]*machine{kept, declared, demoted}), "wait for the catalog's leader")
+
+	spare.start()
 	forEach(c.groups[keyspace.CatalogGroup], (*machine).start)
 	client.requireValue(movedKey, "new")
 }

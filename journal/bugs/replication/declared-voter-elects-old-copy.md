@@ -11,5 +11,7 @@
   Its condition for a needless wait now counts the demoted member too.
 - **Rejected on paper.** A confirmation from the other voter. That one has not restarted, so its confirmation can precede its replacement.
 - **Tests.** `TestDeclaredVoterThatStillRunsElectsNobodyWithACopyOfTheOther` fails without the fix. `TestOneOfTwoVotersRestartsOnceTheCatalogAnswers` shows the end of the wait.
-- **Cost.** While one replica is down, a restart of another stops the group until that one reaches the catalog's leader, or the first returns. It was a second before. Restarts in turn of three running replicas need no catalog.
+- **Cost.** While one replica is down, a restart of another stops the group until that one reaches the catalog's leader, or the first answers without having restarted. It was a second before. Restarts in turn of three running replicas need no catalog.
+  A start of the first does not end the wait (measured): it could be a copy as well, of a member that has been replaced since.
+- **Missed.** A declaration [during the swap](declared-swap-elects-old-copy.md) needs no demoted member.
 - **What stays.** The catalog's own two voters have no witness (`TestDeclaredVoterThatStillRunsElectsALeaderWithACopyOfTheOther`). The result is a [restored catalog](../forced-recovery/restored-catalog-reissues-route-version.md), which loses no key.
