@@ -20,5 +20,8 @@ pending replacement.
 the leader votes, each with three sets of acknowledgements.
 
 The scenario on real processes no longer reaches its trigger since [leaders hand over for late commits](../../design/leader-progress.md): the election after the
-declaration does not end as it needs. So only that test covers the fix now. Measured, two runs each: release 0.3.0 lost a put, the commit before those
+declaration does not end as it needs. Measured, two runs each: release 0.3.0 lost a put, the commit before those
 rules acknowledged none, and their commit 37e24e1e and a later build did not reach the trigger.
+
+The leader had handed over 4.5 s after it proposed the joint configuration. With the scenario's two pauses of that step shortened to 0.3 s and 0.8 s, the trigger is reached again:
+release 0.3.0 lost a put in 2 of 2 runs, and the present build acknowledged none in 6 of 6 (measured).
