@@ -158,8 +158,8 @@ type client struct {
 	results      map[uint64]wire.Result
 	lastResponse wire.Response
 	isClosed     bool
-	// earlierSession is another one that the client may have sent, as a gateway does.
-	earlierSession wire.SessionID
+	// earlierSessions are others that the client has sent, as a gateway does.
+	earlierSessions []wire.SessionID
 }
 
 func (l *leader) connect(name string, role transport.Role) *client {
@@ -178,7 +178,7 @@ func (c *client) HandleFrame(_ transport.Conn, _ transport.Kind, payload []byte)
 	t := c.leader.t
 	for _, response := range decodeResponses(t, bytes.Clone(payload)) {
 		c.lastResponse = response
-		require.Contains(t, []wire.SessionID{c.session, c.earlierSession}, response.Session)
+		require.Contains(t, append([]wire.SessionID{c.session}, c.earlierSessions...), response.Session)
 		for _, result := range decodeResults(t, response.Results) {
 			require.Zero(t, c.results[result.Sequence].Status, "an attempt has at most one result")
 			c.results[result.Sequence] = result

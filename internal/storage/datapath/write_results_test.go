@@ -72,7 +72,7 @@ func TestSessionsOfAConnectionShareItsWindowOfResults(t *testing.T) {
 	deletes := putLargeValues(t, l.connect("writer", transport.RoleWrite), "a", 9)
 	gateway := l.connect("gateway", transport.RoleWrite)
 	gateway.send(1, deletes[:8]...)
-	gateway.earlierSession = gateway.session
+	gateway.earlierSessions = []wire.SessionID{gateway.session}
 	gateway.session.Random++
 	gateway.send(1, deletes[8])
 	l.serve()
