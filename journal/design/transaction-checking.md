@@ -141,7 +141,7 @@ Runs of one commit differ by up to a factor of two, so these cannot show or excl
 ## Limits
 
 - A real run checks a sample of the keys, and the violations whose operations lie within 3 s of each other.
-- It does not notice an order that exists without its seats if the outcome was unknown, which is [a bug](../bugs/testing/check-passes-order-without-seats.md). The seeded suite does.
+- An order with an unknown outcome that exists without its seats was not noticed, until [the run read its key](../bugs/testing/check-passes-order-without-seats.md).
 - With several shards, a read of an absent key says little, because another shard may have removed it.
 - The checker takes one operation for each key of a transaction. Repeated keys are covered only by the bank. Optional steps [were added later](../bugs/testing/check-accepts-illegal-transactions.md).
 - The gateway's `MULTI` and scripts need real sockets, so the seeded suite does not run them.

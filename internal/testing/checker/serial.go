@@ -89,6 +89,20 @@ func (m *SerialMonitor) Add(t *Transaction) {
 	}
 }
 
+// ConfirmCommit notes that t, which has been added with an unknown outcome, had committed by confirmationTime. The
+// evidence is a key that the monitor does not check.
+func (m *SerialMonitor) ConfirmCommit(t *Transaction, confirmationTime time.Duration) {
+	t.IsObserved = true
+	t.isConfirmed = true
+	t.confirmationTime = confirmationTime
+	isDiscarded := slices.ContainsFunc(t.Accesses, func(access Access) bool {
+		return m.discardedUnknown[keyValue{access.KeyIndex, access.Input}] == t
+	})
+	if isDiscarded {
+		m.restoreTransaction(t)
+	}
+}
+
 // discardTransaction summarizes t, which leaves m.transactions.
 func (m *SerialMonitor) discardTransaction(t *Transaction) {
 	for index := range t.Accesses {
@@ -138,7 +152,7 @@ func (m *SerialMonitor) Advance(watermark time.Duration) {
 		m.cutoff = watermark // The next check would report the same violation.
 	}
 	m.transactions = slices.DeleteFunc(m.transactions, func(t *Transaction) bool {
-		isOld := t.getReturn() < m.cutoff || t.isUnknown() && t.getCall() < m.cutoff
+		isOld := t.getLatestTime() < m.cutoff || t.isUnknown() && !t.isConfirmed && t.getCall() < m.cutoff
 		if isOld {
 			m.discardTransaction(t)
 		}
@@ -158,7 +172,7 @@ func (m *SerialMonitor) check(watermark time.Duration) bool {
 	var keys []*keyOrder
 	keysByIndex := map[int]*keyOrder{}
 	for _, t := range m.transactions {
-		id := graph.addNode(t.getCall(), t.getReturn())
+		id := graph.addNode(t.getCall(), t.getLatestTime())
 		for index := range t.Accesses {
 			access := &t.Accesses[index]
 			key := keysByIndex[access.KeyIndex]

@@ -27,6 +27,9 @@ type recordedTransaction struct {
 	operations     []wire.Operation
 	call, returned time.Duration
 	outcome        TransactionOutcome
+	// commitTime is 0 unless a generated transaction with an unknown outcome has committed. confirmationTime is 0, or the
+	// time of its [SerialMonitor.ConfirmCommit].
+	commitTime, confirmationTime time.Duration
 }
 
 // parseTransaction reads "CALL-RETURN: OPERATION, ..." with times in seconds. RETURN is "?" for an unknown outcome and
@@ -105,8 +108,21 @@ func checkWithMonitors(recorded []recordedTransaction, options Options, overlap 
 		}
 	}
 	byCall := func(a, b recordedTransaction) int { return cmp.Compare(a.call, b.call) }
+	confirmationTimes := map[*Transaction]time.Duration{}
+	confirmCommits := func(now time.Duration) {
+		for added, confirmationTime := range confirmationTimes {
+			if confirmationTime <= now {
+				serialMonitor.ConfirmCommit(added, confirmationTime)
+				delete(confirmationTimes, added)
+			}
+		}
+	}
 	for _, t := range slices.SortedFunc(slices.Values(recorded), byCall) {
+		confirmCommits(t.call)
 		added := &Transaction{}
+		if t.confirmationTime != 0 {
+			confirmationTimes[added] = t.confirmationTime
+		}
 		for _, operation := range t.operations {
 			event := NewEvent(&operation, t.call)
 			event.IsUnique = true
@@ -120,6 +136,7 @@ func checkWithMonitors(recorded []recordedTransaction, options Options, overlap 
 		}
 		serialMonitor.Add(added)
 	}
+	confirmCommits(forever)
 	report := keyMonitor.Finish(0)
 	report.Merge(serialMonitor.Finish())
 	return report
@@ -271,6 +288,9 @@ func generateTransactions(random *rand.Rand, shape historyShape, keyCount int) (
 		if !isUnknown || random.IntN(2) == 0 {
 			t.outcome = store.apply(t.operations, now)
 		}
+		if isUnknown && t.outcome.Results != nil {
+			t.commitTime = now
+		}
 		if isUnknown {
 			t.call = now - 5*drawLatency()
 			t.outcome = TransactionOutcome{Err: dispatch.ErrUnknownOutcome}
@@ -294,6 +314,55 @@ func TestMonitorsAcceptSerializableHistories(t *testing.T) {
 		}
 		overlap := time.Duration(1+random.IntN(50)) * time.Millisecond
 		require.NoError(t, checkWithMonitors(recorded, options, overlap).Err(), "seed %d, %+v", seed, shape)
+	}
+}
+
+func TestMonitorsAcceptSerializableHistoriesWithConfirmedCommits(t *testing.T) {
+	t.Parallel()
+	confirmedCount := 0
+	for seed := range uint64(suite.Select(500, 4000)) {
+		random := rand.New(rand.NewPCG(seed, 12))
+		shape := drawShape(random, 10+random.IntN(100), 20*time.Millisecond)
+		shape.unknownShare = 0.2
+		recorded := generateTransactions(random, shape, 2+random.IntN(8))
+		for index := range recorded {
+			if commitTime := recorded[index].commitTime; commitTime != 0 {
+				maxDelay := []time.Duration{1, 5 * time.Millisecond, 200 * time.Millisecond}[random.IntN(3)]
+				recorded[index].confirmationTime = commitTime + time.Duration(random.Int64N(int64(maxDelay)))
+				confirmedCount++
+			}
+		}
+		options := Options{ExpiryTolerance: time.Duration(random.IntN(2)), HasOtherWriters: seed%4 == 0}
+		if options.HasOtherWriters {
+			recorded = slices.DeleteFunc(recorded, func(recordedTransaction) bool { return random.IntN(2) == 0 })
+		}
+		overlap := time.Duration(1+random.IntN(50)) * time.Millisecond
+		require.NoError(t, checkWithMonitors(recorded, options, overlap).Err(), "seed %d, %+v", seed, shape)
+	}
+	require.Positive(t, confirmedCount)
+}
+
+// The hold has a TTL of 100 s, and its commit is confirmed at 20 s.
+func TestConfirmedCommitRequiresItsWrites(t *testing.T) {
+	const unknown, unrelated = "1-?: hold a mine", "5-6: get z;10-11: get z;15-16: get z;200-201: get z"
+	for history, isLegal := range map[string]bool{
+		"21-22: get a mine@5":          true,
+		"18-19: get a":                 true,
+		"150-151: get a":               true,
+		"5-?: delete a;21-22: get a":   true,
+		"21-22: get a":                 false,
+		"21-22: hold a other@5":        false,
+		"21-22: get a;23-24: delete a": false,
+	} {
+		var recorded []recordedTransaction
+		for text := range strings.SplitSeq(unknown+";"+unrelated+";"+history, ";") {
+			recorded = append(recorded, parseTransaction(t, text))
+		}
+		options := Options{ExpiryTolerance: 1}
+		require.NoError(t, checkWithMonitors(recorded, options, 3*time.Second).Err(), history)
+		recorded[0].confirmationTime = 20 * time.Second
+		report := checkWithMonitors(recorded, options, 3*time.Second)
+		assert.Equal(t, isLegal, report.Passed, "%s: %v", history, report.Err())
 	}
 }
 

@@ -27,6 +27,9 @@ type Transaction struct {
 	// The transaction has then committed by CommitDeadline.
 	IsObserved     bool
 	CommitDeadline time.Duration
+	// confirmationTime is the argument of [SerialMonitor.ConfirmCommit], if isConfirmed.
+	confirmationTime time.Duration
+	isConfirmed      bool
 }
 
 // TransactionOutcome is what a client learned about a transaction.
@@ -78,11 +81,22 @@ func (t *Transaction) getCall() time.Duration   { return t.Accesses[0].Call }
 func (t *Transaction) getReturn() time.Duration { return t.Accesses[0].Return }
 func (t *Transaction) isUnknown() bool          { return t.Accesses[0].isUnknown() }
 
+// getLatestTime returns the time by which t has taken effect, if it ever does.
+func (t *Transaction) getLatestTime() time.Duration {
+	if t.isConfirmed {
+		return t.confirmationTime
+	}
+	return t.getReturn()
+}
+
 // describe returns t with the names of its keys.
 func (t *Transaction) describe(keys []string) string {
 	var parts []string
 	for _, access := range t.Accesses[:min(len(t.Accesses), maxDescribedAccessCount)] {
 		parts = append(parts, fmt.Sprintf("%q %v", keys[access.KeyIndex], access.Event))
+	}
+	if t.isConfirmed {
+		parts = append(parts, fmt.Sprintf("committed on another key by %.6fs", t.confirmationTime.Seconds()))
 	}
 	return "[" + strings.Join(parts, ", ") + "]"
 }

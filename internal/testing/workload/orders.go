@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"sync"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -37,15 +39,90 @@ type orderLedger struct {
 	acknowledged orderSet
 	// unknown maps each order with an unknown outcome to the history of its seats, or to nil if none is sampled.
 	unknown map[orderRecord]*checker.Transaction
+	// unflushed lists those with sampled seats since the last flush.
+	unflushed []*unknownOrder
 }
 
-func (l *orderLedger) add(order orderRecord, outcome checker.TransactionOutcome, seats *checker.Transaction) {
+// unknownOrder is an order with sampled seats and an unknown outcome.
+type unknownOrder struct {
+	key   string
+	seats *checker.Transaction
+	// isStored is set once a read that ended at readTime has found key.
+	isStored bool
+	readTime time.Duration
+}
+
+// orderProber reads the keys of unknown orders, because a stored one shows that its seats were written too. The first
+// read follows the outcome at once, while the serial monitor has the other operations on those seats.
+type orderProber struct {
+	pool *clientPool
+
+	mutex sync.Mutex
+	// unread and submitted hold the orders before and from their first read. stored has the unconfirmed ones found.
+	unread, submitted, stored []*unknownOrder
+}
+
+// addOrders takes orders whose seats the serial monitor has.
+func (p *orderProber) addOrders(orders []*unknownOrder) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.unread = append(p.unread, orders...)
+}
+
+// readOrders reads the unread orders, or with isFinal all of them.
+func (p *orderProber) readOrders(ctx context.Context, isFinal bool) error {
+	p.mutex.Lock()
+	orders := p.unread
+	p.unread = nil
+	p.submitted = append(p.submitted, orders...)
+	if isFinal {
+		orders = p.submitted
+	}
+	p.mutex.Unlock()
+	if len(orders) == 0 {
+		return nil
+	}
+	return p.pool.runBulk(ctx, &bulkJob{
+		count: int64(len(orders)),
+		build: func(index int64, operation *wire.Operation) {
+			operation.Opcode = wire.OpGet
+			operation.Flags = wire.FlagOmitValues
+			operation.Key = append(operation.Key, orders[index].key...)
+		},
+		handle: func(index int64, result *wire.Result) {
+			p.mutex.Lock()
+			defer p.mutex.Unlock()
+			if order := orders[index]; result.Found && !order.isStored {
+				order.isStored = true
+				order.readTime = p.pool.platform.Monotonic()
+				p.stored = append(p.stored, order)
+			}
+		},
+	})
+}
+
+// confirmCommits passes the orders that were found since its last call to monitor.
+func (p *orderProber) confirmCommits(monitor *checker.SerialMonitor) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, order := range p.stored {
+		monitor.ConfirmCommit(order.seats, order.readTime)
+	}
+	p.stored = nil
+}
+
+func (l *orderLedger) add(
+	order orderRecord, key string, outcome checker.TransactionOutcome, seats *checker.Transaction,
+) {
 	switch {
 	case outcome.Results != nil:
 		l.acknowledged.count++
 		l.acknowledged.sum += order
 	case errors.Is(outcome.Err, dispatch.ErrUnknownOutcome):
 		l.unknown[order] = seats
+		if seats != nil {
+			l.unflushed = append(l.unflushed, &unknownOrder{key: key, seats: seats})
+		}
 	}
 }
 

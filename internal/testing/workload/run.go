@@ -304,7 +304,7 @@ func (r *run) play(ctx context.Context) *Output {
 		r.isStopping.Store(true)
 	})()
 	if r.verifier != nil {
-		r.verifier.start()
+		r.verifier.start(ctx)
 		defer r.verifier.stop()
 	}
 	for _, generator := range r.generators {

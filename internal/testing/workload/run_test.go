@@ -3,7 +3,6 @@ package workload
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"log/slog"
 	"net"
 	"os"
@@ -25,7 +24,6 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/testing/checker"
-	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster"
 	"github.com/hollowbrook/hollowbrook/internal/testing/localcluster/clustertest"
 	"github.com/hollowbrook/hollowbrook/internal/testing/result"
@@ -230,18 +228,18 @@ func testOrderWithoutSeats(t *testing.T, target Target) {
 	require.NoError(t, r.pool.runBulk(t.Context(), &bulkJob{count: 1, build: func(_ int64, operation *wire.Operation) {
 		*operation = wire.Operation{Opcode: wire.OpPut, Key: orderKey, Value: hold.Value}
 	}}))
-	v.newBuffer(0).orders.add(hashOrder(orderKey, hold.Value), checker.TransactionOutcome{Err: dispatch.ErrUnknownOutcome},
-		seats)
-	v.monitors[0].Add(0, &event)
-	v.serialMonitor.Add(seats)
+	buffer := v.newBuffer(0)
+	unknown := checker.TransactionOutcome{Err: dispatch.ErrUnknownOutcome}
+	buffer.orders.add(hashOrder(orderKey, hold.Value), string(orderKey), unknown, seats)
+	buffer.addAccess(&seats.Accesses[0])
+	buffer.transactions = append(buffer.transactions, seats)
+	v.start(t.Context())
+	buffer.flush(0)
+	v.stop()
 
 	report := checker.NewReport()
 	v.finish(t.Context(), report)
-	var violation error
-	if report.Err() == nil {
-		violation = errors.New("the check has accepted a partial transaction")
-	}
-	knownbug.ExpectFailure(t, "check-passes-order-without-seats", "has accepted", violation)
+	require.ErrorContains(t, report.Err(), "committed on another key")
 }
 
 func testGatewayRun(t *testing.T, target Target) {

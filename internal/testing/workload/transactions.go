@@ -25,6 +25,8 @@ type checkedTransaction struct {
 	history          *checker.Transaction
 	operationIndexes []int
 	order            orderRecord
+	// orderKey is that of order, if history is set.
+	orderKey string
 	// counters are those of a checkout, indexed like the stream's CounterDatasets.
 	counters []counterID
 }
@@ -134,6 +136,9 @@ func (g *generator) addOrderOperation(t *task) {
 	if g.history != nil {
 		t.checked.order = hashOrder(put.Key, put.Value)
 	}
+	if t.checked.history != nil {
+		t.checked.orderKey = string(put.Key)
+	}
 }
 
 // handleTransactionOutcome is the callback of every transaction.
@@ -168,7 +173,7 @@ func (b *historyBuffer) recordTransaction(t *task, received *coordinator.Outcome
 	outcome := checker.NewTransactionOutcome(received, err)
 	history := t.checked.history
 	if t.Operation == scenario.Order {
-		b.orders.add(t.checked.order, outcome, history)
+		b.orders.add(t.checked.order, t.checked.orderKey, outcome, history)
 	}
 	b.verifier.recordFeedWrites(t, outcome.Results, outcome.Err, now)
 	if history == nil {

@@ -37,6 +37,8 @@ type verifier struct {
 	// serialMonitor receives every operation on the keys of transactions, through serialQueue.
 	serialMonitor *checker.SerialMonitor
 	serialQueue   chan transactionBatch
+	orderProber   *orderProber
+	stopProbing   context.CancelFunc
 	checking      sync.WaitGroup
 	// isExact says by dataset index whether increments and takes are the only writes of a counter.
 	isExact []bool
@@ -56,9 +58,10 @@ type eventBatch struct {
 
 // transactionBatch is like [eventBatch], for the serial monitor.
 type transactionBatch struct {
-	generator    int
-	watermark    time.Duration
-	transactions []*checker.Transaction
+	generator     int
+	watermark     time.Duration
+	transactions  []*checker.Transaction
+	unknownOrders []*unknownOrder
 }
 
 var batchPool = sync.Pool{New: func() any { return &eventBatch{} }}
@@ -69,6 +72,7 @@ func (r *run) getCheckerOptions() checker.Options {
 
 func newVerifier(r *run) *verifier {
 	v := &verifier{run: r, sample: selectSample(r.scenario), isExact: findExactCounters(r.scenario)}
+	v.orderProber = &orderProber{pool: r.pool}
 	options := r.getCheckerOptions()
 	for range min(len(r.pool.threads), maxMonitorCount) {
 		v.monitors = append(v.monitors,
@@ -114,13 +118,21 @@ func (v *verifier) readSample(ctx context.Context, isInitial bool) error {
 	return nil
 }
 
-func (v *verifier) start() {
+func (v *verifier) start(ctx context.Context) {
+	ctx, v.stopProbing = context.WithCancel(ctx)
+	v.checking.Go(func() {
+		for sleep(ctx, flushInterval) == nil {
+			_ = v.orderProber.readOrders(ctx, false) // finish reads each order again.
+		}
+	})
 	v.checking.Go(func() {
 		watermarks := make([]time.Duration, len(v.run.pool.threads))
 		for batch := range v.serialQueue {
 			for _, transaction := range batch.transactions {
 				v.serialMonitor.Add(transaction)
 			}
+			v.orderProber.addOrders(batch.unknownOrders)
+			v.orderProber.confirmCommits(v.serialMonitor)
 			watermarks[batch.generator] = batch.watermark
 			v.serialMonitor.Advance(slices.Min(watermarks))
 		}
@@ -151,12 +163,19 @@ func (v *verifier) stop() {
 		close(queue)
 	}
 	close(v.serialQueue)
+	v.stopProbing()
 	v.checking.Wait()
 }
 
 // finish reads the final state, adds the findings on histories to report and returns the counters.
 func (v *verifier) finish(ctx context.Context, report *checker.Report) []Counter {
-	err := v.readSample(ctx, false)
+	err := v.orderProber.readOrders(ctx, true) // The last reads of the seats must follow the commits that it confirms.
+	if err == nil {
+		err = v.readSample(ctx, false)
+	} else {
+		err = fmt.Errorf("read the orders with unknown outcomes: %w", err)
+	}
+	v.orderProber.confirmCommits(v.serialMonitor)
 	reports := make([]*checker.Report, len(v.monitors))
 	for index, monitor := range v.monitors {
 		v.checking.Go(func() { reports[index] = monitor.Finish(searchTime) })
@@ -259,8 +278,11 @@ func (b *historyBuffer) recordCall(t *task, result *wire.Result, err error, now 
 }
 
 func (b *historyBuffer) flush(watermark time.Duration) {
-	b.verifier.serialQueue <- transactionBatch{b.generator, b.verifier.run.start + watermark, b.transactions}
+	b.verifier.serialQueue <- transactionBatch{
+		b.generator, b.verifier.run.start + watermark, b.transactions, b.orders.unflushed,
+	}
 	b.transactions = nil
+	b.orders.unflushed = nil
 	for index, batch := range b.batches {
 		batch.generator = b.generator
 		batch.watermark = b.verifier.run.start + watermark
