@@ -28,7 +28,7 @@ Three stated limits gave a duplicate that Valkey does not, or a stale read, at t
 | An unwritable voter forgets a peer's move | **Open bug** | `unwritable-voter-forgets-holder` |
 | The command forces another cluster's catalog | Fixed | [force-catalog-of-other-cluster](../bugs/forced-recovery/force-catalog-of-other-cluster.md) |
 | A late put of an earlier import wins | Fixed for forced catalogs | [import-epoch-follows-cluster-time](../bugs/backup/import-epoch-follows-cluster-time.md). Imports from another host and path are independent writers, which is a bound |
-| A resumed run recreates deleted keys | **Open bug** for an import | [resumed-import-recreates-deleted-key](../bugs/backup/resumed-import-recreates-deleted-key.md). A bound for a restore, which requires that no application has used the cluster |
+| A resumed run recreates deleted keys | A bug for an import, since fixed | [resumed-import-recreates-deleted-key](../bugs/backup/resumed-import-recreates-deleted-key.md). A bound for a restore, which requires that no application has used the cluster |
 | A client closes without reading, and later commands do not run | Limit: no answer fits both | None was acknowledged, and a client that has resent closes alike: [closed-client-loses-commands](../bugs/redis/closed-client-loses-commands.md) |
 
 ## Duplicates
@@ -68,4 +68,4 @@ Three stated limits gave a duplicate that Valkey does not, or a stale read, at t
 | `EXEC` returns null after a failed `WATCH` | **Open bug** | `clients-failed-watch-fails-next-exec` |
 | `EXEC` returns null after an evicted watch | Limit: a bound | The table's size. Nothing applies |
 | `--check` approximates unknown writes | **Open bug** | [check-approximates-unknown-writes](../bugs/testing/check-approximates-unknown-writes.md) |
-| `--check` has blind spots | **Open bug** for an order without seats | [check-passes-order-without-seats](../bugs/testing/check-passes-order-without-seats.md). The sample and the window of operations bound its memory, and what exceeds its other bounds is `incomplete` |
+| `--check` has blind spots | A bug for an order without seats, since fixed | [check-passes-order-without-seats](../bugs/testing/check-passes-order-without-seats.md). The sample and the window of operations bound its memory, and what exceeds its other bounds is `incomplete` |

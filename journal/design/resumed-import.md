@@ -11,12 +11,12 @@ A repeated batch found its own keys, fell back to puts, and overwrote what clien
 | --- | --- | --- |
 | One batch at a time | The bound of 0.2.0 | Gives up the parallel loads, and still overwrites |
 | Each group records the spans that a job has loaded | Needs no progress file | The record must follow moves, and has no bound. Puts are not atomic, so it cannot cover them |
-| An idempotency key on each put | Exact, also for deletes | A second record for each key, and only within the retention |
+| **An idempotency key on each put**, added later | Exact, also for deletes | A second record for each key, and only within the retention |
 | Save the group's revision before the puts | One number | The write role cannot read it, and a move in between makes it another group's |
-| **Save each load before its commit, and the revisions of the keys before their puts** | No change of a log or a protocol. The group already remembers a job's last load | An absent key may be unwritten or deleted, so a delete among the puts in progress [can be undone](../bugs/backup/resumed-import-recreates-deleted-key.md) |
+| **Save each load before its commit, and the revisions of the keys before their puts** | No change of a log or a protocol. The group already remembers a job's last load | An absent key may be unwritten or deleted, so by itself it [undid deletes](../bugs/backup/resumed-import-recreates-deleted-key.md) among the puts in progress |
 
 The puts in progress are bounded to those of 0.2.0: eight writers of 4,096 keys and 1 MiB. A writer that fails keeps its slot, or a ninth batch could begin before the run ends.
-A key that had a revision and is now absent is put, because it may have expired before the import reached it.
+A key that had a revision and is now absent is put unless its idempotency record shows an earlier put, because it may have expired before the import reached it.
 
 ## Model
 

@@ -16,12 +16,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/hollowbrook/hollowbrook/client"
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/objectstore"
 	"github.com/hollowbrook/hollowbrook/internal/operator/admin"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/backuppart"
+	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
@@ -84,6 +86,30 @@ func readAll(t *testing.T, cluster *Cluster) map[string]string {
 		data[entry.Key] = string(entry.Value)
 	}
 	return data
+}
+
+// countPlaceholderBytes returns what a restore of the backup in directory takes from its limiter before its first key.
+func countPlaceholderBytes(t *testing.T, target *Cluster, directory string) (byteCount int) {
+	opened, err := openBackup(t.Context(), openStore(t, directory))
+	require.NoError(t, err)
+	source, err := target.verifyBackup(t.Context(), opened, documents.Status{})
+	require.NoError(t, err)
+	for index := range source.hasRecords {
+		sections, err := source.readFile(t.Context(), index)
+		require.NoError(t, err)
+		for _, found := range sections {
+			if found.tag != pb.Section_SECTION_IDEMPOTENCY {
+				continue
+			}
+			for record, err := range wire.DecodeRecords(found.records) {
+				require.NoError(t, err)
+				placeholder, err := wire.NewPlaceholder(record)
+				require.NoError(t, err)
+				byteCount += len(placeholder.Key) + len(placeholder.Value)
+			}
+		}
+	}
+	return byteCount
 }
 
 func TestImportBackupAndRestore(t *testing.T) {
@@ -206,8 +232,8 @@ func TestImportBackupAndRestore(t *testing.T) {
 			}
 			interrupt()
 		}()
-		target.Limiter = NewLimiter(0.001)
-		target.Limiter.SetBurst(100)
+		// The placeholders of the import's idempotency records precede the keys.
+		target.Limiter = rate.NewLimiter(NewLimiter(0.001).Limit(), countPlaceholderBytes(t, target, directory)+100)
 		_, err = target.Restore(ctx, openStore(t, directory), false)
 		require.ErrorContains(t, err, "run it again with --resume")
 

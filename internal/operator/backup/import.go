@@ -8,6 +8,9 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/google/renameio/v2"
+
+	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 )
@@ -15,7 +18,13 @@ import (
 // StandardInput is the path of an import that reads that.
 const StandardInput = "-"
 
-var errInputChanged = errors.New("the file has changed while it was read")
+// unknownLinesSuffix follows the path of the progress file in that of the lines whose outcome is unknown.
+const unknownLinesSuffix = ".unknown.jsonl"
+
+var (
+	errInputChanged = errors.New("the file has changed while it was read")
+	errUnknownLines = errors.New("no record tells whether an earlier run stored them and a client deleted them")
+)
 
 // ImportOptions describes an import.
 type ImportOptions struct {
@@ -66,6 +75,9 @@ func (c *Cluster) Import(ctx context.Context, path string, options ImportOptions
 	}
 	if err := importer.writeRecords(ctx); err != nil {
 		return Totals{}, importer.reportFailure(err)
+	}
+	if importer.writer.unknownCount > 0 {
+		return Totals{}, importer.reportUnknownLines()
 	}
 	totals := importer.input.sample.Totals
 	if options.IfAbsent {
@@ -120,6 +132,7 @@ func (i *importer) loadProgress(ctx context.Context, status documents.Status, fi
 	}
 	token := wire.FencingToken{Job: progress.Job, Epoch: progress.Epoch}
 	i.writer = &importWriter{loader: i.cluster.newLoader(token, i.options.IfAbsent, status), input: i.input}
+	i.writer.usesIdempotencyKeys = version.FencedIdempotentWrites.IsEnabled(status.ClusterVersion)
 	i.writer.tracker = &progressTracker{progress: progress, writeProgress: i.writeProgress}
 	return nil
 }
@@ -150,6 +163,18 @@ func (i *importer) reportFailure(cause error) error {
 		advice = "unless it has been resumed elsewhere, " + advice
 	}
 	return fmt.Errorf("the import stopped after %d keys; %s: %w", i.writer.storedCount.Load(), advice, cause)
+}
+
+// reportUnknownLines saves the lines that only the operator can decide on, and returns the error that names them.
+func (i *importer) reportUnknownLines() error {
+	path := i.options.ProgressFile + unknownLinesSuffix
+	cause := fmt.Errorf("the import is complete except for %d absent keys: %w", i.writer.unknownCount, errUnknownLines)
+	err := renameio.WriteFile(path, i.writer.unknownLines, 0o600, renameio.WithTempDir(filepath.Dir(path)))
+	if err != nil {
+		return fmt.Errorf("%w; save their lines: %w", cause, err)
+	}
+	return fmt.Errorf("%w. Their lines are in %s; import those that should exist with --if-absent, and remove %s",
+		cause, path, i.options.ProgressFile)
 }
 
 // writeRecords stores the keys that no earlier run has.

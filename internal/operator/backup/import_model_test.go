@@ -10,6 +10,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -18,13 +19,13 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/hollowbrook/hollowbrook/client"
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/base/version"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/documents"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/rpc"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
-	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 	"github.com/hollowbrook/hollowbrook/internal/testing/suite"
 )
 
@@ -49,10 +50,13 @@ type modelCluster struct {
 	// groups[0] is unused.
 	groups [modelGroupCount + 1]modelGroup
 	keys   map[string]*modelKey
-	// progressFile is the last saved progress, and exposedKeys has the keys whose puts may have been in progress at
-	// the end of a run.
-	progressFile []byte
-	exposedKeys  map[string]bool
+	// records has the idempotency records, by key and idempotency key. They last for retention.
+	records   map[[2]string]modelRecord
+	retention time.Duration
+	// onlyIfAbsent and usesIdempotencyKeys configure each run.
+	onlyIfAbsent, usesIdempotencyKeys bool
+	// progressFile is the last saved progress, and unknownLines has those that the last run has reported.
+	progressFile, unknownLines []byte
 	// counts has the events that a history should reach.
 	counts map[string]int
 }
@@ -62,18 +66,26 @@ type modelGroup struct {
 	lastLoad        [2]uint64
 }
 
+type modelRecord struct {
+	ifAbsent   bool
+	ifRevision uint64
+	outcome    writeOutcome
+	storeTime  time.Time
+}
+
 type modelKey struct {
 	// revision is 0 while the key is absent.
 	revision uint64
-	// importCount is the writes of the import, and isPut is set if one was a put.
+	// importCount is the writes of the import.
 	importCount int
-	isPut       bool
 }
 
 func newModelCluster(t *testing.T, seed uint64, counts map[string]int) *modelCluster {
 	m := &modelCluster{t: t, random: rand.New(rand.NewPCG(seed, 0)), counts: counts}
 	m.keys = map[string]*modelKey{}
-	m.exposedKeys = map[string]bool{}
+	m.records = map[[2]string]modelRecord{}
+	m.retention = time.Hour
+	m.usesIdempotencyKeys = true
 	for index := range m.routes {
 		m.routes[index].Group = keyspace.GroupID(1 + m.random.IntN(modelGroupCount))
 		if index > 0 {
@@ -100,10 +112,10 @@ func (m *modelCluster) storeKey(key []byte) {
 	m.keys[string(key)].revision = group.revision
 }
 
-// noteImport fails the test unless this is the first write of key by the import, or recreates an exposed key.
+// noteImport fails the test unless this is the first write of key by the import.
 func (m *modelCluster) noteImport(key string) {
 	stored := m.keys[key]
-	if stored.importCount > 0 && (stored.revision != 0 || !stored.isPut || !m.exposedKeys[key]) {
+	if stored.importCount > 0 {
 		m.t.Errorf("the import writes %s again: %+v", key, *stored)
 	}
 	stored.importCount++
@@ -241,31 +253,56 @@ func (m *modelCluster) readRevisions(ctx context.Context, keys [][]byte) ([]uint
 	return revisions, nil
 }
 
-// writeChanges applies each put at most once, as the session of a client does.
+// writeChanges applies each attempt at most once, as the session of a client does.
 func (m *modelCluster) writeChanges(
 	ctx context.Context, token wire.FencingToken, changes iter.Seq2[Change, error],
-) (_ int64, _ uint64, err error) {
+) (_ int64, _ uint64, failure error) {
 	for change, decodeErr := range changes {
 		assert.NoError(m.t, decodeErr)
-		err = errors.Join(err, m.call(ctx, 1, func() {
-			group := &m.groups[m.findRoute(change.Key).Group]
-			group.epoch = max(group.epoch, token.Epoch)
-			stored := m.keys[string(change.Key)]
-			isAbsent := stored.revision == 0
-			isChanged := change.IfRevision != 0 && change.IfRevision != stored.revision && (!isAbsent || !change.PermitsAbsent)
-			switch {
-			case token.Epoch < group.epoch:
-				m.counts["fenced puts"]++
-			case change.IfAbsent && !isAbsent || isChanged:
-				m.counts["kept keys"]++
-			default:
-				m.noteImport(string(change.Key))
-				stored.isPut = true
-				m.storeKey(change.Key)
+		for next := &change; next != nil; {
+			attempt := *next
+			outcome := new(writeOutcome)
+			err := m.call(ctx, 1, func() { *outcome = m.applyChange(token, attempt) })
+			next = nil
+			if err == nil {
+				next, _, err = attempt.resolveOutcome(*outcome)
 			}
-		}))
+			failure = errors.Join(failure, err)
+		}
 	}
-	return 0, 0, err
+	return 0, 0, failure
+}
+
+func (m *modelCluster) applyChange(token wire.FencingToken, change Change) (outcome writeOutcome) {
+	group := &m.groups[m.findRoute(change.Key).Group]
+	group.epoch = max(group.epoch, token.Epoch)
+	stored := m.keys[string(change.Key)]
+	recordKey := [2]string{string(change.Key), change.idempotencyKey}
+	record, hasRecord := m.records[recordKey]
+	hasRecord = hasRecord && time.Since(record.storeTime) < m.retention
+	outcome.isFound = stored.revision != 0
+	switch {
+	case token.Epoch < group.epoch:
+		m.counts["fenced puts"]++
+		return writeOutcome{err: wire.ErrFenced}
+	case hasRecord && (record.ifAbsent != change.IfAbsent || record.ifRevision != change.IfRevision):
+		m.counts["kept keys"]++
+		return writeOutcome{err: client.ErrIdempotencyMismatch}
+	case hasRecord:
+		return record.outcome
+	case change.idempotencyKey != "" && change.reportUnknown != nil && time.Since(change.firstAttemptTime) >= m.retention:
+		return writeOutcome{err: client.ErrRetentionExceeded}
+	case change.IfAbsent && outcome.isFound, change.IfRevision != 0 && change.IfRevision != stored.revision:
+		m.counts["kept keys"]++
+		outcome.err = client.ErrConditionFailed
+	default:
+		m.noteImport(string(change.Key))
+		m.storeKey(change.Key)
+	}
+	if change.idempotencyKey != "" {
+		m.records[recordKey] = modelRecord{change.IfAbsent, change.IfRevision, outcome, time.Now()}
+	}
+	return outcome
 }
 
 // changeCluster moves a route, lets a key from before the import expire, or lets a client change some imported keys.
@@ -296,15 +333,10 @@ func (m *modelCluster) runImport(input *inputSorter, epoch uint64, lifetime time
 	defer kill()
 	var progress importProgress
 	require.NoError(m.t, json.Unmarshal(m.progressFile, &progress))
-	require.LessOrEqual(m.t, len(progress.Puts), maxWriterCount)
-	m.runLocked(func() {
-		m.counts["resumed loads"] += len(progress.Loads)
-		for key := range m.keys {
-			m.exposedKeys[key] = slices.ContainsFunc(progress.Puts, func(puts startedPuts) bool {
-				return puts.Span.decode().Contains([]byte(key))
-			})
-		}
-	})
+	if m.keepsAllRecords() {
+		require.LessOrEqual(m.t, len(progress.Puts), maxWriterCount)
+	}
+	m.runLocked(func() { m.counts["resumed loads"] += len(progress.Loads) })
 	cluster := &Cluster{Limiter: NewLimiter(0), Progress: func(string) {}, partBytes: 200}
 	var status documents.Status
 	status.ClusterVersion = version.Cluster5
@@ -313,6 +345,9 @@ func (m *modelCluster) runImport(input *inputSorter, epoch uint64, lifetime time
 		status.Groups = append(status.Groups, documents.GroupStatus{ID: id + 1, Replicas: []documents.ReplicaStatus{replica}})
 	}
 	w := &importWriter{loader: cluster.newLoader(wire.FencingToken{Job: modelJob, Epoch: epoch}, false, status)}
+	defer func() { m.unknownLines = w.unknownLines }()
+	w.onlyIfAbsent = m.onlyIfAbsent
+	w.usesIdempotencyKeys = m.usesIdempotencyKeys
 	w.input = input
 	w.tables = m
 	w.keys = m
@@ -328,6 +363,10 @@ func (m *modelCluster) runImport(input *inputSorter, epoch uint64, lifetime time
 	return w.writeRemainder(ctx)
 }
 
+func (m *modelCluster) keepsAllRecords() bool {
+	return m.usesIdempotencyKeys && m.retention == time.Hour
+}
+
 func newModelInput(t *testing.T) *inputSorter {
 	var lines []byte
 	for index := range modelKeyCount {
@@ -338,33 +377,54 @@ func newModelInput(t *testing.T) *inputSorter {
 	return input
 }
 
-// After each interrupted run, a client deletes every key that has been imported.
+// After each interrupted run, a client deletes every key that has been imported. noteImport detects a second write.
 func TestResumedImportRecreatesNoDeletedKey(t *testing.T) {
 	t.Parallel()
 	input := newModelInput(t)
-	violation := knownbug.FindViolation(0, 30, func(seed uint64) (err error) {
-		synctest.Test(t, func(t *testing.T) {
-			m := newModelCluster(t, seed, map[string]int{})
-			m.progressFile = []byte("{}")
-			for epoch := uint64(1); m.runImport(input, epoch, time.Duration(m.drawNumber(int(time.Second)))) != nil; epoch++ {
-				require.Less(t, epoch, uint64(1000), "the import makes no progress")
-				m.delayed.Wait()
-				for _, stored := range m.keys {
-					if stored.importCount > 0 {
-						stored.revision = 0
+	for name, configure := range map[string]func(*modelCluster){
+		"within the retention": func(*modelCluster) {},
+		"if absent":            func(m *modelCluster) { m.onlyIfAbsent = true },
+		"short retention":      func(m *modelCluster) { m.retention = 2 * time.Second },
+		"cluster version 4":    func(m *modelCluster) { m.usesIdempotencyKeys = false },
+	} {
+		t.Run(name, func(t *testing.T) {
+			for seed := range uint64(suite.Select(30, 300)) {
+				synctest.Test(t, func(t *testing.T) {
+					m := newModelCluster(t, seed, map[string]int{})
+					configure(m)
+					runImportWithDeletes(m, input)
+					if m.keepsAllRecords() {
+						assert.Empty(t, m.unknownLines, "seed %d", seed)
 					}
-				}
-			}
-			m.delayed.Wait()
-			for key, stored := range m.keys {
-				if stored.importCount > 1 {
-					err = fmt.Errorf("the import has recreated the deleted key %s", key)
-				}
+					for key, stored := range m.keys {
+						isKept := m.onlyIfAbsent && stored.revision != 0
+						isReported := bytes.Contains(m.unknownLines, []byte(strconv.Quote(key)))
+						assert.True(t, stored.importCount > 0 || isKept || isReported, "seed %d has omitted %s", seed, key)
+					}
+				})
 			}
 		})
-		return err
-	})
-	knownbug.ExpectFailure(t, "resumed-import-recreates-deleted-key", "has recreated", violation)
+	}
+}
+
+func runImportWithDeletes(m *modelCluster, input *inputSorter) {
+	m.progressFile = []byte("{}")
+	drawLifetime := func() time.Duration {
+		if len(m.unknownLines) > 0 { // Each run examines the batches with unknown lines again, which can take seconds.
+			return time.Duration(m.drawNumber(int(10 * time.Second)))
+		}
+		return time.Duration(m.drawNumber(int(time.Second)))
+	}
+	for epoch := uint64(1); m.runImport(input, epoch, drawLifetime()) != nil; epoch++ {
+		require.Less(m.t, epoch, uint64(1000), "the import makes no progress")
+		m.delayed.Wait()
+		for _, stored := range m.keys {
+			if stored.importCount > 0 {
+				stored.revision = 0
+			}
+		}
+	}
+	m.delayed.Wait()
 }
 
 func TestResumedImportUndoesNoWriteOfAClient(t *testing.T) {
@@ -389,7 +449,7 @@ func TestResumedImportUndoesNoWriteOfAClient(t *testing.T) {
 					m.waitRandomly(500 * time.Millisecond)
 				}
 				m.runLocked(func() {
-					clear(m.exposedKeys)
+					assert.Empty(t, m.unknownLines)
 					for key, stored := range m.keys {
 						assert.Positive(t, stored.importCount, "the import has omitted %s", key)
 					}

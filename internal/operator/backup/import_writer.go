@@ -3,11 +3,13 @@ package backup
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"math"
 	"runtime"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -23,7 +25,7 @@ const (
 	// maxImportedGroupCount bounds the groups for which an import holds batches.
 	maxImportedGroupCount = 16
 	// Each of [maxWriterCount] writers puts at most this many keys, and about this many bytes, between two saves of the
-	// progress. After an interruption, nothing tells whether an absent one of those keys was stored and then deleted.
+	// progress. After the retention of their idempotency records, nothing tells whether an absent one was deleted.
 	putBatchKeyCount, putBatchBytes = 4 << 10, 1 << 20
 )
 
@@ -31,12 +33,18 @@ const (
 //
 // A later run must not store a record again, over the write of a client that has seen it. So the progress has each
 // load of tables before its commit, and that run asks the group for the outcome. It has the revisions of the keys
-// before their puts, and that run keeps each key that has another one.
+// before their puts, and that run keeps each key that has another one. The idempotency record of a put tells it
+// whether an absent key was stored and then deleted.
 type importWriter struct {
 	*loader
 	input *inputSorter
 	// storedCount is the keys that this run has stored.
 	storedCount atomic.Int64
+	// usesIdempotencyKeys is set if the cluster accepts them in fenced puts.
+	usesIdempotencyKeys bool
+	// unknownLines has the records whose keys are absent, and which an earlier run may have stored.
+	unknownLines []byte
+	unknownCount int64
 }
 
 // settleLoads learns the outcomes of the loads of earlier runs. groups are those of the cluster.
@@ -73,7 +81,8 @@ func (w *importWriter) newSelection(maxBytes int) batchSelection {
 	}
 }
 
-// resumePuts finishes the puts that earlier runs have begun, which also fences those.
+// resumePuts finishes the puts that earlier runs have begun, which also fences those. A batch with unknown lines stays
+// in the progress.
 func (w *importWriter) resumePuts(ctx context.Context) error {
 	for _, started := range w.tracker.getProgress().Puts {
 		err := w.input.visitBatches(started.Span.decode(), w.newSelection(math.MaxInt), func(batch recordBatch) error {
@@ -83,10 +92,18 @@ func (w *importWriter) resumePuts(ctx context.Context) error {
 			}
 			progress := w.tracker.getProgress()
 			unstored := progress.getStoredKeys().FindGaps(batch.span)
+			earlierUnknownCount := w.unknownCount
 			err = w.writeRecords(ctx, batch.records, unstored, func(index int) Change {
-				return Change{IfAbsent: revisions[index] == 0, IfRevision: revisions[index], PermitsAbsent: true}
+				change := Change{
+					IfAbsent: revisions[index] == 0, IfRevision: revisions[index], PermitsAbsent: true,
+					idempotencyKey: started.IdempotencyKey, firstAttemptTime: started.StartTime, reportUnknown: w.addUnknownLine,
+				}
+				if started.IdempotencyKey == "" {
+					return change.removeIdempotencyKey()
+				}
+				return change
 			})
-			if err != nil {
+			if err != nil || w.unknownCount > earlierUnknownCount {
 				return err
 			}
 			return w.finishBatch(batch)
@@ -98,6 +115,11 @@ func (w *importWriter) resumePuts(ctx context.Context) error {
 	return nil
 }
 
+func (w *importWriter) addUnknownLine(record wire.Record) {
+	w.unknownLines = appendLine(w.unknownLines, record)
+	w.unknownCount++
+}
+
 // writeRemainder follows settleLoads.
 func (w *importWriter) writeRemainder(ctx context.Context) error {
 	if err := w.resumePuts(ctx); err != nil {
@@ -105,6 +127,9 @@ func (w *importWriter) writeRemainder(ctx context.Context) error {
 	}
 	progress := w.tracker.getProgress()
 	stored := progress.getStoredKeys()
+	for _, started := range progress.Puts { // Only their unknown lines remain.
+		stored = stored.Add(started.Span.decode())
+	}
 	selection := w.newSelection(cmp.Or(w.cluster.partBytes, backuppart.TargetSize))
 	concurrency := min(2*runtime.GOMAXPROCS(0), maxImportedGroupCount)
 	visitGroup := func(ctx context.Context, spans keyspace.Intervals, lanes *errgroup.Group) error {
@@ -146,6 +171,7 @@ func (w *importWriter) putBatch(ctx context.Context, batch recordBatch, spans ke
 	if err := w.writers.Acquire(ctx, 1); err != nil {
 		return err
 	}
+	started := startedPuts{Span: newHexSpan(batch.span)}
 	if !w.onlyIfAbsent {
 		var keys [][]byte
 		for record, err := range wire.DecodeRecords(batch.records) {
@@ -155,14 +181,22 @@ func (w *importWriter) putBatch(ctx context.Context, batch recordBatch, spans ke
 			keys = append(keys, record.Key)
 		}
 		revisions, err := w.keys.readRevisions(ctx, keys)
-		if err == nil {
-			err = w.tracker.beginPuts(batch.span, revisions)
-		}
 		if err != nil {
 			return err
 		}
+		started.Revisions = encodeRevisions(revisions)
 	}
-	if err := w.writeRecords(ctx, batch.records, spans, w.getCondition); err != nil {
+	if w.usesIdempotencyKeys {
+		started.IdempotencyKey = rand.Text()
+		started.StartTime = time.Now()
+	}
+	if err := w.tracker.beginPuts(started); err != nil {
+		return err
+	}
+	err := w.writeRecords(ctx, batch.records, spans, func(int) Change {
+		return Change{IfAbsent: w.onlyIfAbsent, idempotencyKey: started.IdempotencyKey, firstAttemptTime: started.StartTime}
+	})
+	if err != nil {
 		return err
 	}
 	if err := w.finishBatch(batch); err != nil {

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -69,6 +70,9 @@ type startedPuts struct {
 	Span hexSpan `json:"span_hex"`
 	// Revisions is those of the keys before the puts, from encodeRevisions.
 	Revisions []byte `json:"revisions,omitempty"`
+	// IdempotencyKey is that of each put, or empty if they have none. StartTime precedes them.
+	IdempotencyKey string    `json:"idempotency_key,omitempty"`
+	StartTime      time.Time `json:"start_time,omitzero"`
 }
 
 func (p *importProgress) getStoredKeys() (stored keyspace.Intervals) {

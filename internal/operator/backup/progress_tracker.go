@@ -101,9 +101,8 @@ func (t *progressTracker) forgetLoad(group keyspace.GroupID) {
 	})
 }
 
-// beginPuts precedes the puts of span. revisions has the current one of each key, or 0 if that is absent.
-func (t *progressTracker) beginPuts(span keyspace.Span, revisions []uint64) error {
-	started := startedPuts{Span: newHexSpan(span), Revisions: encodeRevisions(revisions)}
+// beginPuts precedes the puts that started describes.
+func (t *progressTracker) beginPuts(started startedPuts) error {
 	t.update(func(p *importProgress) { p.Puts = append(slices.Clip(p.Puts), started) })
 	return t.save()
 }

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -110,4 +111,67 @@ func TestResumedImportKeepsLaterPutsAndReplacesOlderValues(t *testing.T) {
 		}
 		require.Equal(t, expected, readAll(t, cluster))
 	}
+}
+
+func TestResumedImportKeepsDeletesOrReportsUnknownLines(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, clustertest.BuildExecutable(t), 1)
+	for _, test := range []struct{ ifAbsent, exceedsRetention bool }{{}, {true, false}, {false, true}, {true, true}} {
+		require.NoError(t, cluster.Data.DeletePrefix(t.Context(), "k"))
+		_, err := cluster.Data.Put(t.Context(), "k4", []byte("old"))
+		require.NoError(t, err)
+		path, options := writeKeysFile(t, "new", "k1", "k2", "k3", "k4")
+		options.IfAbsent = test.ifAbsent
+
+		// The limiter admits two puts.
+		limiter := rate.NewLimiter(rate.Every(24*time.Hour), 2*len("k1new"))
+		interrupted := &Cluster{Data: cluster.Data, Admin: cluster.Admin, Limiter: limiter, Progress: cluster.Progress}
+		ctx, interrupt := context.WithCancel(t.Context())
+		var run sync.WaitGroup
+		run.Go(func() {
+			_, err := interrupted.Import(ctx, path, options)
+			assert.ErrorContains(t, err, "stopped after 0 keys")
+		})
+		assert.Eventually(t, func() bool {
+			first, _ := cluster.Data.Get(ctx, "k1") // The next attempt follows an error.
+			second, _ := cluster.Data.Get(ctx, "k2")
+			return first.Found && second.Found
+		}, 2*time.Minute, 10*time.Millisecond)
+		interrupt()
+		run.Wait()
+		_, err = cluster.Data.Delete(t.Context(), "k1")
+		require.NoError(t, err)
+
+		expected := map[string]string{"k2": "new", "k3": "new", "k4": "new"}
+		if test.ifAbsent {
+			expected["k4"] = "old"
+		}
+		if test.exceedsRetention {
+			expireStartedPuts(t, options.ProgressFile)
+			for range 2 { // A further run must not guess either.
+				_, err = cluster.Import(t.Context(), path, options)
+				require.ErrorIs(t, err, errUnknownLines)
+			}
+			lines, err := os.ReadFile(options.ProgressFile + unknownLinesSuffix)
+			require.NoError(t, err)
+			require.Equal(t, `{"key": "k1", "value": "new"}`+"\n"+`{"key": "k3", "value": "new"}`+"\n", string(lines))
+			delete(expected, "k3")
+		} else {
+			_, err = cluster.Import(t.Context(), path, options)
+			require.NoError(t, err)
+		}
+		require.Equal(t, expected, readAll(t, cluster), "%+v", test)
+	}
+}
+
+// expireStartedPuts makes the puts in the progress file at path older than the retention, and without records.
+func expireStartedPuts(t *testing.T, path string) {
+	contents, err := os.ReadFile(path)
+	require.NoError(t, err)
+	var progress importProgress
+	require.NoError(t, json.Unmarshal(contents, &progress))
+	require.Len(t, progress.Puts, 1)
+	progress.Puts[0].IdempotencyKey += "-expired"
+	progress.Puts[0].StartTime = progress.Puts[0].StartTime.Add(-24 * time.Hour)
+	require.NoError(t, writeJSON(path, progress))
 }

@@ -33,6 +33,8 @@ func (o *Operation) GetMinClusterVersion() uint32 {
 		return uint32(version.CarriedForgets)
 	case o.hasMergedWrite():
 		return uint32(version.MergedWrites)
+	case o.Fence.Job != 0 && len(o.IdempotencyKey) > 0:
+		return uint32(version.FencedIdempotentWrites)
 	case o.FirstAttemptTime != 0:
 		return uint32(version.FirstAttemptTime)
 	case o.ReturnsPosition || o.ListsWrites:

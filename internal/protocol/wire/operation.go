@@ -118,7 +118,8 @@ type Options struct {
 	// is later than those of all records that it has forgotten. It needs version.FirstAttemptTime.
 	FirstAttemptTime int64
 	IdempotencyKey   []byte
-	// Fence is only for a put or delete without an idempotency key, outside chains and transactions.
+	// Fence is only for a put or delete outside chains and transactions. With IdempotencyKey, it needs
+	// version.FencedIdempotentWrites.
 	Fence FencingToken
 	// TimeBounds is only for an OpCommit. If no instant is left, it gets StatusConflict with a [TransactionResult]
 	// whose Time is the earliest possible one.
@@ -204,10 +205,8 @@ func (o *Operation) Validate() error {
 			int64(len(o.IdempotencyKey)), MaxIdempotencyKeySize)
 	case o.Expiry < 0 || o.FirstAttemptTime < 0:
 		return newInvalidError("expiry %d ms or first attempt time %d ms is negative", o.Expiry, o.FirstAttemptTime)
-	case o.Fence.Job != 0 &&
-		(o.Opcode != OpPut && o.Opcode != OpDelete || o.Flags&FlagChained != 0 || len(o.IdempotencyKey) > 0):
-		return newInvalidError("opcode %d has a fencing token, which needs a single put or delete without an idempotency key",
-			int64(o.Opcode))
+	case o.Fence.Job != 0 && (o.Opcode != OpPut && o.Opcode != OpDelete || o.Flags&FlagChained != 0):
+		return newInvalidError("opcode %d has a fencing token, which needs a single put or delete", int64(o.Opcode))
 	case o.IsExclusive && (o.Opcode != OpPrepare || o.BulkSize != 0):
 		return newInvalidError("opcode %d has an exclusive lock, which needs a prepare without a bulk size", int64(o.Opcode))
 	case (o.MayLend || o.TakesAdvice) && o.Opcode != OpPrepare:
