@@ -240,6 +240,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [reports-first-nameserver-down](bugs/clients/reports-first-nameserver-down.md): One silent name server prevented every new connection
 - [retained-detour-hides-isolation](bugs/clients/retained-detour-hides-isolation.md): A retained detour hid that a gateway was cut off
 - [steady-tls-sender-is-stalled](bugs/clients/steady-tls-sender-is-stalled.md): A steady sender of a large frame was closed as stalled
+- [unread-results-block-other-clients](bugs/clients/unread-results-block-other-clients.md): A slow client of a gateway fails the other clients' writes with `ReturnPrevious`
 - [waiting-write-delays-its-route](bugs/clients/waiting-write-delays-its-route.md): A write that waited for stalled receivers delayed all operations of its route
 - [write-results-have-no-flow-control](bugs/clients/write-results-have-no-flow-control.md): A receiver that stalled lost the large results of its writes
 
@@ -543,6 +544,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [control-returned-replica-refuses-moved-peer](bugs/replication/control-returned-replica-refuses-moved-peer.md): control-returned-replica-refuses-moved-peer
 - [declaration-counts-survivor-twice](bugs/replication/declaration-counts-survivor-twice.md): A declaration counted one survivor twice
 - [declare-lost-during-two-voter-swap](bugs/replication/declare-lost-during-two-voter-swap.md): declare-lost-during-two-voter-swap
+- [declared-swap-elects-old-copy](bugs/replication/declared-swap-elects-old-copy.md): A voter that was declared lost during its swap elected a leader with an old copy of the other
 - [declared-voter-elects-old-copy](bugs/replication/declared-voter-elects-old-copy.md): A voter that was declared lost and replaced elected a leader with an old copy of the other
 - [declared-voter-lacks-configuration](bugs/replication/declared-voter-lacks-configuration.md): A declared voter counted as a voter before it had the survivors' configuration
 - [delayed-probes-keep-slow-leader](bugs/replication/delayed-probes-keep-slow-leader.md): A leader on a link of 100 Mbit/s stays while contended cores delay its followers' probes
@@ -763,6 +765,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [heap-test-counts-earlier-tests](bugs/testing/heap-test-counts-earlier-tests.md): A memory test counted the heap of earlier tests
 - [import-test-ignores-degraded-group](bugs/testing/import-test-ignores-degraded-group.md): A test of imports expected a piece on a group whose replica was still down
 - [lookup-test-depends-on-the-anchor](bugs/testing/lookup-test-depends-on-the-anchor.md): A test of the checkout example depended on the choice of the anchor
+- [model-fills-the-test-log](bugs/testing/model-fills-the-test-log.md): A model filled the disk with the log of `go test`
 - [old-gateway-starves-a-script](bugs/testing/old-gateway-starves-a-script.md): A test of two releases required that a script of 0.2.0 does not starve
 - [overload-test-counts-real-seconds](bugs/testing/overload-test-counts-real-seconds.md): A test of an overloaded gateway required a rate in real time
 - [power-loss-never-partial](bugs/testing/power-loss-never-partial.md): The simulated cluster never lost a part of its unsynced writes
@@ -821,11 +824,13 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [operator-full-disk-blocks-new-address](bugs/transactions/operator-full-disk-blocks-new-address.md): operator-full-disk-blocks-new-address
 - [ops-killed-start-blocks-stop](bugs/transactions/ops-killed-start-blocks-stop.md): A killed `cluster start` blocked both `start` and `stop`
 - [outvoted-log-blocks-election](bugs/transactions/outvoted-log-blocks-election.md): An outvoted replica with the newest log blocked the election
+- [overloaded-stock-loses-goodput](bugs/transactions/overloaded-stock-loses-goodput.md): A stock whose core is the limit can lose goodput in an overload
 - [reports-unreachable-spare-blocks-replacement](bugs/transactions/reports-unreachable-spare-blocks-replacement.md): reports-unreachable-spare-blocks-replacement
 - [resolvers-flood-a-hot-anchor](bugs/transactions/resolvers-flood-a-hot-anchor.md): On 200 groups, the resolvers took the stock's leader although it shed them
 - [sale-transaction-backlog-unreported](bugs/transactions/sale-transaction-backlog-unreported.md): The scheduler did not see the backlog of transactions on several groups
 - [short-deadlines-starve-snapshots](bugs/transactions/short-deadlines-starve-snapshots.md): Writers with short deadlines starved snapshots
 - [slow-transaction-never-commits](bugs/transactions/slow-transaction-never-commits.md): A large transaction never committed on a slow machine
+- [steps-decoded-five-times](bugs/transactions/steps-decoded-five-times.md): An overloaded stock failed more checkouts than on release 0.3.0
 - [stress-cut-off-host-blocks-large-writes](bugs/transactions/stress-cut-off-host-blocks-large-writes.md): A host that was cut off blocked others' large writes
 - [stress-large-metadata-blocks-rebuild](bugs/transactions/stress-large-metadata-blocks-rebuild.md): A group whose routes took over 64 MiB could never rebuild a replica
 - [timed-out-checkout-stalls-sale](bugs/transactions/timed-out-checkout-stalls-sale.md): One checkout that times out stops all others for half a second

@@ -292,6 +292,8 @@ func countLosses(t *testing.T, rules replacementRules) (counts lossCounts) {
 	visited := map[replacementState]bool{first: true}
 	queue := []replacementState{first}
 	cache := electionCache{}
+	// go test logs each read of the environment, so this one is outside the loop.
+	finalEntryCount := suite.Select[uint8](3, maxReplacementEntryCount)
 	addState := func(s replacementState) {
 		if !visited[s] {
 			visited[s] = true
@@ -307,7 +309,7 @@ func countLosses(t *testing.T, rules replacementRules) (counts lossCounts) {
 		for running := range (firstMembers | spareReplica) + 1 {
 			length := s.getLongestLog(running)
 			isCurrent := length == s.entryCount
-			isFinal := isCurrent && length == suite.Select[uint8](3, maxReplacementEntryCount)
+			isFinal := isCurrent && length == finalEntryCount
 			switch {
 			case running.count() < 2 || isFinal && !s.hasRetiredVoter() || !cache.canServe(s.withoutListedIDs(), running, false):
 			case !rules.ignoresListedIDs && !cache.canServe(s, running, rules.requiresCatalog):
