@@ -14,7 +14,8 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
 )
 
-// locateFeed answers like lookupRoutes. Only the leader says that a feed or a group does not exist.
+// locateFeed answers like lookupRoutes. Only the leader says that a feed or a group does not exist, or denies a span:
+// another node may lack a new prefix of the user.
 func (c *Controller) locateFeed(
 	login *users.Login, request *pb.LocateFeedRequest, reply func(*pb.LocateFeedResponse, error),
 ) {
@@ -24,8 +25,6 @@ func (c *Controller) locateFeed(
 	switch {
 	case span.IsEmpty():
 		reply(nil, rpc.Errorf(rpc.CodeInvalidArgument, "the span %.200s is empty", span))
-	case !login.Prefixes.Covers(span):
-		reply(nil, api.DenySpan(login, span))
 	case snapshot == nil || replica == nil || replica.Status().Suspect || replica.Status().Removed ||
 		snapshot.version == 0:
 		reply(nil, rpc.Errorf(rpc.CodeUnavailable, "catalog node %s is recovering, or has no routes yet", c.config.Name))
@@ -34,8 +33,13 @@ func (c *Controller) locateFeed(
 		group := keyspace.GroupID(request.GetRequiredGroup())
 		status := replica.Status()
 		isCurrent := status.IsLeader && snapshot.term == status.Term
-		if !isCurrent && (response.Feed == nil || snapshot.addresses[group] == nil) {
+		isPermitted := login.Prefixes.Covers(span)
+		if !isCurrent && (!isPermitted || response.Feed == nil || snapshot.addresses[group] == nil) {
 			reply(nil, rpc.NewNotLeaderError(status.LeaderAddress))
+			return
+		}
+		if !isPermitted {
+			reply(nil, api.DenySpan(login, span))
 			return
 		}
 		for _, removed := range snapshot.removedFeeds {

@@ -118,3 +118,20 @@ func TestUserIsDeniedAfterItsGroupHasLostAllRoutesAndStopped(t *testing.T) {
 	c.waitUntil("a denial", func() bool { return denied.isDone })
 	require.ErrorIs(t, denied.err, dispatch.ErrPermissionDenied)
 }
+
+func TestCatalogNodeThatLacksANewPrefixDeniesNoFeed(t *testing.T) {
+	c, shop := startWithForeignBounds(t)
+	nodes := c.groups[keyspace.CatalogGroup]
+	follower := nodes[(slices.Index(nodes, c.waitForLeader(keyspace.CatalogGroup))+1)%len(nodes)]
+	c.disconnect([]string{follower.name}, c.getOtherNames(follower))
+	prefixes := [][]byte{[]byte("seat:"), []byte("ticket:")}
+	c.changeUser(&pb.UserChange{Action: pb.UserChange_UPDATE, Name: "shop", SetsPrefixes: true, Prefixes: prefixes})
+
+	calls := rpc.NewClient(shop.process, shop.process, shop.process.NewExecutor("calls"))
+	catalog := rpc.NewGroup(calls, c.endpoints, time.Second)
+	catalog.Prefer(follower.name)
+	routes := invoke(c, catalog, api.LookupRoutes, &pb.LookupRoutesRequest{Start: []byte("ticket:"), Limit: 1})
+	require.Zero(t, routes.GetRoutes().GetRoutes()[0].GetGeneration(), "the follower has the new prefix")
+	request := &pb.LocateFeedRequest{Span: pb.NewSpan(keyspace.PrefixSpan([]byte("ticket:")))}
+	require.Len(t, invoke(c, catalog, api.LocateFeed, request).GetPieces(), 3)
+}
