@@ -43,7 +43,8 @@ var (
 )
 
 // ErrPostponed ends the last jobs of a request, which have applied nothing and may be submitted again. The combiner
-// uses it at the end of a request's turn. A job that returns it postpones itself and the later ones.
+// uses it at the end of a request's turn, and from a job on a silent group. A job that returns it postpones itself and
+// the later ones.
 var ErrPostponed = errors.New("the job is postponed")
 
 // Outcome is the result of a transaction.
@@ -229,6 +230,14 @@ func (c *Combiner) Submit(request *Request) {
 		return
 	}
 	silentIndex := slices.IndexFunc(request.Jobs, request.hasSilentKey)
+	if silentIndex > 0 && slices.ContainsFunc(request.Jobs[silentIndex:], func(job Job) bool { return !isPlainJob(job) }) {
+		// In a queue of their own, those jobs would contend for a hot key. As the next request, they share one.
+		for _, job := range request.Jobs[silentIndex:] {
+			job.Finish(ErrPostponed)
+		}
+		request.Jobs = request.Jobs[:silentIndex]
+		silentIndex = -1
+	}
 	request.isIsolated = silentIndex >= 0
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
