@@ -192,11 +192,24 @@ func TestFailedLookupOfAnOrderHasAnUnknownOutcome(t *testing.T) {
 			t.Cleanup(func() { require.NoError(t, cluster.Resume(process.Name)) })
 		}
 	}
+	requireFailedLookup(t, func(ctx context.Context) error { return s.buyAdmission(ctx, purchase) })
+
+	// Only a sale is refused. The two are on separate groups too.
+	sales := []client.Operation{
+		client.Put(s.getStockKey(), nil, client.IfAbsent()), client.Put(s.getBuyerKey("alice"), nil, client.IfAbsent()),
+	}
+	requireFailedLookup(t, func(ctx context.Context) error {
+		return s.placeOrder(ctx, order{ID: purchase.ID, Buyer: "bob"}, 1, sales, errSoldOut)
+	})
+}
+
+func requireFailedLookup(t *testing.T, repeatOrder func(context.Context) error) {
+	t.Helper()
 	// On a slow machine, the deadline may pass before the refusal.
-	err = client.ErrNotApplied
+	err := client.ErrNotApplied
 	for timeout := time.Second; errors.Is(err, client.ErrNotApplied) && timeout < 20*time.Second; timeout *= 2 {
 		ctx, cancel := context.WithTimeout(t.Context(), timeout)
-		err = s.buyAdmission(ctx, purchase)
+		err = repeatOrder(ctx)
 		cancel()
 	}
 	require.ErrorIs(t, err, client.ErrUnknownOutcome)

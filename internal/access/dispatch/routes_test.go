@@ -34,11 +34,28 @@ func TestChangedRouteDoesNotSlowTheSearchOfOthers(t *testing.T) {
 	require.Zero(t, cache.slowFindCount)
 	require.Same(t, firstIndex, cache.index)
 
-	for range hotFindsPerRoute * routeCount {
+	for range 4 * routeCount {
 		require.Same(t, firstIndex, cache.index)
 		require.EqualValues(t, 2, findGroup(0))
 	}
 	require.NotSame(t, firstIndex, cache.index, "the searches of the changed route have paid for a new index")
+	require.Zero(t, cache.slowFindCount)
+}
+
+func TestIndexThatLacksMostRoutesIsRebuiltAfterFewSearches(t *testing.T) {
+	const routeCount = 1000
+	var cache routeCache
+	for index := range routeCount {
+		if index == routeCount/2 {
+			cache.buildIndex()
+		}
+		cache.merge(newRoute(formatRouteKey(index), formatRouteKey(index+1), 1, 1))
+	}
+	firstIndex := cache.index
+	for range routeCount/8 + 1 {
+		require.NotNil(t, cache.find([]byte(formatRouteKey(routeCount-1))))
+	}
+	require.NotSame(t, firstIndex, cache.index)
 	require.Zero(t, cache.slowFindCount)
 }
 

@@ -211,6 +211,24 @@ func TestOverloadThatMovesIsListedForEachGroup(t *testing.T) {
 	require.Equal(t, []summary{{180, 3, 4}, {2, 1, 5}, {1, 0, 2}}, listed)
 }
 
+func TestEachShortOverloadOfOneGroupIsListed(t *testing.T) {
+	c := newLargeCluster(t)
+	var expectedStartsMs, listedStartsMs []int64
+	for range 4 {
+		expectedStartsMs = append(expectedStartsMs, c.now.UnixMilli())
+		c.playSecond(func(window *pb.LoadWindow) {
+			if window.Group == saleGroup {
+				addLoad(window, (saleGroup-1)*routesPerGroup, routesPerGroup, 3)
+			}
+		})
+		c.playSecond(func(*pb.LoadWindow) {})
+	}
+	for _, item := range slices.Backward(c.getState(t, "").Overloads.Items) {
+		listedStartsMs = append(listedStartsMs, item.StartMs)
+	}
+	require.Equal(t, expectedStartsMs, listedStartsMs)
+}
+
 func TestStoredSampleWithoutItsSheddingGroupIsAnOverloadOfTheBusiest(t *testing.T) {
 	sample := newSample(0.9, "sale/")
 	sample.ShedLoad = 10

@@ -32,6 +32,22 @@ func (c *cluster) restartWithoutCatalog() {
 	c.waitForLeader(sourceGroup)
 }
 
+// rebootWithoutCatalog powers off all machines, starts the members of sourceGroup, and waives their confirmations. So
+// they have only what they had stored.
+func (c *cluster) rebootWithoutCatalog() {
+	c.t.Helper()
+	forEach(c.machines, (*machine).powerOff)
+	forEach(c.groups[sourceGroup], (*machine).start)
+	c.waiveConfirmations(c.groups[sourceGroup])
+	c.waitForLeader(sourceGroup)
+}
+
+// runWithEachRestart runs test with restartWithoutCatalog, and with rebootWithoutCatalog.
+func runWithEachRestart(t *testing.T, test func(t *testing.T, restart func(*cluster))) {
+	t.Run("in turn", func(t *testing.T) { test(t, (*cluster).restartWithoutCatalog) })
+	t.Run("together", func(t *testing.T) { test(t, (*cluster).rebootWithoutCatalog) })
+}
+
 // requireNoLeader requires that none of machines, which all run, leads for 10 s, and returns the first one's reason.
 func (c *cluster) requireNoLeader(machines []*machine) (waitReason string) {
 	c.t.Helper()

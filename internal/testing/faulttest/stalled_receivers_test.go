@@ -3,7 +3,6 @@
 package faulttest
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -11,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hollowbrook/hollowbrook/internal/access/dispatch"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/timing"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/transport"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
@@ -59,6 +59,7 @@ func TestWriteThatWaitsForStalledReceiversDelaysNoOtherOperation(t *testing.T) {
 	prompt := c.newClient()
 	prompt.execute(newPut("seat", "free"))
 	stalled, _ := c.stallReceivers(4, 8, 50*time.Millisecond)
+	prompt.wait(prompt.submit(newPut("other", "0"), 100*time.Millisecond, nil)) // The control, before the delete.
 	waiting := prompt.submit(newReturningDelete("seat"), 5*time.Second, nil)
 	var violation error
 	for range 10 {
@@ -66,11 +67,13 @@ func TestWriteThatWaitsForStalledReceiversDelaysNoOtherOperation(t *testing.T) {
 		put := prompt.submit(newPut("other", "1"), 100*time.Millisecond, nil)
 		get := prompt.submit(newGet("seat"), 100*time.Millisecond, nil)
 		c.waitUntil("the put and the get", func() bool { return prompt.pendingCount <= 1 })
-		if err := errors.Join(put.err, get.err); err != nil {
-			violation = fmt.Errorf("another operation of the route fails: %w", err)
-			continue
+		for _, err := range []error{put.err, get.err} {
+			if err != nil {
+				require.ErrorIs(t, err, dispatch.ErrTimeout)
+				violation = fmt.Errorf("another operation of the route fails: %w", err)
+			}
 		}
-		require.True(t, get.result.Found, "the delete waits")
+		require.True(t, !waiting.isDone && (get.err != nil || get.result.Found), "the delete waits")
 	}
 	for _, receiver := range stalled {
 		receiver.process.Resume()

@@ -14,8 +14,12 @@ import (
 	"github.com/hollowbrook/hollowbrook/internal/process/lifecycle"
 )
 
-// The catalog loses a replacement, so until the recovery its own list is the older one.
 func TestGroupServesWithoutTheCatalogAfterItsForcedRecovery(t *testing.T) {
+	runWithEachRestart(t, testMembersAfterRestart)
+}
+
+// The catalog loses a replacement, so until the recovery its own list is the older one.
+func testMembersAfterRestart(t *testing.T, restart func(*cluster)) {
 	c, client := startWithValue(t, "sold")
 	c.loseLogEntries(keyspace.CatalogGroup, func() {
 		replaced := c.groups[sourceGroup][0]
@@ -25,7 +29,7 @@ func TestGroupServesWithoutTheCatalogAfterItsForcedRecovery(t *testing.T) {
 	c.runFor(3 * time.Second)
 	client.requireValue(movedKey, "sold")
 
-	c.restartWithoutCatalog()
+	restart(c)
 	client.requireValue(movedKey, "sold")
 }
 

@@ -54,6 +54,10 @@ func (k *client) requireDenied(operation wire.Operation) {
 }
 
 func TestUsersHoldAfterRestartsWithoutTheCatalog(t *testing.T) {
+	runWithEachRestart(t, testUsersAfterRestart)
+}
+
+func testUsersAfterRestart(t *testing.T, restart func(*cluster)) {
 	c, _ := startWithValue(t, "0")
 	shop := c.addUser(&pb.UserChange{Name: "shop", Role: pb.User_WRITE, Prefixes: [][]byte{[]byte("seat:")}})
 	former := c.addUser(&pb.UserChange{Name: "former", Role: pb.User_WRITE})
@@ -62,7 +66,7 @@ func TestUsersHoldAfterRestartsWithoutTheCatalog(t *testing.T) {
 	c.changeUser(&pb.UserChange{Action: pb.UserChange_REMOVE, Name: "former"})
 	former.requireDenied(newPut("seat:2", "c"))
 
-	c.restartWithoutCatalog()
+	restart(c)
 	shop.requireValue("seat:2", "b")
 	shop.requireDenied(newGet(movedKey))
 	former.requireDenied(newGet("seat:2"))

@@ -3,6 +3,7 @@ package workload
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"log/slog"
 	"net"
 	"os"
@@ -500,6 +501,22 @@ func TestSaleIsSpreadOnlyWithTheScheduler(t *testing.T) {
 	}), "decisions: %v", split.Decisions)
 	require.Positive(t, split.ControlPlane.Redirects)
 	runChecked(t, target, parseScenario(t, saleScenario, 3*time.Second))
+	checkSaleAcrossSplit(t, target)
+}
+
+// checkSaleAcrossSplit plays checked sales, each on new keys, until one has had a split and its redirects.
+func checkSaleAcrossSplit(t *testing.T, target Target) {
+	deadline := time.Now().Add(2 * time.Minute)
+	for saleIndex := 0; ; saleIndex++ {
+		text := strings.Replace(saleScenario, "seat/", fmt.Sprintf("ticket/%d/", saleIndex), 1)
+		output := runChecked(t, target, parseScenario(t, text, 3*time.Second))
+		isSplit := func(decision result.Decision) bool { return decision.Action == "split" }
+		if slices.ContainsFunc(output.Decisions, isSplit) && output.ControlPlane.Redirects > 0 {
+			t.Logf("sale %d had a split", saleIndex)
+			return
+		}
+		require.Less(t, time.Now(), deadline, "none of %d checked sales had a split", saleIndex+1)
+	}
 }
 
 // hasSpreadRoutes reports whether a route has finished a move from the first group.

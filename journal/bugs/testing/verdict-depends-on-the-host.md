@@ -32,8 +32,10 @@ In 30 simulated runs of 40 moves, the longest pipeline of 16 scripts took 234 ms
 
 ## What remains
 
-`TestResendsAgainstValkey` and the clients of `TestFaultyGroup` check the default timeouts themselves. A stall of 0.75 s within a long
-pipeline, or of 1.5 s within a command, still fails them. Their clusters are in memory, so that no fsync causes one.
+`TestResendsAgainstValkey` and `TestFaultyGroup` checked the default timeouts themselves, until [those checks moved to a manual clock](refusal-outlasts-its-test.md).
+
+Two dependencies were found by reading, and never seen to fail a run. `testShards` needs both shards to be ready within 4 s. `TestWhileRangesMove` starts its subtests in the order of a map,
+so their overlap with the differential varies.
 
 ## A resend that arrived before its timeout
 
