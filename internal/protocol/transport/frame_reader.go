@@ -24,9 +24,9 @@ type frameReader struct {
 	input *pooledBuffer
 	// peakSize is the most that input has held since it was borrowed, and sizes the next buffer.
 	peakSize int
-	// reservedSize is this connection's part of largeFrameBudget, which endReservation returns.
-	reservedSize   int
-	endReservation func()
+	// reservedSize is 0, or the size of the frame that has reservation.
+	reservedSize int
+	reservation  *frameReservation
 	// unreservedSize is this connection's part of frameBudget.unreservedBytes.
 	unreservedSize int
 	// progressTime is when the incomplete frame began, or last counted as progress.
@@ -141,6 +141,8 @@ func (r *frameReader) handleInput(data []byte) error {
 		r.replaceInput(0, nil)
 		r.releaseBudget()
 		r.peakSize = 0
+	case r.reservedSize > 0 && r.reservation.isSlow.Load():
+		return r.moveToSlowBudget(frameSize, rest)
 	case c.largeFrames != nil && r.reservedSize == 0 && frameSize-frameHeaderSize > c.largeFrames.getMaxUnreservedSize():
 		return r.reserveBudget(frameSize, rest)
 	case len(rest) == cap(data), len(data) == cap(data) && cap(data) < maxReadAheadSize:
@@ -168,7 +170,7 @@ func (r *frameReader) reserveBudget(frameSize int, start []byte) (err error) {
 	r.replaceInput(0, start)
 	r.releaseReadSlot()
 	r.waitUntilDeliverable()
-	r.endReservation, err = c.largeFrames.reserveBytes(c, int64(frameSize-frameHeaderSize), int64(frameSize-len(start)))
+	r.reservation, err = c.largeFrames.reserveBytes(c, int64(frameSize-frameHeaderSize), int64(frameSize-len(start)))
 	if err != nil {
 		return err
 	}
@@ -177,9 +179,25 @@ func (r *frameReader) reserveBudget(frameSize int, start []byte) (err error) {
 	return nil
 }
 
+// moveToSlowBudget waits for a reservation among the slow frames. Until then the frame keeps only the memory of start,
+// the bytes that have arrived.
+func (r *frameReader) moveToSlowBudget(frameSize int, start []byte) error {
+	r.replaceInput(0, start)
+	r.reservation.shrinkTo(int64(cap(r.input.bytes)))
+	slowFrames := r.conn.largeFrames.slowFrames
+	reservation, err := slowFrames.reserveBytes(r.conn, int64(r.reservedSize), int64(frameSize-len(start)))
+	if err != nil {
+		return err
+	}
+	r.replaceInput(frameSize, r.input.bytes)
+	r.reservation.shrinkTo(0)
+	r.reservation = reservation
+	return nil
+}
+
 func (r *frameReader) releaseBudget() {
 	if r.reservedSize > 0 {
-		r.endReservation()
+		r.reservation.shrinkTo(0)
 		r.reservedSize = 0
 	}
 }

@@ -10,10 +10,19 @@ from its last progress, so a slow frame can finish.
 
 **Tests.** `TestStalledFramesYieldTheBudgetToAWaitingOne`.
 
-**Cost.** Each 20 MiB of dead frames still delays large writes by 400 ms, and slow senders that make progress keep their
-part. A client that stalls while the budget is contended has to resend.
+**Cost.** Each 20 MiB of dead frames still delays large writes by 400 ms.
+A client that stalls while the budget is contended has to resend.
 
-## Open: `slow-senders-block-large-writes`
+## Slow senders
 
-A frame reserves its whole size at its start, so four slow senders of the largest size hold the budget until they finish. Closing them for a waiter was rejected on paper, because slow clients
-would then close each other for ever. Reserving bytes as they arrive can deadlock. `TestSlowFramesLeaveBudgetForAFastOne` is expected to fail.
+**Cause.** A frame reserves its whole size at its start, so four slow senders of the largest size held the budget until they finished.
+
+**Fix.** A frame that would need over another second, at its rate in the last 400 ms, moves to a second budget of 20 MiB. While it waits for that, it keeps only the memory of the bytes that have arrived.
+The holders of the second budget wait for nothing but their senders, so there is no deadlock.
+
+**Rejected on paper.** Closing slow senders for a waiter, because they would then close each other for ever. Reserving bytes as they arrive can deadlock.
+
+**Test.** `TestSlowFramesLeaveBudgetForAFastOne`.
+
+**Cost.** A listener's large frames take up to 40 MiB. Slow frames still wait for each other, and each 20 MiB of them delays the others once by 400 ms, or until its next TLS record.
+Fast frames wait for slow ones again once the starts of the waiting ones fill the first budget.
