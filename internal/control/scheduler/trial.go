@@ -14,6 +14,9 @@ import (
 // the goodput. A stall lowers it in fewer.
 const trialBinCount = 3
 
+// maxStalledShare is the share of their former served load below which the groups of a trial may have stalled.
+const maxStalledShare = 0.1
+
 // trial measures the result of changes for load, which a price only predicts. Changes that have a group in common are
 // one trial, because their effects on that group cannot be told apart.
 type trial struct {
@@ -204,6 +207,15 @@ func (r *round) measureTrial(t *trial) (goodput, loss float64) {
 	return goodput, loss
 }
 
+// hasStalled reports whether the groups of t have served almost nothing in the last TrendLength.
+func (r *round) hasStalled(t *trial) bool {
+	var servedLoad float64
+	for _, id := range slices.Sorted(maps.Keys(t.baselines)) {
+		servedLoad += r.stateByID[id].windows.averageBetween(0, r.TrendLength, getServedLoad)
+	}
+	return servedLoad < maxStalledShare*t.sumBaselines().servedLoad
+}
+
 // findUndoObstacle returns why the spans of t may not return to their groups now, or "".
 func (r *round) findUndoObstacle(t *trial) string {
 	if r.view.IsPaused() {
@@ -259,13 +271,16 @@ func (r *round) undoTrial(t *trial, goodput, loss float64) (hasMoved bool) {
 }
 
 // recordUndo keeps the changes of t from being repeated. Their cuts stay until they are quiet. Each repetition waits
-// twice as long.
+// twice as long, but the first does not wait if the groups may have stalled.
 func (r *round) recordUndo(t *trial, goodput float64) {
 	record := &undoRecord{spans: t.owners, goodput: goodput, duration: 2 * r.QuietPeriod}
+	if r.hasStalled(t) {
+		record.duration = 0 // Only a repetition can tell a stall from harm.
+	}
 	for original := range t.owners.All() {
 		for _, earlier := range r.undoRecords {
 			if earlier.overlaps(original.Span) {
-				record.duration = max(record.duration, min(2*earlier.duration, r.CutRetention))
+				record.duration = max(record.duration, 2*r.QuietPeriod, min(2*earlier.duration, r.CutRetention))
 				record.spans = record.spans.Replace(slices.Collect(earlier.spans.All())...)
 			}
 		}

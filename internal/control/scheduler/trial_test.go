@@ -61,6 +61,14 @@ func TestChangeThatLowersTheGoodputIsUndoneAndRepeatedEverMoreRarely(t *testing.
 	require.Contains(t, c.listSkipReasons(), scheduler.SkipUndone)
 }
 
+func TestChangeThatLooksLikeAStallIsRepeatedAtOnceOnlyOnce(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2)
+	undoTimes, _ := c.runWithLimits(30*time.Second, 1, 0.02)
+	require.Len(t, undoTimes, 2)
+	require.Contains(t, c.listSkipReasons(), scheduler.SkipUndone)
+}
+
 func TestUndoThatGainsNothingIsNotRepeatedAndDelaysNoRelief(t *testing.T) {
 	suite.RequireFull(t)
 	t.Parallel()

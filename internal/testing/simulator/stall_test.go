@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 )
 
 // findFailuresAfterStall plays a sale of three times a group's capacity on keyCount keys, from 1 s on. All six groups
@@ -39,6 +37,5 @@ func TestStallOfAllGroupsKeepsAReliefThatHasGained(t *testing.T) {
 
 func TestSaleRecoversFromAStallDirectlyAfterItsRelief(t *testing.T) {
 	t.Parallel()
-	violation := findFailuresAfterStall(t, 6000, 1100*time.Millisecond)
-	knownbug.ExpectFailure(t, "stall-undoes-new-relief", "fail in the last second", violation)
+	require.NoError(t, findFailuresAfterStall(t, 6000, 1100*time.Millisecond))
 }

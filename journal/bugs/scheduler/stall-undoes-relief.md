@@ -9,8 +9,11 @@
 - **Test.** `TestStallOfAllGroupsKeepsAReliefThatHasGained`, which fails without the fix. On real processes, all nodes were stopped for 0.4 s at a time during 3 s, from 1 to 5 s after a relief: 3 of 6 sales failed to the end before, and none of 10 now.
 - **Cost.** A change that first gains that much and then harms is not undone. Each trial is measured in every round, also during its import.
 
-## Open: `stall-undoes-new-relief`
+## A stall directly after the relief
 
-A stall that begins before the gain is measured looks like a harmful change. Of 28 runs with stalls of 3 s, two still failed to the end: their stalls began 0.1 and 0.3 s after the step, and their
-imports were short. An estimate that is several times too high would hide the gain too. Only another relief can tell the cases apart, and the bar delays it by a minute.
-`TestSaleRecoversFromAStallDirectlyAfterItsRelief` is expected to fail.
+A stall that begins before the gain is measured looks like a harmful change, and only another relief can tell the cases apart. The bar delayed that by a minute.
+
+- **Fix.** If the groups have served under a tenth of their former load, the first undo of a span sets no bar.
+- **Result.** Stalls of 3 s began every 0.1 s in the first 2 s of two sales. Before, 5 of 42 runs failed to the end, and now none (simulated).
+- **Tests.** `TestSaleRecoversFromAStallDirectlyAfterItsRelief`, `TestChangeThatLooksLikeAStallIsRepeatedAtOnceOnlyOnce`.
+- **Cost.** A change that really does that much harm is made twice before the bar. A milder slowdown, or a stall after the repetition too, still counts as harm.
