@@ -29,7 +29,7 @@ The new bugs were shown by tests. The verdicts "fixed" and "limit" rest on readi
 | A third start on a full disk | Limit | Bound: the reserve is for two |
 | A returned replica refuses a rebuilt and moved peer | Bug | `returned-replica-refuses-moved-peer`: [control-returned-replica-refuses-moved-peer](../bugs/replication/control-returned-replica-refuses-moved-peer.md) |
 | Two replicas move without the catalog | Limit | Such a restart waits for the catalog at any address: [moved-replicas-need-catalog](../bugs/replication/moved-replicas-need-catalog.md) |
-| An empty replica keeps a declaration | Bug | `empty-replica-keeps-declaration`: [voting-stale-declaration-loses-writes](../bugs/replication/voting-stale-declaration-loses-writes.md) |
+| An empty replica keeps a declaration | Bug, fixed | [voting-stale-declaration-loses-writes](../bugs/replication/voting-stale-declaration-loses-writes.md) |
 | A burst of changes outgrows the catalog's checkpoint | Limit | Bound: 0.5 GiB of commits between two truncations, 500 ms apart |
 | A rebuild starts again | Limit | Bound of the retained log; a delay of redundancy only |
 | A slow follower's backlog grows | Limit | Bound: one replica may not slow its group below 4 MiB/s. It is rebuilt: [follower-with-smaller-disk-fills](../bugs/storage/follower-with-smaller-disk-fills.md) |
@@ -43,7 +43,7 @@ The new bugs were shown by tests. The verdicts "fixed" and "limit" rest on readi
 | The sale on 200 groups; a step on cold keys; a storm or a peak there | Bug | [large-sale-is-relieved-late](../bugs/scheduler/large-sale-is-relieved-late.md) |
 | 60 GB a replica | Not measured | The README says so |
 | A contended host, or a failover near the capacity | Limit | Bound: the load exceeds the capacity. The gap of a failover is a missed target |
-| All groups stall at once | Bug, fixed in part | A steady load caused no change (simulated), but a sale lost its relief: [stall-undoes-relief](../bugs/scheduler/stall-undoes-relief.md). `stall-undoes-new-relief` remains |
+| All groups stall at once | Bug, fixed | A steady load caused no change (simulated), but a sale lost its relief: [stall-undoes-relief](../bugs/scheduler/stall-undoes-relief.md) |
 | Three leaders slow down after a cut | Not reproduced | Three suspected costs are gone: [io-path](io-path.md) |
 | A group slows under a steady load | Fixed | [sale-slowed-group-relieved-late](../bugs/scheduler/sale-slowed-group-relieved-late.md) |
 | One sale during a move, and two ramps of transactions, failed operations | Not reproduced | Old builds, and no cause. That ramp fails none in the simulator; neither was run again on real processes |
@@ -80,7 +80,7 @@ The new bugs were shown by tests. The verdicts "fixed" and "limit" rest on readi
 | A thousand TLS handshakes at once | Limit | Bound of one core; a missed target |
 | Handovers after a host's stall | Fixed | [host-stalls-cause-handovers](../bugs/replication/host-stalls-cause-handovers.md) |
 | A client of one group that is down leaves its gateway | Limit | Equal to a gateway that is cut off; leaving is how it finds out |
-| Slow senders delay large writes | Bug | `slow-senders-block-large-writes`: [stress-cut-off-host-blocks-large-writes](../bugs/transactions/stress-cut-off-host-blocks-large-writes.md) |
+| Slow senders delay large writes | Bug, fixed | [stress-cut-off-host-blocks-large-writes](../bugs/transactions/stress-cut-off-host-blocks-large-writes.md) |
 | A disk fills before a pin or old events give way | Limit | Bound: a measurement each 500 ms, and one checkpoint |
 | Clients of 0.2.0 beside a feed; feeds in memory; slow subscribers | Limit | An upgrade step, and bounds of memory |
 | No backup under load over a round trip of 100 ms, or on a low disk | Limit | Bounds: writes pause for at most 100 ms, and have priority for the space |

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -22,6 +23,9 @@ const (
 )
 
 const requestDigestShift = 8
+
+// errDeclaredMemberRuns stops a replica that can end its declaration only by a restart.
+var errDeclaredMemberRuns = errors.New("a member that was declared lost runs, so this empty replica must join again")
 
 // DeclareLost states that the disks of the members called names are gone for good, so that this replica
 // does not wait for them. It loses no write, unless another disk of the group has lost data too. Each
@@ -111,6 +115,19 @@ func (r *recoverer) tryEndDeclaration() {
 	if r.recovery.EndDeclaration(r.reconfigurer.logged) {
 		r.logger.Info("the group no longer depends on the declaration")
 		r.reconfigurer.updateActingMembership()
+	}
+}
+
+// restartIfDeclarationBlocks stops a replica that cannot vote and may not revoke its declaration, once a declared member
+// runs. Its next start has no declaration, and so takes that member's term and log into account.
+func (r *recoverer) restartIfDeclarationBlocks() {
+	if !r.recovery.HasDeclaration() || !r.recovery.IsIncomplete() || !r.raft.IsStarted() || r.raft.LeaderID != 0 {
+		return
+	}
+	hasReturned := func(id uint64) bool { return r.recovery.IsLost(id) && r.isRunning(id) }
+	if slices.ContainsFunc(membership.ListFullMembers(r.newestMembership), hasReturned) &&
+		r.recovery.HasLostQuorum(r.newestMembership) {
+		panic(fatalError{errDeclaredMemberRuns})
 	}
 }
 

@@ -151,3 +151,23 @@ func TestDeclarationOfTwoOfFiveEndsTheWaitInEitherOrder(t *testing.T) {
 	}
 	g.commit()
 }
+
+// The demotion has not ended, so the absent replica is still a voter, and each quorum needs the empty one.
+func TestEmptyReplicaRevokesADeclarationWhenTheMemberReturns(t *testing.T) {
+	g := newGroup(t, 1, 3, Limits{})
+	g.commit()
+	leader, followers := g.getRoles()
+	empty := followers[0]
+	absent := followers[1]
+	absent.cutPower()
+	g.waitForVoterCount(2)
+	leader.restart()
+	empty.restartWith(newDisk())
+	g.world.RunFor(3 * time.Second)
+	require.False(t, g.declareLostOnce(absent, leader, empty))
+	g.world.RunFor(3 * time.Second)
+	require.NoError(t, empty.failure)
+	absent.start()
+	require.True(t, g.world.RunUntil(func() bool { return g.findLeader() != nil }, 3*time.Second))
+	g.requireNoLoss()
+}

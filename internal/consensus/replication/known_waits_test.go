@@ -5,8 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
 	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 )
 
@@ -23,29 +21,4 @@ func TestVoterProcessRestartsBeforeASilentOneIsDemoted(t *testing.T) {
 		violation = errors.New("two intact replicas elect no leader")
 	}
 	knownbug.ExpectFailure(t, "early-restart-stops-group", "no leader", violation)
-}
-
-// The demotion has not ended, so the absent replica is still a voter, and each quorum needs the empty one.
-func TestEmptyReplicaRevokesADeclarationWhenTheMemberReturns(t *testing.T) {
-	g := newGroup(t, 1, 3, Limits{})
-	g.commit()
-	leader, followers := g.getRoles()
-	empty := followers[0]
-	absent := followers[1]
-	absent.cutPower()
-	g.waitForVoterCount(2)
-	leader.restart()
-	empty.restartWith(newDisk())
-	g.world.RunFor(3 * time.Second)
-	require.False(t, g.declareLostOnce(absent, leader, empty))
-	g.world.RunFor(3 * time.Second)
-	absent.start()
-	hasLeader := func() bool { return g.findLeader() != nil }
-	var violation error
-	if !g.world.RunUntil(hasLeader, 4*demotionDelay) {
-		violation = errors.New("the three replicas elect no leader")
-	}
-	knownbug.ExpectFailure(t, "empty-replica-keeps-declaration", "no leader", violation)
-	empty.restart()
-	require.True(t, g.world.RunUntil(hasLeader, 2*time.Second))
 }

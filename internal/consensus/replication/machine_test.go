@@ -3,8 +3,10 @@ package replication
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/consensus/statemachine"
 )
@@ -53,7 +55,18 @@ func (m *testMachine) HandleLeadership(leadership Leadership) {
 	m.node.group.checker.recordLeadership(m.node.id, leadership)
 }
 
-func (m *testMachine) HandleFailure(err error) { m.node.failure = err }
+// HandleFailure restarts the node after errDeclaredMemberRuns, with the delay of a server.
+func (m *testMachine) HandleFailure(err error) {
+	m.node.failure = err
+	if !errors.Is(err, errDeclaredMemberRuns) {
+		return
+	}
+	m.node.group.world.After(time.Second, func() {
+		if m.node.machine == m && m.node.isRunning() {
+			m.node.restart()
+		}
+	})
+}
 
 type testSnapshotReader struct {
 	*bytes.Reader

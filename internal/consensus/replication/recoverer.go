@@ -96,6 +96,7 @@ func (r *recoverer) tick() {
 	}
 	r.queryDisconnectedPeers()
 	r.tryEndDeclaration()
+	r.restartIfDeclarationBlocks()
 }
 
 // queryUnansweredMembers lets each member record this process as the holder of its ID, and the reverse. Two

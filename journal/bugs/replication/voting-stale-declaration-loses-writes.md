@@ -24,12 +24,18 @@ between those runs; the present test also fails without the fix.
 
 **Cost.** If the lost member is one of two voters, the command must reach the other one.
 
-**Not covered.** By the code, an empty replica that has joined under a declaration keeps it until it recovers or restarts, so its
-group may wait. Two losses needed their own fixes: [a declared replica that never restarted](declared-voter-lacks-configuration.md), and
+**Not covered.** Two losses needed their own fixes: [a declared replica that never restarted](declared-voter-lacks-configuration.md), and
 [a group of five](one-of-five-keeps-declaration.md).
 
-## Open: `empty-replica-keeps-declaration`
+## An empty replica kept the declaration
 
-The wait occurs. During the demotion of C, A restarts and B is emptied, and an operator declares C lost, which `status` does not advise. C returns, but each quorum needs B, which still counts two lost disks
-and advises a forced recovery. A restart of B ends the wait without a loss. `TestEmptyReplicaRevokesADeclarationWhenTheMemberReturns` is expected to fail.
-B may not simply revoke, because its start term ignores that of C. It would have to join again, which was not built.
+**Symptom.** During the demotion of C, A restarts and B is emptied, and an operator declares C lost, which `status` does not advise. C returns, but each quorum needs B, which still counted two lost disks
+and advised a forced recovery.
+
+**Cause.** B may not simply revoke, because its start term ignores that of C. It has to join again.
+
+**Fix.** Such a replica stops once the declared member answers while there is no leader, and its process reopens it, as after any failure. A restart is safe at any time, so no rule of voting has changed.
+
+**Test.** `TestEmptyReplicaRevokesADeclarationWhenTheMemberReturns`.
+
+**Cost.** It takes a second, counts as a failure of the replica, and drops the replica's other declarations.
