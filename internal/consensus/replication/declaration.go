@@ -118,8 +118,8 @@ func (r *recoverer) tryEndDeclaration() {
 	}
 }
 
-// restartIfDeclarationBlocks stops a replica that cannot vote and may not revoke its declaration, once a declared member
-// runs. Its next start has no declaration, and so takes that member's term and log into account.
+// restartIfDeclarationBlocks stops a replica that cannot vote and may not revoke its declaration, once a declared
+// member runs. Its next start has no declaration, and so takes that member's term and log into account.
 func (r *recoverer) restartIfDeclarationBlocks() {
 	if !r.recovery.HasDeclaration() || !r.recovery.IsIncomplete() || !r.raft.IsStarted() || r.raft.LeaderID != 0 {
 		return

@@ -36,6 +36,6 @@ and advised a forced recovery.
 
 **Fix.** Such a replica stops once the declared member answers while there is no leader, and its process reopens it, as after any failure. A restart is safe at any time, so no rule of voting has changed.
 
-**Test.** `TestEmptyReplicaRevokesADeclarationWhenTheMemberReturns`.
+**Test.** `TestEmptyReplicaRevokesADeclarationWhenTheMemberReturns`. On real processes, outside a demotion, such a replica reopened and caught up in 1.1 s.
 
 **Cost.** It takes a second, counts as a failure of the replica, and drops the replica's other declarations.

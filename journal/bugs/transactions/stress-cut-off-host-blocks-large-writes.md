@@ -22,7 +22,8 @@ The holders of the second budget wait for nothing but their senders, so there is
 
 **Rejected on paper.** Closing slow senders for a waiter, because they would then close each other for ever. Reserving bytes as they arrive can deadlock.
 
-**Test.** `TestSlowFramesLeaveBudgetForAFastOne`.
+**Test.** `TestSlowFramesLeaveBudgetForAFastOne`. On real processes, 30 clients put 1 MiB at 100 kB/s each. In three runs, 7, 13 and 13 `SET`s of 300 KB timed out before the fix, and none after it.
+At 400 kB/s, on an overloaded machine, the counts were 2, 1 and 0 before, and 3, 0 and 0 after; the last of those three failures was `overloaded`.
 
 **Cost.** A listener's large frames take up to 40 MiB. Slow frames still wait for each other, and each 20 MiB of them delays the others once by 400 ms, or until its next TLS record.
 Fast frames wait for slow ones again once the starts of the waiting ones fill the first budget.
