@@ -14,8 +14,8 @@ import (
 // the goodput. A stall lowers it in fewer.
 const trialBinCount = 3
 
-// maxStalledShare is the share of their former served load below which the groups of a trial may have stalled.
-const maxStalledShare = 0.1
+// The groups of a trial may have stalled if their mean served load is below maxStalledShare of their former total.
+const maxStalledShare = 0.15
 
 // trial measures the result of changes for load, which a price only predicts. Changes that have a group in common are
 // one trial, because their effects on that group cannot be told apart.
@@ -207,13 +207,13 @@ func (r *round) measureTrial(t *trial) (goodput, loss float64) {
 	return goodput, loss
 }
 
-// hasStalled reports whether the groups of t have served almost nothing in the last TrendLength.
+// hasStalled reports whether the groups of t have served as little as in a stall in the last TrendLength.
 func (r *round) hasStalled(t *trial) bool {
 	var servedLoad float64
 	for _, id := range slices.Sorted(maps.Keys(t.baselines)) {
 		servedLoad += r.stateByID[id].windows.averageBetween(0, r.TrendLength, getServedLoad)
 	}
-	return servedLoad < maxStalledShare*t.sumBaselines().servedLoad
+	return servedLoad/float64(len(t.baselines)) < maxStalledShare*t.sumBaselines().servedLoad
 }
 
 // findUndoObstacle returns why the spans of t may not return to their groups now, or "".

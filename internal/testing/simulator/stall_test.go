@@ -12,12 +12,12 @@ import (
 )
 
 // findFailuresAfterStall plays a sale of three times a group's capacity on keyCount keys, from 1 s on. All six groups
-// stall for 3 s from stallStart. It returns an error if operations still fail in the last second.
-func findFailuresAfterStall(t *testing.T, keyCount int, stallStart time.Duration) error {
+// run at speed for 3 s from stallStart. It returns an error if operations still fail in the last second.
+func findFailuresAfterStall(t *testing.T, keyCount int, stallStart time.Duration, speed float64) error {
 	config := newConfig(t, fmt.Sprintf(`{duration: 12s,
   datasets: [{name: seats, key: "seat/{i:07}", count: %d, preload: true}],
   streams: [{name: sale, dataset: seats, operations: {put: 1}, rate: [[1s, 0], [1s, 3]]}]}`, keyCount), 6)
-	config.GroupSpeeds = slices.Repeat([]float64{0.01}, config.GroupCount)
+	config.GroupSpeeds = slices.Repeat([]float64{speed}, config.GroupCount)
 	config.SpeedsFrom = stallStart
 	config.SpeedsUntil = stallStart + 3*time.Second
 	document := run(t, config)
@@ -31,11 +31,12 @@ func findFailuresAfterStall(t *testing.T, keyCount int, stallStart time.Duration
 
 func TestStallOfAllGroupsKeepsAReliefThatHasGained(t *testing.T) {
 	t.Parallel()
-	require.NoError(t, findFailuresAfterStall(t, 6000, 1600*time.Millisecond))
-	require.NoError(t, findFailuresAfterStall(t, 600_000, 4*time.Second))
+	require.NoError(t, findFailuresAfterStall(t, 6000, 1600*time.Millisecond, 0.01))
+	require.NoError(t, findFailuresAfterStall(t, 600_000, 4*time.Second, 0.01))
 }
 
 func TestSaleRecoversFromAStallDirectlyAfterItsRelief(t *testing.T) {
 	t.Parallel()
-	require.NoError(t, findFailuresAfterStall(t, 6000, 1100*time.Millisecond))
+	require.NoError(t, findFailuresAfterStall(t, 6000, 1100*time.Millisecond, 0.01))
+	require.NoError(t, findFailuresAfterStall(t, 6000, 1100*time.Millisecond, 0.1))
 }

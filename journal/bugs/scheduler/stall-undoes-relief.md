@@ -13,7 +13,8 @@
 
 A stall that begins before the gain is measured looks like a harmful change, and only another relief can tell the cases apart. The bar delayed that by a minute.
 
-- **Fix.** If the groups have served under a tenth of their former load, the first undo of a span sets no bar.
-- **Result.** Stalls of 3 s began every 0.1 s in the first 2 s of two sales. Before, 5 of 42 runs failed to the end, and now none (simulated).
+- **Fix.** If the groups have served on average under 15% of their former total, the first undo of a span sets no bar.
+- **Failed attempt.** A bound of a tenth on their sum covered groups at 1% of their speed, but not at 3 to 10%.
+- **Result.** Stalls of 3 s began every 0.1 s in the first 2 s of two sales. Before, 5 of 42 runs failed to the end, and with the bound on the sum none. The present bound also passes 18 runs at 3 to 20% of the speed (all simulated).
 - **Tests.** `TestSaleRecoversFromAStallDirectlyAfterItsRelief`, `TestChangeThatLooksLikeAStallIsRepeatedAtOnceOnlyOnce`.
-- **Cost.** A change that really does that much harm is made twice before the bar. A milder slowdown, or a stall after the repetition too, still counts as harm.
+- **Cost.** A change that really does that much harm is made twice before the bar. That includes nearly any harmful cut of one group into seven or more. A second such stall of the same span within five minutes still counts as harm.
