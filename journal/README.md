@@ -205,7 +205,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [restore-rate-omits-idempotency-records](bugs/backup/restore-rate-omits-idempotency-records.md): A restore wrote idempotency records without its rate limit
 - [restore-refuses-early-first-attempts](bugs/backup/restore-refuses-early-first-attempts.md): A restored cluster refuses some repeats within its own retention
 - [resume-restarts-abandoned-restore](bugs/backup/resume-restarts-abandoned-restore.md): A resumed run started a new restore after an abandon
-- [resumed-import-recreates-deleted-key](bugs/backup/resumed-import-recreates-deleted-key.md): A resumed import recreates a key that a client has deleted
+- [resumed-import-recreates-deleted-key](bugs/backup/resumed-import-recreates-deleted-key.md): A resumed import recreated a key that a client had deleted
 - [review-backup-misses-lowered-retention](bugs/backup/review-backup-misses-lowered-retention.md): A backup missed a retention that was lowered before its instant
 - [review-drain-fails-backup](bugs/backup/review-drain-fails-backup.md): A drain or a replacement made a running backup fail
 - [review-resumed-restore-keeps-low-retention](bugs/backup/review-resumed-restore-keeps-low-retention.md): A resumed restore left the retention lowered
@@ -506,6 +506,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [review-evicted-watch-commits](bugs/redis/review-evicted-watch-commits.md): An evicted connection lost its WATCH
 - [send-buffer-delays-abort](bugs/redis/send-buffer-delays-abort.md): Output in the send buffer outlasted the timeout of go-redis on a link that is slow towards the client
 - [short-memory-blocks-pipeline-write](bugs/redis/short-memory-blocks-pipeline-write.md): A gateway without memory to read ahead blocked a client's write until its timeout
+- [short-stall-fails-pipelined-scripts](bugs/redis/short-stall-fails-pipelined-scripts.md): After a stall of half a second, pipelined scripts failed on a hot key
 - [short-stall-fails-timed-scripts](bugs/redis/short-stall-fails-timed-scripts.md): After a stall of half a second, scripts that use the time failed on a hot key
 - [shutdown-interrupts-wait-for-close](bugs/redis/shutdown-interrupts-wait-for-close.md): SIGTERM could still reset a busy ioredis client
 - [shutdown-leaves-hub-open](bugs/redis/shutdown-leaves-hub-open.md): A gateway's shutdown left its fan-in hub open
@@ -694,6 +695,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [route-bounds-show-other-keys](bugs/security/route-bounds-show-other-keys.md): The bounds of routes show keys outside a user's prefixes
 - [script-denials-leave-no-trace](bugs/security/script-denials-leave-no-trace.md): A key that was denied within a script was neither logged nor counted
 - [script-load-bypasses-rate](bugs/security/script-load-bypasses-rate.md): `SCRIPT LOAD` was outside a user's rate, and occupied all interpreters
+- [stale-catalog-node-denies-feed](bugs/security/stale-catalog-node-denies-feed.md): A catalog node that lacked a new prefix denied its feed
 - [standby-drops-own-limits](bugs/security/standby-drops-own-limits.md): A standby drops its own limits of a built-in user
 - [standby-keeps-lifted-limits](bugs/security/standby-keeps-lifted-limits.md): A promoted standby kept limits and removals of built-in users that the primary had lifted
 - [starting-gateway-serves-removed-user](bugs/security/starting-gateway-serves-removed-user.md): A gateway that started served removed users and revoked certificates
@@ -755,7 +757,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [check-approximates-unknown-writes](bugs/testing/check-approximates-unknown-writes.md): check-approximates-unknown-writes
 - [check-fails-across-version-gap](bugs/testing/check-fails-across-version-gap.md): `workload run --check` fails at the first route change after a catalog's forced recovery
 - [check-misses-repeated-unknown-write](bugs/testing/check-misses-repeated-unknown-write.md): Bug: check-misses-repeated-unknown-write
-- [check-passes-order-without-seats](bugs/testing/check-passes-order-without-seats.md): `--check` passes an order without its seats
+- [check-passes-order-without-seats](bugs/testing/check-passes-order-without-seats.md): `--check` passed an order without its seats
 - [check-search-is-bounded](bugs/testing/check-search-is-bounded.md): Bug: check-search-is-bounded
 - [checker-unknown-write-expires-early](bugs/testing/checker-unknown-write-expires-early.md): The checker's model let an unknown write expire a record early
 - [closed-loop-keeps-failing](bugs/testing/closed-loop-keeps-failing.md): A slow closed loop keeps failing after one overload
@@ -768,6 +770,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [model-fills-the-test-log](bugs/testing/model-fills-the-test-log.md): A model filled the disk with the log of `go test`
 - [old-gateway-starves-a-script](bugs/testing/old-gateway-starves-a-script.md): A test of two releases required that a script of 0.2.0 does not starve
 - [overload-test-counts-real-seconds](bugs/testing/overload-test-counts-real-seconds.md): A test of an overloaded gateway required a rate in real time
+- [port-registry-depends-on-tmpdir](bugs/testing/port-registry-depends-on-tmpdir.md): Two runs of the tests took the same port
 - [power-loss-never-partial](bugs/testing/power-loss-never-partial.md): The simulated cluster never lost a part of its unsynced writes
 - [refusal-outlasts-its-test](bugs/testing/refusal-outlasts-its-test.md): `TestSlowPipelineAppliesOnce` got EOF on a slow host
 - [sale-check-fails-shared-counters](bugs/testing/sale-check-fails-shared-counters.md): `--check` failed a correct run whose datasets shared some counters

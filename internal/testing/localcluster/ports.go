@@ -12,6 +12,8 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 const maxPort = 65535
@@ -35,8 +37,13 @@ func newPortRegistry() portRegistry {
 	if contents, err := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range"); err == nil {
 		_, _ = fmt.Sscan(string(contents), &ephemeral.first, &ephemeral.last) // The kernel writes two integers.
 	}
+	// Ports belong to the machine, so programs with different values of TMPDIR must share the registry.
+	directory := "/tmp"
+	if unix.Access(directory, unix.W_OK) != nil {
+		directory = os.TempDir()
+	}
 	return portRegistry{
-		filepath.Join(os.TempDir(), fmt.Sprintf("hollowbrook-ports-%d", os.Getuid())), selectCandidatePorts(ephemeral),
+		filepath.Join(directory, fmt.Sprintf("hollowbrook-ports-%d", os.Getuid())), selectCandidatePorts(ephemeral),
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 )
 
 // clusterPortCount is the number of ports of a cluster with one group.
@@ -20,6 +21,15 @@ func newTestRegistry(t *testing.T, groupCount int) portRegistry {
 	first, err := net.ResolveTCPAddr("tcp", owner.Processes[0].Address)
 	require.NoError(t, err)
 	return portRegistry{filepath.Join(t.TempDir(), "ports"), portRange{first.Port, first.Port + 2*len(owner.Processes)}}
+}
+
+func TestRegistryDoesNotDependOnTMPDIR(t *testing.T) {
+	if err := unix.Access("/tmp", unix.W_OK); err != nil {
+		t.Skipf("the registry is in TMPDIR, because /tmp is not writable: %v", err)
+	}
+	expectedPath := newPortRegistry().path
+	t.Setenv("TMPDIR", t.TempDir())
+	require.Equal(t, expectedPath, newPortRegistry().path)
 }
 
 // No process runs, so only the registry separates the clusters.
