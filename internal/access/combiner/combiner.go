@@ -126,6 +126,8 @@ type Request struct {
 	HasDeparted *atomic.Bool
 	// IsGroupSilent, unless nil, reports whether the group of key has stopped answering.
 	IsGroupSilent func(key []byte) bool
+	// IsGroupDown, unless nil, reports whether that silence has lasted for a whole timeout.
+	IsGroupDown func(key []byte) bool
 	// SelectAnsweringKey, unless nil, returns a key of a group that answers.
 	SelectAnsweringKey func() []byte
 	// ReportLatency, unless nil, gets the time from the submission to the end of some slow jobs, and one of their keys.
@@ -183,8 +185,8 @@ type Combiner struct {
 	feeds    feedPrefixes
 
 	// mutex also guards the fields of the queues that say so.
-	mutex                  sync.Mutex
-	owners, isolatedOwners map[string]*keyOwner
+	mutex                              sync.Mutex
+	owners, isolatedOwners, downOwners map[string]*keyOwner
 	// contentions is by key, and suspensions by the digest of a script.
 	contentions map[string]contention
 	suspensions map[string]suspension
@@ -212,6 +214,7 @@ func New(clock platform.Platform, memory *budget.Budget) *Combiner {
 		racedKeys:    map[string]racedKey{},
 
 		isolatedOwners:    map[string]*keyOwner{},
+		downOwners:        map[string]*keyOwner{},
 		GetClusterVersion: func() uint32 { return version.MaxCluster },
 	}
 }
@@ -239,31 +242,35 @@ func (c *Combiner) Submit(request *Request) {
 		silentIndex = -1
 	}
 	request.isIsolated = silentIndex >= 0
+	isDown := request.isIsolated && request.IsGroupDown != nil &&
+		slices.ContainsFunc(request.Jobs[silentIndex].ListKeys(), request.IsGroupDown)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	q := c.selectLane(request, nil)
 	if q == nil && silentIndex <= 0 { // Otherwise its first jobs can run, and must not wait in an isolated queue.
-		q = c.findQueue(request)
+		q = findQueue(c.getOwners(request.isIsolated, isDown), request)
 	}
 	if q == nil {
 		q = newQueue(c)
 		q.isIsolated = request.isIsolated
+		q.isDown = isDown
 		c.Scheduler.Start(q.runRounds) // It waits for the mutex.
 	}
 	c.addRequest(q, request)
 	c.startLanes(q, request)
 }
 
-// getOwners returns the owners of keys among the isolated queues, or among the others.
-func (c *Combiner) getOwners(isIsolated bool) map[string]*keyOwner {
-	if isIsolated {
+// getOwners returns the owners of keys among the queues with those values of isIsolated and isDown.
+func (c *Combiner) getOwners(isIsolated, isDown bool) map[string]*keyOwner {
+	if isDown {
+		return c.downOwners
+	} else if isIsolated {
 		return c.isolatedOwners
 	}
 	return c.owners
 }
 
-func (c *Combiner) findQueue(request *Request) *queue {
-	owners := c.getOwners(request.isIsolated)
+func findQueue(owners map[string]*keyOwner, request *Request) *queue {
 	for _, job := range request.Jobs {
 		for _, key := range job.ListKeys() {
 			if owner := owners[string(key)]; owner != nil && owner.queue.canAccept(request) {
@@ -288,7 +295,7 @@ func (c *Combiner) addRequest(q *queue, request *Request) {
 
 // claimKey makes q the owner of key until request ends, unless another queue is.
 func (c *Combiner) claimKey(q *queue, request *Request, key []byte) {
-	owners := c.getOwners(q.isIsolated)
+	owners := c.getOwners(q.isIsolated, q.isDown)
 	owner := owners[string(key)]
 	if owner == nil {
 		owner = &keyOwner{key: string(key), queue: q}
@@ -305,7 +312,7 @@ func (c *Combiner) releaseKeys(q *queue, request *Request) {
 	for _, owner := range request.owners {
 		owner.claimCount--
 		if owner.claimCount == 0 {
-			delete(c.getOwners(q.isIsolated), owner.key)
+			delete(c.getOwners(q.isIsolated, q.isDown), owner.key)
 		}
 	}
 	request.owners = nil
@@ -316,7 +323,7 @@ func (c *Combiner) releaseKeys(q *queue, request *Request) {
 func (c *Combiner) followKey(q *queue, request *Request, key []byte, canMove bool) (hasMoved bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	owner := c.getOwners(q.isIsolated)[string(key)]
+	owner := c.getOwners(q.isIsolated, q.isDown)[string(key)]
 	isForeign := owner != nil && owner.queue != q
 	if canMove && isForeign && !q.isLane && !request.hasMoved && owner.queue.canAccept(request) {
 		request.hasMoved = true

@@ -64,6 +64,8 @@ type queue struct {
 	// isIsolated is constant, and set if the requests have keys on silent groups. They share queues only with each other:
 	// they would fail the rounds of others, and with a queue each they would contend for a hot key after the silence.
 	isIsolated bool
+	// isDown is constant, and set if such a group is down. Those requests would fail the rounds of a briefly silent one.
+	isDown bool
 	// The combiner's mutex guards the first group of fields.
 	incoming       []*Request
 	latestDeadline time.Duration

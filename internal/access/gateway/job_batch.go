@@ -182,6 +182,7 @@ func (b *batch) submitJobs() {
 				CanRenewDeadline:   canRenewDeadline,
 				HasDeparted:        &c.hasDeparted,
 				IsGroupSilent:      c.isGroupSilent,
+				IsGroupDown:        c.isGroupDown,
 				SelectAnsweringKey: c.engine.SelectAnsweringKey,
 				ReportLatency:      c.engine.ReportLatency,
 			}

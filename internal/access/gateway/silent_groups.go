@@ -22,9 +22,19 @@ const minSharedSilence = 250 * time.Millisecond
 // isGroupSilent implements combiner.Request.IsGroupSilent. A round uses the engine of its first job, so that of c may
 // not have sent its own keys. The probe ends a silence that an engine without further calls would keep.
 func (c *connection) isGroupSilent(key []byte) bool {
-	return c.engine.MayBeSilent(key) || slices.ContainsFunc(c.server.backends, func(backend relay.Backend) bool {
+	return c.engine.MayBeSilent(key) || c.hasSharedSilence(key, minSharedSilence)
+}
+
+// isGroupDown implements combiner.Request.IsGroupDown.
+func (c *connection) isGroupDown(key []byte) bool {
+	return c.hasSharedSilence(key, c.server.config.Timeout)
+}
+
+// hasSharedSilence reports whether any engine has found the group of key silent for minSilence.
+func (c *connection) hasSharedSilence(key []byte, minSilence time.Duration) bool {
+	return slices.ContainsFunc(c.server.backends, func(backend relay.Backend) bool {
 		duration, _ := backend.Engine.ProbeSilence(key)
-		return duration >= minSharedSilence
+		return duration >= minSilence
 	})
 }
 

@@ -8,5 +8,5 @@
 - **Fix.** Those requests have a second table of key owners, so they combine with each other and with no other request. A script whose silence has ended may move to a lane.
 - **What failed.** Sharing only the silent keys helped if the hot key's group stalled, but not if the buyers' did: 3,438 failures.
 - **Result.** No failure in five runs with 1,000 connections and three with 6,000, with a stall of either group, with and without `TIME` (measured, shared machine).
-- **Cost.** While one group is down and another stalls, the scripts on the second wait behind those on the first if they share a key.
+- **Cost.** While one group was down and another stalled, the scripts on the second [failed with those on the first](down-group-fails-paused-checkouts.md) if they shared a key.
 - **Test.** `TestJobsOnASilentGroupShareCommitsOnlyWithEachOther`.
