@@ -36,12 +36,16 @@ func (s *pacedStream) Read(buffer []byte) (int, error) {
 
 // startPacedFrame sends payload to a new reader of budget. The result gets the frame, or is closed after a failure.
 func startPacedFrame(t *testing.T, budget *frameBudget, payload []byte, bytesPerSecond int) (*tcpConn, <-chan []byte) {
+	return startPacedStream(t, budget, append(appendFrameHeader(nil, KindData, len(payload)), payload...), bytesPerSecond)
+}
+
+// startPacedStream is startPacedFrame for an encoded frame, which it does not copy.
+func startPacedStream(t *testing.T, budget *frameBudget, frame []byte, bytesPerSecond int) (*tcpConn, <-chan []byte) {
 	conn := newTCPConn(newSecureTCP(RoleNode))
 	t.Cleanup(func() { conn.cancel(ErrClosed) })
 	conn.socket = &socket{}
 	conn.largeFrames = budget
 	conn.queuedBytes.Store(1) // The reader then sends no progress frames.
-	frame := append(appendFrameHeader(nil, KindData, len(payload)), payload...)
 	conn.stream = &pacedStream{conn: conn, data: frame, bytesPerSecond: bytesPerSecond}
 	handler := &recorder{frames: make(chan []byte, 1)}
 	reader := frameReader{conn: conn, handler: handler}

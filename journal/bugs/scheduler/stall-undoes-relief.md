@@ -18,3 +18,8 @@ A stall that begins before the gain is measured looks like a harmful change, and
 - **Result.** Stalls of 3 s began every 0.1 s in the first 2 s of two sales. Before, 5 of 42 runs failed to the end, and with the bound on the sum none. The present bound also passes 18 runs at 3 to 20% of the speed (all simulated).
 - **Tests.** `TestSaleRecoversFromAStallDirectlyAfterItsRelief`, `TestChangeThatLooksLikeAStallIsRepeatedAtOnceOnlyOnce`.
 - **Cost.** A change that really does that much harm is made twice before the bar. That includes nearly any harmful cut of one group into seven or more. A second such stall of the same span within five minutes still counts as harm.
+
+## Open: `second-stall-bars-relief`
+
+A model tester stalled all groups after each of a sale's first two reliefs, until it was undone. The second undo sets the bar, so one group still had 1.5 times its capacity 20 s later; after one stall it is relieved (simulated).
+By their goodput alone, two such stalls equal a harmful change. Groups outside the trial could show that the stall is general, which was not built. `TestSaleIsRelievedAfterStallsHaveUndoneTwoReliefs` is expected to fail.

@@ -27,3 +27,9 @@ At 400 kB/s, on an overloaded machine, the counts were 2, 1 and 0 before, and 3,
 
 **Cost.** A listener's large frames take up to 40 MiB. Slow frames still wait for each other, and each 20 MiB of them delays the others once by 400 ms, or until its next TLS record.
 Fast frames wait for slow ones again once the starts of the waiting ones fill the first budget.
+
+## Open: `many-slow-senders-delay-large-writes`
+
+A model tester sent frames of 1 MiB at 40 KiB/s to one budget, and a fast one 20 s later. That took under a second after 400 slow frames, 15 s after 600 and 3.5 minutes after 800 (simulated).
+A frame that waits for the second budget keeps what has arrived in the first, so a faster sender keeps more. Releasing that part would leave the memory unbounded. No fix was attempted.
+`TestHundredsOfSlowFramesLeaveBudgetForAFastOne` is expected to fail.
