@@ -39,3 +39,9 @@ and advised a forced recovery.
 **Test.** `TestEmptyReplicaRevokesADeclarationWhenTheMemberReturns`. On real processes, outside a demotion, such a replica reopened and caught up in 1.1 s.
 
 **Cost.** It takes a second, counts as a failure of the replica, and drops the replica's other declarations.
+
+**Check.** A model tester let C return on real processes, in a storage group and in the catalog: intact, empty, from a copy, and repeatedly. B reopened at most once for each return, and no process exited.
+Writes were lost only if C was an old copy while A lagged. That is two faulty disks, and loses them without the declaration or the fix too.
+
+**No bug: the advice while C is down.** `status` then advises restoring the disks or a forced recovery. With B empty and C declared lost, two disks are gone, and A may lack acknowledged writes: a force lost 87 in one run,
+as it warned. No command ends that wait without a risk. Before the declaration, `status` advises starting C or the same force.
