@@ -12,3 +12,6 @@
 - **Model.** `TestNoOldConfigurationLosesAWrite` now has the swap without the demoted member. It fails without the fix, and finds no loss in 10,737,747 states with it (simulated, exhaustive).
 - **Test.** `TestDeclarationDuringASwapLeavesNoQuorumForACopy` fails without the fix.
 - **Cost.** While a group has two voters and a silent or suspect learner, a restart of a voter needs the catalog, even if the demoted member answers.
+  If a voter is also being replaced, the group waits for the silent learner or its declaration, although the catalog and all three members run. After a forced recovery, a member that is still down counts as such a learner.
+  Release 0.3.0 served after 0.2 s in both cases (measured). A `node replace` of the learner does not end the wait.
+- **What stays.** The [sole voter of a forced recovery](forced-survivor-copy-leads-alone.md) has no such rule.
