@@ -444,6 +444,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [closed-client-loses-commands](bugs/redis/closed-client-loses-commands.md): A client that closes without reading lost its commands after 2 KiB
 - [core-large-mget-misses-live-key](bugs/redis/core-large-mget-misses-live-key.md): A large MGET returned nil for a key that PERSIST had saved
 - [delete-prefix-starves-large-mget](bugs/redis/delete-prefix-starves-large-mget.md): Deletions of other prefixes made large `MGET`s fail
+- [down-group-fails-paused-checkouts](bugs/redis/down-group-fails-paused-checkouts.md): While one group was down, a short pause of another failed its checkouts
 - [empty-read-ahead-buffer-retained](bugs/redis/empty-read-ahead-buffer-retained.md): An idle connection kept an empty read-ahead buffer
 - [exec-replies-exceed-budget](bugs/redis/exec-replies-exceed-budget.md): The replies of `EXEC` took a gateway to ten times its memory
 - [expired-backlog-applies-twice](bugs/redis/expired-backlog-applies-twice.md): Refusing an expired backlog outlasted the timeout of go-redis
@@ -550,6 +551,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [declared-voter-lacks-configuration](bugs/replication/declared-voter-lacks-configuration.md): A declared voter counted as a voter before it had the survivors' configuration
 - [delayed-probes-keep-slow-leader](bugs/replication/delayed-probes-keep-slow-leader.md): A leader on a link of 100 Mbit/s stays while contended cores delay its followers' probes
 - [different-declarations-wait-silently](bugs/replication/different-declarations-wait-silently.md): Survivors of five with different declarations waited without advice
+- [forced-survivor-copy-leads-alone](bugs/replication/forced-survivor-copy-leads-alone.md): A copy of a forced recovery's survivor leads beside learners that were replaced
 - [history-live-majority-waits](bugs/replication/history-live-majority-waits.md): history-live-majority-waits
 - [host-stalls-cause-handovers](bugs/replication/host-stalls-cause-handovers.md): Stalls of a whole host cause needless handovers
 - [identity-read-during-save](bugs/replication/identity-read-during-save.md): identity-read-during-save
