@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/hollowbrook/hollowbrook/internal/base/invariants"
 	"github.com/hollowbrook/hollowbrook/internal/base/keyspace"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire"
 	"github.com/hollowbrook/hollowbrook/internal/protocol/wire/pb"
@@ -210,4 +211,15 @@ func TestWaitingWritesDoNotMultiplyTheSurchargeOfReads(t *testing.T) {
 	})
 	expected := putCount*EstimateOperationCost(put) + readCount*MeasureReadCost(valueSize, 1)
 	require.InEpsilon(t, expected, window.OfferedLoad*TickInterval.Seconds(), 1e-6)
+}
+
+// The test erases the steps, so a pass over them finds none. It must not be parallel, because it disables the
+// invariant that would detect the erasure.
+func TestGoodputOfACommitWithACachedSummaryDecodesNoSteps(t *testing.T) {
+	invariants.Enabled = false
+	t.Cleanup(func() { invariants.Enabled = true })
+	commit := newCommit(wire.Transaction{}, "a", "b", "c")
+	commit.CacheStepSummary()
+	clear(commit.GetTransaction().Steps)
+	require.Equal(t, 3.0, measureGoodput(commit))
 }

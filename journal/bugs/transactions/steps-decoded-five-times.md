@@ -5,7 +5,8 @@
   Commit cf0bfb97 had added the second pass, which took 4% of the core. The whole dispatch took 26 to 31%, against 20 to 26% on the release. That commit was found in a profile, not by bisection,
   so it may not be the only cause. The load generator is none: each server failed about as much with the other build's.
 - **Fix.** One pass after the validation caches a `wire.StepSummary` for the four other uses.
-- **Test.** `TestCachedStepSummaryEqualsTheDecodedOneAndEndsWithTheNextDecode`, and an invariant at each use. Only the benchmark shows the speed.
+- **Tests.** `TestAdmissionDoesNotDecodeTheStepsOfAChainAgain` and `TestGoodputOfACommitWithACachedSummaryDecodesNoSteps` erase the steps once they are summarized, and fail without the fix.
+  `TestCachedStepSummaryEqualsTheDecodedOneAndEndsWithTheNextDecode` and an invariant at each use check the summary itself. Only the benchmark shows the speed.
 - **Cost.** A decoded operation has 16 more bytes.
 
 Measured on a separate machine of 32 cores, with TLS and without a check: the load of `scenarios/transactions/checkout.yaml` at 260,000/s for 7 s, in two series of three alternating runs.
