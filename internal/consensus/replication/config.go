@@ -88,7 +88,7 @@ type Config struct {
 	// GetMaxWriteRate returns the bytes per second of writes that the state machine sustains, or 0 while it keeps up.
 	// It may be nil, and must not block.
 	GetMaxWriteRate func() int64
-	// CountClientFrames returns the number of frames that the process has had from clients, which shows a
+	// CountClientFrames returns a number that grows while the process receives frames from clients, which shows a
 	// leader that is cut off from them. It must not block. The default reports none.
 	CountClientFrames func() uint64
 	// HasManyDetours reports whether this replica forwards for so many clients that a handover is faster than their

@@ -30,6 +30,15 @@ func (w *ProgressWatch) HasAdvanced(conn interface{ Close() }) bool {
 
 func (c *tcpConn) CountProgress() uint64 { return c.progressCount.Load() }
 
+// ClientProgressCounter is a network on which the frames of clients take time to arrive.
+type ClientProgressCounter interface {
+	// CountClientProgress returns a number that grows while a listener is receiving a slow frame from a client.
+	CountClientProgress() uint64
+}
+
+// CountClientProgress implements [ClientProgressCounter].
+func (t *TCP) CountClientProgress() uint64 { return t.clientProgressCount.Load() }
+
 // recordProgress follows a read that has left a frame incomplete. isFrameStart is set if it began in that read.
 func (r *frameReader) recordProgress(isFrameStart bool) {
 	c := r.conn
@@ -39,6 +48,9 @@ func (r *frameReader) recordProgress(isFrameStart bool) {
 	} else if now.Sub(r.progressTime) >= progressInterval {
 		r.progressTime = now
 		c.progressCount.Add(1)
+		if c.largeFrames != nil { // Only the accepted connection of a client has a budget.
+			c.network.clientProgressCount.Add(1)
+		}
 		if c.QueuedBytes() == 0 {
 			c.Send(kindProgress, nil)
 		}

@@ -87,3 +87,20 @@ func TestSlowFramesLeaveBudgetForAFastOne(t *testing.T) {
 		require.True(t, budget.slowFrames.bytes.TryAcquire(largeFrameBudget))
 	})
 }
+
+func TestNetworkCountsTheProgressOfASlowFrameOnlyFromAClient(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		payload := make([]byte, 100<<10)
+		clientConn, clientFrames := startPacedFrame(t, newFrameBudget(), payload, 10<<10)
+		nodeConn, nodeFrames := startPacedFrame(t, nil, payload, 10<<10)
+		for range 5 {
+			previousCount := clientConn.network.CountClientProgress()
+			time.Sleep(250 * time.Millisecond)
+			require.Greater(t, clientConn.network.CountClientProgress(), previousCount)
+		}
+		require.Equal(t, payload, <-clientFrames)
+		require.Equal(t, payload, <-nodeFrames)
+		require.Positive(t, nodeConn.CountProgress())
+		require.Zero(t, nodeConn.network.CountClientProgress())
+	})
+}

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hollowbrook/hollowbrook/internal/base/platform"
@@ -39,6 +40,8 @@ type TCP struct {
 	dialsGateways bool
 	// clients bounds the connections that listeners accept from peers other than nodes.
 	clients *connlimit.Limiter
+	// clientProgressCount belongs to [TCP.CountClientProgress].
+	clientProgressCount atomic.Uint64
 	// fullAddresses has the addresses that are within fullPeerDelay as its keys.
 	fullAddresses sync.Map
 	// dialSlots is a semaphore of the TLS handshakes that a node has begun as the dialer, and otherwise nil. Hundreds at

@@ -50,6 +50,13 @@ func (s *detourServer) HandleClose(conn transport.Conn, cause error) {
 }
 
 // countClientFrames counts a detour at its follower, so a leader that no client reaches directly hands over.
+// A leader also counts the progress of incomplete frames. A follower does not, because their senders may only have
+// missed a handover.
 func (r *replica) countClientFrames() uint64 {
-	return r.data.CountFrames() + r.node.detours.forwarder.CountFrames()
+	count := r.data.CountFrames() + r.node.detours.forwarder.CountFrames()
+	counter, isCounter := r.node.config.Network.(transport.ClientProgressCounter)
+	if leadership := r.leadership.Load(); isCounter && leadership != nil && leadership.IsLeader {
+		count += counter.CountClientProgress()
+	}
+	return count
 }
