@@ -257,6 +257,7 @@ func (e *Engine) checkLeader(g *group) {
 	if leader != nil && leader.progress.HasAdvanced(leader.conn) {
 		leader.awaitedSince = e.now
 		leader.progressTime = e.now
+		g.hint = leaderHint{} // The path works, as after a response. A detour would send the slow frame again.
 	}
 	switch {
 	case leader == nil:

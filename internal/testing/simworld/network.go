@@ -2,6 +2,7 @@ package simworld
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -34,6 +35,8 @@ type Fate struct {
 	Delay time.Duration
 	// ReportsProgress makes both ends count progress during Delay, as on a slow link.
 	ReportsProgress bool
+	// ProgressInterval is the time between two steps of that progress. The default is progressInterval.
+	ProgressInterval time.Duration
 	// Reset loses the frame and closes its connection.
 	Reset bool
 	// Drop loses only this frame, and Copies delivers further copies after these delays, out of
@@ -123,6 +126,9 @@ type conn struct {
 // CountProgress implements [transport.ProgressCounter].
 func (c *conn) CountProgress() uint64 { return c.progressCount }
 
+// CountClientProgress implements [transport.ClientProgressCounter].
+func (p *Process) CountClientProgress() uint64 { return p.clientProgressCount }
+
 // packet is a frame, or the end of the stream if kind is 0.
 type packet struct {
 	kind    transport.Kind
@@ -201,10 +207,14 @@ func (c *conn) Send(kind transport.Kind, payload []byte) bool {
 	for _, delay := range fate.Copies {
 		world.After(delay, func() { c.peer.enqueue(packet{kind: kind, payload: bytes.Clone(frame.payload)}, 0) })
 	}
-	for elapsed := progressInterval; fate.ReportsProgress && elapsed < fate.Delay; elapsed += progressInterval {
+	interval := cmp.Or(fate.ProgressInterval, progressInterval)
+	for elapsed := interval; fate.ReportsProgress && elapsed < fate.Delay; elapsed += interval {
 		world.After(elapsed, func() {
 			c.progressCount++
 			c.peer.progressCount++
+			if c.peer.listener != nil && c.peer.PeerRole() != transport.RoleNode {
+				c.peer.process.clientProgressCount++
+			}
 		})
 	}
 	if fate.Reset {

@@ -32,6 +32,8 @@ type Process struct {
 	cpuTime time.Duration
 	conns   []*conn
 
+	clientProgressCount uint64
+
 	killed, poweredOff, paused bool
 	stalled                    map[string]bool // By executor name.
 	deferred                   []func()        // Events that wait for Resume or SetStalled.
