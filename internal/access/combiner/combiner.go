@@ -122,6 +122,8 @@ type Request struct {
 	StartLimit time.Duration
 	// CanRenewDeadline is set if postponed jobs are submitted again with a later Deadline.
 	CanRenewDeadline bool
+	// IsOnlyRequest is set if the caller waits for no other request before it submits postponed jobs again.
+	IsOnlyRequest bool
 	// HasDeparted, unless nil, is set once the caller has probably stopped waiting.
 	HasDeparted *atomic.Bool
 	// IsGroupSilent, unless nil, reports whether the group of key has stopped answering.
@@ -233,21 +235,19 @@ func (c *Combiner) Submit(request *Request) {
 		return
 	}
 	silentIndex := slices.IndexFunc(request.Jobs, request.hasSilentKey)
-	if silentIndex > 0 && slices.ContainsFunc(request.Jobs[silentIndex:], func(job Job) bool { return !isPlainJob(job) }) {
-		// In a queue of their own, those jobs would contend for a hot key. As the next request, they share one.
-		for _, job := range request.Jobs[silentIndex:] {
+	if end := request.findPostponedJob(silentIndex); end > 0 {
+		for _, job := range request.Jobs[end:] {
 			job.Finish(ErrPostponed)
 		}
-		request.Jobs = request.Jobs[:silentIndex]
-		silentIndex = -1
+		request.Jobs = request.Jobs[:end]
 	}
-	request.isIsolated = silentIndex >= 0
-	isDown := request.isIsolated && request.IsGroupDown != nil &&
-		slices.ContainsFunc(request.Jobs[silentIndex].ListKeys(), request.IsGroupDown)
+	request.isIsolated = silentIndex >= 0 && silentIndex < len(request.Jobs)
+	isDown := request.isIsolated && slices.ContainsFunc(request.Jobs[silentIndex:], request.hasDownKey)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	q := c.selectLane(request, nil)
-	if q == nil && silentIndex <= 0 { // Otherwise its first jobs can run, and must not wait in an isolated queue.
+	// Otherwise its first jobs can run, and must not wait in an isolated queue.
+	if q == nil && (!request.isIsolated || silentIndex == 0) {
 		q = findQueue(c.getOwners(request.isIsolated, isDown), request)
 	}
 	if q == nil {
@@ -258,6 +258,26 @@ func (c *Combiner) Submit(request *Request) {
 	}
 	c.addRequest(q, request)
 	c.startLanes(q, request)
+}
+
+// findPostponedJob returns the index from which the jobs of r belong in another kind of queue than the first, or at
+// most 0. silentIndex is that of the first job on a silent group, or -1.
+func (r *Request) findPostponedJob(silentIndex int) int {
+	switch {
+	case !r.IsOnlyRequest || silentIndex < 0:
+		return -1
+	case silentIndex == 0:
+		return slices.IndexFunc(r.Jobs, r.hasDownKey)
+	case slices.ContainsFunc(r.Jobs[silentIndex:], func(job Job) bool { return !isPlainJob(job) }):
+		// In a queue of their own, those jobs would contend for a hot key. As the next request, they share one.
+		return silentIndex
+	default:
+		return -1
+	}
+}
+
+func (r *Request) hasDownKey(job Job) bool {
+	return r.IsGroupDown != nil && slices.ContainsFunc(job.ListKeys(), r.IsGroupDown)
 }
 
 // getOwners returns the owners of keys among the queues with those values of isIsolated and isDown.

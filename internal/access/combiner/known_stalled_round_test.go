@@ -28,3 +28,26 @@ func TestLaterWriteOfAnUndeclaredStalledKeyFailsNoEarlierJob(t *testing.T) {
 		knownbug.ExpectFailure(t, "stalled-script-fails-earlier-ones", "timed out", violation)
 	})
 }
+
+// The group of "z" never answers, but its silence is shorter than a timeout. That of "paused" ends at once.
+func TestJobOnABrieflySilentGroupSucceedsAtTheStartOfAnotherOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, &memoryStore{})
+		store := stalledStore{f.store, f.platform, make(chan struct{})}
+		submitCheckout := func(buyer string) *testJob {
+			job := newViewJob(newIncrement("hot"), "hot", buyer)
+			deadline := f.platform.Monotonic() + 10*time.Second
+			f.Submit(&Request{
+				Jobs: []Job{job}, Store: store, Deadline: deadline, StartLimit: deadline,
+				IsGroupSilent: func(key []byte) bool { return string(key) != "hot" },
+				IsGroupDown:   func([]byte) bool { return false },
+			})
+			synctest.Wait()
+			return job
+		}
+		stalled := submitCheckout("z")
+		paused := submitCheckout("paused")
+		require.Error(t, <-stalled.outcome)
+		knownbug.ExpectFailure(t, "stalled-script-fails-earlier-ones", "timed out", <-paused.outcome)
+	})
+}

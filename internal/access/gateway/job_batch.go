@@ -180,6 +180,7 @@ func (b *batch) submitJobs() {
 				Deadline:           b.deadline,
 				StartLimit:         startLimit,
 				CanRenewDeadline:   canRenewDeadline,
+				IsOnlyRequest:      b.hasScript,
 				HasDeparted:        &c.hasDeparted,
 				IsGroupSilent:      c.isGroupSilent,
 				IsGroupDown:        c.isGroupDown,

@@ -7,4 +7,4 @@
 - **Fix.** The requests on a group that has been silent for a whole timeout have a third table.
 - **Result.** No failure in three runs, beside three without the fix that failed 50, 117 and 185 (measured, shared machine).
 - **Cost.** A second check of the engines for each isolated request. In the first timeout of an outage, the scripts on a briefly silent group can still fail with those on the group that is down.
-- **Test.** `TestJobOnABrieflySilentGroupWaitsForNoJobOnAGroupThatIsDown`.
+- **Test.** `TestJobOnABrieflySilentGroupWaitsForNoJobOnAGroupThatIsDown`. `TestJobOnABrieflySilentGroupSucceedsAtTheStartOfAnotherOutage` shows the first timeout, and is expected to fail as `stalled-script-fails-earlier-ones`. Two runs on real processes, with a pause 600 ms into the outage, did not show it.
