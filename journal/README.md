@@ -239,6 +239,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [paused-client-discards-results](bugs/clients/paused-client-discards-results.md): A client that had been paused discarded the results of its writes
 - [reports-first-nameserver-down](bugs/clients/reports-first-nameserver-down.md): One silent name server prevented every new connection
 - [retained-detour-hides-isolation](bugs/clients/retained-detour-hides-isolation.md): A retained detour hid that a gateway was cut off
+- [slow-write-takes-detour](bugs/clients/slow-write-takes-detour.md): A slow write was sent three times
 - [steady-tls-sender-is-stalled](bugs/clients/steady-tls-sender-is-stalled.md): A steady sender of a large frame was closed as stalled
 - [unread-results-block-other-clients](bugs/clients/unread-results-block-other-clients.md): A slow client of a gateway fails the other clients' writes with `ReturnPrevious`
 - [waiting-write-delays-its-route](bugs/clients/waiting-write-delays-its-route.md): A write that waited for stalled receivers delayed all operations of its route
@@ -571,6 +572,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [revoked-declaration-commits-without-quorum](bugs/replication/revoked-declaration-commits-without-quorum.md): A leader committed under a configuration that it only passed through
 - [rolled-back-former-member](bugs/replication/rolled-back-former-member.md): rolled-back-former-member
 - [saturated-link-counts-as-distance](bugs/replication/saturated-link-counts-as-distance.md): A saturated link counted as a distant one
+- [slow-frames-cause-handovers](bugs/replication/slow-frames-cause-handovers.md): A leader that received only slow frames handed over
 - [slow-reads-keep-leader](bugs/replication/slow-reads-keep-leader.md): A leader whose disk is slow only for reads does not hand over
 - [slow-recoveries](bugs/replication/slow-recoveries.md): slow-recoveries
 - [stress-leader-changes-restart-rebuild](bugs/replication/stress-leader-changes-restart-rebuild.md): stress-leader-changes-restart-rebuild
@@ -664,6 +666,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 ## bugs/security
 
 - [bursts-exceed-rate](bugs/security/bursts-exceed-rate.md): A user whose load rose and fell exceeded its rate
+- [catalog-outage-resets-rate-share](bugs/security/catalog-outage-resets-rate-share.md): A user that reconnects while the catalog is down gets its whole rate on each server
 - [cert-accepts-utf16-password](bugs/security/cert-accepts-utf16-password.md): `cert` accepted a password file in UTF-16, and locked the role out
 - [clients-trust-revoked-server](bugs/security/clients-trust-revoked-server.md): A client sends its password to a server with a revoked certificate
 - [cut-off-server-keeps-users](bugs/security/cut-off-server-keeps-users.md): A server that was cut off from the catalog served a removed user without a time limit
@@ -673,6 +676,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [follower-confirms-unknown-gateway](bugs/security/follower-confirms-unknown-gateway.md): A gateway that a follower had confirmed served a removed user after the removal had returned
 - [handover-ends-user-removal-early](bugs/security/handover-ends-user-removal-early.md): After a handover of the catalog, `user remove` returns before a gateway enforces it
 - [large-read-pauses-other-keys](bugs/security/large-read-pauses-other-keys.md): A large read paused the writes of other users' keys between its own
+- [moved-load-is-refused-within-rate](bugs/security/moved-load-is-refused-within-rate.md): A load near its rate is refused when it moves to an idle gateway
 - [ops-changes-without-audit-line](bugs/security/ops-changes-without-audit-line.md): `declare-lost` and `clock accept` logged no operator call
 - [ops-debug-log-holds-keys](bugs/security/ops-debug-log-holds-keys.md): A node's debug log held the bounds of routes, which are users' keys
 - [ops-refused-credentials-replace-passwords](bugs/security/ops-refused-credentials-replace-passwords.md): A refused credentials file replaced the passwords
