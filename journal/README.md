@@ -487,6 +487,8 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [pause-hides-resend](bugs/redis/pause-hides-resend.md): A resend that paused counted as a shorter pipeline
 - [paused-client-resends](bugs/redis/paused-client-resends.md): A client that paused for 90 s applied its pipeline twice
 - [pipelined-counters-fail-across-gateways](bugs/redis/pipelined-counters-fail-across-gateways.md): Plain increments of shared counters fail if their connection also carries scripts or MGETs
+- [pipelined-down-key-fails-paused-checkouts](bugs/redis/pipelined-down-key-fails-paused-checkouts.md): A pipeline's later script on a group that was down failed other checkouts
+- [postponed-command-waits-for-down-group](bugs/redis/postponed-command-waits-for-down-group.md): A command on a briefly silent group expired behind an unrelated one
 - [redis-deferred-get-blocks-healthy-write](bugs/redis/redis-deferred-get-blocks-healthy-write.md): Behind a stall, the GET of a large value failed a later SET
 - [redis-eviction-cuts-paused-pipeline](bugs/redis/redis-eviction-cuts-paused-pipeline.md): Eviction could close a pipeline that had only paused
 - [redis-large-del-not-atomic](bugs/redis/redis-large-del-not-atomic.md): A DEL of over 128 keys was not atomic
