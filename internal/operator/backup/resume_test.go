@@ -175,3 +175,22 @@ func expireStartedPuts(t *testing.T, path string) {
 	progress.Puts[0].StartTime = progress.Puts[0].StartTime.Add(-24 * time.Hour)
 	require.NoError(t, writeJSON(path, progress))
 }
+
+// A rate limit can delay the flush by minutes. That delay must not count as the duration of an attempt, because a
+// refused one is repeated only if it was short.
+func TestEndedIdempotentPutIsFinishedBeforeTheNextOne(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, clustertest.BuildExecutable(t), 1)
+	writer := cluster.newRecordWriter(wire.FencingToken{Job: wire.RestoreJob + 1, Epoch: 1})
+	for _, key := range []string{"a", "b", "c"} {
+		require.NoError(t, writer.write(t.Context(), Change{
+			Record:         wire.Record{Key: []byte(key), Value: []byte("v")},
+			idempotencyKey: "batch", firstAttemptTime: time.Now(),
+		}))
+		require.Len(t, writer.pending, 1)
+		_, err := writer.pending[0].future.Wait()
+		require.NoError(t, err)
+	}
+	require.NoError(t, writer.flush(t.Context()))
+	require.Equal(t, map[string]string{"a": "v", "b": "v", "c": "v"}, readAll(t, cluster))
+}

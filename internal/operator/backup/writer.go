@@ -139,7 +139,7 @@ func (c *Cluster) writeChanges(
 
 // write starts change, whose memory it keeps until the next flush.
 func (w *recordWriter) write(ctx context.Context, change Change) error {
-	for len(w.pending) >= maxPendingPutCount || w.pendingBytes >= maxPendingPutBytes {
+	for len(w.pending) >= maxPendingPutCount || w.pendingBytes >= maxPendingPutBytes || w.hasEndedIdempotentPut() {
 		if err := w.finishOldest(ctx); err != nil {
 			return err
 		}
@@ -151,6 +151,20 @@ func (w *recordWriter) write(ctx context.Context, change Change) error {
 	w.pending = append(w.pending, w.startPut(ctx, change))
 	w.pendingBytes += size
 	return nil
+}
+
+// hasEndedIdempotentPut reports whether the oldest put has an idempotency key and an outcome. It must be finished
+// promptly, because its [writeOutcome.duration] would otherwise include the waits of later puts for the limiter.
+func (w *recordWriter) hasEndedIdempotentPut() bool {
+	if len(w.pending) == 0 || w.pending[0].change.idempotencyKey == "" {
+		return false
+	}
+	select {
+	case <-w.pending[0].future.Done():
+		return true
+	default:
+		return false
+	}
 }
 
 // flush waits for all puts.
