@@ -13,5 +13,7 @@
   Skipping absent keys loses those that were never written, and reporting them always would stop nearly every resumption.
 - **Cost.** A second record for each put, until the retention ends. An import of 500,000 existing keys (52 MiB, all as puts) into two groups, measured alternately on a busy host:
   3.8, 2.9 and 2.9 s before, and 5.9, 4.7 and 4.6 s after. Table files are unchanged. A late resumption may need the operator's decision, where it used to succeed.
+  A tester's 2 million keys in a feed, on one group with `--memory-mib 256`, took 8.9 and 6.1 s before, and 13.0 and 14.4 s after. A second import of them within the retention
+  took 8.6 and 7.9 s before, and 20.4 and 23.7 s after. The nodes stayed within their budget.
 - **Tests.** `TestResumedImportRecreatesNoDeletedKey` (the model) and `TestResumedImportKeepsDeletesOrReportsUnknownLines`. On real processes, no key was recreated
   or lost: with three kills, with `--if-absent`, with moves and killed nodes in between, and after the retention.
