@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/hollowbrook/hollowbrook/internal/testing/knownbug"
 )
 
 // findFailuresAfterStall plays a sale of three times a group's capacity on keyCount keys, from 1 s on. All six groups
@@ -39,4 +41,11 @@ func TestSaleRecoversFromAStallDirectlyAfterItsRelief(t *testing.T) {
 	t.Parallel()
 	require.NoError(t, findFailuresAfterStall(t, 6000, 1100*time.Millisecond, 0.01))
 	require.NoError(t, findFailuresAfterStall(t, 6000, 1100*time.Millisecond, 0.1))
+}
+
+// The groups together serve a little less than one did before, which is too much to count as a stall.
+func TestSaleRecoversFromASlowdownDirectlyAfterItsRelief(t *testing.T) {
+	t.Parallel()
+	violation := findFailuresAfterStall(t, 6000, 1100*time.Millisecond, 0.15)
+	knownbug.ExpectFailure(t, "slowdown-undoes-new-relief", "fail in the last second", violation)
 }

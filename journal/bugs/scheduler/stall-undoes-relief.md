@@ -23,3 +23,9 @@ A stall that begins before the gain is measured looks like a harmful change, and
 
 A model tester stalled all groups after each of a sale's first two reliefs, until it was undone. The second undo sets the bar, so one group still had 1.5 times its capacity 20 s later; after one stall it is relieved (simulated).
 By their goodput alone, two such stalls equal a harmful change. Groups outside the trial could show that the stall is general, which was not built. `TestSaleIsRelievedAfterStallsHaveUndoneTwoReliefs` is expected to fail.
+
+## Open: `slowdown-undoes-new-relief`
+
+A model tester stopped all nodes for 0.4 s at a time during 3 s, from 0 to 0.7 s after a relief, on real processes with an artificial capacity limit. 8 of 21 sales still failed to the end.
+Between the stops the three groups worked off their backlogs, and served 53 to 90% of their former goodput. That is low enough for an undo, and too high for the bound of a stall, so the undo set the bar.
+Omitting the bar after every first undo would cover it, but would make every harmful change twice, and was not tried. `TestSaleRecoversFromASlowdownDirectlyAfterItsRelief` is expected to fail.
