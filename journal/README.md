@@ -209,6 +209,7 @@ figures, and the wrong guesses. The [manual](../docs/README.md) describes the pr
 - [review-backup-misses-lowered-retention](bugs/backup/review-backup-misses-lowered-retention.md): A backup missed a retention that was lowered before its instant
 - [review-drain-fails-backup](bugs/backup/review-drain-fails-backup.md): A drain or a replacement made a running backup fail
 - [review-resumed-restore-keeps-low-retention](bugs/backup/review-resumed-restore-keeps-low-retention.md): A resumed restore left the retention lowered
+- [slow-import-stops-after-stall](bugs/backup/slow-import-stops-after-stall.md): A rate-limited import stopped after a stall that exceeded the retention
 - [standby-misses-forced-recovery](bugs/backup/standby-misses-forced-recovery.md): A standby was promoted without archived writes after a forced recovery
 - [unfinished-restore-refuses-backups](bugs/backup/unfinished-restore-refuses-backups.md): An unfinished restore refused every backup for good
 
