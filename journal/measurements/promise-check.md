@@ -375,6 +375,33 @@ There 148 passed at once. The others:
 | `redis-expired-evals-exceed-go-redis-timeout` | Its pipeline took 5.8 s against a limit of 5 s, and 4.3 s in 3 runs with priority |
 | `client-gateway-cut-off` | In 3 runs that shared their cores, too few clients selected the gateway for its trigger. It passed twice on its own cores. A starved build of 27a2094a did the same; the cause was not traced |
 
+## Seventh check: release 0.4.0
+
+A model that wrote none of the code ran other models' history checker and scripts, which are not in this repository, on one build of commit 8661ce76.
+**No run found a lost or duplicated write, a partial transaction or a wrong answer,** apart from two known resends by Redis clients, which were provoked (measured, on a shared host with a load average of 45 to 210).
+
+| What ran | Result |
+| --- | --- |
+| 10 histories: 2.8 million requests, and 813 faults, leader transfers and changes of members. They include power losses, full disks, users with TLS, feeds, backups, span fetches and a catalog outage | 9 held, and one broke only time limits. 100,605 sets of keys have a valid order; the search left 5 undecided |
+| Two of those with data larger than memory: 410 to 810 MiB a node in the second, for `--memory-mib 256`, with an evicted page cache | On shared cores, one recovery took 12.5 s against a limit of 10 s, and two Redis replies 2.3 s against 2.2 s. On its own cores the run held, as did 46ea2e44 |
+| The checker's self-test and control | It detected 12 wrong histories, 29 corruptions, and 26 of 27 injected stale reads; one was undecided. It reported `uppercase-go-redis-8-resends`, and nothing without that trigger |
+| Directories and backups of formats 1 to 4, after a stop or rolling upgrade, and after SIGKILL | All 8 cases passed, with over 51,000 keys each |
+| The README's demo and `go test ./...` in a fresh clone, on two cores without root | Passed in 75 s and 536 s, with a warm build cache. Nine packages had cached results, and passed uncached in 24 s more |
+| 245 reproductions of earlier bugs, 13 at a time on 12 cores | 223 passed at once; see below |
+
+| Reproduction | Result |
+| --- | --- |
+| 11 that depend on the host's speed, and one that failed only in a second, partial pass | Each passed on four cores of its own |
+| `txn-two-hot-keys-fail-scripts` | **Fails.** It is the known issue `scripts-on-two-hot-groups`. In 16 alternating pairs of runs, it failed 8 times here, with 3 to 14% of the scripts, and 8 times at 46ea2e44, with 7 to 22%. Two earlier runs here failed 19% and 9%. What makes a run slow was not traced |
+| `raft-revoked-declaration-commits-without-quorum` | Passed in 2 of 5 runs. The others missed an election that its trigger needs, as did 4 of 4 at 46ea2e44. The cause was not traced |
+| `stress-cut-off-host-blocks-large-writes` | Passed in 1 of 3 runs. In the others no client was blocked, but the leader changed, so they show nothing. That also happens at 46ea2e44 |
+| `redis-expired-evals-exceed-go-redis-timeout` | It takes the gateway's abort line for a lost connection. A copy that accepts the line passed |
+| Seven of the [sixth check's table](#reproductions-of-earlier-bugs) | The same two documented limits and five missed triggers. Copies of two with shorter waits passed |
+
+No history checks these guarantees, which rest on the repository's tests and, in part, on single reproductions: expiry under wrong clocks, archives and standbys, resumed restores and imports,
+declared losses, forced recoveries, impaired leaders, rebuilds from a snapshot, damaged data, diverged replicas, disk space, the limits of missed route changes, rates of users,
+the duration of locks, the convergence of mirrors, and the resends of libraries other than go-redis. Torn writes, five replicas and more than one machine were not run.
+
 ## Not covered
 
 - Wrong clocks: all processes had the same time. The simulated tests cover them. Power loss was tested only on virtual disks, without torn blocks.
