@@ -402,6 +402,9 @@ No history checks these guarantees, which rest on the repository's tests and, in
 declared losses, forced recoveries, impaired leaders, rebuilds from a snapshot, damaged data, diverged replicas, disk space, the limits of missed route changes, rates of users,
 the duration of locks, the convergence of mirrors, and the resends of libraries other than go-redis. Torn writes, five replicas and more than one machine were not run.
 
+The fixes from 46ea2e44 to 72877ba1 did not lower the [peaks of one group](../../docs/reference/performance.md#peaks-of-one-group). In five alternating runs on a quiet machine, the medians before and after were
+661,000 and 723,000 puts/s, 1,815,000 and 1,871,000 gets/s, and 82,400 and 89,900 holds/s. The ranges of each pair overlap.
+
 ## Not covered
 
 - Wrong clocks: all processes had the same time. The simulated tests cover them. Power loss was tested only on virtual disks, without torn blocks.

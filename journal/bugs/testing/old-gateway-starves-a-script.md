@@ -9,3 +9,6 @@ That is a bug of a released build, which no change here can fix.
 
 **Fix.** The buyers wait for a script once 200 sales have passed it. Each script still competes with loans, every order must still succeed, and all checks of the totals
 remain. The other option was to accept `not applied`, with which all scripts could have failed unnoticed.
+
+**Release 0.3.0 did the same:** 6 to 10 of 30 scripts on two groups timed out beside `MULTI`s on their keys. That reproduction now fails none of 30 (measured on real processes); which change ended it was not isolated.
+`TestScriptsOnTwoCountersDoNotStarveBesideTransactions` has buyers that never wait for a script.
